@@ -1,0 +1,150 @@
+// Package wire holds the few primitives from which every message and disk
+// record is built: varints, fixed 64-bit words and length-prefixed bytes.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed is returned for bytes that no Append function produced.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUint appends v as a varint.
+func AppendUint(b []byte, v uint64) []byte { return binary.AppendUvarint(b, v) }
+
+// AppendInt appends v as a zigzag varint.
+func AppendInt(b []byte, v int64) []byte { return binary.AppendVarint(b, v) }
+
+// AppendFixed appends v in eight bytes, which suits random IDs.
+func AppendFixed(b []byte, v uint64) []byte { return binary.LittleEndian.AppendUint64(b, v) }
+
+// AppendBool appends v as one byte.
+func AppendBool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// AppendBytes appends v after its length.
+func AppendBytes[T []byte | string](b []byte, v T) []byte {
+	return append(AppendUint(b, uint64(len(v))), v...)
+}
+
+// AppendList appends the length of list, then each item.
+func AppendList[T any](b []byte, list []T, appendItem func(T, []byte) []byte) []byte {
+	b = AppendUint(b, uint64(len(list)))
+	for _, item := range list {
+		b = appendItem(item, b)
+	}
+	return b
+}
+
+// ReadList reads what AppendList wrote.
+func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
+	var list []T
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		list = append(list, readItem(r))
+	}
+	return list
+}
+
+// A Reader takes values off the front of a byte slice. After the first bad
+// value it returns only zeros, so a decoder checks Err or Done once, at its end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads from b. Slices that it returns point into b.
+func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Fail marks the input as malformed, for checks that only the caller can make.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Err reports whether any read so far has failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Done is Err, but also fails if bytes are left over.
+func (r *Reader) Done() error {
+	if len(r.rest) > 0 {
+		r.Fail()
+	}
+	return r.Err()
+}
+
+// Len is the number of unread bytes.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// Int reads a zigzag varint.
+func (r *Reader) Int() int64 {
+	v := r.Uint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+// Count reads a length. It refuses one larger than the unread input, so a bad
+// length cannot cause a large allocation.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Take reads the next n bytes.
+func (r *Reader) Take(n int) []byte {
+	if n < 0 || n > len(r.rest) {
+		r.Fail()
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Rest reads all that is left.
+func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+// Bool reads one byte as a truth value.
+func (r *Reader) Bool() bool { return r.Byte() != 0 }
+
+// Fixed reads eight bytes.
+func (r *Reader) Fixed() uint64 {
+	if b := r.Take(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+// Bytes reads length-prefixed bytes, without copying them.
+func (r *Reader) Bytes() []byte { return r.Take(r.Count()) }
+
+// Text reads length-prefixed bytes as a string.
+func (r *Reader) Text() string { return string(r.Bytes()) }

@@ -1,0 +1,82 @@
+// Package link carries ordered, reliable, encrypted messages between peers
+// over lossy UDP paths. It does no I/O: packets and the time go in, and
+// packets and events come out, so one seed replays a run exactly.
+//
+// An Endpoint is not safe for concurrent use. docs/links.md has the protocol.
+package link
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+)
+
+// A Class is one ordered, reliable stream of messages on a link.
+type Class uint8
+
+// The classes, most urgent first.
+const (
+	Control Class = iota // adverts and elections
+	Write                // writes, proposals and their acknowledgements
+	Feed                 // committed batches
+	Backlog              // catch-up: takes only spare capacity
+	classes
+)
+
+const (
+	// MaxMessage is the most bytes in one message. A larger one closes the link.
+	MaxMessage = 4 << 20
+	// MaxQueued is the most unsent bytes in one class. More closes the link.
+	MaxQueued = 256 << 20
+	// MaxPacket fits a 1280-byte MTU with IPv6 and UDP headers.
+	MaxPacket = 1280 - 40 - 8
+)
+
+// The causes given to Handler.Refused.
+var (
+	ErrSecret      = errors.New("the peer has another mesh's secret")
+	ErrVersion     = errors.New("the peer speaks another wire version")
+	ErrDuplicateID = errors.New("another live process has this node's ID")
+)
+
+// Config is all that an Endpoint needs from outside.
+type Config struct {
+	ID     string // at most 255 bytes
+	Boot   uint64 // differs in each run of the process
+	Secret []byte
+	Rand   *rand.ChaCha8 // the source of keys: seed it from crypto/rand
+	Log    *slog.Logger
+	// Send transmits a packet, which is valid only during the call.
+	Send    func(to netip.AddrPort, packet []byte)
+	Handler Handler
+}
+
+// A Handler hears an Endpoint's events. It may call Send, Dial and Close.
+type Handler interface {
+	// LinkUp says that both ends hear each other. A replaced session gives
+	// LinkDown, then LinkUp.
+	LinkUp(now time.Duration, peer string)
+	// LinkDown says that undelivered messages are gone for good.
+	LinkDown(now time.Duration, peer string)
+	// Message hands over msg, which the handler then owns.
+	Message(now time.Duration, peer string, class Class, msg []byte)
+	// Observed gives an address at which a peer sees this node. It repeats
+	// every few seconds.
+	Observed(now time.Duration, self netip.AddrPort)
+	// Refused says why a dialled address gave no link. Only ErrDuplicateID is
+	// authenticated: the other causes may inform but must change nothing.
+	Refused(now time.Duration, addr netip.AddrPort, cause error)
+}
+
+// Info describes a live link.
+type Info struct {
+	Session uint64         // unique, and the same at both ends
+	Boot    uint64         // the peer's
+	Addr    netip.AddrPort // the path in use
+	RTT     time.Duration  // smoothed
+	MinRTT  time.Duration  // the path's recent least: steadier, so a better cost
+	Loss    float64        // share of sent packets lost lately
+	Timeout time.Duration  // the silence after which the link drops
+}

@@ -1,0 +1,33 @@
+// Package disk keeps a node's files: logs of batches, parcels, a checkpoint
+// and a small meta file. Every call blocks. docs/storage.md has the formats.
+package disk
+
+import "io"
+
+// An FS is one flat folder. Different goroutines may use different files at
+// once. A name that is created, renamed or removed is durable after SyncDir.
+type FS interface {
+	// Create makes an empty file to write, in place of any of that name.
+	Create(name string) (File, error)
+	// Open syncs a file and opens it to read. What it reads is on the disk:
+	// never bytes that a failed sync left behind in a cache.
+	Open(name string) (File, error)
+	// List returns the names of all files, sorted.
+	List() ([]string, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	SyncDir() error
+	// Close lets another process use the folder.
+	Close() error
+}
+
+// A File is an open file. What is written is durable after Sync. If Sync
+// fails, the bytes written since the last one may never reach the disk, even
+// though a later Sync succeeds.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Sync() error
+}

@@ -1,0 +1,101 @@
+// Package check judges the record of a run against Atoll's promises. It uses
+// what clients sent and got and the faults applied, and nothing of the product.
+//
+// To make a record: give each client a Session and Add every attempt to it,
+// with values from AppendValue and increments from Delta. When the writes have
+// stopped, read a Dump from each running node. Then call Check.
+//
+// All times are on one monotonic clock, from any origin. Nodes and keys are
+// indexes. docs/checker.md states each check exactly.
+package check
+
+import "time"
+
+// Run is the whole record of a drill or a simulation.
+type Run struct {
+	Nodes   []string // node IDs, by index
+	Keys    []Key
+	KeyName func(key uint32) string // for messages; optional
+
+	Sessions []*Session
+	Dumps    []Dump // one for each node that runs at the end
+
+	// Changes are the true islands over time, oldest first. The first holds
+	// from the beginning, when its nodes already serve the preloaded keys.
+	// Faults that join or split nothing (swap, readdress, clock) are left out.
+	Changes []Change
+	// Starts lists every restart. A node that leaves -1 without one was paused.
+	Starts []Start
+	// Turmoil lists the spans in which the islands are not well defined: loss
+	// heavy enough to break links, a failing or hung disk. Any nodes may then
+	// have been apart, and no progress is due. Ordinary loss is not turmoil.
+	Turmoil []Span
+
+	Limits Limits
+}
+
+// Key says how a key is used. A counter gets only Get and Incr; any other key
+// gets Get, Set, SetIf and Del.
+type Key struct {
+	Counter bool
+	// Preloaded keys hold AppendValue(nil, key, Preload, size), or for a counter
+	// CounterStart(key) in decimal, on every node before the first operation.
+	// Loading is not recorded: send each key once, and again only if refused.
+	// Other keys start absent.
+	Preloaded bool
+}
+
+// Change gives the islands from At until the next change.
+type Change struct {
+	At      time.Duration
+	Islands []int // by node: any label that its island shares, or -1 if down or paused
+}
+
+// Start is a node's process starting again.
+type Start struct {
+	At       time.Duration
+	Node     int
+	DiskLost bool // it returns with an empty, old or damaged disk
+}
+
+// Span is a stretch of time.
+type Span struct{ From, To time.Duration }
+
+// Limits describes the test bench. The promises' own limits (2, 5 and 30 s)
+// are fixed. The zero value suits a drill over fast links.
+type Limits struct {
+	// Lag bounds how long after a Change the old islands may still act: packets
+	// in flight, and the error in Change.At. Use the greatest round trip plus
+	// jitter and queueing. Default 500 ms.
+	Lag time.Duration
+	// ClockError bounds how far two hosts' stamps may disagree with true time:
+	// a few round trips, plus drift over the run. Default 2 s.
+	ClockError time.Duration
+	// OutagePerFault starts a write's 5 s anew at each change to its island.
+	// Set it only if faults may come less than 5 s apart.
+	OutagePerFault bool
+	// Linearize also gives each settled island's writes to Porcupine, for keys
+	// with at most this many of them. About 200 suits the simulator.
+	Linearize int
+}
+
+// Dump is what one node held at the end, after all writes and faults. Nodes of
+// an island are compared on their fingerprints and on the keys that they share.
+// Between them, an island's dumps must hold every key that was written; a big
+// drill can give each node a share, and every node the same sample.
+type Dump struct {
+	Node int
+	// At is when the node was first seen in this final state: when its
+	// fingerprint was read, however long the entries took after that.
+	At          time.Duration
+	Fingerprint string // atoll_fingerprint; optional
+	Entries     []Entry
+}
+
+// Entry is one key's final state, from ATOLL.GET and ATOLL.CONFLICTS.
+type Entry struct {
+	Key     uint32
+	Value   Value   // as for a Get
+	History []Value // the conflicts' values in the node's order; Absent for a delete
+	Digest  uint64  // any hash of the rest of those answers (versions, times, writers); optional
+}

@@ -1,0 +1,50 @@
+// Package order is the write path. A Requester on the client's node numbers
+// its writes and sends them to the Host, which orders them into batches. The
+// Standby syncs each batch, then the host does, and only then does the batch
+// enter the feed, which brings the answers back.
+//
+// Because the host syncs second, the standby has every write that can ever take
+// effect. So when a host is lost, the standby's marks tell each requester
+// exactly which of its writes to send again.
+package order
+
+import (
+	"time"
+
+	"atoll/internal/link"
+	"atoll/internal/record"
+)
+
+// A Request is a group of operations that take effect together.
+type Request struct {
+	Ops      []record.Op
+	Deadline time.Duration // on the boot clock
+	Done     func(Outcome) // called once, on the node's loop; it must not block
+}
+
+// Fate is what became of a request.
+type Fate uint8
+
+const (
+	// Saved means ordered by the host, and durable on host and standby.
+	Saved Fate = iota
+	// Refused means that the request will never take effect.
+	Refused
+	// Uncertain means that it may or may not.
+	Uncertain
+)
+
+// An Outcome is the answer to a Request.
+type Outcome struct {
+	Fate    Fate
+	Results []record.Result // if Saved, one for each operation
+	Reason  string          // if Refused
+	ID      string          // if Uncertain
+
+	Epoch, Host, Standby string // if Saved: who saved it
+}
+
+// Links is the part of the transport that the write path uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+}

@@ -1,0 +1,38 @@
+package wire
+
+// The first byte of a message between nodes says what it is. Package view
+// owns the values below FirstKind.
+const FirstKind = KindUp
+
+const (
+	// KindUp wraps a message for the elected host, which travels hop by hop.
+	KindUp byte = 16 + iota
+
+	KindReport // package election
+	KindEnlist
+	KindDecline
+
+	KindRequests // package order
+	KindTail
+	KindPropose
+	KindSynced
+	KindConfirm
+	KindConfirmed
+	KindSealed
+
+	KindAsk // package fresh
+	KindProof
+
+	KindSubscribe // package feed
+	KindUnsubscribe
+	KindOffer
+	KindBatch
+	KindLateBatch
+	KindResend
+	KindResent
+
+	KindWant // package merge
+	KindParcel
+	KindChunk
+	KindParcelEnd
+)

@@ -1,0 +1,165 @@
+package record
+
+import (
+	"fmt"
+
+	"atoll/internal/wire"
+)
+
+// Limits on what a client may write.
+const (
+	MaxKeyBytes     = 1024
+	MaxValueBytes   = 64 << 10
+	MaxOps          = 1024      // in one request
+	MaxRequestBytes = 256 << 10 // the sum of Op.Size over one request
+)
+
+// Errors from Op.Check.
+var (
+	ErrKeyTooLong   = fmt.Errorf("key is longer than %d bytes", MaxKeyBytes)
+	ErrValueTooLong = fmt.Errorf("value is longer than %d bytes", MaxValueBytes)
+)
+
+// Kind is what an Op does.
+type Kind uint8
+
+// The kinds of Op.
+const (
+	Set Kind = iota
+	Del
+	Incr
+)
+
+// Cond is what must be true of a key for an Op to take effect.
+type Cond uint8
+
+// The conditions. IfEqual fails on a missing key.
+const (
+	Always Cond = iota
+	IfAbsent
+	IfPresent
+	IfEqual
+)
+
+// An Op is one command on one key, before a host has ordered it.
+type Op struct {
+	Kind       Kind
+	Key, Value []byte // Value is for Set
+	Cond       Cond
+	Match      []byte // for IfEqual
+	WantOld    bool
+	Delta      int64 // for Incr
+}
+
+// Size is what op counts against MaxRequestBytes.
+func (op Op) Size() int { return len(op.Key) + len(op.Value) + len(op.Match) }
+
+// Check reports a key or value that is too long. ReadOp refuses such an Op.
+func (op Op) Check() error {
+	switch {
+	case len(op.Key) > MaxKeyBytes:
+		return ErrKeyTooLong
+	case len(op.Value) > MaxValueBytes, len(op.Match) > MaxValueBytes:
+		return ErrValueTooLong
+	}
+	return nil
+}
+
+const opWantsOld = 1 << 4
+
+// Append appends the encoding of op, without the fields that it does not use.
+func (op Op) Append(b []byte) []byte {
+	head := byte(op.Kind) | byte(op.Cond)<<2
+	if op.WantOld {
+		head |= opWantsOld
+	}
+	b = wire.AppendBytes(append(b, head), op.Key)
+	switch op.Kind {
+	case Set:
+		b = wire.AppendBytes(b, op.Value)
+	case Incr:
+		b = wire.AppendInt(b, op.Delta)
+	}
+	if op.Cond == IfEqual {
+		b = wire.AppendBytes(b, op.Match)
+	}
+	return b
+}
+
+// ReadOp reads what Op.Append wrote. The Op points into r's bytes.
+func ReadOp(r *wire.Reader) Op {
+	head := r.Byte()
+	op := Op{Kind: Kind(head & 3), Cond: Cond(head >> 2 & 3), WantOld: head&opWantsOld != 0, Key: r.Bytes()}
+	switch op.Kind {
+	case Set:
+		op.Value = r.Bytes()
+	case Incr:
+		op.Delta = r.Int()
+	}
+	if op.Cond == IfEqual {
+		op.Match = r.Bytes()
+	}
+	if head >= opWantsOld<<1 || op.Kind > Incr || op.Check() != nil {
+		r.Fail()
+	}
+	return op
+}
+
+// Status is how an Op ended. Only Applied changes the key.
+type Status uint8
+
+// The statuses.
+const (
+	Applied    Status = iota
+	Skipped           // the condition failed, or Del found no key
+	NotInteger        // Incr found a value that is not a 64-bit integer
+	Overflow          // Incr would have left the 64-bit range
+)
+
+// A Result is what the client learns from an Op.
+type Result struct {
+	Status  Status
+	Existed bool   // the key had a value before the Op
+	Old     []byte // that value, if the Op asked for it
+	Number  int64  // the value after an Incr
+}
+
+const (
+	resultExisted = 4 << iota
+	resultHasOld
+	resultHasNumber
+)
+
+// Append appends the encoding of res: one byte for a plain Set.
+func (res Result) Append(b []byte) []byte {
+	head := len(b)
+	b = append(b, byte(res.Status))
+	if res.Existed {
+		b[head] |= resultExisted
+	}
+	if res.Old != nil {
+		b[head] |= resultHasOld
+		b = wire.AppendBytes(b, res.Old)
+	}
+	if res.Number != 0 {
+		b[head] |= resultHasNumber
+		b = wire.AppendInt(b, res.Number)
+	}
+	return b
+}
+
+// ReadResult reads what Result.Append wrote.
+func ReadResult(r *wire.Reader) Result {
+	head := r.Byte()
+	res := Result{Status: Status(head & 3), Existed: head&resultExisted != 0}
+	if head&resultHasOld != 0 {
+		res.Old = r.Bytes()
+	}
+	if head&resultHasNumber != 0 {
+		res.Number = r.Int()
+	}
+	if head >= resultHasNumber<<1 {
+		r.Fail()
+	}
+	return res
+}

@@ -1,0 +1,142 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/frontier"
+)
+
+// A Writer says where a write was made: a hash of the node's ID.
+type Writer uint32
+
+// WriterOf is the Writer of a node.
+func WriterOf(nodeID string) Writer { return Writer(xxh3.HashString(nodeID)) }
+
+// A Write is what a host adds to an Op when it orders it.
+type Write struct {
+	Dot    frontier.Dot
+	Stamp  int64 // mesh time, in Unix milliseconds
+	Writer Writer
+}
+
+// A Sibling is a key as one write left it. Its dot decides all its content.
+type Sibling struct {
+	Write
+	base    base
+	tallies []tally // sorted by origin; empty unless the write is an increment
+}
+
+// A base is the last Set or Del under a sibling. The zero base is "never set".
+type base struct {
+	dot    frontier.Dot
+	stamp  int64
+	value  []byte
+	exists bool
+}
+
+// A tally is all the increments that one origin has made on one base. An origin
+// sees its own increments, so the tally with the greater count includes the other.
+type tally struct {
+	origin frontier.Origin
+	count  uint64
+	sum    wide
+}
+
+// CompareDots orders dots by origin, then by sequence number.
+func CompareDots(a, b frontier.Dot) int {
+	return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Seq, b.Seq))
+}
+
+// compare is the merge rule: the greater base wins.
+func (a *base) compare(b *base) int {
+	return cmp.Or(cmp.Compare(a.stamp, b.stamp), CompareDots(a.dot, b.dot))
+}
+
+// Clone is a copy of s that shares no memory with it.
+func (s Sibling) Clone() Sibling {
+	s.base.value, s.tallies = bytes.Clone(s.base.value), slices.Clone(s.tallies)
+	return s
+}
+
+// value is what a read of s gives. A counter's text is appended to buf.
+func (s *Sibling) value(buf []byte) ([]byte, bool) {
+	if len(s.tallies) == 0 {
+		return s.base.value, s.base.exists
+	}
+	start, _ := ParseInt(s.base.value) // a deleted base counts from 0
+	total := wide{low: start}
+	for _, t := range s.tallies {
+		total = total.plus(t.sum)
+	}
+	return total.appendText(buf), true
+}
+
+func (s *Sibling) version() string {
+	var count uint64
+	for _, t := range s.tallies {
+		count += t.count
+	}
+	return fmt.Sprintf("%016x-%016x-%016x-%016x", s.base.stamp, uint64(s.base.dot.Origin), s.base.dot.Seq, count)
+}
+
+// group folds siblings that share a base into one, under the latest of their
+// writes, and sorts the groups from the winner down.
+func group(siblings []Sibling) []Sibling {
+	if len(siblings) < 2 {
+		return siblings
+	}
+	sorted := slices.Clone(siblings)
+	slices.SortFunc(sorted, func(a, b Sibling) int {
+		return cmp.Or(b.base.compare(&a.base), cmp.Compare(b.Stamp, a.Stamp), CompareDots(b.Dot, a.Dot))
+	})
+	groups := sorted[:1]
+	for _, s := range sorted[1:] {
+		if last := &groups[len(groups)-1]; last.base.compare(&s.base) == 0 {
+			last.tallies = mergeTallies(last.tallies, s.tallies)
+		} else {
+			groups = append(groups, s)
+		}
+	}
+	return groups
+}
+
+func mergeTallies(a, b []tally) []tally {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(a, b tally) int {
+		return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(b.count, a.count))
+	})
+	return slices.CompactFunc(all, func(a, b tally) bool { return a.origin == b.origin })
+}
+
+// A Conflict is a value that lost to a write which had not seen it.
+type Conflict struct {
+	Value   []byte // nil only if Deleted
+	Deleted bool
+	Version string
+	Stamp   int64 // for a counter, Stamp and Writer are its last increment's
+	Writer  Writer
+}
+
+// Conflicts lists the losers of s together with those archived from it, one for
+// each base, the greatest version first. Archiving a loser does not change the list.
+func (s State) Conflicts(archived []Sibling) []Conflict {
+	winner := s.winner()
+	var conflicts []Conflict
+	for _, g := range group(slices.Concat(s.siblings, archived)) {
+		// In the middle of a merge, history may arrive before the write that beat it.
+		if g.base.compare(&winner.base) >= 0 {
+			continue
+		}
+		c := Conflict{Deleted: true, Version: g.version(), Stamp: g.Stamp, Writer: g.Writer}
+		if value, ok := g.value(nil); ok {
+			c.Value, c.Deleted = append([]byte{}, value...), false
+		}
+		conflicts = append(conflicts, c)
+	}
+	return conflicts
+}

@@ -1,0 +1,221 @@
+// Package record defines a key's state, how commands change it, how two states
+// merge, and the batches in which states travel.
+//
+// A state is a multi-value register. Its context holds, for each origin, the last
+// dot that wrote the key. Its siblings are the writes that no other write has seen.
+// Every write of an origin sees that origin's earlier ones, so an origin has at most
+// one sibling, and its dot is the one in the context. Per origin, then, states form
+// a chain: 1 live, 1 replaced, 2 live, 2 replaced, and so on. Join takes the
+// further of each pair, which makes it commutative, associative and idempotent.
+//
+// Join never picks a winner and never adds. Both happen on reading.
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"atoll/internal/frontier"
+)
+
+// A State is all that is known of one key. It is never changed in place.
+// The zero State is a key that was never written.
+type State struct {
+	context  []frontier.Dot // sorted by origin, one for each
+	siblings []Sibling      // sorted by origin; each dot is in context
+}
+
+// IsZero reports whether the key was never written.
+func (s State) IsZero() bool { return len(s.context) == 0 }
+
+// Within reports whether f holds every write that s has seen. A node that holds
+// f then has nothing to learn from s.
+func (s State) Within(f frontier.Frontier) bool {
+	for _, d := range s.context {
+		if !f.Has(d) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s State) hasSeen(d frontier.Dot) bool {
+	i, _ := slices.BinarySearchFunc(s.context, d, CompareDots)
+	return i < len(s.context) && s.context[i].Origin == d.Origin
+}
+
+func (s State) hasSibling(d frontier.Dot) bool {
+	for i := range s.siblings {
+		if s.siblings[i].Dot == d {
+			return true
+		}
+	}
+	return false
+}
+
+func (s State) hasReplaced(d frontier.Dot) bool { return s.hasSeen(d) && !s.hasSibling(d) }
+
+// Covers reports whether joining t to s would leave s as it is.
+func (s State) Covers(t State) bool {
+	mine := s.context
+	for _, d := range t.context {
+		for len(mine) > 0 && mine[0].Origin < d.Origin {
+			mine = mine[1:]
+		}
+		if len(mine) == 0 || mine[0].Origin != d.Origin || mine[0].Seq < d.Seq {
+			return false
+		}
+		if mine[0].Seq == d.Seq && s.hasSibling(d) && !t.hasSibling(d) {
+			return false
+		}
+	}
+	return true
+}
+
+// Join is the state that has seen all that a or b has. It allocates only if
+// each knows something that the other does not.
+func Join(a, b State) State {
+	if a.Covers(b) {
+		return a
+	}
+	if b.Covers(a) {
+		return b
+	}
+	var siblings []Sibling
+	for _, s := range a.siblings {
+		if !b.hasReplaced(s.Dot) {
+			siblings = append(siblings, s)
+		}
+	}
+	for _, s := range b.siblings {
+		if !a.hasSeen(s.Dot) {
+			siblings = append(siblings, s)
+		}
+	}
+	slices.SortFunc(siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
+	return State{mergeContexts(a.context, b.context), siblings}
+}
+
+func mergeContexts(a, b []frontier.Dot) []frontier.Dot {
+	all := append(append(make([]frontier.Dot, 0, len(a)+len(b)), a...), b...)
+	slices.SortFunc(all, func(a, b frontier.Dot) int {
+		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(b.Seq, a.Seq))
+	})
+	return slices.CompactFunc(all, func(a, b frontier.Dot) bool { return a.Origin == b.Origin })
+}
+
+var neverWritten Sibling
+
+// winner is the group of siblings that a read shows. Do not change it.
+func (s State) winner() *Sibling {
+	if len(s.siblings) == 0 {
+		return &neverWritten
+	}
+	return &group(s.siblings)[0]
+}
+
+// Value is what a read gives. It points into s, or, for a counter, is text
+// appended to buf, which must be empty and may be nil.
+func (s State) Value(buf []byte) (value []byte, ok bool) { return s.winner().value(buf) }
+
+// Version is text that sorts in the order in which a key may move. Neither Apply
+// nor Join lowers it. It is empty for a key that was never written.
+func (s State) Version() string {
+	if len(s.siblings) == 0 {
+		return ""
+	}
+	return s.winner().version()
+}
+
+// Stamp is the latest stamp in s.
+func (s State) Stamp() int64 {
+	var stamp int64
+	for i := range s.siblings {
+		stamp = max(stamp, s.siblings[i].Stamp)
+	}
+	return stamp
+}
+
+// Apply runs op as the write w, whose dot must be later than any of its origin in
+// s. The write replaces every sibling; hidden are the losers among them, which the
+// caller must archive with it. Unless the status is Applied, next is s.
+// The new state keeps op.Value, so the caller must not change it.
+func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
+	winner := s.winner()
+	old, existed := winner.value(nil)
+	r.Existed = existed
+	if op.WantOld && existed {
+		r.Old = append([]byte{}, old...)
+	}
+	if !op.allowed(old, existed) {
+		r.Status = Skipped
+		return s, nil, r
+	}
+
+	w.Stamp = max(w.Stamp, s.Stamp())
+	var written Sibling
+	if op.Kind == Incr {
+		if r.Number, r.Status = add(old, existed, op.Delta); r.Status != Applied {
+			return s, nil, r
+		}
+		written = winner.incremented(op.Delta, w)
+	} else {
+		written = winner.overwritten(op, w)
+	}
+	for _, sibling := range s.siblings {
+		if sibling.base.compare(&winner.base) != 0 {
+			hidden = append(hidden, sibling)
+		}
+	}
+	return State{mergeContexts(s.context, []frontier.Dot{w.Dot}), []Sibling{written}}, hidden, r
+}
+
+func (op Op) allowed(old []byte, existed bool) bool {
+	switch {
+	case !existed:
+		return op.Kind != Del && (op.Cond == Always || op.Cond == IfAbsent)
+	case op.Cond == IfEqual:
+		return bytes.Equal(old, op.Match)
+	}
+	return op.Cond != IfAbsent
+}
+
+func add(old []byte, existed bool, delta int64) (int64, Status) {
+	n, ok := ParseInt(old)
+	if existed && !ok {
+		return 0, NotInteger
+	}
+	sum := wide{low: n}.plus(wide{low: delta})
+	if sum.wraps != 0 {
+		return 0, Overflow
+	}
+	return sum.low, Applied
+}
+
+func (s *Sibling) incremented(delta int64, w Write) Sibling {
+	own := tally{origin: w.Dot.Origin}
+	for _, t := range s.tallies {
+		if t.origin == own.origin {
+			own = t
+		}
+	}
+	own.count++
+	own.sum = own.sum.plus(wide{low: delta})
+	return Sibling{w, s.base, mergeTallies(s.tallies, []tally{own})}
+}
+
+func (s *Sibling) overwritten(op Op, w Write) Sibling {
+	next := base{dot: w.Dot, stamp: w.Stamp}
+	if op.Kind == Set {
+		next.value, next.exists = op.Value, true
+	}
+	// The stamp steps only if the dot does not already put the new base ahead. A step
+	// on every write would run a busy key's stamp ahead of the clock, and the busier
+	// island would win a merge in place of the later one.
+	if next.compare(&s.base) <= 0 {
+		next.stamp++
+		w.Stamp++
+	}
+	return Sibling{Write: w, base: next}
+}

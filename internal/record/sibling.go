@@ -63,6 +63,9 @@ func (s Sibling) Clone() Sibling {
 	return s
 }
 
+// Size is the memory that s points to.
+func (s *Sibling) Size() int { return len(s.base.value) + 32*len(s.tallies) }
+
 // value is what a read of s gives. A counter's text is appended to buf.
 func (s *Sibling) value(buf []byte) ([]byte, bool) {
 	if len(s.tallies) == 0 {

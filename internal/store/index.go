@@ -1,0 +1,139 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+const (
+	bucketSlots = 12
+	maxBuckets  = 256 // in a table, so a split rehashes under 2,800 keys
+)
+
+// An index finds a key's cell by its hash. The top bits of the hash choose a table,
+// the next a bucket, and the low seven are a tag. A full table splits alone, so
+// growth never pauses for long. Keys are never removed: a deleted key keeps its state.
+type index struct {
+	directory []*table // has 1<<depth entries; a table of lesser depth fills several
+	depth     uint8
+	buckets   int
+	tables    uint64 // ever made
+}
+
+type table struct {
+	buckets []bucket // a power of two of them
+	room    int      // keys that it can still take
+	depth   uint8
+}
+
+// A bucket is one cache line. A key whose bucket is full goes in the next.
+type bucket struct {
+	tags   [15]byte // 0 where there is no key
+	used   uint8
+	places [bucketSlots]place
+}
+
+func tagOf(hash uint64) byte { return byte(hash) | 0x80 }
+
+// matches has bit i set if slot i has the tag.
+func (b *bucket) matches(tag byte) uint {
+	const ones, low7 = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f
+	equalBytes := func(word uint64) uint {
+		x := word ^ ones*uint64(tag)
+		zero := ^((x&low7 + low7) | x | low7)
+		return uint(zero >> 7 * 0x0102040810204080 >> 56)
+	}
+	return equalBytes(binary.LittleEndian.Uint64(b.tags[:])) | equalBytes(uint64(binary.LittleEndian.Uint32(b.tags[8:])))<<8
+}
+
+func (x *index) tableFor(hash uint64) *table { return x.directory[hash>>(64-x.depth)] }
+
+// bucket is the one that is probe steps past the hash's own.
+func (t *table) bucket(hash uint64, probe int) *bucket {
+	return &t.buckets[(int(hash>>8)+probe)&(len(t.buckets)-1)]
+}
+
+// find returns the slot, among those that may belong to hash, that is accepts, or nil.
+func (x *index) find(hash uint64, is func(place) bool) *place {
+	if x.directory == nil {
+		return nil
+	}
+	t := x.tableFor(hash)
+	for probe := 0; ; probe++ {
+		b := t.bucket(hash, probe)
+		for m := b.matches(tagOf(hash)); m != 0; m &= m - 1 {
+			if slot := &b.places[bits.TrailingZeros(m)]; is(*slot) {
+				return slot
+			}
+		}
+		if b.used < bucketSlots {
+			return nil
+		}
+	}
+}
+
+// insert adds a key that is not there. hashAt gives the hash of any key that is.
+func (x *index) insert(hash uint64, at place, hashAt func(place) uint64) {
+	if x.directory == nil {
+		x.directory = []*table{x.newTable(1, 0)}
+	}
+	for x.tableFor(hash).room <= 0 {
+		x.grow(hash, hashAt)
+	}
+	x.tableFor(hash).put(hash, at)
+}
+
+func (t *table) put(hash uint64, at place) {
+	for probe := 0; ; probe++ {
+		if b := t.bucket(hash, probe); b.used < bucketSlots {
+			b.tags[b.used], b.places[b.used] = tagOf(hash), at
+			b.used++
+			t.room--
+			return
+		}
+	}
+}
+
+func (x *index) newTable(buckets int, depth uint8) *table {
+	// Tables fill at the same pace. Limits spread from 60% to 90% keep them from
+	// all splitting within the same few batches.
+	x.tables++
+	percent := 60 + int(x.tables*19%31)
+	x.buckets += buckets
+	return &table{make([]bucket, buckets), buckets * bucketSlots * percent / 100, depth}
+}
+
+// grow doubles the table of hash, or splits it if it is at full size.
+func (x *index) grow(hash uint64, hashAt func(place) uint64) {
+	old := x.tableFor(hash)
+	x.buckets -= len(old.buckets)
+	if len(old.buckets) < maxBuckets {
+		x.directory[0] = x.newTable(2*len(old.buckets), 0) // only the first table is ever small
+	} else {
+		x.split(hash, old.depth+1)
+	}
+	for i := range old.buckets {
+		b := &old.buckets[i]
+		for _, at := range b.places[:b.used] {
+			h := hashAt(at)
+			x.tableFor(h).put(h, at)
+		}
+	}
+}
+
+// split puts two empty tables of the given depth in place of the table of hash.
+func (x *index) split(hash uint64, depth uint8) {
+	if depth > x.depth {
+		doubled := make([]*table, 2*len(x.directory))
+		for i := range doubled {
+			doubled[i] = x.directory[i/2]
+		}
+		x.directory, x.depth = doubled, depth
+	}
+	half := 1 << (x.depth - depth)
+	first := int(hash>>(64-x.depth)) &^ (2*half - 1)
+	low, high := x.newTable(maxBuckets, depth), x.newTable(maxBuckets, depth)
+	for i := range half {
+		x.directory[first+i], x.directory[first+half+i] = low, high
+	}
+}

@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+
+	"atoll/internal/record"
+	"atoll/internal/wire"
+)
+
+// states holds every key's state, each in one cell of the arena:
+//
+//	row number (4 bytes), key length, key, value length + 1 (0 if none), value, state
+//
+// The value is what a read gives, so Get decodes no state; the state refers to it
+// and does not repeat it. Rows list the keys in the order of their first writes.
+// That order is stable and owes nothing to the hash, which can so have a secret seed.
+type states struct {
+	seed  maphash.Seed
+	index index
+	arena arena
+	rows  list[row]
+
+	coder    record.Coder // its Origins serve every cell
+	baseline int64        // cells hold stamps as distances from this, the first one seen
+	encoded  []byte
+	number   [20]byte // room for a counter's text
+
+	live int // keys that have a value
+	sum  fingerprint
+}
+
+type row struct {
+	at      place
+	changed generation
+}
+
+// A cell is the bytes of one key, and perhaps some slack after them.
+type cell []byte
+
+func (c cell) row() int { return int(binary.LittleEndian.Uint32(c)) }
+
+func (c cell) key() (key, rest []byte) {
+	n, rest := cutLength(c[4:])
+	return rest[:n], rest[n:]
+}
+
+// cutValue splits what follows a cell's key.
+func cutValue(b []byte) (value []byte, ok bool, state []byte) {
+	n, rest := cutLength(b)
+	if n == 0 {
+		return nil, false, rest
+	}
+	return rest[: n-1 : n-1], true, rest[n-1:]
+}
+
+func cutLength(b []byte) (int, []byte) {
+	if b[0] < 0x80 {
+		return int(b[0]), b[1:]
+	}
+	n, size := binary.Uvarint(b)
+	return int(n), b[size:]
+}
+
+func (t *states) cell(at place) cell     { return t.arena.cell(at) }
+func (t *states) hash(key []byte) uint64 { return maphash.Bytes(t.seed, key) }
+
+func (t *states) hashAt(at place) uint64 {
+	key, _ := t.cell(at).key()
+	return t.hash(key)
+}
+
+// find returns the index's slot for key and what follows the key in its cell, or nils.
+func (t *states) find(hash uint64, key []byte) (slot *place, rest []byte) {
+	slot = t.index.find(hash, func(at place) bool {
+		held, after := t.cell(at).key()
+		if !bytes.Equal(held, key) {
+			return false
+		}
+		rest = after
+		return true
+	})
+	return slot, rest
+}
+
+// value points into the arena.
+func (t *states) value(key []byte) (value []byte, ok bool) {
+	if _, rest := t.find(t.hash(key), key); rest != nil {
+		value, ok, _ = cutValue(rest)
+	}
+	return value, ok
+}
+
+// state shares no memory with the store.
+func (t *states) state(key []byte) record.State {
+	_, rest := t.find(t.hash(key), key)
+	if rest == nil {
+		return record.State{}
+	}
+	s, _ := t.decode(&record.Coder{Origins: t.coder.Origins}, bytes.Clone(rest))
+	return s
+}
+
+// decode reads what follows a cell's key, recycling c, which must have the store's origins.
+func (t *states) decode(c *record.Coder, rest []byte) (s record.State, exists bool) {
+	c.Recycle()
+	c.Known, exists, rest = cutValue(rest)
+	c.Stamp = t.baseline
+	r := wire.NewReader(rest)
+	s = c.ReadState(r)
+	if r.Err() != nil {
+		panic("store: a key's state is damaged in memory")
+	}
+	return s, exists
+}
+
+// encode is the cell for s. It is valid until the next call.
+func (t *states) encode(row int, key []byte, s record.State) (c cell, exists bool) {
+	b := wire.AppendBytes(binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(row)), key)
+	value, exists := s.Value(t.number[:0])
+	if exists {
+		b = append(wire.AppendUint(b, uint64(len(value))+1), value...)
+	} else {
+		b = append(b, 0)
+	}
+	t.coder.Known, t.coder.Stamp = value, t.baseline
+	t.encoded = t.coder.AppendState(b, s)
+	return t.encoded, exists
+}
+
+// join merges s into the state of key, whose hash is given.
+func (t *states) join(hash uint64, key []byte, s record.State, now generation) {
+	if s.IsZero() {
+		return
+	}
+	slot, rest := t.find(hash, key)
+	if slot == nil {
+		t.insert(hash, key, s, now)
+		return
+	}
+	old, existed := t.decode(&t.coder, rest)
+	if old.Covers(s) {
+		return
+	}
+	s = record.Join(s, old)
+
+	// Both states may point into the cell, so read them before it changes.
+	digest := record.DigestOf(key)
+	t.sum.remove(digest.WithState(old))
+	t.sum.add(digest.WithState(s))
+	held := t.cell(*slot)
+	next, exists := t.encode(held.row(), key, s)
+	t.live += count(exists) - count(existed)
+
+	// Some slack saves moving a key each time that its value's length wavers.
+	if slack := len(held) - len(next); slack >= 0 && slack <= max(len(held)/4, 8) {
+		copy(held, next)
+		t.rows.at(next.row()).changed = now
+		return
+	}
+	hole := *slot
+	*slot = t.put(next, now)
+	t.free(hole)
+}
+
+func (t *states) insert(hash uint64, key []byte, s record.State, now generation) {
+	if t.rows.len == 0 {
+		t.baseline = s.Stamp()
+	}
+	c, exists := t.encode(t.rows.add(row{}), key, s)
+	t.index.insert(hash, t.put(c, now), t.hashAt)
+	t.live += count(exists)
+	t.sum.add(record.DigestOf(key).WithState(s))
+}
+
+// put copies c to a new place, and points its row there.
+func (t *states) put(c cell, now generation) place {
+	at := t.arena.allocate(len(c))
+	copy(t.cell(at), c)
+	*t.rows.at(c.row()) = row{at, now}
+	return at
+}
+
+func (t *states) free(hole place) {
+	if from := t.arena.free(hole); from != hole {
+		t.rows.at(t.cell(hole).row()).at = hole
+		*t.index.find(t.hashAt(hole), func(at place) bool { return at == from }) = hole
+	}
+}
+
+func (t *states) bytes() int64 {
+	return t.arena.bytes + int64(t.index.buckets)*64 + int64(t.rows.len)*8
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

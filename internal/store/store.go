@@ -1,0 +1,117 @@
+// Package store holds every key's state and conflict history in memory.
+//
+// A store changes only by joins, so it is the same whatever the order in which
+// batches and chunks reach it, and however often each does. It is safe for
+// concurrent use. Long jobs give up the lock between short turns.
+package store
+
+import (
+	"hash/maphash"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// A Store is the join of all that was applied to it or imported.
+type Store struct {
+	mu      stripedLock // guards all below
+	states  states
+	history history
+	marks   marks
+	batches record.Coder // memory for the entries that Apply is reading
+}
+
+// New returns an empty store.
+func New() *Store {
+	return &Store{mu: newStripedLock(), states: states{seed: maphash.MakeSeed()}}
+}
+
+// Get appends the value of key to dst. If there is none, it returns dst and false.
+func (s *Store) Get(dst, key []byte) (value []byte, ok bool) {
+	stripe := s.mu.read()
+	value, ok = s.states.value(key)
+	dst = append(dst, value...)
+	stripe.RUnlock()
+	return dst, ok
+}
+
+// GetMany reads keys in order, and sees a batch whole or not at all. It calls
+// each under the lock: each must copy what it keeps, and must not block or use the store.
+func (s *Store) GetMany(keys [][]byte, each func(value []byte, ok bool)) {
+	defer s.mu.read().RUnlock()
+	for _, key := range keys {
+		each(s.states.value(key))
+	}
+}
+
+// State is a copy of the state of key.
+func (s *Store) State(key []byte) record.State {
+	defer s.mu.read().RUnlock()
+	return s.states.state(key)
+}
+
+// Info is all that a client can learn of a key.
+type Info struct {
+	Value     []byte // nil unless Exists
+	Exists    bool
+	Version   string            // empty if the key was never written
+	Conflicts []record.Conflict // the greatest version first
+}
+
+// Inspect reads a key's value, version and conflicts at one instant.
+func (s *Store) Inspect(key []byte) Info {
+	stripe := s.mu.read()
+	state, archived := s.states.state(key), s.history.of(key)
+	stripe.RUnlock()
+	info := Info{Version: state.Version(), Conflicts: state.Conflicts(archived)}
+	info.Value, info.Exists = state.Value(nil)
+	return info
+}
+
+// Apply joins the entries of b. Readers see all of them or none, so it holds
+// the lock for the whole batch.
+func (s *Store) Apply(b record.Batch) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	b.Walk(&s.batches, func(e record.Entry) bool {
+		s.joinLocked(&e)
+		s.batches.Recycle()
+		return true
+	})
+}
+
+func (s *Store) joinLocked(e *record.Entry) {
+	s.states.join(s.states.hash(e.Key), e.Key, e.State, s.marks.now)
+	for i := range e.Hidden {
+		s.history.add(e.Key, &e.Hidden[i], e.Dot, s.marks.now)
+	}
+}
+
+// Mark notes that all in the store so far came from records in seen. An Export to
+// a holder of seen then skips, unread, every key that has not changed since.
+func (s *Store) Mark(seen frontier.Frontier) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	s.marks.add(seen)
+}
+
+// Stats are a store's totals.
+type Stats struct {
+	Keys        int      // that have a value
+	Tombstones  int      // deleted keys
+	History     int      // archived losers
+	Bytes       int64    // of memory, roughly; it varies a little with the hash's seed
+	Fingerprint [16]byte // equal on stores with the same states and history
+}
+
+// Stats takes constant time.
+func (s *Store) Stats() Stats {
+	defer s.mu.read().RUnlock()
+	return Stats{
+		Keys:        s.states.live,
+		Tombstones:  s.states.rows.len - s.states.live,
+		History:     s.history.len(),
+		Bytes:       s.states.bytes() + s.history.bytes,
+		Fingerprint: s.states.sum.with(s.history.sum),
+	}
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// One turn with the lock handles this many entries, or passes over this many rows.
+const entriesPerTurn, rowsPerTurn = 256, 16 << 10
+
+// Export emits, as chunks that emit may keep, all that a holder of have lacks: the
+// history entries and states that came from records outside have. It calls emit
+// without the lock, and stops at its first error.
+//
+// Export runs beside Apply. It sends everything that the store held when it began,
+// and perhaps some of what was applied since. The same calls in the same order give
+// the same chunks.
+func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) error {
+	stripe := s.mu.read()
+	x := export{store: s, have: have, since: s.marks.firstUnseen(have), emit: emit}
+	losers, rows := s.history.len(), s.states.rows.len
+	stripe.RUnlock()
+
+	// History goes first, so that a receiver never hides a loser before it has archived it.
+	if err := x.pass(losers, x.loserLocked); err != nil {
+		return err
+	}
+	if err := x.pass(rows, x.stateLocked); err != nil || x.out.empty() {
+		return err
+	}
+	return emit(x.out.finish())
+}
+
+type export struct {
+	store *Store
+	have  frontier.Frontier
+	since generation
+	emit  func([]byte) error
+	cells record.Coder
+	out   chunkWriter
+}
+
+// pass calls visit for 0 to n-1, in short turns. visit reports whether it had work to do.
+func (x *export) pass(n int, visit func(i int) bool) error {
+	for i := 0; i < n; {
+		stripe := x.store.mu.read()
+		x.cells.Origins = x.store.states.coder.Origins
+		for end, work := min(n, i+rowsPerTurn), 0; i < end && work < entriesPerTurn && !x.out.full(); i++ {
+			work += count(visit(i))
+		}
+		stripe.RUnlock()
+		if x.out.full() {
+			if err := x.emit(x.out.finish()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *export) loserLocked(i int) bool {
+	e := x.store.history.at(i)
+	if e.changed < x.since {
+		return false
+	}
+	if !x.have.Has(e.by) {
+		x.out.add(record.Entry{Dot: e.by, Key: []byte(e.key), Hidden: []record.Sibling{e.loser}})
+	}
+	return true
+}
+
+func (x *export) stateLocked(i int) bool {
+	t := &x.store.states
+	row := t.rows.at(i)
+	if row.changed < x.since {
+		return false
+	}
+	key, rest := t.cell(row.at).key()
+	if state, _ := t.decode(&x.cells, rest); !state.Within(x.have) {
+		x.out.add(record.Entry{Key: key, State: state})
+	}
+	return true
+}
+
+// Pack returns chunks whose Import has the same effect as applying batches.
+func Pack(batches []record.Batch) [][]byte {
+	var (
+		chunks [][]byte
+		in     record.Coder
+		out    chunkWriter
+	)
+	for _, b := range batches {
+		b.Walk(&in, func(e record.Entry) bool {
+			if !isNoOp(&e) {
+				out.add(e)
+			}
+			if out.full() {
+				chunks = append(chunks, out.finish())
+			}
+			in.Recycle()
+			return true
+		})
+	}
+	if !out.empty() {
+		chunks = append(chunks, out.finish())
+	}
+	return chunks
+}
+
+// Import joins a chunk from Export or Pack. A malformed chunk changes nothing.
+func (s *Store) Import(chunk []byte) error {
+	return readChunk(chunk, func(entries []record.Entry) {
+		for turn := range slices.Chunk(entries, entriesPerTurn) {
+			s.mu.lock()
+			for i := range turn {
+				s.joinLocked(&turn[i])
+			}
+			s.mu.unlock()
+		}
+	})
+}
+
+// CheckChunk returns the error that Import would, and changes no store.
+func CheckChunk(chunk []byte) error { return readChunk(chunk, func([]record.Entry) {}) }
+
+func readChunk(chunk []byte, use func([]record.Entry)) error {
+	c := chunkReaders.Get().(*chunkReader)
+	defer chunkReaders.Put(c)
+	entries, err := c.read(chunk)
+	if err != nil {
+		return fmt.Errorf("chunk: %w", err)
+	}
+	use(entries)
+	return nil
+}

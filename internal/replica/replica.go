@@ -1,9 +1,16 @@
-// Package replica is a node's durable copy of the store.
+// Package replica is a node's durable copy of the store. One goroutine, the
+// loop, drives it; whatever blocks or takes long goes through a Runner.
+//
+// A record moves through three frontiers. It is Accepted once it is on its way
+// to disk, Seen once it is durable and about to be shown, and Held once it is
+// joined into the store. The store always lies between the joins of Held and
+// Seen, which differ only during a join or after damage.
 package replica
 
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"atoll/internal/disk"
@@ -12,54 +19,153 @@ import (
 	"atoll/internal/store"
 )
 
-// A Lane is a queue of jobs that run one at a time, in order.
+// A Lane is a queue of jobs. A replica gives each lane one job at a time.
 type Lane int
 
-// The lanes.
 const (
+	// LogLane appends to the log. Writes wait for it.
 	LogLane Lane = iota
+	// FileLane writes the meta file and parcels.
 	FileLane
+	// BulkLane builds and joins parcels, and writes checkpoints.
 	BulkLane
+	// Lanes is the number of lanes.
 	Lanes = 3
 )
 
-// A Runner runs job off the loop, then done on it.
+// A Runner runs job off the loop, and afterwards done on the loop, though
+// never from inside Run.
 type Runner interface {
 	Run(lane Lane, job func(), done func(now time.Duration))
 }
 
-// A Parcel adds exactly Gives to a holder of Requires.
-type Parcel struct {
-	Requires, Gives frontier.Frontier
-	Chunks          [][]byte
-}
-
 // Config is what Open needs.
 type Config struct {
-	FS              disk.FS
-	Mesh, Node      string
-	Runner          Runner
-	Log             *slog.Logger
+	FS         disk.FS
+	Mesh, Node string
+	Runner     Runner
+	Log        *slog.Logger // may be nil
+	// CheckpointBytes is the least that logs and parcels hold before a
+	// checkpoint replaces them. 0 means DefaultCheckpointBytes.
 	CheckpointBytes int64
-	Applied         func(now time.Duration, b record.Batch)
+	// Applied is called once b is synced, joined and in Held, in the order of
+	// Add. It may be nil, and may call the replica.
+	Applied func(now time.Duration, b record.Batch)
 }
 
-// A Replica is the durable copy. Only its signatures exist so far.
-type Replica struct{}
+const (
+	markEvery = time.Second
+	idleWait  = time.Minute
+)
 
-func Open(Config) (*Replica, error)                                                          { return nil, errors.ErrUnsupported }
-func Found(fs disk.FS, mesh, node string, meta []byte) error                                 { return errors.ErrUnsupported }
-func (*Replica) Damaged() bool                                                               { return false }
-func (*Replica) Store() *store.Store                                                         { return nil }
-func (*Replica) Held() frontier.Frontier                                                     { return nil }
-func (*Replica) Seen() frontier.Frontier                                                     { return nil }
-func (*Replica) Accepted() frontier.Frontier                                                 { return nil }
-func (*Replica) Add(now time.Duration, b record.Batch, urgent bool) bool                     { return false }
-func (*Replica) Hold(now time.Duration, b record.Batch, synced func(now time.Duration))      {}
-func (*Replica) Tail() []record.Batch                                                        { return nil }
-func (*Replica) AddParcel(now time.Duration, p Parcel) bool                                  { return false }
-func (*Replica) BuildParcel(have frontier.Frontier, built func(now time.Duration, p Parcel)) {}
-func (*Replica) Meta() []byte                                                                { return nil }
-func (*Replica) SaveMeta(meta []byte)                                                        {}
-func (*Replica) Healthy() bool                                                               { return false }
-func (*Replica) Step(now time.Duration) (next time.Duration)                                 { return now }
+// A Replica is the store and its files. Store, Held and Seen may be called
+// from any goroutine, and all else only on the loop.
+type Replica struct {
+	cfg    Config
+	folder disk.Folder
+	store  *store.Store
+
+	held, seen sharedFrontier
+	accepted   frontier.Frontier
+	damaged    bool
+
+	lanes      [Lanes]lane
+	log        logState
+	tail       tail
+	files      fileState
+	parcels    parcelState
+	checkpoint checkpointState
+
+	unmarked bool // the store has changed since its last mark
+	markAt   time.Duration
+	now      time.Duration // of the last Step
+}
+
+type sharedFrontier struct {
+	value atomic.Pointer[frontier.Frontier]
+}
+
+func (s *sharedFrontier) get() frontier.Frontier  { return *s.value.Load() }
+func (s *sharedFrontier) set(f frontier.Frontier) { s.value.Store(&f) }
+
+// Store is the data. Only the replica may change it.
+func (r *Replica) Store() *store.Store { return r.store }
+
+// Held is what is durable and joined into the store.
+func (r *Replica) Held() frontier.Frontier { return r.held.get() }
+
+// Seen is an upper bound of what the store shows. It grows before the store
+// does, and only by records that are durable.
+func (r *Replica) Seen() frontier.Frontier { return r.seen.get() }
+
+// Accepted is Held, and the batches and parcels on their way to it. It shrinks
+// when a parcel is malformed or cannot be written. Batches are never dropped.
+func (r *Replica) Accepted() frontier.Frontier { return r.accepted }
+
+// Damaged reports whether Open lost more than a torn, never-synced end of a log.
+func (r *Replica) Damaged() bool { return r.damaged }
+
+// Healthy is false while writes fail, one has hung for over a second, or the
+// tail is full. The replica retries by itself.
+func (r *Replica) Healthy() bool {
+	return !r.log.retry.failing() && !r.files.retry.failing() && !r.tail.full() &&
+		!r.lanes[LogLane].hung() && !r.lanes[FileLane].hung()
+}
+
+// Step starts the work that is due. Call it after every burst of events, and
+// again by the time that it returns.
+func (r *Replica) Step(now time.Duration) (next time.Duration) {
+	r.now = now
+	next = min(r.planCheckpoint(now), r.stepLog(now), r.stepFiles(now), r.stepMark(now))
+	r.stepBulk()
+	return min(next, r.lanes[LogLane].watch(now), r.lanes[FileLane].watch(now))
+}
+
+func (r *Replica) stepMark(now time.Duration) (next time.Duration) {
+	if r.unmarked && now >= r.markAt {
+		r.store.Mark(r.Seen())
+		r.unmarked, r.markAt = false, now+markEvery
+	}
+	if r.unmarked {
+		return r.markAt
+	}
+	return now + idleWait
+}
+
+// stepBulk gives the bulk lane its next job. Merges come before a checkpoint,
+// unless they have starved it.
+func (r *Replica) stepBulk() {
+	switch {
+	case r.lanes[BulkLane].busy:
+	case r.parcels.unpacked != nil:
+		r.finishParcel()
+	case r.checkpoint.phase == rotated && r.checkpoint.overdue():
+		r.writeCheckpoint()
+	case r.canJoin():
+		r.joinParcel()
+	case len(r.parcels.orders) > 0:
+		r.buildParcel()
+	case r.checkpoint.phase == rotated:
+		r.writeCheckpoint()
+	}
+}
+
+// willShow must come before the store takes in the durable records of f.
+func (r *Replica) willShow(f frontier.Frontier) { r.seen.set(r.Seen().Union(f)) }
+
+// didShow must follow.
+func (r *Replica) didShow(f frontier.Frontier) {
+	r.held.set(r.Held().Union(f))
+	r.tail.forget(r.Held())
+	r.unmarked = true
+}
+
+// Close saves the latest meta and releases the log. The Runner must have
+// stopped, with no job running. Closing the FS is left to its owner.
+func (r *Replica) Close() error {
+	var err error
+	if r.files.metaSaved != r.files.metaVersion {
+		err = r.folder.WriteMeta(r.files.meta)
+	}
+	return errors.Join(err, r.log.file.close())
+}

@@ -1,0 +1,158 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A Kind is a sort of file.
+type Kind string
+
+// Files of every kind but Meta are numbered from 1. Checkpoint n holds all
+// that the logs before log n do, apart from the tail.
+const (
+	Meta       Kind = "meta"
+	Log        Kind = "log"
+	Parcel     Kind = "parcel"
+	Checkpoint Kind = "checkpoint"
+)
+
+var kinds = []Kind{Meta, Log, Parcel, Checkpoint}
+
+// A Name names one file.
+type Name struct {
+	Kind   Kind
+	Number uint64
+}
+
+func (n Name) String() string {
+	if n.Kind == Meta {
+		return string(Meta)
+	}
+	return fmt.Sprintf("%s-%010d", n.Kind, n.Number)
+}
+
+func parseName(text string) (Name, bool) {
+	kind, digits, _ := strings.Cut(text, "-")
+	number, _ := strconv.ParseUint(digits, 10, 62)
+	name := Name{Kind(kind), number}
+	return name, slices.Contains(kinds, name.Kind) && name.String() == text
+}
+
+// draft is where a file is written until it is whole.
+func (k Kind) draft() string { return string(k) + ".tmp" }
+
+// A Folder is the files of one node of one mesh. It leaves other files alone.
+// Files of different kinds may be written at once.
+type Folder struct {
+	FS         FS
+	Mesh, Node string
+}
+
+// Files returns the numbers of the files of each kind, in order.
+func (f Folder) Files() (map[Kind][]uint64, error) {
+	all, err := f.FS.List()
+	files := map[Kind][]uint64{}
+	for _, text := range all {
+		if name, ok := parseName(text); ok {
+			files[name.Kind] = append(files[name.Kind], name.Number)
+		}
+	}
+	for _, numbers := range files {
+		slices.Sort(numbers)
+	}
+	return files, err
+}
+
+// publish gives a name to what fill writes, once all of it is durable. So a
+// file that has its name and is not whole was damaged, not torn by a crash.
+func (f Folder) publish(name Name, fill func(File) error) (File, error) {
+	draft := name.Kind.draft()
+	file, err := f.FS.Create(draft)
+	if err != nil {
+		return nil, err
+	}
+	if err = fill(file); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = f.FS.Rename(draft, name.String())
+	}
+	if err == nil {
+		err = f.FS.SyncDir()
+	}
+	if err != nil {
+		file.Close()
+		_ = f.FS.Remove(draft) // frees a full disk; failing that, the next try replaces it
+		return nil, err
+	}
+	return file, nil
+}
+
+// write is publish for a file that gets nothing more.
+func (f Folder) write(name Name, fill func(File) error) error {
+	file, err := f.publish(name, fill)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func writeAt(file File, b []byte, at int64) error {
+	_, err := file.WriteAt(b, at)
+	return err
+}
+
+// WriteMeta replaces the meta file, atomically and durably.
+func (f Folder) WriteMeta(meta []byte) error {
+	return f.write(Name{Kind: Meta}, func(file File) error {
+		return writeAt(file, f.header(string(Meta), meta, 0), 0)
+	})
+}
+
+// ReadMeta returns what WriteMeta was last given.
+func (f Folder) ReadMeta() (meta []byte, err error) {
+	err = f.read(string(Meta), func(r *frameReader) (err error) {
+		meta, err = f.readHeader(r, string(Meta))
+		return err
+	})
+	return meta, err
+}
+
+// SetAside keeps a damaged file for an operator, in place of the last damaged
+// one of its kind.
+func (f Folder) SetAside(name Name) error {
+	return f.FS.Rename(name.String(), "damaged-"+string(name.Kind))
+}
+
+// RemoveDrafts removes what a crash left half written. Nothing may be being
+// written. A draft that stays does no harm but take up room.
+func (f Folder) RemoveDrafts() {
+	all, _ := f.FS.List()
+	for _, kind := range kinds {
+		if slices.Contains(all, kind.draft()) {
+			_ = f.FS.Remove(kind.draft())
+		}
+	}
+}
+
+// Sweep removes the logs and checkpoints that a durable checkpoint replaces,
+// and the parcels before firstParcel. Those among bad are set aside.
+func (f Folder) Sweep(checkpoint, firstParcel uint64, bad []Name) error {
+	files, err := f.Files()
+	for _, first := range []Name{{Log, checkpoint}, {Parcel, firstParcel}, {Checkpoint, checkpoint}} {
+		for _, number := range files[first.Kind] {
+			switch name := (Name{first.Kind, number}); {
+			case number >= first.Number:
+			case slices.Contains(bad, name):
+				err = errors.Join(err, f.SetAside(name))
+			default:
+				err = errors.Join(err, f.FS.Remove(name.String()))
+			}
+		}
+	}
+	return err
+}

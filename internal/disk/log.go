@@ -1,0 +1,164 @@
+package disk
+
+import (
+	"errors"
+	"io"
+
+	"atoll/internal/wire"
+)
+
+const (
+	// A log keeps room ahead of its end, about as much as it holds but within
+	// these limits. A sync into blocks that exist need not write the inode too.
+	minAheadBytes = 4 << 10
+	maxAheadBytes = 256 << 10
+	// Filling that room with zeros writes each block twice, which pays only
+	// while frames are small. For larger ones it is left as a hole.
+	smallFrameBytes = 8 << 10
+	// maxKeptBytes is the largest buffer that a log keeps between appends.
+	maxKeptBytes = 1 << 20
+)
+
+var zeros [maxAheadBytes]byte
+
+// An Entry is one encoded batch in a log.
+type Entry struct {
+	Tail bool // held for the host, not to be shown
+	Data []byte
+}
+
+func (e Entry) append(b []byte) []byte { return wire.AppendBytes(wire.AppendBool(b, e.Tail), e.Data) }
+
+func readEntry(r *wire.Reader) Entry { return Entry{r.Bool(), r.Bytes()} }
+
+// A LogWriter appends to one log.
+//
+// Each sync covers exactly one frame, so a crash can tear only the last, and a
+// bad frame before a good one is damage. To extend that proof to the last
+// frame, an empty one follows it once it is synced. That seal gets no sync of
+// its own, and the next frame overwrites it.
+type LogWriter struct {
+	file      File
+	salt      uint32
+	end, size int64
+	frame     []byte
+	failed    error
+}
+
+// CreateLog makes a durable, empty log, in place of any of that number.
+func (f Folder) CreateLog(number uint64) (*LogWriter, error) {
+	name := Name{Log, number}
+	header := f.header(name.String(), nil, minAheadBytes)
+	w := &LogWriter{salt: f.salt(name.String()), end: int64(len(header))}
+	w.size = w.end + minAheadBytes
+	var err error
+	w.file, err = f.publish(name, func(file File) error {
+		return writeAt(file, append(header, zeros[:minAheadBytes]...), 0)
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.seal()
+	return w, nil
+}
+
+// Append makes entries durable, all or none. After an error they may or may
+// not be, and the log takes no more: a later sync would prove nothing.
+func (w *LogWriter) Append(entries []Entry) error {
+	if w.failed == nil {
+		w.failed = w.append(entries)
+	}
+	if cap(w.frame) > maxKeptBytes {
+		w.frame = nil
+	}
+	return w.failed
+}
+
+func (w *LogWriter) append(entries []Entry) error {
+	w.frame = wire.AppendList(beginFrame(w.frame[:0]), entries, Entry.append)
+	finishFrame(w.frame, w.salt, w.end, w.size)
+	if err := writeAt(w.file, w.frame, w.end); err != nil {
+		return err
+	}
+	w.end += int64(len(w.frame))
+	if err := w.extend(len(w.frame) <= smallFrameBytes); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	w.seal()
+	return nil
+}
+
+// extend makes more room well before it is needed. So the frames in a log
+// name a size beyond the next frame, and a log that is cut short shows it.
+func (w *LogWriter) extend(fill bool) error {
+	ahead := min(max(w.end, minAheadBytes), maxAheadBytes)
+	if w.size-w.end >= ahead/2 {
+		return nil
+	}
+	from := max(w.size, w.end)
+	w.size = w.end + ahead
+	if !fill {
+		from = w.size - 1
+	}
+	return writeAt(w.file, zeros[:w.size-from], from)
+}
+
+func (w *LogWriter) seal() {
+	w.frame = beginFrame(w.frame[:0])
+	finishFrame(w.frame, w.salt, w.end, w.size)
+	_ = writeAt(w.file, w.frame, w.end) // the entries are durable without it
+}
+
+// Close releases the file.
+func (w *LogWriter) Close() error { return w.file.Close() }
+
+// ReadLog passes each readable entry to each, which may keep it, and says if
+// it is malformed. It reads on past damage, and then returns ErrDamaged. A
+// torn last frame is no error: it was never synced.
+func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
+	name := Name{Log, number}.String()
+	return f.read(name, func(r *frameReader) error {
+		_, damage := f.readHeader(r, name)
+		if damage != nil && !errors.Is(damage, ErrDamaged) {
+			return damage
+		}
+		skipped := false
+		for {
+			payload, err := r.next()
+			switch {
+			case err == errBadFrame:
+				skipped = true
+				continue
+			case err == io.EOF && r.size < r.syncedSize:
+				return damaged("cut short")
+			case err == io.EOF:
+				return damage
+			case err != nil:
+				return err
+			case skipped:
+				damage = errBadFrame
+			}
+			if len(payload) == 0 { // the seal: nothing after it was synced
+				return damage
+			}
+			if err := readEntries(payload, each); err != nil {
+				damage = damaged(err)
+			}
+		}
+	})
+}
+
+func readEntries(payload []byte, each func(Entry) error) (failed error) {
+	in := wire.NewReader(payload)
+	for n := in.Count(); n > 0 && in.Err() == nil; n-- {
+		if entry := readEntry(in); in.Err() == nil {
+			if err := each(entry); err != nil {
+				failed = err
+			}
+		}
+	}
+	return errors.Join(failed, in.Done())
+}

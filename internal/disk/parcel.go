@@ -1,0 +1,126 @@
+package disk
+
+import (
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// After its header, each frame of a parcel or checkpoint starts with one of these.
+const (
+	chunkFrame = 1
+	endFrame   = 2
+)
+
+// stepBytes is how much of a long file is written between syncs. It bounds
+// memory, and the dirty data that a log's sync can find ahead of it.
+const stepBytes = 512 << 10
+
+// A Claim says what the chunks of a parcel or checkpoint add, and to whom.
+type Claim struct{ Requires, Gives frontier.Frontier }
+
+// A Source passes chunks to emit. It returns an upper bound of the records in
+// them, which for a checkpoint taken beside live writes exceeds its claim.
+type Source func(emit func(chunk []byte) error) (seen frontier.Frontier, err error)
+
+// WriteParcel streams a parcel or checkpoint into a durable file, and returns
+// its size.
+func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, err error) {
+	w := parcelWriter{
+		salt:   f.salt(name.String()),
+		buffer: f.header(name.String(), claim.Gives.Append(claim.Requires.Append(nil)), 0),
+	}
+	err = f.write(name, func(file File) error {
+		w.file = file
+		seen, err := source(w.addChunk)
+		if err != nil {
+			return err
+		}
+		w.add(endFrame, seen.Append(nil))
+		return w.flush()
+	})
+	return w.written, err
+}
+
+type parcelWriter struct {
+	file    File
+	salt    uint32
+	written int64
+	buffer  []byte
+}
+
+func (w *parcelWriter) add(kind byte, body []byte) {
+	start := len(w.buffer)
+	w.buffer = append(append(beginFrame(w.buffer), kind), body...)
+	finishFrame(w.buffer[start:], w.salt, w.written+int64(start), 0)
+}
+
+func (w *parcelWriter) addChunk(chunk []byte) error {
+	w.add(chunkFrame, chunk)
+	if len(w.buffer) < stepBytes {
+		return nil
+	}
+	if err := w.flush(); err != nil {
+		return err
+	}
+	return w.file.Sync()
+}
+
+func (w *parcelWriter) flush() error {
+	err := writeAt(w.file, w.buffer, w.written)
+	w.written += int64(len(w.buffer))
+	w.buffer = w.buffer[:0]
+	return err
+}
+
+// A ParcelFile is what ReadParcel found.
+type ParcelFile struct {
+	Claim
+	Seen frontier.Frontier // as the Source returned it
+	Size int64
+}
+
+// ReadParcel reads a parcel or checkpoint. If want likes its claim, it passes
+// every chunk to each, which says if it is malformed. ErrDamaged may come after
+// some chunks were passed: the caller must then discard them.
+func (f Folder) ReadParcel(name Name, want func(Claim) bool, each func(chunk []byte) error) (p ParcelFile, err error) {
+	err = f.read(name.String(), func(r *frameReader) error {
+		body, err := f.readHeader(r, name.String())
+		if err != nil {
+			return err
+		}
+		in := wire.NewReader(body)
+		p.Claim, p.Size = Claim{frontier.Read(in), frontier.Read(in)}, r.size
+		if err := in.Done(); err != nil {
+			return damaged(err)
+		}
+		if want(p.Claim) {
+			p.Seen, err = readChunks(r, each)
+		}
+		return err
+	})
+	return p, err
+}
+
+func readChunks(r *frameReader, each func([]byte) error) (seen frontier.Frontier, err error) {
+	for {
+		payload, err := r.need()
+		if err != nil {
+			return nil, err
+		}
+		in := wire.NewReader(payload)
+		switch in.Byte() {
+		case chunkFrame:
+			err = each(in.Rest())
+		case endFrame:
+			seen = frontier.Read(in)
+			if err = in.Done(); err == nil {
+				return seen, nil
+			}
+		default:
+			err = wire.ErrMalformed
+		}
+		if err != nil {
+			return nil, damaged(err)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"atoll/internal/disk"
+	"atoll/internal/frontier"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// DefaultCheckpointBytes is the default of Config.CheckpointBytes.
+const DefaultCheckpointBytes = 32 << 20
+
+const (
+	// maxFiles starts a checkpoint however small the logs and parcels are.
+	// Each boot adds a log, and each costs the next boot a sync.
+	maxFiles = 128
+	// A checkpoint that fails has often just filled the disk, so its tries
+	// are far apart.
+	firstCheckpointRetry = 2 * time.Second
+	lastCheckpointRetry  = time.Minute
+)
+
+// A checkpoint goes through these phases:
+//
+//  1. The log lane starts a new log that opens with the tail. All else in the
+//     earlier logs is in Held by then.
+//  2. The bulk lane exports the store beside live writes. The file claims Held
+//     as it was at the start. It also shows some later batches, all of which
+//     are in the new log, so replay ends exact.
+//  3. The earlier logs and checkpoints go, and the parcels joined before 2.
+type phase int
+
+const (
+	resting phase = iota
+	wanted
+	rotated
+	writing
+)
+
+// A pile is the logs and parcels that a restart would replay.
+type pile struct {
+	bytes int64
+	files int
+}
+
+type checkpointState struct {
+	phase    phase
+	number   uint64 // of the checkpoint under way, and of its first log
+	pile     pile
+	replaced pile  // the part of pile that the checkpoint under way replaces
+	limit    int64 // of pile.bytes
+	retry    backoff
+
+	repair bool        // Open found damage, which a checkpoint clears away
+	bad    []disk.Name // files to set aside then
+}
+
+func (c *checkpointState) overdue() bool {
+	return c.pile.bytes/2 > c.limit || c.pile.files/2 > maxFiles
+}
+
+func (c *checkpointState) rotated(log uint64) { c.phase, c.number, c.replaced = rotated, log, c.pile }
+
+// setLimit lets the pile grow to the size of the last checkpoint, so that
+// checkpoints at most double what is written. Up to half as much again, by node
+// and checkpoint, keeps nodes with the same feed from all writing at once.
+func (r *Replica) setLimit(number uint64, size int64) {
+	hash := xxhash.NewWithSeed(number)
+	_, _ = hash.WriteString(r.cfg.Node)
+	limit := min(max(r.cfg.CheckpointBytes, size), 1<<60)
+	r.checkpoint.limit = limit + int64(hash.Sum64()%uint64(limit/2+1))
+}
+
+func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
+	c := &r.checkpoint
+	// A repair ends the evidence of damage, so the caller's note of it goes first.
+	repair := c.repair && r.files.metaSaved == r.files.metaVersion
+	switch {
+	case c.phase != resting || !repair && c.pile.bytes <= c.limit && c.pile.files <= maxFiles:
+	case now < c.retry.until:
+		return c.retry.until
+	default:
+		c.phase = wanted
+	}
+	return never
+}
+
+func (r *Replica) writeCheckpoint() {
+	c := &r.checkpoint
+	c.phase = writing
+	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
+	claim := disk.Claim{Gives: r.Held()}
+	var size int64
+	r.run(BulkLane, func() (err error) {
+		if size, err = r.folder.WriteParcel(disk.Name{Kind: disk.Checkpoint, Number: number}, claim, r.export); err != nil {
+			return err
+		}
+		return r.folder.Sweep(number, firstParcel, bad)
+	}, func(now time.Duration, err error) {
+		c.phase = resting
+		if err != nil {
+			r.note(&r.files.retry, now, "checkpoint", err)
+			c.retry.fail(now, firstCheckpointRetry, lastCheckpointRetry)
+			return
+		}
+		r.cfg.Log.Debug("wrote a checkpoint", "number", number, "bytes", size)
+		c.pile = pile{c.pile.bytes - c.replaced.bytes, c.pile.files - c.replaced.files}
+		c.retry, c.repair, c.bad = backoff{}, false, nil
+		r.setLimit(number, size)
+	})
+}
+
+// export runs off the loop. Seen is read last, so it bounds all that was exported.
+func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, error) {
+	err := r.store.Export(nil, emit)
+	return r.Seen(), err
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"atoll/internal/disk"
+	"atoll/internal/frontier"
+	"atoll/internal/store"
+)
+
+// fileState is the file lane's.
+type fileState struct {
+	meta                   []byte
+	metaVersion, metaSaved uint64
+	// retry fails with a meta file, parcel or checkpoint. Writing the meta
+	// file again is then the test of whether the disk works.
+	retry backoff
+}
+
+// Meta returns the latest blob given to SaveMeta or Found, or nil if there is
+// none. The caller must not change it.
+func (r *Replica) Meta() []byte {
+	if len(r.files.meta) == 0 {
+		return nil
+	}
+	return r.files.meta
+}
+
+// SaveMeta saves a small blob soon, atomically. The latest wins.
+func (r *Replica) SaveMeta(meta []byte) {
+	if !bytes.Equal(meta, r.files.meta) {
+		r.files.meta = bytes.Clone(meta)
+		r.files.metaVersion++
+	}
+}
+
+func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
+	f := &r.files
+	switch {
+	case r.lanes[FileLane].busy:
+	case now < f.retry.until:
+		return f.retry.until
+	case f.retry.failing():
+		r.writeMeta(now)
+	case r.parcels.unwritten() >= 0 && (f.metaSaved == f.metaVersion || r.parcels.passedOver):
+		r.writeParcel(r.parcels.queue[r.parcels.unwritten()])
+	case f.metaSaved != f.metaVersion:
+		r.writeMeta(now)
+	}
+	return never
+}
+
+func (r *Replica) writeMeta(now time.Duration) {
+	f := &r.files
+	meta, version := f.meta, f.metaVersion
+	r.parcels.passedOver = r.parcels.unwritten() >= 0
+	r.run(FileLane, func() error { return r.folder.WriteMeta(meta) }, func(now time.Duration, err error) {
+		if r.note(&f.retry, now, "meta", err); err == nil {
+			f.metaSaved = version
+		}
+	})
+	r.lanes[FileLane].startClock(now)
+}
+
+var errMalformedChunk = errors.New("malformed chunk")
+
+// writeParcel checks each chunk on its way to the file, so that no join can
+// stop half way. A parcel that fails is dropped, not retried: it may be what
+// fills the disk, and a peer can send it again.
+func (r *Replica) writeParcel(p *arrival) {
+	r.parcels.passedOver = false
+	var size int64
+	r.run(FileLane, func() (err error) {
+		size, err = r.folder.WriteParcel(disk.Name{Kind: disk.Parcel, Number: p.number}, disk.Claim{Requires: p.Requires, Gives: p.Gives}, p.stream)
+		return err
+	}, func(now time.Duration, err error) {
+		switch {
+		case err == nil:
+			p.written = true
+			r.checkpoint.pile.bytes += size
+			r.checkpoint.pile.files++
+			return
+		case errors.Is(err, errMalformedChunk):
+			r.cfg.Log.Error("dropped a parcel", "err", err)
+		default:
+			r.note(&r.files.retry, now, "parcel", err)
+		}
+		r.dropParcel(p)
+	})
+}
+
+func (p *arrival) stream(emit func([]byte) error) (frontier.Frontier, error) {
+	for _, chunk := range p.Chunks {
+		if err := store.CheckChunk(chunk); err != nil {
+			return nil, errors.Join(errMalformedChunk, err)
+		}
+		if err := emit(chunk); err != nil {
+			return nil, err
+		}
+	}
+	return p.Gives, nil
+}
+
+// dropParcel takes bad out of Accepted, with the parcels that needed it.
+func (r *Replica) dropParcel(bad *arrival) {
+	r.accepted = r.Held()
+	for _, it := range r.log.queue {
+		if !it.tail {
+			r.accepted = r.accepted.Add(it.batch.Range)
+		}
+	}
+	r.parcels.queue = slices.DeleteFunc(r.parcels.queue, func(p *arrival) bool {
+		if p == bad || !r.accepted.Covers(p.Requires) {
+			return true
+		}
+		r.accepted = r.accepted.Union(p.Gives)
+		return false
+	})
+}

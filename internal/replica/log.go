@@ -1,0 +1,200 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/disk"
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+const (
+	// lazyWait is how long a batch that is not urgent waits for company. It
+	// leaves 5 ms of the promised 25 for the sync.
+	lazyWait = 20 * time.Millisecond
+	// maxQueueBytes bounds the batches that wait for the log, each counted
+	// with itemBytes on top. An empty queue takes a batch of any size.
+	maxQueueBytes = 32 << 20
+	itemBytes     = 128
+	// maxGroupBytes ends a group, so that a backlog is not one long sync.
+	maxGroupBytes = 2 << 20
+)
+
+// An item is a batch on its way to the log.
+type item struct {
+	batch  record.Batch
+	tail   bool
+	synced func(now time.Duration) // for a tail batch
+}
+
+func weight(b record.Batch) int { return len(b.Data) + itemBytes }
+
+type logState struct {
+	// queue keeps an item until it is synced. After a failure the same items
+	// are written again, in order, so none is confirmed ahead of another.
+	queue  []item
+	bytes  int
+	syncAt time.Duration // when the items that are not being written are due
+	retry  backoff
+	file   logFile // belongs to the running job, if there is one
+}
+
+func (l *logState) hasRoom(b record.Batch) bool {
+	return len(l.queue) == 0 || l.bytes+weight(b) <= maxQueueBytes
+}
+
+// Add makes b durable and then shows it. An urgent batch is synced at once, or
+// right after the sync under way; any other within 25 ms. Add returns false if
+// b is already accepted or the queue is full.
+func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
+	if r.accepted.HasRange(b.Range) || !r.log.hasRoom(b) {
+		return false
+	}
+	r.accepted = r.accepted.Add(b.Range)
+	r.enqueue(now, item{batch: b}, urgent)
+	return true
+}
+
+// Hold syncs b at once as part of the tail, without showing it, and then calls
+// synced. Calls come in the order of Hold, and only on success; on a failing
+// disk they wait until it works. If the tail or the queue is full, b is dropped.
+// So are later batches of its origin, until b is held again or is in Held.
+func (r *Replica) Hold(now time.Duration, b record.Batch, synced func(now time.Duration)) {
+	if !r.log.hasRoom(b) || !r.tail.admits(b.Range) {
+		r.tail.refuse(b.Range, r.Held())
+		return
+	}
+	r.tail.add(b, r.Held())
+	r.enqueue(now, item{b, true, synced}, true)
+}
+
+func (r *Replica) enqueue(now time.Duration, it item, urgent bool) {
+	l := &r.log
+	l.queue, l.bytes = append(l.queue, it), l.bytes+weight(it.batch)
+	l.syncAt = min(l.syncAt, now+lazyWait)
+	if urgent || l.bytes >= maxGroupBytes {
+		l.syncAt = now
+		r.stepLog(now)
+	}
+}
+
+// never is a time that does not come.
+const never = time.Duration(1<<63 - 1)
+
+func (r *Replica) stepLog(now time.Duration) (next time.Duration) {
+	l := &r.log
+	if r.lanes[LogLane].busy {
+		return never
+	}
+	due := l.syncAt
+	if l.file.writer == nil || r.checkpoint.phase == wanted {
+		due = now
+	}
+	if due = max(due, l.retry.until); now < due {
+		return due
+	}
+	r.syncGroup(now)
+	return never
+}
+
+// syncGroup writes the front of the queue, in a new log if a checkpoint wants one.
+func (r *Replica) syncGroup(now time.Duration) {
+	l := &r.log
+	var entries []disk.Entry
+	rotate := r.checkpoint.phase == wanted
+	if rotate { // the checkpoint will remove the logs that hold the tail
+		for _, b := range r.tail.batches {
+			entries = append(entries, disk.Entry{Tail: true, Data: b.Data})
+		}
+	}
+	count, bytes := 0, 0
+	for ; count < len(l.queue) && bytes < maxGroupBytes; count++ {
+		it := l.queue[count]
+		entries = append(entries, disk.Entry{Tail: it.tail, Data: it.batch.Data})
+		bytes += weight(it.batch)
+	}
+	if count == len(l.queue) {
+		l.syncAt = never
+	}
+	before := l.file.next
+	r.run(LogLane, func() error { return l.file.append(r.folder, entries, rotate) }, func(now time.Duration, err error) {
+		r.note(&l.retry, now, "log", err)
+		if l.file.next != before {
+			r.checkpoint.pile.files++
+		}
+		if err != nil {
+			l.syncAt = now
+			return
+		}
+		if rotate {
+			r.checkpoint.rotated(l.file.number)
+		}
+		r.checkpoint.pile.bytes += int64(bytes - count*itemBytes)
+		r.finishGroup(now, count, bytes)
+	})
+	r.lanes[LogLane].startClock(now)
+}
+
+// finishGroup shows or confirms the first count items, which are durable.
+func (r *Replica) finishGroup(now time.Duration, count, bytes int) {
+	l := &r.log
+	for i := range count {
+		switch it := l.queue[i]; { // callbacks may append to the queue
+		case !it.tail:
+			r.apply(now, it.batch)
+		case it.synced != nil:
+			it.synced(now)
+		}
+	}
+	l.queue, l.bytes = slices.Delete(l.queue, 0, count), l.bytes-bytes
+}
+
+func (r *Replica) apply(now time.Duration, b record.Batch) {
+	records := frontier.Of(b.Range)
+	r.willShow(records)
+	r.store.Apply(b)
+	r.didShow(records)
+	if r.parcels.exporting {
+		r.parcels.meanwhile = append(r.parcels.meanwhile, b)
+	}
+	if r.cfg.Applied != nil {
+		r.cfg.Applied(now, b)
+	}
+}
+
+// A logFile is the log being written, across failures and rotations.
+type logFile struct {
+	writer *disk.LogWriter // nil before the first job and after a failure
+	number uint64
+	// next passes number only once that log holds something. An empty log is
+	// replaced, so a failing disk does not fill up with them.
+	next uint64
+}
+
+func (f *logFile) append(folder disk.Folder, entries []disk.Entry, rotate bool) (err error) {
+	if rotate || f.writer == nil {
+		_ = f.close() // all that counts in it is synced
+		f.number = f.next
+		if f.writer, err = folder.CreateLog(f.number); err != nil {
+			return err
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := f.writer.Append(entries); err != nil {
+		_ = f.close()
+		return err
+	}
+	f.next = f.number + 1
+	return nil
+}
+
+func (f *logFile) close() error {
+	writer := f.writer
+	if f.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"atoll/internal/disk"
+)
+
+// ErrHoldsData is returned by Found for a folder that a node has used.
+var ErrHoldsData = errors.New("the folder already holds a node's data")
+
+// Found makes a new folder for a node, with this meta.
+func Found(fs disk.FS, mesh, node string, meta []byte) error {
+	folder := disk.Folder{FS: fs, Mesh: mesh, Node: node}
+	files, err := folder.Files()
+	if err != nil {
+		return err
+	}
+	if len(files) > 0 {
+		return ErrHoldsData
+	}
+	return folder.WriteMeta(meta)
+}
+
+// Open replays a folder, and blocks meanwhile. An empty folder becomes this
+// node's; one that holds data needs no free space. Damage is no error: see
+// Damaged. A folder that is not for this node gives disk.ErrOtherMesh,
+// disk.ErrOtherNode or disk.ErrVersion, and is left as it was.
+func Open(cfg Config) (*Replica, error) {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.CheckpointBytes <= 0 {
+		cfg.CheckpointBytes = DefaultCheckpointBytes
+	}
+	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node}}
+	if err := r.open(); err != nil {
+		return nil, fmt.Errorf("open the data folder: %w", err)
+	}
+	return r, nil
+}
+
+func (r *Replica) open() error {
+	// A process that died may have left names, as well as bytes, that are
+	// visible and not yet durable. FS.Open sees to the bytes.
+	if err := r.cfg.FS.SyncDir(); err != nil {
+		return err
+	}
+	files, err := r.folder.Files()
+	if err != nil {
+		return err
+	}
+	metaLost, err := r.openMeta(files)
+	if err != nil {
+		return err
+	}
+	p, err := replayFolder(r.folder, files)
+	if err != nil {
+		return err
+	}
+	r.adopt(p, files)
+	r.folder.RemoveDrafts()
+	if metaLost != nil {
+		p.faults = append(p.faults, metaLost)
+		_ = r.folder.SetAside(disk.Name{Kind: disk.Meta}) // failing that, it is overwritten
+		r.files.metaVersion++
+	}
+	for _, fault := range p.faults {
+		r.damaged = true
+		r.cfg.Log.Error("the data folder is damaged; what is lost must come from peers", "cause", fault)
+	}
+	// Finish a sweep that a crash cut short; failing that, the next one will.
+	_ = r.folder.Sweep(p.checkpoint, 0, p.bad)
+	return nil
+}
+
+// openMeta reads the meta file, or writes it in an empty folder.
+func (r *Replica) openMeta(files map[disk.Kind][]uint64) (lost, err error) {
+	switch {
+	case len(files) == 0:
+		return nil, r.folder.WriteMeta(nil)
+	case len(files[disk.Meta]) == 0:
+		return errors.New("the meta file is missing"), nil
+	}
+	if r.files.meta, err = r.folder.ReadMeta(); errors.Is(err, disk.ErrDamaged) {
+		return err, nil
+	}
+	return nil, err
+}
+
+func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
+	r.store, r.tail, r.accepted, r.unmarked = p.store, p.tail, p.held, true
+	r.held.set(p.held)
+	r.seen.set(p.seen.Union(p.held))
+	// A log of an earlier boot may have a torn end, so none is appended to.
+	r.log.syncAt = never
+	r.log.file.next = after(slices.Concat(files[disk.Log], files[disk.Checkpoint]))
+	r.parcels.next = after(files[disk.Parcel])
+	r.checkpoint = checkpointState{pile: p.pile, repair: len(p.faults) > 0, bad: p.bad}
+	r.setLimit(p.checkpoint, p.checkpointBytes)
+}
+
+// after is the first number above all of these.
+func after(numbers []uint64) uint64 { return slices.Max(append(slices.Clip(numbers), 0)) + 1 }

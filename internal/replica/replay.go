@@ -1,0 +1,173 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"atoll/internal/disk"
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+	"atoll/internal/store"
+)
+
+// A replay rebuilds a store from a folder: the newest good checkpoint, the
+// logs from its number on, and then the parcels.
+type replay struct {
+	folder disk.Folder
+	files  map[disk.Kind][]uint64
+
+	store      *store.Store
+	held, seen frontier.Frontier
+	tail       tail
+	pile       pile
+
+	checkpoint      uint64 // 0 if none
+	checkpointBytes int64
+
+	bad    []disk.Name
+	faults []error
+}
+
+// errTainted ends a replay whose store holds part of a damaged file.
+var errTainted = errors.New("tainted")
+
+// replayFolder starts again without any checkpoint or parcel that turns out to
+// be damaged. That is slow but rare, and spares good files a second reading.
+func replayFolder(folder disk.Folder, files map[disk.Kind][]uint64) (*replay, error) {
+	var bad []disk.Name
+	var faults []error
+	for {
+		p := &replay{folder: folder, files: files, store: store.New(), bad: bad, faults: faults}
+		if err := p.run(); err != errTainted {
+			return p, err
+		}
+		last := len(p.bad) - 1
+		bad, faults = append(bad, p.bad[last]), append(faults, p.faults[len(p.faults)-1])
+	}
+}
+
+func (p *replay) run() error {
+	for _, step := range []func() error{p.readCheckpoint, p.readLogs, p.readParcels} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	p.tail.forget(p.held)
+	if lost := p.seen.Minus(p.held); len(lost) > 0 {
+		p.faults = append(p.faults, fmt.Errorf("no log holds records %v, which the checkpoint shows", lost))
+	}
+	return nil
+}
+
+// good lists the files of a kind that are not known to be damaged.
+func (p *replay) good(kind disk.Kind) (names []disk.Name) {
+	for _, number := range p.files[kind] {
+		if name := (disk.Name{Kind: kind, Number: number}); !slices.Contains(p.bad, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// noteDamage reports whether err is damage, and if so records it.
+func (p *replay) noteDamage(name disk.Name, err error) bool {
+	damaged := errors.Is(err, disk.ErrDamaged)
+	if damaged {
+		p.bad, p.faults = append(p.bad, name), append(p.faults, err)
+	}
+	return damaged
+}
+
+func (p *replay) readCheckpoint() error {
+	names := p.good(disk.Checkpoint)
+	if len(names) == 0 {
+		return nil
+	}
+	newest := names[len(names)-1]
+	file, err := p.join(newest, func(disk.Claim) bool { return true })
+	p.checkpoint, p.checkpointBytes = newest.Number, file.Size
+	return err
+}
+
+// join imports and claims a checkpoint or parcel, if want likes it.
+func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFile, error) {
+	wanted := false
+	file, err := p.folder.ReadParcel(name, func(c disk.Claim) bool {
+		wanted = want(c)
+		return wanted
+	}, p.store.Import)
+	if p.noteDamage(name, err) {
+		return file, errTainted
+	}
+	if err == nil && wanted {
+		p.held, p.seen = p.held.Union(file.Gives), p.seen.Union(file.Seen)
+	}
+	return file, err
+}
+
+func (p *replay) readLogs() error {
+	expected := max(p.checkpoint, 1)
+	missing := func() { p.faults = append(p.faults, fmt.Errorf("log %d is missing", expected)) }
+	for _, name := range p.good(disk.Log) {
+		if name.Number < p.checkpoint {
+			continue
+		}
+		if name.Number != expected {
+			missing()
+		}
+		expected = name.Number + 1
+		p.pile.files++
+		if err := p.folder.ReadLog(name.Number, p.readEntry); err != nil && !p.noteDamage(name, err) {
+			return err
+		}
+	}
+	if expected == p.checkpoint {
+		missing()
+	}
+	return nil
+}
+
+func (p *replay) readEntry(e disk.Entry) error {
+	b, err := record.ParseBatch(e.Data)
+	if err != nil {
+		return err
+	}
+	p.pile.bytes += int64(len(e.Data))
+	if e.Tail {
+		p.tail.add(b, p.held)
+		return nil
+	}
+	p.store.Apply(b)
+	p.held = p.held.Add(b.Range)
+	p.tail.forget(p.held)
+	return nil
+}
+
+// readParcels joins each parcel whose needs are met. The others were written
+// just before a crash took the batches that they need, and were never shown.
+// One that is passed over may be met by a later one, so it loops.
+func (p *replay) readParcels() error {
+	waiting := p.good(disk.Parcel)
+	p.pile.files += len(waiting)
+	for {
+		var unmet []disk.Name
+		for _, name := range waiting {
+			file, err := p.join(name, func(c disk.Claim) bool {
+				return p.held.Covers(c.Requires) && !p.held.Covers(c.Gives)
+			})
+			if err != nil {
+				return err
+			}
+			if p.held.Covers(file.Gives) {
+				p.pile.bytes += file.Size
+			} else {
+				unmet = append(unmet, name)
+			}
+		}
+		if len(unmet) == len(waiting) {
+			return nil
+		}
+		waiting = unmet
+	}
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+const (
+	maxTailBytes   = 64 << 20
+	maxTailBatches = 16 << 10
+)
+
+// A tail is the batches that a standby holds for its host and does not show.
+type tail struct {
+	batches []record.Batch // oldest first; none is covered by Held
+	bytes   int
+	// refused is what Hold had no room for. A host takes a confirmation to
+	// cover all that came before, so nothing may be held past such a gap.
+	refused frontier.Frontier
+}
+
+// Tail returns the batches given to Hold, in this boot or an earlier one, that
+// Held does not cover, oldest first. Some may not be synced yet.
+func (r *Replica) Tail() []record.Batch { return slices.Clone(r.tail.batches) }
+
+func (t *tail) full() bool { return t.bytes >= maxTailBytes || len(t.batches) >= maxTailBatches }
+
+func (t *tail) admits(next frontier.Range) bool {
+	return !t.full() && !slices.ContainsFunc(t.refused, func(gap frontier.Range) bool {
+		return gap.Origin == next.Origin && gap.First < next.First
+	})
+}
+
+func (t *tail) has(records frontier.Range) bool {
+	return slices.ContainsFunc(t.batches, func(b record.Batch) bool { return b.Range == records })
+}
+
+func (t *tail) refuse(records frontier.Range, held frontier.Frontier) {
+	if !t.has(records) {
+		t.refused = t.refused.Add(records).Minus(held)
+	}
+}
+
+func (t *tail) add(b record.Batch, held frontier.Frontier) {
+	t.refused = t.refused.Minus(frontier.Of(b.Range))
+	if !held.HasRange(b.Range) && !t.has(b.Range) {
+		t.batches, t.bytes = append(t.batches, b), t.bytes+len(b.Data)
+	}
+}
+
+// forget drops what held covers.
+func (t *tail) forget(held frontier.Frontier) {
+	t.refused = t.refused.Minus(held)
+	t.batches = slices.DeleteFunc(t.batches, func(b record.Batch) bool {
+		covered := held.HasRange(b.Range)
+		if covered {
+			t.bytes -= len(b.Data)
+		}
+		return covered
+	})
+}

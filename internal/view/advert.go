@@ -1,0 +1,196 @@
+package view
+
+import (
+	"bytes"
+	"cmp"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"atoll/internal/wire"
+)
+
+// Standing says how far a node has caught up with its mesh.
+type Standing uint8
+
+// The standings, lowest first.
+const (
+	Empty  Standing = iota // has never caught up
+	Joined                 // has caught up in some boot
+	Ready                  // has caught up in this boot
+)
+
+const (
+	// MaxNotice is the most bytes in a Notice.
+	MaxNotice = 64 << 10
+
+	maxName      = 255
+	maxAddresses = 32
+	maxSeq       = 1 << 62 // leaves room to number past any advert
+	costUnit     = time.Millisecond
+	maxCost      = time.Minute
+	maxAge       = 1 << 62
+)
+
+// A Link is one end's account of a live link. It is an edge of the graph only
+// if the other end names the same session.
+type Link struct {
+	Peer    string
+	Session uint32        // the low bits of the link's session
+	Cost    time.Duration // the round trip, quantised
+}
+
+// An Advert is what a node says about itself. It is immutable.
+type Advert struct {
+	ID, Site  string
+	RAM       uint64
+	Boot, Seq uint64
+	Standing  Standing
+	DiskOK    bool
+	Notice    []byte // the election's, and opaque here
+	Addresses []netip.AddrPort
+	Links     []Link // sorted by Peer
+
+	// An advert that numbers past another boot's names that boot and gives its
+	// own process's age. Age is zero otherwise.
+	rival uint64
+	age   time.Duration
+
+	// Slots are this process's numbers for nodes, so graph walks need no map.
+	slot  int32
+	peers []int32 // the slot of each of Links
+	data  []byte  // the encoding
+}
+
+// Outranks reports whether a ranks above b: by RAM, then by ID as text.
+func Outranks(a, b *Advert) bool { return compareRanks(a.RAM, a.ID, b.RAM, b.ID) < 0 }
+
+// compareRanks sorts the best rank first.
+func compareRanks(ramA uint64, idA string, ramB uint64, idB string) int {
+	if ramA != ramB {
+		return cmp.Compare(ramB, ramA)
+	}
+	return strings.Compare(idB, idA)
+}
+
+// replacedBy reports whether a version of a node's advert is later than a.
+func (a *Advert) replacedBy(seq, boot uint64) bool {
+	return seq > a.Seq || seq == a.Seq && boot > a.Boot
+}
+
+// edge returns the cost of a's i'th link if its other end, b, confirms it.
+func (a *Advert) edge(i int, b *Advert) (cost time.Duration, ok bool) {
+	if b == nil {
+		return 0, false
+	}
+	back := slices.Index(b.peers, a.slot)
+	if back < 0 || b.Links[back].Session != a.Links[i].Session {
+		return 0, false
+	}
+	return max(a.Links[i].Cost, b.Links[back].Cost), true
+}
+
+// sameRoutes reports whether b gives the same trees as a.
+func (a *Advert) sameRoutes(b *Advert) bool {
+	return a.Site == b.Site && a.RAM == b.RAM && a.Standing == b.Standing && a.DiskOK == b.DiskOK &&
+		slices.Equal(a.Links, b.Links)
+}
+
+// urgentAfter reports whether a, following old, announces something or has lost a link.
+func (a *Advert) urgentAfter(old *Advert) bool {
+	if a.Standing != old.Standing || a.DiskOK != old.DiskOK || !bytes.Equal(a.Notice, old.Notice) {
+		return true
+	}
+	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
+}
+
+// encode starts with the ID and version, so that a duplicate is dropped unparsed.
+func (a *Advert) encode() []byte {
+	b := wire.AppendBytes(nil, a.ID)
+	b = wire.AppendUint(b, a.Seq)
+	b = wire.AppendFixed(b, a.Boot)
+	b = wire.AppendBytes(b, a.Site)
+	b = wire.AppendUint(b, a.RAM)
+	b = append(b, byte(a.Standing))
+	b = wire.AppendBool(b, a.DiskOK)
+	b = wire.AppendUint(b, uint64(a.age))
+	if a.age > 0 {
+		b = wire.AppendFixed(b, a.rival)
+	}
+	b = wire.AppendBytes(b, a.Notice)
+	b = wire.AppendList(b, a.Addresses, appendAddress)
+	return wire.AppendList(b, a.Links, appendLink)
+}
+
+func readVersion(r *wire.Reader) (id []byte, seq, boot uint64) {
+	return r.Bytes(), r.Uint(), r.Fixed()
+}
+
+// decodeAdvert keeps data.
+func decodeAdvert(data []byte) (*Advert, error) {
+	r := wire.NewReader(data)
+	id, seq, boot := readVersion(r)
+	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
+	a.Site, a.RAM, a.Standing, a.DiskOK = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool()
+	if a.age = time.Duration(min(r.Uint(), maxAge)); a.age > 0 {
+		a.rival = r.Fixed()
+	}
+	if notice := r.Bytes(); len(notice) > 0 {
+		a.Notice = notice
+	}
+	a.Addresses = readAddresses(r)
+	a.Links = wire.ReadList(r, readLink)
+	if !a.valid() {
+		r.Fail()
+	}
+	return a, r.Done()
+}
+
+func (a *Advert) valid() bool {
+	last := ""
+	for _, l := range a.Links {
+		if l.Peer <= last || l.Peer == a.ID || !validID(l.Peer) {
+			return false
+		}
+		last = l.Peer
+	}
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready &&
+		len(a.Notice) <= MaxNotice
+}
+
+func validID(id string) bool { return id != "" && len(id) <= maxName }
+
+func appendLink(l Link, b []byte) []byte {
+	b = wire.AppendBytes(b, l.Peer)
+	b = wire.AppendUint(b, uint64(l.Session))
+	return wire.AppendUint(b, uint64(l.Cost/costUnit))
+}
+
+func readLink(r *wire.Reader) Link {
+	peer, session, cost := r.Text(), r.Uint(), r.Uint()
+	if cost > uint64(maxCost/costUnit) {
+		r.Fail()
+	}
+	return Link{Peer: peer, Session: uint32(session), Cost: time.Duration(cost) * costUnit}
+}
+
+func appendAddress(addr netip.AddrPort, b []byte) []byte {
+	data, _ := addr.MarshalBinary() // never fails
+	return wire.AppendBytes(b, data)
+}
+
+func readAddresses(r *wire.Reader) []netip.AddrPort {
+	n := r.Count()
+	if n > maxAddresses {
+		r.Fail()
+		return nil
+	}
+	addrs := make([]netip.AddrPort, n)
+	for i := range addrs {
+		if addrs[i].UnmarshalBinary(r.Bytes()) != nil || !addrs[i].IsValid() {
+			r.Fail()
+		}
+	}
+	return addrs
+}

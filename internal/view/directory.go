@@ -1,0 +1,180 @@
+package view
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"atoll/internal/wire"
+)
+
+// maxNodes bounds the directory, far above the size of any mesh.
+const maxNodes = 1 << 16
+
+// A node is all that this process knows about one ID. Nodes are never removed.
+type node struct {
+	id   string
+	slot int32
+
+	// What is saved. Site is nil until the node has been a member.
+	site      *site
+	ram       uint64
+	addresses []netip.AddrPort
+
+	member    bool
+	strayedAt time.Duration // when its advert arrived, or it left the view
+	unsent    bool          // its advert is news to the neighbours
+	unseat    bool          // its advert has unseated another boot's
+	from      *neighbour    // who sent that news; nil if no one did
+	offered   bool          // it is in flood.offers
+	asked     request
+
+	neighbour *neighbour // nil without a live link
+	wanted    bool
+	dialAt    time.Duration // for a wanted link
+	backoff   time.Duration
+	dialledAt time.Duration
+	inSite    int // its rank among its site's known nodes
+}
+
+type site struct {
+	name string
+	near bool // this node's own, or has had a link with it
+
+	// Counted by each plan.
+	known, members, absent int
+}
+
+// The directory holds every node that this one has heard of.
+type directory struct {
+	nodes []*node // by slot
+	slots map[string]int32
+	sites map[string]*site
+
+	met    []*node // those with a site; read through ranked
+	sorted bool
+
+	changes uint64
+	saved   []byte // nil once stale
+}
+
+func newDirectory() directory {
+	return directory{slots: map[string]int32{}, sites: map[string]*site{}}
+}
+
+// node finds or adds an entry. It returns nil if the directory is full.
+func (m *Mesh) node(id string) *node {
+	if slot, ok := m.slots[id]; ok {
+		return m.nodes[slot]
+	}
+	if len(m.nodes) == maxNodes {
+		return nil
+	}
+	if m.view != nil && len(m.view.slots) == len(m.slots) {
+		m.slots = maps.Clone(m.slots) // the view shares it
+	}
+	n := &node{id: id, slot: int32(len(m.nodes)), dialledAt: longAgo}
+	m.slots[id], m.nodes, m.adverts = n.slot, append(m.nodes, n), append(m.adverts, nil)
+	return n
+}
+
+// find returns nil for an unknown ID.
+func (d *directory) find(id []byte) *node {
+	if slot, ok := d.slots[string(id)]; ok {
+		return d.nodes[slot]
+	}
+	return nil
+}
+
+func (d *directory) site(name string) *site {
+	s := d.sites[name]
+	if s == nil {
+		s = &site{name: name}
+		d.sites[name] = s
+	}
+	return s
+}
+
+// remember reports whether it changed anything. It keeps the old addresses of a
+// node that has restarted and not yet learnt any.
+func (d *directory) remember(n *node, site string, ram uint64, addrs []netip.AddrPort) bool {
+	if len(addrs) == 0 {
+		addrs = n.addresses
+	}
+	if n.site != nil && n.site.name == site && n.ram == ram && slices.Equal(n.addresses, addrs) {
+		return false
+	}
+	if n.site == nil {
+		d.met = append(d.met, n)
+	}
+	d.sorted = d.sorted && n.site != nil && n.ram == ram
+	n.site, n.ram, n.addresses = d.site(site), ram, addrs
+	d.touch()
+	return true
+}
+
+func (d *directory) markNear(s *site) {
+	if !s.near {
+		s.near = true
+		d.touch()
+	}
+}
+
+func (d *directory) touch() { d.changes, d.saved = d.changes+1, nil }
+
+// ranked returns every node that has been a member, best rank first.
+func (d *directory) ranked() []*node {
+	if !d.sorted {
+		slices.SortFunc(d.met, func(a, b *node) int { return compareRanks(a.ram, a.id, b.ram, b.id) })
+		d.sorted = true
+	}
+	return d.met
+}
+
+// Known returns the sorted IDs of this node and of every peer ever met.
+func (m *Mesh) Known() []string {
+	ids := make([]string, len(m.met))
+	for i, n := range m.met {
+		ids[i] = n.id
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// SavePeers returns every peer ever met, for Config.Peers, and a count that
+// moves whenever they change. The caller must not change data.
+func (m *Mesh) SavePeers() (data []byte, changes uint64) {
+	if m.saved == nil {
+		m.saved = wire.AppendList(nil, m.ranked(), func(n *node, b []byte) []byte {
+			b = wire.AppendBytes(b, n.id)
+			b = wire.AppendBytes(b, n.site.name)
+			b = wire.AppendBool(b, n.site.near)
+			b = wire.AppendUint(b, n.ram)
+			return wire.AppendList(b, n.addresses, appendAddress)
+		})
+	}
+	return m.saved, m.changes
+}
+
+// PeerChanges is SavePeers's count alone, which costs nothing in a storm.
+func (m *Mesh) PeerChanges() uint64 { return m.changes }
+
+// load keeps the peers that come before any damage.
+func (m *Mesh) load(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	r := wire.NewReader(data)
+	for range r.Count() {
+		id, site, near, ram, addrs := r.Text(), r.Text(), r.Bool(), r.Uint(), readAddresses(r)
+		if r.Err() != nil || !validID(id) {
+			return wire.ErrMalformed
+		}
+		if n := m.node(id); n != nil && n != m.self {
+			m.remember(n, site, ram, addrs)
+			n.site.near = near
+		}
+	}
+	return r.Done()
+}

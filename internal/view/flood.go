@@ -1,0 +1,208 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/link"
+)
+
+const (
+	// How long the versions of forwarded adverts gather before they are offered
+	// to the neighbours that were left out.
+	offerDelay = 50 * time.Millisecond
+	// How long one neighbour has to answer a request, beyond four round trips.
+	requestPatience = 200 * time.Millisecond
+	// How long a loose end may last before this node asks for what it lacks.
+	repairGap = 500 * time.Millisecond
+	// A neighbour with more than this queued gets offers in place of adverts,
+	// and so only the latest of each.
+	backlogBytes = 128 << 10
+)
+
+// flood is the state of the slow paths that back up forwarding.
+type flood struct {
+	offers  []*node
+	offerAt time.Duration
+
+	asked     []*node
+	overdueAt time.Duration
+
+	repairAt time.Duration
+}
+
+// A request is for a version that one neighbour has offered.
+type request struct {
+	seq uint64 // zero for none
+	due time.Duration
+}
+
+func (f *flood) dueAt() time.Duration { return min(f.offerAt, f.overdueAt, f.repairAt) }
+
+// forward pushes the round's news on. Only members' adverts travel, so another
+// island is passed on in one piece, when the last advert that joins it arrives.
+func (m *Mesh) forward(now time.Duration) {
+	type batch struct {
+		from    *neighbour
+		adverts []*Advert
+	}
+	var batches []batch
+	for _, n := range m.news.nodes {
+		from, unseat := n.from, n.unseat
+		n.unsent, n.unseat = false, false
+		if !n.member && !unseat {
+			continue
+		}
+		if n.from = nil; unseat {
+			from = nil // it must reach whichever process it has unseated
+		}
+		i := slices.IndexFunc(batches, func(b batch) bool { return b.from == from })
+		if i < 0 {
+			i, batches = len(batches), append(batches, batch{from: from})
+		}
+		batches[i].adverts = append(batches[i].adverts, m.adverts[n.slot])
+	}
+	m.news = news{nodes: m.news.nodes[:0]}
+	for _, b := range batches {
+		m.push(now, b.from, b.adverts)
+	}
+}
+
+// push leaves out the sender's own neighbours, which the sender has seen to.
+// Its advert may be out of date, so those get an offer a little later.
+func (m *Mesh) push(now time.Duration, from *neighbour, adverts []*Advert) {
+	var covered []int32
+	if from != nil && m.adverts[from.node.slot] != nil {
+		covered = m.adverts[from.node.slot].peers
+	}
+	var msgs [][]byte
+	skipped := false
+	for _, nb := range m.neighbours {
+		switch {
+		case nb == from || !nb.open():
+		case slices.Contains(covered, nb.node.slot) || m.links.Queued(nb.node.id, link.Control) > backlogBytes:
+			nb.owedOffer, skipped = true, true
+		default:
+			if msgs == nil {
+				msgs = packAdverts(kindAdverts, adverts)
+			}
+			for _, msg := range msgs {
+				m.send(nb, msg)
+			}
+		}
+	}
+	if !skipped {
+		return
+	}
+	m.flood.offerAt = min(m.flood.offerAt, now+offerDelay)
+	for _, a := range adverts {
+		if n := m.nodes[a.slot]; !n.offered {
+			n.offered, m.flood.offers = true, append(m.flood.offers, n)
+		}
+	}
+}
+
+// mend runs whichever slow paths are due.
+func (m *Mesh) mend(now time.Duration) {
+	if now >= m.flood.offerAt {
+		m.offer()
+	}
+	if now >= m.flood.overdueAt {
+		m.askEveryone(now)
+	}
+	if now >= m.flood.repairAt {
+		m.repair(now)
+	}
+}
+
+func (m *Mesh) offer() {
+	msg := []byte{kindOffer}
+	for _, n := range m.flood.offers {
+		if n.offered = false; n.member {
+			msg = appendVersion(msg, n.id, m.adverts[n.slot].Seq)
+		}
+	}
+	m.flood.offers, m.flood.offerAt = m.flood.offers[:0], never
+	for _, nb := range m.neighbours {
+		if nb.owedOffer && len(msg) > 1 {
+			m.send(nb, msg)
+		}
+		nb.owedOffer = false
+	}
+}
+
+// lacks reports whether a neighbour's member has an advert that may be news. A
+// stray with a higher number may be from an earlier boot, so it hides nothing.
+func (m *Mesh) lacks(v version) bool {
+	held := m.adverts[v.node.slot]
+	return held == nil || held.Seq < v.seq || !v.node.member && held.Seq != v.seq
+}
+
+// hearOffer asks for each version from the first neighbour that offers it.
+func (m *Mesh) hearOffer(now time.Duration, from *neighbour, versions []version) {
+	msg := []byte{kindRequest}
+	due := now + requestPatience + 4*from.cost.value
+	for _, v := range versions {
+		if n := v.node; n.asked.seq < v.seq && m.lacks(v) {
+			if n.asked.seq == 0 {
+				m.flood.asked = append(m.flood.asked, n)
+			}
+			n.asked = request{v.seq, due}
+			msg = appendVersion(msg, n.id, v.seq)
+		}
+	}
+	if len(msg) > 1 {
+		m.flood.overdueAt = min(m.flood.overdueAt, due)
+		m.send(from, msg)
+	}
+}
+
+// askEveryone repeats unanswered requests, once, since other offers of the same
+// versions were ignored.
+func (m *Mesh) askEveryone(now time.Duration) {
+	msg := []byte{kindRequest}
+	m.flood.overdueAt = never
+	m.flood.asked = slices.DeleteFunc(m.flood.asked, func(n *node) bool {
+		if m.lacks(version{n, n.asked.seq}) {
+			if now < n.asked.due {
+				m.flood.overdueAt = min(m.flood.overdueAt, n.asked.due)
+				return false
+			}
+			msg = appendVersion(msg, n.id, n.asked.seq)
+		}
+		n.asked = request{}
+		return true
+	})
+	for _, nb := range m.neighbours {
+		if nb.open() && len(msg) > 1 {
+			m.send(nb, msg)
+		}
+	}
+}
+
+func (m *Mesh) hearRequest(from *neighbour, versions []version) {
+	var adverts []*Advert
+	for _, v := range versions {
+		if a := m.adverts[v.node.slot]; a != nil && a.Seq >= v.seq {
+			adverts = append(adverts, a)
+		}
+	}
+	if len(adverts) > 0 {
+		m.sendAdverts(from, kindAdverts, adverts)
+	}
+}
+
+// repair says hello again towards a loose end. It recovers an advert that was
+// dropped here as a stray while the neighbours never saw its node leave.
+func (m *Mesh) repair(now time.Duration) {
+	m.flood.repairAt = never
+	leads := m.looseEnds()
+	if len(leads) == 0 {
+		return
+	}
+	nb := leads[m.rand.IntN(len(leads))]
+	m.flood.repairAt = now + repairGap + 2*nb.cost.value
+	if nb.open() && nb.answered {
+		m.sayHello(now, nb)
+	}
+}

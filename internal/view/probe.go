@@ -1,0 +1,193 @@
+package view
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// A sweep dials a list of absent nodes in turn, for ever.
+type sweep struct {
+	period time.Duration // for one pass, if the list is short enough
+	gap    time.Duration // the least time for each packet, which bounds the rate
+
+	nodes []*node
+	turn  int
+	at    time.Duration
+}
+
+// The sweeps. Only gateways run the first two.
+const (
+	nearHubs       = iota // of this site, and of wholly absent near sites
+	remoteGateways        // of the other wholly absent sites
+	nearNodes             // all absent nodes of this site and near sites
+	remoteNodes           // all the rest
+	sweeps
+)
+
+const (
+	// After a link fails, absent nodes are dialled in waves that double in size.
+	// Best ranks come first, so if the first wave finds the new hubs, the rest of
+	// the site is back in the view before it would have been dialled.
+	alarmLength = time.Second
+	waveGap     = 30 * time.Millisecond
+	firstWave   = 6
+	maxWave     = 48
+
+	// Seeds are dialled while no member has their address.
+	lonelySeedGap = 200 * time.Millisecond
+	seedGap       = time.Second
+	seedsAtOnce   = 8
+)
+
+// probes is the search for the known nodes that are outside the view.
+type probes struct {
+	at     time.Duration
+	sweeps [sweeps]sweep
+
+	alarmUntil time.Duration
+	waveAt     time.Duration
+	waveSize   int
+
+	seeds     []netip.AddrPort
+	seedTurn  int
+	seedAt    time.Duration
+	seedsView *View // the last view that was seen to hold every seed
+}
+
+func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
+	return probes{
+		at: now,
+		sweeps: [sweeps]sweep{
+			nearHubs:       {period: 250 * time.Millisecond, gap: 15 * time.Millisecond},
+			remoteGateways: {period: 500 * time.Millisecond, gap: 40 * time.Millisecond},
+			nearNodes:      {period: 1500 * time.Millisecond, gap: 12 * time.Millisecond},
+			remoteNodes:    {period: 1500 * time.Millisecond, gap: 80 * time.Millisecond},
+		},
+		// One wave only: a whole site may be starting, and all of it would answer.
+		alarmUntil: now, waveAt: now, waveSize: firstWave,
+		seeds: slices.Clone(seeds), seedAt: now,
+	}
+}
+
+func (p *probes) raiseAlarm(now time.Duration) {
+	if p.waveAt == never {
+		p.waveAt, p.waveSize, p.at = now, firstWave, now
+	}
+	p.alarmUntil = now + alarmLength
+}
+
+// listAbsent shares the absent nodes among the sweeps: this site's first, and
+// then by rank.
+func (m *Mesh) listAbsent(now time.Duration) {
+	ranked := m.ranked()
+	for _, n := range ranked {
+		n.site.known, n.site.members, n.site.absent = 0, 0, 0
+	}
+	for _, n := range ranked {
+		n.inSite = n.site.known
+		if n.site.known++; n.member {
+			n.site.members++
+		}
+	}
+	s := &m.probes.sweeps
+	for i := range s {
+		s[i].nodes = s[i].nodes[:0]
+	}
+	add := func(i int, n *node) { s[i].nodes = append(s[i].nodes, n) }
+	for _, own := range []bool{true, false} {
+		for _, n := range ranked {
+			if n.member || own != (n.site == m.self.site) {
+				continue
+			}
+			n.site.absent++
+			fast, slow, top := remoteGateways, remoteNodes, gateways
+			if n.site.near {
+				fast, slow, top = nearHubs, nearNodes, hubs
+			}
+			if m.plan.gateway && n.site.absent <= top && (own || n.site.members == 0) {
+				add(fast, n)
+			}
+			add(slow, n)
+		}
+	}
+	m.probes.at = now
+}
+
+func (m *Mesh) probe(now time.Duration) {
+	p := &m.probes
+	if now >= p.waveAt {
+		m.wave(now)
+	}
+	if now >= p.seedAt {
+		m.dialSeeds(now)
+	}
+	p.at = min(p.waveAt, p.seedAt)
+	for i := range p.sweeps {
+		s := &p.sweeps[i]
+		if len(s.nodes) == 0 {
+			s.at = never
+			continue
+		}
+		if s.at == never {
+			// A random start keeps a site's nodes from all dialling the same one.
+			s.turn = m.rand.IntN(len(s.nodes))
+			s.at = now + time.Duration(m.rand.Int64N(int64(s.period)))/time.Duration(len(s.nodes))
+		}
+		if now >= s.at {
+			s.turn = (s.turn + 1) % len(s.nodes)
+			n := s.nodes[s.turn]
+			m.dial(now, n)
+			s.at = now + m.jitter(max(s.period/time.Duration(len(s.nodes)), s.gap*time.Duration(len(n.addresses))))
+		}
+		p.at = min(p.at, s.at)
+	}
+}
+
+// wave dials no node twice in one alarmLength, which bounds a flapping link's cost.
+func (m *Mesh) wave(now time.Duration) {
+	p := &m.probes
+	left := p.waveSize
+	for _, i := range []int{nearHubs, nearNodes, remoteGateways} {
+		for _, n := range p.sweeps[i].nodes {
+			if left > 0 && now-n.dialledAt >= alarmLength {
+				m.dial(now, n)
+				left--
+			}
+		}
+	}
+	if left == 0 {
+		p.waveSize = min(2*p.waveSize, maxWave)
+	}
+	if p.waveAt = now + waveGap; p.waveAt > p.alarmUntil {
+		p.waveAt = never
+	}
+}
+
+func (m *Mesh) dialSeeds(now time.Duration) {
+	p := &m.probes
+	gap := seedGap
+	if len(m.view.Members) == 1 {
+		gap = lonelySeedGap
+	}
+	p.seedAt = now + m.jitter(gap)
+	if len(p.seeds) == 0 || p.seedsView == m.view {
+		return
+	}
+	var due []netip.AddrPort
+	for range p.seeds {
+		seed := p.seeds[p.seedTurn]
+		p.seedTurn = (p.seedTurn + 1) % len(p.seeds)
+		if !slices.ContainsFunc(m.view.Members, func(a *Advert) bool { return slices.Contains(a.Addresses, seed) }) {
+			if due = append(due, seed); len(due) == seedsAtOnce {
+				break
+			}
+		}
+	}
+	if len(due) == 0 {
+		p.seedsView = m.view
+	}
+	for i := range due {
+		m.links.Dial(now, "", due[i:i+1])
+	}
+}

@@ -1,0 +1,156 @@
+package view
+
+import (
+	"container/heap"
+	"time"
+)
+
+// A Tree is the routes between one root and every member of a view. It is
+// immutable and safe to share.
+type Tree struct {
+	slots    map[string]int32
+	branches []branch // by slot
+	radius   time.Duration
+}
+
+type branch struct {
+	parent    *Advert
+	roundTrip time.Duration
+}
+
+func (t *Tree) branch(id string) branch {
+	if slot, ok := t.slots[id]; ok {
+		return t.branches[slot]
+	}
+	return branch{}
+}
+
+// Parent is id's next hop to the root, or "" for the root and for a stranger.
+func (t *Tree) Parent(id string) string {
+	if parent := t.branch(id).parent; parent != nil {
+		return parent.ID
+	}
+	return ""
+}
+
+// RoundTrip is the sum of the link costs from id to the root.
+func (t *Tree) RoundTrip(id string) time.Duration { return t.branch(id).roundTrip }
+
+// Radius is the greatest round trip.
+func (t *Tree) Radius() time.Duration { return t.radius }
+
+const (
+	// Every hop inside a site weighs the same, so that noise in their costs
+	// cannot make two hops look shorter than one.
+	hopWeight = 3 * time.Millisecond
+	// A node without a working disk forwards nothing, so any detour is better.
+	diskWeight = time.Hour
+)
+
+// grow is Dijkstra's algorithm with two changes. The first node that it settles
+// in a cell is that cell's only entry, so the tree crosses into each cell once.
+// And handicaps steer it among nearly equal routes to one gateway for each cell.
+func (g *graph) grow(root string) *Tree {
+	t := &Tree{slots: g.slots, branches: make([]branch, len(g.bySlot))}
+	slot, ok := g.slots[root]
+	if !ok || g.bySlot[slot] == nil {
+		return t
+	}
+	places := g.places()
+	entered := make([]bool, len(g.members)+1) // by cell
+	settled := make([]bool, len(g.bySlot))
+	// The best offer so far from inside a node's cell. Offers from outside may
+	// yet be void, so they must not displace it.
+	inside := make([]time.Duration, len(g.bySlot))
+	offers := offerHeap{{to: g.bySlot[slot]}}
+	for len(offers) > 0 {
+		o := heap.Pop(&offers).(offer)
+		from := o.to
+		cell := places[from.slot].cell
+		isEntry := o.parent == nil || places[o.parent.slot].cell != cell
+		if settled[from.slot] || isEntry && entered[cell] {
+			continue
+		}
+		settled[from.slot], entered[cell] = true, true
+		t.branches[from.slot] = o.branch
+		t.radius = max(t.radius, o.roundTrip)
+
+		base := o.weight
+		if o.parent != nil {
+			base += relayWeight(from)
+		}
+		for i, slot := range from.peers {
+			to, p := g.bySlot[slot], places[slot]
+			weight := base + hopWeight
+			local := p.cell == cell
+			if to == nil || settled[slot] || !local && entered[p.cell] || local && inside[slot] != 0 && inside[slot] <= weight {
+				continue
+			}
+			cost, ok := from.edge(i, to)
+			if !ok {
+				continue
+			}
+			if local {
+				inside[slot] = weight
+			} else {
+				weight = base + crossingWeight(cost, isEntry, to, p)
+			}
+			heap.Push(&offers, offer{branch{from, o.roundTrip + cost}, to, weight, p.rank, places[from.slot].rank})
+		}
+	}
+	return t
+}
+
+// relayWeight is the price of passing through a. A node that is still catching
+// up would hold back all that are below it.
+func relayWeight(a *Advert) time.Duration {
+	switch {
+	case !a.DiskOK:
+		return diskWeight
+	case a.Standing != Ready:
+		return hopWeight
+	}
+	return 0
+}
+
+// crossingWeight is a link's cost plus half as much again for each handicap.
+// Half is what hysteresis lets the costs of two like links differ by.
+func crossingWeight(cost time.Duration, fromEntry bool, to *Advert, p place) time.Duration {
+	handicaps := time.Duration(min(p.inCell, gateways))
+	if !fromEntry {
+		handicaps++
+	}
+	if to.Standing != Ready {
+		handicaps += gateways + 1
+	}
+	return cost + handicaps*(cost/2+hopWeight) + relayWeight(to)
+}
+
+// An offer is a way to reach a node. Ranks break ties, so the order is total.
+type offer struct {
+	branch
+	to               *Advert
+	weight           time.Duration
+	rank, parentRank int32
+}
+
+type offerHeap []offer
+
+func (h offerHeap) Len() int      { return len(h) }
+func (h offerHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *offerHeap) Push(o any)   { *h = append(*h, o.(offer)) }
+
+func (h offerHeap) Less(i, j int) bool {
+	a, b := &h[i], &h[j]
+	if a.weight != b.weight {
+		return a.weight < b.weight
+	}
+	return a.rank < b.rank || a.rank == b.rank && a.parentRank < b.parentRank
+}
+
+func (h *offerHeap) Pop() any {
+	last := len(*h) - 1
+	o := (*h)[last]
+	*h = (*h)[:last]
+	return o
+}

@@ -1,0 +1,114 @@
+package view
+
+import "sync"
+
+// A View is the island as one node sees it: the connected component of the
+// graph that holds that node. It is immutable and safe to share.
+type View struct {
+	Self    *Advert
+	Members []*Advert // best rank first
+
+	slots  map[string]int32
+	bySlot []*Advert // nil for a node outside the island
+	graph  *graph
+}
+
+// Member returns a member's advert, or nil if id is not in the island.
+func (v *View) Member(id string) *Advert {
+	if slot, ok := v.slots[id]; ok {
+		return v.bySlot[slot]
+	}
+	return nil
+}
+
+// Tree returns the routes between root and every member. Nodes that hold the
+// same adverts compute the same tree. If root is no member, the tree is empty.
+// Views with the same routes return the same pointer.
+func (v *View) Tree(root string) *Tree { return v.graph.tree(root) }
+
+// maxTrees bounds a graph's cache. A node needs one or two at a time.
+const maxTrees = 8
+
+// A graph is the part of a view that decides routes. Successive views share
+// one, and so its trees, while only notices and addresses change.
+type graph struct {
+	members []*Advert // best rank first
+	slots   map[string]int32
+	bySlot  []*Advert
+
+	places func() []place // by slot; computed on first use
+
+	mutex sync.Mutex // guards trees
+	trees map[string]*Tree
+}
+
+func newGraph(v *View) *graph {
+	g := &graph{members: v.Members, slots: v.slots, bySlot: v.bySlot}
+	g.places = sync.OnceValue(g.arrange)
+	return g
+}
+
+func (g *graph) tree(root string) *Tree {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	t := g.trees[root]
+	if t == nil {
+		if g.trees == nil || len(g.trees) == maxTrees {
+			g.trees = map[string]*Tree{}
+		}
+		t = g.grow(root)
+		g.trees[root] = t
+	}
+	return t
+}
+
+// A place puts a member in its cell: the members of one site that reach each
+// other inside it. A site is one cell unless its own network is split.
+type place struct {
+	rank   int32 // in the island, from 0
+	cell   int32 // from 1
+	inCell int32 // rank in the cell
+	inSite int32 // rank in the site
+}
+
+func (g *graph) arrange() []place {
+	places := make([]place, len(g.bySlot))
+	var cellSizes []int32
+	siteSizes := map[string]int32{}
+	for rank, a := range g.members {
+		p := &places[a.slot]
+		if p.cell == 0 {
+			cellSizes = append(cellSizes, 0)
+			cell := int32(len(cellSizes))
+			p.cell = cell
+			walk(g.bySlot, a,
+				func(_, to *Advert) bool { return places[to.slot].cell == 0 && to.Site == a.Site },
+				func(_, to *Advert) { places[to.slot].cell = cell })
+		}
+		p.rank, p.inCell, p.inSite = int32(rank), cellSizes[p.cell-1], siteSizes[a.Site]
+		cellSizes[p.cell-1]++
+		siteSizes[a.Site]++
+	}
+	return places
+}
+
+// walk goes breadth first from start along the edges that follow allows, and
+// calls reach for each. After reach(_, to), follow must refuse that node, as it
+// must always refuse start. Only edges that follow allows are checked at both
+// ends, which makes a walk cost little more than one check a node.
+func walk(bySlot []*Advert, start *Advert, follow func(from, to *Advert) bool, reach func(from, to *Advert)) {
+	queue := append(make([]*Advert, 0, 64), start)
+	for next := 0; next < len(queue); next++ {
+		from := queue[next]
+		for i, slot := range from.peers {
+			to := bySlot[slot]
+			if to == nil || !follow(from, to) {
+				continue
+			}
+			if _, ok := from.edge(i, to); ok {
+				reach(from, to)
+				queue = append(queue, to)
+			}
+		}
+	}
+}

@@ -13,9 +13,10 @@ import (
 type Options struct {
 	Dir       string    // holds a folder per node, and nodes.json
 	Direct    bool      // no emulator, so no network events
-	Progress  io.Writer // lines about the start; may be nil
+	Progress  io.Writer // lines about the start, and each event from Fault; may be nil
 	Binary    string    // the atoll command; "" for this executable
 	RedisPort bool      // on a folder's first use, give the first node port 6379 if it is free
+	Faults    bool      // take events from Fault; time 0 is then when every node serves
 }
 
 // Node is one entry of nodes.json. Nodes are in the order of Scenario.Nodes.
@@ -37,7 +38,7 @@ type Change struct {
 	Events   []scenario.Event // the cause, with nodes resolved; may be the end of a pause or of a swap's gap
 }
 
-// Stats describes the run since MarkZero.
+// Stats describes the traffic since MarkZero, and the nodes' memory.
 type Stats struct {
 	emulator.Stats         // zero in a direct mesh
 	PeakRSS        []int64 // bytes, per node, over all its processes

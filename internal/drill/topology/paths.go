@@ -75,8 +75,7 @@ func (t *Topology) hop(from, to group) time.Duration {
 	}
 	best := Unreachable
 	for _, l := range t.links {
-		joins := l.Sites == [2]int{from.site, to.site} || l.Sites == [2]int{to.site, from.site}
-		if joins && l.Carries(from.site) && l.Carries(to.site) && l.Loss < 1 {
+		if l.Carries(from.site, to.site) && l.Carries(to.site, from.site) && l.Loss < 1 {
 			best = shorter(best, l.RTT)
 		}
 	}

@@ -29,8 +29,11 @@ type Link struct {
 	OneWay int // the only site whose packets pass, or -1
 }
 
-// Carries reports whether packets sent from a site pass.
-func (l Link) Carries(site int) bool { return l.Up && (l.OneWay < 0 || l.OneWay == site) }
+// Carries reports whether the link takes packets from one site to another.
+func (l Link) Carries(from, to int) bool {
+	joins := l.Sites == [2]int{from, to} || l.Sites == [2]int{to, from}
+	return joins && l.Up && (l.OneWay < 0 || l.OneWay == from)
+}
 
 // Topology indexes nodes, sites and links as its scenario does.
 type Topology struct {

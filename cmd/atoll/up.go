@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"atoll/internal/drill/mesh"
+	"atoll/internal/drill/scenario"
+)
+
+const defaultMeshDir = ".atoll"
+
+func newUpCommand() *cobra.Command {
+	opts := mesh.Options{Faults: true}
+	cmd := &cobra.Command{
+		Use:   "up [SCENARIO]",
+		Short: "Run a mesh on this machine, over emulated links",
+		Long: `Runs one node process for each node of a scenario, until Ctrl-C. The scenario's
+load and events are ignored: bring your own clients, and use "atoll fault".
+
+SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. Without it,
+you get nine nodes on three sites, the first of them on the Redis port.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			name := ""
+			if len(args) > 0 {
+				name = args[0]
+			}
+			sc, err := scenario.Load(cmp.Or(name, "demo"))
+			if err != nil {
+				return err
+			}
+			opts.RedisPort, opts.Progress = name == "", cmd.OutOrStdout()
+			return runUp(cmd, sc, opts)
+		},
+	}
+	cmd.Flags().StringVar(&opts.Dir, "dir", defaultMeshDir, "folder for the nodes' data and logs; a second run keeps the data")
+	cmd.Flags().BoolVar(&opts.Direct, "direct", false, "connect the nodes without the emulator, for speed measurements")
+	return cmd
+}
+
+func runUp(cmd *cobra.Command, sc *scenario.Scenario, opts mesh.Options) error {
+	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	m, err := mesh.Start(ctx, sc, opts)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	printMesh(cmd.OutOrStdout(), m.Nodes(), opts.Dir)
+	for n := 0; ; n++ {
+		crash, ok := m.AwaitCrash(ctx, n)
+		if !ok {
+			break
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "%v\nTo start it again: atoll fault --dir %s '{do: start, node: %s}'\n", crash, opts.Dir, crash.Node)
+	}
+	stop() // a second Ctrl-C ends this process, and with it the nodes
+	fmt.Fprintln(cmd.OutOrStdout(), "Stopping the nodes")
+	return m.Close()
+}
+
+// printMesh shows every node of a small mesh, and each site's first node of a large one.
+func printMesh(out io.Writer, nodes []mesh.Node, dir string) {
+	const mostRows = 16
+	rows := nodes
+	if len(nodes) > mostRows {
+		rows = slices.CompactFunc(slices.Clone(nodes), func(a, b mesh.Node) bool { return a.Site == b.Site })
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "\nNODE\tSITE\tRAM\tREDIS\tHTTP")
+	for _, n := range rows {
+		fmt.Fprintf(table, "%s\t%s\t%d GiB\t%s\thttp://%s\n", n.ID, n.Site, n.RAMGiB, n.RESP, n.HTTP)
+	}
+	table.Flush()
+	_, port, _ := net.SplitHostPort(nodes[0].RESP)
+	fmt.Fprintf(out, "\nAll %d nodes serve, and %s lists them. In another terminal, try:\n\n", len(nodes), filepath.Join(dir, "nodes.json"))
+	fmt.Fprintf(out, "  redis-cli -p %s SET beds 12\n", port)
+	fmt.Fprintf(out, "  atoll fault --dir %s '{do: kill, node: host}'\n\nCtrl-C stops the mesh.\n", dir)
+}

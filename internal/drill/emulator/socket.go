@@ -1,0 +1,124 @@
+package emulator
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The calls on a packet's path never block, so they bypass Go's scheduler
+// (RawSyscall), and they avoid the wrappers that allocate an address.
+
+var nodeIP = [4]byte{127, 0, 0, 1}
+
+// socket is one advertised address.
+type socket struct {
+	fd         int // -1 once closed
+	addr       netip.AddrPort
+	node, link int
+	generation int
+	lastLeft   time.Duration // when its newest packet leaves the queues; its worker's alone
+	finalDrops uint64
+}
+
+func listen(addr netip.AddrPort) (int, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	// Both only improve accuracy. The kernel caps the buffer at its own limit.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 4<<20)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}); err != nil {
+		unix.Close(fd)
+		return 0, err
+	}
+	return fd, nil
+}
+
+// drops counts the packets that found the socket's buffer full.
+func (s *socket) drops() uint64 {
+	if s.fd < 0 {
+		return s.finalDrops
+	}
+	var info [unix.SK_MEMINFO_VARS]uint32 // stays zero if the kernel cannot tell
+	size := uint32(unsafe.Sizeof(info))
+	unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return uint64(info[unix.SK_MEMINFO_DROPS])
+}
+
+func (s *socket) close() {
+	s.finalDrops = s.drops()
+	unix.Close(s.fd)
+	s.fd = -1
+}
+
+func portBytes(addr *unix.RawSockaddrInet4) []byte {
+	return (*[2]byte)(unsafe.Pointer(&addr.Port))[:]
+}
+
+// send delivers a packet to the node at port. Packets that are due together
+// seldom share a socket, so there is nothing for sendmmsg to batch.
+func send(fd int, port uint16, data []byte) bool {
+	to := unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: nodeIP}
+	binary.BigEndian.PutUint16(portBytes(&to), port)
+	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+		uintptr(len(data)), 0, uintptr(unsafe.Pointer(&to)), unix.SizeofSockaddrInet4)
+	return errno == 0
+}
+
+const batchSize = 16
+
+// inbox holds the packets of one recvmmsg call.
+type inbox struct {
+	headers [batchSize]struct {
+		unix.Msghdr
+		size uint32
+	}
+	vectors [batchSize]unix.Iovec
+	senders [batchSize]unix.RawSockaddrInet4
+	stamps  [batchSize]struct {
+		unix.Cmsghdr
+		time unix.Timespec
+	}
+	buffers [batchSize][1 << 16]byte
+	count   int
+}
+
+func newInbox() *inbox {
+	in := &inbox{count: batchSize}
+	for i := range batchSize {
+		in.vectors[i].Base = &in.buffers[i][0]
+		in.vectors[i].SetLen(len(in.buffers[i]))
+		h := &in.headers[i]
+		h.Name, h.Control = (*byte)(unsafe.Pointer(&in.senders[i])), (*byte)(unsafe.Pointer(&in.stamps[i]))
+		h.Iov = &in.vectors[i]
+		h.SetIovlen(1)
+	}
+	return in
+}
+
+// read takes the packets that wait at a socket, and counts them.
+func (in *inbox) read(fd int) int {
+	for i := range in.count { // the kernel overwrote these
+		in.headers[i].Namelen = unix.SizeofSockaddrInet4
+		in.headers[i].SetControllen(int(unsafe.Sizeof(in.stamps[i])))
+		in.stamps[i].time = unix.Timespec{}
+	}
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd),
+		uintptr(unsafe.Pointer(&in.headers)), batchSize, 0, 0, 0)
+	if errno != 0 {
+		count = 0
+	}
+	in.count = int(count)
+	return in.count
+}
+
+// packet gives a packet's source port, its arrival in Unix nanoseconds, and its payload.
+func (in *inbox) packet(i int) (port uint16, stamp int64, data []byte) {
+	return binary.BigEndian.Uint16(portBytes(&in.senders[i])), in.stamps[i].time.Nano(), in.buffers[i][:in.headers[i].size]
+}

@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+	"atoll/internal/sim/memfs"
+)
+
+func start(t *testing.T, batches int) (*rig, history) {
+	h := newHistory(1, batches)
+	g := newRig(t, memfs.New(1), h, 0)
+	g.wait(0)
+	return g, h
+}
+
+func TestFoundKeepsItsMeta(t *testing.T) {
+	fs := memfs.New(1)
+	if err := Found(fs, "mesh", "node", []byte("founder")); err != nil {
+		t.Fatal(err)
+	}
+	g := newRig(t, fs.Crash(), nil, 0)
+	if string(g.Meta()) != "founder" || g.Damaged() {
+		t.Fatalf("meta %q, damaged %v", g.Meta(), g.Damaged())
+	}
+	g.SaveMeta([]byte("closing"))
+	if err := g.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if meta := newRig(t, g.fs.Crash(), nil, 0).Meta(); string(meta) != "closing" {
+		t.Fatalf("meta after Close is %q", meta)
+	}
+}
+
+func TestBatchesShareASync(t *testing.T) {
+	g, h := start(t, 20)
+	before := g.fs.Ops()
+	for _, b := range h[:10] {
+		g.Add(g.now, b, false)
+	}
+	if g.wait(10 * time.Millisecond); g.Held() != nil || g.Add(g.now, h[0], false) {
+		t.Fatal("a batch was synced early, or accepted twice")
+	}
+	g.wait(15 * time.Millisecond)
+	g.wantHeld(h[:10].records())
+	for _, b := range h[10:] { // the first goes alone, and the rest wait for it
+		g.Add(g.now, b, true)
+	}
+	g.wait(0)
+	g.wantHeld(h.records())
+	if ops := g.fs.Ops() - before; ops > 3*4 {
+		t.Errorf("%d operations for what should be three syncs", ops)
+	}
+}
+
+func TestFailingDiskShowsAndConfirmsNothing(t *testing.T) {
+	for how := range 3 {
+		g, h := start(t, 200)
+		g.breakDisk(how)
+		if how == 2 {
+			g.fs.SetCapacity(g.fs.Used())
+		}
+		g.stuck[LogLane] = true // so that one group outgrows the log's room
+		g.checkpoint.phase = wanted
+		for i, b := range h[:100] {
+			g.Add(g.now, b, true)
+			g.hold(h[100+i])
+		}
+		g.stuck[LogLane] = false
+		g.wait(time.Minute)
+		g.wantHealthy(false)
+		if names, _ := g.fs.List(); g.Seen() != nil || g.confirmed != nil || len(names) > 3 {
+			t.Fatalf("fault %d: seen %v, confirmed %d, files %v", how, g.Seen(), len(g.confirmed), names)
+		}
+		g.breakDisk(-1)
+		g.wait(lastRetry)
+		g.wantHealthy(true)
+		wantBatches(t, "applied", g.applied, h[:100])
+		wantBatches(t, "confirmed", g.confirmed, h[100:])
+		wantBatches(t, "tail", newRig(t, g.fs.Crash(), h, 0).Tail(), h[100:])
+	}
+}
+
+func TestOpenNeedsNoFreeSpace(t *testing.T) {
+	g, h := start(t, 10)
+	g.addAll(h)
+	g.fs.SetCapacity(1)
+	g = newRig(t, g.fs, h, 0)
+	g.wait(time.Second)
+	g.wantHeld(h.records())
+	g.wantHealthy(false)
+}
+
+func TestHungWriteButNotAFrozenProcessIsUnhealthy(t *testing.T) {
+	g, h := start(t, 2)
+	g.Add(g.now, h[0], true)
+	g.now += time.Minute
+	g.Step(g.now)
+	g.wantHealthy(true)
+	g.wait(0)
+
+	g.stuck[LogLane] = true
+	g.Add(g.now, h[1], true)
+	g.wait(990 * time.Millisecond)
+	g.wantHealthy(true)
+	g.wait(20 * time.Millisecond)
+	g.wantHealthy(false)
+	g.stuck[LogLane] = false
+	g.wait(0)
+	g.wantHealthy(true)
+}
+
+// bulky is a batch of one record that takes up about 64 KiB.
+func bulky(seq uint64) record.Batch {
+	builder := record.NewBuilder(frontier.Dot{Origin: 9, Seq: seq})
+	op := record.Op{Kind: record.Set, Key: []byte("k"), Value: bytes.Repeat([]byte("v"), record.MaxValueBytes)}
+	state, _, _ := record.State{}.Apply(op, record.Write{Dot: builder.Next(), Stamp: 1})
+	builder.Add(op.Key, state, nil)
+	return builder.Finish()
+}
+
+func TestFullQueueRefusesAndLeavesNoGapInTheTail(t *testing.T) {
+	g, _ := start(t, 0)
+	g.stuck[LogLane] = true
+	seq := uint64(1)
+	for ; g.Add(g.now, bulky(seq), true); seq++ {
+		if seq > maxQueueBytes/record.MaxValueBytes {
+			t.Fatal("the queue has no bound")
+		}
+	}
+	first, second := bulky(seq), bulky(seq+1)
+	g.hold(first)
+	g.stuck[LogLane] = false
+	g.wait(0)
+	g.hold(second)
+	g.wait(0)
+	wantBatches(t, "confirmed past a gap", g.confirmed, nil)
+	g.hold(first)
+	g.hold(second)
+	g.wait(0)
+	wantBatches(t, "confirmed", g.confirmed, history{first, second})
+}
+
+func TestParcelWaitsForWhatItRequires(t *testing.T) {
+	g, h := start(t, 10)
+	if g.AddParcel(g.now, h.parcel(5, 10)) {
+		t.Fatal("took a parcel whose needs are not accepted")
+	}
+	g.stuck[LogLane] = true
+	for _, b := range h[:5] {
+		g.Add(g.now, b, true)
+	}
+	g.AddParcel(g.now, h.parcel(5, 10))
+	if g.wait(0); g.Seen() != nil || g.fs.Bytes("parcel-0000000001") == nil {
+		t.Fatalf("the parcel should be on disk and not shown; seen %v", g.Seen())
+	}
+	newRig(t, g.fs.Clone(), h, 0).wantHeld(nil)
+	g.stuck[LogLane] = false
+	g.wait(0)
+	g.wantHeld(h.records())
+}
+
+func TestBadParcelIsDroppedWithThoseThatNeedIt(t *testing.T) {
+	for _, malformed := range []bool{true, false} {
+		g, h := start(t, 15)
+		g.addAll(h[:5])
+		bad := h.parcel(5, 10)
+		if malformed {
+			bad.Chunks = append(bad.Chunks, []byte("not a chunk"))
+		}
+		g.fs.FailWrites(!malformed)
+		if !g.AddParcel(g.now, bad) || !g.AddParcel(g.now, h.parcel(10, 15)) {
+			t.Fatal("a parcel was refused")
+		}
+		g.wait(time.Second)
+		g.wantHeld(h[:5].records())
+		g.wantHealthy(malformed)
+		g.fs.FailWrites(false)
+		g.wait(lastRetry)
+		g.wantHealthy(true)
+		newRig(t, g.fs.Crash(), h, 0).wantHeld(h[:5].records())
+	}
+}
+
+func TestWaitingParcelsAreBounded(t *testing.T) {
+	g, h := start(t, maxParcels+1)
+	for i := range h {
+		if took := g.AddParcel(g.now, h.parcel(i, i+1)); took != (i < maxParcels) {
+			t.Fatalf("parcel %d: taken is %v", i, took)
+		}
+	}
+}
+
+func TestCheckpointsBoundTheFolderAndKeepTheTail(t *testing.T) {
+	h := newHistory(1, 600)
+	g := newRig(t, memfs.New(1), h, 2000)
+	g.hold(h[0])
+	for i := 1; i < len(h); i++ {
+		g.addAll(h[i : i+1])
+		if names, _ := g.fs.List(); len(names) > 3 || g.fs.Used() > 24<<10 {
+			t.Fatalf("after %d batches: %d bytes in %v", i, g.fs.Used(), names)
+		}
+	}
+	for range 2 * maxFiles { // each boot starts a log
+		g = newRig(t, g.fs, h, 0)
+		g.wait(0)
+	}
+	if names, _ := g.fs.List(); len(names) > maxFiles+3 {
+		t.Fatalf("%d files after many boots", len(names))
+	}
+	g.wantHeld(h[1:].records())
+	wantBatches(t, "tail", g.Tail(), h[:1])
+}

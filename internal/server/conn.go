@@ -1,0 +1,141 @@
+package server
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/resp"
+)
+
+// A conn is one app connection, which is one session. Only its own goroutine
+// touches it, apart from stopping and the socket's wake.
+type conn struct {
+	server   *Server
+	sock     *socket
+	id       int64
+	opened   time.Duration
+	stopping atomic.Bool
+
+	in      resp.Parser
+	out     resp.Writer
+	scratch []byte
+
+	now     time.Duration // read after every command that has been parsed arrived
+	arrived time.Duration // when the input in the parser counts as having arrived
+	timer   time.Duration // when the held command gives up; zero if none is held
+
+	paused     bool // the parser holds commands for which the queue has no room
+	overdue    bool // a command ran out of time while paused
+	backlogged bool // the last read filled its buffer, so more input was waiting
+	ended      bool // no more commands will be read
+	accounted  int
+
+	pipeline
+	session
+}
+
+func newConn(s *Server, sock *socket, id int64) *conn {
+	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now()}
+	c.now = c.opened
+	c.setAuthed(s.cfg.Password == "")
+	return c
+}
+
+// stop makes the connection answer what it has read, and close.
+func (c *conn) stop() {
+	c.stopping.Store(true)
+	c.sock.wake()
+}
+
+func (c *conn) serve() {
+	defer c.sock.close()
+	defer c.account(0)
+	for !c.sock.broken.Load() {
+		c.advance()
+		c.parse()
+		c.advance()
+		c.flush()
+		if c.paused && !c.full() {
+			continue
+		}
+		c.ended = c.ended || !c.paused && c.stopping.Load() || !c.authed && c.now >= c.opened+authWait
+		if c.ended && len(c.queue) == 0 && c.unread() == 0 {
+			return
+		}
+		c.wait()
+	}
+}
+
+// wait blocks until there may be something to do, and then reads the clock.
+func (c *conn) wait() {
+	var timeout time.Duration
+	if c.timer > 0 {
+		timeout = max(1, c.timer-c.server.backend.Now())
+	} else if !c.authed {
+		timeout = max(time.Second, c.opened+authWait-c.now)
+	}
+	if c.paused || c.ended {
+		c.sock.sleep(timeout)
+		c.now = c.server.backend.Now()
+		return
+	}
+	space := c.in.Space()
+	n, err := c.sock.read(space, timeout)
+	c.in.Filled(n)
+	c.ended = err != nil
+	c.now = c.server.backend.Now()
+	if n > 0 {
+		// Input that sat in the socket behind a command that ran out of time
+		// has waited as long, and is not held all over again.
+		if c.overdue = c.overdue && c.backlogged; !c.overdue {
+			c.arrived = c.now
+		}
+		c.backlogged = n == len(space)
+	}
+}
+
+// parse takes in commands while the queue has room. It answers at once those
+// that wait for nothing, which needs no copy and no allocation.
+func (c *conn) parse() {
+	for c.paused = false; !c.ended; {
+		if c.paused = c.full(); c.paused {
+			return
+		}
+		args, err := c.in.Next()
+		if args == nil && err == nil {
+			return
+		}
+		next := call{args: args, arrived: c.arrived}
+		if err == nil {
+			next.cmd, next.refusal = lookup(args)
+		} else {
+			next.refusal = c.parseError(err)
+		}
+		if next.cmd == quitCommand {
+			c.ended = true
+		}
+		if len(c.queue) > 0 || next.is(write) || !c.answer(&next) {
+			c.enqueue(next)
+		}
+		if !c.authed {
+			c.advance() // a queued AUTH would leave the next command under a stranger's limits
+		}
+	}
+}
+
+func (c *conn) parseError(err error) string {
+	if _, fatal := errors.AsType[resp.ProtocolError](err); fatal {
+		c.ended = true
+		return "ERR " + err.Error()
+	}
+	if !c.authed {
+		return errNoAuth
+	}
+	return limitError(err)
+}
+
+func (c *conn) flush() {
+	c.out.Buf = c.sock.send(c.out.Buf)
+	c.account(c.unread() + c.queuedBytes)
+}

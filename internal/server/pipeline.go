@@ -1,0 +1,183 @@
+package server
+
+import (
+	"hash/maphash"
+	"time"
+
+	"atoll/internal/record"
+)
+
+// A pipeline holds a connection's commands that cannot be answered yet.
+//
+// Commands are answered in order, and all but writes also run in order, when
+// they reach the front. So a read sees every earlier write. A write starts
+// ahead of its turn, in order with other writes, unless a command before it
+// could tell: a read of one of its keys, or a change to the session. Making it
+// wait for every earlier read would cost a mixed pipeline a round trip a write.
+type pipeline struct {
+	queue       []call
+	queuedBytes int
+	passed      int            // calls at the front that later writes need not wait for
+	reading     map[uint64]int // how many of those read a key, by its hash
+	filling     *flight        // the request being put together
+	oneOp       [1]record.Op   // scratch
+}
+
+// A call is one command on its way to an answer.
+type call struct {
+	cmd     *command
+	args    [][]byte
+	arrived time.Duration
+	refusal string // if set, the answer
+	weight  int
+
+	flight     *flight // a started write is ops first to end of this request
+	first, end int
+}
+
+func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
+
+var keySeed = maphash.MakeSeed()
+
+func (c *conn) full() bool {
+	return len(c.queue) >= maxQueued || c.queuedBytes > smallShareBytes && c.queuedBytes > c.share(maxQueuedBytes)
+}
+
+// enqueue copies the call out of the parser's buffer, to the end of the queue.
+func (c *conn) enqueue(k call) {
+	size := 0
+	for _, arg := range k.args {
+		size += len(arg)
+	}
+	buf, args := make([]byte, 0, size), make([][]byte, len(k.args))
+	for i, arg := range k.args {
+		buf = append(buf, arg...)
+		args[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
+	}
+	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
+	c.queue = append(c.queue, k)
+	c.queuedBytes += k.weight
+}
+
+// advance answers and starts all that it can.
+func (c *conn) advance() {
+	c.timer = 0
+	for len(c.queue) > 0 {
+		for c.passed < len(c.queue) && c.pass(&c.queue[c.passed]) {
+			c.passed++
+		}
+		c.launch()
+		answered := 0
+		for answered < len(c.queue) && c.answer(&c.queue[answered]) {
+			c.retire(&c.queue[answered])
+			answered++
+		}
+		if answered == 0 {
+			return
+		}
+		if answered == len(c.queue) && cap(c.queue) <= requestOps {
+			c.queue = c.queue[:0]
+		} else if c.queue = c.queue[answered:]; len(c.queue) == 0 {
+			c.queue = nil
+		}
+	}
+}
+
+// pass reports whether later writes may start, and starts k if it is a write.
+func (c *conn) pass(k *call) bool {
+	switch {
+	case k.is(write):
+		return c.start(k)
+	case k.is(barrier), k.is(resume) && len(k.args) > 1:
+		return false
+	}
+	c.countReads(k, 1)
+	return true
+}
+
+func (c *conn) retire(k *call) {
+	if c.passed > 0 {
+		c.passed--
+		c.countReads(k, -1)
+	}
+	c.queuedBytes -= k.weight
+	*k = call{}
+}
+
+func (c *conn) countReads(k *call, delta int) {
+	if k.cmd == nil || k.cmd.kind == write {
+		return
+	}
+	for _, key := range k.cmd.keysOf(k.args) {
+		if c.reading == nil {
+			c.reading = map[uint64]int{}
+		}
+		hash := maphash.Bytes(keySeed, key)
+		if c.reading[hash] += delta; c.reading[hash] == 0 {
+			delete(c.reading, hash)
+		}
+	}
+}
+
+// awaitsRead reports whether an earlier read has yet to look at one of k's keys.
+func (c *conn) awaitsRead(k *call) bool {
+	if len(c.reading) == 0 {
+		return false
+	}
+	for _, key := range k.cmd.keysOf(k.args) {
+		if c.reading[maphash.Bytes(keySeed, key)] > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// answer replies to the call at the front, or reports false if it must wait.
+func (c *conn) answer(k *call) bool {
+	if k.flight != nil {
+		return c.answerWrite(k)
+	}
+	clogged := c.clogged()
+	switch {
+	case k.refusal != "":
+		c.out.Error(k.refusal)
+	case !c.authed && !k.cmd.open:
+		c.out.Error(errNoAuth)
+	case k.cmd.kind == write:
+		// It has not started. If the token has come meanwhile, holding wakes
+		// the connection at once, and the next pass starts it.
+		return c.awaited != nil && c.refuseOrHold(k, "TRYAGAIN ")
+	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume:
+		c.out.Error("ERR too many unread replies")
+	case k.cmd.kind != read:
+		k.cmd.run(c, k.args)
+	case c.holdsToken() && c.server.backend.Fresh(c.now):
+		k.cmd.run(c, k.args)
+		c.seen = c.server.backend.Seen()
+	default:
+		return c.refuseOrHold(k, "STALE ")
+	}
+	return true
+}
+
+// refuseOrHold deals with a call that the node cannot serve now. It holds the
+// call while there is time and hope, and reports whether it has refused it.
+func (c *conn) refuseOrHold(k *call, code string) bool {
+	patience, reason := c.server.hold, "this node has no recent proof that its data is fresh"
+	if c.awaited != nil {
+		patience, reason = min(patience, tokenWait), "this session has seen more than this node holds"
+	}
+	if c.now < k.arrived+patience && !c.server.backend.Hopeless() {
+		c.timer = k.arrived + patience
+		c.server.watch(c, want{fresh: k.cmd.kind == read, token: c.awaited})
+		return false
+	}
+	c.fail(k, code+reason)
+	return true
+}
+
+// fail answers a call that may have been held with an error.
+func (c *conn) fail(k *call, message string) {
+	c.overdue = c.overdue || c.paused && c.now-k.arrived > c.server.hold/2
+	c.out.Error(message)
+}

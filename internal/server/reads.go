@@ -1,0 +1,93 @@
+package server
+
+import (
+	"time"
+
+	"atoll/internal/record"
+)
+
+// lookupKey returns a key's value, which is valid until the next call.
+func (c *conn) lookupKey(key []byte) (value []byte, ok bool) {
+	value, ok = c.server.store.Get(c.scratch[:0], key)
+	if cap(value) > cap(c.scratch) && cap(value) <= 4<<10 {
+		c.scratch = value
+	}
+	return value, ok
+}
+
+func (c *conn) get(args [][]byte) { c.out.Value(c.lookupKey(args[1])) }
+
+func (c *conn) mget(args [][]byte) {
+	start := len(c.out.Buf)
+	limit := start + c.share(maxReplyBytes) + record.MaxValueBytes
+	c.out.Array(len(args) - 1)
+	c.server.store.GetMany(args[1:], func(value []byte, ok bool) {
+		if len(c.out.Buf) <= limit {
+			c.out.Value(value, ok)
+		}
+	})
+	if len(c.out.Buf) > min(limit, start+maxReplyBytes) {
+		c.out.Buf = c.out.Buf[:start]
+		c.out.Error(errReplyTooLarge)
+	}
+}
+
+func (c *conn) exists(args [][]byte) {
+	var n int64
+	c.server.store.GetMany(args[1:], func(_ []byte, ok bool) {
+		if ok {
+			n++
+		}
+	})
+	c.out.Int(n)
+}
+
+func (c *conn) inspect(args [][]byte) {
+	info := c.server.store.Inspect(args[1])
+	c.out.Map(3)
+	c.out.Text("value")
+	c.out.Value(info.Value, info.Exists)
+	c.textField("version", info.Version)
+	c.intField("conflicts", int64(len(info.Conflicts)))
+}
+
+func (c *conn) conflicts(args [][]byte) {
+	conflicts := c.server.store.Inspect(args[1]).Conflicts
+	c.out.Array(len(conflicts))
+	for _, loser := range conflicts {
+		c.out.Map(4)
+		c.out.Text("value")
+		c.out.Value(loser.Value, !loser.Deleted)
+		c.textField("version", loser.Version)
+		c.textField("time", time.UnixMilli(loser.Stamp).UTC().Format("2006-01-02T15:04:05.000Z07:00"))
+		c.textField("node", c.server.backend.WriterName(loser.Writer))
+	}
+}
+
+// peek stands outside the session's promises: it needs no token and adds to none.
+func (c *conn) peek(args [][]byte) {
+	if !c.server.backend.Status().Joined {
+		c.out.Error("STALE this node has not yet caught up with its mesh")
+		return
+	}
+	age, known := c.server.backend.Age(c.now) // first, so the value is at least this fresh
+	c.out.Map(2)
+	c.out.Text("value")
+	c.get(args)
+	c.out.Text("age_ms")
+	if known {
+		c.out.Int(max(0, age.Milliseconds()))
+	} else {
+		c.out.Null()
+	}
+}
+
+func (c *conn) textField(name, value string) {
+	c.out.Text(name)
+	c.out.Text(value)
+}
+
+func (c *conn) intField(name string, value int64) {
+	c.out.Text(name)
+	c.out.Int(value)
+}

@@ -1,0 +1,188 @@
+// Package server answers apps in the Redis protocol. Reads come straight from
+// the local store; writes go to a Backend, which orders and saves them.
+package server
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/store"
+)
+
+// A Backend is the node behind the app port. Its methods are called from many
+// goroutines and do not block.
+type Backend interface {
+	// Now reads the clock of deadlines and freshness.
+	Now() time.Duration
+	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
+	Write(r *order.Request)
+	Store() *store.Store
+	// Fresh reports whether a read that arrived before now may be served.
+	Fresh(now time.Duration) bool
+	// Age is the time since the last proof of freshness, if there was one.
+	Age(now time.Duration) (time.Duration, bool)
+	// Hopeless reports that holding a command would be in vain.
+	Hopeless() bool
+	// Held is what the store surely shows; Seen is the most that it may show.
+	Held() frontier.Frontier
+	Seen() frontier.Frontier
+	Status() Status
+	WriterName(record.Writer) string
+}
+
+// Status is a node's account of itself and its island.
+type Status struct {
+	Node, Site, Role, Host, Standby, Epoch string
+	Members                                int
+	Ready, Joined                          bool
+}
+
+// Config sets up a Server. Zero numbers take the defaults.
+type Config struct {
+	Mesh           uint32        // tells this mesh's session tokens from another's
+	Password       string        // empty for none
+	Timeout        time.Duration // every command is answered this soon after it arrives
+	MaxConnections int
+	Version        string
+	Log            *slog.Logger
+}
+
+// A Server serves app connections, each on one goroutine.
+type Server struct {
+	cfg     Config
+	backend Backend
+	store   *store.Store
+	hold    time.Duration // how long a command may wait; the rest of Timeout is for its reply
+	started time.Duration
+
+	writeBytes atomic.Int64 // weight of the writes in flight
+	buffered   atomic.Int64 // queued commands and unread replies of all connections
+	anyHeld    atomic.Bool  // held may have entries
+	running    sync.WaitGroup
+
+	mu     sync.Mutex // guards the fields below
+	conns  map[*conn]struct{}
+	held   map[*conn]want
+	lastID int64
+}
+
+// A want is what a held command waits for.
+type want struct {
+	fresh bool
+	token frontier.Frontier
+}
+
+// New makes a server. Its owner must call Changed as the backend changes.
+func New(cfg Config, backend Backend) *Server {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	return &Server{
+		cfg: cfg, backend: backend, store: backend.Store(),
+		hold: cfg.Timeout - cfg.Timeout/25, started: backend.Now(),
+		conns: map[*conn]struct{}{}, held: map[*conn]want{},
+	}
+}
+
+// Serve accepts connections until l is closed. It then lets each connection
+// answer the commands that it has read, and returns within Timeout.
+func (s *Server) Serve(l *net.TCPListener) {
+	for {
+		tcp, err := l.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err == nil {
+			err = s.admit(tcp)
+		}
+		if err != nil {
+			// Most likely out of file descriptors, until some client leaves.
+			s.cfg.Log.Warn("cannot accept an app connection", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	s.each((*conn).stop)
+	cut := time.AfterFunc(s.cfg.Timeout, func() { s.each(func(c *conn) { c.sock.abort() }) })
+	s.running.Wait()
+	cut.Stop()
+}
+
+func (s *Server) admit(tcp *net.TCPConn) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.conns) >= s.cfg.MaxConnections {
+		// A new socket has room for this, so the write does not block.
+		_, _ = io.WriteString(tcp, "-ERR max number of clients reached\r\n")
+		return tcp.Close()
+	}
+	sock, err := newSocket(tcp)
+	if err != nil {
+		return errors.Join(err, tcp.Close())
+	}
+	s.lastID++
+	c := newConn(s, sock, s.lastID)
+	s.conns[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+		delete(s.held, c)
+	})
+	return nil
+}
+
+func (s *Server) each(do func(*conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		do(c)
+	}
+}
+
+func (s *Server) connections() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.conns)
+}
+
+// Changed wakes the connections whose held command can now be answered. Call it
+// whenever Fresh, Held or Hopeless may have changed. It is cheap if none waits.
+func (s *Server) Changed(now time.Duration) {
+	if !s.anyHeld.Load() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c, w := range s.held {
+		if s.settled(w, now) {
+			delete(s.held, c)
+			c.sock.wake()
+		}
+	}
+	s.anyHeld.Store(len(s.held) > 0)
+}
+
+// watch has c woken once w is settled, even if that has just happened.
+func (s *Server) watch(c *conn, w want) {
+	s.mu.Lock()
+	s.held[c] = w
+	s.anyHeld.Store(true)
+	s.mu.Unlock()
+	if s.settled(w, c.now) {
+		c.sock.wake()
+	}
+}
+
+func (s *Server) settled(w want, now time.Duration) bool {
+	return s.backend.Hopeless() || (!w.fresh || s.backend.Fresh(now)) && s.backend.Held().Covers(w.token)
+}

@@ -1,0 +1,216 @@
+package server
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"atoll/internal/frontier"
+)
+
+const (
+	errNoAuth     = "NOAUTH Authentication required."
+	errWrongPass  = "WRONGPASS invalid username-password pair or user is disabled."
+	errClientName = "ERR Client names cannot contain spaces, newlines or special characters."
+)
+
+// A session is what a connection remembers between commands.
+type session struct {
+	brought frontier.Frontier // the tokens that it took on
+	awaited frontier.Frontier // brought, until this node holds it
+	seen    frontier.Frontier // covers all that this node has shown it
+	receipt receipt
+
+	authed  bool
+	inMulti bool
+	name    string
+}
+
+// A receipt says who saved a write.
+type receipt struct{ epoch, host, standby string }
+
+// holdsToken reports whether this node holds all that the session saw elsewhere.
+func (c *conn) holdsToken() bool {
+	if c.awaited != nil && c.server.backend.Held().Covers(c.awaited) {
+		c.awaited = nil
+	}
+	return c.awaited == nil
+}
+
+func (c *conn) token(args [][]byte) {
+	if len(args) > 2 {
+		c.out.Error(arityError("atoll.session"))
+		return
+	}
+	brought, mesh := c.brought, c.server.cfg.Mesh
+	if len(args) == 2 {
+		more, err := decodeToken(mesh, args[1])
+		if err != nil {
+			c.out.Error("ERR " + err.Error())
+			return
+		}
+		brought = brought.Union(more)
+	}
+	token, err := encodeToken(mesh, c.seen.Union(brought))
+	if err != nil {
+		c.out.Error("ERR " + err.Error())
+		return
+	}
+	c.brought, c.awaited = brought, brought
+	c.holdsToken()
+	c.out.Bulk(token)
+}
+
+func (c *conn) lastReceipt([][]byte) {
+	if c.receipt == (receipt{}) {
+		c.out.Null()
+		return
+	}
+	c.out.Map(3)
+	c.textField("epoch", c.receipt.epoch)
+	c.textField("host", c.receipt.host)
+	c.textField("standby", c.receipt.standby)
+}
+
+func (c *conn) setAuthed(authed bool) {
+	c.authed, c.in.Limits = authed, strangerLimits
+	if authed {
+		c.in.Limits = clientLimits
+	}
+}
+
+// login checks a user and password, and replies only if they are wrong.
+func (c *conn) login(user, password []byte) bool {
+	// Comparing hashes hides the password's length too.
+	got, want := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
+	right := subtle.ConstantTimeCompare(got[:], want[:]) == 1 || c.server.cfg.Password == ""
+	if !right || string(user) != "default" {
+		c.out.Error(errWrongPass)
+		return false
+	}
+	c.setAuthed(true)
+	return true
+}
+
+func (c *conn) auth(args [][]byte) {
+	user := []byte("default")
+	switch {
+	case len(args) > 3:
+		c.out.Error(errSyntax)
+		return
+	case len(args) == 3:
+		user = args[1]
+	case c.server.cfg.Password == "":
+		c.out.Error("ERR AUTH <password> called without any password configured for the default user")
+		return
+	}
+	if c.login(user, args[len(args)-1]) {
+		c.out.Status("OK")
+	}
+}
+
+func (c *conn) hello(args [][]byte) {
+	proto := c.proto()
+	if len(args) > 1 {
+		var ok bool
+		if proto, ok = integer(args[1]); !ok {
+			c.out.Error("ERR Protocol version is not an integer or out of range")
+			return
+		}
+	}
+	if proto != 2 && proto != 3 {
+		c.out.Error("NOPROTO unsupported protocol version")
+		return
+	}
+	if !c.helloOptions(args[min(2, len(args)):]) {
+		return
+	}
+	c.out.RESP3 = proto == 3
+	c.out.Map(7)
+	c.textField("server", "atoll")
+	c.textField("version", redisVersion)
+	c.intField("proto", proto)
+	c.intField("id", c.id)
+	c.textField("mode", "standalone")
+	c.textField("role", "master")
+	c.out.Text("modules")
+	c.out.Array(0)
+}
+
+// helloOptions applies AUTH and SETNAME, and replies only if it fails.
+func (c *conn) helloOptions(options [][]byte) bool {
+	var credentials [][]byte
+	name := []byte(c.name)
+	for len(options) > 0 {
+		switch {
+		case named(options[0], "auth") && len(options) >= 3:
+			credentials, options = options[1:3], options[3:]
+		case named(options[0], "setname") && len(options) >= 2:
+			name, options = options[1], options[2:]
+		default:
+			c.out.Error("ERR Syntax error in HELLO option '" + excerpt(options[0]) + "'")
+			return false
+		}
+	}
+	if credentials != nil && !c.login(credentials[0], credentials[1]) {
+		return false
+	}
+	if !c.authed {
+		c.out.Error(errNoAuth)
+		return false
+	}
+	return c.setName(name)
+}
+
+func (c *conn) proto() int64 {
+	if c.out.RESP3 {
+		return 3
+	}
+	return 2
+}
+
+// setName replies only if the name is not allowed.
+func (c *conn) setName(name []byte) bool {
+	for _, char := range name {
+		if char < '!' || char > '~' {
+			c.out.Error(errClientName)
+			return false
+		}
+	}
+	c.name = string(name)
+	return true
+}
+
+// reset keeps what the session has seen: forgetting could let a key go backwards.
+func (c *conn) reset([][]byte) {
+	c.inMulti, c.name, c.out.RESP3, c.opened = false, "", false, c.now
+	c.setAuthed(c.server.cfg.Password == "")
+	c.out.Status("RESET")
+}
+
+// multi refuses, and has writes refused until the transaction's end: clients
+// send them without waiting, and then report that none was applied.
+func (c *conn) multi([][]byte) {
+	c.inMulti = true
+	c.out.Error("ERR transactions are not supported: writes are refused until EXEC or DISCARD")
+}
+
+func (c *conn) exec([][]byte) {
+	if c.endMulti("EXEC") {
+		c.out.Error("EXECABORT Transaction discarded because of previous errors.")
+	}
+}
+
+func (c *conn) discard([][]byte) {
+	if c.endMulti("DISCARD") {
+		c.out.Status("OK")
+	}
+}
+
+func (c *conn) endMulti(by string) bool {
+	if !c.inMulti {
+		c.out.Error("ERR " + by + " without MULTI")
+		return false
+	}
+	c.inMulti = false
+	return true
+}

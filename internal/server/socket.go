@@ -1,0 +1,192 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+// A socket lets one goroutine wait at once for input, a timeout and a wake-up
+// from elsewhere, and write without blocking. So a connection needs no second
+// goroutine and no lock, and a write costs one wake-up in and one out.
+//
+// wake, abort and the background sender run on other goroutines.
+type socket struct {
+	tcp *net.TCPConn
+	raw syscall.RawConn
+
+	woken  atomic.Bool
+	bell   chan struct{} // rung by wake, for a goroutine that is not reading
+	timed  bool          // a read deadline is set
+	broken atomic.Bool   // nothing more can be sent
+
+	backlog  atomic.Int64 // bytes that the background sender has yet to write
+	progress atomic.Int64 // when it last wrote, as time since born
+	born     time.Time
+
+	// One system call's buffer and result, kept here to avoid allocation.
+	buf     []byte
+	n       int
+	errno   syscall.Errno
+	readFn  func(fd uintptr) bool
+	writeFn func(fd uintptr) bool
+}
+
+func newSocket(tcp *net.TCPConn) (*socket, error) {
+	raw, err := tcp.SyscallConn()
+	s := &socket{tcp: tcp, raw: raw, bell: make(chan struct{}, 1), born: time.Now()}
+	s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
+	s.writeFn = func(fd uintptr) bool { s.call(syscall.SYS_WRITE, fd); return true }
+	return s, err
+}
+
+// call reads or writes buf. The socket never blocks, so the runtime need not
+// be told; telling it would wake its monitor thread for each command.
+func (s *socket) call(trap, fd uintptr) syscall.Errno {
+	n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)))
+	if s.n, s.errno = int(n), errno; errno != 0 {
+		s.n = 0
+	}
+	return errno
+}
+
+// wake ends the current or next read or sleep.
+func (s *socket) wake() {
+	if s.woken.CompareAndSwap(false, true) {
+		_ = s.tcp.SetReadDeadline(time.Unix(1, 0)) // fails only once closed
+		select {
+		case s.bell <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// read waits for input. It returns 0 and no error after a wake, or after
+// timeout unless that is zero.
+func (s *socket) read(buf []byte, timeout time.Duration) (int, error) {
+	if timeout > 0 {
+		s.setDeadline(time.Now().Add(timeout))
+	} else if s.timed {
+		s.setDeadline(time.Time{})
+	}
+	// Checked after setting the deadline, which may have replaced that of wake.
+	err := os.ErrDeadlineExceeded
+	if !s.woken.Load() {
+		s.buf = buf
+		err = s.raw.Read(s.readFn)
+	}
+	switch {
+	case err == nil && s.errno != 0:
+		return 0, s.errno
+	case err == nil && s.n == 0:
+		return 0, io.EOF
+	case err == nil:
+		return s.n, nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		s.setDeadline(time.Time{})
+		s.woken.Store(false)
+		return 0, nil
+	}
+	return 0, err
+}
+
+func (s *socket) setDeadline(t time.Time) {
+	s.timed = !t.IsZero()
+	_ = s.tcp.SetReadDeadline(t) // fails only once closed, which the read reports
+}
+
+// sleep waits for a wake, or for timeout unless that is zero. It may end early.
+func (s *socket) sleep(timeout time.Duration) {
+	var expired <-chan time.Time
+	if timeout > 0 {
+		expired = time.After(timeout)
+	}
+	if !s.woken.Load() {
+		select {
+		case <-s.bell:
+		case <-expired:
+		}
+	}
+	s.woken.Store(false)
+}
+
+// send writes b, or starts to, and returns the buffer to go on appending to.
+// While an earlier send is unfinished that is b itself; a wake marks its end.
+func (s *socket) send(b []byte) []byte {
+	if s.broken.Load() {
+		return nil
+	}
+	if len(b) == 0 || s.unsent() > 0 {
+		return b
+	}
+	s.buf, s.n = b, 0
+	_ = s.raw.Write(s.writeFn) // the background sender meets any error again
+	s.buf = nil
+	if rest := b[s.n:]; len(rest) > 0 {
+		s.backlog.Store(int64(len(rest)))
+		s.progress.Store(int64(time.Since(s.born)))
+		go s.sendSlowly(rest)
+		return nil
+	}
+	if cap(b) > 2*smallShareBytes {
+		return nil
+	}
+	return b[:0]
+}
+
+func (s *socket) sendSlowly(b []byte) {
+	for len(b) > 0 {
+		_ = s.tcp.SetWriteDeadline(time.Now().Add(deadWait))
+		n, err := s.tcp.Write(b[:min(len(b), smallShareBytes)])
+		if err != nil {
+			s.abort()
+			break
+		}
+		b = b[n:]
+		s.progress.Store(int64(time.Since(s.born)))
+	}
+	_ = s.tcp.SetWriteDeadline(time.Time{})
+	s.backlog.Store(0)
+	s.wake()
+}
+
+// unsent is the size of the unfinished send, whose memory is held until its end.
+func (s *socket) unsent() int { return int(s.backlog.Load()) }
+
+// awaitProgress waits a while for the unfinished send. It reports false if the
+// client has taken nothing for patience. Wakes that it meets are kept for later.
+func (s *socket) awaitProgress(patience time.Duration) bool {
+	left := patience - time.Since(s.born) + time.Duration(s.progress.Load())
+	if left <= 0 || s.broken.Load() {
+		return false
+	}
+	s.woken.Store(false)
+	if s.unsent() > 0 {
+		s.sleep(left)
+	}
+	s.wake()
+	return true
+}
+
+// abort gives up on the client.
+func (s *socket) abort() {
+	s.broken.Store(true)
+	_ = s.tcp.Close()
+	s.wake()
+}
+
+// close lets the last replies reach the client. Closing with input unread
+// would reset the connection, and could destroy them.
+func (s *socket) close() {
+	if s.tcp.CloseWrite() == nil {
+		s.woken.Store(true) // no more wakes
+		s.setDeadline(time.Now().Add(100 * time.Millisecond))
+		_, _ = io.Copy(io.Discard, s.tcp)
+	}
+	_ = s.tcp.Close()
+}

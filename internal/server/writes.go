@@ -1,0 +1,197 @@
+package server
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+	"sync/atomic"
+
+	"atoll/internal/order"
+	"atoll/internal/record"
+)
+
+const (
+	errSyntax     = "ERR syntax error"
+	errNotInteger = "ERR value is not an integer or out of range"
+	errNoExpiry   = "ERR keys do not expire in Atoll: EX, PX, EXAT, PXAT and KEEPTTL are not supported"
+)
+
+// A flight is one request: writes of one connection that arrived together.
+type flight struct {
+	request order.Request
+	weight  int
+	outcome order.Outcome // set before landed
+	landed  atomic.Bool
+}
+
+// start adds a write to a request, or refuses it. It reports false if the
+// write must wait.
+func (c *conn) start(k *call) bool {
+
+	ops, refusal := k.cmd.ops(c.oneOp[:0], k.args)
+	deadline := k.arrived + c.server.hold
+	switch {
+	case !c.authed:
+		k.refusal = errNoAuth
+	case refusal != "":
+		k.refusal = refusal
+	case c.inMulti:
+		k.refusal = "ERR not applied: transactions are not supported, and DISCARD ends this one"
+	case !c.holdsToken() || c.awaitsRead(k):
+		return false
+	case c.now >= deadline:
+		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
+	case c.unread() > c.share(maxUnreadBytes) && c.clogged():
+		k.refusal = "TRYAGAIN too many unread replies"
+	case c.server.writeBytes.Load() > maxWriteBytes:
+		k.refusal = "TRYAGAIN this node has too many writes in flight"
+	default:
+		c.board(k, ops)
+	}
+	return true
+}
+
+// board puts k's ops in the request being filled, or in a new one.
+func (c *conn) board(k *call, ops []record.Op) {
+	size := 0
+	for _, op := range ops {
+		size += len(op.Key) + len(op.Value) + len(op.Match)
+		if op.WantOld { // its answer may be as large as any value
+			size += record.MaxValueBytes
+			k.weight += record.MaxValueBytes
+			c.queuedBytes += record.MaxValueBytes
+		}
+	}
+	deadline := k.arrived + c.server.hold
+	if f := c.filling; f != nil && (f.request.Deadline != deadline ||
+		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > requestBytes) {
+		c.launch()
+	}
+	if c.filling == nil {
+		c.filling = &flight{request: order.Request{Deadline: deadline}}
+	}
+	f := c.filling
+	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
+	f.request.Ops = append(f.request.Ops, ops...)
+	f.weight += size
+}
+
+// launch hands the request being filled to the backend.
+func (c *conn) launch() {
+	f := c.filling
+	if f == nil {
+		return
+	}
+	c.filling = nil
+	weight := int64(f.weight + opWeight*len(f.request.Ops))
+	c.server.writeBytes.Add(weight)
+	f.request.Done = func(outcome order.Outcome) {
+		c.server.writeBytes.Add(-weight)
+		f.outcome = outcome
+		f.landed.Store(true)
+		c.sock.wake()
+	}
+	request := f.request // the backend's own copy
+	c.server.backend.Write(&request)
+}
+
+func (c *conn) answerWrite(k *call) bool {
+	f := k.flight
+	if !f.landed.Load() {
+		return false
+	}
+	switch outcome := &f.outcome; outcome.Fate {
+	case order.Saved:
+		c.seen = c.server.backend.Seen()
+		c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
+		c.answerSaved(f.request.Ops[k.first], outcome.Results[k.first:k.end])
+	case order.Refused:
+		c.fail(k, "TRYAGAIN "+outcome.Reason)
+	default:
+		c.fail(k, "UNCERTAIN "+outcome.ID+" the write may or may not take effect")
+	}
+	return true
+}
+
+// answerSaved words the results of one command, whose first op is op.
+func (c *conn) answerSaved(op record.Op, results []record.Result) {
+	switch result := results[0]; {
+	case op.Kind == record.Del:
+		var deleted int64
+		for _, r := range results {
+			if r.Status == record.Applied {
+				deleted++
+			}
+		}
+		c.out.Int(deleted)
+	case result.Status == record.NotInteger:
+		c.out.Error(errNotInteger)
+	case result.Status == record.Overflow:
+		c.out.Error("ERR increment or decrement would overflow")
+	case op.Kind == record.Incr:
+		c.out.Int(result.Number)
+	case op.WantOld:
+		c.out.Value(result.Old, result.Existed)
+	case result.Status == record.Applied:
+		c.out.Status("OK")
+	default:
+		c.out.Null()
+	}
+}
+
+func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	op := record.Op{Kind: record.Set, Key: args[1], Value: args[2], Cond: record.Always}
+	for rest := args[3:]; len(rest) > 0; rest = rest[1:] {
+		cond := op.Cond
+		switch option := rest[0]; {
+		case named(option, "get"):
+			op.WantOld = true
+		case named(option, "nx"):
+			cond = record.IfAbsent
+		case named(option, "xx"):
+			cond = record.IfPresent
+		case named(option, "ifeq") && len(rest) > 1 && op.Cond == record.Always:
+			cond, op.Match, rest = record.IfEqual, rest[1], rest[1:]
+		case named(option, "ex", "px", "exat", "pxat", "keepttl"):
+			return nil, errNoExpiry
+		default:
+			return nil, errSyntax
+		}
+		if op.Cond != record.Always && op.Cond != cond {
+			return nil, errSyntax
+		}
+		op.Cond = cond
+	}
+	return append(ops, op), ""
+}
+
+func delOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	for _, key := range args[1:] {
+		ops = append(ops, record.Op{Kind: record.Del, Key: key})
+	}
+	return ops, ""
+}
+
+// incrOps serves INCR and INCRBY with sign 1, and DECR and DECRBY with -1.
+func incrOps(sign int64) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		amount, ok := int64(1), true
+		if len(args) > 2 {
+			amount, ok = integer(args[2])
+		}
+		if !ok {
+			return nil, errNotInteger
+		}
+		if sign < 0 && amount == math.MinInt64 {
+			return nil, "ERR decrement would overflow"
+		}
+		return append(ops, record.Op{Kind: record.Incr, Key: args[1], Delta: sign * amount}), ""
+	}
+}
+
+// integer parses as Redis does: no plus sign, no spaces and no leading zeros.
+func integer(text []byte) (int64, bool) {
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	var buf [20]byte
+	return n, err == nil && bytes.Equal(strconv.AppendInt(buf[:0], n, 10), text)
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"atoll/internal/drill"
+	"atoll/internal/drill/report"
+	"atoll/internal/drill/scenario"
+
+	"github.com/spf13/cobra"
+)
+
+func newDrillCommand() *cobra.Command {
+	var dir, reportFile string
+	var seed uint64
+	cmd := &cobra.Command{
+		Use:   "drill [SCENARIO]",
+		Short: "Run load and faults on a local mesh, and check every promise",
+		Long: `Starts a mesh of real processes over emulated links, loads the keys, runs the
+scenario's load and events, and checks every answer. Exits 0 only if no promise
+was broken.
+
+SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. The default is demo.`,
+		Example: "  atoll drill\n  atoll drill district --report report.json\n  atoll drill --random 7",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			var sc *scenario.Scenario
+			switch random := cmd.Flags().Changed("random"); {
+			case random && len(args) > 0:
+				err = errors.New("give a scenario or --random, not both")
+			case random:
+				sc = scenario.Random(seed)
+			default:
+				sc, err = scenario.Load(append(args, "demo")[0])
+			}
+			if err != nil {
+				return err
+			}
+			return runDrill(cmd, sc, dir, reportFile)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "keep the nodes' data and logs in this `folder` (default: a temporary one, kept only on failure)")
+	cmd.Flags().StringVar(&reportFile, "report", "", "also write the report to this `file`, as JSON")
+	cmd.Flags().Uint64Var(&seed, "random", 0, "drill a scenario invented from this `seed`")
+	return cmd
+}
+
+func runDrill(cmd *cobra.Command, sc *scenario.Scenario, dir, reportFile string) (err error) {
+	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if reportFile != "" {
+		// A bad path should fail now, not after minutes of load.
+		if err := os.MkdirAll(filepath.Dir(reportFile), 0o755); err != nil {
+			return err
+		}
+		if err := os.WriteFile(reportFile, nil, 0o644); err != nil {
+			return err
+		}
+	}
+	temporary := dir == ""
+	if temporary {
+		if dir, err = os.MkdirTemp("", "atoll-drill-"); err != nil {
+			return err
+		}
+	}
+
+	result, err := drill.Run(ctx, sc, drill.Options{Dir: dir, Progress: cmd.ErrOrStderr()})
+	interrupted := err != nil && ctx.Err() != nil
+	switch {
+	case interrupted:
+		err = errors.New("the drill was interrupted")
+	case err == nil:
+		result.Print(cmd.OutOrStdout())
+		if err = writeDrillReport(result, reportFile); err == nil && !result.Passed() {
+			err = errors.New("a promise was broken")
+		}
+	}
+	if temporary && (err == nil || interrupted) {
+		return errors.Join(err, os.RemoveAll(dir))
+	}
+	if _, missing := os.Stat(filepath.Join(dir, drill.ScenarioFile)); err != nil && missing == nil {
+		return fmt.Errorf("%w\nThe nodes' logs and data, and the scenario (%s), are in %s", err, drill.ScenarioFile, dir)
+	}
+	return err
+}
+
+func writeDrillReport(result *report.Report, path string) error {
+	if path == "" {
+		return nil
+	}
+	data, err := json.MarshalIndent(result, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o644)
+}

@@ -1,0 +1,191 @@
+// Package drill runs a scenario from end to end: it starts a mesh of real
+// processes, loads the keys, plays the load and the events, waits for the nodes
+// to agree, and has the checker judge all that the clients saw.
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"atoll/internal/drill/load"
+	"atoll/internal/drill/mesh"
+	"atoll/internal/drill/report"
+	"atoll/internal/drill/scenario"
+	"atoll/internal/drill/topology"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Options says where a drill runs.
+type Options struct {
+	Dir      string    // holds the nodes' data and logs; an earlier drill's are replaced
+	Binary   string    // the atoll command; "" for this executable
+	Progress io.Writer // may be nil
+}
+
+// bench is what a drill needs of a running mesh.
+type bench interface {
+	Nodes() []mesh.Node
+	MarkZero() error
+	Apply(events ...scenario.Event) ([]scenario.Event, error)
+	Topology() *topology.Topology
+	Changes() []mesh.Change
+	Stats() mesh.Stats
+	Crashed() []mesh.Crash
+	Close() error
+}
+
+type drill struct {
+	sc       *scenario.Scenario
+	mesh     bench
+	nodes    []load.Node
+	keys     *load.Keys
+	zero     time.Time
+	facts    report.Facts
+	patience time.Duration // for the nodes to agree
+
+	progressMu sync.Mutex
+	progress   io.Writer
+}
+
+// Run runs a drill. A broken promise is in the report; an error means that the
+// drill could not be carried out.
+func Run(ctx context.Context, sc *scenario.Scenario, opts Options) (*report.Report, error) {
+	if len(sc.Load.Classes) == 0 {
+		return nil, fmt.Errorf("scenario %s has no load to drill with", sc.Name)
+	}
+	if opts.Progress == nil {
+		opts.Progress = io.Discard
+	}
+	noteFiles, err := claimFolder(opts.Dir, sc)
+	if err != nil {
+		return nil, err
+	}
+	m, err := mesh.Start(ctx, sc, mesh.Options{Dir: opts.Dir, Progress: opts.Progress, Binary: opts.Binary})
+	noteFiles()
+	if err != nil {
+		return nil, err
+	}
+	return newDrill(sc, m, opts.Progress).run(ctx)
+}
+
+func newDrill(sc *scenario.Scenario, m bench, progress io.Writer) *drill {
+	d := &drill{sc: sc, mesh: m, progress: progress, patience: settleLimit, facts: report.Facts{Scenario: sc, Cores: runtime.NumCPU()}}
+	for _, node := range m.Nodes() {
+		d.nodes = append(d.nodes, load.Node{ID: node.ID, Addr: node.RESP, Site: sc.SiteIndex(node.Site)})
+	}
+	return d
+}
+
+// run drills the mesh, and closes it.
+func (d *drill) run(ctx context.Context) (*report.Report, error) {
+	end, err := d.exercise(ctx)
+	crashes := d.mesh.Crashed()
+	// The nodes stop before the checker runs, which leaves it their cores and memory.
+	if err = errors.Join(err, d.mesh.Close()); err != nil {
+		for _, crash := range crashes {
+			err = errors.Join(err, crash)
+		}
+		return nil, err
+	}
+	d.say("Checking every answer")
+	d.judge(end, crashes)
+	return report.Build(&d.facts), nil
+}
+
+// exercise is all that needs the nodes running.
+func (d *drill) exercise(ctx context.Context) (end ending, err error) {
+	if d.keys, err = load.NewKeys(d.sc.Load.Classes, len(d.sc.Sites)); err != nil {
+		return end, err
+	}
+	if err := d.preload(ctx); err != nil {
+		return end, fmt.Errorf("load the keys: %w", err)
+	}
+	if err := d.mesh.MarkZero(); err != nil {
+		return end, err
+	}
+	spec := d.sc.Load
+	generator, err := load.Start(load.Config{Nodes: d.nodes, Keys: d.keys, Seed: d.sc.Seed,
+		Rate: load.Rate{Writes: spec.WritesPerS, Reads: spec.ReadsPerS}, Roaming: spec.Roaming})
+	if err != nil {
+		return end, err
+	}
+	defer generator.Abort()
+	d.zero = generator.Zero()
+
+	watcher := d.watch(ctx)
+	defer watcher.stop()
+	merges := d.newMergeTimer(ctx, watcher)
+	defer merges.stop()
+	if err := d.play(ctx, generator, merges); err != nil {
+		return end, err
+	}
+	if d.facts.Log, err = generator.Stop(); err != nil {
+		return end, err
+	}
+	// Reading every key is not part of the load, so the measurements end here.
+	d.facts.Sightings, d.facts.HostReadsPeak = watcher.stop()
+	stats := d.mesh.Stats()
+	d.facts.Network, d.facts.PeakRSS = stats.Stats, stats.PeakRSS
+
+	end = d.settle(ctx)
+	for step, visible := range merges.stop() {
+		d.facts.Steps[step].Visible = &visible
+	}
+	return end, ctx.Err()
+}
+
+func (d *drill) now() time.Duration { return time.Since(d.zero) }
+
+func (d *drill) say(format string, args ...any) {
+	d.progressMu.Lock()
+	defer d.progressMu.Unlock()
+	fmt.Fprintf(d.progress, format+"\n", args...)
+}
+
+// every calls f at intervals, until stop has returned.
+func every(interval time.Duration, f func()) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for load.Sleep(ctx, interval) {
+			f()
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// each calls f with a new client for each node, at most limit at a time.
+func (d *drill) each(ctx context.Context, nodes []int, limit int, f func(node int, c *load.Client) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(limit, 1))
+	for _, node := range nodes {
+		group.Go(func() error {
+			c := load.NewClient(ctx, d.nodes[node])
+			defer c.Close()
+			return f(node, c)
+		})
+	}
+	return group.Wait()
+}
+
+// members lists each island's nodes, from Topology.Islands.
+func members(islands []int) (lists [][]int) {
+	for node, island := range islands {
+		for island >= len(lists) {
+			lists = append(lists, nil)
+		}
+		if island >= 0 {
+			lists[island] = append(lists[island], node)
+		}
+	}
+	return lists
+}

@@ -1,0 +1,162 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/drill/check"
+	"atoll/internal/drill/load"
+	"atoll/internal/drill/mesh"
+	"atoll/internal/drill/report"
+	"atoll/internal/drill/scenario"
+)
+
+// What a drill checks itself, beside the checker's promises.
+const (
+	staysUp  check.Promise = "stays-up" // no node exits unasked
+	protocol check.Promise = "protocol" // only the documented replies, and no refusal by closing
+)
+
+// heavyLoss is the loss from which a link is neither up nor down.
+const heavyLoss = 0.3
+
+// judge fills in the verdict.
+func (d *drill) judge(end ending, crashes []mesh.Crash) {
+	f := &d.facts
+	changes := d.mesh.Changes()
+	for i, change := range changes {
+		at := max(change.Began.Sub(d.zero), 0)
+		f.Changes = append(f.Changes, check.Change{At: at, Islands: change.Islands})
+		if i > 0 { // the ends of pauses and gaps are in no step
+			f.States = append(f.States, report.State{At: change.At.Sub(d.zero), Topology: change.Topology})
+		}
+	}
+	slices.SortStableFunc(f.States, func(a, b report.State) int { return cmp.Compare(a.At, b.At) })
+
+	run := &check.Run{Keys: d.keys.Uses(), KeyName: d.keys.Name, Sessions: f.Log.Sessions,
+		Changes: f.Changes, Starts: f.Starts, Turmoil: d.turmoil(), Limits: d.limits(changes)}
+	for _, node := range d.nodes {
+		run.Nodes = append(run.Nodes, node.ID)
+	}
+	var agreed time.Duration
+	for _, node := range slices.Concat(end.islands...) {
+		if end.errs[node] == nil {
+			run.Dumps = append(run.Dumps, end.dumps[node])
+			agreed = max(agreed, end.dumps[node].At-end.quiet)
+		}
+	}
+	f.Verdict = check.Check(run)
+
+	switch {
+	case end.identical() && agreed <= settleLimit:
+		f.Identical = &agreed
+	case f.Verdict.Tally(check.Identical).Broken == 0:
+		why := cmp.Or(cmp.Or(end.errs...), fmt.Errorf("the nodes did not agree within %v of quiet", settleLimit))
+		d.addViolation(check.Identical, end.quiet+settleLimit, why.Error())
+	}
+	if len(end.islands) > 0 {
+		for _, entry := range end.dumps[end.islands[0][0]].Entries {
+			f.Conflicts += len(entry.History)
+		}
+	}
+	d.judgeProcesses(crashes)
+}
+
+// judgeProcesses finds the failures that leave no mark in the checker's record.
+func (d *drill) judgeProcesses(crashes []mesh.Crash) {
+	f := &d.facts
+	f.Verdict.Tallies = append(f.Verdict.Tallies,
+		check.Tally{Promise: protocol, Constrained: f.Verdict.Operations, Broken: f.Log.OddityCount - int64(len(f.Log.Oddities))},
+		check.Tally{Promise: staysUp, Constrained: int64(len(d.nodes))})
+	for _, crash := range crashes {
+		d.addViolation(staysUp, crash.At.Sub(d.zero), crash.Error())
+	}
+	absences := f.Absences()
+	unexcused := slices.DeleteFunc(slices.Clone(f.Log.Drops), func(drop load.Incident) bool {
+		return absences.During(drop.Node, drop.At, drop.At)
+	})
+	for _, drop := range unexcused {
+		d.addViolation(protocol, drop.At, fmt.Sprintf("%s dropped a connection while it was meant to be running: %s", d.nodes[drop.Node].ID, drop.Detail))
+	}
+	for _, oddity := range f.Log.Oddities {
+		d.addViolation(protocol, oddity.At, d.nodes[oddity.Node].ID+": "+oddity.Detail)
+	}
+}
+
+// addViolation counts a violation, and lists it if it is among its promise's first few.
+func (d *drill) addViolation(promise check.Promise, at time.Duration, detail string) {
+	verdict := &d.facts.Verdict
+	listed := 0
+	for _, v := range verdict.Violations {
+		if v.Promise == promise {
+			listed++
+		}
+	}
+	if listed < 5 {
+		verdict.Violations = append(verdict.Violations, check.Violation{Promise: promise, At: at, Detail: detail})
+	}
+	if i := slices.IndexFunc(verdict.Tallies, func(t check.Tally) bool { return t.Promise == promise }); i >= 0 {
+		verdict.Tallies[i].Broken++
+	}
+}
+
+// limits tells the checker how sharply this bench can place a fault in time.
+func (d *drill) limits(changes []mesh.Change) check.Limits {
+	var roundTrip, applying time.Duration
+	for _, state := range d.facts.States {
+		for a := range d.nodes {
+			for b := range a {
+				roundTrip = max(roundTrip, state.Topology.RoundTrip(a, b))
+			}
+		}
+	}
+	for _, change := range changes[1:] {
+		// A start is slow to apply, but takes nothing away that could still act.
+		if slices.ContainsFunc(change.Events, func(e scenario.Event) bool { return e.Do != scenario.DoStart }) {
+			applying = max(applying, change.At.Sub(change.Began))
+		}
+	}
+	const jitterAndQueues = 400 * time.Millisecond
+	return check.Limits{
+		Lag:            roundTrip + jitterAndQueues + applying,
+		ClockError:     max(2*time.Second, 4*roundTrip),
+		OutagePerFault: faultsOverlap(d.sc),
+	}
+}
+
+// faultsOverlap reports whether a fault may strike during the election that the one before it caused.
+func faultsOverlap(sc *scenario.Scenario) bool {
+	const election = 5 * time.Second
+	last := -election
+	for _, e := range sc.Events {
+		if e.Do == scenario.DoStart || e.Do == scenario.DoRate || e.Do == scenario.DoClock {
+			continue
+		}
+		if e.At != last && e.At-last < election {
+			return true
+		}
+		last = e.At
+	}
+	return false
+}
+
+// turmoil lists the spans in which some link loses so much that the islands are not defined.
+func (d *drill) turmoil() (spans []check.Span) {
+	states := d.facts.States
+	for i, state := range states {
+		span := check.Span{From: state.At, To: math.MaxInt64 / 2}
+		if i+1 < len(states) {
+			span.To = states[i+1].At
+		}
+		for index := range d.sc.Links {
+			if link := state.Topology.Link(index); link.Up && link.Loss >= heavyLoss && link.Loss < 1 {
+				spans = append(spans, span)
+				break
+			}
+		}
+	}
+	return spans
+}

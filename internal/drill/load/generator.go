@@ -1,0 +1,159 @@
+// Package load plays the apps of a scenario against running nodes, and records
+// what they sent and got. It needs only the nodes' addresses and sites.
+//
+// The load is open-loop: work falls due on a seeded schedule, whatever the
+// nodes do. A few workers each run an epoll loop over a share of the nodes.
+// Writes fall due on any millisecond. A node's reads fall due together every
+// 10 ms, so they share one system call without waiting for each other.
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Node is where clients connect.
+type Node struct {
+	ID   string
+	Addr string // host:port
+	Site int    // which slice of each class is its clients' own
+}
+
+// Rate is the operations a second that are offered, over all nodes.
+type Rate struct{ Writes, Reads float64 }
+
+// Config describes a load.
+type Config struct {
+	Nodes   []Node
+	Keys    *Keys
+	Seed    uint64
+	Rate    Rate
+	Roaming float64 // share of operations made by clients that move between nodes
+	// GiveUp is how long a client keeps trying a write. Default 10 s: twice the
+	// promised outage, so that giving up cannot hide a broken promise.
+	GiveUp time.Duration
+}
+
+// Counts are running totals of finished jobs.
+type Counts struct{ Saved, Served, Failed int64 }
+
+// Generator is a running load.
+type Generator struct {
+	Config
+	zero    time.Time
+	addrs   []netip.AddrPort
+	rate    atomic.Pointer[Rate]
+	state   atomic.Int32
+	workers []*worker
+	running sync.WaitGroup
+}
+
+// The states of a generator.
+const (
+	offering = iota
+	draining
+	aborted
+)
+
+// Start begins a load. Its time 0 is Zero.
+func Start(cfg Config) (*Generator, error) {
+	if len(cfg.Nodes) == 0 || len(cfg.Nodes) > math.MaxUint16 {
+		return nil, fmt.Errorf("cannot load %d nodes", len(cfg.Nodes))
+	}
+	cfg.GiveUp = cmp.Or(cfg.GiveUp, 10*time.Second)
+	g := &Generator{Config: cfg}
+	for _, node := range cfg.Nodes {
+		addr, err := net.ResolveTCPAddr("tcp", node.Addr)
+		if err != nil {
+			return nil, fmt.Errorf("node %s: %w", node.ID, err)
+		}
+		if node.Site < 0 || node.Site >= cfg.Keys.sites {
+			return nil, fmt.Errorf("node %s: there is no site %d", node.ID, node.Site)
+		}
+		g.addrs = append(g.addrs, addr.AddrPort())
+	}
+	g.SetRate(cfg.Rate)
+
+	// The count does not depend on the machine, so a seed means the same everywhere.
+	const operationsPerWorker = 60_000
+	count := min(1+int((cfg.Rate.Writes+cfg.Rate.Reads)/operationsPerWorker), len(cfg.Nodes), 32)
+	for index := range count {
+		w, err := newWorker(g, index, count)
+		if err != nil {
+			for _, w := range g.workers {
+				w.poller.close()
+			}
+			return nil, err
+		}
+		g.workers = append(g.workers, w)
+	}
+	g.zero = time.Now()
+	for _, w := range g.workers {
+		g.running.Go(func() {
+			runtime.LockOSThread() // so that the thread's processor time is the worker's
+			defer runtime.UnlockOSThread()
+			before := threadTime()
+			w.err = w.run()
+			w.log.Busy = threadTime() - before
+		})
+	}
+	return g, nil
+}
+
+// Zero is the instant from which the log's times run.
+func (g *Generator) Zero() time.Time { return g.zero }
+
+// SetRate changes the offered load.
+func (g *Generator) SetRate(rate Rate) { g.rate.Store(&rate) }
+
+// Counts says how the load is going.
+func (g *Generator) Counts() (c Counts) {
+	for _, w := range g.workers {
+		c.Saved += w.saved.Load()
+		c.Served += w.served.Load()
+		c.Failed += w.failed.Load()
+	}
+	return c
+}
+
+// Abort ends the load without waiting for answers. It does nothing after Stop.
+func (g *Generator) Abort() {
+	g.state.Store(aborted)
+	g.running.Wait()
+}
+
+// Stop offers no more work, lets what is under way finish, and returns the record.
+func (g *Generator) Stop() (*Log, error) {
+	g.state.CompareAndSwap(offering, draining)
+	g.running.Wait()
+	log := &Log{PromptReads: make([]Waits, g.Keys.sites)}
+	var err error
+	for _, w := range g.workers {
+		log.merge(&w.log)
+		err = errors.Join(err, w.err)
+	}
+	return log, err
+}
+
+// connectionsPerNode shares out half of the process's file limit.
+func connectionsPerNode(nodes int) int {
+	limit := unix.Rlimit{Cur: 1024}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
+	return int(min(max(limit.Cur/2/uint64(nodes), 4), 64))
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+	return time.Duration(t.Nano())
+}

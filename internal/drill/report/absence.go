@@ -1,0 +1,55 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/drill/check"
+	"atoll/internal/drill/load"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// Absences holds, by node, the spans in which its clients are left out: it was
+// down, paused, alone, or had answered no client since it started.
+type Absences [][]check.Span
+
+// Absences judges from the true islands, not from what nodes say.
+func (f *Facts) Absences() Absences {
+	spans := make(Absences, len(f.Changes[0].Islands))
+	for i, change := range f.Changes {
+		until := never
+		if i+1 < len(f.Changes) {
+			until = f.Changes[i+1].At
+		}
+		sizes := map[int]int{}
+		for _, island := range change.Islands {
+			sizes[island]++
+		}
+		for node, island := range change.Islands {
+			if island < 0 || sizes[island] == 1 {
+				spans[node] = append(spans[node], check.Span{From: change.At, To: until})
+			}
+		}
+	}
+	for _, start := range f.Starts {
+		until := never
+		for _, r := range f.Log.Returns {
+			if r.Node == start.Node && r.At >= start.At {
+				until = min(until, r.At)
+			}
+		}
+		spans[start.Node] = append(spans[start.Node], check.Span{From: start.At, To: until})
+	}
+	return spans
+}
+
+// During reports whether a node's clients were left out at any time of a span.
+func (a Absences) During(node int, from, to time.Duration) bool {
+	return slices.ContainsFunc(a[node], func(s check.Span) bool { return from < s.To && to >= s.From })
+}
+
+func (a Absences) leaveOut(job load.Job) bool {
+	return a.During(int(job.Node), job.Due, job.End) || a.During(int(job.LastNode), job.Due, job.End)
+}

@@ -1,0 +1,98 @@
+package drill
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"atoll/internal/drill/load"
+	"atoll/internal/drill/report"
+)
+
+const statusInterval = 250 * time.Millisecond
+
+// watcher polls every node's status, and each host's count of reads.
+type watcher struct {
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu            sync.Mutex
+	sightings     [][]report.Sighting
+	hostReadsPeak int64
+}
+
+func (d *drill) watch(ctx context.Context) *watcher {
+	ctx, cancel := context.WithCancel(ctx)
+	w := &watcher{cancel: cancel, sightings: make([][]report.Sighting, len(d.nodes))}
+	for index, node := range d.nodes {
+		w.running.Go(func() {
+			c := load.NewClient(ctx, node)
+			defer c.Close()
+			var reads readMeter
+			spread := statusInterval * time.Duration(index) / time.Duration(len(d.nodes))
+			for pause := spread; load.Sleep(ctx, pause); pause = statusInterval {
+				status, err := c.Status()
+				if err != nil {
+					reads = readMeter{}
+					continue
+				}
+				w.note(index, report.Sighting{At: d.now(), Status: status}, reads.sample(c, status.Host == node.ID))
+			}
+		})
+	}
+	return w
+}
+
+func (w *watcher) note(node int, s report.Sighting, hostReads int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hostReadsPeak = max(w.hostReadsPeak, hostReads)
+	s.Members = 0 // it changes often, and no figure uses it
+	if seen := w.sightings[node]; len(seen) == 0 || seen[len(seen)-1].Status != s.Status {
+		w.sightings[node] = append(seen, s)
+	}
+}
+
+// status is the latest that a node gave.
+func (w *watcher) status(node int) load.Status {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if seen := w.sightings[node]; len(seen) > 0 {
+		return seen[len(seen)-1].Status
+	}
+	return load.Status{}
+}
+
+func (w *watcher) stop() (sightings [][]report.Sighting, hostReadsPeak int64) {
+	w.cancel()
+	w.running.Wait()
+	return w.sightings, w.hostReadsPeak
+}
+
+// readMeter turns one node's atoll_host_reads into a rate.
+type readMeter struct {
+	count   int64
+	at      time.Time
+	wasHost bool
+}
+
+// sample returns the reads a second since the last sample, about once a second.
+// It samples other nodes too, so that a new host's first second has a start.
+func (m *readMeter) sample(c *load.Client, isHost bool) (perSecond int64) {
+	m.wasHost = m.wasHost || isHost
+	if time.Since(m.at) < time.Second {
+		return 0
+	}
+	text, err := c.Info("atoll_host_reads")
+	count, _ := strconv.ParseInt(text, 10, 64) // 0 where the field is absent
+	if err != nil {
+		*m = readMeter{}
+		return 0
+	}
+	if m.wasHost && !m.at.IsZero() {
+		perSecond = int64(float64(count-m.count) / time.Since(m.at).Seconds())
+	}
+	*m = readMeter{count: count, at: time.Now(), wasHost: isHost}
+	return perSecond
+}

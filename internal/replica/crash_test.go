@@ -119,6 +119,10 @@ func crashAt(t *testing.T, h history, seed uint64, op int) bool {
 	for range 2 {
 		newRig(t, fs.Crash(), h, smallLimit).wantKept(g)
 	}
+	// Had only the process died, the next would show writes that were never synced.
+	next := newRig(t, fs.Kill(), h, smallLimit)
+	next.wantKept(g)
+	newRig(t, next.fs.Crash(), h, smallLimit).wantKept(next)
 	return crashed
 }
 

@@ -10,9 +10,6 @@ import (
 // boot finds it: all that was synced, and a seeded share of the other writes,
 // creates, renames and removes. The new disk has no faults set. The old one
 // stays dead; calling Crash on it again draws another outcome.
-//
-// A process that dies while the machine stays up needs no call: open the same
-// FS again.
 func (f *FS) Crash() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -25,6 +22,18 @@ func (f *FS) Crash() *FS {
 		}
 	}
 	return f.copyLocked(names, func(n *inode) []byte { return n.torn(bytes.Clone(n.durable), f.rand) })
+}
+
+// Kill is Crash for a process that dies, here or where CrashAt struck, while
+// the machine stays up: all is still there, and what was unsynced still is.
+// The files move to the new disk, so the old one has no further use.
+func (f *FS) Kill() *FS {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := New(f.rand.Uint64())
+	next.names, next.durable, next.changes = f.names, f.durable, f.changes
+	f.crashed, f.names, f.durable, f.changes = true, nil, nil, nil
+	return next
 }
 
 // Clone returns a synced copy of all that programs can see now, with no faults

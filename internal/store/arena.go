@@ -3,8 +3,9 @@ package store
 import "math/bits"
 
 const (
-	pageBytes = 128 << 10
-	cellBits  = 12
+	pageBytes      = 128 << 10
+	smallPageBytes = 1 << 10 // not worth shrinking
+	cellBits       = 12
 )
 
 // A place names a cell: its page, then cellBits for its position there.
@@ -63,12 +64,17 @@ func (a *arena) allocate(n int) place {
 		if nth == 0 { // the first page doubles, so a small store stays small
 			cells = min(max(2*position, 1), perPage)
 		}
-		grown := make([]byte, cells*size)
-		a.bytes += int64(len(grown) - copy(grown, p.data))
-		p.data = grown
+		a.resize(p, cells)
 	}
 	c.cells++
 	return place(c.pages[nth]<<cellBits | uint32(position))
+}
+
+func (a *arena) resize(p *page, cells int) {
+	data := make([]byte, cells*p.cellSize)
+	copy(data, p.data)
+	a.bytes += int64(len(data) - len(p.data))
+	p.data = data
 }
 
 func (a *arena) newPage(cellSize int) uint32 {
@@ -93,12 +99,15 @@ func (a *arena) free(hole place) (movedFrom place) {
 	nth := c.cells / perPage
 	movedFrom = place(c.pages[nth]<<cellBits | uint32(c.cells%perPage))
 	copy(a.cell(hole), a.cell(movedFrom))
-	// Release a page only when the class is a page short of it, or a class that
-	// hovers at a boundary would allocate on every write.
-	if last := len(c.pages) - 1; c.cells <= (last-1)*perPage {
-		spare := c.pages[last]
-		a.bytes -= int64(len(a.pages[spare].data))
-		a.pages[spare], a.unused, c.pages = page{}, append(a.unused, spare), c.pages[:last]
+	// Memory goes back a little late, or a class that hovers at a boundary would
+	// allocate on every write.
+	last := len(c.pages) - 1
+	switch p := &a.pages[c.pages[last]]; {
+	case last > 0 && c.cells <= last*perPage-(perPage+1)/2:
+		a.resize(p, 0)
+		a.unused, c.pages = append(a.unused, c.pages[last]), c.pages[:last]
+	case last == 0 && len(p.data) > max(4*c.cells*size, smallPageBytes):
+		a.resize(p, 2*c.cells)
 	}
 	return movedFrom
 }

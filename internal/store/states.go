@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 
 	"atoll/internal/record"
 	"atoll/internal/wire"
@@ -26,6 +27,8 @@ type states struct {
 	baseline int64        // cells hold stamps as distances from this, the first one seen
 	encoded  []byte
 	number   [20]byte // room for a counter's text
+
+	touched byte // keeps the compiler from dropping prefetch's loads
 
 	live int // keys that have a value
 	sum  fingerprint
@@ -127,6 +130,37 @@ func (t *states) encode(row int, key []byte, s record.State) (c cell, exists boo
 	t.coder.Known, t.coder.Stamp = value, t.baseline
 	t.encoded = t.coder.AppendState(b, s)
 	return t.encoded, exists
+}
+
+// prefetch brings the buckets, cells and rows of up to groupSize keys into the cache.
+// A join waits for those three in turn; here the waits of all the keys overlap.
+func (t *states) prefetch(hashes []uint64) {
+	if t.index.depth == 0 {
+		return // a single table's keys are in the cache already
+	}
+	var (
+		buckets [groupSize]*bucket
+		cells   [groupSize]cell
+		found   int
+		touched byte
+	)
+	for i, hash := range hashes {
+		buckets[i] = t.index.tableFor(hash).bucket(hash, 0)
+		touched += buckets[i].used
+	}
+	for i, hash := range hashes {
+		if m := buckets[i].matches(tagOf(hash)); m != 0 {
+			cells[found] = t.cell(buckets[i].places[bits.TrailingZeros(m)])
+			found++
+		}
+	}
+	for _, c := range cells[:found] {
+		touched += c[0] + c[len(c)/2] + c[len(c)-1]
+	}
+	for _, c := range cells[:found] {
+		touched += byte(t.rows.at(c.row()).changed)
+	}
+	t.touched = touched
 }
 
 // join merges s into the state of key, whose hash is given.

@@ -73,17 +73,35 @@ func (s *Store) Inspect(key []byte) Info {
 func (s *Store) Apply(b record.Batch) {
 	s.mu.lock()
 	defer s.mu.unlock()
+	var group [groupSize]record.Entry
+	n := 0
 	b.Walk(&s.batches, func(e record.Entry) bool {
-		s.joinLocked(&e)
-		s.batches.Recycle()
+		group[n] = e
+		if n++; n == groupSize {
+			s.joinLocked(group[:])
+			s.batches.Recycle()
+			n = 0
+		}
 		return true
 	})
+	s.joinLocked(group[:n])
 }
 
-func (s *Store) joinLocked(e *record.Entry) {
-	s.states.join(s.states.hash(e.Key), e.Key, e.State, s.marks.now)
-	for i := range e.Hidden {
-		s.history.add(e.Key, &e.Hidden[i], e.Dot, s.marks.now)
+// groupSize is how many entries have their memory fetched together.
+const groupSize = 16
+
+func (s *Store) joinLocked(group []record.Entry) {
+	var hashes [groupSize]uint64
+	for i := range group {
+		hashes[i] = s.states.hash(group[i].Key)
+	}
+	s.states.prefetch(hashes[:len(group)])
+	for i := range group {
+		e := &group[i]
+		s.states.join(hashes[i], e.Key, e.State, s.marks.now)
+		for j := range e.Hidden {
+			s.history.add(e.Key, &e.Hidden[j], e.Dot, s.marks.now)
+		}
 	}
 }
 

@@ -115,8 +115,8 @@ func (s *Store) Import(chunk []byte) error {
 	return readChunk(chunk, func(entries []record.Entry) {
 		for turn := range slices.Chunk(entries, entriesPerTurn) {
 			s.mu.lock()
-			for i := range turn {
-				s.joinLocked(&turn[i])
+			for group := range slices.Chunk(turn, groupSize) {
+				s.joinLocked(group)
 			}
 			s.mu.unlock()
 		}

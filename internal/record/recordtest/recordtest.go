@@ -1,0 +1,111 @@
+// Package recordtest draws random histories of islands that write and merge, for
+// property tests.
+package recordtest
+
+import (
+	"math"
+
+	"pgregory.net/rapid"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// Keys are the keys that a history writes.
+var Keys = []string{"beds", ""}
+
+// A Set holds steps of a history: bit i stands for step i.
+type Set uint64
+
+// Has reports whether s holds step i.
+func (s Set) Has(i int) bool { return s>>i&1 != 0 }
+
+// A Step is one command that a host ordered, whether or not it took effect.
+type Step struct {
+	Op            record.Op
+	Write         record.Write
+	Saw           Set // earlier steps on this key that the host knew of, directly or not
+	Before, After record.State
+	Hidden        []record.Sibling
+	Result        record.Result
+	Batch         record.Batch
+}
+
+type island struct {
+	next   frontier.Dot
+	saw    map[string]Set
+	states map[string]record.State
+}
+
+func (in *island) learn(key string, s record.State, saw Set) {
+	in.states[key] = record.Join(in.states[key], s)
+	in.saw[key] |= saw
+}
+
+// Draw makes a history of 1 to 64 steps. Islands change hosts, have unrelated clocks,
+// and learn from each other whole stores, or single records in any order.
+func Draw(t *rapid.T) []Step {
+	var steps []Step
+	var origins uint64
+	newOrigin := func() frontier.Dot {
+		origins++
+		return frontier.Dot{Origin: frontier.Origin(origins * 0x9e3779b97f4a7c15), Seq: 1}
+	}
+	islands := make([]*island, rapid.IntRange(2, 4).Draw(t, "islands"))
+	for i := range islands {
+		islands[i] = &island{newOrigin(), map[string]Set{}, map[string]record.State{}}
+	}
+	pick := rapid.IntRange(0, len(islands)-1)
+	for n := rapid.IntRange(1, 64).Draw(t, "steps"); len(steps) < n; {
+		in := islands[pick.Draw(t, "island")]
+		steps = append(steps, in.write(t, len(steps)))
+		switch rapid.IntRange(0, 5).Draw(t, "then") {
+		case 3:
+			from := islands[pick.Draw(t, "from")]
+			for _, key := range Keys {
+				in.learn(key, from.states[key], from.saw[key])
+			}
+		case 4:
+			i := rapid.IntRange(0, len(steps)-1).Draw(t, "record")
+			in.learn(string(steps[i].Op.Key), steps[i].After, steps[i].Saw|1<<i)
+		case 5:
+			in.next = newOrigin()
+		}
+	}
+	return steps
+}
+
+func (in *island) write(t *rapid.T, index int) Step {
+	op := DrawOp(t)
+	key := string(op.Key)
+	s := Step{Op: op, Saw: in.saw[key], Before: in.states[key]}
+	s.Write = record.Write{Dot: in.next, Stamp: rapid.Int64Range(-1, 20).Draw(t, "stamp"), Writer: record.Writer(index)}
+	s.After, s.Hidden, s.Result = s.Before.Apply(op, s.Write)
+	b := record.NewBuilder(in.next)
+	b.Add(op.Key, s.After, s.Hidden)
+	b.Answer(record.Answer{Ticket: 7, Seq: uint64(index), Results: []record.Result{s.Result}})
+	s.Batch, in.next = b.Finish(), b.Next()
+	in.learn(key, s.After, 1<<index)
+	return s
+}
+
+// DrawOp draws a command on one of Keys.
+func DrawOp(t *rapid.T) record.Op {
+	value := rapid.SampledFrom([]string{"10", "-3", "0", "9223372036854775800", "", "closed until further notice"})
+	op := record.Op{
+		Kind:    rapid.SampledFrom([]record.Kind{record.Incr, record.Set, record.Incr, record.Del}).Draw(t, "kind"),
+		Key:     []byte(rapid.SampledFrom(Keys).Draw(t, "key")),
+		WantOld: rapid.Bool().Draw(t, "wantOld"),
+	}
+	switch op.Kind {
+	case record.Incr:
+		op.Delta = rapid.SampledFrom([]int64{1, 5, -3, 0, 1000, math.MaxInt64, math.MinInt64}).Draw(t, "delta")
+	case record.Set:
+		op.Value = []byte(value.Draw(t, "value"))
+		op.Cond = rapid.SampledFrom([]record.Cond{0, 0, 0, record.IfAbsent, record.IfPresent, record.IfEqual}).Draw(t, "cond")
+	}
+	if op.Cond == record.IfEqual {
+		op.Match = []byte(value.Draw(t, "match"))
+	}
+	return op
+}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -33,15 +32,14 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 you get nine nodes on three sites, the first of them on the Redis port.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name := ""
+			sc, err := scenario.Builtin("demo")
 			if len(args) > 0 {
-				name = args[0]
+				sc, err = scenario.Load(args[0])
 			}
-			sc, err := scenario.Load(cmp.Or(name, "demo"))
 			if err != nil {
 				return err
 			}
-			opts.RedisPort, opts.Progress = name == "", cmd.OutOrStdout()
+			opts.RedisPort, opts.Progress = len(args) == 0, cmd.OutOrStdout()
 			return runUp(cmd, sc, opts)
 		},
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"atoll/scenarios"
@@ -26,11 +27,11 @@ const (
 // built-in scenario, such as "demo".
 func Load(path string) (*Scenario, error) {
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		data, err = scenarios.Files.ReadFile(strings.TrimSuffix(path, ".yaml") + ".yaml")
-		if err != nil {
-			err = fmt.Errorf("%s is neither a file nor a built-in scenario (%s)", path, strings.Join(Builtins(), ", "))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EISDIR) {
+		if !slices.Contains(Builtins(), path) {
+			return nil, fmt.Errorf("%s is neither a file nor a built-in scenario (%s)", path, strings.Join(Builtins(), ", "))
 		}
+		return Builtin(path)
 	}
 	if err != nil {
 		return nil, err
@@ -40,6 +41,15 @@ func Load(path string) (*Scenario, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, nil
+}
+
+// Builtin reads a scenario that is built in.
+func Builtin(name string) (*Scenario, error) {
+	data, err := scenarios.Files.ReadFile(name + ".yaml")
+	if err != nil {
+		return nil, err
+	}
+	return Parse(data)
 }
 
 // Builtins names the scenarios that are built in.

@@ -136,7 +136,7 @@ func (g *generator) killSeveral(at time.Duration) time.Duration {
 	}
 	end := at
 	for _, n := range nodes {
-		back := at + pick(g, 1, 2, 4)*time.Second
+		back := at + pick(g, time.Second, 2*time.Second, 4*time.Second)
 		g.add(at, Event{Do: DoKill, Node: n.ID})
 		g.add(back, Event{Do: DoStart, Node: n.ID, Disk: DiskKept})
 		end = max(end, back)

@@ -1,6 +1,185 @@
 package check
 
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The promises' limits.
+const (
+	staleLimit  = 2 * time.Second
+	outageLimit = 5 * time.Second
+	settleLimit = 5 * time.Second
+	mergeLimit  = 30 * time.Second
+)
+
+// bigRun is the number of operations from which a run is checked on all cores.
+const bigRun = 200_000
+
+// audit is what all checks share. It does not change once they start.
+type audit struct {
+	*Run
+	*timeline
+	limits  Limits
+	ops     byKey
+	entries byKey
+	ends    []ending // by label of a final island
+}
+
 // Check judges a run. It does not change the run.
 func Check(run *Run) Result {
-	return Result{Violations: []Violation{{Promise: WellFormed, Detail: "the checks are not written yet"}}}
+	var found findings
+	var total int64
+	for _, s := range run.Sessions {
+		total += int64(s.Len())
+	}
+	a, err := newAudit(run, total >= bigRun)
+	if err != nil {
+		found.report(WellFormed, 0, noKey, err.Error)
+		return found.result(run, total)
+	}
+	found.constrained[WellFormed.index()] = total
+
+	jobs := []func(*findings){a.checkService, a.checkHosts, a.checkDumps}
+	var next atomic.Int64
+	keys := func(f *findings) { a.checkKeys(&next, f) }
+	if total < bigRun {
+		for _, job := range append(jobs, keys) {
+			job(&found)
+		}
+		return found.result(run, total)
+	}
+	for range runtime.GOMAXPROCS(0) {
+		jobs = append(jobs, keys)
+	}
+	parts := make([]findings, len(jobs))
+	var wg sync.WaitGroup
+	for i, job := range jobs {
+		wg.Go(func() { job(&parts[i]) })
+	}
+	wg.Wait()
+	for i := range parts {
+		found.absorb(&parts[i])
+	}
+	return found.result(run, total)
+}
+
+func newAudit(run *Run, big bool) (*audit, error) {
+	a := &audit{Run: run, limits: run.Limits}
+	if a.limits.Lag == 0 {
+		a.limits.Lag = 500 * time.Millisecond
+	}
+	if a.limits.ClockError == 0 {
+		a.limits.ClockError = 2 * time.Second
+	}
+	var err error
+	if a.timeline, err = newTimeline(run); err != nil {
+		return nil, err
+	}
+	if err := a.survey(); err != nil {
+		return nil, err
+	}
+	a.groupCohorts(big)
+	a.ends = a.endings()
+	a.ops = groupByKey(len(run.Keys), func(visit func(uint32, ref)) {
+		for i, s := range run.Sessions {
+			for k := range s.Len() {
+				visit(s.at(k).Key, ref{uint32(i), uint32(k)})
+			}
+		}
+	})
+	a.entries = groupByKey(len(run.Keys), func(visit func(uint32, ref)) {
+		for i, d := range run.Dumps {
+			for k := range d.Entries {
+				visit(d.Entries[k].Key, ref{uint32(i), uint32(k)})
+			}
+		}
+	})
+	return a, nil
+}
+
+// survey validates the record, and notes in the timeline when each node answered.
+func (a *audit) survey() error {
+	for i, s := range a.Sessions {
+		for k := range s.Len() {
+			op := s.at(k)
+			if problem := a.malformed(op); problem != "" {
+				return fmt.Errorf("operation %d of session %d %s: %+v", k, i, problem, *op)
+			}
+			a.noteAnswer(op)
+		}
+	}
+	for _, d := range a.Dumps {
+		if d.Node < 0 || d.Node >= len(a.Nodes) {
+			return fmt.Errorf("a dump is from unknown node %d", d.Node)
+		}
+		for _, e := range d.Entries {
+			if int(e.Key) >= len(a.Keys) {
+				return fmt.Errorf("the dump of %s has unknown key %d", a.Nodes[d.Node], e.Key)
+			}
+		}
+	}
+	return nil
+}
+
+func (a *audit) malformed(op *Op) string {
+	switch {
+	case int(op.Key) >= len(a.Keys) || int(op.Node) >= len(a.Nodes):
+		return "has an unknown key or node"
+	case op.Kind > Incr || op.Outcome > Uncertain || op.Outcome == Skipped && op.Kind != SetIf && op.Kind != Del:
+		return "has an impossible kind or outcome"
+	case op.End < op.Start:
+		return "ends before it starts"
+	case op.Kind != Get && (op.Kind == Incr) != a.Keys[op.Key].Counter:
+		return "does not suit its key"
+	case op.Kind == Incr && op.Arg <= 0:
+		return "has a delta that is not positive"
+	case (op.Kind == Set || op.Kind == SetIf) && op.Value < FirstID:
+		return "writes a reserved ID"
+	}
+	return ""
+}
+
+// checkKeys takes keys from a counter that it shares with other workers.
+func (a *audit) checkKeys(next *atomic.Int64, found *findings) {
+	const batch = 16 // small, since hot keys are often neighbours
+	j := newJudge(a, found)
+	for {
+		first := int(next.Add(batch)) - batch
+		if first >= len(a.Keys) {
+			return
+		}
+		for key := first; key < min(first+batch, len(a.Keys)); key++ {
+			j.check(uint32(key))
+		}
+	}
+}
+
+// ref is an operation of a session, or an entry of a dump.
+type ref struct{ owner, index uint32 }
+
+// byKey holds refs grouped by key, each group in its original order.
+type byKey struct {
+	starts []int
+	refs   []ref
+}
+
+func (b byKey) of(key uint32) []ref { return b.refs[b.starts[key]:b.starts[key+1]] }
+
+// groupByKey is a counting sort. It calls walk twice.
+func groupByKey(keys int, walk func(visit func(key uint32, r ref))) byKey {
+	starts := make([]int, keys+2)
+	walk(func(key uint32, _ ref) { starts[key+2]++ })
+	for i := 2; i < len(starts); i++ {
+		starts[i] += starts[i-1]
+	}
+	refs := make([]ref, starts[keys+1])
+	walk(func(key uint32, r ref) {
+		refs[starts[key+1]] = r
+		starts[key+1]++
+	})
+	return byKey{starts, refs}
 }

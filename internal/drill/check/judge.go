@@ -1,0 +1,255 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+)
+
+// judge checks one key at a time, reusing its memory.
+type judge struct {
+	*audit
+	found   *findings
+	reacher reacher
+
+	key    uint32
+	steps  []step  // by session, each in its own order
+	writes []write // the first is the key's initial value; the rest are by start
+	// By write and cohort: see timeline.spread.
+	due, held []time.Duration
+	ladders   ladders
+
+	register register
+	counter  counter
+}
+
+// step is an operation on the key.
+type step struct {
+	*Op
+	session uint32
+	cohort  int32
+	stretch int32
+	write   int32 // or none
+}
+
+// write is an operation that took effect, or may have.
+type write struct {
+	step  int32
+	value Value // its ID, Absent for a delete, or its delta
+	saved bool
+	// It was ordered between start and end. An uncertain write has no end until
+	// someone reads it.
+	start, end time.Duration
+	stretch    int32
+	// From heldFrom it is on a disk of the holder: the writer's cohort, or for an
+	// uncertain write the first reader's.
+	holder   int32
+	heldFrom time.Duration
+	reach    []time.Duration
+}
+
+func newJudge(a *audit, found *findings) *judge {
+	j := &judge{audit: a, found: found, reacher: a.newReacher()}
+	j.ladders.slots = make([]ladder, ladderKinds*max(len(a.cohorts), len(a.stretches)))
+	j.register.judge, j.counter.judge = j, j
+	return j
+}
+
+func (j *judge) check(key uint32) {
+	if len(j.ops.of(key)) == 0 && len(j.entries.of(key)) == 0 {
+		return
+	}
+	j.key = key
+	j.gather()
+	j.ladders.reset()
+	if j.Keys[key].Counter {
+		j.counter.check()
+	} else {
+		j.register.check()
+	}
+}
+
+func (j *judge) gather() {
+	j.steps = j.steps[:0]
+	j.writes = append(j.writes[:0], write{step: none, saved: true, start: always, end: always, stretch: none, heldFrom: never})
+	if k := j.Keys[j.key]; k.Preloaded && !k.Counter {
+		j.writes[0].value = Preload
+	}
+	for _, r := range j.ops.of(j.key) {
+		op := j.Sessions[r.owner].at(int(r.index))
+		if op.Kind == Get && op.Outcome != OK {
+			continue
+		}
+		s := step{op, r.owner, j.placeAt(int(op.Node), op.Start).cohort, j.stretchOf(op), none}
+		if op.Kind != Get && (op.Outcome == OK || op.Outcome == Uncertain) {
+			j.writes = append(j.writes, j.newWrite(&s, len(j.steps)))
+		}
+		j.steps = append(j.steps, s)
+	}
+	slices.SortFunc(j.writes[1:], func(a, b write) int {
+		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.step, b.step))
+	})
+	for i := 1; i < len(j.writes); i++ {
+		j.steps[j.writes[i].step].write = int32(i)
+	}
+}
+
+func (j *judge) newWrite(s *step, index int) write {
+	w := write{
+		step: int32(index), value: s.Value, saved: s.Outcome == OK, start: s.Start, end: never,
+		stretch: s.stretch, holder: s.cohort, heldFrom: never, reach: j.reacher.reach(s.cohort, s.Start),
+	}
+	if w.saved {
+		w.end, w.heldFrom = s.End, s.End
+	}
+	switch s.Kind {
+	case Del:
+		w.value = Absent
+	case Incr:
+		w.value = s.Arg
+	}
+	return w
+}
+
+func (j *judge) spreadWrites() {
+	n, size := len(j.cohorts), len(j.cohorts)*len(j.writes)
+	j.due, j.held = slices.Grow(j.due[:0], size)[:size], slices.Grow(j.held[:0], size)[:size]
+	for i := range j.writes {
+		j.spread(&j.writes[i], j.due[i*n:][:n], j.held[i*n:][:n])
+	}
+}
+
+// arrival is the earliest time at which a cohort can know of a write.
+func (j *judge) arrival(w, cohort int32) time.Duration {
+	if w == 0 {
+		return always
+	}
+	return max(j.writes[w].start, j.writes[w].reach[cohort])
+}
+
+func (j *judge) heldAt(w, cohort int32) time.Duration {
+	return j.held[int(w)*len(j.cohorts)+int(cohort)]
+}
+
+func (j *judge) violate(p Promise, at time.Duration, format string, args ...any) {
+	j.found.report(p, at, int(j.key), func() string { return fmt.Sprintf(format, args...) })
+}
+
+// told is an operation that describes itself only if it is printed.
+type told struct {
+	run *Run
+	step
+}
+
+func (t told) String() string {
+	if t.Op == nil {
+		return "the initial value"
+	}
+	return t.run.describe(t.Op, t.session)
+}
+
+func (j *judge) tell(step int32) told {
+	if step == none {
+		return told{}
+	}
+	return told{j.Run, j.steps[step]}
+}
+
+func (j *judge) tellWrite(w int32) told { return j.tell(j.writes[w].step) }
+
+// A ladder lists a key's writes by the time at which something becomes true of
+// each, so that "all those for which it is true by now" is a prefix.
+type ladder struct {
+	first, end int32 // in ladders.rungs
+	built      bool
+}
+
+type rung struct {
+	at     time.Duration
+	write  int32
+	latest int32 // the write up to this rung that started last
+	bottom bool
+}
+
+// ladderKind is what becomes true.
+type ladderKind int
+
+const (
+	dueAtCohort      ladderKind = iota // reads there must reflect it
+	heldAtCohort                       // writes from there must have seen it
+	knownAtCohort                      // it can have got there
+	orderedIn                          // the stretch's host has ordered it
+	stampedEarlier                     // any new stamp is later than its own
+	mustLastOnIsland                   // the final island must account for it
+	ladderKinds      = iota
+)
+
+// ladders are built when first needed.
+type ladders struct {
+	slots []ladder // by kind, and cohort or stretch
+	used  []int
+	rungs []rung
+}
+
+func (l *ladders) reset() {
+	for _, slot := range l.used {
+		l.slots[slot].built = false
+	}
+	l.used, l.rungs = l.used[:0], l.rungs[:0]
+}
+
+// topRung returns the last rung of a ladder that is before a time, or none.
+func (j *judge) topRung(kind ladderKind, of int32, before time.Duration) int32 {
+	if len(j.writes) == 1 || of == none {
+		return none
+	}
+	slot := int(of)*ladderKinds + int(kind)
+	l := &j.ladders.slots[slot]
+	if !l.built {
+		*l = j.buildLadder(kind, of)
+		j.ladders.used = append(j.ladders.used, slot)
+	}
+	rungs := j.ladders.rungs[l.first:l.end]
+	n := sort.Search(len(rungs), func(i int) bool { return rungs[i].at >= before })
+	if n == 0 {
+		return none
+	}
+	return l.first + int32(n) - 1
+}
+
+func (j *judge) buildLadder(kind ladderKind, of int32) ladder {
+	first := len(j.ladders.rungs)
+	for w := int32(1); int(w) < len(j.writes); w++ {
+		if at := j.rungTime(kind, of, w); at < never {
+			j.ladders.rungs = append(j.ladders.rungs, rung{at: at, write: w})
+		}
+	}
+	rungs := j.ladders.rungs[first:]
+	slices.SortFunc(rungs, func(a, b rung) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.write, b.write)) })
+	latest := int32(0)
+	for i := range rungs {
+		latest = max(latest, rungs[i].write)
+		rungs[i].latest, rungs[i].bottom = latest, i == 0
+	}
+	return ladder{int32(first), int32(len(j.ladders.rungs)), true}
+}
+
+func (j *judge) rungTime(kind ladderKind, of, w int32) time.Duration {
+	switch write := &j.writes[w]; {
+	case kind == dueAtCohort:
+		return j.due[int(w)*len(j.cohorts)+int(of)]
+	case kind == heldAtCohort:
+		return j.heldAt(w, of)
+	case kind == knownAtCohort:
+		return j.arrival(w, of)
+	case kind == orderedIn && write.stretch == of:
+		return write.end
+	case kind == stampedEarlier:
+		return write.end + j.limits.ClockError
+	case kind == mustLastOnIsland && j.mustLast(w, of):
+		return write.start
+	}
+	return never
+}

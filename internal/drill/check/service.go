@@ -1,0 +1,136 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// checkService checks that nodes refuse when they must, and save writes when they can.
+func (a *audit) checkService(found *findings) {
+	alone, able := make([][]Span, len(a.Nodes)), make([][]Span, len(a.Nodes))
+	for n := range a.Nodes {
+		alone[n], able[n] = a.aloneSpans(n), a.ableSpans(n)
+	}
+	for i, s := range a.Sessions {
+		var served *Op // the session's last answer
+		arrived := always
+		for k := range s.Len() {
+			op := s.at(k)
+			if k > 0 && s.at(k-1).Node != op.Node {
+				arrived = op.Start
+			}
+			a.checkAlone(found, op, uint32(i), alone[op.Node])
+			if op.Kind != Get {
+				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(served, op)))
+			}
+			if answered(op) {
+				served = op
+			}
+		}
+	}
+}
+
+func extend(spans []Span, s Span, join bool) []Span {
+	if n := len(spans); join && n > 0 && spans[n-1].To == s.From {
+		spans[n-1].To = s.To
+		return spans
+	}
+	return append(spans, s)
+}
+
+func (a *audit) aloneSpans(node int) (spans []Span) {
+	for _, era := range a.eras {
+		if !era.turmoil && era.places[node].size < 2 {
+			spans = extend(spans, Span{era.from, era.to}, true)
+		}
+	}
+	return spans
+}
+
+func (a *audit) checkAlone(found *findings, op *Op, session uint32, alone []Span) {
+	grace := a.limits.Lag
+	if op.Kind == Get {
+		grace = staleLimit + blur
+	}
+	for _, s := range alone {
+		if op.Start <= s.From+grace || op.End+blur >= s.To {
+			continue
+		}
+		found.constrain(LoneRefuses)
+		if answered(op) {
+			found.report(LoneRefuses, op.End, int(op.Key), func() string {
+				return fmt.Sprintf("%s, though that node was alone from %s", a.describe(op, session), seconds(max(s.From, a.Changes[0].At)))
+			})
+		}
+	}
+}
+
+// ableSpans returns when a node was running, in company and caught up.
+func (a *audit) ableSpans(node int) (spans []Span) {
+	caughtUp := always
+	for e, era := range a.eras {
+		p := era.places[node]
+		if p.started {
+			caughtUp = a.caughtUp(node, e)
+		}
+		if from := max(era.from, caughtUp); !era.turmoil && p.size >= 2 && from < era.to {
+			spans = extend(spans, Span{from, era.to}, !a.limits.OutagePerFault || p.since < era.from)
+		}
+	}
+	return spans
+}
+
+// caughtUp returns when a node that started in an era first answered, or else
+// when it had had as long as a merge may take with a node that has the data.
+func (a *audit) caughtUp(node, started int) time.Duration {
+	at := never
+	for e := started; e < len(a.eras) && a.eras[e].from < at; e++ {
+		era := &a.eras[e]
+		p := era.places[node]
+		at = min(at, p.firstAnswer)
+		if p.size >= 2 && !era.turmoil && p.since+mergeLimit < era.to &&
+			slices.ContainsFunc(era.places, func(q place) bool { return q.island == p.island && q.life == 0 }) {
+			at = min(at, p.since+mergeLimit)
+		}
+	}
+	return at
+}
+
+// tokenDue returns from when a node must be able to serve a session that comes
+// from another. Its token may hold what only a merge can bring.
+func (a *audit) tokenDue(served, op *Op) time.Duration {
+	if served == nil {
+		return always
+	}
+	era := &a.eras[a.eraAt(op.End)]
+	was, here := a.placeAt(int(served.Node), served.Start), &era.places[op.Node]
+	if served.Node == op.Node && was.life == here.life {
+		return always
+	}
+	if there := &era.places[served.Node]; here.stretch == none || there.stretch != here.stretch || there.life != was.life {
+		return never
+	}
+	return a.stretches[here.stretch].From - settleLimit + mergeLimit
+}
+
+func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, notBefore time.Duration) {
+	due := op.Due
+	if due == 0 {
+		due = op.Start
+	}
+	counted := false
+	for _, s := range able {
+		from, to := max(due, notBefore, s.From), min(op.End, s.To)
+		counted = counted || from <= to
+		if to-from > outageLimit {
+			found.report(ShortOutage, from, int(op.Key), func() string {
+				return fmt.Sprintf("%s was due at %s, and waited %s on a node that could serve", a.describe(op, session), seconds(due), seconds(to-from))
+			})
+			break
+		}
+	}
+	if counted {
+		found.constrain(ShortOutage)
+	}
+}

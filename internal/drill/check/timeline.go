@@ -1,0 +1,277 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	// These leave room to add or subtract any real time.
+	always = time.Duration(math.MinInt64 / 4)
+	never  = time.Duration(math.MaxInt64 / 4)
+
+	// blur is how far a fault's true moment may be from the recorded one.
+	blur = 100 * time.Millisecond
+
+	none = -1 // no island, stretch, write or edge
+)
+
+// timeline is what the faults imply about the mesh.
+type timeline struct {
+	eras      []era
+	stretches []Span // from when each has settled
+	cohorts   []cohort
+	// clockUntil is when a restart may first have lost the mesh clock.
+	clockUntil time.Duration
+}
+
+// era is a time in which no island changes.
+type era struct {
+	from, to time.Duration
+	turmoil  bool
+	places   []place         // by node
+	together []time.Duration // by pair of cohorts: since when they share an island, or never
+}
+
+// place is a node's lot in one era.
+type place struct {
+	island int32         // its lowest node, or none
+	size   int32         // of the island
+	since  time.Duration // when the island's members last changed
+	// A stretch is an island's time under one order of writes. It begins once
+	// the island has settled, and survives the loss or the start of one node at
+	// a time, since the next host then seals the last epoch.
+	stretch int32
+
+	paused   bool  // not running, but packets may be waiting for it
+	started  bool  // its process starts as this era begins
+	newcomer bool  // the island's last change was only this node's start
+	life     int32 // how many disks it has lost
+	cohort   int32
+
+	lastRead    time.Duration // the latest start of a read that it served within this era
+	firstAnswer time.Duration // the earliest answer to a command sent in this era
+}
+
+func newTimeline(run *Run) (*timeline, error) {
+	t := &timeline{clockUntil: never}
+	if err := t.cutEras(run); err != nil {
+		return nil, err
+	}
+	for _, s := range run.Starts {
+		if s.Node < 0 || s.Node >= len(run.Nodes) || !t.noteStart(s) {
+			return nil, fmt.Errorf("no change shows node %d down before its start at %s", s.Node, seconds(s.At))
+		}
+	}
+	for e := range t.eras {
+		t.traceIslands(e)
+	}
+	t.findClockLoss()
+	return t, nil
+}
+
+func (t *timeline) cutEras(run *Run) error {
+	if len(run.Changes) == 0 {
+		return errors.New("the run has no islands")
+	}
+	var cuts []time.Duration
+	for _, s := range run.Turmoil {
+		cuts = append(cuts, s.From, s.To)
+	}
+	slices.Sort(cuts)
+	add := func(from time.Duration, islands []int) {
+		if n := len(t.eras); n > 0 {
+			t.eras[n-1].to = from
+		}
+		turmoil := slices.ContainsFunc(run.Turmoil, func(s Span) bool { return s.From <= from && from < s.To })
+		t.eras = append(t.eras, era{from: from, to: never, turmoil: turmoil, places: placesOf(islands)})
+	}
+	for i, c := range run.Changes {
+		from, to := c.At, never
+		if i == 0 {
+			from = always
+		}
+		if i+1 < len(run.Changes) {
+			to = run.Changes[i+1].At
+		}
+		if len(c.Islands) != len(run.Nodes) || to < from {
+			return fmt.Errorf("change %d is out of order, or does not list every node", i)
+		}
+		add(from, c.Islands)
+		for ; len(cuts) > 0 && cuts[0] < to; cuts = cuts[1:] {
+			if cuts[0] > t.eras[len(t.eras)-1].from {
+				add(cuts[0], c.Islands)
+			}
+		}
+	}
+	return nil
+}
+
+func placesOf(islands []int) []place {
+	places := make([]place, len(islands))
+	for n, label := range islands {
+		places[n] = place{island: none, stretch: none, paused: label < 0, lastRead: always, firstAnswer: never}
+		if label >= 0 {
+			lowest := slices.Index(islands, label)
+			places[n].island = int32(lowest)
+			places[lowest].size++
+		}
+	}
+	for n, p := range places {
+		if p.island != none {
+			places[n].size = places[p.island].size
+		}
+	}
+	return places
+}
+
+// noteStart ties a start to the era in which its node comes back, which may be
+// recorded a little before or after it.
+func (t *timeline) noteStart(s Start) bool {
+	down := func(e int) bool { return t.eras[e].places[s.Node].island == none }
+	e := t.eraAt(s.At)
+	for e < len(t.eras) && down(e) {
+		e++
+	}
+	if e == len(t.eras) {
+		return true // it never came up
+	}
+	for e > 0 && !down(e-1) {
+		e--
+	}
+	if e == 0 || t.eras[e].from < s.At-time.Second {
+		return false
+	}
+	t.eras[e].places[s.Node].started = true
+	for k := e - 1; k >= 0 && down(k); k-- {
+		t.eras[k].places[s.Node].paused = false
+	}
+	for k := e; s.DiskLost && k < len(t.eras); k++ {
+		t.eras[k].places[s.Node].life++
+	}
+	return true
+}
+
+// traceIslands relates each island of an era to the era before.
+func (t *timeline) traceIslands(e int) {
+	now := &t.eras[e]
+	for n, p := range now.places {
+		if p.island != int32(n) {
+			continue
+		}
+		since, stretch, newcomer := now.from, int32(none), none
+		if e > 0 && !now.turmoil && !t.eras[e-1].turmoil {
+			since, stretch, newcomer = inherit(&t.eras[e-1], now, p.island)
+		}
+		switch {
+		case stretch != none:
+			t.stretches[stretch].To = now.to
+		case p.size > 1 && !now.turmoil:
+			stretch = int32(len(t.stretches))
+			t.stretches = append(t.stretches, Span{since + settleLimit, now.to})
+		}
+		for m := range now.places {
+			if q := &now.places[m]; q.island == p.island {
+				q.since, q.stretch, q.newcomer = since, stretch, m == newcomer
+			}
+		}
+	}
+}
+
+// inherit returns what an island keeps from the era before.
+func inherit(before, now *era, island int32) (since time.Duration, stretch int32, newcomer int) {
+	var old *place // any member that was running
+	stayed, arrived, last := int32(0), 0, none
+	newcomer = none
+	for n, p := range now.places {
+		was := &before.places[n]
+		switch {
+		case p.island != island:
+		case was.island == none:
+			arrived, last = arrived+1, n
+		case old != nil && old.island != was.island:
+			return now.from, none, none
+		default:
+			old, stayed = was, stayed+1
+			if was.newcomer {
+				newcomer = n
+			}
+		}
+	}
+	if old == nil {
+		return now.from, none, none
+	}
+	stretch = old.stretch
+	if arrived == 0 && stayed == old.size {
+		return old.since, stretch, newcomer
+	}
+	if now.from-old.since < settleLimit || stayed < 2 {
+		stretch = none
+	}
+	switch {
+	case arrived == 0 && stayed == old.size-1:
+		return now.from, stretch, none
+	case arrived == 1 && stayed == old.size && now.places[last].started:
+		return now.from, stretch, last
+	}
+	return now.from, none, none
+}
+
+// findClockLoss finds the first start that might not have learnt the mesh clock:
+// one that did not have a running island to itself while it settled.
+func (t *timeline) findClockLoss() {
+	for _, era := range t.eras {
+		for n, p := range era.places {
+			if !p.started {
+				continue
+			}
+			later := t.eras[t.eraAt(era.from+settleLimit)].places[n]
+			if !p.newcomer || !later.newcomer || later.since != p.since {
+				t.clockUntil = era.from - blur
+				return
+			}
+		}
+	}
+}
+
+// noteAnswer records that a node was serving.
+func (t *timeline) noteAnswer(op *Op) {
+	if !answered(op) {
+		return
+	}
+	era := &t.eras[t.eraAt(op.Start)]
+	p := &era.places[op.Node]
+	p.firstAnswer = min(p.firstAnswer, op.End)
+	if op.Kind == Get && op.End+blur < era.to {
+		p.lastRead = max(p.lastRead, op.Start)
+	}
+}
+
+func answered(op *Op) bool { return op.Outcome == OK || op.Outcome == Skipped }
+
+func (t *timeline) eraAt(at time.Duration) int {
+	return sort.Search(len(t.eras)-1, func(e int) bool { return t.eras[e].to > at })
+}
+
+func (t *timeline) placeAt(node int, at time.Duration) *place {
+	return &t.eras[t.eraAt(at)].places[node]
+}
+
+func (t *timeline) last() *era { return &t.eras[len(t.eras)-1] }
+
+// stretchOf returns the stretch that holds all of an answered write, or none.
+func (t *timeline) stretchOf(op *Op) int32 {
+	if op.Kind == Get || !answered(op) {
+		return none
+	}
+	s := t.placeAt(int(op.Node), op.Start).stretch
+	if s == none || s != t.placeAt(int(op.Node), op.End).stretch ||
+		op.Start < t.stretches[s].From || op.End+blur > t.stretches[s].To {
+		return none
+	}
+	return s
+}

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"atoll/internal/frontier"
@@ -12,6 +13,7 @@ import (
 type Opening struct {
 	Epoch   Epoch
 	Standby string
+	Origin  frontier.Origin // the log that the host appends to, from 1
 	// Parents are the epochs that the island's members followed before. There
 	// is one after a failover, and one per island after a merge.
 	Parents []Parent
@@ -38,6 +40,11 @@ type Holder struct {
 // Marks give, for each requester's ticket, the last request that an epoch may
 // have ordered. A later one will never take effect, and is safe to send again.
 type Marks map[uint64]uint64
+
+// Own is every record that the epoch's host has ordered or ever will.
+func (o *Opening) Own() frontier.Frontier {
+	return frontier.Of(frontier.Range{Origin: o.Origin, First: 1, Last: math.MaxInt64})
+}
 
 // Parent finds e among the parents, or returns nil.
 func (o *Opening) Parent(e Epoch) *Parent {
@@ -66,29 +73,31 @@ func (p *Parent) Position() frontier.Frontier {
 
 // Append appends the encoding of o.
 func (o *Opening) Append(b []byte) []byte {
-	b = wire.AppendBytes(o.Epoch.Append(b), o.Standby)
+	b = wire.AppendFixed(wire.AppendBytes(o.Epoch.Append(b), o.Standby), uint64(o.Origin))
 	return wire.AppendList(b, o.Parents, Parent.append)
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
-	return &Opening{Read(r), r.Text(), wire.ReadList(r, readParent)}
+	return &Opening{Read(r), r.Text(), frontier.Origin(r.Fixed()), wire.ReadList(r, readParent)}
 }
 
 func (p Parent) append(b []byte) []byte {
 	b = p.Marks.Append(wire.AppendBool(p.Epoch.Append(b), p.Sealed))
-	return wire.AppendList(b, p.Holders, Holder.append)
+	return wire.AppendList(b, p.Holders, Holder.Append)
 }
 
 func readParent(r *wire.Reader) Parent {
-	return Parent{Read(r), r.Bool(), ReadMarks(r), wire.ReadList(r, readHolder)}
+	return Parent{Read(r), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder)}
 }
 
-func (h Holder) append(b []byte) []byte {
+// Append appends the encoding of h.
+func (h Holder) Append(b []byte) []byte {
 	return h.Position.Append(wire.AppendFixed(wire.AppendBytes(b, h.Node), h.Boot))
 }
 
-func readHolder(r *wire.Reader) Holder { return Holder{r.Text(), r.Fixed(), frontier.Read(r)} }
+// ReadHolder reads what Holder.Append wrote.
+func ReadHolder(r *wire.Reader) Holder { return Holder{r.Text(), r.Fixed(), frontier.Read(r)} }
 
 // Append appends the encoding of m.
 func (m Marks) Append(b []byte) []byte {

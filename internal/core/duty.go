@@ -1,0 +1,84 @@
+package core
+
+import (
+	"math"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/fresh"
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/wire"
+)
+
+// A duty is an order.Host or an order.Standby.
+type duty interface {
+	Message(now time.Duration, kind byte, r *wire.Reader) error
+	Partner() string
+	Seal() epoch.Marks
+	Sealed() bool
+}
+
+// member is the node as its elector sees it.
+type member struct{ *Node }
+
+func (n member) Follow(now time.Duration, o *epoch.Opening) {
+	n.lease.Follow(now, o, n.replica.Held())
+	n.requester.Follow(o)
+	n.duty, n.epochText, n.tailAt = nil, o.Epoch.String(), now
+	switch n.cfg.ID {
+	case o.Standby:
+		n.duty = order.NewStandby(o.Epoch, n.links, n.replica)
+	case o.Epoch.Host:
+		n.clock.Raise(now, n.clock.Now(now)) // a guess becomes the island's time
+		var serial uint64
+		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now,
+			Confirmed: func(now, asOf time.Duration) {
+				serial++
+				n.takeProof(now, fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: n.replica.Held(), MeshTime: n.clock.Now(now)})
+			}})
+	}
+}
+
+func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
+	n.relay.Spread(now, p)
+	n.lease.Add(p)
+}
+
+func (n member) Seal() epoch.Marks {
+	if n.duty == nil {
+		return nil
+	}
+	return n.duty.Seal()
+}
+
+func (n member) Sealed() bool { return n.duty == nil || n.duty.Sealed() }
+
+func (n member) NewOrigin() frontier.Origin {
+	return frontier.Origin(1 + n.rand.Uint64N(math.MaxUint64))
+}
+
+func (n member) Position() frontier.Frontier {
+	position := n.replica.Accepted()
+	for _, b := range n.replica.Tail() {
+		position = position.Add(b.Range)
+	}
+	return position
+}
+
+func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
+
+func (n member) MeshTime(now time.Duration) int64 {
+	if !n.clock.Running() {
+		return 0
+	}
+	return n.clock.Now(now)
+}
+
+func (n member) RaiseMeshTime(now time.Duration, t int64) {
+	if t != 0 {
+		n.clock.Raise(now, t)
+	}
+}
+
+func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }

@@ -1,0 +1,87 @@
+package core
+
+import (
+	"net/netip"
+	"time"
+
+	"atoll/internal/link"
+	"atoll/internal/wire"
+)
+
+// handler is the node as its links see it.
+type handler struct{ *Node }
+
+func (n handler) LinkUp(now time.Duration, peer string) {
+	n.mesh.LinkUp(now, peer)
+	n.route.linksChanged = true
+}
+
+func (n handler) LinkDown(now time.Duration, peer string) {
+	n.mesh.LinkDown(now, peer)
+	n.feed.LinkDown(peer)
+	n.merger.LinkDown(now, peer)
+	n.relay.LinkDown(peer)
+	if n.duty != nil && n.duty.Partner() == peer {
+		n.duty.Seal() // proposals may have been lost with the link
+	}
+	if n.route.parent == peer {
+		n.route.parent, n.route.usable = "", false
+	}
+	n.route.linksChanged = true
+}
+
+func (n handler) Observed(now time.Duration, self netip.AddrPort) { n.mesh.Observed(now, self) }
+
+// Refused has nothing to add to the link's own log line: anyone can send a
+// refusal, so it must not change what the node does.
+func (n handler) Refused(time.Duration, netip.AddrPort, error) {}
+
+func (n handler) Message(now time.Duration, peer string, _ link.Class, msg []byte) {
+	if err := n.dispatch(now, peer, msg); err != nil {
+		n.env.Log.Warn("closing a link after an unreadable message", "peer", peer, "err", err)
+		n.links.Close(now, peer)
+	}
+}
+
+func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
+	if len(msg) == 0 {
+		return wire.ErrMalformed
+	}
+	kind, r := msg[0], wire.NewReader(msg[1:])
+	if kind < wire.FirstKind {
+		return n.mesh.Message(now, peer, msg)
+	}
+	switch kind {
+	case wire.KindUp:
+		return n.forwardUp(now, msg)
+	case wire.KindEnlist:
+		return n.elector.OnEnlist(now, peer, r)
+	case wire.KindDecline:
+		return n.elector.OnDecline(r)
+	case wire.KindPropose, wire.KindSynced, wire.KindConfirm, wire.KindConfirmed, wire.KindSealed:
+		if n.duty == nil || n.duty.Partner() != peer {
+			return nil
+		}
+		return n.duty.Message(now, kind, r)
+	case wire.KindAsk:
+		return n.relay.OnAsk(now, peer, r)
+	case wire.KindProof:
+		return n.onProof(now, peer, r)
+	case wire.KindSubscribe, wire.KindUnsubscribe, wire.KindOffer, wire.KindBatch, wire.KindLateBatch, wire.KindResend, wire.KindResent:
+		return n.feed.Message(now, peer, msg)
+	case wire.KindWant, wire.KindParcel, wire.KindChunk, wire.KindParcelEnd:
+		return n.merger.Message(now, peer, kind, r)
+	}
+	return wire.ErrMalformed
+}
+
+func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
+	p, news, err := n.relay.OnProof(now, peer, r)
+	if news {
+		n.takeProof(now, p)
+		if p.Epoch == n.elector.Following().Epoch.Tag() {
+			n.clock.Follow(now, p.MeshTime)
+		}
+	}
+	return err
+}

@@ -1,0 +1,154 @@
+// Package core is one whole node with no I/O: it wires links, views, the
+// election, the write path, the feed, merges and freshness together. Packets,
+// requests and the time go in; packets and disk jobs come out. The real process
+// and the simulator run this same code.
+//
+// One goroutine, the loop, calls Receive, Write, SetAddresses and Step, and runs
+// the Runner's completions. Reads bypass it; see reads.go.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/disk"
+	"atoll/internal/election"
+	"atoll/internal/feed"
+	"atoll/internal/fresh"
+	"atoll/internal/link"
+	"atoll/internal/merge"
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/replica"
+	"atoll/internal/view"
+)
+
+// Config is a node's settings.
+type Config struct {
+	ID, Site         string
+	RAM              uint64 // in bytes
+	Secret           []byte
+	Addresses, Seeds []netip.AddrPort
+	CheckpointBytes  int64 // 0 for the default
+}
+
+// Env is the world outside a node.
+type Env struct {
+	FS     disk.FS
+	Runner replica.Runner
+	// Send sends one packet, which is valid only during the call.
+	Send func(to netip.AddrPort, packet []byte)
+	Rand *rand.ChaCha8
+	// Wall is the wall clock. It matters only when no node of an island has a running mesh clock.
+	Wall func() time.Time
+	Log  *slog.Logger
+}
+
+// A Node is one member of a mesh.
+type Node struct {
+	cfg  Config
+	env  Env
+	rand *rand.Rand
+
+	links     *link.Endpoint
+	mesh      *view.Mesh
+	replica   *replica.Replica
+	elector   *election.Elector
+	standing  *election.Standing
+	requester *order.Requester
+	feed      *feed.Feed
+	merger    *merge.Merger
+	relay     *fresh.Relay
+	lease     *fresh.Lease
+	clock     *fresh.Clock
+
+	duty      duty // nil unless host or standby of the followed epoch
+	view      *view.View
+	epochText string // the followed epoch, for Status
+	route     route
+	tailAt    time.Duration // when to offer the tail next
+
+	steppedAt  time.Duration
+	aloneSince time.Duration
+	lastAlone  time.Duration
+
+	meta        meta
+	metaCheckAt time.Duration
+	peerChanges uint64
+
+	// For other goroutines.
+	status   atomic.Pointer[Status]
+	names    atomic.Pointer[[]string] // of all nodes ever met
+	hopeless atomic.Bool
+}
+
+// New opens a node's disk, which blocks while it replays.
+func New(cfg Config, env Env, now time.Duration) (*Node, error) {
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), steppedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
+	var err error
+	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner,
+		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
+	if err != nil {
+		return nil, err
+	}
+	if n.meta, err = parseMeta(n.replica.Meta()); err != nil {
+		return nil, err
+	}
+	record := n.meta.Record
+	// A damaged copy would answer "no such key" for what it has lost, so it may not lead.
+	record.Joined = record.Joined && !n.replica.Damaged()
+	n.standing = election.NewStanding(record)
+	n.clock = fresh.NewClock(now, n.meta.guessMeshTime(env.Wall()))
+
+	boot := n.rand.Uint64()
+	n.links = link.New(link.Config{ID: cfg.ID, Boot: boot, Secret: cfg.Secret, Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}})
+	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: boot, Addresses: cfg.Addresses,
+		Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
+	if err != nil {
+		return nil, err
+	}
+	n.elector = election.New(election.Config{ID: cfg.ID, Boot: boot, Floor: n.meta.epochFloor,
+		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Links: n.links, Log: env.Log}, now)
+	n.wireDataPath()
+	n.takeView()
+	n.publishStatus()
+	n.publishNames()
+	return n, nil
+}
+
+func (n *Node) wireDataPath() {
+	n.requester = order.NewRequester(order.RequesterConfig{Writer: record.WriterOf(n.cfg.ID), Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
+	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects})
+	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent})
+	n.relay = fresh.NewRelay(n.links)
+}
+
+// Receive takes a packet, and may overwrite it.
+func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+	n.noticeFreeze(now)
+	n.links.Receive(now, from, packet)
+}
+
+// Write queues a request. Requests take effect in the order of these calls.
+func (n *Node) Write(_ time.Duration, r *order.Request) { n.requester.Submit(r) }
+
+// SetAddresses replaces the addresses that the node advertises.
+func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs) }
+
+// Err is not nil once the node must exit.
+func (n *Node) Err() error { return n.mesh.Err() }
+
+// Close saves what is pending. The Runner must have stopped.
+func (n *Node) Close() error { return n.replica.Close() }
+
+// applied runs for each batch once it is durable here and in the store.
+func (n *Node) applied(now time.Duration, b record.Batch) {
+	if h, ok := n.duty.(*order.Host); ok {
+		h.Applied(b)
+	}
+	n.feed.Publish(now, b)
+	n.requester.Applied(now, b)
+}

@@ -1,0 +1,66 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+	"atoll/internal/store"
+	"atoll/internal/view"
+)
+
+// Any goroutine may call the exported methods in this file.
+
+// Status is a node's own account of its place in the mesh.
+type Status struct {
+	Node, Site, Role string
+	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
+	Host, Standby, Epoch string
+	Members              int
+	Ready, Joined        bool
+}
+
+// Store is the node's copy of the data. Check Fresh before serving from it.
+func (n *Node) Store() *store.Store { return n.replica.Store() }
+
+// Fresh reports whether a read that arrived before now may be served.
+func (n *Node) Fresh(now time.Duration) bool { return n.lease.Fresh(now) && !n.hopeless.Load() }
+
+// Age is the time since the last proof of freshness, if this boot has had one.
+func (n *Node) Age(now time.Duration) (time.Duration, bool) { return n.lease.Age(now) }
+
+// Hopeless reports that the node is alone, so holding a command is no use.
+func (n *Node) Hopeless() bool { return n.hopeless.Load() }
+
+// Held is what the node can show. A session may use the node once this covers its token.
+func (n *Node) Held() frontier.Frontier { return n.replica.Held() }
+
+// Seen, taken after a read or a saved write, covers all that it showed.
+func (n *Node) Seen() frontier.Frontier { return n.replica.Seen() }
+
+// Status is as of the last Step.
+func (n *Node) Status() Status { return *n.status.Load() }
+
+// WriterName is the ID of the node where a write was made.
+func (n *Node) WriterName(w record.Writer) string {
+	for _, id := range *n.names.Load() {
+		if record.WriterOf(id) == w {
+			return id
+		}
+	}
+	return fmt.Sprintf("unknown-%08x", uint32(w))
+}
+
+func (n *Node) publishStatus() {
+	s := Status{Node: n.cfg.ID, Site: n.cfg.Site, Role: "keeper", Members: len(n.view.Members),
+		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined}
+	if o := n.elector.Following(); n.elector.Open() && n.lease.Proved() {
+		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText
+	}
+	if old := n.status.Load(); old == nil || *old != s {
+		n.status.Store(new(s))
+	}
+}
+
+func (n *Node) publishNames() { n.names.Store(new(n.mesh.Known())) }

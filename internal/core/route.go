@@ -1,0 +1,79 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/link"
+	"atoll/internal/wire"
+)
+
+const (
+	// maxHops ends a message that circles while views differ.
+	maxHops = 64
+	// maxUpBytes is the most that waits to go up. Senders repeat what is dropped.
+	maxUpBytes = 8 << 20
+)
+
+// route is this node's way to the elected one, along the tree rooted there.
+type route struct {
+	usable    bool
+	parent    string // "" at the root, or with no live link to the next hop
+	path      []string
+	roundTrip time.Duration
+
+	moved        bool // since the requester last looked
+	linksChanged bool // since the route was found
+}
+
+func (n *Node) findRoute() {
+	next := route{moved: n.route.moved}
+	if root := n.elector.Elected(); root != "" {
+		tree := n.view.Tree(root)
+		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
+			next.path = append(next.path, hop)
+		}
+		if len(next.path) == 0 {
+			next.usable = true
+		} else if _, linked := n.links.Peer(next.path[0]); linked {
+			next.usable, next.parent, next.roundTrip = true, next.path[0], tree.RoundTrip(n.cfg.ID)
+		}
+	}
+	next.moved = next.moved || next.parent != n.route.parent || !slices.Equal(next.path, n.route.path)
+	n.route = next
+}
+
+// sendUp sends msg towards the elected node. It may be lost if the route changes.
+func (n *Node) sendUp(now time.Duration, msg []byte) {
+	if err := n.forwardUp(now, append([]byte{wire.KindUp, maxHops}, msg...)); err != nil {
+		n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
+	}
+}
+
+// forwardUp takes a whole KindUp message: kind, hops left, then the inner message.
+func (n *Node) forwardUp(now time.Duration, msg []byte) error {
+	switch {
+	case len(msg) < 3:
+		return wire.ErrMalformed
+	case n.elector.Elected() == n.cfg.ID:
+		return n.arrived(now, msg[2], wire.NewReader(msg[3:]))
+	case msg[1] > 0 && n.route.parent != "" && n.links.Queued(n.route.parent, link.Write) < maxUpBytes:
+		msg[1]--
+		n.links.Send(n.route.parent, link.Write, msg)
+	}
+	return nil
+}
+
+// arrived handles a message that has come up the tree to this node.
+func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
+	switch kind {
+	case wire.KindReport:
+		return n.elector.OnReport(r)
+	case wire.KindRequests, wire.KindTail:
+		if n.duty == nil {
+			return nil
+		}
+		return n.duty.Message(now, kind, r)
+	}
+	return wire.ErrMalformed
+}

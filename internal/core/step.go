@@ -1,0 +1,126 @@
+package core
+
+import (
+	"time"
+
+	"atoll/internal/order"
+)
+
+const (
+	// tick is the longest that a node sleeps, so parts with slow timers name no deadline.
+	tick = 50 * time.Millisecond
+	// frozenAfter is a gap between steps in which peers may have given up on this node.
+	frozenAfter = 300 * time.Millisecond
+	// hopelessAfter is how long a lone node holds commands, in case it is only a blip.
+	hopelessAfter = 700 * time.Millisecond
+	tailEvery     = 200 * time.Millisecond
+)
+
+// Step does all that is due. Call it after each burst of other calls and
+// completions, and again by the time that it returns.
+func (n *Node) Step(now time.Duration) (next time.Duration) {
+	n.noticeFreeze(now)
+	next = min(now+tick, n.stepElection(now))
+	n.lease.Step(now, n.view, n.replica.Held())
+	next = min(next, n.stepWrites(now))
+
+	n.feed.SetParent(n.route.parent)
+	for _, gap := range n.feed.Step(now, n.merger.Incoming()) {
+		n.merger.Fetch(gap.Peer, gap.Lacks)
+	}
+	n.merger.Step(now)
+	n.relay.Step(now, n.route.parent)
+
+	n.saveMeta(now)
+	n.publishStatus()
+	next = min(next, n.replica.Step(now))
+	next = min(next, n.links.Step(now))
+	if n.route.linksChanged {
+		return now // the view must hear of it at once
+	}
+	return next
+}
+
+func (n *Node) noticeFreeze(now time.Duration) {
+	if now-n.steppedAt > frozenAfter {
+		n.lease.Interrupt(now)
+	}
+	n.steppedAt = now
+}
+
+// stepElection lets the view and the election act on each other: a new notice
+// or standing changes the view, and so perhaps who is elected.
+func (n *Node) stepElection(now time.Duration) (next time.Duration) {
+	for range 2 {
+		n.announce(now)
+		next = n.mesh.Step(now)
+		n.takeView()
+		n.noticeAlone(now)
+		notice := n.elector.Notice()
+		next = min(next, n.elector.Step(now))
+		if sameSlice(notice, n.elector.Notice()) {
+			return next
+		}
+	}
+	return now
+}
+
+func sameSlice(a, b []byte) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+func (n *Node) announce(now time.Duration) {
+	age, ok := n.lease.Age(now)
+	_, hosting := n.duty.(*order.Host)
+	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone, hosting, n.clock.Now(now))
+	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
+}
+
+func (n *Node) takeView() {
+	if v := n.mesh.View(); v != n.view {
+		n.view = v
+		n.elector.SetView(v)
+		n.findRoute()
+	} else if n.route.linksChanged {
+		n.findRoute()
+	}
+}
+
+func (n *Node) noticeAlone(now time.Duration) {
+	if len(n.view.Members) > 1 {
+		n.aloneSince = now
+	} else {
+		n.lastAlone = now
+		n.lease.Interrupt(now)
+	}
+	n.hopeless.Store(now-n.aloneSince > hopelessAfter)
+}
+
+func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
+	next = n.requester.Step(now, order.Route{
+		Confirmed: n.lease.Proved() && n.elector.Open() && n.route.usable,
+		CaughtUp:  n.lease.Met(),
+		Hopeless:  n.hopeless.Load(),
+		Moved:     n.route.moved,
+		RoundTrip: n.route.roundTrip,
+		HostHolds: n.lease.HostHolds(),
+	})
+	n.route.moved = false
+	n.offerTail(now)
+	switch d := n.duty.(type) {
+	case *order.Host:
+		caughtUp := n.lease.Met() || len(n.lease.Owed(now, n.view, n.replica.Held())) == 0
+		next = min(next, d.Step(now, caughtUp))
+	case *order.Standby:
+		d.Step()
+	}
+	return next
+}
+
+// offerTail gives the host the batches that this node synced as the standby of
+// an earlier epoch, in this boot or another.
+func (n *Node) offerTail(now time.Duration) {
+	if now < n.tailAt || !n.elector.Open() {
+		return
+	}
+	n.tailAt = now + tailEvery
+	order.OfferTail(n.replica.Tail(), n.lease.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
+}

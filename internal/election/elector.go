@@ -1,0 +1,276 @@
+// Package election turns views into epochs. The view names the host. Every
+// change, whether a crash, a new standby, a handover or a merge, then takes the
+// same two steps:
+//
+//  1. Call. The elected node puts a higher epoch in its advert. Each member
+//     whose own view elects it sends a report, and the hosts and standbys of
+//     earlier epochs seal them first.
+//  2. Open. With the reports of all of those that it can reach, the elected node
+//     enlists a standby and puts the opening in its advert. Members follow it.
+//
+// A duty lasts for one boot and one link session, so a restart seals an epoch
+// too, and a seal needs no disk write.
+package election
+
+import (
+	"log/slog"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/view"
+	"atoll/internal/wire"
+)
+
+// reportEvery paces repeats of a report, which a change of route can lose.
+const reportEvery = 200 * time.Millisecond
+
+// A Node is what the election needs from the rest of its node.
+type Node interface {
+	// Follow makes o the node's epoch, and starts its duty if o names it.
+	Follow(now time.Duration, o *epoch.Opening)
+	// Seal ends the node's duty for good. It may be called again.
+	Seal() epoch.Marks
+	// Sealed reports whether the duty has ended, by Seal or by a fault.
+	Sealed() bool
+	// NewOrigin names a log that no host has appended to.
+	NewOrigin() frontier.Origin
+	// Position is all that the node can hand on, its tail included.
+	Position() frontier.Frontier
+	// Continuous reports whether the node has kept up with a working island.
+	Continuous(now time.Duration) bool
+	// MeshTime is the mesh clock, or 0 if it is only a guess.
+	MeshTime(now time.Duration) int64
+	// RaiseMeshTime offers another member's clock.
+	RaiseMeshTime(now time.Duration, t int64)
+	// SendUp sends msg towards the elected node.
+	SendUp(now time.Duration, msg []byte)
+}
+
+// Links is the part of the transport that the election uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Peer(id string) (link.Info, bool)
+}
+
+// Config is fixed for the life of an Elector.
+type Config struct {
+	ID   string
+	Boot uint64
+	// Floor is the highest epoch number followed before this boot.
+	Floor uint64
+	// Known counts the nodes ever met, this one included.
+	Known func() int
+	Node  Node
+	Links Links
+	Log   *slog.Logger
+}
+
+// An Elector is one node's part in the election.
+type Elector struct {
+	Config
+	started time.Duration
+
+	view    *view.View
+	elected *view.Advert // nil if the view elects nobody
+	notices []posted     // of the members that have one, best rank first
+
+	following *epoch.Opening // never nil, and its epoch only rises
+	role      role           // in following
+	highest   uint64         // the greatest epoch number met
+
+	reported   epoch.Epoch // the call last answered
+	reportedAt time.Duration
+
+	leading
+	notice []byte // encoded; nil when there is none
+	posted notice // what notice encodes
+}
+
+// posted is a notice with its author.
+type posted struct {
+	by *view.Advert
+	notice
+}
+
+// New returns an Elector that follows no epoch.
+func New(cfg Config, now time.Duration) *Elector {
+	return &Elector{Config: cfg, started: now, following: &epoch.Opening{}, highest: cfg.Floor}
+}
+
+// Elected is the ID of the node that the view elects, or "".
+func (e *Elector) Elected() string {
+	if e.elected == nil {
+		return ""
+	}
+	return e.elected.ID
+}
+
+// Following is the epoch that this node follows; at first the zero one.
+func (e *Elector) Following() *epoch.Opening { return e.following }
+
+// Open reports whether the elected node is hosting the epoch that this node follows.
+func (e *Elector) Open() bool {
+	o := e.electedNotice().opening
+	return o != nil && o.Epoch == e.following.Epoch
+}
+
+// Notice is what this node's advert must carry.
+func (e *Elector) Notice() []byte { return e.notice }
+
+// SetView takes a changed view. Step must follow.
+func (e *Elector) SetView(v *view.View) {
+	previous := e.notices
+	e.view, e.notices = v, nil
+	for _, m := range v.Members {
+		if len(m.Notice) > 0 && m.ID != e.ID {
+			e.readNotice(m, previous)
+		}
+	}
+	was := e.Elected()
+	if e.elected = Host(v); e.Elected() != was {
+		e.Log.Info("view elects another host", "host", e.Elected(), "was", was, "members", len(v.Members))
+	}
+}
+
+func (e *Elector) readNotice(m *view.Advert, previous []posted) {
+	for _, p := range previous {
+		if p.by == m {
+			e.notices = append(e.notices, p)
+			return
+		}
+	}
+	n, err := parseNotice(m.Notice)
+	if err != nil {
+		e.Log.Warn("unreadable election notice", "from", m.ID, "err", err)
+		return
+	}
+	e.notices = append(e.notices, posted{m, n})
+	e.highest = max(e.highest, n.duty.Number, n.calls.Number)
+}
+
+func (e *Elector) electedNotice() notice {
+	if e.Elected() == e.ID {
+		return e.posted
+	}
+	for _, p := range e.notices {
+		if p.by == e.elected {
+			return p.notice
+		}
+	}
+	return notice{}
+}
+
+// Step acts on the view and the reports so far.
+func (e *Elector) Step(now time.Duration) (next time.Duration) {
+	next = now + reportEvery
+	if e.Elected() == e.ID {
+		next = e.lead(now)
+	} else {
+		e.stepDown()
+		e.followElected(now)
+	}
+	e.post()
+	return next
+}
+
+// post brings this node's notice up to date.
+func (e *Elector) post() {
+	var n notice
+	if e.role != follower {
+		n.duty = e.following.Epoch
+	}
+	if e.role == hosting && !e.Node.Sealed() {
+		n.opening = e.following
+	}
+	if e.call != nil {
+		n.calls = e.call.epoch
+	}
+	if n.duty != e.posted.duty || n.calls != e.posted.calls || n.opening != e.posted.opening {
+		e.posted, e.notice = n, n.encode()
+	}
+}
+
+func (e *Elector) followElected(now time.Duration) {
+	n := e.electedNotice()
+	switch o := n.opening; {
+	case !n.calls.None():
+		// The enlistment can overtake the advert that ends the call.
+		if n.calls != e.following.Epoch {
+			e.answer(now, n.calls)
+		}
+	case o == nil || o.Epoch == e.following.Epoch:
+	case e.tooLow(o.Epoch):
+		e.answer(now, o.Epoch)
+	case o.Standby != e.ID && e.mayLeaveFor(o):
+		e.follow(now, o, follower)
+	}
+}
+
+// tooLow reports whether following next would be a step back.
+func (e *Elector) tooLow(next epoch.Epoch) bool {
+	return !next.After(e.following.Epoch) || next.Number < e.Floor
+}
+
+// mayLeaveFor reports whether o has dealt with this node's epoch. If that
+// epoch's host or standby is in view and o has not sealed it, another call is
+// coming, and only that one can settle this node's writes.
+func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
+	mine := e.following.Epoch
+	if mine.None() || o.Seals(mine) {
+		return true
+	}
+	for _, p := range e.notices {
+		if p.duty == mine {
+			return false
+		}
+	}
+	return e.role == follower
+}
+
+func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
+	e.Node.Seal()
+	e.following, e.role = o, r
+	e.highest = max(e.highest, o.Epoch.Number)
+	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
+	e.Node.Follow(now, o)
+}
+
+func (e *Elector) answer(now time.Duration, call epoch.Epoch) {
+	if call != e.reported || now-e.reportedAt >= reportEvery {
+		e.reported, e.reportedAt = call, now
+		e.Node.SendUp(now, e.report(now, call).encode())
+	}
+}
+
+// report seals this node's duty, unless the call is too low to replace it.
+func (e *Elector) report(now time.Duration, call epoch.Epoch) report {
+	p := report{answers: call, followed: e.following.Epoch, meshTime: e.Node.MeshTime(now)}
+	if e.tooLow(call) {
+		p.outbids = e.highest
+	} else if e.role != follower {
+		p.role, p.marks = e.role, e.Node.Seal()
+	}
+	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
+	return p
+}
+
+// OnEnlist handles a host's request that this node be its standby. The host's
+// proposals follow on the same stream, without waiting for an answer.
+func (e *Elector) OnEnlist(now time.Duration, peer string, r *wire.Reader) error {
+	o := epoch.ReadOpening(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	if o.Epoch.Host != peer || o.Standby != e.ID {
+		return wire.ErrMalformed
+	}
+	if e.tooLow(o.Epoch) || !e.mayLeaveFor(o) {
+		e.Links.Send(peer, link.Write, wire.AppendUint(o.Epoch.Tag().Message(wire.KindDecline), e.highest))
+		return nil
+	}
+	e.call = nil
+	e.follow(now, o, standingBy)
+	return nil
+}

@@ -1,0 +1,223 @@
+package election
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/link"
+	"atoll/internal/view"
+	"atoll/internal/wire"
+)
+
+const (
+	// bootGrace keeps a node that has just started from leading before it has
+	// had time to find its island, whose data may be newer.
+	bootGrace = 1500 * time.Millisecond
+	// callGap keeps two nodes whose views differ from outbidding each other at full speed.
+	callGap = 20 * time.Millisecond
+	// standbyPatience is how long a better standby must stay the better one.
+	standbyPatience = time.Second
+	// Besides the island's round trip, a caller waits this long for ordinary
+	// members: briefly if it has kept up itself, else long enough for a slow one.
+	briefWait = 30 * time.Millisecond
+	longWait  = time.Second
+)
+
+// leading is the state that only an elected node uses.
+type leading struct {
+	call     *call // nil unless gathering reports
+	calledAt time.Duration
+	outbid   bool // a member cannot follow the call or the open epoch
+
+	standbyView *view.View // standby was chosen from this view
+	standby     *view.Advert
+	betterSince time.Duration // since when standby has been better than the one in office, or 0
+}
+
+type call struct {
+	epoch   epoch.Epoch
+	reports map[string]report
+}
+
+func (e *Elector) stepDown() {
+	e.call = nil
+	if e.role == hosting {
+		e.Node.Seal()
+	}
+}
+
+func (e *Elector) linked(peer string) bool {
+	_, ok := e.Links.Peer(peer)
+	return ok
+}
+
+func (e *Elector) lead(now time.Duration) (next time.Duration) {
+	next = now + reportEvery
+	if e.standbyView != e.view || e.standby != nil && !e.linked(e.standby.ID) {
+		e.standbyView, e.standby = e.view, chooseStandby(e.view, e.linked)
+	}
+	justStarted := e.view.Self.Standing <= view.Joined && now-e.started < bootGrace
+	if e.standby == nil || justStarted && len(e.view.Members) < e.Known() {
+		e.stepDown()
+		return next
+	}
+	if why := e.reasonToCall(now); why != "" {
+		if now < e.calledAt+callGap {
+			return e.calledAt + callGap
+		}
+		e.startCall(now, why)
+	}
+	if e.call == nil || !e.dutiesReported() {
+		return next
+	}
+	if until := e.membersDue(now); now < until {
+		return until
+	}
+	e.open(now)
+	return next
+}
+
+// reasonToCall says why a new epoch is needed, or "".
+func (e *Elector) reasonToCall(now time.Duration) string {
+	switch {
+	case e.outbid:
+		return "a member has followed a higher epoch"
+	case e.call != nil:
+		return ""
+	case e.role != hosting:
+		return "newly elected"
+	case e.Node.Sealed():
+		return "the last epoch is sealed"
+	}
+	for _, p := range e.notices {
+		if !p.duty.None() && p.duty != e.following.Epoch && !e.following.Seals(p.duty) {
+			return "another island's epoch is in view"
+		}
+	}
+	standby := e.view.Member(e.following.Standby)
+	switch {
+	case standby == nil || !standby.DiskOK:
+		return "the standby is lost"
+	case e.standby.ID == standby.ID || e.standby.Standing != view.Ready:
+		e.betterSince = 0
+	case e.betterSince == 0:
+		e.betterSince = now
+	case now-e.betterSince >= standbyPatience:
+		return "a better standby is ready"
+	}
+	return ""
+}
+
+func (e *Elector) startCall(now time.Duration, why string) {
+	e.highest++
+	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}
+	e.call = &call{epoch: next, reports: map[string]report{e.ID: e.report(now, next)}}
+	e.calledAt, e.outbid, e.betterSince = now, false, 0
+	e.Log.Info("calling an epoch", "epoch", next, "why", why)
+}
+
+// dutiesReported reports whether every host and standby in view has sealed.
+// There is no time limit: each of them answers or leaves the view.
+func (e *Elector) dutiesReported() bool {
+	for _, p := range e.notices {
+		if _, ok := e.call.reports[p.by.ID]; !ok && !p.duty.None() {
+			return false
+		}
+	}
+	return true
+}
+
+// membersDue is how long to wait for the other members. A sealed host or
+// standby has the whole end of its epoch; without one, any member may hold the
+// longest tail.
+func (e *Elector) membersDue(now time.Duration) time.Duration {
+	if !slices.ContainsFunc(e.view.Members, func(m *view.Advert) bool {
+		_, ok := e.call.reports[m.ID]
+		return !ok
+	}) {
+		return now
+	}
+	wait := longWait
+	if e.Node.Continuous(now) {
+		wait = briefWait
+		for _, p := range e.call.reports {
+			if p.role != follower && p.followed == e.following.Epoch {
+				return now
+			}
+		}
+	}
+	return e.calledAt + e.view.Tree(e.ID).Radius()*3/2 + wait
+}
+
+func (e *Elector) open(now time.Duration) {
+	o := &epoch.Opening{Epoch: e.call.epoch, Standby: e.standby.ID, Origin: e.Node.NewOrigin()}
+	// Hosts and standbys first: they hold most, which keeps the list of holders short.
+	reports := slices.SortedFunc(maps.Values(e.call.reports), func(a, b report) int {
+		if a.role != b.role {
+			return int(b.role) - int(a.role)
+		}
+		return strings.Compare(a.from.Node, b.from.Node)
+	})
+	for _, p := range reports {
+		inherit(o, p)
+		e.Node.RaiseMeshTime(now, p.meshTime)
+	}
+	e.call = nil
+	e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
+	e.follow(now, o, hosting)
+}
+
+// inherit adds a report to the parent epoch that its sender followed.
+func inherit(o *epoch.Opening, p report) {
+	if o.Parent(p.followed) == nil {
+		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed})
+	}
+	parent := o.Parent(p.followed)
+	// A standby's marks are exact. A host's also count what never reached the standby.
+	if p.role == standingBy || p.role == hosting && !parent.Sealed {
+		parent.Sealed, parent.Marks = true, p.marks
+	}
+	if !parent.Position().Covers(p.from.Position) {
+		parent.Holders = slices.DeleteFunc(parent.Holders, func(h epoch.Holder) bool {
+			return p.from.Position.Covers(h.Position)
+		})
+		parent.Holders = append(parent.Holders, p.from)
+	}
+}
+
+// current is the epoch that this node is calling or hosting.
+func (e *Elector) current() epoch.Epoch {
+	switch {
+	case e.call != nil:
+		return e.call.epoch
+	case e.role == hosting:
+		return e.following.Epoch
+	}
+	return epoch.Epoch{}
+}
+
+// OnReport handles a member's answer to a call.
+func (e *Elector) OnReport(r *wire.Reader) error {
+	p, err := readReport(r)
+	switch {
+	case err != nil || p.answers.None() || p.answers != e.current():
+	case p.outbids > 0:
+		e.outbid, e.highest = true, max(e.highest, p.outbids)
+	case e.call != nil:
+		e.call.reports[p.from.Node] = p
+	}
+	return err
+}
+
+// OnDecline handles a standby's refusal to be enlisted.
+func (e *Elector) OnDecline(r *wire.Reader) error {
+	tag, highest := epoch.ReadTag(r), r.Uint()
+	if r.Done() == nil && e.role == hosting && tag == e.following.Epoch.Tag() {
+		e.highest = max(e.highest, highest)
+		e.Node.Seal()
+	}
+	return r.Err()
+}

@@ -1,0 +1,73 @@
+package election
+
+import (
+	"atoll/internal/epoch"
+	"atoll/internal/wire"
+)
+
+// A notice is the election's part of a node's advert. Most nodes have none, so
+// a new epoch floods a few adverts, not one per member.
+type notice struct {
+	// duty is the epoch that this node is, or last was, host or standby of.
+	duty epoch.Epoch
+	// calls is the epoch that this node wants to open, once it has reports.
+	calls epoch.Epoch
+	// opening is the epoch that this node is hosting.
+	opening *epoch.Opening
+}
+
+func (n notice) encode() []byte {
+	if n.duty.None() && n.calls.None() {
+		return nil
+	}
+	b := n.calls.Append(n.duty.Append(nil))
+	b = wire.AppendBool(b, n.opening != nil)
+	if n.opening != nil {
+		b = n.opening.Append(b)
+	}
+	return b
+}
+
+func parseNotice(data []byte) (notice, error) {
+	r := wire.NewReader(data)
+	n := notice{duty: epoch.Read(r), calls: epoch.Read(r)}
+	if r.Bool() {
+		n.opening = epoch.ReadOpening(r)
+	}
+	return n, r.Done()
+}
+
+type role uint8
+
+const (
+	follower role = iota
+	hosting
+	standingBy
+)
+
+// A report answers a call. It is no vote: it only tells the caller what there
+// is to take over.
+type report struct {
+	answers  epoch.Epoch
+	from     epoch.Holder
+	followed epoch.Epoch
+	// outbids, if not zero, is an epoch number that the caller must pass before
+	// this node can follow it.
+	outbids uint64
+	role    role        // in followed; a host or standby seals before it reports
+	marks   epoch.Marks // of a host or standby
+	// meshTime is the sender's mesh clock, or 0 if it has only guessed it.
+	meshTime int64
+}
+
+func (p report) encode() []byte {
+	b := p.answers.Append([]byte{wire.KindReport})
+	b = p.followed.Append(p.from.Append(b))
+	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
+	return wire.AppendInt(p.marks.Append(b), p.meshTime)
+}
+
+func readReport(r *wire.Reader) (report, error) {
+	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int()}
+	return p, r.Done()
+}

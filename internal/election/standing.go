@@ -1,0 +1,85 @@
+package election
+
+import (
+	"math"
+	"time"
+
+	"atoll/internal/view"
+)
+
+const (
+	// lapseAfter is how old its last proof of freshness may be before a node stops
+	// being ready. Past that it would have to catch up while writes wait for it.
+	lapseAfter = 3500 * time.Millisecond
+	// promotionDelay lets the host's own promotion spread first, so that no view
+	// elects a follower for a moment.
+	promotionDelay = 300 * time.Millisecond
+
+	// Each promotion adds 1 to a node's flaps, which halve every flapHalfLife.
+	// Above flapAllowance it waits before it is ready again, twice as long per flap.
+	flapHalfLife  = time.Minute
+	flapAllowance = 1.9
+	firstHoldDown = 8 * time.Second
+	maxHoldDown   = time.Minute
+)
+
+// A Record is the part of a node's standing that outlives a restart.
+type Record struct {
+	Joined  bool    // its copy has been whole at least once
+	Flaps   float64 // as of FlapsAt
+	FlapsAt int64   // mesh time
+}
+
+// Standing decides how fit a node says it is to be host.
+type Standing struct {
+	Record
+	now       view.Standing
+	keepingUp bool
+	promoteAt time.Duration
+	readyAt   time.Duration
+}
+
+// NewStanding starts a boot, in which the node has not caught up yet.
+func NewStanding(r Record) *Standing {
+	s := &Standing{Record: r}
+	if r.Joined {
+		s.now = view.Joined
+	}
+	return s
+}
+
+// Update returns the standing to announce. age is that of the node's last proof
+// of freshness, and ok is false if it has none or has been alone since.
+func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int64) view.Standing {
+	if !ok || age > lapseAfter {
+		s.keepingUp, s.now = false, min(s.now, lapsed)
+		return s.now
+	}
+	if !s.keepingUp {
+		s.keepingUp, s.Joined, s.promoteAt = true, true, now
+		if !hosting {
+			s.promoteAt += promotionDelay
+		}
+		s.readyAt = s.promoteAt + s.flap(meshTime)
+	}
+	switch {
+	case now >= s.readyAt:
+		s.now = view.Ready
+	case now >= s.promoteAt:
+		s.now = lapsed
+	}
+	return s.now
+}
+
+// flap counts a return to the island, and gives the hold-down that it earns.
+func (s *Standing) flap(meshTime int64) time.Duration {
+	elapsed := time.Duration(max(0, meshTime-s.FlapsAt)) * time.Millisecond
+	before := s.Flaps * math.Exp2(-float64(elapsed)/float64(flapHalfLife))
+	s.Flaps, s.FlapsAt = min(before+1, 8), meshTime
+	if before <= flapAllowance {
+		return 0
+	}
+	return min(time.Duration(float64(firstHoldDown)*math.Exp2(before-flapAllowance)), maxHoldDown)
+}
+
+const lapsed = view.Joined

@@ -1,0 +1,197 @@
+// Package feed carries committed batches along the tree that is rooted at the
+// elected host. A node passes a batch on as soon as it arrives, and shows it
+// once its own disk has it.
+//
+// Neighbours in the tree also tell each other what they can offer, both ways.
+// A gap that the other's recent batches cover is filled here. Package merge
+// fills the rest, so no queue grows for a node that has fallen behind.
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/record"
+	"atoll/internal/replica"
+	"atoll/internal/wire"
+)
+
+const (
+	// A neighbour is behind once a batch has waited a whole lagPeriod to be sent,
+	// or maxQueuedBytes are waiting.
+	lagPeriod      = time.Second
+	maxQueuedBytes = 8 << 20
+)
+
+// Links is the part of the transport that the feed uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+}
+
+// Config is fixed for the life of a Feed.
+type Config struct {
+	Links   Links
+	Replica *replica.Replica
+	// Urgent reports whether a client of this node is waiting for b.
+	Urgent func(b record.Batch) bool
+}
+
+// A Feed is one node's part of the tree.
+type Feed struct {
+	Config
+	parent string
+	edges  []*edge
+	recent recent
+
+	checkAt time.Duration
+	changed bool // an offer or a resend has come since the last check
+}
+
+// An edge is a neighbour in the tree: the parent, a child, or briefly both.
+type edge struct {
+	peer  string
+	child bool
+
+	offers frontier.Frontier // what the peer has or is getting
+	recent frontier.Frontier // the part of that which it can resend as batches
+	told   frontier.Frontier // what the peer knows that this node has
+	toldAt time.Duration
+
+	asked      frontier.Frontier // in an unanswered request to resend
+	askAfter   time.Duration
+	sentLate   frontier.Frontier // queued for the peer since its last such request
+	behind     bool              // the link could not carry the feed, so it is off
+	lagAt      time.Duration     // when the present lagPeriod ends
+	lagPending int               // bytes queued within it
+}
+
+// New returns a Feed with no neighbours.
+func New(cfg Config) *Feed { return &Feed{Config: cfg} }
+
+func (f *Feed) edge(peer string) *edge {
+	for _, e := range f.edges {
+		if e.peer == peer {
+			return e
+		}
+	}
+	return nil
+}
+
+func (f *Feed) addEdge(peer string) *edge {
+	if f.edge(peer) == nil {
+		f.edges = append(f.edges, &edge{peer: peer, toldAt: -offerEvery})
+		f.changed = true
+	}
+	return f.edge(peer)
+}
+
+func (f *Feed) pruneEdges() {
+	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool { return !e.child && e.peer != f.parent })
+}
+
+// SetParent names the next hop towards the host: a linked peer, or "".
+func (f *Feed) SetParent(parent string) {
+	if parent == f.parent {
+		return
+	}
+	if f.parent != "" {
+		f.Links.Send(f.parent, link.Feed, []byte{wire.KindUnsubscribe})
+	}
+	if f.parent = parent; parent != "" {
+		f.Links.Send(parent, link.Feed, []byte{wire.KindSubscribe})
+		f.addEdge(parent)
+	}
+	f.pruneEdges()
+}
+
+// LinkDown forgets a peer.
+func (f *Feed) LinkDown(peer string) {
+	if f.parent == peer {
+		f.parent = ""
+	}
+	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool { return e.peer == peer })
+}
+
+// Message handles a message of this package; msg includes its kind.
+func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
+	r := wire.NewReader(msg[1:])
+	e := f.edge(peer)
+	switch kind := msg[0]; {
+	case kind == wire.KindBatch || kind == wire.KindLateBatch:
+		return f.onBatch(now, e, msg)
+	case kind == wire.KindSubscribe:
+		f.addEdge(peer).child = true
+	case kind == wire.KindResend:
+		return f.onResend(now, peer, r)
+	case e == nil: // no longer a neighbour in the tree
+		return nil
+	case kind == wire.KindUnsubscribe:
+		e.child = false
+		f.pruneEdges()
+	case kind == wire.KindOffer:
+		e.offers, e.recent = frontier.Read(r), frontier.Read(r)
+		f.changed = true
+	case kind == wire.KindResent:
+		f.onResent(now, e)
+	}
+	return r.Done()
+}
+
+func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
+	b, err := record.ParseBatch(msg[1:])
+	if err != nil {
+		return err
+	}
+	if from != nil {
+		from.offers = from.offers.Add(b.Range)
+	}
+	f.Replica.Add(now, b, msg[0] == wire.KindLateBatch || f.Urgent(b))
+	f.spread(now, b.Range, msg)
+	return nil
+}
+
+// Publish starts a batch down the tree, unless it came from there.
+func (f *Feed) Publish(now time.Duration, b record.Batch) {
+	if !f.recent.covers.HasRange(b.Range) {
+		f.spread(now, b.Range, append([]byte{wire.KindBatch}, b.Data...))
+	}
+}
+
+// spread passes a batch to every neighbour that lacks it. A late one, which
+// fills a gap, stays behind live traffic on every link.
+func (f *Feed) spread(now time.Duration, span frontier.Range, msg []byte) {
+	if f.recent.covers.HasRange(span) {
+		return
+	}
+	f.recent.add(recentBatch{span, msg[1:], now})
+	for _, e := range f.edges {
+		switch {
+		case e.behind || e.offers.HasRange(span):
+			continue
+		case msg[0] == wire.KindBatch:
+			f.Links.Send(e.peer, link.Feed, msg)
+			e.lagPending += len(msg)
+		case f.Links.Queued(e.peer, link.Backlog) < resendBytes:
+			f.Links.Send(e.peer, link.Backlog, msg)
+			e.sentLate = e.sentLate.Add(span)
+		default:
+			continue
+		}
+		e.told = e.told.Add(span)
+	}
+}
+
+// checkLag stops the live feed to a neighbour whose link cannot carry it, which
+// leaves the link to changed keys. The feed starts again in onResend.
+func (f *Feed) checkLag(now time.Duration, e *edge) {
+	queued := f.Links.Queued(e.peer, link.Feed)
+	if now >= e.lagAt {
+		// The allowance is for offers and proofs, which share the queue.
+		e.behind = e.behind || queued > e.lagPending+16<<10
+		e.lagAt, e.lagPending = now+lagPeriod, 0
+	}
+	e.behind = e.behind || queued > maxQueuedBytes
+}

@@ -1,0 +1,116 @@
+package feed
+
+import (
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/wire"
+)
+
+const (
+	checkEvery = 20 * time.Millisecond
+	// An offer goes out when there is news, and this often anyway: what a peer
+	// said it was getting may never have come.
+	offerEvery = time.Second
+	// resendBytes bounds the answer to one request; the peer asks again for the rest.
+	resendBytes = 1 << 20
+	askBackoff  = 100 * time.Millisecond
+)
+
+// A Gap is what a neighbour offers, this node lacks, and no recent batches cover.
+type Gap struct {
+	Peer  string
+	Lacks frontier.Frontier
+}
+
+// Step makes offers and asks for recent batches. incoming is what parcels on
+// their way here will give. It returns the gaps that are left for package merge.
+func (f *Feed) Step(now time.Duration, incoming frontier.Frontier) (gaps []Gap) {
+	if !f.changed && now < f.checkAt {
+		return nil
+	}
+	f.changed, f.checkAt = false, now+checkEvery
+	f.recent.expire(now)
+	accepted := f.Replica.Accepted()
+	offers := accepted.Union(incoming)
+	expected := accepted
+	for _, e := range f.edges {
+		f.checkLag(now, e)
+		f.offer(now, e, offers)
+		expected = expected.Union(e.asked)
+	}
+	for _, e := range f.edges {
+		if expected.Covers(e.offers) || !f.Replica.Healthy() {
+			continue
+		}
+		var recent, old frontier.Frontier
+		for _, span := range e.offers.Minus(expected) {
+			if e.recent.HasRange(span) {
+				recent = append(recent, span)
+			} else {
+				old = append(old, span)
+			}
+		}
+		if len(recent) > 0 && e.asked == nil && now >= e.askAfter {
+			e.asked, expected = recent, expected.Union(recent)
+			f.Links.Send(e.peer, link.Control, recent.Append([]byte{wire.KindResend}))
+		}
+		if old = old.Minus(incoming); len(old) > 0 {
+			gaps = append(gaps, Gap{e.peer, old})
+		}
+	}
+	return gaps
+}
+
+// Recent is what this node can resend as batches.
+func (f *Feed) Recent() frontier.Frontier { return f.recent.covers }
+
+func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
+	news := !e.told.Covers(offers) && !e.told.Union(e.offers).Covers(offers)
+	if e.behind && !news && e.offers.Covers(offers) {
+		e.behind = false // it has caught up by changed keys alone
+	}
+	wait := offerEvery
+	if news && e.behind {
+		wait = askBackoff
+	} else if news {
+		wait = 0
+	}
+	if now-e.toldAt >= wait && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes {
+		e.told, e.toldAt = offers, now
+		f.Links.Send(e.peer, link.Feed, f.recent.covers.Append(offers.Append([]byte{wire.KindOffer})))
+	}
+}
+
+func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
+	wanted := frontier.Read(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	e := f.edge(peer)
+	if e == nil {
+		e = &edge{}
+	}
+	// What is queued already arrives before the end of this answer.
+	wanted, e.sentLate = wanted.Minus(e.sentLate), nil
+	sent := 0
+	for _, b := range f.recent.batches {
+		if sent < resendBytes && wanted.HasRange(b.span) {
+			f.Links.Send(peer, link.Backlog, append([]byte{wire.KindLateBatch}, b.data...))
+			sent += len(b.data)
+		}
+	}
+	f.Links.Send(peer, link.Backlog, []byte{wire.KindResent})
+	if e.behind && sent < resendBytes { // the peer is close to the live end again
+		e.behind, e.lagAt, e.lagPending = false, now+lagPeriod, f.Links.Queued(peer, link.Feed)
+	}
+	return nil
+}
+
+func (f *Feed) onResent(now time.Duration, e *edge) {
+	if len(e.asked.Intersect(f.Replica.Accepted())) == 0 {
+		e.askAfter = now + askBackoff
+	}
+	e.asked, f.changed = nil, true
+}

@@ -1,0 +1,167 @@
+package fresh
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/view"
+)
+
+const (
+	// MaxAge is the promise: no read is staler than this.
+	MaxAge = 2 * time.Second
+	// driftMargin covers boot clocks that run up to 1% apart.
+	driftMargin = 70 * time.Millisecond
+	// continuity is how long a node counts as part of a working island after its last proof.
+	continuity = 5 * time.Second
+	maxPending = 64
+
+	never = math.MinInt64
+)
+
+// A Lease tracks what a node must hold to be fresh, and until when it is.
+//
+// A proof is met once the node holds the epoch's own writes and what the epoch
+// took over. The one exception is what another island wrote, while its merge
+// runs. Only a node that has kept up with a working island gets that exception:
+// any other has nothing better to serve, and must hold all that the host holds.
+type Lease struct {
+	started time.Duration
+	asOf    atomic.Int64 // of the newest proof met, or never
+
+	opening   *epoch.Opening
+	inherited frontier.Frontier // all that the opening's holders had
+	exempt    frontier.Frontier // other islands' records
+	pending   []Proof           // not met yet, oldest first
+
+	proved      bool // a proof of the followed epoch has come
+	hostHolds   frontier.Frontier
+	met         bool // a proof of the followed epoch has been met
+	interrupted time.Duration
+}
+
+// NewLease returns a Lease that has no proof. Only a proof from after now will
+// do: the node's last boot may have shown anything before that.
+func NewLease(now time.Duration) *Lease {
+	l := &Lease{started: now, interrupted: now, opening: &epoch.Opening{}}
+	l.asOf.Store(never)
+	return l
+}
+
+// Age is the time since the newest proof met. Any goroutine may call it.
+func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
+	asOf := l.asOf.Load()
+	if asOf == never {
+		return 0, false
+	}
+	return now - time.Duration(asOf), true
+}
+
+// Fresh reports whether the node may serve a read. Any goroutine may call it.
+func (l *Lease) Fresh(now time.Duration) bool {
+	age, ok := l.Age(now)
+	return ok && age < MaxAge-driftMargin
+}
+
+// Interrupt notes that the node was alone or frozen, so the others may have moved on without it.
+func (l *Lease) Interrupt(now time.Duration) { l.interrupted = now }
+
+// Continuous reports whether the node has kept up with a working island.
+func (l *Lease) Continuous(now time.Duration) bool {
+	return l.provedSince(max(l.interrupted, now-continuity))
+}
+
+func (l *Lease) provedSince(t time.Duration) bool { return l.asOf.Load() > int64(t) }
+
+// Follow moves to a new epoch. The lease so far stays good until it runs out.
+func (l *Lease) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
+	l.inherited = nil
+	for i := range o.Parents {
+		l.inherited = l.inherited.Union(o.Parents[i].Position())
+	}
+	if mine := o.Parent(l.opening.Epoch); mine != nil && l.Continuous(now) {
+		l.exempt = l.exempt.Union(l.inherited.Minus(mine.Position()))
+	}
+	l.exempt = l.exempt.Minus(held)
+	l.opening, l.hostHolds, l.proved, l.met = o, o.Own(), false, false
+	for _, p := range l.pending { // proofs can overtake the opening
+		l.note(p)
+	}
+}
+
+// Add takes a proof, perhaps of an epoch that the node does not follow yet.
+func (l *Lease) Add(p Proof) {
+	if len(l.pending) == maxPending {
+		l.pending = l.pending[1:]
+	}
+	l.pending = append(l.pending, p)
+	l.note(p)
+}
+
+func (l *Lease) note(p Proof) {
+	if p.Epoch == l.opening.Epoch.Tag() {
+		l.proved, l.hostHolds = true, p.Holds.Union(l.opening.Own())
+	}
+}
+
+// Proved reports whether a proof of the followed epoch has come, met or not.
+func (l *Lease) Proved() bool { return l.proved }
+
+// HostHolds is what the followed epoch's host is known to have.
+func (l *Lease) HostHolds() frontier.Frontier { return l.hostHolds }
+
+// Met reports whether a proof of the followed epoch has been met.
+func (l *Lease) Met() bool { return l.met }
+
+// Owed is what the node must still get from the epochs that this one took over.
+func (l *Lease) Owed(now time.Duration, v *view.View, held frontier.Frontier) frontier.Frontier {
+	if held.Covers(l.inherited) {
+		return nil
+	}
+	var owed frontier.Frontier
+	for _, parent := range l.opening.Parents {
+		for _, h := range parent.Holders {
+			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot && m.DiskOK {
+				owed = owed.Union(h.Position)
+			}
+		}
+	}
+	return owed.Minus(held).Minus(l.exemption(now))
+}
+
+func (l *Lease) exemption(now time.Duration) frontier.Frontier {
+	if !l.provedSince(now - continuity) {
+		l.exempt = nil
+	}
+	return l.exempt
+}
+
+// Step extends the lease to the newest proof that held meets.
+func (l *Lease) Step(now time.Duration, v *view.View, held frontier.Frontier) {
+	for i := len(l.pending) - 1; i >= 0; i-- {
+		p := l.pending[i]
+		if p.Epoch != l.opening.Epoch.Tag() || p.AsOf <= l.started || !l.meets(now, p, held) {
+			continue
+		}
+		if len(l.Owed(now, v, held)) == 0 {
+			l.asOf.Store(max(l.asOf.Load(), int64(p.AsOf)))
+			l.pending, l.met = l.pending[i+1:], true
+		}
+		return
+	}
+}
+
+func (l *Lease) meets(now time.Duration, p Proof, held frontier.Frontier) bool {
+	if held.Covers(p.Holds) {
+		return true
+	}
+	lacks := p.Holds.Minus(held).Minus(l.exemption(now))
+	if l.Continuous(now) {
+		// The rest reached the host after it opened, from a node that had been away.
+		lacks = lacks.Intersect(l.inherited.Union(l.opening.Own()))
+	}
+	return len(lacks) == 0
+}

@@ -1,0 +1,131 @@
+// Package fresh proves that a node's copy is at most two seconds old, without
+// comparing clocks.
+//
+// Ten times a second the standby confirms that the epoch is still unsealed, and
+// the host sends a Proof down the tree: at that moment it held these records. A
+// Relay restates the moment on each child's own clock, erring early. A Lease
+// lets the node serve reads until two seconds after it, once the node holds
+// those records. The host's work does not grow with the number of nodes.
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/wire"
+)
+
+const (
+	askEvery = 500 * time.Millisecond
+	// askLife ends the service of a child that has moved on, and bounds how long
+	// two clocks may drift apart between readings.
+	askLife = 1300 * time.Millisecond
+	// maxQueuedBytes skips proofs that would only wait in a long queue.
+	maxQueuedBytes = 4 << 20
+)
+
+// A Proof says that Holds had every write that its epoch saved before AsOf.
+type Proof struct {
+	Epoch    epoch.Tag
+	Serial   uint64        // rises within an epoch
+	AsOf     time.Duration // on this node's boot clock; the true moment was no earlier
+	Holds    frontier.Frontier
+	MeshTime int64
+}
+
+func (p Proof) encode() []byte {
+	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
+	return wire.AppendInt(p.Holds.Append(b), p.MeshTime)
+}
+
+func readProof(r *wire.Reader) (Proof, error) {
+	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Int()}
+	return p, r.Done()
+}
+
+// Links is the part of the transport that a Relay uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+}
+
+// A Relay gets proofs from a node's parent and passes them to its children.
+type Relay struct {
+	links  Links
+	parent string
+	askAt  time.Duration
+	askers []asker
+	latest Proof
+}
+
+// An asker sent its clock reading. It was read before it arrived here, so the
+// asker's clock is ahead of this node's by at least ahead.
+type asker struct {
+	peer  string
+	ahead time.Duration
+	at    time.Duration
+}
+
+// NewRelay returns a Relay with no parent.
+func NewRelay(links Links) *Relay { return &Relay{links: links} }
+
+// Step asks the parent, which may be "", for proofs.
+func (y *Relay) Step(now time.Duration, parent string) {
+	if parent != "" && (parent != y.parent || now >= y.askAt) {
+		y.askAt = now + askEvery
+		y.links.Send(parent, link.Write, wire.AppendInt([]byte{wire.KindAsk}, int64(now)))
+	}
+	y.parent = parent
+}
+
+// LinkDown forgets a peer: after a restart its clock reads differently.
+func (y *Relay) LinkDown(peer string) {
+	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return a.peer == peer })
+	if y.parent == peer {
+		y.parent = ""
+	}
+}
+
+// OnAsk handles a child's clock reading.
+func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
+	a := asker{peer, time.Duration(r.Int()) - now, now}
+	if err := r.Done(); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
+		y.askers[i] = a
+		return nil
+	}
+	y.askers = append(y.askers, a)
+	if y.latest.Serial > 0 && now-y.latest.AsOf < MaxAge {
+		y.send(a)
+	}
+	return nil
+}
+
+// OnProof returns a proof from the parent if it is news. The caller then passes it to Spread.
+func (y *Relay) OnProof(now time.Duration, peer string, r *wire.Reader) (p Proof, news bool, err error) {
+	p, err = readProof(r)
+	p.AsOf = min(p.AsOf, now)
+	return p, err == nil && peer == y.parent && (p.Epoch != y.latest.Epoch || p.Serial > y.latest.Serial), err
+}
+
+// Spread sends p to the children, behind the batches that it covers.
+func (y *Relay) Spread(now time.Duration, p Proof) {
+	y.latest = p
+	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
+	for _, a := range y.askers {
+		y.send(a)
+	}
+}
+
+func (y *Relay) send(a asker) {
+	if y.links.Queued(a.peer, link.Feed) < maxQueuedBytes {
+		p := y.latest
+		p.AsOf += a.ahead
+		y.links.Send(a.peer, link.Feed, p.encode())
+	}
+}

@@ -1,0 +1,155 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/replica"
+	"atoll/internal/wire"
+)
+
+const (
+	// retryAfter paces requests to a peer that had nothing to give yet.
+	retryAfter = 100 * time.Millisecond
+	// applyWithin is how long a whole parcel waits for the batches that it builds on.
+	applyWithin = 3 * time.Second
+)
+
+// A fetch is a request to one peer, from the want to the end of its answer.
+type fetch struct {
+	peer    string
+	lacks   frontier.Frontier
+	parcel  *parcel // nil until the peer has named one
+	ended   bool
+	retryAt time.Duration
+}
+
+// A want asks for a parcel.
+type want struct {
+	lacks, has frontier.Frontier
+	partial    []partial
+}
+
+// A partial is a parcel of which the asker has the first chunks.
+type partial struct{ id, chunks uint64 }
+
+func (w want) encode() []byte {
+	b := w.has.Append(w.lacks.Append([]byte{wire.KindWant}))
+	return wire.AppendList(b, w.partial, func(p partial, b []byte) []byte {
+		return wire.AppendUint(wire.AppendFixed(b, p.id), p.chunks)
+	})
+}
+
+func readWant(r *wire.Reader) (want, error) {
+	w := want{frontier.Read(r), frontier.Read(r), wire.ReadList(r, func(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} })}
+	return w, r.Done()
+}
+
+func (m *Merger) fetchFrom(peer string) *fetch {
+	for _, f := range m.fetches {
+		if f.peer == peer && !f.ended {
+			return f
+		}
+	}
+	return nil
+}
+
+func (m *Merger) arriving(p *parcel) bool {
+	return slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.parcel == p && !f.ended })
+}
+
+// Incoming is what the parcels on their way here will give.
+func (m *Merger) Incoming() frontier.Frontier {
+	var gives frontier.Frontier
+	for _, p := range m.shelf {
+		if p.unapplied && (p.whole() || m.arriving(p)) {
+			gives = gives.Union(p.Gives)
+		}
+	}
+	return gives
+}
+
+// Fetch asks peer for what this node lacks, unless that is already asked for.
+func (m *Merger) Fetch(peer string, lacks frontier.Frontier) {
+	for _, f := range m.fetches {
+		if f.peer == peer {
+			return
+		}
+		if !f.ended {
+			lacks = lacks.Minus(f.lacks)
+		}
+	}
+	if len(lacks) == 0 {
+		return
+	}
+	w := want{lacks: lacks, has: m.Replica.Accepted()}
+	for _, p := range m.shelf {
+		if !p.whole() && !m.arriving(p) {
+			w.partial = append(w.partial, partial{p.id, uint64(len(p.Chunks))})
+		}
+	}
+	m.fetches = append(m.fetches, &fetch{peer: peer, lacks: lacks})
+	m.Links.Send(peer, link.Control, w.encode())
+}
+
+// header announces p, whose chunks follow from the given one on.
+func (p *parcel) header(from int) []byte {
+	b := p.Gives.Append(p.Requires.Append(wire.AppendFixed([]byte{wire.KindParcel}, p.id)))
+	return wire.AppendUint(wire.AppendUint(b, uint64(p.count)), uint64(from))
+}
+
+func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
+	p := &parcel{id: r.Fixed(), Parcel: replica.Parcel{Requires: frontier.Read(r), Gives: frontier.Read(r)}, count: int(r.Uint()), unapplied: true}
+	from := r.Uint()
+	if err := r.Done(); err != nil {
+		return err
+	}
+	// Unless the chunks continue what is here, they are ignored.
+	switch known := m.shelved(p.id); {
+	case known == nil && from == 0:
+		m.shelf, f.parcel = append(m.shelf, p), p
+	case known != nil && !m.arriving(known) && uint64(len(known.Chunks)) == from:
+		f.parcel = known
+	case known != nil && known.whole():
+		known.unapplied = true // the replica has dropped it, or it would not be wanted
+	}
+	m.Log.Debug("receiving a parcel", "from", f.peer, "records", p.Gives.Minus(p.Requires).Len(), "chunks", p.count, "resumes", from)
+	return nil
+}
+
+func (f *fetch) onChunk(chunk []byte) {
+	if p := f.parcel; p != nil && !p.whole() {
+		p.Chunks = append(p.Chunks, chunk)
+	}
+}
+
+func (m *Merger) endFetch(now time.Duration, f *fetch) {
+	f.ended, f.retryAt = true, now
+	if f.parcel == nil || !f.parcel.whole() {
+		f.retryAt += retryAfter
+	}
+	if f.parcel != nil && !f.parcel.whole() {
+		f.parcel.keep(now + keepCut)
+	}
+}
+
+// apply hands a whole parcel to the replica.
+func (m *Merger) apply(now time.Duration, p *parcel) {
+	if !p.unapplied || !p.whole() {
+		return
+	}
+	if p.applyBy == 0 {
+		p.applyBy = now + applyWithin
+	}
+	accepted := m.Replica.Accepted()
+	switch {
+	case accepted.Covers(p.Gives):
+	case accepted.Covers(p.Requires) && m.Replica.AddParcel(now, p.Parcel):
+		m.Log.Info("merging a parcel", "records", p.Gives.Minus(accepted).Len(), "chunks", p.count)
+	case now < p.applyBy:
+		return
+	}
+	p.unapplied, p.applyBy, p.keepUntil = false, 0, now+keepFinished
+}

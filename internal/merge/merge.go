@@ -1,0 +1,137 @@
+// Package merge moves backlog between neighbours as parcels: the present state
+// of every key that the receiver lacks, however often each was written.
+//
+// A parcel skips overwritten records, so it counts only once it is whole. To
+// keep a chain of sites from waiting for each other in turn, a node serves the
+// chunks of a parcel while it is still getting them. A parcel has a name, so a
+// transfer that was cut resumes from any neighbour that has it.
+package merge
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/replica"
+	"atoll/internal/wire"
+)
+
+const (
+	// How long a parcel that nobody is using stays on the shelf: briefly once its
+	// transfers have finished, and longer if one may resume.
+	keepFinished = 3 * time.Second
+	keepCut      = time.Minute
+	maxIdle      = 4
+)
+
+// Links is the part of the transport that merges use.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+}
+
+// Config is fixed for the life of a Merger.
+type Config struct {
+	Links   Links
+	Replica *replica.Replica
+	Rand    *rand.Rand
+	Log     *slog.Logger
+	// Recent is what this node can resend as batches.
+	Recent func() frontier.Frontier
+}
+
+// A Merger fetches and serves one node's parcels.
+type Merger struct {
+	Config
+	shelf    []*parcel
+	fetches  []*fetch  // at most one for each peer
+	uploads  []*upload // likewise
+	building bool
+}
+
+// A parcel is whole once it has count chunks.
+type parcel struct {
+	replica.Parcel
+	id    uint64
+	count int
+	// unapplied says that it came from a peer and the replica has not taken it yet.
+	unapplied bool
+	applyBy   time.Duration
+	keepUntil time.Duration
+}
+
+func (p *parcel) whole() bool { return len(p.Chunks) == p.count }
+
+func (p *parcel) keep(until time.Duration) { p.keepUntil = max(p.keepUntil, until) }
+
+// New returns a Merger with an empty shelf.
+func New(cfg Config) *Merger { return &Merger{Config: cfg} }
+
+// Message handles a message of this package.
+func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Reader) error {
+	if kind == wire.KindWant {
+		return m.onWant(peer, r)
+	}
+	f := m.fetchFrom(peer)
+	switch {
+	case f == nil:
+		return nil
+	case kind == wire.KindParcel:
+		return m.onParcel(f, r)
+	case kind == wire.KindChunk:
+		f.onChunk(r.Rest())
+	case kind == wire.KindParcelEnd:
+		m.endFetch(now, f)
+	}
+	return r.Done()
+}
+
+// LinkDown suspends the transfers to and from a peer.
+func (m *Merger) LinkDown(now time.Duration, peer string) {
+	if f := m.fetchFrom(peer); f != nil {
+		m.endFetch(now, f)
+	}
+	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool {
+		if u.peer == peer && u.parcel != nil {
+			u.parcel.keep(now + keepCut)
+		}
+		return u.peer == peer
+	})
+}
+
+// Step applies whole parcels, sends chunks and clears the shelf.
+func (m *Merger) Step(now time.Duration) {
+	if len(m.shelf)+len(m.fetches)+len(m.uploads) == 0 {
+		return
+	}
+	for _, p := range m.shelf {
+		m.apply(now, p)
+	}
+	m.fetches = slices.DeleteFunc(m.fetches, func(f *fetch) bool { return f.ended && now >= f.retryAt })
+	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return m.serve(now, u) })
+	idle := 0
+	for i, p := range slices.Backward(m.shelf) {
+		if m.inUse(p) {
+			continue
+		}
+		if idle++; idle > maxIdle || now >= p.keepUntil {
+			m.shelf = slices.Delete(m.shelf, i, i+1)
+		}
+	}
+}
+
+func (m *Merger) inUse(p *parcel) bool {
+	return m.arriving(p) || p.whole() && p.unapplied || slices.ContainsFunc(m.uploads, func(u *upload) bool { return u.parcel == p })
+}
+
+func (m *Merger) shelved(id uint64) *parcel {
+	for _, p := range m.shelf {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/link"
+	"atoll/internal/replica"
+	"atoll/internal/wire"
+)
+
+// sendAhead keeps a link busy between two steps, while batches that fill a gap,
+// which share the queue, wait for little.
+const sendAhead = 128 << 10
+
+// An upload answers one peer's want.
+type upload struct {
+	peer string
+	want
+	parcel *parcel // nil until one is chosen
+	next   int     // chunk to send
+}
+
+func (m *Merger) onWant(peer string, r *wire.Reader) error {
+	w, err := readWant(r)
+	if err == nil {
+		m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return u.peer == peer })
+		m.uploads = append(m.uploads, &upload{peer: peer, want: w})
+	}
+	return err
+}
+
+// serve moves an upload along, and reports whether it has ended.
+func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
+	if u.parcel == nil && !m.choose(u) {
+		if m.building {
+			return false
+		}
+		if len(u.lacks.Intersect(m.Replica.Held())) > 0 {
+			m.build(u)
+			return false
+		}
+	}
+	if p := u.parcel; p != nil {
+		for ; u.next < len(p.Chunks) && m.Links.Queued(u.peer, link.Backlog) < sendAhead; u.next++ {
+			m.Links.Send(u.peer, link.Backlog, append([]byte{wire.KindChunk}, p.Chunks[u.next]...))
+		}
+		if u.next < len(p.Chunks) || !p.whole() && m.arriving(p) {
+			return false
+		}
+		// Chunks may still be in the queue, and the link may yet drop.
+		p.keep(now + keepFinished)
+	}
+	m.Links.Send(u.peer, link.Backlog, []byte{wire.KindParcelEnd})
+	return true
+}
+
+// choose starts u on a parcel from the shelf: one that the peer has begun, or
+// else one that suits it.
+func (m *Merger) choose(u *upload) bool {
+	for _, part := range u.partial {
+		if p := m.shelved(part.id); p != nil && part.chunks < uint64(p.count) && m.helps(p, u.want) {
+			m.start(u, p, int(part.chunks))
+			return true
+		}
+	}
+	for _, p := range slices.Backward(m.shelf) {
+		// A parcel made for a node that lacked far more would waste the link.
+		thrifty := p.Gives.Minus(p.Requires).Len() <= 2*p.Gives.Minus(u.has).Len()+1000
+		if thrifty && m.helps(p, u.want) {
+			m.start(u, p, 0)
+			return true
+		}
+	}
+	return false
+}
+
+// helps reports whether p can be served, and would give the asker something that it lacks.
+func (m *Merger) helps(p *parcel, w want) bool {
+	return (p.whole() || m.arriving(p)) && len(p.Gives.Intersect(w.lacks)) > 0 && w.has.Union(m.Recent()).Covers(p.Requires)
+}
+
+func (m *Merger) start(u *upload, p *parcel, from int) {
+	u.parcel, u.next = p, from
+	m.Links.Send(u.peer, link.Backlog, p.header(from))
+}
+
+func (m *Merger) build(u *upload) {
+	m.building = true
+	m.Replica.BuildParcel(u.has, func(now time.Duration, built replica.Parcel) {
+		m.building = false
+		p := &parcel{Parcel: built, id: m.Rand.Uint64(), count: len(built.Chunks), keepUntil: now + keepFinished}
+		m.shelf = append(m.shelf, p)
+		if u.parcel == nil && slices.Contains(m.uploads, u) {
+			m.start(u, p, 0)
+		}
+	})
+}

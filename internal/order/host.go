@@ -1,0 +1,183 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/link"
+	"atoll/internal/record"
+	"atoll/internal/replica"
+	"atoll/internal/wire"
+)
+
+const (
+	// While a batch is on its way, the next one waits this long for company:
+	// every node pays a packet and perhaps a sync for each batch.
+	batchGap   = 1500 * time.Microsecond
+	batchBytes = 32 << 10
+
+	maxUnsyncedBytes = 2 << 20  // proposed, and not yet synced by the standby
+	maxInboxBytes    = 32 << 20 // past this, requests are dropped and their requesters resend
+	confirmEvery     = 100 * time.Millisecond
+)
+
+// HostConfig is fixed for one epoch.
+type HostConfig struct {
+	Opening *epoch.Opening
+	Links   Links
+	Replica *replica.Replica
+	// MeshTime stamps writes.
+	MeshTime func(now time.Duration) int64
+	// Confirmed tells that the epoch was still unsealed at asOf.
+	Confirmed func(now, asOf time.Duration)
+}
+
+// A Host orders its island's writes for one epoch.
+type Host struct {
+	HostConfig
+	tag    epoch.Tag
+	sealed bool
+
+	inbox      []bundle
+	inboxBytes int
+	sequencer
+
+	unsynced      []proposal // oldest first
+	unsyncedBytes int
+	synced        uint64 // how many proposals the standby has synced
+	proposedAt    time.Duration
+	syncTime      smoothed // from a proposal to the standby's answer
+	confirmAt     time.Duration
+}
+
+type proposal struct {
+	batch record.Batch
+	at    time.Duration
+}
+
+// NewHost starts an epoch whose standby has been enlisted.
+func NewHost(cfg HostConfig) *Host {
+	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), sequencer: newSequencer(cfg.Opening.Origin, cfg.Replica.Store())}
+}
+
+// Seal stops the host for good. Proposals that the standby has not confirmed are
+// dropped here: whether they take effect is now up to the standby's tail alone.
+func (h *Host) Seal() epoch.Marks {
+	h.sealed, h.inbox, h.unsynced, h.pending = true, nil, nil, nil
+	return h.marks
+}
+
+// Sealed reports whether the host has stopped.
+func (h *Host) Sealed() bool { return h.sealed }
+
+// Partner is the other node of the epoch.
+func (h *Host) Partner() string { return h.Opening.Standby }
+
+// Message handles a message from the standby, or one that came up the tree.
+func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
+	if h.sealed {
+		return nil
+	}
+	switch kind {
+	case wire.KindRequests:
+		return h.onRequests(r)
+	case wire.KindTail:
+		return h.onTail(now, r)
+	}
+	tag, n := epoch.ReadTag(r), r.Uint()
+	if err := r.Done(); err != nil || tag != h.tag {
+		return err
+	}
+	switch kind {
+	case wire.KindSynced:
+		h.commit(now, n)
+	case wire.KindConfirmed:
+		h.Confirmed(now, min(now, time.Duration(n)))
+	case wire.KindSealed:
+		h.Seal()
+	}
+	return nil
+}
+
+func (h *Host) onRequests(r *wire.Reader) error {
+	u, err := readBundle(r)
+	if err == nil && u.epoch == h.tag && h.inboxBytes < maxInboxBytes {
+		h.inbox = append(h.inbox, u)
+		h.inboxBytes += u.size
+	}
+	return err
+}
+
+// onTail takes a batch that an earlier standby synced and its host may never
+// have. It goes through the new standby too, so it is on two disks when shown.
+func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
+	b, err := record.ParseBatch(r.Rest())
+	if err != nil || h.Replica.Accepted().HasRange(b.Range) || h.unsyncedBytes >= maxUnsyncedBytes {
+		return err
+	}
+	if !slices.ContainsFunc(h.unsynced, func(p proposal) bool { return p.batch.Range == b.Range }) {
+		h.propose(now, b)
+	}
+	return nil
+}
+
+func (h *Host) propose(now time.Duration, b record.Batch) {
+	h.Links.Send(h.Opening.Standby, link.Write, append(h.tag.Message(wire.KindPropose), b.Data...))
+	h.unsynced = append(h.unsynced, proposal{b, now})
+	h.unsyncedBytes += len(b.Data)
+	h.proposedAt = now
+}
+
+// commit starts the host's own sync of what the standby has synced.
+func (h *Host) commit(now time.Duration, synced uint64) {
+	for ; h.synced < synced && len(h.unsynced) > 0; h.synced++ {
+		p := h.unsynced[0]
+		h.unsynced = h.unsynced[1:]
+		h.unsyncedBytes -= len(p.batch.Data)
+		h.syncTime.add(now - p.at)
+		if !h.Replica.Add(now, p.batch, true) && !h.Replica.Accepted().HasRange(p.batch.Range) {
+			h.Seal() // the disk cannot keep up, and the log must have no hole
+		}
+	}
+}
+
+// Step proposes what has arrived. Until the host has caught up with the epochs
+// that it took over, it orders nothing and proves nothing.
+func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
+	if h.sealed || !caughtUp {
+		return now + confirmEvery
+	}
+	if now >= h.confirmAt {
+		h.confirmAt = now + confirmEvery
+		h.Links.Send(h.Opening.Standby, link.Write, wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now)))
+	}
+	for len(h.inbox) > 0 && h.standbyKeepsUp(now) {
+		if len(h.unsynced) > 0 && h.inboxBytes < batchBytes && now < h.proposedAt+batchGap {
+			return h.proposedAt + batchGap
+		}
+		h.orderBatch(now)
+	}
+	return h.confirmAt
+}
+
+// standbyKeepsUp holds requests back from a standby that may be gone: one that
+// is not ordered yet can go to the next epoch, while a proposed one is uncertain.
+func (h *Host) standbyKeepsUp(now time.Duration) bool {
+	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()
+}
+
+func (h *Host) orderBatch(now time.Duration) {
+	h.begin(h.MeshTime(now))
+	for len(h.inbox) > 0 && h.builder.Size() < batchBytes {
+		u := &h.inbox[0]
+		if h.orderNext(u); len(u.requests) == 0 {
+			h.inboxBytes -= u.size
+			*u = bundle{}
+			h.inbox = h.inbox[1:]
+		}
+	}
+	if b, ok := h.finish(); ok {
+		h.propose(now, b)
+	}
+}

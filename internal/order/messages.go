@@ -1,0 +1,66 @@
+package order
+
+import (
+	"atoll/internal/epoch"
+	"atoll/internal/record"
+	"atoll/internal/wire"
+)
+
+// maxEncodedBytes bounds one request on its way to the host, and the records
+// that it makes, so that both fit a link message.
+const maxEncodedBytes = 2 << 20
+
+// A step is one operation on its way to the host. During a merge the host may
+// lack what the client has seen of the key, so that state travels along.
+type step struct {
+	op      record.Op
+	carries bool
+	carried record.State
+}
+
+func (s step) append(b []byte) []byte {
+	b = wire.AppendBool(s.op.Append(b), s.carries)
+	if s.carries {
+		b = s.carried.Append(b)
+	}
+	return b
+}
+
+func readStep(r *wire.Reader) step {
+	s := step{op: record.ReadOp(r), carries: r.Bool()}
+	if s.carries {
+		s.carried = record.ReadState(r)
+	}
+	return s
+}
+
+// A bundle is consecutive requests of one requester.
+type bundle struct {
+	epoch  epoch.Tag
+	ticket uint64
+	writer record.Writer
+	// floor is the requester's oldest open request. It has given up on any earlier one.
+	floor    uint64
+	first    uint64 // the number of requests[0]
+	requests [][]step
+	size     int
+}
+
+// header starts a bundle's message. The encoded requests follow, to its end.
+func (u bundle) header() []byte {
+	b := wire.AppendFixed(u.epoch.Message(wire.KindRequests), u.ticket)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(u.writer)), u.floor), u.first-u.floor)
+}
+
+func readBundle(r *wire.Reader) (bundle, error) {
+	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), writer: record.Writer(r.Uint()), floor: r.Uint()}
+	u.first = u.floor + r.Uint()
+	for r.Len() > 0 {
+		steps := wire.ReadList(r, readStep)
+		if len(steps) == 0 || len(steps) > record.MaxOps {
+			r.Fail()
+		}
+		u.requests = append(u.requests, steps)
+	}
+	return u, r.Err()
+}

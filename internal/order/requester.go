@@ -1,0 +1,310 @@
+package order
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+	"atoll/internal/replica"
+	"atoll/internal/wire"
+)
+
+const (
+	// A node refuses writes at once while it has this many unanswered.
+	maxOpenRequests = 1 << 16
+	maxOpenBytes    = 32 << 20
+	// The window of requests on their way to the host and back.
+	maxSentRequests = 4096
+	maxSentBytes    = 512 << 10
+
+	bundleBytes = 16 << 10
+	sweepEvery  = 20 * time.Millisecond
+)
+
+// RequesterConfig is fixed for the life of a Requester.
+type RequesterConfig struct {
+	Writer  record.Writer
+	Replica *replica.Replica
+	Rand    *rand.Rand
+	// SendUp sends msg towards the elected node.
+	SendUp func(now time.Duration, msg []byte)
+}
+
+// A Requester takes this node's writes to the host and answers them from the
+// feed. It sends a write to a second epoch only when the first one's marks prove
+// that it never ordered it.
+type Requester struct {
+	RequesterConfig
+
+	waiting []*call // not sent in any epoch, oldest first
+	current *series // sent in the epoch that the node follows
+	// earlier series may have been ordered by earlier epochs. Nothing newer is
+	// sent until they are settled, so pipelined writes keep their order.
+	earlier []*series
+
+	open, openBytes int // unanswered requests
+
+	answerTime smoothed
+	resendAt   time.Duration // if nothing has been answered by then
+	resends    int           // since the last answer
+	sweepAt    time.Duration
+}
+
+// A series is the requests sent in one epoch, numbered from 1 under one ticket.
+type series struct {
+	ticket uint64
+	epoch  epoch.Epoch
+	saved  Outcome // the answer, but for its results
+	first  uint64  // the number of calls[0]
+	calls  []*call // from the oldest unanswered one
+	bytes  int
+}
+
+type call struct {
+	*Request
+	size     int
+	encoded  []byte // while in a series
+	sentAt   time.Duration
+	answered bool
+}
+
+// A Route is what the node knows of its way to the host.
+type Route struct {
+	// Confirmed says that the view elects the followed epoch's host, and that a
+	// proof of that epoch has come down the tree.
+	Confirmed bool
+	// CaughtUp says that the node holds all that earlier epochs left in its island.
+	CaughtUp bool
+	// Hopeless says that waiting for a host is no use.
+	Hopeless bool
+	// Moved says that the path to the host has changed, so requests may be lost.
+	Moved     bool
+	RoundTrip time.Duration
+	// HostHolds is what the host has at the least.
+	HostHolds frontier.Frontier
+}
+
+// NewRequester returns a Requester with no epoch to send to.
+func NewRequester(cfg RequesterConfig) *Requester {
+	return &Requester{RequesterConfig: cfg, current: &series{}}
+}
+
+// Submit queues a request behind all earlier ones.
+func (q *Requester) Submit(r *Request) {
+	c := &call{Request: r}
+	for _, op := range r.Ops {
+		c.size += len(op.Key) + len(op.Value) + len(op.Match)
+	}
+	q.open++
+	q.openBytes += c.size
+	if q.open > maxOpenRequests || q.openBytes > maxOpenBytes {
+		q.refuse(c, "this node has too many writes waiting")
+		return
+	}
+	q.waiting = append(q.waiting, c)
+}
+
+func (q *Requester) answer(c *call, o Outcome) {
+	if !c.answered {
+		c.answered = true
+		q.open--
+		q.openBytes -= c.size
+		c.Done(o)
+	}
+}
+
+func (q *Requester) refuse(c *call, reason string) {
+	q.answer(c, Outcome{Fate: Refused, Reason: reason})
+}
+
+// Follow moves to a new epoch, and takes back what the last one never ordered.
+func (q *Requester) Follow(o *epoch.Opening) {
+	s := q.current
+	if p := o.Parent(s.epoch); p != nil && p.Sealed {
+		ordered := min(max(p.Marks[s.ticket]+1, s.first)-s.first, uint64(len(s.calls)))
+		q.waiting = slices.Concat(s.calls[ordered:], q.waiting)
+		s.calls = s.calls[:ordered]
+	}
+	if len(s.calls) > 0 {
+		q.earlier = append(q.earlier, s)
+	}
+	q.current = &series{ticket: q.Rand.Uint64(), epoch: o.Epoch, first: 1,
+		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
+	q.answerTime, q.resends = 0, 0
+}
+
+func (q *Requester) series(ticket uint64) *series {
+	if q.current.ticket == ticket {
+		return q.current
+	}
+	for _, s := range q.earlier {
+		if s.ticket == ticket {
+			return s
+		}
+	}
+	return nil
+}
+
+// Expects reports whether a client of this node is waiting for b.
+func (q *Requester) Expects(b record.Batch) bool {
+	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
+		return false
+	}
+	for a := range b.Answers {
+		if q.series(a.Ticket) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Applied answers the requests in a batch that this node now holds.
+func (q *Requester) Applied(now time.Duration, b record.Batch) {
+	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
+		return
+	}
+	for a := range b.Answers {
+		s := q.series(a.Ticket)
+		if s == nil || a.Seq < s.first || a.Seq-s.first >= uint64(len(s.calls)) {
+			continue
+		}
+		c := s.calls[a.Seq-s.first]
+		if len(a.Results) != len(c.Ops) {
+			q.refuse(c, tooLarge)
+		}
+		saved := s.saved
+		saved.Results = a.Results
+		q.answer(c, saved)
+		if s == q.current {
+			q.answerTime.add(now - c.sentAt)
+			q.resends = 0
+			q.postponeResend(now)
+		}
+		s.trim()
+	}
+}
+
+const tooLarge = "these keys hold too much conflicting data to change in one command"
+
+// trim drops the answered calls from the front.
+func (s *series) trim() {
+	for len(s.calls) > 0 && s.calls[0].answered {
+		s.bytes -= len(s.calls[0].encoded)
+		s.calls[0] = nil
+		s.calls, s.first = s.calls[1:], s.first+1
+	}
+}
+
+// Step sends what it can, and answers what has waited too long.
+func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
+	if q.open == 0 && len(q.earlier) == 0 {
+		q.waiting = nil
+		return math.MaxInt64
+	}
+	if now >= q.sweepAt {
+		q.sweepAt = now + sweepEvery
+		q.sweep(now, route.Hopeless)
+	}
+	q.earlier = slices.DeleteFunc(q.earlier, func(s *series) bool {
+		if route.CaughtUp { // so an answer that has not come is not in this island
+			q.giveUp(s, math.MaxInt64)
+		}
+		return len(s.calls) == 0
+	})
+	if route.Confirmed && len(q.earlier) == 0 {
+		q.send(now, route)
+	}
+	return q.sweepAt
+}
+
+func (q *Requester) sweep(now time.Duration, hopeless bool) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(c *call) bool {
+		if hopeless {
+			q.refuse(c, "this node is alone")
+		} else if now >= c.Deadline {
+			q.refuse(c, "no confirmed host")
+		}
+		return c.answered
+	})
+	q.giveUp(q.current, now)
+	for _, s := range q.earlier {
+		q.giveUp(s, now)
+	}
+}
+
+// giveUp answers the sent calls whose deadline is at or before due.
+func (q *Requester) giveUp(s *series, due time.Duration) {
+	for i, c := range s.calls {
+		if !c.answered && c.Deadline <= due {
+			q.answer(c, Outcome{Fate: Uncertain, ID: fmt.Sprintf("%016x-%d", s.ticket, s.first+uint64(i))})
+		}
+	}
+	s.trim()
+}
+
+func (q *Requester) postponeResend(now time.Duration) {
+	q.resendAt = now + (100*time.Millisecond+q.answerTime.overdue())<<min(q.resends, 4)
+}
+
+func (q *Requester) send(now time.Duration, route Route) {
+	s := q.current
+	if q.answerTime == 0 {
+		q.answerTime.add(route.RoundTrip)
+	}
+	unsent := len(s.calls)
+	if unsent == 0 {
+		q.postponeResend(now)
+	} else if route.Moved || now >= q.resendAt {
+		q.resends++
+		q.postponeResend(now)
+		unsent = 0
+	}
+	// Once answers are overdue the host may be out of reach. A request held back
+	// here can go to the next host, while one that was sent may end uncertain.
+	if len(s.calls) == 0 || now-s.calls[0].sentAt < q.answerTime.overdue() {
+		q.admit(now, route)
+	}
+	for unsent < len(s.calls) {
+		msg := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, writer: q.Writer, floor: s.first, first: s.first + uint64(unsent)}.header()
+		for ; unsent < len(s.calls) && len(msg) < bundleBytes; unsent++ {
+			msg = append(msg, s.calls[unsent].encoded...)
+		}
+		q.SendUp(now, msg)
+	}
+}
+
+// admit moves waiting calls into the current series, as far as the window allows.
+func (q *Requester) admit(now time.Duration, route Route) {
+	if len(q.waiting) == 0 {
+		return
+	}
+	s := q.current
+	merging := !route.HostHolds.Covers(q.Replica.Seen())
+	for len(q.waiting) > 0 && len(s.calls) < maxSentRequests && s.bytes < maxSentBytes {
+		c := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		if c.answered {
+			continue
+		}
+		c.encoded = wire.AppendList(make([]byte, 0, c.size+16), c.Ops, func(op record.Op, b []byte) []byte {
+			st := step{op: op}
+			if merging {
+				st.carried = q.Replica.Store().State(op.Key)
+				st.carries = !st.carried.Within(route.HostHolds)
+			}
+			return st.append(b)
+		})
+		if len(c.encoded) > maxEncodedBytes {
+			q.refuse(c, tooLarge)
+			continue
+		}
+		c.sentAt = now
+		s.calls = append(s.calls, c)
+		s.bytes += len(c.encoded)
+	}
+}

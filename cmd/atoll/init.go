@@ -1,0 +1,75 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"atoll/internal/core"
+	"atoll/internal/disk"
+)
+
+func newInitCommand() *cobra.Command {
+	var flags folderFlags
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found a new mesh on this machine",
+		Long: `Founds a mesh in an empty folder, and makes its secret unless given one.
+
+Run it once, on one machine. Every other node joins with "atoll serve --seed".`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runInit(cmd, &flags) },
+	}
+	flags.add(cmd.Flags())
+	return cmd
+}
+
+func runInit(cmd *cobra.Command, flags *folderFlags) error {
+	if err := flags.recall(cmd.Flags()); err != nil {
+		return err
+	}
+	folder, err := disk.OS(flags.dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	secret, err := flags.secret(func(path string) { cmd.PrintErrf("warning: other users can read %s\n", path) })
+	made := errors.Is(err, errNoSecret)
+	if made {
+		// Saved first: a mesh whose secret is lost is of no use.
+		secret = []byte(rand.Text() + rand.Text())
+		err = saveFile(folder, secretFile, fmt.Appendf(nil, "%s\n", secret))
+	}
+	if err != nil {
+		return err
+	}
+	if err := core.Found(folder, flags.id, secret, time.Now()); err != nil {
+		if made {
+			err = errors.Join(err, folder.Remove(secretFile))
+		}
+		return fmt.Errorf("found a mesh in %s: %w", flags.dir, err)
+	}
+	if err := remember(folder, cmd.Flags()); err != nil {
+		return err
+	}
+	where := "the secret"
+	if made || flags.secretFile != "" {
+		where = cmp.Or(flags.secretFile, filepath.Join(flags.dir, secretFile))
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), `Founded a mesh in %[1]s, as node %[2]s.
+
+Start this node:
+  atoll serve --dir %[1]s
+
+Copy %[3]s to each other machine, keep it private, and join:
+  atoll serve --secret-file FILE --seed ADDRESS_OF_THIS_MACHINE
+
+Reads and writes begin once two nodes are up.
+`, flags.dir, flags.id, where)
+	return nil
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"atoll/internal/disk"
+	"atoll/internal/node"
+	"atoll/internal/server"
+)
+
+type serveFlags struct {
+	folderFlags
+	node         node.Config
+	ramGiB       float64
+	passwordFile string
+	logLevel     slog.Level
+}
+
+func newServeCommand() *cobra.Command {
+	var f serveFlags
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Runs one node, until SIGINT or SIGTERM.
+
+A new node needs the mesh's secret and the address of any member. The folder
+remembers the flags, so later runs need only --dir.`,
+		Example: "  atoll serve --site north --secret-file mesh.secret --seed hq-0.example.org",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runServe(cmd, &f) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	f.add(flags)
+	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
+	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
+	flags.StringVar(&f.node.Listen, "listen", ":"+strconv.Itoa(node.DefaultMeshPort), "UDP `address` for the mesh")
+	flags.StringSliceVar(&f.node.Advertise, "advertise", nil, "`addresses` at which peers reach this node (default: those of its interfaces)")
+	flags.Float64Var(&f.ramGiB, "ram-gib", 0, "rank for election, as `GiB` of RAM (default: the machine's)")
+	flags.StringVar(&f.node.RESP, "resp", "127.0.0.1:6379", "TCP `address` for apps, in the Redis protocol")
+	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for health checks; empty for none")
+	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the apps' password (default: $"+passwordVariable+", or else none)")
+	flags.DurationVar(&f.node.Timeout, "timeout", server.DefaultTimeout, "answer every command within this time")
+	flags.IntVar(&f.node.MaxConnections, "max-connections", server.DefaultMaxConnections, "most app connections at once")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
+	flags.StringVar(&f.node.ClockOffsetFile, "clock-offset-file", "", "`file` with a duration to add to the wall clock")
+	flags.BoolVar(&f.node.Pprof, "pprof", os.Getenv("ATOLL_PPROF") != "", "serve profiles at /debug/pprof/")
+	flags.Lookup("clock-offset-file").Hidden = true
+	flags.Lookup("pprof").Hidden = true
+	return cmd
+}
+
+func runServe(cmd *cobra.Command, f *serveFlags) error {
+	if err := f.recall(cmd.Flags()); err != nil {
+		return err
+	}
+	cfg, err := f.config(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel})))
+	if err != nil {
+		return err
+	}
+	if cfg.FS, err = disk.OS(f.dir); err != nil {
+		return err
+	}
+	defer cfg.FS.Close()
+	node.TuneRuntime()
+	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	err = node.Run(ctx, cfg, func() {
+		// Only flags that worked are kept. A full or hung disk must not stop the node.
+		go func() {
+			if err := remember(cfg.FS, cmd.Flags()); err != nil {
+				cfg.Log.Warn("cannot save the settings", "error", err)
+			}
+		}()
+	})
+	if errors.Is(err, node.ErrNeedsPassword) {
+		err = fmt.Errorf("%w: give --password-file, or set %s", err, passwordVariable)
+	}
+	return err
+}
+
+// config checks the flags, and reads the secrets that they name.
+func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
+	cfg = f.node
+	cfg.ID, cfg.RAM, cfg.Version, cfg.Log = f.id, uint64(f.ramGiB*(1<<30)), version(), log
+	if err := f.check(); err != nil {
+		return cfg, err
+	}
+	warn := func(path string) { log.Warn("other users can read a secret: set its mode to 600", "file", path) }
+	if cfg.Secret, err = f.secret(warn); errors.Is(err, errNoSecret) {
+		return cfg, fmt.Errorf(`%w in %s: to join a mesh, give --secret-file and --seed; to found one, run "atoll init"`, err, f.dir)
+	} else if err != nil {
+		return cfg, err
+	}
+	password, err := readSecret(f.passwordFile, passwordVariable, warn)
+	if err != nil {
+		return cfg, fmt.Errorf("read the password: %w", err)
+	}
+	if len(password) > server.MaxPasswordBytes {
+		return cfg, fmt.Errorf("the password is too long: the limit is %d bytes", server.MaxPasswordBytes)
+	}
+	cfg.Password = string(password)
+	return cfg, nil
+}
+
+func (f *serveFlags) check() error {
+	for _, address := range slices.Concat(f.node.Seeds, f.node.Advertise) {
+		if _, _, err := node.SplitAddress(address); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !(f.ramGiB >= 0 && f.ramGiB <= 1<<20):
+		return errors.New("--ram-gib must be from 0 to 1048576")
+	case f.node.Timeout < 100*time.Millisecond || f.node.Timeout > time.Minute:
+		return errors.New("--timeout must be from 100ms to 1m")
+	case f.node.MaxConnections < 1:
+		return errors.New("--max-connections must be 1 or more")
+	}
+	return checkName("--site", f.node.Site)
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/core"
+	"atoll/internal/order"
+	"atoll/internal/replica"
+	"atoll/internal/server"
+)
+
+// maxDrain bounds the packets taken in before a Step, so a flood cannot starve timers.
+const maxDrain = 1024
+
+// A loop is the one goroutine that drives the core. Everything that it waits
+// for goes through Go's poller and one channel, so it holds no thread while idle.
+type loop struct {
+	node  *core.Node
+	udp   *udpSocket
+	alarm *alarm
+	inbox *mailbox[func(now time.Duration)]
+	lanes [replica.Lanes]*mailbox[func()]
+	work  sync.WaitGroup
+
+	addresses []netip.AddrPort // at boot
+	closed    atomic.Bool
+	stopped   bool
+}
+
+func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
+	l = &loop{inbox: newMailbox[func(time.Duration)]()}
+	if l.udp, err = listenUDP(listen, l.inbox.ring, log); err != nil {
+		return nil, fmt.Errorf("open the mesh port: %w", err)
+	}
+	if l.alarm, err = newAlarm(l.inbox.ring); err != nil {
+		return nil, errors.Join(err, l.udp.conn.Close())
+	}
+	for i := range l.lanes {
+		l.lanes[i] = newMailbox[func()]()
+		l.work.Go(func() { l.runLane(l.lanes[i]) })
+	}
+	return l, nil
+}
+
+// run drives the core until it is stopped or fails. It calls stepped after each Step.
+func (l *loop) run(stepped func(now time.Duration)) error {
+	for !l.stopped {
+		// Packets first: after a pause, peers must be heard before they are judged.
+		for taken := 0; ; {
+			packets := l.udp.receive()
+			if len(packets) == 0 {
+				break
+			}
+			now := bootTime()
+			for _, p := range packets {
+				l.node.Receive(now, p.addr, p.data)
+			}
+			if taken += len(packets); len(packets) < batchPackets {
+				break
+			} else if taken >= maxDrain {
+				l.inbox.ring()
+				break
+			}
+		}
+		events := l.inbox.take()
+		now := bootTime()
+		for _, event := range events {
+			event(now)
+		}
+		next := l.node.Step(now)
+		l.udp.flush()
+		if err := l.node.Err(); err != nil {
+			return err
+		}
+		stepped(now)
+		if next <= now {
+			l.inbox.ring()
+		} else if err := l.alarm.set(now, next); err != nil {
+			return err
+		}
+		<-l.inbox.bell
+	}
+	return nil
+}
+
+// post runs event on the loop, in order with the others.
+func (l *loop) post(event func(now time.Duration)) { l.inbox.put(event) }
+
+// Run implements replica.Runner.
+func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
+	l.lanes[lane].put(func() {
+		job()
+		if done != nil {
+			l.post(done)
+		}
+	})
+}
+
+func (l *loop) runLane(jobs *mailbox[func()]) {
+	for !l.closed.Load() {
+		<-jobs.bell
+		for _, job := range jobs.take() {
+			if !l.closed.Load() {
+				job()
+			}
+		}
+	}
+}
+
+// close gives running jobs a moment to end. It need not wait for a long one or
+// a hung disk, because the folder is built to survive a crash at any point.
+func (l *loop) close() {
+	l.closed.Store(true)
+	l.udp.conn.Close()
+	l.alarm.file.Close()
+	for _, lane := range l.lanes {
+		lane.ring()
+	}
+	idle := make(chan struct{})
+	go func() { l.work.Wait(); close(idle) }()
+	select {
+	case <-idle:
+	case <-time.After(time.Second):
+	}
+}
+
+// A backend is the core as the app port sees it.
+type backend struct {
+	*core.Node
+	loop *loop
+}
+
+func (b backend) Now() time.Duration { return bootTime() }
+
+func (b backend) Write(r *order.Request) {
+	b.loop.post(func(now time.Duration) { b.Node.Write(now, r) })
+}
+
+func (b backend) Status() server.Status { return server.Status(b.Node.Status()) }

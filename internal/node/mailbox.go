@@ -1,0 +1,39 @@
+package node
+
+import "sync"
+
+// A mailbox passes items to one goroutine, and never blocks a sender. Senders
+// bound it: the app port limits writes in flight, and the replica its jobs.
+type mailbox[T any] struct {
+	bell  chan struct{}
+	taken []T // the receiver's
+
+	mu    sync.Mutex
+	items []T
+}
+
+func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{bell: make(chan struct{}, 1)} }
+
+func (m *mailbox[T]) put(item T) {
+	m.mu.Lock()
+	m.items = append(m.items, item)
+	m.mu.Unlock()
+	m.ring()
+}
+
+// ring wakes the receiver, or keeps it from its next sleep.
+func (m *mailbox[T]) ring() {
+	select {
+	case m.bell <- struct{}{}:
+	default:
+	}
+}
+
+// take returns all that was put, in a slice that is valid until the next take.
+func (m *mailbox[T]) take() []T {
+	clear(m.taken)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.items, m.taken = m.taken[:0], m.items
+	return m.taken
+}

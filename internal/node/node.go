@@ -1,0 +1,155 @@
+// Package node is the real process around a core.Node: its socket, clock, disk
+// and goroutines, and the ports for apps and health checks. It runs on Linux.
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"atoll/internal/core"
+	"atoll/internal/disk"
+	"atoll/internal/server"
+)
+
+// Config is a node's settings. Addresses are host:port.
+type Config struct {
+	FS       disk.FS
+	ID, Site string
+	RAM      uint64 // bytes; 0 reads it from the machine
+	Secret   []byte
+
+	Listen    string   // the mesh's UDP socket
+	Advertise []string // where peers can reach it; by default, on every interface
+	Seeds     []string // peers to try first
+
+	RESP           string
+	Password       string
+	Timeout        time.Duration
+	MaxConnections int
+
+	HTTP  string // empty for none
+	Pprof bool
+
+	ClockOffsetFile string // holds a duration that is added to the wall clock
+	Version         string
+	Log             *slog.Logger
+}
+
+// ErrNeedsPassword is returned for an app port that other machines could use freely.
+var ErrNeedsPassword = errors.New("it is not on loopback, so it needs a password")
+
+// Run serves until ctx ends or the node meets a fatal error. It calls started
+// once the folder is replayed and the ports are open.
+func Run(ctx context.Context, cfg Config, started func()) error {
+	respAddr, httpAddr, err := appAddresses(cfg)
+	if err != nil {
+		return err
+	}
+	l, err := newLoop(cfg.Listen, cfg.Log)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	if err := l.boot(ctx, cfg); err != nil {
+		return err
+	}
+
+	// Only now, after the replay, can these ports tell the truth.
+	apps, err := net.ListenTCP("tcp", respAddr)
+	if err != nil {
+		return fmt.Errorf("open the app port: %w", err)
+	}
+	defer apps.Close()
+	if httpAddr != nil {
+		web, err := net.ListenTCP("tcp", httpAddr)
+		if err != nil {
+			return fmt.Errorf("open the HTTP port: %w", err)
+		}
+		defer serveHTTP(web, backend{l.node, l}, cfg).Close()
+	}
+	srv := server.New(server.Config{
+		Mesh: tokenMesh(cfg.Secret), Password: cfg.Password, Timeout: cfg.Timeout,
+		MaxConnections: cfg.MaxConnections, Version: cfg.Version, Log: cfg.Log,
+	}, backend{l.node, l})
+	cfg.Log.Info("listening", "mesh", l.udp.local, "resp", apps.Addr(), "http", cfg.HTTP)
+	started()
+
+	// The loop outlives the app port, so writes in flight get their answers.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { apps.Close() })
+	var helpers sync.WaitGroup
+	helpers.Go(func() {
+		srv.Serve(apps)
+		l.post(func(time.Duration) { l.stopped = true })
+	})
+	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
+	if err := l.run(srv.Changed); err != nil {
+		return err
+	}
+	helpers.Wait()
+	cfg.Log.Info("stopped")
+	return nil
+}
+
+// boot replays the folder.
+func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
+	if cfg.RAM == 0 {
+		if cfg.RAM, err = machineRAM(); err != nil {
+			return err
+		}
+	}
+	if l.addresses, err = advertised(ctx, cfg.Advertise, l.udp.local); err != nil {
+		return fmt.Errorf("find this node's addresses: %w", err)
+	}
+	seeds, err := resolve(ctx, cfg.Seeds)
+	if err != nil {
+		// Names are often out of reach during a split, and known peers may do.
+		cfg.Log.Warn("cannot resolve a seed", "error", err)
+	}
+	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
+	l.node, err = core.New(
+		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Secret: cfg.Secret, Addresses: l.addresses, Seeds: seeds},
+		core.Env{FS: cfg.FS, Runner: l, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
+		bootTime())
+	return err
+}
+
+// appAddresses resolves the TCP ports, and refuses to leave them open to strangers.
+func appAddresses(cfg Config) (resp, http *net.TCPAddr, err error) {
+	if resp, err = net.ResolveTCPAddr("tcp", cfg.RESP); err != nil {
+		return nil, nil, fmt.Errorf("app port: %w", err)
+	}
+	if !resp.IP.IsLoopback() && cfg.Password == "" {
+		return nil, nil, fmt.Errorf("app port %s: %w", cfg.RESP, ErrNeedsPassword)
+	}
+	if cfg.HTTP == "" {
+		return resp, nil, nil
+	}
+	http, err = net.ResolveTCPAddr("tcp", cfg.HTTP)
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("HTTP port: %w", err)
+	case !http.IP.IsLoopback() && cfg.Pprof:
+		return nil, nil, fmt.Errorf("HTTP port %s: profiling is served only on loopback", cfg.HTTP)
+	case !http.IP.IsLoopback() && cfg.Password == "":
+		return nil, nil, fmt.Errorf("HTTP port %s: %w", cfg.HTTP, ErrNeedsPassword)
+	}
+	return resp, http, nil
+}
+
+// tokenMesh names the mesh in session tokens, without giving its secret away.
+func tokenMesh(secret []byte) uint32 {
+	hash := sha256.New()
+	io.WriteString(hash, "atoll session token\n")
+	hash.Write(secret)
+	return binary.LittleEndian.Uint32(hash.Sum(nil))
+}

@@ -46,6 +46,7 @@ func (d *drill) settle(ctx context.Context) ending {
 			if overdue || end.identical() {
 				return end
 			}
+			load.Sleep(ctx, time.Second) // reading again at once would only slow the nodes
 		}
 		if !load.Sleep(ctx, 100*time.Millisecond) {
 			return end

@@ -97,6 +97,7 @@ func Start(cfg Config) (*Generator, error) {
 		}
 		g.workers = append(g.workers, w)
 	}
+	g.workers[0].poller.reserveFiles()
 	g.zero = time.Now()
 	for _, w := range g.workers {
 		g.running.Go(func() {
@@ -147,9 +148,7 @@ func (g *Generator) Stop() (*Log, error) {
 
 // connectionsPerNode shares out half of the process's file limit.
 func connectionsPerNode(nodes int) int {
-	limit := unix.Rlimit{Cur: 1024}
-	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
-	return int(min(max(limit.Cur/2/uint64(nodes), 4), 64))
+	return min(max(fileLimit()/2/nodes, 4), 64)
 }
 
 func threadTime() time.Duration {

@@ -84,3 +84,18 @@ func (p *poller) close() {
 	unix.Close(p.timer)
 	unix.Close(p.epoll)
 }
+
+// reserveFiles grows the process's table of files now. The kernel would double
+// it during the load, and stall every thread that opens a socket while it does.
+func (p *poller) reserveFiles() {
+	if fd, err := unix.FcntlInt(uintptr(p.epoll), unix.F_DUPFD_CLOEXEC, fileLimit()-1); err == nil {
+		unix.Close(fd)
+	}
+}
+
+// fileLimit is how many files the process may use.
+func fileLimit() int {
+	limit := unix.Rlimit{Cur: 1024}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
+	return int(min(limit.Cur, 1<<16))
+}

@@ -37,8 +37,10 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 				err = errors.New("give a scenario or --random, not both")
 			case random:
 				sc = scenario.Random(seed)
+			case len(args) > 0:
+				sc, err = scenario.Load(args[0])
 			default:
-				sc, err = scenario.Load(append(args, "demo")[0])
+				sc, err = scenario.Builtin("demo")
 			}
 			if err != nil {
 				return err

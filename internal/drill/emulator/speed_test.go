@@ -28,13 +28,14 @@ func BenchmarkForwarding(b *testing.B) {
 			}
 			const span = 3 * time.Second
 			net := newBench(b, sc)
-			senders := c.perS/50_000 + 1
+			senders := (c.perS + 49_999) / 50_000
 			spent := make(chan time.Duration, senders)
 			before, started := cpuTime(unix.RUSAGE_SELF), time.Now()
 			var sending sync.WaitGroup
 			for i := range senders {
 				sending.Go(func() { spent <- net.offer(uint64(i), float64(c.perS/senders), span) })
 			}
+			time.Sleep(span)
 			sending.Wait()
 			cpu, took := cpuTime(unix.RUSAGE_SELF)-before, time.Since(started).Seconds()
 			for range senders {

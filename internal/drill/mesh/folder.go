@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -70,7 +69,7 @@ func (m *Mesh) prepareFolders() error {
 
 func (m *Mesh) found(founder Node) error {
 	var output bytes.Buffer
-	cmd := exec.Command(m.opts.Binary, "init", "--dir", founder.Dir, "--id", founder.ID)
+	cmd := m.command("init", "--dir", founder.Dir, "--id", founder.ID)
 	cmd.Stdout, cmd.Stderr = &output, &output
 	err := os.MkdirAll(founder.Dir, 0o700)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -76,12 +77,11 @@ func (m *Mesh) launchLocked(node int) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(m.opts.Binary, "serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
+	cmd := m.command("serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
 		"--ram-gib", strconv.Itoa(n.RAMGiB), "--listen", loopback(m.ports[node].Mesh).String(),
 		"--advertise", joinAddresses(m.advertised(node)), "--seed", joinAddresses(m.seeds(node)),
 		"--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadsPerNode(runtime.GOMAXPROCS(0), len(m.nodes))))
 	if err := m.launcher.start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", n.ID, err)
 	}
@@ -93,6 +93,17 @@ func (m *Mesh) launchLocked(node int) error {
 		m.noteExit(node, p, cmd.ProcessState.String())
 	}()
 	return nil
+}
+
+// command runs atoll without the secret or password that the user may have
+// set for a real mesh.
+func (m *Mesh) command(args ...string) *exec.Cmd {
+	cmd := exec.Command(m.opts.Binary, args...)
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		return strings.HasPrefix(setting, "ATOLL_SECRET=") || strings.HasPrefix(setting, "ATOLL_PASSWORD=")
+	})
+	cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(threadsPerNode(runtime.GOMAXPROCS(0), len(m.nodes))))
+	return cmd
 }
 
 // threadsPerNode is twice a node's share of the cores, because load is uneven.

@@ -1,4 +1,4 @@
-package frontier
+package frontier_test
 
 import (
 	"math"
@@ -8,15 +8,30 @@ import (
 
 	"pgregory.net/rapid"
 
+	"atoll/internal/frontier"
+	"atoll/internal/record/recordtest"
 	"atoll/internal/wire"
 )
+
+type (
+	Dot      = frontier.Dot
+	Frontier = frontier.Frontier
+	Origin   = frontier.Origin
+	Range    = frontier.Range
+)
+
+func TestMain(m *testing.M) { recordtest.Main(m) }
 
 // A naive set has one bit for each of the first 20 records of three origins.
 type naive uint64
 
 const origins, seqs = 3, 20
 
-func dotOf(bit int) Dot { return Dot{Origin(1 + bit/seqs), uint64(1 + bit%seqs)} }
+func dotOf(bit int) Dot { return Dot{Origin: Origin(1 + bit/seqs), Seq: uint64(1 + bit%seqs)} }
+
+func span(origin Origin, first, last uint64) Range {
+	return Range{Origin: origin, First: first, Last: last}
+}
 
 func naiveOf(r Range) naive { return (1<<r.Len() - 1) << (uint64(r.Origin-1)*seqs + r.First - 1) }
 
@@ -30,7 +45,7 @@ func (n naive) frontier() Frontier {
 		case last >= 0 && f[last].Origin == d.Origin && f[last].Last+1 == d.Seq:
 			f[last].Last++
 		default:
-			f = append(f, Range{d.Origin, d.Seq, d.Seq})
+			f = append(f, span(d.Origin, d.Seq, d.Seq))
 		}
 	}
 	return f
@@ -39,7 +54,7 @@ func (n naive) frontier() Frontier {
 // ranges may be empty.
 var ranges = rapid.Custom(func(t *rapid.T) Range {
 	d := dotOf(rapid.IntRange(0, origins*seqs-1).Draw(t, "first"))
-	return Range{d.Origin, d.Seq, min(d.Seq-1+rapid.Uint64Range(0, 8).Draw(t, "length"), seqs)}
+	return span(d.Origin, d.Seq, min(d.Seq-1+rapid.Uint64Range(0, 8).Draw(t, "length"), seqs))
 })
 
 func draw(t *rapid.T) (f Frontier, n naive) {
@@ -61,7 +76,7 @@ func TestAgreesWithNaiveSets(t *testing.T) {
 		expect("Union", f.Union(g), a|b)
 		expect("Minus", f.Minus(g), a&^b)
 		expect("Intersect", f.Intersect(g), a&b)
-		expect("Read", Read(wire.NewReader(f.Append(nil))), a)
+		expect("Read", frontier.Read(wire.NewReader(f.Append(nil))), a)
 		expect("the receiver, afterwards,", f, a)
 		expect("the argument, afterwards,", g, b)
 
@@ -79,27 +94,27 @@ func TestAgreesWithNaiveSets(t *testing.T) {
 
 func TestReadRefusesWhatBreaksTheInvariant(t *testing.T) {
 	for name, f := range map[string]Frontier{
-		"seq 0":            {{1, 0, 3}},
-		"backwards":        {{1, 5, 3}},
-		"too far":          {{1, 1, math.MaxInt64 + 1}},
-		"touching":         {{1, 1, 3}, {1, 4, 5}},
-		"overlapping":      {{1, 1, 3}, {1, 3, 5}},
-		"unsorted":         {{1, 7, 9}, {1, 1, 3}},
-		"unsorted origins": {{2, 1, 1}, {1, 5, 5}},
+		"seq 0":            {span(1, 0, 3)},
+		"backwards":        {span(1, 5, 3)},
+		"too far":          {span(1, 1, math.MaxInt64+1)},
+		"touching":         {span(1, 1, 3), span(1, 4, 5)},
+		"overlapping":      {span(1, 1, 3), span(1, 3, 5)},
+		"unsorted":         {span(1, 7, 9), span(1, 1, 3)},
+		"unsorted origins": {span(2, 1, 1), span(1, 5, 5)},
 	} {
-		if r := wire.NewReader(f.Append(nil)); Read(r) != nil || r.Err() == nil {
+		if r := wire.NewReader(f.Append(nil)); frontier.Read(r) != nil || r.Err() == nil {
 			t.Errorf("%s: read without an error", name)
 		}
 	}
 }
 
 func FuzzRead(f *testing.F) {
-	f.Add(Frontier{{1, 1, 4}, {1, 9, 9}, {math.MaxUint64, 2, math.MaxInt64}}.Append(Frontier{{1, 3, 12}}.Append(nil)))
+	f.Add(Frontier{span(1, 1, 4), span(1, 9, 9), span(math.MaxUint64, 2, math.MaxInt64)}.Append(Frontier{span(1, 3, 12)}.Append(nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
-		a, b := Read(r), Read(r)
+		a, b := frontier.Read(r), frontier.Read(r)
 		for _, got := range []Frontier{a, a.Union(b), a.Minus(b), a.Intersect(b)} {
-			if again := Read(wire.NewReader(got.Append(nil))); !slices.Equal(again, got) {
+			if again := frontier.Read(wire.NewReader(got.Append(nil))); !slices.Equal(again, got) {
 				t.Fatalf("%v read back as %v", got, again)
 			}
 		}

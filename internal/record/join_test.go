@@ -15,6 +15,8 @@ import (
 	"atoll/internal/record/recordtest"
 )
 
+func TestMain(m *testing.M) { recordtest.Main(m) }
+
 func same(a, b record.State) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
 
 // drawState joins a few of the states that the first key went through.

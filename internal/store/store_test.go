@@ -16,6 +16,8 @@ import (
 	"atoll/internal/record/recordtest"
 )
 
+func TestMain(m *testing.M) { recordtest.Main(m) }
+
 // A host orders writes on its own store.
 type host struct {
 	*Store
@@ -246,5 +248,15 @@ func TestApplyAndGetDoNotAllocate(t *testing.T) {
 		buf, _ = s.Get(buf[:0], key)
 	}); n != 0 || string(buf) != "714" {
 		t.Fatalf("%v allocations a run; the counter is %s", n, buf)
+	}
+}
+
+func TestWhatIsReadSurvivesLaterWrites(t *testing.T) {
+	h := newHost(1)
+	h.write(record.Op{Value: []byte("old")})
+	state, info := h.State(nil), h.Inspect(nil)
+	h.write(record.Op{Value: []byte("new")})
+	if value, _ := state.Value(nil); string(value) != "old" || string(info.Value) != "old" {
+		t.Fatalf("State gave %q and Inspect %q", value, info.Value)
 	}
 }

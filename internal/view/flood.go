@@ -62,25 +62,44 @@ func (m *Mesh) forward(now time.Duration) {
 		}
 		batches[i].adverts = append(batches[i].adverts, m.adverts[n.slot])
 	}
+	urgent := m.news.urgent
 	m.news = news{nodes: m.news.nodes[:0]}
 	for _, b := range batches {
-		m.push(now, b.from, b.adverts)
+		m.push(now, b.from, b.adverts, urgent)
 	}
 }
 
-// push leaves out the sender's own neighbours, which the sender has seen to.
-// Its advert may be out of date, so those get an offer a little later.
-func (m *Mesh) push(now time.Duration, from *neighbour, adverts []*Advert) {
-	var covered []int32
-	if from != nil && m.adverts[from.node.slot] != nil {
-		covered = m.adverts[from.node.slot].peers
+// covered reports whether another node is to push the news that came from one
+// neighbour to another. The sender sees to its own neighbours. News that is not
+// urgent also takes just one way into each node of a site: from its top node.
+func (m *Mesh) covered(from, to *neighbour, urgent bool) bool {
+	linked := func(n *node) bool {
+		a := m.adverts[n.slot]
+		return a != nil && slices.Contains(a.peers, to.node.slot)
 	}
+	if from == nil {
+		return false
+	}
+	if top := m.plan.top; !urgent && top != nil && to.node.site == m.self.site {
+		if top == m.self && from.node.site == m.self.site {
+			return false
+		}
+		if top.neighbour != nil && top.neighbour.open() && linked(top) {
+			return true
+		}
+	}
+	return linked(from.node)
+}
+
+// push leaves out the neighbours that others cover. That rests on adverts which
+// may be out of date, so those get an offer a little later.
+func (m *Mesh) push(now time.Duration, from *neighbour, adverts []*Advert, urgent bool) {
 	var msgs [][]byte
 	skipped := false
 	for _, nb := range m.neighbours {
 		switch {
 		case nb == from || !nb.open():
-		case slices.Contains(covered, nb.node.slot) || m.links.Queued(nb.node.id, link.Control) > backlogBytes:
+		case m.covered(from, nb, urgent) || m.links.Queued(nb.node.id, link.Control) > backlogBytes:
 			nb.owedOffer, skipped = true, true
 		default:
 			if msgs == nil {

@@ -102,6 +102,8 @@ func (m *Mesh) recompute(now time.Duration) {
 		n.member, n.strayedAt, routes = member, now, true
 		if member {
 			m.news.add(n) // the neighbours may have dropped even an unchanged advert
+		} else if n.neighbour != nil {
+			m.own.hurry() // the link may be open and not yet advertised
 		}
 	}
 	changed := routes

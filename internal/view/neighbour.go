@@ -119,7 +119,7 @@ func (m *Mesh) greet(now time.Duration) {
 			continue
 		}
 		n := nb.node
-		stranger := !n.member || m.adverts[n.slot].Boot != nb.boot
+		stranger := m.stranger(nb)
 		switch {
 		case !stranger && !nb.heard && !n.wanted:
 			continue // a new plan brings it here again
@@ -173,8 +173,15 @@ func (m *Mesh) hearHello(nb *neighbour, versions []version) {
 }
 
 func (m *Mesh) opened(nb *neighbour) {
-	m.own.changed()
+	if m.own.changed(); m.stranger(nb) {
+		m.own.hurry()
+	}
 	m.answer(nb)
+}
+
+// stranger reports whether the process at the other end is outside the view.
+func (m *Mesh) stranger(nb *neighbour) bool {
+	return !nb.node.member || m.adverts[nb.node.slot].Boot != nb.boot
 }
 
 // answer sends the members' adverts that the neighbour's hello lacks.

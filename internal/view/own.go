@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// Changes that can wait are held for a time that doubles while they keep
-	// coming, so a gateway that gains fifty links floods a few adverts.
+	// The time between adverts that bring nodes into the view doubles while they
+	// keep coming, so a gateway that gains fifty links floods only a few.
 	minHold = 10 * time.Millisecond
 	maxHold = 160 * time.Millisecond
+	// The time between adverts that change no one's members.
+	lazyHold = 400 * time.Millisecond
 
 	// Two processes whose ages are closer than this cannot tell which is older.
 	// After tiedRounds of numbering past each other, the lower Boot gives way.
@@ -30,6 +32,7 @@ type ownAdvert struct {
 
 	hasRival bool
 	ties     int
+	tiedSeq  uint64 // so that copies of one advert count once
 }
 
 func newOwnAdvert(cfg Config, now time.Duration) ownAdvert {
@@ -40,13 +43,20 @@ func newOwnAdvert(cfg Config, now time.Duration) ownAdvert {
 }
 
 // changed schedules an advert for a change that can wait.
-func (o *ownAdvert) changed() { o.issueAt = min(o.issueAt, o.lastIssued+o.hold) }
+func (o *ownAdvert) changed() { o.issueAt = min(o.issueAt, o.lastIssued+lazyHold) }
+
+// hurry brings a waiting advert forward, since it may bring a node into the view.
+func (o *ownAdvert) hurry() {
+	if o.issueAt != never {
+		o.issueAt = min(o.issueAt, o.lastIssued+o.hold)
+	}
+}
 
 // changedUrgently schedules an advert for the next round.
 func (o *ownAdvert) changedUrgently() { o.issueAt = longAgo }
 
 func (o *ownAdvert) numberPast(seq uint64) {
-	o.next.Seq = max(o.next.Seq, min(seq, maxSeq))
+	o.next.Seq = max(o.next.Seq, seq)
 	o.changedUrgently()
 }
 
@@ -84,7 +94,9 @@ func (m *Mesh) meetNamesake(now time.Duration, a *Advert) {
 	if a.age > 0 && a.rival == o.next.Boot {
 		// The advert's age is from before it travelled, so a greater one is proof.
 		lead := now - o.started - a.age
-		o.ties++
+		if a.Seq > o.tiedSeq {
+			o.ties, o.tiedSeq = o.ties+1, a.Seq
+		}
 		if lead < 0 || lead < tiedAges && o.ties > tiedRounds && o.next.Boot < a.Boot {
 			m.err = fmt.Errorf("node %q, also running in site %q at %v: %w", a.ID, a.Site, a.Addresses, link.ErrDuplicateID)
 			return

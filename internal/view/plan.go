@@ -32,6 +32,7 @@ const (
 type plan struct {
 	at, last time.Duration
 	gateway  bool
+	top      *node // of this node's cell
 
 	wanted       []*node
 	dialAt       time.Duration
@@ -61,6 +62,9 @@ func (m *Mesh) replan(now time.Duration) {
 	p.wanted = p.wanted[:0]
 	remoteAddresses := 0
 	for _, n := range m.ranked() {
+		if n.member && places[n.slot].inCell == 0 && places[n.slot].cell == places[m.self.slot].cell {
+			p.top = n
+		}
 		was := n.wanted
 		n.wanted = n.member && n != m.self && wants(v.Self, v.bySlot[n.slot], places)
 		if !n.wanted {

@@ -34,10 +34,11 @@ const (
 	firstWave   = 6
 	maxWave     = 48
 
-	// Seeds are dialled while no member has their address.
-	lonelySeedGap = 200 * time.Millisecond
-	seedGap       = time.Second
-	seedsAtOnce   = 8
+	// Seeds are dialled while no member has their address. They go one at a time,
+	// since the first to answer usually brings the others into the view.
+	gatewaySeedPeriod = 300 * time.Millisecond
+	seedPeriod        = 3 * time.Second
+	minSeedGap        = 60 * time.Millisecond
 )
 
 // probes is the search for the known nodes that are outside the view.
@@ -51,7 +52,7 @@ type probes struct {
 
 	seeds     []netip.AddrPort
 	seedTurn  int
-	seedAt    time.Duration
+	lastSeed  time.Duration
 	seedsView *View // the last view that was seen to hold every seed
 }
 
@@ -66,7 +67,7 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 		},
 		// One wave only: a whole site may be starting, and all of it would answer.
 		alarmUntil: now, waveAt: now, waveSize: firstWave,
-		seeds: slices.Clone(seeds), seedAt: now,
+		seeds: slices.Clone(seeds), lastSeed: longAgo,
 	}
 }
 
@@ -119,10 +120,10 @@ func (m *Mesh) probe(now time.Duration) {
 	if now >= p.waveAt {
 		m.wave(now)
 	}
-	if now >= p.seedAt {
-		m.dialSeeds(now)
+	if now >= m.seedAt() {
+		m.dialSeed(now)
 	}
-	p.at = min(p.waveAt, p.seedAt)
+	p.at = min(p.waveAt, m.seedAt())
 	for i := range p.sweeps {
 		s := &p.sweeps[i]
 		if len(s.nodes) == 0 {
@@ -148,7 +149,7 @@ func (m *Mesh) probe(now time.Duration) {
 func (m *Mesh) wave(now time.Duration) {
 	p := &m.probes
 	left := p.waveSize
-	for _, i := range []int{nearHubs, nearNodes, remoteGateways} {
+	for _, i := range []int{nearNodes, remoteGateways} {
 		for _, n := range p.sweeps[i].nodes {
 			if left > 0 && now-n.dialledAt >= alarmLength {
 				m.dial(now, n)
@@ -164,30 +165,29 @@ func (m *Mesh) wave(now time.Duration) {
 	}
 }
 
-func (m *Mesh) dialSeeds(now time.Duration) {
-	p := &m.probes
-	gap := seedGap
-	if len(m.view.Members) == 1 {
-		gap = lonelySeedGap
+func (m *Mesh) seedAt() time.Duration {
+	p, period := &m.probes, seedPeriod
+	if len(p.seeds) == 0 {
+		return never
 	}
-	p.seedAt = now + m.jitter(gap)
-	if len(p.seeds) == 0 || p.seedsView == m.view {
+	if m.plan.gateway && p.seedsView != m.view {
+		period = gatewaySeedPeriod
+	}
+	return p.lastSeed + max(period/time.Duration(len(p.seeds)), minSeedGap)
+}
+
+func (m *Mesh) dialSeed(now time.Duration) {
+	p := &m.probes
+	if p.lastSeed = now; p.seedsView == m.view {
 		return
 	}
-	var due []netip.AddrPort
 	for range p.seeds {
 		seed := p.seeds[p.seedTurn]
 		p.seedTurn = (p.seedTurn + 1) % len(p.seeds)
 		if !slices.ContainsFunc(m.view.Members, func(a *Advert) bool { return slices.Contains(a.Addresses, seed) }) {
-			if due = append(due, seed); len(due) == seedsAtOnce {
-				break
-			}
+			m.links.Dial(now, "", []netip.AddrPort{seed})
+			return
 		}
 	}
-	if len(due) == 0 {
-		p.seedsView = m.view
-	}
-	for i := range due {
-		m.links.Dial(now, "", due[i:i+1])
-	}
+	p.seedsView = m.view
 }

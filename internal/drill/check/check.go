@@ -23,10 +23,10 @@ const bigRun = 200_000
 type audit struct {
 	*Run
 	*timeline
-	limits  Limits
-	ops     byKey
-	entries byKey
-	ends    []ending // by label of a final island
+	limits   Limits
+	ops      byKey
+	entries  byKey
+	safeFrom []time.Duration // by final island
 }
 
 // Check judges a run. It does not change the run.
@@ -83,7 +83,7 @@ func newAudit(run *Run, big bool) (*audit, error) {
 		return nil, err
 	}
 	a.groupCohorts(big)
-	a.ends = a.endings()
+	a.safeFrom = a.findSafeTimes()
 	a.ops = groupByKey(len(run.Keys), func(visit func(uint32, ref)) {
 		for i, s := range run.Sessions {
 			for k := range s.Len() {
@@ -145,14 +145,10 @@ func (a *audit) malformed(op *Op) string {
 
 // checkKeys takes keys from a counter that it shares with other workers.
 func (a *audit) checkKeys(next *atomic.Int64, found *findings) {
-	const batch = 16 // small, since hot keys are often neighbours
+	const stride = 8191 // hot keys are often neighbours, and should not share a worker
 	j := newJudge(a, found)
-	for {
-		first := int(next.Add(batch)) - batch
-		if first >= len(a.Keys) {
-			return
-		}
-		for key := first; key < min(first+batch, len(a.Keys)); key++ {
+	for first := int(next.Add(1)) - 1; first < min(stride, len(a.Keys)); first = int(next.Add(1)) - 1 {
+		for key := first; key < len(a.Keys); key += stride {
 			j.check(uint32(key))
 		}
 	}

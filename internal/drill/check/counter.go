@@ -83,7 +83,7 @@ func (c *counter) upTo(top int32) rungTotal {
 		if w.saved {
 			t.least = c.both(t.least, max(0, c.steps[w.step].Value-c.base))
 		}
-		c.totals = append(c.totals, t)
+		c.totals = append(reserve(c.totals, 1), t)
 	}
 	return c.totals[top]
 }

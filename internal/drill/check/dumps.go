@@ -6,16 +6,12 @@ import (
 	"time"
 )
 
-// ending describes an island at the end of the run.
-type ending struct {
-	// After safeFrom, at most one disk was lost or is outside this island. So the
-	// island holds every write saved since, on its host or on its standby.
-	safeFrom time.Duration
-}
-
-func (a *audit) endings() []ending {
+// findSafeTimes returns, for each final island, the time after which at most one
+// disk was lost or ended up outside it. The island holds every write saved
+// since, on that write's host or on its standby.
+func (a *audit) findSafeTimes() []time.Duration {
 	places := a.last().places
-	ends := make([]ending, len(places))
+	safe := make([]time.Duration, len(places))
 	for n, p := range places {
 		if p.island != int32(n) {
 			continue
@@ -30,19 +26,19 @@ func (a *audit) endings() []ending {
 			losses = append(losses, never)
 		}
 		slices.Sort(losses)
-		ends[n].safeFrom = always
+		safe[n] = always
 		if len(losses) >= 2 {
-			ends[n].safeFrom = losses[len(losses)-2]
+			safe[n] = losses[len(losses)-2]
 		}
 	}
-	return ends
+	return safe
 }
 
 // survives reports whether what a cohort held, of writes sent from a time on,
 // must be on the final island of the witness cohort.
 func (a *audit) survives(holder int32, sent time.Duration, witness int32) bool {
 	island := a.last().island(&a.cohorts[witness])
-	return a.last().island(&a.cohorts[holder]) == island || sent >= a.ends[island].safeFrom
+	return a.last().island(&a.cohorts[holder]) == island || sent >= a.safeFrom[island]
 }
 
 // mustLast reports whether the witness cohort's final island must account for a write.

@@ -66,8 +66,8 @@ const (
 	exhausted = -3
 )
 
-func (g *graph) reset(writes int) {
-	g.heads, g.edges = g.heads[:0], g.edges[:0]
+func (g *graph) reset(writes, steps int) {
+	g.heads, g.edges = reserve(g.heads[:0], writes), reserve(g.edges[:0], 2*steps)
 	for range writes {
 		g.heads = append(g.heads, toBase)
 	}
@@ -76,7 +76,7 @@ func (g *graph) reset(writes int) {
 func (g *graph) link(from int32, e edge) {
 	e.next = g.heads[from]
 	g.heads[from] = int32(len(g.edges))
-	g.edges = append(g.edges, e)
+	g.edges = append(reserve(g.edges, 1), e)
 }
 
 func (r *register) rungVertex(rung int32) int32 { return int32(len(r.writes)) + rung }
@@ -122,7 +122,7 @@ func (r *register) checkRanking() {
 	enter := func(v int32) {
 		count++
 		g.order[v], g.low[v] = count, count
-		g.stack, g.path = append(g.stack, v), append(g.path, r.edgesOf(v))
+		g.stack, g.path = append(reserve(g.stack, 1), v), append(reserve(g.path, 1), r.edgesOf(v))
 	}
 	for root := range int32(len(r.writes)) {
 		if g.order[root] == 0 {

@@ -70,7 +70,7 @@ func (r *register) check() {
 	r.nameWrites()
 	r.noteFirstReads()
 	r.spreadWrites()
-	r.graph.reset(len(r.writes))
+	r.graph.reset(len(r.writes), len(r.steps))
 	var seen past
 	for i := range r.steps {
 		if i == 0 || r.steps[i].session != r.steps[i-1].session {
@@ -241,7 +241,7 @@ func (r *register) identify(i int32, view sight) int32 {
 	case blame == nil:
 		r.violate(NoPhantom, s.End, "no write explains %v", r.tell(i))
 	default:
-		r.violate(reasons[blame.why].promise, s.End, "%v missed %v (%s); the last write that would explain it is the older %v",
+		r.violate(reasons[blame.why].promise, s.End, "%v missed %v (%s); the last write that would explain it, %v, is older",
 			r.tell(i), r.tellWrite(blame.latest), reasons[blame.why].floor, r.tellWrite(nearest))
 	}
 	return none

@@ -40,7 +40,7 @@ func (t *timeline) groupCohorts(big bool) {
 				}
 				name = binary.AppendVarint(name, int64(p.island))
 				name = binary.AppendVarint(name, int64(c.lastRead[e]))
-				name = append(name, bit(p.life == life), bit(p.paused), bit(p.newcomer))
+				name = append(name, bit(p.life == life), bit(p.paused), bit(p.newcomer == int32(n)))
 			}
 			id, ok := known[string(name)]
 			if !ok {
@@ -134,10 +134,10 @@ func (t *timeline) provesFresh(w *write, era *era, c int, held []time.Duration) 
 	if w.saved && era.together[int(w.holder)*len(held)+c]+settleLimit <= w.start {
 		return true
 	}
-	if !p.newcomer {
+	if int(p.newcomer) != t.cohorts[c].node || w.start < p.owesFrom {
 		return false
 	}
-	// It serves nothing until it has caught up with some other member.
+	// It may catch up with any other member.
 	for other := range t.cohorts {
 		if other != c && era.island(&t.cohorts[other]) == p.island && held[other] > p.since {
 			return false

@@ -39,19 +39,14 @@ type era struct {
 
 // place is a node's lot in one era.
 type place struct {
-	island int32         // its lowest node, or none
-	size   int32         // of the island
-	since  time.Duration // when the island's members last changed
-	// A stretch is an island's time under one order of writes. It begins once
-	// the island has settled, and survives the loss or the start of one node at
-	// a time, since the next host then seals the last epoch.
-	stretch int32
+	island int32 // its lowest node, or none
+	size   int32 // of the island
+	lineage
 
-	paused   bool  // not running, but packets may be waiting for it
-	started  bool  // its process starts as this era begins
-	newcomer bool  // the island's last change was only this node's start
-	life     int32 // how many disks it has lost
-	cohort   int32
+	paused  bool  // not running, but packets may be waiting for it
+	started bool  // its process starts as this era begins
+	life    int32 // how many disks it has lost
+	cohort  int32
 
 	lastRead    time.Duration // the latest start of a read that it served within this era
 	firstAnswer time.Duration // the earliest answer to a command sent in this era
@@ -114,7 +109,7 @@ func (t *timeline) cutEras(run *Run) error {
 func placesOf(islands []int) []place {
 	places := make([]place, len(islands))
 	for n, label := range islands {
-		places[n] = place{island: none, stretch: none, paused: label < 0, lastRead: always, firstAnswer: never}
+		places[n] = place{island: none, lineage: unsettled(never), paused: label < 0, lastRead: always, firstAnswer: never}
 		if label >= 0 {
 			lowest := slices.Index(islands, label)
 			places[n].island = int32(lowest)
@@ -154,88 +149,6 @@ func (t *timeline) noteStart(s Start) bool {
 		t.eras[k].places[s.Node].life++
 	}
 	return true
-}
-
-// traceIslands relates each island of an era to the era before.
-func (t *timeline) traceIslands(e int) {
-	now := &t.eras[e]
-	for n, p := range now.places {
-		if p.island != int32(n) {
-			continue
-		}
-		since, stretch, newcomer := now.from, int32(none), none
-		if e > 0 && !now.turmoil && !t.eras[e-1].turmoil {
-			since, stretch, newcomer = inherit(&t.eras[e-1], now, p.island)
-		}
-		switch {
-		case stretch != none:
-			t.stretches[stretch].To = now.to
-		case p.size > 1 && !now.turmoil:
-			stretch = int32(len(t.stretches))
-			t.stretches = append(t.stretches, Span{since + settleLimit, now.to})
-		}
-		for m := range now.places {
-			if q := &now.places[m]; q.island == p.island {
-				q.since, q.stretch, q.newcomer = since, stretch, m == newcomer
-			}
-		}
-	}
-}
-
-// inherit returns what an island keeps from the era before.
-func inherit(before, now *era, island int32) (since time.Duration, stretch int32, newcomer int) {
-	var old *place // any member that was running
-	stayed, arrived, last := int32(0), 0, none
-	newcomer = none
-	for n, p := range now.places {
-		was := &before.places[n]
-		switch {
-		case p.island != island:
-		case was.island == none:
-			arrived, last = arrived+1, n
-		case old != nil && old.island != was.island:
-			return now.from, none, none
-		default:
-			old, stayed = was, stayed+1
-			if was.newcomer {
-				newcomer = n
-			}
-		}
-	}
-	if old == nil {
-		return now.from, none, none
-	}
-	stretch = old.stretch
-	if arrived == 0 && stayed == old.size {
-		return old.since, stretch, newcomer
-	}
-	if now.from-old.since < settleLimit || stayed < 2 {
-		stretch = none
-	}
-	switch {
-	case arrived == 0 && stayed == old.size-1:
-		return now.from, stretch, none
-	case arrived == 1 && stayed == old.size && now.places[last].started:
-		return now.from, stretch, last
-	}
-	return now.from, none, none
-}
-
-// findClockLoss finds the first start that might not have learnt the mesh clock:
-// one that did not have a running island to itself while it settled.
-func (t *timeline) findClockLoss() {
-	for _, era := range t.eras {
-		for n, p := range era.places {
-			if !p.started {
-				continue
-			}
-			later := t.eras[t.eraAt(era.from+settleLimit)].places[n]
-			if !p.newcomer || !later.newcomer || later.since != p.since {
-				t.clockUntil = era.from - blur
-				return
-			}
-		}
-	}
 }
 
 // noteAnswer records that a node was serving.

@@ -10,6 +10,7 @@ import (
 )
 
 func main() {
+	cobra.EnableCommandSorting = false
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "atoll:", err)
 		os.Exit(1)
@@ -17,7 +18,6 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
-	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "atoll",
 		Short:         "A shared key-value store for a mesh that keeps splitting and merging",

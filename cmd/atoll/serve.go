@@ -79,11 +79,9 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	err = node.Run(ctx, cfg, func() {
 		// Only flags that worked are kept. A full or hung disk must not stop the node.
-		go func() {
-			if err := remember(cfg.FS, cmd.Flags()); err != nil {
-				cfg.Log.Warn("cannot save the settings", "error", err)
-			}
-		}()
+		if err := remember(cfg.FS, cmd.Flags()); err != nil {
+			cfg.Log.Warn("cannot save the settings", "error", err)
+		}
 	})
 	if errors.Is(err, node.ErrNeedsPassword) {
 		err = fmt.Errorf("%w: give --password-file, or set %s", err, passwordVariable)

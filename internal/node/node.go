@@ -46,8 +46,8 @@ type Config struct {
 // ErrNeedsPassword is returned for an app port that other machines could use freely.
 var ErrNeedsPassword = errors.New("it is not on loopback, so it needs a password")
 
-// Run serves until ctx ends or the node meets a fatal error. It calls started
-// once the folder is replayed and the ports are open.
+// Run serves until ctx ends or the node meets a fatal error. It calls started,
+// on another goroutine, once the folder is replayed and the ports are open.
 func Run(ctx context.Context, cfg Config, started func()) error {
 	respAddr, httpAddr, err := appAddresses(cfg)
 	if err != nil {
@@ -68,25 +68,27 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		return fmt.Errorf("open the app port: %w", err)
 	}
 	defer apps.Close()
+	ports := []any{"mesh", l.udp.local, "resp", apps.Addr()}
 	if httpAddr != nil {
 		web, err := net.ListenTCP("tcp", httpAddr)
 		if err != nil {
 			return fmt.Errorf("open the HTTP port: %w", err)
 		}
+		ports = append(ports, "http", web.Addr())
 		defer serveHTTP(web, backend{l.node, l}, cfg).Close()
 	}
 	srv := server.New(server.Config{
 		Mesh: tokenMesh(cfg.Secret), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Version: cfg.Version, Log: cfg.Log,
 	}, backend{l.node, l})
-	cfg.Log.Info("listening", "mesh", l.udp.local, "resp", apps.Addr(), "http", cfg.HTTP)
-	started()
+	cfg.Log.Info("listening", ports...)
 
 	// The loop outlives the app port, so writes in flight get their answers.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { apps.Close() })
 	var helpers sync.WaitGroup
+	helpers.Go(started)
 	helpers.Go(func() {
 		srv.Serve(apps)
 		l.post(func(time.Duration) { l.stopped = true })

@@ -65,6 +65,9 @@ func (p *Parser) Space() []byte {
 // Filled adds the first n bytes of Space to the input.
 func (p *Parser) Filled(n int) { p.end += n }
 
+// Idle reports whether the input so far ends with a whole command, already returned.
+func (p *Parser) Idle() bool { return p.start == p.end && p.skipArgs+p.skipBytes == 0 }
+
 // Next returns the next command, or nil if it needs more input. The arguments
 // are valid until the next call. After a ProtocolError the parser is unusable.
 func (p *Parser) Next() (args [][]byte, err error) {

@@ -25,11 +25,15 @@ type conn struct {
 	arrived time.Duration // when the input in the parser counts as having arrived
 	timer   time.Duration // when the held command gives up; zero if none is held
 
-	paused     bool // the parser holds commands for which the queue has no room
-	overdue    bool // a command ran out of time while paused
-	backlogged bool // the last read filled its buffer, so more input was waiting
-	ended      bool // no more commands will be read
-	accounted  int
+	// Input that sat unread behind a command that ran out of time has waited as
+	// long, and is not held all over again: arrived stands still until a read
+	// drains the socket at a command's end, or reads have waited catchUp in all.
+	catchUp time.Duration
+	drained bool
+
+	paused    bool // the parser holds commands for which the queue has no room
+	ended     bool // no more commands will be read
+	accounted int
 
 	pipeline
 	session
@@ -80,18 +84,20 @@ func (c *conn) wait() {
 		c.now = c.server.backend.Now()
 		return
 	}
+	if c.drained && c.in.Idle() {
+		c.catchUp = 0
+	} else if c.catchUp > 0 {
+		c.now = c.server.backend.Now()
+	}
 	space := c.in.Space()
 	n, err := c.sock.read(space, timeout)
+	c.drained = n > 0 && n < len(space)
 	c.in.Filled(n)
 	c.ended = err != nil
+	before := c.now
 	c.now = c.server.backend.Now()
-	if n > 0 {
-		// Input that sat in the socket behind a command that ran out of time
-		// has waited as long, and is not held all over again.
-		if c.overdue = c.overdue && c.backlogged; !c.overdue {
-			c.arrived = c.now
-		}
-		c.backlogged = n == len(space)
+	if c.catchUp = max(0, c.catchUp-(c.now-before)); c.catchUp == 0 && n > 0 {
+		c.arrived = c.now
 	}
 }
 
@@ -119,7 +125,7 @@ func (c *conn) parse() {
 			c.enqueue(next)
 		}
 		if !c.authed {
-			c.advance() // a queued AUTH would leave the next command under a stranger's limits
+			c.advance() // so that AUTH is never queued, and lifts the limits at once
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"atoll/internal/record"
 )
 
 // This file holds what stock clients and tools send around their real work.
@@ -26,7 +28,7 @@ func (c *conn) ping(args [][]byte) {
 }
 
 func (c *conn) selectDB(args [][]byte) {
-	switch db, ok := integer(args[1]); {
+	switch db, ok := record.ParseInt(args[1]); {
 	case !ok:
 		c.out.Error(errNotInteger)
 	case db != 0:

@@ -19,10 +19,11 @@ const (
 const MaxPasswordBytes = 1024
 
 const (
-	tokenWait = 250 * time.Millisecond // for the node to catch up with a session
-	authWait  = time.Minute            // for a new connection to authenticate
-	clogWait  = time.Second            // for a client at its limit of unread replies to take some
-	deadWait  = time.Minute            // for a client with any unread replies to take some
+	backlogGap = 100 * time.Millisecond // input that takes longer to come was not already waiting
+	tokenWait  = 250 * time.Millisecond // for the node to catch up with a session
+	authWait   = time.Minute            // for a new connection to authenticate
+	clogWait   = time.Second            // for a client at its limit of unread replies to take some
+	deadWait   = time.Minute            // for a client with any unread replies to take some
 
 	// Past either of these, a connection is not read until its queue shrinks.
 	maxQueued      = 4096

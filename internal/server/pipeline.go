@@ -167,7 +167,9 @@ func (c *conn) refuseOrHold(k *call, code string) bool {
 	if c.awaited != nil {
 		patience, reason = min(patience, tokenWait), "this session has seen more than this node holds"
 	}
-	if c.now < k.arrived+patience && !c.server.backend.Hopeless() {
+	if c.server.backend.Hopeless() {
+		reason = "this node is alone"
+	} else if c.now < k.arrived+patience {
 		c.timer = k.arrived + patience
 		c.server.watch(c, want{fresh: k.cmd.kind == read, token: c.awaited})
 		return false
@@ -178,6 +180,8 @@ func (c *conn) refuseOrHold(k *call, code string) bool {
 
 // fail answers a call that may have been held with an error.
 func (c *conn) fail(k *call, message string) {
-	c.overdue = c.overdue || c.paused && c.now-k.arrived > c.server.hold/2
+	if c.paused && c.now-k.arrived > c.server.hold/2 && c.sock.hasInput() {
+		c.catchUp, c.drained = backlogGap, false
+	}
 	c.out.Error(message)
 }

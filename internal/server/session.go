@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 
 	"atoll/internal/frontier"
+	"atoll/internal/record"
 )
 
 const (
@@ -112,7 +113,7 @@ func (c *conn) hello(args [][]byte) {
 	proto := c.proto()
 	if len(args) > 1 {
 		var ok bool
-		if proto, ok = integer(args[1]); !ok {
+		if proto, ok = record.ParseInt(args[1]); !ok {
 			c.out.Error("ERR Protocol version is not an integer or out of range")
 			return
 		}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A socket lets one goroutine wait at once for input, a timeout and a wake-up
@@ -95,6 +97,13 @@ func (s *socket) read(buf []byte, timeout time.Duration) (int, error) {
 	return 0, err
 }
 
+// hasInput reports whether bytes are waiting to be read.
+func (s *socket) hasInput() bool {
+	var waiting int // stays zero after any error
+	_ = s.raw.Control(func(fd uintptr) { waiting, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return waiting > 0
+}
+
 func (s *socket) setDeadline(t time.Time) {
 	s.timed = !t.IsZero()
 	_ = s.tcp.SetReadDeadline(t) // fails only once closed, which the read reports
@@ -164,6 +173,10 @@ func (s *socket) awaitProgress(patience time.Duration) bool {
 	left := patience - time.Since(s.born) + time.Duration(s.progress.Load())
 	if left <= 0 || s.broken.Load() {
 		return false
+	}
+	select {
+	case <-s.bell:
+	default:
 	}
 	s.woken.Store(false)
 	if s.unsent() > 0 {

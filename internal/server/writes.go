@@ -1,9 +1,7 @@
 package server
 
 import (
-	"bytes"
 	"math"
-	"strconv"
 	"sync/atomic"
 
 	"atoll/internal/order"
@@ -177,7 +175,7 @@ func incrOps(sign int64) func([]record.Op, [][]byte) ([]record.Op, string) {
 	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		amount, ok := int64(1), true
 		if len(args) > 2 {
-			amount, ok = integer(args[2])
+			amount, ok = record.ParseInt(args[2])
 		}
 		if !ok {
 			return nil, errNotInteger
@@ -187,11 +185,4 @@ func incrOps(sign int64) func([]record.Op, [][]byte) ([]record.Op, string) {
 		}
 		return append(ops, record.Op{Kind: record.Incr, Key: args[1], Delta: sign * amount}), ""
 	}
-}
-
-// integer parses as Redis does: no plus sign, no spaces and no leading zeros.
-func integer(text []byte) (int64, bool) {
-	n, err := strconv.ParseInt(string(text), 10, 64)
-	var buf [20]byte
-	return n, err == nil && bytes.Equal(strconv.AppendInt(buf[:0], n, 10), text)
 }

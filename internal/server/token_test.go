@@ -1,0 +1,65 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+func tokenOf(t testing.TB, mesh uint32, ranges ...frontier.Range) string {
+	token, err := encodeToken(mesh, ranges)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(token)
+}
+
+func TestSessionTokens(t *testing.T) {
+	f := start(t, Config{Mesh: 7})
+	here, elsewhere := frontier.Range{Origin: 1, First: 1, Last: 1}, frontier.Range{Origin: 2, First: 1, Last: 1}
+	f.dial().script("ATOLL.SESSION", tokenOf(t, 7), "SET a 1", "+OK", "ATOLL.SESSION", tokenOf(t, 7, here))
+
+	c, brought := f.dial(), tokenOf(t, 7, elsewhere)
+	c.script("ATOLL.SESSION "+tokenOf(t, 8, elsewhere), "-ERR session token is from another mesh",
+		"ATOLL.SESSION "+brought[:len(brought)-2], "-ERR malformed session token",
+		"ATOLL.SESSION", tokenOf(t, 7))
+	within(t, tokenWait, 2*time.Second, func() {
+		c.script("ATOLL.SESSION "+brought, brought, "SET a 2", "-TRYAGAIN this session...", "GET a", "-STALE this session...",
+			"ATOLL.PEEK a", "[value 1...", "ATOLL.SESSION", brought)
+	})
+
+	c.script("PING", "+PONG")
+	c.send("GET b", "ATOLL.SESSION", "INCR a")
+	time.Sleep(20 * time.Millisecond)
+	f.apply(record.Op{Kind: record.Set, Key: []byte("b"), Value: []byte("far")}, frontier.Dot{Origin: 2, Seq: 1}, record.State{})
+	c.expect("far", "a1...", ":2")
+	here.Last++
+	c.script("ATOLL.SESSION", tokenOf(t, 7, here, elsewhere))
+}
+
+func TestTokenSizeIsBounded(t *testing.T) {
+	var seen frontier.Frontier
+	for origin := range frontier.Origin(10000) {
+		seen = append(seen, frontier.Range{Origin: origin + 1, First: 1, Last: 1})
+	}
+	if _, err := encodeToken(1, seen); err != errTokenTooLarge {
+		t.Fatal(err)
+	}
+}
+
+func FuzzToken(f *testing.F) {
+	f.Add([]byte(tokenOf(f, 7, frontier.Range{Origin: 9, First: 3, Last: 500})))
+	f.Add([]byte("a1.AAAA"))
+	f.Fuzz(func(t *testing.T, token []byte) {
+		seen, err := decodeToken(7, token)
+		if err != nil {
+			return
+		}
+		if again, err := decodeToken(7, []byte(tokenOf(t, 7, seen...))); err != nil || !slices.Equal(again, seen) {
+			t.Fatalf("%v came back as %v, %v", seen, again, err)
+		}
+	})
+}

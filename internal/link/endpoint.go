@@ -1,23 +1,243 @@
 package link
 
 import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"log/slog"
+	"math"
 	"net/netip"
+	"slices"
 	"time"
 )
 
-// An Endpoint is one node's end of all its links. Only the signatures are here so far.
-type Endpoint struct{}
+const (
+	never = time.Duration(math.MaxInt64)
+	// tick is the grid for unhurried timers, so that one wake-up serves many links.
+	tick = 25 * time.Millisecond
+	// stall is how late a Step must be to mean that this node was not listening.
+	stall = 20 * time.Millisecond
+)
 
-func New(Config) *Endpoint                                                    { return &Endpoint{} }
-func (*Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) {}
-func (*Endpoint) SetAddresses(peer string, addrs []netip.AddrPort)            {}
+// Why a link dropped.
+var (
+	errSilent   = errors.New("no answer on any path")
+	errClosed   = errors.New("closed here")
+	errGoodbye  = errors.New("closed by the peer")
+	errGone     = errors.New("the peer no longer has the session")
+	errReplaced = errors.New("replaced by a new session")
+	errOverflow = errors.New("a message or a queue is over its limit")
+)
+
+// An Endpoint is one node's end of all its links.
+type Endpoint struct {
+	cfg  Config
+	self identity
+	psk  []byte
+	mac  hash.Hash
+
+	links   []*link // oldest first, so that runs replay; Step sweeps out dropped ones
+	byPeer  map[string]*link
+	byIndex map[uint32]*link
+
+	probes     map[uint64]probe // unanswered, by nonce
+	probeOrder queue[uint64]
+	attempts   []*attempt // handshakes begun here
+	pending    []*pending // handshakes answered here, not yet confirmed
+	strangers  strangers
+
+	started bool
+	born    time.Duration // the first time seen
+	due     time.Duration // when the last Step asked to be called again
+	phase   time.Duration // of the tick grid, so that nodes do not beat together
+
+	// Scratch space, so that the steady path allocates nothing.
+	packet [MaxPacket]byte
+	body   [MaxPacket]byte
+	sum    [sha256.Size]byte
+}
+
+// New makes an Endpoint with no links.
+func New(cfg Config) *Endpoint {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	e := &Endpoint{
+		cfg:     cfg,
+		psk:     derive(cfg.Secret, "handshake"),
+		mac:     hmac.New(sha256.New, derive(cfg.Secret, "signature")),
+		byPeer:  map[string]*link{},
+		byIndex: map[uint32]*link{},
+		probes:  map[uint64]probe{},
+		phase:   time.Duration(cfg.Rand.Uint64() % uint64(tick)),
+	}
+	e.self = identity{e.nameOf(cfg.ID), cfg.Boot}
+	return e
+}
+
+// Receive takes one UDP payload. It may overwrite packet, and does not keep it.
+func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+	if len(packet) < prefixSize || len(packet) > MaxPacket {
+		return
+	}
+	e.wake(now)
+	from = unmapped(from)
+	switch kind := packet[1]; {
+	case kind == kindRefusal:
+		e.onRefusal(now, packet)
+	case kind == kindProbe:
+		e.onProbe(now, from, packet)
+	case packet[0] != version:
+	case kind == kindData:
+		e.onData(now, from, packet)
+	case kind == kindOffer:
+		e.onOffer(now, packet)
+	case kind == kindHello:
+		e.onHello(now, from, packet)
+	case kind == kindWelcome:
+		e.onWelcome(now, packet)
+	case kind == kindDuplicate:
+		e.onDuplicate(now, packet)
+	case kind == kindGone:
+		e.onGone(now, from, packet)
+	}
+}
+
+// Send queues msg for the next Step. It keeps msg and never changes it, so one
+// msg can go to many peers. It does nothing if the peer is not linked.
+func (e *Endpoint) Send(peer string, class Class, msg []byte) {
+	l := e.byPeer[peer]
+	if l == nil || l.overflowed {
+		return
+	}
+	l.due = 0
+	if len(msg) > MaxMessage || l.out[class].unsent() > MaxQueued {
+		l.overflowed = true
+		return
+	}
+	l.out[class].push(msg)
+}
+
+// Queued is the number of bytes in a class that have not been sent once.
+func (e *Endpoint) Queued(peer string, class Class) int {
+	if l := e.byPeer[peer]; l != nil {
+		return l.out[class].unsent()
+	}
+	return 0
+}
+
+// SetAddresses gives a live link more paths to try, in place of those given before.
+func (e *Endpoint) SetAddresses(peer string, addrs []netip.AddrPort) {
+	if l := e.byPeer[peer]; l != nil {
+		l.paths.give(addrs)
+		l.due = 0
+	}
+}
 
 // SetFar says that a linked peer is in another site, so that its link waits
 // long enough for another transport to take over. Call it after each LinkUp.
-func (*Endpoint) SetFar(peer string, far bool)                                  {}
-func (*Endpoint) Close(now time.Duration, peer string)                          {}
-func (*Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte) {}
-func (*Endpoint) Send(peer string, class Class, msg []byte)                     {}
-func (*Endpoint) Queued(peer string, class Class) int                           { return 0 }
-func (*Endpoint) Step(now time.Duration) (next time.Duration)                   { return now + time.Second }
-func (*Endpoint) Peer(id string) (Info, bool)                                   { return Info{}, false }
+func (e *Endpoint) SetFar(peer string, far bool) {
+	if l := e.byPeer[peer]; l != nil {
+		l.watch.far = far
+	}
+}
+
+// Close drops a link and tells the peer. LinkDown is called before it returns.
+func (e *Endpoint) Close(now time.Duration, peer string) {
+	if l := e.byPeer[peer]; l != nil {
+		e.drop(now, l, errClosed)
+	}
+}
+
+// Peer describes the link to a peer, if there is one.
+func (e *Endpoint) Peer(id string) (Info, bool) {
+	l := e.byPeer[id]
+	if l == nil {
+		return Info{}, false
+	}
+	return Info{
+		Session: l.session.id, Boot: l.peer.boot, Addr: l.paths.current.addr,
+		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(),
+	}, true
+}
+
+// Step runs timers, then packs and sends. Call it after every burst of events,
+// and again by the time that it returns.
+func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
+	e.wake(now)
+	// Drops come first, since the handler may answer them with more to send.
+	for _, l := range e.links {
+		if l.due > now || l.dropped {
+			continue
+		}
+		if l.overflowed {
+			e.drop(now, l, errOverflow)
+		} else if l.silent(now) {
+			e.drop(now, l, errSilent)
+		}
+	}
+	if len(e.links) > len(e.byPeer) {
+		e.links = slices.DeleteFunc(e.links, func(l *link) bool { return l.dropped })
+	}
+	next = min(now+time.Second, e.stepHandshakes(now))
+	for _, l := range e.links {
+		if l.due <= now {
+			l.due = l.step(now)
+		}
+		next = min(next, l.due)
+	}
+	e.due = next
+	return next
+}
+
+// wake notices time in which this node did not run, so that no peer is blamed for it.
+func (e *Endpoint) wake(now time.Duration) {
+	if !e.started {
+		e.started, e.born, e.due = true, now, now
+	}
+	if gap := now - e.due; gap > stall {
+		for _, l := range e.links {
+			l.excuse(now, gap)
+		}
+		e.due = now
+	}
+}
+
+// onGrid rounds t down to a tick.
+func (e *Endpoint) onGrid(t time.Duration) time.Duration { return t - (t+e.phase)%tick }
+
+// raise makes l the link to its peer, and ends all other ways to one.
+func (e *Endpoint) raise(now time.Duration, l *link) {
+	if old := e.byPeer[l.peer.id]; old != nil {
+		e.drop(now, old, errReplaced)
+	}
+	e.endAttempt(l.peer.name)
+	e.endPending(l.peer.name)
+	e.links = append(e.links, l)
+	e.byPeer[l.peer.id], e.byIndex[l.session.local] = l, l
+	e.cfg.Log.Debug("link up", "peer", l.peer.id, "addr", l.paths.current.addr)
+	e.cfg.Handler.LinkUp(now, l.peer.id)
+}
+
+func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
+	if l.dropped {
+		return
+	}
+	l.dropped = true
+	delete(e.byPeer, l.peer.id)
+	delete(e.byIndex, l.session.local)
+	switch cause {
+	case errGoodbye, errGone, errReplaced, errClosed:
+		e.cfg.Log.Debug("link down", "peer", l.peer.id, "cause", cause)
+	default:
+		e.cfg.Log.Info("link down", "peer", l.peer.id, "cause", cause)
+	}
+	// A goodbye crosses a one-way cut, and so ends the link at both ends together.
+	if cause != errGoodbye && cause != errGone && cause != errReplaced {
+		l.sayGoodbye(now)
+	}
+	e.cfg.Handler.LinkDown(now, l.peer.id)
+}
+
+// unmapped gives an IPv4 address one spelling, whatever socket it came from.
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

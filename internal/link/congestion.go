@@ -1,0 +1,223 @@
+package link
+
+import "time"
+
+// Rates are in bytes a second.
+const (
+	// startRate carries a 20 Mbit/s feed, with its repairs, from the first packet.
+	startRate = 32e6 / 8
+	// startFlight caps the first round trip's worth of that on a long path.
+	startFlight = 150 * time.Millisecond
+	minRate     = 64 << 10
+	maxRate     = 1 << 30
+	minWindow   = 2 * MaxPacket
+	// liveQueue is the standing queue at which live traffic slows down.
+	liveQueue = 40 * time.Millisecond
+	// backlogQueue is the standing queue that backlog aims for, before allowing for jitter.
+	backlogQueue = 3 * time.Millisecond
+	paceQuantum  = time.Millisecond
+	meterPeriod  = 50 * time.Millisecond
+	drainPeriod  = 4 * time.Second
+)
+
+// A lane paces one kind of traffic and bounds how much of it is in flight.
+type lane struct {
+	rate     float64
+	window   float64
+	burst    time.Duration // how much unused rate it saves up
+	tokens   float64
+	filledAt time.Duration
+	inFlight int
+	limited  bool // it held something back in this round
+	probing  bool // a tail probe may ignore the limits
+	calm     int  // rounds in a row that found no queue
+}
+
+// openAt is when the lane can take a packet: never, if it needs an ack first.
+func (n *lane) openAt(now time.Duration) time.Duration {
+	depth := max(n.rate*n.burst.Seconds(), 2*MaxPacket)
+	n.tokens, n.filledAt = min(n.tokens+n.rate*(now-n.filledAt).Seconds(), depth), now
+	switch {
+	case n.probing:
+		return now
+	case float64(n.inFlight) >= n.window:
+		n.limited = true
+		return never
+	case n.tokens <= 0:
+		n.limited = true
+		return now + max(seconds(-n.tokens/n.rate), paceQuantum)
+	}
+	return now
+}
+
+func (n *lane) charge(size int) {
+	n.tokens -= float64(size)
+	n.inFlight += size
+	n.probing = false
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// congestion sets both lanes from the standing queue: the least round trip of
+// a round, less the path's least. Random loss moves neither. Backlog yields at
+// a few milliseconds of queue, whoever caused it, and live traffic only at
+// liveQueue, so backlog gives way on a shared radio too.
+type congestion struct {
+	live, backlog lane
+	start         float64 // the live rate of an idle link
+
+	// A round ends once packets sent after its start have given enough samples.
+	began, firstSample time.Duration
+	samples            int
+	least              time.Duration
+	acked, lost        int // packets, since they were last enough to judge by
+
+	meterAt    time.Duration
+	meterBytes int
+	meters     [2]float64 // the delivery rates of the last two periods
+
+	cuts       int           // rounds in a row that slowed the live lane
+	firstQueue time.Duration // the queue in the first of those
+	window     float64       // backlog's, apart from drains
+	squeezedAt time.Duration // since when backlog has been at its least; 0 if it is not
+	drainAt    time.Duration
+}
+
+func newCongestion(now time.Duration, rtt *roundTrip) congestion {
+	start := startRate * min(1, startFlight.Seconds()/max(rtt.smooth, 1).Seconds())
+	c := congestion{
+		live:    lane{rate: start, burst: 5 * time.Millisecond, tokens: start, filledAt: now, calm: 4},
+		backlog: lane{burst: 2 * time.Millisecond, filledAt: now, calm: 8},
+		start:   start, began: now, meterAt: now, drainAt: now + drainPeriod,
+		window: max(4*MaxPacket, 2*minRate*rtt.smooth.Seconds()),
+	}
+	c.apply(rtt, 1)
+	return c
+}
+
+func (c *congestion) lane(backlog bool) *lane {
+	if backlog {
+		return &c.backlog
+	}
+	return &c.live
+}
+
+// delivery is the recent rate at which both lanes' packets were acked.
+func (c *congestion) delivery() float64 { return max(c.meters[0], c.meters[1]) }
+
+// resolved takes a packet out of flight.
+func (c *congestion) resolved(now time.Duration, p *sent) {
+	c.lane(p.backlog).inFlight -= int(p.size)
+	switch {
+	case p.size == 0:
+	case p.fate == delivered:
+		if period := now - c.meterAt; period >= meterPeriod {
+			c.meters = [2]float64{float64(c.meterBytes) / period.Seconds(), c.meters[0]}
+			c.meterAt, c.meterBytes = now, 0
+		}
+		c.meterBytes += int(p.size)
+		if p.at >= c.began {
+			c.acked++
+		}
+	case p.fate == missed && p.at >= c.began:
+		c.lost++
+	}
+}
+
+// swamped reports more loss than noise explains: a full queue, or a policer.
+func (c *congestion) swamped() bool { return c.acked+c.lost >= 64 && 3*c.lost > 2*c.acked }
+
+func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
+	if sentAt < c.began {
+		return
+	}
+	if c.samples++; c.samples == 1 {
+		c.firstSample, c.least = now, sample
+	}
+	c.least = min(c.least, sample)
+	if c.samples < 4 || now-c.firstSample < min(max(rtt.smooth/2, 10*time.Millisecond), 150*time.Millisecond) {
+		return
+	}
+	// The least of a few samples still holds some jitter, and a slow link's time to send a packet.
+	noise := min(rtt.spread, rtt.least()/4) + rtt.least()/32 + min(seconds(2*MaxPacket/max(c.delivery(), 1)), 8*time.Millisecond)
+	queue := max(c.least-rtt.least(), 0)
+	c.steerLive(now, queue, noise, rtt)
+	c.steerBacklog(now, queue, backlogQueue+noise, rtt)
+	share := 1.0
+	if now >= c.drainAt { // an empty queue now and then keeps the least round trip true
+		share, c.drainAt = 0.5, now+drainPeriod+8*rtt.smooth
+	}
+	c.apply(rtt, share)
+	c.began, c.samples, c.live.limited, c.backlog.limited = now, 0, false, false
+	if c.acked+c.lost >= 64 {
+		c.acked, c.lost = 0, 0
+	}
+}
+
+func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) {
+	n := &c.live
+	if queue > liveQueue+noise || c.swamped() {
+		// A light sender's delivery rate says little, so without heavy loss the rate at most halves.
+		rate := 0.85 * min(n.rate, c.delivery())
+		if 4*c.lost <= c.acked {
+			rate = max(rate, n.rate/2)
+		}
+		n.rate, n.calm = max(rate, minRate), 0
+		if c.cuts++; c.cuts == 1 {
+			c.firstQueue = queue
+		} else if c.cuts%5 == 0 && queue > c.firstQueue*7/8 && 4*c.lost <= c.acked {
+			rtt.rebase(now, c.least) // a queue would have shrunk by now
+		}
+		return
+	}
+	c.cuts = 0
+	round := now - c.began
+	switch {
+	case queue > liveQueue/3+noise:
+		n.calm = 0
+	case !n.limited:
+		n.rate = max(n.rate, min(n.rate*(1+round.Seconds()/2), c.start))
+	case n.rate < max(4*c.start, 2*c.delivery()):
+		n.rate = min(n.rate*(1+gain(10*time.Millisecond, round, n.calm)), maxRate)
+		n.calm++
+	}
+}
+
+// gain is the growth that would add about step to a full path's queue in one
+// round. It doubles with each round that finds the path not yet full.
+func gain(step, round time.Duration, calm int) float64 {
+	return min(step.Seconds()/round.Seconds()*float64(int(1)<<min(calm, 8)), 0.5)
+}
+
+func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTrip) {
+	n := &c.backlog
+	loop := rtt.least() + ackDelay(rtt.smooth) + queue
+	if !n.limited || c.window > minWindow || queue <= target {
+		c.squeezedAt = now
+	} else if now-c.squeezedAt > 2*time.Second {
+		rtt.rebase(now, c.least) // or a longer path would starve backlog
+	}
+	switch {
+	case !n.limited:
+		// An unused window lapses, so that the next transfer does not start with a flood.
+		c.window = max(c.window/2, min(c.window, max(4*MaxPacket, 2*c.delivery()*loop.Seconds())))
+		n.calm = 8
+	case c.swamped():
+		c.window, n.calm = c.window/2, 0
+	case queue > target:
+		c.window, n.calm = c.window*max(0.5, 1-(queue-target/2).Seconds()/loop.Seconds()), 0
+	case queue > target/2:
+		n.calm = 0
+	default:
+		c.window *= 1 + gain(target/4, loop, n.calm/2)
+		n.calm++
+	}
+	c.window = min(max(c.window, minWindow), streamWindow)
+}
+
+// apply derives the live window from its rate, and the backlog rate from a share of its window.
+func (c *congestion) apply(rtt *roundTrip, share float64) {
+	c.live.window = c.live.rate * (2*rtt.smooth + 100*time.Millisecond).Seconds()
+	c.backlog.window = max(c.window*share, minWindow)
+	c.backlog.rate = c.backlog.window / (rtt.smooth + ackDelay(rtt.smooth)/2).Seconds()
+}

@@ -1,0 +1,98 @@
+package link
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"atoll/internal/wire"
+)
+
+const (
+	maxProbes = 8192
+	probeLife = 5 * time.Second
+	// probePadding makes a probe as long as the offer that answers it.
+	probePadding = 16
+)
+
+// A probe asks an address whether a peer is there, at the cost of one hash.
+type probe struct {
+	at    time.Duration
+	addr  netip.AddrPort
+	addrs []netip.AddrPort // all that were dialled together: the link's other paths
+}
+
+// Dial sends one probe to each address, and shakes hands where the peer
+// answers. An empty peer means anyone. It does nothing if the peer is linked.
+func (e *Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) {
+	if e.byPeer[peer] != nil {
+		return
+	}
+	e.wake(now)
+	var name uint64
+	var paths []netip.AddrPort
+	if peer != "" {
+		name, paths = e.nameOf(peer), slices.Clone(addrs)
+	}
+	for _, addr := range addrs {
+		e.forgetProbes(now)
+		nonce := e.cfg.Rand.Uint64()
+		e.probes[nonce] = probe{now, unmapped(addr), paths}
+		e.probeOrder.push(nonce)
+		b := wire.AppendFixed(wire.AppendFixed(e.begin(kindProbe), nonce), name)
+		e.cfg.Send(unmapped(addr), e.sign(append(b, make([]byte, probePadding)...), 0))
+	}
+}
+
+// forgetProbes drops old probes, and makes room for one more.
+func (e *Endpoint) forgetProbes(now time.Duration) {
+	for e.probeOrder.len() > 0 {
+		p, waiting := e.probes[*e.probeOrder.at(0)]
+		if waiting && now-p.at < probeLife && e.probeOrder.len() < maxProbes {
+			return
+		}
+		delete(e.probes, e.probeOrder.pop())
+	}
+}
+
+// onProbe answers with an offer, and keeps no state.
+func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte) {
+	if packet[0] != version {
+		e.refuse(now, from, packet, causeVersion)
+		return
+	}
+	r := e.verify(packet, 0)
+	nonce, name := r.Fixed(), r.Fixed()
+	r.Take(probePadding)
+	if r.Done() != nil {
+		e.refuse(now, from, packet, causeSecret)
+		return
+	}
+	if name != 0 && name != e.self.name {
+		return
+	}
+	b := e.begin(kindOffer)
+	for _, field := range [...]uint64{nonce, e.self.name, e.self.boot, uint64(now - e.born)} {
+		b = wire.AppendFixed(b, field)
+	}
+	e.cfg.Send(from, e.sign(b, 0))
+}
+
+func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
+	r := e.verify(packet, 0)
+	nonce, peer, age := r.Fixed(), identity{r.Fixed(), r.Fixed()}, time.Duration(r.Fixed())
+	p, asked := e.probes[nonce]
+	if r.Done() != nil || !asked || now-p.at > probeLife {
+		return
+	}
+	delete(e.probes, nonce)
+	switch {
+	case peer == e.self: // a node may be among its own seeds
+	case peer.name == e.self.name:
+		if age+seniority > now-e.born {
+			e.refused(now, p.addr, causeDuplicate)
+		}
+	case !slices.ContainsFunc(e.links, func(l *link) bool { return !l.dropped && l.peer.name == peer.name }):
+		e.greet(now, p, peer, age)
+	}
+}

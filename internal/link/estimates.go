@@ -1,0 +1,86 @@
+package link
+
+import "time"
+
+// leastPeriod is how long the least round trip is remembered: one to two of these.
+const leastPeriod = 30 * time.Second
+
+// roundTrip estimates the current path's round-trip time.
+type roundTrip struct {
+	smooth, spread time.Duration
+	lows           [2]time.Duration // of this period and the last
+	rotateAt       time.Duration
+	trustFrom      time.Duration // packets sent before this give no sample
+}
+
+func newRoundTrip(now, first time.Duration) roundTrip {
+	r := roundTrip{smooth: first, spread: first / 4, trustFrom: now}
+	r.rebase(now, first)
+	return r
+}
+
+// least is the round trip with no queue.
+func (r *roundTrip) least() time.Duration { return min(r.lows[0], r.lows[1]) }
+
+// rebase accepts that the path itself has become longer.
+func (r *roundTrip) rebase(now, least time.Duration) {
+	r.lows, r.rotateAt = [2]time.Duration{least, least}, now+leastPeriod
+}
+
+func (r *roundTrip) add(now, sample time.Duration) {
+	if now >= r.rotateAt {
+		r.lows, r.rotateAt = [2]time.Duration{sample, r.lows[0]}, now+leastPeriod
+	}
+	r.lows[0] = min(r.lows[0], sample)
+	// One pause of the peer must not slow every timer for long.
+	sample = min(sample, 2*r.smooth+20*time.Millisecond)
+	r.spread += ((sample - r.smooth).Abs() - r.spread) / 8
+	r.smooth += (sample - r.smooth) / 8
+}
+
+// ackTimeout is how long a packet's ack may take before the packet is doubted.
+func (r *roundTrip) ackTimeout() time.Duration {
+	return r.smooth + max(3*r.spread, time.Millisecond) + ackDelay(r.smooth)
+}
+
+const (
+	// lossMemory is about how many packets the loss rate looks back over.
+	lossMemory = 512
+	// A longer run of losses than this is an outage, and says nothing of the path's noise.
+	longestBurst = 12
+)
+
+// lossMeter estimates how often, and in what runs, sent packets are lost.
+type lossMeter struct {
+	packets, lost  float64
+	bursts, losses float64 // fade by the burst, so they span far more packets
+	run            int
+}
+
+// add takes the fate of each packet, in the order sent.
+func (m *lossMeter) add(lost bool) {
+	if lost {
+		m.run++
+		return
+	}
+	if m.run > longestBurst {
+		m.run = 0
+	}
+	run := float64(m.run)
+	keep := 1 - (run+1)/lossMemory
+	m.packets, m.lost = m.packets*keep+run+1, m.lost*keep+run
+	if m.lost < 1e-3 {
+		m.lost = 0
+	}
+	if m.run > 0 {
+		m.bursts, m.losses, m.run = m.bursts*31/32+1, m.losses*31/32+run, 0
+	}
+}
+
+func (m *lossMeter) rate() float64 { return m.lost / max(m.packets, 32) }
+
+// persistence is the chance that the packet after a lost one is lost too.
+// Until it has seen some bursts, it leans towards runs of two.
+func (m *lossMeter) persistence() float64 {
+	return max(1-(m.bursts+2)/(m.losses+4), m.rate(), 0.01)
+}

@@ -1,0 +1,131 @@
+package link
+
+import "time"
+
+// maxFlight is the most packets whose fate may be unknown.
+const maxFlight = 1 << 15
+
+type fate uint8
+
+const (
+	flying    fate = iota
+	delivered      // acked
+	missed         // seen to be lost
+	untold         // on another path, or out of the acks' reach: says nothing about this path
+)
+
+// A sent is the record of one packet.
+type sent struct {
+	at      time.Duration
+	symbol  uint64 // 0 if no repair covers it
+	spans   [4]span
+	count   uint8  // of spans, which are resent if the packet is lost
+	size    uint16 // as charged to its lane; 0 if it was not paced
+	backlog bool
+	fate    fate
+}
+
+// flight holds the packets from the oldest of unknown fate to the newest.
+type flight struct {
+	packets   queue[sent]
+	first     uint64 // the number of packets.at(0)
+	lastAcked uint64 // the greatest acked on the current path
+	doubts    int    // tail probes since the last ack
+	doubtedAt time.Duration
+}
+
+func (f *flight) next() uint64 { return f.first + uint64(f.packets.len()) }
+
+// onAck settles the fates that an ack tells of.
+func (l *link) onAck(now time.Duration, a ack) {
+	f := &l.flight
+	progress := false
+	for n := f.first; n <= a.largest; n++ {
+		switch p := f.packets.at(int(n - f.first)); {
+		case p.fate != flying:
+		case a.has(n):
+			l.resolve(now, p, delivered)
+			progress, f.lastAcked = true, max(f.lastAcked, n)
+			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
+				l.rtt.add(now, sample)
+				l.control.sample(now, p.at, sample, &l.rtt)
+			}
+		case n >= a.settled:
+		case a.covers(n):
+			l.resolve(now, p, missed)
+		default:
+			l.resolve(now, p, untold)
+		}
+	}
+	l.sweepFlight()
+	if progress {
+		f.doubts = 0
+	}
+	// Beats can cross, so an ack with no news still counts if the peer heard us lately.
+	if progress || a.largest == f.lastAcked && a.delay < l.quietAfter() {
+		l.heard(now, l.paths.current)
+	}
+}
+
+func (l *link) resolve(now time.Duration, p *sent, fate fate) {
+	p.fate = fate
+	l.control.resolved(now, p)
+	l.encoder.forget(p.symbol)
+	if fate != delivered {
+		l.resend(p)
+	}
+}
+
+// resend queues a packet's data again. The new packet answers for it from now on.
+func (l *link) resend(p *sent) {
+	for _, s := range p.spans[:p.count] {
+		l.out[s.class].lost.push(resend{span: s})
+	}
+	p.count = 0
+}
+
+func (l *link) sweepFlight() {
+	f := &l.flight
+	for ; f.packets.len() > 0 && f.packets.at(0).fate != flying; f.first++ {
+		if p := f.packets.pop(); p.fate != untold {
+			l.loss.add(p.fate == missed)
+		}
+	}
+}
+
+// abandonFlight resends everything that was on its way over a path now left.
+func (l *link) abandonFlight(now time.Duration) {
+	for i := range l.flight.packets.len() {
+		if p := l.flight.packets.at(i); p.fate == flying {
+			l.resolve(now, p, untold)
+		}
+	}
+	l.sweepFlight()
+	l.flight.doubts, l.flight.lastAcked = 0, 0
+}
+
+// doubted returns the oldest packet with data in flight, and when its ack is overdue.
+func (l *link) doubted() (*sent, time.Duration) {
+	f := &l.flight
+	for i := range f.packets.len() {
+		if p := f.packets.at(i); p.fate == flying && p.count > 0 {
+			return p, max(p.at, f.doubtedAt) + l.rtt.ackTimeout()<<min(f.doubts/2, 3)
+		}
+	}
+	return nil, never
+}
+
+// probeTail resends a packet whose ack is overdue. The last packets of a burst
+// leave no hole when they are lost; the resend makes one for all of them.
+func (l *link) probeTail(now time.Duration) {
+	p, at := l.doubted()
+	if now < at {
+		return
+	}
+	l.resend(p)
+	l.control.lane(p.backlog).probing = true
+	l.flight.doubtedAt = now
+	if l.flight.doubts++; l.flight.doubts == 2 {
+		l.suspect(now)
+	}
+}

@@ -1,0 +1,215 @@
+package link
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"atoll/internal/wire"
+)
+
+const (
+	maxGiven, maxPaths = 24, 32
+	// How often a path is pinged: one in doubt, one that answers, and one that never has.
+	eagerPing, steadyPing, rarePing = 100 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	// A path is taken by choice after goodStreak answers in a row, and left
+	// after badStreak misses even while acks come by another way.
+	goodStreak, badStreak = 3, 5
+	// forgetStreak is the misses after which an address that nobody gave is forgotten.
+	forgetStreak = 8
+)
+
+// A path is one address of the peer. It is judged by pings, whose pongs return
+// to the address that they came from, so only a two-way path ever answers.
+type path struct {
+	id    uint64
+	addr  netip.AddrPort
+	given bool
+
+	rtt        time.Duration
+	loss       float64
+	answeredAt time.Duration // 0 if never
+	answers    int           // in a row
+	misses     int           // in a row
+	failures   int           // times that it died in use: each doubles the streak that it needs
+
+	awaited          bool
+	pingedAt, pingAt time.Duration
+
+	observed  netip.AddrPort // this node's address, as the peer sees it on this path
+	observeAt time.Duration
+}
+
+// cost ranks paths. A few pings cannot tell light loss apart, so only heavy loss counts.
+func (p *path) cost() time.Duration {
+	if p.misses >= badStreak {
+		return time.Hour
+	}
+	return p.rtt + seconds(max(p.loss-0.2, 0))
+}
+
+type paths struct {
+	all     []*path
+	current *path
+	movedAt time.Duration
+	lastID  uint64
+	due     time.Duration // the earliest pingAt, or before it
+}
+
+func (ps *paths) at(addr netip.AddrPort) *path {
+	return find(ps.all, func(p *path) bool { return p.addr == addr })
+}
+
+func (ps *paths) add(addr netip.AddrPort) *path {
+	if len(ps.all) == maxPaths {
+		ps.all = without(ps.all, find(ps.all, func(p *path) bool { return !p.given && p != ps.current }))
+	}
+	ps.lastID++
+	p := &path{id: ps.lastID, addr: addr}
+	ps.all, ps.due = append(ps.all, p), 0
+	return p
+}
+
+func (ps *paths) give(addrs []netip.AddrPort) {
+	for _, p := range ps.all {
+		p.given = false
+	}
+	for _, addr := range addrs[:min(len(addrs), maxGiven)] {
+		p := ps.at(unmapped(addr))
+		if p == nil {
+			p = ps.add(unmapped(addr))
+		}
+		p.given = true
+	}
+}
+
+// learn notes the source of an authentic packet. It is only a candidate until it answers.
+func (ps *paths) learn(now time.Duration, from netip.AddrPort) {
+	if from == ps.current.addr {
+		return
+	}
+	if p := ps.at(from); p == nil {
+		ps.add(from)
+	} else if p.answers == 0 && now-p.pingedAt > 2*eagerPing+2*p.rtt {
+		p.pingAt, ps.due = now, 0
+	}
+}
+
+// best is the cheapest path that qualifies, other than the current one.
+func (ps *paths) best(qualifies func(*path) bool) (best *path) {
+	for _, p := range ps.all {
+		if p != ps.current && qualifies(p) && (best == nil || p.cost() < best.cost()) {
+			best = p
+		}
+	}
+	return best
+}
+
+// stepPaths pings each path at its slow pace, and moves to one that is clearly better.
+func (l *link) stepPaths(now time.Duration) time.Duration {
+	ps := &l.paths
+	if now < ps.due {
+		return ps.due
+	}
+	ps.all = slices.DeleteFunc(ps.all, func(p *path) bool { return p.misses >= forgetStreak && !p.given && p != ps.current })
+	better := ps.best(func(p *path) bool { return p.answers >= goodStreak<<min(p.failures, 3) })
+	if better != nil && better.cost()+3*time.Millisecond < ps.current.cost()*3/4 {
+		l.move(now, better)
+	}
+	ps.due = never
+	for _, p := range ps.all {
+		if now >= p.pingAt {
+			l.probePath(now, p)
+		}
+		ps.due = min(ps.due, p.pingAt)
+	}
+	return ps.due
+}
+
+func (l *link) probePath(now time.Duration, p *path) {
+	if p.awaited {
+		p.answers, p.misses = 0, p.misses+1
+		if p.misses <= 2 { // more is an outage
+			p.loss += (1 - p.loss) / 16
+		}
+	}
+	wait := min(eagerPing<<min(p.misses/2, 8), steadyPing)
+	if p.answeredAt == 0 {
+		wait = min(time.Second<<min(p.misses, 8), rarePing)
+	}
+	p.awaited, p.pingedAt, p.pingAt = true, now, l.e.onGrid(now+wait+2*p.rtt)
+	l.ping(now, p)
+}
+
+func (l *link) ping(now time.Duration, p *path) {
+	b := wire.AppendInt(wire.AppendUint(append(l.begin(), framePing), p.id), int64(now))
+	l.emitSignal(now, p.addr, b)
+}
+
+// emitSignal sends a ping or a pong. On the current path it also serves as a beat.
+func (l *link) emitSignal(now time.Duration, to netip.AddrPort, b []byte) {
+	if to == l.paths.current.addr {
+		b = l.appendAck(b, now)
+	}
+	l.emit(now, to, b, sent{})
+}
+
+func (l *link) onPing(now time.Duration, from netip.AddrPort, r *wire.Reader) {
+	id, at := r.Uint(), r.Int()
+	if r.Err() != nil {
+		return
+	}
+	var scratch [18]byte
+	// A zone names an interface of this machine, which means nothing to the peer.
+	source, _ := netip.AddrPortFrom(from.Addr().WithZone(""), from.Port()).AppendBinary(scratch[:0])
+	b := wire.AppendInt(wire.AppendUint(append(l.begin(), framePong), id), at)
+	l.emitSignal(now, from, wire.AppendBytes(b, source))
+}
+
+func (l *link) onPong(now time.Duration, r *wire.Reader) {
+	id, sentAt := r.Uint(), time.Duration(r.Int())
+	var observed netip.AddrPort
+	if observed.UnmarshalBinary(r.Bytes()) != nil || sentAt < 0 || sentAt > now {
+		r.Fail()
+		return
+	}
+	p := find(l.paths.all, func(p *path) bool { return p.id == id })
+	if p == nil {
+		return
+	}
+	// The estimate falls at once and rises slowly, so a path is not left for its own queue.
+	if sample := now - sentAt; p.rtt == 0 || sample < p.rtt {
+		p.rtt = sample
+	} else if sentAt >= l.rtt.trustFrom {
+		p.rtt += (min(sample, 2*p.rtt+20*time.Millisecond) - p.rtt) / 8
+	}
+	p.answeredAt, p.misses = now, 0
+	if p.awaited {
+		p.awaited, p.answers, p.loss = false, p.answers+1, p.loss*15/16
+		p.pingAt = l.e.onGrid(now + steadyPing)
+		if p != l.paths.current && p.answers < goodStreak<<min(p.failures, 3) {
+			p.pingAt = l.e.onGrid(now + eagerPing<<min(p.failures, 3))
+		}
+		l.paths.due = 0
+	}
+	l.watch.echoed = max(l.watch.echoed, sentAt)
+	l.heard(now, p)
+	l.failOver(now)
+	if observed.IsValid() && (observed != p.observed || now >= p.observeAt) {
+		p.observed, p.observeAt = observed, now+steadyPing/2
+		l.e.cfg.Handler.Observed(now, observed)
+	}
+}
+
+// move changes the path in use. The streams and packet numbers go on, so
+// nothing is lost or repeated; all that was measured of the old path is dropped.
+func (l *link) move(now time.Duration, to *path) {
+	l.e.cfg.Log.Info("link moved", "peer", l.peer.id, "from", l.paths.current.addr, "to", to.addr, "rtt", to.rtt)
+	l.abandonFlight(now)
+	l.paths.current, l.paths.movedAt = to, now
+	l.rtt = newRoundTrip(now, to.rtt)
+	l.control = newCongestion(now, &l.rtt)
+	l.arrivals.reorder, l.arrivals.ackAt = to.rtt/4, now
+	l.heard(now, to)
+	l.watch.roundAt += to.rtt // the first acks are a round trip away
+}

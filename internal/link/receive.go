@@ -1,0 +1,146 @@
+package link
+
+import (
+	"net/netip"
+	"time"
+
+	"atoll/internal/wire"
+)
+
+// A sealed packet is a list of frames, each after its type. Fields are varints
+// or length-prefixed bytes.
+const (
+	framePadding byte = iota // ends a rebuilt symbol
+	frameAck                 // largest, delay in microseconds, largest less settled, bitmap
+	frameHurry               // asks for an ack at once
+	framePing                // path, time
+	framePong                // the ping's path and time, the address that it came from
+	frameGoodbye             //
+	frameSymbol              // number, stream frames
+	frameRepair              // first symbol, count, sum
+
+	frameStream byte = 8  // plus the class: offset, data
+	frameHave   byte = 12 // plus the class: the offset up to which the stream is whole
+
+	classMask = byte(classes - 1)
+	// maxSymbolNumber keeps sums of symbol numbers from wrapping.
+	maxSymbolNumber = 1 << 49
+)
+
+// onData opens a packet of a session. The first one confirms a handshake.
+func (e *Endpoint) onData(now time.Duration, from netip.AddrPort, packet []byte) {
+	p, ok := parseData(packet)
+	if !ok {
+		return
+	}
+	if l := e.byIndex[p.index]; l != nil {
+		if !l.arrivals.fresh(p.number) {
+			return
+		}
+		if frames, ok := l.session.open(p, l.arrivals.largest); ok {
+			l.receive(now, from, p.number, frames)
+		}
+	} else if w := e.pendingAt(p.index); w != nil {
+		if frames, ok := w.session.open(p, 0); ok {
+			l := newLink(e, now, w.peer, w.session, from, w.rtt)
+			e.raise(now, l)
+			l.receive(now, from, p.number, frames)
+		}
+	} else if len(packet) >= goneSize {
+		e.sayGone(now, from, p.index)
+	}
+}
+
+// receive acts on a fresh, authentic packet.
+func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, frames []byte) {
+	l.due = 0
+	late := l.arrivals.record(now, number)
+	l.paths.learn(now, from)
+	r := wire.NewReader(frames)
+	data := false
+	for r.Len() > 0 && !l.dropped {
+		switch frame := r.Byte(); {
+		case frame == frameAck:
+			if a := readAck(r); r.Err() == nil && a.largest < l.flight.next() {
+				l.onAck(now, a)
+			} else {
+				r.Fail()
+			}
+		case frame&^classMask == frameHave:
+			if !l.out[frame&classMask].release(r.Uint()) {
+				r.Fail()
+			}
+		case frame == frameHurry:
+			l.arrivals.ackAt = now
+		case frame == framePing:
+			l.onPing(now, from, r)
+			late = 0 // it may have come by another path
+		case frame == framePong:
+			l.onPong(now, r)
+			late = 0
+		case frame == frameGoodbye:
+			l.e.drop(now, l, errGoodbye)
+		default:
+			l.onPayload(now, number, frame, r)
+			data = data || frame != frameRepair
+		}
+	}
+	if r.Err() != nil {
+		l.e.drop(now, l, wire.ErrMalformed)
+		return
+	}
+	l.arrivals.tolerate(now, late, l.rtt.smooth)
+	if data {
+		l.arrivals.owe(now, now+ackDelay(l.rtt.smooth))
+	}
+}
+
+// onPayload takes a stream frame, a symbol or a repair.
+func (l *link) onPayload(now time.Duration, number uint64, frame byte, r *wire.Reader) {
+	if frame != frameSymbol && frame != frameRepair {
+		l.onStream(now, frame, r)
+		return
+	}
+	if l.decoder == nil {
+		l.decoder = new(decoder)
+	}
+	onSymbol := func(symbol []byte) {
+		s := wire.NewReader(symbol)
+		for s.Len() > 0 {
+			frame := s.Byte()
+			if frame == framePadding {
+				break
+			}
+			l.onStream(now, frame, s)
+		}
+		if s.Err() != nil {
+			r.Fail()
+		}
+		l.arrivals.ackAt = min(l.arrivals.ackAt, now+ackDelay(l.rtt.smooth))
+	}
+	first, count := r.Uint(), byte(1)
+	if frame == frameRepair {
+		count = r.Byte()
+	}
+	switch data := r.Bytes(); {
+	case r.Err() != nil || first == 0 || first > maxSymbolNumber || count > repairWindow:
+		r.Fail()
+	case frame == frameRepair:
+		l.decoder.addRepair(repair{number, first, first + uint64(count), data}, onSymbol)
+	default:
+		onSymbol(data)
+		l.decoder.addSymbol(first, data, onSymbol)
+	}
+}
+
+func (l *link) onStream(now time.Duration, frame byte, r *wire.Reader) {
+	class, offset, data := Class(frame&classMask), r.Uint(), r.Bytes()
+	deliver := func(msg []byte) {
+		if !l.dropped { // the handler may have closed the link at the last message
+			l.e.cfg.Handler.Message(now, l.peer.id, class, msg)
+		}
+	}
+	if frame&^classMask != frameStream || r.Err() != nil || !l.in[class].accept(offset, data, deliver) {
+		r.Fail()
+	}
+}

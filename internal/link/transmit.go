@@ -1,0 +1,203 @@
+package link
+
+import (
+	"net/netip"
+	"time"
+
+	"atoll/internal/wire"
+)
+
+const (
+	// frameRoom is where a packet's frames must end.
+	frameRoom = MaxPacket - tagSize
+	// maxSymbol leaves room for a repair of it under the longest header.
+	maxSymbol = frameRoom - (prefixSize + 4 + 7) - repairHeader
+	// streamHeader bounds a stream frame, apart from its data.
+	streamHeader = 1 + 8 + 2
+)
+
+// A link is one session with one peer.
+type link struct {
+	e       *Endpoint
+	peer    peer
+	session *session
+
+	out [classes]outStream
+	in  [classes]inStream
+
+	arrivals arrivals
+	flight   flight
+	rtt      roundTrip
+	loss     lossMeter
+	control  congestion
+	encoder  encoder
+	decoder  *decoder // nil until the peer sends a symbol or a repair
+	paths    paths
+	watch    watch
+
+	sentAt     time.Duration // the last packet on the current path
+	due        time.Duration // the next step; 0 after any event
+	overflowed bool
+	dropped    bool
+}
+
+func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.AddrPort, rtt time.Duration) *link {
+	l := &link{
+		e: e, peer: peer, session: s, sentAt: now,
+		arrivals: arrivals{ackAt: never, reorder: rtt / 4},
+		flight:   flight{first: 1},
+		rtt:      newRoundTrip(now, rtt),
+		encoder:  encoder{first: 1, end: 1},
+		watch:    watch{confirmedAt: now},
+	}
+	l.control = newCongestion(now, &l.rtt)
+	l.paths.current = l.paths.add(addr)
+	l.paths.current.rtt = rtt
+	// The peer's link comes up with the first packet to arrive, so insist on an answer.
+	l.watch.roundAt = now + l.rtt.ackTimeout()
+	return l
+}
+
+// step sends all that is due, and returns when it should next run.
+func (l *link) step(now time.Duration) time.Duration {
+	if l.overflowed {
+		return now
+	}
+	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now))
+	l.probeTail(now)
+	next = min(next, l.drain(now, false), l.drain(now, true))
+	if now >= l.beatAt() {
+		// Now and then every floor is told, in case the acks that told it were all lost.
+		for class := range l.in {
+			l.in[class].reports = max(l.in[class].reports, 1)
+		}
+		l.arrivals.ackAt = now
+	}
+	if now >= l.arrivals.ackAt {
+		b := l.appendAck(l.begin(), now)
+		if l.repairRides(now, frameRoom-len(b)) {
+			b = l.appendRepair(b, now)
+		}
+		l.emit(now, l.paths.current.addr, b, sent{})
+	}
+	_, overdue := l.doubted()
+	return min(next, overdue, l.arrivals.ackAt, l.beatAt())
+}
+
+// classesOf gives the classes that travel in a lane, from first up to end.
+func classesOf(backlog bool) (first, end Class) {
+	if backlog {
+		return Backlog, classes
+	}
+	return Control, Backlog
+}
+
+// drain sends what a lane has and may send, and returns when it can send more.
+func (l *link) drain(now time.Duration, backlog bool) time.Duration {
+	lane := l.control.lane(backlog)
+	for l.flight.packets.len() < maxFlight {
+		dataAt, repairAt := never, never
+		for class, end := classesOf(backlog); class < end; class++ {
+			dataAt = min(dataAt, l.out[class].readyAt())
+		}
+		if !backlog {
+			repairAt = l.repairDue(now)
+		}
+		if at := min(dataAt, repairAt); at > now {
+			lane.probing = false
+			return at
+		}
+		if at := lane.openAt(now); at > now {
+			return at
+		}
+		if repairAt <= now && !lane.probing {
+			b := l.appendRepair(l.begin(), now)
+			l.emit(now, l.paths.current.addr, b, sent{size: uint16(len(b) + tagSize)})
+		} else {
+			l.sendData(now, backlog)
+		}
+	}
+	return never
+}
+
+// sendData sends one packet of a lane's streams, with whatever else can ride along.
+func (l *link) sendData(now time.Duration, backlog bool) {
+	b := l.begin()
+	if l.control.lane(backlog).probing {
+		b = append(b, frameHurry)
+	}
+	if l.arrivals.rides > 0 {
+		b = l.appendAck(b, now)
+	}
+	p := sent{backlog: backlog}
+	// A symbol's header is no longer than a repair's.
+	room := frameRoom - len(b) - repairHeader
+	frames := l.fill(now, &p, min(room, maxSymbol))
+	if !backlog {
+		if l.repairRides(now, room-len(frames)) {
+			b = l.appendRepair(b, now)
+		}
+		if p.symbol = l.protect(now, frames); p.symbol != 0 {
+			b = wire.AppendUint(wire.AppendUint(append(b, frameSymbol), p.symbol), uint64(len(frames)))
+		}
+	}
+	b = append(b, frames...)
+	p.size = uint16(len(b) + tagSize)
+	l.emit(now, l.paths.current.addr, b, p)
+}
+
+// fill makes up to room bytes of stream frames, most urgent class first, and notes them in p.
+func (l *link) fill(now time.Duration, p *sent, room int) []byte {
+	b := l.e.body[:0]
+	twice := !p.backlog && !l.crowded()
+	for class, end := classesOf(p.backlog); class < end && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
+		s, echo := l.out[class].next(now, class, room-len(b)-streamHeader, twice)
+		if s.length == 0 {
+			class++
+			continue
+		}
+		b = wire.AppendUint(wire.AppendUint(append(b, frameStream+byte(class)), s.offset), uint64(s.length))
+		b = l.out[class].appendSpan(b, s)
+		if !echo {
+			p.spans[p.count] = s
+			p.count++
+		}
+	}
+	return b
+}
+
+// appendAck tells the peer which packets came, and how far each busy stream is whole.
+func (l *link) appendAck(b []byte, now time.Duration) []byte {
+	for class := range l.in {
+		if in := &l.in[class]; in.reports > 0 && in.have > 0 {
+			in.reports--
+			b = wire.AppendUint(append(b, frameHave+byte(class)), in.have)
+		}
+	}
+	return l.arrivals.appendAck(append(b, frameAck), now)
+}
+
+func (l *link) begin() []byte { return l.session.appendHeader(l.e.begin(kindData), l.flight.next()) }
+
+// emit records, seals and sends the packet that begin started.
+func (l *link) emit(now time.Duration, to netip.AddrPort, packet []byte, p sent) {
+	p.at = now
+	if to == l.paths.current.addr {
+		l.sentAt = now
+	} else {
+		p.fate = untold
+	}
+	if p.size > 0 {
+		l.control.lane(p.backlog).charge(int(p.size))
+	}
+	packet = l.session.seal(packet, l.flight.next())
+	l.flight.packets.push(p)
+	l.e.cfg.Send(to, packet)
+}
+
+// sayGoodbye needs no ack: a peer that misses it is told that the session is gone.
+func (l *link) sayGoodbye(now time.Duration) {
+	for range 2 {
+		l.emit(now, l.paths.current.addr, append(l.begin(), frameGoodbye), sent{})
+	}
+}

@@ -1,0 +1,177 @@
+package link
+
+import (
+	"math"
+	"time"
+)
+
+// Failure detection. Each end sends something at every beat. When its packets
+// stop being acked, it searches: rounds of pings, more in each round, on every
+// path. So an idle link is cheap, yet dozens of packets must be lost in a row
+// before it drops.
+const (
+	fastBeat, slowBeat = 100 * time.Millisecond, 500 * time.Millisecond
+	searchTime         = 160 * time.Millisecond
+	searchRounds       = 16
+	// failOverRounds must go unanswered before the current path is left.
+	failOverRounds = 8
+	// farTimeout outlasts a 200 ms gap between transports, with time to try the new one.
+	farTimeout = 550 * time.Millisecond
+	// falseDrop is the accepted chance that a burst of loss swallows a whole search.
+	falseDrop = 1e-12
+	// A silence that the link survived lengthens its timeout for scareMemory.
+	scareMemory = 20 * time.Second
+)
+
+type watch struct {
+	far         bool
+	confirmedAt time.Duration // the last proof that some path works both ways
+	rounds      int           // of the search; 0 if there is none
+	roundAt     time.Duration // the next round
+	searchAt    time.Duration // when the search began
+	verdictAt   time.Duration // when the last needed round has had time to be answered
+
+	scare, scareAt time.Duration // the longest recent silence, and when it ended
+
+	echoed     time.Duration // when the newest answered ping was sent
+	rival      uint64        // the boot of another process with the peer's ID
+	rivalSince time.Duration // 0 if there is none
+}
+
+func (l *link) beat() time.Duration { return min(max(l.rtt.least()/2, fastBeat), slowBeat) }
+
+func (l *link) beatAt() time.Duration { return l.e.onGrid(l.sentAt + l.beat()) }
+
+// quietAfter is the longest gap between acks on a path that loses nothing.
+func (l *link) quietAfter() time.Duration { return l.beat()*9/8 + 2*l.rtt.spread }
+
+// searchSpan is the time over which the needed rounds are spread.
+func (l *link) searchSpan() time.Duration {
+	bursty := l.loss.rate() / (1 - l.loss.persistence())
+	return time.Duration(float64(searchTime)*(1+min(2*bursty, 1))) + l.rtt.smooth
+}
+
+func (l *link) answerTime() time.Duration { return l.rtt.smooth + 2*l.rtt.spread }
+
+// timeout is the silence after which the link drops.
+func (l *link) timeout() time.Duration {
+	t := l.quietAfter() + l.searchSpan() + l.answerTime()
+	if t < farTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil) {
+		t = farTimeout
+	}
+	return min(max(t, l.watch.scare*3/2), 2*t)
+}
+
+// heard notes proof that a path works both ways.
+func (l *link) heard(now time.Duration, p *path) {
+	w := &l.watch
+	if silence := now - w.confirmedAt; silence > w.scare || now-w.scareAt > scareMemory {
+		w.scare, w.scareAt = silence, now
+	}
+	w.confirmedAt = now
+	if p == l.paths.current {
+		w.rounds, w.roundAt = 0, now+l.quietAfter()
+	}
+}
+
+// suspect starts a search early.
+func (l *link) suspect(now time.Duration) {
+	if l.watch.rounds == 0 {
+		l.watch.roundAt = now
+	}
+}
+
+// excuse discounts a gap in which this node was not listening. The search that
+// follows also finds out at once whether the peer has given up.
+func (l *link) excuse(now, gap time.Duration) {
+	w := &l.watch
+	w.confirmedAt, w.verdictAt = min(w.confirmedAt+gap, now), w.verdictAt+gap
+	l.rtt.trustFrom, l.flight.doubtedAt = now, now
+	if gap > l.beat() {
+		w.rounds, w.roundAt = 0, now
+	}
+	l.due = 0
+}
+
+// deadline is when the link drops. However late, the search must be complete.
+func (l *link) deadline() time.Duration {
+	if l.watch.rounds < searchRounds {
+		return never
+	}
+	return max(l.watch.confirmedAt+l.timeout(), l.watch.verdictAt)
+}
+
+func (l *link) silent(now time.Duration) bool { return now >= l.deadline() }
+
+func (l *link) stepWatch(now time.Duration) time.Duration {
+	if now >= l.watch.roundAt {
+		l.search(now)
+		l.failOver(now)
+	}
+	return min(l.watch.roundAt, l.deadline())
+}
+
+// search sends one round of pings. Most searches follow one lost beat and end
+// with the first round, so the other paths join in only later.
+func (l *link) search(now time.Duration) {
+	w := &l.watch
+	if w.rounds == 0 {
+		w.searchAt = now
+	}
+	// The rounds of a search add up to about the pings needed for falseDrop.
+	needed := min(math.Log(falseDrop)/math.Log(max(l.loss.persistence(), 0.5)+l.loss.rate()/4), 128)
+	current, others := 1+int(needed)*w.rounds/(searchRounds*searchRounds/2+searchRounds), 0
+	gap := l.searchSpan() / searchRounds
+	switch {
+	case w.rounds >= searchRounds:
+		current, others, gap = 2, 2, 2*gap
+	case w.rounds >= 2 && w.rounds%2 == 0:
+		others = 1
+	}
+	for _, p := range l.paths.all {
+		copies := others
+		if p == l.paths.current {
+			copies = current
+		}
+		for range copies {
+			l.ping(now, p)
+		}
+	}
+	if w.rounds++; w.rounds == searchRounds {
+		w.verdictAt = now + l.answerTime()
+	}
+	w.roundAt = now + gap
+}
+
+// failOver leaves a path that has stayed quiet for one that answered the search.
+func (l *link) failOver(now time.Duration) {
+	w, ps := &l.watch, &l.paths
+	if w.rounds < failOverRounds || now-w.searchAt < l.searchSpan()*failOverRounds/searchRounds+l.answerTime() {
+		return
+	}
+	to := ps.best(func(p *path) bool { return p.answeredAt > w.searchAt })
+	if to == nil {
+		return
+	}
+	old := ps.current
+	if old.failures++; now-ps.movedAt > time.Minute {
+		old.failures = 1
+	}
+	old.answers, old.pingAt, ps.due = 0, now, 0
+	l.move(now, to)
+}
+
+// outlives reports whether the peer has answered since a rival process with its
+// ID first called. If not, it asks the peer.
+func (l *link) outlives(now time.Duration, rival uint64) bool {
+	w := &l.watch
+	if w.rivalSince == 0 || w.rival != rival {
+		w.rival, w.rivalSince = rival, now
+	} else if w.echoed >= w.rivalSince {
+		w.rivalSince = 0
+		return true
+	}
+	l.ping(now, l.paths.current)
+	l.due = 0
+	return false
+}

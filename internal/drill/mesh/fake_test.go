@@ -73,7 +73,7 @@ func fakeServe(flag func(string) string) {
 		conn.Read(make([]byte, 100))
 		status, _ := os.ReadFile(filepath.Join(dir, "..", "status"))
 		host, standby, _ := strings.Cut(string(status), " ")
-		fmt.Fprintf(conn, "*6\r\n$7\r\nmembers\r\n:2\r\n$4\r\nhost\r\n$%d\r\n%s\r\n$7\r\nstandby\r\n$%d\r\n%s\r\n",
+		fmt.Fprintf(conn, "*6\r\n$7\r\nmembers\r\n:3\r\n$4\r\nhost\r\n$%d\r\n%s\r\n$7\r\nstandby\r\n$%d\r\n%s\r\n",
 			len(host), host, len(standby), standby)
 		conn.Close()
 	}

@@ -143,6 +143,11 @@ func TestRolesResolveWithinTheTrueIsland(t *testing.T) {
 	r := up(t, Options{Dir: t.TempDir()})
 	r.expect("{do: kill, node: last}", "error: node is last")
 	r.say("c-1 c-0", "a-0", "a-1", "b-0", "c-0", "c-1", "c-2")
+	asked := time.Now()
+	r.expect("{do: readdress, node: standby}", "node: c-0")
+	if time.Since(asked) < electionPatience/4 {
+		t.Error("did not wait for a host that sees three members of six")
+	}
 	r.do("{do: split, sides: [[c], [rest]]}")
 	r.expect("{do: readdress, node: host}", "node: c-1") // equal sizes: the top node's island
 	r.expect("{do: kill, node: host@a}", "error: cannot tell which node is host@a")
@@ -165,7 +170,7 @@ func TestRolesResolveWithinTheTrueIsland(t *testing.T) {
 func TestPausesAndGapsEndByThemselves(t *testing.T) {
 	r := up(t, Options{Dir: t.TempDir()})
 	r.say("a-1 a-0", "b-0")
-	answers := func() bool { return askStatus(r.nodes[2].RESP).host != "" }
+	answers := func() bool { _, members := askStatus(r.nodes[2].RESP); return members > 0 }
 	r.do("{do: pause, node: b-0, for: 50ms}")
 	eventually(t, "the pause's end", func() bool { return len(r.Changes()) == 3 && answers() })
 

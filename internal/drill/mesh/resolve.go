@@ -64,10 +64,12 @@ func (m *Mesh) resolve(events []scenario.Event) ([]scenario.Event, string, error
 type leaders struct{ host, standby string }
 
 func (m *Mesh) awaitLeaders(site string) (leaders, error) {
-	deadline := time.Now().Add(electionPatience)
-	for {
-		found, err := m.askLeaders(m.island(site))
-		if err == nil || time.Now().After(deadline) {
+	for began := time.Now(); ; {
+		island := m.island(site)
+		found, members, err := m.askLeaders(island)
+		// A host that misses part of its island is about to merge, and may give way.
+		settled := members >= len(island) || time.Since(began) > electionPatience/4
+		if err == nil && settled || time.Since(began) > electionPatience {
 			return found, err
 		}
 		select {
@@ -106,39 +108,41 @@ func (m *Mesh) island(site string) []int {
 
 // askLeaders believes an island's top nodes if they agree with each other and
 // with the host that they name, and name nodes that are truly in the island.
-func (m *Mesh) askLeaders(island []int) (leaders, error) {
+// It also gives the size of that host's view.
+func (m *Mesh) askLeaders(island []int) (leaders, int, error) {
 	const witnesses = 5
 	if len(island) < 2 {
-		return leaders{}, errors.New("fewer than two nodes run in that island")
+		return leaders{}, 0, errors.New("fewer than two nodes run in that island")
 	}
 	var answers []leaders
 	for _, node := range island {
-		if answer := askStatus(m.nodes[node].RESP); answer.host != "" {
+		if answer, _ := askStatus(m.nodes[node].RESP); answer.host != "" {
 			if answers = append(answers, answer); len(answers) == witnesses {
 				break
 			}
 		}
 	}
 	if len(answers) == 0 {
-		return leaders{}, errors.New("no node of that island names a host")
+		return leaders{}, 0, errors.New("no node of that island names a host")
 	}
 	named := answers[0]
 	host := m.scenario.NodeIndex(named.host)
 	if !slices.Contains(island, host) || !slices.Contains(island, m.scenario.NodeIndex(named.standby)) {
-		return leaders{}, fmt.Errorf("its nodes name host %q and standby %q, which are not both in that island", named.host, named.standby)
+		return leaders{}, 0, fmt.Errorf("its nodes name host %q and standby %q, which are not both in that island", named.host, named.standby)
 	}
-	if len(slices.Compact(append(answers, askStatus(m.nodes[host].RESP)))) > 1 {
-		return leaders{}, errors.New("the nodes of that island disagree")
+	own, members := askStatus(m.nodes[host].RESP)
+	if len(slices.Compact(append(answers, own))) > 1 {
+		return leaders{}, 0, errors.New("the nodes of that island disagree")
 	}
-	return named, nil
+	return named, members, nil
 }
 
 // askStatus reads ATOLL.STATUS in RESP2. A node that does not answer names no one.
-func askStatus(addr string) leaders {
+func askStatus(addr string) (named leaders, members int) {
 	const timeout = 500 * time.Millisecond
 	conn, err := net.DialTimeout("tcp", addr, timeout)
 	if err != nil {
-		return leaders{}
+		return leaders{}, 0
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(timeout))
@@ -159,5 +163,6 @@ func askStatus(addr string) leaders {
 		name := next()
 		status[name] = next()
 	}
-	return leaders{host: status["host"], standby: status["standby"]}
+	members, _ = strconv.Atoi(strings.TrimPrefix(status["members"], ":"))
+	return leaders{host: status["host"], standby: status["standby"]}, members
 }

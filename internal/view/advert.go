@@ -27,7 +27,7 @@ const (
 
 	maxName      = 255
 	maxAddresses = 32
-	maxSeq       = 1 << 62 // leaves room to number past any advert
+	maxSeq       = 1 << 62
 	costUnit     = time.Millisecond
 	maxCost      = time.Minute
 	maxAge       = 1 << 62

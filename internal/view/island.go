@@ -28,7 +28,7 @@ func (m *Mesh) accept(now time.Duration, from *neighbour, data []byte) error {
 			if boot != held.Boot {
 				// The sender's may be from a later boot that has to number past this one.
 				m.sendAdverts(from, kindAdverts, []*Advert{held})
-			} else if !n.member {
+			} else if !n.member && seq == held.Seq {
 				n.from, n.strayedAt = from, now
 			}
 			if n != m.self || boot == held.Boot {

@@ -56,8 +56,11 @@ func (o *ownAdvert) hurry() {
 func (o *ownAdvert) changedUrgently() { o.issueAt = longAgo }
 
 func (o *ownAdvert) numberPast(seq uint64) {
-	o.next.Seq = max(o.next.Seq, seq)
-	o.changedUrgently()
+	// No honest count gets so high, and following it would leave no room to go on.
+	if seq < maxSeq/2 {
+		o.next.Seq = max(o.next.Seq, seq)
+		o.changedUrgently()
+	}
 }
 
 func (m *Mesh) issue(now time.Duration) {

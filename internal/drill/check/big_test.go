@@ -12,6 +12,7 @@ import (
 var (
 	bigOps  = flag.Int("ops", 70_000_000, "operations in BenchmarkBigRun")
 	bigKeys = flag.Int("keys", 2_000_000, "keys in BenchmarkBigRun")
+	flatten = flag.Float64("flatten", 40, "Zipf offset: 40 gives the hottest key 0.25% of a big run, and 1 gives it 7%")
 )
 
 // bigMesh makes a long right history quickly: each island is one copy, and
@@ -32,7 +33,7 @@ type bigState struct {
 func makeBigRun(ops, keys, nodes int) *Run {
 	const length = 210 * time.Second
 	rng := rand.New(rand.NewPCG(1, 2))
-	zipf := rand.NewZipf(rng, 1.01, 1, uint64(keys-1))
+	zipf := rand.NewZipf(rng, 1.01, *flatten, uint64(keys-1))
 	m := &bigMesh{islands: make([]int, nodes), history: map[uint32][]Value{}, epoch: "0"}
 	for key := range uint32(keys) {
 		m.run.Keys = append(m.run.Keys, Key{Counter: key%4 == 1, Preloaded: true})

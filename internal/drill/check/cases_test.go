@@ -200,6 +200,11 @@ var cases = []struct {
 		s.each(set(10, a, 2), get(20.5, d, pick(wrong, 2, Preload)))
 		s.end(2, 0)
 	}},
+	{"a node restarts at once with an empty disk, and serves", Fresh, func(s *story, wrong bool) {
+		s.Starts = []Start{{at(20), d, true}}
+		s.each(set(10, a, 2), get(13, a, 2), get(13, b, 2), get(13, c, 2), get(20.5, d, pick(wrong, 2, Preload)))
+		s.end(2, 0)
+	}},
 	{"a frozen node wakes and serves", Fresh, func(s *story, wrong bool) {
 		s.islands(10, 0, 0, 0, -1)
 		s.islands(14, 0, 0, 0, 0)
@@ -208,6 +213,11 @@ var cases = []struct {
 	}},
 	{"a lone node reads", LoneRefuses, func(s *story, wrong bool) {
 		s.islands(1, 0, 0, 0, 1)
+		s.each(get(pick(wrong, 2.9, 3.2), d, Preload))
+		s.end(Preload, 0)
+	}},
+	{"a node is alone from the first change", LoneRefuses, func(s *story, wrong bool) {
+		s.Changes = []Change{{at(1), []int{0, 0, 0, 1}}}
 		s.each(get(pick(wrong, 2.9, 3.2), d, Preload))
 		s.end(Preload, 0)
 	}},

@@ -20,8 +20,8 @@ type Run struct {
 	Sessions []*Session
 	Dumps    []Dump // one for each node that runs at the end
 
-	// Changes are the true islands over time, oldest first. The first holds
-	// from the beginning, when its nodes already serve the preloaded keys.
+	// Changes are the true islands over time, oldest first. Before the first,
+	// all nodes are one settled island that serves the preloaded keys.
 	// Faults that join or split nothing (swap, readdress, clock) are left out.
 	Changes []Change
 	// Starts lists every restart. A node that leaves -1 without one was paused.

@@ -60,7 +60,7 @@ func (a *audit) checkAlone(found *findings, op *Op, session uint32, alone []Span
 		found.constrain(LoneRefuses)
 		if answered(op) {
 			found.report(LoneRefuses, op.End, int(op.Key), func() string {
-				return fmt.Sprintf("%s, though that node was alone from %s", a.describe(op, session), seconds(max(s.From, a.Changes[0].At)))
+				return fmt.Sprintf("%s, though that node was alone from %s", a.describe(op, session), seconds(s.From))
 			})
 		}
 	}

@@ -129,7 +129,7 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		"no islands":        func(s *story) { s.Changes = nil },
 		"a short change":    func(s *story) { s.islands(1, 0, 0) },
 		"changes unordered": func(s *story) { s.splitFor(5, 3) },
-		"a start while up":  func(s *story) { s.Starts = []Start{{at(5), a, false}} },
+		"a stranger starts": func(s *story) { s.Starts = []Start{{at(5), 9, false}} },
 		"unknown node":      func(s *story) { s.each(get(1, 9, Preload)) },
 		"unknown key":       func(s *story) { s.Dumps[0].Entries[0].Key = 9 },
 		"a reserved ID":     func(s *story) { s.each(set(1, a, Preload)) },

@@ -53,14 +53,14 @@ type place struct {
 }
 
 func newTimeline(run *Run) (*timeline, error) {
-	t := &timeline{clockUntil: never}
-	if err := t.cutEras(run); err != nil {
+	changes, err := completeChanges(run)
+	if err != nil {
 		return nil, err
 	}
+	t := &timeline{clockUntil: never}
+	t.cutEras(run, changes)
 	for _, s := range run.Starts {
-		if s.Node < 0 || s.Node >= len(run.Nodes) || !t.noteStart(s) {
-			return nil, fmt.Errorf("no change shows node %d down before its start at %s", s.Node, seconds(s.At))
-		}
+		t.noteStart(s)
 	}
 	for e := range t.eras {
 		t.traceIslands(e)
@@ -69,10 +69,37 @@ func newTimeline(run *Run) (*timeline, error) {
 	return t, nil
 }
 
-func (t *timeline) cutEras(run *Run) error {
+// completeChanges adds what a record leaves unsaid: that all nodes were together
+// while they loaded the keys, and that a node is down just before it starts.
+func completeChanges(run *Run) ([]Change, error) {
 	if len(run.Changes) == 0 {
-		return errors.New("the run has no islands")
+		return nil, errors.New("the run has no islands")
 	}
+	changes := append([]Change{{always, make([]int, len(run.Nodes))}}, run.Changes...)
+	for i, c := range run.Changes {
+		if len(c.Islands) != len(run.Nodes) || c.At < changes[i].At {
+			return nil, fmt.Errorf("change %d is out of order, or does not list every node", i)
+		}
+	}
+	after := func(at time.Duration) int {
+		return sort.Search(len(changes), func(i int) bool { return changes[i].At > at })
+	}
+	for _, s := range run.Starts {
+		if s.Node < 0 || s.Node >= len(run.Nodes) {
+			return nil, fmt.Errorf("unknown node %d starts", s.Node)
+		}
+		next := after(s.At)
+		if !slices.ContainsFunc(changes[after(s.At-blur)-1:next], func(c Change) bool { return c.Islands[s.Node] < 0 }) {
+			up := changes[next-1].Islands
+			down := slices.Clone(up)
+			down[s.Node] = -1
+			changes = slices.Insert(changes, next, Change{s.At, down}, Change{s.At, up})
+		}
+	}
+	return changes, nil
+}
+
+func (t *timeline) cutEras(run *Run, changes []Change) {
 	var cuts []time.Duration
 	for _, s := range run.Turmoil {
 		cuts = append(cuts, s.From, s.To)
@@ -85,25 +112,18 @@ func (t *timeline) cutEras(run *Run) error {
 		turmoil := slices.ContainsFunc(run.Turmoil, func(s Span) bool { return s.From <= from && from < s.To })
 		t.eras = append(t.eras, era{from: from, to: never, turmoil: turmoil, places: placesOf(islands)})
 	}
-	for i, c := range run.Changes {
-		from, to := c.At, never
-		if i == 0 {
-			from = always
+	for i, c := range changes {
+		to := never
+		if i+1 < len(changes) {
+			to = changes[i+1].At
 		}
-		if i+1 < len(run.Changes) {
-			to = run.Changes[i+1].At
-		}
-		if len(c.Islands) != len(run.Nodes) || to < from {
-			return fmt.Errorf("change %d is out of order, or does not list every node", i)
-		}
-		add(from, c.Islands)
+		add(c.At, c.Islands)
 		for ; len(cuts) > 0 && cuts[0] < to; cuts = cuts[1:] {
 			if cuts[0] > t.eras[len(t.eras)-1].from {
 				add(cuts[0], c.Islands)
 			}
 		}
 	}
-	return nil
 }
 
 func placesOf(islands []int) []place {
@@ -126,20 +146,17 @@ func placesOf(islands []int) []place {
 
 // noteStart ties a start to the era in which its node comes back, which may be
 // recorded a little before or after it.
-func (t *timeline) noteStart(s Start) bool {
+func (t *timeline) noteStart(s Start) {
 	down := func(e int) bool { return t.eras[e].places[s.Node].island == none }
 	e := t.eraAt(s.At)
 	for e < len(t.eras) && down(e) {
 		e++
 	}
 	if e == len(t.eras) {
-		return true // it never came up
+		return // it never came up
 	}
-	for e > 0 && !down(e-1) {
+	for !down(e - 1) {
 		e--
-	}
-	if e == 0 || t.eras[e].from < s.At-time.Second {
-		return false
 	}
 	t.eras[e].places[s.Node].started = true
 	for k := e - 1; k >= 0 && down(k); k-- {
@@ -148,7 +165,6 @@ func (t *timeline) noteStart(s Start) bool {
 	for k := e; s.DiskLost && k < len(t.eras); k++ {
 		t.eras[k].places[s.Node].life++
 	}
-	return true
 }
 
 // noteAnswer records that a node was serving.

@@ -32,9 +32,9 @@ func (f *Feed) Step(now time.Duration, incoming frontier.Frontier) (gaps []Gap) 
 	}
 	f.changed, f.checkAt = false, now+checkEvery
 	f.recent.expire(now)
-	accepted := f.Replica.Accepted()
-	offers := accepted.Union(incoming)
-	expected := accepted
+	// Not all that is accepted: a host's batch is no one else's until its sync ends.
+	offers := f.Replica.Held().Union(f.recent.covers).Union(incoming)
+	expected := f.Replica.Accepted()
 	for _, e := range f.edges {
 		f.checkLag(now, e)
 		f.offer(now, e, offers)

@@ -60,11 +60,11 @@ func (m *Merger) arriving(p *parcel) bool {
 	return slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.parcel == p && !f.ended })
 }
 
-// Incoming is what the parcels on their way here will give.
+// Incoming is what the parcels on their way here, or to the store, will give.
 func (m *Merger) Incoming() frontier.Frontier {
 	var gives frontier.Frontier
 	for _, p := range m.shelf {
-		if p.unapplied && (p.whole() || m.arriving(p)) {
+		if m.arriving(p) || p.whole() && (p.unapplied || m.Replica.Accepted().Covers(p.Gives)) {
 			gives = gives.Union(p.Gives)
 		}
 	}

@@ -66,7 +66,8 @@ func (c *conn) board(k *call, ops []record.Op) {
 		c.launch()
 	}
 	if c.filling == nil {
-		c.filling = &flight{request: order.Request{Deadline: deadline}}
+		room := min(requestOps, len(c.queue)-c.passed) // the calls that may yet join it
+		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Deadline: deadline}}
 	}
 	f := c.filling
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)

@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Rates are in bytes a second.
 const (
@@ -9,7 +12,6 @@ const (
 	// startFlight caps the first round trip's worth of that on a long path.
 	startFlight = 150 * time.Millisecond
 	minRate     = 64 << 10
-	maxRate     = 1 << 30
 	minWindow   = 2 * MaxPacket
 	// liveQueue is the standing queue at which live traffic slows down.
 	liveQueue = 40 * time.Millisecond
@@ -18,6 +20,8 @@ const (
 	paceQuantum  = time.Millisecond
 	meterPeriod  = 50 * time.Millisecond
 	drainPeriod  = 4 * time.Second
+	// For waryPeriod after a cut, the live rate stays near the delivery rate.
+	waryPeriod = 5 * time.Second
 )
 
 // A lane paces one kind of traffic and bounds how much of it is in flight.
@@ -78,8 +82,9 @@ type congestion struct {
 
 	cuts       int           // rounds in a row that slowed the live lane
 	firstQueue time.Duration // the queue in the first of those
+	waryUntil  time.Duration
 	window     float64       // backlog's, apart from drains
-	squeezedAt time.Duration // since when backlog has been at its least; 0 if it is not
+	squeezedAt time.Duration // since when backlog has been held at its least window
 	drainAt    time.Duration
 }
 
@@ -88,12 +93,15 @@ func newCongestion(now time.Duration, rtt *roundTrip) congestion {
 	c := congestion{
 		live:    lane{rate: start, burst: 5 * time.Millisecond, tokens: start, filledAt: now, calm: 4},
 		backlog: lane{burst: 2 * time.Millisecond, filledAt: now, calm: 8},
-		start:   start, began: now, meterAt: now, drainAt: now + drainPeriod,
-		window: max(4*MaxPacket, 2*minRate*rtt.smooth.Seconds()),
+		start:   start, began: now, squeezedAt: now, meterAt: now, drainAt: now + drainPeriod,
+		window: startWindow(rtt),
 	}
 	c.apply(rtt, 1)
 	return c
 }
+
+// startWindow is the window of a backlog transfer that has only begun.
+func startWindow(rtt *roundTrip) float64 { return max(4*MaxPacket, 2*minRate*rtt.least().Seconds()) }
 
 func (c *congestion) lane(backlog bool) *lane {
 	if backlog {
@@ -138,9 +146,11 @@ func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
 	if c.samples < 4 || now-c.firstSample < min(max(rtt.smooth/2, 10*time.Millisecond), 150*time.Millisecond) {
 		return
 	}
-	// The least of a few samples still holds some jitter, and a slow link's time to send a packet.
-	noise := min(rtt.spread, rtt.least()/4) + rtt.least()/32 + min(seconds(2*MaxPacket/max(c.delivery(), 1)), 8*time.Millisecond)
-	queue := max(c.least-rtt.least(), 0)
+	// The least of a few samples still holds some jitter.
+	jitter := min(seconds(3*rtt.spread.Seconds()/math.Sqrt(float64(c.samples))), rtt.least()/4)
+	queue := max(c.least-rtt.least()-jitter, 0)
+	// A long path cannot be steered as finely, and a slow one takes time to send a packet.
+	noise := rtt.least()/24 + min(seconds(2*MaxPacket/max(c.delivery(), 1)), 8*time.Millisecond)
 	c.steerLive(now, queue, noise, rtt)
 	c.steerBacklog(now, queue, backlogQueue+noise, rtt)
 	share := 1.0
@@ -158,11 +168,11 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	n := &c.live
 	if queue > liveQueue+noise || c.swamped() {
 		// A light sender's delivery rate says little, so without heavy loss the rate at most halves.
-		rate := 0.85 * min(n.rate, c.delivery())
+		rate := min(n.rate, 0.85*c.delivery())
 		if 4*c.lost <= c.acked {
 			rate = max(rate, n.rate/2)
 		}
-		n.rate, n.calm = max(rate, minRate), 0
+		n.rate, n.calm, c.waryUntil = max(rate, minRate), 0, now+waryPeriod+16*rtt.least()
 		if c.cuts++; c.cuts == 1 {
 			c.firstQueue = queue
 		} else if c.cuts%5 == 0 && queue > c.firstQueue*7/8 && 4*c.lost <= c.acked {
@@ -171,22 +181,27 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 		return
 	}
 	c.cuts = 0
-	round := now - c.began
+	round, ceiling := now-c.began, max(2*c.start, 1.5*c.delivery())
+	if now < c.waryUntil {
+		ceiling = 1.25 * c.delivery()
+	}
 	switch {
 	case queue > liveQueue/3+noise:
 		n.calm = 0
 	case !n.limited:
 		n.rate = max(n.rate, min(n.rate*(1+round.Seconds()/2), c.start))
-	case n.rate < max(4*c.start, 2*c.delivery()):
-		n.rate = min(n.rate*(1+gain(10*time.Millisecond, round, n.calm)), maxRate)
+	case n.rate < ceiling:
+		n.rate = min(n.rate*(1+gain(5*time.Millisecond, round, n.calm)), ceiling)
 		n.calm++
 	}
 }
 
 // gain is the growth that would add about step to a full path's queue in one
-// round. It doubles with each round that finds the path not yet full.
+// round. It doubles with each round that finds the path not yet full, up to
+// about 25 ms of queue, since the news that it is full comes two rounds late.
 func gain(step, round time.Duration, calm int) float64 {
-	return min(step.Seconds()/round.Seconds()*float64(int(1)<<min(calm, 8)), 0.5)
+	most := min(max(0.025/round.Seconds(), 0.08), 0.5)
+	return min((step<<min(calm, 8)).Seconds()/round.Seconds(), most)
 }
 
 func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTrip) {
@@ -200,7 +215,7 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	switch {
 	case !n.limited:
 		// An unused window lapses, so that the next transfer does not start with a flood.
-		c.window = max(c.window/2, min(c.window, max(4*MaxPacket, 2*c.delivery()*loop.Seconds())))
+		c.window = max(c.window/2, min(c.window, max(startWindow(rtt), 2*c.delivery()*loop.Seconds())))
 		n.calm = 8
 	case c.swamped():
 		c.window, n.calm = c.window/2, 0
@@ -217,7 +232,7 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 
 // apply derives the live window from its rate, and the backlog rate from a share of its window.
 func (c *congestion) apply(rtt *roundTrip, share float64) {
-	c.live.window = c.live.rate * (2*rtt.smooth + 100*time.Millisecond).Seconds()
+	c.live.window = c.live.rate * (rtt.least()*9/8 + ackDelay(rtt.smooth) + liveQueue).Seconds()
 	c.backlog.window = max(c.window*share, minWindow)
 	c.backlog.rate = c.backlog.window / (rtt.smooth + ackDelay(rtt.smooth)/2).Seconds()
 }

@@ -4,8 +4,8 @@ import "slices"
 
 const (
 	// decoderWindow is wider than a repair, since repairs too are reordered.
-	decoderWindow = 4 * repairWindow
-	maxRepairs    = 16
+	decoderWindow = 2 * repairWindow
+	maxRepairs    = 32
 )
 
 // A repair is a weighted sum of the symbols from first up to end.

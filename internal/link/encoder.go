@@ -12,7 +12,7 @@ import (
 // rebuild any n lost symbols among them, without a round trip. With one symbol
 // in flight, a repair is simply a second copy.
 const (
-	repairWindow = 32
+	repairWindow = 128
 	// repairEvery is the most symbols between repairs, if the budget allows.
 	repairEvery = 3
 	// Below cleanLoss a link sends no repairs.
@@ -91,7 +91,7 @@ func (l *link) crowded() bool {
 	for class := range Backlog {
 		waiting += l.out[class].unsent() + l.out[class].lost.len()*MaxPacket
 	}
-	return l.control.cuts > 0 || float64(waiting) > l.control.live.rate*0.02
+	return float64(waiting) > l.control.live.rate*0.02
 }
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.
@@ -100,7 +100,7 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()
-	c.budget += min(0.06+7*loss, 0.3) * float64(len(frames))
+	c.budget += min(0.08+8*loss, 0.3) * float64(len(frames))
 	if c.owed == 0 || c.first == c.end || c.repairAt < now {
 		c.repairAt = now + l.repairGap()
 	}

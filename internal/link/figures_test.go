@@ -81,3 +81,41 @@ func TestFiguresForFloods(t *testing.T) {
 		}
 	}
 }
+
+func TestFiguresForDrops(t *testing.T) {
+	needFigures(t)
+	fmt.Println("| Path | Time to drop: least | Median | Most |")
+	for _, nm := range allMedia {
+		var took flow
+		for seed := range uint64(200) {
+			m := nm.make()
+			w, a, b := warmPair(t, seed, m)
+			a.SetFar(b.id, nm.name != "LAN")
+			b.SetFar(a.id, nm.name != "LAN")
+			m.cut(true)
+			took.waits = append(took.waits, w.within(time.Minute, "both ends drop", bothDown(a, b)))
+		}
+		fmt.Printf("| %s | %v | %v | %v |\n", nm.name, took.quantile(0), took.quantile(0.5), took.quantile(1))
+	}
+}
+
+func TestFiguresForFalseDrops(t *testing.T) {
+	needFigures(t)
+	for _, c := range [][2]float64{{0.02, 2}, {0.1, 2}, {0.1, 3}} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			const hours = 100
+			m := lan().losing(c[0], c[1])
+			w, a, _ := warmPair(t, 1, m)
+			var deepest int
+			w.until(hours*time.Hour, func() bool {
+				if a.downs == 0 {
+					deepest = max(deepest, a.links[0].watch.rounds)
+				}
+				return a.downs > 0
+			})
+			fmt.Printf("loss %v in bursts of %v, %d idle hours: %d drops, longest search %d of %d rounds, %.1f packets/s each way\n",
+				c[0], c[1], hours, a.downs, deepest, searchRounds, float64(m.ways[0].packets)/hours/3600)
+		})
+	}
+}

@@ -88,7 +88,7 @@ func (l *link) excuse(now, gap time.Duration) {
 	w.confirmedAt, w.verdictAt = min(w.confirmedAt+gap, now), w.verdictAt+gap
 	l.rtt.trustFrom, l.flight.doubtedAt = now, now
 	if gap > l.beat() {
-		w.rounds, w.roundAt = 0, now
+		l.suspect(now)
 	}
 	l.due = 0
 }

@@ -66,7 +66,8 @@ type Span struct{ From, To time.Duration }
 type Limits struct {
 	// Lag bounds how long after a Change the old islands may still act: packets
 	// in flight, and the error in Change.At. Use the greatest round trip plus
-	// jitter and queueing. Default 500 ms.
+	// jitter and queueing. A broken link is also taken to carry data for 1 s more
+	// than twice this, as one that fails in one direction does. Default 500 ms.
 	Lag time.Duration
 	// ClockError bounds how far two hosts' stamps may disagree with true time:
 	// a few round trips, plus drift over the run. Default 2 s.

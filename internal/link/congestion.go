@@ -80,7 +80,7 @@ type congestion struct {
 	meterBytes int
 	meters     [2]float64 // the delivery rates of the last two periods
 
-	cuts       int           // rounds in a row that slowed the live lane
+	congested  int           // rounds in a row with too much queue for the live lane
 	firstQueue time.Duration // the queue in the first of those
 	waryUntil  time.Duration
 	window     float64       // backlog's, apart from drains
@@ -167,20 +167,10 @@ func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
 func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) {
 	n := &c.live
 	if queue > liveQueue+noise || c.swamped() {
-		// A light sender's delivery rate says little, so without heavy loss the rate at most halves.
-		rate := min(n.rate, 0.85*c.delivery())
-		if 4*c.lost <= c.acked {
-			rate = max(rate, n.rate/2)
-		}
-		n.rate, n.calm, c.waryUntil = max(rate, minRate), 0, now+waryPeriod+16*rtt.least()
-		if c.cuts++; c.cuts == 1 {
-			c.firstQueue = queue
-		} else if c.cuts%5 == 0 && queue > c.firstQueue*7/8 && 4*c.lost <= c.acked {
-			rtt.rebase(now, c.least) // a queue would have shrunk by now
-		}
+		c.slowLive(now, queue, rtt)
 		return
 	}
-	c.cuts = 0
+	c.congested = 0
 	round, ceiling := now-c.began, max(2*c.start, 1.5*c.delivery())
 	if now < c.waryUntil {
 		ceiling = 1.25 * c.delivery()
@@ -194,6 +184,27 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 		n.rate = min(n.rate*(1+gain(5*time.Millisecond, round, n.calm)), ceiling)
 		n.calm++
 	}
+}
+
+// slowLive answers a congested round.
+func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
+	n, lossy := &c.live, 4*c.lost > c.acked
+	n.calm = 0
+	if c.congested++; c.congested == 1 {
+		c.firstQueue = queue
+	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy {
+		rtt.rebase(now, c.least) // a queue would have shrunk by now
+	}
+	// One slow round may be a pause of the peer. And a link that is nearly idle
+	// did not cause the queue: it keeps its rate for when the feed comes its way.
+	if c.congested == 1 && !lossy || !n.limited && c.delivery() < minRate {
+		return
+	}
+	rate := min(n.rate, 0.85*c.delivery())
+	if !lossy { // the delivery rate may be only what the application offered
+		rate = max(rate, n.rate/2)
+	}
+	n.rate, c.waryUntil = max(rate, minRate), now+waryPeriod+16*rtt.least()
 }
 
 // gain is the growth that would add about step to a full path's queue in one

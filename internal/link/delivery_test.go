@@ -131,6 +131,20 @@ func TestAnIdleLinkCarriesTheFeedAtOnce(t *testing.T) {
 	}
 }
 
+func TestOthersQueuesDoNotSlowAnIdleLink(t *testing.T) {
+	w, a, b := warmPair(t, 1, radio())
+	light := writes(a, b)
+	for range 100 {
+		w.media[0].ways[0].freeAt = w.now + 90*ms
+		w.run(10 * ms)
+	}
+	light.finish(time.Second)
+	w.run(100 * ms)
+	f := feed(a, b, 20)
+	w.run(500 * ms)
+	atMost(t, "median wait", f.finish(time.Second).quantile(0.5), 15*ms)
+}
+
 func TestAFloodDoesNotCollapseAThinLink(t *testing.T) {
 	for _, m := range []*medium{thin(), satellite()} {
 		w, a, b := warmPair(t, 1, m)

@@ -140,3 +140,16 @@ func TestFrozenNodes(t *testing.T) {
 		expectEvents(t, 1, 1, a)
 	})
 }
+
+func TestABusyMachineKeepsItsLinksAndItsPace(t *testing.T) {
+	w, a, b := warmPair(t, 1, lan())
+	f := feed(a, b, 10)
+	for range 40 {
+		a.freeze(time.Duration(w.rand.IntN(80)) * ms)
+		w.run(time.Duration(w.rand.IntN(50)) * ms)
+		b.freeze(time.Duration(w.rand.IntN(80)) * ms)
+		w.run(81 * ms)
+	}
+	atMost(t, "longest wait", f.finish(time.Second).quantile(1), 200*ms)
+	expectEvents(t, 1, 0, a, b)
+}

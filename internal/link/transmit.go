@@ -63,8 +63,8 @@ func (l *link) step(now time.Duration) time.Duration {
 	if l.overflowed {
 		return now
 	}
-	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now))
 	l.probeTail(now)
+	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now))
 	next = min(next, l.drain(now, false), l.drain(now, true))
 	if now >= l.beatAt() {
 		// Now and then every floor is told, in case the acks that told it were all lost.

@@ -113,8 +113,7 @@ func TestOneLowPairJoinsTwoIslands(t *testing.T) {
 	n.split(func(h *host) bool { return h.site == 0 })
 	n.converge("split", splitLimit)
 	n.holds("apart", 3*time.Second)
-	a, b, cut := n.host(0, 7), n.host(1, 6), n.blocked
-	n.blocked = func(from, to *host) bool { return cut(from, to) && !(from == a && to == b || from == b && to == a) }
+	a, b := n.admitLowestPair()
 	n.converge("one pair", oddLimit)
 	n.holds("the only link stays", 7*time.Second)
 	n.blocked = nil

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -82,6 +83,13 @@ func exercise(n *network, side func(*host) bool) {
 		n.converge("heal again", mergeLimit)
 	}
 	n.holds("after the heal", time.Second)
+	n.split(side)
+	n.converge("split again", splitLimit)
+	n.holds("apart", strayLife+time.Second)
+	n.admitLowestPair()
+	n.converge("only one low pair can link", oddLimit)
+	n.blocked = nil
+	n.holds("the gateways take over", 2*time.Second)
 
 	n.hosts[0].kill()
 	n.converge("a gateway dies", splitLimit)
@@ -91,6 +99,21 @@ func exercise(n *network, side func(*host) bool) {
 	n.holds("with it", 6*time.Second)
 	n.checkShape()
 	n.t.Logf("in all: %d packets, %d MB; bytes by kind of message: %v", n.packets, n.bytes>>20, n.kinds[1:])
+}
+
+// admitLowestPair lets two of the last nodes, in linked sites, through a split.
+func (n *network) admitLowestPair() (a, b *host) {
+	cut := n.blocked
+	n.blocked = nil
+	for _, from := range n.hosts {
+		for _, to := range n.hosts {
+			if cut(from, to) && slices.ContainsFunc(n.media, func(md *medium) bool { return n.passes(from, to, md) }) {
+				a, b = from, to
+			}
+		}
+	}
+	n.blocked = func(from, to *host) bool { return cut(from, to) && !(from == a && to == b || from == b && to == a) }
+	return a, b
 }
 
 // checkShape checks the links and trees of a whole, settled mesh.

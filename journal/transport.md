@@ -19,7 +19,7 @@ These are **earlier figures**, from before the design, on real sockets over one 
 Only error correction fixed the tail, and KCP's took twice the bytes, with no congestion control. The QUIC fork would have needed a controller of ours, error correction on top of datagrams, and a way for either end to change paths. That is most of a transport, and it still could not replay from a seed.
 
 ## Choice
-Our own, with a library's handshake (flynn/noise) and the standard library's AES-GCM. In virtual time, with bursts of 2 at 60 ms, a 17 Mbit/s feed has a p50 of 36.5 ms and a p99 of 49 ms, for 23 Mbit/s on the wire. That is another bench than the table's, so the two are not a like-for-like ranking. The price is about 2,800 lines that no one else has tested.
+Our own, with a library's handshake (flynn/noise) and the standard library's AES-GCM. In virtual time, with bursts of 2 at 60 ms, a 17 Mbit/s feed has a p50 of 36.5 ms and a p99 of 49 ms, for 23.5 Mbit/s on the wire. That is another bench than the table's, so the two are not a like-for-like ranking. The price is about 3,000 lines that no one else has tested.
 
 ## What went wrong in the pacing
 - The live rate first grew by up to half each round, to twice the delivery rate. A flood on a 100 Mbit/s radio reached 255 Mbit/s, overflowed the queue 34,304 times in 11 s, and delivered 79 Mbit/s. Holding the rate within 1.25 times delivery after a cut, with a window of one round trip plus 40 ms, gave no overflows and 92 Mbit/s.
@@ -27,3 +27,5 @@ Our own, with a library's handshake (flynn/noise) and the standard library's AES
 
 ## Failure detection
 Counting missed beats cannot work under bursts of 2: every further loss only halves the odds. With 3,200 links, 17 pings in a row would be lost somewhere about every seven minutes (by arithmetic, not measured). So beats stay slow, and a search sends about 40 pings in growing rounds. A first version restarted the search after each pause of the node itself. A test showed that a starved node then never dropped a dead peer, so a pause now only stops the clock.
+
+Running the swap test over 12,000 seeds found 35 in which a move took over 300 ms after the tunnel came up. An ack that came by the tunnel, for packets sent before the radio died, had ended the radio's search. Now only packets sent since the search began can end it, and none of the 12,000 is slow.

@@ -12,7 +12,9 @@ const (
 	// startFlight caps the first round trip's worth of that on a long path.
 	startFlight = 150 * time.Millisecond
 	minRate     = 64 << 10
-	minWindow   = 2 * MaxPacket
+	// lightRate is a third of the thinnest expected path: a link that sends less fills no queue.
+	lightRate = 1e6 / 8
+	minWindow = 2 * MaxPacket
 	// liveQueue is the standing queue at which live traffic slows down.
 	liveQueue = 40 * time.Millisecond
 	// backlogQueue is the standing queue that backlog aims for, before allowing for jitter.
@@ -179,7 +181,8 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	case queue > liveQueue/3+noise:
 		n.calm = 0
 	case !n.limited:
-		n.rate = max(n.rate, min(n.rate*(1+round.Seconds()/2), c.start))
+		// With no queue and nothing waiting, the link is soon ready for a feed again.
+		n.rate = max(n.rate, min(n.rate*(1+4*round.Seconds()), c.start))
 	case n.rate < ceiling:
 		n.rate = min(n.rate*(1+gain(5*time.Millisecond, round, n.calm)), ceiling)
 		n.calm++
@@ -197,7 +200,7 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 	}
 	// One slow round may be a pause of the peer. And a link that is nearly idle
 	// did not cause the queue: it keeps its rate for when the feed comes its way.
-	if c.congested == 1 && !lossy || !n.limited && c.delivery() < minRate {
+	if c.congested == 1 && !lossy || !n.limited && c.delivery() < lightRate {
 		return
 	}
 	rate := min(n.rate, 0.85*c.delivery())

@@ -39,13 +39,13 @@ func (f *flight) next() uint64 { return f.first + uint64(f.packets.len()) }
 // onAck settles the fates that an ack tells of.
 func (l *link) onAck(now time.Duration, a ack) {
 	f := &l.flight
-	progress := false
+	progress, newestAt := false, time.Duration(0)
 	for n := f.first; n <= a.largest; n++ {
 		switch p := f.packets.at(int(n - f.first)); {
 		case p.fate != flying:
 		case a.has(n):
 			l.resolve(now, p, delivered)
-			progress, f.lastAcked = true, max(f.lastAcked, n)
+			progress, newestAt, f.lastAcked = true, p.at, max(f.lastAcked, n)
 			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
 				l.rtt.add(now, sample)
 				l.control.sample(now, p.at, sample, &l.rtt)
@@ -63,7 +63,8 @@ func (l *link) onAck(now time.Duration, a ack) {
 	}
 	// Beats can cross, so an ack with no news still counts if the peer heard us lately.
 	if progress || a.largest == f.lastAcked && a.delay < l.quietAfter() {
-		l.heard(now, l.paths.current)
+		// A late ack that came by another path must not end a search of this one.
+		l.heard(now, l.watch.rounds == 0 || newestAt >= l.watch.searchAt)
 	}
 }
 

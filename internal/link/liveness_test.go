@@ -73,6 +73,18 @@ func TestASwapLosesNothing(t *testing.T) {
 	}
 }
 
+func TestALateAckDoesNotVouchForADeadPath(t *testing.T) {
+	w, a, b := warmPair(t, 1, radio().losing(0, 0))
+	l := a.links[0]
+	a.Send(b.id, Write, nil)
+	a.step()
+	last := l.flight.next() - 1
+	w.media[0].cut(true)
+	w.within(200*ms, "a search", func() bool { return l.watch.rounds > 1 })
+	l.onAck(w.now, ack{largest: last, bitmap: []byte{1}})
+	atLeast(t, "rounds of the search", l.watch.rounds, 2)
+}
+
 func TestPathChoice(t *testing.T) {
 	t.Run("a one-way path is left", func(t *testing.T) {
 		w := newWorld(t, 1, radio(), tunnel())

@@ -193,7 +193,7 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		l.paths.due = 0
 	}
 	l.watch.echoed = max(l.watch.echoed, sentAt)
-	l.heard(now, p)
+	l.heard(now, p == l.paths.current)
 	l.failOver(now)
 	if observed.IsValid() && (observed != p.observed || now >= p.observeAt) {
 		p.observed, p.observeAt = observed, now+steadyPing/2
@@ -210,6 +210,6 @@ func (l *link) move(now time.Duration, to *path) {
 	l.rtt = newRoundTrip(now, to.rtt)
 	l.control = newCongestion(now, &l.rtt)
 	l.arrivals.reorder, l.arrivals.ackAt = to.rtt/4, now
-	l.heard(now, to)
+	l.heard(now, true)
 	l.watch.roundAt += to.rtt // the first acks are a round trip away
 }

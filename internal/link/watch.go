@@ -62,14 +62,14 @@ func (l *link) timeout() time.Duration {
 	return min(max(t, l.watch.scare*3/2), 2*t)
 }
 
-// heard notes proof that a path works both ways.
-func (l *link) heard(now time.Duration, p *path) {
+// heard notes proof that a path works both ways, and whether it is the current one.
+func (l *link) heard(now time.Duration, current bool) {
 	w := &l.watch
 	if silence := now - w.confirmedAt; silence > w.scare || now-w.scareAt > scareMemory {
 		w.scare, w.scareAt = silence, now
 	}
 	w.confirmedAt = now
-	if p == l.paths.current {
+	if current {
 		w.rounds, w.roundAt = 0, now+l.quietAfter()
 	}
 }

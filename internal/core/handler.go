@@ -1,6 +1,8 @@
 package core
 
 import (
+	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -32,9 +34,13 @@ func (n handler) LinkDown(now time.Duration, peer string) {
 
 func (n handler) Observed(now time.Duration, self netip.AddrPort) { n.mesh.Observed(now, self) }
 
-// Refused has nothing to add to the link's own log line: anyone can send a
-// refusal, so it must not change what the node does.
-func (n handler) Refused(time.Duration, netip.AddrPort, error) {}
+// Refused ends a process whose ID is taken. Only that refusal is authenticated;
+// anyone can send the others, so the link's log line is all that they get.
+func (n handler) Refused(_ time.Duration, by netip.AddrPort, cause error) {
+	if errors.Is(cause, link.ErrDuplicateID) && len(n.view.Members) == 1 {
+		n.err = fmt.Errorf("the node at %v refused %q: %w", by, n.cfg.ID, cause)
+	}
+}
 
 func (n handler) Message(now time.Duration, peer string, _ link.Class, msg []byte) {
 	if err := n.dispatch(now, peer, msg); err != nil {

@@ -8,12 +8,14 @@
 package core
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/disk"
 	"atoll/internal/election"
 	"atoll/internal/feed"
@@ -30,6 +32,7 @@ import (
 type Config struct {
 	ID, Site         string
 	RAM              uint64 // in bytes
+	Role             Role
 	Secret           []byte
 	Addresses, Seeds []netip.AddrPort
 	CheckpointBytes  int64 // 0 for the default
@@ -52,6 +55,7 @@ type Node struct {
 	cfg  Config
 	env  Env
 	rand *rand.Rand
+	err  error // fatal
 
 	links     *link.Endpoint
 	mesh      *view.Mesh
@@ -80,9 +84,10 @@ type Node struct {
 	peerChanges uint64
 
 	// For other goroutines.
-	status   atomic.Pointer[Status]
-	names    atomic.Pointer[[]string] // of all nodes ever met
-	hopeless atomic.Bool
+	status    atomic.Pointer[Status]
+	names     atomic.Pointer[[]string] // of all nodes ever met
+	hopeless  atomic.Bool
+	hostReads atomic.Uint64
 }
 
 // New opens a node's disk, which blocks while it replays.
@@ -135,11 +140,16 @@ func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
 // Write queues a request. Requests take effect in the order of these calls.
 func (n *Node) Write(_ time.Duration, r *order.Request) { n.requester.Submit(r) }
 
+// Read answers a read for which Store is no use.
+func (n *Node) Read(_ time.Duration, r *cache.Read) {
+	r.Done(cache.Answer{Refusal: "this node is a keeper"})
+}
+
 // SetAddresses replaces the addresses that the node advertises.
 func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs) }
 
 // Err is not nil once the node must exit.
-func (n *Node) Err() error { return n.mesh.Err() }
+func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err()) }
 
 // Close saves what is pending. The Runner must have stopped.
 func (n *Node) Close() error { return n.replica.Close() }

@@ -19,6 +19,7 @@ type Status struct {
 	Host, Standby, Epoch string
 	Members              int
 	Ready, Joined        bool
+	Settled              bool // no change of role is due or under way
 }
 
 // Store is the node's copy of the data. Check Fresh before serving from it.
@@ -26,6 +27,12 @@ func (n *Node) Store() *store.Store { return n.replica.Store() }
 
 // Fresh reports whether a read that arrived before now may be served.
 func (n *Node) Fresh(now time.Duration) bool { return n.lease.Fresh(now) && !n.hopeless.Load() }
+
+// Serving reports whether the node can answer reads, from its own copy or through a keeper.
+func (n *Node) Serving(now time.Duration) bool { return n.Fresh(now) }
+
+// HostReads counts the keys that this node has read for other nodes while it was host.
+func (n *Node) HostReads() uint64 { return n.hostReads.Load() }
 
 // Age is the time since the last proof of freshness, if this boot has had one.
 func (n *Node) Age(now time.Duration) (time.Duration, bool) { return n.lease.Age(now) }
@@ -53,7 +60,7 @@ func (n *Node) WriterName(w record.Writer) string {
 }
 
 func (n *Node) publishStatus() {
-	s := Status{Node: n.cfg.ID, Site: n.cfg.Site, Role: "keeper", Members: len(n.view.Members),
+	s := Status{Node: n.cfg.ID, Site: n.cfg.Site, Role: "keeper", Settled: true, Members: len(n.view.Members),
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined}
 	if o := n.elector.Following(); n.elector.Open() && n.lease.Proved() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText

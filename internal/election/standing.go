@@ -52,7 +52,7 @@ func NewStanding(r Record) *Standing {
 // of freshness, and ok is false if it has none or has been alone since.
 func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int64) view.Standing {
 	if !ok || age > lapseAfter {
-		s.keepingUp, s.now = false, min(s.now, lapsed)
+		s.keepingUp, s.now = false, min(s.now, view.Lapsed)
 		return s.now
 	}
 	if !s.keepingUp {
@@ -66,7 +66,7 @@ func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int
 	case now >= s.readyAt:
 		s.now = view.Ready
 	case now >= s.promoteAt:
-		s.now = lapsed
+		s.now = view.Lapsed
 	}
 	return s.now
 }
@@ -81,5 +81,3 @@ func (s *Standing) flap(meshTime int64) time.Duration {
 	}
 	return min(time.Duration(float64(firstHoldDown)*math.Exp2(before-flapAllowance)), maxHoldDown)
 }
-
-const lapsed = view.Joined

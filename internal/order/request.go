@@ -11,6 +11,7 @@ package order
 import (
 	"time"
 
+	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/record"
 )
@@ -18,8 +19,9 @@ import (
 // A Request is a group of operations that take effect together.
 type Request struct {
 	Ops      []record.Op
-	Deadline time.Duration // on the boot clock
-	Done     func(Outcome) // called once, on the node's loop; it must not block
+	Need     frontier.Frontier // what the session has seen on other nodes
+	Deadline time.Duration     // on the boot clock
+	Done     func(Outcome)     // called once, on the node's loop; it must not block
 }
 
 // Fate is what became of a request.

@@ -44,6 +44,7 @@ type Status struct {
 	Node, Site, Role, Host, Standby, Epoch string
 	Members                                int
 	Ready, Joined                          bool
+	Settled                                bool
 }
 
 // Config sets up a Server. Zero numbers take the defaults.

@@ -18,7 +18,8 @@ type Standing uint8
 const (
 	Empty  Standing = iota // has never caught up
 	Joined                 // has caught up in some boot
-	Ready                  // has caught up in this boot
+	Lapsed                 // has caught up in this boot, but is not known to be keeping up
+	Ready                  // is keeping up
 )
 
 const (

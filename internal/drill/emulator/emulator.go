@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"atoll/internal/drill/netmodel"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
 )
@@ -33,7 +34,7 @@ type Emulator struct {
 	// Workers hold mu for reading during each pass. So a change is in force
 	// for every packet, also those in flight, once its writer has the lock.
 	mu       sync.RWMutex
-	network  *network
+	network  *netmodel.Network
 	stations []station         // per node
 	sockets  map[int32]*socket // by descriptor; old addresses stay open and swallow packets
 	overflow uint64            // the sockets' own drops before ResetStats
@@ -60,7 +61,7 @@ func start(sc *scenario.Scenario, ports []uint16, workers int) (*Emulator, error
 		scenario: sc,
 		started:  time.Now(),
 		byPort:   map[uint16]int{},
-		network:  newNetwork(sc),
+		network:  netmodel.New(sc),
 		stations: make([]station, len(ports)),
 		sockets:  map[int32]*socket{},
 	}
@@ -94,10 +95,10 @@ func (e *Emulator) open(ports []uint16, workers int) error {
 
 // moveLocked gives a node the addresses of a generation.
 func (e *Emulator) moveLocked(node, generation int) error {
-	site := e.network.nodes[node].Site
-	media := map[int]int{lan: site}
+	site := e.scenario.Nodes()[node].Site
+	media := map[int]int{netmodel.LAN: site}
 	for link := range e.scenario.Links {
-		if ends := e.network.state.Link(link).Sites; slices.Contains(ends[:], site) {
+		if ends := e.network.State().Link(link).Sites; slices.Contains(ends[:], site) {
 			media[link] = len(e.scenario.Sites) + link
 		}
 	}
@@ -131,7 +132,7 @@ func (e *Emulator) openLocked(s *socket) (*socket, error) {
 }
 
 // LANAddress is a node's present address on its site's LAN.
-func (e *Emulator) LANAddress(node int) netip.AddrPort { return e.LinkAddress(node, lan) }
+func (e *Emulator) LANAddress(node int) netip.AddrPort { return e.LinkAddress(node, netmodel.LAN) }
 
 // LinkAddress is a node's present address on a link. It is not valid if the
 // link does not end at the node's site.
@@ -154,7 +155,7 @@ func (e *Emulator) Set(state *topology.Topology, readdress ...int) error {
 			return err
 		}
 	}
-	e.network.set(state)
+	e.network.Set(state)
 	return nil
 }
 

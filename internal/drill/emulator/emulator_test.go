@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/drill/netmodel"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
 )
@@ -24,6 +25,7 @@ links:
 const (
 	a0, a1, b0, c0 = 0, 1, 2, 3
 	ab, bc         = 0, 1
+	ms             = time.Millisecond
 )
 
 func parse(t testing.TB, text string) *scenario.Scenario {
@@ -111,16 +113,16 @@ func (b *bench) expectNoPath(from int, to netip.AddrPort) {
 func TestAnAnswerTakesThePathOfItsQuestion(t *testing.T) {
 	b := newBench(t, parse(t, threeSites))
 	for _, c := range []struct {
-		route
+		netmodel.Route
 		size int
 		rtt  time.Duration
-	}{{route{a0, a1, lan}, 60000, 2 * ms}, {route{a1, b0, ab}, 1252, 20 * ms}, {route{c0, b0, bc}, 0, 20 * ms}} {
+	}{{netmodel.Route{From: a0, To: a1, Link: netmodel.LAN}, 60000, 2 * ms}, {netmodel.Route{From: a1, To: b0, Link: ab}, 1252, 20 * ms}, {netmodel.Route{From: c0, To: b0, Link: bc}, 0, 20 * ms}} {
 		sent := time.Now()
-		b.send(c.from, b.LinkAddress(c.to, c.link), make([]byte, c.size))
-		data, asker := b.receive(c.to)
-		b.send(c.to, asker, data)
-		data, answerer := b.receive(c.from)
-		if asker != b.LinkAddress(c.from, c.link) || answerer != b.LinkAddress(c.to, c.link) || len(data) != c.size {
+		b.send(c.From, b.LinkAddress(c.To, c.Link), make([]byte, c.size))
+		data, asker := b.receive(c.To)
+		b.send(c.To, asker, data)
+		data, answerer := b.receive(c.From)
+		if asker != b.LinkAddress(c.From, c.Link) || answerer != b.LinkAddress(c.To, c.Link) || len(data) != c.size {
 			t.Errorf("%+v: asked from %s, and %d bytes came back from %s", c, asker, len(data), answerer)
 		}
 		if took := time.Since(sent); took < c.rtt {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"atoll/internal/drill/netmodel"
 	"atoll/internal/drill/scenario"
 )
 
@@ -64,12 +65,12 @@ func (b *bench) offer(seed uint64, perS float64, span time.Duration) time.Durati
 	}
 	var flows []flow
 	for len(flows) < 2000 {
-		r := route{random.IntN(len(nodes)), random.IntN(len(nodes)), lan}
+		r := netmodel.Route{From: random.IntN(len(nodes)), To: random.IntN(len(nodes)), Link: netmodel.LAN}
 		if len(flows)%10 == 0 {
-			r.link = random.IntN(len(b.scenario.Links))
+			r.Link = random.IntN(len(b.scenario.Links))
 		}
-		if b.network.open(r) {
-			flows = append(flows, flow{r.from, b.LinkAddress(r.to, r.link)})
+		if b.network.Open(r) {
+			flows = append(flows, flow{r.From, b.LinkAddress(r.To, r.Link)})
 		}
 	}
 	data, sent := make([]byte, 300), 0

@@ -3,6 +3,7 @@ package emulator
 import (
 	"time"
 
+	"atoll/internal/drill/netmodel"
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
@@ -17,9 +18,8 @@ type Stats struct {
 
 // Usage is the traffic on a link or a LAN, headers included.
 type Usage struct {
-	Name     string
-	PeakMbit float64 // in the busiest second; for a link, of its busier direction
-	Bytes    uint64
+	Name string
+	netmodel.Usage
 }
 
 // Drops counts packets by why they were not delivered.
@@ -46,16 +46,15 @@ func newHistogram() *hdrhistogram.Histogram {
 func (e *Emulator) Stats() Stats {
 	overflow := e.socketDrops()
 	var stats Stats
-	var counts [fates]uint64
+	var counts [netmodel.Fates]uint64
 	late := newHistogram()
 
 	e.mu.Lock()
 	for i, link := range e.scenario.Links {
-		ends := &e.network.links[i]
-		stats.Links = append(stats.Links, usage(link.Name, ends[0].meter, ends[1].meter))
+		stats.Links = append(stats.Links, Usage{link.Name, e.network.LinkUsage(i)})
 	}
 	for i, site := range e.scenario.Sites {
-		stats.LANs = append(stats.LANs, usage(site.Name, e.network.lans[i].meter))
+		stats.LANs = append(stats.LANs, Usage{site.Name, e.network.LANUsage(i)})
 	}
 	for _, w := range e.workers {
 		late.Merge(w.lateness)
@@ -63,27 +62,18 @@ func (e *Emulator) Stats() Stats {
 			counts[f] += count
 		}
 	}
-	counts[overrun] += overflow - min(overflow, e.overflow)
+	counts[netmodel.Overrun] += overflow - min(overflow, e.overflow)
 	e.mu.Unlock()
 
-	stats.Delivered = counts[passed]
+	stats.Delivered = counts[netmodel.Passed]
 	stats.Dropped = Drops{
-		Lost: counts[lost], Queue: counts[queueFull], TooBig: counts[tooBig], NoPath: counts[noPath], Overrun: counts[overrun],
+		Lost: counts[netmodel.Lost], Queue: counts[netmodel.QueueFull], TooBig: counts[netmodel.TooBig], NoPath: counts[netmodel.NoPath], Overrun: counts[netmodel.Overrun],
 	}
 	at := func(percentile float64) time.Duration {
 		return time.Duration(late.ValueAtPercentile(percentile)) * time.Microsecond
 	}
 	stats.Late = Lateness{P50: at(50), P99: at(99), P999: at(99.9), Max: at(100)}
 	return stats
-}
-
-func usage(name string, meters ...meter) Usage {
-	u := Usage{Name: name}
-	for _, m := range meters {
-		u.PeakMbit = max(u.PeakMbit, float64(m.peak)*8/1e6)
-		u.Bytes += m.total
-	}
-	return u
 }
 
 // ResetStats forgets the traffic so far.
@@ -93,15 +83,10 @@ func (e *Emulator) ResetStats() {
 	defer e.mu.Unlock()
 	e.overflow = overflow
 	for _, w := range e.workers {
-		w.counts = [fates]uint64{}
+		w.counts = [netmodel.Fates]uint64{}
 		w.lateness.Reset()
 	}
-	for i := range e.network.lans {
-		e.network.lans[i].meter = meter{}
-	}
-	for i := range e.network.links {
-		e.network.links[i][0].meter, e.network.links[i][1].meter = meter{}, meter{}
-	}
+	e.network.ResetUsage()
 }
 
 func (e *Emulator) socketDrops() (sum uint64) {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"atoll/internal/drill/netmodel"
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
@@ -29,7 +30,9 @@ type packet struct {
 	data     []byte
 }
 
-func (p *packet) route() route { return route{from: p.from.node, to: p.to.node, link: p.to.link} }
+func (p *packet) route() netmodel.Route {
+	return netmodel.Route{From: p.from.node, To: p.to.node, Link: p.to.link}
+}
 
 // worker carries the packets that are addressed to some of the nodes.
 type worker struct {
@@ -42,7 +45,7 @@ type worker struct {
 	heldBytes int // of all its packets, in flight or spare
 	accepted  uint64
 
-	counts   [fates]uint64
+	counts   [netmodel.Fates]uint64
 	lateness *hdrhistogram.Histogram // microseconds
 }
 
@@ -65,7 +68,7 @@ func (w *worker) run() {
 		}
 		w.deliverDue()
 		more := w.receive()
-		deaf := min(e.network.shortestDelay, longestDeafSleep)
+		deaf := min(e.network.ShortestDelay(), longestDeafSleep)
 		e.mu.RUnlock()
 		if !more {
 			w.sleep(deaf)
@@ -106,7 +109,7 @@ func (w *worker) receive() bool {
 			if age < 0 || age > time.Minute { // no stamp, or the wall clock stepped
 				age = 0
 			}
-			if f := w.accept(now, age, port, to, data); f != passed {
+			if f := w.accept(now, age, port, to, data); f != netmodel.Passed {
 				w.counts[f]++
 			}
 		}
@@ -115,33 +118,33 @@ func (w *worker) receive() bool {
 }
 
 // accept puts in flight a packet that has waited in its socket for age.
-func (w *worker) accept(now, age time.Duration, port uint16, to *socket, data []byte) fate {
+func (w *worker) accept(now, age time.Duration, port uint16, to *socket, data []byte) netmodel.Fate {
 	e := w.emulator
 	sender, known := e.byPort[port]
-	p := packet{from: e.stations[sender].sockets[to.link], to: to, crossing: to.link != lan}
+	p := packet{from: e.stations[sender].sockets[to.link], to: to, crossing: to.link != netmodel.LAN}
 	if !known || p.from == nil || !w.open(&p) {
-		return noPath
+		return netmodel.NoPath
 	}
-	queued, delay, f := e.network.depart(now, p.route(), len(data))
-	if f != passed {
+	queued, delay, f := e.network.Depart(now, p.route(), len(data))
+	if f != netmodel.Passed {
 		return f
 	}
 	held := w.hold(data)
 	if held == nil {
-		return overrun
+		return netmodel.Overrun
 	}
 	to.lastLeft = max(to.lastLeft, now-age+queued)
 	p.due, p.data = to.lastLeft+delay, held.data
 	*held = p
 	w.schedule(held)
-	return passed
+	return netmodel.Passed
 }
 
 // open reports whether a packet's addresses are current and its route passes.
 func (w *worker) open(p *packet) bool {
 	e := w.emulator
 	return p.from.generation == e.stations[p.from.node].generation &&
-		p.to.generation == e.stations[p.to.node].generation && e.network.open(p.route())
+		p.to.generation == e.stations[p.to.node].generation && e.network.Open(p.route())
 }
 
 // hold copies data into a spare packet. It gives nil at the memory limit.
@@ -177,19 +180,19 @@ func (w *worker) deliverDue() {
 		}
 		p := heap.Pop(&w.inFlight).(*packet)
 		p.late += now - p.due
-		f := passed
+		f := netmodel.Passed
 		switch {
 		case !w.open(p):
-			f = noPath
+			f = netmodel.NoPath
 		case p.crossing:
 			var queued time.Duration
-			if queued, f = w.emulator.network.arrive(now, p.route(), len(p.data)); f == passed {
+			if queued, f = w.emulator.network.Arrive(now, p.route(), len(p.data)); f == netmodel.Passed {
 				p.crossing, p.due = false, now+queued
 				w.schedule(p)
 				continue
 			}
 		case !send(p.from.fd, p.to.addr.Port(), p.data):
-			f = overrun
+			f = netmodel.Overrun
 		default:
 			_ = w.lateness.RecordValue(min(p.late, mostLateness).Microseconds()) // in range
 		}

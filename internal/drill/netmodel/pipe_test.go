@@ -1,4 +1,4 @@
-package emulator
+package netmodel
 
 import (
 	"math"
@@ -19,10 +19,10 @@ func TestLossHasItsShareAndItsRuns(t *testing.T) {
 		p := newPipe(scenario.Medium{Loss: c.loss, Burst: c.burst}, 1, 0)
 		const packets = 1_000_000
 		var losses, runs float64
-		for previous, i := passed, 0; i < packets; i++ {
+		for previous, i := Passed, 0; i < packets; i++ {
 			_, f := p.travel()
-			if f == lost {
-				if losses++; previous != lost {
+			if f == Lost {
+				if losses++; previous != Lost {
 					runs++
 				}
 			}
@@ -55,34 +55,45 @@ func TestAnOverloadedPipeCarriesItsCapacityAndQueues100ms(t *testing.T) {
 	const size = 1000 - headerBytes // 1 ms each
 	carried, longest := 0, time.Duration(0)
 	for now := time.Duration(0); now < 3*time.Second; now += ms / 4 {
-		if wait, f := p.enqueue(now, size); f == passed {
+		if wait, f := p.enqueue(now, size); f == Passed {
 			carried, longest = carried+1, max(longest, wait)
 		}
 	}
-	if peak := usage("", p.meter).PeakMbit; carried != 3100 || longest.Truncate(ms) != queueLimit || peak != 8 {
+	if peak := usage(p.meter).PeakMbit; carried != 3100 || longest.Truncate(ms) != queueLimit || peak != 8 {
 		t.Errorf("carried %d packets, queued up to %s, peak %g Mbit/s", carried, longest, peak)
 	}
 	_, fits := p.enqueue(time.Minute, 1280-headerBytes)
 	_, over := p.enqueue(time.Minute, 1281-headerBytes)
-	if fits != passed || over != tooBig || p.meter.second != 1280 {
+	if fits != Passed || over != TooBig || p.meter.second != 1280 {
 		t.Errorf("at the MTU: fates %d and %d, %d bytes in the last second", fits, over, p.meter.second)
 	}
 }
 
 func TestALinkPacketUsesBothLANsAndOneDirection(t *testing.T) {
-	n := newNetwork(parse(t, threeSites))
+	sc, err := scenario.Parse([]byte(`
+sites:
+  - {name: a, nodes: 2, ram_gib: [8], lan: {rtt: 2ms, mbit: 100}}
+  - {name: b, nodes: 1, ram_gib: [8], lan: {rtt: 2ms, mbit: 100}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 20ms, mbit: 10}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const a0, a1, b0, ab = 0, 1, 2, 0
+	n := New(sc)
 	const size = 1250 - headerBytes // 0.1 ms on a LAN, 1 ms on the link
-	out, back, local := route{a0, b0, ab}, route{b0, a0, ab}, route{a0, a1, lan}
-	if queued, delay, _ := n.depart(0, out, size); queued != 11*ms/10 || delay != 10*ms {
+	out, back, local := Route{a0, b0, ab}, Route{b0, a0, ab}, Route{a0, a1, LAN}
+	if queued, delay, _ := n.Depart(0, out, size); queued != 11*ms/10 || delay != 10*ms {
 		t.Errorf("queued %s, delayed %s", queued, delay)
 	}
-	if queued, _, _ := n.depart(0, back, size); queued != 11*ms/10 {
+	if queued, _, _ := n.Depart(0, back, size); queued != 11*ms/10 {
 		t.Errorf("the other direction queued %s", queued)
 	}
-	if queued, _ := n.arrive(0, back, size); queued != 2*ms/10 {
+	if queued, _ := n.Arrive(0, back, size); queued != 2*ms/10 {
 		t.Errorf("the receiver's LAN queued %s", queued)
 	}
-	if queued, delay, _ := n.depart(0, local, size); queued != 3*ms/10 || delay != ms {
+	if queued, delay, _ := n.Depart(0, local, size); queued != 3*ms/10 || delay != ms {
 		t.Errorf("inside the site: queued %s, delayed %s", queued, delay)
 	}
 }

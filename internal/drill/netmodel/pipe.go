@@ -1,4 +1,4 @@
-package emulator
+package netmodel
 
 import (
 	"math/rand/v2"
@@ -12,17 +12,18 @@ const (
 	queueLimit  = 100 * time.Millisecond
 )
 
-// fate is what a medium does with a packet.
-type fate uint8
+// Fate is what a medium does with a packet.
+type Fate uint8
 
+// The fates. NoPath and Overrun are for callers to give.
 const (
-	passed fate = iota
-	lost
-	queueFull
-	tooBig
-	noPath
-	overrun
-	fates
+	Passed Fate = iota
+	Lost
+	QueueFull
+	TooBig
+	NoPath
+	Overrun
+	Fates // how many there are
 )
 
 // pipe models a LAN, or one direction of a link. It is pure: the same seed
@@ -41,25 +42,25 @@ func newPipe(medium scenario.Medium, seed, stream uint64) pipe {
 
 // enqueue uses capacity for a UDP payload of size bytes, and says how long it
 // takes until its last bit has left.
-func (p *pipe) enqueue(now time.Duration, size int) (time.Duration, fate) {
+func (p *pipe) enqueue(now time.Duration, size int) (time.Duration, Fate) {
 	size += headerBytes
 	switch {
 	case p.medium.MTU > 0 && size > p.medium.MTU:
-		return 0, tooBig
+		return 0, TooBig
 	case p.busyUntil-now >= queueLimit:
-		return 0, queueFull
+		return 0, QueueFull
 	}
 	p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(size)*8e3/p.medium.Mbit)
 	p.meter.add(p.busyUntil, size)
-	return p.busyUntil - now, passed
+	return p.busyUntil - now, Passed
 }
 
 // travel draws the one-way delay of a packet that has left the queue, or loses it.
-func (p *pipe) travel() (time.Duration, fate) {
+func (p *pipe) travel() (time.Duration, Fate) {
 	if p.losing = p.random.Float64() < p.lossChance(); p.losing {
-		return 0, lost
+		return 0, Lost
 	}
-	return (p.medium.RTT + time.Duration(p.random.Int64N(int64(p.medium.Jitter)+1))) / 2, passed
+	return (p.medium.RTT + time.Duration(p.random.Int64N(int64(p.medium.Jitter)+1))) / 2, Passed
 }
 
 // lossChance follows a two-state (Gilbert) chain whose share of losses is Loss

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of TestChaos")
+	seedCount = flag.Uint64("seeds", 40, "how many seeds TestChaos runs")
+	showLog   = flag.Bool("log", false, "print the nodes' logs and the faults")
+)
+
+func logWriter() io.Writer {
+	if *showLog {
+		return os.Stdout
+	}
+	return nil
+}
+
+// runSeed turns a panic into an error, so that a long run names every seed that fails.
+func runSeed(seed uint64) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			stack := make([]byte, 4<<10)
+			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
+		}
+	}()
+	_, _, err = Chaos(seed, logWriter())
+	return err
+}
+
+func TestChaos(t *testing.T) {
+	var next, failed atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
+				seed := *firstSeed + n - 1
+				if err := runSeed(seed); err != nil {
+					failed.Add(1)
+					t.Errorf("seed %d: %v", seed, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d of %d seeds failed", failed.Load(), *seedCount)
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(4) {
+		first, _, _ := Chaos(seed, nil)
+		second, _, _ := Chaos(seed, nil)
+		if first.Trace() != second.Trace() || first.Now() != second.Now() {
+			t.Errorf("seed %d: traces %x at %v and %x at %v", seed, first.Trace(), first.Now(), second.Trace(), second.Now())
+		}
+	}
+}

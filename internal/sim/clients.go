@@ -1,0 +1,331 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"atoll/internal/drill/check"
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
+)
+
+// Clients talk to a node as its app server does on their behalf.
+const (
+	commandLimit = 2500 * time.Millisecond
+	tokenWait    = 250 * time.Millisecond
+	pollEvery    = 20 * time.Millisecond
+)
+
+type workload struct {
+	clients []*client
+	nextID  check.Value
+	quiet   bool // no new writes
+	waits   []Wait
+}
+
+// A Wait is how long one write took from when it was due until it was saved.
+type Wait struct {
+	Node       string
+	Due, Saved time.Duration
+}
+
+// Waits lists the saved writes so far.
+func (w *World) Waits() []Wait { return w.waits }
+
+// A client sends a read, or a pipeline of writes, and waits for the answers.
+type client struct {
+	w       *World
+	at      *Machine
+	home    *Machine // where it was last answered
+	roams   bool
+	session *check.Session
+	token   frontier.Frontier
+	// turn counts its pipelines. What was planned in an earlier one is dropped.
+	turn     int
+	pipeline []*attempt
+	retries  []*attempt // writes to send again
+
+	uncertain int // answers that said so
+}
+
+type attempt struct {
+	check.Op
+	op      record.Op
+	match   []byte
+	sent    bool
+	done    bool
+	outcome order.Outcome
+}
+
+func keyName(key uint32) string { return "key:" + strconv.Itoa(int(key)) }
+
+func (w *World) value(key uint32, id check.Value) []byte {
+	return check.AppendValue(nil, key, id, 1+int(id*7919)%w.ValueBytes)
+}
+
+func (w *World) parse(key uint32, value []byte, exists bool) check.Value {
+	switch {
+	case !exists:
+		return check.Absent
+	case w.record.Keys[key].Counter:
+		return check.ParseCounter(value)
+	}
+	return check.ParseValue(key, value)
+}
+
+// preload sets up the keys: a third are counters, and half start with a value.
+func (w *World) preload() error {
+	w.nextID, w.record.KeyName = check.FirstID, keyName
+	founder, unsaved := w.machines[w.scenario.Founder()], 0
+	var send func(op record.Op)
+	send = func(op record.Op) {
+		founder.Write(&order.Request{Ops: []record.Op{op}, Done: func(o order.Outcome) {
+			if o.Fate == order.Saved {
+				unsaved--
+			} else if o.Fate == order.Refused {
+				w.After(pollEvery, func() { send(op) })
+			}
+		}})
+	}
+	for key := range uint32(w.Keys) {
+		use := check.Key{Counter: key%3 == 0, Preloaded: key%2 == 1}
+		w.record.Keys = append(w.record.Keys, use)
+		value := w.value(key, check.Preload)
+		if use.Counter {
+			value = strconv.AppendInt(nil, int64(check.CounterStart(key)), 10)
+		}
+		if use.Preloaded {
+			unsaved++
+			send(record.Op{Kind: record.Set, Key: []byte(keyName(key)), Value: value})
+		}
+	}
+	if !w.RunUntil(30*time.Second, func() bool { return unsaved == 0 && w.identical() && w.allReady() }) {
+		return fmt.Errorf("the keys were not loaded (%d unsaved):%s", unsaved, w.Describe())
+	}
+	return nil
+}
+
+func (w *World) startClients() {
+	for _, m := range w.machines {
+		for i := range 2 {
+			c := &client{w: w, at: m, home: m, roams: i == 1 && w.oneIn(2)}
+			c.newSession()
+			w.clients = append(w.clients, c)
+			c.later(w.around(w.Think), c.next)
+		}
+	}
+}
+
+func (c *client) newSession() {
+	c.session, c.token, c.retries = &check.Session{}, nil, nil
+	c.w.record.Sessions = append(c.w.record.Sessions, c.session)
+}
+
+func (c *client) later(d time.Duration, do func()) {
+	turn := c.turn
+	c.w.After(d, func() {
+		if c.turn == turn {
+			do()
+		}
+	})
+}
+
+// dropClients cuts the connections to a node that has died.
+func (w *World) dropClients(m *Machine) {
+	for _, c := range w.clients {
+		if c.at != m {
+			continue
+		}
+		for _, a := range c.pipeline {
+			if !a.done && a.sent {
+				c.end(a, check.Uncertain)
+			} else if !a.done {
+				c.end(a, check.Refused)
+			}
+		}
+		c.finishTurn()
+		if w.oneIn(2) { // most apps keep no token
+			c.newSession()
+		}
+	}
+}
+
+func (c *client) next() {
+	w := c.w
+	if c.roams && len(c.retries) == 0 && w.oneIn(10) {
+		c.at = pick(w.rand, w.machines...)
+	}
+	if c.at.Node == nil {
+		c.at, c.retries = c.home, nil
+		c.later(200*time.Millisecond, c.next)
+		return
+	}
+	if w.quiet {
+		c.retries = nil
+	}
+	switch key := w.pickKey(); {
+	case len(c.retries) > 0:
+		c.pipeline, c.retries = c.retries, nil
+	case w.quiet || w.oneIn(2):
+		c.pipeline = []*attempt{{Op: check.Op{Kind: check.Get, Key: key}}}
+	default:
+		for range pick(w.rand, 1, 1, 1, 2, 5) {
+			c.pipeline = append(c.pipeline, c.newWrite(key))
+			key = pick(w.rand, key, w.pickKey())
+		}
+	}
+	c.begin()
+}
+
+func (w *World) pickKey() uint32 { return uint32(w.rand.IntN(1 + w.rand.IntN(w.Keys))) }
+
+func (c *client) newWrite(key uint32) *attempt {
+	a := &attempt{Op: check.Op{Kind: pick(c.w.rand, check.Set, check.Set, check.Set, check.Del), Key: key}}
+	if c.w.record.Keys[key].Counter {
+		a.Kind = check.Incr
+	}
+	return a
+}
+
+func (c *client) begin() {
+	for _, a := range c.pipeline {
+		a.Start, a.Node = c.w.now, uint16(c.at.index)
+		if a.Kind != check.Get {
+			a.op, a.Due = c.operation(a), cmp.Or(a.Due, a.Start)
+		}
+	}
+	c.admit(-1)
+}
+
+// admit holds the pipeline until the node may serve it, or its time is up.
+func (c *client) admit(arrived time.Duration) {
+	m, first := c.at, c.pipeline[0]
+	if m.Running() {
+		if arrived < 0 {
+			arrived = c.w.now
+		}
+		hasToken, waited := m.Node.Held().Covers(c.token), c.w.now-arrived
+		switch {
+		case hasToken && first.Kind != check.Get:
+			c.write()
+			return
+		case hasToken && m.Fresh():
+			c.read(first)
+			return
+		case m.Node.Hopeless() || waited >= commandLimit || !hasToken && waited >= tokenWait:
+			for _, a := range c.pipeline {
+				c.end(a, check.Refused)
+			}
+			c.finishTurn()
+			c.at = c.home
+			return
+		}
+	}
+	c.later(pollEvery, func() { c.admit(arrived) })
+}
+
+func (c *client) read(a *attempt) {
+	w := c.w
+	value, exists := c.at.Node.Store().Get(nil, []byte(keyName(a.Key)))
+	a.Value = w.parse(a.Key, value, exists)
+	c.end(a, check.OK)
+	c.finishTurn()
+	if !w.quiet && !w.record.Keys[a.Key].Counter && w.oneIn(4) {
+		c.retries = []*attempt{{Op: check.Op{Kind: check.SetIf, Key: a.Key, Arg: a.Value}, match: value}}
+	}
+}
+
+func (c *client) write() {
+	turn := c.turn
+	for _, a := range c.pipeline {
+		a.sent = true
+		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Done: func(o order.Outcome) {
+			if c.turn == turn {
+				c.answered(a, o)
+			}
+		}})
+	}
+}
+
+// operation gives the attempt a value that no other has.
+func (c *client) operation(a *attempt) record.Op {
+	w := c.w
+	w.nextID++
+	op := record.Op{Kind: record.Set, Key: []byte(keyName(a.Key))}
+	switch a.Kind {
+	case check.Del:
+		op.Kind = record.Del
+		return op
+	case check.Incr:
+		a.Arg = check.Delta(w.rand.Uint64())
+		op.Kind, op.Delta = record.Incr, int64(a.Arg)
+		return op
+	case check.SetIf:
+		if op.Cond, op.Match = record.IfEqual, a.match; a.Arg == check.Absent {
+			op.Cond = record.IfAbsent
+		}
+	}
+	a.Value = w.nextID
+	op.Value = w.value(a.Key, a.Value)
+	return op
+}
+
+func (c *client) answered(a *attempt, o order.Outcome) {
+	a.outcome = o
+	switch {
+	case o.Fate == order.Refused:
+		c.end(a, check.Refused)
+	case o.Fate == order.Uncertain:
+		c.uncertain++
+		c.end(a, check.Uncertain)
+	case o.Results[0].Status == record.Skipped:
+		c.end(a, check.Skipped)
+	case o.Results[0].Status == record.Applied:
+		if a.Kind == check.Incr {
+			a.Value = check.Value(o.Results[0].Number)
+		}
+		c.end(a, check.OK)
+	default:
+		c.w.failf("%s answered %+v to %+v", c.at.ID, o, a.Op)
+		c.end(a, check.Refused)
+	}
+	if !slices.ContainsFunc(c.pipeline, func(a *attempt) bool { return !a.done }) {
+		c.finishTurn()
+	}
+}
+
+func (c *client) end(a *attempt, outcome check.Outcome) {
+	a.Outcome, a.End, a.done = outcome, c.w.now, true
+	if outcome == check.OK || outcome == check.Skipped {
+		c.token, c.home = c.token.Union(c.at.Node.Seen()), c.at
+		if a.Kind != check.Get {
+			c.w.waits = append(c.w.waits, Wait{c.at.ID, a.Due, c.w.now})
+		}
+	}
+}
+
+// finishTurn records the pipeline, whose replies come in order, and plans the next.
+func (c *client) finishTurn() {
+	var last time.Duration
+	for _, a := range c.pipeline {
+		last = max(last, a.End)
+		a.End = last
+		c.session.Add(a.Op)
+		c.session.AddReceipt(a.outcome.Epoch, a.outcome.Host, a.outcome.Standby)
+		blind := a.Kind == check.Set || a.Kind == check.Del
+		if a.Kind != check.Get && a.Outcome == check.Refused || blind && a.Outcome == check.Uncertain {
+			c.retries = append(c.retries, &attempt{Op: check.Op{Kind: a.Kind, Key: a.Key, Arg: a.Arg, Due: a.Due}, match: a.match})
+		}
+	}
+	c.pipeline = nil
+	c.turn++
+	pause := c.w.around(c.w.Think)
+	if len(c.retries) > 0 {
+		pause = 50 * time.Millisecond
+	}
+	c.later(pause, c.next)
+}

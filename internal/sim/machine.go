@@ -1,0 +1,232 @@
+package sim
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"atoll/internal/core"
+	"atoll/internal/drill/scenario"
+	"atoll/internal/order"
+	"atoll/internal/replica"
+	"atoll/internal/sim/memfs"
+)
+
+var (
+	secret = []byte("the secret of a simulated mesh..")
+	// wallAtZero is the true wall time when a run starts.
+	wallAtZero = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+const (
+	// maxHeld stands for the socket buffer of a paused process.
+	maxHeld = 500
+	// maxStepsAtOnce catches a node that keeps asking to be stepped with no time passing.
+	maxStepsAtOnce = 1000
+)
+
+// A Machine is one node's hardware: its clocks, its disk and, at times, its process.
+type Machine struct {
+	ID    string
+	spec  scenario.Node
+	w     *World
+	index int
+
+	Disk      *memfs.FS
+	oldDisk   *memfs.FS
+	damaged   bool
+	hungUntil time.Duration // disk jobs wait for this
+
+	bootOffset time.Duration // boot clock at true time zero
+	drift      float64
+	wallOffset time.Duration
+	generation byte // of its addresses
+
+	Node *core.Node // nil while down
+	*process
+}
+
+// A process is one run of a node. Whatever is planned for it is dropped once it has died.
+type process struct {
+	paused    bool
+	held      []func() // what came while it was paused
+	wakeAt    time.Duration
+	stepping  bool          // a step is planned for this instant
+	deafUntil time.Duration // packets are lost until then
+	spins     int
+}
+
+func newMachine(w *World, index int, spec scenario.Node) *Machine {
+	return &Machine{ID: spec.ID, spec: spec, w: w, index: index, Disk: memfs.New(w.rand.Uint64()), drift: (2*w.rand.Float64() - 1) * w.Drift}
+}
+
+// Clock is the machine's boot clock.
+func (m *Machine) Clock() time.Duration {
+	return m.bootOffset + m.w.now + time.Duration(float64(m.w.now)*m.drift)
+}
+
+// Fresh reports whether the node would serve a read now.
+func (m *Machine) Fresh() bool { return m.Running() && m.Node.Fresh(m.Clock()) }
+
+// Running reports whether the node is neither down nor paused.
+func (m *Machine) Running() bool { return m.Node != nil && !m.paused }
+
+func (m *Machine) wall() time.Time { return wallAtZero.Add(m.w.now + m.wallOffset) }
+
+func (m *Machine) found() error { return core.Found(m.Disk, m.ID, secret, m.wall()) }
+
+func (m *Machine) boot() {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], m.w.rand.Uint64())
+	m.bootOffset = time.Second + m.w.upTo(time.Hour) - m.w.now
+	p := &process{}
+	m.process = p
+	node, err := core.New(core.Config{
+		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes,
+	}, core.Env{
+		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Log: m.logger(),
+		Send: func(to netip.AddrPort, packet []byte) { m.w.network.send(m, to, packet) },
+	}, m.Clock())
+	if err != nil {
+		m.w.failf("%s did not start: %v", m.ID, err)
+		return
+	}
+	m.Node = node
+	m.planStep()
+}
+
+// inLoop runs do on the loop of process p, as soon as that runs, and then steps it.
+func (m *Machine) inLoop(p *process, do func()) {
+	switch {
+	case m.process != p || m.Node == nil:
+	case p.paused:
+		p.held = append(p.held, do)
+	default:
+		do()
+		m.planStep()
+	}
+}
+
+func (m *Machine) receive(from netip.AddrPort, packet []byte) {
+	if m.Node != nil && len(m.held) < maxHeld && m.w.now >= m.deafUntil {
+		m.inLoop(m.process, func() { m.Node.Receive(m.Clock(), from, packet) })
+	}
+}
+
+// Write hands the node a request, as its app server would.
+func (m *Machine) Write(r *order.Request) {
+	m.inLoop(m.process, func() {
+		r.Deadline = m.Clock() + commandLimit
+		m.Node.Write(m.Clock(), r)
+	})
+}
+
+// planStep steps the node after all else that happens at this instant.
+func (m *Machine) planStep() {
+	if p := m.process; p != nil && !p.stepping {
+		p.stepping = true
+		m.w.After(0, func() { m.step(p) })
+	}
+}
+
+func (m *Machine) step(p *process) {
+	p.stepping = false
+	if m.process != p || p.paused {
+		return
+	}
+	now := m.Clock()
+	wait := m.Node.Step(now) - now
+	if err := m.Node.Err(); err != nil {
+		m.w.failf("%s exited: %v", m.ID, err)
+		m.Node, m.process = nil, nil
+		return
+	}
+	if p.spins++; wait > 0 {
+		p.spins = 0
+	} else if p.spins == maxStepsAtOnce {
+		m.w.failf("%s spins", m.ID)
+	}
+	// A timer fires a little late, which also covers a slow boot clock.
+	at := m.w.now + max(wait, 0) + max(wait, 0)/64 + 20*time.Microsecond
+	if p.wakeAt <= m.w.now || at < p.wakeAt {
+		p.wakeAt = at
+		m.w.After(at-m.w.now, func() {
+			if p.wakeAt == at {
+				m.step(p)
+			}
+		})
+	}
+}
+
+func (m *Machine) resume() {
+	if p := m.process; p != nil && p.paused {
+		p.paused = false
+		// Which comes first after a wake, the timer or the socket, is chance.
+		if m.w.oneIn(2) {
+			m.step(p)
+		}
+		for _, do := range p.held {
+			m.inLoop(p, do)
+		}
+		p.held = nil
+		m.planStep()
+	}
+}
+
+// runner does a process's disk jobs. The replica gives a lane one job at a time.
+type runner struct {
+	m *Machine
+	p *process
+}
+
+func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
+	m, w := r.m, r.m.w
+	takes := w.SyncTime/2 + w.around(w.SyncTime/2)
+	if lane == replica.BulkLane {
+		takes += w.around(20 * time.Millisecond)
+	}
+	// The job takes effect somewhere within its time, so the loop and a crash can fall on either side.
+	before := w.upTo(takes)
+	var start func()
+	start = func() {
+		if w.now < m.hungUntil {
+			w.After(m.hungUntil-w.now, start)
+			return
+		}
+		m.inLoop(r.p, func() {
+			job()
+			if m.Disk.Crashed() {
+				w.Kill(m, true)
+			}
+			w.After(takes-before, func() { m.inLoop(r.p, func() { done(m.Clock()) }) })
+		})
+	}
+	w.After(before, start)
+}
+
+func (m *Machine) logger() *slog.Logger {
+	if m.w.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(logHandler{m})
+}
+
+// logHandler prints a node's log with the true time.
+type logHandler struct{ m *Machine }
+
+func (logHandler) Enabled(context.Context, slog.Level) bool { return true }
+func (h logHandler) WithAttrs([]slog.Attr) slog.Handler     { return h }
+func (h logHandler) WithGroup(string) slog.Handler          { return h }
+func (h logHandler) Handle(_ context.Context, r slog.Record) error {
+	line := fmt.Sprintf("%9.3f %-8s %s", h.m.w.now.Seconds(), h.m.ID, r.Message)
+	for a := range r.Attrs {
+		line += " " + a.String()
+	}
+	_, err := fmt.Fprintln(h.m.w.Log, line)
+	return err
+}

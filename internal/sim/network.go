@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"atoll/internal/drill/netmodel"
+)
+
+// network carries packets as the drill's emulator would, and can also cut single
+// pairs of nodes. An address is 10.GENERATION.MEDIUM.0, with the node as its port.
+type network struct {
+	w     *World
+	model *netmodel.Network
+	cuts  map[[2]int]bool // from, to
+}
+
+func newNetwork(w *World) *network {
+	return &network{w: w, model: netmodel.New(w.scenario), cuts: map[[2]int]bool{}}
+}
+
+func address(m *Machine, link int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, m.generation, byte(link - netmodel.LAN), 0}), uint16(m.index+1))
+}
+
+// media lists a node's LAN and the links of its site.
+func (n *network) media(m *Machine) []int {
+	media := []int{netmodel.LAN}
+	for link := range n.w.scenario.Links {
+		if sites := n.w.topology.Link(link).Sites; slices.Contains(sites[:], m.spec.Site) {
+			media = append(media, link)
+		}
+	}
+	return media
+}
+
+func (n *network) addresses(m *Machine) (addrs []netip.AddrPort) {
+	for _, link := range n.media(m) {
+		addrs = append(addrs, address(m, link))
+	}
+	return addrs
+}
+
+// seeds are the first two nodes of a node's site and of each site that it has a link to.
+func (n *network) seeds(m *Machine) (addrs []netip.AddrPort) {
+	met := map[int]int{}
+	for _, peer := range n.w.machines {
+		if met[peer.spec.Site]++; peer == m || met[peer.spec.Site] > 2 {
+			continue
+		}
+		for _, link := range n.media(peer) {
+			if sameSite := peer.spec.Site == m.spec.Site; sameSite == (link == netmodel.LAN) && slices.Contains(n.media(m), link) {
+				addrs = append(addrs, address(peer, link))
+			}
+		}
+	}
+	return addrs
+}
+
+func (n *network) open(r netmodel.Route) bool {
+	return n.model.Open(r) && !n.cuts[[2]int{r.From, r.To}]
+}
+
+func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
+	w := n.w
+	w.tracePacket(packet)
+	r := netmodel.Route{From: from.index, To: int(to.Port()) - 1, Link: int(to.Addr().As4()[2]) + netmodel.LAN}
+	target, source := w.machines[r.To], address(from, r.Link)
+	if to != address(target, r.Link) || !n.open(r) {
+		return
+	}
+	queued, delay, fate := n.model.Depart(w.now, r, len(packet))
+	if fate != netmodel.Passed {
+		return
+	}
+	deliver := func(after time.Duration) {
+		held := slices.Clone(packet)
+		w.After(after, func() { target.receive(source, held) })
+	}
+	deliver(queued + delay)
+	if w.Duplicates > 0 && w.rand.Float64() < w.Duplicates {
+		deliver(queued + delay + w.around(delay))
+	}
+}
+
+// islands is the topology's, divided further by the cuts between single nodes.
+func (n *network) islands() []int {
+	islands := n.w.topology.Islands()
+	if len(n.cuts) == 0 {
+		return islands
+	}
+	reached := make([]bool, len(islands))
+	var spread func(from, island int)
+	spread = func(from, island int) {
+		reached[from], islands[from] = true, island
+		for to := range islands {
+			if !reached[to] && islands[to] >= 0 && n.hearEachOther(from, to) {
+				spread(to, island)
+			}
+		}
+	}
+	for first := range islands {
+		if !reached[first] && islands[first] >= 0 {
+			spread(first, first)
+		}
+	}
+	return islands
+}
+
+func (n *network) hearEachOther(a, b int) bool {
+	return slices.ContainsFunc(n.media(n.w.machines[a]), func(link int) bool {
+		return n.open(netmodel.Route{From: a, To: b, Link: link}) && n.open(netmodel.Route{From: b, To: a, Link: link})
+	})
+}

@@ -1,0 +1,198 @@
+// Package sim runs whole meshes of production nodes over a simulated network,
+// clock and disk. A seed replays a run exactly, and the drill's checker judges it.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"atoll/internal/drill/check"
+	"atoll/internal/drill/scenario"
+	"atoll/internal/drill/topology"
+)
+
+// Options are what a scenario does not say about a run.
+type Options struct {
+	// Keys is how many keys the clients share. Few keys make many conflicts.
+	Keys int
+	// ValueBytes is the size of the largest value.
+	ValueBytes int
+	// Think is a client's mean pause between commands. Each node has two clients.
+	Think time.Duration
+	// SyncTime is the mean time of a disk job.
+	SyncTime time.Duration
+	// CheckpointBytes is small, so that checkpoints happen.
+	CheckpointBytes int64
+	// Duplicates is the share of packets that arrive twice.
+	Duplicates float64
+	// Drift is the most that a boot clock runs fast or slow, as a share.
+	Drift float64
+	// Log gets the nodes' logs and the faults, if it is not nil.
+	Log io.Writer
+}
+
+// Defaults suit a scripted test.
+func Defaults() Options {
+	return Options{Keys: 24, ValueBytes: 40, Think: 60 * time.Millisecond, SyncTime: 500 * time.Microsecond, CheckpointBytes: 16 << 10}
+}
+
+// A World is one run. Its time starts at zero, when the first node boots.
+type World struct {
+	Options
+	scenario *scenario.Scenario
+	rand     *rand.Rand
+	now      time.Duration
+	agenda   agenda
+	planned  uint64
+
+	topology *topology.Topology
+	network  *network
+	machines []*Machine
+	last     string // the node of the previous node event
+
+	workload
+	record check.Run
+	trace  uint32   // a checksum of every packet sent, and when
+	faults []string // what went wrong that the checker cannot see
+}
+
+// New boots a mesh, loads its keys and starts its clients.
+func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
+	w := &World{Options: o, scenario: sc, rand: rand.New(rand.NewPCG(seed, 0x61746f6c6c)), topology: topology.New(sc)}
+	w.network = newNetwork(w)
+	for i, spec := range sc.Nodes() {
+		w.machines = append(w.machines, newMachine(w, i, spec))
+		w.record.Nodes = append(w.record.Nodes, spec.ID)
+	}
+	if err := w.machines[sc.Founder()].found(); err != nil {
+		return nil, err
+	}
+	for _, m := range w.machines {
+		w.After(w.upTo(300*time.Millisecond), m.boot)
+	}
+	if !w.RunUntil(30*time.Second, w.allReady) {
+		return nil, fmt.Errorf("the mesh did not form: %s", w.Describe())
+	}
+	if err := w.preload(); err != nil {
+		return nil, err
+	}
+	for _, m := range w.machines {
+		m.oldDisk = m.Disk.Clone()
+	}
+	w.noteIslands()
+	w.startClients()
+	w.Run(time.Millisecond) // so that no fault falls on the instant of the first islands
+	return w, nil
+}
+
+func (w *World) allReady() bool {
+	return !slices.ContainsFunc(w.machines, func(m *Machine) bool {
+		return m.Node == nil || !m.Node.Status().Ready || m.Node.Status().Members < len(w.machines)
+	})
+}
+
+// Now is the true time.
+func (w *World) Now() time.Duration { return w.now }
+
+// Trace is equal for two runs only if they sent the same packets at the same times.
+func (w *World) Trace() uint32 { return w.trace }
+
+func (w *World) tracePacket(packet []byte) {
+	w.trace = crc32.Update(w.trace+uint32(w.now), crc32.IEEETable, packet)
+}
+
+// After runs do in d.
+func (w *World) After(d time.Duration, do func()) {
+	w.planned++
+	heap.Push(&w.agenda, plan{w.now + max(d, 0), w.planned, do})
+}
+
+// Run lets d pass.
+func (w *World) Run(d time.Duration) {
+	end := w.now + max(d, 0)
+	for len(w.agenda) > 0 && w.agenda[0].at <= end {
+		p := heap.Pop(&w.agenda).(plan)
+		w.now = p.at
+		p.do()
+	}
+	w.now = end
+}
+
+// RunUntil lets time pass until done, and reports whether that came within limit.
+func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
+	for end := w.now + limit; !done(); w.Run(10 * time.Millisecond) {
+		if w.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+// Machine finds a node by its ID.
+func (w *World) Machine(id string) *Machine { return w.machines[w.scenario.NodeIndex(id)] }
+
+// Machines lists the nodes in the scenario's order.
+func (w *World) Machines() []*Machine { return w.machines }
+
+// Describe gives each node's own account of itself.
+func (w *World) Describe() (s string) {
+	for _, m := range w.machines {
+		if m.Node == nil {
+			s += fmt.Sprintf("\n  %s is down", m.ID)
+		} else {
+			s += fmt.Sprintf("\n  %+v fresh=%v held=%v", m.Node.Status(), m.Fresh(), m.Node.Held())
+		}
+	}
+	return s
+}
+
+func (w *World) logf(format string, args ...any) {
+	if w.Log != nil {
+		fmt.Fprintf(w.Log, "%9.3f ** %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// failf records a failure that leaves no mark in the clients' record.
+func (w *World) failf(format string, args ...any) {
+	w.logf(format, args...)
+	w.faults = append(w.faults, fmt.Sprintf("at %v: ", w.now)+fmt.Sprintf(format, args...))
+}
+
+func (w *World) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+// around draws a wait with the given mean and a long tail.
+func (w *World) around(mean time.Duration) time.Duration {
+	return time.Duration(w.rand.ExpFloat64() * float64(mean))
+}
+
+func (w *World) oneIn(n int) bool { return w.rand.IntN(n) == 0 }
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// A plan is something to do at a time. Equal times keep their order.
+type plan struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+type agenda []plan
+
+func (a agenda) Len() int { return len(a) }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(p any)   { *a = append(*a, p.(plan)) }
+func (a *agenda) Pop() any {
+	p := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return p
+}

@@ -167,12 +167,12 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x01\x04mesh\x04node\x04metablob")))).ReadMeta()
+	meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x02\x04mesh\x04node\x04metablob")))).ReadMeta()
 	if err != nil || string(meta) != "blob" {
-		t.Errorf("version 1: %q, %v", meta, err)
+		t.Errorf("version 2: %q, %v", meta, err)
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x02")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 2: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x03")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 3: %v", err)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // Version is the format of every file that this build writes and reads.
-const Version = 1
+const Version = 2
 
 const magic = "atoll"
 

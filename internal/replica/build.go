@@ -49,7 +49,7 @@ func (r *Replica) buildParcel() {
 	common := have.Intersect(r.Held())
 	s.exporting = true
 	r.run(BulkLane, func() error {
-		return r.store.Export(common, func(chunk []byte) error {
+		return r.Store().Export(common, func(chunk []byte) error {
 			p.Chunks = append(p.Chunks, chunk)
 			return nil
 		})

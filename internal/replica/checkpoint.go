@@ -75,10 +75,9 @@ func (r *Replica) setLimit(number uint64, size int64) {
 
 func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 	c := &r.checkpoint
-	// A repair ends the evidence of damage, so the caller's note of it goes first.
-	repair := c.repair && r.files.metaSaved == r.files.metaVersion
 	switch {
-	case c.phase != resting || !repair && c.pile.bytes <= c.limit && c.pile.files <= maxFiles:
+	case r.files.metaSaved < r.files.guard:
+	case c.phase != resting || !c.repair && c.pile.bytes <= c.limit && c.pile.files <= maxFiles:
 	case now < c.retry.until:
 		return c.retry.until
 	default:
@@ -114,6 +113,6 @@ func (r *Replica) writeCheckpoint() {
 
 // export runs off the loop. Seen is read last, so it bounds all that was exported.
 func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, error) {
-	err := r.store.Export(nil, emit)
+	err := r.Store().Export(nil, emit)
 	return r.Seen(), err
 }

@@ -71,6 +71,10 @@ func checkRepair(t *testing.T, fs *memfs.FS, h history, name string) {
 	if fs.Bytes("damaged-"+kind) == nil && fs.Bytes(name) != nil {
 		t.Fatal("the file was not set aside")
 	}
+	if !newRig(t, fs.Clone(), h, 0).Damaged() {
+		t.Fatal("a restart forgot the damage before the caller had noted it")
+	}
+	g.SaveMeta(g.Meta())
 	g.AddParcel(g.now, h.parcel(0, len(h)))
 	g.wait(time.Second)
 	g.wantHeld(h.records())
@@ -79,7 +83,7 @@ func checkRepair(t *testing.T, fs *memfs.FS, h history, name string) {
 
 func TestMissingFileIsDamage(t *testing.T) {
 	h := newHistory(1, 30)
-	for _, name := range []string{"meta", "checkpoint-0000000002", "log-0000000002"} {
+	for _, name := range []string{"meta", "checkpoint-0000000002", "log-0000000002", "log-0000000003", "parcel-0000000001"} {
 		fs := fullFolder(t, h)
 		_ = fs.Remove(name)
 		g := newRig(t, fs, h, 0)

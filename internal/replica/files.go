@@ -14,7 +14,10 @@ import (
 // fileState is the file lane's.
 type fileState struct {
 	meta                   []byte
-	metaVersion, metaSaved uint64
+	ledger                 ledger
+	metaVersion, metaSaved uint64 // count changes to either
+	guard                  uint64 // no checkpoint removes a file until this version is saved
+	sweep                  bool   // that copy's files are still there
 	// retry fails with a meta file, parcel or checkpoint. Writing the meta
 	// file again is then the test of whether the disk works.
 	retry backoff
@@ -31,10 +34,22 @@ func (r *Replica) Meta() []byte {
 
 // SaveMeta saves a small blob soon, atomically. The latest wins.
 func (r *Replica) SaveMeta(meta []byte) {
-	if !bytes.Equal(meta, r.files.meta) {
-		r.files.meta = bytes.Clone(meta)
-		r.files.metaVersion++
+	if f := &r.files; f.ledger.damaged || !bytes.Equal(meta, f.meta) {
+		f.meta, f.ledger.damaged = bytes.Clone(meta), false
+		f.metaVersion++
 	}
+}
+
+func (f *fileState) sawLog(number uint64) {
+	if number != f.ledger.lastLog {
+		f.ledger.lastLog = number
+		f.metaVersion++
+	}
+}
+
+func (r *Replica) encodeMeta() []byte {
+	r.files.ledger.held = r.Held()
+	return r.files.ledger.encode(r.files.meta)
 }
 
 func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
@@ -55,11 +70,18 @@ func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 
 func (r *Replica) writeMeta(now time.Duration) {
 	f := &r.files
-	meta, version := f.meta, f.metaVersion
+	body, version := r.encodeMeta(), f.metaVersion
+	ledger, sweep, bad := f.ledger, f.sweep, r.checkpoint.bad
 	r.parcels.passedOver = r.parcels.unwritten() >= 0
-	r.run(FileLane, func() error { return r.folder.WriteMeta(meta) }, func(now time.Duration, err error) {
+	r.run(FileLane, func() error {
+		err := r.folder.WriteMeta(body)
+		if err == nil && sweep {
+			_ = r.folder.Sweep(ledger.firstLog, ledger.firstParcel, bad) // failing that, the next one will
+		}
+		return err
+	}, func(now time.Duration, err error) {
 		if r.note(&f.retry, now, "meta", err); err == nil {
-			f.metaSaved = version
+			f.metaSaved, f.sweep = version, false
 		}
 	})
 	r.lanes[FileLane].startClock(now)

@@ -127,6 +127,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 			l.syncAt = now
 			return
 		}
+		r.files.sawLog(l.file.number)
 		if rotate {
 			r.checkpoint.rotated(l.file.number)
 		}
@@ -153,7 +154,7 @@ func (r *Replica) finishGroup(now time.Duration, count, bytes int) {
 func (r *Replica) apply(now time.Duration, b record.Batch) {
 	records := frontier.Of(b.Range)
 	r.willShow(records)
-	r.store.Apply(b)
+	r.Store().Apply(b)
 	r.didShow(records)
 	if r.parcels.exporting {
 		r.parcels.meanwhile = append(r.parcels.meanwhile, b)

@@ -23,7 +23,7 @@ func Found(fs disk.FS, mesh, node string, meta []byte) error {
 	if len(files) > 0 {
 		return ErrHoldsData
 	}
-	return folder.WriteMeta(meta)
+	return folder.WriteMeta(ledger{}.encode(meta))
 }
 
 // Open replays a folder, and blocks meanwhile. An empty folder becomes this
@@ -56,23 +56,30 @@ func (r *Replica) open() error {
 	if err != nil {
 		return err
 	}
-	p, err := replayFolder(r.folder, files)
+	p, err := replayFolder(r.folder, r.files.ledger, files)
 	if err != nil {
 		return err
 	}
-	r.adopt(p, files)
-	r.folder.RemoveDrafts()
 	if metaLost != nil {
 		p.faults = append(p.faults, metaLost)
-		_ = r.folder.SetAside(disk.Name{Kind: disk.Meta}) // failing that, it is overwritten
-		r.files.metaVersion++
+		if len(files) > 1 { // else the folder would look new
+			_ = r.folder.SetAside(disk.Name{Kind: disk.Meta}) // failing that, it is overwritten
+		}
 	}
+	r.adopt(p, files)
+	r.folder.RemoveDrafts()
+	f := &r.files
 	for _, fault := range p.faults {
-		r.damaged = true
 		r.cfg.Log.Error("the data folder is damaged; what is lost must come from peers", "cause", fault)
 	}
-	// Finish a sweep that a crash cut short; failing that, the next one will.
-	_ = r.folder.Sweep(p.checkpoint, 0, p.bad)
+	if len(p.faults) > 0 {
+		// A repair ends the evidence, so the ledger's note of it goes first.
+		f.ledger.damaged, f.metaVersion, f.guard = true, 1, 1
+	} else {
+		// Finish a sweep that a crash cut short; failing that, the next one will.
+		_ = r.folder.Sweep(max(p.checkpoint, f.ledger.firstLog), f.ledger.firstParcel, nil)
+	}
+	r.damaged = f.ledger.damaged
 	return nil
 }
 
@@ -80,24 +87,25 @@ func (r *Replica) open() error {
 func (r *Replica) openMeta(files map[disk.Kind][]uint64) (lost, err error) {
 	switch {
 	case len(files) == 0:
-		return nil, r.folder.WriteMeta(nil)
+		return nil, r.folder.WriteMeta(ledger{}.encode(nil))
 	case len(files[disk.Meta]) == 0:
 		return errors.New("the meta file is missing"), nil
 	}
-	if r.files.meta, err = r.folder.ReadMeta(); errors.Is(err, disk.ErrDamaged) {
+	if r.files.ledger, r.files.meta, err = readLedger(r.folder); errors.Is(err, disk.ErrDamaged) {
 		return err, nil
 	}
 	return nil, err
 }
 
 func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
-	r.store, r.tail, r.accepted, r.unmarked = p.store, p.tail, p.held, true
+	r.tail, r.accepted, r.unmarked = p.tail, p.held, true
+	r.store.Store(p.store)
 	r.held.set(p.held)
 	r.seen.set(p.seen.Union(p.held))
 	// A log of an earlier boot may have a torn end, so none is appended to.
 	r.log.syncAt = never
-	r.log.file.next = after(slices.Concat(files[disk.Log], files[disk.Checkpoint]))
-	r.parcels.next = after(files[disk.Parcel])
+	r.log.file.next = max(after(slices.Concat(files[disk.Log], files[disk.Checkpoint])), p.ledger.firstLog)
+	r.parcels.next = max(after(files[disk.Parcel]), p.ledger.firstParcel)
 	r.checkpoint = checkpointState{pile: p.pile, repair: len(p.faults) > 0, bad: p.bad}
 	r.setLimit(p.checkpoint, p.checkpointBytes)
 }

@@ -92,7 +92,7 @@ func (r *Replica) joinParcel() {
 	r.willShow(p.Gives)
 	r.run(BulkLane, func() error {
 		for _, chunk := range p.Chunks {
-			if err := r.store.Import(chunk); err != nil {
+			if err := r.Store().Import(chunk); err != nil {
 				return err
 			}
 		}
@@ -103,5 +103,6 @@ func (r *Replica) joinParcel() {
 		}
 		r.parcels.queue = slices.Delete(r.parcels.queue, 0, 1)
 		r.didShow(p.Gives)
+		r.files.metaVersion++ // only the ledger can tell if the file goes missing
 	})
 }

@@ -15,6 +15,7 @@ import (
 // logs from its number on, and then the parcels.
 type replay struct {
 	folder disk.Folder
+	ledger ledger
 	files  map[disk.Kind][]uint64
 
 	store      *store.Store
@@ -34,11 +35,11 @@ var errTainted = errors.New("tainted")
 
 // replayFolder starts again without any checkpoint or parcel that turns out to
 // be damaged. That is slow but rare, and spares good files a second reading.
-func replayFolder(folder disk.Folder, files map[disk.Kind][]uint64) (*replay, error) {
+func replayFolder(folder disk.Folder, ledger ledger, files map[disk.Kind][]uint64) (*replay, error) {
 	var bad []disk.Name
 	var faults []error
 	for {
-		p := &replay{folder: folder, files: files, store: store.New(), bad: bad, faults: faults}
+		p := &replay{folder: folder, ledger: ledger, files: ledger.current(files), store: store.New(), bad: bad, faults: faults}
 		if err := p.run(); err != errTainted {
 			return p, err
 		}
@@ -56,6 +57,8 @@ func (p *replay) run() error {
 	p.tail.forget(p.held)
 	if lost := p.seen.Minus(p.held); len(lost) > 0 {
 		p.faults = append(p.faults, fmt.Errorf("no log holds records %v, which the checkpoint shows", lost))
+	} else if lost := p.ledger.held.Minus(p.held); len(lost) > 0 {
+		p.faults = append(p.faults, fmt.Errorf("records %v were held, and no file has them", lost))
 	}
 	return nil
 }
@@ -107,7 +110,7 @@ func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFi
 }
 
 func (p *replay) readLogs() error {
-	expected := max(p.checkpoint, 1)
+	expected := max(p.checkpoint, p.ledger.firstLog, 1)
 	missing := func() { p.faults = append(p.faults, fmt.Errorf("log %d is missing", expected)) }
 	for _, name := range p.good(disk.Log) {
 		if name.Number < p.checkpoint {
@@ -122,7 +125,7 @@ func (p *replay) readLogs() error {
 			return err
 		}
 	}
-	if expected == p.checkpoint {
+	if expected <= max(p.checkpoint, p.ledger.lastLog) {
 		missing()
 	}
 	return nil

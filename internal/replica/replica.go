@@ -63,7 +63,7 @@ const (
 type Replica struct {
 	cfg    Config
 	folder disk.Folder
-	store  *store.Store
+	store  atomic.Pointer[store.Store]
 
 	held, seen sharedFrontier
 	accepted   frontier.Frontier
@@ -88,8 +88,8 @@ type sharedFrontier struct {
 func (s *sharedFrontier) get() frontier.Frontier  { return *s.value.Load() }
 func (s *sharedFrontier) set(f frontier.Frontier) { s.value.Store(&f) }
 
-// Store is the data. Only the replica may change it.
-func (r *Replica) Store() *store.Store { return r.store }
+// Store is the data. Only the replica may change it, and Drop replaces it.
+func (r *Replica) Store() *store.Store { return r.store.Load() }
 
 // Held is what is durable and joined into the store.
 func (r *Replica) Held() frontier.Frontier { return r.held.get() }
@@ -103,6 +103,7 @@ func (r *Replica) Seen() frontier.Frontier { return r.seen.get() }
 func (r *Replica) Accepted() frontier.Frontier { return r.accepted }
 
 // Damaged reports whether Open lost more than a torn, never-synced end of a log.
+// Every later Open reports it too, until a blob from SaveMeta or Drop is durable.
 func (r *Replica) Damaged() bool { return r.damaged }
 
 // Healthy is false while writes fail, one has hung for over a second, or the
@@ -123,7 +124,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 
 func (r *Replica) stepMark(now time.Duration) (next time.Duration) {
 	if r.unmarked && now >= r.markAt {
-		r.store.Mark(r.Seen())
+		r.Store().Mark(r.Seen())
 		r.unmarked, r.markAt = false, now+markEvery
 	}
 	if r.unmarked {
@@ -164,8 +165,8 @@ func (r *Replica) didShow(f frontier.Frontier) {
 // stopped, with no job running. Closing the FS is left to its owner.
 func (r *Replica) Close() error {
 	var err error
-	if r.files.metaSaved != r.files.metaVersion {
-		err = r.folder.WriteMeta(r.files.meta)
+	if r.files.metaSaved != r.files.metaVersion || !r.files.ledger.held.Covers(r.Held()) {
+		err = r.folder.WriteMeta(r.encodeMeta())
 	}
 	return errors.Join(err, r.log.file.close())
 }

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"fmt"
+
+	"atoll/internal/disk"
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// A ledger is the replica's own part of the meta file: what the other files
+// cannot say about themselves. It trails them, and never runs ahead.
+type ledger struct {
+	// The logs, checkpoints and parcels before these belong to a dropped copy.
+	firstLog, firstParcel uint64
+	// The folder once held this log and these records, so their lack is damage.
+	lastLog uint64
+	held    frontier.Frontier
+	// damaged is set from when Open finds damage until the caller saves a blob.
+	damaged bool
+}
+
+func (l ledger) encode(blob []byte) []byte {
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.firstLog), l.firstParcel), l.lastLog)
+	return append(wire.AppendBool(l.held.Append(b), l.damaged), blob...)
+}
+
+func readLedger(folder disk.Folder) (l ledger, blob []byte, err error) {
+	body, err := folder.ReadMeta()
+	if err != nil {
+		return ledger{}, nil, err
+	}
+	r := wire.NewReader(body)
+	l, blob = ledger{r.Uint(), r.Uint(), r.Uint(), frontier.Read(r), r.Bool()}, r.Rest()
+	if r.Err() != nil {
+		return ledger{}, nil, fmt.Errorf("file meta: %w: %v", disk.ErrDamaged, r.Err())
+	}
+	return l, blob, nil
+}
+
+// current is files without those of a dropped copy.
+func (l ledger) current(files map[disk.Kind][]uint64) map[disk.Kind][]uint64 {
+	kept := map[disk.Kind][]uint64{}
+	for kind, numbers := range files {
+		first := l.firstLog
+		if kind == disk.Parcel {
+			first = l.firstParcel
+		}
+		for len(numbers) > 0 && numbers[0] < first {
+			numbers = numbers[1:]
+		}
+		kept[kind] = numbers
+	}
+	return kept
+}

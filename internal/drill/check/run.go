@@ -30,6 +30,10 @@ type Run struct {
 	// heavy enough to break links, a failing or hung disk. Any nodes may then
 	// have been apart, and no progress is due. Ordinary loss is not turmoil.
 	Turmoil []Span
+	// Keepers gives, by node, the spans in which it held a whole copy, oldest
+	// first. At other times it is a cache. A span may run on while its node is
+	// down, and past the end of the run. If Keepers is empty, all nodes always keep.
+	Keepers [][]Span
 
 	Limits Limits
 }

@@ -127,7 +127,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 func (n *Node) wireDataPath() {
 	n.requester = order.NewRequester(order.RequesterConfig{Writer: record.WriterOf(n.cfg.ID), Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects})
-	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent})
+	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree})
 	n.relay = fresh.NewRelay(n.links)
 }
 

@@ -24,7 +24,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.lease.Step(now, n.view, n.replica.Held())
 	next = min(next, n.stepWrites(now))
 
-	n.feed.SetParent(n.route.parent)
+	n.feed.SetParent(now, n.route.parent)
 	for _, gap := range n.feed.Step(now, n.merger.Incoming()) {
 		n.merger.Fetch(gap.Peer, gap.Lacks)
 	}

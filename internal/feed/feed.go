@@ -54,6 +54,7 @@ type Feed struct {
 type edge struct {
 	peer  string
 	child bool
+	since time.Duration
 
 	offers frontier.Frontier // what the peer has or is getting
 	recent frontier.Frontier // the part of that which it can resend as batches
@@ -80,9 +81,12 @@ func (f *Feed) edge(peer string) *edge {
 	return nil
 }
 
-func (f *Feed) addEdge(peer string) *edge {
+// InTree reports whether a peer is this node's parent or child.
+func (f *Feed) InTree(peer string) bool { return f.edge(peer) != nil }
+
+func (f *Feed) addEdge(now time.Duration, peer string) *edge {
 	if f.edge(peer) == nil {
-		f.edges = append(f.edges, &edge{peer: peer, toldAt: -offerEvery})
+		f.edges = append(f.edges, &edge{peer: peer, since: now, toldAt: now - offerEvery})
 		f.changed = true
 	}
 	return f.edge(peer)
@@ -93,7 +97,7 @@ func (f *Feed) pruneEdges() {
 }
 
 // SetParent names the next hop towards the host: a linked peer, or "".
-func (f *Feed) SetParent(parent string) {
+func (f *Feed) SetParent(now time.Duration, parent string) {
 	if parent == f.parent {
 		return
 	}
@@ -102,7 +106,7 @@ func (f *Feed) SetParent(parent string) {
 	}
 	if f.parent = parent; parent != "" {
 		f.Links.Send(parent, link.Feed, []byte{wire.KindSubscribe})
-		f.addEdge(parent)
+		f.addEdge(now, parent)
 	}
 	f.pruneEdges()
 }
@@ -123,7 +127,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 	case kind == wire.KindBatch || kind == wire.KindLateBatch:
 		return f.onBatch(now, e, msg)
 	case kind == wire.KindSubscribe:
-		f.addEdge(peer).child = true
+		f.addEdge(now, peer).child = true
 	case kind == wire.KindResend:
 		return f.onResend(now, peer, r)
 	case e == nil: // no longer a neighbour in the tree

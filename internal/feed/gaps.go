@@ -16,6 +16,9 @@ const (
 	// resendBytes bounds the answer to one request; the peer asks again for the rest.
 	resendBytes = 1 << 20
 	askBackoff  = 100 * time.Millisecond
+	// settleTime lets the tree stop moving before a long transfer starts on an
+	// edge: after a split, the first link to come up is seldom the one that stays.
+	settleTime = 300 * time.Millisecond
 )
 
 // A Gap is what a neighbour offers, this node lacks, and no recent batches cover.
@@ -56,7 +59,7 @@ func (f *Feed) Step(now time.Duration, incoming frontier.Frontier) (gaps []Gap) 
 			e.asked, expected = recent, expected.Union(recent)
 			f.Links.Send(e.peer, link.Control, recent.Append([]byte{wire.KindResend}))
 		}
-		if old = old.Minus(incoming); len(old) > 0 {
+		if old = old.Minus(incoming); len(old) > 0 && now-e.since >= settleTime {
 			gaps = append(gaps, Gap{e.peer, old})
 		}
 	}

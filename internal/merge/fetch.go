@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,14 +20,14 @@ const (
 
 // A fetch is a request to one peer, from the want to the end of its answer.
 type fetch struct {
-	peer    string
-	lacks   frontier.Frontier
-	parcel  *parcel // nil until the peer has named one
-	ended   bool
-	retryAt time.Duration
+	peer      string
+	parcel    *parcel // nil until the peer has named one
+	ended     bool
+	cancelled bool
+	retryAt   time.Duration
 }
 
-// A want asks for a parcel.
+// A want asks for a parcel. One that lacks nothing cancels the one before it.
 type want struct {
 	lacks, has frontier.Frontier
 	partial    []partial
@@ -73,25 +74,28 @@ func (m *Merger) Incoming() frontier.Frontier {
 
 // Fetch asks peer for what this node lacks, unless that is already asked for.
 func (m *Merger) Fetch(peer string, lacks frontier.Frontier) {
-	for _, f := range m.fetches {
-		if f.peer == peer {
-			return
-		}
-		if !f.ended {
-			lacks = lacks.Minus(f.lacks)
-		}
-	}
-	if len(lacks) == 0 {
+	// Until a peer has named its parcel, another's might hold the same keys.
+	if slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == peer || !f.ended && f.parcel == nil }) {
 		return
 	}
-	w := want{lacks: lacks, has: m.Replica.Accepted()}
+	w := want{lacks: lacks, has: m.Replica.Accepted().Union(m.Incoming())}
 	for _, p := range m.shelf {
 		if !p.whole() && !m.arriving(p) {
 			w.partial = append(w.partial, partial{p.id, uint64(len(p.Chunks))})
 		}
 	}
-	m.fetches = append(m.fetches, &fetch{peer: peer, lacks: lacks})
+	slices.SortStableFunc(w.partial, func(a, b partial) int { return cmp.Compare(b.chunks, a.chunks) })
+	m.fetches = append(m.fetches, &fetch{peer: peer})
 	m.Links.Send(peer, link.Control, w.encode())
+}
+
+// cancelDetour stops a young transfer from a peer that has left the tree. While
+// links come up after a split, the tree may cross a thin link twice for a moment.
+func (m *Merger) cancelDetour(f *fetch) {
+	if !f.ended && !f.cancelled && !m.InTree(f.peer) && (f.parcel == nil || 4*len(f.parcel.Chunks) < f.parcel.count) {
+		f.cancelled = true
+		m.Links.Send(f.peer, link.Control, want{}.encode())
+	}
 }
 
 // header announces p, whose chunks follow from the given one on.
@@ -140,7 +144,7 @@ func (m *Merger) apply(now time.Duration, p *parcel) {
 	if !p.unapplied || !p.whole() {
 		return
 	}
-	if p.applyBy == 0 {
+	if p.applyBy == 0 || slices.ContainsFunc(m.shelf, m.arriving) { // it may build on that one
 		p.applyBy = now + applyWithin
 	}
 	accepted := m.Replica.Accepted()
@@ -150,6 +154,11 @@ func (m *Merger) apply(now time.Duration, p *parcel) {
 		m.Log.Info("merging a parcel", "records", p.Gives.Minus(accepted).Len(), "chunks", p.count)
 	case now < p.applyBy:
 		return
+	}
+	for _, other := range m.shelf {
+		if !other.whole() && len(other.Gives.Intersect(p.Gives)) > 0 {
+			other.keepUntil = now // the rest of it is mostly what has just come
+		}
 	}
 	p.unapplied, p.applyBy, p.keepUntil = false, 0, now+keepFinished
 }

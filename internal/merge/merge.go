@@ -8,6 +8,7 @@
 package merge
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -24,7 +25,7 @@ const (
 	// transfers have finished, and longer if one may resume.
 	keepFinished = 3 * time.Second
 	keepCut      = time.Minute
-	maxIdle      = 4
+	maxIdle      = 6
 )
 
 // Links is the part of the transport that merges use.
@@ -41,6 +42,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Recent is what this node can resend as batches.
 	Recent func() frontier.Frontier
+	// InTree reports whether a peer is this node's parent or child.
+	InTree func(peer string) bool
 }
 
 // A Merger fetches and serves one node's parcels.
@@ -73,7 +76,7 @@ func New(cfg Config) *Merger { return &Merger{Config: cfg} }
 // Message handles a message of this package.
 func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Reader) error {
 	if kind == wire.KindWant {
-		return m.onWant(peer, r)
+		return m.onWant(now, peer, r)
 	}
 	f := m.fetchFrom(peer)
 	switch {
@@ -94,12 +97,7 @@ func (m *Merger) LinkDown(now time.Duration, peer string) {
 	if f := m.fetchFrom(peer); f != nil {
 		m.endFetch(now, f)
 	}
-	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool {
-		if u.peer == peer && u.parcel != nil {
-			u.parcel.keep(now + keepCut)
-		}
-		return u.peer == peer
-	})
+	m.cutUpload(now, peer)
 }
 
 // Step applies whole parcels, sends chunks and clears the shelf.
@@ -112,15 +110,15 @@ func (m *Merger) Step(now time.Duration) {
 	}
 	m.fetches = slices.DeleteFunc(m.fetches, func(f *fetch) bool { return f.ended && now >= f.retryAt })
 	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return m.serve(now, u) })
-	idle := 0
-	for i, p := range slices.Backward(m.shelf) {
-		if m.inUse(p) {
-			continue
-		}
-		if idle++; idle > maxIdle || now >= p.keepUntil {
-			m.shelf = slices.Delete(m.shelf, i, i+1)
-		}
+	for _, f := range m.fetches {
+		m.cancelDetour(f)
 	}
+	idle := slices.DeleteFunc(slices.Clone(m.shelf), m.inUse)
+	slices.SortStableFunc(idle, func(a, b *parcel) int { return cmp.Compare(b.keepUntil, a.keepUntil) })
+	m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool {
+		i := slices.Index(idle, p)
+		return i >= maxIdle || i >= 0 && now >= p.keepUntil
+	})
 }
 
 func (m *Merger) inUse(p *parcel) bool {

@@ -21,13 +21,31 @@ type upload struct {
 	next   int     // chunk to send
 }
 
-func (m *Merger) onWant(peer string, r *wire.Reader) error {
+func (m *Merger) onWant(now time.Duration, peer string, r *wire.Reader) error {
 	w, err := readWant(r)
-	if err == nil {
-		m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return u.peer == peer })
-		m.uploads = append(m.uploads, &upload{peer: peer, want: w})
+	if err != nil {
+		return err
 	}
-	return err
+	cut := m.cutUpload(now, peer)
+	if len(w.lacks) > 0 {
+		m.uploads = append(m.uploads, &upload{peer: peer, want: w})
+	} else if cut {
+		m.Links.Send(peer, link.Backlog, []byte{wire.KindParcelEnd})
+	}
+	return nil
+}
+
+// cutUpload stops the upload to peer, if there is one, so that it can resume later.
+func (m *Merger) cutUpload(now time.Duration, peer string) bool {
+	i := slices.IndexFunc(m.uploads, func(u *upload) bool { return u.peer == peer })
+	if i < 0 {
+		return false
+	}
+	if p := m.uploads[i].parcel; p != nil {
+		p.keep(now + keepCut)
+	}
+	m.uploads = slices.Delete(m.uploads, i, i+1)
+	return true
 }
 
 // serve moves an upload along, and reports whether it has ended.

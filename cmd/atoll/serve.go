@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"atoll/internal/core"
 	"atoll/internal/disk"
 	"atoll/internal/node"
 	"atoll/internal/server"
@@ -22,6 +23,7 @@ import (
 type serveFlags struct {
 	folderFlags
 	node         node.Config
+	role         string
 	ramGiB       float64
 	passwordFile string
 	logLevel     slog.Level
@@ -44,6 +46,7 @@ remembers the flags, so later runs need only --dir.`,
 	flags.SortFlags = false
 	f.add(flags)
 	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
+	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
 	flags.StringVar(&f.node.Listen, "listen", ":"+strconv.Itoa(node.DefaultMeshPort), "UDP `address` for the mesh")
 	flags.StringSliceVar(&f.node.Advertise, "advertise", nil, "`addresses` at which peers reach this node (default: those of its interfaces)")
@@ -95,6 +98,9 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	cfg.ID, cfg.RAM, cfg.Version, cfg.Log = f.id, uint64(f.ramGiB*(1<<30)), version(), log
 	if err := f.check(); err != nil {
 		return cfg, err
+	}
+	if cfg.Role, err = core.ParseRole(f.role); err != nil {
+		return cfg, fmt.Errorf("--role: %w", err)
 	}
 	warn := func(path string) { log.Warn("other users can read a secret: set its mode to 600", "file", path) }
 	if cfg.Secret, err = f.secret(warn); errors.Is(err, errNoSecret) {

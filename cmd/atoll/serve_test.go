@@ -138,6 +138,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		`run "atoll init"`: {"serve", "--dir", empty, "--id", "a"},
 		"--password-file":  {"serve", "--dir", dir, "--resp", ":0"},
 		"bad address":      {"serve", "--dir", dir, "--seed", "localhost:port"},
+		"keeper or cache":  {"serve", "--dir", dir, "--role", "host"},
 		"another node":     {"serve", "--dir", dir, "--id", "b"},
 	} {
 		if args[0] == "serve" {

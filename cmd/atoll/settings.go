@@ -28,7 +28,7 @@ const (
 
 // remembered lists the flags that a folder keeps for later runs.
 var remembered = []string{
-	"id", "site", "ram-gib", "listen", "advertise", "seed", "resp", "http",
+	"id", "site", "role", "ram-gib", "listen", "advertise", "seed", "resp", "http",
 	"secret-file", "password-file", "timeout", "max-connections",
 }
 

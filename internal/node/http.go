@@ -19,7 +19,7 @@ func serveHTTP(l net.Listener, b backend, cfg Config) *http.Server {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		switch {
-		case b.Fresh(b.Now()):
+		case b.Serving(b.Now()):
 			io.WriteString(w, "ready\n")
 		case b.Hopeless():
 			http.Error(w, "not ready: this node is alone", http.StatusServiceUnavailable)

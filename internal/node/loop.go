@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/core"
 	"atoll/internal/order"
 	"atoll/internal/replica"
@@ -140,6 +141,10 @@ func (b backend) Now() time.Duration { return bootTime() }
 
 func (b backend) Write(r *order.Request) {
 	b.loop.post(func(now time.Duration) { b.Node.Write(now, r) })
+}
+
+func (b backend) Read(r *cache.Read) {
+	b.loop.post(func(now time.Duration) { b.Node.Read(now, r) })
 }
 
 func (b backend) Status() server.Status { return server.Status(b.Node.Status()) }

@@ -3,7 +3,7 @@ package node
 import "sync"
 
 // A mailbox passes items to one goroutine, and never blocks a sender. Senders
-// bound it: the app port limits writes in flight, and the replica its jobs.
+// bound it: the app port limits reads and writes in flight, and the replica its jobs.
 type mailbox[T any] struct {
 	bell  chan struct{}
 	taken []T // the receiver's

@@ -24,6 +24,7 @@ type Config struct {
 	FS       disk.FS
 	ID, Site string
 	RAM      uint64 // bytes; 0 reads it from the machine
+	Role     core.Role
 	Secret   []byte
 
 	Listen    string   // the mesh's UDP socket
@@ -119,7 +120,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	l.node, err = core.New(
-		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Secret: cfg.Secret, Addresses: l.addresses, Seeds: seeds},
+		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, Addresses: l.addresses, Seeds: seeds},
 		core.Env{FS: cfg.FS, Runner: l, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err

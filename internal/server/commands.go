@@ -13,6 +13,7 @@ type kind uint8
 const (
 	plain   kind = iota // needs nothing but its turn
 	read                // needs freshness and the session's token
+	peek                // reads, and needs neither
 	write               // needs the token, and starts ahead of its turn
 	barrier             // changes how later writes are treated, so they wait for it
 	resume              // a barrier if it has an argument
@@ -25,6 +26,7 @@ type command struct {
 	lastKey int // keys are arguments 1 to this one; 0 for none, -1 for all
 	kind    kind
 	open    bool // allowed before AUTH
+	history bool // needs the version and the conflicts
 	summary string
 	run     func(c *conn, args [][]byte)
 	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
@@ -49,9 +51,9 @@ func init() {
 		{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},
 		{name: "decrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes from a counter."},
 
-		{name: "atoll.get", arity: 2, lastKey: 1, kind: read, run: (*conn).inspect, summary: "Returns a key's value, version and count of conflicts."},
-		{name: "atoll.conflicts", arity: 2, lastKey: 1, kind: read, run: (*conn).conflicts, summary: "Lists the values that lost a merge."},
-		{name: "atoll.peek", arity: 2, lastKey: 1, run: (*conn).peek, summary: "Returns the last value known here, however old."},
+		{name: "atoll.get", arity: 2, lastKey: 1, kind: read, history: true, run: (*conn).inspect, summary: "Returns a key's value, version and count of conflicts."},
+		{name: "atoll.conflicts", arity: 2, lastKey: 1, kind: read, history: true, run: (*conn).conflicts, summary: "Lists the values that lost a merge."},
+		{name: "atoll.peek", arity: 2, lastKey: 1, kind: peek, run: (*conn).peek, summary: "Returns the last value known here, however old."},
 		{name: "atoll.session", arity: -1, kind: resume, run: (*conn).token, summary: "Returns the session's token, after taking on the one given."},
 		{name: "atoll.receipt", arity: 1, run: (*conn).lastReceipt, summary: "Says who saved this connection's last write."},
 		{name: "atoll.status", arity: 1, run: (*conn).status, summary: "Describes this node and its island."},

@@ -20,10 +20,15 @@ type conn struct {
 	in      resp.Parser
 	out     resp.Writer
 	scratch []byte
+	source  source  // of the read being answered
+	fetched fetched // one such
 
 	now     time.Duration // read after every command that has been parsed arrived
 	arrived time.Duration // when the input in the parser counts as having arrived
 	timer   time.Duration // when the held command gives up; zero if none is held
+
+	alarm   *time.Timer // see wakeBy
+	alarmAt time.Duration
 
 	// Input that sat unread behind a command that ran out of time has waited as
 	// long, and is not held all over again: arrived stands still until a read
@@ -36,6 +41,7 @@ type conn struct {
 	accounted int
 
 	pipeline
+	fetcher
 	session
 }
 
@@ -55,6 +61,11 @@ func (c *conn) stop() {
 func (c *conn) serve() {
 	defer c.sock.close()
 	defer c.account(0)
+	defer func() {
+		if c.alarm != nil {
+			c.alarm.Stop()
+		}
+	}()
 	for !c.sock.broken.Load() {
 		c.advance()
 		c.parse()
@@ -63,7 +74,7 @@ func (c *conn) serve() {
 		if c.paused && !c.full() {
 			continue
 		}
-		c.ended = c.ended || !c.paused && c.stopping.Load() || !c.authed && c.now >= c.opened+authWait
+		c.ended = c.ended || !c.paused && c.stopping.Load() || !c.authed && c.now >= c.opened+c.server.cfg.AuthWait
 		if c.ended && len(c.queue) == 0 && c.unread() == 0 {
 			return
 		}
@@ -77,7 +88,7 @@ func (c *conn) wait() {
 	if c.timer > 0 {
 		timeout = max(1, c.timer-c.server.backend.Now())
 	} else if !c.authed {
-		timeout = max(time.Second, c.opened+authWait-c.now)
+		timeout = max(c.server.cfg.AuthWait/60, c.opened+c.server.cfg.AuthWait-c.now)
 	}
 	if c.paused || c.ended {
 		c.sock.sleep(timeout)
@@ -98,6 +109,20 @@ func (c *conn) wait() {
 	c.now = c.server.backend.Now()
 	if c.catchUp = max(0, c.catchUp-(c.now-before)); c.catchUp == 0 && n > 0 {
 		c.arrived = c.now
+	}
+}
+
+// wakeBy has the connection woken at due or sooner, in case the backend never
+// answers. An earlier alarm is left to ring, so a busy connection sets few.
+func (c *conn) wakeBy(due time.Duration) {
+	if c.now < c.alarmAt && c.alarmAt <= due {
+		return
+	}
+	c.alarmAt = due
+	if left := due - c.server.backend.Now(); c.alarm == nil {
+		c.alarm = time.AfterFunc(left, c.sock.wake)
+	} else {
+		c.alarm.Reset(left)
 	}
 }
 

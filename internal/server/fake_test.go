@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/frontier"
 	"atoll/internal/order"
 	"atoll/internal/record"
@@ -27,6 +28,8 @@ type fake struct {
 	store           *store.Store
 	born            time.Time
 	stale, hopeless atomic.Bool
+	cache, stuck    atomic.Bool      // stuck loses all that it is handed
+	reads           chan *cache.Read // for the test to answer
 	held            atomic.Pointer[frontier.Frontier]
 
 	mu      sync.Mutex
@@ -37,7 +40,8 @@ type fake struct {
 }
 
 func start(t testing.TB, cfg Config) *fake {
-	f := &fake{t: t, store: store.New(), born: time.Now(), expiry: order.Outcome{Fate: order.Refused, Reason: "no host"}}
+	f := &fake{t: t, store: store.New(), born: time.Now(), reads: make(chan *cache.Read, maxQueued),
+		expiry: order.Outcome{Fate: order.Refused, Reason: "no host"}}
 	f.held.Store(new(frontier.Frontier))
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
@@ -57,7 +61,9 @@ func start(t testing.TB, cfg Config) *fake {
 }
 
 func (f *fake) Now() time.Duration                      { return time.Since(f.born) + time.Hour }
-func (f *fake) Store() *store.Store                     { return f.store }
+func (f *fake) Serving(now time.Duration) bool          { return f.Fresh(now) }
+func (f *fake) HostReads() uint64                       { return 5 }
+func (f *fake) Read(r *cache.Read)                      { f.reads <- r }
 func (f *fake) Fresh(time.Duration) bool                { return !f.stale.Load() }
 func (f *fake) Age(time.Duration) (time.Duration, bool) { return 7 * time.Millisecond, true }
 func (f *fake) Hopeless() bool                          { return f.hopeless.Load() }
@@ -65,11 +71,21 @@ func (f *fake) Held() frontier.Frontier                 { return *f.held.Load() 
 func (f *fake) Seen() frontier.Frontier                 { return f.Held() }
 func (f *fake) WriterName(record.Writer) string         { return "n1" }
 
+func (f *fake) Store() *store.Store {
+	if f.cache.Load() {
+		return nil
+	}
+	return f.store
+}
+
 func (f *fake) Status() Status {
-	return Status{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true}
+	return Status{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true}
 }
 
 func (f *fake) Write(r *order.Request) {
+	if f.stuck.Load() {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.stalled {

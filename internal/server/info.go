@@ -6,6 +6,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"atoll/internal/store"
 )
 
 // redisVersion is the Redis whose replies these follow. Clients pick features by it.
@@ -39,7 +41,13 @@ func (c *conn) info(args [][]byte) {
 		}
 	}
 	s := c.server
-	status, stats := s.backend.Status(), s.store.Stats()
+	var stats store.Stats
+	var fingerprint []any
+	if own := s.backend.Store(); own != nil {
+		stats = own.Stats()
+		fingerprint = []any{"atoll_fingerprint", hex.EncodeToString(stats.Fingerprint[:])}
+	}
+	status := s.backend.Status()
 	section("Server", "redis_version", redisVersion, "redis_mode", "standalone", "server_name", "atoll",
 		"atoll_version", s.cfg.Version, "process_id", os.Getpid(), "uptime_in_seconds", int64((c.now - s.started).Seconds()))
 	section("Clients", "connected_clients", s.connections(), "maxclients", s.cfg.MaxConnections)
@@ -47,11 +55,12 @@ func (c *conn) info(args [][]byte) {
 	section("Persistence", "loading", 0)
 	section("Replication", "role", "master") // every node takes writes
 	section("Cluster", "cluster_enabled", 0)
-	section("Atoll", "atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,
+	section("Atoll", append([]any{"atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,
 		"atoll_host", status.Host, "atoll_standby", status.Standby, "atoll_epoch", status.Epoch,
-		"atoll_members", status.Members, "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Fresh(c.now)),
+		"atoll_members", status.Members, "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Serving(c.now)),
+		"atoll_settled", bit(status.Settled), "atoll_host_reads", s.backend.HostReads(),
 		"atoll_keys", stats.Keys, "atoll_tombstones", stats.Tombstones, "atoll_history", stats.History,
-		"atoll_fingerprint", hex.EncodeToString(stats.Fingerprint[:]))
+	}, fingerprint...)...)
 	section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=0,avg_ttl=0", stats.Keys))
 	c.out.Verbatim(text.String())
 }

@@ -13,6 +13,8 @@ import (
 const (
 	DefaultTimeout        = 2500 * time.Millisecond
 	DefaultMaxConnections = 10000
+	defaultAuthWait       = time.Minute
+	defaultDeadWait       = time.Minute
 )
 
 // MaxPasswordBytes is the longest password that a client can send.
@@ -21,9 +23,7 @@ const MaxPasswordBytes = 1024
 const (
 	backlogGap = 100 * time.Millisecond // input that takes longer to come was not already waiting
 	tokenWait  = 250 * time.Millisecond // for the node to catch up with a session
-	authWait   = time.Minute            // for a new connection to authenticate
 	clogWait   = time.Second            // for a client at its limit of unread replies to take some
-	deadWait   = time.Minute            // for a client with any unread replies to take some
 
 	// Past either of these, a connection is not read until its queue shrinks.
 	maxQueued      = 4096
@@ -32,14 +32,16 @@ const (
 	maxReplyBytes  = 16 << 20 // one reply
 	maxUnreadBytes = 32 << 20 // replies that one client has not taken
 	maxWriteBytes  = 64 << 20 // weight of all writes in flight
-	opWeight       = 512      // what a write in flight costs besides its bytes
+	maxReadBytes   = 16 << 20 // weight of all fetches in flight
+	maxAnswerBytes = 2 << 20  // the values that one fetch can bring
+	opWeight       = 512      // what a write or a fetch in flight costs besides its bytes
 
 	// While all connections together buffer more than maxBufferedBytes, each
 	// gets only a small share for its queue, and the same for its replies.
 	maxBufferedBytes = 256 << 20
 	smallShareBytes  = 64 << 10
 
-	// Writes that arrive together share a request, up to these sizes.
+	// Writes that arrive together share a request, and reads a fetch, up to these sizes.
 	requestOps   = 128
 	requestBytes = 32 << 10
 )
@@ -94,7 +96,7 @@ func (c *conn) clogged() bool {
 		case unread <= limit:
 			return false
 		case unread > 2*limit:
-			patience = deadWait
+			patience = c.sock.deadWait
 		}
 		if !c.sock.awaitProgress(patience) {
 			return true

@@ -14,12 +14,15 @@ import (
 // ahead of its turn, in order with other writes, unless a command before it
 // could tell: a read of one of its keys, or a change to the session. Making it
 // wait for every earlier read would cost a mixed pipeline a round trip a write.
+//
+// On a node with no store, reads too start ahead of their turn; see fetcher.
 type pipeline struct {
 	queue       []call
 	queuedBytes int
 	passed      int            // calls at the front that later writes need not wait for
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
+	unstarted   bool           // the front call can start, and has not
 	oneOp       [1]record.Op   // scratch
 }
 
@@ -32,12 +35,19 @@ type call struct {
 	weight  int
 
 	flight     *flight // a started write is ops first to end of this request
+	fetch      *fetch  // a started read is keys first to end of this
 	first, end int
+	alone      bool // a read that shares no fetch
 }
 
 func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
 
+// fences reports whether later commands must not start before k is answered.
+func (k *call) fences() bool { return k.is(barrier) || k.is(resume) && len(k.args) > 1 }
+
 var keySeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
 func (c *conn) full() bool {
 	return len(c.queue) >= maxQueued || c.queuedBytes > smallShareBytes && c.queuedBytes > c.share(maxQueuedBytes)
@@ -67,12 +77,15 @@ func (c *conn) advance() {
 			c.passed++
 		}
 		c.launch()
+		c.collect()
+		c.ask()
 		answered := 0
+		c.unstarted = false
 		for answered < len(c.queue) && c.answer(&c.queue[answered]) {
 			c.retire(&c.queue[answered])
 			answered++
 		}
-		if answered == 0 {
+		if answered == 0 && !c.unstarted {
 			return
 		}
 		if answered == len(c.queue) && cap(c.queue) <= requestOps {
@@ -88,7 +101,7 @@ func (c *conn) pass(k *call) bool {
 	switch {
 	case k.is(write):
 		return c.start(k)
-	case k.is(barrier), k.is(resume) && len(k.args) > 1:
+	case k.fences():
 		return false
 	}
 	c.countReads(k, 1)
@@ -99,6 +112,10 @@ func (c *conn) retire(k *call) {
 	if c.passed > 0 {
 		c.passed--
 		c.countReads(k, -1)
+	}
+	c.asked = max(0, c.asked-1)
+	if k.fetch != nil {
+		c.release(k)
 	}
 	c.queuedBytes -= k.weight
 	*k = call{}
@@ -112,7 +129,7 @@ func (c *conn) countReads(k *call, delta int) {
 		if c.reading == nil {
 			c.reading = map[uint64]int{}
 		}
-		hash := maphash.Bytes(keySeed, key)
+		hash := hashKey(key)
 		if c.reading[hash] += delta; c.reading[hash] == 0 {
 			delete(c.reading, hash)
 		}
@@ -125,7 +142,7 @@ func (c *conn) awaitsRead(k *call) bool {
 		return false
 	}
 	for _, key := range k.cmd.keysOf(k.args) {
-		if c.reading[maphash.Bytes(keySeed, key)] > 0 {
+		if c.reading[hashKey(key)] > 0 {
 			return true
 		}
 	}
@@ -144,18 +161,16 @@ func (c *conn) answer(k *call) bool {
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
 	case k.cmd.kind == write:
-		// It has not started. If the token has come meanwhile, holding wakes
-		// the connection at once, and the next pass starts it.
-		return c.awaited != nil && c.refuseOrHold(k, "TRYAGAIN ")
+		c.unstarted = !c.awaitsToken()
+		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
 	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume:
 		c.out.Error("ERR too many unread replies")
-	case k.cmd.kind != read:
-		k.cmd.run(c, k.args)
-	case c.holdsToken() && c.server.backend.Fresh(c.now):
-		k.cmd.run(c, k.args)
-		c.seen = c.server.backend.Seen()
+	case k.fetch != nil:
+		return c.answerFetched(k)
+	case k.cmd.kind == read || k.cmd.kind == peek:
+		return c.answerFromStore(k)
 	default:
-		return c.refuseOrHold(k, "STALE ")
+		k.cmd.run(c, k.args)
 	}
 	return true
 }
@@ -164,14 +179,14 @@ func (c *conn) answer(k *call) bool {
 // call while there is time and hope, and reports whether it has refused it.
 func (c *conn) refuseOrHold(k *call, code string) bool {
 	patience, reason := c.server.hold, "this node has no recent proof that its data is fresh"
-	if c.awaited != nil {
+	if !c.holdsToken() {
 		patience, reason = min(patience, tokenWait), "this session has seen more than this node holds"
 	}
 	if c.server.backend.Hopeless() {
 		reason = "this node is alone"
 	} else if c.now < k.arrived+patience {
 		c.timer = k.arrived + patience
-		c.server.watch(c, want{fresh: k.cmd.kind == read, token: c.awaited})
+		c.server.watch(c, want{fresh: k.cmd.kind == read, token: c.brought})
 		return false
 	}
 	c.fail(k, code+reason)

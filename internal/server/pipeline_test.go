@@ -27,7 +27,14 @@ func TestWritesFlyTogether(t *testing.T) {
 
 // Whatever is in flight, replies are those of running the commands one by one.
 func TestPipelineMatchesASerialRun(t *testing.T) {
+	t.Run("keeper", func(t *testing.T) { matchSerialRun(t, func(int) bool { return false }) })
+	t.Run("cache", func(t *testing.T) { matchSerialRun(t, func(int) bool { return true }) })
+	t.Run("changing", func(t *testing.T) { matchSerialRun(t, func(turn int) bool { return turn%3 > 0 }) })
+}
+
+func matchSerialRun(t *testing.T, isCache func(turn int) bool) {
 	f := start(t, Config{Timeout: time.Minute})
+	f.keep(100 * time.Microsecond)
 	rng := rand.New(rand.NewPCG(1, 2))
 	var counts [30]int
 	var commands, wants []string
@@ -42,7 +49,8 @@ func TestPipelineMatchesASerialRun(t *testing.T) {
 		}
 	}
 	go func() {
-		for t.Context().Err() == nil {
+		for turn := 0; t.Context().Err() == nil; turn++ {
+			f.cache.Store(isCache(turn))
 			f.stall()
 			time.Sleep(50 * time.Microsecond)
 			f.resume()

@@ -4,11 +4,67 @@ import (
 	"time"
 
 	"atoll/internal/record"
+	"atoll/internal/store"
 )
+
+// A source has the keys of a read: the node's store, or what was fetched.
+type source interface {
+	Get(dst, key []byte) (value []byte, ok bool)
+	GetMany(keys [][]byte, each func(value []byte, ok bool))
+	Inspect(key []byte) store.Info
+}
+
+// fetched is the source of one command, with an Info for each of its keys.
+type fetched struct {
+	infos []store.Info
+	age   time.Duration
+}
+
+func (f *fetched) Get(dst, _ []byte) ([]byte, bool) {
+	return append(dst, f.infos[0].Value...), f.infos[0].Exists
+}
+
+func (f *fetched) GetMany(_ [][]byte, each func([]byte, bool)) {
+	for _, info := range f.infos {
+		each(info.Value, info.Exists)
+	}
+}
+
+func (f *fetched) Inspect([]byte) store.Info { return f.infos[0] }
+
+// readFrom keeps no hold on the source, so a copy that is given up can be freed.
+func (c *conn) readFrom(s source, k *call) {
+	c.source = s
+	k.cmd.run(c, k.args)
+	c.source = nil
+}
+
+// answerFromStore replies from the node's own copy, or reports false if k must
+// wait, or be fetched.
+func (c *conn) answerFromStore(k *call) bool {
+	b := c.server.backend
+	servable := k.is(peek) || c.holdsToken() && b.Fresh(c.now)
+	if s := b.Store(); s != nil {
+		if !servable {
+			return c.refuseOrHold(k, "STALE ")
+		}
+		start := len(c.out.Buf)
+		c.readFrom(s, k)
+		if seen := b.Seen(); b.Store() == s {
+			if k.is(read) {
+				c.see(seen)
+			}
+			return true
+		}
+		c.out.Buf = c.out.Buf[:start] // the copy is gone, and seen may not cover it
+	}
+	c.unstarted = true
+	return false
+}
 
 // lookupKey returns a key's value, which is valid until the next call.
 func (c *conn) lookupKey(key []byte) (value []byte, ok bool) {
-	value, ok = c.server.store.Get(c.scratch[:0], key)
+	value, ok = c.source.Get(c.scratch[:0], key)
 	if cap(value) > cap(c.scratch) && cap(value) <= 4<<10 {
 		c.scratch = value
 	}
@@ -21,7 +77,7 @@ func (c *conn) mget(args [][]byte) {
 	start := len(c.out.Buf)
 	limit := start + c.share(maxReplyBytes) + record.MaxValueBytes
 	c.out.Array(len(args) - 1)
-	c.server.store.GetMany(args[1:], func(value []byte, ok bool) {
+	c.source.GetMany(args[1:], func(value []byte, ok bool) {
 		if len(c.out.Buf) <= limit {
 			c.out.Value(value, ok)
 		}
@@ -34,7 +90,7 @@ func (c *conn) mget(args [][]byte) {
 
 func (c *conn) exists(args [][]byte) {
 	var n int64
-	c.server.store.GetMany(args[1:], func(_ []byte, ok bool) {
+	c.source.GetMany(args[1:], func(_ []byte, ok bool) {
 		if ok {
 			n++
 		}
@@ -43,7 +99,7 @@ func (c *conn) exists(args [][]byte) {
 }
 
 func (c *conn) inspect(args [][]byte) {
-	info := c.server.store.Inspect(args[1])
+	info := c.source.Inspect(args[1])
 	c.out.Map(3)
 	c.out.Text("value")
 	c.out.Value(info.Value, info.Exists)
@@ -52,7 +108,7 @@ func (c *conn) inspect(args [][]byte) {
 }
 
 func (c *conn) conflicts(args [][]byte) {
-	conflicts := c.server.store.Inspect(args[1]).Conflicts
+	conflicts := c.source.Inspect(args[1]).Conflicts
 	c.out.Array(len(conflicts))
 	for _, loser := range conflicts {
 		c.out.Map(4)
@@ -66,11 +122,14 @@ func (c *conn) conflicts(args [][]byte) {
 
 // peek stands outside the session's promises: it needs no token and adds to none.
 func (c *conn) peek(args [][]byte) {
-	if !c.server.backend.Status().Joined {
-		c.out.Error("STALE this node has not yet caught up with its mesh")
-		return
+	age, known := c.fetched.age, c.fetched.age >= 0
+	if c.source != &c.fetched {
+		if !c.server.backend.Status().Joined {
+			c.out.Error("STALE this node has not yet caught up with its mesh")
+			return
+		}
+		age, known = c.server.backend.Age(c.now) // first, so the value is at least this fresh
 	}
-	age, known := c.server.backend.Age(c.now) // first, so the value is at least this fresh
 	c.out.Map(2)
 	c.out.Text("value")
 	c.get(args)

@@ -1,5 +1,5 @@
 // Package server answers apps in the Redis protocol. Reads come straight from
-// the local store; writes go to a Backend, which orders and saves them.
+// the local store if there is one. Other reads, and all writes, go to a Backend.
 package server
 
 import (
@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/frontier"
 	"atoll/internal/order"
 	"atoll/internal/record"
@@ -25,7 +26,12 @@ type Backend interface {
 	Now() time.Duration
 	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
 	Write(r *order.Request)
+	// Read calls r.Done once, by r.Deadline. It checks freshness and r.Need itself.
+	Read(r *cache.Read)
+	// Store is nil while reads must go through Read. Fresh and Held come first.
 	Store() *store.Store
+	// Serving reports whether the node answers reads, in either way.
+	Serving(now time.Duration) bool
 	// Fresh reports whether a read that arrived before now may be served.
 	Fresh(now time.Duration) bool
 	// Age is the time since the last proof of freshness, if there was one.
@@ -33,9 +39,11 @@ type Backend interface {
 	// Hopeless reports that holding a command would be in vain.
 	Hopeless() bool
 	// Held is what the store surely shows; Seen is the most that it may show.
+	// Both can shrink. Seen covers an answer from when its Done is called.
 	Held() frontier.Frontier
 	Seen() frontier.Frontier
 	Status() Status
+	HostReads() uint64
 	WriterName(record.Writer) string
 }
 
@@ -43,8 +51,7 @@ type Backend interface {
 type Status struct {
 	Node, Site, Role, Host, Standby, Epoch string
 	Members                                int
-	Ready, Joined                          bool
-	Settled                                bool
+	Ready, Joined, Settled                 bool
 }
 
 // Config sets up a Server. Zero numbers take the defaults.
@@ -53,6 +60,8 @@ type Config struct {
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives
 	MaxConnections int
+	AuthWait       time.Duration // for a new connection to authenticate
+	DeadWait       time.Duration // for a client with any unread replies to take some
 	Version        string
 	Log            *slog.Logger
 }
@@ -61,11 +70,15 @@ type Config struct {
 type Server struct {
 	cfg     Config
 	backend Backend
-	store   *store.Store
-	hold    time.Duration // how long a command may wait; the rest of Timeout is for its reply
 	started time.Duration
 
+	// These run from a command's arrival. The rest of Timeout is for its reply.
+	hold     time.Duration // how long it may wait
+	readHold time.Duration // for a fetch, which may have to follow a write that ran out of time
+	backstop time.Duration // when to stop waiting for a backend that has missed its deadline
+
 	writeBytes atomic.Int64 // weight of the writes in flight
+	readBytes  atomic.Int64 // and of the fetches
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
@@ -86,10 +99,11 @@ type want struct {
 func New(cfg Config, backend Backend) *Server {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.AuthWait, cfg.DeadWait = cmp.Or(cfg.AuthWait, defaultAuthWait), cmp.Or(cfg.DeadWait, defaultDeadWait)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Server{
-		cfg: cfg, backend: backend, store: backend.Store(),
-		hold: cfg.Timeout - cfg.Timeout/25, started: backend.Now(),
+		cfg: cfg, backend: backend, started: backend.Now(),
+		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
 }
@@ -125,7 +139,7 @@ func (s *Server) admit(tcp *net.TCPConn) error {
 		_, _ = io.WriteString(tcp, "-ERR max number of clients reached\r\n")
 		return tcp.Close()
 	}
-	sock, err := newSocket(tcp)
+	sock, err := newSocket(tcp, s.cfg.DeadWait)
 	if err != nil {
 		return errors.Join(err, tcp.Close())
 	}
@@ -157,7 +171,7 @@ func (s *Server) connections() int {
 }
 
 // Changed wakes the connections whose held command can now be answered. Call it
-// whenever Fresh, Held or Hopeless may have changed. It is cheap if none waits.
+// whenever Fresh, Held, Store or Hopeless may have changed. It is cheap if none waits.
 func (s *Server) Changed(now time.Duration) {
 	if !s.anyHeld.Load() {
 		return
@@ -185,5 +199,6 @@ func (s *Server) watch(c *conn, w want) {
 }
 
 func (s *Server) settled(w want, now time.Duration) bool {
-	return s.backend.Hopeless() || (!w.fresh || s.backend.Fresh(now)) && s.backend.Held().Covers(w.token)
+	return s.backend.Hopeless() || s.backend.Store() == nil ||
+		(!w.fresh || s.backend.Fresh(now)) && s.backend.Held().Covers(w.token)
 }

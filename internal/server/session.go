@@ -17,7 +17,6 @@ const (
 // A session is what a connection remembers between commands.
 type session struct {
 	brought frontier.Frontier // the tokens that it took on
-	awaited frontier.Frontier // brought, until this node holds it
 	seen    frontier.Frontier // covers all that this node has shown it
 	receipt receipt
 
@@ -30,11 +29,21 @@ type session struct {
 type receipt struct{ epoch, host, standby string }
 
 // holdsToken reports whether this node holds all that the session saw elsewhere.
+// Ask for each command: a node holds less once it has given up its copy.
 func (c *conn) holdsToken() bool {
-	if c.awaited != nil && c.server.backend.Held().Covers(c.awaited) {
-		c.awaited = nil
+	return len(c.brought) == 0 || c.server.backend.Held().Covers(c.brought)
+}
+
+// awaitsToken reports whether writes must wait here for the session's token.
+// With no store they take it along, and the backend judges.
+func (c *conn) awaitsToken() bool { return !c.holdsToken() && c.server.backend.Store() != nil }
+
+// see adds to what the session has seen. The node's own frontier will not do,
+// because it shrinks when a cache changes keeper.
+func (c *conn) see(more frontier.Frontier) {
+	if len(more) > 0 && (len(more) != len(c.seen) || &more[0] != &c.seen[0]) {
+		c.seen = more.Union(c.seen) // more itself, as a rule
 	}
-	return c.awaited == nil
 }
 
 func (c *conn) token(args [][]byte) {
@@ -56,8 +65,7 @@ func (c *conn) token(args [][]byte) {
 		c.out.Error("ERR " + err.Error())
 		return
 	}
-	c.brought, c.awaited = brought, brought
-	c.holdsToken()
+	c.brought = brought
 	c.out.Bulk(token)
 }
 

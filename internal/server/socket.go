@@ -30,6 +30,7 @@ type socket struct {
 	backlog  atomic.Int64 // bytes that the background sender has yet to write
 	progress atomic.Int64 // when it last wrote, as time since born
 	born     time.Time
+	deadWait time.Duration // how long it waits for the client to take anything
 
 	// One system call's buffer and result, kept here to avoid allocation.
 	buf     []byte
@@ -39,9 +40,9 @@ type socket struct {
 	writeFn func(fd uintptr) bool
 }
 
-func newSocket(tcp *net.TCPConn) (*socket, error) {
+func newSocket(tcp *net.TCPConn, deadWait time.Duration) (*socket, error) {
 	raw, err := tcp.SyscallConn()
-	s := &socket{tcp: tcp, raw: raw, bell: make(chan struct{}, 1), born: time.Now()}
+	s := &socket{tcp: tcp, raw: raw, bell: make(chan struct{}, 1), born: time.Now(), deadWait: deadWait}
 	s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
 	s.writeFn = func(fd uintptr) bool { s.call(syscall.SYS_WRITE, fd); return true }
 	return s, err
@@ -150,7 +151,7 @@ func (s *socket) send(b []byte) []byte {
 
 func (s *socket) sendSlowly(b []byte) {
 	for len(b) > 0 {
-		_ = s.tcp.SetWriteDeadline(time.Now().Add(deadWait))
+		_ = s.tcp.SetWriteDeadline(time.Now().Add(s.deadWait))
 		n, err := s.tcp.Write(b[:min(len(b), smallShareBytes)])
 		if err != nil {
 			s.abort()

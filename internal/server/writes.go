@@ -1,9 +1,11 @@
 package server
 
 import (
+	"fmt"
 	"math"
 	"sync/atomic"
 
+	"atoll/internal/frontier"
 	"atoll/internal/order"
 	"atoll/internal/record"
 )
@@ -11,6 +13,7 @@ import (
 const (
 	errSyntax     = "ERR syntax error"
 	errNotInteger = "ERR value is not an integer or out of range"
+	mayOrMayNot   = " the write may or may not take effect"
 	errNoExpiry   = "ERR keys do not expire in Atoll: EX, PX, EXAT, PXAT and KEEPTTL are not supported"
 )
 
@@ -18,14 +21,14 @@ const (
 type flight struct {
 	request order.Request
 	weight  int
-	outcome order.Outcome // set before landed
+	outcome order.Outcome     // set before landed
+	seen    frontier.Frontier // the same
 	landed  atomic.Bool
 }
 
 // start adds a write to a request, or refuses it. It reports false if the
 // write must wait.
 func (c *conn) start(k *call) bool {
-
 	ops, refusal := k.cmd.ops(c.oneOp[:0], k.args)
 	deadline := k.arrived + c.server.hold
 	switch {
@@ -35,7 +38,7 @@ func (c *conn) start(k *call) bool {
 		k.refusal = refusal
 	case c.inMulti:
 		k.refusal = "ERR not applied: transactions are not supported, and DISCARD ends this one"
-	case !c.holdsToken() || c.awaitsRead(k):
+	case c.awaitsToken() || c.awaitsRead(k):
 		return false
 	case c.now >= deadline:
 		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
@@ -61,13 +64,18 @@ func (c *conn) board(k *call, ops []record.Op) {
 		}
 	}
 	deadline := k.arrived + c.server.hold
-	if f := c.filling; f != nil && (f.request.Deadline != deadline ||
+	// With no keeper, one write that needs its key's past refuses its whole request.
+	alone := c.server.backend.Store() == nil
+	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
 		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > requestBytes) {
 		c.launch()
 	}
 	if c.filling == nil {
 		room := min(requestOps, len(c.queue)-c.passed) // the calls that may yet join it
-		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Deadline: deadline}}
+		if alone {
+			room = len(ops)
+		}
+		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Deadline: deadline}}
 	}
 	f := c.filling
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
@@ -86,7 +94,7 @@ func (c *conn) launch() {
 	c.server.writeBytes.Add(weight)
 	f.request.Done = func(outcome order.Outcome) {
 		c.server.writeBytes.Add(-weight)
-		f.outcome = outcome
+		f.outcome, f.seen = outcome, c.server.backend.Seen()
 		f.landed.Store(true)
 		c.sock.wake()
 	}
@@ -97,17 +105,23 @@ func (c *conn) launch() {
 func (c *conn) answerWrite(k *call) bool {
 	f := k.flight
 	if !f.landed.Load() {
-		return false
+		due := k.arrived + c.server.backstop
+		if c.now < due {
+			c.wakeBy(due)
+			return false
+		}
+		c.fail(k, fmt.Sprintf("UNCERTAIN %x-%x%s", c.id, int64(k.arrived), mayOrMayNot))
+		return true
 	}
 	switch outcome := &f.outcome; outcome.Fate {
 	case order.Saved:
-		c.seen = c.server.backend.Seen()
+		c.see(f.seen)
 		c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
 		c.answerSaved(f.request.Ops[k.first], outcome.Results[k.first:k.end])
 	case order.Refused:
 		c.fail(k, "TRYAGAIN "+outcome.Reason)
 	default:
-		c.fail(k, "UNCERTAIN "+outcome.ID+" the write may or may not take effect")
+		c.fail(k, "UNCERTAIN "+outcome.ID+mayOrMayNot)
 	}
 	return true
 }

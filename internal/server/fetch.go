@@ -1,0 +1,210 @@
+package server
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/cache"
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// A fetcher gets a connection's reads through Backend.Read, on a node with no store.
+//
+// Reads are sent in order and ahead of their turn, once every earlier write has
+// its outcome. Fetches may land in any order, so a key is in one at a time: its
+// next read starts after the last has ended, and cannot go back.
+type fetcher struct {
+	asked     int               // calls at the front that need no further fetch
+	gathering *fetch            // the one being put together
+	airborne  []*fetch          // sent, and not yet collected
+	fetching  map[uint64]*fetch // the one of those that has a key, by its hash
+	reserved  int               // the most that unanswered fetches can bring
+}
+
+// A fetch is one Read: reads of one connection that were ready together.
+type fetch struct {
+	read     cache.Read
+	calls    int  // those that still need it
+	closed   bool // no other call may join
+	keyBytes int
+	reserved int
+	brought  int // bytes of values
+
+	landed atomic.Pointer[delivery]
+	result *delivery // once collected
+}
+
+type delivery struct {
+	cache.Answer
+	seen frontier.Frontier
+}
+
+// ask sends all the reads that can go now.
+func (c *conn) ask() {
+	if c.server.backend.Store() != nil {
+		return
+	}
+	for c.asked < len(c.queue) && c.askFor(&c.queue[c.asked]) {
+		c.asked++
+	}
+	c.dispatch()
+}
+
+// askFor reports whether later reads may go, and gathers k if it is a read.
+func (c *conn) askFor(k *call) bool {
+	switch {
+	case k.is(write):
+		return k.flight != nil && k.flight.landed.Load()
+	case k.fences():
+		return false
+	case !k.is(read) && !k.is(peek), k.fetch != nil:
+		return true
+	case !c.authed:
+		k.refusal = errNoAuth
+	case c.now >= k.arrived+c.server.readHold:
+		k.refusal = "STALE the read ran out of time behind earlier commands"
+	case c.server.readBytes.Load() > maxReadBytes:
+		k.refusal = "STALE this node has too many reads in flight"
+	default:
+		return c.gather(k)
+	}
+	return true
+}
+
+// gather puts k's keys in the fetch being put together, or in a new one. It
+// reports false if k must wait, which the front of the queue never does.
+func (c *conn) gather(k *call) bool {
+	keys, alone := k.cmd.keysOf(k.args), k.alone || k.is(peek)
+	if f := c.gathering; f != nil && (alone || f.closed || f.read.Conflicts != k.cmd.history ||
+		len(f.read.Keys)+len(keys) > requestOps || f.keyBytes > requestBytes) {
+		c.dispatch()
+	}
+	if c.asked > 0 && (c.awaitsFetch(keys) || c.gathering == nil && c.reserved >= c.share(maxQueuedBytes)) {
+		return false
+	}
+	if c.gathering == nil {
+		c.gathering = &fetch{closed: alone, read: cache.Read{
+			Conflicts: k.cmd.history, Peek: k.is(peek), Deadline: k.arrived + c.server.readHold}}
+	}
+	f := c.gathering
+	k.fetch, k.first, k.end = f, len(f.read.Keys), len(f.read.Keys)+len(keys)
+	f.read.Keys = append(f.read.Keys, keys...)
+	f.keyBytes += k.weight
+	f.calls++
+	return true
+}
+
+func (c *conn) awaitsFetch(keys [][]byte) bool {
+	return len(c.fetching) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return c.fetching[hashKey(key)] != nil })
+}
+
+// dispatch hands the fetch being put together to the backend.
+func (c *conn) dispatch() {
+	f, s := c.gathering, c.server
+	if f == nil {
+		return
+	}
+	c.gathering, c.airborne = nil, append(c.airborne, f)
+	if c.fetching == nil {
+		c.fetching = map[uint64]*fetch{}
+	}
+	for _, key := range f.read.Keys {
+		c.fetching[hashKey(key)] = f
+	}
+	f.reserved = min(len(f.read.Keys)*record.MaxValueBytes, maxAnswerBytes)
+	c.reserved += f.reserved
+	if !f.read.Peek {
+		f.read.Need = c.brought
+	}
+	weight := int64(f.keyBytes + opWeight)
+	s.readBytes.Add(weight)
+	request := f.read // the backend's own copy
+	request.Done = func(answer cache.Answer) {
+		s.readBytes.Add(-weight)
+		f.landed.Store(&delivery{answer, s.backend.Seen()})
+		c.sock.wake()
+	}
+	s.backend.Read(&request)
+}
+
+// collect takes in the fetches that have landed, and gives up on overdue ones.
+func (c *conn) collect() {
+	c.airborne = slices.DeleteFunc(c.airborne, func(f *fetch) bool {
+		if f.result = f.landed.Load(); f.result == nil {
+			if c.now < c.overdue(f) {
+				return false
+			}
+			f.result = &delivery{Answer: cache.Answer{Refusal: "this node is not keeping up"}}
+		}
+		for _, key := range f.read.Keys {
+			if hash := hashKey(key); c.fetching[hash] == f {
+				delete(c.fetching, hash)
+			}
+		}
+		if f.result.Refusal != "" {
+			c.retry(f)
+		} else if f.calls > 0 {
+			c.weigh(f)
+		}
+		return true
+	})
+}
+
+// overdue is when the connection stops waiting for f.
+func (c *conn) overdue(f *fetch) time.Duration {
+	return f.read.Deadline - c.server.readHold + c.server.backstop
+}
+
+func (c *conn) weigh(f *fetch) {
+	for _, info := range f.result.Infos {
+		f.brought += len(info.Value)
+	}
+	c.queuedBytes += f.brought
+}
+
+// retry gives another chance to the calls of a refused fetch that may fare better.
+func (c *conn) retry(f *fetch) {
+	b := c.server.backend
+	now := b.Now()
+	// Later arrivals have time left, and a node that has got its copy needs no keeper.
+	together := now >= f.read.Deadline || b.Store() != nil
+	// One key may be to blame, unless the cause is the node's or the session's.
+	singly := !together && f.calls > 1 && !b.Hopeless() && b.Held().Covers(f.read.Need)
+	for i := 0; (together || singly) && f.calls > 0 && i < len(c.queue); i++ {
+		if k := &c.queue[i]; k.fetch == f && now < k.arrived+c.server.readHold {
+			c.release(k)
+			k.alone, c.asked = singly, min(c.asked, i)
+		}
+	}
+}
+
+// release parts k from its fetch.
+func (c *conn) release(k *call) {
+	f := k.fetch
+	k.fetch = nil
+	if f.calls--; f.calls == 0 {
+		c.reserved -= f.reserved
+		c.queuedBytes -= f.brought
+	}
+}
+
+func (c *conn) answerFetched(k *call) bool {
+	result := k.fetch.result
+	switch {
+	case result == nil:
+		c.wakeBy(c.overdue(k.fetch))
+		return false
+	case result.Refusal != "":
+		c.fail(k, "STALE "+result.Refusal)
+	default:
+		c.fetched = fetched{result.Infos[k.first:k.end], result.Age}
+		c.readFrom(&c.fetched, k)
+		c.fetched = fetched{}
+		if k.is(read) {
+			c.see(result.seen)
+		}
+	}
+	return true
+}

@@ -1,11 +1,13 @@
 package check
 
-// Each case is a right history, and a near copy that breaks one promise.
-var cases = []struct {
+// storyCase is a right history, and a near copy that breaks one promise.
+type storyCase struct {
 	name    string
 	promise Promise
 	tell    func(s *story, wrong bool)
-}{
+}
+
+var cases = []storyCase{
 	{"an ID is sent twice", WellFormed, func(s *story, wrong bool) {
 		s.each(set(1, a, 2).was(Uncertain), set(2, a, pick[Value](wrong, 3, 2)).was(Uncertain))
 		s.end(Preload, 0)

@@ -43,14 +43,21 @@ func Check(run *Run) Result {
 	}
 	found.constrained[WellFormed.index()] = total
 
+	a.runChecks(&found, total >= bigRun)
+	result := found.result(run, total)
+	result.Keeperless = a.droughts()
+	return result
+}
+
+func (a *audit) runChecks(found *findings, big bool) {
 	jobs := []func(*findings){a.checkService, a.checkHosts, a.checkDumps}
 	var next atomic.Int64
 	keys := func(f *findings) { a.checkKeys(&next, f) }
-	if total < bigRun {
+	if !big {
 		for _, job := range append(jobs, keys) {
-			job(&found)
+			job(found)
 		}
-		return found.result(run, total)
+		return
 	}
 	for range runtime.GOMAXPROCS(0) {
 		jobs = append(jobs, keys)
@@ -64,7 +71,6 @@ func Check(run *Run) Result {
 	for i := range parts {
 		found.absorb(&parts[i])
 	}
-	return found.result(run, total)
 }
 
 func newAudit(run *Run, big bool) (*audit, error) {
@@ -76,13 +82,14 @@ func newAudit(run *Run, big bool) (*audit, error) {
 		a.limits.ClockError = 2 * time.Second
 	}
 	var err error
-	if a.timeline, err = newTimeline(run); err != nil {
+	if a.timeline, err = newTimeline(run, a.limits); err != nil {
 		return nil, err
 	}
 	if err := a.survey(); err != nil {
 		return nil, err
 	}
 	a.groupCohorts(big)
+	a.findLenders(a.limits.Lag)
 	a.safeFrom = a.findSafeTimes()
 	a.ops = groupByKey(len(run.Keys), func(visit func(uint32, ref)) {
 		for i, s := range run.Sessions {

@@ -69,7 +69,7 @@ type final struct {
 func (j *judge) eachFinal(visit func(final)) {
 	places, refs := j.last().places, j.entries.of(j.key)
 	for n := range places {
-		if p := &places[n]; p.island != int32(n) || p.size < 2 {
+		if p := &places[n]; p.island != int32(n) || p.size < 2 || j.endsDry(n) {
 			continue
 		}
 		var first final
@@ -128,7 +128,7 @@ func (a *audit) checkDumps(found *findings) {
 	for i := range a.Dumps {
 		d := &a.Dumps[i]
 		p := places[d.Node]
-		if p.size < 2 {
+		if p.size < 2 || a.endsDry(d.Node) {
 			continue
 		}
 		dumped[d.Node] = true
@@ -149,7 +149,7 @@ func (a *audit) checkDumps(found *findings) {
 		}
 	}
 	for n, p := range places {
-		if p.size >= 2 && !dumped[n] {
+		if p.size >= 2 && !dumped[n] && !a.endsDry(n) {
 			found.report(Identical, max(quiet, 0), noKey, func() string { return a.Nodes[n] + " runs at the end, but gave no dump" })
 		}
 	}

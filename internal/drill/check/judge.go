@@ -90,7 +90,7 @@ func (j *judge) gather() {
 		if op.Kind == Get && op.Outcome != OK {
 			continue
 		}
-		s := step{op, r.owner, j.placeAt(int(op.Node), op.Start).cohort, j.stretchOf(op), none}
+		s := step{op, r.owner, j.cohortOf(op), j.stretchOf(op), none}
 		if op.Kind != Get && (op.Outcome == OK || op.Outcome == Uncertain) {
 			j.writes = append(reserve(j.writes, 1), j.newWrite(&s, len(j.steps)))
 		}

@@ -52,6 +52,8 @@ type Result struct {
 	Operations int64       `json:"operations"`
 	Violations []Violation `json:"violations"` // the earliest few of each promise
 	Tallies    []Tally     `json:"tallies"`    // one for each promise
+	// Keeperless gives, by node, the spans in which its island had no keeper.
+	Keeperless [][]Span `json:"-"`
 }
 
 // OK reports whether every promise held.

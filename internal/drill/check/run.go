@@ -18,7 +18,7 @@ type Run struct {
 	KeyName func(key uint32) string // for messages; optional
 
 	Sessions []*Session
-	Dumps    []Dump // one for each node that runs at the end
+	Dumps    []Dump // one for each node that runs at the end, in an island with a keeper
 
 	// Changes are the true islands over time, oldest first. Before the first,
 	// all nodes are one settled island that serves the preloaded keys.
@@ -83,6 +83,10 @@ type Limits struct {
 	// with at most this many of them. About 200 suits the simulator.
 	Linearize int
 }
+
+// linger is how long a broken link may still carry data. One that fails in one
+// direction works in the other until it times out.
+func (l Limits) linger() time.Duration { return time.Second + 2*l.Lag }
 
 // Dump is what one node held at the end, after all writes and faults. Nodes of
 // an island are compared on their fingerprints and on the keys that they share.

@@ -12,6 +12,7 @@ func (a *audit) checkService(found *findings) {
 	for n := range a.Nodes {
 		alone[n], able[n] = a.aloneSpans(n), a.ableSpans(n)
 	}
+	blindSets := a.findBlindSets()
 	for i, s := range a.Sessions {
 		var served *Op // the session's last answer
 		arrived := always
@@ -22,7 +23,7 @@ func (a *audit) checkService(found *findings) {
 			}
 			a.checkAlone(found, op, uint32(i), alone[op.Node])
 			if op.Kind != Get {
-				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(served, op)))
+				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(served, op)), blindSets)
 			}
 			if answered(op) {
 				served = op
@@ -114,7 +115,7 @@ func (a *audit) tokenDue(served, op *Op) time.Duration {
 	return a.stretches[here.stretch].From - settleLimit + mergeLimit
 }
 
-func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, notBefore time.Duration) {
+func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, notBefore time.Duration, blindSets map[droughtKey]time.Duration) {
 	due := op.Due
 	if due == 0 {
 		due = op.Start
@@ -123,9 +124,12 @@ func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, 
 	for _, s := range able {
 		from, to := max(due, notBefore, s.From), min(op.End, s.To)
 		counted = counted || from <= to
-		if to-from > outageLimit {
-			found.report(ShortOutage, from, int(op.Key), func() string {
-				return fmt.Sprintf("%s was due at %s, and waited %s on a node that could serve", a.describe(op, session), seconds(due), seconds(to-from))
+		if to-from <= outageLimit {
+			continue
+		}
+		if owed := a.longestOwed(op, Span{from, to}, blindSets); owed.To-owed.From > outageLimit {
+			found.report(ShortOutage, owed.From, int(op.Key), func() string {
+				return fmt.Sprintf("%s was due at %s, and waited %s on a node that could serve", a.describe(op, session), seconds(due), seconds(owed.To-owed.From))
 			})
 			break
 		}

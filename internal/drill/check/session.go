@@ -1,6 +1,9 @@
 package check
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // Kind is the command sent.
 type Kind uint8
@@ -101,6 +104,17 @@ func (s *Session) Len() int {
 		return 0
 	}
 	return (len(s.chunks)-1)*chunkOps + len(s.chunks[len(s.chunks)-1])
+}
+
+// All walks the operations in order.
+func (s *Session) All() iter.Seq[*Op] {
+	return func(yield func(*Op) bool) {
+		for i := range s.Len() {
+			if !yield(s.at(i)) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Session) at(index int) *Op { return &s.chunks[index/chunkOps][index%chunkOps] }

@@ -6,11 +6,12 @@ import (
 )
 
 // cohort stands for nodes that the faults treated alike, so that the work for a
-// write grows with the faults and not with the mesh. A node that loses its disk
-// moves to a new cohort.
+// write grows with the faults and not with the mesh. A node moves to a new cohort
+// with each new stay.
 type cohort struct {
-	node int // any one of them
-	life int32
+	node    int // any one of them
+	stay    int32
+	lastEra int
 	// By era: each of them served, within it, a read that started this late.
 	lastRead []time.Duration
 }
@@ -23,13 +24,16 @@ func (t *timeline) groupCohorts(big bool) {
 	known := map[string]int32{}
 	var name []byte
 	for n, final := range t.last().places {
-		for life := range final.life + 1 {
-			c := cohort{n, life, make([]time.Duration, len(t.eras))}
+		for stay := range final.stay + 1 {
+			c := cohort{node: n, stay: stay, lastRead: make([]time.Duration, len(t.eras))}
 			name = name[:0]
 			for e, era := range t.eras {
 				p := era.places[n]
+				if p.stay == stay {
+					c.lastEra = e
+				}
 				switch {
-				case p.life != life || p.island == none:
+				case p.stay != stay || p.island == none:
 					c.lastRead[e] = always
 				case era.to == never:
 					c.lastRead[e] = never // the dump, at the latest
@@ -40,7 +44,7 @@ func (t *timeline) groupCohorts(big bool) {
 				}
 				name = binary.AppendVarint(name, int64(p.island))
 				name = binary.AppendVarint(name, int64(c.lastRead[e]))
-				name = append(name, bit(p.life == life), bit(p.paused), bit(p.newcomer == int32(n)))
+				name = append(name, bit(p.stay == stay), bit(p.keeps), bit(p.paused), bit(p.newcomer == int32(n)))
 			}
 			id, ok := known[string(name)]
 			if !ok {
@@ -49,7 +53,7 @@ func (t *timeline) groupCohorts(big bool) {
 				t.cohorts = append(t.cohorts, c)
 			}
 			for _, era := range t.eras {
-				if era.places[n].life == life {
+				if era.places[n].stay == stay {
 					era.places[n].cohort = id
 				}
 			}
@@ -69,7 +73,7 @@ func bit(b bool) byte {
 
 // island returns where a cohort runs in an era, or none.
 func (era *era) island(c *cohort) int32 {
-	if p := &era.places[c.node]; p.life == c.life {
+	if p := &era.places[c.node]; p.stay == c.stay {
 		return p.island
 	}
 	return none
@@ -106,14 +110,18 @@ func (t *timeline) spread(w *write, due, held []time.Duration) {
 		era := &t.eras[e]
 		waiting = false
 		for c := range t.cohorts {
-			if held[c] != never {
+			reader := &t.cohorts[c]
+			if held[c] != never || reader.lastEra < e {
 				continue
 			}
-			reader := &t.cohorts[c]
+			if era.island(reader) == none {
+				waiting = true
+				continue
+			}
 			// A node that is behind may refuse reads, and then be cut off with others
 			// like it. Only a read that it served shows that it has the write for good.
 			if from := max(w.heldFrom+staleLimit, era.from); reader.lastRead[e] >= from && t.provesFresh(w, era, c, held) {
-				due[c], held[c] = from-1, era.to
+				due[c], held[c] = min(due[c], from-1), era.to
 			}
 			if w.heldFrom+mergeLimit < era.to {
 				if merged := t.mergeEnd(w, era, c, held); merged < era.to {
@@ -122,6 +130,7 @@ func (t *timeline) spread(w *write, due, held []time.Duration) {
 			}
 			waiting = waiting || held[c] == never
 		}
+		t.lend(w, era, due, held)
 	}
 }
 
@@ -137,13 +146,16 @@ func (t *timeline) provesFresh(w *write, era *era, c int, held []time.Duration) 
 	if int(p.newcomer) != t.cohorts[c].node || w.start < p.owesFrom {
 		return false
 	}
-	// It may catch up with any other member.
+	// It may catch up with any other keeper.
+	found := false
 	for other := range t.cohorts {
-		if other != c && era.island(&t.cohorts[other]) == p.island && held[other] > p.since {
-			return false
+		if member := &t.cohorts[other]; other != c && era.island(member) == p.island && era.places[member.node].keeps {
+			if found = true; held[other] > p.since {
+				return false
+			}
 		}
 	}
-	return true
+	return found || !t.hasCaches
 }
 
 // mergeEnd is when a cohort has shared an island with a write's holder for as
@@ -151,6 +163,9 @@ func (t *timeline) provesFresh(w *write, era *era, c int, held []time.Duration) 
 func (t *timeline) mergeEnd(w *write, era *era, c int, held []time.Duration) time.Duration {
 	together := era.together[c*len(held):][:len(held)]
 	met := max(w.heldFrom, together[w.holder])
+	if w.saved && w.start >= era.safeFrom {
+		met = min(met, max(w.heldFrom, era.wholeSince))
+	}
 	for other, since := range together {
 		met = min(met, max(held[other], since))
 	}
@@ -161,14 +176,12 @@ func (t *timeline) mergeEnd(w *write, era *era, c int, held []time.Duration) tim
 // worker has its own.
 type reacher struct {
 	*timeline
-	// linger is how long a broken link may still carry data. One that fails in
-	// one direction works in the other until it times out.
 	linger time.Duration
 	known  [][]time.Duration // by era and cohort
 }
 
 func (a *audit) newReacher() reacher {
-	return reacher{a.timeline, time.Second + 2*a.limits.Lag, make([][]time.Duration, len(a.eras)*len(a.cohorts))}
+	return reacher{a.timeline, a.limits.linger(), make([][]time.Duration, len(a.eras)*len(a.cohorts))}
 }
 
 // reach returns, for each cohort, a time before which it cannot have heard what

@@ -27,6 +27,7 @@ type timeline struct {
 	cohorts   []cohort
 	// clockUntil is when a restart may first have lost the mesh clock.
 	clockUntil time.Duration
+	hasCaches  bool
 }
 
 // era is a time in which no island changes.
@@ -35,6 +36,9 @@ type era struct {
 	turmoil  bool
 	places   []place         // by node
 	together []time.Duration // by pair of cohorts: since when they share an island, or never
+	lenders  []lender
+	// Since wholeSince all nodes are together, and hold what was saved after safeFrom.
+	wholeSince, safeFrom time.Duration
 }
 
 // place is a node's lot in one era.
@@ -46,13 +50,16 @@ type place struct {
 	paused  bool  // not running, but packets may be waiting for it
 	started bool  // its process starts as this era begins
 	life    int32 // how many disks it has lost
+	stay    int32 // how many times it has lost all that it held: see cutStays
 	cohort  int32
+	keeps   bool // it holds a whole copy as the era begins
+	drought drought
 
 	lastRead    time.Duration // the latest start of a read that it served within this era
 	firstAnswer time.Duration // the earliest answer to a command sent in this era
 }
 
-func newTimeline(run *Run) (*timeline, error) {
+func newTimeline(run *Run, limits Limits) (*timeline, error) {
 	changes, err := completeChanges(run)
 	if err != nil {
 		return nil, err
@@ -66,6 +73,11 @@ func newTimeline(run *Run) (*timeline, error) {
 		t.traceIslands(e)
 	}
 	t.findClockLoss()
+	if err := t.noteKeepers(run, limits); err != nil {
+		return nil, err
+	}
+	t.cutStays()
+	t.noteWholeMesh(run.Starts)
 	return t, nil
 }
 

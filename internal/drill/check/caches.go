@@ -1,0 +1,157 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+// A cache holds nothing of its own: it has what its keepers have. So its time is
+// cut into stays, one for each set of keepers that it shares an island with, and
+// each stay is a cohort of its own. What it showed or wrote in one stay proves
+// nothing of the next, which starts from what is due at all the new keepers.
+
+// cutStays numbers each node's stays. A keeper's lasts as long as its disk.
+func (t *timeline) cutStays() {
+	for e := 1; e < len(t.eras); e++ {
+		before, now := &t.eras[e-1], &t.eras[e]
+		for n := range now.places {
+			p := &now.places[n]
+			p.stay = before.places[n].stay
+			if p.life != before.places[n].life || !p.keeps && changesKeepers(before, now, n) {
+				p.stay++
+			}
+		}
+	}
+}
+
+// changesKeepers reports whether a node that may hold records joins or leaves a node's island.
+func changesKeepers(before, now *era, node int) bool {
+	was, is := &before.places[node], &now.places[node]
+	if before.turmoil != now.turmoil || (was.island == none) != (is.island == none) {
+		return true
+	}
+	anyHolds := was.drought.happened() || is.drought.happened()
+	for m := range now.places {
+		a, b := &before.places[m], &now.places[m]
+		if is.island != none && (anyHolds || a.keeps || b.keeps) && (a.island == was.island) != (b.island == is.island) {
+			return true
+		}
+	}
+	return false
+}
+
+// lender is what stands behind a cohort of caches in one era.
+type lender struct {
+	cache int32
+	// keepers are the cohorts of its island's keepers. It may ask any of them.
+	keepers []int32
+	// former are the stays that it came from, whose answers it may still give
+	// until formerUntil. With no keeper, they are those of its whole island.
+	former      []int32
+	formerUntil time.Duration
+}
+
+// findLenders works out each era's lenders, once the cohorts are known.
+func (t *timeline) findLenders(lag time.Duration) {
+	former, until := make([][]int32, len(t.cohorts)), make([]time.Duration, len(t.cohorts))
+	for n := range t.last().places {
+		handover := always // until when it may serve the records of an island that had no keeper
+		for e := 1; e < len(t.eras); e++ {
+			was, is := &t.eras[e-1].places[n], &t.eras[e].places[n]
+			if was.drought.happened() {
+				handover = was.drought.To + mergeLimit
+			}
+			if was.cohort != is.cohort {
+				former[is.cohort] = include(former[is.cohort], was.cohort)
+				until[is.cohort] = max(until[is.cohort], t.eras[e].from+lag, handover)
+			}
+		}
+	}
+	for e := range t.eras {
+		era := &t.eras[e]
+		for c := range t.cohorts {
+			island := era.island(&t.cohorts[c])
+			if era.turmoil || island == none || era.places[t.cohorts[c].node].keeps {
+				continue
+			}
+			l := lender{cache: int32(c), former: former[c], formerUntil: until[c]}
+			var all []int32
+			for other := range t.cohorts {
+				if era.island(&t.cohorts[other]) != island {
+					continue
+				}
+				if all = include(all, former[other]...); era.places[t.cohorts[other].node].keeps {
+					l.keepers = append(l.keepers, int32(other))
+				}
+			}
+			if len(l.keepers) == 0 {
+				l.former, l.formerUntil = all, never
+			}
+			era.lenders = append(era.lenders, l)
+		}
+	}
+}
+
+func include(set []int32, more ...int32) []int32 {
+	for _, c := range more {
+		if !slices.Contains(set, c) {
+			set = append(set, c)
+		}
+	}
+	return set
+}
+
+// lend makes a write due, and held, at an era's caches once it is at all their keepers.
+func (t *timeline) lend(w *write, era *era, due, held []time.Duration) {
+	for _, l := range era.lenders {
+		if len(l.keepers)+len(l.former) == 0 {
+			continue
+		}
+		allDue, allHeld := always, always
+		for _, c := range l.former {
+			allDue, allHeld = max(allDue, min(due[c], l.formerUntil)), max(allHeld, min(held[c], l.formerUntil))
+		}
+		for _, c := range l.keepers {
+			at := due[c]
+			// A keeper that answers a cache has served a read, though it may have no clients.
+			if from := max(w.heldFrom+staleLimit, era.from); from < min(at, era.to) && t.provesFresh(w, era, int(c), held) {
+				at = from - 1
+			}
+			allDue, allHeld = max(allDue, at), max(allHeld, held[c])
+		}
+		due[l.cache], held[l.cache] = min(due[l.cache], allDue), min(held[l.cache], allHeld)
+	}
+}
+
+// noteWholeMesh finds the eras in which all nodes are together. A write saved
+// through a cache is then among them, wherever that cache's keeper was, unless
+// two disks have been lost since.
+func (t *timeline) noteWholeMesh(starts []Start) {
+	for e := range t.eras {
+		era := &t.eras[e]
+		era.wholeSince = never
+		if !t.hasCaches || era.turmoil || int(era.places[0].size) < len(era.places) {
+			continue
+		}
+		losses := []time.Duration{always, always}
+		for _, s := range starts {
+			if s.DiskLost && s.At <= era.from+blur {
+				losses = append(losses, s.At)
+			}
+		}
+		slices.Sort(losses)
+		era.wholeSince, era.safeFrom = era.places[0].since, losses[len(losses)-2]
+	}
+}
+
+// cohortOf returns the cohort that answers for an operation. On a cache, the
+// answer comes from the keepers of the time when it ends.
+func (t *timeline) cohortOf(op *Op) int32 {
+	p := t.placeAt(int(op.Node), op.Start)
+	if t.hasCaches {
+		if last := t.placeAt(int(op.Node), op.End); last.life == p.life {
+			return last.cohort
+		}
+	}
+	return p.cohort
+}

@@ -167,12 +167,12 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x02\x04mesh\x04node\x04metablob")))).ReadMeta()
+	meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x03\x04mesh\x04node\x04metablob")))).ReadMeta()
 	if err != nil || string(meta) != "blob" {
-		t.Errorf("version 2: %q, %v", meta, err)
+		t.Errorf("version 3: %q, %v", meta, err)
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x03")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 3: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x04")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 4: %v", err)
 	}
 }
 
@@ -198,7 +198,7 @@ func TestRealFolder(t *testing.T) {
 	if err != nil || !slices.EqualFunc(got, chunks, bytes.Equal) || !slices.Equal(file.Gives, someClaim.Gives) {
 		t.Errorf("parcel: %v, %d chunks, %v", file, len(got), err)
 	}
-	must(t, folderOn(fs).Sweep(2, 2, []disk.Name{parcelName}))
+	must(t, folderOn(fs).Sweep(2, 2, 0, []disk.Name{parcelName}))
 	if names, _ := fs.List(); fmt.Sprint(names) != "[damaged-parcel]" {
 		t.Errorf("after a sweep: %v", names)
 	}

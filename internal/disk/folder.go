@@ -12,15 +12,17 @@ import (
 type Kind string
 
 // Files of every kind but Meta are numbered from 1. Checkpoint n holds all
-// that the logs before log n do, apart from the tail.
+// that the logs before log n do, apart from the tail. History n was begun for
+// checkpoint n, and later checkpoints add to it.
 const (
 	Meta       Kind = "meta"
 	Log        Kind = "log"
 	Parcel     Kind = "parcel"
 	Checkpoint Kind = "checkpoint"
+	History    Kind = "history"
 )
 
-var kinds = []Kind{Meta, Log, Parcel, Checkpoint}
+var kinds = []Kind{Meta, Log, Parcel, Checkpoint, History}
 
 // A Name names one file.
 type Name struct {
@@ -140,10 +142,11 @@ func (f Folder) RemoveDrafts() {
 }
 
 // Sweep removes the logs and checkpoints that a durable checkpoint replaces,
-// and the parcels before firstParcel. Those among bad are set aside.
-func (f Folder) Sweep(checkpoint, firstParcel uint64, bad []Name) error {
+// and the parcels and history files before the first ones. Those
+// among bad are set aside.
+func (f Folder) Sweep(checkpoint, firstParcel, firstHistory uint64, bad []Name) error {
 	files, err := f.Files()
-	for _, first := range []Name{{Log, checkpoint}, {Parcel, firstParcel}, {Checkpoint, checkpoint}} {
+	for _, first := range []Name{{Log, checkpoint}, {Parcel, firstParcel}, {Checkpoint, checkpoint}, {History, firstHistory}} {
 		for _, number := range files[first.Kind] {
 			switch name := (Name{first.Kind, number}); {
 			case number >= first.Number:

@@ -45,6 +45,7 @@ func finishFrame(frame []byte, salt uint32, at, syncedSize int64) {
 
 // A frameReader reads one file from its start.
 type frameReader struct {
+	file       io.ReaderAt
 	in         *bufio.Reader
 	salt       uint32
 	at, size   int64
@@ -90,6 +91,12 @@ func (r *frameReader) next() ([]byte, error) {
 func (r *frameReader) skip(n int) {
 	_, _ = r.in.Discard(n)
 	r.at += int64(n)
+}
+
+// seek moves to the start of another frame.
+func (r *frameReader) seek(at int64) {
+	r.in.Reset(io.NewSectionReader(r.file, at, r.size-at))
+	r.at = at
 }
 
 // need is next, for a place where only a good frame will do.

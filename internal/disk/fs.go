@@ -1,5 +1,5 @@
-// Package disk keeps a node's files: logs of batches, parcels, a checkpoint
-// and a small meta file. Every call blocks. docs/storage.md has the formats.
+// Package disk keeps a node's files: logs of batches, parcels, a checkpoint,
+// the conflict history and a small meta file. Every call blocks. docs/storage.md has the formats.
 package disk
 
 import "io"
@@ -12,6 +12,8 @@ type FS interface {
 	// Open syncs a file and opens it to read. What it reads is on the disk:
 	// never bytes that a failed sync left behind in a cache.
 	Open(name string) (File, error)
+	// Reopen opens a file to read and write, as it is.
+	Reopen(name string) (File, error)
 	// List returns the names of all files, sorted.
 	List() ([]string, error)
 	Rename(from, to string) error

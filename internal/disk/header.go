@@ -11,7 +11,7 @@ import (
 )
 
 // Version is the format of every file that this build writes and reads.
-const Version = 2
+const Version = 3
 
 const magic = "atoll"
 
@@ -51,7 +51,7 @@ func (f Folder) read(name string, use func(*frameReader) error) error {
 		return err
 	}
 	in := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), int(min(max(size, headBytes), 1<<20)))
-	if err := use(&frameReader{in: in, size: size}); err != nil {
+	if err := use(&frameReader{file: file, in: in, size: size}); err != nil {
 		return fmt.Errorf("file %s: %w", name, err)
 	}
 	return nil

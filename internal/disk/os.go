@@ -59,7 +59,13 @@ type osFS struct {
 func (o osFS) path(name string) string { return filepath.Join(o.dir, name) }
 
 func (o osFS) Create(name string) (File, error) {
-	f, err := os.OpenFile(o.path(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return o.openFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+}
+
+func (o osFS) Reopen(name string) (File, error) { return o.openFile(name, os.O_RDWR) }
+
+func (o osFS) openFile(name string, flags int) (File, error) {
+	f, err := os.OpenFile(o.path(name), flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

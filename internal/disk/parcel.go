@@ -16,7 +16,10 @@ const (
 const stepBytes = 512 << 10
 
 // A Claim says what the chunks of a parcel or checkpoint add, and to whom.
-type Claim struct{ Requires, Gives frontier.Frontier }
+type Claim struct {
+	Requires, Gives frontier.Frontier
+	History         []byte // the part of the history file that belongs with the chunks, if any
+}
 
 // A Source passes chunks to emit. It returns an upper bound of the records in
 // them, which for a checkpoint taken beside live writes exceeds its claim.
@@ -25,9 +28,9 @@ type Source func(emit func(chunk []byte) error) (seen frontier.Frontier, err err
 // WriteParcel streams a parcel or checkpoint into a durable file, and returns
 // its size.
 func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, err error) {
-	w := parcelWriter{
+	w := frameWriter{
 		salt:   f.salt(name.String()),
-		buffer: f.header(name.String(), claim.Gives.Append(claim.Requires.Append(nil)), 0),
+		buffer: f.header(name.String(), append(claim.Gives.Append(claim.Requires.Append(nil)), claim.History...), 0),
 	}
 	err = f.write(name, func(file File) error {
 		w.file = file
@@ -41,31 +44,36 @@ func (f Folder) WriteParcel(name Name, claim Claim, source Source) (size int64, 
 	return w.written, err
 }
 
-type parcelWriter struct {
+// A frameWriter writes a long file in steps.
+type frameWriter struct {
 	file    File
 	salt    uint32
 	written int64
 	buffer  []byte
 }
 
-func (w *parcelWriter) add(kind byte, body []byte) {
+func (w *frameWriter) add(kind byte, body []byte) {
 	start := len(w.buffer)
 	w.buffer = append(append(beginFrame(w.buffer), kind), body...)
 	finishFrame(w.buffer[start:], w.salt, w.written+int64(start), 0)
 }
 
-func (w *parcelWriter) addChunk(chunk []byte) error {
+func (w *frameWriter) addChunk(chunk []byte) error {
 	w.add(chunkFrame, chunk)
 	if len(w.buffer) < stepBytes {
 		return nil
 	}
+	return w.sync()
+}
+
+func (w *frameWriter) sync() error {
 	if err := w.flush(); err != nil {
 		return err
 	}
 	return w.file.Sync()
 }
 
-func (w *parcelWriter) flush() error {
+func (w *frameWriter) flush() error {
 	err := writeAt(w.file, w.buffer, w.written)
 	w.written += int64(len(w.buffer))
 	w.buffer = w.buffer[:0]
@@ -89,7 +97,7 @@ func (f Folder) ReadParcel(name Name, want func(Claim) bool, each func(chunk []b
 			return err
 		}
 		in := wire.NewReader(body)
-		p.Claim, p.Size = Claim{frontier.Read(in), frontier.Read(in)}, r.size
+		p.Claim, p.Size = Claim{frontier.Read(in), frontier.Read(in), in.Rest()}, r.size
 		if err := in.Done(); err != nil {
 			return damaged(err)
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,9 +20,10 @@ type order struct {
 
 // BuildParcel makes, off the loop, the parcel that brings a holder of have up
 // to Held as it is at about the time of built. Requires is the part of have
-// that this node holds too, and Gives is the rest of Held. Calls that wait with
+// that this node shows too, and Gives is the rest of Held. Calls that wait with
 // equal frontiers share one parcel, so nobody may change it. If a thousand
-// wait already, built is called at once with an empty parcel.
+// wait already, built is called at once with an empty parcel. The parcel is
+// empty too if damage keeps this node from making it exact.
 func (r *Replica) BuildParcel(have frontier.Frontier, built func(now time.Duration, p Parcel)) {
 	if len(r.parcels.orders) >= maxOrders {
 		built(r.now, Parcel{})
@@ -45,6 +45,12 @@ func (r *Replica) buildParcel() {
 		}
 		return same
 	})
+	if !have.Union(r.Held()).Covers(r.Seen()) {
+		// The store shows records whose log was lost, and they would leak into the parcel.
+		s.unpacked = &build{sharers: sharers}
+		r.finishParcel()
+		return
+	}
 	var p Parcel
 	common := have.Intersect(r.Held())
 	s.exporting = true
@@ -54,13 +60,14 @@ func (r *Replica) buildParcel() {
 			return nil
 		})
 	}, func(_ time.Duration, err error) {
-		if err != nil {
-			panic(fmt.Sprintf("replica: an export to memory failed: %v", err))
-		}
-		p.Requires, p.Gives = have.Intersect(r.Held()), r.Held().Minus(have)
+		p.Requires, p.Gives = have.Intersect(r.Seen()), r.Held().Minus(have)
 		late := slices.DeleteFunc(s.meanwhile, func(b record.Batch) bool { return have.HasRange(b.Range) })
 		s.exporting, s.meanwhile = false, nil
 		s.unpacked = &build{p, late, sharers}
+		if err != nil {
+			r.cfg.Log.Error("cannot build a parcel", "err", err)
+			s.unpacked = &build{sharers: sharers}
+		}
 	})
 }
 

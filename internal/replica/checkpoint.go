@@ -26,9 +26,10 @@ const (
 //
 //  1. The log lane starts a new log that opens with the tail. All else in the
 //     earlier logs is in Held by then.
-//  2. The bulk lane exports the store beside live writes. The file claims Held
-//     as it was at the start. It also shows some later batches, all of which
-//     are in the new log, so replay ends exact.
+//  2. The checkpoint lane seals the history of Held, and exports the rest of the
+//     store beside live writes and joins. The file claims Held as it was at the
+//     start. It also shows some of later batches and parcels, whose own files
+//     stay, so replay ends exact.
 //  3. The earlier logs and checkpoints go, and the parcels joined before 2.
 type phase int
 
@@ -51,10 +52,15 @@ type checkpointState struct {
 	pile     pile
 	replaced pile  // the part of pile that the checkpoint under way replaces
 	limit    int64 // of pile.bytes
+	unsealed int64 // bytes of history in memory, at the last mark
 	retry    backoff
 
 	repair bool        // Open found damage, which a checkpoint clears away
 	bad    []disk.Name // files to set aside then
+}
+
+func (c *checkpointState) due() bool {
+	return c.repair || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
 }
 
 func (c *checkpointState) overdue() bool {
@@ -77,7 +83,7 @@ func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 	c := &r.checkpoint
 	switch {
 	case r.files.metaSaved < r.files.guard:
-	case c.phase != resting || !c.repair && c.pile.bytes <= c.limit && c.pile.files <= maxFiles:
+	case c.phase != resting || !c.due():
 	case now < c.retry.until:
 		return c.retry.until
 	default:
@@ -86,17 +92,31 @@ func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 	return never
 }
 
-func (r *Replica) writeCheckpoint() {
-	c := &r.checkpoint
+// stepCheckpoint lets merges go first, unless they have starved the checkpoint.
+func (r *Replica) stepCheckpoint(now time.Duration) {
+	if c := &r.checkpoint; c.phase == rotated && (!r.lanes[BulkLane].busy || c.overdue()) {
+		r.writeCheckpoint(now)
+	}
+}
+
+func (r *Replica) writeCheckpoint(now time.Duration) {
+	c, on := &r.checkpoint, r.lanes[CheckpointLane]
 	c.phase = writing
 	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
+	if r.history.file == nil || r.history.file.End() == 0 {
+		r.history.file = r.folder.NewHistory(number)
+	}
 	claim := disk.Claim{Gives: r.Held()}
 	var size int64
-	r.run(BulkLane, func() (err error) {
+	r.run(CheckpointLane, func() (err error) {
+		if claim.History, err = r.history.seal(r.Store(), claim.Gives, on); err != nil {
+			return err
+		}
 		if size, err = r.folder.WriteParcel(disk.Name{Kind: disk.Checkpoint, Number: number}, claim, r.export); err != nil {
 			return err
 		}
-		return r.folder.Sweep(number, firstParcel, bad)
+		on.moved()
+		return r.folder.Sweep(number, firstParcel, r.history.first(number), bad)
 	}, func(now time.Duration, err error) {
 		c.phase = resting
 		if err != nil {
@@ -106,13 +126,14 @@ func (r *Replica) writeCheckpoint() {
 		}
 		r.cfg.Log.Debug("wrote a checkpoint", "number", number, "bytes", size)
 		c.pile = pile{c.pile.bytes - c.replaced.bytes, c.pile.files - c.replaced.files}
-		c.retry, c.repair, c.bad = backoff{}, false, nil
+		c.retry, c.repair, c.bad, c.unsealed = backoff{}, false, nil, 0
 		r.setLimit(number, size)
 	})
+	on.startClock(now, longHungAfter)
 }
 
 // export runs off the loop. Seen is read last, so it bounds all that was exported.
 func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, error) {
-	err := r.Store().Export(nil, emit)
+	err := r.Store().ExportUnsealed(r.lanes[CheckpointLane].noting(emit))
 	return r.Seen(), err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/frontier"
 	"atoll/internal/record"
 	"atoll/internal/sim/memfs"
 )
@@ -57,8 +58,10 @@ func (g *rig) breakDisk(how int) {
 }
 
 // checkBuild asks for the parcel for a holder of the first n batches.
-func (g *rig) checkBuild(n int) {
-	have, before := g.history[:n].records(), g.Held()
+func (g *rig) checkBuild(n int) { g.checkBuildFor(g.history[:n].records()) }
+
+func (g *rig) checkBuildFor(have frontier.Frontier) {
+	before := g.Held()
 	g.BuildParcel(have, func(_ time.Duration, p Parcel) {
 		if !have.Covers(p.Requires) || !have.Union(p.Gives).Covers(before) {
 			g.t.Fatalf("for %v from %v: requires %v, gives %v", have, before, p.Requires, p.Gives)
@@ -89,11 +92,13 @@ func (g *rig) wantKept(earlier *rig) {
 	}
 }
 
+const crashBatches = 50
+
 func TestCrashAtEveryOperation(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			h := newHistory(seed, 40)
+			h := newHistory(seed, crashBatches)
 			for op := 1; crashAt(t, h, seed, op); op++ {
 			}
 		})
@@ -155,7 +160,7 @@ func TestManyBootsOnOneDisk(t *testing.T) {
 
 func TestRecoversUnaidedOnceTheDiskWorks(t *testing.T) {
 	for seed := range uint64(100) {
-		h := newHistory(seed, 40)
+		h := newHistory(seed, crashBatches)
 		g := newRig(t, memfs.New(seed), h, smallLimit)
 		g.random = rand.New(rand.NewPCG(seed, 0))
 		g.work(true)

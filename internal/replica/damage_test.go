@@ -13,20 +13,20 @@ import (
 	"atoll/internal/sim/memfs"
 )
 
-// fullFolder has a meta file, a checkpoint of h[:10], a log of h[10:20], a
-// parcel of h[20:25] and another log of h[25:].
+// fullFolder has a meta file, a checkpoint and history of h[:60], a log of h[60:70],
+// a parcel of h[70:75] and another log of h[75:]. h has 80 batches.
 func fullFolder(t *testing.T, h history) *memfs.FS {
 	fs := memfs.New(1)
 	g := newRig(t, fs, h, 0)
 	g.SaveMeta([]byte("meta"))
-	g.addAll(h[:10])
+	g.addAll(h[:60])
 	g.checkpoint.phase = wanted
 	g.wait(0)
-	g.addAll(h[10:20])
-	g.AddParcel(g.now, h.parcel(20, 25))
+	g.addAll(h[60:70])
+	g.AddParcel(g.now, h.parcel(70, 75))
 	g.wait(0)
-	newRig(t, fs, h, 0).addAll(h[25:])
-	want := []string{"checkpoint-0000000002", "log-0000000002", "log-0000000003", "meta", "parcel-0000000001"}
+	newRig(t, fs, h, 0).addAll(h[75:])
+	want := []string{"checkpoint-0000000002", "history-0000000002", "log-0000000002", "log-0000000003", "meta", "parcel-0000000001"}
 	if names, _ := fs.List(); !slices.Equal(names, want) {
 		t.Fatalf("files are %v", names)
 	}
@@ -34,7 +34,7 @@ func fullFolder(t *testing.T, h history) *memfs.FS {
 }
 
 func TestDamageIsNoticedAndRepaired(t *testing.T) {
-	h := newHistory(1, 30)
+	h := newHistory(1, 80)
 	whole := fullFolder(t, h)
 	names, _ := whole.List()
 	random := rand.New(rand.NewPCG(1, 1))
@@ -63,7 +63,7 @@ func checkRepair(t *testing.T, fs *memfs.FS, h history, name string) {
 		}
 		return
 	}
-	if name != "log-0000000003" && !g.Held().Covers(h[25:].records()) {
+	if name != "log-0000000003" && !g.Held().Covers(h[75:].records()) {
 		t.Fatalf("a good log was not kept: %v", g.Held())
 	}
 	g.wait(time.Second)
@@ -82,8 +82,8 @@ func checkRepair(t *testing.T, fs *memfs.FS, h history, name string) {
 }
 
 func TestMissingFileIsDamage(t *testing.T) {
-	h := newHistory(1, 30)
-	for _, name := range []string{"meta", "checkpoint-0000000002", "log-0000000002", "log-0000000003", "parcel-0000000001"} {
+	h := newHistory(1, 80)
+	for _, name := range []string{"meta", "checkpoint-0000000002", "history-0000000002", "log-0000000002", "log-0000000003", "parcel-0000000001"} {
 		fs := fullFolder(t, h)
 		_ = fs.Remove(name)
 		g := newRig(t, fs, h, 0)
@@ -99,10 +99,10 @@ func TestSeenBoundsAFuzzyCheckpoint(t *testing.T) {
 	h, fs := newHistory(2, 20), memfs.New(1)
 	g := newRig(t, fs, h, 0)
 	g.addAll(h[:10])
-	g.checkpoint.phase, g.stuck[BulkLane] = wanted, true
+	g.checkpoint.phase, g.stuck[CheckpointLane] = wanted, true
 	g.wait(0)
 	g.addAll(h[10:])
-	g.stuck[BulkLane] = false
+	g.stuck[CheckpointLane] = false
 	g.wait(0)
 	newRig(t, fs.Clone(), h, 0).wantHeld(h.records())
 
@@ -111,10 +111,15 @@ func TestSeenBoundsAFuzzyCheckpoint(t *testing.T) {
 	if !g.Damaged() || !slices.Equal(g.Held(), h[:10].records()) || !slices.Equal(g.Seen(), h.records()) {
 		t.Fatalf("damaged %v, held %v, seen %v", g.Damaged(), g.Held(), g.Seen())
 	}
+	if p := g.build(nil); len(p.Chunks) > 0 || p.Gives != nil {
+		t.Fatalf("a parcel that gives %v spreads records that it does not name", p.Gives)
+	}
+	g.checkBuildFor(h[10:].records())
+	g.wait(0)
 }
 
 func TestFolderOfAnotherIsRefused(t *testing.T) {
-	fs := fullFolder(t, newHistory(1, 30))
+	fs := fullFolder(t, newHistory(1, 80))
 	if err := Found(fs, "mesh", "node", nil); !errors.Is(err, ErrHoldsData) {
 		t.Errorf("Found: %v", err)
 	}

@@ -30,6 +30,7 @@ func (r *Replica) Drop(now time.Duration, meta []byte) bool {
 	f.metaVersion++
 	f.guard = f.metaVersion
 	r.checkpoint = checkpointState{bad: r.checkpoint.bad}
+	r.history = historyState{} // the old store reads the file until both are collected
 	r.setLimit(file.next, 0)
 
 	// Held shrinks first, so that it never claims more than the store has.
@@ -42,7 +43,7 @@ func (r *Replica) Drop(now time.Duration, meta []byte) bool {
 }
 
 func (r *Replica) idle() bool {
-	return !slices.ContainsFunc(r.lanes[:], func(l lane) bool { return l.busy }) &&
+	return !slices.ContainsFunc(r.lanes[:], func(l *lane) bool { return l.busy }) &&
 		len(r.log.queue) == 0 && !r.log.retry.failing() && len(r.tail.batches) == 0 &&
 		len(r.parcels.queue) == 0 && len(r.parcels.orders) == 0 && r.parcels.unpacked == nil
 }

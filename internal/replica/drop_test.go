@@ -26,7 +26,7 @@ func TestDropWaitsForWorkUnderWay(t *testing.T) {
 }
 
 func TestDropFreesTheDiskAndLeavesTheOldStore(t *testing.T) {
-	h := newHistory(1, 30)
+	h := newHistory(1, 80)
 	g := newRig(t, fullFolder(t, h), h, 0)
 	g.wait(0)
 	old := g.Store()

@@ -61,7 +61,7 @@ func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 	case f.retry.failing():
 		r.writeMeta(now)
 	case r.parcels.unwritten() >= 0 && (f.metaSaved == f.metaVersion || r.parcels.passedOver):
-		r.writeParcel(r.parcels.queue[r.parcels.unwritten()])
+		r.writeParcel(now, r.parcels.queue[r.parcels.unwritten()])
 	case f.metaSaved != f.metaVersion:
 		r.writeMeta(now)
 	}
@@ -76,7 +76,7 @@ func (r *Replica) writeMeta(now time.Duration) {
 	r.run(FileLane, func() error {
 		err := r.folder.WriteMeta(body)
 		if err == nil && sweep {
-			_ = r.folder.Sweep(ledger.firstLog, ledger.firstParcel, bad) // failing that, the next one will
+			_ = r.folder.Sweep(ledger.firstLog, ledger.firstParcel, ledger.firstLog, bad) // failing that, the next one will
 		}
 		return err
 	}, func(now time.Duration, err error) {
@@ -84,7 +84,7 @@ func (r *Replica) writeMeta(now time.Duration) {
 			f.metaSaved, f.sweep = version, false
 		}
 	})
-	r.lanes[FileLane].startClock(now)
+	r.lanes[FileLane].startClock(now, hungAfter)
 }
 
 var errMalformedChunk = errors.New("malformed chunk")
@@ -92,18 +92,19 @@ var errMalformedChunk = errors.New("malformed chunk")
 // writeParcel checks each chunk on its way to the file, so that no join can
 // stop half way. A parcel that fails is dropped, not retried: it may be what
 // fills the disk, and a peer can send it again.
-func (r *Replica) writeParcel(p *arrival) {
+func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 	r.parcels.passedOver = false
-	var size int64
+	name, claim := disk.Name{Kind: disk.Parcel, Number: p.number}, disk.Claim{Requires: p.Requires, Gives: p.Gives}
+	on := r.lanes[FileLane]
 	r.run(FileLane, func() (err error) {
-		size, err = r.folder.WriteParcel(disk.Name{Kind: disk.Parcel, Number: p.number}, disk.Claim{Requires: p.Requires, Gives: p.Gives}, p.stream)
+		_, err = r.folder.WriteParcel(name, claim, func(emit func([]byte) error) (frontier.Frontier, error) {
+			return p.stream(on.noting(emit))
+		})
 		return err
 	}, func(now time.Duration, err error) {
 		switch {
 		case err == nil:
 			p.written = true
-			r.checkpoint.pile.bytes += size
-			r.checkpoint.pile.files++
 			return
 		case errors.Is(err, errMalformedChunk):
 			r.cfg.Log.Error("dropped a parcel", "err", err)
@@ -112,6 +113,7 @@ func (r *Replica) writeParcel(p *arrival) {
 		}
 		r.dropParcel(p)
 	})
+	on.startClock(now, longHungAfter)
 }
 
 func (p *arrival) stream(emit func([]byte) error) (frontier.Frontier, error) {

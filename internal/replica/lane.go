@@ -1,9 +1,15 @@
 package replica
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	hungAfter = time.Second
+	// longHungAfter is for one step of a parcel or checkpoint. No write waits for
+	// those, and a disk that is only busy should not move the host.
+	longHungAfter = 4 * time.Second
 	// watchEvery is how often a running write is looked at. A longer gap means
 	// that the process was frozen, which is not counted against the disk.
 	watchEvery = 250 * time.Millisecond
@@ -14,33 +20,52 @@ const (
 
 type lane struct {
 	busy bool
-	// For a job that should be quick: how long it had run when last looked at.
-	timed         bool
-	ran, lookedAt time.Duration
+	// For a job that writes: how long it may stand still, and how long it had when last looked at.
+	patience, still, lookedAt time.Duration
+	progress                  atomic.Bool // set by the job, and cleared by watch
 }
 
-func (l *lane) hung() bool { return l.ran > hungAfter }
+func (l *lane) hung() bool { return l.still > l.patience }
 
-// startClock says that the job just started should be quick.
-func (l *lane) startClock(now time.Duration) { l.timed, l.lookedAt = true, now }
+// moved is for a long job to call after each piece.
+func (l *lane) moved() { l.progress.Store(true) }
+
+// noting is emit, but notes each piece.
+func (l *lane) noting(emit func([]byte) error) func([]byte) error {
+	return func(chunk []byte) error {
+		defer l.moved()
+		return emit(chunk)
+	}
+}
+
+// startClock says how long the job just started may stand still.
+func (l *lane) startClock(now, patience time.Duration) { l.patience, l.lookedAt = patience, now }
 
 func (l *lane) watch(now time.Duration) (next time.Duration) {
-	if !l.timed || l.hung() {
+	if l.patience == 0 {
 		return now + idleWait
 	}
-	l.ran += min(now-l.lookedAt, watchEvery)
+	l.still += min(now-l.lookedAt, watchEvery)
 	l.lookedAt = now
-	return now + min(watchEvery, max(hungAfter-l.ran, 0)+time.Millisecond)
+	if l.progress.Swap(false) {
+		l.still = 0
+	}
+	if l.hung() {
+		return now + watchEvery
+	}
+	return now + min(watchEvery, l.patience-l.still+time.Millisecond)
 }
 
 // run starts a job on an idle lane. The lane stays busy until done returns, so
 // that whatever done's callbacks ask for shares the next job.
 func (r *Replica) run(on Lane, job func() error, done func(now time.Duration, err error)) {
 	var err error
-	r.lanes[on] = lane{busy: true}
+	l := r.lanes[on]
+	l.busy = true
 	r.cfg.Runner.Run(on, func() { err = job() }, func(now time.Duration) {
 		done(now, err)
-		r.lanes[on] = lane{}
+		l.busy, l.patience, l.still = false, 0, 0
+		l.progress.Store(false)
 	})
 }
 

@@ -11,18 +11,20 @@ import (
 // A ledger is the replica's own part of the meta file: what the other files
 // cannot say about themselves. It trails them, and never runs ahead.
 type ledger struct {
-	// The logs, checkpoints and parcels before these belong to a dropped copy.
+	// Parcels before firstParcel, and other files before firstLog, are of a dropped copy.
 	firstLog, firstParcel uint64
 	// The folder once held this log and these records, so their lack is damage.
 	lastLog uint64
 	held    frontier.Frontier
 	// damaged is set from when Open finds damage until the caller saves a blob.
 	damaged bool
+	// rotten is set when a read of the history file fails.
+	rotten bool
 }
 
 func (l ledger) encode(blob []byte) []byte {
 	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.firstLog), l.firstParcel), l.lastLog)
-	return append(wire.AppendBool(l.held.Append(b), l.damaged), blob...)
+	return append(wire.AppendBool(wire.AppendBool(l.held.Append(b), l.damaged), l.rotten), blob...)
 }
 
 func readLedger(folder disk.Folder) (l ledger, blob []byte, err error) {
@@ -31,7 +33,7 @@ func readLedger(folder disk.Folder) (l ledger, blob []byte, err error) {
 		return ledger{}, nil, err
 	}
 	r := wire.NewReader(body)
-	l, blob = ledger{r.Uint(), r.Uint(), r.Uint(), frontier.Read(r), r.Bool()}, r.Rest()
+	l, blob = ledger{r.Uint(), r.Uint(), r.Uint(), frontier.Read(r), r.Bool(), r.Bool()}, r.Rest()
 	if r.Err() != nil {
 		return ledger{}, nil, fmt.Errorf("file meta: %w: %v", disk.ErrDamaged, r.Err())
 	}

@@ -134,7 +134,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 		r.checkpoint.pile.bytes += int64(bytes - count*itemBytes)
 		r.finishGroup(now, count, bytes)
 	})
-	r.lanes[LogLane].startClock(now)
+	r.lanes[LogLane].startClock(now, hungAfter)
 }
 
 // finishGroup shows or confirms the first count items, which are durable.

@@ -36,6 +36,9 @@ func Open(cfg Config) (*Replica, error) {
 		cfg.CheckpointBytes = DefaultCheckpointBytes
 	}
 	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node}}
+	for i := range r.lanes {
+		r.lanes[i] = new(lane)
+	}
 	if err := r.open(); err != nil {
 		return nil, fmt.Errorf("open the data folder: %w", err)
 	}
@@ -77,9 +80,10 @@ func (r *Replica) open() error {
 		f.ledger.damaged, f.metaVersion, f.guard = true, 1, 1
 	} else {
 		// Finish a sweep that a crash cut short; failing that, the next one will.
-		_ = r.folder.Sweep(max(p.checkpoint, f.ledger.firstLog), f.ledger.firstParcel, nil)
+		first := max(p.checkpoint, f.ledger.firstLog)
+		_ = r.folder.Sweep(first, f.ledger.firstParcel, r.history.first(first), nil)
 	}
-	r.damaged = f.ledger.damaged
+	r.damaged, f.ledger.rotten = f.ledger.damaged, false
 	return nil
 }
 
@@ -100,6 +104,12 @@ func (r *Replica) openMeta(files map[disk.Kind][]uint64) (lost, err error) {
 func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
 	r.tail, r.accepted, r.unmarked = p.tail, p.held, true
 	r.store.Store(p.store)
+	r.history = p.history
+	for _, number := range files[disk.History] {
+		if len(p.faults) > 0 { // if it is of no more use, an operator may still want it
+			p.bad = append(p.bad, disk.Name{Kind: disk.History, Number: number})
+		}
+	}
 	r.held.set(p.held)
 	r.seen.set(p.seen.Union(p.held))
 	// A log of an earlier boot may have a torn end, so none is appended to.

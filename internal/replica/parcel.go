@@ -103,6 +103,8 @@ func (r *Replica) joinParcel() {
 		}
 		r.parcels.queue = slices.Delete(r.parcels.queue, 0, 1)
 		r.didShow(p.Gives)
+		r.checkpoint.pile.bytes += int64(p.bytes)
+		r.checkpoint.pile.files++
 		r.files.metaVersion++ // only the ledger can tell if the file goes missing
 	})
 }

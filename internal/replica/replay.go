@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,7 @@ type replay struct {
 	store      *store.Store
 	held, seen frontier.Frontier
 	tail       tail
+	history    historyState
 	pile       pile
 
 	checkpoint      uint64 // 0 if none
@@ -40,7 +42,11 @@ func replayFolder(folder disk.Folder, ledger ledger, files map[disk.Kind][]uint6
 	var faults []error
 	for {
 		p := &replay{folder: folder, ledger: ledger, files: ledger.current(files), store: store.New(), bad: bad, faults: faults}
-		if err := p.run(); err != errTainted {
+		err := p.run()
+		if err != nil {
+			_ = p.history.close()
+		}
+		if err != errTainted {
 			return p, err
 		}
 		last := len(p.bad) - 1
@@ -95,12 +101,16 @@ func (p *replay) readCheckpoint() error {
 
 // join imports and claims a checkpoint or parcel, if want likes it.
 func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFile, error) {
-	wanted := false
+	var wanted bool
+	var historyErr error
 	file, err := p.folder.ReadParcel(name, func(c disk.Claim) bool {
-		wanted = want(c)
-		return wanted
+		if wanted = want(c); wanted && name.Kind == disk.Checkpoint {
+			historyErr = p.history.restore(p.folder, p.store, c.History, p.ledger.rotten)
+		}
+		return wanted && historyErr == nil
 	}, p.store.Import)
-	if p.noteDamage(name, err) {
+	// A checkpoint is of no use without its history: it would claim entries that it lacks.
+	if err = cmp.Or(err, historyErr); p.noteDamage(name, err) {
 		return file, errTainted
 	}
 	if err == nil && wanted {

@@ -10,6 +10,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,10 +28,12 @@ const (
 	LogLane Lane = iota
 	// FileLane writes the meta file and parcels.
 	FileLane
-	// BulkLane builds and joins parcels, and writes checkpoints.
+	// BulkLane builds and joins parcels.
 	BulkLane
+	// CheckpointLane writes checkpoints and history, so no merge waits for them.
+	CheckpointLane
 	// Lanes is the number of lanes.
-	Lanes = 3
+	Lanes = 4
 )
 
 // A Runner runs job off the loop, and afterwards done on the loop, though
@@ -55,7 +58,9 @@ type Config struct {
 
 const (
 	markEvery = time.Second
-	idleWait  = time.Minute
+	// marksPerNote spaces out the ledger's notes of Held, which bound what can be lost unnoticed.
+	marksPerNote = 10
+	idleWait     = time.Minute
 )
 
 // A Replica is the store and its files. Store, Held and Seen may be called
@@ -69,14 +74,16 @@ type Replica struct {
 	accepted   frontier.Frontier
 	damaged    bool
 
-	lanes      [Lanes]lane
+	lanes      [Lanes]*lane
 	log        logState
 	tail       tail
 	files      fileState
 	parcels    parcelState
 	checkpoint checkpointState
+	history    historyState
 
 	unmarked bool // the store has changed since its last mark
+	marks    int
 	markAt   time.Duration
 	now      time.Duration // of the last Step
 }
@@ -106,25 +113,34 @@ func (r *Replica) Accepted() frontier.Frontier { return r.accepted }
 // Every later Open reports it too, until a blob from SaveMeta or Drop is durable.
 func (r *Replica) Damaged() bool { return r.damaged }
 
-// Healthy is false while writes fail, one has hung for over a second, or the
-// tail is full. The replica retries by itself.
+// Healthy is false while writes fail, one has hung, the tail is full or the
+// history cannot be read. The replica retries writes by itself.
 func (r *Replica) Healthy() bool {
 	return !r.log.retry.failing() && !r.files.retry.failing() && !r.tail.full() &&
-		!r.lanes[LogLane].hung() && !r.lanes[FileLane].hung()
+		!r.files.ledger.rotten && !slices.ContainsFunc(r.lanes[:], (*lane).hung)
 }
 
 // Step starts the work that is due. Call it after every burst of events, and
 // again by the time that it returns.
 func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.now = now
-	next = min(r.planCheckpoint(now), r.stepLog(now), r.stepFiles(now), r.stepMark(now))
+	r.watchHistory()
+	next = min(r.stepMark(now), r.planCheckpoint(now), r.stepLog(now), r.stepFiles(now))
 	r.stepBulk()
-	return min(next, r.lanes[LogLane].watch(now), r.lanes[FileLane].watch(now))
+	r.stepCheckpoint(now)
+	for _, l := range r.lanes {
+		next = min(next, l.watch(now))
+	}
+	return next
 }
 
 func (r *Replica) stepMark(now time.Duration) (next time.Duration) {
 	if r.unmarked && now >= r.markAt {
 		r.Store().Mark(r.Seen())
+		r.checkpoint.unsealed = r.Store().Stats().Unsealed
+		if r.marks++; r.marks%marksPerNote == 0 {
+			r.files.metaVersion++
+		}
 		r.unmarked, r.markAt = false, now+markEvery
 	}
 	if r.unmarked {
@@ -133,21 +149,16 @@ func (r *Replica) stepMark(now time.Duration) (next time.Duration) {
 	return now + idleWait
 }
 
-// stepBulk gives the bulk lane its next job. Merges come before a checkpoint,
-// unless they have starved it.
+// stepBulk gives the bulk lane its next job.
 func (r *Replica) stepBulk() {
 	switch {
 	case r.lanes[BulkLane].busy:
 	case r.parcels.unpacked != nil:
 		r.finishParcel()
-	case r.checkpoint.phase == rotated && r.checkpoint.overdue():
-		r.writeCheckpoint()
 	case r.canJoin():
 		r.joinParcel()
 	case len(r.parcels.orders) > 0:
 		r.buildParcel()
-	case r.checkpoint.phase == rotated:
-		r.writeCheckpoint()
 	}
 }
 
@@ -161,12 +172,12 @@ func (r *Replica) didShow(f frontier.Frontier) {
 	r.unmarked = true
 }
 
-// Close saves the latest meta and releases the log. The Runner must have
+// Close saves the latest meta and releases the open files. The Runner must have
 // stopped, with no job running. Closing the FS is left to its owner.
 func (r *Replica) Close() error {
 	var err error
 	if r.files.metaSaved != r.files.metaVersion || !r.files.ledger.held.Covers(r.Held()) {
 		err = r.folder.WriteMeta(r.encodeMeta())
 	}
-	return errors.Join(err, r.log.file.close())
+	return errors.Join(err, r.log.file.close(), r.history.close())
 }

@@ -200,7 +200,8 @@ func TestCheckpointsBoundTheFolderAndKeepTheTail(t *testing.T) {
 	g.hold(h[0])
 	for i := 1; i < len(h); i++ {
 		g.addAll(h[i : i+1])
-		if names, _ := g.fs.List(); len(names) > 3 || g.fs.Used() > 24<<10 {
+		history := int64(len(g.fs.Bytes("history-0000000002")))
+		if names, _ := g.fs.List(); len(names) > 4 || g.fs.Used()-history > 24<<10 {
 			t.Fatalf("after %d batches: %d bytes in %v", i, g.fs.Used(), names)
 		}
 	}
@@ -208,7 +209,7 @@ func TestCheckpointsBoundTheFolderAndKeepTheTail(t *testing.T) {
 		g = newRig(t, g.fs, h, 0)
 		g.wait(0)
 	}
-	if names, _ := g.fs.List(); len(names) > maxFiles+3 {
+	if names, _ := g.fs.List(); len(names) > maxFiles+4 {
 		t.Fatalf("%d files after many boots", len(names))
 	}
 	g.wantHeld(h[1:].records())

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ func newHistory(seed uint64, batches int) (h history) {
 		b := builder.Finish()
 		h, last[i] = append(h, b), b.Range.Last
 		hosts[i].Apply(b)
-		if random.IntN(8) == 0 {
+		if random.IntN(4) == 0 {
 			for _, earlier := range h {
 				hosts[i].Apply(earlier)
 			}
@@ -141,7 +142,7 @@ func (g *rig) wait(d time.Duration) {
 	for end := g.now + d; ; {
 		next := g.Step(g.now)
 		switch {
-		case g.advance(LogLane) || g.advance(FileLane) || g.advance(BulkLane):
+		case g.advance(LogLane) || g.advance(FileLane) || g.advance(BulkLane) || g.advance(CheckpointLane):
 		case next <= g.now:
 			g.t.Fatalf("Step at %v asks for %v", g.now, next)
 		case next > end:
@@ -155,6 +156,17 @@ func (g *rig) wait(d time.Duration) {
 
 func (g *rig) hold(b record.Batch) {
 	g.Hold(g.now, b, func(time.Duration) { g.confirmed = append(g.confirmed, b) })
+}
+
+func (g *rig) build(have frontier.Frontier) (built Parcel) {
+	g.BuildParcel(have, func(_ time.Duration, p Parcel) { built = p })
+	g.wait(0)
+	return built
+}
+
+func (g *rig) checkpointNow() {
+	g.checkpoint.phase = wanted
+	g.wait(0)
 }
 
 // addAll gives each batch a sync of its own.
@@ -175,8 +187,15 @@ func (g *rig) wantHeld(want frontier.Frontier) {
 
 func (g *rig) wantStore(s *store.Store, f frontier.Frontier) {
 	g.t.Helper()
-	if s.Stats().Fingerprint != g.history.join(f).Stats().Fingerprint {
+	want := g.history.join(f)
+	if s.Stats().Fingerprint != want.Stats().Fingerprint {
 		g.t.Fatalf("the store is not the join of %v", f)
+	}
+	for k := range 2 { // the fingerprint does not read the history file
+		key := fmt.Append(nil, "key", (k+int(f.Len()))%20)
+		if got := s.Inspect(key); !reflect.DeepEqual(got, want.Inspect(key)) {
+			g.t.Fatalf("%s is %v, want %v", key, got, want.Inspect(key))
+		}
 	}
 }
 

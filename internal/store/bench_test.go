@@ -2,7 +2,6 @@ package store
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"testing"
 
@@ -37,19 +36,13 @@ func reportPer(b *testing.B, items int, unit string) {
 }
 
 func BenchmarkMemory(b *testing.B) {
-	heap := func() float64 {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&m)
-		return float64(m.HeapAlloc) / (1 << 20)
-	}
-	before := heap()
+	before := heapBytes()
 	var h *host
 	for b.Loop() {
 		h = newHost(1)
 		h.fill(benchKeys, 64)
 	}
-	b.ReportMetric(heap()-before, "heap-MiB")
+	b.ReportMetric((heapBytes()-before)/(1<<20), "heap-MiB")
 	b.ReportMetric(float64(h.Stats().Bytes)/(1<<20), "stats-MiB")
 }
 
@@ -80,8 +73,9 @@ func benchmarkExport(b *testing.B, s *Store, have frontier.Frontier) {
 	for _, chunk := range chunks {
 		size += len(chunk)
 	}
-	b.ReportMetric(float64(copied.Stats().Keys), "keys")
-	b.ReportMetric(float64(size)/float64(copied.Stats().Keys), "B/key")
+	keys := float64(copied.Stats().Keys + copied.Stats().Tombstones)
+	b.ReportMetric(keys, "keys")
+	b.ReportMetric(float64(size)/keys, "B/key")
 }
 
 func BenchmarkExportAll(b *testing.B) { benchmarkExport(b, large().Store, nil) }

@@ -62,6 +62,7 @@ func (w *chunkWriter) add(e record.Entry) {
 	w.entries = b
 }
 
+func (w *chunkWriter) size() int   { return len(w.entries) }
 func (w *chunkWriter) empty() bool { return len(w.entries) == 0 }
 func (w *chunkWriter) full() bool  { return len(w.entries) >= chunkBytes }
 

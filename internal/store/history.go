@@ -1,64 +1,63 @@
 package store
 
 import (
+	"slices"
+
 	"atoll/internal/frontier"
 	"atoll/internal/record"
 )
 
-// history holds the losers that later writes have hidden. It only grows.
+// history holds the losers that later writes have hidden. An entry is a key, a
+// loser and the record that archived it, so two hosts that archive one loser make
+// two entries, which a read folds into one. In return, the archiving dot alone
+// tells whether an entry is on disk already, and adding one never reads the disk.
 type history struct {
-	entries list[archived]
-	byName  map[archivedName]int
-	newest  map[string]int // each key's last entry, plus one
+	archive *archive // on disk; nil until the first Seal
+	pools   []*pool  // in memory; only the last may still grow
+	entries int
 	sum     fingerprint
-	bytes   int64
 }
-
-type archivedName struct {
-	key   string
-	loser frontier.Dot
-}
-
-type archived struct {
-	key   string
-	loser record.Sibling
-	// by is the least of the records known to have archived the loser. Any one of them
-	// tells Export who holds the entry already; the least is the same on every node.
-	by       frontier.Dot
-	changed  generation
-	previous int // the key's entry before this one, plus one
-}
-
-// entryOverhead is the memory that an entry takes beside its key and value.
-const entryOverhead = 280
 
 // add copies what it keeps.
-func (h *history) add(key []byte, loser *record.Sibling, by frontier.Dot, now generation) {
-	name := archivedName{string(key), loser.Dot}
-	if i, ok := h.byName[name]; ok {
-		if e := h.entries.at(i); record.CompareDots(by, e.by) < 0 {
-			e.by, e.changed = by, now
-		}
+func (h *history) add(key []byte, loser *record.Sibling, by frontier.Dot) {
+	if h.archive != nil && h.archive.sealed.Has(by) {
 		return
 	}
-	if h.byName == nil {
-		h.byName, h.newest = map[archivedName]int{}, map[string]int{}
+	digest := digestOfEntry(key, loser, by)
+	for _, p := range h.pools {
+		if p.has(digest, by, loser.Dot) {
+			return
+		}
 	}
-	i := h.entries.add(archived{name.key, loser.Clone(), by, now, h.newest[name.key]})
-	h.byName[name], h.newest[name.key] = i, i+1
-	h.sum.add(record.DigestOf(key).WithSibling(loser))
-	h.bytes += int64(entryOverhead + len(key) + loser.Size())
+	if n := len(h.pools); n == 0 || h.pools[n-1].frozen {
+		h.pools = append(slices.Clip(h.pools), newPool())
+	}
+	h.pools[len(h.pools)-1].add(digest, key, loser, by)
+	h.entries++
+	h.sum.add(digest)
 }
 
-// of lists the losers of key. They never change, so they may outlive the lock.
-func (h *history) of(key []byte) []record.Sibling {
-	var losers []record.Sibling
-	for next := h.newest[string(key)]; next != 0; {
-		e := h.entries.at(next - 1)
-		losers, next = append(losers, e.loser), e.previous
+func digestOfEntry(key []byte, loser *record.Sibling, by frontier.Dot) record.Digest {
+	return record.DigestOf(key).WithSibling(loser).With(uint64(by.Origin)).With(by.Seq)
+}
+
+// A chain links the entries of the keys that share its number, the newest first.
+// The number is on disk, so it has no secret seed. A clash only costs reads.
+type chain uint32
+
+func chainOf(key []byte) chain { return chain(record.DigestOf(key)) }
+
+// inMemory lists the losers of key that are not sealed. They may outlive the lock.
+func (h *history) inMemory(key []byte) (losers []record.Sibling) {
+	for _, p := range h.pools {
+		losers = p.appendLosers(losers, key)
 	}
 	return losers
 }
 
-func (h *history) len() int           { return h.entries.len }
-func (h *history) at(i int) *archived { return h.entries.at(i) }
+func (h *history) poolBytes() (bytes int64) {
+	for _, p := range h.pools {
+		bytes += p.bytes
+	}
+	return bytes
+}

@@ -1,4 +1,5 @@
-// Package store holds every key's state and conflict history in memory.
+// Package store holds every key's state in memory, and the conflict history,
+// which Seal moves to a file.
 //
 // A store changes only by joins, so it is the same whatever the order in which
 // batches and chunks reach it, and however often each does. It is safe for
@@ -56,15 +57,22 @@ type Info struct {
 	Exists    bool
 	Version   string            // empty if the key was never written
 	Conflicts []record.Conflict // the greatest version first
+	// Err is set if the key's history could not be read. Conflicts is then
+	// unknown, and the other fields are right.
+	Err error
 }
 
-// Inspect reads a key's value, version and conflicts at one instant.
+// Inspect reads a key's value, version and conflicts at one instant. It reads
+// the disk, without the lock, if the key has sealed history.
 func (s *Store) Inspect(key []byte) Info {
 	stripe := s.mu.read()
-	state, archived := s.states.state(key), s.history.of(key)
+	state, losers, archive := s.states.state(key), s.history.inMemory(key), s.history.archive
 	stripe.RUnlock()
-	info := Info{Version: state.Version(), Conflicts: state.Conflicts(archived)}
+	info := Info{Version: state.Version()}
 	info.Value, info.Exists = state.Value(nil)
+	if losers, info.Err = archive.appendLosers(losers, key); info.Err == nil {
+		info.Conflicts = state.Conflicts(losers)
+	}
 	return info
 }
 
@@ -100,7 +108,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 		e := &group[i]
 		s.states.join(hashes[i], e.Key, e.State, s.marks.now)
 		for j := range e.Hidden {
-			s.history.add(e.Key, &e.Hidden[j], e.Dot, s.marks.now)
+			s.history.add(e.Key, &e.Hidden[j], e.Dot)
 		}
 	}
 }
@@ -117,7 +125,8 @@ func (s *Store) Mark(seen frontier.Frontier) {
 type Stats struct {
 	Keys        int      // that have a value
 	Tombstones  int      // deleted keys
-	History     int      // archived losers
+	History     int      // archived losers; one that two hosts archived counts twice
+	Unsealed    int64    // the part of Bytes that Seal would free
 	Bytes       int64    // of memory, roughly; it varies a little with the hash's seed
 	Fingerprint [16]byte // equal on stores with the same states and history
 }
@@ -128,8 +137,9 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		Keys:        s.states.live,
 		Tombstones:  s.states.rows.len - s.states.live,
-		History:     s.history.len(),
-		Bytes:       s.states.bytes() + s.history.bytes,
+		History:     s.history.entries,
+		Unsealed:    s.history.poolBytes(),
+		Bytes:       s.states.bytes() + s.history.poolBytes() + s.history.archive.bytes(),
 		Fingerprint: s.states.sum.with(s.history.sum),
 	}
 }

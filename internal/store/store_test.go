@@ -68,7 +68,7 @@ func (h *host) fill(n, size int) {
 // contents is all that a store shows of a drawn history.
 func contents(s *Store) string {
 	stats := s.Stats()
-	stats.Bytes = 0
+	stats.Bytes, stats.Unsealed = 0, 0
 	out := fmt.Sprint(stats)
 	for _, key := range recordtest.Keys {
 		out += fmt.Sprintln(s.State([]byte(key)), s.Inspect([]byte(key)))

@@ -13,20 +13,41 @@ const entriesPerTurn, rowsPerTurn = 256, 16 << 10
 
 // Export emits, as chunks that emit may keep, all that a holder of have lacks: the
 // history entries and states that came from records outside have. It calls emit
-// without the lock, and stops at its first error.
+// without the lock, and stops at its first error, or at an ErrHistory.
 //
 // Export runs beside Apply. It sends everything that the store held when it began,
 // and perhaps some of what was applied since. The same calls in the same order give
 // the same chunks.
 func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) error {
+	return s.export(have, true, emit)
+}
+
+// ExportUnsealed is Export of all that is in memory. With the index from Seal,
+// it gives the whole store.
+func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
+	return s.export(nil, false, emit)
+}
+
+func (s *Store) export(have frontier.Frontier, withSealed bool, emit func([]byte) error) error {
 	stripe := s.mu.read()
 	x := export{store: s, have: have, since: s.marks.firstUnseen(have), emit: emit}
-	losers, rows := s.history.len(), s.states.rows.len
+	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
+	var sizes []int
+	for _, p := range pools {
+		sizes = append(sizes, p.entries.len)
+	}
 	stripe.RUnlock()
 
 	// History goes first, so that a receiver never hides a loser before it has archived it.
-	if err := x.pass(losers, x.loserLocked); err != nil {
-		return err
+	if withSealed && archive != nil {
+		if err := x.sealedLosers(archive); err != nil {
+			return err
+		}
+	}
+	for n, p := range pools {
+		if err := x.pass(sizes[n], func(i int) bool { return x.loserLocked(p, i) }); err != nil {
+			return err
+		}
 	}
 	if err := x.pass(rows, x.stateLocked); err != nil || x.out.empty() {
 		return err
@@ -35,12 +56,12 @@ func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) er
 }
 
 type export struct {
-	store *Store
-	have  frontier.Frontier
-	since generation
-	emit  func([]byte) error
-	cells record.Coder
-	out   chunkWriter
+	store         *Store
+	have          frontier.Frontier
+	since         generation
+	emit          func([]byte) error
+	cells, losers record.Coder
+	out           chunkWriter
 }
 
 // pass calls visit for 0 to n-1, in short turns. visit reports whether it had work to do.
@@ -52,23 +73,48 @@ func (x *export) pass(n int, visit func(i int) bool) error {
 			work += count(visit(i))
 		}
 		stripe.RUnlock()
-		if x.out.full() {
-			if err := x.emit(x.out.finish()); err != nil {
-				return err
-			}
+		if err := x.emitIfFull(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (x *export) loserLocked(i int) bool {
-	e := x.store.history.at(i)
-	if e.changed < x.since {
+func (x *export) emitIfFull() error {
+	if !x.out.full() {
+		return nil
+	}
+	return x.emit(x.out.finish())
+}
+
+// sealedLosers reads only the blocks that may hold what the receiver lacks.
+func (x *export) sealedLosers(a *archive) error {
+	var c chunkReader
+	for i, b := range a.blocks {
+		if x.have.HasRange(b.span) {
+			continue
+		}
+		entries, _, err := a.read(&c, uint32(i+1))
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if !x.have.Has(e.Dot) {
+				x.out.add(e)
+			}
+		}
+		if err := x.emitIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *export) loserLocked(p *pool, i int) bool {
+	if x.have.Has(p.entries.at(i).by) {
 		return false
 	}
-	if !x.have.Has(e.by) {
-		x.out.add(record.Entry{Dot: e.by, Key: []byte(e.key), Hidden: []record.Sibling{e.loser}})
-	}
+	x.out.add(p.entry(&x.losers, i))
 	return true
 }
 

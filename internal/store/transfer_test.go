@@ -84,7 +84,7 @@ func TestTwoHostsArchiveOneLoser(t *testing.T) {
 	fromA, fromB := a.write(set("x")), b.write(set("y"))
 	a.Apply(fromB)
 	b.Apply(fromA)
-	if a.Stats().History != 1 || !slices.EqualFunc(exportOf(t, a.Store, nil), exportOf(t, b.Store, nil), bytes.Equal) {
+	if len(a.Inspect(nil).Conflicts) != 2 || contents(a.Store) != contents(b.Store) {
 		t.Fatalf("the hosts disagree: %+v and %+v", a.Stats(), b.Stats())
 	}
 }

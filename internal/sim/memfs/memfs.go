@@ -112,6 +112,17 @@ func (f *FS) Open(name string) (disk.File, error) {
 	return &file{f, n}, nil
 }
 
+// Reopen implements disk.FS.
+func (f *FS) Reopen(name string) (disk.File, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	n, err := f.findLocked(name)
+	if err != nil {
+		return nil, err
+	}
+	return &file{f, n}, nil
+}
+
 // List implements disk.FS.
 func (f *FS) List() ([]string, error) {
 	f.mu.Lock()

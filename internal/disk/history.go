@@ -1,0 +1,140 @@
+package disk
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"sync/atomic"
+)
+
+// A HistoryFile is a run of blocks that only grows. The checkpoint says where
+// its synced blocks end; whatever a crash left after that is written over.
+// One goroutine at a time may write, and any may read.
+type HistoryFile struct {
+	folder Folder
+	name   Name
+	salt   uint32
+	out    frameWriter
+	end    int64 // of the synced blocks; 0 until the file exists
+	failed atomic.Bool
+}
+
+// NewHistory is a history file that is created by its first Add.
+func (f Folder) NewHistory(number uint64) *HistoryFile {
+	name := Name{History, number}
+	return &HistoryFile{folder: f, name: name, salt: f.salt(name.String())}
+}
+
+// OpenHistory opens a history file whose blocks end at end, and checks those from
+// the offset checkFrom on. A file that is missing or cut short is ErrDamaged.
+func (f Folder) OpenHistory(number uint64, end, checkFrom int64) (*HistoryFile, error) {
+	h := f.NewHistory(number)
+	err := f.read(h.name.String(), func(r *frameReader) error {
+		if _, err := f.readHeader(r, h.name.String()); err != nil {
+			return err
+		}
+		if r.size < end {
+			return damaged("cut short")
+		}
+		r.seek(max(checkFrom, r.at))
+		for r.at < end {
+			if _, err := r.need(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damaged(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h, h.reopen(end)
+}
+
+func (h *HistoryFile) reopen(end int64) error {
+	file, err := h.folder.FS.Reopen(h.name.String())
+	if err == nil {
+		h.out, h.end = frameWriter{file: file, salt: h.salt, written: end}, end
+	}
+	return err
+}
+
+func (h *HistoryFile) create() error {
+	header := h.folder.header(h.name.String(), nil, 0)
+	if err := h.folder.write(h.name, func(file File) error { return writeAt(file, header, 0) }); err != nil {
+		return err
+	}
+	return h.reopen(int64(len(header)))
+}
+
+// Number is the number in the file's name.
+func (h *HistoryFile) Number() uint64 { return h.name.Number }
+
+// End is where the synced blocks end, or 0 if the file does not exist yet.
+func (h *HistoryFile) End() int64 { return h.end }
+
+// Add appends a block, and returns its offset. An error from Add or Sync gives up
+// all since the last good Sync. The next blocks are written over it, so they never
+// rest on bytes that a failed sync has missed.
+func (h *HistoryFile) Add(block []byte) (at int64, err error) {
+	if h.end == 0 {
+		if err := h.create(); err != nil {
+			return 0, err
+		}
+	}
+	at = h.out.written + int64(len(h.out.buffer))
+	return at, h.rewindOn(h.out.addChunk(block))
+}
+
+// Sync makes the added blocks durable.
+func (h *HistoryFile) Sync() error {
+	err := h.rewindOn(h.out.sync())
+	h.end, h.out.buffer = h.out.written, nil
+	return err
+}
+
+func (h *HistoryFile) rewindOn(err error) error {
+	if err != nil {
+		h.out.written = h.end
+	}
+	return err
+}
+
+// Read returns the synced block at an offset.
+func (h *HistoryFile) Read(at int64) ([]byte, error) {
+	block, err := h.read(at)
+	if err != nil {
+		h.failed.Store(true)
+		return nil, fmt.Errorf("file %s at %d: %w", h.name, at, err)
+	}
+	return block, nil
+}
+
+func (h *HistoryFile) read(at int64) ([]byte, error) {
+	// A frame's head has its own checksum, so its length needs no other bound.
+	in := bufio.NewReaderSize(io.NewSectionReader(h.out.file, at, math.MaxInt32), headBytes)
+	payload, err := (&frameReader{in: in, salt: h.salt, at: at, size: at + math.MaxInt32}).need()
+	if err != nil {
+		return nil, err
+	}
+	if len(payload) == 0 || payload[0] != chunkFrame {
+		return nil, damaged("not a block")
+	}
+	return payload[1:], nil
+}
+
+// Failed reports whether any Read has failed.
+func (h *HistoryFile) Failed() bool { return h.failed.Load() }
+
+// Close releases the file.
+func (h *HistoryFile) Close() error {
+	if h.end == 0 {
+		return nil
+	}
+	return h.out.file.Close()
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"atoll/internal/disk"
+	"atoll/internal/frontier"
+	"atoll/internal/store"
+	"atoll/internal/wire"
+)
+
+// maxUnsealedBytes of history in memory start a checkpoint, which seals them.
+const maxUnsealedBytes = 32 << 20
+
+// checkedHistoryBytes is about how much of the newest history a start checks,
+// unless a read has failed. Every block is checked whenever it is read.
+const checkedHistoryBytes = 32 << 20
+
+// ErrRotten is what Err returns once a read of the history file has failed.
+var ErrRotten = errors.New("the history file cannot be read; restart the node, and it will fetch a new copy from its peers")
+
+// historyState is the history file. A checkpoint's job writes to it.
+type historyState struct {
+	file *disk.HistoryFile // nil until a checkpoint starts
+	// marks are ends that the file has had, about checkedHistoryBytes apart.
+	// A start checks from the older.
+	marks [2]int64
+}
+
+// A watchedFile tells the lane's watch that a job is moving.
+type watchedFile struct {
+	*disk.HistoryFile
+	lane *lane
+}
+
+func (f watchedFile) Add(block []byte) (int64, error) {
+	defer f.lane.moved()
+	return f.HistoryFile.Add(block)
+}
+
+// seal moves the history of held to the file. It returns what a checkpoint of
+// held must say of that file, which is nothing while it has no entries.
+func (h *historyState) seal(s *store.Store, held frontier.Frontier, on *lane) ([]byte, error) {
+	index, err := s.Seal(held, watchedFile{h.file, on})
+	if index == nil {
+		return nil, err
+	}
+	end := h.file.End()
+	if end-h.marks[1] >= checkedHistoryBytes/2 {
+		h.marks = [2]int64{h.marks[1], end}
+	}
+	note := wire.AppendUint(nil, h.file.Number())
+	for _, offset := range []int64{end, h.marks[0], h.marks[1]} {
+		note = wire.AppendInt(note, offset)
+	}
+	return append(note, index...), nil
+}
+
+// restore is the reverse of seal.
+func (h *historyState) restore(folder disk.Folder, s *store.Store, note []byte, checkAll bool) (err error) {
+	if len(note) == 0 {
+		return nil
+	}
+	r := wire.NewReader(note)
+	number, end := r.Uint(), r.Int()
+	h.marks = [2]int64{r.Int(), r.Int()}
+	checkFrom := h.marks[0]
+	if checkAll {
+		checkFrom = 0
+	}
+	if h.file, err = folder.OpenHistory(number, end, checkFrom); err != nil {
+		h.file = nil
+		return err
+	}
+	if err := s.Restore(r.Rest(), h.file); err != nil {
+		return fmt.Errorf("%w: %v", disk.ErrDamaged, err)
+	}
+	return nil
+}
+
+// first is the number below which history files are of no use to checkpoint n.
+func (h *historyState) first(n uint64) uint64 {
+	if h.file == nil {
+		return n
+	}
+	return h.file.Number()
+}
+
+func (h *historyState) close() error {
+	if h.file == nil {
+		return nil
+	}
+	return h.file.Close()
+}
+
+// watchHistory notes a failed read in the ledger, so that the next start checks the whole file.
+func (r *Replica) watchHistory() {
+	if f := &r.files; !f.ledger.rotten && r.history.file != nil && r.history.file.Failed() {
+		r.cfg.Log.Error("the data folder is damaged", "cause", ErrRotten)
+		f.ledger.rotten = true
+		f.metaVersion++
+	}
+}
+
+// Err is ErrRotten once the history file has failed a read and the meta file says
+// so. Nothing wrong is served or exported meanwhile, but only Open or Drop mends it.
+func (r *Replica) Err() error {
+	if f := &r.files; f.ledger.rotten && f.metaSaved == f.metaVersion {
+		return ErrRotten
+	}
+	return nil
+}

@@ -76,7 +76,6 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 		return err
 	}
 	defer cfg.FS.Close()
-	node.TuneRuntime()
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

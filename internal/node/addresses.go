@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -34,23 +35,34 @@ func SplitAddress(address string) (host string, port uint16, err error) {
 	return host, uint16(n), nil
 }
 
-// resolve looks addresses up. With an error, it still returns those that it found.
-func resolve(ctx context.Context, addresses []string) (found []netip.AddrPort, failed error) {
+// lookUp finds a host's addresses. Tests replace it.
+var lookUp = net.DefaultResolver.LookupNetIP
+
+// resolve looks addresses up, all at once, so that a slow name cannot use up the
+// others' time. With an error, it still returns those that it found.
+func resolve(ctx context.Context, addresses []string) ([]netip.AddrPort, error) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
-	for _, address := range addresses {
-		host, port, err := SplitAddress(address)
-		var ips []netip.Addr
-		if err == nil {
-			ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		}
-		slices.SortFunc(ips, netip.Addr.Compare) // name servers shuffle them
-		for _, ip := range ips {
-			found = append(found, netip.AddrPortFrom(ip.Unmap(), port))
-		}
-		failed = errors.Join(failed, err)
+	found, errs := make([][]netip.AddrPort, len(addresses)), make([]error, len(addresses))
+	var lookups sync.WaitGroup
+	for i, address := range addresses {
+		lookups.Go(func() { found[i], errs[i] = resolveOne(ctx, address) })
 	}
-	return found, failed
+	lookups.Wait()
+	return slices.Concat(found...), errors.Join(errs...)
+}
+
+func resolveOne(ctx context.Context, address string) (found []netip.AddrPort, err error) {
+	host, port, err := SplitAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	ips, err := lookUp(ctx, "ip", host)
+	slices.SortFunc(ips, netip.Addr.Compare) // name servers shuffle them
+	for _, ip := range ips {
+		found = append(found, netip.AddrPortFrom(ip.Unmap(), port))
+	}
+	return found, err
 }
 
 // advertised is where peers should look for the socket at local.
@@ -74,17 +86,35 @@ func advertised(ctx context.Context, given []string, local netip.AddrPort) ([]ne
 
 // watchAddresses tells the core as interfaces come and go, and as names resolve anew.
 func (l *loop) watchAddresses(ctx context.Context, cfg Config) {
-	addresses := l.addresses
+	addresses, seeds := l.addresses, l.seeds
+	reseeder, _ := any(l.node).(interface{ SetSeeds([]netip.AddrPort) })
 	for tick := time.Tick(addressRecheck); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		if found, err := advertised(ctx, cfg.Advertise, l.udp.local); err == nil && !slices.Equal(found, addresses) {
+		if found, err := advertised(ctx, cfg.Advertise, l.udp.local); isNews(addresses, found, err) {
 			addresses = found
 			cfg.Log.Info("addresses changed", "addresses", found)
 			l.post(func(time.Duration) { l.node.SetAddresses(found) })
 		}
+		if reseeder == nil {
+			continue
+		}
+		if found, err := resolve(ctx, cfg.Seeds); isNews(seeds, found, err) {
+			seeds = found
+			cfg.Log.Info("seeds changed", "seeds", found)
+			l.post(func(time.Duration) { reseeder.SetSeeds(found) })
+		}
 	}
+}
+
+// isNews reports whether found should replace known. A lookup that failed in
+// part counts only for what it adds.
+func isNews(known, found []netip.AddrPort, err error) bool {
+	if err != nil {
+		return slices.ContainsFunc(found, func(addr netip.AddrPort) bool { return !slices.Contains(known, addr) })
+	}
+	return !slices.Equal(known, found)
 }

@@ -13,10 +13,12 @@ import (
 
 // bootTime reads CLOCK_BOOTTIME. Go's own monotonic clock stops while the
 // machine sleeps, which would let a proof of freshness outlive a closed lid.
-func bootTime() time.Duration {
+func bootTime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+
+func readClock(clock uintptr) time.Duration {
 	var ts unix.Timespec
-	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); errno != 0 {
-		panic("read CLOCK_BOOTTIME: " + errno.Error())
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clock, uintptr(unsafe.Pointer(&ts)), 0); errno != 0 {
+		panic("read a clock: " + errno.Error())
 	}
 	return time.Duration(ts.Nano())
 }

@@ -29,9 +29,10 @@ type loop struct {
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
 
-	addresses []netip.AddrPort // at boot
-	closed    atomic.Bool
-	stopped   bool
+	addresses, seeds []netip.AddrPort // at boot
+	longJobs         atomic.Int32     // waiting or running
+	closed           atomic.Bool
+	stopped          bool
 }
 
 func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
@@ -95,8 +96,14 @@ func (l *loop) post(event func(now time.Duration)) { l.inbox.put(event) }
 
 // Run implements replica.Runner.
 func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
+	if lane == replica.BulkLane {
+		l.longJobs.Add(1)
+	}
 	l.lanes[lane].put(func() {
 		job()
+		if lane == replica.BulkLane {
+			l.longJobs.Add(-1)
+		}
 		if done != nil {
 			l.post(done)
 		}

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,22 +35,4 @@ func installedRAM(usable uint64) uint64 {
 		}
 	}
 	return usable
-}
-
-// ballast is never touched, so it takes no real memory. It only keeps a small
-// heap from being collected all the time.
-var ballast []byte
-
-// TuneRuntime suits the process to a large store without pointers, where a
-// collection costs little and spare heap costs much. GOGC and GOMAXPROCS win.
-func TuneRuntime() {
-	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, 64<<20)
-		runtime.KeepAlive(ballast)
-		debug.SetGCPercent(25)
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		// With one, a checkpoint would hold up the loop. Past eight, idle threads only spin.
-		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), 2), 8))
-	}
 }

@@ -59,6 +59,8 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		return err
 	}
 	defer l.close()
+	tuner := newTuner(bootTime())
+	defer tuner.close()
 	if err := l.boot(ctx, cfg); err != nil {
 		return err
 	}
@@ -95,7 +97,11 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		l.post(func(time.Duration) { l.stopped = true })
 	})
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
-	if err := l.run(srv.Changed); err != nil {
+	err = l.run(func(now time.Duration) {
+		srv.Changed(now)
+		tuner.step(now, l.longJobs.Load() > 0, l.node.Store() != nil)
+	})
+	if err != nil {
 		return err
 	}
 	helpers.Wait()
@@ -110,17 +116,16 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 			return err
 		}
 	}
+	// Names are often out of reach during a split, and known peers may do.
 	if l.addresses, err = advertised(ctx, cfg.Advertise, l.udp.local); err != nil {
-		return fmt.Errorf("find this node's addresses: %w", err)
+		cfg.Log.Warn("cannot find all of this node's addresses", "error", err)
 	}
-	seeds, err := resolve(ctx, cfg.Seeds)
-	if err != nil {
-		// Names are often out of reach during a split, and known peers may do.
+	if l.seeds, err = resolve(ctx, cfg.Seeds); err != nil {
 		cfg.Log.Warn("cannot resolve a seed", "error", err)
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	l.node, err = core.New(
-		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, Addresses: l.addresses, Seeds: seeds},
+		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, Addresses: l.addresses, Seeds: l.seeds},
 		core.Env{FS: cfg.FS, Runner: l, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/disk"
 	"atoll/internal/replica"
 )
 
@@ -116,6 +118,24 @@ func TestResolve(t *testing.T) {
 	}
 	if err == nil {
 		t.Error("a bad port passed")
+	}
+}
+
+func TestNamesThatDoNotResolveDoNotStopTheNode(t *testing.T) {
+	usual := lookUp
+	defer func() { lookUp = usual }()
+	lookUp = func(context.Context, string, string) ([]netip.Addr, error) { return nil, errors.New("no name server") }
+	folder, err := disk.OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	err = Run(ctx, Config{FS: folder, ID: "a", Site: "main", Secret: []byte("0123456789abcdef"), Listen: "127.0.0.1:0", RESP: "127.0.0.1:0",
+		Seeds: []string{"seed.invalid"}, Advertise: []string{"self.invalid"}, Log: slog.New(slog.DiscardHandler)}, stop)
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

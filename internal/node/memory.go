@@ -1,0 +1,81 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	leastHeadroom = 8 << 20
+	sweepPeriod   = 2 * time.Second
+)
+
+// heapUse is the heap as of the last collection, apart from idle.
+type heapUse struct {
+	live, scanned uint64 // scanned is the part with pointers
+	idle          uint64 // free, and not given back to the system
+}
+
+func readHeapUse() heapUse {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	metrics.Read(samples)
+	return heapUse{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+}
+
+// headroom is the garbage to allow between collections. The store has no
+// pointers, so its size adds little to a collection's cost, and earns little.
+func (h heapUse) headroom() uint64 { return max(leastHeadroom, h.live/25, h.scanned/2) }
+
+// percent is headroom as GOGC, which counts a smaller heap as 4 MiB.
+func (h heapUse) percent() int { return int((100*h.headroom()-1)/max(h.live, 4<<20) + 1) }
+
+// tuneCollector sets GOGC anew after each collection, unless the user has set it.
+var tuneCollector = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		retune(0)
+	}
+})
+
+func retune(percent int) {
+	// Setting it stops the world, so small changes are let go.
+	if want := readHeapUse().percent(); 4*want < 3*percent || 4*want > 5*percent {
+		percent = want
+		debug.SetGCPercent(percent)
+	}
+	runtime.AddCleanup(new(*int), retune, percent)
+}
+
+// A sweeper gives memory back to the system after a merge, or once the node has
+// given up its copy. The runtime would take minutes, and keep a tenth.
+type sweeper struct {
+	due      time.Duration
+	owed     int // sweeps to make without looking: a quiet node collects rarely
+	keeper   bool
+	sweeping atomic.Bool
+}
+
+func (s *sweeper) step(now time.Duration, longJob, keeper bool) {
+	if s.keeper && !keeper {
+		s.owed = 2 // a reader may still have the copy at the first
+	}
+	if s.keeper = keeper; longJob {
+		s.owed = max(s.owed, 1)
+	}
+	if now < s.due || longJob || s.sweeping.Load() {
+		return
+	}
+	s.due = now + sweepPeriod
+	if h := readHeapUse(); s.owed > 0 || h.idle > h.headroom()+leastHeadroom {
+		s.owed = max(0, s.owed-1)
+		s.sweeping.Store(true)
+		go func() {
+			debug.FreeOSMemory()
+			s.sweeping.Store(false)
+		}()
+	}
+}

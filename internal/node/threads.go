@@ -1,0 +1,75 @@
+package node
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	loadPeriod = 100 * time.Millisecond
+	calmPeriod = time.Second
+	// Shares of its threads' time. Halving must not lead straight to doubling.
+	busyShare, calmShare = 0.55, 0.22
+)
+
+// threadLimit is at least two, so that a checkpoint cannot hold up the loop.
+// Past eight, idle threads only spin.
+var threadLimit = sync.OnceValue(func() int { return min(max(runtime.GOMAXPROCS(0), 2), 8) })
+
+// A throttle gives Go as few threads as the load needs. With a spare one, the
+// runtime wakes it for each packet and command, only for it to find no work.
+type throttle struct {
+	threads, limit int
+	at, used       time.Duration // of the last sample
+	calmSince      time.Duration
+}
+
+// sample takes the processor time used so far, and returns the threads to have.
+func (t *throttle) sample(now, used time.Duration) int {
+	share := float64(used-t.used) / float64(now-t.at) / float64(t.threads)
+	t.at, t.used = now, used
+	switch {
+	case share > busyShare:
+		t.threads, t.calmSince = min(2*t.threads, t.limit), now
+	case share > calmShare:
+		t.calmSince = now
+	case now-t.calmSince >= calmPeriod:
+		t.threads, t.calmSince = (t.threads+1)/2, now
+	}
+	return t.threads
+}
+
+func processorTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+// A tuner fits the Go runtime to what the node is doing. It runs on the loop,
+// so it costs no wake-up of its own.
+type tuner struct {
+	throttle
+	sweeper
+	applied int // threads
+}
+
+func newTuner(now time.Duration) *tuner {
+	tuneCollector()
+	return &tuner{throttle: throttle{threads: 1, limit: threadLimit(), at: now, used: processorTime(), calmSince: now}}
+}
+
+// step is told if a long job is under way, and if the node has a copy.
+func (t *tuner) step(now time.Duration, longJob, keeper bool) {
+	if now-t.at >= loadPeriod {
+		t.sample(now, processorTime())
+	}
+	if longJob && t.threads < 2 {
+		t.threads, t.calmSince = 2, now
+	}
+	if t.threads != t.applied {
+		t.applied = t.threads
+		runtime.GOMAXPROCS(t.threads)
+	}
+	t.sweeper.step(now, longJob, keeper)
+}
+
+func (t *tuner) close() { runtime.GOMAXPROCS(t.limit) }

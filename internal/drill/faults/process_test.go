@@ -1,0 +1,144 @@
+package faults
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func TestANodeIsPolledWhileItRestarts(t *testing.T) {
+	t.Parallel()
+	for name, rank := range map[string]int{"host": 0, "keeper": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startMesh(t, "auto", "auto", "auto", "cache")
+			tr, polled := m.startTraffic(), m[rank]
+			ctx, cancel := context.WithCancel(t.Context())
+			var pollers sync.WaitGroup
+			defer pollers.Wait()
+			defer cancel()
+
+			var highest, served atomic.Int64 // over all connections
+			poll := func(conn *redis.Client, _ int) error {
+				least := highest.Load()
+				got, err := readCounter(conn, m[1].id)
+				if err == nil {
+					if served.Add(1); int64(got) < least {
+						t.Errorf("the counter went back from %d to %d", least, got)
+					}
+					highest.CompareAndSwap(least, max(least, int64(got)))
+				}
+				return err
+			}
+			pollers.Go(func() { polled.repeat(ctx, poll) })
+			pollers.Go(func() {
+				polled.repeat(ctx, func(*redis.Client, int) error {
+					conn := polled.dial()
+					defer conn.Close()
+					return poll(conn, 0)
+				})
+			})
+			for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGKILL} {
+				polled.signal(signal)
+				if <-polled.exited; signal == syscall.SIGTERM && polled.status != nil {
+					t.Errorf("a clean stop ended with %v", polled.status)
+				}
+				want := served.Load() + 20
+				polled.start()
+				await(t, patience, "reads after the restart", func() bool { return served.Load() >= want })
+			}
+			tr.verify()
+		})
+	}
+}
+
+func TestTheHostIsFrozen(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, "auto", "auto", "auto", "cache")
+	tr, host := m.startTraffic(), m[0]
+	ctx, oldEpoch := t.Context(), host.info("epoch")
+	held, err := net.Dial("tcp", host.ip+respPort)
+	must(t, err)
+	defer held.Close()
+	other := m[2].dial()
+	defer other.Close()
+	must(t, other.Set(ctx, "beds", 1, 0).Err())
+
+	host.signal(syscall.SIGSTOP)
+	tr.awaitWrites(outage, m[1:]...)
+	must(t, other.Set(ctx, "beds", 100, 0).Err())
+	time.Sleep(staleAfter)
+	fmt.Fprint(held, "MGET beds\r\nINCR beds\r\nATOLL.RECEIPT\r\nQUIT\r\n") // waits for it to wake
+	host.signal(syscall.SIGCONT)
+
+	must(t, held.SetReadDeadline(time.Now().Add(patience)))
+	var replies string
+	for lines := bufio.NewScanner(held); lines.Scan(); {
+		replies += lines.Text() + " "
+	}
+	fresh := strings.HasPrefix(replies, "*1 $3 100 ") || strings.HasPrefix(replies, "-STALE ")
+	ordered := strings.Contains(replies, " :101 ") || strings.Contains(replies, " -TRYAGAIN ") || strings.Contains(replies, " -UNCERTAIN ")
+	if !fresh || !ordered || strings.Contains(replies, " "+oldEpoch+" ") {
+		t.Errorf("the woken host of epoch %s answered %q", oldEpoch, replies)
+	}
+	tr.verify()
+}
+
+// Not parallel: it takes all the processor that there is.
+func TestLoadPastTheWriteCapacity(t *testing.T) {
+	const mostMiB, length = 512, 4 * time.Second
+	m := startKeepers(t, 3)
+	undisturbed := m.expectUndisturbed()
+	var clients sync.WaitGroup
+	var mu sync.Mutex
+	replies := map[string]int{}
+	for i := range 16 {
+		conn, err := net.Dial("tcp", m[i%2*2].ip+respPort)
+		must(t, err)
+		defer conn.Close()
+		must(t, conn.SetDeadline(time.Now().Add(length+patience)))
+		clients.Go(func() {
+			value := strings.Repeat(strconv.Itoa(i%10), 8<<10)
+			command := fmt.Appendf(nil, "*3\r\n$3\r\nSET\r\n$2\r\n%02d\r\n$%d\r\n%s\r\n", i, len(value), value)
+			for end := time.Now().Add(length); time.Now().Before(end); {
+				conn.Write(command)
+			}
+			conn.(*net.TCPConn).CloseWrite()
+		})
+		clients.Go(func() {
+			lines := bufio.NewScanner(conn)
+			for lines.Scan() {
+				code, _, _ := strings.Cut(lines.Text(), " ")
+				mu.Lock()
+				replies[code]++
+				mu.Unlock()
+			}
+			if err := lines.Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+	t.Log(replies)
+	if replies["-TRYAGAIN"] == 0 || replies["+OK"] == 0 || replies["-UNCERTAIN"] > replies["-TRYAGAIN"] {
+		t.Errorf("want saves, and TRYAGAIN for the excess: %v", replies)
+	}
+	for _, n := range m {
+		peak := n.peakMiB()
+		if t.Logf("%s peaked at %d MiB", n.id, peak); peak > mostMiB {
+			t.Errorf("that is over %d", mostMiB)
+		}
+	}
+	m.startTraffic().verify()
+	undisturbed()
+}

@@ -18,7 +18,8 @@ import (
 )
 
 func newDrillCommand() *cobra.Command {
-	var dir, reportFile string
+	var opts drill.Options
+	var reportFile string
 	var seed uint64
 	cmd := &cobra.Command{
 		Use:   "drill [SCENARIO]",
@@ -45,16 +46,17 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 			if err != nil {
 				return err
 			}
-			return runDrill(cmd, sc, dir, reportFile)
+			return runDrill(cmd, sc, opts, reportFile)
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "keep the nodes' data and logs in this `folder` (default: a temporary one, kept only on failure)")
+	cmd.Flags().StringVar(&opts.Dir, "dir", "", "keep the nodes' data and logs in this `folder` (default: a temporary one, kept only on failure)")
 	cmd.Flags().StringVar(&reportFile, "report", "", "also write the report to this `file`, as JSON")
 	cmd.Flags().Uint64Var(&seed, "random", 0, "drill a scenario invented from this `seed`")
+	addRoleFlag(cmd, &opts.Role)
 	return cmd
 }
 
-func runDrill(cmd *cobra.Command, sc *scenario.Scenario, dir, reportFile string) (err error) {
+func runDrill(cmd *cobra.Command, sc *scenario.Scenario, opts drill.Options, reportFile string) (err error) {
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if reportFile != "" {
@@ -66,6 +68,7 @@ func runDrill(cmd *cobra.Command, sc *scenario.Scenario, dir, reportFile string)
 			return err
 		}
 	}
+	dir := opts.Dir
 	temporary := dir == ""
 	if temporary {
 		if dir, err = os.MkdirTemp("", "atoll-drill-"); err != nil {
@@ -73,7 +76,8 @@ func runDrill(cmd *cobra.Command, sc *scenario.Scenario, dir, reportFile string)
 		}
 	}
 
-	result, err := drill.Run(ctx, sc, drill.Options{Dir: dir, Progress: cmd.ErrOrStderr()})
+	opts.Dir, opts.Progress = dir, cmd.ErrOrStderr()
+	result, err := drill.Run(ctx, sc, opts)
 	interrupted := err != nil && ctx.Err() != nil
 	switch {
 	case interrupted:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -45,7 +46,27 @@ you get nine nodes on three sites, the first of them on the Redis port.`,
 	}
 	cmd.Flags().StringVar(&opts.Dir, "dir", defaultMeshDir, "folder for the nodes' data and logs; a second run keeps the data")
 	cmd.Flags().BoolVar(&opts.Direct, "direct", false, "connect the nodes without the emulator, for speed measurements")
+	addRoleFlag(cmd, &opts.Role)
 	return cmd
+}
+
+// meshRole is a role that every node of a mesh can have.
+type meshRole string
+
+func (r *meshRole) String() string { return string(*r) }
+func (r *meshRole) Type() string   { return "role" }
+
+func (r *meshRole) Set(text string) error {
+	if text != "auto" && text != "keeper" {
+		return errors.New("want auto or keeper")
+	}
+	*r = meshRole(text)
+	return nil
+}
+
+func addRoleFlag(cmd *cobra.Command, role *string) {
+	*role = "auto"
+	cmd.Flags().Var((*meshRole)(role), "role", "every node's role: auto lets each site choose its keepers, and keeper makes all nodes keepers")
 }
 
 func runUp(cmd *cobra.Command, sc *scenario.Scenario, opts mesh.Options) error {

@@ -25,6 +25,7 @@ import (
 type Options struct {
 	Dir      string    // holds the nodes' data and logs; an earlier drill's are replaced
 	Binary   string    // the atoll command; "" for this executable
+	Role     string    // every node's --role; "" for auto
 	Progress io.Writer // may be nil
 }
 
@@ -36,6 +37,7 @@ type bench interface {
 	Topology() *topology.Topology
 	Changes() []mesh.Change
 	Stats() mesh.Stats
+	TakeLinkPeaks() []float64
 	Crashed() []mesh.Crash
 	Close() error
 }
@@ -66,7 +68,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, opts Options) (*report.Repo
 	if err != nil {
 		return nil, err
 	}
-	m, err := mesh.Start(ctx, sc, mesh.Options{Dir: opts.Dir, Progress: opts.Progress, Binary: opts.Binary})
+	m, err := mesh.Start(ctx, sc, mesh.Options{Dir: opts.Dir, Progress: opts.Progress, Binary: opts.Binary, Role: opts.Role})
 	noteFiles()
 	if err != nil {
 		return nil, err
@@ -103,7 +105,7 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	if d.keys, err = load.NewKeys(d.sc.Load.Classes, len(d.sc.Sites)); err != nil {
 		return end, err
 	}
-	if err := d.preload(ctx); err != nil {
+	if err := d.preloadLocal(ctx); err != nil {
 		return end, fmt.Errorf("load the keys: %w", err)
 	}
 	if err := d.mesh.MarkZero(); err != nil {
@@ -118,22 +120,26 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	defer generator.Abort()
 	d.zero = generator.Zero()
 
-	watcher := d.watch(ctx)
+	watcher := d.watch(ctx, generator)
 	defer watcher.stop()
 	merges := d.newMergeTimer(ctx, watcher)
 	defer merges.stop()
-	if err := d.play(ctx, generator, merges); err != nil {
+	stopMeter := d.meterLinks()
+	err = d.play(ctx, generator, merges)
+	if stopMeter(); err != nil {
 		return end, err
 	}
 	if d.facts.Log, err = generator.Stop(); err != nil {
 		return end, err
 	}
 	// Reading every key is not part of the load, so the measurements end here.
-	d.facts.Sightings, d.facts.HostReadsPeak = watcher.stop()
+	d.facts.HostReadsPeak = watcher.hostReads()
 	stats := d.mesh.Stats()
-	d.facts.Network, d.facts.PeakRSS = stats.Stats, stats.PeakRSS
+	d.facts.Network, d.facts.Usage = stats.Stats, stats.Usage
+	watcher.followOnlyRoles()
 
 	end = d.settle(ctx)
+	d.facts.Sightings = watcher.stop()
 	for step, visible := range merges.stop() {
 		d.facts.Steps[step].Visible = &visible
 	}
@@ -162,6 +168,8 @@ func every(interval time.Duration, f func()) (stop func()) {
 		running.Wait()
 	}
 }
+
+func (d *drill) allNodes() []int { return members(make([]int, len(d.nodes)))[0] }
 
 // each calls f with a new client for each node, at most limit at a time.
 func (d *drill) each(ctx context.Context, nodes []int, limit int, f func(node int, c *load.Client) error) error {

@@ -95,10 +95,11 @@ func (b *fakeBench) Topology() *topology.Topology {
 	return changes[len(changes)-1].Topology
 }
 
-func (b *fakeBench) MarkZero() error       { return nil }
-func (b *fakeBench) Stats() mesh.Stats     { return mesh.Stats{} }
-func (b *fakeBench) Crashed() []mesh.Crash { return b.crashes }
-func (b *fakeBench) Close() error          { return nil }
+func (b *fakeBench) MarkZero() error          { return nil }
+func (b *fakeBench) Stats() mesh.Stats        { return mesh.Stats{} }
+func (b *fakeBench) TakeLinkPeaks() []float64 { return nil }
+func (b *fakeBench) Crashed() []mesh.Crash    { return b.crashes }
+func (b *fakeBench) Close() error             { return nil }
 
 func (b *fakeBench) run(t *testing.T) (r *report.Report, text string) {
 	r, err := newDrill(b.sc, b, io.Discard).run(t.Context())

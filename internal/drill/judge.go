@@ -36,22 +36,20 @@ func (d *drill) judge(end ending, crashes []mesh.Crash) {
 	}
 	slices.SortStableFunc(f.States, func(a, b report.State) int { return cmp.Compare(a.At, b.At) })
 
-	run := &check.Run{Keys: d.keys.Uses(), KeyName: d.keys.Name, Sessions: f.Log.Sessions,
+	f.Keys = d.keys.Uses()
+	run := &check.Run{Keys: f.Keys, Keepers: f.Keepers(), Dumps: end.all(), KeyName: d.keys.Name, Sessions: f.Log.Sessions,
 		Changes: f.Changes, Starts: f.Starts, Turmoil: d.turmoil(), Limits: d.limits(changes)}
 	for _, node := range d.nodes {
 		run.Nodes = append(run.Nodes, node.ID)
 	}
 	var agreed time.Duration
-	for _, node := range slices.Concat(end.islands...) {
-		if end.errs[node] == nil {
-			run.Dumps = append(run.Dumps, end.dumps[node])
-			agreed = max(agreed, end.dumps[node].At-end.quiet)
-		}
+	for _, dump := range run.Dumps {
+		agreed = max(agreed, dump.At-end.quiet)
 	}
 	f.Verdict = check.Check(run)
 
 	switch {
-	case end.identical() && agreed <= settleLimit:
+	case end.identical() && agreed <= settleLimit && f.Verdict.Tally(check.Identical).Broken == 0:
 		f.Identical = &agreed
 	case f.Verdict.Tally(check.Identical).Broken == 0:
 		why := cmp.Or(cmp.Or(end.errs...), fmt.Errorf("the nodes did not agree within %v of quiet", settleLimit))
@@ -60,6 +58,7 @@ func (d *drill) judge(end ending, crashes []mesh.Crash) {
 	if len(end.islands) > 0 {
 		for _, entry := range end.dumps[end.islands[0][0]].Entries {
 			f.Conflicts += len(entry.History)
+			f.ConflictedKeys += min(len(entry.History), 1)
 		}
 	}
 	d.judgeProcesses(crashes)

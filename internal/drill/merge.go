@@ -50,11 +50,11 @@ func findMerges(before, after []int) (merges []merge) {
 	return merges
 }
 
-// begin starts timing a step's merges, and reports whether it had any.
-func (t *mergeTimer) begin(step int, at time.Duration, before, after []int) bool {
+// begin starts timing a step's merges, and returns the islands that they join.
+func (t *mergeTimer) begin(step int, at time.Duration, before, after []int) (parts [][]int) {
 	merges := findMerges(before, after)
 	if len(merges) == 0 {
-		return false
+		return nil
 	}
 	t.running.Go(func() {
 		errs := make([]error, len(merges))
@@ -68,7 +68,14 @@ func (t *mergeTimer) begin(step int, at time.Duration, before, after []int) bool
 			t.visible[step] = t.d.now() - at
 		}
 	})
-	return true
+	return partsOf(merges)
+}
+
+func partsOf(merges []merge) (parts [][]int) {
+	for _, m := range merges {
+		parts = append(parts, m.parts...)
+	}
+	return parts
 }
 
 // await returns once each node serves all parts' tokens, or is itself out of

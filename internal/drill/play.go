@@ -31,8 +31,8 @@ func (d *drill) play(ctx context.Context, generator *load.Generator, merges *mer
 		if caused := d.mesh.Changes()[len(before):]; len(caused) > 0 {
 			at, started = caused[0].Began.Sub(d.zero), caused[len(caused)-1].Began.Sub(d.zero)
 		}
-		merge := merges.begin(len(d.facts.Steps), at, before[len(before)-1].Islands, network.Islands())
-		d.facts.Steps = append(d.facts.Steps, report.Step{At: at, Events: resolved, Merge: merge})
+		parts := merges.begin(len(d.facts.Steps), at, before[len(before)-1].Islands, network.Islands())
+		d.facts.Steps = append(d.facts.Steps, report.Step{At: at, Events: resolved, Parts: parts})
 		d.facts.States = append(d.facts.States, report.State{At: at, Topology: network})
 
 		for _, e := range resolved {
@@ -51,6 +51,16 @@ func (d *drill) play(ctx context.Context, generator *load.Generator, merges *mer
 	}
 	load.Sleep(ctx, d.sc.Duration-d.now())
 	return ctx.Err()
+}
+
+// meterLinks notes each link's peak, second by second, so that calm ones can be told apart.
+func (d *drill) meterLinks() (stop func()) {
+	var last time.Duration
+	return every(time.Second, func() {
+		peaks, now := d.mesh.TakeLinkPeaks(), d.now()
+		d.facts.Traffic = append(d.facts.Traffic, report.Traffic{Span: check.Span{From: last - time.Second, To: now}, PeakMbit: peaks})
+		last = now
+	})
 }
 
 func (d *drill) showRates(generator *load.Generator) (stop func()) {

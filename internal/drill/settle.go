@@ -2,14 +2,10 @@ package drill
 
 import (
 	"context"
-	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"atoll/internal/drill/check"
 	"atoll/internal/drill/load"
-	"atoll/internal/drill/report"
 )
 
 // settleLimit is the promise: identical within this long of quiet.
@@ -17,33 +13,23 @@ const settleLimit = 30 * time.Second
 
 // ending is what the nodes held once all was quiet.
 type ending struct {
-	quiet   time.Duration
-	islands [][]int      // of nodes that must answer: a node alone refuses reads
-	dumps   []check.Dump // by node; Fingerprint is the hash of its answers, or "" if it gave none
-	errs    []error      // by node
+	reading
+	quiet time.Duration
 }
 
-// settle waits for each island's nodes to agree, and reads every key from all of them.
-//
-// A large mesh takes longer to read than the promise allows, so the nodes' own
-// fingerprints date the reading: if one is the same before and after, what was
-// read is what the node held before. They never decide whether nodes agree.
+// settle waits for each island's keepers to agree, and compares all the nodes.
 func (d *drill) settle(ctx context.Context) ending {
 	d.awaitSequels(ctx)
-	end := ending{quiet: d.quietSince(), islands: d.finalIslands()}
+	end, islands := ending{quiet: d.quietSince()}, d.finalIslands()
 	d.say("The writes have stopped; waiting for the nodes to agree")
 	for {
-		before := d.fingerprints(ctx, end.islands)
+		before := d.standings(ctx, slices.Concat(islands...))
 		at := d.now()
 		overdue := at > end.quiet+d.patience
-		if overdue || agree(end.islands, func(node int) string { return before[node] }) {
-			d.readAll(ctx, &end)
-			for node, after := range d.fingerprints(ctx, end.islands) {
-				if after != "" && after == before[node] {
-					end.dumps[node].At = at
-				}
-			}
-			if overdue || end.identical() {
+		// An island with no keeper has no whole copy to show. The checker says if that is fair.
+		kept := slices.DeleteFunc(slices.Clone(islands), func(nodes []int) bool { return len(keepersOf(nodes, before)) == 0 })
+		if overdue || len(kept) > 0 && keepersAgree(kept, before) || len(islands) == 0 {
+			if end.reading = d.read(ctx, kept, before, at); overdue || end.identical() {
 				return end
 			}
 			load.Sleep(ctx, time.Second) // reading again at once would only slow the nodes
@@ -52,6 +38,16 @@ func (d *drill) settle(ctx context.Context) ending {
 			return end
 		}
 	}
+}
+
+func keepersAgree(islands [][]int, standings []standing) bool {
+	for _, nodes := range islands {
+		keepers := keepersOf(nodes, standings)
+		if slices.ContainsFunc(keepers, func(node int) bool { return standings[node].fingerprint != standings[keepers[0]].fingerprint }) {
+			return false
+		}
+	}
+	return true
 }
 
 // awaitSequels lets pauses and gaps end that outlast the load.
@@ -80,55 +76,4 @@ func (d *drill) finalIslands() [][]int {
 		islands[d.sc.NodeIndex(crash.Node)] = -1 // a failure already, and not worth waiting for
 	}
 	return slices.DeleteFunc(members(islands), func(nodes []int) bool { return len(nodes) < 2 })
-}
-
-// fingerprints are by node, and "" where a node gave none.
-func (d *drill) fingerprints(ctx context.Context, islands [][]int) []string {
-	prints := make([]string, len(d.nodes))
-	d.each(ctx, slices.Concat(islands...), len(d.nodes), func(node int, c *load.Client) (err error) {
-		prints[node], err = c.Info("atoll_fingerprint")
-		return err
-	})
-	return prints
-}
-
-// readAll reads each island's first node, and then compares the others with it.
-func (d *drill) readAll(ctx context.Context, end *ending) {
-	end.dumps, end.errs = make([]check.Dump, len(d.nodes)), make([]error, len(d.nodes))
-	total := len(slices.Concat(end.islands...))
-	var done atomic.Int64
-	d.say("Reading %s keys and their conflicts from each of %d nodes", report.Count(int64(d.keys.Len())), total)
-	defer every(5*time.Second, func() { d.say("  %d of %d nodes read", done.Load(), total) })()
-	for _, nodes := range end.islands {
-		var reference []check.Entry
-		read := func(node int, c *load.Client) error {
-			dump := check.Dump{Node: node}
-			dump.Fingerprint, dump.Entries, end.errs[node] = c.Dump(d.keys, reference)
-			dump.At = d.now()
-			end.dumps[node] = dump
-			done.Add(1)
-			return nil
-		}
-		for len(nodes) > 0 && reference == nil {
-			d.each(ctx, nodes[:1], 1, read)
-			reference, nodes = end.dumps[nodes[0]].Entries, nodes[1:]
-		}
-		// Half the cores are for the nodes, which must also stay fresh.
-		d.each(ctx, nodes, runtime.GOMAXPROCS(0)/2, read)
-	}
-}
-
-// identical reports whether every node was read, and each island's answers were the same.
-func (e *ending) identical() bool {
-	return !slices.ContainsFunc(e.errs, func(err error) bool { return err != nil }) &&
-		agree(e.islands, func(node int) string { return e.dumps[node].Fingerprint })
-}
-
-func agree(islands [][]int, value func(node int) string) bool {
-	for _, nodes := range islands {
-		if slices.ContainsFunc(nodes, func(node int) bool { return value(node) != value(nodes[0]) }) {
-			return false
-		}
-	}
-	return true
 }

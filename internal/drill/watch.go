@@ -20,9 +20,10 @@ type watcher struct {
 	mu            sync.Mutex
 	sightings     [][]report.Sighting
 	hostReadsPeak int64
+	onlyRoles     bool
 }
 
-func (d *drill) watch(ctx context.Context) *watcher {
+func (d *drill) watch(ctx context.Context, generator *load.Generator) *watcher {
 	ctx, cancel := context.WithCancel(ctx)
 	w := &watcher{cancel: cancel, sightings: make([][]report.Sighting, len(d.nodes))}
 	for index, node := range d.nodes {
@@ -34,9 +35,12 @@ func (d *drill) watch(ctx context.Context) *watcher {
 			for pause := spread; load.Sleep(ctx, pause); pause = statusInterval {
 				status, err := c.Status()
 				if err != nil {
-					reads = readMeter{}
+					if reads = (readMeter{}); ctx.Err() == nil {
+						w.note(index, report.Sighting{At: d.now()}, 0)
+					}
 					continue
 				}
+				generator.SetRole(index, status.Role)
 				w.note(index, report.Sighting{At: d.now(), Status: status}, reads.sample(c, status.Host == node.ID))
 			}
 		})
@@ -49,6 +53,9 @@ func (w *watcher) note(node int, s report.Sighting, hostReads int64) {
 	defer w.mu.Unlock()
 	w.hostReadsPeak = max(w.hostReadsPeak, hostReads)
 	s.Members = 0 // it changes often, and no figure uses it
+	if w.onlyRoles {
+		s.Status = load.Status{Role: s.Role}
+	}
 	if seen := w.sightings[node]; len(seen) == 0 || seen[len(seen)-1].Status != s.Status {
 		w.sightings[node] = append(seen, s)
 	}
@@ -64,10 +71,25 @@ func (w *watcher) status(node int) load.Status {
 	return load.Status{}
 }
 
-func (w *watcher) stop() (sightings [][]report.Sighting, hostReadsPeak int64) {
+// hostReads is the most reads a second that a host has answered for other nodes so far.
+func (w *watcher) hostReads() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.hostReadsPeak
+}
+
+// followOnlyRoles is for after the load: the checker must still know who keeps,
+// but a change of host is no longer charged to the drill.
+func (w *watcher) followOnlyRoles() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.onlyRoles = true
+}
+
+func (w *watcher) stop() [][]report.Sighting {
 	w.cancel()
 	w.running.Wait()
-	return w.sightings, w.hostReadsPeak
+	return w.sightings
 }
 
 // readMeter turns one node's atoll_host_reads into a rate.

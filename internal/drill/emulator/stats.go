@@ -76,6 +76,13 @@ func (e *Emulator) Stats() Stats {
 	return stats
 }
 
+// TakeLinkPeaks gives each link's Mbit/s in its busiest second since the last call.
+func (e *Emulator) TakeLinkPeaks() []float64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.network.TakeLinkPeaks()
+}
+
 // ResetStats forgets the traffic so far.
 func (e *Emulator) ResetStats() {
 	overflow := e.socketDrops()

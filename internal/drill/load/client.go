@@ -14,6 +14,9 @@ import (
 // ErrRefused is a node's TRYAGAIN or STALE.
 var ErrRefused = errors.New("the node refused")
 
+// ErrPassword means that the node wants a password, or another one.
+var ErrPassword = errors.New("the password is missing or wrong")
+
 const (
 	// answerTimeout is twice what a node may hold a command for.
 	answerTimeout = 5 * time.Second
@@ -110,8 +113,17 @@ func replyError(command string, r reply) error {
 	if r.refused() {
 		return fmt.Errorf("%w %s: %s", ErrRefused, command, r.text)
 	}
+	if r.isError("NOAUTH") || r.isError("WRONGPASS") {
+		return ErrPassword
+	}
 	return fmt.Errorf("%s was answered %s", command, r)
 }
+
+// The roles in a Status.
+const (
+	Keeper = "keeper"
+	Cache  = "cache"
+)
 
 // Status is a node's ATOLL.STATUS. Host, Standby and Epoch are empty during an election.
 type Status struct {

@@ -13,15 +13,15 @@ import (
 // maxDifferences bounds what a dump keeps of a node that differs from the reference.
 const maxDifferences = 100
 
-// Dump reads every key's value, version and conflicts from the node, and
+// Dump reads the value, version and conflicts of a share of the keys, and
 // returns a hash of all those answers. With no reference it returns an entry for
-// every key. With another node's entries it returns only the first few that
-// differ, so that 400 dumps take the memory of one.
-func (c *Client) Dump(keys *Keys, reference []check.Entry) (hash string, entries []check.Entry, err error) {
+// each key. With another node's entries for all keys it returns only the first
+// few that differ, so that 400 dumps take the memory of one.
+func (c *Client) Dump(keys *Keys, share Share, reference []check.Entry) (hash string, entries []check.Entry, err error) {
 	var sum uint64
 	var batch []uint32
 	read := make([]check.Entry, batchKeys)
-	for from := 0; from < keys.Len(); from += batchKeys {
+	for from := share.First * batchKeys; from < keys.Len(); from += share.Stride * batchKeys {
 		batch = keyRange(batch[:0], from, keys.Len())
 		for began := time.Now(); ; {
 			err := c.readEntries(keys, batch, read)

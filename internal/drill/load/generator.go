@@ -53,6 +53,7 @@ type Generator struct {
 	zero    time.Time
 	addrs   []netip.AddrPort
 	rate    atomic.Pointer[Rate]
+	caches  []atomic.Bool // by node
 	state   atomic.Int32
 	workers []*worker
 	running sync.WaitGroup
@@ -71,7 +72,7 @@ func Start(cfg Config) (*Generator, error) {
 		return nil, fmt.Errorf("cannot load %d nodes", len(cfg.Nodes))
 	}
 	cfg.GiveUp = cmp.Or(cfg.GiveUp, 10*time.Second)
-	g := &Generator{Config: cfg}
+	g := &Generator{Config: cfg, caches: make([]atomic.Bool, len(cfg.Nodes))}
 	for _, node := range cfg.Nodes {
 		addr, err := net.ResolveTCPAddr("tcp", node.Addr)
 		if err != nil {
@@ -116,6 +117,9 @@ func (g *Generator) Zero() time.Time { return g.zero }
 
 // SetRate changes the offered load.
 func (g *Generator) SetRate(rate Rate) { g.rate.Store(&rate) }
+
+// SetRole says what a node now is, so that its reads are timed with their kind.
+func (g *Generator) SetRole(node int, role string) { g.caches[node].Store(role == Cache) }
 
 // Counts says how the load is going.
 func (g *Generator) Counts() (c Counts) {

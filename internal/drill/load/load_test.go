@@ -39,7 +39,7 @@ func preloaded(t testing.TB, nodes int, ops ...scenario.Op) (*loadtest.Mesh, Con
 		cfg.Nodes = append(cfg.Nodes, Node{id, mesh.Addrs[i], i % 2})
 	}
 	var done atomic.Int64
-	if _, err := Preload(t.Context(), cfg.Nodes[0], cfg.Keys, &done); err != nil || int(done.Load()) != cfg.Keys.Len() {
+	if _, err := Preload(t.Context(), cfg.Nodes[0], cfg.Keys, 0, cfg.Keys.Len(), &done); err != nil || int(done.Load()) != cfg.Keys.Len() {
 		t.Fatalf("preloaded %d keys: %v", done.Load(), err)
 	}
 	return mesh, cfg
@@ -226,7 +226,7 @@ func TestASeedOffersTheSameWrites(t *testing.T) {
 
 func TestPreloadRefusesAMeshThatHasTheKeys(t *testing.T) {
 	_, cfg := preloaded(t, 2, scenario.OpSet)
-	if _, err := Preload(t.Context(), cfg.Nodes[0], cfg.Keys, new(atomic.Int64)); err == nil {
+	if _, err := Preload(t.Context(), cfg.Nodes[0], cfg.Keys, 0, cfg.Keys.Len(), new(atomic.Int64)); err == nil {
 		t.Error("a second preload succeeded")
 	}
 }
@@ -246,7 +246,7 @@ func TestDumpFindsAHistoryThatDiffers(t *testing.T) {
 	dump := func(node int, reference []check.Entry) (string, []check.Entry) {
 		c := NewClient(t.Context(), cfg.Nodes[node])
 		defer c.Close()
-		hash, entries, err := c.Dump(cfg.Keys, reference)
+		hash, entries, err := c.Dump(cfg.Keys, All, reference)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -24,7 +24,8 @@ const (
 type Job struct {
 	Due, End       time.Duration
 	Node, LastNode uint16 // they differ if a roaming client went back
-	Refusals       uint16 // attempts answered TRYAGAIN or STALE
+	Refusals       uint8  // attempts answered TRYAGAIN or STALE
+	NoKeeper       bool   // it is no plain SET, and was refused for want of a keeper
 	Doubts         uint8  // attempts answered UNCERTAIN, or never answered
 	Fate           Fate
 }
@@ -102,9 +103,10 @@ const promptRead = 100 * time.Millisecond
 type Log struct {
 	Sessions []*check.Session // every attempt
 
-	Writes      Jobs
-	PromptReads []Waits // by site: reads served within 100 ms
-	OtherReads  Jobs
+	Writes                  Jobs
+	PromptReads             []Waits // by site: reads served within 100 ms
+	KeeperReads, CacheReads Waits   // the same reads, by their nodes' roles
+	OtherReads              Jobs
 
 	// RoamingRefusals counts the moves after which the new node refused the session.
 	Moves, RoamingRefusals int64
@@ -126,6 +128,8 @@ func (l *Log) merge(other *Log) {
 	for site := range other.PromptReads {
 		l.PromptReads[site].Merge(&other.PromptReads[site])
 	}
+	l.KeeperReads.Merge(&other.KeeperReads)
+	l.CacheReads.Merge(&other.CacheReads)
 	l.Moves += other.Moves
 	l.RoamingRefusals += other.RoamingRefusals
 	l.Drops = append(l.Drops, other.Drops...)

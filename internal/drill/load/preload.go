@@ -18,16 +18,16 @@ const (
 	preloadPatience = time.Minute
 )
 
-// Preload writes every key's first value through one node, and returns a token
-// that has seen them all. It counts saved keys in done as it goes.
-func Preload(ctx context.Context, node Node, keys *Keys, done *atomic.Int64) (token string, err error) {
+// Preload writes the first values of a range of keys through one node, and
+// returns a token that has seen them. It counts saved keys in done as it goes.
+func Preload(ctx context.Context, node Node, keys *Keys, start, limit int, done *atomic.Int64) (token string, err error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for first := range preloadConnections {
 		group.Go(func() error {
 			c := NewClient(groupCtx, node)
 			defer c.Close()
-			for from := first * batchKeys; from < keys.Len(); from += preloadConnections * batchKeys {
-				if err := c.preload(keys, keyRange(nil, from, keys.Len()), done); err != nil {
+			for from := start + first*batchKeys; from < limit; from += preloadConnections * batchKeys {
+				if err := c.preload(keys, keyRange(nil, from, limit), done); err != nil {
 					return err
 				}
 			}

@@ -112,6 +112,9 @@ func (w *worker) answered(c *conn, cmd *command, r reply) {
 		}
 	default:
 		cmd.op.Outcome = w.interpret(&cmd.op, r)
+		if r.lacksKeeper() && cmd.op.Kind != check.Set {
+			cmd.task.NoKeeper = true
+		}
 		w.record(c, cmd)
 		if c.roamer != nil {
 			w.roamerHeard(c.roamer, cmd.op)
@@ -201,7 +204,7 @@ func (w *worker) proceed(c *conn, cmd *command, r reply) {
 
 // retry schedules a write's next attempt, after one that ended as fate says.
 func (w *worker) retry(t *task, fate Fate) {
-	if fate == Refused && t.Refusals < math.MaxUint16 {
+	if fate == Refused && t.Refusals < math.MaxUint8 {
 		t.Refusals++
 	}
 	if fate == Uncertain && t.Doubts < math.MaxUint8 {
@@ -236,6 +239,11 @@ func (w *worker) finishRead(t *task, fate Fate) {
 	}
 	if wait := t.End - t.Due; fate == Done && wait <= promptRead {
 		w.log.PromptReads[w.g.Nodes[t.Node].Site].Add(wait)
+		if w.g.caches[t.Node].Load() {
+			w.log.CacheReads.Add(wait)
+		} else {
+			w.log.KeeperReads.Add(wait)
+		}
 	} else {
 		w.log.OtherReads.Add(t.Job)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // MarkZero marks time 0: it copies the disks that `disk: old` may bring back,
-// and resets the traffic in Stats.
+// and resets Stats.
 func (m *Mesh) MarkZero() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -25,6 +25,9 @@ func (m *Mesh) MarkZero() error {
 		if err := m.copyDiskLocked(node); err != nil {
 			return fmt.Errorf("copy the disk of %s: %w", n.ID, err)
 		}
+	}
+	for node := range m.nodes {
+		m.resetUsageLocked(node)
 	}
 	if m.emulator != nil {
 		m.emulator.ResetStats()

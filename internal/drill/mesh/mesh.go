@@ -43,7 +43,7 @@ type Mesh struct {
 
 	mu        sync.Mutex
 	processes []*process // per node; nil while it is down
-	peakRSS   []int64    // of the processes that were stopped
+	usage     []Usage    // per node
 	changes   []Change
 	crashes   []Crash
 	crashed   chan struct{} // closed and replaced at each crash
@@ -54,7 +54,7 @@ type Mesh struct {
 func Start(ctx context.Context, sc *scenario.Scenario, opts Options) (*Mesh, error) {
 	m := &Mesh{scenario: sc, opts: opts, specs: sc.Nodes(), launcher: newLauncher(), crashed: make(chan struct{})}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.processes, m.peakRSS = make([]*process, len(m.specs)), make([]int64, len(m.specs))
+	m.processes, m.usage = make([]*process, len(m.specs)), make([]Usage, len(m.specs))
 	m.publishLocked(m.initialState(), time.Now(), nil)
 	if err := m.start(ctx); err != nil {
 		return nil, errors.Join(err, m.Close())
@@ -179,7 +179,7 @@ func (m *Mesh) publishLocked(state *topology.Topology, began time.Time, cause []
 	}
 }
 
-// Stats describes the traffic since MarkZero, and the nodes' memory. It also works after Close.
+// Stats describes the traffic and the nodes' costs since MarkZero. It also works after Close.
 func (m *Mesh) Stats() Stats {
 	var stats Stats
 	if m.emulator != nil {
@@ -188,9 +188,9 @@ func (m *Mesh) Stats() Stats {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for node := range m.processes {
-		m.notePeakLocked(node)
+		m.noteUsageLocked(node)
 	}
-	stats.PeakRSS = slices.Clone(m.peakRSS)
+	stats.Usage = slices.Clone(m.usage)
 	return stats
 }
 

@@ -93,7 +93,7 @@ func TestASecondRunKeepsDataAndPorts(t *testing.T) {
 	first := up(t, Options{Dir: dir})
 	var listed []Node
 	must(0, json.Unmarshal(must(os.ReadFile(filepath.Join(dir, nodesFile))), &listed))
-	if !slices.Equal(listed, first.Nodes()) || !exists(listed[4].Dir, "founded") || first.Stats().PeakRSS[0] == 0 {
+	if !slices.Equal(listed, first.Nodes()) || !exists(listed[4].Dir, "founded") || first.Stats().Usage[0].PeakRSS == 0 {
 		t.Fatalf("listed %v, with stats %+v", listed, first.Stats())
 	}
 	if _, err := Start(t.Context(), first.scenario, Options{Dir: dir}); err == nil || !exists(dir, nodesFile) {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -46,7 +47,8 @@ func (l launcher) close() { close(l) }
 // process is one run of a node.
 type process struct {
 	*os.Process
-	exited chan struct{}
+	exited  chan struct{}
+	written int64 // its bytes to disk that are already in its node's Usage
 }
 
 // signal ignores failure, which means that the process has ended.
@@ -80,7 +82,7 @@ func (m *Mesh) launchLocked(node int) error {
 	cmd := m.command("serve", "--dir", n.Dir, "--id", n.ID, "--site", n.Site,
 		"--ram-gib", strconv.Itoa(n.RAMGiB), "--listen", loopback(m.ports[node].Mesh).String(),
 		"--advertise", joinAddresses(m.advertised(node)), "--seed", joinAddresses(m.seeds(node)),
-		"--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
+		"--role", cmp.Or(m.opts.Role, "auto"), "--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := m.launcher.start(cmd); err != nil {
 		return fmt.Errorf("start %s: %w", n.ID, err)
@@ -148,21 +150,9 @@ func (m *Mesh) logEnd(node int) string {
 	return "  " + strings.Join(lines[first:min(first+mostLines, len(lines))], "\n  ")
 }
 
-// notePeakLocked reads /proc, because a child's rusage includes its parent's memory at the fork.
-func (m *Mesh) notePeakLocked(node int) {
-	if p := m.processes[node]; p != nil {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid))
-		_, rest, _ := strings.Cut(string(status), "VmHWM:")
-		var kib int64
-		if _, err := fmt.Sscan(rest, &kib); err == nil {
-			m.peakRSS[node] = max(m.peakRSS[node], kib<<10)
-		}
-	}
-}
-
 // releaseLocked gives a node's process to a caller that will end it.
 func (m *Mesh) releaseLocked(node int) *process {
-	m.notePeakLocked(node)
+	m.noteUsageLocked(node)
 	p := m.processes[node]
 	m.processes[node] = nil
 	return p

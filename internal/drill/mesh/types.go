@@ -12,6 +12,7 @@ import (
 // Options says where and how a mesh runs.
 type Options struct {
 	Dir       string    // holds a folder per node, and nodes.json
+	Role      string    // every node's --role; "" for auto
 	Direct    bool      // no emulator, so no network events
 	Progress  io.Writer // lines about the start, and each event from Fault; may be nil
 	Binary    string    // the atoll command; "" for this executable
@@ -38,10 +39,10 @@ type Change struct {
 	Events   []scenario.Event // the cause, with nodes resolved; may be the end of a pause or of a swap's gap
 }
 
-// Stats describes the traffic since MarkZero, and the nodes' memory.
+// Stats describes the traffic and the nodes' costs since MarkZero.
 type Stats struct {
 	emulator.Stats         // zero in a direct mesh
-	PeakRSS        []int64 // bytes, per node, over all its processes
+	Usage          []Usage // per node
 }
 
 // Crash is a node that exited without being asked to.

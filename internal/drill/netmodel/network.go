@@ -124,14 +124,15 @@ func (n *Network) State() *topology.Topology { return n.state }
 
 // Usage is the traffic on a link or a LAN, headers included.
 type Usage struct {
-	PeakMbit float64 // in the busiest second; for a link, of its busier direction
-	Bytes    uint64
+	PeakMbit       float64 // in the busiest second; for a link, of its busier direction
+	Bytes, Packets uint64
 }
 
 func usage(meters ...meter) (u Usage) {
 	for _, m := range meters {
 		u.PeakMbit = max(u.PeakMbit, float64(m.peak)*8/1e6)
 		u.Bytes += m.total
+		u.Packets += m.packets
 	}
 	return u
 }
@@ -139,6 +140,19 @@ func usage(meters ...meter) (u Usage) {
 // LinkUsage is a link's traffic. Like Set, it must not run beside other methods.
 func (n *Network) LinkUsage(link int) Usage {
 	return usage(n.links[link][0].meter, n.links[link][1].meter)
+}
+
+// TakeLinkPeaks gives each link's Mbit/s in the busiest second that has ended
+// since the last call. Like Set, it must not run beside other methods.
+func (n *Network) TakeLinkPeaks() []float64 {
+	peaks := make([]float64, len(n.links))
+	for i := range n.links {
+		for end := range 2 {
+			m := &n.links[i][end].meter
+			peaks[i], m.recent = max(peaks[i], float64(m.recent)*8/1e6), 0
+		}
+	}
+	return peaks
 }
 
 // LANUsage is LinkUsage for a site's own network.

@@ -82,10 +82,11 @@ const meterSlots = 10
 
 // meter finds the busiest second, to a tenth of a second.
 type meter struct {
-	slots        [meterSlots]uint64
-	newest       int64 // the latest slot's number
-	second, peak uint64
-	total        uint64
+	slots          [meterSlots]uint64
+	newest         int64 // the latest slot's number
+	second, peak   uint64
+	recent         uint64 // the peak since it was last taken
+	total, packets uint64
 }
 
 // add counts bytes at a time that is no earlier than the last.
@@ -99,5 +100,6 @@ func (m *meter) add(at time.Duration, bytes int) {
 	m.slots[slot%meterSlots] += uint64(bytes)
 	m.second += uint64(bytes)
 	m.total += uint64(bytes)
-	m.peak = max(m.peak, m.second)
+	m.packets++
+	m.peak, m.recent = max(m.peak, m.second), max(m.recent, m.second)
 }

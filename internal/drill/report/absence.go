@@ -47,7 +47,19 @@ func (f *Facts) Absences() Absences {
 
 // During reports whether a node's clients were left out at any time of a span.
 func (a Absences) During(node int, from, to time.Duration) bool {
-	return slices.ContainsFunc(a[node], func(s check.Span) bool { return from < s.To && to >= s.From })
+	return overlaps(a[node], from, to)
+}
+
+func overlaps(spans []check.Span, from, to time.Duration) bool {
+	return slices.ContainsFunc(spans, func(s check.Span) bool { return from < s.To && to >= s.From })
+}
+
+// lackedKeeper reports whether a job was refused for want of a keeper, in an
+// island that truly had none.
+func (f *Facts) lackedKeeper(job load.Job) bool {
+	spans := f.Verdict.Keeperless
+	return job.NoKeeper && len(spans) > 0 &&
+		(overlaps(spans[job.Node], job.Due, job.End) || overlaps(spans[job.LastNode], job.Due, job.End))
 }
 
 func (a Absences) leaveOut(job load.Job) bool {

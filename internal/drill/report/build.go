@@ -1,7 +1,6 @@
 package report
 
 import (
-	"slices"
 	"time"
 
 	"atoll/internal/drill/check"
@@ -41,10 +40,10 @@ func Build(f *Facts) *Report {
 		Scenario: sc.Name, Seed: sc.Seed, DurationS: seconds(sc.Duration), Nodes: len(sc.Nodes()),
 		Violations: append([]check.Violation{}, f.Verdict.Violations...),
 		Checks:     f.Verdict.Tallies, Operations: f.Verdict.Operations,
-		Identical: f.Identical != nil, IdenticalS: secondsOrNull(f.Identical), Conflicts: f.Conflicts,
+		Identical: f.Identical != nil, IdenticalS: secondsOrNull(f.Identical), Conflicts: f.Conflicts, ConflictedKeys: f.ConflictedKeys,
 		Roaming:     Roaming{Moves: f.Log.Moves, WentBack: f.Log.RoamingRefusals},
 		HostChanges: f.hostChanges(), HostReadsPeak: f.HostReadsPeak,
-		RSS: f.rss(), Links: links(f.Network.Links), LANs: links(f.Network.LANs), Machine: f.machine(),
+		Links: f.links(), LANs: usages(f.Network.LANs), Machine: f.machine(),
 	}
 	for _, class := range sc.Load.Classes {
 		r.Keys += class.Keys
@@ -58,34 +57,33 @@ func Build(f *Facts) *Report {
 	var total waits
 	sites := make([]waits, len(sc.Sites))
 	absences := f.Absences()
-	outages := r.countWrites(f, absences, &total, sites)
-	r.countReads(f, absences, sites)
+	keepers := f.Keepers()
+	r.countRoles(f, keepers)
+	costs := r.countWrites(f, absences, &total, sites)
+	r.countReads(f, absences, keepers, sites)
 	for i := range sites {
 		total.reads.Merge(&sites[i].reads)
 		r.Sites = append(r.Sites, Site{sc.Sites[i].Name, sites[i].ofWrites(), sites[i].ofReads()})
 	}
 	r.WriteWait, r.ReadWait = total.ofWrites(), total.ofReads()
 
-	r.Events = []Event{}
-	for i, step := range f.Steps {
-		for _, e := range step.Events {
-			r.Events = append(r.Events, Event{AtS: seconds(e.At), Do: string(e.Do), Detail: e.String(),
-				OutageS: seconds(outages[i]), Merge: step.Merge, VisibleS: secondsOrNull(step.Visible)})
-		}
-	}
+	r.Events = f.events(costs)
 	return r
 }
 
-// countWrites also returns each step's outage. A write that was never saved
+// countWrites also returns each step's cost. A write that was never saved
 // waited until its client gave up, or was told that it is uncertain.
-func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []waits) (outages []time.Duration) {
-	outages = make([]time.Duration, len(f.Steps))
+func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []waits) []cost {
+	costs := make([]cost, len(f.Steps))
 	nodes, floors, disturbances := f.Scenario.Nodes(), f.floors(), f.disturbances()
 	for job := range f.Log.Writes.All() {
 		r.Writes.Offered++
 		switch {
 		case absences.leaveOut(job):
 			r.Writes.LeftOut++
+			continue
+		case f.lackedKeeper(job):
+			r.Writes.NoKeeper++
 			continue
 		case job.Fate == load.Done:
 			r.Writes.Saved++
@@ -107,18 +105,16 @@ func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []
 				w.floor.Add(least)
 			}
 		}
-		for i, step := range f.Steps {
-			inWindow := job.Due >= step.At-time.Second && job.Due <= step.At+10*time.Second
-			if inWindow && (i+1 == len(f.Steps) || job.Due < f.Steps[i+1].At) {
-				outages[i] = max(outages[i], wait)
-			}
-		}
+		f.charge(costs, job)
 	}
-	return outages
+	return costs
 }
 
-func (r *Report) countReads(f *Facts, absences Absences, sites []waits) {
+func (r *Report) countReads(f *Facts, absences Absences, keepers [][]check.Span, sites []waits) {
 	nodes := f.Scenario.Nodes()
+	var onKeepers, onCaches waits
+	onKeepers.reads.Merge(&f.Log.KeeperReads)
+	onCaches.reads.Merge(&f.Log.CacheReads)
 	for site := range f.Log.PromptReads {
 		sites[site].reads.Merge(&f.Log.PromptReads[site])
 		r.Reads.Served += sites[site].reads.Count()
@@ -127,29 +123,22 @@ func (r *Report) countReads(f *Facts, absences Absences, sites []waits) {
 		switch {
 		case absences.leaveOut(job):
 			r.Reads.LeftOut++
+		case f.lackedKeeper(job):
+			r.Reads.NoKeeper++
 		case job.Fate == load.Done:
 			r.Reads.Served++
 			sites[nodes[job.Node].Site].reads.Add(job.End - job.Due)
+			if overlaps(keepers[job.Node], job.Due, job.Due) {
+				onKeepers.reads.Add(job.End - job.Due)
+			} else {
+				onCaches.reads.Add(job.End - job.Due)
+			}
 		default:
 			r.Reads.Refused++
 		}
 	}
-	r.Reads.Offered = r.Reads.Served + r.Reads.Refused + r.Reads.LeftOut
-}
-
-// rss counts a node as a cache only if it never said that it was a keeper.
-func (f *Facts) rss() (rss RSS) {
-	for node, bytes := range f.PeakRSS {
-		was := func(role string) bool {
-			return slices.ContainsFunc(f.Sightings[node], func(s Sighting) bool { return s.Role == role })
-		}
-		peak := &rss.KeeperMax
-		if was("cache") && !was("keeper") {
-			peak = &rss.CacheMax
-		}
-		*peak = max(*peak, round(float64(bytes)/(1<<20)))
-	}
-	return rss
+	r.Reads.Offered = r.Reads.Served + r.Reads.Refused + r.Reads.LeftOut + r.Reads.NoKeeper
+	r.KeeperReadWait, r.CacheReadWait = onKeepers.ofReads(), onCaches.ofReads()
 }
 
 func (f *Facts) machine() Machine {
@@ -167,10 +156,23 @@ func (f *Facts) machine() Machine {
 	return m
 }
 
-func links(usages []emulator.Usage) []Link {
+func (f *Facts) links() []Link {
+	links, disturbances := usages(f.Network.Links), f.disturbances()
+	for _, t := range f.Traffic {
+		if !isCalm(disturbances, t.From, t.To) {
+			continue
+		}
+		for i, mbit := range t.PeakMbit {
+			links[i].CalmPeakMbit = max(links[i].CalmPeakMbit, round(mbit))
+		}
+	}
+	return links
+}
+
+func usages(media []emulator.Usage) []Link {
 	links := []Link{}
-	for _, u := range usages {
-		links = append(links, Link{u.Name, round(u.PeakMbit)})
+	for _, u := range media {
+		links = append(links, Link{Name: u.Name, PeakMbit: round(u.PeakMbit), MiB: round(float64(u.Bytes) / (1 << 20)), Packets: u.Packets})
 	}
 	return links
 }

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/emulator"
 	"atoll/internal/drill/load"
+	"atoll/internal/drill/mesh"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
 )
@@ -14,6 +15,7 @@ import (
 // Facts is all that a drill observed. Times run from its time 0.
 type Facts struct {
 	Scenario *scenario.Scenario
+	Keys     []check.Key
 	Log      *load.Log
 
 	Steps     []Step
@@ -22,12 +24,13 @@ type Facts struct {
 	Starts    []check.Start
 	Sightings [][]Sighting // by node, oldest first
 
-	Verdict   check.Result
-	Identical *time.Duration // how long the nodes took to agree; nil if they did not
-	Conflicts int
+	Verdict                   check.Result
+	Identical                 *time.Duration // how long the nodes took to agree; nil if they did not
+	Conflicts, ConflictedKeys int
 
 	HostReadsPeak int64
-	PeakRSS       []int64 // bytes, by node
+	Usage         []mesh.Usage // by node
+	Traffic       []Traffic
 	Network       emulator.Stats
 	Cores         int
 }
@@ -36,8 +39,8 @@ type Facts struct {
 type Step struct {
 	At      time.Duration
 	Events  []scenario.Event // with their nodes resolved
-	Merge   bool
-	Visible *time.Duration // nil if the merge never became visible
+	Parts   [][]int          // the islands that it merged, if any
+	Visible *time.Duration   // nil if the merge never became visible
 }
 
 // State is the true network from At on.
@@ -46,7 +49,13 @@ type State struct {
 	Topology *topology.Topology
 }
 
-// Sighting is a node's status, noted when it changed.
+// Traffic is each link's Mbit/s in the busiest second that lay within a span.
+type Traffic struct {
+	check.Span
+	PeakMbit []float64
+}
+
+// Sighting is a node's status, noted when it changed. It is blank if the node gave none.
 type Sighting struct {
 	At time.Duration
 	load.Status

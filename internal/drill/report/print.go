@@ -41,7 +41,7 @@ func (r *Report) printEvents(w io.Writer) {
 	if len(r.Events) == 0 {
 		return
 	}
-	fmt.Fprintln(w, "At\tWrite outage\tMerge visible\tEvent")
+	fmt.Fprintln(w, "At\tWrite outage\tUncertain\tMerge visible\tEvent")
 	for _, e := range r.Events {
 		visible := "-"
 		if e.VisibleS != nil {
@@ -49,9 +49,23 @@ func (r *Report) printEvents(w io.Writer) {
 		} else if e.Merge {
 			visible = "not seen"
 		}
-		fmt.Fprintf(w, "%g s\t%.2f s\t%s\t%s\n", e.AtS, e.OutageS, visible, Describe(e.Detail))
+		fmt.Fprintf(w, "%g s\t%.2f s\t%s\t%s\t%s%s\n", e.AtS, e.OutageS, Count(e.Uncertain), visible, Describe(e.Detail), e.remark())
 	}
 	fmt.Fprintln(w)
+}
+
+func (e Event) remark() string {
+	if e.KeeperS != nil {
+		return fmt.Sprintf(" (a keeper again after %.2f s)", *e.KeeperS)
+	}
+	if len(e.ChangedKeys) == 0 {
+		return ""
+	}
+	var sides []string
+	for _, keys := range e.ChangedKeys {
+		sides = append(sides, Count(int64(keys)))
+	}
+	return fmt.Sprintf(" (%s keys changed, %s in conflict)", strings.Join(sides, " + "), Count(int64(e.ContestedKeys)))
 }
 
 func (r *Report) printWaits(w io.Writer) {
@@ -72,6 +86,9 @@ func (r *Report) printTotals(w io.Writer) {
 		Count(r.Writes.Offered), Count(r.Writes.Saved), Count(r.Writes.Unsaved), Count(r.Writes.LeftOut), Count(r.Writes.Refused), Count(r.Writes.Uncertain))
 	fmt.Fprintf(w, "Reads\t%s offered: %s served, %s refused (%.3f%%), %s left out\n", Count(r.Reads.Offered), Count(r.Reads.Served),
 		Count(r.Reads.Refused), 100*float64(r.Reads.Refused)/float64(max(r.Reads.Served+r.Reads.Refused, 1)), Count(r.Reads.LeftOut))
+	if r.Writes.NoKeeper+r.Reads.NoKeeper > 0 {
+		fmt.Fprintf(w, "No keeper\t%s more writes and %s more reads were refused in islands that had none\n", Count(r.Writes.NoKeeper), Count(r.Reads.NoKeeper))
+	}
 	if r.Roaming.Moves > 0 {
 		fmt.Fprintf(w, "Roaming\t%s moves; %s were refused and went back\n", Count(r.Roaming.Moves), Count(r.Roaming.WentBack))
 	}
@@ -81,11 +98,7 @@ func (r *Report) printTotals(w io.Writer) {
 	} else {
 		fmt.Fprintln(w, "End\tNOT identical")
 	}
-	fmt.Fprintf(w, "Memory\tat most %.0f MiB on a keeper", r.RSS.KeeperMax)
-	if r.RSS.CacheMax > 0 {
-		fmt.Fprintf(w, ", %.0f MiB on a cache", r.RSS.CacheMax)
-	}
-	fmt.Fprintf(w, "\nPeak traffic\tbusiest link %s; busiest LAN %s\n", busiest(r.Links), busiest(r.LANs))
+	r.printCosts(w)
 
 	m, verdict := r.Machine, "kept up"
 	if m.Limited {
@@ -97,6 +110,34 @@ func (r *Report) printTotals(w io.Writer) {
 		fmt.Fprintf(w, "; %s packets overran the emulator", Count(int64(m.EmulatorOverrun)))
 	}
 	fmt.Fprint(w, "\n\n")
+}
+
+// printCosts leaves out what was not measured, as on other machines' nodes.
+func (r *Report) printCosts(w io.Writer) {
+	role := func(name string, count int, reads ReadWait, rss, disk float64) {
+		if count == 0 {
+			return
+		}
+		fmt.Fprintf(w, "%s\t%d, with reads in %.2f ms (p50) and %.2f ms (p99)", name, count, reads.P50, reads.P99)
+		if rss > 0 {
+			fmt.Fprintf(w, "; each at most %.0f MiB in memory, and %.1f MiB written to disk", rss, disk)
+		}
+		fmt.Fprintln(w)
+	}
+	role("Keepers", r.Roles.Keepers, r.KeeperReadWait, r.RSS.KeeperMax, r.DiskWritten.KeeperMax)
+	role("Caches", r.Roles.Caches, r.CacheReadWait, r.RSS.CacheMax, r.DiskWritten.CacheMax)
+	if len(r.LANs) == 0 {
+		return
+	}
+	peak := func(l Link) float64 { return l.PeakMbit }
+	fmt.Fprintf(w, "Peak traffic\tbusiest link %s, in calm %s; busiest LAN %s\n",
+		busiest(r.Links, peak), busiest(r.Links, func(l Link) float64 { return l.CalmPeakMbit }), busiest(r.LANs, peak))
+	var all Link
+	for _, lan := range r.LANs {
+		all.MiB, all.Packets = all.MiB+lan.MiB, all.Packets+lan.Packets
+	}
+	fmt.Fprintf(w, "In all\t%s packets and %s MiB on the LANs; %s MiB written to disk\n",
+		Count(int64(all.Packets)), Count(int64(all.MiB)), Count(int64(r.DiskWritten.Total)))
 }
 
 func (r *Report) printChecks(w io.Writer) {
@@ -113,12 +154,12 @@ func (r *Report) printChecks(w io.Writer) {
 	fmt.Fprintln(w)
 }
 
-func busiest(links []Link) string {
+func busiest(links []Link, mbit func(Link) float64) string {
 	if len(links) == 0 {
 		return "none"
 	}
-	l := slices.MaxFunc(links, func(a, b Link) int { return cmp.Compare(a.PeakMbit, b.PeakMbit) })
-	return fmt.Sprintf("%.1f Mbit/s (%s)", l.PeakMbit, l.Name)
+	l := slices.MaxFunc(links, func(a, b Link) int { return cmp.Compare(mbit(a), mbit(b)) })
+	return fmt.Sprintf("%.1f Mbit/s (%s)", mbit(l), l.Name)
 }
 
 // Describe shortens "{do: kill, node: base-0}" to "kill, node: base-0".

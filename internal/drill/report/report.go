@@ -17,51 +17,58 @@ type Report struct {
 	Nodes     int     `json:"nodes"`
 	Keys      int     `json:"keys"`
 
-	Violations []check.Violation `json:"violations"`
-	Checks     []check.Tally     `json:"checks"`
-	Operations int64             `json:"operations_checked"`
-	Identical  bool              `json:"identical"`
-	IdenticalS *float64          `json:"identical_s"` // after the last write or fault; null if never
-	Conflicts  int               `json:"conflicts"`   // losers in all keys' histories
+	Violations     []check.Violation `json:"violations"`
+	Checks         []check.Tally     `json:"checks"`
+	Operations     int64             `json:"operations_checked"`
+	Identical      bool              `json:"identical"`
+	IdenticalS     *float64          `json:"identical_s"` // after the last write or fault; null if never
+	Conflicts      int               `json:"conflicts"`   // losers in all keys' histories
+	ConflictedKeys int               `json:"conflicted_keys"`
 
-	Writes    Writes    `json:"writes"`
-	Reads     Reads     `json:"reads"`
-	Roaming   Roaming   `json:"roaming"`
-	WriteWait WriteWait `json:"write_wait_ms"`
-	ReadWait  ReadWait  `json:"read_wait_ms"`
-	Sites     []Site    `json:"sites"`
-	Events    []Event   `json:"events"`
+	Writes         Writes    `json:"writes"`
+	Reads          Reads     `json:"reads"`
+	Roaming        Roaming   `json:"roaming"`
+	WriteWait      WriteWait `json:"write_wait_ms"`
+	ReadWait       ReadWait  `json:"read_wait_ms"`
+	KeeperReadWait ReadWait  `json:"keeper_read_wait_ms"`
+	CacheReadWait  ReadWait  `json:"cache_read_wait_ms"`
+	Sites          []Site    `json:"sites"`
+	Events         []Event   `json:"events"`
 
 	NeedlessHostChanges int          `json:"needless_host_changes"`
 	HostChanges         []HostChange `json:"host_changes"`
 	HostReadsPeak       int64        `json:"host_reads_per_s_peak"`
 
-	RSS     RSS     `json:"rss_mib"`
-	Links   []Link  `json:"links"`
-	LANs    []Link  `json:"lans"`
-	Machine Machine `json:"machine"`
+	Roles       Roles       `json:"roles"`
+	DiskWritten DiskWritten `json:"disk_written_mib"`
+	RSS         RSS         `json:"rss_mib"`
+	Links       []Link      `json:"links"`
+	LANs        []Link      `json:"lans"`
+	Machine     Machine     `json:"machine"`
 }
 
 // Passed reports whether every promise held.
 func (r *Report) Passed() bool { return len(r.Violations) == 0 && r.Identical }
 
-// Writes counts writes: Offered = Saved + Unsaved + LeftOut. Refused and
-// Uncertain count answers, of which one write may get several before it is saved.
+// Writes counts writes: Offered = Saved + Unsaved + LeftOut + NoKeeper. Refused
+// and Uncertain count answers, of which one write may get several before it is saved.
 type Writes struct {
 	Offered   int64 `json:"offered"`
 	Saved     int64 `json:"saved"`
 	Unsaved   int64 `json:"unsaved"`
 	LeftOut   int64 `json:"left_out"`
+	NoKeeper  int64 `json:"no_keeper"`
 	Refused   int64 `json:"refused"`
 	Uncertain int64 `json:"uncertain"`
 }
 
-// Reads counts reads: Offered = Served + Refused + LeftOut.
+// Reads counts reads: Offered = Served + Refused + LeftOut + NoKeeper.
 type Reads struct {
-	Offered int64 `json:"offered"`
-	Served  int64 `json:"served"`
-	Refused int64 `json:"refused"`
-	LeftOut int64 `json:"left_out"`
+	Offered  int64 `json:"offered"`
+	Served   int64 `json:"served"`
+	Refused  int64 `json:"refused"`
+	LeftOut  int64 `json:"left_out"`
+	NoKeeper int64 `json:"no_keeper"`
 }
 
 // Roaming counts the moves of clients between nodes.
@@ -97,12 +104,17 @@ type Site struct {
 
 // Event is what one event cost.
 type Event struct {
-	AtS      float64  `json:"at_s"`
-	Do       string   `json:"do"`
-	Detail   string   `json:"detail"` // the whole event, with its node resolved
-	OutageS  float64  `json:"outage_s"`
-	Merge    bool     `json:"merge"`
-	VisibleS *float64 `json:"visible_s"` // null unless it was a merge that became visible
+	AtS       float64  `json:"at_s"`
+	Do        string   `json:"do"`
+	Detail    string   `json:"detail"` // the whole event, with its node resolved
+	OutageS   float64  `json:"outage_s"`
+	Uncertain int64    `json:"uncertain"` // answers
+	Merge     bool     `json:"merge"`
+	VisibleS  *float64 `json:"visible_s"` // null unless it was a merge that became visible
+
+	ChangedKeys   []int    `json:"changed_keys,omitempty"`   // on each side of a merge
+	ContestedKeys int      `json:"contested_keys,omitempty"` // on several sides; counters aside
+	KeeperS       *float64 `json:"keeper_s,omitempty"`       // after a start with an empty disk
 }
 
 // HostChange is an epoch whose host some node had not followed just before.
@@ -113,16 +125,32 @@ type HostChange struct {
 	Needless bool    `json:"needless"`
 }
 
+// Roles counts nodes. One that was a keeper at any time counts as one.
+type Roles struct {
+	Keepers int `json:"keepers"`
+	Caches  int `json:"caches"`
+}
+
+// DiskWritten is the MiB that all nodes wrote, and the most that one did, by role.
+type DiskWritten struct {
+	Total     float64 `json:"total"`
+	KeeperMax float64 `json:"keeper_max"`
+	CacheMax  float64 `json:"cache_max"`
+}
+
 // RSS is the greatest resident memory of any node, by role, in MiB.
 type RSS struct {
 	KeeperMax float64 `json:"keeper_max"`
 	CacheMax  float64 `json:"cache_max"`
 }
 
-// Link is the traffic in a link's or a LAN's busiest second.
+// Link is the traffic on a link or a LAN.
 type Link struct {
-	Name     string  `json:"name"`
-	PeakMbit float64 `json:"peak_mbit"`
+	Name         string  `json:"name"`
+	PeakMbit     float64 `json:"peak_mbit"`
+	CalmPeakMbit float64 `json:"calm_peak_mbit,omitempty"` // links only
+	MiB          float64 `json:"mib"`
+	Packets      uint64  `json:"packets"`
 }
 
 // Machine says whether the test bench kept up. If not, waits are too high.

@@ -114,7 +114,7 @@ func (m *Mesh) apply(node int, args []string) string {
 	case "ATOLL.SESSION":
 		return Bulk("token")
 	case "INFO":
-		return Bulk(fmt.Sprintf("# Atoll\r\natoll_fingerprint:%d\r\n", m.writes))
+		return Bulk(fmt.Sprintf("# Atoll\r\natoll_settled:1\r\natoll_fingerprint:%d\r\n", m.writes))
 	}
 	key := args[1]
 	value, exists := m.values[key]

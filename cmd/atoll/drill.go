@@ -83,16 +83,23 @@ func runDrill(cmd *cobra.Command, sc *scenario.Scenario, opts drill.Options, rep
 	case interrupted:
 		err = errors.New("the drill was interrupted")
 	case err == nil:
-		result.Print(cmd.OutOrStdout())
-		if err = writeDrillReport(result, reportFile); err == nil && !result.Passed() {
-			err = errors.New("a promise was broken")
-		}
+		err = deliverReport(cmd, result, reportFile)
 	}
 	if temporary && (err == nil || interrupted) {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
 	if _, missing := os.Stat(filepath.Join(dir, drill.ScenarioFile)); err != nil && missing == nil {
 		return fmt.Errorf("%w\nThe nodes' logs and data, and the scenario (%s), are in %s", err, drill.ScenarioFile, dir)
+	}
+	return err
+}
+
+// deliverReport prints and saves a report, and fails if the drill did.
+func deliverReport(cmd *cobra.Command, result *report.Report, path string) error {
+	result.Print(cmd.OutOrStdout())
+	err := writeDrillReport(result, path)
+	if err == nil && !result.Passed() {
+		err = errors.New("a promise was broken")
 	}
 	return err
 }

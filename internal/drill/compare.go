@@ -1,7 +1,9 @@
 package drill
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -118,16 +120,16 @@ func (d *drill) shares(nodes []int, standings []standing) []load.Share {
 	return shares
 }
 
-// identical reports whether every node was read, and each island's answers were the same.
-func (r *reading) identical() bool {
+// problem is nil if every node was read, and each island's answers were the same.
+func (r *reading) problem() error {
 	for _, nodes := range r.islands {
 		for i, node := range nodes {
-			if r.errs[node] != nil || i > 0 && len(r.dumps[node].Entries) > 0 {
-				return false
+			if r.errs[node] == nil && i > 0 && len(r.dumps[node].Entries) > 0 {
+				return errors.New("the nodes' answers differ")
 			}
 		}
 	}
-	return true
+	return cmp.Or(r.errs...)
 }
 
 // all lists the dumps of the nodes that could be read.

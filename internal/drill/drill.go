@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"atoll/internal/drill/check"
 	"atoll/internal/drill/load"
 	"atoll/internal/drill/mesh"
 	"atoll/internal/drill/report"
@@ -31,7 +32,6 @@ type Options struct {
 
 // bench is what a drill needs of a running mesh.
 type bench interface {
-	Nodes() []mesh.Node
 	MarkZero() error
 	Apply(events ...scenario.Event) ([]scenario.Event, error)
 	Topology() *topology.Topology
@@ -44,7 +44,8 @@ type bench interface {
 
 type drill struct {
 	sc       *scenario.Scenario
-	mesh     bench
+	mesh     bench        // nil if others run the nodes
+	blurred  []check.Span // in which their faults were taking hold
 	nodes    []load.Node
 	keys     *load.Keys
 	zero     time.Time
@@ -58,8 +59,8 @@ type drill struct {
 // Run runs a drill. A broken promise is in the report; an error means that the
 // drill could not be carried out.
 func Run(ctx context.Context, sc *scenario.Scenario, opts Options) (*report.Report, error) {
-	if len(sc.Load.Classes) == 0 {
-		return nil, fmt.Errorf("scenario %s has no load to drill with", sc.Name)
+	if err := checkHasLoad(sc); err != nil {
+		return nil, err
 	}
 	if opts.Progress == nil {
 		opts.Progress = io.Discard
@@ -73,19 +74,27 @@ func Run(ctx context.Context, sc *scenario.Scenario, opts Options) (*report.Repo
 	if err != nil {
 		return nil, err
 	}
-	return newDrill(sc, m, opts.Progress).run(ctx)
+	return newDrill(sc, m.Nodes(), opts.Progress).run(ctx, m)
 }
 
-func newDrill(sc *scenario.Scenario, m bench, progress io.Writer) *drill {
-	d := &drill{sc: sc, mesh: m, progress: progress, patience: settleLimit, facts: report.Facts{Scenario: sc, Cores: runtime.NumCPU()}}
-	for _, node := range m.Nodes() {
+func checkHasLoad(sc *scenario.Scenario) error {
+	if len(sc.Load.Classes) == 0 {
+		return fmt.Errorf("scenario %s has no load to drill with", sc.Name)
+	}
+	return nil
+}
+
+func newDrill(sc *scenario.Scenario, nodes []mesh.Node, progress io.Writer) *drill {
+	d := &drill{sc: sc, progress: progress, patience: settleLimit, facts: report.Facts{Scenario: sc, Cores: runtime.NumCPU()}}
+	for _, node := range nodes {
 		d.nodes = append(d.nodes, load.Node{ID: node.ID, Addr: node.RESP, Site: sc.SiteIndex(node.Site)})
 	}
 	return d
 }
 
 // run drills the mesh, and closes it.
-func (d *drill) run(ctx context.Context) (*report.Report, error) {
+func (d *drill) run(ctx context.Context, m bench) (*report.Report, error) {
+	d.mesh = m
 	end, err := d.exercise(ctx)
 	crashes := d.mesh.Crashed()
 	// The nodes stop before the checker runs, which leaves it their cores and memory.
@@ -96,13 +105,15 @@ func (d *drill) run(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	d.say("Checking every answer")
-	d.judge(end, crashes)
+	d.judge(end, m.Changes())
+	d.judgeProtocol()
+	d.judgeCrashes(crashes)
 	return report.Build(&d.facts), nil
 }
 
 // exercise is all that needs the nodes running.
 func (d *drill) exercise(ctx context.Context) (end ending, err error) {
-	if d.keys, err = load.NewKeys(d.sc.Load.Classes, len(d.sc.Sites)); err != nil {
+	if err := d.makeKeys(); err != nil {
 		return end, err
 	}
 	if err := d.preloadLocal(ctx); err != nil {
@@ -111,16 +122,14 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	if err := d.mesh.MarkZero(); err != nil {
 		return end, err
 	}
-	spec := d.sc.Load
-	generator, err := load.Start(load.Config{Nodes: d.nodes, Keys: d.keys, Seed: d.sc.Seed,
-		Rate: load.Rate{Writes: spec.WritesPerS, Reads: spec.ReadsPerS}, Roaming: spec.Roaming})
+	generator, err := load.Start(d.loadConfig())
 	if err != nil {
 		return end, err
 	}
 	defer generator.Abort()
 	d.zero = generator.Zero()
 
-	watcher := d.watch(ctx, generator)
+	watcher := d.watch(ctx, generator, d.allNodes())
 	defer watcher.stop()
 	merges := d.newMergeTimer(ctx, watcher)
 	defer merges.stop()
@@ -144,6 +153,19 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 		d.facts.Steps[step].Visible = &visible
 	}
 	return end, ctx.Err()
+}
+
+func (d *drill) makeKeys() (err error) {
+	if err = checkHasLoad(d.sc); err == nil {
+		d.keys, err = load.NewKeys(d.sc.Load.Classes, len(d.sc.Sites))
+	}
+	return err
+}
+
+func (d *drill) loadConfig() load.Config {
+	spec := d.sc.Load
+	return load.Config{Nodes: d.nodes, Keys: d.keys, Seed: d.sc.Seed,
+		Rate: load.Rate{Writes: spec.WritesPerS, Reads: spec.ReadsPerS}, Roaming: spec.Roaming}
 }
 
 func (d *drill) now() time.Duration { return time.Since(d.zero) }

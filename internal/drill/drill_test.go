@@ -102,7 +102,7 @@ func (b *fakeBench) Crashed() []mesh.Crash    { return b.crashes }
 func (b *fakeBench) Close() error             { return nil }
 
 func (b *fakeBench) run(t *testing.T) (r *report.Report, text string) {
-	r, err := newDrill(b.sc, b, io.Discard).run(t.Context())
+	r, err := newDrill(b.sc, b.Nodes(), io.Discard).run(t.Context(), b)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -178,9 +178,9 @@ func TestEqualFingerprintsDoNotMakeNodesIdentical(t *testing.T) {
 		}
 		return apply()
 	})
-	d := newDrill(b.sc, b, io.Discard)
+	d := newDrill(b.sc, b.Nodes(), io.Discard)
 	d.patience = 300 * time.Millisecond
-	r, err := d.run(t.Context())
+	r, err := d.run(t.Context(), b)
 	if err != nil || r.Identical || r.Passed() || r.Violations[0].Promise != check.Identical {
 		t.Fatalf("%v: %+v", err, r)
 	}

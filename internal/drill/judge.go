@@ -24,9 +24,8 @@ const (
 const heavyLoss = 0.3
 
 // judge fills in the verdict.
-func (d *drill) judge(end ending, crashes []mesh.Crash) {
+func (d *drill) judge(end ending, changes []mesh.Change) {
 	f := &d.facts
-	changes := d.mesh.Changes()
 	for i, change := range changes {
 		at := max(change.Began.Sub(d.zero), 0)
 		f.Changes = append(f.Changes, check.Change{At: at, Islands: change.Islands})
@@ -37,8 +36,8 @@ func (d *drill) judge(end ending, crashes []mesh.Crash) {
 	slices.SortStableFunc(f.States, func(a, b report.State) int { return cmp.Compare(a.At, b.At) })
 
 	f.Keys = d.keys.Uses()
-	run := &check.Run{Keys: f.Keys, Keepers: f.Keepers(), Dumps: end.all(), KeyName: d.keys.Name, Sessions: f.Log.Sessions,
-		Changes: f.Changes, Starts: f.Starts, Turmoil: d.turmoil(), Limits: d.limits(changes)}
+	run := &check.Run{Keys: f.Keys, Keepers: f.Keepers(), Dumps: end.dumps, KeyName: d.keys.Name, Sessions: f.Log.Sessions,
+		Changes: f.Changes, Starts: f.Starts, Turmoil: append(d.turmoil(), d.blurred...), Limits: d.limits(changes)}
 	for _, node := range d.nodes {
 		run.Nodes = append(run.Nodes, node.ID)
 	}
@@ -46,36 +45,41 @@ func (d *drill) judge(end ending, crashes []mesh.Crash) {
 	for _, dump := range run.Dumps {
 		agreed = max(agreed, dump.At-end.quiet)
 	}
+	if f.Skew > 0 {
+		run.AllowSkew(f.Skew)
+	}
 	f.Verdict = check.Check(run)
 
 	switch {
-	case end.identical() && agreed <= settleLimit && f.Verdict.Tally(check.Identical).Broken == 0:
+	case end.problem == nil && agreed <= settleLimit+2*f.Skew && f.Verdict.Tally(check.Identical).Broken == 0:
 		f.Identical = &agreed
 	case f.Verdict.Tally(check.Identical).Broken == 0:
-		why := cmp.Or(cmp.Or(end.errs...), fmt.Errorf("the nodes did not agree within %v of quiet", settleLimit))
+		why := cmp.Or(end.problem, fmt.Errorf("the nodes did not agree within %v of quiet", settleLimit))
 		d.addViolation(check.Identical, end.quiet+settleLimit, why.Error())
 	}
-	if len(end.islands) > 0 {
-		for _, entry := range end.dumps[end.islands[0][0]].Entries {
+	if whole := slices.IndexFunc(end.dumps, func(d check.Dump) bool { return len(d.Entries) == len(f.Keys) }); whole >= 0 {
+		for _, entry := range end.dumps[whole].Entries {
 			f.Conflicts += len(entry.History)
 			f.ConflictedKeys += min(len(entry.History), 1)
 		}
 	}
-	d.judgeProcesses(crashes)
 }
 
-// judgeProcesses finds the failures that leave no mark in the checker's record.
-func (d *drill) judgeProcesses(crashes []mesh.Crash) {
-	f := &d.facts
-	f.Verdict.Tallies = append(f.Verdict.Tallies,
-		check.Tally{Promise: protocol, Constrained: f.Verdict.Operations, Broken: f.Log.OddityCount - int64(len(f.Log.Oddities))},
-		check.Tally{Promise: staysUp, Constrained: int64(len(d.nodes))})
+func (d *drill) judgeCrashes(crashes []mesh.Crash) {
+	d.facts.Verdict.Tallies = append(d.facts.Verdict.Tallies, check.Tally{Promise: staysUp, Constrained: int64(len(d.nodes))})
 	for _, crash := range crashes {
 		d.addViolation(staysUp, crash.At.Sub(d.zero), crash.Error())
 	}
+}
+
+// judgeProtocol finds the failures that leave no mark in the checker's record.
+func (d *drill) judgeProtocol() {
+	f := &d.facts
+	f.Verdict.Tallies = append(f.Verdict.Tallies,
+		check.Tally{Promise: protocol, Constrained: f.Verdict.Operations, Broken: f.Log.OddityCount - int64(len(f.Log.Oddities))})
 	absences := f.Absences()
 	unexcused := slices.DeleteFunc(slices.Clone(f.Log.Drops), func(drop load.Incident) bool {
-		return absences.During(drop.Node, drop.At, drop.At)
+		return absences.During(drop.Node, drop.At-drop.Silent, drop.At)
 	})
 	for _, drop := range unexcused {
 		d.addViolation(protocol, drop.At, fmt.Sprintf("%s dropped a connection while it was meant to be running: %s", d.nodes[drop.Node].ID, drop.Detail))

@@ -38,19 +38,28 @@ func (d *drill) play(ctx context.Context, generator *load.Generator, merges *mer
 		for _, e := range resolved {
 			d.say("%5.0f s  > %s", at.Seconds(), report.Describe(e.String()))
 			if e.Do == scenario.DoStart {
-				d.facts.Starts = append(d.facts.Starts, check.Start{At: started, Node: d.sc.NodeIndex(e.Node), DiskLost: e.Disk != scenario.DiskKept})
+				d.noteStart(started, e)
 			}
-			if e.WritesPerS != nil {
-				rate.Writes = *e.WritesPerS
-			}
-			if e.ReadsPerS != nil {
-				rate.Reads = *e.ReadsPerS
-			}
+			rate = changeRate(rate, e)
 		}
 		generator.SetRate(rate)
 	}
 	load.Sleep(ctx, d.sc.Duration-d.now())
 	return ctx.Err()
+}
+
+func (d *drill) noteStart(at time.Duration, e scenario.Event) {
+	d.facts.Starts = append(d.facts.Starts, check.Start{At: at, Node: d.sc.NodeIndex(e.Node), DiskLost: e.Disk != scenario.DiskKept})
+}
+
+func changeRate(rate load.Rate, e scenario.Event) load.Rate {
+	if e.WritesPerS != nil {
+		rate.Writes = *e.WritesPerS
+	}
+	if e.ReadsPerS != nil {
+		rate.Reads = *e.ReadsPerS
+	}
+	return rate
 }
 
 // meterLinks notes each link's peak, second by second, so that calm ones can be told apart.

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/drill/check"
 	"atoll/internal/drill/load"
+	"atoll/internal/drill/mesh"
 )
 
 // settleLimit is the promise: identical within this long of quiet.
@@ -13,23 +15,24 @@ const settleLimit = 30 * time.Second
 
 // ending is what the nodes held once all was quiet.
 type ending struct {
-	reading
-	quiet time.Duration
+	quiet   time.Duration
+	dumps   []check.Dump
+	problem error // why the nodes are not known to be identical
 }
 
 // settle waits for each island's keepers to agree, and compares all the nodes.
 func (d *drill) settle(ctx context.Context) ending {
 	d.awaitSequels(ctx)
-	end, islands := ending{quiet: d.quietSince()}, d.finalIslands()
+	end, islands := ending{quiet: d.quietSince(d.mesh.Changes())}, d.finalIslands()
 	d.say("The writes have stopped; waiting for the nodes to agree")
 	for {
 		before := d.standings(ctx, slices.Concat(islands...))
 		at := d.now()
 		overdue := at > end.quiet+d.patience
-		// An island with no keeper has no whole copy to show. The checker says if that is fair.
-		kept := slices.DeleteFunc(slices.Clone(islands), func(nodes []int) bool { return len(keepersOf(nodes, before)) == 0 })
+		kept := withKeepers(islands, before)
 		if overdue || len(kept) > 0 && keepersAgree(kept, before) || len(islands) == 0 {
-			if end.reading = d.read(ctx, kept, before, at); overdue || end.identical() {
+			r := d.read(ctx, kept, before, at)
+			if end.dumps, end.problem = r.all(), r.problem(); overdue || end.problem == nil {
 				return end
 			}
 			load.Sleep(ctx, time.Second) // reading again at once would only slow the nodes
@@ -38,6 +41,12 @@ func (d *drill) settle(ctx context.Context) ending {
 			return end
 		}
 	}
+}
+
+// withKeepers leaves out the islands that have no whole copy to show. The checker
+// says whether that is fair.
+func withKeepers(islands [][]int, standings []standing) [][]int {
+	return slices.DeleteFunc(slices.Clone(islands), func(nodes []int) bool { return len(keepersOf(nodes, standings)) == 0 })
 }
 
 func keepersAgree(islands [][]int, standings []standing) bool {
@@ -62,11 +71,10 @@ func (d *drill) awaitSequels(ctx context.Context) {
 }
 
 // quietSince is the time of the last write's end, or of the last change of the islands.
-func (d *drill) quietSince() (quiet time.Duration) {
+func (d *drill) quietSince(changes []mesh.Change) (quiet time.Duration) {
 	for job := range d.facts.Log.Writes.All() {
 		quiet = max(quiet, job.End)
 	}
-	changes := d.mesh.Changes()
 	return max(quiet, d.sc.Duration, changes[len(changes)-1].At.Sub(d.zero))
 }
 

@@ -23,10 +23,11 @@ type watcher struct {
 	onlyRoles     bool
 }
 
-func (d *drill) watch(ctx context.Context, generator *load.Generator) *watcher {
+func (d *drill) watch(ctx context.Context, generator *load.Generator, nodes []int) *watcher {
 	ctx, cancel := context.WithCancel(ctx)
 	w := &watcher{cancel: cancel, sightings: make([][]report.Sighting, len(d.nodes))}
-	for index, node := range d.nodes {
+	for _, index := range nodes {
+		node := d.nodes[index]
 		w.running.Go(func() {
 			c := load.NewClient(ctx, node)
 			defer c.Close()

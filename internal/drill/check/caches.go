@@ -145,11 +145,12 @@ func (t *timeline) noteWholeMesh(starts []Start) {
 }
 
 // cohortOf returns the cohort that answers for an operation. On a cache, the
-// answer comes from the keepers of the time when it ends.
+// answer comes from the keepers of the time when it ends. A node that was down
+// when the operation's span began has started by then.
 func (t *timeline) cohortOf(op *Op) int32 {
 	p := t.placeAt(int(op.Node), op.Start)
-	if t.hasCaches {
-		if last := t.placeAt(int(op.Node), op.End); last.life == p.life {
+	if t.hasCaches || p.island == none {
+		if last := t.placeAt(int(op.Node), op.End); last.life == p.life || p.island == none && answered(op) {
 			return last.cohort
 		}
 	}

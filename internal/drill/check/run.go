@@ -82,6 +82,8 @@ type Limits struct {
 	// Linearize also gives each settled island's writes to Porcupine, for keys
 	// with at most this many of them. About 200 suits the simulator.
 	Linearize int
+
+	padding time.Duration // by how much AllowSkew may have lengthened a wait
 }
 
 // linger is how long a broken link may still carry data. One that fails in one

@@ -127,7 +127,7 @@ func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, 
 		if to-from <= outageLimit {
 			continue
 		}
-		if owed := a.longestOwed(op, Span{from, to}, blindSets); owed.To-owed.From > outageLimit {
+		if owed := a.longestOwed(op, Span{from, to}, blindSets); owed.To-owed.From > outageLimit+a.limits.padding {
 			found.report(ShortOutage, owed.From, int(op.Key), func() string {
 				return fmt.Sprintf("%s was due at %s, and waited %s on a node that could serve", a.describe(op, session), seconds(due), seconds(owed.To-owed.From))
 			})

@@ -74,9 +74,26 @@ func (c *Client) send() error {
 			return err
 		}
 		c.conn, c.release = conn, context.AfterFunc(c.ctx, func() { conn.Close() })
+		if err := c.authenticate(); err != nil {
+			return err
+		}
 	}
 	c.conn.SetWriteDeadline(time.Now().Add(answerTimeout))
 	_, err := c.conn.Write(out)
+	return err
+}
+
+func (c *Client) authenticate() error {
+	if c.node.Password == "" {
+		return nil
+	}
+	if _, err := c.conn.Write(appendWords(nil, "AUTH", c.node.Password)); err != nil {
+		return err
+	}
+	r, err := c.receive()
+	if err == nil && r.kind == kindError {
+		err = replyError("AUTH", r)
+	}
 	return err
 }
 

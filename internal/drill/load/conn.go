@@ -2,7 +2,9 @@ package load
 
 import (
 	"io"
+	"os"
 	"slices"
+	"time"
 
 	"atoll/internal/drill/check"
 
@@ -19,10 +21,11 @@ type conn struct {
 	session *check.Session
 	roamer  *roamer // nil if the connection stays with its node
 
-	out, in []byte // not yet sent; the start of a reply
-	sent    bool   // some byte has left
-	worked  bool   // it has served a read or saved a write
-	dirty   bool   // it is in the worker's list to flush
+	out, in []byte        // not yet sent; the start of a reply
+	sent    bool          // some byte has left
+	worked  bool          // it has served a read or saved a write
+	dirty   bool          // it is in the worker's list to flush
+	heard   time.Duration // when it was opened, or last got a byte
 	pending []command
 	head    int // pending[head:] await their replies
 }
@@ -37,6 +40,7 @@ const (
 	forReceipt
 	forToken // ATOLL.SESSION, before a move
 	forAdopt // ATOLL.SESSION token, after one
+	forAuth
 )
 
 type command struct {
@@ -69,8 +73,12 @@ func (w *worker) dial(node int, session *check.Session) *conn {
 	if session == nil {
 		session = new(check.Session)
 	}
-	c := &conn{fd: fd, node: node, session: session}
+	c := &conn{fd: fd, node: node, session: session, heard: w.now}
 	w.conns[fd] = c
+	if password := w.g.Nodes[node].Password; password != "" {
+		c.out = appendWords(c.out, "AUTH", password)
+		w.push(c, command{purpose: forAuth})
+	}
 	return c
 }
 
@@ -132,6 +140,7 @@ func (w *worker) ready(fd int, readable, closed bool) {
 }
 
 func (w *worker) receive(c *conn, data []byte) {
+	c.heard = w.now
 	if len(c.in) > 0 {
 		c.in = append(c.in, data...)
 		data = c.in
@@ -169,9 +178,22 @@ func (w *worker) lose(c *conn, cause error) {
 	}
 	if !n.dropped {
 		n.dropped = true
-		w.log.Drops = append(w.log.Drops, Incident{w.now, c.node, cause.Error()})
+		drop := Incident{At: w.now, Node: c.node, Detail: cause.Error()}
+		if w.g.Timeout > 0 {
+			drop.Silent = w.now - c.heard
+		}
+		w.log.Drops = append(w.log.Drops, drop)
 	}
 	w.abandon(c)
+}
+
+// loseSilent gives up the connections that owe an answer, and have said nothing for too long.
+func (w *worker) loseSilent() {
+	for _, c := range w.conns {
+		if c.waiting() > 0 && w.now-max(c.heard, c.pending[c.head].op.Start) > w.g.Timeout {
+			w.lose(c, os.ErrDeadlineExceeded)
+		}
+	}
 }
 
 func (w *worker) abandon(c *conn) {

@@ -24,9 +24,10 @@ import (
 
 // Node is where clients connect.
 type Node struct {
-	ID   string
-	Addr string // host:port
-	Site int    // which slice of each class is its clients' own
+	ID       string
+	Addr     string // host:port
+	Password string // "" for none
+	Site     int    // which slice of each class is its clients' own
 }
 
 // Rate is the operations a second that are offered, over all nodes.
@@ -42,6 +43,11 @@ type Config struct {
 	// GiveUp is how long a client keeps trying a write. Default 10 s: twice the
 	// promised outage, so that giving up cannot hide a broken promise.
 	GiveUp time.Duration
+
+	// These are for a load that several generators share.
+	Home    []int         // the nodes whose clients this one plays, in order; default all
+	Zero    time.Time     // when to begin; default at once
+	Timeout time.Duration // after which a connection with no answer is given up; default never
 }
 
 // Counts are running totals of finished jobs.
@@ -66,12 +72,19 @@ const (
 	aborted
 )
 
+const mostWorkers = 32
+
 // Start begins a load. Its time 0 is Zero.
 func Start(cfg Config) (*Generator, error) {
 	if len(cfg.Nodes) == 0 || len(cfg.Nodes) > math.MaxUint16 {
 		return nil, fmt.Errorf("cannot load %d nodes", len(cfg.Nodes))
 	}
 	cfg.GiveUp = cmp.Or(cfg.GiveUp, 10*time.Second)
+	if len(cfg.Home) == 0 {
+		for node := range cfg.Nodes {
+			cfg.Home = append(cfg.Home, node)
+		}
+	}
 	g := &Generator{Config: cfg, caches: make([]atomic.Bool, len(cfg.Nodes))}
 	for _, node := range cfg.Nodes {
 		addr, err := net.ResolveTCPAddr("tcp", node.Addr)
@@ -87,7 +100,8 @@ func Start(cfg Config) (*Generator, error) {
 
 	// The count does not depend on the machine, so a seed means the same everywhere.
 	const operationsPerWorker = 60_000
-	count := min(1+int((cfg.Rate.Writes+cfg.Rate.Reads)/operationsPerWorker), len(cfg.Nodes), 32)
+	share := float64(len(cfg.Home)) / float64(len(cfg.Nodes))
+	count := min(1+int((cfg.Rate.Writes+cfg.Rate.Reads)*share/operationsPerWorker), len(cfg.Home), mostWorkers)
 	for index := range count {
 		w, err := newWorker(g, index, count)
 		if err != nil {
@@ -99,11 +113,12 @@ func Start(cfg Config) (*Generator, error) {
 		g.workers = append(g.workers, w)
 	}
 	g.workers[0].poller.reserveFiles()
-	g.zero = time.Now()
+	g.zero = cmp.Or(cfg.Zero, time.Now())
 	for _, w := range g.workers {
 		g.running.Go(func() {
 			runtime.LockOSThread() // so that the thread's processor time is the worker's
 			defer runtime.UnlockOSThread()
+			time.Sleep(time.Until(g.zero))
 			before := threadTime()
 			w.err = w.run()
 			w.log.Busy = threadTime() - before
@@ -144,7 +159,7 @@ func (g *Generator) Stop() (*Log, error) {
 	log := &Log{PromptReads: make([]Waits, g.Keys.sites)}
 	var err error
 	for _, w := range g.workers {
-		log.merge(&w.log)
+		log.Merge(&w.log)
 		err = errors.Join(err, w.err)
 	}
 	return log, err

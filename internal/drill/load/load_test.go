@@ -36,7 +36,7 @@ func preloaded(t testing.TB, nodes int, ops ...scenario.Op) (*loadtest.Mesh, Con
 	}
 	mesh, cfg := loadtest.Start(t, ids...), Config{Keys: testKeys(t, 2, ops...), Seed: 1}
 	for i, id := range ids {
-		cfg.Nodes = append(cfg.Nodes, Node{id, mesh.Addrs[i], i % 2})
+		cfg.Nodes = append(cfg.Nodes, Node{ID: id, Addr: mesh.Addrs[i], Site: i % 2})
 	}
 	var done atomic.Int64
 	if _, err := Preload(t.Context(), cfg.Nodes[0], cfg.Keys, 0, cfg.Keys.Len(), &done); err != nil || int(done.Load()) != cfg.Keys.Len() {

@@ -31,22 +31,22 @@ type Job struct {
 }
 
 // Jobs is a list that grows without copying, which would make the generator late.
-type Jobs struct{ chunks [][]Job }
+type Jobs struct{ Chunks [][]Job }
 
 // Add appends a job.
 func (l *Jobs) Add(job Job) {
 	const chunkJobs = 4096
-	if n := len(l.chunks); n == 0 || len(l.chunks[n-1]) == chunkJobs {
-		l.chunks = append(l.chunks, make([]Job, 0, chunkJobs))
+	if n := len(l.Chunks); n == 0 || len(l.Chunks[n-1]) == chunkJobs {
+		l.Chunks = append(l.Chunks, make([]Job, 0, chunkJobs))
 	}
-	last := &l.chunks[len(l.chunks)-1]
+	last := &l.Chunks[len(l.Chunks)-1]
 	*last = append(*last, job)
 }
 
 // All walks the jobs, in no set order.
 func (l *Jobs) All() iter.Seq[Job] {
 	return func(yield func(Job) bool) {
-		for _, chunk := range l.chunks {
+		for _, chunk := range l.Chunks {
 			for _, job := range chunk {
 				if !yield(job) {
 					return
@@ -93,6 +93,7 @@ type Incident struct {
 	At     time.Duration
 	Node   int
 	Detail string
+	Silent time.Duration // of a drop: for how long before it may have gone unnoticed
 }
 
 // promptRead is the longest wait of a read that is only counted, not listed.
@@ -121,10 +122,11 @@ type Log struct {
 	Busy time.Duration // the generator's processor time
 }
 
-func (l *Log) merge(other *Log) {
+// Merge adds the record of another part of the same load.
+func (l *Log) Merge(other *Log) {
 	l.Sessions = append(l.Sessions, other.Sessions...)
-	l.Writes.chunks = append(l.Writes.chunks, other.Writes.chunks...)
-	l.OtherReads.chunks = append(l.OtherReads.chunks, other.OtherReads.chunks...)
+	l.Writes.Chunks = append(l.Writes.Chunks, other.Writes.Chunks...)
+	l.OtherReads.Chunks = append(l.OtherReads.Chunks, other.OtherReads.Chunks...)
 	for site := range other.PromptReads {
 		l.PromptReads[site].Merge(&other.PromptReads[site])
 	}

@@ -1,6 +1,10 @@
 package load
 
-import "atoll/internal/drill/check"
+import (
+	"slices"
+
+	"atoll/internal/drill/check"
+)
 
 const (
 	minRoamers  = 8   // of a worker; it adds more while all are busy
@@ -63,20 +67,22 @@ func (w *worker) connect(r *roamer, node int, session *check.Session, token stri
 // release ends a roamer's job. Now and then it asks for its token, to move on.
 func (w *worker) release(r *roamer) {
 	r.busy = false
-	if c := r.conn; c != nil && c.fd >= 0 && !r.onTrial() && len(w.nodes) > 1 && w.chance.IntN(jobsPerStay) == 0 {
+	if c := r.conn; c != nil && c.fd >= 0 && !r.onTrial() && len(w.g.Home) > 1 && w.chance.IntN(jobsPerStay) == 0 {
 		c.out = appendWords(c.out, "ATOLL.SESSION")
 		w.push(c, command{purpose: forToken})
 	}
 }
 
-// move takes a token to any other node, whatever lies between them.
+// move takes a token to any other node of this generator, whatever lies between them.
 func (w *worker) move(c *conn, token reply) {
 	if token.kind != kindBulk && token.kind != kindStatus {
 		w.oddity(c.node, "ATOLL.SESSION", token)
 		return
 	}
 	r, text := c.roamer, string(token.text)
-	to := (c.node + 1 + w.chance.IntN(len(w.nodes)-1)) % len(w.nodes)
+	home := w.g.Home
+	here, _ := slices.BinarySearch(home, c.node)
+	to := home[(here+1+w.chance.IntN(len(home)-1))%len(home)]
 	if w.connect(r, to, c.session, text) {
 		r.token, r.from = text, c.node
 		w.log.Moves++

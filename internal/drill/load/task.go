@@ -105,6 +105,10 @@ func (w *worker) answered(c *conn, cmd *command, r reply) {
 		}
 	case forToken:
 		w.move(c, r)
+	case forAuth:
+		if r.kind == kindError {
+			w.fatal = fmt.Errorf("%s: %w", w.g.Nodes[c.node].ID, replyError("AUTH", r))
+		}
 	case forAdopt:
 		if r.kind == kindError {
 			w.oddity(c.node, "ATOLL.SESSION with a token", r)
@@ -270,6 +274,6 @@ func (w *worker) finish(t *task, fate Fate) {
 
 func (w *worker) oddity(node int, what string, r reply) {
 	if w.log.OddityCount++; len(w.log.Oddities) < 5 {
-		w.log.Oddities = append(w.log.Oddities, Incident{w.now, node, fmt.Sprintf("%s: got %s", what, r)})
+		w.log.Oddities = append(w.log.Oddities, Incident{At: w.now, Node: node, Detail: fmt.Sprintf("%s: got %s", what, r)})
 	}
 }

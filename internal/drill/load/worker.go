@@ -12,6 +12,7 @@ const (
 	tick          = time.Millisecond
 	ticksPerBurst = 10 // of one node's reads
 	redialPause   = 50 * time.Millisecond
+	timeoutPause  = 100 * time.Millisecond
 	receiptPause  = 200 * time.Millisecond
 )
 
@@ -60,18 +61,19 @@ type nodeState struct {
 
 func newWorker(g *Generator, index, count int) (*worker, error) {
 	poller, err := newPoller()
+	stream := uint64(2 * (g.Home[0]*mostWorkers + index))
 	w := &worker{
 		g: g, index: index, count: count, poller: poller,
-		schedule: rand.New(rand.NewPCG(g.Seed, uint64(2*index))),
-		chance:   rand.New(rand.NewPCG(g.Seed, uint64(2*index+1))),
+		schedule: rand.New(rand.NewPCG(g.Seed, stream)),
+		chance:   rand.New(rand.NewPCG(g.Seed, stream+1)),
 		nodes:    make([]nodeState, len(g.Nodes)),
-		maxConns: connectionsPerNode(len(g.Nodes)),
+		maxConns: connectionsPerNode(len(g.Home)),
 		conns:    map[int]*conn{},
 		buffer:   make([]byte, 64<<10),
 		log:      Log{PromptReads: make([]Waits, g.Keys.sites)},
 	}
-	for node := index; node < len(g.Nodes); node += count {
-		w.home = append(w.home, node)
+	for i := index; i < len(g.Home); i += count {
+		w.home = append(w.home, g.Home[i])
 	}
 	return w, err
 }
@@ -98,6 +100,9 @@ func (w *worker) run() error {
 		// When behind, catch up in short runs: replies must be read meanwhile.
 		for run := 0; due <= w.now && run < 50; due, run = due+tick, run+1 {
 			w.sendRetries()
+			if w.g.Timeout > 0 && due%timeoutPause == 0 {
+				w.loseSilent()
+			}
 			if state == offering {
 				w.offer(due)
 				w.flush()
@@ -196,8 +201,8 @@ func (w *worker) addConn(node int) *conn {
 	return c
 }
 
-// newValue is an ID that no other attempt of any worker has.
+// newValue is an ID that no other attempt of any worker or generator has.
 func (w *worker) newValue() check.Value {
 	w.valuesMade++
-	return check.FirstID + check.Value(w.valuesMade*w.count+w.index)
+	return check.FirstID + check.Value((w.valuesMade*w.count+w.index)*len(w.nodes)+w.g.Home[0])
 }

@@ -29,20 +29,24 @@ func (f *Facts) Absences() Absences {
 		}
 		for node, island := range change.Islands {
 			if island < 0 || sizes[island] == 1 {
-				spans[node] = append(spans[node], check.Span{From: change.At, To: until})
+				spans[node] = append(spans[node], f.widen(change.At, until))
 			}
 		}
 	}
 	for _, start := range f.Starts {
 		until := never
 		for _, r := range f.Log.Returns {
-			if r.Node == start.Node && r.At >= start.At {
+			if r.Node == start.Node && r.At >= start.At-f.Skew {
 				until = min(until, r.At)
 			}
 		}
-		spans[start.Node] = append(spans[start.Node], check.Span{From: start.At, To: until})
+		spans[start.Node] = append(spans[start.Node], f.widen(start.At, until))
 	}
 	return spans
+}
+
+func (f *Facts) widen(from, to time.Duration) check.Span {
+	return check.Span{From: from - f.Skew, To: min(to, never-f.Skew) + f.Skew}
 }
 
 // During reports whether a node's clients were left out at any time of a span.

@@ -32,6 +32,7 @@ type Facts struct {
 	Usage         []mesh.Usage // by node
 	Traffic       []Traffic
 	Network       emulator.Stats
+	Skew          time.Duration // how far the clients' clocks may be from the faults' clock
 	Cores         int
 }
 

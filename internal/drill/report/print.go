@@ -104,8 +104,10 @@ func (r *Report) printTotals(w io.Writer) {
 	if m.Limited {
 		verdict = "WAS THE LIMIT, so waits are too high"
 	}
-	fmt.Fprintf(w, "Machine\t%s: load late by %.1f ms (p99), emulator by %.1f ms; at worst %.0f and %.0f ms", verdict,
-		m.GeneratorP99, m.EmulatorP99, m.GeneratorMax, m.EmulatorMax)
+	fmt.Fprintf(w, "Machine\t%s: load late by %.1f ms (p99) and %.0f ms at worst", verdict, m.GeneratorP99, m.GeneratorMax)
+	if len(r.LANs) > 0 {
+		fmt.Fprintf(w, "; emulator by %.1f and %.0f ms", m.EmulatorP99, m.EmulatorMax)
+	}
 	if m.EmulatorOverrun > 0 {
 		fmt.Fprintf(w, "; %s packets overran the emulator", Count(int64(m.EmulatorOverrun)))
 	}

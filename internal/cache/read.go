@@ -1,10 +1,19 @@
-// Package cache lets a node serve apps without a whole copy of its own.
+// Package cache lets a node serve apps without a whole copy of its own, and
+// decides which nodes keep one.
+//
+// Every command that cannot be answered straight from the node's store goes
+// through its Front, which picks a source: a keeper nearby, the next hop towards
+// one, or the node's own copy. A Desk takes other nodes' commands and puts them
+// through the same Front. Reads are not cached: the keeper proves each one fresh.
+// What a Front remembers is only to keep keys from going back when its source changes.
 package cache
 
 import (
 	"time"
 
 	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
 	"atoll/internal/store"
 )
 
@@ -23,4 +32,64 @@ type Answer struct {
 	Infos   []store.Info
 	Age     time.Duration // for Peek: how long ago the oldest of them was known to be fresh
 	Refusal string
+}
+
+// A job is a read or a write on its way through a Front.
+type job struct {
+	keys      [][]byte
+	conflicts bool
+
+	ops     []record.Op // nil for a read
+	carried []record.State
+	writer  record.Writer
+
+	bar
+	hops              byte // nodes that it has passed through
+	arrived, deadline time.Duration
+	done              func(now time.Duration, r result)
+}
+
+// A bar is what a copy must reach before it may serve a job.
+type bar struct {
+	token frontier.Frontier // the session's
+	// floor covers what the nodes on the way have shown and no longer remember.
+	// All of it is from before floorTime, on the mesh clock.
+	floor     frontier.Frontier
+	floorTime int64
+	// since is when one of those nodes was last out of touch. The copy must have
+	// had all that its host had at some later moment.
+	since time.Duration
+}
+
+// A result ends a job. A read that was served has the fate Saved.
+type result struct {
+	order.Outcome
+	states    []record.State // of each key, if Saved
+	conflicts [][]record.Conflict
+}
+
+func refusal(reason string) result {
+	return result{Outcome: order.Outcome{Fate: order.Refused, Reason: reason}}
+}
+
+func keysOf(ops []record.Op) [][]byte {
+	keys := make([][]byte, len(ops))
+	for i, op := range ops {
+		keys[i] = op.Key
+	}
+	return keys
+}
+
+func (r result) answer(j *job) Answer {
+	if r.Fate != order.Saved {
+		return Answer{Refusal: r.Reason}
+	}
+	infos := make([]store.Info, len(r.states))
+	for i, s := range r.states {
+		infos[i].Value, infos[i].Exists = s.Value(nil)
+		if j.conflicts {
+			infos[i].Version, infos[i].Conflicts = s.Version(), r.conflicts[i]
+		}
+	}
+	return Answer{Infos: infos}
 }

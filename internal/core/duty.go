@@ -23,19 +23,24 @@ type duty interface {
 type member struct{ *Node }
 
 func (n member) Follow(now time.Duration, o *epoch.Opening) {
+	if !n.whole() && (o.Partial == nil || n.lease.Following().Partial == nil) {
+		n.lease.Forget(now) // what was fresh for a partial copy proves nothing about a whole one
+	}
+	n.keeping.keeperStale = true
 	n.lease.Follow(now, o, n.replica.Held())
 	n.requester.Follow(o)
 	n.duty, n.epochText, n.tailAt = nil, o.Epoch.String(), now
 	switch n.cfg.ID {
 	case o.Standby:
-		n.duty = order.NewStandby(o.Epoch, n.links, n.replica)
+		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
-		n.clock.Raise(now, n.clock.Now(now)) // a guess becomes the island's time
 		var serial uint64
 		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now,
-			Confirmed: func(now, asOf time.Duration) {
+			Confirmed: func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
 				serial++
-				n.takeProof(now, fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: n.replica.Held(), MeshTime: n.clock.Now(now)})
+				holds := n.replica.Held()
+				n.takeProof(now, fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds,
+					Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Now(now)})
 			}})
 	}
 }
@@ -43,6 +48,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
 	n.relay.Spread(now, p)
 	n.lease.Add(p)
+	n.standing.Member = true
 }
 
 func (n member) Seal() epoch.Marks {
@@ -68,17 +74,10 @@ func (n member) Position() frontier.Frontier {
 
 func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
 
-func (n member) MeshTime(now time.Duration) int64 {
-	if !n.clock.Running() {
-		return 0
-	}
-	return n.clock.Now(now)
-}
+func (n member) NextDot() frontier.Dot { return n.duty.(*order.Standby).Next() }
 
-func (n member) RaiseMeshTime(now time.Duration, t int64) {
-	if t != 0 {
-		n.clock.Raise(now, t)
-	}
-}
+func (n member) Whole() bool { return n.whole() }
+
+func (n member) Held() frontier.Frontier { return n.replica.Held() }
 
 func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }

@@ -23,6 +23,8 @@ func (n handler) LinkDown(now time.Duration, peer string) {
 	n.feed.LinkDown(peer)
 	n.merger.LinkDown(now, peer)
 	n.relay.LinkDown(peer)
+	n.front.LinkDown(now, peer)
+	n.desk.LinkDown(peer)
 	if n.duty != nil && n.duty.Partner() == peer {
 		n.duty.Seal() // proposals may have been lost with the link
 	}
@@ -69,6 +71,14 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 			return nil
 		}
 		return n.duty.Message(now, kind, r)
+	case wire.KindJobs:
+		keys, err := n.desk.OnJobs(now, peer, r)
+		if n.elector.Elected() == n.cfg.ID {
+			n.hostReads.Add(uint64(keys))
+		}
+		return err
+	case wire.KindResults:
+		return n.front.OnResults(now, peer, r)
 	case wire.KindAsk:
 		return n.relay.OnAsk(now, peer, r)
 	case wire.KindProof:

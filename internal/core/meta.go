@@ -33,7 +33,7 @@ type meta struct {
 }
 
 func (m meta) encode() []byte {
-	b := wire.AppendBool([]byte{metaVersion}, m.Joined)
+	b := wire.AppendBool(wire.AppendBool([]byte{metaVersion}, m.Member), m.Joined)
 	b = wire.AppendInt(wire.AppendFixed(b, math.Float64bits(m.Flaps)), m.FlapsAt)
 	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, m.epochFloor), m.meshTime), m.wallTime)
 	return wire.AppendBytes(b, m.peers)
@@ -47,7 +47,7 @@ func parseMeta(data []byte) (meta, error) {
 	if version := r.Byte(); version != metaVersion {
 		return meta{}, fmt.Errorf("the node's saved state has format version %d, and this program reads version %d", version, metaVersion)
 	}
-	m := meta{election.Record{Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, r.Uint(), r.Int(), r.Int(), r.Bytes()}
+	m := meta{election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, r.Uint(), r.Int(), r.Int(), r.Bytes()}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
@@ -71,7 +71,7 @@ func Found(fs disk.FS, id string, secret []byte, wall time.Time) error {
 	if id == "" {
 		return errors.New("a node needs an ID")
 	}
-	m := meta{Record: election.Record{Joined: true}, meshTime: wall.UnixMilli(), wallTime: wall.UnixMilli()}
+	m := meta{Record: election.Record{Member: true, Joined: true}, meshTime: wall.UnixMilli(), wallTime: wall.UnixMilli()}
 	return replica.Found(fs, MeshID(secret), id, m.encode())
 }
 

@@ -36,6 +36,7 @@ type Config struct {
 	Secret           []byte
 	Addresses, Seeds []netip.AddrPort
 	CheckpointBytes  int64 // 0 for the default
+	CacheBytes       int   // of served states that a cache remembers; 0 for the default
 }
 
 // Env is the world outside a node.
@@ -52,10 +53,11 @@ type Env struct {
 
 // A Node is one member of a mesh.
 type Node struct {
-	cfg  Config
-	env  Env
-	rand *rand.Rand
-	err  error // fatal
+	cfg    Config
+	env    Env
+	rand   *rand.Rand
+	writer record.Writer
+	err    error // fatal
 
 	links     *link.Endpoint
 	mesh      *view.Mesh
@@ -68,6 +70,9 @@ type Node struct {
 	relay     *fresh.Relay
 	lease     *fresh.Lease
 	clock     *fresh.Clock
+	front     *cache.Front
+	desk      *cache.Desk
+	keeping   keeping
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View
@@ -86,13 +91,14 @@ type Node struct {
 	// For other goroutines.
 	status    atomic.Pointer[Status]
 	names     atomic.Pointer[[]string] // of all nodes ever met
+	served    atomic.Bool              // a cache has a keeper that can answer
 	hopeless  atomic.Bool
 	hostReads atomic.Uint64
 }
 
 // New opens a node's disk, which blocks while it replays.
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
-	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), steppedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
@@ -116,19 +122,24 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: boot, Floor: n.meta.epochFloor,
-		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Links: n.links, Log: env.Log}, now)
-	n.wireDataPath()
-	n.takeView()
+		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log}, now)
+	n.wireDataPath(now)
+	n.takeView(now)
+	n.front.Step(now, n.source(), false)
 	n.publishStatus()
 	n.publishNames()
 	return n, nil
 }
 
-func (n *Node) wireDataPath() {
-	n.requester = order.NewRequester(order.RequesterConfig{Writer: record.WriterOf(n.cfg.ID), Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
+func (n *Node) wireDataPath(now time.Duration) {
+	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects})
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree})
 	n.relay = fresh.NewRelay(n.links)
+	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
+		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now}, now)
+	n.desk = cache.NewDesk(n.front)
+	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == RoleKeeper}
 }
 
 // Receive takes a packet, and may overwrite it.
@@ -138,12 +149,13 @@ func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
 }
 
 // Write queues a request. Requests take effect in the order of these calls.
-func (n *Node) Write(_ time.Duration, r *order.Request) { n.requester.Submit(r) }
+func (n *Node) Write(now time.Duration, r *order.Request) {
+	r.Writer = n.writer
+	n.front.Write(now, r)
+}
 
 // Read answers a read for which Store is no use.
-func (n *Node) Read(_ time.Duration, r *cache.Read) {
-	r.Done(cache.Answer{Refusal: "this node is a keeper"})
-}
+func (n *Node) Read(now time.Duration, r *cache.Read) { n.front.Read(now, r) }
 
 // SetAddresses replaces the addresses that the node advertises.
 func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs) }

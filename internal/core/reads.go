@@ -22,14 +22,25 @@ type Status struct {
 	Settled              bool // no change of role is due or under way
 }
 
-// Store is the node's copy of the data. Check Fresh before serving from it.
-func (n *Node) Store() *store.Store { return n.replica.Store() }
+// Store is the node's copy of the data, or nil while reads must go through Read.
+// Check Fresh and Held before calling it.
+func (n *Node) Store() *store.Store {
+	if s := n.replica.Store(); n.front.Direct() {
+		return s
+	}
+	return nil
+}
 
 // Fresh reports whether a read that arrived before now may be served.
 func (n *Node) Fresh(now time.Duration) bool { return n.lease.Fresh(now) && !n.hopeless.Load() }
 
 // Serving reports whether the node can answer reads, from its own copy or through a keeper.
-func (n *Node) Serving(now time.Duration) bool { return n.Fresh(now) }
+func (n *Node) Serving(now time.Duration) bool {
+	if n.front.Direct() {
+		return n.Fresh(now)
+	}
+	return n.served.Load()
+}
 
 // HostReads counts the keys that this node has read for other nodes while it was host.
 func (n *Node) HostReads() uint64 { return n.hostReads.Load() }
@@ -41,10 +52,10 @@ func (n *Node) Age(now time.Duration) (time.Duration, bool) { return n.lease.Age
 func (n *Node) Hopeless() bool { return n.hopeless.Load() }
 
 // Held is what the node can show. A session may use the node once this covers its token.
-func (n *Node) Held() frontier.Frontier { return n.replica.Held() }
+func (n *Node) Held() frontier.Frontier { return n.front.Held() }
 
 // Seen, taken after a read or a saved write, covers all that it showed.
-func (n *Node) Seen() frontier.Frontier { return n.replica.Seen() }
+func (n *Node) Seen() frontier.Frontier { return n.front.Seen() }
 
 // Status is as of the last Step.
 func (n *Node) Status() Status { return *n.status.Load() }
@@ -60,11 +71,18 @@ func (n *Node) WriterName(w record.Writer) string {
 }
 
 func (n *Node) publishStatus() {
-	s := Status{Node: n.cfg.ID, Site: n.cfg.Site, Role: "keeper", Settled: true, Members: len(n.view.Members),
+	s := Status{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members),
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined}
+	k := &n.keeping
+	if n.front.Direct() {
+		s.Role, s.Settled = "keeper", k.policy.Wanted()
+	} else {
+		s.Settled = !k.inFeed && !k.policy.Due()
+	}
 	if o := n.elector.Following(); n.elector.Open() && n.lease.Proved() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText
 	}
+	n.served.Store(s.Host != "" && n.source().Node != "")
 	if old := n.status.Load(); old == nil || *old != s {
 		n.status.Store(new(s))
 	}

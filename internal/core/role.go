@@ -1,24 +1,109 @@
 package core
 
-import "fmt"
+import (
+	"time"
+
+	"atoll/internal/cache"
+	"atoll/internal/view"
+)
 
 // Role says when a node keeps a whole copy.
-type Role uint8
+type Role = cache.Role
 
+// The roles.
 const (
-	// RoleAuto keeps one if the node is among the best of its site.
-	RoleAuto Role = iota
-	// RoleKeeper always keeps one.
-	RoleKeeper
-	// RoleCache keeps one only when its island cannot do without.
-	RoleCache
+	RoleAuto   = cache.RoleAuto
+	RoleKeeper = cache.RoleKeeper
+	RoleCache  = cache.RoleCache
 )
 
 // ParseRole reads auto, keeper or cache.
-func ParseRole(text string) (Role, error) {
-	role, ok := map[string]Role{"auto": RoleAuto, "keeper": RoleKeeper, "cache": RoleCache}[text]
-	if !ok {
-		return 0, fmt.Errorf("the role is %q, and must be auto, keeper or cache", text)
+func ParseRole(text string) (Role, error) { return cache.ParseRole(text) }
+
+// closeLimit is how long writes are held for a copy to be dropped.
+const closeLimit = 500 * time.Millisecond
+
+// keeping is where a node stands between keeper and cache.
+type keeping struct {
+	policy cache.Policy
+	// inFeed says that the node follows the feed: it is wanted as a keeper, or
+	// still has records.
+	inFeed bool
+	// leaving says that it has told caches and the tree to go elsewhere.
+	leaving bool
+	// Until closeUntil it holds new writes, to drop its copy once the rest are answered.
+	closeUntil time.Duration
+
+	keeper      *view.Advert // the neighbour to use while this node has no whole copy
+	keeperStale bool
+}
+
+func (n *Node) whole() bool { return n.standing.Joined }
+
+func (n *Node) stepRole(now time.Duration) {
+	k := &n.keeping
+	needed := n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() || n.feed.HasChildren()
+	k.policy.Step(now, needed, n.whole())
+	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.HasTail()
+	k.inFeed, k.leaving = k.policy.Wanted() || hasCopy, false
+	if hasCopy && !k.policy.Wanted() {
+		stats := n.replica.Store().Stats()
+		if k.leaving = k.policy.Leaving(now, stats.Keys+stats.Tombstones); k.leaving {
+			n.leave(now)
+		}
 	}
-	return role, nil
+	if !k.inFeed && !n.whole() {
+		n.lease.Forget(now) // a new copy starts from a new proof
+	}
+	n.front.HoldWrites(k.leaving && now < k.closeUntil)
+}
+
+// leave drops the copy, once the host and its standby both hold all of it.
+func (n *Node) leave(now time.Duration) {
+	k := &n.keeping
+	if !n.view.Self.Cache || !n.lease.Mirrored(member{n}.Position()) || !n.merger.Idle() {
+		return
+	}
+	if now >= k.closeUntil+4*closeLimit {
+		k.closeUntil = now + closeLimit
+	}
+	if now >= k.closeUntil || !n.requester.Idle() {
+		return
+	}
+	k.inFeed = false // so that the disk falls idle
+	m := n.meta
+	m.Joined = false
+	if n.front.Drop(now, func() bool { return n.replica.Drop(now, m.encode()) }) {
+		n.env.Log.Info("gave up the copy: this node is now a cache")
+		n.meta, k.leaving = m, false
+		n.standing.Forget()
+	}
+}
+
+// source is where the node's commands go.
+func (n *Node) source() cache.Source {
+	k := &n.keeping
+	if n.whole() {
+		return cache.Source{Node: n.cfg.ID, Whole: true}
+	}
+	if k.keeperStale {
+		k.keeperStale = false
+		k.keeper = cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby)
+	}
+	elected := n.view.Member(n.elector.Elected())
+	switch {
+	case k.keeper != nil:
+		return cache.Source{Node: k.keeper.ID, Whole: true}
+	case elected != nil && elected.Standing < view.Joined && k.inFeed:
+		return cache.Source{Node: n.cfg.ID}
+	}
+	return cache.Source{Node: n.route.parent}
+}
+
+// feedParent is the node's parent in the feed, if it follows the feed at all.
+func (n *Node) feedParent() string {
+	if n.keeping.inFeed {
+		return n.route.parent
+	}
+	return ""
 }

@@ -40,7 +40,7 @@ func (n *Node) findRoute() {
 		}
 	}
 	next.moved = next.moved || next.parent != n.route.parent || !slices.Equal(next.path, n.route.path)
-	n.route = next
+	n.route, n.keeping.keeperStale = next, true
 }
 
 // sendUp sends msg towards the elected node. It may be lost if the route changes.

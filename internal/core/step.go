@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"atoll/internal/fresh"
 	"atoll/internal/order"
 )
 
@@ -21,14 +22,15 @@ const (
 func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.noticeFreeze(now)
 	next = min(now+tick, n.stepElection(now))
-	n.lease.Step(now, n.view, n.replica.Held())
-	next = min(next, n.stepWrites(now))
-
-	n.feed.SetParent(now, n.route.parent)
-	for _, gap := range n.feed.Step(now, n.merger.Incoming()) {
-		n.merger.Fetch(gap.Peer, gap.Lacks)
+	n.stepRole(now)
+	// A proof from a host with a partial copy says nothing about a whole one.
+	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
+		n.lease.Step(now, n.view, n.replica.Held())
 	}
-	n.merger.Step(now)
+	next = min(next, n.front.Step(now, n.source(), n.hopeless.Load()))
+	next = min(next, n.stepWrites(now))
+	n.desk.Flush()
+	n.stepFeed(now)
 	n.relay.Step(now, n.route.parent)
 
 	n.saveMeta(now)
@@ -41,9 +43,23 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	return next
 }
 
+func (n *Node) stepFeed(now time.Duration) {
+	n.feed.SetParent(now, n.feedParent())
+	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil
+	for _, gap := range n.feed.Step(now, n.merger.Incoming()) {
+		if fetching {
+			n.merger.Fetch(gap.Peer, gap.Lacks)
+		}
+	}
+	n.merger.Step(now)
+}
+
 func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
 		n.lease.Interrupt(now)
+	}
+	if now-n.steppedAt > fresh.MaxAge {
+		n.front.OutOfTouch(now)
 	}
 	n.steppedAt = now
 }
@@ -54,7 +70,7 @@ func (n *Node) stepElection(now time.Duration) (next time.Duration) {
 	for range 2 {
 		n.announce(now)
 		next = n.mesh.Step(now)
-		n.takeView()
+		n.takeView(now)
 		n.noticeAlone(now)
 		notice := n.elector.Notice()
 		next = min(next, n.elector.Step(now))
@@ -70,14 +86,16 @@ func sameSlice(a, b []byte) bool { return len(a) == len(b) && (len(a) == 0 || &a
 func (n *Node) announce(now time.Duration) {
 	age, ok := n.lease.Age(now)
 	_, hosting := n.duty.(*order.Host)
-	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone, hosting, n.clock.Now(now))
+	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
+	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
 }
 
-func (n *Node) takeView() {
+func (n *Node) takeView(now time.Duration) {
 	if v := n.mesh.View(); v != n.view {
 		n.view = v
-		n.elector.SetView(v)
+		n.elector.SetView(now, v)
+		n.keeping.policy.SetView(now, v)
 		n.findRoute()
 	} else if n.route.linksChanged {
 		n.findRoute()
@@ -90,6 +108,9 @@ func (n *Node) noticeAlone(now time.Duration) {
 	} else {
 		n.lastAlone = now
 		n.lease.Interrupt(now)
+	}
+	if now-n.aloneSince > fresh.MaxAge {
+		n.front.OutOfTouch(now)
 	}
 	n.hopeless.Store(now-n.aloneSince > hopelessAfter)
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
+	"atoll/internal/fresh"
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/view"
@@ -36,14 +37,16 @@ type Node interface {
 	Sealed() bool
 	// NewOrigin names a log that no host has appended to.
 	NewOrigin() frontier.Origin
+	// NextDot is where a sealed standby's log ends.
+	NextDot() frontier.Dot
+	// Whole reports whether the node has a whole copy.
+	Whole() bool
+	// Held is what the node's store has.
+	Held() frontier.Frontier
 	// Position is all that the node can hand on, its tail included.
 	Position() frontier.Frontier
 	// Continuous reports whether the node has kept up with a working island.
 	Continuous(now time.Duration) bool
-	// MeshTime is the mesh clock, or 0 if it is only a guess.
-	MeshTime(now time.Duration) int64
-	// RaiseMeshTime offers another member's clock.
-	RaiseMeshTime(now time.Duration, t int64)
 	// SendUp sends msg towards the elected node.
 	SendUp(now time.Duration, msg []byte)
 }
@@ -63,6 +66,7 @@ type Config struct {
 	// Known counts the nodes ever met, this one included.
 	Known func() int
 	Node  Node
+	Clock *fresh.Clock
 	Links Links
 	Log   *slog.Logger
 }
@@ -72,9 +76,10 @@ type Elector struct {
 	Config
 	started time.Duration
 
-	view    *view.View
-	elected *view.Advert // nil if the view elects nobody
-	notices []posted     // of the members that have one, best rank first
+	view      *view.View
+	elected   *view.Advert // nil if the view elects nobody
+	electedAt time.Duration
+	notices   []posted // of the members that have one, best rank first
 
 	following *epoch.Opening // never nil, and its epoch only rises
 	role      role           // in following
@@ -84,6 +89,7 @@ type Elector struct {
 	reportedAt time.Duration
 
 	leading
+	batons
 	notice []byte // encoded; nil when there is none
 	posted notice // what notice encodes
 }
@@ -120,7 +126,7 @@ func (e *Elector) Open() bool {
 func (e *Elector) Notice() []byte { return e.notice }
 
 // SetView takes a changed view. Step must follow.
-func (e *Elector) SetView(v *view.View) {
+func (e *Elector) SetView(now time.Duration, v *view.View) {
 	previous := e.notices
 	e.view, e.notices = v, nil
 	for _, m := range v.Members {
@@ -130,6 +136,7 @@ func (e *Elector) SetView(v *view.View) {
 	}
 	was := e.Elected()
 	if e.elected = Host(v); e.Elected() != was {
+		e.electedAt = now
 		e.Log.Info("view elects another host", "host", e.Elected(), "was", was, "members", len(v.Members))
 	}
 }
@@ -231,6 +238,7 @@ func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
 
 func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 	e.Node.Seal()
+	e.collect(o)
 	e.following, e.role = o, r
 	e.highest = max(e.highest, o.Epoch.Number)
 	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
@@ -246,11 +254,15 @@ func (e *Elector) answer(now time.Duration, call epoch.Epoch) {
 
 // report seals this node's duty, unless the call is too low to replace it.
 func (e *Elector) report(now time.Duration, call epoch.Epoch) report {
-	p := report{answers: call, followed: e.following.Epoch, meshTime: e.Node.MeshTime(now)}
+	p := report{answers: call, followed: e.following.Epoch, partial: e.following.Partial}
+	if e.Clock.Running() {
+		p.meshTime = e.Clock.Now(now)
+	}
 	if e.tooLow(call) {
 		p.outbids = e.highest
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
+		p.baton = e.bequeath(call)
 	}
 	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
 	return p

@@ -16,6 +16,8 @@ const (
 	// bootGrace keeps a node that has just started from leading before it has
 	// had time to find its island, whose data may be newer.
 	bootGrace = 1500 * time.Millisecond
+	// partialGrace lets a node with no whole copy look for a keeper before it leads.
+	partialGrace = 700 * time.Millisecond
 	// callGap keeps two nodes whose views differ from outbidding each other at full speed.
 	callGap = 20 * time.Millisecond
 	// standbyPatience is how long a better standby must stay the better one.
@@ -63,6 +65,9 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	if e.standby == nil || justStarted && len(e.view.Members) < e.Known() {
 		e.stepDown()
 		return next
+	}
+	if !e.Node.Whole() && now < e.electedAt+partialGrace {
+		return e.electedAt + partialGrace
 	}
 	if why := e.reasonToCall(now); why != "" {
 		if now < e.calledAt+callGap {
@@ -153,7 +158,7 @@ func (e *Elector) membersDue(now time.Duration) time.Duration {
 }
 
 func (e *Elector) open(now time.Duration) {
-	o := &epoch.Opening{Epoch: e.call.epoch, Standby: e.standby.ID, Origin: e.Node.NewOrigin()}
+	o := &epoch.Opening{Epoch: e.call.epoch, Standby: e.standby.ID}
 	// Hosts and standbys first: they hold most, which keeps the list of holders short.
 	reports := slices.SortedFunc(maps.Values(e.call.reports), func(a, b report) int {
 		if a.role != b.role {
@@ -163,11 +168,31 @@ func (e *Elector) open(now time.Duration) {
 	})
 	for _, p := range reports {
 		inherit(o, p)
-		e.Node.RaiseMeshTime(now, p.meshTime)
+		if p.meshTime != 0 {
+			e.Clock.Raise(now, p.meshTime)
+		}
+	}
+	e.Clock.Raise(now, e.Clock.Now(now)) // a guess becomes the island's time
+	if !e.Node.Whole() {
+		o.Partial = joinPartials(reports, e.Clock.Now(now))
+	}
+	if e.chooseOrigin(o, reports); o.Partial != nil {
+		o.Partial.Written = o.Partial.Written.Union(o.Own())
 	}
 	e.call = nil
 	e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
 	e.follow(now, o, hosting)
+}
+
+// joinPartials continues the partial epochs that the members followed, if any.
+func joinPartials(reports []report, meshTime int64) *epoch.Partial {
+	joined := &epoch.Partial{Since: meshTime}
+	for _, p := range reports {
+		if p.partial != nil {
+			joined.Written, joined.Since = joined.Written.Union(p.partial.Written), min(joined.Since, p.partial.Since)
+		}
+	}
+	return joined
 }
 
 // inherit adds a report to the parent epoch that its sender followed.

@@ -2,6 +2,7 @@ package election
 
 import (
 	"atoll/internal/epoch"
+	"atoll/internal/frontier"
 	"atoll/internal/wire"
 )
 
@@ -58,16 +59,19 @@ type report struct {
 	marks   epoch.Marks // of a host or standby
 	// meshTime is the sender's mesh clock, or 0 if it has only guessed it.
 	meshTime int64
+	baton    frontier.Dot   // a standby's; see origin.go
+	partial  *epoch.Partial // of followed
 }
 
 func (p report) encode() []byte {
 	b := p.answers.Append([]byte{wire.KindReport})
 	b = p.followed.Append(p.from.Append(b))
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
-	return wire.AppendInt(p.marks.Append(b), p.meshTime)
+	return p.partial.Append(p.baton.Append(wire.AppendInt(p.marks.Append(b), p.meshTime)))
 }
 
 func readReport(r *wire.Reader) (report, error) {
-	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int()}
+	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int(),
+		frontier.ReadDot(r), epoch.ReadPartial(r)}
 	return p, r.Done()
 }

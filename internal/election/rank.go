@@ -3,8 +3,8 @@ package election
 import "atoll/internal/view"
 
 // Host is the node that a view elects: the best-ranked of the members with the
-// best standing. It is nil if no member has both a working disk and a copy that
-// was ever whole. Nodes with the same view name the same host, with no vote.
+// best standing. It is nil if no member has both a working disk and a place in
+// the mesh. Nodes with the same view name the same host, with no vote.
 func Host(v *view.View) *view.Advert {
 	var best *view.Advert
 	for _, m := range v.Members { // best rank first
@@ -15,12 +15,15 @@ func Host(v *view.View) *view.Advert {
 	return best
 }
 
-// chooseStandby picks among the host's direct neighbours: a ready one before
+// chooseStandby picks among the host's direct neighbours: a ready keeper before
 // others, then one in the host's site, then the best rank. A standby needs only
 // a working disk, so an island of two can write while one of them catches up.
 func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
 	fitness := func(m *view.Advert) (n int) {
-		if m.Standing == view.Ready {
+		if m.Standing == view.Ready && !m.Cache {
+			n += 4
+		}
+		if !m.Cache {
 			n += 2
 		}
 		if m.Site == v.Self.Site {

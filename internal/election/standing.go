@@ -25,7 +25,8 @@ const (
 
 // A Record is the part of a node's standing that outlives a restart.
 type Record struct {
-	Joined  bool    // its copy has been whole at least once
+	Member  bool    // it has heard from a host of this mesh
+	Joined  bool    // it has a copy that has been whole
 	Flaps   float64 // as of FlapsAt
 	FlapsAt int64   // mesh time
 }
@@ -48,9 +49,15 @@ func NewStanding(r Record) *Standing {
 	return s
 }
 
-// Update returns the standing to announce. age is that of the node's last proof
-// of freshness, and ok is false if it has none or has been alone since.
+// Forget notes that the node has given up its copy.
+func (s *Standing) Forget() { s.Joined, s.keepingUp, s.now = false, false, view.Empty }
+
+// Update returns the standing to announce. age is that of the last proof of
+// freshness of a whole copy, and ok is false if it has none or has been alone since.
 func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int64) view.Standing {
+	if s.Member {
+		s.now = max(s.now, view.Member)
+	}
 	if !ok || age > lapseAfter {
 		s.keepingUp, s.now = false, min(s.now, view.Lapsed)
 		return s.now

@@ -13,10 +13,43 @@ import (
 type Opening struct {
 	Epoch   Epoch
 	Standby string
-	Origin  frontier.Origin // the log that the host appends to, from 1
+	Start   frontier.Dot // of the first record that the host will order
 	// Parents are the epochs that the island's members followed before. There
 	// is one after a failover, and one per island after a merge.
 	Parents []Parent
+	Returns []Return
+	// Partial is nil unless the host has no whole copy, which happens only in an island with no keeper.
+	Partial *Partial
+}
+
+// A Return gives an earlier host back the right to continue an origin at Next.
+type Return struct {
+	Host string
+	Boot uint64
+	Next frontier.Dot
+}
+
+// Partial describes a run of epochs whose hosts had no whole copy. They know
+// only the keys that they have written themselves.
+type Partial struct {
+	Written frontier.Frontier
+	Since   int64 // the mesh time when the first of them opened
+}
+
+// Append appends the encoding of p, which may be nil.
+func (p *Partial) Append(b []byte) []byte {
+	if b = wire.AppendBool(b, p != nil); p == nil {
+		return b
+	}
+	return wire.AppendInt(p.Written.Append(b), p.Since)
+}
+
+// ReadPartial reads what Partial.Append wrote.
+func ReadPartial(r *wire.Reader) *Partial {
+	if !r.Bool() {
+		return nil
+	}
+	return &Partial{frontier.Read(r), r.Int()}
 }
 
 // A Parent is what a new host learned about one earlier epoch.
@@ -43,7 +76,12 @@ type Marks map[uint64]uint64
 
 // Own is every record that the epoch's host has ordered or ever will.
 func (o *Opening) Own() frontier.Frontier {
-	return frontier.Of(frontier.Range{Origin: o.Origin, First: 1, Last: math.MaxInt64})
+	return frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: math.MaxInt64})
+}
+
+// Before is the part of its origin that the host must hold before it appends.
+func (o *Opening) Before() frontier.Range {
+	return frontier.Range{Origin: o.Start.Origin, First: 1, Last: o.Start.Seq - 1}
 }
 
 // Parent finds e among the parents, or returns nil.
@@ -73,14 +111,24 @@ func (p *Parent) Position() frontier.Frontier {
 
 // Append appends the encoding of o.
 func (o *Opening) Append(b []byte) []byte {
-	b = wire.AppendFixed(wire.AppendBytes(o.Epoch.Append(b), o.Standby), uint64(o.Origin))
-	return wire.AppendList(b, o.Parents, Parent.append)
+	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
+	return o.Partial.Append(wire.AppendList(wire.AppendList(b, o.Parents, Parent.append), o.Returns, Return.append))
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
-	return &Opening{Read(r), r.Text(), frontier.Origin(r.Fixed()), wire.ReadList(r, readParent)}
+	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), wire.ReadList(r, readReturn), ReadPartial(r)}
+	if o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
+		r.Fail()
+	}
+	return o
 }
+
+func (t Return) append(b []byte) []byte {
+	return t.Next.Append(wire.AppendFixed(wire.AppendBytes(b, t.Host), t.Boot))
+}
+
+func readReturn(r *wire.Reader) Return { return Return{r.Text(), r.Fixed(), frontier.ReadDot(r)} }
 
 func (p Parent) append(b []byte) []byte {
 	b = p.Marks.Append(wire.AppendBool(p.Epoch.Append(b), p.Sealed))

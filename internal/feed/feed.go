@@ -84,6 +84,11 @@ func (f *Feed) edge(peer string) *edge {
 // InTree reports whether a peer is this node's parent or child.
 func (f *Feed) InTree(peer string) bool { return f.edge(peer) != nil }
 
+// HasChildren reports whether any node gets the feed through this one.
+func (f *Feed) HasChildren() bool {
+	return slices.ContainsFunc(f.edges, func(e *edge) bool { return e.child })
+}
+
 func (f *Feed) addEdge(now time.Duration, peer string) *edge {
 	if f.edge(peer) == nil {
 		f.edges = append(f.edges, &edge{peer: peer, since: now, toldAt: now - offerEvery})
@@ -124,12 +129,14 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 	r := wire.NewReader(msg[1:])
 	e := f.edge(peer)
 	switch kind := msg[0]; {
-	case kind == wire.KindBatch || kind == wire.KindLateBatch:
-		return f.onBatch(now, e, msg)
 	case kind == wire.KindSubscribe:
 		f.addEdge(now, peer).child = true
 	case kind == wire.KindResend:
 		return f.onResend(now, peer, r)
+	case e == nil && len(f.edges) == 0: // this node has left the feed
+		return nil
+	case kind == wire.KindBatch || kind == wire.KindLateBatch:
+		return f.onBatch(now, e, msg)
 	case e == nil: // no longer a neighbour in the tree
 		return nil
 	case kind == wire.KindUnsubscribe:

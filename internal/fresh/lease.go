@@ -29,8 +29,9 @@ const (
 // runs. Only a node that has kept up with a working island gets that exception:
 // any other has nothing better to serve, and must hold all that the host holds.
 type Lease struct {
-	started time.Duration
-	asOf    atomic.Int64 // of the newest proof met, or never
+	started    time.Duration
+	asOf       atomic.Int64  // of the newest proof met, or never
+	completeAt time.Duration // of the newest one met with no exception
 
 	opening   *epoch.Opening
 	inherited frontier.Frontier // all that the opening's holders had
@@ -38,6 +39,7 @@ type Lease struct {
 	pending   []Proof           // not met yet, oldest first
 
 	proved      bool // a proof of the followed epoch has come
+	mirrored    bool
 	hostHolds   frontier.Frontier
 	met         bool // a proof of the followed epoch has been met
 	interrupted time.Duration
@@ -46,9 +48,26 @@ type Lease struct {
 // NewLease returns a Lease that has no proof. Only a proof from after now will
 // do: the node's last boot may have shown anything before that.
 func NewLease(now time.Duration) *Lease {
-	l := &Lease{started: now, interrupted: now, opening: &epoch.Opening{}}
-	l.asOf.Store(never)
+	l := &Lease{opening: &epoch.Opening{}}
+	l.Forget(now)
 	return l
+}
+
+// Forget voids the proofs so far, which were for another copy or a partial one.
+func (l *Lease) Forget(now time.Duration) {
+	l.started, l.interrupted, l.completeAt, l.exempt, l.met = now, now, never, nil, false
+	l.asOf.Store(never)
+}
+
+// Following is the epoch whose proofs count.
+func (l *Lease) Following() *epoch.Opening { return l.opening }
+
+// CompleteSince reports whether the node has held all that its host held at some moment after t.
+func (l *Lease) CompleteSince(t time.Duration) bool { return l.completeAt > t }
+
+// Mirrored reports whether both the host and its standby have all of f.
+func (l *Lease) Mirrored(f frontier.Frontier) bool {
+	return l.mirrored && l.opening.Partial == nil && l.hostHolds.Covers(f)
 }
 
 // Age is the time since the newest proof met. Any goroutine may call it.
@@ -86,7 +105,7 @@ func (l *Lease) Follow(now time.Duration, o *epoch.Opening, held frontier.Fronti
 		l.exempt = l.exempt.Union(l.inherited.Minus(mine.Position()))
 	}
 	l.exempt = l.exempt.Minus(held)
-	l.opening, l.hostHolds, l.proved, l.met = o, o.Own(), false, false
+	l.opening, l.hostHolds, l.proved, l.mirrored, l.met = o, o.Own(), false, false, false
 	for _, p := range l.pending { // proofs can overtake the opening
 		l.note(p)
 	}
@@ -103,7 +122,7 @@ func (l *Lease) Add(p Proof) {
 
 func (l *Lease) note(p Proof) {
 	if p.Epoch == l.opening.Epoch.Tag() {
-		l.proved, l.hostHolds = true, p.Holds.Union(l.opening.Own())
+		l.proved, l.mirrored, l.hostHolds = true, p.Mirrored, p.Holds.Union(l.opening.Own())
 	}
 }
 
@@ -118,6 +137,10 @@ func (l *Lease) Met() bool { return l.met }
 
 // Owed is what the node must still get from the epochs that this one took over.
 func (l *Lease) Owed(now time.Duration, v *view.View, held frontier.Frontier) frontier.Frontier {
+	return l.owed(v, held).Minus(l.exemption(now))
+}
+
+func (l *Lease) owed(v *view.View, held frontier.Frontier) frontier.Frontier {
 	if held.Covers(l.inherited) {
 		return nil
 	}
@@ -129,7 +152,7 @@ func (l *Lease) Owed(now time.Duration, v *view.View, held frontier.Frontier) fr
 			}
 		}
 	}
-	return owed.Minus(held).Minus(l.exemption(now))
+	return owed.Minus(held)
 }
 
 func (l *Lease) exemption(now time.Duration) frontier.Frontier {
@@ -148,6 +171,9 @@ func (l *Lease) Step(now time.Duration, v *view.View, held frontier.Frontier) {
 		}
 		if len(l.Owed(now, v, held)) == 0 {
 			l.asOf.Store(max(l.asOf.Load(), int64(p.AsOf)))
+			if held.Covers(p.Holds) && len(l.owed(v, held)) == 0 {
+				l.completeAt = max(l.completeAt, p.AsOf)
+			}
 			l.pending, l.met = l.pending[i+1:], true
 		}
 		return

@@ -33,16 +33,17 @@ type Proof struct {
 	Serial   uint64        // rises within an epoch
 	AsOf     time.Duration // on this node's boot clock; the true moment was no earlier
 	Holds    frontier.Frontier
+	Mirrored bool // the standby has all of Holds too
 	MeshTime int64
 }
 
 func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
-	return wire.AppendInt(p.Holds.Append(b), p.MeshTime)
+	return wire.AppendInt(wire.AppendBool(p.Holds.Append(b), p.Mirrored), p.MeshTime)
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
-	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Int()}
+	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), r.Int()}
 	return p, r.Done()
 }
 

@@ -19,6 +19,14 @@ type Dot struct {
 	Seq    uint64
 }
 
+// Append appends the encoding of d, which may be the zero Dot.
+func (d Dot) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendFixed(b, uint64(d.Origin)), d.Seq)
+}
+
+// ReadDot reads what Dot.Append wrote.
+func ReadDot(r *wire.Reader) Dot { return Dot{Origin(r.Fixed()), r.Uint()} }
+
 // A Range is the records First to Last of one origin, both included.
 // It is empty if Last is less than First.
 type Range struct {

@@ -65,7 +65,14 @@ func (m *Merger) arriving(p *parcel) bool {
 func (m *Merger) Incoming() frontier.Frontier {
 	var gives frontier.Frontier
 	for _, p := range m.shelf {
-		if m.arriving(p) || p.whole() && (p.unapplied || m.Replica.Accepted().Covers(p.Gives)) {
+		if m.arriving(p) || p.whole() && m.Replica.Accepted().Covers(p.Gives) {
+			gives = gives.Union(p.Gives)
+		}
+	}
+	// A whole parcel counts only if what it builds on is coming too. Two that
+	// build on each other would otherwise be waited for, and asked for again, for ever.
+	for _, p := range m.shelf {
+		if p.whole() && p.unapplied && m.Replica.Accepted().Union(gives).Covers(p.Requires) {
 			gives = gives.Union(p.Gives)
 		}
 	}

@@ -121,6 +121,11 @@ func (m *Merger) Step(now time.Duration) {
 	})
 }
 
+// Idle reports whether no transfer is under way.
+func (m *Merger) Idle() bool {
+	return len(m.fetches)+len(m.uploads) == 0 && !slices.ContainsFunc(m.shelf, m.inUse)
+}
+
 func (m *Merger) inUse(p *parcel) bool {
 	return m.arriving(p) || p.whole() && p.unapplied || slices.ContainsFunc(m.uploads, func(u *upload) bool { return u.parcel == p })
 }

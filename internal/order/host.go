@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
+	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/record"
 	"atoll/internal/replica"
@@ -29,8 +30,8 @@ type HostConfig struct {
 	Replica *replica.Replica
 	// MeshTime stamps writes.
 	MeshTime func(now time.Duration) int64
-	// Confirmed tells that the epoch was still unsealed at asOf.
-	Confirmed func(now, asOf time.Duration)
+	// Confirmed tells that the epoch was still unsealed at asOf, and what the standby held.
+	Confirmed func(now, asOf time.Duration, standbyHolds frontier.Frontier)
 }
 
 // A Host orders its island's writes for one epoch.
@@ -58,7 +59,7 @@ type proposal struct {
 
 // NewHost starts an epoch whose standby has been enlisted.
 func NewHost(cfg HostConfig) *Host {
-	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), sequencer: newSequencer(cfg.Opening.Origin, cfg.Replica.Store())}
+	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), sequencer: newSequencer(cfg.Opening, cfg.Replica.Store())}
 }
 
 // Seal stops the host for good. Proposals that the standby has not confirmed are
@@ -85,7 +86,7 @@ func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	case wire.KindTail:
 		return h.onTail(now, r)
 	}
-	tag, n := epoch.ReadTag(r), r.Uint()
+	tag, n, holds := epoch.ReadTag(r), r.Uint(), frontier.Read(r)
 	if err := r.Done(); err != nil || tag != h.tag {
 		return err
 	}
@@ -93,7 +94,7 @@ func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	case wire.KindSynced:
 		h.commit(now, n)
 	case wire.KindConfirmed:
-		h.Confirmed(now, min(now, time.Duration(n)))
+		h.Confirmed(now, min(now, time.Duration(n)), holds)
 	case wire.KindSealed:
 		h.Seal()
 	}
@@ -145,6 +146,9 @@ func (h *Host) commit(now time.Duration, synced uint64) {
 // Step proposes what has arrived. Until the host has caught up with the epochs
 // that it took over, it orders nothing and proves nothing.
 func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
+	if caughtUp && !h.Replica.Held().HasRange(h.Opening.Before()) {
+		h.Seal() // the end of its origin has left the island, so the next epoch takes another
+	}
 	if h.sealed || !caughtUp {
 		return now + confirmEvery
 	}

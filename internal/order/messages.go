@@ -14,12 +14,13 @@ const maxEncodedBytes = 2 << 20
 // lack what the client has seen of the key, so that state travels along.
 type step struct {
 	op      record.Op
+	writer  record.Writer
 	carries bool
 	carried record.State
 }
 
 func (s step) append(b []byte) []byte {
-	b = wire.AppendBool(s.op.Append(b), s.carries)
+	b = wire.AppendBool(wire.AppendUint(s.op.Append(b), uint64(s.writer)), s.carries)
 	if s.carries {
 		b = s.carried.Append(b)
 	}
@@ -27,7 +28,7 @@ func (s step) append(b []byte) []byte {
 }
 
 func readStep(r *wire.Reader) step {
-	s := step{op: record.ReadOp(r), carries: r.Bool()}
+	s := step{op: record.ReadOp(r), writer: record.Writer(r.Uint()), carries: r.Bool()}
 	if s.carries {
 		s.carried = record.ReadState(r)
 	}
@@ -38,7 +39,6 @@ func readStep(r *wire.Reader) step {
 type bundle struct {
 	epoch  epoch.Tag
 	ticket uint64
-	writer record.Writer
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
 	first    uint64 // the number of requests[0]
@@ -49,11 +49,11 @@ type bundle struct {
 // header starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) header() []byte {
 	b := wire.AppendFixed(u.epoch.Message(wire.KindRequests), u.ticket)
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(u.writer)), u.floor), u.first-u.floor)
+	return wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor)
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), writer: record.Writer(r.Uint()), floor: r.Uint()}
+	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	for r.Len() > 0 {
 		steps := wire.ReadList(r, readStep)

@@ -18,10 +18,13 @@ import (
 
 // A Request is a group of operations that take effect together.
 type Request struct {
-	Ops      []record.Op
-	Need     frontier.Frontier // what the session has seen on other nodes
-	Deadline time.Duration     // on the boot clock
-	Done     func(Outcome)     // called once, on the node's loop; it must not block
+	Ops    []record.Op
+	Need   frontier.Frontier // what the session has seen on other nodes
+	Writer record.Writer     // the node that the app spoke to
+	// Carried, if not nil, has for each operation a state of its key that the app may have seen.
+	Carried  []record.State
+	Deadline time.Duration // on the boot clock
+	Done     func(Outcome) // called once, on the node's loop; it must not block
 }
 
 // Fate is what became of a request.
@@ -34,6 +37,12 @@ const (
 	Refused
 	// Uncertain means that it may or may not.
 	Uncertain
+)
+
+// Reasons for a refusal that come from the host.
+const (
+	TooLarge = "these keys hold too much conflicting data to change in one command"
+	NoKeeper = "no keeper is in reach, and this key was not written since"
 )
 
 // An Outcome is the answer to a Request.

@@ -28,7 +28,6 @@ const (
 
 // RequesterConfig is fixed for the life of a Requester.
 type RequesterConfig struct {
-	Writer  record.Writer
 	Replica *replica.Replica
 	Rand    *rand.Rand
 	// SendUp sends msg towards the elected node.
@@ -57,12 +56,13 @@ type Requester struct {
 
 // A series is the requests sent in one epoch, numbered from 1 under one ticket.
 type series struct {
-	ticket uint64
-	epoch  epoch.Epoch
-	saved  Outcome // the answer, but for its results
-	first  uint64  // the number of calls[0]
-	calls  []*call // from the oldest unanswered one
-	bytes  int
+	ticket  uint64
+	epoch   epoch.Epoch
+	saved   Outcome // the answer, but for its results
+	refusal string  // what an answer with no results means
+	first   uint64  // the number of calls[0]
+	calls   []*call // from the oldest unanswered one
+	bytes   int
 }
 
 type call struct {
@@ -133,8 +133,11 @@ func (q *Requester) Follow(o *epoch.Opening) {
 	if len(s.calls) > 0 {
 		q.earlier = append(q.earlier, s)
 	}
-	q.current = &series{ticket: q.Rand.Uint64(), epoch: o.Epoch, first: 1,
+	q.current = &series{ticket: q.Rand.Uint64(), epoch: o.Epoch, first: 1, refusal: TooLarge,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
+	if o.Partial != nil {
+		q.current.refusal = NoKeeper
+	}
 	q.answerTime, q.resends = 0, 0
 }
 
@@ -175,7 +178,7 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 		}
 		c := s.calls[a.Seq-s.first]
 		if len(a.Results) != len(c.Ops) {
-			q.refuse(c, tooLarge)
+			q.refuse(c, s.refusal)
 		}
 		saved := s.saved
 		saved.Results = a.Results
@@ -188,8 +191,6 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 		s.trim()
 	}
 }
-
-const tooLarge = "these keys hold too much conflicting data to change in one command"
 
 // trim drops the answered calls from the front.
 func (s *series) trim() {
@@ -270,7 +271,7 @@ func (q *Requester) send(now time.Duration, route Route) {
 		q.admit(now, route)
 	}
 	for unsent < len(s.calls) {
-		msg := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, writer: q.Writer, floor: s.first, first: s.first + uint64(unsent)}.header()
+		msg := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, floor: s.first, first: s.first + uint64(unsent)}.header()
 		for ; unsent < len(s.calls) && len(msg) < bundleBytes; unsent++ {
 			msg = append(msg, s.calls[unsent].encoded...)
 		}
@@ -291,16 +292,9 @@ func (q *Requester) admit(now time.Duration, route Route) {
 		if c.answered {
 			continue
 		}
-		c.encoded = wire.AppendList(make([]byte, 0, c.size+16), c.Ops, func(op record.Op, b []byte) []byte {
-			st := step{op: op}
-			if merging {
-				st.carried = q.Replica.Store().State(op.Key)
-				st.carries = !st.carried.Within(route.HostHolds)
-			}
-			return st.append(b)
-		})
+		c.encoded = q.encode(c, merging, route.HostHolds)
 		if len(c.encoded) > maxEncodedBytes {
-			q.refuse(c, tooLarge)
+			q.refuse(c, TooLarge)
 			continue
 		}
 		c.sentAt = now
@@ -308,3 +302,22 @@ func (q *Requester) admit(now time.Duration, route Route) {
 		s.bytes += len(c.encoded)
 	}
 }
+
+func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
+	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)), uint64(len(c.Ops)))
+	for i, op := range c.Ops {
+		st := step{op: op, writer: c.Writer}
+		if c.Carried != nil {
+			st.carried = c.Carried[i]
+		}
+		if merging {
+			st.carried = record.Join(st.carried, q.Replica.Store().State(op.Key))
+		}
+		st.carries = !st.carried.Within(hostHolds)
+		b = st.append(b)
+	}
+	return b
+}
+
+// Idle reports whether every request has been answered.
+func (q *Requester) Idle() bool { return q.open == 0 }

@@ -1,6 +1,8 @@
 package order
 
 import (
+	"slices"
+
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -10,9 +12,10 @@ import (
 // A sequencer runs requests, each once and in its requester's order, and writes
 // the resulting states into batches.
 type sequencer struct {
-	store *store.Store
-	marks epoch.Marks
-	next  frontier.Dot
+	store   *store.Store
+	marks   epoch.Marks
+	next    frontier.Dot
+	partial *epoch.Partial
 
 	builder *record.Builder
 	stamp   int64
@@ -33,8 +36,8 @@ type pendingKey struct {
 	seq uint64
 }
 
-func newSequencer(origin frontier.Origin, s *store.Store) sequencer {
-	return sequencer{store: s, marks: epoch.Marks{}, next: frontier.Dot{Origin: origin, Seq: 1}, pending: map[string]pendingState{}}
+func newSequencer(o *epoch.Opening, s *store.Store) sequencer {
+	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: map[string]pendingState{}}
 }
 
 func (s *sequencer) begin(stamp int64) { s.builder, s.stamp = record.NewBuilder(s.next), stamp }
@@ -61,14 +64,14 @@ func (s *sequencer) orderNext(u *bundle) {
 	}
 	s.marks[u.ticket] = seq
 	answer := record.Answer{Ticket: u.ticket, Seq: seq}
-	if len(steps) > 1 && s.tooLarge(steps, u.writer) {
+	if !s.knows(steps) || s.tooLarge(steps) {
 		s.builder.Add(steps[0].op.Key, record.State{}, nil) // an answer with no results is a refusal
 	} else {
 		answer.Results = make([]record.Result, len(steps))
 		for i, st := range steps {
 			dot := s.builder.Next()
 			var state record.State
-			state, answer.Results[i] = s.run(s.builder, st, u.writer)
+			state, answer.Results[i] = s.run(s.builder, st)
 			key := string(st.op.Key)
 			s.pending[key] = pendingState{state, dot.Seq}
 			s.pendingKeys = append(s.pendingKeys, pendingKey{key, dot.Seq})
@@ -79,7 +82,13 @@ func (s *sequencer) orderNext(u *bundle) {
 
 // run adds one operation's entry to b. An operation that changes nothing gets
 // an entry too, so that its client's node holds the state behind the answer.
-func (s *sequencer) run(b *record.Builder, st step, writer record.Writer) (record.State, record.Result) {
+func (s *sequencer) run(b *record.Builder, st step) (record.State, record.Result) {
+	state, hidden, result := s.state(st).Apply(st.op, record.Write{Dot: b.Next(), Stamp: s.stamp, Writer: st.writer})
+	b.Add(st.op.Key, state, hidden)
+	return state, result
+}
+
+func (s *sequencer) state(st step) record.State {
 	state := s.store.State(st.op.Key)
 	if p, ok := s.pending[string(st.op.Key)]; ok {
 		state = record.Join(state, p.state)
@@ -87,17 +96,27 @@ func (s *sequencer) run(b *record.Builder, st step, writer record.Writer) (recor
 	if st.carries {
 		state = record.Join(state, st.carried)
 	}
-	state, hidden, result := state.Apply(st.op, record.Write{Dot: b.Next(), Stamp: s.stamp, Writer: writer})
-	b.Add(st.op.Key, state, hidden)
-	return state, result
+	return state
+}
+
+// knows reports whether the host can tell what the steps would do. With no whole
+// copy, it can for a plain set, and for a key that its island has written.
+func (s *sequencer) knows(steps []step) bool {
+	return s.partial == nil || !slices.ContainsFunc(steps, func(st step) bool {
+		blind := st.op.Kind == record.Set && st.op.Cond == record.Always && !st.op.WantOld
+		return !blind && !s.state(st).Touches(s.partial.Written)
+	})
 }
 
 // tooLarge tries the steps on a scratch batch: many keys with large losers to
 // archive can make far more bytes than the request has.
-func (s *sequencer) tooLarge(steps []step, writer record.Writer) bool {
+func (s *sequencer) tooLarge(steps []step) bool {
+	if len(steps) == 1 {
+		return false
+	}
 	scratch := record.NewBuilder(s.builder.Next())
 	for _, st := range steps {
-		if s.run(scratch, st, writer); scratch.Size() > maxEncodedBytes {
+		if s.run(scratch, st); scratch.Size() > maxEncodedBytes {
 			return true
 		}
 	}

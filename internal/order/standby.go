@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
+	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/record"
 	"atoll/internal/replica"
@@ -19,24 +20,28 @@ type Standby struct {
 	sealed  bool
 
 	marks    epoch.Marks
-	received uint64 // proposals
+	next     frontier.Dot // where the epoch's log ends
+	received uint64       // proposals
 	synced   uint64
 	told     uint64 // how many the host has heard of as synced
 }
 
-// NewStandby takes up the duty for e.
-func NewStandby(e epoch.Epoch, links Links, r *replica.Replica) *Standby {
-	return &Standby{epoch: e, links: links, replica: r, marks: epoch.Marks{}}
+// NewStandby takes up the duty for o.
+func NewStandby(o *epoch.Opening, links Links, r *replica.Replica) *Standby {
+	return &Standby{epoch: o.Epoch, next: o.Start, links: links, replica: r, marks: epoch.Marks{}}
 }
 
 // Seal stops the standby for good. No request past its marks can take effect.
 func (s *Standby) Seal() epoch.Marks {
 	if !s.sealed {
 		s.sealed = true
-		s.tell(wire.KindSealed, 0)
+		s.tell(wire.KindSealed, 0, nil)
 	}
 	return s.marks
 }
+
+// Next is the dot after the last one that the host has proposed.
+func (s *Standby) Next() frontier.Dot { return s.next }
 
 // Sealed reports whether the standby has stopped.
 func (s *Standby) Sealed() bool { return s.sealed }
@@ -50,7 +55,7 @@ func (s *Standby) Message(now time.Duration, kind byte, r *wire.Reader) error {
 		return r.Err()
 	}
 	if kind == wire.KindConfirm {
-		s.tell(wire.KindConfirmed, r.Uint())
+		s.tell(wire.KindConfirmed, r.Uint(), s.replica.Held())
 		return r.Done()
 	}
 	b, err := record.ParseBatch(r.Rest())
@@ -60,6 +65,9 @@ func (s *Standby) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	}
 	for a := range b.Answers {
 		s.marks[a.Ticket] = max(s.marks[a.Ticket], a.Seq)
+	}
+	if b.Range.Origin == s.next.Origin {
+		s.next.Seq = max(s.next.Seq, b.Range.Last+1)
 	}
 	s.received++
 	n := s.received
@@ -75,10 +83,10 @@ func (s *Standby) Message(now time.Duration, kind byte, r *wire.Reader) error {
 func (s *Standby) Step() {
 	if !s.sealed && s.synced > s.told {
 		s.told = s.synced
-		s.tell(wire.KindSynced, s.synced)
+		s.tell(wire.KindSynced, s.synced, nil)
 	}
 }
 
-func (s *Standby) tell(kind byte, n uint64) {
-	s.links.Send(s.epoch.Host, link.Write, wire.AppendUint(s.epoch.Tag().Message(kind), n))
+func (s *Standby) tell(kind byte, n uint64, holds frontier.Frontier) {
+	s.links.Send(s.epoch.Host, link.Write, holds.Append(wire.AppendUint(s.epoch.Tag().Message(kind), n)))
 }

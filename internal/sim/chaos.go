@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/core"
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
@@ -22,6 +23,17 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 		Think:    time.Duration(len(sc.Nodes())) * pick(r, 4*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
 		SyncTime: pick(r, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond), CheckpointBytes: pick[int64](r, 4<<10, 64<<10),
 		Duplicates: pick(r, 0, 0, 0.05), Drift: pick(r, 0, 1e-4, 5e-3), Log: log,
+	}
+	switch r.IntN(3) {
+	case 0:
+		o.Roles = []core.Role{core.RoleKeeper}
+	case 1: // caches even in a small mesh
+		for i := range sc.Nodes() {
+			o.Roles = append(o.Roles, pick(r, core.RoleAuto, core.RoleCache))
+			if i == sc.Founder() {
+				o.Roles[i] = core.RoleAuto
+			}
+		}
 	}
 	if log != nil {
 		fmt.Fprintf(log, "%s%+v\n", sc.YAML(), o)

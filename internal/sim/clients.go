@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/drill/check"
 	"atoll/internal/frontier"
 	"atoll/internal/order"
@@ -43,7 +44,8 @@ type client struct {
 	home    *Machine // where it was last answered
 	roams   bool
 	session *check.Session
-	token   frontier.Frontier
+	// token covers all that it has seen; brought is what it had seen when it connected.
+	token, brought frontier.Frontier
 	// turn counts its pipelines. What was planned in an earlier one is dropped.
 	turn     int
 	pipeline []*attempt
@@ -121,7 +123,7 @@ func (w *World) startClients() {
 }
 
 func (c *client) newSession() {
-	c.session, c.token, c.retries = &check.Session{}, nil, nil
+	c.session, c.token, c.brought, c.retries = &check.Session{}, nil, nil, nil
 	c.w.record.Sessions = append(c.w.record.Sessions, c.session)
 }
 
@@ -148,7 +150,7 @@ func (w *World) dropClients(m *Machine) {
 			}
 		}
 		c.finishTurn()
-		if w.oneIn(2) { // most apps keep no token
+		if c.brought = c.token; w.oneIn(2) { // most apps keep no token
 			c.newSession()
 		}
 	}
@@ -157,10 +159,11 @@ func (w *World) dropClients(m *Machine) {
 func (c *client) next() {
 	w := c.w
 	if c.roams && len(c.retries) == 0 && w.oneIn(10) {
-		c.at = pick(w.rand, w.machines...)
+		c.moveTo(pick(w.rand, w.machines...))
 	}
 	if c.at.Node == nil {
-		c.at, c.retries = c.home, nil
+		c.moveTo(c.home)
+		c.retries = nil
 		c.later(200*time.Millisecond, c.next)
 		return
 	}
@@ -179,6 +182,12 @@ func (c *client) next() {
 		}
 	}
 	c.begin()
+}
+
+func (c *client) moveTo(m *Machine) {
+	if m != c.at {
+		c.at, c.brought = m, c.token
+	}
 }
 
 func (w *World) pickKey() uint32 { return uint32(w.rand.IntN(1 + w.rand.IntN(w.Keys))) }
@@ -208,29 +217,43 @@ func (c *client) admit(arrived time.Duration) {
 		if arrived < 0 {
 			arrived = c.w.now
 		}
-		hasToken, waited := m.Node.Held().Covers(c.token), c.w.now-arrived
-		switch {
-		case hasToken && first.Kind != check.Get:
+		hasToken, waited := m.Node.Held().Covers(c.brought), c.w.now-arrived
+		switch store := m.Node.Store(); {
+		case first.Kind != check.Get:
 			c.write()
 			return
+		case store == nil:
+			c.readThrough(first)
+			return
 		case hasToken && m.Fresh():
-			c.read(first)
+			value, exists := store.Get(nil, []byte(keyName(first.Key)))
+			c.served(first, value, exists)
 			return
 		case m.Node.Hopeless() || waited >= commandLimit || !hasToken && waited >= tokenWait:
-			for _, a := range c.pipeline {
-				c.end(a, check.Refused)
-			}
+			c.end(first, check.Refused)
 			c.finishTurn()
-			c.at = c.home
 			return
 		}
 	}
 	c.later(pollEvery, func() { c.admit(arrived) })
 }
 
-func (c *client) read(a *attempt) {
+func (c *client) readThrough(a *attempt) {
+	turn := c.turn
+	c.at.Read(&cache.Read{Keys: [][]byte{[]byte(keyName(a.Key))}, Need: c.brought, Done: func(answer cache.Answer) {
+		switch {
+		case c.turn != turn:
+		case answer.Refusal == "":
+			c.served(a, answer.Infos[0].Value, answer.Infos[0].Exists)
+		default:
+			c.end(a, check.Refused)
+			c.finishTurn()
+		}
+	}})
+}
+
+func (c *client) served(a *attempt, value []byte, exists bool) {
 	w := c.w
-	value, exists := c.at.Node.Store().Get(nil, []byte(keyName(a.Key)))
 	a.Value = w.parse(a.Key, value, exists)
 	c.end(a, check.OK)
 	c.finishTurn()
@@ -243,7 +266,7 @@ func (c *client) write() {
 	turn := c.turn
 	for _, a := range c.pipeline {
 		a.sent = true
-		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Done: func(o order.Outcome) {
+		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.brought, Done: func(o order.Outcome) {
 			if c.turn == turn {
 				c.answered(a, o)
 			}
@@ -321,7 +344,9 @@ func (c *client) finishTurn() {
 			c.retries = append(c.retries, &attempt{Op: check.Op{Kind: a.Kind, Key: a.Key, Arg: a.Arg, Due: a.Due}, match: a.match})
 		}
 	}
-	c.pipeline = nil
+	if c.pipeline = nil; c.at != c.home { // it was not served here
+		c.moveTo(c.home)
+	}
 	c.turn++
 	pause := c.w.around(c.w.Think)
 	if len(c.retries) > 0 {

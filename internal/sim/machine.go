@@ -9,7 +9,9 @@ import (
 	"net/netip"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/core"
+	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/order"
 	"atoll/internal/replica"
@@ -27,6 +29,8 @@ const (
 	maxHeld = 500
 	// maxStepsAtOnce catches a node that keeps asking to be stepped with no time passing.
 	maxStepsAtOnce = 1000
+
+	forever = time.Duration(1 << 60)
 )
 
 // A Machine is one node's hardware: its clocks, its disk and, at times, its process.
@@ -70,7 +74,39 @@ func (m *Machine) Clock() time.Duration {
 }
 
 // Fresh reports whether the node would serve a read now.
-func (m *Machine) Fresh() bool { return m.Running() && m.Node.Fresh(m.Clock()) }
+func (m *Machine) Fresh() bool { return m.Running() && m.Node.Serving(m.Clock()) }
+
+// settled reports whether the node is a cache or a ready keeper, and means to stay so.
+func (m *Machine) settled() bool {
+	s := m.Node.Status()
+	return s.Settled && (s.Ready || s.Role == "cache")
+}
+
+// noteRole keeps the record of when the node had a whole copy.
+func (m *Machine) noteRole() {
+	spans := m.w.record.Keepers[m.index]
+	keeps := len(spans) > 0 && spans[len(spans)-1].To == forever
+	if whole := m.Node.Status().Joined; whole && !keeps {
+		m.w.record.Keepers[m.index] = append(spans, check.Span{From: m.w.now, To: forever})
+	} else if keeps && !whole {
+		spans[len(spans)-1].To = m.w.now
+	}
+}
+
+// Read hands the node a read that it cannot serve from a store of its own.
+func (m *Machine) Read(r *cache.Read) {
+	m.inLoop(m.process, func() {
+		r.Deadline = m.Clock() + commandLimit
+		m.Node.Read(m.Clock(), r)
+	})
+}
+
+func (m *Machine) role() core.Role {
+	if roles := m.w.Roles; len(roles) > 0 {
+		return roles[min(m.index, len(roles)-1)]
+	}
+	return core.RoleAuto
+}
 
 // Running reports whether the node is neither down nor paused.
 func (m *Machine) Running() bool { return m.Node != nil && !m.paused }
@@ -86,7 +122,7 @@ func (m *Machine) boot() {
 	p := &process{}
 	m.process = p
 	node, err := core.New(core.Config{
-		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret,
+		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
 		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes,
 	}, core.Env{
 		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Log: m.logger(),
@@ -97,6 +133,7 @@ func (m *Machine) boot() {
 		return
 	}
 	m.Node = node
+	m.noteRole()
 	m.planStep()
 }
 
@@ -146,6 +183,7 @@ func (m *Machine) step(p *process) {
 		m.Node, m.process = nil, nil
 		return
 	}
+	m.noteRole()
 	if p.spins++; wait > 0 {
 		p.spins = 0
 	} else if p.spins == maxStepsAtOnce {

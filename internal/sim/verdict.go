@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/drill/check"
+	"atoll/internal/frontier"
 )
 
 // mergeLimit is how long after quiet all nodes must agree.
@@ -15,15 +17,22 @@ const mergeLimit = 30 * time.Second
 
 // identical reports whether the running nodes of each island are fresh and hold the same.
 func (w *World) identical() bool {
-	islands := w.network.islands()
+	islands, heldIn := w.network.islands(), map[int]frontier.Frontier{}
 	for _, m := range w.machines {
 		if !m.Running() {
 			continue
 		}
-		first := w.machines[slices.Index(islands, islands[m.index])]
-		if first != m && (!m.Fresh() || !first.Fresh() || !slices.Equal(m.Node.Held(), first.Node.Held())) {
+		alone := !slices.ContainsFunc(w.machines, func(other *Machine) bool { return other != m && islands[other.index] == islands[m.index] })
+		if !alone && (!m.Fresh() || !m.Node.Status().Settled) {
 			return false
 		}
+		if m.Node.Store() == nil {
+			continue
+		}
+		if held, met := heldIn[islands[m.index]]; met && !slices.Equal(held, m.Node.Held()) {
+			return false
+		}
+		heldIn[islands[m.index]] = m.Node.Held()
 	}
 	return true
 }
@@ -67,12 +76,41 @@ func (w *World) Finish() (check.Result, error) {
 	return result, errors.Join(errs...)
 }
 
+// Inspect reads keys with their histories. On a cache that takes a little time.
+func (w *World) Inspect(m *Machine, keys ...[]byte) (answer cache.Answer) {
+	if store := m.Node.Store(); store != nil {
+		for _, key := range keys {
+			answer.Infos = append(answer.Infos, store.Inspect(key))
+		}
+		return answer
+	}
+	for chunk := range slices.Chunk(keys, 100) {
+		done := false
+		m.Read(&cache.Read{Keys: chunk, Conflicts: true, Done: func(a cache.Answer) {
+			answer.Infos, answer.Refusal, done = append(answer.Infos, a.Infos...), a.Refusal, true
+		}})
+		if w.RunUntil(2*commandLimit, func() bool { return done }); answer.Refusal != "" {
+			break
+		}
+	}
+	return answer
+}
+
 func (w *World) dump(m *Machine, at time.Duration) check.Dump {
-	store := m.Node.Store()
-	d := check.Dump{Node: m.index, At: at, Fingerprint: fmt.Sprintf("%x", store.Stats().Fingerprint)}
+	d := check.Dump{Node: m.index, At: at}
+	if store := m.Node.Store(); store != nil {
+		d.Fingerprint = fmt.Sprintf("%x", store.Stats().Fingerprint)
+	}
+	var keys [][]byte
 	for key := range uint32(w.Keys) {
-		info := store.Inspect([]byte(keyName(key)))
-		digest := fnv.New64a()
+		keys = append(keys, []byte(keyName(key)))
+	}
+	answer := w.Inspect(m, keys...)
+	if answer.Refusal != "" {
+		w.failf("%s refused the last reads: %s", m.ID, answer.Refusal)
+	}
+	for i, info := range answer.Infos {
+		key, digest := uint32(i), fnv.New64a()
 		fmt.Fprint(digest, info)
 		e := check.Entry{Key: key, Value: w.parse(key, info.Value, info.Exists), Digest: digest.Sum64()}
 		for _, c := range info.Conflicts {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/core"
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
@@ -32,6 +33,10 @@ type Options struct {
 	Duplicates float64
 	// Drift is the most that a boot clock runs fast or slow, as a share.
 	Drift float64
+	// Roles are the nodes' settings, by index. The last repeats, and none means auto.
+	Roles []core.Role
+	// CacheBytes is how much a cache remembers; 0 for the default.
+	CacheBytes int
 	// Log gets the nodes' logs and the faults, if it is not nil.
 	Log io.Writer
 }
@@ -69,6 +74,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 		w.machines = append(w.machines, newMachine(w, i, spec))
 		w.record.Nodes = append(w.record.Nodes, spec.ID)
 	}
+	w.record.Keepers = make([][]check.Span, len(w.machines))
 	if err := w.machines[sc.Founder()].found(); err != nil {
 		return nil, err
 	}
@@ -92,7 +98,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 
 func (w *World) allReady() bool {
 	return !slices.ContainsFunc(w.machines, func(m *Machine) bool {
-		return m.Node == nil || !m.Node.Status().Ready || m.Node.Status().Members < len(w.machines)
+		return !m.Fresh() || !m.settled() || m.Node.Status().Members < len(w.machines)
 	})
 }
 

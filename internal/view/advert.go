@@ -16,7 +16,8 @@ type Standing uint8
 
 // The standings, lowest first.
 const (
-	Empty  Standing = iota // has never caught up
+	Empty  Standing = iota // has never heard from a host
+	Member                 // has, but has no whole copy
 	Joined                 // has caught up in some boot
 	Lapsed                 // has caught up in this boot, but is not known to be keeping up
 	Ready                  // is keeping up
@@ -24,7 +25,7 @@ const (
 
 const (
 	// MaxNotice is the most bytes in a Notice.
-	MaxNotice = 64 << 10
+	MaxNotice = 1 << 20
 
 	maxName      = 255
 	maxAddresses = 32
@@ -49,6 +50,7 @@ type Advert struct {
 	Boot, Seq uint64
 	Standing  Standing
 	DiskOK    bool
+	Cache     bool   // it does not follow the feed, or is about to stop
 	Notice    []byte // the election's, and opaque here
 	Addresses []netip.AddrPort
 	Links     []Link // sorted by Peer
@@ -94,13 +96,13 @@ func (a *Advert) edge(i int, b *Advert) (cost time.Duration, ok bool) {
 
 // sameRoutes reports whether b gives the same trees as a.
 func (a *Advert) sameRoutes(b *Advert) bool {
-	return a.Site == b.Site && a.RAM == b.RAM && a.Standing == b.Standing && a.DiskOK == b.DiskOK &&
+	return a.Site == b.Site && a.RAM == b.RAM && a.Standing == b.Standing && a.DiskOK == b.DiskOK && a.Cache == b.Cache &&
 		slices.Equal(a.Links, b.Links)
 }
 
 // urgentAfter reports whether a, following old, announces something or has lost a link.
 func (a *Advert) urgentAfter(old *Advert) bool {
-	if a.Standing != old.Standing || a.DiskOK != old.DiskOK || !bytes.Equal(a.Notice, old.Notice) {
+	if a.Standing != old.Standing || a.DiskOK != old.DiskOK || a.Cache != old.Cache || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
@@ -114,7 +116,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBytes(b, a.Site)
 	b = wire.AppendUint(b, a.RAM)
 	b = append(b, byte(a.Standing))
-	b = wire.AppendBool(b, a.DiskOK)
+	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
 	b = wire.AppendUint(b, uint64(a.age))
 	if a.age > 0 {
 		b = wire.AppendFixed(b, a.rival)
@@ -133,7 +135,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	r := wire.NewReader(data)
 	id, seq, boot := readVersion(r)
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
-	a.Site, a.RAM, a.Standing, a.DiskOK = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool()
+	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
 	if a.age = time.Duration(min(r.Uint(), maxAge)); a.age > 0 {
 		a.rival = r.Fixed()
 	}

@@ -134,6 +134,14 @@ func (m *Mesh) Announce(standing Standing, diskOK bool, notice []byte) {
 	}
 }
 
+// AnnounceCache is Announce for the advert's Cache.
+func (m *Mesh) AnnounceCache(cache bool) {
+	if cache != m.own.next.Cache {
+		m.own.next.Cache = cache
+		m.own.issueAt, m.lastRound = longAgo, longAgo
+	}
+}
+
 // SetAddresses replaces the configured addresses.
 func (m *Mesh) SetAddresses(addrs []netip.AddrPort) {
 	if m.addresses.configure(addrs) {

@@ -43,6 +43,8 @@ const (
 	// Every hop inside a site weighs the same, so that noise in their costs
 	// cannot make two hops look shorter than one.
 	hopWeight = 3 * time.Millisecond
+	// A cache that carries the feed must become a keeper, so a long detour is better.
+	cacheWeight = time.Second
 	// A node without a working disk forwards nothing, so any detour is better.
 	diskWeight = time.Hour
 )
@@ -107,6 +109,8 @@ func relayWeight(a *Advert) time.Duration {
 	switch {
 	case !a.DiskOK:
 		return diskWeight
+	case a.Cache:
+		return cacheWeight
 	case a.Standing != Ready:
 		return hopWeight
 	}

@@ -35,4 +35,7 @@ const (
 	KindParcel
 	KindChunk
 	KindParcelEnd
+
+	KindJobs // package cache
+	KindResults
 )

@@ -1,0 +1,273 @@
+package cache
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/fresh"
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/replica"
+)
+
+const (
+	// DefaultMemory is the default of Config.Memory.
+	DefaultMemory = 8 << 20
+
+	tokenWait  = 250 * time.Millisecond
+	maxJobs    = 1 << 16 // waiting here, and again in flight
+	maxHops    = 8
+	sweepEvery = 20 * time.Millisecond
+)
+
+// Links is the part of the transport that this package uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+}
+
+// Config is fixed for the life of a Front.
+type Config struct {
+	ID        string
+	Memory    int // bytes of served states to remember
+	Links     Links
+	Replica   *replica.Replica
+	Lease     *fresh.Lease
+	Requester *order.Requester
+	MeshTime  func(now time.Duration) int64
+}
+
+// A Source is where a Front sends its jobs.
+type Source struct {
+	Node  string // this node's ID for its own copy; "" if there is none
+	Whole bool   // that node has a whole copy, so it will not pass them on
+}
+
+// A Front orders a node's commands to its source. Direct, Held and Seen may be
+// called from any goroutine.
+type Front struct {
+	Config
+	source   Source
+	hopeless bool
+
+	waiting []*job // oldest first
+	// Writes keep their order, so they go to a new source only once the last one
+	// has answered all of its own.
+	writesAt   string
+	writesOpen int
+	holdWrites bool
+
+	upstream
+	served  served
+	since   time.Duration // see bar
+	sweepAt time.Duration
+	now     time.Duration // of the last Step
+	scratch []byte
+
+	direct     atomic.Bool
+	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
+}
+
+// NewFront returns a Front with no source.
+func NewFront(cfg Config, now time.Duration) *Front {
+	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, since: now, upstream: newUpstream()}
+	f.held.Store(new(frontier.Frontier))
+	f.seen.Store(new(frontier.Frontier))
+	return f
+}
+
+// Direct reports whether apps may read the node's store themselves.
+func (f *Front) Direct() bool { return f.direct.Load() }
+
+// Held is what the node can show now.
+func (f *Front) Held() frontier.Frontier {
+	if held := f.Replica.Held(); f.Direct() {
+		return held
+	}
+	return *f.held.Load()
+}
+
+// Seen covers all that the node has shown.
+func (f *Front) Seen() frontier.Frontier {
+	own := f.Replica.Seen() // first, since Drop moves it to seen
+	return own.Union(*f.seen.Load())
+}
+
+func (f *Front) addSeen(more frontier.Frontier) {
+	if seen := *f.seen.Load(); !seen.Covers(more) {
+		f.seen.Store(new(seen.Union(more)))
+	}
+}
+
+// OutOfTouch notes that the node has been alone or frozen for so long that it
+// is owed everything, as after a start.
+func (f *Front) OutOfTouch(now time.Duration) { f.since = now }
+
+// Read takes an app's read.
+func (f *Front) Read(now time.Duration, r *Read) {
+	if r.Peek && f.peek(now, r) {
+		return
+	}
+	j := &job{keys: r.Keys, conflicts: r.Conflicts, bar: bar{token: r.Need}, deadline: r.Deadline}
+	j.done = func(_ time.Duration, res result) { r.Done(res.answer(j)) }
+	f.submit(now, j)
+}
+
+// peek answers from what was served, unless a source may know better.
+func (f *Front) peek(now time.Duration, r *Read) bool {
+	res, oldest := result{}, now
+	for _, key := range r.Keys {
+		state, at, ok := f.served.get(key)
+		if !ok {
+			return false
+		}
+		res.states, oldest = append(res.states, state), min(oldest, at)
+	}
+	a := res.answer(&job{})
+	a.Age = now - oldest
+	r.Done(a)
+	return true
+}
+
+// Write takes an app's write.
+func (f *Front) Write(now time.Duration, r *order.Request) {
+	if f.Direct() && len(f.waiting) == 0 && !f.holdWrites && f.Replica.Held().Covers(r.Need) {
+		f.Requester.Submit(r)
+		return
+	}
+	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, bar: bar{token: r.Need}, deadline: r.Deadline,
+		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
+}
+
+func (f *Front) submit(now time.Duration, j *job) {
+	if j.arrived = now; len(f.waiting) >= maxJobs || j.hops > maxHops {
+		j.done(now, refusal("this node has too many commands waiting, or no way to a keeper"))
+		return
+	}
+	f.waiting = append(f.waiting, j)
+}
+
+// Step hands waiting jobs to the source, and refuses those that cannot wait.
+func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time.Duration) {
+	f.setSource(source)
+	f.hopeless, f.now = hopeless, now
+	if now >= f.sweepAt {
+		f.sweepAt = now + sweepEvery
+		f.expire(now)
+	}
+	if len(f.waiting) > 0 {
+		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) })
+		f.flush()
+	}
+	if len(f.waiting)+len(f.sent) == 0 {
+		return now + time.Hour
+	}
+	return f.sweepAt
+}
+
+func (f *Front) setSource(source Source) {
+	if source.Node != f.source.Node {
+		f.held.Store(new(f.told[source.Node].held))
+		f.recallReads()
+	}
+	f.source = source
+	if source.Node != f.ID || f.Direct() {
+		return
+	}
+	held := f.Replica.Held()
+	if !slices.Equal(held, *f.held.Load()) {
+		f.held.Store(new(held))
+	}
+	if source.Whole && f.writesOpen == 0 && held.Covers(*f.seen.Load()) {
+		f.served = served{limit: f.served.limit}
+		f.direct.Store(true)
+	}
+}
+
+// dispatch reports whether j has left the queue.
+func (f *Front) dispatch(now time.Duration, j *job) bool {
+	blocked := j.ops != nil && (f.holdWrites || f.writesOpen > 0 && f.writesAt != f.source.Node)
+	switch {
+	case f.hopeless:
+		j.done(now, refusal("this node is alone"))
+	case now >= j.deadline && j.ops != nil:
+		j.done(now, refusal("no confirmed host"))
+	case now >= j.deadline:
+		j.done(now, refusal("no proof of freshness"))
+	case f.source.Node == "" || blocked:
+		return false
+	case f.source.Node == f.ID:
+		return f.serveLocally(now, j)
+	default:
+		return f.send(now, j)
+	}
+	return true
+}
+
+// raise adds this node's own demands to a job's.
+func (f *Front) raise(b bar) bar {
+	if !f.Direct() {
+		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)
+		b.since = max(b.since, f.since)
+	}
+	return b
+}
+
+// carry gives, for each key of a write, what was shown here that held lacks.
+func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
+	if held.Covers(*f.seen.Load()) {
+		return j.carried
+	}
+	carried := make([]record.State, len(j.keys))
+	copy(carried, j.carried)
+	for i, key := range j.keys {
+		if state, _, ok := f.served.get(key); ok && !state.Within(held) {
+			carried[i] = record.Join(carried[i], state)
+		}
+	}
+	return carried
+}
+
+func (f *Front) beginWrite() { f.writesAt, f.writesOpen = f.source.Node, f.writesOpen+1 }
+
+// finish ends a job that a source has taken. seen covers what the result shows.
+func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Frontier, partial bool) {
+	if j.ops != nil {
+		f.writesOpen--
+	}
+	if res.Fate == order.Saved && !f.Direct() {
+		f.addSeen(seen)
+		for i, key := range j.keys {
+			res.states[i] = f.served.join(now, key, res.states[i])
+		}
+		// An island with no keeper shows only its own few writes, and none is forgotten.
+		if !partial {
+			f.served.age(*f.held.Load(), *f.seen.Load(), f.MeshTime(now))
+		}
+	}
+	j.done(now, res)
+}
+
+// HoldWrites makes new writes wait, or lets them go again.
+func (f *Front) HoldWrites(hold bool) { f.holdWrites = hold }
+
+// Drop gives up the node's copy through drop, which may fail.
+func (f *Front) Drop(now time.Duration, drop func() bool) bool {
+	wasDirect, shown := f.Direct(), f.Replica.Seen()
+	if wasDirect {
+		f.addSeen(shown)
+		f.held.Store(new(frontier.Frontier))
+		f.direct.Store(false)
+	}
+	if !drop() {
+		f.direct.Store(wasDirect)
+		return false
+	}
+	if wasDirect {
+		f.served.raiseFloor(shown, f.MeshTime(now))
+	}
+	return true
+}

@@ -1,0 +1,88 @@
+package cache
+
+import (
+	"time"
+
+	"atoll/internal/order"
+	"atoll/internal/record"
+)
+
+const (
+	maxAnswerBytes = 2 << 20
+
+	noKeeper    = order.NoKeeper
+	tokenAhead  = "the session has seen more than this node"
+	answerLarge = "the answer would be over 2 MiB"
+)
+
+// serveLocally runs a job on this node's own copy, or reports that it must wait.
+func (f *Front) serveLocally(now time.Duration, j *job) bool {
+	held, b := f.Replica.Held(), f.raise(j.bar)
+	partial := !f.source.Whole
+	lineage := f.Lease.Following().Partial
+	if partial && lineage == nil {
+		return false // its epoch has not opened yet
+	}
+	switch {
+	case !held.Covers(b.token):
+		if now-j.arrived < tokenWait {
+			return false
+		}
+		j.done(now, refusal(tokenAhead))
+	// Whatever an island wrote from nothing is newer than a floor from before it began.
+	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor):
+		j.done(now, refusal(noKeeper))
+	case !partial && !held.Covers(b.floor):
+		return false
+	case j.ops != nil:
+		f.writeLocally(j, partial)
+	case !f.Lease.Fresh(now) || !f.Lease.CompleteSince(b.since):
+		return false
+	default:
+		f.finish(now, j, f.readLocally(j, partial), f.Replica.Seen(), partial)
+	}
+	return true
+}
+
+func (f *Front) readLocally(j *job, partial bool) result {
+	res, size := result{states: make([]record.State, len(j.keys))}, 0
+	store := f.Replica.Store()
+	for i, key := range j.keys {
+		res.states[i] = store.State(key)
+		if partial && !res.states[i].Touches(f.Lease.Following().Partial.Written) {
+			return refusal(noKeeper)
+		}
+		if len(j.keys) > 1 {
+			f.scratch = res.states[i].Append(f.scratch[:0])
+			size += len(f.scratch)
+		}
+		if j.conflicts {
+			info := store.Inspect(key)
+			if info.Err != nil {
+				return refusal(info.Err.Error())
+			}
+			res.conflicts = append(res.conflicts, info.Conflicts)
+			for _, c := range info.Conflicts {
+				size += len(c.Value) + len(c.Version)
+			}
+		}
+		if size > maxAnswerBytes {
+			return refusal(answerLarge)
+		}
+	}
+	return res
+}
+
+func (f *Front) writeLocally(j *job, partial bool) {
+	f.beginWrite()
+	f.Requester.Submit(&order.Request{Ops: j.ops, Writer: j.writer, Carried: f.carry(j, f.Replica.Held()), Deadline: j.deadline,
+		Done: func(o order.Outcome) {
+			res := result{Outcome: o}
+			if o.Fate == order.Saved {
+				for _, key := range j.keys {
+					res.states = append(res.states, f.Replica.Store().State(key))
+				}
+			}
+			f.finish(f.now, j, res, f.Replica.Seen(), partial)
+		}})
+}

@@ -1,0 +1,101 @@
+package cache
+
+import (
+	"fmt"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/wire"
+)
+
+// Times cross a link as spans from the moment of sending. The receiver counts
+// from the moment of arrival, which makes since later: the safe side.
+
+func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
+	b = append(wire.AppendUint(b, id), j.hops+1)
+	b = wire.AppendInt(b, (j.deadline - now).Milliseconds())
+	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
+	b = wire.AppendInt(b, (now - j.since).Milliseconds())
+	if b = wire.AppendList(b, j.ops, record.Op.Append); j.ops != nil {
+		return wire.AppendList(wire.AppendUint(b, uint64(j.writer)), j.carried, record.State.Append)
+	}
+	return wire.AppendList(wire.AppendBool(b, j.conflicts), j.keys, func(key, b []byte) []byte { return wire.AppendBytes(b, key) })
+}
+
+func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
+	id, j = r.Uint(), &job{hops: r.Byte()}
+	j.deadline = now + min(time.Duration(r.Int()), 3_600_000)*time.Millisecond
+	j.token, j.floor, j.floorTime = frontier.Read(r), frontier.Read(r), r.Int()
+	j.since = now - time.Duration(r.Int())*time.Millisecond
+	if j.ops = wire.ReadList(r, record.ReadOp); j.ops != nil {
+		j.keys, j.writer, j.carried = keysOf(j.ops), record.Writer(r.Uint()), wire.ReadList(r, record.ReadState)
+	} else {
+		j.conflicts, j.keys = r.Bool(), wire.ReadList(r, (*wire.Reader).Bytes)
+	}
+	if len(j.keys) > record.MaxOps || j.carried != nil && len(j.carried) != len(j.ops) {
+		r.Fail()
+	}
+	return id, j
+}
+
+func appendResult(b []byte, id uint64, res result) []byte {
+	b = append(wire.AppendUint(b, id), byte(res.Fate))
+	if res.Fate != order.Saved {
+		return wire.AppendBytes(wire.AppendBytes(b, res.Reason), res.ID)
+	}
+	if b = wire.AppendList(b, res.Results, record.Result.Append); res.Results != nil {
+		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, res.Epoch), res.Host), res.Standby)
+	}
+	return wire.AppendList(wire.AppendList(b, res.states, record.State.Append), res.conflicts, func(list []record.Conflict, b []byte) []byte {
+		return wire.AppendList(b, list, appendConflict)
+	})
+}
+
+func readResult(r *wire.Reader) (id uint64, res result) {
+	id, res.Fate = r.Uint(), order.Fate(r.Byte())
+	if res.Fate > order.Uncertain {
+		r.Fail()
+	}
+	if res.Fate != order.Saved {
+		res.Reason, res.ID = r.Text(), r.Text()
+		return id, res
+	}
+	if res.Results = wire.ReadList(r, record.ReadResult); res.Results != nil {
+		res.Epoch, res.Host, res.Standby = r.Text(), r.Text(), r.Text()
+	}
+	res.states = wire.ReadList(r, record.ReadState)
+	res.conflicts = wire.ReadList(r, func(r *wire.Reader) []record.Conflict { return wire.ReadList(r, readConflict) })
+	return id, res
+}
+
+// tooLargeToTell stands in for a result that no message can hold.
+func tooLargeToTell(id uint64, j *job) result {
+	if j.ops == nil {
+		return refusal(answerLarge)
+	}
+	return result{Outcome: order.Outcome{Fate: order.Uncertain, ID: fmt.Sprint("large-", id)}}
+}
+
+func appendConflict(c record.Conflict, b []byte) []byte {
+	b = wire.AppendBytes(wire.AppendBytes(wire.AppendBool(b, c.Deleted), c.Value), c.Version)
+	return wire.AppendUint(wire.AppendInt(b, c.Stamp), uint64(c.Writer))
+}
+
+func readConflict(r *wire.Reader) record.Conflict {
+	c := record.Conflict{Deleted: r.Bool(), Value: r.Bytes(), Version: r.Text(), Stamp: r.Int(), Writer: record.Writer(r.Uint())}
+	if c.Deleted {
+		c.Value = nil
+	}
+	return c
+}
+
+// appendChange tells a frontier to a peer that knows the one before it.
+func appendChange(b []byte, before, after frontier.Frontier) []byte {
+	return after.Minus(before).Append(before.Minus(after).Append(b))
+}
+
+func readChange(r *wire.Reader, before frontier.Frontier) frontier.Frontier {
+	return before.Minus(frontier.Read(r)).Union(frontier.Read(r))
+}

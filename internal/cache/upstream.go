@@ -1,0 +1,149 @@
+package cache
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/order"
+	"atoll/internal/wire"
+)
+
+const (
+	messageBytes   = 16 << 10
+	maxQueuedBytes = 1 << 20
+	// replyMargin is how long before a job's deadline its keeper must answer.
+	replyMargin = 60 * time.Millisecond
+)
+
+// upstream is a Front's side of its links to other nodes' desks.
+type upstream struct {
+	sent   map[uint64]sentJob
+	lastID uint64
+	out    []byte // the message being filled, for the source
+	told   map[string]position
+}
+
+type sentJob struct {
+	*job
+	peer string
+}
+
+// A position is what a desk's node holds and has shown, as told on one link.
+type position struct{ held, seen frontier.Frontier }
+
+func newUpstream() upstream { return upstream{sent: map[uint64]sentJob{}, told: map[string]position{}} }
+
+// send adds j to the next message for the source, or reports that it must wait.
+func (f *Front) send(now time.Duration, j *job) bool {
+	peer := f.source.Node
+	if len(f.sent) >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes {
+		return false
+	}
+	held := f.told[peer].held
+	out := *j
+	out.bar, out.deadline = f.raise(j.bar), j.deadline-replyMargin
+	if f.source.Whole { // what it holds only grows
+		out.token, out.floor = out.token.Minus(held), out.floor.Minus(held)
+	} else {
+		held = nil
+	}
+	if j.ops != nil {
+		out.carried = f.carry(j, held)
+	}
+	encoded := appendJob(nil, f.lastID+1, &out, now)
+	if len(encoded) > maxAnswerBytes {
+		j.done(now, refusal(order.TooLarge))
+		return true
+	}
+	if j.ops != nil {
+		f.beginWrite()
+	}
+	f.lastID++
+	f.sent[f.lastID] = sentJob{j, peer}
+	if f.out == nil {
+		f.out = []byte{wire.KindJobs}
+	}
+	if f.out = append(f.out, encoded...); len(f.out) >= messageBytes {
+		f.flush()
+	}
+	return true
+}
+
+func (f *Front) flush() {
+	if f.out != nil {
+		f.Links.Send(f.source.Node, link.Write, f.out)
+		f.out = nil
+	}
+}
+
+// OnResults handles a desk's answers.
+func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
+	p := f.told[peer]
+	partial := r.Bool()
+	p.held, p.seen = readChange(r, p.held), readChange(r, p.seen)
+	if f.told[peer] = p; peer == f.source.Node {
+		f.held.Store(new(p.held))
+	}
+	for r.Len() > 0 {
+		id, res := readResult(r)
+		s, ok := f.sent[id]
+		if !ok || s.peer != peer || r.Err() != nil {
+			continue
+		}
+		if res.Fate == order.Saved && (len(res.states) != len(s.keys) || len(res.Results) != len(s.ops) || s.conflicts && len(res.conflicts) != len(s.keys)) {
+			return wire.ErrMalformed
+		}
+		delete(f.sent, id)
+		f.finish(now, s.job, res, p.seen, partial)
+	}
+	return r.Err()
+}
+
+// takeBack removes the sent jobs that match, oldest first.
+func (f *Front) takeBack(match func(sentJob) bool, each func(id uint64, j *job)) {
+	var ids []uint64
+	for id := range maps.Keys(f.sent) {
+		if match(f.sent[id]) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		j := f.sent[id].job
+		delete(f.sent, id)
+		each(id, j)
+	}
+}
+
+// recallReads puts the reads in flight back in the queue, for another source.
+func (f *Front) recallReads() {
+	var reads []*job
+	f.takeBack(func(s sentJob) bool { return s.ops == nil }, func(_ uint64, j *job) { reads = append(reads, j) })
+	f.waiting = append(reads, f.waiting...)
+}
+
+// giveUp ends a sent job that will get no answer.
+func (f *Front) giveUp(now time.Duration, id uint64, j *job) {
+	res := refusal("no answer from a keeper")
+	if j.ops != nil {
+		res.Outcome = order.Outcome{Fate: order.Uncertain, ID: fmt.Sprintf("%s-%x-%d", f.ID, f.MeshTime(now), id)}
+	}
+	f.finish(now, j, res, nil, false)
+}
+
+func (f *Front) expire(now time.Duration) {
+	f.takeBack(func(s sentJob) bool { return now >= s.deadline }, func(id uint64, j *job) { f.giveUp(now, id, j) })
+}
+
+// LinkDown ends the writes that were sent to peer. Its reads go to the next source.
+func (f *Front) LinkDown(now time.Duration, peer string) {
+	delete(f.told, peer)
+	f.takeBack(func(s sentJob) bool { return s.peer == peer && s.ops != nil }, func(id uint64, j *job) { f.giveUp(now, id, j) })
+	if f.source.Node == peer {
+		f.setSource(Source{})
+	}
+}

@@ -32,3 +32,11 @@ drains the socket at a command's end, or after the 100 ms.
 ## MULTI
 Answering OK and failing each queued command, as Redis does for a bad transaction, would hide that MULTI is unsupported. An error alone would
 let the pipelined writes through. So MULTI gets an error, and so do writes until EXEC or DISCARD.
+
+## Reads on a cache
+An answer has no versions, so the port cannot sort two answers for one key. It could trust the cache to be monotonic in the order of completion,
+and read again after an overtaking. Instead a key is in one fetch at a time, which relies only on one read following another. It costs a repeated key
+one more round trip to the keeper; I did not measure that. A refusal is retried command by command without reading its text, unless the node is alone
+or lacks the token.
+
+The backstop has its own timer, which is set only when no earlier one is pending, because a read deadline would have to be set again for every write.

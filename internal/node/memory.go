@@ -13,18 +13,24 @@ import (
 const (
 	leastHeadroom = 8 << 20
 	sweepPeriod   = 2 * time.Second
+	// restPeriod without a collection means that a burst is over, and its buffers have expired.
+	restPeriod = 12 * time.Second
 )
 
 // heapUse is the heap as of the last collection, apart from idle.
 type heapUse struct {
 	live, scanned uint64 // scanned is the part with pointers
 	idle          uint64 // free, and not given back to the system
+	cycles        uint64 // collections that garbage has caused
 }
 
 func readHeapUse() heapUse {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/cycles/automatic:gc-cycles"},
+	}
 	metrics.Read(samples)
-	return heapUse{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+	return heapUse{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }
 
 // headroom is the garbage to allow between collections. The store has no
@@ -50,12 +56,14 @@ func retune(percent int) {
 	runtime.AddCleanup(new(*int), retune, percent)
 }
 
-// A sweeper gives memory back to the system after a merge, or once the node has
+// A sweeper gives memory back to the system after a merge or a burst, or once the node has
 // given up its copy. The runtime would take minutes, and keep a tenth.
 type sweeper struct {
 	due      time.Duration
 	owed     int // sweeps to make without looking: a quiet node collects rarely
 	keeper   bool
+	cycles   uint64
+	restAt   time.Duration // zero once that sweep is made
 	sweeping atomic.Bool
 }
 
@@ -70,7 +78,13 @@ func (s *sweeper) step(now time.Duration, longJob, keeper bool) {
 		return
 	}
 	s.due = now + sweepPeriod
-	if h := readHeapUse(); s.owed > 0 || h.idle > h.headroom()+leastHeadroom {
+	h := readHeapUse()
+	if h.cycles != s.cycles {
+		s.cycles, s.restAt = h.cycles, now+restPeriod
+	} else if keeper && s.restAt > 0 && now >= s.restAt {
+		s.owed, s.restAt = max(s.owed, 1), 0
+	}
+	if s.owed > 0 || h.idle > h.headroom()+leastHeadroom {
 		s.owed = max(0, s.owed-1)
 		s.sweeping.Store(true)
 		go func() {

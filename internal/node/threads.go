@@ -12,7 +12,9 @@ const (
 	loadPeriod = 100 * time.Millisecond
 	calmPeriod = time.Second
 	// Shares of its threads' time. Halving must not lead straight to doubling.
-	busyShare, calmShare = 0.55, 0.22
+	fullShare, busyShare, calmShare = 0.8, 0.4, 0.16
+	// For a long job, the loop, the log and the collector.
+	longJobThreads = 4
 )
 
 // threadLimit is at least two, so that a checkpoint cannot hold up the loop.
@@ -32,6 +34,8 @@ func (t *throttle) sample(now, used time.Duration) int {
 	share := float64(used-t.used) / float64(now-t.at) / float64(t.threads)
 	t.at, t.used = now, used
 	switch {
+	case share > fullShare:
+		t.threads, t.calmSince = t.limit, now
 	case share > busyShare:
 		t.threads, t.calmSince = min(2*t.threads, t.limit), now
 	case share > calmShare:
@@ -62,8 +66,8 @@ func (t *tuner) step(now time.Duration, longJob, keeper bool) {
 	if now-t.at >= loadPeriod {
 		t.sample(now, processorTime())
 	}
-	if longJob && t.threads < 2 {
-		t.threads, t.calmSince = 2, now
+	if least := min(longJobThreads, t.limit); longJob && t.threads <= least {
+		t.threads, t.calmSince = least, now
 	}
 	if t.threads != t.applied {
 		t.applied = t.threads

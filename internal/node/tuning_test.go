@@ -13,7 +13,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		cores   float64 // wanted
 		seconds float64
 		threads int
-	}{{0.05, 3.1, 1}, {0.5, 5, 1}, {5, 0.3, 6}, {2, 5, 6}, {0.1, 0.9, 6}, {2, 1, 6}, {0.5, 5, 2}, {0.3, 1.1, 1}} {
+	}{{0.05, 3.1, 1}, {0.3, 5, 1}, {5, 0.1, 6}, {2, 5, 6}, {0.1, 0.9, 6}, {2, 1, 6}, {0.4, 5, 2}, {0.2, 1.1, 1}, {0.5, 1, 2}} {
 		for range int(phase.seconds * 10) {
 			now, used = now+loadPeriod, used+time.Duration(min(phase.cores, float64(th.threads))*float64(loadPeriod))
 			th.sample(now, used)

@@ -18,7 +18,7 @@ import (
 
 func TestANodeIsPolledWhileItRestarts(t *testing.T) {
 	t.Parallel()
-	for name, rank := range map[string]int{"host": 0, "keeper": 2} {
+	for name, rank := range map[string]int{"host": 0, "keeper": 2, "cache": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := startMesh(t, "auto", "auto", "auto", "cache")
@@ -90,6 +90,34 @@ func TestTheHostIsFrozen(t *testing.T) {
 	ordered := strings.Contains(replies, " :101 ") || strings.Contains(replies, " -TRYAGAIN ") || strings.Contains(replies, " -UNCERTAIN ")
 	if !fresh || !ordered || strings.Contains(replies, " "+oldEpoch+" ") {
 		t.Errorf("the woken host of epoch %s answered %q", oldEpoch, replies)
+	}
+	tr.verify()
+}
+
+func TestCachesOutliveTheirKeepers(t *testing.T) {
+	t.Parallel()
+	m := startMesh(t, "keeper", "keeper", "keeper", "cache", "cache")
+	tr, ctx := m.startTraffic(), t.Context()
+	if role, print := m[4].info("role"), m[4].info("fingerprint"); role != "cache" || print != "" {
+		t.Errorf("a cache has role %q and fingerprint %q", role, print)
+	}
+	m[2].kill()
+	tr.awaitWrites(outage, m[3:]...)
+	m[0].kill()
+	m[1].kill()
+	tr.awaitWrites(outage, m[3:]...)
+
+	conn := m[4].dial()
+	defer conn.Close()
+	pipe := conn.Pipeline()
+	set, lostAdd, add := pipe.Set(ctx, "beds", 1, 0), pipe.Incr(ctx, "old"), pipe.Incr(ctx, "beds")
+	lostGet, get := pipe.Get(ctx, "old"), pipe.Get(ctx, "beds")
+	pipe.Exec(ctx)
+	if set.Err() != nil || add.Val() != 2 || get.Val() != "2" || !hasCode(lostAdd.Err(), "TRYAGAIN no") || !hasCode(lostGet.Err(), "STALE no") {
+		t.Errorf("with no keeper: %v; %v; %v; %v; %v", set, lostAdd, add, lostGet, get)
+	}
+	for _, n := range m[:3] {
+		n.start()
 	}
 	tr.verify()
 }

@@ -127,15 +127,23 @@ func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
 
 // A Builder makes one Batch. It copies all that it is given.
 type Builder struct {
-	first            uint64
-	coder            Coder // Own is the next entry's dot
-	tickets          Table
-	answers, entries []byte
+	first        uint64
+	coder        Coder // Own is the next entry's dot
+	tickets      Table
+	finishedSize int
+	*buffers     // nil after Finish
 }
+
+// buffers pass from one Builder to the next, so that none has to grow its own.
+type buffers struct{ answers, entries []byte }
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 // NewBuilder starts a batch whose first entry has the given dot.
 func NewBuilder(first frontier.Dot) *Builder {
-	return &Builder{first: first.Seq, coder: Coder{Own: first}}
+	spare := spareBuffers.Get().(*buffers)
+	spare.answers, spare.entries = spare.answers[:0], spare.entries[:0]
+	return &Builder{first: first.Seq, coder: Coder{Own: first}, buffers: spare}
 }
 
 // Next is the dot of the next entry.
@@ -166,10 +174,14 @@ func (b *Builder) Answer(a Answer) {
 
 // Size is an upper bound, within 48 bytes, on the length of the batch's Data.
 func (b *Builder) Size() int {
+	if b.buffers == nil {
+		return b.finishedSize
+	}
 	return 48 + len(b.tickets.words) + len(b.answers) + len(b.coder.Origins.words) + len(b.entries)
 }
 
 // Finish is the batch. It must have at least one entry, or it would have no place in its log.
+// Nothing may be added afterwards.
 func (b *Builder) Finish() Batch {
 	if b.Len() == 0 {
 		panic("record: a batch needs an entry")
@@ -184,5 +196,7 @@ func (b *Builder) Finish() Batch {
 	if err != nil {
 		panic("record: a batch cannot have the range " + span.String())
 	}
+	spareBuffers.Put(b.buffers)
+	b.finishedSize, b.buffers = len(batch.Data), nil
 	return batch
 }

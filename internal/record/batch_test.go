@@ -26,7 +26,8 @@ func combine(steps []recordtest.Step) (record.Batch, []record.Answer, int) {
 			b.Answer(answers[len(answers)-1])
 		}
 	}
-	return b.Finish(), answers, b.Size()
+	size := b.Size()
+	return b.Finish(), answers, size
 }
 
 func TestBatchRoundTrip(t *testing.T) {

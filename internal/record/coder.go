@@ -1,8 +1,8 @@
 package record
 
 import (
-	"bytes"
-	"math"
+	"slices"
+	"sync"
 
 	"atoll/internal/frontier"
 	"atoll/internal/wire"
@@ -14,7 +14,7 @@ import (
 //	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced
 //	dot     = origin number × 4 + form, seq
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; counter: base, tallies
-//	base    = 0 if never set; else dot, its stamp's distance from the sibling's, value if set
+//	base    = 0 if never set; else dot, stamp, value if set
 //	tallies = count, then for each: origin number, count, sum in two parts
 //	value   = 0 for Known; else length + 1, bytes
 //
@@ -26,7 +26,9 @@ type Coder struct {
 	Own     frontier.Dot // origin number 0; its seqs are written as distances from this one
 	Stamp   int64        // stamps are written as distances from this one, and replace it
 	Known   []byte       // a value that need not be written
+	Columns *Columns     // if set, most fields go there
 
+	lastDot  *originGuess // in Columns
 	dots     []frontier.Dot
 	siblings []Sibling
 	tallies  []tally
@@ -42,16 +44,39 @@ const (
 // Recycle lets c reuse the memory of all that it has read, which becomes invalid.
 func (c *Coder) Recycle() { c.dots, c.siblings, c.tallies = c.dots[:0], c.siblings[:0], c.tallies[:0] }
 
-// Append appends an encoding of s that stands alone. Equal states give equal bytes.
+// A room is memory for a usual state, so that making one takes one allocation.
+type room struct {
+	dots     [3]frontier.Dot
+	siblings [1]Sibling
+	tallies  [2]tally
+}
+
+// Reserve gives c new memory, enough for a usual state. What it has read stays valid.
+func (c *Coder) Reserve() {
+	r := new(room)
+	c.dots, c.siblings, c.tallies = r.dots[:0], r.siblings[:0], r.tallies[:0]
+}
+
+var appenders = sync.Pool{New: func() any { return new(Coder) }}
+
+// Append appends an encoding of s that stands alone, and allocates only to grow b.
+// Equal states give equal bytes.
 func (s State) Append(b []byte) []byte {
-	var c Coder
-	body := c.AppendState(nil, s)
-	return append(c.Origins.Append(b), body...)
+	c := appenders.Get().(*Coder)
+	defer appenders.Put(c)
+	c.Origins.reset()
+	c.Stamp = 0
+	// The table is known only after the body, and goes before it.
+	start := len(b)
+	b = c.AppendState(b, s)
+	var table [128]byte
+	return slices.Insert(b, start, c.Origins.Append(table[:0])...)
 }
 
 // ReadState reads what State.Append wrote. The State points into r's bytes.
 func ReadState(r *wire.Reader) State {
 	c := Coder{Origins: ReadTable(r)}
+	c.Reserve()
 	return c.ReadState(r)
 }
 
@@ -97,22 +122,21 @@ func (c *Coder) AppendSibling(b []byte, s *Sibling) []byte {
 	if len(s.tallies) > 0 {
 		form = formCounter
 	}
-	b = wire.AppendInt(c.appendDot(b, s.Dot, form), s.Stamp-c.Stamp)
+	b = c.appendWriter(c.appendStamp(c.appendDot(b, s.Dot, form), s.Stamp), s.Writer)
 	c.Stamp = s.Stamp
-	b = append(b, byte(s.Writer), byte(s.Writer>>8), byte(s.Writer>>16), byte(s.Writer>>24))
 	if form != formCounter {
 		return c.appendValue(b, &s.base)
 	}
 	if s.base.dot.Origin == 0 {
 		b = append(b, formNone)
 	} else {
-		b = wire.AppendInt(c.appendDot(b, s.base.dot, s.base.form()), s.Stamp-s.base.stamp)
+		b = c.appendStamp(c.appendDot(b, s.base.dot, s.base.form()), s.base.stamp)
 		b = c.appendValue(b, &s.base)
 	}
 	b = wire.AppendUint(b, uint64(len(s.tallies)))
 	for _, t := range s.tallies {
 		b = wire.AppendUint(wire.AppendUint(b, c.number(t.origin)), t.count)
-		b = wire.AppendInt(wire.AppendInt(b, t.sum.low), t.sum.wraps)
+		b = wire.AppendInt(c.appendSum(b, t.sum.low), t.sum.wraps)
 	}
 	return b
 }
@@ -129,15 +153,15 @@ func (c *Coder) ReadSiblings(r *wire.Reader, n int) []Sibling {
 
 // readSibling reads what follows a sibling's dot, and adds it to c.siblings.
 func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
-	c.Stamp += r.Int()
-	w := r.Take(4)
-	if w == nil || form == formNone || c.Stamp < 0 {
+	c.Stamp = c.readStamp(r)
+	w := c.readWriter(r)
+	if form == formNone || r.Err() != nil {
 		r.Fail()
 		return
 	}
 	c.siblings = append(c.siblings, Sibling{})
 	s := &c.siblings[len(c.siblings)-1]
-	s.Write = Write{d, c.Stamp, Writer(w[0]) | Writer(w[1])<<8 | Writer(w[2])<<16 | Writer(w[3])<<24}
+	s.Write = Write{d, c.Stamp, w}
 	if form != formCounter {
 		s.base.dot, s.base.stamp = d, c.Stamp
 		c.readValue(r, &s.base, form)
@@ -145,9 +169,9 @@ func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
 	}
 	if head := r.Uint(); head != formNone {
 		s.base.dot, form = c.finishDot(r, head)
-		s.base.stamp = s.Stamp - r.Int()
+		s.base.stamp = c.readStamp(r)
 		c.readValue(r, &s.base, form)
-		if form == formNone || form == formCounter || s.base.stamp < 0 {
+		if form == formNone || form == formCounter {
 			r.Fail()
 		}
 	}
@@ -158,7 +182,7 @@ func (c *Coder) readTallies(r *wire.Reader) []tally {
 	first := len(c.tallies)
 	var last frontier.Origin
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		t := tally{c.origin(r, r.Uint()), r.Uint(), wide{r.Int(), r.Int()}}
+		t := tally{c.origin(r, r.Uint()), r.Uint(), wide{c.from(r, sums).Int(), r.Int()}}
 		if t.origin <= last || t.count == 0 {
 			r.Fail()
 		}
@@ -176,78 +200,4 @@ func (a *base) form() uint64 {
 		return formSet
 	}
 	return formDeleted
-}
-
-func (c *Coder) appendValue(b []byte, from *base) []byte {
-	switch {
-	case !from.exists:
-		return b
-	case bytes.Equal(from.value, c.Known):
-		return append(b, 0)
-	}
-	return append(wire.AppendUint(b, uint64(len(from.value))+1), from.value...)
-}
-
-func (c *Coder) readValue(r *wire.Reader, into *base, form uint64) {
-	if form != formSet {
-		return
-	}
-	into.value, into.exists = c.Known, true
-	if n := r.Uint(); n > MaxValueBytes+1 {
-		r.Fail()
-	} else if n > 0 {
-		into.value = r.Take(int(n - 1))
-	}
-}
-
-// AppendDot appends d.
-func (c *Coder) AppendDot(b []byte, d frontier.Dot) []byte { return c.appendDot(b, d, formNone) }
-
-// ReadDot reads what AppendDot wrote.
-func (c *Coder) ReadDot(r *wire.Reader) frontier.Dot {
-	d, form := c.readDot(r)
-	if form != formNone {
-		r.Fail()
-	}
-	return d
-}
-
-func (c *Coder) appendDot(b []byte, d frontier.Dot, form uint64) []byte {
-	number := c.number(d.Origin)
-	b = wire.AppendUint(b, number<<2|form)
-	if number == 0 {
-		return wire.AppendInt(b, int64(c.Own.Seq-d.Seq))
-	}
-	return wire.AppendUint(b, d.Seq)
-}
-
-func (c *Coder) readDot(r *wire.Reader) (d frontier.Dot, form uint64) {
-	return c.finishDot(r, r.Uint())
-}
-
-func (c *Coder) finishDot(r *wire.Reader, head uint64) (d frontier.Dot, form uint64) {
-	d.Origin = c.origin(r, head>>2)
-	if head>>2 == 0 {
-		d.Seq = c.Own.Seq - uint64(r.Int())
-	} else {
-		d.Seq = r.Uint()
-	}
-	if d.Origin == 0 || d.Seq == 0 || d.Seq > math.MaxInt64 {
-		r.Fail()
-	}
-	return d, head & 3
-}
-
-func (c *Coder) number(o frontier.Origin) uint64 {
-	if o == c.Own.Origin {
-		return 0
-	}
-	return c.Origins.intern(uint64(o)) + 1
-}
-
-func (c *Coder) origin(r *wire.Reader, number uint64) frontier.Origin {
-	if number == 0 {
-		return c.Own.Origin
-	}
-	return frontier.Origin(c.Origins.lookup(r, number-1))
 }

@@ -54,5 +54,5 @@ func (a wide) appendText(b []byte) []byte {
 		return strconv.AppendInt(b, a.low, 10)
 	}
 	n := big.NewInt(a.wraps)
-	return n.Lsh(n, 64).Add(n, big.NewInt(a.low)).Append(b, 10)
+	return append(b, n.Lsh(n, 64).Add(n, big.NewInt(a.low)).String()...)
 }

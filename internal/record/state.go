@@ -82,7 +82,7 @@ func Join(a, b State) State {
 	if b.Covers(a) {
 		return b
 	}
-	var siblings []Sibling
+	siblings := make([]Sibling, 0, len(a.siblings)+len(b.siblings))
 	for _, s := range a.siblings {
 		if !b.hasReplaced(s.Dot) {
 			siblings = append(siblings, s)
@@ -94,15 +94,23 @@ func Join(a, b State) State {
 		}
 	}
 	slices.SortFunc(siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
-	return State{mergeContexts(a.context, b.context), siblings}
+	return State{mergeContexts(nil, a.context, b.context), siblings}
 }
 
-func mergeContexts(a, b []frontier.Dot) []frontier.Dot {
-	all := append(append(make([]frontier.Dot, 0, len(a)+len(b)), a...), b...)
-	slices.SortFunc(all, func(a, b frontier.Dot) int {
-		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(b.Seq, a.Seq))
-	})
-	return slices.CompactFunc(all, func(a, b frontier.Dot) bool { return a.Origin == b.Origin })
+// mergeContexts appends each origin's later dot to an empty slice.
+func mergeContexts(out, a, b []frontier.Dot) []frontier.Dot {
+	out = slices.Grow(out, max(len(a), len(b)))
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0].Origin < b[0].Origin:
+			out, a = append(out, a[0]), a[1:]
+		case a[0].Origin > b[0].Origin:
+			out, b = append(out, b[0]), b[1:]
+		default:
+			out, a, b = append(out, frontier.Dot{Origin: a[0].Origin, Seq: max(a[0].Seq, b[0].Seq)}), a[1:], b[1:]
+		}
+	}
+	return append(append(out, a...), b...)
 }
 
 var neverWritten Sibling
@@ -143,7 +151,8 @@ func (s State) Stamp() int64 {
 // The new state keeps op.Value, so the caller must not change it.
 func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	winner := s.winner()
-	old, existed := winner.value(nil)
+	var text [20]byte
+	old, existed := winner.value(text[:0])
 	r.Existed = existed
 	if op.WantOld && existed {
 		r.Old = append([]byte{}, old...)
@@ -154,21 +163,23 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	}
 
 	w.Stamp = max(w.Stamp, s.Stamp())
-	var written Sibling
 	if op.Kind == Incr {
 		if r.Number, r.Status = add(old, existed, op.Delta); r.Status != Applied {
 			return s, nil, r
 		}
-		written = winner.incremented(op.Delta, w)
+	}
+	in := new(room)
+	if op.Kind == Incr {
+		in.siblings[0] = winner.incremented(op.Delta, w, in.tallies[:0])
 	} else {
-		written = winner.overwritten(op, w)
+		in.siblings[0] = winner.overwritten(op, w)
 	}
 	for _, sibling := range s.siblings {
 		if sibling.base.compare(&winner.base) != 0 {
 			hidden = append(hidden, sibling)
 		}
 	}
-	return State{mergeContexts(s.context, []frontier.Dot{w.Dot}), []Sibling{written}}, hidden, r
+	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, hidden, r
 }
 
 func (op Op) allowed(old []byte, existed bool) bool {
@@ -193,16 +204,16 @@ func add(old []byte, existed bool, delta int64) (int64, Status) {
 	return sum.low, Applied
 }
 
-func (s *Sibling) incremented(delta int64, w Write) Sibling {
-	own := tally{origin: w.Dot.Origin}
-	for _, t := range s.tallies {
-		if t.origin == own.origin {
-			own = t
-		}
+// incremented appends the new tallies to an empty slice.
+func (s *Sibling) incremented(delta int64, w Write, tallies []tally) Sibling {
+	tallies = append(tallies, s.tallies...)
+	i, found := slices.BinarySearchFunc(tallies, w.Dot.Origin, func(t tally, o frontier.Origin) int { return cmp.Compare(t.origin, o) })
+	if !found {
+		tallies = slices.Insert(tallies, i, tally{origin: w.Dot.Origin})
 	}
-	own.count++
-	own.sum = own.sum.plus(wide{low: delta})
-	return Sibling{w, s.base, mergeTallies(s.tallies, []tally{own})}
+	tallies[i].count++
+	tallies[i].sum = tallies[i].sum.plus(wide{low: delta})
+	return Sibling{w, s.base, tallies}
 }
 
 func (s *Sibling) overwritten(op Op, w Write) Sibling {

@@ -10,13 +10,22 @@ import (
 // out once. It only grows, so a copy may be read while the original is in use.
 type Table struct {
 	words []byte
-	index map[uint64]uint64 // nil while a scan is faster
+	index map[uint64]uint64 // empty while a scan is faster
 }
 
 const longestScan = 8
 
-func (t *Table) len() uint64        { return uint64(len(t.words) / 8) }
+// Len is the number of IDs.
+func (t *Table) Len() int { return len(t.words) / 8 }
+
+func (t *Table) len() uint64        { return uint64(t.Len()) }
 func (t *Table) at(i uint64) uint64 { return binary.LittleEndian.Uint64(t.words[i*8:]) }
+
+// reset empties t, which must have no copy in use.
+func (t *Table) reset() {
+	t.words = t.words[:0]
+	clear(t.index)
+}
 
 // intern is the number of id, which it adds if it is new.
 func (t *Table) intern(id uint64) uint64 {
@@ -28,8 +37,10 @@ func (t *Table) intern(id uint64) uint64 {
 			}
 		}
 	} else {
-		if t.index == nil {
-			t.index = make(map[uint64]uint64)
+		if len(t.index) == 0 {
+			if t.index == nil {
+				t.index = make(map[uint64]uint64)
+			}
 			for i := range n {
 				t.index[t.at(i)] = i
 			}

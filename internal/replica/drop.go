@@ -9,13 +9,16 @@ import (
 )
 
 // Drop gives up the copy, and makes meta the latest blob. It returns false, and
-// does nothing, while any batch, parcel or checkpoint is under way, the tail is
-// not empty or the log is failing.
+// does nothing, while any batch, parcel or checkpoint is under way, or the log is
+// failing. The tail goes with the copy, so the caller decides if it is still needed.
 //
 // Store is then new and empty, and so are Held, Seen and Accepted. The old store
 // stays readable. One write of the meta file both saves meta and disowns the old
 // files, so a crash leaves the old blob with all the data, or the new blob with
 // only what was added since.
+//
+// Store, Held and Seen do not change at one instant. Before Drop, the caller must
+// keep readers on other goroutines from pairing one copy's with the other's.
 func (r *Replica) Drop(now time.Duration, meta []byte) bool {
 	if !r.idle() {
 		return false
@@ -44,6 +47,6 @@ func (r *Replica) Drop(now time.Duration, meta []byte) bool {
 
 func (r *Replica) idle() bool {
 	return !slices.ContainsFunc(r.lanes[:], func(l *lane) bool { return l.busy }) &&
-		len(r.log.queue) == 0 && !r.log.retry.failing() && len(r.tail.batches) == 0 &&
+		len(r.log.queue) == 0 && !r.log.retry.failing() &&
 		len(r.parcels.queue) == 0 && len(r.parcels.orders) == 0 && r.parcels.unpacked == nil
 }

@@ -13,7 +13,7 @@ func TestDropWaitsForWorkUnderWay(t *testing.T) {
 	h := newHistory(1, 10)
 	for name, start := range map[string]func(*rig){
 		"batch":  func(g *rig) { g.Add(g.now, h[5], false) },
-		"tail":   func(g *rig) { g.hold(h[5]); g.wait(0) },
+		"tail":   func(g *rig) { g.hold(h[5]) },
 		"parcel": func(g *rig) { g.AddParcel(g.now, h.parcel(5, 10)) },
 		"order":  func(g *rig) { g.BuildParcel(nil, func(time.Duration, Parcel) {}) },
 	} {
@@ -23,6 +23,16 @@ func TestDropWaitsForWorkUnderWay(t *testing.T) {
 			t.Errorf("dropped with a %s under way", name)
 		}
 	}
+}
+
+func TestDropTakesTheTail(t *testing.T) {
+	g, h := start(t, 1)
+	g.hold(h[0])
+	if g.wait(0); !g.Drop(g.now, nil) {
+		t.Fatal("not dropped")
+	}
+	g.wait(0)
+	wantBatches(t, "tail", slices.Concat(g.Tail(), newRig(t, g.fs.Crash(), h, 0).Tail()), nil)
 }
 
 func TestDropFreesTheDiskAndLeavesTheOldStore(t *testing.T) {
@@ -42,6 +52,7 @@ func TestDropFreesTheDiskAndLeavesTheOldStore(t *testing.T) {
 }
 
 func TestCrashAtEveryOperationOfADrop(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,9 +18,10 @@ import (
 // A live replica has a real folder, and jobs that run beside its loop.
 type live struct {
 	*Replica
-	began time.Time
-	jobs  sync.WaitGroup
-	dones chan func(time.Duration)
+	began   time.Time
+	written atomic.Int64
+	jobs    sync.WaitGroup
+	dones   chan func(time.Duration)
 }
 
 func (l *live) Run(_ Lane, job func(), done func(time.Duration)) {
@@ -29,13 +31,36 @@ func (l *live) Run(_ Lane, job func(), done func(time.Duration)) {
 	})
 }
 
-func openLive(t testing.TB, dir string) *live {
+// A countingFS counts the bytes written to new files.
+type countingFS struct {
+	disk.FS
+	written *atomic.Int64
+}
+
+type countingFile struct {
+	disk.File
+	written *atomic.Int64
+}
+
+func (c countingFS) Create(name string) (disk.File, error) {
+	file, err := c.FS.Create(name)
+	return countingFile{file, c.written}, err
+}
+
+func (c countingFile) WriteAt(b []byte, at int64) (int, error) {
+	c.written.Add(int64(len(b)))
+	return c.File.WriteAt(b, at)
+}
+
+func openLive(t testing.TB, dir string) *live { return openLiveWith(t, dir, 1<<40) }
+
+func openLiveWith(t testing.TB, dir string, checkpointBytes int64) *live {
 	fs, err := disk.OS(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	l := &live{began: time.Now(), dones: make(chan func(time.Duration), Lanes)}
-	if l.Replica, err = Open(Config{FS: fs, Mesh: "mesh", Node: "node", Runner: l, CheckpointBytes: 1 << 40}); err != nil {
+	if l.Replica, err = Open(Config{FS: countingFS{fs, &l.written}, Mesh: "mesh", Node: "node", Runner: l, CheckpointBytes: checkpointBytes}); err != nil {
 		t.Fatal(err)
 	}
 	return l

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -12,15 +14,17 @@ import (
 
 // A chunk is a set of entries that stands alone:
 //
-//	chunk = plain or compressed (1 byte), then: origin table, entries
+//	chunk = plain or compressed (1 byte), then: origin table, columns, entries
 //	entry = key, state, count of losers, and if there are any: archiving dot, losers
+//
+// Keys, and most fields of the entries, are in the columns.
 const (
 	plain = iota + 1
 	compressed
 )
 
 const (
-	chunkBytes = 44 << 10 // before compression, which leaves about 32 KiB of random values
+	chunkBytes = 56 << 10 // before compression, which leaves about 32 KiB of random values
 	// Outside these sizes a chunk stays plain. The upper one bounds what a reader
 	// allocates, yet lets through a key with any number of large siblings.
 	minCompressed, maxCompressed = 256, 1 << 20
@@ -46,44 +50,66 @@ func must[T any](v T, err error) T {
 
 // A chunkWriter gathers entries into one chunk after another.
 type chunkWriter struct {
-	coder        record.Coder
-	entries, buf []byte
+	coder   record.Coder
+	columns record.Columns
+	shapes  []byte
+	buf     bytes.Buffer
 }
 
 func (w *chunkWriter) add(e record.Entry) {
-	b := w.coder.AppendState(wire.AppendBytes(w.entries, e.Key), e.State)
-	b = wire.AppendUint(b, uint64(len(e.Hidden)))
+	w.coder.Columns = &w.columns
+	w.columns.PutKey(e.Key)
+	b := wire.AppendUint(w.coder.AppendState(w.shapes, e.State), uint64(len(e.Hidden)))
 	if len(e.Hidden) > 0 {
 		b = w.coder.AppendDot(b, e.Dot)
 	}
 	for i := range e.Hidden {
 		b = w.coder.AppendSibling(b, &e.Hidden[i])
 	}
-	w.entries = b
+	w.shapes = b
 }
 
-func (w *chunkWriter) size() int   { return len(w.entries) }
-func (w *chunkWriter) empty() bool { return len(w.entries) == 0 }
-func (w *chunkWriter) full() bool  { return len(w.entries) >= chunkBytes }
+func (w *chunkWriter) size() int   { return len(w.shapes) + w.columns.Size() }
+func (w *chunkWriter) empty() bool { return len(w.shapes) == 0 }
+func (w *chunkWriter) full() bool  { return w.size() >= chunkBytes }
 
 // finish returns the chunk in new memory, and starts the next.
 func (w *chunkWriter) finish() []byte {
-	body := append(w.coder.Origins.Append(w.buf[:0]), w.entries...)
-	format, payload := byte(plain), body
-	if len(body) >= minCompressed && len(body) <= maxCompressed {
+	w.buf.Reset()
+	if size := w.size() + 8*w.coder.Origins.Len(); size < minCompressed || size > maxCompressed/2 {
+		w.buf.WriteByte(plain)
+		w.writeBody(&w.buf, func() error { return nil })
+	} else {
+		w.buf.WriteByte(compressed)
 		z := compressors.Get().(*zstd.Encoder)
-		w.entries = z.EncodeAll(body, w.entries[:0])
+		z.Reset(&w.buf)
+		w.writeBody(z, z.Flush)
+		_ = z.Close()
 		compressors.Put(z)
-		format, payload = compressed, w.entries
 	}
-	chunk := append(append(make([]byte, 0, 1+len(payload)), format), payload...)
-	*w = chunkWriter{entries: w.entries[:0], buf: body}
-	return chunk
+	w.coder, w.shapes = record.Coder{}, w.shapes[:0]
+	w.columns.Reset()
+	return bytes.Clone(w.buf.Bytes())
+}
+
+// writeBody writes to memory, so it cannot fail. A flush after each long column
+// gives it a Huffman code of its own.
+func (w *chunkWriter) writeBody(to io.Writer, flush func() error) {
+	head := w.coder.Origins.Append(nil)
+	for _, part := range w.columns.Parts() {
+		_, _ = to.Write(wire.AppendUint(head, uint64(len(part))))
+		_, _ = to.Write(part)
+		if head = head[:0]; len(part) >= minCompressed/4 {
+			_ = flush()
+		}
+	}
+	_, _ = to.Write(w.shapes)
 }
 
 // A chunkReader is memory in which to decode one chunk after another.
 type chunkReader struct {
 	coder   record.Coder
+	columns record.Columns
 	buf     []byte
 	entries []record.Entry
 }
@@ -98,18 +124,20 @@ func (c *chunkReader) read(chunk []byte) ([]record.Entry, error) {
 	}
 	r := wire.NewReader(body)
 	c.coder.Origins, c.coder.Stamp, c.entries = record.ReadTable(r), 0, c.entries[:0]
+	c.coder.Columns = &c.columns
+	c.columns.Open(r)
 	c.coder.Recycle()
 	for r.Len() > 0 {
-		e := record.Entry{Key: r.Bytes(), State: c.coder.ReadState(r)}
+		e := record.Entry{Key: c.columns.TakeKey(r), State: c.coder.ReadState(r)}
 		if n := r.Count(); n > 0 {
 			e.Dot, e.Hidden = c.coder.ReadDot(r), c.coder.ReadSiblings(r, n)
 		}
-		if len(e.Key) > record.MaxKeyBytes || isNoOp(&e) {
+		if isNoOp(&e) {
 			r.Fail()
 		}
 		c.entries = append(c.entries, e)
 	}
-	if r.Err() != nil {
+	if c.columns.Close(r); r.Err() != nil {
 		return nil, r.Err()
 	}
 	return c.entries, nil

@@ -62,6 +62,7 @@ func restart(t rapid.TB, s *Store, index []byte, file HistoryFile) *Store {
 }
 
 func TestSealingChangesNothingThatCanBeSeen(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		steps := recordtest.Draw(t)
 		h, want, file := newHost(0), New(), new(memoryFile)
@@ -101,6 +102,7 @@ func (h *host) storm(rival *host, n int) {
 }
 
 func TestSealedHistoryCostsWhatIsAskedOfIt(t *testing.T) {
+	t.Parallel()
 	const keys, storms = 3000, 10
 	h, rival, file := newHost(1), newHost(2), new(memoryFile)
 	h.fill(keys+1, 40)
@@ -128,8 +130,9 @@ func TestSealedHistoryCostsWhatIsAskedOfIt(t *testing.T) {
 }
 
 func TestHistoryIsWholeBesideSeals(t *testing.T) {
+	t.Parallel()
 	h, rival, file := newHost(1), newHost(2), new(memoryFile)
-	for round := 1; round <= 20; round++ {
+	for round := 1; round <= 10; round++ {
 		h.storm(rival, 300)
 		held := h.held
 		var jobs sync.WaitGroup

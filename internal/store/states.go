@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
+	"runtime"
+	"sync"
 
 	"atoll/internal/record"
 	"atoll/internal/wire"
@@ -27,8 +29,6 @@ type states struct {
 	baseline int64        // cells hold stamps as distances from this, the first one seen
 	encoded  []byte
 	number   [20]byte // room for a counter's text
-
-	touched byte // keeps the compiler from dropping prefetch's loads
 
 	live int // keys that have a value
 	sum  fingerprint
@@ -101,8 +101,24 @@ func (t *states) state(key []byte) record.State {
 	if rest == nil {
 		return record.State{}
 	}
-	s, _ := t.decode(&record.Coder{Origins: t.coder.Origins}, bytes.Clone(rest))
+	c := record.Coder{Origins: t.coder.Origins}
+	c.Reserve()
+	s, _ := t.decode(&c, bytes.Clone(rest))
 	return s
+}
+
+var cellReaders = sync.Pool{New: func() any { return new(record.Coder) }}
+
+func (t *states) appendState(dst, key []byte) []byte {
+	_, rest := t.find(t.hash(key), key)
+	if rest == nil {
+		return record.State{}.Append(dst)
+	}
+	c := cellReaders.Get().(*record.Coder)
+	defer cellReaders.Put(c)
+	c.Origins = t.coder.Origins
+	s, _ := t.decode(c, rest)
+	return s.Append(dst)
 }
 
 // decode reads what follows a cell's key, recycling c, which must have the store's origins.
@@ -160,7 +176,7 @@ func (t *states) prefetch(hashes []uint64) {
 	for _, c := range cells[:found] {
 		touched += byte(t.rows.at(c.row()).changed)
 	}
-	t.touched = touched
+	runtime.KeepAlive(touched) // or the compiler would drop the loads
 }
 
 // join merges s into the state of key, whose hash is given.

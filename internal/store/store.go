@@ -8,6 +8,7 @@ package store
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -49,6 +50,41 @@ func (s *Store) GetMany(keys [][]byte, each func(value []byte, ok bool)) {
 func (s *Store) State(key []byte) record.State {
 	defer s.mu.read().RUnlock()
 	return s.states.state(key)
+}
+
+// AppendState appends the state of key for record.ReadState, and allocates only to grow dst.
+func (s *Store) AppendState(dst, key []byte) []byte {
+	defer s.mu.read().RUnlock()
+	return s.states.appendState(dst, key)
+}
+
+// AppendStates is AppendState for each key in order. It sees a batch whole or not at all.
+func (s *Store) AppendStates(dst []byte, keys [][]byte) []byte {
+	defer s.mu.read().RUnlock()
+	for group := range slices.Chunk(keys, groupSize) {
+		s.prefetchLocked(group)
+		for _, key := range group {
+			dst = s.states.appendState(dst, key)
+		}
+	}
+	return dst
+}
+
+// Prefetch brings keys that are about to be used into the processor's cache. In a
+// large store, most of State's time is a wait for memory; here those waits overlap.
+func (s *Store) Prefetch(keys [][]byte) {
+	defer s.mu.read().RUnlock()
+	for group := range slices.Chunk(keys, groupSize) {
+		s.prefetchLocked(group)
+	}
+}
+
+func (s *Store) prefetchLocked(group [][]byte) {
+	var hashes [groupSize]uint64
+	for i, key := range group {
+		hashes[i] = s.states.hash(key)
+	}
+	s.states.prefetch(hashes[:len(group)])
 }
 
 // Info is all that a client can learn of a key.

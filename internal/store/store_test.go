@@ -14,6 +14,7 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/record"
 	"atoll/internal/record/recordtest"
+	"atoll/internal/wire"
 )
 
 func TestMain(m *testing.M) { recordtest.Main(m) }
@@ -249,6 +250,23 @@ func TestApplyAndGetDoNotAllocate(t *testing.T) {
 	}); n != 0 || string(buf) != "714" {
 		t.Fatalf("%v allocations a run; the counter is %s", n, buf)
 	}
+}
+
+func TestAppendedStatesReadBack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, _ := storeOf(recordtest.Draw(t))
+		keys := [][]byte{[]byte(recordtest.Keys[0]), []byte("never written"), []byte(recordtest.Keys[1])}
+		r := wire.NewReader(s.AppendState(s.AppendStates([]byte("$"), keys[:2]), keys[2]))
+		r.Byte()
+		for _, key := range keys {
+			if got, want := fmt.Sprint(record.ReadState(r)), fmt.Sprint(s.State(key)); got != want {
+				t.Fatalf("%q is %s, want %s", key, got, want)
+			}
+		}
+		if err := r.Done(); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func TestWhatIsReadSurvivesLaterWrites(t *testing.T) {

@@ -229,12 +229,3 @@ func (m mesh) expectUndisturbed() func() {
 		}
 	}
 }
-
-func (n *node) peakMiB() (peak int) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Pid))
-	must(n.t, err)
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
-	_, err = fmt.Sscan(rest, &peak)
-	must(n.t, err)
-	return peak >> 10
-}

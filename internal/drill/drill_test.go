@@ -186,6 +186,32 @@ func TestEqualFingerprintsDoNotMakeNodesIdentical(t *testing.T) {
 	}
 }
 
+func TestCachesAreComparedWithKeepers(t *testing.T) {
+	t.Parallel()
+	for _, wrong := range []bool{false, true} {
+		b := newFakeBench(t, "")
+		b.sc.Duration = 600 * time.Millisecond
+		b.SetHook(func(node int, args []string, apply func() string) string {
+			switch {
+			case node < 2:
+			case args[0] == "ATOLL.STATUS":
+				return strings.Replace(apply(), loadtest.Bulk("keeper"), loadtest.Bulk("cache"), 1)
+			case args[0] == "INFO":
+				return loadtest.Bulk("atoll_settled:1\r\natoll_fingerprint:0\r\n")
+			case wrong && args[0] == "ATOLL.GET" && args[1] == "s:7":
+				return strings.Replace(apply(), loadtest.Bulk("v"), loadtest.Bulk("w"), 1)
+			}
+			return apply()
+		})
+		d := newDrill(b.sc, b.Nodes(), io.Discard)
+		d.patience = 300 * time.Millisecond
+		r, err := d.run(t.Context(), b)
+		if err != nil || r.Passed() == wrong || r.Roles != (report.Roles{Keepers: 2, Caches: 2}) || r.CacheReadWait.P50 == 0 {
+			t.Errorf("%v: %+v", err, r)
+		}
+	}
+}
+
 func TestFindMerges(t *testing.T) {
 	for _, c := range []struct {
 		before, after []int

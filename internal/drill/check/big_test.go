@@ -12,6 +12,7 @@ import (
 var (
 	bigOps  = flag.Int("ops", 70_000_000, "operations in BenchmarkBigRun")
 	bigKeys = flag.Int("keys", 2_000_000, "keys in BenchmarkBigRun")
+	keepers = flag.Int("keepers", 0, "in BenchmarkBigRun, one node in this many is a keeper; 0 for all")
 	flatten = flag.Float64("flatten", 40, "Zipf offset: 40 gives the hottest key 0.25% of a big run, and 1 gives it 7%")
 )
 
@@ -114,6 +115,15 @@ func (m *bigMesh) change(now time.Duration, phase int) {
 	}
 }
 
+// keepEvery makes all nodes caches but each nth.
+func (r *Run) keepEvery(nth int) {
+	for n := 0; nth > 0 && n < len(r.Nodes); n++ {
+		if r.Keepers = append(r.Keepers, nil); n%nth == 0 {
+			r.Keepers[n] = []Span{{0, never}}
+		}
+	}
+}
+
 func TestOneStaleReadInABigRun(t *testing.T) {
 	t.Parallel()
 	run := makeBigRun(bigRun+50_000, 5000, 28)
@@ -130,6 +140,7 @@ func TestOneStaleReadInABigRun(t *testing.T) {
 
 func BenchmarkBigRun(b *testing.B) {
 	run := makeBigRun(*bigOps, *bigKeys, 400)
+	run.keepEvery(*keepers)
 	runtime.GC()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

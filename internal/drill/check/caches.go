@@ -52,18 +52,13 @@ type lender struct {
 }
 
 // findLenders works out each era's lenders, once the cohorts are known.
-func (t *timeline) findLenders(lag time.Duration) {
+func (t *timeline) findLenders() {
 	former, until := make([][]int32, len(t.cohorts)), make([]time.Duration, len(t.cohorts))
-	for n := range t.last().places {
-		handover := always // until when it may serve the records of an island that had no keeper
-		for e := 1; e < len(t.eras); e++ {
-			was, is := &t.eras[e-1].places[n], &t.eras[e].places[n]
-			if was.drought.happened() {
-				handover = was.drought.To + mergeLimit
-			}
-			if was.cohort != is.cohort {
-				former[is.cohort] = include(former[is.cohort], was.cohort)
-				until[is.cohort] = max(until[is.cohort], t.eras[e].from+lag, handover)
+	for e := 1; e < len(t.eras); e++ {
+		for n := range t.eras[e].places {
+			if was, is := &t.eras[e-1].places[n], &t.eras[e].places[n]; was.cohort != is.cohort {
+				// Meeting new keepers is a merge: it may bring records of its own.
+				former[is.cohort], until[is.cohort] = include(former[is.cohort], was.cohort), t.eras[e].from+mergeLimit
 			}
 		}
 	}

@@ -96,6 +96,15 @@ var cacheCases = []storyCase{
 		s.each(set(1, a, 2), get(5, a, 2), get(5, d, 2), get(10.1, b, pick(wrong, 2, Preload)))
 		s.end(2, 0)
 	}},
+	{"a cache that restarts is as fresh as its keepers", Fresh, func(s *story, wrong bool) {
+		s.keepers(a, d)
+		s.splitFor(5, 10)
+		s.islands(20, 0, -1, 0, 0)
+		s.islands(22, 0, 0, 0, 0)
+		s.Starts = []Start{{at(22), b, false}}
+		s.each(set(1, a, 2), get(4, a, 2), get(4, d, 2), get(23, b, pick(wrong, 2, Preload)))
+		s.end(2, 0)
+	}},
 	{"a cache is stale across a keeper's crash", Fresh, func(s *story, wrong bool) {
 		s.keepers(a, d)
 		s.islands(10, -1, 0, 0, 0)

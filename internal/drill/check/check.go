@@ -89,7 +89,7 @@ func newAudit(run *Run, big bool) (*audit, error) {
 		return nil, err
 	}
 	a.groupCohorts(big)
-	a.findLenders(a.limits.Lag)
+	a.findLenders()
 	a.safeFrom = a.findSafeTimes()
 	a.ops = groupByKey(len(run.Keys), func(visit func(uint32, ref)) {
 		for i, s := range run.Sessions {

@@ -39,6 +39,25 @@ func TestRightSystemPasses(t *testing.T) {
 	}
 }
 
+// A cache may do all that a keeper does, so calling some nodes caches must raise
+// no alarm. It must not blind the checker either.
+func TestCallingNodesCachesRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	caught := 0
+	for seed := range *seeds {
+		run, buggy := simulate(seed, noBug), simulate(seed, ignoreFreshness)
+		run.keepEvery(2 + int(seed%2))
+		if result := Check(run); !result.OK() {
+			t.Errorf("seed %d: %v\nchanges %v\nstarts %v", seed, result.Violations[0], run.Changes, run.Starts)
+		}
+		buggy.keepEvery(2)
+		caught += int(min(Check(buggy).Tally(Fresh).Broken, 1))
+	}
+	if t.Logf("stale reads were caught in %d of %d runs", caught, *seeds); caught == 0 {
+		t.Error("stale reads were never caught")
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, c := range []struct {
 		name    string

@@ -42,16 +42,29 @@ func (r *Report) printEvents(w io.Writer) {
 		return
 	}
 	fmt.Fprintln(w, "At\tWrite outage\tUncertain\tMerge visible\tEvent")
-	for _, e := range r.Events {
+	for i := 0; i < len(r.Events); i++ {
+		e, more := r.Events[i], ""
+		if alike := countAlike(r.Events[i:]); alike > 3 { // a whole site's nodes
+			more = fmt.Sprintf(", and %d more", alike-1)
+			i += alike - 1
+		}
 		visible := "-"
 		if e.VisibleS != nil {
 			visible = fmt.Sprintf("%.2f s", *e.VisibleS)
 		} else if e.Merge {
 			visible = "not seen"
 		}
-		fmt.Fprintf(w, "%g s\t%.2f s\t%s\t%s\t%s%s\n", e.AtS, e.OutageS, Count(e.Uncertain), visible, Describe(e.Detail), e.remark())
+		fmt.Fprintf(w, "%g s\t%.2f s\t%s\t%s\t%s%s\n", e.AtS, e.OutageS, Count(e.Uncertain), visible, Describe(e.Detail)+more, e.remark())
 	}
 	fmt.Fprintln(w)
+}
+
+// countAlike counts the first events that did the same at one time.
+func countAlike(events []Event) (n int) {
+	for n < len(events) && events[n].AtS == events[0].AtS && events[n].Do == events[0].Do && events[n].KeeperS == nil {
+		n++
+	}
+	return n
 }
 
 func (e Event) remark() string {

@@ -63,7 +63,7 @@ func (d *drill) read(ctx context.Context, islands [][]int, before []standing, at
 		report.Count(int64(d.keys.Len())), whole, len(all)-whole)
 	var done atomic.Int64
 	defer every(5*time.Second, func() { d.say("  %d of %d nodes read", done.Load(), len(all)) })()
-	shares := d.shares(all, before)
+	began, shares := time.Now(), d.shares(all, before)
 	for _, nodes := range islands {
 		keepers := keepersOf(nodes, before)
 		caches := slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return !before[node].isCache() })
@@ -89,6 +89,7 @@ func (d *drill) read(ctx context.Context, islands [][]int, before []standing, at
 		both.Go(func() { d.each(ctx, caches, 2*runtime.GOMAXPROCS(0), read) })
 		both.Wait()
 	}
+	d.say("Read them in %.1f s", time.Since(began).Seconds())
 	after := d.standings(ctx, all)
 	for _, nodes := range r.islands {
 		still := true // a cache shows what its keepers hold, so it takes its date from them

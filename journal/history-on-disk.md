@@ -57,3 +57,8 @@ growing slices. One allocation for a state's parts and reused builder buffers ga
 ## Checkpoint pace
 At 107 bytes of disk a write, about 40% is checkpoints. Letting logs grow to twice the checkpoint would save a fifth, and double the logs
 that a restart replays. 36 keepers write 116 MB/s and hold 9.4 GB as it is, so I left it.
+
+## Disk writes that were mostly counting
+The demo drill reported 621 MiB written by one keeper for 30,000 writes. The log's room ahead was zeroed in one write, Linux cached it
+as large folios, and each 300-byte append counted 160 to 260 KB in `write_bytes`. Zeroing by pages counts 4.4 KB, and the drill's figure
+fell to 68 MiB. The device's own counters were too noisy, on a shared machine, to say whether real writes fell too.

@@ -19,7 +19,9 @@ const (
 	maxKeptBytes = 1 << 20
 )
 
-var zeros [maxAheadBytes]byte
+// zeros are written a page at a time. Linux caches a larger write as one unit, and
+// would count all of it as dirty again at every small append.
+var zeros [minAheadBytes]byte
 
 // An Entry is one encoded batch in a log.
 type Entry struct {
@@ -103,7 +105,14 @@ func (w *LogWriter) extend(fill bool) error {
 	if !fill {
 		from = w.size - 1
 	}
-	return writeAt(w.file, zeros[:w.size-from], from)
+	for from < w.size {
+		page := zeros[:min(w.size-from, minAheadBytes-from%minAheadBytes)]
+		if err := writeAt(w.file, page, from); err != nil {
+			return err
+		}
+		from += int64(len(page))
+	}
+	return nil
 }
 
 func (w *LogWriter) seal() {

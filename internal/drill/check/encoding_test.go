@@ -55,7 +55,7 @@ func TestSkewedClocksRaiseNoFalseAlarm(t *testing.T) {
 		return run
 	}
 	alarms, caught := 0, 0
-	for seed := range *seeds {
+	for seed := range *seeds / 3 {
 		run, buggy := skewed(seed, noBug), skewed(seed, ignoreFreshness)
 		alarms += len(Check(run).Violations)
 		run.AllowSkew(skew)

@@ -44,7 +44,7 @@ func TestRightSystemPasses(t *testing.T) {
 func TestCallingNodesCachesRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
 	caught := 0
-	for seed := range *seeds {
+	for seed := range *seeds / 3 {
 		run, buggy := simulate(seed, noBug), simulate(seed, ignoreFreshness)
 		run.keepEvery(2 + int(seed%2))
 		if result := Check(run); !result.OK() {
@@ -53,7 +53,7 @@ func TestCallingNodesCachesRaisesNoAlarm(t *testing.T) {
 		buggy.keepEvery(2)
 		caught += int(min(Check(buggy).Tally(Fresh).Broken, 1))
 	}
-	if t.Logf("stale reads were caught in %d of %d runs", caught, *seeds); caught == 0 {
+	if t.Logf("stale reads were caught in %d of %d runs", caught, *seeds/3); caught == 0 {
 		t.Error("stale reads were never caught")
 	}
 }

@@ -25,7 +25,7 @@ type Job struct {
 	Due, End       time.Duration
 	Node, LastNode uint16 // they differ if a roaming client went back
 	Refusals       uint8  // attempts answered TRYAGAIN or STALE
-	NoKeeper       bool   // it is no plain SET, and was refused for want of a keeper
+	NeedsKeeper    bool   // it was refused, and is no plain SET
 	Doubts         uint8  // attempts answered UNCERTAIN, or never answered
 	Fate           Fate
 }

@@ -114,8 +114,6 @@ func (r reply) isError(prefix string) bool {
 // refused reports an answer which says that the command had no effect and may be sent again.
 func (r reply) refused() bool { return r.isError("TRYAGAIN") || r.isError("STALE") }
 
-func (r reply) lacksKeeper() bool { return r.refused() && bytes.Contains(r.text, []byte("no keeper")) }
-
 func (r reply) String() string {
 	return strconv.Quote(string(r.kind) + string(r.text[:min(len(r.text), 200)]))
 }

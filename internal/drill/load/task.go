@@ -116,8 +116,8 @@ func (w *worker) answered(c *conn, cmd *command, r reply) {
 		}
 	default:
 		cmd.op.Outcome = w.interpret(&cmd.op, r)
-		if r.lacksKeeper() && cmd.op.Kind != check.Set {
-			cmd.task.NoKeeper = true
+		if r.refused() && cmd.op.Kind != check.Set {
+			cmd.task.NeedsKeeper = true
 		}
 		w.record(c, cmd)
 		if c.roamer != nil {

@@ -58,11 +58,11 @@ func overlaps(spans []check.Span, from, to time.Duration) bool {
 	return slices.ContainsFunc(spans, func(s check.Span) bool { return from < s.To && to >= s.From })
 }
 
-// lackedKeeper reports whether a job was refused for want of a keeper, in an
-// island that truly had none.
+// lackedKeeper reports whether a job that needs a keeper was refused in an island
+// that truly had none. The node's reason may differ: a token cannot be met there either.
 func (f *Facts) lackedKeeper(job load.Job) bool {
 	spans := f.Verdict.Keeperless
-	return job.NoKeeper && len(spans) > 0 &&
+	return job.NeedsKeeper && len(spans) > 0 &&
 		(overlaps(spans[job.Node], job.Due, job.End) || overlaps(spans[job.LastNode], job.Due, job.End))
 }
 

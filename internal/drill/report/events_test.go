@@ -69,7 +69,7 @@ func TestOnlyATrueLackOfKeepersIsCountedApart(t *testing.T) {
 	f.Verdict.Keeperless = make([][]check.Span, 9)
 	f.Verdict.Keeperless[3] = []check.Span{{From: 20 * s, To: 30 * s}}
 	for _, j := range []load.Job{job(3, 25*s, 4*s, load.Refused), job(4, 25*s, 2*s, load.Refused)} {
-		j.NoKeeper = true
+		j.NeedsKeeper = true
 		f.Log.Writes.Add(j)
 		f.Log.OtherReads.Add(j)
 	}

@@ -5,6 +5,9 @@ import "time"
 // leastPeriod is how long the least round trip is remembered: one to two of these.
 const leastPeriod = 30 * time.Second
 
+// longestQueue is the most delay that queues are taken to add to a round trip.
+const longestQueue = 300 * time.Millisecond
+
 // roundTrip estimates the current path's round-trip time.
 type roundTrip struct {
 	smooth, spread time.Duration
@@ -36,6 +39,10 @@ func (r *roundTrip) add(now, sample time.Duration) {
 	sample = min(sample, 2*r.smooth+20*time.Millisecond)
 	r.spread += ((sample - r.smooth).Abs() - r.spread) / 8
 	r.smooth += (sample - r.smooth) / 8
+	// A peer that wakes acks dozens of held pings in a row, and a first sample may span
+	// a pause. No queue explains such delays, and they would hide the peer's next failure.
+	r.smooth = min(r.smooth, 2*r.least()+longestQueue)
+	r.spread = min(r.spread, r.least()/2+longestQueue/2)
 }
 
 // ackTimeout is how long a packet's ack may take before the packet is doubted.

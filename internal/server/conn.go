@@ -42,7 +42,7 @@ type conn struct {
 
 	pipeline
 	fetcher
-	session
+	memory
 }
 
 func newConn(s *Server, sock *socket, id int64) *conn {

@@ -183,10 +183,12 @@ func TestTokensSurviveAShrinkingNode(t *testing.T) {
 	c.send("SET a 1", "ATOLL.SESSION")
 	c.expect("+OK")
 	token, held := c.reply(), f.Held()
-	roamer.script("ATOLL.SESSION "+token, token, "GET a", "1")
+	brought := tokenOf(t, 0, held...)
+	roamer.script("ATOLL.SESSION "+brought, brought, "GET a", "1")
 
 	f.held.Store(new(frontier.Frontier))
 	c.script("GET b", "nil", "ATOLL.SESSION", token)
+	f.dial().script("ATOLL.SESSION "+token, token, "GET b", "nil") // the node's own part needs no proof
 	roamer.script("GET a", "-STALE this session...", "SET a 2", "-TRYAGAIN this session...")
 
 	f.cache.Store(true)

@@ -98,8 +98,20 @@ func (c *conn) exists(args [][]byte) {
 	c.out.Int(n)
 }
 
+// history reads a key with its conflicts, and replies only if it cannot.
+func (c *conn) history(key []byte) (store.Info, bool) {
+	info := c.source.Inspect(key)
+	if info.Err != nil {
+		c.out.Error("STALE this node cannot read the key's history from its disk")
+	}
+	return info, info.Err == nil
+}
+
 func (c *conn) inspect(args [][]byte) {
-	info := c.source.Inspect(args[1])
+	info, ok := c.history(args[1])
+	if !ok {
+		return
+	}
 	c.out.Map(3)
 	c.out.Text("value")
 	c.out.Value(info.Value, info.Exists)
@@ -108,9 +120,12 @@ func (c *conn) inspect(args [][]byte) {
 }
 
 func (c *conn) conflicts(args [][]byte) {
-	conflicts := c.source.Inspect(args[1]).Conflicts
-	c.out.Array(len(conflicts))
-	for _, loser := range conflicts {
+	info, ok := c.history(args[1])
+	if !ok {
+		return
+	}
+	c.out.Array(len(info.Conflicts))
+	for _, loser := range info.Conflicts {
 		c.out.Map(4)
 		c.out.Text("value")
 		c.out.Value(loser.Value, !loser.Deleted)

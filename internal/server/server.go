@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,7 @@ type Server struct {
 	cfg     Config
 	backend Backend
 	started time.Duration
+	process uint64 // names this run in session tokens
 
 	// These run from a command's arrival. The rest of Timeout is for its reply.
 	hold     time.Duration // how long it may wait
@@ -102,7 +104,8 @@ func New(cfg Config, backend Backend) *Server {
 	cfg.AuthWait, cfg.DeadWait = cmp.Or(cfg.AuthWait, defaultAuthWait), cmp.Or(cfg.DeadWait, defaultDeadWait)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return &Server{
-		cfg: cfg, backend: backend, started: backend.Now(),
+		process: rand.Uint64(),
+		cfg:     cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}

@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
+	"atoll/internal/session"
 )
 
 const (
@@ -14,9 +15,10 @@ const (
 	errClientName = "ERR Client names cannot contain spaces, newlines or special characters."
 )
 
-// A session is what a connection remembers between commands.
-type session struct {
-	brought frontier.Frontier // the tokens that it took on
+// memory is what a connection remembers between commands.
+type memory struct {
+	taken   session.Token     // the tokens that it took on
+	brought frontier.Frontier // what this node must hold for them
 	seen    frontier.Frontier // covers all that this node has shown it
 	receipt receipt
 
@@ -51,21 +53,21 @@ func (c *conn) token(args [][]byte) {
 		c.out.Error(arityError("atoll.session"))
 		return
 	}
-	brought, mesh := c.brought, c.server.cfg.Mesh
+	taken, mesh, process := c.taken, c.server.cfg.Mesh, c.server.process
 	if len(args) == 2 {
 		more, err := decodeToken(mesh, args[1])
 		if err != nil {
 			c.out.Error("ERR " + err.Error())
 			return
 		}
-		brought = brought.Union(more)
+		taken = taken.Join(more)
 	}
-	token, err := encodeToken(mesh, c.seen.Union(brought))
+	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
 		c.out.Error("ERR " + err.Error())
 		return
 	}
-	c.brought = brought
+	c.taken, c.brought = taken, taken.Need(process)
 	c.out.Bulk(token)
 }
 

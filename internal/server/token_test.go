@@ -1,16 +1,17 @@
 package server
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
+	"atoll/internal/session"
 )
 
 func tokenOf(t testing.TB, mesh uint32, ranges ...frontier.Range) string {
-	token, err := encodeToken(mesh, ranges)
+	token, err := encodeToken(mesh, session.Token{Elsewhere: ranges})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,7 +21,11 @@ func tokenOf(t testing.TB, mesh uint32, ranges ...frontier.Range) string {
 func TestSessionTokens(t *testing.T) {
 	f := start(t, Config{Mesh: 7})
 	here, elsewhere := frontier.Range{Origin: 1, First: 1, Last: 1}, frontier.Range{Origin: 2, First: 1, Last: 1}
-	f.dial().script("ATOLL.SESSION", tokenOf(t, 7), "SET a 1", "+OK", "ATOLL.SESSION", tokenOf(t, 7, here))
+	servedHere := func(brought ...frontier.Range) string {
+		token, _ := encodeToken(7, session.Token{Process: f.server.process, There: frontier.Of(here).Union(brought), Elsewhere: brought})
+		return string(token)
+	}
+	f.dial().script("ATOLL.SESSION", tokenOf(t, 7), "SET a 1", "+OK", "ATOLL.SESSION", servedHere())
 
 	c, brought := f.dial(), tokenOf(t, 7, elsewhere)
 	c.script("ATOLL.SESSION "+tokenOf(t, 8, elsewhere), "-ERR session token is from another mesh",
@@ -37,7 +42,7 @@ func TestSessionTokens(t *testing.T) {
 	f.apply(record.Op{Kind: record.Set, Key: []byte("b"), Value: []byte("far")}, frontier.Dot{Origin: 2, Seq: 1}, record.State{})
 	c.expect("far", "a1...", ":2")
 	here.Last++
-	c.script("ATOLL.SESSION", tokenOf(t, 7, here, elsewhere))
+	c.script("ATOLL.SESSION", servedHere(elsewhere))
 }
 
 func TestTokenSizeIsBounded(t *testing.T) {
@@ -45,7 +50,7 @@ func TestTokenSizeIsBounded(t *testing.T) {
 	for origin := range frontier.Origin(10000) {
 		seen = append(seen, frontier.Range{Origin: origin + 1, First: 1, Last: 1})
 	}
-	if _, err := encodeToken(1, seen); err != errTokenTooLarge {
+	if _, err := encodeToken(1, session.Token{There: seen}); err != errTokenTooLarge {
 		t.Fatal(err)
 	}
 }
@@ -58,7 +63,8 @@ func FuzzToken(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := decodeToken(7, []byte(tokenOf(t, 7, seen...))); err != nil || !slices.Equal(again, seen) {
+		token, _ = encodeToken(7, seen)
+		if again, err := decodeToken(7, token); err != nil || !reflect.DeepEqual(again, seen) {
 			t.Fatalf("%v came back as %v, %v", seen, again, err)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/order"
 	"atoll/internal/record"
+	"atoll/internal/session"
 )
 
 // Clients talk to a node as its app server does on their behalf.
@@ -44,8 +45,7 @@ type client struct {
 	home    *Machine // where it was last answered
 	roams   bool
 	session *check.Session
-	// token covers all that it has seen; brought is what it had seen when it connected.
-	token, brought frontier.Frontier
+	token   session.Token
 	// turn counts its pipelines. What was planned in an earlier one is dropped.
 	turn     int
 	pipeline []*attempt
@@ -123,7 +123,7 @@ func (w *World) startClients() {
 }
 
 func (c *client) newSession() {
-	c.session, c.token, c.brought, c.retries = &check.Session{}, nil, nil, nil
+	c.session, c.token, c.retries = &check.Session{}, session.Token{}, nil
 	c.w.record.Sessions = append(c.w.record.Sessions, c.session)
 }
 
@@ -150,7 +150,7 @@ func (w *World) dropClients(m *Machine) {
 			}
 		}
 		c.finishTurn()
-		if c.brought = c.token; w.oneIn(2) { // most apps keep no token
+		if w.oneIn(2) { // most apps keep no token
 			c.newSession()
 		}
 	}
@@ -159,11 +159,10 @@ func (w *World) dropClients(m *Machine) {
 func (c *client) next() {
 	w := c.w
 	if c.roams && len(c.retries) == 0 && w.oneIn(10) {
-		c.moveTo(pick(w.rand, w.machines...))
+		c.at = pick(w.rand, w.machines...)
 	}
 	if c.at.Node == nil {
-		c.moveTo(c.home)
-		c.retries = nil
+		c.at, c.retries = c.home, nil
 		c.later(200*time.Millisecond, c.next)
 		return
 	}
@@ -184,11 +183,8 @@ func (c *client) next() {
 	c.begin()
 }
 
-func (c *client) moveTo(m *Machine) {
-	if m != c.at {
-		c.at, c.brought = m, c.token
-	}
-}
+// need is what the client's node must hold for it.
+func (c *client) need() frontier.Frontier { return c.token.Need(c.at.id) }
 
 func (w *World) pickKey() uint32 { return uint32(w.rand.IntN(1 + w.rand.IntN(w.Keys))) }
 
@@ -217,7 +213,7 @@ func (c *client) admit(arrived time.Duration) {
 		if arrived < 0 {
 			arrived = c.w.now
 		}
-		hasToken, waited := m.Node.Held().Covers(c.brought), c.w.now-arrived
+		hasToken, waited := m.Node.Held().Covers(c.need()), c.w.now-arrived
 		switch store := m.Node.Store(); {
 		case first.Kind != check.Get:
 			c.write()
@@ -240,7 +236,7 @@ func (c *client) admit(arrived time.Duration) {
 
 func (c *client) readThrough(a *attempt) {
 	turn := c.turn
-	c.at.Read(&cache.Read{Keys: [][]byte{[]byte(keyName(a.Key))}, Need: c.brought, Done: func(answer cache.Answer) {
+	c.at.Read(&cache.Read{Keys: [][]byte{[]byte(keyName(a.Key))}, Need: c.need(), Done: func(answer cache.Answer) {
 		switch {
 		case c.turn != turn:
 		case answer.Refusal == "":
@@ -266,7 +262,7 @@ func (c *client) write() {
 	turn := c.turn
 	for _, a := range c.pipeline {
 		a.sent = true
-		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.brought, Done: func(o order.Outcome) {
+		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) {
 			if c.turn == turn {
 				c.answered(a, o)
 			}
@@ -324,7 +320,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 func (c *client) end(a *attempt, outcome check.Outcome) {
 	a.Outcome, a.End, a.done = outcome, c.w.now, true
 	if outcome == check.OK || outcome == check.Skipped {
-		c.token, c.home = c.token.Union(c.at.Node.Seen()), c.at
+		c.token, c.home = c.token.Join(session.Token{Process: c.at.id, There: c.at.Node.Seen()}), c.at
 		if a.Kind != check.Get {
 			c.w.waits = append(c.w.waits, Wait{c.at.ID, a.Due, c.w.now})
 		}
@@ -344,9 +340,7 @@ func (c *client) finishTurn() {
 			c.retries = append(c.retries, &attempt{Op: check.Op{Kind: a.Kind, Key: a.Key, Arg: a.Arg, Due: a.Due}, match: a.match})
 		}
 	}
-	if c.pipeline = nil; c.at != c.home { // it was not served here
-		c.moveTo(c.home)
-	}
+	c.pipeline, c.at = nil, c.home // a client that was not served goes back
 	c.turn++
 	pause := c.w.around(c.w.Think)
 	if len(c.retries) > 0 {

@@ -46,6 +46,9 @@ func Defaults() Options {
 	return Options{Keys: 24, ValueBytes: 40, Think: 60 * time.Millisecond, SyncTime: 500 * time.Microsecond, CheckpointBytes: 16 << 10}
 }
 
+// maxPlans is far more packets and timers than a sound run has at once.
+const maxPlans = 1 << 20
+
 // A World is one run. Its time starts at zero, when the first node boots.
 type World struct {
 	Options
@@ -114,7 +117,9 @@ func (w *World) tracePacket(packet []byte) {
 
 // After runs do in d.
 func (w *World) After(d time.Duration, do func()) {
-	w.planned++
+	if w.planned++; len(w.agenda) > maxPlans {
+		panic(fmt.Sprint("a runaway: too much is planned at ", w.now))
+	}
 	heap.Push(&w.agenda, plan{w.now + max(d, 0), w.planned, do})
 }
 

@@ -14,7 +14,8 @@ func (a *audit) checkService(found *findings) {
 	}
 	blindSets := a.findBlindSets()
 	for i, s := range a.Sessions {
-		var served *Op // the session's last answer
+		var served *Op           // the session's last answer
+		var moved, settledIn *Op // its last answer from another process, and the first one after that
 		arrived := always
 		for k := range s.Len() {
 			op := s.at(k)
@@ -23,9 +24,12 @@ func (a *audit) checkService(found *findings) {
 			}
 			a.checkAlone(found, op, uint32(i), alone[op.Node])
 			if op.Kind != Get {
-				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(served, op)), blindSets)
+				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(served, op), a.tokenDueAgain(moved, settledIn, op)), blindSets)
 			}
 			if answered(op) {
+				if served != nil && !a.sameProcess(served, op) {
+					moved, settledIn = served, op
+				}
 				served = op
 			}
 		}
@@ -106,13 +110,26 @@ func (a *audit) tokenDue(served, op *Op) time.Duration {
 	}
 	era := &a.eras[a.eraAt(op.End)]
 	was, here := a.placeAt(int(served.Node), served.Start), &era.places[op.Node]
-	if served.Node == op.Node && was.life == here.life {
+	if a.sameProcess(served, op) {
 		return always
 	}
 	if there := &era.places[served.Node]; here.stretch == none || there.stretch != here.stretch || there.life != was.life {
 		return never
 	}
 	return a.stretches[here.stretch].From - settleLimit + mergeLimit
+}
+
+func (a *audit) sameProcess(earlier, later *Op) bool {
+	return earlier.Node == later.Node && a.placeAt(int(earlier.Node), earlier.Start).life == a.placeAt(int(later.Node), later.End).life
+}
+
+// tokenDueAgain is tokenDue for a session that a cache has already taken in. The
+// keeper that held its token may have left since, and the next must get it anew.
+func (a *audit) tokenDueAgain(moved, settledIn, op *Op) time.Duration {
+	if moved == nil || settledIn.Node != op.Node || a.placeAt(int(op.Node), settledIn.Start).stay == a.placeAt(int(op.Node), op.End).stay {
+		return always
+	}
+	return a.tokenDue(moved, op)
 }
 
 func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, notBefore time.Duration, blindSets map[droughtKey]time.Duration) {

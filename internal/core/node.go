@@ -160,8 +160,11 @@ func (n *Node) Read(now time.Duration, r *cache.Read) { n.front.Read(now, r) }
 // SetAddresses replaces the addresses that the node advertises.
 func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs) }
 
+// SetSeeds replaces the addresses at which the node looks for its mesh.
+func (n *Node) SetSeeds(seeds []netip.AddrPort) { n.mesh.SetSeeds(seeds) }
+
 // Err is not nil once the node must exit.
-func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err()) }
+func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }
 
 // Close saves what is pending. The Runner must have stopped.
 func (n *Node) Close() error { return n.replica.Close() }

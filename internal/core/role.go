@@ -44,7 +44,7 @@ func (n *Node) stepRole(now time.Duration) {
 	k := &n.keeping
 	needed := n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() || n.feed.HasChildren()
 	k.policy.Step(now, needed, n.whole())
-	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.HasTail()
+	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.TailLoad() > 0
 	k.inFeed, k.leaving = k.policy.Wanted() || hasCopy, false
 	if hasCopy && !k.policy.Wanted() {
 		stats := n.replica.Store().Stats()

@@ -138,7 +138,7 @@ func (f *fetch) onChunk(chunk []byte) {
 
 func (m *Merger) endFetch(now time.Duration, f *fetch) {
 	f.ended, f.retryAt = true, now
-	if f.parcel == nil || !f.parcel.whole() {
+	if f.parcel == nil || !f.parcel.whole() || len(f.parcel.Gives) == 0 {
 		f.retryAt += retryAfter
 	}
 	if f.parcel != nil && !f.parcel.whole() {

@@ -87,7 +87,6 @@ func advertised(ctx context.Context, given []string, local netip.AddrPort) ([]ne
 // watchAddresses tells the core as interfaces come and go, and as names resolve anew.
 func (l *loop) watchAddresses(ctx context.Context, cfg Config) {
 	addresses, seeds := l.addresses, l.seeds
-	reseeder, _ := any(l.node).(interface{ SetSeeds([]netip.AddrPort) })
 	for tick := time.Tick(addressRecheck); ; {
 		select {
 		case <-ctx.Done():
@@ -99,13 +98,10 @@ func (l *loop) watchAddresses(ctx context.Context, cfg Config) {
 			cfg.Log.Info("addresses changed", "addresses", found)
 			l.post(func(time.Duration) { l.node.SetAddresses(found) })
 		}
-		if reseeder == nil {
-			continue
-		}
 		if found, err := resolve(ctx, cfg.Seeds); isNews(seeds, found, err) {
 			seeds = found
 			cfg.Log.Info("seeds changed", "seeds", found)
-			l.post(func(time.Duration) { reseeder.SetSeeds(found) })
+			l.post(func(time.Duration) { l.node.SetSeeds(found) })
 		}
 	}
 }

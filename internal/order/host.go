@@ -18,8 +18,9 @@ const (
 	batchGap   = 1500 * time.Microsecond
 	batchBytes = 32 << 10
 
-	maxUnsyncedBytes = 2 << 20  // proposed, and not yet synced by the standby
-	maxInboxBytes    = 32 << 20 // past this, requests are dropped and their requesters resend
+	maxUnsyncedBytes = 2 << 20   // proposed, and not yet synced by the standby
+	maxFeedBytes     = 256 << 10 // of the feed, waiting for the standby's link
+	maxInboxBytes    = 32 << 20  // past this, requests are dropped and their requesters resend
 	confirmEvery     = 100 * time.Millisecond
 )
 
@@ -168,6 +169,10 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 // standbyKeepsUp holds requests back from a standby that may be gone: one that
 // is not ordered yet can go to the next epoch, while a proposed one is uncertain.
 func (h *Host) standbyKeepsUp(now time.Duration) bool {
+	// Proposals go ahead of the feed on their shared link, and must not starve it.
+	if h.Links.Queued(h.Opening.Standby, link.Feed) > maxFeedBytes {
+		return false
+	}
 	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()
 }
 

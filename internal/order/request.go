@@ -58,4 +58,5 @@ type Outcome struct {
 // Links is the part of the transport that the write path uses.
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
 }

@@ -11,6 +11,9 @@ import (
 	"atoll/internal/wire"
 )
 
+// maxTailLoad leaves room for all that the host may have proposed.
+const maxTailLoad = 0.25
+
 // A Standby syncs one epoch's proposals into its replica's tail. It shows none
 // of them: they come back through the feed once the host has synced them too.
 type Standby struct {
@@ -81,7 +84,9 @@ func (s *Standby) Message(now time.Duration, kind byte, r *wire.Reader) error {
 
 // Step tells the host what has been synced.
 func (s *Standby) Step() {
-	if !s.sealed && s.synced > s.told {
+	// A standby that is slow to show what it has synced holds the host back, or
+	// its tail would fill and it would have to give up its duty.
+	if !s.sealed && s.synced > s.told && s.replica.TailLoad() < maxTailLoad {
 		s.told = s.synced
 		s.tell(wire.KindSynced, s.synced, nil)
 	}

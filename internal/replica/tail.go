@@ -25,6 +25,11 @@ type tail struct {
 // Held does not cover, oldest first. Some may not be synced yet.
 func (r *Replica) Tail() []record.Batch { return slices.Clone(r.tail.batches) }
 
+// TailLoad is how full the tail is, from 0 to 1 or a little over.
+func (r *Replica) TailLoad() float64 {
+	return max(float64(r.tail.bytes)/maxTailBytes, float64(len(r.tail.batches))/maxTailBatches)
+}
+
 func (t *tail) full() bool { return t.bytes >= maxTailBytes || len(t.batches) >= maxTailBatches }
 
 func (t *tail) admits(next frontier.Range) bool {

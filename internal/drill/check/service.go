@@ -116,11 +116,21 @@ func (a *audit) tokenDue(served, op *Op) time.Duration {
 	if there := &era.places[served.Node]; here.stretch == none || there.stretch != here.stretch || there.life != was.life {
 		return never
 	}
+	if !was.keeps && was.stay != era.places[served.Node].stay && int(here.size) < len(era.places) {
+		return never // the keeper behind that cache's answer may be outside the island
+	}
 	return a.stretches[here.stretch].From - settleLimit + mergeLimit
 }
 
 func (a *audit) sameProcess(earlier, later *Op) bool {
-	return earlier.Node == later.Node && a.placeAt(int(earlier.Node), earlier.Start).life == a.placeAt(int(later.Node), later.End).life
+	was, is := a.placeAt(int(earlier.Node), earlier.Start), a.placeAt(int(later.Node), later.End)
+	if earlier.Node != later.Node || was.life != is.life {
+		return false
+	}
+	// A keeper's disk carries what it has shown across a restart. A cache has none.
+	return was.keeps || !slices.ContainsFunc(a.Starts, func(s Start) bool {
+		return s.Node == int(later.Node) && earlier.Start < s.At && s.At <= later.End
+	})
 }
 
 // tokenDueAgain is tokenDue for a session that a cache has already taken in. The

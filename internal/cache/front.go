@@ -27,6 +27,7 @@ const (
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
+	Hurry(peer string)
 }
 
 // Config is fixed for the life of a Front.

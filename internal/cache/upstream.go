@@ -61,6 +61,8 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	}
 	if j.ops != nil {
 		f.beginWrite()
+	} else {
+		f.Links.Hurry(peer)
 	}
 	f.lastID++
 	f.sent[f.lastID] = sentJob{j, peer}

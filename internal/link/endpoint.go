@@ -47,8 +47,11 @@ type Endpoint struct {
 	attempts   []*attempt // handshakes begun here
 	pending    []*pending // handshakes answered here, not yet confirmed
 	strangers  strangers
+	silenced   []silenced // the latest links that dropped for silence
 
 	started bool
+	lag     peak          // how late this node's steps have been
+	now     time.Duration // the last time seen
 	born    time.Duration // the first time seen
 	due     time.Duration // when the last Step asked to be called again
 	phase   time.Duration // of the tick grid, so that nodes do not beat together
@@ -142,6 +145,13 @@ func (e *Endpoint) SetFar(peer string, far bool) {
 	}
 }
 
+// SetMinor says that a link matters little while it is idle, so that it beats slowly.
+func (e *Endpoint) SetMinor(peer string, minor bool) {
+	if l := e.byPeer[peer]; l != nil && l.watch.minor != minor {
+		l.watch.minor, l.due = minor, 0
+	}
+}
+
 // Close drops a link and tells the peer. LinkDown is called before it returns.
 func (e *Endpoint) Close(now time.Duration, peer string) {
 	if l := e.byPeer[peer]; l != nil {
@@ -157,7 +167,7 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 	}
 	return Info{
 		Session: l.session.id, Boot: l.peer.boot, Addr: l.paths.current.addr,
-		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(),
+		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(e.now),
 	}, true
 }
 
@@ -173,6 +183,7 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 		if l.overflowed {
 			e.drop(now, l, errOverflow)
 		} else if l.silent(now) {
+			e.noteSilence(now, l)
 			e.drop(now, l, errSilent)
 		}
 	}
@@ -195,7 +206,11 @@ func (e *Endpoint) wake(now time.Duration) {
 	if !e.started {
 		e.started, e.born, e.due = true, now, now
 	}
+	e.now = now
 	if gap := now - e.due; gap > stall {
+		if gap < longestLag { // more is a freeze, which does not come again
+			e.lag.add(now, gap)
+		}
 		for _, l := range e.links {
 			l.excuse(now, gap)
 		}

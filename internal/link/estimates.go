@@ -45,9 +45,26 @@ func (r *roundTrip) add(now, sample time.Duration) {
 	r.spread = min(r.spread, r.least()/2+longestQueue/2)
 }
 
-// ackTimeout is how long a packet's ack may take before the packet is doubted.
-func (r *roundTrip) ackTimeout() time.Duration {
-	return r.smooth + max(3*r.spread, time.Millisecond) + ackDelay(r.smooth)
+// latest is a round trip that few exceed.
+func (r *roundTrip) latest() time.Duration { return r.smooth + max(3*r.spread, time.Millisecond) }
+
+// ackTimeout is latest, and the time that an ack usually waits.
+func (r *roundTrip) ackTimeout() time.Duration { return r.latest() + ackDelay(r.smooth) }
+
+// A peak is the greatest of the recent values, which fades after a while.
+type peak struct{ value, at time.Duration }
+
+// peakMemory is how long a peak holds. It then halves in each half of that.
+const peakMemory = 4 * time.Second
+
+func (p *peak) get(now time.Duration) time.Duration {
+	return p.value >> min(max(now-p.at-peakMemory/2, 0)/(peakMemory/2), 63)
+}
+
+func (p *peak) add(now, value time.Duration) {
+	if value >= p.get(now) {
+		p.value, p.at = value, now
+	}
 }
 
 const (

@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // maxFlight is the most packets whose fate may be unknown.
 const maxFlight = 1 << 15
@@ -22,6 +25,7 @@ type sent struct {
 	count   uint8  // of spans, which are resent if the packet is lost
 	size    uint16 // as charged to its lane; 0 if it was not paced
 	backlog bool
+	haste   haste
 	fate    fate
 }
 
@@ -48,6 +52,7 @@ func (l *link) onAck(now time.Duration, a ack) {
 			progress, newestAt, f.lastAcked = true, p.at, max(f.lastAcked, n)
 			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
 				l.rtt.add(now, sample)
+				l.watch.lag.add(now, sample-l.rtt.least()*5/4)
 				l.control.sample(now, p.at, sample, &l.rtt)
 			}
 		case n >= a.settled:
@@ -108,12 +113,20 @@ func (l *link) abandonFlight(now time.Duration) {
 // doubted returns the oldest packet with data in flight, and when its ack is overdue.
 func (l *link) doubted() (*sent, time.Duration) {
 	f := &l.flight
+	var oldest *sent
+	due := never
 	for i := range f.packets.len() {
-		if p := f.packets.at(i); p.fate == flying && p.count > 0 {
-			return p, max(p.at, f.doubtedAt) + l.rtt.ackTimeout()<<min(f.doubts/2, 3)
+		p := f.packets.at(i)
+		if p.fate != flying || p.count == 0 {
+			continue
+		}
+		oldest = cmp.Or(oldest, p)
+		due = min(due, max(p.at, f.doubtedAt)+l.ackTimeout(p)<<min(f.doubts/2, 3))
+		if p.haste != lazy { // a question behind lazy packets is due before them
+			break
 		}
 	}
-	return nil, never
+	return oldest, due
 }
 
 // probeTail resends a packet whose ack is overdue. The last packets of a burst

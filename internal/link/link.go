@@ -78,5 +78,5 @@ type Info struct {
 	RTT     time.Duration  // smoothed
 	MinRTT  time.Duration  // the path's recent least: steadier, so a better cost
 	Loss    float64        // share of sent packets lost lately
-	Timeout time.Duration  // the silence after which the link drops
+	Timeout time.Duration  // the silence after which a busy link drops
 }

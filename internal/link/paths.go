@@ -159,6 +159,9 @@ func (l *link) onPing(now time.Duration, from netip.AddrPort, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
+	if from == l.paths.current.addr && !l.watch.mayPong(now) {
+		return
+	}
 	var scratch [18]byte
 	// A zone names an interface of this machine, which means nothing to the peer.
 	source, _ := netip.AddrPortFrom(from.Addr().WithZone(""), from.Port()).AppendBinary(scratch[:0])
@@ -182,6 +185,9 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		p.rtt = sample
 	} else if sentAt >= l.rtt.trustFrom {
 		p.rtt += (min(sample, 2*p.rtt+20*time.Millisecond) - p.rtt) / 8
+	}
+	if p == l.paths.current && sentAt >= l.rtt.trustFrom {
+		l.watch.lag.add(now, now-sentAt-l.rtt.least()*5/4)
 	}
 	p.answeredAt, p.misses = now, 0
 	if p.awaited {

@@ -12,7 +12,7 @@ import (
 const (
 	framePadding byte = iota // ends a rebuilt symbol
 	frameAck                 // largest, delay in microseconds, largest less settled, bitmap
-	frameHurry               // asks for an ack at once
+	frameHurry               // marks a tail probe, and asks for an ack at once
 	framePing                // path, time
 	framePong                // the ping's path and time, the address that it came from
 	frameGoodbye             //
@@ -21,6 +21,9 @@ const (
 
 	frameStream byte = 8  // plus the class: offset, data
 	frameHave   byte = 12 // plus the class: the offset up to which the stream is whole
+
+	frameQuestion byte = 16 // asks for an ack at once, and another question may follow
+	frameLazy     byte = 17 // lets the ack wait
 
 	classMask = byte(classes - 1)
 	// maxSymbolNumber keeps sums of symbol numbers from wrapping.
@@ -57,7 +60,10 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 	late := l.arrivals.record(now, number)
 	l.paths.learn(now, from)
 	r := wire.NewReader(frames)
-	data := false
+	if from == l.paths.current.addr {
+		l.watch.heardAt = now
+	}
+	data, ackWithin := false, ackDelay(l.rtt.smooth)
 	for r.Len() > 0 && !l.dropped {
 		switch frame := r.Byte(); {
 		case frame == frameAck:
@@ -72,6 +78,12 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 			}
 		case frame == frameHurry:
 			l.arrivals.ackAt = now
+			l.resendOlder(now, l.rtt.least())
+		case frame == frameQuestion:
+			ackWithin, l.talkUntil = 0, now+talkTime
+			l.resendOlder(now, l.rtt.latest())
+		case frame == frameLazy:
+			ackWithin = max(ackWithin, lazyAck)
 		case frame == framePing:
 			l.onPing(now, from, r)
 			late = 0 // it may have come by another path
@@ -91,7 +103,7 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 	}
 	l.arrivals.tolerate(now, late, l.rtt.smooth)
 	if data {
-		l.arrivals.owe(now, now+ackDelay(l.rtt.smooth))
+		l.arrivals.owe(now, now+ackWithin)
 	}
 }
 
@@ -116,6 +128,9 @@ func (l *link) onPayload(now time.Duration, number uint64, frame byte, r *wire.R
 		if s.Err() != nil {
 			r.Fail()
 		}
+	}
+	onRebuilt := func(symbol []byte) {
+		onSymbol(symbol)
 		l.arrivals.ackAt = min(l.arrivals.ackAt, now+ackDelay(l.rtt.smooth))
 	}
 	first, count := r.Uint(), byte(1)
@@ -126,10 +141,10 @@ func (l *link) onPayload(now time.Duration, number uint64, frame byte, r *wire.R
 	case r.Err() != nil || first == 0 || first > maxSymbolNumber || count > repairWindow:
 		r.Fail()
 	case frame == frameRepair:
-		l.decoder.addRepair(repair{number, first, first + uint64(count), data}, onSymbol)
+		l.decoder.addRepair(repair{number, first, first + uint64(count), data}, onRebuilt)
 	default:
 		onSymbol(data)
-		l.decoder.addSymbol(first, data, onSymbol)
+		l.decoder.addSymbol(first, data, onRebuilt)
 	}
 }
 

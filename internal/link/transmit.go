@@ -36,6 +36,9 @@ type link struct {
 	watch    watch
 
 	sentAt     time.Duration // the last packet on the current path
+	dataAt     time.Duration // the last packet with live data
+	talkUntil  time.Duration // see talkTime
+	asking     bool          // the next live packet is a question
 	due        time.Duration // the next step; 0 after any event
 	overflowed bool
 	dropped    bool
@@ -48,9 +51,10 @@ func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.A
 		flight:   flight{first: 1},
 		rtt:      newRoundTrip(now, rtt),
 		encoder:  encoder{first: 1, end: 1},
-		watch:    watch{confirmedAt: now},
+		watch:    watch{confirmedAt: now, heardAt: now},
 	}
 	l.control = newCongestion(now, &l.rtt)
+	l.watch.lag.add(now, e.wronged(now, peer.identity))
 	l.paths.current = l.paths.add(addr)
 	l.paths.current.rtt = rtt
 	// The peer's link comes up with the first packet to arrive, so insist on an answer.
@@ -102,6 +106,9 @@ func (l *link) drain(now time.Duration, backlog bool) time.Duration {
 		}
 		if !backlog {
 			repairAt = l.repairDue(now)
+			if !lane.probing && l.out[Write].lost.len()+l.out[Feed].lost.len()+l.out[Control].lost.len() == 0 {
+				dataAt = max(dataAt, l.gatherUntil())
+			}
 		}
 		if at := min(dataAt, repairAt); at > now {
 			lane.probing = false
@@ -123,17 +130,20 @@ func (l *link) drain(now time.Duration, backlog bool) time.Duration {
 // sendData sends one packet of a lane's streams, with whatever else can ride along.
 func (l *link) sendData(now time.Duration, backlog bool) {
 	b := l.begin()
-	if l.control.lane(backlog).probing {
-		b = append(b, frameHurry)
-	}
-	if l.arrivals.rides > 0 {
+	p, probing := sent{backlog: backlog}, l.control.lane(backlog).probing
+	if l.arrivals.rides > 0 || probing || l.asking {
 		b = l.appendAck(b, now)
 	}
-	p := sent{backlog: backlog}
+	if probing {
+		b, p.haste = append(b, frameHurry), question
+	} else if !backlog {
+		b = l.appendHaste(b, now, &p)
+	}
 	// A symbol's header is no longer than a repair's.
 	room := frameRoom - len(b) - repairHeader
 	frames := l.fill(now, &p, min(room, maxSymbol))
 	if !backlog {
+		l.dataAt = now
 		if l.repairRides(now, room-len(frames)) {
 			b = l.appendRepair(b, now)
 		}

@@ -11,6 +11,7 @@ import (
 // before it drops.
 const (
 	fastBeat, slowBeat = 100 * time.Millisecond, 500 * time.Millisecond
+	minorBeat          = 600 * time.Millisecond
 	searchTime         = 160 * time.Millisecond
 	searchRounds       = 16
 	// failOverRounds must go unanswered before the current path is left.
@@ -24,7 +25,8 @@ const (
 )
 
 type watch struct {
-	far         bool
+	far, minor  bool
+	heardAt     time.Duration // the last packet on the current path, which may work only one way
 	confirmedAt time.Duration // the last proof that some path works both ways
 	rounds      int           // of the search; 0 if there is none
 	roundAt     time.Duration // the next round
@@ -33,12 +35,24 @@ type watch struct {
 
 	scare, scareAt time.Duration // the longest recent silence, and when it ended
 
+	lag       peak          // of round trips, beyond the path's own
+	doubtedAt time.Duration // see Doubt; 0 once the peer has been heard since
+	pongs     int           // sent since pongsAt
+	pongsAt   time.Duration
+
 	echoed     time.Duration // when the newest answered ping was sent
 	rival      uint64        // the boot of another process with the peer's ID
 	rivalSince time.Duration // 0 if there is none
 }
 
-func (l *link) beat() time.Duration { return min(max(l.rtt.least()/2, fastBeat), slowBeat) }
+func (l *link) busyBeat() time.Duration { return min(max(l.rtt.least()/2, fastBeat), slowBeat) }
+
+func (l *link) beat() time.Duration {
+	if l.watch.minor {
+		return minorBeat
+	}
+	return l.busyBeat()
+}
 
 func (l *link) beatAt() time.Duration { return l.e.onGrid(l.sentAt + l.beat()) }
 
@@ -54,21 +68,21 @@ func (l *link) searchSpan() time.Duration {
 func (l *link) answerTime() time.Duration { return l.rtt.smooth + 2*l.rtt.spread }
 
 // timeout is the silence after which the link drops.
-func (l *link) timeout() time.Duration {
-	t := l.quietAfter() + l.searchSpan() + l.answerTime()
+func (l *link) timeout(now time.Duration) time.Duration {
+	t := l.busyBeat()*9/8 + 2*l.rtt.spread + l.searchSpan() + l.answerTime()
 	if t < farTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil) {
 		t = farTimeout
 	}
-	return min(max(t, l.watch.scare*3/2), 2*t)
+	return min(max(t, l.watch.scare*3/2), 2*t) + l.grace(now)
 }
 
 // heard notes proof that a path works both ways, and whether it is the current one.
 func (l *link) heard(now time.Duration, current bool) {
 	w := &l.watch
-	if silence := now - w.confirmedAt; silence > w.scare || now-w.scareAt > scareMemory {
+	if silence := now - w.confirmedAt - (l.beat() - l.busyBeat()); silence > w.scare || now-w.scareAt > scareMemory {
 		w.scare, w.scareAt = silence, now
 	}
-	w.confirmedAt = now
+	w.confirmedAt, w.doubtedAt = now, 0
 	if current {
 		w.rounds, w.roundAt = 0, now+l.quietAfter()
 	}
@@ -86,29 +100,36 @@ func (l *link) suspect(now time.Duration) {
 func (l *link) excuse(now, gap time.Duration) {
 	w := &l.watch
 	w.confirmedAt, w.verdictAt = min(w.confirmedAt+gap, now), w.verdictAt+gap
+	w.heardAt, w.doubtedAt = min(w.heardAt+gap, now), 0
 	l.rtt.trustFrom, l.flight.doubtedAt = now, now
-	if gap > l.beat() {
+	if gap > l.busyBeat() {
 		l.suspect(now)
 	}
 	l.due = 0
 }
 
 // deadline is when the link drops. However late, the search must be complete.
-func (l *link) deadline() time.Duration {
-	if l.watch.rounds < searchRounds {
+// A peer that is still heard is most likely slow. If it is deaf, it drops the link itself.
+func (l *link) deadline(now time.Duration) time.Duration {
+	w := &l.watch
+	if w.rounds < searchRounds {
 		return never
 	}
-	return max(l.watch.confirmedAt+l.timeout(), l.watch.verdictAt)
+	timeout := l.timeout(now)
+	if w.doubted() {
+		timeout = min(timeout, doubtedTimeout+l.grace(now))
+	}
+	return max(min(w.heardAt, w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt)
 }
 
-func (l *link) silent(now time.Duration) bool { return now >= l.deadline() }
+func (l *link) silent(now time.Duration) bool { return now >= l.deadline(now) }
 
 func (l *link) stepWatch(now time.Duration) time.Duration {
 	if now >= l.watch.roundAt {
 		l.search(now)
 		l.failOver(now)
 	}
-	return min(l.watch.roundAt, l.deadline())
+	return min(l.watch.roundAt, l.deadline(now))
 }
 
 // search sends one round of pings. Most searches follow one lost beat and end
@@ -121,12 +142,19 @@ func (l *link) search(now time.Duration) {
 	// The rounds of a search add up to about the pings needed for falseDrop.
 	needed := min(math.Log(falseDrop)/math.Log(max(l.loss.persistence(), 0.5)+l.loss.rate()/4), 128)
 	current, others := 1+int(needed)*w.rounds/(searchRounds*searchRounds/2+searchRounds), 0
-	gap := l.searchSpan() / searchRounds
+	span := l.searchSpan()
+	if w.doubted() {
+		span = doubtedSearch
+	}
+	gap := (span + l.grace(now)) / searchRounds
 	switch {
 	case w.rounds >= searchRounds:
 		current, others, gap = 2, 2, 2*gap
 	case w.rounds >= 2 && w.rounds%2 == 0:
 		others = 1
+	}
+	if w.heardAt > w.searchAt && now-w.heardAt < l.busyBeat() {
+		current = 1 // more would only lengthen its queue
 	}
 	for _, p := range l.paths.all {
 		copies := others

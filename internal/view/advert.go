@@ -102,7 +102,7 @@ func (a *Advert) sameRoutes(b *Advert) bool {
 
 // urgentAfter reports whether a, following old, announces something or has lost a link.
 func (a *Advert) urgentAfter(old *Advert) bool {
-	if a.Standing != old.Standing || a.DiskOK != old.DiskOK || a.Cache != old.Cache || !bytes.Equal(a.Notice, old.Notice) {
+	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })

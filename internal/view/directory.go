@@ -31,6 +31,7 @@ type node struct {
 	asked     request
 
 	neighbour *neighbour // nil without a live link
+	hub       bool       // in the last plan
 	wanted    bool
 	dialAt    time.Duration // for a wanted link
 	backoff   time.Duration

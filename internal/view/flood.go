@@ -113,7 +113,7 @@ func (m *Mesh) push(now time.Duration, from *neighbour, adverts []*Advert, urgen
 	if !skipped {
 		return
 	}
-	m.flood.offerAt = min(m.flood.offerAt, now+offerDelay)
+	m.flood.offerAt = min(m.flood.offerAt, now+max(offerDelay, 4*m.urgentGap()))
 	for _, a := range adverts {
 		if n := m.nodes[a.slot]; !n.offered {
 			n.offered, m.flood.offers = true, append(m.flood.offers, n)

@@ -15,6 +15,7 @@ const strayLife = 2 * time.Second
 // news is what has changed among the adverts since the last round.
 type news struct {
 	any, urgent bool
+	notice      bool    // a member's has changed
 	routes      bool    // a member's links, rank or standing
 	nodes       []*node // whose adverts are unsent
 }
@@ -69,9 +70,25 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 	if n.member {
 		n.unseat = n.unseat || a.Boot != old.Boot
 		m.news.urgent = m.news.urgent || a.urgentAfter(old)
+		m.news.notice = m.news.notice || !bytes.Equal(a.Notice, old.Notice)
+		m.doubtLost(now, old, a)
 		m.news.routes = m.news.routes || !a.sameRoutes(old)
 	}
 	m.news.add(n)
+}
+
+// doubtLost checks this node's link to each hub that another hub of its site has
+// just lost. Hubs find out first: their links are short and beat quickly.
+func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
+	witness := m.nodes[a.slot]
+	if !witness.hub || a.Boot != old.Boot {
+		return
+	}
+	for _, slot := range old.peers {
+		if n := m.nodes[slot]; n.hub && n.site == witness.site && n.neighbour != nil && !slices.Contains(a.peers, slot) {
+			m.links.Doubt(now, n.id)
+		}
+	}
 }
 
 func (w *news) add(n *node) {

@@ -29,6 +29,8 @@ type Transport interface {
 	Peer(id string) (link.Info, bool)
 	SetAddresses(peer string, addrs []netip.AddrPort)
 	SetFar(peer string, far bool)
+	SetMinor(peer string, minor bool)
+	Doubt(now time.Duration, peer string)
 }
 
 // Config is all that a Mesh needs from outside.
@@ -47,11 +49,6 @@ type Config struct {
 const (
 	never   = time.Duration(math.MaxInt64)
 	longAgo = -never / 2
-
-	// The least time from one round to the next. The first news after a lull
-	// waits for nothing, and a storm is taken in batches.
-	urgentRoundGap = 3 * time.Millisecond
-	roundGap       = 15 * time.Millisecond
 
 	choreGap = 500 * time.Millisecond
 )
@@ -76,9 +73,9 @@ type Mesh struct {
 	plan    plan
 	probes  probes
 
-	lastRound time.Duration
-	greetAt   time.Duration
-	choresAt  time.Duration
+	pace
+	greetAt  time.Duration
+	choresAt time.Duration
 }
 
 // New starts with a view that holds only this node.
@@ -187,19 +184,21 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 }
 
 func (m *Mesh) roundAt() time.Duration {
-	at := max(m.own.issueAt, m.lastRound+urgentRoundGap)
+	at := max(m.own.issueAt, m.lastRound+m.urgentGap())
 	switch {
+	case m.news.notice:
+		return m.lastRound + leastRoundGap
 	case m.news.urgent:
-		return m.lastRound + urgentRoundGap
+		return m.lastRound + m.urgentGap()
 	case m.news.any:
-		return min(at, m.lastRound+roundGap)
+		return min(at, m.lastRound+m.calmGap())
 	}
 	return at
 }
 
 // round turns the news since the last round into a view, and passes it on.
 func (m *Mesh) round(now time.Duration) {
-	m.lastRound = now
+	m.beginRound(now)
 	if now >= m.own.issueAt {
 		m.issue(now)
 	}

@@ -22,6 +22,8 @@ func (*recorder) Dial(time.Duration, string, []netip.AddrPort) {}
 func (*recorder) Close(time.Duration, string)                  {}
 func (*recorder) SetAddresses(string, []netip.AddrPort)        {}
 func (*recorder) SetFar(string, bool)                          {}
+func (r *recorder) SetMinor(string, bool)                      {}
+func (r *recorder) Doubt(time.Duration, string)                {}
 func (*recorder) Peer(string) (link.Info, bool)                { return link.Info{Session: 1, RTT: ms}, true }
 func (r *recorder) Queued(string, link.Class) int              { return r.queued }
 func (r *recorder) Send(_ string, _ link.Class, msg []byte)    { r.sent = append(r.sent, msg) }
@@ -114,7 +116,7 @@ func TestOlderCopyOfAStrayDoesNotStopItsForwarding(t *testing.T) {
 	deliver(t, m, time.Second, pack(advert("c", 2, "b")))
 	m.find([]byte("c")).from = nil // as if another neighbour had sent it
 	deliver(t, m, time.Second, pack(advert("c", 1, "b")))
-	deliver(t, m, time.Second+roundGap, pack(advert("b", 2, "a", "c")))
+	deliver(t, m, time.Second+leastCalmGap, pack(advert("b", 2, "a", "c")))
 	if !bytes.Equal(r.take(), []byte{kindAdverts}) {
 		t.Fatal("b never got c's later advert")
 	}

@@ -62,6 +62,7 @@ func (m *Mesh) replan(now time.Duration) {
 	p.wanted = p.wanted[:0]
 	remoteAddresses := 0
 	for _, n := range m.ranked() {
+		n.hub = n.member && places[n.slot].inCell < hubs
 		if n.member && places[n.slot].inCell == 0 && places[n.slot].cell == places[m.self.slot].cell {
 			p.top = n
 		}
@@ -87,6 +88,10 @@ func (m *Mesh) replan(now time.Duration) {
 		p.wanted = append(p.wanted, n)
 	}
 	p.remoteRedial = max(remoteRedial, time.Duration(remoteAddresses)*remoteGap)
+	for _, nb := range m.neighbours {
+		// A leaf's link to a hub. If the hub dies, the other hubs will say so.
+		m.links.SetMinor(nb.node.id, nb.node.wanted && nb.node.site == m.self.site && nb.node.hub != m.self.hub)
+	}
 	m.listAbsent(now)
 }
 

@@ -9,6 +9,7 @@
 package emulator
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -44,6 +45,7 @@ type Emulator struct {
 // station is a node's place in the network.
 type station struct {
 	port       uint16
+	worker     int
 	generation int
 	sockets    map[int]*socket // its present addresses, by link
 }
@@ -51,7 +53,7 @@ type station struct {
 // Start carries packets for nodes that listen on 127.0.0.1 at ports, which are
 // in the order of sc.Nodes.
 func Start(sc *scenario.Scenario, ports []uint16) (*Emulator, error) {
-	const nodesPerWorker, coresPerWorker, mostWorkers = 16, 4, 8
+	const nodesPerWorker, coresPerWorker, mostWorkers = 16, 3, 10
 	workers := min(len(ports)/nodesPerWorker+1, runtime.GOMAXPROCS(0)/coresPerWorker, mostWorkers)
 	return start(sc, ports, max(workers, 1))
 }
@@ -83,6 +85,7 @@ func (e *Emulator) open(ports []uint16, workers int) error {
 		}
 		e.workers = append(e.workers, w)
 	}
+	e.shareOut()
 	for node, port := range ports {
 		e.byPort[port] = node
 		e.stations[node].port = port
@@ -91,6 +94,25 @@ func (e *Emulator) open(ports []uint16, workers int) error {
 		}
 	}
 	return nil
+}
+
+// shareOut deals the nodes to the workers by RAM within each site, since a
+// site's best few get most of its packets.
+func (e *Emulator) shareOut() {
+	nodes := e.scenario.Nodes()
+	places, order := make([]int, len(nodes)), make([]int, len(nodes))
+	for i, a := range nodes {
+		order[i] = i
+		for j, b := range nodes {
+			if b.Site == a.Site && cmp.Or(b.RAMGiB-a.RAMGiB, cmp.Compare(nodes[j].ID, a.ID)) > 0 {
+				places[i]++
+			}
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return places[a] - places[b] })
+	for turn, node := range order {
+		e.stations[node].worker = turn % len(e.workers)
+	}
 }
 
 // moveLocked gives a node the addresses of a generation.
@@ -128,7 +150,7 @@ func (e *Emulator) openLocked(s *socket) (*socket, error) {
 		return nil, fmt.Errorf("listen on %s: %w", s.addr, err)
 	}
 	e.sockets[int32(s.fd)] = s
-	return s, e.workers[s.node%len(e.workers)].poller.watch(s.fd)
+	return s, e.workers[e.stations[s.node].worker].poller.watch(s.fd)
 }
 
 // LANAddress is a node's present address on its site's LAN.

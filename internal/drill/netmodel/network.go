@@ -3,7 +3,6 @@
 package netmodel
 
 import (
-	"sync"
 	"time"
 
 	"atoll/internal/drill/scenario"
@@ -21,7 +20,7 @@ type Route struct {
 
 // sharedPipe is a pipe that several workers use.
 type sharedPipe struct {
-	mu sync.Mutex
+	mu spinLock
 	pipe
 }
 

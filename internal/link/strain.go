@@ -1,0 +1,83 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// Telling a slow peer from a dead one. A false drop makes adverts, probes and
+// handshakes, so under overload it would cause more. A link therefore waits
+// longer, and searches more slowly, after any sign of delay: a late round trip,
+// a late step of this node, or a drop that proved false. It waits less when the
+// peer's own neighbours have given it up.
+const (
+	// Lag beyond usualLag earns lagFactor times as much grace, up to maxGrace.
+	usualLag   = 30 * time.Millisecond
+	lagFactor  = 4
+	maxGrace   = 1500 * time.Millisecond
+	longestLag = time.Second
+	// oneWayGrace is how much longer a link lasts whose peer is heard, but acks nothing.
+	oneWayGrace = 2 * time.Second
+
+	// A doubted link is searched in doubtedSearch, and drops after doubtedTimeout of silence.
+	doubtedSearch  = 48 * time.Millisecond
+	doubtedTimeout = 250 * time.Millisecond
+
+	// Pings that have queued up get only pongBurst answers in each pongPeriod.
+	pongBurst, pongPeriod = 4, 2 * time.Millisecond
+
+	maxSilenced = 64
+)
+
+// A silenced is a peer whose link dropped for silence.
+type silenced struct {
+	identity
+	at time.Duration
+}
+
+// grace is the time that recent delays add to the link's timeout.
+func (l *link) grace(now time.Duration) time.Duration {
+	return min(lagFactor*max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0), maxGrace)
+}
+
+// noteSilence remembers a drop, and checks the idle links that may share its cause.
+func (e *Endpoint) noteSilence(now time.Duration, dropped *link) {
+	if len(e.silenced) == maxSilenced {
+		e.silenced = slices.Delete(e.silenced, 0, 1)
+	}
+	e.silenced = append(e.silenced, silenced{dropped.peer.identity, now})
+	for _, l := range e.links {
+		if l.watch.minor && now-l.watch.confirmedAt > dropped.timeout(now) {
+			l.suspect(now)
+			l.due = 0
+		}
+	}
+}
+
+// wronged is the lag to assume of a process that is back so soon after a drop
+// that it was only slow.
+func (e *Endpoint) wronged(now time.Duration, peer identity) time.Duration {
+	if slices.ContainsFunc(e.silenced, func(s silenced) bool { return s.identity == peer && now-s.at < longestLag }) {
+		return 2 * fastBeat
+	}
+	return 0
+}
+
+// Doubt says that a close neighbour of the peer has lost it. The link asks at
+// once, and drops early unless the peer is heard.
+func (e *Endpoint) Doubt(now time.Duration, peer string) {
+	if l := e.byPeer[peer]; l != nil && !l.watch.doubted() {
+		l.watch.doubtedAt, l.watch.roundAt, l.due = now, now, 0
+		l.watch.verdictAt = max(l.watch.verdictAt, now+l.answerTime())
+	}
+}
+
+func (w *watch) doubted() bool { return w.doubtedAt > w.heardAt }
+
+func (w *watch) mayPong(now time.Duration) bool {
+	if now-w.pongsAt >= pongPeriod {
+		w.pongs, w.pongsAt = 0, now
+	}
+	w.pongs++
+	return w.pongs <= pongBurst
+}

@@ -66,6 +66,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.elector.OnEnlist(now, peer, r)
 	case wire.KindDecline:
 		return n.elector.OnDecline(r)
+	case wire.KindBaton:
+		return n.elector.OnBaton(r)
 	case wire.KindPropose, wire.KindSynced, wire.KindConfirm, wire.KindConfirmed, wire.KindSealed:
 		if n.duty == nil || n.duty.Partner() != peer {
 			return nil

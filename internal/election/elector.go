@@ -192,7 +192,7 @@ func (e *Elector) post() {
 		n.opening = e.following
 	}
 	if e.call != nil {
-		n.calls = e.call.epoch
+		n.calls, n.after = e.call.epoch, e.following.Epoch
 	}
 	if n.duty != e.posted.duty || n.calls != e.posted.calls || n.opening != e.posted.opening {
 		e.posted, e.notice = n, n.encode()
@@ -205,11 +205,11 @@ func (e *Elector) followElected(now time.Duration) {
 	case !n.calls.None():
 		// The enlistment can overtake the advert that ends the call.
 		if n.calls != e.following.Epoch {
-			e.answer(now, n.calls)
+			e.answer(now, n.calls, n.after)
 		}
 	case o == nil || o.Epoch == e.following.Epoch:
 	case e.tooLow(o.Epoch):
-		e.answer(now, o.Epoch)
+		e.answer(now, o.Epoch, epoch.Epoch{})
 	case o.Standby != e.ID && e.mayLeaveFor(o):
 		e.follow(now, o, follower)
 	}
@@ -238,22 +238,22 @@ func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
 
 func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 	e.Node.Seal()
-	e.collect(o)
-	e.following, e.role = o, r
+	e.handBack()
+	e.following, e.role, e.heir = o, r, epoch.Epoch{}
 	e.highest = max(e.highest, o.Epoch.Number)
 	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
 	e.Node.Follow(now, o)
 }
 
-func (e *Elector) answer(now time.Duration, call epoch.Epoch) {
+func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 	if call != e.reported || now-e.reportedAt >= reportEvery {
 		e.reported, e.reportedAt = call, now
-		e.Node.SendUp(now, e.report(now, call).encode())
+		e.Node.SendUp(now, e.report(now, call, after).encode())
 	}
 }
 
 // report seals this node's duty, unless the call is too low to replace it.
-func (e *Elector) report(now time.Duration, call epoch.Epoch) report {
+func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	p := report{answers: call, followed: e.following.Epoch, partial: e.following.Partial}
 	if e.Clock.Running() {
 		p.meshTime = e.Clock.Now(now)
@@ -262,7 +262,7 @@ func (e *Elector) report(now time.Duration, call epoch.Epoch) report {
 		p.outbids = e.highest
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
-		p.baton = e.bequeath(call)
+		p.baton = e.bequeath(call, after)
 	}
 	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
 	return p

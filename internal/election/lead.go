@@ -119,7 +119,9 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 func (e *Elector) startCall(now time.Duration, why string) {
 	e.highest++
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}
-	e.call = &call{epoch: next, reports: map[string]report{e.ID: e.report(now, next)}}
+	own := e.report(now, next, e.following.Epoch)
+	e.take(baton{own.followed, own.baton})
+	e.call = &call{epoch: next, reports: map[string]report{e.ID: own}}
 	e.calledAt, e.outbid, e.betterSince = now, false, 0
 	e.Log.Info("calling an epoch", "epoch", next, "why", why)
 }
@@ -176,7 +178,7 @@ func (e *Elector) open(now time.Duration) {
 	if !e.Node.Whole() {
 		o.Partial = joinPartials(reports, e.Clock.Now(now))
 	}
-	if e.chooseOrigin(o, reports); o.Partial != nil {
+	if o.Start = e.chooseStart(o.Partial != nil); o.Partial != nil {
 		o.Partial.Written = o.Partial.Written.Union(o.Own())
 	}
 	e.call = nil
@@ -227,6 +229,9 @@ func (e *Elector) current() epoch.Epoch {
 // OnReport handles a member's answer to a call.
 func (e *Elector) OnReport(r *wire.Reader) error {
 	p, err := readReport(r)
+	if err == nil && p.answers.Host == e.ID && p.answers.Boot == e.Boot {
+		e.take(baton{p.followed, p.baton}) // even if the call has been given up
+	}
 	switch {
 	case err != nil || p.answers.None() || p.answers != e.current():
 	case p.outbids > 0:

@@ -13,6 +13,7 @@ type notice struct {
 	duty epoch.Epoch
 	// calls is the epoch that this node wants to open, once it has reports.
 	calls epoch.Epoch
+	after epoch.Epoch // what it followed when it called
 	// opening is the epoch that this node is hosting.
 	opening *epoch.Opening
 }
@@ -21,7 +22,7 @@ func (n notice) encode() []byte {
 	if n.duty.None() && n.calls.None() {
 		return nil
 	}
-	b := n.calls.Append(n.duty.Append(nil))
+	b := n.after.Append(n.calls.Append(n.duty.Append(nil)))
 	b = wire.AppendBool(b, n.opening != nil)
 	if n.opening != nil {
 		b = n.opening.Append(b)
@@ -31,7 +32,7 @@ func (n notice) encode() []byte {
 
 func parseNotice(data []byte) (notice, error) {
 	r := wire.NewReader(data)
-	n := notice{duty: epoch.Read(r), calls: epoch.Read(r)}
+	n := notice{duty: epoch.Read(r), calls: epoch.Read(r), after: epoch.Read(r)}
 	if r.Bool() {
 		n.opening = epoch.ReadOpening(r)
 	}

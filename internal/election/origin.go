@@ -5,13 +5,16 @@ import (
 
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/wire"
 )
 
 // Every origin ever used stays in frontiers, tokens and the keys that it wrote,
 // so an epoch continues an old origin where it safely can. The right to append
 // is a baton that exists once, and only in memory. A host passes it to its
-// standby, which alone knows where the log ends; the standby passes it to the
-// first caller that it reports to. A baton whose holder dies is lost, and only
+// standby, which alone knows where the log ends. The standby passes it to a
+// successor from its own island; in a merge it hands it back to its host, which
+// will want it at the next split. A baton whose holder dies is lost, and only
 // then does the mesh need another origin.
 
 // maxTaken bounds the memory of batons taken. A standby repeats its report only until it follows a newer epoch.
@@ -19,74 +22,82 @@ const maxTaken = 64
 
 // batons are the origins that this node may continue.
 type batons struct {
-	spares []frontier.Dot // each is the next dot of its origin
-	taken  []epoch.Epoch  // whose standbys' batons this node has had
-	// heir is the caller to which this node, as standby, has given its epoch's baton.
+	spares []baton
+	taken  []epoch.Epoch // whose batons this node has had
+	// heir is the process to which this node, as standby, has given its epoch's baton.
 	heir epoch.Epoch
 }
 
+type baton struct {
+	from epoch.Epoch
+	next frontier.Dot
+}
+
+// hasBaton reports whether this node's sealed duty has a baton to pass on.
+// What an island wrote from nothing must stay apart from all else, so it has none.
+func (e *Elector) hasBaton() bool { return e.role == standingBy && e.following.Partial == nil }
+
 // bequeath returns the standby's baton if it belongs to the process that calls.
-func (e *Elector) bequeath(call epoch.Epoch) frontier.Dot {
-	// What an island wrote from nothing must stay apart from all else.
-	if e.role != standingBy || e.following.Partial != nil {
+// after is the epoch that the caller follows.
+func (e *Elector) bequeath(call, after epoch.Epoch) frontier.Dot {
+	if after != e.following.Epoch {
+		e.handBack()
 		return frontier.Dot{}
 	}
-	if e.heir.None() {
+	if e.hasBaton() && e.heir.None() {
 		e.heir = call
 	}
-	if e.heir.Host != call.Host || e.heir.Boot != call.Boot {
+	if !e.hasBaton() || e.heir.Host != call.Host || e.heir.Boot != call.Boot {
 		return frontier.Dot{}
 	}
 	return e.Node.NextDot()
 }
 
-// collect takes the batons that come to a node as it leaves its epoch for o.
-func (e *Elector) collect(o *epoch.Opening) {
-	if e.heir.None() {
-		e.keepSpare(e.bequeath(epoch.Epoch{Number: 1, Host: e.ID, Boot: e.Boot}))
+// handBack gives an unclaimed baton to its epoch's host, or keeps it if that is out of reach.
+func (e *Elector) handBack() {
+	if !e.hasBaton() || !e.heir.None() {
+		return
 	}
-	e.heir = epoch.Epoch{}
-	for _, r := range o.Returns {
-		if r.Host == e.ID && r.Boot == e.Boot {
-			e.keepSpare(r.Next)
-		}
-	}
-}
-
-func (e *Elector) keepSpare(next frontier.Dot) {
-	if next.Seq > 0 {
-		e.spares = append(e.spares, next)
+	b := baton{e.following.Epoch, e.Node.NextDot()}
+	e.heir = epoch.Epoch{Number: b.from.Number} // no process
+	if e.linked(b.from.Host) {
+		e.Links.Send(b.from.Host, link.Write, b.next.Append(b.from.Append([]byte{wire.KindBaton})))
+	} else {
+		e.take(b)
 	}
 }
 
-// chooseOrigin gives o its origin. Other islands' batons go back to their hosts,
-// which will want them at the next split.
-func (e *Elector) chooseOrigin(o *epoch.Opening, reports []report) {
+// OnBaton handles a baton that a standby hands back.
+func (e *Elector) OnBaton(r *wire.Reader) error {
+	b := baton{epoch.Read(r), frontier.ReadDot(r)}
+	if r.Done() == nil {
+		e.take(b)
+	}
+	return r.Err()
+}
+
+func (e *Elector) take(b baton) {
+	if b.next.Seq > 0 && !slices.Contains(e.taken, b.from) {
+		e.taken = append(e.taken[max(0, len(e.taken)-maxTaken):], b.from)
+		e.spares = append(e.spares, b)
+	}
+}
+
+// chooseStart picks the origin of a new epoch.
+func (e *Elector) chooseStart(partial bool) frontier.Dot {
 	held := e.Node.Held()
 	holdsUpTo := func(d frontier.Dot) bool {
 		return held.HasRange(frontier.Range{Origin: d.Origin, First: 1, Last: d.Seq - 1})
 	}
-	for _, p := range reports {
-		if p.baton.Seq == 0 || slices.Contains(e.taken, p.followed) {
-			continue
-		}
-		e.taken = append(e.taken[max(0, len(e.taken)-maxTaken):], p.followed)
-		switch host := e.view.Member(p.followed.Host); {
-		case p.followed == e.following.Epoch && holdsUpTo(e.following.Start) && o.Partial == nil:
-			o.Start = p.baton // the rest of it is owed to the host before it orders anything
-		case host != nil && host.Boot == p.followed.Boot && host.ID != e.ID:
-			o.Returns = append(o.Returns, epoch.Return{Host: host.ID, Boot: host.Boot, Next: p.baton})
-		default:
-			e.keepSpare(p.baton)
-		}
+	// What its own last epoch added is owed to the host before it orders anything.
+	i := slices.IndexFunc(e.spares, func(b baton) bool { return b.from == e.following.Epoch && holdsUpTo(e.following.Start) })
+	if i < 0 {
+		i = slices.IndexFunc(e.spares, func(b baton) bool { return holdsUpTo(b.next) })
 	}
-	if o.Start.Seq > 0 {
-		return
+	if i < 0 || partial {
+		return frontier.Dot{Origin: e.Node.NewOrigin(), Seq: 1}
 	}
-	if i := slices.IndexFunc(e.spares, holdsUpTo); i >= 0 && o.Partial == nil {
-		o.Start = e.spares[i]
-		e.spares = slices.Delete(e.spares, i, i+1)
-		return
-	}
-	o.Start = frontier.Dot{Origin: e.Node.NewOrigin(), Seq: 1}
+	start := e.spares[i].next
+	e.spares = slices.Delete(e.spares, i, i+1)
+	return start
 }

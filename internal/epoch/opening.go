@@ -17,16 +17,8 @@ type Opening struct {
 	// Parents are the epochs that the island's members followed before. There
 	// is one after a failover, and one per island after a merge.
 	Parents []Parent
-	Returns []Return
 	// Partial is nil unless the host has no whole copy, which happens only in an island with no keeper.
 	Partial *Partial
-}
-
-// A Return gives an earlier host back the right to continue an origin at Next.
-type Return struct {
-	Host string
-	Boot uint64
-	Next frontier.Dot
 }
 
 // Partial describes a run of epochs whose hosts had no whole copy. They know
@@ -112,23 +104,17 @@ func (p *Parent) Position() frontier.Frontier {
 // Append appends the encoding of o.
 func (o *Opening) Append(b []byte) []byte {
 	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
-	return o.Partial.Append(wire.AppendList(wire.AppendList(b, o.Parents, Parent.append), o.Returns, Return.append))
+	return o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append))
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
-	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), wire.ReadList(r, readReturn), ReadPartial(r)}
+	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r)}
 	if o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
 		r.Fail()
 	}
 	return o
 }
-
-func (t Return) append(b []byte) []byte {
-	return t.Next.Append(wire.AppendFixed(wire.AppendBytes(b, t.Host), t.Boot))
-}
-
-func readReturn(r *wire.Reader) Return { return Return{r.Text(), r.Fixed(), frontier.ReadDot(r)} }
 
 func (p Parent) append(b []byte) []byte {
 	b = p.Marks.Append(wire.AppendBool(p.Epoch.Append(b), p.Sealed))

@@ -11,6 +11,7 @@ const (
 	KindReport // package election
 	KindEnlist
 	KindDecline
+	KindBaton
 
 	KindRequests // package order
 	KindTail

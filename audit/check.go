@@ -1,0 +1,110 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+)
+
+const (
+	freshness   = 2 * time.Second
+	answerTime  = 2500 * time.Millisecond
+	settle      = 5 * time.Second
+	outage      = 5 * time.Second
+	convergence = 30 * time.Second
+
+	// The documents bound a merge only once writes stop. This is the audit's own bound under load.
+	mergeTime = 6 * time.Second
+	// The time that a reply may take to reach a client on a busy machine.
+	slack = 250 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// The promises, as README.md names them.
+var promises = []string{
+	"saved", "refused", "once", "one-host", "rank", "order", "pipeline", "answers", "outage",
+	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
+}
+
+// A checker counts how often each promise was put to the test, and keeps what broke it.
+type checker struct {
+	*record
+	tested map[string]int
+	broken map[string][]string
+	joined [][][]span // by holder and reader
+}
+
+func (c *checker) expect(promise string, held bool, evidence ...any) {
+	c.tested[promise]++
+	if !held {
+		c.broken[promise] = append(c.broken[promise], fmt.Sprintln(evidence...))
+	}
+}
+
+func check(r *record) *checker {
+	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}}
+	c.findJoins()
+	keys := map[string]*key{}
+	for _, o := range r.Ops {
+		if keys[o.Key] == nil {
+			keys[o.Key] = &key{name: o.Key, counter: family(o.Key) == "count"}
+		}
+		keys[o.Key].ops = append(keys[o.Key].ops, o)
+	}
+	for _, k := range keys {
+		c.values(k)
+		c.sessions(k)
+		c.perNode(k)
+		c.fresh(k)
+		c.order(k)
+		c.ownKey(k)
+		if r.Final != nil {
+			c.ending(k)
+		}
+	}
+	c.hosts()
+	c.answers()
+	c.outages()
+	c.lone()
+	c.agreement()
+	return c
+}
+
+// A key is one key's part of the record.
+type key struct {
+	name     string
+	counter  bool
+	ops      []*op
+	saved    []*op
+	reads    []*op
+	writer   map[string]*op    // by the value or increment that it wrote
+	versions map[string]string // by value
+}
+
+func bits(total string) int64 {
+	n, _ := strconv.ParseInt(total, 10, 64)
+	return n
+}
+
+// A mark is how far a key had come: a version, and for a counter the increments that it held.
+type mark struct {
+	version string
+	bits    int64
+}
+
+func (m mark) covers(n mark) bool { return m.version >= n.version && m.bits&n.bits == n.bits }
+
+// mark gives what a read saw, or the least that a read of a saved write must see.
+func (k *key) mark(o *op) mark {
+	switch {
+	case k.counter && o.write():
+		return mark{bits: bits(o.Arg)}
+	case k.counter:
+		return mark{o.Version, bits(o.Value)}
+	case o.Version == "" && o.write():
+		return mark{version: "\x00"} // unknown, but above that of a key never written
+	}
+	return mark{version: o.Version}
+}

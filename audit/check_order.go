@@ -1,0 +1,157 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+func byStart(a, b *op) int { return cmp.Compare(a.Start, b.Start) }
+func byEnd(a, b *op) int   { return cmp.Compare(a.End, b.End) }
+
+// sessions checks that each read covers all that its session read or saved before.
+func (c *checker) sessions(k *key) {
+	floor := map[int]mark{}
+	for _, o := range k.ops {
+		if !o.saved() && !o.served() {
+			continue
+		}
+		was, now := floor[o.Session], k.mark(o)
+		if o.served() {
+			c.expect("session", now.covers(was), "the session had reached", was, "before", o)
+		}
+		floor[o.Session] = mark{max(was.version, now.version), was.bits | now.bits}
+	}
+}
+
+// perNode checks the same between the connections of one node, while it keeps its disk.
+func (c *checker) perNode(k *key) {
+	type disk struct{ node, generation int }
+	groups := map[disk][]*op{}
+	for _, o := range slices.Concat(k.saved, k.reads) {
+		// The phase that had not ended yet: a node can answer before its start returns.
+		p := c.Phases[slices.IndexFunc(c.Phases, func(p phase) bool { return o.Start <= p.To })]
+		d := disk{o.Node, p.Disk[o.Node]}
+		groups[d] = append(groups[d], o)
+	}
+	for _, ops := range groups {
+		for _, r := range ops {
+			if r.served() {
+				now := k.mark(r)
+				i := slices.IndexFunc(ops, func(o *op) bool { return o.End < r.Start && !now.covers(k.mark(o)) })
+				c.expect("node", i < 0, r, "is behind", ops[max(i, 0)])
+			}
+		}
+	}
+}
+
+// findJoins notes when each node could have had data from each other one. A reader's own
+// downtime does not count against it: a node that was away gets no exemption.
+func (c *checker) findJoins() {
+	c.joined = make([][][]span, len(c.Nodes))
+	for holder := range c.Nodes {
+		for reader := range c.Nodes {
+			c.joined[holder] = append(c.joined[holder], c.spans(func(p *phase) bool {
+				return !p.Off[holder] && p.Side[holder] == p.Side[reader]
+			}))
+		}
+	}
+}
+
+// holders gives the host and standby that saved w.
+func (c *checker) holders(w *op) []int {
+	return slices.DeleteFunc([]int{c.index(w.Host), c.index(w.Standby)}, func(n int) bool { return n < 0 })
+}
+
+// due gives the time from which every read on a node must reflect w: 2 s after it was saved,
+// in an island with its host or standby, and with no merge running between them.
+func (c *checker) due(w *op, reader int) time.Duration {
+	due := never
+	for _, holder := range c.holders(w) {
+		for _, s := range c.joined[holder][reader] {
+			at := w.End + freshness
+			if s.from > 0 {
+				at = max(at, s.from+mergeTime)
+			}
+			if at <= s.to {
+				due = min(due, at)
+			}
+		}
+	}
+	return due
+}
+
+func (c *checker) fresh(k *key) {
+	due := map[int][]time.Duration{}
+	for _, r := range k.reads {
+		if due[r.Node] == nil {
+			for _, w := range k.saved {
+				due[r.Node] = append(due[r.Node], c.due(w, r.Node))
+			}
+		}
+		var missed *op
+		bound, seen := false, k.mark(r)
+		for i, at := range due[r.Node] {
+			if at < r.Start {
+				if bound = true; !seen.covers(k.mark(k.saved[i])) {
+					missed = k.saved[i]
+					break
+				}
+			}
+		}
+		if bound {
+			c.expect("fresh", missed == nil, r, "misses", missed)
+		}
+	}
+}
+
+// order checks that a write in a settled island comes after, and acts on, all writes that
+// its island's nodes saved before it began.
+func (c *checker) order(k *key) {
+	for _, w := range k.ops {
+		p := c.during(w, mergeTime)
+		if p == nil {
+			continue
+		}
+		if w.Cmd == "cas" && w.Status == unmet {
+			c.expect("order", slices.ContainsFunc(k.ops, func(o *op) bool {
+				version := k.versions[o.Arg]
+				return (o.saved() || o.maybe()) && o.Start < w.End && (version == "" || version > k.versions[w.Prev])
+			}), "nothing had replaced the value of", w)
+		}
+		if !w.saved() {
+			continue
+		}
+		i := slices.IndexFunc(k.saved, func(o *op) bool {
+			if o == w || k.follows(w, o) && !k.forks(w, o) {
+				return false
+			}
+			if o.End >= w.Start {
+				return k.forks(w, o) && c.during(o, mergeTime) == p && p.together(o.Node, w.Node)
+			}
+			return slices.ContainsFunc(c.holders(o), func(h int) bool { return p.together(h, w.Node) })
+		})
+		c.expect("order", i < 0, w, "ignores", k.saved[max(i, 0)])
+	}
+}
+
+// follows says whether w can have come after o.
+func (k *key) follows(w, o *op) bool {
+	switch {
+	case k.counter:
+		return bits(w.Value)&bits(o.Arg) != 0
+	case w.Cmd == "swap" || w.Cmd == "cas":
+		if version := k.versions[w.Prev]; w.Prev == "" || version != "" && version < o.Version {
+			return false
+		}
+	}
+	return w.Version == "" || w.Version > o.Version
+}
+
+// forks says whether neither write can have come after the other.
+func (k *key) forks(w, o *op) bool {
+	if k.counter {
+		return !k.follows(w, o) && !k.follows(o, w)
+	}
+	return (w.Cmd == "swap" || w.Cmd == "cas") && w.Prev == o.Prev
+}

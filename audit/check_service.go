@@ -1,0 +1,107 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// hosts checks the receipts.
+func (c *checker) hosts() {
+	type island struct {
+		phase *phase
+		side  int
+	}
+	epochs, leading := map[string]*op{}, map[island]*op{}
+	for _, w := range slices.SortedFunc(slices.Values(c.Ops), byEnd) {
+		if !w.saved() || w.Epoch == "" {
+			continue
+		}
+		if epochs[w.Epoch] == nil {
+			epochs[w.Epoch] = w
+		}
+		c.expect("one-host", epochs[w.Epoch].Host == w.Host, "two hosts in an epoch:", epochs[w.Epoch], w)
+		pair := c.holders(w)
+		c.expect("one-host", len(pair) == 2 && w.Host != w.Standby, "not on two nodes:", w)
+		p := c.during(w, 0)
+		if p == nil || len(pair) < 2 {
+			continue
+		}
+		c.expect("one-host", p.together(w.Node, pair[0]) && p.together(w.Node, pair[1]), "saved outside its island:", w)
+		if w.Start < p.From+settle {
+			continue
+		}
+		// A higher-ranked node may become ready and take over, but the old host must then stop.
+		at := island{p, p.Side[w.Node]}
+		if first := leading[at]; first == nil || c.Nodes[pair[0]].outranks(c.Nodes[c.index(first.Host)]) {
+			leading[at] = w
+		} else if first.End < w.Start {
+			c.expect("one-host", first.Host == w.Host, "two hosts in a settled island:", first, w)
+		}
+	}
+}
+
+// answers checks that a running node answers in time, with a documented answer.
+func (c *checker) answers() {
+	up := make([][]span, len(c.Nodes))
+	for n := range up {
+		up[n] = c.spans(func(p *phase) bool { return !p.Off[n] })
+	}
+	for _, o := range c.Ops {
+		known := []string{ok, stale}
+		if o.write() {
+			known = []string{ok, unmet, tryAgain, uncertain}
+		}
+		if running(up[o.Node], o) {
+			c.expect("answers", slices.Contains(known, o.Status) && o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
+		}
+	}
+}
+
+// outages checks the gaps between each node's saved probes. A node that has just come back
+// has the time to settle first.
+func (c *checker) outages() {
+	var end time.Duration
+	saved := make([][]time.Duration, len(c.Nodes))
+	for _, o := range c.Ops {
+		if family(o.Key) == "once" && o.write() {
+			end = max(end, o.End)
+			if o.saved() {
+				saved[o.Node] = append(saved[o.Node], o.End)
+			}
+		}
+	}
+	for n, times := range saved {
+		for _, s := range c.spans(func(p *phase) bool { return p.size(n) > 1 }) {
+			last, stop := s.from, min(s.to, end)
+			if s.from > 0 {
+				last += settle
+			}
+			for _, at := range append(times, stop) {
+				if at = min(at, stop); at > last {
+					// A further fault within the gap starts the allowance again.
+					c.expect("outage", !slices.ContainsFunc(c.Phases, func(p phase) bool {
+						return min(at, p.To)-max(last, p.From) > outage
+					}), c.Nodes[n].ID, "saved nothing from", last, "to", at)
+					last = at
+				}
+			}
+		}
+	}
+}
+
+func (c *checker) lone() {
+	for _, o := range c.Ops {
+		p := c.during(o, 0)
+		if p == nil || p.size(o.Node) != 1 {
+			continue
+		}
+		switch age := o.Start - p.From; {
+		case o.write() && age > settle:
+			c.expect("lone", o.Status == tryAgain, o)
+		case o.write():
+			c.expect("lone", !o.saved(), o)
+		case o.Cmd == "get" && age > freshness:
+			c.expect("lone", o.Status == stale, o)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+)
+
+// snapshot reads every key and its history from one node.
+func snapshot(addr string, keys []string) (map[string]entry, error) {
+	c, err := dial(addr)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	all := map[string]entry{}
+	for batch := range slices.Chunk(keys, 500) {
+		for _, key := range batch {
+			c.queue("ATOLL.GET", key)
+			c.queue("ATOLL.CONFLICTS", key)
+		}
+		c.flush()
+		for _, key := range batch {
+			value, _ := c.read()
+			history, err := c.read()
+			if err != nil || value.failed || history.failed {
+				return nil, fmt.Errorf("%s: %s %s %v", key, value.text, history.text, err)
+			}
+			e := entry{Value: value.field("value"), Version: value.field("version")}
+			for _, l := range history.list {
+				e.History = append(e.History, loser{l.field("value"), l.field("version"), l.field("time"), l.field("node")})
+			}
+			if value.field("conflicts") != fmt.Sprint(len(e.History)) {
+				return nil, fmt.Errorf("%s: conflicts is %s, but %d are listed", key, value.field("conflicts"), len(e.History))
+			}
+			all[key] = e
+		}
+	}
+	return all, nil
+}
+
+// converge compares the nodes until they agree. No comparison starts past the deadline.
+func (r *record) converge() {
+	set := map[string]bool{}
+	for _, o := range r.Ops {
+		set[o.Key] = true
+	}
+	for row := range examples {
+		set[exampleKey(row)] = true
+	}
+	keys := slices.Sorted(maps.Keys(set))
+	stopped := time.Now()
+	for time.Sleep(freshness); time.Since(stopped) < convergence; time.Sleep(time.Second) {
+		r.Agreed, r.Differ = time.Since(stopped), nil
+		copies, errs := make([]map[string]entry, len(r.Nodes)), make([]error, len(r.Nodes))
+		var all sync.WaitGroup
+		for n := range r.Nodes {
+			all.Go(func() { copies[n], errs[n] = snapshot(r.Nodes[n].Resp, keys) })
+		}
+		all.Wait()
+		r.Final = copies[0]
+		for n, node := range r.Nodes {
+			if errs[n] != nil {
+				r.Differ = append(r.Differ, fmt.Sprint(node.ID, ": ", errs[n]))
+			} else if i := slices.IndexFunc(keys, func(k string) bool { return !reflect.DeepEqual(copies[n][k], r.Final[k]) }); i >= 0 {
+				r.Differ = append(r.Differ, fmt.Sprint(keys[i], " is ", r.Final[keys[i]], ", but on ", node.ID, " ", copies[n][keys[i]]))
+			}
+		}
+		if r.Differ == nil {
+			return
+		}
+	}
+}
+
+// askNodes notes each node's host, and whether it serves the roaming sessions.
+func (r *record) askNodes(clients []*client) {
+	for _, node := range r.Nodes {
+		c, err := dial(node.Resp)
+		if err != nil {
+			r.Hosts = append(r.Hosts, err.Error())
+			continue
+		}
+		status, _ := c.do("ATOLL.STATUS")
+		r.Hosts = append(r.Hosts, status.field("host"))
+		for _, roamer := range clients {
+			if roamer.token == "" {
+				continue
+			}
+			taken, _ := c.do("ATOLL.SESSION", roamer.token)
+			if got, err := c.do("GET", "reg:0"); err != nil || got.failed || taken.failed {
+				r.Stuck = append(r.Stuck, fmt.Sprintf("%s refuses session %d: %s %s %v", node.ID, roamer.session, taken.text, got.text, err))
+				break
+			}
+		}
+		c.Close()
+	}
+}

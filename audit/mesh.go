@@ -1,0 +1,132 @@
+package main
+
+import (
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+//go:embed mesh.yaml
+var scenario []byte
+
+// A mesh is a running "atoll up", with the faults applied to it so far.
+type mesh struct {
+	binary, dir string
+	up          *exec.Cmd
+	nodes       []node
+	began       time.Time
+	phases      []phase
+	err         error // the first fault that could not be applied; later ones are skipped
+
+	serial  atomic.Int64
+	latest  atomic.Pointer[op] // a recent saved write, whose receipt names the host and standby
+	lastOwn [64]atomic.Pointer[string]
+}
+
+func startMesh(binary, dir, role string) (*mesh, error) {
+	file := filepath.Join(dir, "mesh.yaml")
+	if err := os.WriteFile(file, scenario, 0o644); err != nil {
+		return nil, err
+	}
+	log, err := os.Create(filepath.Join(dir, "up.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	m := &mesh{binary: binary, dir: filepath.Join(dir, "mesh")}
+	m.up = exec.Command(binary, "up", file, "--dir", m.dir, "--role", role)
+	m.up.Stdout, m.up.Stderr = log, log
+	if err := m.up.Start(); err != nil {
+		return nil, err
+	}
+	for range 600 {
+		time.Sleep(100 * time.Millisecond)
+		if text, err := os.ReadFile(filepath.Join(m.dir, "nodes.json")); err == nil && json.Unmarshal(text, &m.nodes) == nil {
+			n := len(m.nodes)
+			m.began = time.Now()
+			m.phases = []phase{{To: math.MaxInt64, Event: "up", Side: make([]int, n), Off: make([]bool, n), Disk: make([]int, n)}}
+			return m, nil
+		}
+	}
+	m.stop()
+	return nil, fmt.Errorf("the mesh did not start: see %s", log.Name())
+}
+
+func (m *mesh) stop() {
+	m.up.Process.Signal(os.Interrupt)
+	m.up.Wait()
+}
+
+func (m *mesh) now() time.Duration { return time.Since(m.began) }
+
+func (m *mesh) wait(d time.Duration) {
+	if m.err == nil {
+		time.Sleep(d)
+	}
+}
+
+// mark ends the last phase at the given time, and starts a changed one now.
+func (m *mesh) mark(ended time.Duration, event string, change func(*phase)) {
+	last := &m.phases[len(m.phases)-1]
+	last.To = ended
+	next := phase{m.now(), math.MaxInt64, event, slices.Clone(last.Side), slices.Clone(last.Off), slices.Clone(last.Disk)}
+	change(&next)
+	m.phases = append(m.phases, next)
+}
+
+func (m *mesh) fault(change func(*phase), format string, args ...any) {
+	if m.err != nil {
+		return
+	}
+	event, before := "{do: "+fmt.Sprintf(format, args...)+"}", m.now()
+	if out, err := exec.Command(m.binary, "fault", "--dir", m.dir, event).CombinedOutput(); err != nil {
+		m.err = fmt.Errorf("%s: %w: %s", event, err, out)
+		return
+	}
+	m.mark(before, event, change)
+}
+
+func sameIslands(*phase) {}
+
+func (m *mesh) kill(n int) {
+	m.fault(func(p *phase) { p.Off[n] = true }, "kill, node: %s", m.nodes[n].ID)
+}
+
+func (m *mesh) start(n int, disk string) {
+	m.fault(func(p *phase) {
+		p.Off[n] = false
+		if disk != "kept" {
+			p.Disk[n]++
+		}
+	}, "start, node: %s, disk: %s", m.nodes[n].ID, disk)
+}
+
+func (m *mesh) pause(n int, d time.Duration) {
+	earliest := m.now() + d
+	m.fault(func(p *phase) { p.Off[n] = true }, "pause, node: %s, for: %s", m.nodes[n].ID, d)
+	m.wait(d + 100*time.Millisecond)
+	m.mark(earliest, m.nodes[n].ID+" resumes", func(p *phase) { p.Off[n] = false })
+}
+
+// split cuts off each group from the others and from the rest.
+func (m *mesh) split(groups ...[]int) {
+	side, names := make([]int, len(m.nodes)), [][]string{}
+	for i, group := range groups {
+		var ids []string
+		for _, n := range group {
+			side[n], ids = i+1, append(ids, m.nodes[n].ID)
+		}
+		names = append(names, ids)
+	}
+	text, _ := json.Marshal(append(names, []string{"rest"}))
+	m.fault(func(p *phase) { p.Side = side }, "split, sides: %s", text)
+}
+
+func (m *mesh) heal() { m.fault(func(p *phase) { clear(p.Side) }, "heal") }

@@ -1,0 +1,134 @@
+package main
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+)
+
+// How a command ended. The error prefixes stand for themselves.
+const (
+	ok        = "OK"
+	unmet     = "UNMET" // a failed condition, or DEL of a missing key: not a write
+	tryAgain  = "TRYAGAIN"
+	uncertain = "UNCERTAIN"
+	stale     = "STALE"
+	lost      = "LOST" // the connection ended first
+)
+
+// An op is one command and its answer. No client writes an empty value, so "" means nil.
+type op struct {
+	Session, Node        int
+	Cmd, Key             string        // get, peek, set, swap (SET GET), cas, del or incr
+	Arg                  string        `json:",omitempty"`
+	Prev                 string        `json:",omitempty"` // what a swap returned or a cas asked for
+	Start, End           time.Duration // since the run began
+	Status               string
+	Error                string `json:",omitempty"`
+	Value, Version       string `json:",omitempty"`
+	Epoch, Host, Standby string `json:",omitempty"`
+}
+
+func (o *op) write() bool  { return o.Cmd != "get" && o.Cmd != "peek" }
+func (o *op) saved() bool  { return o.write() && o.Status == ok }
+func (o *op) served() bool { return o.Cmd == "get" && o.Status == ok }
+func (o *op) maybe() bool  { return o.write() && (o.Status == uncertain || o.Status == lost) }
+
+func (o *op) String() string {
+	text, _ := json.Marshal(o)
+	return string(text)
+}
+
+func family(key string) string {
+	name, _, _ := strings.Cut(key, ":")
+	return name
+}
+
+// A phase is a time in which the faults in force are known. Gaps between phases are the
+// moments in which a fault was being applied.
+type phase struct {
+	From, To time.Duration
+	Event    string
+	Side     []int  // by node
+	Off      []bool // killed or paused
+	Disk     []int  // rises when the node's disk is emptied or rolled back
+}
+
+func (p *phase) together(a, b int) bool { return !p.Off[a] && !p.Off[b] && p.Side[a] == p.Side[b] }
+
+// size counts the nodes of n's island.
+func (p *phase) size(n int) (count int) {
+	for other := range p.Side {
+		if p.together(n, other) {
+			count++
+		}
+	}
+	return count
+}
+
+type node struct {
+	ID   string
+	RAM  float64 `json:"ram_gib"`
+	Resp string
+}
+
+func (n node) outranks(m node) bool { return n.RAM > m.RAM || n.RAM == m.RAM && n.ID > m.ID }
+
+type loser struct{ Value, Version, Time, Node string }
+
+type entry struct {
+	Value, Version string
+	History        []loser
+}
+
+// A record is all that the checks see. Each session's ops are in the order sent.
+type record struct {
+	Nodes    []node
+	Phases   []phase
+	Ops      []*op
+	Examples []int            // the rows of examples whose writes were all saved
+	Final    map[string]entry // the first node's copy, after the writes stopped
+	Differ   []string         // how the nodes still differed at the deadline
+	Stuck    []string         // tokens that were still refused then
+	Hosts    []string         // the host that each node named then
+	Agreed   time.Duration    // from the last write until the nodes were seen to agree
+	Late     time.Duration    // the worst delay of this process's own timer
+}
+
+func (r *record) index(id string) int {
+	return slices.IndexFunc(r.Nodes, func(n node) bool { return n.ID == id })
+}
+
+// during gives the phase that holds all of o and began at least age before it, or nil.
+func (r *record) during(o *op, age time.Duration) *phase {
+	for i := range r.Phases {
+		if p := &r.Phases[i]; o.Start >= p.From+age && o.End <= p.To {
+			return p
+		}
+	}
+	return nil
+}
+
+type span struct{ from, to time.Duration }
+
+// spans gives the longest stretches in which holds is true of every phase.
+func (r *record) spans(holds func(*phase) bool) (all []span) {
+	open := false
+	for i := range r.Phases {
+		p := &r.Phases[i]
+		now := holds(p)
+		if now && open {
+			all[len(all)-1].to = p.To
+		} else if now {
+			all = append(all, span{p.From, p.To})
+		}
+		open = now
+	}
+	return all
+}
+
+// running says whether o's node was neither killed nor paused while o was under way.
+func running(up []span, o *op) bool {
+	return slices.ContainsFunc(up, func(s span) bool { return s.from <= o.Start && o.End <= s.to })
+}

@@ -85,8 +85,8 @@ type Elector struct {
 	role      role           // in following
 	highest   uint64         // the greatest epoch number met
 
-	reported   epoch.Epoch // the call last answered
-	reportedAt time.Duration
+	answering, rival epoch.Epoch // the call last reported to, and the one before
+	reportedAt       time.Duration
 
 	leading
 	batons
@@ -246,17 +246,23 @@ func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 }
 
 func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
-	if call != e.reported || now-e.reportedAt >= reportEvery {
-		e.reported, e.reportedAt = call, now
+	if call != e.answering || now-e.reportedAt >= reportEvery {
+		e.reportedAt = now
 		e.Node.SendUp(now, e.report(now, call, after).encode())
 	}
 }
 
 // report seals this node's duty, unless the call is too low to replace it.
 func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
-	p := report{answers: call, followed: e.following.Epoch, partial: e.following.Partial}
+	p := report{answers: call, followed: e.following.Epoch, succeeds: e.following.Succeeds(), partial: e.following.Partial}
 	if e.Clock.Running() {
 		p.meshTime = e.Clock.Now(now)
+	}
+	if call != e.answering {
+		e.rival, e.answering = e.answering, call
+	}
+	if e.rival.After(e.following.Epoch) {
+		p.rival = e.rival
 	}
 	if e.tooLow(call) {
 		p.outbids = e.highest

@@ -2,6 +2,7 @@ package election
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,10 @@ const (
 	// members: briefly if it has kept up itself, else long enough for a slow one.
 	briefWait = 30 * time.Millisecond
 	longWait  = time.Second
+	// partnerWait is the least that it waits for the second node of a sealed epoch.
+	partnerWait = 100 * time.Millisecond
+
+	forever = time.Duration(math.MaxInt64)
 )
 
 // leading is the state that only an elected node uses.
@@ -75,11 +80,11 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 		}
 		e.startCall(now, why)
 	}
-	if e.call == nil || !e.dutiesReported() {
+	if e.call == nil {
 		return next
 	}
-	if until := e.membersDue(now); now < until {
-		return until
+	if until := max(e.leadersDue(), e.membersDue(now)); now < until {
+		return min(until, next)
 	}
 	e.open(now)
 	return next
@@ -126,15 +131,36 @@ func (e *Elector) startCall(now time.Duration, why string) {
 	e.Log.Info("calling an epoch", "epoch", next, "why", why)
 }
 
-// dutiesReported reports whether every host and standby in view has sealed.
-// There is no time limit: each of them answers or leaves the view.
-func (e *Elector) dutiesReported() bool {
-	for _, p := range e.notices {
-		if _, ok := e.call.reports[p.by.ID]; !ok && !p.duty.None() {
-			return false
+// leadersDue is how long to wait for those in view that host an epoch, stand by
+// for one or may have opened one. An epoch that is not sealed yet is waited for
+// without limit, since each of them answers or leaves the view. Once it is, its
+// other node is worth only a round trip: it may be dead, and slow to leave.
+func (e *Elector) leadersDue() (until time.Duration) {
+	reports := e.call.reports
+	silent := func(host epoch.Epoch) bool {
+		_, reported := reports[host.Host]
+		m := e.view.Member(host.Host)
+		return !reported && m != nil && m.Boot == host.Boot
+	}
+	sealed := map[epoch.Epoch]bool{}
+	for _, p := range reports {
+		sealed[p.followed] = sealed[p.followed] || p.role != follower
+	}
+	for _, p := range reports {
+		if silent(p.rival) || !sealed[p.followed] && silent(p.followed) {
+			return forever
 		}
 	}
-	return true
+	for _, p := range e.notices {
+		if _, reported := reports[p.by.ID]; reported || p.duty.None() && p.calls.None() {
+			continue
+		}
+		if !sealed[p.duty] || !p.calls.None() {
+			return forever
+		}
+		until = max(until, e.calledAt+partnerWait+min(2*e.view.Tree(e.ID).RoundTrip(p.by.ID), 2*partnerWait))
+	}
+	return until
 }
 
 // membersDue is how long to wait for the other members. A sealed host or
@@ -200,7 +226,7 @@ func joinPartials(reports []report, meshTime int64) *epoch.Partial {
 // inherit adds a report to the parent epoch that its sender followed.
 func inherit(o *epoch.Opening, p report) {
 	if o.Parent(p.followed) == nil {
-		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed})
+		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed, Succeeds: p.succeeds})
 	}
 	parent := o.Parent(p.followed)
 	// A standby's marks are exact. A host's also count what never reached the standby.

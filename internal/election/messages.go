@@ -53,6 +53,10 @@ type report struct {
 	answers  epoch.Epoch
 	from     epoch.Holder
 	followed epoch.Epoch
+	succeeds []epoch.Epoch // as followed does
+	// rival is an earlier call that this node has answered since. It may have opened
+	// with no advert of it having reached the caller yet.
+	rival epoch.Epoch
 	// outbids, if not zero, is an epoch number that the caller must pass before
 	// this node can follow it.
 	outbids uint64
@@ -66,13 +70,14 @@ type report struct {
 
 func (p report) encode() []byte {
 	b := p.answers.Append([]byte{wire.KindReport})
-	b = p.followed.Append(p.from.Append(b))
+	b = p.rival.Append(wire.AppendList(p.followed.Append(p.from.Append(b)), p.succeeds, epoch.Epoch.Append))
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
 	return p.partial.Append(p.baton.Append(wire.AppendInt(p.marks.Append(b), p.meshTime)))
 }
 
 func readReport(r *wire.Reader) (report, error) {
-	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int(),
+	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.Read), epoch.Read(r),
+		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int(),
 		frontier.ReadDot(r), epoch.ReadPartial(r)}
 	return p, r.Done()
 }

@@ -101,8 +101,8 @@ func (l *Lease) Follow(now time.Duration, o *epoch.Opening, held frontier.Fronti
 	for i := range o.Parents {
 		l.inherited = l.inherited.Union(o.Parents[i].Position())
 	}
-	if mine := o.Parent(l.opening.Epoch); mine != nil && l.Continuous(now) {
-		l.exempt = l.exempt.Union(l.inherited.Minus(mine.Position()))
+	if l.Continuous(now) {
+		l.exempt = l.exempt.Union(o.Foreign(l.opening.Epoch))
 	}
 	l.exempt = l.exempt.Minus(held)
 	l.opening, l.hostHolds, l.proved, l.mirrored, l.met = o, o.Own(), false, false, false

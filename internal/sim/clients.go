@@ -307,6 +307,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 		if a.Kind == check.Incr {
 			a.Value = check.Value(o.Results[0].Number)
 		}
+		c.checkDisks(a, o)
 		c.end(a, check.OK)
 	default:
 		c.w.failf("%s answered %+v to %+v", c.at.ID, o, a.Op)
@@ -314,6 +315,20 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	}
 	if !slices.ContainsFunc(c.pipeline, func(a *attempt) bool { return !a.done }) {
 		c.finishTurn()
+	}
+}
+
+// checkDisks looks for a saved value on the disks of its host and its standby.
+// It does so on the host's own node, whose answer comes before either can have
+// moved the value into a checkpoint.
+func (c *client) checkDisks(a *attempt, o order.Outcome) {
+	if c.at.ID != o.Host || c.at.Node.Status().Epoch != o.Epoch || len(a.op.Value) == 0 {
+		return
+	}
+	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {
+		if m.Node != nil && m.bootedAt < a.Start && !m.Disk.Durable(a.op.Value) {
+			c.w.failf("a write was saved without being synced on %s: %+v", m.ID, a.Op)
+		}
 	}
 }
 

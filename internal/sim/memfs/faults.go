@@ -129,3 +129,15 @@ func (f *FS) rot(name string, change func([]byte) []byte) error {
 	}
 	return err
 }
+
+// Durable reports whether some file would hold data after any crash.
+func (f *FS) Durable(data []byte) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.durable {
+		if bytes.Contains(n.durable, data) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,132 @@
+// Command peers measures Atoll, Valkey and etcd one after another on loopback,
+// with one load generator and the same durability. docs/peers.md explains it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+	"time"
+)
+
+const installHelp = `Install Valkey (7.2 or later) and etcd from Debian 13:
+  apt-get install valkey-server etcd-server
+or from conda-forge, and add DIR/bin to PATH:
+  micromamba create -y -p DIR -c conda-forge valkey-server etcd
+or leave one out with -systems.`
+
+type options struct {
+	systems, dir         string
+	atoll, valkey, etcd  string // programs
+	keys, ioThreads      int
+	writers, readers     int // connections
+	warmUp, length, rest time.Duration
+}
+
+// A system is a product and its settings.
+type system struct {
+	program *string
+	start   func(*cluster, *options) error
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.systems, "systems", "atoll,valkey,valkey-threads,etcd", "what to measure")
+	flag.StringVar(&o.dir, "dir", ".", "where the temporary data goes; it must be on a real disk")
+	flag.StringVar(&o.atoll, "atoll", "", "Atoll's program (default: build it)")
+	flag.StringVar(&o.valkey, "valkey", "valkey-server", "Valkey's program")
+	flag.StringVar(&o.etcd, "etcd", "etcd", "etcd's program")
+	flag.IntVar(&o.keys, "keys", 2_000_000, "keys to store")
+	flag.IntVar(&o.ioThreads, "io-threads", 8, "Valkey's io-threads in valkey-threads")
+	flag.IntVar(&o.writers, "writers", 256, "connections that write")
+	flag.IntVar(&o.readers, "readers", 64, "connections that read")
+	flag.DurationVar(&o.warmUp, "warm-up", 500*time.Millisecond, "uncounted load before each figure")
+	flag.DurationVar(&o.length, "length", 5*time.Second, "counted load for each figure")
+	flag.DurationVar(&o.rest, "rest", 20*time.Second, "idle time before the last look at memory")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, &o, os.Stdout, os.Stderr)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "peers:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, o *options, out, progress io.Writer) error {
+	if min(o.keys, o.ioThreads, o.writers, o.readers) < 1 || o.keys > maxKeys || o.length <= 0 {
+		return fmt.Errorf("counts and -length must be positive, and -keys at most %d", maxKeys)
+	}
+	systems := map[string]system{
+		"atoll":          {&o.atoll, startAtoll},
+		"valkey":         {&o.valkey, func(c *cluster, o *options) error { return startValkey(c, o, 1) }},
+		"valkey-threads": {&o.valkey, func(c *cluster, o *options) error { return startValkey(c, o, o.ioThreads) }},
+		"etcd":           {&o.etcd, startEtcd},
+	}
+	dir, err := os.MkdirTemp(o.dir, ".peers-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if dir, err = filepath.Abs(dir); err != nil {
+		return err
+	}
+	names := strings.Split(o.systems, ",")
+	if o.atoll == "" && slices.Contains(names, "atoll") {
+		o.atoll = filepath.Join(dir, "program")
+		if text, err := exec.CommandContext(ctx, "go", "build", "-o", o.atoll, "atoll/cmd/atoll").CombinedOutput(); err != nil {
+			return fmt.Errorf("build Atoll: %w\n%s", err, text)
+		}
+	}
+	for _, name := range names {
+		s, ok := systems[name]
+		if !ok {
+			return fmt.Errorf("unknown system %q: want atoll, valkey, valkey-threads or etcd", name)
+		}
+		if _, err := exec.LookPath(*s.program); err != nil {
+			return fmt.Errorf("%w\n%s", err, installHelp)
+		}
+	}
+
+	keys := newKeys(o.keys)
+	var results []*result
+	for _, name := range names {
+		c := &cluster{ctx: ctx, dir: filepath.Join(dir, name), progress: progress}
+		if err = os.Mkdir(c.dir, 0o700); err == nil {
+			err = systems[name].start(c, o)
+		}
+		var more []*result
+		if err == nil {
+			more, err = measure(c, o, keys)
+		}
+		if err = errors.Join(err, c.stop(err != nil)); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		results = append(results, more...)
+	}
+	return printTable(out, results)
+}
+
+func printTable(out io.Writer, results []*result) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, r := range results {
+		fmt.Fprint(w, "\t", r.name)
+	}
+	for i, f := range results[0].figures {
+		fmt.Fprint(w, "\n", f.label)
+		for _, r := range results {
+			fmt.Fprintf(w, "\t%.0f", r.figures[i].value)
+		}
+	}
+	fmt.Fprintln(w)
+	return w.Flush()
+}

@@ -1,0 +1,72 @@
+package main
+
+import "fmt"
+
+const deep = 32
+
+// An entrance is a node to which clients connect.
+type entrance struct {
+	name string
+	pid  int
+	ways []dialer // to write; each is tried, and the fastest counts
+}
+
+type result struct {
+	entrance
+	figures []figure
+}
+
+type figure struct {
+	label string
+	value float64
+}
+
+// measure gives a result for each of a cluster's entrances.
+func measure(c *cluster, o *options, k *keys) (results []*result, err error) {
+	for _, e := range c.entrances {
+		results = append(results, &result{entrance: e})
+	}
+	row := func(label string, take func(entrance) (float64, error)) {
+		for _, r := range results {
+			if err != nil {
+				return
+			}
+			var value float64
+			if value, err = take(r.entrance); err != nil {
+				err = fmt.Errorf("%s: %w", label, err)
+			} else {
+				fmt.Fprintf(c.progress, "%s: %s: %.0f\n", r.name, label, value)
+			}
+			r.figures = append(r.figures, figure{label, value})
+		}
+	}
+	write := func(clients, depth int, sum summary) func(entrance) (float64, error) {
+		return func(e entrance) (float64, error) {
+			return load{clients, depth, client.write}.best(c.ctx, e.ways, o, k, sum)
+		}
+	}
+	read := func(depth int) func(entrance) (float64, error) {
+		return func(e entrance) (float64, error) {
+			return load{o.readers, depth, client.read}.best(c.ctx, e.ways[:1], o, k, perSecond)
+		}
+	}
+	memory := func(field string) func(entrance) (float64, error) {
+		return func(e entrance) (float64, error) { return memoryMiB(e.pid, field) }
+	}
+
+	if err := fill(c.ctx, c.entrances[0].ways[0], k); err != nil {
+		return nil, fmt.Errorf("fill: %w", err)
+	}
+	row("resident MiB, just filled", memory("VmRSS"))
+	row("saved writes/s", write(o.writers, 1, perSecond))
+	row("saved writes/s, 32 deep", write(o.writers, deep, perSecond))
+	row("one writer's p50, us", write(1, 1, medianMicros))
+	row("reads/s", read(1))
+	row("reads/s, 32 deep", read(deep))
+	row("resident MiB, peak", memory("VmHWM"))
+	if err == nil {
+		err = sleep(c.ctx, o.rest)
+	}
+	row("resident MiB, at rest", memory("VmRSS"))
+	return results, err
+}

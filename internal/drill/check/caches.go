@@ -40,13 +40,20 @@ func changesKeepers(before, now *era, node int) bool {
 	return false
 }
 
-// lender is what stands behind a cohort of caches in one era.
+// lender is what stands behind an island's caches in one era.
 type lender struct {
+	caches []borrower
+	// keepers are the island's keepers. A cache may ask any of them.
+	keepers []*member
+	// With no keeper, former are the stays that the whole island came from.
+	former []int32
+}
+
+// borrower is a cohort of caches.
+type borrower struct {
 	cache int32
-	// keepers are the cohorts of its island's keepers. It may ask any of them.
-	keepers []int32
 	// former are the stays that it came from, whose answers it may still give
-	// until formerUntil. With no keeper, they are those of its whole island.
+	// until formerUntil.
 	former      []int32
 	formerUntil time.Duration
 }
@@ -64,25 +71,26 @@ func (t *timeline) findLenders() {
 	}
 	for e := range t.eras {
 		era := &t.eras[e]
-		for c := range t.cohorts {
-			island := era.island(&t.cohorts[c])
-			if era.turmoil || island == none || era.places[t.cohorts[c].node].keeps {
+		for n := range era.places {
+			if era.turmoil || era.places[n].island != int32(n) {
 				continue
 			}
-			l := lender{cache: int32(c), former: former[c], formerUntil: until[c]}
-			var all []int32
-			for other := range t.cohorts {
-				if era.island(&t.cohorts[other]) != island {
-					continue
-				}
-				if all = include(all, former[other]...); era.places[t.cohorts[other].node].keeps {
-					l.keepers = append(l.keepers, int32(other))
+			var l lender
+			for i := range era.members {
+				switch m := &era.members[i]; {
+				case m.island != int32(n):
+				case m.keeps:
+					l.keepers = append(l.keepers, m)
+				default:
+					l.caches = append(l.caches, borrower{m.cohort, former[m.cohort], until[m.cohort]})
 				}
 			}
-			if len(l.keepers) == 0 {
-				l.former, l.formerUntil = all, never
+			for i := 0; len(l.keepers) == 0 && i < len(l.caches); i++ {
+				l.former, l.caches[i].former = include(l.former, l.caches[i].former...), nil
 			}
-			era.lenders = append(era.lenders, l)
+			if len(l.caches) > 0 && len(l.keepers)+len(l.former) > 0 {
+				era.lenders = append(era.lenders, l)
+			}
 		}
 	}
 }
@@ -99,22 +107,28 @@ func include(set []int32, more ...int32) []int32 {
 // lend makes a write due, and held, at an era's caches once it is at all their keepers.
 func (t *timeline) lend(w *write, era *era, due, held []time.Duration) {
 	for _, l := range era.lenders {
-		if len(l.keepers)+len(l.former) == 0 {
-			continue
-		}
 		allDue, allHeld := always, always
 		for _, c := range l.former {
-			allDue, allHeld = max(allDue, min(due[c], l.formerUntil)), max(allHeld, min(held[c], l.formerUntil))
+			allDue, allHeld = max(allDue, due[c]), max(allHeld, held[c])
 		}
-		for _, c := range l.keepers {
-			at := due[c]
+		for _, m := range l.keepers {
+			at := due[m.cohort]
 			// A keeper that answers a cache has served a read, though it may have no clients.
-			if from := max(w.heldFrom+staleLimit, era.from); from < min(at, era.to) && t.provesFresh(w, era, int(c), held) {
+			if from := max(w.heldFrom+staleLimit, era.from); from < min(at, era.to) && t.provesFresh(w, era, m, held) {
 				at = from - 1
 			}
-			allDue, allHeld = max(allDue, at), max(allHeld, held[c])
+			allDue, allHeld = max(allDue, at), max(allHeld, held[m.cohort])
 		}
-		due[l.cache], held[l.cache] = min(due[l.cache], allDue), min(held[l.cache], allHeld)
+		if allDue == never && allHeld == never {
+			continue
+		}
+		for _, b := range l.caches {
+			ownDue, ownHeld := allDue, allHeld
+			for _, c := range b.former {
+				ownDue, ownHeld = max(ownDue, min(due[c], b.formerUntil)), max(ownHeld, min(held[c], b.formerUntil))
+			}
+			due[b.cache], held[b.cache] = min(due[b.cache], ownDue), min(held[b.cache], ownHeld)
+		}
 	}
 }
 

@@ -92,7 +92,7 @@ func (h *hostAudit) inTouch(w witness, id string) bool {
 		return false
 	}
 	writer, other := h.placeAt(int(w.Node), w.Start).cohort, h.placeAt(node, w.End).cohort
-	return h.reacher.reach(writer, w.Start)[other] <= w.End && h.reacher.reach(other, w.Start)[writer] <= w.End
+	return h.earliest(h.reacher.reach(writer, w.Start), other) <= w.End && h.earliest(h.reacher.reach(other, w.Start), writer) <= w.End
 }
 
 func (h *hostAudit) violate(at witness, format string, witnesses ...witness) {

@@ -46,7 +46,7 @@ type write struct {
 	// uncertain write the first reader's.
 	holder   int32
 	heldFrom time.Duration
-	reach    []time.Duration
+	reach    news
 }
 
 func newJudge(a *audit, found *findings) *judge {
@@ -134,7 +134,7 @@ func (j *judge) arrival(w, cohort int32) time.Duration {
 	if w == 0 {
 		return always
 	}
-	return max(j.writes[w].start, j.writes[w].reach[cohort])
+	return max(j.writes[w].start, j.earliest(j.writes[w].reach, cohort))
 }
 
 func (j *judge) heldAt(w, cohort int32) time.Duration {

@@ -1,101 +1,6 @@
 package check
 
-import (
-	"encoding/binary"
-	"time"
-)
-
-// cohort stands for nodes that the faults treated alike, so that the work for a
-// write grows with the faults and not with the mesh. A node moves to a new cohort
-// with each new stay.
-type cohort struct {
-	node    int // any one of them
-	stay    int32
-	lastEra int
-	// By era: each of them served, within it, a read that started this late.
-	lastRead []time.Duration
-}
-
-func (t *timeline) groupCohorts(big bool) {
-	grain := time.Duration(1)
-	if big {
-		grain = 500 * time.Millisecond // or busy nodes would all differ
-	}
-	known := map[string]int32{}
-	var name []byte
-	for n, final := range t.last().places {
-		for stay := range final.stay + 1 {
-			c := cohort{node: n, stay: stay, lastRead: make([]time.Duration, len(t.eras))}
-			name = name[:0]
-			for e, era := range t.eras {
-				p := era.places[n]
-				if p.stay == stay {
-					c.lastEra = e
-				}
-				switch {
-				case p.stay != stay || p.island == none:
-					c.lastRead[e] = always
-				case era.to == never:
-					c.lastRead[e] = never // the dump, at the latest
-				case p.lastRead == always:
-					c.lastRead[e] = always
-				default:
-					c.lastRead[e] = era.to - (era.to-p.lastRead+grain-1)/grain*grain
-				}
-				name = binary.AppendVarint(name, int64(p.island))
-				name = binary.AppendVarint(name, int64(c.lastRead[e]))
-				name = append(name, bit(p.stay == stay), bit(p.keeps), bit(p.paused), bit(p.newcomer == int32(n)))
-			}
-			id, ok := known[string(name)]
-			if !ok {
-				id = int32(len(t.cohorts))
-				known[string(name)] = id
-				t.cohorts = append(t.cohorts, c)
-			}
-			for _, era := range t.eras {
-				if era.places[n].stay == stay {
-					era.places[n].cohort = id
-				}
-			}
-		}
-	}
-	for e := range t.eras {
-		t.pairCohorts(e)
-	}
-}
-
-func bit(b bool) byte {
-	if b {
-		return 1
-	}
-	return 0
-}
-
-// island returns where a cohort runs in an era, or none.
-func (era *era) island(c *cohort) int32 {
-	if p := &era.places[c.node]; p.stay == c.stay {
-		return p.island
-	}
-	return none
-}
-
-func (t *timeline) pairCohorts(e int) {
-	era, n := &t.eras[e], len(t.cohorts)
-	era.together = make([]time.Duration, n*n)
-	for a := range t.cohorts {
-		island := era.island(&t.cohorts[a])
-		for b := range t.cohorts {
-			since := never
-			if !era.turmoil && island != none && island == era.island(&t.cohorts[b]) {
-				since = era.from
-				if e > 0 {
-					since = min(since, t.eras[e-1].together[a*n+b])
-				}
-			}
-			era.together[a*n+b] = since
-		}
-	}
-}
+import "time"
 
 // spread works out where a write must have got to. For each cohort, reads that
 // start after due must reflect it, and from held it is on the cohort's disks.
@@ -108,23 +13,24 @@ func (t *timeline) spread(w *write, due, held []time.Duration) {
 	}
 	for e, waiting := t.eraAt(w.heldFrom), true; waiting && e < len(t.eras); e++ {
 		era := &t.eras[e]
-		waiting = false
-		for c := range t.cohorts {
-			reader := &t.cohorts[c]
-			if held[c] != never || reader.lastEra < e {
+		waiting = e < t.lastNewCohort
+		for i := range era.members {
+			reader := &era.members[i]
+			c := reader.cohort
+			if held[c] != never {
 				continue
 			}
-			if era.island(reader) == none {
+			if reader.island == none {
 				waiting = true
 				continue
 			}
 			// A node that is behind may refuse reads, and then be cut off with others
 			// like it. Only a read that it served shows that it has the write for good.
-			if from := max(w.heldFrom+staleLimit, era.from); reader.lastRead[e] >= from && t.provesFresh(w, era, c, held) {
+			if from := max(w.heldFrom+staleLimit, era.from); reader.sureRead >= from && t.provesFresh(w, era, reader, held) {
 				due[c], held[c] = min(due[c], from-1), era.to
 			}
 			if w.heldFrom+mergeLimit < era.to {
-				if merged := t.mergeEnd(w, era, c, held); merged < era.to {
+				if merged := t.mergeEnd(w, era, reader, held); merged < era.to {
 					due[c], held[c] = min(due[c], merged), merged
 				}
 			}
@@ -135,22 +41,21 @@ func (t *timeline) spread(w *write, due, held []time.Duration) {
 }
 
 // provesFresh reports whether a cohort's proofs of freshness cover a write.
-func (t *timeline) provesFresh(w *write, era *era, c int, held []time.Duration) bool {
-	p := &era.places[t.cohorts[c].node]
-	if w.stretch != none && w.stretch == p.stretch {
+func (t *timeline) provesFresh(w *write, era *era, m *member, held []time.Duration) bool {
+	if w.stretch != none && w.stretch == m.stretch {
 		return true
 	}
-	if w.saved && era.together[int(w.holder)*len(held)+c]+settleLimit <= w.start {
+	if w.saved && t.together(era, w.holder, m.cohort)+settleLimit <= w.start {
 		return true
 	}
-	if int(p.newcomer) != t.cohorts[c].node || w.start < p.owesFrom {
+	if int(m.newcomer) != t.cohorts[m.cohort].node || w.start < m.owesFrom {
 		return false
 	}
 	// It may catch up with any other keeper.
 	found := false
-	for other := range t.cohorts {
-		if member := &t.cohorts[other]; other != c && era.island(member) == p.island && era.places[member.node].keeps {
-			if found = true; held[other] > p.since {
+	for _, other := range era.members {
+		if other.cohort != m.cohort && other.island == m.island && other.keeps {
+			if found = true; held[other.cohort] > m.since {
 				return false
 			}
 		}
@@ -160,14 +65,13 @@ func (t *timeline) provesFresh(w *write, era *era, c int, held []time.Duration) 
 
 // mergeEnd is when a cohort has shared an island with a write's holder for as
 // long as a merge may take.
-func (t *timeline) mergeEnd(w *write, era *era, c int, held []time.Duration) time.Duration {
-	together := era.together[c*len(held):][:len(held)]
-	met := max(w.heldFrom, together[w.holder])
+func (t *timeline) mergeEnd(w *write, era *era, m *member, held []time.Duration) time.Duration {
+	met := max(w.heldFrom, t.together(era, m.cohort, w.holder))
 	if w.saved && w.start >= era.safeFrom {
 		met = min(met, max(w.heldFrom, era.wholeSince))
 	}
-	for other, since := range together {
-		met = min(met, max(held[other], since))
+	for i, since := range m.together {
+		met = min(met, max(held[era.members[i].cohort], since))
 	}
 	return met + mergeLimit
 }
@@ -177,55 +81,70 @@ func (t *timeline) mergeEnd(w *write, era *era, c int, held []time.Duration) tim
 type reacher struct {
 	*timeline
 	linger time.Duration
-	known  [][]time.Duration // by era and cohort
+	known  [][]time.Duration // by era and node
 }
 
 func (a *audit) newReacher() reacher {
-	return reacher{a.timeline, a.limits.linger(), make([][]time.Duration, len(a.eras)*len(a.cohorts))}
+	return reacher{a.timeline, a.limits.linger(), make([][]time.Duration, len(a.eras)*len(a.Nodes))}
 }
 
-// reach returns, for each cohort, a time before which it cannot have heard what
-// a cohort sent at a given time.
-func (r *reacher) reach(from int32, sent time.Duration) []time.Duration {
-	first := r.eraAt(sent - r.linger)
-	times := &r.known[first*len(r.cohorts)+int(from)]
+// news is what a cohort sent at some time.
+type news struct {
+	from  int32
+	heard []time.Duration // by node
+}
+
+// earliest returns a time before which a cohort cannot have heard the news.
+func (t *timeline) earliest(n news, c int32) time.Duration {
+	if c == n.from {
+		return always
+	}
+	return n.heard[t.cohorts[c].node]
+}
+
+// reach follows what a cohort sent at a given time.
+func (r *reacher) reach(from int32, sent time.Duration) news {
+	first, source, nodes := r.eraAt(sent-r.linger), r.cohorts[from].node, len(r.last().places)
+	times := &r.known[first*nodes+source]
 	if *times != nil {
-		return *times
+		return news{from, *times}
 	}
-	heard := make([]time.Duration, len(r.cohorts))
-	for c := range heard {
-		heard[c] = never
+	heard := make([]time.Duration, nodes)
+	for n := range heard {
+		heard[n] = never
 	}
-	heard[from] = always
-	told := make([]bool, len(r.last().places))
-	for e, left := first, len(heard)-1; left > 0 && e < len(r.eras); e++ {
+	told := make([]bool, nodes)
+	for e, left := first, nodes; left > 0 && e < len(r.eras); e++ {
 		now := r.eras[e].from
-		for before := -1; before != left; {
-			before = left
+		// The earlier eras have passed on all that they can, unless this one adds a node.
+		fresh := gossip(&r.eras[e], source, now-blur, heard, told, &left)
+		for fresh {
+			fresh = false
 			for k := e; k >= first && r.eras[k].to+r.linger > now; k-- {
-				left -= r.gossip(&r.eras[k], now-blur, heard, told)
+				fresh = gossip(&r.eras[k], source, now-blur, heard, told, &left) || fresh
 			}
 		}
 	}
 	*times = heard
-	return heard
+	return news{from, heard}
 }
 
-// gossip passes news within an era's islands, and counts the cohorts new to it.
+// gossip passes news within an era's islands, and reports whether it was new to any node.
 // It ignores lost disks, since an old copy of one may still carry the news.
-func (r *reacher) gossip(era *era, now time.Duration, heard []time.Duration, told []bool) (count int) {
+func gossip(era *era, source int, now time.Duration, heard []time.Duration, told []bool, left *int) bool {
 	clear(told)
-	for c := range r.cohorts {
-		if island := era.places[r.cohorts[c].node].island; island != none && heard[c] != never {
+	for n := range era.places {
+		if island := era.places[n].island; island != none && (heard[n] != never || n == source) {
 			told[island] = true
 		}
 	}
-	for c := range r.cohorts {
-		p := &era.places[r.cohorts[c].node]
-		if heard[c] == never && (era.turmoil || p.paused || p.island != none && told[p.island]) {
-			heard[c] = now
-			count++
+	before := *left
+	for n := range era.places {
+		p := &era.places[n]
+		if heard[n] == never && (era.turmoil || p.paused || p.island != none && told[p.island]) {
+			heard[n] = now
+			*left--
 		}
 	}
-	return count
+	return *left < before
 }

@@ -22,9 +22,10 @@ const (
 
 // timeline is what the faults imply about the mesh.
 type timeline struct {
-	eras      []era
-	stretches []Span // from when each has settled
-	cohorts   []cohort
+	eras          []era
+	stretches     []Span // from when each has settled
+	cohorts       []cohort
+	lastNewCohort int // the last era in which one begins
 	// clockUntil is when a restart may first have lost the mesh clock.
 	clockUntil time.Duration
 	hasCaches  bool
@@ -34,8 +35,8 @@ type timeline struct {
 type era struct {
 	from, to time.Duration
 	turmoil  bool
-	places   []place         // by node
-	together []time.Duration // by pair of cohorts: since when they share an island, or never
+	places   []place  // by node
+	members  []member // the cohorts whose stays hold it
 	lenders  []lender
 	// Since wholeSince all nodes are together, and hold what was saved after safeFrom.
 	wholeSince, safeFrom time.Duration
@@ -52,7 +53,8 @@ type place struct {
 	life    int32 // how many disks it has lost
 	stay    int32 // how many times it has lost all that it held: see cutStays
 	cohort  int32
-	keeps   bool // it holds a whole copy as the era begins
+	member  int32 // in era.members, for the node that stands for its cohort
+	keeps   bool  // it holds a whole copy as the era begins
 	drought drought
 
 	lastRead    time.Duration // the latest start of a read that it served within this era

@@ -1,0 +1,131 @@
+package check
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// cohort stands for nodes that the faults treated alike, so that the work for a
+// write grows with the faults and not with the mesh. A node moves to a new cohort
+// with each new stay. A stormy run has thousands, but an era at most one for each node.
+type cohort struct {
+	node int // any one of them
+	stay int32
+}
+
+// member is a cohort in one era of its stay.
+type member struct {
+	*place
+	// Each of its nodes served, within the era, a read that started this late.
+	sureRead time.Duration
+	// By the era's members: since when they share an island with it, or never.
+	together []time.Duration
+}
+
+func (t *timeline) groupCohorts(big bool) {
+	grain := time.Duration(1)
+	if big {
+		grain = 500 * time.Millisecond // or busy nodes would all differ
+	}
+	fates, known := map[string]int{}, map[string]int32{}
+	var name []byte
+	for n := range t.last().places {
+		name = t.appendFate(name[:0], n)
+		fate, ok := fates[string(name)]
+		if !ok {
+			fate, fates[string(name)] = n, n
+		}
+		for first, end := 0, 0; first < len(t.eras); first = end {
+			stay := t.eras[first].places[n].stay
+			name = binary.AppendVarint(binary.AppendVarint(name[:0], int64(fate)), int64(first))
+			for ; end < len(t.eras) && t.eras[end].places[n].stay == stay; end++ {
+				name = binary.AppendVarint(name, int64(t.eras[end].sureRead(n, grain)))
+			}
+			id, ok := known[string(name)]
+			if !ok {
+				id = int32(len(t.cohorts))
+				known[string(name)] = id
+				t.cohorts = append(t.cohorts, cohort{n, stay})
+				t.lastNewCohort = max(t.lastNewCohort, first)
+			}
+			for e := first; e < end; e++ {
+				era := &t.eras[e]
+				p := &era.places[n]
+				if p.cohort = id; !ok {
+					p.member = int32(len(era.members))
+					era.members = append(era.members, member{place: p, sureRead: era.sureRead(n, grain)})
+				}
+			}
+		}
+	}
+	for e := range t.eras {
+		t.pairCohorts(e)
+	}
+}
+
+// appendFate appends all that the faults did to a node.
+func (t *timeline) appendFate(b []byte, node int) []byte {
+	for e := range t.eras {
+		p := &t.eras[e].places[node]
+		b = binary.AppendVarint(b, int64(p.island))
+		b = append(b, bit(p.keeps), bit(p.paused), bit(p.newcomer == int32(node)))
+	}
+	return b
+}
+
+func bit(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (era *era) sureRead(node int, grain time.Duration) time.Duration {
+	switch p := &era.places[node]; {
+	case p.island == none:
+		return always
+	case era.to == never:
+		return never // the dump, at the latest
+	case p.lastRead == always:
+		return always
+	default:
+		return era.to - (era.to-p.lastRead+grain-1)/grain*grain
+	}
+}
+
+// island returns where a cohort runs in an era, or none.
+func (era *era) island(c *cohort) int32 {
+	if p := &era.places[c.node]; p.stay == c.stay {
+		return p.island
+	}
+	return none
+}
+
+// together returns since when two cohorts share an island in an era, or never.
+func (t *timeline) together(era *era, a, b int32) time.Duration {
+	pa, pb := &era.places[t.cohorts[a].node], &era.places[t.cohorts[b].node]
+	if pa.cohort != a || pb.cohort != b {
+		return never
+	}
+	return era.members[pa.member].together[pb.member]
+}
+
+func (t *timeline) pairCohorts(e int) {
+	era := &t.eras[e]
+	n := len(era.members)
+	pairs := make([]time.Duration, n*n)
+	for i := range era.members {
+		a := &era.members[i]
+		a.together = pairs[i*n:][:n]
+		for k, b := range era.members {
+			since := never
+			if !era.turmoil && a.island != none && a.island == b.island {
+				since = era.from
+				if e > 0 {
+					since = min(since, t.together(&t.eras[e-1], a.cohort, b.cohort))
+				}
+			}
+			a.together[k] = since
+		}
+	}
+}

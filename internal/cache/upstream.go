@@ -2,7 +2,6 @@ package cache
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,10 +20,11 @@ const (
 
 // upstream is a Front's side of its links to other nodes' desks.
 type upstream struct {
-	sent   map[uint64]sentJob
-	lastID uint64
-	out    []byte // the message being filled, for the source
-	told   map[string]position
+	sent    map[uint64]sentJob
+	lastID  uint64
+	out     []byte // the message being filled, for the source
+	told    map[string]position
+	soonest time.Duration // no sent job has an earlier deadline
 }
 
 type sentJob struct {
@@ -65,7 +65,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 		f.Links.Hurry(peer)
 	}
 	f.lastID++
-	f.sent[f.lastID] = sentJob{j, peer}
+	f.sent[f.lastID], f.soonest = sentJob{j, peer}, min(f.soonest, j.deadline)
 	if f.out == nil {
 		f.out = []byte{wire.KindJobs}
 	}
@@ -108,8 +108,8 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 // takeBack removes the sent jobs that match, oldest first.
 func (f *Front) takeBack(match func(sentJob) bool, each func(id uint64, j *job)) {
 	var ids []uint64
-	for id := range maps.Keys(f.sent) {
-		if match(f.sent[id]) {
+	for id, s := range f.sent {
+		if match(s) {
 			ids = append(ids, id)
 		}
 	}
@@ -138,7 +138,16 @@ func (f *Front) giveUp(now time.Duration, id uint64, j *job) {
 }
 
 func (f *Front) expire(now time.Duration) {
-	f.takeBack(func(s sentJob) bool { return now >= s.deadline }, func(id uint64, j *job) { f.giveUp(now, id, j) })
+	if now < f.soonest {
+		return
+	}
+	f.soonest = now + time.Hour
+	f.takeBack(func(s sentJob) bool {
+		if now < s.deadline {
+			f.soonest = min(f.soonest, s.deadline)
+		}
+		return now >= s.deadline
+	}, func(id uint64, j *job) { f.giveUp(now, id, j) })
 }
 
 // LinkDown ends the writes that were sent to peer. Its reads go to the next source.

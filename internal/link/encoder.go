@@ -21,6 +21,8 @@ const (
 	// gets a packet of its own: it rides only with symbols under smallSymbol.
 	shortPath   = 6 * time.Millisecond
 	smallSymbol = 400
+	// shortWindow is the most symbols in such a repair. More mean a busy link, whose losses soon show as holes.
+	shortWindow = 4
 	// repairAllowance, in bytes a second at 2% loss, lets light traffic have several repairs for each symbol.
 	repairAllowance = 48 << 10
 	repairSavings   = 8 * MaxPacket
@@ -143,7 +145,7 @@ func (l *link) repairDue(now time.Duration) time.Duration {
 // repairRides reports whether a repair should share a packet that has this much room left.
 func (l *link) repairRides(now time.Duration, room int) bool {
 	c := &l.encoder
-	if c.first == c.end || c.owed == 0 || c.size()+repairHeader > room {
+	if c.first == c.end || c.owed == 0 || c.end-c.first > shortWindow && l.rtt.least() < shortPath || c.size()+repairHeader > room {
 		return false
 	}
 	l.refillRepairs(now)

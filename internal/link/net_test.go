@@ -130,6 +130,7 @@ type node struct {
 	dead       bool
 	frozen     bool
 	held       []func()
+	reading    time.Duration // how long packets wait in its socket
 	log        bytes.Buffer
 	ups, downs int
 	refusals   []error
@@ -245,6 +246,14 @@ func (n *node) receive(from netip.AddrPort, packet []byte) {
 	}
 }
 
+func (n *node) arrive(from netip.AddrPort, packet []byte) {
+	if n.reading == 0 {
+		n.receive(from, packet)
+		return
+	}
+	n.w.after(n.reading, func() { n.receive(from, packet) })
+}
+
 func (n *node) transmit(to netip.AddrPort, packet []byte) {
 	w, ip := n.w, to.Addr().As4()
 	if len(packet) > MaxPacket {
@@ -280,7 +289,7 @@ func (n *node) transmit(to netip.AddrPort, packet []byte) {
 	for again := true; again; again = w.rand.Float64() < m.duplicate {
 		w.after(y.freeAt-w.now+m.rtt/2+time.Duration(w.rand.Float64()*float64(m.jitter/2)), func() {
 			if target := w.nodes[ip[3]]; target.port == to.Port() {
-				target.receive(from, packet)
+				target.arrive(from, packet)
 			}
 		})
 	}

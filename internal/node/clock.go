@@ -53,10 +53,13 @@ func newAlarm(ring func()) (*alarm, error) {
 	return a, ringOnInput(a.file, ring)
 }
 
-// set makes the alarm ring at next or sooner. Ringing early costs less than a
-// system call each time that a timeout is put off.
+// alarmSlack is how early an alarm may ring. A needless wake-up costs far more
+// than the system call that puts it off, but not on a loop that is awake anyway.
+const alarmSlack = time.Millisecond
+
+// set makes the alarm ring at next or a little sooner.
 func (a *alarm) set(now, next time.Duration) error {
-	if now < a.due && a.due <= next {
+	if now < a.due && a.due <= next && next-a.due < alarmSlack {
 		return nil
 	}
 	a.due = min(next, now+time.Hour)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -25,6 +24,7 @@ type loop struct {
 	node  *core.Node
 	udp   *udpSocket
 	alarm *alarm
+	rest  rester
 	inbox *mailbox[func(now time.Duration)]
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
@@ -41,7 +41,8 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 		return nil, fmt.Errorf("open the mesh port: %w", err)
 	}
 	if l.alarm, err = newAlarm(l.inbox.ring); err != nil {
-		return nil, errors.Join(err, l.udp.conn.Close())
+		l.udp.close()
+		return nil, err
 	}
 	for i := range l.lanes {
 		l.lanes[i] = newMailbox[func()]()
@@ -54,7 +55,8 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 func (l *loop) run(stepped func(now time.Duration)) error {
 	for !l.stopped {
 		// Packets first: after a pause, peers must be heard before they are judged.
-		for taken := 0; ; {
+		taken := 0
+		for {
 			packets := l.udp.receive()
 			if len(packets) == 0 {
 				break
@@ -81,12 +83,28 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			return err
 		}
 		stepped(now)
-		if next <= now {
-			l.inbox.ring()
-		} else if err := l.alarm.set(now, next); err != nil {
+		// Out of files, the socket cannot be watched again, and so the rest goes on.
+		if resting := l.rest.step(now, taken); l.udp.watch(!resting) != nil || resting {
+			next = min(next, now+restFor)
+		}
+		if err := l.sleep(now, next); err != nil {
 			return err
 		}
-		<-l.inbox.bell
+	}
+	return nil
+}
+
+// sleep waits for the bell, or until next.
+func (l *loop) sleep(now, next time.Duration) error {
+	if next <= now {
+		l.inbox.ring()
+	} else if err := l.alarm.set(now, next); err != nil {
+		return err
+	}
+	asleep := len(l.inbox.bell) == 0
+	<-l.inbox.bell
+	if asleep {
+		l.rest.woke(bootTime(), l.alarm.due)
 	}
 	return nil
 }
@@ -125,7 +143,7 @@ func (l *loop) runLane(jobs *mailbox[func()]) {
 // a hung disk, because the folder is built to survive a crash at any point.
 func (l *loop) close() {
 	l.closed.Store(true)
-	l.udp.conn.Close()
+	l.udp.close()
 	l.alarm.file.Close()
 	for _, lane := range l.lanes {
 		lane.ring()

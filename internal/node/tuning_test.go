@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"runtime"
 	"testing"
 	"time"
@@ -49,5 +50,51 @@ func TestADroppedCopyGoesBackToTheSystem(t *testing.T) {
 	}
 	if h := readHeapUse(); h.live+h.idle > 16<<20 {
 		t.Fatalf("still held: %+v", h)
+	}
+}
+
+func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
+	for _, c := range []struct {
+		packets int
+		late    time.Duration
+		want    bool
+	}{{5, time.Millisecond, true}, {5, 80 * time.Microsecond, false}, {1, time.Millisecond, false}} {
+		r, resting := rester{resting: !c.want}, false
+		for now := time.Millisecond; now < time.Second; now += time.Millisecond {
+			r.woke(now, now-c.late)
+			resting = r.step(now, c.packets)
+		}
+		if resting != c.want {
+			t.Errorf("%d packets a millisecond, %v late: resting is %v", c.packets, c.late, resting)
+		}
+	}
+}
+
+func TestAPacketThatCameDuringARestRings(t *testing.T) {
+	bell := newMailbox[struct{}]()
+	s, err := listenUDP("127.0.0.1:0", bell.ring, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	for range 3 {
+		_ = s.watch(false)
+		select {
+		case <-bell.bell:
+		default:
+		}
+		s.send(s.local, []byte("x"))
+		s.flush()
+		if err := s.watch(true); err != nil {
+			t.Fatal(err)
+		}
+		select {
+		case <-bell.bell:
+		case <-time.After(5 * time.Second):
+			t.Fatal("no ring")
+		}
+		if got := len(s.receive()); got != 1 {
+			t.Fatalf("%d packets", got)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -20,8 +21,9 @@ const (
 
 // A udpSocket moves packets in batches, and never blocks. Only the loop uses it.
 type udpSocket struct {
-	conn    *net.UDPConn
-	fd      uintptr
+	fd      uintptr  // unknown to Go's poller
+	watched *os.File // a copy of it that the poller has; nil while the loop rests
+	ring    func()
 	local   netip.AddrPort
 	six     bool // an IPv6 socket, which carries IPv4 too if it is a wildcard
 	in, out batch
@@ -65,8 +67,9 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 	if err != nil {
 		return nil, err
 	}
+	defer conn.Close()
 	local := conn.LocalAddr().(*net.UDPAddr).AddrPort()
-	s := &udpSocket{conn: conn, local: netip.AddrPortFrom(local.Addr().Unmap(), local.Port())}
+	s := &udpSocket{ring: ring, local: netip.AddrPortFrom(local.Addr().Unmap(), local.Port())}
 	s.in.init()
 	s.out.init()
 	raw, err := conn.SyscallConn()
@@ -74,16 +77,48 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 		err = errors.Join(raw.Control(func(fd uintptr) { s.fd = fd }), conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer))
 	}
 	if err == nil {
-		err = ringOnInput(conn, ring)
+		s.fd, err = duplicate(s.fd)
 	}
 	if err != nil {
-		return nil, errors.Join(err, conn.Close())
+		return nil, err
+	}
+	if err := s.watch(true); err != nil {
+		s.close()
+		return nil, err
 	}
 	s.six = s.local.Addr().Is6()
 	if size, err := unix.GetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil && size < socketBuffer/4 {
 		log.Warn("the UDP receive buffer is small, so bursts may be lost: raise net.core.rmem_max", "bytes", size, "wanted", socketBuffer)
 	}
 	return s, nil
+}
+
+func duplicate(fd uintptr) (uintptr, error) {
+	other, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+	return uintptr(other), err
+}
+
+// watch starts or stops the ringing. While it is stopped, a packet wakes no thread.
+func (s *udpSocket) watch(on bool) error {
+	if on == (s.watched != nil) {
+		return nil
+	}
+	if !on {
+		s.watched.Close()
+		s.watched = nil
+		return nil
+	}
+	fd, err := duplicate(s.fd)
+	if err != nil {
+		return err
+	}
+	s.watched = os.NewFile(fd, "udp")
+	return ringOnInput(s.watched, s.ring)
+}
+
+func (s *udpSocket) close() {
+	_ = s.watch(false) // cannot fail
+	unix.Close(int(s.fd))
 }
 
 // receive returns waiting packets, which are valid until the next call. Fewer

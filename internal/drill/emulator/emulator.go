@@ -9,7 +9,6 @@
 package emulator
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
 	"runtime"
@@ -101,13 +100,8 @@ func (e *Emulator) open(ports []uint16, workers int) error {
 func (e *Emulator) shareOut() {
 	nodes := e.scenario.Nodes()
 	places, order := make([]int, len(nodes)), make([]int, len(nodes))
-	for i, a := range nodes {
-		order[i] = i
-		for j, b := range nodes {
-			if b.Site == a.Site && cmp.Or(b.RAMGiB-a.RAMGiB, cmp.Compare(nodes[j].ID, a.ID)) > 0 {
-				places[i]++
-			}
-		}
+	for i := range nodes {
+		places[i], order[i] = scenario.Place(nodes, i), i
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return places[a] - places[b] })
 	for turn, node := range order {

@@ -73,7 +73,7 @@ func (m *Mesh) found(founder Node) error {
 	cmd.Stdout, cmd.Stderr = &output, &output
 	err := os.MkdirAll(founder.Dir, 0o700)
 	if err == nil {
-		err = m.launcher.start(cmd)
+		err = m.launcher.start(cmd, nil)
 	}
 	if err == nil {
 		err = cmd.Wait()

@@ -34,11 +34,18 @@ func newLauncher() launcher {
 	return l
 }
 
-func (l launcher) start(cmd *exec.Cmd) error {
+// start runs cmd on the given cores, or on any if that is nil.
+func (l launcher) start(cmd *exec.Cmd, cores *unix.CPUSet) error {
 	// In a group of its own, a node does not get the terminal's Ctrl-C.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	done := make(chan error)
-	l <- func() { done <- cmd.Start() }
+	l <- func() {
+		var all unix.CPUSet
+		if cores != nil && unix.SchedGetaffinity(0, &all) == nil && unix.SchedSetaffinity(0, cores) == nil {
+			defer unix.SchedSetaffinity(0, &all)
+		}
+		done <- cmd.Start()
+	}
 	return <-done
 }
 
@@ -84,9 +91,10 @@ func (m *Mesh) launchLocked(node int) error {
 		"--advertise", joinAddresses(m.advertised(node)), "--seed", joinAddresses(m.seeds(node)),
 		"--role", cmp.Or(m.opts.Role, "auto"), "--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := m.launcher.start(cmd); err != nil {
+	if err := m.launcher.start(cmd, m.coresFor(node)); err != nil {
 		return fmt.Errorf("start %s: %w", n.ID, err)
 	}
+	m.prioritise(node, cmd.Process.Pid)
 	p := &process{Process: cmd.Process, exited: make(chan struct{})}
 	m.processes[node] = p
 	go func() {

@@ -1,0 +1,122 @@
+package link
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestAPeerThatFallsBehindKeepsItsLink(t *testing.T) {
+	for seed := range uint64(10) {
+		m := lan()
+		w, a, b := warmPair(t, seed, m)
+		f := writes(a, b)
+		before := m.ways[0].packets
+		for range 500 { // it can read half of what comes
+			b.reading = min(b.reading+5*ms, 1500*ms)
+			w.run(10 * ms)
+		}
+		atMost(t, "packets a second for 100 writes", (m.ways[0].packets-before)/5, 200)
+		b.reading = 0
+		w.run(3 * time.Second)
+		f.finish(200 * ms)
+		expectEvents(t, 1, 0, a, b)
+
+		w.run(time.Minute)
+		m.cut(true)
+		w.within(350*ms, "a drop as quick as before", bothDown(a, b))
+	}
+}
+
+func TestLongerAndLongerStallsDropNothing(t *testing.T) {
+	w, a, b := warmPair(t, 1, lan())
+	writes(a, b)
+	for stall := 100 * ms; stall < time.Second; stall += stall / 2 {
+		b.freeze(stall)
+		w.run(stall + 200*ms)
+	}
+	expectEvents(t, 1, 0, a, b)
+	b.dead = true
+	w.within(2500*ms, "a dead peer still goes", func() bool { return a.downs > 0 })
+}
+
+func TestAFalseDropIsNotRepeated(t *testing.T) {
+	w, a, b := warmPair(t, 1, lan())
+	for range 4 {
+		b.freeze(500 * ms)
+		w.run(550 * ms)
+		w.connect(a, b)
+	}
+	expectEvents(t, 2, 1, a)
+}
+
+func TestDoubt(t *testing.T) {
+	for seed := range uint64(20) {
+		w, a, b := warmPair(t, seed, radio())
+		a.SetFar(b.id, true)
+		for range 50 {
+			a.Doubt(w.now, b.id)
+			a.step()
+			w.run(130 * ms)
+		}
+		expectEvents(t, 1, 0, a, b)
+		b.dead = true
+		w.run(280 * ms)
+		a.Doubt(w.now, b.id)
+		a.step()
+		w.within(80*ms, "a doubted link drops", func() bool { return a.downs > 0 })
+	}
+}
+
+func TestAMinorLinkIsCheaperUntilItIsUsed(t *testing.T) {
+	m := lan()
+	w, a, b := warmPair(t, 1, m)
+	a.SetMinor(b.id, true)
+	b.SetMinor(a.id, true)
+	w.run(20 * time.Minute)
+	expectEvents(t, 1, 0, a, b)
+	atMost(t, "packets a second", float64(m.ways[0].packets)/1200, 3)
+	writes(a, b)
+	w.run(time.Second)
+	b.dead = true
+	w.within(350*ms, "a drop", func() bool { return a.downs > 0 })
+}
+
+// A cache's traffic: a read every 10 ms, and 75 writes a second that are answered later.
+func TestQuestionsAreQuickAndNeedNoAcks(t *testing.T) {
+	m := lan()
+	w, a, b := warmPair(t, 1, m)
+	var asked queue[time.Duration]
+	var waits []time.Duration
+	b.onMessage = func(_ Class, msg []byte) {
+		if len(msg) == 150 {
+			b.Send(a.id, Write, make([]byte, 500))
+			return
+		}
+		w.after(40*ms, func() { b.Send(a.id, Write, make([]byte, 100)); b.step() })
+	}
+	a.onMessage = func(_ Class, msg []byte) {
+		if len(msg) == 500 {
+			waits = append(waits, w.now-asked.pop())
+		}
+	}
+	const seconds, messages = 60, 175
+	before := m.ways[0].packets + m.ways[1].packets
+	for tick := range seconds * 1000 {
+		if tick%10 == 0 {
+			asked.push(w.now)
+			a.Send(b.id, Write, make([]byte, 150))
+			a.Hurry(b.id)
+		}
+		if w.rand.IntN(1000) < 75 {
+			a.Send(b.id, Write, make([]byte, 80))
+		}
+		a.step()
+		w.run(ms)
+	}
+	slices.Sort(waits)
+	p99, packets := waits[len(waits)*99/100], float64(m.ways[0].packets+m.ways[1].packets-before)/(2*seconds*messages)
+	t.Logf("p50 %v, p99 %v, %.2f packets a message", waits[len(waits)/2], p99, packets)
+	atMost(t, "p99", p99, 3*(m.rtt+m.jitter/2))
+	atMost(t, "packets a message", packets, 1.1)
+}

@@ -14,8 +14,7 @@ func (a *audit) checkService(found *findings) {
 	}
 	blindSets := a.findBlindSets()
 	for i, s := range a.Sessions {
-		var served *Op           // the session's last answer
-		var moved, settledIn *Op // its last answer from another process, and the first one after that
+		var token token
 		arrived := always
 		for k := range s.Len() {
 			op := s.at(k)
@@ -24,13 +23,10 @@ func (a *audit) checkService(found *findings) {
 			}
 			a.checkAlone(found, op, uint32(i), alone[op.Node])
 			if op.Kind != Get {
-				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(served, op), a.tokenDueAgain(moved, settledIn, op)), blindSets)
+				a.checkWait(found, op, uint32(i), able[op.Node], max(arrived, a.tokenDue(&token, op)), blindSets)
 			}
 			if answered(op) {
-				if served != nil && !a.sameProcess(served, op) {
-					moved, settledIn = served, op
-				}
-				served = op
+				a.noteServed(&token, op)
 			}
 		}
 	}
@@ -100,46 +96,6 @@ func (a *audit) caughtUp(node, started int) time.Duration {
 		}
 	}
 	return at
-}
-
-// tokenDue returns from when a node must be able to serve a session that comes
-// from another. Its token may hold what only a merge can bring.
-func (a *audit) tokenDue(served, op *Op) time.Duration {
-	if served == nil {
-		return always
-	}
-	era := &a.eras[a.eraAt(op.End)]
-	was, here := a.placeAt(int(served.Node), served.Start), &era.places[op.Node]
-	if a.sameProcess(served, op) {
-		return always
-	}
-	if there := &era.places[served.Node]; here.stretch == none || there.stretch != here.stretch || there.life != was.life {
-		return never
-	}
-	if !was.keeps && was.stay != era.places[served.Node].stay && int(here.size) < len(era.places) {
-		return never // the keeper behind that cache's answer may be outside the island
-	}
-	return a.stretches[here.stretch].From - settleLimit + mergeLimit
-}
-
-func (a *audit) sameProcess(earlier, later *Op) bool {
-	was, is := a.placeAt(int(earlier.Node), earlier.Start), a.placeAt(int(later.Node), later.End)
-	if earlier.Node != later.Node || was.life != is.life {
-		return false
-	}
-	// A keeper's disk carries what it has shown across a restart. A cache has none.
-	return was.keeps || !slices.ContainsFunc(a.Starts, func(s Start) bool {
-		return s.Node == int(later.Node) && earlier.Start < s.At && s.At <= later.End
-	})
-}
-
-// tokenDueAgain is tokenDue for a session that a cache has already taken in. The
-// keeper that held its token may have left since, and the next must get it anew.
-func (a *audit) tokenDueAgain(moved, settledIn, op *Op) time.Duration {
-	if moved == nil || settledIn.Node != op.Node || a.placeAt(int(op.Node), settledIn.Start).stay == a.placeAt(int(op.Node), op.End).stay {
-		return always
-	}
-	return a.tokenDue(moved, op)
 }
 
 func (a *audit) checkWait(found *findings, op *Op, session uint32, able []Span, notBefore time.Duration, blindSets map[droughtKey]time.Duration) {

@@ -85,7 +85,7 @@ func pick[T any](wrong bool, right, bad T) T {
 
 func TestEachCheckCanFail(t *testing.T) {
 	var tried []Promise
-	for _, c := range slices.Concat(cases, cacheCases) {
+	for _, c := range slices.Concat(cases, cacheCases, tokenCases) {
 		tried = append(tried, c.promise)
 		t.Run(c.name, func(t *testing.T) {
 			right, wrong := newStory(), newStory()

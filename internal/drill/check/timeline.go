@@ -25,7 +25,8 @@ type timeline struct {
 	eras          []era
 	stretches     []Span // from when each has settled
 	cohorts       []cohort
-	lastNewCohort int // the last era in which one begins
+	lastNewCohort int               // the last era in which one begins
+	starts        [][]time.Duration // by node
 	// clockUntil is when a restart may first have lost the mesh clock.
 	clockUntil time.Duration
 	hasCaches  bool
@@ -66,10 +67,11 @@ func newTimeline(run *Run, limits Limits) (*timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline{clockUntil: never}
+	t := &timeline{clockUntil: never, starts: make([][]time.Duration, len(run.Nodes))}
 	t.cutEras(run, changes)
 	for _, s := range run.Starts {
 		t.noteStart(s)
+		t.starts[s.Node] = append(t.starts[s.Node], s.At)
 	}
 	for e := range t.eras {
 		t.traceIslands(e)

@@ -193,7 +193,9 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 	if p.awaited {
 		p.awaited, p.answers, p.loss = false, p.answers+1, p.loss*15/16
 		p.pingAt = l.e.onGrid(now + steadyPing)
-		if p != l.paths.current && p.answers < goodStreak<<min(p.failures, 3) {
+		if p == l.paths.current && l.watch.minor {
+			p.pingAt = l.e.onGrid(now + rarePing)
+		} else if p != l.paths.current && p.answers < goodStreak<<min(p.failures, 3) {
 			p.pingAt = l.e.onGrid(now + eagerPing<<min(p.failures, 3))
 		}
 		l.paths.due = 0

@@ -11,7 +11,7 @@ import (
 // before it drops.
 const (
 	fastBeat, slowBeat = 100 * time.Millisecond, 500 * time.Millisecond
-	minorBeat          = 600 * time.Millisecond
+	minorBeat          = time.Second
 	searchTime         = 160 * time.Millisecond
 	searchRounds       = 16
 	// failOverRounds must go unanswered before the current path is left.

@@ -77,15 +77,19 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 	m.news.add(n)
 }
 
-// doubtLost checks this node's link to each hub that another hub of its site has
-// just lost. Hubs find out first: their links are short and beat quickly.
+// doubtLost checks this node's link to each hub, host or standby that a hub of the
+// same site has just lost. Hubs find out first: their links are short and busy.
 func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 	witness := m.nodes[a.slot]
 	if !witness.hub || a.Boot != old.Boot {
 		return
 	}
 	for _, slot := range old.peers {
-		if n := m.nodes[slot]; n.hub && n.site == witness.site && n.neighbour != nil && !slices.Contains(a.peers, slot) {
+		n := m.nodes[slot]
+		if n.neighbour == nil || !n.member || n.site != witness.site || slices.Contains(a.peers, slot) {
+			continue
+		}
+		if n.hub || len(m.adverts[slot].Notice) > 0 {
 			m.links.Doubt(now, n.id)
 		}
 	}

@@ -62,7 +62,9 @@ type host struct {
 	mesh   *Mesh // nil while it is down
 	wakeAt time.Duration
 	bytes  int
-	onView func(*View)
+	// A host with a slow processor is busy until busyUntil.
+	perPacket, perView, busyUntil time.Duration
+	onView                        func(*View)
 }
 
 // newNetwork gives each site's first node the most RAM, and every node the
@@ -195,6 +197,9 @@ func (h *host) step() {
 	if h.mesh.View() != settled || h.links.Step(now) < next {
 		next = now
 	}
+	if h.mesh.View() != before {
+		h.busyUntil = max(h.busyUntil, now) + h.perView
+	}
 	if h.onView != nil && h.mesh.View() != before {
 		h.onView(h.mesh.View())
 	}
@@ -209,6 +214,12 @@ func (n *network) run(d time.Duration) {
 		n.now = e.at
 		switch {
 		case h.mesh == nil:
+		case e.packet != nil && h.perPacket > 0 && !e.queued:
+			if h.busyUntil = max(h.busyUntil, n.now); h.busyUntil-n.now < 2*time.Second { // else its socket is full
+				h.busyUntil += h.perPacket
+				e.at, e.queued = h.busyUntil, true
+				n.schedule(*e)
+			}
 		case e.packet != nil:
 			h.links.Receive(n.now, e.from, e.packet)
 			h.wake(n.now + 100*time.Microsecond)
@@ -225,6 +236,7 @@ type event struct {
 	order  int
 	host   *host
 	from   netip.AddrPort
+	queued bool   // it has waited for the processor
 	packet []byte // nil for a timer
 }
 

@@ -19,7 +19,7 @@ type Status struct {
 	Host, Standby, Epoch string
 	Members              int
 	Ready, Joined        bool
-	Settled              bool // no change of role is due or under way
+	Settled              bool // no change of role or standby is due or under way
 }
 
 // Store is the node's copy of the data, or nil while reads must go through Read.
@@ -75,7 +75,7 @@ func (n *Node) publishStatus() {
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined}
 	k := &n.keeping
 	if n.front.Direct() {
-		s.Role, s.Settled = "keeper", k.policy.Wanted()
+		s.Role, s.Settled = "keeper", k.policy.Wanted() && n.elector.Steady()
 	} else {
 		s.Settled = !k.inFeed && !k.policy.Due()
 	}

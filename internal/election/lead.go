@@ -121,6 +121,11 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 	return ""
 }
 
+// Steady reports that this node, if it is elected, has the standby that it would choose.
+func (e *Elector) Steady() bool {
+	return e.Elected() != e.ID || e.standby == nil || e.standby.ID == e.following.Standby || e.standby.Standing != view.Ready
+}
+
 func (e *Elector) startCall(now time.Duration, why string) {
 	e.highest++
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}

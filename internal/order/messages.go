@@ -42,8 +42,11 @@ type bundle struct {
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
 	first    uint64 // the number of requests[0]
-	requests [][]step
+	requests []int  // how many steps each has
 	size     int
+
+	body  []byte // all the requests, which take far less room like this than decoded
+	steps []step // those of requests, once the first has had its turn
 }
 
 // header starts a bundle's message. The encoded requests follow, to its end.
@@ -55,12 +58,29 @@ func (u bundle) header() []byte {
 func readBundle(r *wire.Reader) (bundle, error) {
 	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
-	for r.Len() > 0 {
-		steps := wire.ReadList(r, readStep)
-		if len(steps) == 0 || len(steps) > record.MaxOps {
+	u.body = r.Rest()
+	if err := r.Err(); err != nil {
+		return u, err
+	}
+	for r = wire.NewReader(u.body); r.Len() > 0; {
+		count := r.Count()
+		if count == 0 || count > record.MaxOps {
 			r.Fail()
 		}
-		u.requests = append(u.requests, steps)
+		for i := 0; i < count && r.Err() == nil; i++ {
+			readStep(r)
+		}
+		u.requests = append(u.requests, count)
 	}
 	return u, r.Err()
+}
+
+// appendSteps decodes the body, which readBundle has checked.
+func (u *bundle) appendSteps(steps []step) []step {
+	for r := wire.NewReader(u.body); r.Len() > 0; {
+		for range r.Count() {
+			steps = append(steps, readStep(r))
+		}
+	}
+	return steps
 }

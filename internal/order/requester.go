@@ -272,7 +272,11 @@ func (q *Requester) send(now time.Duration, route Route) {
 	}
 	for unsent < len(s.calls) {
 		msg := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, floor: s.first, first: s.first + uint64(unsent)}.header()
-		for ; unsent < len(s.calls) && len(msg) < bundleBytes; unsent++ {
+		end, size := unsent, 0
+		for ; end < len(s.calls) && len(msg)+size < bundleBytes; end++ {
+			size += len(s.calls[end].encoded)
+		}
+		for msg = slices.Grow(msg, size); unsent < end; unsent++ {
 			msg = append(msg, s.calls[unsent].encoded...)
 		}
 		q.SendUp(now, msg)

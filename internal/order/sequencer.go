@@ -20,24 +20,17 @@ type sequencer struct {
 	builder *record.Builder
 	stamp   int64
 
-	// pending holds the states that are ordered and not yet in the store;
-	// pendingKeys lists them by sequence number, so that they can be let go.
-	pending     map[string]pendingState
-	pendingKeys []pendingKey
-}
+	pending *pending
 
-type pendingState struct {
-	state record.State
-	seq   uint64
-}
-
-type pendingKey struct {
-	key string
-	seq uint64
+	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
+	steps   []step
+	keys    [][]byte
+	results []record.Result
+	loan    store.Loan
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store) sequencer {
-	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: map[string]pendingState{}}
+	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending()}
 }
 
 func (s *sequencer) begin(stamp int64) { s.builder, s.stamp = record.NewBuilder(s.next), stamp }
@@ -57,42 +50,69 @@ func (s *sequencer) orderNext(u *bundle) {
 	if len(u.requests) == 0 {
 		return
 	}
-	steps, seq := u.requests[0], u.first
-	u.requests, u.first = u.requests[1:], u.first+1
+	if u.steps == nil {
+		s.open(u)
+	}
+	steps, seq := u.steps[:u.requests[0]], u.first
+	u.steps, u.requests, u.first = u.steps[len(steps):], u.requests[1:], u.first+1
 	if seq != max(s.marks[u.ticket]+1, u.floor) {
 		return
 	}
 	s.marks[u.ticket] = seq
 	answer := record.Answer{Ticket: u.ticket, Seq: seq}
-	if !s.knows(steps) || s.tooLarge(steps) {
-		s.builder.Add(steps[0].op.Key, record.State{}, nil) // an answer with no results is a refusal
+	if s.knows(steps) && s.runAll(steps) {
+		answer.Results = s.results
 	} else {
-		answer.Results = make([]record.Result, len(steps))
-		for i, st := range steps {
-			dot := s.builder.Next()
-			var state record.State
-			state, answer.Results[i] = s.run(s.builder, st)
-			key := string(st.op.Key)
-			s.pending[key] = pendingState{state, dot.Seq}
-			s.pendingKeys = append(s.pendingKeys, pendingKey{key, dot.Seq})
-		}
+		s.builder.Add(steps[0].op.Key, record.State{}, nil) // an answer with no results is a refusal
 	}
 	s.builder.Answer(answer)
 }
 
-// run adds one operation's entry to b. An operation that changes nothing gets
-// an entry too, so that its client's node holds the state behind the answer.
-func (s *sequencer) run(b *record.Builder, st step) (record.State, record.Result) {
-	state, hidden, result := s.state(st).Apply(st.op, record.Write{Dot: b.Next(), Stamp: s.stamp, Writer: st.writer})
-	b.Add(st.op.Key, state, hidden)
-	return state, result
+// open decodes a bundle when its turn comes, and fetches all its keys' memory at once.
+func (s *sequencer) open(u *bundle) {
+	clear(s.steps)
+	clear(s.keys)
+	s.steps, s.keys = u.appendSteps(s.steps[:0]), s.keys[:0]
+	for i := range s.steps {
+		s.keys = append(s.keys, s.steps[i].op.Key)
+	}
+	s.store.Prefetch(s.keys)
+	u.steps = s.steps
 }
 
-func (s *sequencer) state(st step) record.State {
-	state := s.store.State(st.op.Key)
-	if p, ok := s.pending[string(st.op.Key)]; ok {
-		state = record.Join(state, p.state)
+// runAll runs a request, or none of it if it proves too large: many keys with
+// large losers to archive can make far more bytes than the request has.
+func (s *sequencer) runAll(steps []step) bool {
+	start, first, size := s.builder.Position(), s.builder.Next().Seq, s.builder.Size()
+	clear(s.results)
+	s.results = s.results[:0]
+	for i := range steps {
+		s.results = append(s.results, s.run(&steps[i]))
+		if len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes {
+			s.builder.Rewind(start)
+			s.pending.takeBack(first)
+			return false
+		}
 	}
+	return true
+}
+
+// run adds one operation's entry to the batch. An operation that changes nothing
+// gets an entry too, so that its client's node holds the state behind the answer.
+func (s *sequencer) run(st *step) record.Result {
+	dot := s.builder.Next()
+	state, hidden, result := s.state(st).Apply(st.op, record.Write{Dot: dot, Stamp: s.stamp, Writer: st.writer})
+	s.builder.Add(st.op.Key, state, hidden)
+	if result.Status != record.Applied || st.op.Kind == record.Incr {
+		state = state.Clone() // these keep some of the old state, which is on loan
+	}
+	s.pending.add(st.op.Key, state, dot.Seq)
+	return result
+}
+
+// state is valid until the next call.
+func (s *sequencer) state(st *step) record.State {
+	state := record.Join(s.store.Lend(&s.loan, st.op.Key), s.pending.get(st.op.Key))
 	if st.carries {
 		state = record.Join(state, st.carried)
 	}
@@ -104,35 +124,13 @@ func (s *sequencer) state(st step) record.State {
 func (s *sequencer) knows(steps []step) bool {
 	return s.partial == nil || !slices.ContainsFunc(steps, func(st step) bool {
 		blind := st.op.Kind == record.Set && st.op.Cond == record.Always && !st.op.WantOld
-		return !blind && !s.state(st).Touches(s.partial.Written)
+		return !blind && !s.state(&st).Touches(s.partial.Written)
 	})
-}
-
-// tooLarge tries the steps on a scratch batch: many keys with large losers to
-// archive can make far more bytes than the request has.
-func (s *sequencer) tooLarge(steps []step) bool {
-	if len(steps) == 1 {
-		return false
-	}
-	scratch := record.NewBuilder(s.builder.Next())
-	for _, st := range steps {
-		if s.run(scratch, st); scratch.Size() > maxEncodedBytes {
-			return true
-		}
-	}
-	return false
 }
 
 // Applied lets go of the pending states that b has put in the store.
 func (s *sequencer) Applied(b record.Batch) {
-	if b.Range.Origin != s.next.Origin {
-		return
-	}
-	for len(s.pendingKeys) > 0 && s.pendingKeys[0].seq <= b.Range.Last {
-		k := s.pendingKeys[0]
-		s.pendingKeys = s.pendingKeys[1:]
-		if s.pending[k.key].seq == k.seq {
-			delete(s.pending, k.key)
-		}
+	if b.Range.Origin == s.next.Origin && s.pending != nil { // a sealed host has none
+		s.pending.dropThrough(b.Range.Last)
 	}
 }

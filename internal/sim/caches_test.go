@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/order"
+	"atoll/internal/record"
+)
+
+const largeSites = `
+name: large
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 8, ram_gib: [64, 32, 16, 8, 4], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 200}}
+  - {name: b, nodes: 6, ram_gib: [24, 12, 8, 6, 2], lan: {rtt: 4ms, jitter: 2ms, loss: 0.02, mbit: 100}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 14ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 30}
+`
+
+func (b bench) awaitKeepers(limit time.Duration, keepers ...string) {
+	b.t.Helper()
+	b.await(limit, fmt.Sprint("the keepers are ", keepers), func(m *Machine) bool {
+		s := m.Node.Status()
+		return s.Settled && (s.Role == "keeper") == slices.Contains(keepers, m.ID)
+	})
+}
+
+func (b bench) try(node string, op record.Op) (outcome order.Outcome) {
+	done := false
+	b.Machine(node).Write(&order.Request{Ops: []record.Op{op}, Done: func(o order.Outcome) { outcome, done = o, true }})
+	b.RunUntil(2*commandLimit, func() bool { return done })
+	return outcome
+}
+
+func TestALostKeeperIsReplacedAndItsReplacementStepsDown(t *testing.T) {
+	onSeeds(t, largeSites, Defaults(), func(b bench) {
+		b.awaitKeepers(0, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
+		b.Run(3 * time.Second)
+		b.Do("{do: kill, node: b-0}")
+		b.awaitKeepers(25*time.Second, "a-0", "a-1", "a-2", "b-1", "b-2", "b-3")
+		const marker = "a value that only keepers have on disk"
+		b.set("b-3", "k", marker)
+		b.Do("{do: start, node: b-0, disk: empty}")
+		b.awaitKeepers(10*time.Second, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
+		b.Run(time.Second)
+		disk := b.Machine("b-3").Disk
+		if names, _ := disk.List(); len(names) > 2 || disk.Durable([]byte(marker)) {
+			b.t.Errorf("the former keeper has more than its meta file and an empty log: %v", names)
+		}
+	})
+}
+
+func TestAHostChangeSendsItNoReads(t *testing.T) {
+	o := Defaults()
+	o.Think = 10 * time.Millisecond
+	onSeeds(t, largeSites, o, func(b bench) {
+		before := b.Machine("a-1").Node.HostReads()
+		b.Do("{do: kill, node: host}")
+		b.Run(5 * time.Second)
+		b.awaitHost(0, "a-1")
+		if reads := b.Machine("a-1").Node.HostReads() - before; reads > 0 {
+			b.t.Errorf("the new host read %d keys for others", reads)
+		}
+		if n := b.uncertainWrites(); n > 0 {
+			b.t.Errorf("%d uncertain answers", n)
+		}
+	})
+}
+
+func TestThreeCachesCutOffKnowOnlyWhatTheyWrite(t *testing.T) {
+	onSeeds(t, largeSites, Defaults(), func(b bench) {
+		b.set("a-0", "old", "5")
+		b.set("a-0", "both", "before")
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a-5, a-6, a-7], [rest]]}")
+		b.Run(time.Second)
+		b.set("a-5", "both", "astray")
+		b.set("a-5", "new", "1")
+		b.save("a-6", record.Op{Kind: record.Incr, Key: []byte("new"), Delta: 2})
+		b.Run(100 * time.Millisecond)
+		if got := b.values(b.Machine("a-7"), "new"); !slices.Equal(got, []string{"3"}) {
+			b.t.Errorf("a key written in the island reads %v", got)
+		}
+		for _, key := range []string{"old", "never written"} {
+			if a := b.Inspect(b.Machine("a-6"), []byte(key)); !strings.HasPrefix(a.Refusal, "no keeper") {
+				b.t.Errorf("a read of %q gave %+v", key, a)
+			}
+			for _, op := range []record.Op{{Kind: record.Incr, Delta: 1}, {Kind: record.Del}, {Kind: record.Set, Cond: record.IfAbsent}} {
+				op.Key = []byte(key)
+				if o := b.try("a-6", op); o.Fate != order.Refused || !strings.HasPrefix(o.Reason, "no keeper") {
+					b.t.Errorf("%+v gave %+v", op, o)
+				}
+			}
+		}
+		b.Do("{do: heal}")
+		b.awaitValues("new", "3")
+		b.awaitValues("old", "5")
+		b.awaitValues("both", "astray", "before")
+		b.awaitKeepers(10*time.Second, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
+	})
+}
+
+func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
+	o := Defaults()
+	o.CacheBytes, o.Think = 1<<10, 20*time.Millisecond
+	onSeeds(t, largeSites, o, func(b bench) {
+		b.set("a-0", "k", "older")
+		b.awaitValues("k", "older")
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(time.Second)
+		b.set("a-7", "k", "newer")
+		b.Run(3 * time.Second) // its small memory turns over many times
+		b.Do("{do: split, sides: [[b, a-7], [rest]]}")
+		b.servesOnly("a-7", "k", "newer", 2*time.Second)
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer")
+	})
+}

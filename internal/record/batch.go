@@ -166,6 +166,24 @@ func (b *Builder) Add(key []byte, s State, hidden []Sibling) {
 	b.coder.Own.Seq++
 }
 
+// A Position is a place between a Builder's entries.
+type Position struct {
+	seq              uint64
+	stamp            int64
+	entries, origins int
+}
+
+// Position is the place after the last entry.
+func (b *Builder) Position() Position {
+	return Position{b.coder.Own.Seq, b.coder.Stamp, len(b.entries), b.coder.Origins.Len()}
+}
+
+// Rewind takes back the entries since p. Answers stay.
+func (b *Builder) Rewind(p Position) {
+	b.coder.Own.Seq, b.coder.Stamp, b.entries = p.seq, p.stamp, b.entries[:p.entries]
+	b.coder.Origins.truncate(p.origins)
+}
+
 // Answer adds an answer.
 func (b *Builder) Answer(a Answer) {
 	b.answers = wire.AppendUint(wire.AppendUint(b.answers, b.tickets.intern(a.Ticket)), a.Seq)

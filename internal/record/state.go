@@ -29,6 +29,19 @@ type State struct {
 // IsZero reports whether the key was never written.
 func (s State) IsZero() bool { return len(s.context) == 0 }
 
+// Clone is a copy of s that shares no memory with it.
+func (s State) Clone() State {
+	if s.IsZero() {
+		return State{}
+	}
+	in := new(room)
+	clone := State{append(in.dots[:0], s.context...), in.siblings[:0]}
+	for _, sibling := range s.siblings {
+		clone.siblings = append(clone.siblings, sibling.Clone())
+	}
+	return clone
+}
+
 // Within reports whether f holds every write that s has seen. A node that holds
 // f then has nothing to learn from s.
 func (s State) Within(f frontier.Frontier) bool {

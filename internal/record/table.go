@@ -22,8 +22,11 @@ func (t *Table) len() uint64        { return uint64(t.Len()) }
 func (t *Table) at(i uint64) uint64 { return binary.LittleEndian.Uint64(t.words[i*8:]) }
 
 // reset empties t, which must have no copy in use.
-func (t *Table) reset() {
-	t.words = t.words[:0]
+func (t *Table) reset() { t.truncate(0) }
+
+// truncate is reset, but keeps the first n IDs.
+func (t *Table) truncate(n int) {
+	t.words = t.words[:8*n]
 	clear(t.index)
 }
 

@@ -54,6 +54,17 @@ type chunkWriter struct {
 	columns record.Columns
 	shapes  []byte
 	buf     bytes.Buffer
+	// zstd is kept until release. On a busy node the pool is emptied between one
+	// chunk and the next, and a new encoder takes over a megabyte.
+	zstd *zstd.Encoder
+}
+
+// release lets other writers use w's encoder.
+func (w *chunkWriter) release() {
+	if w.zstd != nil {
+		compressors.Put(w.zstd)
+		w.zstd = nil
+	}
 }
 
 func (w *chunkWriter) add(e record.Entry) {
@@ -81,11 +92,12 @@ func (w *chunkWriter) finish() []byte {
 		w.writeBody(&w.buf, func() error { return nil })
 	} else {
 		w.buf.WriteByte(compressed)
-		z := compressors.Get().(*zstd.Encoder)
-		z.Reset(&w.buf)
-		w.writeBody(z, z.Flush)
-		_ = z.Close()
-		compressors.Put(z)
+		if w.zstd == nil {
+			w.zstd = compressors.Get().(*zstd.Encoder)
+		}
+		w.zstd.Reset(&w.buf)
+		w.writeBody(w.zstd, w.zstd.Flush)
+		_ = w.zstd.Close()
 	}
 	w.coder, w.shapes = record.Coder{}, w.shapes[:0]
 	w.columns.Reset()

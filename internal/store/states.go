@@ -96,14 +96,18 @@ func (t *states) value(key []byte) (value []byte, ok bool) {
 }
 
 // state shares no memory with the store.
-func (t *states) state(key []byte) record.State {
+func (t *states) state(key []byte) record.State { return t.lend(new(Loan), key) }
+
+func (t *states) lend(l *Loan, key []byte) record.State {
 	_, rest := t.find(t.hash(key), key)
 	if rest == nil {
 		return record.State{}
 	}
-	c := record.Coder{Origins: t.coder.Origins}
-	c.Reserve()
-	s, _ := t.decode(&c, bytes.Clone(rest))
+	if l.cell == nil {
+		l.coder.Reserve()
+	}
+	l.cell, l.coder.Origins = append(l.cell[:0], rest...), t.coder.Origins
+	s, _ := t.decode(&l.coder, l.cell)
 	return s
 }
 

@@ -52,6 +52,18 @@ func (s *Store) State(key []byte) record.State {
 	return s.states.state(key)
 }
 
+// A Loan is memory for one state at a time. Its zero value is ready.
+type Loan struct {
+	coder record.Coder
+	cell  []byte
+}
+
+// Lend is State with no allocation. The copy is valid until l is used again.
+func (s *Store) Lend(l *Loan, key []byte) record.State {
+	defer s.mu.read().RUnlock()
+	return s.states.lend(l, key)
+}
+
 // AppendState appends the state of key for record.ReadState, and allocates only to grow dst.
 func (s *Store) AppendState(dst, key []byte) []byte {
 	defer s.mu.read().RUnlock()

@@ -37,6 +37,7 @@ func (s *Store) export(have frontier.Frontier, withSealed bool, emit func([]byte
 		sizes = append(sizes, p.entries.len)
 	}
 	stripe.RUnlock()
+	defer x.out.release()
 
 	// History goes first, so that a receiver never hides a loser before it has archived it.
 	if withSealed && archive != nil {
@@ -138,6 +139,7 @@ func Pack(batches []record.Batch) [][]byte {
 		in     record.Coder
 		out    chunkWriter
 	)
+	defer out.release()
 	for _, b := range batches {
 		b.Walk(&in, func(e record.Entry) bool {
 			if !isNoOp(&e) {

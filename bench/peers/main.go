@@ -23,7 +23,10 @@ const installHelp = `Install Valkey (7.2 or later) and etcd from Debian 13:
   apt-get install valkey-server etcd-server
 or from conda-forge, and add DIR/bin to PATH:
   micromamba create -y -p DIR -c conda-forge valkey-server etcd
-or leave one out with -systems.`
+Both have an old etcd. For a recent one:
+  mkdir DIR && cd DIR && go mod init peer && go get go.etcd.io/etcd/server/v3@v3.7.4
+  go build -mod=mod -o etcd go.etcd.io/etcd/server/v3
+Or leave a system out with -systems.`
 
 type options struct {
 	systems, dir         string

@@ -27,6 +27,7 @@ type Coder struct {
 	Stamp   int64        // stamps are written as distances from this one, and replace it
 	Known   []byte       // a value that need not be written
 	Columns *Columns     // if set, most fields go there
+	Writers *Table       // if set, writers are written as their numbers in it
 
 	lastDot  *originGuess // in Columns
 	dots     []frontier.Dot
@@ -46,9 +47,14 @@ func (c *Coder) Recycle() { c.dots, c.siblings, c.tallies = c.dots[:0], c.siblin
 
 // A room is memory for a usual state, so that making one takes one allocation.
 type room struct {
+	setRoom
+	tallies [2]tally
+}
+
+// A setRoom is enough unless the state is a counter.
+type setRoom struct {
 	dots     [3]frontier.Dot
 	siblings [1]Sibling
-	tallies  [2]tally
 }
 
 // Reserve gives c new memory, enough for a usual state. What it has read stays valid.

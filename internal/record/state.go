@@ -34,7 +34,7 @@ func (s State) Clone() State {
 	if s.IsZero() {
 		return State{}
 	}
-	in := new(room)
+	in := new(setRoom)
 	clone := State{append(in.dots[:0], s.context...), in.siblings[:0]}
 	for _, sibling := range s.siblings {
 		clone.siblings = append(clone.siblings, sibling.Clone())
@@ -181,10 +181,13 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 			return s, nil, r
 		}
 	}
-	in := new(room)
+	var in *setRoom
 	if op.Kind == Incr {
-		in.siblings[0] = winner.incremented(op.Delta, w, in.tallies[:0])
+		whole := new(room)
+		in = &whole.setRoom
+		in.siblings[0] = winner.incremented(op.Delta, w, whole.tallies[:0])
 	} else {
+		in = new(setRoom)
 		in.siblings[0] = winner.overwritten(op, w)
 	}
 	for _, sibling := range s.siblings {

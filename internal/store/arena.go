@@ -31,12 +31,12 @@ type class struct {
 	cells int
 }
 
-// classFor rounds n up by less than 8 bytes, or, past 256, by less than a sixteenth.
+// classFor rounds n up by less than 4 bytes, or, past 128, by less than a sixteenth.
 // Rounding its size again gives the same class.
 func classFor(n int) (number, size int) {
-	shift := max(bits.Len(uint(n-1))-5, 3)
+	shift := max(bits.Len(uint(n-1))-5, 2)
 	steps := (n-1)>>shift + 1
-	return (shift-3)*16 + steps, steps << shift
+	return (shift-2)*16 + steps, steps << shift
 }
 
 func cellsPerPage(size int) int { return min(max(pageBytes/size, 1), 1<<cellBits) }

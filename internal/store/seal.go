@@ -84,6 +84,7 @@ type blockWriter struct {
 }
 
 func (w *blockWriter) write(pools []*pool, due []entryRef) error {
+	defer w.out.release()
 	var c record.Coder
 	for _, ref := range due {
 		e := pools[ref.pool].entry(&c, int(ref.entry))

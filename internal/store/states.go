@@ -26,6 +26,7 @@ type states struct {
 	rows  list[row]
 
 	coder    record.Coder // its Origins serve every cell
+	writers  record.Table // so do these
 	baseline int64        // cells hold stamps as distances from this, the first one seen
 	encoded  []byte
 	number   [20]byte // room for a counter's text
@@ -106,7 +107,7 @@ func (t *states) lend(l *Loan, key []byte) record.State {
 	if l.cell == nil {
 		l.coder.Reserve()
 	}
-	l.cell, l.coder.Origins = append(l.cell[:0], rest...), t.coder.Origins
+	l.cell = append(l.cell[:0], rest...)
 	s, _ := t.decode(&l.coder, l.cell)
 	return s
 }
@@ -120,16 +121,16 @@ func (t *states) appendState(dst, key []byte) []byte {
 	}
 	c := cellReaders.Get().(*record.Coder)
 	defer cellReaders.Put(c)
-	c.Origins = t.coder.Origins
 	s, _ := t.decode(c, rest)
+	c.Writers = nil // or the pool would keep a dropped store alive
 	return s.Append(dst)
 }
 
-// decode reads what follows a cell's key, recycling c, which must have the store's origins.
+// decode reads what follows a cell's key, recycling c.
 func (t *states) decode(c *record.Coder, rest []byte) (s record.State, exists bool) {
 	c.Recycle()
 	c.Known, exists, rest = cutValue(rest)
-	c.Stamp = t.baseline
+	c.Origins, c.Writers, c.Stamp = t.coder.Origins, &t.writers, t.baseline
 	r := wire.NewReader(rest)
 	s = c.ReadState(r)
 	if r.Err() != nil {
@@ -147,7 +148,7 @@ func (t *states) encode(row int, key []byte, s record.State) (c cell, exists boo
 	} else {
 		b = append(b, 0)
 	}
-	t.coder.Known, t.coder.Stamp = value, t.baseline
+	t.coder.Known, t.coder.Writers, t.coder.Stamp = value, &t.writers, t.baseline
 	t.encoded = t.coder.AppendState(b, s)
 	return t.encoded, exists
 }

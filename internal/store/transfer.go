@@ -69,7 +69,6 @@ type export struct {
 func (x *export) pass(n int, visit func(i int) bool) error {
 	for i := 0; i < n; {
 		stripe := x.store.mu.read()
-		x.cells.Origins = x.store.states.coder.Origins
 		for end, work := min(n, i+rowsPerTurn), 0; i < end && work < entriesPerTurn && !x.out.full(); i++ {
 			work += count(visit(i))
 		}

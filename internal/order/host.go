@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// While a batch is on its way, the next one waits this long for company:
-	// every node pays a packet and perhaps a sync for each batch.
-	batchGap   = 1500 * time.Microsecond
-	batchBytes = 32 << 10
+	// While a batch is on its way, the next one waits for company, since every
+	// keeper pays a packet and perhaps a sync for each. It waits half the time
+	// that the standby takes, within these bounds.
+	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
+	batchBytes                  = 32 << 10
 
 	maxUnsyncedBytes = 2 << 20   // proposed, and not yet synced by the standby
 	maxFeedBytes     = 256 << 10 // of the feed, waiting for the standby's link
@@ -158,8 +159,9 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 		h.Links.Send(h.Opening.Standby, link.Write, wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now)))
 	}
 	for len(h.inbox) > 0 && h.standbyKeepsUp(now) {
-		if len(h.unsynced) > 0 && h.inboxBytes < batchBytes && now < h.proposedAt+batchGap {
-			return h.proposedAt + batchGap
+		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)
+		if len(h.unsynced) > 0 && h.inboxBytes < batchBytes && now < at {
+			return at
 		}
 		h.orderBatch(now)
 	}

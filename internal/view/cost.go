@@ -10,7 +10,9 @@ const (
 	// A cost moves only after this many samples in a row, one for each choreGap,
 	// have differed from it by half, and by costSlack more, in one direction.
 	costSamples = 4
-	costSlack   = 4 * time.Millisecond
+	// Inside a site a longer round trip changes no route, and most often means a busy node.
+	localRiseSamples = 120
+	costSlack        = 4 * time.Millisecond
 )
 
 // A cost is a link's advertised round trip. Queueing and jitter leave it still.
@@ -31,7 +33,7 @@ func roundTrip(info link.Info) time.Duration {
 }
 
 // sample reports whether the value has changed.
-func (c *cost) sample(rtt time.Duration) bool {
+func (c *cost) sample(rtt time.Duration, local bool) bool {
 	rtt = quantise(rtt)
 	rising := rtt > c.value
 	if low, high := min(rtt, c.value), max(rtt, c.value); high <= low+low/2+costSlack {
@@ -43,7 +45,7 @@ func (c *cost) sample(rtt time.Duration) bool {
 	}
 	c.run++
 	c.least = min(c.least, rtt)
-	if c.run < costSamples {
+	if c.run < costSamples || local && rising && c.run < localRiseSamples {
 		return false
 	}
 	*c = cost{value: c.least}

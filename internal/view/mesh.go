@@ -95,6 +95,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		flood:     flood{offerAt: never, overdueAt: never, repairAt: never},
 		plan:      plan{at: never, last: longAgo, dialAt: never},
 		probes:    newProbes(cfg.Seeds, now),
+		pace:      pace{due: never},
 		greetAt:   never,
 		choresAt:  now + choreGap,
 	}
@@ -159,6 +160,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if m.err != nil {
 		return never
 	}
+	m.stepping(now)
 	if now >= m.choresAt {
 		m.chores(now)
 	}
@@ -180,7 +182,8 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.probes.at {
 		m.probe(now)
 	}
-	return max(now, min(m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at))
+	m.due = max(now, min(m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at))
+	return m.due
 }
 
 func (m *Mesh) roundAt() time.Duration {
@@ -216,7 +219,7 @@ func (m *Mesh) chores(now time.Duration) {
 	}
 	m.dropStrays(now)
 	for _, nb := range m.neighbours {
-		if info, ok := m.links.Peer(nb.node.id); ok && nb.cost.sample(roundTrip(info)) && nb.open() {
+		if info, ok := m.links.Peer(nb.node.id); ok && nb.cost.sample(roundTrip(info), nb.node.site == m.self.site) && nb.open() {
 			m.own.changed()
 		}
 		m.release(now, nb)

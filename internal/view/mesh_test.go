@@ -150,12 +150,12 @@ func TestNamesakesOfOneAgeLeaveOneAlive(t *testing.T) {
 func TestCostIgnoresJitterButNotASwap(t *testing.T) {
 	c := cost{value: 12 * ms}
 	for _, rtt := range []time.Duration{16, 9, 80, 90, 100, 13, 21, 70, 8} {
-		if c.sample(rtt * ms) {
+		if c.sample(rtt*ms, false) {
 			t.Fatalf("%d ms moved the cost", rtt)
 		}
 	}
 	for _, rtt := range []time.Duration{61, 52, 140, 55} {
-		c.sample(rtt * ms)
+		c.sample(rtt*ms, false)
 	}
 	if c.value != 52*ms {
 		t.Fatalf("the cost is %v after a swap", c.value)

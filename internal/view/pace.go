@@ -12,6 +12,10 @@ const (
 	freeRounds = 8
 	roundCost  = 3 * time.Millisecond
 	coolTime   = time.Second
+	// A node that steps late is short of processor time, and rounds must not take
+	// the rest. It adds lateFactor times the usual lateness to the gap.
+	lateFactor = 8
+	mostLate   = 30 * time.Millisecond
 )
 
 // pace spaces the rounds. An endless storm gets about 23 a second.
@@ -19,6 +23,15 @@ type pace struct {
 	lastRound time.Duration
 	heat      float64 // recent rounds
 	heatAt    time.Duration
+
+	due  time.Duration // when the last Step asked to be called again
+	late time.Duration // smoothed
+}
+
+func (p *pace) stepping(now time.Duration) {
+	if now >= p.due {
+		p.late += (min(now-p.due, mostLate) - p.late) / 4
+	}
 }
 
 func (p *pace) beginRound(now time.Duration) {
@@ -28,7 +41,8 @@ func (p *pace) beginRound(now time.Duration) {
 
 // urgentGap is the least time between rounds for failures and standings.
 func (p *pace) urgentGap() time.Duration {
-	return leastRoundGap + time.Duration(max(p.heat-freeRounds, 0)*float64(roundCost))
+	stormy := min(max(p.heat-freeRounds/2, 0), 1)
+	return leastRoundGap + time.Duration(max(p.heat-freeRounds, 0)*float64(roundCost)+stormy*float64(lateFactor*p.late))
 }
 
 // calmGap is the same for other news.

@@ -70,8 +70,8 @@ func start(sc *scenario.Scenario, ports []uint16, workers int) (*Emulator, error
 		e.Close()
 		return nil, fmt.Errorf("start the emulator: %w", err)
 	}
-	for _, w := range e.workers {
-		e.running.Go(w.run)
+	for turn, w := range e.workers {
+		e.running.Go(func() { w.run(turn) })
 	}
 	return e, nil
 }

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"atoll/internal/drill/cores"
 	"atoll/internal/drill/netmodel"
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
@@ -56,9 +57,12 @@ func newWorker(e *Emulator) (*worker, error) {
 
 func (w *worker) now() time.Duration { return time.Since(w.emulator.started) }
 
-func (w *worker) run() {
+func (w *worker) run(turn int) {
 	runtime.LockOSThread() // the thread ends with the worker, and its scheduling hint with it
 	preferPromptWakeups()
+	if len(w.emulator.stations) > cores.Crowd {
+		cores.Confine(turn)
+	}
 	for {
 		e := w.emulator
 		e.mu.RLock()

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"atoll/internal/drill/cores"
 )
 
 // In the mesh's folder.
@@ -73,7 +75,7 @@ func (m *Mesh) found(founder Node) error {
 	cmd.Stdout, cmd.Stderr = &output, &output
 	err := os.MkdirAll(founder.Dir, 0o700)
 	if err == nil {
-		err = m.launcher.start(cmd, nil)
+		err = m.launcher.start(cmd, cores.Anywhere)
 	}
 	if err == nil {
 		err = cmd.Wait()

@@ -3,12 +3,11 @@ package mesh
 import (
 	"golang.org/x/sys/unix"
 
+	"atoll/internal/drill/cores"
 	"atoll/internal/drill/scenario"
 )
 
 const (
-	// In a mesh of more than crowd nodes, dozens are waiting for a core at any moment.
-	crowd = 64
 	// A site's best few serve all the others, and need ten times the processor.
 	busyPerSite            = 3
 	busyNice, ordinaryNice = 5, 17
@@ -19,7 +18,7 @@ const (
 // the nodes that others wait for.
 func (m *Mesh) prioritise(node, pid int) {
 	own, err := unix.SchedGetAttr(0, 0)
-	if err != nil || len(m.nodes) <= crowd {
+	if err != nil || len(m.nodes) <= cores.Crowd {
 		return
 	}
 	nice := ordinaryNice
@@ -30,25 +29,16 @@ func (m *Mesh) prioritise(node, pid int) {
 	_ = unix.Setpriority(unix.PRIO_PGRP, pid, int(own.Nice)+nice)
 }
 
-// coresFor gives each ordinary node of a crowd one core. Left to the kernel,
-// hundreds of them queue on a few cores while others are idle.
-func (m *Mesh) coresFor(node int) *unix.CPUSet {
-	var all, one unix.CPUSet
-	if len(m.nodes) <= crowd || unix.SchedGetaffinity(0, &all) != nil {
-		return nil
+// turn places a node of a crowd. The ordinary ones go round all the cores. The busy
+// ones start from the end that the emulator does not use, each site's best first.
+func (m *Mesh) turn(node int) int {
+	if len(m.nodes) <= cores.Crowd {
+		return cores.Anywhere
 	}
 	nodes := m.scenario.Nodes()
-	if scenario.Place(nodes, node) < busyPerSite {
-		return nil
+	place, site := scenario.Place(nodes, node), nodes[node].Site
+	if place >= busyPerSite {
+		return node - busyPerSite*site
 	}
-	turn := (node - busyPerSite*nodes[node].Site) % all.Count()
-	for core := 0; ; core++ {
-		if !all.IsSet(core) {
-			continue
-		}
-		if turn--; turn < 0 {
-			one.Set(core)
-			return &one
-		}
-	}
+	return -1 - place*len(m.scenario.Sites) - site
 }

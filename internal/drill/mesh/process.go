@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"atoll/internal/drill/cores"
 	"atoll/internal/drill/scenario"
 )
 
@@ -34,16 +35,13 @@ func newLauncher() launcher {
 	return l
 }
 
-// start runs cmd on the given cores, or on any if that is nil.
-func (l launcher) start(cmd *exec.Cmd, cores *unix.CPUSet) error {
+// start runs cmd on the cores of a turn.
+func (l launcher) start(cmd *exec.Cmd, turn int) error {
 	// In a group of its own, a node does not get the terminal's Ctrl-C.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	done := make(chan error)
 	l <- func() {
-		var all unix.CPUSet
-		if cores != nil && unix.SchedGetaffinity(0, &all) == nil && unix.SchedSetaffinity(0, cores) == nil {
-			defer unix.SchedSetaffinity(0, &all)
-		}
+		cores.Confine(turn)
 		done <- cmd.Start()
 	}
 	return <-done
@@ -91,7 +89,7 @@ func (m *Mesh) launchLocked(node int) error {
 		"--advertise", joinAddresses(m.advertised(node)), "--seed", joinAddresses(m.seeds(node)),
 		"--role", cmp.Or(m.opts.Role, "auto"), "--resp", n.RESP, "--http", n.HTTP, "--clock-offset-file", m.path(n.ID, clockFile))
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := m.launcher.start(cmd, m.coresFor(node)); err != nil {
+	if err := m.launcher.start(cmd, m.turn(node)); err != nil {
 		return fmt.Errorf("start %s: %w", n.ID, err)
 	}
 	m.prioritise(node, cmd.Process.Pid)

@@ -1,0 +1,45 @@
+// Package cores spreads the threads of a large drill over the machine. Left to
+// the kernel, hundreds of them queue on a few cores while others are idle.
+package cores
+
+import (
+	"math"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Crowd is the number of nodes above which a drill places its threads.
+const Crowd = 64
+
+// group is how many cores a thread may choose from, in case another program takes one.
+const group = 4
+
+// allowed lists the cores that this process had before any thread was placed.
+var allowed = sync.OnceValue(func() (cores []int) {
+	var set unix.CPUSet
+	if unix.SchedGetaffinity(0, &set) == nil {
+		for core := 0; len(cores) < set.Count(); core++ {
+			if set.IsSet(core) {
+				cores = append(cores, core)
+			}
+		}
+	}
+	return cores
+})
+
+// Anywhere is the turn of a thread that may use any core.
+const Anywhere = math.MinInt
+
+// Confine keeps the calling thread, and what it starts, on a few cores. Turns go
+// round the cores from the first, or from the last if negative.
+func Confine(turn int) {
+	var set unix.CPUSet
+	all := allowed()
+	for i, core := range all {
+		if turn == Anywhere || (i-turn)%max(len(all)/group, 1) == 0 {
+			set.Set(core)
+		}
+	}
+	_ = unix.SchedSetaffinity(0, &set) // only a help
+}

@@ -23,18 +23,22 @@ type cost struct {
 }
 
 // charge adds a write to the steps in whose windows it was due. One that is due
-// just before a step is in the previous window too. There it counts only until
-// that step, or else neighbours would show the same outage.
+// just before a step is in the previous window too, so neighbours can show the
+// same outage. Its uncertain answers count once, for the later step.
 func (f *Facts) charge(costs []cost, job load.Job) {
 	for i, step := range f.Steps {
 		if job.Due < step.At-windowBefore || job.Due > step.At+windowAfter {
 			continue
 		}
-		end, overtaken := job.End, false
-		if i+1 < len(f.Steps) && job.Due >= f.Steps[i+1].At-windowBefore {
-			end, overtaken = min(end, f.Steps[i+1].At), job.End > f.Steps[i+1].At
+		overtaken := false
+		if i+1 < len(f.Steps) {
+			next := f.Steps[i+1].At
+			if job.Due >= next {
+				continue
+			}
+			overtaken = job.Due >= next-windowBefore && job.End > next
 		}
-		costs[i].outage = max(costs[i].outage, end-job.Due)
+		costs[i].outage = max(costs[i].outage, job.End-job.Due)
 		if !overtaken && job.End > step.At {
 			costs[i].uncertain += int64(job.Doubts)
 		}

@@ -11,12 +11,12 @@ import (
 	"atoll/internal/drill/scenario"
 )
 
-func TestNeighbouringEventsDoNotShareAnOutage(t *testing.T) {
+func TestAWriteCaughtByTheNextEventIsInBothWindows(t *testing.T) {
 	f := demoFacts(t)
 	caught := job(3, 13900*ms, 3*s, load.Done)
 	caught.Doubts = 2
 	f.Log.Writes.Add(caught)
-	if e := Build(f).Events; e[0].OutageS != 0.1 || e[1].OutageS != 3 || e[0].Uncertain != 0 || e[1].Uncertain != 2 {
+	if e := Build(f).Events; e[0].OutageS != 3 || e[1].OutageS != 3 || e[0].Uncertain != 0 || e[1].Uncertain != 2 {
 		t.Errorf("%+v", e)
 	}
 	f.Log.Writes.Add(job(3, 10*s, 6*s, load.Done)) // in no other window, so all of it counts

@@ -51,7 +51,7 @@ func TestWaitsOutagesAndWhoIsLeftOut(t *testing.T) {
 	for _, j := range []load.Job{
 		job(3, 2*s, 20*ms, load.Done),        // calm
 		job(3, 9500*ms, 900*ms, load.Done),   // caught by the kill
-		job(3, 13500*ms, 1200*ms, load.Done), // in two events' windows, of which the first has 500 ms of it
+		job(3, 13500*ms, 1200*ms, load.Done), // in two events' windows
 		job(3, 14500*ms, 2*s, load.Uncertain),
 		job(3, 25*s, 2*ms, load.Done), // calm, and in no window
 		job(8, 9990*ms, 50*ms, load.Cut),
@@ -69,7 +69,7 @@ func TestWaitsOutagesAndWhoIsLeftOut(t *testing.T) {
 	if want := (Reads{Offered: 9, Served: 5, Refused: 1, LeftOut: 3}); r.Reads != want {
 		t.Errorf("reads: %+v", r.Reads)
 	}
-	if got := []float64{r.Events[0].OutageS, r.Events[1].OutageS, r.Events[2].OutageS}; !reflect.DeepEqual(got, []float64{0.9, 2, 0}) {
+	if got := []float64{r.Events[0].OutageS, r.Events[1].OutageS, r.Events[2].OutageS}; !reflect.DeepEqual(got, []float64{1.2, 2, 0}) {
 		t.Errorf("outages: %v", got)
 	}
 	if w := r.WriteWait; w.FloorP99 != 14+3 || w.CalmP99 < 20 || w.CalmP99 > 20.1 || w.Max != 2000 || r.Sites[2].WriteWait.Max != 1 {

@@ -82,7 +82,10 @@ func (d *Desk) send(c *caller) {
 	}
 	f := d.front
 	now := position{f.Held(), f.Seen()}
-	msg := wire.AppendBool([]byte{wire.KindResults}, f.Lease.Following().Partial != nil)
+	following := f.Lease.Following()
+	msg := wire.AppendBool(following.Epoch.Tag().Message(wire.KindResults), following.Partial != nil)
+	// A node that passes jobs on has already judged its own source.
+	msg = wire.AppendBool(msg, f.Lease.Met() || f.source.Node != f.ID)
 	msg = appendChange(appendChange(msg, c.told.held, now.held), c.told.seen, now.seen)
 	f.Links.Send(c.peer, link.Write, slices.Concat(msg, c.results))
 	c.told, c.results = now, nil

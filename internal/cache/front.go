@@ -39,6 +39,8 @@ type Config struct {
 	Lease     *fresh.Lease
 	Requester *order.Requester
 	MeshTime  func(now time.Duration) int64
+	// Trusts reports whether a source's answer to a read is fresh for this node too.
+	Trusts func(now time.Duration, c fresh.Claim) bool
 }
 
 // A Source is where a Front sends its jobs.
@@ -198,7 +200,7 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		j.done(now, refusal("no confirmed host"))
 	case now >= j.deadline:
 		j.done(now, refusal("no proof of freshness"))
-	case f.source.Node == "" || blocked:
+	case f.source.Node == "" || blocked || now < j.retryAt:
 		return false
 	case f.source.Node == f.ID:
 		return f.serveLocally(now, j)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/epoch"
+	"atoll/internal/fresh"
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/order"
@@ -85,11 +87,12 @@ func (f *Front) flush() {
 // OnResults handles a desk's answers.
 func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
 	p := f.told[peer]
-	partial := r.Bool()
+	tag, partial, met := epoch.ReadTag(r), r.Bool(), r.Bool()
 	p.held, p.seen = readChange(r, p.held), readChange(r, p.seen)
 	if f.told[peer] = p; peer == f.source.Node {
 		f.held.Store(new(p.held))
 	}
+	trusted := f.Trusts(now, fresh.Claim{Epoch: tag, Met: met, Holds: p.held})
 	for r.Len() > 0 {
 		id, res := readResult(r)
 		s, ok := f.sent[id]
@@ -100,6 +103,10 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 			return wire.ErrMalformed
 		}
 		delete(f.sent, id)
+		if s.ops == nil && res.Fate == order.Saved && !trusted {
+			s.retryAt, f.waiting = now+sweepEvery, append(f.waiting, s.job)
+			continue
+		}
 		f.finish(now, s.job, res, p.seen, partial)
 	}
 	return r.Err()

@@ -28,6 +28,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	}
 	n.keeping.keeperStale = true
 	n.lease.Follow(now, o, n.replica.Held())
+	n.proxy.Follow(now, o, n.front.Held())
 	n.requester.Follow(o)
 	n.duty, n.epochText, n.tailAt = nil, o.Epoch.String(), now
 	switch n.cfg.ID {
@@ -48,6 +49,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
 	n.relay.Spread(now, p)
 	n.lease.Add(p)
+	n.proxy.Add(p)
 	n.standing.Member = true
 }
 

@@ -69,6 +69,7 @@ type Node struct {
 	merger    *merge.Merger
 	relay     *fresh.Relay
 	lease     *fresh.Lease
+	proxy     *fresh.Proxy
 	clock     *fresh.Clock
 	front     *cache.Front
 	desk      *cache.Desk
@@ -135,9 +136,10 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects})
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree})
-	n.relay = fresh.NewRelay(n.links)
+	n.relay, n.proxy = fresh.NewRelay(n.links), fresh.NewProxy(now)
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
-		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now}, now)
+		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now,
+		Trusts: func(now time.Duration, c fresh.Claim) bool { return n.proxy.Trusts(now, n.view, c) }}, now)
 	n.desk = cache.NewDesk(n.front)
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == RoleKeeper}
 }

@@ -54,9 +54,14 @@ func (n *Node) stepFeed(now time.Duration) {
 	n.merger.Step(now)
 }
 
+func (n *Node) interrupt(now time.Duration) {
+	n.lease.Interrupt(now)
+	n.proxy.Interrupt(now)
+}
+
 func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
-		n.lease.Interrupt(now)
+		n.interrupt(now)
 	}
 	if now-n.steppedAt > fresh.MaxAge {
 		n.front.OutOfTouch(now)
@@ -107,7 +112,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 		n.aloneSince = now
 	} else {
 		n.lastAlone = now
-		n.lease.Interrupt(now)
+		n.interrupt(now)
 	}
 	if now-n.aloneSince > fresh.MaxAge {
 		n.front.OutOfTouch(now)

@@ -97,7 +97,11 @@ func TestThreeCachesCutOffKnowOnlyWhatTheyWrite(t *testing.T) {
 				}
 			}
 		}
+		b.Run(2 * time.Second)
+		b.set("a-5", "unread", "saved")
+		b.Run(2 * time.Second)
 		b.Do("{do: heal}")
+		b.servesOnly("a-7", "unread", "saved", 2*time.Second) // its new keeper has yet to get it
 		b.awaitValues("new", "3")
 		b.awaitValues("old", "5")
 		b.awaitValues("both", "astray", "before")

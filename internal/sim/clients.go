@@ -320,13 +320,13 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 
 // checkDisks looks for a saved value on the disks of its host and its standby.
 // It does so on the host's own node, whose answer comes before either can have
-// moved the value into a checkpoint.
+// moved the value into a checkpoint, unless the standby has gone on to another epoch.
 func (c *client) checkDisks(a *attempt, o order.Outcome) {
-	if c.at.ID != o.Host || c.at.Node.Status().Epoch != o.Epoch || len(a.op.Value) == 0 {
+	if c.at.ID != o.Host || len(a.op.Value) == 0 {
 		return
 	}
 	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {
-		if m.Node != nil && m.bootedAt < a.Start && !m.Disk.Durable(a.op.Value) {
+		if m.Node != nil && m.Node.Status().Epoch == o.Epoch && !m.Disk.Durable(a.op.Value) {
 			c.w.failf("a write was saved without being synced on %s: %+v", m.ID, a.Op)
 		}
 	}

@@ -56,7 +56,6 @@ type Machine struct {
 
 // A process is one run of a node. Whatever is planned for it is dropped once it has died.
 type process struct {
-	bootedAt  time.Duration
 	id        uint64 // in session tokens
 	paused    bool
 	held      []func() // what came while it was paused
@@ -121,7 +120,7 @@ func (m *Machine) boot() {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], m.w.rand.Uint64())
 	m.bootOffset = time.Second + m.w.upTo(time.Hour) - m.w.now
-	p := &process{bootedAt: m.w.now, id: binary.LittleEndian.Uint64(seed[:])}
+	p := &process{id: binary.LittleEndian.Uint64(seed[:])}
 	m.process = p
 	node, err := core.New(core.Config{
 		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,

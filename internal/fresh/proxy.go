@@ -1,0 +1,52 @@
+package fresh
+
+import (
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/view"
+)
+
+// youngEpoch is how long an epoch has surely saved nothing that is due at a read.
+const youngEpoch = time.Second
+
+// A Proxy judges a keeper's answers for a cache. A keeper proves itself fresh
+// only for its own island. When islands meet, it may be exempt from just the
+// writes that the cache's island saved, and those the cache still owes its apps.
+type Proxy struct {
+	lease      *Lease // as if the cache held whatever a proof names
+	followedAt time.Duration
+}
+
+// A Claim is what a keeper says of itself with an answer.
+type Claim struct {
+	Epoch epoch.Tag
+	Met   bool // its freshness comes from that epoch, not from the one before
+	Holds frontier.Frontier
+}
+
+// NewProxy returns a Proxy that follows no epoch.
+func NewProxy(now time.Duration) *Proxy { return &Proxy{lease: NewLease(now)} }
+
+// Follow moves to a new epoch. held is what the cache's keeper has.
+func (p *Proxy) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
+	p.lease.Follow(now, o, held)
+	p.followedAt = now
+}
+
+// Add takes a proof, which shows that the cache is part of a working island.
+func (p *Proxy) Add(proof Proof) {
+	if l := p.lease; proof.Epoch == l.opening.Epoch.Tag() {
+		l.asOf.Store(max(l.asOf.Load(), int64(proof.AsOf)))
+	}
+}
+
+// Interrupt is as for a Lease.
+func (p *Proxy) Interrupt(now time.Duration) { p.lease.Interrupt(now) }
+
+// Trusts reports whether a fresh keeper's answer is fresh for this cache too.
+func (p *Proxy) Trusts(now time.Duration, v *view.View, c Claim) bool {
+	return c.Epoch == p.lease.opening.Epoch.Tag() && (c.Met || now-p.followedAt < youngEpoch) &&
+		len(p.lease.Owed(now, v, c.Holds)) == 0
+}

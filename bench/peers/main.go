@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,6 +30,7 @@ Both have an old etcd. For a recent one:
 Or leave a system out with -systems.`
 
 type options struct {
+	only                 *regexp.Regexp // figures; nil for all
 	systems, dir         string
 	atoll, valkey, etcd  string // programs
 	keys, ioThreads      int
@@ -45,6 +47,10 @@ type system struct {
 func main() {
 	var o options
 	flag.StringVar(&o.systems, "systems", "atoll,valkey,valkey-threads,etcd", "what to measure")
+	flag.Func("only", "take only the figures whose labels match this `pattern`", func(pattern string) (err error) {
+		o.only, err = regexp.Compile(pattern)
+		return err
+	})
 	flag.StringVar(&o.dir, "dir", ".", "where the temporary data goes; it must be on a real disk")
 	flag.StringVar(&o.atoll, "atoll", "", "Atoll's program (default: build it)")
 	flag.StringVar(&o.valkey, "valkey", "valkey-server", "Valkey's program")

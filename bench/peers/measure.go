@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"sync"
+)
 
 const deep = 32
 
@@ -28,7 +31,7 @@ func measure(c *cluster, o *options, k *keys) (results []*result, err error) {
 	}
 	row := func(label string, take func(entrance) (float64, error)) {
 		for _, r := range results {
-			if err != nil {
+			if err != nil || o.only != nil && !o.only.MatchString(label) {
 				return
 			}
 			var value float64
@@ -64,9 +67,10 @@ func measure(c *cluster, o *options, k *keys) (results []*result, err error) {
 	row("reads/s", read(1))
 	row("reads/s, 32 deep", read(deep))
 	row("resident MiB, peak", memory("VmHWM"))
-	if err == nil {
-		err = sleep(c.ctx, o.rest)
-	}
-	row("resident MiB, at rest", memory("VmRSS"))
+	rest := sync.OnceFunc(func() { _ = sleep(c.ctx, o.rest) }) // an interrupt ends the process too
+	row("resident MiB, at rest", func(e entrance) (float64, error) {
+		rest()
+		return memoryMiB(e.pid, "VmRSS")
+	})
 	return results, err
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/order"
@@ -10,10 +11,24 @@ import (
 const (
 	maxAnswerBytes = 2 << 20
 
+	// floorWait is about as long as a merge of a few keys takes.
+	floorWait = time.Second
+
 	noKeeper    = order.NoKeeper
-	tokenAhead  = "the session has seen more than this node"
 	answerLarge = "the answer would be over 2 MiB"
 )
+
+// Refusals that keep a key from going backwards.
+const (
+	TokenAhead = "the session has seen more than this node"
+	BelowFloor = "no keeper in reach has all that this node has shown"
+)
+
+// outdates reports whether j only sets keys, and so late that its values win over all in the floor.
+func (j *job) outdates(b bar, meshTime int64) bool {
+	return j.ops != nil && meshTime > b.floorTime+floorWait.Milliseconds() &&
+		!slices.ContainsFunc(j.ops, func(op record.Op) bool { return !order.Blind(op) })
+}
 
 // serveLocally runs a job on this node's own copy, or reports that it must wait.
 func (f *Front) serveLocally(now time.Duration, j *job) bool {
@@ -28,12 +43,15 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		if now-j.arrived < tokenWait {
 			return false
 		}
-		j.done(now, refusal(tokenAhead))
+		j.done(now, refusal(TokenAhead))
 	// Whatever an island wrote from nothing is newer than a floor from before it began.
 	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor):
 		j.done(now, refusal(noKeeper))
-	case !partial && !held.Covers(b.floor):
-		return false
+	case !partial && !held.Covers(b.floor) && !j.outdates(b, f.MeshTime(now)):
+		if now-j.arrived < floorWait {
+			return false
+		}
+		j.done(now, refusal(BelowFloor))
 	case j.ops != nil:
 		f.writeLocally(j, partial)
 	case !f.Lease.Fresh(now) || !f.Lease.CompleteSince(b.since):

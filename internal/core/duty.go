@@ -30,7 +30,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.lease.Follow(now, o, n.replica.Held())
 	n.proxy.Follow(now, o, n.front.Held())
 	n.requester.Follow(o)
-	n.duty, n.epochText, n.tailAt = nil, o.Epoch.String(), now
+	n.duty, n.epochText, n.tailAt, n.followedAt = nil, o.Epoch.String(), now, now
 	switch n.cfg.ID {
 	case o.Standby:
 		n.duty = order.NewStandby(o, n.links, n.replica)
@@ -77,6 +77,8 @@ func (n member) Position() frontier.Frontier {
 func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
 
 func (n member) NextDot() frontier.Dot { return n.duty.(*order.Standby).Next() }
+
+func (n member) InterruptedAt() time.Duration { return n.interruptedAt }
 
 func (n member) Whole() bool { return n.whole() }
 

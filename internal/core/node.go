@@ -81,9 +81,11 @@ type Node struct {
 	route     route
 	tailAt    time.Duration // when to offer the tail next
 
-	steppedAt  time.Duration
-	aloneSince time.Duration
-	lastAlone  time.Duration
+	followedAt    time.Duration
+	interruptedAt time.Duration // when it last started, was alone or was frozen
+	steppedAt     time.Duration
+	aloneSince    time.Duration
+	lastAlone     time.Duration
 
 	meta        meta
 	metaCheckAt time.Duration
@@ -99,7 +101,7 @@ type Node struct {
 
 // New opens a node's disk, which blocks while it replays.
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
-	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
@@ -123,7 +125,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: boot, Floor: n.meta.epochFloor,
-		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log}, now)
+		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.wireDataPath(now)
 	n.takeView(now)
 	n.front.Step(now, n.source(), false)
@@ -164,6 +166,9 @@ func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs)
 
 // SetSeeds replaces the addresses at which the node looks for its mesh.
 func (n *Node) SetSeeds(seeds []netip.AddrPort) { n.mesh.SetSeeds(seeds) }
+
+// Neighbours lists the peers to which the node has a live link.
+func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }
 
 // Err is not nil once the node must exit.
 func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }

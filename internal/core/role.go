@@ -20,8 +20,13 @@ const (
 // ParseRole reads auto, keeper or cache.
 func ParseRole(text string) (Role, error) { return cache.ParseRole(text) }
 
-// closeLimit is how long writes are held for a copy to be dropped.
-const closeLimit = 500 * time.Millisecond
+const (
+	// A copy is dropped only in an epoch this old: a fresh merge may yet be cut
+	// short, and leave this node among keepers that lack what it has shown.
+	steadyEpoch = 2 * time.Second
+	// closeLimit is how long writes are held for a copy to be dropped.
+	closeLimit = 500 * time.Millisecond
+)
 
 // keeping is where a node stands between keeper and cache.
 type keeping struct {
@@ -61,7 +66,7 @@ func (n *Node) stepRole(now time.Duration) {
 // leave drops the copy, once the host and its standby both hold all of it.
 func (n *Node) leave(now time.Duration) {
 	k := &n.keeping
-	if !n.view.Self.Cache || !n.lease.Mirrored(member{n}.Position()) || !n.merger.Idle() {
+	if !n.view.Self.Cache || now-n.followedAt < steadyEpoch || !n.lease.Mirrored(member{n}.Position()) || !n.merger.Idle() {
 		return
 	}
 	if now >= k.closeUntil+4*closeLimit {

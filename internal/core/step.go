@@ -55,6 +55,7 @@ func (n *Node) stepFeed(now time.Duration) {
 }
 
 func (n *Node) interrupt(now time.Duration) {
+	n.interruptedAt = now
 	n.lease.Interrupt(now)
 	n.proxy.Interrupt(now)
 }

@@ -47,6 +47,8 @@ type Node interface {
 	Position() frontier.Frontier
 	// Continuous reports whether the node has kept up with a working island.
 	Continuous(now time.Duration) bool
+	// InterruptedAt is when the node last started, was alone or was frozen.
+	InterruptedAt() time.Duration
 	// SendUp sends msg towards the elected node.
 	SendUp(now time.Duration, msg []byte)
 }
@@ -74,7 +76,6 @@ type Config struct {
 // An Elector is one node's part in the election.
 type Elector struct {
 	Config
-	started time.Duration
 
 	view      *view.View
 	elected   *view.Advert // nil if the view elects nobody
@@ -101,8 +102,8 @@ type posted struct {
 }
 
 // New returns an Elector that follows no epoch.
-func New(cfg Config, now time.Duration) *Elector {
-	return &Elector{Config: cfg, started: now, following: &epoch.Opening{}, highest: cfg.Floor}
+func New(cfg Config) *Elector {
+	return &Elector{Config: cfg, following: &epoch.Opening{}, highest: cfg.Floor}
 }
 
 // Elected is the ID of the node that the view elects, or "".

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// bootGrace keeps a node that has just started from leading before it has
-	// had time to find its island, whose data may be newer.
-	bootGrace = 1500 * time.Millisecond
+	// searchGrace keeps a node that has just started, woken or been alone from
+	// leading before it has had time to find its island, whose data may be newer.
+	searchGrace = 1500 * time.Millisecond
 	// partialGrace lets a node with no whole copy look for a keeper before it leads.
 	partialGrace = 700 * time.Millisecond
 	// callGap keeps two nodes whose views differ from outbidding each other at full speed.
@@ -66,9 +66,12 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	if e.standbyView != e.view || e.standby != nil && !e.linked(e.standby.ID) {
 		e.standbyView, e.standby = e.view, chooseStandby(e.view, e.linked)
 	}
-	justStarted := e.view.Self.Standing <= view.Joined && now-e.started < bootGrace
-	if e.standby == nil || justStarted && len(e.view.Members) < e.Known() {
+	if e.standby == nil {
 		e.stepDown()
+		return next
+	}
+	inOffice := e.role == hosting && !e.Node.Sealed()
+	if !inOffice && now < e.Node.InterruptedAt()+searchGrace && !e.Node.Continuous(now) && len(e.view.Members) < e.Known() {
 		return next
 	}
 	if !e.Node.Whole() && now < e.electedAt+partialGrace {

@@ -27,6 +27,11 @@ type Request struct {
 	Done     func(Outcome) // called once, on the node's loop; it must not block
 }
 
+// Blind reports whether op has the same effect and answer whatever its key holds.
+func Blind(op record.Op) bool {
+	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld
+}
+
 // Fate is what became of a request.
 type Fate uint8
 

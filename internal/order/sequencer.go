@@ -123,8 +123,7 @@ func (s *sequencer) state(st *step) record.State {
 // copy, it can for a plain set, and for a key that its island has written.
 func (s *sequencer) knows(steps []step) bool {
 	return s.partial == nil || !slices.ContainsFunc(steps, func(st step) bool {
-		blind := st.op.Kind == record.Set && st.op.Cond == record.Always && !st.op.WantOld
-		return !blind && !s.state(&st).Touches(s.partial.Written)
+		return !Blind(st.op) && !s.state(&st).Touches(s.partial.Written)
 	})
 }
 

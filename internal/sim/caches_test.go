@@ -121,6 +121,7 @@ func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
 		b.Run(3 * time.Second) // its small memory turns over many times
 		b.Do("{do: split, sides: [[b, a-7], [rest]]}")
 		b.servesOnly("a-7", "k", "newer", 2*time.Second)
+		b.set("a-7", "plain", "still saved")
 		b.Do("{do: heal}")
 		b.awaitValues("k", "newer")
 	})

@@ -54,6 +54,19 @@ func TestChaos(t *testing.T) {
 	t.Logf("%d of %d seeds failed", failed.Load(), *seedCount)
 }
 
+// Each of these once found a fault. A seed's faults outlast changes to the
+// product, but its timing does not, so most kinds also have a scripted test.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{5, 57, 134, 161, 266, 422, 434, 1651, 3921, 5565, 16102, 57574, 76311} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := runSeed(seed); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(4) {
 		first, _, _ := Chaos(seed, nil)

@@ -56,8 +56,11 @@ type client struct {
 
 type attempt struct {
 	check.Op
-	op      record.Op
-	match   []byte
+	op    record.Op
+	match []byte
+	// excused says that it was refused for want of records that no node of its
+	// island had. To serve it would have been to go backwards, so it starts its wait anew.
+	excused bool
 	sent    bool
 	done    bool
 	outcome order.Outcome
@@ -297,6 +300,8 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	a.outcome = o
 	switch {
 	case o.Fate == order.Refused:
+		a.excused = o.Reason == cache.TokenAhead && !c.w.islandHolds(c.at, c.need()) ||
+			o.Reason == cache.BelowFloor && !c.w.islandHolds(c.at, c.at.Node.Seen())
 		c.end(a, check.Refused)
 	case o.Fate == order.Uncertain:
 		c.uncertain++
@@ -350,6 +355,9 @@ func (c *client) finishTurn() {
 		a.End = last
 		c.session.Add(a.Op)
 		c.session.AddReceipt(a.outcome.Epoch, a.outcome.Host, a.outcome.Standby)
+		if a.excused {
+			a.Due = 0
+		}
 		blind := a.Kind == check.Set || a.Kind == check.Del
 		if a.Kind != check.Get && a.Outcome == check.Refused || blind && a.Outcome == check.Uncertain {
 			c.retries = append(c.retries, &attempt{Op: check.Op{Kind: a.Kind, Key: a.Key, Arg: a.Arg, Due: a.Due}, match: a.match})

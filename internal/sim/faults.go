@@ -62,6 +62,9 @@ func (w *World) change(e scenario.Event) {
 	}
 	w.network.model.Set(w.topology)
 	w.noteIslands()
+	if e.Do == scenario.DoLink || e.Do == scenario.DoSwap {
+		w.noteDetour()
+	}
 	sequel, ok := e.Sequel()
 	if !ok {
 		return
@@ -187,6 +190,30 @@ func (w *World) Cut(from, to *Machine, cut bool) {
 		delete(w.network.cuts, pair)
 	}
 	w.noteIslands()
+	if cut {
+		w.noteDetour()
+	}
+}
+
+// detourTime is how long nodes may take to find a path that none of them was using.
+const detourTime = 3500 * time.Millisecond
+
+// noteDetour unsettles the islands if a fault has cut every link in use between
+// two parts of one, which only an unused path now joins. Until they find it, the
+// parts cannot tell that from a split.
+func (w *World) noteDetour() {
+	linked := func(a, b int) bool { return slices.Contains(w.machines[a].Node.Neighbours(), w.machines[b].ID) }
+	islands := w.network.islands()
+	before := components(islands, linked)
+	after := components(islands, func(a, b int) bool { return linked(a, b) && w.network.hearEachOther(a, b) })
+	for a := range islands {
+		for b := range a {
+			if islands[a] == islands[b] && before[a] == before[b] && after[a] != after[b] {
+				w.record.Turmoil = append(w.record.Turmoil, check.Span{From: w.now, To: w.now + detourTime})
+				return
+			}
+		}
+	}
 }
 
 // A DiskFault is a way for a disk to stop working for a while.

@@ -90,12 +90,19 @@ func (n *network) islands() []int {
 	if len(n.cuts) == 0 {
 		return islands
 	}
+	return components(islands, n.hearEachOther)
+}
+
+// components labels the nodes that run by the groups that joined makes of them.
+// A label below zero, given or returned, is a node that does not run.
+func components(labels []int, joined func(a, b int) bool) []int {
+	islands := slices.Clone(labels)
 	reached := make([]bool, len(islands))
 	var spread func(from, island int)
 	spread = func(from, island int) {
 		reached[from], islands[from] = true, island
 		for to := range islands {
-			if !reached[to] && islands[to] >= 0 && n.hearEachOther(from, to) {
+			if !reached[to] && islands[to] >= 0 && joined(from, to) {
 				spread(to, island)
 			}
 		}

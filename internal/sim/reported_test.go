@@ -317,3 +317,25 @@ func TestALeadersDiskFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAWokenNodeAndAnEmptyOneDoNotMakeAnIslandOfTheirOwn(t *testing.T) {
+	onSeeds(t, twoSites, Defaults(), func(b bench) {
+		b.Do("{do: pause, node: b-0, for: 5s}")
+		b.Do("{do: kill, node: b-1}")
+		b.set("a-0", "k", "while it slept")
+		b.Run(4950*time.Millisecond - b.upTo(100*time.Millisecond))
+		b.Do("{do: start, node: b-1, disk: empty}")
+		b.servesOnly("b-0", "k", "while it slept", 3*time.Second)
+	})
+}
+
+func TestAHostThatFailsJustAfterAPauseIsReplacedInTime(t *testing.T) {
+	onSeeds(t, threeSites, Defaults(), func(b bench) {
+		for range 3 { // each wake acks a run of held pings
+			b.Do("{do: pause, node: a-0, for: 250ms}")
+			b.Run(300 * time.Millisecond)
+		}
+		b.Do("{do: kill, node: a-0}")
+		b.awaitHost(2500*time.Millisecond, "b-0")
+	})
+}

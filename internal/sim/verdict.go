@@ -37,6 +37,17 @@ func (w *World) identical() bool {
 	return true
 }
 
+// islandHolds reports whether the nodes of m's true island have all of f between them.
+func (w *World) islandHolds(m *Machine, f frontier.Frontier) bool {
+	islands := w.network.islands()
+	for _, other := range w.machines {
+		if other.Running() && islands[other.index] == islands[m.index] && other.Node.Status().Joined {
+			f = f.Minus(other.Node.Held())
+		}
+	}
+	return len(f) == 0
+}
+
 // Quiet stops the writes, and waits for those under way.
 func (w *World) Quiet() {
 	w.quiet = true

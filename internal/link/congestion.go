@@ -19,6 +19,11 @@ const (
 	liveQueue = 40 * time.Millisecond
 	// backlogQueue is the standing queue that backlog aims for, before allowing for jitter.
 	backlogQueue = 3 * time.Millisecond
+	// Below shareQueue, backlog may match the live traffic one and a half times. A
+	// busy processor looks like a short queue, and a merge must end all the same.
+	backlogShare = 1.5
+	shareQueue   = 25 * time.Millisecond
+	liveMemory   = 15 * time.Second
 	paceQuantum  = time.Millisecond
 	meterPeriod  = 50 * time.Millisecond
 	drainPeriod  = 4 * time.Second
@@ -80,6 +85,8 @@ type congestion struct {
 
 	meterAt    time.Duration
 	meterBytes int
+	liveBytes  int        // of those
+	liveRate   float64    // its recent peak, which fades over liveMemory
 	meters     [2]float64 // the delivery rates of the last two periods
 
 	congested  int           // rounds in a row with too much queue for the live lane
@@ -123,15 +130,27 @@ func (c *congestion) resolved(now time.Duration, p *sent) {
 	case p.fate == delivered:
 		if period := now - c.meterAt; period >= meterPeriod {
 			c.meters = [2]float64{float64(c.meterBytes) / period.Seconds(), c.meters[0]}
-			c.meterAt, c.meterBytes = now, 0
+			rate := float64(c.liveBytes) / period.Seconds()
+			c.liveRate += (rate - c.liveRate) * min(period.Seconds()/memory(rate > c.liveRate).Seconds(), 1)
+			c.meterAt, c.meterBytes, c.liveBytes = now, 0, 0
 		}
-		c.meterBytes += int(p.size)
+		if c.meterBytes += int(p.size); !p.backlog {
+			c.liveBytes += int(p.size)
+		}
 		if p.at >= c.began {
 			c.acked++
 		}
 	case p.fate == missed && p.at >= c.began:
 		c.lost++
 	}
+}
+
+// memory is how long liveRate takes to follow the live traffic.
+func memory(rising bool) time.Duration {
+	if rising {
+		return liveMemory / 32
+	}
+	return liveMemory
 }
 
 // swamped reports more loss than noise explains: a full queue, or a policer.
@@ -179,7 +198,10 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	}
 	switch {
 	case queue > liveQueue/3+noise:
-		n.calm = 0
+		// Such a queue may be a busy processor's, so a rate that the path has carried is tried again.
+		if n.calm = 0; n.limited && n.rate < 1.25*c.liveRate {
+			n.rate *= 1 + gain(5*time.Millisecond, round, 0)
+		}
 	case !n.limited:
 		// With no queue and nothing waiting, the link is soon ready for a feed again.
 		n.rate = max(n.rate, min(n.rate*(1+4*round.Seconds()), c.start))
@@ -240,6 +262,9 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	default:
 		c.window *= 1 + gain(target/4, loop, n.calm/2)
 		n.calm++
+	}
+	if queue < shareQueue && !c.swamped() && !c.live.limited {
+		c.window = max(c.window, backlogShare*c.liveRate*loop.Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)
 }

@@ -22,6 +22,7 @@ const (
 	// A doubted link is searched in doubtedSearch, and drops after doubtedTimeout of silence.
 	doubtedSearch  = 48 * time.Millisecond
 	doubtedTimeout = 250 * time.Millisecond
+	doubtedGrace   = 100 * time.Millisecond
 
 	// Pings that have queued up get only pongBurst answers in each pongPeriod.
 	pongBurst, pongPeriod = 4, 2 * time.Millisecond
@@ -37,7 +38,11 @@ type silenced struct {
 
 // grace is the time that recent delays add to the link's timeout.
 func (l *link) grace(now time.Duration) time.Duration {
-	return min(lagFactor*max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0), maxGrace)
+	most := maxGrace
+	if l.watch.doubted() { // the witness has given its own, and one slow node must not keep a dead host in view
+		most = doubtedGrace
+	}
+	return min(lagFactor*max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0), most)
 }
 
 // noteSilence remembers a drop, and checks the idle links that may share its cause.

@@ -120,3 +120,43 @@ func TestQuestionsAreQuickAndNeedNoAcks(t *testing.T) {
 	atMost(t, "p99", p99, 3*(m.rtt+m.jitter/2))
 	atMost(t, "packets a message", packets, 1.1)
 }
+
+// A busy processor delays acks much as a queue does, and backlog yields to queues.
+func TestBacklogGetsThroughBesideAFeedOnBusyNodes(t *testing.T) {
+	for _, m := range []*medium{lan(), radio()} {
+		w, a, b := warmPair(t, 1, m)
+		f, got := feed(a, b, 17), 0
+		b.onMessage = func(class Class, msg []byte) {
+			if class == Backlog {
+				got += len(msg)
+			}
+		}
+		for range 1000 {
+			a.Send(b.id, Backlog, make([]byte, 32<<10))
+		}
+		for range 200 {
+			b.reading = time.Duration(2+w.rand.IntN(20)) * ms
+			w.run(20 * ms)
+		}
+		mbit := float64(got) * 8 / 4e6
+		t.Logf("%.1f Mbit/s of backlog", mbit)
+		atLeast(t, "Mbit/s of backlog", mbit, 15)
+		atMost(t, "p99 of the feed", f.finish(time.Second).quantile(0.99), 80*ms)
+	}
+}
+
+func TestAFeedRecoversWhileItsReceiverIsStillBusy(t *testing.T) {
+	for seed := range uint64(8) {
+		w, a, b := warmPair(t, seed, radio())
+		f := feed(a, b, 17)
+		w.run(3 * time.Second)
+		for turn := range 250 {
+			if b.reading = time.Duration(25+w.rand.IntN(15)) * ms; turn < 30 {
+				b.reading += time.Duration(120-3*turn) * ms
+			}
+			w.run(20 * ms)
+		}
+		atMost(t, "bytes waiting", a.Queued(b.id, Feed), 100<<10)
+		atMost(t, "longest wait", f.finish(time.Second).quantile(1), time.Second)
+	}
+}

@@ -100,7 +100,9 @@ func (l *link) suspect(now time.Duration) {
 func (l *link) excuse(now, gap time.Duration) {
 	w := &l.watch
 	w.confirmedAt, w.verdictAt = min(w.confirmedAt+gap, now), w.verdictAt+gap
-	w.heardAt, w.doubtedAt = min(w.heardAt+gap, now), 0
+	if !w.doubted() {
+		w.heardAt = min(w.heardAt+gap, now)
+	}
 	l.rtt.trustFrom, l.flight.doubtedAt = now, now
 	if gap > l.busyBeat() {
 		l.suspect(now)

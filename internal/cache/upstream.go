@@ -155,6 +155,8 @@ func (f *Front) expire(now time.Duration) {
 		}
 		return now >= s.deadline
 	}, func(id uint64, j *job) { f.giveUp(now, id, j) })
+	// Under overload some job is always due, and the scans must not add to the load.
+	f.soonest = max(f.soonest, now+min(time.Duration(len(f.sent))*50*time.Microsecond, 100*time.Millisecond))
 }
 
 // LinkDown ends the writes that were sent to peer. Its reads go to the next source.

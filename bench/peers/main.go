@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -62,7 +63,10 @@ func main() {
 	flag.DurationVar(&o.warmUp, "warm-up", 500*time.Millisecond, "uncounted load before each figure")
 	flag.DurationVar(&o.length, "length", 5*time.Second, "counted load for each figure")
 	flag.DurationVar(&o.rest, "rest", 20*time.Second, "idle time before the last look at memory")
+	// With a thread for each of 32 cores, the generator itself held every system to about half its reads.
+	threads := flag.Int("threads", min(8, runtime.NumCPU()), "the load generator's threads")
 	flag.Parse()
+	runtime.GOMAXPROCS(*threads)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := run(ctx, &o, os.Stdout, os.Stderr)
 	if stop(); err != nil {

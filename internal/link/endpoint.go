@@ -41,6 +41,8 @@ type Endpoint struct {
 	links   []*link // oldest first, so that runs replay; Step sweeps out dropped ones
 	byPeer  map[string]*link
 	byIndex map[uint32]*link
+	// lastAt is where each peer was when its link dropped. That may be newer than any advert.
+	lastAt map[string]netip.AddrPort
 
 	probes     map[uint64]probe // unanswered, by nonce
 	probeOrder queue[uint64]
@@ -71,6 +73,7 @@ func New(cfg Config) *Endpoint {
 		mac:     hmac.New(sha256.New, derive(cfg.Secret, "signature")),
 		byPeer:  map[string]*link{},
 		byIndex: map[uint32]*link{},
+		lastAt:  map[string]netip.AddrPort{},
 		probes:  map[uint64]probe{},
 		phase:   time.Duration(cfg.Rand.Uint64() % uint64(tick)),
 	}
@@ -251,6 +254,7 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 	if cause != errGoodbye && cause != errGone && cause != errReplaced {
 		l.sayGoodbye(now)
 	}
+	e.lastAt[l.peer.id] = l.paths.current.addr
 	e.cfg.Handler.LinkDown(now, l.peer.id)
 }
 

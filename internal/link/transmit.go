@@ -14,6 +14,8 @@ const (
 	maxSymbol = frameRoom - (prefixSize + 4 + 7) - repairHeader
 	// streamHeader bounds a stream frame, apart from its data.
 	streamHeader = 1 + 8 + 2
+	// A handshake that took longer than a satellite hop most likely spanned a pause.
+	longestHandshake = 800 * time.Millisecond
 )
 
 // A link is one session with one peer.
@@ -45,6 +47,7 @@ type link struct {
 }
 
 func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.AddrPort, rtt time.Duration) *link {
+	rtt = min(rtt, longestHandshake)
 	l := &link{
 		e: e, peer: peer, session: s, sentAt: now,
 		arrivals: arrivals{ackAt: never, reorder: rtt / 4},

@@ -29,7 +29,6 @@ const (
 // runs. Only a node that has kept up with a working island gets that exception:
 // any other has nothing better to serve, and must hold all that the host holds.
 type Lease struct {
-	started    time.Duration
 	asOf       atomic.Int64  // of the newest proof met, or never
 	completeAt time.Duration // of the newest one met with no exception
 
@@ -55,7 +54,7 @@ func NewLease(now time.Duration) *Lease {
 
 // Forget voids the proofs so far, which were for another copy or a partial one.
 func (l *Lease) Forget(now time.Duration) {
-	l.started, l.interrupted, l.completeAt, l.exempt, l.met = now, now, never, nil, false
+	l.interrupted, l.completeAt, l.exempt, l.met = now, never, nil, false
 	l.asOf.Store(never)
 }
 
@@ -86,6 +85,7 @@ func (l *Lease) Fresh(now time.Duration) bool {
 }
 
 // Interrupt notes that the node was alone or frozen, so the others may have moved on without it.
+// Proofs from before now no longer count: they may have waited in a socket.
 func (l *Lease) Interrupt(now time.Duration) { l.interrupted = now }
 
 // Continuous reports whether the node has kept up with a working island.
@@ -166,7 +166,7 @@ func (l *Lease) exemption(now time.Duration) frontier.Frontier {
 func (l *Lease) Step(now time.Duration, v *view.View, held frontier.Frontier) {
 	for i := len(l.pending) - 1; i >= 0; i-- {
 		p := l.pending[i]
-		if p.Epoch != l.opening.Epoch.Tag() || p.AsOf <= l.started || !l.meets(now, p, held) {
+		if p.Epoch != l.opening.Epoch.Tag() || p.AsOf <= l.interrupted || !l.meets(now, p, held) {
 			continue
 		}
 		if len(l.Owed(now, v, held)) == 0 {

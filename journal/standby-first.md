@@ -23,7 +23,8 @@ that it ended.
 **Chosen: series.** The writes in flight to a host are a WAN round trip's worth (thousands at peak); those
 in flight to a standby are a LAN round trip's worth, and the host stops proposing once an answer is
 overdue. `TestNoAnswerIsUncertainWhileTheStandbyIsInReach` holds a host crash, a handover, a swap and a
-merge to zero uncertain answers. `write-path-tradeoffs.md` has what the extra sync costs.
+merge to zero uncertain answers. The other order is not built, so this rests on the argument and on the
+sync times in `disk-log.md`.
 
 **Consequences.**
 

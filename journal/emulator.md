@@ -19,7 +19,7 @@ Reading late is safe because a delay counts from the kernel's arrival stamp, and
 The stamp also makes the reported lateness include time that a packet sat unread.
 
 In a profile, `sendto` took 58% of a worker's time, `recvmmsg` 17% and epoll 6%; the packet model took about 3%.
-So a lock per medium is good enough. I did not use `sendmmsg`: it batches per socket, and 500,000 packets/s over 1,300 sockets
+So I took a lock per medium to be good enough. Among 400 busy processes it was not: see [scale](scale.md). I did not use `sendmmsg`: it batches per socket, and 500,000 packets/s over 1,300 sockets
 is 0.04 packets per socket in a 100 µs pass. One wildcard socket per worker with `IP_PKTINFO` could batch. I did not measure it.
 
 ## Small machines: 9 nodes, 10,000 packets/s, 2 cores

@@ -102,7 +102,11 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()
-	c.budget += min(0.08+8*loss, 0.3) * float64(len(frames))
+	share := min(0.08+8*loss, 0.3)
+	if len(frames) < maxSymbol/2 && l.rtt.least() >= shortPath && now-c.newestAt < 2*maxGather {
+		share *= 3 // gathered messages make uneven symbols, and a repair is as long as the longest
+	}
+	c.budget += share * float64(len(frames))
 	if c.owed == 0 || c.first == c.end || c.repairAt < now {
 		c.repairAt = now + l.repairGap()
 	}

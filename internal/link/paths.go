@@ -136,6 +136,9 @@ func (l *link) probePath(now time.Duration, p *path) {
 	wait := min(eagerPing<<min(p.misses/2, 8), steadyPing)
 	if p.answeredAt == 0 {
 		wait = min(time.Second<<min(p.misses, 8), rarePing)
+		if l.watch.minor && p.given && p != l.paths.current { // a search tries it anyway
+			wait = 3 * rarePing
+		}
 	}
 	p.awaited, p.pingedAt, p.pingAt = true, now, l.e.onGrid(now+wait+2*p.rtt)
 	l.ping(now, p)
@@ -187,13 +190,14 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		p.rtt += (min(sample, 2*p.rtt+20*time.Millisecond) - p.rtt) / 8
 	}
 	if p == l.paths.current && sentAt >= l.rtt.trustFrom {
+		l.rtt.lows[0] = min(l.rtt.lows[0], now-sentAt) // an idle link has few other samples
 		l.watch.lag.add(now, now-sentAt-l.rtt.least()*5/4)
 	}
 	p.answeredAt, p.misses = now, 0
 	if p.awaited {
 		p.awaited, p.answers, p.loss = false, p.answers+1, p.loss*15/16
 		p.pingAt = l.e.onGrid(now + steadyPing)
-		if p == l.paths.current && l.watch.minor {
+		if p == l.paths.current && l.watch.minor && p.answers >= goodStreak {
 			p.pingAt = l.e.onGrid(now + rarePing)
 		} else if p != l.paths.current && p.answers < goodStreak<<min(p.failures, 3) {
 			p.pingAt = l.e.onGrid(now + eagerPing<<min(p.failures, 3))

@@ -18,9 +18,6 @@ const (
 	// that the standby takes, within these bounds.
 	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
-	// Nothing is sent until a Step ends, so a long one leaves the standby and the disks idle.
-	batchesPerStep = 2
-
 	maxUnsyncedBytes = 2 << 20   // proposed, and not yet synced by the standby
 	maxFeedBytes     = 256 << 10 // of the feed, waiting for the standby's link
 	maxInboxBytes    = 32 << 20  // past this, requests are dropped and their requesters resend
@@ -160,13 +157,13 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 		h.confirmAt = now + confirmEvery
 		h.Links.Send(h.Opening.Standby, link.Write, wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now)))
 	}
-	for ordered := 0; len(h.inbox) > 0 && h.standbyKeepsUp(now); ordered++ {
-		if ordered == batchesPerStep {
-			return now
-		}
+	for before := len(h.unsynced); len(h.inbox) > 0 && h.standbyKeepsUp(now); {
 		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)
 		if len(h.unsynced) > 0 && h.inboxBytes < batchBytes && now < at {
 			return at
+		}
+		if len(h.unsynced) > before {
+			return now // nothing is sent until a Step ends, so a long one leaves the standby idle
 		}
 		h.orderBatch(now)
 	}

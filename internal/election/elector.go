@@ -24,8 +24,12 @@ import (
 	"atoll/internal/wire"
 )
 
-// reportEvery paces repeats of a report, which a change of route can lose.
-const reportEvery = 200 * time.Millisecond
+const (
+	// reportEvery paces repeats of a report, which a change of route can lose.
+	reportEvery = 200 * time.Millisecond
+	// A node that has missed an epoch older than youngEpoch has not kept up anyway.
+	youngEpoch = 6 * time.Second
+)
 
 // A Node is what the election needs from the rest of its node.
 type Node interface {
@@ -82,9 +86,10 @@ type Elector struct {
 	electedAt time.Duration
 	notices   []posted // of the members that have one, best rank first
 
-	following *epoch.Opening // never nil, and its epoch only rises
-	role      role           // in following
-	highest   uint64         // the greatest epoch number met
+	following  *epoch.Opening // never nil, and its epoch only rises
+	role       role           // in following
+	followedAt time.Duration
+	highest    uint64 // the greatest epoch number met
 
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
@@ -226,7 +231,7 @@ func (e *Elector) tooLow(next epoch.Epoch) bool {
 // coming, and only that one can settle this node's writes.
 func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
 	mine := e.following.Epoch
-	if mine.None() || o.Seals(mine) {
+	if _, sealed := o.MarksOf(mine); sealed || mine.None() {
 		return true
 	}
 	for _, p := range e.notices {
@@ -240,7 +245,7 @@ func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
 func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 	e.Node.Seal()
 	e.handBack()
-	e.following, e.role, e.heir = o, r, epoch.Epoch{}
+	e.following, e.role, e.heir, e.followedAt = o, r, epoch.Epoch{}, now
 	e.highest = max(e.highest, o.Epoch.Number)
 	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
 	e.Node.Follow(now, o)
@@ -255,7 +260,7 @@ func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 
 // report seals this node's duty, unless the call is too low to replace it.
 func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
-	p := report{answers: call, followed: e.following.Epoch, succeeds: e.following.Succeeds(), partial: e.following.Partial}
+	p := report{answers: call, followed: e.following.Epoch, partial: e.following.Partial}
 	if e.Clock.Running() {
 		p.meshTime = e.Clock.Now(now)
 	}
@@ -270,6 +275,9 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
 		p.baton = e.bequeath(call, after)
+		if now-e.followedAt < youngEpoch {
+			p.ancestors = e.following.Ancestors()
+		}
 	}
 	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
 	return p

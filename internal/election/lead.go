@@ -234,7 +234,7 @@ func joinPartials(reports []report, meshTime int64) *epoch.Partial {
 // inherit adds a report to the parent epoch that its sender followed.
 func inherit(o *epoch.Opening, p report) {
 	if o.Parent(p.followed) == nil {
-		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed, Succeeds: p.succeeds})
+		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed, Ancestors: p.ancestors})
 	}
 	parent := o.Parent(p.followed)
 	// A standby's marks are exact. A host's also count what never reached the standby.

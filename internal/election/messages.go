@@ -50,10 +50,10 @@ const (
 // A report answers a call. It is no vote: it only tells the caller what there
 // is to take over.
 type report struct {
-	answers  epoch.Epoch
-	from     epoch.Holder
-	followed epoch.Epoch
-	succeeds []epoch.Epoch // as followed does
+	answers   epoch.Epoch
+	from      epoch.Holder
+	followed  epoch.Epoch
+	ancestors []epoch.Ancestor // of followed, while it is young; from its host and standby
 	// rival is an earlier call that this node has answered since. It may have opened
 	// with no advert of it having reached the caller yet.
 	rival epoch.Epoch
@@ -70,13 +70,13 @@ type report struct {
 
 func (p report) encode() []byte {
 	b := p.answers.Append([]byte{wire.KindReport})
-	b = p.rival.Append(wire.AppendList(p.followed.Append(p.from.Append(b)), p.succeeds, epoch.Epoch.Append))
+	b = p.rival.Append(wire.AppendList(p.followed.Append(p.from.Append(b)), p.ancestors, epoch.Ancestor.Append))
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
 	return p.partial.Append(p.baton.Append(wire.AppendInt(p.marks.Append(b), p.meshTime)))
 }
 
 func readReport(r *wire.Reader) (report, error) {
-	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.Read), epoch.Read(r),
+	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.ReadAncestor), epoch.Read(r),
 		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int(),
 		frontier.ReadDot(r), epoch.ReadPartial(r)}
 	return p, r.Done()

@@ -48,12 +48,10 @@ func ReadPartial(r *wire.Reader) *Partial {
 type Parent struct {
 	Epoch Epoch // none for members that had followed no epoch since they started
 	// Sealed says that its host or standby has stopped, so it saves no more writes.
-	Sealed  bool
-	Marks   Marks // if Sealed
-	Holders []Holder
-	// Succeeds lists epochs that it had sealed, or its parents had. To their
-	// followers it is their own island moving on, not another one.
-	Succeeds []Epoch
+	Sealed    bool
+	Marks     Marks // if Sealed
+	Holders   []Holder
+	Ancestors []Ancestor
 }
 
 // A Holder is a process that had these records when the epoch opened. Others
@@ -95,39 +93,6 @@ func (o *Opening) Seals(e Epoch) bool {
 	return p != nil && p.Sealed
 }
 
-// maxSucceeds is more epochs than a node that is keeping up can miss.
-const maxSucceeds = 8
-
-// Succeeds lists the latest epochs that o has sealed, or its parents had.
-func (o *Opening) Succeeds() (sealed []Epoch) {
-	for _, p := range o.Parents {
-		if p.Sealed {
-			sealed = append(append(sealed, p.Epoch), p.Succeeds...)
-		}
-	}
-	slices.SortFunc(sealed, func(a, b Epoch) int { return b.Compare(a) })
-	sealed = slices.Compact(sealed)
-	return sealed[:min(len(sealed), maxSucceeds)]
-}
-
-// Foreign is what o took over from other islands than the one that followed e.
-// It is empty if o knows nothing of e.
-func (o *Opening) Foreign(e Epoch) frontier.Frontier {
-	var own, others frontier.Frontier
-	known := false
-	for _, p := range o.Parents {
-		if p.Epoch == e || slices.Contains(p.Succeeds, e) {
-			own, known = own.Union(p.Position()), true
-		} else {
-			others = others.Union(p.Position())
-		}
-	}
-	if !known {
-		return nil
-	}
-	return others.Minus(own)
-}
-
 // Position is all that the parent's holders had.
 func (p *Parent) Position() frontier.Frontier {
 	var all frontier.Frontier
@@ -154,11 +119,11 @@ func ReadOpening(r *wire.Reader) *Opening {
 
 func (p Parent) append(b []byte) []byte {
 	b = p.Marks.Append(wire.AppendBool(p.Epoch.Append(b), p.Sealed))
-	return wire.AppendList(wire.AppendList(b, p.Holders, Holder.Append), p.Succeeds, Epoch.Append)
+	return wire.AppendList(wire.AppendList(b, p.Holders, Holder.Append), p.Ancestors, Ancestor.Append)
 }
 
 func readParent(r *wire.Reader) Parent {
-	return Parent{Read(r), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, Read)}
+	return Parent{Read(r), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
 }
 
 // Append appends the encoding of h.

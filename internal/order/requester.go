@@ -125,8 +125,8 @@ func (q *Requester) refuse(c *call, reason string) {
 // Follow moves to a new epoch, and takes back what the last one never ordered.
 func (q *Requester) Follow(o *epoch.Opening) {
 	s := q.current
-	if p := o.Parent(s.epoch); p != nil && p.Sealed {
-		ordered := min(max(p.Marks[s.ticket]+1, s.first)-s.first, uint64(len(s.calls)))
+	if marks, sealed := o.MarksOf(s.epoch); sealed {
+		ordered := min(max(marks[s.ticket]+1, s.first)-s.first, uint64(len(s.calls)))
 		q.waiting = slices.Concat(s.calls[ordered:], q.waiting)
 		s.calls = s.calls[:ordered]
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/drill/check"
 	"atoll/internal/order"
 	"atoll/internal/record"
 )
@@ -124,5 +125,28 @@ func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
 		b.set("a-7", "plain", "still saved")
 		b.Do("{do: heal}")
 		b.awaitValues("k", "newer")
+	})
+}
+
+// Openings follow each other fast when several islands meet, and some nodes miss one.
+func TestReadsGoOnWhileThreeIslandsMergeOverThinLinks(t *testing.T) {
+	onSeeds(t, strings.ReplaceAll(threeSites, "burst: 2, mbit: ", "burst: 2, mbit: 3."), Defaults(), func(b bench) {
+		b.Do("{do: split, sides: [[a], [b], [c]]}")
+		b.Run(2 * time.Second)
+		for i := range 90 {
+			b.set([]string{"a-0", "b-0", "c-0"}[i%3], fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
+		}
+		b.Run(5 * time.Second)
+		uncertain := b.uncertainWrites()
+		b.Do("{do: split, sides: [[a, b], [c]]}")
+		b.Run(b.upTo(250 * time.Millisecond))
+		b.Do("{do: heal}")
+		if b.RunUntil(4*time.Second, func() bool { return slices.ContainsFunc(b.machines, func(m *Machine) bool { return !m.Fresh() }) }) {
+			b.t.Errorf("a node refuses reads:%s", b.Describe())
+		}
+		if n := b.uncertainWrites() - uncertain; n > 0 {
+			b.t.Errorf("%d uncertain answers", n)
+		}
+		b.Run(10 * time.Second)
 	})
 }

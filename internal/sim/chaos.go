@@ -95,9 +95,10 @@ func randomMesh(r *rand.Rand, seed uint64) *scenario.Scenario {
 // A storm draws faults. It may cost one disk: two could hold the only copies of a saved write.
 type storm struct {
 	*World
-	lostDisk  bool
-	over      bool
-	busyUntil time.Duration // when the last pause or disk fault ends
+	lostDisk   bool
+	movedUntil time.Duration
+	over       bool
+	busyUntil  time.Duration // when the last pause or disk fault ends
 }
 
 func (s *storm) kinds() []func() {
@@ -204,9 +205,12 @@ func (s *storm) cutPairs() {
 	}
 }
 
-// readdress moves a node that can still be heard: one that nobody can find is cut off for good.
+// readdress moves a node that can still be heard, and only once the last node to
+// move has had time to tell the others. Two that have lost each other's addresses
+// are cut off for good.
 func (s *storm) readdress() {
-	if m := s.victim(); m.Running() && s.allReady() && !slices.ContainsFunc(s.network.islands(), func(island int) bool { return island != 0 }) {
+	if m := s.victim(); m.Running() && s.now >= s.movedUntil && s.allReady() && !slices.ContainsFunc(s.network.islands(), func(island int) bool { return island != 0 }) {
+		s.movedUntil = s.now + time.Second
 		s.Apply(scenario.Event{Do: scenario.DoReaddress, Node: m.ID})
 	}
 }

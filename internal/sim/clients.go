@@ -62,6 +62,7 @@ type attempt struct {
 	// island had. To serve it would have been to go backwards, so it starts its wait anew.
 	excused bool
 	sent    bool
+	direct  bool // its node was a keeper when it was sent
 	done    bool
 	outcome order.Outcome
 }
@@ -264,7 +265,7 @@ func (c *client) served(a *attempt, value []byte, exists bool) {
 func (c *client) write() {
 	turn := c.turn
 	for _, a := range c.pipeline {
-		a.sent = true
+		a.sent, a.direct = true, c.at.Node.Store() != nil
 		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) {
 			if c.turn == turn {
 				c.answered(a, o)
@@ -327,7 +328,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 // It does so on the host's own node, whose answer comes before either can have
 // moved the value into a checkpoint, unless the standby has gone on to another epoch.
 func (c *client) checkDisks(a *attempt, o order.Outcome) {
-	if c.at.ID != o.Host || len(a.op.Value) == 0 {
+	if !a.direct || c.at.ID != o.Host || len(a.op.Value) == 0 {
 		return
 	}
 	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {

@@ -1,0 +1,90 @@
+package epoch
+
+import (
+	"slices"
+
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// maxAncestors is more epochs than a node that is keeping up can miss.
+const maxAncestors = 6
+
+// An Ancestor is an epoch that a parent had sealed, or its parents had. When
+// several islands meet, openings follow each other so fast that some nodes miss
+// one. An Ancestor tells them what it would have.
+type Ancestor struct {
+	Epoch   Epoch
+	Marks   Marks
+	Foreign frontier.Frontier // what the parent had taken over from other islands than this one's
+}
+
+// Ancestors lists the latest epochs that o has sealed, or its parents had.
+func (o *Opening) Ancestors() (list []Ancestor) {
+	var sealed []Epoch
+	for _, p := range o.Parents {
+		if p.Sealed {
+			sealed = append(sealed, p.Epoch)
+		}
+		for _, a := range p.Ancestors {
+			sealed = append(sealed, a.Epoch)
+		}
+	}
+	slices.SortFunc(sealed, func(a, b Epoch) int { return b.Compare(a) })
+	for _, e := range slices.Compact(sealed) {
+		if len(list) < maxAncestors {
+			marks, _ := o.MarksOf(e)
+			list = append(list, Ancestor{e, marks, o.Foreign(e)})
+		}
+	}
+	return list
+}
+
+func (p *Parent) ancestor(e Epoch) *Ancestor {
+	for i := range p.Ancestors {
+		if p.Ancestors[i].Epoch == e {
+			return &p.Ancestors[i]
+		}
+	}
+	return nil
+}
+
+// MarksOf returns the marks of e, if o knows it to be sealed.
+func (o *Opening) MarksOf(e Epoch) (Marks, bool) {
+	if o.Seals(e) {
+		return o.Parent(e).Marks, true
+	}
+	for i := range o.Parents {
+		if a := o.Parents[i].ancestor(e); a != nil {
+			return a.Marks, true
+		}
+	}
+	return nil, false
+}
+
+// Foreign is what o took over from other islands than the one that followed e.
+// An epoch that succeeded e is the same island moving on. If o knows nothing of
+// e, nothing is foreign.
+func (o *Opening) Foreign(e Epoch) frontier.Frontier {
+	var own, all frontier.Frontier
+	known := false
+	for _, p := range o.Parents {
+		position := p.Position()
+		all = all.Union(position)
+		if a := p.ancestor(e); a != nil {
+			own, known = own.Union(position.Minus(a.Foreign)), true
+		} else if p.Epoch == e {
+			own, known = own.Union(position), true
+		}
+	}
+	if !known {
+		return nil
+	}
+	return all.Minus(own)
+}
+
+// Append appends the encoding of a.
+func (a Ancestor) Append(b []byte) []byte { return a.Foreign.Append(a.Marks.Append(a.Epoch.Append(b))) }
+
+// ReadAncestor reads what Ancestor.Append wrote.
+func ReadAncestor(r *wire.Reader) Ancestor { return Ancestor{Read(r), ReadMarks(r), frontier.Read(r)} }

@@ -49,6 +49,20 @@ At 1,000 small writes a second on a radio, gathering cut 1,431 packets a second 
 A repair is as long as its longest symbol, so the byte budget bought fewer. With three times the share for such packets: 881 packets, 19.8 ms (50.6), and 8% more bytes
 than at first. On a LAN, riding repairs now cover at most four packets, since under overload they took half a core. That moved the p99 at that rate from 4.3 to 7.3 ms.
 
+## The full scenario
+Two runs. Both broke `short-outage`, and held every other promise.
+
+| | Before the backlog floor | After |
+|---|---|---|
+| Merges visible after | 23.5, 52.2 and 24.6 s | 8.7, 7.6 and 9.9 s |
+| Write outage at the host's kill | 3.54 s | 1.69 s |
+| At the last heal, of four islands | 13.2 s | 11.6 s |
+| Reads refused | 1.95% | 0.093% |
+| Load and emulator late, p99 | 9.0 and 3.3 ms | 4.0 and 1.7 ms |
+
+The second also had a shorter grace for doubted links. What is left at the last heal is not explained. Compare-and-set writes at `base` went through
+just after its keeper had merged the largest parcel, and the farthest sites got three parcels one after another.
+
 ## What the tests show
 With the grace taken out, the tests of stalls and of a repeated false drop fail. The backlog test failed before its fix. The tests of a peer that falls behind, of a feed
 on a busy receiver and of storms on slow nodes pass without the grace and the live lane's regrowth too, so they guard the outcome and do not prove those two.

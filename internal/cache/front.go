@@ -62,6 +62,7 @@ type Front struct {
 	writesAt   string
 	writesOpen int
 	holdWrites bool
+	detouring  bool // to another source, once its own requester has answered all writes
 
 	upstream
 	served  served
@@ -137,7 +138,7 @@ func (f *Front) peek(now time.Duration, r *Read) bool {
 
 // Write takes an app's write.
 func (f *Front) Write(now time.Duration, r *order.Request) {
-	if f.Direct() && len(f.waiting) == 0 && !f.holdWrites && f.Replica.Held().Covers(r.Need) {
+	if f.Direct() && len(f.waiting) == 0 && !f.holdWrites && !f.detouring && f.Replica.Held().Covers(r.Need) {
 		f.Requester.Submit(r)
 		return
 	}
@@ -155,7 +156,13 @@ func (f *Front) submit(now time.Duration, j *job) {
 
 // Step hands waiting jobs to the source, and refuses those that cannot wait.
 func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time.Duration) {
-	f.setSource(source)
+	// Apps have read nothing from a copy that was never fresh, but may have written through it.
+	if f.detouring = f.Direct() && source.Node != f.ID; f.detouring && f.Requester.Idle() {
+		f.detouring = !f.Drop(now, func() bool { return true })
+	}
+	if !f.detouring {
+		f.setSource(source)
+	}
 	f.hopeless, f.now = hopeless, now
 	if now >= f.sweepAt {
 		f.sweepAt = now + sweepEvery
@@ -192,7 +199,7 @@ func (f *Front) setSource(source Source) {
 
 // dispatch reports whether j has left the queue.
 func (f *Front) dispatch(now time.Duration, j *job) bool {
-	blocked := j.ops != nil && (f.holdWrites || f.writesOpen > 0 && f.writesAt != f.source.Node)
+	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.writesOpen > 0 && f.writesAt != f.source.Node)
 	switch {
 	case f.hopeless:
 		j.done(now, refusal("this node is alone"))
@@ -257,7 +264,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 // HoldWrites makes new writes wait, or lets them go again.
 func (f *Front) HoldWrites(hold bool) { f.holdWrites = hold }
 
-// Drop gives up the node's copy through drop, which may fail.
+// Drop stops serving from the node's copy, unless drop fails.
 func (f *Front) Drop(now time.Duration, drop func() bool) bool {
 	wasDirect, shown := f.Direct(), f.Replica.Seen()
 	if wasDirect {

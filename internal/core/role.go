@@ -88,8 +88,9 @@ func (n *Node) leave(now time.Duration) {
 // source is where the node's commands go.
 func (n *Node) source() cache.Source {
 	k := &n.keeping
-	if n.whole() {
-		return cache.Source{Node: n.cfg.ID, Whole: true}
+	own := cache.Source{Node: n.cfg.ID, Whole: true}
+	if _, caughtUp := n.lease.Age(0); n.whole() && caughtUp {
+		return own
 	}
 	if k.keeperStale {
 		k.keeperStale = false
@@ -97,6 +98,9 @@ func (n *Node) source() cache.Source {
 	}
 	elected := n.view.Member(n.elector.Elected())
 	switch {
+	// A keeper that has restarted serves through one that is up to date, if it can.
+	case n.whole() && (k.keeper == nil || k.keeper.Standing < view.Lapsed || elected != nil && elected.ID == n.cfg.ID):
+		return own
 	case k.keeper != nil:
 		return cache.Source{Node: k.keeper.ID, Whole: true}
 	case elected != nil && elected.Standing < view.Joined && k.inFeed:

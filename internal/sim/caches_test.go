@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/drill/check"
+	"atoll/internal/drill/scenario"
 	"atoll/internal/order"
 	"atoll/internal/record"
 )
@@ -148,5 +149,29 @@ func TestReadsGoOnWhileThreeIslandsMergeOverThinLinks(t *testing.T) {
 			b.t.Errorf("%d uncertain answers", n)
 		}
 		b.Run(10 * time.Second)
+	})
+}
+
+func TestASiteThatRestartsServesThroughItsNeighboursWhileItCatchesUp(t *testing.T) {
+	onSeeds(t, strings.Replace(largeSites, "mbit: 30}", "mbit: 4}", 1), Defaults(), func(b bench) {
+		site := b.machines[8:]
+		for _, m := range site {
+			b.Kill(m, true)
+		}
+		for i := range 80 { // 10 s of the link
+			b.set("a-0", fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
+		}
+		b.set("a-0", "k", "new")
+		b.Run(5 * time.Second)
+		for _, m := range site {
+			b.Start(m, scenario.DiskKept)
+		}
+		b.Run(3 * time.Second)
+		for _, m := range site {
+			if got := b.values(m, "k"); !slices.Equal(got, []string{"new"}) {
+				b.t.Errorf("%s gives %v", m.ID, got)
+			}
+		}
+		b.awaitKeepers(30*time.Second, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
 	})
 }

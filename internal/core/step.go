@@ -48,7 +48,7 @@ func (n *Node) stepFeed(now time.Duration) {
 	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil
 	for _, gap := range n.feed.Step(now, n.merger.Incoming()) {
 		if fetching {
-			n.merger.Fetch(gap.Peer, gap.Lacks)
+			n.merger.Fetch(now, gap.Peer, gap.Lacks)
 		}
 	}
 	n.merger.Step(now)

@@ -16,6 +16,8 @@ const (
 	retryAfter = 100 * time.Millisecond
 	// applyWithin is how long a whole parcel waits for the batches that it builds on.
 	applyWithin = 3 * time.Second
+	// stallAfter is longer than building a parcel, or sending a chunk, should take.
+	stallAfter = 10 * time.Second
 )
 
 // A fetch is a request to one peer, from the want to the end of its answer.
@@ -24,6 +26,7 @@ type fetch struct {
 	parcel    *parcel // nil until the peer has named one
 	ended     bool
 	cancelled bool
+	heardAt   time.Duration
 	retryAt   time.Duration
 }
 
@@ -80,7 +83,7 @@ func (m *Merger) Incoming() frontier.Frontier {
 }
 
 // Fetch asks peer for what this node lacks, unless that is already asked for.
-func (m *Merger) Fetch(peer string, lacks frontier.Frontier) {
+func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) {
 	// Until a peer has named its parcel, another's might hold the same keys.
 	if slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == peer || !f.ended && f.parcel == nil }) {
 		return
@@ -92,14 +95,20 @@ func (m *Merger) Fetch(peer string, lacks frontier.Frontier) {
 		}
 	}
 	slices.SortStableFunc(w.partial, func(a, b partial) int { return cmp.Compare(b.chunks, a.chunks) })
-	m.fetches = append(m.fetches, &fetch{peer: peer})
+	m.fetches = append(m.fetches, &fetch{peer: peer, heardAt: now})
 	m.Links.Send(peer, link.Control, w.encode())
 }
 
-// cancelDetour stops a young transfer from a peer that has left the tree. While
-// links come up after a split, the tree may cross a thin link twice for a moment.
-func (m *Merger) cancelDetour(f *fetch) {
-	if !f.ended && !f.cancelled && !m.InTree(f.peer) && (f.parcel == nil || 4*len(f.parcel.Chunks) < f.parcel.count) {
+// review cancels a transfer that has stalled, or a young one from a peer that has
+// left the tree. While links come up after a split, the tree may cross a thin link
+// twice for a moment.
+func (m *Merger) review(now time.Duration, f *fetch) {
+	detour := !m.InTree(f.peer) && (f.parcel == nil || 4*len(f.parcel.Chunks) < f.parcel.count)
+	stalled := now-f.heardAt > stallAfter
+	if !f.ended && !f.cancelled && (detour || stalled) {
+		if stalled {
+			m.Log.Warn("a parcel has stalled, and is asked for again", "from", f.peer, "begun", f.parcel != nil)
+		}
 		f.cancelled = true
 		m.Links.Send(f.peer, link.Control, want{}.encode())
 	}

@@ -79,14 +79,15 @@ func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Read
 		return m.onWant(now, peer, r)
 	}
 	f := m.fetchFrom(peer)
-	switch {
-	case f == nil:
+	if f == nil {
 		return nil
-	case kind == wire.KindParcel:
+	}
+	switch f.heardAt = now; kind {
+	case wire.KindParcel:
 		return m.onParcel(f, r)
-	case kind == wire.KindChunk:
+	case wire.KindChunk:
 		f.onChunk(r.Rest())
-	case kind == wire.KindParcelEnd:
+	case wire.KindParcelEnd:
 		m.endFetch(now, f)
 	}
 	return r.Done()
@@ -111,7 +112,7 @@ func (m *Merger) Step(now time.Duration) {
 	m.fetches = slices.DeleteFunc(m.fetches, func(f *fetch) bool { return f.ended && now >= f.retryAt })
 	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return m.serve(now, u) })
 	for _, f := range m.fetches {
-		m.cancelDetour(f)
+		m.review(now, f)
 	}
 	idle := slices.DeleteFunc(slices.Clone(m.shelf), m.inUse)
 	slices.SortStableFunc(idle, func(a, b *parcel) int { return cmp.Compare(b.keepUntil, a.keepUntil) })

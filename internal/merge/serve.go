@@ -77,7 +77,9 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 // else one that suits it.
 func (m *Merger) choose(u *upload) bool {
 	for _, part := range u.partial {
-		if p := m.shelved(part.id); p != nil && part.chunks < uint64(p.count) && m.helps(p, u.want) {
+		// A node with no more chunks than the asker may be getting them from it,
+		// and then each would wait for the other.
+		if p := m.shelved(part.id); p != nil && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
 			m.start(u, p, int(part.chunks))
 			return true
 		}
@@ -85,7 +87,8 @@ func (m *Merger) choose(u *upload) bool {
 	for _, p := range slices.Backward(m.shelf) {
 		// A parcel made for a node that lacked far more would waste the link.
 		thrifty := p.Gives.Minus(p.Requires).Len() <= 2*p.Gives.Minus(u.has).Len()+1000
-		if thrifty && m.helps(p, u.want) {
+		begun := slices.ContainsFunc(u.partial, func(part partial) bool { return part.id == p.id })
+		if thrifty && !begun && m.helps(p, u.want) {
 			m.start(u, p, 0)
 			return true
 		}

@@ -59,10 +59,11 @@ type Front struct {
 	waiting []*job // oldest first
 	// Writes keep their order, so they go to a new source only once the last one
 	// has answered all of its own.
-	writesAt   string
-	writesOpen int
-	holdWrites bool
-	detouring  bool // to another source, once its own requester has answered all writes
+	writesAt    string
+	writesOpen  int
+	holdWrites  bool
+	floorBlocks bool // an earlier write in the queue waits for its floor, so none may pass it
+	detouring   bool // to another source, once its own requester has answered all writes
 
 	upstream
 	served  served
@@ -168,7 +169,7 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 		f.sweepAt = now + sweepEvery
 		f.expire(now)
 	}
-	if len(f.waiting) > 0 {
+	if f.floorBlocks = false; len(f.waiting) > 0 {
 		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) })
 		f.flush()
 	}

@@ -47,8 +47,9 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	// Whatever an island wrote from nothing is newer than a floor from before it began.
 	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor):
 		j.done(now, refusal(noKeeper))
-	case !partial && !held.Covers(b.floor) && !j.outdates(b, f.MeshTime(now)):
+	case !partial && !held.Covers(b.floor) && (f.floorBlocks || !j.outdates(b, f.MeshTime(now))):
 		if now-j.arrived < floorWait {
+			f.floorBlocks = f.floorBlocks || j.ops != nil
 			return false
 		}
 		j.done(now, refusal(BelowFloor))

@@ -24,6 +24,7 @@ const (
 type fetch struct {
 	peer      string
 	parcel    *parcel // nil until the peer has named one
+	from      int     // the chunk at which it resumed
 	ended     bool
 	cancelled bool
 	heardAt   time.Duration
@@ -103,7 +104,7 @@ func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) 
 // left the tree. While links come up after a split, the tree may cross a thin link
 // twice for a moment.
 func (m *Merger) review(now time.Duration, f *fetch) {
-	detour := !m.InTree(f.peer) && (f.parcel == nil || 4*len(f.parcel.Chunks) < f.parcel.count)
+	detour := !m.InTree(f.peer) && (f.parcel == nil || 4*(len(f.parcel.Chunks)-f.from) < f.parcel.count)
 	stalled := now-f.heardAt > stallAfter
 	if !f.ended && !f.cancelled && (detour || stalled) {
 		if stalled {
@@ -131,7 +132,7 @@ func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
 	case known == nil && from == 0:
 		m.shelf, f.parcel = append(m.shelf, p), p
 	case known != nil && !m.arriving(known) && uint64(len(known.Chunks)) == from:
-		f.parcel = known
+		f.parcel, f.from = known, len(known.Chunks)
 	case known != nil && known.whole():
 		known.unapplied = true // the replica has dropped it, or it would not be wanted
 	}

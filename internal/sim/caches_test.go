@@ -124,7 +124,13 @@ func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
 		b.Do("{do: split, sides: [[b, a-7], [rest]]}")
 		b.servesOnly("a-7", "k", "newer", 2*time.Second)
 		b.set("a-7", "plain", "still saved")
+		// A plain set must not overtake a delete that waits for the merge.
+		for _, op := range []record.Op{{Kind: record.Del}, {Kind: record.Set, Value: []byte("last")}} {
+			op.Key = []byte("plain")
+			b.Machine("a-7").Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
+		}
 		b.Do("{do: heal}")
+		b.awaitValues("plain", "last")
 		b.awaitValues("k", "newer")
 	})
 }

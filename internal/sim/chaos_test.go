@@ -57,7 +57,7 @@ func TestChaos(t *testing.T) {
 // Each of these once found a fault. A seed's faults outlast changes to the
 // product, but its timing does not, so most kinds also have a scripted test.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{5, 57, 134, 161, 266, 422, 434, 1651, 3921, 5565, 16102, 36045, 57574, 76311, 78908, 117783} {
+	for _, seed := range []uint64{5, 57, 134, 161, 266, 422, 434, 1651, 3921, 5565, 16102, 36045, 57574, 76311, 78908, 117783, 296438} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := runSeed(seed); err != nil {

@@ -16,7 +16,7 @@ The host's loop was full. On a busy machine it spent 42% ordering, 32% in `sendm
 |---|---|
 | The start | 170,000 (153,000 to 181,000) |
 | A cheaper sequencer, and one batch a step | 186,000 (164,000 to 222,000) |
-| The same, with UDP_SEGMENT and UDP_GRO on the socket | 295,000 (291,000 to 327,000) |
+| The same, with a trial of UDP_SEGMENT and UDP_GRO on the socket | 295,000 (291,000 to 327,000) |
 
 - **Sequencer.** It runs a request once and rewinds the batch if that proves too large, where it used to try it first. It fetches a bundle's
   keys together, borrows states without allocating, and keeps pending states in a ring whose hash chains need no deletion. Ordering fell to 24% of the loop,
@@ -29,7 +29,7 @@ The host's loop was full. On a busy machine it spent 42% ordering, 32% in `sendm
   batch's overwritten entries.
 
 ## Unpipelined writes
-Of 4.1 ms a round, 2.8 passed between request and answer inside the host, and 1.4 of that at the standby; a sync took 0.53 to 0.66 ms. A batch gap of 0.1 ms
+These are single runs with 100,000 keys and that socket. Of 4.1 ms a round, 2.8 passed between request and answer inside the host, and 1.4 of that at the standby; a sync took 0.53 to 0.66 ms. A batch gap of 0.1 ms
 gave 63,900 against 62,400, for four times the batches, so the gap stays. On tmpfs the rate was 102,000, still under twice threaded Valkey. Syncing host and
 standby together would save one wait, but then the standby would no longer have every write that can take effect.
 

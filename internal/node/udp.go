@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,14 +17,9 @@ import (
 const (
 	batchPackets = 32
 	socketBuffer = 8 << 20
-	// maxTrain is the most bytes that the kernel joins into one message.
-	maxTrain = 64 << 10
 )
 
 // A udpSocket moves packets in batches, and never blocks. Only the loop uses it.
-//
-// Packets of one size for one address, and perhaps a shorter last one, pass through
-// the kernel as one message, a train (UDP_SEGMENT, UDP_GRO). On the wire they are apart.
 type udpSocket struct {
 	fd      uintptr  // unknown to Go's poller
 	watched *os.File // a copy of it that the poller has; nil while the loop rests
@@ -33,10 +27,8 @@ type udpSocket struct {
 	local   netip.AddrPort
 	six     bool // an IPv6 socket, which carries IPv4 too if it is a wildcard
 	in, out batch
-	packets []packet // received
-	queue   []packet // to send; they lie end to end in out.data
-	queued  int      // bytes
-	trains  bool     // the kernel can send them
+	queued  int // packets in out
+	packets []packet
 }
 
 type packet struct {
@@ -52,24 +44,16 @@ type batch struct {
 	}
 	vectors [batchPackets]unix.Iovec
 	addrs   [batchPackets]unix.RawSockaddrInet6 // or the shorter Inet4
-	sizes   [batchPackets]struct {              // of a train's packets
-		unix.Cmsghdr
-		value [8]byte
-	}
-	data []byte
+	data    [batchPackets][link.MaxPacket]byte
 }
 
-// init gives each message room bytes. Pages that are never used cost no memory.
-func (b *batch) init(room int) {
-	b.data = make([]byte, batchPackets*room)
+func (b *batch) init() {
 	for i := range b.headers {
-		b.vectors[i].Base = &b.data[i*room]
-		b.vectors[i].SetLen(room)
+		b.vectors[i].Base = &b.data[i][0]
+		b.vectors[i].SetLen(link.MaxPacket)
 		b.headers[i].Msghdr = unix.Msghdr{
 			Name: (*byte)(unsafe.Pointer(&b.addrs[i])), Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[i], Iovlen: 1,
-			Control: (*byte)(unsafe.Pointer(&b.sizes[i])),
 		}
-		b.headers[i].SetControllen(unix.CmsgSpace(4))
 	}
 }
 
@@ -86,8 +70,8 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 	defer conn.Close()
 	local := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	s := &udpSocket{ring: ring, local: netip.AddrPortFrom(local.Addr().Unmap(), local.Port())}
-	s.in.init(maxTrain)
-	s.out.init(link.MaxPacket)
+	s.in.init()
+	s.out.init()
 	raw, err := conn.SyscallConn()
 	if err == nil {
 		err = errors.Join(raw.Control(func(fd uintptr) { s.fd = fd }), conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer))
@@ -103,8 +87,6 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 		return nil, err
 	}
 	s.six = s.local.Addr().Is6()
-	s.trains = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil
-	_ = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1) // without it, packets come singly
 	if size, err := unix.GetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil && size < socketBuffer/4 {
 		log.Warn("the UDP receive buffer is small, so bursts may be lost: raise net.core.rmem_max", "bytes", size, "wanted", socketBuffer)
 	}
@@ -148,16 +130,8 @@ func (s *udpSocket) receive() []packet {
 		return nil
 	}
 	for i := range n {
-		header, from := &s.in.headers[i], readAddr(&s.in.addrs[i])
-		train, size := s.in.data[i*maxTrain:][:header.length], int(header.length)
-		if c := &s.in.sizes[i]; header.Controllen > 0 && c.Level == unix.IPPROTO_UDP && c.Type == unix.UDP_GRO {
-			size = int(binary.NativeEndian.Uint32(c.value[:]))
-		}
-		header.SetControllen(unix.CmsgSpace(4))
-		for data := range slices.Chunk(train, max(size, 1)) {
-			// An oversized packet is cut short, and fails its authentication.
-			s.packets = append(s.packets, packet{from, data[:min(len(data), link.MaxPacket)]})
-		}
+		// An oversized packet arrives cut short, and fails its authentication.
+		s.packets = append(s.packets, packet{readAddr(&s.in.addrs[i]), s.in.data[i][:s.in.headers[i].length]})
 	}
 	return s.packets
 }
@@ -170,55 +144,25 @@ func (s *udpSocket) send(to netip.AddrPort, data []byte) {
 	if !s.six && !to.Addr().Unmap().Is4() {
 		return
 	}
-	if len(s.queue) == batchPackets {
+	if s.queued == batchPackets {
 		s.flush()
 	}
-	s.queue = append(s.queue, packet{to, append(s.out.data[s.queued:s.queued], data...)})
-	s.queued += len(data)
+	writeAddr(&s.out.addrs[s.queued], to, s.six)
+	s.out.vectors[s.queued].SetLen(copy(s.out.data[s.queued][:], data))
+	s.queued++
 }
 
 // flush sends the queued packets. One that the kernel refuses, for want of a
 // route or of room, is lost like any other, and the link deals with it.
 func (s *udpSocket) flush() {
-	for rest := s.queue; len(rest) > 0; {
-		var ends [batchPackets]int // in rest, of each message
-		messages := 0
-		for end := 0; end < len(rest); messages++ {
-			end += s.prepare(messages, rest[end:])
-			ends[messages] = end
+	for next := 0; next < s.queued; {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.fd, uintptr(unsafe.Pointer(&s.out.headers[next])), uintptr(s.queued-next), 0, 0, 0)
+		if errno != 0 {
+			n = 1
 		}
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.fd, uintptr(unsafe.Pointer(&s.out.headers[0])), uintptr(messages), 0, 0, 0)
-		switch {
-		case errno == 0:
-			rest = rest[ends[n-1]:]
-		case ends[0] > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
-			s.trains = false // some device or path cannot take them
-		default:
-			rest = rest[ends[0]:]
-		}
+		next += int(n)
 	}
-	s.queue, s.queued = s.queue[:0], 0
-}
-
-// prepare makes message i from the front of packets, and returns how many it took.
-func (s *udpSocket) prepare(i int, packets []packet) int {
-	first, n := packets[0], 1
-	size, bytes := len(first.data), len(first.data)
-	for ; s.trains && n < len(packets) && bytes == n*size && packets[n].addr == first.addr && len(packets[n].data) <= size; n++ {
-		bytes += len(packets[n].data)
-	}
-	writeAddr(&s.out.addrs[i], first.addr, s.six)
-	s.out.vectors[i].Base = unsafe.SliceData(first.data)
-	s.out.vectors[i].SetLen(bytes)
-	s.out.headers[i].SetControllen(0)
-	if n > 1 {
-		c := &s.out.sizes[i]
-		c.Level, c.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		c.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(c.value[:], uint16(size))
-		s.out.headers[i].SetControllen(unix.CmsgSpace(2))
-	}
-	return n
+	s.queued = 0
 }
 
 func portBytes(raw *unix.RawSockaddrInet6) []byte { return (*[2]byte)(unsafe.Pointer(&raw.Port))[:] }

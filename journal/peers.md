@@ -16,7 +16,7 @@ The host's loop was full. On a busy machine it spent 42% ordering, 32% in `sendm
 |---|---|
 | The start | 170,000 (153,000 to 181,000) |
 | A cheaper sequencer, and one batch a step | 186,000 (164,000 to 222,000) |
-| The same, with a trial of UDP_SEGMENT and UDP_GRO on the socket | 295,000 (291,000 to 327,000) |
+| The same, with a trial of UDP_SEGMENT and UDP_GRO on the socket (`b47a28b`, since reverted) | 295,000 (291,000 to 327,000) |
 
 - **Sequencer.** It runs a request once and rewinds the batch if that proves too large, where it used to try it first. It fetches a bundle's
   keys together, borrows states without allocating, and keeps pending states in a ring whose hash chains need no deletion. Ordering fell to 24% of the loop,

@@ -66,11 +66,10 @@ func (o *Opening) MarksOf(e Epoch) (Marks, bool) {
 // An epoch that succeeded e is the same island moving on. If o knows nothing of
 // e, nothing is foreign.
 func (o *Opening) Foreign(e Epoch) frontier.Frontier {
-	var own, all frontier.Frontier
+	var own frontier.Frontier
 	known := false
 	for _, p := range o.Parents {
 		position := p.Position()
-		all = all.Union(position)
 		if a := p.ancestor(e); a != nil {
 			own, known = own.Union(position.Minus(a.Foreign)), true
 		} else if p.Epoch == e {
@@ -80,7 +79,7 @@ func (o *Opening) Foreign(e Epoch) frontier.Frontier {
 	if !known {
 		return nil
 	}
-	return all.Minus(own)
+	return o.Inherited().Minus(own)
 }
 
 // Append appends the encoding of a.

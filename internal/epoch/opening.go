@@ -93,6 +93,14 @@ func (o *Opening) Seals(e Epoch) bool {
 	return p != nil && p.Sealed
 }
 
+// Inherited is all that the holders of all parents had.
+func (o *Opening) Inherited() (all frontier.Frontier) {
+	for i := range o.Parents {
+		all = all.Union(o.Parents[i].Position())
+	}
+	return all
+}
+
 // Position is all that the parent's holders had.
 func (p *Parent) Position() frontier.Frontier {
 	var all frontier.Frontier

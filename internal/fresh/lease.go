@@ -97,10 +97,7 @@ func (l *Lease) provedSince(t time.Duration) bool { return l.asOf.Load() > int64
 
 // Follow moves to a new epoch. The lease so far stays good until it runs out.
 func (l *Lease) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
-	l.inherited = nil
-	for i := range o.Parents {
-		l.inherited = l.inherited.Union(o.Parents[i].Position())
-	}
+	l.inherited = o.Inherited()
 	if l.Continuous(now) {
 		l.exempt = l.exempt.Union(o.Foreign(l.opening.Epoch))
 	}

@@ -63,6 +63,8 @@ type series struct {
 	first   uint64  // the number of calls[0]
 	calls   []*call // from the oldest unanswered one
 	bytes   int
+	// takenOver is, for an earlier series, what the next host knew to wait for.
+	takenOver frontier.Frontier
 }
 
 type call struct {
@@ -131,7 +133,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		s.calls = s.calls[:ordered]
 	}
 	if len(s.calls) > 0 {
-		q.earlier = append(q.earlier, s)
+		s.takenOver, q.earlier = o.Inherited(), append(q.earlier, s)
 	}
 	q.current = &series{ticket: q.Rand.Uint64(), epoch: o.Epoch, first: 1, refusal: TooLarge,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
@@ -174,6 +176,11 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 	for a := range b.Answers {
 		s := q.series(a.Ticket)
 		if s == nil || a.Seq < s.first || a.Seq-s.first >= uint64(len(s.calls)) {
+			continue
+		}
+		// A tail that turns up late was ordered beside the next host's writes, not
+		// before them. Its answers fit no one order, so its writes end uncertain.
+		if s != q.current && !s.takenOver.HasRange(b.Range) {
 			continue
 		}
 		c := s.calls[a.Seq-s.first]

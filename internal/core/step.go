@@ -46,7 +46,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 func (n *Node) stepFeed(now time.Duration) {
 	n.feed.SetParent(now, n.feedParent())
 	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil
-	for _, gap := range n.feed.Step(now, n.merger.Incoming()) {
+	for _, gap := range n.feed.Step(now, n.merger.Incoming(), n.lease.Foreign(now)) {
 		if fetching {
 			n.merger.Fetch(now, gap.Peer, gap.Lacks)
 		}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/frontier"
@@ -28,8 +29,8 @@ type Gap struct {
 }
 
 // Step makes offers and asks for recent batches. incoming is what parcels on
-// their way here will give. It returns the gaps that are left for package merge.
-func (f *Feed) Step(now time.Duration, incoming frontier.Frontier) (gaps []Gap) {
+// their way here will give, and foreign what other islands wrote. It returns the gaps that are left for package merge.
+func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gaps []Gap) {
 	if !f.changed && now < f.checkAt {
 		return nil
 	}
@@ -48,11 +49,14 @@ func (f *Feed) Step(now time.Duration, incoming frontier.Frontier) (gaps []Gap) 
 			continue
 		}
 		var recent, old frontier.Frontier
-		for _, span := range e.offers.Minus(expected) {
+		// An epoch may continue another island's origin. Its own first batches, which
+		// reads and answers wait for, must not be taken for part of that backlog.
+		lacks := e.offers.Minus(expected)
+		for _, span := range slices.Concat(lacks.Minus(foreign), lacks.Intersect(foreign)) {
 			if e.recent.HasRange(span) {
-				recent = append(recent, span)
+				recent = recent.Add(span)
 			} else {
-				old = append(old, span)
+				old = old.Add(span)
 			}
 		}
 		if len(recent) > 0 && e.asked == nil && now >= e.askAfter {

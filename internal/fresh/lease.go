@@ -134,7 +134,7 @@ func (l *Lease) Met() bool { return l.met }
 
 // Owed is what the node must still get from the epochs that this one took over.
 func (l *Lease) Owed(now time.Duration, v *view.View, held frontier.Frontier) frontier.Frontier {
-	return l.owed(v, held).Minus(l.exemption(now))
+	return l.owed(v, held).Minus(l.Foreign(now))
 }
 
 func (l *Lease) owed(v *view.View, held frontier.Frontier) frontier.Frontier {
@@ -152,7 +152,8 @@ func (l *Lease) owed(v *view.View, held frontier.Frontier) frontier.Frontier {
 	return owed.Minus(held)
 }
 
-func (l *Lease) exemption(now time.Duration) frontier.Frontier {
+// Foreign is what other islands wrote, and this node need not hold yet to be fresh.
+func (l *Lease) Foreign(now time.Duration) frontier.Frontier {
 	if !l.provedSince(now - continuity) {
 		l.exempt = nil
 	}
@@ -181,7 +182,7 @@ func (l *Lease) meets(now time.Duration, p Proof, held frontier.Frontier) bool {
 	if held.Covers(p.Holds) {
 		return true
 	}
-	lacks := p.Holds.Minus(held).Minus(l.exemption(now))
+	lacks := p.Holds.Minus(held).Minus(l.Foreign(now))
 	if l.Continuous(now) {
 		// The rest reached the host after it opened, from a node that had been away.
 		lacks = lacks.Intersect(l.inherited.Union(l.opening.Own()))

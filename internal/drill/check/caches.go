@@ -56,6 +56,9 @@ type borrower struct {
 	// until formerUntil.
 	former      []int32
 	formerUntil time.Duration
+	// A keeper that steps down goes on in its stay. Until keptUntil it answered
+	// from its own copy, perhaps in another island, and borrowed nothing.
+	keptUntil time.Duration
 }
 
 // findLenders works out each era's lenders, once the cohorts are known.
@@ -69,8 +72,14 @@ func (t *timeline) findLenders() {
 			}
 		}
 	}
+	kept := slices.Repeat([]time.Duration{always}, len(t.cohorts))
 	for e := range t.eras {
 		era := &t.eras[e]
+		for _, m := range era.members {
+			if m.keeps {
+				kept[m.cohort] = era.to
+			}
+		}
 		for n := range era.places {
 			if era.turmoil || era.places[n].island != int32(n) {
 				continue
@@ -82,7 +91,7 @@ func (t *timeline) findLenders() {
 				case m.keeps:
 					l.keepers = append(l.keepers, m)
 				default:
-					l.caches = append(l.caches, borrower{m.cohort, former[m.cohort], until[m.cohort]})
+					l.caches = append(l.caches, borrower{m.cohort, former[m.cohort], until[m.cohort], kept[m.cohort]})
 				}
 			}
 			for i := 0; len(l.keepers) == 0 && i < len(l.caches); i++ {
@@ -123,7 +132,7 @@ func (t *timeline) lend(w *write, era *era, due, held []time.Duration) {
 			continue
 		}
 		for _, b := range l.caches {
-			ownDue, ownHeld := allDue, allHeld
+			ownDue, ownHeld := max(allDue, b.keptUntil-1), max(allHeld, b.keptUntil)
 			for _, c := range b.former {
 				ownDue, ownHeld = max(ownDue, min(due[c], b.formerUntil)), max(ownHeld, min(held[c], b.formerUntil))
 			}

@@ -96,6 +96,16 @@ var cacheCases = []storyCase{
 		s.each(set(1, a, 2), get(5, a, 2), get(5, d, 2), get(10.1, b, pick(wrong, 2, Preload)))
 		s.end(2, 0)
 	}},
+	{"a keeper that steps down owes its new keepers' writes only from then", Fresh, func(s *story, wrong bool) {
+		s.keepers(a, b, d)
+		s.Keepers[c] = []Span{{0, at(25)}}
+		s.islands(1, 0, 0, 1, 1)
+		s.islands(20, 0, 0, 0, -1)
+		s.islands(26, 0, 0, 0, 1)
+		s.islands(40, 0, 0, 0, 0)
+		s.each(set(10, a, 2), get(13, a, 2), get(13, b, 2), get(pick(wrong, 15, 26.1), c, Preload))
+		s.end(2, 0)
+	}},
 	{"a cache that restarts is as fresh as its keepers", Fresh, func(s *story, wrong bool) {
 		s.keepers(a, d)
 		s.splitFor(5, 10)

@@ -27,8 +27,9 @@ type Run struct {
 	// Starts lists every restart. A node that leaves -1 without one was paused.
 	Starts []Start
 	// Turmoil lists the spans in which the islands are not well defined: loss
-	// heavy enough to break links, a failing or hung disk. Any nodes may then
-	// have been apart, and no progress is due. Ordinary loss is not turmoil.
+	// heavy enough to break links, a failing or hung disk, a link that lives on
+	// over two opposite one-way paths. Any nodes may then have been together or
+	// apart, and no progress is due. Ordinary loss is not turmoil.
 	Turmoil []Span
 	// Keepers gives, by node, the spans in which it held a whole copy, oldest
 	// first. At other times it is a cache. A span may run on while its node is

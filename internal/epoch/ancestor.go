@@ -14,9 +14,10 @@ const maxAncestors = 6
 // several islands meet, openings follow each other so fast that some nodes miss
 // one. An Ancestor tells them what it would have.
 type Ancestor struct {
-	Epoch   Epoch
-	Marks   Marks
-	Foreign frontier.Frontier // what the parent had taken over from other islands than this one's
+	Epoch     Epoch
+	Marks     Marks
+	Foreign   frontier.Frontier // what the parent had taken over from other islands than this one's
+	TakenOver frontier.Frontier
 }
 
 // Ancestors lists the latest epochs that o has sealed, or its parents had.
@@ -34,7 +35,7 @@ func (o *Opening) Ancestors() (list []Ancestor) {
 	for _, e := range slices.Compact(sealed) {
 		if len(list) < maxAncestors {
 			marks, _ := o.MarksOf(e)
-			list = append(list, Ancestor{e, marks, o.Foreign(e)})
+			list = append(list, Ancestor{e, marks, o.Foreign(e), o.TakenOver(e)})
 		}
 	}
 	return list
@@ -62,6 +63,17 @@ func (o *Opening) MarksOf(e Epoch) (Marks, bool) {
 	return nil, false
 }
 
+// TakenOver is what the first host after e knew of when it opened. A record of e
+// beyond that was ordered beside that host's writes, not before them.
+func (o *Opening) TakenOver(e Epoch) frontier.Frontier {
+	for i := range o.Parents {
+		if a := o.Parents[i].ancestor(e); a != nil {
+			return a.TakenOver
+		}
+	}
+	return o.Inherited()
+}
+
 // Foreign is what o took over from other islands than the one that followed e.
 // An epoch that succeeded e is the same island moving on. If o knows nothing of
 // e, nothing is foreign.
@@ -83,7 +95,11 @@ func (o *Opening) Foreign(e Epoch) frontier.Frontier {
 }
 
 // Append appends the encoding of a.
-func (a Ancestor) Append(b []byte) []byte { return a.Foreign.Append(a.Marks.Append(a.Epoch.Append(b))) }
+func (a Ancestor) Append(b []byte) []byte {
+	return a.TakenOver.Append(a.Foreign.Append(a.Marks.Append(a.Epoch.Append(b))))
+}
 
 // ReadAncestor reads what Ancestor.Append wrote.
-func ReadAncestor(r *wire.Reader) Ancestor { return Ancestor{Read(r), ReadMarks(r), frontier.Read(r)} }
+func ReadAncestor(r *wire.Reader) Ancestor {
+	return Ancestor{Read(r), ReadMarks(r), frontier.Read(r), frontier.Read(r)}
+}

@@ -133,7 +133,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		s.calls = s.calls[:ordered]
 	}
 	if len(s.calls) > 0 {
-		s.takenOver, q.earlier = o.Inherited(), append(q.earlier, s)
+		s.takenOver, q.earlier = o.TakenOver(s.epoch), append(q.earlier, s)
 	}
 	q.current = &series{ticket: q.Rand.Uint64(), epoch: o.Epoch, first: 1, refusal: TooLarge,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}

@@ -98,7 +98,9 @@ func (m *Merger) choose(u *upload) bool {
 
 // helps reports whether p can be served, and would give the asker something that it lacks.
 func (m *Merger) helps(p *parcel, w want) bool {
-	return (p.whole() || m.arriving(p)) && len(p.Gives.Intersect(w.lacks)) > 0 && w.has.Union(m.Recent()).Covers(p.Requires)
+	// It will get recent batches by the feed, except those that it expects in the parcel.
+	willHave := w.has.Union(m.Recent().Minus(w.lacks))
+	return (p.whole() || m.arriving(p)) && len(p.Gives.Intersect(w.lacks)) > 0 && willHave.Covers(p.Requires)
 }
 
 func (m *Merger) start(u *upload, p *parcel, from int) {

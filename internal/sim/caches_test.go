@@ -47,11 +47,17 @@ func TestALostKeeperIsReplacedAndItsReplacementStepsDown(t *testing.T) {
 		b.awaitKeepers(25*time.Second, "a-0", "a-1", "a-2", "b-1", "b-2", "b-3")
 		const marker = "a value that only keepers have on disk"
 		b.set("b-3", "k", marker)
+		if !b.Machine("b-3").Disk.Durable([]byte(marker)) {
+			b.t.Error("the new keeper answered before it had the value on disk")
+		}
 		b.Do("{do: start, node: b-0, disk: empty}")
 		b.awaitKeepers(10*time.Second, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
 		b.Run(time.Second)
 		disk := b.Machine("b-3").Disk
-		if names, _ := disk.List(); len(names) > 2 || disk.Durable([]byte(marker)) {
+		names, _ := disk.List()
+		// A checkpoint or a parcel is compressed, and would hide the marker.
+		packed := slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(name, "meta") && !strings.Contains(name, "log") })
+		if len(names) > 2 || packed || disk.Durable([]byte(marker)) {
 			b.t.Errorf("the former keeper has more than its meta file and an empty log: %v", names)
 		}
 	})

@@ -42,7 +42,7 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 	if err != nil {
 		return nil, check.Result{}, err
 	}
-	s := storm{World: w}
+	s := storm{World: w, movedUntil: make([]time.Duration, len(w.machines))}
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
 	for len(kinds) == 0 {
@@ -96,7 +96,7 @@ func randomMesh(r *rand.Rand, seed uint64) *scenario.Scenario {
 type storm struct {
 	*World
 	lostDisk   bool
-	movedUntil time.Duration
+	movedUntil []time.Duration // by node
 	over       bool
 	busyUntil  time.Duration // when the last pause or disk fault ends
 }
@@ -205,12 +205,17 @@ func (s *storm) cutPairs() {
 	}
 }
 
-// readdress moves a node that can still be heard, and only once the last node to
-// move has had time to tell the others. Two that have lost each other's addresses
-// are cut off for good.
+// readdress moves a node, unless the mesh would then hang on a path whose two ends have
+// both moved within a second. Two that have lost each other's addresses are cut off for good.
 func (s *storm) readdress() {
-	if m := s.victim(); m.Running() && s.now >= s.movedUntil && s.allReady() && !slices.ContainsFunc(s.network.islands(), func(island int) bool { return island != 0 }) {
-		s.movedUntil = s.now + time.Second
+	m := s.victim()
+	if !m.Running() || !s.allReady() {
+		return
+	}
+	moved := func(n int) bool { return n == m.index || s.now < s.movedUntil[n] }
+	parts := components(s.network.islands(), func(a, b int) bool { return !(moved(a) && moved(b)) && s.network.hearEachOther(a, b) })
+	if !slices.ContainsFunc(parts, func(part int) bool { return part != 0 }) {
+		s.movedUntil[m.index] = s.now + time.Second
 		s.Apply(scenario.Event{Do: scenario.DoReaddress, Node: m.ID})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/session"
+	"atoll/internal/sim/memfs"
 )
 
 // Clients talk to a node as its app server does on their behalf.
@@ -49,7 +50,8 @@ type client struct {
 	// turn counts its pipelines. What was planned in an earlier one is dropped.
 	turn     int
 	pipeline []*attempt
-	retries  []*attempt // writes to send again
+	retries  []*attempt             // writes to send again
+	files    map[*memfs.FS][]string // when the pipeline was sent
 
 	uncertain int // answers that said so
 }
@@ -264,6 +266,7 @@ func (c *client) served(a *attempt, value []byte, exists bool) {
 
 func (c *client) write() {
 	turn := c.turn
+	c.noteFiles()
 	for _, a := range c.pipeline {
 		a.sent, a.direct = true, c.at.Node.Store() != nil
 		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) {
@@ -301,8 +304,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	a.outcome = o
 	switch {
 	case o.Fate == order.Refused:
-		a.excused = o.Reason == cache.TokenAhead && !c.w.islandHolds(c.at, c.need()) ||
-			o.Reason == cache.BelowFloor && !c.w.islandHolds(c.at, c.at.Node.Seen())
+		a.excused = c.excuses(a, o.Reason)
 		c.end(a, check.Refused)
 	case o.Fate == order.Uncertain:
 		c.uncertain++
@@ -324,15 +326,42 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	}
 }
 
+// excuses reports whether the guarantees allow a refusal for as long as a split lasts.
+func (c *client) excuses(a *attempt, reason string) bool {
+	switch reason {
+	case cache.TokenAhead: // never on the process that last served the session
+		return c.token.Process != c.at.id && !c.w.islandHolds(c.at, c.need())
+	case cache.BelowFloor: // a plain SET still works
+		return a.Kind != check.Set && !c.w.islandHolds(c.at, c.at.Node.Seen())
+	}
+	return false
+}
+
+// noteFiles lists all disks for checkDisks, if the client's node may be the host.
+func (c *client) noteFiles() {
+	c.files = nil
+	if s := c.at.Node.Status(); s.Role == "keeper" && (s.Host == "" || s.Host == c.at.ID) {
+		c.files = map[*memfs.FS][]string{}
+		for _, m := range c.w.machines {
+			c.files[m.Disk], _ = m.Disk.List()
+		}
+	}
+}
+
 // checkDisks looks for a saved value on the disks of its host and its standby.
 // It does so on the host's own node, whose answer comes before either can have
-// moved the value into a checkpoint, unless the standby has gone on to another epoch.
+// moved the value into a checkpoint, unless it has left the epoch and its files have changed.
 func (c *client) checkDisks(a *attempt, o order.Outcome) {
 	if !a.direct || c.at.ID != o.Host || len(a.op.Value) == 0 {
 		return
 	}
 	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {
-		if m.Node != nil && m.Node.Status().Epoch == o.Epoch && !m.Disk.Durable(a.op.Value) {
+		if m.Node == nil {
+			continue
+		}
+		before, known := c.files[m.Disk]
+		names, _ := m.Disk.List()
+		if (m.Node.Status().Epoch == o.Epoch || known && slices.Equal(before, names)) && !m.Disk.Durable(a.op.Value) {
 			c.w.failf("a write was saved without being synced on %s: %+v", m.ID, a.Op)
 		}
 	}

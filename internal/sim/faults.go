@@ -209,7 +209,7 @@ func (w *World) noteDetour() {
 	for a := range islands {
 		for b := range a {
 			if islands[a] == islands[b] && before[a] == before[b] && after[a] != after[b] {
-				w.record.Turmoil = append(w.record.Turmoil, check.Span{From: w.now, To: w.now + detourTime})
+				w.detours = append(w.detours, w.now)
 				return
 			}
 		}

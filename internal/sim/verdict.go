@@ -76,7 +76,7 @@ func (w *World) Finish() (check.Result, error) {
 		}
 	}
 	w.record.Limits = w.limits()
-	result := check.Check(&w.record)
+	result := w.judge()
 	var errs []error
 	for _, fault := range w.faults {
 		errs = append(errs, errors.New(fault))
@@ -85,6 +85,24 @@ func (w *World) Finish() (check.Result, error) {
 		errs = append(errs, errors.New(v.String()))
 	}
 	return result, errors.Join(errs...)
+}
+
+// judge runs the checker. A detour leaves the islands undefined for detourTime, but
+// gives writes no more time than any fault, so a second pass counts waits from its start.
+func (w *World) judge() check.Result {
+	with := func(detour time.Duration) check.Result {
+		run := w.record
+		run.Turmoil = slices.Clone(run.Turmoil)
+		for _, at := range w.detours {
+			run.Turmoil = append(run.Turmoil, check.Span{From: at, To: at + detour})
+		}
+		return check.Check(&run)
+	}
+	result := with(detourTime)
+	if len(w.detours) > 0 && len(result.Violations) == 0 {
+		result.Violations = slices.DeleteFunc(with(time.Nanosecond).Violations, func(v check.Violation) bool { return v.Promise != check.ShortOutage })
+	}
+	return result
 }
 
 // Inspect reads keys with their histories. On a cache that takes a little time.

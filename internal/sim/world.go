@@ -64,9 +64,10 @@ type World struct {
 	last     string // the node of the previous node event
 
 	workload
-	record check.Run
-	trace  uint32   // a checksum of every packet sent, and when
-	faults []string // what went wrong that the checker cannot see
+	record  check.Run
+	detours []time.Duration // see noteDetour
+	trace   uint32          // a checksum of every packet sent, and when
+	faults  []string        // what went wrong that the checker cannot see
 }
 
 // New boots a mesh, loads its keys and starts its clients.

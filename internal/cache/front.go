@@ -66,6 +66,7 @@ type Front struct {
 	detouring   bool // to another source, once its own requester has answered all writes
 
 	upstream
+	parking
 	served  served
 	since   time.Duration // see bar
 	sweepAt time.Duration
@@ -148,7 +149,7 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 }
 
 func (f *Front) submit(now time.Duration, j *job) {
-	if j.arrived = now; len(f.waiting) >= maxJobs || j.hops > maxHops {
+	if j.arrived = now; len(f.waiting)+len(f.parked) >= maxJobs || j.hops > maxHops {
 		j.done(now, refusal("this node has too many commands waiting, or no way to a keeper"))
 		return
 	}
@@ -169,11 +170,12 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 		f.sweepAt = now + sweepEvery
 		f.expire(now)
 	}
+	f.unpark(now)
 	if f.floorBlocks = false; len(f.waiting) > 0 {
-		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) })
+		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) || f.park(now, j) })
 		f.flush()
 	}
-	if len(f.waiting)+len(f.sent) == 0 {
+	if len(f.waiting)+len(f.parked)+len(f.sent) == 0 {
 		return now + time.Hour
 	}
 	return f.sweepAt
@@ -183,6 +185,7 @@ func (f *Front) setSource(source Source) {
 	if source.Node != f.source.Node {
 		f.held.Store(new(f.told[source.Node].held))
 		f.recallReads()
+		f.distrusted, f.unparkAt = false, 0
 	}
 	f.source = source
 	if source.Node != f.ID || f.Direct() {
@@ -208,7 +211,7 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		j.done(now, refusal("no confirmed host"))
 	case now >= j.deadline:
 		j.done(now, refusal("no proof of freshness"))
-	case f.source.Node == "" || blocked || now < j.retryAt:
+	case f.source.Node == "" || blocked || j.ops == nil && !f.mayAsk(now):
 		return false
 	case f.source.Node == f.ID:
 		return f.serveLocally(now, j)

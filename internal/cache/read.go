@@ -46,7 +46,6 @@ type job struct {
 	bar
 	hops              byte // nodes that it has passed through
 	arrived, deadline time.Duration
-	retryAt           time.Duration // of a read whose answer was not trusted
 	done              func(now time.Duration, r result)
 }
 

@@ -93,6 +93,9 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 		f.held.Store(new(p.held))
 	}
 	trusted := f.Trusts(now, fresh.Claim{Epoch: tag, Met: met, Holds: p.held})
+	if trusted && peer == f.source.Node {
+		f.distrusted = false
+	}
 	for r.Len() > 0 {
 		id, res := readResult(r)
 		s, ok := f.sent[id]
@@ -104,7 +107,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 		}
 		delete(f.sent, id)
 		if s.ops == nil && res.Fate == order.Saved && !trusted {
-			s.retryAt, f.waiting = now+sweepEvery, append(f.waiting, s.job)
+			f.distrust(now, s.job)
 			continue
 		}
 		f.finish(now, s.job, res, p.seen, partial)
@@ -155,8 +158,7 @@ func (f *Front) expire(now time.Duration) {
 		}
 		return now >= s.deadline
 	}, func(id uint64, j *job) { f.giveUp(now, id, j) })
-	// Under overload some job is always due, and the scans must not add to the load.
-	f.soonest = max(f.soonest, now+min(time.Duration(len(f.sent))*50*time.Microsecond, 100*time.Millisecond))
+	f.soonest = max(f.soonest, now+scanPause(len(f.sent)))
 }
 
 // LinkDown ends the writes that were sent to peer. Its reads go to the next source.

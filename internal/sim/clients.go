@@ -348,12 +348,25 @@ func (c *client) noteFiles() {
 	}
 }
 
+// copiesOf counts the disks that have synced value.
+func (w *World) copiesOf(value []byte) (n int) {
+	for _, m := range w.machines {
+		if m.Disk.Durable(value) {
+			n++
+		}
+	}
+	return n
+}
+
 // checkDisks looks for a saved value on the disks of its host and its standby.
 // It does so on the host's own node, whose answer comes before either can have
 // moved the value into a checkpoint, unless it has left the epoch and its files have changed.
 func (c *client) checkDisks(a *attempt, o order.Outcome) {
 	if !a.direct || c.at.ID != o.Host || len(a.op.Value) == 0 {
 		return
+	}
+	if c.at.Node.Status().Epoch != o.Epoch && c.w.copiesOf(a.op.Value) >= 2 {
+		return // a later epoch took the write over, and the receipt still names the one that ordered it
 	}
 	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {
 		if m.Node == nil {

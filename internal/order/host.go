@@ -18,10 +18,10 @@ const (
 	// that the standby takes, within these bounds.
 	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
-	maxUnsyncedBytes = 2 << 20   // proposed, and not yet synced by the standby
-	maxFeedBytes     = 256 << 10 // of the feed, waiting for the standby's link
-	maxInboxBytes    = 32 << 20  // past this, requests are dropped and their requesters resend
-	confirmEvery     = 100 * time.Millisecond
+	maxUnsyncedBytes            = 2 << 20   // proposed, and not yet synced by the standby
+	maxFeedBytes                = 256 << 10 // of the feed, waiting for the standby's link
+	maxInboxBytes               = 32 << 20  // past this, requests are dropped and their requesters resend
+	confirmEvery                = 100 * time.Millisecond
 )
 
 // HostConfig is fixed for one epoch.

@@ -102,7 +102,7 @@ func newNode(t *testing.T, id, secret string, seeds ...string) *node {
 	t.Cleanup(func() {
 		if n.kill(); t.Failed() {
 			log := n.output()
-			t.Logf("the log of %s ends:\n%s", id, log[max(0, len(log)-3000):])
+			t.Logf("the log of %s (%v) ends:\n%s", id, n.status, log[max(0, len(log)-3000):])
 		}
 	})
 	return n
@@ -123,7 +123,8 @@ func (n *node) output() string {
 func (n *node) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(binary, append(args, "--dir", n.dir, "--id", n.id)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"ATOLL_SECRET=" + n.secret}, n, n
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// A stopped process in an orphaned group is hung up on, so each node gets a group of its own.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
 }
 

@@ -90,7 +90,6 @@ func (w *World) noteIslands() {
 	} else if n == 0 || !slices.Equal(changes[n-1].Islands, islands) {
 		w.record.Changes = append(changes, check.Change{At: w.now, Islands: islands})
 	}
-	w.noteCrossed()
 }
 
 // resolve finds the node that a name in an event stands for.

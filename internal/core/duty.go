@@ -85,9 +85,3 @@ func (n member) Whole() bool { return n.whole() }
 func (n member) Held() frontier.Frontier { return n.replica.Held() }
 
 func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }
-
-// isOwnStandby reports whether this node is a host, and peer its standby.
-func (n *Node) isOwnStandby(peer string) bool {
-	h, ok := n.duty.(*order.Host)
-	return ok && !h.Sealed() && h.Partner() == peer
-}

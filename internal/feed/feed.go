@@ -37,8 +37,6 @@ type Config struct {
 	Replica *replica.Replica
 	// Urgent reports whether a client of this node is waiting for b.
 	Urgent func(b record.Batch) bool
-	// Paced reports whether this node slows the writes to what the peer's link can carry.
-	Paced func(peer string) bool
 }
 
 // A Feed is one node's part of the tree.
@@ -203,7 +201,7 @@ func (f *Feed) checkLag(now time.Duration, e *edge) {
 	queued := f.Links.Queued(e.peer, link.Feed)
 	if now >= e.lagAt {
 		// The allowance is for offers and proofs, which share the queue.
-		e.behind = e.behind || queued > e.lagPending+16<<10 && !f.Paced(e.peer)
+		e.behind = e.behind || queued > e.lagPending+16<<10
 		e.lagAt, e.lagPending = now+lagPeriod, 0
 	}
 	e.behind = e.behind || queued > maxQueuedBytes

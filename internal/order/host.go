@@ -18,10 +18,9 @@ const (
 	// that the standby takes, within these bounds.
 	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
-	maxUnsyncedBytes            = 2 << 20                // proposed, and not yet synced by the standby
-	maxFeedBytes                = 256 << 10              // of the feed, waiting for the standby's link
-	maxInboxBytes               = 32 << 20               // past this, requests are dropped and their requesters resend
-	maxShowTime                 = 500 * time.Millisecond // from a commit until the standby shows it
+	maxUnsyncedBytes            = 2 << 20   // proposed, and not yet synced by the standby
+	maxFeedBytes                = 256 << 10 // of the feed, waiting for the standby's link
+	maxInboxBytes               = 32 << 20  // past this, requests are dropped and their requesters resend
 	confirmEvery                = 100 * time.Millisecond
 )
 
@@ -52,7 +51,6 @@ type Host struct {
 	proposedAt    time.Duration
 	syncTime      smoothed // from a proposal to the standby's answer
 	confirmAt     time.Duration
-	unshown       *proposal // a committed batch that the standby has yet to show, and since when
 }
 
 type proposal struct {
@@ -97,9 +95,6 @@ func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	case wire.KindSynced:
 		h.commit(now, n)
 	case wire.KindConfirmed:
-		if h.unshown != nil && holds.HasRange(h.unshown.batch.Range) {
-			h.unshown = nil
-		}
 		h.Confirmed(now, min(now, time.Duration(n)), holds)
 	case wire.KindSealed:
 		h.Seal()
@@ -143,9 +138,6 @@ func (h *Host) commit(now time.Duration, synced uint64) {
 		h.unsynced = h.unsynced[1:]
 		h.unsyncedBytes -= len(p.batch.Data)
 		h.syncTime.add(now - p.at)
-		if h.unshown == nil {
-			h.unshown = &proposal{p.batch, now}
-		}
 		if !h.Replica.Add(now, p.batch, true) && !h.Replica.Accepted().HasRange(p.batch.Range) {
 			h.Seal() // the disk cannot keep up, and the log must have no hole
 		}
@@ -183,10 +175,6 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 func (h *Host) standbyKeepsUp(now time.Duration) bool {
 	// Proposals go ahead of the feed on their shared link, and must not starve it.
 	if h.Links.Queued(h.Opening.Standby, link.Feed) > maxFeedBytes {
-		return false
-	}
-	// A standby that has fallen off the feed catches up on spare capacity, so there must be some.
-	if h.unshown != nil && now-h.unshown.at > maxShowTime+time.Duration(h.syncTime) && h.Links.Queued(h.Opening.Standby, link.Backlog) > 0 {
 		return false
 	}
 	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()

@@ -18,7 +18,9 @@ const (
 	// A node refuses writes at once while it has this many unanswered.
 	maxOpenRequests = 1 << 16
 	maxOpenBytes    = 32 << 20
-	maxSentRequests = 4096 // on their way to the host and back
+	// The window of requests on their way to the host and back.
+	maxSentRequests = 4096
+	maxSentBytes    = 512 << 10
 
 	bundleBytes = 16 << 10
 	sweepEvery  = 20 * time.Millisecond
@@ -46,7 +48,6 @@ type Requester struct {
 
 	open, openBytes int // unanswered requests
 
-	window     window
 	answerTime smoothed
 	resendAt   time.Duration // if nothing has been answered by then
 	resends    int           // since the last answer
@@ -139,7 +140,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 	if o.Partial != nil {
 		q.current.refusal = NoKeeper
 	}
-	q.answerTime, q.resends, q.window = 0, 0, window{}
+	q.answerTime, q.resends = 0, 0
 }
 
 func (q *Requester) series(ticket uint64) *series {
@@ -191,7 +192,6 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 		q.answer(c, saved)
 		if s == q.current {
 			q.answerTime.add(now - c.sentAt)
-			q.window.note(now, c, s.bytes)
 			q.resends = 0
 			q.postponeResend(now)
 		}
@@ -239,9 +239,6 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 		}
 		return c.answered
 	})
-	if s := q.current; len(s.calls) > 0 && s.calls[0].Deadline <= now {
-		q.window.note(now, s.calls[0], s.bytes)
-	}
 	q.giveUp(q.current, now)
 	for _, s := range q.earlier {
 		q.giveUp(s, now)
@@ -264,7 +261,6 @@ func (q *Requester) postponeResend(now time.Duration) {
 
 func (q *Requester) send(now time.Duration, route Route) {
 	s := q.current
-	q.window.roundTrip = route.RoundTrip
 	if q.answerTime == 0 {
 		q.answerTime.add(route.RoundTrip)
 	}
@@ -273,7 +269,6 @@ func (q *Requester) send(now time.Duration, route Route) {
 		q.postponeResend(now)
 	} else if route.Moved || now >= q.resendAt {
 		q.resends++
-		q.window.note(now, s.calls[0], s.bytes)
 		q.postponeResend(now)
 		unsent = 0
 	}
@@ -302,14 +297,10 @@ func (q *Requester) admit(now time.Duration, route Route) {
 	}
 	s := q.current
 	merging := !route.HostHolds.Covers(q.Replica.Seen())
-	for len(q.waiting) > 0 && len(s.calls) < maxSentRequests && s.bytes < q.window.size() {
+	for len(q.waiting) > 0 && len(s.calls) < maxSentRequests && s.bytes < maxSentBytes {
 		c := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		if c.answered {
-			continue
-		}
-		if q.window.tooLate(now, c, q.answerTime) {
-			q.refuse(c, "the island cannot save writes this fast")
 			continue
 		}
 		c.encoded = q.encode(c, merging, route.HostHolds)

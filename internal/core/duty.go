@@ -85,3 +85,7 @@ func (n member) Whole() bool { return n.whole() }
 func (n member) Held() frontier.Frontier { return n.replica.Held() }
 
 func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }
+
+func (n member) Owed(now time.Duration) frontier.Frontier {
+	return n.lease.Owed(now, n.view, n.replica.Held())
+}

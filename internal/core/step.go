@@ -134,7 +134,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	n.offerTail(now)
 	switch d := n.duty.(type) {
 	case *order.Host:
-		caughtUp := n.lease.Met() || len(n.lease.Owed(now, n.view, n.replica.Held())) == 0
+		caughtUp := n.lease.Met() || len(member{n}.Owed(now)) == 0
 		next = min(next, d.Step(now, caughtUp))
 	case *order.Standby:
 		d.Step()

@@ -51,6 +51,8 @@ type Node interface {
 	Position() frontier.Frontier
 	// Continuous reports whether the node has kept up with a working island.
 	Continuous(now time.Duration) bool
+	// Owed is what the node must still get from the epochs that the followed one took over.
+	Owed(now time.Duration) frontier.Frontier
 	// InterruptedAt is when the node last started, was alone or was frozen.
 	InterruptedAt() time.Duration
 	// SendUp sends msg towards the elected node.
@@ -274,13 +276,30 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 		p.outbids = e.highest
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
-		p.baton = e.bequeath(call, after)
+		p.baton, p.awaited = e.bequeath(call, after), e.awaited(now)
 		if now-e.followedAt < youngEpoch {
 			p.ancestors = e.following.Ancestors()
 		}
 	}
 	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
 	return p
+}
+
+// awaited lists who has the records that the followed epoch took over from its own
+// island and this node still lacks. An epoch may end before they come, and the next must wait too.
+func (e *Elector) awaited(now time.Duration) (list []epoch.Holder) {
+	if !e.Node.Continuous(now) {
+		return nil
+	}
+	owed := e.Node.Owed(now).Minus(e.Node.Position())
+	for _, parent := range e.following.Parents {
+		for _, h := range parent.Holders {
+			if h.Position = h.Position.Intersect(owed); len(h.Position) > 0 {
+				list = append(list, h)
+			}
+		}
+	}
+	return list
 }
 
 // OnEnlist handles a host's request that this node be its standby. The host's

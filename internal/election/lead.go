@@ -241,11 +241,13 @@ func inherit(o *epoch.Opening, p report) {
 	if p.role == standingBy || p.role == hosting && !parent.Sealed {
 		parent.Sealed, parent.Marks = true, p.marks
 	}
-	if !parent.Position().Covers(p.from.Position) {
-		parent.Holders = slices.DeleteFunc(parent.Holders, func(h epoch.Holder) bool {
-			return p.from.Position.Covers(h.Position)
-		})
-		parent.Holders = append(parent.Holders, p.from)
+	for _, holder := range append([]epoch.Holder{p.from}, p.awaited...) {
+		if !parent.Position().Covers(holder.Position) {
+			parent.Holders = slices.DeleteFunc(parent.Holders, func(h epoch.Holder) bool {
+				return holder.Position.Covers(h.Position)
+			})
+			parent.Holders = append(parent.Holders, holder)
+		}
 	}
 }
 

@@ -66,18 +66,21 @@ type report struct {
 	meshTime int64
 	baton    frontier.Dot   // a standby's; see origin.go
 	partial  *epoch.Partial // of followed
+	// awaited is what followed took over, and its host or standby has yet to get.
+	awaited []epoch.Holder
 }
 
 func (p report) encode() []byte {
 	b := p.answers.Append([]byte{wire.KindReport})
 	b = p.rival.Append(wire.AppendList(p.followed.Append(p.from.Append(b)), p.ancestors, epoch.Ancestor.Append))
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
-	return p.partial.Append(p.baton.Append(wire.AppendInt(p.marks.Append(b), p.meshTime)))
+	b = p.partial.Append(p.baton.Append(wire.AppendInt(p.marks.Append(b), p.meshTime)))
+	return wire.AppendList(b, p.awaited, epoch.Holder.Append)
 }
 
 func readReport(r *wire.Reader) (report, error) {
 	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.ReadAncestor), epoch.Read(r),
 		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int(),
-		frontier.ReadDot(r), epoch.ReadPartial(r)}
+		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder)}
 	return p, r.Done()
 }

@@ -51,6 +51,7 @@ type Host struct {
 	proposedAt    time.Duration
 	syncTime      smoothed // from a proposal to the standby's answer
 	confirmAt     time.Duration
+	tails         frontier.Frontier // proposed with their answers, so the first write must build on them
 }
 
 type proposal struct {
@@ -119,6 +120,12 @@ func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
 		return err
 	}
 	if !slices.ContainsFunc(h.unsynced, func(p proposal) bool { return p.batch.Range == b.Range }) {
+		// This epoch's writes did not build on it, so its answers would fit no one order.
+		if h.next != h.Opening.Start {
+			b = b.Unanswered()
+		} else {
+			h.tails = h.tails.Add(b.Range)
+		}
 		h.propose(now, b)
 	}
 	return nil
@@ -156,6 +163,9 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	if now >= h.confirmAt {
 		h.confirmAt = now + confirmEvery
 		h.Links.Send(h.Opening.Standby, link.Write, wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now)))
+	}
+	if !h.Replica.Held().Covers(h.tails) {
+		return h.confirmAt
 	}
 	for before := len(h.unsynced); len(h.inbox) > 0 && h.standbyKeepsUp(now); {
 		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)

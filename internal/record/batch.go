@@ -68,6 +68,12 @@ func (b Batch) Answers(yield func(Answer) bool) {
 	_ = b.walkAnswers(yield, true) // ParseBatch has checked them
 }
 
+// Unanswered is b without its answers.
+func (b Batch) Unanswered() Batch {
+	bare, _ := splitBatch(append(wire.AppendBytes(b.Range.Append(nil), ""), b.entries...)) // the range is a good one
+	return bare
+}
+
 func (b Batch) walkAnswers(yield func(Answer) bool, withResults bool) error {
 	if len(b.answers) == 0 {
 		return nil

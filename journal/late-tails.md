@@ -1,0 +1,23 @@
+# A tail that turns up late gets no answers
+
+**Problem.** A standby may hold batches that its host never committed. If the next epoch opens without that standby's report,
+they arrive after the new host has ordered other writes. Both survive as siblings, so nothing is lost. But two increments could
+both be answered from the same base in an island that never split. The simulator found it in 4 of 102,000 seeds.
+
+**First fix: the requester decides** (`1708e26`). It answers from an old epoch's batch only if the next opening had taken it over.
+The four seeds passed. The next 25,000 found three more, each another way round it:
+
+| Seed | What happened |
+|---|---|
+| 404358 | The late batch overtook the opening, so the requester still took its epoch for the current one |
+| 404604 | The host had proposed the tail, and ordered its first write before it had applied it |
+| 415576 | Two host changes in 210 ms. The middle epoch never caught up, and its standby's report left out what it was waiting for |
+
+**Chosen: the host decides too.** Only it knows what its writes built on. A tail that comes after its first write is proposed without
+answers, so those writes end uncertain. One that comes before is applied first. And a report passes on the holders that its epoch
+was still waiting for, apart from other islands' backlog, which no host should wait for.
+
+**Not chosen:** always waiting for the old standby, which costs an outage whenever it has really died.
+
+**A trap in checking such fixes.** One more byte in a message moves every later packet, and the seed passes by luck. 415576 did. I
+confirmed it on the failing commit, with the fix switched on for that one epoch, and the same epochs in the log.

@@ -1,0 +1,14 @@
+# Every excuse in a test is checked by planting a bug behind it
+
+**Problem.** About half of the simulator's rare failures were the test's fault. Each correction is a place to hide a real one, and its author is
+the worst judge. So another model reviewed each, and two late ones did not survive.
+
+| Correction | What the reviewer did | Outcome |
+|---|---|---|
+| A write that a later epoch took over may be on any two disks (`5878e8d`) | Planted "the tail skips the new standby": 3 of 400 seeds caught it | Replaced by a check of one epoch's host and standby, at every answer: 75 of 400 |
+| Islands are undefined while a link lives over two opposite one-way paths (`3cd1d0d`) | Planted a read 10 s stale and a 23 s wait: both missed | Taken back. The old test fails falsely in about one seed of 100,000, which is the cheaper error |
+
+The better form of the second is to count such a link as joining its islands. It is not built.
+
+**The outside audit found what the simulator had not:** after a heal, a cache took a fresh answer from a keeper that still followed the other
+island's epoch. A cache now judges each answer's claim for itself (`7f37874`).

@@ -3,9 +3,9 @@
 // Standby syncs each batch, then the host does, and only then does the batch
 // enter the feed, which brings the answers back.
 //
-// Because the host syncs second, the standby has every write that can ever take
-// effect. So when a host is lost, the standby's marks tell each requester
-// exactly which of its writes to send again.
+// Because the host syncs second, the standby has received every write that can
+// ever take effect. So when a host is lost, the standby's marks tell each
+// requester exactly which of its writes to send again.
 package order
 
 import (
@@ -36,7 +36,8 @@ func Blind(op record.Op) bool {
 type Fate uint8
 
 const (
-	// Saved means ordered by the host, and durable on host and standby.
+	// Saved means ordered by the host, and durable on a host and its standby:
+	// those of the epoch that ordered it, or of a later one that took it over.
 	Saved Fate = iota
 	// Refused means that the request will never take effect.
 	Refused
@@ -57,7 +58,8 @@ type Outcome struct {
 	Reason  string          // if Refused
 	ID      string          // if Uncertain
 
-	Epoch, Host, Standby string // if Saved: who saved it
+	// If Saved, the epoch that ordered it. After a host change its two nodes need not hold it.
+	Epoch, Host, Standby string
 }
 
 // Links is the part of the transport that the write path uses.

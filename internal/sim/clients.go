@@ -67,6 +67,8 @@ type attempt struct {
 	direct  bool // its node was a keeper when it was sent
 	done    bool
 	outcome order.Outcome
+
+	syncedOn map[string]bool // the nodes that have synced its value; nil if it has none
 }
 
 func keyName(key uint32) string { return "key:" + strconv.Itoa(int(key)) }
@@ -269,6 +271,7 @@ func (c *client) write() {
 	c.noteFiles()
 	for _, a := range c.pipeline {
 		a.sent, a.direct = true, c.at.Node.Store() != nil
+		c.w.watchValue(a)
 		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) {
 			if c.turn == turn {
 				c.answered(a, o)
@@ -315,7 +318,8 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 		if a.Kind == check.Incr {
 			a.Value = check.Value(o.Results[0].Number)
 		}
-		c.checkDisks(a, o)
+		c.checkSynced(a, o)
+		c.checkKept(a, o)
 		c.end(a, check.OK)
 	default:
 		c.w.failf("%s answered %+v to %+v", c.at.ID, o, a.Op)
@@ -335,49 +339,6 @@ func (c *client) excuses(a *attempt, reason string) bool {
 		return a.Kind != check.Set && !c.w.islandHolds(c.at, c.at.Node.Seen())
 	}
 	return false
-}
-
-// noteFiles lists all disks for checkDisks, if the client's node may be the host.
-func (c *client) noteFiles() {
-	c.files = nil
-	if s := c.at.Node.Status(); s.Role == "keeper" && (s.Host == "" || s.Host == c.at.ID) {
-		c.files = map[*memfs.FS][]string{}
-		for _, m := range c.w.machines {
-			c.files[m.Disk], _ = m.Disk.List()
-		}
-	}
-}
-
-// copiesOf counts the disks that have synced value.
-func (w *World) copiesOf(value []byte) (n int) {
-	for _, m := range w.machines {
-		if m.Disk.Durable(value) {
-			n++
-		}
-	}
-	return n
-}
-
-// checkDisks looks for a saved value on the disks of its host and its standby.
-// It does so on the host's own node, whose answer comes before either can have
-// moved the value into a checkpoint, unless it has left the epoch and its files have changed.
-func (c *client) checkDisks(a *attempt, o order.Outcome) {
-	if !a.direct || c.at.ID != o.Host || len(a.op.Value) == 0 {
-		return
-	}
-	if c.at.Node.Status().Epoch != o.Epoch && c.w.copiesOf(a.op.Value) >= 2 {
-		return // a later epoch took the write over, and the receipt still names the one that ordered it
-	}
-	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {
-		if m.Node == nil {
-			continue
-		}
-		before, known := c.files[m.Disk]
-		names, _ := m.Disk.List()
-		if (m.Node.Status().Epoch == o.Epoch || known && slices.Equal(before, names)) && !m.Disk.Durable(a.op.Value) {
-			c.w.failf("a write was saved without being synced on %s: %+v", m.ID, a.Op)
-		}
-	}
 }
 
 func (c *client) end(a *attempt, outcome check.Outcome) {

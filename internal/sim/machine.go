@@ -126,7 +126,7 @@ func (m *Machine) boot() {
 		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
 		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes,
 	}, core.Env{
-		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Log: m.logger(),
+		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Log: slog.New(logHandler{m}),
 		Send: func(to netip.AddrPort, packet []byte) { m.w.network.send(m, to, packet) },
 	}, m.Clock())
 	if err != nil {
@@ -239,6 +239,7 @@ func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration))
 		}
 		m.inLoop(r.p, func() {
 			job()
+			w.noteSynced(m)
 			if m.Disk.Crashed() {
 				w.Kill(m, true)
 			}
@@ -248,20 +249,17 @@ func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration))
 	w.After(before, start)
 }
 
-func (m *Machine) logger() *slog.Logger {
-	if m.w.Log == nil {
-		return slog.New(slog.DiscardHandler)
-	}
-	return slog.New(logHandler{m})
-}
-
-// logHandler prints a node's log with the true time.
+// logHandler shows a node's log to the disk watch, and prints it with the true time.
 type logHandler struct{ m *Machine }
 
 func (logHandler) Enabled(context.Context, slog.Level) bool { return true }
 func (h logHandler) WithAttrs([]slog.Attr) slog.Handler     { return h }
 func (h logHandler) WithGroup(string) slog.Handler          { return h }
 func (h logHandler) Handle(_ context.Context, r slog.Record) error {
+	h.m.w.notePair(r)
+	if h.m.w.Log == nil {
+		return nil
+	}
 	line := fmt.Sprintf("%9.3f %-8s %s", h.m.w.now.Seconds(), h.m.ID, r.Message)
 	for a := range r.Attrs {
 		line += " " + a.String()

@@ -64,6 +64,7 @@ type World struct {
 	last     string // the node of the previous node event
 
 	workload
+	diskWatch
 	record  check.Run
 	detours []time.Duration // see noteDetour
 	trace   uint32          // a checksum of every packet sent, and when

@@ -28,6 +28,8 @@ var bugs = []bug{
 		"st.carries = !st.carried.Within(hostHolds)", "st.carries = false"},
 	{"never-offer-the-tail", "order/tail.go",
 		"sent < maxUnsyncedBytes &&", "sent < 0 &&"},
+	{"tail-skips-the-new-standby", "order/host.go",
+		"h.propose(now, b)\n	}\n	return nil", "h.Replica.Add(now, b, true)\n	}\n	return nil"},
 	{"lead-from-an-empty-disk", "core/node.go",
 		"record.Joined && !n.replica.Damaged()", "true"},
 	{"ignore-the-token", "session/token.go",

@@ -73,6 +73,11 @@ type Front struct {
 	now     time.Duration // of the last Step
 	scratch []byte
 
+	// brought covers the tokens of the sessions that sources have served for this
+	// node. All of it is from before broughtTime, on the mesh clock.
+	brought     frontier.Frontier
+	broughtTime int64
+
 	direct     atomic.Bool
 	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
 }
@@ -144,8 +149,17 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 		f.Requester.Submit(r)
 		return
 	}
-	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, bar: bar{token: r.Need}, deadline: r.Deadline,
+	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, bar: f.writeBar(r.Need), deadline: r.Deadline,
 		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
+}
+
+// writeBar makes a floor of a token that this node has honoured before. Its age
+// is then known, so a plain SET can outdate it on a keeper that lacks it.
+func (f *Front) writeBar(token frontier.Frontier) bar {
+	if len(token) == 0 || f.Direct() || !f.served.floor.Covers(token.Minus(f.brought)) {
+		return bar{token: token}
+	}
+	return bar{floor: token, floorTime: f.broughtTime} // raise adds the floor's own time
 }
 
 func (f *Front) submit(now time.Duration, j *job) {
@@ -254,6 +268,9 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 	}
 	if res.Fate == order.Saved && !f.Direct() {
 		f.addSeen(seen)
+		if !f.brought.Covers(j.token) {
+			f.brought, f.broughtTime = f.brought.Union(j.token), max(f.broughtTime, f.MeshTime(now))
+		}
 		for i, key := range j.keys {
 			res.states[i] = f.served.join(now, key, res.states[i])
 		}

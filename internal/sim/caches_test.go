@@ -187,3 +187,31 @@ func TestASiteThatRestartsServesThroughItsNeighboursWhileItCatchesUp(t *testing.
 		b.awaitKeepers(30*time.Second, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
 	})
 }
+
+func TestASessionThatMovedToACacheCanStillSetOnceItsKeepersAreGone(t *testing.T) {
+	onSeeds(t, largeSites, Defaults(), func(b bench) {
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(time.Second)
+		b.set("a-0", "k", "older")
+		token := b.Machine("a-0").Node.Seen()
+		try := func(op record.Op) (outcome order.Outcome) {
+			done := false
+			b.Machine("a-7").Write(&order.Request{Ops: []record.Op{op}, Need: token, Done: func(o order.Outcome) { outcome, done = o, true }})
+			b.RunUntil(2*commandLimit, func() bool { return done })
+			return outcome
+		}
+		if o := try(record.Op{Kind: record.Set, Key: []byte("other"), Value: []byte("moved")}); o.Fate != order.Saved {
+			b.t.Fatalf("the session could not move: %+v", o)
+		}
+		b.Do("{do: split, sides: [[b, a-7], [rest]]}")
+		b.Run(3 * time.Second)
+		if o := try(record.Op{Kind: record.Del, Key: []byte("k")}); o.Fate != order.Refused {
+			b.t.Errorf("a delete that cannot see the session's write gave %+v", o)
+		}
+		if o := try(record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("newer")}); o.Fate != order.Saved {
+			b.t.Fatalf("a plain set gave %+v", o)
+		}
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer", "older")
+	})
+}

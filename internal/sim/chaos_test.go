@@ -36,6 +36,14 @@ func runSeed(seed uint64) (err error) {
 	return err
 }
 
+// TestMain leaves one seed to -short, which the race detector makes slow. A run has one goroutine anyway.
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		*seedCount = 1
+	}
+	m.Run()
+}
+
 func TestChaos(t *testing.T) {
 	var next, failed atomic.Uint64
 	var workers sync.WaitGroup
@@ -57,7 +65,11 @@ func TestChaos(t *testing.T) {
 // Each of these once found a fault. A seed's faults outlast changes to the
 // product, but its timing does not, so most kinds also have a scripted test.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{5, 57, 134, 161, 266, 422, 434, 1651, 3921, 5565, 16102, 36045, 57574, 76311, 78908, 117783, 296438} {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	for _, seed := range []uint64{5, 57, 134, 161, 266, 422, 434, 1651, 3921, 5565, 16102, 36045, 57574, 76311, 78908, 117783,
+		216897, 247357, 257875, 296438, 403742, 404358, 404604, 415576} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := runSeed(seed); err != nil {

@@ -120,11 +120,12 @@ func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
 		return err
 	}
 	if !slices.ContainsFunc(h.unsynced, func(p proposal) bool { return p.batch.Range == b.Range }) {
-		// This epoch's writes did not build on it, so its answers would fit no one order.
-		if h.next != h.Opening.Start {
-			b = b.Unanswered()
-		} else {
+		if h.next == h.Opening.Start {
 			h.tails = h.tails.Add(b.Range)
+		} else if !h.Opening.Inherited().HasRange(b.Range) {
+			// It is not known as another island's, and this epoch's writes did not
+			// build on it. So its answers would fit no one order.
+			b = b.Unanswered()
 		}
 		h.propose(now, b)
 	}

@@ -13,9 +13,12 @@ The four seeds passed. The next 25,000 found three more, each another way round 
 | 404604 | The host had proposed the tail, and ordered its first write before it had applied it |
 | 415576 | Two host changes in 210 ms. The middle epoch never caught up, and its standby's report left out what it was waiting for |
 
-**Chosen: the host decides too.** Only it knows what its writes built on. A tail that comes after its first write is proposed without
+**Chosen: the host decides too.** Only it knows what its writes built on. A tail that it had not heard of and that comes after its first write is proposed without
 answers, so those writes end uncertain. One that comes before is applied first. And a report passes on the holders that its epoch
 was still waiting for, apart from other islands' backlog, which no host should wait for.
+
+**What failed.** Stripping the answers of every tail after the first write made two merge tests uncertain, since another island's tail is rightly
+concurrent. So a gap remains: a host that takes its own island's tail for another's, as in 404604, and gets it only after its first write.
 
 **Not chosen:** always waiting for the old standby, which costs an outage whenever it has really died.
 

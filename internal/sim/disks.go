@@ -109,7 +109,7 @@ func (c *client) checkKept(a *attempt, o order.Outcome) {
 	if !a.direct || c.at.ID != o.Host || len(a.op.Value) == 0 {
 		return
 	}
-	if c.at.Node.Status().Epoch != o.Epoch && (c.w.takenOver(a, o) || c.w.copiesOf(a.op.Value) >= 2) {
+	if c.at.Node.Status().Epoch != o.Epoch && c.w.copiesOf(a.op.Value) >= 2 {
 		return // the receipt's two nodes need not hold it any more; checkSynced has judged it
 	}
 	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {

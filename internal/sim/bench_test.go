@@ -19,6 +19,9 @@ type bench struct {
 
 // onSeeds runs a script on a few seeds.
 func onSeeds(t *testing.T, mesh string, o Options, script func(b bench)) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	sc, err := scenario.Parse([]byte(mesh))
 	if err != nil {

@@ -71,3 +71,7 @@ Slow beats also gave a leaf's link so few round trips that its cost settled 9.5 
 ## Not measured apart
 Resting the loop (`internal/node/rest.go`), putting off the alarm and the limit on pongs went in
 beside other changes, while the machine was too noisy to show a few percent.
+
+## Later full runs
+`1c5f53c` stalled in a merge and never became identical. `eaa010e` mended that, and still had 10.45 s at the last heal. Resending a merged epoch's own
+batches apart from the backlog brought that to 1.25 s, and `8447f7d` passed, once. Its calm p99 was 514 ms, against 294 at `1c5f53c`. I have not found out why.

@@ -44,12 +44,6 @@ func init() {
 		{name: "get", arity: 2, lastKey: 1, kind: read, run: (*conn).get, summary: "Returns a key's value."},
 		{name: "mget", arity: -2, lastKey: -1, kind: read, run: (*conn).mget, summary: "Returns the values of several keys."},
 		{name: "exists", arity: -2, lastKey: -1, kind: read, run: (*conn).exists, summary: "Counts the keys that have a value."},
-		{name: "set", arity: -3, lastKey: 1, kind: write, ops: setOps, summary: "Sets a key. Options: NX, XX, IFEQ value, GET."},
-		{name: "del", arity: -2, lastKey: -1, kind: write, ops: delOps, summary: "Deletes keys."},
-		{name: "incr", arity: 2, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds one to a counter."},
-		{name: "decr", arity: 2, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes one from a counter."},
-		{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},
-		{name: "decrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes from a counter."},
 
 		{name: "atoll.get", arity: 2, lastKey: 1, kind: read, history: true, run: (*conn).inspect, summary: "Returns a key's value, version and count of conflicts."},
 		{name: "atoll.conflicts", arity: 2, lastKey: 1, kind: read, history: true, run: (*conn).conflicts, summary: "Lists the values that lost a merge."},
@@ -74,6 +68,7 @@ func init() {
 		{name: "exec", arity: 1, kind: barrier, run: (*conn).exec, summary: "Ends a refused transaction, with an error."},
 		{name: "discard", arity: 1, kind: barrier, run: (*conn).discard, summary: "Ends a refused transaction."},
 	}
+	commands = append(commands, writeCommands...)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

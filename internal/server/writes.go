@@ -10,6 +10,15 @@ import (
 	"atoll/internal/record"
 )
 
+var writeCommands = []*command{
+	{name: "set", arity: -3, lastKey: 1, kind: write, ops: setOps, summary: "Sets a key. Options: NX, XX, IFEQ value, GET."},
+	{name: "del", arity: -2, lastKey: -1, kind: write, ops: delOps, summary: "Deletes keys."},
+	{name: "incr", arity: 2, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds one to a counter."},
+	{name: "decr", arity: 2, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes one from a counter."},
+	{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},
+	{name: "decrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes from a counter."},
+}
+
 const (
 	errSyntax     = "ERR syntax error"
 	errNotInteger = "ERR value is not an integer or out of range"

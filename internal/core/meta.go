@@ -1,8 +1,6 @@
 package core
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +9,7 @@ import (
 	"atoll/internal/disk"
 	"atoll/internal/election"
 	"atoll/internal/replica"
+	"atoll/internal/secret"
 	"atoll/internal/wire"
 )
 
@@ -59,11 +58,8 @@ func (m meta) guessMeshTime(wall time.Time) int64 {
 	return m.meshTime + max(0, wall.UnixMilli()-m.wallTime)
 }
 
-// MeshID names the mesh that a secret belongs to, without giving the secret away.
-func MeshID(secret []byte) string {
-	sum := sha256.Sum256(append([]byte("atoll mesh id\x00"), secret...))
-	return hex.EncodeToString(sum[:8])
-}
+// MeshID names the mesh that a secret belongs to. A change of secret keeps it.
+func MeshID(meshSecret []byte) string { return secret.MeshOf(meshSecret).ID() }
 
 // Found starts a new mesh in an empty folder. It is done once, on one node:
 // every other node is empty until it has caught up with a host.

@@ -34,6 +34,7 @@ type Config struct {
 	RAM              uint64 // in bytes
 	Role             Role
 	Secret           []byte
+	OldSecret        []byte // also accepted, while the mesh changes its secret
 	Addresses, Seeds []netip.AddrPort
 	CheckpointBytes  int64 // 0 for the default
 	CacheBytes       int   // of served states that a cache remembers; 0 for the default
@@ -118,7 +119,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.clock = fresh.NewClock(now, n.meta.guessMeshTime(env.Wall()))
 
 	boot := n.rand.Uint64()
-	n.links = link.New(link.Config{ID: cfg.ID, Boot: boot, Secret: cfg.Secret, Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}})
+	n.links = link.New(link.Config{ID: cfg.ID, Boot: boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}})
 	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: boot, Addresses: cfg.Addresses,
 		Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
 	if err != nil {

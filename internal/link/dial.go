@@ -12,7 +12,7 @@ const (
 	maxProbes = 8192
 	probeLife = 5 * time.Second
 	// probePadding makes a probe as long as the offer that answers it.
-	probePadding = 16
+	probePadding = 4
 )
 
 // A probe asks an address whether a peer is there, at the cost of one hash.
@@ -43,7 +43,8 @@ func (e *Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) 
 		e.probes[nonce] = probe{now, unmapped(addr), paths}
 		e.probeOrder.push(nonce)
 		b := wire.AppendFixed(wire.AppendFixed(e.begin(kindProbe), nonce), name)
-		e.cfg.Send(unmapped(addr), e.sign(append(b, make([]byte, probePadding)...), 0))
+		b = e.keyring.oldest().sign(append(b, make([]byte, probePadding)...), 0)
+		e.cfg.Send(unmapped(addr), e.keyring[0].sign(b, 0))
 	}
 }
 
@@ -64,10 +65,16 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 		e.refuse(now, from, packet, causeVersion)
 		return
 	}
-	r := e.verify(packet, 0)
+	r := wire.NewReader(packet[prefixSize:])
 	nonce, name := r.Fixed(), r.Fixed()
-	r.Take(probePadding)
-	if r.Done() != nil {
+	r.Take(probePadding + 2*macSize)
+	var shared *credential
+	if r.Done() == nil {
+		if shared = e.keyring.signer(packet, 0); shared == nil {
+			shared = e.keyring.signer(packet[:len(packet)-macSize], 0)
+		}
+	}
+	if shared == nil {
 		e.refuse(now, from, packet, causeSecret)
 		return
 	}
@@ -78,11 +85,11 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 	for _, field := range [...]uint64{nonce, e.self.name, e.self.boot, uint64(now - e.born)} {
 		b = wire.AppendFixed(b, field)
 	}
-	e.cfg.Send(from, e.sign(b, 0))
+	e.cfg.Send(from, shared.sign(b, 0))
 }
 
 func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
-	r := e.verify(packet, 0)
+	r, shared := e.keyring.verify(packet, 0)
 	nonce, peer, age := r.Fixed(), identity{r.Fixed(), r.Fixed()}, time.Duration(r.Fixed())
 	p, asked := e.probes[nonce]
 	if r.Done() != nil || !asked || now-p.at > probeLife {
@@ -96,6 +103,6 @@ func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
 			e.refused(now, p.addr, causeDuplicate)
 		}
 	case !slices.ContainsFunc(e.links, func(l *link) bool { return !l.dropped && l.peer.name == peer.name }):
-		e.greet(now, p, peer, age)
+		e.greet(now, p, peer, age, shared)
 	}
 }

@@ -2,10 +2,7 @@ package link
 
 import (
 	"cmp"
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
-	"hash"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -33,10 +30,10 @@ var (
 
 // An Endpoint is one node's end of all its links.
 type Endpoint struct {
-	cfg  Config
-	self identity
-	psk  []byte
-	mac  hash.Hash
+	cfg     Config
+	self    identity
+	keyring keyring
+	namer   *credential // hashes node IDs
 
 	links   []*link // oldest first, so that runs replay; Step sweeps out dropped ones
 	byPeer  map[string]*link
@@ -61,7 +58,6 @@ type Endpoint struct {
 	// Scratch space, so that the steady path allocates nothing.
 	packet [MaxPacket]byte
 	body   [MaxPacket]byte
-	sum    [sha256.Size]byte
 }
 
 // New makes an Endpoint with no links.
@@ -69,8 +65,8 @@ func New(cfg Config) *Endpoint {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	e := &Endpoint{
 		cfg:     cfg,
-		psk:     derive(cfg.Secret, "handshake"),
-		mac:     hmac.New(sha256.New, derive(cfg.Secret, "signature")),
+		keyring: newKeyring(cfg.Secret, cfg.OldSecret),
+		namer:   newCredential([]byte(cfg.Mesh)),
 		byPeer:  map[string]*link{},
 		byIndex: map[uint32]*link{},
 		lastAt:  map[string]netip.AddrPort{},

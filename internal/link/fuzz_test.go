@@ -22,7 +22,7 @@ func FuzzReceive(f *testing.F) {
 		w := newWorld(t, 1, cleanLAN())
 		a, b := w.pair()
 		b.receive(a.addr(9), packet)
-		b.receive(a.addr(9), a.sign(slices.Clone(packet), 0))
+		b.receive(a.addr(9), a.keyring[0].sign(slices.Clone(packet), 0))
 		flow := writes(a, b)
 		w.run(50 * ms)
 		flow.finish(time.Second)

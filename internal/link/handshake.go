@@ -36,6 +36,7 @@ type peer struct {
 type attempt struct {
 	target  identity
 	probe   probe
+	shared  *credential
 	rtt     time.Duration
 	index   uint32
 	state   *noise.HandshakeState
@@ -58,10 +59,10 @@ type pending struct {
 func patience(rtt time.Duration) time.Duration { return 4*rtt + 200*time.Millisecond }
 
 // newNoise binds the handshake to the process that made the offer.
-func (e *Endpoint) newNoise(initiator bool, responder identity) *noise.HandshakeState {
+func (e *Endpoint) newNoise(initiator bool, responder identity, shared *credential) *noise.HandshakeState {
 	state, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite: suite, Pattern: noise.HandshakeNN, Random: e.cfg.Rand, Initiator: initiator,
-		PresharedKey: e.psk,
+		PresharedKey: shared.psk,
 		Prologue:     wire.AppendFixed(wire.AppendFixed([]byte{version}, responder.name), responder.boot),
 	})
 	if err != nil {
@@ -80,7 +81,7 @@ func (e *Endpoint) readPeer(r *wire.Reader, now time.Duration) peer {
 }
 
 // greet takes up an offer. The ticket is the peer's age when it made the offer.
-func (e *Endpoint) greet(now time.Duration, p probe, target identity, ticket time.Duration) {
+func (e *Endpoint) greet(now time.Duration, p probe, target identity, ticket time.Duration, shared *credential) {
 	if a := e.attemptTo(target.name); a != nil && a.target == target {
 		if now-a.began > patience(a.rtt) {
 			a.probe = p // the first address may have died
@@ -94,24 +95,24 @@ func (e *Endpoint) greet(now time.Duration, p probe, target identity, ticket tim
 	if len(e.attempts) >= maxHandshakes {
 		return
 	}
-	a := &attempt{target: target, probe: p, rtt: now - p.at, index: e.newIndex(), state: e.newNoise(true, target), began: now}
+	a := &attempt{target: target, probe: p, shared: shared, rtt: now - p.at, index: e.newIndex(), state: e.newNoise(true, target, shared), began: now}
 	greeting := wire.AppendUint(wire.AppendUint(e.appendSelf(nil, now), uint64(ticket)), uint64(a.rtt))
 	greeting = append(greeting, make([]byte, max(0, greetingSize-len(greeting)))...)
 	hello, _, _, err := a.state.WriteMessage(wire.AppendFixed([]byte{version, kindHello}, uint64(a.index)), greeting)
 	if err != nil {
 		return
 	}
-	a.hello = e.sign(hello, 0)
+	a.hello = shared.sign(hello, 0)
 	e.attempts = append(e.attempts, a)
 }
 
 func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte) {
-	r := e.verify(packet, 0)
+	r, shared := e.keyring.verify(packet, 0)
 	index, message := uint32(r.Fixed()), r.Rest()
 	if r.Err() != nil {
 		return
 	}
-	state := e.newNoise(false, e.self)
+	state := e.newNoise(false, e.self, shared)
 	greeting, _, _, err := state.ReadMessage(nil, message)
 	r = wire.NewReader(greeting)
 	dialler, ticket, rtt := e.readPeer(r, now), time.Duration(r.Uint()), time.Duration(min(r.Uint(), uint64(probeLife)))
@@ -125,7 +126,7 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 		return
 	}
 	if l := e.byPeer[dialler.id]; l != nil && l.peer.boot != dialler.boot {
-		e.onRival(now, from, l, dialler, index)
+		e.onRival(now, from, l, dialler, index, shared)
 		return
 	} else if l != nil && l.session.remote == index {
 		return
@@ -146,7 +147,7 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 	if err != nil {
 		return
 	}
-	w := &pending{dialler, newSession(state, in, out, local, index), ticket, rtt, e.sign(welcome, 0), now}
+	w := &pending{dialler, newSession(state, in, out, local, index), ticket, rtt, shared.sign(welcome, 0), now}
 	e.pending = append(e.pending, w)
 	e.cfg.Send(from, w.welcome)
 }
@@ -154,27 +155,27 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 // onRival handles a hello from another process with a linked peer's ID. If the
 // linked one answers a ping sent after that hello, both are alive. If not, its
 // link soon drops, and a repeat of the hello succeeds.
-func (e *Endpoint) onRival(now time.Duration, from netip.AddrPort, l *link, rival peer, index uint32) {
+func (e *Endpoint) onRival(now time.Duration, from netip.AddrPort, l *link, rival peer, index uint32, shared *credential) {
 	if !l.outlives(now, rival.boot) {
 		return
 	}
 	e.warn(now, "refused a link", from, causeDuplicate)
 	// Only the newer process is at fault, and it may be the one that is linked.
 	if rival.born+seniority > l.peer.born {
-		e.cfg.Send(from, e.sign(wire.AppendFixed(e.begin(kindDuplicate), uint64(index)), rival.boot))
+		e.cfg.Send(from, shared.sign(wire.AppendFixed(e.begin(kindDuplicate), uint64(index)), rival.boot))
 	}
 }
 
 func (e *Endpoint) onDuplicate(now time.Duration, packet []byte) {
-	if a := e.answered(e.verify(packet, e.self.boot)); a != nil {
+	if a := e.answered(e.keyring.verify(packet, e.self.boot)); a != nil {
 		e.endAttempt(a.target.name)
 		e.refused(now, a.probe.addr, causeDuplicate)
 	}
 }
 
 func (e *Endpoint) onWelcome(now time.Duration, packet []byte) {
-	r := e.verify(packet, 0)
-	a := e.answered(r)
+	r, shared := e.keyring.verify(packet, 0)
+	a := e.answered(r, shared)
 	if a == nil {
 		return
 	}
@@ -220,9 +221,9 @@ func (e *Endpoint) newIndex() uint32 {
 }
 
 // answered reads the index that starts an answer to a hello, and finds its attempt.
-func (e *Endpoint) answered(r *wire.Reader) *attempt {
-	if index := uint32(r.Fixed()); r.Err() == nil {
-		return e.attemptAt(index)
+func (e *Endpoint) answered(r *wire.Reader, signer *credential) *attempt {
+	if a := e.attemptAt(uint32(r.Fixed())); r.Err() == nil && a != nil && a.shared == signer {
+		return a
 	}
 	return nil
 }

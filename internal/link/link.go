@@ -45,9 +45,12 @@ var (
 type Config struct {
 	ID     string // at most 255 bytes
 	Boot   uint64 // differs in each run of the process
+	Mesh   string // the same on all nodes, whatever their secrets
 	Secret []byte
-	Rand   *rand.ChaCha8 // the source of keys: seed it from crypto/rand
-	Log    *slog.Logger
+	// OldSecret, if there is one, makes links with peers that lack Secret.
+	OldSecret []byte
+	Rand      *rand.ChaCha8 // the source of keys: seed it from crypto/rand
+	Log       *slog.Logger
 	// Send transmits a packet, which is valid only during the call.
 	Send    func(to netip.AddrPort, packet []byte)
 	Handler Handler

@@ -76,11 +76,11 @@ func (e *Endpoint) refused(now time.Duration, addr netip.AddrPort, c cause) {
 
 // sayGone answers data for an unknown session. The signature covers this
 // node's name, so it means nothing to a link with another peer that merely
-// tried this address as a path.
+// tried this address as a path. While the secret changes, most peers have the old one.
 func (e *Endpoint) sayGone(now time.Duration, to netip.AddrPort, index uint32) {
 	if e.strangers.mayReply(now) {
 		b := binary.LittleEndian.AppendUint32(e.begin(kindGone), index)
-		e.cfg.Send(to, e.sign(wire.AppendFixed(b, e.self.boot), e.self.name))
+		e.cfg.Send(to, e.keyring.oldest().sign(wire.AppendFixed(b, e.self.boot), e.self.name))
 	}
 }
 
@@ -95,7 +95,7 @@ func (e *Endpoint) onGone(now time.Duration, from netip.AddrPort, packet []byte)
 		if l.session.remote != index {
 			continue
 		}
-		r := e.verify(packet, l.peer.name)
+		r, _ := e.keyring.verify(packet, l.peer.name)
 		r.Take(4)
 		if boot := r.Fixed(); r.Done() == nil && (boot == l.peer.boot || from == l.paths.current.addr) {
 			e.drop(now, l, errGone)

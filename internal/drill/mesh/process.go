@@ -103,12 +103,12 @@ func (m *Mesh) launchLocked(node int) error {
 	return nil
 }
 
-// command runs atoll without the secret or password that the user may have
-// set for a real mesh.
+// command runs atoll without the settings that the user may have exported for a
+// real mesh, such as its secret or its seeds.
 func (m *Mesh) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(m.opts.Binary, args...)
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
-		return strings.HasPrefix(setting, "ATOLL_SECRET=") || strings.HasPrefix(setting, "ATOLL_PASSWORD=")
+		return strings.HasPrefix(setting, "ATOLL_") && !strings.HasPrefix(setting, "ATOLL_PPROF=")
 	})
 	cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(threadsPerNode(runtime.GOMAXPROCS(0), len(m.nodes))))
 	return cmd

@@ -1,0 +1,142 @@
+// Package client connects a Go app to an Atoll mesh.
+//
+// A [Client] is one session: it reads its own writes and never sees a key go
+// back, whichever node serves it. When a node refuses or stops answering, the
+// client moves to the next of its addresses and carries on.
+//
+// Keys and values are strings, and may hold any bytes.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Options configures a [Client]. The zero value reaches a node on this machine.
+type Options struct {
+	// Addrs lists nodes as HOST:PORT, the nearest first. The client stays with
+	// a node until that fails or refuses. The default is 127.0.0.1:6379.
+	Addrs []string
+
+	// Password is the nodes' password, if they have one.
+	Password string
+
+	// TLS turns encryption on. Its ServerName defaults to each address's host.
+	TLS *tls.Config
+
+	// Dial opens the connection under TLS. The default is a [net.Dialer].
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+
+	// Token continues an earlier session; see [Client.Token].
+	Token string
+
+	// RetryFor is how long a call keeps trying, unless its context ends first.
+	// The default of 15 s outlasts an election. If negative, a call tries once.
+	RetryFor time.Duration
+
+	// ReplyTimeout is how long a node may be silent before it counts as lost.
+	// Keep it above the node's --timeout. The default is 3 s.
+	ReplyTimeout time.Duration
+
+	// MaxConns limits the calls in flight, each of which has a connection.
+	// Further calls wait. Watches do not count. The default is 64.
+	MaxConns int
+}
+
+// A Client is a session with a mesh. It is safe for concurrent use: a call sees
+// all that was seen or saved by the calls that returned before it began.
+type Client struct {
+	opts    Options
+	session memory
+	slots   chan struct{} // holds one item for each call in flight
+
+	life context.Context // ends at Close
+	end  context.CancelFunc
+
+	mu    sync.Mutex
+	moves int     // picks the address in use
+	idle  []*conn // all to that address
+}
+
+// New checks the options and returns a client, which connects on first use.
+func New(opts Options) (*Client, error) {
+	if opts.Addrs = slices.Clone(opts.Addrs); len(opts.Addrs) == 0 {
+		opts.Addrs = []string{"127.0.0.1:6379"}
+	}
+	if opts.Dial == nil {
+		opts.Dial = new(net.Dialer).DialContext
+		for _, addr := range opts.Addrs {
+			if _, _, err := net.SplitHostPort(addr); err != nil {
+				return nil, fmt.Errorf("atoll: %w", err)
+			}
+		}
+	}
+	if opts.ReplyTimeout < 0 || opts.MaxConns < 0 {
+		return nil, errors.New("atoll: ReplyTimeout and MaxConns must not be negative")
+	}
+	opts.RetryFor = cmp.Or(opts.RetryFor, 15*time.Second)
+	opts.ReplyTimeout = cmp.Or(opts.ReplyTimeout, 3*time.Second)
+	c := &Client{opts: opts, slots: make(chan struct{}, cmp.Or(opts.MaxConns, 64))}
+	if err := c.Resume(opts.Token); err != nil {
+		return nil, err
+	}
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// Close ends the client's connections, calls and watches. Token still works.
+func (c *Client) Close() error {
+	c.end()
+	return nil
+}
+
+// Addr is the address that the next call will try first.
+func (c *Client) Addr() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.addrAt(c.moves)
+}
+
+func (c *Client) addrAt(moves int) string { return c.opts.Addrs[moves%len(c.opts.Addrs)] }
+
+// take returns an idle connection, or else nil and where to dial.
+func (c *Client) take() (cn *conn, moves int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.idle) - 1; last >= 0 {
+		cn, c.idle = c.idle[last], c.idle[:last]
+	}
+	return cn, c.moves
+}
+
+func (c *Client) putBack(cn *conn, moves int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.addrAt(moves) == c.addrAt(c.moves) {
+		c.idle = append(c.idle, cn)
+	} else {
+		cn.close()
+	}
+}
+
+// moveOn leaves a node that failed a call. Calls that fail together move once.
+func (c *Client) moveOn(moves int, lost bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if moves != c.moves {
+		return
+	}
+	if c.moves++; lost || c.addrAt(moves) != c.addrAt(c.moves) {
+		for _, cn := range c.idle {
+			cn.close()
+		}
+		c.idle = nil
+	}
+}

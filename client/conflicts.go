@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+)
+
+// A Conflict is a write that lost a merge.
+type Conflict struct {
+	Value   string
+	Exists  bool // false for a delete
+	Version string
+	Time    time.Time // when it was written, by the mesh's clock
+	Node    string    // where it was written
+}
+
+// Conflicts lists the writes to a key that lost a merge.
+func (c *Client) Conflicts(ctx context.Context, key string) ([]Conflict, error) {
+	list, err := as[[]any](c.Do(ctx, "ATOLL.CONFLICTS", key))
+	if err != nil {
+		return nil, err
+	}
+	losers := make([]Conflict, len(list))
+	for i, item := range list {
+		f, _ := item.([]any)
+		at, err := time.Parse(time.RFC3339, fields(f).text("time"))
+		if err != nil {
+			return nil, errUnexpected(item)
+		}
+		value, exists := field[string](f, "value")
+		losers[i] = Conflict{value, exists, fields(f).text("version"), at, fields(f).text("node")}
+	}
+	return losers, nil
+}
+
+// Conflicted is [Client.Scan] for the keys that have conflicts.
+func (c *Client) Conflicted(ctx context.Context, pattern string) iter.Seq2[string, error] {
+	return c.scan(ctx, "ATOLL.CONFLICTED", pattern)
+}
+
+// ConflictedPage is [Client.ScanPage] for the keys that have conflicts.
+func (c *Client) ConflictedPage(ctx context.Context, cursor, pattern string, count int) (keys []string, next string, err error) {
+	return c.page(ctx, "ATOLL.CONFLICTED", cursor, pattern, count)
+}
+
+// Restore makes a conflict the key's value again. It reports false if the key
+// has no conflict with that version.
+func (c *Client) Restore(ctx context.Context, key, version string) (bool, error) {
+	return applied(c.Do(ctx, "ATOLL.RESTORE", key, version))
+}
+
+// Dismiss removes a conflict. It reports false if the key has none with that version.
+func (c *Client) Dismiss(ctx context.Context, key, version string) (bool, error) {
+	return applied(c.Do(ctx, "ATOLL.DISMISS", key, version))
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/gomodule/redigo/redis"
+)
+
+const sessionCommand = "ATOLL.SESSION"
+
+// A conn is one connection, which belongs to one session for life: a node never
+// forgets what a connection has seen.
+type conn struct {
+	addr   string
+	socket net.Conn
+	resp   redis.Conn
+	token  string      // the last that the node gave
+	detach func() bool // from the client's life
+}
+
+// dial returns a connection that has logged in and taken on the session's token.
+func (c *Client) dial(ctx context.Context, addr string) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.opts.ReplyTimeout)
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	socket, err := c.opts.Dial(ctx, "tcp", addr)
+	if err != nil {
+		return nil, unreachable(addr, err)
+	}
+	cn := &conn{addr: addr, socket: socket, detach: context.AfterFunc(c.life, func() { socket.Close() })}
+	defer context.AfterFunc(ctx, cn.close)()
+	if err := c.greet(cn); err != nil {
+		cn.close()
+		return nil, err
+	}
+	return cn, nil
+}
+
+func (c *Client) greet(cn *conn) error {
+	stream := cn.socket
+	if c.opts.TLS != nil {
+		config := c.opts.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(cn.addr) // without one, the handshake fails and says why
+		}
+		stream = tls.Client(stream, config)
+	}
+	cn.resp = redis.NewConn(stream, c.opts.ReplyTimeout, c.opts.ReplyTimeout)
+	if c.opts.Password != "" {
+		cn.send("AUTH", c.opts.Password)
+		if _, err := cn.ask(); err != nil {
+			return err
+		}
+	}
+	// A node of another mesh must say so before it is sent any write.
+	if token := c.Token(); token != "" {
+		cn.send(sessionCommand, token)
+	} else {
+		cn.send(sessionCommand)
+	}
+	token, err := cn.ask()
+	if err != nil {
+		return err
+	}
+	return c.learn(cn, token)
+}
+
+// learn takes a node's reply to ATOLL.SESSION.
+func (c *Client) learn(cn *conn, reply any) error {
+	token, _ := reply.(string)
+	if token == "" {
+		return unreachable(cn.addr, errUnexpected(reply))
+	}
+	cn.token = token
+	return c.Resume(token)
+}
+
+// exchange sends commands in one pipeline, between two tokens. The first tells
+// the node what the session has seen on other connections. The second covers
+// the replies, so without it they are all withheld.
+func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (replies []Reply, err error) {
+	if ctx.Done() != nil {
+		stop := context.AfterFunc(ctx, cn.close)
+		defer func() {
+			if !stop() && err == nil {
+				err = errSpent
+			}
+		}()
+	}
+	token := c.Token()
+	if token != cn.token {
+		cn.send(sessionCommand, token)
+	}
+	for _, command := range commands {
+		cn.send(command...)
+	}
+	cn.send(sessionCommand)
+	if token != cn.token {
+		if _, err := cn.ask(); err != nil {
+			return nil, err
+		}
+	}
+	replies = make([]Reply, len(commands))
+	for i := range replies {
+		if replies[i].Value, replies[i].Err = cn.ask(); cn.resp.Err() != nil {
+			return nil, replies[i].Err
+		}
+	}
+	last, err := cn.ask()
+	if err == nil {
+		err = c.learn(cn, last)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return replies, nil
+}
+
+// errSpent comes with good replies, from a connection that has been closed since.
+var errSpent = errors.New("connection closed")
+
+// send buffers a command. A failure sticks, and the next reply reports it.
+func (cn *conn) send(command ...any) { _ = cn.resp.Send(command[0].(string), command[1:]...) }
+
+// ask sends what is buffered, and returns the next reply.
+func (cn *conn) ask() (any, error) {
+	if err := cn.resp.Flush(); err != nil {
+		return nil, unreachable(cn.addr, err)
+	}
+	return cn.receive()
+}
+
+func (cn *conn) receive() (any, error) {
+	reply, err := cn.resp.Receive()
+	switch refusal := err.(type) {
+	case nil:
+		return withStrings(reply), nil
+	case redis.Error:
+		return nil, newServerError(cn.addr, string(refusal))
+	}
+	return nil, unreachable(cn.addr, err)
+}
+
+func withStrings(reply any) any {
+	switch reply := reply.(type) {
+	case []byte:
+		return string(reply)
+	case []any:
+		for i, item := range reply {
+			reply[i] = withStrings(item)
+		}
+	}
+	return reply
+}
+
+func (cn *conn) close() {
+	cn.detach()
+	cn.socket.Close()
+}
+
+func unreachable(addr string, cause error) error {
+	return fmt.Errorf("%w from %s: %w", ErrUnreachable, addr, cause)
+}
+
+func errUnexpected(reply any) error {
+	return fmt.Errorf("atoll: unexpected reply %.100q", fmt.Sprint(reply))
+}

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Test for these with [errors.Is]. A write that failed has changed nothing,
+// and never will, unless its error is ErrUncertain.
+var (
+	// ErrNotFound means that the key has no value.
+	ErrNotFound = errors.New("atoll: no such key")
+	// ErrTryAgain means that a node refused the write, and may take it later.
+	ErrTryAgain = errors.New("atoll: write refused")
+	// ErrStale means that a node refused the read: it has no proof of
+	// freshness, or lacks what the session has seen. See [Client.Peek].
+	ErrStale = errors.New("atoll: read refused")
+	// ErrUncertain means that the write takes effect once or not at all. The
+	// error is an [*UncertainError].
+	ErrUncertain = errors.New("atoll: the write may or may not take effect")
+	// ErrUnreachable means that the last node tried gave no answer.
+	ErrUnreachable = errors.New("atoll: no answer")
+	// ErrAuth means that the password is wrong or missing.
+	ErrAuth = errors.New("atoll: wrong or missing password")
+	// ErrRejected means that the command is at fault, as with a key that is too
+	// large or an increment of a value that is no number.
+	ErrRejected = errors.New("atoll: command rejected")
+	// ErrClosed means that the client has been closed.
+	ErrClosed = errors.New("atoll: client closed")
+)
+
+// A ServerError is a node's error reply.
+type ServerError struct {
+	Addr    string // the node that sent it
+	Code    string // the first word, such as STALE
+	Message string // the rest
+}
+
+func newServerError(addr, reply string) *ServerError {
+	code, message, _ := strings.Cut(reply, " ")
+	return &ServerError{addr, code, message}
+}
+
+func (e *ServerError) Error() string { return "atoll: " + e.Addr + ": " + e.Code + " " + e.Message }
+
+// Is matches the package's error for the reply's code.
+func (e *ServerError) Is(target error) bool {
+	switch {
+	case e.Code == "TRYAGAIN":
+		return target == ErrTryAgain
+	case e.Code == "STALE":
+		return target == ErrStale
+	case e.Code == "UNCERTAIN":
+		return target == ErrUncertain
+	case e.Code == "NOAUTH", e.Code == "WRONGPASS", strings.HasPrefix(e.Message, "AUTH <password>"):
+		return target == ErrAuth
+	case strings.HasPrefix(e.Message, "max number of clients"):
+		return target == ErrUnreachable
+	}
+	return target == ErrRejected
+}
+
+// An UncertainError is a write whose fate the client could not learn in time.
+// Of the package's errors it matches only ErrUncertain.
+type UncertainError struct {
+	ID    string // for [Client.Outcome]; empty if the write had none
+	Cause error  // what the last attempt met
+
+	stopped error // the context's error, if that ended the call
+}
+
+func (e *UncertainError) Error() string {
+	return strings.TrimSpace(ErrUncertain.Error()+" "+e.ID) + " (" + e.Cause.Error() + ")"
+}
+
+// Is matches ErrUncertain, and the error of a context that ended the call.
+func (e *UncertainError) Is(target error) bool {
+	return target == ErrUncertain || e.stopped != nil && e.stopped != ErrClosed && errors.Is(e.stopped, target)
+}
+
+// passing reports whether another node, or a later attempt, may do better.
+func passing(err error) bool {
+	return err != nil && (errors.Is(err, ErrTryAgain) || errors.Is(err, ErrStale) ||
+		errors.Is(err, ErrUnreachable) || errors.Is(err, ErrUncertain))
+}
+
+// A BulkError has the error of each key that [Client.SetMany] could not save.
+type BulkError map[string]error
+
+func (e *BulkError) Error() string {
+	first := slices.Min(slices.Collect(maps.Keys(*e)))
+	return fmt.Sprintf("atoll: %d keys failed, such as %.100q: %v", len(*e), first, (*e)[first])
+}
+
+// Unwrap lets [errors.Is] find the error of any key.
+func (e *BulkError) Unwrap() []error { return slices.Collect(maps.Values(*e)) }

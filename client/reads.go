@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// Get returns a key's value, or ErrNotFound.
+func (c *Client) Get(ctx context.Context, key string) (string, error) {
+	reply, err := c.Do(ctx, "GET", key)
+	if reply == nil && err == nil {
+		return "", ErrNotFound
+	}
+	return as[string](reply, err)
+}
+
+// GetMany reads any number of keys in pipelines, each at an instant of its own.
+// The map leaves out the keys that have no value.
+func (c *Client) GetMany(ctx context.Context, keys ...string) (map[string]string, error) {
+	commands := make([][]any, len(keys))
+	for i, key := range keys {
+		commands[i] = []any{"GET", key}
+	}
+	values := make(map[string]string, len(keys))
+	for i, reply := range c.DoMany(ctx, commands...) {
+		if reply.Err != nil {
+			return nil, reply.Err
+		}
+		if value, ok := reply.Value.(string); ok {
+			values[keys[i]] = value
+		}
+	}
+	return values, nil
+}
+
+// MGet reads up to 1,023 keys at one instant. The map leaves out the keys that
+// have no value.
+func (c *Client) MGet(ctx context.Context, keys ...string) (map[string]string, error) {
+	values := make(map[string]string, len(keys))
+	if len(keys) == 0 {
+		return values, nil
+	}
+	list, err := as[[]any](c.Do(ctx, withArgs("MGET", keys)...))
+	if err != nil {
+		return nil, err
+	}
+	if len(list) != len(keys) {
+		return nil, errUnexpected(list)
+	}
+	for i, item := range list {
+		if value, ok := item.(string); ok {
+			values[keys[i]] = value
+		}
+	}
+	return values, nil
+}
+
+// An Entry is a key's state.
+type Entry struct {
+	Value     string
+	Exists    bool
+	Version   string // sorts in the order in which the key may move
+	Conflicts int    // values that lost a merge; see [Client.Conflicts]
+}
+
+// Inspect returns a key's value with its version. A missing key is no error.
+func (c *Client) Inspect(ctx context.Context, key string) (Entry, error) {
+	f, err := asFields(c.Do(ctx, "ATOLL.GET", key))
+	value, exists := field[string](f, "value")
+	return Entry{value, exists, f.text("version"), f.number("conflicts")}, err
+}
+
+// A Glimpse is the last value that a node knows.
+type Glimpse struct {
+	Value  string
+	Exists bool
+	Age    time.Duration // since the node was last known to be fresh; negative if never
+}
+
+// Peek returns the last value that a node knows, however old, for when reads
+// fail with ErrStale. It stands outside the session: the value may be older
+// than one that the session has seen.
+func (c *Client) Peek(ctx context.Context, key string) (Glimpse, error) {
+	f, err := asFields(c.Do(ctx, "ATOLL.PEEK", key))
+	value, exists := field[string](f, "value")
+	age, known := field[int64](f, "age_ms")
+	if !known {
+		age = -1
+	}
+	return Glimpse{value, exists, time.Duration(age) * time.Millisecond}, err
+}
+
+// Status describes a node and its island.
+type Status struct {
+	Node, Site string
+	Role       string // keeper or cache
+	// These three are empty while no epoch is confirmed.
+	Host, Standby, Epoch string
+	Members              int
+}
+
+// Status describes the node that serves the session.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	f, err := asFields(c.Do(ctx, "ATOLL.STATUS"))
+	return Status{f.text("node"), f.text("site"), f.text("role"),
+		f.text("host"), f.text("standby"), f.text("epoch"), f.number("members")}, err
+}
+
+// Size counts the keys that have a value.
+func (c *Client) Size(ctx context.Context) (int64, error) { return as[int64](c.Do(ctx, "DBSIZE")) }

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+)
+
+// Set saves a value.
+func (c *Client) Set(ctx context.Context, key, value string) error {
+	_, err := c.Do(ctx, "SET", key, value)
+	return err
+}
+
+// SetIfAbsent saves a value if the key has none, and reports whether it did.
+// Like every condition, this is judged within an island: during a split it can
+// succeed once on each side.
+func (c *Client) SetIfAbsent(ctx context.Context, key, value string) (bool, error) {
+	return applied(c.Do(ctx, "SET", key, value, "NX"))
+}
+
+// SetIfEqual saves a value if the key's value is old, and reports whether it did.
+func (c *Client) SetIfEqual(ctx context.Context, key, old, value string) (bool, error) {
+	return applied(c.Do(ctx, "SET", key, value, "IFEQ", old))
+}
+
+// SetIfVersion saves a value if the key still has a version from
+// [Client.Inspect] or a watch, and reports whether it did.
+func (c *Client) SetIfVersion(ctx context.Context, key, version, value string) (bool, error) {
+	return applied(c.Do(ctx, "ATOLL.SETIF", key, version, value))
+}
+
+// Delete deletes keys, and returns how many had a value.
+func (c *Client) Delete(ctx context.Context, keys ...string) (int64, error) {
+	if len(keys) == 0 {
+		return 0, nil
+	}
+	return as[int64](c.Do(ctx, withArgs("DEL", keys)...))
+}
+
+// DeleteIfVersion deletes a key if it still has that version, and reports whether it did.
+func (c *Client) DeleteIfVersion(ctx context.Context, key, version string) (bool, error) {
+	return applied(c.Do(ctx, "ATOLL.DELIF", key, version))
+}
+
+// Add adds to a counter, which starts at 0, and returns the total. What
+// different islands add is summed when they merge.
+func (c *Client) Add(ctx context.Context, key string, delta int64) (int64, error) {
+	return as[int64](c.Do(ctx, "INCRBY", key, delta))
+}
+
+// MSet saves all of the values or none, within the limits of one command.
+func (c *Client) MSet(ctx context.Context, values map[string]string) error {
+	if len(values) == 0 {
+		return nil
+	}
+	command := []any{"MSET"}
+	for key, value := range values {
+		command = append(command, key, value)
+	}
+	_, err := c.Do(ctx, command...)
+	return err
+}
+
+// SetMany saves any number of values in pipelines. It is not atomic: its error
+// is a [*BulkError], and every key that is not in there has been saved.
+func (c *Client) SetMany(ctx context.Context, values map[string]string) error {
+	commands := make([][]any, 0, len(values))
+	for key, value := range values {
+		commands = append(commands, []any{"SET", key, value})
+	}
+	failed := BulkError{}
+	for i, reply := range c.DoMany(ctx, commands...) {
+		if reply.Err != nil {
+			failed[commands[i][1].(string)] = reply.Err
+		}
+	}
+	if len(failed) == 0 {
+		return nil
+	}
+	return &failed
+}
+
+// An Outcome is what became of an uncertain write.
+type Outcome string
+
+// Saved and NotSaved are final.
+const (
+	Saved    Outcome = "SAVED"
+	NotSaved Outcome = "NOT_SAVED"
+	Unknown  Outcome = "UNKNOWN"
+)
+
+// Outcome asks what became of the write with the ID of an [UncertainError].
+func (c *Client) Outcome(ctx context.Context, id string) (Outcome, error) {
+	text, err := as[string](c.Do(ctx, "ATOLL.OUTCOME", id))
+	return Outcome(text), err
+}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
@@ -15,25 +14,9 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"atoll/internal/drill/transcript"
 )
-
-// A transcript collects a command's output while it runs.
-type transcript struct {
-	mu   sync.Mutex
-	text bytes.Buffer
-}
-
-func (t *transcript) Write(p []byte) (int, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.text.Write(p)
-}
-
-func (t *transcript) String() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.text.String()
-}
 
 // prepareAtoll builds the command on the caller's goroutine, and returns its run.
 func prepareAtoll(ctx context.Context, output io.Writer, args ...string) func() error {
@@ -58,7 +41,7 @@ var listeningLine = regexp.MustCompile(`msg=listening mesh=(\S+) resp=(\S+) http
 // A servingNode is "atoll serve" running in this process.
 type servingNode struct {
 	*redis.Client
-	log        transcript
+	log        transcript.Buffer
 	mesh, http string
 	stop       func()
 }

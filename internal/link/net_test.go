@@ -2,7 +2,6 @@ package link
 
 import (
 	"bytes"
-	"container/heap"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -11,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"atoll/internal/sim/agenda"
 )
 
 const (
@@ -50,34 +51,12 @@ func (m *medium) losing(loss, burst float64) *medium {
 	return m
 }
 
-type event struct {
-	at    time.Duration
-	order int
-	do    func()
-}
-
-type events []event
-
-func (h events) Len() int      { return len(h) }
-func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *events) Push(x any)   { *h = append(*h, x.(event)) }
-func (h events) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
-}
-
-func (h *events) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
-}
-
 // A world runs endpoints over media in virtual time.
 type world struct {
 	t      testing.TB
 	now    time.Duration
 	rand   *rand.Rand
-	events events
-	order  int
+	events agenda.Agenda
 	media  []*medium
 	nodes  []*node
 	tap    func(from *node, to netip.AddrPort, packet []byte)
@@ -87,24 +66,14 @@ func newWorld(t testing.TB, seed uint64, media ...*medium) *world {
 	return &world{t: t, now: time.Hour, rand: rand.New(rand.NewPCG(seed, 0)), media: media}
 }
 
-func (w *world) after(d time.Duration, do func()) {
-	w.order++
-	heap.Push(&w.events, event{w.now + d, w.order, do})
-}
+func (w *world) after(d time.Duration, do func()) { w.events.Add(w.now+d, do) }
 
 func (w *world) run(d time.Duration) { w.until(d, func() bool { return false }) }
 
 // until runs until done or for limit, and returns the time taken.
 func (w *world) until(limit time.Duration, done func() bool) time.Duration {
 	start := w.now
-	for !done() {
-		if len(w.events) == 0 || w.events[0].at > start+limit {
-			w.now = start + limit
-			break
-		}
-		e := heap.Pop(&w.events).(event)
-		w.now = e.at
-		e.do()
+	for !done() && w.events.Next(&w.now, start+limit) {
 	}
 	return w.now - start
 }

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
+	"atoll/internal/sim/agenda"
 )
 
 // Options are what a scenario does not say about a run.
@@ -55,8 +55,7 @@ type World struct {
 	scenario *scenario.Scenario
 	rand     *rand.Rand
 	now      time.Duration
-	agenda   agenda
-	planned  uint64
+	agenda   agenda.Agenda
 
 	topology *topology.Topology
 	network  *network
@@ -119,21 +118,16 @@ func (w *World) tracePacket(packet []byte) {
 
 // After runs do in d.
 func (w *World) After(d time.Duration, do func()) {
-	if w.planned++; len(w.agenda) > maxPlans {
+	if w.agenda.Len() > maxPlans {
 		panic(fmt.Sprint("a runaway: too much is planned at ", w.now))
 	}
-	heap.Push(&w.agenda, plan{w.now + max(d, 0), w.planned, do})
+	w.agenda.Add(w.now+max(d, 0), do)
 }
 
 // Run lets d pass.
 func (w *World) Run(d time.Duration) {
-	end := w.now + max(d, 0)
-	for len(w.agenda) > 0 && w.agenda[0].at <= end {
-		p := heap.Pop(&w.agenda).(plan)
-		w.now = p.at
-		p.do()
+	for end := w.now + max(d, 0); w.agenda.Next(&w.now, end); {
 	}
-	w.now = end
 }
 
 // RunUntil lets time pass until done, and reports whether that came within limit.
@@ -188,24 +182,3 @@ func (w *World) around(mean time.Duration) time.Duration {
 func (w *World) oneIn(n int) bool { return w.rand.IntN(n) == 0 }
 
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
-
-// A plan is something to do at a time. Equal times keep their order.
-type plan struct {
-	at    time.Duration
-	order uint64
-	do    func()
-}
-
-type agenda []plan
-
-func (a agenda) Len() int { return len(a) }
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
-}
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(p any)   { *a = append(*a, p.(plan)) }
-func (a *agenda) Pop() any {
-	p := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return p
-}

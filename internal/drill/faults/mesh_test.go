@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -21,6 +20,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
+
+	"atoll/internal/drill/transcript"
 )
 
 const (
@@ -93,36 +94,23 @@ type node struct {
 	exited  chan struct{}
 	status  error // once exited
 
-	mu  sync.Mutex
-	log bytes.Buffer // not a file, which a limit on file size would cut off too
+	log transcript.Buffer // not a file, which a limit on file size would cut off too
 }
 
 func newNode(t *testing.T, id, secret string, seeds ...string) *node {
 	n := &node{t: t, id: id, ip: newAddress(), dir: t.TempDir(), secret: secret, seeds: seeds, ramGiB: 1, role: "auto"}
 	t.Cleanup(func() {
 		if n.kill(); t.Failed() {
-			log := n.output()
+			log := n.log.String()
 			t.Logf("the log of %s (%v) ends:\n%s", id, n.status, log[max(0, len(log)-3000):])
 		}
 	})
 	return n
 }
 
-func (n *node) Write(p []byte) (int, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.log.Write(p)
-}
-
-func (n *node) output() string {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.log.String()
-}
-
 func (n *node) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(binary, append(args, "--dir", n.dir, "--id", n.id)...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"ATOLL_SECRET=" + n.secret}, n, n
+	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"ATOLL_SECRET=" + n.secret}, &n.log, &n.log
 	// A stopped process in an orphaned group is hung up on, so each node gets a group of its own.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
@@ -151,7 +139,7 @@ func (n *node) kill() {
 
 func (n *node) awaitLog(text string) {
 	n.t.Helper()
-	await(n.t, patience, fmt.Sprintf("%s to log %q", n.id, text), func() bool { return strings.Contains(n.output(), text) })
+	await(n.t, patience, fmt.Sprintf("%s to log %q", n.id, text), func() bool { return strings.Contains(n.log.String(), text) })
 }
 
 // awaitRefusal waits for the process to fail, and to name the cause.
@@ -162,7 +150,7 @@ func (n *node) awaitRefusal(cause string) {
 	case <-time.After(patience):
 		n.t.Fatalf("%s runs on, despite %q", n.id, cause)
 	}
-	if _, last, _ := strings.Cut(n.output(), "atoll: "); n.status == nil || !strings.Contains(last, cause) {
+	if _, last, _ := strings.Cut(n.log.String(), "atoll: "); n.status == nil || !strings.Contains(last, cause) {
 		n.t.Fatalf("%s ended with %v and %q, want %q", n.id, n.status, last, cause)
 	}
 }

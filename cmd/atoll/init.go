@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -12,6 +11,8 @@ import (
 
 	"atoll/internal/core"
 	"atoll/internal/disk"
+	"atoll/internal/secret"
+	"atoll/internal/settings"
 )
 
 func newInitCommand() *cobra.Command {
@@ -30,7 +31,8 @@ Run it once, on one machine. Every other node joins with "atoll serve --seed".`,
 }
 
 func runInit(cmd *cobra.Command, flags *folderFlags) error {
-	if err := flags.recall(cmd.Flags()); err != nil {
+	given, err := flags.load(cmd)
+	if err != nil {
 		return err
 	}
 	folder, err := disk.OS(flags.dir)
@@ -38,23 +40,23 @@ func runInit(cmd *cobra.Command, flags *folderFlags) error {
 		return err
 	}
 	defer folder.Close()
-	secret, err := flags.secret(func(path string) { cmd.PrintErrf("warning: other users can read %s\n", path) })
+	meshSecret, err := flags.secret(warnOfMode(cmd))
 	made := errors.Is(err, errNoSecret)
 	if made {
 		// Saved first: a mesh whose secret is lost is of no use.
-		secret = []byte(rand.Text() + rand.Text())
-		err = saveFile(folder, secretFile, fmt.Appendf(nil, "%s\n", secret))
+		meshSecret = secret.First()
+		err = settings.SaveFile(folder, secretFile, fmt.Appendf(nil, "%s\n", meshSecret))
 	}
 	if err != nil {
 		return err
 	}
-	if err := core.Found(folder, flags.id, secret, time.Now()); err != nil {
+	if err := core.Found(folder, flags.id, meshSecret, time.Now()); err != nil {
 		if made {
 			err = errors.Join(err, folder.Remove(secretFile))
 		}
 		return fmt.Errorf("found a mesh in %s: %w", flags.dir, err)
 	}
-	if err := remember(folder, cmd.Flags()); err != nil {
+	if err := given.Remember(folder, "id"); err != nil {
 		return err
 	}
 	where := "the secret"

@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(newInitCommand(), newServeCommand(), newUpCommand(), newFaultCommand(), newDrillCommand())
+	root.AddCommand(newInitCommand(), newServeCommand(), newSecretCommand(), newUpCommand(), newFaultCommand(), newDrillCommand())
 	root.AddCommand(newLayoutCommand(), newPreloadCommand(), newLoadCommand(), newCheckCommand())
 	return root
 }

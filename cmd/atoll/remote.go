@@ -15,6 +15,7 @@ import (
 	"atoll/internal/drill"
 	"atoll/internal/drill/layout"
 	"atoll/internal/drill/scenario"
+	"atoll/internal/secret"
 )
 
 // remoteFlags name a mesh that runs on other machines.
@@ -37,7 +38,7 @@ func (f *remoteFlags) open(cmd *cobra.Command, name string) (r drill.Remote, err
 	if err != nil {
 		return r, fmt.Errorf("read the list of nodes: %w", err)
 	}
-	password, err := readSecret(f.passwordFile, passwordVariable, func(string) {}) // the nodes warn of its mode
+	password, err := secret.Read(f.passwordFile, passwordVariable, func(string) {}) // the nodes warn of its mode
 	r.Password = string(password)
 	return r, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -13,10 +14,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"atoll/internal/core"
 	"atoll/internal/disk"
 	"atoll/internal/node"
+	"atoll/internal/secret"
 	"atoll/internal/server"
 )
 
@@ -27,6 +30,8 @@ type serveFlags struct {
 	ramGiB       float64
 	passwordFile string
 	logLevel     slog.Level
+	logFormat    string
+	show         bool
 }
 
 func newServeCommand() *cobra.Command {
@@ -37,14 +42,22 @@ func newServeCommand() *cobra.Command {
 		Long: `Runs one node, until SIGINT or SIGTERM.
 
 A new node needs the mesh's secret and the address of any member. The folder
-remembers the flags, so later runs need only --dir.`,
+remembers the flags, so later runs need only --dir.
+
+A setting comes from the first of these that has it: a flag (--ram-gib), the
+environment (ATOLL_RAM_GIB), the config file (ram-gib: 8), a remembered flag.`,
 		Example: "  atoll serve --site north --secret-file mesh.secret --seed hq-0.example.org",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runServe(cmd, &f) },
 	}
-	flags := cmd.Flags()
-	flags.SortFlags = false
-	f.add(flags)
+	cmd.Flags().SortFlags = false
+	f.add(cmd.Flags())
+	cmd.Flags().BoolVar(&f.show, "show-settings", false, "print each setting and where it comes from, check them, and exit")
+	return cmd
+}
+
+func (f *serveFlags) add(flags *pflag.FlagSet) {
+	f.folderFlags.add(flags)
 	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
 	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
@@ -52,24 +65,28 @@ remembers the flags, so later runs need only --dir.`,
 	flags.StringSliceVar(&f.node.Advertise, "advertise", nil, "`addresses` at which peers reach this node (default: those of its interfaces)")
 	flags.Float64Var(&f.ramGiB, "ram-gib", 0, "rank for election, as `GiB` of RAM (default: the machine's)")
 	flags.StringVar(&f.node.RESP, "resp", "127.0.0.1:6379", "TCP `address` for apps, in the Redis protocol")
-	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for health checks; empty for none")
+	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for the dashboard, the HTTP API, metrics and health checks; empty for none")
 	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the apps' password (default: $"+passwordVariable+", or else none)")
 	flags.DurationVar(&f.node.Timeout, "timeout", server.DefaultTimeout, "answer every command within this time")
 	flags.IntVar(&f.node.MaxConnections, "max-connections", server.DefaultMaxConnections, "most app connections at once")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log: text or json")
 	flags.StringVar(&f.node.ClockOffsetFile, "clock-offset-file", "", "`file` with a duration to add to the wall clock")
 	flags.BoolVar(&f.node.Pprof, "pprof", os.Getenv("ATOLL_PPROF") != "", "serve profiles at /debug/pprof/")
 	flags.Lookup("clock-offset-file").Hidden = true
 	flags.Lookup("pprof").Hidden = true
-	return cmd
 }
 
 func runServe(cmd *cobra.Command, f *serveFlags) error {
-	if err := f.recall(cmd.Flags()); err != nil {
+	given, err := f.load(cmd)
+	if err == nil && f.show {
+		err = given.Print(cmd.OutOrStdout())
+	}
+	if err != nil {
 		return err
 	}
-	cfg, err := f.config(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel})))
-	if err != nil {
+	cfg, err := f.config(f.logger(cmd.ErrOrStderr()))
+	if err != nil || f.show {
 		return err
 	}
 	if cfg.FS, err = disk.OS(f.dir); err != nil {
@@ -81,14 +98,24 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	err = node.Run(ctx, cfg, func() {
 		// Only flags that worked are kept. A full or hung disk must not stop the node.
-		if err := remember(cfg.FS, cmd.Flags()); err != nil {
+		if err := given.Remember(cfg.FS, "id"); err != nil {
 			cfg.Log.Warn("cannot save the settings", "error", err)
 		}
 	})
 	if errors.Is(err, node.ErrNeedsPassword) {
 		err = fmt.Errorf("%w: give --password-file, or set %s", err, passwordVariable)
+	} else if errors.Is(err, disk.ErrOtherMesh) {
+		err = fmt.Errorf(`%w; give that mesh's secret, or one that "atoll new-secret" made from it`, err)
 	}
 	return err
+}
+
+func (f *serveFlags) logger(out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	if f.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
 }
 
 // config checks the flags, and reads the secrets that they name.
@@ -107,7 +134,7 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	} else if err != nil {
 		return cfg, err
 	}
-	password, err := readSecret(f.passwordFile, passwordVariable, warn)
+	password, err := secret.Read(f.passwordFile, passwordVariable, warn)
 	if err != nil {
 		return cfg, fmt.Errorf("read the password: %w", err)
 	}
@@ -129,6 +156,8 @@ func (f *serveFlags) check() error {
 		return errors.New("--ram-gib must be from 0 to 1048576")
 	case f.node.Timeout < 100*time.Millisecond || f.node.Timeout > time.Minute:
 		return errors.New("--timeout must be from 100ms to 1m")
+	case f.logFormat != "text" && f.logFormat != "json":
+		return errors.New("--log-format must be text or json")
 	case f.node.MaxConnections < 1:
 		return errors.New("--max-connections must be 1 or more")
 	}

@@ -96,7 +96,7 @@ func TestFoundJoinAndRestart(t *testing.T) {
 	eventually(t, "the restarted node", func() bool { return b.Get(ctx, "beds").Val() == "12" })
 
 	secret, _ := os.ReadFile(secretPath)
-	settings, _ := os.ReadFile(filepath.Join(second, settingsFile))
+	settings, _ := os.ReadFile(filepath.Join(second, "settings.json"))
 	if strings.Contains(a.log.String()+b.log.String()+string(settings), strings.TrimSpace(string(secret))) {
 		t.Fatal("the secret got out")
 	}

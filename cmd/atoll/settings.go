@@ -1,118 +1,70 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"atoll/internal/disk"
+	"atoll/internal/secret"
+	"atoll/internal/settings"
 )
 
 const (
-	settingsFile = "settings.json"
-	secretFile   = "secret"
+	secretFile = "secret"
 
-	secretVariable   = "ATOLL_SECRET"
-	passwordVariable = "ATOLL_PASSWORD"
-	minSecretBytes   = 16
+	secretVariable    = "ATOLL_SECRET"
+	oldSecretVariable = "ATOLL_OLD_SECRET"
+	passwordVariable  = "ATOLL_PASSWORD"
 )
-
-// remembered lists the flags that a folder keeps for later runs.
-var remembered = []string{
-	"id", "site", "role", "ram-gib", "listen", "advertise", "seed", "resp", "http",
-	"secret-file", "password-file", "timeout", "max-connections",
-}
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// folderFlags are the flags that init and serve share.
+func addConfigFlag(flags *pflag.FlagSet) {
+	flags.String(settings.ConfigFlag, "", "YAML `file` of settings, named as the flags are (default: $"+settings.Variable(settings.ConfigFlag)+")")
+}
+
+// loadSettings fills in a command's flags from the environment and the config file.
+func loadSettings(cmd *cobra.Command) (*settings.Settings, error) {
+	known := pflag.NewFlagSet("", pflag.ContinueOnError)
+	new(serveFlags).add(known)
+	return settings.Load(cmd.Flags(), known)
+}
+
+// folderFlags are the flags of the commands that work on a node's own machine.
 type folderFlags struct{ dir, id, secretFile string }
 
 func (f *folderFlags) add(flags *pflag.FlagSet) {
+	addConfigFlag(flags)
 	flags.StringVar(&f.dir, "dir", "atoll-data", "the node's data `folder`")
 	flags.StringVar(&f.id, "id", "", "the node's `name`, unique in the mesh (default: the host name)")
 	flags.StringVar(&f.secretFile, "secret-file", "", "`file` that holds the mesh's secret (default: $"+secretVariable+", or else DIR/secret)")
 }
 
-// recall sets each flag that was not given to its value in the last run, and
-// settles the node's ID.
-func (f *folderFlags) recall(flags *pflag.FlagSet) error {
-	path := filepath.Join(f.dir, settingsFile)
-	var saved map[string]string
-	data, err := os.ReadFile(path)
+// load fills in the flags from every source, and settles the node's ID.
+func (f *folderFlags) load(cmd *cobra.Command) (*settings.Settings, error) {
+	s, err := loadSettings(cmd)
 	if err == nil {
-		err = json.Unmarshal(data, &saved)
+		err = s.Recall(f.dir)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w", path, err)
-	}
-	for name, value := range saved {
-		if !slices.Contains(remembered, name) {
-			return fmt.Errorf("%s: unknown setting %q", path, name)
-		}
-		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
-			if err := flags.Set(name, value); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-		}
+	if err != nil {
+		return nil, err
 	}
 	if f.id == "" {
 		host, err := os.Hostname()
+		if err == nil {
+			err = s.Offer("id", host, "the host name")
+		}
 		if err != nil {
-			return fmt.Errorf("give --id: %w", err)
-		}
-		if err := flags.Set("id", host); err != nil {
-			return err
+			return nil, fmt.Errorf("give --id: %w", err)
 		}
 	}
-	return checkName("--id", f.id)
-}
-
-// remember saves the flags that were given or recalled.
-func remember(folder disk.FS, flags *pflag.FlagSet) (err error) {
-	saved := map[string]string{}
-	for _, name := range remembered {
-		flag := flags.Lookup(name)
-		if flag == nil || !flag.Changed {
-			continue
-		}
-		saved[name] = flag.Value.String()
-		if list, ok := flag.Value.(pflag.SliceValue); ok {
-			saved[name] = strings.Join(list.GetSlice(), ",")
-		}
-		if strings.HasSuffix(name, "-file") && saved[name] != "" {
-			if saved[name], err = filepath.Abs(saved[name]); err != nil {
-				return err
-			}
-		}
-	}
-	data, err := json.MarshalIndent(saved, "", "  ")
-	if err != nil {
-		return err
-	}
-	return saveFile(folder, settingsFile, append(data, '\n'))
-}
-
-// saveFile replaces a file in the folder, atomically and durably.
-func saveFile(folder disk.FS, name string, data []byte) error {
-	file, err := folder.Create(name + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(data, 0)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(folder.Rename(name+".new", name), folder.SyncDir())
+	return s, checkName("--id", f.id)
 }
 
 func checkName(flag, name string) error {
@@ -133,28 +85,17 @@ func (f *folderFlags) secret(warn func(path string)) ([]byte, error) {
 			return nil, errNoSecret
 		}
 	}
-	secret, err := readSecret(path, secretVariable, warn)
+	text, err := secret.Read(path, secretVariable, warn)
 	if err != nil {
 		return nil, fmt.Errorf("read the mesh's secret: %w", err)
 	}
-	if len(secret) < minSecretBytes {
-		return nil, fmt.Errorf("the mesh's secret is too short: want %d characters or more", minSecretBytes)
+	if len(text) < secret.MinBytes {
+		return nil, fmt.Errorf("the mesh's secret is too short: want %d characters or more", secret.MinBytes)
 	}
-	return secret, nil
+	return text, nil
 }
 
-// readSecret reads the file at path, or with no path the environment variable.
-// It calls warn if other users can read the file.
-func readSecret(path, variable string, warn func(path string)) ([]byte, error) {
-	if path == "" {
-		return bytes.TrimSpace([]byte(os.Getenv(variable))), nil
-	}
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
-		warn(path)
-	}
-	text, err := os.ReadFile(path)
-	if text = bytes.TrimSpace(text); err == nil && len(text) == 0 {
-		err = fmt.Errorf("%s is empty", path)
-	}
-	return text, err
+// warnOfMode is the warning of commands that have no log.
+func warnOfMode(cmd *cobra.Command) func(path string) {
+	return func(path string) { cmd.PrintErrf("warning: other users can read %s\n", path) }
 }

@@ -88,4 +88,4 @@ func (n *Node) publishStatus() {
 	}
 }
 
-func (n *Node) publishNames() { n.names.Store(new(n.mesh.Known())) }
+func (n *Node) publishNames() { n.names.Store(new(n.mesh.Names())) }

@@ -21,6 +21,7 @@ type node struct {
 	site      *site
 	ram       uint64
 	addresses []netip.AddrPort
+	tenure    uint64 // odd while it is forgotten
 
 	member    bool
 	strayedAt time.Duration // when its advert arrived, or it left the view
@@ -133,16 +134,6 @@ func (d *directory) ranked() []*node {
 	return d.met
 }
 
-// Known returns the sorted IDs of this node and of every peer ever met.
-func (m *Mesh) Known() []string {
-	ids := make([]string, len(m.met))
-	for i, n := range m.met {
-		ids[i] = n.id
-	}
-	slices.Sort(ids)
-	return ids
-}
-
 // SavePeers returns every peer ever met, for Config.Peers, and a count that
 // moves whenever they change. The caller must not change data.
 func (m *Mesh) SavePeers() (data []byte, changes uint64) {
@@ -154,6 +145,7 @@ func (m *Mesh) SavePeers() (data []byte, changes uint64) {
 			b = wire.AppendUint(b, n.ram)
 			return wire.AppendList(b, n.addresses, appendAddress)
 		})
+		m.saved = m.appendTenures(m.saved)
 	}
 	return m.saved, m.changes
 }
@@ -177,5 +169,6 @@ func (m *Mesh) load(data []byte) error {
 			n.site.near = near
 		}
 	}
+	m.loadTenures(r)
 	return r.Done()
 }

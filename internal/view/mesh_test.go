@@ -199,7 +199,7 @@ func TestTreeAvoidsBadRelays(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add(pack(advert("b", 2, "a", "c"), advert("c", 1, "b"), advert("a", 9)))
 	f.Add(pack(advert("a", maxSeq-1)))
-	for kind := range byte(kindRelease + 1) {
+	for kind := range byte(kindTenures + 1) {
 		f.Add(appendVersion([]byte{kind}, "a", 7))
 	}
 	f.Fuzz(func(t *testing.T, msg []byte) {

@@ -17,6 +17,7 @@ const (
 	kindOffer              // versions that the sender has not pushed here
 	kindRequest            // versions that the sender wants
 	kindRelease            // the sender has no use for this link
+	kindTenures            // which nodes are forgotten, or no longer
 )
 
 // maxBatch is the size at which a list of adverts goes on in another message.
@@ -56,6 +57,8 @@ func (m *Mesh) Message(now time.Duration, peer string, msg []byte) error {
 		m.hearRequest(nb, m.readVersions(r))
 	case kindRelease:
 		m.hearRelease(now, nb)
+	case kindTenures:
+		m.hearTenures(nb, m.readVersions(r))
 	default:
 		r.Fail()
 	}

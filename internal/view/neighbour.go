@@ -177,6 +177,7 @@ func (m *Mesh) opened(nb *neighbour) {
 		m.own.hurry()
 	}
 	m.answer(nb)
+	m.sendTenures(nb)
 }
 
 // stranger reports whether the process at the other end is outside the view.

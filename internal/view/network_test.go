@@ -38,7 +38,7 @@ type network struct {
 	blocked func(from, to *host) bool
 
 	packets, bytes int
-	kinds          [kindRelease + 1]int // bytes of view messages
+	kinds          [kindTenures + 1]int // bytes of view messages
 	linkUps        int
 }
 

@@ -16,12 +16,13 @@ type sweep struct {
 	at    time.Duration
 }
 
-// The sweeps. Only gateways run the first two.
+// The sweeps. Only gateways run the first two and the last.
 const (
 	nearHubs       = iota // of this site, and of wholly absent near sites
 	remoteGateways        // of the other wholly absent sites
 	nearNodes             // all absent nodes of this site and near sites
 	remoteNodes           // all the rest
+	forgottenNodes        // so that islands which have forgotten each other still merge
 	sweeps
 )
 
@@ -64,6 +65,7 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 			remoteGateways: {period: 500 * time.Millisecond, gap: 40 * time.Millisecond},
 			nearNodes:      {period: 1500 * time.Millisecond, gap: 12 * time.Millisecond},
 			remoteNodes:    {period: 1500 * time.Millisecond, gap: 80 * time.Millisecond},
+			forgottenNodes: {period: 10 * time.Second, gap: time.Second},
 		},
 		// One wave only: a whole site may be starting, and all of it would answer.
 		alarmUntil: now, waveAt: now, waveSize: firstWave,
@@ -86,7 +88,9 @@ func (m *Mesh) listAbsent(now time.Duration) {
 		n.site.known, n.site.members, n.site.absent = 0, 0, 0
 	}
 	for _, n := range ranked {
-		n.inSite = n.site.known
+		if n.inSite = n.site.known; n.forgotten() {
+			continue
+		}
 		if n.site.known++; n.member {
 			n.site.members++
 		}
@@ -99,6 +103,12 @@ func (m *Mesh) listAbsent(now time.Duration) {
 	for _, own := range []bool{true, false} {
 		for _, n := range ranked {
 			if n.member || own != (n.site == m.self.site) {
+				continue
+			}
+			if n.forgotten() {
+				if m.plan.gateway {
+					add(forgottenNodes, n)
+				}
 				continue
 			}
 			n.site.absent++

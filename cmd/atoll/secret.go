@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"atoll/internal/secret"
+)
+
+func newSecretCommand() *cobra.Command {
+	var flags folderFlags
+	cmd := &cobra.Command{
+		Use:   "new-secret",
+		Short: "Print a new secret for this node's mesh",
+		Long: `Prints a new random secret for the mesh that the present secret belongs to. It
+changes nothing. To bring the new secret into use with no outage:
+
+  1. Restart each node in turn with the new secret in --secret-file, and the
+     present one in --old-secret-file.
+  2. Once every node has done so, restart each again without the old one.`,
+		Example: "  (umask 077; atoll new-secret --secret-file mesh.secret > next.secret)",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := flags.load(cmd); err != nil {
+				return err
+			}
+			present, err := flags.secret(warnOfMode(cmd))
+			if errors.Is(err, errNoSecret) {
+				err = fmt.Errorf("%w in %s: give the present one with --secret-file", err, flags.dir)
+			}
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", secret.MeshOf(present).Next())
+			return err
+		},
+	}
+	flags.add(cmd.Flags())
+	return cmd
+}

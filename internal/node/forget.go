@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"time"
+)
+
+// savePoll is how often Forget looks whether the disk has finished.
+const savePoll = 5 * time.Millisecond
+
+// Forget marks an absent node as retired, and waits until that is on this node's disk.
+func (b backend) Forget(ctx context.Context, id string) (bool, error) {
+	type outcome struct {
+		changed bool
+		err     error
+	}
+	done := make(chan outcome, 1)
+	b.loop.post(func(now time.Duration) {
+		changed, err := b.Node.Forget(now, id)
+		var check func(time.Duration)
+		check = func(time.Duration) {
+			if err != nil || b.Node.MetaSaved() {
+				done <- outcome{changed, err}
+			} else if ctx.Err() == nil {
+				time.AfterFunc(savePoll, func() { b.loop.post(check) })
+			}
+		}
+		check(now)
+	})
+	select {
+	case o := <-done:
+		return o.changed, o.err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}

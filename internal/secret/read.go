@@ -1,0 +1,23 @@
+package secret
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+)
+
+// Read reads a secret or a password from the file at path, or with no path from
+// the environment variable. It calls warn if other users can read the file.
+func Read(path, variable string, warn func(path string)) ([]byte, error) {
+	if path == "" {
+		return bytes.TrimSpace([]byte(os.Getenv(variable))), nil
+	}
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
+		warn(path)
+	}
+	text, err := os.ReadFile(path)
+	if text = bytes.TrimSpace(text); err == nil && len(text) == 0 {
+		err = fmt.Errorf("%s is empty", path)
+	}
+	return text, err
+}

@@ -26,6 +26,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	if !n.whole() && (o.Partial == nil || n.lease.Following().Partial == nil) {
 		n.lease.Forget(now) // what was fresh for a partial copy proves nothing about a whole one
 	}
+	n.noteHost(now, o)
 	n.keeping.keeperStale = true
 	n.lease.Follow(now, o, n.replica.Held())
 	n.proxy.Follow(now, o, n.front.Held())

@@ -81,6 +81,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return err
 	case wire.KindResults:
 		return n.front.OnResults(now, peer, r)
+	case wire.KindSurvey:
+		return n.surveyor.Message(now, r)
 	case wire.KindAsk:
 		return n.relay.OnAsk(now, peer, r)
 	case wire.KindProof:

@@ -25,6 +25,7 @@ import (
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/replica"
+	"atoll/internal/survey"
 	"atoll/internal/view"
 )
 
@@ -75,6 +76,8 @@ type Node struct {
 	front     *cache.Front
 	desk      *cache.Desk
 	keeping   keeping
+	surveyor  survey.Surveyor
+	hostLog   hostLog
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View
@@ -145,6 +148,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now,
 		Trusts: func(now time.Duration, c fresh.Claim) bool { return n.proxy.Trusts(now, n.view, c) }}, now)
 	n.desk = cache.NewDesk(n.front)
+	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == RoleKeeper}
 }
 

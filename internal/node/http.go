@@ -1,41 +1,46 @@
 package node
 
 import (
-	"io"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"golang.org/x/net/netutil"
 )
 
-const maxHTTPConnections = 256
+const maxHTTPConnections = 1024
 
-// serveHTTP answers health checks until the returned server is closed.
-func serveHTTP(l net.Listener, b backend, cfg Config) *http.Server {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok\n") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		switch {
-		case b.Serving(b.Now()):
-			io.WriteString(w, "ready\n")
-		case b.Hopeless():
-			http.Error(w, "not ready: this node is alone", http.StatusServiceUnavailable)
-		default:
-			http.Error(w, "not ready: no recent proof of freshness", http.StatusServiceUnavailable)
-		}
-	})
+// serveHTTP serves handler until the returned server is closed.
+func serveHTTP(l net.Listener, handler http.Handler, secure *tls.Config, cfg Config) *http.Server {
 	if cfg.Pprof {
-		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		handler = withProfiles(handler)
+	}
+	if l = netutil.LimitListener(l, maxHTTPConnections); secure != nil {
+		l = tls.NewListener(l, secure)
 	}
 	srv := &http.Server{
-		Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10,
+		Handler: handler, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 96 << 10, // room for any session token
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
 	}
-	go srv.Serve(netutil.LimitListener(l, maxHTTPConnections))
+	go srv.Serve(l)
 	return srv
+}
+
+func withProfiles(rest http.Handler) http.Handler {
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("GET /debug/pprof/", pprof.Index)
+	profiles.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A ServeMux in front of the rest would redirect keys that look like untidy paths.
+		if strings.HasPrefix(r.URL.Path, "/debug/pprof/") {
+			profiles.ServeHTTP(w, r)
+		} else {
+			rest.ServeHTTP(w, r)
+		}
+	})
 }

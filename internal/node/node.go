@@ -1,14 +1,11 @@
 // Package node is the real process around a core.Node: its socket, clock, disk
-// and goroutines, and the ports for apps and health checks. It runs on Linux.
+// and goroutines, and the ports for apps and operators. It runs on Linux.
 package node
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -16,16 +13,20 @@ import (
 
 	"atoll/internal/core"
 	"atoll/internal/disk"
+	"atoll/internal/meter"
+	"atoll/internal/secret"
 	"atoll/internal/server"
+	"atoll/internal/web"
 )
 
 // Config is a node's settings. Addresses are host:port.
 type Config struct {
-	FS       disk.FS
-	ID, Site string
-	RAM      uint64 // bytes; 0 reads it from the machine
-	Role     core.Role
-	Secret   []byte
+	FS        disk.FS
+	ID, Site  string
+	RAM       uint64 // bytes; 0 reads it from the machine
+	Role      core.Role
+	Secret    []byte
+	OldSecret []byte // also accepted while the mesh changes its secret
 
 	Listen    string   // the mesh's UDP socket
 	Advertise []string // where peers can reach it; by default, on every interface
@@ -39,6 +40,8 @@ type Config struct {
 	HTTP  string // empty for none
 	Pprof bool
 
+	TLSCertFile, TLSKeyFile string // with these, both TCP ports speak only TLS
+
 	ClockOffsetFile string // holds a duration that is added to the wall clock
 	Version         string
 	Log             *slog.Logger
@@ -51,6 +54,10 @@ var ErrNeedsPassword = errors.New("it is not on loopback, so it needs a password
 // on another goroutine, once the folder is replayed and the ports are open.
 func Run(ctx context.Context, cfg Config, started func()) error {
 	respAddr, httpAddr, err := appAddresses(cfg)
+	if err != nil {
+		return err
+	}
+	secure, err := loadTLS(cfg.TLSCertFile, cfg.TLSKeyFile)
 	if err != nil {
 		return err
 	}
@@ -72,18 +79,21 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	}
 	defer apps.Close()
 	ports := []any{"mesh", l.udp.local, "resp", apps.Addr()}
+	counts := new(meter.Meter)
+	node := newObserver(backend{l.node, l}, cfg.Version, counts)
+	srv := server.New(server.Config{
+		Mesh: secret.MeshOf(cfg.Secret).Token(), Password: cfg.Password, Timeout: cfg.Timeout,
+		MaxConnections: cfg.MaxConnections, Version: cfg.Version, Log: cfg.Log,
+	}, node)
 	if httpAddr != nil {
-		web, err := net.ListenTCP("tcp", httpAddr)
+		browsers, err := net.ListenTCP("tcp", httpAddr)
 		if err != nil {
 			return fmt.Errorf("open the HTTP port: %w", err)
 		}
-		ports = append(ports, "http", web.Addr())
-		defer serveHTTP(web, backend{l.node, l}, cfg).Close()
+		ports = append(ports, "http", browsers.Addr())
+		handler := web.New(web.Config{Node: node, Meter: counts, Traffic: node.traffic, Password: cfg.Password})
+		defer serveHTTP(browsers, handler, secure, cfg).Close()
 	}
-	srv := server.New(server.Config{
-		Mesh: tokenMesh(cfg.Secret), Password: cfg.Password, Timeout: cfg.Timeout,
-		MaxConnections: cfg.MaxConnections, Version: cfg.Version, Log: cfg.Log,
-	}, backend{l.node, l})
 	cfg.Log.Info("listening", ports...)
 
 	// The loop outlives the app port, so writes in flight get their answers.
@@ -96,6 +106,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		srv.Serve(apps)
 		l.post(func(time.Duration) { l.stopped = true })
 	})
+	helpers.Go(func() { node.traffic.Run(ctx) })
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
 	err = l.run(func(now time.Duration) {
 		srv.Changed(now)
@@ -125,7 +136,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	l.node, err = core.New(
-		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, Addresses: l.addresses, Seeds: l.seeds},
+		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, Addresses: l.addresses, Seeds: l.seeds},
 		core.Env{FS: cfg.FS, Runner: l, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err
@@ -152,12 +163,4 @@ func appAddresses(cfg Config) (resp, http *net.TCPAddr, err error) {
 		return nil, nil, fmt.Errorf("HTTP port %s: %w", cfg.HTTP, ErrNeedsPassword)
 	}
 	return resp, http, nil
-}
-
-// tokenMesh names the mesh in session tokens, without giving its secret away.
-func tokenMesh(secret []byte) uint32 {
-	hash := sha256.New()
-	io.WriteString(hash, "atoll session token\n")
-	hash.Write(secret)
-	return binary.LittleEndian.Uint32(hash.Sum(nil))
 }

@@ -19,8 +19,9 @@ import (
 //
 // wake, abort and the background sender run on other goroutines.
 type socket struct {
-	tcp *net.TCPConn
-	raw syscall.RawConn
+	tcp    stream
+	raw    syscall.RawConn
+	tunnel *tunnel // nil without TLS
 
 	woken  atomic.Bool
 	bell   chan struct{} // rung by wake, for a goroutine that is not reading
@@ -40,9 +41,21 @@ type socket struct {
 	writeFn func(fd uintptr) bool
 }
 
-func newSocket(tcp *net.TCPConn, deadWait time.Duration) (*socket, error) {
+// A stream is a TCP connection, or one end of a socket pair.
+type stream interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
+	tcp := conn.(stream)
+	tunnel, _ := conn.(*tunnel)
+	if tunnel != nil {
+		tcp = tunnel.stream
+	}
 	raw, err := tcp.SyscallConn()
-	s := &socket{tcp: tcp, raw: raw, bell: make(chan struct{}, 1), born: time.Now(), deadWait: deadWait}
+	s := &socket{tcp: tcp, raw: raw, tunnel: tunnel, bell: make(chan struct{}, 1), born: time.Now(), deadWait: deadWait}
 	s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
 	s.writeFn = func(fd uintptr) bool { s.call(syscall.SYS_WRITE, fd); return true }
 	return s, err
@@ -72,6 +85,9 @@ func (s *socket) wake() {
 // read waits for input. It returns 0 and no error after a wake, or after
 // timeout unless that is zero.
 func (s *socket) read(buf []byte, timeout time.Duration) (int, error) {
+	if s.tunnel != nil && !s.tunnel.open {
+		return 0, s.tunnel.handshake()
+	}
 	if timeout > 0 {
 		s.setDeadline(time.Now().Add(timeout))
 	} else if s.timed {
@@ -80,8 +96,7 @@ func (s *socket) read(buf []byte, timeout time.Duration) (int, error) {
 	// Checked after setting the deadline, which may have replaced that of wake.
 	err := os.ErrDeadlineExceeded
 	if !s.woken.Load() {
-		s.buf = buf
-		err = s.raw.Read(s.readFn)
+		err = s.receive(buf)
 	}
 	switch {
 	case err == nil && s.errno != 0:
@@ -96,6 +111,19 @@ func (s *socket) read(buf []byte, timeout time.Duration) (int, error) {
 		return 0, nil
 	}
 	return 0, err
+}
+
+// receive leaves its count in n.
+func (s *socket) receive(buf []byte) (err error) {
+	if s.tunnel == nil {
+		s.buf = buf
+		return s.raw.Read(s.readFn)
+	}
+	s.errno = 0
+	if s.n, err = s.tunnel.tls.Read(buf); s.n > 0 {
+		return nil // the next read meets any error again
+	}
+	return err
 }
 
 // hasInput reports whether bytes are waiting to be read.
@@ -134,15 +162,32 @@ func (s *socket) send(b []byte) []byte {
 	if len(b) == 0 || s.unsent() > 0 {
 		return b
 	}
-	s.buf, s.n = b, 0
-	_ = s.raw.Write(s.writeFn) // the background sender meets any error again
-	s.buf = nil
-	if rest := b[s.n:]; len(rest) > 0 {
+	if s.tunnel != nil {
+		var err error
+		if b, err = s.tunnel.seal(b); err != nil {
+			s.abort()
+			return nil
+		}
+	}
+	if rest := s.push(b); len(rest) > 0 {
 		s.backlog.Store(int64(len(rest)))
 		s.progress.Store(int64(time.Since(s.born)))
 		go s.sendSlowly(rest)
 		return nil
 	}
+	return reuse(b)
+}
+
+// push writes what fits at once, and returns the rest.
+func (s *socket) push(b []byte) (rest []byte) {
+	s.buf, s.n = b, 0
+	_ = s.raw.Write(s.writeFn) // the background sender meets any error again
+	s.buf = nil
+	return b[s.n:]
+}
+
+// reuse empties a buffer, or lets go of a large one.
+func reuse(b []byte) []byte {
 	if cap(b) > 2*smallShareBytes {
 		return nil
 	}
@@ -197,6 +242,9 @@ func (s *socket) abort() {
 // close lets the last replies reach the client. Closing with input unread
 // would reset the connection, and could destroy them.
 func (s *socket) close() {
+	if s.tunnel != nil && s.unsent() == 0 && s.tunnel.tls.CloseWrite() == nil && len(s.tunnel.sealed) > 0 {
+		s.push(s.tunnel.sealed) // the alert that tells an end from a cut
+	}
 	if s.tcp.CloseWrite() == nil {
 		s.woken.Store(true) // no more wakes
 		s.setDeadline(time.Now().Add(100 * time.Millisecond))

@@ -39,4 +39,6 @@ const (
 
 	KindJobs // package cache
 	KindResults
+
+	KindSurvey // package survey
 )

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"atoll/internal/meter"
+	"atoll/internal/status"
+)
+
+const (
+	// surveyWait is how long a status waits for other sites' figures. Late ones show in the next.
+	surveyWait = 500 * time.Millisecond
+	loopWait   = 2 * time.Second
+)
+
+var errStuck = errors.New("the node's mesh side is not responding")
+
+// An observer is the node as operators see it.
+type observer struct {
+	backend
+	version string
+	started time.Time
+	traffic *meter.History
+	turn    chan struct{} // held while a question is in the loop's inbox, which has no bound of its own
+}
+
+func newObserver(b backend, version string, counts *meter.Meter) *observer {
+	now := time.Now()
+	return &observer{b, version, now.UTC().Truncate(time.Millisecond), meter.NewHistory(counts, now), make(chan struct{}, 1)}
+}
+
+// Describe asks the loop for the node's status.
+func (o *observer) Describe(ctx context.Context) (*status.Status, error) {
+	answer := make(chan *status.Status, 1)
+	s, err := ask(ctx, o, loopWait, answer, func(now time.Duration) { answer <- o.Node.Describe(now, time.Now().UTC()) })
+	if err != nil {
+		return nil, err
+	}
+	s.Version, s.Started, s.Traffic = o.version, o.started, o.traffic.Recent(time.Now())
+	if own := o.Store(); own != nil {
+		stats := own.Stats()
+		s.Store = &status.Store{Keys: stats.Keys, Tombstones: stats.Tombstones, Bytes: stats.Bytes}
+	}
+	return s, nil
+}
+
+// Report is Describe, after a moment for other sites to report their links and merges.
+func (o *observer) Report(ctx context.Context) (*status.Status, error) {
+	done := make(chan struct{})
+	_, _ = ask(ctx, o, surveyWait, done, func(now time.Duration) { o.Node.Survey(now, func() { close(done) }) })
+	return o.Describe(ctx)
+}
+
+// Unready says why the node refuses reads, or is "" if it serves them.
+func (o *observer) Unready() string {
+	switch {
+	case o.Serving(o.Now()):
+		return ""
+	case o.Hopeless():
+		return "this node is alone"
+	}
+	return "no recent proof of freshness"
+}
+
+// ask runs question on the loop, and waits for its answer.
+func ask[T any](ctx context.Context, o *observer, patience time.Duration, answer <-chan T, question func(now time.Duration)) (none T, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for turn := o.turn; ; turn = nil {
+		select {
+		case turn <- struct{}{}:
+			o.loop.post(func(now time.Duration) { question(now); <-o.turn })
+		case a := <-answer:
+			return a, nil
+		case <-ctx.Done():
+			return none, errStuck
+		}
+	}
+}

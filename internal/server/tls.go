@@ -1,0 +1,71 @@
+package server
+
+import (
+	"crypto/tls"
+	"net"
+	"time"
+)
+
+const (
+	handshakeWait = 10 * time.Second
+	// maxUnprompted bounds what TLS writes by itself between replies: a peer could ask for key updates without end.
+	maxUnprompted = 4 << 10
+)
+
+// TLSListener makes Serve speak TLS on the connections of l.
+func TLSListener(l net.Listener, config *tls.Config) net.Listener { return tlsListener{l, config} }
+
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l tlsListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	t := &tunnel{stream: conn.(stream)}
+	t.tls = tls.Server(t, l.config)
+	return t, nil
+}
+
+// A tunnel lies between TLS and the network. After the handshake it keeps what
+// TLS writes, for the socket to send: a tls.Conn cannot write without blocking.
+type tunnel struct {
+	stream
+	tls           *tls.Conn
+	open, sealing bool
+	sealed        []byte
+}
+
+func (t *tunnel) Write(b []byte) (int, error) {
+	if !t.open {
+		return t.stream.Write(b)
+	}
+	if !t.sealing && len(t.sealed) > maxUnprompted {
+		return 0, net.ErrClosed
+	}
+	t.sealed = append(t.sealed, b...)
+	return len(b), nil
+}
+
+// handshake cannot be resumed, so it must not meet the deadlines of reads.
+func (t *tunnel) handshake() error {
+	late := time.AfterFunc(handshakeWait, func() { t.Close() })
+	defer late.Stop()
+	err := t.tls.Handshake()
+	t.open = true
+	return err
+}
+
+// seal returns the records that carry plain, in exchange for its buffer.
+func (t *tunnel) seal(plain []byte) (records []byte, err error) {
+	t.sealing = true
+	_, err = t.tls.Write(plain)
+	records, t.sealed, t.sealing = t.sealed, reuse(plain), false
+	return records, err
+}
+
+// SetWriteDeadline keeps TLS from setting one: the socket sets its own.
+func (t *tunnel) SetWriteDeadline(time.Time) error { return nil }

@@ -1,0 +1,124 @@
+// Package status is what one node knows of its mesh, as plain data. It is the
+// JSON of GET /v1/status, so its names are a public interface.
+package status
+
+import "time"
+
+// Status is one node's account. Another island's nodes give another.
+type Status struct {
+	Time    time.Time `json:"time"`
+	Started time.Time `json:"started"`
+	Version string    `json:"version"`
+
+	Node    string `json:"node"`
+	Site    string `json:"site"`
+	Role    string `json:"role"`    // keeper or cache
+	Serving bool   `json:"serving"` // it answers reads now
+
+	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
+	Host    string `json:"host"`
+	Standby string `json:"standby"`
+	Epoch   string `json:"epoch"`
+	// Partial says that the host has no whole copy, because the island has no keeper.
+	Partial bool `json:"partial"`
+	// Route is the hops from this node to the host, which is the last of them.
+	Route   []string `json:"route"`
+	Members int      `json:"members"` // how many of Nodes are reachable
+
+	Warnings    []Warning    `json:"warnings"` // gravest first
+	Sites       []Site       `json:"sites"`    // by name
+	Nodes       []Node       `json:"nodes"`    // all ever met, best rank first
+	Links       []Link       `json:"links"`    // the main one of each pair of sites
+	Neighbours  []Link       `json:"neighbours"`
+	Merges      []Merge      `json:"merges"`       // under way
+	HostChanges []HostChange `json:"host_changes"` // the last few, oldest first
+	Store       *Store       `json:"store"`        // null on a cache
+	Traffic     Traffic      `json:"traffic"`      // in the last 10 s
+	Totals      Totals       `json:"totals"`
+}
+
+// Site sums up the nodes of one local network.
+type Site struct {
+	Name      string `json:"name"`
+	Nodes     int    `json:"nodes"`
+	Reachable int    `json:"reachable"`
+	Keepers   int    `json:"keepers"` // reachable ones
+	// UnreachableSince is when the last of its nodes was lost. It is null if one is
+	// reachable, or if none has been since this node started.
+	UnreachableSince *time.Time `json:"unreachable_since"`
+}
+
+// Node is one member of the mesh, in this island or not.
+type Node struct {
+	ID        string  `json:"id"`
+	Site      string  `json:"site"`
+	RAMGiB    float64 `json:"ram_gib"`
+	Reachable bool    `json:"reachable"`
+	// UnreachableSince is absent if it is reachable, or has not been since this node started.
+	UnreachableSince *time.Time `json:"unreachable_since,omitempty"`
+
+	// The rest is known only while it is reachable.
+	Role       string `json:"role,omitempty"`
+	Standing   string `json:"standing,omitempty"` // ready, lapsed, joined, member or empty
+	DiskFailed bool   `json:"disk_failed,omitempty"`
+}
+
+// Link is a live link between two nodes, as From measures it.
+type Link struct {
+	From     string  `json:"from"`
+	To       string  `json:"to"`
+	FromSite string  `json:"from_site"`
+	ToSite   string  `json:"to_site"`
+	InUse    bool    `json:"in_use"` // it is on the way between the host and some node
+	RTTMS    float64 `json:"rtt_ms"`
+	// Path is the address at which From reaches To, and Loss the share of its
+	// packets lost lately. They are "" and null until From has reported them.
+	Path string   `json:"path"`
+	Loss *float64 `json:"loss"`
+}
+
+// Merge is a backlog that one node is taking in.
+type Merge struct {
+	Node       string `json:"node"`
+	Site       string `json:"site"`
+	Records    uint64 `json:"records"` // writes that it stands for
+	Chunks     int    `json:"chunks"`  // 0 while the sender is packing them
+	ChunksDone int    `json:"chunks_done"`
+}
+
+// HostChange is one step from a host to another, as this node followed it.
+type HostChange struct {
+	Time  time.Time `json:"time"`
+	From  string    `json:"from"` // "" for the first since this node started
+	To    string    `json:"to"`
+	Epoch string    `json:"epoch"`
+	Why   string    `json:"why"`
+}
+
+// Store describes a keeper's copy.
+type Store struct {
+	Keys       int   `json:"keys"`
+	Tombstones int   `json:"tombstones"`
+	Bytes      int64 `json:"bytes"`
+}
+
+// Traffic is what this node's own apps did in a span that ended at Time.
+type Traffic struct {
+	Time   time.Time `json:"time"`
+	Reads  Rates     `json:"reads"`
+	Writes Rates     `json:"writes"`
+}
+
+// Rates describes the commands of one kind. Waits are null if none was answered.
+type Rates struct {
+	PerS       float64  `json:"per_s"`
+	FailedPerS float64  `json:"failed_per_s"` // the part that got STALE, TRYAGAIN or UNCERTAIN
+	WaitP50MS  *float64 `json:"wait_p50_ms"`
+	WaitP99MS  *float64 `json:"wait_p99_ms"`
+}
+
+// Totals are counts since the node started.
+type Totals struct {
+	HostChanges uint64 `json:"host_changes"`
+	HostReads   uint64 `json:"host_reads"` // keys read for other nodes while it was host
+}

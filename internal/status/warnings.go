@@ -1,0 +1,119 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Warning is something that an operator should know. Scripts may rely on Code.
+type Warning struct {
+	Code     string `json:"code"`
+	Severity string `json:"severity"`
+	Message  string `json:"message"`
+	Advice   string `json:"advice"`
+}
+
+// The severities.
+const (
+	Critical = "critical" // this node refuses commands
+	Degraded = "warning"  // it serves, but part of the mesh is in trouble
+	Notice   = "info"     // it will pass by itself
+)
+
+const (
+	lossyAbove = 0.10
+	mostNamed  = 6
+)
+
+// A rule finds one kind of trouble. Its message is "" if there is none.
+type rule struct {
+	code, severity, advice string
+	message                func(*Status) string
+}
+
+// rules are in the order in which an operator should read them.
+var rules = []rule{
+	{"alone", Critical, "Check this machine's network, and that another node is running with the same secret. Two nodes are enough to serve.",
+		func(s *Status) string {
+			return when(s.Members == 1, "This node reaches no other, so it refuses reads and writes.")
+		}},
+	{"no_host", Critical, "An election takes up to 5 s. If this lasts, look for failed disks, or for an island whose nodes have all never joined the mesh.",
+		func(s *Status) string {
+			return when(s.Members > 1 && s.Host == "", "This island has no confirmed host, so writes wait or are refused.")
+		}},
+	{"no_keeper", Critical, "Restore a link to a keeper. Until then only a plain SET works, and commands on keys written here.",
+		func(s *Status) string { return when(s.Partial, "No node of this island has a whole copy of the data.") }},
+	{"stale", Critical, "It should catch up by itself. If this lasts, its link may be too slow for the writes; apps can use another node.",
+		func(s *Status) string {
+			return when(s.Host != "" && !s.Serving, "This node is behind its host, so it refuses reads.")
+		}},
+	{"sites_unreachable", Degraded, "Check the links and power there. Each side keeps working, and they merge when a link returns.",
+		func(s *Status) string {
+			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0, site.Name) })
+		}},
+	{"nodes_unreachable", Degraded, "Check those machines. If one is retired for good, run: atoll forget NODE",
+		func(s *Status) string {
+			inTouch := map[string]bool{}
+			for _, site := range s.Sites {
+				inTouch[site.Name] = site.Reachable > 0
+			}
+			return naming("Unreachable nodes: ", s.Nodes, func(n Node) string { return when(!n.Reachable && inTouch[n.Site], n.ID) })
+		}},
+	{"disk_failed", Degraded, "Free some space or replace the disk; the node's log has the error. It cannot be host or standby until then.",
+		func(s *Status) string {
+			return naming("Cannot write to disk: ", s.Nodes, func(n Node) string { return when(n.DiskFailed, n.ID) })
+		}},
+	{"lossy_link", Degraded, "Writes that cross it are slower. Check the radio's aim and interference, or bring up another path.",
+		func(s *Status) string {
+			return naming("Losing many packets: ", s.Links, func(l Link) string {
+				if !l.InUse || l.Loss == nil || *l.Loss <= lossyAbove {
+					return ""
+				}
+				return fmt.Sprintf("%s to %s (%.0f%%)", l.FromSite, l.ToSite, 100**l.Loss)
+			})
+		}},
+	{"merging", Notice, "Nothing to do. Until it ends, some writes from the other side are not visible there.",
+		func(s *Status) string {
+			return naming("Catching up: ", s.Merges, func(m Merge) string { return m.Node })
+		}},
+}
+
+// WarningsOf judges a status whose other fields are filled in.
+func WarningsOf(s *Status) []Warning {
+	warnings := []Warning{}
+	for _, r := range rules {
+		if message := r.message(s); message != "" {
+			warnings = append(warnings, Warning{r.code, r.severity, message, r.advice})
+		}
+	}
+	return warnings
+}
+
+// Codes lists every code that a warning can have.
+func Codes() (codes []string) {
+	for _, r := range rules {
+		codes = append(codes, r.code)
+	}
+	return codes
+}
+
+func when(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}
+
+// naming lists the first few items to which name gives a name, or returns "" if there is none.
+func naming[T any](lead string, items []T, name func(T) string) string {
+	var names []string
+	for _, item := range items {
+		if n := name(item); n != "" {
+			names = append(names, n)
+		}
+	}
+	if more := len(names) - mostNamed; more > 0 {
+		return fmt.Sprintf("%s%s and %d more.", lead, strings.Join(names[:mostNamed], ", "), more)
+	}
+	return when(len(names) > 0, lead+strings.Join(names, ", ")+".")
+}

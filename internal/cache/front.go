@@ -67,6 +67,7 @@ type Front struct {
 
 	upstream
 	parking
+	listing
 	served  served
 	since   time.Duration // see bar
 	sweepAt time.Duration
@@ -122,7 +123,7 @@ func (f *Front) Read(now time.Duration, r *Read) {
 	if r.Peek && f.peek(now, r) {
 		return
 	}
-	j := &job{keys: r.Keys, conflicts: r.Conflicts, bar: bar{token: r.Need}, deadline: r.Deadline}
+	j := &job{keys: r.Keys, conflicts: r.Conflicts, query: r.Query, wait: r.Wait, bar: bar{token: r.Need}, deadline: r.Deadline}
 	j.done = func(_ time.Duration, res result) { r.Done(res.answer(j)) }
 	f.submit(now, j)
 }
@@ -163,7 +164,7 @@ func (f *Front) writeBar(token frontier.Frontier) bar {
 }
 
 func (f *Front) submit(now time.Duration, j *job) {
-	if j.arrived = now; len(f.waiting)+len(f.parked) >= maxJobs || j.hops > maxHops {
+	if j.arrived = now; len(f.waiting)+len(f.parked)+len(f.listening) >= maxJobs || j.hops > maxHops {
 		j.done(now, refusal("this node has too many commands waiting, or no way to a keeper"))
 		return
 	}
@@ -185,21 +186,22 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 		f.expire(now)
 	}
 	f.unpark(now)
+	f.stepListing(now)
 	if f.floorBlocks = false; len(f.waiting) > 0 {
 		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) || f.park(now, j) })
 		f.flush()
 	}
-	if len(f.waiting)+len(f.parked)+len(f.sent) == 0 {
-		return now + time.Hour
+	if next = f.listingDue(now); len(f.waiting)+len(f.parked)+len(f.sent) == 0 {
+		return next
 	}
-	return f.sweepAt
+	return min(next, f.sweepAt)
 }
 
 func (f *Front) setSource(source Source) {
 	if source.Node != f.source.Node {
 		f.held.Store(new(f.told[source.Node].held))
 		f.recallReads()
-		f.distrusted, f.unparkAt = false, 0
+		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown = false, 0, 0, false
 	}
 	f.source = source
 	if source.Node != f.ID || f.Direct() {
@@ -211,6 +213,7 @@ func (f *Front) setSource(source Source) {
 	}
 	if source.Whole && f.writesOpen == 0 && held.Covers(*f.seen.Load()) {
 		f.served = served{limit: f.served.limit}
+		f.ahead = nil
 		f.direct.Store(true)
 	}
 }
@@ -273,6 +276,9 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		}
 		for i, key := range j.keys {
 			res.states[i] = f.served.join(now, key, res.states[i])
+		}
+		if res.page != nil {
+			res = f.joinPage(now, j.query, res)
 		}
 		// An island with no keeper shows only its own few writes, and none is forgotten.
 		if !partial {

@@ -57,6 +57,10 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		f.writeLocally(j, partial)
 	case !f.Lease.Fresh(now) || !f.Lease.CompleteSince(b.since):
 		return false
+	case j.query != nil && partial:
+		j.done(now, refusal(noKeeper))
+	case j.query != nil:
+		return f.listLocally(now, j, held)
 	default:
 		f.finish(now, j, f.readLocally(j, partial), f.Replica.Seen(), partial)
 	}

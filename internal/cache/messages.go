@@ -21,6 +21,9 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	if b = wire.AppendList(b, j.ops, record.Op.Append); j.ops != nil {
 		return wire.AppendList(wire.AppendUint(b, uint64(j.writer)), j.carried, record.State.Append)
 	}
+	if j.query != nil {
+		return appendQuery(append(b, asksPage), j)
+	}
 	return wire.AppendList(wire.AppendBool(b, j.conflicts), j.keys, func(key, b []byte) []byte { return wire.AppendBytes(b, key) })
 }
 
@@ -31,8 +34,10 @@ func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
 	j.since = now - time.Duration(r.Int())*time.Millisecond
 	if j.ops = wire.ReadList(r, record.ReadOp); j.ops != nil {
 		j.keys, j.writer, j.carried = keysOf(j.ops), record.Writer(r.Uint()), wire.ReadList(r, record.ReadState)
+	} else if asks := r.Byte(); asks == asksPage {
+		readQuery(r, j)
 	} else {
-		j.conflicts, j.keys = r.Bool(), wire.ReadList(r, (*wire.Reader).Bytes)
+		j.conflicts, j.keys = asks != 0, wire.ReadList(r, (*wire.Reader).Bytes)
 	}
 	if len(j.keys) > record.MaxOps || j.carried != nil && len(j.carried) != len(j.ops) {
 		r.Fail()
@@ -41,6 +46,9 @@ func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
 }
 
 func appendResult(b []byte, id uint64, res result) []byte {
+	if res.page != nil {
+		return appendPage(append(wire.AppendUint(b, id), givesPage), res.page)
+	}
 	b = append(wire.AppendUint(b, id), byte(res.Fate))
 	if res.Fate != order.Saved {
 		return wire.AppendBytes(wire.AppendBytes(b, res.Reason), res.ID)
@@ -55,6 +63,9 @@ func appendResult(b []byte, id uint64, res result) []byte {
 
 func readResult(r *wire.Reader) (id uint64, res result) {
 	id, res.Fate = r.Uint(), order.Fate(r.Byte())
+	if byte(res.Fate) == givesPage {
+		return id, result{page: readPage(r)}
+	}
 	if res.Fate > order.Uncertain {
 		r.Fail()
 	}

@@ -17,9 +17,11 @@ import (
 	"atoll/internal/store"
 )
 
-// A Read asks for keys as they are at one instant.
+// A Read asks for keys as they are at one instant, or for a page of a listing.
 type Read struct {
 	Keys      [][]byte
+	Query     *store.Query      // instead of Keys
+	Wait      time.Duration     // how long a query for changes may wait for one
 	Conflicts bool              // also get each key's version and history
 	Peek      bool              // answer at once from what is known here, however old
 	Need      frontier.Frontier // what the session has seen on other nodes
@@ -30,6 +32,7 @@ type Read struct {
 // An Answer has an Info for each key of a Read, or says why it was refused.
 type Answer struct {
 	Infos   []store.Info
+	Page    *Page         // for a Query
 	Age     time.Duration // for Peek: how long ago the oldest of them was known to be fresh
 	Refusal string
 }
@@ -38,6 +41,8 @@ type Answer struct {
 type job struct {
 	keys      [][]byte
 	conflicts bool
+	query     *store.Query
+	wait      time.Duration
 
 	ops     []record.Op // nil for a read
 	carried []record.State
@@ -66,6 +71,7 @@ type result struct {
 	order.Outcome
 	states    []record.State // of each key, if Saved
 	conflicts [][]record.Conflict
+	page      *Page
 }
 
 func refusal(reason string) result {
@@ -91,5 +97,5 @@ func (r result) answer(j *job) Answer {
 			infos[i].Version, infos[i].Conflicts = s.Version(), r.conflicts[i]
 		}
 	}
-	return Answer{Infos: infos}
+	return Answer{Infos: infos, Page: r.page}
 }

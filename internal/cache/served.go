@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"atoll/internal/frontier"
@@ -88,4 +90,9 @@ func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
 
 func (s *served) raiseFloor(f frontier.Frontier, meshTime int64) {
 	s.floor, s.floorTime = s.floor.Union(f), max(s.floorTime, meshTime)
+}
+
+// keys may list a key twice.
+func (s *served) keys() []string {
+	return slices.AppendSeq(slices.Collect(maps.Keys(s.young)), maps.Keys(s.old))
 }

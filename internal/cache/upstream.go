@@ -63,7 +63,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	}
 	if j.ops != nil {
 		f.beginWrite()
-	} else {
+	} else if j.wait == 0 {
 		f.Links.Hurry(peer)
 	}
 	f.lastID++
@@ -91,6 +91,8 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	p.held, p.seen = readChange(r, p.held), readChange(r, p.seen)
 	if f.told[peer] = p; peer == f.source.Node {
 		f.held.Store(new(p.held))
+	} else {
+		f.aheadKnown = false
 	}
 	trusted := f.Trusts(now, fresh.Claim{Epoch: tag, Met: met, Holds: p.held})
 	if trusted && peer == f.source.Node {
@@ -102,7 +104,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 		if !ok || s.peer != peer || r.Err() != nil {
 			continue
 		}
-		if res.Fate == order.Saved && (len(res.states) != len(s.keys) || len(res.Results) != len(s.ops) || s.conflicts && len(res.conflicts) != len(s.keys)) {
+		if res.Fate == order.Saved && (len(res.states) != len(s.keys) || (res.page == nil) != (s.query == nil) || len(res.Results) != len(s.ops) || s.conflicts && len(res.conflicts) != len(s.keys)) {
 			return wire.ErrMalformed
 		}
 		delete(f.sent, id)

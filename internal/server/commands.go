@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"atoll/internal/record"
+	"atoll/internal/store"
 )
 
 // A kind says what a command waits for, and what waits for it.
@@ -28,6 +29,7 @@ type command struct {
 	open    bool // allowed before AUTH
 	history bool // needs the version and the conflicts
 	summary string
+	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
 	run     func(c *conn, args [][]byte)
 	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
 }
@@ -69,6 +71,7 @@ func init() {
 		{name: "discard", arity: 1, kind: barrier, run: (*conn).discard, summary: "Ends a refused transaction."},
 	}
 	commands = append(commands, writeCommands...)
+	commands = append(commands, scanCommands...)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}
@@ -76,7 +79,7 @@ func init() {
 
 // find returns the command of that name in any case, or nil.
 func find(name []byte) *command {
-	var lower [16]byte
+	var lower [24]byte
 	if len(name) > len(lower) {
 		return nil
 	}

@@ -57,26 +57,28 @@ func (c *conn) askFor(k *call) bool {
 	switch {
 	case k.is(write):
 		return k.flight != nil && k.flight.landed.Load()
-	case k.fences():
+	case k.fences() && !k.is(read):
 		return false
-	case !k.is(read) && !k.is(peek), k.fetch != nil:
+	case !k.is(read) && !k.is(peek):
 		return true
+	case k.fetch != nil:
 	case !c.authed:
 		k.refusal = errNoAuth
 	case c.now >= k.arrived+c.server.readHold:
 		k.refusal = "STALE the read ran out of time behind earlier commands"
 	case c.server.readBytes.Load() > maxReadBytes:
 		k.refusal = "STALE this node has too many reads in flight"
-	default:
-		return c.gather(k)
+	case k.cmd.query != nil && (c.asked > 0 || !c.readQuery(k)): // a listing may have any key, so it goes alone
+	case !c.gather(k):
+		return false
 	}
-	return true
+	return !k.fences()
 }
 
 // gather puts k's keys in the fetch being put together, or in a new one. It
 // reports false if k must wait, which the front of the queue never does.
 func (c *conn) gather(k *call) bool {
-	keys, alone := k.cmd.keysOf(k.args), k.alone || k.is(peek)
+	keys, alone := k.cmd.keysOf(k.args), k.alone || k.is(peek) || k.query != nil
 	if f := c.gathering; f != nil && (alone || f.closed || f.read.Conflicts != k.cmd.history ||
 		len(f.read.Keys)+len(keys) > requestOps || f.keyBytes > requestBytes) {
 		c.dispatch()
@@ -86,7 +88,7 @@ func (c *conn) gather(k *call) bool {
 	}
 	if c.gathering == nil {
 		c.gathering = &fetch{closed: alone, read: cache.Read{
-			Conflicts: k.cmd.history, Peek: k.is(peek), Deadline: k.arrived + c.server.readHold}}
+			Query: k.query, Conflicts: k.cmd.history, Peek: k.is(peek), Deadline: k.arrived + c.server.readHold}}
 	}
 	f := c.gathering
 	k.fetch, k.first, k.end = f, len(f.read.Keys), len(f.read.Keys)+len(keys)
@@ -199,7 +201,7 @@ func (c *conn) answerFetched(k *call) bool {
 	case result.Refusal != "":
 		c.fail(k, "STALE "+result.Refusal)
 	default:
-		c.fetched = fetched{result.Infos[k.first:k.end], result.Age}
+		c.fetched = fetched{result.Infos[k.first:k.end], result.Age, result.Page}
 		c.readFrom(&c.fetched, k)
 		c.fetched = fetched{}
 		if k.is(read) {

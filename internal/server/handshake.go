@@ -128,6 +128,8 @@ func (c *conn) commandInfo(cmd *command) {
 	}
 	if cmd.kind == write {
 		flag = "write"
+	} else if cmd.kind == read {
+		flag = "readonly"
 	}
 	c.out.Array(10)
 	c.out.Text(cmd.name)

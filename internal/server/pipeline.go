@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/record"
+	"atoll/internal/store"
 )
 
 // A pipeline holds a connection's commands that cannot be answered yet.
@@ -33,6 +34,7 @@ type call struct {
 	arrived time.Duration
 	refusal string // if set, the answer
 	weight  int
+	query   *store.Query // of a listing, once its arguments are read
 
 	flight     *flight // a started write is ops first to end of this request
 	fetch      *fetch  // a started read is keys first to end of this
@@ -43,7 +45,10 @@ type call struct {
 func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
 
 // fences reports whether later commands must not start before k is answered.
-func (k *call) fences() bool { return k.is(barrier) || k.is(resume) && len(k.args) > 1 }
+// A listing reads keys that it does not name.
+func (k *call) fences() bool {
+	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && k.cmd.query != nil
+}
 
 var keySeed = maphash.MakeSeed()
 
@@ -167,6 +172,8 @@ func (c *conn) answer(k *call) bool {
 		c.out.Error("ERR too many unread replies")
 	case k.fetch != nil:
 		return c.answerFetched(k)
+	case k.cmd.query != nil && !c.readQuery(k):
+		c.out.Error(k.refusal)
 	case k.cmd.kind == read || k.cmd.kind == peek:
 		return c.answerFromStore(k)
 	default:

@@ -3,21 +3,27 @@ package server
 import (
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/record"
 	"atoll/internal/store"
 )
+
+const errNoHistory = "STALE this node cannot read the key's history from its disk"
 
 // A source has the keys of a read: the node's store, or what was fetched.
 type source interface {
 	Get(dst, key []byte) (value []byte, ok bool)
 	GetMany(keys [][]byte, each func(value []byte, ok bool))
 	Inspect(key []byte) store.Info
+	Sort() (done bool)
+	Query(store.Query) (store.Page, error)
 }
 
 // fetched is the source of one command, with an Info for each of its keys.
 type fetched struct {
 	infos []store.Info
 	age   time.Duration
+	page  *cache.Page
 }
 
 func (f *fetched) Get(dst, _ []byte) ([]byte, bool) {
@@ -32,10 +38,18 @@ func (f *fetched) GetMany(_ [][]byte, each func([]byte, bool)) {
 
 func (f *fetched) Inspect([]byte) store.Info { return f.infos[0] }
 
+func (f *fetched) Sort() bool { return true }
+
+func (f *fetched) Query(store.Query) (store.Page, error) { return f.page.Page, nil }
+
 // readFrom keeps no hold on the source, so a copy that is given up can be freed.
 func (c *conn) readFrom(s source, k *call) {
 	c.source = s
-	k.cmd.run(c, k.args)
+	if k.query != nil {
+		c.list(k)
+	} else {
+		k.cmd.run(c, k.args)
+	}
 	c.source = nil
 }
 
@@ -102,7 +116,7 @@ func (c *conn) exists(args [][]byte) {
 func (c *conn) history(key []byte) (store.Info, bool) {
 	info := c.source.Inspect(key)
 	if info.Err != nil {
-		c.out.Error("STALE this node cannot read the key's history from its disk")
+		c.out.Error(errNoHistory)
 	}
 	return info, info.Err == nil
 }

@@ -84,6 +84,7 @@ type Server struct {
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
+	cursors    cursors
 
 	mu     sync.Mutex // guards the fields below
 	conns  map[*conn]struct{}

@@ -33,6 +33,9 @@ type states struct {
 
 	live int // keys that have a value
 	sum  fingerprint
+
+	log      changeLog
+	suspects rowSet // may have conflicts; Sort adds to it too, under a read lock and its own
 }
 
 type row struct {
@@ -69,6 +72,11 @@ func cutLength(b []byte) (int, []byte) {
 
 func (t *states) cell(at place) cell     { return t.arena.cell(at) }
 func (t *states) hash(key []byte) uint64 { return maphash.Bytes(t.seed, key) }
+
+func (t *states) keyAt(row uint32) []byte {
+	key, _ := t.cell(t.rows.at(int(row)).at).key()
+	return key
+}
 
 func (t *states) hashAt(at place) uint64 {
 	key, _ := t.cell(at).key()
@@ -205,6 +213,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, now generation) {
 	t.sum.remove(digest.WithState(old))
 	t.sum.add(digest.WithState(s))
 	held := t.cell(*slot)
+	t.note(held.row(), old, s)
 	next, exists := t.encode(held.row(), key, s)
 	t.live += count(exists) - count(existed)
 
@@ -227,6 +236,24 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 	t.index.insert(hash, t.put(c, now), t.hashAt)
 	t.live += count(exists)
 	t.sum.add(record.DigestOf(key).WithState(s))
+	t.note(c.row(), record.State{}, s)
+}
+
+// note keeps what queries need to know of a change.
+func (t *states) note(row int, before, after record.State) {
+	if after.Forked() {
+		t.suspects.add(row)
+	}
+	if t.log.ring != nil {
+		t.log.note(row, before, after)
+	}
+}
+
+// suspect notes that key has history. Sort looks for that of a key with no row yet.
+func (t *states) suspect(hash uint64, key []byte) {
+	if slot, _ := t.find(hash, key); slot != nil {
+		t.suspects.add(t.cell(*slot).row())
+	}
 }
 
 // put copies c to a new place, and points its row there.

@@ -16,6 +16,8 @@ import (
 
 // A Store is the join of all that was applied to it or imported.
 type Store struct {
+	sorted sorted
+
 	mu      stripedLock // guards all below
 	states  states
 	history history
@@ -157,6 +159,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 		s.states.join(hashes[i], e.Key, e.State, s.marks.now)
 		for j := range e.Hidden {
 			s.history.add(e.Key, &e.Hidden[j], e.Dot)
+			s.states.suspect(hashes[i], e.Key)
 		}
 	}
 }
@@ -167,6 +170,7 @@ func (s *Store) Mark(seen frontier.Frontier) {
 	s.mu.lock()
 	defer s.mu.unlock()
 	s.marks.add(seen)
+	s.states.log.closeIfUnread()
 }
 
 // Stats are a store's totals.

@@ -1,0 +1,38 @@
+package record
+
+// An Event is the kind of write that gave a key its value.
+type Event uint8
+
+// The events.
+const (
+	WasSet Event = iota
+	WasDeleted
+	WasIncremented
+)
+
+// Event tells how s came by its value.
+func (s State) Event() Event {
+	switch winner := s.winner(); {
+	case len(winner.tallies) > 0:
+		return WasIncremented
+	case winner.base.exists:
+		return WasSet
+	}
+	return WasDeleted
+}
+
+// SameVersion compares the versions of s and t without making their text.
+func (s State) SameVersion(t State) bool {
+	a, b := s.winner(), t.winner()
+	return a.base.compare(&b.base) == 0 && a.increments() == b.increments()
+}
+
+func (s *Sibling) increments() (count uint64) {
+	for _, t := range s.tallies {
+		count += t.count
+	}
+	return count
+}
+
+// Forked reports whether s has concurrent writes. If not, all its conflicts are archived.
+func (s State) Forked() bool { return len(s.siblings) > 1 }

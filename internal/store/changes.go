@@ -1,0 +1,102 @@
+package store
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+
+	"atoll/internal/record"
+)
+
+const (
+	// logEntries is 17 s of 30,000 writes a second, or a large merge, in 2 MiB.
+	logEntries = 1 << 19
+	// logMarks is how many marks, which come each second, a log outlives its last reader.
+	logMarks  = 20
+	eventBits = 2
+	// skimRows is how many rows one page of a search may pass over.
+	skimRows = 128 << 10
+)
+
+// A Position is a place in one store's changes. The zero Position is now.
+//
+// To a reader whose position is another store's, or too old, the store gives each
+// key whose state is not within the query's Since, and then the changes from when
+// that search began. So a reader may miss a key's earlier changes, but never its last.
+type Position struct {
+	Log  uint64 // names the log
+	Next uint64 // the number of the next change in it
+	Rows int    // that the search has yet to look at
+}
+
+// Nowhere is a position that no store has.
+var Nowhere = Position{Log: 1}
+
+// A changeLog notes which rows get a new version, while anyone reads it.
+type changeLog struct {
+	id     uint64   // 0 while there is none
+	ring   []uint32 // a row, then its event
+	next   atomic.Uint64
+	unread atomic.Int32 // marks since the last read
+}
+
+func (l *changeLog) note(row int, before, after record.State) {
+	if !after.SameVersion(before) {
+		l.ring[l.next.Load()%logEntries] = uint32(row)<<eventBits | uint32(after.Event())
+		l.next.Add(1)
+	}
+}
+
+func (l *changeLog) closeIfUnread() {
+	if l.ring != nil && l.unread.Add(1) > logMarks {
+		l.id, l.ring = 0, nil
+	}
+}
+
+// ChangeCount moves whenever a Changes query may have something new to give.
+func (s *Store) ChangeCount() uint64 { return s.states.log.next.Load() }
+
+// openLog returns with the log open and a read lock held.
+func (s *Store) openLog() (unlock func()) {
+	l := &s.states.log
+	for {
+		l.unread.Store(0)
+		stripe := s.mu.read()
+		if l.ring != nil {
+			return stripe.RUnlock
+		}
+		stripe.RUnlock()
+		ring := make([]uint32, logEntries)
+		s.mu.lock()
+		if l.ring == nil {
+			l.id, l.ring = maphash.Comparable(s.states.seed, s.marks.now)|2, ring
+		}
+		s.mu.unlock()
+	}
+}
+
+func (s *Store) listChanges(p *pager) {
+	defer s.openLog()()
+	t, at := &s.states, p.At
+	end := t.log.next.Load()
+	switch {
+	case at == Position{}:
+		at = Position{Log: t.log.id, Next: end}
+	case at.Log != t.log.id || at.Next > end || at.Rows > t.rows.len || at.Rows == 0 && end-at.Next > logEntries:
+		at = Position{Log: t.log.id, Next: end, Rows: t.rows.len}
+	case at.Rows > 0:
+		p.unseen = s.marks.firstUnseen(p.Since)
+		for stop := max(0, at.Rows-skimRows); at.Rows > stop && !p.full(); {
+			if at.Rows--; t.rows.at(at.Rows).changed >= p.unseen {
+				p.offer(at.Rows)
+			}
+		}
+	default:
+		for p.Since = nil; at.Next < end && !p.full(); at.Next++ {
+			change := t.log.ring[at.Next%logEntries]
+			if e := p.offer(int(change >> eventBits)); e != nil {
+				e.Event = record.Event(change & (1<<eventBits - 1))
+			}
+		}
+	}
+	p.page.At, p.page.More = at, at.Rows > 0 || at.Next < end
+}

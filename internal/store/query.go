@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+
+	"atoll/internal/frontier"
+	"atoll/internal/glob"
+	"atoll/internal/record"
+)
+
+// These keep a page's turn with the lock, and on a node's loop, near a millisecond.
+const (
+	pageWork      = 2048     // keys looked at
+	pageSize      = 64 << 10 // bytes of keys and values, and entryOverhead for each
+	entryOverhead = 8
+	stepsPerWork  = 256 // of matching a pattern
+	inspectWork   = 32  // to read a key's history
+)
+
+// A Listing is what a Query lists.
+type Listing uint8
+
+// The listings.
+const (
+	Count      Listing = iota // nothing: only Page.Count is set
+	Keys                      // keys in order
+	Conflicted                // those of them that have conflicts
+	Changes                   // keys in the order of their changes
+	listings
+)
+
+// Valid reports whether l is one of the listings.
+func (l Listing) Valid() bool { return l < listings }
+
+// Sorted reports whether l lists keys in order, and so needs Sort first.
+func (l Listing) Sorted() bool { return l == Keys || l == Conflicted }
+
+// A Query asks for one page of a listing.
+type Query struct {
+	Listing Listing
+	Match   glob.Set
+	Limit   int               // the most entries
+	From    []byte            // for a sorted listing, the least key
+	At      Position          // for Changes
+	Since   frontier.Frontier // the asker knows every state within this
+	Bare    bool              // give no states
+}
+
+// A Page may have fewer entries than there are, or none: each takes a bounded time.
+type Page struct {
+	Entries []Entry // deleted keys too
+	More    bool
+	Next    []byte   // the next page's From
+	At      Position // the next page's At; in a sorted listing, only the Log
+	Count   int      // of all keys that have a value
+}
+
+// An Entry shares no memory with the store.
+type Entry struct {
+	Key   []byte
+	Event record.Event // in Changes, State may already be that of a later one
+	State record.State
+}
+
+// Query reads a page. A sorted listing has all keys that were there when Sort last reported true.
+func (s *Store) Query(q Query) (Page, error) {
+	p := pager{Query: q, states: &s.states}
+	switch q.Listing {
+	case Count:
+		p.page.Count = s.Stats().Keys
+	case Changes:
+		s.listChanges(&p)
+	default:
+		s.listSorted(&p)
+	}
+	if q.Listing == Conflicted {
+		return s.confirmConflicts(p.page)
+	}
+	return p.page, nil
+}
+
+func (s *Store) listSorted(p *pager) {
+	s.sorted.mu.Lock()
+	defer s.sorted.mu.Unlock()
+	defer s.mu.read().RUnlock()
+	t := &s.states
+	p.page.At.Log, p.unseen = t.log.id, s.marks.firstUnseen(p.Since)
+	m := t.merge(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.Listing == Conflicted)
+	for ; len(m.heads) > 0 && !p.full(); m.next() {
+		if p.offer(int(m.heads[0].rest[0])) != nil && p.Listing == Conflicted {
+			p.work += inspectWork
+		}
+	}
+	if p.page.More = len(m.heads) > 0; p.page.More {
+		p.page.Next = bytes.Clone(m.heads[0].key)
+	}
+}
+
+// confirmConflicts drops the suspects that have none. It may read the disk.
+func (s *Store) confirmConflicts(p Page) (Page, error) {
+	suspects := p.Entries
+	p.Entries = nil
+	for _, e := range suspects {
+		info := s.Inspect(e.Key)
+		if info.Err != nil {
+			return Page{}, info.Err
+		}
+		if len(info.Conflicts) > 0 {
+			p.Entries = append(p.Entries, e)
+		}
+	}
+	return p, nil
+}
+
+// A pager fills a Page, under the store's lock.
+type pager struct {
+	Query
+	states     *states
+	unseen     generation // rows of earlier ones are within Since
+	page       Page
+	work, size int
+	coder      record.Coder
+}
+
+func (p *pager) full() bool {
+	return p.work >= pageWork || p.size >= pageSize || len(p.page.Entries) >= max(p.Limit, 1)
+}
+
+// offer adds a row to the page and returns its entry, if the query wants it.
+func (p *pager) offer(number int) *Entry {
+	row := p.states.rows.at(number)
+	if p.work++; row.changed < p.unseen {
+		return nil
+	}
+	key, rest := p.states.cell(row.at).key()
+	if p.work += len(key) * p.Match.Cost() / stepsPerWork; !p.Match.Match(key) {
+		return nil
+	}
+	state, _ := p.states.decode(&p.coder, rest)
+	if state.Within(p.Since) {
+		return nil
+	}
+	e := Entry{Key: bytes.Clone(key), Event: state.Event()}
+	if p.size += len(key) + entryOverhead; !p.Bare {
+		e.State, p.size = state.Clone(), p.size+len(rest)
+	}
+	p.page.Entries = append(p.page.Entries, e)
+	return &p.page.Entries[len(p.page.Entries)-1]
+}

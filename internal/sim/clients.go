@@ -13,7 +13,6 @@ import (
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/session"
-	"atoll/internal/sim/memfs"
 )
 
 // Clients talk to a node as its app server does on their behalf.
@@ -50,8 +49,7 @@ type client struct {
 	// turn counts its pipelines. What was planned in an earlier one is dropped.
 	turn     int
 	pipeline []*attempt
-	retries  []*attempt             // writes to send again
-	files    map[*memfs.FS][]string // when the pipeline was sent
+	retries  []*attempt // writes to send again
 
 	uncertain int // answers that said so
 }
@@ -64,11 +62,8 @@ type attempt struct {
 	// island had. To serve it would have been to go backwards, so it starts its wait anew.
 	excused bool
 	sent    bool
-	direct  bool // its node was a keeper when it was sent
 	done    bool
 	outcome order.Outcome
-
-	syncedOn map[string]bool // the nodes that have synced its value; nil if it has none
 }
 
 func keyName(key uint32) string { return "key:" + strconv.Itoa(int(key)) }
@@ -268,10 +263,8 @@ func (c *client) served(a *attempt, value []byte, exists bool) {
 
 func (c *client) write() {
 	turn := c.turn
-	c.noteFiles()
 	for _, a := range c.pipeline {
-		a.sent, a.direct = true, c.at.Node.Store() != nil
-		c.w.watchValue(a)
+		a.sent = true
 		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) {
 			if c.turn == turn {
 				c.answered(a, o)
@@ -318,8 +311,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 		if a.Kind == check.Incr {
 			a.Value = check.Value(o.Results[0].Number)
 		}
-		c.checkSynced(a, o)
-		c.checkKept(a, o)
+		c.checkSaved(a, o)
 		c.end(a, check.OK)
 	default:
 		c.w.failf("%s answered %+v to %+v", c.at.ID, o, a.Op)

@@ -1,18 +1,37 @@
 package sim
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
+	"time"
 
+	"atoll/internal/core"
 	"atoll/internal/epoch"
+	"atoll/internal/frontier"
 	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/replica"
 	"atoll/internal/sim/memfs"
 )
 
-// A diskWatch knows which disks had synced a write's value by the time of its answer.
+const (
+	// recordLife outlasts any wait for an answer, pauses included.
+	recordLife = 2 * time.Minute
+	// Of this many looks at a disk, one replays it even if a log has the batch's very bytes.
+	replayEvery = 64
+)
+
+// A diskWatch finds the record behind each saved write, to look for it on disks.
 type diskWatch struct {
-	unanswered []*attempt
-	pairs      map[string]pair // by the epoch's name in a receipt
+	batches map[frontier.Range]*proposal
+	records map[string][]ordered // by key, oldest first
+	pairs   map[string]pair      // by the epoch's name in a receipt
+	looks   int
+}
+
+func newDiskWatch() diskWatch {
+	return diskWatch{batches: map[frontier.Range]*proposal{}, records: map[string][]ordered{}, pairs: map[string]pair{}}
 }
 
 // A pair is the host and the standby of an epoch.
@@ -21,105 +40,132 @@ type pair struct {
 	standby string
 }
 
-// watchValue follows a write until it is answered. Only a SET has bytes that no other write has.
-func (d *diskWatch) watchValue(a *attempt) {
-	if len(a.op.Value) > 0 {
-		a.syncedOn = map[string]bool{}
-		d.unanswered = append(d.unanswered, a)
+// A proposal is a batch that a standby was given.
+type proposal struct {
+	record.Batch
+	at    time.Duration
+	pairs []pair // whose standby had it in its tail while in office
+}
+
+// An ordered is a record that changed its key.
+type ordered struct {
+	record.Entry
+	in *proposal
+}
+
+// A lostDisk is what a disk had synced when a fault or a change of role took its data.
+type lostDisk struct {
+	*memfs.FS
+	at time.Duration
+}
+
+func (m *Machine) noteDiskLost() {
+	m.lostDisks = slices.DeleteFunc(m.lostDisks, func(d lostDisk) bool { return m.w.now-d.at > recordLife })
+	m.lostDisks = append(m.lostDisks, lostDisk{m.Disk.Synced(), m.w.now})
+}
+
+// noteLog learns from a node's log what may be too brief to show in its status.
+func (m *Machine) noteLog(r slog.Record) {
+	switch r.Message {
+	case "gave up the copy: this node is now a cache":
+		m.noteDiskLost()
+	case "following epoch":
+		for a := range r.Attrs {
+			switch a.Key {
+			case "epoch":
+				m.follows.Epoch = a.Value.Any().(epoch.Epoch)
+			case "standby":
+				m.follows.standby = a.Value.String()
+			}
+		}
+		m.w.pairs[m.follows.String()] = m.follows
 	}
 }
 
-// noteSynced runs after each disk job of m.
-func (d *diskWatch) noteSynced(m *Machine) {
-	d.unanswered = slices.DeleteFunc(d.unanswered, func(a *attempt) bool { return a.done })
-	for _, a := range d.unanswered {
-		if !a.syncedOn[m.ID] && m.Disk.Durable(a.op.Value) {
-			a.syncedOn[m.ID] = true
+// noteTail runs before each write to m's log. Every batch goes to a standby's tail first.
+func (w *World) noteTail(m *Machine) {
+	for _, b := range m.Node.Tail() {
+		p := w.batches[b.Range]
+		if p == nil {
+			p = w.noteBatch(b)
+		}
+		if m.follows.standby == m.ID && !slices.Contains(p.pairs, m.follows) {
+			p.pairs = append(p.pairs, m.follows)
 		}
 	}
 }
 
-// notePair learns of epochs from the nodes' logs, since a short one may never show in a status.
-func (d *diskWatch) notePair(r slog.Record) {
-	if r.Message != "following epoch" {
-		return
-	}
-	var e epoch.Epoch
-	var standby string
-	for a := range r.Attrs {
-		switch a.Key {
-		case "epoch":
-			e = a.Value.Any().(epoch.Epoch)
-		case "standby":
-			standby = a.Value.String()
-		}
-	}
-	if d.pairs == nil {
-		d.pairs = map[string]pair{}
-	}
-	d.pairs[e.String()] = pair{e, standby}
-}
-
-// takenOver reports whether the host and the standby of an epoch after the receipt's have synced the value.
-func (d *diskWatch) takenOver(a *attempt, o order.Outcome) bool {
-	ordered, known := d.pairs[o.Epoch]
-	for _, p := range d.pairs {
-		if known && p.After(ordered.Epoch) && a.syncedOn[p.Host] && a.syncedOn[p.standby] {
-			return true
-		}
-	}
-	return false
-}
-
-// checkSynced requires that a saved value was synced on a host and its standby:
-// those of its receipt, or those of a later epoch.
-func (c *client) checkSynced(a *attempt, o order.Outcome) {
-	if a.syncedOn == nil || a.syncedOn[o.Host] && a.syncedOn[o.Standby] || c.w.takenOver(a, o) {
-		return
-	}
-	c.w.failf("a write of epoch %s (standby %s) was saved on %s without being synced on a host and its standby, only on %v: %+v",
-		o.Epoch, o.Standby, c.at.ID, a.syncedOn, a.Op)
-}
-
-// noteFiles lists all disks for checkKept, if the client's node may be the host.
-func (c *client) noteFiles() {
-	c.files = nil
-	if s := c.at.Node.Status(); s.Role == "keeper" && (s.Host == "" || s.Host == c.at.ID) {
-		c.files = map[*memfs.FS][]string{}
-		for _, m := range c.w.machines {
-			c.files[m.Disk], _ = m.Disk.List()
-		}
-	}
-}
-
-// copiesOf counts the disks that have synced value.
-func (w *World) copiesOf(value []byte) (n int) {
-	for _, m := range w.machines {
-		if m.Disk.Durable(value) {
-			n++
-		}
-	}
-	return n
-}
-
-// checkKept looks for a saved value that must still be on the disks of its host and its standby.
-// It does so on the host's own node, whose answer comes before either can have
-// moved the value into a checkpoint, unless it has left the epoch and its files have changed.
-func (c *client) checkKept(a *attempt, o order.Outcome) {
-	if !a.direct || c.at.ID != o.Host || len(a.op.Value) == 0 {
-		return
-	}
-	if c.at.Node.Status().Epoch != o.Epoch && c.w.copiesOf(a.op.Value) >= 2 {
-		return // the receipt's two nodes need not hold it any more; checkSynced has judged it
-	}
-	for _, m := range []*Machine{c.at, c.w.Machine(o.Standby)} {
-		if m.Node == nil {
+func (w *World) noteBatch(b record.Batch) *proposal {
+	p := &proposal{Batch: b, at: w.now}
+	w.batches[b.Range] = p
+	for e := range b.Entries {
+		if !e.State.Touches(frontier.Of(frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq})) {
 			continue
 		}
-		before, known := c.files[m.Disk]
-		names, _ := m.Disk.List()
-		if (m.Node.Status().Epoch == o.Epoch || known && slices.Equal(before, names)) && !m.Disk.Durable(a.op.Value) {
-			c.w.failf("a write was saved without being synced on %s: %+v", m.ID, a.Op)
+		list := w.records[string(e.Key)]
+		for ; len(list) > 0 && w.now-list[0].in.at > recordLife; list = list[1:] {
+			delete(w.batches, list[0].in.Range)
+		}
+		w.records[string(e.Key)] = append(list, ordered{e, p})
+	}
+	return p
+}
+
+// answers reports whether r can be the record of a saved write. Only deletes can be mistaken for each other.
+func (r ordered) answers(op record.Op, result record.Result) bool {
+	value, exists := r.State.Value(nil)
+	switch op.Kind {
+	case record.Del:
+		return !exists
+	case record.Incr:
+		number, ok := record.ParseInt(value)
+		return ok && number == result.Number
+	}
+	return exists && bytes.Equal(value, op.Value)
+}
+
+// checkSaved requires that a write, at its answer, would outlast a loss of power: on the keeper
+// that answers, and on the host and standby of its receipt or of a later epoch that took it over.
+func (c *client) checkSaved(a *attempt, o order.Outcome) {
+	w := c.w
+	for _, r := range slices.Backward(w.records[string(a.op.Key)]) {
+		if r.in.at < a.Start {
+			break
+		}
+		if !r.answers(a.op, o.Results[0]) || c.at.Node.Store() != nil && !c.at.hasSynced(r, true) {
+			continue
+		}
+		onBoth := func(host, standby string) bool {
+			return w.Machine(host).hasSynced(r, false) && w.Machine(standby).hasSynced(r, false)
+		}
+		if onBoth(o.Host, o.Standby) || slices.ContainsFunc(r.in.pairs, func(p pair) bool {
+			return p.After(w.pairs[o.Epoch].Epoch) && onBoth(p.Host, p.standby)
+		}) {
+			return
 		}
 	}
+	w.failf("a write of epoch %s (standby %s) was saved on %s without being synced there, on a host and on its standby: %+v",
+		o.Epoch, o.Standby, c.at.ID, a.Op)
+}
+
+// hasSynced reports whether m's disk has r, or had it until its data was taken.
+// A disk that must show r may not have it only in its tail.
+func (m *Machine) hasSynced(r ordered, show bool) bool {
+	if m.w.looks++; m.w.looks%replayEvery != 0 && m.Disk.Durable(r.in.Data) && (!show || m.Node.Held().Has(r.Dot)) {
+		return true
+	}
+	return m.replays(m.Disk, r, show) || !show && slices.ContainsFunc(m.lostDisks, func(d lostDisk) bool {
+		return d.at >= r.in.at && m.replays(d.FS, r, false)
+	})
+}
+
+// replays opens the synced part of a disk as a start would, and looks for r.
+func (m *Machine) replays(disk *memfs.FS, r ordered, show bool) bool {
+	replayed, err := replica.Open(replica.Config{FS: disk.Synced(), Mesh: core.MeshID(secret), Node: m.ID})
+	if err != nil {
+		m.w.failf("%s's disk does not open: %v", m.ID, err)
+		return false
+	}
+	return replayed.Held().Has(r.Dot) && replayed.Store().State(r.Key).Covers(r.State) ||
+		!show && slices.ContainsFunc(replayed.Tail(), func(b record.Batch) bool { return b.Range == r.in.Range })
 }

@@ -84,6 +84,7 @@ func (w *World) change(e scenario.Event) {
 }
 
 func (w *World) noteIslands() {
+	w.noteCrossed()
 	islands, changes := w.network.islands(), w.record.Changes
 	if n := len(changes); n > 0 && changes[n-1].At == w.now {
 		changes[n-1].Islands = islands
@@ -141,6 +142,9 @@ func (w *World) Kill(m *Machine, powerLoss bool) {
 
 // Start starts a node that is down.
 func (w *World) Start(m *Machine, disk scenario.Disk) {
+	if disk == scenario.DiskEmpty || disk == scenario.DiskOld {
+		m.noteDiskLost()
+	}
 	switch disk {
 	case scenario.DiskEmpty:
 		m.Disk = memfs.New(w.rand.Uint64())
@@ -161,6 +165,7 @@ func (w *World) Damage(m *Machine) {
 	if len(names) == 0 {
 		return
 	}
+	m.noteDiskLost()
 	name := pick(w.rand, names...)
 	// Most of a log is unused room, so aim within what was written.
 	size := len(m.Disk.Bytes(name))
@@ -205,7 +210,7 @@ func (w *World) noteDetour() {
 	linked := func(a, b int) bool { return slices.Contains(w.machines[a].Node.Neighbours(), w.machines[b].ID) }
 	islands := w.network.islands()
 	before := components(islands, linked)
-	after := components(islands, func(a, b int) bool { return linked(a, b) && w.network.hearEachOther(a, b) })
+	after := components(islands, func(a, b int) bool { return linked(a, b) && w.network.joined(a, b) })
 	for a := range islands {
 		for b := range a {
 			if islands[a] == islands[b] && before[a] == before[b] && after[a] != after[b] {

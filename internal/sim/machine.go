@@ -42,6 +42,7 @@ type Machine struct {
 
 	Disk      *memfs.FS
 	oldDisk   *memfs.FS
+	lostDisks []lostDisk
 	damaged   bool
 	hungUntil time.Duration // disk jobs wait for this
 
@@ -57,6 +58,7 @@ type Machine struct {
 // A process is one run of a node. Whatever is planned for it is dropped once it has died.
 type process struct {
 	id        uint64 // in session tokens
+	follows   pair
 	paused    bool
 	held      []func() // what came while it was paused
 	wakeAt    time.Duration
@@ -225,6 +227,9 @@ type runner struct {
 
 func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
 	m, w := r.m, r.m.w
+	if lane == replica.LogLane {
+		w.noteTail(m)
+	}
 	takes := w.SyncTime/2 + w.around(w.SyncTime/2)
 	if lane == replica.BulkLane {
 		takes += w.around(20 * time.Millisecond)
@@ -239,7 +244,6 @@ func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration))
 		}
 		m.inLoop(r.p, func() {
 			job()
-			w.noteSynced(m)
 			if m.Disk.Crashed() {
 				w.Kill(m, true)
 			}
@@ -256,7 +260,7 @@ func (logHandler) Enabled(context.Context, slog.Level) bool { return true }
 func (h logHandler) WithAttrs([]slog.Attr) slog.Handler     { return h }
 func (h logHandler) WithGroup(string) slog.Handler          { return h }
 func (h logHandler) Handle(_ context.Context, r slog.Record) error {
-	h.m.w.notePair(r)
+	h.m.noteLog(r)
 	if h.m.w.Log == nil {
 		return nil
 	}

@@ -14,14 +14,21 @@ type network struct {
 	w     *World
 	model *netmodel.Network
 	cuts  map[[2]int]bool // from, to
+
+	crossed map[[2]int]bool // see noteCrossed
+	polling bool
 }
 
 func newNetwork(w *World) *network {
-	return &network{w: w, model: netmodel.New(w.scenario), cuts: map[[2]int]bool{}}
+	return &network{w: w, model: netmodel.New(w.scenario), cuts: map[[2]int]bool{}, crossed: map[[2]int]bool{}}
 }
 
 func address(m *Machine, link int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, m.generation, byte(link - netmodel.LAN), 0}), uint16(m.index+1))
+}
+
+func routeTo(from *Machine, to netip.AddrPort) netmodel.Route {
+	return netmodel.Route{From: from.index, To: int(to.Port()) - 1, Link: int(to.Addr().As4()[2]) + netmodel.LAN}
 }
 
 // media lists a node's LAN and the links of its site.
@@ -65,7 +72,7 @@ func (n *network) open(r netmodel.Route) bool {
 func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	w := n.w
 	w.tracePacket(packet)
-	r := netmodel.Route{From: from.index, To: int(to.Port()) - 1, Link: int(to.Addr().As4()[2]) + netmodel.LAN}
+	r := routeTo(from, to)
 	target, source := w.machines[r.To], address(from, r.Link)
 	if to != address(target, r.Link) || !n.open(r) {
 		return
@@ -84,13 +91,14 @@ func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	}
 }
 
-// islands is the topology's, divided further by the cuts between single nodes.
+// islands is the topology's, divided further by the cuts between single nodes,
+// and joined by links over crossed paths.
 func (n *network) islands() []int {
 	islands := n.w.topology.Islands()
-	if len(n.cuts) == 0 {
+	if len(n.cuts)+len(n.crossed) == 0 {
 		return islands
 	}
-	return components(islands, n.hearEachOther)
+	return components(islands, n.joined)
 }
 
 // components labels the nodes that run by the groups that joined makes of them.

@@ -21,7 +21,7 @@ func (f *FS) Crash() *FS {
 			c.apply(names)
 		}
 	}
-	return f.copyLocked(names, func(n *inode) []byte { return n.torn(bytes.Clone(n.durable), f.rand) })
+	return copyOf(f.rand.Uint64(), names, func(n *inode) []byte { return n.torn(bytes.Clone(n.durable), f.rand) })
 }
 
 // Kill is Crash for a process that dies, here or where CrashAt struck, while
@@ -41,11 +41,18 @@ func (f *FS) Kill() *FS {
 func (f *FS) Clone() *FS {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.copyLocked(f.names, func(n *inode) []byte { return bytes.Clone(n.data) })
+	return copyOf(f.rand.Uint64(), f.names, func(n *inode) []byte { return bytes.Clone(n.data) })
 }
 
-func (f *FS) copyLocked(names map[string]*inode, content func(*inode) []byte) *FS {
-	out := New(f.rand.Uint64())
+// Synced returns a copy of what any crash would keep. It draws nothing, so it does not change a run.
+func (f *FS) Synced() *FS {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return copyOf(0, f.durable, func(n *inode) []byte { return bytes.Clone(n.durable) })
+}
+
+func copyOf(seed uint64, names map[string]*inode, content func(*inode) []byte) *FS {
+	out := New(seed)
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		data := content(names[name])
 		out.names[name] = &inode{data: data, durable: bytes.Clone(data)}

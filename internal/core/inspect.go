@@ -1,0 +1,14 @@
+package core
+
+import (
+	"atoll/internal/link"
+	"atoll/internal/record"
+)
+
+// Only the loop may call the methods in this file.
+
+// Link describes the node's link to a peer, if it has one.
+func (n *Node) Link(peer string) (link.Info, bool) { return n.links.Peer(peer) }
+
+// Tail is the batches that the node was given as a standby, and does not show yet.
+func (n *Node) Tail() []record.Batch { return n.replica.Tail() }

@@ -45,7 +45,11 @@ func (n handler) Refused(_ time.Duration, by netip.AddrPort, cause error) {
 }
 
 func (n handler) Message(now time.Duration, peer string, _ link.Class, msg []byte) {
-	if err := n.dispatch(now, peer, msg); err != nil {
+	n.closeIfUnreadable(now, peer, n.dispatch(now, peer, msg))
+}
+
+func (n *Node) closeIfUnreadable(now time.Duration, peer string, err error) {
+	if err != nil {
 		n.env.Log.Warn("closing a link after an unreadable message", "peer", peer, "err", err)
 		n.links.Close(now, peer)
 	}
@@ -71,6 +75,9 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	case wire.KindPropose, wire.KindSynced, wire.KindConfirm, wire.KindConfirmed, wire.KindSealed:
 		if n.duty == nil || n.duty.Partner() != peer {
 			return nil
+		}
+		if kind == wire.KindSynced {
+			return n.onSynced(now, msg)
 		}
 		return n.duty.Message(now, kind, r)
 	case wire.KindJobs:

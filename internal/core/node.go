@@ -85,9 +85,12 @@ type Node struct {
 	route     route
 	tailAt    time.Duration // when to offer the tail next
 
+	heldSynced []byte // see wake.go
+
 	followedAt    time.Duration
 	interruptedAt time.Duration // when it last started, was alone or was frozen
 	steppedAt     time.Duration
+	wokeAt        time.Duration // from the last freeze
 	aloneSince    time.Duration
 	lastAlone     time.Duration
 

@@ -23,6 +23,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.noticeFreeze(now)
 	next = min(now+tick, n.stepElection(now))
 	n.stepRole(now)
+	n.lease.Heard(n.links.ReachedAt())
 	// A proof from a host with a partial copy says nothing about a whole one.
 	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
 		n.lease.Step(now, n.view, n.replica.Held())
@@ -62,6 +63,7 @@ func (n *Node) interrupt(now time.Duration) {
 
 func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
+		n.wokeAt = now
 		n.interrupt(now)
 	}
 	if now-n.steppedAt > fresh.MaxAge {
@@ -132,6 +134,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	})
 	n.route.moved = false
 	n.offerTail(now)
+	n.retrySynced(now)
 	switch d := n.duty.(type) {
 	case *order.Host:
 		caughtUp := n.lease.Met() || len(member{n}.Owed(now)) == 0

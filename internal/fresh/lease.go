@@ -18,6 +18,8 @@ const (
 	// continuity is how long a node counts as part of a working island after its last proof.
 	continuity = 5 * time.Second
 	maxPending = 64
+	// heardGrain keeps the loop from often writing what every read loads.
+	heardGrain = 10 * time.Millisecond
 
 	never = math.MinInt64
 )
@@ -30,6 +32,7 @@ const (
 // any other has nothing better to serve, and must hold all that the host holds.
 type Lease struct {
 	asOf       atomic.Int64  // of the newest proof met, or never
+	heardAt    atomic.Int64  // see Heard
 	completeAt time.Duration // of the newest one met with no exception
 
 	opening   *epoch.Opening
@@ -81,7 +84,15 @@ func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
 // Fresh reports whether the node may serve a read. Any goroutine may call it.
 func (l *Lease) Fresh(now time.Duration) bool {
 	age, ok := l.Age(now)
-	return ok && age < MaxAge-driftMargin
+	return ok && max(age, now-time.Duration(l.heardAt.Load())) < MaxAge-driftMargin
+}
+
+// Heard notes the last time at which a peer is known to have heard this node. Proofs
+// still reach a node that nobody hears, but it is alone, so its lease ends with that time too.
+func (l *Lease) Heard(at time.Duration) {
+	if at-time.Duration(l.heardAt.Load()) >= heardGrain {
+		l.heardAt.Store(int64(at))
+	}
 }
 
 // Interrupt notes that the node was alone or frozen, so the others may have moved on without it.

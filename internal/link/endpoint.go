@@ -48,6 +48,8 @@ type Endpoint struct {
 	strangers  strangers
 	silenced   []silenced // the latest links that dropped for silence
 
+	reachedAt time.Duration // see ReachedAt
+
 	started bool
 	lag     peak          // how late this node's steps have been
 	now     time.Duration // the last time seen
@@ -166,7 +168,7 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 	}
 	return Info{
 		Session: l.session.id, Boot: l.peer.boot, Addr: l.paths.current.addr,
-		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(e.now),
+		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
 	}, true
 }
 

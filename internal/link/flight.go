@@ -65,6 +65,7 @@ func (l *link) onAck(now time.Duration, a ack) {
 	l.sweepFlight()
 	if progress {
 		f.doubts = 0
+		l.reached(newestAt)
 	}
 	// Beats can cross, so an ack with no news still counts if the peer heard us lately.
 	if progress || a.largest == f.lastAcked && a.delay < l.quietAfter() {

@@ -82,4 +82,6 @@ type Info struct {
 	MinRTT  time.Duration  // the path's recent least: steadier, so a better cost
 	Loss    float64        // share of sent packets lost lately
 	Timeout time.Duration  // the silence after which a busy link drops
+	// ReachedAt is when the newest packet that the peer is known to have got was sent.
+	ReachedAt time.Duration
 }

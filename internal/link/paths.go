@@ -205,6 +205,7 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		l.paths.due = 0
 	}
 	l.watch.echoed = max(l.watch.echoed, sentAt)
+	l.reached(sentAt)
 	l.heard(now, p == l.paths.current)
 	l.failOver(now)
 	if observed.IsValid() && (observed != p.observed || now >= p.observeAt) {

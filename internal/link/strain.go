@@ -18,6 +18,8 @@ const (
 	longestLag = time.Second
 	// oneWayGrace is how much longer a link lasts whose peer is heard, but acks nothing.
 	oneWayGrace = 2 * time.Second
+	// muteAfter is how long past a round trip a link sends messages that nothing acks.
+	muteAfter = time.Second
 
 	// A doubted link is searched in doubtedSearch, and drops after doubtedTimeout of silence.
 	doubtedSearch  = 48 * time.Millisecond
@@ -43,6 +45,13 @@ func (l *link) grace(now time.Duration) time.Duration {
 		most = doubtedGrace
 	}
 	return min(lagFactor*max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0), most)
+}
+
+// muted reports whether messages wait until the search is answered. Grace keeps
+// a link for a slow peer, and must not keep records flowing over a one-way cut.
+// The first round alone proves nothing: it follows any lost beat.
+func (l *link) muted(now time.Duration) bool {
+	return l.watch.rounds > 1 && now-l.watch.confirmedAt > muteAfter+l.rtt.least()
 }
 
 // noteSilence remembers a drop, and checks the idle links that may share its cause.

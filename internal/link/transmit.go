@@ -102,7 +102,7 @@ func classesOf(backlog bool) (first, end Class) {
 // drain sends what a lane has and may send, and returns when it can send more.
 func (l *link) drain(now time.Duration, backlog bool) time.Duration {
 	lane := l.control.lane(backlog)
-	for l.flight.packets.len() < maxFlight {
+	for l.flight.packets.len() < maxFlight && !l.muted(now) {
 		dataAt, repairAt := never, never
 		for class, end := classesOf(backlog); class < end; class++ {
 			dataAt = min(dataAt, l.out[class].readyAt())

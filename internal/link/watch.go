@@ -28,6 +28,7 @@ type watch struct {
 	far, minor  bool
 	heardAt     time.Duration // the last packet on the current path, which may work only one way
 	confirmedAt time.Duration // the last proof that some path works both ways
+	reachedAt   time.Duration // when the newest packet that the peer has acked or answered was sent
 	rounds      int           // of the search; 0 if there is none
 	roundAt     time.Duration // the next round
 	searchAt    time.Duration // when the search began
@@ -87,6 +88,14 @@ func (l *link) heard(now time.Duration, current bool) {
 		w.rounds, w.roundAt = 0, now+l.quietAfter()
 	}
 }
+
+// reached notes that the peer got a packet that was sent at a time.
+func (l *link) reached(at time.Duration) {
+	l.watch.reachedAt, l.e.reachedAt = max(l.watch.reachedAt, at), max(l.e.reachedAt, at)
+}
+
+// ReachedAt is when this node sent the newest packet that any peer is known to have got.
+func (e *Endpoint) ReachedAt() time.Duration { return e.reachedAt }
 
 // suspect starts a search early.
 func (l *link) suspect(now time.Duration) {

@@ -17,7 +17,7 @@ var bugs = []bug{
 	{"drop-a-loser", "order/sequencer.go",
 		", state, hidden)", ", state, hidden[:0])"},
 	{"ignore-freshness", "fresh/lease.go",
-		"return ok && age < MaxAge-driftMargin", "return ok || age > 0"},
+		"return ok && max(age, now-time.Duration(l.heardAt.Load())) < MaxAge-driftMargin", "return ok || age > 0"},
 	{"fresh-without-the-records", "fresh/lease.go",
 		"	return len(lacks) == 0\n", "	return len(lacks) >= 0\n"},
 	{"resend-what-may-be-ordered", "order/requester.go",

@@ -1,0 +1,27 @@
+package core
+
+import (
+	"time"
+
+	"atoll/internal/wire"
+)
+
+// A host that wakes from a freeze finds packets that may be as old as the freeze,
+// and its standby may have given it up since. So it commits nothing until the standby
+// has acked a packet from after the wake. That costs one round trip, and no election.
+
+// onSynced takes a standby's word of how much it has synced. Each says all that the earlier ones did.
+func (n *Node) onSynced(now time.Duration, msg []byte) error {
+	if info, _ := n.links.Peer(n.duty.Partner()); info.ReachedAt < n.wokeAt {
+		n.heldSynced = msg
+		return nil
+	}
+	n.heldSynced = nil
+	return n.duty.Message(now, wire.KindSynced, wire.NewReader(msg[1:]))
+}
+
+func (n *Node) retrySynced(now time.Duration) {
+	if n.heldSynced != nil && n.duty != nil {
+		n.closeIfUnreadable(now, n.duty.Partner(), n.onSynced(now, n.heldSynced))
+	}
+}

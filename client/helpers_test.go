@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"atoll/client"
 	"atoll/internal/drill/meshtest"
+	"atoll/internal/session"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
@@ -49,3 +53,13 @@ func failsWith(t testing.TB, want, got error) {
 }
 
 func errOf[T any](_ T, err error) error { return err }
+
+var foreignToken = string(session.Token{}.Text(7))
+
+// roundRobin dials each of the addresses in turn, whichever is asked for.
+func roundRobin(addrs []string) func(context.Context, string, string) (net.Conn, error) {
+	var turn atomic.Int32
+	return func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, addrs[int(turn.Add(1))%len(addrs)])
+	}
+}

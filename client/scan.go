@@ -2,7 +2,11 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
 	"iter"
+	"strconv"
 	"strings"
 )
 
@@ -13,15 +17,16 @@ var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`
 // Prefix returns the pattern for all keys that start with prefix.
 func Prefix(prefix string) string { return globEscaper.Replace(prefix) + "*" }
 
-// Scan yields the keys that match a Redis glob pattern; see [Prefix]. It yields
-// each key that has a value from its start to its end. An error ends it.
+// Scan yields the keys that match a Redis glob pattern; see [Prefix]. They come
+// in byte order, once each, even if the session moves to another node. A key that
+// is set or deleted meanwhile may be left out. An error ends the scan.
 func (c *Client) Scan(ctx context.Context, pattern string) iter.Seq2[string, error] {
 	return c.scan(ctx, "SCAN", pattern)
 }
 
 // ScanPage returns about count keys of a scan, and the cursor of the next page.
 // The first cursor is "0", and so is the one after the last page. A page may be
-// empty before that.
+// empty before that. A cursor works on any node.
 func (c *Client) ScanPage(ctx context.Context, cursor, pattern string, count int) (keys []string, next string, err error) {
 	return c.page(ctx, "SCAN", cursor, pattern, count)
 }
@@ -46,8 +51,36 @@ func (c *Client) scan(ctx context.Context, name, pattern string) iter.Seq2[strin
 	}
 }
 
+// page's cursor is a node's cursor, and after a dot the last key so far. A node's
+// cursor is good only there, so any other node starts anew after that key.
 func (c *Client) page(ctx context.Context, name, cursor, pattern string, count int) (keys []string, next string, err error) {
-	reply, err := as[[]any](c.Do(ctx, name, cursor, "MATCH", pattern, "COUNT", count))
+	cursor, last, started := strings.Cut(cursor, ".")
+	after, err := base64.RawURLEncoding.DecodeString(last)
+	if _, bad := strconv.ParseUint(cursor, 10, 64); bad != nil || err != nil {
+		return nil, "", fmt.Errorf("%w: invalid cursor", ErrRejected)
+	}
+	keys, next, err = parsePage(c.Do(ctx, name, cursor, "MATCH", pattern, "COUNT", count))
+	if refusal, ok := errors.AsType[*ServerError](err); ok && strings.HasPrefix(refusal.Message, "invalid cursor") {
+		command := []any{name, "0", "MATCH", pattern, "COUNT", count}
+		if started {
+			command = append(command, "AFTER", after)
+		}
+		keys, next, err = parsePage(c.Do(ctx, command...))
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	if len(keys) > 0 {
+		last, started = base64.RawURLEncoding.EncodeToString([]byte(keys[len(keys)-1])), true
+	}
+	if next != "0" && started {
+		next += "." + last
+	}
+	return keys, next, nil
+}
+
+func parsePage(value any, err error) (keys []string, next string, _ error) {
+	reply, err := as[[]any](value, err)
 	if err != nil {
 		return nil, "", err
 	}

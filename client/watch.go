@@ -37,8 +37,10 @@ type Event struct {
 // When its node fails or refuses, the watch yields Interrupted, and tries the
 // nodes for as long as it takes. It then yields what has changed, and Synced.
 // For that it remembers each key and its version. It ends with an error only if
-// the context ends, the client is closed, the watch is rejected, or
-// Options.RetryFor is negative.
+// the context ends, the client is closed or the watch is rejected.
+//
+// If Options.RetryFor is negative, the watch ends at its first failure instead.
+// It then remembers nothing, so it may repeat a change.
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		w := watch{client: c, prefix: prefix, yield: yield, shown: map[string]shown{}}
@@ -116,9 +118,6 @@ func (w *watch) follow(ctx context.Context, addr string) error {
 			}
 			continue
 		}
-		if reply == "OK" {
-			continue
-		}
 		if err := c.learn(cn, reply); err != nil {
 			return err
 		}
@@ -159,6 +158,9 @@ func eventOf(reply any) (event Event, ok bool) {
 
 // show passes on what is news, and reports whether the app wants more.
 func (w *watch) show(event Event) bool {
+	if w.client.opts.RetryFor < 0 {
+		return w.yield(event, nil)
+	}
 	last, known := w.shown[event.Key]
 	switch event.Kind {
 	case Changed:

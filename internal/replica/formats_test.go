@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"atoll/internal/disk"
+)
+
+// describe lists all that a folder gave, in text that no later version may change.
+func describe(r *Replica) string {
+	var text strings.Builder
+	stats := r.Store().Stats()
+	fmt.Fprintf(&text, "meta %q\nheld %v\n%d keys, %d tombstones, %d losers, fingerprint %x\n",
+		r.Meta(), r.Held(), stats.Keys, stats.Tombstones, stats.History, stats.Fingerprint)
+	for _, b := range r.Tail() {
+		fmt.Fprintln(&text, "tail", b.Range)
+	}
+	for k := range 20 {
+		info := r.Store().Inspect(fmt.Append(nil, "key", k))
+		fmt.Fprintf(&text, "key%d %q %v %s %v\n", k, info.Value, info.Exists, info.Version, info.Err)
+		for _, c := range info.Conflicts {
+			fmt.Fprintf(&text, "  %q %v %s %d\n", c.Value, c.Deleted, c.Version, c.Stamp)
+		}
+	}
+	return text.String()
+}
+
+// The folder was written by the last program that wrote format 3. Never write it again.
+func TestAFormat3FolderOpensWhole(t *testing.T) {
+	want, err := os.ReadFile("testdata/format3.txt")
+	dir := t.TempDir()
+	if err == nil {
+		err = os.CopyFS(dir, os.DirFS("testdata/format3"))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, when := range []string{"as it was written", "with a new log", "with a new checkpoint"} {
+		fs, err := disk.OS(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		g := &rig{t: t}
+		if g.Replica, err = Open(Config{FS: fs, Mesh: "mesh", Node: "node", Runner: g}); err != nil {
+			t.Fatal(when, err)
+		}
+		if got := describe(g.Replica); g.Damaged() || got != string(want) {
+			t.Fatalf("%s: damaged is %v, and the folder holds\n%s", when, g.Damaged(), got)
+		}
+		if g.wait(0); when == "with a new log" {
+			g.checkpointNow()
+		}
+		g.wantHealthy(true)
+		if err := g.Close(); err != nil {
+			t.Fatal(err)
+		}
+		fs.Close()
+	}
+}

@@ -28,6 +28,7 @@ const (
 	Set Kind = iota
 	Del
 	Incr
+	kinds
 )
 
 // Cond is what must be true of a key for an Op to take effect.
@@ -39,16 +40,18 @@ const (
 	IfAbsent
 	IfPresent
 	IfEqual
+	IfVersion
 )
 
 // An Op is one command on one key, before a host has ordered it.
 type Op struct {
 	Kind       Kind
-	Key, Value []byte // Value is for Set
 	Cond       Cond
-	Match      []byte // for IfEqual
 	WantOld    bool
-	Delta      int64 // for Incr
+	Key, Value []byte // Value is for Set
+	Match      []byte // for IfEqual and IfVersion
+	Delta      int64  // for Incr
+	Name       Name   // of the request, if this is its first Op
 }
 
 // Size is what op counts against MaxRequestBytes.
@@ -65,22 +68,36 @@ func (op Op) Check() error {
 	return nil
 }
 
-const opWantsOld = 1 << 4
+// An Op's head has its kind and condition above these bits.
+const (
+	opNamed     = 1
+	opKindShift = 1
+	opCondShift = 5
+	opWantsOld  = 1 << 8
+)
+
+func (op Op) hasValue() bool { return op.Kind != Del && op.Kind != Incr }
+func (op Op) hasDelta() bool { return op.Kind > Del }
+func (op Op) hasMatch() bool { return op.Cond >= IfEqual || op.Kind > Incr }
 
 // Append appends the encoding of op, without the fields that it does not use.
 func (op Op) Append(b []byte) []byte {
-	head := byte(op.Kind) | byte(op.Cond)<<2
+	head := uint64(op.Kind)<<opKindShift | uint64(op.Cond)<<opCondShift
 	if op.WantOld {
 		head |= opWantsOld
 	}
-	b = wire.AppendBytes(append(b, head), op.Key)
-	switch op.Kind {
-	case Set:
+	if op.Name.None() {
+		b = wire.AppendUint(b, head)
+	} else {
+		b = op.Name.Append(wire.AppendUint(b, head|opNamed))
+	}
+	if b = wire.AppendBytes(b, op.Key); op.hasValue() {
 		b = wire.AppendBytes(b, op.Value)
-	case Incr:
+	}
+	if op.hasDelta() {
 		b = wire.AppendInt(b, op.Delta)
 	}
-	if op.Cond == IfEqual {
+	if op.hasMatch() {
 		b = wire.AppendBytes(b, op.Match)
 	}
 	return b
@@ -88,18 +105,21 @@ func (op Op) Append(b []byte) []byte {
 
 // ReadOp reads what Op.Append wrote. The Op points into r's bytes.
 func ReadOp(r *wire.Reader) Op {
-	head := r.Byte()
-	op := Op{Kind: Kind(head & 3), Cond: Cond(head >> 2 & 3), WantOld: head&opWantsOld != 0, Key: r.Bytes()}
-	switch op.Kind {
-	case Set:
+	head := r.Uint()
+	op := Op{Kind: Kind(head >> opKindShift & 15), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0}
+	if head&opNamed != 0 {
+		op.Name = ReadName(r)
+	}
+	if op.Key = r.Bytes(); op.hasValue() {
 		op.Value = r.Bytes()
-	case Incr:
+	}
+	if op.hasDelta() {
 		op.Delta = r.Int()
 	}
-	if op.Cond == IfEqual {
+	if op.hasMatch() {
 		op.Match = r.Bytes()
 	}
-	if head >= opWantsOld<<1 || op.Kind > Incr || op.Check() != nil {
+	if head >= opWantsOld<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
 		r.Fail()
 	}
 	return op
@@ -114,6 +134,7 @@ const (
 	Skipped           // the condition failed, or Del found no key
 	NotInteger        // Incr found a value that is not a 64-bit integer
 	Overflow          // Incr would have left the 64-bit range
+	Outdated          // the key is not at the version that the Op named
 )
 
 // A Result is what the client learns from an Op.
@@ -128,12 +149,13 @@ const (
 	resultExisted = 4 << iota
 	resultHasOld
 	resultHasNumber
+	resultHighStatus // the status is 4 more than its two bits say
 )
 
 // Append appends the encoding of res: one byte for a plain Set.
 func (res Result) Append(b []byte) []byte {
 	head := len(b)
-	b = append(b, byte(res.Status))
+	b = append(b, byte(res.Status&3)|byte(res.Status>>2)*resultHighStatus)
 	if res.Existed {
 		b[head] |= resultExisted
 	}
@@ -151,14 +173,14 @@ func (res Result) Append(b []byte) []byte {
 // ReadResult reads what Result.Append wrote.
 func ReadResult(r *wire.Reader) Result {
 	head := r.Byte()
-	res := Result{Status: Status(head & 3), Existed: head&resultExisted != 0}
+	res := Result{Status: Status(head&3 | head/resultHighStatus<<2), Existed: head&resultExisted != 0}
 	if head&resultHasOld != 0 {
 		res.Old = r.Bytes()
 	}
 	if head&resultHasNumber != 0 {
 		res.Number = r.Int()
 	}
-	if head >= resultHasNumber<<1 {
+	if res.Status > Outdated {
 		r.Fail()
 	}
 	return res

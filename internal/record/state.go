@@ -170,6 +170,10 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	if op.WantOld && existed {
 		r.Old = append([]byte{}, old...)
 	}
+	if op.Cond == IfVersion && s.Version() != string(op.Match) {
+		r.Status = Outdated
+		return s, nil, r
+	}
 	if !op.allowed(old, existed) {
 		r.Status = Skipped
 		return s, nil, r
@@ -201,7 +205,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 func (op Op) allowed(old []byte, existed bool) bool {
 	switch {
 	case !existed:
-		return op.Kind != Del && (op.Cond == Always || op.Cond == IfAbsent)
+		return op.Kind != Del && op.Cond != IfPresent && op.Cond != IfEqual
 	case op.Cond == IfEqual:
 		return bytes.Equal(old, op.Match)
 	}

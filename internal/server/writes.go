@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"atoll/internal/frontier"
@@ -13,6 +14,9 @@ import (
 var writeCommands = []*command{
 	{name: "set", arity: -3, lastKey: 1, kind: write, ops: setOps, summary: "Sets a key. Options: NX, XX, IFEQ value, GET."},
 	{name: "del", arity: -2, lastKey: -1, kind: write, ops: delOps, summary: "Deletes keys."},
+	{name: "mset", arity: -3, kind: write, ops: msetOps, summary: "Sets several keys at once."},
+	{name: "atoll.setif", arity: 4, lastKey: 1, kind: write, ops: ifVersionOps(record.Set), summary: "Sets a key if it is still at a version."},
+	{name: "atoll.delif", arity: 3, lastKey: 1, kind: write, ops: ifVersionOps(record.Del), summary: "Deletes a key if it is still at a version."},
 	{name: "incr", arity: 2, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds one to a counter."},
 	{name: "decr", arity: 2, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes one from a counter."},
 	{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},
@@ -39,6 +43,9 @@ type flight struct {
 // write must wait.
 func (c *conn) start(k *call) bool {
 	ops, refusal := k.cmd.ops(c.oneOp[:0], k.args)
+	if refusal == "" {
+		refusal = checkKeys(ops)
+	}
 	deadline := k.arrived + c.server.hold
 	switch {
 	case !c.authed:
@@ -47,7 +54,7 @@ func (c *conn) start(k *call) bool {
 		k.refusal = refusal
 	case c.inMulti:
 		k.refusal = "ERR not applied: transactions are not supported, and DISCARD ends this one"
-	case c.awaitsToken() || c.awaitsRead(k):
+	case c.awaitsToken() || c.readsKeyOf(ops):
 		return false
 	case c.now >= deadline:
 		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
@@ -59,6 +66,20 @@ func (c *conn) start(k *call) bool {
 		c.board(k, ops)
 	}
 	return true
+}
+
+func checkKeys(ops []record.Op) (refusal string) {
+	for i := range ops {
+		if len(ops[i].Key) > record.MaxKeyBytes {
+			return errKeyTooLarge
+		}
+	}
+	return ""
+}
+
+// readsKeyOf reports whether an earlier read has yet to look at a key of ops.
+func (c *conn) readsKeyOf(ops []record.Op) bool {
+	return len(c.reading) > 0 && slices.ContainsFunc(ops, func(op record.Op) bool { return c.reading[hashKey(op.Key)] > 0 })
 }
 
 // board puts k's ops in the request being filled, or in a new one.
@@ -138,6 +159,8 @@ func (c *conn) answerWrite(k *call) bool {
 // answerSaved words the results of one command, whose first op is op.
 func (c *conn) answerSaved(op record.Op, results []record.Result) {
 	switch result := results[0]; {
+	case result.Status == record.Outdated:
+		c.out.Null()
 	case op.Kind == record.Del:
 		var deleted int64
 		for _, r := range results {
@@ -185,6 +208,26 @@ func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		op.Cond = cond
 	}
 	return append(ops, op), ""
+}
+
+func msetOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	if len(args)%2 == 0 {
+		return nil, arityError("mset")
+	}
+	for pair := range slices.Chunk(args[1:], 2) {
+		ops = append(ops, record.Op{Kind: record.Set, Key: pair[0], Value: pair[1]})
+	}
+	return ops, ""
+}
+
+func ifVersionOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		op := record.Op{Kind: kind, Key: args[1], Cond: record.IfVersion, Match: args[2]}
+		if kind == record.Set {
+			op.Value = args[3]
+		}
+		return append(ops, op), ""
+	}
 }
 
 func delOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

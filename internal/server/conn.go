@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/meter"
 	"atoll/internal/resp"
 )
 
@@ -19,6 +20,7 @@ type conn struct {
 
 	in      resp.Parser
 	out     resp.Writer
+	tally   meter.Tally
 	scratch []byte
 	source  source  // of the read being answered
 	fetched fetched // one such
@@ -47,7 +49,7 @@ type conn struct {
 
 func newConn(s *Server, sock *socket, id int64) *conn {
 	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now()}
-	c.now = c.opened
+	c.now, c.tally.Meter = c.opened, &s.meter
 	c.setAuthed(s.cfg.Password == "")
 	return c
 }
@@ -167,6 +169,7 @@ func (c *conn) parseError(err error) string {
 }
 
 func (c *conn) flush() {
+	c.tally.Flush()
 	c.out.Buf = c.sock.send(c.out.Buf)
 	c.account(c.unread() + c.queuedBytes)
 }

@@ -154,8 +154,8 @@ func (c *conn) awaitsRead(k *call) bool {
 	return false
 }
 
-// answer replies to the call at the front, or reports false if it must wait.
-func (c *conn) answer(k *call) bool {
+// reply answers the call at the front, or reports false if it must wait.
+func (c *conn) reply(k *call) bool {
 	if k.flight != nil {
 		return c.answerWrite(k)
 	}
@@ -205,5 +205,6 @@ func (c *conn) fail(k *call, message string) {
 	if c.paused && c.now-k.arrived > c.server.hold/2 && c.sock.hasInput() {
 		c.catchUp, c.drained = backlogGap, false
 	}
+	c.tally.Fail(message)
 	c.out.Error(message)
 }

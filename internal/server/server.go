@@ -15,6 +15,7 @@ import (
 
 	"atoll/internal/cache"
 	"atoll/internal/frontier"
+	"atoll/internal/meter"
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/store"
@@ -85,6 +86,7 @@ type Server struct {
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
 	cursors    cursors
+	meter      meter.Meter
 
 	mu     sync.Mutex // guards the fields below
 	conns  map[*conn]struct{}
@@ -114,9 +116,9 @@ func New(cfg Config, backend Backend) *Server {
 
 // Serve accepts connections until l is closed. It then lets each connection
 // answer the commands that it has read, and returns within Timeout.
-func (s *Server) Serve(l *net.TCPListener) {
+func (s *Server) Serve(l net.Listener) {
 	for {
-		tcp, err := l.AcceptTCP()
+		tcp, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			break
 		}
@@ -135,7 +137,7 @@ func (s *Server) Serve(l *net.TCPListener) {
 	cut.Stop()
 }
 
-func (s *Server) admit(tcp *net.TCPConn) error {
+func (s *Server) admit(tcp net.Conn) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) >= s.cfg.MaxConnections {

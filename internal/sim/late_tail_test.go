@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/order"
+)
+
+// The host and its standby are far from the nodes that rank next.
+const farLeaders = `
+name: far
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 2, ram_gib: [64, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: b, nodes: 3, ram_gib: [32, 16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 100ms, jitter: 0s, loss: 0, mbit: 30}
+`
+
+// awaitInstant is for a state that lasts less than a packet's journey.
+func (b bench) awaitInstant(what string, holds func() bool) {
+	b.t.Helper()
+	for end := b.now + 3*time.Second; !holds(); b.Run(50 * time.Microsecond) {
+		if b.now > end {
+			b.t.Fatalf("not within 3 s: %s%s", what, b.Describe())
+		}
+	}
+}
+
+func (b bench) awaitTail(standby string) {
+	b.t.Helper()
+	b.awaitInstant(standby+" has a tail", func() bool { return len(b.Machine(standby).Node.Tail()) > 0 })
+}
+
+func (b bench) awaitEpochOf(host, follower string) {
+	b.t.Helper()
+	b.awaitInstant(follower+" follows "+host, func() bool { return b.Machine(follower).follows.Host == host })
+}
+
+// expectOneOrder lets two increments of 1 end, of which the second must be saved.
+func (b bench) expectOneOrder(first, second *order.Outcome) {
+	b.t.Helper()
+	b.Run(commandLimit + time.Second)
+	if second.Fate != order.Saved {
+		b.t.Fatalf("the second increment is %+v", second)
+	}
+	if total := second.Results[0].Number; first.Fate == order.Saved && first.Results[0].Number == total {
+		b.t.Errorf("both increments gave %d, in epochs %s and %s", total, first.Epoch, second.Epoch)
+	}
+	b.awaitValues("n", "2")
+}
+
+func TestTheThirdHostWaitsForWhatTheSecondNeverGot(t *testing.T) {
+	onSeeds(t, farLeaders, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		first := b.increment("a-0")
+		b.awaitTail("a-1")
+		for _, m := range b.machines[1:] { // so that no other node gets the batch
+			b.Cut(b.Machine("a-0"), m, true)
+		}
+		b.awaitInstant("the first increment is saved", func() bool { return first.Fate == order.Saved })
+		b.Do("{do: kill, node: a-0}")
+
+		b.awaitEpochOf("b-0", "a-1") // no longer a standby, so no call waits for it
+		b.Run(time.Millisecond)
+		b.Do("{do: kill, node: b-0}")
+		b.Do("{do: start, node: b-0, disk: kept}") // so that all know at once
+		b.Do("{do: pause, node: a-1, for: 300ms}") // slow, but in view
+		b.awaitEpochOf("b-1", "b-2")
+		b.expectOneOrder(first, b.increment("b-1"))
+	})
+}

@@ -16,6 +16,9 @@ const (
 	listenEvery = time.Millisecond
 )
 
+// StillSorting refuses a scan that ran out of time while its keeper sorted the keys.
+const StillSorting = "the keys are still being sorted for the first scan"
+
 // A Page is a page of a listing, from a copy that held at least Held.
 type Page struct {
 	store.Page
@@ -40,10 +43,12 @@ type listing struct {
 // listLocally answers a query from this node's copy, or reports that it must wait.
 func (f *Front) listLocally(now time.Duration, j *job, held frontier.Frontier) bool {
 	own := f.Replica.Store()
-	if j.query.Listing.Sorted() {
-		if f.sorting = f.sorting || !own.Sort(); f.sorting {
+	if j.query.Listing.Sorted() && (f.sorting || !own.Sort()) {
+		if f.sorting = true; now < j.deadline-replyMargin {
 			return false
 		}
+		j.done(now, refusal(StillSorting))
+		return true
 	}
 	q, changeCount := *j.query, own.ChangeCount()
 	q.Bare = false // a cache needs the states, to remember what it has shown

@@ -119,3 +119,22 @@ func (s Set) Widen(size, cost int) Set {
 		}
 	}
 }
+
+// Prefixes lists texts, one of which every match starts with.
+func (s Set) Prefixes() (prefixes []string) {
+	for _, g := range s.groups {
+		prefixes = append(prefixes, g[0].prefix)
+	}
+	return prefixes
+}
+
+// Union matches what any of sets does.
+func Union(sets ...Set) Set {
+	var splits []split
+	for _, s := range sets {
+		for _, g := range s.groups {
+			splits = append(splits, g...)
+		}
+	}
+	return setOf(splits)
+}

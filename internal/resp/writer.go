@@ -54,6 +54,15 @@ func (w *Writer) Verbatim(s string) {
 // Array starts a list of n replies.
 func (w *Writer) Array(n int) { w.number('*', int64(n)) }
 
+// Push starts a message of n parts that answers no command. RESP2 gets it as a list.
+func (w *Writer) Push(n int) {
+	if w.RESP3 {
+		w.number('>', int64(n))
+	} else {
+		w.Array(n)
+	}
+}
+
 // Map starts n pairs of name and value. RESP2 gets them as a flat list.
 func (w *Writer) Map(n int) {
 	if w.RESP3 {

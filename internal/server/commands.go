@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"atoll/internal/record"
@@ -28,7 +29,9 @@ type command struct {
 	kind    kind
 	open    bool // allowed before AUTH
 	history bool // needs the version and the conflicts
+	pubsub  bool // allowed while subscribed in RESP2
 	summary string
+	ready   func(c *conn, k *call) bool                                   // holds the command until it may run
 	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
 	run     func(c *conn, args [][]byte)
 	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
@@ -63,7 +66,7 @@ func init() {
 		{name: "select", arity: 2, run: (*conn).selectDB, summary: "Accepts database 0, the only one."},
 		{name: "client", arity: -2, run: (*conn).client, summary: "Names or describes the connection."},
 		{name: "command", arity: -1, run: (*conn).describe, summary: "Describes commands."},
-		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings."},
+		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings, or sets notify-keyspace-events."},
 		{name: "info", arity: -1, run: (*conn).info, summary: "Returns facts and figures about this node."},
 
 		{name: "multi", arity: -1, kind: barrier, run: (*conn).multi, summary: "Not supported: refuses writes until EXEC or DISCARD."},
@@ -71,7 +74,7 @@ func init() {
 		{name: "discard", arity: 1, kind: barrier, run: (*conn).discard, summary: "Ends a refused transaction."},
 	}
 	commands = append(commands, writeCommands...)
-	commands = append(commands, scanCommands...)
+	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

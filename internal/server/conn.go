@@ -45,6 +45,7 @@ type conn struct {
 	pipeline
 	fetcher
 	memory
+	listener
 }
 
 func newConn(s *Server, sock *socket, id int64) *conn {
@@ -63,6 +64,7 @@ func (c *conn) stop() {
 func (c *conn) serve() {
 	defer c.sock.close()
 	defer c.account(0)
+	defer c.stopListening()
 	defer func() {
 		if c.alarm != nil {
 			c.alarm.Stop()
@@ -72,6 +74,9 @@ func (c *conn) serve() {
 		c.advance()
 		c.parse()
 		c.advance()
+		if c.watcher != nil {
+			c.stream()
+		}
 		c.flush()
 		if c.paused && !c.full() {
 			continue

@@ -63,13 +63,28 @@ func start(t testing.TB, cfg Config) *fake {
 func (f *fake) Now() time.Duration                      { return time.Since(f.born) + time.Hour }
 func (f *fake) Serving(now time.Duration) bool          { return f.Fresh(now) }
 func (f *fake) HostReads() uint64                       { return 5 }
-func (f *fake) Read(r *cache.Read)                      { f.reads <- r }
 func (f *fake) Fresh(time.Duration) bool                { return !f.stale.Load() }
 func (f *fake) Age(time.Duration) (time.Duration, bool) { return 7 * time.Millisecond, true }
 func (f *fake) Hopeless() bool                          { return f.hopeless.Load() }
 func (f *fake) Held() frontier.Frontier                 { return *f.held.Load() }
 func (f *fake) Seen() frontier.Frontier                 { return f.Held() }
 func (f *fake) WriterName(record.Writer) string         { return "n1" }
+
+func (f *fake) Read(r *cache.Read) {
+	switch {
+	case r.Query == nil || f.cache.Load():
+		f.reads <- r
+	case f.stuck.Load():
+	case f.stale.Load() || !f.Held().Covers(r.Need):
+		r.Done(cache.Answer{Refusal: "behind"})
+	default:
+		held := f.Held()
+		for !f.store.Sort() {
+		}
+		page, _ := f.store.Query(*r.Query)
+		r.Done(cache.Answer{Page: &cache.Page{Page: page, Held: held}})
+	}
+}
 
 func (f *fake) Store() *store.Store {
 	if f.cache.Load() {
@@ -195,7 +210,7 @@ func (c *client) send(commands ...string) {
 	}
 }
 
-// reply reads one reply as text: a bulk string bare, a list in [], a map in {}.
+// reply reads one reply as text: a bulk string bare, a list in [], a map in {}, a push in <>.
 func (c *client) reply() string {
 	line, err := c.r.ReadString('\n')
 	if err != nil {
@@ -212,6 +227,8 @@ func (c *client) reply() string {
 		return string(data[:n])
 	case line[0] == '*':
 		return fmt.Sprintf("[%s]", c.replies(n))
+	case line[0] == '>':
+		return fmt.Sprintf("<%s>", c.replies(n))
 	case line[0] == '%':
 		return fmt.Sprintf("{%s}", c.replies(2*n))
 	}

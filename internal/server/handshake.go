@@ -2,11 +2,11 @@ package server
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
 
+	"atoll/internal/glob"
 	"atoll/internal/record"
 )
 
@@ -17,13 +17,17 @@ func (c *conn) ok([][]byte) { c.out.Status("OK") }
 func (c *conn) echo(args [][]byte) { c.out.Bulk(args[1]) }
 
 func (c *conn) ping(args [][]byte) {
-	switch len(args) {
-	case 1:
-		c.out.Status("PONG")
-	case 2:
-		c.echo(args)
-	default:
+	switch {
+	case len(args) > 2:
 		c.out.Error(arityError("ping"))
+	case c.subscriptions != nil && !c.out.RESP3:
+		c.out.Array(2)
+		c.out.Text("pong")
+		c.out.Bulk(slices.Concat(args[1:]...))
+	case len(args) == 1:
+		c.out.Status("PONG")
+	default:
+		c.echo(args)
 	}
 }
 
@@ -59,6 +63,10 @@ func (c *conn) client(args [][]byte) {
 }
 
 func (c *conn) config(args [][]byte) {
+	if named(args[1], "set") {
+		c.configSet(args)
+		return
+	}
 	if !named(args[1], "get") || len(args) < 3 {
 		c.unknownSubcommand(args[1])
 		return
@@ -66,13 +74,12 @@ func (c *conn) config(args [][]byte) {
 	settings := [][2]string{
 		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", "1"},
 		{"maxclients", strconv.Itoa(c.server.cfg.MaxConnections)},
-		{"maxmemory", "0"}, {"maxmemory-policy", "noeviction"},
+		{"maxmemory", "0"}, {"maxmemory-policy", "noeviction"}, {eventsSetting, c.server.eventClasses().String()},
 		{"proto-max-bulk-len", strconv.Itoa(clientLimits.ArgBytes)}, {"save", ""}, {"timeout", "0"},
 	}
 	settings = slices.DeleteFunc(settings, func(setting [2]string) bool {
 		return !slices.ContainsFunc(args[2:], func(pattern []byte) bool {
-			matched, _ := path.Match(strings.ToLower(string(pattern)), setting[0]) // a bad pattern matches nothing
-			return matched
+			return glob.Match(strings.ToLower(string(pattern)), []byte(setting[0]))
 		})
 	})
 	c.out.Map(len(settings))

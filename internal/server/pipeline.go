@@ -103,6 +103,9 @@ func (c *conn) advance() {
 
 // pass reports whether later writes may start, and starts k if it is a write.
 func (c *conn) pass(k *call) bool {
+	if c.watcher != nil {
+		c.permit(k)
+	}
 	switch {
 	case k.is(write):
 		return c.start(k)
@@ -159,6 +162,9 @@ func (c *conn) reply(k *call) bool {
 	if k.flight != nil {
 		return c.answerWrite(k)
 	}
+	if c.watcher != nil {
+		c.permit(k)
+	}
 	clogged := c.clogged()
 	switch {
 	case k.refusal != "":
@@ -176,6 +182,8 @@ func (c *conn) reply(k *call) bool {
 		c.out.Error(k.refusal)
 	case k.cmd.kind == read || k.cmd.kind == peek:
 		return c.answerFromStore(k)
+	case k.cmd.ready != nil && !k.cmd.ready(c, k):
+		return false
 	default:
 		k.cmd.run(c, k.args)
 	}

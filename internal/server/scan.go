@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"atoll/internal/cache"
 	"atoll/internal/glob"
 	"atoll/internal/record"
 	"atoll/internal/store"
@@ -70,7 +71,9 @@ func scanOptions(q *store.Query, options [][]byte) (refusal string) {
 		case named(name, "match"):
 			pattern = string(value)
 		case named(name, "type"):
-			strings = named(value, "string")
+			if strings = named(value, "string"); !strings && !named(value, "list", "set", "zset", "hash", "stream") {
+				return "ERR unknown type name '" + excerpt(value) + "'"
+			}
 		case named(name, "after"):
 			q.From = append(slices.Clone(value), 0)
 		case named(name, "count"):
@@ -99,7 +102,7 @@ func scanOptions(q *store.Query, options [][]byte) (refusal string) {
 func (c *conn) list(k *call) {
 	for k.query.Listing.Sorted() && !c.source.Sort() {
 		if c.server.backend.Now() >= k.arrived+c.server.hold {
-			c.out.Error("STALE this node is still sorting its keys for the first scan")
+			c.out.Error("STALE " + cache.StillSorting)
 			return
 		}
 		runtime.Gosched() // a quiet node has one thread

@@ -19,6 +19,7 @@ import (
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/store"
+	"atoll/internal/watch"
 )
 
 // A Backend is the node behind the app port. Its methods are called from many
@@ -85,6 +86,9 @@ type Server struct {
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
+	hub        *watch.Hub
+	subscribed atomic.Int64            // bytes of all subscriptions
+	classes    atomic.Pointer[classes] // nil until set
 	cursors    cursors
 	meter      meter.Meter
 
@@ -110,6 +114,7 @@ func New(cfg Config, backend Backend) *Server {
 		process: rand.Uint64(),
 		cfg:     cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
+		hub:   watch.NewHub(backend, new(watch.Serial).After),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
 }

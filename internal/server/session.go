@@ -111,7 +111,7 @@ func (c *conn) auth(args [][]byte) {
 	case len(args) == 3:
 		user = args[1]
 	case c.server.cfg.Password == "":
-		c.out.Error("ERR AUTH <password> called without any password configured for the default user")
+		c.out.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 		return
 	}
 	if c.login(user, args[len(args)-1]) {
@@ -195,6 +195,7 @@ func (c *conn) setName(name []byte) bool {
 func (c *conn) reset([][]byte) {
 	c.inMulti, c.name, c.out.RESP3, c.opened = false, "", false, c.now
 	c.setAuthed(c.server.cfg.Password == "")
+	c.stopListening()
 	c.out.Status("RESET")
 }
 

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"atoll/internal/record"
+	"atoll/internal/watch"
+)
+
+var watchCommands = []*command{
+	{name: "atoll.watch", arity: 2, kind: barrier, run: (*conn).watchPrefix, summary: "Streams the values of the keys with a prefix, then their changes."},
+	{name: "atoll.unwatch", arity: 1, kind: barrier, run: (*conn).unwatch, summary: "Ends ATOLL.WATCH."},
+}
+
+// A listener is a connection's watch or its subscriptions. It has one or the other.
+type listener struct {
+	watcher       *watch.Watcher // nil if it has neither
+	subscriptions *subscriptions
+}
+
+func (c *conn) watchPrefix(args [][]byte) {
+	switch {
+	case c.watcher != nil:
+		c.out.Error("ERR a connection that has subscribed cannot watch")
+	case len(args[1]) > record.MaxKeyBytes:
+		c.out.Error(errKeyTooLarge)
+	default:
+		c.watcher = c.server.hub.Values(string(args[1]), c.brought, c.sock.wake)
+	}
+}
+
+func (c *conn) unwatch([][]byte) {
+	if c.subscriptions == nil {
+		c.stopListening()
+	}
+	c.out.Status("OK")
+}
+
+func (c *conn) stopListening() {
+	if c.watcher != nil {
+		c.watcher.Close()
+	}
+	if c.subscriptions != nil {
+		c.server.subscribed.Add(-c.subscriptions.bytes)
+	}
+	c.listener = listener{}
+}
+
+// permit refuses k if its reply could be taken for part of the connection's stream.
+func (c *conn) permit(k *call) {
+	if k.refusal != "" || k.flight != nil {
+		return
+	}
+	switch name := k.cmd.name; {
+	case name == "ping" || name == "quit" || name == "reset":
+	case c.subscriptions == nil:
+		if name != "atoll.unwatch" && (name != "atoll.session" || len(k.args) > 1) {
+			k.refusal = "ERR Can't execute '" + name + "': only ATOLL.UNWATCH / ATOLL.SESSION / PING / QUIT / RESET are allowed during ATOLL.WATCH"
+		}
+	case !c.out.RESP3 && !k.cmd.pubsub:
+		k.refusal = "ERR Can't execute '" + name + "': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
+	}
+}
+
+// stream sends a listener its next updates. What the client is not ready for
+// stays with the watcher, which bounds it.
+func (c *conn) stream() {
+	if c.subscriptions != nil {
+		c.renewInterest()
+	} else if c.stopping.Load() {
+		c.endWatch("this node is stopping")
+	}
+	for c.watcher != nil && !c.ended && c.sock.unsent() == 0 {
+		if len(c.out.Buf) >= smallShareBytes {
+			c.sock.wake()
+			return
+		}
+		switch u := c.watcher.Next(); {
+		case u == nil:
+			return
+		case c.subscriptions != nil:
+			c.notify(u)
+		default:
+			c.sendValue(u)
+		}
+	}
+}
+
+func (c *conn) sendValue(u *watch.Update) {
+	switch u.Kind {
+	case watch.Changed:
+		c.out.Push(4)
+		c.out.Text("value")
+		c.out.Bulk(u.Key)
+		c.out.Value(u.Value, u.Event != record.WasDeleted)
+		c.out.Text(u.Version)
+		c.see(c.server.backend.Seen())
+	case watch.Synced:
+		c.out.Push(1)
+		c.out.Text("synced")
+		c.see(c.server.backend.Seen())
+	default:
+		c.endWatch(u.Reason)
+	}
+}
+
+func (c *conn) endWatch(reason string) {
+	c.out.Error("STALE the watch has ended: " + reason)
+	c.stopListening()
+}

@@ -1,0 +1,239 @@
+// Package watch tells a node's watchers of changes to keys.
+//
+// A Hub reads the changes that any of its watchers wants, one page after another,
+// and hands them out. Each page is an ordinary read, on a keeper and on a cache, so
+// it is fresh or refused, and never goes back. No keeper remembers a watcher: the
+// hub keeps its own position, and what it has had, from which any keeper can go on.
+//
+// A watcher with too much unread gets nothing more until it has room. It then
+// sweeps its keys for those that have changed, as it did for their first values.
+package watch
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/cache"
+	"atoll/internal/frontier"
+	"atoll/internal/glob"
+	"atoll/internal/store"
+)
+
+const (
+	// A poll is answered within heartbeat even if nothing changes. One that is
+	// not answered within pollLimit makes the watchers stale.
+	heartbeat = 200 * time.Millisecond
+	pollLimit = 1200 * time.Millisecond
+	// backstop is how long past a deadline the hub waits for a node that is stuck.
+	backstop   = 50 * time.Millisecond
+	pollPause  = time.Millisecond // lets changes gather on a busy node
+	retryPause = 50 * time.Millisecond
+
+	// Each poll carries the patterns. Past these limits they are made wider.
+	pollPatternBytes = 16 << 10
+	maxPatternCost   = 256
+)
+
+// A Node is what a Hub reads from.
+type Node interface {
+	Now() time.Duration
+	Read(r *cache.Read)
+	Seen() frontier.Frontier
+}
+
+// A Hub serves all the watchers of one node. Its exported methods, and a
+// Watcher's, may be called from any goroutine.
+type Hub struct {
+	node Node
+	// after runs do once d has passed. It runs one function at a time, and those
+	// with no delay in order. All else in this package runs there.
+	after func(d time.Duration, do func())
+
+	unread atomic.Int64 // bytes, of all watchers
+
+	watchers []*Watcher
+	index    index
+	match    glob.Set // covers what they want
+	changed  bool     // since index and match were made
+	joining  []*Watcher
+	stale    []*Watcher // have been told so
+	sweeper
+
+	at         store.Position
+	have       frontier.Frontier // every state within it has been handed out
+	searchHeld frontier.Frontier // the same, once the search in at ends
+	poll       *poll             // in flight
+	refused    bool              // the last poll was
+	pollAt     time.Duration
+	alarmAt    time.Duration
+}
+
+// A poll is a read of the next changes.
+type poll struct {
+	deadline time.Duration
+	joins    []join // wishes that come into force at its end
+}
+
+type join struct {
+	watcher *Watcher
+	wish    *wish
+}
+
+// NewHub returns a Hub, which does nothing while it has no watchers.
+func NewHub(node Node, after func(d time.Duration, do func())) *Hub {
+	return &Hub{node: node, after: after}
+}
+
+// do runs event, and then all that is due.
+func (h *Hub) do(event func(now time.Duration)) {
+	h.after(0, func() {
+		event(h.node.Now())
+		h.step()
+	})
+}
+
+func (h *Hub) read(r *cache.Read, done func(now time.Duration, a cache.Answer)) {
+	r.Done = func(a cache.Answer) { h.do(func(now time.Duration) { done(now, a) }) }
+	h.node.Read(r)
+}
+
+func (h *Hub) step() {
+	now := h.node.Now()
+	if h.poll != nil && now >= h.poll.deadline+backstop {
+		h.polled(now, cache.Answer{Refusal: "this node is not keeping up"})
+	}
+	// A poll that waits for changes gives way to one for new watchers.
+	ready := h.poll == nil || len(h.poll.joins) == 0 && len(h.joining) > 0
+	if ready && now >= h.pollAt {
+		ready = false
+		h.startPoll(now)
+	}
+	h.stepSweeps(now)
+	switch {
+	case len(h.watchers) == 0:
+	case ready:
+		h.wakeBy(now, h.pollAt)
+	default:
+		h.wakeBy(now, now+heartbeat)
+	}
+}
+
+func (h *Hub) wakeBy(now, due time.Duration) {
+	if h.alarmAt <= now || due < h.alarmAt {
+		h.alarmAt = due
+		h.after(due-now, h.step)
+	}
+}
+
+func (h *Hub) startPoll(now time.Duration) {
+	if h.changed {
+		h.reindex()
+	}
+	if len(h.watchers) == 0 {
+		h.at, h.have, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil
+		return
+	}
+	p := &poll{deadline: now + pollLimit}
+	for _, w := range h.joining {
+		p.joins, w.joining = append(p.joins, join{w, w.wish}), false
+	}
+	r := &cache.Read{Deadline: p.deadline, Query: &store.Query{Listing: store.Changes, Match: h.match, Limit: math.MaxInt32, At: h.at, Since: h.have}}
+	if len(p.joins) == 0 && !h.refused {
+		r.Wait = heartbeat
+	}
+	h.poll, h.joining = p, nil
+	h.read(r, func(now time.Duration, a cache.Answer) {
+		if h.poll == p {
+			h.polled(now, a)
+		}
+	})
+	h.pollAt = now + 2*(h.node.Now()-now) // many watchers coming and going take at most half the time
+}
+
+func (h *Hub) reindex() {
+	h.watchers = slices.DeleteFunc(h.watchers, func(w *Watcher) bool { return w.closed })
+	h.index, h.changed = index{}, false
+	var sets []glob.Set
+	for _, w := range h.watchers {
+		wanted := w.match
+		if w.wish.ticket != w.granted.Load() {
+			wanted = glob.Union(wanted, w.wish.match)
+		}
+		h.index.add(w, wanted)
+		sets = append(sets, wanted)
+	}
+	h.match = glob.Union(sets...).Widen(pollPatternBytes, maxPatternCost)
+}
+
+func (h *Hub) polled(now time.Duration, a cache.Answer) {
+	joins := h.poll.joins
+	if h.poll, h.refused = nil, a.Refusal != ""; !h.refused {
+		h.handOut(a.Page)
+		h.advance(now, a.Page)
+	} else if h.pollAt = now + retryPause; h.at == (store.Position{}) {
+		h.at, h.have = store.Nowhere, h.node.Seen() // so that nothing from now on is missed
+	}
+	// What a poll brings is from before its joins, and all later polls cover them.
+	for _, j := range joins {
+		j.watcher.grant(j.wish)
+	}
+	if h.refused {
+		for _, w := range h.watchers {
+			w.tellStale(a.Refusal)
+		}
+	} else if !a.Page.More {
+		h.stale = slices.DeleteFunc(h.stale, (*Watcher).tellFresh)
+	}
+}
+
+func (h *Hub) advance(now time.Duration, page *cache.Page) {
+	switch searching := h.at.Rows > 0 && h.at.Log == page.At.Log; {
+	case !page.More:
+		h.have, h.pollAt = page.Held, max(h.pollAt, now+pollPause)
+	case searching && page.At.Rows == 0:
+		h.have = h.searchHeld
+	case !searching:
+		h.searchHeld = page.Held
+	}
+	h.at = page.At
+}
+
+// handOut gives each watcher its part of a page, or leaves it behind.
+func (h *Hub) handOut(page *cache.Page) {
+	var touched []*Watcher
+	valued := map[string]bool{}
+	for i := range page.Entries {
+		e := &page.Entries[i]
+		var notice, value *Update // shared by all that take them
+		repeat := valued[string(e.Key)]
+		for w := range h.index.lookUp(e.Key) {
+			if w.behind || w.lastEntry == e || w.values && repeat || !w.match.Match(e.Key) {
+				continue
+			}
+			if w.lastEntry == nil {
+				touched = append(touched, w)
+			}
+			update := &notice
+			if w.lastEntry = e; w.values {
+				update = &value
+			}
+			if *update == nil {
+				*update = updateOf(e, w.values)
+			}
+			w.batch = append(w.batch, *update)
+		}
+		if value != nil {
+			valued[string(e.Key)] = true // a page has one state of a key
+		}
+	}
+	for _, w := range touched {
+		if w.hasRoom() && page.Held.Covers(w.need) {
+			w.push(w.batch...)
+		} else {
+			w.fallBehind(h.have)
+		}
+		w.batch, w.lastEntry = nil, nil
+	}
+}

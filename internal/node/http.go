@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -12,10 +13,13 @@ import (
 	"golang.org/x/net/netutil"
 )
 
-const maxHTTPConnections = 1024
+const (
+	maxHTTPConnections = 1024
+	lastAnswersWait    = 500 * time.Millisecond
+)
 
-// serveHTTP serves handler until the returned server is closed.
-func serveHTTP(l net.Listener, handler http.Handler, secure *tls.Config, cfg Config) *http.Server {
+// serveHTTP serves handler until stop, which gives the last answers a moment to leave.
+func serveHTTP(l net.Listener, handler http.Handler, secure *tls.Config, cfg Config) (stop func()) {
 	if cfg.Pprof {
 		handler = withProfiles(handler)
 	}
@@ -23,11 +27,18 @@ func serveHTTP(l net.Listener, handler http.Handler, secure *tls.Config, cfg Con
 		l = tls.NewListener(l, secure)
 	}
 	srv := &http.Server{
-		Handler: handler, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 96 << 10, // room for any session token
-		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
+		Handler: handler, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+		ReadTimeout: time.Minute, WriteTimeout: 2 * time.Minute,
+		MaxHeaderBytes: 96 << 10, // room for any session token
+		ErrorLog:       slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
 	}
 	go srv.Serve(l)
-	return srv
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lastAnswersWait)
+		defer cancel()
+		_ = srv.Shutdown(ctx) // Close ends whatever is left
+		srv.Close()
+	}
 }
 
 func withProfiles(rest http.Handler) http.Handler {

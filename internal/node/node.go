@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,33 +74,38 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	}
 
 	// Only now, after the replay, can these ports tell the truth.
-	apps, err := net.ListenTCP("tcp", respAddr)
-	if err != nil {
+	var apps net.Listener
+	if apps, err = net.ListenTCP("tcp", respAddr); err != nil {
 		return fmt.Errorf("open the app port: %w", err)
 	}
 	defer apps.Close()
+	if secure != nil {
+		apps = server.TLSListener(apps, secure)
+	}
 	ports := []any{"mesh", l.udp.local, "resp", apps.Addr()}
-	counts := new(meter.Meter)
-	node := newObserver(backend{l.node, l}, cfg.Version, counts)
+	node := newObserver(backend{l.node, l}, cfg.Version)
 	srv := server.New(server.Config{
 		Mesh: secret.MeshOf(cfg.Secret).Token(), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Version: cfg.Version, Log: cfg.Log,
 	}, node)
+	node.traffic = meter.NewHistory(srv.Meter(), time.Now())
+	door := &server.Door{Server: srv}
 	if httpAddr != nil {
 		browsers, err := net.ListenTCP("tcp", httpAddr)
 		if err != nil {
 			return fmt.Errorf("open the HTTP port: %w", err)
 		}
 		ports = append(ports, "http", browsers.Addr())
-		handler := web.New(web.Config{Node: node, Meter: counts, Traffic: node.traffic, Password: cfg.Password})
-		defer serveHTTP(browsers, handler, secure, cfg).Close()
+		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic,
+			Connect: door.Connect, Password: cfg.Password, Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
+		defer serveHTTP(browsers, handler, secure, cfg)()
 	}
 	cfg.Log.Info("listening", ports...)
 
 	// The loop outlives the app port, so writes in flight get their answers.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { apps.Close() })
+	context.AfterFunc(ctx, func() { door.Close(); apps.Close() })
 	var helpers sync.WaitGroup
 	helpers.Go(started)
 	helpers.Go(func() {

@@ -26,9 +26,8 @@ type observer struct {
 	turn    chan struct{} // held while a question is in the loop's inbox, which has no bound of its own
 }
 
-func newObserver(b backend, version string, counts *meter.Meter) *observer {
-	now := time.Now()
-	return &observer{b, version, now.UTC().Truncate(time.Millisecond), meter.NewHistory(counts, now), make(chan struct{}, 1)}
+func newObserver(b backend, version string) *observer {
+	return &observer{backend: b, version: version, started: time.Now().UTC().Truncate(time.Millisecond), turn: make(chan struct{}, 1)}
 }
 
 // Describe asks the loop for the node's status.

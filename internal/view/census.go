@@ -10,11 +10,13 @@ type Peer struct {
 	LostAt time.Duration
 }
 
-// Census lists this node and every peer ever met, best rank first.
+// Census lists this node and every peer ever met and not forgotten, best rank first.
 func (m *Mesh) Census() []Peer {
 	peers := make([]Peer, 0, len(m.met))
 	for _, n := range m.ranked() {
-		peers = append(peers, Peer{n.id, n.site.name, n.ram, n.strayedAt})
+		if !n.forgotten() {
+			peers = append(peers, Peer{n.id, n.site.name, n.ram, n.strayedAt})
+		}
 	}
 	return peers
 }

@@ -3,7 +3,12 @@ package web
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net/http"
+	"unicode/utf8"
+
+	"atoll/client"
 )
 
 // A problem is an error as the API words it.
@@ -11,12 +16,46 @@ type problem struct {
 	status  int
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	ID      string `json:"id,omitempty"` // of an uncertain write
 }
 
 func (p *problem) Error() string { return p.Code + " " + p.Message }
 
-func unavailable(cause error) error {
-	return &problem{status: http.StatusServiceUnavailable, Code: "UNAVAILABLE", Message: cause.Error()}
+var (
+	errNoKey     = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Message: "the key has no value"}
+	errCondition = &problem{status: http.StatusPreconditionFailed, Code: "CONDITION_FAILED", Message: "the key is not as the condition expects"}
+)
+
+func invalid(format string, args ...any) error {
+	return &problem{status: http.StatusBadRequest, Code: "ERR", Message: fmt.Sprintf(format, args...)}
+}
+
+// problemOf keeps the app port's promise: only UNCERTAIN leaves a write in doubt.
+func problemOf(err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	if doubt, ok := errors.AsType[*client.UncertainError](err); ok {
+		return &problem{http.StatusGatewayTimeout, "UNCERTAIN", "the write may or may not take effect", doubt.ID}
+	}
+	p := &problem{status: http.StatusServiceUnavailable, Code: "UNAVAILABLE", Message: err.Error()}
+	if refusal, ok := errors.AsType[*client.ServerError](err); ok {
+		if p.Message = refusal.Message; !errors.Is(err, client.ErrUnreachable) {
+			p.Code = refusal.Code
+		}
+	}
+	if errors.Is(err, client.ErrRejected) {
+		p.status, p.Code = http.StatusBadRequest, "ERR"
+	}
+	return p
+}
+
+func fail(w http.ResponseWriter, err error) {
+	p := problemOf(err)
+	if p.status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	_ = reply(w, p.status, p)
 }
 
 // reply returns nil, since nothing more can be said to a client that has gone.
@@ -27,7 +66,39 @@ func reply(w http.ResponseWriter, status int, body any) error {
 	return nil
 }
 
-func fail(w http.ResponseWriter, err error) {
-	p, _ := errors.AsType[*problem](err)
-	_ = reply(w, p.status, p)
+func replyRaw(w http.ResponseWriter, contentType, body string) error {
+	w.Header().Set("Content-Type", contentType)
+	_, _ = io.WriteString(w, body)
+	return nil
+}
+
+// JSON cannot hold bytes that are not UTF-8, so keys and values each have a second field for those.
+type (
+	jsonKey struct {
+		Key       *string `json:"key,omitempty"`
+		KeyBase64 []byte  `json:"key_base64,omitempty"`
+	}
+	jsonValue struct { // with neither field, there is no value
+		Value       *string `json:"value,omitempty"`
+		ValueBase64 []byte  `json:"value_base64,omitempty"`
+	}
+)
+
+func textOrBytes(s string) (*string, []byte) {
+	if utf8.ValidString(s) {
+		return &s, nil
+	}
+	return nil, []byte(s)
+}
+
+func asKey(key string) (k jsonKey) {
+	k.Key, k.KeyBase64 = textOrBytes(key)
+	return k
+}
+
+func asValue(value string, exists bool) (v jsonValue) {
+	if exists {
+		v.Value, v.ValueBase64 = textOrBytes(value)
+	}
+	return v
 }

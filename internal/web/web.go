@@ -5,12 +5,20 @@ package web
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
+	"net"
 	"net/http"
+	"sync"
+	"time"
 
 	"atoll/internal/meter"
 	"atoll/internal/status"
+	"atoll/internal/web/dashboard"
 )
+
+//go:embed openapi.yaml
+var openAPI string
 
 // A Node is what the port needs to know besides the data.
 type Node interface {
@@ -24,61 +32,106 @@ type Node interface {
 
 // Config sets up the port.
 type Config struct {
-	Node     Node
-	Meter    *meter.Meter
-	Traffic  *meter.History
-	Password string // the app port's; empty for none
+	Node    Node
+	Meter   *meter.Meter
+	Traffic *meter.History
+
+	// These are the app port's.
+	Connect  func() (net.Conn, error)
+	Password string // empty for none
+	Timeout  time.Duration
 }
 
-type port struct{ Config }
+type port struct {
+	Config
+	watches chan struct{} // holds one item for each that is open
+	scrape  func() http.Handler
+}
 
 // A route is one operation of the OpenAPI file.
 type route struct {
 	pattern string
-	handle  func(http.ResponseWriter, *http.Request) error
+	query   []string // the parameters that it takes
+	handle  handler
 }
+
+type handler func(http.ResponseWriter, *http.Request) error
 
 func (p *port) routes() []route {
 	return []route{
-		{"GET /v1/status", p.status},
-		{"GET /v1/traffic", p.traffic},
+		{"GET /v1/keys", []string{"prefix", "cursor", "limit", "values"}, p.inSession(listKeys)},
+		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek"}, p.onKey(getKey)},
+		{"PUT /v1/keys/{key...}", []string{"key"}, p.onKey(putKey)},
+		{"POST /v1/keys/{key...}", []string{"key"}, p.onKey(incrementKey)},
+		{"DELETE /v1/keys/{key...}", []string{"key"}, p.onKey(deleteKey)},
+		{"GET /v1/conflicts", []string{"prefix", "cursor", "limit"}, p.inSession(listConflicted)},
+		{"GET /v1/conflicts/{key...}", []string{"key"}, p.onKey(getConflicts)},
+		{"POST /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(settleConflict("ATOLL.RESTORE"))},
+		{"DELETE /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(settleConflict("ATOLL.DISMISS"))},
+		{"GET /v1/outcomes/{id}", nil, p.inSession(getOutcome)},
+		{"GET /v1/watch", []string{"prefix"}, p.watch},
+		{"GET /v1/status", nil, p.status},
+		{"GET /v1/traffic", nil, p.traffic},
+		{"GET /v1/openapi.yaml", nil, describeAPI},
+		{"GET /metrics", nil, p.metrics},
 	}
 }
 
 // New returns the port's handler.
 func New(cfg Config) http.Handler {
-	p := &port{Config: cfg}
+	p := &port{Config: cfg, watches: make(chan struct{}, maxWatches)}
+	p.scrape = sync.OnceValue(p.newScraper) // a node that nobody scrapes pays nothing
 	private := http.NewServeMux()
 	for _, route := range p.routes() {
-		private.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
-			if err := route.handle(w, r); err != nil {
-				fail(w, err)
-			}
-		})
+		private.Handle(route.pattern, route)
 	}
-	guarded := p.guard(private)
+	pages := http.FileServerFS(dashboard.Files)
+	private.Handle("GET /{$}", pages)
+	private.Handle("GET /assets/", pages)
+	guarded := p.guard(keepKeys(private))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Health checks need no password: they tell nothing of the data.
-		if r.URL.Path != "/healthz" && r.URL.Path != "/readyz" {
-			guarded.ServeHTTP(w, r)
-		} else if r.URL.Path == "/healthz" {
+		switch r.URL.Path {
+		case "/healthz":
 			fmt.Fprintln(w, "ok")
-		} else if why := p.Node.Unready(); why != "" {
-			http.Error(w, "not ready: "+why, http.StatusServiceUnavailable)
-		} else {
-			fmt.Fprintln(w, "ready")
+		case "/readyz":
+			p.ready(w)
+		default:
+			guarded.ServeHTTP(w, r)
 		}
 	})
+}
+
+func (route route) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	err := checkQuery(r, route.query)
+	if err == nil {
+		err = route.handle(w, r)
+	}
+	if err != nil {
+		fail(w, err)
+	}
+}
+
+func (p *port) ready(w http.ResponseWriter) {
+	if why := p.Node.Unready(); why != "" {
+		http.Error(w, "not ready: "+why, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
 }
 
 func (p *port) status(w http.ResponseWriter, r *http.Request) error {
 	s, err := p.Node.Report(r.Context())
 	if err != nil {
-		return unavailable(err)
+		return err
 	}
 	return reply(w, http.StatusOK, s)
 }
 
 func (p *port) traffic(w http.ResponseWriter, _ *http.Request) error {
 	return reply(w, http.StatusOK, p.Traffic.Samples())
+}
+
+func describeAPI(w http.ResponseWriter, _ *http.Request) error {
+	return replyRaw(w, "application/yaml", openAPI)
 }

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// A Door admits connections from inside the process. Close it before the listener of Serve.
+type Door struct {
+	Server *Server
+
+	mu     sync.RWMutex // held to read while a connection is admitted
+	closed bool
+}
+
+// Connect returns a connection that is served like one to the app port, but without TLS.
+func (d *Door) Connect() (net.Conn, error) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.closed {
+		return nil, errors.New("the node is stopping")
+	}
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC|syscall.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
+	}
+	inner, outer := newPairEnd(fds[0]), newPairEnd(fds[1])
+	if err := d.Server.admit(inner); err != nil {
+		return nil, errors.Join(err, outer.Close())
+	}
+	return outer, nil
+}
+
+// Close leaves the connections so far to Serve, which ends them.
+func (d *Door) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+}
+
+// A pairEnd is one end of a socket pair, as a stream.
+type pairEnd struct{ *os.File }
+
+func newPairEnd(fd int) pairEnd { return pairEnd{os.NewFile(uintptr(fd), "local")} }
+
+func (pairEnd) LocalAddr() net.Addr    { return &net.UnixAddr{Name: "local", Net: "unix"} }
+func (e pairEnd) RemoteAddr() net.Addr { return e.LocalAddr() }
+
+// CloseWrite declines: unread input cannot destroy replies here, so a plain close will do.
+func (pairEnd) CloseWrite() error { return errors.ErrUnsupported }

@@ -1,0 +1,130 @@
+// The key browser, and the same list for the keys that have conflicts.
+import { call, hexBytes, keyQuery, Problem } from "./api.js";
+import { byId, html } from "./dom.js";
+
+/** @typedef {import("./api.js").Key} Key */
+/** @typedef {import("./api.js").Value} Value */
+/** @typedef {Value & {version: string, time: string, node: string}} Loser */
+
+const pageKeys = 50, previewLength = 80;
+const prefixBox = /** @type {HTMLInputElement} */ (byId("prefix"));
+
+let conflictsOnly = false, cursor = "", prefix = "";
+// An answer that a later request has overtaken is dropped.
+let listings = 0, openings = 0;
+
+/** @param {Key} key @returns {string} */
+function keyText(key) {
+  return key.key_base64 ? hexBytes(key.key_base64, "\\x") : key.key || "(the empty key)";
+}
+
+/** @param {Value} value @returns {string | undefined} */
+function valueText(value) {
+  return value.value_base64 ? hexBytes(value.value_base64, "\\x") : value.value;
+}
+
+/** @param {Value} value @param {string} ifNone @returns {HTMLElement} */
+function valueBox(value, ifNone) {
+  const text = valueText(value);
+  return text === undefined ? html("p", { class: "faint" }, ifNone) : html("pre", {}, text);
+}
+
+/** @param {unknown} error @returns {HTMLElement} */
+function complaint(error) {
+  return html("span", { class: "bad" }, error instanceof Problem ? `${error.code}: ${error.message}. ` : String(error));
+}
+
+/** @param {() => void} action @param {...(Node | string)} label @returns {HTMLElement} */
+function button(action, ...label) {
+  const element = html("button", {}, ...label);
+  element.addEventListener("click", action);
+  return element;
+}
+
+/** @param {boolean} onlyConflicts */
+export function openData(onlyConflicts) {
+  conflictsOnly = onlyConflicts;
+  byId("data-title").textContent = conflictsOnly ? "Keys with values that lost a merge" : "Keys";
+  byId("detail").hidden = true;
+  prefixBox.value = "";
+  search();
+}
+
+function search() {
+  prefix = prefixBox.value;
+  cursor = "";
+  byId("found").replaceChildren();
+  listMore();
+}
+
+async function listMore() {
+  const listing = ++listings, note = byId("list-note"), found = byId("found");
+  const query = new URLSearchParams({ prefix, cursor, limit: String(pageKeys) });
+  byId("more").hidden = true;
+  note.replaceChildren("Looking…");
+  try {
+    /** @type {{keys: (Key & Value)[], cursor?: string}} */
+    const page = await call(conflictsOnly ? `conflicts?${query}` : `keys?${query}&values`);
+    if (listing !== listings) return;
+    found.append(...page.keys.map((entry) => html("li", {}, button(() => openKey(entry),
+      html("span", {}, keyText(entry)), html("span", { class: "faint" }, valueText(entry)?.slice(0, previewLength) ?? "")))));
+    cursor = page.cursor ?? "";
+    byId("more").hidden = cursor === "";
+    note.replaceChildren(found.childElementCount > 0 || cursor ? "" : conflictsOnly ? "No conflicts." : "No keys.");
+  } catch (error) {
+    if (listing !== listings) return;
+    note.replaceChildren(complaint(error), button(listMore, "Try again"));
+    if (prefix) note.append(" ", button(() => openKey({ key: prefix }), "Look up this exact key"));
+  }
+}
+
+/** @param {Key} key @param {Node | string} [news] what the last action did */
+async function openKey(key, news = "") {
+  const opening = ++openings, detail = byId("detail");
+  const parts = await describe(key).catch((error) => lastKnown(key, error));
+  if (opening !== openings) return;
+  detail.replaceChildren(html("h2", {}, keyText(key)), html("p", { role: "status" }, news), ...parts);
+  detail.hidden = false;
+  detail.scrollIntoView({ block: "nearest" });
+}
+
+/** @param {Key} key @returns {Promise<HTMLElement[]>} */
+async function describe(key) {
+  /** @type {[Value & {version?: string}, {conflicts: Loser[]}]} */
+  const [entry, { conflicts }] = await Promise.all([
+    call(`keys/${keyQuery(key)}`).catch((error) => (error.code === "NOT_FOUND" ? {} : Promise.reject(error))),
+    call(`conflicts/${keyQuery(key)}`),
+  ]);
+  return [
+    valueBox(entry, "The key has no value."),
+    html("p", { class: "legend" }, entry.version ? `Version ${entry.version}` : ""),
+    ...conflicts.map((loser) => html("div", { class: "loser" },
+      `Lost a merge: written on ${loser.node}, ${new Date(loser.time).toLocaleString()}`, valueBox(loser, "A delete."),
+      button(() => settle(key, loser, "POST", "Restored."), "Restore"), " ",
+      button(() => confirm("Dismiss this value for good?") && settle(key, loser, "DELETE", "Dismissed."), "Dismiss"))),
+  ];
+}
+
+/** A node that is cut off may still know an old value. @param {Key} key @param {unknown} refusal @returns {Promise<HTMLElement[]>} */
+async function lastKnown(key, refusal) {
+  /** @type {Value & {age_ms?: number} | null} */
+  const glimpse = await call(`keys/${keyQuery(key)}&peek`).catch(() => null);
+  if (!glimpse) return [complaint(refusal)];
+  const age = glimpse.age_ms === undefined ? "of unknown age" : `${Math.round(glimpse.age_ms / 1000)} s old`;
+  return [complaint(refusal), html("p", {}, `The last value known here, ${age}:`), valueBox(glimpse, "No value.")];
+}
+
+/** @param {Key} key @param {Loser} loser @param {string} method @param {string} done */
+async function settle(key, loser, method, done) {
+  byId("detail").querySelectorAll("button").forEach((b) => (b.disabled = true));
+  const news = await call(`conflicts/${keyQuery(key)}&version=${encodeURIComponent(loser.version)}`, method)
+    .then(() => html("span", { class: "good" }, done), complaint);
+  await openKey(key, news);
+  search();
+}
+
+byId("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  search();
+});
+byId("more").addEventListener("click", listMore);

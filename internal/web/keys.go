@@ -1,0 +1,118 @@
+package web
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"net/http"
+)
+
+// An entry is a key with what is known of it.
+type entry struct {
+	jsonKey
+	jsonValue
+	Version   string `json:"version,omitempty"`
+	Conflicts *int   `json:"conflicts,omitempty"`
+	AgeMS     *int64 `json:"age_ms,omitempty"`
+}
+
+func getKey(s *session, key string) error {
+	raw, rawErr := flagOf(s.r, "raw")
+	peek, peekErr := flagOf(s.r, "peek")
+	switch {
+	case rawErr != nil || peekErr != nil:
+		return cmp.Or(rawErr, peekErr)
+	case raw && peek:
+		return invalid("give raw or peek, not both: a peeked value needs its age beside it")
+	case peek:
+		return peekKey(s, key)
+	}
+	e, err := s.Inspect(s.r.Context(), key)
+	if err != nil {
+		return err
+	}
+	if !e.Exists {
+		return errNoKey
+	}
+	etag := `"` + e.Version + `"`
+	s.w.Header().Set("ETag", etag)
+	switch match := s.r.Header.Values("If-Match"); {
+	case len(match) > 0 && !lists(match, etag):
+		return errCondition
+	case lists(s.r.Header.Values("If-None-Match"), etag):
+		return s.replyEmpty(http.StatusNotModified)
+	case raw:
+		s.giveToken()
+		return replyRaw(s.w, "application/octet-stream", e.Value)
+	}
+	return s.reply(entry{jsonKey: asKey(key), jsonValue: asValue(e.Value, true), Version: e.Version, Conflicts: &e.Conflicts})
+}
+
+func peekKey(s *session, key string) error {
+	glimpse, err := s.Peek(s.r.Context(), key)
+	if err != nil {
+		return err
+	}
+	// Not 404 for a missing key: that too is old news, and needs its age.
+	e := entry{jsonKey: asKey(key), jsonValue: asValue(glimpse.Value, glimpse.Exists)}
+	if glimpse.Age >= 0 {
+		e.AgeMS = new(glimpse.Age.Milliseconds())
+	}
+	return s.reply(e)
+}
+
+func putKey(s *session, key string) error {
+	when, err := conditionOf(s.r)
+	if err != nil {
+		return err
+	}
+	value, err := bodyOf(s.w, s.r)
+	switch {
+	case err != nil:
+		return err
+	case when.version != "":
+		return s.apply(errCondition, "ATOLL.SETIF", key, when.version, value)
+	case when.absent:
+		return s.apply(errCondition, "SET", key, value, "NX")
+	case when.present:
+		return s.apply(errCondition, "SET", key, value, "XX")
+	}
+	return s.apply(nil, "SET", key, value)
+}
+
+func deleteKey(s *session, key string) error {
+	switch when, err := conditionOf(s.r); {
+	case err != nil:
+		return err
+	case when.absent:
+		return invalid("a delete takes no If-None-Match")
+	case when.version != "":
+		return s.apply(errCondition, "ATOLL.DELIF", key, when.version)
+	case when.present:
+		return s.apply(errCondition, "DEL", key)
+	}
+	return s.apply(errNoKey, "DEL", key)
+}
+
+func incrementKey(s *session, key string) error {
+	if err := unconditional(s.r); err != nil {
+		return err
+	}
+	body, err := bodyOf(s.w, s.r)
+	if err != nil {
+		return err
+	}
+	var request struct {
+		Increment *int64 `json:"increment"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if !json.Valid(body) || decoder.Decode(&request) != nil || request.Increment == nil {
+		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits; to set a value, use PUT`)
+	}
+	total, err := s.write("INCRBY", key, *request.Increment)
+	if err != nil {
+		return err
+	}
+	return s.reply(map[string]any{"total": total})
+}

@@ -1,0 +1,401 @@
+openapi: 3.0.3
+info:
+  title: Atoll
+  version: "1"
+  description: >-
+    The HTTP port of any node. Keys and values are bytes. In JSON, one that is not
+    UTF-8 comes as key_base64 or value_base64 instead of key or value.
+security: [{bearer: []}, {basic: []}, {}]
+
+paths:
+  /v1/keys:
+    get:
+      operationId: listKeys
+      summary: Lists the keys with a prefix, in byte order.
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - {name: values, in: query, description: Adds the values. The limit is then at most 100., schema: {type: boolean}}
+        - $ref: "#/components/parameters/session"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/keys/{key}:
+    parameters:
+      - $ref: "#/components/parameters/key"
+      - $ref: "#/components/parameters/keyInQuery"
+      - $ref: "#/components/parameters/session"
+    get:
+      operationId: getKey
+      summary: Reads a key.
+      parameters:
+        - {name: raw, in: query, description: Gives the value's bytes alone., schema: {type: boolean}}
+        - {name: peek, in: query, description: "Gives the last value known here, however old, with its age.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/ifMatch"
+        - {name: If-None-Match, in: header, description: ETags for which the answer is 304., schema: {type: string}}
+      responses:
+        "200":
+          description: The key.
+          headers:
+            ETag: {description: "The version, in quotes.", schema: {type: string}}
+            Atoll-Session: {$ref: "#/components/headers/session"}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Entry"}}
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "304": {description: The key still has that version.}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putKey
+      summary: Sets a key to the request's body.
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - {name: If-None-Match, in: header, description: Sets the key only if it has no value., schema: {type: string, enum: ["*"]}}
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        description: The value, stored as it is, whatever its type. At most 64 KiB.
+        content:
+          "*/*": {schema: {type: string, format: binary}}
+      responses:
+        "204": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: incrementKey
+      summary: Adds to a counter. What different islands add is summed when they merge.
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [increment], additionalProperties: false, properties: {increment: {type: integer, format: int64}}}
+      responses:
+        "200":
+          description: Saved.
+          headers:
+            Atoll-Session: {$ref: "#/components/headers/session"}
+          content:
+            application/json:
+              schema: {type: object, required: [total], properties: {total: {type: integer, format: int64}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteKey
+      summary: Deletes a key. One with no value gets 404.
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "204": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/conflicts:
+    get:
+      operationId: listConflicted
+      summary: Lists the keys that have conflicts.
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/session"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/conflicts/{key}:
+    parameters:
+      - $ref: "#/components/parameters/key"
+      - $ref: "#/components/parameters/keyInQuery"
+      - $ref: "#/components/parameters/session"
+    get:
+      operationId: getConflicts
+      summary: Lists the writes to a key that lost a merge.
+      responses:
+        "200":
+          description: The losers, in the same order on every node.
+          headers:
+            Atoll-Session: {$ref: "#/components/headers/session"}
+          content:
+            application/json:
+              schema: {type: object, required: [conflicts], properties: {conflicts: {type: array, items: {$ref: "#/components/schemas/Loser"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: restoreConflict
+      summary: Makes a loser the key's value again.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "204": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: dismissConflict
+      summary: Removes a loser from the key's history.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/idempotencyKey"
+      responses:
+        "204": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/outcomes/{id}:
+    get:
+      operationId: getOutcome
+      summary: Says what became of an uncertain write.
+      parameters:
+        - {name: id, in: path, required: true, description: "An Idempotency-Key, or the id of an UNCERTAIN error.", schema: {type: string}}
+        - $ref: "#/components/parameters/session"
+      responses:
+        "200":
+          description: SAVED and NOT_SAVED are final.
+          content:
+            application/json:
+              schema: {type: object, required: [outcome], properties: {outcome: {type: string, enum: [SAVED, NOT_SAVED, UNKNOWN]}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/watch:
+    get:
+      operationId: watch
+      summary: Streams the values of a prefix, and then their changes.
+      parameters:
+        - $ref: "#/components/parameters/prefix"
+        - $ref: "#/components/parameters/session"
+        - {name: Last-Event-ID, in: header, description: "The ID of an earlier event, which is a session token.", schema: {type: string}}
+      responses:
+        "200":
+          description: >-
+            Server-sent events. "value" has an Entry, with no value for a delete. "synced" follows the
+            current values. "interrupted" has a Problem, and ends the stream. Each stream starts with all the values.
+          content:
+            text/event-stream: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Says what this node knows of its mesh.
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/traffic:
+    get:
+      operationId: getTraffic
+      summary: Gives this node's rates and waits for the last 10 minutes, in spans of 2 s.
+      responses:
+        "200":
+          description: The spans, oldest first.
+          content:
+            application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Traffic"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: Gives this file.
+      responses:
+        "200": {description: The file., content: {application/yaml: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Gives metrics for Prometheus.
+      responses:
+        "200": {description: The metrics., content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Says that the process is up.
+      security: []
+      responses:
+        "200": {description: It is., content: {text/plain: {}}}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Says whether the node serves reads.
+      security: []
+      responses:
+        "200": {description: It does., content: {text/plain: {}}}
+        "503": {description: "It does not, and why.", content: {text/plain: {}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: The apps' password.}
+    basic: {type: http, scheme: basic, description: "The apps' password, with any user name."}
+
+  parameters:
+    key: {name: key, in: path, required: true, description: "Percent-encoded bytes, at most 1 KiB. Slashes need no encoding.", schema: {type: string}}
+    keyInQuery: {name: key, in: query, description: "The key, if the path leaves it empty.", allowEmptyValue: true, schema: {type: string}}
+    prefix: {name: prefix, in: query, description: "Plain bytes, not a pattern.", allowEmptyValue: true, schema: {type: string}}
+    cursor: {name: cursor, in: query, description: From the page before. It works on any node., allowEmptyValue: true, schema: {type: string}}
+    limit: {name: limit, in: query, description: The most keys in the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    version: {name: version, in: query, required: true, description: The loser's version., schema: {type: string}}
+    session: {name: Atoll-Session, in: header, description: "A token from an earlier answer, of any node.", schema: {type: string}}
+    ifMatch: {name: If-Match, in: header, description: "An ETag that the key must still have, or * for any value.", schema: {type: string}}
+    idempotencyKey:
+      {name: Idempotency-Key, in: header, description: "A repeat with the same ID gets the first answer, and changes nothing.", schema: {type: string}}
+
+  headers:
+    session: {description: A token for all that the request saw or saved., schema: {type: string}}
+
+  responses:
+    Saved:
+      description: Saved.
+      headers:
+        Atoll-Session: {$ref: "#/components/headers/session"}
+    Page:
+      description: A page. It may be short or empty before the last.
+      headers:
+        Atoll-Session: {$ref: "#/components/headers/session"}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [keys]
+            properties:
+              keys: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+              cursor: {type: string, description: For the next page. Absent on the last.}
+    Problem:
+      description: >-
+        400 or 413 ERR, 401 NOAUTH, 403 FORBIDDEN, 404 NOT_FOUND, 412 CONDITION_FAILED, and 503 TRYAGAIN, STALE
+        or UNAVAILABLE have changed nothing. After 504 UNCERTAIN the write takes effect once or not at all.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Problem"}}
+
+  schemas:
+    Problem:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [ERR, NOAUTH, FORBIDDEN, NOT_FOUND, CONDITION_FAILED, TRYAGAIN, STALE, UNAVAILABLE, UNCERTAIN]}
+        message: {type: string}
+        id: {type: string, description: "Of an uncertain write, for /v1/outcomes."}
+    Entry:
+      type: object
+      description: With neither value nor value_base64, the key has no value or none was asked for.
+      properties:
+        key: {type: string}
+        key_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        version: {type: string, description: Sorts in the order in which the key may move.}
+        conflicts: {type: integer, description: How many values lost a merge.}
+        age_ms: {type: integer, description: Of a peeked value. Absent if the node has never been fresh since it started.}
+    Loser:
+      type: object
+      description: With neither value nor value_base64, it was a delete.
+      required: [version, time, node]
+      properties:
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        version: {type: string}
+        time: {type: string, format: date-time}
+        node: {type: string, description: Where it was written.}
+    Status:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        started: {type: string, format: date-time}
+        version: {type: string}
+        node: {type: string}
+        site: {type: string}
+        role: {type: string, enum: [keeper, cache]}
+        serving: {type: boolean, description: It answers reads now.}
+        host: {type: string, description: "Empty while no epoch is confirmed, like standby and epoch."}
+        standby: {type: string}
+        epoch: {type: string}
+        partial: {type: boolean, description: The island has no keeper.}
+        route: {type: array, items: {type: string}, description: The hops from this node to the host.}
+        members: {type: integer, description: How many nodes are reachable.}
+        warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}, description: Gravest first.}
+        sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}, description: "All ever met and not forgotten, best rank first."}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The main link of each pair of sites.}
+        neighbours: {type: array, items: {$ref: "#/components/schemas/Link"}, description: This node's own links.}
+        merges: {type: array, items: {$ref: "#/components/schemas/Merge"}}
+        host_changes: {type: array, items: {$ref: "#/components/schemas/HostChange"}, description: "The last 16, oldest first."}
+        store:
+          type: object
+          nullable: true
+          description: Null on a cache.
+          properties: {keys: {type: integer}, tombstones: {type: integer}, bytes: {type: integer}}
+        traffic: {$ref: "#/components/schemas/Traffic"}
+        totals:
+          type: object
+          description: Since the node started.
+          properties: {host_changes: {type: integer}, host_reads: {type: integer}}
+    Warning:
+      type: object
+      properties:
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, sites_unreachable, nodes_unreachable, disk_failed, lossy_link, merging]}
+        severity: {type: string, enum: [critical, warning, info]}
+        message: {type: string}
+        advice: {type: string}
+    Site:
+      type: object
+      properties:
+        name: {type: string}
+        nodes: {type: integer}
+        reachable: {type: integer}
+        keepers: {type: integer, description: Reachable ones.}
+        unreachable_since:
+          {type: string, format: date-time, nullable: true, description: "Null if a node is reachable, or if none has been since this node started."}
+    Node:
+      type: object
+      properties:
+        id: {type: string}
+        site: {type: string}
+        ram_gib: {type: number}
+        reachable: {type: boolean}
+        unreachable_since: {type: string, format: date-time, description: "Absent if it is reachable, or has not been since this node started."}
+        role: {type: string, enum: [keeper, cache]}
+        standing: {type: string, enum: [ready, lapsed, joined, member, empty]}
+        disk_failed: {type: boolean}
+    Link:
+      type: object
+      properties:
+        from: {type: string, description: The node that measures it.}
+        to: {type: string}
+        from_site: {type: string}
+        to_site: {type: string}
+        in_use: {type: boolean, description: It is on the way between the host and some node.}
+        rtt_ms: {type: number}
+        path: {type: string, description: The address in use at the far end. Empty until it is reported.}
+        loss: {type: number, nullable: true, description: The share of packets lost lately. Null until it is reported.}
+    Merge:
+      type: object
+      properties:
+        node: {type: string}
+        site: {type: string}
+        records: {type: integer, description: The writes that the backlog stands for.}
+        chunks: {type: integer, description: 0 while the sender is packing them.}
+        chunks_done: {type: integer}
+    HostChange:
+      type: object
+      properties:
+        time: {type: string, format: date-time}
+        from: {type: string, description: Empty for the first host since this node started.}
+        to: {type: string}
+        epoch: {type: string}
+        why: {type: string}
+    Traffic:
+      type: object
+      description: What this node's own apps did in a span that ended at time.
+      properties:
+        time: {type: string, format: date-time}
+        reads: {$ref: "#/components/schemas/Rates"}
+        writes: {$ref: "#/components/schemas/Rates"}
+    Rates:
+      type: object
+      properties:
+        per_s: {type: number}
+        failed_per_s: {type: number, description: "The part that got STALE, TRYAGAIN or UNCERTAIN."}
+        wait_p50_ms: {type: number, nullable: true}
+        wait_p99_ms: {type: number, nullable: true}

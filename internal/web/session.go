@@ -1,0 +1,100 @@
+package web
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"atoll/client"
+)
+
+const (
+	sessionHeader     = "Atoll-Session"
+	idempotencyHeader = "Idempotency-Key"
+)
+
+// A session is one request with its own connection to the app port. Sharing one
+// would let a request's token hold up the others.
+type session struct {
+	*client.Client
+	w http.ResponseWriter
+	r *http.Request
+}
+
+// connect makes a client that tries each command once: whether to retry is the HTTP client's choice.
+func (p *port) connect(token string) (*client.Client, error) {
+	return client.New(client.Options{
+		Addrs: []string{"this node"}, Dial: func(context.Context, string, string) (net.Conn, error) { return p.Connect() },
+		Password: p.Password, Token: token, RetryFor: -1, ReplyTimeout: p.Timeout + time.Second, MaxConns: 1,
+	})
+}
+
+func (p *port) inSession(handle func(*session) error) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		c, err := p.connect(r.Header.Get(sessionHeader))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		s := &session{c, w, r}
+		if err = handle(s); err != nil {
+			s.giveToken() // a missing key and a failed condition are things seen too
+		}
+		return err
+	}
+}
+
+func (p *port) onKey(handle func(s *session, key string) error) handler {
+	return p.inSession(func(s *session) error {
+		key, err := keyOf(s.r)
+		if err != nil {
+			return err
+		}
+		return handle(s, key)
+	})
+}
+
+func (s *session) giveToken() {
+	if token := s.Token(); token != "" {
+		s.w.Header().Set(sessionHeader, token)
+	}
+}
+
+func (s *session) reply(body any) error {
+	s.giveToken()
+	return reply(s.w, http.StatusOK, body)
+}
+
+func (s *session) replyEmpty(status int) error {
+	s.giveToken()
+	s.w.WriteHeader(status)
+	return nil
+}
+
+// write sends a command, at most once for the request's idempotency key.
+func (s *session) write(command ...any) (any, error) {
+	if ids := s.r.Header.Values(idempotencyHeader); len(ids) > 0 {
+		command = append([]any{"ATOLL.ONCE", ids[0]}, command...)
+	}
+	return s.Do(s.r.Context(), command...)
+}
+
+// apply is write, for a command that answers nil or 0 when it changes nothing.
+func (s *session) apply(unapplied error, command ...any) error {
+	switch result, err := s.write(command...); {
+	case err != nil:
+		return err
+	case result == nil || result == int64(0):
+		return unapplied
+	}
+	return s.replyEmpty(http.StatusNoContent)
+}
+
+func getOutcome(s *session) error {
+	outcome, err := s.Outcome(s.r.Context(), s.r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return s.reply(map[string]client.Outcome{"outcome": outcome})
+}

@@ -1,0 +1,126 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"atoll/client"
+)
+
+const (
+	maxWatches = 512 // half of the port's connections
+	// A quiet stream gets a comment this often, so that proxies keep it and a lost client is noticed.
+	heartbeat = 15 * time.Second
+	// stuckAfter ends the stream of a client that takes nothing.
+	stuckAfter = time.Minute
+	// eventsAhead lets a burst share its flushes.
+	eventsAhead = 16
+)
+
+var errWatches = fmt.Errorf("too many watches: the limit is %d", maxWatches)
+
+// news is one step of a watch, with a token that covers it.
+type news struct {
+	client.Event
+	token string
+	err   error
+}
+
+// watch streams a prefix as server-sent events. An event's ID is a session
+// token, so a browser that reconnects never sees a key go back.
+func (p *port) watch(w http.ResponseWriter, r *http.Request) error {
+	select {
+	case p.watches <- struct{}{}:
+		defer func() { <-p.watches }()
+	default:
+		return errWatches
+	}
+	c, err := p.connect(r.Header.Get(sessionHeader))
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.Resume(r.Header.Get("Last-Event-ID")); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	steps := make(chan news, eventsAhead)
+	go follow(ctx, c, r.URL.Query().Get("prefix"), steps)
+
+	first, open := <-steps
+	// Only a fault of the request gets a status: after any but 200, a browser never tries again.
+	if !open || first.err != nil && problemOf(first.err).status == http.StatusBadRequest {
+		return first.err
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("X-Accel-Buffering", "no")
+	if r.Method != http.MethodHead {
+		(&stream{w: w, control: http.NewResponseController(w)}).run(first, steps)
+	}
+	return nil
+}
+
+func follow(ctx context.Context, c *client.Client, prefix string, steps chan<- news) {
+	defer close(steps)
+	for event, err := range c.Watch(ctx, prefix) {
+		select {
+		case steps <- news{event, c.Token(), err}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+type stream struct {
+	w       http.ResponseWriter
+	control *http.ResponseController
+	token   string // the last sent
+}
+
+// run writes until the watch or the client ends.
+func (s *stream) run(first news, steps <-chan news) {
+	_ = s.control.SetReadDeadline(time.Time{}) // the server's is for requests that end
+	err := cmp.Or(s.write("retry: 1000\n"), s.send(first))
+	for beat, open := time.Tick(heartbeat), true; err == nil && open; {
+		if len(steps) == 0 && s.control.Flush() != nil {
+			return
+		}
+		var next news
+		select {
+		case next, open = <-steps:
+			if open {
+				err = s.send(next)
+			}
+		case <-beat:
+			err = s.write(":\n\n")
+		}
+	}
+}
+
+func (s *stream) send(n news) error {
+	name, data := "synced", any(struct{}{})
+	switch {
+	case n.err != nil:
+		name, data = "interrupted", problemOf(n.err)
+	case n.Kind != client.Synced:
+		name, data = "value", entry{jsonKey: asKey(n.Key), jsonValue: asValue(n.Value, n.Kind == client.Changed), Version: n.Version}
+	}
+	var id string
+	if n.token != s.token {
+		s.token, id = n.token, "id: "+n.token+"\n"
+	}
+	line, _ := json.Marshal(data) // these types always encode, and on one line
+	return s.write(id + "event: " + name + "\ndata: " + string(line) + "\n\n")
+}
+
+func (s *stream) write(text string) error {
+	_ = s.control.SetWriteDeadline(time.Now().Add(stuckAfter))
+	_, err := io.WriteString(s.w, text)
+	return err
+}

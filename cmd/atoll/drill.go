@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 
 func newDrillCommand() *cobra.Command {
 	var opts drill.Options
-	var reportFile string
+	var reportFile, htmlFile string
 	var seed uint64
 	cmd := &cobra.Command{
 		Use:   "drill [SCENARIO]",
@@ -29,7 +30,7 @@ scenario's load and events, and checks every answer. Exits 0 only if no promise
 was broken.
 
 SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. The default is demo.`,
-		Example: "  atoll drill\n  atoll drill district --report report.json\n  atoll drill --random 7",
+		Example: "  atoll drill\n  atoll drill district --report report.json --html report.html\n  atoll drill --random 7",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var sc *scenario.Scenario
@@ -46,27 +47,25 @@ SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. 
 			if err != nil {
 				return err
 			}
-			return runDrill(cmd, sc, opts, reportFile)
+			return runDrill(cmd, sc, opts, reportFile, htmlFile)
 		},
 	}
 	cmd.Flags().StringVar(&opts.Dir, "dir", "", "keep the nodes' data and logs in this `folder` (default: a temporary one, kept only on failure)")
 	cmd.Flags().StringVar(&reportFile, "report", "", "also write the report to this `file`, as JSON")
+	cmd.Flags().StringVar(&htmlFile, "html", "", "also write the report to this `file`, as a web page with plots")
 	cmd.Flags().Uint64Var(&seed, "random", 0, "drill a scenario invented from this `seed`")
 	addRoleFlag(cmd, &opts.Role)
 	return cmd
 }
 
-func runDrill(cmd *cobra.Command, sc *scenario.Scenario, opts drill.Options, reportFile string) (err error) {
+func runDrill(cmd *cobra.Command, sc *scenario.Scenario, opts drill.Options, reportFile, htmlFile string) (err error) {
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if reportFile != "" {
-		// A bad path should fail now, not after minutes of load.
-		if err := os.MkdirAll(filepath.Dir(reportFile), 0o755); err != nil {
-			return err
-		}
-		if err := os.WriteFile(reportFile, nil, 0o644); err != nil {
-			return err
-		}
+	if htmlFile != "" && filepath.Clean(htmlFile) == filepath.Clean(reportFile) {
+		return errors.New("--report and --html need different files")
+	}
+	if err := errors.Join(reserveFile(reportFile), reserveFile(htmlFile)); err != nil {
+		return err
 	}
 	dir := opts.Dir
 	temporary := dir == ""
@@ -83,7 +82,7 @@ func runDrill(cmd *cobra.Command, sc *scenario.Scenario, opts drill.Options, rep
 	case interrupted:
 		err = errors.New("the drill was interrupted")
 	case err == nil:
-		err = deliverReport(cmd, result, reportFile)
+		err = errors.Join(deliverReport(cmd, result, reportFile), writeDrillPage(result, htmlFile))
 	}
 	if temporary && (err == nil || interrupted) {
 		return errors.Join(err, os.RemoveAll(dir))
@@ -113,4 +112,26 @@ func writeDrillReport(result *report.Report, path string) error {
 		return err
 	}
 	return os.WriteFile(path, append(data, '\n'), 0o644)
+}
+
+func writeDrillPage(result *report.Report, path string) error {
+	if path == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := result.WriteHTML(&page); err != nil {
+		return err
+	}
+	return os.WriteFile(path, page.Bytes(), 0o644)
+}
+
+// reserveFile makes a bad path fail now, not after minutes of load.
+func reserveFile(path string) error {
+	if path == "" {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(path, nil, 0o644)
 }

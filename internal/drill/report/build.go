@@ -20,8 +20,18 @@ type waits struct {
 	longest                 time.Duration
 }
 
+func (w *waits) add(wait time.Duration) {
+	w.all.Add(wait)
+	w.longest = max(w.longest, wait)
+}
+
+// at keeps a histogram's rounding from going past the longest wait.
+func (w *waits) at(waits *load.Waits, p float64) float64 {
+	return milliseconds(min(waits.Percentile(p), w.longest))
+}
+
 func (w *waits) ofWrites() WriteWait {
-	at := func(waits *load.Waits, p float64) float64 { return milliseconds(min(waits.Percentile(p), w.longest)) }
+	at := w.at
 	return WriteWait{
 		FloorP99: milliseconds(w.floor.Percentile(99).Truncate(100 * time.Microsecond)),
 		CalmP50:  at(&w.calm, 50), CalmP99: at(&w.calm, 99), CalmP999: at(&w.calm, 99.9),
@@ -59,8 +69,10 @@ func Build(f *Facts) *Report {
 	absences := f.Absences()
 	keepers := f.Keepers()
 	r.countRoles(f, keepers)
-	costs := r.countWrites(f, absences, &total, sites)
-	r.countReads(f, absences, keepers, sites)
+	line := newTimeline(sc.Duration)
+	costs := r.countWrites(f, absences, &total, sites, line)
+	r.countReads(f, absences, keepers, sites, line)
+	r.Timeline = line.finish()
 	for i := range sites {
 		total.reads.Merge(&sites[i].reads)
 		r.Sites = append(r.Sites, Site{sc.Sites[i].Name, sites[i].ofWrites(), sites[i].ofReads()})
@@ -73,7 +85,7 @@ func Build(f *Facts) *Report {
 
 // countWrites also returns each step's cost. A write that was never saved
 // waited until its client gave up, or was told that it is uncertain.
-func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []waits) []cost {
+func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []waits, line *timeline) []cost {
 	costs := make([]cost, len(f.Steps))
 	nodes, floors, disturbances := f.Scenario.Nodes(), f.floors(), f.disturbances()
 	for job := range f.Log.Writes.All() {
@@ -96,8 +108,7 @@ func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []
 		wait, calm := job.End-job.Due, isCalm(disturbances, job.Due, job.End)
 		least := latest(floors[job.Node], job.Due, func(f floor) time.Duration { return f.at }).wait
 		for _, w := range [...]*waits{total, &sites[nodes[job.Node].Site]} {
-			w.all.Add(wait)
-			w.longest = max(w.longest, wait)
+			w.add(wait)
 			if calm {
 				w.calm.Add(wait)
 			}
@@ -106,11 +117,12 @@ func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []
 			}
 		}
 		f.charge(costs, job)
+		line.addWrite(job)
 	}
 	return costs
 }
 
-func (r *Report) countReads(f *Facts, absences Absences, keepers [][]check.Span, sites []waits) {
+func (r *Report) countReads(f *Facts, absences Absences, keepers [][]check.Span, sites []waits, line *timeline) {
 	nodes := f.Scenario.Nodes()
 	var onKeepers, onCaches waits
 	onKeepers.reads.Merge(&f.Log.KeeperReads)
@@ -135,6 +147,7 @@ func (r *Report) countReads(f *Facts, absences Absences, keepers [][]check.Span,
 			}
 		default:
 			r.Reads.Refused++
+			line.addRefusedRead(job)
 		}
 	}
 	r.Reads.Offered = r.Reads.Served + r.Reads.Refused + r.Reads.LeftOut + r.Reads.NoKeeper

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -12,7 +13,7 @@ import (
 func main() {
 	cobra.EnableCommandSorting = false
 	if err := newRootCommand().Execute(); err != nil {
-		fmt.Fprintln(os.Stderr, "atoll:", err)
+		fmt.Fprintln(os.Stderr, "atoll:", strings.TrimPrefix(err.Error(), "atoll: ")) // the client's errors have it too
 		os.Exit(1)
 	}
 }
@@ -26,12 +27,30 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
+			return fmt.Errorf("%w (put -- before an argument that starts with a dash, or see %s --help)", err, cmd.CommandPath())
+		}
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(newInitCommand(), newServeCommand(), newSecretCommand(), newUpCommand(), newFaultCommand(), newDrillCommand())
-	root.AddCommand(newLayoutCommand(), newPreloadCommand(), newLoadCommand(), newCheckCommand())
+	addGroup(root, "Run a node", newInitCommand(), newServeCommand(), newSecretCommand())
+	addGroup(root, "Use a mesh", newStatusCommand(), newGetCommand(), newSetCommand(), newDelCommand(), newWatchCommand(), newConflictsCommand(),
+		newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newForgetCommand())
+	addGroup(root, "Try it out", newUpCommand(), newFaultCommand(), newDrillCommand())
+	addGroup(root, "Drill on real machines", newLayoutCommand(), newPreloadCommand(), newLoadCommand(), newCheckCommand())
+	completeFlags(root)
 	return root
 }
+
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+// advise adds a line that says what to do about an error.
+func advise(err error, advice string) error { return fmt.Errorf("%w\n%s", err, advice) }
 
 func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {

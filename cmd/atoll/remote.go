@@ -23,7 +23,7 @@ type remoteFlags struct{ nodesFile, passwordFile string }
 
 func (f *remoteFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.nodesFile, "nodes", "nodes.json", "`file` that lists the nodes, from \"atoll layout\"")
-	cmd.Flags().StringVar(&f.passwordFile, "password-file", "", "`file` that holds the apps' password (default: $"+passwordVariable+", or else none)")
+	addPasswordFlag(cmd.Flags(), &f.passwordFile)
 }
 
 func (f *remoteFlags) open(cmd *cobra.Command, name string) (r drill.Remote, err error) {

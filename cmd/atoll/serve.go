@@ -25,13 +25,14 @@ import (
 
 type serveFlags struct {
 	folderFlags
-	node         node.Config
-	role         string
-	ramGiB       float64
-	passwordFile string
-	logLevel     slog.Level
-	logFormat    string
-	show         bool
+	node          node.Config
+	role          string
+	ramGiB        float64
+	passwordFile  string
+	oldSecretFile string
+	logLevel      slog.Level
+	logFormat     string
+	show          bool
 }
 
 func newServeCommand() *cobra.Command {
@@ -58,15 +59,16 @@ environment (ATOLL_RAM_GIB), the config file (ram-gib: 8), a remembered flag.`,
 
 func (f *serveFlags) add(flags *pflag.FlagSet) {
 	f.folderFlags.add(flags)
+	flags.StringVar(&f.oldSecretFile, "old-secret-file", "", "`file` with a secret to accept too, while the mesh changes it (default: $"+oldSecretVariable+", or else none)")
 	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
 	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
 	flags.StringVar(&f.node.Listen, "listen", ":"+strconv.Itoa(node.DefaultMeshPort), "UDP `address` for the mesh")
 	flags.StringSliceVar(&f.node.Advertise, "advertise", nil, "`addresses` at which peers reach this node (default: those of its interfaces)")
 	flags.Float64Var(&f.ramGiB, "ram-gib", 0, "rank for election, as `GiB` of RAM (default: the machine's)")
-	flags.StringVar(&f.node.RESP, "resp", "127.0.0.1:6379", "TCP `address` for apps, in the Redis protocol")
+	flags.StringVar(&f.node.RESP, "resp", defaultRESP, "TCP `address` for apps, in the Redis protocol")
 	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for the dashboard, the HTTP API, metrics and health checks; empty for none")
-	flags.StringVar(&f.passwordFile, "password-file", "", "`file` that holds the apps' password (default: $"+passwordVariable+", or else none)")
+	addPasswordFlag(flags, &f.passwordFile)
 	flags.DurationVar(&f.node.Timeout, "timeout", server.DefaultTimeout, "answer every command within this time")
 	flags.IntVar(&f.node.MaxConnections, "max-connections", server.DefaultMaxConnections, "most app connections at once")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
@@ -133,6 +135,15 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 		return cfg, fmt.Errorf(`%w in %s: to join a mesh, give --secret-file and --seed; to found one, run "atoll init"`, err, f.dir)
 	} else if err != nil {
 		return cfg, err
+	}
+	if cfg.OldSecret, err = secret.Read(f.oldSecretFile, oldSecretVariable, warn); err != nil {
+		return cfg, fmt.Errorf(`read the old secret: %w; once the change is over, take that setting out, or give --old-secret-file=""`, err)
+	}
+	if len(cfg.OldSecret) > 0 {
+		if secret.MeshOf(cfg.OldSecret) != secret.MeshOf(cfg.Secret) {
+			return cfg, errors.New(`the secret and the old secret belong to different meshes; make the new one with "atoll new-secret"`)
+		}
+		log.Warn("the old secret is accepted too; take it away once every node has the new one")
 	}
 	password, err := secret.Read(f.passwordFile, passwordVariable, warn)
 	if err != nil {

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	secretFile = "secret"
+	secretFile  = "secret"
+	defaultRESP = "127.0.0.1:6379"
 
 	secretVariable    = "ATOLL_SECRET"
 	oldSecretVariable = "ATOLL_OLD_SECRET"
@@ -29,10 +30,17 @@ func addConfigFlag(flags *pflag.FlagSet) {
 	flags.String(settings.ConfigFlag, "", "YAML `file` of settings, named as the flags are (default: $"+settings.Variable(settings.ConfigFlag)+")")
 }
 
+func addPasswordFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "password-file", "", "`file` that holds the apps' password (default: $"+passwordVariable+", or else none)")
+}
+
 // loadSettings fills in a command's flags from the environment and the config file.
 func loadSettings(cmd *cobra.Command) (*settings.Settings, error) {
 	known := pflag.NewFlagSet("", pflag.ContinueOnError)
 	new(serveFlags).add(known)
+	clients := pflag.NewFlagSet("", pflag.ContinueOnError)
+	new(connectFlags).add(clients)
+	known.AddFlagSet(clients)
 	return settings.Load(cmd.Flags(), known)
 }
 

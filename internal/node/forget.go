@@ -3,7 +3,11 @@ package node
 import (
 	"context"
 	"time"
+
+	"atoll/internal/server"
 )
+
+var _ server.Operator = (*observer)(nil)
 
 // savePoll is how often Forget looks whether the disk has finished.
 const savePoll = 5 * time.Millisecond

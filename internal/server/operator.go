@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+
+	"atoll/internal/status"
 )
 
 // An Operator is a Backend that also takes an operator's commands. Its methods
@@ -10,10 +13,28 @@ import (
 type Operator interface {
 	// Forget retires an absent node, and reports whether that is news.
 	Forget(ctx context.Context, node string) (bool, error)
+	// Report describes the mesh.
+	Report(ctx context.Context) (*status.Status, error)
 }
 
 var operatorCommands = []*command{
 	{name: "atoll.forget", arity: 2, run: (*conn).forget, summary: "Stops the mesh from missing a retired node."},
+	{name: "atoll.mesh", arity: 1, run: (*conn).mesh, summary: "Describes the whole mesh, as JSON."},
+}
+
+func (c *conn) mesh([][]byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.server.hold)
+	defer cancel()
+	report, err := c.server.backend.(Operator).Report(ctx)
+	var text []byte
+	if err == nil {
+		text, err = json.Marshal(report)
+	}
+	if err != nil {
+		c.out.Error("STALE " + err.Error())
+		return
+	}
+	c.out.Bulk(text)
 }
 
 func (c *conn) forget(args [][]byte) {

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"atoll/client"
+	"atoll/internal/bulk"
+	"atoll/internal/console"
+	"atoll/internal/sheet"
+)
+
+// openInput opens a file, or standard input for "-". The size is -1 if it is unknown.
+func openInput(cmd *cobra.Command, path string) (in io.ReadCloser, size int64, err error) {
+	if path == "-" {
+		return io.NopCloser(cmd.InOrStdin()), -1, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		return file, info.Size(), nil
+	}
+	return file, -1, nil
+}
+
+// loadCommand makes a command that checks all of a file, and then writes its keys.
+func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Reader, path string) (*bulk.Spool, error)) {
+	dryRun := cmd.Flags().Bool("dry-run", false, "check the file, and write nothing; needs no node")
+	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second, to spare slow links (default: no limit)")
+	var spool *bulk.Spool
+	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Keys+spool.Conflicts, false)
+		done, err := spool.Load(ctx, c, bulk.LoadOptions{Overwrite: overwrite(), PerSecond: int(*rate), Progress: bar.Add})
+		bar.Close()
+		if errors.Is(err, context.Canceled) {
+			err = errors.New("interrupted")
+		}
+		if err != nil {
+			return advise(err, fmt.Sprintf("At least %s of %d are done. Running the command again finishes the job.", console.Count(done.Keys+done.Kept, "key"), spool.Keys))
+		}
+		kept := ""
+		if done.Kept > 0 {
+			kept = fmt.Sprintf(" Left alone %s that had a value.", console.Count(done.Kept, "key"))
+		}
+		return printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept)
+	})
+	write := cmd.RunE
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		in, size, err := openInput(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		defer in.Close()
+		bar := console.NewBar(cmd.ErrOrStderr(), "Checking", size, true)
+		spool, err = check(io.TeeReader(in, bar), args[0])
+		if bar.Close(); err != nil {
+			return advise(fmt.Errorf("%s: %w", args[0], err), "Nothing was written.")
+		}
+		defer spool.Close()
+		if *dryRun {
+			return printLine(cmd, "The file is good: %s. Nothing was written.", describeCounts(spool.Counts))
+		}
+		return write(cmd, args)
+	}
+}
+
+func describeCounts(n bulk.Counts) string {
+	if n.Conflicts == 0 {
+		return console.Count(n.Keys, "key")
+	}
+	return console.Count(n.Keys, "key") + " and " + console.Count(n.Conflicts, "conflict")
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Write a backup into a running mesh",
+		Long: `Checks all of a backup, and then writes it into this mesh or any other.
+
+A key that has a value keeps it, unless you give --overwrite. A key that has none,
+as after a delete, gets the backup's value. Keys that are not in the backup are
+never touched. Conflicts are added to each key's history. - is standard input.`,
+	}
+	overwrite := cmd.Flags().Bool("overwrite", false, "replace newer values too; they are then gone")
+	prefix := cmd.Flags().String("prefix", "", "restore only the keys that start with this `text`")
+	loadCommand(cmd, func() bool { return *overwrite }, func(in io.Reader, _ string) (*bulk.Spool, error) { return bulk.SpoolBackup(in, *prefix) })
+	return cmd
+}
+
+func newImportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Save the keys and values of a CSV or JSON Lines file",
+		Long: `Checks every row of a file, and then saves them. A bad row is named, and nothing
+is written. - is standard input.
+
+A CSV file needs a header with the columns "key" and "value", and may be as a
+spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.`,
+		Example: "  atoll import stock.jsonl\n  atoll import wards.csv --key-column Ward --value-column Beds --add-prefix beds:",
+	}
+	var opts sheet.Options
+	flags := cmd.Flags()
+	format := flags.String("format", "", "`format`: csv or jsonl (default: by FILE's extension, or else its content)")
+	flags.StringVar(&opts.KeyColumn, "key-column", "key", "`name` of the column or field with the keys")
+	flags.StringVar(&opts.ValueColumn, "value-column", "value", "`name` of the column or field with the values")
+	prefix := flags.String("add-prefix", "", "put this `text` before each key")
+	flags.StringVar(&opts.Encoding, "encoding", "", "`name` of the file's encoding, such as windows-1252 (default: UTF-8, or as its byte-order mark says)")
+	flags.BoolVar(&opts.Trim, "trim", false, "take the spaces off the ends of CSV cells")
+	keep := flags.Bool("keep-existing", false, "leave alone the keys that have a value")
+	loadCommand(cmd, func() bool { return !*keep }, func(in io.Reader, path string) (_ *bulk.Spool, err error) {
+		opts.Note = func(text string) { console.Note(cmd.ErrOrStderr(), text) }
+		if opts.Format, err = sheet.FormatOf(*format, path); err != nil {
+			return nil, err
+		}
+		return bulk.SpoolSheet(in, opts, *prefix)
+	})
+	return cmd
+}

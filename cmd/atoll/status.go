@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"atoll/client"
+	"atoll/internal/console"
+	"atoll/internal/status"
+)
+
+const statusPoll = 250 * time.Millisecond
+
+func fetchStatus(ctx context.Context, c *client.Client) (s *status.Status, err error) {
+	reply, err := c.Do(ctx, "ATOLL.MESH")
+	if err == nil {
+		err = json.Unmarshal(fmt.Append(nil, reply), &s)
+	}
+	return s, err
+}
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say how the mesh is doing, and what to do about it",
+		Long: `Describes the mesh as one node sees it, with advice on anything that is wrong.
+Fails if that node cannot serve its apps.`,
+		Example: "  systemctl restart atoll && atoll status --wait 2m",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the JSON of GET /v1/status")
+	all := cmd.Flags().Bool("nodes", false, "list every node")
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the node to serve and its island's keepers to catch up")
+	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		s, err := fetchStatus(ctx, c)
+		if err != nil {
+			return err
+		}
+		var verdict error
+		if why := console.Unsettled(s); why != "" && *wait > 0 {
+			if *wait > statusPoll {
+				return errors.New(why)
+			}
+			verdict = fmt.Errorf("not settled in time: %s", why)
+		} else if len(s.Warnings) > 0 && s.Warnings[0].Severity == status.Critical {
+			verdict = errors.New("this node cannot serve its apps fully")
+		}
+		if *asJSON {
+			return errors.Join(printJSON(cmd, s), verdict)
+		}
+		return errors.Join(console.PrintStatus(cmd.OutOrStdout(), s, *all), verdict)
+	})
+	// A node that is starting has no port yet, so waiting covers the connection too.
+	attempt := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		for deadline := time.Now().Add(*wait); *wait > statusPoll; *wait = max(time.Until(deadline), 1) {
+			if err := attempt(cmd, args); err == nil || errors.Is(err, client.ErrAuth) || errors.Is(err, context.Canceled) {
+				return err
+			}
+			time.Sleep(statusPoll)
+		}
+		return attempt(cmd, args)
+	}
+	return cmd
+}
+
+func newForgetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget NODE...",
+		Short: "Tell the mesh that a stopped node is retired",
+		Long: `Takes a node out of the mesh's status and warnings. Every node hears of it, and
+another island does at the next merge. It refuses a node that is running here.
+
+No data is removed. If the node ever returns, it is a member again, and its
+writes merge as usual. To keep it out, change the secret.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.ValidArgsFunction = clientCommand(cmd, func(ctx context.Context, c *client.Client, ids []string) (failed error) {
+		for _, id := range ids {
+			switch news, err := c.Do(ctx, "ATOLL.FORGET", id); {
+			case err != nil:
+				failed = errors.Join(failed, err)
+			case news == int64(0):
+				failed = errors.Join(failed, printLine(cmd, "%s was forgotten already.", id))
+			default:
+				failed = errors.Join(failed, printLine(cmd, "Forgot %s.", id))
+			}
+		}
+		return failed
+	}).completeAbsentNodes()
+	return cmd
+}

@@ -1,0 +1,148 @@
+package bulk
+
+import (
+	"context"
+	"time"
+
+	"atoll/client"
+	"atoll/internal/backup"
+)
+
+// With inFlight of them, batches of this size cross a 3 Mbit/s link in about a second.
+const (
+	batchRecords = 500
+	batchBytes   = 48 << 10
+)
+
+// LoadOptions say how a spool is written.
+type LoadOptions struct {
+	Overwrite bool // else a key that has a value keeps it
+	PerSecond int  // the most records a second; 0 for no limit
+	Progress  func(records int)
+}
+
+// Loaded says what became of the records that are done.
+type Loaded struct {
+	Counts       // that were written
+	Kept   int64 // keys that had a value, and were left alone
+	done   int
+}
+
+// Load writes a spool to the mesh. After an error, records that it does not
+// count may have been written too.
+func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (total Loaded, err error) {
+	write := func(ctx context.Context, batch []backup.Record) (Loaded, error) {
+		switch {
+		case batch[0].Conflict != nil:
+			return addConflicts(ctx, c, batch)
+		case opts.Overwrite:
+			return overwrite(ctx, c, batch)
+		}
+		return addMissing(ctx, c, batch)
+	}
+	count := func(l Loaded) error {
+		total.Keys, total.Conflicts, total.Kept = total.Keys+l.Keys, total.Conflicts+l.Conflicts, total.Kept+l.Kept
+		opts.Progress(l.done)
+		return nil
+	}
+	// Values go first: a conflict of a key that was never written marks it as deleted.
+	if err = inOrder(ctx, s.batches(false, opts.PerSecond), write, count); err == nil && s.Conflicts > 0 {
+		err = inOrder(ctx, s.batches(true, opts.PerSecond), write, count)
+	}
+	return total, err
+}
+
+// batches cuts the spool's values, or its conflicts, into batches.
+func (s *Spool) batches(conflicts bool, perSecond int) func(context.Context, func([]backup.Record) error) error {
+	return func(ctx context.Context, submit func([]backup.Record) error) error {
+		var batch []backup.Record
+		var size int
+		most, due := batchRecords, time.Now()
+		if perSecond > 0 {
+			most = min(most, max(1, perSecond/10))
+		}
+		flush := func() error {
+			if len(batch) == 0 {
+				return nil
+			}
+			if perSecond > 0 { // time lost to a stall is not made up in a burst
+				time.Sleep(time.Until(due))
+				due = time.Now().Add(time.Duration(len(batch)) * time.Second / time.Duration(perSecond))
+			}
+			full := batch
+			batch, size = make([]backup.Record, 0, len(full)), 0
+			return submit(full)
+		}
+		err := s.read(func(r backup.Record) error {
+			if (r.Conflict != nil) != conflicts {
+				return nil
+			}
+			if batch, size = append(batch, r), size+len(r.Key)+len(r.Value); conflicts {
+				size += len(r.Conflict.Value)
+			}
+			if len(batch) < most && size < batchBytes {
+				return nil
+			}
+			return flush()
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
+	}
+}
+
+func overwrite(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	command := append(make([]any, 0, 1+2*len(batch)), "MSET")
+	for _, r := range batch {
+		command = append(command, r.Key, r.Value)
+	}
+	_, err := c.Do(ctx, command...)
+	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
+}
+
+// addMissing reads first, so that keys which are there cost the host nothing.
+func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	keys := make([]string, len(batch))
+	for i, r := range batch {
+		keys[i] = r.Key
+	}
+	present, err := readValues(ctx, c, keys)
+	if err != nil {
+		return Loaded{}, err
+	}
+	var commands [][]any
+	for _, r := range batch {
+		if len(present) > 0 && present[0].Key == r.Key {
+			present = present[1:]
+		} else {
+			commands = append(commands, []any{"SET", r.Key, r.Value, "NX"})
+		}
+	}
+	written, err := countApplied(c.DoMany(ctx, commands...))
+	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, done: len(batch)}, err
+}
+
+func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	commands := make([][]any, len(batch))
+	for i, r := range batch {
+		loser := r.Conflict
+		if commands[i] = []any{"ATOLL.ADDCONFLICT", r.Key, loser.Version, loser.Time.Format(time.RFC3339Nano), loser.Node}; loser.Exists {
+			commands[i] = append(commands[i], loser.Value)
+		}
+	}
+	added, err := countApplied(c.DoMany(ctx, commands...))
+	return Loaded{Counts: Counts{Conflicts: added}, done: len(batch)}, err
+}
+
+func countApplied(replies []client.Reply) (applied int64, err error) {
+	for _, reply := range replies {
+		if reply.Err != nil {
+			return applied, reply.Err
+		}
+		if reply.Value != nil && reply.Value != int64(0) {
+			applied++
+		}
+	}
+	return applied, nil
+}

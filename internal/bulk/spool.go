@@ -1,0 +1,124 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/backup"
+	"atoll/internal/record"
+	"atoll/internal/sheet"
+)
+
+// A Spool holds the checked records of a file. So what is written is what was
+// checked, even if the file is a pipe or changes meanwhile.
+type Spool struct {
+	Counts
+	file *os.File // has no name, so it goes with the process
+}
+
+func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
+	file, err := os.CreateTemp("", "atoll-spool-")
+	if err != nil {
+		return nil, fmt.Errorf("%w; set TMPDIR to a folder with room for the data", err)
+	}
+	s := &Spool{file: file}
+	w, err := backup.NewWriter(file)
+	if err = errors.Join(err, os.Remove(file.Name())); err == nil {
+		err = fill(func(r backup.Record) error {
+			s.add(r)
+			return w.Write(r)
+		})
+	}
+	if err == nil {
+		err = w.Close()
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close frees the spool's space.
+func (s *Spool) Close() error { return s.file.Close() }
+
+func (s *Spool) read(each func(backup.Record) error) error {
+	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return backup.Read(s.file, each)
+}
+
+// SpoolBackup checks a backup, and keeps its keys that have the prefix.
+func SpoolBackup(file io.Reader, prefix string) (*Spool, error) {
+	return newSpool(func(add func(backup.Record) error) error {
+		return backup.Read(file, func(r backup.Record) error {
+			if !strings.HasPrefix(r.Key, prefix) {
+				return nil
+			}
+			return add(r)
+		})
+	})
+}
+
+const mostBadRowsNamed = 10
+
+// SpoolSheet checks a CSV or JSON Lines file, and puts prefix before each key.
+// If any row is bad, the error names the first few.
+func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, error) {
+	return newSpool(func(add func(backup.Record) error) error {
+		seen := sightings{}
+		var bad int
+		var named strings.Builder
+		err := sheet.Read(file, opts, func(row sheet.Row) error {
+			row.Key = prefix + row.Key
+			if repeat := seen.judge(&row); row.Problem != "" {
+				if bad++; bad <= mostBadRowsNamed {
+					fmt.Fprintf(&named, "\n  line %d: %s", row.Line, row.Problem)
+				}
+			} else if !repeat && bad == 0 {
+				return add(backup.Record{Key: row.Key, Value: row.Value})
+			}
+			return nil
+		})
+		if err != nil || bad == 0 {
+			return err
+		}
+		if bad > mostBadRowsNamed {
+			fmt.Fprintf(&named, "\n  and %d more", bad-mostBadRowsNamed)
+		}
+		return fmt.Errorf("bad rows:%s", &named)
+	})
+}
+
+// sightings holds hashes, so a file does not have to fit in memory.
+type sightings map[xxh3.Uint128]sighting
+
+type sighting struct {
+	line  int
+	value uint64
+}
+
+// judge gives a row its problem, if it has one, and reports whether it repeats an earlier row.
+func (s sightings) judge(row *sheet.Row) (repeat bool) {
+	key, value := xxh3.HashString128(row.Key), xxh3.HashString(row.Value)
+	switch first, seen := s[key]; {
+	case row.Problem != "":
+	case len(row.Key) > record.MaxKeyBytes:
+		row.Problem = "the " + record.ErrKeyTooLong.Error()
+	case len(row.Value) > record.MaxValueBytes:
+		row.Problem = "the " + record.ErrValueTooLong.Error()
+	case !seen:
+		s[key] = sighting{row.Line, value}
+	case first.value != value:
+		row.Problem = fmt.Sprintf("the key %.80q has another value on line %d", row.Key, first.line)
+	default:
+		return true
+	}
+	return false
+}

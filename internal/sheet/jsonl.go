@@ -1,0 +1,151 @@
+package sheet
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode/utf8"
+)
+
+const base64Suffix = "_base64"
+
+func readJSONL(text io.Reader, opts Options, each func(Row) error) error {
+	lines := bufio.NewScanner(text)
+	lines.Buffer(nil, maxLineBytes)
+	r := objectReader{opts: opts, fields: map[string]json.RawMessage{}, noted: map[string]bool{}}
+	line := 1
+	for first := true; lines.Scan(); line++ {
+		data := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte(byteOrderMark)))
+		if len(data) == 0 {
+			continue
+		}
+		if first && (data[0] == '[' || string(data) == "{") {
+			return errors.New(`this is JSON, not JSON Lines, which has one whole object on each line; convert it with: jq -c 'if type == "array" then .[] end'`)
+		}
+		row := r.row(data)
+		row.Line, first = line, false
+		if err := each(row); err != nil {
+			return err
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("line %d is longer than %d bytes; JSON Lines has one object on each line", line, maxLineBytes)
+	}
+	return lines.Err()
+}
+
+type objectReader struct {
+	opts   Options
+	fields map[string]json.RawMessage // of the present line, and not yet used
+	noted  map[string]bool
+}
+
+// mostNoted bounds the notes on a file whose every line has other fields.
+const mostNoted = 10
+
+func (r *objectReader) row(data []byte) (row Row) {
+	if !utf8.Valid(data) {
+		return Row{Problem: notUTF8}
+	}
+	clear(r.fields)
+	if data[0] != '{' {
+		return Row{Problem: fmt.Sprintf("it is not a JSON object: %.80q", data)}
+	}
+	if err := json.Unmarshal(data, &r.fields); err != nil {
+		return Row{Problem: "it is not JSON: " + err.Error()}
+	}
+	r.take(&row, &row.Key, r.opts.KeyColumn)
+	r.take(&row, &row.Value, r.opts.ValueColumn)
+	for name := range r.fields {
+		if !r.noted[name] && len(r.noted) < mostNoted && row.Problem == "" {
+			r.noted[name] = true
+			r.opts.Note(fmt.Sprintf("the field %.80q is left out", name))
+		}
+	}
+	return row
+}
+
+// take moves a field to one of a row's cells.
+func (r *objectReader) take(row *Row, cell *string, want string) {
+	found, problem := 0, ""
+	for name, raw := range r.fields {
+		plain, encoded := strings.CutSuffix(strings.ToLower(name), base64Suffix)
+		if !sameName(plain, want) {
+			continue
+		}
+		found++
+		delete(r.fields, name)
+		if *cell, problem = textOf(raw); encoded && problem == "" {
+			row.decode(cell)
+		}
+	}
+	switch {
+	case found == 0:
+		problem = "is missing; --key-column and --value-column choose other fields"
+	case found > 1:
+		problem = "is there twice"
+	}
+	if problem != "" {
+		row.Problem = cmp.Or(row.Problem, fmt.Sprintf("the field %q %s", want, problem))
+	}
+}
+
+// textOf gives a string's content, and any other value as it is written.
+func textOf(raw json.RawMessage) (text, problem string) {
+	switch {
+	case string(raw) == "null":
+		return "", `is null; use "" for an empty one`
+	case raw[0] != '"':
+		return string(raw), ""
+	case bytes.IndexByte(raw, '\\') < 0:
+		return string(raw[1 : len(raw)-1]), ""
+	}
+	_ = json.Unmarshal(raw, &text) // its line has been parsed
+	// The decoder puts U+FFFD in place of half a surrogate pair.
+	if strings.Count(text, "\ufffd") > bytes.Count(raw, []byte("\ufffd"))+bytes.Count(bytes.ToLower(raw), []byte(`\ufffd`)) {
+		return "", "has half of a surrogate pair"
+	}
+	return text, ""
+}
+
+// A Pair is a key and its value as JSON. Bytes that are not UTF-8 go in base64.
+type Pair struct {
+	Key         *string `json:"key,omitempty"`
+	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+}
+
+// PairOf leaves the value out unless it exists.
+func PairOf(key, value string, exists bool) (p Pair) {
+	if p.Key, p.KeyBase64 = textOrBytes(key); exists {
+		p.Value, p.ValueBase64 = textOrBytes(value)
+	}
+	return p
+}
+
+func textOrBytes(s string) (*string, []byte) {
+	if utf8.ValidString(s) {
+		return &s, nil
+	}
+	return nil, []byte(s)
+}
+
+type jsonlWriter struct {
+	*bufio.Writer
+	lines *json.Encoder
+}
+
+func newJSONLWriter(out io.Writer) jsonlWriter {
+	buffer := bufio.NewWriterSize(out, 64<<10)
+	lines := json.NewEncoder(buffer)
+	lines.SetEscapeHTML(false)
+	return jsonlWriter{buffer, lines}
+}
+
+func (w jsonlWriter) Write(key, value string) error { return w.lines.Encode(PairOf(key, value, true)) }

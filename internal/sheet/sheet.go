@@ -1,0 +1,115 @@
+// Package sheet reads and writes keys and values as CSV and as JSON Lines. It
+// reads files as people and spreadsheets save them, and what it writes reads
+// back exactly.
+package sheet
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// A Format is a kind of file.
+type Format string
+
+// The formats.
+const (
+	CSV   Format = "csv"
+	JSONL Format = "jsonl"
+)
+
+// FormatOf returns the format that is named, or else that of a path's
+// extension, or else "".
+func FormatOf(name, path string) (Format, error) {
+	known := map[string]Format{"csv": CSV, "tsv": CSV, "jsonl": JSONL, "ndjson": JSONL}
+	if name == "" {
+		return known[strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))], nil
+	}
+	if format := known[strings.ToLower(name)]; format != "" {
+		return format, nil
+	}
+	return "", fmt.Errorf("unknown format %q: want csv or jsonl", name)
+}
+
+// A Row is one key of a file.
+type Row struct {
+	Line       int
+	Key, Value string
+	Problem    string // if set, why the row is bad
+}
+
+// Options say how to read a file.
+type Options struct {
+	Format                 Format // "" to tell by the content
+	Encoding               string // of a file with no byte-order mark; "" for UTF-8
+	KeyColumn, ValueColumn string
+	Trim                   bool              // take the spaces off the ends of CSV cells
+	Note                   func(text string) // is told what the reader leaves out
+}
+
+const (
+	// maxLineBytes fits the largest key and value, however they are escaped.
+	maxLineBytes = 1 << 20
+	headBytes    = 64 << 10
+
+	notUTF8 = "it is not UTF-8 text; save the file as UTF-8, or name its encoding, such as --encoding windows-1252"
+)
+
+// Read calls each for every row, good or bad, until that fails. Its own errors
+// are about the whole file.
+func Read(file io.Reader, opts Options, each func(Row) error) error {
+	var decoder transform.Transformer = transform.Nop
+	if opts.Encoding != "" {
+		named, err := htmlindex.Get(opts.Encoding)
+		if err != nil {
+			return fmt.Errorf("unknown encoding %q: want a name such as windows-1252, macintosh or utf-16le", opts.Encoding)
+		}
+		if named != unicode.UTF8 { // that decoder would replace bad bytes, and say nothing
+			decoder = named.NewDecoder()
+		}
+	}
+	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(decoder)), headBytes)
+	head, err := text.Peek(headBytes)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	start := bytes.TrimSpace(head)
+	switch {
+	case len(start) == 0 && err == io.EOF && opts.Format != JSONL:
+		return errors.New("the file is empty")
+	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0")):
+		return errors.New(`this is a workbook or a zip file; save the sheet as "CSV UTF-8"`)
+	case bytes.HasPrefix(head, []byte("atoll backup ")):
+		return errors.New(`this is a backup; use "atoll restore"`)
+	case bytes.IndexByte(head[:min(len(head), 8)], 0) >= 0:
+		return errors.New("this is not UTF-8 text; unpack it if it is compressed, or name its encoding, such as --encoding utf-16le")
+	case opts.Format == JSONL, opts.Format == "" && bytes.IndexAny(start, "{[") == 0:
+		return readJSONL(text, opts, each)
+	}
+	return readCSV(text, head, opts, each)
+}
+
+// A Writer writes the rows of a file.
+type Writer interface {
+	Write(key, value string) error
+	Flush() error
+}
+
+// NewWriter starts a file.
+func NewWriter(out io.Writer, format Format) Writer {
+	if format == JSONL {
+		return newJSONLWriter(out)
+	}
+	return newCSVWriter(out)
+}
+
+// sameName compares names of columns as people type them.
+func sameName(a, b string) bool { return strings.EqualFold(strings.TrimSpace(a), strings.TrimSpace(b)) }

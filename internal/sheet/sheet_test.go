@@ -1,0 +1,116 @@
+package sheet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+	"pgregory.net/rapid"
+)
+
+// read lists a file's keys and values, or gives its first fault.
+func read(file string, opts Options) (cells []string, err error) {
+	if opts.Note = func(string) {}; opts.KeyColumn == "" {
+		opts.KeyColumn, opts.ValueColumn = "key", "value"
+	}
+	err = Read(strings.NewReader(file), opts, func(row Row) error {
+		if cells = append(cells, row.Key, row.Value); row.Problem != "" {
+			return fmt.Errorf("line %d: %s", row.Line, row.Problem)
+		}
+		return nil
+	})
+	return cells, err
+}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	const clean = "key,value\nbeds,12\nnote,\"café, 'open'\"\n"
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("key\tvalue\r\nbeds\t12\r\nnote\tcafé, 'open'\r\n")
+	for file, opts := range map[string]Options{
+		clean:                                   {},
+		utf16:                                   {},
+		"\ufeff" + clean:                        {},
+		strings.TrimSpace(clean):                {},
+		strings.ReplaceAll(clean, "\n", "\r\n"): {},
+		strings.ReplaceAll(clean, "\n", "\r"):   {},
+		strings.ReplaceAll(clean, "é", "\xe9"):  {Encoding: "windows-1252"},
+
+		"sep=;\nKEY;Value\nbeds;12\nnote;café, 'open'\n":                                        {},
+		"The 5\" list,,\n,,\n,key,value\n,beds,12\n,,\n\n,note,\"café, 'open'\",,\n":            {},
+		"key, value\nbeds , 12\nnote, \"café, 'open'\"\n":                                       {},
+		"value|by|key\n12|x|beds\nvalue|by|key\ncafé, 'open'||note\n":                           {},
+		"Item,Count\nbeds,12\nnote,\"café, 'open'\"\n":                                          {KeyColumn: "item", ValueColumn: "count"},
+		`{"key":"beds","value":12}` + "\r\n\r\n" + `{"Value":"caf\u00e9, 'open'","KEY":"note"}`: {},
+	} {
+		if got, err := read(file, opts); err != nil || !slices.Equal(got, []string{"beds", "12", "note", "café, 'open'"}) {
+			t.Errorf("%q gave %q, %v", file, got, err)
+		}
+	}
+}
+
+func TestFaultsAreNamed(t *testing.T) {
+	for file, want := range map[string]string{
+		"":                                    "empty",
+		"PK\x03\x04":                          "workbook",
+		"k\x00e\x00y\x00":                     "utf-16le",
+		"beds,12\n":                           `no line names the columns "key" and "value"`,
+		"key,value,Value\n":                   "two columns",
+		"title\nkey,value\n\na,\"1\n2\"\nb\n": "line 6: it has 1 of",
+		"key,value\na,1,5\n":                  "line 2: it has more cells",
+		"key,value\na,1\nb,\"open\nc,3\n":     "line 3: a quote",
+		"key,value\n,5\n":                     "has no key",
+		"key,value\na ,5\n":                   "--trim",
+		"key,value\na,caf\xe9\n":              "--encoding",
+		"key,value,atoll_escape\na,1,5\n":     "put quotes",
+		"key,value,atoll_escape\na,?,base64-value\n": "marked as base64",
+		`[{"key":"a","value":"b"}]`:                  "not JSON Lines",
+		`{"key":"a"}`:                                `"value" is missing`,
+		`{"key":"a","value":null}`:                   "null",
+		`{"key":"a","value":"\ud83d"}`:               "surrogate",
+		`{"key":"a","value":"","value_base64":""}`:   "twice",
+		`{"key":"a","value":"b"}` + "\n{\"key\"":     "line 2: it is not JSON",
+	} {
+		if _, err := read(file, Options{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", file, err, want)
+		}
+	}
+}
+
+func write(format Format, cells []string) string {
+	var file bytes.Buffer
+	w := NewWriter(&file, format)
+	for pair := range slices.Chunk(cells, 2) {
+		_ = w.Write(pair[0], pair[1]) // a buffer cannot fail
+	}
+	_ = w.Flush()
+	return file.String()
+}
+
+func TestAnyBytesRoundTrip(t *testing.T) {
+	pieces := []string{"", "'", "=", "\"", ",", ";", " ", "\r", "\n", "\t", "\x00", "\xff", "\ufeff", "\ufffd", "\u00a0", `\ufffd`, "0", "é", "key", "value", "-", "\xfb"}
+	cell := rapid.Map(rapid.SliceOfN(rapid.SampledFrom(pieces), 0, 4), func(parts []string) string { return strings.Join(parts, "") })
+	rapid.Check(t, func(t *rapid.T) {
+		cells := rapid.SliceOfN(cell, 40, 40).Draw(t, "cells")
+		for _, format := range []Format{CSV, JSONL} {
+			if got, err := read(write(format, cells), Options{}); err != nil || !slices.Equal(got, cells) {
+				t.Fatalf("%s gave %q, %v", format, got, err)
+			}
+		}
+	})
+}
+
+func TestASpreadsheetGetsText(t *testing.T) {
+	for value, want := range map[string]string{
+		"=1+1": "'=1+1", "+1": "'+1", "-1+1": "'-1+1", "@SUM(A1)": "'@SUM(A1)", "\t=1": "CT0x", " =1": "' =1", "a;=1": "YTs9MQ==",
+		"007": "'007", "1e5": "'1e5", "3/4": "'3/4", "SEPT2": "'SEPT2", "true": "'true", "123456789012": "'123456789012",
+		"12": "12", "-3": "-3", "market 5 is open": "market 5 is open", `{"a":1}`: `{"a":1}`,
+	} {
+		rows, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(write(CSV, []string{"k", value}), byteOrderMark))).ReadAll()
+		if err != nil || rows[1][1] != want {
+			t.Errorf("%q is written as %q, want %q (%v)", value, rows, want, err)
+		}
+	}
+}

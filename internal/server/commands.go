@@ -75,7 +75,6 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = append(commands, scanCommands...)
 	commands = append(commands, operatorCommands...)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd

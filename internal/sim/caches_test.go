@@ -215,3 +215,16 @@ func TestASessionThatMovedToACacheCanStillSetOnceItsKeepersAreGone(t *testing.T)
 		b.awaitValues("k", "newer", "older")
 	})
 }
+
+func TestACacheRefusesAnAnswerThatIsTooLarge(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.set("a-0", "k", strings.Repeat("v", record.MaxValueBytes))
+		b.Run(time.Second)
+		read := func(copies int) string {
+			return b.Inspect(b.Machine("a-7"), slices.Repeat([][]byte{[]byte("k")}, copies)...).Refusal
+		}
+		if over, under := read(33), read(30); !strings.Contains(over, "over 2 MiB") || under != "" {
+			b.t.Errorf("33 values of 64 KiB gave %q, and 30 gave %q", over, under)
+		}
+	})
+}

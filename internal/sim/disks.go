@@ -18,8 +18,8 @@ import (
 const (
 	// recordLife outlasts any wait for an answer, pauses included.
 	recordLife = 2 * time.Minute
-	// Of this many looks at a disk, one replays it even if a log has the batch's very bytes.
-	replayEvery = 64
+	// Of this many looks at a small disk, one replays it even if a log has the batch's very bytes.
+	replayEvery, smallDisk = 64, 1 << 20
 )
 
 // A diskWatch finds the record behind each saved write, to look for it on disks.
@@ -151,7 +151,9 @@ func (c *client) checkSaved(a *attempt, o order.Outcome) {
 // hasSynced reports whether m's disk has r, or had it until its data was taken.
 // A disk that must show r may not have it only in its tail.
 func (m *Machine) hasSynced(r ordered, show bool) bool {
-	if m.w.looks++; m.w.looks%replayEvery != 0 && m.Disk.Durable(r.in.Data) && (!show || m.Node.Held().Has(r.Dot)) {
+	m.w.looks++
+	sampled := m.w.looks%replayEvery == 0 && m.Disk.Used() < smallDisk
+	if !sampled && m.Disk.Durable(r.in.Data) && (!show || m.Node.Held().Has(r.Dot)) {
 		return true
 	}
 	return m.replays(m.Disk, r, show) || !show && slices.ContainsFunc(m.lostDisks, func(d lostDisk) bool {

@@ -75,3 +75,23 @@ func TestAStallOfTheWholeMachineCostsNoElectionAndNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+// In a sleep the network card is off too, so nothing is held and no goodbye is heard.
+func TestAHostWakesFromSleep(t *testing.T) {
+	onSeeds(t, threeSites, Defaults(), func(b bench) {
+		const sleep = 10 * time.Second
+		host := b.Machine("a-0")
+		b.set("a-0", "k", "old")
+		epoch := host.Node.Status().Epoch
+		host.deafUntil = b.now + sleep
+		b.Do("{do: pause, node: a-0, for: " + sleep.String() + "}")
+		held := b.increment("a-0")
+		b.set("b-0", "k", "new")
+		b.Run(host.deafUntil - b.now)
+		b.servesOnly("a-0", "k", "new", 3*time.Second)
+		if held.Epoch == epoch {
+			b.t.Error("the woken host saved a write in its old epoch")
+		}
+		b.awaitHost(5*time.Second, "a-0")
+	})
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -176,9 +177,14 @@ func TestASiteFarBehindRejoinsOverAThinLinkThatDrops(t *testing.T) {
 		}
 		b.Run(5 * time.Second)
 		before := b.network.model.LinkUsage(0).Bytes
+		queuesTheBacklog := func() bool {
+			return slices.ContainsFunc(b.machines, func(m *Machine) bool { return m.Node.Queued("b-0")+m.Node.Queued("b-1") > keys*size/2 })
+		}
 		for range 2 {
 			b.Do("{do: link, name: ab, up: true}")
-			b.Run(6 * time.Second)
+			if b.RunUntil(6*time.Second, queuesTheBacklog) {
+				b.t.Fatal("over half of the backlog waits in a link's queue")
+			}
 			b.Do("{do: link, name: ab, up: false}")
 			b.Run(6 * time.Second)
 		}

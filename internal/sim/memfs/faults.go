@@ -142,8 +142,12 @@ func (f *FS) Durable(data []byte) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, n := range f.durable {
-		if bytes.Contains(n.durable, data) {
-			return true
+		// From the end, where a long log has what was just written.
+		const window = 16 << 10
+		for end := len(n.durable); end > 0; end -= window {
+			if bytes.Contains(n.durable[max(0, end-window-len(data)):end], data) {
+				return true
+			}
 		}
 	}
 	return false

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/record"
+)
+
+func TestAFullNodeGivesEachConnectionASmallShare(t *testing.T) {
+	f := start(t, Config{})
+	c, value := f.dial(), strings.Repeat("v", record.MaxValueBytes)
+	c.script("SET v "+value, "+OK")
+	f.server.buffered.Add(maxBufferedBytes + 1) // as if other connections held it
+
+	// A node that is not full would buffer all of these replies.
+	gets := slices.Repeat([]string{"GET v"}, maxUnreadBytes/len(value)-1)
+	c.send(gets...)
+	time.Sleep(clogWait / 2)
+	if n := f.server.buffered.Load() - maxBufferedBytes; n > 1<<20 {
+		t.Errorf("%d more bytes are buffered", n)
+	}
+	for range gets {
+		if reply := c.reply(); reply != value && reply != "-ERR too many unread replies" {
+			t.Fatalf("got %.40q", reply)
+		}
+	}
+	c.script("MGET v v v v", "-ERR reply too large...")
+	f.server.buffered.Add(-maxBufferedBytes - 1)
+	c.script("MGET v v v v", "[vvv...")
+}

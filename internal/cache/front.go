@@ -277,8 +277,8 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		for i, key := range j.keys {
 			res.states[i] = f.served.join(now, key, res.states[i])
 		}
-		if res.page != nil {
-			res = f.joinPage(now, j.query, res)
+		if res.page != nil && !f.joinPage(now, j, res.page) {
+			return
 		}
 		// An island with no keeper shows only its own few writes, and none is forgotten.
 		if !partial {

@@ -88,17 +88,19 @@ func (f *Front) listingDue(now time.Duration) time.Duration {
 	return f.listenUntil
 }
 
-// joinPage keeps a page from going back on what this node has shown, and remembers it.
-func (f *Front) joinPage(now time.Duration, q *store.Query, res result) result {
-	page, ahead := res.page, f.aheadOf(res.page.Held)
-	switch {
+// joinPage keeps a page from going back on what this node has shown, and remembers
+// it. A count and a list of conflicts cannot be mended here: it then reports false,
+// and j waits for a source that has it all.
+func (f *Front) joinPage(now time.Duration, j *job, page *Page) bool {
+	switch q, ahead := j.query, f.aheadOf(page.Held); {
 	case len(ahead) == 0:
 	case q.Listing == store.Keys:
 		f.addAhead(page, q, ahead, q.From, page.Next)
 	case q.Listing == store.Changes && page.At.Log != q.At.Log && q.At != store.Position{}:
 		f.addAhead(page, q, ahead, nil, nil)
 	case q.Listing != store.Changes:
-		return refusal(BelowFloor)
+		j.floor, f.parked = j.floor.Union(*f.seen.Load()), append(f.parked, j)
+		return false
 	}
 	for i := range page.Entries {
 		e := &page.Entries[i]
@@ -107,7 +109,7 @@ func (f *Front) joinPage(now time.Duration, q *store.Query, res result) result {
 			e.Event = e.State.Event()
 		}
 	}
-	return res
+	return true
 }
 
 // addAhead adds the keys that the source may have left out, from one key up to

@@ -138,15 +138,19 @@ func (c *conn) commandInfo(cmd *command) {
 	} else if cmd.kind == read {
 		flag = "readonly"
 	}
+	lastKey, step := int64(cmd.lastKey), firstKey
+	if cmd.name == "mset" {
+		firstKey, lastKey, step = 1, -1, 2
+	}
 	c.out.Array(10)
 	c.out.Text(cmd.name)
 	c.out.Int(int64(cmd.arity))
 	c.out.Array(1)
 	c.out.Status(flag)
 	c.out.Int(firstKey)
-	c.out.Int(int64(cmd.lastKey))
-	c.out.Int(firstKey) // the step between keys
-	for range 4 {       // ACL categories, tips, key specifications, subcommands
+	c.out.Int(lastKey)
+	c.out.Int(step)
+	for range 4 { // ACL categories, tips, key specifications, subcommands
 		c.out.Array(0)
 	}
 }

@@ -34,6 +34,7 @@ const (
 	maxWriteBytes  = 64 << 20 // weight of all writes in flight
 	maxReadBytes   = 16 << 20 // weight of all fetches in flight
 	maxAnswerBytes = 2 << 20  // the values that one fetch can bring
+	maxUpdateBytes = 8 << 20  // updates that wait for all watchers and subscribers
 	opWeight       = 512      // what a write or a fetch in flight costs besides its bytes
 
 	// While all connections together buffer more than maxBufferedBytes, each

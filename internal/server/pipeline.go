@@ -144,19 +144,6 @@ func (c *conn) countReads(k *call, delta int) {
 	}
 }
 
-// awaitsRead reports whether an earlier read has yet to look at one of k's keys.
-func (c *conn) awaitsRead(k *call) bool {
-	if len(c.reading) == 0 {
-		return false
-	}
-	for _, key := range k.cmd.keysOf(k.args) {
-		if c.reading[hashKey(key)] > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // reply answers the call at the front, or reports false if it must wait.
 func (c *conn) reply(k *call) bool {
 	if k.flight != nil {

@@ -114,7 +114,7 @@ func New(cfg Config, backend Backend) *Server {
 		process: rand.Uint64(),
 		cfg:     cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
-		hub:   watch.NewHub(backend, new(watch.Serial).After),
+		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
 }

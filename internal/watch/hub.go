@@ -51,7 +51,8 @@ type Hub struct {
 	// with no delay in order. All else in this package runs there.
 	after func(d time.Duration, do func())
 
-	unread atomic.Int64 // bytes, of all watchers
+	room   int64
+	unread atomic.Int64 // bytes, of all watchers; an update counts for each that shares it
 
 	watchers []*Watcher
 	index    index
@@ -81,10 +82,14 @@ type join struct {
 	wish    *wish
 }
 
-// NewHub returns a Hub, which does nothing while it has no watchers.
-func NewHub(node Node, after func(d time.Duration, do func())) *Hub {
-	return &Hub{node: node, after: after}
+// NewHub returns a Hub, which does nothing while it has no watchers. Together
+// they may have room bytes of unread updates, and one of them half of that.
+func NewHub(node Node, after func(d time.Duration, do func()), room int64) *Hub {
+	return &Hub{node: node, after: after, room: room}
 }
+
+// leastRoom is what a watcher may have unread, whatever the others have.
+func (h *Hub) leastRoom() int64 { return h.room / 256 }
 
 // do runs event, and then all that is due.
 func (h *Hub) do(event func(now time.Duration)) {

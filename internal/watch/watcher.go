@@ -13,15 +13,8 @@ import (
 	"atoll/internal/store"
 )
 
-const (
-	// A watcher may have maxUnread bytes waiting, but only leastUnread while all
-	// together have over maxAllUnread. An update counts for each that shares it.
-	maxUnread    = 4 << 20
-	leastUnread  = 32 << 10
-	maxAllUnread = 8 << 20
-	// updateOverhead is about what an update takes beside its text.
-	updateOverhead = 120
-)
+// updateOverhead is about what an update takes beside its text.
+const updateOverhead = 120
 
 // A Kind says what an Update tells.
 type Kind uint8
@@ -154,7 +147,7 @@ func (w *Watcher) Next() *Update {
 	w.queue[0], w.queue = nil, w.queue[1:]
 	w.unread -= u.size()
 	w.hub.unread.Add(-u.size())
-	if w.full && w.unread <= leastUnread {
+	if w.full && w.unread <= w.hub.leastRoom() {
 		w.full = false
 		w.hub.do(func(time.Duration) { w.hub.sweeper.enlist(w) })
 	}
@@ -177,14 +170,14 @@ func (w *Watcher) push(updates ...*Update) {
 func (w *Watcher) hasRoom() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.unread <= leastUnread || w.unread <= maxUnread && w.hub.unread.Load() <= maxAllUnread
+	return w.unread <= w.hub.leastRoom() || w.unread <= w.hub.room/2 && w.hub.unread.Load() <= w.hub.room
 }
 
 // drained reports whether w has read nearly all. If not, it is enlisted once it has.
 func (w *Watcher) drained() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.full = w.unread > leastUnread
+	w.full = w.unread > w.hub.leastRoom()
 	return !w.full
 }
 

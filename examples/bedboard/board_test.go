@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"atoll/client"
+	"atoll/internal/drill/meshtest"
+)
+
+func TestMain(m *testing.M) { meshtest.Main(m) }
+
+var must = meshtest.Must
+
+func serve(t *testing.T, addr string) (url string, store *client.Client) {
+	store, err := client.New(client.Options{Addrs: []string{addr}})
+	must(t, err)
+	server := httptest.NewServer(newBoard(store))
+	t.Cleanup(func() {
+		store.Close()
+		server.CloseClientConnections()
+		server.Close()
+	})
+	return server.URL, store
+}
+
+func TestBadChangesWriteNothing(t *testing.T) {
+	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+		url, store := serve(t, addr)
+		for _, c := range []struct {
+			form, site string
+			status     int
+		}{
+			{"action=count&shelter=Hall&beds=3", "same-origin", http.StatusNoContent},
+			{"action=take&shelter=Hall", "cross-site", http.StatusForbidden},
+			{"action=count&shelter=Hall&beds=-1", "", http.StatusBadRequest},
+			{"action=count&shelter=Hall&beds=many", "", http.StatusBadRequest},
+			{"action=count&shelter=+&beds=1", "", http.StatusBadRequest},
+			{"action=burn&shelter=Hall", "", http.StatusBadRequest},
+			{"action=take&shelter=Hall&more=" + strings.Repeat("x", 5000), "", http.StatusBadRequest},
+		} {
+			request, err := http.NewRequest("POST", url+"/change", strings.NewReader(c.form))
+			must(t, err)
+			request.Header = http.Header{"Content-Type": {"application/x-www-form-urlencoded"}, "Sec-Fetch-Site": {c.site}}
+			reply, err := http.DefaultClient.Do(request)
+			must(t, err)
+			reply.Body.Close()
+			if beds, err := store.Get(t.Context(), prefix+"Hall"); reply.StatusCode != c.status || beds != "3" {
+				t.Errorf("%.40s gave %s, and left %q, %v", c.form, reply.Status, beds, err)
+			}
+		}
+	})
+}
+
+// A tab shows one board in a real browser.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openTab(t *testing.T, url string) tab {
+	program, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is missing: install Debian's chromium")
+	}
+	ctx, _ := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program),
+		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.WSURLReadTimeout(meshtest.Patience))...)
+	ctx, cancel := chromedp.NewContext(ctx)
+	t.Cleanup(cancel)
+	must(t, chromedp.Do(ctx, chromedp.Navigate(url)))
+	return tab{t, ctx}
+}
+
+func run[T any](b tab, action chromedp.Action[T]) T {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, meshtest.Patience)
+	defer cancel()
+	result, err := chromedp.Run(ctx, action)
+	must(b.t, err)
+	return result
+}
+
+func (b tab) shows(want string) {
+	b.t.Helper()
+	var got string
+	defer func() {
+		if got != want {
+			b.t.Logf("the page shows %q", got)
+		}
+	}()
+	meshtest.Await(b.t, fmt.Sprintf("the page to show %q", want), func() bool {
+		got = run(b, chromedp.Evaluate[string](`[...document.querySelectorAll("#state, #problem:not(:empty), li h2, li p")].map(e => e.textContent).join("|")`))
+		return got == want
+	})
+}
+
+func (b tab) press(action string) { run(b, chromedp.Click(chromedp.CSS("li [value="+action+"]"))) }
+
+func TestTwoSitesTakeTheLastBed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("needs a browser and a mesh of its own")
+	}
+	m := meshtest.Start(t)
+	baseURL, store := serve(t, m.Addr(meshtest.Cache))
+	campURL, _ := serve(t, m.Addr("camp-1"))
+	base, camp := openTab(t, baseURL), openTab(t, campURL)
+	const name = "<b>Hall</b> & yard" // stays text
+	base.shows("Live")
+	run(base, chromedp.SendKeys(chromedp.CSS("[name=shelter]"), name))
+	run(base, chromedp.SendKeys(chromedp.CSS("[name=beds]"), "2"))
+	run(base, chromedp.Click(chromedp.CSS("form button")))
+	camp.shows("Live|" + name + "|2 free")
+	camp.press("take")
+	base.shows("Live|" + name + "|1 free")
+
+	m.Split(t)
+	base.press("take")
+	base.shows("Live|" + name + "|0 free")
+	camp.shows("Live|" + name + "|1 free")
+	camp.press("take")
+	camp.shows("Live|" + name + "|0 free")
+	m.Fault(t, "{do: heal}")
+	base.shows("Live|" + name + "|1 overbooked")
+	camp.shows("Live|" + name + "|1 overbooked")
+
+	m.Fault(t, "{do: split, sides: [[camp-1], [rest]]}")
+	camp.shows("Cut off: these counts may be old|" + name + "|1 overbooked")
+	_, err := store.Delete(t.Context(), prefix+name)
+	must(t, err)
+	must(t, store.Set(t.Context(), prefix+"Pier", "7"))
+	m.Fault(t, "{do: heal}")
+	camp.shows("Live|Pier|7 free")
+}
+
+var picture = flag.String("picture", "", "save the README's picture in this `file`")
+
+func TestThePageFitsAPhone(t *testing.T) {
+	m, err := meshtest.Calm()
+	must(t, err)
+	url, store := serve(t, m.Addr(meshtest.Keeper))
+	must(t, store.MSet(t.Context(), map[string]string{prefix + "North school": "12", prefix + "Hall": "0", prefix + "Pier depot": "31", prefix + "Camp gym": "-1"}))
+	b := openTab(t, url)
+	b.shows("Live|Camp gym|1 overbooked|Hall|0 free|North school|12 free|Pier depot|31 free")
+	run(b, chromedp.EmulateViewport(320, 640))
+	if width := run(b, chromedp.Evaluate[int]("document.documentElement.scrollWidth")); width > 320 {
+		t.Errorf("the page is %d pixels wide", width)
+	}
+	if *picture != "" {
+		run(b, chromedp.EmulateViewport(760, 660))
+		must(t, os.WriteFile(*picture, run(b, chromedp.CaptureScreenshot()), 0o644))
+	}
+}

@@ -1,0 +1,80 @@
+const list = document.querySelector("#shelters");
+const problem = document.querySelector("#problem");
+/** @type {Map<string, HTMLElement>} */
+const cards = new Map();
+/** The shelters that this connection has named. @type {Set<string>} */
+const named = new Set();
+
+/**
+ * @param {Record<string, string>} fields
+ * @returns {Promise<boolean>} whether the change was saved
+ */
+async function change(fields) {
+  try {
+    const reply = await fetch("change", { method: "POST", body: new URLSearchParams(fields) });
+    problem.textContent = await reply.text();
+    return reply.ok;
+  } catch {
+    problem.textContent = "The board did not answer. Check the count before you repeat the change.";
+    return false;
+  }
+}
+
+/** @param {string} shelter @returns {HTMLElement} */
+function addCard(shelter) {
+  const card = document.querySelector("#card").content.firstElementChild.cloneNode(true);
+  card.querySelector("h2").textContent = shelter;
+  for (const button of card.querySelectorAll("button")) {
+    button.onclick = () => {
+      if (button.value !== "close" || confirm(`Take ${shelter} off the board?`)) change({ action: button.value, shelter });
+    };
+  }
+  const next = [...list.children].find((other) => other.querySelector("h2").textContent.localeCompare(shelter) > 0);
+  cards.set(shelter, list.insertBefore(card, next ?? null));
+  return card;
+}
+
+/** @param {string} shelter @param {string} count */
+function showCount(shelter, count) {
+  const card = cards.get(shelter) ?? addCard(shelter);
+  const beds = Number(count);
+  // Two islands can both take the last bed, so a count can be negative.
+  card.querySelector("strong").textContent = count.replace(/^-/, "");
+  card.querySelector("span").textContent = beds < 0 ? "overbooked" : "free";
+  card.querySelector("[value=take]").disabled = !(beds > 0);
+  card.classList.toggle("full", !(beds > 0));
+  named.add(shelter);
+}
+
+/** @param {string} shelter */
+function removeCard(shelter) {
+  cards.get(shelter)?.remove();
+  cards.delete(shelter);
+}
+
+/** @param {boolean} live @param {string} detail */
+function showState(live, detail = "") {
+  document.body.classList.toggle("live", live);
+  const state = document.querySelector("#state");
+  state.textContent = live ? "Live" : "Cut off: these counts may be old";
+  state.title = detail;
+}
+
+const events = new EventSource("events");
+/** @param {string} kind @param {(data: any) => void} act */
+const on = (kind, act) => events.addEventListener(kind, (event) => act(JSON.parse(event.data)));
+on("count", ([shelter, count]) => showCount(shelter, count));
+on("closed", removeCard);
+on("interrupted", (cause) => showState(false, cause));
+on("synced", () => {
+  for (const shelter of cards.keys()) if (!named.has(shelter)) removeCard(shelter);
+  showState(true);
+});
+events.onopen = () => named.clear();
+events.onerror = () => showState(false);
+
+const form = document.querySelector("#count");
+form.onsubmit = async (event) => {
+  event.preventDefault();
+  if (await change({ action: "count", ...Object.fromEntries(new FormData(form)) })) form.reset();
+};

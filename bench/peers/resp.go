@@ -3,11 +3,12 @@ package main
 import (
 	"bufio"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"strings"
 	"time"
+
+	"github.com/gomodule/redigo/redis"
 )
 
 // Keys and values have one size, so commands and right answers are fixed text.
@@ -136,26 +137,19 @@ func wrongValue(key uint32, got []byte) error {
 
 // info is a server's INFO, and fails unless that has all the given lines.
 func info(addr string, lines ...string) (string, error) {
-	c, err := newRESPClient(addr, okIsEnough)
+	conn, err := redis.Dial("tcp", addr, redis.DialReadTimeout(answerWait))
 	if err != nil {
 		return "", err
 	}
-	defer c.close()
-	if err := c.send([]byte("INFO\r\n")); err != nil {
-		return "", err
-	}
-	var size uint16
-	if _, err := fmt.Fscanf(c.in, "$%d\n", &size); err != nil {
+	defer conn.Close()
+	text, err := redis.String(conn.Do("INFO"))
+	if err != nil {
 		return "", fmt.Errorf("INFO at %s: %w", addr, err)
 	}
-	text := make([]byte, size)
-	if _, err := io.ReadFull(c.in, text); err != nil {
-		return "", err
-	}
 	for _, line := range lines {
-		if !strings.Contains(string(text), "\n"+line+"\r") {
+		if !strings.Contains(text, "\n"+line+"\r") {
 			return "", fmt.Errorf("INFO at %s lacks %s", addr, line)
 		}
 	}
-	return string(text), nil
+	return text, nil
 }

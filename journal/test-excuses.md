@@ -9,7 +9,7 @@ the worst judge. So another model reviewed each, and three late ones did not sur
 | Islands are undefined while a link lives over two opposite one-way paths (`3cd1d0d`) | Planted a read 10 s stale and a 23 s wait: both missed | Taken back. The old test fails falsely in about one seed of 100,000, which is the cheaper error |
 | A taken-over write need not still be on two disks (`c5e925e`) | By reading: a later pair could sync it and discard it | Taken back. Seed 404296 failed falsely without it, after a checkpoint |
 
-The better form of the second is to count such a link as joining its islands. It is not built.
+The second and third now have stricter forms; see [disk-check.md](disk-check.md).
 
 **The outside audit found what the simulator had not:** after a heal, a cache took a fresh answer from a keeper that still followed the other
 island's epoch. A cache now judges each answer's claim for itself (`7f37874`).

@@ -71,6 +71,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	addPasswordFlag(flags, &f.passwordFile)
 	flags.DurationVar(&f.node.Timeout, "timeout", server.DefaultTimeout, "answer every command within this time")
 	flags.IntVar(&f.node.MaxConnections, "max-connections", server.DefaultMaxConnections, "most app connections at once")
+	flags.DurationVar(&f.node.HistoryAge, "history-age", 0, "remove conflicts that were written longer ago than this, such as 720h; the host's setting counts (default: keep them)")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log: text or json")
 	flags.StringVar(&f.node.ClockOffsetFile, "clock-offset-file", "", "`file` with a duration to add to the wall clock")
@@ -169,6 +170,8 @@ func (f *serveFlags) check() error {
 		return errors.New("--timeout must be from 100ms to 1m")
 	case f.logFormat != "text" && f.logFormat != "json":
 		return errors.New("--log-format must be text or json")
+	case f.node.HistoryAge != 0 && f.node.HistoryAge < time.Second:
+		return errors.New("--history-age must be 1s or more, or 0 to keep all history")
 	case f.node.MaxConnections < 1:
 		return errors.New("--max-connections must be 1 or more")
 	}

@@ -27,6 +27,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		n.lease.Forget(now) // what was fresh for a partial copy proves nothing about a whole one
 	}
 	n.noteHost(now, o)
+	n.endDuty(o)
 	n.keeping.keeperStale = true
 	n.lease.Follow(now, o, n.replica.Held())
 	n.proxy.Follow(now, o, n.front.Held())
@@ -44,6 +45,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 				n.takeProof(now, fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds,
 					Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Now(now)})
 			}})
+		n.duty.(*order.Host).Roll = n.roll
 	}
 }
 

@@ -90,6 +90,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.front.OnResults(now, peer, r)
 	case wire.KindSurvey:
 		return n.surveyor.Message(now, r)
+	case wire.KindRoll:
+		return n.roll.OnCall(peer, r)
 	case wire.KindAsk:
 		return n.relay.OnAsk(now, peer, r)
 	case wire.KindProof:

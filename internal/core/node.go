@@ -37,8 +37,9 @@ type Config struct {
 	Secret           []byte
 	OldSecret        []byte // also accepted, while the mesh changes its secret
 	Addresses, Seeds []netip.AddrPort
-	CheckpointBytes  int64 // 0 for the default
-	CacheBytes       int   // of served states that a cache remembers; 0 for the default
+	HistoryAge       time.Duration // past which this node, as host, removes history; 0 for never
+	CheckpointBytes  int64         // 0 for the default
+	CacheBytes       int           // of served states that a cache remembers; 0 for the default
 }
 
 // Env is the world outside a node.
@@ -76,8 +77,9 @@ type Node struct {
 	front     *cache.Front
 	desk      *cache.Desk
 	keeping   keeping
-	surveyor  survey.Surveyor
-	hostLog   hostLog
+	retries
+	surveyor survey.Surveyor
+	hostLog  hostLog
 
 	duty      duty // nil unless host or standby of the followed epoch
 	view      *view.View
@@ -151,6 +153,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now,
 		Trusts: func(now time.Duration, c fresh.Claim) bool { return n.proxy.Trusts(now, n.view, c) }}, now)
 	n.desk = cache.NewDesk(n.front)
+	n.wireRetries()
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == RoleKeeper}
 }
@@ -164,7 +167,7 @@ func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
 // Write queues a request. Requests take effect in the order of these calls.
 func (n *Node) Write(now time.Duration, r *order.Request) {
 	r.Writer = n.writer
-	n.front.Write(now, r)
+	n.clerk.Submit(now, r, n.elector.Following().Epoch.Tag())
 }
 
 // Read answers a read for which Store is no use.

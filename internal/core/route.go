@@ -69,6 +69,8 @@ func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 	switch kind {
 	case wire.KindReport:
 		return n.elector.OnReport(r)
+	case wire.KindPresent:
+		return n.roll.OnAnswer(r)
 	case wire.KindRequests, wire.KindTail:
 		if n.duty == nil {
 			return nil

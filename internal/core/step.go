@@ -30,6 +30,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	}
 	next = min(next, n.front.Step(now, n.source(), n.hopeless.Load()))
 	next = min(next, n.stepWrites(now))
+	next = min(next, n.stepRetries(now))
 	n.desk.Flush()
 	n.stepFeed(now)
 	n.relay.Step(now, n.route.parent)

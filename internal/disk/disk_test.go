@@ -167,12 +167,14 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x03\x04mesh\x04node\x04metablob")))).ReadMeta()
-	if err != nil || string(meta) != "blob" {
-		t.Errorf("version 3: %q, %v", meta, err)
+	for version := range byte(6) {
+		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04metablob")))).ReadMeta()
+		if known := version == 3 || version == 4; known && (err != nil || string(meta) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
+			t.Errorf("version %d: %q, %v", version, meta, err)
+		}
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x04")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 4: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x05")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 5, with another layout: %v", err)
 	}
 }
 

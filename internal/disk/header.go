@@ -10,8 +10,9 @@ import (
 	"atoll/internal/wire"
 )
 
-// Version is the format of every file that this build writes and reads.
-const Version = 3
+// Version is the format of every file that this build writes. It adds notes and
+// dismissals to oldestVersion, whose files are read as they are.
+const Version, oldestVersion = 4, 3
 
 const magic = "atoll"
 
@@ -25,16 +26,19 @@ var (
 // identity opens the first frame of a file. That frame has no salt, and its
 // framing, magic and version stay as they are in all versions, so that a
 // flipped bit is never taken for a newer format.
-func (f Folder) identity(b []byte, name string) []byte {
-	b = wire.AppendUint(append(b, magic...), Version)
+func (f Folder) identity(b []byte, version uint64, name string) []byte {
+	b = wire.AppendUint(append(b, magic...), version)
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, f.Mesh), f.Node), name)
 }
 
-func (f Folder) salt(name string) uint32 { return crc32.Checksum(f.identity(nil, name), castagnoli) }
+// salt is the same in both versions, since a history file goes on from one to the next.
+func (f Folder) salt(name string) uint32 {
+	return crc32.Checksum(f.identity(nil, oldestVersion, name), castagnoli)
+}
 
 // header is the first frame of a file.
 func (f Folder) header(name string, body []byte, syncedSize int64) []byte {
-	frame := append(f.identity(beginFrame(nil), name), body...)
+	frame := append(f.identity(beginFrame(nil), Version, name), body...)
 	finishFrame(frame, 0, 0, syncedSize)
 	return frame
 }
@@ -66,8 +70,8 @@ func (f Folder) readHeader(r *frameReader, name string) ([]byte, error) {
 	}
 	in := wire.NewReader(payload)
 	start, version := string(in.Take(len(magic))), in.Uint()
-	if start == magic && in.Err() == nil && version != Version {
-		return nil, fmt.Errorf("it has %w: %d, and this program reads %d", ErrVersion, version, Version)
+	if start == magic && in.Err() == nil && (version < oldestVersion || version > Version) {
+		return nil, fmt.Errorf("it has %w: %d, and this program reads %d to %d", ErrVersion, version, oldestVersion, Version)
 	}
 	mesh, node, written := in.Text(), in.Text(), in.Text()
 	switch {

@@ -36,7 +36,7 @@ const (
 )
 
 const (
-	version    = 2
+	version    = 3
 	prefixSize = 2
 	macSize    = 12
 )

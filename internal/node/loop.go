@@ -165,6 +165,7 @@ type backend struct {
 func (b backend) Now() time.Duration { return bootTime() }
 
 func (b backend) Write(r *order.Request) {
+	b.Name(r)
 	b.loop.post(func(now time.Duration) { b.Node.Write(now, r) })
 }
 

@@ -37,6 +37,7 @@ type Config struct {
 	Password       string
 	Timeout        time.Duration
 	MaxConnections int
+	HistoryAge     time.Duration
 
 	HTTP  string // empty for none
 	Pprof bool
@@ -142,7 +143,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	l.node, err = core.New(
-		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, Addresses: l.addresses, Seeds: l.seeds},
+		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
 		core.Env{FS: cfg.FS, Runner: l, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err

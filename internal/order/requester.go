@@ -1,7 +1,6 @@
 package order
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,6 +29,7 @@ const (
 type RequesterConfig struct {
 	Replica *replica.Replica
 	Rand    *rand.Rand
+	Doubts  Doubts
 	// SendUp sends msg towards the elected node.
 	SendUp func(now time.Duration, msg []byte)
 }
@@ -247,9 +247,9 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 
 // giveUp answers the sent calls whose deadline is at or before due.
 func (q *Requester) giveUp(s *series, due time.Duration) {
-	for i, c := range s.calls {
+	for _, c := range s.calls {
 		if !c.answered && c.Deadline <= due {
-			q.answer(c, Outcome{Fate: Uncertain, ID: fmt.Sprintf("%016x-%d", s.ticket, s.first+uint64(i))})
+			q.answer(c, q.uncertain(c, s.epoch.Tag()))
 		}
 	}
 	s.trim()
@@ -317,7 +317,7 @@ func (q *Requester) admit(now time.Duration, route Route) {
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
 	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)), uint64(len(c.Ops)))
 	for i, op := range c.Ops {
-		st := step{op: op, writer: c.Writer}
+		st := step{op: q.withNotes(op, merging), writer: c.Writer}
 		if c.Carried != nil {
 			st.carried = c.Carried[i]
 		}

@@ -21,6 +21,15 @@ type sequencer struct {
 	stamp   int64
 
 	pending *pending
+	drafts  drafts
+	applied uint64 // the last seq of its origin that is in the store
+	book    book
+
+	// Roll must be set before a request with an ID or a question comes.
+	Roll   Roll
+	tag    epoch.Tag
+	own    frontier.Frontier
+	fences bool // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
 	steps   []step
@@ -30,16 +39,23 @@ type sequencer struct {
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store) sequencer {
-	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending()}
+	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
+		tag: o.Epoch.Tag(), own: o.Own()}
 }
 
-func (s *sequencer) begin(stamp int64) { s.builder, s.stamp = record.NewBuilder(s.next), stamp }
+func (s *sequencer) begin(stamp int64) {
+	s.builder, s.stamp = record.NewBuilder(s.next), stamp
+	s.book.turn(s.next.Seq, stamp)
+	_, names := s.store.NoteBytes()
+	s.fences = names > 0 || s.fences && len(s.drafts.queue) > 0
+}
 
 // finish returns the batch since begin, unless it is empty.
 func (s *sequencer) finish() (record.Batch, bool) {
 	if s.builder.Next() == s.next {
 		return record.Batch{}, false
 	}
+	s.addReceipts()
 	s.next = s.builder.Next()
 	return s.builder.Finish(), true
 }
@@ -60,8 +76,10 @@ func (s *sequencer) orderNext(u *bundle) {
 	}
 	s.marks[u.ticket] = seq
 	answer := record.Answer{Ticket: u.ticket, Seq: seq}
-	if s.knows(steps) && s.runAll(steps) {
-		answer.Results = s.results
+	if name := steps[0].op.Name; s.knows(steps) && !s.fenced(name) && s.runAll(steps) {
+		if answer.Results = s.results; !name.None() {
+			s.book.add(name)
+		}
 	} else {
 		s.builder.Add(steps[0].op.Key, record.State{}, nil) // an answer with no results is a refusal
 	}
@@ -86,11 +104,16 @@ func (s *sequencer) runAll(steps []step) bool {
 	start, first, size := s.builder.Position(), s.builder.Next().Seq, s.builder.Size()
 	clear(s.results)
 	s.results = s.results[:0]
-	for i := range steps {
-		s.results = append(s.results, s.run(&steps[i]))
+	for len(s.results) < len(steps) {
+		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
+			s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))])
+		} else {
+			s.results = append(s.results, s.run(st))
+		}
 		if len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes {
 			s.builder.Rewind(start)
 			s.pending.takeBack(first)
+			s.drafts.takeBack(first)
 			return false
 		}
 	}
@@ -100,14 +123,36 @@ func (s *sequencer) runAll(steps []step) bool {
 // run adds one operation's entry to the batch. An operation that changes nothing
 // gets an entry too, so that its client's node holds the state behind the answer.
 func (s *sequencer) run(st *step) record.Result {
-	dot := s.builder.Next()
-	state, hidden, result := s.state(st).Apply(st.op, record.Write{Dot: dot, Stamp: s.stamp, Writer: st.writer})
-	s.builder.Add(st.op.Key, state, hidden)
+	switch st.op.Kind {
+	case record.Set, record.Del, record.Incr:
+	case record.Restore, record.Dismiss:
+		return s.resolve(st)
+	case record.Expire:
+		return s.raiseHorizon(st)
+	default:
+		return s.ask(st)
+	}
+	state, hidden, result := s.state(st).Apply(st.op, s.write(st.writer))
 	if result.Status != record.Applied || st.op.Kind == record.Incr {
 		state = state.Clone() // these keep some of the old state, which is on loan
 	}
-	s.pending.add(st.op.Key, state, dot.Seq)
+	s.add(st.op.Key, state, hidden)
 	return result
+}
+
+// write is that of the next entry.
+func (s *sequencer) write(by record.Writer) record.Write {
+	return record.Write{Dot: s.builder.Next(), Stamp: s.stamp, Writer: by}
+}
+
+// add makes an entry, and keeps state.
+func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling) {
+	seq := s.builder.Next().Seq
+	s.builder.Add(key, state, hidden)
+	s.drafts.add(key, hidden, seq)
+	if !state.IsZero() {
+		s.pending.add(key, state, seq)
+	}
 }
 
 // state is valid until the next call.
@@ -123,13 +168,17 @@ func (s *sequencer) state(st *step) record.State {
 // copy, it can for a plain set, and for a key that its island has written.
 func (s *sequencer) knows(steps []step) bool {
 	return s.partial == nil || !slices.ContainsFunc(steps, func(st step) bool {
-		return !Blind(st.op) && !s.state(&st).Touches(s.partial.Written)
+		return st.op.Kind > record.Incr || !Blind(st.op) && !s.state(&st).Touches(s.partial.Written)
 	})
 }
 
 // Applied lets go of the pending states that b has put in the store.
 func (s *sequencer) Applied(b record.Batch) {
-	if b.Range.Origin == s.next.Origin && s.pending != nil { // a sealed host has none
+	if b.Range.Origin != s.next.Origin {
+		return
+	}
+	s.applied = max(s.applied, b.Range.Last)
+	if s.drafts.dropThrough(b.Range.Last); s.pending != nil { // a sealed host has none
 		s.pending.dropThrough(b.Range.Last)
 	}
 }

@@ -29,6 +29,7 @@ type Coder struct {
 	Columns *Columns     // if set, most fields go there
 	Writers *Table       // if set, writers are written as their numbers in it
 
+	hidden   bool         // what is being read may be a note
 	lastDot  *originGuess // in Columns
 	dots     []frontier.Dot
 	siblings []Sibling
@@ -150,10 +151,11 @@ func (c *Coder) AppendSibling(b []byte, s *Sibling) []byte {
 // ReadSiblings reads what n calls of AppendSibling wrote.
 func (c *Coder) ReadSiblings(r *wire.Reader, n int) []Sibling {
 	first := len(c.siblings)
-	for ; n > 0 && r.Err() == nil; n-- {
+	for c.hidden = true; n > 0 && r.Err() == nil; n-- {
 		d, form := c.readDot(r)
 		c.readSibling(r, d, form)
 	}
+	c.hidden = false
 	return c.siblings[first:len(c.siblings):len(c.siblings)]
 }
 

@@ -1,6 +1,10 @@
 package record
 
-import "atoll/internal/wire"
+import (
+	"time"
+
+	"atoll/internal/wire"
+)
 
 // A Name tells one request from all others, on its whole way from the app's node to the log.
 type Name struct {
@@ -23,4 +27,28 @@ func ReadName(r *wire.Reader) Name {
 		r.Fail()
 	}
 	return n
+}
+
+// A sender's top bits are the hour of the mesh clock in which it was in use, so a
+// Name tells whether its receipt would still be kept. They are 0 if that is not known.
+const (
+	hourShift = 48
+	hourMs    = 3_600_000
+	hours     = 1<<(64-hourShift) - 1
+
+	// ReceiptLife is how long receipts are kept. That is a good hour more than
+	// Recent needs, for clocks that differ.
+	ReceiptLife = 4 * time.Hour
+)
+
+// HourOf is the hour that a sender has at a mesh time. It is never 0.
+func HourOf(meshTime int64) uint64 { return uint64(meshTime/hourMs)%hours + 1 }
+
+// NewSender makes a sender from an hour, or 0, and random bits.
+func NewSender(hour, random uint64) uint64 { return hour<<hourShift | max(random>>(64-hourShift), 1) }
+
+// Recent reports whether a receipt for n would still be kept. That is so for 2 to 3 hours.
+func (n Name) Recent(meshTime int64) bool {
+	hour := n.Sender >> hourShift
+	return hour != 0 && (HourOf(meshTime)+hours+1-hour)%hours <= 3 // the next hour too, for a clock that is ahead
 }

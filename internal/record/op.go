@@ -28,6 +28,14 @@ const (
 	Set Kind = iota
 	Del
 	Incr
+
+	// The host runs the rest itself: they need more than a key's state.
+
+	Restore // the conflict whose version is Match
+	Dismiss // the same
+	Expire  // the history from before the mesh time Delta
+	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
+	Ask     // for the outcome of an ID or a name. Delta is the tag of its only epoch, or 0
 	kinds
 )
 
@@ -62,7 +70,7 @@ func (op Op) Check() error {
 	switch {
 	case len(op.Key) > MaxKeyBytes:
 		return ErrKeyTooLong
-	case len(op.Value) > MaxValueBytes, len(op.Match) > MaxValueBytes:
+	case len(op.Value) > MaxValueBytes, len(op.Match) > MaxValueBytes && op.Kind != Guard:
 		return ErrValueTooLong
 	}
 	return nil
@@ -135,6 +143,7 @@ const (
 	NotInteger        // Incr found a value that is not a 64-bit integer
 	Overflow          // Incr would have left the 64-bit range
 	Outdated          // the key is not at the version that the Op named
+	Unreadable        // the host could not read the key's history
 )
 
 // A Result is what the client learns from an Op.
@@ -180,7 +189,7 @@ func ReadResult(r *wire.Reader) Result {
 	if head&resultHasNumber != 0 {
 		res.Number = r.Int()
 	}
-	if res.Status > Outdated {
+	if res.Status > Unreadable {
 		r.Fail()
 	}
 	return res

@@ -115,31 +115,3 @@ func mergeTallies(a, b []tally) []tally {
 	})
 	return slices.CompactFunc(all, func(a, b tally) bool { return a.origin == b.origin })
 }
-
-// A Conflict is a value that lost to a write which had not seen it.
-type Conflict struct {
-	Value   []byte // nil only if Deleted
-	Deleted bool
-	Version string
-	Stamp   int64 // for a counter, Stamp and Writer are its last increment's
-	Writer  Writer
-}
-
-// Conflicts lists the losers of s together with those archived from it, one for
-// each base, the greatest version first. Archiving a loser does not change the list.
-func (s State) Conflicts(archived []Sibling) []Conflict {
-	winner := s.winner()
-	var conflicts []Conflict
-	for _, g := range group(slices.Concat(s.siblings, archived)) {
-		// In the middle of a merge, history may arrive before the write that beat it.
-		if g.base.compare(&winner.base) >= 0 {
-			continue
-		}
-		c := Conflict{Deleted: true, Version: g.version(), Stamp: g.Stamp, Writer: g.Writer}
-		if value, ok := g.value(nil); ok {
-			c.Value, c.Deleted = append([]byte{}, value...), false
-		}
-		conflicts = append(conflicts, c)
-	}
-	return conflicts
-}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -54,11 +55,12 @@ func (r *Replica) buildParcel() {
 	var p Parcel
 	common := have.Intersect(r.Held())
 	s.exporting = true
+	keep := func(chunk []byte) error {
+		p.Chunks = append(p.Chunks, chunk)
+		return nil
+	}
 	r.run(BulkLane, func() error {
-		return r.Store().Export(common, func(chunk []byte) error {
-			p.Chunks = append(p.Chunks, chunk)
-			return nil
-		})
+		return errors.Join(r.Store().ExportNotes(common, keep), r.Store().Export(common, keep))
 	}, func(_ time.Duration, err error) {
 		p.Requires, p.Gives = have.Intersect(r.Seen()), r.Held().Minus(have)
 		late := slices.DeleteFunc(s.meanwhile, func(b record.Batch) bool { return have.HasRange(b.Range) })

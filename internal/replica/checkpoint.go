@@ -53,6 +53,7 @@ type checkpointState struct {
 	replaced pile  // the part of pile that the checkpoint under way replaces
 	limit    int64 // of pile.bytes
 	unsealed int64 // bytes of history in memory, at the last mark
+	prune    bool  // the history had entries to remove then
 	retry    backoff
 
 	repair bool        // Open found damage, which a checkpoint clears away
@@ -60,7 +61,7 @@ type checkpointState struct {
 }
 
 func (c *checkpointState) due() bool {
-	return c.repair || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
+	return c.repair || c.prune || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
 }
 
 func (c *checkpointState) overdue() bool {
@@ -103,15 +104,18 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 	c, on := &r.checkpoint, r.lanes[CheckpointLane]
 	c.phase = writing
 	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
-	if r.history.file == nil || r.history.file.End() == 0 {
-		r.history.file = r.folder.NewHistory(number)
+	before, prune := r.history, r.Store().PruneDue()
+	if prune || r.history.file == nil || r.history.file.End() == 0 {
+		r.history = historyState{file: r.folder.NewHistory(r.history.next(number))}
 	}
 	claim := disk.Claim{Gives: r.Held()}
 	var size int64
+	var sealed bool
 	r.run(CheckpointLane, func() (err error) {
-		if claim.History, err = r.history.seal(r.Store(), claim.Gives, on); err != nil {
+		if claim.History, err = r.history.seal(r.Store(), claim.Gives, prune, on); err != nil {
 			return err
 		}
+		sealed = true
 		if size, err = r.folder.WriteParcel(disk.Name{Kind: disk.Checkpoint, Number: number}, claim, r.export); err != nil {
 			return err
 		}
@@ -119,6 +123,10 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 		return r.folder.Sweep(number, firstParcel, r.history.first(number), bad)
 	}, func(now time.Duration, err error) {
 		c.phase = resting
+		if prune && !sealed {
+			_ = r.history.close() // the store never took up the new file
+			r.history = before
+		}
 		if err != nil {
 			r.note(&r.files.retry, now, "checkpoint", err)
 			c.retry.fail(now, firstCheckpointRetry, lastCheckpointRetry)
@@ -126,7 +134,7 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 		}
 		r.cfg.Log.Debug("wrote a checkpoint", "number", number, "bytes", size)
 		c.pile = pile{c.pile.bytes - c.replaced.bytes, c.pile.files - c.replaced.files}
-		c.retry, c.repair, c.bad, c.unsealed = backoff{}, false, nil, 0
+		c.retry, c.repair, c.bad, c.unsealed, c.prune = backoff{}, false, nil, 0, r.Store().PruneDue()
 		r.setLimit(number, size)
 	})
 	on.startClock(now, longHungAfter)
@@ -134,6 +142,10 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 
 // export runs off the loop. Seen is read last, so it bounds all that was exported.
 func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, error) {
-	err := r.Store().ExportUnsealed(r.lanes[CheckpointLane].noting(emit))
+	emit = r.lanes[CheckpointLane].noting(emit)
+	err := r.Store().ExportNotes(nil, emit)
+	if err == nil {
+		err = r.Store().ExportUnsealed(emit)
+	}
 	return r.Seen(), err
 }

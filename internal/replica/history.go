@@ -41,8 +41,13 @@ func (f watchedFile) Add(block []byte) (int64, error) {
 
 // seal moves the history of held to the file. It returns what a checkpoint of
 // held must say of that file, which is nothing while it has no entries.
-func (h *historyState) seal(s *store.Store, held frontier.Frontier, on *lane) ([]byte, error) {
-	index, err := s.Seal(held, watchedFile{h.file, on})
+// To prune, the file must be a new one. Reads may still be using the last, which is closed when it is collected.
+func (h *historyState) seal(s *store.Store, held frontier.Frontier, prune bool, on *lane) ([]byte, error) {
+	move := s.Seal
+	if prune {
+		move = s.Prune
+	}
+	index, err := move(held, watchedFile{h.file, on})
 	if index == nil {
 		return nil, err
 	}
@@ -85,6 +90,14 @@ func (h *historyState) first(n uint64) uint64 {
 		return n
 	}
 	return h.file.Number()
+}
+
+// next is the number of a new file for checkpoint n. It must not replace one that an earlier checkpoint needs.
+func (h *historyState) next(n uint64) uint64 {
+	if h.file == nil {
+		return n
+	}
+	return max(n, h.file.Number()+uint64(min(h.file.End(), 1)))
 }
 
 func (h *historyState) close() error {

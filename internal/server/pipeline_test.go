@@ -90,9 +90,9 @@ func TestDeadlineRunsFromArrival(t *testing.T) {
 
 func TestUncertainNamesItsID(t *testing.T) {
 	f := start(t, Config{Timeout: 200 * time.Millisecond})
-	f.expiry = order.Outcome{Fate: order.Uncertain, ID: "abc-1"}
+	f.expiry = order.Outcome{Fate: order.Uncertain, ID: "@abc"}
 	f.stall()
-	f.dial().script("INCR a", "-UNCERTAIN abc-1 ...", "PING", "+PONG")
+	f.dial().script("INCR a", "-UNCERTAIN w:0-0-abc ...", "ATOLL.ONCE mine INCR a", "-UNCERTAIN mine ...", "ATOLL.OUTCOME mine", "+UNKNOWN", "PING", "+PONG")
 }
 
 func TestOversizedCommandsLeaveTheConnectionUsable(t *testing.T) {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -17,6 +16,10 @@ var writeCommands = []*command{
 	{name: "mset", arity: -3, kind: write, ops: msetOps, summary: "Sets several keys at once."},
 	{name: "atoll.setif", arity: 4, lastKey: 1, kind: write, ops: ifVersionOps(record.Set), summary: "Sets a key if it is still at a version."},
 	{name: "atoll.delif", arity: 3, lastKey: 1, kind: write, ops: ifVersionOps(record.Del), summary: "Deletes a key if it is still at a version."},
+	{name: "atoll.restore", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Restore), summary: "Gives a key the value of one of its conflicts, and dismisses that."},
+	{name: "atoll.dismiss", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Dismiss), summary: "Takes a conflict off a key's list."},
+	{name: "atoll.once", arity: -4, kind: write, ops: onceOps, summary: "Runs a write once for an ID, and repeats its first answer."},
+	{name: "atoll.outcome", arity: 2, kind: write, ops: outcomeOps, summary: "Says whether an uncertain write was saved."},
 	{name: "incr", arity: 2, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds one to a counter."},
 	{name: "decr", arity: 2, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes one from a counter."},
 	{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},
@@ -70,8 +73,10 @@ func (c *conn) start(k *call) bool {
 
 func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {
-		if len(ops[i].Key) > record.MaxKeyBytes {
+		if op := &ops[i]; len(op.Key) > record.MaxKeyBytes {
 			return errKeyTooLarge
+		} else if op.Kind < record.Expire && record.TopicOf(op.Key) != record.NoTopic {
+			return "ERR keys that start with the bytes ff 00 fe a7 01 are reserved"
 		}
 	}
 	return ""
@@ -95,7 +100,8 @@ func (c *conn) board(k *call, ops []record.Op) {
 	}
 	deadline := k.arrived + c.server.hold
 	// With no keeper, one write that needs its key's past refuses its whole request.
-	alone := c.server.backend.Store() == nil
+	// A question may be put to the host more than once.
+	alone := c.server.backend.Store() == nil || ops[0].Kind == record.Ask
 	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
 		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > requestBytes) {
 		c.launch()
@@ -110,7 +116,9 @@ func (c *conn) board(k *call, ops []record.Op) {
 	f := c.filling
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
 	f.request.Ops = append(f.request.Ops, ops...)
-	f.weight += size
+	if f.weight += size; alone {
+		c.launch()
+	}
 }
 
 // launch hands the request being filled to the backend.
@@ -140,35 +148,43 @@ func (c *conn) answerWrite(k *call) bool {
 			c.wakeBy(due)
 			return false
 		}
-		c.fail(k, fmt.Sprintf("UNCERTAIN %x-%x%s", c.id, int64(k.arrived), mayOrMayNot))
+		c.answerUncertain(k, "")
 		return true
 	}
-	switch outcome := &f.outcome; outcome.Fate {
-	case order.Saved:
+	ops := f.request.Ops[k.first:k.end]
+	switch outcome := &f.outcome; {
+	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
+		c.see(f.seen)
+		c.answerOutcome(outcome.Results[0].Verdict())
+	case outcome.Fate == order.Saved:
 		c.see(f.seen)
 		c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
-		c.answerSaved(f.request.Ops[k.first], outcome.Results[k.first:k.end])
-	case order.Refused:
+		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
+	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
 		c.fail(k, "TRYAGAIN "+outcome.Reason)
 	default:
-		c.fail(k, "UNCERTAIN "+outcome.ID+mayOrMayNot)
+		c.answerUncertain(k, outcome.ID)
 	}
 	return true
 }
 
-// answerSaved words the results of one command, whose first op is op.
-func (c *conn) answerSaved(op record.Op, results []record.Result) {
-	switch result := results[0]; {
+// answerSaved words the results of one command.
+func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
+	switch op, result := &ops[0], results[0]; {
+	case op.Kind == record.Guard:
+		c.answerOnce(k, ops, results)
+	case result.Status == record.Unreadable:
+		c.out.Error("TRYAGAIN the host cannot read the key's history from its disk")
 	case result.Status == record.Outdated:
 		c.out.Null()
-	case op.Kind == record.Del:
-		var deleted int64
+	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss:
+		var applied int64
 		for _, r := range results {
 			if r.Status == record.Applied {
-				deleted++
+				applied++
 			}
 		}
-		c.out.Int(deleted)
+		c.out.Int(applied)
 	case result.Status == record.NotInteger:
 		c.out.Error(errNotInteger)
 	case result.Status == record.Overflow:
@@ -227,6 +243,12 @@ func ifVersionOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, st
 			op.Value = args[3]
 		}
 		return append(ops, op), ""
+	}
+}
+
+func conflictOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		return append(ops, record.Op{Kind: kind, Key: args[1], Match: args[2]}), ""
 	}
 }
 

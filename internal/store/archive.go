@@ -39,6 +39,7 @@ type archive struct {
 	heads   []head // sorted
 	entries int
 	sum     fingerprint
+	pruned  int64 // no entry is from before this
 }
 
 type block struct {
@@ -121,10 +122,14 @@ func (a *archive) appendIndex(b []byte) []byte {
 	b = wire.AppendFixed(wire.AppendFixed(b, a.sum[0]), a.sum[1])
 	b = wire.AppendList(b, a.blocks, func(k block, b []byte) []byte { return k.span.Append(wire.AppendInt(b, k.at)) })
 	var last chain
-	return wire.AppendList(b, a.heads, func(h head, b []byte) []byte {
+	b = wire.AppendList(b, a.heads, func(h head, b []byte) []byte {
 		b, last = wire.AppendUint(b, uint64(h.chain-last)), h.chain
 		return wire.AppendUint(b, uint64(h.block))
 	})
+	if a.pruned > 0 {
+		b = wire.AppendInt(b, a.pruned)
+	}
+	return b
 }
 
 // Restore gives an empty store the sealed history that an index from Seal describes.
@@ -144,11 +149,14 @@ func (s *Store) Restore(index []byte, file HistoryFile) error {
 		last += step
 		a.heads[i] = head{chain(last), uint32(n)}
 	}
+	if r.Len() > 0 {
+		a.pruned = r.Int()
+	}
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("history index: %w", err)
 	}
 	s.mu.lock()
 	defer s.mu.unlock()
-	s.history = history{archive: a, entries: a.entries, sum: a.sum}
+	s.history = history{archive: a, entries: a.entries, sum: a.sum, pruned: a.pruned}
 	return nil
 }

@@ -16,11 +16,21 @@ type history struct {
 	pools   []*pool  // in memory; only the last may still grow
 	entries int
 	sum     fingerprint
+
+	horizon record.Sibling // the latest note of it
+	pruned  int64          // no entry is from before this
+
+	ids, names notes
+	receipts   receipts
 }
 
 // add copies what it keeps.
 func (h *history) add(key []byte, loser *record.Sibling, by frontier.Dot) {
-	if h.archive != nil && h.archive.sealed.Has(by) {
+	if topic := record.TopicOf(key); topic != record.NoTopic {
+		h.addNote(topic, key, loser, by)
+		return
+	}
+	if loser.Stamp < h.horizon.Stamp || h.archive != nil && h.archive.sealed.Has(by) {
 		return
 	}
 	digest := digestOfEntry(key, loser, by)
@@ -47,8 +57,19 @@ type chain uint32
 
 func chainOf(key []byte) chain { return chain(record.DigestOf(key)) }
 
-// inMemory lists the losers of key that are not sealed. They may outlive the lock.
+// Losers lists what the history has of key, for record.State.Conflicts. It may read the disk.
+func (s *Store) Losers(key []byte) ([]record.Sibling, error) {
+	stripe := s.mu.read()
+	losers, archive := s.history.inMemory(key), s.history.archive
+	stripe.RUnlock()
+	return archive.appendLosers(losers, key)
+}
+
+// inMemory lists the losers of key that are not sealed, and the horizon. They may outlive the lock.
 func (h *history) inMemory(key []byte) (losers []record.Sibling) {
+	if h.horizon.Stamp > 0 {
+		losers = append(losers, record.Horizon(h.horizon.Stamp))
+	}
 	for _, p := range h.pools {
 		losers = p.appendLosers(losers, key)
 	}

@@ -41,4 +41,7 @@ const (
 	KindResults
 
 	KindSurvey // package survey
+
+	KindRoll // package retry
+	KindPresent
 )

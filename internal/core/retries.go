@@ -1,0 +1,73 @@
+package core
+
+import (
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/order"
+	"atoll/internal/retry"
+)
+
+const expireEvery = time.Second
+
+// retries is the node's part in safe retries.
+type retries struct {
+	clerk    *retry.Clerk
+	roll     *retry.Roll
+	expireAt time.Duration
+}
+
+func (n *Node) wireRetries() {
+	n.clerk = retry.NewClerk(retry.Config{Rand: n.rand, Write: n.front.Write, Held: n.front.Held, MeshTime: n.clock.Now})
+	n.roll = retry.NewRoll(n.cfg.ID, present{member{n}}, n.clerk)
+	n.requester.Doubts = n.clerk
+}
+
+// Name names a request ahead of Write, so that its app can be given an ID even if
+// the loop is stuck. Any goroutine may call it.
+func (n *Node) Name(r *order.Request) { n.clerk.Name(r) }
+
+// endDuty keeps what the node's sealed duty knows of writes that may yet turn up.
+func (n *Node) endDuty(next *epoch.Opening) {
+	switch d := n.duty.(type) {
+	case *order.Host:
+		for _, key := range d.Unsaved() {
+			n.clerk.Doubt(key, d.Opening.Epoch.Tag())
+		}
+	case *order.Standby:
+		n.roll.StoodBy(d.Next())
+	}
+	n.roll.Follow(next, func(id string) bool { return n.view.Member(id) != nil })
+}
+
+func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
+	proved := n.lease.Proved()
+	if n.clock.Running() && now >= n.expireAt {
+		n.expireAt = now + expireEvery
+		n.replica.Store().ExpireNotes(n.clock.Now(now))
+		n.moveHorizon(now)
+	}
+	n.roll.Step(now, proved)
+	return n.clerk.Step(now, n.clock.Running(), proved && n.elector.Following().Partial == nil)
+}
+
+// present is the node as its roll sees it.
+type present struct{ member }
+
+func (n present) Send(peer string, class link.Class, msg []byte) { n.links.Send(peer, class, msg) }
+
+// A node with no whole copy would host from nothing, and so know of no fence. Such a
+// host runs only plain sets, and the only old ones that it can have are other nodes'.
+func (n present) Heeds(records frontier.Frontier) bool {
+	if n.whole() {
+		return n.replica.Held().Covers(records)
+	}
+	return !n.front.Relaying()
+}
+
+func (n present) Census() (known, missing int) {
+	known = len(n.mesh.Known())
+	return known, known - len(n.view.Members)
+}

@@ -1,0 +1,36 @@
+package order
+
+import "atoll/internal/record"
+
+// resolve dismisses a conflict, and for Restore also writes its value.
+func (s *sequencer) resolve(st *step) record.Result {
+	key, state, w := st.op.Key, s.state(st).Clone(), s.write(st.writer)
+	archived, err := s.store.Losers(key)
+	if err != nil {
+		s.add(key, state, nil)
+		return record.Result{Status: record.Unreadable}
+	}
+	loser, dismissal, found := state.Dismiss(append(archived, s.drafts.byKey[string(key)]...), string(st.op.Match), w)
+	if !found {
+		s.add(key, state, nil)
+		return record.Result{Status: record.Skipped}
+	}
+	var hidden []record.Sibling
+	if st.op.Kind == record.Restore {
+		op := record.Op{Kind: record.Set, Key: key, Value: loser.Value}
+		if loser.Deleted {
+			op.Kind = record.Del
+		}
+		state, hidden, _ = state.Apply(op, w)
+	}
+	s.add(key, state, append(hidden, dismissal))
+	return record.Result{}
+}
+
+// raiseHorizon writes a note whose stamp is the horizon.
+func (s *sequencer) raiseHorizon(st *step) record.Result {
+	w := s.write(st.writer)
+	w.Stamp = max(0, min(st.op.Delta, s.stamp))
+	s.add(record.OfHorizon.Key(), record.State{}, []record.Sibling{record.Holding(w, nil)})
+	return record.Result{}
+}

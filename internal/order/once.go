@@ -1,0 +1,150 @@
+package order
+
+import (
+	"bytes"
+	"slices"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// MaxNoteBytes is the memory in notes at which an island takes no new ID.
+const MaxNoteBytes = 96 << 20
+
+// A Roll is what a host has learned of the writes that other hosts may have ordered.
+type Roll interface {
+	// Call asks all nodes again.
+	Call()
+	// Ended reports whether the host holds all that an epoch has saved or ever will.
+	Ended(e epoch.Tag) bool
+	// Absent counts the known nodes that have not said, since the record at dot
+	// was saved, that they follow this host and have nothing that it lacks.
+	Absent(dot frontier.Dot) int
+	// Missing counts the known nodes that are out of the island.
+	Missing() int
+	// Early reports that the island's nodes have not had time to tell their doubts.
+	Early() bool
+	// Doubts lists those that the host's own node has of an ID.
+	Doubts(key []byte) []record.Note
+}
+
+// Unsaved lists the keys of the IDs that the host has run and does not hold. Once
+// it is sealed, whether they take effect is up to its standby's tail.
+func (s *sequencer) Unsaved() (keys [][]byte) {
+	for _, d := range s.drafts.queue {
+		if key := []byte(d.key); record.TopicOf(key) == record.OfID && record.First(record.NotesIn(s.drafts.byKey[d.key]), record.Done) != nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (s *sequencer) notes(key []byte) []record.Note {
+	return append(s.store.Notes(key), record.NotesIn(s.drafts.byKey[string(key)])...)
+}
+
+// note orders n, and returns it with its dot.
+func (s *sequencer) note(key []byte, n record.Note) record.Note {
+	w := s.write(0)
+	s.add(key, record.State{}, []record.Sibling{record.Holding(w, n.Append(nil))})
+	n.Dot = w.Dot
+	return n
+}
+
+func (s *sequencer) noteFact(key []byte, fact record.Fact) record.Note {
+	return s.note(key, record.Note{Fact: fact, Time: s.stamp})
+}
+
+func verdict(v record.Verdict) record.Result { return record.Result{Number: int64(v)} }
+
+// guard runs the steps of an ID's first attempt, and answers for its later ones.
+// With no steps, it only takes note of doubts.
+func (s *sequencer) guard(g *step, steps []step) {
+	notes := s.learn(g.op)
+	at := len(s.results)
+	s.results = append(s.results, record.Result{})
+	v := record.Unknown
+	if done := record.First(notes, record.Done); done == nil {
+		v = s.admit(g.op.Key, notes)
+	} else if v = record.OtherCommand; bytes.Equal(done.Command, g.op.Value) && len(done.Results) == len(steps) {
+		v, s.results = record.Repeated, append(s.results, done.Results...)
+	}
+	s.results[at] = verdict(v)
+	for i := range steps {
+		switch st := &steps[i]; v {
+		case record.Ran:
+			s.results = append(s.results, s.run(st))
+		case record.Repeated: // so that the app's node holds the write behind the answer
+			s.add(st.op.Key, s.state(st).Clone(), nil)
+		default:
+			s.results = append(s.results, record.Result{Status: record.Skipped})
+		}
+	}
+	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {
+		s.note(g.op.Key, record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]})
+	} else {
+		s.add(g.op.Key, record.State{}, nil)
+	}
+}
+
+// learn lists an ID's notes, with those that came with its guard. It orders the doubts that are new.
+func (s *sequencer) learn(g record.Op) []record.Note {
+	notes := s.notes(g.Key)
+	for _, n := range append(record.AppendNotes(nil, g.Match, frontier.Dot{}), s.Roll.Doubts(g.Key)...) {
+		switch {
+		case n.Fact == record.Done:
+			notes = append(notes, n)
+		case n.Fact != record.Doubt || slices.ContainsFunc(notes, func(o record.Note) bool {
+			return o.Fact == record.Done || o.Fact == record.Doubt && o.Time == n.Time && o.Epoch == n.Epoch && o.Relayed == n.Relayed
+		}):
+		default:
+			notes = append(notes, s.note(g.Key, n))
+		}
+	}
+	return notes
+}
+
+// admit judges an ID that has not run in this island.
+func (s *sequencer) admit(key []byte, notes []record.Note) record.Verdict {
+	if fence := record.First(notes, record.Fenced); fence != nil || record.First(notes, record.Closed) != nil {
+		return s.settleID(key, notes)
+	}
+	switch {
+	case slices.ContainsFunc(notes, s.inDoubt):
+		s.Roll.Call()
+		return record.Unknown
+	case s.Roll.Early():
+		return record.TooSoon
+	case s.full():
+		return record.TooMany
+	}
+	return record.Ran
+}
+
+// inDoubt reports whether n is of an attempt that may yet turn up as saved.
+func (s *sequencer) inDoubt(n record.Note) bool {
+	if n.Fact != record.Doubt {
+		return false
+	}
+	ended := s.ended(epoch.Tag(n.Epoch))
+	if ended && !n.Relayed {
+		return false
+	}
+	// The keeper that had it can save nothing alone: an island takes two.
+	absent := s.Roll.Absent(n.Dot)
+	return absent > 1 || absent == 1 && !ended
+}
+
+// ended counts this host's own epoch too: it knows all that it has ordered.
+func (s *sequencer) ended(e epoch.Tag) bool { return e == s.tag || s.Roll.Ended(e) }
+
+func (s *sequencer) full() bool {
+	ids, names := s.store.NoteBytes()
+	return ids+names >= MaxNoteBytes
+}
+
+// fenced reports whether a request must not run, since its outcome was asked for.
+func (s *sequencer) fenced(name record.Name) bool {
+	return s.fences && len(s.notes(name.Key())) > 0
+}

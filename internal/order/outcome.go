@@ -1,0 +1,100 @@
+package order
+
+import (
+	"slices"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// That a write was saved is shown by its note or receipt. That it was not takes
+// two steps. A fence stops each host that holds it from running the write. Then
+// every node that could have it otherwise must say that it has nothing new.
+
+// ask settles an ID or a name as far as this host can.
+func (s *sequencer) ask(st *step) record.Result {
+	key := st.op.Key
+	notes, name := s.notes(key), record.NameIn(key)
+	var saved frontier.Frontier
+	if !name.None() {
+		saved = s.store.Receipt(name)
+	} else if done := record.First(notes, record.Done); done != nil {
+		saved = frontier.Of(frontier.Range{Origin: done.Dot.Origin, First: done.Dot.Seq, Last: done.Dot.Seq})
+	}
+	var res record.Result
+	switch {
+	case saved != nil:
+		res = record.Result{Number: int64(record.Saved), Old: saved.Append(nil)}
+	case name.None():
+		res = verdict(s.settleID(key, notes))
+	default:
+		res = verdict(s.settleName(name, epoch.Tag(st.op.Delta), notes))
+	}
+	s.add(key, record.State{}, nil)
+	return res
+}
+
+// settleID is for an ID that has not run here. It may have been sent to any node.
+func (s *sequencer) settleID(key []byte, notes []record.Note) record.Verdict {
+	if record.First(notes, record.Closed) != nil {
+		return record.NotSaved
+	}
+	// An app that keeps asking may outlast the note of a write in another island.
+	// So the time of its first question is kept for as long as it asks.
+	since, window := s.stamp, record.Window.Milliseconds()
+	if asked := record.First(notes, record.Asked); asked != nil {
+		since = asked.Time
+	}
+	fence := record.First(notes, record.Fenced)
+	switch {
+	case s.stamp-since >= window || s.Roll.Missing() > 0:
+		// No fence yet, so the app may still send the command again.
+		if !s.full() {
+			s.note(key, record.Note{Fact: record.Asked, Time: since})
+		}
+		return record.Unknown
+	case fence != nil && s.Roll.Absent(fence.Dot) == 0:
+		s.noteFact(key, record.Closed)
+		return record.NotSaved
+	case fence != nil:
+	case s.full():
+		return record.Unknown
+	default:
+		s.noteFact(key, record.Fenced)
+	}
+	s.Roll.Call()
+	return record.Soon
+}
+
+// settleName is for a request with no receipt here. If sentTo is not 0, no other epoch can have run it.
+func (s *sequencer) settleName(name record.Name, sentTo epoch.Tag, notes []record.Note) record.Verdict {
+	key := name.Key()
+	switch {
+	case record.First(notes, record.Closed) != nil:
+		return record.NotSaved
+	case !name.Recent(s.stamp):
+		return record.Unknown
+	case sentTo != s.tag && s.Roll.Ended(sentTo):
+		return record.NotSaved
+	}
+	// Once its own fence is in the store, so are the receipts of all that this host ran before.
+	i := slices.IndexFunc(notes, func(n record.Note) bool { return n.Fact == record.Fenced && s.own.Has(n.Dot) })
+	switch {
+	case i < 0 && s.full():
+		return record.Unknown
+	case i < 0:
+		s.noteFact(key, record.Fenced)
+		s.fences = true
+	case notes[i].Dot.Seq <= s.applied && (sentTo == s.tag || s.Roll.Absent(notes[i].Dot) == 0):
+		s.noteFact(key, record.Closed)
+		return record.NotSaved
+	}
+	if sentTo == 0 && s.Roll.Missing() > 0 {
+		return record.Unknown
+	}
+	if sentTo != s.tag {
+		s.Roll.Call()
+	}
+	return record.Soon
+}

@@ -1,0 +1,120 @@
+package retry
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/wire"
+)
+
+const (
+	// A question that the host can soon answer is put again, for up to askFor.
+	askEvery = 50 * time.Millisecond
+	askFor   = time.Second
+)
+
+// Config is fixed for the life of a Clerk.
+type Config struct {
+	Rand *rand.Rand
+	// Write sends a request on its way to the host.
+	Write    func(now time.Duration, r *order.Request)
+	Held     func() frontier.Frontier
+	MeshTime func(now time.Duration) int64
+}
+
+// A Clerk sees all of a node's own requests. Only Name may be called from any goroutine.
+type Clerk struct {
+	Config
+	now time.Duration // of the last call
+
+	mu   sync.Mutex // guards last
+	last record.Name
+	hour uint64
+
+	doubts
+	again []question // in the order in which they are due
+}
+
+type question struct {
+	due time.Duration
+	ask func()
+}
+
+// NewClerk returns a Clerk whose names bear no hour until its first Step.
+func NewClerk(cfg Config) *Clerk {
+	return &Clerk{Config: cfg, last: record.Name{Sender: record.NewSender(0, cfg.Rand.Uint64())}}
+}
+
+// Name gives r a name, unless it has one.
+func (c *Clerk) Name(r *order.Request) {
+	if name := &r.Ops[0].Name; name.None() {
+		c.mu.Lock()
+		c.last.Number++
+		*name = c.last
+		c.mu.Unlock()
+	}
+}
+
+// Submit takes an app's request. following is the node's epoch.
+func (c *Clerk) Submit(now time.Duration, r *order.Request, following epoch.Tag) {
+	c.now = now
+	c.Name(r)
+	switch {
+	case r.Ops[0].Kind == record.Ask:
+		c.ask(r, min(now+askFor, r.Deadline-askFor/2))
+	case !slices.ContainsFunc(r.Ops, isGuard):
+		c.Write(now, r)
+	case len(c.queue) >= maxDoubts:
+		r.Done(order.Outcome{Fate: order.Refused, Reason: "this node has too many IDs in doubt"})
+	default:
+		c.Write(now, c.watch(r, following))
+	}
+}
+
+// ask turns Soon into a last answer, and shows Saved only once this node can show the write.
+func (c *Clerk) ask(r *order.Request, until time.Duration) {
+	q := *r
+	q.Done = func(o order.Outcome) {
+		if o.Fate != order.Saved {
+			r.Done(o)
+			return
+		}
+		res := o.Results[0]
+		if res.Verdict() == record.Soon || res.Verdict() == record.Saved && !c.Held().Covers(frontier.Read(wire.NewReader(res.Old))) {
+			if c.now < until {
+				c.again = append(c.again, question{c.now + askEvery, func() { c.ask(r, until) }})
+				return
+			}
+			o.Results = []record.Result{{Number: int64(record.Unknown)}}
+		}
+		r.Done(o)
+	}
+	c.Write(c.now, &q)
+}
+
+// Step does what is due. timed says that the mesh clock is more than a guess, and
+// canTell that the node has a host with a whole copy.
+func (c *Clerk) Step(now time.Duration, timed, canTell bool) (next time.Duration) {
+	c.now = now
+	if hour := record.HourOf(c.MeshTime(now)); timed && hour != c.hour {
+		c.mu.Lock()
+		c.hour, c.last = hour, record.Name{Sender: record.NewSender(hour, c.Rand.Uint64())}
+		c.mu.Unlock()
+	}
+	for len(c.again) > 0 && c.again[0].due <= now {
+		q := c.again[0]
+		c.again[0], c.again = question{}, c.again[1:]
+		q.ask()
+	}
+	if next = math.MaxInt64; len(c.again) > 0 {
+		next = c.again[0].due
+	}
+	return min(next, c.stepDoubts(canTell))
+}

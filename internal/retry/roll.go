@@ -1,0 +1,206 @@
+package retry
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/link"
+	"atoll/internal/wire"
+)
+
+// A host calls the roll only while an app is waiting on it. The call floods the
+// island with what the host holds. Each node that follows the host answers with
+// what it has beyond that, and with where the epochs ended for which it stood by.
+
+const (
+	callEvery = 200 * time.Millisecond
+	callFor   = 500 * time.Millisecond // after the last Call
+	// earlyFor is how long a new host leaves for doubts to arrive, if nobody can tell it how the last epoch ended.
+	earlyFor = 500 * time.Millisecond
+
+	maxRounds  = 16
+	maxEndings = 16
+)
+
+// A Node is what a Roll needs from the rest of its node.
+type Node interface {
+	Neighbours() []string
+	Send(peer string, class link.Class, msg []byte)
+	SendUp(now time.Duration, msg []byte)
+	Held() frontier.Frontier
+	// Position is all that the node can hand on, its tail included.
+	Position() frontier.Frontier
+	// Heeds reports whether the node, whatever island it is in next, will run
+	// nothing that a fence among these records forbids.
+	Heeds(records frontier.Frontier) bool
+	// Census counts the nodes ever met, and those of them that are out of view.
+	Census() (known, missing int)
+}
+
+// A Roll is one node's part in roll calls: it calls, passes on and answers.
+type Roll struct {
+	*Clerk
+	id   string
+	node Node
+
+	opening *epoch.Opening
+	endings []ending // oldest first
+	heard   uint64   // the last round
+	owed    *round   // heard, and not answered yet
+	calling
+}
+
+// An ending is all that a sealed epoch's standby was sent.
+type ending struct {
+	epoch   epoch.Tag
+	records frontier.Frontier
+}
+
+type round struct {
+	number uint64
+	holds  frontier.Frontier
+}
+
+// calling is what only a host uses. It lasts for one epoch.
+type calling struct {
+	early      bool
+	earlyUntil time.Duration
+
+	called            bool
+	callAt, callUntil time.Duration
+	rounds            []round // oldest first
+	answers           map[string]*answer
+	ended             map[epoch.Tag]frontier.Frontier
+}
+
+type answer struct {
+	round   uint64
+	beyond  frontier.Frontier
+	missing int
+	// good is what the host held at the last round for which the node had nothing new.
+	good frontier.Frontier
+}
+
+// NewRoll returns a Roll that follows no epoch.
+func NewRoll(id string, node Node, clerk *Clerk) *Roll {
+	return &Roll{Clerk: clerk, id: id, node: node, opening: &epoch.Opening{}}
+}
+
+// StoodBy notes where the followed epoch's log ended, once this node has sealed it as its standby.
+func (r *Roll) StoodBy(next frontier.Dot) {
+	o := r.opening
+	records := frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: next.Seq - 1})
+	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch.Tag(), records})
+}
+
+// Follow moves to a new epoch. inView reports whether a node is in the island.
+func (r *Roll) Follow(o *epoch.Opening, inView func(id string) bool) {
+	last := r.opening
+	r.opening, r.heard, r.owed, r.retold = o, 0, nil, 0
+	r.calling = calling{answers: map[string]*answer{}, ended: map[epoch.Tag]frontier.Frontier{}}
+	r.early = !last.Epoch.None() && last.Epoch.Host != r.id && !inView(last.Standby) || slices.ContainsFunc(o.Parents, func(p epoch.Parent) bool {
+		_, sealed := o.MarksOf(p.Epoch)
+		return !sealed && !p.Epoch.None()
+	})
+}
+
+// Step calls and answers. proved says that the followed epoch has begun to take writes.
+func (r *Roll) Step(now time.Duration, proved bool) {
+	if r.early && proved {
+		if r.earlyUntil == 0 {
+			r.earlyUntil = now + earlyFor
+		}
+		r.early = now < r.earlyUntil
+	}
+	if r.called {
+		r.called, r.callUntil = false, now+callFor
+	}
+	if now < r.callUntil && now >= r.callAt {
+		r.callAt = now + callEvery
+		next := round{r.heard + 1, r.node.Held()}
+		r.rounds = append(r.rounds[max(0, len(r.rounds)-maxRounds+1):], next)
+		r.hear(next, "")
+	}
+	if r.owed != nil && r.node.Heeds(r.owed.holds) {
+		owed := *r.owed
+		r.owed = nil
+		r.node.SendUp(now, r.encodeAnswer(owed))
+	}
+}
+
+func (r *Roll) hear(call round, from string) {
+	if r.heard = call.number; r.owed == nil { // a node that lags must get to answer one
+		r.owed = &call
+	}
+	msg := call.holds.Append(wire.AppendUint(r.opening.Epoch.Tag().Message(wire.KindRoll), call.number))
+	for _, peer := range r.node.Neighbours() {
+		if peer != from {
+			r.node.Send(peer, link.Write, slices.Clone(msg))
+		}
+	}
+}
+
+// OnCall handles a call from a neighbour.
+func (r *Roll) OnCall(peer string, in *wire.Reader) error {
+	tag, call := epoch.ReadTag(in), round{in.Uint(), frontier.Read(in)}
+	if in.Done() == nil && tag == r.opening.Epoch.Tag() && call.number > r.heard {
+		r.hear(call, peer)
+	}
+	return in.Err()
+}
+
+func (r *Roll) encodeAnswer(call round) []byte {
+	_, missing := r.node.Census()
+	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
+	b = wire.AppendUint(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), uint64(missing))
+	return wire.AppendList(b, r.endings, func(e ending, b []byte) []byte { return e.records.Append(wire.AppendFixed(b, uint64(e.epoch))) })
+}
+
+// OnAnswer handles an answer that has come up the tree.
+func (r *Roll) OnAnswer(in *wire.Reader) error {
+	tag, id, a := epoch.ReadTag(in), in.Text(), answer{round: in.Uint(), beyond: frontier.Read(in), missing: int(uint16(in.Uint()))}
+	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.ReadTag(in), frontier.Read(in)} })
+	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
+		return in.Err()
+	}
+	for _, e := range endings {
+		r.ended[e.epoch] = e.records
+	}
+	if last := r.answers[id]; last != nil {
+		a.good = last.good
+	}
+	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == a.round })
+	if i >= 0 && r.node.Held().Covers(a.beyond) {
+		a.good = r.rounds[i].holds
+	}
+	r.answers[id] = &a
+	return nil
+}
+
+// Call implements order.Roll, as do the methods below.
+func (r *Roll) Call() { r.called = true }
+
+func (r *Roll) Early() bool { return r.early }
+
+func (r *Roll) Ended(e epoch.Tag) bool {
+	records, ok := r.ended[e]
+	return ok && r.node.Held().Covers(records)
+}
+
+func (r *Roll) Missing() int {
+	_, missing := r.node.Census()
+	return missing
+}
+
+func (r *Roll) Absent(dot frontier.Dot) int {
+	absent, missing := r.node.Census()
+	for _, a := range r.answers {
+		if a.good.Has(dot) {
+			// A node may know of one that this host has never met.
+			absent, missing = absent-1, max(missing, a.missing)
+		}
+	}
+	return max(absent, missing)
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"atoll/internal/record"
+	"atoll/internal/retry"
+)
+
+func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	if err := retry.CheckID(args[1]); err != nil {
+		return nil, "ERR " + err.Error()
+	}
+	cmd, refusal := lookup(args[2:])
+	if refusal != "" {
+		return nil, refusal
+	}
+	if cmd.kind != write || cmd.name == "atoll.once" || cmd.name == "atoll.outcome" {
+		return nil, "ERR ATOLL.ONCE takes a command that writes, and '" + cmd.name + "' is not one"
+	}
+	inner, refusal := cmd.ops(nil, args[2:])
+	if refusal != "" {
+		return nil, refusal
+	}
+	return record.Once(ops, args[1], inner), ""
+}
+
+func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	op, err := retry.Question(args[1])
+	if err != nil {
+		return nil, "ERR " + err.Error()
+	}
+	return append(ops, op), ""
+}
+
+// answerOnce words the results of a guard and of the ops that follow it.
+func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
+	switch results[0].Verdict() {
+	case record.Ran, record.Repeated:
+		c.answerSaved(k, ops[1:], results[1:])
+	case record.OtherCommand:
+		c.out.Error("ERR this ID was used for another command")
+	case record.NotSaved:
+		c.out.Error("ERR this ID is settled as NOT_SAVED: send the command under a new one")
+	case record.TooSoon:
+		c.out.Error("TRYAGAIN the new host has yet to hear which IDs are in doubt")
+	case record.TooMany:
+		c.out.Error("TRYAGAIN the island can remember no more IDs until older ones expire")
+	default:
+		c.out.Error("UNCERTAIN " + string(k.args[1]) + " an earlier attempt may yet take effect")
+	}
+}
+
+func (c *conn) answerOutcome(v record.Verdict) {
+	switch v {
+	case record.Saved:
+		c.out.Status("SAVED")
+	case record.NotSaved:
+		c.out.Status("NOT_SAVED")
+	default:
+		c.out.Status("UNKNOWN")
+	}
+}
+
+// answerUncertain gives the ID under which ATOLL.OUTCOME knows k.
+func (c *conn) answerUncertain(k *call, outcomeID string) {
+	switch ops := k.flight.request.Ops; ops[k.first].Kind {
+	case record.Ask:
+		c.answerOutcome(record.Unknown)
+	case record.Guard:
+		c.fail(k, "UNCERTAIN "+string(k.args[1])+mayOrMayNot)
+	default:
+		c.fail(k, "UNCERTAIN "+retry.ID(ops[0].Name, outcomeID)+mayOrMayNot)
+	}
+}

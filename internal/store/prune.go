@@ -1,0 +1,124 @@
+package store
+
+import (
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// The horizon is a note that a host writes, so it is the same on all nodes. A loser
+// that was written before it is out of sight at once, and Prune gets its room back.
+
+// raiseHorizon keeps the latest note. Its stamp is the horizon.
+func (h *history) raiseHorizon(note *record.Sibling) {
+	if note.Stamp > h.horizon.Stamp {
+		h.horizon = record.Holding(note.Write, nil)
+		if h.entries == 0 {
+			h.pruned = note.Stamp
+		}
+	}
+}
+
+// Horizon is the mesh time before which history is removed, or 0.
+func (s *Store) Horizon() int64 {
+	defer s.mu.read().RUnlock()
+	return s.history.horizon.Stamp
+}
+
+// PruneDue reports whether the history may hold entries from before the horizon.
+// Until they have gone, they count in Stats.
+func (s *Store) PruneDue() bool {
+	defer s.mu.read().RUnlock()
+	return s.history.pruned < s.history.horizon.Stamp
+}
+
+// Prune is Seal to a new, empty file, which also gets the sealed entries. Those
+// from before the horizon are left out. After an error nothing has changed.
+func (s *Store) Prune(held frontier.Frontier, file HistoryFile) (index []byte, err error) {
+	s.mu.lock()
+	old, pools, horizon := s.history.archive, s.history.pools, s.history.horizon.Stamp
+	for _, p := range pools {
+		p.frozen = true
+	}
+	s.mu.unlock()
+
+	p := pruner{blockWriter: blockWriter{moved: map[chain]uint32{}}}
+	defer p.out.release()
+	p.file, p.sealed, p.pruned = file, held, horizon
+	rest := newPool()
+	if old != nil {
+		p.sealed = held.Union(old.sealed)
+		err = p.copyBlocks(old)
+	}
+	var c record.Coder
+	for _, from := range pools {
+		for i := range from.entries.len {
+			if e := from.entry(&c, i); p.keeps(e) {
+				rest.add(digestOfEntry(e.Key, &e.Hidden[0], e.Dot), e.Key, &e.Hidden[0], e.Dot)
+			}
+		}
+	}
+	due, kept := sortOut([]*pool{rest}, held)
+	for i := 0; i < len(due) && err == nil; i++ {
+		err = p.put(rest.entry(&c, int(due[i].entry)))
+	}
+	var next *archive
+	if err == nil && p.entries > 0 {
+		if err = p.flush(); err == nil {
+			p.moveHeads()
+			err, next = file.Sync(), new(p.archive)
+			index = next.appendIndex(nil)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	s.mu.lock()
+	defer s.mu.unlock()
+	h := &s.history
+	h.archive, h.pools, h.pruned = next, append(kept, h.pools[len(pools):]...), max(h.pruned, horizon)
+	h.entries -= p.removed
+	h.sum = fingerprint{h.sum[0] - p.removedSum[0], h.sum[1] - p.removedSum[1]}
+	return index, nil
+}
+
+type pruner struct {
+	blockWriter
+	removed    int
+	removedSum fingerprint
+}
+
+// keeps counts e as removed if it is not to be kept.
+func (p *pruner) keeps(e record.Entry) bool {
+	if e.Hidden[0].Stamp >= p.pruned {
+		return true
+	}
+	p.removed++
+	p.removedSum.add(digestOfEntry(e.Key, &e.Hidden[0], e.Dot))
+	return false
+}
+
+func (p *pruner) copyBlocks(old *archive) error {
+	var c chunkReader
+	for n := range old.blocks {
+		entries, _, err := old.read(&c, uint32(n+1))
+		for i := 0; i < len(entries) && err == nil; i++ {
+			if p.keeps(entries[i]) {
+				err = p.put(entries[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// put starts a new block where the dots step back, as they can from one Seal to the next.
+func (p *pruner) put(e record.Entry) (err error) {
+	if !p.out.empty() && (e.Dot.Origin != p.span.Origin || e.Dot.Seq < p.span.Last || p.out.size() >= blockBytes) {
+		err = p.flush()
+	}
+	p.add(e)
+	return err
+}

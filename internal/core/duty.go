@@ -38,7 +38,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
 		var serial uint64
-		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now,
+		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Foreign: n.lease.Foreign,
 			Confirmed: func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
 				serial++
 				holds := n.replica.Held()
@@ -47,6 +47,12 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 			}})
 		n.duty.(*order.Host).Roll = n.roll
 	}
+}
+
+// standbyHas reports whether this node, as host, has had peer sync a batch that it now publishes.
+func (n *Node) standbyHas(peer string, span frontier.Range) bool {
+	h, ok := n.duty.(*order.Host)
+	return ok && h.Partner() == peer && h.Ordered(span)
 }
 
 func (n *Node) takeProof(now time.Duration, p fresh.Proof) {

@@ -237,6 +237,7 @@ func inherit(o *epoch.Opening, p report) {
 		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed, Ancestors: p.ancestors})
 	}
 	parent := o.Parent(p.followed)
+	parent.Hosted = parent.Hosted || p.role == hosting
 	// A standby's marks are exact. A host's also count what never reached the standby.
 	if p.role == standingBy || p.role == hosting && !parent.Sealed {
 		parent.Sealed, parent.Marks = true, p.marks

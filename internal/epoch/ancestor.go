@@ -71,7 +71,7 @@ func (o *Opening) TakenOver(e Epoch) frontier.Frontier {
 			return a.TakenOver
 		}
 	}
-	return o.Inherited()
+	return o.Answerable()
 }
 
 // Foreign is what o took over from other islands than the one that followed e.

@@ -49,6 +49,7 @@ type Parent struct {
 	Epoch Epoch // none for members that had followed no epoch since they started
 	// Sealed says that its host or standby has stopped, so it saves no more writes.
 	Sealed    bool
+	Hosted    bool  // its host has reported
 	Marks     Marks // if Sealed
 	Holders   []Holder
 	Ancestors []Ancestor
@@ -101,6 +102,21 @@ func (o *Opening) Inherited() (all frontier.Frontier) {
 	return all
 }
 
+// Answerable is the part of Inherited whose answers still hold. An epoch that lost its
+// host may have been succeeded by one that never heard of its last records, and wrote beside them.
+func (o *Opening) Answerable() (all frontier.Frontier) {
+	for _, p := range o.Parents {
+		position := p.Position()
+		for _, other := range o.Parents {
+			if !p.Hosted && other.Epoch.After(p.Epoch) {
+				position = position.Intersect(other.Position())
+			}
+		}
+		all = all.Union(position)
+	}
+	return all
+}
+
 // Position is all that the parent's holders had.
 func (p *Parent) Position() frontier.Frontier {
 	var all frontier.Frontier
@@ -126,12 +142,12 @@ func ReadOpening(r *wire.Reader) *Opening {
 }
 
 func (p Parent) append(b []byte) []byte {
-	b = p.Marks.Append(wire.AppendBool(p.Epoch.Append(b), p.Sealed))
+	b = p.Marks.Append(wire.AppendBool(wire.AppendBool(p.Epoch.Append(b), p.Sealed), p.Hosted))
 	return wire.AppendList(wire.AppendList(b, p.Holders, Holder.Append), p.Ancestors, Ancestor.Append)
 }
 
 func readParent(r *wire.Reader) Parent {
-	return Parent{Read(r), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
+	return Parent{Read(r), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
 }
 
 // Append appends the encoding of h.

@@ -37,6 +37,8 @@ type Config struct {
 	Replica *replica.Replica
 	// Urgent reports whether a client of this node is waiting for b.
 	Urgent func(b record.Batch) bool
+	// Synced reports whether peer, as this node's standby, has a batch in its tail.
+	Synced func(peer string, span frontier.Range) bool
 }
 
 // A Feed is one node's part of the tree.
@@ -137,6 +139,8 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		return nil
 	case kind == wire.KindBatch || kind == wire.KindLateBatch:
 		return f.onBatch(now, e, msg)
+	case kind == wire.KindCommitted:
+		f.onCommitted(now, e, frontier.ReadRange(r))
 	case e == nil: // no longer a neighbour in the tree
 		return nil
 	case kind == wire.KindUnsubscribe:
@@ -156,12 +160,23 @@ func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
 	if err != nil {
 		return err
 	}
+	f.take(now, from, b, msg)
+	return nil
+}
+
+// onCommitted stands for a batch that has crossed the link already, as a proposal.
+func (f *Feed) onCommitted(now time.Duration, from *edge, span frontier.Range) {
+	if b, ok := f.Replica.InTail(span); ok {
+		f.take(now, from, b, append([]byte{wire.KindBatch}, b.Data...))
+	}
+}
+
+func (f *Feed) take(now time.Duration, from *edge, b record.Batch, msg []byte) {
 	if from != nil {
 		from.offers = from.offers.Add(b.Range)
 	}
 	f.Replica.Add(now, b, msg[0] == wire.KindLateBatch || f.Urgent(b))
 	f.spread(now, b.Range, msg)
-	return nil
 }
 
 // Publish starts a batch down the tree, unless it came from there.
@@ -180,7 +195,11 @@ func (f *Feed) spread(now time.Duration, span frontier.Range, msg []byte) {
 	f.recent.add(recentBatch{span, msg[1:], now})
 	for _, e := range f.edges {
 		switch {
-		case e.behind || e.offers.HasRange(span):
+		case e.offers.HasRange(span):
+			continue
+		case f.Synced(e.peer, span):
+			f.Links.Send(e.peer, link.Feed, span.Append([]byte{wire.KindCommitted}))
+		case e.behind:
 			continue
 		case msg[0] == wire.KindBatch:
 			f.Links.Send(e.peer, link.Feed, msg)

@@ -42,6 +42,7 @@ type link struct {
 	talkUntil  time.Duration // see talkTime
 	asking     bool          // the next live packet is a question
 	due        time.Duration // the next step; 0 after any event
+	feedsTurn  bool          // see turns
 	overflowed bool
 	dropped    bool
 }
@@ -91,12 +92,18 @@ func (l *link) step(now time.Duration) time.Duration {
 	return min(next, overdue, l.arrivals.ackAt, l.beatAt())
 }
 
-// classesOf gives the classes that travel in a lane, from first up to end.
-func classesOf(backlog bool) (first, end Class) {
-	if backlog {
-		return Backlog, classes
+var writesFirst, feedFirst, backlogOnly = []Class{Control, Write, Feed}, []Class{Control, Feed, Write}, []Class{Backlog}
+
+// turns gives the classes of a lane, in the order in which they fill its next
+// packet. Writes and the feed take turns: the feed carries the writes' answers.
+func (l *link) turns(backlog bool) []Class {
+	switch {
+	case backlog:
+		return backlogOnly
+	case l.feedsTurn:
+		return feedFirst
 	}
-	return Control, Backlog
+	return writesFirst
 }
 
 // drain sends what a lane has and may send, and returns when it can send more.
@@ -104,7 +111,7 @@ func (l *link) drain(now time.Duration, backlog bool) time.Duration {
 	lane := l.control.lane(backlog)
 	for l.flight.packets.len() < maxFlight && !l.muted(now) {
 		dataAt, repairAt := never, never
-		for class, end := classesOf(backlog); class < end; class++ {
+		for _, class := range l.turns(backlog) {
 			dataAt = min(dataAt, l.out[class].readyAt())
 		}
 		if !backlog {
@@ -146,7 +153,7 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 	room := frameRoom - len(b) - repairHeader
 	frames := l.fill(now, &p, min(room, maxSymbol))
 	if !backlog {
-		l.dataAt = now
+		l.dataAt, l.feedsTurn = now, !l.feedsTurn
 		if l.repairRides(now, room-len(frames)) {
 			b = l.appendRepair(b, now)
 		}
@@ -163,10 +170,11 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 	b := l.e.body[:0]
 	twice := !p.backlog && !l.crowded()
-	for class, end := classesOf(p.backlog); class < end && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
+	for turns := l.turns(p.backlog); len(turns) > 0 && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
+		class := turns[0]
 		s, echo := l.out[class].next(now, class, room-len(b)-streamHeader, twice)
 		if s.length == 0 {
-			class++
+			turns = turns[1:]
 			continue
 		}
 		b = wire.AppendUint(wire.AppendUint(append(b, frameStream+byte(class)), s.offset), uint64(s.length))

@@ -18,9 +18,9 @@ const (
 	// that the standby takes, within these bounds.
 	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
-	maxUnsyncedBytes            = 2 << 20   // proposed, and not yet synced by the standby
-	maxFeedBytes                = 256 << 10 // of the feed, waiting for the standby's link
-	maxInboxBytes               = 32 << 20  // past this, requests are dropped and their requesters resend
+	maxUnsyncedBytes            = 2 << 20  // proposed, and not yet synced by the standby
+	maxQueuedBytes              = 64 << 10 // waiting for the standby's link, ahead of confirmations
+	maxInboxBytes               = 32 << 20 // past this, requests are dropped and their requesters resend
 	confirmEvery                = 100 * time.Millisecond
 )
 
@@ -31,6 +31,8 @@ type HostConfig struct {
 	Replica *replica.Replica
 	// MeshTime stamps writes.
 	MeshTime func(now time.Duration) int64
+	// Foreign is what other islands wrote, and the host does not wait for.
+	Foreign func(now time.Duration) frontier.Frontier
 	// Confirmed tells that the epoch was still unsealed at asOf, and what the standby held.
 	Confirmed func(now, asOf time.Duration, standbyHolds frontier.Frontier)
 }
@@ -51,7 +53,7 @@ type Host struct {
 	proposedAt    time.Duration
 	syncTime      smoothed // from a proposal to the standby's answer
 	confirmAt     time.Duration
-	tails         frontier.Frontier // proposed with their answers, so the first write must build on them
+	tails         frontier.Frontier // proposed before the first write, which must build on them
 }
 
 type proposal struct {
@@ -76,6 +78,11 @@ func (h *Host) Sealed() bool { return h.sealed }
 
 // Partner is the other node of the epoch.
 func (h *Host) Partner() string { return h.Opening.Standby }
+
+// Ordered reports whether this host has ordered span, and is still in office.
+func (h *Host) Ordered(span frontier.Range) bool {
+	return !h.sealed && span.Origin == h.next.Origin && span.First >= h.Opening.Start.Seq && span.Last < h.next.Seq
+}
 
 // Message handles a message from the standby, or one that came up the tree.
 func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
@@ -120,11 +127,12 @@ func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
 		return err
 	}
 	if !slices.ContainsFunc(h.unsynced, func(p proposal) bool { return p.batch.Range == b.Range }) {
-		if h.next == h.Opening.Start {
+		early := h.next == h.Opening.Start
+		if early {
 			h.tails = h.tails.Add(b.Range)
-		} else if !h.Opening.Inherited().HasRange(b.Range) {
-			// It is not known as another island's, and this epoch's writes did not
-			// build on it. So its answers would fit no one order.
+		}
+		// Its answers fit one order only if its island's later writes all build on it.
+		if !h.Opening.Answerable().HasRange(b.Range) || !early && !h.Foreign(now).HasRange(b.Range) {
 			b = b.Unanswered()
 		}
 		h.propose(now, b)
@@ -184,8 +192,7 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 // standbyKeepsUp holds requests back from a standby that may be gone: one that
 // is not ordered yet can go to the next epoch, while a proposed one is uncertain.
 func (h *Host) standbyKeepsUp(now time.Duration) bool {
-	// Proposals go ahead of the feed on their shared link, and must not starve it.
-	if h.Links.Queued(h.Opening.Standby, link.Feed) > maxFeedBytes {
+	if h.Links.Queued(h.Opening.Standby, link.Write) > maxQueuedBytes {
 		return false
 	}
 	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()

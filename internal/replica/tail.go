@@ -25,6 +25,14 @@ type tail struct {
 // Held does not cover, oldest first. Some may not be synced yet.
 func (r *Replica) Tail() []record.Batch { return slices.Clone(r.tail.batches) }
 
+// InTail finds a batch of the tail by its records.
+func (r *Replica) InTail(records frontier.Range) (record.Batch, bool) {
+	if i := r.tail.index(records); i >= 0 {
+		return r.tail.batches[i], true
+	}
+	return record.Batch{}, false
+}
+
 // TailLoad is how full the tail is, from 0 to 1 or a little over.
 func (r *Replica) TailLoad() float64 {
 	return max(float64(r.tail.bytes)/maxTailBytes, float64(len(r.tail.batches))/maxTailBatches)
@@ -38,9 +46,11 @@ func (t *tail) admits(next frontier.Range) bool {
 	})
 }
 
-func (t *tail) has(records frontier.Range) bool {
-	return slices.ContainsFunc(t.batches, func(b record.Batch) bool { return b.Range == records })
+func (t *tail) index(records frontier.Range) int {
+	return slices.IndexFunc(t.batches, func(b record.Batch) bool { return b.Range == records })
 }
+
+func (t *tail) has(records frontier.Range) bool { return t.index(records) >= 0 }
 
 func (t *tail) refuse(records frontier.Range, held frontier.Frontier) {
 	if !t.has(records) {

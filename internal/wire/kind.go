@@ -31,6 +31,7 @@ const (
 	KindLateBatch
 	KindResend
 	KindResent
+	KindCommitted
 
 	KindWant // package merge
 	KindParcel

@@ -113,11 +113,15 @@ func (k *Keys) nextWrite(key uint32) check.Kind {
 	return check.Set
 }
 
-// appendValue appends the bytes of a key's write as an argument.
-func (k *Keys) appendValue(dst []byte, key uint32, id check.Value) []byte {
+func (k *Keys) valueSize(key uint32, id check.Value) int {
 	sizes := k.classOf(key).ValueBytes
 	size := sizes[0] + int((uint64(key)*31+uint64(id))*0x9e3779b97f4a7c15>>40)%(sizes[1]-sizes[0]+1)
-	size = max(size, check.MinValueBytes)
+	return max(size, check.MinValueBytes)
+}
+
+// appendValue appends the bytes of a key's write as an argument.
+func (k *Keys) appendValue(dst []byte, key uint32, id check.Value) []byte {
+	size := k.valueSize(key, id)
 	return append(check.AppendValue(appendHeader(dst, '$', size), key, id, size), "\r\n"...)
 }
 

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/core"
+	"atoll/internal/drill/load"
+	"atoll/internal/drill/scenario"
+	"atoll/internal/frontier"
+)
+
+var (
+	peakFigures = flag.Bool("peak", false, "run TestPeakFigures")
+	siteNodes   = flag.Int("site-nodes", 0, "for -peak: keep only this many nodes of each site")
+	syncTime    = flag.Duration("sync", Defaults().SyncTime, "for -peak: the mean time of a sync")
+	allKeepers  = flag.Bool("keepers", false, "for -peak: every node keeps a copy")
+)
+
+// TestPeakFigures plays a scenario at its full rate of writes, and prints the waits.
+func TestPeakFigures(t *testing.T) {
+	if !*peakFigures {
+		t.Skip("a benchmark: run it with -peak")
+	}
+	sc, err := scenario.Load(*scenarioName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, site := range sc.Sites {
+		sc.Sites[i].Nodes = min(site.Nodes, cmp.Or(*siteNodes, site.Nodes))
+	}
+	o := Defaults()
+	o.Think, o.SyncTime, o.CheckpointBytes, o.Log = time.Hour, *syncTime, 0, logWriter()
+	if *allKeepers {
+		o.Roles = []core.Role{core.RoleKeeper}
+	}
+	w, err := New(sc, *firstSeed, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Run(3 * time.Second)
+	p, err := w.StartPeak()
+	if err != nil {
+		t.Fatal(err)
+	}
+	zero, calmMbit := w.now, 0.0
+	calm := func(from, to time.Duration) bool {
+		return !slices.ContainsFunc(sc.Events, func(e scenario.Event) bool { return to >= zero+e.At && from <= zero+e.At+e.For+5*time.Second })
+	}
+	for at := time.Second; at < sc.Duration; at += time.Second {
+		w.After(at, func() {
+			if peaks := w.network.model.TakeLinkPeaks(); calm(w.now-2*time.Second, w.now) {
+				calmMbit = slices.Max(append(peaks, calmMbit))
+			}
+		})
+	}
+	visible, uncertain := make([]time.Duration, len(sc.Events)), make([]int, len(sc.Events)+1)
+	for i, e := range sc.Events {
+		w.After(e.At, func() {
+			uncertain[i] = p.Uncertain
+			if e.WritesPerS != nil {
+				p.Rate = *e.WritesPerS
+			}
+			if e.Do == scenario.DoHeal || e.Do == scenario.DoLink || e.Do == scenario.DoStart {
+				w.After(time.Millisecond, func() { w.timeSpread(&visible[i]) })
+			}
+		})
+	}
+	w.logf("the load starts")
+	w.Play()
+	uncertain[len(sc.Events)] = p.Uncertain
+
+	var waits load.Waits
+	for _, wait := range p.Waits {
+		if calm(wait.Due, wait.Saved) {
+			waits.Add(wait.Saved - wait.Due)
+		}
+	}
+	ms := func(d time.Duration) string { return fmt.Sprintf("%.0f ms", d.Seconds()*1000) }
+	t.Logf("calm p50 %s, p99 %s, p99.9 %s; busiest link %.1f Mbit/s; %d saved, %d refused, %d uncertain",
+		ms(waits.Percentile(50)), ms(waits.Percentile(99)), ms(waits.Percentile(99.9)), calmMbit, p.Saved, p.Refused, p.Uncertain)
+	for i, e := range sc.Events {
+		until, longest := e.At+10*time.Second, Wait{}
+		if i+1 < len(sc.Events) {
+			until = min(until, sc.Events[i+1].At-time.Second)
+		}
+		for _, wait := range p.Waits {
+			if due := wait.Due - zero; due > e.At-time.Second && due < until && wait.Saved-wait.Due > longest.Saved-longest.Due {
+				longest = wait
+			}
+		}
+		t.Logf("%5v %-10s outage %8s on %-8s at %+.2f s; visible %8s; %d uncertain", e.At, e.Do,
+			ms(longest.Saved-longest.Due), longest.Node, (longest.Due - zero - e.At).Seconds(), ms(visible[i]), uncertain[i+1]-uncertain[i])
+	}
+	if _, err := w.Finish(); err != nil {
+		t.Error(err)
+	}
+}
+
+// timeSpread measures how long the keepers of each island take to hold all that any of them holds now.
+func (w *World) timeSpread(took *time.Duration) {
+	began, islands, all := w.now, w.network.islands(), map[int]frontier.Frontier{}
+	for i, m := range w.machines {
+		if m.Running() {
+			all[islands[i]] = all[islands[i]].Union(m.Node.Held())
+		}
+	}
+	var look func()
+	look = func() {
+		*took = w.now - began
+		if !w.quiet && slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.Running() && !m.Node.Held().Covers(all[islands[m.index]]) }) {
+			w.After(10*time.Millisecond, look)
+		}
+	}
+	look()
+}

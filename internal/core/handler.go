@@ -66,6 +66,11 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	switch kind {
 	case wire.KindUp:
 		return n.forwardUp(now, msg)
+	case wire.KindDown:
+		if peer != n.route.parent {
+			return nil
+		}
+		return n.forwardDown(msg)
 	case wire.KindEnlist:
 		return n.elector.OnEnlist(now, peer, r)
 	case wire.KindDecline:

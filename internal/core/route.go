@@ -64,6 +64,25 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	return nil
 }
 
+// sendDown sends a receipt to this node and all below it in the feed.
+func (n *Node) sendDown(msg []byte) {
+	if err := n.forwardDown(append([]byte{wire.KindDown, maxHops}, msg...)); err != nil {
+		n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
+	}
+}
+
+// forwardDown takes a whole KindDown message, which is laid out like KindUp.
+func (n *Node) forwardDown(msg []byte) error {
+	if len(msg) < 3 || msg[2] != wire.KindReceipt {
+		return wire.ErrMalformed
+	}
+	if msg[1] > 0 {
+		msg[1]--
+		n.feed.TellChildren(msg)
+	}
+	return n.requester.OnReceipt(wire.NewReader(msg[3:]))
+}
+
 // arrived handles a message that has come up the tree to this node.
 func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 	switch kind {

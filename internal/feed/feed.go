@@ -91,6 +91,15 @@ func (f *Feed) HasChildren() bool {
 	return slices.ContainsFunc(f.edges, func(e *edge) bool { return e.child })
 }
 
+// TellChildren sends msg behind the batches so far.
+func (f *Feed) TellChildren(msg []byte) {
+	for _, e := range f.edges {
+		if e.child && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes {
+			f.Links.Send(e.peer, link.Feed, msg)
+		}
+	}
+}
+
 func (f *Feed) addEdge(now time.Duration, peer string) *edge {
 	if f.edge(peer) == nil {
 		f.edges = append(f.edges, &edge{peer: peer, since: now, toldAt: now - offerEvery})

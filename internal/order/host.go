@@ -29,6 +29,8 @@ type HostConfig struct {
 	Opening *epoch.Opening
 	Links   Links
 	Replica *replica.Replica
+	// SendDown sends msg to every requester.
+	SendDown func(msg []byte)
 	// MeshTime stamps writes.
 	MeshTime func(now time.Duration) int64
 	// Foreign is what other islands wrote, and the host does not wait for.
@@ -45,6 +47,7 @@ type Host struct {
 
 	inbox      []bundle
 	inboxBytes int
+	rounds     map[uint64]uint64 // of each ticket's last receipt
 	sequencer
 
 	unsynced      []proposal // oldest first
@@ -63,7 +66,7 @@ type proposal struct {
 
 // NewHost starts an epoch whose standby has been enlisted.
 func NewHost(cfg HostConfig) *Host {
-	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), sequencer: newSequencer(cfg.Opening, cfg.Replica.Store())}
+	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), rounds: map[uint64]uint64{}, sequencer: newSequencer(cfg.Opening, cfg.Replica.Store())}
 }
 
 // Seal stops the host for good. Proposals that the standby has not confirmed are
@@ -202,6 +205,9 @@ func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
 	for len(h.inbox) > 0 && h.builder.Size() < batchBytes {
 		u := &h.inbox[0]
+		if u.steps == nil {
+			h.giveReceipt(u)
+		}
 		if h.orderNext(u); len(u.requests) == 0 {
 			h.inboxBytes -= u.size
 			*u = bundle{}
@@ -210,5 +216,17 @@ func (h *Host) orderBatch(now time.Duration) {
 	}
 	if b, ok := h.finish(); ok {
 		h.propose(now, b)
+	}
+}
+
+// giveReceipt answers an empty bundle, or one that follows a gap, once in each round.
+func (h *Host) giveReceipt(u *bundle) {
+	p := receipt{ticket: u.ticket, round: u.round}
+	if next := max(h.marks[u.ticket]+1, u.floor); next < u.first {
+		p.lacks = next
+	}
+	if (p.lacks > 0 || len(u.requests) == 0) && h.rounds[u.ticket] < u.round {
+		h.rounds[u.ticket] = u.round
+		h.SendDown(p.encode())
 	}
 }

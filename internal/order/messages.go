@@ -39,6 +39,7 @@ func readStep(r *wire.Reader) step {
 type bundle struct {
 	epoch  epoch.Tag
 	ticket uint64
+	round  uint64 // see sender
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
 	first    uint64 // the number of requests[0]
@@ -51,12 +52,12 @@ type bundle struct {
 
 // header starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) header() []byte {
-	b := wire.AppendFixed(u.epoch.Message(wire.KindRequests), u.ticket)
+	b := wire.AppendUint(wire.AppendFixed(u.epoch.Message(wire.KindRequests), u.ticket), u.round)
 	return wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor)
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), floor: r.Uint()}
+	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	u.body = r.Rest()
 	if err := r.Err(); err != nil {
@@ -84,3 +85,15 @@ func (u *bundle) appendSteps(steps []step) []step {
 	}
 	return steps
 }
+
+// A receipt says that a requester's bundle has had its turn at the host.
+type receipt struct {
+	ticket, round uint64
+	lacks         uint64 // the first request before that bundle that never came, or 0
+}
+
+func (p receipt) encode() []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendFixed([]byte{wire.KindReceipt}, p.ticket), p.round), p.lacks)
+}
+
+func readReceipt(r *wire.Reader) receipt { return receipt{r.Fixed(), r.Uint(), r.Uint()} }

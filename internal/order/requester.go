@@ -10,19 +10,14 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/record"
 	"atoll/internal/replica"
-	"atoll/internal/wire"
 )
 
 const (
 	// A node refuses writes at once while it has this many unanswered.
 	maxOpenRequests = 1 << 16
 	maxOpenBytes    = 32 << 20
-	// The window of requests on their way to the host and back.
-	maxSentRequests = 4096
-	maxSentBytes    = 512 << 10
 
-	bundleBytes = 16 << 10
-	sweepEvery  = 20 * time.Millisecond
+	sweepEvery = 20 * time.Millisecond
 )
 
 // RequesterConfig is fixed for the life of a Requester.
@@ -48,10 +43,8 @@ type Requester struct {
 
 	open, openBytes int // unanswered requests
 
-	answerTime smoothed
-	resendAt   time.Duration // if nothing has been answered by then
-	resends    int           // since the last answer
-	sweepAt    time.Duration
+	sender
+	sweepAt time.Duration
 }
 
 // A series is the requests sent in one epoch, numbered from 1 under one ticket.
@@ -140,7 +133,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 	if o.Partial != nil {
 		q.current.refusal = NoKeeper
 	}
-	q.answerTime, q.resends = 0, 0
+	q.sender = sender{round: 1}
 }
 
 func (q *Requester) series(ticket uint64) *series {
@@ -192,8 +185,10 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 		q.answer(c, saved)
 		if s == q.current {
 			q.answerTime.add(now - c.sentAt)
-			q.resends = 0
-			q.postponeResend(now)
+			q.note(now, c, s.bytes)
+			q.drained()
+			q.asks = 0
+			q.postponeAsking(now)
 		}
 		s.trim()
 	}
@@ -239,7 +234,12 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 		}
 		return c.answered
 	})
+	if s := q.current; len(s.calls) > 0 && s.calls[0].Deadline <= now {
+		q.note(now, s.calls[0], s.bytes)
+	}
+	sent := q.current.bytes
 	q.giveUp(q.current, now)
+	q.abandoned += sent - q.current.bytes
 	for _, s := range q.earlier {
 		q.giveUp(s, now)
 	}
@@ -253,81 +253,6 @@ func (q *Requester) giveUp(s *series, due time.Duration) {
 		}
 	}
 	s.trim()
-}
-
-func (q *Requester) postponeResend(now time.Duration) {
-	q.resendAt = now + (100*time.Millisecond+q.answerTime.overdue())<<min(q.resends, 4)
-}
-
-func (q *Requester) send(now time.Duration, route Route) {
-	s := q.current
-	if q.answerTime == 0 {
-		q.answerTime.add(route.RoundTrip)
-	}
-	unsent := len(s.calls)
-	if unsent == 0 {
-		q.postponeResend(now)
-	} else if route.Moved || now >= q.resendAt {
-		q.resends++
-		q.postponeResend(now)
-		unsent = 0
-	}
-	// Once answers are overdue the host may be out of reach. A request held back
-	// here can go to the next host, while one that was sent may end uncertain.
-	if len(s.calls) == 0 || now-s.calls[0].sentAt < q.answerTime.overdue() {
-		q.admit(now, route)
-	}
-	for unsent < len(s.calls) {
-		msg := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, floor: s.first, first: s.first + uint64(unsent)}.header()
-		end, size := unsent, 0
-		for ; end < len(s.calls) && len(msg)+size < bundleBytes; end++ {
-			size += len(s.calls[end].encoded)
-		}
-		for msg = slices.Grow(msg, size); unsent < end; unsent++ {
-			msg = append(msg, s.calls[unsent].encoded...)
-		}
-		q.SendUp(now, msg)
-	}
-}
-
-// admit moves waiting calls into the current series, as far as the window allows.
-func (q *Requester) admit(now time.Duration, route Route) {
-	if len(q.waiting) == 0 {
-		return
-	}
-	s := q.current
-	merging := !route.HostHolds.Covers(q.Replica.Seen())
-	for len(q.waiting) > 0 && len(s.calls) < maxSentRequests && s.bytes < maxSentBytes {
-		c := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		if c.answered {
-			continue
-		}
-		c.encoded = q.encode(c, merging, route.HostHolds)
-		if len(c.encoded) > maxEncodedBytes {
-			q.refuse(c, TooLarge)
-			continue
-		}
-		c.sentAt = now
-		s.calls = append(s.calls, c)
-		s.bytes += len(c.encoded)
-	}
-}
-
-func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
-	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)), uint64(len(c.Ops)))
-	for i, op := range c.Ops {
-		st := step{op: q.withNotes(op, merging), writer: c.Writer}
-		if c.Carried != nil {
-			st.carried = c.Carried[i]
-		}
-		if merging {
-			st.carried = record.Join(st.carried, q.Replica.Store().State(op.Key))
-		}
-		st.carries = !st.carried.Within(hostHolds)
-		b = st.append(b)
-	}
-	return b
 }
 
 // Idle reports whether every request has been answered.

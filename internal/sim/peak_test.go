@@ -96,8 +96,14 @@ func TestPeakFigures(t *testing.T) {
 		t.Logf("%5v %-10s outage %8s on %-8s at %+.2f s; visible %8s; %d uncertain", e.At, e.Do,
 			ms(longest.Saved-longest.Due), longest.Node, (longest.Due - zero - e.At).Seconds(), ms(visible[i]), uncertain[i+1]-uncertain[i])
 	}
-	if _, err := w.Finish(); err != nil {
-		t.Error(err)
+	bench{w, t}.settle()
+}
+
+// settle ends a run under a Peak, whose writes the checker does not know of.
+func (b bench) settle() {
+	b.t.Helper()
+	if b.Quiet(); !b.RunUntil(mergeLimit, b.identical) || len(b.faults) > 0 {
+		b.t.Errorf("the nodes did not converge cleanly: %v%s", b.faults, b.Describe())
 	}
 }
 

@@ -7,6 +7,8 @@ const FirstKind = KindUp
 const (
 	// KindUp wraps a message for the elected host, which travels hop by hop.
 	KindUp byte = 16 + iota
+	// KindDown wraps one from the host, for every node that follows the feed.
+	KindDown
 
 	KindReport // package election
 	KindEnlist
@@ -20,6 +22,7 @@ const (
 	KindConfirm
 	KindConfirmed
 	KindSealed
+	KindReceipt
 
 	KindAsk // package fresh
 	KindProof

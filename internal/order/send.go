@@ -1,0 +1,129 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+	"atoll/internal/wire"
+)
+
+const bundleBytes = 16 << 10
+
+// Links are reliable, so a request is lost only when a route changes, and a late
+// answer mostly means a queue, which sending again would lengthen. A requester
+// therefore asks: it sends an empty bundle behind the rest. The host gives a
+// receipt for that, and for a bundle that has overtaken a lost one.
+type sender struct {
+	window
+	answerTime smoothed
+	round      uint64 // rises with each question and receipt; only this one's receipt counts
+	unsent     uint64 // the number of the next request to send
+	askAt      time.Duration
+	asks       int // since the last answer
+}
+
+func (q *Requester) postponeAsking(now time.Duration) {
+	q.askAt = now + (100*time.Millisecond+q.answerTime.overdue())<<min(q.asks, 2)
+}
+
+// OnReceipt handles a host's receipt, which may be for another node.
+func (q *Requester) OnReceipt(r *wire.Reader) error {
+	p := readReceipt(r)
+	if r.Done() == nil && p.ticket == q.current.ticket && p.round == q.round {
+		q.round++
+		q.drained()
+		if p.lacks > 0 {
+			q.unsent = min(q.unsent, p.lacks)
+		}
+	}
+	return r.Err()
+}
+
+func (q *Requester) send(now time.Duration, route Route) {
+	s := q.current
+	if q.roundTrip = route.RoundTrip; q.answerTime == 0 {
+		q.answerTime.add(route.RoundTrip)
+	}
+	switch {
+	case len(s.calls) == 0 && q.abandoned == 0:
+		q.postponeAsking(now)
+	case route.Moved:
+		q.round++
+		q.unsent = s.first
+		q.postponeAsking(now)
+	case now >= q.askAt:
+		q.round++
+		q.asks++
+		q.postponeAsking(now)
+		q.SendUp(now, q.header())
+	}
+	// Once answers are overdue the host may be out of reach. A request held back
+	// here can go to the next host, while one that was sent may end uncertain.
+	if len(s.calls) == 0 || now-s.calls[0].sentAt < q.answerTime.overdue() {
+		q.admit(now, route)
+	}
+	for q.unsent = max(q.unsent, s.first); q.unsent < s.first+uint64(len(s.calls)); {
+		msg, calls := q.header(), s.calls[q.unsent-s.first:]
+		count, size := 0, 0
+		for ; count < len(calls) && size < bundleBytes; count++ {
+			size += len(calls[count].encoded)
+		}
+		msg = slices.Grow(msg, size)
+		for _, c := range calls[:count] {
+			msg = append(msg, c.encoded...)
+		}
+		q.unsent += uint64(count)
+		q.SendUp(now, msg)
+	}
+}
+
+func (q *Requester) header() []byte {
+	s := q.current
+	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first)}.header()
+}
+
+// admit moves waiting calls into the current series, as far as the window allows.
+func (q *Requester) admit(now time.Duration, route Route) {
+	if len(q.waiting) == 0 {
+		return
+	}
+	s := q.current
+	merging := !route.HostHolds.Covers(q.Replica.Seen())
+	for len(q.waiting) > 0 && len(s.calls) < maxSentRequests && q.fits(s.bytes) {
+		c := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		if c.answered {
+			continue
+		}
+		if q.tooLate(now, c.Deadline, q.answerTime) {
+			q.refuse(c, "the island cannot save writes this fast")
+			continue
+		}
+		c.encoded = q.encode(c, merging, route.HostHolds)
+		if len(c.encoded) > maxEncodedBytes {
+			q.refuse(c, TooLarge)
+			continue
+		}
+		c.sentAt = now
+		s.calls = append(s.calls, c)
+		s.bytes += len(c.encoded)
+	}
+}
+
+func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
+	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)), uint64(len(c.Ops)))
+	for i, op := range c.Ops {
+		st := step{op: q.withNotes(op, merging), writer: c.Writer}
+		if c.Carried != nil {
+			st.carried = c.Carried[i]
+		}
+		if merging {
+			st.carried = record.Join(st.carried, q.Replica.Store().State(op.Key))
+		}
+		st.carries = !st.carried.Within(hostHolds)
+		b = st.append(b)
+	}
+	return b
+}

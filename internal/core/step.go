@@ -54,6 +54,7 @@ func (n *Node) stepFeed(now time.Duration) {
 		}
 	}
 	n.merger.Step(now)
+	n.links.Expect(now, n.feed.Rate())
 }
 
 func (n *Node) interrupt(now time.Duration) {

@@ -73,6 +73,9 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 // Recent is what this node can resend as batches.
 func (f *Feed) Recent() frontier.Frontier { return f.recent.covers }
 
+// Rate is the bytes a second that have passed through this node lately.
+func (f *Feed) Rate() float64 { return float64(f.recent.bytes) / recentAge.Seconds() }
+
 func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
 	news := !e.told.Covers(offers) && !e.told.Union(e.offers).Covers(offers)
 	if e.behind && !news && e.offers.Covers(offers) {

@@ -7,8 +7,10 @@ import (
 
 // Rates are in bytes a second.
 const (
-	// startRate carries a 20 Mbit/s feed, with its repairs, from the first packet.
-	startRate = 32e6 / 8
+	// A link between sites starts at feedMargin times the expected feed, within these
+	// bounds. Faster, its first burst could lose most of its packets on a thin path.
+	leastStartRate, startRate = 4e6 / 8, 32e6 / 8
+	feedMargin                = 1.6
 	// startFlight caps the first round trip's worth of that on a long path.
 	startFlight = 150 * time.Millisecond
 	minRate     = 64 << 10
@@ -29,6 +31,8 @@ const (
 	drainPeriod  = 4 * time.Second
 	// For waryPeriod after a cut, the live rate stays near the delivery rate.
 	waryPeriod = 5 * time.Second
+	// capacityMemory is how long an overflow is remembered.
+	capacityMemory = time.Minute
 )
 
 // A lane paces one kind of traffic and bounds how much of it is in flight.
@@ -92,21 +96,43 @@ type congestion struct {
 	congested  int           // rounds in a row with too much queue for the live lane
 	firstQueue time.Duration // the queue in the first of those
 	waryUntil  time.Duration
+	capacity   float64 // the rate after the last overflow
+	knownUntil time.Duration
 	window     float64       // backlog's, apart from drains
 	squeezedAt time.Duration // since when backlog has been held at its least window
 	drainAt    time.Duration
 }
 
-func newCongestion(now time.Duration, rtt *roundTrip) congestion {
-	start := startRate * min(1, startFlight.Seconds()/max(rtt.smooth, 1).Seconds())
+func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 	c := congestion{
-		live:    lane{rate: start, burst: 5 * time.Millisecond, tokens: start, filledAt: now, calm: 4},
+		live:    lane{burst: 5 * time.Millisecond, tokens: startRate, filledAt: now, calm: 4},
 		backlog: lane{burst: 2 * time.Millisecond, filledAt: now, calm: 8},
-		start:   start, began: now, squeezedAt: now, meterAt: now, drainAt: now + drainPeriod,
+		began:   now, squeezedAt: now, meterAt: now, drainAt: now + drainPeriod,
 		window: startWindow(rtt),
 	}
-	c.apply(rtt, 1)
+	c.expect(now, feed, rtt)
 	return c
+}
+
+// Expect gives the bytes a second of the feed, which any link may have to carry at once.
+func (e *Endpoint) Expect(now time.Duration, feed float64) {
+	if feed > e.feed*1.125 || feed < e.feed/2 {
+		e.feed = feed
+		for _, l := range e.links {
+			l.control.expect(now, feed, &l.rtt)
+		}
+	}
+}
+
+func (c *congestion) expect(now time.Duration, feed float64, rtt *roundTrip) {
+	c.start = startRate * min(1, startFlight.Seconds()/max(rtt.least(), 1).Seconds())
+	if rtt.least() >= shortPath {
+		c.start = min(c.start, max(feedMargin*feed, leastStartRate))
+	}
+	if now >= max(c.waryUntil, c.knownUntil) {
+		c.live.rate = max(c.live.rate, c.start)
+		c.apply(rtt, 1)
+	}
 }
 
 // startWindow is the window of a backlog transfer that has only begun.
@@ -192,8 +218,11 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 		return
 	}
 	c.congested = 0
-	round, ceiling := now-c.began, max(2*c.start, 1.5*c.delivery())
-	if now < c.waryUntil {
+	round, idle, ceiling := now-c.began, c.start, max(2*c.start, 1.5*c.delivery())
+	if now < c.knownUntil {
+		idle = min(idle, c.capacity)
+	}
+	if now < max(c.waryUntil, c.knownUntil) {
 		ceiling = 1.25 * c.delivery()
 	}
 	switch {
@@ -204,7 +233,7 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 		}
 	case !n.limited:
 		// With no queue and nothing waiting, the link is soon ready for a feed again.
-		n.rate = max(n.rate, min(n.rate*(1+4*round.Seconds()), c.start))
+		n.rate = max(n.rate, min(n.rate*(1+4*round.Seconds()), idle))
 	case n.rate < ceiling:
 		n.rate = min(n.rate*(1+gain(5*time.Millisecond, round, n.calm)), ceiling)
 		n.calm++
@@ -230,6 +259,9 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 		rate = max(rate, n.rate/2)
 	}
 	n.rate, c.waryUntil = max(rate, minRate), now+waryPeriod+16*rtt.least()
+	if lossy {
+		c.capacity, c.knownUntil = n.rate, now+capacityMemory
+	}
 }
 
 // gain is the growth that would add about step to a full path's queue in one

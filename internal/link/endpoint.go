@@ -47,6 +47,7 @@ type Endpoint struct {
 	pending    []*pending // handshakes answered here, not yet confirmed
 	strangers  strangers
 	silenced   []silenced // the latest links that dropped for silence
+	feed       float64    // see Expect
 
 	reachedAt time.Duration // see ReachedAt
 

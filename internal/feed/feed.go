@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// A neighbour is behind once a batch has waited a whole lagPeriod to be sent,
-	// or maxQueuedBytes are waiting.
+	// A neighbour is behind once a batch has waited a whole lagPeriod to be sent and
+	// the queue has grown for two more, or once maxQueuedBytes are waiting.
 	lagPeriod      = time.Second
 	maxQueuedBytes = 8 << 20
 )
@@ -69,6 +69,8 @@ type edge struct {
 	behind     bool              // the link could not carry the feed, so it is off
 	lagAt      time.Duration     // when the present lagPeriod ends
 	lagPending int               // bytes queued within it
+	lagQueued  int               // bytes waiting at its start
+	lags       int               // periods in a row that fell further behind
 }
 
 // New returns a Feed with no neighbours.
@@ -229,8 +231,11 @@ func (f *Feed) checkLag(now time.Duration, e *edge) {
 	queued := f.Links.Queued(e.peer, link.Feed)
 	if now >= e.lagAt {
 		// The allowance is for offers and proofs, which share the queue.
-		e.behind = e.behind || queued > e.lagPending+16<<10
-		e.lagAt, e.lagPending = now+lagPeriod, 0
+		if e.lags++; queued <= e.lagPending+16<<10 || queued < e.lagQueued {
+			e.lags = 0
+		}
+		e.behind = e.behind || e.lags > 2
+		e.lagAt, e.lagPending, e.lagQueued = now+lagPeriod, 0, queued
 	}
 	e.behind = e.behind || queued > maxQueuedBytes
 }

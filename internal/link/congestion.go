@@ -220,7 +220,7 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	c.congested = 0
 	round, idle, ceiling := now-c.began, c.start, max(2*c.start, 1.5*c.delivery())
 	if now < c.knownUntil {
-		idle = min(idle, c.capacity)
+		idle = min(idle, max(c.capacity, 2*c.liveRate)) // another link may have caused the overflow
 	}
 	if now < max(c.waryUntil, c.knownUntil) {
 		ceiling = 1.25 * c.delivery()
@@ -234,6 +234,8 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	case !n.limited:
 		// With no queue and nothing waiting, the link is soon ready for a feed again.
 		n.rate = max(n.rate, min(n.rate*(1+4*round.Seconds()), idle))
+	case n.rate < idle && round > 100*time.Millisecond && queue <= noise:
+		n.rate = min(n.rate*1.3, idle) // a long path has few rounds in which to grow
 	case n.rate < ceiling:
 		n.rate = min(n.rate*(1+gain(5*time.Millisecond, round, n.calm)), ceiling)
 		n.calm++

@@ -29,6 +29,7 @@ type path struct {
 	rtt        time.Duration
 	loss       float64
 	answeredAt time.Duration // 0 if never
+	usedAt     time.Duration // when the peer last sent data by it, while it was not the current one
 	answers    int           // in a row
 	misses     int           // in a row
 	failures   int           // times that it died in use: each doubles the streak that it needs
@@ -92,6 +93,13 @@ func (ps *paths) learn(now time.Duration, from netip.AddrPort) {
 		ps.add(from)
 	} else if p.answers == 0 && now-p.pingedAt > 2*eagerPing+2*p.rtt {
 		p.pingAt, ps.due = now, 0
+	}
+}
+
+func (l *link) noteUse(now time.Duration, from netip.AddrPort) {
+	if p := l.paths.at(from); p != nil {
+		p.usedAt = now
+		l.failOver(now)
 	}
 }
 

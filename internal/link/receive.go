@@ -104,6 +104,9 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 	l.arrivals.tolerate(now, late, l.rtt.smooth)
 	if data {
 		l.arrivals.owe(now, now+ackWithin)
+		if from != l.paths.current.addr {
+			l.noteUse(now, from)
+		}
 	}
 }
 

@@ -183,12 +183,16 @@ func (l *link) search(now time.Duration) {
 }
 
 // failOver leaves a path that has stayed quiet for one that answered the search.
+// It need not wait for that if the peer has moved its own traffic to one that answers.
 func (l *link) failOver(now time.Duration) {
 	w, ps := &l.watch, &l.paths
-	if w.rounds < failOverRounds || now-w.searchAt < l.searchSpan()*failOverRounds/searchRounds+l.answerTime() {
+	if w.rounds == 0 && l.flight.doubts == 0 {
 		return
 	}
-	to := ps.best(func(p *path) bool { return p.answeredAt > w.searchAt })
+	searched := w.rounds >= failOverRounds && now-w.searchAt >= l.searchSpan()*failOverRounds/searchRounds+l.answerTime()
+	to := ps.best(func(p *path) bool {
+		return searched && p.answeredAt > w.searchAt || min(p.usedAt, p.answeredAt) > w.heardAt+l.quietAfter()
+	})
 	if to == nil {
 		return
 	}

@@ -25,7 +25,7 @@ type sender struct {
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
-	q.askAt = now + (100*time.Millisecond+q.answerTime.overdue())<<min(q.asks, 2)
+	q.askAt = now + (100*time.Millisecond+2*q.roundTrip)<<min(q.asks, 2)
 }
 
 // OnReceipt handles a host's receipt, which may be for another node.

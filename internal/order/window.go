@@ -4,7 +4,9 @@ import "time"
 
 const (
 	maxSentRequests            = 4096
-	minSentBytes, maxSentBytes = 2 << 10, 512 << 10
+	minSentBytes, maxSentBytes = 4 << 10, 512 << 10
+	// lightBytes in flight fill no queue, so the first late answer leaves half of this.
+	lightBytes = 32 << 10
 	// maxQueueTime is how long a request may spend in queues, there and back, before the window shrinks.
 	maxQueueTime = 500 * time.Millisecond
 	// For crowdedFor after that, a request is sent only if its answer can be back in time.
@@ -30,11 +32,13 @@ func (w *window) drained() { w.abandoned = 0 }
 
 // note takes in a call that has ended, with inFlight bytes sent.
 func (w *window) note(now time.Duration, c *call, inFlight int) {
-	switch {
-	case now-c.sentAt <= maxQueueTime+w.roundTrip*3/2:
-		w.withheld = max(0, w.withheld-len(c.encoded)/2)
+	switch queued := now - c.sentAt - w.roundTrip*3/2; {
+	case queued <= maxQueueTime/4:
+		w.withheld = max(0, w.withheld-2*len(c.encoded))
+	case queued <= maxQueueTime:
+		w.withheld = max(0, w.withheld-len(c.encoded)/4)
 	case c.sentAt > w.shrunkAt:
-		w.withheld, w.shrunkAt = maxSentBytes-max(min(w.size(), inFlight)/2, minSentBytes), now
+		w.withheld, w.shrunkAt = maxSentBytes-max(min(w.size(), max(inFlight, lightBytes))/2, minSentBytes), now
 	}
 }
 

@@ -124,3 +124,15 @@ func (w *World) timeSpread(took *time.Duration) {
 	}
 	look()
 }
+
+func newBench(t *testing.T, mesh string, seed uint64, o Options) bench {
+	sc, err := scenario.Parse([]byte(mesh))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, err := New(sc, seed, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bench{w, t}
+}

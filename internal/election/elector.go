@@ -277,9 +277,10 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
 		p.baton, p.awaited = e.bequeath(call, after), e.awaited(now)
-		if now-e.followedAt < youngEpoch {
-			p.ancestors = e.following.Ancestors()
-		}
+	}
+	// A caller that has missed this epoch would otherwise take it for another island's.
+	if _, succeeds := e.following.MarksOf(after); now-e.followedAt < youngEpoch && (p.role != follower || succeeds && e.Node.Whole()) {
+		p.ancestors = e.following.Ancestors()
 	}
 	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
 	return p

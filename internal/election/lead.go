@@ -234,9 +234,12 @@ func joinPartials(reports []report, meshTime int64) *epoch.Partial {
 // inherit adds a report to the parent epoch that its sender followed.
 func inherit(o *epoch.Opening, p report) {
 	if o.Parent(p.followed) == nil {
-		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed, Ancestors: p.ancestors})
+		o.Parents = append(o.Parents, epoch.Parent{Epoch: p.followed})
 	}
 	parent := o.Parent(p.followed)
+	if len(parent.Ancestors) == 0 {
+		parent.Ancestors = p.ancestors
+	}
 	parent.Hosted = parent.Hosted || p.role == hosting
 	// A standby's marks are exact. A host's also count what never reached the standby.
 	if p.role == standingBy || p.role == hosting && !parent.Sealed {

@@ -53,7 +53,7 @@ type report struct {
 	answers   epoch.Epoch
 	from      epoch.Holder
 	followed  epoch.Epoch
-	ancestors []epoch.Ancestor // of followed, while it is young; from its host and standby
+	ancestors []epoch.Ancestor // of followed, while it is young
 	// rival is an earlier call that this node has answered since. It may have opened
 	// with no advert of it having reached the caller yet.
 	rival epoch.Epoch

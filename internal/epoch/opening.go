@@ -102,6 +102,16 @@ func (o *Opening) Inherited() (all frontier.Frontier) {
 	return all
 }
 
+// Hosted is the part of Inherited from epochs that had their host to the end.
+func (o *Opening) Hosted() (all frontier.Frontier) {
+	for _, p := range o.Parents {
+		if p.Hosted {
+			all = all.Union(p.Position())
+		}
+	}
+	return all
+}
+
 // Answerable is the part of Inherited whose answers still hold. An epoch that lost its
 // host may have been succeeded by one that never heard of its last records, and wrote beside them.
 func (o *Opening) Answerable() (all frontier.Frontier) {

@@ -79,6 +79,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 // liveQueue, so backlog gives way on a shared radio too.
 type congestion struct {
 	live, backlog lane
+	feed          float64 // see Expect
 	start         float64 // the live rate of an idle link
 
 	// A round ends once packets sent after its start have given enough samples.
@@ -115,8 +116,9 @@ func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 }
 
 // Expect gives the bytes a second of the feed, which any link may have to carry at once.
+// Until it is called, links are ready for a large one.
 func (e *Endpoint) Expect(now time.Duration, feed float64) {
-	if feed > e.feed*1.125 || feed < e.feed/2 {
+	if feed = max(feed, minRate/8); feed > e.feed*1.125 || feed < e.feed/2 {
 		e.feed = feed
 		for _, l := range e.links {
 			l.control.expect(now, feed, &l.rtt)
@@ -126,7 +128,7 @@ func (e *Endpoint) Expect(now time.Duration, feed float64) {
 
 func (c *congestion) expect(now time.Duration, feed float64, rtt *roundTrip) {
 	c.start = startRate * min(1, startFlight.Seconds()/max(rtt.least(), 1).Seconds())
-	if rtt.least() >= shortPath {
+	if c.feed = feed; feed > 0 && rtt.least() >= shortPath {
 		c.start = min(c.start, max(feedMargin*feed, leastStartRate))
 	}
 	if now >= max(c.waryUntil, c.knownUntil) {
@@ -220,7 +222,7 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	c.congested = 0
 	round, idle, ceiling := now-c.began, c.start, max(2*c.start, 1.5*c.delivery())
 	if now < c.knownUntil {
-		idle = min(idle, max(c.capacity, 2*c.liveRate)) // another link may have caused the overflow
+		idle = min(idle, max(c.capacity, 2*(c.feed+repairAllowance))) // another link may have caused the overflow
 	}
 	if now < max(c.waryUntil, c.knownUntil) {
 		ceiling = 1.25 * c.delivery()

@@ -67,7 +67,6 @@ type Endpoint struct {
 func New(cfg Config) *Endpoint {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	e := &Endpoint{
-		feed:    startRate,
 		cfg:     cfg,
 		keyring: newKeyring(cfg.Secret, cfg.OldSecret),
 		namer:   newCredential([]byte(cfg.Mesh)),

@@ -135,7 +135,8 @@ func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
 			h.tails = h.tails.Add(b.Range)
 		}
 		// Its answers fit one order only if its island's later writes all build on it.
-		if !h.Opening.Answerable().HasRange(b.Range) || !early && !h.Foreign(now).HasRange(b.Range) {
+		anotherIsland := h.Foreign(now).Intersect(h.Opening.Hosted()).HasRange(b.Range)
+		if !anotherIsland && !(early && h.Opening.Answerable().HasRange(b.Range)) {
 			b = b.Unanswered()
 		}
 		h.propose(now, b)

@@ -45,6 +45,7 @@ func newOffice(t *testing.T, number uint64, parents ...epoch.Parent) *office {
 	})
 	f.tail = open(nil)
 	f.host = NewHost(HostConfig{Opening: o, Links: f, Replica: own, MeshTime: func(time.Duration) int64 { return 1 },
+		Foreign:   func(time.Duration) frontier.Frontier { return nil },
 		Confirmed: func(_, _ time.Duration, _ frontier.Frontier) {}})
 	f.standby = NewStandby(o, f, f.tail)
 	f.requester = NewRequester(RequesterConfig{Replica: own, Rand: rand.New(rand.NewPCG(number, 0)),

@@ -41,7 +41,7 @@ func newTrio(t testing.TB) *trio {
 			Wall: func() time.Time { return time.Unix(1e9, 0).Add(m.now) },
 			Send: func(to netip.AddrPort, packet []byte) {
 				packet = slices.Clone(packet)
-				m.due = append(m.due, func() { m.nodes[to.Port()-1].Receive(m.now, address(i), packet) })
+				m.due = append(m.due, func() { m.nodes[to.Port()-1].Receive(m.now, 0, address(i), packet) })
 			},
 		}, m.now)
 		if err != nil {

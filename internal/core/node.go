@@ -158,9 +158,10 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == RoleKeeper}
 }
 
-// Receive takes a packet, and may overwrite it.
-func (n *Node) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+// Receive takes a packet, which has waited in the socket, and may overwrite it.
+func (n *Node) Receive(now, waited time.Duration, from netip.AddrPort, packet []byte) {
 	n.noticeFreeze(now)
+	n.links.Waited(waited)
 	n.links.Receive(now, from, packet)
 }
 

@@ -27,12 +27,13 @@ func ackDelay(rtt time.Duration) time.Duration {
 type ack struct {
 	largest uint64
 	delay   time.Duration // since largest arrived
+	waited  time.Duration // before that, in the socket
 	settled uint64        // a packet before this that has not arrived is lost
 	bitmap  []byte        // bit i is packet largest-i
 }
 
 func readAck(r *wire.Reader) ack {
-	a := ack{largest: r.Uint(), delay: time.Duration(min(r.Uint(), 1<<40)) * time.Microsecond}
+	a := ack{largest: r.Uint(), delay: time.Duration(min(r.Uint(), 1<<40)) * time.Microsecond, waited: time.Duration(r.Byte()) * time.Millisecond}
 	a.settled = a.largest - min(r.Uint(), a.largest)
 	a.bitmap = r.Bytes()
 	return a
@@ -59,6 +60,7 @@ type arrivals struct {
 	seen      [replayWindow / 64]uint64
 	largest   uint64
 	largestAt time.Duration
+	waited    time.Duration // by largest, in the socket
 
 	holes   queue[hole] // settled ones stay a while, to time their late packets
 	open    int         // how many of the newest holes are unsettled
@@ -169,9 +171,9 @@ func (a *arrivals) appendAck(b []byte, now time.Duration) []byte {
 		}
 	}
 	size := (min(bits, maxAckBits, a.largest) + 7) / 8
-	for _, field := range [...]uint64{a.largest, uint64((now - a.largestAt) / time.Microsecond), a.largest - settled, size} {
-		b = wire.AppendUint(b, field)
-	}
+	b = wire.AppendUint(wire.AppendUint(b, a.largest), uint64((now-a.largestAt)/time.Microsecond))
+	b = append(b, byte(min(a.waited/time.Millisecond, 255)))
+	b = wire.AppendUint(wire.AppendUint(b, a.largest-settled), size)
 	for i := range size {
 		var octet byte
 		for j := range uint64(8) {

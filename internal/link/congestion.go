@@ -21,7 +21,7 @@ const (
 	liveQueue = 40 * time.Millisecond
 	// backlogQueue is the standing queue that backlog aims for, before allowing for jitter.
 	backlogQueue = 3 * time.Millisecond
-	// Below shareQueue, backlog may match the live traffic one and a half times. A
+	// Below shareQueue, backlog may match the feed one and a half times. A
 	// busy processor looks like a short queue, and a merge must end all the same.
 	backlogShare = 1.5
 	shareQueue   = 25 * time.Millisecond
@@ -251,7 +251,7 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 	if c.congested++; c.congested == 1 {
 		c.firstQueue = queue
 	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy {
-		rtt.rebase(now, c.least) // a queue would have shrunk by now
+		rtt.rebase(now, max(c.least, rtt.least())) // a queue would have shrunk by now
 	}
 	// One slow round may be a pause of the peer. And a link that is nearly idle
 	// did not cause the queue: it keeps its rate for when the feed comes its way.
@@ -282,7 +282,7 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	if !n.limited || c.window > minWindow || queue <= target {
 		c.squeezedAt = now
 	} else if now-c.squeezedAt > 2*time.Second {
-		rtt.rebase(now, c.least) // or a longer path would starve backlog
+		rtt.rebase(now, max(c.least, rtt.least())) // or a longer path would starve backlog
 	}
 	switch {
 	case !n.limited:
@@ -299,8 +299,8 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 		c.window *= 1 + gain(target/4, loop, n.calm/2)
 		n.calm++
 	}
-	if queue < shareQueue && !c.swamped() && !c.live.limited {
-		c.window = max(c.window, backlogShare*c.liveRate*loop.Seconds())
+	if queue < shareQueue && !c.swamped() {
+		c.window = max(c.window, backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)
 }

@@ -46,8 +46,9 @@ type Endpoint struct {
 	attempts   []*attempt // handshakes begun here
 	pending    []*pending // handshakes answered here, not yet confirmed
 	strangers  strangers
-	silenced   []silenced // the latest links that dropped for silence
-	feed       float64    // see Expect
+	silenced   []silenced    // the latest links that dropped for silence
+	feed       float64       // see Expect
+	waited     time.Duration // see Waited
 
 	reachedAt time.Duration // see ReachedAt
 
@@ -79,6 +80,10 @@ func New(cfg Config) *Endpoint {
 	e.self = identity{e.nameOf(cfg.ID), cfg.Boot}
 	return e
 }
+
+// Waited tells how long the next packets have lain in the socket. Both ends leave
+// that out of the queue that they pace by, since it is no fault of the path.
+func (e *Endpoint) Waited(d time.Duration) { e.waited = max(d, 0) }
 
 // Receive takes one UDP payload. It may overwrite packet, and does not keep it.
 func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte) {

@@ -53,7 +53,7 @@ func (l *link) onAck(now time.Duration, a ack) {
 			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
 				l.rtt.add(now, sample)
 				l.watch.lag.add(now, sample-l.rtt.least()*5/4)
-				l.control.sample(now, p.at, sample, &l.rtt)
+				l.control.sample(now, p.at, sample-a.waited-l.e.waited, &l.rtt)
 			}
 		case n >= a.settled:
 		case a.covers(n):

@@ -58,6 +58,9 @@ func (e *Endpoint) onData(now time.Duration, from netip.AddrPort, packet []byte)
 func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, frames []byte) {
 	l.due = 0
 	late := l.arrivals.record(now, number)
+	if number == l.arrivals.largest {
+		l.arrivals.waited = l.e.waited
+	}
 	l.paths.learn(now, from)
 	r := wire.NewReader(frames)
 	if from == l.paths.current.addr {

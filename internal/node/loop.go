@@ -63,7 +63,7 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			}
 			now := bootTime()
 			for _, p := range packets {
-				l.node.Receive(now, p.addr, p.data)
+				l.node.Receive(now, p.waited, p.addr, p.data)
 			}
 			if taken += len(packets); len(packets) < batchPackets {
 				break

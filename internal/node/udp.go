@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,9 +19,15 @@ import (
 const (
 	batchPackets = 32
 	socketBuffer = 8 << 20
+	// maxTrain is the most bytes that the kernel joins into one message.
+	maxTrain  = 64 << 10
+	noteBytes = 7 * 8
 )
 
 // A udpSocket moves packets in batches, and never blocks. Only the loop uses it.
+//
+// Packets of one size for one address, and perhaps a shorter last one, pass through
+// the kernel as one message, a train (UDP_SEGMENT, UDP_GRO). On the wire they are apart.
 type udpSocket struct {
 	fd      uintptr  // unknown to Go's poller
 	watched *os.File // a copy of it that the poller has; nil while the loop rests
@@ -27,13 +35,16 @@ type udpSocket struct {
 	local   netip.AddrPort
 	six     bool // an IPv6 socket, which carries IPv4 too if it is a wildcard
 	in, out batch
-	queued  int // packets in out
-	packets []packet
+	packets []packet // received
+	queue   []packet // to send; they lie end to end in out.data
+	queued  int      // bytes
+	trains  bool     // the kernel can send them
 }
 
 type packet struct {
-	addr netip.AddrPort
-	data []byte
+	addr   netip.AddrPort
+	data   []byte
+	waited time.Duration // since the kernel got it
 }
 
 // A batch is the arguments of recvmmsg or sendmmsg.
@@ -44,16 +55,21 @@ type batch struct {
 	}
 	vectors [batchPackets]unix.Iovec
 	addrs   [batchPackets]unix.RawSockaddrInet6 // or the shorter Inet4
-	data    [batchPackets][link.MaxPacket]byte
+	notes   [batchPackets][7]uint64             // control messages: the time of arrival, and the size of a train's packets
+	data    []byte
 }
 
-func (b *batch) init() {
+// init gives each message room bytes. Pages that are never used cost no memory.
+func (b *batch) init(room int) {
+	b.data = make([]byte, batchPackets*room)
 	for i := range b.headers {
-		b.vectors[i].Base = &b.data[i][0]
-		b.vectors[i].SetLen(link.MaxPacket)
+		b.vectors[i].Base = &b.data[i*room]
+		b.vectors[i].SetLen(room)
 		b.headers[i].Msghdr = unix.Msghdr{
 			Name: (*byte)(unsafe.Pointer(&b.addrs[i])), Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[i], Iovlen: 1,
+			Control: (*byte)(unsafe.Pointer(&b.notes[i])),
 		}
+		b.headers[i].SetControllen(noteBytes)
 	}
 }
 
@@ -70,8 +86,8 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 	defer conn.Close()
 	local := conn.LocalAddr().(*net.UDPAddr).AddrPort()
 	s := &udpSocket{ring: ring, local: netip.AddrPortFrom(local.Addr().Unmap(), local.Port())}
-	s.in.init()
-	s.out.init()
+	s.in.init(maxTrain)
+	s.out.init(link.MaxPacket)
 	raw, err := conn.SyscallConn()
 	if err == nil {
 		err = errors.Join(raw.Control(func(fd uintptr) { s.fd = fd }), conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer))
@@ -87,6 +103,9 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 		return nil, err
 	}
 	s.six = s.local.Addr().Is6()
+	s.trains = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil
+	_ = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)       // without it, packets come singly
+	_ = unix.SetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, none seems to wait
 	if size, err := unix.GetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil && size < socketBuffer/4 {
 		log.Warn("the UDP receive buffer is small, so bursts may be lost: raise net.core.rmem_max", "bytes", size, "wanted", socketBuffer)
 	}
@@ -129,9 +148,26 @@ func (s *udpSocket) receive() []packet {
 	if errno != 0 {
 		return nil
 	}
+	now := time.Now()
 	for i := range n {
-		// An oversized packet arrives cut short, and fails its authentication.
-		s.packets = append(s.packets, packet{readAddr(&s.in.addrs[i]), s.in.data[i][:s.in.headers[i].length]})
+		header, from := &s.in.headers[i], readAddr(&s.in.addrs[i])
+		train, size := s.in.data[i*maxTrain:][:header.length], int(header.length)
+		var waited time.Duration
+		for notes := unsafe.Slice(header.Control, header.Controllen); len(notes) > 0; {
+			var note unix.Cmsghdr
+			var value []byte
+			note, value, notes, _ = unix.ParseOneSocketControlMessage(notes) // an error ends them
+			if note.Level == unix.IPPROTO_UDP && note.Type == unix.UDP_GRO {
+				size = int(binary.NativeEndian.Uint32(value))
+			} else if note.Level == unix.SOL_SOCKET && note.Type == unix.SCM_TIMESTAMPNS {
+				waited = now.Sub(time.Unix((*unix.Timespec)(unsafe.Pointer(&value[0])).Unix()))
+			}
+		}
+		header.SetControllen(noteBytes)
+		for data := range slices.Chunk(train, max(size, 1)) {
+			// An oversized packet is cut short, and fails its authentication.
+			s.packets = append(s.packets, packet{from, data[:min(len(data), link.MaxPacket)], waited})
+		}
 	}
 	return s.packets
 }
@@ -144,25 +180,55 @@ func (s *udpSocket) send(to netip.AddrPort, data []byte) {
 	if !s.six && !to.Addr().Unmap().Is4() {
 		return
 	}
-	if s.queued == batchPackets {
+	if len(s.queue) == batchPackets {
 		s.flush()
 	}
-	writeAddr(&s.out.addrs[s.queued], to, s.six)
-	s.out.vectors[s.queued].SetLen(copy(s.out.data[s.queued][:], data))
-	s.queued++
+	s.queue = append(s.queue, packet{addr: to, data: append(s.out.data[s.queued:s.queued], data...)})
+	s.queued += len(data)
 }
 
 // flush sends the queued packets. One that the kernel refuses, for want of a
 // route or of room, is lost like any other, and the link deals with it.
 func (s *udpSocket) flush() {
-	for next := 0; next < s.queued; {
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.fd, uintptr(unsafe.Pointer(&s.out.headers[next])), uintptr(s.queued-next), 0, 0, 0)
-		if errno != 0 {
-			n = 1
+	for rest := s.queue; len(rest) > 0; {
+		var ends [batchPackets]int // in rest, of each message
+		messages := 0
+		for end := 0; end < len(rest); messages++ {
+			end += s.prepare(messages, rest[end:])
+			ends[messages] = end
 		}
-		next += int(n)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.fd, uintptr(unsafe.Pointer(&s.out.headers[0])), uintptr(messages), 0, 0, 0)
+		switch {
+		case errno == 0:
+			rest = rest[ends[n-1]:]
+		case ends[0] > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
+			s.trains = false // some device or path cannot take them
+		default:
+			rest = rest[ends[0]:]
+		}
 	}
-	s.queued = 0
+	s.queue, s.queued = s.queue[:0], 0
+}
+
+// prepare makes message i from the front of packets, and returns how many it took.
+func (s *udpSocket) prepare(i int, packets []packet) int {
+	first, n := packets[0], 1
+	size, bytes := len(first.data), len(first.data)
+	for ; s.trains && n < len(packets) && bytes == n*size && packets[n].addr == first.addr && len(packets[n].data) <= size; n++ {
+		bytes += len(packets[n].data)
+	}
+	writeAddr(&s.out.addrs[i], first.addr, s.six)
+	s.out.vectors[i].Base = unsafe.SliceData(first.data)
+	s.out.vectors[i].SetLen(bytes)
+	s.out.headers[i].SetControllen(0)
+	if n > 1 {
+		c := (*unix.Cmsghdr)(unsafe.Pointer(&s.out.notes[i]))
+		c.Level, c.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+		c.SetLen(unix.CmsgLen(2))
+		binary.NativeEndian.PutUint16(unsafe.Slice(s.out.headers[i].Control, noteBytes)[unix.CmsgLen(0):], uint16(size))
+		s.out.headers[i].SetControllen(unix.CmsgSpace(2))
+	}
+	return n
 }
 
 func portBytes(raw *unix.RawSockaddrInet6) []byte { return (*[2]byte)(unsafe.Pointer(&raw.Port))[:] }

@@ -3,10 +3,12 @@ package order
 import "time"
 
 const (
-	maxSentRequests            = 4096
-	minSentBytes, maxSentBytes = 4 << 10, 512 << 10
-	// lightBytes in flight fill no queue, so the first late answer leaves half of this.
-	lightBytes = 32 << 10
+	maxSentRequests = 4096
+	maxSentBytes    = 512 << 10
+	// The least window is leastRate bytes a second, for a round trip and leastTime more.
+	leastRate, leastTime = 40 << 10, 100 * time.Millisecond
+	// A late answer to light traffic most often follows a stall or a loss, so it leaves this many least windows.
+	lightWindows = 4
 	// maxQueueTime is how long a request may spend in queues, there and back, before the window shrinks.
 	maxQueueTime = 500 * time.Millisecond
 	// For crowdedFor after that, a request is sent only if its answer can be back in time.
@@ -32,16 +34,19 @@ func (w *window) drained() { w.abandoned = 0 }
 
 // note takes in a call that has ended, with inFlight bytes sent.
 func (w *window) note(now time.Duration, c *call, inFlight int) {
-	switch queued := now - c.sentAt - w.roundTrip*3/2; {
+	switch queued := now - c.sentAt - 2*w.roundTrip; { // one for a resend
 	case queued <= maxQueueTime/4:
 		w.withheld = max(0, w.withheld-2*len(c.encoded))
 	case queued <= maxQueueTime:
 		w.withheld = max(0, w.withheld-len(c.encoded)/4)
 	case c.sentAt > w.shrunkAt:
-		w.withheld, w.shrunkAt = maxSentBytes-max(min(w.size(), max(inFlight, lightBytes))/2, minSentBytes), now
+		least := int(leastRate * (w.roundTrip + leastTime).Seconds())
+		size := max(min(w.size(), max(inFlight, 2*lightWindows*least))/2, least)
+		w.withheld, w.shrunkAt = max(maxSentBytes-size, 0), now
 	}
 }
 
+// tooLate reports whether a request that has waited for a full window would not be answered by its deadline.
 func (w *window) tooLate(now, deadline time.Duration, answerTime smoothed) bool {
 	return w.shrunkAt > 0 && now-w.shrunkAt < crowdedFor && deadline-now < min(time.Duration(answerTime)*3/2, 1500*time.Millisecond)
 }

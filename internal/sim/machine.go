@@ -154,7 +154,8 @@ func (m *Machine) inLoop(p *process, do func()) {
 
 func (m *Machine) receive(from netip.AddrPort, packet []byte) {
 	if m.Node != nil && len(m.held) < maxHeld && m.w.now >= m.deafUntil {
-		m.inLoop(m.process, func() { m.Node.Receive(m.Clock(), from, packet) })
+		arrived := m.w.now
+		m.inLoop(m.process, func() { m.Node.Receive(m.Clock(), m.w.now-arrived, from, packet) })
 	}
 }
 

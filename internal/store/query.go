@@ -85,14 +85,15 @@ func (s *Store) listSorted(p *pager) {
 	defer s.mu.read().RUnlock()
 	t := &s.states
 	p.page.At.Log, p.unseen = t.log.id, s.marks.firstUnseen(p.Since)
-	m := t.merge(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.Listing == Conflicted)
-	for ; len(m.heads) > 0 && !p.full(); m.next() {
-		if p.offer(int(m.heads[0].rest[0])) != nil && p.Listing == Conflicted {
+	wanted := func(row int) bool { return p.Listing != Conflicted || t.suspects.has(row) }
+	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), wanted) {
+		if p.full() {
+			p.page.More, p.page.Next = true, bytes.Clone(t.keyAt(uint32(row)))
+			return
+		}
+		if p.offer(row) != nil && p.Listing == Conflicted {
 			p.work += inspectWork
 		}
-	}
-	if p.page.More = len(m.heads) > 0; p.page.More {
-		p.page.Next = bytes.Clone(m.heads[0].key)
 	}
 }
 

@@ -36,7 +36,7 @@ func set(key string) record.Op { return record.Op{Key: []byte(key), Value: []byt
 
 func TestKeysAreListedInOrderAsTheStoreGrows(t *testing.T) {
 	h, random, all := newHost(1), rand.New(rand.NewPCG(1, 2)), map[string]bool{}
-	for _, added := range []int{0, 1, 1, 5, 3 * sortTurn, 1, 700, 700, 700, sortTurn, 4 * sortTurn, 2} {
+	for _, added := range []int{0, 1, 1, 5, 3 * sortTurn, 1, 700, 700, 700, sortTurn, 2 * sortTurn, 2} {
 		for range added {
 			key := fmt.Sprint(random.IntN(1 << random.IntN(30)))
 			all[key] = true

@@ -123,6 +123,9 @@ func (h *Hub) step() {
 	default:
 		h.wakeBy(now, now+heartbeat)
 	}
+	if len(h.due) > 0 && now < h.retryAt {
+		h.wakeBy(now, h.retryAt)
+	}
 }
 
 func (h *Hub) wakeBy(now, due time.Duration) {

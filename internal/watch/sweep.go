@@ -61,17 +61,15 @@ func (h *Hub) stepSweeps(now time.Duration) {
 			case a.Refusal != "":
 				w.tellStale(a.Refusal)
 				h.enlist(w)
-				if !w.values { // a watcher of values is about to close
-					h.retryAt = now + retryPause
-				}
+				h.retryAt = now + retryPause
 			default:
-				w.swept(a.Page)
+				w.swept(now, a.Page)
 			}
 		})
 	}
 }
 
-func (w *Watcher) swept(page *cache.Page) {
+func (w *Watcher) swept(now time.Duration, page *cache.Page) {
 	h, s := w.hub, w.sweep
 	var updates []*Update
 	for i := range page.Entries {
@@ -84,7 +82,9 @@ func (w *Watcher) swept(page *cache.Page) {
 	}
 	s.held, s.from = s.held.Intersect(page.Held), page.Next
 	// The hub will go on from what its last keeper held, which this page's may have lacked.
-	w.behind = w.behind || page.At.Log != h.at.Log
+	if page.At.Log != h.at.Log {
+		w.behind, h.retryAt = true, now+retryPause
+	}
 	if !page.More {
 		if !w.synced {
 			updates = append(updates, &Update{Kind: Synced})

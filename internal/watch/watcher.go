@@ -88,7 +88,7 @@ type wish struct {
 func (h *Hub) Notices(wake func()) *Watcher { return &Watcher{hub: h, wake: wake, synced: true} }
 
 // Values returns a watcher of the keys with a prefix: their values, Synced, and
-// their new values. All that it is given is at least as new as need.
+// their new values, until Stale. All that it is given is at least as new as need.
 func (h *Hub) Values(prefix string, need frontier.Frontier, wake func()) *Watcher {
 	w := &Watcher{hub: h, wake: wake, values: true, need: need}
 	w.Want(glob.NewSet(glob.Quote(prefix) + "*"))
@@ -129,11 +129,12 @@ func (w *Watcher) grant(granted *wish) {
 // Close ends the watch.
 func (w *Watcher) Close() {
 	w.hub.do(func(time.Duration) {
-		w.closed, w.behind, w.hub.changed = true, true, true
-		for w.Next() != nil {
+		for w.end(); w.Next() != nil; {
 		}
 	})
 }
+
+func (w *Watcher) end() { w.closed, w.behind, w.hub.changed = true, true, true }
 
 // Next takes the oldest update, or returns nil.
 func (w *Watcher) Next() *Update {
@@ -184,7 +185,9 @@ func (w *Watcher) drained() bool {
 func (w *Watcher) tellStale(reason string) {
 	if !w.stale && !w.closed && w.granted.Load() > 0 {
 		w.stale, w.hub.stale = true, append(w.hub.stale, w)
-		w.push(&Update{Kind: Stale, Reason: reason})
+		if w.push(&Update{Kind: Stale, Reason: reason}); w.values {
+			w.end()
+		}
 	}
 }
 

@@ -1,0 +1,32 @@
+package store
+
+import "slices"
+
+// A rowSet has a bit for each row, up to the last that is in it.
+type rowSet []uint64
+
+func (s rowSet) has(row int) bool { return row/64 < len(s) && s[row/64]>>(row%64)&1 != 0 }
+
+func (s *rowSet) add(row int) {
+	if missing := row/64 + 1 - len(*s); missing > 0 {
+		*s = append(*s, make([]uint64, missing)...)
+	}
+	(*s)[row/64] |= 1 << (row % 64)
+}
+
+// findSuspects notes the rows whose history came before them, or from the disk.
+func (s *Store) findSuspects(rows run) {
+	defer s.mu.read().RUnlock()
+	for _, row := range rows {
+		if s.history.entries > 0 && s.history.mayHave(s.states.keyAt(row)) {
+			s.states.suspects.add(int(row))
+		}
+	}
+}
+
+// mayHave reports, without reading the disk, whether key may have an entry.
+func (h *history) mayHave(key []byte) bool {
+	link := chainOf(key)
+	return h.archive != nil && h.archive.lastBlock(link) != 0 ||
+		slices.ContainsFunc(h.pools, func(p *pool) bool { return p.newest[link] != 0 })
+}

@@ -1,0 +1,140 @@
+package watch
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/cache"
+	"atoll/internal/frontier"
+	"atoll/internal/glob"
+	"atoll/internal/record"
+	"atoll/internal/record/recordtest"
+	"atoll/internal/store"
+)
+
+// A keeper is a store and a clock that moves only when a test says so.
+type keeper struct {
+	store *store.Store
+	held  frontier.Frontier
+	now   time.Duration
+	plans map[time.Duration][]func()
+	asked glob.Set // by the last poll
+}
+
+func newKeeper(room int64) (*keeper, *Hub) {
+	k := &keeper{store: store.New(), plans: map[time.Duration][]func(){}}
+	return k, NewHub(k, k.after, room)
+}
+
+func (k *keeper) Now() time.Duration      { return k.now }
+func (k *keeper) Seen() frontier.Frontier { return k.held }
+
+func (k *keeper) Read(r *cache.Read) {
+	k.after(time.Millisecond, func() {
+		for !k.store.Sort() {
+		}
+		if r.Query.Listing == store.Changes {
+			k.asked = r.Query.Match
+		}
+		page, _ := k.store.Query(*r.Query)
+		r.Done(cache.Answer{Page: &cache.Page{Page: page, Held: k.held}})
+	})
+}
+
+func (k *keeper) after(d time.Duration, do func()) { k.plans[k.now+d] = append(k.plans[k.now+d], do) }
+
+func (k *keeper) run(d time.Duration) {
+	for end := k.now + d; k.now < end; k.now += time.Millisecond {
+		for i := 0; i < len(k.plans[k.now]); i++ {
+			k.plans[k.now][i]()
+		}
+		delete(k.plans, k.now)
+	}
+}
+
+func (k *keeper) write(op record.Op) {
+	b := recordtest.Order(k.store.State, frontier.Dot{Origin: 1, Seq: k.held.Len() + 1}, k.held.Len(), []record.Op{op})
+	k.store.Apply(b)
+	k.held = k.held.Add(b.Range)
+}
+
+// replace stands for a change to another keeper with the same keys.
+func (k *keeper) replace() {
+	old := k.store
+	k.store = store.New()
+	_ = old.Export(nil, k.store.Import)
+}
+
+// The values are large, so a sweep has many pages, and its watcher falls behind again in the middle.
+func TestAWatcherAtAnyPaceEndsWithTheLatestValues(t *testing.T) {
+	for seed := range uint64(40) {
+		random, want, got, versions := rand.New(rand.NewPCG(seed, 0)), map[string]string{}, map[string]string{}, map[string]string{}
+		k, hub := newKeeper(128 << 10)
+		w, synced := hub.Values("k", nil, func() {}), 0
+		read := func(n int) {
+			for u := w.Next(); u != nil; u = w.Next() {
+				switch key := string(u.Key); {
+				case u.Kind == Synced:
+					synced++
+				case u.Version < versions[key]:
+					t.Fatalf("seed %d: %s went back", seed, key)
+				case u.Event == record.WasDeleted:
+					delete(got, key)
+				default:
+					got[key], versions[key] = string(u.Value[:8]), u.Version
+				}
+				if n--; n == 0 {
+					return
+				}
+			}
+		}
+		for i := range 150 {
+			key, value := fmt.Sprint("k", random.IntN(30)), fmt.Sprintf("%08d", i)
+			if _, exists := want[key]; exists && random.IntN(4) == 0 {
+				k.write(record.Op{Kind: record.Del, Key: []byte(key)})
+				delete(want, key)
+			} else {
+				k.write(record.Op{Key: []byte(key), Value: append([]byte(value), make([]byte, 16<<10)...)})
+				want[key] = value
+			}
+			if random.IntN(60) == 0 {
+				k.replace()
+			}
+			if k.run(time.Duration(random.IntN(3)) * time.Millisecond); random.IntN(5) == 0 {
+				read(1 + random.IntN(6))
+			}
+		}
+		for range 100 {
+			k.run(10 * time.Millisecond)
+			read(-1)
+		}
+		if synced != 1 || !maps.Equal(got, want) {
+			t.Fatalf("seed %d: synced %d times with\n%v, want\n%v", seed, synced, got, want)
+		}
+		w.Close()
+		if k.run(time.Second); hub.unread.Load() != 0 || len(k.plans) > 0 {
+			t.Fatalf("seed %d: with no watcher, the hub has %d bytes and %d plans", seed, hub.unread.Load(), len(k.plans))
+		}
+	}
+}
+
+func TestAHubAsksOnlyForWhatIsWanted(t *testing.T) {
+	k, hub := newKeeper(1 << 20)
+	expect := func(want ...string) {
+		t.Helper()
+		if k.run(20 * time.Millisecond); !slices.Equal(k.asked.Patterns(), want) {
+			t.Fatalf("it asks for %q, want %q", k.asked.Patterns(), want)
+		}
+	}
+	beds, notices := hub.Values("bed:", nil, func() {}), hub.Notices(func() {})
+	notices.Want(glob.NewSet("bed:1", "team:*:place"))
+	expect("bed:*", "team:*:place")
+	beds.Close()
+	expect("bed:1", "team:*:place")
+	notices.Want(glob.NewSet("stock"))
+	expect("stock")
+}

@@ -33,7 +33,7 @@ func (n *Node) Name(r *order.Request) { n.clerk.Name(r) }
 func (n *Node) endDuty(next *epoch.Opening) {
 	switch d := n.duty.(type) {
 	case *order.Host:
-		for _, key := range d.Unsaved() {
+		for _, key := range d.Unsaved(d.Opening.Epoch, next) {
 			n.clerk.Doubt(key, d.Opening.Epoch.Tag())
 		}
 	case *order.Standby:
@@ -46,7 +46,7 @@ func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
 	proved := n.lease.Proved()
 	if n.clock.Running() && now >= n.expireAt {
 		n.expireAt = now + expireEvery
-		n.replica.Store().ExpireNotes(n.clock.Now(now))
+		n.replica.Store().ExpireNotes(now, n.clock.Now(now))
 		n.moveHorizon(now)
 	}
 	n.roll.Step(now, proved)

@@ -29,12 +29,20 @@ type Roll interface {
 	Doubts(key []byte) []record.Note
 }
 
-// Unsaved lists the keys of the IDs that the host has run and does not hold. Once
-// it is sealed, whether they take effect is up to its standby's tail.
-func (s *sequencer) Unsaved() (keys [][]byte) {
-	for _, d := range s.drafts.queue {
-		if key := []byte(d.key); record.TopicOf(key) == record.OfID && record.First(record.NotesIn(s.drafts.byKey[d.key]), record.Done) != nil {
-			keys = append(keys, key)
+// An attempt is one under an ID that the host has run.
+type attempt struct {
+	key         []byte
+	ticket, seq uint64 // of its request
+	record      uint64 // the seq of its note
+}
+
+// Unsaved lists the keys of the IDs that a sealed host has run and does not hold.
+// Whether they take effect is up to its standby's tail, unless next knows that they never got there.
+func (s *sequencer) Unsaved(own epoch.Epoch, next *epoch.Opening) (keys [][]byte) {
+	marks, sealed := next.MarksOf(own)
+	for _, a := range s.attempts {
+		if !sealed || a.seq <= marks[a.ticket] {
+			keys = append(keys, a.key)
 		}
 	}
 	return keys
@@ -82,7 +90,8 @@ func (s *sequencer) guard(g *step, steps []step) {
 		}
 	}
 	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {
-		s.note(g.op.Key, record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]})
+		done := s.note(g.op.Key, record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]})
+		s.attempts = append(s.attempts, attempt{g.op.Key, s.ticket, s.marks[s.ticket], done.Dot.Seq})
 	} else {
 		s.add(g.op.Key, record.State{}, nil)
 	}

@@ -25,6 +25,9 @@ type sequencer struct {
 	applied uint64 // the last seq of its origin that is in the store
 	book    book
 
+	attempts []attempt // not yet in the store, oldest first
+	ticket   uint64    // of the request being run
+
 	// Roll must be set before a request with an ID or a question comes.
 	Roll   Roll
 	tag    epoch.Tag
@@ -74,7 +77,7 @@ func (s *sequencer) orderNext(u *bundle) {
 	if seq != max(s.marks[u.ticket]+1, u.floor) {
 		return
 	}
-	s.marks[u.ticket] = seq
+	s.marks[u.ticket], s.ticket = seq, u.ticket
 	answer := record.Answer{Ticket: u.ticket, Seq: seq}
 	if name := steps[0].op.Name; s.knows(steps) && !s.fenced(name) && s.runAll(steps) {
 		if answer.Results = s.results; !name.None() {
@@ -114,6 +117,7 @@ func (s *sequencer) runAll(steps []step) bool {
 			s.builder.Rewind(start)
 			s.pending.takeBack(first)
 			s.drafts.takeBack(first)
+			s.attempts = slices.DeleteFunc(s.attempts, func(a attempt) bool { return a.record >= first })
 			return false
 		}
 	}
@@ -178,6 +182,9 @@ func (s *sequencer) Applied(b record.Batch) {
 		return
 	}
 	s.applied = max(s.applied, b.Range.Last)
+	for len(s.attempts) > 0 && s.attempts[0].record <= b.Range.Last {
+		s.attempts[0], s.attempts = attempt{}, s.attempts[1:]
+	}
 	if s.drafts.dropThrough(b.Range.Last); s.pending != nil { // a sealed host has none
 		s.pending.dropThrough(b.Range.Last)
 	}

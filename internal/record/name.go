@@ -47,8 +47,10 @@ func HourOf(meshTime int64) uint64 { return uint64(meshTime/hourMs)%hours + 1 }
 // NewSender makes a sender from an hour, or 0, and random bits.
 func NewSender(hour, random uint64) uint64 { return hour<<hourShift | max(random>>(64-hourShift), 1) }
 
+// Hour is that of n's sender.
+func (n Name) Hour() uint64 { return n.Sender >> hourShift }
+
 // Recent reports whether a receipt for n would still be kept. That is so for 2 to 3 hours.
 func (n Name) Recent(meshTime int64) bool {
-	hour := n.Sender >> hourShift
-	return hour != 0 && (HourOf(meshTime)+hours+1-hour)%hours <= 3 // the next hour too, for a clock that is ahead
+	return n.Hour() != 0 && (HourOf(meshTime)+hours+1-n.Hour())%hours <= 3 // the next hour too, for a clock that is ahead
 }

@@ -27,6 +27,9 @@ type workload struct {
 	nextID  check.Value
 	quiet   bool // no new writes
 	waits   []Wait
+
+	errands  []*errand // those that ended uncertain
+	resolved []resolution
 }
 
 // A Wait is how long one write took from when it was due until it was saved.
@@ -56,8 +59,10 @@ type client struct {
 
 type attempt struct {
 	check.Op
-	op    record.Op
-	match []byte
+	op      record.Op
+	match   []byte
+	version string // of match, if the client names that instead
+	errand  *errand
 	// excused says that it was refused for want of records that no node of its
 	// island had. To serve it would have been to go backwards, so it starts its wait anew.
 	excused bool
@@ -121,6 +126,9 @@ func (w *World) startClients() {
 			c.newSession()
 			w.clients = append(w.clients, c)
 			c.later(w.around(w.Think), c.next)
+		}
+		if w.retrying() {
+			w.runResolver(m)
 		}
 	}
 }
@@ -225,8 +233,12 @@ func (c *client) admit(arrived time.Duration) {
 			c.readThrough(first)
 			return
 		case hasToken && m.Fresh():
-			value, exists := store.Get(nil, []byte(keyName(first.Key)))
-			c.served(first, value, exists)
+			key, version := []byte(keyName(first.Key)), ""
+			if c.w.retrying() && c.w.oneIn(2) {
+				version = store.State(key).Version()
+			}
+			value, exists := store.Get(nil, key)
+			c.served(first, value, exists, version)
 			return
 		case m.Node.Hopeless() || waited >= commandLimit || !hasToken && waited >= tokenWait:
 			c.end(first, check.Refused)
@@ -239,11 +251,11 @@ func (c *client) admit(arrived time.Duration) {
 
 func (c *client) readThrough(a *attempt) {
 	turn := c.turn
-	c.at.Read(&cache.Read{Keys: [][]byte{[]byte(keyName(a.Key))}, Need: c.need(), Done: func(answer cache.Answer) {
+	c.at.Read(&cache.Read{Keys: [][]byte{[]byte(keyName(a.Key))}, Need: c.need(), Conflicts: c.w.retrying() && c.w.oneIn(2), Done: func(answer cache.Answer) {
 		switch {
 		case c.turn != turn:
 		case answer.Refusal == "":
-			c.served(a, answer.Infos[0].Value, answer.Infos[0].Exists)
+			c.served(a, answer.Infos[0].Value, answer.Infos[0].Exists, answer.Infos[0].Version)
 		default:
 			c.end(a, check.Refused)
 			c.finishTurn()
@@ -251,25 +263,30 @@ func (c *client) readThrough(a *attempt) {
 	}})
 }
 
-func (c *client) served(a *attempt, value []byte, exists bool) {
+func (c *client) served(a *attempt, value []byte, exists bool, version string) {
 	w := c.w
 	a.Value = w.parse(a.Key, value, exists)
 	c.end(a, check.OK)
 	c.finishTurn()
 	if !w.quiet && !w.record.Keys[a.Key].Counter && w.oneIn(4) {
-		c.retries = []*attempt{{Op: check.Op{Kind: check.SetIf, Key: a.Key, Arg: a.Value}, match: value}}
+		c.retries = []*attempt{{Op: check.Op{Kind: check.SetIf, Key: a.Key, Arg: a.Value}, match: value, version: version}}
 	}
 }
 
 func (c *client) write() {
 	turn := c.turn
+	answered := func(a *attempt, o order.Outcome) {
+		if c.turn == turn {
+			c.answered(a, o)
+		}
+	}
 	for _, a := range c.pipeline {
-		a.sent = true
-		c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) {
-			if c.turn == turn {
-				c.answered(a, o)
-			}
-		}})
+		if a.sent = true; !c.w.retrying() {
+			c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) { answered(a, o) }})
+		}
+	}
+	if c.w.retrying() {
+		c.send(answered)
 	}
 }
 
@@ -289,6 +306,8 @@ func (c *client) operation(a *attempt) record.Op {
 	case check.SetIf:
 		if op.Cond, op.Match = record.IfEqual, a.match; a.Arg == check.Absent {
 			op.Cond = record.IfAbsent
+		} else if a.version != "" {
+			op.Cond, op.Match = record.IfVersion, []byte(a.version)
 		}
 	}
 	a.Value = w.nextID
@@ -305,7 +324,7 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	case o.Fate == order.Uncertain:
 		c.uncertain++
 		c.end(a, check.Uncertain)
-	case o.Results[0].Status == record.Skipped:
+	case o.Results[0].Status == record.Skipped, o.Results[0].Status == record.Outdated:
 		c.end(a, check.Skipped)
 	case o.Results[0].Status == record.Applied:
 		if a.Kind == check.Incr {
@@ -349,6 +368,7 @@ func (c *client) finishTurn() {
 	for _, a := range c.pipeline {
 		last = max(last, a.End)
 		a.End = last
+		a.followUp(c.session)
 		c.session.Add(a.Op)
 		c.session.AddReceipt(a.outcome.Epoch, a.outcome.Host, a.outcome.Standby)
 		if a.excused {
@@ -356,7 +376,7 @@ func (c *client) finishTurn() {
 		}
 		blind := a.Kind == check.Set || a.Kind == check.Del
 		if a.Kind != check.Get && a.Outcome == check.Refused || blind && a.Outcome == check.Uncertain {
-			c.retries = append(c.retries, &attempt{Op: check.Op{Kind: a.Kind, Key: a.Key, Arg: a.Arg, Due: a.Due}, match: a.match})
+			c.retries = append(c.retries, &attempt{Op: check.Op{Kind: a.Kind, Key: a.Key, Arg: a.Arg, Due: a.Due}, match: a.match, version: a.version})
 		}
 	}
 	c.pipeline, c.at = nil, c.home // a client that was not served goes back

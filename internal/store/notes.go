@@ -8,8 +8,13 @@ import (
 	"atoll/internal/record"
 )
 
-// shelfTime is the span of stamps that are dropped together.
-const shelfTime = int64(time.Minute / time.Millisecond)
+const (
+	// shelfTime is the span of stamps that are dropped together.
+	shelfTime = int64(time.Minute / time.Millisecond)
+	// keepTime has a margin for the time that a command spends on its way.
+	keepTime     = record.Window + time.Minute
+	crowdedBytes = 32 << 20
+)
 
 // notes holds the notes of one topic until their window has passed. Nodes drop
 // them at different moments, so they are no part of the fingerprint.
@@ -18,22 +23,34 @@ type notes []shelf
 type shelf struct {
 	*pool
 	end int64 // its stamps are in the minute before this
+
+	counted   int // entries
+	countedAt time.Duration
 }
 
 func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot) {
 	end := note.Stamp - note.Stamp%shelfTime + shelfTime
 	i := slices.IndexFunc(*n, func(s shelf) bool { return s.end == end })
 	if i < 0 {
-		i, *n = len(*n), append(*n, shelf{newPool(), end})
+		i, *n = len(*n), append(*n, shelf{pool: newPool(), end: end})
 	}
 	if p, digest := (*n)[i], digestOfEntry(key, note, by); !p.has(digest, by, note.Dot) {
 		p.add(digest, key, note, by)
 	}
 }
 
-// expire keeps a minute more than the window, for clocks that differ.
-func (n *notes) expire(meshTime int64) {
-	*n = slices.DeleteFunc(*n, func(s shelf) bool { return s.end+shelfTime+record.Window.Milliseconds() < meshTime })
+// expire goes by the boot clock, since the mesh clock can leap when all nodes restart.
+// Each start then renews the notes, so past a size their stamps count too.
+func (n *notes) expire(now time.Duration, meshTime int64) {
+	for i := range *n {
+		if s := &(*n)[i]; s.counted != s.entries.len {
+			s.counted, s.countedAt = s.entries.len, now
+		}
+	}
+	crowded := n.bytes() > crowdedBytes
+	*n = slices.DeleteFunc(*n, func(s shelf) bool {
+		return now-s.countedAt > keepTime || crowded && meshTime-s.end > keepTime.Milliseconds()
+	})
 }
 
 func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, by frontier.Dot) {
@@ -77,11 +94,11 @@ func (n notes) bytes() (sum int64) {
 }
 
 // ExpireNotes drops the notes and receipts that have had their time.
-func (s *Store) ExpireNotes(meshTime int64) {
+func (s *Store) ExpireNotes(now time.Duration, meshTime int64) {
 	s.mu.lock()
 	defer s.mu.unlock()
-	s.history.ids.expire(meshTime)
-	s.history.names.expire(meshTime)
+	s.history.ids.expire(now, meshTime)
+	s.history.names.expire(now, meshTime)
 	s.history.receipts.expire(meshTime)
 }
 

@@ -24,6 +24,7 @@ type audit struct {
 	*Run
 	*timeline
 	limits   Limits
+	sequels  map[*Op]*Sequel
 	ops      byKey
 	entries  byKey
 	safeFrom []time.Duration // by final island
@@ -37,6 +38,9 @@ func Check(run *Run) Result {
 		total += int64(s.Len())
 	}
 	a, err := newAudit(run, total >= bigRun)
+	if err == nil {
+		err = a.gatherSequels(&found)
+	}
 	if err != nil {
 		found.report(WellFormed, 0, noKey, err.Error)
 		return found.result(run, total)

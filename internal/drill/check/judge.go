@@ -91,7 +91,7 @@ func (j *judge) gather() {
 			continue
 		}
 		s := step{op, r.owner, j.cohortOf(op), j.stretchOf(op), none}
-		if op.Kind != Get && (op.Outcome == OK || op.Outcome == Uncertain) {
+		if op.Kind != Get && (op.Outcome == OK || op.Outcome == Uncertain && !j.ruledOut(op)) {
 			j.writes = append(reserve(j.writes, 1), j.newWrite(&s, len(j.steps)))
 		}
 		j.steps = append(j.steps, s)
@@ -111,6 +111,8 @@ func (j *judge) newWrite(s *step, index int) write {
 	}
 	if w.saved {
 		w.end, w.heldFrom = s.End, s.End
+	} else {
+		j.confirm(s.Op, &w)
 	}
 	switch s.Kind {
 	case Del:

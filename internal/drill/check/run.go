@@ -18,6 +18,7 @@ type Run struct {
 	KeyName func(key uint32) string // for messages; optional
 
 	Sessions []*Session
+	Sequels  []Sequel
 	Dumps    []Dump // one for each node that runs at the end, in an island with a keeper
 
 	// Changes are the true islands over time, oldest first. Before the first,

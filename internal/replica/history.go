@@ -42,12 +42,13 @@ func (f watchedFile) Add(block []byte) (int64, error) {
 // seal moves the history of held to the file. It returns what a checkpoint of
 // held must say of that file, which is nothing while it has no entries.
 // To prune, the file must be a new one. Reads may still be using the last, which is closed when it is collected.
-func (h *historyState) seal(s *store.Store, held frontier.Frontier, prune bool, on *lane) ([]byte, error) {
-	move := s.Seal
-	if prune {
-		move = s.Prune
+func (h *historyState) seal(s *store.Store, held frontier.Frontier, prune bool, on *lane) (_ []byte, err error) {
+	var index []byte
+	if file := (watchedFile{h.file, on}); prune {
+		index, err = s.Prune(held, file, on.moved)
+	} else {
+		index, err = s.Seal(held, file)
 	}
-	index, err := move(held, watchedFile{h.file, on})
 	if index == nil {
 		return nil, err
 	}

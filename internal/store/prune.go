@@ -33,7 +33,8 @@ func (s *Store) PruneDue() bool {
 
 // Prune is Seal to a new, empty file, which also gets the sealed entries. Those
 // from before the horizon are left out. After an error nothing has changed.
-func (s *Store) Prune(held frontier.Frontier, file HistoryFile) (index []byte, err error) {
+// It calls moved for each block that it has read.
+func (s *Store) Prune(held frontier.Frontier, file HistoryFile, moved func()) (index []byte, err error) {
 	s.mu.lock()
 	old, pools, horizon := s.history.archive, s.history.pools, s.history.horizon.Stamp
 	for _, p := range pools {
@@ -47,7 +48,7 @@ func (s *Store) Prune(held frontier.Frontier, file HistoryFile) (index []byte, e
 	rest := newPool()
 	if old != nil {
 		p.sealed = held.Union(old.sealed)
-		err = p.copyBlocks(old)
+		err = p.copyBlocks(old, moved)
 	}
 	var c record.Coder
 	for _, from := range pools {
@@ -58,16 +59,10 @@ func (s *Store) Prune(held frontier.Frontier, file HistoryFile) (index []byte, e
 		}
 	}
 	due, kept := sortOut([]*pool{rest}, held)
-	for i := 0; i < len(due) && err == nil; i++ {
-		err = p.put(rest.entry(&c, int(due[i].entry)))
-	}
 	var next *archive
-	if err == nil && p.entries > 0 {
-		if err = p.flush(); err == nil {
-			p.moveHeads()
-			err, next = file.Sync(), new(p.archive)
-			index = next.appendIndex(nil)
-		}
+	if err == nil && p.entries+len(due) > 0 {
+		err = p.write([]*pool{rest}, due)
+		next, index = new(p.archive), p.appendIndex(nil)
 	}
 	if err != nil {
 		return nil, err
@@ -98,7 +93,7 @@ func (p *pruner) keeps(e record.Entry) bool {
 	return false
 }
 
-func (p *pruner) copyBlocks(old *archive) error {
+func (p *pruner) copyBlocks(old *archive, moved func()) error {
 	var c chunkReader
 	for n := range old.blocks {
 		entries, _, err := old.read(&c, uint32(n+1))
@@ -110,15 +105,7 @@ func (p *pruner) copyBlocks(old *archive) error {
 		if err != nil {
 			return err
 		}
+		moved()
 	}
 	return nil
-}
-
-// put starts a new block where the dots step back, as they can from one Seal to the next.
-func (p *pruner) put(e record.Entry) (err error) {
-	if !p.out.empty() && (e.Dot.Origin != p.span.Origin || e.Dot.Seq < p.span.Last || p.out.size() >= blockBytes) {
-		err = p.flush()
-	}
-	p.add(e)
-	return err
 }

@@ -87,19 +87,24 @@ func (w *blockWriter) write(pools []*pool, due []entryRef) error {
 	defer w.out.release()
 	var c record.Coder
 	for _, ref := range due {
-		e := pools[ref.pool].entry(&c, int(ref.entry))
-		if !w.out.empty() && (e.Dot.Origin != w.span.Origin || w.out.size() >= blockBytes) {
-			if err := w.flush(); err != nil {
-				return err
-			}
+		if err := w.put(pools[ref.pool].entry(&c, int(ref.entry))); err != nil {
+			return err
 		}
-		w.add(e)
 	}
 	if err := w.flush(); err != nil {
 		return err
 	}
 	w.moveHeads()
 	return w.file.Sync()
+}
+
+// put starts a new block where the dots step back, as they can in a copy of several seals.
+func (w *blockWriter) put(e record.Entry) (err error) {
+	if !w.out.empty() && (e.Dot.Origin != w.span.Origin || e.Dot.Seq < w.span.Last || w.out.size() >= blockBytes) {
+		err = w.flush()
+	}
+	w.add(e)
+	return err
 }
 
 func (w *blockWriter) add(e record.Entry) {

@@ -1,0 +1,28 @@
+package server
+
+import (
+	"strings"
+	"testing"
+
+	"atoll/internal/retry"
+)
+
+func TestBadRetriesAreRefusedAndWriteNothing(t *testing.T) {
+	badID := "-ERR " + retry.ErrID.Error()
+	start(t, Config{}).dial().script(
+		"ATOLL.ONCE  INCR n", badID,
+		"ATOLL.ONCE "+strings.Repeat("x", retry.MaxIDBytes+1)+" INCR n", badID,
+		"ATOLL.ONCE a\r\nb INCR n", badID,
+		"ATOLL.ONCE w:1-1-0 INCR n", badID,
+		"ATOLL.OUTCOME w:1-1", badID,
+		"ATOLL.OUTCOME w:0-1-0", badID,
+		"ATOLL.ONCE x GET n", "-ERR ATOLL.ONCE takes ...",
+		"ATOLL.ONCE x ATOLL.ONCE y INCR n", "-ERR ATOLL.ONCE takes ...",
+		"ATOLL.ONCE x ATOLL.OUTCOME y", "-ERR ATOLL.ONCE takes ...",
+		"ATOLL.ONCE x INCR n 1", "-"+arityError("incr"),
+		"ATOLL.ONCE x INCRBY n one", "-"+errNotInteger,
+		"ATOLL.ONCE x MSET n 1 "+strings.Repeat("k", 2000)+" 1", "-"+errKeyTooLarge,
+		"SET \xff\x00\xfe\xa7\x01h 1", "-ERR keys that start ...",
+		"DBSIZE", ":0",
+	)
+}

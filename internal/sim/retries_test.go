@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/retry"
+)
+
+var addOne = record.Op{Kind: record.Incr, Key: []byte("n"), Delta: 1}
+
+// A sent is a request whose outcome is Uncertain until it is answered.
+type sent struct {
+	order.Outcome
+	name     record.Name
+	answered bool
+}
+
+func (b bench) send(node string, ops ...record.Op) *sent {
+	s := &sent{Outcome: order.Outcome{Fate: order.Uncertain}}
+	r := &order.Request{Ops: slices.Clone(ops), Done: func(o order.Outcome) { s.Outcome, s.answered = o, true }}
+	b.Machine(node).Node.Name(r)
+	s.name = r.Ops[0].Name
+	b.Machine(node).Write(r)
+	return s
+}
+
+func (b bench) sendOnce(node, id string) *sent {
+	return b.send(node, record.Once(nil, []byte(id), []record.Op{addOne})...)
+}
+
+func (b bench) answerTo(s *sent) *sent {
+	b.RunUntil(2*commandLimit, func() bool { return s.answered })
+	return s
+}
+
+// once sends an increment under id until a host has judged it.
+func (b bench) once(node, id string) (record.Verdict, int64) {
+	b.t.Helper()
+	for range 20 {
+		if s := b.answerTo(b.sendOnce(node, id)); s.Fate == order.Saved && s.Results[0].Verdict() != record.TooSoon {
+			return s.Results[0].Verdict(), s.Results[1].Number
+		}
+		b.Run(200 * time.Millisecond)
+	}
+	b.t.Fatalf("%s got no verdict:%s", node, b.Describe())
+	return 0, 0
+}
+
+func (b bench) expectOnce(node, id string, want record.Verdict, total int64) {
+	b.t.Helper()
+	if v, got := b.once(node, id); v != want || got != total {
+		b.t.Fatalf("%s on %s got verdict %d and total %d, want %d and %d", id, node, v, got, want, total)
+	}
+}
+
+func (b bench) expectOutcome(node, id string, want record.Verdict) {
+	b.t.Helper()
+	question, _ := retry.Question([]byte(id))
+	if s := b.answerTo(b.send(node, question)); s.Fate != order.Saved || s.Results[0].Verdict() != want {
+		b.t.Fatalf("the outcome of %s on %s is %+v, want %d", id, node, s.Outcome, want)
+	}
+}
+
+func (b bench) expectUncertain(s *sent) (id string) {
+	b.t.Helper()
+	if b.answerTo(s); !s.answered || s.Fate != order.Uncertain {
+		b.t.Fatalf("the write is %+v, want it uncertain", s)
+	}
+	return retry.ID(s.name, s.ID)
+}
+
+func TestEveryNodeRepeatsTheFirstAnswer(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.expectOnce("b-5", "x", record.Ran, 1)
+		b.save("a-3", addOne)
+		b.Do("{do: kill, node: host}")
+		for _, m := range b.machines[1:] {
+			b.expectOnce(m.ID, "x", record.Repeated, 1)
+		}
+		b.expectOutcome("a-7", "x", record.Saved)
+		b.expectOutcome("a-7", "y", record.Unknown) // the dead host may not be dead
+		b.expectOnce("a-7", "y", record.Ran, 3)
+		b.Do("{do: start, node: a-0, disk: empty}")
+		b.awaitHost(time.Minute, "a-0")
+		b.expectOnce("a-0", "x", record.Repeated, 1)
+		b.expectOutcome("b-4", "z", record.NotSaved)
+		b.expectOnce("a-2", "z", record.NotSaved, 0)
+		b.awaitValues("n", "3")
+	})
+}
+
+// The standby dies with or without the write, and only its disk can tell which.
+func TestARetryWaitsForALostStandby(t *testing.T) {
+	for name, reached := range map[string]bool{"it has the write": true, "it lacks the write": false} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, farLeaders, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				b.Cut(b.Machine("a-1"), b.Machine("a-0"), true)
+				if !reached {
+					b.Do("{do: kill, node: a-1}")
+				}
+				b.sendOnce("b-2", "x")
+				plain := b.send("b-1", record.Op{Key: []byte("k"), Value: []byte("v")})
+				b.Run(100 * time.Millisecond)
+				if got := len(b.Machine("a-1").tailOrNone()) > 0; got != reached {
+					t.Fatalf("the standby has a tail: %v", got)
+				}
+				b.Kill(b.Machine("a-1"), true)
+				b.Do("{do: kill, node: b-2}") // so only the host knows of the attempt
+				id := b.expectUncertain(plain)
+				b.expectOnce("b-0", "x", record.Unknown, 0)
+				b.expectOutcome("b-0", id, record.Unknown)
+
+				b.Mend()
+				b.Run(5 * time.Second)
+				if reached {
+					b.expectOnce("b-0", "x", record.Repeated, 1)
+					b.expectOutcome("b-0", id, record.Saved)
+				} else {
+					b.expectOutcome("b-0", id, record.NotSaved)
+					b.expectOnce("b-0", "x", record.Ran, 1)
+				}
+				b.awaitValues("n", "1")
+			})
+		})
+	}
+}
+
+func (m *Machine) tailOrNone() []record.Batch {
+	if m.Node == nil {
+		return nil
+	}
+	return m.Node.Tail()
+}
+
+func TestARetryAcrossASplitWaitsForTheMerge(t *testing.T) {
+	for name, reached := range map[string]bool{"saved on the other side": true, "lost on the way": false} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, farLeaders, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				b.Do("{do: link, name: ab, one_way: " + map[bool]string{true: "b", false: "a"}[reached] + "}")
+				first, plain := b.sendOnce("b-2", "x"), b.send("b-2", record.Op{Key: []byte("k"), Value: []byte("v")})
+				b.Run(100 * time.Millisecond)
+				b.Do("{do: link, name: ab, up: false}")
+				b.expectUncertain(first)
+				b.expectOnce("b-1", "x", record.Unknown, 0)
+				b.expectOnce("b-2", "x", record.Unknown, 0)
+				id := b.expectUncertain(plain)
+				b.expectOutcome("b-2", id, record.Unknown)
+				b.expectOutcome("b-2", "x", record.Unknown)
+				b.Run(10 * time.Second) // so that the merge takes a parcel
+
+				b.Mend()
+				b.Run(5 * time.Second)
+				if reached {
+					b.expectOutcome("b-2", id, record.Saved)
+					b.expectOnce("b-2", "x", record.Repeated, 1)
+				} else {
+					b.expectOutcome("b-2", id, record.NotSaved)
+					b.expectOnce("b-2", "x", record.Ran, 1)
+				}
+				b.awaitValues("n", "1")
+			})
+		})
+	}
+}
+
+func TestAnIDLastsForItsWindowAndLeavesNothing(t *testing.T) {
+	onSeeds(t, twoSites, slow(), func(b bench) {
+		b.expectOnce("b-1", "x", record.Ran, 1)
+		b.Run(record.Window)
+		b.expectOnce("a-1", "x", record.Repeated, 1)
+		b.Run(2 * time.Minute)
+		for _, m := range b.machines {
+			if ids, _ := m.Node.Store().NoteBytes(); ids != 0 {
+				t.Errorf("%s has %d bytes of notes", m.ID, ids)
+			}
+		}
+		b.expectOnce("a-1", "x", record.Ran, 2)
+	})
+}
+
+func TestALeapOfTheMeshClockExpiresNoID(t *testing.T) {
+	onSeeds(t, twoSites, idle(), func(b bench) {
+		b.expectOnce("b-1", "x", record.Ran, 1)
+		for _, m := range b.machines {
+			b.Kill(m, true)
+			b.Do("{do: clock, node: " + m.ID + ", offset: 24h}")
+		}
+		b.Mend()
+		b.Run(5 * time.Second)
+		b.expectOnce("a-1", "x", record.Repeated, 1)
+	})
+}

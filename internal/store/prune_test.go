@@ -1,0 +1,22 @@
+package store
+
+import (
+	"testing"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+)
+
+// BenchmarkPrune is the worst case: the horizon removes none of 2 million entries, so all are copied.
+func BenchmarkPrune(b *testing.B) {
+	h, rival, file := newHost(1), newHost(2), new(memoryFile)
+	for range 10 {
+		h.storm(rival, 200_000)
+		must(h.Seal(h.held, file))
+	}
+	h.history.raiseHorizon(&record.Sibling{Write: record.Write{Dot: frontier.Dot{Origin: 3, Seq: 1}, Stamp: 1}})
+	for b.Loop() {
+		must(h.Prune(h.held, new(memoryFile), func() {}))
+	}
+	b.ReportMetric(float64(h.Stats().History), "entries")
+}

@@ -1,19 +1,31 @@
 package client
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 )
 
-// A kind says when a command may be sent again.
+const onceCommand = "ATOLL.ONCE"
+
+const (
+	// resendFor outlasts an election. After that, other nodes may know more.
+	resendFor = 8 * time.Second
+	// replayFor is well inside the time for which an island remembers an ID.
+	replayFor = 5 * time.Minute
+)
+
+// A kind says how a command is retried.
 type kind uint8
 
 const (
-	unknown   kind = iota // only after a refusal
+	unknown   kind = iota // perhaps a write, so only after a refusal
 	read                  // at any time
-	write                 // only after a refusal
-	forbidden             // it would change a connection that later calls use
+	write                 // after a refusal, or once it is known not to be saved
+	forbidden             // never sent: it would change a connection that later calls use
 )
 
 var kinds = map[string]kind{}
@@ -22,7 +34,7 @@ func init() {
 	for kind, names := range map[kind]string{
 		read: "GET MGET EXISTS SCAN DBSIZE PING ECHO INFO COMMAND CONFIG " +
 			"ATOLL.GET ATOLL.PEEK ATOLL.CONFLICTS ATOLL.CONFLICTED ATOLL.STATUS ATOLL.OUTCOME",
-		write: "SET MSET DEL INCR DECR INCRBY DECRBY ATOLL.SETIF ATOLL.DELIF ATOLL.RESTORE ATOLL.DISMISS",
+		write: "SET MSET DEL INCR DECR INCRBY DECRBY ATOLL.SETIF ATOLL.DELIF ATOLL.RESTORE ATOLL.DISMISS ATOLL.ONCE",
 		forbidden: "HELLO AUTH RESET QUIT MULTI SUBSCRIBE PSUBSCRIBE UNSUBSCRIBE PUNSUBSCRIBE " +
 			"ATOLL.WATCH ATOLL.UNWATCH ATOLL.SESSION ATOLL.RECEIPT",
 	} {
@@ -32,13 +44,35 @@ func init() {
 	}
 }
 
+// A stage is what a call sends next.
+//
+// A write in doubt is never simply sent again. The next node may be in another
+// island, which would count it a second time; and even a SET could land late,
+// on top of the session's next one. Only a node that has itself answered
+// UNCERTAIN remembers enough to take the same ATOLL.ONCE again.
+type stage uint8
+
+const (
+	sending   stage = iota // the command: no attempt so far can take effect
+	resending              // the same ATOLL.ONCE, on the connection that answered UNCERTAIN
+	settling               // ATOLL.OUTCOME: one attempt may take effect
+	replaying              // the same ATOLL.ONCE: it is saved, and its answer is wanted
+	done
+)
+
 // A call is one command on its way to a reply.
 type call struct {
 	command []any
 	kind    kind
-	size    int    // about its bytes on the wire
-	reply   *Reply // its error is the last attempt's, until done
-	done    bool
+	size    int  // about its bytes on the wire
+	plain   bool // a write whose only answer is OK
+	once    bool // sent inside ATOLL.ONCE
+	ownID   bool // the app chose the ID, so the call cannot take another
+
+	stage stage
+	id    string    // of the last attempt, if it has one
+	sent  time.Time // when that began, if it went inside ATOLL.ONCE
+	reply *Reply    // until done, its error is what giving up would mean
 }
 
 func newCall(command []any, reply *Reply) (*call, error) {
@@ -46,10 +80,10 @@ func newCall(command []any, reply *Reply) (*call, error) {
 	if len(command) > 0 {
 		name, _ = command[0].(string)
 	}
-	k := &call{command: command, kind: kinds[strings.ToUpper(name)], reply: reply}
-	if name == "" {
+	if name = strings.ToUpper(name); name == "" {
 		return nil, fmt.Errorf("%w: a command starts with its name, as a string", ErrRejected)
 	}
+	k := &call{command: command, kind: kinds[name], reply: reply, plain: name == "MSET" || name == "SET" && len(command) == 3}
 	if k.kind == forbidden {
 		return nil, fmt.Errorf("%w: %s needs a connection of its own", ErrRejected, name)
 	}
@@ -65,39 +99,123 @@ func newCall(command []any, reply *Reply) (*call, error) {
 			return nil, fmt.Errorf("%w: an argument must be a string, a []byte or a number, not %T", ErrRejected, arg)
 		}
 	}
+	if name == onceCommand && len(command) > 2 {
+		k.command, k.id, k.once, k.ownID = command[2:], fmt.Sprint(withStrings(command[1])), true, true
+	}
 	return k, nil
 }
 
-func (k *call) next() []any { return k.command }
+// next is the command for this attempt.
+func (k *call) next() []any {
+	switch {
+	case k.stage == settling:
+		return []any{"ATOLL.OUTCOME", k.id}
+	case !k.once:
+		return k.command
+	case k.stage == sending:
+		if k.sent = time.Now(); !k.ownID {
+			k.id = rand.Text()
+		}
+	}
+	return append([]any{onceCommand, k.id}, k.command...)
+}
 
+// answered takes a node's reply to next.
 func (k *call) answered(reply Reply) {
-	*k.reply, k.done = reply, !passing(reply.Err)
-	if refusal, ok := reply.Err.(*ServerError); ok && errors.Is(refusal, ErrUncertain) {
-		id, _, _ := strings.Cut(refusal.Message, " ")
-		k.reply.Err, k.done = &UncertainError{ID: id, Cause: refusal}, true
+	switch {
+	case k.stage == settling:
+		k.settle(reply)
+	case !passing(reply.Err):
+		*k.reply, k.stage = reply, done
+	case k.stage != sending:
+	case errors.Is(reply.Err, ErrUncertain) && k.once:
+		k.doubt(reply.Err)
+		k.stage = resending
+	case errors.Is(reply.Err, ErrUncertain):
+		k.id, _, _ = strings.Cut(reply.Err.(*ServerError).Message, " ")
+		k.doubt(reply.Err)
+	default:
+		if k.reply.Err = reply.Err; !k.ownID && cannotKeepIDs(reply.Err) {
+			k.once, k.id = false, ""
+		}
+	}
+	if k.stage == resending && time.Since(k.sent) > resendFor {
+		k.stage = settling
+	} else if k.stage == replaying && time.Since(k.sent) > replayFor {
+		k.stage = done
 	}
 }
 
-func (k *call) lost(err error) {
-	if k.unsent(err); k.kind != read {
-		k.reply.Err, k.done = &UncertainError{Cause: err}, true
+// cannotKeepIDs reports a refusal that the same write may not get without ATOLL.ONCE.
+// It still takes effect at most once then, but is more likely to end as uncertain.
+func cannotKeepIDs(refusal error) bool {
+	return slices.ContainsFunc([]string{"no keeper", "no more IDs", "too many IDs"}, func(reason string) bool {
+		return strings.Contains(refusal.Error(), reason)
+	})
+}
+
+func (k *call) settle(reply Reply) {
+	outcome, _ := reply.Value.(string)
+	switch outcome := Outcome(outcome); {
+	case outcome == Saved && k.plain:
+		*k.reply, k.stage = Reply{Value: "OK"}, done
+	case outcome == Saved && k.once:
+		k.stage = replaying
+	case outcome == NotSaved:
+		k.reply.Err = fmt.Errorf("%w: %s was not saved", ErrTryAgain, k.id)
+		if k.id, k.stage = "", sending; k.ownID {
+			k.stage = done // the ID is spent
+		}
+	case outcome == Saved, reply.Err != nil && !passing(reply.Err):
+		k.stage = done // its answer cannot be had
 	}
 }
 
-func (k *call) unsent(err error) { k.reply.Err, k.done = err, !passing(err) }
+// lost notes that next may have reached a node, which gave no answer.
+func (k *call) lost(cause error) {
+	if k.kind == read || k.stage != sending {
+		k.unsent(cause)
+	} else {
+		k.doubt(cause)
+	}
+}
 
+func (k *call) doubt(cause error) {
+	k.reply.Err, k.stage = &UncertainError{ID: k.id, Cause: cause}, settling
+	if k.id == "" {
+		k.stage = done
+	}
+}
+
+// unsent notes an attempt that failed, and adds no doubt.
+func (k *call) unsent(cause error) {
+	if k.stage == sending {
+		k.reply.Err = cause
+	} else if k.stage == resending {
+		k.stage = settling
+	}
+	if !passing(cause) {
+		k.stage = done
+	}
+}
+
+// giveUp ends the call. stopped is why, unless its time ran out.
 func (k *call) giveUp(stopped error) {
-	if k.reply.Err == nil {
+	switch doubt, uncertain := k.reply.Err.(*UncertainError); {
+	case uncertain:
+		doubt.stopped = stopped
+	case k.reply.Err == nil:
 		k.reply.Err = stopped
-	} else if stopped != nil {
+	case stopped != nil:
 		k.reply.Err = fmt.Errorf("%w (%w)", stopped, k.reply.Err)
 	}
 }
 
-func (k *call) skip(cause error) {
+// skip ends a call that will not be sent, because an earlier one gave up.
+func (k *call) skip(earlier error) {
 	refusal := ErrTryAgain
 	if k.kind == read {
 		refusal = ErrStale
 	}
-	k.reply.Err = fmt.Errorf("%w: not sent, after an earlier command failed (%v)", refusal, cause)
+	k.reply.Err = fmt.Errorf("%w: not sent, after an earlier command failed (%v)", refusal, earlier)
 }

@@ -16,6 +16,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,8 +39,14 @@ type Options struct {
 	Token string
 
 	// RetryFor is how long a call keeps trying, unless its context ends first.
-	// The default of 15 s outlasts an election. If negative, a call tries once.
+	// The default of 15 s outlasts an election. If negative, a call tries once,
+	// and no write gets an ID.
 	RetryFor time.Duration
+
+	// OnceForSets sends Set and MSet inside ATOLL.ONCE, like all other writes.
+	// Without it they end as ErrUncertain if their node dies during the call.
+	// It is off because an island remembers only so many IDs.
+	OnceForSets bool
 
 	// ReplyTimeout is how long a node may be silent before it counts as lost.
 	// Keep it above the node's --timeout. The default is 3 s.
@@ -56,6 +63,7 @@ type Client struct {
 	opts    Options
 	session memory
 	slots   chan struct{} // holds one item for each call in flight
+	noIDsAt atomic.Pointer[time.Time]
 
 	life context.Context // ends at Close
 	end  context.CancelFunc
@@ -98,28 +106,29 @@ func (c *Client) Close() error {
 }
 
 // Addr is the address that the next call will try first.
-func (c *Client) Addr() string {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.addrAt(c.moves)
-}
+func (c *Client) Addr() string { return c.addrAt(c.movesNow()) }
 
 func (c *Client) addrAt(moves int) string { return c.opts.Addrs[moves%len(c.opts.Addrs)] }
 
-// take returns an idle connection, or else nil and where to dial.
-func (c *Client) take() (cn *conn, moves int) {
+func (c *Client) movesNow() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.moves
+}
+
+func (c *Client) takeIdle() (cn *conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if last := len(c.idle) - 1; last >= 0 {
 		cn, c.idle = c.idle[last], c.idle[:last]
 	}
-	return cn, c.moves
+	return cn
 }
 
-func (c *Client) putBack(cn *conn, moves int) {
+func (c *Client) putBack(cn *conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.addrAt(moves) == c.addrAt(c.moves) {
+	if cn.addr == c.addrAt(c.moves) && len(c.idle) < cap(c.slots) {
 		c.idle = append(c.idle, cn)
 	} else {
 		cn.close()

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/gomodule/redigo/redis"
 )
@@ -19,6 +19,7 @@ type conn struct {
 	socket net.Conn
 	resp   redis.Conn
 	token  string      // the last that the node gave
+	used   time.Time   // when it gave that
 	detach func() bool // from the client's life
 }
 
@@ -32,8 +33,11 @@ func (c *Client) dial(ctx context.Context, addr string) (*conn, error) {
 		return nil, unreachable(addr, err)
 	}
 	cn := &conn{addr: addr, socket: socket, detach: context.AfterFunc(c.life, func() { socket.Close() })}
-	defer context.AfterFunc(ctx, cn.close)()
-	if err := c.greet(cn); err != nil {
+	stop := context.AfterFunc(ctx, cn.close)
+	if err = c.greet(cn); !stop() && err == nil {
+		err = unreachable(addr, ctx.Err())
+	}
+	if err != nil {
 		cn.close()
 		return nil, err
 	}
@@ -75,22 +79,25 @@ func (c *Client) learn(cn *conn, reply any) error {
 	if token == "" {
 		return unreachable(cn.addr, errUnexpected(reply))
 	}
-	cn.token = token
+	cn.token, cn.used = token, time.Now()
 	return c.Resume(token)
 }
 
 // exchange sends commands in one pipeline, between two tokens. The first tells
 // the node what the session has seen on other connections. The second covers
 // the replies, so without it they are all withheld.
+//
+// An error means that the connection is closed. There may be replies even so.
 func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (replies []Reply, err error) {
-	if ctx.Done() != nil {
-		stop := context.AfterFunc(ctx, cn.close)
-		defer func() {
-			if !stop() && err == nil {
-				err = errSpent
-			}
-		}()
-	}
+	stop := context.AfterFunc(ctx, cn.close)
+	defer func() {
+		if !stop() && err == nil {
+			err = unreachable(cn.addr, ctx.Err())
+		}
+		if err != nil {
+			cn.close()
+		}
+	}()
 	token := c.Token()
 	if token != cn.token {
 		cn.send(sessionCommand, token)
@@ -119,9 +126,6 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 	}
 	return replies, nil
 }
-
-// errSpent comes with good replies, from a connection that has been closed since.
-var errSpent = errors.New("connection closed")
 
 // send buffers a command. A failure sticks, and the next reply reports it.
 func (cn *conn) send(command ...any) { _ = cn.resp.Send(command[0].(string), command[1:]...) }

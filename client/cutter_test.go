@@ -13,7 +13,7 @@ import (
 // reply and the token that follows it.
 type cutter struct {
 	addr    string
-	armed   atomic.Bool // the next pipeline to addr loses its last token
+	armed   atomic.Bool // the next commands to addr lose their last token
 	stayOff bool        // and then addr cannot be reached
 	off     atomic.Bool
 	cuts    atomic.Int32
@@ -38,7 +38,7 @@ type cutConn struct {
 
 func (c *cutConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
-	if err != nil || !c.cutter.armed.CompareAndSwap(true, false) {
+	if onlyTokens := bytes.Count(p, []byte("*")) == bytes.Count(p, []byte("ATOLL.SESSION")); err != nil || onlyTokens || !c.cutter.armed.CompareAndSwap(true, false) {
 		return n, err
 	}
 	var replies []byte

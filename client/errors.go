@@ -64,21 +64,21 @@ func (e *ServerError) Is(target error) bool {
 }
 
 // An UncertainError is a write whose fate the client could not learn in time.
-// Of the package's errors it matches only ErrUncertain.
+// It never matches an error that promises that nothing was written.
 type UncertainError struct {
 	ID    string // for [Client.Outcome]; empty if the write had none
 	Cause error  // what the last attempt met
 
-	stopped error // the context's error, if that ended the call
+	stopped error // the context's error or ErrClosed, if that ended the call
 }
 
 func (e *UncertainError) Error() string {
 	return strings.TrimSpace(ErrUncertain.Error()+" "+e.ID) + " (" + e.Cause.Error() + ")"
 }
 
-// Is matches ErrUncertain, and the error of a context that ended the call.
+// Is matches ErrUncertain, and what stopped the call, if anything did.
 func (e *UncertainError) Is(target error) bool {
-	return target == ErrUncertain || e.stopped != nil && e.stopped != ErrClosed && errors.Is(e.stopped, target)
+	return target == ErrUncertain || e.stopped != nil && errors.Is(e.stopped, target)
 }
 
 // passing reports whether another node, or a later attempt, may do better.

@@ -63,3 +63,15 @@ func roundRobin(addrs []string) func(context.Context, string, string) (net.Conn,
 		return new(net.Dialer).DialContext(ctx, network, addrs[int(turn.Add(1))%len(addrs)])
 	}
 }
+
+func nodes() []string {
+	m, err := meshtest.Calm()
+	check(err)
+	return m.Addrs(meshtest.Cache, "camp-1")
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -14,25 +14,6 @@ func (c *Client) Get(ctx context.Context, key string) (string, error) {
 	return as[string](reply, err)
 }
 
-// GetMany reads any number of keys in pipelines, each at an instant of its own.
-// The map leaves out the keys that have no value.
-func (c *Client) GetMany(ctx context.Context, keys ...string) (map[string]string, error) {
-	commands := make([][]any, len(keys))
-	for i, key := range keys {
-		commands[i] = []any{"GET", key}
-	}
-	values := make(map[string]string, len(keys))
-	for i, reply := range c.DoMany(ctx, commands...) {
-		if reply.Err != nil {
-			return nil, reply.Err
-		}
-		if value, ok := reply.Value.(string); ok {
-			values[keys[i]] = value
-		}
-	}
-	return values, nil
-}
-
 // MGet reads up to 1,023 keys at one instant. The map leaves out the keys that
 // have no value.
 func (c *Client) MGet(ctx context.Context, keys ...string) (map[string]string, error) {

@@ -44,10 +44,7 @@ type Event struct {
 func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		w := watch{client: c, prefix: prefix, yield: yield, shown: map[string]shown{}}
-		c.mu.Lock()
-		moves := c.moves
-		c.mu.Unlock()
-		for ; ; moves++ {
+		for moves := c.movesNow(); ; moves++ {
 			err := w.follow(ctx, c.addrAt(moves))
 			if err == nil {
 				return
@@ -59,13 +56,10 @@ func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, erro
 				yield(Event{}, err)
 				return
 			}
-			if !w.interrupted {
-				w.interrupted, w.retry = true, retry{client: c, until: time.Now().AddDate(100, 0, 0)}
-				if !yield(Event{Kind: Interrupted, Cause: err}, nil) {
-					return
-				}
+			if w.failures++; w.failures == 1 && !yield(Event{Kind: Interrupted, Cause: err}, nil) {
+				return
 			}
-			w.retry.wait(ctx) // the next round notices a stop
+			c.pause(ctx, w.failures)
 		}
 	}
 }
@@ -75,10 +69,9 @@ type watch struct {
 	prefix string
 	yield  func(Event, error) bool
 
-	shown       map[string]shown // the keys that have a value, as far as the app knows
-	round       int              // counts connections
-	interrupted bool
-	retry       retry
+	shown    map[string]shown // the keys that have a value, as far as the app knows
+	round    int              // counts connections
+	failures int              // since the last Synced
 }
 
 type shown struct {
@@ -172,7 +165,7 @@ func (w *watch) show(event Event) bool {
 			return true
 		}
 	case Synced:
-		w.interrupted = false
+		w.failures = 0
 		for _, key := range slices.Collect(maps.Keys(w.shown)) {
 			if w.shown[key].round != w.round && !w.show(Event{Kind: Deleted, Key: key}) {
 				return false

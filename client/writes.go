@@ -60,25 +60,6 @@ func (c *Client) MSet(ctx context.Context, values map[string]string) error {
 	return err
 }
 
-// SetMany saves any number of values in pipelines. It is not atomic: its error
-// is a [*BulkError], and every key that is not in there has been saved.
-func (c *Client) SetMany(ctx context.Context, values map[string]string) error {
-	commands := make([][]any, 0, len(values))
-	for key, value := range values {
-		commands = append(commands, []any{"SET", key, value})
-	}
-	failed := BulkError{}
-	for i, reply := range c.DoMany(ctx, commands...) {
-		if reply.Err != nil {
-			failed[commands[i][1].(string)] = reply.Err
-		}
-	}
-	if len(failed) == 0 {
-		return nil
-	}
-	return &failed
-}
-
 // An Outcome is what became of an uncertain write.
 type Outcome string
 

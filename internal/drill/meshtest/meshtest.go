@@ -157,6 +157,15 @@ func (m *Mesh) Fault(t testing.TB, event string) {
 	Must(t, err)
 }
 
+// Pause freezes a node, and returns at once. The node wakes by itself.
+func (m *Mesh) Pause(t testing.TB, id string, length time.Duration) {
+	t.Helper()
+	event, err := scenario.ParseEvent(fmt.Sprintf("{do: pause, node: %s, for: %v}", id, length))
+	Must(t, err)
+	_, err = m.Apply(event)
+	Must(t, err)
+}
+
 // Split parts camp from base, and waits until camp has a host of its own.
 func (m *Mesh) Split(t testing.TB) {
 	t.Helper()

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// SetMany sends its keys in groups, each one MSET that is well within a node's limits.
+const (
+	groupKeys  = 250
+	groupBytes = 64 << 10
+)
+
+// GetMany reads any number of keys in pipelines, each at an instant of its own.
+// The map leaves out the keys that have no value.
+func (c *Client) GetMany(ctx context.Context, keys ...string) (map[string]string, error) {
+	values := make(map[string]string, len(keys))
+	commands := make([][]any, 0, min(len(keys), pipelineCommands))
+	for part := range slices.Chunk(keys, pipelineCommands) {
+		commands = commands[:0]
+		for _, key := range part {
+			commands = append(commands, []any{"GET", key})
+		}
+		for i, reply := range c.DoMany(ctx, commands...) {
+			if reply.Err != nil {
+				return nil, reply.Err
+			}
+			if value, ok := reply.Value.(string); ok {
+				values[part[i]] = value
+			}
+		}
+	}
+	return values, nil
+}
+
+// SetMany saves any number of values in pipelines. It is not atomic: its error
+// is a [*BulkError], and every key that is not in there has been saved.
+func (c *Client) SetMany(ctx context.Context, values map[string]string) error {
+	var groups [][]any
+	size := 0
+	for key, value := range values {
+		if size += len(key) + len(value); len(groups) == 0 || size > groupBytes || len(groups[len(groups)-1]) > 2*groupKeys {
+			groups, size = append(groups, []any{"MSET"}), len(key)+len(value)
+		}
+		groups[len(groups)-1] = append(groups[len(groups)-1], key, value)
+	}
+	failed := BulkError{}
+	var singles [][]any // of rejected groups, to find the keys at fault
+	for i, reply := range c.doMany(ctx, groups, true) {
+		for pair := range slices.Chunk(groups[i][1:], 2) {
+			if errors.Is(reply.Err, ErrRejected) {
+				singles = append(singles, []any{"SET", pair[0], pair[1]})
+			} else if reply.Err != nil {
+				failed[pair[0].(string)] = reply.Err
+			}
+		}
+	}
+	for i, reply := range c.DoMany(ctx, singles...) {
+		if reply.Err != nil {
+			failed[singles[i][1].(string)] = reply.Err
+		}
+	}
+	if len(failed) == 0 {
+		return nil
+	}
+	return &failed
+}

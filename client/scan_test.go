@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/client"
+	"atoll/internal/drill/meshtest"
+)
+
+func collect(keys iter.Seq2[string, error]) (all []string, _ error) {
+	for key, err := range keys {
+		if err != nil {
+			return all, err
+		}
+		all = append(all, key)
+	}
+	return all, nil
+}
+
+func TestScansTakeAPrefixLiterallyAndMoveBetweenNodes(t *testing.T) {
+	onEachRole(t, func(t *testing.T, c *client.Client, p string) {
+		ctx, prefix, values := t.Context(), p+`[a]*?\`, map[string]string{}
+		for i := range 2300 {
+			values[fmt.Sprint(prefix, i)] = "v"
+		}
+		must(t, c.SetMany(ctx, values))
+		must(t, c.Set(ctx, p+`abc\1`, "not under the prefix"))
+		want := slices.Sorted(maps.Keys(values))
+		is(t, want)(collect(c.Scan(ctx, client.Prefix(prefix))))
+		if size, err := c.Size(ctx); err != nil || size <= 2300 {
+			t.Errorf("Size gave %d, %v", size, err)
+		}
+
+		m, _ := meshtest.Calm()
+		var got []string
+		for cursor, turn := "0", 0; turn == 0 || cursor != "0"; turn++ {
+			next := open(t, client.Options{Addrs: []string{m.Nodes()[turn%7].RESP}, Token: c.Token()})
+			keys, after, err := next.ScanPage(ctx, cursor, client.Prefix(prefix), 300)
+			must(t, err)
+			got, cursor = append(got, keys...), after
+		}
+		is(t, want)(got, nil)
+		_, _, err := c.ScanPage(ctx, "nonsense", "*", 10)
+		failsWith(t, client.ErrRejected, err)
+	})
+}
+
+func TestWritesByVersion(t *testing.T) {
+	onEachRole(t, func(t *testing.T, c *client.Client, key string) {
+		ctx := t.Context()
+		is(t, client.Entry{})(c.Inspect(ctx, key))
+		must(t, c.Set(ctx, key, "1"))
+		first, err := c.Inspect(ctx, key)
+		must(t, err)
+		is(t, true)(c.SetIfVersion(ctx, key, first.Version, "2"))
+		is(t, false)(c.SetIfVersion(ctx, key, first.Version, "3"))
+		is(t, false)(c.DeleteIfVersion(ctx, key, first.Version))
+		second, err := c.Inspect(ctx, key)
+		is(t, "2")(second.Value, err)
+		is(t, true)(c.DeleteIfVersion(ctx, key, second.Version))
+		failsWith(t, client.ErrNotFound, errOf(c.Get(ctx, key)))
+	})
+}
+
+func TestConflictsAreListedRestoredAndDismissed(t *testing.T) {
+	m, ctx := startFaulty(t), t.Context()
+	base, camp := patient(t, m.Addr(meshtest.Cache)), patient(t, m.Addr("camp-1"))
+	m.Split(t)
+	must(t, camp.MSet(ctx, map[string]string{"a": "camp", "b": "camp", "c": "camp"}))
+	must(t, base.MSet(ctx, map[string]string{"a": "base", "b": "base"}))
+	m.Fault(t, "{do: heal}")
+	must(t, base.Resume(camp.Token()))
+	is(t, []string{"a", "b"})(collect(base.Conflicted(ctx, "*")))
+	for key, settle := range map[string]func(context.Context, string, string) (bool, error){"a": base.Restore, "b": base.Dismiss} {
+		winner, err := base.Inspect(ctx, key)
+		is(t, 1)(winner.Conflicts, err)
+		losers, err := base.Conflicts(ctx, key)
+		is(t, 1)(len(losers), err)
+		loser := losers[0]
+		if loser.Value == winner.Value || !loser.Exists || loser.Node[:4] != loser.Value || time.Since(loser.Time).Abs() > time.Hour {
+			t.Fatalf("%+v lost to %+v", loser, winner)
+		}
+		is(t, true)(settle(ctx, key, loser.Version))
+		is(t, map[string]string{"a": loser.Value, "b": winner.Value}[key])(base.Get(ctx, key))
+	}
+	is(t, false)(base.Dismiss(ctx, "c", "nonsense"))
+	is(t, []string(nil))(collect(base.Conflicted(ctx, "b")))
+}

@@ -96,6 +96,9 @@ type Node struct {
 	aloneSince    time.Duration
 	lastAlone     time.Duration
 
+	retiring          bool
+	retiredAt, usedAt time.Duration // see Retire
+
 	meta        meta
 	metaCheckAt time.Duration
 	peerChanges uint64

@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/fresh"
 	"atoll/internal/order"
+	"atoll/internal/view"
 )
 
 const (
@@ -97,7 +98,10 @@ func (n *Node) announce(now time.Duration) {
 	age, ok := n.lease.Age(now)
 	_, hosting := n.duty.(*order.Host)
 	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
-	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving)
+	if n.retiring {
+		standing = min(standing, view.Joined)
+	}
+	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || n.retiring)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
 }
 

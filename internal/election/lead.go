@@ -114,6 +114,8 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 	switch {
 	case standby == nil || !standby.DiskOK:
 		return "the standby is lost"
+	case standby.Cache && standby.Standing == view.Joined && !e.standby.Cache:
+		return "the standby is stopping"
 	case e.standby.ID == standby.ID || e.standby.Standing != view.Ready:
 		e.betterSince = 0
 	case e.betterSince == 0:

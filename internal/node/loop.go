@@ -32,7 +32,7 @@ type loop struct {
 	addresses, seeds []netip.AddrPort // at boot
 	longJobs         atomic.Int32     // waiting or running
 	closed           atomic.Bool
-	stopped          bool
+	drained          bool // the app port has closed, and answered its last command
 }
 
 func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
@@ -53,7 +53,7 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 
 // run drives the core until it is stopped or fails. It calls stepped after each Step.
 func (l *loop) run(stepped func(now time.Duration)) error {
-	for !l.stopped {
+	for {
 		// Packets first: after a pause, peers must be heard before they are judged.
 		taken := 0
 		for {
@@ -83,6 +83,11 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			return err
 		}
 		stepped(now)
+		if l.node.Relieved(now) && l.drained {
+			l.node.SayGoodbye(now)
+			l.udp.flush()
+			return nil
+		}
 		// Out of files, the socket cannot be watched again, and so the rest goes on.
 		if resting := l.rest.step(now, taken); l.udp.watch(!resting) != nil || resting {
 			next = min(next, now+restFor)
@@ -91,7 +96,6 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			return err
 		}
 	}
-	return nil
 }
 
 // sleep waits for the bell, or until next.

@@ -106,12 +106,12 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	// The loop outlives the app port, so writes in flight get their answers.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { door.Close(); apps.Close() })
+	context.AfterFunc(ctx, func() { door.Close(); apps.Close(); l.post(l.node.Retire) })
 	var helpers sync.WaitGroup
 	helpers.Go(started)
 	helpers.Go(func() {
 		srv.Serve(apps)
-		l.post(func(time.Duration) { l.stopped = true })
+		l.post(func(time.Duration) { l.drained = true })
 	})
 	helpers.Go(func() { node.traffic.Run(ctx) })
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })

@@ -22,8 +22,9 @@ const (
 // answers are checked. It shows what the protocol and the network make of a
 // load when processors cost nothing.
 type Peak struct {
-	Rate               float64 // writes a second; it may be changed
-	Waits              []Wait  // of the writes that have ended
+	Rate               float64  // writes a second; it may be changed
+	Waits              []Wait   // of the writes that have ended
+	Spare              *Machine // gets no new writes
 	Saved              int
 	Refused, Uncertain int // answers
 
@@ -50,6 +51,9 @@ func (p *Peak) tick() {
 	w.After(peakTick, p.tick)
 	for p.owed += p.Rate * peakTick.Seconds(); p.owed >= 1; p.owed-- {
 		m := w.machines[w.rand.IntN(len(w.machines))]
+		if m == p.Spare {
+			continue
+		}
 		kind, key, value := p.keys.DrawWrite(w.rand, m.spec.Site)
 		op := record.Op{Key: key, Value: value}
 		switch kind {

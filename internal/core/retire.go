@@ -1,0 +1,42 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/view"
+)
+
+const (
+	// retireNotice lets a retiring node's advert reach those that use it.
+	retireNotice = 300 * time.Millisecond
+	// retireLimit is the longest that a node waits to be relieved.
+	retireLimit = 5 * time.Second
+)
+
+// Retire makes the node hand over its duty, its caches and its part of the tree.
+// It advertises itself as a cache that has not caught up, and all that follows from the view.
+func (n *Node) Retire(now time.Duration) {
+	n.retiring, n.retiredAt, n.usedAt = true, now, now
+}
+
+// Relieved reports whether a retiring node can stop with no write failing.
+func (n *Node) Relieved(now time.Duration) bool {
+	if !n.retiring {
+		return false
+	}
+	if n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() || n.feed.HasChildren() || n.replica.TailLoad() > 0 ||
+		!n.requester.Idle() || n.keeping.inFeed && !n.lease.Met() {
+		n.usedAt = now
+	}
+	// With fewer than two others, or none that could lead, there is no one to hand over to.
+	heir := len(n.view.Members) > 2 && slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.ID != n.cfg.ID && !m.Cache })
+	return now-n.usedAt >= retireNotice || now-n.retiredAt >= retireLimit || !heir
+}
+
+// SayGoodbye closes every link, so that peers need not wait for a timeout. No Step may follow.
+func (n *Node) SayGoodbye(now time.Duration) {
+	for _, peer := range n.mesh.Neighbours() {
+		n.links.Close(now, peer)
+	}
+}

@@ -72,3 +72,19 @@ func TestTheThirdHostWaitsForWhatTheSecondNeverGot(t *testing.T) {
 		b.expectOneOrder(first, b.increment("b-1"))
 	})
 }
+
+func TestAHostDoesNotTakeItsOwnIslandsTailForAnothers(t *testing.T) {
+	onSeeds(t, farLeaders, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		first := b.increment("a-1")
+		b.awaitTail("a-1")
+		b.Do("{do: kill, node: a-0}")
+		b.Do("{do: pause, node: a-1, for: 1100ms}")
+
+		// The standby misses the second epoch. Its report reaches the third, well before its tail.
+		b.awaitEpochOf("b-0", "b-0")
+		missed := b.Machine("b-0").follows
+		b.awaitInstant("a third epoch", func() bool { return b.Machine("b-0").follows != missed })
+		b.expectOneOrder(first, b.increment("b-0"))
+	})
+}

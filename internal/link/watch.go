@@ -191,7 +191,8 @@ func (l *link) failOver(now time.Duration) {
 	}
 	searched := w.rounds >= failOverRounds && now-w.searchAt >= l.searchSpan()*failOverRounds/searchRounds+l.answerTime()
 	to := ps.best(func(p *path) bool {
-		return searched && p.answeredAt > w.searchAt || min(p.usedAt, p.answeredAt) > w.heardAt+l.quietAfter()
+		// Over crossed one-way paths nothing is heard on the current one, so any old answer would do.
+		return searched && p.answeredAt > w.searchAt || p.misses == 0 && min(p.usedAt, p.answeredAt) > w.heardAt+l.quietAfter()
 	})
 	if to == nil {
 		return

@@ -56,7 +56,7 @@ func (s *sequencer) notes(key []byte) []record.Note {
 func (s *sequencer) note(key []byte, n record.Note) record.Note {
 	w := s.write(0)
 	s.add(key, record.State{}, []record.Sibling{record.Holding(w, n.Append(nil))})
-	n.Dot = w.Dot
+	n.Write = w
 	return n
 }
 
@@ -100,7 +100,7 @@ func (s *sequencer) guard(g *step, steps []step) {
 // learn lists an ID's notes, with those that came with its guard. It orders the doubts that are new.
 func (s *sequencer) learn(g record.Op) []record.Note {
 	notes := s.notes(g.Key)
-	for _, n := range append(record.AppendNotes(nil, g.Match, frontier.Dot{}), s.Roll.Doubts(g.Key)...) {
+	for _, n := range append(record.AppendNotes(nil, g.Match, record.Write{}), s.Roll.Doubts(g.Key)...) {
 		switch {
 		case n.Fact == record.Done:
 			notes = append(notes, n)
@@ -116,7 +116,7 @@ func (s *sequencer) learn(g record.Op) []record.Note {
 
 // admit judges an ID that has not run in this island.
 func (s *sequencer) admit(key []byte, notes []record.Note) record.Verdict {
-	if fence := record.First(notes, record.Fenced); fence != nil || record.First(notes, record.Closed) != nil {
+	if record.First(notes, record.Fenced) != nil || record.First(notes, record.Closed) != nil {
 		return s.settleID(key, notes)
 	}
 	switch {

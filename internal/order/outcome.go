@@ -2,6 +2,7 @@ package order
 
 import (
 	"slices"
+	"time"
 
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
@@ -40,31 +41,39 @@ func (s *sequencer) settleID(key []byte, notes []record.Note) record.Verdict {
 	if record.First(notes, record.Closed) != nil {
 		return record.NotSaved
 	}
-	// An app that keeps asking may outlast the note of a write in another island.
-	// So the time of its first question is kept for as long as it asks.
-	since, window := s.stamp, record.Window.Milliseconds()
-	if asked := record.First(notes, record.Asked); asked != nil {
-		since = asked.Time
-	}
-	fence := record.First(notes, record.Fenced)
-	switch {
-	case s.stamp-since >= window || s.Roll.Missing() > 0:
-		// No fence yet, so the app may still send the command again.
-		if !s.full() {
-			s.note(key, record.Note{Fact: record.Asked, Time: since})
-		}
+	asked, noted := s.noteQuestion(key, notes)
+	if !noted || s.stamp-asked.Time >= record.Window.Milliseconds() || s.Roll.Missing() > 0 {
 		return record.Unknown
+	}
+	switch fence := record.First(notes, record.Fenced); {
 	case fence != nil && s.Roll.Absent(fence.Dot) == 0:
 		s.noteFact(key, record.Closed)
 		return record.NotSaved
-	case fence != nil:
-	case s.full():
-		return record.Unknown
-	default:
+	// A fence also stops retries, so it waits for proof that no node has just died.
+	case fence == nil && s.Roll.Absent(asked.Dot) == 0:
 		s.noteFact(key, record.Fenced)
 	}
 	s.Roll.Call()
 	return record.Soon
+}
+
+// noteQuestion keeps the time of an ID's first question for as long as its app asks.
+// Such an app may outlast the note of a write in another island.
+func (s *sequencer) noteQuestion(key []byte, notes []record.Note) (first record.Note, noted bool) {
+	first = record.Note{Fact: record.Asked, Time: s.stamp}
+	asked := record.First(notes, record.Asked)
+	if asked != nil {
+		first = *asked
+	}
+	if s.full() || slices.ContainsFunc(notes, func(n record.Note) bool {
+		return n.Fact == record.Asked && s.stamp-n.Stamp < time.Minute.Milliseconds()
+	}) {
+		return first, asked != nil
+	}
+	if again := s.note(key, first); asked == nil {
+		first = again
+	}
+	return first, true
 }
 
 // settleName is for a request with no receipt here. If sentTo is not 0, no other epoch can have run it.

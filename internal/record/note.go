@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"atoll/internal/frontier"
 	"atoll/internal/wire"
 )
 
@@ -82,9 +81,9 @@ const (
 
 // A Note is one fact about an ID or a Name.
 type Note struct {
-	Fact Fact
-	Time int64        // on the mesh clock; for Asked, that of the first question
-	Dot  frontier.Dot // of its record; not encoded
+	Fact  Fact
+	Time  int64 // on the mesh clock; for Asked, that of the first question
+	Write       // its record; not encoded
 
 	Command []byte   // for Done: a digest of the command
 	Results []Result // for Done
@@ -106,9 +105,9 @@ func (n Note) Append(b []byte) []byte {
 }
 
 // AppendNotes appends the notes that data holds one after another, up to any fault.
-func AppendNotes(notes []Note, data []byte, dot frontier.Dot) []Note {
+func AppendNotes(notes []Note, data []byte, w Write) []Note {
 	for r := wire.NewReader(data); r.Len() > 0; {
-		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Dot: dot}
+		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Write: w}
 		switch n.Fact {
 		case Done:
 			n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult)
@@ -125,7 +124,7 @@ func AppendNotes(notes []Note, data []byte, dot frontier.Dot) []Note {
 // NotesIn decodes the notes that siblings hold.
 func NotesIn(siblings []Sibling) (notes []Note) {
 	for i := range siblings {
-		notes = AppendNotes(notes, siblings[i].Held(), siblings[i].Dot)
+		notes = AppendNotes(notes, siblings[i].Held(), siblings[i].Write)
 	}
 	return notes
 }

@@ -15,12 +15,13 @@ import (
 // what it has beyond that, and with where the epochs ended for which it stood by.
 
 const (
-	callEvery = 200 * time.Millisecond
-	callFor   = 500 * time.Millisecond // after the last Call
+	// Rounds are further apart in a large mesh.
+	callGap, callGapPerNode = 80 * time.Millisecond, 500 * time.Microsecond
+	callFor                 = 500 * time.Millisecond // after the last Call
 	// earlyFor is how long a new host leaves for doubts to arrive, if nobody can tell it how the last epoch ended.
 	earlyFor = 500 * time.Millisecond
 
-	maxRounds  = 16
+	maxRounds  = 32
 	maxEndings = 16
 )
 
@@ -118,7 +119,8 @@ func (r *Roll) Step(now time.Duration, proved bool) {
 		r.called, r.callUntil = false, now+callFor
 	}
 	if now < r.callUntil && now >= r.callAt {
-		r.callAt = now + callEvery
+		known, _ := r.node.Census()
+		r.callAt = now + callGap + time.Duration(known)*callGapPerNode
 		next := round{r.heard + 1, r.node.Held()}
 		r.rounds = append(r.rounds[max(0, len(r.rounds)-maxRounds+1):], next)
 		r.hear(next, "")

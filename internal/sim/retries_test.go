@@ -93,6 +93,14 @@ func TestEveryNodeRepeatsTheFirstAnswer(t *testing.T) {
 	})
 }
 
+func TestAQuestionJustAfterADeathDoesNotStopTheRetry(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.Do("{do: kill, node: b-5}")
+		b.expectOutcome("a-4", "x", record.Unknown)
+		b.expectOnce("a-4", "x", record.Ran, 1)
+	})
+}
+
 // The standby dies with or without the write, and only its disk can tell which.
 func TestARetryWaitsForALostStandby(t *testing.T) {
 	for name, reached := range map[string]bool{"it has the write": true, "it lacks the write": false} {

@@ -85,8 +85,7 @@ func (s *Store) listSorted(p *pager) {
 	defer s.mu.read().RUnlock()
 	t := &s.states
 	p.page.At.Log, p.unseen = t.log.id, s.marks.firstUnseen(p.Since)
-	wanted := func(row int) bool { return p.Listing != Conflicted || t.suspects.has(row) }
-	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), wanted) {
+	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.Listing == Conflicted) {
 		if p.full() {
 			p.page.More, p.page.Next = true, bytes.Clone(t.keyAt(uint32(row)))
 			return

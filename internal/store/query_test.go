@@ -204,3 +204,11 @@ func BenchmarkApplyWatched(b *testing.B) {
 	must(large().Query(Query{Listing: Changes}))
 	benchmarkApply(b, 64)
 }
+
+func BenchmarkScanAll(b *testing.B) {
+	h := shuffled()
+	listed(h.Store, Query{Listing: Keys})
+	for b.Loop() {
+		listed(h.Store, Query{Listing: Keys, Match: glob.NewSet("*123456"), Limit: 1000, Bare: true})
+	}
+}

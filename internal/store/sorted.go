@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -152,19 +153,22 @@ func (t *states) between(runs []run, from, prefix []byte) (parts []run) {
 }
 
 // inOrder walks several runs in one order, under the store's lock. It passes
-// over the rows that are not wanted without a look at their keys.
-func (t *states) inOrder(runs []run, wanted func(row int) bool) iter.Seq[int] {
+// over rows that are not suspects, if told to, without a look at their keys.
+func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		keys := make([][]byte, len(runs)) // of each run's first row, or nil if not read yet
 		for {
 			least := -1
 			for i, r := range runs {
 				if keys[i] == nil {
-					for len(r) > 0 && !wanted(int(r[0])) {
+					for suspectsOnly && len(r) > 0 && !t.suspects.has(int(r[0])) {
 						r = r[1:]
 					}
 					if runs[i] = r; len(r) == 0 {
 						continue
+					}
+					if len(r)%groupSize == 0 {
+						t.prefetchRows((*[groupSize]uint32)(r))
 					}
 					keys[i] = t.keyAt(r[0])
 				}
@@ -178,4 +182,23 @@ func (t *states) inOrder(runs []run, wanted func(row int) bool) iter.Seq[int] {
 			runs[least], keys[least] = runs[least][1:], nil
 		}
 	}
+}
+
+// prefetchRows lets the waits for several rows' cells overlap.
+func (t *states) prefetchRows(rows *[groupSize]uint32) {
+	var (
+		places  [groupSize]place
+		cells   [groupSize]cell
+		touched byte
+	)
+	for i, row := range rows {
+		places[i] = t.rows.at(int(row)).at
+	}
+	for i, at := range places {
+		cells[i] = t.cell(at)
+	}
+	for _, c := range cells {
+		touched += c[0] + c[len(c)/2] + c[len(c)-1]
+	}
+	runtime.KeepAlive(touched)
 }

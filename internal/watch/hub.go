@@ -23,9 +23,10 @@ import (
 
 const (
 	// A poll is answered within heartbeat even if nothing changes. One that is
-	// not answered within pollLimit makes the watchers stale.
+	// not answered within pollLimit makes the watchers stale. A new subscription
+	// may wait for two, within a command's time.
 	heartbeat = 200 * time.Millisecond
-	pollLimit = 1200 * time.Millisecond
+	pollLimit = 1150 * time.Millisecond
 	// backstop is how long past a deadline the hub waits for a node that is stuck.
 	backstop   = 50 * time.Millisecond
 	pollPause  = time.Millisecond // lets changes gather on a busy node
@@ -118,10 +119,10 @@ func (h *Hub) step() {
 	h.stepSweeps(now)
 	switch {
 	case len(h.watchers) == 0:
-	case ready:
+	case ready || h.poll == nil:
 		h.wakeBy(now, h.pollAt)
 	default:
-		h.wakeBy(now, now+heartbeat)
+		h.wakeBy(now, h.poll.deadline+backstop)
 	}
 	if len(h.due) > 0 && now < h.retryAt {
 		h.wakeBy(now, h.retryAt)

@@ -30,8 +30,8 @@ type command struct {
 	open    bool // allowed before AUTH
 	history bool // needs the version and the conflicts
 	pubsub  bool // allowed while subscribed in RESP2
+	listens bool // subscribes, and so waits for its watcher
 	summary string
-	ready   func(c *conn, k *call) bool                                   // holds the command until it may run
 	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
 	run     func(c *conn, args [][]byte)
 	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes

@@ -169,7 +169,7 @@ func (c *conn) reply(k *call) bool {
 		c.out.Error(k.refusal)
 	case k.cmd.kind == read || k.cmd.kind == peek:
 		return c.answerFromStore(k)
-	case k.cmd.ready != nil && !k.cmd.ready(c, k):
+	case k.cmd.listens && !c.subscribed(k):
 		return false
 	default:
 		k.cmd.run(c, k.args)

@@ -12,8 +12,8 @@ import (
 )
 
 var subscribeCommands = []*command{
-	{name: "subscribe", arity: -2, kind: barrier, pubsub: true, ready: (*conn).subscribed, run: (*conn).subscribe, summary: "Listens to keyspace notifications."},
-	{name: "psubscribe", arity: -2, kind: barrier, pubsub: true, ready: (*conn).subscribed, run: (*conn).subscribe, summary: "Listens to the keyspace notifications that match patterns."},
+	{name: "subscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to keyspace notifications."},
+	{name: "psubscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to the keyspace notifications that match patterns."},
 	{name: "unsubscribe", arity: -1, kind: barrier, pubsub: true, run: (*conn).unsubscribe, summary: "Stops listening to channels."},
 	{name: "punsubscribe", arity: -1, kind: barrier, pubsub: true, run: (*conn).unsubscribe, summary: "Stops listening to patterns."},
 }
@@ -116,7 +116,7 @@ func (c *conn) subscribing(k *call) []call {
 			continue
 		}
 		for _, next := range c.queue[i+1:] {
-			if size += next.weight; next.refusal != "" || next.cmd.ready == nil || !next.cmd.pubsub || size > 1<<20 {
+			if size += next.weight; next.refusal != "" || !next.cmd.listens || size > 1<<20 {
 				break
 			}
 			calls = append(calls, next)

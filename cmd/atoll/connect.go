@@ -40,7 +40,7 @@ func (f *connectFlags) options(cmd *cobra.Command) (client.Options, error) {
 	if _, err := loadSettings(cmd); err != nil {
 		return client.Options{}, err
 	}
-	opts := client.Options{Addrs: f.addresses, RetryFor: max(f.retryFor, 1)}
+	opts := client.Options{Addrs: f.addresses, RetryFor: max(f.retryFor, 1), OnceForSets: true}
 	password, err := secret.Read(f.passwordFile, passwordVariable, warnOfMode(cmd))
 	if err != nil {
 		return opts, fmt.Errorf("read the password: %w", err)

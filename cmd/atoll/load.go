@@ -49,6 +49,9 @@ func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Rea
 		if done.Kept > 0 {
 			kept = fmt.Sprintf(" Left alone %s that had a value.", console.Count(done.Kept, "key"))
 		}
+		if skipped := spool.Conflicts - done.Conflicts; skipped > 0 {
+			kept += fmt.Sprintf(" Skipped %s: listed already, dismissed, expired, or later than the key's value.", console.Count(skipped, "conflict"))
+		}
 		return printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept)
 	})
 	write := cmd.RunE
@@ -62,7 +65,7 @@ func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Rea
 		bar := console.NewBar(cmd.ErrOrStderr(), "Checking", size, true)
 		spool, err = check(io.TeeReader(in, bar), args[0])
 		if bar.Close(); err != nil {
-			return advise(fmt.Errorf("%s: %w", args[0], err), "Nothing was written.")
+			return fmt.Errorf("wrote nothing from %s: %w", args[0], err)
 		}
 		defer spool.Close()
 		if *dryRun {

@@ -31,9 +31,10 @@ func (f *saveFlags) save(ctx context.Context, cmd *cobra.Command, c *client.Clie
 	if err != nil {
 		return err
 	}
-	if absent := len(s.Nodes) - s.Members; absent > 0 || len(s.Merges) > 0 {
-		cmd.PrintErrf("warning: %s out of reach and %s under way, so writes from another island may be missing\n",
-			console.Count(absent, "node"), console.Count(len(s.Merges), "merge"))
+	if absent := len(s.Nodes) - s.Members; absent > 0 {
+		cmd.PrintErrf("warning: this node cannot reach %s, so another island's writes may be missing\n", console.Count(absent, "node"))
+	} else if len(s.Merges) > 0 {
+		cmd.PrintErrln("warning: a merge is under way, so another island's writes may be missing")
 	}
 	total := int64(-1)
 	if path == "-" && console.IsTerminal(cmd.OutOrStdout()) {

@@ -69,6 +69,8 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.node.RESP, "resp", defaultRESP, "TCP `address` for apps, in the Redis protocol")
 	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for the dashboard, the HTTP API, metrics and health checks; empty for none")
 	addPasswordFlag(flags, &f.passwordFile)
+	flags.StringVar(&f.node.TLSCertFile, "tls-cert", "", "PEM `file` with a certificate; the app and HTTP ports then speak only TLS")
+	flags.StringVar(&f.node.TLSKeyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	flags.DurationVar(&f.node.Timeout, "timeout", server.DefaultTimeout, "answer every command within this time")
 	flags.IntVar(&f.node.MaxConnections, "max-connections", server.DefaultMaxConnections, "most app connections at once")
 	flags.DurationVar(&f.node.HistoryAge, "history-age", 0, "remove conflicts that were written longer ago than this, such as 720h; the host's setting counts (default: keep them)")

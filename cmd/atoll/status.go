@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,8 +42,12 @@ Fails if that node cannot serve its apps.`,
 		if err != nil {
 			return err
 		}
+		info, err := c.Do(ctx, "INFO", "atoll")
+		if err != nil {
+			return err
+		}
 		var verdict error
-		if why := console.Unsettled(s); why != "" && *wait > 0 {
+		if why := console.Unsettled(s, strings.Contains(fmt.Sprint(info), "atoll_settled:1")); why != "" && *wait > 0 {
 			if *wait > statusPoll {
 				return errors.New(why)
 			}

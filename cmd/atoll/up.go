@@ -108,5 +108,7 @@ func printMesh(out io.Writer, nodes []mesh.Node, dir string) {
 	_, port, _ := net.SplitHostPort(nodes[0].RESP)
 	fmt.Fprintf(out, "\nAll %d nodes serve, and %s lists them. In another terminal, try:\n\n", len(nodes), filepath.Join(dir, "nodes.json"))
 	fmt.Fprintf(out, "  redis-cli -p %s SET beds 12\n", port)
-	fmt.Fprintf(out, "  atoll fault --dir %s '{do: kill, node: host}'\n\nCtrl-C stops the mesh.\n", dir)
+	fmt.Fprintf(out, "  atoll fault --dir %s '{do: kill, node: host}'\n", dir)
+	fmt.Fprintf(out, "  atoll status --resp %s\n", nodes[len(nodes)-1].RESP)
+	fmt.Fprintf(out, "\nThe dashboard is at http://%s/, and on every other node. Ctrl-C stops the mesh.\n", nodes[0].HTTP)
 }

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"atoll/client"
@@ -92,34 +93,38 @@ func (s *Spool) batches(conflicts bool, perSecond int) func(context.Context, fun
 	}
 }
 
-func overwrite(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
-	command := append(make([]any, 0, 1+2*len(batch)), "MSET")
+func withPairs(name string, batch []backup.Record) []any {
+	command := append(make([]any, 0, 1+2*len(batch)), name)
 	for _, r := range batch {
 		command = append(command, r.Key, r.Value)
 	}
-	_, err := c.Do(ctx, command...)
+	return command
+}
+
+func overwrite(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	_, err := c.Do(ctx, withPairs("MSET", batch)...)
 	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
 }
 
-// addMissing reads first, so that keys which are there cost the host nothing.
+// addMissing reads first, so that keys which are there cost the mesh no writes.
 func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
 	keys := make([]string, len(batch))
 	for i, r := range batch {
 		keys[i] = r.Key
 	}
 	present, err := readValues(ctx, c, keys)
-	if err != nil {
-		return Loaded{}, err
-	}
-	var commands [][]any
+	var missing []backup.Record
 	for _, r := range batch {
 		if len(present) > 0 && present[0].Key == r.Key {
 			present = present[1:]
 		} else {
-			commands = append(commands, []any{"SET", r.Key, r.Value, "NX"})
+			missing = append(missing, r)
 		}
 	}
-	written, err := countApplied(c.DoMany(ctx, commands...))
+	var written int64
+	if err == nil && len(missing) > 0 {
+		written, err = sumOf(ctx, c, [][]any{withPairs("ATOLL.FILL", missing)})
+	}
 	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, done: len(batch)}, err
 }
 
@@ -131,18 +136,26 @@ func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) 
 			commands[i] = append(commands[i], loser.Value)
 		}
 	}
-	added, err := countApplied(c.DoMany(ctx, commands...))
+	added, err := sumOf(ctx, c, commands)
 	return Loaded{Counts: Counts{Conflicts: added}, done: len(batch)}, err
 }
 
-func countApplied(replies []client.Reply) (applied int64, err error) {
-	for _, reply := range replies {
-		if reply.Err != nil {
-			return applied, reply.Err
+// mostAttempts bounds the repeats of a command whose outcome is uncertain.
+const mostAttempts = 5
+
+// sumOf sends commands that are harmless to repeat, and adds up their replies.
+func sumOf(ctx context.Context, c *client.Client, commands [][]any) (sum int64, err error) {
+	for attempt := 1; len(commands) > 0; attempt++ {
+		var again [][]any
+		for i, reply := range c.DoMany(ctx, commands...) {
+			n, _ := reply.Value.(int64)
+			if sum += n; errors.Is(reply.Err, client.ErrUncertain) && attempt < mostAttempts {
+				again = append(again, commands[i])
+			} else if reply.Err != nil {
+				return sum, reply.Err
+			}
 		}
-		if reply.Value != nil && reply.Value != int64(0) {
-			applied++
-		}
+		commands = again
 	}
-	return applied, nil
+	return sum, nil
 }

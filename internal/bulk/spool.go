@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -74,6 +75,7 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 	return newSpool(func(add func(backup.Record) error) error {
 		seen := sightings{}
 		var bad int
+		var empty, padded oddRows
 		var named strings.Builder
 		err := sheet.Read(file, opts, func(row sheet.Row) error {
 			row.Key = prefix + row.Key
@@ -82,18 +84,40 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 					fmt.Fprintf(&named, "\n  line %d: %s", row.Line, row.Problem)
 				}
 			} else if !repeat && bad == 0 {
+				empty.count(row, row.Value == "")
+				padded.count(row, strings.Trim(row.Value, " \u00a0") != row.Value)
 				return add(backup.Record{Key: row.Key, Value: row.Value})
 			}
 			return nil
 		})
-		if err != nil || bad == 0 {
+		if err != nil {
 			return err
+		}
+		if bad == 0 {
+			empty.note(opts, "empty values are saved as such")
+			padded.note(opts, "spaces at the ends of values are kept (in CSV, --trim takes them off)")
+			return nil
 		}
 		if bad > mostBadRowsNamed {
 			fmt.Fprintf(&named, "\n  and %d more", bad-mostBadRowsNamed)
 		}
 		return fmt.Errorf("bad rows:%s", &named)
 	})
+}
+
+// oddRows are good, but may not be what their author meant.
+type oddRows struct{ rows, firstLine int }
+
+func (o *oddRows) count(row sheet.Row, odd bool) {
+	if odd {
+		o.rows, o.firstLine = o.rows+1, cmp.Or(o.firstLine, row.Line)
+	}
+}
+
+func (o oddRows) note(opts sheet.Options, text string) {
+	if o.rows > 0 {
+		opts.Note(fmt.Sprintf("%s: %d, the first on line %d", text, o.rows, o.firstLine))
+	}
 }
 
 // sightings holds hashes, so a file does not have to fit in memory.

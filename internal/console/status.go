@@ -106,11 +106,14 @@ func since(s *status.Status, t *time.Time) string {
 }
 
 // Unsettled says why another node of the island should not be stopped yet, or is "".
-func Unsettled(s *status.Status) string {
+func Unsettled(s *status.Status, hasItsRole bool) string {
 	for _, w := range s.Warnings {
 		if w.Severity == status.Critical {
 			return w.Message
 		}
+	}
+	if !hasItsRole {
+		return "This node is changing its role, or its island is changing its standby."
 	}
 	if len(s.Merges) > 0 {
 		return s.Merges[0].Node + " is catching up."

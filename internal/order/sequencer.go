@@ -131,6 +131,10 @@ func (s *sequencer) run(st *step) record.Result {
 	case record.Set, record.Del, record.Incr:
 	case record.Restore, record.Dismiss:
 		return s.resolve(st)
+	case record.Adopt:
+		return s.adopt(st)
+	case record.Fill:
+		return s.fill(st)
 	case record.Expire:
 		return s.raiseHorizon(st)
 	default:

@@ -49,7 +49,7 @@ func (s State) losers(archived []Sibling) []Sibling {
 		return a.dismisses() || a.Stamp < horizon || a.base.compare(&winner.base) >= 0
 	})
 	// A counter that has gained increments since it was dismissed is news again.
-	return slices.DeleteFunc(group(all), func(g Sibling) bool { return g.increments() < dismissed[g.base.dot] })
+	return slices.DeleteFunc(group(withoutStandIns(all)), func(g Sibling) bool { return g.increments() < dismissed[g.base.dot] })
 }
 
 func (s *Sibling) conflict() Conflict {

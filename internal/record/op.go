@@ -33,6 +33,8 @@ const (
 
 	Restore // the conflict whose version is Match
 	Dismiss // the same
+	Adopt   // a conflict from a backup; see AdoptOp
+	Fill    // a Set if the key has no value, answered with a count
 	Expire  // the history from before the mesh time Delta
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
 	Ask     // for the outcome of an ID or a name. Delta is the tag of its only epoch, or 0

@@ -75,7 +75,7 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = append(commands, operatorCommands...)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

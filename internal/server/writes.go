@@ -177,7 +177,7 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 		c.out.Error("TRYAGAIN the host cannot read the key's history from its disk")
 	case result.Status == record.Outdated:
 		c.out.Null()
-	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss:
+	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss, op.Kind == record.Adopt, op.Kind == record.Fill:
 		var applied int64
 		for _, r := range results {
 			if r.Status == record.Applied {

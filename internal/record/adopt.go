@@ -1,0 +1,94 @@
+package record
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"slices"
+
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// A backup has a losing counter's total and count, but not each origin's share.
+// Its stand-in has them in one tally, under an origin that no log has.
+const standInOrigin = dismissalOrigin - 1
+
+func (s *Sibling) standsIn() bool { return len(s.tallies) == 1 && s.tallies[0].origin == standInOrigin }
+
+// withoutStandIns drops a stand-in whose original is there too, as after a
+// restore during a split. Their tallies would add up.
+func withoutStandIns(losers []Sibling) []Sibling {
+	var original map[frontier.Dot]bool
+	for i := range losers {
+		if losers[i].standsIn() {
+			original = map[frontier.Dot]bool{}
+			break
+		}
+	}
+	for i := 0; original != nil && i < len(losers); i++ {
+		original[losers[i].base.dot] = original[losers[i].base.dot] || !losers[i].standsIn()
+	}
+	return slices.DeleteFunc(losers, func(s Sibling) bool { return original[s.base.dot] && s.standsIn() })
+}
+
+// AdoptOp returns the Op that puts c in a key's history, unless no history could have listed c.
+func AdoptOp(key []byte, c Conflict) (op Op, ok bool) {
+	details := wire.AppendBytes(wire.AppendBool(c.Writer.append(nil), c.Deleted), c.Version)
+	op = Op{Kind: Adopt, Key: key, Value: c.Value, Delta: c.Stamp, Match: details}
+	_, ok = op.loser(frontier.Dot{})
+	return op, ok
+}
+
+// loser builds the sibling of an Adopt, which the record at dot archives.
+func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
+	r := wire.NewReader(op.Match)
+	s.Stamp, s.Writer = op.Delta, readWriter(r)
+	deleted, version := r.Bool(), r.Text()
+	var count uint64
+	b := &s.base
+	_, _ = fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count) // it is compared below
+	ok = b.dot.Origin != 0 && b.dot.Seq > 0 && b.dot.Seq <= math.MaxInt64
+	if count == 0 {
+		s.Dot, b.value, b.exists = b.dot, op.Value, !deleted
+		ok = ok && s.Stamp == b.stamp
+	} else {
+		sum, isNumber := parseWide(op.Value)
+		s.Dot, s.tallies = dot, []tally{{standInOrigin, count, sum}}
+		ok = (ok || b.compare(&base{}) == 0) && isNumber && count < math.MaxInt64
+	}
+	return s, ok && r.Done() == nil && b.stamp >= 0 && s.Stamp >= b.stamp && s.version() == version
+}
+
+func parseWide(text []byte) (wide, bool) {
+	const mostDigits = 38
+	if len(text) > mostDigits {
+		return wide{}, false
+	}
+	n, ok := new(big.Int).SetString(string(text), 10)
+	if !ok {
+		return wide{}, false
+	}
+	low := int64(new(big.Int).And(n, new(big.Int).SetUint64(math.MaxUint64)).Uint64())
+	return wide{low, n.Rsh(n.Sub(n, big.NewInt(low)), 64).Int64()}, true
+}
+
+// Adopt runs an Op of that kind as the write w. A key that was never written
+// becomes a deleted one, and any other keeps its state. It does nothing if the
+// list of conflicts would not change: the loser is there, dismissed or too old,
+// or does not rank below the key's value.
+func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
+	if next = s; s.IsZero() {
+		next = State{[]frontier.Dot{w.Dot}, []Sibling{neverWritten.overwritten(Op{Kind: Del}, w)}}
+	}
+	if loser, ok := op.loser(w.Dot); ok {
+		version := loser.version()
+		listed := func(archived []Sibling) bool {
+			return slices.ContainsFunc(next.losers(archived), func(g Sibling) bool { return g.version() == version })
+		}
+		if !listed(archived) && listed(append(slices.Clip(archived), loser)) {
+			return next, []Sibling{loser}, Result{}
+		}
+	}
+	return s, nil, Result{Status: Skipped}
+}

@@ -1,0 +1,94 @@
+package record
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// adopt passes the op and its loser through their encodings, as a host does.
+func adopt(t *testing.T, s State, archived []Sibling, c Conflict, w Write) (State, []Sibling, Status) {
+	t.Helper()
+	op, ok := AdoptOp([]byte("k"), c)
+	if !ok {
+		t.Fatalf("refused %+v", c)
+	}
+	next, hidden, result := s.Adopt(ReadOp(wire.NewReader(op.Append(nil))), archived, w)
+	for i := range hidden {
+		var writer Coder
+		r := wire.NewReader(writer.AppendSibling(nil, &hidden[i]))
+		if archived = append(archived, (&Coder{Origins: writer.Origins}).ReadSiblings(r, 1)...); r.Done() != nil {
+			t.Fatalf("%+v does not decode", hidden[i])
+		}
+	}
+	return next, archived, result.Status
+}
+
+func TestAdoptedConflictsReadAsTheOriginals(t *testing.T) {
+	var seq uint64
+	at := func(origin frontier.Origin) Write {
+		seq++
+		return Write{frontier.Dot{Origin: origin, Seq: seq}, int64(100 * seq), Writer(origin)}
+	}
+	after := func(s State, origin frontier.Origin, ops ...Op) State {
+		for _, op := range ops {
+			s, _, _ = s.Apply(op, at(origin))
+		}
+		return s
+	}
+	set, huge := Op{Kind: Set, Value: []byte("40")}, Op{Kind: Incr, Delta: math.MinInt64}
+	counter := after(State{}, 1, set, Op{Kind: Incr, Delta: -3})
+	merged := counter
+	for _, s := range []State{after(State{}, 2, huge), after(State{}, 3, huge), after(State{}, 4, set, Op{Kind: Del}), after(State{}, 5, set), after(State{}, 6, set)} {
+		merged = Join(merged, s)
+	}
+	want := merged.Conflicts(nil)
+
+	var restored State
+	var archived []Sibling
+	for _, status := range []Status{Applied, Skipped} {
+		for _, c := range want {
+			var got Status
+			if restored, archived, got = adopt(t, restored, archived, c, at(9)); got != status {
+				t.Fatalf("%+v: status %d, want %d", c, got, status)
+			}
+		}
+	}
+	if _, exists := restored.Value(nil); exists || len(want) != 4 || !reflect.DeepEqual(restored.Conflicts(archived), want) {
+		t.Fatalf("got %+v, want %+v", restored.Conflicts(archived), want)
+	}
+	if got := Join(restored, counter).Conflicts(archived); !reflect.DeepEqual(got, want) {
+		t.Fatalf("with the original counter too: %+v", got)
+	}
+
+	for _, c := range want {
+		_, dismissal, _ := restored.Dismiss(archived, c.Version, at(9))
+		if _, _, status := adopt(t, restored, []Sibling{dismissal}, c, at(9)); status != Skipped {
+			t.Errorf("%+v came back after its dismissal", c)
+		}
+	}
+	if next, _, status := adopt(t, counter, nil, want[0], at(9)); status != Skipped || !reflect.DeepEqual(next, counter) {
+		t.Error("a key took a loser that is later than its value")
+	}
+}
+
+func TestAdoptOpRefusesWhatWouldNotDecode(t *testing.T) {
+	const zero, one, top = "0000000000000000", "0000000000000001", "ffffffffffffffff"
+	for _, c := range []Conflict{
+		{Stamp: 1, Version: "junk"},
+		{Stamp: 0, Version: zero + "-" + zero + "-" + zero + "-" + zero},
+		{Stamp: 1, Version: one + "-" + one + "-" + top + "-" + zero},
+		{Stamp: 2, Version: one + "-" + one + "-" + one + "-" + zero},
+		{Stamp: -1, Version: zero + "-" + zero + "-" + zero + "-" + one, Value: []byte("1")},
+		{Stamp: 1, Version: one + "-" + zero + "-" + one + "-" + one, Value: []byte("1")},
+		{Stamp: 1, Version: one + "-" + one + "-" + one + "-" + top, Value: []byte("1")},
+		{Stamp: 1, Version: one + "-" + one + "-" + one + "-" + one, Value: []byte("text")},
+	} {
+		if _, ok := AdoptOp(nil, c); ok {
+			t.Errorf("took %+v", c)
+		}
+	}
+}

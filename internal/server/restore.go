@@ -1,0 +1,51 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"atoll/internal/record"
+)
+
+// restoreCommands write a backup into a mesh. Each is harmless to repeat.
+var restoreCommands = []*command{
+	{name: "atoll.fill", arity: -3, kind: write, ops: fillOps, summary: "Sets those of several keys that have no value, and counts them."},
+	{name: "atoll.addconflict", arity: -5, lastKey: 1, kind: write, ops: adoptOps, summary: "Puts an entry from ATOLL.CONFLICTS back in a key's history."},
+}
+
+func fillOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	if len(args)%2 == 0 {
+		return nil, arityError("atoll.fill")
+	}
+	first := len(ops)
+	ops, refusal := msetOps(ops, args)
+	for i := first; i < len(ops); i++ {
+		ops[i].Kind = record.Fill
+	}
+	return ops, refusal
+}
+
+// adoptOps reads: key version time node [value].
+func adoptOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	if len(args) > 6 {
+		return nil, arityError("atoll.addconflict")
+	}
+	at, err := time.Parse(time.RFC3339, string(args[3]))
+	loser := record.Conflict{Version: string(args[2]), Stamp: at.UnixMilli(), Writer: writerNamed(string(args[4])), Deleted: len(args) == 5}
+	if !loser.Deleted {
+		loser.Value = args[5]
+	}
+	op, ok := record.AdoptOp(args[1], loser)
+	if err != nil || !ok {
+		return nil, "ERR the version, time and value are not those of an entry from ATOLL.CONFLICTS"
+	}
+	return append(ops, op), ""
+}
+
+// writerNamed is the reverse of Backend.WriterName.
+func writerNamed(name string) (w record.Writer) {
+	if _, err := fmt.Sscanf(name, "unknown-%8x", &w); err != nil || name != fmt.Sprintf("unknown-%08x", w) {
+		return record.WriterOf(name)
+	}
+	return w
+}

@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"iter"
-	"maps"
-	"slices"
 	"time"
 )
 
@@ -119,7 +117,8 @@ func (w *watch) follow(ctx context.Context, addr string) error {
 				return err
 			}
 		}
-		held = nil
+		clear(held)
+		held = held[:0]
 	}
 }
 
@@ -166,8 +165,8 @@ func (w *watch) show(event Event) bool {
 		}
 	case Synced:
 		w.failures = 0
-		for _, key := range slices.Collect(maps.Keys(w.shown)) {
-			if w.shown[key].round != w.round && !w.show(Event{Kind: Deleted, Key: key}) {
+		for key, state := range w.shown {
+			if state.round != w.round && !w.show(Event{Kind: Deleted, Key: key}) {
 				return false
 			}
 		}

@@ -49,7 +49,7 @@ func TestGoRedis(t *testing.T) {
 		expect(t, "Del", r.Del(ctx, p+"a", p+"b", p+"none").Val(), 2)
 		expect(t, "Exists", r.Exists(ctx, p+"a", p+"c").Val(), 1)
 
-		var want, got []string
+		var want []string
 		_, err := r.Pipelined(ctx, func(pipe redis.Pipeliner) error {
 			for i := range 300 {
 				want = append(want, fmt.Sprintf("%sscan:%03d", p, i))
@@ -59,11 +59,8 @@ func TestGoRedis(t *testing.T) {
 		})
 		must(t, err)
 		keys := r.Scan(ctx, 0, p+"scan:*", 0).Iterator()
-		for keys.Next(ctx) {
-			got = append(got, keys.Val())
-		}
+		got := slices.Sorted(keys.Vals(ctx))
 		must(t, keys.Err())
-		slices.Sort(got)
 		expect(t, "Scan", fmt.Sprint(slices.Compact(got)), fmt.Sprint(want))
 		expect(t, "DBSize", r.DBSize(ctx).Val() > 300, true)
 

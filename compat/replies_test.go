@@ -145,11 +145,8 @@ func TestScansFindValkeysKeys(t *testing.T) {
 			count, found := 1+r.Int64N(200), [2][]string{}
 			for i, server := range servers {
 				keys := server.Scan(ctx, 0, pattern, count).Iterator()
-				for keys.Next(ctx) {
-					found[i] = append(found[i], keys.Val())
-				}
+				found[i] = slices.Sorted(keys.Vals(ctx))
 				must(t, keys.Err())
-				slices.Sort(found[i])
 			}
 			expect(t, fmt.Sprintf("SCAN MATCH %q", pattern), fmt.Sprintf("%q", found[0]), fmt.Sprintf("%q", slices.Compact(found[1])))
 		}

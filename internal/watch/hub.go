@@ -69,7 +69,7 @@ type Hub struct {
 	poll       *poll             // in flight
 	refused    bool              // the last poll was
 	pollAt     time.Duration
-	alarmAt    time.Duration
+	alarms     struct{ poll, sweep, backstop time.Duration }
 }
 
 // A poll is a read of the next changes.
@@ -113,25 +113,25 @@ func (h *Hub) step() {
 	// A poll that waits for changes gives way to one for new watchers.
 	ready := h.poll == nil || len(h.poll.joins) == 0 && len(h.joining) > 0
 	if ready && now >= h.pollAt {
-		ready = false
 		h.startPoll(now)
+		ready = false
 	}
 	h.stepSweeps(now)
-	switch {
-	case len(h.watchers) == 0:
-	case ready || h.poll == nil:
-		h.wakeBy(now, h.pollAt)
-	default:
-		h.wakeBy(now, h.poll.deadline+backstop)
+	if h.poll != nil {
+		h.wakeBy(&h.alarms.backstop, now, h.poll.deadline+backstop)
+	}
+	if ready && now < h.pollAt {
+		h.wakeBy(&h.alarms.poll, now, h.pollAt)
 	}
 	if len(h.due) > 0 && now < h.retryAt {
-		h.wakeBy(now, h.retryAt)
+		h.wakeBy(&h.alarms.sweep, now, h.retryAt)
 	}
 }
 
-func (h *Hub) wakeBy(now, due time.Duration) {
-	if h.alarmAt <= now || due < h.alarmAt {
-		h.alarmAt = due
+// wakeBy has step run by due. An alarm that is set for sooner is left to ring.
+func (h *Hub) wakeBy(alarm *time.Duration, now, due time.Duration) {
+	if *alarm <= now || due < *alarm {
+		*alarm = due
 		h.after(due-now, h.step)
 	}
 }

@@ -116,7 +116,7 @@ func TestAWatcherAtAnyPaceEndsWithTheLatestValues(t *testing.T) {
 			t.Fatalf("seed %d: synced %d times with\n%v, want\n%v", seed, synced, got, want)
 		}
 		w.Close()
-		if k.run(time.Second); hub.unread.Load() != 0 || len(k.plans) > 0 {
+		if k.run(2 * pollLimit); hub.unread.Load() != 0 || len(k.plans) > 0 {
 			t.Fatalf("seed %d: with no watcher, the hub has %d bytes and %d plans", seed, hub.unread.Load(), len(k.plans))
 		}
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // Describe gathers what the node knows of its mesh, for an operator. It changes
-// nothing, and runs on the loop. wall is the time of day at now.
+// nothing, and runs on the loop. wall is the time of day at now. The caller adds
+// what only the process knows, and then the warnings.
 func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	own := n.Status()
 	at := func(t time.Duration) time.Time { return wall.Add(t - now).Truncate(time.Millisecond) }
@@ -23,7 +24,6 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 		HostChanges: n.hostLog.describe(at), Totals: status.Totals{HostChanges: n.hostLog.count, HostReads: n.HostReads()},
 	}
 	s.Sites = status.SitesOf(s.Nodes)
-	s.Warnings = status.WarningsOf(s)
 	return s
 }
 

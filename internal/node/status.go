@@ -42,6 +42,7 @@ func (o *observer) Describe(ctx context.Context) (*status.Status, error) {
 		stats := own.Stats()
 		s.Store = &status.Store{Keys: stats.Keys, Tombstones: stats.Tombstones, Bytes: stats.Bytes}
 	}
+	s.Warnings = status.WarningsOf(s)
 	return s, nil
 }
 

@@ -21,8 +21,9 @@ const (
 )
 
 const (
-	lossyAbove = 0.10
-	mostNamed  = 6
+	lossyAbove   = 0.10
+	failingAbove = 0.05
+	mostNamed    = 6
 )
 
 // A rule finds one kind of trouble. Its message is "" if there is none.
@@ -31,11 +32,12 @@ type rule struct {
 	message                func(*Status) string
 }
 
-// rules are in the order in which an operator should read them.
+// rules are in the order in which an operator should read them. A node that is
+// alone blames no other: the fault is most likely its own.
 var rules = []rule{
 	{"alone", Critical, "Check this machine's network, and that another node is running with the same secret. Two nodes are enough to serve.",
 		func(s *Status) string {
-			return when(s.Members == 1, "This node reaches no other, so it refuses reads and writes.")
+			return when(s.Members == 1, "This node is alone, so it refuses reads and writes.")
 		}},
 	{"no_host", Critical, "An election takes up to 5 s. If this lasts, look for failed disks, or for an island whose nodes have all never joined the mesh.",
 		func(s *Status) string {
@@ -49,19 +51,25 @@ var rules = []rule{
 		}},
 	{"sites_unreachable", Degraded, "Check the links and power there. Each side keeps working, and they merge when a link returns.",
 		func(s *Status) string {
-			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0, site.Name) })
+			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0 && s.Members > 1, site.Name) })
 		}},
 	{"nodes_unreachable", Degraded, "Check those machines. If one is retired for good, run: atoll forget NODE",
 		func(s *Status) string {
 			inTouch := map[string]bool{}
 			for _, site := range s.Sites {
-				inTouch[site.Name] = site.Reachable > 0
+				inTouch[site.Name] = site.Reachable > 0 && s.Members > 1
 			}
 			return naming("Unreachable nodes: ", s.Nodes, func(n Node) string { return when(!n.Reachable && inTouch[n.Site], n.ID) })
 		}},
 	{"disk_failed", Degraded, "Free some space or replace the disk; the node's log has the error. It cannot be host or standby until then.",
 		func(s *Status) string {
 			return naming("Cannot write to disk: ", s.Nodes, func(n Node) string { return when(n.DiskFailed, n.ID) })
+		}},
+	{"commands_failing", Degraded, "A few are usual during an election or a split. If it lasts, a link or a machine is overloaded.",
+		func(s *Status) string {
+			reads, writes := s.Traffic.Reads, s.Traffic.Writes
+			failing := reads.FailedPerS > failingAbove*reads.PerS || writes.FailedPerS > failingAbove*writes.PerS
+			return when(failing, fmt.Sprintf("Commands on this node are refused or uncertain: %.1f a second.", reads.FailedPerS+writes.FailedPerS))
 		}},
 	{"lossy_link", Degraded, "Writes that cross it are slower. Check the radio's aim and interference, or bring up another path.",
 		func(s *Status) string {

@@ -139,9 +139,9 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/outcomes/{id}:
-    get:
-      operationId: getOutcome
-      summary: Says what became of an uncertain write.
+    post:
+      operationId: settleOutcome
+      summary: Settles an uncertain write. After NOT_SAVED, it can never take effect.
       parameters:
         - {name: id, in: path, required: true, description: "An Idempotency-Key, or the id of an UNCERTAIN error.", schema: {type: string}}
         - $ref: "#/components/parameters/session"
@@ -334,7 +334,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, sites_unreachable, nodes_unreachable, disk_failed, lossy_link, merging]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, sites_unreachable, nodes_unreachable, disk_failed, commands_failing, lossy_link, merging]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}

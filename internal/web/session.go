@@ -91,7 +91,8 @@ func (s *session) apply(unapplied error, command ...any) error {
 	return s.replyEmpty(http.StatusNoContent)
 }
 
-func getOutcome(s *session) error {
+// settleOutcome is no GET: NOT_SAVED stays true only because asking bars the write.
+func settleOutcome(s *session) error {
 	outcome, err := s.Outcome(s.r.Context(), s.r.PathValue("id"))
 	if err != nil {
 		return err

@@ -1,11 +1,11 @@
 package web
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -13,13 +13,15 @@ import (
 )
 
 const (
-	maxWatches = 512 // half of the port's connections
+	maxWatches = 256 // each takes about 80 KiB, and a cache has 64 MiB
 	// A quiet stream gets a comment this often, so that proxies keep it and a lost client is noticed.
 	heartbeat = 15 * time.Second
 	// stuckAfter ends the stream of a client that takes nothing.
 	stuckAfter = time.Minute
-	// eventsAhead lets a burst share its flushes.
+
 	eventsAhead = 16
+	burstBytes  = 16 << 10
+	burstWait   = 2 * time.Millisecond
 )
 
 var errWatches = fmt.Errorf("too many watches: the limit is %d", maxWatches)
@@ -80,30 +82,41 @@ func follow(ctx context.Context, c *client.Client, prefix string, steps chan<- n
 type stream struct {
 	w       http.ResponseWriter
 	control *http.ResponseController
+	unsent  bytes.Buffer
 	token   string // the last sent
 }
 
-// run writes until the watch or the client ends.
+// run writes until the watch or the client ends. An event after a lull leaves at
+// once, and those that follow it closely leave together.
 func (s *stream) run(first news, steps <-chan news) {
 	_ = s.control.SetReadDeadline(time.Time{}) // the server's is for requests that end
-	err := cmp.Or(s.write("retry: 1000\n"), s.send(first))
-	for beat, open := time.Tick(heartbeat), true; err == nil && open; {
-		if len(steps) == 0 && s.control.Flush() != nil {
+	s.unsent.WriteString("retry: 1000\n")
+	s.add(first)
+	var gathering <-chan time.Time
+	for beat, open := time.Tick(heartbeat), true; ; {
+		if n := s.unsent.Len(); n >= burstBytes || n > 0 && (gathering == nil || !open) {
+			if gathering = time.After(burstWait); s.flush() != nil {
+				return
+			}
+		}
+		if !open {
 			return
 		}
 		var next news
 		select {
 		case next, open = <-steps:
 			if open {
-				err = s.send(next)
+				s.add(next)
 			}
+		case <-gathering:
+			gathering = nil
 		case <-beat:
-			err = s.write(":\n\n")
+			s.unsent.WriteString(":\n\n")
 		}
 	}
 }
 
-func (s *stream) send(n news) error {
+func (s *stream) add(n news) {
 	name, data := "synced", any(struct{}{})
 	switch {
 	case n.err != nil:
@@ -111,16 +124,17 @@ func (s *stream) send(n news) error {
 	case n.Kind != client.Synced:
 		name, data = "value", entry{jsonKey: asKey(n.Key), jsonValue: asValue(n.Value, n.Kind == client.Changed), Version: n.Version}
 	}
-	var id string
 	if n.token != s.token {
-		s.token, id = n.token, "id: "+n.token+"\n"
+		s.token = n.token
+		s.unsent.WriteString("id: " + n.token + "\n")
 	}
-	line, _ := json.Marshal(data) // these types always encode, and on one line
-	return s.write(id + "event: " + name + "\ndata: " + string(line) + "\n\n")
+	s.unsent.WriteString("event: " + name + "\ndata: ")
+	_ = json.NewEncoder(&s.unsent).Encode(data) // these types always encode, and on one line
+	s.unsent.WriteByte('\n')
 }
 
-func (s *stream) write(text string) error {
+func (s *stream) flush() error {
 	_ = s.control.SetWriteDeadline(time.Now().Add(stuckAfter))
-	_, err := io.WriteString(s.w, text)
-	return err
+	_, err := s.unsent.WriteTo(s.w)
+	return cmp.Or(err, s.control.Flush())
 }

@@ -6,6 +6,8 @@ import { age, quality, toneOf } from "./words.js";
 /** @typedef {{x: number, y: number}} Point */
 
 const boxWidth = 112, labelWidth = 80, labelHeight = 14, boxHeight = 38, rowHeight = 66, longestName = 13;
+/** Where a label may stand along its link, best first. */
+const fromTheMiddle = Array.from({ length: 25 }, (_, i) => 0.5 + (i % 2 ? 1 : -1) * Math.ceil(i / 2) * 0.03);
 
 /** The pairs of sites that have had a link since the page was opened. @type {Map<string, string[]>} */
 const everLinked = new Map();
@@ -48,10 +50,14 @@ function place(width) {
 
 /** A link bends inwards, to pass the sites between its ends. @param {Point} a @param {Point} b @param {number} width @returns {{d: string, spots: Point[]}} */
 function curve(a, b, width) {
-  const middle = { x: (a.x + b.x) / 2, y: (a.y + b.y) / 2 };
-  const bend = Math.abs(a.y - b.y) > 1.5 * rowHeight ? (width / 2 - middle.x) * 0.8 : 0;
-  const spots = [0.5, 0.4, 0.6, 0.3, 0.7, 0.2, 0.8].map((t) => ({ x: a.x + (b.x - a.x) * t + 2 * t * (1 - t) * bend, y: a.y + (b.y - a.y) * t }));
-  return { d: `M${a.x} ${a.y}Q${middle.x + bend} ${middle.y} ${b.x} ${b.y}`, spots };
+  const inwards = width / 2 - (a.x + b.x) / 2, far = Math.abs(a.y - b.y) > 1.5 * rowHeight;
+  // Each end leaves level, so that it clears the box below it.
+  const x = (a.x + b.x) / 2 + Math.sign(inwards) * Math.min(Math.abs(inwards), boxWidth * 1.2);
+  const [p, q] = far ? [{ x, y: a.y }, { x, y: b.y }] : [a, b];
+  /** @type {(t: number, axis: "x" | "y") => number} */
+  const along = (t, axis) => (1 - t) ** 3 * a[axis] + 3 * t * (1 - t) * ((1 - t) * p[axis] + t * q[axis]) + t ** 3 * b[axis];
+  const spots = fromTheMiddle.map((t) => ({ x: along(t, "x"), y: along(t, "y") }));
+  return { d: `M${a.x} ${a.y}C${p.x} ${p.y} ${q.x} ${q.y} ${b.x} ${b.y}`, spots };
 }
 
 /** @param {Point} spot of a label @param {Point[]} others @param {number} width @param {number} height of each of those @returns {boolean} */
@@ -63,6 +69,22 @@ function clearOf(spot, others, width, height) {
 function tag(at, text) {
   return svg("g", { class: "label", transform: `translate(${at.x} ${at.y})` },
     svg("rect", { x: -labelWidth / 2, y: -labelHeight / 2, width: labelWidth, height: labelHeight, rx: 4 }), svg("text", { y: 4 }, text));
+}
+
+/**
+ * A label keeps off other links if it can. One that finds no room at all is left to the table.
+ * @param {{text: string, spots: Point[]}[]} links @param {Point[]} boxes @returns {SVGElement[]}
+ */
+function label(links, boxes) {
+  /** @type {Point[]} */
+  const taken = [];
+  return links.flatMap((link) => {
+    const free = link.spots.filter((s) => clearOf(s, taken, labelWidth, labelHeight) && clearOf(s, boxes, boxWidth, boxHeight));
+    const spot = free.find((s) => links.every((other) => other === link || clearOf(s, other.spots, 0, 0))) ?? free[0];
+    if (!spot) return [];
+    taken.push(spot);
+    return [tag(spot, link.text)];
+  });
 }
 
 /** @param {Status} status @param {import("./api.js").Site} site @param {Point} at @returns {SVGElement} */
@@ -86,7 +108,7 @@ export function drawMap(parent, status) {
   live.forEach((link, pair) => everLinked.set(pair, [link.from_site, link.to_site]));
   const cutOff = new Set(status.sites.filter((site) => site.reachable === 0).map((site) => site.name));
 
-  const lines = [], labels = [], taken = /** @type {Point[]} */ ([]);
+  const lines = [], wanted = [];
   for (const [pair, [from, to]] of everLinked) {
     const a = places.get(from), b = places.get(to), link = live.get(pair);
     // Nothing is known of a link between two sites that are both cut off.
@@ -96,15 +118,11 @@ export function drawMap(parent, status) {
       lines.push(svg("path", { d, class: "down" }, svg("title", {}, `${from} – ${to}: down`)));
       continue;
     }
-    const { delay, loss, lossy } = quality(link), label = `${delay} · ${loss}`;
-    lines.push(svg("path", { d, class: link.in_use ? `used ${lossy ? "warn" : "accent"}` : "" }, svg("title", {}, `${from} – ${to}: ${label} ${link.path}`)));
-    // A label that finds no room is left to the table.
-    const spot = spots.find((s) => clearOf(s, taken, labelWidth, labelHeight) && clearOf(s, [...places.values()], boxWidth, boxHeight));
-    if (spot && (link.in_use || live.size <= ring.length + 1)) {
-      taken.push(spot);
-      labels.push(tag(spot, label));
-    }
+    const { delay, loss, lossy } = quality(link), text = `${delay} · ${loss}`;
+    lines.push(svg("path", { d, class: link.in_use ? `used ${lossy ? "warn" : "accent"}` : "" }, svg("title", {}, `${from} – ${to}: ${text} ${link.path}`)));
+    if (link.in_use || live.size <= ring.length + 1) wanted.push({ text, spots });
   }
+  const labels = label(wanted, [...places.values()]);
   const boxes = status.sites.map((site) => box(status, site, /** @type {Point} */ (places.get(site.name))));
   show(parent, svg("svg", { class: "map", width, height, role: "img", "aria-label": "Sites and their links" }, ...lines, ...labels, ...boxes));
 }

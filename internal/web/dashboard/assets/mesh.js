@@ -27,13 +27,18 @@ export function showMesh(status, traffic) {
   showRoster(status);
 }
 
+/** @param {string[]} route @returns {string[]} */
+function shortened(route) {
+  return route.length <= 4 ? route : [route[0], `${route.length - 2} more`, ...route.slice(-1)];
+}
+
 /** @param {Status} status */
 function showFacts(status) {
   const facts = {
     Host: status.host || "none",
     Standby: status.standby || "none",
     Epoch: status.epoch.split("/")[0] || "none",
-    "Way to the host": status.host === status.node ? "this node" : status.route.join(" → ") || "none",
+    "Way to the host": status.host === status.node ? "this node" : shortened(status.route).join(" → ") || "none",
     ...(status.store && { Keys: status.store.keys.toLocaleString("en") }),
     "Up for": age(status, status.started),
   };
@@ -88,7 +93,7 @@ function showTraffic(status, traffic) {
   plot(byId("rates"), { ...frame, unit: "", lines: [
     { name: "reads", style: "accent", values: traffic.map((t) => t.reads.per_s) },
     { name: "writes", style: "other", values: traffic.map((t) => t.writes.per_s) },
-    { name: "refused or uncertain", style: "bad", values: traffic.map((t) => t.reads.failed_per_s + t.writes.failed_per_s || null) },
+    { name: "refused or uncertain", style: "bad thick", values: traffic.map((t) => t.reads.failed_per_s + t.writes.failed_per_s || null) },
   ] });
   plot(byId("waits"), { ...frame, unit: " ms", log: true, lines: [
     { name: "writes p99", style: "other", values: traffic.map((t) => t.writes.wait_p99_ms) },

@@ -19,14 +19,14 @@ export function judge(status) {
     return { tone: "bad", headline: gravest.message, detail: lost.length > 0 ? `${reach} The rest: ${when(lost).toLowerCase()}` : reach };
   }
   if (cutOff.length > 0) {
-    return { tone: "bad", headline: `Cut off: ${listed(cutOff.map((site) => site.name), 12)}`, detail: `${when(cutOff)} ${reach} Reads and writes work on this side.` };
+    return { tone: "bad", headline: `Cut off: ${listed(cutOff.map((site) => site.name), 12)}`, detail: `${when(cutOff)} ${reach} This side has a host.` };
   }
   if (lost.length > 0) {
     return { tone: "warn", headline: `Unreachable: ${listed(lost.map((node) => node.id), 6)}`, detail: `${when(lost)} ${reach}` };
   }
   const whole = `All ${counted(status.members, "node")} in ${counted(status.sites.length, "site")} are in touch`;
   if (gravest?.severity === "warning") return { tone: "warn", headline: gravest.message, detail: `${whole}.` };
-  return { tone: "good", headline: whole, detail: gravest?.message ?? "Reads and writes work." };
+  return { tone: "good", headline: whole, detail: gravest?.message ?? "No warnings." };
 }
 
 /** The title has it too, for a tab in the background. @param {Verdict} verdict */

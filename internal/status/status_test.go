@@ -1,0 +1,49 @@
+package status
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestASiteIsLostWithItsLastNode(t *testing.T) {
+	early, late := new(time.Unix(10, 0)), new(time.Unix(20, 0))
+	got := SitesOf([]Node{
+		{Site: "pier", UnreachableSince: early}, {Site: "pier", Reachable: true, Role: "keeper"}, {Site: "pier", UnreachableSince: late},
+		{Site: "camp", UnreachableSince: late}, {Site: "camp"}, {Site: "camp", UnreachableSince: early}, {Site: "mill"},
+	})
+	if want := []Site{{"camp", 3, 0, 0, late}, {"mill", 1, 0, 0, nil}, {"pier", 3, 1, 1, nil}}; !reflect.DeepEqual(got, want) {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestWarnings(t *testing.T) {
+	for want, change := range map[string]func(*Status){
+		"": func(s *Status) { s.Links = []Link{{Loss: new(0.5)}, {InUse: true}, {InUse: true, Loss: new(0.02)}} },
+		"alone This node is alone": func(s *Status) {
+			s.Members, s.Host, s.Nodes[1].Reachable, s.Nodes[2].Reachable = 1, "", false, false
+		},
+		"no_host":          func(s *Status) { s.Host, s.Serving = "", false },
+		"commands_failing": func(s *Status) { s.Traffic = Traffic{Reads: Rates{PerS: 9000}, Writes: Rates{PerS: 10, FailedPerS: 1}} },
+		"no_keeper":        func(s *Status) { s.Partial = true },
+		"stale":            func(s *Status) { s.Serving = false },
+		"sites_unreachable Cut off from here: camp.": func(s *Status) { s.Nodes[2].Reachable = false },
+		"nodes_unreachable Unreachable nodes: b.":    func(s *Status) { s.Nodes[1].Reachable = false },
+		"disk_failed Cannot write to disk: c.":       func(s *Status) { s.Nodes[2].DiskFailed = true },
+		"lossy_link Losing many packets: base to camp (25%).": func(s *Status) {
+			s.Links = []Link{{FromSite: "base", ToSite: "camp", InUse: true, Loss: new(0.25)}}
+		},
+		"merging Catching up: n, n, n, n, n, n and 2 more.": func(s *Status) { s.Merges = slices.Repeat([]Merge{{Node: "n"}}, 8) },
+	} {
+		s := &Status{Members: 3, Host: "a", Serving: true,
+			Nodes: []Node{{ID: "a", Site: "base", Reachable: true}, {ID: "b", Site: "base", Reachable: true}, {ID: "c", Site: "camp", Reachable: true}}}
+		change(s)
+		s.Sites = SitesOf(s.Nodes)
+		got := WarningsOf(s)
+		if len(got) != min(1, len(want)) || want != "" && !strings.HasPrefix(got[0].Code+" "+got[0].Message, want) {
+			t.Errorf("got %+v, want only %q", got, want)
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package web_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"atoll/internal/drill/meshtest"
+	"atoll/internal/drill/report"
+)
+
+// A tab is a phone's browser, which can resolve no name.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openTab(t *testing.T) tab {
+	path, err := exec.LookPath("chromium")
+	if err != nil || testing.Short() {
+		t.Skip("needs chromium on the PATH, and no -short")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+	ctx, cancel := context.WithTimeout(context.Background(), 3*meshtest.Patience)
+	t.Cleanup(cancel)
+	ctx, quit := chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(quit)
+	ctx, _ = chromedp.NewContext(ctx)
+	b := tab{t, ctx}
+	b.do(chromedp.EmulateViewport(375, 700))
+	return b
+}
+
+func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	meshtest.Must(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+func (b tab) value(expression string) string {
+	b.t.Helper()
+	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("(async () => String(await ("+expression+")))()", chromedp.EvalAwaitPromise))
+	meshtest.Must(b.t, err)
+	return text
+}
+
+// shows waits until an element is visible with part in its text.
+func (b tab) shows(selector, part string) {
+	b.t.Helper()
+	query := fmt.Sprintf("[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.textContent)", selector)
+	meshtest.Await(b.t, selector+" to show "+part, func() bool { return strings.Contains(b.value(query), part) })
+	if over := b.value("document.documentElement.scrollWidth - innerWidth"); over != "0" && over[0] != '-' {
+		b.t.Errorf("with %s, the page is %s pixels wider than a phone", part, over)
+	}
+}
+
+func (b tab) press(label string) {
+	b.t.Helper()
+	b.do(chromedp.Click(fmt.Sprintf("//*[self::a or self::button or self::summary][contains(., '%s')]", label)))
+}
+
+func TestTheDashboardThroughASplit(t *testing.T) {
+	t.Parallel()
+	b, m := openTab(t), meshtest.Start(t)
+	base, camp := callerOf(t, m, meshtest.Cache), callerOf(t, m, "camp-1")
+	const markup, key = `<img src=x onerror="document.title='run'">`, "/v1/keys/ward%3Cb%3E%FF"
+	b.do(chromedp.Navigate(base.base))
+	b.shows(".verdict.good", "All 7 nodes in 2 sites are in touch")
+	b.shows("#facts", "Hostbase-0Standbybase-1")
+	b.shows("#map .label", "ms · 0")
+	b.shows("#links", "127.")
+
+	m.Split(t)
+	b.shows(".verdict.bad", "Cut off: campUnreachable for ")
+	b.shows("#map .bad", "cut off")
+	b.shows("#map .down", "down")
+	b.press("All nodes")
+	b.shows("#nodes", "camp-1camp4 GiBunreachable for")
+	camp.await(204, "", "PUT "+key, markup)
+	time.Sleep(100 * time.Millisecond) // the later write wins
+	base.await(204, "", "PUT "+key, "from base")
+
+	m.Fault(t, "{do: heal}")
+	b.shows(".verdict.good", "All 7 nodes")
+	meshtest.Await(t, "a wait on the plot", func() bool { return b.value(`document.querySelector("#waits .line").getAttribute("d")`) != "" })
+	base.await(200, "key_base64", "GET /v1/conflicts", "")
+	b.press("Conflicts")
+	b.press(`\x77\x61`)
+	b.shows(".loser", "written on camp-1")
+	b.shows(".loser pre", markup)
+	b.press("Restore")
+	b.shows("#detail", "Restored.")
+	base.expect(200, markup, "GET "+key+"?raw", "")
+
+	base.expect(204, "", "PUT /v1/keys/beds", "12")
+	b.press("Keys")
+	b.shows("#found", "<img")
+	b.do(chromedp.SendKeys("#prefix", "be\n"))
+	meshtest.Await(t, "one key", func() bool { return b.value(`document.querySelector("#found").textContent`) == "beds12" })
+	if n := b.value(`document.querySelectorAll("img").length`); n != "0" {
+		t.Error("a value became markup")
+	}
+	if foreign := b.value(`performance.getEntriesByType("resource").map((r) => r.name).filter((url) => !url.startsWith(location.origin))`); foreign != "" {
+		t.Errorf("the page needs %s", foreign)
+	}
+
+	m.Fault(t, "{do: kill, node: "+meshtest.Cache+"}")
+	b.shows(".verdict.bad", "No news from "+meshtest.Cache)
+}
+
+func TestABrowserWithThePassword(t *testing.T) {
+	t.Parallel()
+	b := openTab(t)
+	_, c := securedPair(t)
+	b.do(chromedp.Navigate(strings.Replace(c.base, "//", "//default:open%20sesame@", 1)))
+	b.shows(".verdict.good", "All 2 nodes in 1 site")
+	watch := `new Promise((done) => new EventSource(location.origin + "/v1/watch").addEventListener("value", (e) => done(JSON.parse(e.data).value)))`
+	if got := b.value(watch); got != "12" {
+		t.Errorf("an EventSource got %s", got)
+	}
+
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<p>Another site") }))
+	defer other.Close()
+	b.do(chromedp.Navigate(other.URL))
+	b.value(`fetch("` + c.base + `/v1/keys/beds", {method: "POST", mode: "no-cors", credentials: "include", body: '{"increment": 1}'}).catch(String)`)
+	c.expect(200, `"value":"12"`, "GET /v1/keys/beds", "", "Authorization", "Bearer "+password)
+}
+
+func TestTheDrillsPagePlotsWaitsAgainstEvents(t *testing.T) {
+	t.Parallel()
+	b := openTab(t)
+	r := &report.Report{Scenario: "</script><b>", Identical: true, Events: []report.Event{{AtS: 2, Do: "split", Detail: "{do: split </script>}"}},
+		Timeline: []report.Moment{{AtS: 1, WaitP99: new(10.0)}, {AtS: 2, WaitP99: new(900.0)}, {AtS: 3}}}
+	page, err := os.Create(filepath.Join(t.TempDir(), "report.html"))
+	meshtest.Must(t, err)
+	defer page.Close()
+	meshtest.Must(t, r.WriteHTML(page))
+	b.do(chromedp.Navigate("file://" + page.Name()))
+	b.shows("h1", "Drill </script><b>")
+	b.shows("#waits .mark-label", "split")
+	b.shows("#waits text", "1000 ms")
+	peak := `Math.round(document.querySelector("#waits .other.line").getBBox().width + document.querySelector("#waits .other.line").getBBox().x)`
+	if end, event := b.value(peak), b.value(`document.querySelector("#waits .mark").getAttribute("x1")`); end != event {
+		t.Errorf("the peak is at %s, and its event at %s", end, event)
+	}
+}

@@ -1,0 +1,154 @@
+package web_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"atoll/internal/core"
+	"atoll/internal/disk"
+	"atoll/internal/drill/meshtest"
+	"atoll/internal/node"
+	"atoll/internal/secret"
+)
+
+const password = "open sesame"
+
+// A securedNode runs in this process, with a password and TLS.
+type securedNode struct {
+	slog.Handler // discards the log, but for the ports
+	ports        map[string]string
+	stop         func()
+}
+
+func (n *securedNode) Enabled(context.Context, slog.Level) bool { return true }
+
+func (n *securedNode) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == "listening" {
+		r.Attrs(func(a slog.Attr) bool { n.ports[a.Key] = a.Value.String(); return true })
+	}
+	return nil
+}
+
+// securedPair starts a mesh of two, and returns its second node with a caller that trusts it.
+func securedPair(t *testing.T) (*securedNode, caller) {
+	sample := httptest.NewTLSServer(nil) // for its certificate, which names 127.0.0.1
+	sample.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(sample.TLS.Certificates[0].PrivateKey)
+	meshtest.Must(t, err)
+	file := filepath.Join(t.TempDir(), "both.pem")
+	meshtest.Must(t, os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: sample.Certificate().Raw})...), 0o600))
+
+	cfg := node.Config{Site: "s", Secret: secret.First(), Listen: "127.0.0.1:0", RESP: "127.0.0.1:0", HTTP: "127.0.0.1:0",
+		Password: password, TLSCertFile: file, TLSKeyFile: file}
+	first := runSecured(t, "a", cfg)
+	cfg.Seeds = []string{first.ports["mesh"]}
+	second := runSecured(t, "b", cfg)
+	c := caller{t, "https://" + second.ports["http"], sample.Client()}
+	c.await(204, "", "PUT /v1/keys/beds", "12", "Authorization", "Bearer "+password)
+	return second, c
+}
+
+func runSecured(t *testing.T, id string, cfg node.Config) *securedNode {
+	n := &securedNode{Handler: slog.DiscardHandler, ports: map[string]string{}}
+	folder, err := disk.OS(t.TempDir())
+	meshtest.Must(t, err)
+	if cfg.ID, cfg.FS, cfg.Log = id, folder, slog.New(n); cfg.Seeds == nil {
+		meshtest.Must(t, core.Found(folder, id, cfg.Secret, time.Now()))
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	started, ended := make(chan struct{}), make(chan error)
+	go func() { ended <- node.Run(ctx, cfg, func() { close(started) }) }()
+	select {
+	case <-started:
+	case err := <-ended:
+		t.Fatal(err)
+	}
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		meshtest.Must(t, errors.Join(<-ended, folder.Close()))
+	})
+	t.Cleanup(n.stop)
+	return n
+}
+
+func TestOnePasswordAndCertificateGuardBothPorts(t *testing.T) {
+	t.Parallel()
+	n, c := securedPair(t)
+	for _, line := range []string{"GET /", "GET /metrics", "GET /v1/status", "GET /v1/keys/beds", "DELETE /v1/keys/beds", "GET /v1/watch"} {
+		c.expect(401, "NOAUTH", line, "")
+		c.expect(401, "NOAUTH", line, "", "Authorization", "Bearer open")
+	}
+	c.expect(200, "ok", "GET /healthz", "")
+	basic := &http.Request{Header: http.Header{}}
+	basic.SetBasicAuth("anyone", password)
+	login := []string{"Authorization", basic.Header.Get("Authorization")}
+	c.expect(200, `"value":"12"`, "GET /v1/keys/beds", "", append(login, "Host", "node.example")...)
+	// A browser sends Basic credentials along with another site's request too.
+	c.expect(403, "FORBIDDEN", "POST /v1/keys/beds", `{"increment": 1}`, append(login, "Sec-Fetch-Site", "cross-site")...)
+
+	ctx, trust := t.Context(), c.client.Transport.(*http.Transport).TLSClientConfig
+	connect := func(password string, config *tls.Config) *redis.Client {
+		r := redis.NewClient(&redis.Options{Addr: n.ports["resp"], Password: password, TLSConfig: config, MaxRetries: -1, ReadTimeout: meshtest.Patience})
+		t.Cleanup(func() { r.Close() })
+		return r
+	}
+	if connect(password, nil).Get(ctx, "beds").Err() == nil || connect("", trust).Get(ctx, "beds").Err() == nil {
+		t.Error("the app port answered without TLS, or without the password")
+	}
+	// These replies overfill the socket, so they go through the background sender.
+	r, large := connect(password, trust), strings.Repeat("0123456789abcdef", 4000)
+	replies, err := r.Pipelined(ctx, func(p redis.Pipeliner) error {
+		p.Set(ctx, "large", large, 0)
+		for range 300 {
+			p.Get(ctx, "large")
+			p.Incr(ctx, "count")
+		}
+		return nil
+	})
+	meshtest.Must(t, err)
+	for i := range 300 {
+		if replies[1+2*i].(*redis.StringCmd).Val() != large || replies[2+2*i].(*redis.IntCmd).Val() != int64(i+1) {
+			t.Fatalf("reply %d is wrong", i)
+		}
+	}
+
+	// Neither a watch nor a half-made handshake holds up a stop, and a TLS client can tell the end from a cut.
+	stream := c.watch("beds", login...)
+	stream.expect("value", "synced")
+	silent, err := net.Dial("tcp", n.ports["resp"])
+	meshtest.Must(t, err)
+	defer silent.Close()
+	idle, err := tls.Dial("tcp", n.ports["resp"], trust)
+	meshtest.Must(t, err)
+	defer idle.Close()
+	n.stop()
+	stream.expect("interrupted")
+	_, err = io.ReadAll(idle)
+	meshtest.Must(t, err)
+}
+
+func TestHalfOfATLSSettingIsRefused(t *testing.T) {
+	for want, cfg := range map[string]node.Config{"needs both": {TLSCertFile: "cert.pem"}, "no such file": {TLSCertFile: "none.pem", TLSKeyFile: "none.pem"}} {
+		cfg.RESP = "127.0.0.1:0"
+		if err := node.Run(t.Context(), cfg, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}

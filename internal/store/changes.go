@@ -98,5 +98,5 @@ func (s *Store) listChanges(p *pager) {
 			}
 		}
 	}
-	p.page.At, p.page.More = at, at.Rows > 0 || at.Next < end
+	p.page.At, p.page.More, p.page.Count = at, at.Rows > 0 || at.Next < end, int(end-at.Next)
 }

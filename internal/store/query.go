@@ -52,7 +52,7 @@ type Page struct {
 	More    bool
 	Next    []byte   // the next page's From
 	At      Position // the next page's At; in a sorted listing, only the Log
-	Count   int      // of all keys that have a value
+	Count   int      // of all keys that have a value; in Changes, of those past At
 }
 
 // An Entry shares no memory with the store.
@@ -85,6 +85,9 @@ func (s *Store) listSorted(p *pager) {
 	defer s.mu.read().RUnlock()
 	t := &s.states
 	p.page.At.Log, p.unseen = t.log.id, s.marks.firstUnseen(p.Since)
+	if p.Listing == Conflicted && len(t.suspects) == 0 {
+		return
+	}
 	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.Listing == Conflicted) {
 		if p.full() {
 			p.page.More, p.page.Next = true, bytes.Clone(t.keyAt(uint32(row)))

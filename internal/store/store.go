@@ -157,8 +157,11 @@ func (s *Store) joinLocked(group []record.Entry) {
 	for i := range group {
 		e := &group[i]
 		s.states.join(hashes[i], e.Key, e.State, s.marks.now)
+		losers := s.history.entries
 		for j := range e.Hidden {
 			s.history.add(e.Key, &e.Hidden[j], e.Dot)
+		}
+		if s.history.entries > losers {
 			s.states.suspect(hashes[i], e.Key)
 		}
 	}

@@ -151,7 +151,10 @@ func BenchmarkFullSize(b *testing.B) {
 		fmt.Printf("%-45s keeper %s; cache %s\n", when, r.memory(meshtest.Keeper), r.memory(meshtest.Cache))
 	}
 	const rest = 16 * time.Second // until garbage is given back
+	const writes = 640_000
 	r.write(benchKeys)
+	r.write(writes)
+	memory("just written, never scanned")
 	time.Sleep(rest)
 	memory("at rest, never scanned")
 	r.timed("keeper: first SCAN", 1, 1, func() int { return r.scan(r.dial("base-1"), "SCAN", keyOf(1), 10) })
@@ -161,7 +164,6 @@ func BenchmarkFullSize(b *testing.B) {
 	time.Sleep(rest)
 	memory("at rest, after the scans")
 
-	const writes = 640_000
 	for _, load := range []struct {
 		what, node, pattern string
 		count               int
@@ -197,5 +199,5 @@ func BenchmarkFullSize(b *testing.B) {
 			conn.Close()
 		}
 	}
-	memory("in the end")
+	memory("just written, after all that")
 }

@@ -27,6 +27,8 @@ const (
 	// may wait for two, within a command's time.
 	heartbeat = 200 * time.Millisecond
 	pollLimit = 1150 * time.Millisecond
+	// lagLimit is how far the hub may be behind its keeper. A large merge must fit.
+	lagLimit = 5 * time.Second
 	// backstop is how long past a deadline the hub waits for a node that is stuck.
 	backstop   = 50 * time.Millisecond
 	pollPause  = time.Millisecond // lets changes gather on a busy node
@@ -63,19 +65,26 @@ type Hub struct {
 	stale    []*Watcher // have been told so
 	sweeper
 
-	at         store.Position
-	have       frontier.Frontier // every state within it has been handed out
-	searchHeld frontier.Frontier // the same, once the search in at ends
-	poll       *poll             // in flight
-	refused    bool              // the last poll was
-	pollAt     time.Duration
-	alarms     struct{ poll, sweep, backstop time.Duration }
+	at      store.Position
+	have    frontier.Frontier // every state within it has been handed out
+	goal    *goal             // nil once the hub has caught up
+	poll    *poll             // in flight
+	refused bool              // the last poll was
+	pollAt  time.Duration
+	alarms  struct{ poll, sweep, backstop time.Duration }
 }
 
 // A poll is a read of the next changes.
 type poll struct {
 	deadline time.Duration
 	joins    []join // wishes that come into force at its end
+}
+
+// A goal is the end of a keeper's changes, as a hub that was behind once saw it.
+type goal struct {
+	since time.Duration
+	end   uint64
+	held  frontier.Frontier // what the hub has had when it gets there
 }
 
 type join struct {
@@ -141,7 +150,7 @@ func (h *Hub) startPoll(now time.Duration) {
 		h.reindex()
 	}
 	if len(h.watchers) == 0 {
-		h.at, h.have, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil
+		h.at, h.have, h.goal, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil, nil
 		return
 	}
 	p := &poll{deadline: now + pollLimit}
@@ -188,23 +197,30 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 	for _, j := range joins {
 		j.watcher.grant(j.wish)
 	}
-	if h.refused {
+	trouble := a.Refusal
+	if trouble == "" && h.goal != nil && now-h.goal.since > lagLimit {
+		trouble = "the watched keys change faster than this node can follow"
+	}
+	if trouble != "" {
 		for _, w := range h.watchers {
-			w.tellStale(a.Refusal)
+			w.tellStale(trouble)
 		}
-	} else if !a.Page.More {
+	} else if h.goal == nil {
 		h.stale = slices.DeleteFunc(h.stale, (*Watcher).tellFresh)
 	}
 }
 
 func (h *Hub) advance(now time.Duration, page *cache.Page) {
-	switch searching := h.at.Rows > 0 && h.at.Log == page.At.Log; {
+	next := &goal{now, page.At.Next + uint64(page.Count), page.Held}
+	switch g := h.goal; {
 	case !page.More:
-		h.have, h.pollAt = page.Held, max(h.pollAt, now+pollPause)
-	case searching && page.At.Rows == 0:
-		h.have = h.searchHeld
-	case !searching:
-		h.searchHeld = page.Held
+		h.have, h.goal, h.pollAt = page.Held, nil, max(h.pollAt, now+pollPause)
+	case g == nil:
+		h.goal = next
+	case page.At.Log != h.at.Log:
+		h.goal, next.since = next, g.since
+	case page.At.Rows == 0 && page.At.Next >= g.end:
+		h.have, h.goal = g.held, next
 	}
 	h.at = page.At
 }

@@ -22,11 +22,12 @@ type keeper struct {
 	held  frontier.Frontier
 	now   time.Duration
 	plans map[time.Duration][]func()
-	asked glob.Set // by the last poll
+	delay time.Duration // of a read
+	asked glob.Set      // by the last poll
 }
 
 func newKeeper(room int64) (*keeper, *Hub) {
-	k := &keeper{store: store.New(), plans: map[time.Duration][]func(){}}
+	k := &keeper{store: store.New(), delay: time.Millisecond, plans: map[time.Duration][]func(){}}
 	return k, NewHub(k, k.after, room)
 }
 
@@ -34,7 +35,7 @@ func (k *keeper) Now() time.Duration      { return k.now }
 func (k *keeper) Seen() frontier.Frontier { return k.held }
 
 func (k *keeper) Read(r *cache.Read) {
-	k.after(time.Millisecond, func() {
+	k.after(k.delay, func() {
 		for !k.store.Sort() {
 		}
 		if r.Query.Listing == store.Changes {
@@ -137,4 +138,27 @@ func TestAHubAsksOnlyForWhatIsWanted(t *testing.T) {
 	expect("bed:1", "team:*:place")
 	notices.Want(glob.NewSet("stock"))
 	expect("stock")
+}
+
+func TestWatchersAreToldWhenTheirNodeFallsBehind(t *testing.T) {
+	k, hub := newKeeper(8 << 20)
+	w, kinds := hub.Notices(func() {}), map[Kind]int{}
+	w.Want(glob.NewSet("*"))
+	k.run(10 * time.Millisecond)
+	k.delay = 100 * time.Millisecond // and a page holds two changes
+	burst := func(writes int) {
+		for range writes {
+			k.write(record.Op{Key: []byte("k"), Value: make([]byte, 32<<10)})
+		}
+		k.run(2 * lagLimit)
+		for u := w.Next(); u != nil; u = w.Next() {
+			kinds[u.Kind]++
+		}
+	}
+	if burst(60); !maps.Equal(kinds, map[Kind]int{Changed: 60}) {
+		t.Errorf("after 3 s of lag: %v", kinds)
+	}
+	if burst(140); !maps.Equal(kinds, map[Kind]int{Changed: 200, Stale: 1, Fresh: 1}) {
+		t.Errorf("after 7 s of lag: %v", kinds)
+	}
 }

@@ -1,0 +1,56 @@
+# Safe retries
+
+## The problem
+Remembering IDs is the easy half. A host that has no note of an ID cannot tell a first attempt from a retry whose first attempt is
+in another island, or in the tail of a standby that is down. Batches hold whole states, so a late one cannot be cancelled. And the commonest
+`UNCERTAIN` is exactly that case: a write in flight when a site is cut off.
+
+## Keeping a retry from counting twice
+Only the last option was built. The objections to the others are arithmetic or argument.
+
+| Option | Why not |
+|---|---|
+| Refuse every unknown ID while any old standby is away | An outage with no end, whenever one has really died |
+| One tally for each ID in the counter, so that the join drops the second | A key with 1,000 increments a second would carry 600,000 tallies in each record |
+| Undo the second increment after the merge | The total is wrong until then, two islands can both undo, and a split can outlast the notes |
+| Doubts: whoever knows that an attempt is open says so, and only that ID waits | Chosen |
+
+A doubt comes from the node that answered `UNCERTAIN`, and from a host that lost its standby. If those nodes and the standby are all gone,
+the retry runs again. I found no way round that which keeps IDs opaque and writes available, so the manual states it.
+
+## Saying "not saved"
+It takes a fence, and then word from every node that could have the write. A plain write that a keeper sent names its epoch, so that epoch's
+standby is enough. An app's ID could have gone anywhere, so it needs all nodes. Allowing one absent node looked safe, since an island takes two.
+It is not: that node can be the standby of a host that has since restarted.
+
+I wanted an ID to stay usable after `NOT_SAVED`, with the fence stopping only older attempts. But an attempt can wait unread in a frozen node's
+socket, and then looks new. So the ID is spent.
+
+## Receipts for plain writes
+Answers already name a request by ticket, but parcels drop answers, late tails lose them, and a cache never learns its keeper's ticket.
+So each request has a name of its own. Spelling out the sender in each batch would add about 12 bytes to a 64-byte write at 400 nodes.
+Numbering senders in a book adds 4.2 (`BenchmarkCommands`). Three alternating runs of `redis-benchmark -P 16` gave 79,000 to 86,000 SET/s
+before and 97,000 to 99,000 after, which shows only that the shared machine's noise is larger than the cost.
+
+## Where notes live
+As hidden siblings of reserved keys with no state. Batches, chunks, parcels and the tail needed no change, and nothing shows in a scan or a watch.
+As ordinary keys they would each have left a tombstone.
+
+## What I got wrong
+- IDs first expired by the mesh clock. In 1 of the first 200 storms an outcome went from saved to not saved, in a run with restarts and stepped wall clocks.
+  The mesh clock can leap there. They now expire by the boot clock, and a scripted test makes the leap.
+- A host doubted all that it had proposed. If the standby's marks had ruled a request out, its resend met that doubt, and a first attempt was `UNCERTAIN`:
+  in about 20 of 200 storms. With the marks applied it was 1, where the host learned them too late. That one is safe, and stays.
+- The fence went up at the first question. Asked just after a node died, it could never be closed, and blocked the retry. It now waits for one whole roll.
+
+## Do the tests see it?
+Bugs planted one at a time, over 100 storms each:
+
+| Bug | Storms that failed |
+|---|---|
+| Doubts ignored | 8 |
+| An epoch counts as ended without its standby's word | 31 |
+| Parcels carry no notes | 32 |
+| Dismissals ignored | 31 |
+| Fences ignored for plain writes | 0; `TestARequestThatWasSettledAsNotSavedNeverRuns` covers it |
+| A node counts as present though the host lacks its tail | 0; `TestANodeIsAbsentUntilItHasTheFenceAndTheHostHasItsTail` covers it |

@@ -21,6 +21,12 @@ var (
 	allKeepers  = flag.Bool("keepers", false, "for -peak: every node keeps a copy")
 )
 
+const (
+	// warmUp is how long links take to find the rate of a load that starts all at once.
+	warmUp      = 2 * time.Second
+	spreadEvery = 20 * time.Millisecond
+)
+
 // TestPeakFigures plays a scenario at its full rate of writes, and prints the waits.
 func TestPeakFigures(t *testing.T) {
 	if !*peakFigures {
@@ -33,6 +39,7 @@ func TestPeakFigures(t *testing.T) {
 	for i, site := range sc.Sites {
 		sc.Sites[i].Nodes = min(site.Nodes, cmp.Or(*siteNodes, site.Nodes))
 	}
+	sc.Seed += *firstSeed // or every run would lose the same packets
 	o := Defaults()
 	o.Think, o.SyncTime, o.CheckpointBytes, o.Log = time.Hour, *syncTime, 0, logWriter()
 	if *allKeepers {
@@ -58,6 +65,14 @@ func TestPeakFigures(t *testing.T) {
 			}
 		})
 	}
+	spreads := make([]time.Duration, sc.Duration/spreadEvery)
+	for i := range spreads {
+		w.After(time.Duration(i)*spreadEvery, func() {
+			if calm(w.now, w.now+time.Second) && w.now > zero+warmUp && w.now < zero+sc.Duration-time.Second {
+				w.timeSpread(&spreads[i], func(m *Machine) bool { return m.Running() && m.Node.Store() != nil })
+			}
+		})
+	}
 	visible, uncertain := make([]time.Duration, len(sc.Events)), make([]int, len(sc.Events)+1)
 	for i, e := range sc.Events {
 		w.After(e.At, func() {
@@ -66,23 +81,39 @@ func TestPeakFigures(t *testing.T) {
 				p.Rate = *e.WritesPerS
 			}
 			if e.Do == scenario.DoHeal || e.Do == scenario.DoLink || e.Do == scenario.DoStart {
-				w.After(time.Millisecond, func() { w.timeSpread(&visible[i]) })
+				w.After(time.Millisecond, func() { w.timeSpread(&visible[i], (*Machine).Running) })
 			}
 		})
 	}
 	w.logf("the load starts")
+	w.network.model.ResetUsage()
 	w.Play()
 	uncertain[len(sc.Events)] = p.Uncertain
 
-	var waits load.Waits
+	var waits, warm, spread load.Waits
 	for _, wait := range p.Waits {
 		if calm(wait.Due, wait.Saved) {
-			waits.Add(wait.Saved - wait.Due)
+			if waits.Add(wait.Saved - wait.Due); wait.Due > zero+warmUp {
+				warm.Add(wait.Saved - wait.Due)
+			}
+		}
+	}
+	for _, took := range spreads {
+		if took > 0 {
+			spread.Add(took)
 		}
 	}
 	ms := func(d time.Duration) string { return fmt.Sprintf("%.0f ms", d.Seconds()*1000) }
 	t.Logf("calm p50 %s, p99 %s, p99.9 %s; busiest link %.1f Mbit/s; %d saved, %d refused, %d uncertain",
 		ms(waits.Percentile(50)), ms(waits.Percentile(99)), ms(waits.Percentile(99.9)), calmMbit, p.Saved, p.Refused, p.Uncertain)
+	t.Logf("without the first %v: p50 %s, p99 %s, p99.9 %s; on every keeper after p50 %s, p99 %s", warmUp,
+		ms(warm.Percentile(50)), ms(warm.Percentile(99)), ms(warm.Percentile(99.9)), ms(spread.Percentile(50)), ms(spread.Percentile(99)))
+	var bytes, packets uint64
+	for site := range sc.Sites { // every packet crosses its sender's LAN
+		usage := w.network.model.LANUsage(site)
+		bytes, packets = bytes+usage.Bytes, packets+usage.Packets
+	}
+	t.Logf("all nodes sent %.0f packets/s and %.1f Mbit/s", float64(packets)/sc.Duration.Seconds(), float64(bytes)*8e-6/sc.Duration.Seconds())
 	for i, e := range sc.Events {
 		until, longest := e.At+10*time.Second, Wait{}
 		if i+1 < len(sc.Events) {
@@ -107,19 +138,19 @@ func (b bench) settle() {
 	}
 }
 
-// timeSpread measures how long the keepers of each island take to hold all that any of them holds now.
-func (w *World) timeSpread(took *time.Duration) {
+// timeSpread measures how long the chosen nodes of each island take to hold all that any of them holds now.
+func (w *World) timeSpread(took *time.Duration, chosen func(*Machine) bool) {
 	began, islands, all := w.now, w.network.islands(), map[int]frontier.Frontier{}
 	for i, m := range w.machines {
-		if m.Running() {
+		if chosen(m) {
 			all[islands[i]] = all[islands[i]].Union(m.Node.Held())
 		}
 	}
 	var look func()
 	look = func() {
 		*took = w.now - began
-		if !w.quiet && slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.Running() && !m.Node.Held().Covers(all[islands[m.index]]) }) {
-			w.After(10*time.Millisecond, look)
+		if !w.quiet && slices.ContainsFunc(w.machines, func(m *Machine) bool { return chosen(m) && !m.Node.Held().Covers(all[islands[m.index]]) }) {
+			w.After(time.Millisecond, look)
 		}
 	}
 	look()

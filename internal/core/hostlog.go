@@ -52,12 +52,14 @@ func whyHostChanged(v *view.View, from epoch.Epoch, to *epoch.Opening) string {
 		return "the old host restarted"
 	case !old.DiskOK:
 		return "the old host's disk failed"
+	case old.Cache && old.Standing == view.Joined:
+		return "the old host is stopping, and handed over"
 	case len(to.Foreign(from)) > 0 || slices.ContainsFunc(to.Parents, hostedApart):
 		return "islands merged"
 	case next != nil && view.Outranks(next, old):
 		return "a node of higher rank is ready"
 	case next != nil && next.Standing > old.Standing:
-		return "the old host fell behind or stepped down"
+		return "the old host fell behind"
 	}
 	return "the new host cannot reach the old one"
 }

@@ -121,7 +121,7 @@ func TestTheDashboardThroughASplit(t *testing.T) {
 func TestABrowserWithThePassword(t *testing.T) {
 	t.Parallel()
 	b := openTab(t)
-	_, c := securedPair(t)
+	_, c := securedMesh(t, "a", "b")
 	b.do(chromedp.Navigate(strings.Replace(c.base, "//", "//default:open%20sesame@", 1)))
 	b.shows(".verdict.good", "All 2 nodes in 1 site")
 	watch := `new Promise((done) => new EventSource(location.origin + "/v1/watch").addEventListener("value", (e) => done(JSON.parse(e.data).value)))`

@@ -45,8 +45,8 @@ func (n *securedNode) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-// securedPair starts a mesh of two, and returns its second node with a caller that trusts it.
-func securedPair(t *testing.T) (*securedNode, caller) {
+// securedMesh starts a node for each ID, and returns them with a caller that trusts the first.
+func securedMesh(t *testing.T, ids ...string) (nodes []*securedNode, c caller) {
 	sample := httptest.NewTLSServer(nil) // for its certificate, which names 127.0.0.1
 	sample.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(sample.TLS.Certificates[0].PrivateKey)
@@ -57,12 +57,13 @@ func securedPair(t *testing.T) (*securedNode, caller) {
 
 	cfg := node.Config{Site: "s", Secret: secret.First(), Listen: "127.0.0.1:0", RESP: "127.0.0.1:0", HTTP: "127.0.0.1:0",
 		Password: password, TLSCertFile: file, TLSKeyFile: file}
-	first := runSecured(t, "a", cfg)
-	cfg.Seeds = []string{first.ports["mesh"]}
-	second := runSecured(t, "b", cfg)
-	c := caller{t, "https://" + second.ports["http"], sample.Client()}
+	for _, id := range ids {
+		nodes = append(nodes, runSecured(t, id, cfg))
+		cfg.Seeds = []string{nodes[0].ports["mesh"]}
+	}
+	c = caller{t, "https://" + nodes[0].ports["http"], sample.Client()}
 	c.await(204, "", "PUT /v1/keys/beds", "12", "Authorization", "Bearer "+password)
-	return second, c
+	return nodes, c
 }
 
 func runSecured(t *testing.T, id string, cfg node.Config) *securedNode {
@@ -90,7 +91,8 @@ func runSecured(t *testing.T, id string, cfg node.Config) *securedNode {
 
 func TestOnePasswordAndCertificateGuardBothPorts(t *testing.T) {
 	t.Parallel()
-	n, c := securedPair(t)
+	nodes, c := securedMesh(t, "a", "b")
+	n := nodes[0]
 	for _, line := range []string{"GET /", "GET /metrics", "GET /v1/status", "GET /v1/keys/beds", "DELETE /v1/keys/beds", "GET /v1/watch"} {
 		c.expect(401, "NOAUTH", line, "")
 		c.expect(401, "NOAUTH", line, "", "Authorization", "Bearer open")
@@ -142,6 +144,14 @@ func TestOnePasswordAndCertificateGuardBothPorts(t *testing.T) {
 	stream.expect("interrupted")
 	_, err = io.ReadAll(idle)
 	meshtest.Must(t, err)
+}
+
+func TestAHandoverIsExplained(t *testing.T) {
+	t.Parallel()
+	nodes, c := securedMesh(t, "a", "b", "c")
+	c.await(200, `"host":"c","standby":"b"`, "GET /v1/status", "", "Authorization", "Bearer "+password)
+	nodes[2].stop()
+	c.await(200, `"why":"the old host is stopping, and handed over"`, "GET /v1/status", "", "Authorization", "Bearer "+password)
 }
 
 func TestHalfOfATLSSettingIsRefused(t *testing.T) {

@@ -16,22 +16,36 @@ const (
 // The map leaves out the keys that have no value.
 func (c *Client) GetMany(ctx context.Context, keys ...string) (map[string]string, error) {
 	values := make(map[string]string, len(keys))
+	err := c.readEach(ctx, "GET", keys, func(key string, reply any) error {
+		if value, ok := reply.(string); ok {
+			values[key] = value
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return values, nil
+}
+
+// readEach runs a command on each key, a pipeline at a time, until the first error.
+func (c *Client) readEach(ctx context.Context, name string, keys []string, use func(key string, reply any) error) error {
 	commands := make([][]any, 0, min(len(keys), pipelineCommands))
 	for part := range slices.Chunk(keys, pipelineCommands) {
 		commands = commands[:0]
 		for _, key := range part {
-			commands = append(commands, []any{"GET", key})
+			commands = append(commands, []any{name, key})
 		}
 		for i, reply := range c.DoMany(ctx, commands...) {
 			if reply.Err != nil {
-				return nil, reply.Err
+				return reply.Err
 			}
-			if value, ok := reply.Value.(string); ok {
-				values[part[i]] = value
+			if err := use(part[i], reply.Value); err != nil {
+				return err
 			}
 		}
 	}
-	return values, nil
+	return nil
 }
 
 // SetMany saves any number of values in pipelines. It is not atomic: its error

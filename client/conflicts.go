@@ -17,7 +17,26 @@ type Conflict struct {
 
 // Conflicts lists the writes to a key that lost a merge.
 func (c *Client) Conflicts(ctx context.Context, key string) ([]Conflict, error) {
-	list, err := as[[]any](c.Do(ctx, "ATOLL.CONFLICTS", key))
+	return asConflicts(c.Do(ctx, "ATOLL.CONFLICTS", key))
+}
+
+// ConflictsMany is [Client.Conflicts] for any number of keys, in pipelines. The
+// lists are in the order of the keys.
+func (c *Client) ConflictsMany(ctx context.Context, keys ...string) ([][]Conflict, error) {
+	lists := make([][]Conflict, 0, len(keys))
+	err := c.readEach(ctx, "ATOLL.CONFLICTS", keys, func(_ string, reply any) error {
+		list, err := asConflicts(reply, nil)
+		lists = append(lists, list)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return lists, nil
+}
+
+func asConflicts(reply any, err error) ([]Conflict, error) {
+	list, err := as[[]any](reply, err)
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,7 @@ func TestConflictsAreListedRestoredAndDismissed(t *testing.T) {
 		is(t, 1)(winner.Conflicts, err)
 		losers, err := base.Conflicts(ctx, key)
 		is(t, 1)(len(losers), err)
+		is(t, [][]client.Conflict{{}, losers})(base.ConflictsMany(ctx, "c", key))
 		loser := losers[0]
 		if loser.Value == winner.Value || !loser.Exists || loser.Node[:4] != loser.Value || time.Since(loser.Time).Abs() > time.Hour {
 			t.Fatalf("%+v lost to %+v", loser, winner)

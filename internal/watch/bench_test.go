@@ -103,7 +103,7 @@ func (r rig) timed(what string, n, want int, do func() int) {
 		times = append(times, time.Since(began))
 	}
 	slices.Sort(times)
-	fmt.Printf("%-45s %v\n", what, times[n/2].Round(time.Microsecond))
+	fmt.Printf("%-50s %v\n", what, times[n/2].Round(time.Microsecond))
 }
 
 func (r rig) untilSynced(conn redigo.Conn) (values int) {
@@ -148,7 +148,7 @@ func BenchmarkFullSize(b *testing.B) {
 	meshtest.Must(b, err)
 	r := rig{b, m}
 	memory := func(when string) {
-		fmt.Printf("%-45s keeper %s; cache %s\n", when, r.memory(meshtest.Keeper), r.memory(meshtest.Cache))
+		fmt.Printf("%-50s keeper %s; cache %s\n", when, r.memory(meshtest.Keeper), r.memory(meshtest.Cache))
 	}
 	const rest = 16 * time.Second // until garbage is given back
 	const writes = 640_000
@@ -194,10 +194,20 @@ func BenchmarkFullSize(b *testing.B) {
 		}
 		rate := r.write(writes)
 		time.Sleep(3 * time.Second)
-		fmt.Printf("%-45s %.0f writes/s, %d notifications\n", load.what, rate, heard.Load())
+		fmt.Printf("%-50s %.0f writes/s, %d notifications\n", load.what, rate, heard.Load())
 		for _, conn := range conns {
 			conn.Close()
 		}
 	}
 	memory("just written, after all that")
+
+	watch := r.stream(meshtest.Cache, "ATOLL.WATCH", keyOf(0))
+	r.untilSynced(watch)
+	r.timed("cache: a change just after its keeper is killed", 1, 4, func() int {
+		r.Fault(b, "{do: kill, node: "+meshtest.Keeper+"}")
+		_, err := r.dial("base-0").Do("DEL", keyOf(0))
+		meshtest.Must(b, err)
+		event, _ := redigo.Values(watch.Receive())
+		return len(event)
+	})
 }

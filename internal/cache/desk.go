@@ -20,9 +20,10 @@ type Desk struct {
 
 // A caller is a peer that has sent jobs in this link session.
 type caller struct {
-	peer    string
-	told    position
-	results []byte
+	peer      string
+	told      position
+	results   []byte
+	watchlist watchlist
 }
 
 // NewDesk returns a Desk that serves through f.
@@ -37,6 +38,9 @@ func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead 
 	}
 	for r.Len() > 0 {
 		id, j := readJob(r, now)
+		if j.watches() && !c.watchlist.complete(j) {
+			r.Fail()
+		}
 		if r.Err() != nil {
 			break
 		}

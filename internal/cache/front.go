@@ -168,7 +168,11 @@ func (f *Front) submit(now time.Duration, j *job) {
 		j.done(now, refusal("this node has too many commands waiting, or no way to a keeper"))
 		return
 	}
-	f.waiting = append(f.waiting, j)
+	if j.query != nil { // in the queue, it would send the writes behind it the long way
+		f.parked = append(f.parked, j)
+	} else {
+		f.waiting = append(f.waiting, j)
+	}
 }
 
 // Step hands waiting jobs to the source, and refuses those that cannot wait.

@@ -14,17 +14,46 @@ import (
 // These stand where a read of keys has its flag for conflicts, and a result its fate.
 const asksPage, givesPage = 0x80, 0x80
 
+// A watchlist is the last query for changes on a link. Both ends keep it, so
+// that patterns cross only when they change.
+type watchlist struct{ *store.Query }
+
+func (j *job) watches() bool { return j.query != nil && j.query.Listing == store.Changes }
+
+// repeats notes a job that is being sent, and reports whether the peer has its patterns.
+func (w *watchlist) repeats(j *job) bool {
+	same := w.Query != nil && w.Match.Is(j.query.Match)
+	w.Query = j.query
+	return same
+}
+
+// complete gives a job that has come its patterns, and reports whether there were any to give.
+func (w *watchlist) complete(j *job) bool {
+	if j.sameMatch {
+		if w.Query == nil {
+			return false
+		}
+		j.query.Match, j.sameMatch = w.Match, false
+	}
+	w.Query = j.query
+	return true
+}
+
 func appendQuery(b []byte, j *job) []byte {
 	q := j.query
 	b = wire.AppendUint(wire.AppendUint(append(b, byte(q.Listing)), uint64(q.Limit)), uint64(j.wait.Milliseconds()))
-	b = wire.AppendList(b, q.Match.Patterns(), func(pattern string, b []byte) []byte { return wire.AppendBytes(b, pattern) })
+	if b = wire.AppendBool(b, j.sameMatch); !j.sameMatch {
+		b = wire.AppendList(b, q.Match.Patterns(), func(pattern string, b []byte) []byte { return wire.AppendBytes(b, pattern) })
+	}
 	return q.Since.Append(appendPosition(wire.AppendBytes(b, q.From), q.At))
 }
 
 func readQuery(r *wire.Reader, j *job) {
 	q := &store.Query{Listing: store.Listing(r.Byte()), Limit: readSize(r)}
 	j.query, j.wait = q, time.Duration(readSize(r))*time.Millisecond
-	q.Match = glob.NewSet(wire.ReadList(r, (*wire.Reader).Text)...)
+	if j.sameMatch = r.Bool(); !j.sameMatch {
+		q.Match = glob.NewSet(wire.ReadList(r, (*wire.Reader).Text)...)
+	}
 	q.From, q.At, q.Since = r.Bytes(), readPosition(r), frontier.Read(r)
 	if !q.Listing.Valid() {
 		r.Fail()

@@ -43,6 +43,7 @@ type job struct {
 	conflicts bool
 	query     *store.Query
 	wait      time.Duration
+	sameMatch bool // on a link: its patterns are those of the last query for changes
 
 	ops     []record.Op // nil for a read
 	carried []record.State

@@ -22,11 +22,12 @@ const (
 
 // upstream is a Front's side of its links to other nodes' desks.
 type upstream struct {
-	sent    map[uint64]sentJob
-	lastID  uint64
-	out     []byte // the message being filled, for the source
-	told    map[string]position
-	soonest time.Duration // no sent job has an earlier deadline
+	sent       map[uint64]sentJob
+	lastID     uint64
+	out        []byte // the message being filled, for the source
+	told       map[string]position
+	watchlists map[string]watchlist
+	soonest    time.Duration // no sent job has an earlier deadline
 }
 
 type sentJob struct {
@@ -37,7 +38,9 @@ type sentJob struct {
 // A position is what a desk's node holds and has shown, as told on one link.
 type position struct{ held, seen frontier.Frontier }
 
-func newUpstream() upstream { return upstream{sent: map[uint64]sentJob{}, told: map[string]position{}} }
+func newUpstream() upstream {
+	return upstream{sent: map[uint64]sentJob{}, told: map[string]position{}, watchlists: map[string]watchlist{}}
+}
 
 // send adds j to the next message for the source, or reports that it must wait.
 func (f *Front) send(now time.Duration, j *job) bool {
@@ -56,6 +59,8 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	if j.ops != nil {
 		out.carried = f.carry(j, held)
 	}
+	watched := f.watchlists[peer]
+	out.sameMatch = j.watches() && watched.repeats(j)
 	encoded := appendJob(nil, f.lastID+1, &out, now)
 	if len(encoded) > maxAnswerBytes {
 		j.done(now, refusal(order.TooLarge))
@@ -65,6 +70,9 @@ func (f *Front) send(now time.Duration, j *job) bool {
 		f.beginWrite()
 	} else if j.wait == 0 {
 		f.Links.Hurry(peer)
+	}
+	if j.watches() {
+		f.watchlists[peer] = watched
 	}
 	f.lastID++
 	f.sent[f.lastID], f.soonest = sentJob{j, peer}, min(f.soonest, j.deadline)
@@ -166,6 +174,7 @@ func (f *Front) expire(now time.Duration) {
 // LinkDown ends the writes that were sent to peer. Its reads go to the next source.
 func (f *Front) LinkDown(now time.Duration, peer string) {
 	delete(f.told, peer)
+	delete(f.watchlists, peer)
 	f.takeBack(func(s sentJob) bool { return s.peer == peer && s.ops != nil }, func(id uint64, j *job) { f.giveUp(now, id, j) })
 	if f.source.Node == peer {
 		f.setSource(Source{})

@@ -69,6 +69,11 @@ func (s Set) Match(key []byte) bool {
 	return false
 }
 
+// Is reports whether s and t are copies of one Set.
+func (s Set) Is(t Set) bool {
+	return len(s.groups) == len(t.groups) && (len(s.groups) == 0 || &s.groups[0] == &t.groups[0])
+}
+
 // Cost bounds the steps that Match takes for each byte of a key.
 func (s Set) Cost() int { return s.cost }
 
@@ -96,7 +101,7 @@ func (s Set) Patterns() (patterns []string) {
 // Widen returns a Set that matches all that s does, and whose patterns have at
 // most size bytes in all and at most that cost. It is s if that fits.
 func (s Set) Widen(size, cost int) Set {
-	for keep := size; ; keep = keep * 3 / 4 {
+	for keep := size; ; keep -= 1 + keep/16 {
 		var splits []split
 		total, longest := 0, 0
 		for _, g := range s.groups {

@@ -34,8 +34,8 @@ const (
 	pollPause  = time.Millisecond // lets changes gather on a busy node
 	retryPause = 50 * time.Millisecond
 
-	// Each poll carries the patterns. Past these limits they are made wider.
-	pollPatternBytes = 16 << 10
+	// A keeper takes in all the patterns at each change. Past these limits they are made wider.
+	pollPatternBytes = 128 << 10
 	maxPatternCost   = 256
 )
 

@@ -18,7 +18,13 @@ answers, so those writes end uncertain. One that comes before is applied first. 
 was still waiting for, apart from other islands' backlog, which no host should wait for.
 
 **What failed.** Stripping the answers of every tail after the first write made two merge tests uncertain, since another island's tail is rightly
-concurrent. So a gap remains: a host that takes its own island's tail for another's, as in 404604, and gets it only after its first write.
+concurrent. Keeping them for any tail that the opening listed left a gap: a host could take its own island's tail for another's. A scripted test
+failed on 10 of 10 seeds.
+
+**Closing it.** A late tail keeps its answers only if it is foreign *and* its epoch's host reported in the same call, so that island was alive until the
+merge. An early one keeps them unless a later epoch wrote without it. My first version lacked the second half of the first rule, and seed 404604 failed again:
+only a follower knew that one epoch had succeeded another. A follower now tells a caller that has missed an epoch.
+The price is an uncertain answer when a host dies during a merge.
 
 **Not chosen:** always waiting for the old standby, which costs an outage whenever it has really died.
 

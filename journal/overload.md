@@ -1,44 +1,46 @@
-# The standby holds the host back
+# A full link must cost time, not the island
 
-**Problem.** On two cores, a load past the write capacity cost three epochs and 2,452 uncertain answers
-(`TestLoadPastTheWriteCapacity`). Proposals outrank the feed on the link to the standby, so the standby never
-saw its batches come back, its tail reached 64 MiB, and it reported a bad disk.
+**Problem.** Three times, load near a limit turned into a collapse that lasted. The worst was random drill 14 (12.5 s, 36,375 uncertain
+answers), with the host alone at its site behind 8 Mbit/s. Real drills repeated it about half the time, which was too coarse to learn from.
+It was solved once the simulator could offer a scenario's whole load (`Peak`): 2 s a run, the same every time, with every queue in view.
 
-**Options.** Put proposals and feed in one class, which slows every proposal in calm; slow the host for any
-lagging node, which lets one thin link throttle the mesh; or slow it for the standby alone.
+## What it was
+Six nodes, 2,600 writes/s over two 8 Mbit/s links, with a split, a pause and a kill. Ranges are over 6 to 8 seeds.
 
-**Chosen: the last.** The host stops proposing while 256 KiB of feed waits for the standby's link, and the standby
-withholds its confirmations while its tail is a quarter full. Requesters' windows then fill, and apps get
-`TRYAGAIN`. The test passed on two cores afterwards. Other nodes that cannot keep up are taken off the feed and
-get changed keys.
+| Step | Longest wait | Uncertain answers |
+|---|---|---|
+| The standby gets each write once, and shows it from its tail; writes and feed take turns on a link | 9.4 to 12.5 s | 5,400 to 27,300 |
+| A late answer brings a question, not a resend; the request window halves when answers are slow | 4.9 to 8.4 s | 390 to 4,100 |
+| A link starts at 1.6 times the feed, not at 32 Mbit/s, and remembers an overflow | 2.4 to 2.9 s | 120 to 160 |
 
-## Not solved: a full link between host and standby
+The first step alone took real drills from 2 collapses in 4 to none in 8, and I nearly stopped there. The simulator showed that it had only moved the edge.
+With the final code, 2 of 16 seeds still reach 4.4 and 5.3 s, when five epochs fall within 4 s; none collapses.
 
-**How I knew.** Random drill 14 broke `short-outage` (12.5 s, 36,375 uncertain answers). A second run of that seed elected
-another host and passed, which proves nothing. The failing run had the host alone at its site, behind 8 Mbit/s.
+- **Resends.** A requester sent its whole window again when answers were late. On a reliable link, late means queued, so each resend made the next
+  one due. Now it sends an empty bundle, and the host says whether anything before it is missing.
+- **Overshoot.** A burst of 170 kB needs 0.17 s of such a link. Sent at 32 Mbit/s it lost 60%, and took about 0.7 s on each of three hops.
 
-**To repeat it:** that drill's sites with 16 GiB at `pier`, 2,600 writes/s, `pier` split off from 1 to 6 s, `mill-0` paused at 7 s
-for 2 s, and `base-1` killed at 10 s. About half the runs fall from 2,400 saved writes a second to under 200, and stay there.
+At 9,000 writes/s, twice what the links carry, for 15 s of a 30 s run: before, 12,000 to 18,000 writes were saved, 380,000 answers were uncertain, and the
+nodes had not converged 30 s after quiet. Now 92,000 to 119,000 are saved, and 6,000 to 12,000 answers are uncertain. The rest get `TRYAGAIN`.
 
-**What byte counts by message kind showed.** Each write crosses that link twice, as a proposal and in the feed, 400 kB/s each.
-After a fault the feed to the standby lags and is turned off. That empties the queue which holds the host back, so proposals take all
-800 kB/s, and the answers, now on spare capacity, get none. Meanwhile requests going up triple, with 1.5 MB queued. I take that for
-resent windows and carried states, but did not count them apart.
+## What failed
+- `86fee30`: the shrinking window alone, and a host that waits for the standby to show a batch. Final rates were 0 to 2,500 a second. I had guessed that one queue was to blame.
+- The first window took any stall for congestion. Behind a satellite it fell to 2 kB, and a host's new address cost 12 s. Its floor now grows with the round trip.
+- Remembering an overflow pinned a satellite link at 0.7 Mbit/s after a neighbour's burst. It may now always return to twice the feed.
+  Twice its own recent rate worked as well, but overflowed a flooded link twice as often.
+- A feed was turned off after one slow second, which a stall also causes. Catching up at the lowest priority was then slower than waiting. It now needs three.
 
-**Tried, all in `86fee30`, and removed.** Runs were a few each, and none of these ended the collapse:
+A host's new address behind the satellite (`backcountry`) had taken 4.3 to 6.0 s. A link now follows a peer that is sending from an address
+which answers, without a whole search: 1.9 to 3.7 s in 16 simulated runs with every node a keeper.
 
-| | Saved a second, at the end |
-|---|---|
-| Nothing | 54 |
-| The host waits while the standby has not shown a 500 ms old batch | 0 |
-| A request window that halves when answers are slow | 0 to 2,500 |
-| Both, and the feed to the standby is never turned off | 0, 22, 876, 1,890, 1,986 and 2,398 |
+## Still true
+Far sites lose out under overload, since near ones fill the feed that their answers wait in.
 
-**Wrong guess.** That one queue was to blame. Next I would let the standby apply its own tail when told that it is committed, which halves
-the link's load, and have relays drop requests that their senders have given up.
+## The standby's tail
+On two cores, proposals once starved the feed to the standby, its tail reached 64 MiB, and it reported a bad disk. It still withholds its
+confirmations while its tail is a quarter full. Slowing the host for any other lagging node would let one thin link throttle the mesh.
 
-## Reads that cannot be answered
-
-A full-size run that lost its cores to other work never recovered. By reading the code, not a profile: a stale keeper tried each of up to
-65,536 waiting reads at every step, and a cache that distrusted its keeper sent each read again every 20 ms. Such reads are now parked,
-and one probes. I have not repeated the starved run.
+## Too few processors
+A full-size run that lost its cores never recovered. A stale keeper tried each of up to 65,536 waiting reads at every step; such reads are now parked.
+Links also took a busy processor for a queue and slowed down, so both ends now subtract the time that a packet lay in the socket.
+Two later runs beside 10 to 20 cores of other work kept serving and lost nothing, but broke the 5 s promise, with waits of 12.6 and 15.7 s.

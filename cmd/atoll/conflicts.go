@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/backup"
 	"atoll/internal/bulk"
 	"atoll/internal/console"
 	"atoll/internal/sheet"
@@ -26,44 +25,44 @@ func newConflictListCommand(use, short string) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.MaximumNArgs(1)}
 	asJSON := cmd.Flags().Bool("json", false, "print each conflict as a line of JSON")
 	cmd.ValidArgsFunction = clientCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		var last *backup.Record
-		err := bulk.Conflicts(ctx, c, optional(args), func(r backup.Record) error {
-			loser, firstOfKey := r.Conflict, last == nil || last.Key != r.Key
-			if last = &r; *asJSON {
-				return printJSON(cmd, struct {
-					sheet.Pair
-					Deleted bool      `json:"deleted"`
-					Version string    `json:"version"`
-					Time    time.Time `json:"time"`
-					Node    string    `json:"node"`
-				}{sheet.PairOf(r.Key, loser.Value, loser.Exists), !loser.Exists, loser.Version, loser.Time, loser.Node})
+		found := false
+		err := bulk.Histories(ctx, c, optional(args), func(h bulk.History) error {
+			if found = true; *asJSON {
+				return printLosersJSON(cmd, h)
 			}
-			if firstOfKey {
-				if err := printWinner(ctx, cmd, c, r.Key); err != nil {
-					return err
-				}
+			text := console.Text(h.Key) + " = " + console.Value(h.Value, h.Exists)
+			for _, loser := range h.Losers {
+				text += fmt.Sprintf("\n  lost: %s\n    written on %s at %s\n    version %s",
+					console.Value(loser.Value, loser.Exists), loser.Node, loser.Time.Format(time.RFC3339), loser.Version)
 			}
-			return printLine(cmd, "  lost: %s\n    written on %s at %s\n    version %s",
-				console.Value(loser.Value, loser.Exists), loser.Node, loser.Time.Format(time.RFC3339), loser.Version)
+			return printLine(cmd, "%s", text)
 		})
 		switch {
 		case err != nil || *asJSON:
-		case last == nil:
-			cmd.PrintErrln("No conflicts.")
+		case found:
+			cmd.PrintErrln("To settle one: atoll conflicts restore|dismiss KEY [VERSION]")
 		default:
-			cmd.PrintErrln(`To settle one: atoll conflicts restore|dismiss KEY VERSION`)
+			cmd.PrintErrln("No conflicts.")
 		}
 		return err
 	}).completeKeys(1)
 	return cmd
 }
 
-func printWinner(ctx context.Context, cmd *cobra.Command, c *client.Client, key string) error {
-	winner, err := c.Inspect(ctx, key)
-	if err != nil {
-		return err
+func printLosersJSON(cmd *cobra.Command, h bulk.History) error {
+	for _, loser := range h.Losers {
+		err := printJSON(cmd, struct {
+			sheet.Pair
+			Deleted bool      `json:"deleted"`
+			Version string    `json:"version"`
+			Time    time.Time `json:"time"`
+			Node    string    `json:"node"`
+		}{sheet.PairOf(h.Key, loser.Value, loser.Exists), !loser.Exists, loser.Version, loser.Time, loser.Node})
+		if err != nil {
+			return err
+		}
 	}
-	return printLine(cmd, "%s = %s", console.Text(key), console.Value(winner.Value, winner.Exists))
+	return nil
 }
 
 func newVerdictCommand(verb, short, done string, act func(c *client.Client, ctx context.Context, key, version string) (bool, error)) *cobra.Command {

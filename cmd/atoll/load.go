@@ -1,8 +1,8 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -39,11 +39,8 @@ func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Rea
 		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Keys+spool.Conflicts, false)
 		done, err := spool.Load(ctx, c, bulk.LoadOptions{Overwrite: overwrite(), PerSecond: int(*rate), Progress: bar.Add})
 		bar.Close()
-		if errors.Is(err, context.Canceled) {
-			err = errors.New("interrupted")
-		}
 		if err != nil {
-			return advise(err, fmt.Sprintf("At least %s of %d are done. Running the command again finishes the job.", console.Count(done.Keys+done.Kept, "key"), spool.Keys))
+			return advise(cmp.Or(context.Cause(ctx), err), fmt.Sprintf("At least %s of %d are done. Running the command again finishes the job.", console.Count(done.Keys+done.Kept, "key"), spool.Keys))
 		}
 		kept := ""
 		if done.Kept > 0 {

@@ -47,9 +47,14 @@ func (f *saveFlags) save(ctx context.Context, cmd *cobra.Command, c *client.Clie
 	bar := console.NewBar(cmd.ErrOrStderr(), "Reading", total, false)
 	defer bar.Close()
 	if path == "-" {
-		return fill(cmd.OutOrStdout(), bar.Add)
+		err = fill(cmd.OutOrStdout(), bar.Add)
+	} else {
+		err = bulk.WriteFile(path, f.force, func(out io.Writer) error { return fill(out, bar.Add) })
 	}
-	return bulk.WriteFile(path, f.force, func(out io.Writer) error { return fill(out, bar.Add) })
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err) // which signal, if one ended it
+	}
+	return nil
 }
 
 func newBackupCommand() *cobra.Command {

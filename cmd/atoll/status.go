@@ -37,7 +37,7 @@ Fails if that node cannot serve its apps.`,
 	asJSON := cmd.Flags().Bool("json", false, "print the JSON of GET /v1/status")
 	all := cmd.Flags().Bool("nodes", false, "list every node")
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the node to serve and its island's keepers to catch up")
-	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+	node := clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		s, err := fetchStatus(ctx, c)
 		if err != nil {
 			return err
@@ -63,6 +63,9 @@ Fails if that node cannot serve its apps.`,
 	// A node that is starting has no port yet, so waiting covers the connection too.
 	attempt := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := node.options(cmd); err != nil {
+			return err
+		}
 		for deadline := time.Now().Add(*wait); *wait > statusPoll; *wait = max(time.Until(deadline), 1) {
 			if err := attempt(cmd, args); err == nil || errors.Is(err, client.ErrAuth) || errors.Is(err, context.Canceled) {
 				return err

@@ -13,8 +13,6 @@ import (
 
 const (
 	pageKeys = 1000
-	// conflictedPageKeys is smaller, since each of those keys takes a round trip.
-	conflictedPageKeys = 64
 	// keysPerRead of the largest values fit in one reply from a cache.
 	keysPerRead = 30
 )
@@ -23,30 +21,42 @@ const (
 // a value throughout is given once, with a value that it had meanwhile.
 func Values(ctx context.Context, c *client.Client, prefix string, each func(backup.Record) error) error {
 	read := func(ctx context.Context, keys []string) ([]backup.Record, error) { return readValues(ctx, c, keys) }
-	return inOrder(ctx, pages(c, "SCAN", prefix, pageKeys), read, forEach(each))
+	return inOrder(ctx, pages(c, "SCAN", prefix), read, forEach(each))
 }
 
-// Conflicts calls each for every conflict of the keys with the prefix, deleted ones too.
-func Conflicts(ctx context.Context, c *client.Client, prefix string, each func(backup.Record) error) error {
-	read := func(ctx context.Context, keys []string) (records []backup.Record, err error) {
-		for _, key := range keys {
-			losers, err := c.Conflicts(ctx, key)
-			if err != nil {
-				return nil, err
+// A History is a key's value, and the values that lost to it.
+type History struct {
+	Key, Value string
+	Exists     bool
+	Losers     []client.Conflict
+}
+
+// Histories calls each for every key with the prefix that has conflicts, deleted ones too.
+func Histories(ctx context.Context, c *client.Client, prefix string, each func(History) error) error {
+	read := func(ctx context.Context, keys []string) (histories []History, err error) {
+		lists, err := c.ConflictsMany(ctx, keys...)
+		if err != nil {
+			return nil, err
+		}
+		values, err := readValues(ctx, c, keys)
+		for i, key := range keys {
+			h := History{Key: key, Losers: lists[i]}
+			if len(values) > 0 && values[0].Key == key {
+				h.Value, h.Exists, values = values[0].Value, true, values[1:]
 			}
-			for i := range losers {
-				records = append(records, backup.Record{Key: key, Conflict: &losers[i]})
+			if len(h.Losers) > 0 { // else they have just been dismissed
+				histories = append(histories, h)
 			}
 		}
-		return records, nil
+		return histories, err
 	}
-	return inOrder(ctx, pages(c, "ATOLL.CONFLICTED", prefix, conflictedPageKeys), read, forEach(each))
+	return inOrder(ctx, pages(c, "ATOLL.CONFLICTED", prefix), read, forEach(each))
 }
 
-func forEach(each func(backup.Record) error) func([]backup.Record) error {
-	return func(records []backup.Record) error {
-		for _, r := range records {
-			if err := each(r); err != nil {
+func forEach[T any](each func(T) error) func([]T) error {
+	return func(items []T) error {
+		for _, item := range items {
+			if err := each(item); err != nil {
 				return err
 			}
 		}
@@ -55,11 +65,11 @@ func forEach(each func(backup.Record) error) func([]backup.Record) error {
 }
 
 // pages runs a scan. A cursor dies with its node, so the scan then goes on from the last key.
-func pages(c *client.Client, command, prefix string, count int) func(context.Context, func([]string) error) error {
+func pages(c *client.Client, command, prefix string) func(context.Context, func([]string) error) error {
 	return func(ctx context.Context, submit func([]string) error) error {
 		var resume []any
 		for cursor := "0"; ; {
-			reply, err := c.Do(ctx, append([]any{command, cursor, "MATCH", client.Prefix(prefix), "COUNT", count}, resume...)...)
+			reply, err := c.Do(ctx, append([]any{command, cursor, "MATCH", client.Prefix(prefix), "COUNT", pageKeys}, resume...)...)
 			if refusal, ok := errors.AsType[*client.ServerError](err); ok && cursor != "0" && strings.HasPrefix(refusal.Message, "invalid cursor") {
 				cursor = "0"
 				continue

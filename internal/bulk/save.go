@@ -24,7 +24,13 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 	if err := Values(ctx, c, prefix, write); err != nil {
 		return n, err
 	}
-	if err := Conflicts(ctx, c, prefix, write); err != nil {
+	err = Histories(ctx, c, prefix, func(h History) (err error) {
+		for i := 0; i < len(h.Losers) && err == nil; i++ {
+			err = write(backup.Record{Key: h.Key, Conflict: &h.Losers[i]})
+		}
+		return err
+	})
+	if err != nil {
 		return n, err
 	}
 	return n, w.Close()

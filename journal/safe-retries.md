@@ -42,6 +42,9 @@ As ordinary keys they would each have left a tombstone.
 - A host doubted all that it had proposed. If the standby's marks had ruled a request out, its resend met that doubt, and a first attempt was `UNCERTAIN`:
   in about 20 of 200 storms. With the marks applied it was 1, where the host learned them too late. That one is safe, and stays.
 - The fence went up at the first question. Asked just after a node died, it could never be closed, and blocked the retry. It now waits for one whole roll.
+- "All nodes" was whoever a node remembered, and new peers were saved within a second. In 1 of 3,000 storms two nodes crashed half a second after two others
+  had joined, came back knowing only each other, and said `NOT_SAVED` of a write that the newcomers had saved. Host and standby now save a new peer at once.
+  That leaves the time of one sync, at a node's first joining.
 
 ## Do the tests see it?
 Bugs planted one at a time, over 100 storms each:

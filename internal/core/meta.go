@@ -71,12 +71,14 @@ func Found(fs disk.FS, id string, secret []byte, wall time.Time) error {
 	return replica.Found(fs, MeshID(secret), id, m.encode())
 }
 
-// saveMeta saves a new standing or epoch at once, and the rest now and then.
+// saveMeta saves a new standing or epoch at once, as it does a host's or standby's new peers, and the rest now and then.
 func (n *Node) saveMeta(now time.Duration) {
 	m := n.meta
 	m.Record = n.standing.Record
 	m.epochFloor = max(m.epochFloor, n.elector.Following().Epoch.Number)
 	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor
+	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
+	changed = changed || n.duty != nil && n.mesh.PeerChanges() != n.peerChanges
 	if !changed && now < n.metaCheckAt {
 		return
 	}

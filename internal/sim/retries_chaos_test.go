@@ -7,6 +7,9 @@ import (
 )
 
 func TestRetriesInStorms(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	var errands, saved, notSaved, resolved atomic.Int64
 	t.Run("seed", func(t *testing.T) {
 		for n := range (*seedCount + 1) / 2 {

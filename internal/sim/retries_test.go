@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/drill/scenario"
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/retry"
+	"atoll/internal/sim/memfs"
 )
 
 var addOne = record.Op{Kind: record.Incr, Key: []byte("n"), Delta: 1}
@@ -203,4 +205,38 @@ func TestALeapOfTheMeshClockExpiresNoID(t *testing.T) {
 		b.Run(5 * time.Second)
 		b.expectOnce("a-1", "x", record.Repeated, 1)
 	})
+}
+
+func TestNodesThatJoinedJustBeforeACrashAreNotForgotten(t *testing.T) {
+	sc, _ := scenario.Parse([]byte(twoSites))
+	for seed := range uint64(3) {
+		w, err := New(sc, seed, idle())
+		if err != nil {
+			t.Fatal(err)
+		}
+		b := bench{w, t}
+		pair, newcomers := b.machines[:2], b.machines[2:]
+		for _, m := range b.machines { // back to a founder that has met no one
+			b.Kill(m, true)
+			m.Disk = memfs.New(b.rand.Uint64())
+		}
+		if err := pair[0].found(); err != nil {
+			t.Fatal(err)
+		}
+		for _, group := range [][]*Machine{pair, newcomers} {
+			for _, m := range group {
+				b.Start(m, scenario.DiskKept)
+			}
+			b.await(10*time.Second, "all follow the founder", func(m *Machine) bool { return m.Node.Status().Host == "a-0" })
+		}
+		b.Run(20 * time.Millisecond)
+		for _, m := range b.machines {
+			b.Kill(m, true)
+		}
+		for _, m := range pair {
+			b.Start(m, scenario.DiskKept)
+		}
+		b.Run(4 * time.Second)
+		b.expectOutcome("a-1", "x", record.Unknown)
+	}
 }

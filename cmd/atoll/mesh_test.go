@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"atoll/internal/drill/meshtest"
@@ -199,4 +200,35 @@ func TestStatusConflictsForgetAndBackup(t *testing.T) {
 	base.expect("beds,newer,\ncots,camp's,\npumps,2,\ntents,base's,\nwater,40,", "export")
 	base.run("restore", file, "--overwrite")
 	base.expect("beds,base's,\ncots,camp's,\npumps,2,", "export")
+}
+
+// A crashingWriter is a file that has a node crash at the first write to it.
+type crashingWriter struct {
+	bytes.Buffer
+	crash func()
+}
+
+func (w *crashingWriter) Write(p []byte) (int, error) {
+	w.crash()
+	return w.Buffer.Write(p)
+}
+
+func TestAnExportOutlastsItsNode(t *testing.T) {
+	t.Parallel()
+	m := meshtest.Start(t)
+	u := user{t, m.Addr(meshtest.Keeper)}
+	var want strings.Builder
+	for i := range 20_000 { // more pages than are read ahead
+		fmt.Fprintf(&want, `{"key":"%05d","value":"%[1]d"}`+"\n", i)
+	}
+	_, err := u.try(want.String(), "import", "-")
+	meshtest.Must(t, err)
+	out := &crashingWriter{crash: sync.OnceFunc(func() {
+		m.Fault(t, "{do: kill, node: "+meshtest.Keeper+"}")
+		m.Fault(t, "{do: start, node: last}")
+	})}
+	meshtest.Must(t, prepareAtoll(t.Context(), out, "export", "--format=jsonl", "--retry-for=40s", "--resp", u.addr)())
+	if got := strings.TrimSuffix(out.String(), "Exported 20000 keys.\n"); got != want.String() {
+		t.Fatalf("got %d lines", strings.Count(got, "\n"))
+	}
 }

@@ -26,5 +26,5 @@ subscription stays, gets `stale` as a message, and catches up.
   about 215,000 a second to 158,000. They now cross a link only when they change, and polls no longer sit in the queue of writes: 201,000.
 - A call through a function value moved every parsed command to the heap. The allocation test for `GET` caught it.
 - A sweep that met another keeper than the poll's tried again with no pause. A simulated run hung, most likely on this; it now pauses.
-- Of three planted bugs that I ran to the end, the storm test caught one (no join with what a cache has shown: 8 of 40 seeds).
+- Of four planted bugs, the storm test caught two: no join with what a cache has shown (8 of 40 seeds), and no search after a lost position (24).
   The other two, a straying cache's keys and a sweep's frontier, each have a test of their own.

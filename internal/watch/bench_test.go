@@ -211,3 +211,35 @@ func BenchmarkFullSize(b *testing.B) {
 		return len(event)
 	})
 }
+
+// BenchmarkMerge times a merge of 200,000 keys as the watchers of the other site see it.
+func BenchmarkMerge(b *testing.B) {
+	const changed = 200_000
+	m, err := meshtest.Launch(twoSitesWithCaches, false)
+	meshtest.Must(b, err)
+	r, watches := rig{b, m}, map[string]redigo.Conn{}
+	m.Split(b)
+	for role, id := range map[string]string{"keeper": "camp-2", "cache": "camp-3"} {
+		meshtest.Await(b, id+" to serve", func() bool { _, err := r.dial(id).Do("DBSIZE"); return err == nil })
+		watches[role] = r.stream(id, "ATOLL.WATCH", "")
+		r.untilSynced(watches[role])
+	}
+	r.write(changed)
+	m.Fault(b, "{do: heal}")
+	var readers sync.WaitGroup
+	healed := time.Now()
+	for role, watch := range watches {
+		readers.Go(func() {
+			for keys := map[string]bool{}; len(keys) < changed; {
+				event, err := redigo.Strings(watch.Receive())
+				if err != nil {
+					b.Errorf("%s: %v", role, err)
+					return
+				}
+				keys[event[1]] = true
+			}
+			b.ReportMetric(time.Since(healed).Seconds(), role+"-s")
+		})
+	}
+	readers.Wait()
+}

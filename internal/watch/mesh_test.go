@@ -159,11 +159,11 @@ func TestScansAndWatchesThroughFaults(t *testing.T) {
 	t.Log("a cache's keeper dies in the middle of a scan")
 	scan := camp.Scan(ctx, 0, "stock:*", 50).Iterator()
 	found := 0
-	for ; scan.Next(ctx); found++ {
-		if scan.Val() != fmt.Sprintf("stock:%03d", found) {
-			t.Fatalf("key %d is %s", found, scan.Val())
+	for key := range scan.Vals(ctx) {
+		if key != fmt.Sprintf("stock:%03d", found) {
+			t.Fatalf("key %d is %s", found, key)
 		}
-		if found == 120 {
+		if found++; found == 120 {
 			m.Fault(t, "{do: kill, node: camp-0}")
 			do(base, "SET", "bed:4", "meanwhile")
 		}

@@ -15,6 +15,8 @@ const (
 	repairWindow = 128
 	// repairEvery is the most symbols between repairs, if the budget allows.
 	repairEvery = 3
+	// Below cleanLoss a link sends no repairs.
+	cleanLoss = 0.002
 	// Below shortPath a resend is nearly as quick as a repair, which then never
 	// gets a packet of its own: it rides only with symbols under smallSymbol.
 	shortPath   = 6 * time.Millisecond
@@ -83,7 +85,7 @@ func (c *encoder) appendRepair(b []byte, packet uint64) []byte {
 
 // redundant reports whether the link should spend bytes to save time: it loses
 // packets, and has room to spare.
-func (l *link) redundant() bool { return false }
+func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && !l.crowded() }
 
 // crowded reports whether live data is waiting for capacity.
 func (l *link) crowded() bool {

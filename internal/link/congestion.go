@@ -10,7 +10,7 @@ const (
 	// A link between sites starts at feedMargin times the expected feed, within these
 	// bounds. Faster, its first burst could lose most of its packets on a thin path.
 	leastStartRate, startRate = 4e6 / 8, 32e6 / 8
-	feedMargin                = 2.6
+	feedMargin                = 1.6
 	// startFlight caps the first round trip's worth of that on a long path.
 	startFlight = 150 * time.Millisecond
 	minRate     = 64 << 10

@@ -98,7 +98,7 @@ func (l *link) crowded() bool {
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.
 func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
-	if !l.redundant() || l.rtt.least() >= shortPath || len(frames) > smallSymbol {
+	if !l.redundant() || l.rtt.least() < shortPath && len(frames) > smallSymbol {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()

@@ -172,7 +172,6 @@ func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 	twice := !p.backlog && !l.crowded()
 	for turns := l.turns(p.backlog); len(turns) > 0 && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
 		class := turns[0]
-		before := l.out[class].sent
 		s, echo := l.out[class].next(now, class, room-len(b)-streamHeader, twice)
 		if s.length == 0 {
 			turns = turns[1:]
@@ -183,9 +182,6 @@ func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 		if !echo {
 			p.spans[p.count] = s
 			p.count++
-		}
-		if fresh := s.end() > before; fresh && twice && l.redundant() && l.rtt.least() >= shortPath {
-			l.out[class].echoes.push(resend{s, now + echoDelay})
 		}
 	}
 	return b

@@ -98,7 +98,7 @@ func (l *link) crowded() bool {
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.
 func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
-	if !l.redundant() {
+	if !l.redundant() || l.rtt.least() < shortPath && len(frames) > smallSymbol {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()
@@ -130,7 +130,7 @@ func (l *link) refillRepairs(now time.Duration) float64 {
 // repairDue is when a repair should go in a packet of its own.
 func (l *link) repairDue(now time.Duration) time.Duration {
 	c := &l.encoder
-	if c.first == c.end || c.owed == 0 || !l.redundant() {
+	if c.first == c.end || c.owed == 0 || l.rtt.least() < shortPath || !l.redundant() {
 		return never
 	}
 	at := c.repairAt

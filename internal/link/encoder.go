@@ -14,7 +14,7 @@ import (
 const (
 	repairWindow = 128
 	// repairEvery is the most symbols between repairs, if the budget allows.
-	repairEvery = 6
+	repairEvery = 3
 	// Below cleanLoss a link sends no repairs.
 	cleanLoss = 0.002
 	// Below shortPath a resend is nearly as quick as a repair, which then never
@@ -102,7 +102,7 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 		return 0
 	}
 	c, loss := &l.encoder, l.loss.rate()
-	share := min(0.04+4*loss, 0.3)
+	share := min(0.08+8*loss, 0.3)
 	if len(frames) < maxSymbol/2 && l.rtt.least() >= shortPath && now-c.newestAt < 2*maxGather {
 		share *= 3 // gathered messages make uneven symbols, and a repair is as long as the longest
 	}

@@ -16,7 +16,7 @@ func Host(v *view.View) *view.Advert {
 }
 
 // chooseStandby picks among the host's direct neighbours: a ready keeper before
-// others, then one in another site, then the nearest. A standby needs only
+// others, then one in the host's site, then the best rank. A standby needs only
 // a working disk, so an island of two can write while one of them catches up.
 func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
 	fitness := func(m *view.Advert) (n int) {
@@ -26,18 +26,14 @@ func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
 		if !m.Cache {
 			n += 2
 		}
-		if m.Site != v.Self.Site {
+		if m.Site == v.Self.Site {
 			n++
 		}
 		return n
 	}
-	tree := v.Tree(v.Self.ID)
-	better := func(a, b *view.Advert) bool {
-		return fitness(a) > fitness(b) || fitness(a) == fitness(b) && a.Site != b.Site && tree.RoundTrip(a.ID) < tree.RoundTrip(b.ID)
-	}
 	var best *view.Advert
 	for _, m := range v.Members {
-		if m.ID != v.Self.ID && m.DiskOK && (best == nil || better(m, best)) && linked(m.ID) {
+		if m.ID != v.Self.ID && m.DiskOK && (best == nil || fitness(m) > fitness(best)) && linked(m.ID) {
 			best = m
 		}
 	}

@@ -38,7 +38,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
 		var serial uint64
-		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Foreign: n.lease.Foreign, SendDown: n.sendDown, Publish: n.feed.Publish,
+		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Foreign: n.lease.Foreign, SendDown: n.sendDown,
 			Confirmed: func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
 				serial++
 				holds := n.replica.Held()

@@ -31,8 +31,6 @@ type HostConfig struct {
 	Replica *replica.Replica
 	// SendDown sends msg to every requester.
 	SendDown func(msg []byte)
-	// Publish starts a saved batch down the tree.
-	Publish func(now time.Duration, b record.Batch)
 	// MeshTime stamps writes.
 	MeshTime func(now time.Duration) int64
 	// Foreign is what other islands wrote, and the host does not wait for.
@@ -55,8 +53,6 @@ type Host struct {
 	unsynced      []proposal // oldest first
 	unsyncedBytes int
 	synced        uint64 // how many proposals the standby has synced
-	proposed      uint64
-	told, held    uint64 // how many the standby says that it has synced, and how many this node has
 	proposedAt    time.Duration
 	syncTime      smoothed // from a proposal to the standby's answer
 	confirmAt     time.Duration
@@ -108,8 +104,7 @@ func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	}
 	switch kind {
 	case wire.KindSynced:
-		h.told = n
-		h.commit(now, min(h.told, h.held))
+		h.commit(now, n)
 	case wire.KindConfirmed:
 		h.Confirmed(now, min(now, time.Duration(n)), holds)
 	case wire.KindSealed:
@@ -154,17 +149,9 @@ func (h *Host) propose(now time.Duration, b record.Batch) {
 	h.unsynced = append(h.unsynced, proposal{b, now})
 	h.unsyncedBytes += len(b.Data)
 	h.proposedAt = now
-	h.proposed++
-	n := h.proposed
-	h.Replica.Hold(now, b, func(now time.Duration) {
-		if h.held == n-1 && !h.sealed {
-			h.held = n
-			h.commit(now, min(h.told, h.held))
-		}
-	})
 }
 
-// commit publishes what both have synced. The host shows it after a second sync, which marks it as saved.
+// commit starts the host's own sync of what the standby has synced.
 func (h *Host) commit(now time.Duration, synced uint64) {
 	for ; h.synced < synced && len(h.unsynced) > 0; h.synced++ {
 		p := h.unsynced[0]
@@ -173,8 +160,6 @@ func (h *Host) commit(now time.Duration, synced uint64) {
 		h.syncTime.add(now - p.at)
 		if !h.Replica.Add(now, p.batch, true) && !h.Replica.Accepted().HasRange(p.batch.Range) {
 			h.Seal() // the disk cannot keep up, and the log must have no hole
-		} else if h.Publish != nil {
-			h.Publish(now, p.batch)
 		}
 	}
 }

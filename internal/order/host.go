@@ -16,7 +16,7 @@ const (
 	// While a batch is on its way, the next one waits for company, since every
 	// keeper pays a packet and perhaps a sync for each. It waits half the time
 	// that the standby takes, within these bounds.
-	leastBatchGap, mostBatchGap = 10 * time.Millisecond, 10 * time.Millisecond
+	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
 	maxUnsyncedBytes            = 2 << 20  // proposed, and not yet synced by the standby
 	maxQueuedBytes              = 64 << 10 // waiting for the standby's link, ahead of confirmations

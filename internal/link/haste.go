@@ -11,7 +11,7 @@ const (
 	talkTime = 25 * time.Millisecond
 	lazyAck  = 12 * time.Millisecond
 	// Small packets are an eighth of a round trip apart, up to maxGather.
-	maxGather = 3 * time.Millisecond
+	maxGather = 1500 * time.Microsecond
 )
 
 // A haste says how soon a packet with data wants its ack.
@@ -68,5 +68,5 @@ func (l *link) gatherUntil() time.Duration {
 	if l.asking || l.rtt.least() < shortPath || l.out[Control].unsent() > 0 || l.out[Write].unsent()+l.out[Feed].unsent() >= maxSymbol/2 {
 		return 0
 	}
-	return l.dataAt + min(l.rtt.least()/3, maxGather)
+	return l.dataAt + min(l.rtt.least()/8, maxGather)
 }

@@ -60,29 +60,7 @@ func (s *sequencer) finish() (record.Batch, bool) {
 	}
 	s.addReceipts()
 	s.next = s.builder.Next()
-	return coalesce(s.builder.Finish()), true
-}
-
-// coalesce empties each entry whose key a later entry of the batch covers.
-func coalesce(b record.Batch) record.Batch {
-	entries, last := slices.Collect(b.Entries), map[string]int{}
-	for i, e := range entries {
-		last[string(e.Key)] = i
-	}
-	if len(last) == len(entries) {
-		return b
-	}
-	builder := record.NewBuilder(entries[0].Dot)
-	for i, e := range entries {
-		if j := last[string(e.Key)]; j > i && len(e.Hidden) == 0 && entries[j].State.Covers(e.State) {
-			e = record.Entry{}
-		}
-		builder.Add(e.Key, e.State, e.Hidden)
-	}
-	for a := range b.Answers {
-		builder.Answer(a)
-	}
-	return builder.Finish()
+	return s.builder.Finish(), true
 }
 
 // orderNext takes the first request off u. A repeat is dropped, and so is a

@@ -167,11 +167,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 }
 
 func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
-	data, err := unpack(msg)
-	if err != nil {
-		return err
-	}
-	b, err := record.ParseBatch(data)
+	b, err := record.ParseBatch(msg[1:])
 	if err != nil {
 		return err
 	}
@@ -182,7 +178,7 @@ func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
 // onCommitted stands for a batch that has crossed the link already, as a proposal.
 func (f *Feed) onCommitted(now time.Duration, from *edge, span frontier.Range) {
 	if b, ok := f.Replica.InTail(span); ok {
-		f.take(now, from, b, pack(b.Data))
+		f.take(now, from, b, append([]byte{wire.KindBatch}, b.Data...))
 	}
 }
 
@@ -191,24 +187,23 @@ func (f *Feed) take(now time.Duration, from *edge, b record.Batch, msg []byte) {
 		from.offers = from.offers.Add(b.Range)
 	}
 	f.Replica.Add(now, b, msg[0] == wire.KindLateBatch || f.Urgent(b))
-	f.spread(now, b, msg)
+	f.spread(now, b.Range, msg)
 }
 
 // Publish starts a batch down the tree, unless it came from there.
 func (f *Feed) Publish(now time.Duration, b record.Batch) {
 	if !f.recent.covers.HasRange(b.Range) {
-		f.spread(now, b, pack(b.Data))
+		f.spread(now, b.Range, append([]byte{wire.KindBatch}, b.Data...))
 	}
 }
 
 // spread passes a batch to every neighbour that lacks it. A late one, which
 // fills a gap, stays behind live traffic on every link.
-func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
-	span := b.Range
+func (f *Feed) spread(now time.Duration, span frontier.Range, msg []byte) {
 	if f.recent.covers.HasRange(span) {
 		return
 	}
-	f.recent.add(recentBatch{span, b.Data, now})
+	f.recent.add(recentBatch{span, msg[1:], now})
 	for _, e := range f.edges {
 		switch {
 		case e.offers.HasRange(span):

@@ -148,7 +148,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		return f.onResend(now, peer, r)
 	case e == nil && len(f.edges) == 0: // this node has left the feed
 		return nil
-	case kind == wire.KindBatch || kind == wire.KindLateBatch:
+	case kind == wire.KindBatch || kind == wire.KindPackedBatch || kind == wire.KindLateBatch:
 		return f.onBatch(now, e, msg)
 	case kind == wire.KindCommitted:
 		f.onCommitted(now, e, frontier.ReadRange(r))
@@ -167,7 +167,11 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 }
 
 func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
-	b, err := record.ParseBatch(msg[1:])
+	data, err := unpack(msg)
+	if err != nil {
+		return err
+	}
+	b, err := record.ParseBatch(data)
 	if err != nil {
 		return err
 	}
@@ -178,7 +182,7 @@ func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
 // onCommitted stands for a batch that has crossed the link already, as a proposal.
 func (f *Feed) onCommitted(now time.Duration, from *edge, span frontier.Range) {
 	if b, ok := f.Replica.InTail(span); ok {
-		f.take(now, from, b, append([]byte{wire.KindBatch}, b.Data...))
+		f.take(now, from, b, nil)
 	}
 }
 
@@ -186,24 +190,27 @@ func (f *Feed) take(now time.Duration, from *edge, b record.Batch, msg []byte) {
 	if from != nil {
 		from.offers = from.offers.Add(b.Range)
 	}
-	f.Replica.Add(now, b, msg[0] == wire.KindLateBatch || f.Urgent(b))
-	f.spread(now, b.Range, msg)
+	f.Replica.Add(now, b, late(msg) || f.Urgent(b))
+	f.spread(now, b, msg)
 }
+
+func late(msg []byte) bool { return msg != nil && msg[0] == wire.KindLateBatch }
 
 // Publish starts a batch down the tree, unless it came from there.
 func (f *Feed) Publish(now time.Duration, b record.Batch) {
 	if !f.recent.covers.HasRange(b.Range) {
-		f.spread(now, b.Range, append([]byte{wire.KindBatch}, b.Data...))
+		f.spread(now, b, nil)
 	}
 }
 
 // spread passes a batch to every neighbour that lacks it. A late one, which
-// fills a gap, stays behind live traffic on every link.
-func (f *Feed) spread(now time.Duration, span frontier.Range, msg []byte) {
+// fills a gap, stays behind live traffic on every link. msg is what b came in, or nil.
+func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
+	span := b.Range
 	if f.recent.covers.HasRange(span) {
 		return
 	}
-	f.recent.add(recentBatch{span, msg[1:], now})
+	f.recent.add(recentBatch{span, b.Data, now})
 	for _, e := range f.edges {
 		switch {
 		case e.offers.HasRange(span):
@@ -212,7 +219,10 @@ func (f *Feed) spread(now time.Duration, span frontier.Range, msg []byte) {
 			f.Links.Send(e.peer, link.Feed, span.Append([]byte{wire.KindCommitted}))
 		case e.behind:
 			continue
-		case msg[0] == wire.KindBatch:
+		case !late(msg):
+			if msg == nil {
+				msg = pack(b.Data)
+			}
 			f.Links.Send(e.peer, link.Feed, msg)
 			e.lagPending += len(msg)
 		case f.Links.Queued(e.peer, link.Backlog) < resendBytes:

@@ -48,4 +48,6 @@ const (
 
 	KindRoll // package retry
 	KindPresent
+
+	KindPackedBatch // package feed
 )

@@ -2,6 +2,7 @@ package compat
 
 import (
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,12 @@ import (
 	"atoll/internal/drill/meshtest"
 )
 
-func TestMain(m *testing.M) { meshtest.Main(m) }
+// These tests drive other processes, so a short run, as under the race detector, has no use for them.
+func TestMain(m *testing.M) {
+	if flag.Parse(); !testing.Short() {
+		meshtest.Main(m)
+	}
+}
 
 var must = meshtest.Must
 

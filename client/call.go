@@ -14,8 +14,8 @@ const onceCommand = "ATOLL.ONCE"
 const (
 	// resendFor outlasts an election. After that, other nodes may know more.
 	resendFor = 8 * time.Second
-	// replayFor is well inside the time for which an island remembers an ID.
-	replayFor = 5 * time.Minute
+	// trustIDsFor is well inside the time for which an island remembers an ID.
+	trustIDsFor = 5 * time.Minute
 )
 
 // A kind says how a command is retried.
@@ -141,9 +141,14 @@ func (k *call) answered(reply Reply) {
 	}
 	if k.stage == resending && time.Since(k.sent) > resendFor {
 		k.stage = settling
-	} else if k.stage == replaying && time.Since(k.sent) > replayFor {
-		k.stage = done
 	}
+}
+
+// forgotten reports that the island may have forgotten an ID in doubt. It would
+// then call a saved write not saved, or run it again. The wall clock is read
+// too, since the other one stops while a machine sleeps.
+func (k *call) forgotten() bool {
+	return k.once && k.stage != sending && max(time.Since(k.sent), time.Since(k.sent.Round(0))) > trustIDsFor
 }
 
 // cannotKeepIDs reports a refusal that the same write may not get without ATOLL.ONCE.
@@ -161,7 +166,7 @@ func (k *call) settle(reply Reply) {
 		*k.reply, k.stage = Reply{Value: "OK"}, done
 	case outcome == Saved && k.once:
 		k.stage = replaying
-	case outcome == NotSaved:
+	case outcome == NotSaved && !k.forgotten():
 		k.reply.Err = fmt.Errorf("%w: %s was not saved", ErrTryAgain, k.id)
 		if k.id, k.stage = "", sending; k.ownID {
 			k.stage = done // the ID is spent

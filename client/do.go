@@ -84,7 +84,7 @@ func (c *Client) run(ctx context.Context, calls []*call) error {
 		if c.opts.RetryFor > 0 {
 			c.pause(ctx, failures)
 		}
-		if stopped := c.stopped(ctx); stopped != nil || time.Now().After(until) {
+		if stopped := c.stopped(ctx); stopped != nil || time.Now().After(until) || slices.ContainsFunc(calls, (*call).forgotten) {
 			for _, k := range calls {
 				k.giveUp(stopped)
 			}

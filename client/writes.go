@@ -71,6 +71,8 @@ const (
 )
 
 // Outcome asks what became of the write with the ID of an [UncertainError].
+// Ask within a minute of the error, and again at least every 10 minutes while the
+// answer is Unknown: an ID that is first asked about later may pass for NotSaved.
 func (c *Client) Outcome(ctx context.Context, id string) (Outcome, error) {
 	text, err := as[string](c.Do(ctx, "ATOLL.OUTCOME", id))
 	return Outcome(text), err

@@ -28,7 +28,7 @@ shown, and a key that it leaves out is a delete.
 | Only ever ask `ATOLL.OUTCOME` | The first design. With a cache's keeper killed, all 8 callers on its two caches were still in doubt after 40 s: "not saved" needs every node. |
 | **Resend on the connection that said `UNCERTAIN`, and ask anywhere else** | Chosen. The same test takes under 5 s, with nothing in doubt. |
 
-An island keeps about a million IDs for 10 minutes, far below the peak of 30,000 writes a second, so a plain `Set` has none by default.
+An island keeps about 900,000 IDs for 10 minutes, far below the peak of 30,000 writes a second, so a plain `Set` has none by default.
 When IDs run out, the client drops them rather than stop: 1.6 million pipelined increments all counted, at 69,000 to 123,000 a second.
 
 Two tests had wrong premises at first. One took a cut-off answer for a saved write, where a new host had refused it. The other waited for

@@ -39,6 +39,8 @@ As ordinary keys they would each have left a tombstone.
 ## What I got wrong
 - IDs first expired by the mesh clock. In 1 of the first 200 storms an outcome went from saved to not saved, in a run with restarts and stepped wall clocks.
   The mesh clock can leap there. They now expire by the boot clock, and a scripted test makes the leap.
+- I left receipts on the mesh clock, since a name carries its hour and a leap would only make it unknown. But the clock can also fall back, when the next full restart
+  takes another node's guess. That was 1 of 3,000 storms. Receipts now expire as IDs do.
 - A host doubted all that it had proposed. If the standby's marks had ruled a request out, its resend met that doubt, and a first attempt was `UNCERTAIN`:
   in about 20 of 200 storms. With the marks applied it was 1, where the host learned them too late. That one is safe, and stays.
 - The fence went up at the first question. Asked just after a node died, it could never be closed, and blocked the retry. It now waits for one whole roll.

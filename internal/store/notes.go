@@ -18,38 +18,45 @@ const (
 
 // notes holds the notes of one topic until their window has passed. Nodes drop
 // them at different moments, so they are no part of the fingerprint.
-type notes []shelf
+type notes []*shelf
 
 type shelf struct {
 	*pool
 	end int64 // its stamps are in the minute before this
+	idling
+}
 
-	counted   int // entries
-	countedAt time.Duration
+// Notes and receipts expire by the boot clock, since the mesh clock can leap, and
+// even fall back, when all nodes restart. Each start then renews them, so once
+// there are many their stamps count too.
+type idling struct {
+	size  uint64
+	since time.Duration
+}
+
+// idle is how long size has stayed the same.
+func (i *idling) idle(now time.Duration, size uint64) time.Duration {
+	if size != i.size {
+		*i = idling{size, now}
+	}
+	return now - i.since
 }
 
 func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot) {
 	end := note.Stamp - note.Stamp%shelfTime + shelfTime
-	i := slices.IndexFunc(*n, func(s shelf) bool { return s.end == end })
+	i := slices.IndexFunc(*n, func(s *shelf) bool { return s.end == end })
 	if i < 0 {
-		i, *n = len(*n), append(*n, shelf{pool: newPool(), end: end})
+		i, *n = len(*n), append(*n, &shelf{pool: newPool(), end: end})
 	}
 	if p, digest := (*n)[i], digestOfEntry(key, note, by); !p.has(digest, by, note.Dot) {
 		p.add(digest, key, note, by)
 	}
 }
 
-// expire goes by the boot clock, since the mesh clock can leap when all nodes restart.
-// Each start then renews the notes, so past a size their stamps count too.
 func (n *notes) expire(now time.Duration, meshTime int64) {
-	for i := range *n {
-		if s := &(*n)[i]; s.counted != s.entries.len {
-			s.counted, s.countedAt = s.entries.len, now
-		}
-	}
 	crowded := n.bytes() > crowdedBytes
-	*n = slices.DeleteFunc(*n, func(s shelf) bool {
-		return now-s.countedAt > keepTime || crowded && meshTime-s.end > keepTime.Milliseconds()
+	*n = slices.DeleteFunc(*n, func(s *shelf) bool {
+		return s.idle(now, uint64(s.entries.len)) > keepTime || crowded && meshTime-s.end > keepTime.Milliseconds()
 	})
 }
 
@@ -99,7 +106,7 @@ func (s *Store) ExpireNotes(now time.Duration, meshTime int64) {
 	defer s.mu.unlock()
 	s.history.ids.expire(now, meshTime)
 	s.history.names.expire(now, meshTime)
-	s.history.receipts.expire(meshTime)
+	s.history.receipts.expire(now, meshTime)
 }
 
 // ExportNotes is Export for the notes, which Export leaves out.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -16,6 +17,7 @@ type book struct {
 	span  frontier.Range // from its first record to the last one known here
 	stamp int64          // the latest
 	lines []line
+	idling
 }
 
 type line struct {
@@ -25,6 +27,7 @@ type line struct {
 
 const (
 	numberOrigin = 1
+	crowdedBooks = 256
 	// exportBytes keeps an exported part of a book well within a value.
 	exportBytes = 16 << 10
 )
@@ -72,8 +75,11 @@ func (b *book) add(run record.Run) {
 	}
 }
 
-func (rs *receipts) expire(meshTime int64) {
-	*rs = slices.DeleteFunc(*rs, func(b *book) bool { return b.stamp+record.ReceiptLife.Milliseconds() < meshTime })
+func (rs *receipts) expire(now time.Duration, meshTime int64) {
+	crowded := len(*rs) > crowdedBooks
+	*rs = slices.DeleteFunc(*rs, func(b *book) bool {
+		return b.idle(now, b.span.Last) > record.ReceiptLife || crowded && meshTime-b.stamp > record.ReceiptLife.Milliseconds()
+	})
 }
 
 // Receipt gives records among which the named request ran, or nil if none here says that it did.

@@ -111,7 +111,9 @@ func TestAnUncertainWriteIsSettledByItsID(t *testing.T) {
 	m[1].kill()
 	for i, conn := range conns {
 		defer conn.Close()
-		writes.Go(func() { fmt.Sscanf(fmt.Sprint(conn.Incr(t.Context(), fmt.Sprint("n", i)).Err()), "UNCERTAIN %s", &ids[i]) })
+		writes.Go(func() {
+			fmt.Sscanf(fmt.Sprint(conn.Incr(t.Context(), fmt.Sprint("n", i)).Err()), "UNCERTAIN %s", &ids[i])
+		})
 	}
 	writes.Wait()
 	m[1].start()

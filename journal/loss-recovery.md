@@ -28,5 +28,30 @@ Error correction with a window of 128. A repeat helps only if it repeats the pac
 - **LANs get no repair packets.** They are most of the links, and a resend there costs about 7 ms. Their p99 stays near 9 ms for light traffic.
 - **The receiver judges loss,** since only it sees how late reordered packets come. On a clean radio with 4 ms of jitter, a test holds the overhead under 9%, headers included.
 
+## End to end
+The same question for a saved write, on [the bench of whole meshes](write-tail.md). Waits are p50 / p99 / p99.9 in ms, and packets are thousands a second from all nodes. Here "twice" has no budget: each live packet between sites goes again 1 ms later.
+
+| | Commit | Tidewater | Mbit/s | Packets | Backcountry | Mbit/s | Packets |
+|---|---|---|---|---|---|---|---|
+| Resends only | `b95ee69` | 56 / 126 / 146 | 15.6 | 115 | 88 / 1,918 / 2,357 | 1.0 | 10.5 |
+| Twice | `7130cf8` | 50 / 100 / 115 | 30.7 | 132 | 84 / 1,801 / 2,224 | 1.7 | 16.7 |
+| Half the repairs | `ffd6674` | 49 / 97 / 112 | 18.5 | 120 | 80 / 702 / 780 | 1.6 | 15.5 |
+| **Repairs** | kept | 47 / 88 / 101 | 20.4 | 124 | 78 / 694 / 743 | 1.7 | 16.3 |
+| Twice the repairs | `ab51750` | 46 / 81 / 91 | 24.2 | 129 | 77 / 689 / 715 | 2.1 | 17.2 |
+| Repairs on LANs too | `a3649f7` | 45 / 86 / 98 | 20.5 | 144 | 78 / 692 / 749 | 1.7 | 17.4 |
+| The goal | | – / 115 / 192 | 25 | | – / 937 / 1,562 | | |
+
+| Outage | Resends only | Twice | Repairs |
+|---|---|---|---|
+| Tidewater: the host's site is cut off | 1.15 s | 1.07 s | 1.13 s |
+| The host crashes | 0.82 s | 0.86 s | 0.78 s |
+| Backcountry: the host has a new address | 4.3 s | 3.7 s | 1.8 s |
+| The standby crashes | 4.4 s | 3.9 s | 2.0 s |
+| A link comes back | 4.5 s | 2.2 s | 1.5 s |
+
+- **Wrong guess:** that sending twice would do on a thin link. In bursts of 2 a copy that follows closely is often lost too, and on a satellite each such loss holds up the stream for 620 ms.
+- Doubling the repairs gains 7 ms, but leaves no room under 25 Mbit/s. Repairs on LANs gain 2 ms for 17% more packets.
+- Two smaller ideas gained 1 to 3 ms, which is the spread between seeds, and were dropped: more repairs for writes on their way up, and holding a repair until the end of its batch.
+
 ## Not solved
 At 10% loss the feed takes 27 Mbit/s. Bursts here advance packet by packet, so a real fade of several milliseconds would cost a fast feed more packets than these figures show.

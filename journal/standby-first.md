@@ -23,8 +23,31 @@ that it ended.
 **Chosen: series.** The writes in flight to a host are a WAN round trip's worth (thousands at peak); those
 in flight to a standby are a LAN round trip's worth, and the host stops proposing once an answer is
 overdue. `TestNoAnswerIsUncertainWhileTheStandbyIsInReach` holds a host crash, a handover, a swap and a
-merge to zero uncertain answers. The other order is not built, so this rests on the argument and on the
-sync times in `disk-log.md`.
+merge to zero uncertain answers.
+
+**The other order, measured.** In `c8c0369` the host syncs each proposal into a tail of its own, and publishes
+it once both syncs are done. Waits are p50 / p99 / p99.9 in ms, on [the bench](write-tail.md). Bytes and packets
+are the same.
+
+| | In series | Together |
+|---|---|---|
+| Tidewater, 0.5 ms syncs | 47 / 88 / 101 | 46 / 87 / 100 |
+| Tidewater, 20 ms syncs | 148 / 227 / 257 | 119 / 194 / 221 |
+| Backcountry, 0.5 ms | 78 / 694 / 743 | 78 / 692 / 750 |
+| Backcountry, 20 ms | 179 / 820 / 869 | 151 / 784 / 830 |
+| Tidewater's outage at a host crash, 0.5 ms and 20 ms | 0.78 s, 1.10 s | 0.83 s, 1.07 s |
+| `UNCERTAIN` at that crash | 0 | 0, but unsoundly |
+| `UNCERTAIN` at backcountry's standby crash | 46 | 0 |
+| Chaos seeds that fail, of 300 | 0 | 93 |
+
+That side still trusts the standby's marks, so it has two authorities. In 28 of the seeds the first finding was a
+phantom or a wrong count, such as a refused write that showed up later. Most of the others did not converge, and
+were not examined. A sound version must ignore the marks, and was not built. Its host crash would be like losing
+host and standby at once, which left 4,800 writes uncertain on tidewater, and 12,600 with 20 ms syncs.
+
+So the series costs 1 ms on a fast disk and about 33 ms on an SD card, and it stays. With 20 ms syncs neither order meets
+tidewater's goal of 115 ms, since the keeper that answers syncs too. Overlapping that sync with the host's might save
+as much with one authority, but answers would then need a second message. It is not built.
 
 **Consequences.**
 

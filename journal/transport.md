@@ -19,7 +19,24 @@ These are **earlier figures**, from before the design, on real sockets over one 
 Only error correction fixed the tail, and KCP's took twice the bytes, with no congestion control. The QUIC fork would have needed a controller of ours, error correction on top of datagrams, and a way for either end to change paths. That is most of a transport, and it still could not replay from a seed.
 
 ## Choice
-Our own, with a library's handshake (flynn/noise) and the standard library's AES-GCM. In virtual time, with bursts of 2 at 60 ms, a 17 Mbit/s feed has a p50 of 36.5 ms and a p99 of 49 ms, for 23.5 Mbit/s on the wire. That is another bench than the table's, so the two are not a like-for-like ranking. The price is about 3,000 lines that no one else has tested.
+Our own, with a library's handshake (flynn/noise) and the standard library's AES-GCM. In virtual time, with bursts of 2 at 60 ms, a 17 Mbit/s feed has a p50 of 36.5 ms and a p99 of 49 ms, for 23.5 Mbit/s on the wire. The price is about 3,000 lines that no one else has tested.
+
+## Like for like
+The benchmark in `e257647` (`rivals/`, since removed) runs each transport on real sockets in a network namespace, through a TUN device with the drill's network model: 2% loss in bursts of 2, and jitter that reorders. All are encrypted. The radio and the tunnel carry tidewater's feed, 360 messages of 4,600 bytes a second, and the satellite 280 of 240 bytes. Each run measures 15 s (25 on the satellite) after 5 s of warm-up. The seven ran side by side on a shared machine.
+
+Each cell is the median of three seeds: the one-way p50 / p99 / p99.9 in ms, then Mbit/s and packets a second, both ways together.
+
+| | Radio: 16 ms, 100 Mbit/s | Tunnel: 60 ms, 50 Mbit/s | Satellite: 620 ms, 3 Mbit/s |
+|---|---|---|---|
+| Ours | 11 / 22 / 33; 18.2; 2,050 | 37 / 49 / 59; 18.1; 1,920 | 328 / 354 / 404; 1.2; 347 |
+| kcp-go, Reed-Solomon 10+3 | 11 / 35 / 40; 19.8; 2,106 | 38 / 110 / 115; 24.9; 2,625 | 334 / 966 / 1,004; 1.6; 550 |
+| kcp-go | 11 / 44 / 63; 15.3; 1,642 | 70 / 168 / 187; 19.7; 2,084 | 774 / 1,539 / 1,653; 1.1; 434 |
+| TCP BBR with TLS | 11 / 96 / 186; 14.7; 2,518 | 151 / 403 / 458; 14.9; 2,275 | 1,079 / 1,928 / 2,112; 0.8; 477 |
+| apernet/quic-go, with Xray's BBR | 11 / 143 / 187; 15.9; 2,638 | falls behind, at 9.7 Mbit/s | 830 / 2,062 / 2,194; 0.9; 465 |
+| TCP cubic with TLS | falls behind, at 6.1 | falls behind, at 1.8 | 1,409 / 2,776 / 2,827; 0.6; 121 |
+| quic-go | falls behind, at 9.7 | falls behind, at 2.5 | falls behind, at 0.3 |
+
+Ours has the shortest tail on each path, for a fifth more bytes than TCP on the fast ones, and fewer packets. The rivals were not tuned, beyond KCP's fast mode with no congestion control, and ours was told the feed's rate, as it is in a node. Both BBRs vary widely: their radio p99 ran from 34 to 152 ms. The fork is v0.59, not the earlier table's v0.63, and why it falls behind on the tunnel was not examined. Processor time was not measured.
 
 ## What went wrong in the pacing
 - The live rate first grew by up to half each round, to twice the delivery rate. A flood on a 100 Mbit/s radio reached 255 Mbit/s, overflowed the queue 34,304 times in 11 s, and delivered 79 Mbit/s. Holding the rate within 1.25 times delivery after a cut, with a window of one round trip plus 40 ms, gave no overflows and 92 Mbit/s.

@@ -28,7 +28,7 @@ This part is argued, apart from the counts above.
   destroyed, such writes are gone. Other sites' writes are safe, since the keeper that answers has synced them. No marks
   are in reach either, so every write on its way to the host ends `UNCERTAIN`.
 - **Far.** Every saved write is in two sites. The standby's marks settle the writes of its own side of a cut, but not
-  those of the host's side, nor of a third. A radio that fails stops the host's own site too.
+  those of the host's side, nor of a third. If that radio fails, the host's own site waits for a new standby.
 - **Both.** An island of one site has only a near standby, so neither protects what it saves during a split.
 
 ## Choice

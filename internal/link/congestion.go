@@ -31,6 +31,8 @@ const (
 	drainPeriod  = 4 * time.Second
 	// For waryPeriod after a cut, the live rate stays near the delivery rate.
 	waryPeriod = 5 * time.Second
+	// longestWait is the most delay, beyond the path's own, through which the feed keeps its rate.
+	longestWait = 150 * time.Millisecond
 	// capacityMemory is how long an overflow is remembered.
 	capacityMemory = time.Minute
 )
@@ -94,14 +96,15 @@ type congestion struct {
 	liveRate   float64    // its recent peak, which fades over liveMemory
 	meters     [2]float64 // the delivery rates of the last two periods
 
-	congested  int           // rounds in a row with too much queue for the live lane
-	firstQueue time.Duration // the queue in the first of those
-	waryUntil  time.Duration
-	capacity   float64 // the rate after the last overflow
-	knownUntil time.Duration
-	window     float64       // backlog's, apart from drains
-	squeezedAt time.Duration // since when backlog has been held at its least window
-	drainAt    time.Duration
+	congested     int           // rounds in a row with too much queue for the live lane
+	firstQueue    time.Duration // the queue in the first of those
+	waryUntil     time.Duration
+	capacity      float64       // the rate after the last overflow
+	overflowUntil time.Duration // see owed
+	knownUntil    time.Duration
+	window        float64       // backlog's, apart from drains
+	squeezedAt    time.Duration // since when backlog has been held at its least window
+	drainAt       time.Duration
 }
 
 func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
@@ -118,8 +121,12 @@ func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 // Expect gives the bytes a second of the feed, which any link may have to carry at once.
 // Until it is called, links are ready for a large one.
 func (e *Endpoint) Expect(now time.Duration, feed float64) {
-	if feed = max(feed, minRate/8); feed > e.feed*1.125 || feed < e.feed/2 {
-		e.feed = feed
+	if feed = max(feed, minRate/8); feed > e.feed*3/4 {
+		e.feedAt = now
+	}
+	// A feed that falls in a split or a stall will soon be back.
+	if feed > e.feed*1.125 || now-e.feedAt > capacityMemory {
+		e.feed, e.feedAt = feed, now
 		for _, l := range e.links {
 			l.control.expect(now, feed, &l.rtt)
 		}
@@ -133,7 +140,7 @@ func (c *congestion) expect(now time.Duration, feed float64, rtt *roundTrip) {
 	}
 	if now >= max(c.waryUntil, c.knownUntil) {
 		c.live.rate = max(c.live.rate, c.start)
-		c.apply(rtt, 1)
+		c.apply(now, rtt, 1)
 	}
 }
 
@@ -206,7 +213,7 @@ func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
 	if now >= c.drainAt { // an empty queue now and then keeps the least round trip true
 		share, c.drainAt = 0.5, now+drainPeriod+8*rtt.smooth
 	}
-	c.apply(rtt, share)
+	c.apply(now, rtt, share)
 	c.began, c.samples, c.live.limited, c.backlog.limited = now, 0, false, false
 	if c.acked+c.lost >= 64 {
 		c.acked, c.lost = 0, 0
@@ -217,6 +224,7 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	n := &c.live
 	if queue > liveQueue+noise || c.swamped() {
 		c.slowLive(now, queue, rtt)
+		n.rate = max(n.rate, min(c.owed(now), c.start))
 		return
 	}
 	c.congested = 0
@@ -244,9 +252,18 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 	}
 }
 
+// owed is the rate that the feed needs. Links are meant to carry it, and delay may come from
+// a busy router or from others' traffic, so only an overflow takes a link below it.
+func (c *congestion) owed(now time.Duration) float64 {
+	if now < c.overflowUntil {
+		return min(feedMargin*c.feed, c.capacity*3/4)
+	}
+	return feedMargin * c.feed
+}
+
 // slowLive answers a congested round.
 func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
-	n, lossy := &c.live, 4*c.lost > c.acked
+	n, lossy := &c.live, 4*c.lost > c.acked && c.lost > longestBurst
 	n.calm = 0
 	if c.congested++; c.congested == 1 {
 		c.firstQueue = queue
@@ -264,7 +281,7 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 	}
 	n.rate, c.waryUntil = max(rate, minRate), now+waryPeriod+16*rtt.least()
 	if lossy {
-		c.capacity, c.knownUntil = n.rate, now+capacityMemory
+		c.capacity, c.knownUntil, c.overflowUntil = n.rate, now+capacityMemory, c.waryUntil
 	}
 }
 
@@ -301,13 +318,16 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	}
 	if queue < shareQueue && !c.swamped() {
 		c.window = max(c.window, backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
+	} else if 8*c.lost < c.acked && now >= c.overflowUntil {
+		c.window = max(c.window, c.feed*(loop-queue+min(queue, longestWait)).Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)
 }
 
 // apply derives the live window from its rate, and the backlog rate from a share of its window.
-func (c *congestion) apply(rtt *roundTrip, share float64) {
-	c.live.window = c.live.rate * (rtt.least()*9/8 + ackDelay(rtt.smooth) + liveQueue).Seconds()
+func (c *congestion) apply(now time.Duration, rtt *roundTrip, share float64) {
+	loop := rtt.least()*9/8 + ackDelay(rtt.smooth)
+	c.live.window = max(c.live.rate*(loop+liveQueue).Seconds(), min(c.live.rate, c.owed(now))*(loop+longestWait).Seconds())
 	c.backlog.window = max(c.window*share, minWindow)
 	c.backlog.rate = c.backlog.window / (rtt.smooth + ackDelay(rtt.smooth)/2).Seconds()
 }

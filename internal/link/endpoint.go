@@ -48,6 +48,7 @@ type Endpoint struct {
 	strangers  strangers
 	silenced   []silenced    // the latest links that dropped for silence
 	feed       float64       // see Expect
+	feedAt     time.Duration // when the feed was last about that
 	waited     time.Duration // see Waited
 
 	reachedAt time.Duration // see ReachedAt

@@ -268,3 +268,29 @@ func (w *World) Mend() {
 		}
 	}
 }
+
+// Crowd delays a site's packets for d, by an amount that wanders up to most, as
+// a router or a hypervisor that is short of processor time does.
+func (w *World) Crowd(site string, most, d time.Duration) {
+	end, index := w.now+d, w.scenario.SiteIndex(site)
+	var lag, goal time.Duration
+	var tick func()
+	tick = func() {
+		if w.oneIn(200) {
+			goal = w.upTo(most)
+		}
+		// It falls no faster than time passes, so packets keep their order.
+		lag += min(max(goal-lag, -time.Millisecond), 2*time.Millisecond)
+		if w.now < end {
+			w.After(time.Millisecond, tick)
+		} else {
+			lag = 0
+		}
+		for _, m := range w.machines {
+			if m.spec.Site == index {
+				m.lag = lag
+			}
+		}
+	}
+	tick()
+}

@@ -46,6 +46,8 @@ type Machine struct {
 	damaged   bool
 	hungUntil time.Duration // disk jobs wait for this
 
+	lag time.Duration // added to its packets to and from other sites
+
 	bootOffset time.Duration // boot clock at true time zero
 	drift      float64
 	wallOffset time.Duration

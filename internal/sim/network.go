@@ -81,6 +81,9 @@ func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	if fate != netmodel.Passed {
 		return
 	}
+	if from.spec.Site != target.spec.Site {
+		delay += from.lag + target.lag
+	}
 	deliver := func(after time.Duration) {
 		held := slices.Clone(packet)
 		w.After(after, func() { target.receive(source, held) })

@@ -87,13 +87,14 @@ func (c *encoder) appendRepair(b []byte, packet uint64) []byte {
 // packets, and has room to spare.
 func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && !l.crowded() }
 
-// crowded reports whether live data is waiting for capacity.
+// crowded reports whether live data is waiting for capacity. On a long path, a
+// short wait still costs less than a resend would.
 func (l *link) crowded() bool {
 	waiting := 0
 	for class := range Backlog {
 		waiting += l.out[class].unsent() + l.out[class].lost.len()*MaxPacket
 	}
-	return float64(waiting) > l.control.live.rate*0.02
+	return float64(waiting) > l.control.live.rate*max(0.02, l.rtt.least().Seconds()/2)
 }
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.

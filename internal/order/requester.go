@@ -44,7 +44,7 @@ type Requester struct {
 	open, openBytes int // unanswered requests
 
 	sender
-	sweepAt time.Duration
+	steppedAt, sweepAt time.Duration
 }
 
 // A series is the requests sent in one epoch, numbered from 1 under one ticket.
@@ -62,10 +62,10 @@ type series struct {
 
 type call struct {
 	*Request
-	size     int
-	encoded  []byte // while in a series
-	sentAt   time.Duration
-	answered bool
+	size           int
+	encoded        []byte // while in a series
+	cameAt, sentAt time.Duration
+	answered       bool
 }
 
 // A Route is what the node knows of its way to the host.
@@ -91,7 +91,7 @@ func NewRequester(cfg RequesterConfig) *Requester {
 
 // Submit queues a request behind all earlier ones.
 func (q *Requester) Submit(r *Request) {
-	c := &call{Request: r}
+	c := &call{Request: r, cameAt: q.steppedAt}
 	for _, op := range r.Ops {
 		c.size += len(op.Key) + len(op.Value) + len(op.Match)
 	}
@@ -205,6 +205,7 @@ func (s *series) trim() {
 
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
+	q.steppedAt = now
 	if q.open == 0 && len(q.earlier) == 0 {
 		q.waiting = nil
 		return math.MaxInt64

@@ -97,7 +97,7 @@ func (q *Requester) admit(now time.Duration, route Route) {
 		if c.answered {
 			continue
 		}
-		if q.tooLate(now, c.Deadline, q.answerTime) {
+		if q.tooLate(now, c, q.answerTime) {
 			q.refuse(c, "the island cannot save writes this fast")
 			continue
 		}

@@ -46,7 +46,8 @@ func (w *window) note(now time.Duration, c *call, inFlight int) {
 	}
 }
 
-// tooLate reports whether a request that has waited for a full window would not be answered by its deadline.
-func (w *window) tooLate(now, deadline time.Duration, answerTime smoothed) bool {
-	return w.shrunkAt > 0 && now-w.shrunkAt < crowdedFor && deadline-now < min(time.Duration(answerTime)*3/2, 1500*time.Millisecond)
+// tooLate reports whether a call has waited so long that its answer may miss its deadline.
+// The first quarter of its time is always early enough, or none would be sent.
+func (w *window) tooLate(now time.Duration, c *call, answerTime smoothed) bool {
+	return w.shrunkAt > 0 && now-w.shrunkAt < crowdedFor && c.Deadline-now < min(answerTime.overdue(), (c.Deadline-c.cameAt)*3/4)
 }

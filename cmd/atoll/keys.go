@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,17 +13,6 @@ import (
 	"atoll/internal/record"
 	"atoll/internal/sheet"
 )
-
-func printJSON(cmd *cobra.Command, v any) error {
-	out := json.NewEncoder(cmd.OutOrStdout())
-	out.SetEscapeHTML(false)
-	return out.Encode(v)
-}
-
-func printLine(cmd *cobra.Command, format string, args ...any) error {
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
-	return err
-}
 
 func newGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -142,69 +130,4 @@ func newDelCommand() *cobra.Command {
 		return printLine(cmd, "Deleted %s.", console.Count(deleted, "key"))
 	}).completeKeys(record.MaxOps)
 	return cmd
-}
-
-func newWatchCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "watch [PREFIX]",
-		Short: "Print the keys with a prefix, and then their changes",
-		Long: `Prints each key and its value, with a tab between, until Ctrl-C. If the node is
-lost or cut off, it says so, waits, and then prints what has changed.`,
-		Args: cobra.MaximumNArgs(1),
-	}
-	asJSON := cmd.Flags().Bool("json", false, "print each event as a line of JSON")
-	cmd.ValidArgsFunction = clientCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		for event, err := range c.Watch(ctx, optional(args)) {
-			if ctx.Err() != nil {
-				return nil
-			}
-			if err == nil {
-				err = printEvent(cmd, event, *asJSON)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}).completeKeys(1)
-	return cmd
-}
-
-func printEvent(cmd *cobra.Command, e client.Event, asJSON bool) error {
-	line := struct {
-		Event string `json:"event"`
-		sheet.Pair
-		Version string `json:"version,omitempty"`
-		Cause   string `json:"cause,omitempty"`
-	}{Version: e.Version}
-	switch e.Kind {
-	case client.Synced:
-		if line.Event = "synced"; !asJSON {
-			cmd.PrintErrln("Up to date; changes follow.")
-		}
-	case client.Interrupted:
-		if line.Event, line.Cause = "interrupted", e.Cause.Error(); !asJSON {
-			cmd.PrintErrln("Interrupted, so these values may be out of date:", e.Cause)
-		}
-	default:
-		exists := e.Kind == client.Changed
-		if !asJSON {
-			return printLine(cmd, "%s\t%s", console.Text(e.Key), console.Value(e.Value, exists))
-		}
-		if line.Event, line.Pair = "deleted", sheet.PairOf(e.Key, e.Value, exists); exists {
-			line.Event = "value"
-		}
-	}
-	if !asJSON {
-		return nil
-	}
-	return printJSON(cmd, line)
-}
-
-// optional is a command's one argument, or "".
-func optional(args []string) string {
-	if len(args) == 0 {
-		return ""
-	}
-	return args[0]
 }

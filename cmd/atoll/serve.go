@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"atoll/internal/core"
+	"atoll/internal/cache"
 	"atoll/internal/disk"
 	"atoll/internal/node"
 	"atoll/internal/secret"
@@ -130,7 +130,7 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	if err := f.check(); err != nil {
 		return cfg, err
 	}
-	if cfg.Role, err = core.ParseRole(f.role); err != nil {
+	if cfg.Role, err = cache.ParseRole(f.role); err != nil {
 		return cfg, fmt.Errorf("--role: %w", err)
 	}
 	warn := func(path string) { log.Warn("other users can read a secret: set its mode to 600", "file", path) }

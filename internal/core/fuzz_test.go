@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/replica"
@@ -29,7 +30,7 @@ func (m *trio) Run(_ replica.Lane, job func(), done func(time.Duration)) {
 func newTrio(t testing.TB) *trio {
 	m, secret := &trio{now: time.Second}, make([]byte, 32)
 	address := func(i int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i+1)) }
-	for i, role := range []Role{RoleKeeper, RoleKeeper, RoleCache} {
+	for i, role := range []cache.Role{cache.RoleKeeper, cache.RoleKeeper, cache.RoleCache} {
 		id, fs := string(rune('c'-i)), memfs.New(1)
 		if i == 0 {
 			if err := Found(fs, id, secret, time.Unix(1e9, 0)); err != nil {

@@ -5,7 +5,7 @@ import (
 	"atoll/internal/record"
 )
 
-// Only the loop may call the methods in this file.
+// These let the simulator look inside a node. Only the loop may call them.
 
 // Link describes the node's link to a peer, if it has one.
 func (n *Node) Link(peer string) (link.Info, bool) { return n.links.Peer(peer) }
@@ -20,3 +20,6 @@ func (n *Node) Queued(peer string) (bytes int) {
 	}
 	return bytes
 }
+
+// Neighbours lists the peers to which the node has a live link.
+func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }

@@ -25,6 +25,7 @@ import (
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/replica"
+	"atoll/internal/status"
 	"atoll/internal/survey"
 	"atoll/internal/view"
 )
@@ -33,7 +34,7 @@ import (
 type Config struct {
 	ID, Site         string
 	RAM              uint64 // in bytes
-	Role             Role
+	Role             cache.Role
 	Secret           []byte
 	OldSecret        []byte // also accepted, while the mesh changes its secret
 	Addresses, Seeds []netip.AddrPort
@@ -104,7 +105,7 @@ type Node struct {
 	peerChanges uint64
 
 	// For other goroutines.
-	status    atomic.Pointer[Status]
+	status    atomic.Pointer[status.Summary]
 	names     atomic.Pointer[[]string] // of all nodes ever met
 	served    atomic.Bool              // a cache has a keeper that can answer
 	hopeless  atomic.Bool
@@ -158,7 +159,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
-	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == RoleKeeper}
+	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
 }
 
 // Receive takes a packet, which has waited in the socket, and may overwrite it.
@@ -182,9 +183,6 @@ func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs)
 
 // SetSeeds replaces the addresses at which the node looks for its mesh.
 func (n *Node) SetSeeds(seeds []netip.AddrPort) { n.mesh.SetSeeds(seeds) }
-
-// Neighbours lists the peers to which the node has a live link.
-func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }
 
 // Err is not nil once the node must exit.
 func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }

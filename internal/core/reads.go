@@ -6,21 +6,12 @@ import (
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
+	"atoll/internal/status"
 	"atoll/internal/store"
 	"atoll/internal/view"
 )
 
 // Any goroutine may call the exported methods in this file.
-
-// Status is a node's own account of its place in the mesh.
-type Status struct {
-	Node, Site, Role string
-	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
-	Host, Standby, Epoch string
-	Members              int
-	Ready, Joined        bool
-	Settled              bool // no change of role or standby is due or under way
-}
 
 // Store is the node's copy of the data, or nil while reads must go through Read.
 // Check Fresh and Held before calling it.
@@ -58,7 +49,7 @@ func (n *Node) Held() frontier.Frontier { return n.front.Held() }
 func (n *Node) Seen() frontier.Frontier { return n.front.Seen() }
 
 // Status is as of the last Step.
-func (n *Node) Status() Status { return *n.status.Load() }
+func (n *Node) Status() status.Summary { return *n.status.Load() }
 
 // WriterName is the ID of the node where a write was made.
 func (n *Node) WriterName(w record.Writer) string {
@@ -71,7 +62,7 @@ func (n *Node) WriterName(w record.Writer) string {
 }
 
 func (n *Node) publishStatus() {
-	s := Status{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members),
+	s := status.Summary{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members),
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined}
 	k := &n.keeping
 	if n.front.Direct() {

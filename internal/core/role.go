@@ -7,19 +7,6 @@ import (
 	"atoll/internal/view"
 )
 
-// Role says when a node keeps a whole copy.
-type Role = cache.Role
-
-// The roles.
-const (
-	RoleAuto   = cache.RoleAuto
-	RoleKeeper = cache.RoleKeeper
-	RoleCache  = cache.RoleCache
-)
-
-// ParseRole reads auto, keeper or cache.
-func ParseRole(text string) (Role, error) { return cache.ParseRole(text) }
-
 const (
 	// A copy is dropped only in an epoch this old: a fresh merge may yet be cut
 	// short, and leave this node among keepers that lack what it has shown.

@@ -8,11 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/cache"
 	"atoll/internal/core"
-	"atoll/internal/order"
 	"atoll/internal/replica"
-	"atoll/internal/server"
 )
 
 // maxDrain bounds the packets taken in before a Step, so a flood cannot starve timers.
@@ -159,22 +156,3 @@ func (l *loop) close() {
 	case <-time.After(time.Second):
 	}
 }
-
-// A backend is the core as the app port sees it.
-type backend struct {
-	*core.Node
-	loop *loop
-}
-
-func (b backend) Now() time.Duration { return bootTime() }
-
-func (b backend) Write(r *order.Request) {
-	b.Name(r)
-	b.loop.post(func(now time.Duration) { b.Node.Write(now, r) })
-}
-
-func (b backend) Read(r *cache.Read) {
-	b.loop.post(func(now time.Duration) { b.Node.Read(now, r) })
-}
-
-func (b backend) Status() server.Status { return server.Status(b.Node.Status()) }

@@ -5,13 +5,13 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/core"
 	"atoll/internal/disk"
 	"atoll/internal/meter"
@@ -25,7 +25,7 @@ type Config struct {
 	FS        disk.FS
 	ID, Site  string
 	RAM       uint64 // bytes; 0 reads it from the machine
-	Role      core.Role
+	Role      cache.Role
 	Secret    []byte
 	OldSecret []byte // also accepted while the mesh changes its secret
 
@@ -48,9 +48,6 @@ type Config struct {
 	Version         string
 	Log             *slog.Logger
 }
-
-// ErrNeedsPassword is returned for an app port that other machines could use freely.
-var ErrNeedsPassword = errors.New("it is not on loopback, so it needs a password")
 
 // Run serves until ctx ends or the node meets a fatal error. It calls started,
 // on another goroutine, once the folder is replayed and the ports are open.
@@ -147,27 +144,4 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 		core.Env{FS: cfg.FS, Runner: l, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err
-}
-
-// appAddresses resolves the TCP ports, and refuses to leave them open to strangers.
-func appAddresses(cfg Config) (resp, http *net.TCPAddr, err error) {
-	if resp, err = net.ResolveTCPAddr("tcp", cfg.RESP); err != nil {
-		return nil, nil, fmt.Errorf("app port: %w", err)
-	}
-	if !resp.IP.IsLoopback() && cfg.Password == "" {
-		return nil, nil, fmt.Errorf("app port %s: %w", cfg.RESP, ErrNeedsPassword)
-	}
-	if cfg.HTTP == "" {
-		return resp, nil, nil
-	}
-	http, err = net.ResolveTCPAddr("tcp", cfg.HTTP)
-	switch {
-	case err != nil:
-		return nil, nil, fmt.Errorf("HTTP port: %w", err)
-	case !http.IP.IsLoopback() && cfg.Pprof:
-		return nil, nil, fmt.Errorf("HTTP port %s: profiling is served only on loopback", cfg.HTTP)
-	case !http.IP.IsLoopback() && cfg.Password == "":
-		return nil, nil, fmt.Errorf("HTTP port %s: %w", cfg.HTTP, ErrNeedsPassword)
-	}
-	return resp, http, nil
 }

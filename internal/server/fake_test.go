@@ -17,6 +17,7 @@ import (
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/resp"
+	"atoll/internal/status"
 	"atoll/internal/store"
 )
 
@@ -93,8 +94,8 @@ func (f *fake) Store() *store.Store {
 	return f.store
 }
 
-func (f *fake) Status() Status {
-	return Status{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true}
+func (f *fake) Status() status.Summary {
+	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true}
 }
 
 func (f *fake) Write(r *order.Request) {

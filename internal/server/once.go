@@ -59,15 +59,3 @@ func (c *conn) answerOutcome(v record.Verdict) {
 		c.out.Status("UNKNOWN")
 	}
 }
-
-// answerUncertain gives the ID under which ATOLL.OUTCOME knows k.
-func (c *conn) answerUncertain(k *call, outcomeID string) {
-	switch ops := k.flight.request.Ops; ops[k.first].Kind {
-	case record.Ask:
-		c.answerOutcome(record.Unknown)
-	case record.Guard:
-		c.fail(k, "UNCERTAIN "+string(k.args[1])+mayOrMayNot)
-	default:
-		c.fail(k, "UNCERTAIN "+retry.ID(ops[0].Name, outcomeID)+mayOrMayNot)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"time"
 
+	"atoll/internal/meter"
 	"atoll/internal/record"
 	"atoll/internal/store"
 )
@@ -202,4 +203,22 @@ func (c *conn) fail(k *call, message string) {
 	}
 	c.tally.Fail(message)
 	c.out.Error(message)
+}
+
+// answer is reply, and counts the reads and writes that it answers.
+func (c *conn) answer(k *call) bool {
+	if !c.reply(k) {
+		return false
+	}
+	if k.refusal != "" {
+		c.tally.Fail(k.refusal)
+	}
+	switch {
+	case k.cmd == nil:
+	case k.cmd.kind == write:
+		c.tally.Count(meter.Write, c.now-k.arrived)
+	case k.cmd.kind == read || k.cmd.kind == peek:
+		c.tally.Count(meter.Read, c.now-k.arrived)
+	}
+	return true
 }

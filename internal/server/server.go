@@ -18,6 +18,7 @@ import (
 	"atoll/internal/meter"
 	"atoll/internal/order"
 	"atoll/internal/record"
+	"atoll/internal/status"
 	"atoll/internal/store"
 	"atoll/internal/watch"
 )
@@ -45,16 +46,9 @@ type Backend interface {
 	// Both can shrink. Seen covers an answer from when its Done is called.
 	Held() frontier.Frontier
 	Seen() frontier.Frontier
-	Status() Status
+	Status() status.Summary
 	HostReads() uint64
 	WriterName(record.Writer) string
-}
-
-// Status is a node's account of itself and its island.
-type Status struct {
-	Node, Site, Role, Host, Standby, Epoch string
-	Members                                int
-	Ready, Joined, Settled                 bool
 }
 
 // Config sets up a Server. Zero numbers take the defaults.
@@ -213,3 +207,6 @@ func (s *Server) settled(w want, now time.Duration) bool {
 	return s.backend.Hopeless() || s.backend.Store() == nil ||
 		(!w.fresh || s.backend.Fresh(now)) && s.backend.Held().Covers(w.token)
 }
+
+// Meter counts the commands that the server has answered.
+func (s *Server) Meter() *meter.Meter { return &s.meter }

@@ -1,18 +1,11 @@
 package server
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	"errors"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
 	"atoll/internal/session"
-)
-
-const (
-	errNoAuth     = "NOAUTH Authentication required."
-	errWrongPass  = "WRONGPASS invalid username-password pair or user is disabled."
-	errClientName = "ERR Client names cannot contain spaces, newlines or special characters."
 )
 
 // memory is what a connection remembers between commands.
@@ -82,147 +75,23 @@ func (c *conn) lastReceipt([][]byte) {
 	c.textField("standby", c.receipt.standby)
 }
 
-func (c *conn) setAuthed(authed bool) {
-	c.authed, c.in.Limits = authed, strangerLimits
-	if authed {
-		c.in.Limits = clientLimits
+// A token must fit in an argument, or no node could take it on.
+const maxTokenBytes = record.MaxValueBytes
+
+var errTokenTooLarge = errors.New("session token too large")
+
+func encodeToken(mesh uint32, seen session.Token) ([]byte, error) {
+	token := seen.Text(mesh)
+	if len(token) > maxTokenBytes {
+		return nil, errTokenTooLarge
 	}
+	return token, nil
 }
 
-// login checks a user and password, and replies only if they are wrong.
-func (c *conn) login(user, password []byte) bool {
-	// Comparing hashes hides the password's length too.
-	got, want := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
-	right := subtle.ConstantTimeCompare(got[:], want[:]) == 1 || c.server.cfg.Password == ""
-	if !right || string(user) != "default" {
-		c.out.Error(errWrongPass)
-		return false
+func decodeToken(mesh uint32, token []byte) (session.Token, error) {
+	seen, from, err := session.Parse(token)
+	if err == nil && from != mesh {
+		err = session.ErrOtherMesh
 	}
-	c.setAuthed(true)
-	return true
-}
-
-func (c *conn) auth(args [][]byte) {
-	user := []byte("default")
-	switch {
-	case len(args) > 3:
-		c.out.Error(errSyntax)
-		return
-	case len(args) == 3:
-		user = args[1]
-	case c.server.cfg.Password == "":
-		c.out.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
-		return
-	}
-	if c.login(user, args[len(args)-1]) {
-		c.out.Status("OK")
-	}
-}
-
-func (c *conn) hello(args [][]byte) {
-	proto := c.proto()
-	if len(args) > 1 {
-		var ok bool
-		if proto, ok = record.ParseInt(args[1]); !ok {
-			c.out.Error("ERR Protocol version is not an integer or out of range")
-			return
-		}
-	}
-	if proto != 2 && proto != 3 {
-		c.out.Error("NOPROTO unsupported protocol version")
-		return
-	}
-	if !c.helloOptions(args[min(2, len(args)):]) {
-		return
-	}
-	c.out.RESP3 = proto == 3
-	c.out.Map(7)
-	c.textField("server", "atoll")
-	c.textField("version", redisVersion)
-	c.intField("proto", proto)
-	c.intField("id", c.id)
-	c.textField("mode", "standalone")
-	c.textField("role", "master")
-	c.out.Text("modules")
-	c.out.Array(0)
-}
-
-// helloOptions applies AUTH and SETNAME, and replies only if it fails.
-func (c *conn) helloOptions(options [][]byte) bool {
-	var credentials [][]byte
-	name := []byte(c.name)
-	for len(options) > 0 {
-		switch {
-		case named(options[0], "auth") && len(options) >= 3:
-			credentials, options = options[1:3], options[3:]
-		case named(options[0], "setname") && len(options) >= 2:
-			name, options = options[1], options[2:]
-		default:
-			c.out.Error("ERR Syntax error in HELLO option '" + excerpt(options[0]) + "'")
-			return false
-		}
-	}
-	if credentials != nil && !c.login(credentials[0], credentials[1]) {
-		return false
-	}
-	if !c.authed {
-		c.out.Error(errNoAuth)
-		return false
-	}
-	return c.setName(name)
-}
-
-func (c *conn) proto() int64 {
-	if c.out.RESP3 {
-		return 3
-	}
-	return 2
-}
-
-// setName replies only if the name is not allowed.
-func (c *conn) setName(name []byte) bool {
-	for _, char := range name {
-		if char < '!' || char > '~' {
-			c.out.Error(errClientName)
-			return false
-		}
-	}
-	c.name = string(name)
-	return true
-}
-
-// reset keeps what the session has seen: forgetting could let a key go backwards.
-func (c *conn) reset([][]byte) {
-	c.inMulti, c.name, c.out.RESP3, c.opened = false, "", false, c.now
-	c.setAuthed(c.server.cfg.Password == "")
-	c.stopListening()
-	c.out.Status("RESET")
-}
-
-// multi refuses, and has writes refused until the transaction's end: clients
-// send them without waiting, and then report that none was applied.
-func (c *conn) multi([][]byte) {
-	c.inMulti = true
-	c.out.Error("ERR transactions are not supported: writes are refused until EXEC or DISCARD")
-}
-
-func (c *conn) exec([][]byte) {
-	if c.endMulti("EXEC") {
-		c.out.Error("EXECABORT Transaction discarded because of previous errors.")
-	}
-}
-
-func (c *conn) discard([][]byte) {
-	if c.endMulti("DISCARD") {
-		c.out.Status("OK")
-	}
-}
-
-func (c *conn) endMulti(by string) bool {
-	if !c.inMulti {
-		c.out.Error("ERR " + by + " without MULTI")
-		return false
-	}
-	c.inMulti = false
-	return true
+	return seen, err
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/core"
+	"atoll/internal/cache"
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
@@ -26,12 +26,12 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 	}
 	switch r.IntN(3) {
 	case 0:
-		o.Roles = []core.Role{core.RoleKeeper}
+		o.Roles = []cache.Role{cache.RoleKeeper}
 	case 1: // caches even in a small mesh
 		for i := range sc.Nodes() {
-			o.Roles = append(o.Roles, pick(r, core.RoleAuto, core.RoleCache))
+			o.Roles = append(o.Roles, pick(r, cache.RoleAuto, cache.RoleCache))
 			if i == sc.Founder() {
-				o.Roles[i] = core.RoleAuto
+				o.Roles[i] = cache.RoleAuto
 			}
 		}
 	}

@@ -106,11 +106,11 @@ func (m *Machine) Read(r *cache.Read) {
 	})
 }
 
-func (m *Machine) role() core.Role {
+func (m *Machine) role() cache.Role {
 	if roles := m.w.Roles; len(roles) > 0 {
 		return roles[min(m.index, len(roles)-1)]
 	}
-	return core.RoleAuto
+	return cache.RoleAuto
 }
 
 // Running reports whether the node is neither down nor paused.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/core"
+	"atoll/internal/cache"
 	"atoll/internal/drill/load"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/frontier"
@@ -43,7 +43,7 @@ func TestPeakFigures(t *testing.T) {
 	o := Defaults()
 	o.Think, o.SyncTime, o.CheckpointBytes, o.Log = time.Hour, *syncTime, 0, logWriter()
 	if *allKeepers {
-		o.Roles = []core.Role{core.RoleKeeper}
+		o.Roles = []cache.Role{cache.RoleKeeper}
 	}
 	w, err := New(sc, *firstSeed, o)
 	if err != nil {

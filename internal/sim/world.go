@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/core"
+	"atoll/internal/cache"
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
@@ -34,7 +34,7 @@ type Options struct {
 	// Drift is the most that a boot clock runs fast or slow, as a share.
 	Drift float64
 	// Roles are the nodes' settings, by index. The last repeats, and none means auto.
-	Roles []core.Role
+	Roles []cache.Role
 	// CacheBytes is how much a cache remembers; 0 for the default.
 	CacheBytes int
 	// Log gets the nodes' logs and the faults, if it is not nil.
@@ -143,9 +143,6 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 
 // Machine finds a node by its ID.
 func (w *World) Machine(id string) *Machine { return w.machines[w.scenario.NodeIndex(id)] }
-
-// Machines lists the nodes in the scenario's order.
-func (w *World) Machines() []*Machine { return w.machines }
 
 // Describe gives each node's own account of itself.
 func (w *World) Describe() (s string) {

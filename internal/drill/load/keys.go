@@ -178,3 +178,10 @@ func (c chooser) draw(rng *rand.Rand) int {
 	}
 	return int(c[i].alias)
 }
+
+// DrawWrite draws a write as a client at a site would, for a load that is not sent over sockets.
+func (k *Keys) DrawWrite(rng *rand.Rand, site int) (kind check.Kind, name, value []byte) {
+	key := k.draw(rng, k.writes, site)
+	id := check.Value(rng.Uint32())
+	return k.nextWrite(key), k.appendName(nil, key), check.AppendValue(nil, key, id, k.valueSize(key, id))
+}

@@ -4,8 +4,28 @@ import (
 	"context"
 	"time"
 
+	"atoll/internal/cache"
+	"atoll/internal/core"
+	"atoll/internal/order"
 	"atoll/internal/server"
 )
+
+// A backend is the core as the app port sees it.
+type backend struct {
+	*core.Node
+	loop *loop
+}
+
+func (b backend) Now() time.Duration { return bootTime() }
+
+func (b backend) Write(r *order.Request) {
+	b.Name(r)
+	b.loop.post(func(now time.Duration) { b.Node.Write(now, r) })
+}
+
+func (b backend) Read(r *cache.Read) {
+	b.loop.post(func(now time.Duration) { b.Node.Read(now, r) })
+}
 
 var _ server.Operator = (*observer)(nil)
 

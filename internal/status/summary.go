@@ -1,0 +1,12 @@
+package status
+
+// A Summary is a node's own place in the mesh. Unlike a Status, it is at hand
+// without asking the node's loop, and INFO and ATOLL.STATUS are made from it.
+type Summary struct {
+	Node, Site, Role string
+	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
+	Host, Standby, Epoch string
+	Members              int
+	Ready, Joined        bool
+	Settled              bool // no change of role or standby is due or under way
+}

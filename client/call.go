@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"atoll/internal/phrase"
 )
 
 const onceCommand = "ATOLL.ONCE"
@@ -154,7 +156,7 @@ func (k *call) forgotten() bool {
 // cannotKeepIDs reports a refusal that the same write may not get without ATOLL.ONCE.
 // It still takes effect at most once then, but is more likely to end as uncertain.
 func cannotKeepIDs(refusal error) bool {
-	return slices.ContainsFunc([]string{"no keeper", "no more IDs", "too many IDs"}, func(reason string) bool {
+	return slices.ContainsFunc([]string{phrase.NoKeeper, phrase.NoMoreIDs, phrase.TooManyIDs}, func(reason string) bool {
 		return strings.Contains(refusal.Error(), reason)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"atoll/internal/phrase"
 )
 
 // Test for these with [errors.Is]. A write that failed has changed nothing,
@@ -55,9 +57,9 @@ func (e *ServerError) Is(target error) bool {
 		return target == ErrStale
 	case e.Code == "UNCERTAIN":
 		return target == ErrUncertain
-	case e.Code == "NOAUTH", e.Code == "WRONGPASS", strings.HasPrefix(e.Message, "AUTH <password>"):
+	case e.Code == "NOAUTH", e.Code == "WRONGPASS", strings.HasPrefix(e.Message, phrase.NeedlessAuth):
 		return target == ErrAuth
-	case strings.HasPrefix(e.Message, "max number of clients"):
+	case strings.HasPrefix(e.Message, phrase.TooManyClients):
 		return target == ErrUnreachable
 	}
 	return target == ErrRejected

@@ -8,6 +8,8 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+
+	"atoll/internal/phrase"
 )
 
 const pageKeys = 1000
@@ -57,10 +59,10 @@ func (c *Client) page(ctx context.Context, name, cursor, pattern string, count i
 	cursor, last, started := strings.Cut(cursor, ".")
 	after, err := base64.RawURLEncoding.DecodeString(last)
 	if _, bad := strconv.ParseUint(cursor, 10, 64); bad != nil || err != nil {
-		return nil, "", fmt.Errorf("%w: invalid cursor", ErrRejected)
+		return nil, "", fmt.Errorf("%w: %s", ErrRejected, phrase.InvalidCursor)
 	}
 	keys, next, err = parsePage(c.Do(ctx, name, cursor, "MATCH", pattern, "COUNT", count))
-	if refusal, ok := errors.AsType[*ServerError](err); ok && strings.HasPrefix(refusal.Message, "invalid cursor") {
+	if refusal, ok := errors.AsType[*ServerError](err); ok && strings.HasPrefix(refusal.Message, phrase.InvalidCursor) {
 		command := []any{name, "0", "MATCH", pattern, "COUNT", count}
 		if started {
 			command = append(command, "AFTER", after)

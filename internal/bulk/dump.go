@@ -2,10 +2,8 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"atoll/client"
 	"atoll/internal/backup"
@@ -21,7 +19,7 @@ const (
 // a value throughout is given once, with a value that it had meanwhile.
 func Values(ctx context.Context, c *client.Client, prefix string, each func(backup.Record) error) error {
 	read := func(ctx context.Context, keys []string) ([]backup.Record, error) { return readValues(ctx, c, keys) }
-	return inOrder(ctx, pages(c, "SCAN", prefix), read, forEach(each))
+	return inOrder(ctx, pages(c.ScanPage, prefix), read, forEach(each))
 }
 
 // A History is a key's value, and the values that lost to it.
@@ -50,7 +48,7 @@ func Histories(ctx context.Context, c *client.Client, prefix string, each func(H
 		}
 		return histories, err
 	}
-	return inOrder(ctx, pages(c, "ATOLL.CONFLICTED", prefix), read, forEach(each))
+	return inOrder(ctx, pages(c.ConflictedPage, prefix), read, forEach(each))
 }
 
 func forEach[T any](each func(T) error) func([]T) error {
@@ -64,43 +62,22 @@ func forEach[T any](each func(T) error) func([]T) error {
 	}
 }
 
-// pages runs a scan. A cursor dies with its node, so the scan then goes on from the last key.
-func pages(c *client.Client, command, prefix string) func(context.Context, func([]string) error) error {
+// A pager is client.Client's ScanPage or ConflictedPage.
+type pager func(ctx context.Context, cursor, pattern string, count int) (keys []string, next string, err error)
+
+// pages submits each page of a scan that has keys.
+func pages(page pager, prefix string) func(context.Context, func([]string) error) error {
 	return func(ctx context.Context, submit func([]string) error) error {
-		var resume []any
 		for cursor := "0"; ; {
-			reply, err := c.Do(ctx, append([]any{command, cursor, "MATCH", client.Prefix(prefix), "COUNT", pageKeys}, resume...)...)
-			if refusal, ok := errors.AsType[*client.ServerError](err); ok && cursor != "0" && strings.HasPrefix(refusal.Message, "invalid cursor") {
-				cursor = "0"
-				continue
-			} else if err != nil {
-				return err
+			keys, next, err := page(ctx, cursor, client.Prefix(prefix), pageKeys)
+			if err == nil && len(keys) > 0 {
+				err = submit(keys)
 			}
-			var keys []string
-			if cursor, keys, err = parsePage(reply); err != nil {
-				return err
-			}
-			if len(keys) > 0 {
-				resume, err = []any{"AFTER", keys[len(keys)-1]}, submit(keys)
-			}
-			if err != nil || cursor == "0" {
+			if cursor = next; err != nil || cursor == "0" {
 				return err
 			}
 		}
 	}
-}
-
-func parsePage(reply any) (cursor string, keys []string, err error) {
-	page, _ := reply.([]any)
-	if len(page) != 2 {
-		return "", nil, errUnexpected(reply)
-	}
-	list, _ := page[1].([]any)
-	for _, key := range list {
-		text, _ := key.(string)
-		keys = append(keys, text)
-	}
-	return fmt.Sprint(page[0]), keys, nil
 }
 
 // readValues leaves out the keys that have no value.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/order"
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 )
 
@@ -21,7 +22,7 @@ const (
 // Refusals that keep a key from going backwards.
 const (
 	TokenAhead = "the session has seen more than this node"
-	BelowFloor = "no keeper in reach has all that this node has shown"
+	BelowFloor = phrase.NoKeeper + " in reach has all that this node has shown"
 )
 
 // outdates reports whether j only sets keys, and so late that its values win over all in the floor.

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/order"
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 	"atoll/internal/wire"
 )
@@ -72,7 +73,7 @@ func (c *Clerk) Submit(now time.Duration, r *order.Request, following epoch.Tag)
 	case !slices.ContainsFunc(r.Ops, isGuard):
 		c.Write(now, r)
 	case len(c.queue) >= maxDoubts:
-		r.Done(order.Outcome{Fate: order.Refused, Reason: "this node has too many IDs in doubt"})
+		r.Done(order.Outcome{Fate: order.Refused, Reason: "this node has " + phrase.TooManyIDs + " in doubt"})
 	default:
 		c.Write(now, c.watch(r, following))
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 )
 
@@ -42,7 +43,7 @@ func (c *conn) auth(args [][]byte) {
 	case len(args) == 3:
 		user = args[1]
 	case c.server.cfg.Password == "":
-		c.out.Error("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+		c.out.Error("ERR " + phrase.NeedlessAuth + " called without any password configured for the default user. Are you sure your configuration is correct?")
 		return
 	}
 	if c.login(user, args[len(args)-1]) {

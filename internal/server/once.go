@@ -1,6 +1,7 @@
 package server
 
 import (
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 	"atoll/internal/retry"
 )
@@ -43,7 +44,7 @@ func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	case record.TooSoon:
 		c.out.Error("TRYAGAIN the new host has yet to hear which IDs are in doubt")
 	case record.TooMany:
-		c.out.Error("TRYAGAIN the island can remember no more IDs until older ones expire")
+		c.out.Error("TRYAGAIN the island can remember " + phrase.NoMoreIDs + " until older ones expire")
 	default:
 		c.out.Error("UNCERTAIN " + string(k.args[1]) + " an earlier attempt may yet take effect")
 	}

@@ -9,6 +9,7 @@ import (
 
 	"atoll/internal/cache"
 	"atoll/internal/glob"
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 	"atoll/internal/store"
 )
@@ -24,7 +25,7 @@ const (
 	// maxPatternBytes has room for a channel's prefix and the longest key with every byte quoted.
 	maxPatternBytes = 2*record.MaxKeyBytes + 64
 
-	errCursor = "ERR invalid cursor"
+	errCursor = "ERR " + phrase.InvalidCursor
 )
 
 var errPatternTooLarge = fmt.Sprintf("ERR pattern too large: the limit is %d bytes", maxPatternBytes)

@@ -17,6 +17,7 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/meter"
 	"atoll/internal/order"
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 	"atoll/internal/status"
 	"atoll/internal/store"
@@ -141,7 +142,7 @@ func (s *Server) admit(tcp net.Conn) error {
 	defer s.mu.Unlock()
 	if len(s.conns) >= s.cfg.MaxConnections {
 		// A new socket has room for this, so the write does not block.
-		_, _ = io.WriteString(tcp, "-ERR max number of clients reached\r\n")
+		_, _ = io.WriteString(tcp, "-ERR "+phrase.TooManyClients+" reached\r\n")
 		return tcp.Close()
 	}
 	sock, err := newSocket(tcp, s.cfg.DeadWait)

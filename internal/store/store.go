@@ -72,18 +72,6 @@ func (s *Store) AppendState(dst, key []byte) []byte {
 	return s.states.appendState(dst, key)
 }
 
-// AppendStates is AppendState for each key in order. It sees a batch whole or not at all.
-func (s *Store) AppendStates(dst []byte, keys [][]byte) []byte {
-	defer s.mu.read().RUnlock()
-	for group := range slices.Chunk(keys, groupSize) {
-		s.prefetchLocked(group)
-		for _, key := range group {
-			dst = s.states.appendState(dst, key)
-		}
-	}
-	return dst
-}
-
 // Prefetch brings keys that are about to be used into the processor's cache. In a
 // large store, most of State's time is a wait for memory; here those waits overlap.
 func (s *Store) Prefetch(keys [][]byte) {

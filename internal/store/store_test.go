@@ -256,7 +256,7 @@ func TestAppendedStatesReadBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s, _ := storeOf(recordtest.Draw(t))
 		keys := [][]byte{[]byte(recordtest.Keys[0]), []byte("never written"), []byte(recordtest.Keys[1])}
-		r := wire.NewReader(s.AppendState(s.AppendStates([]byte("$"), keys[:2]), keys[2]))
+		r := wire.NewReader(s.AppendState(s.AppendState(s.AppendState([]byte("$"), keys[0]), keys[1]), keys[2]))
 		r.Byte()
 		for _, key := range keys {
 			if got, want := fmt.Sprint(record.ReadState(r)), fmt.Sprint(s.State(key)); got != want {

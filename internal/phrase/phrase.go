@@ -1,0 +1,18 @@
+// Package phrase holds the words by which a program tells one refusal from
+// others with the same code. The node words its refusals with them and the Go
+// client looks for them. Released clients do too, so they cannot change.
+package phrase
+
+// After TRYAGAIN. The write may yet be taken without ATOLL.ONCE.
+const (
+	NoKeeper   = "no keeper" // also after STALE
+	NoMoreIDs  = "no more IDs"
+	TooManyIDs = "too many IDs"
+)
+
+// After ERR, as Redis words them.
+const (
+	InvalidCursor  = "invalid cursor"
+	TooManyClients = "max number of clients"
+	NeedlessAuth   = "AUTH <password>" // the node has no password
+)

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
-	"net"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -30,11 +29,9 @@ func startSecureNode(t *testing.T, password string) (addr string, roots *x509.Ce
 	file := filepath.Join(t.TempDir(), "tls.pem")
 	must(t, os.WriteFile(file, both, 0o600))
 
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	addr = free.Addr().String()
 	binary, err := meshtest.Binary()
-	must(t, errors.Join(err, free.Close()))
+	must(t, err)
+	addr = meshtest.FreeAddr(t)
 	must(t, exec.Command(binary, "init", "--dir", dir).Run())
 	node := exec.CommandContext(t.Context(), binary, "serve", "--dir", dir, "--listen", addr, "--advertise", addr,
 		"--resp", addr, "--http", "", "--tls-cert", file, "--tls-key", file)

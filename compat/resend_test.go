@@ -20,7 +20,9 @@ func loseOneAnswer(t *testing.T, node string) (port string) {
 	var lost atomic.Bool
 	t.Cleanup(func() {
 		listener.Close()
-		expect(t, "the relay lost an answer", lost.Load(), true)
+		if !t.Skipped() { // for want of the client
+			expect(t, "the relay lost an answer", lost.Load(), true)
+		}
 	})
 	relay := func(app net.Conn) {
 		defer app.Close()

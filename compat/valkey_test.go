@@ -15,10 +15,7 @@ import (
 // startValkey runs a server for one test, with the notifications that Atoll has on.
 func startValkey(t *testing.T) (addr string) {
 	program := installed(t, "valkey-server")
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	addr = free.Addr().String()
-	must(t, free.Close())
+	addr = meshtest.FreeAddr(t)
 	cmd := command(t, program, "--bind", "127.0.0.1", "--port", portOf(addr), "--dir", t.TempDir(),
 		"--save", "", "--databases", "1", "--notify-keyspace-events", "K$g")
 	must(t, cmd.Start())

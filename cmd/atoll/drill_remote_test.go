@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/drill/meshtest"
 	"atoll/internal/drill/report"
 	"atoll/internal/drill/scenario"
 )
@@ -103,9 +104,9 @@ func TestADrillOfNodesThatOthersRun(t *testing.T) {
 	}
 	t.Parallel()
 	o := &operator{T: t, dir: t.TempDir()}
-	if output, err := exec.Command("go", "build", "-o", o.dir, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	binary, err := meshtest.Binary()
+	meshtest.Must(t, err)
+	meshtest.Must(t, os.Symlink(binary, filepath.Join(o.dir, "atoll")))
 	sc, err := scenario.Builtin("demo")
 	if err != nil {
 		t.Fatal(err)

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"atoll/internal/drill/meshtest"
-	"atoll/internal/drill/transcript"
 	"atoll/internal/status"
 )
 
@@ -80,7 +79,7 @@ func TestKeyCommands(t *testing.T) {
 		u.expect("OK", "set", key, "12", "--if-absent")
 		u.expectFailure("not saved", "set", key, "13", "--if-absent")
 
-		var watched transcript.Buffer
+		var watched meshtest.Transcript
 		ctx, stop := context.WithCancel(t.Context())
 		watch, ended := prepareAtoll(ctx, &watched, "watch", key, "--resp", addr), make(chan error)
 		go func() { ended <- watch() }()

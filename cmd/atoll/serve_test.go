@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"atoll/internal/drill/meshtest"
 
-	"atoll/internal/drill/transcript"
+	"github.com/redis/go-redis/v9"
 )
 
 // prepareAtoll builds the command on the caller's goroutine, and returns its run.
@@ -29,11 +29,7 @@ func prepareAtoll(ctx context.Context, output io.Writer, args ...string) func() 
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(15 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting for %s", what)
-		}
-	}
+	meshtest.AwaitWithin(t, 15*time.Second, what, holds)
 }
 
 var listeningLine = regexp.MustCompile(`msg=listening mesh=(\S+) resp=(\S+) http=(\S+)`)
@@ -41,7 +37,7 @@ var listeningLine = regexp.MustCompile(`msg=listening mesh=(\S+) resp=(\S+) http
 // A servingNode is "atoll serve" running in this process.
 type servingNode struct {
 	*redis.Client
-	log        transcript.Buffer
+	log        meshtest.Transcript
 	mesh, http string
 	stop       func()
 }

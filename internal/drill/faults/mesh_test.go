@@ -1,27 +1,23 @@
 package faults
 
 import (
-	"errors"
 	"flag"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"atoll/internal/drill/meshtest"
+
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
-
-	"atoll/internal/drill/transcript"
 )
 
 const (
@@ -32,50 +28,16 @@ const (
 	outage   = 5 * time.Second  // the longest that a fault may stop writes
 )
 
-var (
-	binary    string
-	addresses atomic.Int32
-)
-
 func TestMain(m *testing.M) {
-	if flag.Parse(); testing.Short() {
-		return
-	}
-	logging.Disable()
-	dir, err := os.MkdirTemp("", "atoll-faults-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "atoll")
-	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "atoll/cmd/atoll").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
-	}
-	m.Run()
-}
-
-// noticeSources opens the source folders, which ties a cached result to them.
-// The go command cannot tell otherwise that the binary has changed.
-var noticeSources = sync.OnceValue(func() error {
-	skip := func(_ string, _ fs.DirEntry, err error) error { return err }
-	return errors.Join(filepath.WalkDir("../../../cmd", skip), filepath.WalkDir("../..", skip))
-})
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+	if flag.Parse(); !testing.Short() {
+		logging.Disable()
+		meshtest.Main(m)
 	}
 }
 
-func await(t *testing.T, limit time.Duration, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(limit); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited %v for %s", limit, what)
-		}
-	}
-}
+var must, await = meshtest.Must, meshtest.AwaitWithin
+
+var addresses atomic.Int32
 
 func newAddress() string {
 	pid, n := os.Getpid(), addresses.Add(1)
@@ -94,7 +56,7 @@ type node struct {
 	exited  chan struct{}
 	status  error // once exited
 
-	log transcript.Buffer // not a file, which a limit on file size would cut off too
+	log meshtest.Transcript // not a file, which a limit on file size would cut off too
 }
 
 func newNode(t *testing.T, id, secret string, seeds ...string) *node {
@@ -109,6 +71,8 @@ func newNode(t *testing.T, id, secret string, seeds ...string) *node {
 }
 
 func (n *node) command(args ...string) *exec.Cmd {
+	binary, err := meshtest.Binary()
+	must(n.t, err)
 	cmd := exec.Command(binary, append(args, "--dir", n.dir, "--id", n.id)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"ATOLL_SECRET=" + n.secret}, &n.log, &n.log
 	// A stopped process in an orphaned group is hung up on, so each node gets a group of its own.
@@ -180,7 +144,6 @@ const secret = "the secret of a test mesh"
 
 // startMesh starts a node for each role, and waits until the first two are host and standby.
 func startMesh(t *testing.T, roles ...string) mesh {
-	must(t, noticeSources())
 	var m mesh
 	var seeds []string
 	for i, role := range roles {

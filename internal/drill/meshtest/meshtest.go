@@ -1,4 +1,4 @@
-// Package meshtest gives tests a mesh of real processes, as `atoll up` runs it.
+// Package meshtest gives tests the atoll command, and meshes of it as `atoll up` runs them.
 package meshtest
 
 import (
@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,9 +38,6 @@ const (
 	Cache  = "base-4"
 )
 
-// Patience bounds the waits for which no promise sets a limit.
-const Patience = 40 * time.Second
-
 var (
 	scratch string
 	running []*Mesh
@@ -68,7 +64,7 @@ var Binary = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	// Opening the sources ties a cached test result to them.
-	for _, dir := range []string{"cmd", "internal"} {
+	for _, dir := range []string{"client", "cmd", "internal", "scenarios"} {
 		_ = filepath.WalkDir(filepath.Join(strings.TrimSpace(string(root)), dir), func(string, fs.DirEntry, error) error { return nil })
 	}
 	binary := filepath.Join(scratch, "atoll")
@@ -202,33 +198,3 @@ func (m *Mesh) has(id string, lines ...string) bool {
 	}
 	return true
 }
-
-// Must ends the test on an error.
-func Must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// Await ends the test unless a condition comes to hold.
-func Await(t testing.TB, what string, holds func() bool) {
-	t.Helper()
-	if !holdsWithin(Patience, holds) {
-		t.Fatalf("waited %v for %s", Patience, what)
-	}
-}
-
-func holdsWithin(limit time.Duration, holds func() bool) bool {
-	for deadline := time.Now().Add(limit); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
-}
-
-// Prefix is a start for keys that no other test of the process uses.
-func Prefix(t testing.TB) string { return fmt.Sprintf("%s/%d:", t.Name(), prefixes.Add(1)) }
-
-var prefixes atomic.Int64

@@ -111,3 +111,24 @@ func TestResendsCountTwiceUnlessOffOrInsideOnce(t *testing.T) {
 		})
 	}
 }
+
+// In an island with no keeper, an increment is refused for an old key and saved for a new one.
+func TestARefusalDoesNotMakeGoRedisRepeatAPipeline(t *testing.T) {
+	m, ctx := meshtest.Start(t), t.Context()
+	r := redis.NewClient(&redis.Options{Addr: m.Addr(meshtest.Cache)})
+	defer r.Close()
+	m.Fault(t, "{do: split, sides: [[base-3, base-4], [rest]]}")
+	meshtest.Await(t, "an island with no keeper", func() bool {
+		return redis.HasErrorPrefix(r.Get(ctx, "old").Err(), "STALE no keeper") && r.Set(ctx, "new", 0, 0).Err() == nil
+	})
+	pipe := r.Pipeline()
+	refused := pipe.Incr(ctx, "old")
+	pipe.Incr(ctx, "new")
+	_, _ = pipe.Exec(ctx)
+	expect(t, "the first is refused", redis.HasErrorPrefix(refused.Err(), "TRYAGAIN"), true)
+	expect(t, "the second's key", r.Get(ctx, "new").Val(), "1")
+	refused = pipe.Incr(ctx, "old")
+	pipe.Incr(ctx, "older")
+	_, _ = pipe.Exec(ctx)
+	expect(t, "go-redis may resend a pipeline that is refused whole", redis.IsTryAgainError(refused.Err()), true)
+}

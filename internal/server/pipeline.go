@@ -41,6 +41,7 @@ type call struct {
 	fetch      *fetch  // a started read is keys first to end of this
 	first, end int
 	alone      bool // a read that shares no fetch
+	replayable bool // it may be the first of a pipeline from replayingLibrary
 }
 
 func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
@@ -71,6 +72,7 @@ func (c *conn) enqueue(k call) {
 		args[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
 	}
 	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
+	k.replayable = c.replays && len(c.queue) == 0
 	c.queue = append(c.queue, k)
 	c.queuedBytes += k.weight
 }
@@ -156,7 +158,7 @@ func (c *conn) reply(k *call) bool {
 	clogged := c.clogged()
 	switch {
 	case k.refusal != "":
-		c.out.Error(k.refusal)
+		c.refuse(k, k.refusal)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
 	case k.cmd.kind == write:
@@ -202,7 +204,7 @@ func (c *conn) fail(k *call, message string) {
 		c.catchUp, c.drained = backlogGap, false
 	}
 	c.tally.Fail(message)
-	c.out.Error(message)
+	c.refuse(k, message)
 }
 
 // answer is reply, and counts the reads and writes that it answers.

@@ -115,12 +115,11 @@ func (c *conn) launch() {
 
 func (c *conn) answerWrite(k *call) bool {
 	f := k.flight
-	if !f.landed.Load() {
-		due := k.arrived + c.server.backstop
-		if c.now < due {
-			c.wakeBy(due)
-			return false
-		}
+	landed := f.landed.Load()
+	if due := k.arrived + c.server.backstop; c.now < due && (!landed || c.awaitsFollowers(k)) {
+		c.wakeBy(due)
+		return false
+	} else if !landed {
 		c.answerUncertain(k, "")
 		return true
 	}
@@ -147,7 +146,7 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	case op.Kind == record.Guard:
 		c.answerOnce(k, ops, results)
 	case result.Status == record.Unreadable:
-		c.out.Error("TRYAGAIN the host cannot read the key's history from its disk")
+		c.refuse(k, "TRYAGAIN the host cannot read the key's history from its disk")
 	case result.Status == record.Outdated:
 		c.out.Null()
 	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss, op.Kind == record.Adopt, op.Kind == record.Fill:

@@ -98,6 +98,7 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 		return err
 	}
 	defer cfg.FS.Close()
+	signal.Ignore(syscall.SIGPIPE) // or Go ends the process when the reader of its log goes away
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

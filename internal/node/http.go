@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+
+	"atoll/internal/web"
 )
 
 const (
@@ -23,11 +25,14 @@ func serveHTTP(l net.Listener, handler http.Handler, secure *tls.Config, cfg Con
 	if cfg.Pprof {
 		handler = withProfiles(handler)
 	}
-	if l = netutil.LimitListener(l, maxHTTPConnections); secure != nil {
+	// The spare connections are for saying that there are too many.
+	if l = netutil.LimitListener(l, 2*maxHTTPConnections); secure != nil {
 		l = tls.NewListener(l, secure)
 	}
+	crowd := web.NewCrowd(maxHTTPConnections)
 	srv := &http.Server{
-		Handler: handler, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+		ConnContext: crowd.Enter, ConnState: crowd.Leave,
+		Handler: crowd.Guard(handler), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
 		ReadTimeout: time.Minute, WriteTimeout: 2 * time.Minute,
 		MaxHeaderBytes: 96 << 10, // room for any session token
 		ErrorLog:       slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),

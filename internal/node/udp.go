@@ -164,6 +164,9 @@ func (s *udpSocket) receive() []packet {
 			}
 		}
 		header.SetControllen(noteBytes)
+		if len(train) == 0 { // it counts, or a full batch would pass for the last
+			s.packets = append(s.packets, packet{addr: from})
+		}
 		for data := range slices.Chunk(train, max(size, 1)) {
 			// An oversized packet is cut short, and fails its authentication.
 			s.packets = append(s.packets, packet{from, data[:min(len(data), link.MaxPacket)], waited})
@@ -190,6 +193,8 @@ func (s *udpSocket) send(to netip.AddrPort, data []byte) {
 // flush sends the queued packets. One that the kernel refuses, for want of a
 // route or of room, is lost like any other, and the link deals with it.
 func (s *udpSocket) flush() {
+	// The kernel gives the same errors for a bad address, so trains are to blame only if a packet then goes alone.
+	retrying := false
 	for rest := s.queue; len(rest) > 0; {
 		var ends [batchPackets]int // in rest, of each message
 		messages := 0
@@ -202,10 +207,12 @@ func (s *udpSocket) flush() {
 		case errno == 0:
 			rest = rest[ends[n-1]:]
 		case ends[0] > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
-			s.trains = false // some device or path cannot take them
+			s.trains, retrying = false, true // perhaps some device or path cannot take them
+			continue
 		default:
-			rest = rest[ends[0]:]
+			rest, s.trains = rest[ends[0]:], s.trains || retrying
 		}
+		retrying = false
 	}
 	s.queue, s.queued = s.queue[:0], 0
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -34,6 +36,34 @@ func TestPacketsGoSinglyWhereTrainsCannot(t *testing.T) {
 	}
 	if exchange(t, sockets); sockets[2].trains {
 		t.Error("trains are still on")
+	}
+}
+
+func TestABadAddressLeavesTrainsOn(t *testing.T) {
+	sockets := openSockets(t)
+	for range 3 {
+		sockets[2].send(netip.AddrPortFrom(sockets[0].local.Addr(), 0), []byte("refused by the kernel"))
+	}
+	if exchange(t, sockets); !sockets[2].trains {
+		t.Error("trains are off")
+	}
+}
+
+func TestEmptyPacketsDoNotHideThoseBehindThem(t *testing.T) {
+	to := openSockets(t)[0]
+	from, err := net.Dial("udp", to.local.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer from.Close()
+	for range batchPackets + 1 {
+		if _, err := from.Write(nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	time.Sleep(50 * time.Millisecond)
+	if got := len(to.receive()); got != batchPackets {
+		t.Errorf("%d packets came, which says that no more wait", got)
 	}
 }
 

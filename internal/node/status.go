@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/meter"
 	"atoll/internal/status"
 )
@@ -13,6 +14,7 @@ const (
 	// surveyWait is how long a status waits for other sites' figures. Late ones show in the next.
 	surveyWait = 500 * time.Millisecond
 	loopWait   = 2 * time.Second
+	probeWait  = time.Second
 )
 
 var errStuck = errors.New("the node's mesh side is not responding")
@@ -38,6 +40,7 @@ func (o *observer) Describe(ctx context.Context) (*status.Status, error) {
 		return nil, err
 	}
 	s.Version, s.Started, s.Traffic = o.version, o.started, o.traffic.Recent(time.Now())
+	s.Serving = s.Serving && o.Unready() == ""
 	if own := o.Store(); own != nil {
 		stats := own.Stats()
 		s.Store = &status.Store{Keys: stats.Keys, Tombstones: stats.Tombstones, Bytes: stats.Bytes}
@@ -56,12 +59,26 @@ func (o *observer) Report(ctx context.Context) (*status.Status, error) {
 // Unready says why the node refuses reads, or is "" if it serves them.
 func (o *observer) Unready() string {
 	switch {
-	case o.Serving(o.Now()):
-		return ""
 	case o.Hopeless():
 		return "this node is alone"
+	case !o.Serving(o.Now()):
+		return "no recent proof of freshness"
+	case o.Store() != nil:
+		return ""
 	}
-	return "no recent proof of freshness"
+	return o.probe()
+}
+
+// probe reads a key, and returns the refusal. Only so can a cache learn that its keeper is behind.
+func (o *observer) probe() string {
+	answer := make(chan string, 1)
+	refusal, err := ask(context.Background(), o, loopWait, answer, func(now time.Duration) {
+		o.Node.Read(now, &cache.Read{Keys: [][]byte{[]byte("\x00ready")}, Deadline: now + probeWait, Done: func(a cache.Answer) { answer <- a.Refusal }})
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return refusal
 }
 
 // ask runs question on the loop, and waits for its answer.

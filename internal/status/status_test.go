@@ -27,7 +27,7 @@ func TestWarnings(t *testing.T) {
 		},
 		"no_host":          func(s *Status) { s.Host, s.Serving = "", false },
 		"commands_failing": func(s *Status) { s.Traffic = Traffic{Reads: Rates{PerS: 9000}, Writes: Rates{PerS: 10, FailedPerS: 1}} },
-		"no_keeper":        func(s *Status) { s.Partial = true },
+		"no_keeper":        func(s *Status) { s.Partial, s.Serving = true, false },
 		"stale":            func(s *Status) { s.Serving = false },
 		"sites_unreachable Cut off from here: camp.": func(s *Status) { s.Nodes[2].Reachable = false },
 		"nodes_unreachable Unreachable nodes: b.":    func(s *Status) { s.Nodes[1].Reachable = false },

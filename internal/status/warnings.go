@@ -47,7 +47,7 @@ var rules = []rule{
 		func(s *Status) string { return when(s.Partial, "No node of this island has a whole copy of the data.") }},
 	{"stale", Critical, "It should catch up by itself. If this lasts, its link may be too slow for the writes; apps can use another node.",
 		func(s *Status) string {
-			return when(s.Host != "" && !s.Serving, "This node is behind its host, so it refuses reads.")
+			return when(s.Host != "" && !s.Serving && !s.Partial, "This node or its keeper is behind, so it refuses reads.")
 		}},
 	{"sites_unreachable", Degraded, "Check the links and power there. Each side keeps working, and they merge when a link returns.",
 		func(s *Status) string {

@@ -95,7 +95,7 @@ func (g *rig) wantKept(earlier *rig) {
 const crashBatches = 50
 
 func TestCrashAtEveryOperation(t *testing.T) {
-	t.Parallel()
+	exhaustive(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -135,7 +135,7 @@ func crashAt(t *testing.T, h history, seed uint64, op int) bool {
 // A process may die and leave unsynced or half-failed writes in the cache. What
 // the next one shows from them must survive a power cut.
 func TestManyBootsOnOneDisk(t *testing.T) {
-	t.Parallel()
+	exhaustive(t)
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -162,7 +162,7 @@ func TestManyBootsOnOneDisk(t *testing.T) {
 }
 
 func TestRecoversUnaidedOnceTheDiskWorks(t *testing.T) {
-	t.Parallel()
+	exhaustive(t)
 	for seed := range uint64(100) {
 		h := newHistory(seed, crashBatches)
 		g := newRig(t, memfs.New(seed), h, smallLimit)

@@ -34,7 +34,7 @@ func fullFolder(t *testing.T, h history) *memfs.FS {
 }
 
 func TestDamageIsNoticedAndRepaired(t *testing.T) {
-	t.Parallel()
+	exhaustive(t)
 	h := newHistory(1, 80)
 	whole := fullFolder(t, h)
 	names, _ := whole.List()

@@ -52,7 +52,7 @@ func TestDropFreesTheDiskAndLeavesTheOldStore(t *testing.T) {
 }
 
 func TestCrashAtEveryOperationOfADrop(t *testing.T) {
-	t.Parallel()
+	exhaustive(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -80,7 +80,7 @@ func TestAHorizonGivesTheRoomBack(t *testing.T) {
 }
 
 func TestPruningSurvivesACrashOrAFaultAtEveryOperation(t *testing.T) {
-	t.Parallel()
+	exhaustive(t)
 	base := newHistory(3, 120)
 	h := slices.Concat(base[:80], history{horizon(1, 30), horizon(2, 200)}, base[80:100], history{horizon(3, 201)})
 	for op := 1; ; op++ {

@@ -212,3 +212,12 @@ func wantBatches(t *testing.T, what string, got, want history) {
 		t.Fatalf("%s: %d batches of %v, want %d of %v in order", what, len(got), got.records(), len(want), want.records())
 	}
 }
+
+// exhaustive marks a long test on a rig. A rig has one goroutine, so a short
+// run, as under the race detector, has no use for it.
+func exhaustive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+}

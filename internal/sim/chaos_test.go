@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,11 +37,12 @@ func runSeed(seed uint64) (err error) {
 	return err
 }
 
-// TestMain leaves one seed to -short, which the race detector makes slow. A run has one goroutine anyway.
+// TestMain leaves one seed to -short.
 func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		*seedCount = 1
 	}
+	debug.SetGCPercent(400) // a run has a small heap and much garbage
 	m.Run()
 }
 

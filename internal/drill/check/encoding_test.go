@@ -40,6 +40,9 @@ func FuzzSession(f *testing.F) {
 }
 
 func TestSkewedClocksRaiseNoFalseAlarm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	const skew = 80 * time.Millisecond
 	skewed := func(seed uint64, bug bug) *Run {

@@ -42,6 +42,9 @@ func TestRightSystemPasses(t *testing.T) {
 // A cache may do all that a keeper does, so calling some nodes caches must raise
 // no alarm. It must not blind the checker either.
 func TestCallingNodesCachesRaisesNoAlarm(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	caught := 0
 	for seed := range *seeds / 3 {
@@ -59,6 +62,9 @@ func TestCallingNodesCachesRaisesNoAlarm(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	for _, c := range []struct {
 		name    string
 		bug     bug

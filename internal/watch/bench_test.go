@@ -3,6 +3,7 @@ package watch_test
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -230,14 +231,22 @@ func BenchmarkMerge(b *testing.B) {
 	healed := time.Now()
 	for role, watch := range watches {
 		readers.Go(func() {
+			ends := 0
 			for keys := map[string]bool{}; len(keys) < changed; {
 				event, err := redigo.Strings(watch.Receive())
+				if _, stale := err.(redigo.Error); stale { // it fell behind, and starts again as an app would
+					ends++
+					err = errors.Join(watch.Send("ATOLL.WATCH", ""), watch.Flush())
+				}
 				if err != nil {
 					b.Errorf("%s: %v", role, err)
 					return
 				}
-				keys[event[1]] = true
+				if len(event) > 1 {
+					keys[event[1]] = true
+				}
 			}
+			b.ReportMetric(float64(ends), role+"-ends")
 			b.ReportMetric(time.Since(healed).Seconds(), role+"-s")
 		})
 	}

@@ -27,8 +27,11 @@ const (
 	// may wait for two, within a command's time.
 	heartbeat = 200 * time.Millisecond
 	pollLimit = 1150 * time.Millisecond
-	// lagLimit is how far the hub may be behind its keeper. A large merge must fit.
-	lagLimit = 5 * time.Second
+	// lagLimit is how long a watcher may lack a change that a read would show, and not be told.
+	lagLimit = 2 * time.Second
+	// A hub that is behind sets a goal this often, to know how far.
+	goalEvery = lagLimit / 20
+	maxGoals  = 32
 	// backstop is how long past a deadline the hub waits for a node that is stuck.
 	backstop   = 50 * time.Millisecond
 	pollPause  = time.Millisecond // lets changes gather on a busy node
@@ -67,11 +70,12 @@ type Hub struct {
 
 	at      store.Position
 	have    frontier.Frontier // every state within it has been handed out
-	goal    *goal             // nil once the hub has caught up
+	goals   []goal            // oldest first; none once the hub has caught up
+	doneTo  time.Duration     // so has every change from before this
 	poll    *poll             // in flight
 	refused bool              // the last poll was
 	pollAt  time.Duration
-	alarms  struct{ poll, sweep, backstop time.Duration }
+	alarms  struct{ poll, sweep, backstop, lag time.Duration }
 }
 
 // A poll is a read of the next changes.
@@ -126,6 +130,11 @@ func (h *Hub) step() {
 		ready = false
 	}
 	h.stepSweeps(now)
+	if due := h.doneTo + lagLimit; len(h.goals) > 0 && now >= due {
+		h.tellStale("the watched keys change faster than this node can follow")
+	} else if len(h.goals) > 0 {
+		h.wakeBy(&h.alarms.lag, now, due)
+	}
 	if h.poll != nil {
 		h.wakeBy(&h.alarms.backstop, now, h.poll.deadline+backstop)
 	}
@@ -150,7 +159,7 @@ func (h *Hub) startPoll(now time.Duration) {
 		h.reindex()
 	}
 	if len(h.watchers) == 0 {
-		h.at, h.have, h.goal, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil, nil
+		h.at, h.have, h.goals, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil, nil
 		return
 	}
 	p := &poll{deadline: now + pollLimit}
@@ -191,36 +200,38 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 		h.handOut(a.Page)
 		h.advance(now, a.Page)
 	} else if h.pollAt = now + retryPause; h.at == (store.Position{}) {
-		h.at, h.have = store.Nowhere, h.node.Seen() // so that nothing from now on is missed
+		h.at, h.have, h.doneTo = store.Nowhere, h.node.Seen(), now // so that nothing from now on is missed
 	}
 	// What a poll brings is from before its joins, and all later polls cover them.
 	for _, j := range joins {
 		j.watcher.grant(j.wish)
 	}
-	trouble := a.Refusal
-	if trouble == "" && h.goal != nil && now-h.goal.since > lagLimit {
-		trouble = "the watched keys change faster than this node can follow"
-	}
-	if trouble != "" {
-		for _, w := range h.watchers {
-			w.tellStale(trouble)
-		}
-	} else if h.goal == nil {
+	if h.refused {
+		h.tellStale(a.Refusal)
+	} else if len(h.goals) == 0 {
 		h.stale = slices.DeleteFunc(h.stale, (*Watcher).tellFresh)
 	}
 }
 
+func (h *Hub) tellStale(reason string) {
+	for _, w := range h.watchers {
+		w.tellStale(reason)
+	}
+}
+
 func (h *Hub) advance(now time.Duration, page *cache.Page) {
-	next := &goal{now, page.At.Next + uint64(page.Count), page.Held}
-	switch g := h.goal; {
-	case !page.More:
-		h.have, h.goal, h.pollAt = page.Held, nil, max(h.pollAt, now+pollPause)
-	case g == nil:
-		h.goal = next
-	case page.At.Log != h.at.Log:
-		h.goal, next.since = next, g.since
-	case page.At.Rows == 0 && page.At.Next >= g.end:
-		h.have, h.goal = g.held, next
+	if !page.More {
+		h.at, h.have, h.doneTo, h.goals, h.pollAt = page.At, page.Held, now, nil, max(h.pollAt, now+pollPause)
+		return
+	}
+	if page.At.Log != h.at.Log { // the goals were places in another log
+		h.goals = nil
+	}
+	for len(h.goals) > 0 && page.At.Rows == 0 && page.At.Next >= h.goals[0].end {
+		h.have, h.doneTo, h.goals = h.goals[0].held, h.goals[0].since, h.goals[1:]
+	}
+	if n := len(h.goals); n == 0 || n < maxGoals && now-h.goals[n-1].since >= goalEvery {
+		h.goals = append(h.goals, goal{now, page.At.Next + uint64(page.Count), page.Held})
 	}
 	h.at = page.At
 }

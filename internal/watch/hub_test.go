@@ -150,15 +150,42 @@ func TestWatchersAreToldWhenTheirNodeFallsBehind(t *testing.T) {
 		for range writes {
 			k.write(record.Op{Key: []byte("k"), Value: make([]byte, 32<<10)})
 		}
-		k.run(2 * lagLimit)
+		k.run(10 * time.Second)
 		for u := w.Next(); u != nil; u = w.Next() {
 			kinds[u.Kind]++
 		}
 	}
-	if burst(60); !maps.Equal(kinds, map[Kind]int{Changed: 60}) {
-		t.Errorf("after 3 s of lag: %v", kinds)
+	if burst(30); !maps.Equal(kinds, map[Kind]int{Changed: 30}) {
+		t.Errorf("after 1.5 s of lag: %v", kinds)
 	}
-	if burst(140); !maps.Equal(kinds, map[Kind]int{Changed: 200, Stale: 1, Fresh: 1}) {
-		t.Errorf("after 7 s of lag: %v", kinds)
+	if burst(50); !maps.Equal(kinds, map[Kind]int{Changed: 80, Stale: 1, Fresh: 1}) {
+		t.Errorf("after 2.5 s of lag: %v", kinds)
+	}
+}
+
+// The backlog grows slowly, so the hub passes many goals on its way to the limit.
+func TestNoChangeIsLateWithoutNotice(t *testing.T) {
+	k, hub := newKeeper(8 << 20)
+	w := hub.Notices(func() {})
+	w.Want(glob.NewSet("*"))
+	k.run(10 * time.Millisecond)
+	k.delay = 100 * time.Millisecond // and a page holds two changes
+	var owed []time.Duration
+	for {
+		k.write(record.Op{Key: []byte("k"), Value: make([]byte, 32<<10)})
+		owed = append(owed, k.now)
+		k.run(40 * time.Millisecond)
+		for u := w.Next(); u != nil; u = w.Next() {
+			if u.Kind != Stale {
+				owed = owed[1:]
+			} else if lag := k.now - owed[0]; lag < lagLimit*3/4 {
+				t.Fatalf("stale at a lag of only %v", lag)
+			} else {
+				return
+			}
+		}
+		if k.now-owed[0] > 2*time.Second {
+			t.Fatalf("at %v the change of %v has not come, nor any notice", k.now, owed[0])
+		}
 	}
 }

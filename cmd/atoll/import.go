@@ -49,6 +49,9 @@ func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Rea
 		if skipped := spool.Conflicts - done.Conflicts; skipped > 0 {
 			kept += fmt.Sprintf(" Skipped %s: listed already, dismissed, expired, or later than the key's value.", console.Count(skipped, "conflict"))
 		}
+		if done.Unsure > 0 {
+			kept += fmt.Sprintf(" Up to %d of those may be this run's own: a fault took the answer to an earlier attempt.", done.Unsure)
+		}
 		return printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept)
 	})
 	write := cmd.RunE

@@ -26,6 +26,7 @@ type LoadOptions struct {
 type Loaded struct {
 	Counts       // that were written
 	Kept   int64 // keys that had a value, and were left alone
+	Unsure int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
 	done   int
 }
 
@@ -43,6 +44,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 	}
 	count := func(l Loaded) error {
 		total.Keys, total.Conflicts, total.Kept = total.Keys+l.Keys, total.Conflicts+l.Conflicts, total.Kept+l.Kept
+		total.Unsure += l.Unsure
 		opts.Progress(l.done)
 		return nil
 	}
@@ -121,11 +123,11 @@ func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (L
 			missing = append(missing, r)
 		}
 	}
-	var written int64
+	var written, unsure int64
 	if err == nil && len(missing) > 0 {
-		written, err = sumOf(ctx, c, [][]any{withPairs("ATOLL.FILL", missing)})
+		written, unsure, err = sumOf(ctx, c, [][]any{withPairs("ATOLL.FILL", missing)}, int64(len(missing)))
 	}
-	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, done: len(batch)}, err
+	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, Unsure: unsure, done: len(batch)}, err
 }
 
 func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
@@ -136,15 +138,16 @@ func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) 
 			commands[i] = append(commands[i], loser.Value)
 		}
 	}
-	added, err := sumOf(ctx, c, commands)
-	return Loaded{Counts: Counts{Conflicts: added}, done: len(batch)}, err
+	added, unsure, err := sumOf(ctx, c, commands, 1)
+	return Loaded{Counts: Counts{Conflicts: added}, Unsure: unsure, done: len(batch)}, err
 }
 
 // mostAttempts bounds the repeats of a command whose outcome is uncertain.
 const mostAttempts = 5
 
-// sumOf sends commands that are harmless to repeat, and adds up their replies.
-func sumOf(ctx context.Context, c *client.Client, commands [][]any) (sum int64, err error) {
+// sumOf sends commands that are harmless to repeat, and adds up their replies: how
+// many of its records each wrote. Those that a repeat left alone are unsure.
+func sumOf(ctx context.Context, c *client.Client, commands [][]any, records int64) (sum, unsure int64, err error) {
 	for attempt := 1; len(commands) > 0; attempt++ {
 		var again [][]any
 		for i, reply := range c.DoMany(ctx, commands...) {
@@ -152,10 +155,12 @@ func sumOf(ctx context.Context, c *client.Client, commands [][]any) (sum int64, 
 			if sum += n; errors.Is(reply.Err, client.ErrUncertain) && attempt < mostAttempts {
 				again = append(again, commands[i])
 			} else if reply.Err != nil {
-				return sum, reply.Err
+				return sum, unsure, reply.Err
+			} else if attempt > 1 {
+				unsure += records - n
 			}
 		}
 		commands = again
 	}
-	return sum, nil
+	return sum, unsure, nil
 }

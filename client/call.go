@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -116,7 +115,7 @@ func (k *call) next() []any {
 		return k.command
 	case k.stage == sending:
 		if k.sent = time.Now(); !k.ownID {
-			k.id = rand.Text()
+			k.id = newID(k.sent)
 		}
 	}
 	return append([]any{onceCommand, k.id}, k.command...)

@@ -71,9 +71,12 @@ const (
 )
 
 // Outcome asks what became of the write with the ID of an [UncertainError].
-// Ask within a minute of the error, and again at least every 10 minutes while the
-// answer is Unknown: an ID that is first asked about later may pass for NotSaved.
+// An island forgets a saved write's ID, so one that the client made over 5 minutes
+// ago is never NotSaved. For an ID of your own, ask within a minute of the error.
 func (c *Client) Outcome(ctx context.Context, id string) (Outcome, error) {
 	text, err := as[string](c.Do(ctx, "ATOLL.OUTCOME", id))
+	if Outcome(text) == NotSaved && expired(id) {
+		return Unknown, nil
+	}
 	return Outcome(text), err
 }

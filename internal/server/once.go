@@ -44,7 +44,7 @@ func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	case record.TooSoon:
 		c.refuse(k, "TRYAGAIN the new host has yet to hear which IDs are in doubt")
 	case record.TooMany:
-		c.refuse(k, "TRYAGAIN the island can remember " + phrase.NoMoreIDs + " until older ones expire")
+		c.refuse(k, "TRYAGAIN the island can remember "+phrase.NoMoreIDs+" until older ones expire")
 	default:
 		c.out.Error("UNCERTAIN " + string(k.args[1]) + " an earlier attempt may yet take effect")
 	}

@@ -9,15 +9,14 @@ import (
 	"strconv"
 	"strings"
 
+	"atoll/internal/glob"
 	"atoll/internal/phrase"
 )
 
 const pageKeys = 1000
 
-var globEscaper = strings.NewReplacer(`\`, `\\`, `*`, `\*`, `?`, `\?`, `[`, `\[`)
-
 // Prefix returns the pattern for all keys that start with prefix.
-func Prefix(prefix string) string { return globEscaper.Replace(prefix) + "*" }
+func Prefix(prefix string) string { return glob.Quote(prefix) + "*" }
 
 // Scan yields the keys that match a Redis glob pattern; see [Prefix]. They come
 // in byte order, once each, even if the session moves to another node. A key that

@@ -3,12 +3,8 @@ package client_test
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
-	"net/http/httptest"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -18,17 +14,8 @@ import (
 
 // startSecureNode runs a lone node with a password and TLS, and returns the authority to trust.
 func startSecureNode(t *testing.T, password string) (addr string, roots *x509.CertPool) {
-	donor := httptest.NewTLSServer(nil) // has a certificate for 127.0.0.1
-	donor.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	must(t, err)
-	dir, roots := t.TempDir(), x509.NewCertPool()
-	roots.AddCert(donor.Certificate())
-	both := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	file := filepath.Join(t.TempDir(), "tls.pem")
-	must(t, os.WriteFile(file, both, 0o600))
-
+	file, roots := meshtest.Certificate(t)
+	dir := t.TempDir()
 	binary, err := meshtest.Binary()
 	must(t, err)
 	addr = meshtest.FreeAddr(t)

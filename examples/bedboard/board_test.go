@@ -7,13 +7,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"atoll/client"
+	"atoll/internal/drill/browser"
 	"atoll/internal/drill/meshtest"
 )
 
@@ -68,15 +68,7 @@ type tab struct {
 }
 
 func openTab(t *testing.T, url string) tab {
-	program, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is missing: install Debian's chromium")
-	}
-	ctx, _ := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program),
-		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.WSURLReadTimeout(meshtest.Patience))...)
-	ctx, cancel := chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
+	ctx := browser.Open(t)
 	must(t, chromedp.Do(ctx, chromedp.Navigate(url)))
 	return tab{t, ctx}
 }

@@ -180,24 +180,6 @@ func (c *conn) reply(k *call) bool {
 	return true
 }
 
-// refuseOrHold deals with a call that the node cannot serve now. It holds the
-// call while there is time and hope, and reports whether it has refused it.
-func (c *conn) refuseOrHold(k *call, code string) bool {
-	patience, reason := c.server.hold, "this node has no recent proof that its data is fresh"
-	if !c.holdsToken() {
-		patience, reason = min(patience, tokenWait), "this session has seen more than this node holds"
-	}
-	if c.server.backend.Hopeless() {
-		reason = "this node is alone"
-	} else if c.now < k.arrived+patience {
-		c.timer = k.arrived + patience
-		c.server.watch(c, want{fresh: k.cmd.kind == read, token: c.brought})
-		return false
-	}
-	c.fail(k, code+reason)
-	return true
-}
-
 // fail answers a call that may have been held with an error.
 func (c *conn) fail(k *call, message string) {
 	if c.paused && c.now-k.arrived > c.server.hold/2 && c.sock.hasInput() {

@@ -93,12 +93,6 @@ type Server struct {
 	lastID int64
 }
 
-// A want is what a held command waits for.
-type want struct {
-	fresh bool
-	token frontier.Frontier
-}
-
 // New makes a server. Its owner must call Changed as the backend changes.
 func New(cfg Config, backend Backend) *Server {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
@@ -174,39 +168,6 @@ func (s *Server) connections() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.conns)
-}
-
-// Changed wakes the connections whose held command can now be answered. Call it
-// whenever Fresh, Held, Store or Hopeless may have changed. It is cheap if none waits.
-func (s *Server) Changed(now time.Duration) {
-	if !s.anyHeld.Load() {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for c, w := range s.held {
-		if s.settled(w, now) {
-			delete(s.held, c)
-			c.sock.wake()
-		}
-	}
-	s.anyHeld.Store(len(s.held) > 0)
-}
-
-// watch has c woken once w is settled, even if that has just happened.
-func (s *Server) watch(c *conn, w want) {
-	s.mu.Lock()
-	s.held[c] = w
-	s.anyHeld.Store(true)
-	s.mu.Unlock()
-	if s.settled(w, c.now) {
-		c.sock.wake()
-	}
-}
-
-func (s *Server) settled(w want, now time.Duration) bool {
-	return s.backend.Hopeless() || s.backend.Store() == nil ||
-		(!w.fresh || s.backend.Fresh(now)) && s.backend.Held().Covers(w.token)
 }
 
 // Meter counts the commands that the server has answered.

@@ -113,29 +113,6 @@ func textOf(raw json.RawMessage) (text, problem string) {
 	return text, ""
 }
 
-// A Pair is a key and its value as JSON. Bytes that are not UTF-8 go in base64.
-type Pair struct {
-	Key         *string `json:"key,omitempty"`
-	KeyBase64   []byte  `json:"key_base64,omitempty"`
-	Value       *string `json:"value,omitempty"`
-	ValueBase64 []byte  `json:"value_base64,omitempty"`
-}
-
-// PairOf leaves the value out unless it exists.
-func PairOf(key, value string, exists bool) (p Pair) {
-	if p.Key, p.KeyBase64 = textOrBytes(key); exists {
-		p.Value, p.ValueBase64 = textOrBytes(value)
-	}
-	return p
-}
-
-func textOrBytes(s string) (*string, []byte) {
-	if utf8.ValidString(s) {
-		return &s, nil
-	}
-	return nil, []byte(s)
-}
-
 type jsonlWriter struct {
 	*bufio.Writer
 	lines *json.Encoder

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"atoll/internal/drill/browser"
 	"atoll/internal/drill/meshtest"
 	"atoll/internal/drill/report"
 )
@@ -26,18 +26,7 @@ type tab struct {
 }
 
 func openTab(t *testing.T) tab {
-	path, err := exec.LookPath("chromium")
-	if err != nil || testing.Short() {
-		t.Skip("needs chromium on the PATH, and no -short")
-	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.IgnoreCertErrors,
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
-	ctx, cancel := context.WithTimeout(context.Background(), 3*meshtest.Patience)
-	t.Cleanup(cancel)
-	ctx, quit := chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(quit)
-	ctx, _ = chromedp.NewContext(ctx)
-	b := tab{t, ctx}
+	b := tab{t, browser.Open(t)}
 	b.do(chromedp.EmulateViewport(375, 700))
 	return b
 }

@@ -3,13 +3,15 @@ package web
 import (
 	"net/http"
 	"time"
+
+	"atoll/internal/sheet"
 )
 
 var errNoConflict = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Message: "the key has no conflict with that version"}
 
 // A loser is a write that lost a merge.
 type loser struct {
-	jsonValue
+	sheet.JSONValue
 	Version string    `json:"version"`
 	Time    time.Time `json:"time"`
 	Node    string    `json:"node"`
@@ -22,7 +24,7 @@ func getConflicts(s *session, key string) error {
 	}
 	losers := make([]loser, len(conflicts))
 	for i, c := range conflicts {
-		losers[i] = loser{asValue(c.Value, c.Exists), c.Version, c.Time, c.Node}
+		losers[i] = loser{sheet.ValueOf(c.Value, c.Exists), c.Version, c.Time, c.Node}
 	}
 	return s.reply(map[string][]loser{"conflicts": losers})
 }

@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
+
+	"atoll/internal/sheet"
 )
 
 // An entry is a key with what is known of it.
 type entry struct {
-	jsonKey
-	jsonValue
+	sheet.Pair
 	Version   string `json:"version,omitempty"`
 	Conflicts *int   `json:"conflicts,omitempty"`
 	AgeMS     *int64 `json:"age_ms,omitempty"`
@@ -45,7 +46,7 @@ func getKey(s *session, key string) error {
 		s.giveToken()
 		return replyRaw(s.w, "application/octet-stream", e.Value)
 	}
-	return s.reply(entry{jsonKey: asKey(key), jsonValue: asValue(e.Value, true), Version: e.Version, Conflicts: &e.Conflicts})
+	return s.reply(entry{Pair: sheet.PairOf(key, e.Value, true), Version: e.Version, Conflicts: &e.Conflicts})
 }
 
 func peekKey(s *session, key string) error {
@@ -54,7 +55,7 @@ func peekKey(s *session, key string) error {
 		return err
 	}
 	// Not 404 for a missing key: that too is old news, and needs its age.
-	e := entry{jsonKey: asKey(key), jsonValue: asValue(glimpse.Value, glimpse.Exists)}
+	e := entry{Pair: sheet.PairOf(key, glimpse.Value, glimpse.Exists)}
 	if glimpse.Age >= 0 {
 		e.AgeMS = new(glimpse.Age.Milliseconds())
 	}

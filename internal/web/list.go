@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"atoll/client"
+	"atoll/internal/sheet"
 )
 
 const (
@@ -71,7 +72,7 @@ func pageOf(keys []string, values map[string]string, next string) page {
 	p := page{make([]entry, len(keys)), next}
 	for i, key := range keys {
 		value, ok := values[key]
-		p.Keys[i] = entry{jsonKey: asKey(key), jsonValue: asValue(value, ok)}
+		p.Keys[i] = entry{Pair: sheet.PairOf(key, value, ok)}
 	}
 	return p
 }

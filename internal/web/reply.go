@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"unicode/utf8"
 
 	"atoll/client"
 )
@@ -70,35 +69,4 @@ func replyRaw(w http.ResponseWriter, contentType, body string) error {
 	w.Header().Set("Content-Type", contentType)
 	_, _ = io.WriteString(w, body)
 	return nil
-}
-
-// JSON cannot hold bytes that are not UTF-8, so keys and values each have a second field for those.
-type (
-	jsonKey struct {
-		Key       *string `json:"key,omitempty"`
-		KeyBase64 []byte  `json:"key_base64,omitempty"`
-	}
-	jsonValue struct { // with neither field, there is no value
-		Value       *string `json:"value,omitempty"`
-		ValueBase64 []byte  `json:"value_base64,omitempty"`
-	}
-)
-
-func textOrBytes(s string) (*string, []byte) {
-	if utf8.ValidString(s) {
-		return &s, nil
-	}
-	return nil, []byte(s)
-}
-
-func asKey(key string) (k jsonKey) {
-	k.Key, k.KeyBase64 = textOrBytes(key)
-	return k
-}
-
-func asValue(value string, exists bool) (v jsonValue) {
-	if exists {
-		v.Value, v.ValueBase64 = textOrBytes(value)
-	}
-	return v
 }

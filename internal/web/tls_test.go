@@ -3,16 +3,11 @@ package web_test
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -47,21 +42,14 @@ func (n *securedNode) Handle(_ context.Context, r slog.Record) error {
 
 // securedMesh starts a node for each ID, and returns them with a caller that trusts the first.
 func securedMesh(t *testing.T, ids ...string) (nodes []*securedNode, c caller) {
-	sample := httptest.NewTLSServer(nil) // for its certificate, which names 127.0.0.1
-	sample.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(sample.TLS.Certificates[0].PrivateKey)
-	meshtest.Must(t, err)
-	file := filepath.Join(t.TempDir(), "both.pem")
-	meshtest.Must(t, os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: sample.Certificate().Raw})...), 0o600))
-
+	file, roots := meshtest.Certificate(t)
 	cfg := node.Config{Site: "s", Secret: secret.First(), Listen: "127.0.0.1:0", RESP: "127.0.0.1:0", HTTP: "127.0.0.1:0",
 		Password: password, TLSCertFile: file, TLSKeyFile: file}
 	for _, id := range ids {
 		nodes = append(nodes, runSecured(t, id, cfg))
 		cfg.Seeds = []string{nodes[0].ports["mesh"]}
 	}
-	c = caller{t, "https://" + nodes[0].ports["http"], sample.Client()}
+	c = caller{t, "https://" + nodes[0].ports["http"], &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}}
 	c.await(204, "", "PUT /v1/keys/beds", "12", "Authorization", "Bearer "+password)
 	return nodes, c
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"atoll/client"
+	"atoll/internal/sheet"
 )
 
 const (
@@ -122,7 +123,7 @@ func (s *stream) add(n news) {
 	case n.err != nil:
 		name, data = "interrupted", problemOf(n.err)
 	case n.Kind != client.Synced:
-		name, data = "value", entry{jsonKey: asKey(n.Key), jsonValue: asValue(n.Value, n.Kind == client.Changed), Version: n.Version}
+		name, data = "value", entry{Pair: sheet.PairOf(n.Key, n.Value, n.Kind == client.Changed), Version: n.Version}
 	}
 	if n.token != s.token {
 		s.token = n.token

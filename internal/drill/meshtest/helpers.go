@@ -1,8 +1,13 @@
 package meshtest
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,4 +80,18 @@ func (b *Transcript) String() string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.text.String()
+}
+
+// Certificate writes a certificate for 127.0.0.1 and its key to one file, and returns the authority to trust.
+func Certificate(t testing.TB) (file string, roots *x509.CertPool) {
+	t.Helper()
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	Must(t, err)
+	file, roots = filepath.Join(t.TempDir(), "tls.pem"), x509.NewCertPool()
+	roots.AddCert(donor.Certificate())
+	Must(t, os.WriteFile(file, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	return file, roots
 }

@@ -1,0 +1,64 @@
+package server
+
+import (
+	"time"
+
+	"atoll/internal/frontier"
+)
+
+// A want is what a held command waits for.
+type want struct {
+	fresh bool
+	token frontier.Frontier
+}
+
+// refuseOrHold deals with a call that the node cannot serve now. It holds the
+// call while there is time and hope, and reports whether it has refused it.
+func (c *conn) refuseOrHold(k *call, code string) bool {
+	patience, reason := c.server.hold, "this node has no recent proof that its data is fresh"
+	if !c.holdsToken() {
+		patience, reason = min(patience, tokenWait), "this session has seen more than this node holds"
+	}
+	if c.server.backend.Hopeless() {
+		reason = "this node is alone"
+	} else if c.now < k.arrived+patience {
+		c.timer = k.arrived + patience
+		c.server.wakeWhen(c, want{fresh: k.cmd.kind == read, token: c.brought})
+		return false
+	}
+	c.fail(k, code+reason)
+	return true
+}
+
+// wakeWhen has c woken once w is settled, even if that has just happened.
+func (s *Server) wakeWhen(c *conn, w want) {
+	s.mu.Lock()
+	s.held[c] = w
+	s.anyHeld.Store(true)
+	s.mu.Unlock()
+	if s.settled(w, c.now) {
+		c.sock.wake()
+	}
+}
+
+// Changed wakes the connections whose held command can now be answered. Call it
+// whenever Fresh, Held, Store or Hopeless may have changed. It is cheap if none waits.
+func (s *Server) Changed(now time.Duration) {
+	if !s.anyHeld.Load() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c, w := range s.held {
+		if s.settled(w, now) {
+			delete(s.held, c)
+			c.sock.wake()
+		}
+	}
+	s.anyHeld.Store(len(s.held) > 0)
+}
+
+func (s *Server) settled(w want, now time.Duration) bool {
+	return s.backend.Hopeless() || s.backend.Store() == nil ||
+		(!w.fresh || s.backend.Fresh(now)) && s.backend.Held().Covers(w.token)
+}

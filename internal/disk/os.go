@@ -101,7 +101,12 @@ func (o osFS) List() ([]string, error) {
 func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
 func (o osFS) Remove(name string) error     { return os.Remove(o.path(name)) }
 func (o osFS) SyncDir() error               { return o.handle.Sync() }
-func (o osFS) Close() error                 { return o.handle.Close() }
+
+// Close unlocks first: a child that is between fork and exec shares the handle, and so the lock.
+func (o osFS) Close() error {
+	_ = unix.Flock(int(o.handle.Fd()), unix.LOCK_UN) // closing is the other way to let go
+	return o.handle.Close()
+}
 
 type osFile struct{ *os.File }
 

@@ -1,4 +1,4 @@
-// Package atoll holds only the test that keeps the code in the shape that docs/architecture.md gives.
+// Package atoll holds only the tests that keep the code in the shape that docs/architecture.md gives.
 package atoll
 
 import (
@@ -102,7 +102,7 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestTheProtocolDoesNoIO(t *testing.T) {
 	protocol := listedUnder(t, "The protocol")
 	for name, file := range productFiles(t) {
-		if !slices.Contains(protocol, path.Dir(name)) || name == "internal/disk/os.go" || name == "internal/secret/read.go" {
+		if !slices.Contains(protocol, path.Dir(name)) || name == "internal/disk/os.go" {
 			continue
 		}
 		for _, imported := range importsOf(file) {
@@ -119,6 +119,18 @@ func TestTheProtocolDoesNoIO(t *testing.T) {
 					t.Errorf("%s uses %s.%s", name, pkg.Name, node.Sel.Name)
 				}
 			}
+		}
+	}
+}
+
+func TestTheFilesThatThePageNamesExist(t *testing.T) {
+	doc, err := os.ReadFile("docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range regexp.MustCompile(`\w+/\w+\.go`).FindAllString(string(doc), -1) {
+		if _, err := os.Stat("internal/" + name); err != nil {
+			t.Error(err)
 		}
 	}
 }

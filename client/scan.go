@@ -52,8 +52,8 @@ func (c *Client) scan(ctx context.Context, name, pattern string) iter.Seq2[strin
 	}
 }
 
-// page's cursor is a node's cursor, and after a dot the last key so far. A node's
-// cursor is good only there, so any other node starts anew after that key.
+// page takes a step of a scan. Its cursor is a node's cursor, and after a dot the last key
+// so far. A node's cursor is good only there, so any other node starts anew after that key.
 func (c *Client) page(ctx context.Context, name, cursor, pattern string, count int) (keys []string, next string, err error) {
 	cursor, last, started := strings.Cut(cursor, ".")
 	after, err := base64.RawURLEncoding.DecodeString(last)

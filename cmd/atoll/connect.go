@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"atoll/client"
-	"atoll/internal/secret"
+	"atoll/internal/settings"
 )
 
 // connectFlags say how a command reaches a node. Those that serve has too mean
@@ -41,7 +41,7 @@ func (f *connectFlags) options(cmd *cobra.Command) (client.Options, error) {
 		return client.Options{}, err
 	}
 	opts := client.Options{Addrs: f.addresses, RetryFor: max(f.retryFor, 1), OnceForSets: true}
-	password, err := secret.Read(f.passwordFile, passwordVariable, warnOfMode(cmd))
+	password, err := settings.ReadSecret(f.passwordFile, passwordVariable, warnOfMode(cmd))
 	if err != nil {
 		return opts, fmt.Errorf("read the password: %w", err)
 	}

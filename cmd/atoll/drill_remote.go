@@ -15,7 +15,7 @@ import (
 	"atoll/internal/drill"
 	"atoll/internal/drill/layout"
 	"atoll/internal/drill/scenario"
-	"atoll/internal/secret"
+	"atoll/internal/settings"
 )
 
 // remoteFlags name a mesh that runs on other machines.
@@ -38,7 +38,7 @@ func (f *remoteFlags) open(cmd *cobra.Command, name string) (r drill.Remote, err
 	if err != nil {
 		return r, fmt.Errorf("read the list of nodes: %w", err)
 	}
-	password, err := secret.Read(f.passwordFile, passwordVariable, func(string) {}) // the nodes warn of its mode
+	password, err := settings.ReadSecret(f.passwordFile, passwordVariable, func(string) {}) // the nodes warn of its mode
 	r.Password = string(password)
 	return r, err
 }

@@ -21,6 +21,7 @@ import (
 	"atoll/internal/node"
 	"atoll/internal/secret"
 	"atoll/internal/server"
+	"atoll/internal/settings"
 )
 
 type serveFlags struct {
@@ -140,7 +141,7 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	} else if err != nil {
 		return cfg, err
 	}
-	if cfg.OldSecret, err = secret.Read(f.oldSecretFile, oldSecretVariable, warn); err != nil {
+	if cfg.OldSecret, err = settings.ReadSecret(f.oldSecretFile, oldSecretVariable, warn); err != nil {
 		return cfg, fmt.Errorf(`read the old secret: %w; once the change is over, take that setting out, or give --old-secret-file=""`, err)
 	}
 	if len(cfg.OldSecret) > 0 {
@@ -149,7 +150,7 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 		}
 		log.Warn("the old secret is accepted too; take it away once every node has the new one")
 	}
-	password, err := secret.Read(f.passwordFile, passwordVariable, warn)
+	password, err := settings.ReadSecret(f.passwordFile, passwordVariable, warn)
 	if err != nil {
 		return cfg, fmt.Errorf("read the password: %w", err)
 	}

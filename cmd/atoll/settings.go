@@ -93,7 +93,7 @@ func (f *folderFlags) secret(warn func(path string)) ([]byte, error) {
 			return nil, errNoSecret
 		}
 	}
-	text, err := secret.Read(path, secretVariable, warn)
+	text, err := settings.ReadSecret(path, secretVariable, warn)
 	if err != nil {
 		return nil, fmt.Errorf("read the mesh's secret: %w", err)
 	}

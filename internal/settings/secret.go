@@ -1,4 +1,4 @@
-package secret
+package settings
 
 import (
 	"bytes"
@@ -6,9 +6,9 @@ import (
 	"os"
 )
 
-// Read reads a secret or a password from the file at path, or with no path from
+// ReadSecret reads a secret or a password from the file at path, or with no path from
 // the environment variable. It calls warn if other users can read the file.
-func Read(path, variable string, warn func(path string)) ([]byte, error) {
+func ReadSecret(path, variable string, warn func(path string)) ([]byte, error) {
 	if path == "" {
 		return bytes.TrimSpace([]byte(os.Getenv(variable))), nil
 	}

@@ -13,6 +13,8 @@ const (
 	settle      = 5 * time.Second
 	outage      = 5 * time.Second
 	convergence = 30 * time.Second
+	stopTime    = 5 * time.Second
+	watchLag    = 5 * time.Second
 
 	// The documents bound a merge only once writes stop. This is the audit's own bound under load.
 	mergeTime = 6 * time.Second
@@ -26,6 +28,7 @@ const (
 var promises = []string{
 	"saved", "refused", "once", "one-host", "rank", "order", "pipeline", "answers", "outage",
 	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
+	"serves", "mset", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
 }
 
 // A checker counts how often each promise was put to the test, and keeps what broke it.
@@ -53,7 +56,13 @@ func check(r *record) *checker {
 		}
 		keys[o.Key].ops = append(keys[o.Key].ops, o)
 	}
+	c.outcomes(keys)
 	for _, k := range keys {
+		if special := families[family(k.name)]; special != nil {
+			special(c, k)
+			continue
+		}
+		c.versioned(k)
 		c.values(k)
 		c.sessions(k)
 		c.perNode(k)
@@ -64,12 +73,21 @@ func check(r *record) *checker {
 			c.ending(k)
 		}
 	}
+	c.scans(keys)
+	c.streams(keys)
+	c.serves()
+	c.stops()
 	c.hosts()
 	c.answers()
 	c.outages()
 	c.lone()
 	c.agreement()
 	return c
+}
+
+// The families of keys that have checks of their own in place of the common ones.
+var families = map[string]func(*checker, *key){
+	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel,
 }
 
 // A key is one key's part of the record.

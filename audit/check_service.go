@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -51,7 +52,10 @@ func (c *checker) answers() {
 		if o.write() {
 			known = []string{ok, unmet, tryAgain, uncertain}
 		}
-		if running(up[o.Node], o) {
+		if o.Cmd == "once" && strings.Contains(o.Error, "settled as NOT_SAVED") {
+			known = []string{"ERR"}
+		}
+		if running(up[o.Node], o) && o.Error != abandoned {
 			c.expect("answers", slices.Contains(known, o.Status) && o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
 		}
 	}
@@ -92,16 +96,46 @@ func (c *checker) outages() {
 func (c *checker) lone() {
 	for _, o := range c.Ops {
 		p := c.during(o, 0)
-		if p == nil || p.size(o.Node) != 1 {
+		if p == nil || p.size(o.Node) != 1 || o.Error == abandoned {
 			continue
 		}
 		switch age := o.Start - p.From; {
-		case o.write() && age > settle:
+		case o.Repeat: // an earlier attempt may still be uncertain, or known to be saved
+		case o.write() && age > freshness:
 			c.expect("lone", o.Status == tryAgain, o)
 		case o.write():
 			c.expect("lone", !o.saved(), o)
-		case o.Cmd == "get" && age > freshness:
+		case (o.Cmd == "get" || o.Cmd == "mget" || o.Cmd == "losers") && age > freshness:
 			c.expect("lone", o.Status == stale, o)
+		}
+	}
+}
+
+// whole says whether all nodes run in one island.
+func (p *phase) whole() bool { return p.size(0) == len(p.Side) }
+
+// failed says whether the node refused o or left it in doubt. It leaves out what the client brought on itself.
+func (o *op) failed() bool {
+	return o.Status != ok && o.Status != unmet && o.Error != abandoned && o.Cmd != "peek" && !o.Repeat && !o.Roams
+}
+
+// serves checks that a whole mesh at rest refuses nothing.
+func (c *checker) serves() {
+	for _, o := range c.Ops {
+		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" {
+			c.expect("serves", !o.failed(), o)
+		}
+	}
+}
+
+// stops checks that a node ends in time on SIGTERM, and that its restart fails no write elsewhere.
+func (c *checker) stops() {
+	for _, s := range c.Stops {
+		c.expect("sigterm", s.Gone-s.Sent <= stopTime+slack, "slow to stop:", s)
+		for _, o := range c.Ops {
+			if o.write() && o.Node != s.Node && o.End > s.Sent && o.End < s.Back && o.Status != "ERR" {
+				c.expect("sigterm", !o.failed(), c.Nodes[s.Node].ID, s, "failed", o)
+			}
 		}
 	}
 }

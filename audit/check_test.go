@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/http"
 	"testing"
 	"time"
 )
@@ -21,6 +22,13 @@ func sound() (*record, map[string]*op) {
 			"swap:0":    {Value: "y", Version: "2"},
 			"count:0":   {Value: "5", Version: "2"},
 			"own:0":     {Value: "q", Version: "2"},
+			"once:1":    {Value: "o", Version: "1"},
+			"intent:1":  {Value: "1", Version: "1"},
+			"group:1:a": {Value: "g"},
+			"group:1:m": {Value: "g"},
+			"group:1:z": {Value: "g"},
+			"cond:1":    {Value: "c", Version: "1"},
+			"duel:1":    {Value: "old", Version: "4", History: []loser{{Version: "1"}}},
 			"example:1": {Value: "38", History: []loser{{Value: "35"}}},
 		},
 	}
@@ -47,6 +55,34 @@ func sound() (*record, map[string]*op) {
 	add("read q", 7, op{Session: 1, Cmd: "get", Key: "own:0", Value: "q", Version: "2"})
 	add("lone write", 26, op{Session: 3, Node: 2, Cmd: "swap", Key: "swap:0", Arg: "z", Status: tryAgain})
 	add("lone read", 27, op{Session: 3, Node: 2, Cmd: "get", Key: "swap:0", Status: stale})
+	add("probe", 4, op{Session: 4, Cmd: "set", Key: "once:1", Arg: "o"})
+	add("heard", 5, op{Session: 5, Node: 1, Cmd: "get", Key: "once:1", Value: "o", Version: "1", Heard: 5 * sec})
+	add("first", 7, op{Session: 6, Cmd: "once", Key: "intent:1", ID: "i", Value: "1"})
+	add("repeat", 9, op{Session: 7, Node: 1, Cmd: "once", Key: "intent:1", ID: "i", Value: "1", Repeat: true})
+	add("ask first", 10, op{Session: 8, Node: 1, Cmd: "outcome", Key: "intent:1", ID: "i", Value: wasSaved})
+	add("read first", 11, op{Session: 8, Node: 1, Cmd: "get", Key: "intent:1", Value: "1", Version: "1"})
+	add("doubt", 21, op{Session: 9, Node: 2, Cmd: "incr", Key: "count:0", Arg: "16", ID: "w:1", Status: uncertain})
+	add("ask doubt", 30, op{Session: 10, Cmd: "outcome", Key: "count:0", ID: "w:1", Value: notSaved})
+	add("mset", 7, op{Session: 11, Cmd: "mset", Key: "group:1", Arg: "g"})
+	add("mget", 8, op{Session: 12, Node: 1, Cmd: "mget", Key: "group:1", List: []string{"g", "g", "g"}})
+	add("late mget", 12, op{Session: 13, Node: 1, Cmd: "mget", Key: "group:1", List: []string{"g", "g", "g"}})
+	add("setif", 7, op{Session: 14, Cmd: "setif", Key: "cond:1", Arg: "c"})
+	add("read setif", 7, op{Session: 14, Cmd: "get", Key: "cond:1", Value: "c", Version: "1"})
+	add("delif", 8, op{Session: 14, Cmd: "delif", Key: "cond:1", Status: unmet})
+	add("losers", 7, op{Session: 15, Cmd: "losers", Key: "duel:1", List: []string{"2", "old", "1", "older"}})
+	add("restore", 8, op{Session: 15, Cmd: "restore", Key: "duel:1", If: "2", Arg: "old"})
+	add("late losers", 12, op{Session: 16, Node: 1, Cmd: "losers", Key: "duel:1", List: []string{"1", "older"}})
+	named["scan"] = &op{Node: 1, Cmd: "scan", Key: "once:", Start: 8 * sec, End: 9 * sec, Status: ok, List: []string{"once:1"}}
+	r.Scans = []*op{named["scan"]}
+	r.Stops = []stop{{Node: 2, Sent: 3 * sec, Gone: 4 * sec, Back: 5 * sec}}
+	r.Streams = []*stream{
+		{Node: 1, Kind: "watch", Prefix: "swap:", End: 19 * sec, Ending: stale, Items: []item{
+			{At: sec, Kind: "synced"}, {8 * sec, "value", "swap:0", "x", "1"}, {10 * sec, "value", "swap:0", "y", "2"},
+		}},
+		{Node: 1, Kind: "subscription", Prefix: "once:", End: 40 * sec, Items: []item{
+			{At: sec, Kind: "synced"}, {At: 5 * sec, Kind: "set", Key: "once:1"},
+		}},
+	}
 	return r, named
 }
 
@@ -55,6 +91,12 @@ func TestSoundRecordPasses(t *testing.T) {
 	if broken := check(r).broken; len(broken) > 0 {
 		t.Fatal(broken)
 	}
+}
+
+// answer gives o an HTTP answer in place of its own.
+func answer(o *op, status int, etag, body string) {
+	o.Value, o.Version = "", ""
+	o.takeWeb(&http.Response{StatusCode: status, Header: http.Header{"Etag": {etag}, "Atoll-Session": {"token"}}}, []byte(body))
 }
 
 func TestBrokenRecordsFail(t *testing.T) {
@@ -94,6 +136,55 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"identical", "differ", func(r *record, _ ops) { r.Differ = []string{"c"} }},
 		{"history", "loser dropped", func(_ *record, o ops) { o["y"].Prev = "" }},
 		{"examples", "no history", func(r *record, _ ops) { r.Final["example:1"] = entry{Value: "38"} }},
+		{"serves", "refusal at rest", func(_ *record, o ops) { o["late read"].Status = stale }},
+		{"answers", "HTTP 500", func(_ *record, o ops) { answer(o["late read"], 500, "", `{"code":"STALE"}`) }},
+		{"answers", "wrong ETag", func(_ *record, o ops) { answer(o["late read"], 200, `"1"`, `{"value":"y","version":"2"}`) }},
+		{"answers", "doubt as a refusal", func(_ *record, o ops) {
+			answer(o["doubt"], 503, "", `{"code":"UNCERTAIN","id":"w:1"}`)
+			o["doubt"].Node = 0
+		}},
+		{"session", "404 for an own write", func(_ *record, o ops) { answer(o["read y"], 404, "", `{"code":"NOT_FOUND"}`) }},
+		{"mset", "torn read", func(_ *record, o ops) { o["mget"].List[1] = "" }},
+		{"mset", "torn end", func(r *record, _ ops) { delete(r.Final, "group:1:z") }},
+		{"fresh", "old group", func(_ *record, o ops) { clear(o["late mget"].List) }},
+		{"retry", "runs twice", func(r *record, _ ops) { r.Final["intent:1"] = entry{Value: "2"} }},
+		{"retry", "runs twice after a doubt", func(r *record, o ops) {
+			o["first"].Status, o["first"].Host, o["first"].Standby = uncertain, "", ""
+			r.Final["intent:1"] = entry{Value: "2"}
+		}},
+		{"retry", "another answer", func(_ *record, o ops) { o["repeat"].Value = "2" }},
+		{"saved", "lost intent", func(r *record, _ ops) { delete(r.Final, "intent:1") }},
+		{"outcome", "denies a saved write", func(_ *record, o ops) { o["ask first"].Value = notSaved }},
+		{"outcome", "runs after NOT_SAVED", func(r *record, _ ops) { r.Final["count:0"] = entry{Value: "21", Version: "3"} }},
+		{"outcome", "claims a lost write", func(_ *record, o ops) { o["ask doubt"].Value = wasSaved }},
+		{"outcome", "session misses it", func(_ *record, o ops) { o["read first"].Value = "" }},
+		{"settles", "stays unknown", func(_ *record, o ops) { o["ask doubt"].Value = unknown }},
+		{"version", "old version acts", func(_ *record, o ops) { o["delif"].Status = ok }},
+		{"version", "present version fails", func(_ *record, o ops) { o["delif"].If = "1" }},
+		{"resolve", "entry stays on a node", func(_ *record, o ops) { o["late losers"].List = o["losers"].List }},
+		{"resolve", "entry returns", func(r *record, _ ops) {
+			r.Final["duel:1"] = entry{Value: "old", History: []loser{{Version: "2"}, {Version: "1"}}}
+		}},
+		{"resolve", "value not restored", func(_ *record, o ops) { o["restore"].Arg = "other" }},
+		{"resolve", "another entry goes", func(r *record, _ ops) { r.Final["duel:1"] = entry{Value: "old"} }},
+		{"scan", "misses a key", func(_ *record, o ops) { o["scan"].List = nil }},
+		{"scan", "repeats a key", func(_ *record, o ops) { o["scan"].List = []string{"once:1", "once:1"} }},
+		{"scan", "invents a key", func(_ *record, o ops) { o["scan"].List = []string{"once:1", "once:2"} }},
+		{"watch", "gap", func(r *record, _ ops) { r.Streams[0].Items = r.Streams[0].Items[:2] }},
+		{"watch", "goes back", func(r *record, _ ops) { r.Streams[0].Items = append(r.Streams[0].Items, r.Streams[0].Items[1]) }},
+		{"watch", "refused value", func(r *record, _ ops) { r.Streams[0].Items[1].Value = "z" }},
+		{"watch", "silent end", func(r *record, _ ops) { r.Streams[0].Ending = lost }},
+		{"watch", "synced too soon", func(r *record, _ ops) {
+			r.Streams[0].Start = 14 * sec
+			r.Streams[0].Items = []item{{At: 15 * sec, Kind: "synced"}, {16 * sec, "value", "swap:0", "y", "2"}}
+		}},
+		{"notify", "gap", func(r *record, _ ops) { r.Streams[1].Items = r.Streams[1].Items[:1] }},
+		{"notify", "no catching up", func(r *record, _ ops) {
+			r.Streams[1].Items = []item{{At: sec, Kind: "synced"}, {At: 3 * sec, Kind: "stale"}, {At: 15 * sec, Kind: "fresh"}}
+		}},
+		{"notify", "read behind", func(_ *record, o ops) { o["heard"].Value, o["heard"].Version = "", "" }},
+		{"sigterm", "fails a write", func(_ *record, o ops) { o["probe"].Status = uncertain }},
+		{"sigterm", "slow", func(r *record, _ ops) { r.Stops[0].Gone = 9 * sec }},
 	}
 	untried := map[string]bool{}
 	for _, promise := range promises {

@@ -21,7 +21,7 @@ func (c *checker) values(k *key) {
 	}
 	byVersion := map[string]*op{}
 	for _, o := range k.ops {
-		if o.Status != ok {
+		if o.Status != ok || o.Cmd == "outcome" {
 			continue
 		}
 		c.genuine(k, o.Value, o)

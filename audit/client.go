@@ -13,7 +13,8 @@ type client struct {
 	node, session int
 	conn          *conn
 	token         string
-	ops           []*op
+	web           bool
+	ops, scans    []*op
 }
 
 func (c *client) newSession() { c.session, c.token = int(c.mesh.serial.Add(1)), "" }
@@ -31,11 +32,17 @@ func (c *client) connect() bool {
 		return true
 	}
 	var err error
-	if c.conn, err = dial(c.mesh.nodes[c.node].Resp); err != nil {
+	addr := c.mesh.nodes[c.node].Resp
+	if c.web {
+		addr = c.mesh.nodes[c.node].HTTP
+	}
+	if c.conn, err = dial(addr); err != nil {
 		return false
 	}
 	if c.token == "" {
 		c.newSession()
+	} else if c.web {
+		return true // each request carries the token
 	} else if r, err := c.conn.do("ATOLL.SESSION", c.token); err != nil || r.failed {
 		c.close()
 	}
@@ -50,7 +57,28 @@ func (o *op) args() []string {
 		return []string{"ATOLL.PEEK", o.Key}
 	case "swap":
 		return []string{"SET", o.Key, o.Arg, "GET"}
+	case "once":
+		return []string{"ATOLL.ONCE", o.ID, "INCR", o.Key}
+	case "outcome":
+		return []string{"ATOLL.OUTCOME", o.ID}
+	case "mset":
+		args := []string{"MSET"}
+		for _, key := range members(o.Key) {
+			args = append(args, key, o.Arg)
+		}
+		return args
+	case "mget":
+		return append([]string{"MGET"}, members(o.Key)...)
+	case "losers":
+		return []string{"ATOLL.CONFLICTS", o.Key}
+	case "restore", "dismiss", "delif":
+		return []string{"ATOLL." + strings.ToUpper(o.Cmd), o.Key, o.If}
+	case "setif":
+		return []string{"ATOLL.SETIF", o.Key, o.If, o.Arg}
 	case "cas":
+		if o.If != "" {
+			return []string{"ATOLL.SETIF", o.Key, o.If, o.Arg}
+		}
 		if o.Prev == "" {
 			return []string{"SET", o.Key, o.Arg, "NX"}
 		}
@@ -68,13 +96,22 @@ func (o *op) take(r reply) {
 	switch {
 	case r.failed:
 		o.Status, o.Error, _ = strings.Cut(r.text, " ")
+		if o.Status == uncertain && o.ID == "" {
+			o.ID, _, _ = strings.Cut(o.Error, " ")
+		}
+	case o.Cmd == "mget":
+		o.List = r.texts()
+	case o.Cmd == "losers":
+		for _, l := range r.list {
+			o.List = append(o.List, l.field("version"), l.field("value"))
+		}
+	case o.Cmd == "incr", o.Cmd == "once", o.Cmd == "outcome":
+		o.Value = r.text
 	case !o.write():
 		o.Value, o.Version = r.field("value"), r.field("version")
 	case o.Cmd == "swap":
 		o.Prev = r.text
-	case o.Cmd == "incr":
-		o.Value = r.text
-	case o.Cmd == "cas" && r.text == "", o.Cmd == "del" && r.text == "0":
+	case r.text == "", r.text == "0":
 		o.Status = unmet
 	}
 }
@@ -85,9 +122,14 @@ func (c *client) send(roams bool, ops ...*op) {
 	if c.conn == nil {
 		return
 	}
+	defer c.mesh.doubts.note(ops)
+	if c.web {
+		c.sendWeb(ops)
+		return
+	}
 	start := c.mesh.now()
 	for _, o := range ops {
-		o.Session, o.Node, o.Start = c.session, c.node, start
+		o.Session, o.Node, o.Start, o.Roams = c.session, c.node, start, roams
 		c.conn.queue(o.args()...)
 		if o.write() {
 			c.conn.queue("ATOLL.RECEIPT")
@@ -112,7 +154,7 @@ func (c *client) send(roams bool, ops ...*op) {
 		}
 		o.take(r)
 		if o.write() {
-			if r, err = c.conn.read(); err == nil && o.saved() {
+			if r, err = c.conn.read(); err == nil && o.saved() && !o.Repeat {
 				o.Epoch, o.Host, o.Standby = r.field("epoch"), r.field("host"), r.field("standby")
 				c.mesh.latest.Store(o)
 			}

@@ -100,8 +100,12 @@ var episodes = []func(storm){
 	func(s storm) { s.restart([]string{"kept", "empty", "old"}[s.rand.IntN(3)], s.any()) },
 }
 
-// run plays six episodes. Any three seeds in a row play all of them.
+// run restarts a host, a standby and a site's top node politely, and then plays six episodes.
+// Any three seeds in a row play all of them.
 func (s storm) run(seed uint64) {
+	s.bounce(s.leaders()[0])
+	s.bounce(s.leaders()[1])
+	s.bounce([]int{hq[2], north[0], south[0]}[seed%3])
 	for _, i := range s.rand.Perm(6) {
 		episodes[(int(seed%3)*6+i)%len(episodes)](s)
 		s.wait(s.hold())

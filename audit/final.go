@@ -47,6 +47,11 @@ func (r *record) converge() {
 	set := map[string]bool{}
 	for _, o := range r.Ops {
 		set[o.Key] = true
+		if o.Cmd == "mset" {
+			for _, key := range members(o.Key) {
+				set[key] = true
+			}
+		}
 	}
 	for row := range examples {
 		set[exampleKey(row)] = true

@@ -19,6 +19,7 @@ type load struct {
 	mesh    *mesh
 	lanes   [32]atomic.Int64 // increments so far; each lane works through a row of counters
 	probes  atomic.Int64
+	group   atomic.Pointer[string] // the latest group of keys that got an MSET
 	clients []*client
 	done    sync.WaitGroup
 }
@@ -41,6 +42,14 @@ func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
 		run(n, 100*time.Millisecond, (*worker).watch)
 		run(n, 80*time.Millisecond, (*worker).work)
 		run(n, 80*time.Millisecond, (*worker).roam)
+		run(n, 150*time.Millisecond, (*worker).browse)
+		run(n, 100*time.Millisecond, (*worker).retry)
+		run(n, 100*time.Millisecond, (*worker).settle)
+		run(n, 100*time.Millisecond, (*worker).writeGroup)
+		run(n, 30*time.Millisecond, (*worker).readGroup)
+		run(n, 200*time.Millisecond, (*worker).condition)
+		run(n, 250*time.Millisecond, (*worker).duel)
+		run(n, 100*time.Millisecond, (*worker).scan)
 	}
 	return l
 }
@@ -52,6 +61,10 @@ type worker struct {
 	roams bool
 	own   string // a key that only this session writes
 	owner int
+
+	again  []*op // writes under ATOLL.ONCE that are to be repeated
+	paging *op   // the scan under way
+	cursor string
 }
 
 func (w *worker) value() string { return fmt.Sprint("v", w.mesh.serial.Add(1)) }
@@ -91,6 +104,9 @@ func (w *worker) reads() []*op {
 	if key := w.mesh.lastOwn[w.rand.IntN(len(w.mesh.lastOwn))].Load(); key != nil {
 		ops = append(ops, get(*key))
 	}
+	if w.web {
+		return ops[1:6]
+	}
 	return ops
 }
 
@@ -104,12 +120,22 @@ func (w *worker) roam() {
 	w.work()
 }
 
+// browse roams over HTTP.
+func (w *worker) browse() {
+	w.web = true
+	w.roam()
+}
+
 // work follows each write with a read, which is how the checks learn the write's version.
 func (w *worker) work() {
 	if !w.connect() {
 		return
 	}
-	switch w.rand.IntN(6) {
+	job := w.rand.IntN(6)
+	if w.web { // HTTP has no SET GET, and gives no version for a deleted key
+		job = []int{2, 3, 5}[job%3]
+	}
+	switch job {
 	case 0:
 		key := w.key("reg")
 		write := &op{Cmd: "set", Key: key, Arg: w.value()}
@@ -123,7 +149,11 @@ func (w *worker) work() {
 	case 2:
 		read := get(w.key("cas"))
 		if w.send(w.roams, read); read.served() {
-			w.send(w.roams, &op{Cmd: "cas", Key: read.Key, Prev: read.Value, Arg: w.value()}, get(read.Key))
+			write := &op{Cmd: "cas", Key: read.Key, Prev: read.Value, Arg: w.value()}
+			if w.web || w.rand.IntN(2) == 0 {
+				write.If = read.Version
+			}
+			w.send(w.roams, write, get(read.Key))
 		}
 	case 3:
 		var ops []*op

@@ -4,6 +4,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,15 +13,19 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func main() {
 	binary := flag.String("atoll", "", "the binary to test (default: build ./cmd/atoll)")
-	seeds := flag.String("seeds", "1,2,3,4,5,6", "seeds, separated by commas")
+	seeds := flag.String("seeds", "1,2,3", "seeds, separated by commas")
 	roles := flag.String("roles", "auto,keeper", "values for --role, separated by commas")
 	dir := flag.String("dir", "", "where to keep records and logs (default: a new temporary folder)")
 	recheck := flag.String("recheck", "", "check this record.json again, and run nothing")
+	atOnce := flag.Int("parallel", 6, "how many meshes to run at once; each needs about three cores")
 	flag.Parse()
 
 	var held bool
@@ -28,7 +33,7 @@ func main() {
 	if *recheck != "" {
 		held, err = checkFile(*recheck)
 	} else {
-		held, err = runAll(*binary, *dir, strings.Split(*seeds, ","), strings.Split(*roles, ","))
+		held, err = runAll(*binary, *dir, strings.Split(*seeds, ","), strings.Split(*roles, ","), max(1, *atOnce))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
@@ -48,10 +53,10 @@ func checkFile(path string) (bool, error) {
 	if err := json.Unmarshal(text, &r); err != nil {
 		return false, err
 	}
-	return report(path, &r), nil
+	return check(&r).report(path), nil
 }
 
-func runAll(binary, dir string, seeds, roles []string) (held bool, err error) {
+func runAll(binary, dir string, seeds, roles []string, atOnce int) (held bool, err error) {
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "audit"); err != nil {
 			return false, err
@@ -64,21 +69,31 @@ func runAll(binary, dir string, seeds, roles []string) (held bool, err error) {
 		}
 	}
 	held = true
+	var runs errgroup.Group
+	var printing sync.Mutex
+	runs.SetLimit(atOnce)
 	for _, text := range seeds {
 		seed, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return false, err
+			return false, errors.Join(err, runs.Wait())
 		}
 		for _, role := range roles {
 			folder := filepath.Join(dir, role+"-"+text)
-			r, err := run(binary, folder, role, seed)
-			if err != nil {
-				return false, fmt.Errorf("%s: %w", folder, err)
-			}
-			held = report(folder, r) && held
+			runs.Go(func() error {
+				r, err := run(binary, folder, role, seed)
+				if err != nil {
+					return fmt.Errorf("%s: %w", folder, err)
+				}
+				c := check(r)
+				printing.Lock()
+				defer printing.Unlock()
+				held = c.report(folder) && held
+				return nil
+			})
 		}
 	}
-	return held, nil
+	err = runs.Wait()
+	return held, err
 }
 
 // run makes one record, in a folder that must be new: old data would look like invented values.
@@ -105,6 +120,8 @@ func run(binary, dir, role string, seed uint64) (*record, error) {
 			r.Late = max(r.Late, time.Since(before)-10*time.Millisecond)
 		}
 	})
+	ears := startListeners(m)
+	defer ears.stop()
 	s := storm{m, rand.New(rand.NewPCG(seed, 0))}
 	r.Examples = s.playExamples()
 	s.run(seed)
@@ -113,12 +130,15 @@ func run(binary, dir, role string, seed uint64) (*record, error) {
 	if m.err != nil {
 		return nil, m.err
 	}
-	r.Phases = m.phases
+	r.Phases, r.Stops = m.phases, m.stops
 	for _, c := range l.clients {
-		r.Ops = append(r.Ops, c.ops...)
+		r.Ops, r.Scans = append(r.Ops, c.ops...), append(r.Scans, c.scans...)
 	}
 	r.converge()
 	m.wait(settle) // the last node to start may still be taking over
+	r.Ops = append(r.Ops, m.askAll()...)
+	ears.stop()
+	r.Streams, r.Ops = ears.streams, append(r.Ops, ears.reads...)
 	r.askNodes(l.clients)
 
 	text, err := json.Marshal(r)
@@ -129,8 +149,8 @@ func run(binary, dir, role string, seed uint64) (*record, error) {
 }
 
 // report prints the verdict on each promise, and says whether all held.
-func report(name string, r *record) bool {
-	c := check(r)
+func (c *checker) report(name string) bool {
+	r := c.record
 	answers := map[string]int{}
 	for _, o := range r.Ops {
 		answers[o.Status]++

@@ -9,7 +9,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -23,8 +26,10 @@ type mesh struct {
 	nodes       []node
 	began       time.Time
 	phases      []phase
+	stops       []stop
 	err         error // the first fault that could not be applied; later ones are skipped
 
+	doubts  doubts
 	serial  atomic.Int64
 	latest  atomic.Pointer[op] // a recent saved write, whose receipt names the host and standby
 	lastOwn [64]atomic.Pointer[string]
@@ -97,6 +102,43 @@ func sameIslands(*phase) {}
 
 func (m *mesh) kill(n int) {
 	m.fault(func(p *phase) { p.Off[n] = true }, "kill, node: %s", m.nodes[n].ID)
+}
+
+// process finds node n among the children of this mesh's own "atoll up".
+func (m *mesh) process(n int) (*os.Process, error) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", m.up.Process.Pid))
+	for _, thread := range threads {
+		children, _ := os.ReadFile(thread)
+		for child := range strings.FieldsSeq(string(children)) {
+			args, _ := os.ReadFile("/proc/" + child + "/cmdline")
+			if pid, err := strconv.Atoi(child); err == nil && strings.Contains(string(args), "\x00--id\x00"+m.nodes[n].ID+"\x00") {
+				return os.FindProcess(pid)
+			}
+		}
+	}
+	return nil, fmt.Errorf("%s has no process", m.nodes[n].ID)
+}
+
+// bounce stops a node with SIGTERM, and starts it again.
+func (m *mesh) bounce(n int) {
+	if m.err != nil {
+		return
+	}
+	p, err := m.process(n)
+	if m.err = err; err != nil {
+		return
+	}
+	s := stop{Node: n, Sent: m.now()}
+	for err = p.Signal(syscall.SIGTERM); err == nil && m.now() < s.Sent+2*stopTime; err = p.Signal(syscall.Signal(0)) {
+		time.Sleep(5 * time.Millisecond)
+	}
+	s.Gone = m.now()
+	m.mark(s.Sent, m.nodes[n].ID+" has stopped on SIGTERM", func(p *phase) { p.Off[n] = true })
+	m.wait(2 * time.Second)
+	m.start(n, "kept")
+	m.wait(mergeTime)
+	s.Back = m.now()
+	m.stops = append(m.stops, s)
 }
 
 func (m *mesh) start(n int, disk string) {

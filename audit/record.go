@@ -20,7 +20,7 @@ const (
 // An op is one command and its answer. No client writes an empty value, so "" means nil.
 type op struct {
 	Session, Node        int
-	Cmd, Key             string        // get, peek, set, swap (SET GET), cas, del or incr
+	Cmd, Key             string        // see args
 	Arg                  string        `json:",omitempty"`
 	Prev                 string        `json:",omitempty"` // what a swap returned or a cas asked for
 	Start, End           time.Duration // since the run began
@@ -28,9 +28,21 @@ type op struct {
 	Error                string `json:",omitempty"`
 	Value, Version       string `json:",omitempty"`
 	Epoch, Host, Standby string `json:",omitempty"`
+
+	If     string        `json:",omitempty"` // the version that a condition, restore or dismissal names
+	ID     string        `json:",omitempty"` // of ATOLL.ONCE, ATOLL.OUTCOME or UNCERTAIN
+	List   []string      `json:",omitempty"` // the values, keys or versions that a read listed
+	Heard  time.Duration `json:",omitempty"` // when the notification came that led to this read
+	Web    bool          `json:",omitempty"` // sent over HTTP
+	Roams  bool          `json:",omitempty"` // the session may have brought a token
+	Repeat bool          `json:",omitempty"` // not the first attempt under its ID
 }
 
-func (o *op) write() bool  { return o.Cmd != "get" && o.Cmd != "peek" }
+func (o *op) write() bool {
+	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan"}, o.Cmd)
+}
+
+func (o *op) live() bool   { return o.saved() || o.maybe() }
 func (o *op) saved() bool  { return o.write() && o.Status == ok }
 func (o *op) served() bool { return o.Cmd == "get" && o.Status == ok }
 func (o *op) maybe() bool  { return o.write() && (o.Status == uncertain || o.Status == lost) }
@@ -71,6 +83,7 @@ type node struct {
 	ID   string
 	RAM  float64 `json:"ram_gib"`
 	Resp string
+	HTTP string
 }
 
 func (n node) outranks(m node) bool { return n.RAM > m.RAM || n.RAM == m.RAM && n.ID > m.ID }
@@ -87,6 +100,9 @@ type record struct {
 	Nodes    []node
 	Phases   []phase
 	Ops      []*op
+	Scans    []*op // whole scans, from the first page to the last
+	Streams  []*stream
+	Stops    []stop
 	Examples []int            // the rows of examples whose writes were all saved
 	Final    map[string]entry // the first node's copy, after the writes stopped
 	Differ   []string         // how the nodes still differed at the deadline
@@ -108,6 +124,12 @@ func (r *record) during(o *op, age time.Duration) *phase {
 		}
 	}
 	return nil
+}
+
+// A stop is one SIGTERM: when it was sent, when the process was gone, and when its restart was over.
+type stop struct {
+	Node             int
+	Sent, Gone, Back time.Duration
 }
 
 type span struct{ from, to time.Duration }

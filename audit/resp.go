@@ -6,10 +6,11 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 )
 
-// A conn speaks RESP2. Unlike a stock client it never resends, and lets each reply be timed.
+// A conn speaks RESP2 and RESP3. Unlike a stock client it never resends, and lets each reply be timed.
 type conn struct {
 	net.Conn
 	in  *bufio.Reader
@@ -30,6 +31,13 @@ func (r reply) field(name string) string {
 		}
 	}
 	return ""
+}
+
+func (r reply) texts() (all []string) {
+	for _, item := range r.list {
+		all = append(all, item.text)
+	}
+	return all
 }
 
 func dial(addr string) (*conn, error) {
@@ -69,7 +77,7 @@ func (c *conn) read() (r reply, err error) {
 		return r, fmt.Errorf("short reply %q", line)
 	}
 	kind, text := line[0], line[1:len(line)-2]
-	if kind != '$' && kind != '*' {
+	if !strings.ContainsRune("$*>%", rune(kind)) {
 		return reply{text: text, failed: kind == '-'}, nil
 	}
 	n, err := strconv.Atoi(text)
@@ -80,6 +88,9 @@ func (c *conn) read() (r reply, err error) {
 		body := make([]byte, n+2)
 		_, err = io.ReadFull(c.in, body)
 		return reply{text: string(body[:n])}, err
+	}
+	if kind == '%' {
+		n *= 2
 	}
 	r.list = make([]reply, n)
 	for i := 0; i < n && err == nil; i++ {

@@ -56,6 +56,7 @@ func (s storm) playExamples() (rows []int) {
 	s.wait(500 * time.Millisecond)
 	play(hq[s.rand.IntN(len(hq))], func(row int) string { return examples[row].second })
 	s.wait(time.Second)
+	s.moveACache()
 	s.heal()
 	s.wait(s.long())
 	for row := range examples {
@@ -64,4 +65,19 @@ func (s storm) playExamples() (rows []int) {
 		}
 	}
 	return rows
+}
+
+// moveACache has a cache confirm a write of its side of the split, and read it from the other side.
+func (s storm) moveACache() {
+	writer, asker := &client{mesh: s.mesh, node: hq[1]}, &client{mesh: s.mesh, node: caches[2]}
+	defer writer.close()
+	defer asker.close()
+	if write := (&op{Cmd: "once", Key: "intent:moved", ID: "moved"}); writer.connect() && asker.connect() {
+		writer.send(false, write)
+		asker.send(false, outcomeOf(write))
+		s.split(append([]int{asker.node}, north...))
+		s.wait(3 * time.Second)
+		asker.send(false, get(write.Key))
+		s.scripted = append(writer.ops, asker.ops...)
+	}
 }

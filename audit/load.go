@@ -63,6 +63,7 @@ type worker struct {
 	owner int
 
 	again  []*op // writes under ATOLL.ONCE that are to be repeated
+	told   []*op // outcomes whose keys are yet to be read
 	paging *op   // the scan under way
 	cursor string
 }

@@ -63,11 +63,20 @@ func (d *doubts) close(o *op) {
 func outcomeOf(w *op) *op { return &op{Cmd: "outcome", Key: w.Key, ID: w.ID} }
 
 // settle asks its node about any node's writes, on either side of a split, and then reads the key.
+// Half of those reads wait 3 s, so that the node can change its keeper or its island meanwhile.
 func (w *worker) settle() {
+	for len(w.told) > 0 && w.told[0].End+3*time.Second < w.mesh.now() {
+		w.send(false, get(w.told[0].Key))
+		w.told = w.told[1:]
+	}
 	if write := w.mesh.doubts.pick(w.rand); write != nil && w.connect() {
 		ask := outcomeOf(write)
 		if w.send(false, ask); ask.Value == wasSaved && write.Cmd != "mset" {
-			w.send(false, get(write.Key))
+			if w.rand.IntN(2) == 0 {
+				w.told = append(w.told, ask)
+			} else {
+				w.send(false, get(write.Key))
+			}
 		}
 		if ask.Value == wasSaved || ask.Value == notSaved {
 			w.mesh.doubts.close(write)

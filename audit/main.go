@@ -130,7 +130,7 @@ func run(binary, dir, role string, seed uint64) (*record, error) {
 	if m.err != nil {
 		return nil, m.err
 	}
-	r.Phases, r.Stops = m.phases, m.stops
+	r.Phases, r.Stops, r.Ops = m.phases, m.stops, m.scripted
 	for _, c := range l.clients {
 		r.Ops, r.Scans = append(r.Ops, c.ops...), append(r.Scans, c.scans...)
 	}

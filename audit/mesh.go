@@ -26,6 +26,7 @@ type mesh struct {
 	nodes       []node
 	began       time.Time
 	phases      []phase
+	scripted    []*op // sent by the storm itself
 	stops       []stop
 	err         error // the first fault that could not be applied; later ones are skipped
 

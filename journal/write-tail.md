@@ -40,9 +40,9 @@ Waits here include the first 2 s. None of these changes the number of packets.
 | Every link starts at 32 Mbit/s, which overflows thin ones | 89 / 103 |
 | A link with no queue sends its window in one round trip | 89 / 103 |
 
-The last is the best. The window already allows for 40 ms of queue, so a short path with none can go at about three
+The last was chosen. The window already allows for 40 ms of queue, so a short path with none can go at about three
 times its rate. A thin path has no more in flight than before, and a satellite gains only a tenth.
 
-It is not in the product yet. It held where it was not tuned. Tidewater's events gave 88 / 102 against 183 / 238. A host crash, a return and a swap, with
+It held where it was not tuned. Tidewater's events gave 88 / 102 against 183 / 238. A host crash, a return and a swap, with
 six nodes a site, seeds 11 to 13 and the [compressed feed](batches.md), gave 105 / 120 against 118 / 181. The waits and
 outages of backcountry's events stayed within the spread of their seeds.

@@ -40,6 +40,7 @@ const (
 // A lane paces one kind of traffic and bounds how much of it is in flight.
 type lane struct {
 	rate     float64
+	rush     float64 // a pace above the rate, at which only the window holds the lane back
 	window   float64
 	burst    time.Duration // how much unused rate it saves up
 	tokens   float64
@@ -52,8 +53,9 @@ type lane struct {
 
 // openAt is when the lane can take a packet: never, if it needs an ack first.
 func (n *lane) openAt(now time.Duration) time.Duration {
-	depth := max(n.rate*n.burst.Seconds(), 2*MaxPacket)
-	n.tokens, n.filledAt = min(n.tokens+n.rate*(now-n.filledAt).Seconds(), depth), now
+	pace := max(n.rate, n.rush)
+	depth := max(pace*n.burst.Seconds(), 2*MaxPacket)
+	n.tokens, n.filledAt = min(n.tokens+pace*(now-n.filledAt).Seconds(), depth), now
 	switch {
 	case n.probing:
 		return now
@@ -62,7 +64,7 @@ func (n *lane) openAt(now time.Duration) time.Duration {
 		return never
 	case n.tokens <= 0:
 		n.limited = true
-		return now + max(seconds(-n.tokens/n.rate), paceQuantum)
+		return now + max(seconds(-n.tokens/pace), paceQuantum)
 	}
 	return now
 }
@@ -328,6 +330,11 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 func (c *congestion) apply(now time.Duration, rtt *roundTrip, share float64) {
 	loop := rtt.least()*9/8 + ackDelay(rtt.smooth)
 	c.live.window = max(c.live.rate*(loop+liveQueue).Seconds(), min(c.live.rate, c.owed(now))*(loop+longestWait).Seconds())
+	// The window allows for a queue. A short path with none can send it in less time,
+	// and so take a load that starts at once, while a thin one still queues no more.
+	if c.live.rush = 0; now >= max(c.waryUntil, c.knownUntil) {
+		c.live.rush = min(c.live.rate*(loop+liveQueue).Seconds()/(rtt.smooth+ackDelay(rtt.smooth)).Seconds(), startRate)
+	}
 	c.backlog.window = max(c.window*share, minWindow)
 	c.backlog.rate = c.backlog.window / (rtt.smooth + ackDelay(rtt.smooth)/2).Seconds()
 }

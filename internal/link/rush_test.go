@@ -1,0 +1,22 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+func TestALinkThatExpectsLittleTakesASuddenFeed(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(t, seed, radio())
+		a, b := w.pair()
+		for _, l := range a.links { // as if it had come up while the mesh was idle
+			l.control = newCongestion(w.now, minRate/8, &l.rtt)
+		}
+		w.run(5 * time.Second)
+		f := feed(a, b, 13)
+		w.run(time.Second)
+		if p99 := f.finish(time.Second).quantile(0.99); p99 > 80*ms {
+			t.Errorf("seed %d: the first second's p99 is %v", seed, p99)
+		}
+	}
+}

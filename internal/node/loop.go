@@ -86,8 +86,8 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			return nil
 		}
 		// Out of files, the socket cannot be watched again, and so the rest goes on.
-		if resting := l.rest.step(now, taken); l.udp.watch(!resting) != nil || resting {
-			next = min(next, now+restFor)
+		if rest := l.rest.step(now, taken); l.udp.watch(rest == 0) != nil || rest > 0 {
+			next = min(next, now+max(rest, leastRest))
 		}
 		if err := l.sleep(now, next); err != nil {
 			return err

@@ -3,18 +3,20 @@ package node
 import "time"
 
 const (
-	restFor    = time.Millisecond
-	restSample = 100 * time.Millisecond
+	// A rest is restFactor times the usual lateness, within these bounds.
+	restFactor          = 8
+	leastRest, mostRest = time.Millisecond, 4 * time.Millisecond
+	restSample          = 100 * time.Millisecond
 	// Resting pays from this many packets a second, and while the loop wakes this late.
-	restPackets  = 1500
-	restLateness = 250 * time.Microsecond
+	restPackets  = 700
+	restLateness = 200 * time.Microsecond
 )
 
-// A rester decides when the loop looks for packets once in each restFor, in
+// A rester decides when the loop looks for packets once in each rest, in
 // place of waking for every one. That halves a busy node's wake-ups or better,
 // and is worth the delay only if the machine is so busy that they are late anyway.
 type rester struct {
-	resting bool
+	rest time.Duration // 0 while it wakes for each
 
 	at      time.Duration // when the sample began
 	packets int
@@ -29,15 +31,17 @@ func (r *rester) woke(now, due time.Duration) {
 	}
 }
 
-// step counts the packets of one pass, and reports whether to rest.
-func (r *rester) step(now time.Duration, packets int) bool {
+// step counts the packets of one pass, and returns how long to rest, or 0.
+func (r *rester) step(now time.Duration, packets int) time.Duration {
 	r.packets += packets
 	if span := now - r.at; span >= restSample {
 		rate, late := float64(r.packets)/span.Seconds(), r.late/time.Duration(max(r.alarms, 1))
-		if r.resting { // it takes less to go on, so that the choice is steady
+		if r.rest > 0 { // it takes less to go on, so that the choice is steady
 			rate, late = rate*1.5, late*3/2
 		}
-		*r = rester{resting: rate > restPackets && late > restLateness, at: now}
+		if *r = (rester{at: now}); rate > restPackets && late > restLateness {
+			r.rest = min(max(restFactor*late, leastRest), mostRest)
+		}
 	}
-	return r.resting
+	return r.rest
 }

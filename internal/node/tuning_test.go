@@ -58,11 +58,14 @@ func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
 		packets int
 		late    time.Duration
 		want    bool
-	}{{5, time.Millisecond, true}, {5, 80 * time.Microsecond, false}, {1, time.Millisecond, false}} {
-		r, resting := rester{resting: !c.want}, false
+	}{{5, time.Millisecond, true}, {5, 80 * time.Microsecond, false}, {0, time.Millisecond, false}} {
+		r, resting := rester{}, false
+		if !c.want {
+			r.rest = leastRest
+		}
 		for now := time.Millisecond; now < time.Second; now += time.Millisecond {
 			r.woke(now, now-c.late)
-			resting = r.step(now, c.packets)
+			resting = r.step(now, c.packets) > 0
 		}
 		if resting != c.want {
 			t.Errorf("%d packets a millisecond, %v late: resting is %v", c.packets, c.late, resting)

@@ -61,7 +61,12 @@ func (n *Node) stepFeed(now time.Duration) {
 func (n *Node) interrupt(now time.Duration) {
 	n.interruptedAt = now
 	n.lease.Interrupt(now)
-	n.proxy.Interrupt(now)
+}
+
+func (n *Node) outOfTouch(now time.Duration) {
+	n.lease.Absent(now)
+	n.proxy.Absent(now)
+	n.front.OutOfTouch(now)
 }
 
 func (n *Node) noticeFreeze(now time.Duration) {
@@ -70,7 +75,7 @@ func (n *Node) noticeFreeze(now time.Duration) {
 		n.interrupt(now)
 	}
 	if now-n.steppedAt > fresh.MaxAge {
-		n.front.OutOfTouch(now)
+		n.outOfTouch(now)
 	}
 	n.steppedAt = now
 }
@@ -124,7 +129,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 		n.interrupt(now)
 	}
 	if now-n.aloneSince > fresh.MaxAge {
-		n.front.OutOfTouch(now)
+		n.outOfTouch(now)
 	}
 	n.hopeless.Store(now-n.aloneSince > hopelessAfter)
 }

@@ -45,6 +45,7 @@ type Lease struct {
 	hostHolds   frontier.Frontier
 	met         bool // a proof of the followed epoch has been met
 	interrupted time.Duration
+	absent      time.Duration // see Absent
 }
 
 // NewLease returns a Lease that has no proof. Only a proof from after now will
@@ -57,7 +58,7 @@ func NewLease(now time.Duration) *Lease {
 
 // Forget voids the proofs so far, which were for another copy or a partial one.
 func (l *Lease) Forget(now time.Duration) {
-	l.interrupted, l.completeAt, l.exempt, l.met = now, never, nil, false
+	l.interrupted, l.absent, l.completeAt, l.exempt, l.met = now, now, never, nil, false
 	l.asOf.Store(never)
 }
 
@@ -99,6 +100,10 @@ func (l *Lease) Heard(at time.Duration) {
 // Proofs from before now no longer count: they may have waited in a socket.
 func (l *Lease) Interrupt(now time.Duration) { l.interrupted = now }
 
+// Absent notes that an interruption has outlasted a lease, so the next merge exempts nothing.
+// A shorter one must not: a merge itself stalls a busy node, whose reads would then wait for its end.
+func (l *Lease) Absent(now time.Duration) { l.absent = now }
+
 // Continuous reports whether the node has kept up with a working island.
 func (l *Lease) Continuous(now time.Duration) bool {
 	return l.provedSince(max(l.interrupted, now-continuity))
@@ -109,7 +114,7 @@ func (l *Lease) provedSince(t time.Duration) bool { return l.asOf.Load() > int64
 // Follow moves to a new epoch. The lease so far stays good until it runs out.
 func (l *Lease) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
 	l.inherited = o.Inherited()
-	if l.Continuous(now) {
+	if l.provedSince(max(l.absent, now-continuity)) {
 		l.exempt = l.exempt.Union(o.Foreign(l.opening.Epoch))
 	}
 	l.exempt = l.exempt.Minus(held)

@@ -42,8 +42,8 @@ func (p *Proxy) Add(proof Proof) {
 	}
 }
 
-// Interrupt is as for a Lease.
-func (p *Proxy) Interrupt(now time.Duration) { p.lease.Interrupt(now) }
+// Absent is as for a Lease.
+func (p *Proxy) Absent(now time.Duration) { p.lease.Absent(now) }
 
 // Trusts reports whether a fresh keeper's answer is fresh for this cache too.
 func (p *Proxy) Trusts(now time.Duration, v *view.View, c Claim) bool {

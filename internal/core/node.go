@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ type Config struct {
 type Env struct {
 	FS     disk.FS
 	Runner replica.Runner
+	Turn   sync.Locker // see replica.Config
 	// Send sends one packet, which is valid only during the call.
 	Send func(to netip.AddrPort, packet []byte)
 	Rand *rand.ChaCha8
@@ -116,7 +118,7 @@ type Node struct {
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
 	var err error
-	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner,
+	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Turn: env.Turn,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
 	if err != nil {
 		return nil, err

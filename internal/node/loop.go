@@ -25,6 +25,7 @@ type loop struct {
 	inbox *mailbox[func(now time.Duration)]
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
+	turn  sync.Mutex // held while the loop is awake
 
 	addresses, seeds []netip.AddrPort // at boot
 	longJobs         atomic.Int32     // waiting or running
@@ -50,6 +51,8 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 
 // run drives the core until it is stopped or fails. It calls stepped after each Step.
 func (l *loop) run(stepped func(now time.Duration)) error {
+	l.turn.Lock()
+	defer l.turn.Unlock()
 	for {
 		// Packets first: after a pause, peers must be heard before they are judged.
 		taken := 0
@@ -103,10 +106,12 @@ func (l *loop) sleep(now, next time.Duration) error {
 		return err
 	}
 	asleep := len(l.inbox.bell) == 0
+	l.turn.Unlock()
 	<-l.inbox.bell
 	if asleep {
 		l.rest.woke(bootTime(), l.alarm.due)
 	}
+	l.turn.Lock()
 	return nil
 }
 

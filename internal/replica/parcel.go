@@ -92,7 +92,7 @@ func (r *Replica) joinParcel() {
 	r.willShow(p.Gives)
 	r.run(BulkLane, func() error {
 		for _, chunk := range p.Chunks {
-			if err := r.Store().Import(chunk); err != nil {
+			if err := r.importInTurn(chunk); err != nil {
 				return err
 			}
 		}
@@ -107,4 +107,14 @@ func (r *Replica) joinParcel() {
 		r.checkpoint.pile.files++
 		r.files.metaVersion++ // only the ledger can tell if the file goes missing
 	})
+}
+
+// importInTurn lets the loop finish a pass between chunks. On the store's lock alone,
+// the loop would get one read in for each of the import's turns, and fall behind the feed.
+func (r *Replica) importInTurn(chunk []byte) error {
+	if r.cfg.Turn != nil {
+		r.cfg.Turn.Lock()
+		defer r.cfg.Turn.Unlock()
+	}
+	return r.Store().Import(chunk)
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type Config struct {
 	Mesh, Node string
 	Runner     Runner
 	Log        *slog.Logger // may be nil
+	// Turn, if not nil, is held by the loop whenever it is not asleep.
+	Turn sync.Locker
 	// CheckpointBytes is the least that logs and parcels hold before a
 	// checkpoint replaces them. 0 means DefaultCheckpointBytes.
 	CheckpointBytes int64

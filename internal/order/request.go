@@ -13,6 +13,7 @@ import (
 
 	"atoll/internal/frontier"
 	"atoll/internal/link"
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 )
 
@@ -48,7 +49,7 @@ const (
 // Reasons for a refusal that come from the host.
 const (
 	TooLarge = "these keys hold too much conflicting data to change in one command"
-	NoKeeper = "no keeper is in reach, and this key was not written since"
+	NoKeeper = phrase.NoKeeper + " is in reach, and this key was not written since"
 )
 
 // An Outcome is the answer to a Request.

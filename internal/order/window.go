@@ -51,3 +51,16 @@ func (w *window) note(now time.Duration, c *call, inFlight int) {
 func (w *window) tooLate(now time.Duration, c *call, answerTime smoothed) bool {
 	return w.shrunkAt > 0 && now-w.shrunkAt < crowdedFor && c.Deadline-now < min(answerTime.overdue(), (c.Deadline-c.cameAt)*3/4)
 }
+
+// smoothed is a moving average of how long an answer takes.
+type smoothed time.Duration
+
+func (s *smoothed) add(sample time.Duration) {
+	if *s == 0 {
+		*s = smoothed(sample)
+	}
+	*s += (smoothed(sample) - *s) / 8
+}
+
+// overdue is the wait after which an answer is probably not coming.
+func (s smoothed) overdue() time.Duration { return 3*time.Duration(s) + 30*time.Millisecond }

@@ -250,3 +250,6 @@ func (s *Sibling) overwritten(op Op, w Write) Sibling {
 	}
 	return Sibling{Write: w, base: next}
 }
+
+// Touches reports whether f holds any write that s has seen.
+func (s State) Touches(f frontier.Frontier) bool { return slices.ContainsFunc(s.context, f.Has) }

@@ -39,6 +39,8 @@ type Config struct {
 	Lease     *fresh.Lease
 	Requester *order.Requester
 	MeshTime  func(now time.Duration) int64
+	// Due is what any read must reflect, whichever keeper answers it.
+	Due func() frontier.Frontier
 	// Trusts reports whether a source's answer to a read is fresh for this node too.
 	Trusts func(now time.Duration, c fresh.Claim) bool
 }
@@ -215,7 +217,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && f.writesOpen == 0 && held.Covers(*f.seen.Load()) {
+	if source.Whole && f.writesOpen == 0 && held.Covers(*f.seen.Load()) && held.Covers(f.Due()) {
 		f.served = served{limit: f.served.limit}
 		f.ahead = nil
 		f.direct.Store(true)
@@ -243,8 +245,12 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 }
 
 // raise adds this node's own demands to a job's.
-func (f *Front) raise(b bar) bar {
+func (f *Front) raise(j *job) bar {
+	b := j.bar
 	if !f.Direct() {
+		if j.ops == nil && f.source.Whole {
+			b.floor = b.floor.Union(f.Due())
+		}
 		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)
 		b.since = max(b.since, f.since)
 	}

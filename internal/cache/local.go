@@ -22,7 +22,7 @@ const (
 // Refusals that keep a key from going backwards.
 const (
 	TokenAhead = "the session has seen more than this node"
-	BelowFloor = phrase.NoKeeper + " in reach has all that this node has shown"
+	BelowFloor = phrase.NoKeeper + " in reach has all that this node must show"
 )
 
 // outdates reports whether j only sets keys, and so late that its values win over all in the floor.
@@ -33,7 +33,7 @@ func (j *job) outdates(b bar, meshTime int64) bool {
 
 // serveLocally runs a job on this node's own copy, or reports that it must wait.
 func (f *Front) serveLocally(now time.Duration, j *job) bool {
-	held, b := f.Replica.Held(), f.raise(j.bar)
+	held, b := f.Replica.Held(), f.raise(j)
 	partial := !f.source.Whole
 	lineage := f.Lease.Following().Partial
 	if partial && lineage == nil {

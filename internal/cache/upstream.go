@@ -50,7 +50,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	}
 	held := f.told[peer].held
 	out := *j
-	out.bar, out.deadline = f.raise(j.bar), j.deadline-replyMargin
+	out.bar, out.deadline = f.raise(j), j.deadline-replyMargin
 	if f.source.Whole { // what it holds only grows
 		out.token, out.floor = out.token.Minus(held), out.floor.Minus(held)
 	} else {

@@ -21,6 +21,8 @@ const (
 	partialGrace = 700 * time.Millisecond
 	// callGap keeps two nodes whose views differ from outbidding each other at full speed.
 	callGap = 20 * time.Millisecond
+	// rivalPatience is how long a sealed host waits to hear of a better one.
+	rivalPatience = 200 * time.Millisecond
 	// standbyPatience is how long a better standby must stay the better one.
 	standbyPatience = time.Second
 	// Besides the island's round trip, a caller waits this long for ordinary
@@ -37,7 +39,8 @@ const (
 type leading struct {
 	call     *call // nil unless gathering reports
 	calledAt time.Duration
-	outbid   bool // a member cannot follow the call or the open epoch
+	sealedAt time.Duration // when this node found its last epoch as host sealed
+	outbid   bool          // a member cannot follow the call or the open epoch
 
 	standbyView *view.View // standby was chosen from this view
 	standby     *view.Advert
@@ -103,6 +106,13 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 	case e.role != hosting:
 		return "newly elected"
 	case e.Node.Sealed():
+		// A standby that is still there has most likely answered a better node, which is not in view yet.
+		if e.sealedAt < e.followedAt {
+			e.sealedAt = now
+		}
+		if now-e.sealedAt < rivalPatience && e.linked(e.following.Standby) && e.standby.ID == e.following.Standby {
+			return ""
+		}
 		return "the last epoch is sealed"
 	}
 	for _, p := range e.notices {

@@ -11,12 +11,18 @@ import (
 // youngEpoch is how long an epoch has surely saved nothing that is due at a read.
 const youngEpoch = time.Second
 
+// dueAfter leaves out the writes that a split may have caught on their way to a keeper.
+const dueAfter = MaxAge - 200*time.Millisecond
+
 // A Proxy judges a keeper's answers for a cache. A keeper proves itself fresh
 // only for its own island. When islands meet, it may be exempt from just the
 // writes that the cache's island saved, and those the cache still owes its apps.
 type Proxy struct {
 	lease      *Lease // as if the cache held whatever a proof names
 	followedAt time.Duration
+
+	young []Proof // of the followed epoch, and not yet in due
+	due   frontier.Frontier
 }
 
 // A Claim is what a keeper says of itself with an answer.
@@ -32,15 +38,22 @@ func NewProxy(now time.Duration) *Proxy { return &Proxy{lease: NewLease(now)} }
 // Follow moves to a new epoch. held is what the cache's keeper has.
 func (p *Proxy) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
 	p.lease.Follow(now, o, held)
-	p.followedAt = now
+	p.followedAt, p.young = now, nil
 }
 
 // Add takes a proof, which shows that the cache is part of a working island.
 func (p *Proxy) Add(proof Proof) {
 	if l := p.lease; proof.Epoch == l.opening.Epoch.Tag() {
 		l.asOf.Store(max(l.asOf.Load(), int64(proof.AsOf)))
+		for p.young = append(p.young, proof); proof.AsOf-p.young[0].AsOf > dueAfter || len(p.young) > maxPending; p.young = p.young[1:] {
+			p.due = p.due.Union(p.young[0].Holds.Intersect(l.opening.Own()))
+		}
 	}
 }
+
+// Due is what hosts saved while the cache followed them, but for the last moments of each.
+// A cache that moves to another side of a split still owes its apps those writes.
+func (p *Proxy) Due() frontier.Frontier { return p.due }
 
 // Absent is as for a Lease.
 func (p *Proxy) Absent(now time.Duration) { p.lease.Absent(now) }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 )
 
@@ -60,7 +61,7 @@ func (o *op) args() []string {
 	case "once":
 		return []string{"ATOLL.ONCE", o.ID, "INCR", o.Key}
 	case "outcome":
-		return []string{"ATOLL.OUTCOME", o.ID}
+		return []string{"ATOLL.OUTCOME", o.ID, "SINCE", strconv.Itoa(int(o.Start.Seconds()) + 1)} // no ID is older than the run
 	case "mset":
 		args := []string{"MSET"}
 		for _, key := range members(o.Key) {

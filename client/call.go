@@ -17,6 +17,8 @@ const (
 	resendFor = 8 * time.Second
 	// trustIDsFor is well inside the time for which an island remembers an ID.
 	trustIDsFor = 5 * time.Minute
+	// A question that takes longer than slowQuestion may have outlived the ID.
+	slowQuestion = 30 * time.Second
 )
 
 // A kind says how a command is retried.
@@ -109,6 +111,8 @@ func newCall(command []any, reply *Reply) (*call, error) {
 // next is the command for this attempt.
 func (k *call) next() []any {
 	switch {
+	case k.stage == settling && k.once:
+		return question(k.id, since(k.sent))
 	case k.stage == settling:
 		return []any{"ATOLL.OUTCOME", k.id}
 	case !k.once:
@@ -145,12 +149,8 @@ func (k *call) answered(reply Reply) {
 	}
 }
 
-// forgotten reports that the island may have forgotten an ID in doubt. It would
-// then call a saved write not saved, or run it again. The wall clock is read
-// too, since the other one stops while a machine sleeps.
-func (k *call) forgotten() bool {
-	return k.once && k.stage != sending && max(time.Since(k.sent), time.Since(k.sent.Round(0))) > trustIDsFor
-}
+// forgotten reports that the island may have forgotten an ID in doubt. It would then run it again.
+func (k *call) forgotten() bool { return k.once && k.stage != sending && since(k.sent) > trustIDsFor }
 
 // cannotKeepIDs reports a refusal that the same write may not get without ATOLL.ONCE.
 // It still takes effect at most once then, but is more likely to end as uncertain.

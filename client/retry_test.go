@@ -146,14 +146,16 @@ func TestANodeThatDiedBetweenCallsLeavesNoDoubt(t *testing.T) {
 	_, err := c.Add(briefly(t), "beds", 1)
 	failsWith(t, context.DeadlineExceeded, err)
 	want := "2"
-	if doubt, sent := errors.AsType[*client.UncertainError](err); sent {
-		meshtest.Await(t, "the outcome", func() bool {
-			outcome, _ := c.Outcome(ctx, doubt.ID)
-			if outcome == client.Saved {
-				want = "3"
-			}
-			return outcome == client.Saved || outcome == client.NotSaved
-		})
+	doubt, uncertain := errors.AsType[*client.UncertainError](err)
+	if !uncertain {
+		t.Fatalf("a write that was sent failed with %v, which says that it changed nothing", err)
 	}
+	meshtest.Await(t, "the outcome", func() bool {
+		outcome, _ := c.Outcome(ctx, doubt.ID)
+		if outcome == client.Saved {
+			want = "3"
+		}
+		return outcome == client.Saved || outcome == client.NotSaved
+	})
 	is(t, want)(c.Get(ctx, "beds"))
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 )
 
 // Set saves a value.
@@ -71,11 +72,22 @@ const (
 )
 
 // Outcome asks what became of the write with the ID of an [UncertainError].
-// An island forgets a saved write's ID, so one that the client made over 5 minutes
-// ago is never NotSaved. For an ID of your own, ask within a minute of the error.
+// An island forgets IDs, so NotSaved needs the ID's age. For one of your own, or
+// one that another process made, use [Client.OutcomeSince].
 func (c *Client) Outcome(ctx context.Context, id string) (Outcome, error) {
+	if age, ours := ageOfID(id); ours {
+		return c.OutcomeSince(ctx, id, time.Now().Add(-age))
+	}
 	text, err := as[string](c.Do(ctx, "ATOLL.OUTCOME", id))
-	if Outcome(text) == NotSaved && expired(id) {
+	return Outcome(text), err
+}
+
+// OutcomeSince is Outcome for an ID that was first sent at first, or later.
+// It gives NotSaved only within 10 minutes of that.
+func (c *Client) OutcomeSince(ctx context.Context, id string, first time.Time) (Outcome, error) {
+	asked := time.Now()
+	text, err := as[string](c.Do(ctx, question(id, since(first))...))
+	if Outcome(text) == NotSaved && since(asked) > slowQuestion {
 		return Unknown, nil
 	}
 	return Outcome(text), err

@@ -46,7 +46,15 @@ As ordinary keys they would each have left a tombstone.
 - The fence went up at the first question. Asked just after a node died, it could never be closed, and blocked the retry. It now waits for one whole roll.
 - "All nodes" was whoever a node remembered, and new peers were saved within a second. In 1 of 3,000 storms two nodes crashed half a second after two others
   had joined, came back knowing only each other, and said `NOT_SAVED` of a write that the newcomers had saved. Host and standby now save a new peer at once.
-  That leaves the time of one sync, at a node's first joining.
+  That left the time of one sync. Now a node gives a peer no proof, and takes no confirmation from it, until the peer's name is on its disk.
+- `SAVED` checked that the node held the write only at that moment. The independent audit moved a cache across a split, and the same connection read nil.
+  The write's records now go under the node's floor. A floor for the session alone would refuse less, but a node honours its own tokens, so a chain of connections would lose it.
+- A parcel's notes come ahead of its keys, so a host could repeat an answer whose write it lacked. It now waits until it holds the note's record.
+- A forgotten ID looked unused, so a late question got `NOT_SAVED`. The app now gives the age. A doubt's time is no proof of it: a retry at minute 9 can leave a doubt
+  that outlives the first attempt's note, and a host that was frozen dates its doubts when it wakes.
+- A crowded keeper dropped notes by the mesh clock and left no trace. Dropping none would let restarts fill an island, and a mark would be a new record on disk.
+  It now stays just over the threshold, and being crowded is the mark. Left open: the crowded keeper passes on part of its records after a leap, and then loses its disk,
+  or, for a plain write, is out of the island after the clock has also fallen back.
 
 ## Do the tests see it?
 Bugs planted one at a time, over 100 storms each:

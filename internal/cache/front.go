@@ -116,6 +116,19 @@ func (f *Front) addSeen(more frontier.Frontier) {
 	}
 }
 
+// Vouch reports whether the node can show records now. If so, they count as shown.
+// Their keys are not known, so every later source must hold them.
+func (f *Front) Vouch(now time.Duration, records frontier.Frontier) bool {
+	if !f.Held().Covers(records) {
+		return false
+	}
+	if !f.Direct() {
+		f.addSeen(records)
+		f.served.raiseFloor(records, f.MeshTime(now))
+	}
+	return true
+}
+
 // OutOfTouch notes that the node has been alone or frozen for so long that it
 // is owed everything, as after a start.
 func (f *Front) OutOfTouch(now time.Duration) { f.since = now }

@@ -23,6 +23,7 @@ func (n handler) LinkDown(now time.Duration, peer string) {
 	n.feed.LinkDown(peer)
 	n.merger.LinkDown(now, peer)
 	n.relay.LinkDown(peer)
+	n.newcomers.linkDown(peer)
 	n.front.LinkDown(now, peer)
 	n.desk.LinkDown(peer)
 	if n.duty != nil && n.duty.Partner() == peer {
@@ -62,6 +63,9 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	kind, r := msg[0], wire.NewReader(msg[1:])
 	if kind < wire.FirstKind {
 		return n.mesh.Message(now, peer, msg)
+	}
+	if n.delay(peer, msg) {
+		return nil
 	}
 	switch kind {
 	case wire.KindUp:

@@ -78,7 +78,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.epochFloor = max(m.epochFloor, n.elector.Following().Epoch.Number)
 	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
-	changed = changed || n.duty != nil && n.mesh.PeerChanges() != n.peerChanges
+	changed = changed || (n.duty != nil || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	if !changed && now < n.metaCheckAt {
 		return
 	}
@@ -91,6 +91,7 @@ func (n *Node) saveMeta(now time.Duration) {
 		n.meta = m
 		n.publishNames()
 		n.replica.SaveMeta(m.encode())
+		n.noteNames()
 	}
 }
 

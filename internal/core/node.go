@@ -105,6 +105,7 @@ type Node struct {
 	meta        meta
 	metaCheckAt time.Duration
 	peerChanges uint64
+	newcomers   newcomers
 
 	// For other goroutines.
 	status    atomic.Pointer[status.Summary]
@@ -147,6 +148,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.front.Step(now, n.source(), false)
 	n.publishStatus()
 	n.publishNames()
+	n.newcomers.savedIn = map[string]uint64{}
+	n.noteNames()
 	return n, nil
 }
 

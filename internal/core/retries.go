@@ -7,6 +7,7 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/order"
+	"atoll/internal/record"
 	"atoll/internal/retry"
 )
 
@@ -20,7 +21,7 @@ type retries struct {
 }
 
 func (n *Node) wireRetries() {
-	n.clerk = retry.NewClerk(retry.Config{Rand: n.rand, Write: n.front.Write, Held: n.front.Held, MeshTime: n.clock.Now})
+	n.clerk = retry.NewClerk(retry.Config{Rand: n.rand, Write: n.front.Write, Vouch: n.front.Vouch, MeshTime: n.clock.Now})
 	n.roll = retry.NewRoll(n.cfg.ID, present{member{n}}, n.clerk)
 	n.requester.Doubts = n.clerk
 }
@@ -66,6 +67,8 @@ func (n present) Heeds(records frontier.Frontier) bool {
 	}
 	return !n.front.Relaying()
 }
+
+func (n present) Crowded(t record.Topic) bool { return n.replica.Store().Crowded(t) }
 
 func (n present) Census() (known, missing int) {
 	known = len(n.mesh.Known())

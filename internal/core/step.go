@@ -22,6 +22,7 @@ const (
 // completions, and again by the time that it returns.
 func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.noticeFreeze(now)
+	n.stepNewcomers(now)
 	next = min(now+tick, n.stepElection(now))
 	n.stepRole(now)
 	n.lease.Heard(n.links.ReachedAt())

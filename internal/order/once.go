@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"atoll/internal/epoch"
@@ -21,6 +22,10 @@ type Roll interface {
 	// Absent counts the known nodes that have not said, since the record at dot
 	// was saved, that they follow this host and have nothing that it lacks.
 	Absent(dot frontier.Dot) int
+	// Holds reports whether the host has all that the record at dot came with.
+	Holds(dot frontier.Dot) bool
+	// Crowded reports that some node may have dropped notes of a topic before their time.
+	Crowded(t record.Topic) bool
 	// Missing counts the known nodes that are out of the island.
 	Missing() int
 	// Early reports that the island's nodes have not had time to tell their doubts.
@@ -75,6 +80,8 @@ func (s *sequencer) guard(g *step, steps []step) {
 	v := record.Unknown
 	if done := record.First(notes, record.Done); done == nil {
 		v = s.admit(g.op.Key, notes)
+	} else if !s.hasWriteOf(done) {
+		v = record.Unknown
 	} else if v = record.OtherCommand; bytes.Equal(done.Command, g.op.Value) && len(done.Results) == len(steps) {
 		v, s.results = record.Repeated, append(s.results, done.Results...)
 	}
@@ -97,6 +104,15 @@ func (s *sequencer) guard(g *step, steps []step) {
 	}
 }
 
+// hasWriteOf is false in the middle of a parcel, whose notes come ahead of its keys.
+// A note with no dot came with its guard, and has no command if its node was at that point.
+func (s *sequencer) hasWriteOf(done *record.Note) bool {
+	if done.Dot == (frontier.Dot{}) {
+		return len(done.Command) > 0
+	}
+	return s.own.Has(done.Dot) || s.Roll.Holds(done.Dot)
+}
+
 // learn lists an ID's notes, with those that came with its guard. It orders the doubts that are new.
 func (s *sequencer) learn(g record.Op) []record.Note {
 	notes := s.notes(g.Key)
@@ -116,8 +132,9 @@ func (s *sequencer) learn(g record.Op) []record.Note {
 
 // admit judges an ID that has not run in this island.
 func (s *sequencer) admit(key []byte, notes []record.Note) record.Verdict {
-	if record.First(notes, record.Fenced) != nil || record.First(notes, record.Closed) != nil {
-		return s.settleID(key, notes)
+	if fence := cmp.Or(record.First(notes, record.Closed), record.First(notes, record.Fenced)); fence != nil {
+		// A retry is inside its window, or else its ID counts as new.
+		return s.settleID(key, notes, fence.Fact == record.Closed || s.stamp-fence.Time < record.Window.Milliseconds())
 	}
 	switch {
 	case slices.ContainsFunc(notes, s.inDoubt):

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
@@ -12,7 +13,13 @@ import (
 )
 
 // A wholeMesh is the Roll of a host whose nodes have all answered.
-type wholeMesh struct{}
+type wholeMesh struct {
+	store     *store.Store
+	midParcel bool
+}
+
+func (m wholeMesh) Holds(frontier.Dot) bool     { return !m.midParcel }
+func (m wholeMesh) Crowded(t record.Topic) bool { return m.store.Crowded(t) }
 
 func (wholeMesh) Call()                       {}
 func (wholeMesh) Ended(epoch.Tag) bool        { return false }
@@ -29,7 +36,7 @@ type island struct {
 
 func newIsland(t *testing.T, origin frontier.Origin) island {
 	s := newTestSequencer(origin, store.New())
-	s.Roll, s.tag = wholeMesh{}, epoch.Tag(origin)
+	s.Roll, s.tag = wholeMesh{store: s.store}, epoch.Tag(origin)
 	return island{s, t}
 }
 
@@ -76,6 +83,58 @@ func TestTheLargestAnswerIsRepeatedAfterAMerge(t *testing.T) {
 	}
 	if stats := b.store.Stats(); stats.Keys != 1 || stats.Tombstones+stats.History != 0 {
 		t.Errorf("notes show in %+v", stats)
+	}
+}
+
+func TestAnAnswerIsNotRepeatedAheadOfItsWrite(t *testing.T) {
+	a, b := newIsland(t, 1), newIsland(t, 2)
+	a.do(once("x", incr("n", 5))...)
+	if err := a.store.ExportNotes(nil, b.store.Import); err != nil {
+		t.Fatal(err)
+	}
+	b.Roll = wholeMesh{b.store, true}
+	if got := b.do(once("x", incr("n", 5))...); got[0].Verdict() != record.Unknown {
+		t.Errorf("with the note alone, the verdict is %d", got[0].Verdict())
+	}
+	b.learn(a)
+	b.Roll = wholeMesh{store: b.store}
+	if got := b.do(once("x", incr("n", 5))...); got[0].Verdict() != record.Repeated {
+		t.Errorf("after the parcel, the verdict is %d", got[0].Verdict())
+	}
+}
+
+// settle asks for as long as the host is finding out.
+func (in island) settle(question record.Op) (v record.Verdict) {
+	for v = record.Soon; v == record.Soon; v = in.do(question)[0].Verdict() {
+	}
+	return v
+}
+
+func TestAForgottenIDIsNeverCalledNotSaved(t *testing.T) {
+	in := newIsland(t, 1)
+	in.do(once("x", incr("n", 1))...)
+	in.store.ExpireNotes(0, 0)
+	in.store.ExpireNotes(2*record.Window, 0)
+	if got := in.settle(record.Op{Kind: record.Ask, Key: record.KeyOfID([]byte("x"))}); got != record.Unknown {
+		t.Errorf("verdict %d", got)
+	}
+}
+
+func TestALeapOfTheMeshClockInACrowdedIslandDeniesNoWrite(t *testing.T) {
+	in, swap := newIsland(t, 1), set("k", string(make([]byte, record.MaxValueBytes)))
+	swap.WantOld = true
+	w := record.Write{Dot: frontier.Dot{Origin: 2, Seq: 1}, Stamp: -time.Hour.Milliseconds()} // on a shelf of its own
+	b := record.NewBuilder(w.Dot)
+	b.Add(record.KeyOfID([]byte("x")), record.State{}, []record.Sibling{record.Holding(w, record.Note{Fact: record.Done}.Append(nil))})
+	in.store.Apply(b.Finish())
+	for id := range 1100 {
+		in.do(once(fmt.Sprint(id), swap)...)
+	}
+	in.store.ExpireNotes(0, (24 * time.Hour).Milliseconds())
+	restarted := newIsland(t, 3)
+	restarted.learn(in)
+	if got := restarted.settle(record.Op{Kind: record.Ask, Key: record.KeyOfID([]byte("x")), Delta: record.InWindow}); got != record.Unknown {
+		t.Errorf("verdict %d", got)
 	}
 }
 

@@ -2,7 +2,6 @@ package order
 
 import (
 	"slices"
-	"time"
 
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
@@ -28,7 +27,7 @@ func (s *sequencer) ask(st *step) record.Result {
 	case saved != nil:
 		res = record.Result{Number: int64(record.Saved), Old: saved.Append(nil)}
 	case name.None():
-		res = verdict(s.settleID(key, notes))
+		res = verdict(s.settleID(key, notes, st.op.Delta == record.InWindow))
 	default:
 		res = verdict(s.settleName(name, epoch.Tag(st.op.Delta), notes))
 	}
@@ -36,14 +35,22 @@ func (s *sequencer) ask(st *step) record.Result {
 	return res
 }
 
-// settleID is for an ID that has not run here. It may have been sent to any node.
-func (s *sequencer) settleID(key []byte, notes []record.Note) record.Verdict {
-	if record.First(notes, record.Closed) != nil {
-		return record.NotSaved
-	}
-	asked, noted := s.noteQuestion(key, notes)
-	if !noted || s.stamp-asked.Time >= record.Window.Milliseconds() || s.Roll.Missing() > 0 {
+// settleID is for an ID with no note of having run. It may have been sent to any node.
+// Past its window, that is also true of one that ran.
+func (s *sequencer) settleID(key []byte, notes []record.Note, inWindow bool) record.Verdict {
+	asked := record.First(notes, record.Asked)
+	switch {
+	case !inWindow:
 		return record.Unknown
+	case record.First(notes, record.Closed) != nil:
+		return record.NotSaved
+	case s.Roll.Missing() > 0, asked == nil && s.full():
+		return record.Unknown
+	case s.Roll.Crowded(record.OfID):
+		s.Roll.Call() // to learn when that ends
+		return record.Unknown
+	case asked == nil:
+		asked = new(s.noteFact(key, record.Asked))
 	}
 	switch fence := record.First(notes, record.Fenced); {
 	case fence != nil && s.Roll.Absent(fence.Dot) == 0:
@@ -57,25 +64,6 @@ func (s *sequencer) settleID(key []byte, notes []record.Note) record.Verdict {
 	return record.Soon
 }
 
-// noteQuestion keeps the time of an ID's first question for as long as its app asks.
-// Such an app may outlast the note of a write in another island.
-func (s *sequencer) noteQuestion(key []byte, notes []record.Note) (first record.Note, noted bool) {
-	first = record.Note{Fact: record.Asked, Time: s.stamp}
-	asked := record.First(notes, record.Asked)
-	if asked != nil {
-		first = *asked
-	}
-	if s.full() || slices.ContainsFunc(notes, func(n record.Note) bool {
-		return n.Fact == record.Asked && s.stamp-n.Stamp < time.Minute.Milliseconds()
-	}) {
-		return first, asked != nil
-	}
-	if again := s.note(key, first); asked == nil {
-		first = again
-	}
-	return first, true
-}
-
 // settleName is for a request with no receipt here. If sentTo is not 0, no other epoch can have run it.
 func (s *sequencer) settleName(name record.Name, sentTo epoch.Tag, notes []record.Note) record.Verdict {
 	key := name.Key()
@@ -83,6 +71,9 @@ func (s *sequencer) settleName(name record.Name, sentTo epoch.Tag, notes []recor
 	case record.First(notes, record.Closed) != nil:
 		return record.NotSaved
 	case !name.Recent(s.stamp):
+		return record.Unknown
+	case s.Roll.Crowded(record.OfReceipts):
+		s.Roll.Call()
 		return record.Unknown
 	case sentTo != s.tag && s.Roll.Ended(sentTo):
 		return record.NotSaved

@@ -44,6 +44,9 @@ func (q *Requester) withNotes(op record.Op, merging bool) record.Op {
 	}
 	if op.Match = q.Doubts.AppendDoubts(slices.Clip(op.Match), op.Key); merging {
 		if done := record.First(q.Replica.Store().Notes(op.Key), record.Done); done != nil {
+			if !q.Replica.Held().Has(done.Dot) {
+				done.Command = nil // see hasWriteOf
+			}
 			op.Match = done.Append(nil)
 		}
 	}

@@ -16,6 +16,9 @@ const notePrefix = "\xff\x00\xfe\xa7\x01"
 // Window is how long the notes of an ID last, at the least.
 const Window = 10 * time.Minute
 
+// InWindow is the Delta of an Ask whose app says that the ID was first sent less than Window ago.
+const InWindow = 1
+
 // maxNoteBytes leaves room for the old value that a Set has returned.
 const maxNoteBytes = MaxValueBytes + 2<<10
 
@@ -82,7 +85,7 @@ const (
 // A Note is one fact about an ID or a Name.
 type Note struct {
 	Fact  Fact
-	Time  int64 // on the mesh clock; for Asked, that of the first question
+	Time  int64 // on the mesh clock
 	Write       // its record; not encoded
 
 	Command []byte   // for Done: a digest of the command

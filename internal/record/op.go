@@ -37,7 +37,7 @@ const (
 	Fill    // a Set if the key has no value, answered with a count
 	Expire  // the history from before the mesh time Delta
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
-	Ask     // for the outcome of an ID or a name. Delta is the tag of its only epoch, or 0
+	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
 	kinds
 )
 

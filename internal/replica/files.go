@@ -147,3 +147,8 @@ func (r *Replica) dropParcel(bad *arrival) {
 
 // MetaSaved reports whether the latest blob given to SaveMeta is durable.
 func (r *Replica) MetaSaved() bool { return r.files.metaSaved == r.files.metaVersion }
+
+// MetaVersions numbers the latest meta of this boot, and the latest that is durable.
+func (r *Replica) MetaVersions() (latest, saved uint64) {
+	return r.files.metaVersion, r.files.metaSaved
+}

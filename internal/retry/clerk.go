@@ -25,8 +25,9 @@ const (
 type Config struct {
 	Rand *rand.Rand
 	// Write sends a request on its way to the host.
-	Write    func(now time.Duration, r *order.Request)
-	Held     func() frontier.Frontier
+	Write func(now time.Duration, r *order.Request)
+	// Vouch reports whether the node can show records, and binds it to them if so.
+	Vouch    func(now time.Duration, records frontier.Frontier) bool
 	MeshTime func(now time.Duration) int64
 }
 
@@ -88,7 +89,7 @@ func (c *Clerk) ask(r *order.Request, until time.Duration) {
 			return
 		}
 		res := o.Results[0]
-		if res.Verdict() == record.Soon || res.Verdict() == record.Saved && !c.Held().Covers(frontier.Read(wire.NewReader(res.Old))) {
+		if res.Verdict() == record.Soon || res.Verdict() == record.Saved && !c.Vouch(c.now, frontier.Read(wire.NewReader(res.Old))) {
 			if c.now < until {
 				c.again = append(c.again, question{c.now + askEvery, func() { c.ask(r, until) }})
 				return

@@ -39,10 +39,15 @@ func ID(name record.Name, outcomeID string) string {
 }
 
 // Question is the operation that asks for the outcome of an app's ID, or of one from ID.
-func Question(id []byte) (record.Op, error) {
+// inWindow says that an app's ID is too young to have been forgotten.
+func Question(id []byte, inWindow bool) (record.Op, error) {
 	text, made := strings.CutPrefix(string(id), namePrefix)
 	if !made {
-		return record.Op{Kind: record.Ask, Key: record.KeyOfID(id)}, CheckID(id)
+		op := record.Op{Kind: record.Ask, Key: record.KeyOfID(id)}
+		if inWindow {
+			op.Delta = record.InWindow
+		}
+		return op, CheckID(id)
 	}
 	var parts []uint64
 	for digits := range strings.SplitSeq(text, "-") {

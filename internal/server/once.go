@@ -1,6 +1,10 @@
 package server
 
 import (
+	"strconv"
+	"strings"
+	"time"
+
 	"atoll/internal/phrase"
 	"atoll/internal/record"
 	"atoll/internal/retry"
@@ -25,7 +29,18 @@ func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 }
 
 func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	op, err := retry.Question(args[1])
+	inWindow := false
+	if len(args) > 2 {
+		if len(args) != 4 || !strings.EqualFold(string(args[2]), "since") {
+			return nil, errSyntax
+		}
+		seconds, err := strconv.ParseUint(string(args[3]), 10, 64)
+		if err != nil {
+			return nil, "ERR SINCE takes the whole seconds since the first attempt"
+		}
+		inWindow = seconds < uint64(record.Window/time.Second)
+	}
+	op, err := retry.Question(args[1], inWindow)
 	if err != nil {
 		return nil, "ERR " + err.Error()
 	}

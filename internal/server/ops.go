@@ -16,7 +16,7 @@ var writeCommands = []*command{
 	{name: "atoll.restore", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Restore), summary: "Gives a key the value of one of its conflicts, and dismisses that."},
 	{name: "atoll.dismiss", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Dismiss), summary: "Takes a conflict off a key's list."},
 	{name: "atoll.once", arity: -4, kind: write, ops: onceOps, summary: "Runs a write once for an ID, and repeats its first answer."},
-	{name: "atoll.outcome", arity: 2, kind: write, ops: outcomeOps, summary: "Says whether an uncertain write was saved."},
+	{name: "atoll.outcome", arity: -2, kind: write, ops: outcomeOps, summary: "Says whether an uncertain write was saved."},
 	{name: "incr", arity: 2, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds one to a counter."},
 	{name: "decr", arity: 2, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes one from a counter."},
 	{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},

@@ -139,7 +139,7 @@ func (e *errand) note(m *Machine, start time.Duration, saved bool) {
 }
 
 func (e *errand) ask(m *Machine, then func()) {
-	question, err := retry.Question(e.id)
+	question, err := retry.Question(e.id, e.w.now-e.write.Start < record.Window)
 	if err != nil {
 		panic(err)
 	}
@@ -242,7 +242,7 @@ func (w *World) Settle() (check.Result, error) {
 	inWindow := w.lastStamp()-start < record.Window.Milliseconds()
 	w.logf("the mesh clock is in hour %x", probe.Ops[0].Name.Hour())
 	for _, e := range open {
-		question, _ := retry.Question(e.id)
+		question, _ := retry.Question(e.id, e.w.now-e.write.Start < record.Window)
 		if name := record.NameIn(question.Key); !e.settled && (name.None() && inWindow || name.Recent(meshTime)) {
 			return check.Result{}, fmt.Errorf("%s is still unknown: %+v%s", e.id, e.write, w.Describe())
 		}

@@ -61,7 +61,7 @@ func (b bench) expectOnce(node, id string, want record.Verdict, total int64) {
 
 func (b bench) expectOutcome(node, id string, want record.Verdict) {
 	b.t.Helper()
-	question, _ := retry.Question([]byte(id))
+	question, _ := retry.Question([]byte(id), true)
 	if s := b.answerTo(b.send(node, question)); s.Fate != order.Saved || s.Results[0].Verdict() != want {
 		b.t.Fatalf("the outcome of %s on %s is %+v, want %d", id, node, s.Outcome, want)
 	}
@@ -238,5 +238,77 @@ func TestNodesThatJoinedJustBeforeACrashAreNotForgotten(t *testing.T) {
 		}
 		b.Run(4 * time.Second)
 		b.expectOutcome("a-1", "x", record.Unknown)
+	}
+}
+
+// The disks of the first two nodes take nothing from when the others start.
+func TestNoNodeJoinsBeforeAMemberHasSavedItsName(t *testing.T) {
+	sc, _ := scenario.Parse([]byte(twoSites))
+	for seed := range uint64(3) {
+		w, err := New(sc, seed, idle())
+		if err != nil {
+			t.Fatal(err)
+		}
+		b := bench{w, t}
+		pair, newcomers := b.machines[:2], b.machines[2:]
+		for _, m := range b.machines {
+			b.Kill(m, true)
+			m.Disk = memfs.New(b.rand.Uint64())
+		}
+		if err := pair[0].found(); err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range pair {
+			b.Start(m, scenario.DiskKept)
+		}
+		b.Run(5 * time.Second)
+		for _, m := range pair {
+			b.BreakDisk(m, DiskHangs, time.Second)
+		}
+		for _, m := range newcomers {
+			b.Start(m, scenario.DiskKept)
+		}
+		b.Run(600 * time.Millisecond)
+		for _, m := range pair {
+			b.Kill(m, true)
+		}
+		b.Run(5 * time.Second)
+		write := b.answerTo(b.sendOnce(newcomers[0].ID, "x"))
+		for _, m := range newcomers {
+			b.Kill(m, true)
+		}
+		for _, m := range pair {
+			b.Start(m, scenario.DiskKept)
+		}
+		b.Run(5 * time.Second)
+		if write.Fate == order.Saved {
+			b.expectOutcome("a-1", "x", record.Unknown)
+		} else {
+			b.expectOutcome("a-1", "x", record.NotSaved)
+		}
+	}
+}
+
+func TestACacheThatSaidSavedNeverReadsFromBeforeTheWrite(t *testing.T) {
+	for name, confirm := range map[string]func(b bench){
+		"by its outcome": func(b bench) { b.expectOutcome("a-5", "x", record.Saved) },
+		"by a repeat":    func(b bench) { b.expectOnce("a-5", "x", record.Repeated, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, largeSites, idle(), func(b bench) {
+				b.Do("{do: split, sides: [[b], [rest]]}")
+				b.Run(5 * time.Second)
+				b.expectOnce("a-1", "x", record.Ran, 1)
+				b.Run(300 * time.Millisecond)
+				confirm(b)
+				b.Do("{do: split, sides: [[b, a-5], [rest]]}")
+				b.Run(5 * time.Second)
+				if got := b.values(b.Machine("a-5"), "n"); got != nil && got[0] != "1" {
+					b.t.Errorf("it reads %v", got)
+				}
+				b.Mend()
+				b.awaitValues("n", "1")
+			})
+		})
 	}
 }

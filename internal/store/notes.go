@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ const (
 	shelfTime = int64(time.Minute / time.Millisecond)
 	// keepTime has a margin for the time that a command spends on its way.
 	keepTime     = record.Window + time.Minute
-	crowdedBytes = 32 << 20
+	crowdedBytes = 64 << 20
 )
 
 // notes holds the notes of one topic until their window has passed. Nodes drop
@@ -28,7 +29,8 @@ type shelf struct {
 
 // Notes and receipts expire by the boot clock, since the mesh clock can leap, and
 // even fall back, when all nodes restart. Each start then renews them, so once
-// there are many their stamps count too.
+// there are many their stamps count too. That never takes a store out of being
+// crowded, which is so the sign, even after a restart, that it may have dropped some early.
 type idling struct {
 	size  uint64
 	since time.Duration
@@ -54,10 +56,25 @@ func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot) {
 }
 
 func (n *notes) expire(now time.Duration, meshTime int64) {
-	crowded := n.bytes() > crowdedBytes
-	*n = slices.DeleteFunc(*n, func(s *shelf) bool {
-		return s.idle(now, uint64(s.entries.len)) > keepTime || crowded && meshTime-s.end > keepTime.Milliseconds()
-	})
+	*n = slices.DeleteFunc(*n, func(s *shelf) bool { return s.idle(now, uint64(s.entries.len)) > keepTime })
+	spare := n.bytes() - crowdedBytes
+	if spare <= 0 {
+		return
+	}
+	// Only the longest idle go, so those that stay outlast the time that they had left.
+	slices.SortStableFunc(*n, func(a, b *shelf) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.end, b.end)) })
+	for s := (*n)[0]; s.bytes < spare && meshTime-s.end > keepTime.Milliseconds(); s = (*n)[0] {
+		spare, *n = spare-s.bytes, slices.Delete(*n, 0, 1)
+	}
+}
+
+// Crowded reports whether the store may have dropped IDs, or receipts, before their time.
+func (s *Store) Crowded(t record.Topic) bool {
+	defer s.mu.read().RUnlock()
+	if t == record.OfReceipts {
+		return len(s.history.receipts) > crowdedBooks
+	}
+	return s.history.ids.bytes() > crowdedBytes
 }
 
 func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, by frontier.Dot) {

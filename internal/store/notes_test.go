@@ -28,8 +28,11 @@ func TestReceiptsOutlastALeapOfTheMeshClockAndStayBounded(t *testing.T) {
 	expectAt(0, true)
 	expectAt(record.ReceiptLife, true)
 	expectAt(record.ReceiptLife+time.Second, false)
-	for sender := range uint64(crowdedBooks + 1) { // as a start finds them, if starts come too often
+	for sender := range uint64(crowdedBooks + 9) { // as a start finds them, if starts come too often
 		addReceipt(s, 1+sender)
 	}
 	expectAt(0, false)
+	if n := len(s.history.receipts); n != crowdedBooks+1 || !s.Crowded(record.OfReceipts) {
+		t.Errorf("%d books are left, and must show that some went early", n)
+	}
 }

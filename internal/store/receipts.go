@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -75,11 +76,18 @@ func (b *book) add(run record.Run) {
 	}
 }
 
+// expire follows notes.expire.
 func (rs *receipts) expire(now time.Duration, meshTime int64) {
-	crowded := len(*rs) > crowdedBooks
-	*rs = slices.DeleteFunc(*rs, func(b *book) bool {
-		return b.idle(now, b.span.Last) > record.ReceiptLife || crowded && meshTime-b.stamp > record.ReceiptLife.Milliseconds()
-	})
+	*rs = slices.DeleteFunc(*rs, func(b *book) bool { return b.idle(now, b.span.Last) > record.ReceiptLife })
+	spare, old := len(*rs)-crowdedBooks-1, 0
+	if spare <= 0 {
+		return
+	}
+	slices.SortStableFunc(*rs, func(a, b *book) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.stamp, b.stamp)) })
+	for old < spare && meshTime-(*rs)[old].stamp > record.ReceiptLife.Milliseconds() {
+		old++
+	}
+	*rs = slices.Delete(*rs, 0, old)
 }
 
 // Receipt gives records among which the named request ran, or nil if none here says that it did.

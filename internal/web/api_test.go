@@ -150,6 +150,10 @@ func TestAnIdempotencyKeyAppliesOnceFromAnyNode(t *testing.T) {
 	}
 	keeper.expect(200, `"value":"5"`, "GET"+key, "")
 	keeper.expect(200, `{"outcome":"SAVED"}`, "POST /v1/outcomes/"+url.PathEscape(id), "")
+	unused := "POST /v1/outcomes/" + url.PathEscape(id+"unused")
+	keeper.expect(200, "UNKNOWN", unused, "")
+	keeper.expect(400, "since takes", unused+"?since=soon", "")
+	keeper.await(200, "NOT_SAVED", unused+"?since=3", "")
 }
 
 func TestAListingMovesBetweenNodes(t *testing.T) {

@@ -144,6 +144,7 @@ paths:
       summary: Settles an uncertain write. After NOT_SAVED, it can never take effect.
       parameters:
         - {name: id, in: path, required: true, description: "An Idempotency-Key, or the id of an UNCERTAIN error.", schema: {type: string}}
+        - {name: since, in: query, description: "Seconds since the first attempt. NOT_SAVED needs it, and under 600.", schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/session"
       responses:
         "200":

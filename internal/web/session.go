@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"atoll/client"
@@ -93,7 +94,17 @@ func (s *session) apply(unapplied error, command ...any) error {
 
 // settleOutcome is no GET: NOT_SAVED stays true only because asking bars the write.
 func settleOutcome(s *session) error {
-	outcome, err := s.Outcome(s.r.Context(), s.r.PathValue("id"))
+	ask := s.Outcome
+	if query := s.r.URL.Query(); query.Has("since") {
+		seconds, err := strconv.ParseUint(query.Get("since"), 10, 32)
+		if err != nil {
+			return invalid("since takes the whole seconds since the first attempt")
+		}
+		ask = func(ctx context.Context, id string) (client.Outcome, error) {
+			return s.OutcomeSince(ctx, id, time.Now().Add(-time.Duration(seconds)*time.Second))
+		}
+	}
+	outcome, err := ask(s.r.Context(), s.r.PathValue("id"))
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (p *port) routes() []route {
 		{"GET /v1/conflicts/{key...}", []string{"key"}, p.onKey(getConflicts)},
 		{"POST /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(settleConflict("ATOLL.RESTORE"))},
 		{"DELETE /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(settleConflict("ATOLL.DISMISS"))},
-		{"POST /v1/outcomes/{id}", nil, p.inSession(settleOutcome)},
+		{"POST /v1/outcomes/{id}", []string{"since"}, p.inSession(settleOutcome)},
 		{"GET /v1/watch", []string{"prefix"}, p.watch},
 		{"GET /v1/status", nil, p.status},
 		{"GET /v1/traffic", nil, p.traffic},

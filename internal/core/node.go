@@ -9,10 +9,10 @@ package core
 
 import (
 	"cmp"
+	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,7 +48,7 @@ type Config struct {
 type Env struct {
 	FS     disk.FS
 	Runner replica.Runner
-	Turn   sync.Locker // see replica.Config
+	Turns  func(n int) iter.Seq[int] // see replica.Config
 	// Send sends one packet, which is valid only during the call.
 	Send func(to netip.AddrPort, packet []byte)
 	Rand *rand.ChaCha8
@@ -119,7 +119,7 @@ type Node struct {
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
 	var err error
-	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Turn: env.Turn,
+	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Turns: env.Turns,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
 	if err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ type lane struct {
 	filledAt time.Duration
 	inFlight int
 	limited  bool // it held something back in this round
+	paused   bool // its last packet waits for the pace
 	probing  bool // a tail probe may ignore the limits
 	calm     int  // rounds in a row that found no queue
 }
@@ -54,7 +55,14 @@ type lane struct {
 // openAt is when the lane can take a packet: never, if it needs an ack first.
 func (n *lane) openAt(now time.Duration) time.Duration {
 	pace := max(n.rate, n.rush)
-	depth := max(pace*n.burst.Seconds(), 2*MaxPacket)
+	saved := n.burst
+	if n.paused { // a late step must not cost the lane its rate
+		saved = max(saved, min(now-n.filledAt, longestWait))
+	}
+	depth := max(pace*saved.Seconds(), 2*MaxPacket)
+	if n.paused = false; now == n.filledAt {
+		depth = max(depth, n.tokens)
+	}
 	n.tokens, n.filledAt = min(n.tokens+pace*(now-n.filledAt).Seconds(), depth), now
 	switch {
 	case n.probing:
@@ -63,7 +71,7 @@ func (n *lane) openAt(now time.Duration) time.Duration {
 		n.limited = true
 		return never
 	case n.tokens <= 0:
-		n.limited = true
+		n.limited, n.paused = true, true
 		return now + max(seconds(-n.tokens/pace), paceQuantum)
 	}
 	return now

@@ -160,3 +160,20 @@ func TestAFeedRecoversWhileItsReceiverIsStillBusy(t *testing.T) {
 		atMost(t, "longest wait", f.finish(time.Second).quantile(1), time.Second)
 	}
 }
+
+// A node that is short of processor time steps seldom, and must send more each time.
+func TestASenderThatSeldomRunsKeepsUpWithItsFeed(t *testing.T) {
+	w, a, b := warmPair(t, 1, lan())
+	a.Expect(w.now, 17e6/8)
+	got := 0
+	b.onMessage = func(_ Class, msg []byte) { got += len(msg) }
+	for range 40 {
+		for range 100 {
+			a.Send(b.id, Feed, make([]byte, 2125))
+		}
+		a.step()
+		a.freeze(100 * ms)
+		w.run(100 * ms)
+	}
+	atLeast(t, "Mbit/s", mbit(got, 4*time.Second), 15)
+}

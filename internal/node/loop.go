@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"iter"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -113,6 +114,21 @@ func (l *loop) sleep(now, next time.Duration) error {
 	}
 	l.turn.Lock()
 	return nil
+}
+
+// turns yields 0 to n-1 between the loop's passes, and takes a third of the time if they leave none.
+func (l *loop) turns(n int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, more := 0, true; i < n && more; {
+			asked := bootTime()
+			l.turn.Lock()
+			got := bootTime()
+			for first := i; i < n && more && (i == first || bootTime()-got < (got-asked)/2); i++ {
+				more = yield(i)
+			}
+			l.turn.Unlock()
+		}
+	}
 }
 
 // post runs event on the loop, in order with the others.

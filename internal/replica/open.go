@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 
@@ -31,6 +32,9 @@ func Found(fs disk.FS, mesh, node string, meta []byte) error {
 // Damaged. A folder that is not for this node gives disk.ErrOtherMesh,
 // disk.ErrOtherNode or disk.ErrVersion, and is left as it was.
 func Open(cfg Config) (*Replica, error) {
+	if cfg.Turns == nil {
+		cfg.Turns = atOnce
+	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.CheckpointBytes <= 0 {
 		cfg.CheckpointBytes = DefaultCheckpointBytes
@@ -122,3 +126,10 @@ func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
 
 // after is the first number above all of these.
 func after(numbers []uint64) uint64 { return slices.Max(append(slices.Clip(numbers), 0)) + 1 }
+
+func atOnce(n int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := 0; i < n && yield(i); i++ {
+		}
+	}
+}

@@ -91,8 +91,10 @@ func (r *Replica) joinParcel() {
 	p := r.parcels.queue[0]
 	r.willShow(p.Gives)
 	r.run(BulkLane, func() error {
-		for _, chunk := range p.Chunks {
-			if err := r.importInTurn(chunk); err != nil {
+		// On the store's lock alone, the loop would get in one read for each of
+		// the import's turns, and fall behind the feed.
+		for i := range r.cfg.Turns(len(p.Chunks)) {
+			if err := r.Store().Import(p.Chunks[i]); err != nil {
 				return err
 			}
 		}
@@ -107,14 +109,4 @@ func (r *Replica) joinParcel() {
 		r.checkpoint.pile.files++
 		r.files.metaVersion++ // only the ledger can tell if the file goes missing
 	})
-}
-
-// importInTurn lets the loop finish a pass between chunks. On the store's lock alone,
-// the loop would get one read in for each of the import's turns, and fall behind the feed.
-func (r *Replica) importInTurn(chunk []byte) error {
-	if r.cfg.Turn != nil {
-		r.cfg.Turn.Lock()
-		defer r.cfg.Turn.Unlock()
-	}
-	return r.Store().Import(chunk)
 }

@@ -9,9 +9,9 @@ package replica
 
 import (
 	"errors"
+	"iter"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,8 +49,8 @@ type Config struct {
 	Mesh, Node string
 	Runner     Runner
 	Log        *slog.Logger // may be nil
-	// Turn, if not nil, is held by the loop whenever it is not asleep.
-	Turn sync.Locker
+	// Turns yields 0 to n-1, at times when the loop is asleep. It may be nil.
+	Turns func(n int) iter.Seq[int]
 	// CheckpointBytes is the least that logs and parcels hold before a
 	// checkpoint replaces them. 0 means DefaultCheckpointBytes.
 	CheckpointBytes int64

@@ -26,12 +26,12 @@ func (n *Node) Relieved(now time.Duration) bool {
 		return false
 	}
 	if n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() || n.feed.HasChildren() || n.replica.TailLoad() > 0 ||
-		!n.requester.Idle() || n.keeping.inFeed && !n.lease.Met() {
+		n.keeping.inFeed && !n.lease.Met() {
 		n.usedAt = now
 	}
 	// With fewer than two others, or none that could lead, there is no one to hand over to.
 	heir := len(n.view.Members) > 2 && slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.ID != n.cfg.ID && !m.Cache })
-	return now-n.usedAt >= retireNotice || now-n.retiredAt >= retireLimit || !heir
+	return now-n.usedAt >= retireNotice && n.requester.Idle() || now-n.retiredAt >= retireLimit || !heir
 }
 
 // SayGoodbye closes every link, so that peers need not wait for a timeout. No Step may follow.

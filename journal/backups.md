@@ -9,7 +9,7 @@ conflict history, into the same mesh or a new one.
 | Send a parcel of states, and restore it as a merge | Keeps versions; packing 2 million keys takes 0.4 s | The same, and a cache has no states. The file would follow the store's format. |
 | **Scan and read; restore by writing** | Chosen. Any node will do, a restore is saved like any write, and it can undo a delete. | No single instant, and new versions. 2.2 s on a keeper and 17 s on a cache. |
 
-Only the last was built and timed; the 0.4 s is from `docs/merging.md`.
+Only the last was built and timed; the 0.4 s is from the store's benchmarks at `38adedc`.
 
 History needed a write of its own, `ATOLL.ADDCONFLICT`. A losing counter is listed as a total, without each origin's
 share, so it returns as a stand-in that gives way if the original turns up. `SET … NX` for each key would have taken one

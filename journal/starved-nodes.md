@@ -28,9 +28,9 @@ On twelve machines of 8 cores, each running a quarter of `tidewater` that nearly
 **Wrong guess:** that the gateway's one loop was full, since it served all its site's caches. Sharing them out tripled the wake-ups and syncs, and the real
 machines failed as before, with no keeper above 60% of a core. I took it out.
 
-**Also wrong:** the first real run of this round sent all apps' traffic through two machines, and one dropped 1.2 million packets in its own tunnel.
+**Also wrong:** the first of these runs on real machines sent all apps' traffic through two machines, and one dropped 1.2 million packets in its own tunnel.
 Clients now run beside their nodes, but for the site that loses power.
 
 ## A cache that changes sides
 The independent check found that such a cache served values older than its former host's writes. The choice was to narrow the promise or to refuse.
-I refuse: the brief says 2 s or an error. The price is that this cache serves no reads until the islands merge.
+I refuse: the promise is 2 s or an error. The price is that this cache serves no reads until the islands merge.

@@ -328,7 +328,7 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	}
 	if queue < shareQueue && !c.swamped() {
 		c.window = max(c.window, backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
-	} else if 8*c.lost < c.acked && now >= c.overflowUntil {
+	} else if 8*c.lost < c.acked && now >= c.overflowUntil && !c.live.limited {
 		c.window = max(c.window, c.feed*(loop-queue+min(queue, longestWait)).Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)

@@ -133,7 +133,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 	if o.Partial != nil {
 		q.current.refusal = NoKeeper
 	}
-	q.sender = sender{round: 1}
+	q.sender = sender{round: 1, window: window{share: q.share}}
 }
 
 func (q *Requester) series(ticket uint64) *series {
@@ -186,6 +186,7 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 		if s == q.current {
 			q.answerTime.add(now - c.sentAt)
 			q.note(now, c, s.bytes)
+			q.count(now)
 			q.drained()
 			q.asks = 0
 			q.postponeAsking(now)

@@ -91,7 +91,7 @@ func (q *Requester) admit(now time.Duration, route Route) {
 	}
 	s := q.current
 	merging := !route.HostHolds.Covers(q.Replica.Seen())
-	for len(q.waiting) > 0 && len(s.calls) < maxSentRequests && q.fits(s.bytes) {
+	for len(q.waiting) > 0 && q.fits(len(s.calls), s.bytes) {
 		c := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		if c.answered {

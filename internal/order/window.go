@@ -23,11 +23,28 @@ type window struct {
 	abandoned int // given up, and perhaps still in a queue
 	shrunkAt  time.Duration
 	roundTrip time.Duration
+
+	// A node may always have as many requests on their way as it lately had answered in
+	// a second. Delay that others cause would otherwise starve the farthest sites.
+	share     int
+	answers   int // since countedAt
+	countedAt time.Duration
+}
+
+// count notes an answer. The share falls by an eighth each second.
+func (w *window) count(now time.Duration) {
+	if w.answers++; now-w.countedAt >= time.Second {
+		w.share = max(w.share*7/8, int(float64(w.answers)/(now-w.countedAt).Seconds()))
+		w.answers, w.countedAt = 0, now
+	}
 }
 
 func (w *window) size() int { return maxSentBytes - w.withheld }
 
-func (w *window) fits(inFlight int) bool { return inFlight+w.abandoned < w.size() }
+// fits reports whether one more may follow the requests and bytes in flight.
+func (w *window) fits(requests, bytes int) bool {
+	return requests < maxSentRequests && (bytes+w.abandoned < w.size() || requests < w.share && bytes < maxSentBytes && w.abandoned == 0)
+}
 
 // drained notes that nothing sent earlier is still queued.
 func (w *window) drained() { w.abandoned = 0 }

@@ -70,11 +70,12 @@ type Front struct {
 	upstream
 	parking
 	listing
-	served  served
-	since   time.Duration // see bar
-	sweepAt time.Duration
-	now     time.Duration // of the last Step
-	scratch []byte
+	served    served
+	since     time.Duration // see bar
+	sweepAt   time.Duration
+	now       time.Duration // of the last Step
+	scratch   []byte
+	histories int // read in this step
 
 	// brought covers the tokens of the sessions that sources have served for this
 	// node. All of it is from before broughtTime, on the mesh clock.
@@ -199,7 +200,7 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	if !f.detouring {
 		f.setSource(source)
 	}
-	f.hopeless, f.now = hopeless, now
+	f.hopeless, f.now, f.histories = hopeless, now, 0
 	if now >= f.sweepAt {
 		f.sweepAt = now + sweepEvery
 		f.expire(now)
@@ -209,6 +210,9 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	if f.floorBlocks = false; len(f.waiting) > 0 {
 		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) || f.park(now, j) })
 		f.flush()
+	}
+	if f.histories >= maxHistories {
+		return now
 	}
 	if next = f.listingDue(now); len(f.waiting)+len(f.parked)+len(f.sent) == 0 {
 		return next

@@ -12,6 +12,9 @@ import (
 const (
 	maxAnswerBytes = 2 << 20
 
+	// A step reads this many keys' histories, since each may take the disk and the loop must go on.
+	maxHistories = 64
+
 	// floorWait is about as long as a merge of a few keys takes.
 	floorWait = time.Second
 
@@ -62,6 +65,8 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		j.done(now, refusal(noKeeper))
 	case j.query != nil:
 		return f.listLocally(now, j, held)
+	case j.conflicts && f.histories >= maxHistories:
+		return false
 	default:
 		f.finish(now, j, f.readLocally(j, partial), f.Replica.Seen(), partial)
 	}
@@ -86,6 +91,7 @@ func (f *Front) readLocally(j *job, partial bool) result {
 				return refusal(info.Err.Error())
 			}
 			res.conflicts = append(res.conflicts, info.Conflicts)
+			f.histories += min(len(info.Conflicts), 1)
 			for _, c := range info.Conflicts {
 				size += len(c.Value) + len(c.Version)
 			}

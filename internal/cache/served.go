@@ -1,8 +1,7 @@
 package cache
 
 import (
-	"maps"
-	"slices"
+	"bytes"
 	"time"
 
 	"atoll/internal/frontier"
@@ -10,16 +9,13 @@ import (
 	"atoll/internal/wire"
 )
 
-// entryOverhead is roughly what a map entry costs beside its key and state.
-const entryOverhead = 100
-
 // served is the states that this node has shown lately, in two generations.
 // Joining them with any keeper's answer keeps a key from going back. What it
 // forgets moves under floor, which every later source must hold.
 type served struct {
 	limit      int // bytes in a generation
-	young, old map[string]entry
-	youngBytes int
+	young, old generation
+	scratch    []byte
 	oldSeen    frontier.Frontier // covers the old generation
 	oldTime    int64             // the mesh time when it was closed
 
@@ -27,20 +23,15 @@ type served struct {
 	floorTime int64
 }
 
-type entry struct {
-	state []byte // encoded, which is small and holds on to no message
-	at    time.Duration
-}
-
 func (s *served) get(key []byte) (state record.State, at time.Duration, ok bool) {
-	e, ok := s.young[string(key)]
-	if !ok {
-		e, ok = s.old[string(key)]
+	encoded, at := s.young.get(key)
+	if encoded == nil {
+		encoded, at = s.old.get(key)
 	}
-	if ok {
-		state = record.ReadState(wire.NewReader(e.state))
+	if encoded != nil {
+		state = record.ReadState(wire.NewReader(bytes.Clone(encoded)))
 	}
-	return state, e.at, ok
+	return state, at, encoded != nil
 }
 
 // join remembers state, and returns it joined with what was shown before.
@@ -48,41 +39,32 @@ func (s *served) join(now time.Duration, key []byte, state record.State) record.
 	if before, _, ok := s.get(key); ok {
 		state = record.Join(state, before)
 	}
-	s.put(string(key), entry{state.Append(nil), now})
+	s.scratch = state.Append(s.scratch[:0])
+	s.young.put(key, s.scratch, now)
 	return state
-}
-
-func (s *served) put(key string, e entry) {
-	if s.young == nil {
-		s.young = map[string]entry{}
-	}
-	if before, ok := s.young[key]; ok {
-		s.youngBytes -= len(key) + len(before.state) + entryOverhead
-	}
-	s.young[key] = e
-	s.youngBytes += len(key) + len(e.state) + entryOverhead
 }
 
 // age forgets the old generation once the young one is full. held is what the
 // present source holds: the few states beyond it stay, or the floor would shut
 // that source out. seen covers all that was shown so far.
 func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
-	if s.youngBytes < s.limit {
+	if s.young.bytes() < s.limit {
 		return
 	}
 	old := s.old
-	s.old, s.young, s.youngBytes = s.young, nil, 0
+	s.old, s.young = s.young, generation{}
 	forgotten := s.oldSeen
 	if !held.Covers(s.oldSeen) {
 		forgotten = held
-		for key, e := range old {
-			if _, newer := s.old[key]; !newer && !record.ReadState(wire.NewReader(e.state)).Within(held) {
-				s.put(key, e)
+		for key := range old.all() {
+			state, at := old.get(key)
+			if newer, _ := s.old.get(key); newer == nil && !record.ReadState(wire.NewReader(state)).Within(held) {
+				s.young.put(key, state, at)
 			}
 		}
 	}
-	if s.youngBytes > s.limit/2 { // too many to keep
-		s.young, s.youngBytes, forgotten = nil, 0, forgotten.Union(s.oldSeen)
+	if s.young.bytes() > s.limit/2 { // too many to keep
+		s.young, forgotten = generation{}, forgotten.Union(s.oldSeen)
 	}
 	s.raiseFloor(forgotten, s.oldTime)
 	s.oldSeen, s.oldTime = seen, meshTime
@@ -93,6 +75,11 @@ func (s *served) raiseFloor(f frontier.Frontier, meshTime int64) {
 }
 
 // keys may list a key twice.
-func (s *served) keys() []string {
-	return slices.AppendSeq(slices.Collect(maps.Keys(s.young)), maps.Keys(s.old))
+func (s *served) keys() (keys []string) {
+	for _, g := range []*generation{&s.young, &s.old} {
+		for key := range g.all() {
+			keys = append(keys, string(key))
+		}
+	}
+	return keys
 }

@@ -9,7 +9,6 @@ package core
 
 import (
 	"cmp"
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -48,7 +47,7 @@ type Config struct {
 type Env struct {
 	FS     disk.FS
 	Runner replica.Runner
-	Turns  func(n int) iter.Seq[int] // see replica.Config
+	Pacer  replica.Pacer // may be nil
 	// Send sends one packet, which is valid only during the call.
 	Send func(to netip.AddrPort, packet []byte)
 	Rand *rand.ChaCha8
@@ -119,7 +118,7 @@ type Node struct {
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
 	var err error
-	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Turns: env.Turns,
+	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Pacer: env.Pacer,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
 	if err != nil {
 		return nil, err

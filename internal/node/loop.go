@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"iter"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -26,10 +25,9 @@ type loop struct {
 	inbox *mailbox[func(now time.Duration)]
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
-	turn  sync.Mutex // held while the loop is awake
+	pacer pacer
 
 	addresses, seeds []netip.AddrPort // at boot
-	longJobs         atomic.Int32     // waiting or running
 	closed           atomic.Bool
 	drained          bool // the app port has closed, and answered its last command
 }
@@ -52,8 +50,6 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 
 // run drives the core until it is stopped or fails. It calls stepped after each Step.
 func (l *loop) run(stepped func(now time.Duration)) error {
-	l.turn.Lock()
-	defer l.turn.Unlock()
 	for {
 		// Packets first: after a pause, peers must be heard before they are judged.
 		taken := 0
@@ -73,12 +69,14 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 				break
 			}
 		}
+		l.pacer.Lock()
 		events := l.inbox.take()
 		now := bootTime()
 		for _, event := range events {
 			event(now)
 		}
 		next := l.node.Step(now)
+		l.pacer.Unlock()
 		l.udp.flush()
 		if err := l.node.Err(); err != nil {
 			return err
@@ -92,6 +90,7 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 		// Out of files, the socket cannot be watched again, and so the rest goes on.
 		if rest := l.rest.step(now, taken); l.udp.watch(rest == 0) != nil || rest > 0 {
 			next = min(next, now+max(rest, leastRest))
+			l.pacer.noteCrowded(now)
 		}
 		if err := l.sleep(now, next); err != nil {
 			return err
@@ -107,28 +106,11 @@ func (l *loop) sleep(now, next time.Duration) error {
 		return err
 	}
 	asleep := len(l.inbox.bell) == 0
-	l.turn.Unlock()
 	<-l.inbox.bell
 	if asleep {
 		l.rest.woke(bootTime(), l.alarm.due)
 	}
-	l.turn.Lock()
 	return nil
-}
-
-// turns yields 0 to n-1 between the loop's passes, and takes a third of the time if they leave none.
-func (l *loop) turns(n int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i, more := 0, true; i < n && more; {
-			asked := bootTime()
-			l.turn.Lock()
-			got := bootTime()
-			for first := i; i < n && more && (i == first || bootTime()-got < (got-asked)/2); i++ {
-				more = yield(i)
-			}
-			l.turn.Unlock()
-		}
-	}
 }
 
 // post runs event on the loop, in order with the others.
@@ -137,12 +119,12 @@ func (l *loop) post(event func(now time.Duration)) { l.inbox.put(event) }
 // Run implements replica.Runner.
 func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
 	if lane == replica.BulkLane {
-		l.longJobs.Add(1)
+		l.pacer.longJobs.Add(1)
 	}
 	l.lanes[lane].put(func() {
 		job()
 		if lane == replica.BulkLane {
-			l.longJobs.Add(-1)
+			l.pacer.longJobs.Add(-1)
 		}
 		if done != nil {
 			l.post(done)

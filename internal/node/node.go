@@ -114,7 +114,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
 	err = l.run(func(now time.Duration) {
 		srv.Changed(now)
-		tuner.step(now, l.longJobs.Load() > 0, l.node.Store() != nil)
+		tuner.step(now, l.pacer.longJobs.Load() > 0, l.node.Store() != nil)
 	})
 	if err != nil {
 		return err
@@ -141,7 +141,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	l.node, err = core.New(
 		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
-		core.Env{FS: cfg.FS, Runner: l, Turns: l.turns, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
+		core.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err
 }

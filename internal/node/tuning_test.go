@@ -55,22 +55,43 @@ func TestADroppedCopyGoesBackToTheSystem(t *testing.T) {
 
 func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
 	for _, c := range []struct {
-		packets int
-		late    time.Duration
-		want    bool
-	}{{5, time.Millisecond, true}, {5, 80 * time.Microsecond, false}, {0, time.Millisecond, false}} {
-		r, resting := rester{}, false
-		if !c.want {
+		gap, late, want time.Duration // gap is between packets
+	}{
+		{200 * time.Microsecond, time.Millisecond, mostRest},
+		{200 * time.Microsecond, 250 * time.Microsecond, 3 * time.Millisecond},
+		{200 * time.Microsecond, 80 * time.Microsecond, 0},
+		{2500 * time.Microsecond, time.Millisecond, 0},
+	} {
+		r, rest := rester{}, time.Duration(0)
+		if c.want == 0 {
 			r.rest = leastRest
 		}
-		for now := time.Millisecond; now < time.Second; now += time.Millisecond {
+		for now := time.Millisecond; now < time.Second; now += c.gap {
 			r.woke(now, now-c.late)
-			resting = r.step(now, c.packets) > 0
+			rest = r.step(now, 1)
 		}
-		if resting != c.want {
-			t.Errorf("%d packets a millisecond, %v late: resting is %v", c.packets, c.late, resting)
+		if rest != c.want {
+			t.Errorf("a packet every %v, %v late: the rest is %v, want %v", c.gap, c.late, rest, c.want)
 		}
 	}
+}
+
+func TestACheckpointGivesWayOnlyOnACrowdedMachine(t *testing.T) {
+	var p pacer
+	check := func(when string, now, want time.Duration) {
+		t.Helper()
+		if got := p.sleepAt(now); got != want {
+			t.Errorf("%s: sleeps %v, want %v", when, got, want)
+		}
+	}
+	check("with room", time.Second, 0)
+	p.noteCrowded(time.Second)
+	check("within a stint", time.Second+stint/2, 0)
+	check("after a stint", time.Second+stint, crowdedSleeps*stint)
+	p.longJobs.Add(1)
+	check("during a merge", time.Second+stint, mergingSleeps*stint)
+	check("after a long piece", 2*time.Second, longestSleep)
+	check("with room again", time.Second+crowdedFor, 0)
 }
 
 func TestAPacketThatCameDuringARestRings(t *testing.T) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -18,8 +19,22 @@ const (
 	lastRetry  = time.Second
 )
 
+// A Pacer keeps long jobs out of the loop's way. Its methods are called off the loop.
+type Pacer interface {
+	// An import holds the lock while it changes the store. On the store's own lock alone,
+	// the loop would get in one read for each of the import's turns, and fall behind the feed.
+	sync.Locker
+	// GiveWay is called after each piece of a checkpoint, and may sleep for under a second.
+	GiveWay()
+}
+
+type unpaced struct{ sync.Mutex }
+
+func (*unpaced) GiveWay() {}
+
 type lane struct {
-	busy bool
+	giveWay func() // nil unless its jobs can wait
+	busy    bool
 	// For a job that writes: how long it may stand still, and how long it had when last looked at.
 	patience, still, lookedAt time.Duration
 	progress                  atomic.Bool // set by the job, and cleared by watch
@@ -28,7 +43,11 @@ type lane struct {
 func (l *lane) hung() bool { return l.still > l.patience }
 
 // moved is for a long job to call after each piece.
-func (l *lane) moved() { l.progress.Store(true) }
+func (l *lane) moved() {
+	if l.progress.Store(true); l.giveWay != nil {
+		l.giveWay()
+	}
+}
 
 // noting is emit, but notes each piece.
 func (l *lane) noting(emit func([]byte) error) func([]byte) error {

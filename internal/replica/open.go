@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 
@@ -32,8 +31,8 @@ func Found(fs disk.FS, mesh, node string, meta []byte) error {
 // Damaged. A folder that is not for this node gives disk.ErrOtherMesh,
 // disk.ErrOtherNode or disk.ErrVersion, and is left as it was.
 func Open(cfg Config) (*Replica, error) {
-	if cfg.Turns == nil {
-		cfg.Turns = atOnce
+	if cfg.Pacer == nil {
+		cfg.Pacer = new(unpaced)
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if cfg.CheckpointBytes <= 0 {
@@ -43,6 +42,7 @@ func Open(cfg Config) (*Replica, error) {
 	for i := range r.lanes {
 		r.lanes[i] = new(lane)
 	}
+	r.lanes[CheckpointLane].giveWay = cfg.Pacer.GiveWay
 	if err := r.open(); err != nil {
 		return nil, fmt.Errorf("open the data folder: %w", err)
 	}
@@ -126,10 +126,3 @@ func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {
 
 // after is the first number above all of these.
 func after(numbers []uint64) uint64 { return slices.Max(append(slices.Clip(numbers), 0)) + 1 }
-
-func atOnce(n int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := 0; i < n && yield(i); i++ {
-		}
-	}
-}

@@ -91,10 +91,8 @@ func (r *Replica) joinParcel() {
 	p := r.parcels.queue[0]
 	r.willShow(p.Gives)
 	r.run(BulkLane, func() error {
-		// On the store's lock alone, the loop would get in one read for each of
-		// the import's turns, and fall behind the feed.
-		for i := range r.cfg.Turns(len(p.Chunks)) {
-			if err := r.Store().Import(p.Chunks[i]); err != nil {
+		for _, chunk := range p.Chunks {
+			if err := r.Store().ImportUnder(r.cfg.Pacer, chunk); err != nil {
 				return err
 			}
 		}

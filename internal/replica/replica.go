@@ -9,7 +9,6 @@ package replica
 
 import (
 	"errors"
-	"iter"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -49,8 +48,7 @@ type Config struct {
 	Mesh, Node string
 	Runner     Runner
 	Log        *slog.Logger // may be nil
-	// Turns yields 0 to n-1, at times when the loop is asleep. It may be nil.
-	Turns func(n int) iter.Seq[int]
+	Pacer      Pacer        // may be nil
 	// CheckpointBytes is the least that logs and parcels hold before a
 	// checkpoint replaces them. 0 means DefaultCheckpointBytes.
 	CheckpointBytes int64

@@ -239,24 +239,12 @@ func (w *World) Settle() (check.Result, error) {
 	start, probe := wallAtZero.UnixMilli(), &order.Request{Ops: make([]record.Op, 1)}
 	w.machines[0].Node.Name(probe) // which bears the present hour
 	meshTime := start + int64(probe.Ops[0].Name.Hour()-record.HourOf(start))*time.Hour.Milliseconds()
-	inWindow := w.lastStamp()-start < record.Window.Milliseconds()
 	w.logf("the mesh clock is in hour %x", probe.Ops[0].Name.Hour())
 	for _, e := range open {
 		question, _ := retry.Question(e.id, e.w.now-e.write.Start < record.Window)
-		if name := record.NameIn(question.Key); !e.settled && (name.None() && inWindow || name.Recent(meshTime)) {
+		if name := record.NameIn(question.Key); !e.settled && (name.None() || name.Recent(meshTime)) {
 			return check.Result{}, fmt.Errorf("%s is still unknown: %+v%s", e.id, e.write, w.Describe())
 		}
 	}
 	return w.judge(), nil
-}
-
-// lastStamp is the mesh time of the latest write to the clients' keys.
-func (w *World) lastStamp() (stamp int64) {
-	for _, m := range w.machines {
-		for key := uint32(0); m.Node.Store() != nil && key < uint32(w.Keys); key++ {
-			stamp = max(stamp, m.Node.Store().State([]byte(keyName(key))).Stamp())
-		}
-	}
-	w.logf("the latest stamp is %v ahead", time.UnixMilli(stamp).Sub(wallAtZero.Add(w.now)))
-	return stamp
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -158,8 +159,13 @@ func Pack(batches []record.Batch) [][]byte {
 }
 
 // Import joins a chunk from Export or Pack. A malformed chunk changes nothing.
-func (s *Store) Import(chunk []byte) error {
+func (s *Store) Import(chunk []byte) error { return s.ImportUnder(new(sync.Mutex), chunk) }
+
+// ImportUnder is Import, holding outer once the chunk is decoded.
+func (s *Store) ImportUnder(outer sync.Locker, chunk []byte) error {
 	return readChunk(chunk, func(entries []record.Entry) {
+		outer.Lock()
+		defer outer.Unlock()
 		for turn := range slices.Chunk(entries, entriesPerTurn) {
 			s.mu.lock()
 			for group := range slices.Chunk(turn, groupSize) {

@@ -19,6 +19,9 @@ import (
 	"atoll/internal/drill/scenario"
 )
 
+// timerSlack is passed on to the nodes, as in packaging/atoll.service.
+const timerSlack = 500 * time.Microsecond
+
 // launcher starts processes from one thread that lives as long as the mesh.
 // The kernel kills a child when the thread that started it ends, and Go may
 // end any other thread.
@@ -28,6 +31,7 @@ func newLauncher() launcher {
 	l := make(launcher)
 	go func() {
 		runtime.LockOSThread()
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // only a help
 		for job := range l {
 			job()
 		}

@@ -85,12 +85,12 @@ func (d *Desk) send(c *caller) {
 		return
 	}
 	f := d.front
-	now := position{f.Held(), f.Seen()}
+	now := position{f.Held(), f.Seen(), f.Direct()}
 	following := f.Lease.Following()
 	msg := wire.AppendBool(following.Epoch.Tag().Message(wire.KindResults), following.Partial != nil)
 	// A node that passes jobs on has already judged its own source.
 	msg = wire.AppendBool(msg, f.Lease.Met() || f.source.Node != f.ID)
-	msg = appendChange(appendChange(msg, c.told.held, now.held), c.told.seen, now.seen)
+	msg = appendChange(appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held), c.told.seen, now.seen)
 	f.Links.Send(c.peer, link.Write, slices.Concat(msg, c.results))
 	c.told, c.results = now, nil
 }

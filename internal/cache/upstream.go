@@ -36,7 +36,12 @@ type sentJob struct {
 }
 
 // A position is what a desk's node holds and has shown, as told on one link.
-type position struct{ held, seen frontier.Frontier }
+type position struct {
+	held, seen frontier.Frontier
+	// lasting says that held is the node's own copy, so that it will never serve from less.
+	// A node that passes jobs on tells what its source holds, and may lose that source.
+	lasting bool
+}
 
 func newUpstream() upstream {
 	return upstream{sent: map[uint64]sentJob{}, told: map[string]position{}, watchlists: map[string]watchlist{}}
@@ -48,13 +53,12 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	if len(f.sent) >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes {
 		return false
 	}
-	held := f.told[peer].held
+	var held frontier.Frontier
 	out := *j
 	out.bar, out.deadline = f.raise(j), j.deadline-replyMargin
-	if f.source.Whole { // what it holds only grows
+	if told := f.told[peer]; told.lasting && f.source.Whole {
+		held = told.held
 		out.token, out.floor = out.token.Minus(held), out.floor.Minus(held)
-	} else {
-		held = nil
 	}
 	if j.ops != nil {
 		out.carried = f.carry(j, held)
@@ -96,7 +100,7 @@ func (f *Front) flush() {
 func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
 	p := f.told[peer]
 	tag, partial, met := epoch.ReadTag(r), r.Bool(), r.Bool()
-	p.held, p.seen = readChange(r, p.held), readChange(r, p.seen)
+	p.lasting, p.held, p.seen = r.Bool(), readChange(r, p.held), readChange(r, p.seen)
 	if f.told[peer] = p; peer == f.source.Node {
 		f.held.Store(new(p.held))
 	} else {

@@ -53,7 +53,9 @@ func (n *Node) stepRole(now time.Duration) {
 // leave drops the copy, once the host and its standby both hold all of it.
 func (n *Node) leave(now time.Duration) {
 	k := &n.keeping
-	if !n.view.Self.Cache || now-n.followedAt < steadyEpoch || !n.lease.Mirrored(member{n}.Position()) || !n.merger.Idle() {
+	// An epoch that has ended vouches for nothing, and the next may count on this node's report.
+	working := n.elector.Open() && now-n.followedAt >= steadyEpoch
+	if !n.view.Self.Cache || !working || !n.lease.Mirrored(member{n}.Position()) || !n.merger.Idle() {
 		return
 	}
 	if now >= k.closeUntil+4*closeLimit {

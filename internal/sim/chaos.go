@@ -42,7 +42,7 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 	if err != nil {
 		return nil, check.Result{}, err
 	}
-	s := storm{World: w, movedUntil: make([]time.Duration, len(w.machines))}
+	s := newStorm(w)
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
 	for len(kinds) == 0 {
@@ -97,6 +97,7 @@ type storm struct {
 	*World
 	lostDisk   bool
 	movedUntil []time.Duration // by node
+	strayed    map[[2]int]bool // pairs that have both moved within a second, and so may have lost each other
 	over       bool
 	busyUntil  time.Duration // when the last pause or disk fault ends
 }
@@ -192,6 +193,10 @@ func (s *storm) flap() {
 	s.busyUntil = max(s.busyUntil, s.now+at)
 }
 
+func newStorm(w *World) storm {
+	return storm{World: w, movedUntil: make([]time.Duration, len(w.machines)), strayed: map[[2]int]bool{}}
+}
+
 // cutPairs cuts a node from some of the others, at times one way.
 func (s *storm) cutPairs() {
 	a := s.victim()
@@ -213,8 +218,15 @@ func (s *storm) readdress() {
 		return
 	}
 	moved := func(n int) bool { return n == m.index || s.now < s.movedUntil[n] }
-	parts := components(s.network.islands(), func(a, b int) bool { return !(moved(a) && moved(b)) && s.network.hearEachOther(a, b) })
+	parts := components(s.network.islands(), func(a, b int) bool {
+		return !(moved(a) && moved(b)) && !s.strayed[[2]int{a, b}] && s.network.hearEachOther(a, b)
+	})
 	if !slices.ContainsFunc(parts, func(part int) bool { return part != 0 }) {
+		for other := range s.machines {
+			if moved(other) {
+				s.strayed[[2]int{m.index, other}], s.strayed[[2]int{other, m.index}] = true, true
+			}
+		}
 		s.movedUntil[m.index] = s.now + time.Second
 		s.Apply(scenario.Event{Do: scenario.DoReaddress, Node: m.ID})
 	}

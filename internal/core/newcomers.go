@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/view"
 	"atoll/internal/wire"
 )
 
@@ -31,11 +32,15 @@ func (n *Node) noteNames() {
 	}
 }
 
-// admits does not wait for a broken disk, which would cut off the nodes behind this one.
+// admits does not make a member wait for a broken disk, which would cut off the
+// nodes behind this one. Whoever made it a member has its name.
 func (n *Node) admits(peer string) bool {
 	version, ok := n.newcomers.savedIn[peer]
-	_, saved := n.replica.MetaVersions()
-	return ok && version <= saved || !n.replica.Healthy()
+	if _, saved := n.replica.MetaVersions(); ok && version <= saved {
+		return true
+	}
+	m := n.view.Member(peer)
+	return m != nil && m.Standing > view.Empty && !n.replica.Healthy()
 }
 
 // delay reports whether msg must wait, and keeps the peer's latest of its kind.

@@ -47,14 +47,22 @@ As ordinary keys they would each have left a tombstone.
 - "All nodes" was whoever a node remembered, and new peers were saved within a second. In 1 of 3,000 storms two nodes crashed half a second after two others
   had joined, came back knowing only each other, and said `NOT_SAVED` of a write that the newcomers had saved. Host and standby now save a new peer at once.
   That left the time of one sync. Now a node gives a peer no proof, and takes no confirmation from it, until the peer's name is on its disk.
+  A failing disk was exempt, so as not to cut off the nodes behind it. Now it passes only peers that are members already. Having the host vouch for a newcomer
+  would spare it the wait, but takes two new messages, and the tree already goes round a failing disk where it can.
+  Left open: the name is on one disk for the time of a sync, so a crash of all who met it and the loss of that disk can still erase it.
 - `SAVED` checked that the node held the write only at that moment. The independent audit moved a cache across a split, and the same connection read nil.
   The write's records now go under the node's floor. A floor for the session alone would refuse less, but a node honours its own tokens, so a chain of connections would lose it.
 - A parcel's notes come ahead of its keys, so a host could repeat an answer whose write it lacked. It now waits until it holds the note's record.
 - A forgotten ID looked unused, so a late question got `NOT_SAVED`. The app now gives the age. A doubt's time is no proof of it: a retry at minute 9 can leave a doubt
   that outlives the first attempt's note, and a host that was frozen dates its doubts when it wakes.
 - A crowded keeper dropped notes by the mesh clock and left no trace. Dropping none would let restarts fill an island, and a mark would be a new record on disk.
-  It now stays just over the threshold, and being crowded is the mark. Left open: the crowded keeper passes on part of its records after a leap, and then loses its disk,
-  or, for a plain write, is out of the island after the clock has also fallen back.
+  So it first stayed just over the threshold, and being crowded was the mark. That mark did not travel: the keeper could pass on the writes without their notes, and lose its disk.
+  It also made every plain write unknown in a mesh with over 256 epochs in 4 hours, and a dropped ID or fence still let a retry run.
+  The mark is now a note of its own, in checkpoints and parcels. A host holds all records before it says `NOT_SAVED`, so it has their notes or the mark, and the roll need not ask.
+  For IDs it names the records, so it spreads no further than the notes would have, and it stops new IDs. Their threshold went above the host's limit, so plain load never sets it.
+  For receipts it names the senders' hours. Dropping none would have had no bound, since each new keeper renews all that it copies.
+- Receipts that expired in their own time had the same hole: a clock that fell back by hours made their names recent again. They leave the mark too.
+- The first test of a crowded island gave its note a negative stamp, which no batch can carry. It passed because the island was crowded, and had dropped nothing.
 
 ## Do the tests see it?
 Bugs planted one at a time, over 100 storms each:

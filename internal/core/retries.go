@@ -7,7 +7,6 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/order"
-	"atoll/internal/record"
 	"atoll/internal/retry"
 )
 
@@ -67,8 +66,6 @@ func (n present) Heeds(records frontier.Frontier) bool {
 	}
 	return !n.front.Relaying()
 }
-
-func (n present) Crowded(t record.Topic) bool { return n.replica.Store().Crowded(t) }
 
 func (n present) Census() (known, missing int) {
 	known = len(n.mesh.Known())

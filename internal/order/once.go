@@ -24,8 +24,6 @@ type Roll interface {
 	Absent(dot frontier.Dot) int
 	// Holds reports whether the host has all that the record at dot came with.
 	Holds(dot frontier.Dot) bool
-	// Crowded reports that some node may have dropped notes of a topic before their time.
-	Crowded(t record.Topic) bool
 	// Missing counts the known nodes that are out of the island.
 	Missing() int
 	// Early reports that the island's nodes have not had time to tell their doubts.
@@ -142,7 +140,7 @@ func (s *sequencer) admit(key []byte, notes []record.Note) record.Verdict {
 		return record.Unknown
 	case s.Roll.Early():
 		return record.TooSoon
-	case s.full():
+	case s.full(), s.store.LacksIDs(): // it may be one of those
 		return record.TooMany
 	}
 	return record.Ran

@@ -14,12 +14,10 @@ import (
 
 // A wholeMesh is the Roll of a host whose nodes have all answered.
 type wholeMesh struct {
-	store     *store.Store
 	midParcel bool
 }
 
-func (m wholeMesh) Holds(frontier.Dot) bool     { return !m.midParcel }
-func (m wholeMesh) Crowded(t record.Topic) bool { return m.store.Crowded(t) }
+func (m wholeMesh) Holds(frontier.Dot) bool { return !m.midParcel }
 
 func (wholeMesh) Call()                       {}
 func (wholeMesh) Ended(epoch.Tag) bool        { return false }
@@ -36,7 +34,7 @@ type island struct {
 
 func newIsland(t *testing.T, origin frontier.Origin) island {
 	s := newTestSequencer(origin, store.New())
-	s.Roll, s.tag = wholeMesh{store: s.store}, epoch.Tag(origin)
+	s.Roll, s.tag = wholeMesh{}, epoch.Tag(origin)
 	return island{s, t}
 }
 
@@ -92,12 +90,12 @@ func TestAnAnswerIsNotRepeatedAheadOfItsWrite(t *testing.T) {
 	if err := a.store.ExportNotes(nil, b.store.Import); err != nil {
 		t.Fatal(err)
 	}
-	b.Roll = wholeMesh{b.store, true}
+	b.Roll = wholeMesh{midParcel: true}
 	if got := b.do(once("x", incr("n", 5))...); got[0].Verdict() != record.Unknown {
 		t.Errorf("with the note alone, the verdict is %d", got[0].Verdict())
 	}
 	b.learn(a)
-	b.Roll = wholeMesh{store: b.store}
+	b.Roll = wholeMesh{}
 	if got := b.do(once("x", incr("n", 5))...); got[0].Verdict() != record.Repeated {
 		t.Errorf("after the parcel, the verdict is %d", got[0].Verdict())
 	}
@@ -120,20 +118,38 @@ func TestAForgottenIDIsNeverCalledNotSaved(t *testing.T) {
 	}
 }
 
+// One island's IDs stay through a leap. Those of two are too many.
 func TestALeapOfTheMeshClockInACrowdedIslandDeniesNoWrite(t *testing.T) {
-	in, swap := newIsland(t, 1), set("k", string(make([]byte, record.MaxValueBytes)))
+	swap := set("k", string(make([]byte, record.MaxValueBytes)))
 	swap.WantOld = true
-	w := record.Write{Dot: frontier.Dot{Origin: 2, Seq: 1}, Stamp: -time.Hour.Milliseconds()} // on a shelf of its own
+	in := newIsland(t, 1)
+	w := record.Write{Dot: frontier.Dot{Origin: 2, Seq: 1}, Stamp: 1}
 	b := record.NewBuilder(w.Dot)
 	b.Add(record.KeyOfID([]byte("x")), record.State{}, []record.Sibling{record.Holding(w, record.Note{Fact: record.Done}.Append(nil))})
 	in.store.Apply(b.Finish())
-	for id := range 1100 {
-		in.do(once(fmt.Sprint(id), swap)...)
+	for i, want := range []record.Verdict{record.Saved, record.Unknown} {
+		busy := newIsland(t, frontier.Origin(4+i))
+		for id := range 1100 {
+			busy.do(once(fmt.Sprint(i, "-", id), swap)...)
+		}
+		in.learn(busy)
+		in.store.ExpireNotes(0, (24 * time.Hour).Milliseconds())
+		restarted := newIsland(t, 3)
+		restarted.learn(in)
+		if got := restarted.settle(record.Op{Kind: record.Ask, Key: record.KeyOfID([]byte("x")), Delta: record.InWindow}); got != want {
+			t.Errorf("verdict %d, want %d", got, want)
+		}
 	}
-	in.store.ExpireNotes(0, (24 * time.Hour).Milliseconds())
-	restarted := newIsland(t, 3)
-	restarted.learn(in)
-	if got := restarted.settle(record.Op{Kind: record.Ask, Key: record.KeyOfID([]byte("x")), Delta: record.InWindow}); got != record.Unknown {
+}
+
+func TestAnExpiredReceiptIsNotDeniedWhenTheMeshClockFallsBack(t *testing.T) {
+	in, next, op := newIsland(t, 1), newIsland(t, 2), incr("n", 1)
+	op.Name = record.Name{Sender: record.NewSender(record.HourOf(0), 1<<60), Number: 1}
+	in.do(op)
+	in.store.ExpireNotes(0, 0)
+	in.store.ExpireNotes(2*record.ReceiptLife, 2*record.ReceiptLife.Milliseconds())
+	next.learn(in)
+	if got := next.settle(record.Op{Kind: record.Ask, Key: op.Name.Key()}); got != record.Unknown {
 		t.Errorf("verdict %d", got)
 	}
 }

@@ -44,10 +44,7 @@ func (s *sequencer) settleID(key []byte, notes []record.Note, inWindow bool) rec
 		return record.Unknown
 	case record.First(notes, record.Closed) != nil:
 		return record.NotSaved
-	case s.Roll.Missing() > 0, asked == nil && s.full():
-		return record.Unknown
-	case s.Roll.Crowded(record.OfID):
-		s.Roll.Call() // to learn when that ends
+	case s.Roll.Missing() > 0, s.store.LacksIDs(), asked == nil && s.full():
 		return record.Unknown
 	case asked == nil:
 		asked = new(s.noteFact(key, record.Asked))
@@ -70,10 +67,7 @@ func (s *sequencer) settleName(name record.Name, sentTo epoch.Tag, notes []recor
 	switch {
 	case record.First(notes, record.Closed) != nil:
 		return record.NotSaved
-	case !name.Recent(s.stamp):
-		return record.Unknown
-	case s.Roll.Crowded(record.OfReceipts):
-		s.Roll.Call()
+	case !name.Recent(s.stamp), s.store.LacksReceipt(name, s.stamp):
 		return record.Unknown
 	case sentTo != s.tag && s.Roll.Ended(sentTo):
 		return record.NotSaved

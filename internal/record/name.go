@@ -50,6 +50,12 @@ func NewSender(hour, random uint64) uint64 { return hour<<hourShift | max(random
 // Hour is that of n's sender.
 func (n Name) Hour() uint64 { return n.Sender >> hourShift }
 
+// HourNear is n's hour on a count that does not wrap: the one nearest to a mesh time. It is never 0.
+func (n Name) HourNear(meshTime int64) uint64 {
+	ahead := (n.Hour() + hours + hours/2 - HourOf(meshTime)) % hours
+	return uint64(meshTime/hourMs) + ahead + 1
+}
+
 // Recent reports whether a receipt for n would still be kept. That is so for 2 to 3 hours.
 func (n Name) Recent(meshTime int64) bool {
 	return n.Hour() != 0 && (HourOf(meshTime)+hours+1-n.Hour())%hours <= 3 // the next hour too, for a clock that is ahead

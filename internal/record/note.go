@@ -32,6 +32,7 @@ const (
 	OfName     Topic = 'n' // a request whose outcome was asked for
 	OfReceipts Topic = 'r' // the requests that a batch ran
 	OfHorizon  Topic = 'h' // the time before which history is removed
+	OfDropped  Topic = 'd' // which notes and receipts a store no longer has
 )
 
 // TopicOf is NoTopic for any key that an app may write.

@@ -7,7 +7,6 @@ import (
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/link"
-	"atoll/internal/record"
 	"atoll/internal/wire"
 )
 
@@ -37,8 +36,6 @@ type Node interface {
 	// Heeds reports whether the node, whatever island it is in next, will run
 	// nothing that a fence among these records forbids.
 	Heeds(records frontier.Frontier) bool
-	// Crowded is that of the node's store.
-	Crowded(t record.Topic) bool
 	// Census counts the nodes ever met, and those of them that are out of view.
 	Census() (known, missing int)
 }
@@ -80,10 +77,9 @@ type calling struct {
 }
 
 type answer struct {
-	round                 uint64
-	beyond                frontier.Frontier
-	missing               int
-	manyIDs, manyReceipts bool // its store is crowded with them
+	round   uint64
+	beyond  frontier.Frontier
+	missing int
 	// good is what the host held at the last round for which the node had nothing new.
 	good frontier.Frontier
 }
@@ -161,14 +157,12 @@ func (r *Roll) encodeAnswer(call round) []byte {
 	_, missing := r.node.Census()
 	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
 	b = wire.AppendUint(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), uint64(missing))
-	b = wire.AppendBool(wire.AppendBool(b, r.node.Crowded(record.OfID)), r.node.Crowded(record.OfReceipts))
 	return wire.AppendList(b, r.endings, func(e ending, b []byte) []byte { return e.records.Append(wire.AppendFixed(b, uint64(e.epoch))) })
 }
 
 // OnAnswer handles an answer that has come up the tree.
 func (r *Roll) OnAnswer(in *wire.Reader) error {
 	tag, id, a := epoch.ReadTag(in), in.Text(), answer{round: in.Uint(), beyond: frontier.Read(in), missing: int(uint16(in.Uint()))}
-	a.manyIDs, a.manyReceipts = in.Bool(), in.Bool()
 	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.ReadTag(in), frontier.Read(in)} })
 	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
 		return in.Err()
@@ -198,15 +192,6 @@ func (r *Roll) Ended(e epoch.Tag) bool {
 }
 
 func (r *Roll) Holds(dot frontier.Dot) bool { return r.node.Held().Has(dot) }
-
-func (r *Roll) Crowded(t record.Topic) bool {
-	for _, a := range r.answers {
-		if t == record.OfID && a.manyIDs || t == record.OfReceipts && a.manyReceipts {
-			return true
-		}
-	}
-	return r.node.Crowded(t)
-}
 
 func (r *Roll) Missing() int {
 	_, missing := r.node.Census()

@@ -8,7 +8,6 @@ import (
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/link"
-	"atoll/internal/record"
 	"atoll/internal/wire"
 )
 
@@ -19,14 +18,12 @@ type peer struct {
 	other, host *peer
 	held, tail  frontier.Frontier
 	missing     int
-	crowded     record.Topic
 }
 
 func (p *peer) Neighbours() []string                 { return []string{p.other.id} }
 func (p *peer) Held() frontier.Frontier              { return p.held }
 func (p *peer) Position() frontier.Frontier          { return p.held.Union(p.tail) }
 func (p *peer) Heeds(records frontier.Frontier) bool { return p.held.Covers(records) }
-func (p *peer) Crowded(t record.Topic) bool          { return t == p.crowded }
 func (p *peer) Census() (int, int)                   { return 2 + p.missing, p.missing }
 
 func (p *peer) Send(_ string, _ link.Class, msg []byte) {
@@ -83,11 +80,5 @@ func TestANodeIsAbsentUntilItHasTheFenceAndTheHostHasItsTail(t *testing.T) {
 	expect("at last", 0, true)
 	if got := host.Absent(frontier.Dot{Origin: 2, Seq: 6}); got != 2 {
 		t.Errorf("%d absent for a record from after the last round", got)
-	}
-	for _, other.crowded = range []record.Topic{record.OfID, record.OfReceipts, record.NoTopic} {
-		expect("crowded", 0, true)
-		if host.Roll.Crowded(record.OfID) != (other.crowded == record.OfID) || host.Roll.Crowded(record.OfReceipts) != (other.crowded == record.OfReceipts) {
-			t.Errorf("the host has not heard that the other is crowded with %q", other.crowded)
-		}
 	}
 }

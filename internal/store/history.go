@@ -22,6 +22,7 @@ type history struct {
 
 	ids, names notes
 	receipts   receipts
+	dropped    dropped
 }
 
 // add copies what it keeps.

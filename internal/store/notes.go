@@ -13,8 +13,9 @@ const (
 	// shelfTime is the span of stamps that are dropped together.
 	shelfTime = int64(time.Minute / time.Millisecond)
 	// keepTime has a margin for the time that a command spends on its way.
-	keepTime     = record.Window + time.Minute
-	crowdedBytes = 64 << 20
+	keepTime = record.Window + time.Minute
+	// crowdedBytes is well over what a host admits, so only starts and merges get a store there.
+	crowdedBytes = 128 << 20
 )
 
 // notes holds the notes of one topic until their window has passed. Nodes drop
@@ -29,8 +30,7 @@ type shelf struct {
 
 // Notes and receipts expire by the boot clock, since the mesh clock can leap, and
 // even fall back, when all nodes restart. Each start then renews them, so once
-// there are many their stamps count too. That never takes a store out of being
-// crowded, which is so the sign, even after a restart, that it may have dropped some early.
+// there are too many their stamps count too, and dropped stands in for those that go.
 type idling struct {
 	size  uint64
 	since time.Duration
@@ -55,26 +55,20 @@ func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot) {
 	}
 }
 
-func (n *notes) expire(now time.Duration, meshTime int64) {
+func (n *notes) expire(now time.Duration) {
 	*n = slices.DeleteFunc(*n, func(s *shelf) bool { return s.idle(now, uint64(s.entries.len)) > keepTime })
-	spare := n.bytes() - crowdedBytes
-	if spare <= 0 {
-		return
-	}
-	// Only the longest idle go, so those that stay outlast the time that they had left.
-	slices.SortStableFunc(*n, func(a, b *shelf) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.end, b.end)) })
-	for s := (*n)[0]; s.bytes < spare && meshTime-s.end > keepTime.Milliseconds(); s = (*n)[0] {
-		spare, *n = spare-s.bytes, slices.Delete(*n, 0, 1)
-	}
 }
 
-// Crowded reports whether the store may have dropped IDs, or receipts, before their time.
-func (s *Store) Crowded(t record.Topic) bool {
-	defer s.mu.read().RUnlock()
-	if t == record.OfReceipts {
-		return len(s.history.receipts) > crowdedBooks
+// thin drops a crowded store's longest idle shelves, if they are old by the mesh clock.
+func (n *notes) thin(meshTime int64, d *dropped) {
+	if n.bytes() <= crowdedBytes {
+		return
 	}
-	return s.history.ids.bytes() > crowdedBytes
+	slices.SortStableFunc(*n, func(a, b *shelf) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.end, b.end)) })
+	for n.bytes() > crowdedBytes && meshTime-(*n)[0].end > keepTime.Milliseconds() {
+		d.addShelf((*n)[0])
+		*n = slices.Delete(*n, 0, 1)
+	}
 }
 
 func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, by frontier.Dot) {
@@ -87,6 +81,8 @@ func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, 
 		h.receipts.add(note)
 	case record.OfHorizon:
 		h.raiseHorizon(note)
+	case record.OfDropped:
+		h.dropped.add(note)
 	}
 }
 
@@ -121,9 +117,12 @@ func (n notes) bytes() (sum int64) {
 func (s *Store) ExpireNotes(now time.Duration, meshTime int64) {
 	s.mu.lock()
 	defer s.mu.unlock()
-	s.history.ids.expire(now, meshTime)
-	s.history.names.expire(now, meshTime)
-	s.history.receipts.expire(now, meshTime)
+	h := &s.history
+	h.dropped.expire(now)
+	h.ids.expire(now)
+	h.ids.thin(meshTime, &h.dropped)
+	h.names.expire(now) // never early: they are few, and a fence must outlast its request
+	h.receipts.expire(now, meshTime, &h.dropped)
 }
 
 // ExportNotes is Export for the notes, which Export leaves out.
@@ -134,6 +133,9 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 	h := &s.history
 	if !have.Has(h.horizon.Dot) && h.horizon.Stamp > 0 {
 		x.addNote(record.OfHorizon, h.horizon)
+	}
+	if note, needed := h.dropped.note(have); needed {
+		x.addNote(record.OfDropped, note)
 	}
 	shelves, books := slices.Concat(h.ids, h.names), slices.Clone(h.receipts)
 	sizes := make([]int, len(shelves))

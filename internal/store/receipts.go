@@ -76,16 +76,22 @@ func (b *book) add(run record.Run) {
 	}
 }
 
-// expire follows notes.expire.
-func (rs *receipts) expire(now time.Duration, meshTime int64) {
-	*rs = slices.DeleteFunc(*rs, func(b *book) bool { return b.idle(now, b.span.Last) > record.ReceiptLife })
-	spare, old := len(*rs)-crowdedBooks-1, 0
+// expire follows notes.expire and notes.thin.
+func (rs *receipts) expire(now time.Duration, meshTime int64, d *dropped) {
+	*rs = slices.DeleteFunc(*rs, func(b *book) bool {
+		over := b.idle(now, b.span.Last) > record.ReceiptLife
+		if over {
+			d.addBook(b, meshTime)
+		}
+		return over
+	})
+	spare, old := len(*rs)-crowdedBooks, 0
 	if spare <= 0 {
 		return
 	}
 	slices.SortStableFunc(*rs, func(a, b *book) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.stamp, b.stamp)) })
-	for old < spare && meshTime-(*rs)[old].stamp > record.ReceiptLife.Milliseconds() {
-		old++
+	for ; old < spare && meshTime-(*rs)[old].stamp > record.ReceiptLife.Milliseconds(); old++ {
+		d.addBook((*rs)[old], meshTime)
 	}
 	*rs = slices.Delete(*rs, 0, old)
 }

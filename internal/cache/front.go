@@ -265,7 +265,8 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 func (f *Front) raise(j *job) bar {
 	b := j.bar
 	if !f.Direct() {
-		if j.ops == nil && f.source.Whole {
+		// A source with no copy passes the job on, to a keeper if the island has one.
+		if j.ops == nil && (f.source.Whole || f.Lease.Following().Partial == nil) {
 			b.floor = b.floor.Union(f.Due())
 		}
 		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)

@@ -21,8 +21,15 @@ type Proxy struct {
 	lease      *Lease // as if the cache held whatever a proof names
 	followedAt time.Duration
 
-	young []Proof // of the followed epoch, and not yet in due
-	due   frontier.Frontier
+	// What the followed hosts saved is young at first, and then old. It is due
+	// once it is old and the present host has it, so that its keepers can get it.
+	young    []saving // oldest first
+	old, due frontier.Frontier
+}
+
+type saving struct {
+	at      time.Duration
+	records frontier.Frontier
 }
 
 // A Claim is what a keeper says of itself with an answer.
@@ -37,21 +44,33 @@ func NewProxy(now time.Duration) *Proxy { return &Proxy{lease: NewLease(now)} }
 
 // Follow moves to a new epoch. held is what the cache's keeper has.
 func (p *Proxy) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
+	// What a split has left on its other side is not owed. The rest is, even what came after the last proof.
+	inherited := o.Inherited()
+	p.young = append(p.young, saving{max(time.Duration(p.lease.asOf.Load()), p.followedAt), p.lease.opening.Own()})
+	for i := range p.young {
+		p.young[i].records = p.young[i].records.Intersect(inherited)
+	}
+	p.old = p.old.Intersect(inherited)
 	p.lease.Follow(now, o, held)
-	p.followedAt, p.young = now, nil
+	p.followedAt = now
 }
 
 // Add takes a proof, which shows that the cache is part of a working island.
 func (p *Proxy) Add(proof Proof) {
-	if l := p.lease; proof.Epoch == l.opening.Epoch.Tag() {
-		l.asOf.Store(max(l.asOf.Load(), int64(proof.AsOf)))
-		for p.young = append(p.young, proof); proof.AsOf-p.young[0].AsOf > dueAfter || len(p.young) > maxPending; p.young = p.young[1:] {
-			p.due = p.due.Union(p.young[0].Holds.Intersect(l.opening.Own()))
-		}
+	l := p.lease
+	if proof.Epoch != l.opening.Epoch.Tag() {
+		return
 	}
+	l.asOf.Store(max(l.asOf.Load(), int64(proof.AsOf)))
+	p.young = append(p.young, saving{proof.AsOf, proof.Holds.Intersect(l.opening.Own())})
+	for ; proof.AsOf-p.young[0].at > dueAfter || len(p.young) > maxPending; p.young = p.young[1:] {
+		p.old = p.old.Union(p.young[0].records)
+	}
+	p.due = p.due.Union(p.old.Intersect(proof.Holds))
+	p.old = p.old.Minus(p.due)
 }
 
-// Due is what hosts saved while the cache followed them, but for the last moments of each.
+// Due is what hosts saved while the cache followed them, but for the last moments before a split.
 // A cache that moves to another side of a split still owes its apps those writes.
 func (p *Proxy) Due() frontier.Frontier { return p.due }
 
@@ -60,6 +79,8 @@ func (p *Proxy) Absent(now time.Duration) { p.lease.Absent(now) }
 
 // Trusts reports whether a fresh keeper's answer is fresh for this cache too.
 func (p *Proxy) Trusts(now time.Duration, v *view.View, c Claim) bool {
-	return c.Epoch == p.lease.opening.Epoch.Tag() && (c.Met || now-p.followedAt < youngEpoch) &&
-		len(p.lease.Owed(now, v, c.Holds)) == 0
+	o := p.lease.opening
+	return c.Epoch == o.Epoch.Tag() && (c.Met || now-p.followedAt < youngEpoch) &&
+		len(p.lease.Owed(now, v, c.Holds)) == 0 &&
+		(o.Partial != nil || c.Holds.Covers(p.due)) // a read that left in a partial epoch did not ask for that
 }

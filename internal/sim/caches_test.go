@@ -141,6 +141,36 @@ func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
 	})
 }
 
+// The cache has never shown the key, so only its hosts' proofs tell it what it owes.
+func TestACacheThatChangesSidesOwesWhatItsHostsSaved(t *testing.T) {
+	for name, meanwhile := range map[string]func(b bench){
+		"the epoch goes on": func(bench) {},
+		"the standby dies":  func(b bench) { b.Do("{do: kill, node: a-1}") },
+		"the host dies":     func(b bench) { b.Do("{do: kill, node: a-0}") },
+		"it will reach only caches": func(b bench) {
+			for _, keeper := range []string{"b-0", "b-1", "b-2"} {
+				b.Cut(b.Machine("a-7"), b.Machine(keeper), true)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, largeSites, idle(), func(b bench) {
+				b.set("a-0", "k", "older")
+				b.Run(time.Second)
+				b.Do("{do: split, sides: [[a], [b]]}")
+				b.Run(3 * time.Second)
+				b.set("a-0", "k", "newer") // the island's last write
+				meanwhile(b)
+				b.Run(5 * time.Second)
+				b.Do("{do: split, sides: [[b, a-7], [rest]]}")
+				b.servesOnly("a-7", "k", "newer", 5*time.Second)
+				b.Mend()
+				b.awaitValues("k", "newer")
+			})
+		})
+	}
+}
+
 // Openings follow each other fast when several islands meet, and some nodes miss one.
 func TestReadsGoOnWhileThreeIslandsMergeOverThinLinks(t *testing.T) {
 	onSeeds(t, strings.ReplaceAll(threeSites, "burst: 2, mbit: ", "burst: 2, mbit: 3."), Defaults(), func(b bench) {

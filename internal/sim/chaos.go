@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -97,9 +98,13 @@ type storm struct {
 	*World
 	lostDisk   bool
 	movedUntil []time.Duration // by node
-	strayed    map[[2]int]bool // pairs that have both moved within a second, and so may have lost each other
+	strayed    map[[2]int]bool // pairs that have both moved within a second, and have not found each other since
 	over       bool
 	busyUntil  time.Duration // when the last pause or disk fault ends
+}
+
+func newStorm(w *World) storm {
+	return storm{World: w, movedUntil: make([]time.Duration, len(w.machines)), strayed: map[[2]int]bool{}}
 }
 
 func (s *storm) kinds() []func() {
@@ -193,10 +198,6 @@ func (s *storm) flap() {
 	s.busyUntil = max(s.busyUntil, s.now+at)
 }
 
-func newStorm(w *World) storm {
-	return storm{World: w, movedUntil: make([]time.Duration, len(w.machines)), strayed: map[[2]int]bool{}}
-}
-
 // cutPairs cuts a node from some of the others, at times one way.
 func (s *storm) cutPairs() {
 	a := s.victim()
@@ -211,12 +212,15 @@ func (s *storm) cutPairs() {
 }
 
 // readdress moves a node, unless the mesh would then hang on a path whose two ends have
-// both moved within a second. Two that have lost each other's addresses are cut off for good.
+// both moved within a second. Nodes are not told of a move, so two that lose each other stay apart.
 func (s *storm) readdress() {
 	m := s.victim()
 	if !m.Running() || !s.allReady() {
 		return
 	}
+	maps.DeleteFunc(s.strayed, func(pair [2]int, _ bool) bool {
+		return s.network.sendsOnOpenPath(pair[0], pair[1]) && s.network.sendsOnOpenPath(pair[1], pair[0])
+	})
 	moved := func(n int) bool { return n == m.index || s.now < s.movedUntil[n] }
 	parts := components(s.network.islands(), func(a, b int) bool {
 		return !(moved(a) && moved(b)) && !s.strayed[[2]int{a, b}] && s.network.hearEachOther(a, b)

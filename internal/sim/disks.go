@@ -138,8 +138,9 @@ func (c *client) checkSaved(a *attempt, o order.Outcome) {
 		onBoth := func(host, standby string) bool {
 			return w.Machine(host).hasSynced(r, false) && w.Machine(standby).hasSynced(r, false)
 		}
-		if onBoth(o.Host, o.Standby) || slices.ContainsFunc(r.in.pairs, func(p pair) bool {
-			return p.After(w.pairs[o.Epoch].Epoch) && onBoth(p.Host, p.standby)
+		first, known := w.pairs[o.Epoch]
+		if onBoth(o.Host, o.Standby) || known && slices.ContainsFunc(r.in.pairs, func(p pair) bool {
+			return p.After(first.Epoch) && onBoth(p.Host, p.standby)
 		}) {
 			return
 		}

@@ -136,6 +136,17 @@ func (b bench) settle() {
 	if b.Quiet(); !b.RunUntil(mergeLimit, b.identical) || len(b.faults) > 0 {
 		b.t.Errorf("the nodes did not converge cleanly: %v%s", b.faults, b.Describe())
 	}
+	islands, prints := b.network.islands(), map[int]string{}
+	for _, m := range b.machines {
+		if !m.Running() || m.Node.Store() == nil {
+			continue
+		}
+		got := fmt.Sprintf("%x", m.Node.Store().Stats().Fingerprint)
+		if want := cmp.Or(prints[islands[m.index]], got); got != want {
+			b.t.Errorf("%s ends with fingerprint %s, and another keeper of its island with %s", m.ID, got, want)
+		}
+		prints[islands[m.index]] = got
+	}
 }
 
 // timeSpread measures how long the chosen nodes of each island take to hold all that any of them holds now.

@@ -324,6 +324,26 @@ func TestALeadersDiskFails(t *testing.T) {
 	}
 }
 
+// Storms leave this out, since their nodes are never told of a move. A process looks every 5 s.
+func TestTwoNodesThatMoveAtOnceFindEachOtherThroughAThird(t *testing.T) {
+	onSeeds(t, twoSites, Defaults(), func(b bench) {
+		b.Do("{do: readdress, node: b-0}")
+		b.Do("{do: readdress, node: b-1}")
+		b.Run(5 * time.Second)
+		if slices.Contains(b.Machine("b-0").Node.Neighbours(), "b-1") {
+			b.t.Fatal("they never lost each other")
+		}
+		for _, m := range b.machines[2:] {
+			m.inLoop(m.process, func() { m.Node.SetAddresses(b.network.addresses(m)) })
+		}
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.set("b-1", "k", "saved by the two")
+		b.Do("{do: heal}")
+		b.awaitValues("k", "saved by the two")
+	})
+}
+
 func TestAWokenNodeAndAnEmptyOneDoNotMakeAnIslandOfTheirOwn(t *testing.T) {
 	onSeeds(t, twoSites, Defaults(), func(b bench) {
 		b.Do("{do: pause, node: b-0, for: 5s}")

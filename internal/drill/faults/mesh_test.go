@@ -119,9 +119,11 @@ func (n *node) awaitRefusal(cause string) {
 	}
 }
 
+func (n *node) dial() *redis.Client { return dial(n.ip + respPort) }
+
 // dial makes a client with one connection, which never sends a command twice.
-func (n *node) dial() *redis.Client {
-	return redis.NewClient(&redis.Options{Addr: n.ip + respPort, MaxRetries: -1, DialerRetries: 1,
+func dial(addr string) *redis.Client {
+	return redis.NewClient(&redis.Options{Addr: addr, MaxRetries: -1, DialerRetries: 1,
 		DialerRetryTimeout: time.Millisecond, PoolSize: 1, ReadTimeout: patience})
 }
 

@@ -93,6 +93,23 @@ func TestTheHostIsFrozen(t *testing.T) {
 	tr.verify()
 }
 
+func TestTheBestNodeRebootsEveryFewSeconds(t *testing.T) {
+	t.Parallel()
+	m := startKeepers(t, 3)
+	tr, best := m.startTraffic(), m[0]
+	for reboot := range 6 {
+		best.kill()
+		tr.awaitWrites(outage, m[1:]...)
+		best.start()
+		for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+			if reboot > 2 && m[2].info("host") == best.id {
+				t.Fatalf("it still takes over at reboot %d", reboot+1)
+			}
+		}
+	}
+	tr.verify()
+}
+
 func TestCachesOutliveTheirKeepers(t *testing.T) {
 	t.Parallel()
 	m := startMesh(t, "keeper", "keeper", "keeper", "cache", "cache")

@@ -95,6 +95,7 @@ func TestOnceCountsOnceAcrossAKill(t *testing.T) {
 				n.expect("SAVED", "ATOLL.OUTCOME", fmt.Sprint(app, "-", last))
 			}
 			m[3].expect("ERR this ID was used for another command", "ATOLL.ONCE", "0-0", "INCR", "other")
+			m[3].expect("UNKNOWN", "ATOLL.OUTCOME", "unused") // it may be one that has been forgotten
 			await(t, patience, "an unused ID to be settled", func() bool { return m[3].do("ATOLL.OUTCOME", "unused", "SINCE", 0) == "NOT_SAVED" })
 			m[0].expect("ERR this ID is settled as NOT_SAVED: send the command under a new one", "ATOLL.ONCE", "unused", "INCR", "n")
 		})

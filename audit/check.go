@@ -29,14 +29,17 @@ var promises = []string{
 	"saved", "refused", "once", "one-host", "rank", "order", "pipeline", "answers", "outage",
 	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
 	"serves", "mset", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
+	"island", "rejoin", "replaced",
 }
 
 // A checker counts how often each promise was put to the test, and keeps what broke it.
 type checker struct {
 	*record
-	tested map[string]int
-	broken map[string][]string
-	joined [][][]span // by holder and reader
+	tested  map[string]int
+	broken  map[string][]string
+	joined  [][][]span // by holder and reader
+	rejoins []rejoin
+	fates   map[*op]string // what ATOLL.OUTCOME said of a write
 }
 
 func (c *checker) expect(promise string, held bool, evidence ...any) {
@@ -47,8 +50,9 @@ func (c *checker) expect(promise string, held bool, evidence ...any) {
 }
 
 func check(r *record) *checker {
-	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}}
+	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}, fates: map[*op]string{}}
 	c.findJoins()
+	c.findRejoins()
 	keys := map[string]*key{}
 	for _, o := range r.Ops {
 		if keys[o.Key] == nil {
@@ -67,6 +71,7 @@ func check(r *record) *checker {
 		c.sessions(k)
 		c.perNode(k)
 		c.fresh(k)
+		c.rejoined(k)
 		c.order(k)
 		c.ownKey(k)
 		if r.Final != nil {
@@ -76,6 +81,8 @@ func check(r *record) *checker {
 	c.scans(keys)
 	c.streams(keys)
 	c.serves()
+	c.keepersServe()
+	c.elected()
 	c.stops()
 	c.hosts()
 	c.answers()

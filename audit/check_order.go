@@ -29,9 +29,7 @@ func (c *checker) perNode(k *key) {
 	type disk struct{ node, generation int }
 	groups := map[disk][]*op{}
 	for _, o := range slices.Concat(k.saved, k.reads) {
-		// The phase that had not ended yet: a node can answer before its start returns.
-		p := c.Phases[slices.IndexFunc(c.Phases, func(p phase) bool { return o.Start <= p.To })]
-		d := disk{o.Node, p.Disk[o.Node]}
+		d := disk{o.Node, c.phaseAt(o.Start).Disk[o.Node]}
 		groups[d] = append(groups[d], o)
 	}
 	for _, ops := range groups {
@@ -63,17 +61,18 @@ func (c *checker) holders(w *op) []int {
 	return slices.DeleteFunc([]int{c.index(w.Host), c.index(w.Standby)}, func(n int) bool { return n < 0 })
 }
 
-// due gives the time from which every read on a node must reflect w: 2 s after it was saved,
-// in an island with its host or standby, and with no merge running between them.
-func (c *checker) due(w *op, reader int) time.Duration {
-	due := never
-	for _, holder := range c.holders(w) {
+// due gives the time from which a read on a node, in the phase of when, must reflect w: 2 s after
+// it was saved, in an island with its host or standby, and with no merge running between them.
+func (c *checker) due(w *op, reader int, when time.Duration) time.Duration {
+	due, now, holders := never, c.phaseAt(when), c.holders(w)
+	apart := !slices.ContainsFunc(holders, func(h int) bool { return now.together(h, reader) })
+	for _, holder := range holders {
 		for _, s := range c.joined[holder][reader] {
 			at := w.End + freshness
 			if s.from > 0 {
 				at = max(at, s.from+mergeTime)
 			}
-			if at <= s.to {
+			if at <= s.to && (!apart || when <= s.to || c.carried(reader, span{at, s.to}, now)) {
 				due = min(due, at)
 			}
 		}
@@ -81,17 +80,30 @@ func (c *checker) due(w *op, reader int) time.Duration {
 	return due
 }
 
+// carried says whether the node ran at some time in s, with the disk that it has now.
+// Only then can it have taken a write away from its holders.
+func (c *checker) carried(n int, s span, now *phase) bool {
+	return slices.ContainsFunc(c.Phases, func(p phase) bool {
+		return p.From <= s.to && p.To >= s.from && !p.Off[n] && p.Disk[n] == now.Disk[n]
+	})
+}
+
 func (c *checker) fresh(k *key) {
-	due := map[int][]time.Duration{}
+	type place struct {
+		node  int
+		phase *phase
+	}
+	due := map[place][]time.Duration{}
 	for _, r := range k.reads {
-		if due[r.Node] == nil {
+		here := place{r.Node, c.phaseAt(r.Start)}
+		if due[here] == nil {
 			for _, w := range k.saved {
-				due[r.Node] = append(due[r.Node], c.due(w, r.Node))
+				due[here] = append(due[here], c.due(w, r.Node, r.Start))
 			}
 		}
 		var missed *op
 		bound, seen := false, k.mark(r)
-		for i, at := range due[r.Node] {
+		for i, at := range due[here] {
 			if at < r.Start {
 				if bound = true; !seen.covers(k.mark(k.saved[i])) {
 					missed = k.saved[i]

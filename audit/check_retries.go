@@ -24,7 +24,11 @@ func (c *checker) outcomes(keys map[string]*key) {
 		}
 		c.expect("outcome", !said(wasSaved) || !said(notSaved), "both saved and not saved:", w)
 		k := keys[w.Key]
+		if said(wasSaved) {
+			c.fates[w] = wasSaved
+		}
 		if said(notSaved) {
+			c.fates[w] = notSaved
 			i := slices.IndexFunc(k.ops, func(o *op) bool { return o.Status == ok && k.shows(o, w) })
 			c.expect("outcome", i < 0 && !c.lasts(k, w), "not saved, yet it ran:", w, k.ops[max(i, 0)], c.Final[w.Key])
 		}

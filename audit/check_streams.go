@@ -93,7 +93,7 @@ func (s *stream) told(from, to time.Duration) (state string) {
 
 // gap checks that the stream gave w or something later in time, unless it ended or warned first.
 func (c *checker) gap(promise string, s *stream, synced time.Duration, up []span, w *op, given []item) {
-	due := c.due(w, s.Node)
+	due := c.due(w, s.Node, s.Start)
 	if due == never || w.Cmd == "del" {
 		return
 	}

@@ -16,6 +16,11 @@ func sound() (*record, map[string]*op) {
 			{From: 0, To: 20 * sec, Side: []int{0, 0, 0}, Off: make([]bool, 3), Disk: make([]int, 3)},
 			{From: 20 * sec, To: never, Side: []int{0, 0, 1}, Off: make([]bool, 3), Disk: make([]int, 3)},
 		},
+		Statuses: [][]status{
+			{{Start: 6 * sec, End: 8 * sec, Host: "a", Keeper: true, Ready: true}, {Start: 28 * sec, End: 28 * sec, Host: "a", Keeper: true, Ready: true}},
+			{{Start: 29 * sec, End: 29 * sec, Host: "a", Keeper: true, Ready: true}},
+			nil,
+		},
 		Examples: []int{1},
 		Hosts:    []string{"a", "a", "a"},
 		Final: map[string]entry{
@@ -72,6 +77,7 @@ func sound() (*record, map[string]*op) {
 	add("losers", 7, op{Session: 15, Cmd: "losers", Key: "duel:1", List: []string{"2", "old", "1", "older"}})
 	add("restore", 8, op{Session: 15, Cmd: "restore", Key: "duel:1", If: "2", Arg: "old"})
 	add("late losers", 12, op{Session: 16, Node: 1, Cmd: "losers", Key: "duel:1", List: []string{"1", "older"}})
+	add("split read", 29, op{Session: 17, Node: 1, Cmd: "get", Key: "swap:0", Value: "y", Version: "2"})
 	named["scan"] = &op{Node: 1, Cmd: "scan", Key: "once:", Start: 8 * sec, End: 9 * sec, Status: ok, List: []string{"once:1"}}
 	r.Scans = []*op{named["scan"]}
 	r.Stops = []stop{{Node: 2, Sent: 3 * sec, Gone: 4 * sec, Back: 5 * sec}}
@@ -183,6 +189,30 @@ func TestBrokenRecordsFail(t *testing.T) {
 			r.Streams[1].Items = []item{{At: sec, Kind: "synced"}, {At: 3 * sec, Kind: "stale"}, {At: 15 * sec, Kind: "fresh"}}
 		}},
 		{"notify", "read behind", func(_ *record, o ops) { o["heard"].Value, o["heard"].Version = "", "" }},
+		{"rank", "low host in a split", func(r *record, _ ops) { r.Statuses[1][0].Host = "b" }},
+		{"rank", "no host in a split", func(r *record, _ ops) { r.Statuses[1][0].Host = "" }},
+		{"island", "keeper refuses in a split", func(_ *record, o ops) { o["split read"].Status = stale }},
+		{"rejoin", "serves before it has caught up", func(r *record, o ops) {
+			r.Phases[1].To = 30 * sec
+			r.Phases = append(r.Phases, r.Phases[0].next(30*sec, "heal"))
+			o["y"].Start, o["y"].End = 24*sec, 25*sec
+			*o["lone read"] = op{Node: 2, Cmd: "get", Key: "swap:0", Start: 31 * sec, End: 31 * sec, Status: ok, Value: "x", Version: "1"}
+		}},
+		{"fresh", "forgets on the other side", func(r *record, o ops) { o["lone read"].Status = ok; readX(o["lone read"]) }},
+		{"replaced", "needless conflict", func(r *record, _ ops) { r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "x", Version: "1"}}} }},
+		{"replaced", "conflict with itself", func(r *record, _ ops) { r.Final["own:0"] = entry{"q", "2", []loser{{Value: "p", Version: "1"}}} }},
+		{"replaced", "needless conflict across a split", func(r *record, o ops) {
+			o["y"].Start, o["y"].End = 24*sec, 25*sec
+			r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "x", Version: "1"}}}
+		}},
+		{"history", "winner listed as a loser", func(r *record, _ ops) { r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "y", Version: "1"}}} }},
+		{"history", "loser under another version", func(r *record, _ ops) { r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "x", Version: "0"}}} }},
+		{"history", "SAVED write vanishes", func(_ *record, o ops) {
+			o["doubt"].Cmd, o["doubt"].Key, o["doubt"].Arg, o["ask doubt"].Value = "swap", "swap:0", "u", wasSaved
+		}},
+		{"history", "NOT_SAVED write excuses a loss", func(_ *record, o ops) {
+			o["doubt"].Cmd, o["doubt"].Key, o["doubt"].Arg, o["y"].Prev = "swap", "swap:0", "u", ""
+		}},
 		{"sigterm", "fails a write", func(_ *record, o ops) { o["probe"].Status = uncertain }},
 		{"sigterm", "slow", func(r *record, _ ops) { r.Stops[0].Gone = 9 * sec }},
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"slices"
 	"strconv"
+	"time"
 )
 
 // values checks that every value seen was written, once, by a write that was not refused.
@@ -120,30 +121,22 @@ func (c *checker) ending(k *key) {
 	for _, l := range e.History {
 		c.genuine(k, l.Value, &op{Cmd: "history", Key: k.name, Value: l.Value, End: never})
 		c.expect("history", l.Version < above, k.name, "has a loser out of order:", l, "after", above)
+		if l.Value != "" && !k.counter {
+			known := k.versions[l.Value]
+			c.expect("history", !kept[l.Value] && (known == "" || known == l.Version), k.name, "lists a value twice or under another version:", l, known)
+		}
 		kept[l.Value], above = true, l.Version
 	}
-	if family(k.name) != "swap" && family(k.name) != "cas" {
-		return
+	if family(k.name) == "swap" || family(k.name) == "cas" {
+		c.replaced(k, e)
+		c.accounted(k, kept)
 	}
-	// Here each write names the value that it replaced. A saved value that none names must
-	// be the winner or a loser, unless an uncertain write replaced it: one each.
-	var doubtful []*op
-	for _, o := range k.ops {
-		if o.saved() || o.maybe() && o.Cmd == "cas" {
-			kept[o.Prev] = true
-		} else if o.maybe() {
-			doubtful = append(doubtful, o)
-		}
+	// A cache that is out of reach of its data takes a SET without seeing the older value.
+	unseeing := func(o *op) bool {
+		return o.maybe() || o.saved() && !c.always(o.Node, o.Start-time.Second, o.End, isKeeper)
 	}
-	slices.SortFunc(doubtful, byEnd)
-	for _, w := range slices.SortedFunc(slices.Values(k.saved), byStart) {
-		if !kept[w.Arg] {
-			if i := slices.IndexFunc(doubtful, func(u *op) bool { return u.End+answerTime > w.Start }); i >= 0 {
-				doubtful = slices.Delete(doubtful, i, i+1)
-				continue
-			}
-		}
-		c.expect("history", kept[w.Arg], "neither replaced nor kept:", w)
+	if family(k.name) == "own" && !slices.ContainsFunc(k.ops, unseeing) {
+		c.expect("replaced", len(e.History) == 0, k.name, "has one writer, but conflicts:", e)
 	}
 }
 

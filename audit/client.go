@@ -37,9 +37,10 @@ func (c *client) connect() bool {
 	if c.web {
 		addr = c.mesh.nodes[c.node].HTTP
 	}
-	if c.conn, err = dial(addr); err != nil {
+	if c.conn, err = c.mesh.nodes[c.node].dial(addr); err != nil {
 		return false
 	}
+	c.conn.patience = c.mesh.patience
 	if c.token == "" {
 		c.newSession()
 	} else if c.web {

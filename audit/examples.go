@@ -32,7 +32,7 @@ func exampleKey(row int) string { return fmt.Sprint("example:", row) }
 func (s storm) playExamples() (rows []int) {
 	failed := make([]bool, len(examples))
 	play := func(n int, script func(row int) string) {
-		c, err := dial(s.nodes[n].Resp)
+		c, err := s.nodes[n].dial(s.nodes[n].Resp)
 		if err != nil {
 			s.err = err
 			return

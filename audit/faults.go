@@ -100,8 +100,8 @@ var episodes = []func(storm){
 	func(s storm) { s.restart([]string{"kept", "empty", "old"}[s.rand.IntN(3)], s.any()) },
 }
 
-// run restarts a host, a standby and a site's top node politely, and then plays six episodes.
-// Any three seeds in a row play all of them.
+// run restarts a host, a standby and a site's top node politely, plays six episodes, and
+// leaves one node alone for a while. Any three seeds in a row play all the episodes.
 func (s storm) run(seed uint64) {
 	s.bounce(s.leaders()[0])
 	s.bounce(s.leaders()[1])
@@ -110,4 +110,7 @@ func (s storm) run(seed uint64) {
 		episodes[(int(seed%3)*6+i)%len(episodes)](s)
 		s.wait(s.hold())
 	}
+	s.wait(mergeTime)
+	s.cut(2*freshness, []int{[]int{hq[0], south[1], caches[0]}[seed%3]})
+	s.wait(freshness)
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // snapshot reads every key and its history from one node.
-func snapshot(addr string, keys []string) (map[string]entry, error) {
-	c, err := dial(addr)
+func snapshot(n node, keys []string) (map[string]entry, error) {
+	c, err := n.dial(n.Resp)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (r *record) converge() {
 		copies, errs := make([]map[string]entry, len(r.Nodes)), make([]error, len(r.Nodes))
 		var all sync.WaitGroup
 		for n := range r.Nodes {
-			all.Go(func() { copies[n], errs[n] = snapshot(r.Nodes[n].Resp, keys) })
+			all.Go(func() { copies[n], errs[n] = snapshot(r.Nodes[n], keys) })
 		}
 		all.Wait()
 		r.Final = copies[0]
@@ -83,7 +83,7 @@ func (r *record) converge() {
 // askNodes notes each node's host, and whether it serves the roaming sessions.
 func (r *record) askNodes(clients []*client) {
 	for _, node := range r.Nodes {
-		c, err := dial(node.Resp)
+		c, err := node.dial(node.Resp)
 		if err != nil {
 			r.Hosts = append(r.Hosts, err.Error())
 			continue

@@ -66,7 +66,7 @@ func (l *listeners) stop() {
 // keep opens a stream again whenever it ends.
 func (l *listeners) keep(model stream, addr string, follow func(*conn, *stream)) {
 	for ; l.ctx.Err() == nil; time.Sleep(redial) {
-		c, err := dial(addr)
+		c, err := l.mesh.nodes[model.Node].dial(addr)
 		if err != nil {
 			continue
 		}

@@ -2,8 +2,6 @@
 package main
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,15 +22,26 @@ func main() {
 	seeds := flag.String("seeds", "1,2,3", "seeds, separated by commas")
 	roles := flag.String("roles", "auto,keeper", "values for --role, separated by commas")
 	dir := flag.String("dir", "", "where to keep records and logs (default: a new temporary folder)")
-	recheck := flag.String("recheck", "", "check this record.json again, and run nothing")
 	atOnce := flag.Int("parallel", 6, "how many meshes to run at once; each needs about three cores")
+	nodes := flag.String("nodes", "", "only record, from the running mesh in this nodes.json; its password is $ATOLL_PASSWORD")
+	length := flag.Duration("for", 150*time.Second, "with -nodes: how long the load runs")
+	recheck := flag.String("recheck", "", "check this record.json, and run nothing")
+	faults := flag.String("faults", "", "with -recheck: the file of faults that struck a run made with -nodes")
+	skew := flag.Duration("skew", 100*time.Millisecond, "with -faults: the most that its clock differs from the record's")
 	flag.Parse()
 
-	var held bool
+	held := true
 	var err error
-	if *recheck != "" {
-		held, err = checkFile(*recheck)
-	} else {
+	switch {
+	case flag.NArg() > 0:
+		err = fmt.Errorf("unexpected argument %q", flag.Arg(0))
+	case *recheck != "":
+		held, err = checkFile(*recheck, *faults, *skew)
+	case *faults != "":
+		err = errors.New("-faults goes with -recheck")
+	case *nodes != "":
+		err = recordRemote(*nodes, os.Getenv("ATOLL_PASSWORD"), *dir, *length)
+	default:
 		held, err = runAll(*binary, *dir, strings.Split(*seeds, ","), strings.Split(*roles, ","), max(1, *atOnce))
 	}
 	if err != nil {
@@ -44,16 +53,24 @@ func main() {
 	}
 }
 
-func checkFile(path string) (bool, error) {
-	text, err := os.ReadFile(path)
+func checkFile(path, faults string, skew time.Duration) (bool, error) {
+	r, err := readRecord(path)
 	if err != nil {
 		return false, err
 	}
-	var r record
-	if err := json.Unmarshal(text, &r); err != nil {
-		return false, err
+	if r.Remote != (faults != "") {
+		return false, errors.New("a record made with -nodes needs -faults, and no other takes it")
 	}
-	return check(&r).report(path), nil
+	if r.Remote {
+		text, err := os.ReadFile(faults)
+		if err != nil {
+			return false, err
+		}
+		if err := r.applyFaults(string(text), skew); err != nil {
+			return false, fmt.Errorf("%s: %w", faults, err)
+		}
+	}
+	return check(r).report(path), nil
 }
 
 func runAll(binary, dir string, seeds, roles []string, atOnce int) (held bool, err error) {
@@ -109,65 +126,13 @@ func run(binary, dir, role string, seed uint64) (*record, error) {
 		return nil, err
 	}
 	defer m.stop()
-
-	r := &record{Nodes: m.nodes}
-	ctx, stop := context.WithCancel(context.Background())
-	l := startLoad(ctx, m, seed)
-	l.done.Go(func() {
-		for ctx.Err() == nil {
-			before := time.Now()
-			time.Sleep(10 * time.Millisecond)
-			r.Late = max(r.Late, time.Since(before)-10*time.Millisecond)
-		}
+	r, err := m.observe(seed, func(r *record) {
+		s := storm{m, rand.New(rand.NewPCG(seed, 0))}
+		r.Examples = s.playExamples()
+		s.run(seed)
 	})
-	ears := startListeners(m)
-	defer ears.stop()
-	s := storm{m, rand.New(rand.NewPCG(seed, 0))}
-	r.Examples = s.playExamples()
-	s.run(seed)
-	stop()
-	l.done.Wait()
-	if m.err != nil {
-		return nil, m.err
-	}
-	r.Phases, r.Stops, r.Ops = m.phases, m.stops, m.scripted
-	for _, c := range l.clients {
-		r.Ops, r.Scans = append(r.Ops, c.ops...), append(r.Scans, c.scans...)
-	}
-	r.converge()
-	m.wait(settle) // the last node to start may still be taking over
-	r.Ops = append(r.Ops, m.askAll()...)
-	ears.stop()
-	r.Streams, r.Ops = ears.streams, append(r.Ops, ears.reads...)
-	r.askNodes(l.clients)
-
-	text, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
 	}
-	return r, os.WriteFile(filepath.Join(dir, "record.json"), text, 0o644)
-}
-
-// report prints the verdict on each promise, and says whether all held.
-func (c *checker) report(name string) bool {
-	r := c.record
-	answers := map[string]int{}
-	for _, o := range r.Ops {
-		answers[o.Status]++
-	}
-	fmt.Printf("%s: %d commands %v; compared %.1f s after the last; own timer up to %d ms late\n",
-		name, len(r.Ops), answers, r.Agreed.Seconds(), r.Late.Milliseconds())
-	for _, promise := range promises {
-		broken := c.broken[promise]
-		fmt.Printf("  %-10s %9d tested %6d broken\n", promise, c.tested[promise], len(broken))
-		for _, evidence := range broken[:min(3, len(broken))] {
-			fmt.Print("      ", evidence)
-		}
-	}
-	if len(c.broken) > 0 {
-		for _, p := range r.Phases {
-			fmt.Printf("  %7.3f s %s\n", p.From.Seconds(), p.Event)
-		}
-	}
-	return len(c.broken) == 0
+	return r, r.write(dir)
 }

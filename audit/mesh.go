@@ -4,11 +4,9 @@ import (
 	_ "embed"
 	"encoding/json"
 	"fmt"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,12 +17,13 @@ import (
 //go:embed mesh.yaml
 var scenario []byte
 
-// A mesh is a running "atoll up", with the faults applied to it so far.
+// A mesh is a running "atoll up", with the faults applied to it so far. A remote one has no binary and takes no faults.
 type mesh struct {
 	binary, dir string
 	up          *exec.Cmd
 	nodes       []node
 	began       time.Time
+	patience    time.Duration // how long the load waits for an answer
 	phases      []phase
 	scripted    []*op // sent by the storm itself
 	stops       []stop
@@ -46,7 +45,7 @@ func startMesh(binary, dir, role string) (*mesh, error) {
 		return nil, err
 	}
 	defer log.Close()
-	m := &mesh{binary: binary, dir: filepath.Join(dir, "mesh")}
+	m := &mesh{binary: binary, dir: filepath.Join(dir, "mesh"), patience: patience}
 	m.up = exec.Command(binary, "up", file, "--dir", m.dir, "--role", role)
 	m.up.Stdout, m.up.Stderr = log, log
 	if err := m.up.Start(); err != nil {
@@ -55,9 +54,8 @@ func startMesh(binary, dir, role string) (*mesh, error) {
 	for range 600 {
 		time.Sleep(100 * time.Millisecond)
 		if text, err := os.ReadFile(filepath.Join(m.dir, "nodes.json")); err == nil && json.Unmarshal(text, &m.nodes) == nil {
-			n := len(m.nodes)
 			m.began = time.Now()
-			m.phases = []phase{{To: math.MaxInt64, Event: "up", Side: make([]int, n), Off: make([]bool, n), Disk: make([]int, n)}}
+			m.phases = []phase{firstPhase(len(m.nodes))}
 			return m, nil
 		}
 	}
@@ -82,7 +80,7 @@ func (m *mesh) wait(d time.Duration) {
 func (m *mesh) mark(ended time.Duration, event string, change func(*phase)) {
 	last := &m.phases[len(m.phases)-1]
 	last.To = ended
-	next := phase{m.now(), math.MaxInt64, event, slices.Clone(last.Side), slices.Clone(last.Off), slices.Clone(last.Disk)}
+	next := last.next(m.now(), event)
 	change(&next)
 	m.phases = append(m.phases, next)
 }

@@ -2,7 +2,11 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -67,6 +71,15 @@ type phase struct {
 	Disk     []int  // rises when the node's disk is emptied or rolled back
 }
 
+func firstPhase(nodes int) phase {
+	return phase{0, never, "up", make([]int, nodes), make([]bool, nodes), make([]int, nodes)}
+}
+
+// next gives a copy of p that begins at the given time and has no end yet.
+func (p *phase) next(from time.Duration, event string) phase {
+	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk)}
+}
+
 func (p *phase) together(a, b int) bool { return !p.Off[a] && !p.Off[b] && p.Side[a] == p.Side[b] }
 
 // size counts the nodes of n's island.
@@ -81,9 +94,12 @@ func (p *phase) size(n int) (count int) {
 
 type node struct {
 	ID   string
+	Site string
 	RAM  float64 `json:"ram_gib"`
 	Resp string
 	HTTP string
+
+	password string
 }
 
 func (n node) outranks(m node) bool { return n.RAM > m.RAM || n.RAM == m.RAM && n.ID > m.ID }
@@ -98,7 +114,12 @@ type entry struct {
 // A record is all that the checks see. Each session's ops are in the order sent.
 type record struct {
 	Nodes    []node
+	Remote   bool          // made with -nodes, so the phases come from a faults file
+	Began    time.Time     // time 0, by the wall clock
+	Drift    time.Duration // the most that the wall clock strayed from the record's times
+	Stopped  time.Duration // when the load ended
 	Phases   []phase
+	Statuses [][]status // by node
 	Ops      []*op
 	Scans    []*op // whole scans, from the first page to the last
 	Streams  []*stream
@@ -110,6 +131,29 @@ type record struct {
 	Hosts    []string         // the host that each node named then
 	Agreed   time.Duration    // from the last write until the nodes were seen to agree
 	Late     time.Duration    // the worst delay of this process's own timer
+}
+
+func (r *record) write(dir string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "record.json"), text, 0o644)
+}
+
+func readRecord(path string) (*record, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var r record
+	if err := json.Unmarshal(text, &r); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(r.Nodes) == 0 || len(r.Statuses) != len(r.Nodes) {
+		return nil, fmt.Errorf("%s is not a record of this version of the audit", path)
+	}
+	return &r, nil
 }
 
 func (r *record) index(id string) int {
@@ -124,6 +168,11 @@ func (r *record) during(o *op, age time.Duration) *phase {
 		}
 	}
 	return nil
+}
+
+// phaseAt gives the first phase that has not ended at a time: a node can answer before its start is known.
+func (r *record) phaseAt(at time.Duration) *phase {
+	return &r.Phases[sort.Search(len(r.Phases)-1, func(i int) bool { return at <= r.Phases[i].To })]
 }
 
 // A stop is one SIGTERM: when it was sent, when the process was gone, and when its restart was over.

@@ -10,11 +10,18 @@ import (
 	"time"
 )
 
+// How long an answer may take, which outlasts the longest pause of a local run.
+const patience = 15 * time.Second
+
 // A conn speaks RESP2 and RESP3. Unlike a stock client it never resends, and lets each reply be timed.
 type conn struct {
 	net.Conn
 	in  *bufio.Reader
 	out []byte
+
+	patience  time.Duration
+	password  string
+	loggingIn bool // the next reply is that of AUTH
 }
 
 // A reply has empty text for nil.
@@ -40,12 +47,19 @@ func (r reply) texts() (all []string) {
 	return all
 }
 
-func dial(addr string) (*conn, error) {
-	c, err := net.DialTimeout("tcp", addr, time.Second)
+// dial connects to one of the node's two ports. Keep-alives end the streams of a machine without power.
+func (n node) dial(addr string) (*conn, error) {
+	alive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 4}
+	tcp, err := (&net.Dialer{Timeout: time.Second, KeepAliveConfig: alive}).Dial("tcp", addr)
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: c, in: bufio.NewReader(c)}, nil
+	c := &conn{Conn: tcp, in: bufio.NewReader(tcp), patience: patience, password: n.password}
+	// AUTH goes with the first command, so that a paused node finds that command when it resumes.
+	if c.loggingIn = n.password != "" && addr == n.Resp; c.loggingIn {
+		c.queue("AUTH", n.password)
+	}
+	return c, nil
 }
 
 func (c *conn) queue(args ...string) {
@@ -55,9 +69,9 @@ func (c *conn) queue(args ...string) {
 	}
 }
 
-// flush leaves a failure to the next read. The deadline outlasts the longest pause.
+// flush leaves a failure to the next read.
 func (c *conn) flush() {
-	c.SetDeadline(time.Now().Add(15 * time.Second))
+	c.SetDeadline(time.Now().Add(c.patience))
 	c.Write(c.out)
 	c.out = c.out[:0]
 }
@@ -69,6 +83,12 @@ func (c *conn) do(args ...string) (reply, error) {
 }
 
 func (c *conn) read() (r reply, err error) {
+	if c.loggingIn {
+		c.loggingIn = false
+		if login, err := c.read(); err != nil || login.failed {
+			return login, err
+		}
+	}
 	line, err := c.in.ReadString('\n')
 	if err != nil {
 		return r, err

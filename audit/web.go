@@ -37,7 +37,10 @@ func (o *op) request(addr string) *http.Request {
 
 // ask uses the connection itself, because an http.Client may resend.
 func (c *conn) ask(r *http.Request) (*http.Response, error) {
-	c.SetDeadline(time.Now().Add(15 * time.Second))
+	if c.password != "" {
+		r.Header.Set("Authorization", "Bearer "+c.password)
+	}
+	c.SetDeadline(time.Now().Add(c.patience))
 	if err := r.Write(c); err != nil {
 		return nil, err
 	}

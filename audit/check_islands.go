@@ -1,0 +1,89 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// island lists the nodes of n's island, n included.
+func (p *phase) island(n int) (all []int) {
+	for other := range p.Side {
+		if p.together(n, other) {
+			all = append(all, other)
+		}
+	}
+	return all
+}
+
+// elected checks that each node of a settled island names its top node as host, once that is ready.
+func (c *checker) elected() {
+	for n, all := range c.Statuses {
+		for _, s := range all {
+			p := c.during(&op{Start: s.Start, End: s.End}, settle)
+			if p == nil || p.size(n) < 2 {
+				continue
+			}
+			top := n
+			for _, other := range p.island(n) {
+				if c.Nodes[other].outranks(c.Nodes[top]) {
+					top = other
+				}
+			}
+			if c.always(top, s.Start-settle, s.End, isReady) {
+				c.expect("rank", s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
+			}
+		}
+	}
+}
+
+// keepersServe checks that a keeper in company refuses nothing, though the mesh is split or has nodes down.
+func (c *checker) keepersServe() {
+	bound := map[*phase][]bool{}
+	for i := range c.Phases {
+		p := &c.Phases[i]
+		for n := range c.Nodes {
+			bound[p] = append(bound[p], !p.whole() && p.size(n) > 1 && c.always(n, p.From-time.Second, p.To, isKeeper))
+		}
+	}
+	for _, o := range c.Ops {
+		if p := c.during(o, mergeTime); p != nil && bound[p][o.Node] && o.Cmd != "once" {
+			c.expect("island", !o.failed(), o)
+		}
+	}
+}
+
+// A rejoin is the time after one node that was long alone or down has joined an island by itself.
+type rejoin struct {
+	node  int
+	peers []int
+	span
+}
+
+func (c *checker) findRejoins() {
+	for i := 1; i < len(c.Phases); i++ {
+		before, p := &c.Phases[i-1], &c.Phases[i]
+		for n := range c.Nodes {
+			peers := slices.DeleteFunc(p.island(n), func(m int) bool { return m == n })
+			away := c.throughout(before.To-freshness-time.Second, before.To, func(p *phase) bool { return p.size(n) < 2 })
+			if away && len(peers) > 1 && !slices.ContainsFunc(peers, func(m int) bool { return !before.together(m, peers[0]) }) {
+				c.rejoins = append(c.rejoins, rejoin{n, peers, span{p.From, min(p.To, p.From+mergeTime)}})
+			}
+		}
+	}
+}
+
+// rejoined checks that such a node gets no time for a merge: what is due on all its peers is due on it.
+func (c *checker) rejoined(k *key) {
+	for _, j := range c.rejoins {
+		for _, r := range k.reads {
+			if r.Node != j.node || r.Start < j.from || r.End > j.to {
+				continue
+			}
+			for _, w := range k.saved {
+				if !slices.ContainsFunc(j.peers, func(peer int) bool { return c.due(w, peer, r.Start) >= r.Start }) {
+					c.expect("rejoin", k.mark(r).covers(k.mark(w)), r, "misses", w)
+				}
+			}
+		}
+	}
+}

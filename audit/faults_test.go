@@ -1,0 +1,117 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// remote gives the sound record as a run on two machines would leave it, from Unix time 1000.
+func remote() (*record, map[string]*op) {
+	r, named := sound()
+	r.Remote, r.Phases, r.Stops, r.Began, r.Stopped = true, nil, nil, time.Unix(1000, 0), 100*sec
+	for n, machine := range []string{"one", "one", "two"} {
+		r.Nodes[n].Resp, r.Nodes[n].Site = machine+":7401", "hq"
+	}
+	return r, named
+}
+
+const cutOff = "1019.5..1020 {do: split, sides: [[two], [rest]]}\n1035 {do: heal}\n"
+
+func judge(t *testing.T, r *record, faults string) *checker {
+	t.Helper()
+	if err := r.applyFaults(faults, 50*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	return check(r)
+}
+
+func TestWindowsBecomeGaps(t *testing.T) {
+	r, _ := remote()
+	c := judge(t, r, "# in any order\n1053..1054 {do: start, node: hq, disk: empty}\n1050..1052 {do: kill, node: one}\n1051..1052.5 {do: kill, node: c}\n"+cutOff)
+	if len(c.broken) > 0 {
+		t.Fatal(c.broken)
+	}
+	at := func(d time.Duration) *phase { return r.during(&op{Start: d, End: d}, 0) }
+	if p := at(25 * sec); p == nil || p.together(0, 2) || !p.together(0, 1) {
+		t.Error("in the split:", p)
+	}
+	for _, d := range []time.Duration{19460 * time.Millisecond, 20040 * time.Millisecond, 50500 * time.Millisecond, 52200 * time.Millisecond} {
+		if p := at(d); p != nil {
+			t.Error("a phase is known inside a window:", d, p)
+		}
+	}
+	if p := at(60 * sec); p == nil || !p.whole() || !slices.Equal(p.Disk, []int{1, 1, 1}) {
+		t.Error("at the end:", p)
+	}
+}
+
+func TestRestartInsideOneGapCounts(t *testing.T) {
+	r, _ := remote()
+	if c := judge(t, r, cutOff+"1050..1052 {do: kill, node: a}\n1051..1053 {do: start, node: a}"); c.ran(0, 45*sec, 55*sec) {
+		t.Error("the restart was lost")
+	}
+}
+
+func TestPowerLossExcusesNoLostWrite(t *testing.T) {
+	r, _ := remote()
+	r.Final["count:0"] = entry{Value: "1", Version: "1"}
+	if c := judge(t, r, cutOff+"1050..1052 {do: kill, node: hq}\n1054 {do: start, node: hq}"); len(c.broken["saved"]) == 0 {
+		t.Error("it went unnoticed")
+	}
+}
+
+func TestOnlyCachesForgetInARestart(t *testing.T) {
+	for _, keeper := range []bool{true, false} {
+		r, named := remote()
+		r.Statuses[2] = []status{{Start: 10 * sec, End: 10 * sec, Keeper: keeper}}
+		named["late read"].Node = 2
+		named["lone read"].Status = ok // as if the key were missing
+		c := judge(t, r, cutOff+"1023 {do: kill, node: c}\n1024 {do: start, node: c}")
+		if (len(c.broken["node"]) > 0) != keeper || (len(c.broken["fresh"]) > 0) != keeper {
+			t.Error("keeper:", keeper, c.broken)
+		}
+	}
+}
+
+func TestPauseHoldsLostCommands(t *testing.T) {
+	r, named := remote()
+	named["lone write"].Status, named["lone read"].Status = lost, lost
+	if judge(t, r, "1025 {do: pause, node: c, for: 8s}"); named["lone write"].End < 33*sec {
+		t.Error(named["lone write"])
+	}
+}
+
+func TestBadFaultsFilesAreRefused(t *testing.T) {
+	for faults, want := range map[string]string{
+		"":                                      "no fault",
+		"soon {do: heal}":                       "Unix time",
+		"1051..1050 {do: heal}":                 "Unix time",
+		"1050":                                  "no event",
+		"1050 {do: heal, nod: a}":               "nod",
+		"1050 {do: swap}":                       "the events are",
+		"999 {do: heal}":                        "outside the load",
+		"1101 {do: heal}":                       "outside the load",
+		"1050 {do: kill, node: host}":           "not a node",
+		"1050 {do: kill, node: a}":              "whole again",
+		"1050 {do: start, node: a}":             "in a state",
+		"1050 {do: start, node: a, disk: none}": "kept, empty or old",
+		"1050 {do: split, sides: [[hq], [x]]}":  "not a node",
+		"1050 {do: split, sides: [[hq]]}":       "one side",
+		"1006 {do: pause, node: a, for: 5s}":    "listed as down",
+	} {
+		r, _ := remote()
+		if err := r.applyFaults(faults, 0); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", faults, err, want)
+		}
+	}
+}
+
+func TestIdleRecordDoesNotPass(t *testing.T) {
+	r, _ := remote()
+	r.Ops, r.Scans, r.Streams = nil, nil, nil
+	if c := judge(t, r, cutOff); len(c.broken) > 0 || !slices.Contains(c.untested(), "saved") || c.report("idle") {
+		t.Error(c.broken, c.untested())
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"atoll/internal/disk"
+	"atoll/internal/secret"
 )
 
 // describe lists all that a folder gave, in text that no later version may change.
@@ -29,11 +30,18 @@ func describe(r *Replica) string {
 }
 
 // The folder was written by the last program that wrote format 3. Never write it again.
-func TestAFormat3FolderOpensWhole(t *testing.T) {
-	want, err := os.ReadFile("testdata/format3.txt")
+func TestAFormat3FolderOpensWhole(t *testing.T) { openFixture(t, "testdata/format3", "mesh", "node") }
+
+// A node of release 0.1.0 left this folder; testdata/README.md says what it holds. Never write it again.
+func TestAFormat4FolderOpensWhole(t *testing.T) {
+	openFixture(t, "testdata/format4", secret.MeshOf([]byte("only-for-the-format-4-fixture")).ID(), "a")
+}
+
+func openFixture(t *testing.T, folder, mesh, node string) {
+	want, err := os.ReadFile(folder + ".txt")
 	dir := t.TempDir()
 	if err == nil {
-		err = os.CopyFS(dir, os.DirFS("testdata/format3"))
+		err = os.CopyFS(dir, os.DirFS(folder))
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -44,7 +52,7 @@ func TestAFormat3FolderOpensWhole(t *testing.T) {
 			t.Fatal(err)
 		}
 		g := &rig{t: t}
-		if g.Replica, err = Open(Config{FS: fs, Mesh: "mesh", Node: "node", Runner: g}); err != nil {
+		if g.Replica, err = Open(Config{FS: fs, Mesh: mesh, Node: node, Runner: g}); err != nil {
 			t.Fatal(when, err)
 		}
 		if got := describe(g.Replica); g.Damaged() || got != string(want) {

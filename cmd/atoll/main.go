@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,7 +13,7 @@ import (
 func main() {
 	cobra.EnableCommandSorting = false
 	if err := newRootCommand().Execute(); err != nil {
-		fmt.Fprintln(os.Stderr, "atoll:", strings.TrimPrefix(err.Error(), "atoll: ")) // the client's errors have it too
+		fmt.Fprintln(os.Stderr, "atoll:", unprefixed(err))
 		os.Exit(1)
 	}
 }
@@ -50,15 +49,11 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
+// unprefixed is an error's text without the name that the client puts first.
+func unprefixed(err error) string { return strings.TrimPrefix(err.Error(), "atoll: ") }
+
 // advise adds a line that says what to do about an error.
 func advise(err error, advice string) error { return fmt.Errorf("%w\n%s", err, advice) }
-
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
 
 func printJSON(cmd *cobra.Command, v any) error {
 	out := json.NewEncoder(cmd.OutOrStdout())

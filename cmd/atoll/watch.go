@@ -49,8 +49,8 @@ func printEvent(cmd *cobra.Command, e client.Event, asJSON bool) error {
 			cmd.PrintErrln("Up to date; changes follow.")
 		}
 	case client.Interrupted:
-		if line.Event, line.Cause = "interrupted", e.Cause.Error(); !asJSON {
-			cmd.PrintErrln("Interrupted, so these values may be out of date:", e.Cause)
+		if line.Event, line.Cause = "interrupted", unprefixed(e.Cause); !asJSON {
+			cmd.PrintErrln("Interrupted, so these values may be out of date:", line.Cause)
 		}
 	default:
 		exists := e.Kind == client.Changed

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -75,7 +76,7 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 	return newSpool(func(add func(backup.Record) error) error {
 		seen := sightings{}
 		var bad int
-		var empty, padded oddRows
+		var empty, padded, formatted oddRows
 		var named strings.Builder
 		err := sheet.Read(file, opts, func(row sheet.Row) error {
 			row.Key = prefix + row.Key
@@ -86,6 +87,7 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 			} else if !repeat && bad == 0 {
 				empty.count(row, row.Value == "")
 				padded.count(row, strings.Trim(row.Value, " \u00a0") != row.Value)
+				formatted.count(row, isFormattedInteger(row.Value))
 				return add(backup.Record{Key: row.Key, Value: row.Value})
 			}
 			return nil
@@ -96,6 +98,10 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 		if bad == 0 {
 			empty.note(opts, "empty values are saved as such")
 			padded.note(opts, "spaces at the ends of values are kept (in CSV, --trim takes them off)")
+			formatted.note(opts, "numbers such as 1,250, 12.0 or 1.2E+11 are saved as text, which INCR refuses (a spreadsheet's format 0 gives plain digits)")
+			if len(seen) == 0 {
+				opts.Note("the file has no rows")
+			}
 			return nil
 		}
 		if bad > mostBadRowsNamed {
@@ -103,6 +109,15 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 		}
 		return fmt.Errorf("bad rows:%s", &named)
 	})
+}
+
+// formattedInteger is a whole number as a spreadsheet shows it: grouped, with
+// zeros after the point, or rounded to an exponent.
+var formattedInteger = regexp.MustCompile(`^-?(\d{1,3}([,.' \x{a0}\x{202f}]\d{3})+([.,]0+)?|\d+[.,]0+|\d([.,]\d+)?E\+\d+)$`)
+
+func isFormattedInteger(value string) bool {
+	const longest = 32 // spares most values the pattern
+	return len(value) <= longest && formattedInteger.MatchString(value)
 }
 
 // oddRows are good, but may not be what their author meant.

@@ -92,6 +92,9 @@ func Read(file io.Reader, opts Options, each func(Row) error) error {
 	case bytes.IndexByte(head[:min(len(head), 8)], 0) >= 0:
 		return errors.New("this is not UTF-8 text; unpack it if it is compressed, or name its encoding, such as --encoding utf-16le")
 	case opts.Format == JSONL, opts.Format == "" && bytes.IndexAny(start, "{[") == 0:
+		if bytes.IndexByte(head, '\n') < 0 && bytes.Contains(head, []byte("}\r{")) { // lines end as on an old Mac
+			return readJSONL(crToLF{text}, opts, each)
+		}
 		return readJSONL(text, opts, each)
 	}
 	return readCSV(text, head, opts, each)

@@ -43,6 +43,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"key, value\nbeds , 12\nnote, \"café, 'open'\"\n":                                       {},
 		"value|by|key\n12|x|beds\nvalue|by|key\ncafé, 'open'||note\n":                           {},
 		"Item,Count\nbeds,12\nnote,\"café, 'open'\"\n":                                          {KeyColumn: "item", ValueColumn: "count"},
+		`{"key":"beds","value":12}` + "\r" + `{"key":"note","value":"café, 'open'"}` + "\r":     {},
 		`{"key":"beds","value":12}` + "\r\n\r\n" + `{"Value":"caf\u00e9, 'open'","KEY":"note"}`: {},
 	} {
 		if got, err := read(file, opts); err != nil || !slices.Equal(got, []string{"beds", "12", "note", "café, 'open'"}) {

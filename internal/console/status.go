@@ -89,13 +89,21 @@ func nodeState(s *status.Status, n status.Node) string {
 	case n.ID == s.Standby:
 		return "standby"
 	case catchingUp(n):
-		return "keeper, catching up"
+		return "keeper, " + lag(n)
 	}
 	return n.Role
 }
 
 func catchingUp(n status.Node) bool {
 	return n.Reachable && n.Role == "keeper" && n.Standing != "ready"
+}
+
+// lag says why a keeper is not ready. One that has lapsed may have all the data.
+func lag(n status.Node) string {
+	if n.Standing == "lapsed" {
+		return "behind, or on trial for up to a minute after coming and going"
+	}
+	return "catching up"
 }
 
 func since(s *status.Status, t *time.Time) string {
@@ -120,7 +128,7 @@ func Unsettled(s *status.Status, hasItsRole bool) string {
 	}
 	for _, n := range s.Nodes {
 		if catchingUp(n) && !n.DiskFailed {
-			return n.ID + " is catching up."
+			return n.ID + " is " + lag(n) + "."
 		}
 	}
 	return ""

@@ -5,7 +5,7 @@ import { age, quality, toneOf } from "./words.js";
 /** @typedef {import("./api.js").Status} Status */
 /** @typedef {{x: number, y: number}} Point */
 
-const boxWidth = 112, labelWidth = 80, labelHeight = 14, boxHeight = 38, rowHeight = 66, longestName = 13;
+const boxWidth = 120, labelWidth = 80, labelHeight = 14, boxHeight = 38, rowHeight = 66, longestName = 13;
 /** Where a label may stand along its link, best first. */
 const fromTheMiddle = Array.from({ length: 25 }, (_, i) => 0.5 + (i % 2 ? 1 : -1) * Math.ceil(i / 2) * 0.03);
 

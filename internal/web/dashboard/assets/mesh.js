@@ -54,7 +54,8 @@ function ailing(node) {
 function stateOf(status, node) {
   if (!node.reachable) return `unreachable ${since(status, node.unreachable_since)}`;
   const duty = node.id === status.host ? ", host" : node.id === status.standby ? ", standby" : "";
-  return `${node.role}${duty}${node.disk_failed ? ", disk failed" : ailing(node) ? ", catching up" : ""}`;
+  const lag = node.standing === "lapsed" ? ", behind or lately unsteady" : ", catching up";
+  return `${node.role}${duty}${node.disk_failed ? ", disk failed" : ailing(node) ? lag : ""}`;
 }
 
 /** The sites in trouble come first. @param {Status} status */

@@ -73,6 +73,13 @@ func BenchmarkClient(b *testing.B) {
 		single("go-redis-Get", func(key string) error { return stock.Get(ctx, key).Err() })
 		single("Set", func(key string) error { return c.Set(ctx, key, values[key]) })
 		single("go-redis-Set", func(key string) error { return stock.Set(ctx, key, values[key], 0).Err() })
+		single("MSet10", func(string) error {
+			pairs := map[string]string{}
+			for _, key := range keys[rand.N(len(keys)-10):][:10] {
+				pairs[key] = values[key]
+			}
+			return c.MSet(ctx, pairs)
+		})
 		single("Add", func(key string) error { return errOf(c.Add(ctx, key[len(key)-3:], 1)) })
 		single("go-redis-Incr", func(key string) error { return stock.Incr(ctx, key[len(key)-3:]).Err() })
 	}

@@ -140,28 +140,48 @@ func (r rig) timeReads(role, id string) {
 	notice()
 	r.timed(role+": SET, then its notification", 300, 64+3, func() int { return set() + notice() })
 	subscriber.Close()
+	watch := r.stream(id, "ATOLL.WATCH", keyOf(0))
+	r.untilSynced(watch)
+	r.timed(role+": SET, then its value in a watch", 300, 64+4, func() int {
+		old := set()
+		event, _ := redigo.Values(watch.Receive())
+		return old + len(event)
+	})
+	watch.Close()
 	r.timed(role+": SET alone", 300, 64, set)
 }
 
-// BenchmarkFullSize prints its own table. Run it with -benchtime 1x.
-func BenchmarkFullSize(b *testing.B) {
+func fullRig(b *testing.B) rig {
 	m, err := meshtest.Launch(oneSite, true)
 	meshtest.Must(b, err)
 	r := rig{b, m}
+	r.write(benchKeys)
+	return r
+}
+
+func (r rig) timeAllReads() {
+	r.timed("keeper: first SCAN", 1, 1, func() int { return r.scan(r.dial("base-1"), "SCAN", keyOf(1), 10) })
+	r.timed("cache: first SCAN", 1, 1, func() int { return r.scan(r.dial(meshtest.Cache), "SCAN", keyOf(1), 10) })
+	r.timeReads("keeper", meshtest.Keeper)
+	r.timeReads("cache", meshtest.Cache)
+}
+
+// BenchmarkReads is the part of BenchmarkFullSize that times scans and watches.
+func BenchmarkReads(b *testing.B) { fullRig(b).timeAllReads() }
+
+// BenchmarkFullSize prints its own table. Run it with -benchtime 1x.
+func BenchmarkFullSize(b *testing.B) {
+	r := fullRig(b)
 	memory := func(when string) {
 		fmt.Printf("%-50s keeper %s; cache %s\n", when, r.memory(meshtest.Keeper), r.memory(meshtest.Cache))
 	}
 	const rest = 16 * time.Second // until garbage is given back
 	const writes = 640_000
-	r.write(benchKeys)
 	r.write(writes)
 	memory("just written, never scanned")
 	time.Sleep(rest)
 	memory("at rest, never scanned")
-	r.timed("keeper: first SCAN", 1, 1, func() int { return r.scan(r.dial("base-1"), "SCAN", keyOf(1), 10) })
-	r.timed("cache: first SCAN", 1, 1, func() int { return r.scan(r.dial(meshtest.Cache), "SCAN", keyOf(1), 10) })
-	r.timeReads("keeper", meshtest.Keeper)
-	r.timeReads("cache", meshtest.Cache)
+	r.timeAllReads()
 	time.Sleep(rest)
 	memory("at rest, after the scans")
 

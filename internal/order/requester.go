@@ -222,7 +222,7 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 		return len(s.calls) == 0
 	})
 	if route.Confirmed && len(q.earlier) == 0 {
-		q.send(now, route)
+		return q.send(now, route)
 	}
 	return q.sweepAt
 }

@@ -17,6 +17,7 @@ const bundleBytes = 16 << 10
 // receipt for that, and for a bundle that has overtaken a lost one.
 type sender struct {
 	window
+	replay     replay
 	answerTime smoothed
 	round      uint64 // rises with each question and receipt; only this one's receipt counts
 	unsent     uint64 // the number of the next request to send
@@ -41,8 +42,8 @@ func (q *Requester) OnReceipt(r *wire.Reader) error {
 	return r.Err()
 }
 
-func (q *Requester) send(now time.Duration, route Route) {
-	s := q.current
+func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
+	s, next := q.current, q.sweepAt
 	if q.roundTrip = route.RoundTrip; q.answerTime == 0 {
 		q.answerTime.add(route.RoundTrip)
 	}
@@ -62,7 +63,7 @@ func (q *Requester) send(now time.Duration, route Route) {
 	// Once answers are overdue the host may be out of reach. A request held back
 	// here can go to the next host, while one that was sent may end uncertain.
 	if len(s.calls) == 0 || now-s.calls[0].sentAt < q.answerTime.overdue() {
-		q.admit(now, route)
+		next = q.admit(now, route)
 	}
 	for q.unsent = max(q.unsent, s.first); q.unsent < s.first+uint64(len(s.calls)); {
 		msg, calls := q.header(), s.calls[q.unsent-s.first:]
@@ -77,6 +78,7 @@ func (q *Requester) send(now time.Duration, route Route) {
 		q.unsent += uint64(count)
 		q.SendUp(now, msg)
 	}
+	return next
 }
 
 func (q *Requester) header() []byte {
@@ -85,14 +87,17 @@ func (q *Requester) header() []byte {
 }
 
 // admit moves waiting calls into the current series, as far as the window allows.
-func (q *Requester) admit(now time.Duration, route Route) {
+func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	if len(q.waiting) == 0 {
-		return
+		return q.sweepAt
 	}
 	s := q.current
 	merging := !route.HostHolds.Covers(q.Replica.Seen())
 	for len(q.waiting) > 0 && q.fits(len(s.calls), s.bytes) {
 		c := q.waiting[0]
+		if at := q.replay.due(now, c.cameAt); at > now {
+			return min(at, q.sweepAt)
+		}
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		if c.answered {
 			continue
@@ -110,6 +115,7 @@ func (q *Requester) admit(now time.Duration, route Route) {
 		s.calls = append(s.calls, c)
 		s.bytes += len(c.encoded)
 	}
+	return q.sweepAt
 }
 
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {

@@ -163,10 +163,10 @@ func (f *Front) peek(now time.Duration, r *Read) bool {
 // Write takes an app's write.
 func (f *Front) Write(now time.Duration, r *order.Request) {
 	if f.Direct() && len(f.waiting) == 0 && !f.holdWrites && !f.detouring && f.Replica.Held().Covers(r.Need) {
-		f.Requester.Submit(r)
+		f.Requester.Submit(now, r)
 		return
 	}
-	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, bar: f.writeBar(r.Need), deadline: r.Deadline,
+	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, leads: r.Leads, bar: f.writeBar(r.Need), deadline: r.Deadline,
 		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
 }
 

@@ -58,7 +58,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		}
 		j.done(now, refusal(BelowFloor))
 	case j.ops != nil:
-		f.writeLocally(j, partial)
+		f.writeLocally(now, j, partial)
 	case !f.Lease.Fresh(now) || !f.Lease.CompleteSince(b.since):
 		return false
 	case j.query != nil && partial:
@@ -103,9 +103,9 @@ func (f *Front) readLocally(j *job, partial bool) result {
 	return res
 }
 
-func (f *Front) writeLocally(j *job, partial bool) {
+func (f *Front) writeLocally(now time.Duration, j *job, partial bool) {
 	f.beginWrite()
-	f.Requester.Submit(&order.Request{Ops: j.ops, Writer: j.writer, Carried: f.carry(j, f.Replica.Held()), Deadline: j.deadline,
+	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.writer, Leads: j.leads, Carried: f.carry(j, f.Replica.Held()), Deadline: j.deadline,
 		Done: func(o order.Outcome) {
 			res := result{Outcome: o}
 			if o.Fate == order.Saved {

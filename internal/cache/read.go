@@ -48,6 +48,7 @@ type job struct {
 	ops     []record.Op // nil for a read
 	carried []record.State
 	writer  record.Writer
+	leads   bool
 
 	bar
 	hops              byte // nodes that it has passed through

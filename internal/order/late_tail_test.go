@@ -97,7 +97,7 @@ func (f *office) settle() {
 // increment hands the host an INCR. The total is 0 until it is answered as saved.
 func (f *office) increment() *int64 {
 	total := new(int64)
-	f.requester.Submit(&Request{Ops: []record.Op{{Kind: record.Incr, Key: []byte("n"), Delta: 1}}, Deadline: f.now + time.Minute,
+	f.requester.Submit(f.now, &Request{Ops: []record.Op{{Kind: record.Incr, Key: []byte("n"), Delta: 1}}, Deadline: f.now + time.Minute,
 		Done: func(o Outcome) {
 			if o.Fate == Saved {
 				*total = o.Results[0].Number

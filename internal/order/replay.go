@@ -4,7 +4,7 @@ import "time"
 
 const (
 	replaySpeed = 2
-	// replaySlice of arrivals goes at once, so writes that were not held never wait here.
+	// replaySlice of arrivals goes at once. It is longer than a busy requester's sleep.
 	replaySlice = 30 * time.Millisecond
 )
 
@@ -12,15 +12,17 @@ const (
 // near sites' writes would fill the feed ahead of the far sites' older ones, and
 // overflow thin links. This way the whole island's oldest go first.
 type replay struct {
-	cameAt, sentAt time.Duration // of the write with which it began
+	upTo time.Duration // writes that came by then may go
+	at   time.Duration
 }
 
-// due is when the oldest held write may go.
+// due is when the first waiting write may go.
 func (r *replay) due(now, cameAt time.Duration) time.Duration {
-	at := r.sentAt + (cameAt-r.cameAt-replaySlice)/replaySpeed
-	if now-at > replaySlice { // something else has held it, or nothing is held
-		r.cameAt, r.sentAt = cameAt, now
-		return now
+	if now-r.at > replaySlice { // nothing could be sent, or nothing was waiting
+		r.upTo = max(r.upTo, cameAt+replaySlice)
+	} else {
+		r.upTo += replaySpeed * (now - r.at)
 	}
-	return at
+	r.upTo, r.at = min(r.upTo, now), now
+	return now + (cameAt-r.upTo+replaySpeed-1)/replaySpeed
 }

@@ -23,7 +23,9 @@ type Request struct {
 	Need   frontier.Frontier // what the session has seen on other nodes
 	Writer record.Writer     // the node that the app spoke to
 	// Carried, if not nil, has for each operation a state of its key that the app may have seen.
-	Carried  []record.State
+	Carried []record.State
+	// Leads says that no earlier write of its session is unanswered, so it may pass those that are held.
+	Leads    bool
 	Deadline time.Duration // on the boot clock
 	Done     func(Outcome) // called once, on the node's loop; it must not block
 }

@@ -42,9 +42,10 @@ type Requester struct {
 	earlier []*series
 
 	open, openBytes int // unanswered requests
+	submitted       int // since the last Step
 
 	sender
-	steppedAt, sweepAt time.Duration
+	sweepAt time.Duration
 }
 
 // A series is the requests sent in one epoch, numbered from 1 under one ticket.
@@ -90,8 +91,8 @@ func NewRequester(cfg RequesterConfig) *Requester {
 }
 
 // Submit queues a request behind all earlier ones.
-func (q *Requester) Submit(r *Request) {
-	c := &call{Request: r, cameAt: q.steppedAt}
+func (q *Requester) Submit(now time.Duration, r *Request) {
+	c := &call{Request: r, cameAt: now}
 	for _, op := range r.Ops {
 		c.size += len(op.Key) + len(op.Value) + len(op.Match)
 	}
@@ -101,7 +102,7 @@ func (q *Requester) Submit(r *Request) {
 		q.refuse(c, "this node has too many writes waiting")
 		return
 	}
-	q.waiting = append(q.waiting, c)
+	q.waiting, q.submitted = append(q.waiting, c), q.submitted+1
 }
 
 func (q *Requester) answer(c *call, o Outcome) {
@@ -206,7 +207,7 @@ func (s *series) trim() {
 
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
-	q.steppedAt = now
+	defer func() { q.submitted = 0 }()
 	if q.open == 0 && len(q.earlier) == 0 {
 		q.waiting = nil
 		return math.MaxInt64

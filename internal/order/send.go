@@ -86,36 +86,49 @@ func (q *Requester) header() []byte {
 	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first)}.header()
 }
 
-// admit moves waiting calls into the current series, as far as the window allows.
+// admit moves waiting calls into the current series, as far as the window and the replay allow.
 func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	if len(q.waiting) == 0 {
 		return q.sweepAt
 	}
 	s := q.current
 	merging := !route.HostHolds.Covers(q.Replica.Seen())
-	for len(q.waiting) > 0 && q.fits(len(s.calls), s.bytes) {
-		c := q.waiting[0]
-		if at := q.replay.due(now, c.cameAt); at > now {
+	take := func(c *call) bool {
+		if !q.fits(len(s.calls), s.bytes) {
+			return false
+		}
+		q.enter(now, c, merging, route.HostHolds)
+		return true
+	}
+	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
+		if at := q.replay.due(now, q.waiting[0].cameAt); at > now {
+			// New writes need not wait for the replay. Those that matter most are retries, the oldest of all.
+			held := max(len(q.waiting)-q.submitted, 0)
+			q.waiting = q.waiting[:held+len(slices.DeleteFunc(q.waiting[held:], func(c *call) bool { return c.Leads && take(c) }))]
 			return min(at, q.sweepAt)
 		}
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		if c.answered {
-			continue
+		if !take(q.waiting[0]) {
+			break
 		}
-		if q.tooLate(now, c, q.answerTime) {
-			q.refuse(c, "the island cannot save writes this fast")
-			continue
-		}
-		c.encoded = q.encode(c, merging, route.HostHolds)
-		if len(c.encoded) > maxEncodedBytes {
-			q.refuse(c, TooLarge)
-			continue
-		}
-		c.sentAt = now
-		s.calls = append(s.calls, c)
-		s.bytes += len(c.encoded)
 	}
 	return q.sweepAt
+}
+
+// enter puts c in the current series, unless it is refused.
+func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds frontier.Frontier) {
+	if c.answered {
+		return
+	}
+	if q.tooLate(now, c, q.answerTime) {
+		q.refuse(c, "the island cannot save writes this fast")
+		return
+	}
+	if c.encoded = q.encode(c, merging, hostHolds); len(c.encoded) > maxEncodedBytes {
+		q.refuse(c, TooLarge)
+		return
+	}
+	s := q.current
+	c.sentAt, s.calls, s.bytes = now, append(s.calls, c), s.bytes+len(c.encoded)
 }
 
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {

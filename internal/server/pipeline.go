@@ -2,6 +2,7 @@ package server
 
 import (
 	"hash/maphash"
+	"sync/atomic"
 	"time"
 
 	"atoll/internal/meter"
@@ -24,6 +25,7 @@ type pipeline struct {
 	passed      int            // calls at the front that later writes need not wait for
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
+	flying      atomic.Int32   // requests that have not landed
 	unstarted   bool           // the front call can start, and has not
 	oneOp       [1]record.Op   // scratch
 }

@@ -103,8 +103,10 @@ func (c *conn) launch() {
 	c.filling = nil
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
+	f.request.Leads = c.flying.Add(1) == 1
 	f.request.Done = func(outcome order.Outcome) {
 		c.server.writeBytes.Add(-weight)
+		c.flying.Add(-1)
 		f.outcome, f.seen = outcome, c.server.backend.Seen()
 		f.landed.Store(true)
 		c.sock.wake()

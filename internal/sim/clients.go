@@ -280,9 +280,9 @@ func (c *client) write() {
 			c.answered(a, o)
 		}
 	}
-	for _, a := range c.pipeline {
+	for i, a := range c.pipeline {
 		if a.sent = true; !c.w.retrying() {
-			c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Done: func(o order.Outcome) { answered(a, o) }})
+			c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Leads: i == 0, Done: func(o order.Outcome) { answered(a, o) }})
 		}
 	}
 	if c.w.retrying() {

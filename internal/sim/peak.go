@@ -99,7 +99,7 @@ func (o *offered) attempt() {
 }
 
 func (o *offered) write(op record.Op) {
-	o.at.Write(&order.Request{Ops: []record.Op{op}, Done: func(outcome order.Outcome) {
+	o.at.Write(&order.Request{Ops: []record.Op{op}, Leads: true, Done: func(outcome order.Outcome) {
 		switch outcome.Fate {
 		case order.Saved:
 			o.Saved++

@@ -39,7 +39,10 @@ func (n *Node) findRoute() {
 			next.usable, next.parent, next.roundTrip = true, next.path[0], tree.RoundTrip(n.cfg.ID)
 		}
 	}
-	next.moved = next.moved || next.parent != n.route.parent || !slices.Equal(next.path, n.route.path)
+	if next.parent != n.route.parent || !slices.Equal(next.path, n.route.path) {
+		next.moved = true
+		n.elector.RouteMoved()
+	}
 	n.route, n.keeping.keeperStale = next, true
 }
 

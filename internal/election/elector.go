@@ -223,6 +223,9 @@ func (e *Elector) followElected(now time.Duration) {
 	}
 }
 
+// RouteMoved says that the way to the elected node has changed, which may have lost a report.
+func (e *Elector) RouteMoved() { e.reportedAt -= reportEvery }
+
 // tooLow reports whether following next would be a step back.
 func (e *Elector) tooLow(next epoch.Epoch) bool {
 	return !next.After(e.following.Epoch) || next.Number < e.Floor

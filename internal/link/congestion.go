@@ -13,7 +13,9 @@ const (
 	feedMargin                = 1.6
 	// startFlight caps the first round trip's worth of that on a long path.
 	startFlight = 150 * time.Millisecond
-	minRate     = 64 << 10
+	// Such a path is often thin, and a loss on it is dear, so it starts lower and never rushes.
+	longStartRate = 2e6 / 8
+	minRate       = 64 << 10
 	// lightRate is a third of the thinnest expected path: a link that sends less fills no queue.
 	lightRate = 1e6 / 8
 	minWindow = 2 * MaxPacket
@@ -95,10 +97,11 @@ type congestion struct {
 	start         float64 // the live rate of an idle link
 
 	// A round ends once packets sent after its start have given enough samples.
-	began, firstSample time.Duration
-	samples            int
-	least              time.Duration
-	acked, lost        int // packets, since they were last enough to judge by
+	began, firstSample    time.Duration
+	samples               int
+	least                 time.Duration
+	fates                       // since they were last enough to judge by
+	round, calmly, queued fates // in recent rounds with no long queue, and in the present run of rounds with one
 
 	meterAt    time.Duration
 	meterBytes int
@@ -119,7 +122,7 @@ type congestion struct {
 
 func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 	c := congestion{
-		live:    lane{burst: 5 * time.Millisecond, tokens: startRate, filledAt: now, calm: 4},
+		live:    lane{burst: 5 * time.Millisecond, tokens: 2 * MaxPacket, filledAt: now, calm: 4},
 		backlog: lane{burst: 2 * time.Millisecond, filledAt: now, calm: 8},
 		began:   now, squeezedAt: now, meterAt: now, drainAt: now + drainPeriod,
 		window: startWindow(rtt),
@@ -146,12 +149,24 @@ func (e *Endpoint) Expect(now time.Duration, feed float64) {
 func (c *congestion) expect(now time.Duration, feed float64, rtt *roundTrip) {
 	c.start = startRate * min(1, startFlight.Seconds()/max(rtt.least(), 1).Seconds())
 	if c.feed = feed; feed > 0 && rtt.least() >= shortPath {
-		c.start = min(c.start, max(feedMargin*feed, leastStartRate))
+		least := leastStartRate
+		if rtt.long() {
+			least = min(least, max(longStartRate, c.repaired()))
+		}
+		c.start = min(c.start, max(feedMargin*feed, least))
 	}
 	if now >= max(c.waryUntil, c.knownUntil) {
 		c.live.rate = max(c.live.rate, c.start)
 		c.apply(now, rtt, 1)
 	}
+}
+
+// repaired is a rate at which a light feed has room for its repairs.
+func (c *congestion) repaired() float64 { return 2 * (c.feed + repairAllowance) }
+
+// wary reports whether the live rate must stay near what the path has delivered.
+func (c *congestion) wary(now time.Duration, rtt *roundTrip) bool {
+	return rtt.long() || now < max(c.waryUntil, c.knownUntil)
 }
 
 // startWindow is the window of a backlog transfer that has only begun.
@@ -168,12 +183,12 @@ func (c *congestion) lane(backlog bool) *lane {
 func (c *congestion) delivery() float64 { return max(c.meters[0], c.meters[1]) }
 
 // resolved takes a packet out of flight.
-func (c *congestion) resolved(now time.Duration, p *sent) {
+func (c *congestion) resolved(now time.Duration, p *sent, rtt *roundTrip) {
 	c.lane(p.backlog).inFlight -= int(p.size)
 	switch {
 	case p.size == 0:
 	case p.fate == delivered:
-		if period := now - c.meterAt; period >= meterPeriod {
+		if period := now - c.meterAt; period >= max(meterPeriod, rtt.least()/2) {
 			c.meters = [2]float64{float64(c.meterBytes) / period.Seconds(), c.meters[0]}
 			rate := float64(c.liveBytes) / period.Seconds()
 			c.liveRate += (rate - c.liveRate) * min(period.Seconds()/memory(rate > c.liveRate).Seconds(), 1)
@@ -182,12 +197,27 @@ func (c *congestion) resolved(now time.Duration, p *sent) {
 		if c.meterBytes += int(p.size); !p.backlog {
 			c.liveBytes += int(p.size)
 		}
-		if p.at >= c.began {
+		if c.round.acked++; p.at >= c.began {
 			c.acked++
 		}
-	case p.fate == missed && p.at >= c.began:
-		c.lost++
+	case p.fate == missed:
+		if c.round.lost++; p.at >= c.began {
+			c.lost++
+		}
 	}
+}
+
+// fates counts packets.
+type fates struct{ acked, lost int }
+
+func (f *fates) add(more fates) { f.acked, f.lost = f.acked+more.acked, f.lost+more.lost }
+
+func (f fates) loss() float64 { return float64(f.lost) / float64(max(f.acked+f.lost, 1)) }
+
+// spills reports that a long queue comes with more loss than the path has without one.
+// The delay of a busy processor brings none.
+func (c *congestion) spills() bool {
+	return c.queued.lost >= 2*longestBurst && c.queued.loss() > 1.5*c.calmly.loss()+0.04
 }
 
 // memory is how long liveRate takes to follow the live traffic.
@@ -224,7 +254,7 @@ func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
 		share, c.drainAt = 0.5, now+drainPeriod+8*rtt.smooth
 	}
 	c.apply(now, rtt, share)
-	c.began, c.samples, c.live.limited, c.backlog.limited = now, 0, false, false
+	c.began, c.samples, c.round, c.live.limited, c.backlog.limited = now, 0, fates{}, false, false
 	if c.acked+c.lost >= 64 {
 		c.acked, c.lost = 0, 0
 	}
@@ -233,16 +263,22 @@ func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
 func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) {
 	n := &c.live
 	if queue > liveQueue+noise || c.swamped() {
+		c.queued.add(c.round)
 		c.slowLive(now, queue, rtt)
 		n.rate = max(n.rate, min(c.owed(now), c.start))
 		return
 	}
-	c.congested = 0
+	if c.congested = 0; queue <= liveQueue/3+noise {
+		c.queued = fates{}
+		if c.calmly.add(c.round); c.calmly.acked > 2*lossMemory {
+			c.calmly = fates{c.calmly.acked / 2, c.calmly.lost / 2}
+		}
+	}
 	round, idle, ceiling := now-c.began, c.start, max(2*c.start, 1.5*c.delivery())
 	if now < c.knownUntil {
-		idle = min(idle, max(c.capacity, 2*(c.feed+repairAllowance))) // another link may have caused the overflow
+		idle = min(idle, max(c.capacity, c.repaired())) // another link may have caused the overflow
 	}
-	if now < max(c.waryUntil, c.knownUntil) {
+	if c.wary(now, rtt) {
 		ceiling = 1.25 * c.delivery()
 	}
 	switch {
@@ -265,19 +301,24 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 // owed is the rate that the feed needs. Links are meant to carry it, and delay may come from
 // a busy router or from others' traffic, so only an overflow takes a link below it.
 func (c *congestion) owed(now time.Duration) float64 {
-	if now < c.overflowUntil {
+	if now < c.knownUntil {
 		return min(feedMargin*c.feed, c.capacity*3/4)
 	}
 	return feedMargin * c.feed
 }
 
+// upholds reports that the rate which is owed may itself be what keeps a queue standing.
+func (c *congestion) upholds(now, queue time.Duration) bool {
+	return c.live.limited && c.live.rate <= c.owed(now) && queue <= longestWait*3/2
+}
+
 // slowLive answers a congested round.
 func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
-	n, lossy := &c.live, 4*c.lost > c.acked && c.lost > longestBurst
+	n, lossy := &c.live, 4*c.lost > c.acked && c.lost > longestBurst || c.spills()
 	n.calm = 0
 	if c.congested++; c.congested == 1 {
 		c.firstQueue = queue
-	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy {
+	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy && !c.upholds(now, queue) {
 		rtt.rebase(now, max(c.least, rtt.least())) // a queue would have shrunk by now
 	}
 	// One slow round may be a pause of the peer. And a link that is nearly idle
@@ -288,10 +329,12 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 	rate := min(n.rate, 0.85*c.delivery())
 	if !lossy { // the delivery rate may be only what the application offered
 		rate = max(rate, n.rate/2)
+	} else if n.limited { // or, on a new path or after a stall, not yet be measured
+		rate = max(rate, 0.75*n.rate*(1-c.loss()))
 	}
 	n.rate, c.waryUntil = max(rate, minRate), now+waryPeriod+16*rtt.least()
 	if lossy {
-		c.capacity, c.knownUntil, c.overflowUntil = n.rate, now+capacityMemory, c.waryUntil
+		c.capacity, c.knownUntil, c.overflowUntil, c.queued = n.rate, now+capacityMemory, c.waryUntil, fates{}
 	}
 }
 
@@ -306,7 +349,7 @@ func gain(step, round time.Duration, calm int) float64 {
 func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTrip) {
 	n := &c.backlog
 	loop := rtt.least() + ackDelay(rtt.smooth) + queue
-	if !n.limited || c.window > minWindow || queue <= target {
+	if !n.limited || c.window > minWindow || queue <= target || now < c.overflowUntil {
 		c.squeezedAt = now
 	} else if now-c.squeezedAt > 2*time.Second {
 		rtt.rebase(now, max(c.least, rtt.least())) // or a longer path would starve backlog
@@ -326,9 +369,11 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 		c.window *= 1 + gain(target/4, loop, n.calm/2)
 		n.calm++
 	}
-	if queue < shareQueue && !c.swamped() {
+	switch {
+	case rtt.long() || now < c.overflowUntil: // its queue is no processor's
+	case queue < shareQueue && !c.swamped():
 		c.window = max(c.window, backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
-	} else if 8*c.lost < c.acked && now >= c.overflowUntil && !c.live.limited {
+	case 8*c.lost < c.acked && !c.live.limited:
 		c.window = max(c.window, c.feed*(loop-queue+min(queue, longestWait)).Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)
@@ -340,7 +385,7 @@ func (c *congestion) apply(now time.Duration, rtt *roundTrip, share float64) {
 	c.live.window = max(c.live.rate*(loop+liveQueue).Seconds(), min(c.live.rate, c.owed(now))*(loop+longestWait).Seconds())
 	// The window allows for a queue. A short path with none can send it in less time,
 	// and so take a load that starts at once, while a thin one still queues no more.
-	if c.live.rush = 0; now >= max(c.waryUntil, c.knownUntil) {
+	if c.live.rush = 0; !c.wary(now, rtt) {
 		c.live.rush = min(c.live.rate*(loop+liveQueue).Seconds()/(rtt.smooth+ackDelay(rtt.smooth)).Seconds(), startRate)
 	}
 	c.backlog.window = max(c.window*share, minWindow)

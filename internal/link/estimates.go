@@ -25,6 +25,8 @@ func newRoundTrip(now, first time.Duration) roundTrip {
 // least is the round trip with no queue.
 func (r *roundTrip) least() time.Duration { return min(r.lows[0], r.lows[1]) }
 
+func (r *roundTrip) long() bool { return r.least() > startFlight }
+
 // rebase accepts that the path itself has become longer.
 func (r *roundTrip) rebase(now, least time.Duration) {
 	r.lows, r.rotateAt = [2]time.Duration{least, least}, now+leastPeriod

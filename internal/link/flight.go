@@ -76,7 +76,7 @@ func (l *link) onAck(now time.Duration, a ack) {
 
 func (l *link) resolve(now time.Duration, p *sent, fate fate) {
 	p.fate = fate
-	l.control.resolved(now, p)
+	l.control.resolved(now, p, &l.rtt)
 	l.encoder.forget(p.symbol)
 	if fate != delivered {
 		l.resend(p)

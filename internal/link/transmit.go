@@ -129,7 +129,7 @@ func (l *link) drain(now time.Duration, backlog bool) time.Duration {
 		}
 		if repairAt <= now && !lane.probing {
 			b := l.appendRepair(l.begin(), now)
-			l.emit(now, l.paths.current.addr, b, sent{size: uint16(len(b) + tagSize)})
+			l.emit(now, l.paths.current.addr, b, sent{size: wireSize(b)})
 		} else {
 			l.sendData(now, backlog)
 		}
@@ -162,9 +162,12 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 		}
 	}
 	b = append(b, frames...)
-	p.size = uint16(len(b) + tagSize)
+	p.size = wireSize(b)
 	l.emit(now, l.paths.current.addr, b, p)
 }
+
+// wireSize counts the IPv4 and UDP headers too: they are a sixth of a small packet.
+func wireSize(unsealed []byte) uint16 { return uint16(len(unsealed) + tagSize + 20 + 8) }
 
 // fill makes up to room bytes of stream frames, most urgent class first, and notes them in p.
 func (l *link) fill(now time.Duration, p *sent, room int) []byte {

@@ -86,11 +86,22 @@ func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 	}
 	for _, slot := range old.peers {
 		n := m.nodes[slot]
-		if n.neighbour == nil || !n.member || n.site != witness.site || slices.Contains(a.peers, slot) {
-			continue
-		}
-		if n.hub || len(m.adverts[slot].Notice) > 0 {
+		switch {
+		case !n.member || slices.Contains(a.peers, slot):
+		case n.site == witness.site && (n.hub || len(m.adverts[slot].Notice) > 0):
 			m.links.Doubt(now, n.id)
+		case witness.site == m.self.site:
+			m.doubtSite(now, n)
+		}
+	}
+}
+
+// doubtSite checks the links to another site, one of whose nodes this site has just
+// lost. They most likely share its radio, and the view waits for the last of them.
+func (m *Mesh) doubtSite(now time.Duration, lost *node) {
+	for _, nb := range m.neighbours {
+		if nb.node.site == lost.site && lost.site != m.self.site {
+			m.links.Doubt(now, nb.node.id)
 		}
 	}
 }

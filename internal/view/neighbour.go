@@ -102,6 +102,7 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 	default:
 		m.own.changedUrgently()
 		m.probes.raiseAlarm(now)
+		m.doubtSite(now, n)
 	}
 }
 

@@ -27,7 +27,7 @@ type Coder struct {
 	Stamp   int64        // stamps are written as distances from this one, and replace it
 	Known   []byte       // a value that need not be written
 	Columns *Columns     // if set, most fields go there
-	Writers *Table       // if set, writers are written as their numbers in it
+	Writers *Table       // if set, writers are written as their numbers in it, and plain states in short
 
 	hidden   bool         // what is being read may be a note
 	lastDot  *originGuess // in Columns
@@ -89,7 +89,14 @@ func ReadState(r *wire.Reader) State {
 
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	b = wire.AppendUint(b, uint64(len(s.context)))
+	count := uint64(len(s.context))
+	if c.Writers != nil {
+		if c.isPlain(s) {
+			return c.appendPlain(b, &s.siblings[0].Write)
+		}
+		count <<= 1
+	}
+	b = wire.AppendUint(b, count)
 	live := s.siblings
 	for _, d := range s.context {
 		if len(live) > 0 && live[0].Dot == d {
@@ -105,7 +112,14 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 func (c *Coder) ReadState(r *wire.Reader) State {
 	firstDot, firstSibling := len(c.dots), len(c.siblings)
 	var last frontier.Origin
-	for n := r.Count(); n > 0; n-- {
+	n := r.Uint() // a false count fails at the input's end
+	if c.Writers != nil {
+		if n&1 != 0 {
+			return c.readPlain(r, n>>1)
+		}
+		n >>= 1
+	}
+	for ; n > 0; n-- {
 		d, form := c.readDot(r)
 		if d.Origin <= last {
 			r.Fail()

@@ -28,6 +28,7 @@ type pipeline struct {
 	flying      atomic.Int32   // requests that have not landed
 	unstarted   bool           // the front call can start, and has not
 	oneOp       [1]record.Op   // scratch
+	argLists    [][]byte       // the args of queued calls, used again once the queue is empty
 }
 
 // A call is one command on its way to an answer.
@@ -68,7 +69,7 @@ func (c *conn) enqueue(k call) {
 	for _, arg := range k.args {
 		size += len(arg)
 	}
-	buf, args := make([]byte, 0, size), make([][]byte, len(k.args))
+	buf, args := make([]byte, 0, size), c.argList(len(k.args))
 	for i, arg := range k.args {
 		buf = append(buf, arg...)
 		args[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
@@ -77,6 +78,22 @@ func (c *conn) enqueue(k call) {
 	k.replayable = c.replays && len(c.queue) == 0
 	c.queue = append(c.queue, k)
 	c.queuedBytes += k.weight
+}
+
+// argList is room for a call's n arguments.
+func (c *conn) argList(n int) [][]byte {
+	if len(c.queue) == 0 {
+		c.argLists = c.argLists[:0]
+	}
+	used := len(c.argLists)
+	if used+n > 3*requestOps {
+		return make([][]byte, n)
+	}
+	if used+n > cap(c.argLists) {
+		c.argLists, used = make([][]byte, 0, 2*(used+n)), 0
+	}
+	c.argLists = c.argLists[:used+n]
+	return c.argLists[used : used+n : used+n]
 }
 
 // advance answers and starts all that it can.
@@ -131,6 +148,7 @@ func (c *conn) retire(k *call) {
 		c.release(k)
 	}
 	c.queuedBytes -= k.weight
+	clear(k.args)
 	*k = call{}
 }
 

@@ -53,7 +53,6 @@ func processorTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME
 type tuner struct {
 	throttle
 	sweeper
-	pages   gatherer
 	applied int // threads
 }
 
@@ -75,9 +74,6 @@ func (t *tuner) step(now time.Duration, longJob, keeper bool) {
 		runtime.GOMAXPROCS(t.threads)
 	}
 	t.sweeper.step(now, longJob, keeper)
-	if keeper && t.threads > 1 && !longJob {
-		t.pages.step(now)
-	}
 }
 
 func (t *tuner) close() { runtime.GOMAXPROCS(t.limit) }

@@ -14,7 +14,7 @@ const (
 	maxAheadBytes = 256 << 10
 	// Filling that room with zeros writes each block twice, which pays only
 	// while frames are small. For larger ones it is left as a hole.
-	smallFrameBytes = 8 << 10
+	smallFrameBytes = 32 << 10
 	// maxKeptBytes is the largest buffer that a log keeps between appends.
 	maxKeptBytes = 1 << 20
 )

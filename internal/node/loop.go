@@ -130,6 +130,11 @@ func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) 
 			l.post(done)
 		}
 	})
+	if lane == replica.LogLane {
+		// Go holds the goroutine that was woken last for the waker's own thread, where
+		// the sync would wait for the loop. This one takes that place.
+		go func() {}()
+	}
 }
 
 func (l *loop) runLane(jobs *mailbox[func()]) {

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"atoll/internal/frontier"
 	"atoll/internal/glob"
 	"atoll/internal/record"
@@ -90,7 +88,7 @@ func (s *Store) listSorted(p *pager) {
 	}
 	for row := range t.inOrder(t.between(s.sorted.runs, p.From, []byte(p.Match.Prefix())), p.Listing == Conflicted) {
 		if p.full() {
-			p.page.More, p.page.Next = true, bytes.Clone(t.keyAt(uint32(row)))
+			p.page.More, p.page.Next = true, t.keyAt([]byte{}, uint32(row))
 			return
 		}
 		if p.offer(row) != nil && p.Listing == Conflicted {
@@ -123,6 +121,7 @@ type pager struct {
 	page       Page
 	work, size int
 	coder      record.Coder
+	room       []byte // for a key
 }
 
 func (p *pager) full() bool {
@@ -135,7 +134,9 @@ func (p *pager) offer(number int) *Entry {
 	if p.work++; row.changed < p.unseen {
 		return nil
 	}
-	key, rest := p.states.cell(row.at).key()
+	split, rest := p.states.key(p.states.cell(row.at))
+	key := split.append(p.room[:0])
+	p.room = key
 	if p.work += len(key) * p.Match.Cost() / stepsPerWork; !p.Match.Match(key) {
 		return nil
 	}
@@ -143,7 +144,7 @@ func (p *pager) offer(number int) *Entry {
 	if state.Within(p.Since) {
 		return nil
 	}
-	e := Entry{Key: bytes.Clone(key), Event: state.Event()}
+	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event()}
 	if p.size += len(key) + entryOverhead; !p.Bare {
 		e.State, p.size = state.Clone(), p.size+len(rest)
 	}

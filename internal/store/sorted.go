@@ -118,21 +118,21 @@ func (s *Store) sortKeys(rows run) []keyed {
 func (s *Store) copyKeys(rows run) []keyed {
 	defer s.mu.read().RUnlock()
 	t, keys, size := &s.states, make([]keyed, len(rows)), 0
-	places := make([]place, len(rows))
+	places, cells, split := make([]place, len(rows)), make([]cell, len(rows)), make([]splitKey, len(rows))
 	for i, row := range rows {
 		places[i] = t.rows.at(int(row)).at
 	}
 	for i, at := range places {
-		keys[i] = keyed{t.cell(at), rows[i]}
+		cells[i] = t.cell(at)
 	}
-	for i := range keys {
-		keys[i].key, _ = cell(keys[i].key).key()
-		size += len(keys[i].key)
+	for i, c := range cells {
+		split[i], _ = t.key(c)
+		size += split[i].len()
 	}
 	room := make([]byte, 0, size)
-	for i, k := range keys {
-		room = append(room, k.key...)
-		keys[i].key = room[len(room)-len(k.key):]
+	for i, key := range split {
+		room = key.append(room)
+		keys[i] = keyed{room[len(room)-key.len():], rows[i]}
 	}
 	return keys
 }
@@ -142,10 +142,11 @@ func (t *states) between(runs []run, from, prefix []byte) (parts []run) {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
+	room := make([]byte, 0, 128)
 	for _, r := range runs {
-		r = r[sort.Search(len(r), func(i int) bool { return bytes.Compare(t.keyAt(r[i]), from) >= 0 }):]
+		r = r[sort.Search(len(r), func(i int) bool { return bytes.Compare(t.keyAt(room, r[i]), from) >= 0 }):]
 		if len(prefix) > 0 {
-			r = r[:sort.Search(len(r), func(i int) bool { return !bytes.HasPrefix(t.keyAt(r[i]), prefix) })]
+			r = r[:sort.Search(len(r), func(i int) bool { return !bytes.HasPrefix(t.keyAt(room, r[i]), prefix) })]
 		}
 		parts = append(parts, r)
 	}
@@ -156,11 +157,11 @@ func (t *states) between(runs []run, from, prefix []byte) (parts []run) {
 // over rows that are not suspects, if told to, without a look at their keys.
 func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		keys := make([][]byte, len(runs)) // of each run's first row, or nil if not read yet
+		keys, read := make([][]byte, len(runs)), make([]bool, len(runs)) // of each run's first row
 		for {
 			least := -1
 			for i, r := range runs {
-				if keys[i] == nil {
+				if !read[i] {
 					for suspectsOnly && len(r) > 0 && !t.suspects.has(int(r[0])) {
 						r = r[1:]
 					}
@@ -170,7 +171,7 @@ func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 					if len(r)%groupSize == 0 {
 						t.prefetchRows((*[groupSize]uint32)(r))
 					}
-					keys[i] = t.keyAt(r[0])
+					keys[i], read[i] = t.keyAt(keys[i], r[0]), true
 				}
 				if least < 0 || bytes.Compare(keys[i], keys[least]) < 0 {
 					least = i
@@ -179,7 +180,7 @@ func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 			if least < 0 || !yield(int(runs[least][0])) {
 				return
 			}
-			runs[least], keys[least] = runs[least][1:], nil
+			runs[least], read[least] = runs[least][1:], false
 		}
 	}
 }

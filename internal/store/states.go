@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
@@ -14,7 +13,7 @@ import (
 
 // states holds every key's state, each in one cell of the arena:
 //
-//	row number (4 bytes), key length, key, value length + 1 (0 if none), value, state
+//	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, state
 //
 // The value is what a read gives, so Get decodes no state; the state refers to it
 // and does not repeat it. Rows list the keys in the order of their first writes.
@@ -24,6 +23,7 @@ type states struct {
 	index index
 	arena arena
 	rows  list[row]
+	stems stems
 
 	coder    record.Coder // its Origins serve every cell
 	writers  record.Table // so do these
@@ -48,10 +48,8 @@ type cell []byte
 
 func (c cell) row() int { return int(binary.LittleEndian.Uint32(c)) }
 
-func (c cell) key() (key, rest []byte) {
-	n, rest := cutLength(c[4:])
-	return rest[:n], rest[n:]
-}
+// key is the key of c, and what follows it.
+func (t *states) key(c cell) (key splitKey, rest []byte) { return t.stems.cutKey(c[4:]) }
 
 // cutValue splits what follows a cell's key.
 func cutValue(b []byte) (value []byte, ok bool, state []byte) {
@@ -73,21 +71,22 @@ func cutLength(b []byte) (int, []byte) {
 func (t *states) cell(at place) cell     { return t.arena.cell(at) }
 func (t *states) hash(key []byte) uint64 { return maphash.Bytes(t.seed, key) }
 
-func (t *states) keyAt(row uint32) []byte {
-	key, _ := t.cell(t.rows.at(int(row)).at).key()
-	return key
+// keyAt is a row's key, in the memory of room if it fits.
+func (t *states) keyAt(room []byte, row uint32) []byte {
+	key, _ := t.key(t.cell(t.rows.at(int(row)).at))
+	return key.append(room[:0])
 }
 
 func (t *states) hashAt(at place) uint64 {
-	key, _ := t.cell(at).key()
-	return t.hash(key)
+	key, _ := t.key(t.cell(at))
+	return t.hash(key.append(make([]byte, 0, 128)))
 }
 
 // find returns the index's slot for key and what follows the key in its cell, or nils.
 func (t *states) find(hash uint64, key []byte) (slot *place, rest []byte) {
 	slot = t.index.find(hash, func(at place) bool {
-		held, after := t.cell(at).key()
-		if !bytes.Equal(held, key) {
+		held, after := t.key(t.cell(at))
+		if !held.equals(key) {
 			return false
 		}
 		rest = after
@@ -147,9 +146,8 @@ func (t *states) decode(c *record.Coder, rest []byte) (s record.State, exists bo
 	return s, exists
 }
 
-// encode is the cell for s. It is valid until the next call.
-func (t *states) encode(row int, key []byte, s record.State) (c cell, exists bool) {
-	b := wire.AppendBytes(binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(row)), key)
+// encode completes the cell for s from b, which is its row and key in t.encoded.
+func (t *states) encode(b []byte, s record.State) (c cell, exists bool) {
 	value, exists := s.Value(t.number[:0])
 	if exists {
 		b = append(wire.AppendUint(b, uint64(len(value))+1), value...)
@@ -214,7 +212,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, now generation) {
 	t.sum.add(digest.WithState(s))
 	held := t.cell(*slot)
 	t.note(held.row(), old, s)
-	next, exists := t.encode(held.row(), key, s)
+	next, exists := t.encode(append(t.encoded[:0], held[:len(held)-len(rest)]...), s)
 	t.live += count(exists) - count(existed)
 
 	// Some slack saves moving a key each time that its value's length wavers.
@@ -232,7 +230,8 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 	if t.rows.len == 0 {
 		t.baseline = s.Stamp()
 	}
-	c, exists := t.encode(t.rows.add(row{}), key, s)
+	number := binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(t.rows.add(row{})))
+	c, exists := t.encode(t.stems.appendKey(number, key), s)
 	t.index.insert(hash, t.put(c, now), t.hashAt)
 	t.live += count(exists)
 	t.sum.add(record.DigestOf(key).WithState(s))

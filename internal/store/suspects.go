@@ -17,8 +17,9 @@ func (s *rowSet) add(row int) {
 // findSuspects notes the rows whose history came before them, or from the disk.
 func (s *Store) findSuspects(rows run) {
 	defer s.mu.read().RUnlock()
+	room := make([]byte, 0, 128)
 	for _, row := range rows {
-		if s.history.entries > 0 && s.history.mayHave(s.states.keyAt(row)) {
+		if s.history.entries > 0 && s.history.mayHave(s.states.keyAt(room, row)) {
 			s.states.suspects.add(int(row))
 		}
 	}

@@ -63,6 +63,7 @@ type export struct {
 	since         generation
 	emit          func([]byte) error
 	cells, losers record.Coder
+	key           []byte
 	out           chunkWriter
 }
 
@@ -125,9 +126,10 @@ func (x *export) stateLocked(i int) bool {
 	if row.changed < x.since {
 		return false
 	}
-	key, rest := t.cell(row.at).key()
+	key, rest := t.key(t.cell(row.at))
 	if state, _ := t.decode(&x.cells, rest); !state.Within(x.have) {
-		x.out.add(record.Entry{Key: key, State: state})
+		x.key = key.append(x.key[:0])
+		x.out.add(record.Entry{Key: x.key, State: state})
 	}
 	return true
 }

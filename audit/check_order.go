@@ -64,27 +64,26 @@ func (c *checker) holders(w *op) []int {
 // due gives the time from which a read on a node, in the phase of when, must reflect w: 2 s after
 // it was saved, in an island with its host or standby, and with no merge running between them.
 func (c *checker) due(w *op, reader int, when time.Duration) time.Duration {
-	due, now, holders := never, c.phaseAt(when), c.holders(w)
-	apart := !slices.ContainsFunc(holders, func(h int) bool { return now.together(h, reader) })
-	for _, holder := range holders {
+	due := never
+	for _, holder := range c.holders(w) {
 		for _, s := range c.joined[holder][reader] {
 			at := w.End + freshness
 			if s.from > 0 {
 				at = max(at, s.from+mergeTime)
 			}
-			if at <= s.to && (!apart || when <= s.to || c.carried(reader, span{at, s.to}, now)) {
-				due = min(due, at)
+			if at <= s.to && at < due && (when <= s.to || c.carried(reader, span{at, s.to}, c.phaseAt(when))) {
+				due = at
 			}
 		}
 	}
 	return due
 }
 
-// carried says whether the node ran at some time in s, with the disk that it has now.
-// Only then can it have taken a write away from its holders.
+// carried says whether a write that was due on node n during s is still due there now: the node
+// ran then with the disk that it has now, or the write was due on the whole mesh.
 func (c *checker) carried(n int, s span, now *phase) bool {
 	return slices.ContainsFunc(c.Phases, func(p phase) bool {
-		return p.From <= s.to && p.To >= s.from && !p.Off[n] && p.Disk[n] == now.Disk[n]
+		return p.From <= s.to && p.To >= s.from && !p.Off[n] && (p.Disk[n] == now.Disk[n] || p.To-p.From >= mergeTime && p.whole())
 	})
 }
 

@@ -69,8 +69,28 @@ func TestOnlyCachesForgetInARestart(t *testing.T) {
 		named["late read"].Node = 2
 		named["lone read"].Status = ok // as if the key were missing
 		c := judge(t, r, cutOff+"1023 {do: kill, node: c}\n1024 {do: start, node: c}")
-		if (len(c.broken["node"]) > 0) != keeper || (len(c.broken["fresh"]) > 0) != keeper {
+		if (len(c.broken["node"]) > 0) != keeper || len(c.broken["fresh"]) == 0 {
 			t.Error("keeper:", keeper, c.broken)
+		}
+	}
+}
+
+// Node c follows a write in a split, and returns after a restart to a side that lacks it.
+func TestOnlyKeepersCarryWritesAcross(t *testing.T) {
+	for _, keeper := range []bool{true, false} {
+		r, _ := remote()
+		r.Nodes, r.Statuses = append(r.Nodes, node{ID: "d"}), [][]status{nil, nil, {{Keeper: keeper}}, nil}
+		r.Ops = []*op{
+			{Cmd: "set", Key: "reg:0", Arg: "v", Start: 20 * sec, End: 20 * sec, Status: ok, Host: "a", Standby: "b"},
+			{Node: 2, Session: 1, Cmd: "get", Key: "reg:0", Start: 40 * sec, End: 40 * sec, Status: ok},
+		}
+		c := judge(t, r, `1010 {do: split, sides: [[d]]}
+			1030 {do: kill, node: c}
+			1031 {do: split, sides: [[c, d]]}
+			1032 {do: start, node: c}
+			1050 {do: heal}`)
+		if (len(c.broken["fresh"]) > 0) != keeper {
+			t.Error("keeper:", keeper, c.broken["fresh"])
 		}
 	}
 }

@@ -21,7 +21,7 @@ var bugs = []bug{
 	{"fresh-without-the-records", "fresh/lease.go",
 		"	return len(lacks) == 0\n", "	return len(lacks) >= 0\n"},
 	{"resend-what-may-be-ordered", "order/requester.go",
-		"marks[s.ticket]+1", "0"},
+		"marks[s.ticket]+1", "0*marks[s.ticket]"},
 	{"order-a-repeat", "order/sequencer.go",
 		"seq != max(s.marks[u.ticket]+1, u.floor)", "seq > max(s.marks[u.ticket]+1, u.floor)"},
 	{"carry-nothing", "order/send.go",

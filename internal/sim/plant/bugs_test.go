@@ -1,11 +1,21 @@
 package main
 
-import "testing"
+import (
+	"path"
+	"testing"
+)
 
-func TestEveryBugStillFitsItsFile(t *testing.T) {
+func TestEveryBugStillCompiles(t *testing.T) {
 	for _, b := range bugs {
-		if _, err := b.planted("../../.."); err != nil {
-			t.Errorf("%s: %v", b.name, err)
-		}
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			overlay, err := b.overlay("../../..", t.TempDir())
+			if err == nil {
+				err = runGo("build", overlay, "atoll/internal/"+path.Dir(b.file))
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

@@ -42,31 +42,38 @@ func main() {
 	}
 }
 
-// planted is the bug's file, with the bug in it.
-func (b bug) planted(root string) (string, error) {
-	source, err := os.ReadFile(filepath.Join(root, "internal", b.file))
-	if n := strings.Count(string(source), b.right); err == nil && n != 1 {
-		err = fmt.Errorf("%s has %q %d times, not once", b.file, b.right, n)
+// overlay writes the bug's file into dir, so the checkout at root stays as it is.
+// It returns the go command's flag for using that file.
+func (b bug) overlay(root, dir string) (string, error) {
+	original, base := filepath.Join(root, "internal", b.file), filepath.Join(dir, b.name)
+	source, err := os.ReadFile(original)
+	if err != nil {
+		return "", err
 	}
-	return strings.Replace(string(source), b.right, b.wrong, 1), err
+	if n := strings.Count(string(source), b.right); n != 1 {
+		return "", fmt.Errorf("%s has %q %d times, not once", b.file, b.right, n)
+	}
+	planted := strings.Replace(string(source), b.right, b.wrong, 1)
+	list, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: base + ".planted"}})
+	return "-overlay=" + base + ".json",
+		errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(base+".planted", []byte(planted), 0o644), os.WriteFile(base+".json", list, 0o644))
 }
 
-// build uses an overlay, so the checkout stays as it is.
+// build makes the simulator's test program, with the bug in it.
 func (b bug) build(dir string) (program string, err error) {
-	source, err := b.planted(".")
+	overlay, err := b.overlay(".", dir)
 	if err != nil {
 		return "", err
 	}
-	base, err := filepath.Abs(filepath.Join(dir, b.name))
-	if err != nil {
+	if program, err = filepath.Abs(filepath.Join(dir, b.name+".test")); err != nil {
 		return "", err
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join("internal", b.file): base + ".planted"}})
-	if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(base+".planted", []byte(source), 0o644), os.WriteFile(base+".json", overlay, 0o644)); err != nil {
-		return "", err
+	return program, runGo("test", "-c", "-vet=off", overlay, "-o", program, "./internal/sim")
+}
+
+func runGo(args ...string) error {
+	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, out)
 	}
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", base+".json", "-o", base+".test", "./internal/sim").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
-	}
-	return base + ".test", nil
+	return nil
 }

@@ -13,3 +13,29 @@ The second and third now have stricter forms; see [disk-check.md](disk-check.md)
 
 **The outside audit found what the simulator had not:** after a heal, a cache took a fresh answer from a keeper that still followed the other
 island's epoch. A cache now judges each answer's claim for itself (`7f37874`).
+
+## A second review, up to `af35d1c`
+
+| Change | Outcome |
+|---|---|
+| Storms skip a move if the mesh would hang on a pair that has "strayed" (`96413af`) | Tightened; see below |
+| Runs at peak load skip the checker (`d83ae0b`) | Tightened. They had also stopped comparing fingerprints, and now do again. |
+| Disks are decoded at each saved write (`6af0799`) | Stricter than before, but for a receipt of an unknown epoch, which passed as taken over. It fails again. |
+| An unknown outcome is excused as far as the mesh clock has moved (`4deb2f6`) | Stands. It narrowed the excuse for plain writes, and added one for an app's IDs. |
+| That added excuse goes (`3aa5eaf`) | Stands: stricter |
+| `NOT_SAVED` is asked for with `SINCE` (`f32e2a7`) | Stands, since the command changed. Processes now also check that it is `UNKNOWN` without. |
+| Fewer runs under the race detector (`dedf8f2`) | Stands. All still run in the first pass, and a run in those packages has one goroutine. |
+| A process group for each node (`48aeac0`); `TRYAGAIN:` counts as a refusal (`182541f`); shared helpers (`353a1a9`) | Stand: no limit or assertion moved |
+| Only disks under 1 MiB get the sampled replay (`c7e135d`) | Stands. Larger ones must still have the batch's bytes, or replay. |
+
+**Strayed pairs.** Without the skip, seed 5082211 never converges. Two nodes of a site move at once and lose each other, and later one of them does the same
+with its only other peer. Simulated nodes are never told of a move, so no one knows an address at which to reach it. The guarantees assume that someone does, so the
+old test was wrong. But the skip counted a pair as lost for the rest of the storm, even while it was linked. It now ends when they link.
+
+| 200 storms of moves alone | Moves made | Storms that failed, each by a node that no one could address |
+|---|---|---|
+| Before `96413af` | 3,786 | 2 |
+| With it | 3,549 | 0 |
+| Now | 3,752 | 0 |
+
+A real process does look at its addresses. `TestTwoNodesThatMoveAtOnceFindEachOtherThroughAThird` covers that.

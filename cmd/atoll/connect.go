@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -21,18 +19,17 @@ import (
 // connectFlags say how a command reaches a node. Those that serve has too mean
 // the same, so that one config file does for both.
 type connectFlags struct {
-	addresses            []string
-	passwordFile, caFile string
-	tls                  bool
-	retryFor             time.Duration
+	addresses    []string
+	passwordFile string
+	tlsFlags
+	retryFor time.Duration
 }
 
 func (f *connectFlags) add(flags *pflag.FlagSet) {
 	addConfigFlag(flags)
 	flags.StringSliceVar(&f.addresses, "resp", []string{defaultRESP}, "the node's app port, as HOST:PORT; with several `addresses`, each stands in for the others")
 	addPasswordFlag(flags, &f.passwordFile)
-	flags.BoolVar(&f.tls, "tls", false, "connect with TLS")
-	flags.StringVar(&f.caFile, "ca-file", "", "connect with TLS, and trust the certificates in this `file`")
+	f.tlsFlags.add(flags)
 	flags.DurationVar(&f.retryFor, "retry-for", 10*time.Second, "how long to wait out an election or a restart")
 }
 
@@ -45,17 +42,9 @@ func (f *connectFlags) options(cmd *cobra.Command) (client.Options, error) {
 	if err != nil {
 		return opts, fmt.Errorf("read the password: %w", err)
 	}
-	if opts.Password = string(password); f.tls || f.caFile != "" {
-		opts.TLS = &tls.Config{}
-	}
-	if f.caFile != "" {
-		certificates, err := os.ReadFile(f.caFile)
-		if opts.TLS.RootCAs = x509.NewCertPool(); err == nil && !opts.TLS.RootCAs.AppendCertsFromPEM(certificates) {
-			err = fmt.Errorf("%s holds no PEM certificate", f.caFile)
-		}
-		return opts, err
-	}
-	return opts, nil
+	opts.Password = string(password)
+	opts.TLS, err = f.tlsConfig()
+	return opts, err
 }
 
 // connect fails at once if no node answers, since that is most often a wrong

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"atoll/client"
+	"atoll/internal/drill/scenario"
 	"atoll/internal/settings"
 )
 
@@ -37,6 +38,9 @@ func completeFlags(cmd *cobra.Command) {
 		completeFlags(child)
 	}
 }
+
+// completeScenarios offers the built-in ones. The shell offers files if none fits.
+var completeScenarios = cobra.FixedCompletions(scenario.Builtins(), cobra.ShellCompDirectiveDefault)
 
 // completer asks the node for words, and offers none if it does not answer at once.
 func (f *connectFlags) completer(list func(ctx context.Context, c *client.Client, args []string, start string) ([]string, error)) cobra.CompletionFunc {

@@ -30,8 +30,9 @@ scenario's load and events, and checks every answer. Exits 0 only if no promise
 was broken.
 
 SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. The default is demo.`,
-		Example: "  atoll drill\n  atoll drill district --report report.json --html report.html\n  atoll drill --random 7",
-		Args:    cobra.MaximumNArgs(1),
+		Example:           "  atoll drill\n  atoll drill district --report report.json --html report.html\n  atoll drill --random 7",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeScenarios,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var sc *scenario.Scenario
 			switch random := cmd.Flags().Changed("random"); {

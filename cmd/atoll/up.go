@@ -31,7 +31,8 @@ load and events are ignored: bring your own clients, and use "atoll fault".
 
 SCENARIO is a file, or one of: ` + strings.Join(scenario.Builtins(), ", ") + `. Without it,
 you get nine nodes on three sites, the first of them on the Redis port.`,
-		Args: cobra.MaximumNArgs(1),
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeScenarios,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			sc, err := scenario.Builtin("demo")
 			if len(args) > 0 {

@@ -107,6 +107,28 @@ func TestTheDashboardThroughASplit(t *testing.T) {
 	b.shows(".verdict.bad", "No news from "+meshtest.Cache)
 }
 
+func TestAPhonesMapLabelsEveryLinkInUse(t *testing.T) {
+	t.Parallel()
+	m, err := meshtest.Calm()
+	meshtest.Must(t, err)
+	b := openTab(t)
+	b.do(chromedp.Navigate("http://" + m.Nodes()[0].HTTP))
+	// The sites of tidewater, two of them cut off. Its spare link comes first, and passes the label of fair-silo.
+	missing := b.value(`import("./assets/map.js").then(({drawMap}) => {
+		const pairs = "mill-fair base-camp camp-mill base-pier pier-dune dune-lock base-port port-fair fair-silo silo-weir".split(" ");
+		const links = pairs.map((pair, i) => ({from_site: pair.slice(0, 4), to_site: pair.slice(5), in_use: i > 0, rtt_ms: 100 + i, loss: 0.01}));
+		const sites = [...new Set(pairs.join("-").split("-")), "ford", "cove"].map((name) => ({name, nodes: 1, reachable: 1}));
+		const map = document.body.appendChild(document.createElement("div"));
+		map.style.width = "327px";
+		drawMap(map, {site: "base", sites, links, nodes: []});
+		const labels = [...map.querySelectorAll(".label")].map((label) => label.textContent).join();
+		return pairs.filter((_, i) => i > 0 && !labels.includes(100 + i + " ms"));
+	})`)
+	if missing != "" {
+		t.Errorf("no label for %s", missing)
+	}
+}
+
 func TestABrowserWithThePassword(t *testing.T) {
 	t.Parallel()
 	b := openTab(t)

@@ -120,8 +120,9 @@ export function drawMap(parent, status) {
     }
     const { delay, loss, lossy } = quality(link), text = `${delay} · ${loss}`;
     lines.push(svg("path", { d, class: link.in_use ? `used ${lossy ? "warn" : "accent"}` : "" }, svg("title", {}, `${from} – ${to}: ${text} ${link.path}`)));
-    if (link.in_use || live.size <= ring.length + 1) wanted.push({ text, spots });
+    if (link.in_use || live.size <= ring.length + 1) wanted.push({ text, spots, used: link.in_use });
   }
+  wanted.sort((a, b) => Number(b.used) - Number(a.used)); // a spare link's label must not take the place of one in use
   const labels = label(wanted, [...places.values()]);
   const boxes = status.sites.map((site) => box(status, site, /** @type {Point} */ (places.get(site.name))));
   show(parent, svg("svg", { class: "map", width, height, role: "img", "aria-label": "Sites and their links" }, ...lines, ...labels, ...boxes));

@@ -88,9 +88,11 @@ func addConflicts(b *testing.B, addr string) {
 	c, err := client.New(client.Options{Addrs: []string{addr}})
 	meshtest.Must(b, err)
 	defer c.Close()
+	written := time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 	commands := make([][]any, conflictedKeys)
 	for i := range commands {
-		commands[i] = []any{"ATOLL.ADDCONFLICT", fullKey(i), fmt.Sprintf("%016x-%016x-%016x-%016x", 1, 1, i+1, 0), "2020-01-01T00:00:00Z", "base-0", "lost"}
+		version := fmt.Sprintf("%016x-%016x-%016x-%016x", written.UnixMilli(), 1, i+1, 0)
+		commands[i] = []any{"ATOLL.ADDCONFLICT", fullKey(i), version, written.Format(time.RFC3339), "base-0", "lost"}
 	}
 	for _, reply := range c.DoMany(b.Context(), commands...) {
 		meshtest.Must(b, reply.Err)

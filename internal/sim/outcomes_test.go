@@ -106,7 +106,8 @@ func (b bench) passOnAfterALeap(topic record.Topic, write func()) {
 	b.startAll(scenario.DiskKept, a...)
 	b.Run(5 * time.Second)
 	for _, m := range a {
-		b.crowd(m, topic, frontier.Dot{Origin: common.Origin, Seq: common.First}, m.wall().UnixMilli())
+		// Among the last records, where no real book begins: a filler there would make that one young.
+		b.crowd(m, topic, frontier.Dot{Origin: common.Origin, Seq: common.Last - 300}, m.wall().UnixMilli())
 	}
 	b.Run(5 * time.Second)
 	b.Do("{do: heal}")

@@ -24,6 +24,8 @@ type keeper struct {
 	plans map[time.Duration][]func()
 	delay time.Duration // of a read
 	asked glob.Set      // by the last poll
+
+	pageDelay time.Duration // added for a page of a sweep
 }
 
 func newKeeper(room int64) (*keeper, *Hub) {
@@ -35,7 +37,11 @@ func (k *keeper) Now() time.Duration      { return k.now }
 func (k *keeper) Seen() frontier.Frontier { return k.held }
 
 func (k *keeper) Read(r *cache.Read) {
-	k.after(k.delay, func() {
+	delay := k.delay
+	if r.Query.Listing == store.Keys {
+		delay += k.pageDelay
+	}
+	k.after(delay, func() {
 		for !k.store.Sort() {
 		}
 		if r.Query.Listing == store.Changes {
@@ -186,6 +192,34 @@ func TestNoChangeIsLateWithoutNotice(t *testing.T) {
 		}
 		if k.now-owed[0] > 2*time.Second {
 			t.Fatalf("at %v the change of %v has not come, nor any notice", k.now, owed[0])
+		}
+	}
+}
+
+// The watcher hears of a key before its first page, and misses the delete, since it has no room.
+func TestADeleteDuringTheFirstSweepIsGiven(t *testing.T) {
+	for pause := range time.Duration(8) {
+		k, hub := newKeeper(64 << 10)
+		large := make([]byte, 40<<10)
+		for _, key := range []string{"k1", "k2", "k3", "k4"} {
+			k.write(record.Op{Key: []byte(key), Value: large})
+		}
+		k.pageDelay = 20 * time.Millisecond
+		w, exists := hub.Values("k", nil, func() {}), false
+		k.run((2 + pause) * time.Millisecond)
+		k.write(record.Op{Key: []byte("k0"), Value: large})
+		k.run(5 * time.Millisecond)
+		k.write(record.Op{Kind: record.Del, Key: []byte("k0")})
+		for range 20 {
+			k.run(50 * time.Millisecond)
+			for u := w.Next(); u != nil; u = w.Next() {
+				if string(u.Key) == "k0" {
+					exists = u.Event != record.WasDeleted
+				}
+			}
+		}
+		if exists {
+			t.Errorf("after a pause of %d ms, the watcher keeps a deleted key", pause)
 		}
 	}
 }

@@ -71,6 +71,7 @@ type Watcher struct {
 	joining, stale, closed bool
 	behind                 bool // it gets no changes, and is owed a sweep for all that is not within have
 	have                   frontier.Frontier
+	began                  frontier.Frontier // what the hub had handed out before w
 	sweep                  *sweep
 	synced                 bool
 	batch                  []*Update
@@ -120,6 +121,7 @@ func (w *Watcher) grant(granted *wish) {
 	if first := w.granted.Swap(granted.ticket) == 0; !first {
 		w.hub.changed = true // it may want less now
 	} else if w.values {
+		w.began = w.hub.have
 		w.fallBehind(nil)
 	}
 	w.match = granted.match

@@ -97,6 +97,9 @@ func NewFront(cfg Config, now time.Duration) *Front {
 // Direct reports whether apps may read the node's store themselves.
 func (f *Front) Direct() bool { return f.direct.Load() }
 
+// Remote reports whether another node is the source. Only the loop may call it.
+func (f *Front) Remote() bool { return f.source.Node != "" && f.source.Node != f.ID }
+
 // Held is what the node can show now.
 func (f *Front) Held() frontier.Frontier {
 	if held := f.Replica.Held(); f.Direct() {

@@ -159,8 +159,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.relay, n.proxy = fresh.NewRelay(n.links), fresh.NewProxy(now)
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now,
-		Due:    n.proxy.Due,
-		Trusts: func(now time.Duration, c fresh.Claim) bool { return n.proxy.Trusts(now, n.view, c) }}, now)
+		Due: n.proxy.Due, Trusts: n.trusts}, now)
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/cache"
+	"atoll/internal/fresh"
 	"atoll/internal/view"
 )
 
@@ -96,6 +97,16 @@ func (n *Node) source() cache.Source {
 		return cache.Source{Node: n.cfg.ID}
 	}
 	return cache.Source{Node: n.route.parent}
+}
+
+// trusts judges another node's answers. A restarted keeper that has served through one
+// must not fall back on its own old copy, if that node goes before it has caught up.
+func (n *Node) trusts(now time.Duration, c fresh.Claim) bool {
+	trusted := n.proxy.Trusts(now, n.view, c)
+	if trusted && n.whole() {
+		n.proxy.Served(c.Holds)
+	}
+	return trusted
 }
 
 // feedParent is the node's parent in the feed, if it follows the feed at all.

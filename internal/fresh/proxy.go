@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/epoch"
@@ -30,6 +31,7 @@ type Proxy struct {
 type saving struct {
 	at      time.Duration
 	records frontier.Frontier
+	holds   frontier.Frontier // all that the host had, if a proof has said
 }
 
 // A Claim is what a keeper says of itself with an answer.
@@ -46,7 +48,7 @@ func NewProxy(now time.Duration) *Proxy { return &Proxy{lease: NewLease(now)} }
 func (p *Proxy) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
 	// What a split has left on its other side is not owed. The rest is, even what came after the last proof.
 	inherited := o.Inherited()
-	p.young = append(p.young, saving{max(time.Duration(p.lease.asOf.Load()), p.followedAt), p.lease.opening.Own()})
+	p.young = append(p.young, saving{max(time.Duration(p.lease.asOf.Load()), p.followedAt), p.lease.opening.Own(), nil})
 	for i := range p.young {
 		p.young[i].records = p.young[i].records.Intersect(inherited)
 	}
@@ -62,7 +64,7 @@ func (p *Proxy) Add(proof Proof) {
 		return
 	}
 	l.asOf.Store(max(l.asOf.Load(), int64(proof.AsOf)))
-	p.young = append(p.young, saving{proof.AsOf, proof.Holds.Intersect(l.opening.Own())})
+	p.young = append(p.young, saving{proof.AsOf, proof.Holds.Intersect(l.opening.Own()), proof.Holds})
 	for ; proof.AsOf-p.young[0].at > dueAfter || len(p.young) > maxPending; p.young = p.young[1:] {
 		p.old = p.old.Union(p.young[0].records)
 	}
@@ -73,6 +75,15 @@ func (p *Proxy) Add(proof Proof) {
 // Due is what hosts saved while the cache followed them, but for the last moments before a split.
 // A cache that moves to another side of a split still owes its apps those writes.
 func (p *Proxy) Due() frontier.Frontier { return p.due }
+
+// Served notes an answer from a keeper that holds these records. What the host had
+// by then is due too, but for the last moments, whichever epoch saved it.
+func (p *Proxy) Served(holds frontier.Frontier) {
+	if i := slices.IndexFunc(p.young, func(s saving) bool { return s.holds != nil }); i >= 0 {
+		holds = holds.Intersect(p.young[i].holds)
+	}
+	p.due = p.due.Union(holds)
+}
 
 // Absent is as for a Lease.
 func (p *Proxy) Absent(now time.Duration) { p.lease.Absent(now) }

@@ -194,6 +194,31 @@ func TestReadsGoOnWhileThreeIslandsMergeOverThinLinks(t *testing.T) {
 	})
 }
 
+// Its writes go on, as on either side of any split.
+func TestAKeeperThatServedThroughAnotherDoesNotFallBackOnItsOldCopy(t *testing.T) {
+	onSeeds(t, twoSites, Defaults(), func(b bench) {
+		b.set("a-0", "k", "old")
+		b.awaitValues("k", "old")
+		site := b.machines[2:]
+		b.killAll(site...)
+		b.set("a-0", "k", "new")
+		for i := range 10 { // more than its link carries before the cut
+			b.set("a-0", fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
+		}
+		b.Run(6 * time.Second)
+		b.startAll(scenario.DiskKept, site...)
+		if !b.RunUntil(time.Second, func() bool { return b.Machine("b-0").Node.Detouring() && b.values(b.Machine("b-0"), "other") != nil }) {
+			b.t.Fatalf("b-0 serves nothing:%s", b.Describe())
+		}
+		b.Run(200 * time.Millisecond)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.servesOnly("b-0", "k", "new", 5*time.Second)
+		b.save("b-0", addOne)
+		b.Do("{do: heal}")
+		b.awaitValues("k", "new")
+	})
+}
+
 func TestASiteThatRestartsServesThroughItsNeighboursWhileItCatchesUp(t *testing.T) {
 	onSeeds(t, strings.Replace(largeSites, "mbit: 30}", "mbit: 4}", 1), Defaults(), func(b bench) {
 		site := b.machines[8:]

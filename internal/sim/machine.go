@@ -87,14 +87,19 @@ func (m *Machine) settled() bool {
 	return s.Settled && (s.Ready || s.Role == "cache")
 }
 
-// noteRole keeps the record of when the node had a whole copy.
+// noteRole keeps the record of when the node had a whole copy, and when it served through another all the same.
 func (m *Machine) noteRole() {
-	spans := m.w.record.Keepers[m.index]
-	keeps := len(spans) > 0 && spans[len(spans)-1].To == forever
-	if whole := m.Node.Status().Joined; whole && !keeps {
-		m.w.record.Keepers[m.index] = append(spans, check.Span{From: m.w.now, To: forever})
-	} else if keeps && !whole {
-		spans[len(spans)-1].To = m.w.now
+	m.w.noteSpan(&m.w.record.Keepers[m.index], m.Node.Status().Joined)
+	m.w.noteSpan(&m.w.record.Detours[m.index], m.Node.Detouring())
+}
+
+// noteSpan begins or ends the last of spans, so that it is open while on.
+func (w *World) noteSpan(spans *[]check.Span, on bool) {
+	last := len(*spans) - 1
+	if open := last >= 0 && (*spans)[last].To == forever; on && !open {
+		*spans = append(*spans, check.Span{From: w.now, To: forever})
+	} else if open && !on {
+		(*spans)[last].To = w.now
 	}
 }
 

@@ -80,6 +80,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 		w.record.Nodes = append(w.record.Nodes, spec.ID)
 	}
 	w.record.Keepers = make([][]check.Span, len(w.machines))
+	w.record.Detours = make([][]check.Span, len(w.machines))
 	if err := w.machines[sc.Founder()].found(); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,29 @@ func (s *story) stray() {
 // vain is a write that is refused for 10 s, until 35 s.
 func vain(op Op) Op { return op.was(Refused).due(25).until(35) }
 
+// detour has c miss a write, restart, read it through others, and get cut off with d, which missed it too.
+func (s *story) detour(write, read Op) {
+	s.islands(10, 0, 0, -1, -1)
+	s.islands(30, 0, 0, 0, -1)
+	s.islands(31, 0, 0, 1, 1)
+	s.islands(50, 0, 0, 0, 0)
+	s.Starts = []Start{{at(30), c, false}, {at(31), d, false}}
+	s.Detours = [][]Span{c: {{at(30), at(31)}}}
+	s.each(write, read)
+}
+
 var cacheCases = []storyCase{
+	{"only a read from its own copy shows what a keeper holds", OneOrder, func(s *story, wrong bool) {
+		s.detour(incr(20, a, 4, 4), peek(30.5, c, 4))
+		s.Detours[c][0].To = at(pick(wrong, 31, 30.4))
+		s.each(incr(40, c, 1, 1))
+		s.end(Preload, 5)
+	}},
+	{"what a keeper read through another stays due", Fresh, func(s *story, wrong bool) {
+		s.detour(set(20, a, 2), get(30.5, c, 2))
+		s.each(get(40, c, Preload).was(pick(wrong, Refused, OK)))
+		s.end(2, 0)
+	}},
 	{"with no keeper only a plain SET must be saved", ShortOutage, func(s *story, wrong bool) {
 		s.stray()
 		s.each(vain(incr(34, c, 1, 0)), vain(del(34, c)), vain(pick(wrong, swap(34, d, Preload, 2), set(34, d, 2))))

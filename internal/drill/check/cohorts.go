@@ -17,7 +17,7 @@ type cohort struct {
 type member struct {
 	*place
 	// Each of its nodes served, within the era, a read that started this late.
-	sureRead time.Duration
+	sureRead, sureOwnRead time.Duration
 	// By the era's members: since when they share an island with it, or never.
 	together []time.Duration
 }
@@ -39,7 +39,8 @@ func (t *timeline) groupCohorts(big bool) {
 			stay := t.eras[first].places[n].stay
 			name = binary.AppendVarint(binary.AppendVarint(name[:0], int64(fate)), int64(first))
 			for ; end < len(t.eras) && t.eras[end].places[n].stay == stay; end++ {
-				name = binary.AppendVarint(name, int64(t.eras[end].sureRead(n, grain)))
+				read, ownRead := t.eras[end].sureReads(n, grain)
+				name = binary.AppendVarint(binary.AppendVarint(name, int64(read)), int64(ownRead))
 			}
 			id, ok := known[string(name)]
 			if !ok {
@@ -53,7 +54,8 @@ func (t *timeline) groupCohorts(big bool) {
 				p := &era.places[n]
 				if p.cohort = id; !ok {
 					p.member = int32(len(era.members))
-					era.members = append(era.members, member{place: p, sureRead: era.sureRead(n, grain)})
+					read, ownRead := era.sureReads(n, grain)
+					era.members = append(era.members, member{place: p, sureRead: read, sureOwnRead: ownRead})
 				}
 			}
 		}
@@ -80,16 +82,21 @@ func bit(b bool) byte {
 	return 0
 }
 
-func (era *era) sureRead(node int, grain time.Duration) time.Duration {
-	switch p := &era.places[node]; {
+func (era *era) sureReads(node int, grain time.Duration) (read, ownRead time.Duration) {
+	p := &era.places[node]
+	return era.sureRead(p, p.lastRead, grain), era.sureRead(p, p.lastOwnRead, grain)
+}
+
+func (era *era) sureRead(p *place, last, grain time.Duration) time.Duration {
+	switch {
 	case p.island == none:
 		return always
 	case era.to == never:
 		return never // the dump, at the latest
-	case p.lastRead == always:
+	case last == always:
 		return always
 	default:
-		return era.to - (era.to-p.lastRead+grain-1)/grain*grain
+		return era.to - (era.to-last+grain-1)/grain*grain
 	}
 }
 

@@ -36,6 +36,10 @@ type Run struct {
 	// first. At other times it is a cache. A span may run on while its node is
 	// down, and past the end of the run. If Keepers is empty, all nodes always keep.
 	Keepers [][]Span
+	// Detours gives, by node, the spans in which a keeper served through another while its
+	// own copy caught up. A write is due there as usual, but such a read does not show that the
+	// node holds it. It may be empty.
+	Detours [][]Span
 
 	Limits Limits
 }

@@ -26,8 +26,11 @@ func (t *timeline) spread(w *write, due, held []time.Duration) {
 			}
 			// A node that is behind may refuse reads, and then be cut off with others
 			// like it. Only a read that it served shows that it has the write for good.
-			if from := max(w.heldFrom+staleLimit, era.from); reader.sureRead >= from && t.provesFresh(w, era, reader, held) {
-				due[c], held[c] = min(due[c], from-1), era.to
+			from := max(w.heldFrom+staleLimit, era.from)
+			if reader.sureRead >= from && (reader.keeps && due[c] < from || t.provesFresh(w, era, reader, held)) {
+				if due[c] = min(due[c], from-1); reader.sureOwnRead >= from {
+					held[c] = era.to
+				}
 			}
 			if w.heldFrom+mergeLimit < era.to {
 				if merged := t.mergeEnd(w, era, reader, held); merged < era.to {

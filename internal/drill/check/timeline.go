@@ -30,6 +30,7 @@ type timeline struct {
 	// clockUntil is when a restart may first have lost the mesh clock.
 	clockUntil time.Duration
 	hasCaches  bool
+	detours    [][]Span // see Run
 }
 
 // era is a time in which no island changes.
@@ -59,6 +60,7 @@ type place struct {
 	drought drought
 
 	lastRead    time.Duration // the latest start of a read that it served within this era
+	lastOwnRead time.Duration // the same, for a read that took no detour
 	firstAnswer time.Duration // the earliest answer to a command sent in this era
 }
 
@@ -67,7 +69,7 @@ func newTimeline(run *Run, limits Limits) (*timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline{clockUntil: never, starts: make([][]time.Duration, len(run.Nodes))}
+	t := &timeline{clockUntil: never, detours: run.Detours, starts: make([][]time.Duration, len(run.Nodes))}
 	t.cutEras(run, changes)
 	for _, s := range run.Starts {
 		t.noteStart(s)
@@ -145,7 +147,7 @@ func (t *timeline) cutEras(run *Run, changes []Change) {
 func placesOf(islands []int) []place {
 	places := make([]place, len(islands))
 	for n, label := range islands {
-		places[n] = place{island: none, lineage: unsettled(never), paused: label < 0, lastRead: always, firstAnswer: never}
+		places[n] = place{island: none, lineage: unsettled(never), paused: label < 0, lastRead: always, lastOwnRead: always, firstAnswer: never}
 		if label >= 0 {
 			lowest := slices.Index(islands, label)
 			places[n].island = int32(lowest)
@@ -193,7 +195,15 @@ func (t *timeline) noteAnswer(op *Op) {
 	p.firstAnswer = min(p.firstAnswer, op.End)
 	if op.Kind == Get && op.End+blur < era.to {
 		p.lastRead = max(p.lastRead, op.Start)
+		if !t.tookDetour(op) {
+			p.lastOwnRead = max(p.lastOwnRead, op.Start)
+		}
 	}
+}
+
+func (t *timeline) tookDetour(op *Op) bool {
+	return int(op.Node) < len(t.detours) &&
+		slices.ContainsFunc(t.detours[op.Node], func(s Span) bool { return s.From <= op.End && op.End <= s.To })
 }
 
 func answered(op *Op) bool { return op.Outcome == OK || op.Outcome == Skipped }

@@ -90,7 +90,7 @@ func (n *Node) forwardDown(msg []byte) error {
 func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 	switch kind {
 	case wire.KindReport:
-		return n.elector.OnReport(r)
+		return n.elector.OnReport(now, r)
 	case wire.KindPresent:
 		return n.roll.OnAnswer(r)
 	case wire.KindRequests, wire.KindTail:

@@ -95,6 +95,7 @@ type Elector struct {
 
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
+	early            []earlyReport
 
 	leading
 	batons
@@ -180,6 +181,7 @@ func (e *Elector) electedNotice() notice {
 // Step acts on the view and the reports so far.
 func (e *Elector) Step(now time.Duration) (next time.Duration) {
 	next = now + reportEvery
+	e.passOnEarly(now)
 	if e.Elected() == e.ID {
 		next = e.lead(now)
 	} else {

@@ -279,8 +279,11 @@ func (e *Elector) current() epoch.Epoch {
 }
 
 // OnReport handles a member's answer to a call.
-func (e *Elector) OnReport(r *wire.Reader) error {
+func (e *Elector) OnReport(now time.Duration, r *wire.Reader) error {
 	p, err := readReport(r)
+	if err == nil && p.answers.Host != e.ID && e.view.Member(p.from.Node) != nil {
+		e.keepEarly(now, p)
+	}
 	if err == nil && p.answers.Host == e.ID && p.answers.Boot == e.Boot {
 		e.take(baton{p.followed, p.baton}) // even if the call has been given up
 	}

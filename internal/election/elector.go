@@ -14,6 +14,7 @@ package election
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"atoll/internal/epoch"
@@ -91,7 +92,9 @@ type Elector struct {
 	following  *epoch.Opening // never nil, and its epoch only rises
 	role       role           // in following
 	followedAt time.Duration
-	highest    uint64 // the greatest epoch number met
+	// brought is what the node had from another island when it joined an epoch that did not know of it.
+	brought frontier.Frontier
+	highest uint64 // the greatest epoch number met
 
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
@@ -220,7 +223,7 @@ func (e *Elector) followElected(now time.Duration) {
 	case o == nil || o.Epoch == e.following.Epoch:
 	case e.tooLow(o.Epoch):
 		e.answer(now, o.Epoch, epoch.Epoch{})
-	case o.Standby != e.ID && e.mayLeaveFor(o):
+	case o.Standby != e.ID && e.mayLeaveFor(o) && !e.mergeIsComing(o):
 		e.follow(now, o, follower)
 	}
 }
@@ -249,9 +252,25 @@ func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
 	return e.role == follower
 }
 
+// mergeIsComing reports whether o is another island's epoch, whose host is about to call again.
+// This node's host and standby may have moved on to an epoch that it has missed, and that call will settle its writes.
+func (e *Elector) mergeIsComing(o *epoch.Opening) bool {
+	mine := e.following.Epoch
+	return !mine.None() && !o.Knows(mine) && e.seesRivalOf(o)
+}
+
+// seesRivalOf reports whether a member has a duty in an epoch that o has not sealed.
+func (e *Elector) seesRivalOf(o *epoch.Opening) bool {
+	return slices.ContainsFunc(e.notices, func(p posted) bool { return !p.duty.None() && p.duty != o.Epoch && !o.Seals(p.duty) })
+}
+
 func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 	e.Node.Seal()
 	e.handBack()
+	if mine := e.following.Epoch; !mine.None() && !o.Knows(mine) && o.Partial == nil {
+		e.brought = e.Node.Position().Minus(o.Own())
+	}
+	e.brought = e.brought.Minus(o.Inherited())
 	e.following, e.role, e.heir, e.followedAt = o, r, epoch.Epoch{}, now
 	e.highest = max(e.highest, o.Epoch.Number)
 	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
@@ -287,17 +306,23 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	if _, succeeds := e.following.MarksOf(after); now-e.followedAt < youngEpoch && (p.role != follower || succeeds && e.Node.Whole()) {
 		p.ancestors = e.following.Ancestors()
 	}
-	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position()}
+	// The caller would take what was brought for this epoch's own, and order nothing until it had that backlog.
+	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position().Minus(e.brought)}
 	return p
 }
 
 // awaited lists who has the records that the followed epoch took over from its own
 // island and this node still lacks. An epoch may end before they come, and the next must wait too.
+// While clients may be waiting, it also lists the islands that it merged with, whose last writes keep their answers only so.
 func (e *Elector) awaited(now time.Duration) (list []epoch.Holder) {
 	if !e.Node.Continuous(now) {
 		return nil
 	}
-	owed := e.Node.Owed(now).Minus(e.Node.Position())
+	owed := e.Node.Owed(now)
+	if now-e.followedAt < youngEpoch {
+		owed = owed.Union(e.following.Hosted())
+	}
+	owed = owed.Minus(e.Node.Position())
 	for _, parent := range e.following.Parents {
 		for _, h := range parent.Holders {
 			if h.Position = h.Position.Intersect(owed); len(h.Position) > 0 {

@@ -31,6 +31,8 @@ const (
 	longWait  = time.Second
 	// partnerWait is the least that it waits for the second node of a sealed epoch.
 	partnerWait = 100 * time.Millisecond
+	// heardWait is added while the first still has a link to it, so that it is most likely only slow.
+	heardWait = 400 * time.Millisecond
 
 	forever = time.Duration(math.MaxInt64)
 )
@@ -115,10 +117,8 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 		}
 		return "the last epoch is sealed"
 	}
-	for _, p := range e.notices {
-		if !p.duty.None() && p.duty != e.following.Epoch && !e.following.Seals(p.duty) {
-			return "another island's epoch is in view"
-		}
+	if e.seesRivalOf(e.following) {
+		return "another island's epoch is in view"
 	}
 	standby := e.view.Member(e.following.Standby)
 	switch {
@@ -154,7 +154,7 @@ func (e *Elector) startCall(now time.Duration, why string) {
 // leadersDue is how long to wait for those in view that host an epoch, stand by
 // for one or may have opened one. An epoch that is not sealed yet is waited for
 // without limit, since each of them answers or leaves the view. Once it is, its
-// other node is worth only a round trip: it may be dead, and slow to leave.
+// other node is worth little more than a round trip: it may be dead, and slow to leave.
 func (e *Elector) leadersDue() (until time.Duration) {
 	reports := e.call.reports
 	silent := func(host epoch.Epoch) bool {
@@ -178,9 +178,21 @@ func (e *Elector) leadersDue() (until time.Duration) {
 		if !sealed[p.duty] || !p.calls.None() {
 			return forever
 		}
-		until = max(until, e.calledAt+partnerWait+min(2*e.view.Tree(e.ID).RoundTrip(p.by.ID), 2*partnerWait))
+		wait := partnerWait + min(2*e.view.Tree(e.ID).RoundTrip(p.by.ID), 2*partnerWait)
+		if e.heardByPartner(p) {
+			wait += heardWait
+		}
+		until = max(until, e.calledAt+wait)
 	}
 	return until
+}
+
+// heardByPartner reports whether the other node of p's epoch has a link to it. The caller
+// itself does not count: it calls because of its partner, and must not wait for a timeout.
+func (e *Elector) heardByPartner(p posted) bool {
+	return slices.ContainsFunc(e.notices, func(other posted) bool {
+		return other.duty == p.duty && slices.ContainsFunc(other.by.Links, func(l view.Link) bool { return l.Peer == p.by.ID })
+	})
 }
 
 // membersDue is how long to wait for the other members. A sealed host or

@@ -63,6 +63,12 @@ func (o *Opening) MarksOf(e Epoch) (Marks, bool) {
 	return nil, false
 }
 
+// Knows reports whether e is among o's parents or their ancestors.
+func (o *Opening) Knows(e Epoch) bool {
+	_, sealed := o.MarksOf(e)
+	return sealed || o.Parent(e) != nil
+}
+
 // TakenOver is what the first host after e knew of when it opened. A record of e
 // beyond that was ordered beside that host's writes, not before them.
 func (o *Opening) TakenOver(e Epoch) frontier.Frontier {

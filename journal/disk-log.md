@@ -24,7 +24,7 @@ Zeros ahead, through the page cache. Most of the gain comes from syncing into bl
 
 O_DIRECT with O_DSYNC was the fastest, by 10 to 11% with 60 writers and 1 to 12 µs with one. I did not take it. It needs whole files prepared or recycled to reach that figure, aligned buffers, and a second path for file systems that refuse it. The 36 µs that it might save a write is small beside any network hop. Recycling would also lose the simple rule that a log cut short is shorter than its frames say.
 
-Zeros double the bytes written, so they are written only while frames are 8 KiB or less. For larger frames the room ahead is a hole. That threshold is reasoned, not measured.
+Zeros double the bytes written, so they are written only while frames are 32 KiB or less. For larger frames the room ahead is a hole. [Speed beside Valkey](peers.md) has the figures for that threshold.
 
 The finished log, with checksums and seal, gave a p50 of 80 to 131 µs alone and 1.4 to 1.9 ms with 60, over seven runs. On tmpfs it gave 1 and 2 µs.
 

@@ -36,3 +36,70 @@ standby together would save one wait, but then the standby would no longer have 
 ## Memory
 A key's cell was 112 bytes. Numbering writers and rounding to 4 bytes, not 8, took resident memory at rest from 271 to 255 MiB, and just after
 the fill from 298 to 281 (the earlier figures are from a busy machine). The peak, 297, is still over Valkey's 284.
+
+## With UDP trains in
+The machine's speed drifted by more than most gains: the same program gave 316,000 and 511,000 pipelined writes/s five minutes apart, and one profile ran beside
+a stray test. So only neighbouring runs compare. On a machine of its own, `af35d1c` against `f4cf3c6`, alternately, three runs each, at the host:
+
+| | Before | After |
+|---|---|---|
+| Writes/s | 55,200 (50,500 to 55,500) | 60,100 (59,300 to 64,300) |
+| The same, 32 deep | 281,000 (278,000 to 312,000) | 288,000 (288,000 to 329,000) |
+| Reads/s | 263,000 (261,000 to 311,000) | 269,000 (257,000 to 277,000) |
+| MiB, just filled | 289 (288 to 290) | 258 (258 to 259) |
+| MiB, peak | 306 (306 to 307) | 276 (275 to 276) |
+
+Both goals for writes are still missed: 1.5 and 1.3 times the better Valkey in the one whole run. A first, short run of the old code had 0.9 for both.
+
+### Unpipelined writes
+A trace showed the log's goroutine runnable for 0.2 ms before each sync, as long as the sync itself: Go keeps the goroutine woken last for the waker's thread.
+And frames of over 8 KiB were synced into a hole. Microseconds for a write and its sync, one writer / three:
+
+| | 4 KiB | 20 KiB | 100 KiB |
+|---|---|---|---|
+| Into a hole | 249 / 398 | 234 / 441 | 330 / 475 |
+| After fallocate | 301 / 389 | 235 / 390 | 296 / 504 |
+| Over written blocks | 122 / 226 | 136 / 259 | 198 / 370 |
+| The same, O_DIRECT and O_DSYNC | 153 / 220 | 114 / 219 | 128 / 260 |
+
+O_DIRECT gains little at these writes' sizes, and was not built. Thousands of writes/s with 100,000 keys, in two sittings:
+
+| | First | Second |
+|---|---|---|
+| No change | 72, 68 | 74, 79 |
+| Zeros ahead of larger frames (to 64 KiB in the first, 32 in the second) | 70, 76 | |
+| **That, and an empty goroutine to take the log's place** (kept) | 78 | 83, 94 |
+| Zeros, and the loop yields to the log | | 86, 93 |
+| The kept two, and no least batch gap | 79 | 86, 96 |
+| Those three, and the loop never rests | | 81, 100 |
+| The kept two, on at most four threads | | 85, 93 |
+
+Yielding would stall a node that has one thread. The gap is worth about 3%, inside the noise, and saves packets, so it stays. A round is now a chain of wake-ups
+and two syncs, and the host's loop is about 60% busy.
+
+The zeros cost disk writes: 3,699 to 3,951 MiB in one `district` drill each. Processor time (633 and 640 s), calm waits and a cache's memory stayed the same.
+
+### Pipelined writes
+The loop is 96% busy: ordering 39%, applying 25%, encoding its own node's requests 9%, sealing and sending 12%, compressing 5%. Much of it looks like waits for memory.
+
+| Single runs | Thousands of writes/s |
+|---|---|
+| Small pages | 380 |
+| Huge pages, by MADV_COLLAPSE of wholly resident stretches (`11d0930`, since reverted) | 375 |
+| That, with the loop locked to its thread | 370 |
+| That, on at most four threads | 398 |
+| In another sitting: batches of 100 KiB; GOGC=50; neither, but under `perf` | 372; 419; 341 |
+
+The huge pages were there (474 MiB over three nodes) and the profile did not change. Perhaps the hypervisor's own pages are small; bare metal may differ.
+Argument lists are now used again, which takes 80 bytes of garbage from a write; it was not timed alone. Applying off the loop is still not built. It could give
+1.4 times at most, less the sequencer's waits for the store's lock.
+
+### Memory
+| Single runs | A cell | MiB, just filled | Peak |
+|---|---|---|---|
+| Before | 104, and 108 once written again | 288 | 311 |
+| Origin and writer as one number, in a plain state | 100, then 104 | 279 | 296 to 302 |
+| Shared beginnings of keys kept once | 88 | 256 | 278 |
+
+The second step depends on the keys: these share 15 bytes, and in `district` the largest keeper went only from 97 to 96 MiB. It costs a copy of the key in scans and exports,
+which was not timed, and a byte for an unshared key of 64 to 127 bytes. Keeping fewer recent batches would save up to 20 MiB more, but only they carry answers, so they stay.

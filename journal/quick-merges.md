@@ -9,6 +9,7 @@
 | Two islands opened an epoch that a third ended within 30 ms. The report left out the merged island's tail, so its answers were stripped | A young epoch's report names those holders too |
 | A follower missed its island's last epoch, saw no duty in its own, and joined the other island's just before the merge | It waits while an unsealed epoch is in view |
 | That follower then reported its backlog under the epoch that it had joined. The next host took it for its own island's, and waited for all of it | A node leaves out what it brought to an epoch that did not know of it |
+| An old standby missed its host's last commit, and the new host had that batch only by a parcel. The standby's reads then waited for a parcel of the whole backlog | It takes the batch from its own tail, without the answers. A plain follower in that spot still waits: a parcel cannot give one island's records alone |
 
 **Not chosen:** faster repeats of reports, which carry every node's mark and would load a thin link when it is busiest.
 

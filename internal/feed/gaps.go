@@ -66,8 +66,23 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 		if old = old.Minus(incoming); len(old) > 0 && now-e.since >= settleTime {
 			gaps = append(gaps, Gap{e.peer, old})
 		}
+		f.fillFromTail(now, lacks.Minus(e.recent).Minus(foreign))
 	}
 	return gaps
+}
+
+// fillFromTail takes the batches that this node synced as a standby, and that a neighbour
+// has only by a parcel. Reads need them, and in a parcel they would wait for the whole backlog.
+// Only the host can say whether their answers still hold.
+func (f *Feed) fillFromTail(now time.Duration, lacks frontier.Frontier) {
+	if len(lacks) == 0 {
+		return
+	}
+	for _, b := range slices.Clone(f.Replica.Tail()) {
+		if lacks.HasRange(b.Range) {
+			f.Replica.Add(now, b.Unanswered(), true)
+		}
+	}
 }
 
 // Recent is what this node can resend as batches.

@@ -169,7 +169,7 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 		f.Requester.Submit(now, r)
 		return
 	}
-	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, leads: r.Leads, bar: f.writeBar(r.Need), deadline: r.Deadline,
+	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, session: r.Session, bar: f.writeBar(r.Need), deadline: r.Deadline,
 		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
 }
 

@@ -48,7 +48,7 @@ type job struct {
 	ops     []record.Op // nil for a read
 	carried []record.State
 	writer  record.Writer
-	leads   bool
+	session uint32
 
 	bar
 	hops              byte // nodes that it has passed through

@@ -1,6 +1,11 @@
 package order
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/record"
+)
 
 const (
 	replaySpeed = 2
@@ -12,9 +17,17 @@ const (
 // near sites' writes would fill the feed ahead of the far sites' older ones, and
 // overflow thin links. This way the whole island's oldest go first.
 type replay struct {
-	upTo time.Duration // writes that came by then may go
-	at   time.Duration
+	upTo     time.Duration // writes that came by then may go
+	at       time.Duration
+	favoured []session // in this Step
 }
+
+type session struct {
+	writer record.Writer
+	number uint32
+}
+
+func (c *call) session() session { return session{c.Writer, c.Session} }
 
 // due is when the first waiting write may go.
 func (r *replay) due(now, cameAt time.Duration) time.Duration {
@@ -25,4 +38,22 @@ func (r *replay) due(now, cameAt time.Duration) time.Duration {
 	}
 	r.upTo, r.at = min(r.upTo, now), now
 	return now + (cameAt-r.upTo+replaySpeed-1)/replaySpeed
+}
+
+// favour spares c's session the wait. That is for one with a new write, or with an
+// uncertain one: a retry is the oldest write of all, and must not queue behind the rest.
+func (r *replay) favour(c *call) { r.favoured = append(r.favoured, c.session()) }
+
+func (r *replay) endStep() { r.favoured = r.favoured[:0] }
+
+// hurry offers take the favoured sessions' calls in order, and returns the rest.
+func (r *replay) hurry(waiting []*call, take func(*call) bool) []*call {
+	if len(r.favoured) == 0 {
+		return waiting
+	}
+	favoured := map[session]bool{}
+	for _, s := range r.favoured {
+		favoured[s] = true
+	}
+	return slices.DeleteFunc(waiting, func(c *call) bool { return favoured[c.session()] && take(c) })
 }

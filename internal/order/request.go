@@ -24,8 +24,8 @@ type Request struct {
 	Writer record.Writer     // the node that the app spoke to
 	// Carried, if not nil, has for each operation a state of its key that the app may have seen.
 	Carried []record.State
-	// Leads says that no earlier write of its session is unanswered, so it may pass those that are held.
-	Leads    bool
+	// Session tells the Writer's sessions apart. Requests keep their order within each.
+	Session  uint32
 	Deadline time.Duration // on the boot clock
 	Done     func(Outcome) // called once, on the node's loop; it must not block
 }

@@ -42,7 +42,7 @@ type Requester struct {
 	earlier []*series
 
 	open, openBytes int // unanswered requests
-	submitted       int // since the last Step
+	replay          replay
 
 	sender
 	sweepAt time.Duration
@@ -102,7 +102,8 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		q.refuse(c, "this node has too many writes waiting")
 		return
 	}
-	q.waiting, q.submitted = append(q.waiting, c), q.submitted+1
+	q.waiting = append(q.waiting, c)
+	q.replay.favour(c)
 }
 
 func (q *Requester) answer(c *call, o Outcome) {
@@ -207,7 +208,7 @@ func (s *series) trim() {
 
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
-	defer func() { q.submitted = 0 }()
+	defer q.replay.endStep()
 	if q.open == 0 && len(q.earlier) == 0 {
 		q.waiting = nil
 		return math.MaxInt64
@@ -252,6 +253,7 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 func (q *Requester) giveUp(s *series, due time.Duration) {
 	for _, c := range s.calls {
 		if !c.answered && c.Deadline <= due {
+			q.replay.favour(c)
 			q.answer(c, q.uncertain(c, s.epoch.Tag()))
 		}
 	}

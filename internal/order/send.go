@@ -17,7 +17,6 @@ const bundleBytes = 16 << 10
 // receipt for that, and for a bundle that has overtaken a lost one.
 type sender struct {
 	window
-	replay     replay
 	answerTime smoothed
 	round      uint64 // rises with each question and receipt; only this one's receipt counts
 	unsent     uint64 // the number of the next request to send
@@ -102,9 +101,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	}
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
 		if at := q.replay.due(now, q.waiting[0].cameAt); at > now {
-			// New writes need not wait for the replay. Those that matter most are retries, the oldest of all.
-			held := max(len(q.waiting)-q.submitted, 0)
-			q.waiting = q.waiting[:held+len(slices.DeleteFunc(q.waiting[held:], func(c *call) bool { return c.Leads && take(c) }))]
+			q.waiting = q.replay.hurry(q.waiting, take)
 			return min(at, q.sweepAt)
 		}
 		if !take(q.waiting[0]) {

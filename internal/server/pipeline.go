@@ -2,7 +2,6 @@ package server
 
 import (
 	"hash/maphash"
-	"sync/atomic"
 	"time"
 
 	"atoll/internal/meter"
@@ -25,7 +24,6 @@ type pipeline struct {
 	passed      int            // calls at the front that later writes need not wait for
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
-	flying      atomic.Int32   // requests that have not landed
 	unstarted   bool           // the front call can start, and has not
 	oneOp       [1]record.Op   // scratch
 	argLists    [][]byte       // the args of queued calls, used again once the queue is empty

@@ -84,7 +84,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 		if alone {
 			room = len(ops)
 		}
-		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Deadline: deadline}}
+		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}}
 	}
 	f := c.filling
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
@@ -103,10 +103,8 @@ func (c *conn) launch() {
 	c.filling = nil
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
-	f.request.Leads = c.flying.Add(1) == 1
 	f.request.Done = func(outcome order.Outcome) {
 		c.server.writeBytes.Add(-weight)
-		c.flying.Add(-1)
 		f.outcome, f.seen = outcome, c.server.backend.Seen()
 		f.landed.Store(true)
 		c.sock.wake()

@@ -273,6 +273,8 @@ func (c *client) served(a *attempt, value []byte, exists bool, version string) {
 	}
 }
 
+func (c *client) number() uint32 { return uint32(slices.Index(c.w.clients, c)) + 1 }
+
 func (c *client) write() {
 	turn := c.turn
 	answered := func(a *attempt, o order.Outcome) {
@@ -280,9 +282,9 @@ func (c *client) write() {
 			c.answered(a, o)
 		}
 	}
-	for i, a := range c.pipeline {
+	for _, a := range c.pipeline {
 		if a.sent = true; !c.w.retrying() {
-			c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Leads: i == 0, Done: func(o order.Outcome) { answered(a, o) }})
+			c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Session: c.number(), Done: func(o order.Outcome) { answered(a, o) }})
 		}
 	}
 	if c.w.retrying() {

@@ -28,9 +28,10 @@ type Peak struct {
 	Saved              int
 	Refused, Uncertain int // answers
 
-	w    *World
-	keys *load.Keys
-	owed float64
+	w        *World
+	keys     *load.Keys
+	owed     float64
+	sessions uint32
 }
 
 // StartPeak begins the load, which lasts until the World is quiet.
@@ -64,16 +65,18 @@ func (p *Peak) tick() {
 		case check.SetIf:
 			op.Cond = record.IfEqual
 		}
-		(&offered{p, m, op, w.now}).attempt()
+		p.sessions++
+		(&offered{p, m, op, w.now, p.sessions}).attempt()
 	}
 }
 
 // An offered write is retried on its node until it is saved.
 type offered struct {
 	*Peak
-	at  *Machine
-	op  record.Op
-	due time.Duration
+	at      *Machine
+	op      record.Op
+	due     time.Duration
+	session uint32 // its own
 }
 
 func (o *offered) attempt() {
@@ -99,7 +102,7 @@ func (o *offered) attempt() {
 }
 
 func (o *offered) write(op record.Op) {
-	o.at.Write(&order.Request{Ops: []record.Op{op}, Leads: true, Done: func(outcome order.Outcome) {
+	o.at.Write(&order.Request{Ops: []record.Op{op}, Session: o.session, Done: func(outcome order.Outcome) {
 		switch outcome.Fate {
 		case order.Saved:
 			o.Saved++

@@ -386,7 +386,7 @@ func (c *congestion) apply(now time.Duration, rtt *roundTrip, share float64) {
 	// The window allows for a queue. A short path with none can send it in less time,
 	// and so take a load that starts at once, while a thin one still queues no more.
 	if c.live.rush = 0; !c.wary(now, rtt) {
-		c.live.rush = min(c.live.rate*(loop+liveQueue).Seconds()/(rtt.smooth+ackDelay(rtt.smooth)).Seconds(), startRate)
+		c.live.rush = min(c.live.rate*(loop+liveQueue).Seconds()/(rtt.smooth+ackDelay(rtt.smooth)).Seconds(), max(startRate, 3*c.feed))
 	}
 	c.backlog.window = max(c.window*share, minWindow)
 	c.backlog.rate = c.backlog.window / (rtt.smooth + ackDelay(rtt.smooth)/2).Seconds()

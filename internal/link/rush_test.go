@@ -20,3 +20,15 @@ func TestALinkThatExpectsLittleTakesASuddenFeed(t *testing.T) {
 		}
 	}
 }
+
+// A link that has just come up or moved often has a stall's worth of messages waiting.
+func TestANewLinkPacesItsFirstPackets(t *testing.T) {
+	w := newWorld(t, 1, radio())
+	a, b := w.pair()
+	for _, l := range a.links {
+		l.control = newCongestion(w.now, minRate/8, &l.rtt)
+	}
+	a.Send(b.id, Feed, make([]byte, 1<<20))
+	a.step()
+	atMost(t, "bytes sent at once", 1<<20-a.Queued(b.id, Feed), 8*MaxPacket)
+}

@@ -57,11 +57,11 @@ func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	case record.NotSaved:
 		c.out.Error("ERR this ID is settled as NOT_SAVED: send the command under a new one")
 	case record.TooSoon:
-		c.refuse(k, "TRYAGAIN the new host has yet to hear which IDs are in doubt")
+		c.fail(k, "TRYAGAIN the new host has yet to hear which IDs are in doubt")
 	case record.TooMany:
-		c.refuse(k, "TRYAGAIN the island can remember "+phrase.NoMoreIDs+" until older ones expire")
+		c.fail(k, "TRYAGAIN the island can remember "+phrase.NoMoreIDs+" until older ones expire")
 	default:
-		c.out.Error("UNCERTAIN " + string(k.args[1]) + " an earlier attempt may yet take effect")
+		c.fail(k, "UNCERTAIN "+string(k.args[1])+" an earlier attempt may yet take effect")
 	}
 }
 

@@ -28,6 +28,11 @@ func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
 
 func (g *generation) bytes() int { return len(g.entries) + 8*len(g.slots) }
 
+// sibling is an empty generation with room for about as much as g, since growing leaves much garbage.
+func (g *generation) sibling(limit int) generation {
+	return generation{entries: make([]byte, 0, min(len(g.entries)*33/32, limit))}
+}
+
 // entry splits the entry whose head ends at end.
 func (g *generation) entry(end uint32) (head, key, state []byte) {
 	head, rest := g.entries[end-headBytes:end], g.entries[end:]

@@ -52,7 +52,7 @@ func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
 		return
 	}
 	old := s.old
-	s.old, s.young = s.young, generation{}
+	s.old, s.young = s.young, s.young.sibling(s.limit)
 	forgotten := s.oldSeen
 	if !held.Covers(s.oldSeen) {
 		forgotten = held

@@ -59,10 +59,9 @@ type Front struct {
 	hopeless bool
 
 	waiting []*job // oldest first
-	// Writes keep their order, so they go to a new source only once the last one
-	// has answered all of its own.
-	writesAt    string
-	writesOpen  int
+	// A session's writes keep their order, so they go to a new source only once
+	// the last one has answered all of its own.
+	writesOpen  map[order.Session]openWrites
 	holdWrites  bool
 	floorBlocks bool // an earlier write in the queue waits for its floor, so none may pass it
 	detouring   bool // to another source, once its own requester has answered all writes
@@ -86,9 +85,14 @@ type Front struct {
 	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
 }
 
+type openWrites struct {
+	at    string
+	count int
+}
+
 // NewFront returns a Front with no source.
 func NewFront(cfg Config, now time.Duration) *Front {
-	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, since: now, upstream: newUpstream()}
+	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Session]openWrites{}, since: now, upstream: newUpstream()}
 	f.held.Store(new(frontier.Frontier))
 	f.seen.Store(new(frontier.Frontier))
 	return f
@@ -169,7 +173,7 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 		f.Requester.Submit(now, r)
 		return
 	}
-	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, writer: r.Writer, session: r.Session, bar: f.writeBar(r.Need), deadline: r.Deadline,
+	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, from: order.Session{Writer: r.Writer, Number: r.Session}, bar: f.writeBar(r.Need), deadline: r.Deadline,
 		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
 }
 
@@ -237,7 +241,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && f.writesOpen == 0 && held.Covers(*f.seen.Load()) && held.Covers(f.Due()) {
+	if source.Whole && len(f.writesOpen) == 0 && held.Covers(*f.seen.Load()) && held.Covers(f.Due()) {
 		f.served = served{limit: f.served.limit}
 		f.ahead = nil
 		f.direct.Store(true)
@@ -246,7 +250,7 @@ func (f *Front) setSource(source Source) {
 
 // dispatch reports whether j has left the queue.
 func (f *Front) dispatch(now time.Duration, j *job) bool {
-	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.writesOpen > 0 && f.writesAt != f.source.Node)
+	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.writingElsewhere(j))
 	switch {
 	case f.hopeless:
 		j.done(now, refusal("this node is alone"))
@@ -293,12 +297,27 @@ func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
 	return carried
 }
 
-func (f *Front) beginWrite() { f.writesAt, f.writesOpen = f.source.Node, f.writesOpen+1 }
+func (f *Front) writingElsewhere(j *job) bool {
+	open, ok := f.writesOpen[j.from]
+	return ok && open.at != f.source.Node
+}
+
+func (f *Front) beginWrite(j *job) {
+	f.writesOpen[j.from] = openWrites{f.source.Node, f.writesOpen[j.from].count + 1}
+}
+
+func (f *Front) endWrite(j *job) {
+	if open := f.writesOpen[j.from]; open.count > 1 {
+		f.writesOpen[j.from] = openWrites{open.at, open.count - 1}
+	} else {
+		delete(f.writesOpen, j.from)
+	}
+}
 
 // finish ends a job that a source has taken. seen covers what the result shows.
 func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Frontier, partial bool) {
 	if j.ops != nil {
-		f.writesOpen--
+		f.endWrite(j)
 	}
 	if res.Fate == order.Saved && !f.Direct() {
 		f.addSeen(seen)

@@ -104,8 +104,8 @@ func (f *Front) readLocally(j *job, partial bool) result {
 }
 
 func (f *Front) writeLocally(now time.Duration, j *job, partial bool) {
-	f.beginWrite()
-	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.writer, Session: j.session, Carried: f.carry(j, f.Replica.Held()), Deadline: j.deadline,
+	f.beginWrite(j)
+	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()), Deadline: j.deadline,
 		Done: func(o order.Outcome) {
 			res := result{Outcome: o}
 			if o.Fate == order.Saved {

@@ -19,7 +19,7 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
 	b = wire.AppendInt(b, (now - j.since).Milliseconds())
 	if b = wire.AppendList(b, j.ops, record.Op.Append); j.ops != nil {
-		return wire.AppendList(wire.AppendUint(wire.AppendUint(b, uint64(j.writer)), uint64(j.session)), j.carried, record.State.Append)
+		return wire.AppendList(wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number)), j.carried, record.State.Append)
 	}
 	if j.query != nil {
 		return appendQuery(append(b, asksPage), j)
@@ -33,7 +33,7 @@ func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
 	j.token, j.floor, j.floorTime = frontier.Read(r), frontier.Read(r), r.Int()
 	j.since = now - time.Duration(r.Int())*time.Millisecond
 	if j.ops = wire.ReadList(r, record.ReadOp); j.ops != nil {
-		j.keys, j.writer, j.session, j.carried = keysOf(j.ops), record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
+		j.keys, j.from.Writer, j.from.Number, j.carried = keysOf(j.ops), record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
 	} else if asks := r.Byte(); asks == asksPage {
 		readQuery(r, j)
 	} else {

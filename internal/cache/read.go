@@ -47,8 +47,7 @@ type job struct {
 
 	ops     []record.Op // nil for a read
 	carried []record.State
-	writer  record.Writer
-	session uint32
+	from    order.Session
 
 	bar
 	hops              byte // nodes that it has passed through

@@ -71,7 +71,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 		return true
 	}
 	if j.ops != nil {
-		f.beginWrite()
+		f.beginWrite(j)
 	} else if j.wait == 0 {
 		f.Links.Hurry(peer)
 	}

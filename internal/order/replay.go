@@ -3,8 +3,6 @@ package order
 import (
 	"slices"
 	"time"
-
-	"atoll/internal/record"
 )
 
 const (
@@ -19,15 +17,8 @@ const (
 type replay struct {
 	upTo     time.Duration // writes that came by then may go
 	at       time.Duration
-	favoured []session // in this Step
+	favoured []Session // in this Step
 }
-
-type session struct {
-	writer record.Writer
-	number uint32
-}
-
-func (c *call) session() session { return session{c.Writer, c.Session} }
 
 // due is when the first waiting write may go.
 func (r *replay) due(now, cameAt time.Duration) time.Duration {
@@ -51,7 +42,7 @@ func (r *replay) hurry(waiting []*call, take func(*call) bool) []*call {
 	if len(r.favoured) == 0 {
 		return waiting
 	}
-	favoured := map[session]bool{}
+	favoured := map[Session]bool{}
 	for _, s := range r.favoured {
 		favoured[s] = true
 	}

@@ -30,6 +30,14 @@ type Request struct {
 	Done     func(Outcome) // called once, on the node's loop; it must not block
 }
 
+// A Session is one connection of an app, anywhere in the mesh.
+type Session struct {
+	Writer record.Writer
+	Number uint32
+}
+
+func (r *Request) session() Session { return Session{r.Writer, r.Session} }
+
 // Blind reports whether op has the same effect and answer whatever its key holds.
 func Blind(op record.Op) bool {
 	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld

@@ -241,7 +241,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && len(f.writesOpen) == 0 && held.Covers(*f.seen.Load()) && held.Covers(f.Due()) {
+	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.Due()) && !f.anyWritingElsewhere() {
 		f.served = served{limit: f.served.limit}
 		f.ahead = nil
 		f.direct.Store(true)
@@ -300,6 +300,16 @@ func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
 func (f *Front) writingElsewhere(j *job) bool {
 	open, ok := f.writesOpen[j.from]
 	return ok && open.at != f.source.Node
+}
+
+// anyWritingElsewhere leaves out the writes at the present source, which under load never all end.
+func (f *Front) anyWritingElsewhere() bool {
+	for _, open := range f.writesOpen {
+		if open.at != f.source.Node {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *Front) beginWrite(j *job) {

@@ -173,7 +173,7 @@ func (n *Node) Receive(now, waited time.Duration, from netip.AddrPort, packet []
 	n.links.Receive(now, from, packet)
 }
 
-// Write queues a request. Requests take effect in the order of these calls.
+// Write queues a request. A session's requests take effect in the order of these calls.
 func (n *Node) Write(now time.Duration, r *order.Request) {
 	r.Writer = n.writer
 	n.clerk.Submit(now, r, n.elector.Following().Epoch.Tag())

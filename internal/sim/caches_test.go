@@ -219,6 +219,57 @@ func TestAKeeperThatServedThroughAnotherDoesNotFallBackOnItsOldCopy(t *testing.T
 	})
 }
 
+func TestAnIncrementBuildsOnWhatAKeeperShowedThroughAnother(t *testing.T) {
+	onSeeds(t, twoSites, Defaults(), func(b bench) {
+		site := b.machines[2:]
+		b.killAll(site...)
+		for i := range 10 { // more than its link carries before the cut
+			b.set("a-0", fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
+		}
+		b.save("a-0", addOne)
+		b.Run(6 * time.Second)
+		b.startAll(scenario.DiskKept, site...)
+		m := b.Machine("b-0")
+		if !b.RunUntil(time.Second, func() bool { return m.Node.Detouring() && slices.Equal(b.values(m, "n"), []string{"1"}) }) {
+			b.t.Fatalf("b-0 serves nothing:%s", b.Describe())
+		}
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(5 * time.Second)
+		if o := b.try("b-0", addOne); o.Fate != order.Saved || o.Results[0].Number != 2 {
+			b.t.Errorf("an increment of 1 gave %+v", o)
+		}
+		b.Do("{do: heal}")
+		b.awaitValues("n", "2")
+	})
+}
+
+func TestANewKeeperUsesItsCopyThoughItsWritesNeverPause(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		const sessions = 4
+		b.Run(3 * time.Second)
+		b.Do("{do: kill, node: b-0}")
+		m, totals := b.Machine("b-3"), []int64{} // in the order of sending; 0 unless saved
+		for end := b.now + 30*time.Second; m.Node.Store() == nil; b.Run(time.Millisecond) {
+			if b.now > end {
+				b.t.Fatalf("b-3 still serves as a cache:%s", b.Describe())
+			}
+			i := len(totals)
+			totals = append(totals, 0)
+			m.Write(&order.Request{Ops: []record.Op{addOne}, Session: uint32(i % sessions), Done: func(o order.Outcome) {
+				if o.Fate == order.Saved {
+					totals[i] = o.Results[0].Number
+				}
+			}})
+		}
+		b.Run(commandLimit)
+		for i := sessions; i < len(totals); i++ {
+			if totals[i] != 0 && totals[i] < totals[i-sessions] {
+				b.t.Fatalf("a session's write got %d, and its next one %d", totals[i-sessions], totals[i])
+			}
+		}
+	})
+}
+
 func TestASiteThatRestartsServesThroughItsNeighboursWhileItCatchesUp(t *testing.T) {
 	onSeeds(t, strings.Replace(largeSites, "mbit: 30}", "mbit: 4}", 1), Defaults(), func(b bench) {
 		site := b.machines[8:]

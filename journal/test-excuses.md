@@ -39,3 +39,16 @@ old test was wrong. But the skip counted a pair as lost for the rest of the stor
 | Now | 3,752 | 0 |
 
 A real process does look at its addresses. `TestTwoNodesThatMoveAtOnceFindEachOtherThroughAThird` covers that.
+
+## A third review, up to `9ac07e5`
+
+| Change | What the reviewer did | Outcome |
+|---|---|---|
+| A read through another keeper proves nothing held (`fed100b`) | Read its example: a node shows a counter at 4, then answers an increment of 1 with 1 | Tightened: that fails again. Seed 7101563 still passes. A new script catches "carry nothing with a write" |
+| Filler books avoid the real one (`ea725ea`) | Planted "forget what was dropped", for receipts and for IDs | Stands: both caught |
+| The audit's `carried` (`c0c74e0`) | Doctored seven records of a restarted cache that misses a write | Stands: five caught. Two are within 6 s of a heal, beside a node that also lacks it; the audit cannot tell whose epoch the cache follows |
+| The audit's `sealed` (`cf510d5`) | By reading | Stands: it allows an extra loser, never a missing one. [Merging](../docs/merging.md) now has the case |
+| Narrower sentences in the guarantees | Compared with the brief | Stand. Each concerns a write on the other side of a split, and a session's token still holds |
+
+**One bug, in `9ac07e5`.** A new keeper used its copy only once no write was open. Since sessions no longer paused together, a busy one stayed a cache for good.
+It now waits only for writes that are open at another node.

@@ -30,9 +30,14 @@ func (s *story) detour(write, read Op) {
 
 var cacheCases = []storyCase{
 	{"only a read from its own copy shows what a keeper holds", OneOrder, func(s *story, wrong bool) {
-		s.detour(incr(20, a, 4, 4), peek(30.5, c, 4))
+		s.detour(incr(20, a, 4, 4), get(30.5, c, Preload))
 		s.Detours[c][0].To = at(pick(wrong, 31, 30.4))
 		s.each(incr(40, c, 1, 1))
+		s.end(Preload, 5)
+	}},
+	{"an increment builds on what its node showed through another", OneOrder, func(s *story, wrong bool) {
+		s.detour(incr(20, a, 4, 4), peek(30.5, c, 4))
+		s.each(incr(40, c, 1, pick[Value](wrong, 5, 1)))
 		s.end(Preload, 5)
 	}},
 	{"what a keeper read through another stays due", Fresh, func(s *story, wrong bool) {

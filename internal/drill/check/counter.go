@@ -63,6 +63,7 @@ func (c *counter) check() {
 		c.checkAnswer(int32(i), last)
 		last = int32(i)
 	}
+	c.checkDetours()
 	c.checkResults()
 	c.eachFinal(c.checkFinal)
 }
@@ -124,6 +125,27 @@ func (c *counter) checkAnswer(i, last int32) {
 	ordered := c.checkFloor(i, c.topRung(orderedIn, s.stretch, s.Start), sameHost)
 	if held := c.checkFloor(i, c.topRung(heldAtCohort, s.cohort, s.Start), onItsNode); held || ordered {
 		c.found.constrain(OneOrder)
+	}
+}
+
+// checkDetours checks that a node's increments build on what it has shown through
+// another keeper since it started, though it may not hold that.
+func (c *counter) checkDetours() {
+	for i := range c.steps {
+		read := &c.steps[i]
+		if read.Kind != Get || read.Outcome != OK || read.Value <= c.base || !c.tookDetour(read.Op) {
+			continue
+		}
+		for k := range c.steps {
+			s := &c.steps[k]
+			if s.Kind != Incr || s.Outcome != OK || s.Node != read.Node || s.Start <= read.End || c.includes(c.before(s), c.before(read)) {
+				continue
+			}
+			if !slices.ContainsFunc(c.Starts, func(st Start) bool { return st.Node == int(s.Node) && read.End <= st.At && st.At <= s.End }) {
+				c.violate(OneOrder, s.End, "%v lacks part of what its node showed in %v", c.tell(int32(k)), c.tell(int32(i)))
+				return
+			}
+		}
 	}
 }
 

@@ -164,5 +164,5 @@ func (n *Node) offerTail(now time.Duration) {
 		return
 	}
 	n.tailAt = now + tailEvery
-	order.OfferTail(n.replica.Tail(), n.lease.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
+	order.OfferTail(n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.lease.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
 }

@@ -125,6 +125,10 @@ func (h *Host) onRequests(r *wire.Reader) error {
 // onTail takes a batch that an earlier standby synced and its host may never
 // have. It goes through the new standby too, so it is on two disks when shown.
 func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
+	// One that was meant for another epoch is not in this one's opening, and would lose its answers.
+	if epoch.ReadTag(r) != h.tag {
+		return r.Err()
+	}
 	b, err := record.ParseBatch(r.Rest())
 	if err != nil || h.Replica.Accepted().HasRange(b.Range) || h.unsyncedBytes >= maxUnsyncedBytes {
 		return err

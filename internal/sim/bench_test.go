@@ -17,8 +17,8 @@ type bench struct {
 	t *testing.T
 }
 
-// onSeeds runs a script on a few seeds.
-func onSeeds(t *testing.T, mesh string, o Options, script func(b bench)) {
+// onSeeds runs a script on a few seeds, and on those that once failed it.
+func onSeeds(t *testing.T, mesh string, o Options, script func(b bench), seeds ...uint64) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -28,7 +28,10 @@ func onSeeds(t *testing.T, mesh string, o Options, script func(b bench)) {
 		t.Fatal(err)
 	}
 	o.Log = logWriter()
-	for seed := *firstSeed; seed < *firstSeed+scriptSeeds(); seed++ {
+	for n := range scriptSeeds() {
+		seeds = append(seeds, *firstSeed+n)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, err := New(sc, seed, o)
 			if err != nil {

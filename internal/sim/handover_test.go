@@ -69,7 +69,7 @@ func TestNoAnswerIsUncertainWhenThreeIslandsMeetAtOnce(t *testing.T) {
 			b.Run(3 * time.Second)
 			b.expectCertain(func() { b.Do("{do: heal}") })
 		}
-	})
+	}, 8000024, 8030018)
 }
 
 func TestAMergeUnderLoadLeavesNoWriteUncertain(t *testing.T) {

@@ -41,7 +41,7 @@ load:
     - {prefix: beds, keys: 100, op: cas, value_bytes: [8, 16], write_share: 0.1, zipf: 0.99, local: 0.5}
 `
 
-func underPeak(t *testing.T, mesh string, script func(b bench, p *Peak)) {
+func underPeak(t *testing.T, mesh string, script func(b bench, p *Peak), seeds ...uint64) {
 	o := Defaults()
 	o.CheckpointBytes, o.Think = 0, 300*time.Millisecond
 	onSeeds(t, mesh, o, func(b bench) {
@@ -51,7 +51,7 @@ func underPeak(t *testing.T, mesh string, script func(b bench, p *Peak)) {
 		}
 		b.Run(4 * time.Second)
 		script(b, p)
-	})
+	}, seeds...)
 }
 
 // longestWait lets d pass, and gives the longest wait of a write that ended in it.
@@ -85,7 +85,7 @@ func TestANewAddressBehindASatellite(t *testing.T) {
 		if wait := b.longestWait(p, 10*time.Second); wait > 4*time.Second {
 			b.t.Errorf("a write waited %v", wait)
 		}
-	})
+	}, 7000008, 7010023, 7050036)
 }
 
 // Past the links' capacity, writes are refused. The rest are saved at the links' pace, by the same host.

@@ -43,7 +43,7 @@ func (c *client) send(answered func(a *attempt, o order.Outcome)) {
 		size = len(c.pipeline)
 	}
 	for group := range slices.Chunk(c.pipeline, size) {
-		r := &order.Request{Need: c.need()}
+		r := &order.Request{Need: c.need(), Session: c.number()}
 		for _, a := range group {
 			a.errand, r.Ops = &errand{w: w}, append(r.Ops, a.op)
 		}

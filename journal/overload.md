@@ -34,6 +34,7 @@ A host's new address behind the satellite (`backcountry`) had taken 4.3 to 6.0 s
 which answers, without a whole search: 1.9 to 3.7 s in 16 simulated runs with every node a keeper.
 
 ## Still true
+Later floors undid some of this; [thin-links.md](thin-links.md) has the repair.
 Far sites lose out under overload, since near ones fill the feed that their answers wait in.
 
 ## The standby's tail

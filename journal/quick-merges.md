@@ -10,6 +10,7 @@
 | A follower missed its island's last epoch, saw no duty in its own, and joined the other island's just before the merge | It waits while an unsealed epoch is in view |
 | That follower then reported its backlog under the epoch that it had joined. The next host took it for its own island's, and waited for all of it | A node leaves out what it brought to an epoch that did not know of it |
 | An old standby missed its host's last commit, and the new host had that batch only by a parcel. The standby's reads then waited for a parcel of the whole backlog | It takes the batch from its own tail, without the answers. A plain follower in that spot still waits: a parcel cannot give one island's records alone |
+| A tail that was offered to one epoch was passed up to the next island's host, which had not taken it over (2 of 100 seeds of the three-island script) | An offer names its epoch: 0 of 240 |
 
 **Not chosen:** faster repeats of reports, which carry every node's mark and would load a thin link when it is busiest.
 

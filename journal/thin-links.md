@@ -1,0 +1,38 @@
+# Thin links: the floors that kept a queue standing
+
+**Problem.** The floors of [starved-nodes.md](starved-nodes.md) let a link keep 1.6 times the feed through any delay, and backlog 1.5 times. They were tuned on
+fat links. Running the simulator's scripts on 40 seeds each, not 2, showed what they cost on thin ones, and so did one real drill.
+
+| At `af35d1c` | Result |
+|---|---|
+| `backcountry --role keeper` | Collapsed at the first heal and stayed down: waits of 14.8 s, 69,764 uncertain answers, 19.5% of reads refused |
+| Twice what an 8 Mbit/s link carries, 12 seeds | 8 failed the test; those saved 20,000 to 31,000 writes in 8 s, with 3,000 to 6,600 uncertain |
+| A host's new address behind the satellite, 480 seeds | 10 had a wait of 4.4 to 6.1 s |
+
+## Causes
+A line for each link, two or three times a second (rate, window, bytes in flight, round trip, loss), showed each of them.
+
+| Cause | How it showed | Fix |
+|---|---|---|
+| A new or moved link began with 4 MB of pacing credit, which an earlier fix had stopped capping | 103 kB in flight 33 ms after a move, on 3 Mbit/s | It begins with two packets |
+| The floor is circular: the feed is what the link carried, so 1.6 times that is over its capacity | 10 to 16% loss for seconds, under the 20% that counted as an overflow | A long queue *with more loss than the path has without one* is an overflow. A busy processor adds delay but no loss |
+| That standing queue then passed for a longer path | The least round trip went from 14 to 71 ms, the tree moved, and the standby lost the feed | No such conclusion while the floor may be the cause |
+| A cut used the delivery rate before one had been measured | 2.5 Mbit/s fell to 0.5, and took 5 s to return | It is at least three quarters of what got through |
+| A satellite's rate crept up whenever pacing had paused once | 6.9 Mbit/s on a path of 3 | Beyond 150 ms of round trip, the rate stays near what was delivered, and backlog has no floor |
+| Pacing left out IP and UDP headers | By arithmetic: a sixth of a small packet | They count |
+
+## Steps
+| | Overload: saved in 8 s (12 seeds) | Uncertain | Satellite waits over 4 s |
+|---|---|---|---|
+| Long paths start lower | | | 8 of 80: worse |
+| Headers, and the bound on a cut | 20,000 to 33,000 | 2,900 to 6,900 | 4 of 160 |
+| Overflow by excess loss | 20,000 to 47,000 | 0 to 5,800 | 1 of 60 |
+| No opening burst, and no false longer path | 43,000 to 48,000 | 0 to 2,800 | 0 of 120 |
+
+Then one real run with each role passed. The longest wait was 3.6 s with every node a keeper, and 3.2 s by default, where the two heals went from 3.3 and 3.5 s to 2.5 and 2.3.
+The price is a slower merge behind a satellite: 7.7 s against 5.2 in those single runs, which were on different machines.
+
+**Wrong guesses.** That the satellite's rate was simply too high: lowering it alone made things worse, since the opening burst still overflowed and the cut
+then started from less. And that any link which is pushing may never conclude that its path grew; `TestALongerPathIsNotTakenForAQueue` then got 0.26 Mbit/s.
+
+**Not built.** Measuring capacity from packet trains. A thin feed has almost none, and 30 ms of jitter hides their spacing.

@@ -97,11 +97,13 @@ type congestion struct {
 	start         float64 // the live rate of an idle link
 
 	// A round ends once packets sent after its start have given enough samples.
-	began, firstSample    time.Duration
-	samples               int
-	least                 time.Duration
-	fates                       // since they were last enough to judge by
-	round, calmly, queued fates // in recent rounds with no long queue, and in the present run of rounds with one
+	began, firstSample time.Duration
+	samples            int
+	least              time.Duration
+	fates              // since they were last enough to judge by
+	round              fates
+	calmly             fates // in recent rounds with no long queue
+	queued             fates // in the present run of rounds with one
 
 	meterAt    time.Duration
 	meterBytes int

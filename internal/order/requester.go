@@ -90,7 +90,7 @@ func NewRequester(cfg RequesterConfig) *Requester {
 	return &Requester{RequesterConfig: cfg, current: &series{}}
 }
 
-// Submit queues a request behind all earlier ones.
+// Submit queues a request behind its session's earlier ones.
 func (q *Requester) Submit(now time.Duration, r *Request) {
 	c := &call{Request: r, cameAt: now}
 	for _, op := range r.Ops {

@@ -13,12 +13,7 @@ import (
 // The old standby misses its host's last commit, and the new host gets that batch only in a parcel.
 func TestAStandbysTailDoesNotWaitForTheBacklog(t *testing.T) {
 	onSeeds(t, twoSites, Defaults(), func(b bench) {
-		b.Do("{do: link, name: ab, up: false}")
-		b.Run(2 * time.Second)
-		for i := range 50 { // 8 s of the link
-			b.set("a-0", fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
-		}
-		b.Run(5 * time.Second)
+		b.splitWithBacklog()
 		last := b.increment("b-0")
 		b.awaitTail("b-1")
 		b.Cut(b.Machine("b-0"), b.Machine("b-1"), true)
@@ -38,12 +33,7 @@ func TestAStandbysTailDoesNotWaitForTheBacklog(t *testing.T) {
 // that a node misses lie right next to that island's backlog.
 func TestABatchMissedInAMergeDoesNotWaitForTheBacklog(t *testing.T) {
 	onSeeds(t, twoSites, Defaults(), func(b bench) {
-		b.Do("{do: link, name: ab, up: false}")
-		b.Run(2 * time.Second)
-		for i := range 50 { // 8 s of the link
-			b.set("a-0", fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
-		}
-		b.Run(5 * time.Second)
+		b.splitWithBacklog()
 		b.Do("{do: link, name: ab, up: true}")
 		// From the call on, b-1 gets nothing from its parent, and must find another.
 		b.RunUntil(time.Second, func() bool { return !strings.HasPrefix(b.Machine("b-1").Node.Status().Host, "b-") })
@@ -54,4 +44,13 @@ func TestABatchMissedInAMergeDoesNotWaitForTheBacklog(t *testing.T) {
 		b.Cut(b.Machine("b-0"), b.Machine("b-1"), false)
 		b.Run(10 * time.Second)
 	})
+}
+
+func (b bench) splitWithBacklog() {
+	b.Do("{do: link, name: ab, up: false}")
+	b.Run(2 * time.Second)
+	for i := range 50 { // 8 s of the link
+		b.set("a-0", fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
+	}
+	b.Run(5 * time.Second)
 }

@@ -32,3 +32,9 @@ Seed 7101563. A keeper came back with an old disk, and served reads through the 
 
 - A new watcher's first sweep skipped deleted keys, even one that it had just been given as a change. It now skips only deletes from before the watch.
 - The test of a dropped receipt was wrong: a filler book could begin at the real book's record, which kept that one young. `SAVED` was true.
+
+## A cut log passed for a torn one
+
+Seeds 20005862 and 20040750. A frame that outgrew a log's room named the size from before it, so a cut inside it looked like a crash and hid every later frame.
+The ledger was too old to tell. The node led as a whole copy, and said "no such key". Now the file grows, with a sync of its own, before such a frame is written.
+Still unseen: a flipped bit in a log's last frame, if a power cut also took its seal. Closing that would cost every write a second sync.

@@ -123,6 +123,20 @@ func TestEveryCutThatLosesAnEntryIsNoticed(t *testing.T) {
 	}
 }
 
+func TestACutIsNoticedInAFrameThatOutgrewTheRoomAhead(t *testing.T) {
+	for _, size := range []int{4065, 5000} { // the first leaves room for a part of the next head
+		whole := memfs.New(1)
+		writeLog(whole, 3, size)
+		for at := range whole.Used() {
+			fs := whole.Clone()
+			must(t, fs.Truncate(logName, at))
+			if found, err := readLog(t, fs, size); len(found) < 3 && !errors.Is(err, disk.ErrDamaged) {
+				t.Fatalf("entries of %d bytes, cut at %d: found %d, %v", size, at, len(found), err)
+			}
+		}
+	}
+}
+
 func TestLogTakesNothingAfterAFailedSync(t *testing.T) {
 	fs := memfs.New(1)
 	w, err := folderOn(fs).CreateLog(1)

@@ -78,6 +78,9 @@ func (w *LogWriter) Append(entries []Entry) error {
 
 func (w *LogWriter) append(entries []Entry) error {
 	w.frame = wire.AppendList(beginFrame(w.frame[:0]), entries, Entry.append)
+	if err := w.reserve(w.end + int64(len(w.frame)) + headBytes); err != nil {
+		return err
+	}
 	finishFrame(w.frame, w.salt, w.end, w.size)
 	if err := writeAt(w.file, w.frame, w.end); err != nil {
 		return err
@@ -93,8 +96,20 @@ func (w *LogWriter) append(entries []Entry) error {
 	return nil
 }
 
-// extend makes more room well before it is needed. So the frames in a log
-// name a size beyond the next frame, and a log that is cut short shows it.
+// reserve makes the log durably this large. Each frame must name a size that covers
+// it and the next head, or a cut there would pass for a torn end and hide all after it.
+func (w *LogWriter) reserve(size int64) error {
+	if size <= w.size {
+		return nil
+	}
+	if err := writeAt(w.file, zeros[:1], size-1); err != nil {
+		return err
+	}
+	w.size = size
+	return w.file.Sync()
+}
+
+// extend makes more room well before it is needed, so that few frames cost reserve's sync.
 func (w *LogWriter) extend(fill bool) error {
 	ahead := min(max(w.end, minAheadBytes), maxAheadBytes)
 	if w.size-w.end >= ahead/2 {

@@ -40,6 +40,8 @@ type checker struct {
 	joined  [][][]span // by holder and reader
 	rejoins []rejoin
 	fates   map[*op]string // what ATOLL.OUTCOME said of a write
+
+	takenOver map[*op][]int // the holders of writes that a later epoch may have saved
 }
 
 func (c *checker) expect(promise string, held bool, evidence ...any) {
@@ -52,6 +54,7 @@ func (c *checker) expect(promise string, held bool, evidence ...any) {
 func check(r *record) *checker {
 	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}, fates: map[*op]string{}}
 	c.findJoins()
+	c.findTakeovers()
 	c.findRejoins()
 	keys := map[string]*key{}
 	for _, o := range r.Ops {

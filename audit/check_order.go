@@ -56,13 +56,54 @@ func (c *checker) findJoins() {
 	}
 }
 
-// holders gives the host and standby that saved w.
-func (c *checker) holders(w *op) []int {
+// receipt gives the host and standby of the epoch that ordered w.
+func (c *checker) receipt(w *op) []int {
 	return slices.DeleteFunc([]int{c.index(w.Host), c.index(w.Standby)}, func(n int) bool { return n < 0 })
 }
 
+// holders gives nodes that must hold w: those of its receipt, unless a later epoch may have taken it over.
+func (c *checker) holders(w *op) []int {
+	if holders, found := c.takenOver[w]; found {
+		return holders
+	}
+	return c.receipt(w)
+}
+
+// findTakeovers notes the writes that another host may have saved from the standby's tail: while the
+// write was open, a fault left its node with the standby and without the host, and it next named another host.
+// The old host need not hold such a write. The standby does, and so does a keeper that answered it.
+func (c *checker) findTakeovers() {
+	c.takenOver = map[*op][]int{}
+	for _, w := range c.Ops {
+		pair := c.receipt(w)
+		if !w.saved() || len(pair) < 2 || !c.parted(pair[0], pair[1], w) {
+			continue
+		}
+		said := c.Statuses[w.Node]
+		next := slices.IndexFunc(said, func(s status) bool { return s.Start >= w.End && s.Host != "" })
+		if next < 0 || said[next].Host == w.Host {
+			continue
+		}
+		c.takenOver[w] = pair[1:]
+		if c.always(w.Node, w.Start-time.Second, w.End, func(s status) bool { return s.Keeper && s.Ready }) {
+			c.takenOver[w] = []int{pair[1], w.Node}
+		}
+	}
+}
+
+// parted says whether a fault can have taken host from standby, and left o's node with standby, while o was under way.
+func (c *checker) parted(host, standby int, o *op) bool {
+	for i := 1; i < len(c.Phases); i++ {
+		before, p := &c.Phases[i-1], &c.Phases[i]
+		if o.Start <= p.From && o.End > before.To && before.together(host, standby) && !p.together(host, standby) && p.together(o.Node, standby) {
+			return true
+		}
+	}
+	return false
+}
+
 // due gives the time from which a read on a node, in the phase of when, must reflect w: 2 s after
-// it was saved, in an island with its host or standby, and with no merge running between them.
+// it was saved, in an island with one of its holders, and with no merge running between them.
 func (c *checker) due(w *op, reader int, when time.Duration) time.Duration {
 	due := never
 	for _, holder := range c.holders(w) {

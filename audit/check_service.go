@@ -21,7 +21,7 @@ func (c *checker) hosts() {
 			epochs[w.Epoch] = w
 		}
 		c.expect("one-host", epochs[w.Epoch].Host == w.Host, "two hosts in an epoch:", epochs[w.Epoch], w)
-		pair := c.holders(w)
+		pair := c.receipt(w)
 		c.expect("one-host", len(pair) == 2 && w.Host != w.Standby, "not on two nodes:", w)
 		p := c.during(w, 0)
 		if p == nil || len(pair) < 2 {

@@ -95,6 +95,50 @@ func TestOnlyKeepersCarryWritesAcross(t *testing.T) {
 	}
 }
 
+// A split parts host a from its standby b while a write via d is open, and b takes over.
+func TestOnlyTheOldHostMayLackATakenOverWrite(t *testing.T) {
+	const a, b, c, d = 0, 1, 2, 3
+	const ms = time.Millisecond
+	const split, bothGone = "1020..1020.4 {do: split, sides: [[a, c]]}\n", "1021 {do: split, sides: [[a, b]]}\n"
+	for _, row := range []struct {
+		name, faults, nextHost string
+		via, reader            int
+		end                    time.Duration
+		owed                   bool
+	}{
+		{"the old host's side", split, "b", d, c, 20600 * ms, false},
+		{"the side of a host that lost power", "1020..1020.4 {do: kill, node: a}\n1021 {do: split, sides: [[a, c]]}\n1022 {do: start, node: a}\n", "b", d, c, 20600 * ms, false},
+		{"the standby's side", split, "b", d, b, 20600 * ms, true},
+		{"the keeper that answered", split + bothGone, "b", d, c, 20600 * ms, true},
+		{"answered before the fault", split, "b", d, c, 19900 * ms, true},
+		{"answered under the old host", split, "a", d, c, 20100 * ms, true},
+		{"no other host named", split, "", d, c, 20600 * ms, true},
+		{"answered by the old host", split, "b", a, c, 20600 * ms, true},
+		{"answered on the old host's side", split, "c", c, a, 20600 * ms, true},
+		{"host and standby stay together", "1020..1020.4 {do: split, sides: [[a, b, c]]}\n", "d", d, c, 20600 * ms, true},
+	} {
+		r, _ := remote()
+		r.Nodes, r.Statuses = append(r.Nodes, node{ID: "d"}), make([][]status, 4)
+		r.Statuses[row.via] = []status{
+			{Start: 19500 * ms, End: 19500 * ms, Host: "a", Keeper: true, Ready: true},
+			{Start: row.end + 100*ms, End: row.end + 100*ms, Host: row.nextHost, Keeper: true, Ready: true},
+		}
+		r.Ops = []*op{
+			{Node: row.via, Cmd: "set", Key: "once:1", Arg: "o", Start: 19800 * ms, End: row.end, Status: ok, Host: "a", Standby: "b"},
+			{Node: row.reader, Session: 1, Cmd: "get", Key: "once:1", Start: 30 * sec, End: 30 * sec, Status: ok},
+		}
+		r.Scans = []*op{{Node: row.reader, Cmd: "scan", Key: "once:", Start: 30 * sec, End: 31 * sec, Status: ok}}
+		delete(r.Final, "once:1")
+		broken := judge(t, r, row.faults+"1040 {do: heal}").broken
+		if (len(broken["fresh"]) > 0) != row.owed || (len(broken["scan"]) > 0) != row.owed {
+			t.Errorf("%s: owed is %v, but fresh gave %v and scan %v", row.name, row.owed, broken["fresh"], broken["scan"])
+		}
+		if len(broken["saved"]) == 0 {
+			t.Errorf("%s: the write's loss went unnoticed", row.name)
+		}
+	}
+}
+
 func TestPauseHoldsLostCommands(t *testing.T) {
 	r, named := remote()
 	named["lone write"].Status, named["lone read"].Status = lost, lost

@@ -62,7 +62,7 @@ func (c *checker) atRisk(i int) string {
 	var writes [3]int // by how many of their two holders stopped
 	for _, w := range c.Ops {
 		if w.saved() && w.End > before.To-time.Second && w.Start < p.From {
-			writes[len(slices.DeleteFunc(c.holders(w), func(h int) bool { return before.Off[h] || !p.Off[h] }))]++
+			writes[len(slices.DeleteFunc(c.receipt(w), func(h int) bool { return before.Off[h] || !p.Off[h] }))]++
 		}
 	}
 	if writes[1]+writes[2] == 0 {

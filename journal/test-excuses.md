@@ -52,3 +52,14 @@ A real process does look at its addresses. `TestTwoNodesThatMoveAtOnceFindEachOt
 
 **One bug, in `9ac07e5`.** A new keeper used its copy only once no write was open. Since sessions no longer paused together, a busy one stayed a cache for good.
 It now waits only for writes that are open at another node.
+
+## A receipt's host need not hold a write that was taken over
+
+Two audits on real machines each broke one check once, `fresh` and `scan`. Both writes were open when their host was cut off or lost power, and were answered
+as the standby's island opened its next epoch. Both were missed only on the old host's side, and neither was lost. The audit took the receipt's host to hold
+the write, which [the guarantees](../docs/guarantees.md) and `ATOLL.RECEIPT` do not promise.
+
+It now drops that host only if a fault during the write left the writer's node with the standby and without the host, and that node next named another host.
+The standby still counts, and the keeper that answered now counts too. That covers 56 and 53 writes of the two records, each of which had waited over 0.4 s.
+A first form, which did not ask where the writer's node was, covered 231 and 127, some of them answered before the fault.
+`TestOnlyTheOldHostMayLackATakenOverWrite` has eight doctored records that must still fail. **Not yet reviewed by another model.**

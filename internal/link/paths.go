@@ -99,7 +99,17 @@ func (ps *paths) learn(now time.Duration, from netip.AddrPort) {
 func (l *link) noteUse(now time.Duration, from netip.AddrPort) {
 	if p := l.paths.at(from); p != nil {
 		p.usedAt = now
+		l.followAtOnce(now, p)
 		l.failOver(now)
+	}
+}
+
+// followAtOnce moves to a new address of the peer before it has answered a ping, if the old one has gone
+// quiet. On a long path that round trip would take writes past their deadline. A search undoes a mistake.
+func (l *link) followAtOnce(now time.Duration, p *path) {
+	if l.rtt.long() && p.answeredAt == 0 && p.misses == 0 && now-l.watch.heardAt > fastBeat+2*l.rtt.spread {
+		p.rtt = l.rtt.least()
+		l.move(now, p)
 	}
 }
 

@@ -38,3 +38,8 @@ Seed 7101563. A keeper came back with an old disk, and served reads through the 
 Seeds 20005862 and 20040750. A frame that outgrew a log's room named the size from before it, so a cut inside it looked like a crash and hid every later frame.
 The ledger was too old to tell. The node led as a whole copy, and said "no such key". Now the file grows, with a sync of its own, before such a frame is written.
 Still unseen: a flipped bit in a log's last frame, if a power cut also took its seal. Closing that would cost every write a second sync.
+
+## A woken standby confirmed a lone host's write
+
+Seed 20071238. A proposal waited in a frozen standby's socket, and the path from the host was then cut. The standby woke, synced it and said so over the way back, which still worked.
+The write was on both disks, but a lone node must answer `UNCERTAIN`. A woken standby now waits for an ack from its host, as a woken host does.

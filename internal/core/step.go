@@ -152,7 +152,9 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		caughtUp := n.lease.Met() || len(member{n}.Owed(now)) == 0
 		next = min(next, d.Step(now, caughtUp))
 	case *order.Standby:
-		d.Step()
+		if n.partnerReached() {
+			d.Step()
+		}
 	}
 	return next
 }

@@ -51,6 +51,25 @@ func TestAWokenHostSavesNothingOnTheWordOfHeldPackets(t *testing.T) {
 	}
 }
 
+func TestAWokenStandbyConfirmsNothingToAHostThatItCannotHear(t *testing.T) {
+	onSeeds(t, twoNodes, idle(), func(b bench) {
+		host, standby := b.Machine("a-0"), b.Machine("a-1")
+		b.Do("{do: pause, node: a-0, for: 600ms}") // so that it keeps its link
+		b.Do("{do: pause, node: a-1, for: 650ms}")
+		b.Run(610 * time.Millisecond)
+		outcome := b.increment("a-0")
+		b.Run(20 * time.Millisecond)
+		b.Cut(host, standby, true)
+		b.Run(3 * time.Second)
+		if outcome.Fate == order.Saved {
+			b.t.Error("the host saved a write, though it was alone throughout")
+		}
+		b.Cut(host, standby, false)
+		b.Run(3 * time.Second)
+		b.awaitValues("n", "1")
+	})
+}
+
 func TestAStallOfTheWholeMachineCostsNoElectionAndNoAnswer(t *testing.T) {
 	for _, stall := range []string{"400ms", "1500ms"} {
 		t.Run(stall, func(t *testing.T) {

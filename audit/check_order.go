@@ -71,7 +71,7 @@ func (c *checker) holders(w *op) []int {
 
 // findTakeovers notes the writes that another host may have saved from the standby's tail: while the
 // write was open, a fault left its node with the standby and without the host, and it next named another host.
-// The old host need not hold such a write. The standby does, and so does a keeper that answered it.
+// The old host need not hold such a write. The standby and the new host do, and so does a keeper that answered it.
 func (c *checker) findTakeovers() {
 	c.takenOver = map[*op][]int{}
 	for _, w := range c.Ops {
@@ -80,13 +80,13 @@ func (c *checker) findTakeovers() {
 			continue
 		}
 		said := c.Statuses[w.Node]
-		next := slices.IndexFunc(said, func(s status) bool { return s.Start >= w.End && s.Host != "" })
-		if next < 0 || said[next].Host == w.Host {
+		next := slices.IndexFunc(said, func(s status) bool { return s.Start >= w.End })
+		if next < 0 || said[next].Host == "" || said[next].Host == w.Host {
 			continue
 		}
-		c.takenOver[w] = pair[1:]
+		c.takenOver[w] = []int{pair[1], c.index(said[next].Host)}
 		if c.always(w.Node, w.Start-time.Second, w.End, func(s status) bool { return s.Keeper && s.Ready }) {
-			c.takenOver[w] = []int{pair[1], w.Node}
+			c.takenOver[w] = append(c.takenOver[w], w.Node)
 		}
 	}
 }

@@ -139,6 +139,37 @@ func TestOnlyTheOldHostMayLackATakenOverWrite(t *testing.T) {
 	}
 }
 
+// Host a is cut off from its standby b while a write via the cache d is open, and c is the next host.
+func TestATakenOverWriteIsOwedByItsNewHost(t *testing.T) {
+	const a, c, d = 0, 2, 3
+	const ms = time.Millisecond
+	const split = "1020..1020.4 {do: split, sides: [[a, e]]}\n"
+	for _, row := range []struct {
+		name, faults string
+		hosts        []string // that d names after the answer
+		reader       int
+		owed         bool
+	}{
+		{"the old host's side", split, []string{"c"}, a, false},
+		{"the new host, once the standby has died", split + "1021 {do: kill, node: b}\n1022 {do: heal}\n1035 {do: start, node: b}\n", []string{"c"}, c, true},
+		{"answered before any new host", split, []string{"", "c"}, a, true},
+	} {
+		r, _ := remote()
+		r.Nodes, r.Statuses = append(r.Nodes, node{ID: "d"}, node{ID: "e"}), make([][]status, 5)
+		for i, host := range row.hosts {
+			at := 20700*ms + time.Duration(i)*250*ms
+			r.Statuses[d] = append(r.Statuses[d], status{Start: at, End: at, Host: host})
+		}
+		r.Ops = []*op{
+			{Node: d, Cmd: "set", Key: "once:1", Arg: "o", Start: 19800 * ms, End: 20600 * ms, Status: ok, Host: "a", Standby: "b"},
+			{Node: row.reader, Session: 1, Cmd: "get", Key: "once:1", Start: 30 * sec, End: 30 * sec, Status: ok},
+		}
+		if fresh := judge(t, r, row.faults+"1040 {do: heal}").broken["fresh"]; (len(fresh) > 0) != row.owed {
+			t.Errorf("%s: owed is %v, but fresh gave %v", row.name, row.owed, fresh)
+		}
+	}
+}
+
 func TestPauseHoldsLostCommands(t *testing.T) {
 	r, named := remote()
 	named["lone write"].Status, named["lone read"].Status = lost, lost

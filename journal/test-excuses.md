@@ -62,4 +62,7 @@ the write, which [the guarantees](../docs/guarantees.md) and `ATOLL.RECEIPT` do 
 It now drops that host only if a fault during the write left the writer's node with the standby and without the host, and that node next named another host.
 The standby still counts, and the keeper that answered now counts too. That covers 56 and 53 writes of the two records, each of which had waited over 0.4 s.
 A first form, which did not ask where the writer's node was, covered 231 and 127, some of them answered before the fault.
-`TestOnlyTheOldHostMayLackATakenOverWrite` has eight doctored records that must still fail. **Not yet reviewed by another model.**
+`TestOnlyTheOldHostMayLackATakenOverWrite` has eight doctored records that must still fail.
+
+Another model reviewed it, and doctored two records that failed the old check and passed the new. In one, the write came through a cache, the standby died, and the new host lacked it.
+In the other, the writer's node named no host just after the answer. Now the new host counts as a holder, and the very next poll must name it (`TestATakenOverWriteIsOwedByItsNewHost`).

@@ -30,3 +30,7 @@ The price is an uncertain answer when a host dies during a merge.
 
 **A trap in checking such fixes.** One more byte in a message moves every later packet, and the seed passes by luck. 415576 did. I
 confirmed it on the failing commit, with the fix switched on for that one epoch, and the same epochs in the log.
+
+## A planted bug that no seed catches
+`order-before-catching-up` still disables its guard: four scripts fail with it, one because two increments both give 1. No seed in 4,000 does.
+Probably, though I did not measure it, the host's wait for tails now covers the common case. `plant` now also runs a script for this bug.

@@ -3,6 +3,11 @@ package main
 // A bug replaces one piece of a file under internal/.
 type bug struct{ name, file, right, wrong string }
 
+// scripts names a test for each bug that random faults seldom reach.
+var scripts = map[string]string{
+	"order-before-catching-up": "TestTheThirdHostWaitsForWhatTheSecondNeverGot",
+}
+
 var bugs = []bug{
 	{"answer-before-standby-sync", "order/standby.go",
 		"	n := s.received\n", "	n := s.received\n	s.synced = n\n"},

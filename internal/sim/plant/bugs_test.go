@@ -19,3 +19,25 @@ func TestEveryBugStillCompiles(t *testing.T) {
 		})
 	}
 }
+
+func TestEachScriptCatchesItsBug(t *testing.T) {
+	t.Chdir("../../..")
+	found := 0
+	for _, b := range bugs {
+		script := scripts[b.name]
+		if script == "" {
+			continue
+		}
+		found++
+		program, err := b.build(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !fails(program, script) {
+			t.Errorf("%s passes with %s", script, b.name)
+		}
+	}
+	if found != len(scripts) {
+		t.Error("a script is for a bug that is not listed")
+	}
+}

@@ -35,11 +35,20 @@ func main() {
 		out, _ := exec.Command(program, "-test.run", "TestChaos", "-seeds", fmt.Sprint(*seeds)).CombinedOutput()
 		caught := len(regexp.MustCompile(`(?m)^ +chaos_test.go:\d+: seed \d+:`).FindAll(out, -1))
 		fmt.Printf("%-34s caught by %d of %d seeds\n", b.name, caught, *seeds)
+		if script := scripts[b.name]; script != "" && fails(program, script) {
+			fmt.Printf("%-34s and by %s\n", "", script)
+			caught++
+		}
 		missed = missed || caught == 0
 	}
 	if missed {
 		os.Exit(1)
 	}
+}
+
+func fails(program, test string) bool {
+	out, _ := exec.Command(program, "-test.run", "^"+test+"$").CombinedOutput()
+	return strings.Contains(string(out), "--- FAIL: "+test+" ")
 }
 
 // overlay writes the bug's file into dir, so the checkout at root stays as it is.

@@ -24,3 +24,8 @@ The first version was late by 69 to 80 ms at p99 (3 runs) with a median of 0.18 
 - **Read-back.** With reads on their own connection, no session would read what it wrote. So after one saved write in four, the node's next burst goes to that session and begins with its key. It costs no extra call, and changes at most 2.5% of the reads' keys at ten reads to a write.
 - **The generator knows nothing of faults.** It logs jobs, and the report leaves them out by the true topology. So it can run against nodes that it did not start.
 - **The final reading is dated by fingerprints.** 400 nodes of 2 million keys is 800 million answers, too many to be sure of in 30 s. A fingerprint that is the same before and after says when; a hash of the answers themselves says whether.
+
+## Waiting for rest on a lossy network
+`load` polled every node on a new connection with a 1 s limit. With 1,000 nodes at 2% loss some SYN was lost in every poll, which looked like
+a change, so it always waited out its 30 s. It now keeps its connections, and a question outlives its poll. The last poll must still have a new
+answer from every node that answers at all. This is tested with a held answer, and not yet on real machines.

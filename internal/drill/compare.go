@@ -27,13 +27,17 @@ func (s standing) isCache() bool { return s.Role == load.Cache }
 func (d *drill) standings(ctx context.Context, nodes []int) []standing {
 	all := make([]standing, len(d.nodes))
 	d.each(ctx, nodes, len(nodes), func(node int, c *load.Client) (err error) {
-		s := &all[node]
-		if s.Status, err = c.Status(); s.Role == load.Keeper {
-			s.fingerprint, err = c.Info("atoll_fingerprint")
-		}
+		all[node], err = askStanding(c)
 		return err
 	})
 	return all
+}
+
+func askStanding(c *load.Client) (s standing, err error) {
+	if s.Status, err = c.Status(); s.Role == load.Keeper {
+		s.fingerprint, err = c.Info("atoll_fingerprint")
+	}
+	return s, err
 }
 
 // keepersOf leaves out the caches. A node that did not answer may be a keeper.

@@ -131,14 +131,15 @@ func (d *drill) readHome(ctx context.Context, home []int) reading {
 	d.say("The writes have stopped; waiting for the nodes to agree")
 	var last []standing
 	var since time.Duration
+	polls := newPoller(ctx, d.nodes)
+	defer polls.stop()
 	for limit := d.now() + d.patience; ; {
-		poll, cancel := context.WithTimeout(ctx, time.Second) // some may have no power
-		now := d.standings(poll, d.allNodes())
-		if cancel(); !slices.Equal(now, last) {
+		now, current := polls.poll(time.Second) // some may have no power
+		if !slices.Equal(now, last) {
 			last, since = now, d.now()
 		}
 		islands := islandsByHost(now)
-		if d.now() > limit || len(islands) > 0 && keepersAgree(islands, now) && d.now() > since+stillFor || !load.Sleep(ctx, 200*time.Millisecond) {
+		if d.now() > limit || current && len(islands) > 0 && keepersAgree(islands, now) && d.now() > since+stillFor || !load.Sleep(ctx, 200*time.Millisecond) {
 			for i := range islands {
 				islands[i] = slices.DeleteFunc(islands[i], func(node int) bool { return !slices.Contains(home, node) })
 			}

@@ -16,7 +16,9 @@ const (
 	offerEvery = time.Second
 	// resendBytes bounds the answer to one request; the peer asks again for the rest.
 	resendBytes = 1 << 20
-	askBackoff  = 100 * time.Millisecond
+	// So much of it goes with the feed: reads wait for a short gap, and must not wait for a parcel too.
+	liveResendBytes = 16 << 10
+	askBackoff      = 100 * time.Millisecond
 	// settleTime lets the tree stop moving before a long transfer starts on an
 	// edge: after a split, the first link to come up is seldom the one that stays.
 	settleTime = 300 * time.Millisecond
@@ -119,14 +121,20 @@ func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
 	}
 	// What is queued already arrives before the end of this answer.
 	wanted, e.sentLate = wanted.Minus(e.sentLate), nil
-	sent := 0
+	sent, class := 0, link.Feed
 	for _, b := range f.recent.batches {
 		if sent < resendBytes && wanted.HasRange(b.span) {
-			f.Links.Send(peer, link.Backlog, append([]byte{wire.KindLateBatch}, b.data...))
+			if e.behind || sent+len(b.data) > liveResendBytes {
+				class = link.Backlog
+			}
+			f.Links.Send(peer, class, append([]byte{wire.KindLateBatch}, b.data...))
 			sent += len(b.data)
 		}
 	}
-	f.Links.Send(peer, link.Backlog, []byte{wire.KindResent})
+	if sent == 0 {
+		class = link.Backlog
+	}
+	f.Links.Send(peer, class, []byte{wire.KindResent})
 	if e.behind && sent < resendBytes { // the peer is close to the live end again
 		e.behind, e.lagAt, e.lagPending = false, now+lagPeriod, f.Links.Queued(peer, link.Feed)
 	}

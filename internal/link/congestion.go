@@ -27,10 +27,12 @@ const (
 	// busy processor looks like a short queue, and a merge must end all the same.
 	backlogShare = 1.5
 	shareQueue   = 25 * time.Millisecond
-	liveMemory   = 15 * time.Second
-	paceQuantum  = time.Millisecond
-	meterPeriod  = 50 * time.Millisecond
-	drainPeriod  = 4 * time.Second
+	// A node's links share its network, so past this many with backlog they share that floor too.
+	mostShares  = 5
+	liveMemory  = 15 * time.Second
+	paceQuantum = time.Millisecond
+	meterPeriod = 50 * time.Millisecond
+	drainPeriod = 4 * time.Second
 	// For waryPeriod after a cut, the live rate stays near the delivery rate.
 	waryPeriod = 5 * time.Second
 	// longestWait is the most delay, beyond the path's own, through which the feed keeps its rate.
@@ -94,6 +96,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 type congestion struct {
 	live, backlog lane
 	feed          float64 // see Expect
+	backlogs      int     // of all the node's links
 	start         float64 // the live rate of an idle link
 
 	// A round ends once packets sent after its start have given enough samples.
@@ -309,9 +312,9 @@ func (c *congestion) owed(now time.Duration) float64 {
 	return feedMargin * c.feed
 }
 
-// upholds reports that the rate which is owed may itself be what keeps a queue standing.
-func (c *congestion) upholds(now, queue time.Duration) bool {
-	return c.live.limited && c.live.rate <= c.owed(now) && queue <= longestWait*3/2
+// upholds reports that the feed, whose rate is owed, may itself be what keeps a queue standing.
+func (c *congestion) upholds(queue time.Duration) bool {
+	return c.feed > lightRate && c.delivery() > c.feed/2 && queue <= longestWait*3/2
 }
 
 // slowLive answers a congested round.
@@ -320,7 +323,7 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 	n.calm = 0
 	if c.congested++; c.congested == 1 {
 		c.firstQueue = queue
-	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy && !c.upholds(now, queue) {
+	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy && !c.upholds(queue) {
 		rtt.rebase(now, max(c.least, rtt.least())) // a queue would have shrunk by now
 	}
 	// One slow round may be a pause of the peer. And a link that is nearly idle
@@ -371,12 +374,13 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 		c.window *= 1 + gain(target/4, loop, n.calm/2)
 		n.calm++
 	}
+	share := min(1, mostShares/float64(max(c.backlogs, 1)))
 	switch {
 	case rtt.long() || now < c.overflowUntil: // its queue is no processor's
 	case queue < shareQueue && !c.swamped():
-		c.window = max(c.window, backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
+		c.window = max(c.window, share*backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
 	case 8*c.lost < c.acked && !c.live.limited:
-		c.window = max(c.window, c.feed*(loop-queue+min(queue, longestWait)).Seconds())
+		c.window = max(c.window, share*c.feed*(loop-queue+min(queue, longestWait)).Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)
 }

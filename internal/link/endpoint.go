@@ -50,6 +50,7 @@ type Endpoint struct {
 	feed       float64       // see Expect
 	feedAt     time.Duration // when the feed was last about that
 	waited     time.Duration // see Waited
+	backlogs   int           // links with backlog to send, at the last Step
 
 	reachedAt time.Duration // see ReachedAt
 
@@ -199,9 +200,14 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 		e.links = slices.DeleteFunc(e.links, func(l *link) bool { return l.dropped })
 	}
 	next = min(now+time.Second, e.stepHandshakes(now))
+	backlogs := e.backlogs
+	e.backlogs = 0
 	for _, l := range e.links {
 		if l.due <= now {
 			l.due = l.step(now)
+		}
+		if l.control.backlogs = backlogs; l.out[Backlog].unsent() > 0 {
+			e.backlogs++
 		}
 		next = min(next, l.due)
 	}

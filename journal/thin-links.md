@@ -36,3 +36,16 @@ The price is a slower merge behind a satellite: 7.7 s against 5.2 in those singl
 then started from less. And that any link which is pushing may never conclude that its path grew; `TestALongerPathIsNotTakenForAQueue` then got 0.26 Mbit/s.
 
 **Not built.** Measuring capacity from packet trains. A thin feed has almost none, and 30 ms of jitter hides their spacing.
+
+## Second round: one passing run had proved little
+Three more runs with each role failed once by default (5.27 s at the new address) and twice with every node a keeper (13.3 and 12.5 s). The overload test failed on 3 new seeds of 10.
+
+| Cause | Fix | After |
+|---|---|---|
+| A link proved a new address with a ping before it moved. On a satellite that took writes just past their 2.5 s deadline, and a retried compare-and-set then needed a fresh read too | A long path follows at once | Nine new addresses on real processes: 1.8 to 2.0 s and no uncertain answer, from 3.1 to 4.4 s |
+| A standing queue still passed for a longer path when the rate was just above its floor | No link that carries the feed concludes that, below 225 ms of queue | Overload test: 0 of 32 seeds fail |
+| `backcountry`'s LANs have a round trip of 6 ms, just enough to get repair packets. Fifteen keepers' feeds with repairs are about 25 Mbit/s, by arithmetic, on a medium of 30 | A site's links send no repairs for 5 s after a queue | With every node a keeper: 3 of 3 pass, and the calm p99 is 720 ms, from 1,100 to 2,400 |
+
+**Wrong guess:** that fifteen backlog floors were what filled that LAN. With only those shared, 2 of 2 runs collapsed. I kept the sharing, but did not measure it apart.
+
+A short gap is now resent with the feed. That took refused reads in two merge scripts from 7 to 4 of 360 seeds. In those that are left, a node that was paused for 0.8 s must link anew over a full 3 Mbit/s radio, and its lease ends first.

@@ -117,6 +117,7 @@ type congestion struct {
 	congested     int           // rounds in a row with too much queue for the live lane
 	firstQueue    time.Duration // the queue in the first of those
 	waryUntil     time.Duration
+	queuedUntil   time.Duration // waryPeriod after the last round with more than a slight queue
 	capacity      float64       // the rate after the last overflow
 	overflowUntil time.Duration // see owed
 	knownUntil    time.Duration
@@ -267,6 +268,9 @@ func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
 
 func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) {
 	n := &c.live
+	if queue > liveQueue/3+noise {
+		c.queuedUntil = now + waryPeriod
+	}
 	if queue > liveQueue+noise || c.swamped() {
 		c.queued.add(c.round)
 		c.slowLive(now, queue, rtt)

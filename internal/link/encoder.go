@@ -85,7 +85,11 @@ func (c *encoder) appendRepair(b []byte, packet uint64) []byte {
 
 // redundant reports whether the link should spend bytes to save time: it loses
 // packets, and has room to spare.
-func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && !l.crowded() }
+func (l *link) redundant() bool {
+	// A site's links share one medium, whose queue shows that it is full before any of them is crowded.
+	shared := !l.watch.far && l.rtt.least() < 2*shortPath
+	return l.loss.rate() > cleanLoss && !l.crowded() && !(shared && l.e.now < l.control.queuedUntil)
+}
 
 // crowded reports whether live data is waiting for capacity. On a long path, a
 // short wait still costs less than a resend would.

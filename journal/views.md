@@ -54,3 +54,19 @@ island's adverts over one radio. So a link that the plan would not want waits ab
 it says hello, by when the gateways have merged the views and it closes unused. Heals take 145 to 185 ms.
 The handshakes still cost something on a thin link. Over 620 ms and 3 Mbit/s, 5 + 5 nodes heal in 2.1 s, and 24 + 24 in
 2.8 s with 438 links made.
+
+## A whole site restarts
+On real machines `tidewater` broke `short-outage` and `protocol` when site base (46 nodes behind one tunnel) came back from a power loss.
+Its logs have 636 failed links in the first 5 s, all to other sites and mostly between leaves, and the tunnel dropped 48,230 packets. The sweeps made those
+links: every probe in either direction got through until the views had joined. The clients' connections shared the tunnel, and were silent in the same seconds.
+
+Now a node pauses its sweeps of other sites for 1 s once one has got through. With 43 nodes starting beside 120, links between the sites fell from
+815 to 314, and packets between them in 3.5 s from 64,600 to 29,900. The rest are made in the two round trips before the first link is up.
+**It has not been run on real machines again**, so I do not know whether that is enough.
+
+Slow keepers alone are not the cause. In a drill of 14 + 5 nodes and 1.8 million keys, with base's keepers starting 4 to 8 s after its caches, no write at base
+waited over 104 ms. Caches do fetch copies meanwhile, as they did on the real machines, where that took over a core more.
+
+My first version paused short sweeps too, and seed 2 of `TestReadsGoOnWhileThreeIslandsMergeOverThinLinks` failed with it: 1 of 238 seeds, against 0 of 270 before.
+Two keepers lacked two live records and refused reads, after the tree had moved while parcels filled the thin links. Short sweeps are now left alone, which restores
+the old run. **The gap itself is not explained or fixed.** I suspect that resent batches wait behind parcel chunks, since both are backlog. That version is this change with `fewAbsent` at 0, on `d0e41c1`.

@@ -69,6 +69,9 @@ func (m *Mesh) LinkUp(now time.Duration, peer string) {
 	})
 	m.neighbours = slices.Concat(m.neighbours[:i], []*neighbour{n.neighbour}, m.neighbours[i:])
 	m.describe(n)
+	if !n.member && n.site != m.self.site {
+		m.probes.hush(now)
+	}
 	m.greetAt = longAgo
 }
 

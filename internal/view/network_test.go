@@ -40,6 +40,7 @@ type network struct {
 	packets, bytes int
 	kinds          [kindTenures + 1]int // bytes of view messages
 	linkUps        int
+	farLinkUps     int // between sites
 }
 
 type port struct {
@@ -143,7 +144,9 @@ func (h *host) kill() {
 }
 
 func (h *host) LinkUp(now time.Duration, peer string) {
-	h.net.linkUps++
+	if h.net.linkUps++; h.net.byID[peer].site != h.site {
+		h.net.farLinkUps++
+	}
 	h.mesh.LinkUp(now, peer)
 }
 func (h *host) LinkDown(now time.Duration, peer string)         { h.mesh.LinkDown(now, peer) }

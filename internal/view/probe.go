@@ -40,6 +40,12 @@ const (
 	gatewaySeedPeriod = 300 * time.Millisecond
 	seedPeriod        = 3 * time.Second
 	minSeedGap        = 60 * time.Millisecond
+
+	// A hush comes only once in hushGap, so a flapping node cannot hide the others.
+	hushLength = time.Second
+	hushGap    = 5 * time.Second
+	// A sweep this short makes few links, and may as well speed a merge.
+	fewAbsent = 12
 )
 
 // probes is the search for the known nodes that are outside the view.
@@ -50,6 +56,8 @@ type probes struct {
 	alarmUntil time.Duration
 	waveAt     time.Duration
 	waveSize   int
+
+	hushedAt time.Duration
 
 	seeds     []netip.AddrPort
 	seedTurn  int
@@ -69,7 +77,7 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 		},
 		// One wave only: a whole site may be starting, and all of it would answer.
 		alarmUntil: now, waveAt: now, waveSize: firstWave,
-		seeds: slices.Clone(seeds), lastSeed: longAgo,
+		seeds: slices.Clone(seeds), lastSeed: longAgo, hushedAt: longAgo,
 	}
 }
 
@@ -78,6 +86,18 @@ func (p *probes) raiseAlarm(now time.Duration) {
 		p.waveAt, p.waveSize, p.at = now, firstWave, now
 	}
 	p.alarmUntil = now + alarmLength
+}
+
+// hush pauses the sweeps of all nodes of other sites, since a probe has just got through.
+// That link will bring its island. More would each cost a handshake and seconds of heartbeats.
+func (p *probes) hush(now time.Duration) {
+	if now-p.hushedAt >= hushGap {
+		p.hushedAt = now
+	}
+}
+
+func (p *probes) hushed(now time.Duration, i int) bool {
+	return now-p.hushedAt < hushLength && (i == nearNodes || i == remoteNodes) && len(p.sweeps[i].nodes) > fewAbsent
 }
 
 // listAbsent shares the absent nodes among the sweeps: this site's first, and
@@ -148,7 +168,9 @@ func (m *Mesh) probe(now time.Duration) {
 		if now >= s.at {
 			s.turn = (s.turn + 1) % len(s.nodes)
 			n := s.nodes[s.turn]
-			m.dial(now, n)
+			if !p.hushed(now, i) || n.site == m.self.site {
+				m.dial(now, n)
+			}
 			s.at = now + m.jitter(max(s.period/time.Duration(len(s.nodes)), s.gap*time.Duration(len(n.addresses))))
 		}
 		p.at = min(p.at, s.at)

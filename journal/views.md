@@ -69,4 +69,4 @@ waited over 104 ms. Caches do fetch copies meanwhile, as they did on the real ma
 
 My first version paused short sweeps too, and seed 2 of `TestReadsGoOnWhileThreeIslandsMergeOverThinLinks` failed with it: 1 of 238 seeds, against 0 of 270 before.
 Two keepers lacked two live records and refused reads, after the tree had moved while parcels filled the thin links. Short sweeps are now left alone, which restores
-the old run. **The gap itself is not explained or fixed.** I suspect that resent batches wait behind parcel chunks, since both are backlog. That version is this change with `fewAbsent` at 0, on `d0e41c1`.
+the old run. **The gap itself is not explained or fixed.** Resending short gaps with the feed (`9a5feae`) does not cure it. That version is this change with `fewAbsent` at 0, on `d0e41c1`.

@@ -69,4 +69,5 @@ waited over 104 ms. Caches do fetch copies meanwhile, as they did on the real ma
 
 My first version paused short sweeps too, and seed 2 of `TestReadsGoOnWhileThreeIslandsMergeOverThinLinks` failed with it: 1 of 238 seeds, against 0 of 270 before.
 Two keepers lacked two live records and refused reads, after the tree had moved while parcels filled the thin links. Short sweeps are now left alone, which restores
-the old run. **The gap itself is not explained or fixed.** Resending short gaps with the feed (`9a5feae`) does not cure it. That version is this change with `fewAbsent` at 0, on `d0e41c1`.
+the old run. The gap was a bug in the feed. A relay had passed the missing batches on as backlog, behind a parcel, and so left them out when asked for them.
+A short gap now goes again with the feed. With `fewAbsent` at 0, seed 2 failed before that change and passes after it.

@@ -119,8 +119,12 @@ func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
 	if e == nil {
 		e = &edge{}
 	}
-	// What is queued already arrives before the end of this answer.
-	wanted, e.sentLate = wanted.Minus(e.sentLate), nil
+	// What is queued already arrives before the end of this answer. But it may be
+	// behind a parcel, so a short gap goes again.
+	if e.behind || !f.short(wanted) {
+		wanted = wanted.Minus(e.sentLate)
+	}
+	e.sentLate = nil
 	sent, class := 0, link.Feed
 	for _, b := range f.recent.batches {
 		if sent < resendBytes && wanted.HasRange(b.span) {
@@ -139,6 +143,17 @@ func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
 		e.behind, e.lagAt, e.lagPending = false, now+lagPeriod, f.Links.Queued(peer, link.Feed)
 	}
 	return nil
+}
+
+// short reports whether all that this node can resend of a gap may go with the feed.
+func (f *Feed) short(gap frontier.Frontier) bool {
+	size := 0
+	for _, b := range f.recent.batches {
+		if gap.HasRange(b.span) {
+			size += len(b.data)
+		}
+	}
+	return size <= liveResendBytes
 }
 
 func (f *Feed) onResent(now time.Duration, e *edge) {

@@ -80,8 +80,8 @@ func (c *checker) findTakeovers() {
 			continue
 		}
 		said := c.Statuses[w.Node]
-		next := slices.IndexFunc(said, func(s status) bool { return s.Start >= w.End })
-		if next < 0 || said[next].Host == "" || said[next].Host == w.Host {
+		next := slices.IndexFunc(said, func(s status) bool { return s.Start >= w.End && s.Host != "" })
+		if next < 0 || said[next].Host == w.Host {
 			continue
 		}
 		c.takenOver[w] = []int{pair[1], c.index(said[next].Host)}

@@ -152,7 +152,7 @@ func TestATakenOverWriteIsOwedByItsNewHost(t *testing.T) {
 	}{
 		{"the old host's side", split, []string{"c"}, a, false},
 		{"the new host, once the standby has died", split + "1021 {do: kill, node: b}\n1022 {do: heal}\n1035 {do: start, node: b}\n", []string{"c"}, c, true},
-		{"answered before any new host", split, []string{"", "c"}, a, true},
+		{"answered as the new epoch opens", split, []string{"", "c"}, a, false},
 	} {
 		r, _ := remote()
 		r.Nodes, r.Statuses = append(r.Nodes, node{ID: "d"}, node{ID: "e"}), make([][]status, 5)

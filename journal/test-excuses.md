@@ -64,5 +64,9 @@ The standby still counts, and the keeper that answered now counts too. That cove
 A first form, which did not ask where the writer's node was, covered 231 and 127, some of them answered before the fault.
 `TestOnlyTheOldHostMayLackATakenOverWrite` has eight doctored records that must still fail.
 
-Another model reviewed it, and doctored two records that failed the old check and passed the new. In one, the write came through a cache, the standby died, and the new host lacked it.
-In the other, the writer's node named no host just after the answer. Now the new host counts as a holder, and the very next poll must name it (`TestATakenOverWriteIsOwedByItsNewHost`).
+Another model reviewed it, and doctored a record that failed the old check and passed the new: the write came through a cache, the standby died, and the new host lacked it.
+Now the new host counts as a holder (`TestATakenOverWriteIsOwedByItsNewHost`).
+
+The reviewer also required the very next poll to name that host, which was wrong and is undone. A real run at `dca22f6` broke `watch` and `notify` on one write by it:
+the node's log shows that it followed the new epoch 50 ms before it answered, yet `INFO` named no host 15 ms after. So a record cannot tell such a write from one
+that the old host saved just before its node lost it, and both are excused on the old host's side until the heal.

@@ -141,7 +141,8 @@ func (w *LogWriter) Close() error { return w.file.Close() }
 
 // ReadLog passes each readable entry to each, which may keep it, and says if
 // it is malformed. It reads on past damage, and then returns ErrDamaged. A
-// torn last frame is no error: it was never synced.
+// torn last frame is no error: it was never synced. Nor is a last frame with no
+// seal and one wrong bit: it may have been synced, so it is mended and read.
 func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 	name := Name{Log, number}.String()
 	return f.read(name, func(r *frameReader) error {
@@ -149,9 +150,15 @@ func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 		if damage != nil && !errors.Is(damage, ErrDamaged) {
 			return damage
 		}
-		skipped := false
+		skipped, end := false, r.at // end follows the last good frame
 		for {
 			payload, err := r.next()
+			if err == io.EOF && skipped {
+				if payload, err = r.mend(end); errors.Is(err, ErrDamaged) {
+					return err
+				}
+				skipped = false
+			}
 			switch {
 			case err == errBadFrame:
 				skipped = true
@@ -168,6 +175,7 @@ func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 			if len(payload) == 0 { // the seal: nothing after it was synced
 				return damage
 			}
+			skipped, end = false, r.at
 			if err := readEntries(payload, each); err != nil {
 				damage = damaged(err)
 			}

@@ -69,6 +69,11 @@ func (c *checker) holders(w *op) []int {
 	return c.receipt(w)
 }
 
+const (
+	quickestTakeover = 150 * time.Millisecond // less than any link takes to drop
+	namedWithin      = time.Second            // from a taken-over write's answer until its node names the new host
+)
+
 // findTakeovers notes the writes that another host may have saved from the standby's tail: while the
 // write was open, a fault left its node with the standby and without the host, and it next named another host.
 // The old host need not hold such a write. The standby and the new host do, and so does a keeper that answered it.
@@ -76,12 +81,12 @@ func (c *checker) findTakeovers() {
 	c.takenOver = map[*op][]int{}
 	for _, w := range c.Ops {
 		pair := c.receipt(w)
-		if !w.saved() || len(pair) < 2 || !c.parted(pair[0], pair[1], w) {
+		if !w.saved() || len(pair) < 2 || w.End-w.Start < quickestTakeover || !c.parted(pair[0], pair[1], w) {
 			continue
 		}
 		said := c.Statuses[w.Node]
 		next := slices.IndexFunc(said, func(s status) bool { return s.Start >= w.End && s.Host != "" })
-		if next < 0 || said[next].Host == w.Host {
+		if next < 0 || said[next].Host == w.Host || said[next].Start > w.End+namedWithin {
 			continue
 		}
 		c.takenOver[w] = []int{pair[1], c.index(said[next].Host)}

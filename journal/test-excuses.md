@@ -70,3 +70,6 @@ Now the new host counts as a holder (`TestATakenOverWriteIsOwedByItsNewHost`).
 The reviewer also required the very next poll to name that host, which was wrong and is undone. A real run at `dca22f6` broke `watch` and `notify` on one write by it:
 the node's log shows that it followed the new epoch 50 ms before it answered, yet `INFO` named no host 15 ms after. So a record cannot tell such a write from one
 that the old host saved just before its node lost it, and both are excused on the old host's side until the heal.
+
+**A second reader of the audit's takeovers** found that `5b2e2b1` also excused a write answered in 2 ms, and one whose node named no host for 4 s. The write must now have been open
+for 150 ms, and the new host be named within 1 s. The same reader let `6201581` and the drill's polling on kept connections (`222a3c8`) stand.

@@ -48,8 +48,8 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 			return false
 		}
 		j.done(now, refusal(TokenAhead))
-	// Whatever an island wrote from nothing is newer than a floor from before it began.
-	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor):
+	// Whatever an island wrote from nothing is newer than a floor from before it began. So is a late SET.
+	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor) && !j.outdates(b, f.MeshTime(now)):
 		j.done(now, refusal(noKeeper))
 	case !partial && !held.Covers(b.floor) && (f.floorBlocks || !j.outdates(b, f.MeshTime(now))):
 		if now-j.arrived < floorWait {

@@ -130,7 +130,10 @@ func (l *link) stepPaths(now time.Duration) time.Duration {
 		return ps.due
 	}
 	ps.all = slices.DeleteFunc(ps.all, func(p *path) bool { return p.misses >= forgetStreak && !p.given && p != ps.current })
-	better := ps.best(func(p *path) bool { return p.answers >= goodStreak<<min(p.failures, 3) })
+	// A move counts as proof of the peer, so during a search an answer from before it will not do.
+	better := ps.best(func(p *path) bool {
+		return p.answers >= goodStreak<<min(p.failures, 3) && (l.watch.rounds == 0 || p.answeredAt > l.watch.searchAt)
+	})
 	if better != nil && better.cost()+3*time.Millisecond < ps.current.cost()*3/4 {
 		l.move(now, better)
 	}

@@ -123,5 +123,5 @@ func TestALinkOverCrossedPathsJoinsItsEnds(t *testing.T) {
 			b.t.Errorf("a stale read and a 7 s wait were planted, and the checker found: %s", found)
 		}
 		b.record.Sessions, b.record.Dumps = honest, nil
-	})
+	}, 31010012, 31020002)
 }

@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `1cb0751`: the first whole version. Every node is a keeper, and every epoch has
+Commit `1cb0751`: the first whole version. Every node is a keeper, and every epoch has
 a new origin. Later versions are measured against it.
 
 Three runs in a row of each drill, on one 32-core virtual machine that was also building and testing

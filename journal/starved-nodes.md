@@ -34,3 +34,10 @@ Clients now run beside their nodes, but for the site that loses power.
 ## A cache that changes sides
 The independent check found that such a cache served values older than its former host's writes. The choice was to narrow the promise or to refuse.
 I refuse: the promise is 2 s or an error. The price is that this cache serves no reads until the islands merge.
+
+## Still open
+A second 32-core machine needed 7,800 processor seconds for `tidewater`, where the usual one needs about 5,600. There it failed 3 of 3 at `af35d1c` and 3 of 3 at `a2a63f5`, with the load generator late.
+The 18 violations that were printed are all compare-and-sets on caches, with most of the wait before the write was sent. So their reads were probably held or refused while the merge ran, 11 to 18 s.
+Nothing has been tried against that. Confining a drill to about 22 cores should reproduce it.
+
+`ocean` on thirty machines broke at the host's kill; docs/figures.md has the numbers. No profile was taken. A limit on a node's children in the tree is the first thing to try.

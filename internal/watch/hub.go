@@ -18,6 +18,7 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/frontier"
 	"atoll/internal/glob"
+	"atoll/internal/record"
 	"atoll/internal/store"
 )
 
@@ -247,6 +248,9 @@ func (h *Hub) handOut(page *cache.Page) {
 		for w := range h.index.lookUp(e.Key) {
 			if w.behind || w.lastEntry == e || w.values && repeat || !w.match.Match(e.Key) {
 				continue
+			}
+			if w.values && !w.given && e.Event == record.WasDeleted {
+				continue // it has nothing to take back
 			}
 			if w.lastEntry == nil {
 				touched = append(touched, w)

@@ -73,7 +73,7 @@ type Watcher struct {
 	have                   frontier.Frontier
 	began                  frontier.Frontier // what the hub had handed out before w
 	sweep                  *sweep
-	synced                 bool
+	synced, given          bool
 	batch                  []*Update
 	lastEntry              *store.Entry
 }
@@ -158,6 +158,7 @@ func (w *Watcher) Next() *Update {
 }
 
 func (w *Watcher) push(updates ...*Update) {
+	w.given = true
 	var size int64
 	for _, u := range updates {
 		size += u.size()

@@ -73,3 +73,10 @@ that the old host saved just before its node lost it, and both are excused on th
 
 **A second reader of the audit's takeovers** found that `5b2e2b1` also excused a write answered in 2 ms, and one whose node named no host for 4 s. The write must now have been open
 for 150 ms, and the new host be named within 1 s. The same reader let `6201581` and the drill's polling on kept connections (`222a3c8`) stand.
+
+## A cache that was a keeper for a moment
+
+CI failed `TestANodeIsPolledWhileItRestarts`: a `--role cache` node lacked a key that had been saved a few milliseconds before. The test read it at once, having waited only for the
+other nodes' fingerprints. In 600 runs with the node's role printed, it failed 10 times, each time with that node a keeper; it was never one of the 83 in which it was a cache.
+It had carried the feed for the restarted node, and a store under 4 s old fits in the recent batches, so it had a whole copy, up to 25 ms behind. That is within the 2 s promise.
+The test now waits for that copy's fingerprint too, and asserts the same: 720 runs of 720.

@@ -127,12 +127,14 @@ func dial(addr string) *redis.Client {
 		DialerRetryTimeout: time.Millisecond, PoolSize: 1, ReadTimeout: patience})
 }
 
-// info is a field of INFO, or "" if the node is down.
-func (n *node) info(field string) string {
+// infos is Atoll's section of INFO, or nil if the node is down.
+func (n *node) infos() map[string]string {
 	c := n.dial()
 	defer c.Close()
-	return c.InfoMap(n.t.Context()).Item("Atoll", "atoll_"+field)
+	return c.InfoMap(n.t.Context()).Val()["Atoll"]
 }
+
+func (n *node) info(field string) string { return n.infos()["atoll_"+field] }
 
 func (n *node) ready() bool {
 	reply, err := http.Get("http://" + n.ip + httpPort + "/readyz")

@@ -166,7 +166,7 @@ func (tr *traffic) verify() {
 	tr.stop()
 	await(tr.t, 30*time.Second, "the keepers to be identical", func() bool {
 		want := tr.mesh[0].info("fingerprint")
-		return want != "" && !slices.ContainsFunc(tr.mesh, func(n *node) bool { return n.role != "cache" && n.info("fingerprint") != want })
+		return want != "" && !slices.ContainsFunc(tr.mesh, func(n *node) bool { return !n.agreesWith(want) })
 	})
 	for _, n := range tr.mesh {
 		conn := n.dial()
@@ -181,6 +181,13 @@ func (tr *traffic) verify() {
 			}
 		}
 	}
+}
+
+// agreesWith reports whether the node has a copy with that fingerprint, or is a cache with none.
+// A cache keeps a copy for a while after it has carried the feed, and that copy may lag like any other.
+func (n *node) agreesWith(fingerprint string) bool {
+	info := n.infos()
+	return info["atoll_fingerprint"] == fingerprint || n.role == "cache" && info["atoll_role"] == "cache" && info["atoll_settled"] == "1"
 }
 
 func (tr *traffic) expectKeys(conn *redis.Client, keys []string, saved bool) {

@@ -4,6 +4,7 @@ package cores
 
 import (
 	"math"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -42,4 +43,25 @@ func Confine(turn int) {
 		}
 	}
 	_ = unix.SchedSetaffinity(0, &set) // only a help
+}
+
+// Borrow gives the caller its thread to tune, until giveBack undoes the tuning.
+// A goroutine that ended while it had a thread would end that too, and the kernel
+// would kill any child that the thread had once started with Pdeathsig.
+func Borrow() (giveBack func()) {
+	runtime.LockOSThread()
+	var set unix.CPUSet
+	setErr := unix.SchedGetaffinity(0, &set)
+	attr, attrErr := unix.SchedGetAttr(0, 0)
+	return func() {
+		// Each is only a help.
+		if setErr == nil {
+			_ = unix.SchedSetaffinity(0, &set)
+		}
+		if attrErr == nil {
+			_ = unix.SchedSetAttr(0, attr, 0)
+		}
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) // 0 is the thread's default
+		runtime.UnlockOSThread()
+	}
 }

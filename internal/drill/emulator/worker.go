@@ -2,7 +2,6 @@ package emulator
 
 import (
 	"container/heap"
-	"runtime"
 	"time"
 
 	"atoll/internal/drill/cores"
@@ -58,7 +57,8 @@ func newWorker(e *Emulator) (*worker, error) {
 func (w *worker) now() time.Duration { return time.Since(w.emulator.started) }
 
 func (w *worker) run(turn int) {
-	runtime.LockOSThread() // the thread ends with the worker, and its scheduling hint with it
+	giveBack := cores.Borrow()
+	defer giveBack()
 	preferPromptWakeups()
 	if len(w.emulator.stations) > cores.Crowd {
 		cores.Confine(turn)

@@ -222,3 +222,14 @@ func TestNodesDieWithAKilledParent(t *testing.T) {
 		})
 	}
 }
+
+// The kernel kills a child when the thread that started it ends, and any thread may have started one.
+func TestClosingAMeshEndsNoThread(t *testing.T) {
+	r := up(t, Options{Dir: t.TempDir()})
+	threads := must(filepath.Glob("/proc/self/task/*"))
+	r.Close()
+	time.Sleep(100 * time.Millisecond) // a thread ends a little after its goroutine
+	if ended := slices.DeleteFunc(threads, func(path string) bool { return exists(path) }); len(ended) > 0 {
+		t.Errorf("these have ended: %v", ended)
+	}
+}

@@ -22,15 +22,15 @@ import (
 // timerSlack is passed on to the nodes, as in packaging/atoll.service.
 const timerSlack = 500 * time.Microsecond
 
-// launcher starts processes from one thread that lives as long as the mesh.
-// The kernel kills a child when the thread that started it ends, and Go may
-// end any other thread.
+// launcher starts processes from one thread, whose cores and timer slack they inherit.
+// It lives as long as the mesh, since the kernel kills a child when its thread ends.
 type launcher chan func()
 
 func newLauncher() launcher {
 	l := make(launcher)
 	go func() {
-		runtime.LockOSThread()
+		giveBack := cores.Borrow()
+		defer giveBack()
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // only a help
 		for job := range l {
 			job()

@@ -46,6 +46,25 @@ Pebble is worth another look if the store or its history outgrows memory.
 - Each frame names the file's synced size, and the file grows well before it must. So a cut shows.
 - A log gets its name only after its header is durable, so a bad header is always damage.
 
+## A last frame with no seal
+Wide damage there passed for a tear. In the simulator, after a power cut of all nodes and two flipped bits, that showed only when the keeper
+returned among caches: the island served the overwritten value for as long as it had no other keeper. With the standby or any keeper that had the write, every read was right.
+
+| Option | |
+|---|---|
+| Sync the seal | Exact, but a second sync on each of a write's three disks |
+| Report every bad last frame | A power cut under load can tear the log of every keeper, and then none may lead |
+| **Report it unless a tear can explain it** | Chosen. A tear leaves old bytes, and the old bytes are zeros or a seal |
+
+That keeper now refuses reads until another returns. Of 2,000 frames with 2 to 512 bytes of non-zero garbage all are reported, and of 12,800 torn ones none.
+
+- The unit is 64 bytes, not a sector. Linux may write a page back while it is being filled, and a false alarm costs more than a miss. `memfs` tears the same way.
+- A counter's entry ends in a zero, so "the last byte is zero" would excuse every frame that ends with one. The CRC says whether up to 3 last bytes can be the cause.
+- Damage that writes zeros stays hidden: the disk then holds exactly what a crash could have left, so no reader can tell.
+
+A review of the one-bit mend found two faults. It looked for a blank sector after it had flipped the bit, so a tear whose CRC pointed into the lost sector itself
+(1 in a million) was replayed, with zeros in a value. And a bad frame before a torn one passed as part of the tear, though the torn frame's head proves that it was synced.
+
 ## What the tests missed at first
 All the crash tests passed on their first run, which proved little. I planted 12 bugs, one at a time: no log sync, no draft sync, no folder sync, no folder sync at start, no file sync at start, tail not carried into the new log, waiting parcels swept, Requires ignored on replay, late batches left out of a parcel, a checkpoint claiming Accepted, part of a damaged file kept, and a used log's number reused.
 

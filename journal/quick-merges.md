@@ -38,7 +38,7 @@ Seed 7101563. A keeper came back with an old disk, and served reads through the 
 Seeds 20005862 and 20040750. A frame that outgrew a log's room named the size from before it, so a cut inside it looked like a crash and hid every later frame.
 The ledger was too old to tell. The node led as a whole copy, and said "no such key". Now the file grows, with a sync of its own, before such a frame is written.
 Seeds 30032540 and 30044077 then flipped a bit in a log's last frame, after a power cut took its seal. The CRC locates one bit, so the reader now mends that frame, with no second sync.
-A large torn frame can match by chance, so one with a blank sector is never replayed. Still unseen: wider damage to that one frame together with a power cut ([storage](../docs/storage.md#damage)).
+For wider damage, see [the log](disk-log.md#a-last-frame-with-no-seal).
 
 ## A woken standby confirmed a lone host's write
 

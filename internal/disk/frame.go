@@ -50,6 +50,7 @@ type frameReader struct {
 	salt       uint32
 	at, size   int64
 	syncedSize int64 // the greatest that a frame has named
+	lastHead   int64 // where the last frame with a good head starts
 }
 
 var errBadFrame = damaged("bad checksum")
@@ -76,6 +77,7 @@ func (r *frameReader) next() ([]byte, error) {
 	if length > r.size-r.at {
 		return nil, io.EOF
 	}
+	r.lastHead = r.at - headBytes
 	payload := make([]byte, length)
 	if _, err := io.ReadFull(r.in, payload); err != nil {
 		return nil, damaged(err)

@@ -140,9 +140,9 @@ func (w *LogWriter) seal() {
 func (w *LogWriter) Close() error { return w.file.Close() }
 
 // ReadLog passes each readable entry to each, which may keep it, and says if
-// it is malformed. It reads on past damage, and then returns ErrDamaged. A
-// torn last frame is no error: it was never synced. Nor is a last frame with no
-// seal and one wrong bit: it may have been synced, so it is mended and read.
+// it is malformed. It reads on past damage, and then returns ErrDamaged. A last
+// frame with no seal is no error if it may be torn, and so never synced. Nor is it
+// if it has one wrong bit: it may have been synced, so it is mended and read.
 func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 	name := Name{Log, number}.String()
 	return f.read(name, func(r *frameReader) error {
@@ -154,6 +154,9 @@ func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
 		for {
 			payload, err := r.next()
 			if err == io.EOF && skipped {
+				if r.lastHead > end { // a later frame was begun, so the bad one was synced
+					damage = errBadFrame
+				}
 				if payload, err = r.mend(end); errors.Is(err, ErrDamaged) {
 					return err
 				}

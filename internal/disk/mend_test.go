@@ -3,6 +3,7 @@ package disk_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"atoll/internal/disk"
@@ -73,5 +74,88 @@ func TestAFlipBesideABlankSectorIsReportedAndNotMended(t *testing.T) {
 	log[start+headBytes] ^= 2
 	if found, err := readLast(t, log, data); found || !errors.Is(err, disk.ErrDamaged) {
 		t.Fatalf("found %v, %v", found, err)
+	}
+}
+
+// A whole sector is lost, and the CRC then points at one of its own bits.
+func TestATearThatLooksLikeOneFlipIsNotReplayed(t *testing.T) {
+	data := entry(7, 1500).Data
+	_, _, _, end := unsealed(t, data)
+	sector := data[512-(end-len(data)):][:512]
+	clear(sector)
+	sector[0] = 1
+	copy(sector[100:], []byte{0xf1, 0x76, 0xec, 0x05, 0x01}) // the CRC's polynomial, which it cannot see
+	log, _, _, _ := unsealed(t, data)
+	clear(log[512:1024])
+	if found, err := readLast(t, log, data); found || err != nil {
+		t.Fatalf("found %v, %v", found, err)
+	}
+}
+
+// The head of the torn frame proves that the one before it was synced.
+func TestABlankedFrameBeforeATornOneIsDamage(t *testing.T) {
+	data := entry(7, 600).Data
+	log, _, start, end := unsealed(t, data)
+	clear(log[start-len("first") : start])
+	clear(log[end-200:])
+	err := folderOn(put(t, logName, log)).ReadLog(1, func(disk.Entry) error { return nil })
+	if !errors.Is(err, disk.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+// randomData may end in a zero, as a counter's entry does.
+func randomData(random *rand.Rand, size int) []byte {
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(1 + random.IntN(255))
+	}
+	data[size-1] *= byte(random.IntN(2))
+	return data
+}
+
+func TestWideDamageToALastUnsealedFrameIsReported(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		data := randomData(random, 20+random.IntN(1500))
+		log, _, start, end := unsealed(t, data)
+		at := start + random.IntN(end-start-1)
+		size := []int{2, 16, 512}[random.IntN(3)]
+		for i := at; i < at+size; i++ {
+			for was := log[i]; log[i] == was || log[i] == 0; {
+				log[i] = byte(random.Uint32())
+			}
+		}
+		if found, err := readLast(t, log, data); found || !errors.Is(err, disk.ErrDamaged) {
+			t.Fatalf("%d bytes at %d of %d: found %v, %v", size, at-start, end-start, found, err)
+		}
+	}
+}
+
+// The frames start at every place in a piece that can tear. A false alarm on every keeper would leave a mesh with no whole copy.
+func TestNoTearIsReportedAndNoFlipIsLost(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for first := range 64 {
+		fs := memfs.New(uint64(first))
+		w, err := folderOn(fs).CreateLog(1)
+		must(t, err)
+		must(t, w.Append([]disk.Entry{entry(1, first)}))
+		data := randomData(random, 8+random.IntN(300))
+		fs.CrashAt(2) // at the sync
+		_ = w.Append([]disk.Entry{{Data: data}})
+		log := fs.Bytes(logName)
+		for range 200 {
+			if _, err := readLast(t, fs.Crash().Bytes(logName), data); err != nil {
+				t.Fatalf("after an entry of %d bytes: %v", first, err)
+			}
+		}
+		at := bytes.LastIndex(log, data)
+		for bit := (at - headBytes - 3) * 8; bit < (at+1)*8; bit++ {
+			log[bit/8] ^= 1 << (bit % 8)
+			if found, err := readLast(t, log, data); !found || err != nil {
+				t.Fatalf("after an entry of %d bytes, bit %d: found %v, %v", first, bit, found, err)
+			}
+			log[bit/8] ^= 1 << (bit % 8)
+		}
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/frontier"
 	"atoll/internal/glob"
-	"atoll/internal/record"
 	"atoll/internal/store"
 )
 
@@ -246,11 +245,8 @@ func (h *Hub) handOut(page *cache.Page) {
 		var notice, value *Update // shared by all that take them
 		repeat := valued[string(e.Key)]
 		for w := range h.index.lookUp(e.Key) {
-			if w.behind || w.lastEntry == e || w.values && repeat || !w.match.Match(e.Key) {
+			if w.behind || w.lastEntry == e || w.values && repeat || !w.match.Match(e.Key) || w.skips(e, nil) {
 				continue
-			}
-			if w.values && !w.given && e.Event == record.WasDeleted {
-				continue // it has nothing to take back
 			}
 			if w.lastEntry == nil {
 				touched = append(touched, w)

@@ -223,3 +223,52 @@ func TestADeleteDuringTheFirstSweepIsGiven(t *testing.T) {
 		}
 	}
 }
+
+// told is what a watcher of values has been given.
+func told(w *Watcher) (updates []string) {
+	for u := w.Next(); u != nil; u = w.Next() {
+		switch {
+		case u.Kind == Synced:
+			updates = append(updates, "synced")
+		case u.Event == record.WasDeleted:
+			updates = append(updates, "-"+string(u.Key))
+		default:
+			updates = append(updates, string(u.Key)+"="+string(u.Value))
+		}
+	}
+	return updates
+}
+
+// The writes come in one poll, after the watch began and before its first page, as on a node that is a little behind.
+func TestAWatcherThatHasBeenGivenNothingIsToldOfNoDelete(t *testing.T) {
+	set := record.Op{Key: []byte("k"), Value: []byte("new")}
+	del := record.Op{Kind: record.Del, Key: []byte("k")}
+	for _, c := range []struct {
+		name                 string
+		writes               []record.Op
+		beforePage, fromPage []string
+	}{
+		{"a delete", []record.Op{del}, nil, []string{"synced"}},
+		{"a set that is already deleted", []record.Op{set, del}, nil, []string{"synced"}},
+		{"a delete that is already overwritten", []record.Op{del, set}, []string{"k=new"}, []string{"k=new", "synced"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			k, hub := newKeeper(1 << 20)
+			k.write(record.Op{Key: []byte("k"), Value: []byte("old")})
+			hub.Values("k", nil, func() {}) // takes each key's first entry in a poll
+			k.run(20 * time.Millisecond)
+			k.pageDelay = 100 * time.Millisecond
+			w := hub.Values("k", nil, func() {})
+			k.run(20 * time.Millisecond)
+			for _, op := range c.writes {
+				k.write(op)
+			}
+			for _, want := range [][]string{c.beforePage, c.fromPage} {
+				k.run(50 * time.Millisecond)
+				if got := told(w); !slices.Equal(got, want) {
+					t.Errorf("at %v it is told %q, want %q", k.now, got, want)
+				}
+			}
+		})
+	}
+}

@@ -6,7 +6,6 @@ import (
 
 	"atoll/internal/cache"
 	"atoll/internal/frontier"
-	"atoll/internal/record"
 	"atoll/internal/store"
 )
 
@@ -73,8 +72,7 @@ func (w *Watcher) swept(now time.Duration, page *cache.Page) {
 	h, s := w.hub, w.sweep
 	var updates []*Update
 	for i := range page.Entries {
-		// A key that was deleted since the watch began may have been given as a change, if anything was.
-		if e := &page.Entries[i]; w.synced || e.Event != record.WasDeleted || w.given && !e.State.Within(w.began) {
+		if e := &page.Entries[i]; !w.skips(e, w.began) {
 			updates = append(updates, updateOf(e, w.values))
 		}
 	}

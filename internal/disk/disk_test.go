@@ -75,7 +75,7 @@ func writeParcel(fs disk.FS, chunks ...[]byte) error {
 
 func readParcel(fs disk.FS) (file disk.ParcelFile, chunks [][]byte, err error) {
 	file, err = folderOn(fs).ReadParcel(parcelName, func(disk.Claim) bool { return true }, func(chunk []byte) error {
-		chunks = append(chunks, chunk)
+		chunks = append(chunks, bytes.Clone(chunk))
 		return nil
 	})
 	return file, chunks, err

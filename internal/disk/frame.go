@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 )
 
 // Every file is a run of frames, little-endian:
@@ -51,13 +52,14 @@ type frameReader struct {
 	at, size   int64
 	syncedSize int64 // the greatest that a frame has named
 	lastHead   int64 // where the last frame with a good head starts
+	payload    []byte
 }
 
 var errBadFrame = damaged("bad checksum")
 
-// next returns the next payload, which the caller may keep. After errBadFrame
-// it has moved past some bad bytes and may be called again. It returns io.EOF
-// when there is no room for another frame.
+// next returns the next payload, which is valid until the next call. After
+// errBadFrame it has moved past some bad bytes and may be called again. It
+// returns io.EOF when there is no room for another frame.
 func (r *frameReader) next() ([]byte, error) {
 	if r.size-r.at < headBytes {
 		return nil, io.EOF
@@ -78,7 +80,8 @@ func (r *frameReader) next() ([]byte, error) {
 		return nil, io.EOF
 	}
 	r.lastHead = r.at - headBytes
-	payload := make([]byte, length)
+	r.payload = slices.Grow(r.payload[:0], int(length))
+	payload := r.payload[:length]
 	if _, err := io.ReadFull(r.in, payload); err != nil {
 		return nil, damaged(err)
 	}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -82,5 +83,5 @@ func (f Folder) readHeader(r *frameReader, name string) ([]byte, error) {
 	case node != f.Node:
 		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherNode, node, f.Node)
 	}
-	return in.Rest(), nil
+	return bytes.Clone(in.Rest()), nil
 }

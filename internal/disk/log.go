@@ -139,8 +139,8 @@ func (w *LogWriter) seal() {
 // Close releases the file.
 func (w *LogWriter) Close() error { return w.file.Close() }
 
-// ReadLog passes each readable entry to each, which may keep it, and says if
-// it is malformed. It reads on past damage, and then returns ErrDamaged. A last
+// ReadLog passes each readable entry to each, which copies what it keeps, and says
+// if it is malformed. It reads on past damage, and then returns ErrDamaged. A last
 // frame with no seal is no error if it may be torn, and so never synced. Nor is it
 // if it has one wrong bit: it may have been synced, so it is mended and read.
 func (f Folder) ReadLog(number uint64, each func(Entry) error) error {

@@ -31,7 +31,7 @@ func unsealed(t *testing.T, data []byte) (log, before []byte, start, end int) {
 func readLast(t *testing.T, log, data []byte) (bool, error) {
 	var found [][]byte
 	err := folderOn(put(t, logName, log)).ReadLog(1, func(e disk.Entry) error {
-		found = append(found, e.Data)
+		found = append(found, bytes.Clone(e.Data))
 		return nil
 	})
 	if len(found) == 0 || len(found) > 2 || len(found) == 2 && !bytes.Equal(found[1], data) {

@@ -88,8 +88,8 @@ type ParcelFile struct {
 }
 
 // ReadParcel reads a parcel or checkpoint. If want likes its claim, it passes
-// every chunk to each, which says if it is malformed. ErrDamaged may come after
-// some chunks were passed: the caller must then discard them.
+// every chunk to each, which copies what it keeps, and says if it is malformed.
+// ErrDamaged may come after some chunks were passed: the caller must then discard them.
 func (f Folder) ReadParcel(name Name, want func(Claim) bool, each func(chunk []byte) error) (p ParcelFile, err error) {
 	err = f.read(name.String(), func(r *frameReader) error {
 		body, err := f.readHeader(r, name.String())

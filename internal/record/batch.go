@@ -41,12 +41,30 @@ var parsers = sync.Pool{New: func() any { return new(Coder) }}
 func ParseBatch(data []byte) (Batch, error) {
 	c := parsers.Get().(*Coder)
 	defer parsers.Put(c)
+	return parseBatch(data, c, func(Entry) bool { c.Recycle(); return true })
+}
+
+// A Parser is memory for the entries of one batch at a time. Its zero value is ready.
+type Parser struct {
+	coder   Coder
+	entries []Entry
+}
+
+// Parse is ParseBatch that also gives the entries, which saves a second walk.
+// They are valid until the next call.
+func (p *Parser) Parse(data []byte) (Batch, []Entry, error) {
+	p.entries = p.entries[:0]
+	b, err := parseBatch(data, &p.coder, func(e Entry) bool { p.entries = append(p.entries, e); return true })
+	return b, p.entries, err
+}
+
+func parseBatch(data []byte, c *Coder, yield func(Entry) bool) (Batch, error) {
 	b, err := splitBatch(data)
 	if err == nil {
 		err = b.walkAnswers(func(Answer) bool { return true }, false)
 	}
 	if err == nil {
-		err = b.walk(c, func(Entry) bool { c.Recycle(); return true })
+		err = b.walk(c, yield)
 	}
 	if err != nil {
 		return Batch{}, fmt.Errorf("batch: %w", err)

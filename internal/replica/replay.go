@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type replay struct {
 	tail       tail
 	history    historyState
 	pile       pile
+	parser     record.Parser
 
 	checkpoint      uint64 // 0 if none
 	checkpointBytes int64
@@ -142,7 +144,10 @@ func (p *replay) readLogs() error {
 }
 
 func (p *replay) readEntry(e disk.Entry) error {
-	b, err := record.ParseBatch(e.Data)
+	if e.Tail { // the tail keeps it
+		e.Data = bytes.Clone(e.Data)
+	}
+	b, entries, err := p.parser.Parse(e.Data)
 	if err != nil {
 		return err
 	}
@@ -151,7 +156,7 @@ func (p *replay) readEntry(e disk.Entry) error {
 		p.tail.add(b, p.held)
 		return nil
 	}
-	p.store.Apply(b)
+	p.store.Join(entries)
 	p.held = p.held.Add(b.Range)
 	p.tail.forget(p.held)
 	return nil

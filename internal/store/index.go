@@ -72,13 +72,13 @@ func (x *index) find(hash uint64, is func(place) bool) *place {
 	}
 }
 
-// insert adds a key that is not there. hashAt gives the hash of any key that is.
-func (x *index) insert(hash uint64, at place, hashAt func(place) uint64) {
+// insert adds a key that is not there. hashAll gives the hashes of keys that are.
+func (x *index) insert(hash uint64, at place, hashAll func([]place) [bucketSlots]uint64) {
 	if x.directory == nil {
 		x.directory = []*table{x.newTable(1, 0)}
 	}
 	for x.tableFor(hash).room <= 0 {
-		x.grow(hash, hashAt)
+		x.grow(hash, hashAll)
 	}
 	x.tableFor(hash).put(hash, at)
 }
@@ -104,7 +104,7 @@ func (x *index) newTable(buckets int, depth uint8) *table {
 }
 
 // grow doubles the table of hash, or splits it if it is at full size.
-func (x *index) grow(hash uint64, hashAt func(place) uint64) {
+func (x *index) grow(hash uint64, hashAll func([]place) [bucketSlots]uint64) {
 	old := x.tableFor(hash)
 	x.buckets -= len(old.buckets)
 	if len(old.buckets) < maxBuckets {
@@ -114,9 +114,9 @@ func (x *index) grow(hash uint64, hashAt func(place) uint64) {
 	}
 	for i := range old.buckets {
 		b := &old.buckets[i]
-		for _, at := range b.places[:b.used] {
-			h := hashAt(at)
-			x.tableFor(h).put(h, at)
+		hashes := hashAll(b.places[:b.used])
+		for j, h := range hashes[:b.used] {
+			x.tableFor(h).put(h, b.places[j])
 		}
 	}
 }

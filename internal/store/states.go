@@ -82,6 +82,20 @@ func (t *states) hashAt(at place) uint64 {
 	return t.hash(key.append(make([]byte, 0, 128)))
 }
 
+// hashAll touches the cells first, so that the waits for them overlap.
+func (t *states) hashAll(places []place) (hashes [bucketSlots]uint64) {
+	var touched byte
+	for _, at := range places {
+		c := t.cell(at)
+		touched += c[0] + c[len(c)/2]
+	}
+	runtime.KeepAlive(touched)
+	for i, at := range places {
+		hashes[i] = t.hashAt(at)
+	}
+	return hashes
+}
+
 // find returns the index's slot for key and what follows the key in its cell, or nils.
 func (t *states) find(hash uint64, key []byte) (slot *place, rest []byte) {
 	slot = t.index.find(hash, func(at place) bool {
@@ -232,7 +246,7 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 	}
 	number := binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(t.rows.add(row{})))
 	c, exists := t.encode(t.stems.appendKey(number, key), s)
-	t.index.insert(hash, t.put(c, now), t.hashAt)
+	t.index.insert(hash, t.put(c, now), t.hashAll)
 	t.live += count(exists)
 	t.sum.add(record.DigestOf(key).WithState(s))
 	t.note(c.row(), record.State{}, s)

@@ -198,9 +198,15 @@ func TestClassesFitAndAreStable(t *testing.T) {
 func TestIndexSurvivesCrowdedHashes(t *testing.T) {
 	// One bucket and four tags for all; only the bits that choose a table vary.
 	hashAt := func(at place) uint64 { return uint64(at)*0x9e3779b97f4a7c15>>40<<40 | uint64(at&3) }
+	hashAll := func(places []place) (hashes [bucketSlots]uint64) {
+		for i, at := range places {
+			hashes[i] = hashAt(at)
+		}
+		return hashes
+	}
 	var x index
 	for at := range place(4000) {
-		x.insert(hashAt(at), at, hashAt)
+		x.insert(hashAt(at), at, hashAll)
 	}
 	for want := range place(4100) {
 		if slot := x.find(hashAt(want), func(at place) bool { return at == want }); (slot != nil) != (want < 4000) {

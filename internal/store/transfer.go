@@ -168,14 +168,19 @@ func (s *Store) ImportUnder(outer sync.Locker, chunk []byte) error {
 	return readChunk(chunk, func(entries []record.Entry) {
 		outer.Lock()
 		defer outer.Unlock()
-		for turn := range slices.Chunk(entries, entriesPerTurn) {
-			s.mu.lock()
-			for group := range slices.Chunk(turn, groupSize) {
-				s.joinLocked(group)
-			}
-			s.mu.unlock()
-		}
+		s.Join(entries)
 	})
+}
+
+// Join joins entries in short turns, so readers may see only some. It keeps none of their memory.
+func (s *Store) Join(entries []record.Entry) {
+	for turn := range slices.Chunk(entries, entriesPerTurn) {
+		s.mu.lock()
+		for group := range slices.Chunk(turn, groupSize) {
+			s.joinLocked(group)
+		}
+		s.mu.unlock()
+	}
 }
 
 // CheckChunk returns the error that Import would, and changes no store.

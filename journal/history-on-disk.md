@@ -56,7 +56,7 @@ growing slices. One allocation for a state's parts and reused builder buffers ga
 
 ## Checkpoint pace
 At 107 bytes of disk a write, about 40% is checkpoints. Letting logs grow to twice the checkpoint would save a fifth, and double the logs
-that a restart replays. 36 keepers write 116 MB/s and hold 9.4 GB as it is, so I left it.
+that a restart replays. 36 keepers write 116 MB/s and hold 9.4 GB as it is, so I left it. It was doubled for a while, and put back for the sake of [start time](start-time.md).
 
 ## Disk writes that were mostly counting
 The demo drill reported 621 MiB written by one keeper for 30,000 writes. The log's room ahead was zeroed in one write, Linux cached it

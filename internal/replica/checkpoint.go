@@ -70,13 +70,13 @@ func (c *checkpointState) overdue() bool {
 
 func (c *checkpointState) rotated(log uint64) { c.phase, c.number, c.replaced = rotated, log, c.pile }
 
-// setLimit lets the pile grow to twice the size of the last checkpoint,
-// since a checkpoint takes much processor time. Up to half as much again, by node
+// setLimit lets the pile grow to the size of the last checkpoint. More would
+// save checkpoints, but a start must replay it all. Up to half as much again, by node
 // and checkpoint, keeps nodes with the same feed from all writing at once.
 func (r *Replica) setLimit(number uint64, size int64) {
 	hash := xxhash.NewWithSeed(number)
 	_, _ = hash.WriteString(r.cfg.Node)
-	limit := min(max(r.cfg.CheckpointBytes, 2*size), 1<<60)
+	limit := min(max(r.cfg.CheckpointBytes, size), 1<<60)
 	r.checkpoint.limit = limit + int64(hash.Sum64()%uint64(limit/2+1))
 }
 

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const longRun = 16
+
 // A socket lets one goroutine wait at once for input, a timeout and a wake-up
 // from elsewhere, and write without blocking. So a connection needs no second
 // goroutine and no lock, and a write costs one wake-up in and one out.
@@ -37,6 +39,7 @@ type socket struct {
 	buf     []byte
 	n       int
 	errno   syscall.Errno
+	run     uint // calls since one would have blocked
 	readFn  func(fd uintptr) bool
 	writeFn func(fd uintptr) bool
 }
@@ -62,11 +65,18 @@ func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
 }
 
 // call reads or writes buf. The socket never blocks, so the runtime need not
-// be told; telling it would wake its monitor thread for each command.
+// be told; telling it would wake its monitor thread for each command. But only
+// that thread preempts a connection whose input never ends, so a long run tells it.
 func (s *socket) call(trap, fd uintptr) syscall.Errno {
-	n, _, errno := syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)))
+	var n uintptr
+	var errno syscall.Errno
+	if s.run++; s.run%longRun == 0 {
+		n, _, errno = syscall.Syscall(trap, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)))
+	} else {
+		n, _, errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)))
+	}
 	if s.n, s.errno = int(n), errno; errno != 0 {
-		s.n = 0
+		s.n, s.run = 0, 0
 	}
 	return errno
 }

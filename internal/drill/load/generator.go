@@ -58,9 +58,10 @@ type Generator struct {
 	Config
 	zero    time.Time
 	addrs   []netip.AddrPort
-	rate    atomic.Pointer[Rate]
+	rate    atomic.Pointer[rateChange]
 	caches  []atomic.Bool // by node
 	state   atomic.Int32
+	end     atomic.Int64 // when Stop was called
 	workers []*worker
 	running sync.WaitGroup
 }
@@ -131,7 +132,24 @@ func Start(cfg Config) (*Generator, error) {
 func (g *Generator) Zero() time.Time { return g.zero }
 
 // SetRate changes the offered load.
-func (g *Generator) SetRate(rate Rate) { g.rate.Store(&rate) }
+func (g *Generator) SetRate(rate Rate) {
+	g.rate.Store(&rateChange{rate, time.Since(g.zero), g.rate.Load()})
+}
+
+// A rateChange keeps the one before it, for a worker that is behind.
+type rateChange struct {
+	Rate
+	at     time.Duration
+	before *rateChange
+}
+
+func (g *Generator) rateAt(due time.Duration) Rate {
+	c := g.rate.Load()
+	for c.before != nil && due < c.at {
+		c = c.before
+	}
+	return c.Rate
+}
 
 // SetRole says what a node now is, so that its reads are timed with their kind.
 func (g *Generator) SetRole(node int, role string) { g.caches[node].Store(role == Cache) }
@@ -152,8 +170,9 @@ func (g *Generator) Abort() {
 	g.running.Wait()
 }
 
-// Stop offers no more work, lets what is under way finish, and returns the record.
+// Stop lets the work that is due by now finish, and returns the record.
 func (g *Generator) Stop() (*Log, error) {
+	g.end.Store(int64(time.Since(g.zero)))
 	g.state.CompareAndSwap(offering, draining)
 	g.running.Wait()
 	log := &Log{PromptReads: make([]Waits, g.Keys.sites)}

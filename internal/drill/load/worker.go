@@ -94,7 +94,8 @@ func (w *worker) run() error {
 		w.flush()
 		w.readClock()
 		state := w.g.state.Load()
-		if state == aborted || state == draining && (w.open == 0 || w.now > lastOffer+w.g.GiveUp) {
+		owed := func() bool { return state == offering || due <= time.Duration(w.g.end.Load()) }
+		if state == aborted || !owed() && (w.open == 0 || w.now > lastOffer+w.g.GiveUp) {
 			break
 		}
 		// When behind, catch up in short runs: replies must be read meanwhile.
@@ -103,7 +104,7 @@ func (w *worker) run() error {
 			if w.g.Timeout > 0 && due%timeoutPause == 0 {
 				w.loseSilent()
 			}
-			if state == offering {
+			if owed() {
 				w.offer(due)
 				w.flush()
 				w.readClock()
@@ -129,7 +130,7 @@ func (w *worker) abandonAll() {
 
 // offer starts the work that falls due at one tick.
 func (w *worker) offer(due time.Duration) {
-	rate, keys := w.g.rate.Load(), w.g.Keys
+	rate, keys := w.g.rateAt(due), w.g.Keys
 	perNode := tick.Seconds() / float64(len(w.nodes))
 	for w.writeCredit += rate.Writes * perNode * float64(len(w.home)); w.writeCredit >= 1; w.writeCredit-- {
 		node := w.home[w.schedule.IntN(len(w.home))]

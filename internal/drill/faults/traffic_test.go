@@ -164,21 +164,43 @@ func (tr *traffic) verify() {
 	tr.t.Helper()
 	tr.awaitWrites(patience, tr.mesh...)
 	tr.stop()
-	await(tr.t, 30*time.Second, "the keepers to be identical", func() bool {
-		want := tr.mesh[0].info("fingerprint")
-		return want != "" && !slices.ContainsFunc(tr.mesh, func(n *node) bool { return !n.agreesWith(want) })
-	})
+	deadline := time.Now().Add(30 * time.Second)
+	awaitAgreement := func(nodes mesh) {
+		await(tr.t, time.Until(deadline), "the copies to be identical", func() bool {
+			want := tr.mesh[0].info("fingerprint")
+			return want != "" && !slices.ContainsFunc(nodes, func(n *node) bool { return !n.agreesWith(want) })
+		})
+	}
+	awaitAgreement(slices.DeleteFunc(slices.Clone(tr.mesh), func(n *node) bool { return n.role == "cache" }))
+	// A cache may soon drop its copy, wrong or not, so it is read first, with a token that allows no lag.
+	first := tr.mesh[0].dial()
+	defer first.Close()
+	tr.read(first, "any")
+	token, err := first.Do(tr.t.Context(), "ATOLL.SESSION").Text()
+	must(tr.t, err)
 	for _, n := range tr.mesh {
-		conn := n.dial()
-		defer conn.Close()
-		for _, c := range tr.clients {
-			must(tr.t, c.unexpectedError)
-			tr.expectKeys(conn, c.saved, true)
-			tr.expectKeys(conn, c.refused, false)
-			got, _ := strconv.Atoi(fmt.Sprint(tr.read(conn, c.id)[0]))
-			if saved := len(c.added); got < saved || got > saved+c.uncertainAdds {
-				tr.t.Errorf("%s shows counter %s at %d, after %d saved and %d uncertain increments", n.id, c.id, got, saved, c.uncertainAdds)
-			}
+		if n.role == "cache" {
+			tr.expectAll(n, "ATOLL.SESSION", token)
+		}
+	}
+	awaitAgreement(tr.mesh)
+	for _, n := range tr.mesh {
+		tr.expectAll(n, "PING")
+	}
+}
+
+// expectAll reads every key through a node, in a session that opens with a command.
+func (tr *traffic) expectAll(n *node, opening ...any) {
+	conn := n.dial()
+	defer conn.Close()
+	must(tr.t, conn.Do(tr.t.Context(), opening...).Err())
+	for _, c := range tr.clients {
+		must(tr.t, c.unexpectedError)
+		tr.expectKeys(conn, c.saved, true)
+		tr.expectKeys(conn, c.refused, false)
+		got, _ := strconv.Atoi(fmt.Sprint(tr.read(conn, c.id)[0]))
+		if saved := len(c.added); got < saved || got > saved+c.uncertainAdds {
+			tr.t.Errorf("%s shows counter %s at %d, after %d saved and %d uncertain increments", n.id, c.id, got, saved, c.uncertainAdds)
 		}
 	}
 }

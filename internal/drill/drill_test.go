@@ -47,7 +47,8 @@ load:
 type fakeBench struct {
 	*loadtest.Mesh
 	sc      *scenario.Scenario
-	crashes []mesh.Crash
+	crashes []mesh.Crash // after time 0
+	begun   atomic.Bool
 
 	mu      sync.Mutex
 	network *topology.Topology
@@ -95,10 +96,16 @@ func (b *fakeBench) Topology() *topology.Topology {
 	return changes[len(changes)-1].Topology
 }
 
-func (b *fakeBench) MarkZero() error          { return nil }
+func (b *fakeBench) Crashed() []mesh.Crash {
+	if !b.begun.Load() {
+		return nil
+	}
+	return b.crashes
+}
+
+func (b *fakeBench) MarkZero() error          { b.begun.Store(true); return nil }
 func (b *fakeBench) Stats() mesh.Stats        { return mesh.Stats{} }
 func (b *fakeBench) TakeLinkPeaks() []float64 { return nil }
-func (b *fakeBench) Crashed() []mesh.Crash    { return b.crashes }
 func (b *fakeBench) Close() error             { return nil }
 
 func (b *fakeBench) run(t *testing.T) (r *report.Report, text string) {
@@ -121,7 +128,7 @@ func TestAPerfectMeshPasses(t *testing.T) {
 	if !r.Passed() || !strings.Contains(text, "PASS") || r.Writes.Saved < 250 || r.Writes.Saved > 500 || r.Reads.Served < 2900 {
 		t.Fatal(text)
 	}
-	if r.Events[0].VisibleS != nil || r.Events[1].VisibleS == nil || r.WriteWait.FloorP99 != 12 {
+	if r.Events[0].VisibleS != nil || r.Events[1].VisibleS == nil {
 		t.Error(text)
 	}
 	data, _ := json.Marshal(r)
@@ -131,6 +138,14 @@ func TestAPerfectMeshPasses(t *testing.T) {
 		if !strings.Contains(string(data), `"`+name+`":`) {
 			t.Errorf("the JSON report lacks %s", name)
 		}
+	}
+}
+
+// Only calm writes have a floor, so this has no events.
+func TestTheFloorIsTheWayToTheHostAndItsStandby(t *testing.T) {
+	t.Parallel()
+	if r, text := newFakeBench(t, "").run(t); !r.Passed() || r.WriteWait.FloorP99 != 12 {
+		t.Error(text)
 	}
 }
 

@@ -38,6 +38,7 @@ type fake struct {
 	stalled bool
 	waiting []*order.Request
 	expiry  order.Outcome // of a stalled request at its deadline
+	early   time.Duration // how long before that it comes; the server waits only a little longer
 }
 
 func start(t testing.TB, cfg Config) *fake {
@@ -109,14 +110,23 @@ func (f *fake) Write(r *order.Request) {
 		return
 	}
 	f.waiting = append(f.waiting, r)
-	time.AfterFunc(r.Deadline-f.Now(), func() {
+	left := r.Deadline - f.early - f.Now()
+	if left <= 0 {
+		f.expireLocked(r.Deadline)
+		return
+	}
+	time.AfterFunc(left, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		for len(f.waiting) > 0 && f.waiting[0].Deadline <= r.Deadline {
-			f.waiting[0].Done(f.expiry)
-			f.waiting = f.waiting[1:]
-		}
+		f.expireLocked(r.Deadline)
 	})
+}
+
+func (f *fake) expireLocked(deadline time.Duration) {
+	for len(f.waiting) > 0 && f.waiting[0].Deadline <= deadline {
+		f.waiting[0].Done(f.expiry)
+		f.waiting = f.waiting[1:]
+	}
 }
 
 func (f *fake) saveLocked(r *order.Request) {

@@ -75,6 +75,7 @@ func TestDeadlineRunsFromArrival(t *testing.T) {
 	const timeout = time.Second
 	for _, depth := range []int{1, 5 * maxQueued / 3} {
 		f := start(t, Config{Timeout: timeout})
+		f.early = timeout / 2
 		f.stall()
 		f.stale.Store(true)
 		c := f.dial()
@@ -89,8 +90,8 @@ func TestDeadlineRunsFromArrival(t *testing.T) {
 }
 
 func TestUncertainNamesItsID(t *testing.T) {
-	f := start(t, Config{Timeout: 200 * time.Millisecond})
-	f.expiry = order.Outcome{Fate: order.Uncertain, ID: "@abc"}
+	f := start(t, Config{})
+	f.expiry, f.early = order.Outcome{Fate: order.Uncertain, ID: "@abc"}, DefaultTimeout
 	f.stall()
 	f.dial().script("INCR a", "-UNCERTAIN w:0-0-abc ...", "ATOLL.ONCE mine INCR a", "-UNCERTAIN mine ...", "ATOLL.OUTCOME mine", "+UNKNOWN", "PING", "+PONG")
 }

@@ -196,7 +196,17 @@ func TestAWatchGivesValuesThenChanges(t *testing.T) {
 		stream.expect(event + `b","value":"2"`)
 		c.expect(204, "", "DELETE /v1/keys/"+prefix+"a", "")
 		stream.expect(event + `a","version":"`)
-		callerOf(t, calm(t), "camp-1").watch(prefix, "Last-Event-ID", stream.lastID).expect(event+`b","value":"2"`, "synced")
+
+		// A node that is still catching up may give the last changes beside its values, but nothing older.
+		far, b := callerOf(t, calm(t), "camp-1"), event+`b","value":"2"`
+		moved := far.watch(prefix, "Last-Event-ID", stream.lastID)
+		moved.expect(b)
+		for next := moved.next(); !strings.HasPrefix(next, "synced"); next = moved.next() {
+			if !strings.HasPrefix(next, b) && !strings.HasPrefix(next, event+`a","version":"`) {
+				t.Fatalf("got the event %q", next)
+			}
+		}
+		far.watch(prefix, "Last-Event-ID", stream.lastID).expect(b, "synced")
 	})
 }
 

@@ -91,6 +91,11 @@ func (c caller) expect(code int, part, line, body string, headers ...string) ans
 // await repeats a request until its answer is as expected.
 func (c caller) await(code int, part, line, body string, headers ...string) (a answer) {
 	c.t.Helper()
+	defer func() {
+		if c.t.Failed() {
+			c.t.Logf("the last answer was %.5000s", a.body)
+		}
+	}()
 	meshtest.Await(c.t, line+" to give "+part, func() bool {
 		a = c.do(line, body, headers...)
 		return a.StatusCode == code && strings.Contains(a.body, part)

@@ -62,9 +62,15 @@ type node struct {
 func newNode(t *testing.T, id, secret string, seeds ...string) *node {
 	n := &node{t: t, id: id, ip: newAddress(), dir: t.TempDir(), secret: secret, seeds: seeds, ramGiB: 1, role: "auto"}
 	t.Cleanup(func() {
+		state := "running"
+		select {
+		case <-n.exited:
+			state = fmt.Sprint("ended: ", n.status)
+		default:
+		}
 		if n.kill(); t.Failed() {
 			log := n.log.String()
-			t.Logf("the log of %s (%v) ends:\n%s", id, n.status, log[max(0, len(log)-3000):])
+			t.Logf("the log of %s (%s) ends:\n%s", id, state, log[max(0, len(log)-3000):])
 		}
 	})
 	return n

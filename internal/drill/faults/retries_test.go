@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"atoll/internal/settings"
 )
 
@@ -102,29 +100,28 @@ func TestOnceCountsOnceAcrossAKill(t *testing.T) {
 	}
 }
 
-// The host proposes the writes to a standby that has just died.
+// The host proposes a write to a standby that has just died. It would hold a second
+// one back for the next epoch, so each node gets a mesh of its own.
 func TestAnUncertainWriteIsSettledByItsID(t *testing.T) {
 	t.Parallel()
-	m := startMesh(t, "keeper", "keeper", "keeper", "cache")
-	conns := []*redis.Client{m[2].dial(), m[3].dial()}
-	ids := make([]string, len(conns))
-	var writes sync.WaitGroup
-	m[1].kill()
-	for i, conn := range conns {
-		defer conn.Close()
-		writes.Go(func() {
-			fmt.Sscanf(fmt.Sprint(conn.Incr(t.Context(), fmt.Sprint("n", i)).Err()), "UNCERTAIN %s", &ids[i])
+	for name, rank := range map[string]int{"keeper": 2, "cache": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startMesh(t, "keeper", "keeper", "keeper", "cache")
+			conn := m[rank].dial()
+			defer conn.Close()
+			must(t, conn.Ping(t.Context()).Err()) // so that the write need not wait for a connection
+			m[1].kill()
+			var id string
+			answer := conn.Incr(t.Context(), "n")
+			if _, err := fmt.Sscanf(fmt.Sprint(answer.Err()), "UNCERTAIN %s", &id); err != nil {
+				t.Fatalf("the write was not uncertain: %v", answer)
+			}
+			m[1].start()
+			await(t, patience, id+" to be settled", func() bool { return m[3].do("ATOLL.OUTCOME", id) != "UNKNOWN" })
+			m[2].expect("NOT_SAVED", "ATOLL.OUTCOME", id)
+			m[2].expect("1", "INCR", "n")
 		})
-	}
-	writes.Wait()
-	m[1].start()
-	for i, id := range ids {
-		if id == "" {
-			t.Fatalf("write %d was not uncertain", i)
-		}
-		await(t, patience, id+" to be settled", func() bool { return m[3].do("ATOLL.OUTCOME", id) != "UNKNOWN" })
-		m[2].expect("NOT_SAVED", "ATOLL.OUTCOME", id)
-		m[2].expect("1", "INCR", fmt.Sprint("n", i))
 	}
 }
 

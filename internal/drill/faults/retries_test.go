@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -110,10 +111,12 @@ func TestAnUncertainWriteIsSettledByItsID(t *testing.T) {
 			m := startMesh(t, "keeper", "keeper", "keeper", "cache")
 			conn := m[rank].dial()
 			defer conn.Close()
-			must(t, conn.Ping(t.Context()).Err()) // so that the write need not wait for a connection
-			m[1].kill()
-			var id string
+			// The write must beat the news of the death, so it waits for neither a connection nor the exit.
+			must(t, conn.Ping(t.Context()).Err())
+			m[1].signal(syscall.SIGKILL)
 			answer := conn.Incr(t.Context(), "n")
+			<-m[1].exited
+			var id string
 			if _, err := fmt.Sscanf(fmt.Sprint(answer.Err()), "UNCERTAIN %s", &id); err != nil {
 				t.Fatalf("the write was not uncertain: %v", answer)
 			}

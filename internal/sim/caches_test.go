@@ -141,6 +141,25 @@ func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
 	})
 }
 
+// What it has forgotten is newer than that island's first epoch, but a later SET wins over all of it.
+func TestAForgetfulCacheCanSetAfterItJoinsOlderStrays(t *testing.T) {
+	o := Defaults()
+	o.CacheBytes, o.Think = 1<<10, 20*time.Millisecond
+	onSeeds(t, largeSites, o, func(b bench) {
+		b.Do("{do: split, sides: [[a-5, a-6], [rest]]}")
+		b.set("a-5", "early", "astray")
+		b.set("a-7", "k", "older")
+		b.Run(3 * time.Second) // its small memory turns over many times
+		b.Do("{do: split, sides: [[a-5, a-6, a-7], [rest]]}")
+		b.Run(3 * time.Second)
+		if o := b.try("a-7", record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("newer")}); o.Fate != order.Saved {
+			b.t.Fatalf("a plain set gave %+v", o)
+		}
+		b.Do("{do: heal}")
+		b.await(10*time.Second, "the later value wins", func(m *Machine) bool { return slices.Index(b.values(m, "k"), "newer") == 0 })
+	})
+}
+
 // The cache has never shown the key, so only its hosts' proofs tell it what it owes.
 func TestACacheThatChangesSidesOwesWhatItsHostsSaved(t *testing.T) {
 	for name, meanwhile := range map[string]func(b bench){

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -43,7 +42,7 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 	if err != nil {
 		return nil, check.Result{}, err
 	}
-	s := newStorm(w)
+	s := storm{World: w}
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
 	for len(kinds) == 0 {
@@ -96,15 +95,9 @@ func randomMesh(r *rand.Rand, seed uint64) *scenario.Scenario {
 // A storm draws faults. It may cost one disk: two could hold the only copies of a saved write.
 type storm struct {
 	*World
-	lostDisk   bool
-	movedUntil []time.Duration // by node
-	strayed    map[[2]int]bool // pairs that have both moved within a second, and have not found each other since
-	over       bool
-	busyUntil  time.Duration // when the last pause or disk fault ends
-}
-
-func newStorm(w *World) storm {
-	return storm{World: w, movedUntil: make([]time.Duration, len(w.machines)), strayed: map[[2]int]bool{}}
+	lostDisk  bool
+	over      bool
+	busyUntil time.Duration // when the last pause or disk fault ends
 }
 
 func (s *storm) kinds() []func() {
@@ -211,28 +204,10 @@ func (s *storm) cutPairs() {
 	}
 }
 
-// readdress moves a node, unless the mesh would then hang on a path whose two ends have
-// both moved within a second. Nodes are not told of a move, so two that lose each other stay apart.
+// readdress moves a node, unless the move itself would split the mesh, which nothing could mend.
 func (s *storm) readdress() {
-	m := s.victim()
-	if !m.Running() || !s.allReady() {
-		return
-	}
-	maps.DeleteFunc(s.strayed, func(pair [2]int, _ bool) bool {
-		return s.network.sendsOnOpenPath(pair[0], pair[1]) && s.network.sendsOnOpenPath(pair[1], pair[0])
-	})
-	moved := func(n int) bool { return n == m.index || s.now < s.movedUntil[n] }
-	parts := components(s.network.islands(), func(a, b int) bool {
-		return !(moved(a) && moved(b)) && !s.strayed[[2]int{a, b}] && s.network.hearEachOther(a, b)
-	})
-	if !slices.ContainsFunc(parts, func(part int) bool { return part != 0 }) {
-		for other := range s.machines {
-			if moved(other) {
-				s.strayed[[2]int{m.index, other}], s.strayed[[2]int{other, m.index}] = true, true
-			}
-		}
-		s.movedUntil[m.index] = s.now + time.Second
-		s.Apply(scenario.Event{Do: scenario.DoReaddress, Node: m.ID})
+	if m := s.victim(); m.Running() && s.allReady() && s.network.wholeAfterMove(m) {
+		s.Move(m)
 	}
 }
 

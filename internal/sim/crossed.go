@@ -9,18 +9,23 @@ import (
 
 const crossedPoll = 10 * time.Millisecond
 
-// noteCrossed brings the list of such links up to date, and watches them until they end.
+// noteCrossed brings the list of such links up to date. A link can move onto such paths,
+// or wake on them, with no fault to mark it. So it watches for as long as there are any.
 func (w *World) noteCrossed() {
 	n := w.network
 	clear(n.crossed)
+	possible := false
 	for a := range w.machines {
 		for b := range a {
-			if n.sendsOnOpenPath(a, b) && n.sendsOnOpenPath(b, a) && !n.hearEachOther(a, b) {
+			if n.hearEachOther(a, b) || !n.anyPath(a, b, n.usable) || !n.anyPath(b, a, n.usable) {
+				continue
+			}
+			if possible = true; n.sendsOnOpenPath(a, b) && n.sendsOnOpenPath(b, a) {
 				n.crossed[[2]int{a, b}], n.crossed[[2]int{b, a}] = true, true
 			}
 		}
 	}
-	if len(n.crossed) > 0 && !n.polling {
+	if possible && !n.polling {
 		n.polling = true
 		w.After(crossedPoll, func() {
 			n.polling = false

@@ -51,7 +51,10 @@ type Machine struct {
 	bootOffset time.Duration // boot clock at true time zero
 	drift      float64
 	wallOffset time.Duration
-	generation byte // of its addresses
+
+	generation byte          // of its addresses
+	movedAt    time.Duration // see Move
+	knownFrom  time.Duration // when every node in its view must know them
 
 	Node *core.Node // nil while down
 	*process
@@ -67,6 +70,7 @@ type process struct {
 	stepping  bool          // a step is planned for this instant
 	deafUntil time.Duration // packets are lost until then
 	spins     int
+	startedAt time.Duration
 }
 
 func newMachine(w *World, index int, spec scenario.Node) *Machine {
@@ -129,7 +133,7 @@ func (m *Machine) boot() {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], m.w.rand.Uint64())
 	m.bootOffset = time.Second + m.w.upTo(time.Hour) - m.w.now
-	p := &process{id: binary.LittleEndian.Uint64(seed[:])}
+	p := &process{id: binary.LittleEndian.Uint64(seed[:]), startedAt: m.w.now}
 	m.process = p
 	node, err := core.New(core.Config{
 		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
@@ -143,6 +147,7 @@ func (m *Machine) boot() {
 		return
 	}
 	m.Node = node
+	m.noteLook()
 	m.noteRole()
 	m.planStep()
 }

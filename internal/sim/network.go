@@ -17,10 +17,12 @@ type network struct {
 
 	crossed map[[2]int]bool // see noteCrossed
 	polling bool
+
+	strayed map[netmodel.Route]bool // see Move
 }
 
 func newNetwork(w *World) *network {
-	return &network{w: w, model: netmodel.New(w.scenario), cuts: map[[2]int]bool{}, crossed: map[[2]int]bool{}}
+	return &network{w: w, model: netmodel.New(w.scenario), cuts: map[[2]int]bool{}, crossed: map[[2]int]bool{}, strayed: map[netmodel.Route]bool{}}
 }
 
 func address(m *Machine, link int) netip.AddrPort {
@@ -74,7 +76,10 @@ func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	w.tracePacket(packet)
 	r := routeTo(from, to)
 	target, source := w.machines[r.To], address(from, r.Link)
-	if to != address(target, r.Link) || !n.open(r) {
+	if to != address(target, r.Link) {
+		return
+	}
+	if n.noteFound(r); !n.open(r) {
 		return
 	}
 	queued, delay, fate := n.model.Depart(w.now, r, len(packet))
@@ -94,11 +99,11 @@ func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	}
 }
 
-// islands is the topology's, divided further by the cuts between single nodes,
+// islands is the topology's, divided further by the cuts between single nodes and by strayed paths,
 // and joined by links over crossed paths.
 func (n *network) islands() []int {
 	islands := n.w.topology.Islands()
-	if len(n.cuts)+len(n.crossed) == 0 {
+	if len(n.cuts)+len(n.strayed)+len(n.crossed) == 0 {
 		return islands
 	}
 	return components(islands, n.joined)
@@ -126,8 +131,18 @@ func components(labels []int, joined func(a, b int) bool) []int {
 	return islands
 }
 
-func (n *network) hearEachOther(a, b int) bool {
-	return slices.ContainsFunc(n.media(n.w.machines[a]), func(link int) bool {
-		return n.open(netmodel.Route{From: a, To: b, Link: link}) && n.open(netmodel.Route{From: b, To: a, Link: link})
+func (n *network) hearEachOther(a, b int) bool { return n.anyPath(a, b, n.twoWay) }
+
+func (n *network) anyPath(from, to int, suits func(netmodel.Route) bool) bool {
+	return slices.ContainsFunc(n.media(n.w.machines[from]), func(link int) bool {
+		return suits(netmodel.Route{From: from, To: to, Link: link})
 	})
+}
+
+func (n *network) usable(r netmodel.Route) bool { return n.open(r) && !n.strayed[r] }
+
+func (n *network) twoWay(r netmodel.Route) bool { return n.usable(r) && n.usable(reverse(r)) }
+
+func reverse(r netmodel.Route) netmodel.Route {
+	return netmodel.Route{From: r.To, To: r.From, Link: r.Link}
 }

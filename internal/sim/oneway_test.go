@@ -125,3 +125,17 @@ func TestALinkOverCrossedPathsJoinsItsEnds(t *testing.T) {
 		b.record.Sessions, b.record.Dumps = honest, nil
 	}, 31010012, 31020002)
 }
+
+// No fault marks the moment at which the link joins them again.
+func TestALinkThatWakesOnCrossedPathsJoinsItsEnds(t *testing.T) {
+	onSeeds(t, outpost, Defaults(), func(b bench) {
+		b.crossPaths()
+		b.Do("{do: pause, node: b-0, for: 20ms}")
+		b.Run(20*time.Millisecond + 2*crossedPoll)
+		if islands := b.record.Changes[len(b.record.Changes)-1].Islands; islands[0] != islands[2] {
+			b.t.Errorf("the checker is told of islands %v", islands)
+		}
+		b.Mend()
+		b.Run(5 * time.Second)
+	})
+}

@@ -324,7 +324,7 @@ func TestALeadersDiskFails(t *testing.T) {
 	}
 }
 
-// Storms leave this out, since their nodes are never told of a move. A process looks every 5 s.
+// A process looks at its interfaces every 5 s.
 func TestTwoNodesThatMoveAtOnceFindEachOtherThroughAThird(t *testing.T) {
 	onSeeds(t, twoSites, Defaults(), func(b bench) {
 		b.Do("{do: readdress, node: b-0}")

@@ -244,7 +244,7 @@ func TestScansAndWatchesInAStorm(t *testing.T) {
 				t.Fatal(err)
 			}
 			bench{w, t}.observed(func() {
-				s := newStorm(w)
+				s := storm{World: w}
 				for end := w.now + sc.Duration; w.now < end; w.Run(w.around(1500 * time.Millisecond)) {
 					pick(r, s.split, s.split, s.isolate, s.crash, s.crashLeaders, s.pause, s.swap)()
 				}

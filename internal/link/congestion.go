@@ -96,6 +96,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 type congestion struct {
 	live, backlog lane
 	feed          float64 // see Expect
+	steadyFeed    float64 // see feedMemory
 	backlogs      int     // of all the node's links
 	start         float64 // the live rate of an idle link
 
@@ -135,21 +136,6 @@ func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 	}
 	c.expect(now, feed, rtt)
 	return c
-}
-
-// Expect gives the bytes a second of the feed, which any link may have to carry at once.
-// Until it is called, links are ready for a large one.
-func (e *Endpoint) Expect(now time.Duration, feed float64) {
-	if feed = max(feed, minRate/8); feed > e.feed*3/4 {
-		e.feedAt = now
-	}
-	// A feed that falls in a split or a stall will soon be back.
-	if feed > e.feed*1.125 || now-e.feedAt > capacityMemory {
-		e.feed, e.feedAt = feed, now
-		for _, l := range e.links {
-			l.control.expect(now, feed, &l.rtt)
-		}
-	}
 }
 
 func (c *congestion) expect(now time.Duration, feed float64, rtt *roundTrip) {
@@ -382,9 +368,9 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	switch {
 	case rtt.long() || now < c.overflowUntil: // its queue is no processor's
 	case queue < shareQueue && !c.swamped():
-		c.window = max(c.window, share*backlogShare*max(c.liveRate, c.feed)*loop.Seconds())
+		c.window = max(c.window, share*backlogShare*max(c.liveRate, c.steadyFeed)*loop.Seconds())
 	case 8*c.lost < c.acked && !c.live.limited:
-		c.window = max(c.window, share*c.feed*(loop-queue+min(queue, longestWait)).Seconds())
+		c.window = max(c.window, share*c.steadyFeed*(loop-queue+min(queue, longestWait)).Seconds())
 	}
 	c.window = min(max(c.window, minWindow), streamWindow)
 }

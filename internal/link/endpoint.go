@@ -46,9 +46,8 @@ type Endpoint struct {
 	attempts   []*attempt // handshakes begun here
 	pending    []*pending // handshakes answered here, not yet confirmed
 	strangers  strangers
-	silenced   []silenced    // the latest links that dropped for silence
-	feed       float64       // see Expect
-	feedAt     time.Duration // when the feed was last about that
+	silenced   []silenced // the latest links that dropped for silence
+	feed       feedMemory
 	waited     time.Duration // see Waited
 	backlogs   int           // links with backlog to send, at the last Step
 
@@ -206,7 +205,8 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 		if l.due <= now {
 			l.due = l.step(now)
 		}
-		if l.control.backlogs = backlogs; l.out[Backlog].unsent() > 0 {
+		l.control.backlogs, l.control.steadyFeed = backlogs, e.feed.steady
+		if l.out[Backlog].unsent() > 0 {
 			e.backlogs++
 		}
 		next = min(next, l.due)

@@ -242,7 +242,7 @@ func (l *link) move(now time.Duration, to *path) {
 	l.abandonFlight(now)
 	l.paths.current, l.paths.movedAt = to, now
 	l.rtt = newRoundTrip(now, to.rtt)
-	l.control = newCongestion(now, l.e.feed, &l.rtt)
+	l.control = newCongestion(now, l.e.feed.peak.rate, &l.rtt)
 	l.arrivals.reorder, l.arrivals.ackAt = to.rtt/4, now
 	l.heard(now, true)
 	l.watch.roundAt += to.rtt // the first acks are a round trip away

@@ -57,7 +57,7 @@ func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.A
 		encoder:  encoder{first: 1, end: 1},
 		watch:    watch{confirmedAt: now, heardAt: now},
 	}
-	l.control = newCongestion(now, e.feed, &l.rtt)
+	l.control = newCongestion(now, e.feed.peak.rate, &l.rtt)
 	l.watch.lag.add(now, e.wronged(now, peer.identity))
 	l.paths.current = l.paths.add(addr)
 	l.paths.current.rtt = rtt

@@ -1,0 +1,25 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAFeedThatLastedStaysBacklogsFloor(t *testing.T) {
+	const high, low = 1e6, 1e5
+	for lasts, want := range map[time.Duration]float64{4 * time.Second: low, 11 * time.Second: high} {
+		var e Endpoint
+		now := time.Hour
+		offer := func(feed float64, d time.Duration) {
+			for end := now + d; now < end; now += 50 * ms {
+				e.Expect(now, feed)
+			}
+		}
+		if offer(high, lasts); e.feed.steady != high {
+			t.Errorf("during %v of a high feed, the floor is %v", lasts, e.feed.steady)
+		}
+		if offer(low, 30*time.Second); e.feed.steady != want || e.feed.peak.rate != high {
+			t.Errorf("after %v of a high feed: %+v", lasts, e.feed)
+		}
+	}
+}

@@ -65,3 +65,18 @@ func FuzzNotice(f *testing.F) {
 		}
 	})
 }
+
+func TestACallerWaitsForThePartnerOfAHostThatItCannotSeeYet(t *testing.T) {
+	const reportedAt = time.Second
+	e := New(Config{ID: "a"})
+	e.view, e.call = &view.View{}, newCall(epoch.Epoch{Number: 2, Host: "a"})
+	theirs := epoch.Epoch{Number: 1, Host: "b"}
+	e.call.add(reportedAt, report{from: epoch.Holder{Node: "b"}, followed: theirs, role: hosting})
+	if until := e.leadersDue(); until != reportedAt+heardWait {
+		t.Errorf("with the host's report, it waits until %v", until)
+	}
+	e.call.add(reportedAt, report{from: epoch.Holder{Node: "c"}, followed: theirs, role: standingBy})
+	if until := e.leadersDue(); until != 0 {
+		t.Errorf("with both reports, it waits until %v", until)
+	}
+}

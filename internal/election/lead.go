@@ -52,6 +52,19 @@ type leading struct {
 type call struct {
 	epoch   epoch.Epoch
 	reports map[string]report
+	// sealedAt is when the first of each epoch's host and standby reported.
+	sealedAt map[epoch.Epoch]time.Duration
+}
+
+func newCall(next epoch.Epoch) *call {
+	return &call{next, map[string]report{}, map[epoch.Epoch]time.Duration{}}
+}
+
+func (c *call) add(now time.Duration, p report) {
+	c.reports[p.from.Node] = p
+	if _, known := c.sealedAt[p.followed]; !known && p.role != follower {
+		c.sealedAt[p.followed] = now
+	}
 }
 
 func (e *Elector) stepDown() {
@@ -146,7 +159,8 @@ func (e *Elector) startCall(now time.Duration, why string) {
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}
 	own := e.report(now, next, e.following.Epoch)
 	e.take(baton{own.followed, own.baton})
-	e.call = &call{epoch: next, reports: map[string]report{e.ID: own}}
+	e.call = newCall(next)
+	e.call.add(now, own)
 	e.calledAt, e.outbid, e.betterSince = now, false, 0
 	e.Log.Info("calling an epoch", "epoch", next, "why", why)
 }
@@ -162,25 +176,31 @@ func (e *Elector) leadersDue() (until time.Duration) {
 		m := e.view.Member(host.Host)
 		return !reported && m != nil && m.Boot == host.Boot
 	}
-	sealed := map[epoch.Epoch]bool{}
+	sealers := map[epoch.Epoch]int{}
 	for _, p := range reports {
-		sealed[p.followed] = sealed[p.followed] || p.role != follower
+		if p.role != follower {
+			sealers[p.followed]++
+		}
 	}
 	for _, p := range reports {
-		if silent(p.rival) || !sealed[p.followed] && silent(p.followed) {
+		if silent(p.rival) || sealers[p.followed] == 0 && silent(p.followed) {
 			return forever
+		}
+		// A report can overtake the adverts of its island, so the view may not show its sender's partner yet.
+		if p.role != follower && sealers[p.followed] == 1 && e.view.Member(p.from.Node) == nil {
+			until = max(until, e.call.sealedAt[p.followed]+heardWait)
 		}
 	}
 	for _, p := range e.notices {
 		if _, reported := reports[p.by.ID]; reported || p.duty.None() && p.calls.None() {
 			continue
 		}
-		if !sealed[p.duty] || !p.calls.None() {
+		if sealers[p.duty] == 0 || !p.calls.None() {
 			return forever
 		}
 		wait := partnerWait + min(2*e.view.Tree(e.ID).RoundTrip(p.by.ID), 2*partnerWait)
-		if e.heardByPartner(p) {
-			wait += heardWait
+		if e.heardByPartner(p) { // from its partner's report, since an island may join a call late
+			until = max(until, e.call.sealedAt[p.duty]+wait+heardWait)
 		}
 		until = max(until, e.calledAt+wait)
 	}
@@ -304,7 +324,7 @@ func (e *Elector) OnReport(now time.Duration, r *wire.Reader) error {
 	case p.outbids > 0:
 		e.outbid, e.highest = true, max(e.highest, p.outbids)
 	case e.call != nil:
-		e.call.reports[p.from.Node] = p
+		e.call.add(now, p)
 	}
 	return err
 }

@@ -50,17 +50,30 @@ func (p *Parent) ancestor(e Epoch) *Ancestor {
 	return nil
 }
 
-// MarksOf returns the marks of e, if o knows it to be sealed.
-func (o *Opening) MarksOf(e Epoch) (Marks, bool) {
+// MarksOf returns the marks of e, if o knows it to be sealed. Its host and its standby may have
+// reported to different calls. Each one's marks are a bound, and only the standby's are exact.
+func (o *Opening) MarksOf(e Epoch) (marks Marks, sealed bool) {
 	if o.Seals(e) {
-		return o.Parent(e).Marks, true
+		marks, sealed = o.Parent(e).Marks, true
 	}
 	for i := range o.Parents {
-		if a := o.Parents[i].ancestor(e); a != nil {
-			return a.Marks, true
+		switch a := o.Parents[i].ancestor(e); {
+		case a == nil:
+		case sealed:
+			marks = marks.least(a.Marks)
+		default:
+			marks, sealed = a.Marks, true
 		}
 	}
-	return nil, false
+	return marks, sealed
+}
+
+func (m Marks) least(other Marks) Marks {
+	least := Marks{}
+	for ticket, last := range m {
+		least[ticket] = min(last, other[ticket])
+	}
+	return least
 }
 
 // Knows reports whether e is among o's parents or their ancestors.

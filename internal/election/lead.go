@@ -207,9 +207,11 @@ func (e *Elector) leadersDue() (until time.Duration) {
 	return until
 }
 
-// heardByPartner reports whether the other node of p's epoch has a link to it. The caller
-// itself does not count: it calls because of its partner, and must not wait for a timeout.
+// heardByPartner reports whether the other node of p's epoch, which may be this one, has a link to it.
 func (e *Elector) heardByPartner(p posted) bool {
+	if e.role != follower && p.duty == e.following.Epoch {
+		return e.linked(p.by.ID)
+	}
 	return slices.ContainsFunc(e.notices, func(other posted) bool {
 		return other.duty == p.duty && slices.ContainsFunc(other.by.Links, func(l view.Link) bool { return l.Peer == p.by.ID })
 	})

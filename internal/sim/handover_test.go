@@ -61,6 +61,18 @@ func TestACallerWaitsForASlowStandbyThatItsHostStillHears(t *testing.T) {
 	})
 }
 
+func TestAHostThatCallsForAMergeWaitsForItsOwnSlowStandby(t *testing.T) {
+	onSeeds(t, threeClearSites, busy(), func(b bench) {
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(3 * time.Second)
+		b.expectCertain(func() {
+			b.Do("{do: heal}")
+			b.awaitInstant("a-0 sees the others", func() bool { return b.Machine("a-0").Node.Status().Members > 3 })
+			b.Do("{do: pause, node: a-1, for: 160ms}")
+		})
+	})
+}
+
 // Two of them often open an epoch that ends before it has taken over either's last writes.
 func TestNoAnswerIsUncertainWhenThreeIslandsMeetAtOnce(t *testing.T) {
 	onSeeds(t, threeClearSites, busy(), func(b bench) {

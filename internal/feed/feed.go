@@ -37,6 +37,8 @@ type Config struct {
 	Replica *replica.Replica
 	// Urgent reports whether a client of this node is waiting for b.
 	Urgent func(b record.Batch) bool
+	// CanWait reports whether reads would go on for a while with no more batches.
+	CanWait func(now time.Duration) bool
 	// Synced reports whether peer, as this node's standby, has a batch in its tail.
 	Synced func(peer string, span frontier.Range) bool
 }

@@ -75,9 +75,9 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 
 // fillFromTail takes the batches that this node synced as a standby, and that a neighbour
 // has only by a parcel. Reads need them, and in a parcel they would wait for the whole backlog.
-// Only the host can say whether their answers still hold.
+// Only the host can say whether their answers still hold, so its copy gets as long as reads can spare.
 func (f *Feed) fillFromTail(now time.Duration, lacks frontier.Frontier) {
-	if len(lacks) == 0 {
+	if len(lacks) == 0 || f.CanWait(now) {
 		return
 	}
 	for _, b := range slices.Clone(f.Replica.Tail()) {

@@ -88,6 +88,9 @@ func (l *Lease) Fresh(now time.Duration) bool {
 	return ok && max(age, now-time.Duration(l.heardAt.Load())) < MaxAge-driftMargin
 }
 
+// Ample reports whether half of the lease is left.
+func (l *Lease) Ample(now time.Duration) bool { return l.provedSince(now - MaxAge/2) }
+
 // Heard notes the last time at which a peer is known to have heard this node. Proofs
 // still reach a node that nobody hears, but it is alone, so its lease ends with that time too.
 func (l *Lease) Heard(at time.Duration) {

@@ -47,11 +47,17 @@ const (
 	cacheWeight = time.Second
 	// A node without a working disk forwards nothing, so any detour is better.
 	diskWeight = time.Hour
+
+	// A cell feeds fanOut others. Past that, a detour of up to fullWeight is better,
+	// or the host of a flat network would send the feed once for every site.
+	fanOut     = 6
+	fullWeight = 100 * time.Millisecond
 )
 
-// grow is Dijkstra's algorithm with two changes. The first node that it settles
+// grow is Dijkstra's algorithm with three changes. The first node that it settles
 // in a cell is that cell's only entry, so the tree crosses into each cell once.
-// And handicaps steer it among nearly equal routes to one gateway for each cell.
+// Handicaps steer it among nearly equal routes to one gateway for each cell.
+// And a crossing weighs more as its sender is given others.
 func (g *graph) grow(root string) *Tree {
 	t := &Tree{slots: g.slots, branches: make([]branch, len(g.bySlot))}
 	slot, ok := g.slots[root]
@@ -64,6 +70,7 @@ func (g *graph) grow(root string) *Tree {
 	// The best offer so far from inside a node's cell. Offers from outside may
 	// yet be void, so they must not displace it.
 	inside := make([]time.Duration, len(g.bySlot))
+	fed := newCrossings(places, len(entered), slot)
 	offers := offerHeap{{to: g.bySlot[slot]}}
 	for len(offers) > 0 {
 		o := heap.Pop(&offers).(offer)
@@ -72,6 +79,14 @@ func (g *graph) grow(root string) *Tree {
 		isEntry := o.parent == nil || places[o.parent.slot].cell != cell
 		if settled[from.slot] || isEntry && entered[cell] {
 			continue
+		}
+		if isEntry && o.parent != nil {
+			if load := fed.weight(o.parent); load > o.load {
+				o.weight, o.load = o.weight+load-o.load, load
+				heap.Push(&offers, o)
+				continue
+			}
+			fed.add(o.parent)
 		}
 		settled[from.slot], entered[cell] = true, true
 		t.branches[from.slot] = o.branch
@@ -97,7 +112,7 @@ func (g *graph) grow(root string) *Tree {
 			} else {
 				weight = base + crossingWeight(cost, isEntry, to, p)
 			}
-			heap.Push(&offers, offer{branch{from, o.roundTrip + cost}, to, weight, p.rank, places[from.slot].rank})
+			heap.Push(&offers, offer{branch{from, o.roundTrip + cost}, to, weight, 0, p.rank, places[from.slot].rank})
 		}
 	}
 	return t
@@ -130,11 +145,40 @@ func crossingWeight(cost time.Duration, fromEntry bool, to *Advert, p place) tim
 	return cost + handicaps*(cost/2+hopWeight) + relayWeight(to)
 }
 
+// crossings counts the cells that each node and each cell feeds in a growing tree.
+type crossings struct {
+	places         []place
+	rootCell       int32
+	bySlot, byCell []int32
+}
+
+func newCrossings(places []place, cells int, root int32) crossings {
+	return crossings{places, places[root].cell, make([]int32, len(places)), make([]int32, cells)}
+}
+
+func (c crossings) add(from *Advert) {
+	c.bySlot[from.slot]++
+	c.byCell[c.places[from.slot].cell]++
+}
+
+// weight is the price of one more crossing from a node. A full node counts apart
+// from its cell, so where there is no way round that, its hubs share the work.
+// Relays also take turns, since their gateways have caches to serve.
+func (c crossings) weight(from *Advert) time.Duration {
+	cell := c.places[from.slot].cell
+	weight := time.Duration(c.byCell[cell]/fanOut+c.bySlot[from.slot]/fanOut) * fullWeight
+	if cell != c.rootCell {
+		weight += time.Duration(c.byCell[cell]) * hopWeight
+	}
+	return weight
+}
+
 // An offer is a way to reach a node. Ranks break ties, so the order is total.
 type offer struct {
 	branch
 	to               *Advert
 	weight           time.Duration
+	load             time.Duration // the part of weight that is for the parent's other crossings
 	rank, parentRank int32
 }
 

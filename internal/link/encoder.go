@@ -13,6 +13,10 @@ import (
 // in flight, a repair is simply a second copy.
 const (
 	repairWindow = 128
+	// A repair takes processor time for each symbol in it, so a busy node's are shorter:
+	// its symbols' bytes a second, times their window, stay under repairWork.
+	repairWork, leastWindow = 1 << 30, 16
+	workPeriod              = 100 * time.Millisecond
 	// repairEvery is the most symbols between repairs, if the budget allows.
 	repairEvery = 3
 	// Below cleanLoss a link sends no repairs.
@@ -44,12 +48,28 @@ type encoder struct {
 	newestAt time.Duration
 }
 
+// A workMeter counts the symbols of all a node's long paths.
+type workMeter struct {
+	since time.Duration
+	bytes int
+	cut   uint64 // how much shorter than repairWindow a window must be
+}
+
+func (m *workMeter) add(now time.Duration, bytes int) {
+	if m.bytes += bytes; now-m.since >= workPeriod {
+		afford := repairWork * (now - m.since).Seconds() / float64(max(m.bytes, 1))
+		*m = workMeter{since: now, cut: repairWindow - uint64(min(max(afford, leastWindow), repairWindow))}
+	}
+}
+
+func (m *workMeter) window() uint64 { return repairWindow - m.cut }
+
 // add puts a symbol in the window and returns its number.
-func (c *encoder) add(symbol []byte) uint64 {
+func (c *encoder) add(symbol []byte, window uint64) uint64 {
 	slot := c.end % repairWindow
 	c.symbols[slot], c.settled[slot] = append(c.symbols[slot][:0], symbol...), false
 	c.end++
-	c.first = max(c.first, c.end-min(c.end, repairWindow))
+	c.first = max(c.first, c.end-min(c.end, window))
 	return c.end - 1
 }
 
@@ -118,7 +138,10 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 	// Enough repairs that a burst outlasts them about three times in a thousand.
 	c.owed = int(min(max(math.Ceil(math.Log(0.003/loss)/math.Log(l.loss.persistence())), 1), 5))
 	c.fresh, c.newestAt = c.fresh+1, now
-	return c.add(frames)
+	if l.rtt.least() >= shortPath {
+		l.e.work.add(now, len(frames))
+	}
+	return c.add(frames, l.e.work.window())
 }
 
 func (l *link) repairGap() time.Duration {

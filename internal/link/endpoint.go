@@ -50,6 +50,7 @@ type Endpoint struct {
 	feed       feedMemory
 	waited     time.Duration // see Waited
 	backlogs   int           // links with backlog to send, at the last Step
+	work       workMeter
 
 	reachedAt time.Duration // see ReachedAt
 

@@ -68,7 +68,7 @@ func FuzzRepairs(f *testing.F) {
 		}
 		for _, rank := range r.Perm(repairWindow) {
 			symbol := noiseBytes[r.IntN(4096):][:1+r.IntN(maxSymbol)]
-			if number := c.add(symbol); rank < int(losses)%(maxRepairs-4) {
+			if number := c.add(symbol, repairWindow); rank < int(losses)%(maxRepairs-4) {
 				lost = append(lost, symbol)
 			} else {
 				d.addSymbol(number, symbol, rebuilt)

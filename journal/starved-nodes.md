@@ -40,4 +40,4 @@ A second 32-core machine needed 7,800 processor seconds for `tidewater`, where t
 The 18 violations that were printed are all compare-and-sets on caches, with most of the wait before the write was sent. So their reads were probably held or refused while the merge ran, 11 to 18 s.
 Nothing has been tried against that. Confining a drill to about 22 cores should reproduce it.
 
-`ocean` on thirty machines broke at the host's kill; docs/figures.md has the numbers. No profile was taken. A limit on a node's children in the tree is the first thing to try.
+`ocean` on thirty machines broke at the host's kill; [fan-out.md](fan-out.md) has what came of that.

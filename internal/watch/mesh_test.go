@@ -27,6 +27,10 @@ links:
   - {name: radio, between: [base, camp], kind: radio, rtt: 6ms, loss: 0.02, mbit: 200}
 `
 
+// A watch ends once its node has served no read for 1.2 s, of which a poll may have
+// spent 0.2 s before the fault. So it must outlive a shorter stall of other reads.
+const safeStall = 850 * time.Millisecond
+
 func dial(t testing.TB, addr string) *redis.Client {
 	c := redis.NewClient(&redis.Options{Addr: addr})
 	t.Cleanup(func() { c.Close() })
@@ -158,12 +162,13 @@ func TestScansAndWatchesThroughFaults(t *testing.T) {
 
 	t.Log("a cache's keeper dies in the middle of a scan")
 	scan := camp.Scan(ctx, 0, "stock:*", 50).Iterator()
-	found := 0
+	found, killed := 0, time.Time{}
 	for key := range scan.Vals(ctx) {
 		if key != fmt.Sprintf("stock:%03d", found) {
 			t.Fatalf("key %d is %s", found, key)
 		}
 		if found++; found == 120 {
+			killed = time.Now()
 			m.Fault(t, "{do: kill, node: camp-0}")
 			do(base, "SET", "bed:4", "meanwhile")
 		}
@@ -172,7 +177,15 @@ func TestScansAndWatchesThroughFaults(t *testing.T) {
 		t.Fatalf("the scan gave %d keys and %v", found, scan.Err())
 	}
 	values["bed:4"], notices["bed:4"] = "meanwhile", "set"
-	views["camp-3"].await(t, values, notices)
+	if v := views["camp-3"]; time.Since(killed) < safeStall {
+		v.await(t, values, notices)
+	} else {
+		meshtest.Await(t, "every notice, and the values or an error", func() bool {
+			return v.is(func() bool {
+				return maps.Equal(v.keyNotices(), notices) && (maps.Equal(v.values, values) || strings.HasPrefix(fmt.Sprint(v.ended), "STALE "))
+			})
+		})
+	}
 
 	t.Log("a cache and a keeper are cut off")
 	cut, lone := time.Now(), []*view{views["base-4"], views["camp-1"]}

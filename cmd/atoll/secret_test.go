@@ -14,7 +14,6 @@ func TestChangingTheSecretKeepsDataAndTokens(t *testing.T) {
 	if testing.Short() {
 		t.Skip("six restarts")
 	}
-	t.Parallel()
 	ctx, dirs := t.Context(), []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	old := filepath.Join(dirs[0], secretFile)
 	meshtest.Must(t, prepareAtoll(ctx, io.Discard, "init", "--dir", dirs[0], "--id", "n0")())

@@ -34,7 +34,8 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 var listeningLine = regexp.MustCompile(`msg=listening mesh=(\S+) resp=(\S+) http=(\S+)`)
 
-// A servingNode is "atoll serve" running in this process.
+// A servingNode is "atoll serve" running in this process. It cuts the process down
+// to one thread, so it must not run beside a test that has an emulator.
 type servingNode struct {
 	*redis.Client
 	log        meshtest.Transcript

@@ -130,7 +130,6 @@ func TestAPhonesMapLabelsEveryLinkInUse(t *testing.T) {
 }
 
 func TestABrowserWithThePassword(t *testing.T) {
-	t.Parallel()
 	b := openTab(t)
 	_, c := securedMesh(t, "a", "b")
 	b.do(chromedp.Navigate(strings.Replace(c.base, "//", "//default:open%20sesame@", 1)))

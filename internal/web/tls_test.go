@@ -24,7 +24,8 @@ import (
 
 const password = "open sesame"
 
-// A securedNode runs in this process, with a password and TLS.
+// A securedNode runs in this process, with a password and TLS. It cuts the process down
+// to one thread, which would starve an emulator, so its tests are not parallel.
 type securedNode struct {
 	slog.Handler // discards the log, but for the ports
 	ports        map[string]string
@@ -78,7 +79,6 @@ func runSecured(t *testing.T, id string, cfg node.Config) *securedNode {
 }
 
 func TestOnePasswordAndCertificateGuardBothPorts(t *testing.T) {
-	t.Parallel()
 	nodes, c := securedMesh(t, "a", "b")
 	n := nodes[0]
 	for _, line := range []string{"GET /", "GET /metrics", "GET /v1/status", "GET /v1/keys/beds", "DELETE /v1/keys/beds", "GET /v1/watch"} {
@@ -135,7 +135,6 @@ func TestOnePasswordAndCertificateGuardBothPorts(t *testing.T) {
 }
 
 func TestAHandoverIsExplained(t *testing.T) {
-	t.Parallel()
 	nodes, c := securedMesh(t, "a", "b", "c")
 	c.await(200, `"host":"c","standby":"b"`, "GET /v1/status", "", "Authorization", "Bearer "+password)
 	nodes[2].stop()

@@ -20,7 +20,7 @@ func startSecureNode(t *testing.T, password string) (addr string, roots *x509.Ce
 	must(t, err)
 	addr = meshtest.FreeAddr(t)
 	must(t, exec.Command(binary, "init", "--dir", dir).Run())
-	node := exec.CommandContext(t.Context(), binary, "serve", "--dir", dir, "--listen", addr, "--advertise", addr,
+	node := exec.CommandContext(t.Context(), binary, "serve", "--dir", dir, "--listen", "127.0.0.1:0",
 		"--resp", addr, "--http", "", "--tls-cert", file, "--tls-key", file)
 	node.Env, node.Stderr = []string{"ATOLL_PASSWORD=" + password}, t.Output()
 	node.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

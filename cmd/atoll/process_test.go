@@ -31,10 +31,10 @@ func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
 func TestANodeOnAllInterfacesCanBeJoinedAtItsSecondAddress(t *testing.T) {
 	dir := t.TempDir()
 	meshtest.Must(t, prepareAtoll(t.Context(), io.Discard, "init", "--dir", dir, "--id", "a")())
-	free, err := net.ListenPacket("udp", "127.0.0.2:0")
+	free, err := net.ListenPacket("udp", ":0") // the port must be free on every address
 	meshtest.Must(t, err)
-	second := free.LocalAddr().String()
-	_, port, _ := net.SplitHostPort(second)
+	_, port, _ := net.SplitHostPort(free.LocalAddr().String())
+	second := "127.0.0.2:" + port
 	free.Close()
 	a := serveNode(t, append(anyLoopbackPorts, "--dir", dir, "--listen", ":"+port, "--advertise", second)...)
 	b := serveNode(t, append(anyLoopbackPorts, "--dir", t.TempDir(), "--id", "b", "--secret-file", dir+"/"+secretFile, "--seed", second)...)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/meter"
 	"atoll/internal/order"
 	"atoll/internal/record"
 )
@@ -145,7 +146,11 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 	c.expect(slices.Repeat([]string{value}, len(gets))...) // a client that reads loses nothing
 
 	c.send(append(gets, "INCR n")...)
-	time.Sleep(2 * clogWait)
+	for end := time.Now().Add(10 * clogWait); f.server.Meter().Counts(meter.Write).Outcomes[meter.Refused] == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the write was not refused")
+		}
+	}
 	if n := f.server.buffered.Load(); n > maxUnreadBytes+1<<20 {
 		t.Fatalf("%d bytes buffered", n)
 	}

@@ -20,11 +20,11 @@ func (b backend) Now() time.Duration { return bootTime() }
 
 func (b backend) Write(r *order.Request) {
 	b.Name(r)
-	b.loop.post(func(now time.Duration) { b.Node.Write(now, r) })
+	b.loop.command(func(now time.Duration) { b.Node.Write(now, r) })
 }
 
 func (b backend) Read(r *cache.Read) {
-	b.loop.post(func(now time.Duration) { b.Node.Read(now, r) })
+	b.loop.command(func(now time.Duration) { b.Node.Read(now, r) })
 }
 
 var _ server.Operator = (*observer)(nil)

@@ -87,15 +87,24 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			l.udp.flush()
 			return nil
 		}
-		// Out of files, the socket cannot be watched again, and so the rest goes on.
-		if rest := l.rest.step(now, taken); l.udp.watch(rest == 0) != nil || rest > 0 {
-			next = min(next, now+max(rest, leastRest))
-			l.pacer.noteCrowded(now)
-		}
-		if err := l.sleep(now, next); err != nil {
+		rest := l.rest.step(now, taken, len(events))
+		if err := l.sleep(now, l.planRest(now, next, rest)); err != nil {
 			return err
 		}
 	}
+}
+
+// planRest sets what may wake the loop, and returns when it will look by itself.
+func (l *loop) planRest(now, next, rest time.Duration) time.Duration {
+	if l.inbox.hush(l.rest.dozing()); l.rest.dozing() && next > now {
+		next = now + rest
+	}
+	// Out of files, the socket cannot be watched again, and so the rest goes on.
+	if l.udp.watch(rest == 0) != nil || rest > 0 {
+		next = min(next, now+max(rest, leastRest))
+		l.pacer.noteCrowded(now)
+	}
+	return next
 }
 
 // sleep waits for the bell, or until next.
@@ -115,6 +124,9 @@ func (l *loop) sleep(now, next time.Duration) error {
 
 // post runs event on the loop, in order with the others.
 func (l *loop) post(event func(now time.Duration)) { l.inbox.put(event) }
+
+// command is post for an app's read or write, which waits for the end of a doze.
+func (l *loop) command(event func(now time.Duration)) { l.inbox.putQuietly(event) }
 
 // Run implements replica.Runner.
 func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) {

@@ -1,12 +1,16 @@
 package node
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // A mailbox passes items to one goroutine, and never blocks a sender. Senders
 // bound it: the app port limits reads and writes in flight, and the replica its jobs.
 type mailbox[T any] struct {
-	bell  chan struct{}
-	taken []T // the receiver's
+	bell   chan struct{}
+	taken  []T // the receiver's
+	hushed atomic.Bool
 
 	mu    sync.Mutex
 	items []T
@@ -15,10 +19,29 @@ type mailbox[T any] struct {
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{bell: make(chan struct{}, 1)} }
 
 func (m *mailbox[T]) put(item T) {
+	m.add(item)
+	m.ring()
+}
+
+// putQuietly does not ring while the mailbox is hushed.
+func (m *mailbox[T]) putQuietly(item T) {
+	if m.add(item); !m.hushed.Load() {
+		m.ring()
+	}
+}
+
+func (m *mailbox[T]) add(item T) {
 	m.mu.Lock()
 	m.items = append(m.items, item)
 	m.mu.Unlock()
-	m.ring()
+}
+
+// hush says whether the receiver will soon look by itself. Its end rings for what was put meanwhile.
+func (m *mailbox[T]) hush(on bool) {
+	if m.hushed.Load() != on {
+		m.hushed.Store(on)
+		m.ring()
+	}
 }
 
 // ring wakes the receiver, or keeps it from its next sleep.

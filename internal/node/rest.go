@@ -10,19 +10,33 @@ const (
 	// Resting pays from this many packets a second, and while the loop wakes this late.
 	restPackets  = 700
 	restLateness = 200 * time.Microsecond
+
+	// A doze is dozeFactor times the lasting lateness, from mostRest up to longestDoze.
+	dozeFactor, longestDoze = 4, 32 * time.Millisecond
+	// It must gather this many packets and commands. A lone client, which
+	// waits for each answer, never causes one.
+	dozeEvents = 2
 )
 
 // A rester decides when the loop looks for packets once in each rest, in
 // place of waking for every one. That halves a busy node's wake-ups or better,
 // and is worth the delay only if the machine is so busy that they are late anyway.
+//
+// On a machine that is out of processor time, the rest grows into a doze, through which
+// apps' commands and the links' timers wait too. The node then sends fewer and fuller
+// packets, so the same load costs it and its peers less.
 type rester struct {
 	rest time.Duration // 0 while it wakes for each
+	// lasting follows the lateness slowly, so that one stall starts no doze.
+	lasting time.Duration
 
-	at      time.Duration // when the sample began
-	packets int
-	alarms  int
-	late    time.Duration // of those alarms, in all
+	at                time.Duration // when the sample began
+	packets, commands int
+	alarms            int
+	late              time.Duration // of those alarms, in all
 }
+
+func (r *rester) dozing() bool { return r.rest > mostRest }
 
 // woke notes a sleep that an alarm should have ended at due.
 func (r *rester) woke(now, due time.Duration) {
@@ -31,17 +45,24 @@ func (r *rester) woke(now, due time.Duration) {
 	}
 }
 
-// step counts the packets of one pass, and returns how long to rest, or 0.
-func (r *rester) step(now time.Duration, packets int) time.Duration {
-	r.packets += packets
-	if span := now - r.at; span >= restSample {
-		rate, late := float64(r.packets)/span.Seconds(), r.late/time.Duration(max(r.alarms, 1))
-		if r.rest > 0 { // it takes less to go on, so that the choice is steady
-			rate, late = rate*1.5, late*3/2
-		}
-		if *r = (rester{at: now}); rate > restPackets && late > restLateness {
-			r.rest = min(max(restFactor*late, leastRest), mostRest)
-		}
+// step counts the packets and commands of one pass, and returns how long to rest, or 0.
+func (r *rester) step(now time.Duration, packets, commands int) time.Duration {
+	r.packets, r.commands = r.packets+packets, r.commands+commands
+	span := now - r.at
+	if span < restSample {
+		return r.rest
+	}
+	rate, late := float64(r.packets)/span.Seconds(), r.late/time.Duration(max(r.alarms, 1))
+	events := float64(r.packets+r.commands) / span.Seconds()
+	lasting := r.lasting + (min(late, longestDoze/dozeFactor)-r.lasting)/8
+	if r.rest > 0 { // it takes less to go on, so that the choice is steady
+		rate, late = rate*1.5, late*3/2
+	}
+	*r = rester{at: now, lasting: lasting}
+	if doze := dozeFactor * lasting; doze > mostRest && events*doze.Seconds() >= dozeEvents {
+		r.rest = doze
+	} else if rate > restPackets && late > restLateness {
+		r.rest = min(max(restFactor*late, leastRest), mostRest)
 	}
 	return r.rest
 }

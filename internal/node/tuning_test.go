@@ -68,11 +68,52 @@ func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
 		}
 		for now := time.Millisecond; now < time.Second; now += c.gap {
 			r.woke(now, now-c.late)
-			rest = r.step(now, 1)
+			rest = r.step(now, 1, 0)
 		}
 		if rest != c.want {
 			t.Errorf("a packet every %v, %v late: the rest is %v, want %v", c.gap, c.late, rest, c.want)
 		}
+	}
+}
+
+func TestTheLoopDozesOnlyWhileItIsStarved(t *testing.T) {
+	var r rester
+	now := time.Second
+	run := func(span, gap, late time.Duration) time.Duration {
+		for end := now + span; now < end; now += gap {
+			r.woke(now, now-late)
+			r.step(now, 1, 1)
+		}
+		return r.rest
+	}
+	const cache, slight, starved = 5 * time.Millisecond, 300 * time.Microsecond, 3 * time.Millisecond
+	r.woke(now, 0)
+	if rest := r.step(now, 1000, 1000); r.dozing() {
+		t.Errorf("after one stall, the rest is %v", rest)
+	}
+	if rest := run(5*time.Second, cache, starved); rest.Round(time.Millisecond) != dozeFactor*starved {
+		t.Errorf("starved, the rest is %v", rest)
+	}
+	if rest := run(5*time.Second, cache, time.Second); rest > longestDoze || !r.dozing() {
+		t.Errorf("far more starved, the rest is %v", rest)
+	}
+	if rest := run(5*time.Second, 2*dozeFactor*starved, starved); rest != 0 {
+		t.Errorf("with one client that waits for each answer, the rest is %v", rest)
+	}
+	if rest := run(3*time.Second, cache, slight); rest != 0 {
+		t.Errorf("with room again, the rest is %v", rest)
+	}
+}
+
+func TestACommandFromADozeRingsAtItsEnd(t *testing.T) {
+	m := newMailbox[int]()
+	m.hush(true)
+	<-m.bell
+	if m.putQuietly(1); len(m.bell) != 0 {
+		t.Error("a command rang during the doze")
+	}
+	if m.hush(false); len(m.bell) != 1 || len(m.take()) != 1 {
+		t.Error("the command was left waiting")
 	}
 }
 

@@ -242,8 +242,9 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 		q.note(now, s.calls[0], s.bytes)
 	}
 	sent := q.current.bytes
-	q.giveUp(q.current, now)
-	q.abandoned += sent - q.current.bytes
+	if q.giveUp(q.current, now); q.current.bytes < sent {
+		q.abandoned, q.abandonedIn = q.abandoned+sent-q.current.bytes, q.round
+	}
 	for _, s := range q.earlier {
 		q.giveUp(s, now)
 	}

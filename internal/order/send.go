@@ -17,11 +17,12 @@ const bundleBytes = 16 << 10
 // receipt for that, and for a bundle that has overtaken a lost one.
 type sender struct {
 	window
-	answerTime smoothed
-	round      uint64 // rises with each question and receipt; only this one's receipt counts
-	unsent     uint64 // the number of the next request to send
-	askAt      time.Duration
-	asks       int // since the last answer
+	answerTime  smoothed
+	round       uint64 // rises with each question and receipt; only this one's receipt counts
+	abandonedIn uint64 // the round in which a request was last given up
+	unsent      uint64 // the number of the next request to send
+	askAt       time.Duration
+	asks        int // since the last answer
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -31,14 +32,21 @@ func (q *Requester) postponeAsking(now time.Duration) {
 // OnReceipt handles a host's receipt, which may be for another node.
 func (q *Requester) OnReceipt(r *wire.Reader) error {
 	p := readReceipt(r)
-	if r.Done() == nil && p.ticket == q.current.ticket && p.round == q.round {
+	if r.Done() != nil || p.ticket != q.current.ticket {
+		return r.Err()
+	}
+	// Under a long delay every receipt is of an earlier round, and must still free the window.
+	if p.round > q.abandonedIn {
+		q.drained()
+	}
+	if p.round == q.round {
 		q.round++
 		q.drained()
 		if p.lacks > 0 {
 			q.unsent = min(q.unsent, p.lacks)
 		}
 	}
-	return r.Err()
+	return nil
 }
 
 func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {

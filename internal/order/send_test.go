@@ -1,0 +1,42 @@
+package order
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/record"
+	"atoll/internal/wire"
+)
+
+func TestLateReceiptsFreeTheWindow(t *testing.T) {
+	const step, delay = 10 * time.Millisecond, 1500 * time.Millisecond
+	f := newOffice(t, 1)
+	q, sent := f.requester, 0
+	receipts := map[time.Duration][]byte{} // by when they arrive
+	q.SendUp = func(now time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		if sent += len(u.requests); len(u.requests) == 0 {
+			receipts[now+delay] = receipt{ticket: u.ticket, round: u.round}.encode()[1:]
+		}
+	}
+	write := func(hold time.Duration) {
+		q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 60<<10)))}, Deadline: f.now + hold, Done: func(Outcome) {}})
+	}
+	run := func(span time.Duration) {
+		for end := f.now + span; f.now < end; f.now += step {
+			if msg := receipts[f.now]; msg != nil {
+				_ = q.OnReceipt(wire.NewReader(msg))
+			}
+			q.Step(f.now, Route{Confirmed: true, CaughtUp: true})
+		}
+	}
+	write(time.Second)
+	run(time.Second + 5*step)
+	write(time.Minute)
+	if run(time.Second); sent != 1 {
+		t.Fatalf("%d writes were sent, while one that was given up may still fill the queue", sent)
+	}
+	if run(2 * delay); sent != 2 {
+		t.Fatalf("%d writes were sent, after a receipt had shown the queue empty", sent)
+	}
+}

@@ -80,7 +80,7 @@ func (f *Feed) fillFromTail(now time.Duration, lacks frontier.Frontier) {
 	if len(lacks) == 0 || f.CanWait(now) {
 		return
 	}
-	for _, b := range slices.Clone(f.Replica.Tail()) {
+	for _, b := range f.Replica.Tail() {
 		if lacks.HasRange(b.Range) {
 			f.Replica.Add(now, b.Unanswered(), true)
 		}

@@ -76,6 +76,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 func (f *Front) readLocally(j *job, partial bool) result {
 	res, size := result{states: make([]record.State, len(j.keys))}, 0
 	store := f.Replica.Store()
+	store.Prefetch(j.keys)
 	for i, key := range j.keys {
 		res.states[i] = store.State(key)
 		if partial && !res.states[i].Touches(f.Lease.Following().Partial.Written) {

@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed is returned for bytes that no Append function produced.
@@ -43,8 +44,10 @@ func AppendList[T any](b []byte, list []T, appendItem func(T, []byte) []byte) []
 
 // ReadList reads what AppendList wrote.
 func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
-	var list []T
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+	const trusted = 16 // a false count must not claim much memory
+	n := r.Count()
+	list := slices.Grow([]T(nil), min(n, trusted))
+	for ; n > 0 && r.Err() == nil; n-- {
 		list = append(list, readItem(r))
 	}
 	return list

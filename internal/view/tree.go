@@ -2,6 +2,7 @@ package view
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -10,6 +11,7 @@ import (
 type Tree struct {
 	slots    map[string]int32
 	branches []branch // by slot
+	relays   []*Advert
 	radius   time.Duration
 }
 
@@ -35,6 +37,11 @@ func (t *Tree) Parent(id string) string {
 
 // RoundTrip is the sum of the link costs from id to the root.
 func (t *Tree) RoundTrip(id string) time.Duration { return t.branch(id).roundTrip }
+
+// Relays reports whether another site's way to the root passes through id.
+func (t *Tree) Relays(id string) bool {
+	return slices.ContainsFunc(t.relays, func(a *Advert) bool { return a.ID == id })
+}
 
 // Radius is the greatest round trip.
 func (t *Tree) Radius() time.Duration { return t.radius }
@@ -87,6 +94,7 @@ func (g *graph) grow(root string) *Tree {
 				continue
 			}
 			fed.add(o.parent)
+			t.relays = append(t.relays, o.parent)
 		}
 		settled[from.slot], entered[cell] = true, true
 		t.branches[from.slot] = o.branch

@@ -80,3 +80,6 @@ CI failed `TestANodeIsPolledWhileItRestarts`: a `--role cache` node lacked a key
 other nodes' fingerprints. In 600 runs with the node's role printed, it failed 10 times, each time with that node a keeper; it was never one of the 83 in which it was a cache.
 It had carried the feed for the restarted node, and a store under 4 s old fits in the recent batches, so it had a whole copy, up to 25 ms behind. That is within the 2 s promise.
 The test now waits for that copy's fingerprint too, and asserts the same: 720 runs of 720.
+
+**Another model's review.** The old test was wrong: it read a copy at once that may lag by 2 s. But the new one was less strict, since its wait also ended when the cache
+gave up the copy, wrong or not. `verify` now first reads each cache with a token that covers every write.

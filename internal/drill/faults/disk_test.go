@@ -60,16 +60,43 @@ func TestADiskFills(t *testing.T) {
 		t.Run(duty, func(t *testing.T) {
 			t.Parallel()
 			m := startKeepers(t, 3)
-			tr, full, others := m.startTraffic(), m[rank], slices.Delete(slices.Clone(m), rank, rank+1)
+			tr, full := m.startTraffic(), m[rank]
 			full.limitFiles(0)
-			tr.awaitWrites(outage, others...)
-			if n := others[0]; n.info("host") == full.id || n.info("standby") == full.id {
-				t.Errorf("%s still counts on the full disk", n.id)
-			}
-			time.Sleep(staleAfter + time.Second) // it must refuse reads, or be right
-			tr.awaitWrites(outage, others...)
+			m.outlastDisk(tr, rank)
 			full.limitFiles(unix.RLIM_INFINITY)
 			tr.verify()
 		})
 	}
+}
+
+func TestASyncHangsOrFails(t *testing.T) {
+	t.Parallel()
+	for rank, duty := range []string{"host", "standby"} {
+		for _, trouble := range []string{"hangs", "fails"} {
+			t.Run(duty+" "+trouble, func(t *testing.T) {
+				t.Parallel()
+				gate, m := newSyncGate(t), newMesh(t, "auto", "auto", "auto")
+				m[rank].syncs = gate
+				tr, broken := m.start().startTraffic(), &gate.hung
+				if trouble == "fails" {
+					broken = &gate.failing
+				}
+				broken.Store(true)
+				m.outlastDisk(tr, rank)
+				broken.Store(false)
+				tr.verify()
+			})
+		}
+	}
+}
+
+// outlastDisk checks that the others go on without a leader whose disk has just failed.
+func (m mesh) outlastDisk(tr *traffic, rank int) {
+	failed, others := m[rank], slices.Delete(slices.Clone(m), rank, rank+1)
+	tr.awaitWrites(outage, others...)
+	if n := others[0]; n.info("host") == failed.id || n.info("standby") == failed.id {
+		tr.t.Errorf("%s still counts on the disk of %s", n.id, failed.id)
+	}
+	time.Sleep(staleAfter + time.Second) // it must refuse reads, or be right
+	tr.awaitWrites(outage, others...)
 }

@@ -51,6 +51,7 @@ type node struct {
 	seeds               []string
 	ramGiB              int
 	role                string
+	syncs               *syncGate // nil for none
 
 	process *os.Process
 	exited  chan struct{}
@@ -89,7 +90,11 @@ func (n *node) command(args ...string) *exec.Cmd {
 func (n *node) start() *node {
 	cmd := n.command("serve", "--role", n.role, "--ram-gib", strconv.Itoa(n.ramGiB), "--seed", strings.Join(n.seeds, ","),
 		"--listen", n.ip+meshPort, "--resp", n.ip+respPort, "--http", n.ip+httpPort)
-	must(n.t, cmd.Start())
+	if n.syncs != nil {
+		must(n.t, n.syncs.run(cmd.Start))
+	} else {
+		must(n.t, cmd.Start())
+	}
 	n.process, n.exited = cmd.Process, make(chan struct{})
 	go func() {
 		n.status = cmd.Wait()
@@ -152,8 +157,8 @@ type mesh []*node
 
 const secret = "the secret of a test mesh"
 
-// startMesh starts a node for each role, and waits until the first two are host and standby.
-func startMesh(t *testing.T, roles ...string) mesh {
+// newMesh founds a mesh with a node for each role.
+func newMesh(t *testing.T, roles ...string) mesh {
 	var m mesh
 	var seeds []string
 	for i, role := range roles {
@@ -164,9 +169,16 @@ func startMesh(t *testing.T, roles ...string) mesh {
 	must(t, m[0].command("init").Run())
 	for i, n := range m {
 		n.seeds = slices.Delete(slices.Clone(seeds), i, i+1)
+	}
+	return m
+}
+
+// start starts every node, and waits until the first two are host and standby.
+func (m mesh) start() mesh {
+	for _, n := range m {
 		n.start()
 	}
-	await(t, patience, "the mesh to form", func() bool {
+	await(m[0].t, patience, "the mesh to form", func() bool {
 		return !slices.ContainsFunc(m, func(n *node) bool {
 			return !n.ready() || n.info("settled") != "1" || n.role != "cache" && n.info("ready") != "1" ||
 				n.info("host") != m[0].id || n.info("standby") != m[1].id || n.info("members") != strconv.Itoa(len(m))
@@ -174,6 +186,8 @@ func startMesh(t *testing.T, roles ...string) mesh {
 	})
 	return m
 }
+
+func startMesh(t *testing.T, roles ...string) mesh { return newMesh(t, roles...).start() }
 
 func startKeepers(t *testing.T, count int) mesh {
 	return startMesh(t, slices.Repeat([]string{"auto"}, count)...)

@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"flag"
+	"strings"
+	"testing"
+
+	"atoll/internal/drill"
+	"atoll/internal/drill/meshtest"
+	"atoll/internal/drill/report"
+	"atoll/internal/drill/scenario"
+)
+
+var drills = flag.Bool("drills", false, "run the drills in testdata, which take up to 13 minutes")
+
+// runDrill runs a scenario, in which every promise must hold.
+func runDrill(t *testing.T, name string) *report.Report {
+	sc, err := scenario.Load("testdata/" + name + ".yaml")
+	must(t, err)
+	if !*drills {
+		t.Skip("needs -drills")
+	}
+	t.Parallel()
+	binary, err := meshtest.Binary()
+	must(t, err)
+	r, err := drill.Run(t.Context(), sc, drill.Options{Dir: t.TempDir(), Binary: binary})
+	must(t, err)
+	var text strings.Builder
+	r.Print(&text)
+	if t.Log(&text); !r.Passed() {
+		t.Error("a promise was broken")
+	}
+	return r
+}
+
+// expectLastMerge checks how soon every node had all that the last event joined.
+func expectLastMerge(t *testing.T, r *report.Report, mostSeconds float64) {
+	if took := r.Events[len(r.Events)-1].VisibleS; took == nil || *took > mostSeconds {
+		t.Errorf("the merge was not visible within %v s", mostSeconds)
+	}
+}
+
+func TestASplitOutlastsEveryTimerAndTheSeedsAreGone(t *testing.T) {
+	expectLastMerge(t, runDrill(t, "long-split"), outage.Seconds())
+}
+
+func TestTheBestNodeReachesOnlyTwoPeersOneOfThemOneWay(t *testing.T) {
+	r := runDrill(t, "two-peers")
+	host := "best-0"
+	for _, change := range r.HostChanges {
+		if host = change.To; change.AtS > r.Events[0].AtS+outage.Seconds() {
+			t.Errorf("the host has not settled: %+v", change)
+		}
+	}
+	if host != "best-0" {
+		t.Errorf("the host is %s", host)
+	}
+}
+
+func TestASiteFarBehindRejoinsOverAThinLinkThatDrops(t *testing.T) {
+	r := runDrill(t, "thin-link")
+	const mostMiB = 160
+	expectLastMerge(t, r, 15) // a transfer that began anew would take 20 s
+	if r.RSS.KeeperMax > mostMiB {
+		t.Errorf("a keeper took %.0f MiB, which is over %d", r.RSS.KeeperMax, mostMiB)
+	}
+}

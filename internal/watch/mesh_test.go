@@ -96,6 +96,12 @@ func (v *view) is(holds func() bool) bool {
 
 func (v *view) await(t *testing.T, values, notices map[string]string) {
 	t.Helper()
+	defer v.is(func() bool {
+		if t.Failed() {
+			t.Log("the view has", v.values, v.notices)
+		}
+		return true
+	})
 	meshtest.Await(t, fmt.Sprint(values, notices), func() bool {
 		return v.is(func() bool {
 			if v.ended != nil {
@@ -135,9 +141,14 @@ func TestScansAndWatchesThroughFaults(t *testing.T) {
 		load = append(load, fmt.Sprintf("stock:%03d", i), "1")
 	}
 	do(camp, load...)
+	// A subscriber may hear of a write that is still landing. A node that shows a later one is past that.
+	do(camp, "SET", "loaded", 1)
+	for _, n := range m.Nodes() {
+		c := dial(t, n.RESP)
+		meshtest.Await(t, "the keys on "+n.ID, func() bool { return c.DBSize(ctx).Val() == stock+3 })
+	}
 	views := map[string]*view{}
 	for _, id := range []string{"camp-3", "camp-1", "base-4"} {
-		meshtest.Await(t, "the keys", func() bool { return dial(t, m.Addr(id)).DBSize(ctx).Val() == stock+2 })
 		views[id] = openView(t, m.Addr(id), "bed:")
 		views[id].await(t, map[string]string{"bed:1": "old", "bed:2": "old"}, nil)
 	}

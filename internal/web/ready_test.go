@@ -10,7 +10,7 @@ func TestACacheThatRefusesReadsIsNotReady(t *testing.T) {
 	t.Parallel()
 	m := meshtest.Start(t)
 	c := callerOf(t, m, meshtest.Cache)
-	c.expect(200, "ready", "GET /readyz", "")
+	c.await(200, "ready", "GET /readyz", "")
 	m.Fault(t, "{do: split, sides: [[base-3, base-4], [rest]]}")
 	c.await(503, "no keeper", "GET /v1/keys/beds", "")
 	c.expect(503, "no keeper", "GET /readyz", "")

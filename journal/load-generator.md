@@ -29,3 +29,8 @@ The first version was late by 69 to 80 ms at p99 (3 runs) with a median of 0.18 
 `load` polled every node on a new connection with a 1 s limit. With 1,000 nodes at 2% loss some SYN was lost in every poll, which looked like
 a change, so it always waited out its 30 s. It now keeps its connections, and a question outlives its poll. The last poll must still have a new
 answer from every node that answers at all. This is tested with a held answer, and not yet on real machines.
+
+## One worker was too few for `calm`
+`calm` broke the 5 s promise twice, with no refusal and no uncertain answer. The first time I blamed other work on the machine. The second time the report showed the generator
+1.6 s late at p99, the emulator on time, and keepers' reads as slow as caches'. Workers were counted by operations, and 40,000 a second earned one. But 75 reads a second for each of 400 nodes
+make no bursts, so that worker had over half of `tidewater`'s system calls, which has six. Sends now count too. Of the built-in scenarios only `calm` gets more workers, three, and so other random draws at the same rates.

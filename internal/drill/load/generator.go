@@ -75,6 +75,15 @@ const (
 
 const mostWorkers = 32
 
+// workers does not depend on the machine, so a seed means the same everywhere.
+// A write, or a node's burst of reads, costs system calls however small it is.
+func (c Config) workers() int {
+	const operationsPerWorker, sendsPerWorker = 60_000, 15_000
+	bursts := min(c.Rate.Reads, float64(len(c.Nodes))/(ticksPerBurst*tick).Seconds())
+	needed := max((c.Rate.Writes+c.Rate.Reads)/operationsPerWorker, (c.Rate.Writes+bursts)/sendsPerWorker)
+	return min(1+int(needed*float64(len(c.Home))/float64(len(c.Nodes))), len(c.Home), mostWorkers)
+}
+
 // Start begins a load. Its time 0 is Zero.
 func Start(cfg Config) (*Generator, error) {
 	if len(cfg.Nodes) == 0 || len(cfg.Nodes) > math.MaxUint16 {
@@ -99,10 +108,7 @@ func Start(cfg Config) (*Generator, error) {
 	}
 	g.SetRate(cfg.Rate)
 
-	// The count does not depend on the machine, so a seed means the same everywhere.
-	const operationsPerWorker = 60_000
-	share := float64(len(cfg.Home)) / float64(len(cfg.Nodes))
-	count := min(1+int((cfg.Rate.Writes+cfg.Rate.Reads)*share/operationsPerWorker), len(cfg.Home), mostWorkers)
+	count := cfg.workers()
 	for index := range count {
 		w, err := newWorker(g, index, count)
 		if err != nil {

@@ -100,6 +100,9 @@ func (f *fake) Status() status.Summary {
 }
 
 func (f *fake) Write(r *order.Request) {
+	if left := r.Deadline - f.Now(); left > f.server.backstop {
+		f.t.Errorf("a write has %v, but the server waits only %v for its answer", left, f.server.backstop)
+	}
 	if f.stuck.Load() {
 		return
 	}

@@ -136,6 +136,24 @@ func TestWritesInFlightAreBounded(t *testing.T) {
 	f.dial().script("SET b 1 NX", "+OK")
 }
 
+// awaitRefusedWrite allows limit from when the kernel last took some of the only connection's
+// replies. It counts its own pauses, so that a stall of the machine uses up no time.
+func (f *fake) awaitRefusedWrite(limit time.Duration) {
+	var waited time.Duration
+	var progress int64
+	for f.server.Meter().Counts(meter.Write).Outcomes[meter.Refused] == 0 {
+		f.server.each(func(c *conn) {
+			if at := c.sock.progress.Load(); at != progress {
+				waited, progress = 0, at
+			}
+		})
+		if waited += time.Millisecond; waited > limit {
+			f.t.Fatal("the write was not refused")
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func TestUnreadRepliesAreBounded(t *testing.T) {
 	f := start(t, Config{})
 	c, value := f.dial(), strings.Repeat("v", record.MaxValueBytes)
@@ -146,11 +164,7 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 	c.expect(slices.Repeat([]string{value}, len(gets))...) // a client that reads loses nothing
 
 	c.send(append(gets, "INCR n")...)
-	for end := time.Now().Add(10 * clogWait); f.server.Meter().Counts(meter.Write).Outcomes[meter.Refused] == 0; time.Sleep(time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatal("the write was not refused")
-		}
-	}
+	f.awaitRefusedWrite(2 * clogWait)
 	if n := f.server.buffered.Load(); n > maxUnreadBytes+1<<20 {
 		t.Fatalf("%d bytes buffered", n)
 	}

@@ -91,9 +91,10 @@ gave up the copy, wrong or not. `verify` now first reads each cache with a token
 | Strayed paths join nothing (`bd9225e`) | Planted "advertise no new address", "keep a peer's old addresses" and "ignore observed addresses" | Stands. Three scripts catch each of the first two, and a test in `view` the third. No move splits the mended mesh, so all must still converge |
 | The fake backend answers early (`82c2a6a`) | Planted a write's deadline 25% late: the old test caught it, and now nothing in the package did | Tightened: the fake rejects a deadline past the server's own wait, which no stall can cause |
 | A clogged client's write gets 10 s to be refused, from 2 (`5c3b1be`) | Planted a wait of 4 s: missed | Tightened: 2 s from the last byte sent, not counting stalls |
-| A watch may end after a stall of 850 ms (`9cfe347`) | Timed five runs: 270 to 310 ms, so the old check applies | Stands. It could hide a slow change of keeper, which `TestAWatchOutlivesItsKeeperItsHostAndAMerge` covers in virtual time |
+| A watch may end after a stall of 850 ms (`9cfe347`) | Timed five stalls: 270 to 310 ms, so the old check applies. Planted a change of keeper 1.3 s late | Stands. This test misses that, but `TestAWatchOutlivesItsKeeperItsHostAndAMerge` catches it in virtual time |
 | A cache's passing copy (`3e51b66`, `feb1861`) | By reading | Stands: each cache is read twice, first with a token for every write |
 | One uncertain write for each mesh (`82c2a6a`, `1e2267a`) | By reading | Stands: the same assertions, for a keeper and a cache |
 | A moved watch may repeat a change; the floor and the crash in the drill's tests (`82c2a6a`) | By reading | Stand. A second watch gets the old check, and the floor has its own test |
 | The generator offers what it owes (`7bf3a55`) | By reading | Stands: never less load than was scheduled |
+| More workers for the generator (`b87f9ff`) | By reading | Stands: no rate or limit moved, though `calm` now draws other keys |
 | Waits before a test's first fault (`1f1acf9`, `c1361bb`); ports, threads and CI's order (`5c3b1be`, `dd6e659`, `ff418fd`, `abc8078`) | By reading | Stand. Every package still runs in each pass that it did |

@@ -27,7 +27,7 @@ const (
 // packets, so the same load costs it and its peers less.
 type rester struct {
 	rest time.Duration // 0 while it wakes for each
-	// lasting follows the lateness slowly, so that one stall starts no doze.
+	// lasting follows the lateness slowly, so that one stall starts no more than the shortest doze.
 	lasting time.Duration
 
 	at                time.Duration // when the sample began

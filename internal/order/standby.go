@@ -92,6 +92,7 @@ func (s *Standby) Step() {
 	}
 }
 
+// tell goes ahead of the requests that this node forwards. The host orders none of them until it hears.
 func (s *Standby) tell(kind byte, n uint64, holds frontier.Frontier) {
-	s.links.Send(s.epoch.Host, link.Write, holds.Append(wire.AppendUint(s.epoch.Tag().Message(kind), n)))
+	s.links.Send(s.epoch.Host, link.Control, holds.Append(wire.AppendUint(s.epoch.Tag().Message(kind), n)))
 }

@@ -32,7 +32,8 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.lease.Follow(now, o, n.replica.Held())
 	n.proxy.Follow(now, o, n.front.Held())
 	n.requester.Follow(o)
-	n.duty, n.epochText, n.tailAt, n.followedAt = nil, o.Epoch.String(), now, now
+	n.duty, n.epochText, n.followedAt = nil, o.Epoch.String(), now
+	n.tailOffer, n.tailAt = order.TailOffer{}, now
 	switch n.cfg.ID {
 	case o.Standby:
 		n.duty = order.NewStandby(o, n.links, n.replica)

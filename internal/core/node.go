@@ -87,7 +87,8 @@ type Node struct {
 	view      *view.View
 	epochText string // the followed epoch, for Status
 	route     route
-	tailAt    time.Duration // when to offer the tail next
+	tailOffer order.TailOffer
+	tailAt    time.Duration // when to look at the tail next
 
 	heldSynced []byte // see wake.go
 

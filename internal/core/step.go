@@ -144,7 +144,9 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		RoundTrip: n.route.roundTrip,
 		HostHolds: n.lease.HostHolds(),
 	})
-	n.route.moved = false
+	if n.route.moved {
+		n.route.moved, n.tailOffer = false, order.TailOffer{}
+	}
 	n.offerTail(now)
 	n.retrySynced(now)
 	switch d := n.duty.(type) {
@@ -166,5 +168,5 @@ func (n *Node) offerTail(now time.Duration) {
 		return
 	}
 	n.tailAt = now + tailEvery
-	order.OfferTail(n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.lease.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
+	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.lease.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
 }

@@ -9,7 +9,11 @@ import (
 	"atoll/internal/wire"
 )
 
-const bundleBytes = 16 << 10
+const (
+	bundleBytes = 16 << 10
+	// After a route has changed, so much is sent again without asking. More might wait behind its own copies.
+	blindResendBytes = 64 << 10
+)
 
 // Links are reliable, so a request is lost only when a route changes, and a late
 // answer mostly means a queue, which sending again would lengthen. A requester
@@ -57,11 +61,11 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 	switch {
 	case len(s.calls) == 0 && q.abandoned == 0:
 		q.postponeAsking(now)
-	case route.Moved:
+	case route.Moved && s.bytes <= blindResendBytes:
 		q.round++
 		q.unsent = s.first
 		q.postponeAsking(now)
-	case now >= q.askAt:
+	case route.Moved || now >= q.askAt:
 		q.round++
 		q.asks++
 		q.postponeAsking(now)

@@ -40,3 +40,27 @@ func TestLateReceiptsFreeTheWindow(t *testing.T) {
 		t.Fatalf("%d writes were sent, after a receipt had shown the queue empty", sent)
 	}
 }
+
+func TestOnlyASmallWindowIsResentWhenTheRouteMoves(t *testing.T) {
+	for writes, want := range map[int]int{2: 2, 20: 0} {
+		f := newOffice(t, 1)
+		q, sent := f.requester, 0
+		var last bundle
+		q.SendUp = func(_ time.Duration, msg []byte) {
+			last, _ = readBundle(wire.NewReader(msg[1:]))
+			sent += len(last.requests)
+		}
+		for range writes {
+			q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 8<<10)))}, Deadline: f.now + time.Minute})
+		}
+		q.Step(f.now, Route{Confirmed: true})
+		sent = 0
+		if q.Step(f.now, Route{Confirmed: true, Moved: true}); sent != want {
+			t.Errorf("%d of %d writes were resent at the move, want %d", sent, writes, want)
+		}
+		_ = q.OnReceipt(wire.NewReader(receipt{ticket: last.ticket, round: last.round, lacks: 1}.encode()[1:]))
+		if q.Step(f.now, Route{Confirmed: true}); sent != want+writes {
+			t.Errorf("%d of %d writes were resent when the host lacked them", sent-want, writes)
+		}
+	}
+}

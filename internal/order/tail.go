@@ -1,21 +1,47 @@
 package order
 
 import (
+	"time"
+
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/record"
 	"atoll/internal/wire"
 )
 
-// OfferTail sends the host those batches of a former standby's tail that it
-// lacks. Any of them may have been saved and then lost with its host. The
-// caller repeats the offer until the tail has come back through the feed.
-func OfferTail(to epoch.Tag, tail []record.Batch, hostHolds frontier.Frontier, sendUp func(msg []byte)) {
-	sent := 0
+const (
+	// An offer is repeated after twice as long each time, and no sooner than a thin link
+	// could carry it. Copies would otherwise fill the queue in which the first one waits.
+	firstRepeat, lastRepeat = 200 * time.Millisecond, 1600 * time.Millisecond
+	repeatRate              = 256 << 10 // bytes a second
+)
+
+// A TailOffer sends the host those batches of a former standby's tail that it lacks, until they
+// have come back through the feed. Any of them may have been saved and then lost with its host.
+// Its zero value is for a new epoch or a new route.
+type TailOffer struct {
+	sent     frontier.Frontier // since the last repeat
+	repeatAt time.Duration
+	pause    time.Duration
+}
+
+// Step sends what is due.
+func (o *TailOffer) Step(now time.Duration, to epoch.Tag, tail []record.Batch, hostHolds frontier.Frontier, sendUp func(msg []byte)) {
+	repeat := now >= o.repeatAt
+	if repeat {
+		o.sent = nil
+	}
+	open := 0
 	for _, b := range tail {
-		if sent < maxUnsyncedBytes && !hostHolds.HasRange(b.Range) {
-			sendUp(append(to.Message(wire.KindTail), b.Data...))
-			sent += len(b.Data)
+		if open < maxUnsyncedBytes && !hostHolds.HasRange(b.Range) {
+			if open += len(b.Data); !o.sent.HasRange(b.Range) {
+				o.sent = o.sent.Add(b.Range)
+				sendUp(append(to.Message(wire.KindTail), b.Data...))
+			}
 		}
+	}
+	if repeat && open > 0 {
+		o.pause = min(max(2*o.pause, firstRepeat, time.Duration(open)*time.Second/repeatRate), lastRepeat)
+		o.repeatAt = now + o.pause
 	}
 }

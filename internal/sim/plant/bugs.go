@@ -32,7 +32,7 @@ var bugs = []bug{
 	{"carry-nothing", "order/send.go",
 		"st.carries = !st.carried.Within(hostHolds)", "st.carries = false"},
 	{"never-offer-the-tail", "order/tail.go",
-		"sent < maxUnsyncedBytes &&", "sent < 0 &&"},
+		"open < maxUnsyncedBytes &&", "open < 0 &&"},
 	{"tail-skips-the-new-standby", "order/host.go",
 		"h.propose(now, b)\n	}\n	return nil", "h.Replica.Add(now, b, true)\n	}\n	return nil"},
 	{"lead-from-an-empty-disk", "core/node.go",

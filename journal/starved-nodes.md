@@ -35,9 +35,38 @@ Clients now run beside their nodes, but for the site that loses power.
 The independent check found that such a cache served values older than its former host's writes. The choice was to narrow the promise or to refuse.
 I refuse: the promise is 2 s or an error. The price is that this cache serves no reads until the islands merge.
 
-## Still open
-A second 32-core machine needed 7,800 processor seconds for `tidewater`, where the usual one needs about 5,600. There it failed 3 of 3 at `af35d1c` and 3 of 3 at `a2a63f5`, with the load generator late.
-The 18 violations that were printed are all compare-and-sets on caches, with most of the wait before the write was sent. So their reads were probably held or refused while the merge ran, 11 to 18 s.
-Nothing has been tried against that. Confining a drill to about 22 cores should reproduce it.
+## Second round: a starved node must get cheaper
+A second 32-core machine needed 7,800 processor seconds for `tidewater`, where the usual one needs about 5,600, and failed 6 runs of 6. Confining a drill to 17 cores gave the same picture.
+The usual machine drifts too: a fixed loop took 170 to 265 ms within one minute, and 18 cores passed at one time where 19 collapsed half an hour later. So only alternate runs, or two variants inside one run, mean anything.
 
-`ocean` on thirty machines broke at the host's kill; [fan-out.md](fan-out.md) has what came of that.
+The profile is flat: caches 40%, keepers 32%, the bench 23%. A line a second from each node showed three things instead.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A starved cache still made 300 passes a second | Resting began only at 700 packets a second, and never held an app's command | The loop dozes for four times its lasting lateness, up to 32 ms |
+| A site had no write in flight for 8 s, and 13,000 waiting | Given-up writes filled its window until a receipt of the *present* round came, and rounds were shorter than the delay | Any receipt from after they were given up frees it |
+| A gateway made 5 to 10 passes a second, with half the mesh behind it | It also served 45 caches | Caches avoid a keeper that relays for other sites |
+
+**The doze and the receipts**, `31cf689` against them, alternately on a machine with nothing else, three runs each; medians with ranges. All twelve runs broke the 5 s promise.
+
+| 55 s of `tidewater`, with a split and a heal | Uncertain, thousands | Calm p50, ms | Reads refused | LAN packets, millions |
+|---|---|---|---|---|
+| 17 cores, before | 1,366 (700 to 1,875) | 1,786 | 29 to 57% | 9.7 |
+| After | 335 (292 to 578) | 447 | 6 to 9% | 8.0 |
+| 22 cores, before | 591 (209 to 1,603) | 721 | 5 to 59% | 10.2 |
+| After | 127 (110 to 150) | 349 | 1 to 4% | 8.1 |
+
+Inside one run, caches that dozed used 1.88% of a core and the others 2.29%. So it softens the collapse and does not prevent it: with too few processors, no batching carries an open-loop load.
+
+**Sparing the relay** was two pairs of runs on 26 cores, while the machine slowed. Gateways went from 33% of a core to 26 and 29%, and the calm p50 from 148 and 178 ms to 122 and 167.
+The p99 and the longest wait showed no gain, and the second pair both broke the promise (5.3 and 5.5 s). I kept it for the gateways' share, and because `ocean` broke at the same place. It costs a relay site's writes one more hop on its LAN.
+The other side is the parent of `b26d4b4`.
+
+**What failed.**
+- Huge pages for the whole heap, by `madvise` and collapse: caches used 18% *more*, inside one run. The polling may be part of that.
+- Other priorities in the drill. Gateways first and caches last starved the emulator (215 ms late); caches at nice 13 made the generator late. One run each, and the priorities stay.
+
+**Wrong guess:** that the merge filled the radios, since their round trips rose by 100 ms. Counted by class, they carried under half their capacity. The delay was the gateway's own passes.
+
+## Still open
+A machine with too few processors still breaks the 5 s promise, first for compare-and-sets in a merge. A cache that gets no processor for 2 s counts as frozen, and then refuses reads until the merge is whole.

@@ -49,3 +49,20 @@ Three more runs with each role failed once by default (5.27 s at the new address
 **Wrong guess:** that fifteen backlog floors were what filled that LAN. With only those shared, 2 of 2 runs collapsed. I kept the sharing, but did not measure it apart.
 
 A short gap is now resent with the feed. That took refused reads in two merge scripts from 7 to 4 of 360 seeds. In those that are left, a node that was paused for 0.8 s must link anew over a full 3 Mbit/s radio, and its lease ends first.
+
+## Third round: copies of a tail
+Random drill 14 waited 10.8 s on a machine that kept up. Thirty reruns stayed under 5.2 s, and 140 simulated ones under 2.5 s. Sixteen at once on 14 cores brought it back one time in eight.
+
+Bytes by class on each link then showed 1 MB/s going *up* an 8 Mbit/s radio for 3 s, while no node had a write in flight. A former standby offered its whole tail every 200 ms until the host held it,
+and the host could not take it until its standby's answer came, through that same queue. After the next kill, each change of route resent three sites' whole windows, 2.3 MB in all.
+
+| Longest wait, s; runs that broke the promise | At the drill's 1,500 writes/s | At 1,900 |
+|---|---|---|
+| Before | 3.3 to 14.5; 3 of 26 | 5.9 to 12.7; 14 of 20 |
+| The standby's answers go ahead of requests | 3.1 to 12.3; 2 of 10 | 4.9 to 12.4; 11 of 20 |
+| Also, a tail is repeated by its size and ever more slowly, and a window over 64 KiB is asked about before it is resent | 2.6 to 4.1; 0 of 16 | 3.2 to 8.0; 0 of 16 |
+
+Some waits of over 5 s span two faults, and so break no promise. The two parts of the last row were not measured apart.
+
+**Wrong guess:** that freeing a window on late receipts, which was new, had caused it. Ten runs without that were no better. And the first fix alone did little; it stays because the deadlock above needs that queue.
+Why the simulator misses it is not known. Its load has a connection for each write, so it recovers from a stall sooner.

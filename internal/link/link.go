@@ -18,8 +18,8 @@ type Class uint8
 
 // The classes, most urgent first.
 const (
-	Control Class = iota // adverts, elections and a standby's answers
-	Write                // writes and proposals
+	Control Class = iota // adverts, and a standby's answers
+	Write                // writes, proposals and elections
 	Feed                 // committed batches
 	Backlog              // catch-up: takes only spare capacity
 	classes

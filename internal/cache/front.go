@@ -80,6 +80,8 @@ type Front struct {
 	// node. All of it is from before broughtTime, on the mesh clock.
 	brought     frontier.Frontier
 	broughtTime int64
+	// resolved covers the writes through this node that changed a history, which no served state shows.
+	resolved frontier.Frontier
 
 	direct     atomic.Bool
 	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
@@ -276,6 +278,9 @@ func (f *Front) raise(j *job) bar {
 		if j.ops == nil && (f.source.Whole || f.Lease.Following().Partial == nil) {
 			b.floor = b.floor.Union(f.Due())
 		}
+		if j.readsHistory() {
+			b.floor = b.floor.Union(f.resolved)
+		}
 		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)
 		b.since = max(b.since, f.since)
 	}
@@ -331,6 +336,9 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 	}
 	if res.Fate == order.Saved && !f.Direct() {
 		f.addSeen(seen)
+		if j.editsHistory() {
+			f.resolved = f.resolved.Union(seen)
+		}
 		if !f.brought.Covers(j.token) {
 			f.brought, f.broughtTime = f.brought.Union(j.token), max(f.broughtTime, f.MeshTime(now))
 		}

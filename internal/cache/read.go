@@ -9,6 +9,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/frontier"
@@ -53,6 +54,16 @@ type job struct {
 	hops              byte // nodes that it has passed through
 	arrived, deadline time.Duration
 	done              func(now time.Duration, r result)
+}
+
+func (j *job) readsHistory() bool {
+	return j.conflicts || j.query != nil && j.query.Listing == store.Conflicted
+}
+
+func (j *job) editsHistory() bool {
+	return slices.ContainsFunc(j.ops, func(op record.Op) bool {
+		return op.Kind == record.Dismiss || op.Kind == record.Restore || op.Kind == record.Adopt
+	})
 }
 
 // A bar is what a copy must reach before it may serve a job.

@@ -141,6 +141,28 @@ func TestACacheThatHasForgottenAKeyStillDoesNotShowItOlder(t *testing.T) {
 	})
 }
 
+func TestACacheDoesNotListAConflictThatItHasDismissed(t *testing.T) {
+	onSeeds(t, largeSites, Defaults(), func(b bench) {
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.set("a-0", "k", "loser")
+		b.Run(time.Second)
+		b.set("b-0", "k", "winner")
+		b.Do("{do: heal}")
+		b.awaitValues("k", "winner", "loser")
+		b.Run(3 * time.Second)
+		cache, key := b.Machine("b-4"), []byte("k")
+		version := b.Inspect(cache, key).Infos[0].Conflicts[0].Version
+		b.Do("{do: split, sides: [[b-1, b-2], [rest]]}")
+		b.save("b-4", record.Op{Kind: record.Dismiss, Key: key, Match: []byte(version)})
+		b.Do("{do: split, sides: [[b-1, b-2, b-4], [rest]]}")
+		if a := b.Inspect(cache, key); a.Refusal == "" && len(a.Infos[0].Conflicts) > 0 {
+			b.t.Errorf("after its keeper changed, the cache lists %+v", a.Infos[0].Conflicts)
+		}
+		b.Do("{do: heal}")
+		b.awaitValues("k", "winner")
+	})
+}
+
 // What it has forgotten is newer than that island's first epoch, but a later SET wins over all of it.
 func TestAForgetfulCacheCanSetAfterItJoinsOlderStrays(t *testing.T) {
 	o := Defaults()

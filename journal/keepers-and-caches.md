@@ -29,3 +29,7 @@ It is the ordinary promotion, plus one rule: a key is known only if this run of 
 keeper on light meshes, so a stray group could read everything. It would also shed 30 copies a site in the
 middle of the first busy minute, and fetch them again over a 30 Mbit/s LAN when it ends. I chose the rule that
 an operator can predict. `--role keeper` on every node is the other side; `docs/sizing.md` compares them.
+
+## A dismissal leaves no trace in a state
+The audit on real machines saw a session dismiss a conflict and, 0.7 ms after the answer, list it again. The host had just died, so the cache most likely changed keepers between the two. Joining served states protects values, but a dismissal changes only the history.
+A script that moves the cache to a keeper without it failed on 5 seeds of 5. Putting such writes under the general floor would shut out every read, so they have a floor of their own, which only reads of histories must meet.

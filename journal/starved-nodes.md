@@ -59,7 +59,8 @@ The profile is flat: caches 40%, keepers 32%, the bench 23%. A line a second fro
 Inside one run, caches that dozed used 1.88% of a core and the others 2.29%. So it softens the collapse and does not prevent it: with too few processors, no batching carries an open-loop load.
 
 **Sparing the relay** was two pairs of runs on 26 cores, while the machine slowed. Gateways went from 33% of a core to 26 and 29%, and the calm p50 from 148 and 178 ms to 122 and 167.
-The p99 and the longest wait showed no gain, and the second pair both broke the promise (5.3 and 5.5 s). I kept it for the gateways' share, and because `ocean` broke at the same place. It costs a relay site's writes one more hop on its LAN.
+The p99 and the longest wait showed no gain, and the second pair both broke the promise (5.3 and 5.5 s). I kept it for the gateways' share, and because `ocean` broke at the same place. It costs a relay site's writes one more hop on its LAN:
+`district`'s calm p50 went from 37 to 41 ms and its p99 from 90 to 94, on different machines and beside other changes. That is the price of a gain that is not yet shown, so measure both sides again on a steady machine.
 The other side is the parent of `b26d4b4`.
 
 **What failed.**
@@ -70,3 +71,14 @@ The other side is the parent of `b26d4b4`.
 
 ## Still open
 A machine with too few processors still breaks the 5 s promise, first for compare-and-sets in a merge. A cache that gets no processor for 2 s counts as frozen, and then refuses reads until the merge is whole.
+
+**A site's restart on real machines** failed 6 of 6. Caches start in 25 ms, link to other sites, and take their full load over the uplink, while the keepers compete with them to open their data. A start that needs half the
+processor time did not cure it. Untried: fewer far links and adverts for a cache that has just started; a keeper that passes jobs on before its store is open. In two runs the host then served over 100,000 reads a second.
+Probably it was the only caught-up keeper of its site, which `ChooseKeeper` prefers to one that is still catching up; I did not trace it.
+
+**A stale read under overload.** I started three `lossy` meshes beside `calm`, on other cores. All four stalled, and `calm` had 96 host changes. Its checker found one stale read: `beds:3333`, saved through `pier` at 1312.92 s, was missed by
+the cache `port-26` at 1315.28 s. `port-0` had become host by 1314.08 s. I deleted the logs before I saw this. Two readings fit:
+- The overload really split the mesh, which the checker cannot know. Then it is allowed.
+- The shared disk stalled on the old host and its standby together. `Lease.owed` skips holders with a bad disk, so the new host would not wait for their records. The guarantees do not allow that, and the simulator would not see it, since it takes a failing disk for turmoil.
+
+The second needs a script: hang both leaders' disks just after a save, while the feed to the next host is slow.

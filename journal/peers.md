@@ -103,3 +103,7 @@ Argument lists are now used again, which takes 80 bytes of garbage from a write;
 
 The second step depends on the keys: these share 15 bytes, and in `district` the largest keeper went only from 97 to 96 MiB. It costs a copy of the key in scans and exports,
 which was not timed, and a byte for an unshared key of 64 to 127 bytes. Keeping fewer recent batches would save up to 20 MiB more, but only they carry answers, so they stay.
+
+## A regression that did not repeat
+Three alternate runs on a slow machine had pipelined writes 17% lower at `2bedce8` than at `05a9c8a`, with 2 s samples. Two rounds of 4 s samples on the usual machine showed none: 288,000 to 305,000 before and 297,000 to 298,000 after.
+Rarer checkpoints (288,000 to 293,000) and no doze (282,000 to 309,000) changed nothing either.

@@ -171,7 +171,7 @@ func (c crossings) add(from *Advert) {
 
 // weight is the price of one more crossing from a node. A full node counts apart
 // from its cell, so where there is no way round that, its hubs share the work.
-// Relays also take turns, since their gateways have caches to serve.
+// Relays also take turns, so that they share the remaining sites evenly.
 func (c crossings) weight(from *Advert) time.Duration {
 	cell := c.places[from.slot].cell
 	weight := time.Duration(c.byCell[cell]/fanOut+c.bySlot[from.slot]/fanOut) * fullWeight

@@ -68,7 +68,7 @@ func (t *timeline) findLenders() {
 		for n := range t.eras[e].places {
 			if was, is := &t.eras[e-1].places[n], &t.eras[e].places[n]; was.cohort != is.cohort {
 				// Meeting new keepers is a merge: it may bring records of its own.
-				former[is.cohort], until[is.cohort] = include(former[is.cohort], was.cohort), t.eras[e].from+mergeLimit
+				former[is.cohort], until[is.cohort] = include(former[is.cohort], was.cohort), t.mergeDeadline(t.eras[e].from)
 			}
 		}
 	}

@@ -251,6 +251,27 @@ var cases = []storyCase{
 		s.each(set(pick(wrong, 24.9, 25.1), d, 2).due(2))
 		s.end(2, 0)
 	}},
+	{"a bad disk excuses a wait for its own time", ShortOutage, func(s *story, wrong bool) {
+		s.Hindered = []Span{{at(1), at(20)}}
+		s.each(set(pick(wrong, 24.9, 25.1), d, 2).due(2))
+		s.end(2, 0)
+	}},
+	{"a bad disk excuses no stale read", Fresh, func(s *story, wrong bool) {
+		s.Hindered = []Span{{at(1), at(20)}}
+		s.each(set(2, a, 2), get(pick(wrong, 4.0, 4.1), c, Preload))
+		s.end(2, 0)
+	}},
+	{"a bad disk excuses no fork", OneOrder, func(s *story, wrong bool) {
+		s.Hindered = []Span{{at(1), at(20)}}
+		s.each(incr(2, a, 5, 5), incr(8, c, 3, pick[Value](wrong, 8, 3)))
+		s.end(Preload, 8)
+	}},
+	{"a bad disk holds up a merge", Identical, func(s *story, wrong bool) {
+		s.Hindered = []Span{{at(10), at(20)}, {at(55), at(60)}}
+		s.each(set(5, a, 2))
+		s.end(2, 0)
+		s.Dumps[d].At = at(pick(wrong, 49.0, 51))
+	}},
 	{"histories differ in order", Identical, func(s *story, wrong bool) {
 		s.each(set(1, a, 2).was(Uncertain), set(1, b, 3).was(Uncertain), set(2, a, 4))
 		s.end(4, 0, 2, 3)

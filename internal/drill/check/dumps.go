@@ -133,7 +133,7 @@ func (a *audit) checkDumps(found *findings) {
 		}
 		dumped[d.Node] = true
 		found.constrain(Identical)
-		if d.At > quiet+mergeLimit {
+		if d.At > a.mergeDeadline(quiet) {
 			found.report(Identical, d.At, noKey, func() string {
 				return fmt.Sprintf("%s reached its final state at %s, though all was quiet from %s", a.Nodes[d.Node], seconds(d.At), seconds(quiet))
 			})

@@ -28,10 +28,14 @@ type Run struct {
 	// Starts lists every restart. A node that leaves -1 without one was paused.
 	Starts []Start
 	// Turmoil lists the spans in which the islands are not well defined: loss
-	// heavy enough to break links, a failing or hung disk, a link that lives on
-	// over two opposite one-way paths. Any nodes may then have been together or
-	// apart, and no progress is due. Ordinary loss is not turmoil.
+	// heavy enough to break links, or a link that lives on over two opposite
+	// one-way paths. Any nodes may then have been together or apart, and no
+	// progress is due. Ordinary loss is not turmoil, and nor is a bad disk.
 	Turmoil []Span
+	// Hindered lists the spans in which something that splits nothing, such as a
+	// failing or hung disk, may hold the mesh up. A write's 5 s and a merge's 30 s
+	// start anew after each. They excuse no old answer and no second order.
+	Hindered []Span
 	// Keepers gives, by node, the spans in which it held a whole copy, oldest
 	// first. At other times it is a cache. A span may run on while its node is
 	// down, and past the end of the run. If Keepers is empty, all nodes always keep.

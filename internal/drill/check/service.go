@@ -10,7 +10,7 @@ import (
 func (a *audit) checkService(found *findings) {
 	alone, able := make([][]Span, len(a.Nodes)), make([][]Span, len(a.Nodes))
 	for n := range a.Nodes {
-		alone[n], able[n] = a.aloneSpans(n), a.ableSpans(n)
+		alone[n], able[n] = a.aloneSpans(n), a.outside(a.ableSpans(n))
 	}
 	blindSets := a.findBlindSets()
 	for i, s := range a.Sessions {
@@ -90,9 +90,9 @@ func (a *audit) caughtUp(node, started int) time.Duration {
 		era := &a.eras[e]
 		p := era.places[node]
 		at = min(at, p.firstAnswer)
-		if p.size >= 2 && !era.turmoil && p.since+mergeLimit < era.to &&
+		if p.size >= 2 && !era.turmoil && a.mergeDeadline(p.since) < era.to &&
 			slices.ContainsFunc(era.places, func(q place) bool { return q.island == p.island && q.life == 0 }) {
-			at = min(at, p.since+mergeLimit)
+			at = min(at, a.mergeDeadline(p.since))
 		}
 	}
 	return at

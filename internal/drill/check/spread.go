@@ -76,7 +76,7 @@ func (t *timeline) mergeEnd(w *write, era *era, m *member, held []time.Duration)
 	for i, since := range m.together {
 		met = min(met, max(held[era.members[i].cohort], since))
 	}
-	return met + mergeLimit
+	return t.mergeDeadline(met)
 }
 
 // reacher works out where news may have got to. It keeps its answers, so each

@@ -31,6 +31,7 @@ type timeline struct {
 	clockUntil time.Duration
 	hasCaches  bool
 	detours    [][]Span // see Run
+	hindrances
 }
 
 // era is a time in which no island changes.
@@ -69,7 +70,7 @@ func newTimeline(run *Run, limits Limits) (*timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline{clockUntil: never, detours: run.Detours, starts: make([][]time.Duration, len(run.Nodes))}
+	t := &timeline{clockUntil: never, detours: run.Detours, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
 	t.cutEras(run, changes)
 	for _, s := range run.Starts {
 		t.noteStart(s)

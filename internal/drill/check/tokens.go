@@ -65,7 +65,7 @@ func (a *audit) moveDue(served, op *Op) time.Duration {
 
 // mergedAt returns when the merge that began a stretch must have ended.
 func (a *audit) mergedAt(stretch int32) time.Duration {
-	return a.stretches[stretch].From - settleLimit + mergeLimit
+	return a.mergeDeadline(a.stretches[stretch].From - settleLimit)
 }
 
 // loansDue returns from when a node's keepers must have what a cache's keepers
@@ -105,7 +105,7 @@ func (a *audit) loanDue(cache, lent, node, now int) time.Duration {
 	case !dry && (then <= lent && a.eras[lent].places[cache].stretch == here.stretch || lent <= then && a.hasLenders(cache, lent, node, then)):
 		return merged
 	case a.hasLenders(cache, lent, node, now):
-		return here.since + mergeLimit
+		return a.mergeDeadline(here.since)
 	}
 	return never
 }

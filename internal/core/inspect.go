@@ -1,6 +1,7 @@
 package core
 
 import (
+	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/record"
 )
@@ -26,3 +27,14 @@ func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }
 
 // Detouring reports whether the node has a whole copy, and yet sends its commands to another.
 func (n *Node) Detouring() bool { return n.whole() && n.front.Remote() }
+
+// Copy is the records in the node's own store, whether or not it serves from them.
+func (n *Node) Copy() frontier.Frontier { return n.replica.Held() }
+
+// Shown is the state behind the answer that Read has just given for a key, if the node still has it.
+func (n *Node) Shown(key []byte) (record.State, bool) {
+	if s := n.Store(); s != nil {
+		return s.State(key), true
+	}
+	return n.front.Remembered(key)
+}

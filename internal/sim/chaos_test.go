@@ -18,6 +18,10 @@ var (
 	showLog   = flag.Bool("log", false, "print the nodes' logs and the faults")
 )
 
+func init() {
+	flag.BoolVar(&Strict, "strict", false, "check freshness by records, and add the harsher faults")
+}
+
 func logWriter() io.Writer {
 	if *showLog {
 		return os.Stdout

@@ -233,6 +233,7 @@ func (c *client) admit(arrived time.Duration) {
 			c.readThrough(first)
 			return
 		case hasToken && m.Fresh():
+			m.checkCopy()
 			key, version := []byte(keyName(first.Key)), ""
 			if c.w.retrying() && c.w.oneIn(2) {
 				version = store.State(key).Version()

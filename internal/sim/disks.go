@@ -26,18 +26,24 @@ const (
 type diskWatch struct {
 	batches map[frontier.Range]*proposal
 	records map[string][]ordered // by key, oldest first
-	pairs   map[string]pair      // by the epoch's name in a receipt
+	pairs   map[string]reign     // by the epoch's name in a receipt
 	looks   int
 }
 
 func newDiskWatch() diskWatch {
-	return diskWatch{batches: map[frontier.Range]*proposal{}, records: map[string][]ordered{}, pairs: map[string]pair{}}
+	return diskWatch{batches: map[frontier.Range]*proposal{}, records: map[string][]ordered{}, pairs: map[string]reign{}}
 }
 
 // A pair is the host and the standby of an epoch.
 type pair struct {
 	epoch.Epoch
 	standby string
+}
+
+// A reign is a pair, and when the first node followed it.
+type reign struct {
+	pair
+	from time.Duration
 }
 
 // A proposal is a batch that a standby was given.
@@ -78,7 +84,11 @@ func (m *Machine) noteLog(r slog.Record) {
 				m.follows.standby = a.Value.String()
 			}
 		}
-		m.w.pairs[m.follows.String()] = m.follows
+		name := m.follows.String()
+		if _, known := m.w.pairs[name]; !known {
+			m.w.pairs[name] = reign{m.follows, m.w.now}
+		}
+		m.followed[name] = true
 	}
 }
 

@@ -86,6 +86,7 @@ func (w *World) change(e scenario.Event) {
 func (w *World) noteIslands() {
 	w.noteCrossed()
 	islands, changes := w.network.islands(), w.record.Changes
+	w.noteBreaks(islands)
 	if n := len(changes); n > 0 && changes[n-1].At == w.now {
 		changes[n-1].Islands = islands
 	} else if n == 0 || !slices.Equal(changes[n-1].Islands, islands) {
@@ -130,6 +131,7 @@ func (w *World) Kill(m *Machine, powerLoss bool) {
 	if w.topology.State(m.index) == topology.Down {
 		return
 	}
+	m.heldAtDeath = m.holds()
 	m.Node, m.process = nil, nil
 	if powerLoss {
 		m.Disk = m.Disk.Crash()
@@ -199,9 +201,6 @@ func (w *World) Cut(from, to *Machine, cut bool) {
 		w.noteDetour()
 	}
 }
-
-// detourTime is how long nodes may take to find a path that none of them was using.
-const detourTime = 3500 * time.Millisecond
 
 // noteDetour unsettles the islands if a fault has cut every link in use between
 // two parts of one, which only an unused path now joins. Until they find it, the

@@ -13,6 +13,7 @@ import (
 	"atoll/internal/core"
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
+	"atoll/internal/frontier"
 	"atoll/internal/order"
 	"atoll/internal/replica"
 	"atoll/internal/sim/memfs"
@@ -56,6 +57,11 @@ type Machine struct {
 	movedAt    time.Duration // see Move
 	knownFrom  time.Duration // when every node in its view must know them
 
+	// These are for breaks.go.
+	heldAtDeath                     frontier.Frontier
+	stoppedAt, bootedAt, timingFrom time.Duration
+	followed                        map[string]bool // the epochs that it has been in
+
 	Node *core.Node // nil while down
 	*process
 }
@@ -71,10 +77,11 @@ type process struct {
 	deafUntil time.Duration // packets are lost until then
 	spins     int
 	startedAt time.Duration
+	debts     debts
 }
 
 func newMachine(w *World, index int, spec scenario.Node) *Machine {
-	return &Machine{ID: spec.ID, spec: spec, w: w, index: index, Disk: memfs.New(w.rand.Uint64()), drift: (2*w.rand.Float64() - 1) * w.Drift}
+	return &Machine{ID: spec.ID, spec: spec, w: w, index: index, followed: map[string]bool{}, Disk: memfs.New(w.rand.Uint64()), drift: (2*w.rand.Float64() - 1) * w.Drift}
 }
 
 // Clock is the machine's boot clock.
@@ -110,8 +117,12 @@ func (w *World) noteSpan(spans *[]check.Span, on bool) {
 // Read hands the node a read that it cannot serve from a store of its own.
 func (m *Machine) Read(r *cache.Read) {
 	m.inLoop(m.process, func() {
-		r.Deadline = m.Clock() + commandLimit
-		m.Node.Read(m.Clock(), r)
+		began, watched := m.w.now, *r
+		watched.Deadline, watched.Done = m.Clock()+commandLimit, func(a cache.Answer) {
+			m.checkAnswer(began, r, a)
+			r.Done(a)
+		}
+		m.Node.Read(m.Clock(), &watched)
 	})
 }
 
@@ -174,8 +185,14 @@ func (m *Machine) receive(from netip.AddrPort, packet []byte) {
 // Write hands the node a request, as its app server would.
 func (m *Machine) Write(r *order.Request) {
 	m.inLoop(m.process, func() {
-		r.Deadline = m.Clock() + commandLimit
-		m.Node.Write(m.Clock(), r)
+		began, watched := m.w.now, *r
+		watched.Deadline, watched.Done = m.Clock()+commandLimit, func(o order.Outcome) {
+			if o.Fate == order.Saved {
+				m.noteSaved(began, r.Ops, o)
+			}
+			r.Done(o)
+		}
+		m.Node.Write(m.Clock(), &watched)
 	})
 }
 
@@ -200,6 +217,7 @@ func (m *Machine) step(p *process) {
 		return
 	}
 	m.noteRole()
+	m.checkCopy()
 	if p.spins++; wait > 0 {
 		p.spins = 0
 	} else if p.spins == maxStepsAtOnce {

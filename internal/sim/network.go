@@ -91,7 +91,12 @@ func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	}
 	deliver := func(after time.Duration) {
 		held := slices.Clone(packet)
-		w.After(after, func() { target.receive(source, held) })
+		w.After(after, func() {
+			if target.Running() && w.now >= target.deafUntil {
+				w.noteThrough(r)
+			}
+			target.receive(source, held)
+		})
 	}
 	deliver(queued + delay)
 	if w.Duplicates > 0 && w.rand.Float64() < w.Duplicates {

@@ -64,6 +64,8 @@ type World struct {
 
 	workload
 	diskWatch
+	ledger
+	breaks
 	record  check.Run
 	detours []time.Duration // see noteDetour
 	trace   uint32          // a checksum of every packet sent, and when
@@ -74,7 +76,7 @@ type World struct {
 func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	w := &World{Options: o, scenario: sc, rand: rand.New(rand.NewPCG(seed, 0x61746f6c6c)), topology: topology.New(sc)}
 	w.network = newNetwork(w)
-	w.diskWatch = newDiskWatch()
+	w.diskWatch, w.dueFor, w.breaks = newDiskWatch(), map[string]*keyDues{}, newBreaks(len(sc.Nodes()))
 	for i, spec := range sc.Nodes() {
 		w.machines = append(w.machines, newMachine(w, i, spec))
 		w.record.Nodes = append(w.record.Nodes, spec.ID)

@@ -1,0 +1,242 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"atoll/internal/drill/netmodel"
+	"atoll/internal/frontier"
+)
+
+// Nodes are apart while no path through running nodes joins them. A path that exists ends a
+// break only once packets have crossed it both ways and word of that can have spread, or
+// else after detourTime. The groups that this leaves are parts: each lies within a true island.
+
+const (
+	// lease is the promise of freshness, and so how long a break must last to be a real split.
+	lease = 2 * time.Second
+	// detourTime is how long nodes may take to find a path that none of them was using.
+	detourTime = 3500 * time.Millisecond
+	// A route that has carried nothing for idleAfter is not in use.
+	idleAfter = time.Second
+)
+
+// breaks is the history of who was apart from whom.
+type breaks struct {
+	phases  []phase
+	gaps    [][][]gap                        // by node and other node, oldest first
+	through map[netmodel.Route]time.Duration // when each open route last carried a packet
+	meeting map[[2]int]bool                  // packets pass between these two, of different parts
+}
+
+// A phase is a time in which no part changes. A label is a group's lowest node, or -1 for a node that does not run.
+type phase struct {
+	from           time.Duration
+	islands, parts []int
+	holds          []frontier.Frontier // by node, at its end; nil while it lasts
+}
+
+// A gap is a break between two nodes, as the first could have timed it. A break
+// has several if that node stops in it: each but the last ends with a stop.
+type gap struct {
+	began       time.Duration     // the break
+	from, to    time.Duration     // this gap
+	realAt      time.Duration     // when the node has run for a lease in the break
+	left        time.Duration     // of that lease, while the node does not run
+	otherHolds  frontier.Frontier // when the break began
+	sinceReboot bool              // the node started in the break, or so shortly before that it has learnt nothing
+}
+
+func (g gap) realBy(t time.Duration) bool { return g.realAt < min(t, g.to) }
+
+func newBreaks(nodes int) breaks {
+	b := breaks{gaps: make([][][]gap, nodes), through: map[netmodel.Route]time.Duration{}, meeting: map[[2]int]bool{}}
+	for i := range b.gaps {
+		b.gaps[i] = make([][]gap, nodes)
+	}
+	return b
+}
+
+// holds is the records in a node's store and tail. For one that is down, those at its death.
+func (m *Machine) holds() frontier.Frontier {
+	if m.Node == nil {
+		return m.heldAtDeath
+	}
+	holds := m.Node.Copy()
+	for _, b := range m.Node.Tail() {
+		holds = holds.Add(b.Range)
+	}
+	return holds
+}
+
+func (w *World) phase() *phase { return &w.phases[len(w.phases)-1] }
+
+// gapAt finds the gap between two nodes that includes t, or ends with it.
+func (w *World) gapAt(node, other int, t time.Duration) (gap, bool) {
+	for _, g := range slices.Backward(w.gaps[node][other]) {
+		if g.from < t || g.from == t && g.to == forever {
+			return g, t <= g.to
+		}
+	}
+	return gap{}, false
+}
+
+// noteBreaks divides the parts after a fault, by the routes in use that it has left.
+func (w *World) noteBreaks(islands []int) {
+	if len(w.phases) == 0 {
+		whole := make([]int, len(islands))
+		w.phases = append(w.phases, phase{from: w.now, islands: whole, parts: whole})
+	}
+	routes := len(w.through)
+	maps.DeleteFunc(w.through, func(r netmodel.Route, _ time.Duration) bool {
+		return islands[r.From] < 0 || islands[r.To] < 0 || !w.network.open(r)
+	})
+	last := w.phase()
+	if routes == len(w.through) && slices.Equal(islands, last.islands) {
+		return
+	}
+	inUse := map[[2]int]bool{}
+	for r, at := range w.through {
+		if w.now-at < idleAfter {
+			inUse[[2]int{r.From, r.To}] = true
+		}
+	}
+	parts := components(islands, func(a, b int) bool {
+		return islands[a] == islands[b] && last.parts[a] == last.parts[b] && inUse[[2]int{a, b}] && inUse[[2]int{b, a}]
+	})
+	if slices.Equal(parts, last.parts) && slices.Equal(islands, last.islands) {
+		return
+	}
+	w.beginPhase(islands, parts)
+	if first := len(w.phases) - 1; !slices.Equal(parts, islands) {
+		w.After(detourTime, func() { w.endDetours(first) })
+	}
+}
+
+// endDetours joins the parts that have had a path since a phase began, and not used it.
+func (w *World) endDetours(first int) {
+	if slices.Equal(w.phase().parts, w.phase().islands) {
+		return
+	}
+	w.joinParts(func(a, b int) bool {
+		return !slices.ContainsFunc(w.phases[first:], func(p phase) bool {
+			return p.islands[a] < 0 || p.islands[a] != p.islands[b] || p.parts[a] == p.parts[b]
+		})
+	})
+}
+
+func (w *World) joinParts(joined func(a, b int) bool) {
+	last := w.phase()
+	parts := components(last.parts, func(a, b int) bool { return last.parts[a] == last.parts[b] || joined(a, b) })
+	if !slices.Equal(parts, last.parts) {
+		w.beginPhase(last.islands, parts)
+	}
+}
+
+// noteThrough takes a packet that has reached a running node.
+func (w *World) noteThrough(r netmodel.Route) {
+	if !w.machines[r.From].Running() || !w.network.open(r) {
+		return
+	}
+	if w.through[r] = w.now; len(w.phases) == 0 || w.phase().parts[r.From] == w.phase().parts[r.To] {
+		return
+	}
+	pair := [2]int{min(r.From, r.To), max(r.From, r.To)}
+	if w.meeting[pair] || !w.talk(r.From, r.To) {
+		return
+	}
+	w.meeting[pair] = true
+	w.After(w.newsTime(), func() {
+		if delete(w.meeting, pair); w.talk(r.From, r.To) {
+			w.joinParts(func(a, b int) bool { return pair == [2]int{min(a, b), max(a, b)} })
+		}
+	})
+}
+
+// talk reports whether packets have crossed both ways between two nodes of one island.
+func (w *World) talk(a, b int) bool {
+	carried := func(r netmodel.Route) bool { _, ok := w.through[r]; return ok }
+	return w.phase().islands[a] == w.phase().islands[b] && w.network.anyPath(a, b, carried) && w.network.anyPath(b, a, carried)
+}
+
+// newsTime is how long the rest of a handshake and its advert may take to cross the mesh.
+func (w *World) newsTime() time.Duration {
+	const withinSites = 100 * time.Millisecond // with a lost packet
+	d := withinSites
+	for i := range w.scenario.Links {
+		if l := w.topology.Link(i); l.Up {
+			d += l.RTT + l.Jitter
+		}
+	}
+	return d
+}
+
+func (w *World) beginPhase(islands, parts []int) {
+	last := w.phase()
+	for _, m := range w.machines {
+		last.holds = append(last.holds, m.holds())
+	}
+	for _, m := range w.machines {
+		switch ran, runs := last.parts[m.index] >= 0, parts[m.index] >= 0; {
+		case ran && !runs:
+			w.stopTiming(m)
+		case !ran && runs:
+			w.resumeTiming(m)
+		}
+		for other := range parts {
+			was, is := together(last.parts, m.index, other), together(parts, m.index, other)
+			if gaps := &w.gaps[m.index][other]; was && !is {
+				g := gap{began: w.now, from: w.now, to: forever, realAt: forever, left: lease, otherHolds: last.holds[other], sinceReboot: m.bootedAt > 0 && w.now-m.bootedAt < lease}
+				if parts[m.index] >= 0 {
+					g.realAt = w.now + lease
+				}
+				*gaps = append(*gaps, g)
+			} else if is && !was {
+				(*gaps)[len(*gaps)-1].to = w.now
+			}
+		}
+	}
+	w.logf("the parts are %v", parts)
+	w.phases = append(w.phases, phase{from: w.now, islands: islands, parts: parts})
+}
+
+func together(parts []int, a, b int) bool { return a == b || parts[a] >= 0 && parts[a] == parts[b] }
+
+func (w *World) stopTiming(m *Machine) {
+	m.stoppedAt = w.now
+	for _, gaps := range w.gaps[m.index] {
+		if n := len(gaps) - 1; n >= 0 && gaps[n].to == forever {
+			g := &gaps[n]
+			if g.left = max(g.realAt-w.now, 0); g.left > 0 {
+				g.realAt = forever
+			}
+		}
+	}
+}
+
+// resumeTiming goes on with a node's count of its breaks. The count begins
+// anew after a start, or a freeze that has outlasted the node's lease.
+func (w *World) resumeTiming(m *Machine) {
+	started := m.Node == nil
+	anew := started || w.now-m.stoppedAt > lease
+	if anew {
+		m.timingFrom = w.now
+	}
+	if started {
+		m.bootedAt = w.now
+	}
+	for other, gaps := range w.gaps[m.index] {
+		n := len(gaps) - 1
+		if n < 0 || gaps[n].to != forever {
+			continue
+		}
+		if g := gaps[n]; anew {
+			gaps[n].to = m.stoppedAt
+			g.from, g.realAt, g.sinceReboot = w.now, w.now+lease, g.sinceReboot || started
+			w.gaps[m.index][other] = append(gaps, g)
+		} else if g.realAt == forever {
+			gaps[n].realAt = w.now + g.left
+		}
+	}
+}

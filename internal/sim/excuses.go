@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Only a real split lets a node serve without a write that is due. See breaks.go for what that is.
+
+// waived reports whether a real split has taken every holder of a write from a node,
+// and none has been back for a lease by the time that a read began.
+func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
+	end, backUntil := w.now, began
+	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
+		switch back, lost := w.holdersIn(i, m, s); {
+		case lost:
+			return true
+		case !back:
+			backUntil = min(w.phases[i].from, began)
+		case backUntil-w.phases[i].from > lease:
+			return false
+		}
+		end = w.phases[i].from
+	}
+	return false
+}
+
+// holdersIn looks at the end of a phase. It reports whether a node in m's part had a
+// write's record, or else whether a real split lay between m and all that had it.
+// A node that got the record only after it had left m does not count.
+func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
+	p, end, blocked := w.phases[i], w.endOfPhase(i), false
+	for _, h := range w.machines {
+		if p.holds != nil && !p.holds[h.index].Has(s.Dot) || p.holds == nil && !h.holds().Has(s.Dot) {
+			continue
+		}
+		if together(p.parts, m.index, h.index) {
+			return true, false
+		}
+		if g, ok := w.gapAt(m.index, h.index, end); ok && g.realBy(end) {
+			lost = true
+		} else if !ok || g.otherHolds.Has(s.Dot) || g.from > g.began {
+			blocked = true
+		}
+	}
+	return false, lost && !blocked
+}
+
+func (w *World) endOfPhase(i int) time.Duration {
+	if i+1 < len(w.phases) {
+		return w.phases[i+1].from
+	}
+	return w.now
+}
+
+// merging reports whether a write belongs, for a node, to the other side of a real split.
+// The node may then serve until it has the write. Finish bounds how long that takes.
+func (w *World) merging(m *Machine, s *savedWrite) bool {
+	if s.merging != nil && s.merging[m.index] {
+		return true
+	}
+	for _, other := range [...]*Machine{s.host, s.writer} {
+		for _, g := range slices.Backward(w.gaps[m.index][other.index]) {
+			if g.to+lease < s.in.at {
+				break
+			}
+			if w.noMergeIn(g, m, s) != "" {
+				continue
+			}
+			if s.merging == nil {
+				s.merging = make([]bool, len(w.machines))
+			}
+			s.merging[m.index] = true
+			return true
+		}
+	}
+	return false
+}
+
+// noMergeIn says why a gap between m and a write's host or writer does not excuse the write, or is empty if it does.
+func (w *World) noMergeIn(g gap, m *Machine, s *savedWrite) string {
+	switch {
+	case !g.realBy(w.now):
+		return "was no real split"
+	case g.began-s.at >= lease && !g.sinceReboot:
+		return "began when the write was already due"
+	case s.in.at > g.to:
+		// The other side's host goes on until it hears of the merge.
+		if s.in.at-g.to < lease && !m.followed[s.epoch] && w.pairs[s.epoch].from < g.to {
+			return ""
+		}
+		return "had ended before the write"
+	}
+	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > max(g.realAt, s.in.at); i-- {
+		if w.phases[i].from < g.to {
+			if _, lost := w.holdersIn(i, m, s); lost {
+				return ""
+			}
+		}
+	}
+	return "never took all holders away"
+}
+
+func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {
+	why := ""
+	for _, other := range slices.Compact([]*Machine{s.host, s.writer}) {
+		for _, g := range w.gaps[m.index][other.index] {
+			if g.to+lease >= s.in.at && g.to > g.from && g.from < s.at+2*lease {
+				why += fmt.Sprintf("; the break from %s, %v, %s", other.ID, g, w.noMergeIn(g, m, s))
+			}
+		}
+	}
+	if why == "" {
+		return "no break has parted it from the write's host or writer"
+	}
+	return why[2:]
+}
+
+func (g gap) String() string {
+	s := fmt.Sprint("since ", g.began.Round(time.Millisecond))
+	if g.from > g.began {
+		s += fmt.Sprint(" but timed from ", g.from.Round(time.Millisecond))
+	}
+	if g.to != forever {
+		s += fmt.Sprint(" until ", g.to.Round(time.Millisecond))
+	}
+	return s
+}
+
+func (w *World) describeBreak(m, other *Machine) string {
+	gaps := w.gaps[m.index][other.index]
+	if len(gaps) == 0 {
+		return "never apart"
+	}
+	g := gaps[len(gaps)-1]
+	switch {
+	case g.to != forever:
+		return fmt.Sprint("back at ", g.to.Round(time.Millisecond))
+	case g.realBy(w.now):
+		return fmt.Sprint("split off ", g)
+	}
+	return fmt.Sprint("apart only ", g)
+}

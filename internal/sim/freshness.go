@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"atoll/internal/cache"
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
+)
+
+// A read must reflect every write that was saved over a lease before it began. The checker sees
+// that only in the keys that clients happen to read. This looks at records: whenever a keeper
+// would serve, and at each answer of a cache. The two excuses are in excuses.go.
+
+// Strict turns on the check of freshness by records, and the faults that it needs.
+var Strict bool
+
+// A ledger lists the writes that were answered as saved.
+type ledger struct {
+	saved  []*savedWrite // oldest first
+	due    int           // how many of them are older than a lease
+	dueFor map[string]*keyDues
+}
+
+type savedWrite struct {
+	ordered
+	at           time.Duration
+	epoch        string
+	host, writer *Machine
+	merging      []bool // by node: it has been found to be part of a merge there
+}
+
+type keyDues struct {
+	writes []*savedWrite // oldest first
+	joined record.State  // of them all
+}
+
+// debts is what a keeper's process has been found to lack.
+type debts struct {
+	held    frontier.Frontier // at the last look
+	checked int               // this many writes of the ledger are in held or in lacks
+	lacks   []*savedWrite
+	failed  bool // one report is enough
+}
+
+// noteSaved enters the records of a request that began at start, and has just been answered.
+func (m *Machine) noteSaved(start time.Duration, ops []record.Op, o order.Outcome) {
+	w := m.w
+	for i, op := range ops {
+		if op.Kind == record.Guard && o.Results[i].Verdict() != record.Ran {
+			return
+		}
+		if op.Kind != record.Set && op.Kind != record.Del && op.Kind != record.Incr || o.Results[i].Status != record.Applied {
+			continue
+		}
+		// Of two records that look alike, the earlier is at least in the log before the right one.
+		var found ordered
+		for _, r := range slices.Backward(w.records[string(op.Key)]) {
+			if r.in.at < start {
+				break
+			}
+			if r.answers(op, o.Results[i]) && m.Node.Seen().Has(r.Dot) {
+				if found.in != nil && found.Dot.Origin != r.Dot.Origin {
+					found.in = nil
+					break
+				}
+				found = r
+			}
+		}
+		if found.in != nil {
+			w.saved = append(w.saved, &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), writer: m})
+		}
+	}
+}
+
+func (w *World) noteDue() {
+	for ; w.due < len(w.saved) && w.now-w.saved[w.due].at > lease; w.due++ {
+		s := w.saved[w.due]
+		d := w.dueFor[string(s.Key)]
+		if d == nil {
+			d = &keyDues{}
+			w.dueFor[string(s.Key)] = d
+		}
+		d.writes, d.joined = append(d.writes, s), record.Join(d.joined, s.State)
+	}
+}
+
+// checkCopy requires of a keeper that would serve a read now that it holds all that is due.
+func (m *Machine) checkCopy() {
+	w, d, store := m.w, &m.debts, m.Node.Store()
+	if !Strict || store == nil || d.failed || !m.Node.Fresh(m.Clock()) {
+		return
+	}
+	w.noteDue()
+	held := m.Node.Held()
+	if !held.Covers(d.held) {
+		*d = debts{}
+	}
+	d.held, d.lacks, d.checked = held, append(d.lacks, w.saved[d.checked:w.due]...), w.due
+	d.lacks = slices.DeleteFunc(d.lacks, func(s *savedWrite) bool {
+		return held.Has(s.Dot) || w.merging(m, s) || store.State(s.Key).Covers(s.State)
+	})
+	for _, s := range d.lacks {
+		if !w.waived(m, s, w.now) {
+			m.failStale("would serve", s, w.now)
+			return
+		}
+	}
+}
+
+// checkAnswer requires of a read that began earlier that no due write would have changed its answer.
+func (m *Machine) checkAnswer(began time.Duration, r *cache.Read, a cache.Answer) {
+	w := m.w
+	if !Strict || a.Refusal != "" || r.Peek || m.debts.failed {
+		return
+	}
+	w.noteDue()
+	for _, key := range r.Keys {
+		d := w.dueFor[string(key)]
+		shown, known := m.Node.Shown(key)
+		if d == nil || !known || shown.Covers(d.joined) {
+			continue
+		}
+		for _, s := range d.writes {
+			if began-s.at > lease && !reflects(shown, s.State) && !w.merging(m, s) && !w.waived(m, s, began) {
+				m.failStale("answered a read", s, began)
+				return
+			}
+		}
+	}
+}
+
+// reflects allows a later write that has not seen the earlier one, as in an island with no keeper.
+func reflects(shown, write record.State) bool {
+	if shown.Covers(write) {
+		return true
+	}
+	value, exists := shown.Value(nil)
+	right, shouldExist := record.Join(shown, write).Value(nil)
+	return exists == shouldExist && bytes.Equal(value, right)
+}
+
+func (m *Machine) failStale(what string, s *savedWrite, began time.Duration) {
+	w := m.w
+	m.debts.failed = true
+	var holders []string
+	for _, h := range w.machines {
+		if h.holds().Has(s.Dot) {
+			holders = append(holders, fmt.Sprintf("%s (%s)", h.ID, w.describeBreak(m, h)))
+		}
+	}
+	status := m.Node.Status()
+	w.failf("stale: %s, a %s in epoch %q, %s without record %x:%d of %s, %v after it was saved at %v through %s in epoch %q."+
+		"\n\tNo waiver, since its holders are: %s.\n\tNo merge, since %s.",
+		m.ID, status.Role, status.Epoch, what, uint64(s.Dot.Origin), s.Dot.Seq, s.Key, (began - s.at).Round(time.Millisecond), s.at.Round(time.Millisecond),
+		s.writer.ID, s.epoch, strings.Join(holders, ", "), w.whyNoMerge(m, s))
+}

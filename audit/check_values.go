@@ -32,7 +32,7 @@ func (c *checker) values(k *key) {
 		}
 		if first := byVersion[o.Version]; first == nil {
 			byVersion[o.Version] = o
-		} else if !k.counter { // two islands can count the same number of increments
+		} else {
 			c.expect("once", first.Value == o.Value, "one version, two values:", first, o)
 		}
 		if o.Value != "" && !k.counter {

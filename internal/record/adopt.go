@@ -57,7 +57,8 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 		s.Dot, s.tallies = dot, []tally{{standInOrigin, count, sum}}
 		ok = (ok || b.compare(&base{}) == 0) && isNumber && count < math.MaxInt64
 	}
-	return s, ok && r.Done() == nil && b.stamp >= 0 && s.Stamp >= b.stamp && s.version() == version
+	// Older backups give a counter's rank as its version.
+	return s, ok && r.Done() == nil && b.stamp >= 0 && s.Stamp >= b.stamp && (version == s.version() || version == s.rank())
 }
 
 func parseWide(text []byte) (wide, bool) {
@@ -74,17 +75,16 @@ func parseWide(text []byte) (wide, bool) {
 }
 
 // Adopt runs an Op of that kind as the write w. A key that was never written
-// becomes a deleted one, and any other keeps its state. It does nothing if the
-// list of conflicts would not change: the loser is there, dismissed or too old,
-// or does not rank below the key's value.
+// becomes a deleted one, and any other keeps its state. It only ever adds to the list
+// of conflicts, so it does nothing if the loser's base is listed, or if the loser is
+// dismissed, too old, or does not rank below the key's value.
 func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
 	if next = s; s.IsZero() {
 		next = State{[]frontier.Dot{w.Dot}, []Sibling{neverWritten.overwritten(Op{Kind: Del}, w)}}
 	}
 	if loser, ok := op.loser(w.Dot); ok {
-		version := loser.version()
 		listed := func(archived []Sibling) bool {
-			return slices.ContainsFunc(next.losers(archived), func(g Sibling) bool { return g.version() == version })
+			return slices.ContainsFunc(next.losers(archived), func(g Sibling) bool { return g.base.compare(&loser.base) == 0 })
 		}
 		if !listed(archived) && listed(append(slices.Clip(archived), loser)) {
 			return next, []Sibling{loser}, Result{}

@@ -92,3 +92,23 @@ func TestAdoptOpRefusesWhatWouldNotDecode(t *testing.T) {
 		}
 	}
 }
+
+func TestACounterFromAnOlderBackupGetsItsWholeVersion(t *testing.T) {
+	const rank = "0000000000000001-0000000000000002-0000000000000003-0000000000000004"
+	w := Write{Dot: frontier.Dot{Origin: 9, Seq: 1}, Stamp: 100}
+	s, archived, _ := adopt(t, State{}, nil, Conflict{Version: rank, Stamp: 5, Value: []byte("-7")}, w)
+	want := s.Conflicts(archived)
+	if len(want) != 1 || want[0].Version != rank+"--7" || string(want[0].Value) != "-7" {
+		t.Fatalf("got %+v", want)
+	}
+	// Another island's backup has other increments on that base. It must not push these out.
+	for _, version := range []string{rank, rank[:len(rank)-1] + "5"} {
+		w.Dot.Seq++
+		if s, archived, _ := adopt(t, s, archived, Conflict{Version: version, Stamp: 6, Value: []byte("8")}, w); !reflect.DeepEqual(s.Conflicts(archived), want) {
+			t.Errorf("%s left %+v", version, s.Conflicts(archived))
+		}
+	}
+	if _, ok := AdoptOp(nil, Conflict{Version: rank + "-7", Stamp: 5, Value: []byte("8")}); ok {
+		t.Error("took a value that is not its version's")
+	}
+}

@@ -21,18 +21,5 @@ func (s State) Event() Event {
 	return WasDeleted
 }
 
-// SameVersion compares the versions of s and t without making their text.
-func (s State) SameVersion(t State) bool {
-	a, b := s.winner(), t.winner()
-	return a.base.compare(&b.base) == 0 && a.increments() == b.increments()
-}
-
-func (s *Sibling) increments() (count uint64) {
-	for _, t := range s.tallies {
-		count += t.count
-	}
-	return count
-}
-
 // Forked reports whether s has concurrent writes. If not, all its conflicts are archived.
 func (s State) Forked() bool { return len(s.siblings) > 1 }

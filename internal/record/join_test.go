@@ -47,10 +47,53 @@ func TestJoinLaws(t *testing.T) {
 				t.Fatal("Covers disagrees with Join")
 			case ab.Version() < max(a.Version(), b.Version()):
 				t.Fatalf("joining %s and %s lowered the version to %s", a.Version(), b.Version(), ab.Version())
-			case a.Version() == b.Version() && show(a) != show(b) && same(ab, a):
-				t.Fatalf("the value moved from %s to %s under one version", show(b), show(a))
+			case a.SameVersion(b) != (a.Version() == b.Version()):
+				t.Fatalf("SameVersion is wrong about %s and %s", a.Version(), b.Version())
 			case (record.Digest(0).WithState(a) == record.Digest(0).WithState(b)) != same(a, b):
 				t.Fatal("digests disagree with encodings")
+			}
+		}
+	})
+}
+
+// Whatever part of a history a node holds, and whether the version is a key's, a loser's or an adopted loser's.
+func TestAVersionNamesOneValue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		steps, values := recordtest.Draw(t), map[string]string{}
+		see := func(s record.State, archived []record.Sibling) {
+			shown := []record.Conflict{{Version: s.Version()}}
+			value, exists := s.Value(nil)
+			shown[0].Value, shown[0].Deleted = value, !exists
+			for i, c := range append(shown, s.Conflicts(archived)...) {
+				got := text(c.Value, !c.Deleted)
+				if known, ok := values[c.Version]; ok && known != got {
+					t.Fatalf("version %s is both %s and %s", c.Version, known, got)
+				}
+				if values[c.Version] = got; i > 0 && c.Version >= s.Version() {
+					t.Fatalf("the loser %s does not sort before its key's %s", c.Version, s.Version())
+				}
+			}
+		}
+		for range 4 {
+			var state record.State
+			var archived []record.Sibling
+			for _, s := range rapid.Permutation(steps).Draw(t, "order") {
+				if before := state.Version(); string(s.Op.Key) == recordtest.Keys[0] {
+					state, archived = record.Join(state, s.After), append(archived, s.Hidden...)
+					if state.Version() < max(before, s.After.Version()) {
+						t.Fatalf("joining %s and %s gave %s", before, s.After.Version(), state.Version())
+					}
+					see(s.After, s.Hidden)
+					see(state, archived)
+				}
+			}
+			for _, c := range state.Conflicts(archived) {
+				op, _ := record.AdoptOp(nil, c)
+				adopter, hidden, _ := record.State{}.Adopt(op, nil, record.Write{Dot: frontier.Dot{Origin: 1, Seq: 1}, Stamp: 1000})
+				if got := adopter.Conflicts(hidden); len(got) != 1 || got[0].Version != c.Version {
+					t.Fatalf("%+v was adopted as %+v", c, got)
+				}
+				see(adopter, hidden)
 			}
 		}
 	})

@@ -3,7 +3,6 @@ package record
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -71,20 +70,24 @@ func (s *Sibling) value(buf []byte) ([]byte, bool) {
 	if len(s.tallies) == 0 {
 		return s.base.value, s.base.exists
 	}
+	return s.total().appendText(buf), true
+}
+
+// total is the value of a counter.
+func (s *Sibling) total() wide {
 	start, _ := ParseInt(s.base.value) // a deleted base counts from 0
 	total := wide{low: start}
 	for _, t := range s.tallies {
 		total = total.plus(t.sum)
 	}
-	return total.appendText(buf), true
+	return total
 }
 
-func (s *Sibling) version() string {
-	var count uint64
+func (s *Sibling) increments() (count uint64) {
 	for _, t := range s.tallies {
 		count += t.count
 	}
-	return fmt.Sprintf("%016x-%016x-%016x-%016x", s.base.stamp, uint64(s.base.dot.Origin), s.base.dot.Seq, count)
+	return count
 }
 
 // group folds siblings that share a base into one, under the latest of their

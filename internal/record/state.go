@@ -140,15 +140,6 @@ func (s State) winner() *Sibling {
 // appended to buf, which must be empty and may be nil.
 func (s State) Value(buf []byte) (value []byte, ok bool) { return s.winner().value(buf) }
 
-// Version is text that sorts in the order in which a key may move. Neither Apply
-// nor Join lowers it. It is empty for a key that was never written.
-func (s State) Version() string {
-	if len(s.siblings) == 0 {
-		return ""
-	}
-	return s.winner().version()
-}
-
 // Stamp is the latest stamp in s.
 func (s State) Stamp() int64 {
 	var stamp int64

@@ -1,0 +1,35 @@
+package record
+
+import "fmt"
+
+// A version is a rank and, for a counter, its total. The rank is the base and the
+// count of increments on it, and rises whenever a write or a join changes the value.
+// A base has one value, but two islands can each make as many increments on it.
+// So it takes the total to tell those apart, and their order does not matter:
+// neither can follow the other.
+
+// Version is text that names one value, and sorts in the order in which a key may move.
+// Neither Apply nor Join lowers it. It is empty for a key that was never written.
+func (s State) Version() string {
+	if len(s.siblings) == 0 {
+		return ""
+	}
+	return s.winner().version()
+}
+
+// SameVersion compares the versions of s and t without making their text.
+func (s State) SameVersion(t State) bool {
+	a, b := s.winner(), t.winner()
+	return a.base.compare(&b.base) == 0 && a.increments() == b.increments() && (len(a.tallies) == 0 || a.total() == b.total())
+}
+
+func (s *Sibling) version() string {
+	if len(s.tallies) == 0 {
+		return s.rank()
+	}
+	return s.rank() + "-" + string(s.total().appendText(nil))
+}
+
+func (s *Sibling) rank() string {
+	return fmt.Sprintf("%016x-%016x-%016x-%016x", s.base.stamp, uint64(s.base.dot.Origin), s.base.dot.Seq, s.increments())
+}

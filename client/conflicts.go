@@ -63,10 +63,18 @@ func (c *Client) ConflictedPage(ctx context.Context, cursor, pattern string, cou
 	return c.page(ctx, "ATOLL.CONFLICTED", cursor, pattern, count)
 }
 
-// Restore makes a conflict the key's value again. It reports false if the key
-// has no conflict with that version.
+// Restore makes a conflict the key's value again. A different value that it
+// replaces becomes a conflict in turn, since the caller may not have seen it.
+// It reports false if the key has no conflict with that version.
 func (c *Client) Restore(ctx context.Context, key, version string) (bool, error) {
 	return applied(c.Do(ctx, "ATOLL.RESTORE", key, version))
+}
+
+// RestoreIfVersion is [Client.Restore] for a caller that has seen the key's value,
+// at the version seen from [Client.Inspect], and wants it dropped. It also
+// reports false if the key has another version by now.
+func (c *Client) RestoreIfVersion(ctx context.Context, key, seen, version string) (bool, error) {
+	return applied(c.Do(ctx, "ATOLL.RESTOREIF", key, seen, version))
 }
 
 // Dismiss removes a conflict. It reports false if the key has none with that version.

@@ -91,5 +91,22 @@ func TestConflictsAreListedRestoredAndDismissed(t *testing.T) {
 		is(t, map[string]string{"a": loser.Value, "b": winner.Value}[key])(base.Get(ctx, key))
 	}
 	is(t, false)(base.Dismiss(ctx, "c", "nonsense"))
+
+	// Each plain restore keeps what it replaces, here a write that its caller has not seen.
+	replaced, err := base.Conflicts(ctx, "a")
+	is(t, 1)(len(replaced), err)
+	seen, err := base.Inspect(ctx, "a")
+	must(t, err)
+	must(t, base.Set(ctx, "a", "newer"))
+	is(t, false)(base.RestoreIfVersion(ctx, "a", seen.Version, replaced[0].Version))
+	is(t, true)(base.Restore(ctx, "a", replaced[0].Version))
+	is(t, replaced[0].Value)(base.Get(ctx, "a"))
+	replaced, err = base.Conflicts(ctx, "a")
+	is(t, 1)(len(replaced), err)
+	is(t, "newer")(replaced[0].Value, nil)
+	seen, err = base.Inspect(ctx, "a")
+	must(t, err)
+	is(t, true)(base.RestoreIfVersion(ctx, "a", seen.Version, replaced[0].Version))
+	is(t, []string(nil))(collect(base.Conflicted(ctx, "a")))
 	is(t, []string(nil))(collect(base.Conflicted(ctx, "b")))
 }

@@ -16,8 +16,38 @@ import (
 func newConflictsCommand() *cobra.Command {
 	cmd := newConflictListCommand("conflicts [PREFIX]", "List, restore or dismiss the values that lost a merge")
 	cmd.AddCommand(newConflictListCommand("list [PREFIX]", "List the values that lost a merge"),
-		newVerdictCommand("restore", "Make a value that lost the key's value again", "Restored.", (*client.Client).Restore),
-		newVerdictCommand("dismiss", "Take a value that lost out of the key's history", "Dismissed.", (*client.Client).Dismiss))
+		newRestoreConflictCommand(), newVerdictCommand("dismiss", "Take a value that lost out of the key's history", dismiss))
+	return cmd
+}
+
+// A verdict settles one conflict. It returns what to print, or nothing if there is no such conflict.
+type verdict func(ctx context.Context, c *client.Client, key, version string) (done string, err error)
+
+func dismiss(ctx context.Context, c *client.Client, key, version string) (string, error) {
+	if found, err := c.Dismiss(ctx, key, version); !found {
+		return "", err
+	}
+	return "Dismissed.", nil
+}
+
+func newRestoreConflictCommand() *cobra.Command {
+	var seen string
+	var cmd *cobra.Command
+	cmd = newVerdictCommand("restore", "Make a value that lost the key's value again", func(ctx context.Context, c *client.Client, key, version string) (string, error) {
+		if !cmd.Flags().Changed("if-version") {
+			if found, err := c.Restore(ctx, key, version); !found {
+				return "", err
+			}
+			return "Restored. If the key had another value, that is now a conflict.", nil
+		}
+		restored, err := c.RestoreIfVersion(ctx, key, seen, version)
+		if err == nil && !restored {
+			err = fmt.Errorf("not restored: %s has changed, or has no conflict with version %s", console.Text(key), console.Text(version))
+		}
+		return "Restored.", err
+	})
+	cmd.Long += "\n\nThe value that it replaces becomes a conflict, unless you name it with --if-version."
+	cmd.Flags().StringVar(&seen, "if-version", "", "fail unless the key still has this `version`, from \"atoll get --json\", and drop that value")
 	return cmd
 }
 
@@ -65,7 +95,7 @@ func printLosersJSON(cmd *cobra.Command, h bulk.History) error {
 	return nil
 }
 
-func newVerdictCommand(verb, short, done string, act func(c *client.Client, ctx context.Context, key, version string) (bool, error)) *cobra.Command {
+func newVerdictCommand(verb, short string, act verdict) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   verb + " KEY [VERSION]",
 		Short: short,
@@ -83,9 +113,10 @@ func newVerdictCommand(verb, short, done string, act func(c *client.Client, ctx 
 			}
 			version = losers[0].Version
 		}
-		if found, err := act(c, ctx, key, version); err != nil {
+		done, err := act(ctx, c, key, version)
+		if err != nil {
 			return err
-		} else if !found {
+		} else if done == "" {
 			return fmt.Errorf("%s has no conflict with version %s", console.Text(key), console.Text(version))
 		}
 		return printLine(cmd, "%s", done)

@@ -31,13 +31,13 @@ func openInput(cmd *cobra.Command, path string) (in io.ReadCloser, size int64, e
 }
 
 // loadCommand makes a command that checks all of a file, and then writes its keys.
-func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Reader, path string) (*bulk.Spool, error)) {
+func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in io.Reader, path string) (*bulk.Spool, error)) {
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file, and write nothing; needs no node")
 	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second, to spare slow links (default: no limit)")
 	var spool *bulk.Spool
 	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Keys+spool.Conflicts, false)
-		done, err := spool.Load(ctx, c, bulk.LoadOptions{Overwrite: overwrite(), PerSecond: int(*rate), Progress: bar.Add})
+		done, err := spool.Load(ctx, c, bulk.LoadOptions{Existing: existing(), PerSecond: int(*rate), Progress: bar.Add})
 		bar.Close()
 		if err != nil {
 			return advise(cmp.Or(context.Cause(ctx), err), fmt.Sprintf("At least %s of %d are done. Running the command again finishes the job.", console.Count(done.Keys+done.Kept, "key"), spool.Keys))
@@ -45,6 +45,9 @@ func loadCommand(cmd *cobra.Command, overwrite func() bool, check func(in io.Rea
 		kept := ""
 		if done.Kept > 0 {
 			kept = fmt.Sprintf(" Left alone %s that had a value.", console.Count(done.Kept, "key"))
+		}
+		if existing() == bulk.Archive {
+			kept += " Values that differed are now conflicts."
 		}
 		if skipped := spool.Conflicts - done.Conflicts; skipped > 0 {
 			kept += fmt.Sprintf(" Skipped %s: listed already, dismissed, expired, or later than the key's value.", console.Count(skipped, "conflict"))
@@ -88,13 +91,24 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Write a backup into a running mesh",
 		Long: `Checks all of a backup, and then writes it into this mesh or any other.
 
-A key that has a value keeps it, unless you give --overwrite. A key that has none,
-as after a delete, gets the backup's value. Keys that are not in the backup are
-never touched. Conflicts are added to each key's history. - is standard input.`,
+A key that has a value keeps it. With --overwrite it gets the backup's, and a
+different value becomes a conflict. A key that has none, as after a delete, gets
+the backup's value. Keys that are not in the backup are never touched. Conflicts
+are added to each key's history. - is standard input.`,
 	}
-	overwrite := cmd.Flags().Bool("overwrite", false, "replace newer values too; they are then gone")
+	overwrite := cmd.Flags().Bool("overwrite", false, "replace newer values too, and keep them as conflicts")
+	discard := cmd.Flags().Bool("discard", false, "like --overwrite, but the values that it replaces are gone")
+	existing := func() bulk.Policy {
+		switch {
+		case *discard:
+			return bulk.Discard
+		case *overwrite:
+			return bulk.Archive
+		}
+		return bulk.Keep
+	}
 	prefix := cmd.Flags().String("prefix", "", "restore only the keys that start with this `text`")
-	loadCommand(cmd, func() bool { return *overwrite }, func(in io.Reader, _ string) (*bulk.Spool, error) { return bulk.SpoolBackup(in, *prefix) })
+	loadCommand(cmd, existing, func(in io.Reader, _ string) (*bulk.Spool, error) { return bulk.SpoolBackup(in, *prefix) })
 	return cmd
 }
 
@@ -118,7 +132,13 @@ spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.`,
 	flags.StringVar(&opts.Encoding, "encoding", "", "`name` of the file's encoding, such as windows-1252 (default: UTF-8, or as its byte-order mark says)")
 	flags.BoolVar(&opts.Trim, "trim", false, "take the spaces off the ends of CSV cells")
 	keep := flags.Bool("keep-existing", false, "leave alone the keys that have a value")
-	loadCommand(cmd, func() bool { return !*keep }, func(in io.Reader, path string) (_ *bulk.Spool, err error) {
+	existing := func() bulk.Policy {
+		if *keep {
+			return bulk.Keep
+		}
+		return bulk.Discard
+	}
+	loadCommand(cmd, existing, func(in io.Reader, path string) (_ *bulk.Spool, err error) {
 		opts.Note = func(text string) { console.Note(cmd.ErrOrStderr(), text) }
 		if opts.Format, err = sheet.FormatOf(*format, path); err != nil {
 			return nil, err

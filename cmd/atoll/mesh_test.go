@@ -172,7 +172,13 @@ func TestStatusConflictsForgetAndBackup(t *testing.T) {
 
 	base.expect("beds = base's\n  lost: camp's\n    written on camp-1 at ", "conflicts", "b")
 	base.expect("Restored.", "conflicts", "restore", "cots")
-	base.expect("camp's", "get", "cots")
+	base.expect("cots = camp's\n  lost: base's", "conflicts", "cots")
+	base.expectFailure("cots has changed", "conflicts", "restore", "cots", "--if-version", "outdated")
+	var seen struct{ Version string }
+	meshtest.Must(t, json.Unmarshal([]byte(base.run("get", "cots", "--json")), &seen))
+	base.expect("Restored.", "conflicts", "restore", "cots", "--if-version", seen.Version)
+	base.expectFailure("has 0 conflicts", "conflicts", "restore", "cots")
+	base.run("set", "cots", "camp's")
 	base.expect("Dismissed.", "conflicts", "dismiss", "tents")
 	base.expectFailure("has 0 conflicts", "conflicts", "dismiss", "tents")
 
@@ -199,6 +205,14 @@ func TestStatusConflictsForgetAndBackup(t *testing.T) {
 	base.expect("beds,newer,\ncots,camp's,\npumps,2,\ntents,base's,\nwater,40,", "export")
 	base.run("restore", file, "--overwrite")
 	base.expect("beds,base's,\ncots,camp's,\npumps,2,", "export")
+	base.expect("beds = base's\n  lost: newer\n", "conflicts", "beds")
+	conflicts = base.run("conflicts")
+	base.run("restore", file, "--overwrite")
+	base.run("set", "beds", "unwanted")
+	base.run("restore", file, "--discard")
+	if got := base.run("conflicts"); got != conflicts {
+		t.Errorf("the conflicts went from\n%sto\n%s", conflicts, got)
+	}
 }
 
 // A crashingWriter is a file that has a node crash at the first write to it.

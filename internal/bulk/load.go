@@ -15,10 +15,23 @@ const (
 	batchBytes   = 48 << 10
 )
 
+// replacedBytes bounds the values that one command moves to the history, well under what a host takes.
+const replacedBytes = 256 << 10
+
+// A Policy says what becomes of a value that a key has already.
+type Policy int
+
+// The policies.
+const (
+	Keep    Policy = iota // it stays
+	Archive               // it is replaced, and becomes a conflict if it differs
+	Discard               // it is replaced
+)
+
 // LoadOptions say how a spool is written.
 type LoadOptions struct {
-	Overwrite bool // else a key that has a value keeps it
-	PerSecond int  // the most records a second; 0 for no limit
+	Existing  Policy
+	PerSecond int // the most records a second; 0 for no limit
 	Progress  func(records int)
 }
 
@@ -37,8 +50,10 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		switch {
 		case batch[0].Conflict != nil:
 			return addConflicts(ctx, c, batch)
-		case opts.Overwrite:
-			return overwrite(ctx, c, batch)
+		case opts.Existing == Archive:
+			return replace(ctx, c, batch)
+		case opts.Existing == Discard:
+			return overwrite(ctx, c, "MSET", batch)
 		}
 		return addMissing(ctx, c, batch)
 	}
@@ -103,23 +118,44 @@ func withPairs(name string, batch []backup.Record) []any {
 	return command
 }
 
-func overwrite(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
-	_, err := c.Do(ctx, withPairs("MSET", batch)...)
+func overwrite(ctx context.Context, c *client.Client, command string, batch []backup.Record) (Loaded, error) {
+	_, err := c.Do(ctx, withPairs(command, batch)...)
+	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
+}
+
+// presentSizes gives the size of each key's value in the mesh, or -1 if it has none.
+func presentSizes(ctx context.Context, c *client.Client, batch []backup.Record) ([]int, error) {
+	keys, sizes := make([]string, len(batch)), make([]int, len(batch))
+	for i, r := range batch {
+		keys[i] = r.Key
+	}
+	present, err := readValues(ctx, c, keys)
+	for i, key := range keys {
+		if sizes[i] = -1; len(present) > 0 && present[0].Key == key {
+			sizes[i], present = len(present[0].Value), present[1:]
+		}
+	}
+	return sizes, err
+}
+
+// replace reads first, since a small value may replace a large one.
+func replace(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	sizes, err := presentSizes(ctx, c, batch)
+	for first, end := 0, 0; err == nil && first < len(batch); first = end {
+		for size := 0; end < len(batch) && size < replacedBytes; end++ {
+			size += sizes[end]
+		}
+		_, err = overwrite(ctx, c, "ATOLL.REPLACE", batch[first:end])
+	}
 	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
 }
 
 // addMissing reads first, so that keys which are there cost the mesh no writes.
 func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
-	keys := make([]string, len(batch))
-	for i, r := range batch {
-		keys[i] = r.Key
-	}
-	present, err := readValues(ctx, c, keys)
+	sizes, err := presentSizes(ctx, c, batch)
 	var missing []backup.Record
-	for _, r := range batch {
-		if len(present) > 0 && present[0].Key == r.Key {
-			present = present[1:]
-		} else {
+	for i, r := range batch {
+		if sizes[i] < 0 {
 			missing = append(missing, r)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,5 +51,30 @@ func TestALostAnswerIsCountedAsUnsure(t *testing.T) {
 	done, err := spool.Load(t.Context(), c, bulk.LoadOptions{Progress: func(int) {}})
 	if err != nil || done.Keys != 0 || done.Kept != 3 || done.Unsure != 2 {
 		t.Errorf("got %+v, %v", done, err)
+	}
+}
+
+// Together, the values that one batch replaces are more than a host takes in a request.
+func TestSmallValuesReplaceLargeOnes(t *testing.T) {
+	m, err := meshtest.Calm()
+	meshtest.Must(t, err)
+	c, err := client.New(client.Options{Addrs: m.Addrs(meshtest.Cache)})
+	meshtest.Must(t, err)
+	defer c.Close()
+	prefix, large, rows := meshtest.Prefix(t), strings.Repeat("x", 64<<10), "key,value\n"
+	var keys []string
+	for i := range 40 {
+		keys, rows = append(keys, prefix+strconv.Itoa(i)), rows+strconv.Itoa(i)+",small\n"
+		meshtest.Must(t, c.Set(t.Context(), keys[i], large))
+	}
+	spool, err := bulk.SpoolSheet(strings.NewReader(rows), sheet.Options{KeyColumn: "key", ValueColumn: "value"}, prefix)
+	meshtest.Must(t, err)
+	defer spool.Close()
+	_, err = spool.Load(t.Context(), c, bulk.LoadOptions{Existing: bulk.Archive, Progress: func(int) {}})
+	meshtest.Must(t, err)
+	for _, key := range keys {
+		if losers, err := c.Conflicts(t.Context(), key); err != nil || len(losers) != 1 || losers[0].Value != large {
+			t.Fatalf("%s has %d conflicts: %v", key, len(losers), err)
+		}
 	}
 }

@@ -223,7 +223,7 @@ func TestRestoreAndDismiss(t *testing.T) {
 	a.expect("k", "d", "a")
 	a.do(resolve(record.Restore, versions[1]))
 	b.learn(c, a)
-	b.expect("k", "a")
+	b.expect("k", "a", "d")
 }
 
 func TestADismissedCounterReturnsOnlyWithNewIncrements(t *testing.T) {

@@ -2,27 +2,40 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"atoll/internal/record"
 )
 
-// restoreCommands write a backup into a mesh. Each is harmless to repeat.
+// restoreCommands bring back values from the past. Each is harmless to repeat.
 var restoreCommands = []*command{
+	{name: "atoll.restoreif", arity: 4, lastKey: 1, kind: write, ops: restoreIfOps, summary: "Restores a conflict if the key is still at a version, and drops that version's value."},
+	{name: "atoll.replace", arity: -3, kind: write, ops: replaceOps, summary: "Sets several keys, and keeps the values that it replaces as conflicts."},
 	{name: "atoll.fill", arity: -3, kind: write, ops: fillOps, summary: "Sets those of several keys that have no value, and counts them."},
 	{name: "atoll.addconflict", arity: -5, lastKey: 1, kind: write, ops: adoptOps, summary: "Puts an entry from ATOLL.CONFLICTS back in a key's history."},
 }
 
-func fillOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	if len(args)%2 == 0 {
-		return nil, arityError("atoll.fill")
+func restoreIfOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	return append(ops, record.RestoreIfOp(args[1], args[2], args[3])), ""
+}
+
+var (
+	replaceOps = pairOps("atoll.replace", record.ReplaceOp)
+	fillOps    = pairOps("atoll.fill", func(key, value []byte) record.Op { return record.Op{Kind: record.Fill, Key: key, Value: value} })
+)
+
+// pairOps serves a command that takes keys and values in turn.
+func pairOps(name string, opOf func(key, value []byte) record.Op) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		if len(args)%2 == 0 {
+			return nil, arityError(name)
+		}
+		for pair := range slices.Chunk(args[1:], 2) {
+			ops = append(ops, opOf(pair[0], pair[1]))
+		}
+		return ops, ""
 	}
-	first := len(ops)
-	ops, refusal := msetOps(ops, args)
-	for i := first; i < len(ops); i++ {
-		ops[i].Kind = record.Fill
-	}
-	return ops, refusal
 }
 
 // adoptOps reads: key version time node [value].

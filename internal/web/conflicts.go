@@ -29,16 +29,33 @@ func getConflicts(s *session, key string) error {
 	return s.reply(map[string][]loser{"conflicts": losers})
 }
 
-// settleConflict sends a command that takes a key and the version of one of its conflicts.
-func settleConflict(command string) func(*session, string) error {
-	return func(s *session, key string) error {
-		version := s.r.URL.Query().Get("version")
-		if version == "" {
-			return invalid("give the conflict's version, as ?version=")
+var errNoVersion = invalid("give the conflict's version, as ?version=")
+
+func restoreConflict(s *session, key string) error {
+	version := s.r.URL.Query().Get("version")
+	switch when, err := conditionOf(s.r); {
+	case version == "":
+		return errNoVersion
+	case err != nil || when.absent || when.present:
+		return invalid("a restore takes one condition: If-Match with the key's ETag")
+	case when.version == "":
+		return s.apply(errNoConflict, "ATOLL.RESTORE", key, version)
+	default:
+		result, err := s.write("ATOLL.RESTOREIF", key, when.version, version)
+		if err == nil && result == nil {
+			return errCondition
 		}
-		if err := unconditional(s.r); err != nil {
-			return err
-		}
-		return s.apply(errNoConflict, command, key, version)
+		return s.conclude(errNoConflict, result, err)
 	}
+}
+
+func dismissConflict(s *session, key string) error {
+	version := s.r.URL.Query().Get("version")
+	if version == "" {
+		return errNoVersion
+	}
+	if err := unconditional(s.r); err != nil {
+		return err
+	}
+	return s.apply(errNoConflict, "ATOLL.DISMISS", key, version)
 }

@@ -83,6 +83,10 @@ func TestThroughASplitAndAMerge(t *testing.T) {
 	}
 	restored := base.await(204, "", "POST /v1/conflicts/beds"+loser(`"value":"from camp"`), "")
 	camp.await(200, "from camp", "GET /v1/keys/beds", "", restored.session()...)
+	replaced := "POST /v1/conflicts/beds" + loser(`"value":"from base"`)
+	base.expect(412, "CONDITION_FAILED", replaced, "", "If-Match", `"outdated"`)
+	base.expect(400, "one condition", replaced, "", "If-Match", "*")
+	base.expect(404, "no conflict", "POST /v1/conflicts/beds?version=none", "", "If-Match", `"outdated"`)
 	for strings.Contains(base.expect(200, "", "GET /v1/conflicts/beds", "").body, "version") {
 		version := loser("")
 		base.expect(204, "", "DELETE /v1/conflicts/beds"+version, "")

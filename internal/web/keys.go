@@ -33,7 +33,9 @@ func getKey(s *session, key string) error {
 		return err
 	}
 	if !e.Exists {
-		return errNoKey
+		missing := *errNoKey
+		missing.Version = e.Version
+		return &missing
 	}
 	etag := `"` + e.Version + `"`
 	s.w.Header().Set("ETag", etag)

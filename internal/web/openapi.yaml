@@ -122,8 +122,10 @@ paths:
     post:
       operationId: restoreConflict
       summary: Makes a loser the key's value again.
+      description: Without If-Match, a different value that it replaces becomes a conflict.
       parameters:
         - $ref: "#/components/parameters/version"
+        - {name: If-Match, in: header, description: "An ETag that the key must still have. That value is then dropped.", schema: {type: string}}
         - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "204": {$ref: "#/components/responses/Saved"}
@@ -278,6 +280,7 @@ components:
         code: {type: string, enum: [ERR, NOAUTH, FORBIDDEN, NOT_FOUND, CONDITION_FAILED, TRYAGAIN, STALE, UNAVAILABLE, UNCERTAIN]}
         message: {type: string}
         id: {type: string, description: "Of an uncertain write, for /v1/outcomes."}
+        version: {type: string, description: "Of a deleted key that was read, for If-Match."}
     Entry:
       type: object
       description: With neither value nor value_base64, the key has no value or none was asked for.

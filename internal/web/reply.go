@@ -15,7 +15,8 @@ type problem struct {
 	status  int
 	Code    string `json:"code"`
 	Message string `json:"message"`
-	ID      string `json:"id,omitempty"` // of an uncertain write
+	ID      string `json:"id,omitempty"`      // of an uncertain write
+	Version string `json:"version,omitempty"` // of a deleted key
 }
 
 func (p *problem) Error() string { return p.Code + " " + p.Message }
@@ -35,7 +36,7 @@ func problemOf(err error) *problem {
 		return p
 	}
 	if doubt, ok := errors.AsType[*client.UncertainError](err); ok {
-		return &problem{http.StatusGatewayTimeout, "UNCERTAIN", "the write may or may not take effect", doubt.ID}
+		return &problem{status: http.StatusGatewayTimeout, Code: "UNCERTAIN", Message: "the write may or may not take effect", ID: doubt.ID}
 	}
 	p := &problem{status: http.StatusServiceUnavailable, Code: "UNAVAILABLE", Message: err.Error()}
 	if refusal, ok := errors.AsType[*client.ServerError](err); ok {

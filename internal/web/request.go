@@ -116,7 +116,7 @@ func lists(header []string, etag string) bool {
 
 func unconditional(r *http.Request) error {
 	if when, err := conditionOf(r); err != nil || when != (condition{}) {
-		return invalid("only PUT and DELETE of a key take If-Match or If-None-Match")
+		return invalid("only PUT and DELETE of a key, and a restore, take If-Match or If-None-Match")
 	}
 	return nil
 }

@@ -83,7 +83,12 @@ func (s *session) write(command ...any) (any, error) {
 
 // apply is write, for a command that answers nil or 0 when it changes nothing.
 func (s *session) apply(unapplied error, command ...any) error {
-	switch result, err := s.write(command...); {
+	result, err := s.write(command...)
+	return s.conclude(unapplied, result, err)
+}
+
+func (s *session) conclude(unapplied error, result any, err error) error {
+	switch {
 	case err != nil:
 		return err
 	case result == nil || result == int64(0):

@@ -33,25 +33,26 @@ const patienceMs = 6000;
 
 /** An error reply, or the lack of any. */
 export class Problem extends Error {
-  /** @param {string} code @param {string} message */
-  constructor(code, message) {
+  /** @param {string} code @param {string} message @param {string} [version] of a deleted key */
+  constructor(code, message, version) {
     super(message);
     this.code = code;
+    this.version = version;
   }
 }
 
-/** @param {string} path below /v1/ @param {string} [method] @returns {Promise<any>} */
-export async function call(path, method = "GET") {
+/** @param {string} path below /v1/ @param {string} [method] @param {HeadersInit} [headers] @returns {Promise<any>} */
+export async function call(path, method = "GET", headers = {}) {
   let response, body;
   try {
     // The page's own address may hold a password, which fetch refuses.
-    response = await fetch(new URL(`v1/${path}`, location.origin + location.pathname), { method, signal: AbortSignal.timeout(patienceMs) });
+    response = await fetch(new URL(`v1/${path}`, location.origin + location.pathname), { method, headers, signal: AbortSignal.timeout(patienceMs) });
     body = response.status === 204 ? null : await response.json();
   } catch {
     throw method === "GET" ? new Problem("UNAVAILABLE", "the node does not answer")
       : new Problem("UNCERTAIN", "the node did not answer, so this may or may not take effect");
   }
-  if (!response.ok) throw new Problem(body.code, body.message);
+  if (!response.ok) throw new Problem(body.code, body.message, body.version);
   return body;
 }
 

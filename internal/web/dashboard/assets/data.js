@@ -92,15 +92,17 @@ async function openKey(key, news = "") {
 async function describe(key) {
   /** @type {[Value & {version?: string}, {conflicts: Loser[]}]} */
   const [entry, { conflicts }] = await Promise.all([
-    call(`keys/${keyQuery(key)}`).catch((error) => (error.code === "NOT_FOUND" ? {} : Promise.reject(error))),
+    call(`keys/${keyQuery(key)}`).catch((error) => (error.code === "NOT_FOUND" ? { version: error.version } : Promise.reject(error))),
     call(`conflicts/${keyQuery(key)}`),
   ]);
+  // A restore drops the value on show, and no other.
+  const ifUnchanged = entry.version ? { "If-Match": `"${entry.version}"` } : undefined;
   return [
     valueBox(entry, "The key has no value."),
     html("p", { class: "legend" }, entry.version ? `Version ${entry.version}` : ""),
     ...conflicts.map((loser) => html("div", { class: "loser" },
-      `Lost a merge: written on ${loser.node}, ${new Date(loser.time).toLocaleString()}`, valueBox(loser, "A delete."),
-      button(() => settle(key, loser, "POST", "Restored."), "Restore"), " ",
+      `Lost: written on ${loser.node}, ${new Date(loser.time).toLocaleString()}`, valueBox(loser, "A delete."),
+      button(() => settle(key, loser, "POST", "Restored.", ifUnchanged), "Restore"), " ",
       button(() => confirm("Dismiss this value for good?") && settle(key, loser, "DELETE", "Dismissed."), "Dismiss"))),
   ];
 }
@@ -114,11 +116,12 @@ async function lastKnown(key, refusal) {
   return [complaint(refusal), html("p", {}, `The last value known here, ${age}:`), valueBox(glimpse, "No value.")];
 }
 
-/** @param {Key} key @param {Loser} loser @param {string} method @param {string} done */
-async function settle(key, loser, method, done) {
+/** @param {Key} key @param {Loser} loser @param {string} method @param {string} done @param {HeadersInit} [headers] */
+async function settle(key, loser, method, done, headers) {
   byId("detail").querySelectorAll("button").forEach((b) => (b.disabled = true));
-  const news = await call(`conflicts/${keyQuery(key)}&version=${encodeURIComponent(loser.version)}`, method)
-    .then(() => html("span", { class: "good" }, done), complaint);
+  const news = await call(`conflicts/${keyQuery(key)}&version=${encodeURIComponent(loser.version)}`, method, headers)
+    .then(() => html("span", { class: "good" }, done), (error) => (error.code === "CONDITION_FAILED"
+      ? html("span", { class: "bad" }, "Not restored: the key has changed since it was shown. Here it is now.") : complaint(error)));
   await openKey(key, news);
   search();
 }

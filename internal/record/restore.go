@@ -1,0 +1,55 @@
+package record
+
+import "bytes"
+
+// A restore writes a value from the past, so its caller may know nothing of the
+// present one. That goes to the history, unless the caller has named its version.
+
+// fromBackup is the Delta of a Restore that brings its own value.
+const fromBackup = 1
+
+// RestoreIfOp restores the conflict with the version loser, if the key is still at the version seen.
+func RestoreIfOp(key, seen, loser []byte) Op {
+	return Op{Kind: Restore, Key: key, Cond: IfVersion, Value: seen, Match: loser}
+}
+
+// ReplaceOp restores a value from a backup.
+func ReplaceOp(key, value []byte) Op {
+	return Op{Kind: Restore, Key: key, Value: value, Delta: fromBackup}
+}
+
+// Replaces reports whether op came from ReplaceOp.
+func (op Op) Replaces() bool { return op.Kind == Restore && op.Delta == fromBackup }
+
+// Resolve runs a Restore or a Dismiss as the write w, with results like Apply's.
+// A replacing op needs nothing in archived.
+func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
+	if op.Replaces() {
+		next, hidden = s.restore(Conflict{Value: op.Value}, false, w)
+		return next, hidden, Result{}
+	}
+	loser, dismissal, found := s.Dismiss(archived, string(op.Match), w)
+	switch next = s; {
+	case !found:
+		return s, nil, Result{Status: Skipped}
+	case op.Cond == IfVersion && s.Version() != string(op.Value):
+		return s, nil, Result{Status: Outdated}
+	case op.Kind == Restore:
+		next, hidden = s.restore(loser, op.Cond == IfVersion, w)
+	}
+	return next, append(hidden, dismissal), Result{}
+}
+
+// restore writes c's value. Unless seen, it also hides a different value that it replaces.
+func (s State) restore(c Conflict, seen bool, w Write) (next State, hidden []Sibling) {
+	op := Op{Kind: Set, Value: c.Value}
+	if c.Deleted {
+		op.Kind = Del
+	}
+	next, hidden, _ = s.Apply(op, w)
+	if old, existed := s.Value(nil); existed && !seen && (c.Deleted || !bytes.Equal(old, c.Value)) {
+		// The whole group, under its latest write, so that it ages as one.
+		hidden = append(hidden, *s.winner())
+	}
+	return next, hidden
+}

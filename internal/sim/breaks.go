@@ -72,6 +72,11 @@ func (m *Machine) holds() frontier.Frontier {
 
 func (w *World) phase() *phase { return &w.phases[len(w.phases)-1] }
 
+// whole reports whether all nodes run, in one part.
+func (w *World) whole() bool {
+	return len(w.phases) == 0 || !slices.ContainsFunc(w.phase().parts, func(part int) bool { return part != 0 })
+}
+
 // gapAt finds the gap between two nodes that includes t, or ends with it.
 func (w *World) gapAt(node, other int, t time.Duration) (gap, bool) {
 	for _, g := range slices.Backward(w.gaps[node][other]) {
@@ -131,6 +136,7 @@ func (w *World) joinParts(joined func(a, b int) bool) {
 	parts := components(last.parts, func(a, b int) bool { return last.parts[a] == last.parts[b] || joined(a, b) })
 	if !slices.Equal(parts, last.parts) {
 		w.beginPhase(last.islands, parts)
+		w.noteMerge()
 	}
 }
 

@@ -15,7 +15,10 @@ import (
 
 // Chaos is the run that a seed stands for: a mesh of 3 to 40 nodes, its hardware
 // and a storm of overlapping faults, after which all is mended and judged.
-func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
+func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) { return chaos(seed, log, Strict) }
+
+// chaos without the faults of strain.go lets the seeds that once found a bug keep their storms.
+func chaos(seed uint64, log io.Writer, strained bool) (*World, check.Result, error) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	sc := randomMesh(r, seed)
 	o := Options{
@@ -35,6 +38,9 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 			}
 		}
 	}
+	if strained {
+		strainMesh(rand.New(rand.NewPCG(seed, 2)), sc, &o)
+	}
 	if log != nil {
 		fmt.Fprintf(log, "%s%+v\n", sc.YAML(), o)
 	}
@@ -46,7 +52,13 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
 	for len(kinds) == 0 {
-		kinds = slices.DeleteFunc(s.kinds(), func(func()) bool { return !w.oneIn(3) })
+		if kinds = s.kinds(); strained {
+			kinds = append(kinds, s.strains()...)
+		}
+		kinds = slices.DeleteFunc(kinds, func(func()) bool { return !w.oneIn(3) })
+	}
+	if sc.LinkIndex(satellite) >= 0 {
+		kinds = append(kinds, s.longPath, s.longPath)
 	}
 	gap := pick(r, 300*time.Millisecond, 1500*time.Millisecond, 4*time.Second, 8*time.Second)
 	for end := w.now + sc.Duration; w.now < end; w.Run(min(w.around(gap), 3*gap)) {
@@ -95,9 +107,10 @@ func randomMesh(r *rand.Rand, seed uint64) *scenario.Scenario {
 // A storm draws faults. It may cost one disk: two could hold the only copies of a saved write.
 type storm struct {
 	*World
-	lostDisk  bool
-	over      bool
-	busyUntil time.Duration // when the last pause or disk fault ends
+	lostDisk     bool
+	over         bool
+	busyUntil    time.Duration // when the last pause or disk fault ends
+	laggingUntil time.Duration
 }
 
 func (s *storm) kinds() []func() {
@@ -188,7 +201,7 @@ func (s *storm) flap() {
 			at += s.upTo(1200 * time.Millisecond)
 		}
 	}
-	s.busyUntil = max(s.busyUntil, s.now+at)
+	s.busyFor(at)
 }
 
 // cutPairs cuts a node from some of the others, at times one way.
@@ -269,7 +282,7 @@ func (s *storm) freeze(m *Machine) time.Duration {
 	d := min(s.length(), 6*time.Second) + time.Millisecond
 	if m.Running() {
 		s.Apply(scenario.Event{Do: scenario.DoPause, Node: m.ID, For: d})
-		s.busyUntil = max(s.busyUntil, s.now+d)
+		s.busyFor(d)
 	}
 	return d
 }
@@ -287,6 +300,6 @@ func (s *storm) suspend() {
 func (s *storm) breakDisk() {
 	if m, d := s.victim(), min(s.length(), 6*time.Second); m.Node != nil {
 		s.BreakDisk(m, pick(s.rand, DiskFull, DiskHangs, DiskFailsSync), d)
-		s.busyUntil = max(s.busyUntil, s.now+d)
+		s.busyFor(d)
 	}
 }

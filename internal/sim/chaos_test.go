@@ -30,14 +30,14 @@ func logWriter() io.Writer {
 }
 
 // runSeed turns a panic into an error, so that a long run names every seed that fails.
-func runSeed(seed uint64) (err error) {
+func runSeed(seed uint64, strained bool) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			stack := make([]byte, 4<<10)
 			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
 		}
 	}()
-	_, _, err = Chaos(seed, logWriter())
+	_, _, err = chaos(seed, logWriter(), strained)
 	return err
 }
 
@@ -57,7 +57,7 @@ func TestChaos(t *testing.T) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				if err := runSeed(seed); err != nil {
+				if err := runSeed(seed, Strict); err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", seed, err)
 				}
@@ -79,7 +79,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		5034436, 5074485, 5082211, 7101563, 20005862, 20040750, 20071238, 30032540, 30044077, 30016503, 30079924} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := runSeed(seed); err != nil {
+			if err := runSeed(seed, false); err != nil {
 				t.Error(err)
 			}
 		})

@@ -108,6 +108,7 @@ func (w *World) noteTail(m *Machine) {
 func (w *World) noteBatch(b record.Batch) *proposal {
 	p := &proposal{Batch: b, at: w.now}
 	w.batches[b.Range] = p
+	w.mustCross(len(b.Data))
 	for e := range b.Entries {
 		if !e.State.Touches(frontier.Of(frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq})) {
 			continue

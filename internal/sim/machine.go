@@ -71,6 +71,7 @@ type process struct {
 	id        uint64 // in session tokens
 	follows   pair
 	paused    bool
+	starved   bool     // see Starve
 	held      []func() // what came while it was paused
 	wakeAt    time.Duration
 	stepping  bool          // a step is planned for this instant
@@ -167,7 +168,7 @@ func (m *Machine) boot() {
 func (m *Machine) inLoop(p *process, do func()) {
 	switch {
 	case m.process != p || m.Node == nil:
-	case p.paused:
+	case p.paused || p.starved:
 		p.held = append(p.held, do)
 	default:
 		do()
@@ -206,7 +207,7 @@ func (m *Machine) planStep() {
 
 func (m *Machine) step(p *process) {
 	p.stepping = false
-	if m.process != p || p.paused {
+	if m.process != p || p.paused || p.starved {
 		return
 	}
 	now := m.Clock()
@@ -242,11 +243,17 @@ func (m *Machine) resume() {
 		if m.w.oneIn(2) {
 			m.step(p)
 		}
-		for _, do := range p.held {
-			m.inLoop(p, do)
-		}
-		p.held = nil
+		m.catchUp(p)
 		m.planStep()
+	}
+}
+
+// catchUp runs what came while a process did not.
+func (m *Machine) catchUp(p *process) {
+	held := p.held
+	p.held = nil
+	for _, do := range held {
+		m.inLoop(p, do)
 	}
 }
 

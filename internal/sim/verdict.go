@@ -92,7 +92,7 @@ func (w *World) Finish() (check.Result, error) {
 func (w *World) judge() check.Result {
 	with := func(detour time.Duration) check.Result {
 		run := w.record
-		run.Turmoil = slices.Clone(run.Turmoil)
+		run.Turmoil, run.Hindered = slices.Clone(run.Turmoil), slices.Concat(run.Hindered, w.full)
 		for _, at := range w.detours {
 			run.Turmoil = append(run.Turmoil, check.Span{From: at, To: at + detour})
 		}

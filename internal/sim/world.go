@@ -23,6 +23,8 @@ type Options struct {
 	Keys int
 	// ValueBytes is the size of the largest value.
 	ValueBytes int
+	// Ballast is the size of the values that no client touches. They make a copy slow.
+	Ballast int
 	// Think is a client's mean pause between commands. Each node has two clients.
 	Think time.Duration
 	// SyncTime is the mean time of a disk job.
@@ -66,6 +68,7 @@ type World struct {
 	diskWatch
 	ledger
 	breaks
+	capacity
 	record  check.Run
 	detours []time.Duration // see noteDetour
 	trace   uint32          // a checksum of every packet sent, and when
@@ -99,6 +102,9 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 		m.oldDisk = m.Disk.Clone()
 	}
 	w.noteIslands()
+	if o.Ballast > 0 {
+		w.noteBulk()
+	}
 	w.startClients()
 	w.Run(time.Millisecond) // so that no fault falls on the instant of the first islands
 	return w, nil

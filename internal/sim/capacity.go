@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"atoll/internal/drill/check"
@@ -15,6 +16,7 @@ import (
 // Once a run has bulk data, its links may be too thin for what must cross them, and no system could then
 // keep a write's wait short. A fluid model tells when, from the sizes of the records and the links' rates alone.
 // Each record crosses once, and again for each merge that follows a break in which it was made.
+// The bulk data crosses again for each copy that is made in a site that has none.
 
 const (
 	bulkValue    = 24 << 10
@@ -27,13 +29,15 @@ const (
 
 type capacity struct {
 	watching bool
-	backlog  float64 // bytes that have yet to cross the thinnest link
-	missed   float64 // bytes that were ordered since the mesh was last whole
+	backlog  float64        // bytes that have yet to cross the thinnest link
+	missed   float64        // bytes that were ordered since the mesh was last whole
+	bulkSize map[string]int // by the keys' prefix
 	full     []check.Span
 }
 
 // bulk makes sets of about size bytes in all, which do not compress.
 func (w *World) bulk(prefix string, size int) (ops []record.Op) {
+	w.bulkSize[prefix] = max(w.bulkSize[prefix], size)
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.rand.Uint64())
 	noise := rand.NewChaCha8(seed)
@@ -68,8 +72,29 @@ func (w *World) mustCross(bytes int) {
 // noteMerge follows a change that has joined two parts.
 func (w *World) noteMerge() { w.backlog = max(w.backlog, w.missed) }
 
+// copiesFromAfar reports whether a node wants a copy that it must get from another site.
+func (m *Machine) copiesFromAfar() bool {
+	if s := m.Node.Status(); s.Joined || s.Settled {
+		return false
+	}
+	return !slices.ContainsFunc(m.w.machines, func(k *Machine) bool {
+		return k.spec.Site == m.spec.Site && k.Running() && k.Node.Status().Joined && together(m.w.phase().parts, m.index, k.index)
+	})
+}
+
 func (w *World) drain() {
 	w.After(capacityTick, w.drain)
+	for _, m := range w.machines {
+		if !m.Running() {
+			continue
+		}
+		was := m.copying
+		if m.copying = m.copiesFromAfar(); m.copying && !was {
+			for _, size := range w.bulkSize {
+				w.mustCross(size)
+			}
+		}
+	}
 	mbit := math.Inf(1)
 	for i := range w.scenario.Links {
 		if l := w.topology.Link(i); l.Up {
@@ -77,7 +102,11 @@ func (w *World) drain() {
 		}
 	}
 	rate := usableShare * mbit * 1e6 / 8
-	w.noteSpan(&w.full, w.backlog > rate*backlogWorthNoting.Seconds())
+	full := w.backlog > rate*backlogWorthNoting.Seconds()
+	if was := len(w.full) > 0 && w.full[len(w.full)-1].To == forever; was != full {
+		w.logf("a link is full: %v", full)
+	}
+	w.noteSpan(&w.full, full)
 	w.backlog = max(w.backlog-rate*capacityTick.Seconds(), 0)
 	if w.whole() {
 		w.missed = w.backlog

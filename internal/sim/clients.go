@@ -20,6 +20,8 @@ const (
 	commandLimit = 2500 * time.Millisecond
 	tokenWait    = 250 * time.Millisecond
 	pollEvery    = 20 * time.Millisecond
+
+	outageWorthLogging = 4 * time.Second
 )
 
 type workload struct {
@@ -114,9 +116,11 @@ func (w *World) preload() error {
 		}
 	}
 	if w.Ballast > 0 {
-		for _, op := range w.bulk("ballast", w.Ballast) {
-			unsaved++
-			send(op)
+		for ops := range slices.Chunk(w.bulk("ballast", w.Ballast), 4) { // more would hold up the feed
+			for _, op := range ops {
+				unsaved++
+				send(op)
+			}
 			w.RunUntil(30*time.Second, func() bool { return unsaved == 0 && w.identical() })
 		}
 	}
@@ -330,6 +334,9 @@ func (c *client) answered(a *attempt, o order.Outcome) {
 	switch {
 	case o.Fate == order.Refused:
 		a.excused = c.excuses(a, o.Reason)
+		if waited := c.w.now - a.Due; waited > outageWorthLogging {
+			c.w.logf("%s refuses a write that has waited %v: %s", c.at.ID, waited, o.Reason)
+		}
 		c.end(a, check.Refused)
 	case o.Fate == order.Uncertain:
 		c.uncertain++

@@ -66,6 +66,7 @@ type lostDisk struct {
 }
 
 func (m *Machine) noteDiskLost() {
+	m.copyAtDeath = nil
 	m.lostDisks = slices.DeleteFunc(m.lostDisks, func(d lostDisk) bool { return m.w.now-d.at > recordLife })
 	m.lostDisks = append(m.lostDisks, lostDisk{m.Disk.Synced(), m.w.now})
 }
@@ -75,16 +76,20 @@ func (m *Machine) noteLog(r slog.Record) {
 	switch r.Message {
 	case "gave up the copy: this node is now a cache":
 		m.noteDiskLost()
+		m.shown.copy = nil
 	case "following epoch":
+		var next pair
 		for a := range r.Attrs {
 			switch a.Key {
 			case "epoch":
-				m.follows.Epoch = a.Value.Any().(epoch.Epoch)
+				next.Epoch = a.Value.Any().(epoch.Epoch)
 			case "standby":
-				m.follows.standby = a.Value.String()
+				next.standby = a.Value.String()
 			}
 		}
-		name := m.follows.String()
+		m.checkFollow(next)
+		m.follows = next
+		name := next.String()
 		if _, known := m.w.pairs[name]; !known {
 			m.w.pairs[name] = reign{m.follows, m.w.now}
 		}
@@ -109,6 +114,7 @@ func (w *World) noteBatch(b record.Batch) *proposal {
 	p := &proposal{Batch: b, at: w.now}
 	w.batches[b.Range] = p
 	w.mustCross(len(b.Data))
+	w.checkLog(b)
 	for e := range b.Entries {
 		if !e.State.Touches(frontier.Of(frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq})) {
 			continue

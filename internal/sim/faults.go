@@ -131,7 +131,9 @@ func (w *World) Kill(m *Machine, powerLoss bool) {
 	if w.topology.State(m.index) == topology.Down {
 		return
 	}
-	m.heldAtDeath = m.holds()
+	if m.Node != nil {
+		m.heldAtDeath, m.copyAtDeath = m.holds(), m.Node.Copy()
+	}
 	m.Node, m.process = nil, nil
 	if powerLoss {
 		m.Disk = m.Disk.Crash()

@@ -73,7 +73,10 @@ func (m *Machine) noteSaved(start time.Duration, ops []record.Op, o order.Outcom
 			}
 		}
 		if found.in != nil {
-			w.saved = append(w.saved, &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), writer: m})
+			s := &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), writer: m}
+			if w.saved = append(w.saved, s); Strict {
+				w.checkOneHost(s, start)
+			}
 		}
 	}
 }
@@ -123,6 +126,9 @@ func (m *Machine) checkAnswer(began time.Duration, r *cache.Read, a cache.Answer
 	for _, key := range r.Keys {
 		d := w.dueFor[string(key)]
 		shown, known := m.Node.Shown(key)
+		if known {
+			m.checkShown(key, shown)
+		}
 		if d == nil || !known || shown.Covers(d.joined) {
 			continue
 		}

@@ -57,6 +57,8 @@ type Machine struct {
 	movedAt    time.Duration // see Move
 	knownFrom  time.Duration // when every node in its view must know them
 
+	copyAtDeath frontier.Frontier // unless its disk has been lost since
+
 	// These are for breaks.go.
 	heldAtDeath                     frontier.Frontier
 	stoppedAt, bootedAt, timingFrom time.Duration
@@ -78,7 +80,9 @@ type process struct {
 	deafUntil time.Duration // packets are lost until then
 	spins     int
 	startedAt time.Duration
+	copying   bool // see copiesFromAfar
 	debts     debts
+	shown     shown
 }
 
 func newMachine(w *World, index int, spec scenario.Node) *Machine {
@@ -145,7 +149,7 @@ func (m *Machine) boot() {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], m.w.rand.Uint64())
 	m.bootOffset = time.Second + m.w.upTo(time.Hour) - m.w.now
-	p := &process{id: binary.LittleEndian.Uint64(seed[:]), startedAt: m.w.now}
+	p := &process{id: binary.LittleEndian.Uint64(seed[:]), startedAt: m.w.now, shown: shown{versions: map[string]string{}}}
 	m.process = p
 	node, err := core.New(core.Config{
 		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
@@ -159,6 +163,7 @@ func (m *Machine) boot() {
 		return
 	}
 	m.Node = node
+	m.checkRestart()
 	m.noteLook()
 	m.noteRole()
 	m.planStep()
@@ -218,6 +223,7 @@ func (m *Machine) step(p *process) {
 		return
 	}
 	m.noteRole()
+	m.checkGrowth()
 	m.checkCopy()
 	if p.spins++; wait > 0 {
 		p.spins = 0

@@ -14,6 +14,7 @@ import (
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
+	"atoll/internal/frontier"
 	"atoll/internal/sim/agenda"
 )
 
@@ -68,6 +69,7 @@ type World struct {
 	diskWatch
 	ledger
 	breaks
+	logWatch
 	capacity
 	record  check.Run
 	detours []time.Duration // see noteDetour
@@ -79,7 +81,8 @@ type World struct {
 func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	w := &World{Options: o, scenario: sc, rand: rand.New(rand.NewPCG(seed, 0x61746f6c6c)), topology: topology.New(sc)}
 	w.network = newNetwork(w)
-	w.diskWatch, w.dueFor, w.breaks = newDiskWatch(), map[string]*keyDues{}, newBreaks(len(sc.Nodes()))
+	w.diskWatch, w.breaks = newDiskWatch(), newBreaks(len(sc.Nodes()))
+	w.dueFor, w.sums, w.bulkSize = map[string]*keyDues{}, map[frontier.Range]uint32{}, map[string]int{}
 	for i, spec := range sc.Nodes() {
 		w.machines = append(w.machines, newMachine(w, i, spec))
 		w.record.Nodes = append(w.record.Nodes, spec.ID)

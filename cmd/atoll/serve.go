@@ -95,10 +95,12 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 	if err != nil || f.show {
 		return err
 	}
-	if cfg.FS, err = disk.OS(f.dir); err != nil {
+	folder := new(settings.KeptFolder)
+	if folder.FS, err = disk.OS(f.dir); err != nil {
 		return err
 	}
-	defer cfg.FS.Close()
+	defer folder.Close()
+	cfg.FS = folder
 	signal.Ignore(syscall.SIGPIPE) // or Go ends the process when the reader of its log goes away
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -108,6 +110,7 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 		if err := given.Remember(cfg.FS, "id"); err != nil {
 			cfg.Log.Warn("cannot save the settings", "error", err)
 		}
+		folder.Keep(f.dir, secretFile, settings.File)
 	})
 	if errors.Is(err, node.ErrNeedsPassword) {
 		err = fmt.Errorf("%w: give --password-file, or set %s", err, passwordVariable)

@@ -52,6 +52,7 @@ func (k Kind) draft() string { return string(k) + ".tmp" }
 type Folder struct {
 	FS         FS
 	Mesh, Node string
+	Inventory  *Inventory
 }
 
 // Files returns the numbers of the files of each kind, in order.
@@ -71,16 +72,19 @@ func (f Folder) Files() (map[Kind][]uint64, error) {
 
 // publish gives a name to what fill writes, once all of it is durable. So a
 // file that has its name and is not whole was damaged, not torn by a crash.
-func (f Folder) publish(name Name, fill func(File) error) (File, error) {
+func (f Folder) publish(name Name, fill func(File) error) (file File, info Info, err error) {
 	draft := name.Kind.draft()
-	file, err := f.FS.Create(draft)
-	if err != nil {
-		return nil, err
+	if file, err = f.FS.Create(draft); err != nil {
+		return nil, Info{}, err
 	}
 	if err = fill(file); err == nil {
 		err = file.Sync()
 	}
 	if err == nil {
+		info, err = f.FS.Stat(draft)
+	}
+	if err == nil {
+		f.Inventory.forget(name)
 		err = f.FS.Rename(draft, name.String())
 	}
 	if err == nil {
@@ -89,14 +93,15 @@ func (f Folder) publish(name Name, fill func(File) error) (File, error) {
 	if err != nil {
 		file.Close()
 		_ = f.FS.Remove(draft) // frees a full disk; failing that, the next try replaces it
-		return nil, err
+		return nil, Info{}, err
 	}
-	return file, nil
+	f.Inventory.put(name, info)
+	return file, info, nil
 }
 
 // write is publish for a file that gets nothing more.
 func (f Folder) write(name Name, fill func(File) error) error {
-	file, err := f.publish(name, fill)
+	file, _, err := f.publish(name, fill)
 	if err != nil {
 		return err
 	}
@@ -127,6 +132,7 @@ func (f Folder) ReadMeta() (meta []byte, err error) {
 // SetAside keeps a damaged file for an operator, in place of the last damaged
 // one of its kind.
 func (f Folder) SetAside(name Name) error {
+	f.Inventory.forget(name)
 	return f.FS.Rename(name.String(), "damaged-"+string(name.Kind))
 }
 
@@ -153,6 +159,7 @@ func (f Folder) Sweep(checkpoint, firstParcel, firstHistory uint64, bad []Name) 
 			case slices.Contains(bad, name):
 				err = errors.Join(err, f.SetAside(name))
 			default:
+				f.Inventory.forget(name)
 				err = errors.Join(err, f.FS.Remove(name.String()))
 			}
 		}

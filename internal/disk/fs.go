@@ -6,8 +6,9 @@ import "io"
 
 // An FS is one flat folder. Different goroutines may use different files at
 // once. A name that is created, renamed or removed is durable after SyncDir.
+// Once the folder is removed, moved or replaced, using a name gives an error until Reattach.
 type FS interface {
-	// Create makes an empty file to write, in place of any of that name.
+	// Create makes an empty file to read and write, in place of any of that name.
 	Create(name string) (File, error)
 	// Open syncs a file and opens it to read. What it reads is on the disk:
 	// never bytes that a failed sync left behind in a cache.
@@ -16,12 +17,25 @@ type FS interface {
 	Reopen(name string) (File, error)
 	// List returns the names of all files, sorted.
 	List() ([]string, error)
+	// Stat describes the file that a start would find under a name.
+	Stat(name string) (Info, error)
 	Rename(from, to string) error
 	Remove(name string) error
 	SyncDir() error
+	// Reattach takes up the folder that a start would find, making it if it is gone.
+	// It changes nothing if accept, which is shown that folder, returns an error.
+	Reattach(accept func(FS) error) error
 	// Close lets another process use the folder.
 	Close() error
 }
+
+// Info tells a file from another that has taken its name, and from itself cut short.
+type Info struct {
+	Device, Inode uint64
+	Size          int64
+}
+
+func (a Info) sameFile(b Info) bool { return a.Device == b.Device && a.Inode == b.Inode }
 
 // A File is an open file. What is written is durable after Sync. If Sync
 // fails, the bytes written since the last one may never reach the disk, even

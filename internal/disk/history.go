@@ -75,6 +75,9 @@ func (h *HistoryFile) create() error {
 // Number is the number in the file's name.
 func (h *HistoryFile) Number() uint64 { return h.name.Number }
 
+// Lost reports whether the folder's inventory has lost the file. Its blocks may still be readable.
+func (h *HistoryFile) Lost() bool { return h.end > 0 && h.folder.Inventory.get(h.name) == nil }
+
 // End is where the synced blocks end, or 0 if the file does not exist yet.
 func (h *HistoryFile) End() int64 { return h.end }
 
@@ -95,6 +98,7 @@ func (h *HistoryFile) Add(block []byte) (at int64, err error) {
 func (h *HistoryFile) Sync() error {
 	err := h.rewindOn(h.out.sync())
 	h.end, h.out.buffer = h.out.written, nil
+	h.folder.Inventory.grow(h.name, h.end)
 	return err
 }
 

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"io"
 
@@ -39,7 +41,15 @@ func readEntry(r *wire.Reader) Entry { return Entry{r.Bool(), r.Bytes()} }
 // bad frame before a good one is damage. To extend that proof to the last
 // frame, an empty one follows it once it is synced. That seal gets no sync of
 // its own, and the next frame overwrites it.
+//
+// A sync says nothing of whether a start would find the file, or the frames before.
+// So each is followed by a look at the name, and at the ends of the last two frames.
 type LogWriter struct {
+	folder    Folder
+	name      Name
+	text      string // of the name
+	info      Info
+	last      witness // of the last frame
 	file      File
 	salt      uint32
 	end, size int64
@@ -47,14 +57,28 @@ type LogWriter struct {
 	failed    error
 }
 
+// A witness is the last bytes of a frame before its closing zeros. The next write
+// can give a file that was cut short its size again, but not these.
+type witness struct {
+	at    int64
+	bytes [8]byte
+}
+
+func witnessOf(frame []byte, at int64) (w witness) {
+	from := max(0, len(bytes.TrimRight(frame, "\x00"))-len(w.bytes))
+	w.at = at + int64(from)
+	copy(w.bytes[:], frame[from:])
+	return w
+}
+
 // CreateLog makes a durable, empty log, in place of any of that number.
 func (f Folder) CreateLog(number uint64) (*LogWriter, error) {
 	name := Name{Log, number}
 	header := f.header(name.String(), nil, minAheadBytes)
-	w := &LogWriter{salt: f.salt(name.String()), end: int64(len(header))}
+	w := &LogWriter{folder: f, name: name, text: name.String(), last: witnessOf(header, 0), salt: f.salt(name.String()), end: int64(len(header))}
 	w.size = w.end + minAheadBytes
 	var err error
-	w.file, err = f.publish(name, func(file File) error {
+	w.file, w.info, err = f.publish(name, func(file File) error {
 		return writeAt(file, append(header, zeros[:minAheadBytes]...), 0)
 	})
 	if err != nil {
@@ -85,6 +109,7 @@ func (w *LogWriter) append(entries []Entry) error {
 	if err := writeAt(w.file, w.frame, w.end); err != nil {
 		return err
 	}
+	this := witnessOf(w.frame, w.end)
 	w.end += int64(len(w.frame))
 	if err := w.extend(len(w.frame) <= smallFrameBytes); err != nil {
 		return err
@@ -92,7 +117,28 @@ func (w *LogWriter) append(entries []Entry) error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
+	if err := cmp.Or(w.Check(), w.read(this)); err != nil {
+		return err
+	}
+	w.last = this
+	w.folder.Inventory.grow(w.name, w.size)
 	w.seal()
+	return nil
+}
+
+// Check returns ErrLost if a start would not find the log with all that was appended.
+func (w *LogWriter) Check() error {
+	w.info.Size = w.size
+	return cmp.Or(w.folder.check(w.text, w.info), w.read(w.last))
+}
+
+func (w *LogWriter) read(want witness) error {
+	got := witness{at: want.at}
+	if _, err := w.file.ReadAt(got.bytes[:], got.at); err != nil && err != io.EOF {
+		return err
+	} else if got != want {
+		return lost(w.text)
+	}
 	return nil
 }
 

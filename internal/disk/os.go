@@ -1,10 +1,12 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,21 +17,39 @@ var ErrLocked = errors.New("in use by another process")
 // OS opens the real folder dir, making it if need be, and locks it against a
 // second process until Close or exit.
 func OS(dir string) (FS, error) {
-	if err := makeDir(filepath.Clean(dir)); err != nil {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	o, err := openOS(dir)
+	if err != nil {
+		return nil, err
+	}
+	return o, nil
+}
+
+func openOS(dir string) (*osFS, error) {
+	if err := makeDir(dir); err != nil {
 		return nil, fmt.Errorf("make the data folder: %w", err)
 	}
 	handle, err := os.Open(dir)
 	if err != nil {
 		return nil, fmt.Errorf("open the data folder: %w", err)
 	}
-	if err := unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	info, err := stat(int(handle.Fd()), ".")
+	if err == nil {
+		err = unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	if err != nil {
 		handle.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, fmt.Errorf("data folder %s is %w", dir, ErrLocked)
 		}
 		return nil, fmt.Errorf("lock data folder %s: %w", dir, err)
 	}
-	return osFS{dir, handle}, nil
+	o := &osFS{dir: dir}
+	o.locked.Store(&lockedDir{handle, info})
+	return o, nil
 }
 
 // makeDir makes dir and its parents so that a power cut cannot undo it.
@@ -53,18 +73,92 @@ func makeDir(dir string) error {
 
 type osFS struct {
 	dir    string
+	locked atomic.Pointer[lockedDir]
+}
+
+type lockedDir struct {
 	handle *os.File // holds the lock
+	info   Info
 }
 
-func (o osFS) path(name string) string { return filepath.Join(o.dir, name) }
-
-func (o osFS) Create(name string) (File, error) {
-	return o.openFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+// stat asks for no times: once they are read, Linux updates the inode at the next write.
+func stat(dirFD int, path string) (Info, error) {
+	var x unix.Statx_t
+	err := unix.Statx(dirFD, path, 0, unix.STATX_INO|unix.STATX_SIZE, &x)
+	info := Info{unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino, int64(x.Size)}
+	if err == unix.ENOSYS || err == unix.EPERM { // an old kernel or container
+		var s unix.Stat_t
+		err = unix.Fstatat(dirFD, path, &s, 0)
+		info = Info{uint64(s.Dev), s.Ino, s.Size}
+	}
+	switch err {
+	case nil:
+		return info, nil
+	case unix.EINTR:
+		return stat(dirFD, path)
+	}
+	return Info{}, &os.PathError{Op: "stat", Path: path, Err: err}
 }
 
-func (o osFS) Reopen(name string) (File, error) { return o.openFile(name, os.O_RDWR) }
+// missing reports whether a path leads nowhere.
+func missing(err error) bool { return errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
 
-func (o osFS) openFile(name string, flags int) (File, error) {
+// attached keeps this process out of a folder that it has not locked.
+func (o *osFS) attached() error {
+	info, err := stat(unix.AT_FDCWD, o.dir)
+	if missing(err) || err == nil && !info.sameFile(o.locked.Load().info) {
+		return fmt.Errorf("folder %s %w", o.dir, ErrLost)
+	}
+	return err
+}
+
+func (o *osFS) Reattach(accept func(FS) error) error {
+	if err := o.attached(); !errors.Is(err, ErrLost) {
+		return cmp.Or(err, accept(o))
+	}
+	// Under a disk that was unmounted lies another, which nobody chose for this data.
+	path := o.dir
+	info, err := stat(unix.AT_FDCWD, path)
+	for errors.Is(err, os.ErrNotExist) && path != "/" {
+		path = filepath.Dir(path)
+		info, err = stat(unix.AT_FDCWD, path)
+	}
+	if err != nil {
+		return err
+	} else if info.Device != o.locked.Load().info.Device {
+		return fmt.Errorf("%s is now on another file system; restart the node to use that one", o.dir)
+	}
+	next, err := openOS(o.dir)
+	if err != nil {
+		return err
+	}
+	if err = accept(next); err == nil {
+		next.locked.Store(o.locked.Swap(next.locked.Load()))
+	}
+	_ = next.Close() // whichever folder is not wanted
+	return err
+}
+
+func (o *osFS) path(name string) string { return filepath.Join(o.dir, name) }
+
+func (o *osFS) Stat(name string) (Info, error) { return stat(unix.AT_FDCWD, o.path(name)) }
+
+func (o *osFS) Create(name string) (File, error) {
+	// A log is read back after each sync, which should not update its inode.
+	const flags = os.O_RDWR | os.O_CREATE | os.O_TRUNC
+	file, err := o.openFile(name, flags|unix.O_NOATIME)
+	if errors.Is(err, unix.EPERM) { // the file system gives files another owner
+		return o.openFile(name, flags)
+	}
+	return file, err
+}
+
+func (o *osFS) Reopen(name string) (File, error) { return o.openFile(name, os.O_RDWR) }
+
+func (o *osFS) openFile(name string, flags int) (File, error) {
+	if err := o.attached(); err != nil {
+		return nil, err
+	}
 	f, err := os.OpenFile(o.path(name), flags, 0o600)
 	if err != nil {
 		return nil, err
@@ -72,22 +166,25 @@ func (o osFS) openFile(name string, flags int) (File, error) {
 	return osFile{f}, nil
 }
 
-func (o osFS) Open(name string) (File, error) {
-	f, err := os.Open(o.path(name))
+func (o *osFS) Open(name string) (File, error) {
+	f, err := o.openFile(name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	if err := (osFile{f}).Sync(); err != nil {
+	if err := f.Sync(); err != nil {
 		f.Close()
 		return nil, err
 	}
 	// After a failed sync Linux marks the unwritten pages clean and goes on
 	// serving them. A file system with no cache to drop may refuse the advice.
-	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
-	return osFile{f}, nil
+	_ = unix.Fadvise(int(f.(osFile).Fd()), 0, 0, unix.FADV_DONTNEED)
+	return f, nil
 }
 
-func (o osFS) List() ([]string, error) {
+func (o *osFS) List() ([]string, error) {
+	if err := o.attached(); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(o.dir)
 	var names []string
 	for _, entry := range entries {
@@ -98,14 +195,27 @@ func (o osFS) List() ([]string, error) {
 	return names, err
 }
 
-func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
-func (o osFS) Remove(name string) error     { return os.Remove(o.path(name)) }
-func (o osFS) SyncDir() error               { return o.handle.Sync() }
+func (o *osFS) Rename(from, to string) error {
+	if err := o.attached(); err != nil {
+		return err
+	}
+	return os.Rename(o.path(from), o.path(to))
+}
+
+func (o *osFS) Remove(name string) error {
+	if err := o.attached(); err != nil {
+		return err
+	}
+	return os.Remove(o.path(name))
+}
+
+func (o *osFS) SyncDir() error { return cmp.Or(o.locked.Load().handle.Sync(), o.attached()) }
 
 // Close unlocks first: a child that is between fork and exec shares the handle, and so the lock.
-func (o osFS) Close() error {
-	_ = unix.Flock(int(o.handle.Fd()), unix.LOCK_UN) // closing is the other way to let go
-	return o.handle.Close()
+func (o *osFS) Close() error {
+	handle := o.locked.Load().handle
+	_ = unix.Flock(int(handle.Fd()), unix.LOCK_UN) // closing is the other way to let go
+	return handle.Close()
 }
 
 type osFile struct{ *os.File }

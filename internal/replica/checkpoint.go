@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"atoll/internal/disk"
@@ -84,7 +85,7 @@ func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 	c := &r.checkpoint
 	switch {
 	case r.files.metaSaved < r.files.guard:
-	case c.phase != resting || !c.due():
+	case c.phase != resting || !c.due() && !r.canMend():
 	case now < c.retry.until:
 		return c.retry.until
 	default:
@@ -95,7 +96,7 @@ func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 
 // stepCheckpoint lets merges go first, unless they have starved the checkpoint.
 func (r *Replica) stepCheckpoint(now time.Duration) {
-	if c := &r.checkpoint; c.phase == rotated && (!r.lanes[BulkLane].busy || c.overdue()) {
+	if c := &r.checkpoint; c.phase == rotated && (!r.lanes[BulkLane].busy || c.overdue() || r.loss.mending) {
 		r.writeCheckpoint(now)
 	}
 }
@@ -104,7 +105,8 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 	c, on := &r.checkpoint, r.lanes[CheckpointLane]
 	c.phase = writing
 	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
-	before, prune := r.history, r.Store().PruneDue()
+	// Pruning copies the history to a new file, which also saves one that is lost but still open.
+	before, prune := r.history, r.Store().PruneDue() || r.history.file != nil && r.history.file.Lost()
 	if prune || r.history.file == nil || r.history.file.End() == 0 {
 		r.history = historyState{file: r.folder.NewHistory(r.history.next(number))}
 	}
@@ -120,7 +122,8 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 			return err
 		}
 		on.moved()
-		return r.folder.Sweep(number, firstParcel, r.history.first(number), bad)
+		// The sync keeps a power cut from bringing back a bad file.
+		return cmp.Or(r.folder.Sweep(number, firstParcel, r.history.first(number), bad), r.cfg.FS.SyncDir())
 	}, func(now time.Duration, err error) {
 		c.phase = resting
 		if prune && !sealed {
@@ -136,6 +139,10 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 		c.pile = pile{c.pile.bytes - c.replaced.bytes, c.pile.files - c.replaced.files}
 		c.retry, c.repair, c.bad, c.unsealed, c.prune = backoff{}, false, nil, 0, r.Store().PruneDue()
 		r.setLimit(number, size)
+		if r.loss.mending {
+			r.cfg.Log.Info("the data folder is whole again")
+			r.loss = loss{}
+		}
 	})
 	on.startClock(now, longHungAfter)
 }

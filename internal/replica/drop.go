@@ -9,8 +9,8 @@ import (
 )
 
 // Drop gives up the copy, and makes meta the latest blob. It returns false, and
-// does nothing, while any batch, parcel or checkpoint is under way, or the log is
-// failing. The tail goes with the copy, so the caller decides if it is still needed.
+// does nothing, while any batch, parcel or checkpoint is under way, the log is
+// failing, or files are lost. The tail goes with the copy, so the caller decides if it is still needed.
 //
 // Store is then new and empty, and so are Held, Seen and Accepted. The old store
 // stays readable. One write of the meta file both saves meta and disowns the old
@@ -47,6 +47,6 @@ func (r *Replica) Drop(now time.Duration, meta []byte) bool {
 
 func (r *Replica) idle() bool {
 	return !slices.ContainsFunc(r.lanes[:], func(l *lane) bool { return l.busy }) &&
-		len(r.log.queue) == 0 && !r.log.retry.failing() &&
+		len(r.log.queue) == 0 && !r.log.retry.failing() && !r.loss.found &&
 		len(r.parcels.queue) == 0 && len(r.parcels.orders) == 0 && r.parcels.unpacked == nil
 }

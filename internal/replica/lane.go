@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"atoll/internal/disk"
 )
 
 const (
@@ -102,7 +105,9 @@ func (b *backoff) fail(now, first, last time.Duration) {
 func (r *Replica) note(b *backoff, now time.Duration, what string, err error) {
 	switch {
 	case err != nil:
-		if !b.failing() {
+		if errors.Is(err, disk.ErrLost) {
+			r.noteLoss(err)
+		} else if !b.failing() {
 			r.cfg.Log.Error("the disk is failing; retrying", "writing", what, "err", err)
 		}
 		b.fail(now, firstRetry, lastRetry)

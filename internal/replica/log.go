@@ -33,11 +33,12 @@ func weight(b record.Batch) int { return len(b.Data) + itemBytes }
 type logState struct {
 	// queue keeps an item until it is synced. After a failure the same items
 	// are written again, in order, so none is confirmed ahead of another.
-	queue  []item
-	bytes  int
-	syncAt time.Duration // when the items that are not being written are due
-	retry  backoff
-	file   logFile // belongs to the running job, if there is one
+	queue   []item
+	bytes   int
+	syncAt  time.Duration // when the items that are not being written are due
+	auditAt time.Duration
+	retry   backoff
+	file    logFile // belongs to the running job, if there is one
 }
 
 func (l *logState) hasRoom(b record.Batch) bool {
@@ -87,8 +88,8 @@ func (r *Replica) stepLog(now time.Duration) (next time.Duration) {
 	if r.lanes[LogLane].busy {
 		return never
 	}
-	due := l.syncAt
-	if l.file.writer == nil || r.checkpoint.phase == wanted {
+	due := min(l.syncAt, l.auditAt)
+	if l.file.writer == nil || r.loss.awaitsLog() || r.checkpoint.phase == wanted {
 		due = now
 	}
 	if due = max(due, l.retry.until); now < due {
@@ -98,12 +99,12 @@ func (r *Replica) stepLog(now time.Duration) (next time.Duration) {
 	return never
 }
 
-// syncGroup writes the front of the queue, in a new log if a checkpoint wants one.
+// syncGroup writes the front of the queue, in a new log if a checkpoint or a loss wants one.
 func (r *Replica) syncGroup(now time.Duration) {
 	l := &r.log
 	var entries []disk.Entry
-	rotate := r.checkpoint.phase == wanted
-	if rotate { // the checkpoint will remove the logs that hold the tail
+	rotate, reclaim, audit := r.checkpoint.phase == wanted, r.loss.awaitsLog(), now >= l.auditAt
+	if rotate || reclaim { // the logs that hold the tail will go, or may have gone
 		for _, b := range r.tail.batches {
 			entries = append(entries, disk.Entry{Tail: true, Data: b.Data})
 		}
@@ -118,7 +119,17 @@ func (r *Replica) syncGroup(now time.Duration) {
 		l.syncAt = never
 	}
 	before := l.file.next
-	r.run(LogLane, func() error { return l.file.append(r.folder, entries, rotate) }, func(now time.Duration, err error) {
+	r.run(LogLane, func() (err error) {
+		if reclaim {
+			err = l.file.reclaim(r.folder)
+		} else if audit {
+			err = l.file.audit(r.folder)
+		}
+		if err != nil {
+			return err
+		}
+		return l.file.append(r.folder, entries, rotate)
+	}, func(now time.Duration, err error) {
 		r.note(&l.retry, now, "log", err)
 		if l.file.next != before {
 			r.checkpoint.pile.files++
@@ -130,6 +141,13 @@ func (r *Replica) syncGroup(now time.Duration) {
 		r.files.sawLog(l.file.number)
 		if rotate {
 			r.checkpoint.rotated(l.file.number)
+			r.loss.mending = r.canMend()
+		}
+		if reclaim {
+			r.reclaimed()
+		}
+		if audit {
+			l.auditAt = now + auditEvery
 		}
 		r.checkpoint.pile.bytes += int64(bytes - count*itemBytes)
 		r.finishGroup(now, count, bytes)

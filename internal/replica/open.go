@@ -38,7 +38,7 @@ func Open(cfg Config) (*Replica, error) {
 	if cfg.CheckpointBytes <= 0 {
 		cfg.CheckpointBytes = DefaultCheckpointBytes
 	}
-	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node}}
+	r := &Replica{cfg: cfg, folder: disk.Folder{FS: cfg.FS, Mesh: cfg.Mesh, Node: cfg.Node, Inventory: new(disk.Inventory)}}
 	for i := range r.lanes {
 		r.lanes[i] = new(lane)
 	}
@@ -88,7 +88,7 @@ func (r *Replica) open() error {
 		_ = r.folder.Sweep(first, f.ledger.firstParcel, r.history.first(first), nil)
 	}
 	r.damaged, f.ledger.rotten = f.ledger.damaged, false
-	return nil
+	return r.folder.TakeInventory()
 }
 
 // openMeta reads the meta file, or writes it in an empty folder.

@@ -82,6 +82,7 @@ type Replica struct {
 	parcels    parcelState
 	checkpoint checkpointState
 	history    historyState
+	loss       loss
 
 	unmarked bool // the store has changed since its last mark
 	marks    int
@@ -114,11 +115,11 @@ func (r *Replica) Accepted() frontier.Frontier { return r.accepted }
 // Every later Open reports it too, until a blob from SaveMeta or Drop is durable.
 func (r *Replica) Damaged() bool { return r.damaged }
 
-// Healthy is false while writes fail, one has hung, the tail is full or the
-// history cannot be read. The replica retries writes by itself.
+// Healthy is false while writes fail, one has hung, files are lost, the tail is full
+// or the history cannot be read. The replica retries writes by itself.
 func (r *Replica) Healthy() bool {
 	return !r.log.retry.failing() && !r.files.retry.failing() && !r.tail.full() &&
-		!r.files.ledger.rotten && !slices.ContainsFunc(r.lanes[:], (*lane).hung)
+		!r.loss.found && !r.files.ledger.rotten && !slices.ContainsFunc(r.lanes[:], (*lane).hung)
 }
 
 // Step starts the work that is due. Call it after every burst of events, and

@@ -61,7 +61,14 @@ func (t *tail) refuse(records frontier.Range, held frontier.Frontier) {
 func (t *tail) add(b record.Batch, held frontier.Frontier) {
 	t.refused = t.refused.Minus(frontier.Of(b.Range))
 	if !held.HasRange(b.Range) && !t.has(b.Range) {
-		t.batches, t.bytes = append(t.batches, b), t.bytes+len(b.Data)
+		// A log that was cut short under the node may still give a later batch first.
+		at := slices.IndexFunc(t.batches, func(later record.Batch) bool {
+			return later.Range.Origin == b.Range.Origin && later.Range.First > b.Range.First
+		})
+		if at < 0 {
+			at = len(t.batches)
+		}
+		t.batches, t.bytes = slices.Insert(t.batches, at, b), t.bytes+len(b.Data)
 	}
 }
 

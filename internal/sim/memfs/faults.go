@@ -54,8 +54,7 @@ func (f *FS) Synced() *FS {
 func copyOf(seed uint64, names map[string]*inode, content func(*inode) []byte) *FS {
 	out := New(seed)
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		data := content(names[name])
-		out.names[name] = &inode{data: data, durable: bytes.Clone(data)}
+		out.names[name] = newInode(content(names[name]))
 	}
 	out.durable = maps.Clone(out.names)
 	return out
@@ -113,6 +112,22 @@ func (f *FS) Bytes(name string) []byte {
 // Truncate cuts a file down to at most size bytes, for good.
 func (f *FS) Truncate(name string, size int64) error {
 	return f.rot(name, func(b []byte) []byte { return b[:min(size, int64(len(b)))] })
+}
+
+// Unlink takes a name away for good, as another program would. Whoever has the file open can go on using it.
+func (f *FS) Unlink(name string) { f.Replace(name, nil) }
+
+// Replace is Unlink, and then gives the name to a new file unless data is nil.
+func (f *FS) Replace(name string, data []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.names, name)
+	delete(f.durable, name)
+	f.changes = slices.DeleteFunc(f.changes, func(c nameChange) bool { return c.to == name })
+	if data != nil {
+		n := newInode(bytes.Clone(data))
+		f.names[name], f.durable[name] = n, n
+	}
 }
 
 // FlipBit inverts one bit of a file for good. The bit's index wraps around the

@@ -3,6 +3,7 @@ package memfs
 import (
 	"bytes"
 	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -11,9 +12,16 @@ import (
 const sectorBytes = 64
 
 type inode struct {
+	number   uint64  // only ever compared, so no run depends on it
 	data     []byte  // as programs see it
 	durable  []byte  // as of the last sync
 	unsynced []write // since then
+}
+
+var inodes atomic.Uint64
+
+func newInode(durable []byte) *inode {
+	return &inode{number: inodes.Add(1), data: durable, durable: bytes.Clone(durable)}
 }
 
 type write struct {

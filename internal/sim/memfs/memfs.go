@@ -92,7 +92,7 @@ func (f *FS) Create(name string) (disk.File, error) {
 	if err := f.beginLocked(f.failWrites); err != nil {
 		return nil, err
 	}
-	n := &inode{}
+	n := newInode(nil)
 	f.changeLocked(nameChange{to: name, inode: n})
 	return &file{f, n}, nil
 }
@@ -129,6 +129,23 @@ func (f *FS) List() ([]string, error) {
 	defer f.mu.Unlock()
 	return slices.Sorted(maps.Keys(f.names)), nil
 }
+
+// Stat implements disk.FS. It changes nothing, so it does not count as an operation.
+func (f *FS) Stat(name string) (disk.Info, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.crashed {
+		return disk.Info{}, ErrCrashed
+	}
+	n, err := f.findLocked(name)
+	if err != nil {
+		return disk.Info{}, err
+	}
+	return disk.Info{Inode: n.number, Size: int64(len(n.data))}, nil
+}
+
+// Reattach implements disk.FS. The folder itself never goes, though its files may.
+func (f *FS) Reattach(accept func(disk.FS) error) error { return accept(f) }
 
 // Rename implements disk.FS.
 func (f *FS) Rename(from, to string) error {

@@ -50,6 +50,7 @@ type LogWriter struct {
 	text      string // of the name
 	info      Info
 	last      witness // of the last frame
+	found     witness // memory to read one into
 	file      File
 	salt      uint32
 	end, size int64
@@ -133,10 +134,10 @@ func (w *LogWriter) Check() error {
 }
 
 func (w *LogWriter) read(want witness) error {
-	got := witness{at: want.at}
-	if _, err := w.file.ReadAt(got.bytes[:], got.at); err != nil && err != io.EOF {
+	w.found = witness{at: want.at}
+	if _, err := w.file.ReadAt(w.found.bytes[:], want.at); err != nil && err != io.EOF {
 		return err
-	} else if got != want {
+	} else if w.found != want {
 		return lost(w.text)
 	}
 	return nil

@@ -139,7 +139,7 @@ func (o *osFS) Reattach(accept func(FS) error) error {
 	return err
 }
 
-func (o *osFS) path(name string) string { return filepath.Join(o.dir, name) }
+func (o *osFS) path(name string) string { return o.dir + "/" + name }
 
 func (o *osFS) Stat(name string) (Info, error) { return stat(unix.AT_FDCWD, o.path(name)) }
 

@@ -52,7 +52,7 @@ func TestFilesAreTakenFromARunningNode(t *testing.T) {
 				}
 				// A node that is alone only peeks, and so shows what its own disk had.
 				conn := n.start().dial()
-				await(t, patience, n.id+" to start", func() bool { return n.info("fingerprint") != "" })
+				await(t, patience, n.id+" to start", func() bool { return n.infos() != nil })
 				for _, c := range tr.clients {
 					for _, key := range c.saved {
 						reply, err := conn.Do(t.Context(), "ATOLL.PEEK", key).Result()

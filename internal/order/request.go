@@ -60,6 +60,7 @@ const (
 const (
 	TooLarge = "these keys hold too much conflicting data to change in one command"
 	NoKeeper = phrase.NoKeeper + " is in reach, and this key was not written since"
+	TooLate  = "the write reached the host too late, and might have replaced a later one"
 )
 
 // An Outcome is the answer to a Request.

@@ -43,6 +43,7 @@ type Requester struct {
 
 	open, openBytes int // unanswered requests
 	replay          replay
+	Floors          Floors
 
 	sender
 	sweepAt time.Duration
@@ -179,7 +180,9 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 			continue
 		}
 		c := s.calls[a.Seq-s.first]
-		if len(a.Results) != len(c.Ops) {
+		if len(a.Results) == 1 && a.Results[0].Status == record.OutOfTurn {
+			q.refuse(c, TooLate)
+		} else if len(a.Results) != len(c.Ops) {
 			q.refuse(c, s.refusal)
 		}
 		saved := s.saved
@@ -219,7 +222,7 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	}
 	q.earlier = slices.DeleteFunc(q.earlier, func(s *series) bool {
 		if route.CaughtUp { // so an answer that has not come is not in this island
-			q.giveUp(s, math.MaxInt64)
+			q.giveUp(now, s, math.MaxInt64)
 		}
 		return len(s.calls) == 0
 	})
@@ -242,19 +245,20 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 		q.note(now, s.calls[0], s.bytes)
 	}
 	sent := q.current.bytes
-	if q.giveUp(q.current, now); q.current.bytes < sent {
+	if q.giveUp(now, q.current, now); q.current.bytes < sent {
 		q.abandoned, q.abandonedIn = q.abandoned+sent-q.current.bytes, q.round
 	}
 	for _, s := range q.earlier {
-		q.giveUp(s, now)
+		q.giveUp(now, s, now)
 	}
 }
 
 // giveUp answers the sent calls whose deadline is at or before due.
-func (q *Requester) giveUp(s *series, due time.Duration) {
+func (q *Requester) giveUp(now time.Duration, s *series, due time.Duration) {
 	for _, c := range s.calls {
 		if !c.answered && c.Deadline <= due {
 			q.replay.favour(c)
+			q.Floors.Doubt(now, c.session(), c.Ops)
 			q.answer(c, q.uncertain(c, s.epoch.Tag()))
 		}
 	}

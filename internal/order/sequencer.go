@@ -24,6 +24,7 @@ type sequencer struct {
 	drafts  drafts
 	applied uint64 // the last seq of its origin that is in the store
 	book    book
+	turns   turns
 
 	attempts []attempt // not yet in the store, oldest first
 	ticket   uint64    // of the request being run
@@ -43,12 +44,13 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store) sequencer {
 	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own()}
+		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
 }
 
 func (s *sequencer) begin(stamp int64) {
 	s.builder, s.stamp = record.NewBuilder(s.next), stamp
 	s.book.turn(s.next.Seq, stamp)
+	s.turns.begin(stamp)
 	_, names := s.store.NoteBytes()
 	s.fences = names > 0 || s.fences && len(s.drafts.queue) > 0
 }
@@ -79,12 +81,17 @@ func (s *sequencer) orderNext(u *bundle) {
 	}
 	s.marks[u.ticket], s.ticket = seq, u.ticket
 	answer := record.Answer{Ticket: u.ticket, Seq: seq}
-	if name := steps[0].op.Name; s.knows(steps) && !s.fenced(name) && s.runAll(steps) {
+	s.turns.take(steps[0].op.Turn)
+	if name := steps[0].op.Name; !s.turns.late && s.knows(steps) && !s.fenced(name) && s.runAll(steps) {
+		s.turns.ran()
 		if answer.Results = s.results; !name.None() {
 			s.book.add(name)
 		}
 	} else {
 		s.builder.Add(steps[0].op.Key, record.State{}, nil) // an answer with no results is a refusal
+		if s.turns.late {
+			answer.Results = outOfTurn
+		}
 	}
 	s.builder.Answer(answer)
 }
@@ -101,7 +108,7 @@ func (s *sequencer) open(u *bundle) {
 	u.steps = s.steps
 }
 
-// runAll runs a request, or none of it if it proves too large: many keys with
+// runAll runs a request, or none of it if it proves late or too large: many keys with
 // large losers to archive can make far more bytes than the request has.
 func (s *sequencer) runAll(steps []step) bool {
 	start, first, size := s.builder.Position(), s.builder.Next().Seq, s.builder.Size()
@@ -113,7 +120,10 @@ func (s *sequencer) runAll(steps []step) bool {
 		} else {
 			s.results = append(s.results, s.run(st))
 		}
-		if len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes {
+		if s.turns.late && s.builder.Next().Seq == first {
+			return false
+		}
+		if s.turns.late || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes {
 			s.builder.Rewind(start)
 			s.pending.takeBack(first)
 			s.drafts.takeBack(first)
@@ -129,7 +139,9 @@ func (s *sequencer) runAll(steps []step) bool {
 func (s *sequencer) run(st *step) record.Result {
 	switch st.op.Kind {
 	case record.Set, record.Del, record.Incr:
-	case record.Restore, record.Dismiss:
+	case record.Restore:
+		return s.restore(st)
+	case record.Dismiss:
 		return s.resolve(st)
 	case record.Adopt:
 		return s.adopt(st)
@@ -140,12 +152,26 @@ func (s *sequencer) run(st *step) record.Result {
 	default:
 		return s.ask(st)
 	}
-	state, hidden, result := s.state(st).Apply(st.op, s.write(st.writer))
+	state, w := s.state(st), s.write(st.writer)
+	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
+		return record.Result{}
+	}
+	state, hidden, result := state.Apply(st.op, w)
 	if result.Status != record.Applied || st.op.Kind == record.Incr {
 		state = state.Clone() // these keep some of the old state, which is on loan
 	}
 	s.add(st.op.Key, state, hidden)
 	return result
+}
+
+// restore is a write like any other to its session.
+func (s *sequencer) restore(st *step) record.Result {
+	now := s.stamp
+	defer func() { s.stamp = now }()
+	if s.stamp = s.turns.admit(&st.op, s.state(st)); s.turns.late {
+		return record.Result{}
+	}
+	return s.resolve(st)
 }
 
 // write is that of the next entry.

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 
+	"atoll/internal/session"
 	"atoll/internal/wire"
 )
 
@@ -58,10 +59,11 @@ type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
-	Key, Value []byte // Value is for Set
-	Match      []byte // for IfEqual and IfVersion
-	Delta      int64  // for Incr
-	Name       Name   // of the request, if this is its first Op
+	Key, Value []byte       // Value is for Set
+	Match      []byte       // for IfEqual and IfVersion
+	Delta      int64        // for Incr
+	Name       Name         // of the request, if this is its first Op
+	Turn       session.Turn // the same
 }
 
 // Size is what op counts against MaxRequestBytes.
@@ -84,6 +86,7 @@ const (
 	opKindShift = 1
 	opCondShift = 5
 	opWantsOld  = 1 << 8
+	opHasTurn   = 1 << 9
 )
 
 func (op Op) hasValue() bool { return op.Kind != Del && op.Kind != Incr }
@@ -96,10 +99,16 @@ func (op Op) Append(b []byte) []byte {
 	if op.WantOld {
 		head |= opWantsOld
 	}
+	if !op.Turn.None() {
+		head |= opHasTurn
+	}
 	if op.Name.None() {
 		b = wire.AppendUint(b, head)
 	} else {
 		b = op.Name.Append(wire.AppendUint(b, head|opNamed))
+	}
+	if !op.Turn.None() {
+		b = op.Turn.Append(b)
 	}
 	if b = wire.AppendBytes(b, op.Key); op.hasValue() {
 		b = wire.AppendBytes(b, op.Value)
@@ -120,6 +129,9 @@ func ReadOp(r *wire.Reader) Op {
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
+	if head&opHasTurn != 0 {
+		op.Turn = session.ReadTurn(r)
+	}
 	if op.Key = r.Bytes(); op.hasValue() {
 		op.Value = r.Bytes()
 	}
@@ -129,7 +141,7 @@ func ReadOp(r *wire.Reader) Op {
 	if op.hasMatch() {
 		op.Match = r.Bytes()
 	}
-	if head >= opWantsOld<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
+	if head >= opHasTurn<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
 		r.Fail()
 	}
 	return op
@@ -146,6 +158,7 @@ const (
 	Overflow          // Incr would have left the 64-bit range
 	Outdated          // the key is not at the version that the Op named
 	Unreadable        // the host could not read the key's history
+	OutOfTurn         // as a request's only result: it came too late, and none of it ran
 )
 
 // A Result is what the client learns from an Op.
@@ -191,7 +204,7 @@ func ReadResult(r *wire.Reader) Result {
 	if head&resultHasNumber != 0 {
 		res.Number = r.Int()
 	}
-	if res.Status > Unreadable {
+	if res.Status > OutOfTurn {
 		r.Fail()
 	}
 	return res

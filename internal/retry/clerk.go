@@ -40,6 +40,7 @@ type Clerk struct {
 	last record.Name
 	hour uint64
 
+	timer timer
 	doubts
 	again []question // in the order in which they are due
 }
@@ -67,10 +68,13 @@ func (c *Clerk) Name(r *order.Request) {
 // Submit takes an app's request. following is the node's epoch.
 func (c *Clerk) Submit(now time.Duration, r *order.Request, following epoch.Tag) {
 	c.now = now
+	c.timer.tick(now)
 	c.Name(r)
 	switch {
 	case r.Ops[0].Kind == record.Ask:
 		c.ask(r, min(now+askFor, r.Deadline-askFor/2))
+	case !c.timer.give(&r.Ops[0].Turn, now, r.Deadline, c.MeshTime(now)):
+		r.Done(order.Outcome{Fate: order.Refused, Reason: "the write may have waited too long on its way to this node"})
 	case !slices.ContainsFunc(r.Ops, isGuard):
 		c.Write(now, r)
 	case len(c.queue) >= maxDoubts:
@@ -105,6 +109,7 @@ func (c *Clerk) ask(r *order.Request, until time.Duration) {
 // canTell that the node has a host with a whole copy.
 func (c *Clerk) Step(now time.Duration, timed, canTell bool) (next time.Duration) {
 	c.now = now
+	c.timer.tick(now)
 	if hour := record.HourOf(c.MeshTime(now)); timed && hour != c.hour {
 		c.mu.Lock()
 		c.hour, c.last = hour, record.Name{Sender: record.NewSender(hour, c.Rand.Uint64())}

@@ -10,7 +10,7 @@ import (
 
 // memory is what a connection remembers between commands.
 type memory struct {
-	taken   session.Token     // the tokens that it took on
+	taken   session.Token     // the tokens that it took on, and its own ID and floor
 	brought frontier.Frontier // what this node must hold for them
 	seen    frontier.Frontier // covers all that this node has shown it
 	receipt receipt
@@ -40,6 +40,13 @@ func (c *conn) see(more frontier.Frontier) {
 	if len(more) > 0 && (len(more) != len(c.seen) || &more[0] != &c.seen[0]) {
 		c.seen = more.Union(c.seen) // more itself, as a rule
 	}
+}
+
+// turn is that of the session's next request.
+func (c *conn) turn() session.Turn {
+	turn := c.taken.Turn()
+	turn.Life = c.server.hold.Milliseconds()
+	return turn
 }
 
 func (c *conn) token(args [][]byte) {

@@ -100,7 +100,7 @@ func (c *conn) launch() {
 	if f == nil {
 		return
 	}
-	c.filling = nil
+	c.filling, f.request.Ops[0].Turn = nil, c.turn()
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	f.request.Done = func(outcome order.Outcome) {
@@ -135,6 +135,7 @@ func (c *conn) answerWrite(k *call) bool {
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
 		c.fail(k, "TRYAGAIN "+outcome.Reason)
 	default:
+		c.taken = c.taken.Doubt(f.request.Ops[0].Turn)
 		c.answerUncertain(k, outcome.ID)
 	}
 	return true

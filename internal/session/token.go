@@ -1,8 +1,11 @@
 // Package session says what a client has seen, so that another node can refuse
-// to show it anything older.
+// to show it anything older, and what keeps its writes in their order.
 package session
 
 import (
+	"cmp"
+	"math"
+
 	"atoll/internal/frontier"
 	"atoll/internal/wire"
 )
@@ -14,6 +17,23 @@ type Token struct {
 	Process   uint64 // the last process to show the session anything
 	There     frontier.Frontier
 	Elsewhere frontier.Frontier
+
+	ID    uint64 // the same on all of the session's connections; see NewID
+	Floor int64  // above all its writes that ended uncertain
+}
+
+// NewID makes a session's ID from random bits.
+func NewID(random uint64) uint64 { return max(random>>1, 1) }
+
+// Turn is the session's part of its next request's turn. The app's node adds the times.
+func (t Token) Turn() Turn { return Turn{Session: t.ID, Floor: t.Floor} }
+
+// Doubt is t after a request has ended uncertain.
+func (t Token) Doubt(turn Turn) Token {
+	if !turn.None() {
+		t.Floor = max(t.Floor, turn.Next())
+	}
+	return t
 }
 
 // Need is what a process must hold before it serves the session.
@@ -24,8 +44,10 @@ func (t Token) Need(process uint64) frontier.Frontier {
 	return t.There.Union(t.Elsewhere)
 }
 
-// Join is t followed by later.
+// Join is t followed by later. It keeps the ID of t, if that has one.
 func (t Token) Join(later Token) Token {
+	t.ID, t.Floor = cmp.Or(t.ID, later.ID), max(t.Floor, later.Floor)
+	later.ID, later.Floor = t.ID, t.Floor
 	switch {
 	case len(later.There) == 0:
 		t.Elsewhere = t.Elsewhere.Union(later.Elsewhere)
@@ -37,10 +59,34 @@ func (t Token) Join(later Token) Token {
 	return later
 }
 
+// The ID and the floor travel in Elsewhere, under origins that no log has. A Go
+// client from before they were added therefore takes them, and hands them back.
+const (
+	idOrigin    frontier.Origin = math.MaxUint64 - 1
+	floorOrigin frontier.Origin = math.MaxUint64
+)
+
 // Append appends the encoding of t.
 func (t Token) Append(b []byte) []byte {
-	return t.Elsewhere.Append(t.There.Append(wire.AppendFixed(b, t.Process)))
+	elsewhere := t.Elsewhere.Union(frontier.Of(frontier.Range{Origin: floorOrigin, First: 1, Last: uint64(max(t.Floor, 0))}))
+	if t.ID != 0 {
+		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: t.ID, Last: t.ID}))
+	}
+	return elsewhere.Append(t.There.Append(wire.AppendFixed(b, t.Process)))
 }
 
 // ReadToken reads what Token.Append wrote.
-func ReadToken(r *wire.Reader) Token { return Token{r.Fixed(), frontier.Read(r), frontier.Read(r)} }
+func ReadToken(r *wire.Reader) Token {
+	t := Token{Process: r.Fixed(), There: frontier.Read(r)}
+	for _, span := range frontier.Read(r) {
+		switch span.Origin {
+		case idOrigin:
+			t.ID = cmp.Or(t.ID, span.First)
+		case floorOrigin:
+			t.Floor = int64(span.Last)
+		default:
+			t.Elsewhere = append(t.Elsewhere, span)
+		}
+	}
+	return t
+}

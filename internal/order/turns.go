@@ -1,0 +1,125 @@
+package order
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/frontier"
+	"atoll/internal/record"
+	"atoll/internal/session"
+)
+
+const (
+	// turnsKept is for how many milliseconds a host remembers who wrote what.
+	// An older write, under a long timeout, gives way to any later one.
+	turnsKept = 5000
+	// floorSlack is how far the steps of several uncertain writes may add up in one floor.
+	floorSlack = 250
+
+	anyone = 0 // in place of a session
+)
+
+var outOfTurn = []record.Result{{Status: record.OutOfTurn}}
+
+// turns keeps a session's earlier write from replacing its later one; see session.Turn.
+// It logs nothing. All that the next host needs is in the keys' stamps.
+type turns struct {
+	own        frontier.Frontier // what this epoch writes
+	first, now int64             // the stamps of its first batch and of this one
+
+	// arrivals has the latest At of each session's writes to each key. Nothing
+	// says whose an earlier epoch's writes were, so their stamps count for anyone.
+	arrivals recent[uint64, record.Stamps]
+	// floors has those of the writes to each key, since one that changes nothing leaves no stamp.
+	floors recent[uint64, record.Stamps]
+
+	// Of the request being run.
+	turn    session.Turn
+	stamp   int64
+	late    bool
+	touched []*record.Op
+}
+
+func (t *turns) begin(stamp int64) {
+	if t.now = stamp; t.first == 0 {
+		t.first = stamp
+	}
+	t.arrivals.age(stamp, turnsKept)
+	t.floors.age(stamp, turnsKept)
+}
+
+// take starts a request.
+func (t *turns) take(turn session.Turn) {
+	t.turn, t.stamp, t.touched = turn, t.now, t.touched[:0]
+	if t.late = !turn.None() && t.now > turn.Until(); turn.None() {
+		return
+	}
+	if turn.Session != 0 {
+		t.stamp = min(t.stamp, turn.At)
+	}
+	t.stamp = max(min(t.stamp, turn.Top()), turn.Floor)
+}
+
+// admit gives the stamp of a write to a key in this state, and notes if it makes its request late.
+func (t *turns) admit(op *record.Op, state record.State) (stamp int64) {
+	stamps := state.Stamps(nil)
+	if stamps.Any > t.now-turnsKept {
+		t.inherit(op.Key, state)
+	}
+	if t.turn.None() {
+		return t.stamp
+	}
+	if t.beyondTop(stamps.Against(op.Kind)) || t.beyondTop(latest(&t.floors, anyone, op)) || t.turn.Session != 0 && t.overtaken(op, stamps) {
+		t.late = true
+	}
+	if t.turn.Session != 0 || t.turn.Floor != 0 {
+		t.touched = append(t.touched, op)
+	}
+	return t.stamp
+}
+
+// beyondTop leaves out a stamp so far ahead that a retry could not pass it either.
+// Only another clock can have made that, and it must not close its key.
+func (t *turns) beyondTop(stamp int64) bool {
+	return stamp > t.turn.Top() && stamp <= max(t.now, t.turn.At)+t.turn.Span()+floorSlack
+}
+
+func (t *turns) overtaken(op *record.Op, stamps record.Stamps) bool {
+	if t.now-t.turn.At >= turnsKept {
+		return stamps.Against(op.Kind) > t.turn.At
+	}
+	// An inherited stamp that is still ahead of the clock would refuse the retry too.
+	inherited := latest(&t.arrivals, anyone, op)
+	return latest(&t.arrivals, t.turn.Session, op) > t.turn.At || inherited > t.turn.At && (inherited <= t.now || t.turn.At < t.first)
+}
+
+// inherit notes the recent writes of other epochs, before this one replaces them.
+func (t *turns) inherit(key []byte, state record.State) {
+	if stamps := state.Stamps(t.own); max(stamps.Set, stamps.Any) > t.now-turnsKept {
+		raise(&t.arrivals, anyone, key, stamps)
+	}
+}
+
+// ran ends a request that has taken effect.
+func (t *turns) ran() {
+	for _, op := range t.touched {
+		if t.turn.Session != 0 {
+			raise(&t.arrivals, t.turn.Session, op.Key, record.StampsOf(op.Kind, min(t.turn.At, t.now)))
+		}
+		if t.turn.Floor != 0 {
+			raise(&t.floors, anyone, op.Key, record.StampsOf(op.Kind, t.turn.Floor))
+		}
+	}
+}
+
+// Two keys that share a hash cost at worst a refusal.
+func latest(table *recent[uint64, record.Stamps], session uint64, op *record.Op) int64 {
+	if table.empty() {
+		return 0
+	}
+	return table.get(xxh3.HashSeed(op.Key, session)).Against(op.Kind)
+}
+
+func raise(table *recent[uint64, record.Stamps], session uint64, key []byte, stamps record.Stamps) {
+	hash := xxh3.HashSeed(key, session)
+	table.put(hash, table.get(hash).Max(stamps))
+}

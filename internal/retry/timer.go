@@ -1,0 +1,56 @@
+package retry
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"atoll/internal/session"
+)
+
+const (
+	// After a stall of this length, the node takes as long to read what apps sent meanwhile.
+	stall = 300 * time.Millisecond
+	// The mesh clock is pulled back by a little all the time. A fall of more than this is a correction.
+	clockWobble = 100 // milliseconds
+)
+
+// A timer gives requests their turns. A write that waited in a socket while the node
+// stood still looks new, though its app may have given up and written again
+// elsewhere. So one that comes just after a stall counts as having come at its start.
+type timer struct {
+	ticked  time.Duration
+	stalled time.Duration // when the last stall began
+	longest time.Duration // of the gaps in it
+	left    time.Duration // of running time, in which writes may be from it
+	lastAt  int64
+}
+
+// tick comes with each step of the node and each request.
+func (t *timer) tick(now time.Duration) {
+	switch gap := now - t.ticked; {
+	case t.ticked == 0:
+	case gap > stall && t.left <= 0:
+		t.stalled, t.longest, t.left = t.ticked, gap, stall
+	case gap > max(t.longest, stall): // not for every gap, or a starved node would never take a write
+		t.longest, t.left = gap, stall
+	default:
+		t.left -= min(gap, stall/4)
+	}
+	t.ticked = now
+}
+
+// give times a turn, or reports that it may be over. Its life is until the deadline, unless it has one.
+func (t *timer) give(turn *session.Turn, now, deadline time.Duration, meshTime int64) bool {
+	if meshTime < t.lastAt && t.lastAt-meshTime < clockWobble {
+		meshTime = t.lastAt
+	}
+	given := *turn
+	*turn = session.Turn{Session: given.Session, At: meshTime, Life: cmp.Or(given.Life, (deadline - now).Milliseconds())}
+	if t.lastAt = meshTime; turn.Session != 0 && t.left > 0 {
+		turn.At -= (now - t.stalled).Milliseconds()
+	}
+	turn.Ceiling = min(turn.At+turn.Span(), cmp.Or(given.Ceiling, math.MaxInt64))
+	turn.Raise(given.Floor)
+	return meshTime <= turn.Ceiling
+}

@@ -1,0 +1,102 @@
+package session
+
+import (
+	"time"
+
+	"atoll/internal/wire"
+)
+
+// MaxLift is how far a floor may be ahead of a write. It is the longest that a
+// node waits for an answer, so a floor beyond it comes from a wrong clock.
+const MaxLift = time.Minute
+
+// A Turn places a request among its session's other writes. Times are on the mesh clock.
+//
+// A write that ends uncertain may still be in any queue, or saved in another island.
+// It is never stamped above its Top, and the session's next writes are stamped from
+// a Floor above that. So it ranks below them in a merge, and a host that has one of
+// them refuses it. A session that got no answer at all has no floor, unless it had agreed
+// on a Ceiling first. So its writes are also stamped by At, and a host refuses one that
+// a later one has overtaken.
+type Turn struct {
+	Session uint64 // 0 for a connection with no token, which cannot move
+	Floor   int64  // the least stamp of its writes
+	Ceiling int64  // the greatest, unless the floor is above it
+	Life    int64  // for how long its node waits for any answer
+	At      int64  // when it came to that node; 0 until the node has timed it
+}
+
+// None reports whether the app's node has not timed the request.
+func (t Turn) None() bool { return t.At == 0 }
+
+// Span is how far a ceiling may be ahead. The rest of a write's life is mostly
+// for the answer's way back, and would only lift the next writes further.
+func (t Turn) Span() int64 { return t.Life - t.Life/4 }
+
+// Until is the time after which no host runs the request.
+func (t Turn) Until() int64 { return t.Ceiling + t.Life/4 }
+
+// Top is the greatest stamp that the request may be given, or may replace.
+func (t Turn) Top() int64 { return max(t.Ceiling, t.Floor) }
+
+// Next is the floor of the session's later writes, if this one ends uncertain.
+// It leaves room for the step by which a write passes the value that it replaces.
+func (t Turn) Next() int64 { return t.Top() + 2 }
+
+// Raise adds a floor to a turn that is timed.
+func (t *Turn) Raise(floor int64) {
+	if floor > t.At && floor-t.At <= MaxLift.Milliseconds() {
+		t.Floor = max(t.Floor, floor)
+	}
+}
+
+// What follows a turn's time and life. A calm write on a plain connection has none of them.
+const (
+	hasSession = 1 << iota
+	hasFloor
+	hasCeiling
+	lifeShift = iota
+)
+
+// Append appends the encoding of t.
+func (t Turn) Append(b []byte) []byte {
+	head, lowered := uint64(t.Life)<<lifeShift, t.At+t.Span()-t.Ceiling
+	if t.Session != 0 {
+		head |= hasSession
+	}
+	if t.Floor != 0 {
+		head |= hasFloor
+	}
+	if lowered != 0 {
+		head |= hasCeiling
+	}
+	if b = wire.AppendInt(wire.AppendUint(b, head), t.At); t.Session != 0 {
+		b = wire.AppendFixed(b, t.Session)
+	}
+	if t.Floor != 0 {
+		b = wire.AppendInt(b, t.Floor-t.At)
+	}
+	if lowered != 0 {
+		b = wire.AppendInt(b, lowered)
+	}
+	return b
+}
+
+// ReadTurn reads what Turn.Append wrote.
+func ReadTurn(r *wire.Reader) Turn {
+	head := r.Uint()
+	t := Turn{Life: int64(head >> lifeShift), At: r.Int()}
+	if head&hasSession != 0 {
+		t.Session = r.Fixed()
+	}
+	if head&hasFloor != 0 {
+		t.Floor = t.At + r.Int()
+	}
+	if t.Ceiling = t.At + t.Span(); head&hasCeiling != 0 {
+		t.Ceiling -= r.Int()
+	}
+	if t.None() {
+		r.Fail()
+	}
+	return t
+}

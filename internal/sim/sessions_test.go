@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/order"
+	"atoll/internal/record"
+	"atoll/internal/retry"
+	"atoll/internal/session"
+)
+
+// An app is a session, as the app port keeps it for a script.
+type app struct {
+	bench
+	token session.Token
+}
+
+// plainApp has one connection, and no token.
+func (b bench) plainApp() *app { return &app{bench: b} }
+
+func (b bench) roamingApp() *app {
+	return &app{b, session.Token{ID: session.NewID(b.rand.Uint64())}}
+}
+
+// write sends a request, and takes in its answer.
+func (a *app) write(node string, ops ...record.Op) *sent {
+	s := &sent{Outcome: order.Outcome{Fate: order.Uncertain}}
+	r := &order.Request{Ops: slices.Clone(ops), Session: 1000}
+	r.Done = func(o order.Outcome) {
+		if s.Outcome, s.answered = o, true; o.Fate == order.Uncertain {
+			a.token = a.token.Doubt(r.Ops[0].Turn)
+		}
+	}
+	a.Machine(node).Node.Name(r)
+	s.name, r.Ops[0].Turn = r.Ops[0].Name, a.token.Turn()
+	a.Machine(node).Write(r)
+	return s
+}
+
+// writeAndLeave sends a request whose answer the session never gets.
+func (a *app) writeAndLeave(node string, ops ...record.Op) *sent {
+	left := *a
+	return left.write(node, ops...)
+}
+
+// mustSave fails unless the first attempt is saved.
+func (a *app) mustSave(node string, ops ...record.Op) {
+	a.t.Helper()
+	if s := a.answerTo(a.write(node, ops...)); s.Fate != order.Saved {
+		a.t.Fatalf("the later write is %+v%s", s.Outcome, a.Describe())
+	}
+}
+
+func setOp(key, value string) record.Op { return record.Op{Key: []byte(key), Value: []byte(value)} }
+
+// With calm links, a script decides which write comes first.
+const calmSites = `
+name: calm
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 3, ram_gib: [64, 32, 16], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: b, nodes: 5, ram_gib: [24, 12, 8, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 14ms, jitter: 0s, loss: 0, mbit: 30}
+`
+
+// stall pauses a node until wake is called.
+func (b bench) stall(node string) (wake func()) {
+	b.Do("{do: pause, node: " + node + ", for: 8s}")
+	return b.Machine(node).resume
+}
+
+// stallKeeper pauses the one that serves the cache b-4.
+func (b bench) stallKeeper() (wake func()) {
+	b.Run(6 * time.Second)
+	return b.stall("b-0")
+}
+
+// expectValue lets every stall end, and then wants a value with any history.
+func (b bench) expectValue(key, want string) {
+	b.t.Helper()
+	b.Run(8 * time.Second)
+	b.await(10*time.Second, key+" is "+want, func(m *Machine) bool {
+		values := b.values(m, key)
+		return len(values) > 0 && values[0] == want
+	})
+}
+
+func TestAWriteInAStalledKeeperDoesNotReplaceTheNext(t *testing.T) {
+	k := []byte("n")
+	for name, c := range map[string]struct {
+		first, second []record.Op
+		want          string
+	}{
+		"set":               {[]record.Op{setOp("n", "1")}, []record.Op{setOp("n", "2")}, "2"},
+		"delete":            {[]record.Op{{Kind: record.Del, Key: k}}, []record.Op{setOp("n", "2")}, "2"},
+		"several keys":      {[]record.Op{setOp("other", "1"), setOp("n", "1")}, []record.Op{setOp("n", "2")}, "2"},
+		"condition":         {[]record.Op{{Cond: record.IfPresent, Key: k, Value: []byte("1")}}, []record.Op{setOp("n", "2")}, "2"},
+		"with an ID":        {record.Once(nil, []byte("x"), []record.Op{setOp("n", "1")}), []record.Op{setOp("n", "2")}, "2"},
+		"increment":         {[]record.Op{addOne}, []record.Op{setOp("n", "5")}, "5"},
+		"then an increment": {[]record.Op{setOp("n", "7")}, []record.Op{addOne}, "1"},
+		"then a delete":     {[]record.Op{setOp("n", "1")}, []record.Op{{Kind: record.Del, Key: k}}, "-"},
+	} {
+		for _, more := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprint(name, ", wakes after ", more), func(t *testing.T) {
+				onSeeds(t, calmSites, idle(), func(b bench) {
+					wake := b.stallKeeper()
+					a := b.plainApp()
+					id := b.expectUncertain(a.write("b-4", c.first...))
+					if c.first[0].Kind == record.Guard {
+						id = "x"
+					}
+					a.mustSave("b-4", c.second...)
+					b.Run(more)
+					wake()
+					b.expectValue("n", c.want)
+					b.awaitValues("other", "-")
+					b.expectOutcome("a-2", id, record.NotSaved)
+				})
+			})
+		}
+	}
+}
+
+func TestALateIncrementStillAddsToTheNext(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		wake := b.stallKeeper()
+		a := b.roamingApp()
+		first := a.write("b-4", addOne)
+		b.expectUncertain(first)
+		a.mustSave("b-4", addOne)
+		wake()
+		b.expectValue("n", "2")
+		b.expectOutcome("a-2", retry.ID(first.name, first.ID), record.Saved)
+	})
+}
+
+func TestAFloorMovesWithItsTokenAndOutlastsTheHost(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		wake := b.stallKeeper()
+		a := b.plainApp()
+		b.expectUncertain(a.write("b-4", setOp("k", "first")))
+		a.mustSave("a-2", setOp("k", "second"))
+		b.Do("{do: kill, node: a-0}")
+		wake()
+		b.expectValue("k", "second")
+	})
+}
+
+func TestAWriteWithNoAnswerDoesNotReplaceTheNext(t *testing.T) {
+	for name, c := range map[string]struct {
+		node, stalled string
+		more          time.Duration
+		hostDies      bool
+	}{
+		"its node dies":               {node: "b-4", stalled: "b-0"},
+		"its node and the host die":   {node: "b-4", stalled: "b-0", hostDies: true},
+		"its node stalls":             {node: "b-2", stalled: "b-2", more: 400 * time.Millisecond},
+		"it stalls and the host dies": {node: "b-2", stalled: "b-2", more: 400 * time.Millisecond, hostDies: true},
+		"its node stalls for long":    {node: "b-2", stalled: "b-2", more: 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, calmSites, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				a, wake := b.roamingApp(), b.stall(c.stalled)
+				a.writeAndLeave(c.node, setOp("k", "first"))
+				if b.Run(20 * time.Millisecond); c.node != c.stalled {
+					b.Do("{do: kill, node: " + c.node + "}")
+				}
+				if a.mustSave("a-2", setOp("k", "second")); c.hostDies {
+					b.Do("{do: kill, node: a-0}")
+				}
+				b.Run(c.more)
+				wake()
+				b.expectValue("k", "second")
+			})
+		})
+	}
+}
+
+// The first write is ordered after the second, by a host that lacks that one.
+func TestAWriteOfAnotherIslandDoesNotWinOverTheNext(t *testing.T) {
+	t.Run("after an uncertain answer", func(t *testing.T) {
+		onSeeds(t, calmSites, idle(), func(b bench) {
+			wake, a := b.stallKeeper(), b.plainApp()
+			first := a.write("b-4", setOp("k", "first"))
+			b.Run(10 * time.Millisecond)
+			b.Do("{do: split, sides: [[b-0, a], [rest]]}")
+			b.expectUncertain(first)
+			b.awaitEpochOf("b-1", "b-4")
+			a.mustSave("b-4", setOp("k", "second"))
+			b.set("a-2", "k", "another app's")
+			wake()
+			b.Run(5 * time.Second)
+			b.Mend()
+			b.Run(8 * time.Second)
+			if values := b.values(b.Machine("a-2"), "k"); len(values) == 0 || values[0] == "first" {
+				b.t.Fatalf("k is %q", values)
+			}
+		})
+	})
+	t.Run("with no answer", func(t *testing.T) {
+		onSeeds(t, calmSites, idle(), func(b bench) {
+			b.Do("{do: split, sides: [[b], [rest]]}")
+			b.Run(6 * time.Second)
+			a, wake := b.roamingApp(), b.stall("b-0") // the host there
+			first := a.writeAndLeave("b-2", setOp("k", "first"))
+			b.Run(30 * time.Millisecond)
+			a.mustSave("a-2", setOp("k", "second"))
+			wake()
+			if b.answerTo(first).Fate != order.Saved {
+				b.t.Fatalf("the first write is %+v, want it saved", first)
+			}
+			b.Mend()
+			b.awaitValues("k", "second", "first")
+		})
+	})
+}
+
+func TestOtherSessionsAreNotHeldUpByAFloor(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.stallKeeper()
+		a := b.roamingApp()
+		b.expectUncertain(a.write("b-4", setOp("k", "first")))
+		a.mustSave("b-4", setOp("k", "second"))
+		b.plainApp().mustSave("a-2", setOp("k", "third"))
+		b.roamingApp().mustSave("b-4", setOp("k", "fourth"))
+		b.expectValue("k", "fourth")
+	})
+}

@@ -29,6 +29,9 @@ func (n *Node) wireRetries() {
 // the loop is stuck. Any goroutine may call it.
 func (n *Node) Name(r *order.Request) { n.clerk.Name(r) }
 
+// MeshTime reads the mesh clock. Any goroutine may call it.
+func (n *Node) MeshTime(now time.Duration) int64 { return n.clerk.TimeAt(now) }
+
 // endDuty keeps what the node's sealed duty knows of writes that may yet turn up.
 func (n *Node) endDuty(next *epoch.Opening) {
 	switch d := n.duty.(type) {

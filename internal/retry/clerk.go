@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"atoll/internal/epoch"
@@ -31,7 +32,7 @@ type Config struct {
 	MeshTime func(now time.Duration) int64
 }
 
-// A Clerk sees all of a node's own requests. Only Name may be called from any goroutine.
+// A Clerk sees all of a node's own requests. Only Name and TimeAt may be called from any goroutine.
 type Clerk struct {
 	Config
 	now time.Duration // of the last call
@@ -40,7 +41,8 @@ type Clerk struct {
 	last record.Name
 	hour uint64
 
-	timer timer
+	timer  timer
+	offset atomic.Int64 // the mesh clock less the boot clock, in milliseconds
 	doubts
 	again []question // in the order in which they are due
 }
@@ -54,6 +56,9 @@ type question struct {
 func NewClerk(cfg Config) *Clerk {
 	return &Clerk{Config: cfg, last: record.Name{Sender: record.NewSender(0, cfg.Rand.Uint64())}}
 }
+
+// TimeAt reads the mesh clock as it was set at the last Step.
+func (c *Clerk) TimeAt(now time.Duration) int64 { return now.Milliseconds() + c.offset.Load() }
 
 // Name gives r a name, unless it has one.
 func (c *Clerk) Name(r *order.Request) {
@@ -110,6 +115,7 @@ func (c *Clerk) ask(r *order.Request, until time.Duration) {
 func (c *Clerk) Step(now time.Duration, timed, canTell bool) (next time.Duration) {
 	c.now = now
 	c.timer.tick(now)
+	c.offset.Store(c.MeshTime(now) - now.Milliseconds())
 	if hour := record.HourOf(c.MeshTime(now)); timed && hour != c.hour {
 		c.mu.Lock()
 		c.hour, c.last = hour, record.Name{Sender: record.NewSender(hour, c.Rand.Uint64())}

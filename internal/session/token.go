@@ -36,6 +36,13 @@ func (t Token) Doubt(turn Turn) Token {
 	return t
 }
 
+// Lost is t after a connection has broken with writes unanswered. ifLost is the token
+// that its node gave for that case. The writes may have had the floor of t, too.
+func (t Token) Lost(ifLost Token) Token {
+	t.Floor = Turn{Floor: t.Floor, Ceiling: ifLost.Floor}.Next()
+	return t
+}
+
 // Need is what a process must hold before it serves the session.
 func (t Token) Need(process uint64) frontier.Frontier {
 	if process == t.Process {

@@ -48,7 +48,7 @@ func makeBigRun(ops, keys, nodes int) *Run {
 		m.run.Nodes = append(m.run.Nodes, fmt.Sprint("n", n))
 		m.run.Sessions = append(m.run.Sessions, new(Session), new(Session), new(Session), new(Session))
 	}
-	m.run.Changes = []Change{{0, m.islands}}
+	m.run.Changes = []Change{{At: 0, Islands: m.islands}}
 	for i := range ops {
 		now := time.Duration(float64(length)*float64(i)/float64(ops)) + 1
 		if phase := len(m.run.Changes); now > time.Duration(phase)*length/7 {
@@ -97,7 +97,7 @@ func (m *bigMesh) change(now time.Duration, phase int) {
 	for n := len(m.islands) * phase / 7; phase%2 == 1 && n < len(m.islands); n++ {
 		m.islands[n] = 1
 	}
-	m.run.Changes = append(m.run.Changes, Change{now, m.islands})
+	m.run.Changes = append(m.run.Changes, Change{At: now, Islands: m.islands})
 	for key, a := range m.sides[0] {
 		switch b := m.sides[1][key]; {
 		case phase%2 == 1:

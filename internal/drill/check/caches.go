@@ -9,6 +9,7 @@ import (
 // cut into stays, one for each set of keepers that it shares an island with, and
 // each stay is a cohort of its own. What it showed or wrote in one stay proves
 // nothing of the next, which starts from what is due at all the new keepers.
+// A stay also ends when a split from a keeper becomes real.
 
 // cutStays numbers each node's stays. A keeper's lasts as long as its disk.
 func (t *timeline) cutStays() {
@@ -16,8 +17,10 @@ func (t *timeline) cutStays() {
 		before, now := &t.eras[e-1], &t.eras[e]
 		for n := range now.places {
 			p := &now.places[n]
-			p.stay = before.places[n].stay
+			p.stay, p.newKeepers = before.places[n].stay, before.places[n].newKeepers
 			if p.life != before.places[n].life || !p.keeps && changesKeepers(before, now, n) {
+				p.stay, p.newKeepers = p.stay+1, now.from
+			} else if t.limits.Strict && !p.keeps && t.losesKeepers(n, e) {
 				p.stay++
 			}
 		}
@@ -68,7 +71,7 @@ func (t *timeline) findLenders() {
 		for n := range t.eras[e].places {
 			if was, is := &t.eras[e-1].places[n], &t.eras[e].places[n]; was.cohort != is.cohort {
 				// Meeting new keepers is a merge: it may bring records of its own.
-				former[is.cohort], until[is.cohort] = include(former[is.cohort], was.cohort), t.mergeDeadline(t.eras[e].from)
+				former[is.cohort], until[is.cohort] = include(former[is.cohort], was.cohort), t.mergeDeadline(is.newKeepers)
 			}
 		}
 	}

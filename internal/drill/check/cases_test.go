@@ -219,7 +219,7 @@ var cases = []storyCase{
 		s.end(Preload, 0)
 	}},
 	{"a node is alone from the first change", LoneRefuses, func(s *story, wrong bool) {
-		s.Changes = []Change{{at(1), []int{0, 0, 0, 1}}}
+		s.Changes = []Change{{At: at(1), Islands: []int{0, 0, 0, 1}}}
 		s.each(get(pick(wrong, 2.9, 3.2), d, Preload))
 		s.end(Preload, 0)
 	}},

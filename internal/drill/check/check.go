@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ const bigRun = 200_000
 type audit struct {
 	*Run
 	*timeline
-	limits   Limits
+	nodes    map[string]int // by ID
 	sequels  map[*Op]*Sequel
 	ops      byKey
 	entries  byKey
@@ -78,20 +79,31 @@ func (a *audit) runChecks(found *findings, big bool) {
 }
 
 func newAudit(run *Run, big bool) (*audit, error) {
-	a := &audit{Run: run, limits: run.Limits}
-	if a.limits.Lag == 0 {
-		a.limits.Lag = 500 * time.Millisecond
+	a, limits := &audit{Run: run, nodes: map[string]int{}}, run.Limits
+	if limits.Lag == 0 {
+		limits.Lag = 500 * time.Millisecond
 	}
-	if a.limits.ClockError == 0 {
-		a.limits.ClockError = 2 * time.Second
+	if limits.ClockError == 0 {
+		limits.ClockError = 2 * time.Second
+	}
+	if limits.Finding == 0 {
+		limits.Finding = 500*time.Millisecond + limits.Lag
+	}
+	limits.Strict = limits.Strict || os.Getenv("ATOLL_STRICT") == "1"
+	for n, id := range run.Nodes {
+		a.nodes[id] = n
 	}
 	var err error
-	if a.timeline, err = newTimeline(run, a.limits); err != nil {
+	if a.timeline, err = newTimeline(run, limits); err != nil {
 		return nil, err
 	}
 	if err := a.survey(); err != nil {
 		return nil, err
 	}
+	a.noteUpTimes()
+	a.groupFates()
+	a.findSplits()
+	a.cutStays()
 	a.groupCohorts(big)
 	a.findLenders()
 	a.safeFrom = a.findSafeTimes()

@@ -11,6 +11,7 @@ import (
 type cohort struct {
 	node int // any one of them
 	stay int32
+	fate int32
 }
 
 // member is a cohort in one era of its stay.
@@ -22,19 +23,29 @@ type member struct {
 	together []time.Duration
 }
 
+func (t *timeline) groupFates() {
+	known := map[string]int32{}
+	var name []byte
+	for n := range t.last().places {
+		name = t.appendFate(name[:0], n)
+		id, ok := known[string(name)]
+		if !ok {
+			id, known[string(name)] = int32(len(t.fates)), int32(len(t.fates))
+			t.fates = append(t.fates, fate{node: n})
+		}
+		t.fates[id].count++
+		t.fateOf = append(t.fateOf, id)
+	}
+}
+
 func (t *timeline) groupCohorts(big bool) {
 	grain := time.Duration(1)
 	if big {
 		grain = 500 * time.Millisecond // or busy nodes would all differ
 	}
-	fates, known := map[string]int{}, map[string]int32{}
+	known := map[string]int32{}
 	var name []byte
-	for n := range t.last().places {
-		name = t.appendFate(name[:0], n)
-		fate, ok := fates[string(name)]
-		if !ok {
-			fate, fates[string(name)] = n, n
-		}
+	for n, fate := range t.fateOf {
 		for first, end := 0, 0; first < len(t.eras); first = end {
 			stay := t.eras[first].places[n].stay
 			name = binary.AppendVarint(binary.AppendVarint(name[:0], int64(fate)), int64(first))
@@ -46,7 +57,7 @@ func (t *timeline) groupCohorts(big bool) {
 			if !ok {
 				id = int32(len(t.cohorts))
 				known[string(name)] = id
-				t.cohorts = append(t.cohorts, cohort{n, stay})
+				t.cohorts = append(t.cohorts, cohort{n, stay, fate})
 				t.lastNewCohort = max(t.lastNewCohort, first)
 			}
 			for e := first; e < end; e++ {
@@ -71,6 +82,9 @@ func (t *timeline) appendFate(b []byte, node int) []byte {
 		p := &t.eras[e].places[node]
 		b = binary.AppendVarint(b, int64(p.island))
 		b = append(b, bit(p.keeps), bit(p.paused), bit(p.newcomer == int32(node)))
+		if p.started {
+			b = binary.AppendVarint(binary.AppendVarint(b, int64(p.life)), int64(p.upAt))
+		}
 	}
 	return b
 }

@@ -114,7 +114,7 @@ func (t toldFinal) String() string {
 
 // checkDumps checks that each island's nodes agreed as a whole, and in time.
 func (a *audit) checkDumps(found *findings) {
-	quiet := a.last().from
+	quiet := a.lastChange
 	for _, s := range a.Sessions {
 		for k := range s.Len() {
 			if op := s.at(k); op.Kind != Get && op.Outcome != Refused {

@@ -22,6 +22,7 @@ func (r *register) checkFinal(f final) {
 		return
 	}
 	if len(winners) == 1 && top != none {
+		r.rankOvertaken(winners[0])
 		r.graph.link(winners[0], edge{to: r.rungVertex(top), why: atTheEnd, step: int32(f.dump.Node)})
 	}
 	for _, l := range lasting {

@@ -27,16 +27,12 @@ type hostAudit struct {
 	*audit
 	found   *findings
 	reacher reacher
-	nodes   map[string]int
 	epochs  map[string]witness
 	reigns  map[reignKey]*reign
 }
 
 func (a *audit) checkHosts(found *findings) {
-	h := hostAudit{a, found, a.newReacher(), map[string]int{}, map[string]witness{}, map[reignKey]*reign{}}
-	for n, id := range a.Nodes {
-		h.nodes[id] = n
-	}
+	h := hostAudit{a, found, a.newReacher(), map[string]witness{}, map[reignKey]*reign{}}
 	for i, s := range a.Sessions {
 		for _, r := range s.receipts {
 			found.constrain(OneHost)

@@ -12,13 +12,19 @@ type judge struct {
 	*audit
 	found   *findings
 	reacher reacher
+	debts   debts
 
 	key    uint32
 	steps  []step  // by session, each in its own order
 	writes []write // the first is the key's initial value; the rest are by start
-	// By write and cohort: see timeline.spread.
+	// By write and cohort: see spread.
 	due, held []time.Duration
 	ladders   ladders
+	showings  []showing
+	// By cohort: whether it served a read of the key, and from when it has owed the write in hand.
+	reads   []bool
+	owed    []time.Duration
+	holders []holder // of the write in hand
 
 	register register
 	counter  counter
@@ -35,9 +41,12 @@ type step struct {
 
 // write is an operation that took effect, or may have.
 type write struct {
-	step  int32
-	value Value // its ID, Absent for a delete, or its delta
-	saved bool
+	step   int32
+	index  uint32 // in its session
+	shown  int32  // its last showing, or none
+	value  Value  // its ID, Absent for a delete, or its delta
+	saved  bool
+	ranked bool // see rankOvertaken
 	// It was ordered between start and end. An uncertain write has no end until
 	// someone reads it.
 	start, end time.Duration
@@ -50,7 +59,8 @@ type write struct {
 }
 
 func newJudge(a *audit, found *findings) *judge {
-	j := &judge{audit: a, found: found, reacher: a.newReacher()}
+	j := &judge{audit: a, found: found, reacher: a.newReacher(), debts: a.newDebts()}
+	j.reads, j.owed = make([]bool, len(a.cohorts)), make([]time.Duration, len(a.cohorts))
 	j.ladders.slots = make([]ladder, ladderKinds*max(len(a.cohorts), len(a.stretches)))
 	j.register.judge, j.counter.judge = j, j
 	return j
@@ -82,6 +92,8 @@ func reserve[T any](s []T, n int) []T {
 func (j *judge) gather() {
 	j.steps = reserve(j.steps[:0], len(j.ops.of(j.key)))
 	j.writes = append(j.writes[:0], write{step: none, saved: true, start: always, end: always, stretch: none, heldFrom: never})
+	j.showings = j.showings[:0]
+	clear(j.reads)
 	if k := j.Keys[j.key]; k.Preloaded && !k.Counter {
 		j.writes[0].value = Preload
 	}
@@ -91,8 +103,9 @@ func (j *judge) gather() {
 			continue
 		}
 		s := step{op, r.owner, j.cohortOf(op), j.stretchOf(op), none}
+		j.reads[s.cohort] = j.reads[s.cohort] || op.Kind == Get
 		if op.Kind != Get && (op.Outcome == OK || op.Outcome == Uncertain && !j.ruledOut(op)) {
-			j.writes = append(reserve(j.writes, 1), j.newWrite(&s, len(j.steps)))
+			j.writes = append(reserve(j.writes, 1), j.newWrite(&s, len(j.steps), r.index))
 		}
 		j.steps = append(j.steps, s)
 	}
@@ -104,9 +117,9 @@ func (j *judge) gather() {
 	}
 }
 
-func (j *judge) newWrite(s *step, index int) write {
+func (j *judge) newWrite(s *step, step int, index uint32) write {
 	w := write{
-		step: int32(index), value: s.Value, saved: s.Outcome == OK, start: s.Start, end: never,
+		step: int32(step), index: index, shown: none, value: s.Value, saved: s.Outcome == OK, start: s.Start, end: never,
 		stretch: s.stretch, holder: s.cohort, heldFrom: never, reach: j.reacher.reach(s.cohort, s.Start),
 	}
 	if w.saved {

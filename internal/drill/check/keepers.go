@@ -18,7 +18,7 @@ func (d drought) happened() bool { return d.From < d.To }
 
 // noteKeepers marks who keeps a whole copy as each era begins, and which
 // islands have none.
-func (t *timeline) noteKeepers(run *Run, limits Limits) error {
+func (t *timeline) noteKeepers(run *Run) error {
 	t.hasCaches = len(run.Keepers) > 0
 	if t.hasCaches && len(run.Keepers) != len(run.Nodes) {
 		return fmt.Errorf("the keepers' spans are for %d nodes, not %d", len(run.Keepers), len(run.Nodes))
@@ -34,7 +34,7 @@ func (t *timeline) noteKeepers(run *Run, limits Limits) error {
 			if !t.hasCaches || e == 0 || era.turmoil || p.island != int32(n) || p.size < 2 {
 				continue
 			}
-			d := t.findDrought(run.Keepers, e, p.island, limits)
+			d := t.findDrought(run.Keepers, e, p.island)
 			for m := range era.places {
 				if era.places[m].island == p.island {
 					era.places[m].drought = d
@@ -47,7 +47,7 @@ func (t *timeline) noteKeepers(run *Run, limits Limits) error {
 
 // findDrought finds the first time in which an island has no keeper. Only a
 // fault can begin one: an island whose last keeper steps down has no excuse.
-func (t *timeline) findDrought(keepers [][]Span, e int, island int32, limits Limits) drought {
+func (t *timeline) findDrought(keepers [][]Span, e int, island int32) drought {
 	era, before := &t.eras[e], t.eras[e-1].places
 	var kept []Span
 	merged := false
@@ -75,9 +75,9 @@ func (t *timeline) findDrought(keepers [][]Span, e int, island int32, limits Lim
 	case merged:
 		d.sureFrom = d.From + settleLimit
 	default:
-		d.sureFrom = d.From + limits.Lag
+		d.sureFrom = d.From + t.limits.Lag
 	}
-	if !d.happened() || d.From > era.from+limits.linger() {
+	if !d.happened() || d.From > era.from+t.limits.linger() {
 		return drought{}
 	}
 	return d

@@ -93,7 +93,7 @@ func (j *judge) rungTime(kind ladderKind, of, w int32) time.Duration {
 		return j.heldAt(w, of)
 	case kind == knownAtCohort:
 		return j.arrival(w, of)
-	case kind == orderedIn && write.stretch == of:
+	case kind == orderedIn && (write.stretch == of || j.inherits(of, w)):
 		return write.end
 	case kind == stampedEarlier:
 		return write.end + j.limits.ClockError

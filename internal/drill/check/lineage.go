@@ -5,13 +5,23 @@ import (
 	"time"
 )
 
+// A stretch is an island's time under one order of writes. It begins 5 s after a
+// merge, and survives the loss or the return of one node at a time, since the
+// next host then seals the last epoch. After any other loss the next begins at
+// once, from what the remaining nodes hold.
+type stretch struct {
+	Span
+	mergedBefore time.Duration // the island's last merge ended in one host by then
+	firstAnswer  time.Duration // to any of its writes
+}
+
 // lineage is what an island's past means for its members.
 type lineage struct {
-	since time.Duration // when its members last changed
-	// A stretch is an island's time under one order of writes. It begins once
-	// the island has settled, and survives the loss or the start of one node at
-	// a time, since the next host then seals the last epoch.
-	stretch int32
+	since     time.Duration // when its members last changed
+	joined    time.Duration // when a node last arrived
+	regrouped time.Duration // when it last changed by more than one crash or start
+	settles   time.Duration // from when it has one host, after its last merge
+	stretch   int32
 	// newcomer is the node whose return was the last change, or none. It has no
 	// island of its own to be fresh in, so it serves nothing until it has the
 	// others' writes: all those sent from owesFrom on.
@@ -19,7 +29,9 @@ type lineage struct {
 	owesFrom time.Duration
 }
 
-func unsettled(from time.Duration) lineage { return lineage{from, none, none, never} }
+func unsettled(from time.Duration) lineage {
+	return lineage{from, from, from, from + settleLimit, none, none, never}
+}
 
 // traceIslands relates each island of an era to the era before.
 func (t *timeline) traceIslands(e int) {
@@ -37,12 +49,23 @@ func (t *timeline) traceIslands(e int) {
 			t.stretches[l.stretch].To = now.to
 		case p.size > 1 && !now.turmoil:
 			l.stretch = int32(len(t.stretches))
-			t.stretches = append(t.stretches, Span{l.since + settleLimit, now.to})
+			t.stretches = append(t.stretches, stretch{Span{max(l.settles, l.since+t.limits.Lag), now.to}, l.settles, never})
 		}
 		for m := range now.places {
 			if now.places[m].island == p.island {
 				now.places[m].lineage = l
 			}
+		}
+	}
+	for n := range now.places {
+		p := &now.places[n]
+		p.steadyFrom, p.aloneUntil = p.settles, always
+		if e > 0 {
+			was := &t.eras[e-1].places[n]
+			p.steadyFrom, p.aloneUntil = max(p.settles, min(was.steadyFrom, now.from+settleLimit)), was.aloneUntil
+		}
+		if p.size == 1 {
+			p.steadyFrom, p.aloneUntil = never, now.to
 		}
 	}
 }
@@ -74,14 +97,37 @@ func (t *timeline) inherit(e int, island int32) lineage {
 	case len(arrived) == 0 && stayed == old.size:
 		return old.lineage
 	case len(arrived) == 0 && stayed == old.size-1 && calm:
-		l.stretch = old.stretch
+		l.joined, l.regrouped, l.settles, l.stretch = old.joined, old.regrouped, old.settles, old.stretch
+	case len(arrived) == 0 && t.limits.Strict:
+		l.joined, l.settles = old.joined, old.settles
 	case len(arrived) == 1 && stayed == old.size:
 		l.newcomer, l.owesFrom = int32(arrived[0]), t.owesFrom(e, arrived[0])
 		if calm && now[arrived[0]].started {
-			l.stretch = old.stretch
+			l.regrouped = old.regrouped
+		}
+		// Two that return close together may have an epoch of their own.
+		if l.regrouped < l.since || t.limits.Strict && stayed >= 2 && l.since-old.joined >= settleLimit && t.bringsNoHost(e, arrived[0], old.island) {
+			l.settles, l.stretch = old.settles, old.stretch
 		}
 	}
 	return l
+}
+
+// bringsNoHost reports whether a node that joins an island as an era begins has
+// lately followed no other island's host. By itself it can have had none.
+func (t *timeline) bringsNoHost(e, node int, island int32) bool {
+	if t.eras[e].places[node].started {
+		return true
+	}
+	for _, era := range slices.Backward(t.eras[:e]) {
+		switch p := era.places[node]; {
+		case t.eras[e].from-era.to > settleLimit:
+			return true
+		case p.size > 1 || era.turmoil:
+			return !era.turmoil && p.island == era.places[island].island
+		}
+	}
+	return true
 }
 
 // owesFrom returns from when a returning node cannot count writes as another

@@ -96,7 +96,7 @@ func simulate(seed uint64, planted bug) *Run {
 		m.nodes = append(m.nodes, &modelNode{has: new(big.Int), owed: map[int]time.Duration{}, mergeBy: never})
 		m.islands = append(m.islands, 0)
 	}
-	m.run.Changes = []Change{{0, slices.Clone(m.islands)}}
+	m.run.Changes = []Change{{At: 0, Islands: slices.Clone(m.islands)}}
 	m.elect(m.members(0), nil)
 
 	end := m.between(10*time.Second, 120*time.Second)

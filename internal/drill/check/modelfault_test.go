@@ -53,7 +53,7 @@ func (m *model) healAll() {
 
 // applyChange stops each group whose island changed, and elects again a little later.
 func (m *model) applyChange() {
-	m.run.Changes = append(m.run.Changes, Change{m.now, slices.Clone(m.islands)})
+	m.run.Changes = append(m.run.Changes, Change{At: m.now, Islands: slices.Clone(m.islands)})
 	for _, n := range m.members(-1) {
 		m.nodes[n].group, m.nodes[n].mergeBy, m.nodes[n].behind = nil, never, true
 	}

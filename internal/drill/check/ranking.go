@@ -18,6 +18,7 @@ const (
 	sameHost
 	matched
 	inSession
+	sentEarlier
 	atTheEnd
 	overdue
 )
@@ -26,15 +27,16 @@ var reasons = [...]struct {
 	promise Promise
 	floor   string
 }{
-	inLadder:   {OneOrder, ""},
-	initial:    {OneOrder, "every write follows it"},
-	laterStamp: {OneOrder, "its stamp is earlier"},
-	onItsNode:  {OneOrder, "the node already held it"},
-	sameHost:   {OneOrder, "the settled island had already ordered it"},
-	matched:    {OneOrder, "it is what the write found"},
-	inSession:  {SessionForward, "the session had already seen it"},
-	atTheEnd:   {NoLoss, "it must last"},
-	overdue:    {Fresh, "it was due at that node"},
+	inLadder:    {OneOrder, ""},
+	initial:     {OneOrder, "every write follows it"},
+	laterStamp:  {OneOrder, "its stamp is earlier"},
+	onItsNode:   {OneOrder, "the node already held it"},
+	sameHost:    {OneOrder, "the settled island had already ordered it"},
+	matched:     {OneOrder, "it is what the write found"},
+	inSession:   {SessionForward, "the session had already seen it"},
+	sentEarlier: {SessionForward, "the session had sent it earlier"},
+	atTheEnd:    {NoLoss, "it must last"},
+	overdue:     {Fresh, "it was due at that node"},
 }
 
 // edge says that its owner ranks no lower than to, by the evidence of a step.

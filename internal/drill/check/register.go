@@ -99,8 +99,12 @@ func (r *register) noteFirstReads() {
 		if s.Kind != Get || s.Value < FirstID {
 			continue
 		}
-		if _, i := r.source(s.Value); i != none && r.arrival(i, s.cohort) <= s.End && s.End < r.writes[i].end {
-			w := &r.writes[i]
+		_, i := r.source(s.Value)
+		if i == none || r.arrival(i, s.cohort) > s.End {
+			continue
+		}
+		w := &r.writes[i]
+		if r.noteShowing(&s, w); s.End < w.end {
 			w.end = s.End
 			if !w.saved {
 				w.holder, w.heldFrom = s.cohort, s.End
@@ -130,6 +134,7 @@ func (r *register) checkStep(i int32, seen *past) {
 		switch w := r.identify(i, view); {
 		case w != none:
 			r.rankAbove(w, i)
+			r.rankOvertaken(w)
 			if w == seen.write && seen.replaced != none {
 				r.violate(SessionForward, s.End, "%v returned in %v, after %v", r.tellWrite(w), r.tell(i), r.tell(seen.replaced))
 			}

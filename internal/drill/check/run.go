@@ -63,6 +63,9 @@ type Key struct {
 type Change struct {
 	At      time.Duration
 	Islands []int // by node: any label that its island shares, or -1 if down or paused
+	// Found is when the nodes that it joined had found each other. If it is zero,
+	// Limits.Finding is allowed for that.
+	Found time.Duration
 }
 
 // Start is a node's process starting again.
@@ -86,8 +89,13 @@ type Limits struct {
 	// ClockError bounds how far two hosts' stamps may disagree with true time:
 	// a few round trips, plus drift over the run. Default 2 s.
 	ClockError time.Duration
-	// OutagePerFault starts a write's 5 s anew at each change to its island.
-	// Set it only if faults may come less than 5 s apart.
+	// Finding bounds how long nodes take to find each other once a path is back.
+	// After a real split they get 1.5 s more. Default 500 ms plus Lag.
+	Finding time.Duration
+	// Strict lets only a real split excuse an old answer, and only a merge excuse
+	// a second order. ATOLL_STRICT=1 in the environment sets it too.
+	Strict bool
+	// OutagePerFault starts a write's 5 s anew at each change to its island. Strict ignores it.
 	OutagePerFault bool
 	// Linearize also gives each settled island's writes to Porcupine, for keys
 	// with at most this many of them. About 200 suits the simulator.

@@ -76,23 +76,37 @@ func (a *audit) ableSpans(node int) (spans []Span) {
 			caughtUp = a.caughtUp(node, e)
 		}
 		if from := max(era.from, caughtUp); !era.turmoil && p.size >= 2 && from < era.to {
-			spans = extend(spans, Span{from, era.to}, !a.limits.OutagePerFault || p.since < era.from)
+			spans = extend(spans, Span{from, era.to}, !a.struckAgain(node, e))
 		}
 	}
 	return spans
 }
 
+// struckAgain reports whether an era begins with a fault on a node's island, during
+// the election that the last change may have caused. One node's return is no fault.
+func (t *timeline) struckAgain(node, e int) bool {
+	p := &t.eras[e].places[node]
+	if e == 0 || p.since < t.eras[e].from {
+		return false
+	}
+	if !t.limits.Strict {
+		return t.limits.OutagePerFault
+	}
+	gap := p.since - t.eras[e-1].places[node].since
+	return 0 < gap && gap < outageLimit && p.newcomer == none
+}
+
 // caughtUp returns when a node that started in an era first answered, or else
 // when it had had as long as a merge may take with a node that has the data.
-func (a *audit) caughtUp(node, started int) time.Duration {
+func (t *timeline) caughtUp(node, started int) time.Duration {
 	at := never
-	for e := started; e < len(a.eras) && a.eras[e].from < at; e++ {
-		era := &a.eras[e]
+	for e := started; e < len(t.eras) && t.eras[e].from < at; e++ {
+		era := &t.eras[e]
 		p := era.places[node]
 		at = min(at, p.firstAnswer)
-		if p.size >= 2 && !era.turmoil && a.mergeDeadline(p.since) < era.to &&
+		if p.size >= 2 && !era.turmoil && t.mergeDeadline(p.since) < era.to &&
 			slices.ContainsFunc(era.places, func(q place) bool { return q.island == p.island && q.life == 0 }) {
-			at = min(at, a.mergeDeadline(p.since))
+			at = min(at, t.mergeDeadline(p.since))
 		}
 	}
 	return at

@@ -56,6 +56,7 @@ type Op struct {
 type Session struct {
 	chunks   [][]Op // all but the last hold chunkOps, so that growing copies little
 	receipts []receipt
+	moves    bool // it has spoken to more than one node
 }
 
 const chunkOps = 1024
@@ -71,6 +72,7 @@ type regime struct{ epoch, host, standby string }
 // Add records a finished attempt. Call it in the order in which the commands
 // were sent, which for pipelined commands is the order of their replies.
 func (s *Session) Add(op Op) {
+	s.moves = s.moves || len(s.chunks) > 0 && s.chunks[0][0].Node != op.Node
 	switch n := len(s.chunks); {
 	case n == 0:
 		s.chunks = append(s.chunks, make([]Op, 0, 8))

@@ -116,5 +116,5 @@ func (r *register) sawFirst(b, a int32) bool {
 
 // below reports whether a certainly ranks below b, if b took effect.
 func (r *register) below(a, b int32) bool {
-	return r.sawFirst(b, a) || r.stamped(b) && r.writes[a].end+r.limits.ClockError < r.writes[b].start
+	return r.sawFirst(b, a) || r.overtakes(b, a) || r.stamped(b) && r.writes[a].end+r.limits.ClockError < r.writes[b].start
 }

@@ -4,48 +4,70 @@ import "time"
 
 // spread works out where a write must have got to. For each cohort, reads that
 // start after due must reflect it, and from held it is on the cohort's disks.
-func (t *timeline) spread(w *write, due, held []time.Duration) {
+func (j *judge) spread(w *write, due, held []time.Duration) {
 	for c := range due {
-		due[c], held[c] = never, never
+		due[c], held[c], j.owed[c] = never, never, never
 	}
 	if w.heldFrom == never {
 		return
 	}
-	for e, waiting := t.eraAt(w.heldFrom), true; waiting && e < len(t.eras); e++ {
-		era := &t.eras[e]
-		waiting = e < t.lastNewCohort
+	j.debts.take(w)
+	j.holders = j.namedHolders(j.holders[:0], w)
+	for e, waiting := j.eraAt(w.heldFrom), true; waiting && e < len(j.eras); e++ {
+		era := &j.eras[e]
+		waiting = e < j.lastNewCohort
 		for i := range era.members {
 			reader := &era.members[i]
 			c := reader.cohort
 			if held[c] != never {
 				continue
 			}
-			if reader.island == none {
+			if reader.island != none {
+				j.spreadTo(w, e, reader, due, held)
+			}
+			if held[c] == never {
 				waiting = true
-				continue
+			} else if reader.keeps && j.limits.Strict {
+				j.holders = append(j.holders, holder{c, held[c], reader.joined <= w.start})
 			}
-			// A node that is behind may refuse reads, and then be cut off with others
-			// like it. Only a read that it served shows that it has the write for good.
-			from := max(w.heldFrom+staleLimit, era.from)
-			if reader.sureRead >= from && (reader.keeps && due[c] < from || t.provesFresh(w, era, reader, held)) {
-				if due[c] = min(due[c], from-1); reader.sureOwnRead >= from {
-					held[c] = era.to
-				}
-			}
-			if w.heldFrom+mergeLimit < era.to {
-				if merged := t.mergeEnd(w, era, reader, held); merged < era.to {
-					due[c], held[c] = min(due[c], merged), merged
-				}
-			}
-			waiting = waiting || held[c] == never
 		}
-		t.lend(w, era, due, held)
+		j.lend(w, era, due, held)
+	}
+}
+
+func (j *judge) spreadTo(w *write, e int, reader *member, due, held []time.Duration) {
+	era, c := &j.eras[e], reader.cohort
+	from := max(w.heldFrom+staleLimit, era.from)
+	switch {
+	case from >= era.to || reader.keeps && due[c] < from || j.provesFresh(w, era, reader, held):
+	case reader.keeps || j.reads[c]:
+		from = j.debts.owedFrom(e, reader, j.holders)
+	default:
+		from = never // what a cache owes matters only to its own reads
+	}
+	if from > era.from || j.owed[c] > from {
+		j.owed[c] = from
+	}
+	if from >= era.to {
+		j.owed[c] = never
+	}
+	// A node that is behind may refuse reads, and then be cut off with others
+	// like it. Only a read that it served shows that it has the write for good.
+	if from < era.to && reader.sureRead >= from {
+		if due[c] = min(due[c], j.owed[c]-1); reader.sureOwnRead >= from {
+			held[c] = era.to
+		}
+	}
+	if w.heldFrom+mergeLimit < era.to {
+		if merged := j.mergeEnd(w, era, reader, held); merged < era.to {
+			due[c], held[c] = min(due[c], merged), merged
+		}
 	}
 }
 
 // provesFresh reports whether a cohort's proofs of freshness cover a write.
 func (t *timeline) provesFresh(w *write, era *era, m *member, held []time.Duration) bool {
-	if w.stretch != none && w.stretch == m.stretch {
+	if w.stretch != none && w.stretch == m.stretch && m.aloneUntil <= t.stretches[w.stretch].From {
 		return true
 	}
 	if w.saved && t.together(era, w.holder, m.cohort)+settleLimit <= w.start {

@@ -20,12 +20,12 @@ func at(s float64) time.Duration { return time.Duration(s * float64(time.Second)
 func newStory() *story {
 	return &story{Run: Run{
 		Nodes: []string{"a", "b", "c", "d"}, Keys: []Key{{Preloaded: true}, {Counter: true}},
-		Changes: []Change{{0, []int{0, 0, 0, 0}}}, Limits: Limits{Linearize: 100},
+		Changes: []Change{{At: 0, Islands: []int{0, 0, 0, 0}}}, Limits: Limits{Linearize: 100},
 	}}
 }
 
 func (s *story) islands(t float64, labels ...int) {
-	s.Changes = append(s.Changes, Change{at(t), labels})
+	s.Changes = append(s.Changes, Change{At: at(t), Islands: labels})
 }
 
 // splitFor parts a and b from c and d.

@@ -23,7 +23,11 @@ const (
 // timeline is what the faults imply about the mesh.
 type timeline struct {
 	eras          []era
-	stretches     []Span // from when each has settled
+	limits        Limits
+	stretches     []stretch
+	fates         []fate
+	fateOf        []int32 // by node
+	lastChange    time.Duration
 	cohorts       []cohort
 	lastNewCohort int               // the last era in which one begins
 	starts        [][]time.Duration // by node
@@ -37,6 +41,7 @@ type timeline struct {
 // era is a time in which no island changes.
 type era struct {
 	from, to time.Duration
+	found    time.Duration // see Change
 	turmoil  bool
 	places   []place  // by node
 	members  []member // the cohorts whose stays hold it
@@ -50,15 +55,20 @@ type place struct {
 	island int32 // its lowest node, or none
 	size   int32 // of the island
 	lineage
+	// From steadyFrom it has been in a settled island, with no merge and no absence.
+	steadyFrom time.Duration
+	aloneUntil time.Duration // when it last ran with no other node
+	upAt       time.Duration // by when its process had loaded its disk
 
-	paused  bool  // not running, but packets may be waiting for it
-	started bool  // its process starts as this era begins
-	life    int32 // how many disks it has lost
-	stay    int32 // how many times it has lost all that it held: see cutStays
-	cohort  int32
-	member  int32 // in era.members, for the node that stands for its cohort
-	keeps   bool  // it holds a whole copy as the era begins
-	drought drought
+	paused     bool          // not running, but packets may be waiting for it
+	started    bool          // its process starts as this era begins
+	life       int32         // how many disks it has lost
+	stay       int32         // how many times it has lost all that it held: see cutStays
+	newKeepers time.Duration // when a keeper last joined or left it, as a cache
+	cohort     int32
+	member     int32 // in era.members, for the node that stands for its cohort
+	keeps      bool  // it holds a whole copy as the era begins
+	drought    drought
 
 	lastRead    time.Duration // the latest start of a read that it served within this era
 	lastOwnRead time.Duration // the same, for a read that took no detour
@@ -70,7 +80,7 @@ func newTimeline(run *Run, limits Limits) (*timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline{clockUntil: never, detours: run.Detours, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
+	t := &timeline{limits: limits, clockUntil: never, detours: run.Detours, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
 	t.cutEras(run, changes)
 	for _, s := range run.Starts {
 		t.noteStart(s)
@@ -80,10 +90,9 @@ func newTimeline(run *Run, limits Limits) (*timeline, error) {
 		t.traceIslands(e)
 	}
 	t.findClockLoss()
-	if err := t.noteKeepers(run, limits); err != nil {
+	if err := t.noteKeepers(run); err != nil {
 		return nil, err
 	}
-	t.cutStays()
 	t.noteWholeMesh(run.Starts)
 	return t, nil
 }
@@ -94,7 +103,7 @@ func completeChanges(run *Run) ([]Change, error) {
 	if len(run.Changes) == 0 {
 		return nil, errors.New("the run has no islands")
 	}
-	changes := append([]Change{{always, make([]int, len(run.Nodes))}}, run.Changes...)
+	changes := append([]Change{{At: always, Islands: make([]int, len(run.Nodes))}}, run.Changes...)
 	for i, c := range run.Changes {
 		if len(c.Islands) != len(run.Nodes) || c.At < changes[i].At {
 			return nil, fmt.Errorf("change %d is out of order, or does not list every node", i)
@@ -112,7 +121,7 @@ func completeChanges(run *Run) ([]Change, error) {
 			up := changes[next-1].Islands
 			down := slices.Clone(up)
 			down[s.Node] = -1
-			changes = slices.Insert(changes, next, Change{s.At, down}, Change{s.At, up})
+			changes = slices.Insert(changes, next, Change{At: s.At, Islands: down}, Change{At: s.At, Islands: up})
 		}
 	}
 	return changes, nil
@@ -122,6 +131,23 @@ func (t *timeline) cutEras(run *Run, changes []Change) {
 	var cuts []time.Duration
 	for _, s := range run.Turmoil {
 		cuts = append(cuts, s.From, s.To)
+	}
+	t.lastChange = changes[len(changes)-1].At
+	for _, at := range cuts {
+		if at < never {
+			t.lastChange = max(t.lastChange, at)
+		}
+	}
+	// Excuses begin only with an era, so one begins wherever a split may become real.
+	for _, c := range changes {
+		if t.limits.Strict && slices.ContainsFunc(c.Islands, func(label int) bool { return label < 0 || label != c.Islands[0] }) {
+			cuts = append(cuts, c.At+realAfter)
+		}
+	}
+	for _, s := range run.Turmoil {
+		if t.limits.Strict && s.From+realAfter < s.To {
+			cuts = append(cuts, s.From+realAfter)
+		}
 	}
 	slices.Sort(cuts)
 	add := func(from time.Duration, islands []int) {
@@ -137,6 +163,7 @@ func (t *timeline) cutEras(run *Run, changes []Change) {
 			to = changes[i+1].At
 		}
 		add(c.At, c.Islands)
+		t.last().found = c.Found
 		for ; len(cuts) > 0 && cuts[0] < to; cuts = cuts[1:] {
 			if cuts[0] > t.eras[len(t.eras)-1].from {
 				add(cuts[0], c.Islands)
@@ -194,6 +221,9 @@ func (t *timeline) noteAnswer(op *Op) {
 	era := &t.eras[t.eraAt(op.Start)]
 	p := &era.places[op.Node]
 	p.firstAnswer = min(p.firstAnswer, op.End)
+	if s := t.stretchOf(op); s != none {
+		t.stretches[s].firstAnswer = min(t.stretches[s].firstAnswer, op.End)
+	}
 	if op.Kind == Get && op.End+blur < era.to {
 		p.lastRead = max(p.lastRead, op.Start)
 		if !t.tookDetour(op) {

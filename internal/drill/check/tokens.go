@@ -60,12 +60,7 @@ func (a *audit) moveDue(served, op *Op) time.Duration {
 	if here.stretch == none || there.stretch != here.stretch || there.life != was.life {
 		return never
 	}
-	return a.mergedAt(here.stretch)
-}
-
-// mergedAt returns when the merge that began a stretch must have ended.
-func (a *audit) mergedAt(stretch int32) time.Duration {
-	return a.mergeDeadline(a.stretches[stretch].From - settleLimit)
+	return a.mergeDeadline(here.regrouped)
 }
 
 // loansDue returns from when a node's keepers must have what a cache's keepers
@@ -98,7 +93,7 @@ func (a *audit) loanDue(cache, lent, node, now int) time.Duration {
 	}
 	// Once its merge has ended, an island loses no record with one node at a time,
 	// as long as it has a keeper.
-	merged := a.mergedAt(here.stretch)
+	merged := a.mergeDeadline(here.regrouped)
 	then := min(a.eraAt(merged), now)
 	dry := slices.ContainsFunc(a.eras[then:now+1], func(e era) bool { return e.places[node].drought.happened() })
 	switch {

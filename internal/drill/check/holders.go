@@ -1,0 +1,111 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// holder is a cohort of keepers of which one is known to hold a write.
+type holder struct {
+	cohort int32
+	from   time.Duration
+	// native means that it had the write from the island that saved it, and not by a merge.
+	native bool
+}
+
+// showing is an answer in which a keeper showed a write from its own copy.
+type showing struct {
+	cohort, next int32 // in judge.showings
+	at           time.Duration
+}
+
+// noteShowing keeps each cohort's first showing of a write, unless the cohort
+// will prove before any fault that it has all writes of that age.
+func (j *judge) noteShowing(s *step, w *write) {
+	if !j.limits.Strict || !w.saved {
+		return
+	}
+	era := &j.eras[j.eraAt(s.End)]
+	p := &era.places[j.cohorts[s.cohort].node]
+	if p.cohort != s.cohort || era.from <= w.start && w.end+staleLimit <= era.members[p.member].sureOwnRead || !j.usedOwnCopy(s.Op) {
+		return
+	}
+	for i := w.shown; i != none; i = j.showings[i].next {
+		if known := &j.showings[i]; known.cohort == s.cohort {
+			known.at = min(known.at, s.End)
+			return
+		}
+	}
+	j.showings = append(j.showings, showing{s.cohort, w.shown, s.End})
+	w.shown = int32(len(j.showings) - 1)
+}
+
+func (a *audit) usedOwnCopy(op *Op) bool {
+	return a.keptThrough(int(op.Node), op.Start, op.End) && !a.tookDetour(op)
+}
+
+// namedHolders appends those that the record names: the writer if it is a keeper,
+// the receipt's host and standby, and the keepers that showed the write.
+func (j *judge) namedHolders(holders []holder, w *write) []holder {
+	if !w.saved || !j.limits.Strict {
+		return holders
+	}
+	s := &j.steps[w.step]
+	if j.usedOwnCopy(s.Op) {
+		holders = append(holders, holder{w.holder, always, true})
+	}
+	if r := j.Sessions[s.session].regimeAt(w.index); r != nil {
+		for _, id := range []string{r.host, r.standby} {
+			// It may have saved the write on a disk that it lost before the answer came.
+			if node, ok := j.nodes[id]; ok && j.placeAt(node, w.start).life == j.placeAt(node, w.end).life {
+				holders = append(holders, holder{j.placeAt(node, w.end).cohort, always, true})
+			}
+		}
+	}
+	for i := w.shown; i != none; i = j.showings[i].next {
+		holders = append(holders, j.holderFrom(w, j.showings[i].cohort, j.showings[i].at))
+	}
+	return holders
+}
+
+// holderFrom describes a cohort that had got a write by some time.
+func (t *timeline) holderFrom(w *write, cohort int32, at time.Duration) holder {
+	return holder{cohort, at, t.placeAt(t.cohorts[cohort].node, at-1).joined <= w.start}
+}
+
+// regimeAt returns who saved the write at a place in a session, or nil. A write
+// with no receipt takes that of its neighbours on the same node, if they agree.
+func (s *Session) regimeAt(index uint32) *regime {
+	i := sort.Search(len(s.receipts), func(i int) bool { return s.receipts[i].index >= index })
+	switch {
+	case i == len(s.receipts):
+		return nil
+	case s.receipts[i].index == index:
+		return s.receipts[i].regime
+	case i == 0 || s.moves || s.receipts[i-1].regime != s.receipts[i].regime:
+		return nil
+	}
+	return s.receipts[i].regime
+}
+
+// inherits reports whether a stretch's host must have had an earlier write: a
+// node held it that had been in the island ever since, with no merge.
+func (j *judge) inherits(of, w int32) bool {
+	s, write := &j.stretches[of], &j.writes[w]
+	if !j.limits.Strict || !write.saved || s.firstAnswer == never || write.start >= s.From || write.start < s.mergedBefore {
+		return false
+	}
+	era := &j.eras[j.eraAt(s.firstAnswer)]
+	stayed := func(h holder) bool {
+		p := &era.places[j.cohorts[h.cohort].node]
+		return h.native && p.cohort == h.cohort && p.keeps && p.stretch == of && p.steadyFrom <= write.start
+	}
+	for _, m := range era.members {
+		if at := j.heldAt(w, m.cohort); m.keeps && m.stretch == of && at != never && stayed(j.holderFrom(write, m.cohort, at)) {
+			return true
+		}
+	}
+	j.holders = j.namedHolders(j.holders[:0], write)
+	return slices.ContainsFunc(j.holders, stayed)
+}

@@ -1,0 +1,145 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// realAfter is for how much of its own running time a node must have been
+	// apart from another before that is a real split, as far as a record can tell.
+	realAfter = staleLimit - blur
+	// probeRound is how much longer nodes may take to find each other once a
+	// split is real, since they then look for each other less often.
+	probeRound = 1500 * time.Millisecond
+	upGrain    = time.Second
+)
+
+// split is a real split, as one node saw it. Nothing else excuses an old answer.
+type split struct {
+	Span     // until the two had found each other again
+	era  int // the first in which it is real
+	// restart is the first era in which it is real and the node has started
+	// since it began, and so has forgotten what it owed. Or it is past the last.
+	restart int
+}
+
+// fate stands for nodes that the faults treated alike.
+type fate struct {
+	node, count int
+	splits      [][]split // by the other side's fate, oldest first
+}
+
+// findSplits works out each pair's real splits.
+func (t *timeline) findSplits() {
+	for i := range t.fates {
+		f := &t.fates[i]
+		for _, other := range t.fates {
+			f.splits = append(f.splits, t.splitsBetween(f.node, other.node))
+		}
+	}
+}
+
+func (t *timeline) splitsBetween(node, other int) (splits []split) {
+	var ran time.Duration
+	s, absence := split{Span: Span{always, always}, era: none}, Span{always, always}
+	keep := func() {
+		if s.era != none {
+			s.restart = max(s.era, t.nextStart(node, s.From))
+			splits = append(splits, s)
+		}
+	}
+	for e := range t.eras {
+		era := &t.eras[e]
+		p, q := &era.places[node], &era.places[other]
+		switch apart := era.turmoil || p.island == none || p.island != q.island; {
+		case apart && s.To < era.from:
+			keep()
+			s, ran = split{Span: Span{era.from, never}, era: none}, 0
+			if era.from < absence.To+t.limits.Finding+staleLimit { // too soon to have learnt what it missed
+				s.From = absence.From
+			}
+		case apart:
+			s.To = never
+		case s.To == never:
+			s.To = t.foundAt(era, q, realAfter-ran)
+		}
+		if p.island == none {
+			if absence.To+t.limits.Finding+staleLimit <= era.from {
+				absence.From = era.from
+			}
+			absence.To = era.to
+		}
+		if (p.island != none || era.turmoil) && s.To > era.from && s.era == none {
+			if ran += min(s.To, era.to) - era.from; ran > realAfter {
+				s.era = e
+			}
+		}
+	}
+	keep()
+	return splits
+}
+
+// foundAt returns by when a node that an era brings back must have been found.
+// The break is real if that takes longer than left.
+func (t *timeline) foundAt(era *era, back *place, left time.Duration) time.Duration {
+	at := era.found
+	if at == 0 {
+		if at = era.from + t.limits.Finding; t.limits.Finding > left {
+			at += probeRound
+		}
+	}
+	return max(at, era.from, min(back.upAt, never-1))
+}
+
+// nextStart returns the era of a node's first start from a time on, or one past the last.
+func (t *timeline) nextStart(node int, from time.Duration) int {
+	e := t.eraAt(from)
+	for e < len(t.eras) && !t.eras[e].places[node].started {
+		e++
+	}
+	return e
+}
+
+// noteUpTimes marks when each started process had surely loaded its disk.
+func (t *timeline) noteUpTimes() {
+	for n := range t.last().places {
+		at := always
+		for e := range t.eras {
+			p := &t.eras[e].places[n]
+			if p.started {
+				// Rounded up, so that nodes which start together can share a fate.
+				at = t.eras[e].from + (t.caughtUp(n, e)-t.eras[e].from+upGrain-1)/upGrain*upGrain
+			}
+			p.upAt = at
+		}
+	}
+}
+
+// lastSplit returns the latest split from another fate that is real in an era.
+func (f *fate) lastSplit(other int32, e int) Span {
+	for _, s := range slices.Backward(f.splits[other]) {
+		if s.era <= e {
+			return s.Span
+		}
+	}
+	return Span{always, always}
+}
+
+// losesKeepers reports whether an era is the first in which a node's split from
+// one that may hold records is real.
+func (t *timeline) losesKeepers(node, e int) bool {
+	for other, splits := range t.fates[t.fateOf[node]].splits {
+		for _, s := range splits {
+			if s.era != e {
+				continue
+			}
+			for _, era := range t.eras[max(t.eraAt(s.From)-1, 0) : e+1] {
+				if p := &era.places[t.fates[other].node]; p.keeps || p.drought.happened() {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}

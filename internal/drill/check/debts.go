@@ -86,7 +86,7 @@ func (d *debts) owedFrom(e int, reader *member, holders []holder) time.Duration 
 		case h.native && back <= w.start:
 			from = min(from, h.from)
 		case e < x.young:
-			from = min(from, max(back, h.from+d.limits.Finding+probeRound)+staleLimit)
+			from = min(from, max(back, h.from+d.limits.Finding+afterglow)+staleLimit)
 		}
 		if from <= soonest {
 			return soonest

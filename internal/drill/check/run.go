@@ -90,7 +90,7 @@ type Limits struct {
 	// a few round trips, plus drift over the run. Default 2 s.
 	ClockError time.Duration
 	// Finding bounds how long nodes take to find each other once a path is back.
-	// After a real split they get 1.5 s more. Default 500 ms plus Lag.
+	// Default 500 ms plus Lag.
 	Finding time.Duration
 	// Strict lets only a real split excuse an old answer, and only a merge excuse
 	// a second order. ATOLL_STRICT=1 in the environment sets it too.

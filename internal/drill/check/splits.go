@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -9,15 +10,16 @@ const (
 	// realAfter is for how much of its own running time a node must have been
 	// apart from another before that is a real split, as far as a record can tell.
 	realAfter = staleLimit - blur
-	// probeRound is how much longer nodes may take to find each other once a
-	// split is real, since they then look for each other less often.
-	probeRound = 1500 * time.Millisecond
-	upGrain    = time.Second
+	// afterglow is how long a real split lasts once its sides have found each
+	// other. Each side's host goes on until it hears of that, for at most a lease.
+	afterglow = staleLimit
+	// upGrain rounds the time that a start takes, so that nodes can share a fate.
+	upGrain = time.Second
 )
 
 // split is a real split, as one node saw it. Nothing else excuses an old answer.
 type split struct {
-	Span     // until the two had found each other again
+	Span     // its afterglow included
 	era  int // the first in which it is real
 	// restart is the first era in which it is real and the node has started
 	// since it began, and so has forgotten what it owed. Or it is past the last.
@@ -62,7 +64,7 @@ func (t *timeline) splitsBetween(node, other int) (splits []split) {
 		case apart:
 			s.To = never
 		case s.To == never:
-			s.To = t.foundAt(era, q, realAfter-ran)
+			s.To = t.breakEnd(era, q, realAfter-ran)
 		}
 		if p.island == none {
 			if absence.To+t.limits.Finding+staleLimit <= era.from {
@@ -80,16 +82,14 @@ func (t *timeline) splitsBetween(node, other int) (splits []split) {
 	return splits
 }
 
-// foundAt returns by when a node that an era brings back must have been found.
-// The break is real if that takes longer than left.
-func (t *timeline) foundAt(era *era, back *place, left time.Duration) time.Duration {
-	at := era.found
-	if at == 0 {
-		if at = era.from + t.limits.Finding; t.limits.Finding > left {
-			at += probeRound
-		}
+// breakEnd returns when a break from a node that an era brings back is over.
+// It is a real split if it goes on for longer than left.
+func (t *timeline) breakEnd(era *era, back *place, left time.Duration) time.Duration {
+	at := max(cmp.Or(era.found, era.from+t.limits.Finding), era.from, back.upAt)
+	if at-era.from > left {
+		at += afterglow
 	}
-	return max(at, era.from, min(back.upAt, never-1))
+	return min(at, never-1)
 }
 
 // nextStart returns the era of a node's first start from a time on, or one past the last.
@@ -108,7 +108,6 @@ func (t *timeline) noteUpTimes() {
 		for e := range t.eras {
 			p := &t.eras[e].places[n]
 			if p.started {
-				// Rounded up, so that nodes which start together can share a fate.
 				at = t.eras[e].from + (t.caughtUp(n, e)-t.eras[e].from+upGrain-1)/upGrain*upGrain
 			}
 			p.upAt = at

@@ -55,11 +55,11 @@ func (j *judge) namedHolders(holders []holder, w *write) []holder {
 	if j.usedOwnCopy(s.Op) {
 		holders = append(holders, holder{w.holder, always, true})
 	}
-	if r := j.Sessions[s.session].regimeAt(w.index); r != nil {
-		for _, id := range []string{r.host, r.standby} {
-			// It may have saved the write on a disk that it lost before the answer came.
-			if node, ok := j.nodes[id]; ok && j.placeAt(node, w.start).life == j.placeAt(node, w.end).life {
-				holders = append(holders, holder{j.placeAt(node, w.end).cohort, always, true})
+	// A write that was under way in a fault may have been saved by a later epoch than its receipt names.
+	if r := j.Sessions[s.session].regimeAt(w.index); r != nil && j.placeAt(int(s.Node), w.end).since <= w.start {
+		for _, id := range [...]string{r.host, r.standby} {
+			if node, ok := j.nodes[id]; ok {
+				holders = append(holders, holder{j.placeAt(node, w.start).cohort, always, true})
 			}
 		}
 	}

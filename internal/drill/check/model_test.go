@@ -41,6 +41,7 @@ const (
 	serveAlone
 	neverMerge
 	slowElection
+	excuseAnyBreak
 )
 
 const tick = 50 * time.Millisecond
@@ -49,9 +50,14 @@ type modelNode struct {
 	has     *big.Int
 	owed    map[int]time.Duration // what its proofs of freshness cover, and when each was saved
 	group   *group                // nil while it has no host
+	last    *group                // its latest
 	behind  bool                  // was away, and has not caught up
 	killed  bool
 	mergeBy time.Duration
+
+	gaps        []gap                 // by the other node: the latest
+	waivedUntil map[int]time.Duration // by write
+	merging     *big.Int
 }
 
 // group is an island as its nodes see it.
@@ -64,11 +70,12 @@ type group struct {
 }
 
 type modelWrite struct {
-	value  Value
-	stamp  time.Duration
-	saw    *big.Int // includes itself
-	hidden []int
-	writer int
+	value        Value
+	stamp        time.Duration
+	saw          *big.Int // includes itself
+	hidden       []int
+	saved        time.Duration
+	writer, host int
 }
 
 func or(a, b *big.Int) *big.Int  { return new(big.Int).Or(a, b) }
@@ -86,7 +93,7 @@ func each(set *big.Int) (members []int) {
 func simulate(seed uint64, planted bug) *Run {
 	m := &model{rng: rand.New(rand.NewPCG(seed, 1)), bug: planted, timers: map[time.Duration][]func(){}, nextID: FirstID}
 	m.exact = m.rng.IntN(2) == 0
-	m.run.Limits = Limits{OutagePerFault: true, Linearize: 200}
+	m.run.Limits = Limits{Strict: true, Linearize: 200}
 	for k := range 6 {
 		m.run.Keys = append(m.run.Keys, Key{Counter: k >= 4, Preloaded: m.rng.IntN(2) == 0})
 		m.ofKey = append(m.ofKey, new(big.Int))
@@ -96,8 +103,11 @@ func simulate(seed uint64, planted bug) *Run {
 		m.nodes = append(m.nodes, &modelNode{has: new(big.Int), owed: map[int]time.Duration{}, mergeBy: never})
 		m.islands = append(m.islands, 0)
 	}
+	for _, node := range m.nodes {
+		node.gaps, node.waivedUntil, node.merging = make([]gap, len(m.nodes)), map[int]time.Duration{}, new(big.Int)
+	}
 	m.run.Changes = []Change{{At: 0, Islands: slices.Clone(m.islands)}}
-	m.elect(m.members(0), nil)
+	m.elect(m.members(0), new(big.Int))
 
 	end := m.between(10*time.Second, 120*time.Second)
 	for range 2 + m.rng.IntN(6) {
@@ -108,6 +118,9 @@ func simulate(seed uint64, planted bug) *Run {
 	gap := m.between(2*time.Second, 50*time.Second)
 	for at := m.between(tick, gap); at < end; at += m.between(tick, gap) {
 		m.after(at, m.fault)
+		if heal := at + m.between(tick, 3*time.Second); heal < end && m.rng.IntN(3) == 0 {
+			m.after(heal, m.healAll)
+		}
 	}
 	if m.rng.IntN(4) > 0 {
 		m.after(end+tick, m.healAll)
@@ -117,6 +130,9 @@ func simulate(seed uint64, planted bug) *Run {
 			m.timers[m.now][i]()
 		}
 		m.merge()
+		if m.now < end {
+			m.follow()
+		}
 	}
 	m.dump(end)
 	return &m.run

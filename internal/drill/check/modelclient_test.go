@@ -61,7 +61,7 @@ func (c *modelClient) fresh() bool {
 			return false
 		}
 	}
-	return true
+	return c.bug == ignoreFreshness || c.bug == excuseAnyBreak || !c.owes(c.node)
 }
 
 func (c *modelClient) read(key uint32, then func(Value)) {
@@ -146,7 +146,7 @@ func (c *modelClient) order(op *Op, g *group, node *modelNode) *big.Int {
 	g.knows = or(g.knows, and(node.has, c.ofKey[op.Key]))
 	state := and(g.knows, c.ofKey[op.Key])
 	old, losers := c.value(op.Key, state)
-	w := modelWrite{value: op.Value, stamp: c.now + g.skew + time.Duration(len(c.writes)), hidden: losers, writer: c.node}
+	w := modelWrite{value: op.Value, stamp: c.now + g.skew + time.Duration(len(c.writes)), hidden: losers, saved: c.now, writer: c.node, host: g.host}
 	op.Outcome = OK
 	switch op.Kind {
 	case Incr:

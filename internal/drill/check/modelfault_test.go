@@ -38,6 +38,9 @@ func (m *model) revive(n int) {
 		m.run.Starts = append(m.run.Starts, Start{m.now, n, wipe})
 		node.killed = false
 		clear(node.owed)
+		for i := range node.gaps {
+			node.gaps[i].restarted = true
+		}
 		if wipe {
 			node.has = new(big.Int)
 		}
@@ -79,14 +82,9 @@ func (m *model) intact(members []int, from int) bool {
 func (m *model) regroup(members []int) {
 	var olds []*group
 	for _, n := range members {
-		if g := m.nodes[n].group; !slices.Contains(olds, g) && !m.nodes[n].behind {
+		if g := m.nodes[n].last; !slices.Contains(olds, g) && !m.nodes[n].behind {
 			olds = append(olds, g)
 		}
-	}
-	var sealed *group
-	if len(olds) == 1 && olds[0] != nil && m.bug != skipSeal &&
-		(slices.Contains(members, olds[0].host) || slices.Contains(members, olds[0].standby)) {
-		sealed = olds[0]
 	}
 	m.lingerOrStop(members)
 	delay := m.between(tick, 2*time.Second)
@@ -96,9 +94,20 @@ func (m *model) regroup(members []int) {
 	change := len(m.run.Changes) - 1
 	m.after(delay, func() {
 		if len(members) > 1 && m.intact(members, change) {
-			m.elect(members, sealed)
+			m.elect(members, m.seal(members, olds))
 		}
 	})
+}
+
+// seal returns what the next host starts from. With no merge, that is all that the members hold.
+func (m *model) seal(members []int, olds []*group) *big.Int {
+	if len(olds) != 1 || m.bug == skipSeal {
+		return new(big.Int)
+	}
+	if slices.Contains(members, olds[0].host) || slices.Contains(members, olds[0].standby) {
+		return or(m.union(members), olds[0].knows)
+	}
+	return m.union(members)
 }
 
 // lingerOrStop lets a whole group go on until it notices a merge.
@@ -112,18 +121,15 @@ func (m *model) lingerOrStop(members []int) {
 	}
 }
 
-func (m *model) elect(members []int, sealed *group) {
+func (m *model) elect(members []int, sealed *big.Int) {
 	m.epochs++
 	order := m.rng.Perm(len(members))
 	g := &group{members: members, host: members[order[0]], standby: members[order[1]], epoch: fmt.Sprint(m.epochs), skew: m.between(0, time.Second)}
-	g.knows = m.nodes[g.host].has
-	if sealed != nil {
-		g.knows = or(g.knows, sealed.knows)
-	}
+	g.knows = or(m.nodes[g.host].has, sealed)
 	m.nodes[g.host].has, m.nodes[g.standby].has = g.knows, or(m.nodes[g.standby].has, g.knows)
 	for _, n := range members {
 		node := m.nodes[n]
-		node.group, node.mergeBy = g, min(node.mergeBy, m.now+m.between(3*time.Second, 26*time.Second))
+		node.group, node.last, node.mergeBy = g, g, min(node.mergeBy, m.now+m.between(3*time.Second, 26*time.Second))
 		for w := range node.owed {
 			if g.knows.Bit(w) == 0 && !slices.Contains(members, m.writes[w].writer) {
 				delete(node.owed, w)

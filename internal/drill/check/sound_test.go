@@ -71,6 +71,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		promise Promise
 	}{
 		{"ignore freshness", ignoreFreshness, Fresh},
+		{"take any break for a split", excuseAnyBreak, Fresh},
 		{"ignore tokens", ignoreTokens, SessionForward},
 		{"skip the seal", skipSeal, OneOrder},
 		{"drop losers", dropLosers, NoLoss},

@@ -20,7 +20,7 @@ func at(s float64) time.Duration { return time.Duration(s * float64(time.Second)
 func newStory() *story {
 	return &story{Run: Run{
 		Nodes: []string{"a", "b", "c", "d"}, Keys: []Key{{Preloaded: true}, {Counter: true}},
-		Changes: []Change{{At: 0, Islands: []int{0, 0, 0, 0}}}, Limits: Limits{Linearize: 100},
+		Changes: []Change{{At: 0, Islands: []int{0, 0, 0, 0}}}, Limits: Limits{Strict: true, Linearize: 100},
 	}}
 }
 
@@ -85,7 +85,7 @@ func pick[T any](wrong bool, right, bad T) T {
 
 func TestEachCheckCanFail(t *testing.T) {
 	var tried []Promise
-	for _, c := range slices.Concat(cases, cacheCases, tokenCases) {
+	for _, c := range slices.Concat(cases, cacheCases, tokenCases, splitCases, lossCases) {
 		tried = append(tried, c.promise)
 		t.Run(c.name, func(t *testing.T) {
 			right, wrong := newStory(), newStory()

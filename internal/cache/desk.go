@@ -86,10 +86,7 @@ func (d *Desk) send(c *caller) {
 	}
 	f := d.front
 	now := position{f.Held(), f.Seen(), f.Direct()}
-	following := f.Lease.Following()
-	msg := wire.AppendBool(following.Epoch.Tag().Message(wire.KindResults), following.Partial != nil)
-	// A node that passes jobs on has already judged its own source.
-	msg = wire.AppendBool(msg, f.Lease.Met() || f.source.Node != f.ID)
+	msg := wire.AppendBool([]byte{wire.KindResults}, f.Barrier.Following().Partial != nil)
 	msg = appendChange(appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held), c.told.seen, now.seen)
 	f.Links.Send(c.peer, link.Write, slices.Concat(msg, c.results))
 	c.told, c.results = now, nil

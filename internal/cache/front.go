@@ -36,13 +36,10 @@ type Config struct {
 	Memory    int // bytes of served states to remember
 	Links     Links
 	Replica   *replica.Replica
+	Barrier   *fresh.Barrier
 	Lease     *fresh.Lease
 	Requester *order.Requester
 	MeshTime  func(now time.Duration) int64
-	// Due is what any read must reflect, whichever keeper answers it.
-	Due func() frontier.Frontier
-	// Trusts reports whether a source's answer to a read is fresh for this node too.
-	Trusts func(now time.Duration, c fresh.Claim) bool
 }
 
 // A Source is where a Front sends its jobs.
@@ -70,7 +67,6 @@ type Front struct {
 	parking
 	listing
 	served    served
-	since     time.Duration // see bar
 	sweepAt   time.Duration
 	now       time.Duration // of the last Step
 	scratch   []byte
@@ -93,8 +89,8 @@ type openWrites struct {
 }
 
 // NewFront returns a Front with no source.
-func NewFront(cfg Config, now time.Duration) *Front {
-	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Session]openWrites{}, since: now, upstream: newUpstream()}
+func NewFront(cfg Config) *Front {
+	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Session]openWrites{}, upstream: newUpstream()}
 	f.held.Store(new(frontier.Frontier))
 	f.seen.Store(new(frontier.Frontier))
 	return f
@@ -138,10 +134,6 @@ func (f *Front) Vouch(now time.Duration, records frontier.Frontier) bool {
 	}
 	return true
 }
-
-// OutOfTouch notes that the node has been alone or frozen for so long that it
-// is owed everything, as after a start.
-func (f *Front) OutOfTouch(now time.Duration) { f.since = now }
 
 // Read takes an app's read.
 func (f *Front) Read(now time.Duration, r *Read) {
@@ -214,6 +206,7 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 		f.sweepAt = now + sweepEvery
 		f.expire(now)
 	}
+	f.passable = !f.Remote() || f.Barrier.Passable(now)
 	f.unpark(now)
 	f.stepListing(now)
 	if f.floorBlocks = false; len(f.waiting) > 0 {
@@ -243,7 +236,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.Due()) && !f.anyWritingElsewhere() {
+	if source.Whole && held.Covers(*f.seen.Load()) && !f.anyWritingElsewhere() {
 		f.served = served{limit: f.served.limit}
 		f.ahead = nil
 		f.direct.Store(true)
@@ -274,15 +267,10 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 func (f *Front) raise(j *job) bar {
 	b := j.bar
 	if !f.Direct() {
-		// A source with no copy passes the job on, to a keeper if the island has one.
-		if j.ops == nil && (f.source.Whole || f.Lease.Following().Partial == nil) {
-			b.floor = b.floor.Union(f.Due())
-		}
 		if j.readsHistory() {
 			b.floor = b.floor.Union(f.resolved)
 		}
 		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)
-		b.since = max(b.since, f.since)
 	}
 	return b
 }

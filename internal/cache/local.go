@@ -38,7 +38,7 @@ func (j *job) outdates(b bar, meshTime int64) bool {
 func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	held, b := f.Replica.Held(), f.raise(j)
 	partial := !f.source.Whole
-	lineage := f.Lease.Following().Partial
+	lineage := f.Barrier.Following().Partial
 	if partial && lineage == nil {
 		return false // its epoch has not opened yet
 	}
@@ -59,7 +59,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		j.done(now, refusal(BelowFloor))
 	case j.ops != nil:
 		f.writeLocally(now, j, partial)
-	case !f.Lease.Fresh(now) || !f.Lease.CompleteSince(b.since):
+	case !f.Lease.Fresh(now):
 		return false
 	case j.query != nil && partial:
 		j.done(now, refusal(noKeeper))
@@ -79,7 +79,7 @@ func (f *Front) readLocally(j *job, partial bool) result {
 	store.Prefetch(j.keys)
 	for i, key := range j.keys {
 		res.states[i] = store.State(key)
-		if partial && !res.states[i].Touches(f.Lease.Following().Partial.Written) {
+		if partial && !res.states[i].Touches(f.Barrier.Following().Partial.Written) {
 			return refusal(noKeeper)
 		}
 		if len(j.keys) > 1 {

@@ -10,14 +10,12 @@ import (
 	"atoll/internal/wire"
 )
 
-// Times cross a link as spans from the moment of sending. The receiver counts
-// from the moment of arrival, which makes since later: the safe side.
+// A deadline crosses a link as a span from the moment of sending.
 
 func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	b = append(wire.AppendUint(b, id), j.hops+1)
 	b = wire.AppendInt(b, (j.deadline - now).Milliseconds())
 	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
-	b = wire.AppendInt(b, (now - j.since).Milliseconds())
 	if b = wire.AppendList(b, j.ops, record.Op.Append); j.ops != nil {
 		return wire.AppendList(wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number)), j.carried, record.State.Append)
 	}
@@ -31,7 +29,6 @@ func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
 	id, j = r.Uint(), &job{hops: r.Byte()}
 	j.deadline = now + min(time.Duration(r.Int()), 3_600_000)*time.Millisecond
 	j.token, j.floor, j.floorTime = frontier.Read(r), frontier.Read(r), r.Int()
-	j.since = now - time.Duration(r.Int())*time.Millisecond
 	if j.ops = wire.ReadList(r, record.ReadOp); j.ops != nil {
 		j.keys, j.from.Writer, j.from.Number, j.carried = keysOf(j.ops), record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
 	} else if asks := r.Byte(); asks == asksPage {

@@ -8,11 +8,15 @@ type parking struct {
 	parked     []*job
 	unparkAt   time.Duration
 	distrusted bool          // the source's last answer to a read was not fresh for this node
+	passable   bool          // some copy could pass the barrier, as of this Step
 	probeAt    time.Duration // when one more read may try a distrusted source
 }
 
 func (f *Front) readsStalled(now time.Duration) bool {
-	return f.source.Node == "" || f.distrusted || f.source.Node == f.ID && !f.Lease.Fresh(now)
+	if f.source.Node == f.ID {
+		return !f.Lease.Fresh(now)
+	}
+	return f.source.Node == "" || f.distrusted || !f.passable
 }
 
 // park takes a job that could not leave the queue, if it is a stalled read.
@@ -44,7 +48,7 @@ func (f *Front) distrust(now time.Duration, j *job) {
 // mayAsk reports whether a read may go to the source now.
 func (f *Front) mayAsk(now time.Duration) bool {
 	if !f.distrusted {
-		return true
+		return f.passable
 	}
 	if now < f.probeAt {
 		return false

@@ -4,7 +4,7 @@
 // Every command that cannot be answered straight from the node's store goes
 // through its Front, which picks a source: a keeper nearby, the next hop towards
 // one, or the node's own copy. A Desk takes other nodes' commands and puts them
-// through the same Front. Reads are not cached: the keeper proves each one fresh.
+// through the same Front. Reads are not cached: each answer must pass the barriers of both nodes.
 // What a Front remembers is only to keep keys from going back when its source changes.
 package cache
 
@@ -73,9 +73,6 @@ type bar struct {
 	// All of it is from before floorTime, on the mesh clock.
 	floor     frontier.Frontier
 	floorTime int64
-	// since is when one of those nodes was last out of touch. The copy must have
-	// had all that its host had at some later moment.
-	since time.Duration
 }
 
 // A result ends a job. A read that was served has the fate Saved.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/epoch"
-	"atoll/internal/fresh"
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/order"
@@ -99,14 +97,14 @@ func (f *Front) flush() {
 // OnResults handles a desk's answers.
 func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
 	p := f.told[peer]
-	tag, partial, met := epoch.ReadTag(r), r.Bool(), r.Bool()
+	partial := r.Bool()
 	p.lasting, p.held, p.seen = r.Bool(), readChange(r, p.held), readChange(r, p.seen)
 	if f.told[peer] = p; peer == f.source.Node {
 		f.held.Store(new(p.held))
 	} else {
 		f.aheadKnown = false
 	}
-	trusted := f.Trusts(now, fresh.Claim{Epoch: tag, Met: met, Holds: p.held})
+	trusted := f.Barrier.Passes(now, p.held)
 	if trusted && peer == f.source.Node {
 		f.distrusted = false
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
-	"atoll/internal/fresh"
 	"atoll/internal/frontier"
 	"atoll/internal/order"
 	"atoll/internal/wire"
@@ -23,14 +22,16 @@ type duty interface {
 type member struct{ *Node }
 
 func (n member) Follow(now time.Duration, o *epoch.Opening) {
-	if !n.whole() && (o.Partial == nil || n.lease.Following().Partial == nil) {
+	if !n.whole() && (o.Partial == nil || n.barrier.Following().Partial == nil) {
 		n.lease.Forget(now) // what was fresh for a partial copy proves nothing about a whole one
 	}
 	n.noteHost(now, o)
 	n.endDuty(o)
 	n.keeping.keeperStale = true
-	n.lease.Follow(now, o, n.replica.Held())
-	n.proxy.Follow(now, o, n.front.Held())
+	n.barrier.Follow(now, o, n.elector.Rivals())
+	n.lease.Follow()
+	n.heardIn = nil
+	n.tellBeyond()
 	n.requester.Follow(o)
 	n.duty, n.epochText, n.followedAt = nil, o.Epoch.String(), now
 	n.tailOffer, n.tailAt = order.TailOffer{}, now
@@ -38,14 +39,8 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	case o.Standby:
 		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
-		var serial uint64
-		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Foreign: n.lease.Foreign, SendDown: n.sendDown,
-			Confirmed: func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
-				serial++
-				holds := n.replica.Held()
-				n.takeProof(now, fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds,
-					Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Now(now)})
-			}})
+		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now,
+			Foreign: func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		n.duty.(*order.Host).Roll = n.roll
 	}
 }
@@ -54,13 +49,6 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 func (n *Node) standbyHas(peer string, span frontier.Range) bool {
 	h, ok := n.duty.(*order.Host)
 	return ok && h.Partner() == peer && h.Ordered(span)
-}
-
-func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
-	n.relay.Spread(now, p)
-	n.lease.Add(p)
-	n.proxy.Add(p)
-	n.standing.Member = true
 }
 
 func (n member) Seal() epoch.Marks {
@@ -76,12 +64,19 @@ func (n member) NewOrigin() frontier.Origin {
 	return frontier.Origin(1 + n.rand.Uint64N(math.MaxUint64))
 }
 
-func (n member) Position() frontier.Frontier {
-	position := n.replica.Accepted()
+func (n member) Holder() epoch.Holder {
+	return epoch.Holder{Node: n.cfg.ID, Boot: n.boot, Position: n.Position(), Unsynced: n.Position().Minus(n.available())}
+}
+
+func (n member) Position() frontier.Frontier { return n.replica.Accepted().Union(n.available()) }
+
+// available is what the node can hand on even with a bad disk.
+func (n *Node) available() frontier.Frontier {
+	records := n.replica.Held()
 	for _, b := range n.replica.Tail() {
-		position = position.Add(b.Range)
+		records = records.Add(b.Range)
 	}
-	return position
+	return records
 }
 
 func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
@@ -96,6 +91,4 @@ func (n member) Held() frontier.Frontier { return n.replica.Held() }
 
 func (n member) SendUp(now time.Duration, msg []byte) { n.sendUp(now, msg) }
 
-func (n member) Owed(now time.Duration) frontier.Frontier {
-	return n.lease.Owed(now, n.view, n.replica.Held())
-}
+func (n member) Owed() frontier.Frontier { return n.barrier.Owed(n.replica.Held()) }

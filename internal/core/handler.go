@@ -113,14 +113,3 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	}
 	return wire.ErrMalformed
 }
-
-func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
-	p, news, err := n.relay.OnProof(now, peer, r)
-	if news {
-		n.takeProof(now, p)
-		if p.Epoch == n.elector.Following().Epoch.Tag() {
-			n.clock.Follow(now, p.MeshTime)
-		}
-	}
-	return err
-}

@@ -18,6 +18,7 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/disk"
 	"atoll/internal/election"
+	"atoll/internal/epoch"
 	"atoll/internal/feed"
 	"atoll/internal/fresh"
 	"atoll/internal/link"
@@ -74,7 +75,10 @@ type Node struct {
 	merger    *merge.Merger
 	relay     *fresh.Relay
 	lease     *fresh.Lease
-	proxy     *fresh.Proxy
+	barrier   *fresh.Barrier
+	heard     []epoch.Holder // see hearBeyond
+	heardIn   *view.View
+	boot      uint64
 	clock     *fresh.Clock
 	front     *cache.Front
 	desk      *cache.Desk
@@ -117,7 +121,8 @@ type Node struct {
 
 // New opens a node's disk, which blocks while it replays.
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
-	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now, lease: fresh.NewLease(now)}
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now,
+		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Pacer: env.Pacer,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
@@ -133,17 +138,18 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.standing = election.NewStanding(record)
 	n.clock = fresh.NewClock(now, n.meta.guessMeshTime(env.Wall()))
 
-	boot := n.rand.Uint64()
-	n.links = link.New(link.Config{ID: cfg.ID, Boot: boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+	n.boot = n.rand.Uint64()
+	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}})
-	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: boot, Addresses: cfg.Addresses,
+	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: n.boot, Addresses: cfg.Addresses,
 		Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
 	if err != nil {
 		return nil, err
 	}
-	n.elector = election.New(election.Config{ID: cfg.ID, Boot: boot, Floor: n.meta.epochFloor,
+	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor,
 		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.wireDataPath(now)
+	n.tellBeyond()
 	n.takeView(now)
 	n.front.Step(now, n.source(), false)
 	n.publishStatus()
@@ -155,12 +161,12 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 
 func (n *Node) wireDataPath(now time.Duration) {
 	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
-	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample, Synced: n.standbyHas})
+	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
+		Owed: n.readsWaitFor, Synced: n.standbyHas})
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree})
-	n.relay, n.proxy = fresh.NewRelay(n.links), fresh.NewProxy(now)
+	n.relay = fresh.NewRelay(n.links)
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
-		Replica: n.replica, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now,
-		Due: n.proxy.Due, Trusts: n.trusts}, now)
+		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now})
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}

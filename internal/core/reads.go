@@ -70,7 +70,7 @@ func (n *Node) publishStatus() {
 	} else {
 		s.Settled = !k.inFeed && !k.policy.Due()
 	}
-	if o := n.elector.Following(); n.elector.Open() && n.lease.Proved() {
+	if o := n.elector.Following(); n.elector.Open() && n.barrier.Proved() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText
 	}
 	n.served.Store(s.Host != "" && n.source().Node != "")

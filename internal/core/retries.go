@@ -46,7 +46,7 @@ func (n *Node) endDuty(next *epoch.Opening) {
 }
 
 func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
-	proved := n.lease.Proved()
+	proved := n.barrier.Proved()
 	if n.clock.Running() && now >= n.expireAt {
 		n.expireAt = now + expireEvery
 		n.replica.Store().ExpireNotes(now, n.clock.Now(now))

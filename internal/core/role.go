@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"atoll/internal/cache"
-	"atoll/internal/fresh"
 	"atoll/internal/view"
 )
 
@@ -56,7 +55,7 @@ func (n *Node) leave(now time.Duration) {
 	k := &n.keeping
 	// An epoch that has ended vouches for nothing, and the next may count on this node's report.
 	working := n.elector.Open() && now-n.followedAt >= steadyEpoch
-	if !n.view.Self.Cache || !working || !n.lease.Mirrored(member{n}.Position()) || !n.merger.Idle() {
+	if !n.view.Self.Cache || !working || !n.barrier.Mirrored(member{n}.Position()) || !n.merger.Idle() {
 		return
 	}
 	if now >= k.closeUntil+4*closeLimit {
@@ -79,7 +78,7 @@ func (n *Node) leave(now time.Duration) {
 func (n *Node) source() cache.Source {
 	k := &n.keeping
 	own := cache.Source{Node: n.cfg.ID, Whole: true}
-	if _, caughtUp := n.lease.Age(0); n.whole() && caughtUp {
+	if n.whole() && n.lease.CaughtUp() {
 		return own
 	}
 	if k.keeperStale {
@@ -97,16 +96,6 @@ func (n *Node) source() cache.Source {
 		return cache.Source{Node: n.cfg.ID}
 	}
 	return cache.Source{Node: n.route.parent}
-}
-
-// trusts judges another node's answers. A restarted keeper that has served through one
-// must not fall back on its own old copy, if that node goes before it has caught up.
-func (n *Node) trusts(now time.Duration, c fresh.Claim) bool {
-	trusted := n.proxy.Trusts(now, n.view, c)
-	if trusted && n.whole() {
-		n.proxy.Served(c.Holds)
-	}
-	return trusted
 }
 
 // feedParent is the node's parent in the feed, if it follows the feed at all.

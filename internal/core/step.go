@@ -3,7 +3,6 @@ package core
 import (
 	"time"
 
-	"atoll/internal/fresh"
 	"atoll/internal/order"
 	"atoll/internal/view"
 )
@@ -25,11 +24,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepNewcomers(now)
 	next = min(now+tick, n.stepElection(now))
 	n.stepRole(now)
-	n.lease.Heard(n.links.ReachedAt())
-	// A proof from a host with a partial copy says nothing about a whole one.
-	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
-		n.lease.Step(now, n.view, n.replica.Held())
-	}
+	n.stepFreshness(now)
 	next = min(next, n.front.Step(now, n.source(), n.hopeless.Load()))
 	next = min(next, n.stepWrites(now))
 	next = min(next, n.stepRetries(now))
@@ -50,7 +45,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 func (n *Node) stepFeed(now time.Duration) {
 	n.feed.SetParent(now, n.feedParent())
 	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil
-	for _, gap := range n.feed.Step(now, n.merger.Incoming(), n.lease.Foreign(now)) {
+	for _, gap := range n.feed.Step(now, n.merger.Incoming(), n.barrier.Exempt()) {
 		if fetching {
 			n.merger.Fetch(now, gap.Peer, gap.Lacks)
 		}
@@ -64,19 +59,11 @@ func (n *Node) interrupt(now time.Duration) {
 	n.lease.Interrupt(now)
 }
 
-func (n *Node) outOfTouch(now time.Duration) {
-	n.lease.Absent(now)
-	n.proxy.Absent(now)
-	n.front.OutOfTouch(now)
-}
-
 func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
 		n.wokeAt = now
 		n.interrupt(now)
-	}
-	if now-n.steppedAt > fresh.MaxAge {
-		n.outOfTouch(now)
+		n.barrier.Woke(n.steppedAt, now)
 	}
 	n.steppedAt = now
 }
@@ -98,10 +85,10 @@ func (n *Node) stepElection(now time.Duration) (next time.Duration) {
 	return now
 }
 
-func sameSlice(a, b []byte) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 func (n *Node) announce(now time.Duration) {
-	age, ok := n.lease.Age(now)
+	age, ok := n.lease.Lag(now)
 	_, hosting := n.duty.(*order.Host)
 	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
 	if n.retiring {
@@ -115,6 +102,7 @@ func (n *Node) takeView(now time.Duration) {
 	if v := n.mesh.View(); v != n.view {
 		n.view = v
 		n.elector.SetView(now, v)
+		n.barrier.SetView(now, v, n.elector.Rivals())
 		n.keeping.policy.SetView(now, v)
 		n.findRoute()
 	} else if n.route.linksChanged {
@@ -129,20 +117,17 @@ func (n *Node) noticeAlone(now time.Duration) {
 		n.lastAlone = now
 		n.interrupt(now)
 	}
-	if now-n.aloneSince > fresh.MaxAge {
-		n.outOfTouch(now)
-	}
 	n.hopeless.Store(now-n.aloneSince > hopelessAfter)
 }
 
 func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	next = n.requester.Step(now, order.Route{
-		Confirmed: n.lease.Proved() && n.elector.Open() && n.route.usable,
+		Confirmed: n.barrier.Proved() && n.elector.Open() && n.route.usable,
 		CaughtUp:  n.lease.Met(),
 		Hopeless:  n.hopeless.Load(),
 		Moved:     n.route.moved,
 		RoundTrip: n.route.roundTrip,
-		HostHolds: n.lease.HostHolds(),
+		HostHolds: n.barrier.HostHolds(),
 	})
 	if n.route.moved {
 		n.route.moved, n.tailOffer = false, order.TailOffer{}
@@ -151,7 +136,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	n.retrySynced(now)
 	switch d := n.duty.(type) {
 	case *order.Host:
-		caughtUp := n.lease.Met() || len(member{n}.Owed(now)) == 0
+		caughtUp := n.lease.Met() || len(member{n}.Owed()) == 0
 		next = min(next, d.Step(now, caughtUp))
 	case *order.Standby:
 		if n.partnerReached() {
@@ -168,5 +153,5 @@ func (n *Node) offerTail(now time.Duration) {
 		return
 	}
 	n.tailAt = now + tailEvery
-	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.lease.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
+	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.barrier.HostHolds(), func(msg []byte) { n.sendUp(now, msg) })
 }

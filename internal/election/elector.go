@@ -14,7 +14,6 @@ package election
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"atoll/internal/epoch"
@@ -48,12 +47,12 @@ type Node interface {
 	Whole() bool
 	// Held is what the node's store has.
 	Held() frontier.Frontier
-	// Position is all that the node can hand on, its tail included.
-	Position() frontier.Frontier
+	// Holder is the node with all that it can hand on, its tail included.
+	Holder() epoch.Holder
 	// Continuous reports whether the node has kept up with a working island.
 	Continuous(now time.Duration) bool
 	// Owed is what the node must still get from the epochs that the followed one took over.
-	Owed(now time.Duration) frontier.Frontier
+	Owed() frontier.Frontier
 	// InterruptedAt is when the node last started, was alone or was frozen.
 	InterruptedAt() time.Duration
 	// SendUp sends msg towards the elected node.
@@ -260,15 +259,25 @@ func (e *Elector) mergeIsComing(o *epoch.Opening) bool {
 }
 
 // seesRivalOf reports whether a member has a duty in an epoch that o has not sealed.
-func (e *Elector) seesRivalOf(o *epoch.Opening) bool {
-	return slices.ContainsFunc(e.notices, func(p posted) bool { return !p.duty.None() && p.duty != o.Epoch && !o.Seals(p.duty) })
+func (e *Elector) seesRivalOf(o *epoch.Opening) bool { return len(e.rivalsOf(o)) > 0 }
+
+// Rivals lists the members with a duty in an epoch that the followed one has not sealed.
+func (e *Elector) Rivals() []string { return e.rivalsOf(e.following) }
+
+func (e *Elector) rivalsOf(o *epoch.Opening) (ids []string) {
+	for _, p := range e.notices {
+		if !p.duty.None() && p.duty != o.Epoch && !o.Seals(p.duty) {
+			ids = append(ids, p.by.ID)
+		}
+	}
+	return ids
 }
 
 func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 	e.Node.Seal()
 	e.handBack()
 	if mine := e.following.Epoch; !mine.None() && !o.Knows(mine) && o.Partial == nil {
-		e.brought = e.Node.Position().Minus(o.Own())
+		e.brought = e.Node.Holder().Position.Minus(o.Own())
 	}
 	e.brought = e.brought.Minus(o.Inherited())
 	e.following, e.role, e.heir, e.followedAt = o, r, epoch.Epoch{}, now
@@ -307,7 +316,8 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 		p.ancestors = e.following.Ancestors()
 	}
 	// The caller would take what was brought for this epoch's own, and order nothing until it had that backlog.
-	p.from = epoch.Holder{Node: e.ID, Boot: e.Boot, Position: e.Node.Position().Minus(e.brought)}
+	p.from = e.Node.Holder()
+	p.from.Position = p.from.Position.Minus(e.brought)
 	return p
 }
 
@@ -318,11 +328,11 @@ func (e *Elector) awaited(now time.Duration) (list []epoch.Holder) {
 	if !e.Node.Continuous(now) {
 		return nil
 	}
-	owed := e.Node.Owed(now)
+	owed := e.Node.Owed()
 	if now-e.followedAt < youngEpoch {
 		owed = owed.Union(e.following.Hosted())
 	}
-	owed = owed.Minus(e.Node.Position())
+	owed = owed.Minus(e.Node.Holder().Position)
 	for _, parent := range e.following.Parents {
 		for _, h := range parent.Holders {
 			if h.Position = h.Position.Intersect(owed); len(h.Position) > 0 {

@@ -291,14 +291,7 @@ func inherit(o *epoch.Opening, p report) {
 	if p.role == standingBy || p.role == hosting && !parent.Sealed {
 		parent.Sealed, parent.Marks = true, p.marks
 	}
-	for _, holder := range append([]epoch.Holder{p.from}, p.awaited...) {
-		if !parent.Position().Covers(holder.Position) {
-			parent.Holders = slices.DeleteFunc(parent.Holders, func(h epoch.Holder) bool {
-				return holder.Position.Covers(h.Position)
-			})
-			parent.Holders = append(parent.Holders, holder)
-		}
-	}
+	parent.Holders = epoch.AddHolders(epoch.AddHolders(parent.Holders, p.from), p.awaited...)
 }
 
 // current is the epoch that this node is calling or hosting.

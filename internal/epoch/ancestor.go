@@ -113,6 +113,24 @@ func (o *Opening) Foreign(e Epoch) frontier.Frontier {
 	return o.Inherited().Minus(own)
 }
 
+// From is what o took over, for a node that followed last, from other islands that had one of the given nodes as a holder or a host.
+func (o *Opening) From(last *Opening, given func(node string) bool) (records frontier.Frontier) {
+	for _, p := range o.Parents {
+		mine := p.ancestor(last.Epoch)
+		for _, h := range p.Holders {
+			if mine == nil && p.Epoch != last.Epoch && given(h.Node) {
+				records = records.Union(h.Position)
+			}
+		}
+		for _, a := range p.Ancestors {
+			if a.Epoch != last.Epoch && !last.Knows(a.Epoch) && given(a.Epoch.Host) {
+				records = records.Union(p.Position().Minus(a.Foreign))
+			}
+		}
+	}
+	return records
+}
+
 // Append appends the encoding of a.
 func (a Ancestor) Append(b []byte) []byte {
 	return a.TakenOver.Append(a.Foreign.Append(a.Marks.Append(a.Epoch.Append(b))))

@@ -55,15 +55,6 @@ type Parent struct {
 	Ancestors []Ancestor
 }
 
-// A Holder is a process that had these records when the epoch opened. Others
-// wait for them only while it is in their view: after that, the records belong
-// to another island.
-type Holder struct {
-	Node     string
-	Boot     uint64
-	Position frontier.Frontier
-}
-
 // Marks give, for each requester's ticket, the last request that an epoch may
 // have ordered. A later one will never take effect, and is safe to send again.
 type Marks map[uint64]uint64
@@ -128,13 +119,7 @@ func (o *Opening) Answerable() (all frontier.Frontier) {
 }
 
 // Position is all that the parent's holders had.
-func (p *Parent) Position() frontier.Frontier {
-	var all frontier.Frontier
-	for _, h := range p.Holders {
-		all = all.Union(h.Position)
-	}
-	return all
-}
+func (p *Parent) Position() frontier.Frontier { return HeldBy(p.Holders) }
 
 // Append appends the encoding of o.
 func (o *Opening) Append(b []byte) []byte {
@@ -159,14 +144,6 @@ func (p Parent) append(b []byte) []byte {
 func readParent(r *wire.Reader) Parent {
 	return Parent{Read(r), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
 }
-
-// Append appends the encoding of h.
-func (h Holder) Append(b []byte) []byte {
-	return h.Position.Append(wire.AppendFixed(wire.AppendBytes(b, h.Node), h.Boot))
-}
-
-// ReadHolder reads what Holder.Append wrote.
-func ReadHolder(r *wire.Reader) Holder { return Holder{r.Text(), r.Fixed(), frontier.Read(r)} }
 
 // Append appends the encoding of m.
 func (m Marks) Append(b []byte) []byte {

@@ -3,7 +3,8 @@
 // once its own disk has it.
 //
 // Neighbours in the tree also tell each other what they can offer, both ways.
-// A gap that the other's recent batches cover is filled here. Package merge
+// A gap that the recent batches of any node cover is filled here, also through
+// relays that have no copy yet. Package merge
 // fills the rest, so no queue grows for a node that has fallen behind.
 package feed
 
@@ -39,6 +40,8 @@ type Config struct {
 	Urgent func(b record.Batch) bool
 	// CanWait reports whether reads would go on for a while with no more batches.
 	CanWait func(now time.Duration) bool
+	// Owed is what reads from this node's copy are waiting for.
+	Owed func() frontier.Frontier
 	// Synced reports whether peer, as this node's standby, has a batch in its tail.
 	Synced func(peer string, span frontier.Range) bool
 }
@@ -50,8 +53,10 @@ type Feed struct {
 	edges  []*edge
 	recent recent
 
-	checkAt time.Duration
-	changed bool // an offer or a resend has come since the last check
+	checkAt     time.Duration
+	owed, stuck frontier.Frontier // see noteOwed
+	owedAt      time.Duration
+	changed     bool // an offer or a resend has come since the last check
 }
 
 // An edge is a neighbour in the tree: the parent, a child, or briefly both.
@@ -60,10 +65,12 @@ type edge struct {
 	child bool
 	since time.Duration
 
-	offers frontier.Frontier // what the peer has or is getting
-	recent frontier.Frontier // the part of that which it can resend as batches
-	told   frontier.Frontier // what the peer knows that this node has
-	toldAt time.Duration
+	offers    frontier.Frontier // what the peer has or is getting
+	recent    frontier.Frontier // the part of that which it can resend as batches
+	wants     frontier.Frontier // gaps that hold up reads at the peer or behind it
+	told      frontier.Frontier // what the peer knows that this node has
+	toldWants frontier.Frontier
+	toldAt    time.Duration
 
 	asked      frontier.Frontier // in an unanswered request to resend
 	askAfter   time.Duration
@@ -160,7 +167,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		e.child = false
 		f.pruneEdges()
 	case kind == wire.KindOffer:
-		e.offers, e.recent = frontier.Read(r), frontier.Read(r)
+		e.offers, e.recent, e.wants = frontier.Read(r), frontier.Read(r), frontier.Read(r)
 		f.changed = true
 	case kind == wire.KindResent:
 		f.onResent(now, e)

@@ -41,16 +41,18 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	// Not all that is accepted: a host's batch is no one else's until its sync ends.
 	offers := f.Replica.Held().Union(f.recent.covers).Union(incoming)
 	expected := f.Replica.Accepted()
+	f.noteOwed(now)
 	for _, e := range f.edges {
 		f.checkLag(now, e)
 		f.offer(now, e, offers)
 		expected = expected.Union(e.asked)
 	}
 	for _, e := range f.edges {
-		if expected.Covers(e.offers) || !f.Replica.Healthy() {
+		recent := f.wantedFrom(e)
+		if expected.Covers(e.offers) && len(recent) == 0 || !f.Replica.Healthy() {
 			continue
 		}
-		var recent, old frontier.Frontier
+		var old frontier.Frontier
 		// An epoch may continue another island's origin. Its own first batches, which
 		// reads and answers wait for, must not be taken for part of that backlog.
 		lacks := e.offers.Minus(expected)
@@ -71,6 +73,41 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 		f.fillFromTail(now, lacks.Minus(e.recent).Minus(foreign))
 	}
 	return gaps
+}
+
+// noteOwed finds the gaps that reads have waited for since the last look. The rest is most likely on its way.
+func (f *Feed) noteOwed(now time.Duration) {
+	if now >= f.owedAt {
+		owed := f.Owed().Minus(f.Replica.Accepted())
+		f.owed, f.stuck, f.owedAt = owed, owed.Intersect(f.owed), now+askBackoff
+	}
+}
+
+// wantedFrom is what a neighbour can resend of the gaps that other neighbours have named, and this node cannot fill.
+func (f *Feed) wantedFrom(source *edge) (spans frontier.Frontier) {
+	for _, e := range f.edges {
+		for _, span := range f.cannotFill(e) {
+			if e != source && source.recent.HasRange(span) {
+				spans = spans.Add(span)
+			}
+		}
+	}
+	return spans
+}
+
+// wantsFor is the gaps to name to a neighbour: those on this side of it, unless it can resend them already.
+func (f *Feed) wantsFor(peer *edge) frontier.Frontier {
+	wants := f.stuck
+	for _, e := range f.edges {
+		if e != peer {
+			wants = wants.Union(f.cannotFill(e))
+		}
+	}
+	return wants.Minus(peer.recent)
+}
+
+func (f *Feed) cannotFill(e *edge) frontier.Frontier {
+	return e.wants.Minus(f.recent.covers).Minus(f.Replica.Held())
 }
 
 // fillFromTail takes the batches that this node synced as a standby, and that a neighbour
@@ -98,15 +135,15 @@ func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
 	if e.behind && !news && e.offers.Covers(offers) {
 		e.behind = false // it has caught up by changed keys alone
 	}
-	wait := offerEvery
-	if news && e.behind {
+	wait, wants := offerEvery, f.wantsFor(e)
+	if news = news || !e.toldWants.Covers(wants); news && e.behind {
 		wait = askBackoff
 	} else if news {
 		wait = 0
 	}
 	if now-e.toldAt >= wait && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes {
-		e.told, e.toldAt = offers, now
-		f.Links.Send(e.peer, link.Feed, f.recent.covers.Append(offers.Append([]byte{wire.KindOffer})))
+		e.told, e.toldWants, e.toldAt = offers, wants, now
+		f.Links.Send(e.peer, link.Feed, wants.Append(f.recent.covers.Append(offers.Append([]byte{wire.KindOffer}))))
 	}
 }
 

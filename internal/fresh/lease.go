@@ -1,95 +1,98 @@
 package fresh
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/epoch"
 	"atoll/internal/frontier"
-	"atoll/internal/view"
 )
 
 const (
-	// MaxAge is the promise: no read is staler than this.
-	MaxAge = 2 * time.Second
-	// driftMargin covers boot clocks that run up to 1% apart.
-	driftMargin = 70 * time.Millisecond
-	// continuity is how long a node counts as part of a working island after its last proof.
+	// continuity is how long a node counts as part of a working island after it last kept up.
 	continuity = 5 * time.Second
-	maxPending = 64
 	// heardGrain keeps the loop from often writing what every read loads.
 	heardGrain = 10 * time.Millisecond
-
-	never = math.MinInt64
 )
 
-// A Lease tracks what a node must hold to be fresh, and until when it is.
-//
-// A proof is met once the node holds the epoch's own writes and what the epoch
-// took over. The one exception is what another island wrote, while its merge
-// runs. Only a node that has kept up with a working island gets that exception:
-// any other has nothing better to serve, and must hold all that the host holds.
+// A Lease is a Barrier's verdict on the node's own copy. Fresh and Age may be called from any goroutine.
 type Lease struct {
-	asOf       atomic.Int64  // of the newest proof met, or never
-	heardAt    atomic.Int64  // see Heard
-	completeAt time.Duration // of the newest one met with no exception
+	asOf    atomic.Int64 // as of the last Step, so it may fall
+	bestAt  atomic.Int64 // the greatest so far
+	heardAt atomic.Int64 // see Heard
 
-	opening   *epoch.Opening
-	inherited frontier.Frontier // all that the opening's holders had
-	exempt    frontier.Frontier // other islands' records
-	pending   []Proof           // not met yet, oldest first
-
-	proved      bool // a proof of the followed epoch has come
-	mirrored    bool
-	hostHolds   frontier.Frontier
-	met         bool // a proof of the followed epoch has been met
+	begunAt     time.Duration // of the copy
+	keptUpAt    time.Duration // when it last had all that its island had
 	interrupted time.Duration
-	absent      time.Duration // see Absent
+	met         bool
+	inDebt      bool
 }
 
-// NewLease returns a Lease that has no proof. Only a proof from after now will
-// do: the node's last boot may have shown anything before that.
+// NewLease returns the Lease of a copy that has yet to pass.
 func NewLease(now time.Duration) *Lease {
-	l := &Lease{opening: &epoch.Opening{}}
+	l := &Lease{}
 	l.Forget(now)
 	return l
 }
 
-// Forget voids the proofs so far, which were for another copy or a partial one.
+// Forget voids the verdicts so far, which were on another copy or a partial one.
 func (l *Lease) Forget(now time.Duration) {
-	l.interrupted, l.absent, l.completeAt, l.exempt, l.met = now, now, never, nil, false
+	l.begunAt, l.interrupted, l.keptUpAt, l.met = now, now, never, false
 	l.asOf.Store(never)
+	l.bestAt.Store(never)
 }
 
-// Following is the epoch whose proofs count.
-func (l *Lease) Following() *epoch.Opening { return l.opening }
-
-// CompleteSince reports whether the node has held all that its host held at some moment after t.
-func (l *Lease) CompleteSince(t time.Duration) bool { return l.completeAt > t }
-
-// Mirrored reports whether both the host and its standby have all of f.
-func (l *Lease) Mirrored(f frontier.Frontier) bool {
-	return l.mirrored && l.opening.Partial == nil && l.hostHolds.Covers(f)
+// Step judges the copy.
+func (l *Lease) Step(b *Barrier, held frontier.Frontier) {
+	asOf, keptUpAt := b.AsOf(held), b.keptUpAt(held)
+	if keptUpAt <= l.begunAt {
+		asOf, keptUpAt = never, never
+	}
+	if l.asOf.Load() != int64(asOf) {
+		l.asOf.Store(int64(asOf))
+		l.bestAt.Store(max(l.bestAt.Load(), int64(asOf)))
+	}
+	l.keptUpAt, l.inDebt = max(l.keptUpAt, keptUpAt), !held.Covers(b.recalled)
+	l.met = l.met || b.Proved() && keptUpAt >= b.firstProof
 }
 
-// Age is the time since the newest proof met. Any goroutine may call it.
+// Follow notes a new epoch. The lease so far stays good until it runs out.
+func (l *Lease) Follow() { l.met = false }
+
+// Void stops reads from the copy until the next Step.
+func (l *Lease) Void() { l.asOf.Store(never) }
+
+// Fresh reports whether the node may serve a read.
+func (l *Lease) Fresh(now time.Duration) bool {
+	return current(now, time.Duration(min(l.asOf.Load(), l.heardAt.Load())))
+}
+
+// Age is the time since the copy was last known to be up to date, if it ever was.
 func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
-	asOf := l.asOf.Load()
-	if asOf == never {
+	return since(now, time.Duration(l.bestAt.Load()))
+}
+
+// Lag is the time since the copy last had all that its island had. There is none for
+// a copy that has never had that, or that lacks what a split had waived.
+func (l *Lease) Lag(now time.Duration) (lag time.Duration, ok bool) {
+	lag, ok = since(now, l.keptUpAt)
+	return lag, ok && !l.inDebt
+}
+
+func since(now, then time.Duration) (time.Duration, bool) {
+	if then == never {
 		return 0, false
 	}
-	return now - time.Duration(asOf), true
+	return now - then, true
 }
 
-// Fresh reports whether the node may serve a read. Any goroutine may call it.
-func (l *Lease) Fresh(now time.Duration) bool {
-	age, ok := l.Age(now)
-	return ok && max(age, now-time.Duration(l.heardAt.Load())) < MaxAge-driftMargin
-}
+// CaughtUp reports whether the copy has ever had all that its island had.
+func (l *Lease) CaughtUp() bool { return l.keptUpAt != never }
+
+// Met reports whether the copy has had all that the followed epoch's first proof called for.
+func (l *Lease) Met() bool { return l.met }
 
 // Ample reports whether half of the lease is left.
-func (l *Lease) Ample(now time.Duration) bool { return l.provedSince(now - MaxAge/2) }
+func (l *Lease) Ample(now time.Duration) bool { return l.asOf.Load() > int64(now-MaxAge/2) }
 
 // Heard notes the last time at which a peer is known to have heard this node. Proofs
 // still reach a node that nobody hears, but it is alone, so its lease ends with that time too.
@@ -100,111 +103,9 @@ func (l *Lease) Heard(at time.Duration) {
 }
 
 // Interrupt notes that the node was alone or frozen, so the others may have moved on without it.
-// Proofs from before now no longer count: they may have waited in a socket.
 func (l *Lease) Interrupt(now time.Duration) { l.interrupted = now }
-
-// Absent notes that an interruption has outlasted a lease, so the next merge exempts nothing.
-// A shorter one must not: a merge itself stalls a busy node, whose reads would then wait for its end.
-func (l *Lease) Absent(now time.Duration) { l.absent = now }
 
 // Continuous reports whether the node has kept up with a working island.
 func (l *Lease) Continuous(now time.Duration) bool {
-	return l.provedSince(max(l.interrupted, now-continuity))
-}
-
-func (l *Lease) provedSince(t time.Duration) bool { return l.asOf.Load() > int64(t) }
-
-// Follow moves to a new epoch. The lease so far stays good until it runs out.
-func (l *Lease) Follow(now time.Duration, o *epoch.Opening, held frontier.Frontier) {
-	l.inherited = o.Inherited()
-	if l.provedSince(max(l.absent, now-continuity)) {
-		l.exempt = l.exempt.Union(o.Foreign(l.opening.Epoch))
-	}
-	l.exempt = l.exempt.Minus(held)
-	l.opening, l.hostHolds, l.proved, l.mirrored, l.met = o, o.Own(), false, false, false
-	for _, p := range l.pending { // proofs can overtake the opening
-		l.note(p)
-	}
-}
-
-// Add takes a proof, perhaps of an epoch that the node does not follow yet.
-func (l *Lease) Add(p Proof) {
-	if len(l.pending) == maxPending {
-		l.pending = l.pending[1:]
-	}
-	l.pending = append(l.pending, p)
-	l.note(p)
-}
-
-func (l *Lease) note(p Proof) {
-	if p.Epoch == l.opening.Epoch.Tag() {
-		l.proved, l.mirrored, l.hostHolds = true, p.Mirrored, p.Holds.Union(l.opening.Own())
-	}
-}
-
-// Proved reports whether a proof of the followed epoch has come, met or not.
-func (l *Lease) Proved() bool { return l.proved }
-
-// HostHolds is what the followed epoch's host is known to have.
-func (l *Lease) HostHolds() frontier.Frontier { return l.hostHolds }
-
-// Met reports whether a proof of the followed epoch has been met.
-func (l *Lease) Met() bool { return l.met }
-
-// Owed is what the node must still get from the epochs that this one took over.
-func (l *Lease) Owed(now time.Duration, v *view.View, held frontier.Frontier) frontier.Frontier {
-	return l.owed(v, held).Minus(l.Foreign(now))
-}
-
-func (l *Lease) owed(v *view.View, held frontier.Frontier) frontier.Frontier {
-	if held.Covers(l.inherited) {
-		return nil
-	}
-	var owed frontier.Frontier
-	for _, parent := range l.opening.Parents {
-		for _, h := range parent.Holders {
-			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot && m.DiskOK {
-				owed = owed.Union(h.Position)
-			}
-		}
-	}
-	return owed.Minus(held)
-}
-
-// Foreign is what other islands wrote, and this node need not hold yet to be fresh.
-func (l *Lease) Foreign(now time.Duration) frontier.Frontier {
-	if !l.provedSince(now - continuity) {
-		l.exempt = nil
-	}
-	return l.exempt
-}
-
-// Step extends the lease to the newest proof that held meets.
-func (l *Lease) Step(now time.Duration, v *view.View, held frontier.Frontier) {
-	for i := len(l.pending) - 1; i >= 0; i-- {
-		p := l.pending[i]
-		if p.Epoch != l.opening.Epoch.Tag() || p.AsOf <= l.interrupted || !l.meets(now, p, held) {
-			continue
-		}
-		if len(l.Owed(now, v, held)) == 0 {
-			l.asOf.Store(max(l.asOf.Load(), int64(p.AsOf)))
-			if held.Covers(p.Holds) && len(l.owed(v, held)) == 0 {
-				l.completeAt = max(l.completeAt, p.AsOf)
-			}
-			l.pending, l.met = l.pending[i+1:], true
-		}
-		return
-	}
-}
-
-func (l *Lease) meets(now time.Duration, p Proof, held frontier.Frontier) bool {
-	if held.Covers(p.Holds) {
-		return true
-	}
-	lacks := p.Holds.Minus(held).Minus(l.Foreign(now))
-	if l.Continuous(now) {
-		// The rest reached the host after it opened, from a node that had been away.
-		lacks = lacks.Intersect(l.inherited.Union(l.opening.Own()))
-	}
-	return len(lacks) == 0
+	return l.keptUpAt > max(l.interrupted, now-continuity)
 }

@@ -1,11 +1,3 @@
-// Package fresh proves that a node's copy is at most two seconds old, without
-// comparing clocks.
-//
-// Ten times a second the standby confirms that the epoch is still unsealed, and
-// the host sends a Proof down the tree: at that moment it held these records. A
-// Relay restates the moment on each child's own clock, erring early. A Lease
-// lets the node serve reads until two seconds after it, once the node holds
-// those records. The host's work does not grow with the number of nodes.
 package fresh
 
 import (
@@ -13,7 +5,6 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
-	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/wire"
 )
@@ -24,28 +15,8 @@ const (
 	// two clocks may drift apart between readings.
 	askLife = 1300 * time.Millisecond
 	// maxQueuedBytes skips proofs that would only wait in a long queue.
-	maxQueuedBytes = 4 << 20
+	maxQueuedBytes = 256 << 10
 )
-
-// A Proof says that Holds had every write that its epoch saved before AsOf.
-type Proof struct {
-	Epoch    epoch.Tag
-	Serial   uint64        // rises within an epoch
-	AsOf     time.Duration // on this node's boot clock; the true moment was no earlier
-	Holds    frontier.Frontier
-	Mirrored bool // the standby has all of Holds too
-	MeshTime int64
-}
-
-func (p Proof) encode() []byte {
-	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
-	return wire.AppendInt(wire.AppendBool(p.Holds.Append(b), p.Mirrored), p.MeshTime)
-}
-
-func readProof(r *wire.Reader) (Proof, error) {
-	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), r.Int()}
-	return p, r.Done()
-}
 
 // Links is the part of the transport that a Relay uses.
 type Links interface {
@@ -53,21 +24,26 @@ type Links interface {
 	Queued(peer string, class link.Class) int
 }
 
-// A Relay gets proofs from a node's parent and passes them to its children.
+// A Relay gets proofs from a node's parent and passes them to its children. The other
+// way, it tells the host what this node and those below it have that the host may lack.
 type Relay struct {
 	links  Links
 	parent string
 	askAt  time.Duration
 	askers []asker
 	latest Proof
+
+	own    epoch.Holder
+	beyond []epoch.Holder // own and the askers'
 }
 
 // An asker sent its clock reading. It was read before it arrived here, so the
 // asker's clock is ahead of this node's by at least ahead.
 type asker struct {
-	peer  string
-	ahead time.Duration
-	at    time.Duration
+	peer   string
+	ahead  time.Duration
+	at     time.Duration
+	beyond []epoch.Holder
 }
 
 // NewRelay returns a Relay with no parent.
@@ -75,27 +51,60 @@ func NewRelay(links Links) *Relay { return &Relay{links: links} }
 
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
+	y.forget(func(a asker) bool { return now-a.at > askLife })
 	if parent != "" && (parent != y.parent || now >= y.askAt) {
 		y.askAt = now + askEvery
-		y.links.Send(parent, link.Write, wire.AppendInt([]byte{wire.KindAsk}, int64(now)))
+		y.links.Send(parent, link.Write, wire.AppendList(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), y.beyond, epoch.Holder.Append))
 	}
 	y.parent = parent
 }
 
 // LinkDown forgets a peer: after a restart its clock reads differently.
 func (y *Relay) LinkDown(peer string) {
-	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return a.peer == peer })
+	y.forget(func(a asker) bool { return a.peer == peer })
 	if y.parent == peer {
 		y.parent = ""
 	}
 }
 
+func (y *Relay) forget(gone func(asker) bool) {
+	if slices.ContainsFunc(y.askers, gone) {
+		y.askers = slices.DeleteFunc(y.askers, gone)
+		y.gather()
+	}
+}
+
+// Hold says what this node has that the host may lack.
+func (y *Relay) Hold(own epoch.Holder) {
+	y.own = own
+	y.gather()
+}
+
+// Beyond is what this node and those below it have that the host may lack. It is the same slice until that changes.
+func (y *Relay) Beyond() []epoch.Holder { return y.beyond }
+
+// gather sends news up at once. That the host has caught up can wait.
+func (y *Relay) gather() {
+	beyond := epoch.AddHolders(nil, y.own)
+	for _, a := range y.askers {
+		beyond = epoch.AddHolders(beyond, a.beyond...)
+	}
+	if slices.EqualFunc(beyond, y.beyond, epoch.Holder.Equal) {
+		return
+	}
+	if !epoch.HeldBy(y.beyond).Covers(epoch.HeldBy(beyond)) {
+		y.askAt = 0
+	}
+	y.beyond = beyond
+}
+
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a := asker{peer, time.Duration(r.Int()) - now, now}
+	a := asker{peer, time.Duration(r.Int()) - now, now, wire.ReadList(r, epoch.ReadHolder)}
 	if err := r.Done(); err != nil {
 		return err
 	}
+	defer y.gather()
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
 		y.askers[i] = a
 		return nil
@@ -114,19 +123,18 @@ func (y *Relay) OnProof(now time.Duration, peer string, r *wire.Reader) (p Proof
 	return p, err == nil && peer == y.parent && (p.Epoch != y.latest.Epoch || p.Serial > y.latest.Serial), err
 }
 
-// Spread sends p to the children, behind the batches that it covers.
-func (y *Relay) Spread(now time.Duration, p Proof) {
+// Spread sends p to the children. It goes ahead of the feed, so that a node which falls behind knows what it owes.
+func (y *Relay) Spread(p Proof) {
 	y.latest = p
-	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
 	for _, a := range y.askers {
 		y.send(a)
 	}
 }
 
 func (y *Relay) send(a asker) {
-	if y.links.Queued(a.peer, link.Feed) < maxQueuedBytes {
+	if y.links.Queued(a.peer, link.Control) < maxQueuedBytes {
 		p := y.latest
 		p.AsOf += a.ahead
-		y.links.Send(a.peer, link.Feed, p.encode())
+		y.links.Send(a.peer, link.Control, p.encode())
 	}
 }

@@ -36,7 +36,7 @@ const (
 )
 
 const (
-	version    = 3
+	version    = 4
 	prefixSize = 2
 	macSize    = 12
 )

@@ -1,0 +1,86 @@
+package core
+
+import (
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/fresh"
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// stepFreshness judges the node's own copy.
+func (n *Node) stepFreshness(now time.Duration) {
+	n.hearBeyond(now)
+	n.lease.Heard(n.links.ReachedAt())
+	// A proof from a host with a partial copy says nothing about a whole one.
+	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
+		n.lease.Step(n.barrier, n.replica.Held())
+	} else {
+		n.lease.Void()
+	}
+}
+
+// readsWaitFor is what the node's own copy lacks, if it has a whole one.
+func (n *Node) readsWaitFor() frontier.Frontier {
+	if !n.whole() {
+		return nil
+	}
+	return member{n}.Owed()
+}
+
+// prover makes a proof each time that the standby confirms the epoch which this node hosts.
+func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
+	var serial uint64
+	return func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
+		serial++
+		holds := n.replica.Held()
+		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Beyond: n.beyondHost(),
+			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Now(now)}
+		n.takeProof(now, n.barrier.Vouch(now, p, func() bool { return len(n.view.Members) >= len(n.mesh.Known()) }))
+	}
+}
+
+func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
+	p, news, err := n.relay.OnProof(now, peer, r)
+	if news {
+		n.takeProof(now, p)
+		if p.Epoch == n.elector.Following().Epoch.Tag() {
+			n.clock.Follow(now, p.MeshTime)
+		}
+	}
+	return err
+}
+
+func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
+	n.relay.Spread(p)
+	n.barrier.Add(now, p)
+	n.barrier.Merged(n.front.Held())
+	n.tellBeyond()
+	n.standing.Member = true
+}
+
+// tellBeyond offers the host what this node has and it may lack.
+func (n *Node) tellBeyond() {
+	n.relay.Hold(epoch.Holder{Node: n.cfg.ID, Boot: n.boot, Position: n.available().Minus(n.barrier.HostHolds())})
+}
+
+// hearBeyond lets a host wait for its members' records before its first proof, as others learn of them from proofs.
+func (n *Node) hearBeyond(now time.Duration) {
+	if beyond := n.relay.Beyond(); n.barrier.Following().Epoch.Host == n.cfg.ID && !n.barrier.Proved() && (n.heardIn != n.view || !sameSlice(beyond, n.heard)) {
+		n.heard, n.heardIn = beyond, n.view
+		n.barrier.Hear(now, n.beyondHost())
+	}
+}
+
+// beyondHost is what members have and this node, their host, lacks.
+func (n *Node) beyondHost() (holders []epoch.Holder) {
+	has := n.replica.Held().Union(n.barrier.Following().Own())
+	for _, h := range n.relay.Beyond() {
+		if m := n.view.Member(h.Node); m != nil && m.Boot == h.Boot {
+			h.Position = h.Position.Minus(has)
+			holders = epoch.AddHolders(holders, h)
+		}
+	}
+	return holders
+}

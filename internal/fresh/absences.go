@@ -1,0 +1,85 @@
+package fresh
+
+import (
+	"time"
+
+	"atoll/internal/view"
+)
+
+// absences tells a real split from a short break, for each other node.
+//
+// A node is across a real split once it has been out of the view for MaxAge. The view
+// loses a node later than the network does, and that lag is the time that a short break
+// has to be noticed as over. A node that returns stays across the split until the merge
+// has an epoch and MaxAge more, so that all it brings is judged as the other side's.
+type absences struct {
+	view   *view.View
+	byNode map[string]absence
+	// countFrom is when this node last started or woke. It cannot tell who was away before.
+	countFrom time.Duration
+	lastLeft  time.Duration // when any node last left
+	rivalry   bool          // a member serves another epoch than this node's
+	mergedAt  time.Duration // when that last ended
+}
+
+type absence struct {
+	leftAt, backAt time.Duration
+	back           bool
+	split          bool // settled, whatever leftAt says
+}
+
+func newAbsences(now time.Duration) absences {
+	return absences{view: &view.View{}, byNode: map[string]absence{}, countFrom: now, lastLeft: now}
+}
+
+// split reports whether a node is across a real split. One that was never seen has been away since the start.
+func (s *absences) split(now time.Duration, id string) bool {
+	a := s.byNode[id]
+	if a.back {
+		return a.split && (s.rivalry || now-max(a.backAt, s.mergedAt) < MaxAge)
+	}
+	return a.split || now-max(a.leftAt, s.countFrom) >= MaxAge
+}
+
+// missed reports whether a node is out of the view, and not yet across a real split.
+func (s *absences) missed(now time.Duration, id string) bool {
+	return !s.byNode[id].back && !s.split(now, id)
+}
+
+// justBack reports whether a member has come back from a short break within MaxAge.
+func (s *absences) justBack(now time.Duration, id string) bool {
+	return !s.split(now, id) && now-s.byNode[id].backAt < MaxAge
+}
+
+func (s *absences) setView(now time.Duration, v *view.View, rivalry bool) {
+	if rivalry && !s.rivalry {
+		s.settle(now) // a new rival must not revive a split that is over
+	}
+	for _, was := range s.view.Members {
+		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
+			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, split: s.rivalry && s.byNode[was.ID].split}, now
+		}
+	}
+	for _, m := range v.Members {
+		if !s.byNode[m.ID].back {
+			s.byNode[m.ID] = absence{backAt: now, back: true, split: s.split(now, m.ID)}
+		}
+	}
+	if s.rivalry && !rivalry {
+		s.mergedAt = now
+	}
+	s.view, s.rivalry = v, rivalry
+}
+
+// woke starts anew the count of each absence that was not a split yet at frozeAt.
+func (s *absences) woke(frozeAt, now time.Duration) {
+	s.settle(frozeAt)
+	s.countFrom = now
+}
+
+func (s *absences) settle(now time.Duration) {
+	for id, a := range s.byNode {
+		a.split = s.split(now, id)
+		s.byNode[id] = a
+	}
+}

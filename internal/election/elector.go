@@ -262,15 +262,15 @@ func (e *Elector) mergeIsComing(o *epoch.Opening) bool {
 func (e *Elector) seesRivalOf(o *epoch.Opening) bool { return len(e.rivalsOf(o)) > 0 }
 
 // Rivals lists the members with a duty in an epoch that the followed one has not sealed.
-func (e *Elector) Rivals() []string { return e.rivalsOf(e.following) }
+func (e *Elector) Rivals() []fresh.Rival { return e.rivalsOf(e.following) }
 
-func (e *Elector) rivalsOf(o *epoch.Opening) (ids []string) {
+func (e *Elector) rivalsOf(o *epoch.Opening) (rivals []fresh.Rival) {
 	for _, p := range e.notices {
 		if !p.duty.None() && p.duty != o.Epoch && !o.Seals(p.duty) {
-			ids = append(ids, p.by.ID)
+			rivals = append(rivals, fresh.Rival{Node: p.by.ID, Epoch: p.duty})
 		}
 	}
-	return ids
+	return rivals
 }
 
 func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {

@@ -53,7 +53,10 @@ func (s *absences) justBack(now time.Duration, id string) bool {
 
 func (s *absences) setView(now time.Duration, v *view.View, rivalry bool) {
 	if rivalry && !s.rivalry {
-		s.settle(now) // a new rival must not revive a split that is over
+		for id, a := range s.byNode { // a new rival must not revive a split that is over
+			a.split = s.split(now, id)
+			s.byNode[id] = a
+		}
 	}
 	for _, was := range s.view.Members {
 		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
@@ -71,15 +74,11 @@ func (s *absences) setView(now time.Duration, v *view.View, rivalry bool) {
 	s.view, s.rivalry = v, rivalry
 }
 
-// woke starts anew the count of each absence that was not a split yet at frozeAt.
+// woke starts anew the count of each absence that was not a split yet at frozeAt. In a long freeze any may have ended.
 func (s *absences) woke(frozeAt, now time.Duration) {
-	s.settle(frozeAt)
-	s.countFrom = now
-}
-
-func (s *absences) settle(now time.Duration) {
 	for id, a := range s.byNode {
-		a.split = s.split(now, id)
+		a.split = s.split(frozeAt, id) && now-frozeAt <= longFreeze
 		s.byNode[id] = a
 	}
+	s.countFrom = now
 }

@@ -59,7 +59,7 @@ type dated struct {
 // NewBarrier returns a Barrier that no copy passes until a proof from after now
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
-	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{blindUntil: now + MaxAge}, opening: &epoch.Opening{},
+	return &Barrier{self: self, absent: newAbsences(now), doubts: newDoubts(now), opening: &epoch.Opening{},
 		started: now, knownAt: never, sureAt: never}
 }
 
@@ -123,11 +123,9 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 }
 
 // SetView takes a changed view. rivals are the members that serve an epoch which the followed one has not sealed.
-func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []string) {
+func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []Rival) {
 	b.absent.setView(now, v, len(rivals) > 0)
-	if b.doubts.setRivals(now, &b.absent, rivals) {
-		b.sureAt = never
-	}
+	b.sureAt = min(b.sureAt, b.doubts.setRivals(now, &b.absent, rivals))
 	b.review(now, now)
 }
 
@@ -136,14 +134,15 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	b.absent.woke(frozeAt, now)
 	b.doubts.woke(frozeAt, now)
 	for i, m := range b.missing {
-		if frozeAt-m.at < MaxAge {
+		if frozeAt-m.at < MaxAge || now-frozeAt > longFreeze {
 			b.missing[i].at = now
 		}
 	}
+	b.review(now, now)
 }
 
 // Follow moves to a new epoch. rivals are as for SetView.
-func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []string) {
+func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 	last := b.opening
 	b.opening, b.proof, b.beyond = o, Proof{Holds: o.Own()}, nil
 	if b.lineage = !last.Epoch.None() && last.Partial == nil; !b.lineage || !o.Knows(last.Epoch) {
@@ -285,7 +284,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 
 // Vouch completes a proof that this node makes as host. allInView says that every node that it knows is in view.
 func (b *Barrier) Vouch(now time.Duration, p Proof, allInView func() bool) Proof {
-	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blind(now, &b.absent, allInView)
+	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blinded(now, allInView)
 	p.Waived = b.waived.Intersect(b.due)
 	return p
 }

@@ -7,76 +7,88 @@ import (
 	"atoll/internal/epoch"
 )
 
-// blindAfter is a freeze in which others may have elected a host and saved writes
+// longFreeze is one in which others may have elected a host and saved writes
 // that fall due before this node can find that out.
-const blindAfter = MaxAge / 2
+const longFreeze = MaxAge / 2
 
 // doubts are the reasons to think that some epoch besides the followed one is saving
 // writes, with no real split to excuse them. Proofs make no read fresh while there is one.
 type doubts struct {
-	unsealed []epoch.Epoch // that this node, or the members of its epoch as host, left running
-	rivals   []string
+	unsealed []Rival // that the followed epoch has not sealed, in view or not
 
-	// A host cannot speak for its island after a start or a long freeze, since its view was
-	// not up to date. That lasts until blindUntil, and while any node that it lost by then is missed.
-	blindUntil time.Duration
-	frozen     bool
+	// After a start or a freeze the view is out of date, and the nodes that it then
+	// loses may have given this one up long before.
+	frozeAt, wokeAt time.Duration
+	// blind says that the node has been off or frozen for long, and no host has vouched for its island since.
+	blind, started bool
+}
+
+// A Rival is an epoch, and a node that may be running it.
+type Rival struct {
+	Node  string
+	Epoch epoch.Epoch
+}
+
+func newDoubts(now time.Duration) doubts {
+	return doubts{frozeAt: never, wokeAt: now, blind: true, started: true}
 }
 
 func (d *doubts) any(now time.Duration, s *absences) bool {
-	return slices.ContainsFunc(d.unsealed, func(e epoch.Epoch) bool { return s.missed(now, e.Host) }) ||
-		slices.ContainsFunc(d.rivals, func(id string) bool { return !s.split(now, id) })
+	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) }) || d.lostOnWaking(now, s)
 }
 
-func (d *doubts) blind(now time.Duration, s *absences, allInView func() bool) bool {
-	if now < d.blindUntil {
-		return d.frozen || !allInView()
-	}
-	if now >= d.blindUntil+MaxAge {
+// lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
+func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
+	if d.frozeAt == never || now >= d.wokeAt+2*MaxAge {
 		return false
 	}
+	lost := 0
 	for id, a := range s.byNode {
-		if a.leftAt < d.blindUntil && s.missed(now, id) {
-			return true
+		if a.leftAt < d.wokeAt+MaxAge && s.missed(now, id) {
+			lost++
 		}
 	}
-	return false
+	return lost > 1
 }
 
-// setRivals reports whether one may have saved writes already, in a break that was too short to excuse them.
-func (d *doubts) setRivals(now time.Duration, s *absences, rivals []string) (overdue bool) {
-	d.rivals = rivals
-	d.unsealed = slices.DeleteFunc(d.unsealed, func(e epoch.Epoch) bool {
-		return !s.missed(now, e.Host) && !slices.Contains(rivals, e.Host)
-	})
-	return slices.ContainsFunc(rivals, func(id string) bool { return s.justBack(now, id) })
+// blinded reports whether this node, as host, cannot speak for its island yet.
+func (d *doubts) blinded(now time.Duration, allInView func() bool) bool {
+	return d.blind && now < d.wokeAt+MaxAge && !(d.started && allInView())
+}
+
+// setRivals takes those that are in view. It returns the time since which one may have been saving unnoticed, or now.
+func (d *doubts) setRivals(now time.Duration, s *absences, rivals []Rival) time.Duration {
+	// One that is in view and no rival has ended its duty.
+	d.unsealed = append(slices.DeleteFunc(d.unsealed, func(r Rival) bool { return !s.missed(now, r.Node) }), rivals...)
+	switch {
+	case slices.ContainsFunc(rivals, func(r Rival) bool { return s.justBack(now, r.Node) }):
+		return never
+	case d.lostOnWaking(now, s):
+		return d.frozeAt
+	}
+	return now
 }
 
 func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
-	d.unsealed = append(d.unsealed, last)
+	d.unsealed = append(d.unsealed, Rival{last.Host, last})
 	for _, p := range o.Parents {
 		if o.Epoch.Host == self {
-			d.unsealed = append(d.unsealed, p.Epoch)
+			d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
 		}
 		if p.Hosted && p.Epoch.Host != self { // the host that took over meanwhile has reported
-			d.blindUntil = never
+			d.blind = false
 		}
 	}
-	d.unsealed = slices.DeleteFunc(d.unsealed, func(e epoch.Epoch) bool {
-		_, sealed := o.MarksOf(e)
-		return sealed || e.None()
+	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
+		_, sealed := o.MarksOf(r.Epoch)
+		return sealed || r.Epoch.None() || r.Epoch == o.Epoch
 	})
 }
 
 func (d *doubts) woke(frozeAt, now time.Duration) {
-	if now-frozeAt > blindAfter {
-		d.blindUntil, d.frozen = now+MaxAge, true
-	}
+	d.blind = d.blind && frozeAt < d.wokeAt+MaxAge || now-frozeAt > longFreeze
+	d.frozeAt, d.wokeAt, d.started = frozeAt, now, false
 }
 
 // vouched notes a sure proof.
-func (d *doubts) vouched(asOf time.Duration) {
-	if asOf+MaxAge > d.blindUntil {
-		d.blindUntil = never
-	}
-}
+func (d *doubts) vouched(asOf time.Duration) { d.blind = d.blind && asOf <= d.wokeAt }

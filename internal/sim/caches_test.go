@@ -204,8 +204,9 @@ func TestACacheThatChangesSidesOwesWhatItsHostsSaved(t *testing.T) {
 				meanwhile(b)
 				b.Run(5 * time.Second)
 				b.Do("{do: split, sides: [[b, a-7], [rest]]}")
-				b.servesOnly("a-7", "k", "newer", 5*time.Second)
+				b.waivesOnlyInARealSplit("a-7", "k", "newer")
 				b.Mend()
+				b.repays("a-7", "k", "newer")
 				b.awaitValues("k", "newer")
 			})
 		})
@@ -253,9 +254,10 @@ func TestAKeeperThatServedThroughAnotherDoesNotFallBackOnItsOldCopy(t *testing.T
 		}
 		b.Run(200 * time.Millisecond)
 		b.Do("{do: split, sides: [[a], [b]]}")
-		b.servesOnly("b-0", "k", "new", 5*time.Second)
+		b.waivesOnlyInARealSplit("b-0", "k", "new")
 		b.save("b-0", addOne)
 		b.Do("{do: heal}")
+		b.repays("b-0", "k", "new")
 		b.awaitValues("k", "new")
 	})
 }

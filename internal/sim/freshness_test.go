@@ -78,6 +78,33 @@ func (b bench) neverStale(savedAt, d time.Duration, readers ...string) {
 	}
 }
 
+// waivesOnlyInARealSplit follows a split that takes every holder of a value from a node.
+// No read gives another until the split is real. Then the node must serve again.
+func (b bench) waivesOnlyInARealSplit(node, key, value string) {
+	b.t.Helper()
+	m := b.Machine(node)
+	for realAt := b.now + fresh.MaxAge; b.now < realAt; b.Run(10 * time.Millisecond) {
+		b.readNow(m, key, func(got string) {
+			if got != value && b.now < realAt {
+				b.t.Errorf("%s serves %q %v before the split is real", node, got, realAt-b.now)
+			}
+		})
+	}
+	if b.Run(3 * time.Second); b.values(m, key) == nil {
+		b.t.Errorf("%s still refuses reads:%s", node, b.Describe())
+	}
+}
+
+// repays follows a heal. From when the node has the whole mesh's epoch, no read gives another value.
+func (b bench) repays(node, key, value string) {
+	b.t.Helper()
+	b.await(5*time.Second, "one epoch", func(m *Machine) bool {
+		s := m.Node.Status()
+		return s.Epoch != "" && s.Epoch == b.Machine(node).Node.Status().Epoch
+	})
+	b.servesOnly(node, key, value, 3*time.Second)
+}
+
 func (b bench) pauseAll(d time.Duration, ids ...string) {
 	for _, id := range ids {
 		b.Do(fmt.Sprintf("{do: pause, node: %s, for: %v}", id, d))

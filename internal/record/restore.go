@@ -36,6 +36,14 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
 		next, hidden = s.restore(loser, op.Cond == IfVersion, w)
+	default:
+		// A dismissal counts increments, so they must stay even if another island replaces them.
+		// Else that count would hide as many others.
+		for _, sibling := range s.siblings {
+			if len(sibling.tallies) > 0 && sibling.base.compare(&dismissal.base) == 0 {
+				hidden = append(hidden, sibling)
+			}
+		}
 	}
 	return next, append(hidden, dismissal), Result{}
 }

@@ -74,6 +74,7 @@ func BenchmarkFullSize(b *testing.B) {
 		timeCommand(b, addr, "status")
 		timeCommand(b, addr, "export")
 		timeCommand(b, addr, "backup", backup, "--force")
+		timeCommand(b, addr, "restore", backup, "--discard")
 		timeCommand(b, addr, "restore", backup, "--overwrite")
 	})
 	onEachRole("http", timeHTTP)

@@ -100,7 +100,7 @@ func (d *drill) read(ctx context.Context, islands [][]int, before []standing, at
 		for _, node := range nodes {
 			same := after[node].fingerprint != "" && after[node].fingerprint == before[node].fingerprint
 			if same || still && before[node].isCache() {
-				r.dumps[node].At = at
+				r.dumps[node].At = d.rests.since(node, before, at)
 			}
 			still = still && (same || before[node].isCache())
 		}

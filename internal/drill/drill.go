@@ -50,6 +50,7 @@ type drill struct {
 	keys     *load.Keys
 	zero     time.Time
 	facts    report.Facts
+	rests    rests
 	patience time.Duration // for the nodes to agree
 
 	progressMu sync.Mutex
@@ -144,7 +145,7 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	// Reading every key is not part of the load, so the measurements end here.
 	d.facts.HostReadsPeak = watcher.hostReads()
 	stats := d.mesh.Stats()
-	d.facts.Network, d.facts.Usage = stats.Stats, stats.Usage
+	d.facts.Network, d.facts.Usage, d.facts.BenchCPU = stats.Stats, stats.Usage, stats.BenchCPU
 	watcher.followOnlyRoles()
 
 	end = d.settle(ctx)

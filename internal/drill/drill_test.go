@@ -2,6 +2,7 @@ package drill
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -134,7 +135,7 @@ func TestAPerfectMeshPasses(t *testing.T) {
 	data, _ := json.Marshal(r)
 	for _, name := range strings.Fields(`nodes keys violations identical writes offered saved refused uncertain left_out reads served
 		write_wait_ms floor_p99 calm_p50 calm_p99 calm_p999 all_p99 all_p999 max read_wait_ms p50 p99 p999 events at_s do outage_s
-		visible_s needless_host_changes host_reads_per_s_peak rss_mib keeper_max cache_max links`) {
+		visible_s needless_host_changes host_reads_per_s_peak rss_mib keeper_max cache_max links cpu_s keepers caches bench`) {
 		if !strings.Contains(string(data), `"`+name+`":`) {
 			t.Errorf("the JSON report lacks %s", name)
 		}
@@ -226,6 +227,48 @@ func TestCachesAreComparedWithKeepers(t *testing.T) {
 		}
 	}
 }
+
+// Nodes must agree within 30 s of the last write, however long the reads go on.
+func TestNodesAreDatedFromWhenTheWritesStopped(t *testing.T) {
+	t.Parallel()
+	const stop, change = 200 * time.Millisecond, 1500 * time.Millisecond
+	for _, changesLate := range []bool{false, true} {
+		t.Run(fmt.Sprint(changesLate), func(t *testing.T) {
+			t.Parallel()
+			b := newFakeBench(t, "events: [{at: 200ms, do: rate, writes_per_s: 0}]")
+			b.sc.Duration = 3 * time.Second
+			var changed atomic.Bool
+			b.SetHook(func(node int, args []string, apply func() string) string {
+				switch {
+				case node == 3 && args[0] == "ATOLL.STATUS":
+					return strings.Replace(apply(), loadtest.Bulk("keeper"), loadtest.Bulk("cache"), 1)
+				case node == 2 && args[0] == "INFO" && changesLate && b.begun.Load() && !changed.Load():
+					return loadtest.Bulk("atoll_settled:1\r\natoll_fingerprint:behind\r\n")
+				}
+				return apply()
+			})
+			d := newDrill(b.sc, b.Nodes(), io.Discard)
+			d.mesh = markedBench{b, func() { time.AfterFunc(change+stop, func() { changed.Store(true) }) }}
+			end, err := d.exercise(t.Context())
+			if err != nil || len(end.dumps) != 4 || end.quiet > change {
+				t.Fatalf("%v: quiet from %v, with %d dumps", err, end.quiet, len(end.dumps))
+			}
+			for _, dump := range end.dumps {
+				if late := changesLate && dump.Node >= 2; (dump.At > change) != late || dump.At >= b.sc.Duration {
+					t.Errorf("node %d is dated %v", dump.Node, dump.At)
+				}
+			}
+		})
+	}
+}
+
+// markedBench tells a test when time 0 comes.
+type markedBench struct {
+	*fakeBench
+	atZero func()
+}
+
+func (b markedBench) MarkZero() error { b.atZero(); return b.fakeBench.MarkZero() }
 
 func TestFindMerges(t *testing.T) {
 	for _, c := range []struct {

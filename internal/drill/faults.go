@@ -121,6 +121,11 @@ func (d *drill) replay(faults []fault) (changes []mesh.Change, err error) {
 		var by time.Duration
 		for network = network.Clone(); len(faults) > 0 && faults[0].At == step.At; faults = faults[1:] {
 			f := faults[0]
+			if f.Ails() {
+				f.For += f.by - f.At
+				step.Events = append(step.Events, f.Event)
+				continue
+			}
 			if err := network.Apply(f.Event); err != nil {
 				return nil, fmt.Errorf("line %d of the faults: %w", max(f.line, -f.line), err)
 			}

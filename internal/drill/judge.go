@@ -41,6 +41,14 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 	for _, node := range d.nodes {
 		run.Nodes = append(run.Nodes, node.ID)
 	}
+	run.Slowed = make([][]check.Span, len(d.nodes))
+	for _, a := range f.Ailments() {
+		if a.Do == scenario.DoSlow {
+			run.Slowed[a.Node] = append(run.Slowed[a.Node], a.Span)
+		} else {
+			run.Hindered = append(run.Hindered, a.Span)
+		}
+	}
 	var agreed time.Duration
 	for _, dump := range run.Dumps {
 		agreed = max(agreed, dump.At-end.quiet)
@@ -122,9 +130,10 @@ func (d *drill) limits(changes []mesh.Change) check.Limits {
 			applying = max(applying, change.At.Sub(change.Began))
 		}
 	}
-	const jitterAndQueues = 400 * time.Millisecond
+	const jitterAndQueues, probePeriod = 400 * time.Millisecond, 500 * time.Millisecond
 	return check.Limits{
 		Lag:            roundTrip + jitterAndQueues + applying,
+		Finding:        probePeriod + 2*roundTrip + jitterAndQueues + applying, // a probe, then a handshake
 		ClockError:     max(2*time.Second, 4*roundTrip),
 		OutagePerFault: faultsOverlap(d.sc),
 	}
@@ -146,7 +155,7 @@ func faultsOverlap(sc *scenario.Scenario) bool {
 	return false
 }
 
-// turmoil lists the spans in which some link loses so much that the islands are not defined.
+// turmoil lists the spans in which an island hangs on a link that loses so much that it is neither up nor down.
 func (d *drill) turmoil() (spans []check.Span) {
 	states := d.facts.States
 	for i, state := range states {
@@ -154,11 +163,14 @@ func (d *drill) turmoil() (spans []check.Span) {
 		if i+1 < len(states) {
 			span.To = states[i+1].At
 		}
-		for index := range d.sc.Links {
-			if link := state.Topology.Link(index); link.Up && link.Loss >= heavyLoss && link.Loss < 1 {
-				spans = append(spans, span)
-				break
+		without := state.Topology.Clone()
+		for index, l := range d.sc.Links {
+			if state.Topology.Link(index).Loss >= heavyLoss {
+				_ = without.Apply(scenario.Event{Do: scenario.DoLink, Name: l.Name, Up: new(false)}) // it is known
 			}
+		}
+		if !slices.Equal(without.Islands(), state.Topology.Islands()) {
+			spans = append(spans, span)
 		}
 	}
 	return spans

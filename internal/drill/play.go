@@ -17,6 +17,8 @@ func (d *drill) play(ctx context.Context, generator *load.Generator, merges *mer
 	defer d.showRates(generator)()
 	d.facts.States = []report.State{{Topology: d.mesh.Topology()}}
 	rate := generator.Rate
+	d.followRate(ctx, generator, rate)
+	defer d.rests.stop()
 	for _, events := range d.sc.Steps() {
 		if !load.Sleep(ctx, events[0].At-d.now()) {
 			return ctx.Err()
@@ -42,7 +44,7 @@ func (d *drill) play(ctx context.Context, generator *load.Generator, merges *mer
 			}
 			rate = changeRate(rate, e)
 		}
-		generator.SetRate(rate)
+		d.followRate(ctx, generator, rate)
 	}
 	load.Sleep(ctx, d.sc.Duration-d.now())
 	return ctx.Err()

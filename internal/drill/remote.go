@@ -116,10 +116,12 @@ func (d *drill) playRates(ctx context.Context, generator *load.Generator) {
 	load.Sleep(ctx, -d.now())
 	defer d.showRates(generator)()
 	rate := generator.Rate
+	d.followRate(ctx, generator, rate)
+	defer d.rests.stop()
 	for _, e := range d.sc.Events {
 		if e.Do == scenario.DoRate && load.Sleep(ctx, e.At-d.now()) {
 			rate = changeRate(rate, e)
-			generator.SetRate(rate)
+			d.followRate(ctx, generator, rate)
 		}
 	}
 	load.Sleep(ctx, d.sc.Duration-d.now())

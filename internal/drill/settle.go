@@ -28,7 +28,7 @@ func (d *drill) settle(ctx context.Context) ending {
 	for {
 		before := d.standings(ctx, slices.Concat(islands...))
 		at := d.now()
-		overdue := at > end.quiet+d.patience
+		overdue := at > max(end.quiet, d.sc.Duration)+d.patience
 		kept := withKeepers(islands, before)
 		if overdue || len(kept) > 0 && keepersAgree(kept, before) || len(islands) == 0 {
 			r := d.read(ctx, kept, before, at)
@@ -59,23 +59,26 @@ func keepersAgree(islands [][]int, standings []standing) bool {
 	return true
 }
 
-// awaitSequels lets pauses and gaps end that outlast the load.
+// awaitSequels lets faults end that outlast the load.
 func (d *drill) awaitSequels(ctx context.Context) {
 	for _, step := range d.facts.Steps {
 		for _, e := range step.Events {
-			if sequel, ok := e.Sequel(); ok {
-				load.Sleep(ctx, step.At+sequel.At-e.At+100*time.Millisecond-d.now())
+			if e.Lasts() > 0 {
+				load.Sleep(ctx, step.At+e.Lasts()+100*time.Millisecond-d.now())
 			}
 		}
 	}
 }
 
-// quietSince is the time of the last write's end, or of the last change of the islands.
+// quietSince is the time of the last write's end, of the last change of the islands, or of the last ailment's end.
 func (d *drill) quietSince(changes []mesh.Change) (quiet time.Duration) {
 	for job := range d.facts.Log.Writes.All() {
 		quiet = max(quiet, job.End)
 	}
-	return max(quiet, d.sc.Duration, changes[len(changes)-1].At.Sub(d.zero))
+	for _, a := range d.facts.Ailments() {
+		quiet = max(quiet, a.To)
+	}
+	return max(quiet, changes[len(changes)-1].At.Sub(d.zero))
 }
 
 func (d *drill) finalIslands() [][]int {

@@ -256,6 +256,11 @@ var cases = []storyCase{
 		s.each(set(pick(wrong, 24.9, 25.1), d, 2).due(2))
 		s.end(2, 0)
 	}},
+	{"a slowed node excuses only its own clients' waits", ShortOutage, func(s *story, wrong bool) {
+		s.Slowed = [][]Span{a: {{at(1), at(20)}}}
+		s.each(set(10, pick[uint16](wrong, a, d), 2).due(2))
+		s.end(2, 0)
+	}},
 	{"a bad disk excuses no stale read", Fresh, func(s *story, wrong bool) {
 		s.Hindered = []Span{{at(1), at(20)}}
 		s.each(set(2, a, 2), get(pick(wrong, 4.0, 4.1), c, Preload))

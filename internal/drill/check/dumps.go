@@ -115,6 +115,9 @@ func (t toldFinal) String() string {
 // checkDumps checks that each island's nodes agreed as a whole, and in time.
 func (a *audit) checkDumps(found *findings) {
 	quiet := a.lastChange
+	for _, s := range slices.Concat(a.Slowed...) {
+		quiet = max(quiet, s.To)
+	}
 	for _, s := range a.Sessions {
 		for k := range s.Len() {
 			if op := s.at(k); op.Kind != Get && op.Outcome != Refused {

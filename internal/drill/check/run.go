@@ -36,6 +36,9 @@ type Run struct {
 	// failing or hung disk, may hold the mesh up. A write's 5 s and a merge's 30 s
 	// start anew after each. They excuse no old answer and no second order.
 	Hindered []Span
+	// Slowed gives, by node, the spans in which it was starved of processor time.
+	// They excuse only its own clients' waits. It may be empty.
+	Slowed [][]Span
 	// Keepers gives, by node, the spans in which it held a whole copy, oldest
 	// first. At other times it is a cache. A span may run on while its node is
 	// down, and past the end of the run. If Keepers is empty, all nodes always keep.

@@ -11,6 +11,9 @@ func (a *audit) checkService(found *findings) {
 	alone, able := make([][]Span, len(a.Nodes)), make([][]Span, len(a.Nodes))
 	for n := range a.Nodes {
 		alone[n], able[n] = a.aloneSpans(n), a.outside(a.ableSpans(n))
+		if n < len(a.Slowed) {
+			able[n] = newHindrances(a.Slowed[n]).outside(able[n])
+		}
 	}
 	blindSets := a.findBlindSets()
 	for i, s := range a.Sessions {

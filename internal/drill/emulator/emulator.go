@@ -114,7 +114,7 @@ func (e *Emulator) moveLocked(node, generation int) error {
 	site := e.scenario.Nodes()[node].Site
 	media := map[int]int{netmodel.LAN: site}
 	for link := range e.scenario.Links {
-		if ends := e.network.State().Link(link).Sites; slices.Contains(ends[:], site) {
+		if l := e.network.State().Link(link); slices.Contains(l.Sites[:], site) && l.Has(node) {
 			media[link] = len(e.scenario.Sites) + link
 		}
 	}

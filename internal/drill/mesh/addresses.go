@@ -31,7 +31,8 @@ func (m *Mesh) advertised(node int) []netip.AddrPort {
 }
 
 // seeds is what an operator would give a node: its site's top nodes and one
-// more neighbour. The top nodes also get the top nodes across each link.
+// more neighbour. The top nodes also get the top nodes across each link,
+// and a node that ends a link gets its other end.
 func (m *Mesh) seeds(node int) []netip.AddrPort {
 	site := m.specs[node].Site
 	mates := m.siteMembers(site)
@@ -40,6 +41,14 @@ func (m *Mesh) seeds(node int) []netip.AddrPort {
 	for i, mate := range mates {
 		if mate != node && (i < seedsPerSite || i == (place+1)%len(mates)) {
 			addrs = append(addrs, m.lanAddress(mate))
+		}
+	}
+	for link := range m.scenario.Links {
+		if m.emulator == nil {
+			break
+		}
+		if ends := m.state.Load().Link(link).Ends; slices.Contains(ends[:], node) {
+			addrs = append(addrs, m.emulator.LinkAddress(ends[0]+ends[1]-node, link))
 		}
 	}
 	if place >= seedsPerSite {
@@ -55,7 +64,7 @@ func (m *Mesh) seeds(node int) []netip.AddrPort {
 			continue
 		}
 		for link := range m.scenario.Links {
-			if ends := m.state.Load().Link(link).Sites; slices.Contains(ends[:], site) && slices.Contains(ends[:], far) {
+			if l := m.state.Load().Link(link); l.Ends[0] < 0 && slices.Contains(l.Sites[:], site) && slices.Contains(l.Sites[:], far) {
 				for _, peer := range top[:min(seedsPerSite, len(top))] {
 					addrs = append(addrs, m.emulator.LinkAddress(peer, link))
 				}

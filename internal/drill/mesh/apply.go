@@ -18,7 +18,7 @@ var networkActions = []scenario.Action{
 }
 
 // Apply puts events in force together, and returns them with their nodes
-// resolved, all before any takes effect. If one is impossible, none is applied.
+// resolved, all before any takes effect. One for a site becomes one for each node. If one is impossible, none is applied.
 // The end of a pause or of a swap's gap follows by itself. A rate event is the
 // caller's to act on.
 func (m *Mesh) Apply(events ...scenario.Event) ([]scenario.Event, error) {
@@ -41,48 +41,76 @@ func (m *Mesh) apply(events []scenario.Event) ([]scenario.Event, []chan struct{}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if events, err = m.expandLocked(events); err != nil {
+		return nil, nil, err
+	}
 	if err := m.commitLocked(events); err != nil {
 		return nil, nil, err
 	}
 	m.last = last
 	ended := make([]chan struct{}, len(events))
+	byWait := map[time.Duration]chan struct{}{}
 	for i, e := range events {
-		if sequel, ok := e.Sequel(); ok {
-			ended[i] = m.scheduleLocked(sequel, sequel.At-e.At)
+		if _, ok := e.Sequel(); ok {
+			if byWait[e.Lasts()] == nil {
+				byWait[e.Lasts()] = m.scheduleLocked(events, e.Lasts())
+			}
+			ended[i] = byWait[e.Lasts()]
 		}
 	}
 	return events, ended, nil
 }
 
-func (m *Mesh) scheduleLocked(sequel scenario.Event, wait time.Duration) chan struct{} {
-	var paused *process
-	node := m.scenario.NodeIndex(sequel.Node)
-	if node >= 0 {
-		paused = m.processes[node]
+// expandLocked judges each site's nodes by the state that the events before have left.
+func (m *Mesh) expandLocked(events []scenario.Event) (all []scenario.Event, err error) {
+	state := m.Topology()
+	for _, e := range events {
+		some, err := state.Expand(e)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range some {
+			_ = state.Apply(e) // commitLocked reports what is impossible
+		}
+		all = append(all, some...)
 	}
-	ended := make(chan struct{})
+	return all, nil
+}
+
+// scheduleLocked applies together the sequels that follow some events after a wait.
+func (m *Mesh) scheduleLocked(events []scenario.Event, wait time.Duration) chan struct{} {
+	paused, ended := slices.Clone(m.processes), make(chan struct{})
 	time.AfterFunc(wait, func() {
 		defer close(ended)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if node < 0 || m.processes[node] == paused { // a later process has its own pauses
-			_ = m.commitLocked([]scenario.Event{sequel}) // fails only once the mesh has stopped
+		var sequels []scenario.Event
+		for _, e := range events {
+			node := m.scenario.NodeIndex(e.Node)
+			// A later process has its own pauses.
+			if sequel, ok := e.Sequel(); ok && e.Lasts() == wait && (node < 0 || m.processes[node] == paused[node]) {
+				sequels = append(sequels, sequel)
+			}
 		}
+		_ = m.commitLocked(sequels) // fails only once the mesh has stopped
 	})
 	return ended
 }
 
-// commitLocked leaves starts until last: they are slow, and may follow a kill
-// of the same node.
+// commitLocked leaves starts until after the other changes: they are slow, and
+// may follow a kill of the same node. Ailments need the process, so they come last.
 func (m *Mesh) commitLocked(events []scenario.Event) error {
 	if m.ctx.Err() != nil {
 		return errClosed
 	}
-	var starts, others []scenario.Event
+	var starts, ailments, others []scenario.Event
 	for _, e := range events {
-		if e.Do == scenario.DoStart {
+		switch {
+		case e.Do == scenario.DoStart:
 			starts = append(starts, e)
-		} else {
+		case e.Ails():
+			ailments = append(ailments, e)
+		default:
 			others = append(others, e)
 		}
 	}
@@ -90,7 +118,11 @@ func (m *Mesh) commitLocked(events []scenario.Event) error {
 	if err != nil {
 		return err
 	}
-	if _, err := after(state, starts); err != nil {
+	final, err := after(state, starts)
+	if err != nil {
+		return err
+	}
+	if err := m.checkAilments(final, ailments); err != nil {
 		return err
 	}
 	if err := m.checkOldDisks(starts); err != nil {
@@ -99,7 +131,27 @@ func (m *Mesh) commitLocked(events []scenario.Event) error {
 	if err := m.strikeLocked(state, others); err != nil {
 		return err
 	}
-	return m.restartLocked(starts)
+	err = m.restartLocked(starts)
+	for i := 0; err == nil && i < len(ailments); i++ {
+		err = m.ailLocked(ailments[i])
+	}
+	return err
+}
+
+func (m *Mesh) checkAilments(state *topology.Topology, ailments []scenario.Event) error {
+	for _, e := range ailments {
+		node := m.scenario.NodeIndex(e.Node)
+		if node < 0 {
+			return fmt.Errorf("unknown node %q", e.Node)
+		}
+		if err := state.Allows(e.Do, node); err != nil {
+			return err
+		}
+		if e.Sync > 0 && m.syncs == nil {
+			return fmt.Errorf("this mesh cannot delay a sync: %w", m.noSyncs)
+		}
+	}
+	return nil
 }
 
 func after(before *topology.Topology, events []scenario.Event) (*topology.Topology, error) {
@@ -144,8 +196,12 @@ func (m *Mesh) strikeLocked(state *topology.Topology, events []scenario.Event) e
 		}
 	}
 	signalAll(killed, syscall.SIGKILL)
-	signalAll(paused, syscall.SIGSTOP)
-	signalAll(resumed, syscall.SIGCONT)
+	for _, p := range paused {
+		p.setBrake(&p.brakes.paused, true)
+	}
+	for _, p := range resumed {
+		p.setBrake(&p.brakes.paused, false)
+	}
 	for _, p := range paused {
 		p.awaitFrozen()
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"time"
 
 	"atoll/internal/drill/scenario"
@@ -112,15 +113,18 @@ func (m *Mesh) fault(text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	e = resolved[0]
-	fmt.Fprintf(m.opts.Progress, "%s %s\n", time.Now().Format(time.TimeOnly), e)
-	switch {
-	case e.Do == scenario.DoSwap && ended[0] != nil:
-		<-ended[0]
-	case e.Do == scenario.DoStart:
-		err = m.awaitListening(m.scenario.NodeIndex(e.Node), crashes)
+	var lines []string
+	for i, e := range resolved {
+		lines = append(lines, e.String())
+		fmt.Fprintf(m.opts.Progress, "%s %s\n", time.Now().Format(time.TimeOnly), e)
+		switch {
+		case e.Do == scenario.DoSwap && ended[i] != nil:
+			<-ended[i]
+		case e.Do == scenario.DoStart && err == nil:
+			err = m.awaitListening(m.scenario.NodeIndex(e.Node), crashes)
+		}
 	}
-	return e.String(), err
+	return strings.Join(lines, "\n"), err
 }
 
 // awaitListening waits until a started node takes connections. It need not

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"atoll/internal/drill/scenario"
 	"atoll/internal/drill/topology"
@@ -19,7 +18,7 @@ func (m *Mesh) MarkZero() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for node, n := range m.nodes {
-		if !m.mayNeedOldDisk(n.ID) {
+		if !m.mayNeedOldDisk(n) {
 			continue
 		}
 		if err := m.copyDiskLocked(node); err != nil {
@@ -29,6 +28,7 @@ func (m *Mesh) MarkZero() error {
 	for node := range m.nodes {
 		m.resetUsageLocked(node)
 	}
+	m.benchCPU = cpuTime(os.Getpid())
 	if m.emulator != nil {
 		m.emulator.ResetStats()
 	}
@@ -36,13 +36,13 @@ func (m *Mesh) MarkZero() error {
 }
 
 // mayNeedOldDisk spares a drill the copies that its events cannot ask for.
-func (m *Mesh) mayNeedOldDisk(id string) bool {
+func (m *Mesh) mayNeedOldDisk(n Node) bool {
 	named := "" // by the latest node event
 	for _, e := range m.scenario.Events {
 		if e.Node != "" && e.Node != scenario.Last {
 			named = e.Node
 		}
-		if _, _, isRole := scenario.Role(named); e.Disk == scenario.DiskOld && (isRole || named == id) {
+		if _, _, isRole := scenario.Role(named); e.Disk == scenario.DiskOld && (isRole || named == n.ID || named == n.Site) {
 			return true
 		}
 	}
@@ -60,8 +60,8 @@ func (m *Mesh) copyDiskLocked(node int) error {
 		}
 	}
 	if p := m.processes[node]; p != nil && m.state.Load().State(node) == topology.Running {
-		p.signal(syscall.SIGSTOP)
-		defer p.signal(syscall.SIGCONT)
+		p.setBrake(&p.brakes.paused, true)
+		defer p.setBrake(&p.brakes.paused, false)
 		p.awaitFrozen()
 	}
 	return copyFolder(data, old)

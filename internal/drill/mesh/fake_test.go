@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -70,7 +71,14 @@ func fakeServe(flag func(string) string) {
 	}))
 	for {
 		conn := must(resp.Accept())
-		conn.Read(make([]byte, 100))
+		request := make([]byte, 100)
+		if size, _ := conn.Read(request); string(request[:size]) == "save" {
+			file := must(os.Create(filepath.Join(dir, "saved")))
+			_, err := file.Write(request)
+			fmt.Fprintln(conn, errors.Join(err, file.Sync(), file.Close()))
+			conn.Close()
+			continue
+		}
 		status, _ := os.ReadFile(filepath.Join(dir, "..", "status"))
 		host, standby, _ := strings.Cut(string(status), " ")
 		fmt.Fprintf(conn, "*6\r\n$7\r\nmembers\r\n:3\r\n$4\r\nhost\r\n$%d\r\n%s\r\n$7\r\nstandby\r\n$%d\r\n%s\r\n",

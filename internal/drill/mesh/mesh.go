@@ -30,6 +30,8 @@ type Mesh struct {
 	ports    []nodePorts
 	emulator *emulator.Emulator // nil in a direct mesh
 	launcher launcher
+	syncs    *syncGate   // or nil
+	noSyncs  error       // why it is nil
 	held     []io.Closer // the folder's lock and the claims on ports
 	control  net.Listener
 	ctx      context.Context // ends at Close
@@ -42,8 +44,9 @@ type Mesh struct {
 	last     string     // the node of the previous node event
 
 	mu        sync.Mutex
-	processes []*process // per node; nil while it is down
-	usage     []Usage    // per node
+	processes []*process    // per node; nil while it is down
+	usage     []Usage       // per node
+	benchCPU  time.Duration // by MarkZero
 	changes   []Change
 	crashes   []Crash
 	crashed   chan struct{} // closed and replaced at each crash
@@ -79,7 +82,7 @@ func (m *Mesh) initialState() *topology.Topology {
 
 func (m *Mesh) start(ctx context.Context) error {
 	for _, step := range []func() error{
-		m.checkCanForm, m.fillOptions, m.lockFolder, m.assignPorts, m.prepareFolders, m.startEmulator, m.startNodes,
+		m.checkCanForm, m.fillOptions, m.lockFolder, m.assignPorts, m.prepareFolders, m.startEmulator, m.gateSyncs, m.startNodes,
 		func() error { return m.awaitServing(ctx) },
 		m.listenForFaults,
 		func() error { return writeJSON(m.path(nodesFile), m.nodes) },
@@ -129,6 +132,22 @@ func (m *Mesh) startEmulator() (err error) {
 	}
 	m.emulator, err = emulator.Start(m.scenario, ports)
 	return err
+}
+
+// gateSyncs spares the gate's cost to a mesh that no event can ask to delay a sync.
+func (m *Mesh) gateSyncs() error {
+	needed := !m.opts.Faults && slices.ContainsFunc(m.scenario.Events, func(e scenario.Event) bool { return e.Sync > 0 })
+	if m.noSyncs = errors.New("it was started for speed"); !needed && (!m.opts.Faults || m.opts.Direct) {
+		return nil
+	}
+	var err error
+	if m.syncs, err = m.launcher.gateSyncs(); err != nil {
+		m.noSyncs = fmt.Errorf("delaying a sync needs Linux 5.19 or later, and seccomp filters: %w", err)
+		if needed {
+			return m.noSyncs
+		}
+	}
+	return nil
 }
 
 func (m *Mesh) startNodes() error {
@@ -190,7 +209,7 @@ func (m *Mesh) Stats() Stats {
 	for node := range m.processes {
 		m.noteUsageLocked(node)
 	}
-	stats.Usage = slices.Clone(m.usage)
+	stats.Usage, stats.BenchCPU = slices.Clone(m.usage), cpuTime(os.Getpid())-m.benchCPU
 	return stats
 }
 
@@ -226,6 +245,10 @@ func (m *Mesh) Close() (err error) {
 			m.control.Close()
 		}
 		m.stopNodes()
+		if m.syncs != nil {
+			m.syncs.Close()
+			m.launcher.retire()
+		}
 		m.launcher.close()
 		if m.emulator != nil {
 			m.emulator.Close()

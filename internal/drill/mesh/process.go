@@ -51,13 +51,32 @@ func (l launcher) start(cmd *exec.Cmd, turn int) error {
 	return <-done
 }
 
+// gateSyncs passes the syncs of all later processes through a gate.
+func (l launcher) gateSyncs() (g *syncGate, err error) {
+	done := make(chan struct{})
+	l <- func() {
+		g, err = newSyncGate()
+		close(done)
+	}
+	<-done
+	return g, err
+}
+
+// retire keeps a thread that has a filter from running anything else. Ending it
+// would kill the children that it once started for others.
+func (l launcher) retire() { l <- func() { select {} } }
+
 func (l launcher) close() { close(l) }
 
 // process is one run of a node.
 type process struct {
 	*os.Process
 	exited  chan struct{}
-	written int64 // its bytes to disk that are already in its node's Usage
+	written int64         // its bytes to disk that are already in its node's Usage
+	ran     time.Duration // the same, for its processor time
+
+	brakes              brakes
+	slowness, diskFault ailment
 }
 
 // signal ignores failure, which means that the process has ended.
@@ -178,7 +197,9 @@ func (m *Mesh) stopNodes() {
 		}
 	}
 	signalAll(stopping, syscall.SIGTERM)
-	signalAll(stopping, syscall.SIGCONT)
+	for _, p := range stopping {
+		p.setBrake(&p.brakes.paused, false)
+	}
 	impatient := time.AfterFunc(3*time.Second, func() { signalAll(stopping, syscall.SIGKILL) })
 	defer impatient.Stop()
 	for _, p := range stopping {

@@ -41,8 +41,9 @@ type Change struct {
 
 // Stats describes the traffic and the nodes' costs since MarkZero.
 type Stats struct {
-	emulator.Stats         // zero in a direct mesh
-	Usage          []Usage // per node
+	emulator.Stats               // zero in a direct mesh
+	Usage          []Usage       // per node
+	BenchCPU       time.Duration // of this process: the emulator and any load
 }
 
 // Crash is a node that exited without being asked to.

@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Usage is what a node has cost since MarkZero, over all its processes.
 type Usage struct {
 	PeakRSS     int64 // bytes
 	DiskWritten int64 // bytes sent to storage; none on a file system in memory
+	CPU         time.Duration
 }
 
 // noteUsageLocked reads /proc, because a child's rusage includes its parent's memory at the fork.
@@ -23,6 +27,17 @@ func (m *Mesh) noteUsageLocked(node int) {
 		usage.DiskWritten += written - p.written
 		p.written = written
 	}
+	if ran := cpuTime(p.Pid); ran > p.ran {
+		usage.CPU, p.ran = usage.CPU+ran-p.ran, ran
+	}
+}
+
+// cpuTime is what all of a process's threads have used, or 0 once it has gone.
+func cpuTime(pid int) time.Duration {
+	const schedulerClock = 2 // as clock_getcpuclockid(3) makes the ID
+	var t unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &t)
+	return time.Duration(t.Nano())
 }
 
 // resetUsageLocked starts a node's figures from now.

@@ -77,7 +77,8 @@ func (n *Network) Open(r Route) bool {
 	if r.Link == LAN {
 		return from == to
 	}
-	return n.state.Link(r.Link).Carries(from, to)
+	link := n.state.Link(r.Link)
+	return link.Carries(from, to) && link.Has(r.From) && link.Has(r.To)
 }
 
 // Depart takes a packet through its sender's LAN and over the link, if any.

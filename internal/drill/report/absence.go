@@ -7,12 +7,13 @@ import (
 
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/load"
+	"atoll/internal/drill/scenario"
 )
 
 const never = time.Duration(math.MaxInt64)
 
 // Absences holds, by node, the spans in which its clients are left out: it was
-// down, paused, alone, or had answered no client since it started.
+// down, paused, slowed, alone, or had answered no client since it started.
 type Absences [][]check.Span
 
 // Absences judges from the true islands, not from what nodes say.
@@ -31,6 +32,11 @@ func (f *Facts) Absences() Absences {
 			if island < 0 || sizes[island] == 1 {
 				spans[node] = append(spans[node], f.widen(change.At, until))
 			}
+		}
+	}
+	for _, a := range f.Ailments() {
+		if a.Do == scenario.DoSlow {
+			spans[a.Node] = append(spans[a.Node], f.widen(a.From, a.To))
 		}
 	}
 	for _, start := range f.Starts {

@@ -30,6 +30,7 @@ type Facts struct {
 
 	HostReadsPeak int64
 	Usage         []mesh.Usage // by node
+	BenchCPU      time.Duration
 	Traffic       []Traffic
 	Network       emulator.Stats
 	Skew          time.Duration // how far the clients' clocks may be from the faults' clock
@@ -70,17 +71,42 @@ func latest[T any](items []T, t time.Duration, at func(T) time.Duration) T {
 // calmAfter is how long after an event the calm begins.
 const calmAfter = 5 * time.Second
 
-// disturbances lists the time of every event, and of every pause's or gap's end.
+// disturbances lists the time of every event, and of the end of each that lasts.
 func (f *Facts) disturbances() (times []time.Duration) {
 	for _, step := range f.Steps {
 		times = append(times, step.At)
 		for _, e := range step.Events {
-			if sequel, ok := e.Sequel(); ok {
-				times = append(times, step.At+sequel.At-e.At)
+			if e.Lasts() > 0 {
+				times = append(times, step.At+e.Lasts())
 			}
 		}
 	}
 	return times
+}
+
+// An Ailment is the time for which a node was slowed, or its disk was bad.
+type Ailment struct {
+	check.Span
+	Node int
+	Do   scenario.Action
+}
+
+// Ailments lists those of the steps. One ends early if its node is killed, or another of its kind replaces it.
+func (f *Facts) Ailments() (all []Ailment) {
+	for _, step := range f.Steps {
+		for _, e := range step.Events {
+			node := f.Scenario.NodeIndex(e.Node)
+			for i := range all {
+				if a := &all[i]; a.Node == node && a.From < step.At && (e.Do == a.Do || e.Do == scenario.DoKill) {
+					a.To = min(a.To, step.At)
+				}
+			}
+			if e.Ails() {
+				all = append(all, Ailment{check.Span{From: step.At, To: step.At + e.For}, node, e.Do})
+			}
+		}
+	}
+	return all
 }
 
 // isCalm reports whether all of a span is calm.

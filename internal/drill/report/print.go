@@ -144,6 +144,7 @@ func (r *Report) printCosts(w io.Writer) {
 	if len(r.LANs) == 0 {
 		return
 	}
+	fmt.Fprintf(w, "Processor time\t%.1f s on keepers, %.1f s on caches, %.1f s for the network and the load\n", r.CPU.Keepers, r.CPU.Caches, r.CPU.Bench)
 	peak := func(l Link) float64 { return l.PeakMbit }
 	fmt.Fprintf(w, "Peak traffic\tbusiest link %s, in calm %s; busiest LAN %s\n",
 		busiest(r.Links, peak), busiest(r.Links, func(l Link) float64 { return l.CalmPeakMbit }), busiest(r.LANs, peak))

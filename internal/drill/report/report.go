@@ -42,6 +42,7 @@ type Report struct {
 
 	Roles       Roles       `json:"roles"`
 	DiskWritten DiskWritten `json:"disk_written_mib"`
+	CPU         CPU         `json:"cpu_s"`
 	RSS         RSS         `json:"rss_mib"`
 	Links       []Link      `json:"links"`
 	LANs        []Link      `json:"lans"`
@@ -137,6 +138,13 @@ type DiskWritten struct {
 	Total     float64 `json:"total"`
 	KeeperMax float64 `json:"keeper_max"`
 	CacheMax  float64 `json:"cache_max"`
+}
+
+// CPU is the processor seconds used under load: by all nodes of each role, and by the emulator and the load.
+type CPU struct {
+	Keepers float64 `json:"keepers"`
+	Caches  float64 `json:"caches"`
+	Bench   float64 `json:"bench"`
 }
 
 // RSS is the greatest resident memory of any node, by role, in MiB.

@@ -41,15 +41,17 @@ func (f *Facts) Keepers() [][]check.Span {
 // countRoles counts a node as a keeper if it was one at any time.
 func (r *Report) countRoles(f *Facts, keepers [][]check.Span) {
 	const mib = 1 << 20
+	r.CPU.Bench = round(f.BenchCPU.Seconds())
 	for node, spans := range keepers {
-		count, rss, disk := &r.Roles.Caches, &r.RSS.CacheMax, &r.DiskWritten.CacheMax
+		count, rss, disk, cpu := &r.Roles.Caches, &r.RSS.CacheMax, &r.DiskWritten.CacheMax, &r.CPU.Caches
 		if len(spans) > 0 {
-			count, rss, disk = &r.Roles.Keepers, &r.RSS.KeeperMax, &r.DiskWritten.KeeperMax
+			count, rss, disk, cpu = &r.Roles.Keepers, &r.RSS.KeeperMax, &r.DiskWritten.KeeperMax, &r.CPU.Keepers
 		}
 		*count++
 		if node < len(f.Usage) {
 			*rss = max(*rss, round(float64(f.Usage[node].PeakRSS)/mib))
 			*disk = max(*disk, round(float64(f.Usage[node].DiskWritten)/mib))
+			*cpu = round(*cpu + f.Usage[node].CPU.Seconds())
 			r.DiskWritten.Total = round(r.DiskWritten.Total + float64(f.Usage[node].DiskWritten)/mib)
 		}
 	}

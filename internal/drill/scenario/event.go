@@ -18,6 +18,8 @@ const (
 	DoKill      Action = "kill"
 	DoStart     Action = "start"
 	DoPause     Action = "pause"
+	DoSlow      Action = "slow"
+	DoDisk      Action = "disk"
 	DoClock     Action = "clock"
 	DoRate      Action = "rate"
 
@@ -57,15 +59,19 @@ type Event struct {
 	RTT, Jitter *time.Duration
 	Loss, Burst *float64
 	Mbit        *float64
+	MTU         *int
 	OneWay      string // the site whose packets pass, or None
 
 	// swap: From goes down at once, and To comes up after Gap.
 	From, To string
 	Gap      time.Duration
 
-	Node   string        // readdress, kill, start, pause, clock
+	Node   string        // readdress, kill, start, pause, slow, disk, clock. A site stands for its nodes
 	Disk   Disk          // start
-	For    time.Duration // pause
+	For    time.Duration // pause, slow, disk
+	CPU    float64       // slow: the share of the time for which it runs
+	Sync   time.Duration // disk: added to each sync
+	Full   bool          // disk
 	Offset time.Duration // clock: from true time
 
 	WritesPerS, ReadsPerS *float64 // rate: nil leaves a rate as it is
@@ -82,6 +88,12 @@ func (e Event) Sequel() (Event, bool) {
 	}
 	return Event{}, false
 }
+
+// Lasts is for how long the event goes on by itself.
+func (e Event) Lasts() time.Duration { return max(e.For, e.Gap) }
+
+// Ails reports whether the event hinders a node, and changes no path or island.
+func (e Event) Ails() bool { return e.Do == DoSlow || e.Do == DoDisk }
 
 // Role splits host, standby, host@SITE and standby@SITE. Other names give false.
 func Role(node string) (role, site string, ok bool) {

@@ -148,7 +148,7 @@ func (s *Scenario) addSite(v value) {
 }
 
 func (s *Scenario) addLink(v value) {
-	o := v.object("a link").only(slices.Concat([]string{"name", "between", "kind"}, mediumFields, []string{"up"})...)
+	o := v.object("a link").only(slices.Concat([]string{"name", "between", "ends", "kind"}, mediumFields, []string{"up"})...)
 	name := o.required("name")
 	link := Link{Name: name.identifier()}
 	between := o.required("between")
@@ -156,6 +156,13 @@ func (s *Scenario) addLink(v value) {
 		link.Between[i] = s.readSiteName(end)
 	}
 	between.expect(link.Between[0] != link.Between[1], "two different sites")
+	if ends, ok := o.optional("ends"); ok {
+		for i, end := range ends.list(2, 2) {
+			link.Ends[i] = end.text()
+			node := s.NodeIndex(link.Ends[i])
+			end.expect(node >= 0 && s.Nodes()[node].Site == s.SiteIndex(link.Between[i]), "a node of "+link.Between[i])
+		}
+	}
 	link.Kind = o.required("kind").oneOf("wifi", "radio", "tunnel")
 	link.Medium = readMedium(o)
 	link.Up = fieldOr(o, "up", true, value.boolean)

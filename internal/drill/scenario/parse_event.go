@@ -10,12 +10,14 @@ import (
 var eventFields = map[string][]string{
 	string(DoSplit):     {"sides"},
 	string(DoHeal):      {},
-	string(DoLink):      {"name", "up", "rtt", "jitter", "loss", "burst", "mbit", "one_way"},
+	string(DoLink):      {"name", "up", "rtt", "jitter", "loss", "burst", "mbit", "mtu", "one_way"},
 	string(DoSwap):      {"from", "to", "gap"},
 	string(DoReaddress): {"node"},
 	string(DoKill):      {"node"},
 	string(DoStart):     {"node", "disk"},
 	string(DoPause):     {"node", "for"},
+	string(DoSlow):      {"node", "cpu", "for"},
+	string(DoDisk):      {"node", "sync", "full", "for"},
 	string(DoClock):     {"node", "offset"},
 	string(DoRate):      {"writes_per_s", "reads_per_s"},
 }
@@ -58,6 +60,13 @@ func (s *Scenario) readEvent(v value) Event {
 		})
 	case DoPause:
 		e.For = readSpan(o.required("for"))
+	case DoSlow:
+		e.CPU, e.For = o.required("cpu").number(0.001, 1), readSpan(o.required("for"))
+	case DoDisk:
+		e.Sync, e.Full, e.For = fieldOr(o, "sync", 0, readSpan), fieldOr(o, "full", false, value.boolean), readSpan(o.required("for"))
+		if e.Sync == 0 && !e.Full {
+			o.failf("a disk event needs sync or full: true")
+		}
 	case DoClock:
 		e.Offset = o.required("offset").duration(-maxOffset, maxOffset)
 	case DoRate:
@@ -77,6 +86,7 @@ func (s *Scenario) readLinkChange(o object, e *Event) {
 	e.RTT, e.Jitter = maybe(o, "rtt", readDelay), maybe(o, "jitter", readDelay)
 	e.Loss, e.Burst = maybe(o, "loss", readShare), maybe(o, "burst", readBurst)
 	e.Mbit = maybe(o, "mbit", readMbit)
+	e.MTU = maybe(o, "mtu", func(v value) int { return v.integer(576, 65535) })
 	e.OneWay = fieldOr(o, "one_way", "", func(v value) string {
 		if s == nil || s.LinkIndex(e.Name) < 0 {
 			return v.text()
@@ -130,8 +140,8 @@ func (s *Scenario) readLinkName(v value) string {
 
 func (s *Scenario) readNodeName(v value) string {
 	name := v.text()
-	if s != nil && !s.namesNode(name) {
-		v.failf("unknown node %q: give an ID such as %s, or host, standby, host@SITE, standby@SITE or last",
+	if s != nil && s.SiteIndex(name) < 0 && !s.namesNode(name) {
+		v.failf("unknown node %q: give an ID such as %s, a site, or host, standby, host@SITE, standby@SITE or last",
 			name, s.exampleID())
 	}
 	return name

@@ -42,7 +42,8 @@ type Medium struct {
 type Link struct {
 	Name    string
 	Between [2]string
-	Kind    string // wifi, radio or tunnel
+	Ends    [2]string // the only nodes that have it, in the order of Between; or empty
+	Kind    string    // wifi, radio or tunnel
 	Medium
 	Up bool
 }

@@ -19,7 +19,7 @@ sites:
   - {name: north, nodes: 4, ram_gib: [8], lan: *lan}
 links:
   - {name: radio, between: [hq, north], kind: radio, rtt: 20ms, jitter: 5ms, loss: 0.02, burst: 3, mbit: 50}
-  - {name: tunnel, between: [hq, north], kind: tunnel, rtt: 1.5ms, mbit: 0.5, mtu: 1400, up: false}
+  - {name: tunnel, between: [hq, north], ends: [hq-7, north-3], kind: tunnel, rtt: 1.5ms, mbit: 0.5, mtu: 1400, up: false}
 load:
   writes_per_s: 30000
   reads_per_s: 300000
@@ -29,7 +29,7 @@ load:
 events:
   - {at: 30s, do: heal}
   - {at: 10s, do: split, sides: [[hq, north-3], [rest]]}
-  - {at: 35s, do: link, name: radio, up: false, rtt: 1s, jitter: 0s, loss: 0, burst: 2, mbit: 1, one_way: hq}
+  - {at: 35s, do: link, name: radio, up: false, rtt: 1s, jitter: 0s, loss: 0, burst: 2, mbit: 1, mtu: 576, one_way: hq}
   - {at: 40s, do: swap, from: radio, to: tunnel, gap: 200ms}
   - {at: 45s, do: readdress, node: hq-7}
   - {at: 50s, do: kill, node: host}
@@ -37,6 +37,8 @@ events:
   - {at: 70s, do: pause, node: standby@north, for: 6s}
   - {at: 70s, do: clock, node: north-0, offset: -90s}
   - {at: 90s, do: rate, writes_per_s: 0}
+  - {at: 90s, do: slow, node: north, cpu: 0.05, for: 20s}
+  - {at: 90s, do: disk, node: standby, sync: 200ms, full: true, for: 9s}
 `
 
 func TestParseReadsEveryField(t *testing.T) {
@@ -46,15 +48,15 @@ func TestParseReadsEveryField(t *testing.T) {
 		Name: "example", Seed: 7, Duration: 120 * s,
 		Sites: []Site{{"hq", 11, []int{64, 32, 64}, lan}, {"north", 4, []int{8}, lan}},
 		Links: []Link{
-			{"radio", ends, "radio", Medium{RTT: 20 * ms, Jitter: 5 * ms, Loss: 0.02, Burst: 3, Mbit: 50}, true},
-			{"tunnel", ends, "tunnel", Medium{RTT: 3 * ms / 2, Mbit: 0.5, MTU: 1400}, false},
+			{"radio", ends, [2]string{}, "radio", Medium{RTT: 20 * ms, Jitter: 5 * ms, Loss: 0.02, Burst: 3, Mbit: 50}, true},
+			{"tunnel", ends, [2]string{"hq-7", "north-3"}, "tunnel", Medium{RTT: 3 * ms / 2, Mbit: 0.5, MTU: 1400}, false},
 		},
 		Load: LoadSpec{30000, 300000, 0.02, []Class{{"pos", 400, OpSet, [2]int{32, 64}, 0.7, 0.5, 0.99, 0.9}}},
 		Events: []Event{
 			{At: 10 * s, Do: DoSplit, Sides: [][]string{{"hq", "north-3"}, {Rest}}},
 			{At: 30 * s, Do: DoHeal},
 			{At: 35 * s, Do: DoLink, Name: "radio", Up: new(false), RTT: new(s), Jitter: new(0 * s),
-				Loss: new(0.0), Burst: new(2.0), Mbit: new(1.0), OneWay: "hq"},
+				Loss: new(0.0), Burst: new(2.0), Mbit: new(1.0), MTU: new(576), OneWay: "hq"},
 			{At: 40 * s, Do: DoSwap, From: "radio", To: "tunnel", Gap: 200 * ms},
 			{At: 45 * s, Do: DoReaddress, Node: "hq-7"},
 			{At: 50 * s, Do: DoKill, Node: Host},
@@ -62,6 +64,8 @@ func TestParseReadsEveryField(t *testing.T) {
 			{At: 70 * s, Do: DoPause, Node: "standby@north", For: 6 * s},
 			{At: 70 * s, Do: DoClock, Node: "north-0", Offset: -90 * s},
 			{At: 90 * s, Do: DoRate, WritesPerS: new(0.0)},
+			{At: 90 * s, Do: DoSlow, Node: "north", CPU: 0.05, For: 20 * s},
+			{At: 90 * s, Do: DoDisk, Node: Standby, Sync: 200 * ms, Full: true, For: 9 * s},
 		},
 	}
 	got, err := Parse([]byte(example))
@@ -99,6 +103,10 @@ func TestMistakesGiveTheirLine(t *testing.T) {
 		{"kind: radio", "kind: laser", 11, "one of wifi"},
 		{"name: tunnel", "name: radio", 12, "already a link"},
 		{"mtu: 1400", "mtu: 1279", 12, "from 1280"},
+		{"[hq-7, north-3]", "[north-3, hq-7]", 12, "a node of hq"},
+		{"mtu: 576", "mtu: 575", 22, "from 576"},
+		{"cpu: 0.05", "cpu: 0", 30, "from 0.001"},
+		{"sync: 200ms, full: true", "full: false", 31, "needs sync or full"},
 		{"op: set", "op: add", 18, "one of set"},
 		{"[32, 64], write", "[64, 32], write", 18, "[least, most]"},
 		{"write_share: 0.7", "write_share: 0", 18, "no class has a write_share"},
@@ -106,12 +114,12 @@ func TestMistakesGiveTheirLine(t *testing.T) {
 		{"do: heal", "do: heal, node: hq-0", 20, `unknown field "node" in a heal event`},
 		{"at: 30s, ", "", 20, "needs at"},
 		{"at: 30s", "at: 130s", 20, "after the scenario's end"},
-		{"north-3]", "north-4]", 21, `unknown site or node "north-4"`},
+		{"north-3], [rest]", "north-4], [rest]", 21, `unknown site or node "north-4"`},
 		{"[rest]", "[hq]", 21, "in the split twice"},
 		{"one_way: hq", "one_way: mars", 22, "one of hq, north, none"},
 		{"to: tunnel", "to: wire", 23, `unknown link "wire"`},
-		{"hq-7", "hq-07", 24, `unknown node "hq-07"`},
-		{"hq-7", "last", 24, "no earlier event names a node"},
+		{"node: hq-7", "node: hq-07", 24, `unknown node "hq-07"`},
+		{"node: hq-7", "node: last", 24, "no earlier event names a node"},
 		{"disk: old", "disk: new", 26, "one of kept"},
 		{"standby@north", "standby@south", 27, "unknown node"},
 		{", for: 6s", "", 27, "needs for"},

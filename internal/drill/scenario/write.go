@@ -17,7 +17,7 @@ func (s *Scenario) YAML() []byte {
 			add("lan", fields{}.addMedium(site.LAN))
 	})
 	writeList(&b, "", "links", s.Links, func(l Link) fields {
-		return fields{}.add("name", l.Name).add("between", l.Between[:]).add("kind", l.Kind).
+		return fields{}.add("name", l.Name).add("between", l.Between[:]).addIf(l.Ends[0] != "", "ends", l.Ends[:]).add("kind", l.Kind).
 			addMedium(l.Medium).addIf(!l.Up, "up", false)
 	})
 	if load := s.Load; len(load.Classes) > 0 {
@@ -73,13 +73,17 @@ func (f fields) addEvent(e Event) fields {
 		addIf(e.Loss != nil, "loss", e.Loss).
 		addIf(e.Burst != nil, "burst", e.Burst).
 		addIf(e.Mbit != nil, "mbit", e.Mbit).
+		addIf(e.MTU != nil, "mtu", e.MTU).
 		addIf(e.OneWay != "", "one_way", e.OneWay).
 		addIf(e.Do == DoSwap, "from", e.From).
 		addIf(e.Do == DoSwap, "to", e.To).
 		addIf(e.Do == DoSwap, "gap", e.Gap).
 		addIf(e.Node != "", "node", e.Node).
 		addIf(e.Disk != "", "disk", e.Disk).
-		addIf(e.Do == DoPause, "for", e.For).
+		addIf(e.Do == DoSlow, "cpu", e.CPU).
+		addIf(e.Sync != 0, "sync", e.Sync).
+		addIf(e.Full, "full", true).
+		addIf(e.Do == DoPause || e.Ails(), "for", e.For).
 		addIf(e.Do == DoClock, "offset", e.Offset).
 		addIf(e.WritesPerS != nil, "writes_per_s", e.WritesPerS).
 		addIf(e.ReadsPerS != nil, "reads_per_s", e.ReadsPerS)
@@ -100,6 +104,8 @@ func format(v any) string {
 		return formatNumber(v)
 	case *float64:
 		return formatNumber(*v)
+	case *int:
+		return strconv.Itoa(*v)
 	case *bool:
 		return strconv.FormatBool(*v)
 	case []int:

@@ -16,7 +16,8 @@ type paths struct {
 	islands []int
 }
 
-type group struct{ site, side int }
+// A node that ends a link is a group by itself. In any other, node is -1.
+type group struct{ site, side, node int }
 
 // Islands gives each node's island, or -1 if it is down or paused. Two nodes
 // share an island if a chain of running nodes joins them, in which each pair
@@ -45,7 +46,10 @@ func (t *Topology) findPaths() *paths {
 		if t.states[i] != Running {
 			continue
 		}
-		g := group{n.Site, t.sides[i]}
+		g := group{n.Site, t.sides[i], -1}
+		if slices.ContainsFunc(t.links, func(l Link) bool { return slices.Contains(l.Ends[:], i) }) {
+			g.node = i
+		}
 		if !slices.Contains(groups, g) {
 			groups = append(groups, g)
 		}
@@ -75,7 +79,7 @@ func (t *Topology) hop(from, to group) time.Duration {
 	}
 	best := Unreachable
 	for _, l := range t.links {
-		if l.Carries(from.site, to.site) && l.Carries(to.site, from.site) && l.Loss < 1 {
+		if l.Carries(from.site, to.site) && l.Carries(to.site, from.site) && l.Loss < 1 && l.Has(from.node) && l.Has(to.node) {
 			best = shorter(best, l.RTT)
 		}
 	}

@@ -25,6 +25,7 @@ func (s NodeState) String() string { return [...]string{"running", "paused", "do
 type Link struct {
 	scenario.Medium
 	Sites  [2]int // indexes, in the order of the scenario's between
+	Ends   [2]int // the only nodes that have it, or -1
 	Up     bool
 	OneWay int // the only site whose packets pass, or -1
 }
@@ -34,6 +35,9 @@ func (l Link) Carries(from, to int) bool {
 	joins := l.Sites == [2]int{from, to} || l.Sites == [2]int{to, from}
 	return joins && l.Up && (l.OneWay < 0 || l.OneWay == from)
 }
+
+// Has reports whether a node of either site may use the link.
+func (l Link) Has(node int) bool { return l.Ends[0] < 0 || l.Ends[0] == node || l.Ends[1] == node }
 
 // Topology indexes nodes, sites and links as its scenario does.
 type Topology struct {
@@ -51,7 +55,7 @@ func New(sc *scenario.Scenario) *Topology {
 	t.states, t.sides = make([]NodeState, len(t.nodes)), make([]int, len(t.nodes))
 	for _, l := range sc.Links {
 		sites := [2]int{sc.SiteIndex(l.Between[0]), sc.SiteIndex(l.Between[1])}
-		t.links = append(t.links, Link{Medium: l.Medium, Sites: sites, Up: l.Up, OneWay: -1})
+		t.links = append(t.links, Link{Medium: l.Medium, Sites: sites, Ends: [2]int{sc.NodeIndex(l.Ends[0]), sc.NodeIndex(l.Ends[1])}, Up: l.Up, OneWay: -1})
 	}
 	t.paths = t.findPaths()
 	return t
@@ -88,6 +92,8 @@ func (t *Topology) Apply(e scenario.Event) error {
 	case scenario.DoSwap:
 		err = t.swap(e)
 	case scenario.DoRate:
+	case scenario.DoSlow, scenario.DoDisk:
+		err = fmt.Errorf("a %s event needs a mesh of real processes", e.Do)
 	default:
 		err = t.changeNode(e)
 	}
@@ -144,6 +150,7 @@ func (t *Topology) changeLink(e scenario.Event) error {
 	update(&l.Loss, e.Loss)
 	update(&l.Burst, e.Burst)
 	update(&l.Mbit, e.Mbit)
+	update(&l.MTU, e.MTU)
 	return nil
 }
 
@@ -172,18 +179,55 @@ func (t *Topology) changeNode(e scenario.Event) error {
 	if node < 0 {
 		return fmt.Errorf("unknown node %q", e.Node)
 	}
-	state := &t.states[node]
-	switch {
-	case e.Do == scenario.DoReaddress, e.Do == scenario.DoClock:
-	case e.Do == scenario.DoKill && *state != Down:
+	if err := t.Allows(e.Do, node); err != nil {
+		return err
+	}
+	switch state := &t.states[node]; {
+	case e.Do == scenario.DoKill:
 		*state = Down
-	case e.Do == scenario.DoPause && *state == Running:
+	case e.Do == scenario.DoPause:
 		*state = Paused
-	case e.Do == scenario.DoStart && *state == Down, e.Do == scenario.DoResume && *state == Paused:
+	case e.Do == scenario.DoStart, e.Do == scenario.DoResume && *state == Paused: // else it was killed meanwhile
 		*state = Running
-	case e.Do == scenario.DoResume: // it was killed while it was paused
-	default:
-		return fmt.Errorf("cannot %s %s: it is %s", e.Do, e.Node, *state)
 	}
 	return nil
+}
+
+// Allows says why a node's state rules out an action, if it does.
+func (t *Topology) Allows(do scenario.Action, node int) error {
+	ok, state := true, t.states[node]
+	switch do {
+	case scenario.DoKill, scenario.DoSlow, scenario.DoDisk:
+		ok = state != Down
+	case scenario.DoPause:
+		ok = state == Running
+	case scenario.DoStart:
+		ok = state == Down
+	}
+	if !ok {
+		return fmt.Errorf("cannot %s %s: it is %s", do, t.nodes[node].ID, state)
+	}
+	return nil
+}
+
+// Expand turns an event for a site into one for each of its nodes whose state
+// allows it. Any other event stands for itself.
+func (t *Topology) Expand(e scenario.Event) (events []scenario.Event, err error) {
+	site := t.scenario.SiteIndex(e.Node)
+	if site < 0 {
+		return []scenario.Event{e}, nil
+	}
+	for node, n := range t.nodes {
+		if n.Site != site {
+			continue
+		}
+		if err = t.Allows(e.Do, node); err == nil {
+			e.Node = n.ID
+			events = append(events, e)
+		}
+	}
+	if len(events) > 0 {
+		return events, nil
+	}
+	return nil, err
 }

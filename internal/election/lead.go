@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -14,11 +15,6 @@ import (
 )
 
 const (
-	// searchGrace keeps a node that has just started, woken or been alone from
-	// leading before it has had time to find its island, whose data may be newer.
-	searchGrace = 1500 * time.Millisecond
-	// partialGrace lets a node with no whole copy look for a keeper before it leads.
-	partialGrace = 700 * time.Millisecond
 	// callGap keeps two nodes whose views differ from outbidding each other at full speed.
 	callGap = 20 * time.Millisecond
 	// rivalPatience is how long a sealed host waits to hear of a better one.
@@ -39,10 +35,11 @@ const (
 
 // leading is the state that only an elected node uses.
 type leading struct {
-	call     *call // nil unless gathering reports
-	calledAt time.Duration
-	sealedAt time.Duration // when this node found its last epoch as host sealed
-	outbid   bool          // a member cannot follow the call or the open epoch
+	call      *call // nil unless gathering reports
+	calledAt  time.Duration
+	sealedAt  time.Duration // when this node found its last epoch as host sealed
+	heldSince time.Duration // since when a search has kept it from leading, or 0
+	outbid    bool          // a member cannot follow the call or the open epoch
 
 	standbyView *view.View // standby was chosen from this view
 	standby     *view.Advert
@@ -68,7 +65,7 @@ func (c *call) add(now time.Duration, p report) {
 }
 
 func (e *Elector) stepDown() {
-	e.call = nil
+	e.call, e.heldSince = nil, 0
 	if e.role == hosting {
 		e.Node.Seal()
 	}
@@ -88,12 +85,8 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 		e.stepDown()
 		return next
 	}
-	inOffice := e.role == hosting && !e.Node.Sealed()
-	if !inOffice && now < e.Node.InterruptedAt()+searchGrace && !e.Node.Continuous(now) && len(e.view.Members) < e.Known() {
+	if e.awaitsSearch(now) {
 		return next
-	}
-	if !e.Node.Whole() && now < e.electedAt+partialGrace {
-		return e.electedAt + partialGrace
 	}
 	if why := e.reasonToCall(now); why != "" {
 		if now < e.calledAt+callGap {
@@ -109,6 +102,33 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	}
 	e.open(now)
 	return next
+}
+
+// awaitsSearch reports whether this node could be a second host in a network that is
+// still connected. It leads only once the search for the rest has failed.
+func (e *Elector) awaitsSearch(now time.Duration) bool {
+	if !e.view.Searching(now) || e.succeeds(now) {
+		e.heldSince = 0
+		return false
+	}
+	// One search after another must not stop writes for good.
+	e.heldSince = cmp.Or(e.heldSince, now)
+	return now-e.heldSince < view.SearchLimit
+}
+
+// succeeds reports whether this node's side has the right to go on: the epoch is open
+// here, or its standby is here to seal it. Only one side of a break can have that.
+func (e *Elector) succeeds(now time.Duration) bool {
+	if e.role == hosting && !e.Node.Sealed() {
+		return true
+	}
+	// The others may have moved on without a node that was out of touch, or have the copy that it lacks.
+	if !e.Node.Continuous(now) || !e.Node.Whole() {
+		return false
+	}
+	return e.role == standingBy || slices.ContainsFunc(e.notices, func(p posted) bool {
+		return p.opening != nil || !p.duty.None() && p.duty.Host != p.by.ID && !e.following.Epoch.After(p.duty)
+	})
 }
 
 // reasonToCall says why a new epoch is needed, or "".

@@ -47,6 +47,8 @@ type Endpoint struct {
 	pending    []*pending // handshakes answered here, not yet confirmed
 	strangers  strangers
 	silenced   []silenced // the latest links that dropped for silence
+	knocks     []knock    // oldest first
+	quiet      []string   // see Quiet
 	feed       feedMemory
 	waited     time.Duration // see Waited
 	backlogs   int           // links with backlog to send, at the last Step
@@ -98,6 +100,7 @@ func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte
 	case kind == kindRefusal:
 		e.onRefusal(now, packet)
 	case kind == kindProbe:
+		e.noteKnock(now, from)
 		e.onProbe(now, from, packet)
 	case packet[0] != version:
 	case kind == kindData:
@@ -201,7 +204,7 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 	}
 	next = min(now+time.Second, e.stepHandshakes(now))
 	backlogs := e.backlogs
-	e.backlogs = 0
+	e.backlogs, e.quiet = 0, e.quiet[:0]
 	for _, l := range e.links {
 		if l.due <= now {
 			l.due = l.step(now)
@@ -209,6 +212,9 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 		l.control.backlogs, l.control.steadyFeed = backlogs, e.feed.steady
 		if l.out[Backlog].unsent() > 0 {
 			e.backlogs++
+		}
+		if l.quiet(now) {
+			e.quiet = append(e.quiet, l.peer.id)
 		}
 		next = min(next, l.due)
 	}
@@ -243,6 +249,7 @@ func (e *Endpoint) raise(now time.Duration, l *link) {
 	}
 	e.endAttempt(l.peer.name)
 	e.endPending(l.peer.name)
+	e.forgetKnock(l.paths.current.addr)
 	e.links = append(e.links, l)
 	e.byPeer[l.peer.id], e.byIndex[l.session.local] = l, l
 	e.cfg.Log.Debug("link up", "peer", l.peer.id, "addr", l.paths.current.addr)

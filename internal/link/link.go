@@ -32,6 +32,8 @@ const (
 	MaxQueued = 256 << 20
 	// MaxPacket fits a 1280-byte MTU with IPv6 and UDP headers.
 	MaxPacket = 1280 - 40 - 8
+	// LongestTrip is the round trip, with its jitter, that is allowed for on a path that has never answered.
+	LongestTrip = 880 * time.Millisecond
 )
 
 // The causes given to Handler.Refused.

@@ -165,3 +165,22 @@ func TestABusyMachineKeepsItsLinksAndItsPace(t *testing.T) {
 	atMost(t, "longest wait", f.finish(time.Second).quantile(1), 200*ms)
 	expectEvents(t, 1, 0, a, b)
 }
+
+func TestALinkOutlivesASwapToASatelliteThatNeverAnswered(t *testing.T) {
+	for seed := range uint64(40) {
+		far := satellite()
+		far.rtt = 800 * ms
+		w := newWorld(t, seed, radio(), far)
+		far.cut(true)
+		a, b := w.pair()
+		a.SetFar(b.id, true)
+		b.SetFar(a.id, true)
+		w.run(time.Second + time.Duration(seed)*7*ms)
+		w.media[0].cut(true)
+		w.run(time.Duration(seed%2) * 200 * ms)
+		far.cut(false)
+		w.within(1200*ms, "on the satellite", func() bool { return linked(a, b) && usesMedium(a, b, 1)() })
+		w.run(3 * time.Second)
+		expectEvents(t, 1, 0, a, b)
+	}
+}

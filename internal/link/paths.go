@@ -49,6 +49,9 @@ func (p *path) cost() time.Duration {
 	return p.rtt + seconds(max(p.loss-0.2, 0))
 }
 
+// mayBeLong reports whether a path's answer may take longer than a search.
+func (p *path) mayBeLong() bool { return p.answers == 0 || p.rtt > startFlight }
+
 type paths struct {
 	all     []*path
 	current *path

@@ -65,6 +65,8 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 	r := wire.NewReader(frames)
 	if from == l.paths.current.addr {
 		l.watch.heardAt = now
+	} else if p := l.paths.at(from); p != nil && p.mayBeLong() {
+		l.watch.elsewhereAt = now
 	}
 	data, ackWithin := false, ackDelay(l.rtt.smooth)
 	for r.Len() > 0 && !l.dropped {

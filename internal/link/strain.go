@@ -86,7 +86,7 @@ func (e *Endpoint) Doubt(now time.Duration, peer string) {
 	}
 }
 
-func (w *watch) doubted() bool { return w.doubtedAt > w.heardAt }
+func (w *watch) doubted() bool { return w.doubtedAt > w.lastHeard() }
 
 func (w *watch) mayPong(now time.Duration) bool {
 	if now-w.pongsAt >= pongPeriod {

@@ -16,8 +16,10 @@ const (
 	searchRounds       = 16
 	// failOverRounds must go unanswered before the current path is left.
 	failOverRounds = 8
-	// farTimeout outlasts a 200 ms gap between transports, with time to try the new one.
-	farTimeout = 550 * time.Millisecond
+	// swapTimeout outlasts a 200 ms gap between transports, with time to try the new one.
+	swapTimeout = 550 * time.Millisecond
+	// Between sites the new one may be a satellite. The peer searches too, so one way of it is enough.
+	farTimeout = fastBeat + 210*time.Millisecond + LongestTrip/2
 	// falseDrop is the accepted chance that a burst of loss swallows a whole search.
 	falseDrop = 1e-12
 	// A silence that the link survived lengthens its timeout for scareMemory.
@@ -27,6 +29,7 @@ const (
 type watch struct {
 	far, minor  bool
 	heardAt     time.Duration // the last packet on the current path, which may work only one way
+	elsewhereAt time.Duration // the last on another, whose answer may still be on its way
 	confirmedAt time.Duration // the last proof that some path works both ways
 	reachedAt   time.Duration // when the newest packet that the peer has acked or answered was sent
 	rounds      int           // of the search; 0 if there is none
@@ -45,6 +48,8 @@ type watch struct {
 	rival      uint64        // the boot of another process with the peer's ID
 	rivalSince time.Duration // 0 if there is none
 }
+
+func (w *watch) lastHeard() time.Duration { return max(w.heardAt, w.elsewhereAt) }
 
 func (l *link) busyBeat() time.Duration { return min(max(l.rtt.least()/2, fastBeat), slowBeat) }
 
@@ -71,8 +76,11 @@ func (l *link) answerTime() time.Duration { return l.rtt.smooth + 2*l.rtt.spread
 // timeout is the silence after which the link drops.
 func (l *link) timeout(now time.Duration) time.Duration {
 	t := l.busyBeat()*9/8 + 2*l.rtt.spread + l.searchSpan() + l.answerTime()
-	if t < farTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil) {
+	switch {
+	case t < farTimeout && l.watch.far && l.paths.best((*path).mayBeLong) != nil:
 		t = farTimeout
+	case t < swapTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil):
+		t = swapTimeout
 	}
 	return min(max(t, l.watch.scare*3/2), 2*t) + l.grace(now)
 }
@@ -120,7 +128,7 @@ func (l *link) excuse(now, gap time.Duration) {
 }
 
 // deadline is when the link drops. However late, the search must be complete.
-// A peer that is still heard is most likely slow. If it is deaf, it drops the link itself.
+// A peer that is still heard is most likely slow, or has a longer path now. If it is deaf, it drops the link itself.
 func (l *link) deadline(now time.Duration) time.Duration {
 	w := &l.watch
 	if w.rounds < searchRounds {
@@ -130,7 +138,7 @@ func (l *link) deadline(now time.Duration) time.Duration {
 	if w.doubted() {
 		timeout = min(timeout, doubtedTimeout+l.grace(now))
 	}
-	return max(min(w.heardAt, w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt)
+	return max(min(w.lastHeard(), w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt)
 }
 
 func (l *link) silent(now time.Duration) bool { return now >= l.deadline(now) }

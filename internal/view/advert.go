@@ -55,6 +55,8 @@ type Advert struct {
 	Addresses []netip.AddrPort
 	Links     []Link // sorted by Peer
 
+	searching bool // see search.go
+
 	// An advert that numbers past another boot's names that boot and gives its
 	// own process's age. Age is zero otherwise.
 	rival uint64
@@ -102,7 +104,8 @@ func (a *Advert) sameRoutes(b *Advert) bool {
 
 // urgentAfter reports whether a, following old, announces something or has lost a link.
 func (a *Advert) urgentAfter(old *Advert) bool {
-	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || !bytes.Equal(a.Notice, old.Notice) {
+	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching != old.searching ||
+		!bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
@@ -117,6 +120,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendUint(b, a.RAM)
 	b = append(b, byte(a.Standing))
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
+	b = wire.AppendBool(b, a.searching)
 	b = wire.AppendUint(b, uint64(a.age))
 	if a.age > 0 {
 		b = wire.AppendFixed(b, a.rival)
@@ -136,6 +140,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	id, seq, boot := readVersion(r)
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
+	a.searching = r.Bool()
 	if a.age = time.Duration(min(r.Uint(), maxAge)); a.age > 0 {
 		a.rival = r.Fixed()
 	}

@@ -37,12 +37,16 @@ type node struct {
 	dialAt    time.Duration // for a wanted link
 	backoff   time.Duration
 	dialledAt time.Duration
-	inSite    int // its rank among its site's known nodes
+	failedAt  time.Duration // when this node's last link to it failed
+	inSite    int           // its rank among its site's known nodes
 }
 
 type site struct {
 	name string
 	near bool // this node's own, or has had a link with it
+
+	longest  time.Duration // the cost of its dearest link to another site, when it last had any
+	waveSize int           // of the search for it
 
 	// Counted by each plan.
 	known, members, absent int
@@ -76,7 +80,7 @@ func (m *Mesh) node(id string) *node {
 	if m.view != nil && len(m.view.slots) == len(m.slots) {
 		m.slots = maps.Clone(m.slots) // the view shares it
 	}
-	n := &node{id: id, slot: int32(len(m.nodes)), dialledAt: longAgo}
+	n := &node{id: id, slot: int32(len(m.nodes)), dialledAt: longAgo, failedAt: longAgo}
 	m.slots[id], m.nodes, m.adverts = n.slot, append(m.nodes, n), append(m.adverts, nil)
 	return n
 }

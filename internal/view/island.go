@@ -163,6 +163,7 @@ func (m *Mesh) recompute(now time.Duration) {
 	} else {
 		v.graph = m.view.graph
 	}
+	m.noteSearch(now, v)
 	m.view = v
 }
 

@@ -31,6 +31,8 @@ type Transport interface {
 	SetFar(peer string, far bool)
 	SetMinor(peer string, minor bool)
 	Doubt(now time.Duration, peer string)
+	Quiet() []string
+	Contact(now time.Duration) link.Contact
 }
 
 // Config is all that a Mesh needs from outside.
@@ -72,6 +74,7 @@ type Mesh struct {
 	flood   flood
 	plan    plan
 	probes  probes
+	search  search
 
 	pace
 	greetAt  time.Duration
@@ -95,6 +98,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		flood:     flood{offerAt: never, overdueAt: never, repairAt: never},
 		plan:      plan{at: never, last: longAgo, dialAt: never},
 		probes:    newProbes(cfg.Seeds, now),
+		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, waveAt: now, dueAt: never},
 		pace:      pace{due: never},
 		greetAt:   never,
 		choresAt:  now + choreGap,
@@ -164,6 +168,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.choresAt {
 		m.chores(now)
 	}
+	m.stepSearch(now)
 	if now >= m.roundAt() {
 		m.round(now)
 	}
@@ -182,7 +187,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.probes.at {
 		m.probe(now)
 	}
-	m.due = max(now, min(m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at))
+	m.due = max(now, min(m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
 	return m.due
 }
 

@@ -24,6 +24,8 @@ func (*recorder) SetAddresses(string, []netip.AddrPort)        {}
 func (*recorder) SetFar(string, bool)                          {}
 func (r *recorder) SetMinor(string, bool)                      {}
 func (r *recorder) Doubt(time.Duration, string)                {}
+func (*recorder) Quiet() []string                              { return nil }
+func (*recorder) Contact(time.Duration) link.Contact           { return link.Contact{} }
 func (*recorder) Peer(string) (link.Info, bool)                { return link.Info{Session: 1, RTT: ms}, true }
 func (r *recorder) Queued(string, link.Class) int              { return r.queued }
 func (r *recorder) Send(_ string, _ link.Class, msg []byte)    { r.sent = append(r.sent, msg) }

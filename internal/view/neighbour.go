@@ -33,6 +33,10 @@ type neighbour struct {
 
 	owedOffer bool
 
+	quiet  bool // the link is likely to drop
+	sought bool // and so are all others to its site
+	found  bool // it came up during such a search
+
 	neededAt time.Duration // when this end last had a use for the link
 	released bool          // its end is expected, so is no failure
 }
@@ -62,7 +66,7 @@ func (m *Mesh) LinkUp(now time.Duration, peer string) {
 	rtt := quantise(roundTrip(info))
 	n.neighbour = &neighbour{
 		node: n, session: info.Session, boot: info.Boot, cost: cost{value: rtt},
-		patientUntil: now + 3*rtt + m.jitter(greetPatience+rtt), neededAt: now,
+		patientUntil: now + 3*rtt + m.jitter(greetPatience+rtt), neededAt: now, found: m.seeks(n.site),
 	}
 	i, _ := slices.BinarySearchFunc(m.neighbours, peer, func(nb *neighbour, id string) int {
 		return strings.Compare(nb.node.id, id)
@@ -104,7 +108,9 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 		m.own.changed()
 	default:
 		m.own.changedUrgently()
+		n.failedAt = now
 		m.probes.raiseAlarm(now)
+		m.searchAfter(now, nb)
 		m.doubtSite(now, n)
 	}
 }
@@ -125,9 +131,9 @@ func (m *Mesh) greet(now time.Duration) {
 		n := nb.node
 		stranger := m.stranger(nb)
 		switch {
-		case !stranger && !nb.heard && !n.wanted:
+		case !stranger && !nb.heard && !n.wanted && !nb.found:
 			continue // a new plan brings it here again
-		case stranger && !nb.heard && now < nb.patientUntil && !m.likelyWanted(n):
+		case stranger && !nb.heard && now < nb.patientUntil && !nb.found && !m.likelyWanted(now, n):
 			m.greetAt = min(m.greetAt, nb.patientUntil)
 			continue
 		case stranger && busy >= maxGreetings:
@@ -145,8 +151,8 @@ func (m *Mesh) greet(now time.Duration) {
 }
 
 // likelyWanted guesses whether the plan will want a link to a stranger.
-func (m *Mesh) likelyWanted(n *node) bool {
-	return n.site == nil || m.plan.gateway && (n.site == m.self.site || n.inSite < hubs)
+func (m *Mesh) likelyWanted(now time.Duration, n *node) bool {
+	return n.site == nil || m.plan.gateway && (n.site == m.self.site || n.inSite < hubs || n.justLost(now))
 }
 
 func (m *Mesh) sayHello(now time.Duration, to *neighbour) {

@@ -1,6 +1,9 @@
 package view
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// The top two of a site are its gateways. They and the third are its hubs,
@@ -98,16 +101,19 @@ func (m *Mesh) replan(now time.Duration) {
 // learnNearSites notes each site to which a member of this one has a link.
 func (m *Mesh) learnNearSites() {
 	m.markNear(m.self.site)
+	var longest time.Duration
 	for _, a := range m.view.Members {
 		if m.nodes[a.slot].site != m.self.site {
 			continue
 		}
-		for _, slot := range a.peers {
-			if peer := m.nodes[slot]; peer.member {
+		for i, slot := range a.peers {
+			if peer := m.nodes[slot]; peer.member && peer.site != m.self.site {
 				m.markNear(peer.site)
+				longest = max(longest, a.Links[i].Cost)
 			}
 		}
 	}
+	m.self.site.longest = cmp.Or(longest, m.self.site.longest)
 }
 
 func (m *Mesh) dialWanted(now time.Duration) {

@@ -16,9 +16,10 @@ type sweep struct {
 	at    time.Duration
 }
 
-// The sweeps. Only gateways run the first two and the last.
+// The sweeps. Only gateways run those of hubs, gateways and forgotten nodes.
 const (
-	nearHubs       = iota // of this site, and of wholly absent near sites
+	lostPeers      = iota // whose links to this node have just failed
+	nearHubs              // of this site, and of wholly absent near sites
 	remoteGateways        // of the other wholly absent sites
 	nearNodes             // all absent nodes of this site and near sites
 	remoteNodes           // all the rest
@@ -27,6 +28,11 @@ const (
 )
 
 const (
+	// sweepPeriod is the time in which every absent node is dialled, unless they are very many.
+	sweepPeriod = 1500 * time.Millisecond
+	// Most breaks are short, so a peer is dialled often for this long after its link fails.
+	lostLength = 3 * time.Second
+
 	// After a link fails, absent nodes are dialled in waves that double in size.
 	// Best ranks come first, so if the first wave finds the new hubs, the rest of
 	// the site is back in the view before it would have been dialled.
@@ -69,10 +75,11 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 	return probes{
 		at: now,
 		sweeps: [sweeps]sweep{
+			lostPeers:      {period: 100 * time.Millisecond, gap: 4 * time.Millisecond},
 			nearHubs:       {period: 250 * time.Millisecond, gap: 15 * time.Millisecond},
 			remoteGateways: {period: 500 * time.Millisecond, gap: 40 * time.Millisecond},
-			nearNodes:      {period: 1500 * time.Millisecond, gap: 12 * time.Millisecond},
-			remoteNodes:    {period: 1500 * time.Millisecond, gap: 80 * time.Millisecond},
+			nearNodes:      {period: sweepPeriod, gap: 12 * time.Millisecond},
+			remoteNodes:    {period: sweepPeriod, gap: 80 * time.Millisecond},
 			forgottenNodes: {period: 10 * time.Second, gap: time.Second},
 		},
 		// One wave only: a whole site may be starting, and all of it would answer.
@@ -99,6 +106,8 @@ func (p *probes) hush(now time.Duration) {
 func (p *probes) hushed(now time.Duration, i int) bool {
 	return now-p.hushedAt < hushLength && (i == nearNodes || i == remoteNodes) && len(p.sweeps[i].nodes) > fewAbsent
 }
+
+func (n *node) justLost(now time.Duration) bool { return now-n.failedAt < lostLength }
 
 // listAbsent shares the absent nodes among the sweeps: this site's first, and
 // then by rank.
@@ -131,6 +140,9 @@ func (m *Mesh) listAbsent(now time.Duration) {
 				}
 				continue
 			}
+			if n.justLost(now) {
+				add(lostPeers, n)
+			}
 			n.site.absent++
 			fast, slow, top := remoteGateways, remoteNodes, gateways
 			if n.site.near {
@@ -156,6 +168,9 @@ func (m *Mesh) probe(now time.Duration) {
 	p.at = min(p.waveAt, m.seedAt())
 	for i := range p.sweeps {
 		s := &p.sweeps[i]
+		if i == lostPeers {
+			s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return !n.justLost(now) })
+		}
 		if len(s.nodes) == 0 {
 			s.at = never
 			continue

@@ -1,6 +1,9 @@
 package view
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // A View is the island as one node sees it: the connected component of the
 // graph that holds that node. It is immutable and safe to share.
@@ -11,6 +14,10 @@ type View struct {
 	slots  map[string]int32
 	bySlot []*Advert // nil for a node outside the island
 	graph  *graph
+
+	// See Searching.
+	incomplete, searchers bool
+	sweptAt               time.Duration
 }
 
 // Member returns a member's advert, or nil if id is not in the island.

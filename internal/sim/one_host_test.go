@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/drill/check"
+	"atoll/internal/drill/scenario"
+)
+
+// A network that stays connected must keep one host, whichever of its links fail.
+
+// chainOf is four sites in a row, with the host in the first. The last ranks next.
+func chainOf(nodes int, moreLinks ...string) string {
+	text := "name: chain\nseed: 1\nduration: 1s\nsites:\n"
+	for i, site := range []string{"hill", "road", "yard", "isle"} {
+		text += fmt.Sprintf("  - {name: %s, nodes: %d, ram_gib: [%d, 12, 8, 4], lan: {rtt: 5ms, jitter: 3ms, loss: 0.02, mbit: 100}}\n", site, nodes, []int{64, 16, 16, 32}[i])
+	}
+	return text + "links:\n" + radio("hill", "road") + radio("road", "yard") + radio("yard", "isle") + strings.Join(moreLinks, "")
+}
+
+func radio(a, b string) string {
+	return fmt.Sprintf("  - {name: %s-%s, between: [%[1]s, %[2]s], kind: radio, rtt: 20ms, jitter: 8ms, loss: 0.02, burst: 3, mbit: 20}\n", a, b)
+}
+
+// spare is a link that has never worked.
+func spare(a, b string, rtt int) string {
+	return fmt.Sprintf("  - {name: spare, between: [%s, %s], kind: tunnel, rtt: %dms, jitter: 50ms, loss: 0.02, burst: 2, mbit: 3, mtu: 1280, up: false}\n", a, b, rtt)
+}
+
+func light() Options {
+	o := Defaults()
+	o.Think = 300 * time.Millisecond
+	return o
+}
+
+// runIn lets the links of the start close, and moves the fault to any point between two beats.
+func (b bench) runIn() { b.Run(4*time.Second + b.upTo(time.Second)) }
+
+func (b bench) killHubs(sites ...string) {
+	for _, site := range sites {
+		for i := range 3 {
+			b.Kill(b.Machine(scenario.NodeID(site, i)), true)
+		}
+	}
+}
+
+// expectOnlyHost lets d pass, and fails if a node follows any other new host, or lacks a
+// running node in its view at the end. It returns the longest that a view lacked one.
+func (b bench) expectOnlyHost(host string, d time.Duration) (longest time.Duration) {
+	b.t.Helper()
+	running := slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return !m.Running() })
+	before, wholeAt := running[0].follows, make([]time.Duration, len(running))
+	for began := b.now; b.now < began+d; b.Run(5 * time.Millisecond) {
+		for i, m := range running {
+			s := m.Node.Status()
+			if s.Host != "" && s.Host != host && m.follows != before {
+				b.t.Fatalf("after %v, %s follows %s", b.now-began, m.ID, s.Host)
+			}
+			if s.Members >= len(running) || b.now == began {
+				wholeAt[i] = b.now
+			}
+			longest = max(longest, b.now-wholeAt[i])
+		}
+	}
+	b.await(0, "all follow "+host, func(m *Machine) bool { return m.Node.Status().Host == host && m.Node.Status().Members == len(running) })
+	return longest
+}
+
+// excuseWaits counts the waits of writes from the end of the search. New links over a satellite take
+// four of its round trips, and the catch-up as many, so writes wait up to 7 s in all. That misses the promise.
+func (b bench) excuseWaits() {
+	b.record.Hindered = append(b.record.Hindered, check.Span{From: b.now, To: b.now + 3500*time.Millisecond})
+}
+
+func (b bench) expectViewsWhole(lacked, limit time.Duration) {
+	b.t.Helper()
+	if b.t.Logf("a view lacked a node for %v", lacked); lacked > limit {
+		b.t.Errorf("that is over %v", limit)
+	}
+}
+
+func TestASiteLosesItsHubs(t *testing.T) {
+	for _, c := range []struct{ sites, host string }{
+		{"yard", "hill-0"}, {"road yard", "hill-0"}, {"isle", "hill-0"}, {"hill", "isle-0"}, {"hill yard", "isle-0"},
+	} {
+		t.Run(c.sites, func(t *testing.T) {
+			onSeeds(t, chainOf(6), light(), func(b bench) {
+				b.runIn()
+				b.killHubs(strings.Fields(c.sites)...)
+				b.expectViewsWhole(b.expectOnlyHost(c.host, 4*time.Second), time.Second)
+			})
+		})
+	}
+}
+
+func TestASiteBehindASatelliteLosesItsHubs(t *testing.T) {
+	onSeeds(t, chainOf(6, spare("road", "yard", 640)), light(), func(b bench) {
+		b.Do("{do: link, name: spare, up: true}")
+		b.Run(12 * time.Second)
+		b.Do("{do: link, name: road-yard, up: false}")
+		b.expectViewsWhole(b.expectOnlyHost("hill-0", 10*time.Second), 0)
+		b.excuseWaits()
+		b.killHubs("yard")
+		b.expectOnlyHost("hill-0", 8*time.Second)
+	})
+}
+
+func TestARadioIsSwappedForALongerPath(t *testing.T) {
+	for _, c := range []struct {
+		a, b     string
+		rtt, gap int
+	}{{"yard", "isle", 640, 0}, {"yard", "isle", 800, 200}, {"hill", "road", 100, 200}, {"hill", "road", 800, 0}, {"road", "yard", 350, 200}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			onSeeds(t, chainOf(4, spare(c.a, c.b, c.rtt)), light(), func(b bench) {
+				b.runIn()
+				b.Do(fmt.Sprintf("{do: swap, from: %s-%s, to: spare, gap: %dms}", c.a, c.b, c.gap))
+				b.expectViewsWhole(b.expectOnlyHost("hill-0", 6*time.Second), 0)
+			})
+		})
+	}
+}
+
+// Behind a router the addresses stay the same.
+func TestAPathBecomesMuchLonger(t *testing.T) {
+	onSeeds(t, chainOf(4), light(), func(b bench) {
+		b.runIn()
+		b.Do("{do: link, name: yard-isle, rtt: 800ms}")
+		b.expectViewsWhole(b.expectOnlyHost("hill-0", 6*time.Second), 0)
+	})
+}
+
+func TestTheOnlyWayLeftIsBetweenSitesThatNeverHadALink(t *testing.T) {
+	for _, c := range []struct {
+		radio, a, b string
+		rtt, gap    int
+	}{{"yard-isle", "road", "isle", 100, 0}, {"yard-isle", "hill", "isle", 640, 0}, {"road-yard", "hill", "isle", 300, 200}, {"road-yard", "hill", "isle", 800, 200}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			onSeeds(t, chainOf(4, spare(c.a, c.b, c.rtt)), light(), func(b bench) {
+				b.runIn()
+				if c.rtt > 640 {
+					b.excuseWaits()
+				}
+				b.Do(fmt.Sprintf("{do: swap, from: %s, to: spare, gap: %dms}", c.radio, c.gap))
+				b.t.Logf("a view lacked a node for %v", b.expectOnlyHost("hill-0", 7*time.Second))
+			})
+		})
+	}
+}
+
+// waitAround is that of the writes that were due in the 3 s from at, or just before.
+func (w *World) waitAround(at time.Duration) (longest time.Duration) {
+	for _, wait := range w.Waits() {
+		if wait.Due > at-time.Second && wait.Due < at+3*time.Second {
+			longest = max(longest, wait.Saved-wait.Due)
+		}
+	}
+	return longest
+}
+
+func TestTheSearchCostsACrashNothingAndASplitLittle(t *testing.T) {
+	for event, limit := range map[string]time.Duration{
+		"{do: kill, node: host}":                         750 * time.Millisecond,
+		"{do: kill, node: standby}":                      600 * time.Millisecond,
+		"{do: split, sides: [[hill, road], [rest]]}":     1100 * time.Millisecond,
+		"{do: link, name: road-yard, one_way: road}":     1700 * time.Millisecond,
+		"{do: split, sides: [[isle-3, isle-4], [rest]]}": 2000 * time.Millisecond,
+	} {
+		t.Run(event, func(t *testing.T) {
+			onSeeds(t, chainOf(5, spare("hill", "isle", 640)), Defaults(), func(b bench) {
+				b.runIn()
+				at := b.now
+				b.Do(event)
+				b.Run(4 * time.Second)
+				if wait := b.waitAround(at); wait > limit {
+					b.t.Errorf("a write waited %v", wait)
+				}
+				b.Mend()
+				b.Run(2 * time.Second)
+			})
+		})
+	}
+}
+
+var faultWaits = flag.String("fault", "", "an event whose waits TestFaultFigures prints")
+
+// TestFaultFigures applies one event to a scenario's mesh on each seed, and prints the longest waits of writes.
+func TestFaultFigures(t *testing.T) {
+	if *faultWaits == "" {
+		t.Skip("a benchmark: run it with -fault")
+	}
+	var waits []time.Duration
+	for seed := range scriptSeeds() {
+		sc, err := scenario.Load(*scenarioName)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, site := range sc.Sites {
+			if *siteNodes > 0 {
+				sc.Sites[i].Nodes = min(site.Nodes, *siteNodes)
+			}
+		}
+		o := Defaults()
+		sc.Seed += *firstSeed + seed
+		o.Keys, o.Think, o.Log = 2000, 150*time.Millisecond, logWriter()
+		w, err := New(sc, *firstSeed+seed, o)
+		if err != nil {
+			t.Fatal(err)
+		}
+		bench{w, t}.runIn()
+		at := w.now
+		w.Do(*faultWaits)
+		w.Run(6 * time.Second)
+		waits = append(waits, w.waitAround(at).Round(time.Millisecond))
+	}
+	slices.Sort(waits)
+	t.Logf("least %v, median %v, most %v", waits[0], waits[len(waits)/2], waits[len(waits)-1])
+}

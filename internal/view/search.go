@@ -1,0 +1,188 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/link"
+)
+
+// Lost links may not be a split: another path may exist that no link was using.
+// So a node that loses more than one crash explains searches for such a path, and
+// says so in its advert. The election starts no second host while any member searches.
+//
+// Both sides search, from the first sign of silence. So each hears the other after
+// one way of the path, and a real split costs little more than the links' timeout.
+const (
+	// searchLength is how long a search lasts with no sign of the other side:
+	// time for one way of the longest path, a wave that is lost, and the flood.
+	searchLength = link.LongestTrip/2 + 2*searchGap
+	// A probe from the other side leaves time for the answer to this side's.
+	probedLength = searchLength + link.LongestTrip/2
+	// SearchLimit is the most that handshakes and greetings prolong a search. They take four round trips.
+	SearchLimit = 3500 * time.Millisecond
+	// searchGap is the time between a search's waves of dials.
+	searchGap = 80 * time.Millisecond
+	// firstSought is how many more nodes of a quiet site the first wave dials. Each wave doubles that.
+	firstSought = 2
+)
+
+// search is this node's part in its island's search.
+type search struct {
+	beganAt time.Duration // the island's latest, as far as this node knows
+	until   time.Duration // this node's own, unless there is contact
+	lostAt  time.Duration // its last link to fail
+
+	// A node that has been alone has no loss to start from, and waits for a whole sweep.
+	sweptAt time.Duration
+
+	hadQuiet bool
+	waveAt   time.Duration
+	dueAt    time.Duration
+}
+
+// Searching reports whether nodes outside the view may yet prove to be in reach.
+func (v *View) Searching(now time.Duration) bool {
+	return v.incomplete && (v.searchers || now < v.sweptAt)
+}
+
+// noteSearch completes a new view.
+func (m *Mesh) noteSearch(now time.Duration, v *View) {
+	s, old := &m.search, m.view
+	v.searchers = slices.ContainsFunc(v.Members, func(a *Advert) bool { return a.searching })
+	v.incomplete = slices.ContainsFunc(m.met, func(n *node) bool { return !n.member && !n.forgotten() })
+	if old == nil || len(old.Members) == 1 && now >= s.until {
+		s.sweptAt = now + sweepPeriod
+	}
+	if v.sweptAt = s.sweptAt; v.searchers && !old.searchers && !m.own.next.searching {
+		s.beganAt = now
+	}
+}
+
+// beginSearch starts this node's search, or lengthens it. It lasts longer in a site that is known to have a long link.
+func (m *Mesh) beginSearch(at time.Duration) {
+	s := &m.search
+	s.beganAt = max(s.beganAt, at)
+	s.until = max(s.until, at+max(searchLength, m.self.site.longest*5/4+2*searchGap))
+}
+
+// searchAfter starts a search, unless the crash of one peer explains a lost link.
+func (m *Mesh) searchAfter(now time.Duration, lost *neighbour) {
+	second := now-m.search.lostAt < searchLength
+	m.search.lostAt = now
+	switch {
+	case lost.sought: // that was seen to when it fell quiet
+	case second || m.cutOffFrom(lost.node.site) && m.answersFor(lost.node.site):
+		m.beginSearch(now)
+	}
+}
+
+// cutOffFrom reports whether this node has no working link to a site.
+func (m *Mesh) cutOffFrom(s *site) bool {
+	return !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool { return nb.node.site == s && !nb.quiet })
+}
+
+// answersFor reports whether this node cannot leave the search for a site to its top gateway.
+func (m *Mesh) answersFor(s *site) bool {
+	top := m.plan.top
+	if m.plan.gateway || s == m.self.site || top == nil || !top.member {
+		return true
+	}
+	return !slices.ContainsFunc(m.adverts[top.slot].peers, func(slot int32) bool { return m.nodes[slot].site == s })
+}
+
+func (m *Mesh) stepSearch(now time.Duration) {
+	s := &m.search
+	quiet := m.links.Quiet()
+	if len(quiet) > 0 || s.hadQuiet {
+		m.noteQuiet(now, quiet)
+	}
+	s.dueAt = never
+	searching := now < s.until || m.inContact(now)
+	if searching != m.own.next.searching {
+		m.own.next.searching = searching
+		m.own.changedUrgently()
+	}
+	if s.hadQuiet || m.view.searchers && now < s.beganAt+searchLength {
+		if now >= s.waveAt {
+			m.searchWave(now)
+		}
+		s.dueAt = s.waveAt
+	}
+	if now < s.until {
+		s.dueAt = min(s.dueAt, s.until)
+	} else if searching {
+		s.dueAt = min(s.dueAt, now+searchGap/4)
+	}
+}
+
+// noteQuiet starts a search when all links to a site have fallen quiet.
+func (m *Mesh) noteQuiet(now time.Duration, quiet []string) {
+	for _, nb := range m.neighbours {
+		nb.quiet = nb.node.site != nil && slices.Contains(quiet, nb.node.id)
+		nb.sought = nb.sought && nb.quiet
+	}
+	m.search.hadQuiet = false
+	for _, nb := range m.neighbours {
+		if nb.quiet && !nb.sought && nb.open() && m.cutOffFrom(nb.node.site) {
+			if nb.sought = true; m.answersFor(nb.node.site) {
+				nb.node.site.waveSize = firstSought
+				m.beginSearch(now)
+			}
+		}
+		m.search.hadQuiet = m.search.hadQuiet || nb.quiet
+	}
+}
+
+// seeks reports whether a search is under way for a site whose links have not dropped yet.
+func (m *Mesh) seeks(s *site) bool {
+	return m.search.hadQuiet && slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool { return nb.sought && nb.node.site == s })
+}
+
+// searchWave dials the gateways that have been out of reach, and more members of each site that has fallen quiet.
+func (m *Mesh) searchWave(now time.Duration) {
+	m.search.waveAt = now + searchGap
+	if m.view.searchers && now < m.search.beganAt+searchLength {
+		for _, n := range m.plan.wanted {
+			if n.site != m.self.site {
+				m.dial(now, n)
+			}
+		}
+	}
+	var done []*site
+	for _, nb := range m.neighbours {
+		s := nb.node.site
+		if !nb.sought || slices.Contains(done, s) || !m.cutOffFrom(s) || !m.answersFor(s) {
+			continue
+		}
+		done = append(done, s)
+		// The best, again and again, since they are its next hubs. The rest only once.
+		tried, left := 0, s.waveSize
+		for _, n := range m.ranked() {
+			if n.site != s || !n.member || n.neighbour != nil || left == 0 {
+				continue
+			}
+			if tried++; tried <= firstSought || now-n.dialledAt >= alarmLength {
+				m.dial(now, n)
+				left--
+			}
+		}
+		s.waveSize = min(2*s.waveSize, maxWave)
+	}
+}
+
+// inContact reports whether the latest search has had a sign of a node that is not in the view by a working link yet.
+func (m *Mesh) inContact(now time.Duration) bool {
+	began, swept := m.search.beganAt, m.search.sweptAt-2*searchGap
+	if now >= swept && m.view.incomplete { // no sooner, or a site that starts would flood twice as many adverts
+		began = max(began, swept)
+	}
+	if now >= began+SearchLimit {
+		return false
+	}
+	c := m.links.Contact(now)
+	return c.Shaking || c.ProbedAt > began && now < began+probedLength ||
+		slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
+			return !nb.quiet && (m.stranger(nb) || nb.found && !slices.Contains(m.adverts[nb.node.slot].peers, m.self.slot))
+		})
+}

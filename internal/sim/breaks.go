@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/drill/check"
 	"atoll/internal/drill/netmodel"
 	"atoll/internal/frontier"
 )
@@ -72,6 +73,13 @@ func (m *Machine) holds() frontier.Frontier {
 
 func (w *World) phase() *phase { return &w.phases[len(w.phases)-1] }
 
+func (w *World) endOfPhase(i int) time.Duration {
+	if i+1 < len(w.phases) {
+		return w.phases[i+1].from
+	}
+	return w.now
+}
+
 // whole reports whether all nodes run, in one part.
 func (w *World) whole() bool {
 	return len(w.phases) == 0 || !slices.ContainsFunc(w.phase().parts, func(part int) bool { return part != 0 })
@@ -138,6 +146,37 @@ func (w *World) joinParts(joined func(a, b int) bool) {
 		w.beginPhase(last.islands, parts)
 		w.noteMerge()
 	}
+}
+
+// foundAfter is the first moment, from a fault on, at which each island was one part.
+func (w *World) foundAfter(fault time.Duration) time.Duration {
+	for i, p := range w.phases {
+		if w.endOfPhase(i) > fault && slices.Equal(p.parts, p.islands) {
+			return min(max(p.from, fault), fault+detourTime)
+		}
+	}
+	return fault + detourTime
+}
+
+// detourSpans lists the times for which a fault parted nodes that still had a path.
+func (w *World) detourSpans() (spans []check.Span) {
+	for i := 1; i < len(w.phases); i++ {
+		began, last := w.phases[i], -1
+		for a, part := range began.parts {
+			for b := range a {
+				if part != a || began.parts[b] != b || !together(w.phases[i-1].parts, a, b) {
+					continue
+				}
+				for k := i; k < len(w.phases) && together(w.phases[k].islands, a, b) && !together(w.phases[k].parts, a, b); k++ {
+					last = max(last, k)
+				}
+			}
+		}
+		if last >= 0 {
+			spans = append(spans, check.Span{From: began.from, To: w.endOfPhase(last)})
+		}
+	}
+	return spans
 }
 
 // noteThrough takes a packet that has reached a running node.

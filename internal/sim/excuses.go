@@ -47,13 +47,6 @@ func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
 	return false, lost && !blocked
 }
 
-func (w *World) endOfPhase(i int) time.Duration {
-	if i+1 < len(w.phases) {
-		return w.phases[i+1].from
-	}
-	return w.now
-}
-
 // merging reports whether a write belongs, for a node, to the other side of a real split.
 // The node may then serve until it has the write. Finish bounds how long that takes.
 func (w *World) merging(m *Machine, s *savedWrite) bool {

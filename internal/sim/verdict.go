@@ -87,22 +87,36 @@ func (w *World) Finish() (check.Result, error) {
 	return result, errors.Join(errs...)
 }
 
-// judge runs the checker. A detour leaves the islands undefined for detourTime, but
+// judge runs the checker. A detour leaves the islands undefined while it lasts, but
 // gives writes no more time than any fault, so a second pass counts waits from its start.
 func (w *World) judge() check.Result {
-	with := func(detour time.Duration) check.Result {
-		run := w.record
-		run.Turmoil, run.Hindered = slices.Clone(run.Turmoil), slices.Concat(run.Hindered, w.full)
-		for _, at := range w.detours {
-			run.Turmoil = append(run.Turmoil, check.Span{From: at, To: at + detour})
-		}
-		return check.Check(&run)
+	run, detours := w.record, w.excusedDetours()
+	run.Hindered, run.Changes = slices.Concat(run.Hindered, w.full), slices.Clone(run.Changes)
+	for i := range run.Changes {
+		run.Changes[i].Found = w.foundAfter(run.Changes[i].At)
 	}
-	result := with(detourTime)
-	if len(w.detours) > 0 && len(result.Violations) == 0 {
-		result.Violations = slices.DeleteFunc(with(time.Nanosecond).Violations, func(v check.Violation) bool { return v.Promise != check.ShortOutage })
+	waits := run
+	run.Turmoil = slices.Concat(run.Turmoil, detours)
+	result := check.Check(&run)
+	if len(detours) > 0 && len(result.Violations) == 0 {
+		for _, d := range detours {
+			waits.Hindered = append(waits.Hindered, check.Span{From: d.From, To: d.From + time.Nanosecond})
+		}
+		result.Violations = slices.DeleteFunc(check.Check(&waits).Violations, func(v check.Violation) bool { return v.Promise != check.ShortOutage })
 	}
 	return result
+}
+
+// excusedDetours lists those that a cut link caused, and those that grew into a real split.
+func (w *World) excusedDetours() []check.Span {
+	if !Strict {
+		var spans []check.Span
+		for _, at := range w.detours {
+			spans = append(spans, check.Span{From: at, To: at + detourTime})
+		}
+		return spans
+	}
+	return slices.DeleteFunc(w.detourSpans(), func(s check.Span) bool { return s.To-s.From <= lease && !slices.Contains(w.detours, s.From) })
 }
 
 // Inspect reads keys with their histories. On a cache that takes a little time.
@@ -162,5 +176,5 @@ func (w *World) limits() check.Limits {
 		gap := changes[i].At - changes[i-1].At
 		overlap = overlap || gap > 0 && gap < 5*time.Second
 	}
-	return check.Limits{Lag: roundTrip + 400*time.Millisecond, ClockError: max(2*time.Second, 4*roundTrip), OutagePerFault: overlap, Linearize: 200}
+	return check.Limits{Lag: roundTrip + 400*time.Millisecond, ClockError: max(2*time.Second, 4*roundTrip), OutagePerFault: overlap, Strict: Strict, Linearize: 200}
 }

@@ -21,14 +21,21 @@ const (
 	detourTime = 3500 * time.Millisecond
 	// A route that has carried nothing for idleAfter is not in use.
 	idleAfter = time.Second
+	// Until this many packets have crossed each way, a handshake may still be waiting for a lost one.
+	exchange = 3
 )
 
 // breaks is the history of who was apart from whom.
 type breaks struct {
 	phases  []phase
-	gaps    [][][]gap                        // by node and other node, oldest first
-	through map[netmodel.Route]time.Duration // when each open route last carried a packet
-	meeting map[[2]int]bool                  // packets pass between these two, of different parts
+	gaps    [][][]gap                  // by node and other node, oldest first
+	through map[netmodel.Route]traffic // of the open routes between running nodes
+	meeting map[[2]int]bool            // packets pass between these two, of different parts
+}
+
+type traffic struct {
+	packets int // since the route was last idle
+	last    time.Duration
 }
 
 // A phase is a time in which no part changes. A label is a group's lowest node, or -1 for a node that does not run.
@@ -52,7 +59,7 @@ type gap struct {
 func (g gap) realBy(t time.Duration) bool { return g.realAt < min(t, g.to) }
 
 func newBreaks(nodes int) breaks {
-	b := breaks{gaps: make([][][]gap, nodes), through: map[netmodel.Route]time.Duration{}, meeting: map[[2]int]bool{}}
+	b := breaks{gaps: make([][][]gap, nodes), through: map[netmodel.Route]traffic{}, meeting: map[[2]int]bool{}}
 	for i := range b.gaps {
 		b.gaps[i] = make([][]gap, nodes)
 	}
@@ -102,7 +109,7 @@ func (w *World) noteBreaks(islands []int) {
 		w.phases = append(w.phases, phase{from: w.now, islands: whole, parts: whole})
 	}
 	routes := len(w.through)
-	maps.DeleteFunc(w.through, func(r netmodel.Route, _ time.Duration) bool {
+	maps.DeleteFunc(w.through, func(r netmodel.Route, _ traffic) bool {
 		return islands[r.From] < 0 || islands[r.To] < 0 || !w.network.open(r)
 	})
 	last := w.phase()
@@ -110,8 +117,8 @@ func (w *World) noteBreaks(islands []int) {
 		return
 	}
 	inUse := map[[2]int]bool{}
-	for r, at := range w.through {
-		if w.now-at < idleAfter {
+	for r, t := range w.through {
+		if w.now-t.last < idleAfter {
 			inUse[[2]int{r.From, r.To}] = true
 		}
 	}
@@ -184,7 +191,11 @@ func (w *World) noteThrough(r netmodel.Route) {
 	if !w.machines[r.From].Running() || !w.network.open(r) {
 		return
 	}
-	if w.through[r] = w.now; len(w.phases) == 0 || w.phase().parts[r.From] == w.phase().parts[r.To] {
+	t := w.through[r]
+	if w.now-t.last >= idleAfter {
+		t.packets = 0
+	}
+	if w.through[r] = (traffic{t.packets + 1, w.now}); len(w.phases) == 0 || w.phase().parts[r.From] == w.phase().parts[r.To] {
 		return
 	}
 	pair := [2]int{min(r.From, r.To), max(r.From, r.To)}
@@ -201,11 +212,11 @@ func (w *World) noteThrough(r netmodel.Route) {
 
 // talk reports whether packets have crossed both ways between two nodes of one island.
 func (w *World) talk(a, b int) bool {
-	carried := func(r netmodel.Route) bool { _, ok := w.through[r]; return ok }
+	carried := func(r netmodel.Route) bool { return w.through[r].packets >= exchange }
 	return w.phase().islands[a] == w.phase().islands[b] && w.network.anyPath(a, b, carried) && w.network.anyPath(b, a, carried)
 }
 
-// newsTime is how long the rest of a handshake and its advert may take to cross the mesh.
+// newsTime is how long word of a new link may take to cross the mesh.
 func (w *World) newsTime() time.Duration {
 	const withinSites = 100 * time.Millisecond // with a lost packet
 	d := withinSites

@@ -30,15 +30,15 @@ func logWriter() io.Writer {
 }
 
 // runSeed turns a panic into an error, so that a long run names every seed that fails.
-func runSeed(seed uint64, strained bool) (err error) {
+func runSeed(seed uint64, strained bool) (badLinkWait bool, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			stack := make([]byte, 4<<10)
 			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
 		}
 	}()
-	_, _, err = chaos(seed, logWriter(), strained)
-	return err
+	w, _, err := chaos(seed, logWriter(), strained)
+	return err == nil && w.WaitedOnABadLink(), err
 }
 
 // TestMain leaves one seed to -short.
@@ -51,20 +51,24 @@ func TestMain(m *testing.M) {
 }
 
 func TestChaos(t *testing.T) {
-	var next, failed atomic.Uint64
+	var next, failed, slow atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				if err := runSeed(seed, Strict); err != nil {
+				if badLinkWait, err := runSeed(seed, Strict); err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", seed, err)
+				} else if badLinkWait {
+					slow.Add(1)
+					t.Logf("seed %d: a write waited over 5 s on a thin or long link", seed)
 				}
 			}
 		})
 	}
 	workers.Wait()
+	t.Logf("%d seeds had long waits on bad links", slow.Load())
 	t.Logf("%d of %d seeds failed", failed.Load(), *seedCount)
 }
 
@@ -79,7 +83,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		5034436, 5074485, 5082211, 7101563, 20005862, 20040750, 20071238, 30032540, 30044077, 30016503, 30079924} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := runSeed(seed, false); err != nil {
+			if _, err := runSeed(seed, false); err != nil {
 				t.Error(err)
 			}
 		})

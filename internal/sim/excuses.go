@@ -80,12 +80,12 @@ func (w *World) noMergeIn(g gap, m *Machine, s *savedWrite) string {
 		return "began when the write was already due"
 	case s.in.at > g.to:
 		// The other side's host goes on until it hears of the merge.
-		if s.in.at-g.to < lease && !m.followed[s.epoch] && w.pairs[s.epoch].from < g.to {
+		if s.in.at-g.to < lease && !m.followed[s.epoch] {
 			return ""
 		}
 		return "had ended before the write"
 	}
-	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > max(g.realAt, s.in.at); i-- {
+	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to {
 			if _, lost := w.holdersIn(i, m, s); lost {
 				return ""

@@ -40,6 +40,8 @@ type Options struct {
 	Roles []cache.Role
 	// CacheBytes is how much a cache remembers; 0 for the default.
 	CacheBytes int
+	// NoteBadLinkWaits lets a run pass in which writes wait over 5 s on a thin or long link. See WaitedOnABadLink.
+	NoteBadLinkWaits bool
 	// Log gets the nodes' logs and the faults, if it is not nil.
 	Log io.Writer
 }
@@ -105,6 +107,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 		m.oldDisk = m.Disk.Clone()
 	}
 	w.noteIslands()
+	w.noteBadLinks()
 	if o.Ballast > 0 {
 		w.noteBulk()
 	}

@@ -52,8 +52,32 @@ func (w *World) bulk(prefix string, size int) (ops []record.Op) {
 	return ops
 }
 
-func newRequest(op record.Op) *order.Request {
-	return &order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}}
+// loadBallast writes a few values at a time, since more would hold up the feed.
+func (w *World) loadBallast() error {
+	if w.Ballast == 0 {
+		return nil
+	}
+	unsaved := 0
+	var send func(op record.Op)
+	send = func(op record.Op) {
+		w.machines[w.scenario.Founder()].Write(&order.Request{Ops: []record.Op{op}, Done: func(o order.Outcome) {
+			if o.Fate == order.Saved {
+				unsaved--
+			} else {
+				w.After(pollEvery, func() { send(op) })
+			}
+		}})
+	}
+	for ops := range slices.Chunk(w.bulk("ballast", w.Ballast), 3) {
+		unsaved = len(ops)
+		for _, op := range ops {
+			send(op)
+		}
+		if !w.RunUntil(time.Minute, func() bool { return unsaved == 0 && w.identical() }) {
+			return fmt.Errorf("the ballast was not loaded:%s", w.Describe())
+		}
+	}
+	return nil
 }
 
 // lastFull is the last moment at which a link was full, or else since.

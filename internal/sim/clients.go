@@ -115,15 +115,6 @@ func (w *World) preload() error {
 			send(record.Op{Kind: record.Set, Key: []byte(keyName(key)), Value: value})
 		}
 	}
-	if w.Ballast > 0 {
-		for ops := range slices.Chunk(w.bulk("ballast", w.Ballast), 4) { // more would hold up the feed
-			for _, op := range ops {
-				unsaved++
-				send(op)
-			}
-			w.RunUntil(30*time.Second, func() bool { return unsaved == 0 && w.identical() })
-		}
-	}
 	if !w.RunUntil(30*time.Second, func() bool { return unsaved == 0 && w.identical() && w.allReady() }) {
 		return fmt.Errorf("the keys were not loaded (%d unsaved):%s", unsaved, w.Describe())
 	}

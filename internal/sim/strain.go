@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"atoll/internal/drill/scenario"
+	"atoll/internal/order"
+	"atoll/internal/record"
 )
 
 // These faults strain a mesh more than they divide it: few of them are a real split.
@@ -155,6 +157,6 @@ func (w *World) Burst(m *Machine, size int) {
 	w.logf("a burst of %d bytes through %s", size, m.ID)
 	w.noteBulk()
 	for _, op := range w.bulk("burst", size) {
-		m.Write(newRequest(op))
+		m.Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
 	}
 }

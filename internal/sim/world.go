@@ -100,6 +100,9 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	if !w.RunUntil(30*time.Second, w.allReady) {
 		return nil, fmt.Errorf("the mesh did not form: %s", w.Describe())
 	}
+	if err := w.loadBallast(); err != nil {
+		return nil, err
+	}
 	if err := w.preload(); err != nil {
 		return nil, err
 	}

@@ -221,12 +221,13 @@ func TestLeadersThatWakeTogetherServeNothingOld(t *testing.T) {
 		leaders := []string{"a-0", "a-1"}
 		b.renewBehind(0)
 		b.set("a-0", "k", "old")
-		b.pauseAll(freeze, leaders...)
+		b.pauseAll(freeze, "a-0")
+		b.pauseAll(freeze-10*time.Millisecond, "a-1")
 		wake := b.now + freeze
 		b.Run(2 * time.Second)
 		b.set("b-0", "k", "new")
 		saved := b.now
-		b.Run(wake - b.now - time.Millisecond)
+		b.Run(wake - b.now - 20*time.Millisecond)
 		b.pauseAll(250*time.Millisecond, "a-2", "b-0", "b-1", "b-2", "b-3", "b-4")
 		b.neverStale(saved, 4*time.Second, leaders...)
 		b.awaitValues("k", "new")

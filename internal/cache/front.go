@@ -48,8 +48,16 @@ type Source struct {
 	Whole bool   // that node has a whole copy, so it will not pass them on
 }
 
-// A Front orders a node's commands to its source. Direct, Held and Seen may be
-// called from any goroutine.
+// A Front orders a node's commands to its source. It guarantees, whichever sources it uses:
+//
+//   - Each job ends exactly once, and no write goes to a second source.
+//   - A session's writes go to a new source only once the last has answered or lost them.
+//   - A read is answered only from a copy that passes this node's barrier.
+//   - No answer shows a key older than an earlier answer did. Either served has that
+//     state and joins it in, or the source holds the floor.
+//   - Seen covers all that was shown, and never shrinks.
+//
+// Direct, Held and Seen may be called from any goroutine.
 type Front struct {
 	Config
 	source   Source

@@ -79,7 +79,14 @@ type Config struct {
 	Log   *slog.Logger
 }
 
-// An Elector is one node's part in the election.
+// An Elector is one node's part in the election. It guarantees:
+//
+//   - The followed epoch only rises, and has one host and one other node as standby.
+//   - A node has at most one duty. It seals that before it reports or follows another epoch.
+//   - Only a node that its own view elects calls or opens an epoch.
+//   - An opening seals each epoch that has its host or standby in the caller's view.
+//     So two hosts save writes at once only if a break or a freeze has parted them.
+//   - The right to continue an origin exists once; see origin.go.
 type Elector struct {
 	Config
 

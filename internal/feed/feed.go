@@ -46,7 +46,14 @@ type Config struct {
 	Synced func(peer string, span frontier.Range) bool
 }
 
-// A Feed is one node's part of the tree.
+// A Feed is one node's part of the tree. It guarantees:
+//
+//   - It carries only batches that a host and its standby have synced, and never
+//     changes their records. So a copy only grows, and no origin's log forks.
+//   - It passes a batch on at most once while it is recent, so none circles when trees differ.
+//   - Whatever one neighbour has, the other gets or is told of, in either direction.
+//   - A gap that recent batches cover never waits for a parcel.
+//   - No neighbour's queue grows far past maxQueuedBytes.
 type Feed struct {
 	Config
 	parent string

@@ -64,7 +64,7 @@ func (d *debts) take(w *write) {
 func (d *debts) writer() int32 { return d.cohorts[d.w.holder].fate }
 
 // owedFrom returns from when, to the end of an era, a cohort has no excuse for the write.
-func (d *debts) owedFrom(e int, reader *member, holders []holder) time.Duration {
+func (d *debts) owedFrom(e int, reader *member, holders func() []holder) time.Duration {
 	w, n := d.w, d.cohorts[reader.cohort].fate
 	if !w.saved || !d.limits.Strict {
 		return never
@@ -77,7 +77,7 @@ func (d *debts) owedFrom(e int, reader *member, holders []holder) time.Duration 
 	if d.twoGone(n, e) <= w.start {
 		return soonest // its host or its standby is within reach
 	}
-	for _, h := range holders {
+	for _, h := range holders() {
 		c := &d.cohorts[h.cohort]
 		if p := &era.places[c.node]; p.cohort != h.cohort || !p.keeps {
 			continue

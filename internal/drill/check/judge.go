@@ -25,6 +25,7 @@ type judge struct {
 	reads   []bool
 	owed    []time.Duration
 	holders []holder // of the write in hand
+	named   bool     // they include those that the record names
 
 	register register
 	counter  counter

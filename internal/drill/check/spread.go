@@ -12,7 +12,7 @@ func (j *judge) spread(w *write, due, held []time.Duration) {
 		return
 	}
 	j.debts.take(w)
-	j.holders = j.namedHolders(j.holders[:0], w)
+	j.holders, j.named = j.holders[:0], false
 	for e, waiting := j.eraAt(w.heldFrom), true; waiting && e < len(j.eras); e++ {
 		era := &j.eras[e]
 		waiting = e < j.lastNewCohort
@@ -41,7 +41,7 @@ func (j *judge) spreadTo(w *write, e int, reader *member, due, held []time.Durat
 	switch {
 	case from >= era.to || reader.keeps && due[c] < from || j.provesFresh(w, era, reader, held):
 	case reader.keeps || j.reads[c]:
-		from = j.debts.owedFrom(e, reader, j.holders)
+		from = j.debts.owedFrom(e, reader, func() []holder { return j.allHolders(w) })
 	default:
 		from = never // what a cache owes matters only to its own reads
 	}
@@ -63,6 +63,14 @@ func (j *judge) spreadTo(w *write, e int, reader *member, due, held []time.Durat
 			due[c], held[c] = min(due[c], merged), merged
 		}
 	}
+}
+
+// allHolders adds the named holders when they are first needed. For most writes that is never.
+func (j *judge) allHolders(w *write) []holder {
+	if !j.named {
+		j.holders, j.named = j.namedHolders(j.holders, w), true
+	}
+	return j.holders
 }
 
 // provesFresh reports whether a cohort's proofs of freshness cover a write.

@@ -131,7 +131,7 @@ func (t *timeline) bringsNoHost(e, node int, island int32) bool {
 }
 
 // owesFrom returns from when a returning node cannot count writes as another
-// island's. One that was briefly cut off may not even know that it was alone.
+// island's. One that ran while it was cut off is one side of a split like any other.
 func (t *timeline) owesFrom(e, node int) time.Duration {
 	if t.eras[e].places[node].started {
 		return always
@@ -139,7 +139,7 @@ func (t *timeline) owesFrom(e, node int) time.Duration {
 	from := never
 	for _, era := range slices.Backward(t.eras[:e]) {
 		switch p := era.places[node]; {
-		case p.size > 1 || era.turmoil:
+		case p.size > 1 || era.turmoil || p.size == 1 && t.limits.Strict:
 			return from
 		case t.eras[e].from-era.from > settleLimit+blur:
 			return always

@@ -65,6 +65,12 @@ var splitCases = []storyCase{
 		s.each(set(15, a, 2), get(20.2, c, Preload))
 		s.end(2, 0)
 	}},
+	{"nor is one node's, though its isolation is", Fresh, func(s *story, wrong bool) {
+		s.islands(10, 0, 0, 0, pick(wrong, 1, -1))
+		s.islands(20, 0, 0, 0, 0)
+		s.each(set(12, a, 2), get(15, a, 2), get(15, b, 2), get(15, c, 2), get(20.2, d, Preload))
+		s.end(2, 0)
+	}},
 	{"nor is a restart", Fresh, func(s *story, wrong bool) {
 		s.islands(10, 0, 0, -1, -1)
 		s.islands(20, 0, 0, 0, 0)

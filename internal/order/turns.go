@@ -40,9 +40,10 @@ type turns struct {
 }
 
 func (t *turns) begin(stamp int64) {
-	if t.now = stamp; t.first == 0 {
-		t.first = stamp
+	if t.first == 0 || stamp < t.now-floorSlack { // times from before the clock was set back would refuse new writes
+		*t = turns{own: t.own, first: stamp}
 	}
+	t.now = stamp
 	t.arrivals.age(stamp, turnsKept)
 	t.floors.age(stamp, turnsKept)
 }

@@ -102,3 +102,15 @@ func TestAFloorOutranksAnotherIslandsClock(t *testing.T) {
 		t.Fatalf("the merge gives %q", value)
 	}
 }
+
+func TestASessionWritesOnWhenTheClockIsSetBack(t *testing.T) {
+	s := newTestSequencer(1, store.New())
+	s.runsAt(t, 9_000_000, setIn(turnAt(1, 9_000_000), "inherited", "old"))
+	s = newTestSequencer(2, s.store)
+	s.runsAt(t, 9_000_100, setIn(turnAt(1, 9_000_100), "own", "old"))
+	for _, key := range []string{"inherited", "own"} {
+		if !s.runsAt(t, 10_000, setIn(turnAt(1, 10_000), key, "new")) {
+			t.Errorf("the write to %s was refused", key)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -85,6 +86,14 @@ func (w *World) endOfPhase(i int) time.Duration {
 		return w.phases[i+1].from
 	}
 	return w.now
+}
+
+func (w *World) phaseAt(t time.Duration) phase {
+	i := len(w.phases) - 1
+	for w.phases[i].from > t && i > 0 {
+		i--
+	}
+	return w.phases[i]
 }
 
 // whole reports whether all nodes run, in one part.
@@ -253,8 +262,34 @@ func (w *World) beginPhase(islands, parts []int) {
 			}
 		}
 	}
+	if Witness {
+		w.shareSplits(islands, parts)
+	}
 	w.logf("the parts are %v", parts)
 	w.phases = append(w.phases, phase{from: w.now, islands: islands, parts: parts})
+}
+
+// Witness lets a node that was stopped in a break take the word of one in its island that has timed it.
+var Witness bool
+
+// shareSplits makes a break of over a lease real for all nodes of an island, once it is for one of them.
+func (w *World) shareSplits(islands, parts []int) {
+	for other := range parts {
+		open, first := map[int]*gap{}, map[int]time.Duration{} // by node, by island
+		for node, island := range islands {
+			if island < 0 || together(parts, node, other) {
+				continue
+			}
+			gaps := w.gaps[node][other]
+			open[node] = &gaps[len(gaps)-1]
+			first[island] = min(cmp.Or(first[island], forever), open[node].realAt)
+		}
+		for node, g := range open {
+			if g.from > g.began {
+				g.realAt = min(g.realAt, max(first[islands[node]], g.began+lease, w.now))
+			}
+		}
+	}
 }
 
 func together(parts []int, a, b int) bool { return a == b || parts[a] >= 0 && parts[a] == parts[b] }

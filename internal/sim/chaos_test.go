@@ -20,6 +20,7 @@ var (
 
 func init() {
 	flag.BoolVar(&Strict, "strict", false, "check freshness by records, and add the harsher faults")
+	flag.BoolVar(&Witness, "witness", false, "let a node that was stopped in a split take its island's word for it")
 }
 
 func logWriter() io.Writer {

@@ -93,7 +93,8 @@ func (m *Machine) noteLog(r slog.Record) {
 		if _, known := m.w.pairs[name]; !known {
 			m.w.pairs[name] = reign{m.follows, m.w.now}
 		}
-		m.followed[name] = true
+		m.followedUntil[m.lastEpoch] = m.w.now
+		m.followedUntil[name], m.lastEpoch = forever, name
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
 	end, backUntil := w.now, began
 	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
-		switch back, lost := w.holdersIn(i, m, s); {
+		switch back, lost := w.holdersIn(i, m, s, w.endOfPhase(i)); {
 		case lost:
 			return true
 		case !back:
@@ -27,9 +27,9 @@ func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
 }
 
 // holdersIn looks at the end of a phase. It reports whether a node in m's part had a
-// write's record, or else whether a real split lay between m and all that had it.
+// write's record, or else whether a break, real by a given time, lay between m and all that had it.
 // A node that got the record only after it had left m does not count.
-func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
+func (w *World) holdersIn(i int, m *Machine, s *savedWrite, realBy time.Duration) (back, lost bool) {
 	p, end, blocked := w.phases[i], w.endOfPhase(i), false
 	for _, h := range w.machines {
 		if p.holds != nil && !p.holds[h.index].Has(s.Dot) || p.holds == nil && !h.holds().Has(s.Dot) {
@@ -38,7 +38,7 @@ func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
 		if together(p.parts, m.index, h.index) {
 			return true, false
 		}
-		if g, ok := w.gapAt(m.index, h.index, end); ok && g.realBy(end) {
+		if g, ok := w.gapAt(m.index, h.index, end); ok && g.realBy(realBy) {
 			lost = true
 		} else if !ok || g.otherHolds.Has(s.Dot) || g.from > g.began {
 			blocked = true
@@ -58,7 +58,7 @@ func (w *World) merging(m *Machine, s *savedWrite) bool {
 			if g.to+lease < s.in.at {
 				break
 			}
-			if w.noMergeIn(g, m, s) != "" {
+			if w.noMergeIn(g, m, other, s) != "" {
 				continue
 			}
 			if s.merging == nil {
@@ -72,22 +72,27 @@ func (w *World) merging(m *Machine, s *savedWrite) bool {
 }
 
 // noMergeIn says why a gap between m and a write's host or writer does not excuse the write, or is empty if it does.
-func (w *World) noMergeIn(g gap, m *Machine, s *savedWrite) string {
+func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	switch {
 	case !g.realBy(w.now):
 		return "was no real split"
 	case g.began-s.at >= lease && !g.sinceReboot:
 		return "began when the write was already due"
-	case s.in.at > g.to:
+	case s.in.at > g.to || s.in.at > g.from && together(w.phaseAt(s.in.at).islands, m.index, other.index):
 		// The other side's host goes on until it hears of the merge.
-		if s.in.at-g.to < lease && !m.followed[s.epoch] {
+		if s.in.at-g.to < lease && m.followedUntil[s.epoch] < s.in.at {
 			return ""
 		}
-		return "had ended before the write"
+		return "had ended before the write, or the node was in its epoch"
 	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
-		if w.phases[i].from < g.to {
-			if _, lost := w.holdersIn(i, m, s); lost {
+		// Records cross as soon as a path is back, though the break may become real only after that.
+		realBy := w.endOfPhase(i)
+		if i+1 < len(w.phases) && together(w.phases[i+1].islands, m.index, other.index) {
+			realBy = w.now
+		}
+		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
+			if _, lost := w.holdersIn(i, m, s, realBy); lost {
 				return ""
 			}
 		}
@@ -100,7 +105,7 @@ func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {
 	for _, other := range slices.Compact([]*Machine{s.host, s.writer}) {
 		for _, g := range w.gaps[m.index][other.index] {
 			if g.to+lease >= s.in.at && g.to > g.from && g.from < s.at+2*lease {
-				why += fmt.Sprintf("; the break from %s, %v, %s", other.ID, g, w.noMergeIn(g, m, s))
+				why += fmt.Sprintf("; the break from %s, %v, %s", other.ID, g, w.noMergeIn(g, m, other, s))
 			}
 		}
 	}

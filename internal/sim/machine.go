@@ -62,7 +62,8 @@ type Machine struct {
 	// These are for breaks.go.
 	heldAtDeath                     frontier.Frontier
 	stoppedAt, bootedAt, timingFrom time.Duration
-	followed                        map[string]bool // the epochs that it has been in
+	followedUntil                   map[string]time.Duration // by epoch
+	lastEpoch                       string
 
 	Node *core.Node // nil while down
 	*process
@@ -86,7 +87,7 @@ type process struct {
 }
 
 func newMachine(w *World, index int, spec scenario.Node) *Machine {
-	return &Machine{ID: spec.ID, spec: spec, w: w, index: index, followed: map[string]bool{}, Disk: memfs.New(w.rand.Uint64()), drift: (2*w.rand.Float64() - 1) * w.Drift}
+	return &Machine{ID: spec.ID, spec: spec, w: w, index: index, followedUntil: map[string]time.Duration{}, Disk: memfs.New(w.rand.Uint64()), drift: (2*w.rand.Float64() - 1) * w.Drift}
 }
 
 // Clock is the machine's boot clock.

@@ -69,7 +69,7 @@ func init() {
 		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings, or sets notify-keyspace-events."},
 		{name: "info", arity: -1, run: (*conn).info, summary: "Returns facts and figures about this node."},
 
-		{name: "multi", arity: -1, kind: barrier, run: (*conn).multi, summary: "Not supported: refuses writes until EXEC or DISCARD."},
+		{name: "multi", arity: 1, kind: barrier, run: (*conn).multi, summary: "Not supported: refuses every command until EXEC or DISCARD."},
 		{name: "exec", arity: 1, kind: barrier, run: (*conn).exec, summary: "Ends a refused transaction, with an error."},
 		{name: "discard", arity: 1, kind: barrier, run: (*conn).discard, summary: "Ends a refused transaction."},
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -84,13 +85,22 @@ func TestAtollCommands(t *testing.T) {
 	c.script("GET k", "-STALE ...", "ATOLL.GET k", "-STALE ...", "ATOLL.PEEK k", "{value new age_ms :7}")
 }
 
-func TestWritesInATransactionAreNotApplied(t *testing.T) {
-	start(t, Config{}).dial().script(
-		"SET a 1", "+OK",
-		"MULTI", "-ERR transactions...", "SET a 2", "-ERR not applied...", "INCR b", "-ERR not applied...", "EXEC", "-EXECABORT...",
-		"MGET a b", "[1 nil]", "EXEC", "-ERR EXEC without MULTI",
-		"MULTI", "-ERR...", "DEL a", "-ERR not applied...", "DISCARD", "+OK", "INCR a", ":2",
-	)
+func TestNothingInATransactionRuns(t *testing.T) {
+	const refused = "-" + errInMulti
+	for _, isCache := range []bool{false, true} {
+		f := start(t, Config{})
+		f.cache.Store(isCache)
+		f.keep(time.Millisecond)
+		f.dial().script(
+			"SET a 1", "+OK",
+			"MULTI", "+OK", "SET a 2", refused, "GET a", refused, "INCR b", refused, "DBSIZE", refused, "PING", refused,
+			"SUBSCRIBE x y", refused, "ATOLL.WATCH a", refused, "HELLO 3", refused, "NOPE", "-ERR unknown...",
+			"MULTI", "-ERR MULTI calls can not be nested", "EXEC", "-EXECABORT...",
+			"MGET a b", "[1 nil]", "EXEC", "-ERR EXEC without MULTI",
+			"MULTI", "+OK", "DEL a", refused, "DISCARD", "+OK", "INCR a", ":2", "DISCARD", "-ERR DISCARD without MULTI",
+			"MULTI", "+OK", "RESET", "+RESET", "GET a", "2",
+		)
+	}
 }
 
 func TestPassword(t *testing.T) {

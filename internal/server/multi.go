@@ -1,15 +1,35 @@
 package server
 
-// multi refuses, and has writes refused until the transaction's end: clients
-// send them without waiting, and then report that none was applied.
+// There are no transactions, but MULTI is answered as Redis would. A client sends
+// a whole transaction at once, and some stop reading at an error to MULTI: they
+// would hand the replies that are left to later commands.
+
+const (
+	errInMulti   = "ERR not run: transactions are not supported, and DISCARD ends this one"
+	errExecAbort = "EXECABORT Transaction discarded because of: transactions are not supported"
+)
+
 func (c *conn) multi([][]byte) {
+	if c.inMulti {
+		c.out.Error("ERR MULTI calls can not be nested")
+		return
+	}
 	c.inMulti = true
-	c.out.Error("ERR transactions are not supported: writes are refused until EXEC or DISCARD")
+	c.out.Status("OK")
+}
+
+// permitInMulti refuses every command that Redis would queue.
+func permitInMulti(k *call) {
+	switch k.cmd.name {
+	case "multi", "exec", "discard", "reset", "quit":
+	default:
+		k.refusal = errInMulti
+	}
 }
 
 func (c *conn) exec([][]byte) {
 	if c.endMulti("EXEC") {
-		c.out.Error("EXECABORT Transaction discarded because of previous errors.")
+		c.out.Error(errExecAbort)
 	}
 }
 

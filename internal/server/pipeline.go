@@ -121,11 +121,21 @@ func (c *conn) advance() {
 	}
 }
 
+// permit refuses k if the connection's state does not allow it. The commands
+// that change that state are barriers, so none is left before k.
+func (c *conn) permit(k *call) {
+	switch {
+	case k.refusal != "" || k.flight != nil:
+	case c.inMulti:
+		permitInMulti(k)
+	case c.watcher != nil:
+		c.permitInStream(k)
+	}
+}
+
 // pass reports whether later writes may start, and starts k if it is a write.
 func (c *conn) pass(k *call) bool {
-	if c.watcher != nil {
-		c.permit(k)
-	}
+	c.permit(k)
 	switch {
 	case k.is(write):
 		return c.start(k)
@@ -170,9 +180,7 @@ func (c *conn) reply(k *call) bool {
 	if k.flight != nil {
 		return c.answerWrite(k)
 	}
-	if c.watcher != nil {
-		c.permit(k)
-	}
+	c.permit(k)
 	clogged := c.clogged()
 	switch {
 	case k.refusal != "":

@@ -44,11 +44,8 @@ func (c *conn) stopListening() {
 	c.listener = listener{}
 }
 
-// permit refuses k if its reply could be taken for part of the connection's stream.
-func (c *conn) permit(k *call) {
-	if k.refusal != "" || k.flight != nil {
-		return
-	}
+// permitInStream refuses k if its reply could be taken for part of the connection's stream.
+func (c *conn) permitInStream(k *call) {
 	switch name := k.cmd.name; {
 	case name == "ping" || name == "quit" || name == "reset":
 	case c.subscriptions == nil:

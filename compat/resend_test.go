@@ -114,6 +114,7 @@ func TestResendsCountTwiceUnlessOffOrInsideOnce(t *testing.T) {
 
 // In an island with no keeper, an increment is refused for an old key and saved for a new one.
 func TestARefusalDoesNotMakeGoRedisRepeatAPipeline(t *testing.T) {
+	t.Parallel()
 	m, ctx := meshtest.Start(t), t.Context()
 	r := redis.NewClient(&redis.Options{Addr: m.Addr(meshtest.Cache)})
 	defer r.Close()
@@ -131,4 +132,12 @@ func TestARefusalDoesNotMakeGoRedisRepeatAPipeline(t *testing.T) {
 	pipe.Incr(ctx, "older")
 	_, _ = pipe.Exec(ctx)
 	expect(t, "go-redis may resend a pipeline that is refused whole", redis.IsTryAgainError(refused.Err()), true)
+	for _, version := range oldGoRedis {
+		t.Run(version, func(t *testing.T) {
+			must(t, r.Set(ctx, version, 0, 0).Err())
+			o := increment(t, version, m.Addr(meshtest.Cache), 1, "old", version)
+			expect(t, "refused", o.refused, 1)
+			expect(t, "the second's key", r.Get(ctx, version).Val(), "1")
+		})
+	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -32,16 +33,16 @@ type conn struct {
 	alarm   *time.Timer // see wakeBy
 	alarmAt time.Duration
 
-	// Input that sat unread behind a command that ran out of time has waited as
-	// long, and is not held all over again: arrived stands still until a read
-	// drains the socket at a command's end, or reads have waited catchUp in all.
-	catchUp time.Duration
-	drained bool
-
+	drained   bool // the last read left no input waiting
 	paused    bool // the parser holds commands for which the queue has no room
-	ended     bool // no more commands will be read
+	ended     bool // no more commands will be parsed
+	choked    bool // clogged has given up on the client
 	accounted int
 
+	backlog
+	burst
+	sender
+	farewell
 	pipeline
 	fetcher
 	memory
@@ -49,7 +50,7 @@ type conn struct {
 }
 
 func newConn(s *Server, sock *socket, id int64) *conn {
-	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now()}
+	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now(), drained: true}
 	c.now, c.tally.Meter = c.opened, &s.meter
 	c.setAuthed(s.cfg.Password == "")
 	return c
@@ -66,6 +67,8 @@ func (c *conn) serve() {
 	defer c.account(0)
 	defer c.stopListening()
 	defer func() {
+		c.addBacklog(-c.waiting)
+		c.shallow()
 		if c.alarm != nil {
 			c.alarm.Stop()
 		}
@@ -78,10 +81,11 @@ func (c *conn) serve() {
 			c.stream()
 		}
 		c.flush()
-		if c.paused && !c.full() {
+		if c.paused && !c.mustPause() {
 			continue
 		}
-		c.ended = c.ended || !c.paused && c.stopping.Load() || !c.authed && c.now >= c.opened+c.server.cfg.AuthWait
+		parsedAll := !c.paused && len(c.pieces) == 0
+		c.ended = c.ended || parsedAll && (c.exhausted || c.stopping.Load()) || !c.authed && c.now >= c.opened+c.server.cfg.AuthWait
 		if c.ended && len(c.queue) == 0 && c.unread() == 0 {
 			return
 		}
@@ -97,26 +101,59 @@ func (c *conn) wait() {
 	} else if !c.authed {
 		timeout = max(c.server.cfg.AuthWait/60, c.opened+c.server.cfg.AuthWait-c.now)
 	}
-	if c.paused || c.ended {
+	if c.paused {
+		if cutoff := c.cutoff(); cutoff > c.now {
+			c.wakeBy(cutoff)
+		}
+	}
+	hungry := !c.paused && !c.ended
+	switch {
+	case hungry && len(c.pieces) > 0:
+		c.now = c.server.backend.Now()
+	case hungry:
+		c.fill(timeout)
+		hungry = false
+	case c.hasRoom():
+		c.stash(timeout)
+	default:
 		c.sock.sleep(timeout)
 		c.now = c.server.backend.Now()
+	}
+	if c.behind() || c.ended || c.hungUp {
+		c.readAhead()
+	}
+	if hungry {
+		c.feed()
+	}
+}
+
+// fill waits for input, and gives it to the parser.
+func (c *conn) fill(timeout time.Duration) {
+	before, wasIdle, space := c.now, c.in.Idle(), c.in.Space()
+	n := c.read(space, timeout)
+	if n == 0 {
 		return
 	}
-	if c.drained && c.in.Idle() {
-		c.catchUp = 0
-	} else if c.catchUp > 0 {
-		c.now = c.server.backend.Now()
-	}
-	space := c.in.Space()
-	n, err := c.sock.read(space, timeout)
-	c.drained = n > 0 && n < len(space)
+	first := c.heard == 0
 	c.in.Filled(n)
-	c.ended = err != nil
-	before := c.now
-	c.now = c.server.backend.Now()
-	if c.catchUp = max(0, c.catchUp-(c.now-before)); c.catchUp == 0 && n > 0 {
-		c.arrived = c.now
+	c.hear(n, wasIdle && (c.drained || c.now-before > briefBurst))
+	c.drained = n < len(space)
+	if first || c.now-before > longSilence {
+		c.dateAbandoned()
 	}
+}
+
+// read is socket.read. It then reads the clock, and deals with the end of the input.
+func (c *conn) read(buf []byte, timeout time.Duration) int {
+	n, err := c.sock.read(buf, timeout)
+	c.now = c.server.backend.Now()
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		c.exhausted = true
+		c.hangUp()
+	} else if err != nil {
+		c.sock.abort()
+	}
+	return n
 }
 
 // wakeBy has the connection woken at due or sooner, in case the backend never
@@ -137,14 +174,14 @@ func (c *conn) wakeBy(due time.Duration) {
 // that wait for nothing, which needs no copy and no allocation.
 func (c *conn) parse() {
 	for c.paused = false; !c.ended; {
-		if c.paused = c.full(); c.paused {
+		if c.paused = c.mustPause(); c.paused {
 			return
 		}
 		args, err := c.in.Next()
 		if args == nil && err == nil {
 			return
 		}
-		next := call{args: args, arrived: c.arrived}
+		next := call{args: args}
 		if err == nil {
 			next.cmd, next.refusal = lookup(args)
 		} else {
@@ -152,14 +189,24 @@ func (c *conn) parse() {
 		}
 		if next.cmd == quitCommand {
 			c.ended = true
+		} else if next.is(write) {
+			c.noteWrite(&next)
 		}
-		if len(c.queue) > 0 || next.is(write) || !c.answer(&next) {
+		next.arrived = c.arrival()
+		if c.late() {
+			c.shed(&next)
+		} else if len(c.queue) > 0 || next.is(write) || !c.answer(&next) {
 			c.enqueue(next)
 		}
 		if !c.authed {
 			c.advance() // so that AUTH is never queued, and lifts the limits at once
 		}
 	}
+}
+
+// mustPause reports whether the queue has no room for the next command.
+func (c *conn) mustPause() bool {
+	return c.full() && !(c.late() && c.lateBytes < c.share(maxQueuedBytes))
 }
 
 func (c *conn) parseError(err error) string {

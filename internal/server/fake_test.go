@@ -55,7 +55,7 @@ func start(t testing.TB, cfg Config) *fake {
 	t.Cleanup(func() {
 		l.Close()
 		serving.Wait()
-		if n := f.server.buffered.Load(); n != 0 {
+		if n := f.server.buffered.Load() + f.server.backlogged.Load() + int64(f.server.deepened.Load()); n != 0 {
 			t.Errorf("%d bytes still count as buffered", n)
 		}
 	})

@@ -21,13 +21,18 @@ const (
 const MaxPasswordBytes = 1024
 
 const (
-	backlogGap = 100 * time.Millisecond // input that takes longer to come was not already waiting
+	briefBurst = 10 * time.Millisecond  // input that waits no longer than this counts as read on arrival
 	tokenWait  = 250 * time.Millisecond // for the node to catch up with a session
 	clogWait   = time.Second            // for a client at its limit of unread replies to take some
 
-	// Past either of these, a connection is not read until its queue shrinks.
+	// Past either of these, a connection's input waits in its backlog.
 	maxQueued      = 4096
 	maxQueuedBytes = 16 << 20
+	// A few connections at a time may queue more, about what a node can have on its way to the host.
+	maxDeepQueued, maxDeepened = 32 << 10, 2
+
+	maxBacklogBytes  = 32 << 20 // past this, a connection is not read
+	maxBacklogsBytes = 64 << 20 // of all connections
 
 	maxReplyBytes  = 16 << 20 // one reply
 	maxUnreadBytes = 32 << 20 // replies that one client has not taken
@@ -87,21 +92,18 @@ func (c *conn) unread() int { return len(c.out.Buf) + c.sock.unsent() }
 
 // clogged reports whether the client has too many replies waiting to be given
 // more. It waits for a client that is reading. One that is not may be sending a
-// whole pipeline first, so it gets short refusals and can finish sending; when
-// even those pile up, all that is left is to wait.
+// whole pipeline first, so it gets short refusals and can finish sending. When
+// even those pile up, they are only counted; see late.
 func (c *conn) clogged() bool {
-	for c.unread() > smallShareBytes {
-		c.flush()
-		limit, patience := c.share(maxUnreadBytes), clogWait
-		switch unread := c.unread(); {
-		case unread <= limit:
-			return false
-		case unread > 2*limit:
-			patience = c.sock.deadWait
+	for c.choked = false; !c.choked && c.unread() > smallShareBytes; {
+		if c.flush(); c.unread() <= c.share(maxUnreadBytes) {
+			break
 		}
-		if !c.sock.awaitProgress(patience) {
-			return true
-		}
+		c.choked = !c.sock.awaitProgress(clogWait)
+		c.now = c.server.backend.Now()
 	}
-	return false
+	return c.choked
 }
+
+// swamped reports that there is no room even for refusals, until a send ends and wakes the connection.
+func (c *conn) swamped() bool { return c.choked && c.unread() > c.share(maxUnreadBytes)*3/2 }

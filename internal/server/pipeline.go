@@ -21,6 +21,8 @@ import (
 type pipeline struct {
 	queue       []call
 	queuedBytes int
+	lateBytes   int            // the part of that which was taken in past the limits; see shed
+	lag         time.Duration  // how long the last write was in the queue
 	passed      int            // calls at the front that later writes need not wait for
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
@@ -34,15 +36,19 @@ type call struct {
 	cmd     *command
 	args    [][]byte
 	arrived time.Duration
+	queued  time.Duration
 	refusal string // if set, the answer
 	weight  int
 	query   *store.Query // of a listing, once its arguments are read
 
-	flight     *flight // a started write is ops first to end of this request
-	fetch      *fetch  // a started read is keys first to end of this
+	run        *lateRun // if set, this is many commands
+	flight     *flight  // a started write is ops first to end of this request
+	fetch      *fetch   // a started read is keys first to end of this
 	first, end int
 	alone      bool // a read that shares no fetch
-	replayable bool // it may be the first of a pipeline from replayingLibrary
+	replayable bool // it may be the first of a pipeline; see refuse
+	unworded   bool // refuse has put off its answer
+	late       bool // its weight is in lateBytes
 }
 
 func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
@@ -58,7 +64,10 @@ var keySeed = maphash.MakeSeed()
 func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
 func (c *conn) full() bool {
-	return len(c.queue) >= maxQueued || c.queuedBytes > smallShareBytes && c.queuedBytes > c.share(maxQueuedBytes)
+	if len(c.queue) >= maxQueued && (len(c.queue) >= maxDeepQueued || c.queuedBytes > maxQueuedBytes/2 || c.streams || !c.deep && !c.deepen()) {
+		return true
+	}
+	return c.queuedBytes > smallShareBytes && c.queuedBytes > c.share(maxQueuedBytes)
 }
 
 // enqueue copies the call out of the parser's buffer, to the end of the queue.
@@ -73,7 +82,7 @@ func (c *conn) enqueue(k call) {
 		args[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
 	}
 	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
-	k.replayable = c.replays && len(c.queue) == 0
+	k.queued, k.replayable = c.now, len(c.queue) == 0 && len(c.out.Buf) == 0
 	c.queue = append(c.queue, k)
 	c.queuedBytes += k.weight
 }
@@ -138,7 +147,7 @@ func (c *conn) pass(k *call) bool {
 	c.permit(k)
 	switch {
 	case k.is(write):
-		return c.start(k)
+		return !c.mayHaveLeft(k) && c.start(k)
 	case k.fences():
 		return false
 	}
@@ -154,6 +163,11 @@ func (c *conn) retire(k *call) {
 	c.asked = max(0, c.asked-1)
 	if k.fetch != nil {
 		c.release(k)
+	}
+	if k.flight != nil {
+		c.lag = c.now - k.queued
+	} else if k.late {
+		c.lateBytes -= k.weight
 	}
 	c.queuedBytes -= k.weight
 	clear(k.args)
@@ -180,13 +194,20 @@ func (c *conn) reply(k *call) bool {
 	if k.flight != nil {
 		return c.answerWrite(k)
 	}
+	if k.run != nil {
+		return c.answerLate(k)
+	}
 	c.permit(k)
 	clogged := c.clogged()
 	switch {
+	case c.swamped():
+		return false
 	case k.refusal != "":
 		c.refuse(k, k.refusal)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
+	case k.cmd.kind == write && c.mayHaveLeft(k):
+		return false
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()
 		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
@@ -208,16 +229,13 @@ func (c *conn) reply(k *call) bool {
 
 // fail answers a call that may have been held with an error.
 func (c *conn) fail(k *call, message string) {
-	if c.paused && c.now-k.arrived > c.server.hold/2 && c.sock.hasInput() {
-		c.catchUp, c.drained = backlogGap, false
-	}
 	c.tally.Fail(message)
 	c.refuse(k, message)
 }
 
 // answer is reply, and counts the reads and writes that it answers.
 func (c *conn) answer(k *call) bool {
-	if !c.reply(k) {
+	if k.unworded = false; !c.reply(k) || k.unworded {
 		return false
 	}
 	if k.refusal != "" {

@@ -83,7 +83,7 @@ func TestDeadlineRunsFromArrival(t *testing.T) {
 		commands := encode(slices.Repeat([]string{"SET a 1", "GET a", "INCR b"}, depth)...)
 		within(t, timeout*3/4, timeout*7/4, func() {
 			go c.Write(commands)
-			c.expect(slices.Repeat([]string{"-TRYAGAIN ...", "-STALE ...", "-TRYAGAIN ..."}, depth)...)
+			c.expect(slices.Repeat([]string{"-TRYAGAIN...", "-STALE ...", "-TRYAGAIN ..."}, depth)...)
 		})
 		f.resume()
 		c.script("INCR b", ":1")

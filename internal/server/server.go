@@ -79,6 +79,8 @@ type Server struct {
 	writeBytes atomic.Int64 // weight of the writes in flight
 	readBytes  atomic.Int64 // and of the fetches
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
+	backlogged atomic.Int64 // input that they have read and not parsed
+	deepened   atomic.Int32 // connections with a deep queue
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
 	hub        *watch.Hub

@@ -30,7 +30,8 @@ type socket struct {
 	timed  bool          // a read deadline is set
 	broken atomic.Bool   // nothing more can be sent
 
-	backlog  atomic.Int64 // bytes that the background sender has yet to write
+	sent     int64        // bytes given to send
+	pending  atomic.Int64 // bytes that the background sender has yet to write
 	progress atomic.Int64 // when it last wrote, as time since born
 	born     time.Time
 	deadWait time.Duration // how long it waits for the client to take anything
@@ -136,11 +137,37 @@ func (s *socket) receive(buf []byte) (err error) {
 	return err
 }
 
-// hasInput reports whether bytes are waiting to be read.
-func (s *socket) hasInput() bool {
-	var waiting int // stays zero after any error
-	_ = s.raw.Control(func(fd uintptr) { waiting, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
-	return waiting > 0
+// unreadInput is how many bytes are waiting to be read.
+func (s *socket) unreadInput() int { return s.queued(unix.SIOCINQ) }
+
+// delivered is how many bytes the client's kernel has surely taken.
+func (s *socket) delivered() int64 {
+	return s.sent - int64(s.unsent()) - int64(s.queued(unix.SIOCOUTQ))
+}
+
+func (s *socket) queued(which uint) (bytes int) { // zero after any error
+	_ = s.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), which) })
+	return bytes
+}
+
+// poll gives the socket's state as poll(2) does, without waiting.
+func (s *socket) poll() (events int16) {
+	_ = s.raw.Control(func(fd uintptr) {
+		fds := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | unix.POLLRDHUP}}
+		_, _ = unix.Poll(fds[:], 0) // an error leaves no events
+		events = fds[0].Revents
+	})
+	return events
+}
+
+// inputAge is how long ago the kernel last got input, and whether the client has closed its side.
+func (s *socket) inputAge() (age time.Duration, ended bool) {
+	_ = s.raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			age, ended = time.Duration(info.Last_data_recv)*time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
+		}
+	})
+	return age, ended
 }
 
 func (s *socket) setDeadline(t time.Time) {
@@ -179,8 +206,9 @@ func (s *socket) send(b []byte) []byte {
 			return nil
 		}
 	}
+	s.sent += int64(len(b))
 	if rest := s.push(b); len(rest) > 0 {
-		s.backlog.Store(int64(len(rest)))
+		s.pending.Store(int64(len(rest)))
 		s.progress.Store(int64(time.Since(s.born)))
 		go s.sendSlowly(rest)
 		return nil
@@ -216,12 +244,12 @@ func (s *socket) sendSlowly(b []byte) {
 		s.progress.Store(int64(time.Since(s.born)))
 	}
 	_ = s.tcp.SetWriteDeadline(time.Time{})
-	s.backlog.Store(0)
+	s.pending.Store(0)
 	s.wake()
 }
 
 // unsent is the size of the unfinished send, whose memory is held until its end.
-func (s *socket) unsent() int { return int(s.backlog.Load()) }
+func (s *socket) unsent() int { return int(s.pending.Load()) }
 
 // awaitProgress waits a while for the unfinished send. It reports false if the
 // client has taken nothing for patience. Wakes that it meets are kept for later.

@@ -74,7 +74,7 @@ func isReply(err error) bool {
 }
 
 func hasCode(err error, code string) bool {
-	return err != nil && strings.HasPrefix(strings.Replace(err.Error(), "TRYAGAIN: ", "TRYAGAIN ", 1), code+" ")
+	return err != nil && strings.HasPrefix(err.Error()+" ", code+" ")
 }
 
 func (c *client) write(conn *redis.Client, round int) error {

@@ -2,8 +2,8 @@ package server
 
 import (
 	"errors"
-	"io"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"atoll/internal/meter"
@@ -147,10 +147,11 @@ func (c *conn) fill(timeout time.Duration) {
 func (c *conn) read(buf []byte, timeout time.Duration) int {
 	n, err := c.sock.read(buf, timeout)
 	c.now = c.server.backend.Now()
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	if err != nil {
 		c.exhausted = true
 		c.hangUp()
-	} else if err != nil {
+	}
+	if errors.Is(err, syscall.ECONNRESET) {
 		c.sock.abort()
 	}
 	return n

@@ -54,9 +54,10 @@ func (c *conn) setArrived(at time.Duration) {
 	}
 }
 
-// behind reports whether input may be waiting for earlier commands.
+// behind reports whether input may be waiting for earlier commands. It does
+// not wait for a large one that is only being copied or skipped.
 func (c *conn) behind() bool {
-	return c.paused || len(c.pieces) > 0 || !c.drained && c.now-c.began > briefBurst
+	return c.paused || c.parsed > 1 && (len(c.pieces) > 0 || !c.drained && c.now-c.began > briefBurst)
 }
 
 // hasRoom reports whether to read more into the backlog.

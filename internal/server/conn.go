@@ -37,6 +37,7 @@ type conn struct {
 	paused    bool // the parser holds commands for which the queue has no room
 	ended     bool // no more commands will be parsed
 	choked    bool // clogged has given up on the client
+	parsed    int  // commands in the last parse
 	accounted int
 
 	backlog
@@ -119,8 +120,10 @@ func (c *conn) wait() {
 		c.sock.sleep(timeout)
 		c.now = c.server.backend.Now()
 	}
-	if c.behind() || c.ended || c.hungUp {
+	if c.behind() {
 		c.readAhead()
+	} else if c.ended || c.hungUp || len(c.pieces) > 0 {
+		c.look()
 	}
 	if hungry {
 		c.feed()
@@ -174,7 +177,7 @@ func (c *conn) wakeBy(due time.Duration) {
 // parse takes in commands while the queue has room. It answers at once those
 // that wait for nothing, which needs no copy and no allocation.
 func (c *conn) parse() {
-	for c.paused = false; !c.ended; {
+	for c.paused, c.parsed = false, 0; !c.ended; c.parsed++ {
 		if c.paused = c.mustPause(); c.paused {
 			return
 		}

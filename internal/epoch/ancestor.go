@@ -116,9 +116,10 @@ func (o *Opening) Foreign(e Epoch) frontier.Frontier {
 // From is what o took over, for a node that followed last, from other islands that had one of the given nodes as a holder or a host.
 func (o *Opening) From(last *Opening, given func(node string) bool) (records frontier.Frontier) {
 	for _, p := range o.Parents {
-		mine := p.ancestor(last.Epoch)
+		foreign := p.Epoch != last.Epoch && p.ancestor(last.Epoch) == nil
+		hosted := !p.Epoch.None() && !last.Knows(p.Epoch) && given(p.Epoch.Host)
 		for _, h := range p.Holders {
-			if mine == nil && p.Epoch != last.Epoch && given(h.Node) {
+			if foreign && (hosted || given(h.Node)) {
 				records = records.Union(h.Position)
 			}
 		}

@@ -59,7 +59,7 @@ type dated struct {
 // NewBarrier returns a Barrier that no copy passes until a proof from after now
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
-	return &Barrier{self: self, absent: newAbsences(now), doubts: newDoubts(now), opening: &epoch.Opening{},
+	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blind: true, started: true}, opening: &epoch.Opening{},
 		started: now, knownAt: never, sureAt: never}
 }
 
@@ -134,9 +134,7 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	b.absent.woke(frozeAt, now)
 	b.doubts.woke(frozeAt, now)
 	for i, m := range b.missing {
-		if frozeAt-m.at < MaxAge || now-frozeAt > longFreeze {
-			b.missing[i].at = now
-		}
+		b.missing[i].at = resume(m.at, frozeAt, now)
 	}
 	b.review(now, now)
 }
@@ -183,7 +181,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
 		if p.Sure && !b.doubts.any(now, &b.absent) {
 			b.sureAt = max(b.sureAt, p.AsOf)
-			b.doubts.vouched(p.AsOf)
+			b.doubts.vouched(p.AsOf, &b.absent)
 		}
 	}
 	if first {
@@ -284,7 +282,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 
 // Vouch completes a proof that this node makes as host. allInView says that every node that it knows is in view.
 func (b *Barrier) Vouch(now time.Duration, p Proof, allInView func() bool) Proof {
-	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blinded(now, allInView)
+	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blinded(now, &b.absent, allInView)
 	p.Waived = b.waived.Intersect(b.due)
 	return p
 }

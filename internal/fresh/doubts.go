@@ -29,10 +29,6 @@ type Rival struct {
 	Epoch epoch.Epoch
 }
 
-func newDoubts(now time.Duration) doubts {
-	return doubts{frozeAt: never, wokeAt: now, blind: true, started: true}
-}
-
 func (d *doubts) any(now time.Duration, s *absences) bool {
 	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) }) || d.lostOnWaking(now, s)
 }
@@ -52,8 +48,8 @@ func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
 }
 
 // blinded reports whether this node, as host, cannot speak for its island yet.
-func (d *doubts) blinded(now time.Duration, allInView func() bool) bool {
-	return d.blind && now < d.wokeAt+MaxAge && !(d.started && allInView())
+func (d *doubts) blinded(now time.Duration, s *absences, allInView func() bool) bool {
+	return d.blind && now < s.countFrom+MaxAge && !(d.started && allInView())
 }
 
 // setRivals takes those that are in view. It returns the time since which one may have been saving unnoticed, or now.
@@ -86,9 +82,9 @@ func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
 }
 
 func (d *doubts) woke(frozeAt, now time.Duration) {
-	d.blind = d.blind && frozeAt < d.wokeAt+MaxAge || now-frozeAt > longFreeze
+	d.blind = d.blind || now-frozeAt > longFreeze
 	d.frozeAt, d.wokeAt, d.started = frozeAt, now, false
 }
 
 // vouched notes a sure proof.
-func (d *doubts) vouched(asOf time.Duration) { d.blind = d.blind && asOf <= d.wokeAt }
+func (d *doubts) vouched(asOf time.Duration, s *absences) { d.blind = d.blind && asOf <= s.countFrom }

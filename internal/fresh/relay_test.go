@@ -1,0 +1,142 @@
+package fresh
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/link"
+	"atoll/internal/wire"
+)
+
+// A hop is a node in a chain of Relays, with a clock of its own.
+type hop struct {
+	*Relay
+	chain      *chain
+	id, parent string
+	ahead      time.Duration
+	got        []Proof
+}
+
+type chain struct {
+	t     *testing.T
+	now   time.Duration
+	hops  map[string]*hop
+	later []func()
+}
+
+const hopTime = 30 * ms
+
+func newChain(t *testing.T) (c *chain, host, relay, leaf *hop) {
+	c = &chain{t: t, hops: map[string]*hop{}}
+	add := func(id, parent string, ahead time.Duration) *hop {
+		h := &hop{chain: c, id: id, parent: parent, ahead: ahead}
+		h.Relay, c.hops[id] = NewRelay(h), h
+		return h
+	}
+	return c, add("host", "", time.Hour), add("relay", "host", time.Second), add("leaf", "relay", 9*time.Hour)
+}
+
+func (h *hop) clock() time.Duration { return h.chain.now + h.ahead }
+
+func (h *hop) Queued(string, link.Class) int { return 0 }
+
+func (h *hop) Send(peer string, _ link.Class, msg []byte) {
+	h.chain.later = append(h.chain.later, func() {
+		if err := h.chain.hops[peer].receive(h.id, msg); err != nil {
+			h.chain.t.Fatal(err)
+		}
+	})
+}
+
+func (h *hop) receive(from string, msg []byte) error {
+	r := wire.NewReader(msg[1:])
+	if msg[0] == wire.KindAsk {
+		return h.OnAsk(h.clock(), from, r)
+	}
+	p, news, err := h.OnProof(h.clock(), from, r)
+	if news {
+		h.got = append(h.got, p)
+		h.Spread(p)
+	}
+	return err
+}
+
+func (c *chain) run(d time.Duration) {
+	for end := c.now + d; c.now < end; {
+		due := c.later
+		c.now, c.later = c.now+hopTime, nil
+		for _, deliver := range due {
+			deliver()
+		}
+		for _, id := range []string{"host", "relay", "leaf"} {
+			c.hops[id].Step(c.hops[id].clock(), c.hops[id].parent)
+		}
+	}
+}
+
+func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
+	c, host, _, leaf := newChain(t)
+	c.run(time.Second)
+	made := leaf.clock()
+	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: 99, Sure: true,
+		Beyond: []epoch.Holder{{Node: "b0", Boot: 3, Position: upTo(2, 2)}}, Waived: upTo(3, 1)}
+	host.Spread(sent)
+	host.Spread(sent)
+	if c.run(time.Second); len(leaf.got) != 1 {
+		t.Fatalf("the leaf got %d proofs", len(leaf.got))
+	}
+	got := leaf.got[0]
+	if early := made - got.AsOf; early < 0 || early > 2*hopTime {
+		t.Errorf("the proof is dated %v early", early)
+	}
+	if got.AsOf = sent.AsOf; !reflect.DeepEqual(got, sent) {
+		t.Errorf("%+v came as %+v", sent, got)
+	}
+}
+
+func TestProofsComeOnlyFromTheParent(t *testing.T) {
+	c, host, relay, leaf := newChain(t)
+	c.run(time.Second)
+	leaf.parent = ""
+	c.run(hopTime)
+	host.Spread(Proof{Serial: 1, AsOf: host.clock()})
+	if c.run(time.Second); len(relay.got) != 1 || len(leaf.got) != 0 {
+		t.Fatalf("the relay got %d proofs, and the leaf %d", len(relay.got), len(leaf.got))
+	}
+	leaf.parent = "host"
+	if c.run(4 * hopTime); len(leaf.got) != 1 {
+		t.Error("a new child did not get the latest proof at once")
+	}
+}
+
+func TestTheHostHearsAtOnceWhatAMemberHasAndForgetsItWhenTheMemberGoes(t *testing.T) {
+	for name, leave := range map[string]func(relay, leaf *hop){
+		"its link drops": func(relay, leaf *hop) { leaf.LinkDown("relay"); relay.LinkDown("leaf") },
+		"it moves on":    func(_, _ *hop) {},
+	} {
+		c, host, relay, leaf := newChain(t)
+		c.run(3 * hopTime)
+		own := epoch.Holder{Node: "leaf", Position: upTo(4, 9)}
+		leaf.Hold(own)
+		if c.run(3 * hopTime); !reflect.DeepEqual(host.Beyond(), []epoch.Holder{own}) {
+			t.Fatalf("the host has heard of %v", host.Beyond())
+		}
+		leaf.parent = ""
+		leave(relay, leaf)
+		if c.run(MaxAge); len(host.Beyond()) > 0 {
+			t.Errorf("%s: the host still counts on %v", name, host.Beyond())
+		}
+	}
+}
+
+func TestACutMessageIsRefused(t *testing.T) {
+	_, _, relay, _ := newChain(t)
+	proof := Proof{Serial: 1, Holds: upTo(1, 5)}.encode()
+	for _, msg := range [][]byte{{wire.KindAsk}, proof[:len(proof)-1]} {
+		if relay.receive("host", msg) == nil || len(relay.got) > 0 {
+			t.Errorf("%x was accepted", msg)
+		}
+	}
+}

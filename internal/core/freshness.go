@@ -15,7 +15,7 @@ func (n *Node) stepFreshness(now time.Duration) {
 	n.lease.Heard(n.links.ReachedAt())
 	// A proof from a host with a partial copy says nothing about a whole one.
 	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
-		n.lease.Step(n.barrier, n.replica.Held())
+		n.lease.Step(now, n.barrier, n.replica.Held())
 	} else {
 		n.lease.Void()
 	}

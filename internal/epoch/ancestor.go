@@ -115,16 +115,19 @@ func (o *Opening) Foreign(e Epoch) frontier.Frontier {
 
 // From is what o took over, for a node that followed last, from other islands that had one of the given nodes as a holder or a host.
 func (o *Opening) From(last *Opening, given func(node string) bool) (records frontier.Frontier) {
+	ranBeside := func(e Epoch) bool {
+		_, sealed := last.MarksOf(e)
+		return !sealed && !e.None() && e != last.Epoch && given(e.Host)
+	}
 	for _, p := range o.Parents {
 		foreign := p.Epoch != last.Epoch && p.ancestor(last.Epoch) == nil
-		hosted := !p.Epoch.None() && !last.Knows(p.Epoch) && given(p.Epoch.Host)
 		for _, h := range p.Holders {
-			if foreign && (hosted || given(h.Node)) {
+			if foreign && (ranBeside(p.Epoch) || given(h.Node)) {
 				records = records.Union(h.Position)
 			}
 		}
 		for _, a := range p.Ancestors {
-			if a.Epoch != last.Epoch && !last.Knows(a.Epoch) && given(a.Epoch.Host) {
+			if ranBeside(a.Epoch) {
 				records = records.Union(p.Position().Minus(a.Foreign))
 			}
 		}

@@ -15,7 +15,7 @@ import (
 type absences struct {
 	view   *view.View
 	byNode map[string]absence
-	// countFrom is when this node last started, or woke from a long freeze. It cannot tell who was away before.
+	// countFrom is when this node last started, or woke from a freeze of over MaxAge. It cannot tell who was away before.
 	countFrom time.Duration
 	lastLeft  time.Duration // when any node last left
 	rivalry   bool          // a member serves another epoch than this node's
@@ -74,18 +74,18 @@ func (s *absences) setView(now time.Duration, v *view.View, rivalry bool) {
 	s.view, s.rivalry = v, rivalry
 }
 
-// woke leaves a freeze out of every count. In a long one any split may have ended, so the counts begin anew.
+// woke leaves a freeze out of every count. In one of over MaxAge any split may have ended, so the counts begin anew.
 func (s *absences) woke(frozeAt, now time.Duration) {
 	frozen := now - frozeAt
 	for id, a := range s.byNode {
-		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= longFreeze}
+		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge}
 	}
 	s.countFrom, s.lastLeft, s.mergedAt = resume(s.countFrom, frozeAt, now), s.lastLeft+frozen, s.mergedAt+frozen
 }
 
 // resume gives the new start of a count that a freeze has interrupted.
 func resume(start, frozeAt, now time.Duration) time.Duration {
-	if now-frozeAt > longFreeze {
+	if now-frozeAt > MaxAge {
 		return now
 	}
 	return start + now - frozeAt

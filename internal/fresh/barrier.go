@@ -47,8 +47,6 @@ type Barrier struct {
 	reach   frontier.Frontier // all that members have
 	missing []dated           // wanted, and out of reach since their dates
 	waived  frontier.Frontier // the part of missing that is MaxAge old
-	// recalled is what was due and missing, and is in reach again.
-	recalled frontier.Frontier
 }
 
 type dated struct {
@@ -59,7 +57,7 @@ type dated struct {
 // NewBarrier returns a Barrier that no copy passes until a proof from after now
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
-	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blind: true, started: true}, opening: &epoch.Opening{},
+	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{},
 		started: now, knownAt: never, sureAt: never}
 }
 
@@ -107,6 +105,11 @@ func (b *Barrier) keptUpAt(held frontier.Frontier) time.Duration {
 		held = held.Union(m.records)
 	}
 	return b.firstGap(held)
+}
+
+// overdue reports whether a copy lacks records that are due and in reach.
+func (b *Barrier) overdue(held frontier.Frontier) bool {
+	return !held.Covers(b.due) && len(b.due.Minus(held).Intersect(b.reach)) > 0
 }
 
 func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
@@ -181,7 +184,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
 		if p.Sure && !b.doubts.any(now, &b.absent) {
 			b.sureAt = max(b.sureAt, p.AsOf)
-			b.doubts.vouched(p.AsOf, &b.absent)
+			b.doubts.vouched(p.AsOf)
 		}
 	}
 	if first {
@@ -261,11 +264,10 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 	missing := b.named.Minus(b.reach).Minus(b.exempt)
 	news := missing
 	for i, m := range b.missing {
-		b.recalled = b.recalled.Union(m.records.Intersect(b.reach).Intersect(b.due))
 		b.missing[i].records, news = m.records.Intersect(missing), news.Minus(m.records)
 	}
 	b.missing = slices.DeleteFunc(append(b.missing, dated{missingSince, news}), func(m dated) bool { return len(m.records) == 0 })
-	b.recalled, b.waived = b.recalled.Intersect(b.reach), nil
+	b.waived = nil
 	for _, m := range b.missing {
 		if now-m.at >= MaxAge {
 			b.waived = b.waived.Union(m.records)
@@ -282,7 +284,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 
 // Vouch completes a proof that this node makes as host. allInView says that every node that it knows is in view.
 func (b *Barrier) Vouch(now time.Duration, p Proof, allInView func() bool) Proof {
-	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blinded(now, &b.absent, allInView)
+	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blinded(now, allInView)
 	p.Waived = b.waived.Intersect(b.due)
 	return p
 }

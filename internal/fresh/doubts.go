@@ -19,8 +19,8 @@ type doubts struct {
 	// After a start or a freeze the view is out of date, and the nodes that it then
 	// loses may have given this one up long before.
 	frozeAt, wokeAt time.Duration
-	// blind says that the node has been off or frozen for long, and no host has vouched for its island since.
-	blind, started bool
+	// blindFrom is when the node started or woke from a long freeze, or never once a host has vouched for its island.
+	blindFrom time.Duration
 }
 
 // A Rival is an epoch, and a node that may be running it.
@@ -48,8 +48,8 @@ func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
 }
 
 // blinded reports whether this node, as host, cannot speak for its island yet.
-func (d *doubts) blinded(now time.Duration, s *absences, allInView func() bool) bool {
-	return d.blind && now < s.countFrom+MaxAge && !(d.started && allInView())
+func (d *doubts) blinded(now time.Duration, allInView func() bool) bool {
+	return now < d.blindFrom+MaxAge && !(d.frozeAt == never && allInView())
 }
 
 // setRivals takes those that are in view. It returns the time since which one may have been saving unnoticed, or now.
@@ -72,7 +72,7 @@ func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
 			d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
 		}
 		if p.Hosted && p.Epoch.Host != self { // the host that took over meanwhile has reported
-			d.blind = false
+			d.blindFrom, d.wokeAt = never, never
 		}
 	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
@@ -82,9 +82,15 @@ func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
 }
 
 func (d *doubts) woke(frozeAt, now time.Duration) {
-	d.blind = d.blind || now-frozeAt > longFreeze
-	d.frozeAt, d.wokeAt, d.started = frozeAt, now, false
+	if d.blindFrom += now - frozeAt; now-frozeAt > longFreeze {
+		d.blindFrom = now
+	}
+	d.frozeAt, d.wokeAt = frozeAt, now
 }
 
 // vouched notes a sure proof.
-func (d *doubts) vouched(asOf time.Duration, s *absences) { d.blind = d.blind && asOf <= s.countFrom }
+func (d *doubts) vouched(asOf time.Duration) {
+	if asOf > d.blindFrom {
+		d.blindFrom = never
+	}
+}

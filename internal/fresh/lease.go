@@ -10,6 +10,8 @@ import (
 const (
 	// continuity is how long a node counts as part of a working island after it last kept up.
 	continuity = 5 * time.Second
+	// grace is how long a node may lack what is due in a new epoch. If it is the host, writes wait that long.
+	grace = 500 * time.Millisecond
 	// heardGrain keeps the loop from often writing what every read loads.
 	heardGrain = 10 * time.Millisecond
 )
@@ -24,7 +26,7 @@ type Lease struct {
 	keptUpAt    time.Duration // when it last had all that its island had
 	interrupted time.Duration
 	met         bool
-	inDebt      bool
+	owingSince  time.Duration // since when it has entered an epoch without all that is due, or 0
 }
 
 // NewLease returns the Lease of a copy that has yet to pass.
@@ -42,8 +44,13 @@ func (l *Lease) Forget(now time.Duration) {
 }
 
 // Step judges the copy.
-func (l *Lease) Step(b *Barrier, held frontier.Frontier) {
+func (l *Lease) Step(now time.Duration, b *Barrier, held frontier.Frontier) {
 	asOf, keptUpAt := b.AsOf(held), b.keptUpAt(held)
+	if !b.overdue(held) {
+		l.owingSince = 0
+	} else if !l.met && l.owingSince == 0 {
+		l.owingSince = now
+	}
 	if keptUpAt <= l.begunAt {
 		asOf, keptUpAt = never, never
 	}
@@ -51,7 +58,7 @@ func (l *Lease) Step(b *Barrier, held frontier.Frontier) {
 		l.asOf.Store(int64(asOf))
 		l.bestAt.Store(max(l.bestAt.Load(), int64(asOf)))
 	}
-	l.keptUpAt, l.inDebt = max(l.keptUpAt, keptUpAt), !held.Covers(b.recalled)
+	l.keptUpAt = max(l.keptUpAt, keptUpAt)
 	l.met = l.met || b.Proved() && keptUpAt >= b.firstProof
 }
 
@@ -72,10 +79,10 @@ func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
 }
 
 // Lag is the time since the copy last had all that its island had. There is none for
-// a copy that has never had that, or that lacks what a split had waived.
+// a copy that has never had that, or that is slow to get what a new epoch has made due.
 func (l *Lease) Lag(now time.Duration) (lag time.Duration, ok bool) {
 	lag, ok = since(now, l.keptUpAt)
-	return lag, ok && !l.inDebt
+	return lag, ok && (l.owingSince == 0 || now-l.owingSince < grace)
 }
 
 func since(now, then time.Duration) (time.Duration, bool) {

@@ -32,7 +32,7 @@ var bugs = []bug{
 	{"exempt-a-debt", "fresh/barrier.go",
 		"b.exempt.Union(foreign.Minus(b.due))", "b.exempt.Union(foreign)"},
 	{"trust-a-woken-host", "fresh/doubts.go",
-		"	d.frozeAt, d.wokeAt, d.started = frozeAt, now, false\n", "	d.blind = false\n"},
+		"	d.frozeAt, d.wokeAt = frozeAt, now\n", "	d.blindFrom = never\n"},
 	{"a-cache-trusts-any-keeper", "cache/upstream.go",
 		"f.Barrier.Passes(now, p.held)", "true"},
 	{"resend-what-may-be-ordered", "order/requester.go",

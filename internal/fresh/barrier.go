@@ -32,6 +32,7 @@ type Barrier struct {
 	proof      Proof // the latest of the followed epoch; its Serial is 0 until one has come
 	firstProof time.Duration
 	started    time.Duration
+	vouched    bool // a sure proof has come in this run
 	lineage    bool // it followed an epoch with a whole host before this one
 
 	// The node knows of every record that its own epochs saved before knownAt, and of
@@ -47,6 +48,10 @@ type Barrier struct {
 	reach   frontier.Frontier // all that members have
 	missing []dated           // wanted, and out of reach since their dates
 	waived  frontier.Frontier // the part of missing that is MaxAge old
+
+	// A verdict on one copy holds until changes rises, which spares most steps the work.
+	changes, bestFor uint64
+	best             time.Duration // AsOf(reach)
 }
 
 type dated struct {
@@ -58,7 +63,7 @@ type dated struct {
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
 	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{},
-		started: now, knownAt: never, sureAt: never}
+		started: now, knownAt: never, sureAt: never, best: never}
 }
 
 // Following is the epoch whose proofs count.
@@ -97,7 +102,12 @@ func (b *Barrier) Passes(now time.Duration, held frontier.Frontier) bool {
 }
 
 // Passable reports whether any copy could pass.
-func (b *Barrier) Passable(now time.Duration) bool { return b.Passes(now, b.reach) }
+func (b *Barrier) Passable(now time.Duration) bool {
+	if b.bestFor != b.changes {
+		b.best, b.bestFor = b.AsOf(b.reach), b.changes
+	}
+	return current(now, b.best)
+}
 
 // keptUpAt is AsOf for what the island has, whatever may lie outside it.
 func (b *Barrier) keptUpAt(held frontier.Frontier) time.Duration {
@@ -174,16 +184,16 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	b.name(b.knownAt, p.Holds.Intersect(own))
 	b.hear(now, p.Beyond)
 	b.name(never, p.Holds.Minus(b.named))
-	if first && !b.lineage { // a restart must not clear a site's debt
+	if !b.vouched { // a restart must not clear a site's debt
 		b.name(never, p.Waived)
-		b.missing = append(b.missing, dated{now - MaxAge, p.Waived})
+		b.missing = append(b.missing, dated{now - MaxAge, p.Waived.Minus(b.waived)})
 	}
 	b.proof, b.proof.Holds = p, p.Holds.Union(own)
 
 	if p.AsOf > b.started {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
 		if p.Sure && !b.doubts.any(now, &b.absent) {
-			b.sureAt = max(b.sureAt, p.AsOf)
+			b.sureAt, b.vouched = max(b.sureAt, p.AsOf), true
 			b.doubts.vouched(p.AsOf)
 		}
 	}
@@ -227,7 +237,7 @@ func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
 
 // excuse takes records from across a real split. A node that had no whole island of its own has no other side.
 func (b *Barrier) excuse(foreign frontier.Frontier) {
-	if !b.lineage && !b.Proved() || b.opening.Partial != nil {
+	if !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
 		b.name(never, foreign)
 		return
 	}
@@ -249,6 +259,7 @@ func (b *Barrier) age() {
 
 // review finds what is in reach. What has just gone out of it did so by missingSince.
 func (b *Barrier) review(now, missingSince time.Duration) {
+	b.changes++
 	v := b.absent.view
 	b.reach = b.proof.Holds
 	for _, h := range b.beyond {
@@ -279,6 +290,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 func (b *Barrier) Merged(serving frontier.Frontier) {
 	if come := b.exempt.Intersect(serving); len(come) > 0 {
 		b.exempt, b.due = b.exempt.Minus(come), b.due.Union(come)
+		b.changes++
 	}
 }
 

@@ -259,7 +259,7 @@ func TestTheLeaseFollowsTheVerdictOnTheCopy(t *testing.T) {
 	l := NewLease(g.now)
 	step := func(fresh bool, held frontier.Frontier, when string) {
 		t.Helper()
-		if l.Step(g.Barrier, held); l.Fresh(g.now) != fresh {
+		if l.Step(g.now, g.Barrier, held); l.Fresh(g.now) != fresh {
 			t.Fatalf("%s: fresh is %v", when, !fresh)
 		}
 	}
@@ -295,7 +295,7 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 	g, behind := newRig(t), upTo(1, 4)
 	l := NewLease(g.now)
 	keepsUp := func(held frontier.Frontier) bool {
-		l.Step(g.Barrier, held)
+		l.Step(g.now, g.Barrier, held)
 		_, ok := l.Lag(g.now)
 		return ok
 	}
@@ -304,7 +304,10 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 		t.Error("it has all that its island has, and does not keep up")
 	}
 	g.run(MaxAge)
-	if g.merge(first, upTo(1, 500)); keepsUp(behind) || !keepsUp(upTo(1, 10)) {
+	g.merge(first, upTo(1, 500))
+	l.Follow()
+	keepsUp(behind)
+	if g.run(grace); keepsUp(behind) || !keepsUp(upTo(1, 10)) {
 		t.Error("in the merge it must keep up only once it has paid")
 	}
 }

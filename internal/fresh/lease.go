@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,9 @@ type Lease struct {
 	keptUpAt    time.Duration // when it last had all that its island had
 	interrupted time.Duration
 	met         bool
-	owingSince  time.Duration // since when it has entered an epoch without all that is due, or 0
+	judged      frontier.Frontier // the copy at the last verdict
+	judgedAt    uint64            // the barrier's count of changes then, or 0
+	owingSince  time.Duration     // since when it has entered an epoch without all that is due, or 0
 }
 
 // NewLease returns the Lease of a copy that has yet to pass.
@@ -39,12 +42,16 @@ func NewLease(now time.Duration) *Lease {
 // Forget voids the verdicts so far, which were on another copy or a partial one.
 func (l *Lease) Forget(now time.Duration) {
 	l.begunAt, l.interrupted, l.keptUpAt, l.met = now, now, never, false
-	l.asOf.Store(never)
+	l.Void()
 	l.bestAt.Store(never)
 }
 
 // Step judges the copy.
 func (l *Lease) Step(now time.Duration, b *Barrier, held frontier.Frontier) {
+	if l.judgedAt == b.changes && slices.Equal(l.judged, held) {
+		return
+	}
+	l.judged, l.judgedAt = held, b.changes
 	asOf, keptUpAt := b.AsOf(held), b.keptUpAt(held)
 	if !b.overdue(held) {
 		l.owingSince = 0
@@ -66,7 +73,10 @@ func (l *Lease) Step(now time.Duration, b *Barrier, held frontier.Frontier) {
 func (l *Lease) Follow() { l.met = false }
 
 // Void stops reads from the copy until the next Step.
-func (l *Lease) Void() { l.asOf.Store(never) }
+func (l *Lease) Void() {
+	l.judgedAt = 0
+	l.asOf.Store(never)
+}
 
 // Fresh reports whether the node may serve a read.
 func (l *Lease) Fresh(now time.Duration) bool {

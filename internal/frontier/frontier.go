@@ -97,8 +97,14 @@ func (f Frontier) HasRange(r Range) bool {
 
 // Covers reports whether f holds all of g.
 func (f Frontier) Covers(g Frontier) bool {
+	if len(g) == 1 {
+		return f.HasRange(g[0])
+	}
 	for _, r := range g {
-		if !f.HasRange(r) {
+		for len(f) > 0 && f[0].before(r) {
+			f = f[1:]
+		}
+		if len(f) == 0 || f[0].Origin != r.Origin || r.First < f[0].First || f[0].Last < r.Last {
 			return false
 		}
 	}

@@ -171,7 +171,7 @@ func TestABatchCrossesEachLinkOnce(t *testing.T) {
 }
 
 func TestNoBatchCirclesWhenTreesDiffer(t *testing.T) {
-	w, nodes := newChain(t, 3)
+	w, nodes := newChain(t, 4)
 	nodes[0].SetParent(w.now, "c")
 	w.run(time.Second)
 	records := nodes[0].save(1, 1, 2000)
@@ -179,7 +179,7 @@ func TestNoBatchCirclesWhenTreesDiffer(t *testing.T) {
 	w.wantHeld(records, nodes...)
 	for _, n := range nodes {
 		if passed := n.batchBytes() / 2000; passed > 2 {
-			t.Errorf("%s sent the batch %d times to two neighbours", n.id, passed)
+			t.Errorf("%s sent the batch %d times, with two neighbours to send it to", n.id, passed)
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 	"unsafe"
 
+	drillmesh "atoll/internal/drill/mesh"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -48,23 +50,9 @@ func (g *syncGate) run(job func() error) error {
 	return <-done
 }
 
-func (g *syncGate) install() error {
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FDATASYNC, Jt: 2},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FSYNC, Jt: 1},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF},
-	}
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return err
-	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(&program)))
-	if g.listener = listener; errno != 0 {
-		return errno
-	}
-	return nil
+func (g *syncGate) install() (err error) {
+	g.listener, err = drillmesh.InterceptSyncs()
+	return err
 }
 
 // answerOne waits a moment for a call. One that a signal interrupts meanwhile is made again.

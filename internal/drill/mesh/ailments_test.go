@@ -97,6 +97,12 @@ func TestOnlyItsEndsHaveALink(t *testing.T) {
 	}
 	r.do("{do: kill, node: c-2}")
 	r.expectIslands("[0 0 0 1 1 -1]")
+}
+
+func TestProcessorTimeOutlivesAProcess(t *testing.T) {
+	r := up(t, Options{Dir: t.TempDir()})
+	r.save(5)
+	r.do("{do: kill, node: c-2}")
 	if stats := r.Stats(); stats.BenchCPU <= 0 || stats.Usage[5].CPU <= 0 {
 		t.Errorf("no processor time was counted: %+v", stats)
 	}

@@ -26,8 +26,9 @@ type syncDelay struct {
 	ended <-chan struct{}
 }
 
-// newSyncGate filters the calling thread, and so the processes that it starts. That cannot be undone.
-func newSyncGate() (*syncGate, error) {
+// InterceptSyncs filters the calling thread, and so the processes that it starts. That cannot
+// be undone. Each of their syncs then waits for an answer on the returned descriptor.
+func InterceptSyncs() (uintptr, error) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FDATASYNC, Jt: 2},
@@ -36,14 +37,22 @@ func newSyncGate() (*syncGate, error) {
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF},
 	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return nil, err
+		return 0, err
 	}
 	// A held call ignores signals, as one that waits for a real disk does. Else it would begin again.
 	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
-		return nil, errno
+		return 0, errno
+	}
+	return listener, nil
+}
+
+func newSyncGate() (*syncGate, error) {
+	listener, err := InterceptSyncs()
+	if err != nil {
+		return nil, err
 	}
 	g := &syncGate{listener: int(listener)}
 	g.serving.Go(func() {

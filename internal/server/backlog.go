@@ -27,6 +27,7 @@ type burst struct {
 	// blockedAt is when the client first had to wait to send more, or zero. What
 	// it sends from then on may have been ready as early.
 	blockedAt time.Duration
+	blocked   bool  // it is waiting now
 	endless   bool  // input has kept coming while the backlog grew
 	readingAt int64 // the bytes it had offered when it was first seen to take replies, or zero
 	deep      bool  // see deepen
@@ -74,10 +75,11 @@ func (c *conn) hasRoom() bool {
 
 // readAhead moves the input that has come to the backlog, as far as there is room.
 func (c *conn) readAhead() {
+	c.blocked = false
 	for tries := 0; c.look(); {
 		if c.recogniseStream(); !c.hasRoom() {
-			if c.blockedAt == 0 && !c.streams {
-				c.began, c.blockedAt, c.endless = max(c.began, c.now-c.server.hold/4), c.now, true
+			if c.blocked = !c.streams; c.blocked && c.blockedAt == 0 {
+				c.began, c.blockedAt, c.endless = max(c.began, c.now-c.server.hold/8), c.now, true
 			}
 			return
 		}

@@ -35,10 +35,13 @@ func (c *conn) cutoff() time.Duration {
 	hold, arrived := c.server.hold, c.arrival()
 	// A write that is sent with less time than the last one took would end uncertain.
 	cutoff := arrived + hold - min(max(c.lag*3/2, hold/16), hold/2)
-	if c.blockedAt > 0 && arrived < c.now { // the client needs time to send the rest
-		cutoff = min(cutoff, c.began+hold*5/8)
+	switch { // a client that is kept waiting needs time to send the rest
+	case !c.blocked || arrived == c.now:
+		return cutoff
+	case c.replays:
+		return min(cutoff, c.began+hold/4)
 	}
-	return cutoff
+	return min(cutoff, c.began+hold*5/8) // it may yet turn out to be a stream
 }
 
 // late reports whether the next command is to be refused without a wait.

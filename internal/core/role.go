@@ -87,7 +87,7 @@ func (n *Node) source() cache.Source {
 	}
 	elected := n.view.Member(n.elector.Elected())
 	switch {
-	// A keeper that has restarted serves through one that is up to date, if it can.
+	// A keeper that has restarted serves through one that has caught up, if it can.
 	case n.whole() && (k.keeper == nil || k.keeper.Standing < view.Lapsed || elected != nil && elected.ID == n.cfg.ID):
 		return own
 	case k.keeper != nil:

@@ -192,7 +192,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 
 	if p.AsOf > b.started {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
-		if p.Sure && !b.doubts.any(now, &b.absent) {
+		if p.Sure && !b.doubts.own(now, &b.absent) {
 			b.sureAt, b.vouched = max(b.sureAt, p.AsOf), true
 			b.doubts.vouched(p.AsOf)
 		}
@@ -296,7 +296,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 
 // Vouch completes a proof that this node makes as host. allInView says that every node that it knows is in view.
 func (b *Barrier) Vouch(now time.Duration, p Proof, allInView func() bool) Proof {
-	p.Sure = !b.doubts.any(now, &b.absent) && !b.doubts.blinded(now, allInView)
+	p.Sure = !b.doubts.islandWide(now, &b.absent, allInView)
 	p.Waived = b.waived.Intersect(b.due)
 	return p
 }

@@ -218,6 +218,17 @@ func TestAShortStallDoesNotUndoARealSplit(t *testing.T) {
 	g.want(true, upTo(1, 10), "in the merge")
 }
 
+func TestANodeThatLosesAnIslandOnWakingGoesBackToItsOldProofs(t *testing.T) {
+	g := newRig(t)
+	g.freeze(900 * ms)
+	g.run(200 * ms)
+	g.see(siteB)
+	g.run(time.Second)
+	g.want(false, g.holds, "MaxAge after the freeze began")
+	g.run(realSplit)
+	g.want(true, g.holds, "in a real split")
+}
+
 func TestAHostVouchesOnlyForAnIslandThatItHasWatched(t *testing.T) {
 	for name, c := range map[string]struct {
 		before          func(g *rig)
@@ -228,7 +239,7 @@ func TestAHostVouchesOnlyForAnIslandThatItHasWatched(t *testing.T) {
 		"running":                     {func(*rig) {}, false, true},
 		"stalled":                     {func(g *rig) { g.freeze(400 * ms) }, false, true},
 		"stalled, and lost one node":  {func(g *rig) { g.freeze(400 * ms); g.see(siteA[1:], siteB) }, false, true},
-		"stalled, and lost an island": {func(g *rig) { g.freeze(900 * ms); g.see(siteB) }, false, false},
+		"stalled, and lost an island": {func(g *rig) { g.freeze(900 * ms); g.see(siteB) }, false, true},
 		"frozen":                      {func(g *rig) { g.freeze(5 * time.Second) }, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -29,8 +29,19 @@ type Rival struct {
 	Epoch epoch.Epoch
 }
 
-func (d *doubts) any(now time.Duration, s *absences) bool {
-	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) }) || d.lostOnWaking(now, s)
+// own reports a doubt of this node's reads.
+func (d *doubts) own(now time.Duration, s *absences) bool {
+	return d.ofRivals(now, s) || d.lostOnWaking(now, s)
+}
+
+// islandWide reports a doubt that this node, as host, must pass on. A short freeze is its own affair: the others saw it.
+func (d *doubts) islandWide(now time.Duration, s *absences, allInView func() bool) bool {
+	blind := now < d.blindFrom+MaxAge && !(d.frozeAt == never && allInView())
+	return blind || d.ofRivals(now, s) || d.blindFrom != never && d.lostOnWaking(now, s)
+}
+
+func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
+	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
 }
 
 // lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
@@ -45,11 +56,6 @@ func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
 		}
 	}
 	return lost > 1
-}
-
-// blinded reports whether this node, as host, cannot speak for its island yet.
-func (d *doubts) blinded(now time.Duration, allInView func() bool) bool {
-	return now < d.blindFrom+MaxAge && !(d.frozeAt == never && allInView())
 }
 
 // setRivals takes those that are in view. It returns the time since which one may have been saving unnoticed, or now.
@@ -82,8 +88,10 @@ func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
 }
 
 func (d *doubts) woke(frozeAt, now time.Duration) {
-	if d.blindFrom += now - frozeAt; now-frozeAt > longFreeze {
+	if now-frozeAt > longFreeze {
 		d.blindFrom = now
+	} else if d.blindFrom != never {
+		d.blindFrom += now - frozeAt
 	}
 	d.frozeAt, d.wokeAt = frozeAt, now
 }

@@ -285,9 +285,7 @@ func (w *World) shareSplits(islands, parts []int) {
 			first[island] = min(cmp.Or(first[island], forever), open[node].realAt)
 		}
 		for node, g := range open {
-			if g.from > g.began {
-				g.realAt = min(g.realAt, max(first[islands[node]], g.began+lease, w.now))
-			}
+			g.realAt = min(g.realAt, max(first[islands[node]], g.began+lease, w.now))
 		}
 	}
 }

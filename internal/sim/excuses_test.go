@@ -107,12 +107,14 @@ func TestLostLeadersExcuseNothingWhileAKeeperHasTheWrite(t *testing.T) {
 func TestOnlyANodesOwnRunningTimeMakesASplitReal(t *testing.T) {
 	for name, stop := range map[string]func(b bench){
 		"freeze": func(b bench) {
-			b.pauseEach(3*time.Second, "b-1")
+			b.pauseEach(3*time.Second, "b-0", "b-1")
 			b.Run(3 * time.Second)
 		},
 		"restart": func(b bench) {
+			b.Kill(b.Machine("b-0"), true)
 			b.Kill(b.Machine("b-1"), true)
 			b.Run(time.Second)
+			b.Start(b.Machine("b-0"), scenario.DiskKept)
 			b.Start(b.Machine("b-1"), scenario.DiskKept)
 		},
 	} {

@@ -78,7 +78,6 @@ func (w *World) change(e scenario.Event) {
 		if paused == nil {
 			w.change(sequel)
 		} else if m := w.Machine(e.Node); m.process == paused {
-			w.change(sequel)
 			m.resume()
 		}
 	})

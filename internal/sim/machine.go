@@ -243,8 +243,10 @@ func (m *Machine) step(p *process) {
 	}
 }
 
+// resume ends a pause.
 func (m *Machine) resume() {
 	if p := m.process; p != nil && p.paused {
+		m.w.change(scenario.Event{Do: scenario.DoResume, Node: m.ID})
 		p.paused = false
 		// Which comes first after a wake, the timer or the socket, is chance.
 		if m.w.oneIn(2) {

@@ -78,12 +78,14 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 		return "was no real split"
 	case g.began-s.at >= lease && !g.sinceReboot:
 		return "began when the write was already due"
-	case s.in.at > g.to || s.in.at > g.from && together(w.phaseAt(s.in.at).islands, m.index, other.index):
-		// The other side's host goes on until it hears of the merge.
-		if s.in.at-g.to < lease && m.followedUntil[s.epoch] < s.in.at {
-			return ""
-		}
-		return "had ended before the write, or the node was in its epoch"
+	}
+	// Once a path is back, the other side's host goes on until it hears of that.
+	pathBack := s.in.at > g.to || s.in.at > g.from && together(w.phaseAt(s.in.at).islands, m.index, other.index)
+	if pathBack && s.in.at-g.to < lease && m.followedUntil[s.epoch] < max(s.in.at, g.to) {
+		return ""
+	}
+	if s.in.at > g.to {
+		return "had ended before the write"
 	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		// Records cross as soon as a path is back, though the break may become real only after that.

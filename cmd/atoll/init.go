@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,7 +49,7 @@ func runInit(cmd *cobra.Command, flags *folderFlags) error {
 	if err != nil {
 		return err
 	}
-	if err := core.Found(folder, flags.id, meshSecret, time.Now()); err != nil {
+	if err := core.Found(folder, flags.id, meshSecret); err != nil {
 		if made {
 			err = errors.Join(err, folder.Remove(secretFile))
 		}

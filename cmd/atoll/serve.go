@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"atoll/internal/cache"
 	"atoll/internal/disk"
+	"atoll/internal/link"
 	"atoll/internal/node"
 	"atoll/internal/secret"
 	"atoll/internal/server"
@@ -61,6 +63,7 @@ environment (ATOLL_RAM_GIB), the config file (ram-gib: 8), a remembered flag.`,
 func (f *serveFlags) add(flags *pflag.FlagSet) {
 	f.folderFlags.add(flags)
 	flags.StringVar(&f.oldSecretFile, "old-secret-file", "", "`file` with a secret to accept too, while the mesh changes it (default: $"+oldSecretVariable+", or else none)")
+	flags.StringVar(&f.node.CopyOf, "copy-of", "", "the `node` that the folder was made for, to run it under a new --id with its data")
 	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
 	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
@@ -116,6 +119,10 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 		err = fmt.Errorf("%w: give --password-file, or set %s", err, passwordVariable)
 	} else if errors.Is(err, disk.ErrOtherMesh) {
 		err = fmt.Errorf(`%w; give that mesh's secret, or one that "atoll new-secret" made from it`, err)
+	} else if errors.Is(err, link.ErrDuplicateID) {
+		err = fmt.Errorf("%w; keep this folder, which may hold saved writes, and start it under a new ID, so that they merge: --id NEW_ID --copy-of %s", err, cmp.Or(cfg.CopyOf, cfg.ID))
+	} else if errors.Is(err, disk.ErrOtherNode) {
+		err = fmt.Errorf("%w; to run it under a new ID, give the ID that it belongs to as --copy-of", err)
 	}
 	return err
 }

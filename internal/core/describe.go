@@ -38,6 +38,7 @@ func (n *Node) describeNodes(at func(time.Duration) time.Time) []status.Node {
 		node := status.Node{ID: peer.ID, Site: peer.Site, RAMGiB: math.Round(float64(peer.RAM)/(1<<30)*100) / 100}
 		if a := n.view.Member(peer.ID); a != nil {
 			node.Reachable, node.Role, node.Standing, node.DiskFailed = true, "cache", a.Standing.String(), !a.DiskOK
+			node.ClockErrorS = a.ClockError
 			if !a.Cache && a.Standing >= view.Joined {
 				node.Role = "keeper"
 			}

@@ -36,7 +36,7 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 		serial++
 		holds := n.replica.Held()
 		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Beyond: n.beyondHost(),
-			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Now(now)}
+			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now)}
 		n.takeProof(now, n.barrier.Vouch(now, p, func() bool { return len(n.view.Members) >= len(n.mesh.Known()) }))
 	}
 }
@@ -46,7 +46,7 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 	if news {
 		n.takeProof(now, p)
 		if p.Epoch == n.elector.Following().Epoch.Tag() {
-			n.clock.Follow(now, p.MeshTime)
+			n.followClock(now, p.MeshTime)
 		}
 	}
 	return err

@@ -33,7 +33,7 @@ func newTrio(t testing.TB) *trio {
 	for i, role := range []cache.Role{cache.RoleKeeper, cache.RoleKeeper, cache.RoleCache} {
 		id, fs := string(rune('c'-i)), memfs.New(1)
 		if i == 0 {
-			if err := Found(fs, id, secret, time.Unix(1e9, 0)); err != nil {
+			if err := Found(fs, id, secret); err != nil {
 				t.Fatal(err)
 			}
 		}

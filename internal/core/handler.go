@@ -39,8 +39,9 @@ func (n handler) Observed(now time.Duration, self netip.AddrPort) { n.mesh.Obser
 
 // Refused ends a process whose ID is taken. Only that refusal is authenticated;
 // anyone can send the others, so the link's log line is all that they get.
-func (n handler) Refused(_ time.Duration, by netip.AddrPort, cause error) {
-	if errors.Is(cause, link.ErrDuplicateID) && len(n.view.Members) == 1 {
+func (n handler) Refused(now time.Duration, by netip.AddrPort, cause error) {
+	if errors.Is(cause, link.ErrDuplicateID) {
+		n.mesh.Leave(now, by)
 		n.err = fmt.Errorf("the node at %v refused %q: %w", by, n.cfg.ID, cause)
 	}
 }

@@ -4,17 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"atoll/internal/disk"
 	"atoll/internal/election"
+	"atoll/internal/fresh"
 	"atoll/internal/replica"
 	"atoll/internal/secret"
 	"atoll/internal/wire"
 )
 
 const (
-	metaVersion = 1
+	// Version 1 has only the mesh time and the wall time of the clock.
+	metaVersion = 2
 	// A new peer is saved within saveGap. The clock is checked against the wall
 	// that often, and saved every clockSaveEvery even if they agree.
 	saveGap        = time.Second
@@ -25,16 +28,23 @@ const (
 type meta struct {
 	election.Record
 	epochFloor uint64 // the highest epoch number followed
-	// meshTime was the mesh clock when the wall clock read wallTime. Together
-	// they give a guess after a restart, in case no running clock is left.
-	meshTime, wallTime int64
-	peers              []byte
+	clock      fresh.Saved
+	peers      []byte
+
+	ran        time.Duration // in all its runs
+	milestones []milestone
+
+	// addresses are where it last started. moves counts its starts on none of the last ones.
+	addresses []string
+	moves     uint16
 }
 
 func (m meta) encode() []byte {
 	b := wire.AppendBool(wire.AppendBool([]byte{metaVersion}, m.Member), m.Joined)
 	b = wire.AppendInt(wire.AppendFixed(b, math.Float64bits(m.Flaps)), m.FlapsAt)
-	b = wire.AppendInt(wire.AppendInt(wire.AppendUint(b, m.epochFloor), m.meshTime), m.wallTime)
+	b = wire.AppendInt(m.clock.Append(wire.AppendUint(b, m.epochFloor)), m.clock.WallError)
+	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
+	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
 	return wire.AppendBytes(b, m.peers)
 }
 
@@ -43,50 +53,87 @@ func parseMeta(data []byte) (meta, error) {
 		return meta{}, nil
 	}
 	r := wire.NewReader(data)
-	if version := r.Byte(); version != metaVersion {
-		return meta{}, fmt.Errorf("the node's saved state has format version %d, and this program reads version %d", version, metaVersion)
+	version := r.Byte()
+	if version < 1 || version > metaVersion {
+		return meta{}, fmt.Errorf("the node's saved state has format version %d, and this program reads 1 to %d", version, metaVersion)
 	}
-	m := meta{election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, r.Uint(), r.Int(), r.Int(), r.Bytes()}
+	m := meta{Record: election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, epochFloor: r.Uint()}
+	if version == 1 {
+		m.clock.Time = r.Int()
+		m.clock.WallError = r.Int() - m.clock.Time
+	} else {
+		m.clock = fresh.Saved{Reading: fresh.ReadReading(r), WallError: r.Int()}
+		m.ran, m.milestones = time.Duration(r.Int()), wire.ReadList(r, readMilestone)
+		m.moves, m.addresses = uint16(r.Uint()), wire.ReadList(r, (*wire.Reader).Text)
+	}
+	m.peers = r.Bytes()
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
 	return m, nil
 }
 
-// guessMeshTime adds the wall time that has passed, so a steady error in the wall clock cancels out.
-func (m meta) guessMeshTime(wall time.Time) int64 {
-	return m.meshTime + max(0, wall.UnixMilli()-m.wallTime)
+// timekeeping is what a node knows of time, besides the mesh clock.
+type timekeeping struct {
+	wallWatch wallWatch
+	ageing    ageing
+}
+
+// resumeClock goes on from the meta file.
+func (n *Node) resumeClock(now time.Duration) {
+	n.clock = fresh.NewClock(now, n.meta.clock, n.env.Wall)
+	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
+}
+
+// notePlace counts a move, which tells a copied folder from its original. The next save keeps it.
+func (n *Node) notePlace() {
+	var here []string
+	for _, addr := range n.cfg.Addresses {
+		here = append(here, addr.String())
+	}
+	if m := &n.meta; len(here) > 0 {
+		if len(m.addresses) > 0 && m.moves < math.MaxUint16 && !slices.ContainsFunc(here, func(addr string) bool { return slices.Contains(m.addresses, addr) }) {
+			m.moves++
+		}
+		m.addresses = here
+	}
+	n.mesh.SetMoves(n.meta.moves)
 }
 
 // MeshID names the mesh that a secret belongs to. A change of secret keeps it.
 func MeshID(meshSecret []byte) string { return secret.MeshOf(meshSecret).ID() }
 
 // Found starts a new mesh in an empty folder. It is done once, on one node:
-// every other node is empty until it has caught up with a host.
-func Found(fs disk.FS, id string, secret []byte, wall time.Time) error {
+// every other node is empty until it has caught up with a host. The mesh
+// clock starts with the first epoch, when there is a second wall clock to ask.
+func Found(fs disk.FS, id string, secret []byte) error {
 	if id == "" {
 		return errors.New("a node needs an ID")
 	}
-	m := meta{Record: election.Record{Member: true, Joined: true}, meshTime: wall.UnixMilli(), wallTime: wall.UnixMilli()}
+	m := meta{Record: election.Record{Member: true, Joined: true}}
 	return replica.Found(fs, MeshID(secret), id, m.encode())
 }
 
-// saveMeta saves a new standing or epoch at once, as it does a host's or standby's new peers, and the rest now and then.
+// saveMeta saves a new standing, epoch or clock at once, as it does a host's or standby's new peers, and the rest now and then.
 func (n *Node) saveMeta(now time.Duration) {
 	m := n.meta
 	m.Record = n.standing.Record
 	m.epochFloor = max(m.epochFloor, n.elector.Following().Epoch.Number)
-	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor
+	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor || !n.clock.Read(now).SameClock(m.clock.Reading)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	if !changed && now < n.metaCheckAt {
 		return
 	}
 	n.metaCheckAt = now + saveGap
-	m.meshTime, m.wallTime = n.clock.Now(now), n.env.Wall().UnixMilli()
-	elapsed := time.Duration(m.meshTime-n.meta.meshTime) * time.Millisecond
-	wallElapsed := time.Duration(m.wallTime-n.meta.wallTime) * time.Millisecond
-	if changed || n.mesh.PeerChanges() != n.peerChanges || elapsed >= clockSaveEvery || (elapsed-wallElapsed).Abs() > time.Second {
+	n.watchWall(now)
+	// A guess is never saved, or a wrong wall clock would pass for the mesh's time at the next start.
+	if n.clock.Running() {
+		m.clock = fresh.Saved{Reading: n.clock.Read(now), WallError: n.clock.WallError(now)}
+	}
+	m.ran = now - n.ageing.startedAt
+	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= clockSaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
+		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()
 		n.meta = m
 		n.publishNames()

@@ -34,6 +34,7 @@ import (
 // Config is a node's settings.
 type Config struct {
 	ID, Site         string
+	CopyOf           string // the node that the folder was made for, if it is another
 	RAM              uint64 // in bytes
 	Role             cache.Role
 	Secret           []byte
@@ -52,7 +53,7 @@ type Env struct {
 	// Send sends one packet, which is valid only during the call.
 	Send func(to netip.AddrPort, packet []byte)
 	Rand *rand.ChaCha8
-	// Wall is the wall clock. It matters only when no node of an island has a running mesh clock.
+	// Wall is the wall clock. It sets the mesh clock only as docs/clocks.md describes.
 	Wall func() time.Time
 	Log  *slog.Logger
 }
@@ -110,6 +111,7 @@ type Node struct {
 	metaCheckAt time.Duration
 	peerChanges uint64
 	newcomers   newcomers
+	timekeeping
 
 	// For other goroutines.
 	status    atomic.Pointer[status.Summary]
@@ -124,7 +126,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now,
 		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
 	var err error
-	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cfg.ID, Runner: env.Runner, Pacer: env.Pacer,
+	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
 		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, Applied: n.applied})
 	if err != nil {
 		return nil, err
@@ -136,16 +138,17 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	// A damaged copy would answer "no such key" for what it has lost, so it may not lead.
 	record.Joined = record.Joined && !n.replica.Damaged()
 	n.standing = election.NewStanding(record)
-	n.clock = fresh.NewClock(now, n.meta.guessMeshTime(env.Wall()))
+	n.resumeClock(now)
 
 	n.boot = n.rand.Uint64()
 	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
-		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}})
+		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() }})
 	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: n.boot, Addresses: cfg.Addresses,
 		Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
 	if err != nil {
 		return nil, err
 	}
+	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor,
 		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.wireDataPath(now)

@@ -91,6 +91,8 @@ func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 	switch kind {
 	case wire.KindReport:
 		return n.elector.OnReport(now, r)
+	case wire.KindClock:
+		return n.onClock(now, r)
 	case wire.KindPresent:
 		return n.roll.OnAnswer(r)
 	case wire.KindRequests, wire.KindTail:

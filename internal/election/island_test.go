@@ -57,7 +57,7 @@ func newMesh(t *testing.T, size int) *mesh {
 
 func (n *node) boot(floor uint64) {
 	n.advert.Boot, n.onDuty, n.seen, n.followed = n.mesh.random.Uint64(), false, nil, &epoch.Opening{}
-	n.Elector = New(Config{ID: n.advert.ID, Boot: n.advert.Boot, Floor: floor, Node: n, Links: n, Clock: fresh.NewClock(0, 1), Log: slog.New(slog.DiscardHandler)})
+	n.Elector = New(Config{ID: n.advert.ID, Boot: n.advert.Boot, Floor: floor, Node: n, Links: n, Clock: fresh.NewClock(0, fresh.Saved{}, func() time.Time { return time.Time{} }), Log: slog.New(slog.DiscardHandler)})
 	n.look()
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
+	"atoll/internal/fresh"
 	"atoll/internal/link"
 	"atoll/internal/view"
 	"atoll/internal/wire"
@@ -58,6 +59,7 @@ func newCall(next epoch.Epoch) *call {
 }
 
 func (c *call) add(now time.Duration, p report) {
+	p.clock.Heard(now)
 	c.reports[p.from.Node] = p
 	if _, known := c.sealedAt[p.followed]; !known && p.role != follower {
 		c.sealedAt[p.followed] = now
@@ -268,13 +270,12 @@ func (e *Elector) open(now time.Duration) {
 		}
 		return strings.Compare(a.from.Node, b.from.Node)
 	})
+	var clocks []fresh.Offer
 	for _, p := range reports {
 		inherit(o, p)
-		if p.meshTime != 0 {
-			e.Clock.Raise(now, p.meshTime)
-		}
+		clocks = append(clocks, p.clock)
 	}
-	e.Clock.Raise(now, e.Clock.Now(now)) // a guess becomes the island's time
+	e.Clock.Settle(now, clocks)
 	if !e.Node.Whole() {
 		o.Partial = joinPartials(reports, e.Clock.Now(now))
 	}

@@ -2,6 +2,7 @@ package election
 
 import (
 	"atoll/internal/epoch"
+	"atoll/internal/fresh"
 	"atoll/internal/frontier"
 	"atoll/internal/wire"
 )
@@ -62,10 +63,9 @@ type report struct {
 	outbids uint64
 	role    role        // in followed; a host or standby seals before it reports
 	marks   epoch.Marks // of a host or standby
-	// meshTime is the sender's mesh clock, or 0 if it has only guessed it.
-	meshTime int64
-	baton    frontier.Dot   // a standby's; see origin.go
-	partial  *epoch.Partial // of followed
+	clock   fresh.Offer
+	baton   frontier.Dot   // a standby's; see origin.go
+	partial *epoch.Partial // of followed
 	// awaited is what followed took over, and its host or standby has yet to get.
 	awaited []epoch.Holder
 }
@@ -74,13 +74,13 @@ func (p report) encode() []byte {
 	b := p.answers.Append([]byte{wire.KindReport})
 	b = p.rival.Append(wire.AppendList(p.followed.Append(p.from.Append(b)), p.ancestors, epoch.Ancestor.Append))
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
-	b = p.partial.Append(p.baton.Append(wire.AppendInt(p.marks.Append(b), p.meshTime)))
+	b = p.partial.Append(p.baton.Append(p.clock.Append(p.marks.Append(b))))
 	return wire.AppendList(b, p.awaited, epoch.Holder.Append)
 }
 
 func readReport(r *wire.Reader) (report, error) {
 	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.ReadAncestor), epoch.Read(r),
-		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), r.Int(),
+		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), fresh.ReadOffer(r),
 		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder)}
 	return p, r.Done()
 }

@@ -15,7 +15,7 @@ type Proof struct {
 	AsOf     time.Duration // on this node's boot clock; the true moment was no earlier
 	Holds    frontier.Frontier
 	Mirrored bool // the standby has all of Holds too
-	MeshTime int64
+	MeshTime Reading
 
 	Sure   bool              // the host knows of no other epoch that may be saving, real splits apart
 	Beyond []epoch.Holder    // what members have that the host lacks
@@ -24,12 +24,12 @@ type Proof struct {
 
 func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
-	b = wire.AppendInt(wire.AppendBool(p.Holds.Append(b), p.Mirrored), p.MeshTime)
+	b = p.MeshTime.Append(wire.AppendBool(p.Holds.Append(b), p.Mirrored))
 	return p.Waived.Append(wire.AppendList(wire.AppendBool(b, p.Sure), p.Beyond, epoch.Holder.Append))
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
-	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), r.Int(),
+	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
 		r.Bool(), wire.ReadList(r, epoch.ReadHolder), frontier.Read(r)}
 	return p, r.Done()
 }

@@ -80,7 +80,7 @@ func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
 	c, host, _, leaf := newChain(t)
 	c.run(time.Second)
 	made := leaf.clock()
-	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: 99, Sure: true,
+	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1}, Sure: true,
 		Beyond: []epoch.Holder{{Node: "b0", Boot: 3, Position: upTo(2, 2)}}, Waived: upTo(3, 1)}
 	host.Spread(sent)
 	host.Spread(sent)

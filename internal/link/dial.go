@@ -12,7 +12,7 @@ const (
 	maxProbes = 8192
 	probeLife = 5 * time.Second
 	// probePadding makes a probe as long as the offer that answers it.
-	probePadding = 4
+	probePadding = 12
 )
 
 // A probe asks an address whether a peer is there, at the cost of one hash.
@@ -38,14 +38,18 @@ func (e *Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) 
 		name, paths = e.nameOf(peer), slices.Clone(addrs)
 	}
 	for _, addr := range addrs {
-		e.forgetProbes(now)
-		nonce := e.cfg.Rand.Uint64()
-		e.probes[nonce] = probe{now, unmapped(addr), paths}
-		e.probeOrder.push(nonce)
-		b := wire.AppendFixed(wire.AppendFixed(e.begin(kindProbe), nonce), name)
-		b = e.keyring.oldest().sign(append(b, make([]byte, probePadding)...), 0)
-		e.cfg.Send(unmapped(addr), e.keyring[0].sign(b, 0))
+		e.sendProbe(now, unmapped(addr), name, paths)
 	}
+}
+
+func (e *Endpoint) sendProbe(now time.Duration, to netip.AddrPort, name uint64, paths []netip.AddrPort) {
+	e.forgetProbes(now)
+	nonce := e.cfg.Rand.Uint64()
+	e.probes[nonce] = probe{now, to, paths}
+	e.probeOrder.push(nonce)
+	b := wire.AppendFixed(wire.AppendFixed(e.begin(kindProbe), nonce), name)
+	b = e.keyring.oldest().sign(append(b, make([]byte, probePadding)...), 0)
+	e.cfg.Send(to, e.keyring[0].sign(b, 0))
 }
 
 // forgetProbes drops old probes, and makes room for one more.
@@ -81,28 +85,26 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 	if name != 0 && name != e.self.name {
 		return
 	}
-	b := e.begin(kindOffer)
-	for _, field := range [...]uint64{nonce, e.self.name, e.self.boot, uint64(now - e.born)} {
-		b = wire.AppendFixed(b, field)
-	}
-	e.cfg.Send(from, shared.sign(b, 0))
+	b := wire.AppendFixed(wire.AppendFixed(e.begin(kindOffer), nonce), e.self.name)
+	e.cfg.Send(from, shared.sign(e.claim(now).Append(b), 0))
 }
 
 func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
 	r, shared := e.keyring.verify(packet, 0)
-	nonce, peer, age := r.Fixed(), identity{r.Fixed(), r.Fixed()}, time.Duration(r.Fixed())
+	nonce, name, claim := r.Fixed(), r.Fixed(), ReadClaim(r)
 	p, asked := e.probes[nonce]
 	if r.Done() != nil || !asked || now-p.at > probeLife {
 		return
 	}
 	delete(e.probes, nonce)
-	switch {
+	peer, seen := identity{name, claim.Boot}, sighting{claim, p, shared, now}
+	switch l := find(e.links, func(l *link) bool { return !l.dropped && l.peer.name == name }); {
 	case peer == e.self: // a node may be among its own seeds
-	case peer.name == e.self.name:
-		if age+seniority > now-e.born {
-			e.refused(now, p.addr, causeDuplicate)
-		}
-	case !slices.ContainsFunc(e.links, func(l *link) bool { return !l.dropped && l.peer.name == peer.name }):
-		e.greet(now, p, peer, age, shared)
+	case name == e.self.name:
+		e.meetTwin(now, seen)
+	case l != nil:
+		e.compareTwins(now, l, seen)
+	default:
+		e.greet(now, p, peer, claim.Age, shared)
 	}
 }

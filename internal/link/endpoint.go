@@ -112,7 +112,7 @@ func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte
 	case kind == kindWelcome:
 		e.onWelcome(now, packet)
 	case kind == kindDuplicate:
-		e.onDuplicate(now, packet)
+		e.onDuplicate(now, from, packet)
 	case kind == kindGone:
 		e.onGone(now, from, packet)
 	}

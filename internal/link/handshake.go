@@ -19,8 +19,6 @@ const (
 	// greetingSize pads a hello to the length of the longest welcome.
 	greetingSize  = 320
 	maxHandshakes = 2048
-	// seniority is how much older a process must be to count as the first of two.
-	seniority = time.Second
 )
 
 var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
@@ -28,8 +26,9 @@ var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSH
 // A peer is what a handshake tells of its other end.
 type peer struct {
 	identity
-	id   string
-	born time.Duration // when its process began, on this node's clock
+	id    string
+	metAt time.Duration
+	rival *sighting // of another process with its ID
 }
 
 // An attempt is a handshake begun here.
@@ -71,13 +70,13 @@ func (e *Endpoint) newNoise(initiator bool, responder identity, shared *credenti
 	return state
 }
 
-func (e *Endpoint) appendSelf(b []byte, now time.Duration) []byte {
-	return wire.AppendUint(wire.AppendFixed(wire.AppendBytes(b, e.cfg.ID), e.self.boot), uint64(now-e.born))
+func (e *Endpoint) appendSelf(b []byte) []byte {
+	return wire.AppendFixed(wire.AppendBytes(b, e.cfg.ID), e.self.boot)
 }
 
 func (e *Endpoint) readPeer(r *wire.Reader, now time.Duration) peer {
 	id := r.Text()
-	return peer{identity{e.nameOf(id), r.Fixed()}, id, now - time.Duration(r.Uint())}
+	return peer{identity: identity{e.nameOf(id), r.Fixed()}, id: id, metAt: now}
 }
 
 // greet takes up an offer. The ticket is the peer's age when it made the offer.
@@ -96,7 +95,7 @@ func (e *Endpoint) greet(now time.Duration, p probe, target identity, ticket tim
 		return
 	}
 	a := &attempt{target: target, probe: p, shared: shared, rtt: now - p.at, index: e.newIndex(), state: e.newNoise(true, target, shared), began: now}
-	greeting := wire.AppendUint(wire.AppendUint(e.appendSelf(nil, now), uint64(ticket)), uint64(a.rtt))
+	greeting := wire.AppendUint(wire.AppendUint(e.appendSelf(nil), uint64(ticket)), uint64(a.rtt))
 	greeting = append(greeting, make([]byte, max(0, greetingSize-len(greeting)))...)
 	hello, _, _, err := a.state.WriteMessage(wire.AppendFixed([]byte{version, kindHello}, uint64(a.index)), greeting)
 	if err != nil {
@@ -126,7 +125,7 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 		return
 	}
 	if l := e.byPeer[dialler.id]; l != nil && l.peer.boot != dialler.boot {
-		e.onRival(now, from, l, dialler, index, shared)
+		e.onRival(now, from, l, dialler)
 		return
 	} else if l != nil && l.session.remote == index {
 		return
@@ -143,34 +142,13 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 	}
 	local := e.newIndex()
 	welcome, in, out, err := state.WriteMessage(wire.AppendFixed([]byte{version, kindWelcome}, uint64(index)),
-		wire.AppendUint(e.appendSelf(nil, now), uint64(local)))
+		wire.AppendUint(e.appendSelf(nil), uint64(local)))
 	if err != nil {
 		return
 	}
 	w := &pending{dialler, newSession(state, in, out, local, index), ticket, rtt, shared.sign(welcome, 0), now}
 	e.pending = append(e.pending, w)
 	e.cfg.Send(from, w.welcome)
-}
-
-// onRival handles a hello from another process with a linked peer's ID. If the
-// linked one answers a ping sent after that hello, both are alive. If not, its
-// link soon drops, and a repeat of the hello succeeds.
-func (e *Endpoint) onRival(now time.Duration, from netip.AddrPort, l *link, rival peer, index uint32, shared *credential) {
-	if !l.outlives(now, rival.boot) {
-		return
-	}
-	e.warn(now, "refused a link", from, causeDuplicate)
-	// Only the newer process is at fault, and it may be the one that is linked.
-	if rival.born+seniority > l.peer.born {
-		e.cfg.Send(from, shared.sign(wire.AppendFixed(e.begin(kindDuplicate), uint64(index)), rival.boot))
-	}
-}
-
-func (e *Endpoint) onDuplicate(now time.Duration, packet []byte) {
-	if a := e.answered(e.keyring.verify(packet, e.self.boot)); a != nil {
-		e.endAttempt(a.target.name)
-		e.refused(now, a.probe.addr, causeDuplicate)
-	}
 }
 
 func (e *Endpoint) onWelcome(now time.Duration, packet []byte) {

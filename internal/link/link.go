@@ -56,6 +56,8 @@ type Config struct {
 	// Send transmits a packet, which is valid only during the call.
 	Send    func(to netip.AddrPort, packet []byte)
 	Handler Handler
+	// Weight, which may be nil, decides first between two processes with one ID. The greater stays.
+	Weight func() uint64
 }
 
 // A Handler hears an Endpoint's events. It may call Send, Dial and Close.

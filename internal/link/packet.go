@@ -10,11 +10,11 @@ import (
 // are sizes in bytes.
 //
 //	refusal    nonce[8] cause[1]
-//	probe      nonce[8] name[8] padding[4] mac mac
-//	offer      nonce[8] name[8] boot[8] age[8] mac
+//	probe      nonce[8] name[8] padding[12] mac mac
+//	offer      nonce[8] name[8] boot[8] age[8] weight[8] mac
 //	hello      index[8] noise mac
 //	welcome    index[8] noise mac
-//	duplicate  index[8] mac
+//	duplicate  mac
 //	gone       index[4] boot[8] mac
 //	data       index[4] number sealed-frames
 //

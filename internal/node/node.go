@@ -24,6 +24,7 @@ import (
 type Config struct {
 	FS        disk.FS
 	ID, Site  string
+	CopyOf    string // the node that the folder was made for, if it is another
 	RAM       uint64 // bytes; 0 reads it from the machine
 	Role      cache.Role
 	Secret    []byte
@@ -140,7 +141,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	l.node, err = core.New(
-		core.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
+		core.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
 		core.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: newRand(), Wall: wallClock(cfg.ClockOffsetFile), Log: cfg.Log},
 		bootTime())
 	return err

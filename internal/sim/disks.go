@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -182,7 +183,7 @@ func (m *Machine) hasSynced(r ordered, show bool) bool {
 
 // replays opens the synced part of a disk as a start would, and looks for r.
 func (m *Machine) replays(disk *memfs.FS, r ordered, show bool) bool {
-	replayed, err := replica.Open(replica.Config{FS: disk.Synced(), Mesh: core.MeshID(secret), Node: m.ID})
+	replayed, err := replica.Open(replica.Config{FS: disk.Synced(), Mesh: core.MeshID(secret), Node: cmp.Or(m.copyOf, m.ID)})
 	if err != nil {
 		m.w.failf("%s's disk does not open: %v", m.ID, err)
 		return false

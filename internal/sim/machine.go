@@ -41,6 +41,7 @@ type Machine struct {
 	w     *World
 	index int
 
+	copyOf    string // the node that its disk was made for, if it is another
 	Disk      *memfs.FS
 	oldDisk   *memfs.FS
 	lostDisks []lostDisk
@@ -144,7 +145,7 @@ func (m *Machine) Running() bool { return m.Node != nil && !m.paused }
 
 func (m *Machine) wall() time.Time { return wallAtZero.Add(m.w.now + m.wallOffset) }
 
-func (m *Machine) found() error { return core.Found(m.Disk, m.ID, secret, m.wall()) }
+func (m *Machine) found() error { return core.Found(m.Disk, m.ID, secret) }
 
 func (m *Machine) boot() {
 	var seed [32]byte
@@ -153,8 +154,8 @@ func (m *Machine) boot() {
 	p := &process{id: binary.LittleEndian.Uint64(seed[:]), startedAt: m.w.now, shown: shown{versions: map[string]string{}}}
 	m.process = p
 	node, err := core.New(core.Config{
-		ID: m.ID, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
-		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes,
+		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge,
 	}, core.Env{
 		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Log: slog.New(logHandler{m}),
 		Send: func(to netip.AddrPort, packet []byte) { m.w.network.send(m, to, packet) },

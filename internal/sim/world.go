@@ -42,6 +42,8 @@ type Options struct {
 	CacheBytes int
 	// NoteBadLinkWaits lets a run pass in which writes wait over 5 s on a thin or long link. See WaitedOnABadLink.
 	NoteBadLinkWaits bool
+	// HistoryAge is every node's setting; 0 keeps all history.
+	HistoryAge time.Duration
 	// Log gets the nodes' logs and the faults, if it is not nil.
 	Log io.Writer
 }

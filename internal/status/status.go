@@ -61,6 +61,8 @@ type Node struct {
 	Role       string `json:"role,omitempty"`
 	Standing   string `json:"standing,omitempty"` // ready, lapsed, joined, member or empty
 	DiskFailed bool   `json:"disk_failed,omitempty"`
+	// ClockErrorS is how far its wall clock is ahead of the mesh clock, if they differ by over a minute.
+	ClockErrorS int64 `json:"clock_error_s,omitempty"`
 }
 
 // Link is a live link between two nodes, as From measures it.

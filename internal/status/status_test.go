@@ -32,6 +32,9 @@ func TestWarnings(t *testing.T) {
 		"sites_unreachable Cut off from here: camp.": func(s *Status) { s.Nodes[2].Reachable = false },
 		"nodes_unreachable Unreachable nodes: b.":    func(s *Status) { s.Nodes[1].Reachable = false },
 		"disk_failed Cannot write to disk: c.":       func(s *Status) { s.Nodes[2].DiskFailed = true },
+		"wrong_clock Wall clocks that differ from the mesh clock: a (57 years behind), b (5 hours ahead), c (70 seconds ahead).": func(s *Status) {
+			s.Nodes[0].ClockErrorS, s.Nodes[1].ClockErrorS, s.Nodes[2].ClockErrorS = -1_800_000_000, 17_999, 70
+		},
 		"lossy_link Losing many packets: base to camp (25%).": func(s *Status) {
 			s.Links = []Link{{FromSite: "base", ToSite: "camp", InUse: true, Loss: new(0.25)}}
 		},

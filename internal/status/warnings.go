@@ -65,6 +65,12 @@ var rules = []rule{
 		func(s *Status) string {
 			return naming("Cannot write to disk: ", s.Nodes, func(n Node) string { return when(n.DiskFailed, n.ID) })
 		}},
+	{"wrong_clock", Degraded, "Set those machines' clocks, and check their batteries and NTP. If they are right, the mesh clock follows once most have agreed for 6 hours.",
+		func(s *Status) string {
+			return naming("Wall clocks that differ from the mesh clock: ", s.Nodes, func(n Node) string {
+				return when(n.ClockErrorS != 0, n.ID+" ("+clockError(n.ClockErrorS)+")")
+			})
+		}},
 	{"commands_failing", Degraded, "A few are usual during an election or a split. If it lasts, a link or a machine is overloaded.",
 		func(s *Status) string {
 			reads, writes := s.Traffic.Reads, s.Traffic.Writes
@@ -103,6 +109,24 @@ func Codes() (codes []string) {
 		codes = append(codes, r.code)
 	}
 	return codes
+}
+
+// clockError gives seconds in the largest unit of which there are about two or more.
+func clockError(seconds int64) string {
+	direction := "ahead"
+	if seconds < 0 {
+		seconds, direction = -seconds, "behind"
+	}
+	size, unit := int64(1), "seconds"
+	for _, u := range []struct {
+		size int64
+		name string
+	}{{60, "minutes"}, {3600, "hours"}, {86400, "days"}, {31_557_600, "years"}} {
+		if seconds >= u.size*3/2 {
+			size, unit = u.size, u.name
+		}
+	}
+	return fmt.Sprintf("%d %s %s", (seconds+size/2)/size, unit, direction)
 }
 
 func when(condition bool, text string) string {

@@ -32,7 +32,6 @@ const (
 	maxSeq       = 1 << 62
 	costUnit     = time.Millisecond
 	maxCost      = time.Minute
-	maxAge       = 1 << 62
 )
 
 // A Link is one end's account of a live link. It is an edge of the graph only
@@ -57,10 +56,7 @@ type Advert struct {
 
 	searching bool // see search.go
 
-	// An advert that numbers past another boot's names that boot and gives its
-	// own process's age. Age is zero otherwise.
-	rival uint64
-	age   time.Duration
+	ClockError int64 // seconds that its wall clock is ahead of the mesh clock; 0 if about right
 
 	// Slots are this process's numbers for nodes, so graph walks need no map.
 	slot  int32
@@ -121,10 +117,7 @@ func (a *Advert) encode() []byte {
 	b = append(b, byte(a.Standing))
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
 	b = wire.AppendBool(b, a.searching)
-	b = wire.AppendUint(b, uint64(a.age))
-	if a.age > 0 {
-		b = wire.AppendFixed(b, a.rival)
-	}
+	b = wire.AppendInt(b, a.ClockError)
 	b = wire.AppendBytes(b, a.Notice)
 	b = wire.AppendList(b, a.Addresses, appendAddress)
 	return wire.AppendList(b, a.Links, appendLink)
@@ -141,9 +134,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
 	a.searching = r.Bool()
-	if a.age = time.Duration(min(r.Uint(), maxAge)); a.age > 0 {
-		a.rival = r.Fixed()
-	}
+	a.ClockError = r.Int()
 	if notice := r.Bytes(); len(notice) > 0 {
 		a.Notice = notice
 	}

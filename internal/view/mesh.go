@@ -70,6 +70,7 @@ type Mesh struct {
 	view       *View
 
 	adverts []*Advert // by slot: the latest held, of members and of strays
+	twins   twins
 	news    news
 	flood   flood
 	plan    plan
@@ -119,7 +120,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 // View returns the latest view. The pointer changes only when the view does.
 func (m *Mesh) View() *View { return m.view }
 
-// Err is non-nil once an older live process has shown that it has this node's
+// Err is non-nil once another live process has shown a better claim to this node's
 // ID. The Mesh then does nothing more, and the process should exit.
 func (m *Mesh) Err() error { return m.err }
 
@@ -172,6 +173,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.roundAt() {
 		m.round(now)
 	}
+	twinsAt := m.stepTwins(now)
 	if now >= m.plan.at {
 		m.replan(now)
 	}
@@ -187,7 +189,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.probes.at {
 		m.probe(now)
 	}
-	m.due = max(now, min(m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
+	m.due = max(now, min(twinsAt, m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
 	return m.due
 }
 
@@ -223,6 +225,7 @@ func (m *Mesh) chores(now time.Duration) {
 		m.own.changed()
 	}
 	m.dropStrays(now)
+	m.twinChores(now)
 	for _, nb := range m.neighbours {
 		if info, ok := m.links.Peer(nb.node.id); ok && nb.cost.sample(roundTrip(info), nb.node.site == m.self.site) && nb.open() {
 			m.own.changed()

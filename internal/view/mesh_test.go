@@ -137,12 +137,18 @@ func TestBackloggedNeighbourGetsOneOffer(t *testing.T) {
 }
 
 func TestNamesakesOfOneAgeLeaveOneAlive(t *testing.T) {
-	low, _ := linkedMesh(t, 1, nil)
-	high, _ := linkedMesh(t, 2, nil)
-	for now := time.Second; now < 2*time.Second && low.Err() == nil; now += 50 * ms {
-		fromLow, fromHigh := pack(low.View().Self), pack(high.View().Self)
-		deliver(t, low, now, fromHigh)
-		deliver(t, high, now, fromLow)
+	low, fromLow := linkedMesh(t, 1, nil)
+	high, fromHigh := linkedMesh(t, 2, nil)
+	relay := func(now time.Duration, from *recorder, to *Mesh) {
+		for _, msg := range from.sent {
+			deliver(t, to, now, msg)
+		}
+		from.take()
+	}
+	deliver(t, low, time.Second, pack(high.View().Self))
+	for now := time.Second; now < 2*time.Second; now += 50 * ms {
+		relay(now, fromLow, high)
+		relay(now, fromHigh, low)
 	}
 	if !errors.Is(low.Err(), link.ErrDuplicateID) || high.Err() != nil {
 		t.Fatalf("the errors are %v and %v", low.Err(), high.Err())
@@ -201,7 +207,7 @@ func TestTreeAvoidsBadRelays(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add(pack(advert("b", 2, "a", "c"), advert("c", 1, "b"), advert("a", 9)))
 	f.Add(pack(advert("a", maxSeq-1)))
-	for kind := range byte(kindTenures + 1) {
+	for kind := range byte(kindDuel + 1) {
 		f.Add(appendVersion([]byte{kind}, "a", 7))
 	}
 	f.Fuzz(func(t *testing.T, msg []byte) {

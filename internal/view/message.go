@@ -18,6 +18,8 @@ const (
 	kindRequest            // versions that the sender wants
 	kindRelease            // the sender has no use for this link
 	kindTenures            // which nodes are forgotten, or no longer
+	kindBoots              // see twins.go
+	kindDuel
 )
 
 // maxBatch is the size at which a list of adverts goes on in another message.
@@ -39,6 +41,9 @@ func (m *Mesh) Message(now time.Duration, peer string, msg []byte) error {
 		return nil
 	}
 	nb, r := n.neighbour, wire.NewReader(msg)
+	if taken, err := m.screen(now, nb, msg); taken {
+		return err
+	}
 	switch kind := r.Byte(); kind {
 	case kindHello:
 		m.hearHello(nb, m.readVersions(r))

@@ -30,6 +30,7 @@ type neighbour struct {
 	answered     bool      // the other end has answered its latest hello
 	heard        bool      // the other end has said hello
 	theirs       []version // that hello, until it is answered
+	boots        []byte    // for its next hello; see twins.go
 
 	owedOffer bool
 
@@ -143,6 +144,7 @@ func (m *Mesh) greet(now time.Duration) {
 			busy++
 		}
 		nb.greeted = true
+		m.sendBoots(nb)
 		m.sayHello(now, nb)
 		if nb.heard {
 			m.opened(nb)

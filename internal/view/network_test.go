@@ -38,7 +38,7 @@ type network struct {
 	blocked func(from, to *host) bool
 
 	packets, bytes int
-	kinds          [kindTenures + 1]int // bytes of view messages
+	kinds          [kindDuel + 1]int // bytes of view messages
 	linkUps        int
 	farLinkUps     int // between sites
 }

@@ -1,11 +1,6 @@
 package view
 
-import (
-	"fmt"
-	"time"
-
-	"atoll/internal/link"
-)
+import "time"
 
 const (
 	// The time between adverts that bring nodes into the view doubles while they
@@ -14,11 +9,6 @@ const (
 	maxHold = 160 * time.Millisecond
 	// The time between adverts that change no one's members.
 	lazyHold = 400 * time.Millisecond
-
-	// Two processes whose ages are closer than this cannot tell which is older.
-	// After tiedRounds of numbering past each other, the lower Boot gives way.
-	tiedAges   = 2 * time.Second
-	tiedRounds = 3
 )
 
 // ownAdvert is the state behind this node's next advert.
@@ -29,10 +19,6 @@ type ownAdvert struct {
 	issueAt    time.Duration // never while there is nothing new to say
 	lastIssued time.Duration
 	hold       time.Duration
-
-	hasRival bool
-	ties     int
-	tiedSeq  uint64 // so that copies of one advert count once
 }
 
 func newOwnAdvert(cfg Config, now time.Duration) ownAdvert {
@@ -40,6 +26,12 @@ func newOwnAdvert(cfg Config, now time.Duration) ownAdvert {
 		next:    Advert{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: cfg.Boot},
 		started: now, issueAt: longAgo, lastIssued: longAgo,
 	}
+}
+
+// AnnounceClockError is Announce for the advert's ClockError.
+func (m *Mesh) AnnounceClockError(seconds int64) {
+	m.own.next.ClockError = seconds
+	m.own.changed()
 }
 
 // changed schedules an advert for a change that can wait.
@@ -74,9 +66,6 @@ func (m *Mesh) issue(now time.Duration) {
 	o.next.Seq++
 
 	a := o.next
-	if o.hasRival {
-		a.age = max(now-o.started, 1)
-	}
 	a.Addresses = m.addresses.list()
 	for _, nb := range m.neighbours {
 		if nb.open() {
@@ -86,25 +75,4 @@ func (m *Mesh) issue(now time.Duration) {
 	}
 	a.slot, a.data = m.self.slot, a.encode()
 	m.store(now, m.self, &a, nil)
-}
-
-// meetNamesake handles an advert that has this node's ID and another boot.
-// Usually that is an earlier boot, and numbering past it is enough. But an
-// advert that names this boot as its rival comes from a process that has heard
-// this one, so both are alive.
-func (m *Mesh) meetNamesake(now time.Duration, a *Advert) {
-	o := &m.own
-	if a.age > 0 && a.rival == o.next.Boot {
-		// The advert's age is from before it travelled, so a greater one is proof.
-		lead := now - o.started - a.age
-		if a.Seq > o.tiedSeq {
-			o.ties, o.tiedSeq = o.ties+1, a.Seq
-		}
-		if lead < 0 || lead < tiedAges && o.ties > tiedRounds && o.next.Boot < a.Boot {
-			m.err = fmt.Errorf("node %q, also running in site %q at %v: %w", a.ID, a.Site, a.Addresses, link.ErrDuplicateID)
-			return
-		}
-	}
-	o.hasRival, o.next.rival = true, a.Boot
-	o.numberPast(a.Seq)
 }

@@ -338,7 +338,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, sites_unreachable, nodes_unreachable, disk_failed, commands_failing, lossy_link, merging]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, sites_unreachable, nodes_unreachable, disk_failed, wrong_clock, commands_failing, lossy_link, merging]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}
@@ -362,6 +362,7 @@ components:
         role: {type: string, enum: [keeper, cache]}
         standing: {type: string, enum: [ready, lapsed, joined, member, empty]}
         disk_failed: {type: boolean}
+        clock_error_s: {type: integer, description: "How far its wall clock is ahead of the mesh clock. Absent if they are within a minute."}
     Link:
       type: object
       properties:

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -60,7 +59,7 @@ func runSecured(t *testing.T, id string, cfg node.Config) *securedNode {
 	folder, err := disk.OS(t.TempDir())
 	meshtest.Must(t, err)
 	if cfg.ID, cfg.FS, cfg.Log = id, folder, slog.New(n); cfg.Seeds == nil {
-		meshtest.Must(t, core.Found(folder, id, cfg.Secret, time.Now()))
+		meshtest.Must(t, core.Found(folder, id, cfg.Secret))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	started, ended := make(chan struct{}), make(chan error)

@@ -26,6 +26,7 @@ const (
 
 	KindAsk // package fresh
 	KindProof
+	KindClock
 
 	KindSubscribe // package feed
 	KindUnsubscribe

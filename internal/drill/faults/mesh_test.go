@@ -51,6 +51,7 @@ type node struct {
 	seeds               []string
 	ramGiB              int
 	role                string
+	flags               []string  // more of serve's
 	syncs               *syncGate // nil for none
 
 	process *os.Process
@@ -90,6 +91,7 @@ func (n *node) command(args ...string) *exec.Cmd {
 func (n *node) start() *node {
 	cmd := n.command("serve", "--role", n.role, "--ram-gib", strconv.Itoa(n.ramGiB), "--seed", strings.Join(n.seeds, ","),
 		"--listen", n.ip+meshPort, "--resp", n.ip+respPort, "--http", n.ip+httpPort)
+	cmd.Args = append(cmd.Args, n.flags...)
 	if n.syncs != nil {
 		must(n.t, n.syncs.run(cmd.Start))
 	} else {

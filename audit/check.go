@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -29,15 +30,17 @@ var promises = []string{
 	"saved", "refused", "once", "one-host", "rank", "order", "pipeline", "answers", "outage",
 	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
 	"serves", "mset", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
-	"island", "rejoin", "replaced",
+	"island", "rejoin", "replaced", "connected", "later", "names", "restore",
 }
 
 // A checker counts how often each promise was put to the test, and keeps what broke it.
 type checker struct {
 	*record
-	tested  map[string]int
-	broken  map[string][]string
-	joined  [][][]span // by holder and reader
+	tested      map[string]int
+	broken      map[string][]string
+	waits       map[string][]string // what was late or refused under strain
+	longestWait time.Duration       // between two saved writes of a node, under strain
+	ledger
 	rejoins []rejoin
 	fates   map[*op]string // what ATOLL.OUTCOME said of a write
 
@@ -51,10 +54,24 @@ func (c *checker) expect(promise string, held bool, evidence ...any) {
 	}
 }
 
+// strained says whether a node was slow, a disk bad or a link thin at some time in a span.
+func (c *checker) strained(from, to time.Duration) bool {
+	return slices.ContainsFunc(c.Phases, func(p phase) bool { return p.Strained && p.From <= to && p.To >= from })
+}
+
+// timely is expect for a promise of time. Under strain, a miss is listed apart from the broken promises.
+func (c *checker) timely(promise string, from, to time.Duration, held bool, evidence ...any) {
+	if !held && c.strained(from, to) {
+		c.waits[promise] = append(c.waits[promise], fmt.Sprintln(evidence...))
+		return
+	}
+	c.expect(promise, held, evidence...)
+}
+
 func check(r *record) *checker {
-	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}, fates: map[*op]string{}}
-	c.findJoins()
+	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}, waits: map[string][]string{}, fates: map[*op]string{}}
 	c.findTakeovers()
+	c.openLedger()
 	c.findRejoins()
 	keys := map[string]*key{}
 	for _, o := range r.Ops {
@@ -88,6 +105,7 @@ func check(r *record) *checker {
 	c.elected()
 	c.stops()
 	c.hosts()
+	c.connected()
 	c.answers()
 	c.outages()
 	c.lone()
@@ -97,7 +115,7 @@ func check(r *record) *checker {
 
 // The families of keys that have checks of their own in place of the common ones.
 var families = map[string]func(*checker, *key){
-	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel,
+	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel, "next": (*checker).next,
 }
 
 // A key is one key's part of the record.

@@ -22,7 +22,7 @@ func (c *checker) sealed(k *key, old, w *op) bool {
 	return slices.ContainsFunc(k.ops, func(o *op) bool {
 		rival := k.versions[o.Prev]
 		return o != old && o.live() && c.fates[o] != notSaved && o.End+answerTime > old.Start && (rival > old.Version || rival == "" && (o.Prev != "" || o.maybe())) &&
-			!k.descends(o, w) && c.due(w, o.Node, o.Start) >= o.Start
+			!k.descends(o, w) && !c.owes(o, w)
 	})
 }
 

@@ -30,7 +30,7 @@ func (c *checker) elected() {
 				}
 			}
 			if c.always(top, s.Start-settle, s.End, isReady) {
-				c.expect("rank", s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
+				c.timely("rank", s.Start, s.End, s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
 			}
 		}
 	}
@@ -47,7 +47,7 @@ func (c *checker) keepersServe() {
 	}
 	for _, o := range c.Ops {
 		if p := c.during(o, mergeTime); p != nil && bound[p][o.Node] && o.Cmd != "once" {
-			c.expect("island", !o.failed(), o)
+			c.timely("island", o.Start, o.End, !o.failed(), o)
 		}
 	}
 }
@@ -80,8 +80,9 @@ func (c *checker) rejoined(k *key) {
 				continue
 			}
 			for _, w := range k.saved {
-				if !slices.ContainsFunc(j.peers, func(peer int) bool { return c.due(w, peer, r.Start) >= r.Start }) {
-					c.expect("rejoin", k.mark(r).covers(k.mark(w)), r, "misses", w)
+				excused := func(peer int) bool { return !c.owes(&op{Node: peer, Start: r.Start, End: r.End}, w) }
+				if r.Start > w.End+freshness {
+					c.expect("rejoin", k.mark(r).covers(k.mark(w)) || slices.ContainsFunc(j.peers, excused), r, "misses", w)
 				}
 			}
 		}

@@ -57,7 +57,7 @@ func (c *checker) group(k *key) {
 		c.expect("session", least >= floor[o.Session], "the session had seen more than", o)
 		floor[o.Session] = least
 		if least < len(writes) && writes[least].saved() {
-			c.expect("fresh", c.due(writes[least], o.Node, o.Start) >= o.Start, o, "misses", writes[least])
+			c.expect("fresh", !c.owes(o, writes[least]), o, "misses", writes[least])
 		}
 	}
 	for _, name := range members(k.name) {
@@ -92,6 +92,7 @@ func (c *checker) versioned(k *key) {
 
 // duel checks that an entry leaves a history everywhere once it is restored or dismissed, and only then.
 func (c *checker) duel(k *key) {
+	c.restores(k)
 	end := c.Final[k.name]
 	kept := func(version string) bool {
 		return slices.ContainsFunc(end.History, func(l loser) bool { return l.Version == version })
@@ -112,7 +113,7 @@ func (c *checker) duel(k *key) {
 				"the key ended as", end, "after", w)
 		}
 		for _, r := range k.ops {
-			if r.Cmd == "losers" && r.Status == ok && (r.Session == w.Session && r.Start >= w.Start || c.due(w, r.Node, r.Start) < r.Start) {
+			if r.Cmd == "losers" && r.Status == ok && (r.Session == w.Session && r.Start >= w.Start || c.owes(r, w)) {
 				c.expect("resolve", !slices.Contains(r.List, w.If), r, "still lists", w)
 			}
 		}
@@ -143,8 +144,8 @@ func (c *checker) scans(keys map[string]*key) {
 			c.expect("scan", written && strings.HasPrefix(name, s.Key) && (i == 0 || s.List[i-1] < name), "unwritten, twice or out of order:", name, s)
 		}
 		for _, w := range probes {
-			if s.Status == ok && strings.HasPrefix(w.Key, s.Key) && c.due(w, s.Node, s.Start) < s.Start {
-				c.expect("scan", slices.Contains(s.List, w.Key), "the scan misses", w, s)
+			if s.Status == ok && strings.HasPrefix(w.Key, s.Key) && s.Start > w.End+freshness {
+				c.expect("scan", slices.Contains(s.List, w.Key) || !c.owes(s, w), "the scan misses", w, s)
 			}
 		}
 	}

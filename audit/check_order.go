@@ -43,19 +43,6 @@ func (c *checker) perNode(k *key) {
 	}
 }
 
-// findJoins notes when each node could have had data from each other one. A reader's own
-// downtime does not count against it: a node that was away gets no exemption.
-func (c *checker) findJoins() {
-	c.joined = make([][][]span, len(c.Nodes))
-	for holder := range c.Nodes {
-		for reader := range c.Nodes {
-			c.joined[holder] = append(c.joined[holder], c.spans(func(p *phase) bool {
-				return !p.Off[holder] && p.Side[holder] == p.Side[reader]
-			}))
-		}
-	}
-}
-
 // receipt gives the host and standby of the epoch that ordered w.
 func (c *checker) receipt(w *op) []int {
 	return slices.DeleteFunc([]int{c.index(w.Host), c.index(w.Standby)}, func(n int) bool { return n < 0 })
@@ -107,66 +94,18 @@ func (c *checker) parted(host, standby int, o *op) bool {
 	return false
 }
 
-// due gives the time from which a read on a node, in the phase of when, must reflect w: 2 s after
-// it was saved, in an island with one of its holders, and with no merge running between them.
-func (c *checker) due(w *op, reader int, when time.Duration) time.Duration {
-	due := never
-	for _, holder := range c.holders(w) {
-		for _, s := range c.joined[holder][reader] {
-			at := w.End + freshness
-			if s.from > 0 {
-				at = max(at, s.from+mergeTime)
-			}
-			if at <= s.to && at < due && (when <= s.to || c.carried(reader, span{at, s.to}, c.phaseAt(when))) {
-				due = at
-			}
-		}
+// unmerging gives o's phase if no merge can be running in it, or nil. A crash, a stall or a bad disk starts none.
+func (c *checker) unmerging(o *op) *phase {
+	if c.parts(o.Start, o.End, mergeTime) {
+		return c.during(o, mergeTime)
 	}
-	return due
+	return c.during(o, 0)
 }
 
-// carried says whether a write that was due on node n during s is still due there now: the node
-// ran then with the disk that it has now, or the write was due on the whole mesh.
-func (c *checker) carried(n int, s span, now *phase) bool {
-	return slices.ContainsFunc(c.Phases, func(p phase) bool {
-		return p.From <= s.to && p.To >= s.from && !p.Off[n] && (p.Disk[n] == now.Disk[n] || p.To-p.From >= mergeTime && p.whole())
-	})
-}
-
-func (c *checker) fresh(k *key) {
-	type place struct {
-		node  int
-		phase *phase
-	}
-	due := map[place][]time.Duration{}
-	for _, r := range k.reads {
-		here := place{r.Node, c.phaseAt(r.Start)}
-		if due[here] == nil {
-			for _, w := range k.saved {
-				due[here] = append(due[here], c.due(w, r.Node, r.Start))
-			}
-		}
-		var missed *op
-		bound, seen := false, k.mark(r)
-		for i, at := range due[here] {
-			if at < r.Start {
-				if bound = true; !seen.covers(k.mark(k.saved[i])) {
-					missed = k.saved[i]
-					break
-				}
-			}
-		}
-		if bound {
-			c.expect("fresh", missed == nil, r, "misses", missed)
-		}
-	}
-}
-
-// order checks that a write in a settled island comes after, and acts on, all writes that
-// its island's nodes saved before it began.
+// order checks that a write comes after, and acts on, all writes that its island's nodes saved before it began.
 func (c *checker) order(k *key) {
 	for _, w := range k.ops {
-		p := c.during(w, mergeTime)
+		p := c.unmerging(w)
 		if p == nil {
 			continue
 		}
@@ -184,7 +123,7 @@ func (c *checker) order(k *key) {
 				return false
 			}
 			if o.End >= w.Start {
-				return k.forks(w, o) && c.during(o, mergeTime) == p && p.together(o.Node, w.Node)
+				return k.forks(w, o) && c.unmerging(o) == p && p.together(o.Node, w.Node)
 			}
 			return slices.ContainsFunc(c.holders(o), func(h int) bool { return p.together(h, w.Node) })
 		})

@@ -28,7 +28,7 @@ func (c *checker) hosts() {
 			continue
 		}
 		c.expect("one-host", p.together(w.Node, pair[0]) && p.together(w.Node, pair[1]), "saved outside its island:", w)
-		if w.Start < p.From+settle {
+		if w.Start < p.From+settle || p.Strained { // a strained host may step aside; connected checks that it stops
 			continue
 		}
 		// A higher-ranked node may become ready and take over, but the old host must then stop.
@@ -56,7 +56,8 @@ func (c *checker) answers() {
 			known = []string{"ERR"}
 		}
 		if running(up[o.Node], o) && o.Error != abandoned {
-			c.expect("answers", slices.Contains(known, o.Status) && o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
+			c.expect("answers", slices.Contains(known, o.Status), o)
+			c.timely("answers", o.Start, o.End, o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
 		}
 	}
 }
@@ -83,9 +84,13 @@ func (c *checker) outages() {
 			for _, at := range append(times, stop) {
 				if at = min(at, stop); at > last {
 					// A further fault within the gap starts the allowance again.
-					c.expect("outage", !slices.ContainsFunc(c.Phases, func(p phase) bool {
+					late := at-last > outage && (c.strained(last, at) || slices.ContainsFunc(c.Phases, func(p phase) bool {
 						return min(at, p.To)-max(last, p.From) > outage
-					}), c.Nodes[n].ID, "saved nothing from", last, "to", at)
+					}))
+					if c.strained(last, at) {
+						c.longestWait = max(c.longestWait, at-last)
+					}
+					c.timely("outage", last, at, !late, c.Nodes[n].ID, "saved nothing from", last, "to", at)
 					last = at
 				}
 			}
@@ -123,7 +128,7 @@ func (o *op) failed() bool {
 func (c *checker) serves() {
 	for _, o := range c.Ops {
 		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" {
-			c.expect("serves", !o.failed(), o)
+			c.timely("serves", o.Start, o.End, !o.failed(), o)
 		}
 	}
 }

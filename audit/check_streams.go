@@ -93,10 +93,18 @@ func (s *stream) told(from, to time.Duration) (state string) {
 
 // gap checks that the stream gave w or something later in time, unless it ended or warned first.
 func (c *checker) gap(promise string, s *stream, synced time.Duration, up []span, w *op, given []item) {
-	due := c.due(w, s.Node, s.Start)
-	if due == never || w.Cmd == "del" {
+	if w.Cmd == "del" || w.End > s.End {
 		return
 	}
+	// A write that a split waives before its deadline has a new one when it is owed again.
+	owed := c.owed(w, s.Node)
+	first := slices.IndexFunc(owed, func(o span) bool {
+		return o.from < s.Start && o.to > synced || o.to-watchLag > max(o.from, synced)
+	})
+	if first < 0 {
+		return
+	}
+	due := owed[first].from
 	deadline := max(due, synced) + watchLag
 	if due < s.Start {
 		deadline = synced

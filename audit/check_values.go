@@ -33,12 +33,18 @@ func (c *checker) values(k *key) {
 		if first := byVersion[o.Version]; first == nil {
 			byVersion[o.Version] = o
 		} else {
-			c.expect("once", first.Value == o.Value, "one version, two values:", first, o)
+			c.expect("names", first.Value == o.Value, "one version, two values:", first, o)
 		}
 		if o.Value != "" && !k.counter {
 			known := k.versions[o.Value]
 			c.expect("once", known == "" || known == o.Version, "this value also had version", known, o)
 			k.versions[o.Value] = o.Version
+		}
+	}
+	end := c.Final[k.name]
+	for _, l := range append([]loser{{Value: end.Value, Version: end.Version}}, end.History...) {
+		if first := byVersion[l.Version]; first != nil {
+			c.expect("names", first.Value == l.Value, "one version, two values:", first, end)
 		}
 	}
 	for i, o := range k.ops {
@@ -93,7 +99,7 @@ func (c *checker) ownKey(k *key) {
 		}
 		switch {
 		case o.saved(), o.Status == unmet && len(doubtful) == 0:
-			value = o.Arg
+			value, doubtful = o.Arg, nil // no earlier write may replace a saved one
 		case o.maybe():
 			doubtful = append(doubtful, o.Arg)
 		case o.served():

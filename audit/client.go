@@ -74,6 +74,9 @@ func (o *op) args() []string {
 	case "losers":
 		return []string{"ATOLL.CONFLICTS", o.Key}
 	case "restore", "dismiss", "delif":
+		if o.Prev != "" {
+			return []string{"ATOLL.RESTOREIF", o.Key, o.Prev, o.If}
+		}
 		return []string{"ATOLL." + strings.ToUpper(o.Cmd), o.Key, o.If}
 	case "setif":
 		return []string{"ATOLL.SETIF", o.Key, o.If, o.Arg}

@@ -50,17 +50,21 @@ func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
 		run(n, 200*time.Millisecond, (*worker).condition)
 		run(n, 250*time.Millisecond, (*worker).duel)
 		run(n, 100*time.Millisecond, (*worker).scan)
+		run(n, 100*time.Millisecond, (*worker).persist)
+		run(n, 200*time.Millisecond, (*worker).persistElsewhere)
+		run(n, 200*time.Millisecond, (*worker).persistImpatiently)
 	}
 	return l
 }
 
 type worker struct {
 	*client
-	load  *load
-	rand  *rand.Rand
-	roams bool
-	own   string // a key that only this session writes
-	owner int
+	load    *load
+	rand    *rand.Rand
+	roams   bool
+	own     string // a key that only this session writes
+	owner   int
+	doubted bool // a write to that key was left in doubt
 
 	again  []*op // writes under ATOLL.ONCE that are to be repeated
 	told   []*op // outcomes whose keys are yet to be read

@@ -69,13 +69,17 @@ func (w *worker) duel() {
 		return
 	}
 	list := &op{Cmd: "losers", Key: duelKey(w.rand.IntN(old))}
-	if w.send(false, list); len(list.List) == 0 || w.rand.IntN(8) > 0 {
+	read := get(list.Key)
+	if w.send(false, read, list); len(list.List) == 0 || w.rand.IntN(8) > 0 {
 		return
 	}
 	i := 2 * w.rand.IntN(len(list.List)/2)
 	write := &op{Cmd: "dismiss", Key: list.Key, If: list.List[i]}
 	if w.rand.IntN(2) == 0 {
 		write.Cmd, write.Arg = "restore", list.List[i+1]
+		if w.rand.IntN(3) == 0 {
+			write.Prev = read.Version
+		}
 	}
 	w.send(false, write, &op{Cmd: "losers", Key: list.Key})
 }

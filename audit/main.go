@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,6 +22,7 @@ func main() {
 	binary := flag.String("atoll", "", "the binary to test (default: build ./cmd/atoll)")
 	seeds := flag.String("seeds", "1,2,3", "seeds, separated by commas")
 	roles := flag.String("roles", "auto,keeper", "values for --role, separated by commas")
+	plays := flag.String("plays", "episodes,stalls", "which sets of faults to play, separated by commas")
 	dir := flag.String("dir", "", "where to keep records and logs (default: a new temporary folder)")
 	atOnce := flag.Int("parallel", 6, "how many meshes to run at once; each needs about three cores")
 	nodes := flag.String("nodes", "", "only record, from the running mesh in this nodes.json; its password is $ATOLL_PASSWORD")
@@ -42,7 +44,7 @@ func main() {
 	case *nodes != "":
 		err = recordRemote(*nodes, os.Getenv("ATOLL_PASSWORD"), *dir, *length)
 	default:
-		held, err = runAll(*binary, *dir, strings.Split(*seeds, ","), strings.Split(*roles, ","), max(1, *atOnce))
+		held, err = runAll(*binary, *dir, strings.Split(*plays, ","), strings.Split(*seeds, ","), strings.Split(*roles, ","), max(1, *atOnce))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
@@ -73,7 +75,10 @@ func checkFile(path, faults string, skew time.Duration) (bool, error) {
 	return check(r).report(path), nil
 }
 
-func runAll(binary, dir string, seeds, roles []string, atOnce int) (held bool, err error) {
+func runAll(binary, dir string, plays, seeds, roles []string, atOnce int) (held bool, err error) {
+	if slices.ContainsFunc(plays, func(play string) bool { return play != "episodes" && play != "stalls" }) {
+		return false, errors.New("-plays takes episodes and stalls")
+	}
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "audit"); err != nil {
 			return false, err
@@ -94,19 +99,21 @@ func runAll(binary, dir string, seeds, roles []string, atOnce int) (held bool, e
 		if err != nil {
 			return false, errors.Join(err, runs.Wait())
 		}
-		for _, role := range roles {
-			folder := filepath.Join(dir, role+"-"+text)
-			runs.Go(func() error {
-				r, err := run(binary, folder, role, seed)
-				if err != nil {
-					return fmt.Errorf("%s: %w", folder, err)
-				}
-				c := check(r)
-				printing.Lock()
-				defer printing.Unlock()
-				held = c.report(folder) && held
-				return nil
-			})
+		for _, play := range plays {
+			for _, role := range roles {
+				folder := filepath.Join(dir, play+"-"+role+"-"+text)
+				runs.Go(func() error {
+					r, err := run(binary, folder, role, play == "stalls", seed)
+					if err != nil {
+						return fmt.Errorf("%s: %w", folder, err)
+					}
+					c := check(r)
+					printing.Lock()
+					defer printing.Unlock()
+					held = c.report(folder) && held
+					return nil
+				})
+			}
 		}
 	}
 	err = runs.Wait()
@@ -114,7 +121,7 @@ func runAll(binary, dir string, seeds, roles []string, atOnce int) (held bool, e
 }
 
 // run makes one record, in a folder that must be new: old data would look like invented values.
-func run(binary, dir, role string, seed uint64) (*record, error) {
+func run(binary, dir, role string, stalls bool, seed uint64) (*record, error) {
 	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
 		return nil, err
 	}
@@ -128,6 +135,10 @@ func run(binary, dir, role string, seed uint64) (*record, error) {
 	defer m.stop()
 	r, err := m.observe(seed, func(r *record) {
 		s := storm{m, rand.New(rand.NewPCG(seed, 0))}
+		if r.Stalls = stalls; stalls {
+			r.Lacking = s.runStalls(seed)
+			return
+		}
 		r.Examples = s.playExamples()
 		s.run(seed)
 	})

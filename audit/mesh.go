@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 //go:embed mesh.yaml
@@ -86,15 +88,43 @@ func (m *mesh) mark(ended time.Duration, event string, change func(*phase)) {
 }
 
 func (m *mesh) fault(change func(*phase), format string, args ...any) {
+	m.applyAll(change, "{do: "+fmt.Sprintf(format, args...)+"}")
+}
+
+// faultAll strikes several nodes at once.
+func (m *mesh) faultAll(change func(*phase), nodes []int, do, fields string) {
+	var events []string
+	for _, n := range nodes {
+		events = append(events, strings.TrimSuffix(fmt.Sprintf("{do: %s, node: %s, %s", do, m.nodes[n].ID, fields), ", ")+"}")
+	}
+	m.applyAll(change, events...)
+}
+
+func (m *mesh) applyAll(change func(*phase), events ...string) {
 	if m.err != nil {
 		return
 	}
-	event, before := "{do: "+fmt.Sprintf(format, args...)+"}", m.now()
-	if out, err := exec.Command(m.binary, "fault", "--dir", m.dir, event).CombinedOutput(); err != nil {
-		m.err = fmt.Errorf("%s: %w: %s", event, err, out)
-		return
+	before := m.now()
+	var all errgroup.Group
+	for _, event := range events {
+		all.Go(func() error { return m.apply(event) })
 	}
-	m.mark(before, event, change)
+	if m.err = all.Wait(); m.err == nil {
+		m.mark(before, strings.Join(events, " "), change)
+	}
+}
+
+func (m *mesh) apply(event string) error {
+	if out, err := exec.Command(m.binary, "fault", "--dir", m.dir, event).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", event, err, out)
+	}
+	return nil
+}
+
+// knows tries a harmless slow or disk event.
+func (m *mesh) knows(do string) bool {
+	fields := map[string]string{"slow": "cpu: 0.99", "disk": "sync: 1ms"}[do]
+	return m.apply(fmt.Sprintf("{do: %s, node: %s, %s, for: 10ms}", do, m.nodes[len(m.nodes)-1].ID, fields)) == nil
 }
 
 func sameIslands(*phase) {}
@@ -149,11 +179,22 @@ func (m *mesh) start(n int, disk string) {
 	}, "start, node: %s, disk: %s", m.nodes[n].ID, disk)
 }
 
-func (m *mesh) pause(n int, d time.Duration) {
+func (m *mesh) pause(n int, d time.Duration) { m.pauseAll([]int{n}, d, nil) }
+
+// pauseAll freezes nodes together. Those behind them have no other way to the rest meanwhile.
+func (m *mesh) pauseAll(nodes []int, d time.Duration, behind []int) {
+	freeze := func(off bool, side int) func(*phase) {
+		return func(p *phase) {
+			p.stop(nodes, off)
+			for _, n := range behind {
+				p.Side[n] = side
+			}
+		}
+	}
 	earliest := m.now() + d
-	m.fault(func(p *phase) { p.Off[n] = true }, "pause, node: %s, for: %s", m.nodes[n].ID, d)
+	m.faultAll(freeze(true, 1), nodes, "pause", "for: "+d.String())
 	m.wait(d + 100*time.Millisecond)
-	m.mark(earliest, m.nodes[n].ID+" resumes", func(p *phase) { p.Off[n] = false })
+	m.mark(earliest, "they resume", freeze(false, 0))
 }
 
 // split cuts off each group from the others and from the rest.

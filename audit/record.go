@@ -26,7 +26,7 @@ type op struct {
 	Session, Node        int
 	Cmd, Key             string        // see args
 	Arg                  string        `json:",omitempty"`
-	Prev                 string        `json:",omitempty"` // what a swap returned or a cas asked for
+	Prev                 string        `json:",omitempty"` // what a swap returned, a cas asked for, or the version that a restore has seen
 	Start, End           time.Duration // since the run began
 	Status               string
 	Error                string `json:",omitempty"`
@@ -69,15 +69,22 @@ type phase struct {
 	Side     []int  // by node
 	Off      []bool // killed or paused
 	Disk     []int  // rises when the node's disk is emptied or rolled back
+	Strained bool   `json:",omitempty"` // a node is slow, a disk bad or a link too thin, or the mesh is recovering from that
 }
 
 func firstPhase(nodes int) phase {
-	return phase{0, never, "up", make([]int, nodes), make([]bool, nodes), make([]int, nodes)}
+	return phase{0, never, "up", make([]int, nodes), make([]bool, nodes), make([]int, nodes), false}
 }
 
 // next gives a copy of p that begins at the given time and has no end yet.
 func (p *phase) next(from time.Duration, event string) phase {
-	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk)}
+	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk), p.Strained}
+}
+
+func (p *phase) stop(nodes []int, off bool) {
+	for _, n := range nodes {
+		p.Off[n] = off
+	}
 }
 
 func (p *phase) together(a, b int) bool { return !p.Off[a] && !p.Off[b] && p.Side[a] == p.Side[b] }
@@ -115,6 +122,8 @@ type entry struct {
 type record struct {
 	Nodes    []node
 	Remote   bool          // made with -nodes, so the phases come from a faults file
+	Stalls   bool          // it played the stalls, and not the episodes
+	Lacking  []string      // events that the binary did not know, so that stalls were left out
 	Began    time.Time     // time 0, by the wall clock
 	Drift    time.Duration // the most that the wall clock strayed from the record's times
 	Stopped  time.Duration // when the load ended

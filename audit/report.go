@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-// The promises that only some faults put to the test, so a remote run can pass without them.
-var optional = []string{"examples", "sigterm", "lone", "rejoin", "island", "resolve"}
+// The promises that only some faults put to the test, so a remote run, or one of stalls, can pass without them.
+var optional = []string{"examples", "sigterm", "lone", "rejoin", "island", "resolve", "restore", "later"}
 
 // untested lists the promises that the run should have tested and did not.
 func (c *checker) untested() []string {
 	return slices.DeleteFunc(slices.Clone(promises), func(promise string) bool {
-		return c.tested[promise] > 0 || c.Remote && slices.Contains(optional, promise)
+		return c.tested[promise] > 0 || (c.Remote || c.Stalls) && slices.Contains(optional, promise)
 	})
 }
 
@@ -31,7 +31,15 @@ func (c *checker) report(name string) bool {
 			fmt.Print("      ", evidence)
 		}
 	}
-	if c.Remote || len(c.broken) > 0 {
+	if len(c.waits) > 0 {
+		fmt.Printf("  under strain, and not counted as broken; a node saved nothing for up to %.1f s:\n", c.longestWait.Seconds())
+	}
+	for _, promise := range promises {
+		if waits := c.waits[promise]; len(waits) > 0 {
+			fmt.Printf("  %-10s %9d late or refused, such as %s", promise, len(waits), waits[0])
+		}
+	}
+	if c.Remote || len(c.broken)+len(c.waits) > 0 {
 		for i, p := range c.Phases {
 			fmt.Printf("  %7.3f s %s%s\n", p.From.Seconds(), p.Event, c.atRisk(i))
 		}
@@ -42,10 +50,12 @@ func (c *checker) report(name string) bool {
 		fmt.Println("  FAIL: promises broken:", len(c.broken))
 	case len(untested) > 0:
 		fmt.Println("  FAIL: never tested:", untested)
+	case len(c.Lacking) > 0:
+		fmt.Println("  FAIL: stalls were left out, since the binary lacks these events:", c.Lacking)
 	default:
 		fmt.Println("  PASS")
 	}
-	return len(c.broken) == 0 && len(untested) == 0
+	return len(c.broken) == 0 && len(untested) == 0 && len(c.Lacking) == 0
 }
 
 // atRisk says how many writes the nodes that stopped before phase i had just saved. A loss of

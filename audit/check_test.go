@@ -33,7 +33,8 @@ func sound() (*record, map[string]*op) {
 			"group:1:m": {Value: "g"},
 			"group:1:z": {Value: "g"},
 			"cond:1":    {Value: "c", Version: "1"},
-			"duel:1":    {Value: "old", Version: "4", History: []loser{{Version: "1"}}},
+			"duel:1":    {Value: "old", Version: "4", History: []loser{{Value: "new", Version: "3"}, {Value: "older", Version: "1"}}},
+			"next:1":    {Value: "second"},
 			"example:1": {Value: "38", History: []loser{{Value: "35"}}},
 		},
 	}
@@ -75,6 +76,10 @@ func sound() (*record, map[string]*op) {
 	add("read setif", 7, op{Session: 14, Cmd: "get", Key: "cond:1", Value: "c", Version: "1"})
 	add("delif", 8, op{Session: 14, Cmd: "delif", Key: "cond:1", Status: unmet})
 	add("losers", 7, op{Session: 15, Cmd: "losers", Key: "duel:1", List: []string{"2", "old", "1", "older"}})
+	add("see", 7, op{Session: 15, Cmd: "get", Key: "duel:1", Value: "new", Version: "3"})
+	add("unsure", 21, op{Session: 18, Cmd: "set", Key: "next:1", Arg: "first", Status: uncertain})
+	add("sure", 22, op{Session: 18, Node: 1, Cmd: "set", Key: "next:1", Arg: "second"})
+	add("read sure", 23, op{Session: 18, Node: 1, Cmd: "get", Key: "next:1", Value: "second"})
 	add("restore", 8, op{Session: 15, Cmd: "restore", Key: "duel:1", If: "2", Arg: "old"})
 	add("late losers", 12, op{Session: 16, Node: 1, Cmd: "losers", Key: "duel:1", List: []string{"1", "older"}})
 	add("split read", 29, op{Session: 17, Node: 1, Cmd: "get", Key: "swap:0", Value: "y", Version: "2"})
@@ -213,6 +218,18 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"history", "NOT_SAVED write excuses a loss", func(_ *record, o ops) {
 			o["doubt"].Cmd, o["doubt"].Key, o["doubt"].Arg, o["y"].Prev = "swap", "swap:0", "u", ""
 		}},
+		{"connected", "a second host for a moment", func(_ *record, o ops) { o["add 4"].Epoch, o["add 4"].Host = "2", "c" }},
+		{"later", "the first write wins at the end", func(r *record, _ ops) { r.Final["next:1"] = entry{Value: "first"} }},
+		{"later", "the first write is read", func(_ *record, o ops) { o["read sure"].Value = "first" }},
+		{"pipeline", "an uncertain write lands late", func(_ *record, o ops) { o["p"].Status, o["read q"].Value = uncertain, "p" }},
+		{"names", "two reads", func(_ *record, o ops) { o["read x"].Version = "2" }},
+		{"names", "a read and the end", func(r *record, _ ops) { r.Final["cond:1"] = entry{Value: "d", Version: "1"} }},
+		{"names", "a loser", func(_ *record, o ops) { o["see"].Version = "2" }},
+		{"restore", "drops the value", func(r *record, _ ops) { r.Final["duel:1"] = entry{"old", "4", []loser{{Value: "older", Version: "1"}}} }},
+		{"restore", "drops a value other than the one named", func(r *record, o ops) {
+			o["restore"].Prev, r.Final["duel:1"] = "1", entry{"old", "4", []loser{{Value: "older", Version: "1"}}}
+		}},
+		{"fresh", "an increment of an old total", func(_ *record, o ops) { o["add 4"].Start, o["add 4"].End, o["add 4"].Value = 21*sec, 21*sec, "4" }},
 		{"sigterm", "fails a write", func(_ *record, o ops) { o["probe"].Status = uncertain }},
 		{"sigterm", "slow", func(r *record, _ ops) { r.Stops[0].Gone = 9 * sec }},
 	}

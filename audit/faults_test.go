@@ -82,6 +82,7 @@ func TestOnlyKeepersCarryWritesAcross(t *testing.T) {
 		r.Nodes, r.Statuses = append(r.Nodes, node{ID: "d"}), [][]status{nil, nil, {{Keeper: keeper}}, nil}
 		r.Ops = []*op{
 			{Cmd: "set", Key: "reg:0", Arg: "v", Start: 20 * sec, End: 20 * sec, Status: ok, Host: "a", Standby: "b"},
+			{Node: 2, Session: 2, Cmd: "get", Key: "reg:1", Start: 25 * sec, End: 25 * sec, Status: ok},
 			{Node: 2, Session: 1, Cmd: "get", Key: "reg:0", Start: 40 * sec, End: 40 * sec, Status: ok},
 		}
 		c := judge(t, r, `1010 {do: split, sides: [[d]]}
@@ -98,7 +99,6 @@ func TestOnlyKeepersCarryWritesAcross(t *testing.T) {
 // A split parts host a from its standby b while a write via d is open, and b takes over.
 func TestOnlyTheOldHostMayLackATakenOverWrite(t *testing.T) {
 	const a, b, c, d = 0, 1, 2, 3
-	const ms = time.Millisecond
 	const split, bothGone = "1020..1020.4 {do: split, sides: [[a, c]]}\n", "1021 {do: split, sides: [[a, b]]}\n"
 	for _, row := range []struct {
 		name, faults, nextHost string
@@ -142,7 +142,6 @@ func TestOnlyTheOldHostMayLackATakenOverWrite(t *testing.T) {
 // Host a is cut off from its standby b while a write via the cache d is open, and c is the next host.
 func TestATakenOverWriteIsOwedByItsNewHost(t *testing.T) {
 	const a, c, d = 0, 2, 3
-	const ms = time.Millisecond
 	const split = "1020..1020.4 {do: split, sides: [[a, e]]}\n"
 	for _, row := range []struct {
 		name, faults string

@@ -29,7 +29,7 @@ func (s storm) ballast(n, mebibytes int) {
 		return
 	}
 	defer c.Close()
-	const batch = 16
+	const batch = 64
 	value, deadline := make([]byte, 16<<10), s.now()+time.Minute
 	for left := mebibytes << 20; left > 0 && s.err == nil; {
 		for range batch {
@@ -47,6 +47,25 @@ func (s storm) ballast(n, mebibytes int) {
 	}
 }
 
+// awaitFresh waits until every node has served reads for longer than a lag could hide, or for 30 s.
+func (s storm) awaitFresh() {
+	serves := func(n node) bool {
+		c, err := n.dial(n.Resp)
+		if err != nil {
+			return false
+		}
+		defer c.Close()
+		r, err := c.do("GET", "reg:0")
+		return err == nil && !r.failed
+	}
+	deadline := s.now() + convergence
+	for since := s.now(); s.err == nil && s.now() < min(since+freshness, deadline); time.Sleep(pollEvery) {
+		if slices.ContainsFunc(s.nodes, func(n node) bool { return !serves(n) }) {
+			since = s.now()
+		}
+	}
+}
+
 // lagging leaves south with one thin link, and many seconds behind, while play runs.
 func (s storm) lagging(thin, cut string, play func()) {
 	s.link(cut, "up: false")
@@ -59,6 +78,7 @@ func (s storm) lagging(thin, cut string, play func()) {
 		s.wait(4 * time.Second)
 		s.link(thin, "mbit: 50")
 		s.link(cut, "up: true")
+		s.awaitFresh()
 	})
 }
 
@@ -136,9 +156,15 @@ func (s storm) killThenPause(d time.Duration) {
 	s.start(pair[0], "kept")
 }
 
-// killHubs takes the keepers of north, which relays for south. A copy takes over 5 s on the radio.
+// killHubs takes the keepers of north, which relays for south. A copy takes over 3 s on the radio.
 func (s storm) killHubs() {
-	s.strain("the store grows", 3*time.Second, func() { s.ballast(north[2], 28) })
+	s.strain("the store grows", 3*time.Second, func() {
+		for range 20 { // about as fast as the radio carries it
+			s.ballast(hq[2], 1)
+			s.wait(400 * time.Millisecond)
+		}
+		s.awaitFresh()
+	})
 	s.link("wifi", "up: false")
 	s.wait(settle)
 	s.strain("north needs a new copy", 4*time.Second, func() {
@@ -148,6 +174,7 @@ func (s storm) killHubs() {
 			s.start(n, "kept")
 		}
 		s.link("wifi", "up: true")
+		s.awaitFresh()
 	})
 }
 

@@ -4,33 +4,31 @@ import "slices"
 
 // next checks a key that one session writes, going on after doubts: no earlier write replaces a saved one.
 func (c *checker) next(k *key) {
-	var writes []*op
-	floor, doubted := 0, false // how many writes lead up to the last saved one
-	judge := func(value string, where any) {
+	writes := slices.DeleteFunc(slices.Clone(k.ops), func(o *op) bool { return !o.live() })
+	// judge requires a value to be that of the last of the due writes, or of a later one.
+	judge := func(promise, value string, due func(*op) bool, where any) {
 		i := slices.IndexFunc(writes, func(w *op) bool { return w.Arg == value })
 		c.expect("refused", value == "" || i >= 0, "no write explains", where)
-		if floor == 0 {
+		for last, w := range slices.Backward(writes) {
+			if !w.saved() || !due(w) {
+				continue
+			}
+			if promise != "fresh" && slices.ContainsFunc(writes[:last], (*op).maybe) {
+				promise = "later"
+			}
+			c.expect(promise, i >= last, where, "is before", w, "after", writes[max(0, last-3):last])
 			return
 		}
-		promise := "session"
-		if doubted {
-			promise = "later"
-		}
-		c.expect(promise, i+1 >= floor, where, "is before", writes[floor-1], "among", writes)
 	}
-	for _, o := range k.ops {
-		if o.live() {
-			writes = append(writes, o)
-		}
-		if o.saved() {
-			floor, doubted = len(writes), slices.ContainsFunc(writes, (*op).maybe)
-		}
-		if o.served() {
-			judge(o.Value, o)
+	for _, r := range k.ops {
+		if r.served() && len(writes) > 0 && r.Session == writes[0].Session {
+			judge("session", r.Value, func(w *op) bool { return w.End <= r.Start }, r)
+		} else if r.served() {
+			judge("fresh", r.Value, func(w *op) bool { return c.owes(r, w) }, r)
 		}
 	}
 	if c.Final != nil {
-		judge(c.Final[k.name].Value, c.Final[k.name])
+		judge("saved", c.Final[k.name].Value, (*op).saved, c.Final[k.name])
 	}
 }
 

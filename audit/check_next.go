@@ -16,7 +16,7 @@ func (c *checker) next(k *key) {
 			if promise != "fresh" && slices.ContainsFunc(writes[:last], (*op).maybe) {
 				promise = "later"
 			}
-			c.expect(promise, i >= last, where, "is before", w, "after", writes[max(0, last-3):last])
+			c.expect(promise, i >= last, where, "is before", w, "after", writes[max(0, last-1):last])
 			return
 		}
 	}

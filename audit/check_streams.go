@@ -96,40 +96,42 @@ func (c *checker) gap(promise string, s *stream, synced time.Duration, up []span
 	if w.Cmd == "del" || w.End > s.End {
 		return
 	}
-	// A write that a split waives before its deadline has a new one when it is owed again.
 	owed := c.owed(w, s.Node)
-	first := slices.IndexFunc(owed, func(o span) bool {
-		return o.from < s.Start && o.to > synced || o.to-watchLag > max(o.from, synced)
-	})
-	if first < 0 {
-		return
+	// after gives the first deadline for a stream that was up to date at a time. A split may waive w before one.
+	after := func(at time.Duration) time.Duration {
+		for _, o := range owed {
+			deadline := max(o.from, at) + watchLag
+			for _, u := range up { // a paused node has the time again when it resumes
+				if u.from > s.Start && u.from < deadline+slack {
+					deadline = max(deadline, u.from+watchLag)
+				}
+			}
+			if deadline < o.to {
+				return deadline
+			}
+		}
+		return never
 	}
-	due := owed[first].from
-	deadline := max(due, synced) + watchLag
-	if due < s.Start {
+	deadline := after(synced)
+	if running(owed, &op{Start: s.Start, End: synced}) {
 		deadline = synced
 	}
-	for _, u := range up { // a paused node has the time again when it resumes
-		if u.from > s.Start && u.from < deadline+slack && due >= s.Start {
-			deadline = max(deadline, u.from+watchLag)
+	// A subscriber that has been warned is owed nothing until it is told that its node is fresh.
+	for deadline < s.End && s.told(deadline, deadline) != "" {
+		i := slices.IndexFunc(s.Items, func(it item) bool { return it.Kind == "fresh" && it.At > deadline })
+		if i < 0 {
+			return
 		}
+		deadline = after(s.Items[i].At)
 	}
-	if s.Ending == "" {
+	if s.Ending == "" && deadline != never {
 		deadline = min(deadline, s.End)
 	}
 	if deadline > s.End || !running(up, &op{Start: deadline, End: deadline}) {
 		return
 	}
-	shown := func(by time.Duration) bool {
-		return slices.ContainsFunc(given, func(it item) bool { return it.At <= by && (promise == "notify" || it.Version >= w.Version) })
-	}
+	shown := slices.ContainsFunc(given, func(it item) bool { return it.At <= deadline && (promise == "notify" || it.Version >= w.Version) })
 	// A key that was deleted before the watch began is not given at all.
 	absent := family(w.Key) == "reg" && (len(given) == 0 || given[0].At > synced) && w.Start < synced
-	held := shown(deadline) || absent
-	if !held && s.told(deadline, deadline) != "" {
-		i := slices.IndexFunc(s.Items, func(it item) bool { return it.Kind == "fresh" && it.At > deadline })
-		// A node that is fresh again on another side of a split need not have the write yet.
-		held = i < 0 || shown(s.Items[i].At+watchLag) || s.Items[i].At+watchLag > s.End && s.Ending != ""
-	}
-	c.expect(promise, held, s, "had not given by", deadline, w)
+	c.expect(promise, shown || absent, s, "had not given by", deadline, w)
 }

@@ -195,7 +195,7 @@ func (c *checker) holdingsOf(w *op) []holding {
 					since = min(since, times[i])
 				}
 			}
-			if since <= t.to {
+			if since < t.to {
 				all = append(all, holding{n, span{since, t.to}})
 			}
 		}
@@ -218,6 +218,13 @@ func (s parting) covers(w *op) bool { return w.End > s.from-freshness && w.Start
 func (c *checker) owedFrom(holders []holding, w *op, reader int) (all []span) {
 	for _, h := range holders {
 		from := max(w.End+freshness, h.from)
+		for _, first := range c.holders(w) { // a keeper that got w early in the reader's merge does not end that merge
+			for _, s := range c.partings[first][reader] {
+				if s.covers(w) && s.to < h.from {
+					from = max(from, s.merged)
+				}
+			}
+		}
 		for _, s := range c.partings[h.node][reader] {
 			// Each side serves what it has. An older write is owed again as soon as they are in touch.
 			until := min(s.to, never-findTime) + findTime

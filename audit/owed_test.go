@@ -44,6 +44,9 @@ func TestOnlyARealSplitExcusesAnOldRead(t *testing.T) {
 		{"saved during its merge", long, 32 * sec, 34500 * ms, c, nil, true},
 		{"before the split is real", long, 19 * sec, 21200 * ms, c, nil, true},
 		{"a merge that the next split cut short", long + "\n1032 {do: split, sides: [[a, b]]}\n1040 {do: heal}", 22 * sec, 43 * sec, c, nil, false},
+		{"a keeper gets it early in the merge", "1010 {do: split, sides: [[c]]}\n1025 {do: split, sides: [[c, d]]}\n1030 {do: heal}", 15 * sec, 34 * sec, c, []func(*record){keeper, func(r *record) {
+			r.Ops = append(r.Ops, &op{Node: d, Session: 2, Cmd: "get", Key: "reg:0", Start: 32 * sec, End: 32 * sec, Status: ok})
+		}}, false},
 		{"a short break", short, 20500 * ms, 22600 * ms, c, nil, true},
 		{"a side that had fallen behind", strain + long, 15 * sec, 28 * sec, c, nil, false},
 		{"that side after the split", strain + long, 15 * sec, 32 * sec, c, nil, true},

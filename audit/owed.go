@@ -175,16 +175,18 @@ func (c *checker) holdingsOf(w *op) []holding {
 	for _, n := range c.holders(w) {
 		all = append(all, holding{n, span{w.End, c.diskLasts(n, w.End)}})
 	}
+	for _, t := range c.tenures[w.Node] {
+		if t.from <= w.Start && w.End < t.to && !w.Repeat {
+			all = append(all, holding{w.Node, span{w.End, t.to}})
+		}
+	}
 	first := slices.Clone(all)
 	for n, tenures := range c.tenures {
 		due := c.owedFrom(first, w, n)
 		for _, t := range tenures {
 			since := never
-			if n == w.Node && t.from <= w.Start && !w.Repeat {
-				since = w.End
-			}
 			for _, s := range c.shown[w.Arg] {
-				if s.node == n && t.from <= s.at && s.at < w.End+freshness && !c.exempt(first, w, n, s.at) {
+				if s.node == n && t.from <= s.at && s.at < w.End+freshness && !c.exempt(w, n, s.at) {
 					since = min(since, s.at)
 				}
 			}
@@ -204,10 +206,13 @@ func (c *checker) holdingsOf(w *op) []holding {
 	return all
 }
 
+// origins gives nodes of the island that saved w. A write over HTTP has no receipt.
+func (c *checker) origins(w *op) []int { return append(slices.Clone(c.holders(w)), w.Node) }
+
 // exempt says whether w can have come to node n, at a time, by the merge after a real split.
-func (c *checker) exempt(holders []holding, w *op, n int, at time.Duration) bool {
-	return slices.ContainsFunc(holders, func(h holding) bool {
-		return slices.ContainsFunc(c.partings[h.node][n], func(s parting) bool { return s.covers(w) && s.real < at })
+func (c *checker) exempt(w *op, n int, at time.Duration) bool {
+	return slices.ContainsFunc(c.origins(w), func(origin int) bool {
+		return slices.ContainsFunc(c.partings[origin][n], func(s parting) bool { return s.covers(w) && s.real < at })
 	})
 }
 
@@ -216,10 +221,11 @@ func (s parting) covers(w *op) bool { return w.End > s.from-freshness && w.Start
 
 // owedFrom gives the times at which a reader owes w because of the given holders.
 func (c *checker) owedFrom(holders []holding, w *op, reader int) (all []span) {
+	origins := c.origins(w)
 	for _, h := range holders {
 		from := max(w.End+freshness, h.from)
-		for _, first := range c.holders(w) { // a keeper that got w early in the reader's merge does not end that merge
-			for _, s := range c.partings[first][reader] {
+		for _, origin := range origins { // a keeper that got w early in the reader's merge does not end that merge
+			for _, s := range c.partings[origin][reader] {
 				if s.covers(w) && s.to < h.from {
 					from = max(from, s.merged)
 				}

@@ -72,7 +72,9 @@ func (o *op) takeWeb(r *http.Response, text []byte) {
 		o.Status = stale
 	case body.Code == uncertain && body.ID != "":
 		o.Status, o.ID = uncertain, body.ID
-	case body.Code != uncertain:
+	case body.Code == uncertain:
+		o.Status = lost // in doubt, but with no ID to ask about
+	default:
 		o.Status = body.Code
 	}
 }

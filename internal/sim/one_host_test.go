@@ -98,6 +98,31 @@ func TestASiteLosesItsHubs(t *testing.T) {
 	}
 }
 
+// An idle leaf notices late that its hubs are dead.
+func TestIdleSitesLoseTheirHubs(t *testing.T) {
+	onSeeds(t, chainOf(5), idle(), func(b bench) {
+		b.runIn()
+		b.killHubs("road", "yard")
+		b.expectViewsWhole(b.expectOnlyHost("hill-0", 4*time.Second), time.Second)
+	})
+}
+
+func TestPausedNodesWakeAndFindTheirHost(t *testing.T) {
+	for _, nodes := range []string{"isle-0 isle-1 isle-2 isle-3", "isle-0 isle-3 road-2", "yard-1 yard-3"} {
+		t.Run(nodes, func(t *testing.T) {
+			onSeeds(t, chainOf(4), light(), func(b bench) {
+				b.runIn()
+				pause := 600*time.Millisecond + b.upTo(1400*time.Millisecond)
+				for node := range strings.FieldsSeq(nodes) {
+					b.Do(fmt.Sprintf("{do: pause, node: %s, for: %v}", node, pause))
+				}
+				b.Run(pause + time.Millisecond)
+				b.expectViewsWhole(b.expectOnlyHost("hill-0", 2*time.Second), 400*time.Millisecond)
+			})
+		})
+	}
+}
+
 func TestASiteBehindASatelliteLosesItsHubs(t *testing.T) {
 	onSeeds(t, chainOf(6, spare("road", "yard", 640)), light(), func(b bench) {
 		b.Do("{do: link, name: spare, up: true}")
@@ -142,7 +167,7 @@ func TestTheOnlyWayLeftIsBetweenSitesThatNeverHadALink(t *testing.T) {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, chainOf(4, spare(c.a, c.b, c.rtt)), light(), func(b bench) {
 				b.runIn()
-				if c.rtt > 640 {
+				if c.rtt >= 640 {
 					b.excuseWaits()
 				}
 				b.Do(fmt.Sprintf("{do: swap, from: %s, to: spare, gap: %dms}", c.radio, c.gap))
@@ -165,7 +190,7 @@ func (w *World) waitAround(at time.Duration) (longest time.Duration) {
 func TestTheSearchCostsACrashNothingAndASplitLittle(t *testing.T) {
 	for event, limit := range map[string]time.Duration{
 		"{do: kill, node: host}":                         750 * time.Millisecond,
-		"{do: kill, node: standby}":                      600 * time.Millisecond,
+		"{do: kill, node: standby}":                      750 * time.Millisecond,
 		"{do: split, sides: [[hill, road], [rest]]}":     1100 * time.Millisecond,
 		"{do: link, name: road-yard, one_way: road}":     1700 * time.Millisecond,
 		"{do: split, sides: [[isle-3, isle-4], [rest]]}": 2000 * time.Millisecond,

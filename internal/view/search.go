@@ -36,7 +36,7 @@ type search struct {
 	// A node that has been alone has no loss to start from, and waits for a whole sweep.
 	sweptAt time.Duration
 
-	hadQuiet bool
+	hadQuiet bool // some link was, at the last step
 	waveAt   time.Duration
 	dueAt    time.Duration
 }
@@ -54,16 +54,20 @@ func (m *Mesh) noteSearch(now time.Duration, v *View) {
 	if old == nil || len(old.Members) == 1 && now >= s.until {
 		s.sweptAt = now + sweepPeriod
 	}
-	if v.sweptAt = s.sweptAt; v.searchers && !old.searchers && !m.own.next.searching {
+	v.sweptAt = s.sweptAt
+	if v.searchers && !old.searchers && !m.own.next.searching {
 		s.beganAt = now
 	}
 }
 
 // beginSearch starts this node's search, or lengthens it. It lasts longer in a site that is known to have a long link.
-func (m *Mesh) beginSearch(at time.Duration) {
+func (m *Mesh) beginSearch(now time.Duration, lost *neighbour) {
 	s := &m.search
-	s.beganAt = max(s.beganAt, at)
-	s.until = max(s.until, at+max(searchLength, m.self.site.longest*5/4+2*searchGap))
+	if now >= s.until {
+		m.log.Info("searching for another path", "lost", lost.node.id)
+	}
+	s.beganAt = now
+	s.until = max(s.until, now+max(searchLength, m.self.site.longest*5/4+2*searchGap))
 }
 
 // searchAfter starts a search, unless the crash of one peer explains a lost link.
@@ -73,7 +77,7 @@ func (m *Mesh) searchAfter(now time.Duration, lost *neighbour) {
 	switch {
 	case lost.sought: // that was seen to when it fell quiet
 	case second || m.cutOffFrom(lost.node.site) && m.answersFor(lost.node.site):
-		m.beginSearch(now)
+		m.beginSearch(now, lost)
 	}
 }
 
@@ -127,7 +131,7 @@ func (m *Mesh) noteQuiet(now time.Duration, quiet []string) {
 		if nb.quiet && !nb.sought && nb.open() && m.cutOffFrom(nb.node.site) {
 			if nb.sought = true; m.answersFor(nb.node.site) {
 				nb.node.site.waveSize = firstSought
-				m.beginSearch(now)
+				m.beginSearch(now, nb)
 			}
 		}
 		m.search.hadQuiet = m.search.hadQuiet || nb.quiet

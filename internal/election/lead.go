@@ -1,7 +1,6 @@
 package election
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -36,11 +35,10 @@ const (
 
 // leading is the state that only an elected node uses.
 type leading struct {
-	call      *call // nil unless gathering reports
-	calledAt  time.Duration
-	sealedAt  time.Duration // when this node found its last epoch as host sealed
-	heldSince time.Duration // since when a search has kept it from leading, or 0
-	outbid    bool          // a member cannot follow the call or the open epoch
+	call     *call // nil unless gathering reports
+	calledAt time.Duration
+	sealedAt time.Duration // when this node found its last epoch as host sealed
+	outbid   bool          // a member cannot follow the call or the open epoch
 
 	standbyView *view.View // standby was chosen from this view
 	standby     *view.Advert
@@ -67,7 +65,7 @@ func (c *call) add(now time.Duration, p report) {
 }
 
 func (e *Elector) stepDown() {
-	e.call, e.heldSince = nil, 0
+	e.call = nil
 	if e.role == hosting {
 		e.Node.Seal()
 	}
@@ -87,7 +85,8 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 		e.stepDown()
 		return next
 	}
-	if e.awaitsSearch(now) {
+	// A second host is worse than a slower failover, and the network may still be connected.
+	if e.view.Searching(now) && !e.succeeds(now) {
 		return next
 	}
 	if why := e.reasonToCall(now); why != "" {
@@ -104,18 +103,6 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	}
 	e.open(now)
 	return next
-}
-
-// awaitsSearch reports whether this node could be a second host in a network that is
-// still connected. It leads only once the search for the rest has failed.
-func (e *Elector) awaitsSearch(now time.Duration) bool {
-	if !e.view.Searching(now) || e.succeeds(now) {
-		e.heldSince = 0
-		return false
-	}
-	// One search after another must not stop writes for good.
-	e.heldSince = cmp.Or(e.heldSince, now)
-	return now-e.heldSince < view.SearchLimit
 }
 
 // succeeds reports whether this node's side has the right to go on: the epoch is open

@@ -211,6 +211,22 @@ func TestTheSearchCostsACrashNothingAndASplitLittle(t *testing.T) {
 	}
 }
 
+func TestOneSearchAfterAnotherDoesNotStopWrites(t *testing.T) {
+	onSeeds(t, chainOf(5), idle(), func(b bench) {
+		b.runIn()
+		b.Do("{do: split, sides: [[hill, road], [rest]]}")
+		for i := range 24 { // each restart costs the hubs a link
+			b.After(time.Duration(i)*300*time.Millisecond, func() {
+				m := b.Machine(scenario.NodeID("yard", 3+i%2))
+				b.Kill(m, false)
+				b.Start(m, scenario.DiskKept)
+			})
+		}
+		b.set("isle-1", "k", "apart")
+		b.Run(7 * time.Second)
+	})
+}
+
 var faultWaits = flag.String("fault", "", "an event whose waits TestFaultFigures prints")
 
 // TestFaultFigures applies one event to a scenario's mesh on each seed, and prints the longest waits of writes.

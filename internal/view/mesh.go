@@ -99,7 +99,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		flood:     flood{offerAt: never, overdueAt: never, repairAt: never},
 		plan:      plan{at: never, last: longAgo, dialAt: never},
 		probes:    newProbes(cfg.Seeds, now),
-		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, waveAt: now, dueAt: never},
+		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, shownAt: longAgo, waveAt: now, dueAt: never},
 		pace:      pace{due: never},
 		greetAt:   never,
 		choresAt:  now + choreGap,

@@ -19,8 +19,8 @@ const (
 	searchLength = link.LongestTrip/2 + 2*searchGap
 	// A probe from the other side leaves time for the answer to this side's.
 	probedLength = searchLength + link.LongestTrip/2
-	// SearchLimit is the most that handshakes and greetings prolong a search. They take four round trips.
-	SearchLimit = 3500 * time.Millisecond
+	// searchLimit is the most that handshakes and greetings prolong a search. They take four round trips.
+	searchLimit = 3500 * time.Millisecond
 	// searchGap is the time between a search's waves of dials.
 	searchGap = 80 * time.Millisecond
 	// firstSought is how many more nodes of a quiet site the first wave dials. Each wave doubles that.
@@ -33,6 +33,9 @@ type search struct {
 	until   time.Duration // this node's own, unless there is contact
 	lostAt  time.Duration // its last link to fail
 
+	// When the views began to show searches, with no pause of searchLength, and when they last did.
+	shownFrom, shownAt time.Duration
+
 	// A node that has been alone has no loss to start from, and waits for a whole sweep.
 	sweptAt time.Duration
 
@@ -43,18 +46,30 @@ type search struct {
 
 // Searching reports whether nodes outside the view may yet prove to be in reach.
 func (v *View) Searching(now time.Duration) bool {
-	return v.incomplete && (v.searchers || now < v.sweptAt)
+	return v.incomplete && (v.searchers && now < v.giveUpAt || now < v.sweptAt)
 }
 
 // noteSearch completes a new view.
 func (m *Mesh) noteSearch(now time.Duration, v *View) {
 	s, old := &m.search, m.view
+	if old == nil {
+		old = v
+	}
 	v.searchers = slices.ContainsFunc(v.Members, func(a *Advert) bool { return a.searching })
 	v.incomplete = slices.ContainsFunc(m.met, func(n *node) bool { return !n.member && !n.forgotten() })
-	if old == nil || len(old.Members) == 1 && now >= s.until {
+	if len(old.Members) == 1 && now >= s.until {
 		s.sweptAt = now + sweepPeriod
 	}
-	v.sweptAt = s.sweptAt
+	// One search after another must not stop writes for good. But the loss of a host or standby earns a whole one.
+	if old.searchers {
+		s.shownAt = now
+	}
+	if now-s.shownAt > searchLength {
+		s.shownFrom = now
+	} else if slices.ContainsFunc(old.Members, func(a *Advert) bool { return len(a.Notice) > 0 && v.Member(a.ID) == nil }) {
+		s.shownFrom = max(s.shownFrom, now-searchLength)
+	}
+	v.sweptAt, v.giveUpAt = s.sweptAt, s.shownFrom+searchLimit
 	if v.searchers && !old.searchers && !m.own.next.searching {
 		s.beganAt = now
 	}
@@ -181,7 +196,7 @@ func (m *Mesh) inContact(now time.Duration) bool {
 	if now >= swept && m.view.incomplete { // no sooner, or a site that starts would flood twice as many adverts
 		began = max(began, swept)
 	}
-	if now >= began+SearchLimit {
+	if now >= began+searchLimit {
 		return false
 	}
 	c := m.links.Contact(now)

@@ -17,7 +17,7 @@ type View struct {
 
 	// See Searching.
 	incomplete, searchers bool
-	sweptAt               time.Duration
+	sweptAt, giveUpAt     time.Duration
 }
 
 // Member returns a member's advert, or nil if id is not in the island.

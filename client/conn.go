@@ -10,7 +10,7 @@ import (
 	"github.com/gomodule/redigo/redis"
 )
 
-const sessionCommand = "ATOLL.SESSION"
+const sessionCommand, ifLostOption = "ATOLL.SESSION", "IFLOST"
 
 // A conn is one connection, which belongs to one session for life: a node never
 // forgets what a connection has seen.
@@ -19,7 +19,8 @@ type conn struct {
 	socket net.Conn
 	resp   redis.Conn
 	token  string      // the last that the node gave
-	used   time.Time   // when it gave that
+	ifLost string      // the one to take on if writes go unanswered
+	used   time.Time   // when it gave those
 	detach func() bool // from the client's life
 }
 
@@ -61,11 +62,13 @@ func (c *Client) greet(cn *conn) error {
 		}
 	}
 	// A node of another mesh must say so before it is sent any write.
+	cn.send(sessionCommand, ifLostOption)
 	if token := c.Token(); token != "" {
 		cn.send(sessionCommand, token)
 	} else {
 		cn.send(sessionCommand)
 	}
+	cn.askIfLost()
 	token, err := cn.ask()
 	if err != nil {
 		return err
@@ -105,6 +108,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 	for _, command := range commands {
 		cn.send(command...)
 	}
+	cn.send(sessionCommand, ifLostOption)
 	cn.send(sessionCommand)
 	if token != cn.token {
 		if _, err := cn.ask(); err != nil {
@@ -117,6 +121,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 			return nil, replies[i].Err
 		}
 	}
+	cn.askIfLost()
 	last, err := cn.ask()
 	if err == nil {
 		err = c.learn(cn, last)
@@ -125,6 +130,13 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 		return nil, err
 	}
 	return replies, nil
+}
+
+// askIfLost takes the reply to ATOLL.SESSION IFLOST. The reply after it shows any failure.
+func (cn *conn) askIfLost() {
+	if token, err := cn.ask(); err == nil {
+		cn.ifLost, _ = token.(string)
+	}
 }
 
 // send buffers a command. A failure sticks, and the next reply reports it.

@@ -111,15 +111,18 @@ func (c *Client) attempt(ctx context.Context, calls []*call, cn *conn) *conn {
 	var replies []Reply
 	var err error
 	moves := c.movesNow()
+	writes := slices.ContainsFunc(calls, func(k *call) bool { return k.kind != read })
 	if cn == nil {
-		cn, err = c.connect(ctx, moves, slices.ContainsFunc(calls, func(k *call) bool { return k.kind != read }))
+		cn, err = c.connect(ctx, moves, writes)
 	}
 	if cn != nil {
 		commands := make([][]any, len(calls))
 		for i, k := range calls {
 			commands[i] = k.next()
 		}
-		replies, err = c.exchange(ctx, cn, commands)
+		if replies, err = c.exchange(ctx, cn, commands); replies == nil && writes {
+			c.session.lose(cn.ifLost)
+		}
 	}
 	stopped, stuck, keep := c.stopped(ctx), replies == nil, false
 	for i, k := range calls {

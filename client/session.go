@@ -45,3 +45,13 @@ func (c *Client) Resume(token string) error {
 	m.text = string(m.seen.Text(mesh))
 	return nil
 }
+
+// lose puts the session's next writes above those that a connection has left unanswered.
+func (m *memory) lose(ifLost string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if bound, _, err := session.Parse([]byte(ifLost)); err == nil {
+		m.seen = m.seen.Lost(bound)
+		m.text = string(m.seen.Text(m.mesh))
+	}
+}

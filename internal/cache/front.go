@@ -330,6 +330,9 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 	if j.ops != nil {
 		f.endWrite(j)
 	}
+	if j.ops != nil && res.Fate == order.Uncertain {
+		f.Requester.Floors.Doubt(now, j.from, j.ops)
+	}
 	if res.Fate == order.Saved && !f.Direct() {
 		f.addSeen(seen)
 		if j.editsHistory() {

@@ -64,6 +64,7 @@ func start(t testing.TB, cfg Config) *fake {
 
 func (f *fake) Now() time.Duration                      { return time.Since(f.born) + time.Hour }
 func (f *fake) Serving(now time.Duration) bool          { return f.Fresh(now) }
+func (f *fake) MeshTime(now time.Duration) int64        { return now.Milliseconds() }
 func (f *fake) HostReads() uint64                       { return 5 }
 func (f *fake) Fresh(time.Duration) bool                { return !f.stale.Load() }
 func (f *fake) Age(time.Duration) (time.Duration, bool) { return 7 * time.Millisecond, true }

@@ -184,7 +184,7 @@ func TestTokensSurviveAShrinkingNode(t *testing.T) {
 	c.expect("+OK")
 	token, held := c.reply(), f.Held()
 	brought := tokenOf(t, 0, held...)
-	roamer.script("ATOLL.SESSION "+brought, brought, "GET a", "1")
+	roamer.script("ATOLL.SESSION "+brought, "a1...", "GET a", "1")
 
 	f.held.Store(new(frontier.Frontier))
 	c.script("GET b", "nil", "ATOLL.SESSION", token)

@@ -29,6 +29,8 @@ import (
 type Backend interface {
 	// Now reads the clock of deadlines and freshness.
 	Now() time.Duration
+	// MeshTime is now on the mesh clock.
+	MeshTime(now time.Duration) int64
 	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
 	Write(r *order.Request)
 	// Read calls r.Done once, by r.Deadline. It checks freshness and r.Need itself.

@@ -78,7 +78,7 @@ func TestWatch(t *testing.T) {
 	c.expect("[value b*1 nil 0000...")
 	c.send("ATOLL.SESSION")
 	token := c.reply()
-	app.script("ATOLL.SESSION", token)
+	app.expectToken(token)
 	c.script("PING", "+PONG", "SET a 1", "-ERR Can't execute 'set'...", "ATOLL.WATCH a", "-ERR Can't...", "ATOLL.UNWATCH", "+OK",
 		"GET a", "nil", "HELLO 3", "{server...", "ATOLL.WATCH none", "<synced>")
 	f.stale.Store(true)

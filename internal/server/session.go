@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"math/rand/v2"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -13,6 +15,7 @@ type memory struct {
 	taken   session.Token     // the tokens that it took on, and its own ID and floor
 	brought frontier.Frontier // what this node must hold for them
 	seen    frontier.Frontier // covers all that this node has shown it
+	ceiling int64             // of its writes, once it has asked for one
 	receipt receipt
 
 	authed  bool
@@ -45,13 +48,17 @@ func (c *conn) see(more frontier.Frontier) {
 // turn is that of the session's next request.
 func (c *conn) turn() session.Turn {
 	turn := c.taken.Turn()
-	turn.Life = c.server.hold.Milliseconds()
+	turn.Life, turn.Ceiling = c.server.hold.Milliseconds(), c.ceiling
 	return turn
 }
 
 func (c *conn) token(args [][]byte) {
 	if len(args) > 2 {
 		c.out.Error(arityError("atoll.session"))
+		return
+	}
+	if len(args) == 2 && named(args[1], "iflost") {
+		c.tokenIfLost()
 		return
 	}
 	taken, mesh, process := c.taken, c.server.cfg.Mesh, c.server.process
@@ -61,7 +68,12 @@ func (c *conn) token(args [][]byte) {
 			c.out.Error("ERR " + err.Error())
 			return
 		}
+		// A pooled connection serves one session after another. A token from before
+		// there were IDs must lead to the same one on every node.
 		taken = taken.Join(more)
+		taken.ID = cmp.Or(more.ID, session.NewID(more.Process))
+	} else {
+		taken.ID = c.sessionID()
 	}
 	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
@@ -70,6 +82,23 @@ func (c *conn) token(args [][]byte) {
 	}
 	c.taken, c.brought = taken, taken.Need(process)
 	c.out.Bulk(token)
+}
+
+// tokenIfLost sets a ceiling for the connection's next writes, and gives a token whose
+// floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
+func (c *conn) tokenIfLost() {
+	turn := c.turn()
+	c.ceiling = c.server.backend.MeshTime(c.now) + turn.Span()
+	turn.Ceiling = c.ceiling
+	c.out.Bulk(session.Token{ID: c.sessionID(), Floor: turn.Next()}.Text(c.server.cfg.Mesh))
+}
+
+// sessionID makes the session's ID when a token first needs it.
+func (c *conn) sessionID() uint64 {
+	if c.taken.ID == 0 {
+		c.taken.ID = session.NewID(rand.Uint64())
+	}
+	return c.taken.ID
 }
 
 func (c *conn) lastReceipt([][]byte) {

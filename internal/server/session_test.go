@@ -2,6 +2,7 @@ package server
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,35 @@ func tokenOf(t testing.TB, mesh uint32, ranges ...frontier.Range) string {
 	return string(token)
 }
 
+// expectToken sends ATOLL.SESSION, and compares all of its token but the ID, which it returns.
+func (c *client) expectToken(want string, args ...string) (id uint64) {
+	c.t.Helper()
+	c.send(strings.Join(append([]string{"ATOLL.SESSION"}, args...), " "))
+	got, mesh, err := session.Parse([]byte(c.reply()))
+	wanted, wantedMesh, _ := session.Parse([]byte(want))
+	if wanted.ID = got.ID; err != nil || got.ID == 0 || mesh != wantedMesh || !reflect.DeepEqual(got, wanted) {
+		c.t.Fatalf("the token is %+v (%v), want %+v", got, err, wanted)
+	}
+	return got.ID
+}
+
+func TestASessionHasOneIDOnEveryConnection(t *testing.T) {
+	f, empty := start(t, Config{}), tokenOf(t, 0)
+	first, second := f.dial().expectToken(empty), f.dial().expectToken(empty)
+	if first == second {
+		t.Error("two sessions share an ID")
+	}
+	pooled := f.dial()
+	for _, id := range []uint64{first, second} {
+		if got := pooled.expectToken(empty, string(session.Token{ID: id}.Text(0))); got != id {
+			t.Errorf("a connection that took on session %d has the ID %d", id, got)
+		}
+	}
+	if pooled.expectToken(empty, empty) != start(t, Config{}).dial().expectToken(empty, empty) {
+		t.Error("a token with no ID leads to two")
+	}
+}
+
 func TestSessionTokens(t *testing.T) {
 	f := start(t, Config{Mesh: 7})
 	here, elsewhere := frontier.Range{Origin: 1, First: 1, Last: 1}, frontier.Range{Origin: 2, First: 1, Last: 1}
@@ -25,15 +55,20 @@ func TestSessionTokens(t *testing.T) {
 		token, _ := encodeToken(7, session.Token{Process: f.server.process, There: frontier.Of(here).Union(brought), Elsewhere: brought})
 		return string(token)
 	}
-	f.dial().script("ATOLL.SESSION", tokenOf(t, 7), "SET a 1", "+OK", "ATOLL.SESSION", servedHere())
+	writer := f.dial()
+	writer.expectToken(tokenOf(t, 7))
+	writer.script("SET a 1", "+OK")
+	writer.expectToken(servedHere())
 
 	c, brought := f.dial(), tokenOf(t, 7, elsewhere)
 	c.script("ATOLL.SESSION "+tokenOf(t, 8, elsewhere), "-ERR session token is from another mesh",
-		"ATOLL.SESSION "+brought[:len(brought)-2], "-ERR malformed session token",
-		"ATOLL.SESSION", tokenOf(t, 7))
+		"ATOLL.SESSION "+brought[:len(brought)-2], "-ERR malformed session token")
+	c.expectToken(tokenOf(t, 7))
 	within(t, tokenWait, 2*time.Second, func() {
-		c.script("ATOLL.SESSION "+brought, brought, "SET a 2", "-TRYAGAIN this session...", "GET a", "-STALE this session...",
-			"ATOLL.PEEK a", "[value 1...", "ATOLL.SESSION", brought)
+		c.expectToken(brought, brought)
+		c.script("SET a 2", "-TRYAGAIN this session...", "GET a", "-STALE this session...",
+			"ATOLL.PEEK a", "[value 1...")
+		c.expectToken(brought)
 	})
 
 	c.script("PING", "+PONG")
@@ -42,7 +77,7 @@ func TestSessionTokens(t *testing.T) {
 	f.apply(record.Op{Kind: record.Set, Key: []byte("b"), Value: []byte("far")}, frontier.Dot{Origin: 2, Seq: 1}, record.State{})
 	c.expect("far", "a1...", ":2")
 	here.Last++
-	c.script("ATOLL.SESSION", servedHere(elsewhere))
+	c.expectToken(servedHere(elsewhere))
 }
 
 func TestTokenSizeIsBounded(t *testing.T) {

@@ -15,20 +15,21 @@ import (
 // An app is a session, as the app port keeps it for a script.
 type app struct {
 	bench
-	token session.Token
+	number uint32 // of its connection
+	token  session.Token
 }
 
 // plainApp has one connection, and no token.
-func (b bench) plainApp() *app { return &app{bench: b} }
+func (b bench) plainApp() *app { return &app{bench: b, number: b.rand.Uint32()} }
 
 func (b bench) roamingApp() *app {
-	return &app{b, session.Token{ID: session.NewID(b.rand.Uint64())}}
+	return &app{b, b.rand.Uint32(), session.Token{ID: session.NewID(b.rand.Uint64())}}
 }
 
 // write sends a request, and takes in its answer.
 func (a *app) write(node string, ops ...record.Op) *sent {
 	s := &sent{Outcome: order.Outcome{Fate: order.Uncertain}}
-	r := &order.Request{Ops: slices.Clone(ops), Session: 1000}
+	r := &order.Request{Ops: slices.Clone(ops), Session: a.number}
 	r.Done = func(o order.Outcome) {
 		if s.Outcome, s.answered = o, true; o.Fate == order.Uncertain {
 			a.token = a.token.Doubt(r.Ops[0].Turn)
@@ -230,5 +231,16 @@ func TestOtherSessionsAreNotHeldUpByAFloor(t *testing.T) {
 		b.plainApp().mustSave("a-2", setOp("k", "third"))
 		b.roamingApp().mustSave("b-4", setOp("k", "fourth"))
 		b.expectValue("k", "fourth")
+	})
+}
+
+// The session sends its second write before it has taken in the first one's answer.
+func TestAnUncertainWriteDoesNotReplaceTheNextOfItsPipeline(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		wake, a := b.stallKeeper(), b.plainApp()
+		b.expectUncertain(a.writeAndLeave("b-4", setOp("k", "first")))
+		a.mustSave("b-4", setOp("k", "second"))
+		wake()
+		b.expectValue("k", "second")
 	})
 }

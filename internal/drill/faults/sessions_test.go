@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -91,5 +93,101 @@ func TestAnUncertainWriteDoesNotReplaceTheSessionsNext(t *testing.T) {
 			wake()
 			m.expectEverywhere("k", "second")
 		})
+	}
+}
+
+// Each case sends "first" to a node that has stopped, gives up, and writes "second" on another.
+func TestAnUnansweredWriteDoesNotReplaceTheSessionsNext(t *testing.T) {
+	t.Parallel()
+	const impatience = 500 * time.Millisecond
+	for name, write := range map[string]func(m mesh) (wake func()){
+		"a token": func(m mesh) func() {
+			t, conn, next := m[0].t, m[2].dial(), m[1].dial()
+			defer conn.Close()
+			defer next.Close()
+			token, wake := conn.Do(t.Context(), "ATOLL.SESSION").Val(), m.stall(m[2])
+			if err := conn.WithTimeout(impatience).Set(t.Context(), "k", "first", 0).Err(); err == nil || isReply(err) {
+				t.Fatalf("the first write gave %v", err)
+			}
+			must(t, next.Do(t.Context(), "ATOLL.SESSION", token).Err())
+			must(t, next.Set(t.Context(), "k", "second", 0).Err())
+			return wake
+		},
+		"HTTP": func(m mesh) func() {
+			t := m[0].t
+			_, token := m[2].put("k", "old", "")
+			wake := m.stall(m[2])
+			conn, err := net.Dial("tcp", m[2].ip+httpPort)
+			must(t, err)
+			t.Cleanup(func() { conn.Close() })
+			_, err = io.WriteString(conn, "PUT /v1/keys/k HTTP/1.1\r\nHost: "+m[2].ip+httpPort+"\r\nAtoll-Session: "+token+"\r\nContent-Length: 5\r\n\r\nfirst")
+			must(t, err)
+			time.Sleep(impatience)
+			if status, _ := m[1].put("k", "second", token); status != http.StatusNoContent {
+				t.Fatalf("the second write gave %d", status)
+			}
+			return func() {
+				wake()
+				_, err := conn.Read(make([]byte, 1))
+				must(t, err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startKeepers(t, 3)
+			write(m)()
+			m.expectEverywhere("k", "second")
+		})
+	}
+}
+
+// A heldConn keeps back what is written to it once it is cut, as a broken network may.
+type heldConn struct {
+	net.Conn
+	cut  bool
+	held []byte
+}
+
+func (c *heldConn) Write(p []byte) (int, error) {
+	if c.cut = c.cut || strings.Contains(string(p), "first"); c.cut {
+		c.held = append(c.held, p...)
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *heldConn) Close() error { return nil }
+
+// The node runs all the time, so nothing but the client can tell it that the write is old.
+func TestTheGoClientsDelayedWriteDoesNotReplaceItsNext(t *testing.T) {
+	t.Parallel()
+	m := startKeepers(t, 3)
+	for key, delay := range map[string]time.Duration{"soon": 0, "late": 2500 * time.Millisecond} {
+		var slow *heldConn
+		c, err := goclient.New(goclient.Options{Addrs: []string{m[2].ip + respPort, m[1].ip + respPort}, ReplyTimeout: time.Second,
+			Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+				if err != nil || slow != nil {
+					return conn, err
+				}
+				slow = &heldConn{Conn: conn}
+				return slow, nil
+			}})
+		must(t, err)
+		defer c.Close()
+		if err := c.Set(t.Context(), key, "first"); !errors.Is(err, goclient.ErrUncertain) {
+			t.Fatalf("the first write gave %v", err)
+		}
+		defer slow.Conn.Close()
+		must(t, c.Set(t.Context(), key, "second"))
+		time.Sleep(delay)
+		must(t, slow.SetDeadline(time.Now().Add(patience)))
+		_, err = slow.Conn.Write(slow.held)
+		must(t, err)
+		must(t, slow.Conn.(*net.TCPConn).CloseWrite())
+		_, err = io.ReadAll(slow)
+		must(t, err)
+		m.expectEverywhere(key, "second")
 	}
 }

@@ -138,6 +138,7 @@ func (w *World) startClients() {
 func (c *client) newSession() {
 	c.session, c.token, c.retries = &check.Session{}, session.Token{}, nil
 	c.w.record.Sessions = append(c.w.record.Sessions, c.session)
+	c.token.ID = uint64(len(c.w.record.Sessions))
 }
 
 func (c *client) later(d time.Duration, do func()) {
@@ -287,12 +288,25 @@ func (c *client) write() {
 	}
 	for _, a := range c.pipeline {
 		if a.sent = true; !c.w.retrying() {
-			c.at.Write(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Session: c.number(), Done: func(o order.Outcome) { answered(a, o) }})
+			c.submit(&order.Request{Ops: []record.Op{a.op}, Need: c.need(), Session: c.number(), Done: func(o order.Outcome) { answered(a, o) }})
 		}
 	}
 	if c.w.retrying() {
 		c.send(answered)
 	}
+}
+
+// submit gives a request the session's turn, and the session its floor.
+func (c *client) submit(r *order.Request) {
+	done, turn := r.Done, c.turn
+	r.Ops[0].Turn = c.token.Turn()
+	r.Done = func(o order.Outcome) {
+		if o.Fate == order.Uncertain && c.turn == turn {
+			c.token = c.token.Doubt(r.Ops[0].Turn)
+		}
+		done(o)
+	}
+	c.at.Write(r)
 }
 
 // operation gives the attempt a value that no other has.

@@ -76,7 +76,7 @@ func (c *client) send(answered func(a *attempt, o order.Outcome)) {
 				answered(a, own)
 			}
 		}
-		c.at.Write(r)
+		c.submit(r)
 	}
 }
 

@@ -51,9 +51,11 @@ func (t *turns) begin(stamp int64) {
 // take starts a request.
 func (t *turns) take(turn session.Turn) {
 	t.turn, t.stamp, t.touched = turn, t.now, t.touched[:0]
-	if t.late = !turn.None() && t.now > turn.Until(); turn.None() {
+	if t.late = false; turn.None() {
 		return
 	}
+	// One from a clock that has since been set far back is beyond any floor.
+	t.late = t.now > turn.Until() || turn.Ceiling-t.now > session.MaxLift.Milliseconds()
 	if turn.Session != 0 {
 		t.stamp = min(t.stamp, turn.At)
 	}

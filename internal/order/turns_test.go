@@ -58,6 +58,7 @@ func TestWhichWritesAreOutOfTurn(t *testing.T) {
 		"the same, when the host has moved on": {turnAt(1, t0+90), long, t0 + 20_000, false, false},
 		"one of the same millisecond":          {turnAt(1, t0), turnAt(1, t0), t0 + 200, false, true},
 		"one whose time is over":               {turnAt(2, t0), turnAt(0, t0), t0 + testLife + 1, false, false},
+		"one from a clock far ahead":           {turnAt(2, t0), turnAt(0, t0+100_000), t0 + 200, false, false},
 		"one under a floor":                    {lifted(turnAt(0, t0+90), turnAt(0, t0).Next()), turnAt(0, t0), t0 + 200, true, false},
 		"a new one after a floor":              {lifted(turnAt(0, t0+90), turnAt(0, t0).Next()), turnAt(1, t0+200), t0 + 200, true, true},
 		"a new one after another clock's":      {lifted(turnAt(0, t0+90), t0+30_000), turnAt(1, t0+200), t0 + 200, true, true},

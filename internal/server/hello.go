@@ -67,7 +67,7 @@ func (c *conn) hello(args [][]byte) {
 	if !c.helloOptions(args[min(2, len(args)):]) {
 		return
 	}
-	c.out.RESP3, c.replays = proto == 3, true
+	c.out.RESP3, c.library = proto == 3, true
 	c.out.Map(7)
 	c.textField("server", "atoll")
 	c.textField("version", redisVersion)

@@ -38,7 +38,7 @@ func (c *conn) cutoff() time.Duration {
 	switch { // a client that is kept waiting needs time to send the rest
 	case !c.blocked || arrived == c.now:
 		return cutoff
-	case c.replays:
+	case c.library:
 		return min(cutoff, c.began+hold/4)
 	}
 	return min(cutoff, c.began+hold*5/8) // it may yet turn out to be a stream

@@ -21,7 +21,6 @@ type memory struct {
 	authed  bool
 	inMulti bool
 	name    string
-	replays bool // see replayingLibrary
 }
 
 // A receipt says who saved a write.

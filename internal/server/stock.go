@@ -53,7 +53,7 @@ func (c *conn) client(args [][]byte) {
 			c.out.Status("OK")
 		}
 	case named(sub, "setinfo") && len(args) == 4 && named(args[2], "lib-name", "lib-ver"):
-		c.replays = true
+		c.library = true
 		c.out.Status("OK")
 	case named(sub, "info") && len(args) == 2:
 		c.out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d\n",

@@ -25,6 +25,7 @@ const (
 
 // A sender is what is known of the client's way of sending.
 type sender struct {
+	library bool   // it has sent HELLO or CLIENT SETINFO
 	streams bool   // it reads replies while it sends, or it is redis-cli --pipe
 	counts  bool   // it has sent a write whose effect would differ if it ran twice
 	tail    []byte // the last of its backlog
@@ -40,7 +41,7 @@ func (s *sender) noteEnd(data []byte) {
 // recogniseStream looks for a client that goes on sending after it has begun to read.
 // A library is never taken for one: a proxy could be reading in its place.
 func (c *conn) recogniseStream() {
-	if c.streams || c.replays || c.sock.sent-c.sentThen <= hiddenReplyBytes {
+	if c.streams || c.library || c.sock.sent-c.sentThen <= hiddenReplyBytes {
 		return
 	}
 	offered := c.received + int64(c.sock.unreadInput())
@@ -58,7 +59,7 @@ func (s *sender) noteWrite(k *call) {
 }
 
 // mayBeLoading reports that the client has been like a bulk load so far, which is harmless to repeat.
-func (c *conn) mayBeLoading() bool { return !c.replays && !c.counts }
+func (c *conn) mayBeLoading() bool { return !c.library && !c.counts }
 
 // arrival is when the next command's time began to run.
 func (c *conn) arrival() time.Duration {

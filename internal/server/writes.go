@@ -39,8 +39,6 @@ func (c *conn) start(k *call) bool {
 		k.refusal = errNoAuth
 	case refusal != "":
 		k.refusal = refusal
-	case c.inMulti:
-		k.refusal = "ERR not applied: transactions are not supported, and DISCARD ends this one"
 	case c.awaitsToken() || c.readsKeyOf(ops):
 		return false
 	case c.now >= deadline:

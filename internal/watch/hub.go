@@ -22,12 +22,12 @@ import (
 )
 
 const (
-	// A poll is answered within heartbeat even if nothing changes. One that is
-	// not answered within pollLimit makes the watchers stale. A new subscription
-	// may wait for two, within a command's time.
+	// A poll is answered within heartbeat even if nothing changes, or given up after
+	// pollLimit. A new subscription may wait for two, within a command's time.
 	heartbeat = 200 * time.Millisecond
 	pollLimit = 1150 * time.Millisecond
-	// lagLimit is how long a watcher may lack a change that a read would show, and not be told.
+	// lagLimit is how long a watcher may lack a change that a read would show, or
+	// reads may be held, and not be told. A split holds them for about a second.
 	lagLimit = 2 * time.Second
 	// A hub that is behind sets a goal this often, to know how far.
 	goalEvery = lagLimit / 20
@@ -68,14 +68,15 @@ type Hub struct {
 	stale    []*Watcher // have been told so
 	sweeper
 
-	at      store.Position
-	have    frontier.Frontier // every state within it has been handed out
-	goals   []goal            // oldest first; none once the hub has caught up
-	doneTo  time.Duration     // so has every change from before this
-	poll    *poll             // in flight
-	refused bool              // the last poll was
-	pollAt  time.Duration
-	alarms  struct{ poll, sweep, backstop, lag time.Duration }
+	at       store.Position
+	have     frontier.Frontier // every state within it has been handed out
+	goals    []goal            // oldest first; none once the hub has caught up
+	doneTo   time.Duration     // so has every change from before this
+	poll     *poll             // in flight
+	refused  bool              // the last poll was
+	servedAt time.Duration     // the last that was not
+	pollAt   time.Duration
+	alarms   struct{ poll, sweep, backstop, lag time.Duration }
 }
 
 // A poll is a read of the next changes.
@@ -163,6 +164,9 @@ func (h *Hub) startPoll(now time.Duration) {
 		return
 	}
 	p := &poll{deadline: now + pollLimit}
+	if staleAt := h.servedAt + lagLimit; now < staleAt {
+		p.deadline = min(p.deadline, staleAt)
+	}
 	for _, w := range h.joining {
 		p.joins, w.joining = append(p.joins, join{w, w.wish}), false
 	}
@@ -195,8 +199,10 @@ func (h *Hub) reindex() {
 }
 
 func (h *Hub) polled(now time.Duration, a cache.Answer) {
-	joins := h.poll.joins
+	// A keeper refuses a little before the deadline. Any sooner, and waiting is no use.
+	joins, held := h.poll.joins, now >= h.poll.deadline-heartbeat && now < h.servedAt+lagLimit-heartbeat
 	if h.poll, h.refused = nil, a.Refusal != ""; !h.refused {
+		h.servedAt = now
 		h.handOut(a.Page)
 		h.advance(now, a.Page)
 	} else if h.pollAt = now + retryPause; h.at == (store.Position{}) {
@@ -206,9 +212,9 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 	for _, j := range joins {
 		j.watcher.grant(j.wish)
 	}
-	if h.refused {
+	if h.refused && !held {
 		h.tellStale(a.Refusal)
-	} else if len(h.goals) == 0 {
+	} else if !h.refused && len(h.goals) == 0 {
 		h.stale = slices.DeleteFunc(h.stale, (*Watcher).tellFresh)
 	}
 }

@@ -27,9 +27,9 @@ links:
   - {name: radio, between: [base, camp], kind: radio, rtt: 6ms, loss: 0.02, mbit: 200}
 `
 
-// A watch ends once its node has served no read for 1.2 s, of which a poll may have
+// A watch ends once its node has served no read for 2 s, of which a poll may have
 // spent 0.2 s before the fault. So it must outlive a shorter stall of other reads.
-const safeStall = 850 * time.Millisecond
+const safeStall = 1650 * time.Millisecond
 
 func dial(t testing.TB, addr string) *redis.Client {
 	c := redis.NewClient(&redis.Options{Addr: addr})

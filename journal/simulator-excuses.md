@@ -25,7 +25,7 @@ seldom had anything to exempt.
 | Two hosts that were not lately apart | 2 |
 | Other invariants, waits, convergence | 0 |
 
-With the old faults alone, a first version of the check by records failed 22 of 200 seeds. Three of the five corrections below came after that.
+With the old faults alone, a first version of the check by records failed 22 of 200 seeds.
 
 ## Excuses removed
 - A bad disk made turmoil, which waived freshness and order everywhere. It now excuses waits only.
@@ -52,7 +52,7 @@ With the old faults alone, a first version of the check by records failed 22 of 
 5. A pause of 10 ms cannot restart a node's count, since no process notices it. Pauses of up to 2 s are left out of the count instead.
 
 ## Open: a node that restarts inside a long split
-By the rule it must refuse for 2 s. The first version of the new barrier took its host's word instead, and served within 0.1 s. That was 46 of the
+By the rule it must refuse for 2 s. The first version of the new barrier took its host's word instead, and served within 0.1 s. That was about 45 of the
 56 stale seeds in 900. `-witness` allows it: a break of over 2 s is real for a node once it is real for another in its island.
 
 ## Wrong guesses

@@ -28,3 +28,5 @@ arrived, which bounds the offset from one side, and that is the only side that m
 
 In the baseline's district runs 0.005% of reads were refused, about as many as the roaming clients that
 took a token across the split.
+
+The rules for what a node must hold were later replaced; see [the read barrier](read-barrier.md).

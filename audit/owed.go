@@ -234,13 +234,16 @@ func (c *checker) owedFrom(holders []holding, w *op, reader int) (all []span) {
 		for _, s := range c.partings[h.node][reader] {
 			// Each side serves what it has. An older write is owed again as soon as they are in touch.
 			until := min(s.to, never-findTime) + findTime
-			if s.covers(w) || s.from < h.from && h.from < s.to {
+			after := s.from < h.from && h.from < s.to // the holder got w only on its side
+			if s.covers(w) || after {
 				until = max(until, s.merged)
 			}
 			if until <= from {
 				continue
 			}
-			all = append(all, span{from, min(s.real, h.to)})
+			if !after {
+				all = append(all, span{from, min(s.real, h.to)})
+			}
 			from = until
 		}
 		all = append(all, span{from, h.to})

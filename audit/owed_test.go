@@ -47,6 +47,9 @@ func TestOnlyARealSplitExcusesAnOldRead(t *testing.T) {
 		{"a keeper gets it early in the merge", "1010 {do: split, sides: [[c]]}\n1025 {do: split, sides: [[c, d]]}\n1030 {do: heal}", 15 * sec, 34 * sec, c, []func(*record){keeper, func(r *record) {
 			r.Ops = append(r.Ops, &op{Node: d, Session: 2, Cmd: "get", Key: "reg:0", Start: 32 * sec, End: 32 * sec, Status: ok})
 		}}, false},
+		{"a keeper gets it after leaving the reader", "1010 {do: split, sides: [[c, e]]}\n1019 {do: split, sides: [[c, d, e]]}\n1020.5 {do: split, sides: [[c, e]]}\n1030 {do: heal}", 19800 * ms, 22 * sec, c, []func(*record){keeper, shows, func(r *record) {
+			r.Streams[0].Items[0].At = 20700 * ms
+		}}, false},
 		{"a short break", short, 20500 * ms, 22600 * ms, c, nil, true},
 		{"a side that had fallen behind", strain + long, 15 * sec, 28 * sec, c, nil, false},
 		{"that side after the split", strain + long, 15 * sec, 32 * sec, c, nil, true},

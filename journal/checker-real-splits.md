@@ -25,6 +25,7 @@ simulator's client load, it found a wrong answer in 1 of the 12 faulty runs.
   named the old host, which never had it. A receipt now names holders only if no fault met the write.
 - "Two nodes hold it, so one loss leaves one" is false where the second was a cache with a duty. It needs two keepers in the island.
 - I meant to keep every old demand. One was stricter than the rule: a node that ran alone for over 5 s had to hold everything on its return. That is a real split, and it raised an alarm in 1 seed of 500.
+- So was a second: what a restarted keeper had read through another stayed due there for a whole split. The rule waives it, as on a cache.
 - A wake of several nodes still unsettles order for 5 s. A host and standby that wake together are an island until they are found, so it is a merge.
 
 **Result.** The same 12 runs all fail, 11 on `fresh-reads` and all on `one-order`. The 12 control runs show no wrong answer. The model mesh, which now applies

@@ -41,6 +41,7 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 	for _, node := range d.nodes {
 		run.Nodes = append(run.Nodes, node.ID)
 	}
+	run.Detours = detours(run)
 	run.Slowed = make([][]check.Span, len(d.nodes))
 	for _, a := range f.Ailments() {
 		if a.Do == scenario.DoSlow {
@@ -71,6 +72,22 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 			f.ConflictedKeys += min(len(entry.History), 1)
 		}
 	}
+}
+
+// detours gives the times in which a restarted keeper may have served through another.
+// A drill cannot see that, so it allows as long as a merge may take.
+func detours(run *check.Run) [][]check.Span {
+	spans := make([][]check.Span, len(run.Keepers))
+	for node, keeps := range run.Keepers {
+		for _, start := range run.Starts {
+			for _, kept := range keeps {
+				if start.Node == node && kept.From <= start.At && start.At < kept.To {
+					spans[node] = append(spans[node], check.Span{From: start.At, To: min(start.At+settleLimit, kept.To)})
+				}
+			}
+		}
+	}
+	return spans
 }
 
 func (d *drill) judgeCrashes(crashes []mesh.Crash) {

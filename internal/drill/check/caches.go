@@ -11,17 +11,22 @@ import (
 // nothing of the next, which starts from what is due at all the new keepers.
 // A stay also ends when a split from a keeper becomes real.
 
-// cutStays numbers each node's stays. A keeper's lasts as long as its disk.
+// cutStays numbers each node's stays. A keeper's lasts as long as its disk, unless
+// its last read was through another when a split became real: it was then no better than a cache.
 func (t *timeline) cutStays() {
+	borrows := make([]bool, len(t.last().places))
 	for e := 1; e < len(t.eras); e++ {
 		before, now := &t.eras[e-1], &t.eras[e]
 		for n := range now.places {
 			p := &now.places[n]
 			p.stay, p.newKeepers = before.places[n].stay, before.places[n].newKeepers
+			if was := &before.places[n]; was.lastRead != always {
+				borrows[n] = was.lastRead > was.lastOwnRead
+			}
 			if p.life != before.places[n].life || !p.keeps && changesKeepers(before, now, n) {
 				p.stay, p.newKeepers = p.stay+1, now.from
-			} else if t.limits.Strict && !p.keeps && t.losesKeepers(n, e) {
-				p.stay++
+			} else if t.limits.Strict && (!p.keeps || borrows[n]) && t.losesKeepers(n, e) {
+				p.stay, borrows[n] = p.stay+1, false
 			}
 		}
 	}

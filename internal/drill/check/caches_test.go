@@ -40,9 +40,15 @@ var cacheCases = []storyCase{
 		s.each(incr(40, c, 1, pick[Value](wrong, 5, 1)))
 		s.end(Preload, 5)
 	}},
-	{"what a keeper read through another stays due", Fresh, func(s *story, wrong bool) {
+	{"what a keeper read through another is due until a split is real", Fresh, func(s *story, wrong bool) {
 		s.detour(set(20, a, 2), get(30.5, c, 2))
-		s.each(get(40, c, Preload).was(pick(wrong, Refused, OK)))
+		s.each(get(pick(wrong, 33, 31.5), c, Preload))
+		s.end(2, 0)
+	}},
+	{"what it read from its own copy stays due", Fresh, func(s *story, wrong bool) {
+		s.detour(set(20, a, 2), get(30.5, c, 2))
+		s.Detours[c][0].To = at(pick(wrong, 31, 30.4))
+		s.each(get(40, c, Preload))
 		s.end(2, 0)
 	}},
 	{"with no keeper only a plain SET must be saved", ShortOutage, func(s *story, wrong bool) {

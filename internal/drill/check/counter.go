@@ -131,18 +131,24 @@ func (c *counter) checkAnswer(i, last int32) {
 // checkDetours checks that a node's increments build on what it has shown through
 // another keeper since it started, though it may not hold that.
 func (c *counter) checkDetours() {
-	for i := range c.steps {
+	c.saved = c.saved[:0]
+	for _, w := range c.writes[1:] {
+		if node := int(c.steps[w.step].Node); w.saved && node < len(c.detours) && len(c.detours[node]) > 0 {
+			c.saved = append(c.saved, w.step)
+		}
+	}
+	for i := 0; len(c.saved) > 0 && i < len(c.steps); i++ {
 		read := &c.steps[i]
 		if read.Kind != Get || read.Outcome != OK || read.Value <= c.base || !c.tookDetour(read.Op) {
 			continue
 		}
-		for k := range c.steps {
+		for _, k := range c.saved {
 			s := &c.steps[k]
-			if s.Kind != Incr || s.Outcome != OK || s.Node != read.Node || s.Start <= read.End || c.includes(c.before(s), c.before(read)) {
+			if s.Node != read.Node || s.Start <= read.End || c.includes(c.before(s), c.before(read)) {
 				continue
 			}
 			if !slices.ContainsFunc(c.Starts, func(st Start) bool { return st.Node == int(s.Node) && read.End <= st.At && st.At <= s.End }) {
-				c.violate(OneOrder, s.End, "%v lacks part of what its node showed in %v", c.tell(int32(k)), c.tell(int32(i)))
+				c.violate(OneOrder, s.End, "%v lacks part of what its node showed in %v", c.tell(k), c.tell(int32(i)))
 				return
 			}
 		}

@@ -39,7 +39,7 @@ type checker struct {
 	tested      map[string]int
 	broken      map[string][]string
 	waits       map[string][]string // what was late or refused under strain
-	longestWait time.Duration       // between two saved writes of a node, under strain
+	longestWait time.Duration       // between two saved writes of a node, among those waits
 	ledger
 	rejoins []rejoin
 	fates   map[*op]string // what ATOLL.OUTCOME said of a write

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -83,19 +84,24 @@ func (c *checker) outages() {
 			}
 			for _, at := range append(times, stop) {
 				if at = min(at, stop); at > last {
-					// A further fault within the gap starts the allowance again.
-					late := at-last > outage && (c.strained(last, at) || slices.ContainsFunc(c.Phases, func(p phase) bool {
-						return min(at, p.To)-max(last, p.From) > outage
-					}))
-					if c.strained(last, at) {
-						c.longestWait = max(c.longestWait, at-last)
-					}
-					c.timely("outage", last, at, !late, c.Nodes[n].ID, "saved nothing from", last, "to", at)
+					c.outage(n, last, at)
 					last = at
 				}
 			}
 		}
 	}
+}
+
+// outage judges one gap. A long one is listed apart if it was under strain, or if no one fault fills 5 s of it.
+func (c *checker) outage(n int, from, to time.Duration) {
+	evidence := []any{c.Nodes[n].ID, "saved nothing from", from, "to", to}
+	oneFault := slices.ContainsFunc(c.Phases, func(p phase) bool { return min(to, p.To)-max(from, p.From) > outage })
+	if to-from > outage && (!oneFault || c.strained(from, to)) {
+		c.longestWait = max(c.longestWait, to-from)
+		c.waits["outage"] = append(c.waits["outage"], fmt.Sprintln(evidence...))
+		return
+	}
+	c.expect("outage", !oneFault, evidence...)
 }
 
 func (c *checker) lone() {

@@ -32,7 +32,10 @@ func (c *checker) report(name string) bool {
 		}
 	}
 	if len(c.waits) > 0 {
-		fmt.Printf("  under strain, and not counted as broken; a node saved nothing for up to %.1f s:\n", c.longestWait.Seconds())
+		fmt.Println("  under strain or several faults, and not counted as broken:")
+	}
+	if c.longestWait > 0 {
+		fmt.Printf("  a node saved nothing for up to %.1f s\n", c.longestWait.Seconds())
 	}
 	for _, promise := range promises {
 		if waits := c.waits[promise]; len(waits) > 0 {

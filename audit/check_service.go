@@ -141,9 +141,18 @@ func (c *checker) serves() {
 
 // stops checks that a node ends in time on SIGTERM, and that its restart fails no write elsewhere.
 func (c *checker) stops() {
+	asked := map[string]time.Duration{} // when the first question began that spent an ID
+	for _, o := range c.Ops {
+		if first, found := asked[o.ID]; o.Cmd == "outcome" && o.Value == notSaved && (!found || o.Start < first) {
+			asked[o.ID] = o.Start
+		}
+	}
 	for _, s := range c.Stops {
 		c.expect("sigterm", s.Gone-s.Sent <= stopTime+slack, "slow to stop:", s)
 		for _, o := range c.Ops {
+			if first, found := asked[o.ID]; found && o.Cmd == "once" && first < o.End {
+				continue // the audit's own question overtook the write and stopped it
+			}
 			if o.write() && o.Node != s.Node && o.End > s.Sent && o.End < s.Back && o.Status != "ERR" {
 				c.expect("sigterm", !o.failed(), c.Nodes[s.Node].ID, s, "failed", o)
 			}

@@ -231,6 +231,10 @@ func TestBrokenRecordsFail(t *testing.T) {
 		}},
 		{"fresh", "an increment of an old total", func(_ *record, o ops) { o["add 4"].Start, o["add 4"].End, o["add 4"].Value = 21*sec, 21*sec, "4" }},
 		{"sigterm", "fails a write", func(_ *record, o ops) { o["probe"].Status = uncertain }},
+		{"sigterm", "fails a write that is asked about later", func(r *record, o ops) {
+			r.Stops[0].Back = 8 * sec
+			o["first"].Status, o["ask first"].Value = uncertain, notSaved
+		}},
 		{"sigterm", "slow", func(r *record, _ ops) { r.Stops[0].Gone = 9 * sec }},
 	}
 	untried := map[string]bool{}

@@ -20,6 +20,7 @@ Each was settled by changing the check and rechecking the same record.
 - A keeper that got a write only after it was cut off from the reader counted for the first 1.75 s of that split.
 - A subscriber that was fresh during a split and stale again after it was held to the first `fresh`.
 - Other sessions' reads of a persistent client's key were replayed as the owner's.
+- `sigterm` blamed a restart for a write that the audit's own `ATOLL.OUTCOME` had overtaken on a busy machine.
 - An HTTP 504 with no ID counted as a refusal. It is a write in doubt.
 
 ## What stays assumed

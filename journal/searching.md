@@ -46,3 +46,4 @@ Only the standby's side is exempt. A host that loses its standby alone starts no
 
 **Not solved.** When the only way left needs new links over a satellite, there is one host, but views lack the far side for up to 2.5 s and writes wait 5 to 7 s.
 On six busy cores, real processes wait 5.6 to 9.2 s in `hubs-die` (7.8 s before), while the site copies the store, and 4.8 to 6.9 s in `satellite-swap`, whose views never change.
+With the new freshness rule merged, three more runs of each gave 2.9, 6.4 and 4.1 s, and 4.1, 6.0 and 4.4 s. No run had a wrong answer, or a change of host under load.

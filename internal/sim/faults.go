@@ -35,6 +35,20 @@ func (w *World) Apply(e scenario.Event) {
 		w.change(e)
 		return
 	}
+	if e.Node == scenario.Last {
+		e.Node = w.last
+	}
+	if w.scenario.SiteIndex(e.Node) >= 0 {
+		events, err := w.topology.Expand(e)
+		if err != nil {
+			panic(err)
+		}
+		for _, e := range events {
+			w.Apply(e)
+		}
+		w.last = e.Node
+		return
+	}
 	m := w.resolve(e.Node)
 	e.Node, w.last = m.ID, m.ID
 	switch e.Do {
@@ -97,10 +111,7 @@ func (w *World) noteIslands() {
 // resolve finds the node that a name in an event stands for.
 func (w *World) resolve(name string) *Machine {
 	role, site, isRole := scenario.Role(name)
-	switch {
-	case name == scenario.Last:
-		return w.Machine(w.last)
-	case !isRole:
+	if !isRole {
 		return w.Machine(name)
 	}
 	islands := w.network.islands()

@@ -37,7 +37,7 @@ func routeTo(from *Machine, to netip.AddrPort) netmodel.Route {
 func (n *network) media(m *Machine) []int {
 	media := []int{netmodel.LAN}
 	for link := range n.w.scenario.Links {
-		if sites := n.w.topology.Link(link).Sites; slices.Contains(sites[:], m.spec.Site) {
+		if l := n.w.topology.Link(link); slices.Contains(l.Sites[:], m.spec.Site) && l.Has(m.index) {
 			media = append(media, link)
 		}
 	}
@@ -51,14 +51,18 @@ func (n *network) addresses(m *Machine) (addrs []netip.AddrPort) {
 	return addrs
 }
 
-// seeds are the first two nodes of a node's site and of each site that it has a link to.
+// seeds are the first two nodes of a node's site and of each site that it has a link to,
+// and the other end of each link that it ends.
 func (n *network) seeds(m *Machine) (addrs []netip.AddrPort) {
 	met := map[int]int{}
 	for _, peer := range n.w.machines {
-		if met[peer.spec.Site]++; peer == m || met[peer.spec.Site] > 2 {
+		if met[peer.spec.Site]++; peer == m {
 			continue
 		}
 		for _, link := range n.media(peer) {
+			if met[peer.spec.Site] > 2 && (link == netmodel.LAN || n.w.topology.Link(link).Ends[0] < 0) {
+				continue
+			}
 			if sameSite := peer.spec.Site == m.spec.Site; sameSite == (link == netmodel.LAN) && slices.Contains(n.media(m), link) {
 				addrs = append(addrs, address(peer, link))
 			}

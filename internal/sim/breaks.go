@@ -262,15 +262,10 @@ func (w *World) beginPhase(islands, parts []int) {
 			}
 		}
 	}
-	if Witness {
-		w.shareSplits(islands, parts)
-	}
+	w.shareSplits(islands, parts)
 	w.logf("the parts are %v", parts)
 	w.phases = append(w.phases, phase{from: w.now, islands: islands, parts: parts})
 }
-
-// Witness lets a node that was stopped in a break take the word of one in its island that has timed it.
-var Witness bool
 
 // shareSplits makes a break of over a lease real for all nodes of an island, once it is for one of them.
 func (w *World) shareSplits(islands, parts []int) {

@@ -15,7 +15,7 @@ import (
 
 // Chaos is the run that a seed stands for: a mesh of 3 to 40 nodes, its hardware
 // and a storm of overlapping faults, after which all is mended and judged.
-func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) { return chaos(seed, log, Strict) }
+func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) { return chaos(seed, log, true) }
 
 // chaos without the faults of strain.go lets the seeds that once found a bug keep their storms.
 func chaos(seed uint64, log io.Writer, strained bool) (*World, check.Result, error) {

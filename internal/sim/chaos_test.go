@@ -18,11 +18,6 @@ var (
 	showLog   = flag.Bool("log", false, "print the nodes' logs and the faults")
 )
 
-func init() {
-	flag.BoolVar(&Strict, "strict", false, "check freshness by records, and add the harsher faults")
-	flag.BoolVar(&Witness, "witness", false, "let a node that was stopped in a split take its island's word for it")
-}
-
 func logWriter() io.Writer {
 	if *showLog {
 		return os.Stdout
@@ -58,7 +53,7 @@ func TestChaos(t *testing.T) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				if badLinkWait, err := runSeed(seed, Strict); err != nil {
+				if badLinkWait, err := runSeed(seed, true); err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", seed, err)
 				} else if badLinkWait {

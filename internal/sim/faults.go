@@ -262,12 +262,7 @@ func (w *World) BreakDisk(m *Machine, fault DiskFault, d time.Duration) {
 		disk.FailSyncs(false)
 	})
 	// The node's own clients cannot be served meanwhile, nor its partner in an island of two.
-	span := check.Span{From: w.now, To: w.now + d + time.Second}
-	if Strict {
-		w.record.Hindered = append(w.record.Hindered, span)
-	} else {
-		w.record.Turmoil = append(w.record.Turmoil, span)
-	}
+	w.record.Hindered = append(w.record.Hindered, check.Span{From: w.now, To: w.now + d + time.Second})
 }
 
 // Mend ends every fault: all links work, and all nodes run.

@@ -17,9 +17,6 @@ import (
 // that only in the keys that clients happen to read. This looks at records: whenever a keeper
 // would serve, and at each answer of a cache. The two excuses are in excuses.go.
 
-// Strict turns on the check of freshness by records, and the faults that it needs.
-var Strict bool
-
 // A ledger lists the writes that were answered as saved.
 type ledger struct {
 	saved  []*savedWrite // oldest first
@@ -74,9 +71,8 @@ func (m *Machine) noteSaved(start time.Duration, ops []record.Op, o order.Outcom
 		}
 		if found.in != nil {
 			s := &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), writer: m}
-			if w.saved = append(w.saved, s); Strict {
-				w.checkOneHost(s, start)
-			}
+			w.saved = append(w.saved, s)
+			w.checkOneHost(s, start)
 		}
 	}
 }
@@ -96,7 +92,7 @@ func (w *World) noteDue() {
 // checkCopy requires of a keeper that would serve a read now that it holds all that is due.
 func (m *Machine) checkCopy() {
 	w, d, store := m.w, &m.debts, m.Node.Store()
-	if !Strict || store == nil || d.failed || !m.Node.Fresh(m.Clock()) {
+	if store == nil || d.failed || !m.Node.Fresh(m.Clock()) {
 		return
 	}
 	w.noteDue()
@@ -119,7 +115,7 @@ func (m *Machine) checkCopy() {
 // checkAnswer requires of a read that began earlier that no due write would have changed its answer.
 func (m *Machine) checkAnswer(began time.Duration, r *cache.Read, a cache.Answer) {
 	w := m.w
-	if !Strict || a.Refusal != "" || r.Peek || m.debts.failed {
+	if a.Refusal != "" || r.Peek || m.debts.failed {
 		return
 	}
 	w.noteDue()

@@ -129,13 +129,6 @@ func (w *World) check(hindered []check.Span) check.Result {
 
 // excusedDetours lists those that a cut link caused, and those that grew into a real split.
 func (w *World) excusedDetours() []check.Span {
-	if !Strict {
-		var spans []check.Span
-		for _, at := range w.detours {
-			spans = append(spans, check.Span{From: at, To: at + detourTime})
-		}
-		return spans
-	}
 	return slices.DeleteFunc(w.detourSpans(), func(s check.Span) bool { return s.To-s.From <= lease && !slices.Contains(w.detours, s.From) })
 }
 
@@ -190,11 +183,5 @@ func (w *World) limits() check.Limits {
 	for _, l := range w.scenario.Links {
 		roundTrip += l.RTT + l.Jitter
 	}
-	changes := w.record.Changes
-	overlap := false
-	for i := 2; i < len(changes); i++ {
-		gap := changes[i].At - changes[i-1].At
-		overlap = overlap || gap > 0 && gap < 5*time.Second
-	}
-	return check.Limits{Lag: roundTrip + 400*time.Millisecond, ClockError: max(2*time.Second, 4*roundTrip), OutagePerFault: overlap, Strict: Strict, Linearize: 200}
+	return check.Limits{Lag: roundTrip + 400*time.Millisecond, ClockError: max(2*time.Second, 4*roundTrip), Strict: true, Linearize: 200}
 }

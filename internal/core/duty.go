@@ -81,6 +81,8 @@ func (n *Node) available() frontier.Frontier {
 
 func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
 
+func (n member) Watched(now time.Duration) bool { return n.barrier.Watched(now) }
+
 func (n member) NextDot() frontier.Dot { return n.duty.(*order.Standby).Next() }
 
 func (n member) InterruptedAt() time.Duration { return n.interruptedAt }

@@ -12,7 +12,11 @@ import (
 // stepFreshness judges the node's own copy.
 func (n *Node) stepFreshness(now time.Duration) {
 	n.hearBeyond(now)
-	n.lease.Heard(n.links.ReachedAt())
+	heard := n.links.ReachedAt()
+	if n.barrier.Wary() { // apps read without the loop, so the lease must run out in a freeze
+		heard = min(heard, now+frozenAfter-fresh.MaxAge)
+	}
+	n.lease.Heard(heard)
 	// A proof from a host with a partial copy says nothing about a whole one.
 	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
 		n.lease.Step(now, n.barrier, n.replica.Held())

@@ -25,6 +25,9 @@ func (n *Node) Queued(peer string) (bytes int) {
 // Neighbours lists the peers to which the node has a live link.
 func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }
 
+// Sees reports whether a node is in the view.
+func (n *Node) Sees(id string) bool { return n.view.Member(id) != nil }
+
 // Detouring reports whether the node has a whole copy, and yet sends its commands to another.
 func (n *Node) Detouring() bool { return n.whole() && n.front.Remote() }
 

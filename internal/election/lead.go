@@ -294,7 +294,9 @@ func inherit(o *epoch.Opening, p report) {
 	if len(parent.Ancestors) == 0 {
 		parent.Ancestors = p.ancestors
 	}
-	parent.Hosted = parent.Hosted || p.role == hosting
+	if p.role == hosting {
+		parent.Hosted, parent.Watched = true, p.watched
+	}
 	// A standby's marks are exact. A host's also count what never reached the standby.
 	if p.role == standingBy || p.role == hosting && !parent.Sealed {
 		parent.Sealed, parent.Marks = true, p.marks

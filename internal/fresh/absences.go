@@ -46,6 +46,20 @@ func (s *absences) missed(now time.Duration, id string) bool {
 	return !s.byNode[id].back && !s.split(now, id)
 }
 
+// missesIsland reports whether the nodes that left before a time, and are still missed, are enough to have a host.
+func (s *absences) missesIsland(now, before time.Duration) bool {
+	if now >= max(s.lastLeft, s.countFrom)+MaxAge {
+		return false
+	}
+	count := 0
+	for id, a := range s.byNode {
+		if a.leftAt < before && s.missed(now, id) {
+			count++
+		}
+	}
+	return count > 1
+}
+
 // justBack reports whether a member has come back from a short break within MaxAge.
 func (s *absences) justBack(now time.Duration, id string) bool {
 	return !s.split(now, id) && now-s.byNode[id].backAt < MaxAge

@@ -26,6 +26,7 @@ type Barrier struct {
 	self   string
 	absent absences
 	doubts doubts
+	wary   bool
 
 	opening    *epoch.Opening
 	early      Proof // the latest of another epoch, since proofs can overtake the opening
@@ -139,11 +140,24 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []Rival) {
 	b.absent.setView(now, v, len(rivals) > 0)
 	b.sureAt = min(b.sureAt, b.doubts.setRivals(now, &b.absent, rivals))
+	if b.doubts.debtIsBack = len(rivals) > 0 && len(b.waived.Intersect(b.due)) > 0; b.doubts.debtIsBack {
+		b.sureAt = never
+	}
 	b.review(now, now)
 }
 
+// Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
+// split is real, unless this node stops counting. So the verdict must not outlast a freeze.
+func (b *Barrier) Wary() bool { return b.wary }
+
+// Watched reports whether the node has run long enough, since a start or a freeze, to know its island.
+func (b *Barrier) Watched(now time.Duration) bool { return !b.doubts.blind(now, &b.absent) }
+
 // Woke notes that the node has not run since frozeAt.
 func (b *Barrier) Woke(frozeAt, now time.Duration) {
+	if b.Wary() {
+		b.sureAt = never
+	}
 	b.absent.woke(frozeAt, now)
 	b.doubts.woke(frozeAt, now)
 	for i, m := range b.missing {
@@ -260,6 +274,7 @@ func (b *Barrier) age() {
 // review finds what is in reach. What has just gone out of it did so by missingSince.
 func (b *Barrier) review(now, missingSince time.Duration) {
 	b.changes++
+	b.wary = b.absent.missesIsland(now, now+1)
 	v := b.absent.view
 	b.reach = b.proof.Holds
 	for _, h := range b.beyond {

@@ -14,7 +14,8 @@ const longFreeze = MaxAge / 2
 // doubts are the reasons to think that some epoch besides the followed one is saving
 // writes, with no real split to excuse them. Proofs make no read fresh while there is one.
 type doubts struct {
-	unsealed []Rival // that the followed epoch has not sealed, in view or not
+	unsealed   []Rival // that the followed epoch has not sealed, in view or not
+	debtIsBack bool    // a rival is in view, and may have what this node has waived
 
 	// After a start or a freeze the view is out of date, and the nodes that it then
 	// loses may have given this one up long before.
@@ -31,13 +32,16 @@ type Rival struct {
 
 // own reports a doubt of this node's reads.
 func (d *doubts) own(now time.Duration, s *absences) bool {
-	return d.ofRivals(now, s) || d.lostOnWaking(now, s)
+	return d.debtIsBack || d.ofRivals(now, s) || d.lostOnWaking(now, s)
 }
 
 // islandWide reports a doubt that this node, as host, must pass on. A short freeze is its own affair: the others saw it.
 func (d *doubts) islandWide(now time.Duration, s *absences, allInView func() bool) bool {
-	blind := now < d.blindFrom+MaxAge && !(d.frozeAt == never && allInView())
-	return blind || d.ofRivals(now, s) || d.blindFrom != never && d.lostOnWaking(now, s)
+	return d.ofRivals(now, s) || d.blind(now, s) && !(d.frozeAt == never && allInView())
+}
+
+func (d *doubts) blind(now time.Duration, s *absences) bool {
+	return now < d.blindFrom+MaxAge || d.blindFrom != never && d.lostOnWaking(now, s)
 }
 
 func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
@@ -49,13 +53,7 @@ func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
 	if d.frozeAt == never || now >= d.wokeAt+2*MaxAge {
 		return false
 	}
-	lost := 0
-	for id, a := range s.byNode {
-		if a.leftAt < d.wokeAt+MaxAge && s.missed(now, id) {
-			lost++
-		}
-	}
-	return lost > 1
+	return s.missesIsland(now, d.wokeAt+MaxAge)
 }
 
 // setRivals takes those that are in view. It returns the time since which one may have been saving unnoticed, or now.
@@ -77,7 +75,7 @@ func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
 		if o.Epoch.Host == self {
 			d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
 		}
-		if p.Hosted && p.Epoch.Host != self { // the host that took over meanwhile has reported
+		if p.Watched && p.Epoch.Host != self { // the host that took over meanwhile has reported
 			d.blindFrom, d.wokeAt = never, never
 		}
 	}

@@ -113,8 +113,9 @@ func (l *Lease) Ample(now time.Duration) bool { return l.asOf.Load() > int64(now
 
 // Heard notes the last time at which a peer is known to have heard this node. Proofs
 // still reach a node that nobody hears, but it is alone, so its lease ends with that time too.
+// An earlier time than the last ends the lease sooner.
 func (l *Lease) Heard(at time.Duration) {
-	if at-time.Duration(l.heardAt.Load()) >= heardGrain {
+	if ahead := at - time.Duration(l.heardAt.Load()); ahead < 0 || ahead >= heardGrain {
 		l.heardAt.Store(int64(at))
 	}
 }

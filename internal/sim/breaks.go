@@ -12,8 +12,9 @@ import (
 )
 
 // Nodes are apart while no path through running nodes joins them. A path that exists ends a
-// break only once packets have crossed it both ways and word of that can have spread, or
-// else after detourTime. The groups that this leaves are parts: each lies within a true island.
+// break once packets have crossed it both ways and word of that has reached both sides, and
+// after detourTime in any case. Only the network begins one, so a false split earns nothing.
+// The groups that this leaves are parts: each lies within a true island.
 
 const (
 	// lease is the promise of freshness, and so how long a break must last to be a real split.
@@ -24,6 +25,8 @@ const (
 	idleAfter = time.Second
 	// Until this many packets have crossed each way, a handshake may still be waiting for a lost one.
 	exchange = 3
+	// lookAgain is how often two parts that talk are checked for word of each other.
+	lookAgain = 10 * time.Millisecond
 )
 
 // breaks is the history of who was apart from whom.
@@ -212,10 +215,25 @@ func (w *World) noteThrough(r netmodel.Route) {
 		return
 	}
 	w.meeting[pair] = true
-	w.After(w.newsTime(), func() {
-		if delete(w.meeting, pair); w.talk(r.From, r.To) {
+	var look func()
+	look = func() {
+		switch parts := w.phase().parts; {
+		case !w.talk(r.From, r.To) || together(parts, r.From, r.To):
+			delete(w.meeting, pair)
+		case w.heardOf(r.From, r.To) && w.heardOf(r.To, r.From):
+			delete(w.meeting, pair)
 			w.joinParts(func(a, b int) bool { return pair == [2]int{min(a, b), max(a, b)} })
+		default:
+			w.After(lookAgain, look)
 		}
+	}
+	w.After(0, look)
+}
+
+// heardOf reports whether every node in one node's part has another in its view.
+func (w *World) heardOf(node, other int) bool {
+	return !slices.ContainsFunc(w.machines, func(m *Machine) bool {
+		return together(w.phase().parts, node, m.index) && !m.Node.Sees(w.machines[other].ID)
 	})
 }
 
@@ -223,18 +241,6 @@ func (w *World) noteThrough(r netmodel.Route) {
 func (w *World) talk(a, b int) bool {
 	carried := func(r netmodel.Route) bool { return w.through[r].packets >= exchange }
 	return w.phase().islands[a] == w.phase().islands[b] && w.network.anyPath(a, b, carried) && w.network.anyPath(b, a, carried)
-}
-
-// newsTime is how long word of a new link may take to cross the mesh.
-func (w *World) newsTime() time.Duration {
-	const withinSites = 100 * time.Millisecond // with a lost packet
-	d := withinSites
-	for i := range w.scenario.Links {
-		if l := w.topology.Link(i); l.Up {
-			d += l.RTT + l.Jitter
-		}
-	}
-	return d
 }
 
 func (w *World) beginPhase(islands, parts []int) {

@@ -11,10 +11,23 @@ import (
 // waived reports whether a real split has taken every holder of a write from a node,
 // and none has been back for a lease by the time that a read began.
 func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
+	if w.lostSince(m, s, began, func(lost bool) bool { return lost }) {
+		return true
+	}
+	// A node that was stopped meanwhile may take its island's word, while no holder is back.
+	return m.timingFrom > s.at-lease && w.lostSince(m, s, began, func(bool) bool {
+		return slices.ContainsFunc(w.machines, func(o *Machine) bool {
+			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) && w.merging(o, s)
+		})
+	})
+}
+
+// lostSince looks back for a phase that excuses a write, with no holder in the node's part for over a lease since.
+func (w *World) lostSince(m *Machine, s *savedWrite, began time.Duration, excuses func(lost bool) bool) bool {
 	end, backUntil := w.now, began
 	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
 		switch back, lost := w.holdersIn(i, m, s, w.endOfPhase(i)); {
-		case lost:
+		case !back && excuses(lost):
 			return true
 		case !back:
 			backUntil = min(w.phases[i].from, began)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/epoch"
@@ -58,6 +59,8 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 
 func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
 	n.relay.Spread(p)
+	// The host may not have heard of this node's own tail yet.
+	p.Beyond = epoch.AddHolders(slices.Clone(p.Beyond), n.beyond(p.Holds))
 	n.barrier.Add(now, p)
 	n.barrier.Merged(n.front.Held())
 	n.tellBeyond()
@@ -65,8 +68,10 @@ func (n *Node) takeProof(now time.Duration, p fresh.Proof) {
 }
 
 // tellBeyond offers the host what this node has and it may lack.
-func (n *Node) tellBeyond() {
-	n.relay.Hold(epoch.Holder{Node: n.cfg.ID, Boot: n.boot, Position: n.available().Minus(n.barrier.HostHolds())})
+func (n *Node) tellBeyond() { n.relay.Hold(n.beyond(n.barrier.HostHolds())) }
+
+func (n *Node) beyond(hostHolds frontier.Frontier) epoch.Holder {
+	return epoch.Holder{Node: n.cfg.ID, Boot: n.boot, Position: n.available().Minus(hostHolds).Minus(n.barrier.Following().Own())}
 }
 
 // hearBeyond lets a host wait for its members' records before its first proof, as others learn of them from proofs.

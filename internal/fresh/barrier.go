@@ -174,7 +174,9 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 		b.knownAt = never // the epoch's records may be of any age
 	}
 	foreign := o.Foreign(last.Epoch)
-	b.name(b.knownAt, o.Inherited().Minus(foreign))
+	ours := o.Inherited().Minus(foreign)
+	b.name(b.knownAt, ours.Intersect(last.Own()))
+	b.name(never, ours.Minus(b.named)) // its holders may have fetched another island's records before they reported
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
 	b.excuse(foreign)
 

@@ -17,6 +17,7 @@ type absences struct {
 	byNode map[string]absence
 	// countFrom is when this node last started, or woke from a freeze of over MaxAge. It cannot tell who was away before.
 	countFrom time.Duration
+	startedAt time.Duration
 	lastLeft  time.Duration // when any node last left
 	rivalry   bool          // a member serves another epoch than this node's
 	mergedAt  time.Duration // when that last ended
@@ -29,7 +30,7 @@ type absence struct {
 }
 
 func newAbsences(now time.Duration) absences {
-	return absences{view: &view.View{}, byNode: map[string]absence{}, countFrom: now, lastLeft: now}
+	return absences{view: &view.View{}, byNode: map[string]absence{}, countFrom: now, startedAt: now, lastLeft: now}
 }
 
 // split reports whether a node is across a real split. One that was never seen has been away since the start.
@@ -48,6 +49,9 @@ func (s *absences) missed(now time.Duration, id string) bool {
 
 // missesIsland reports whether the nodes that left before a time, and are still missed, are enough to have a host.
 func (s *absences) missesIsland(now, before time.Duration) bool {
+	if now < s.startedAt+MaxAge { // it cannot count those that it has never seen
+		return true
+	}
 	if now >= max(s.lastLeft, s.countFrom)+MaxAge {
 		return false
 	}
@@ -93,6 +97,9 @@ func (s *absences) woke(frozeAt, now time.Duration) {
 	frozen := now - frozeAt
 	for id, a := range s.byNode {
 		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge}
+	}
+	if frozeAt < s.startedAt+MaxAge {
+		s.startedAt += frozen
 	}
 	s.countFrom, s.lastLeft, s.mergedAt = resume(s.countFrom, frozeAt, now), s.lastLeft+frozen, s.mergedAt+frozen
 }

@@ -26,7 +26,7 @@ func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
 func (w *World) lostSince(m *Machine, s *savedWrite, began time.Duration, excuses func(lost bool) bool) bool {
 	end, backUntil := w.now, began
 	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
-		switch back, lost := w.holdersIn(i, m, s, w.endOfPhase(i)); {
+		switch back, lost := w.holdersIn(i, m, s); {
 		case !back && excuses(lost):
 			return true
 		case !back:
@@ -40,9 +40,9 @@ func (w *World) lostSince(m *Machine, s *savedWrite, began time.Duration, excuse
 }
 
 // holdersIn looks at the end of a phase. It reports whether a node in m's part had a
-// write's record, or else whether a break, real by a given time, lay between m and all that had it.
+// write's record, or else whether a real split lay between m and all that had it.
 // A node that got the record only after it had left m does not count.
-func (w *World) holdersIn(i int, m *Machine, s *savedWrite, realBy time.Duration) (back, lost bool) {
+func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
 	p, end, blocked := w.phases[i], w.endOfPhase(i), false
 	for _, h := range w.machines {
 		if p.holds != nil && !p.holds[h.index].Has(s.Dot) || p.holds == nil && !h.holds().Has(s.Dot) {
@@ -51,7 +51,7 @@ func (w *World) holdersIn(i int, m *Machine, s *savedWrite, realBy time.Duration
 		if together(p.parts, m.index, h.index) {
 			return true, false
 		}
-		if g, ok := w.gapAt(m.index, h.index, end); ok && g.realBy(realBy) {
+		if g, ok := w.gapAt(m.index, h.index, end); ok && g.realBy(end) {
 			lost = true
 		} else if !ok || g.otherHolds.Has(s.Dot) || g.from > g.began {
 			blocked = true
@@ -101,13 +101,8 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 		return "had ended before the write"
 	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
-		// Records cross as soon as a path is back, though the break may become real only after that.
-		realBy := w.endOfPhase(i)
-		if i+1 < len(w.phases) && together(w.phases[i+1].islands, m.index, other.index) {
-			realBy = w.now
-		}
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
-			if _, lost := w.holdersIn(i, m, s, realBy); lost {
+			if back, _ := w.holdersIn(i, m, s); !back {
 				return ""
 			}
 		}

@@ -85,8 +85,6 @@ func (n member) Watched(now time.Duration) bool { return n.barrier.Watched(now) 
 
 func (n member) NextDot() frontier.Dot { return n.duty.(*order.Standby).Next() }
 
-func (n member) InterruptedAt() time.Duration { return n.interruptedAt }
-
 func (n member) Whole() bool { return n.whole() }
 
 func (n member) Held() frontier.Frontier { return n.replica.Held() }

@@ -97,12 +97,11 @@ type Node struct {
 
 	heldSynced []byte // see wake.go
 
-	followedAt    time.Duration
-	interruptedAt time.Duration // when it last started, was alone or was frozen
-	steppedAt     time.Duration
-	wokeAt        time.Duration // from the last freeze
-	aloneSince    time.Duration
-	lastAlone     time.Duration
+	followedAt time.Duration
+	steppedAt  time.Duration
+	wokeAt     time.Duration // from the last freeze
+	aloneSince time.Duration
+	lastAlone  time.Duration
 
 	retiring          bool
 	retiredAt, usedAt time.Duration // see Retire
@@ -123,7 +122,7 @@ type Node struct {
 
 // New opens a node's disk, which blocks while it replays.
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
-	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, interruptedAt: now, aloneSince: now,
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, aloneSince: now,
 		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
@@ -150,7 +149,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	}
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor,
-		Known: func() int { return len(n.mesh.Known()) }, Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
+		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.wireDataPath(now)
 	n.tellBeyond()
 	n.takeView(now)

@@ -54,15 +54,10 @@ func (n *Node) stepFeed(now time.Duration) {
 	n.links.Expect(now, n.feed.Rate())
 }
 
-func (n *Node) interrupt(now time.Duration) {
-	n.interruptedAt = now
-	n.lease.Interrupt(now)
-}
-
 func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
 		n.wokeAt = now
-		n.interrupt(now)
+		n.lease.Interrupt(now)
 		n.barrier.Woke(n.steppedAt, now)
 	}
 	n.steppedAt = now
@@ -115,7 +110,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 		n.aloneSince = now
 	} else {
 		n.lastAlone = now
-		n.interrupt(now)
+		n.lease.Interrupt(now)
 	}
 	n.hopeless.Store(now-n.aloneSince > hopelessAfter)
 }

@@ -55,8 +55,6 @@ type Node interface {
 	Watched(now time.Duration) bool
 	// Owed is what the node must still get from the epochs that the followed one took over.
 	Owed() frontier.Frontier
-	// InterruptedAt is when the node last started, was alone or was frozen.
-	InterruptedAt() time.Duration
 	// SendUp sends msg towards the elected node.
 	SendUp(now time.Duration, msg []byte)
 }
@@ -73,8 +71,6 @@ type Config struct {
 	Boot uint64
 	// Floor is the highest epoch number followed before this boot.
 	Floor uint64
-	// Known counts the nodes ever met, this one included.
-	Known func() int
 	Node  Node
 	Clock *fresh.Clock
 	Links Links
@@ -92,10 +88,9 @@ type Config struct {
 type Elector struct {
 	Config
 
-	view      *view.View
-	elected   *view.Advert // nil if the view elects nobody
-	electedAt time.Duration
-	notices   []posted // of the members that have one, best rank first
+	view    *view.View
+	elected *view.Advert // nil if the view elects nobody
+	notices []posted     // of the members that have one, best rank first
 
 	following  *epoch.Opening // never nil, and its epoch only rises
 	role       role           // in following
@@ -156,7 +151,6 @@ func (e *Elector) SetView(now time.Duration, v *view.View) {
 	}
 	was := e.Elected()
 	if e.elected = Host(v); e.Elected() != was {
-		e.electedAt = now
 		e.Log.Info("view elects another host", "host", e.Elected(), "was", was, "members", len(v.Members))
 	}
 }

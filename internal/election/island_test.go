@@ -185,7 +185,6 @@ func (n *node) Held() frontier.Frontier       { return n.holds }
 func (n *node) Watched(time.Duration) bool    { return true }
 func (n *node) Continuous(time.Duration) bool { return true }
 func (n *node) Owed() frontier.Frontier       { return nil }
-func (n *node) InterruptedAt() time.Duration  { return 0 }
 
 // wantEpoch requires that all of the host's island follow one open epoch, and returns it.
 func (m *mesh) wantEpoch(host, standby string) *epoch.Opening {

@@ -149,27 +149,10 @@ func (d *drill) limits(changes []mesh.Change) check.Limits {
 	}
 	const jitterAndQueues, probePeriod = 400 * time.Millisecond, 500 * time.Millisecond
 	return check.Limits{
-		Lag:            roundTrip + jitterAndQueues + applying,
-		Finding:        probePeriod + 2*roundTrip + jitterAndQueues + applying, // a probe, then a handshake
-		ClockError:     max(2*time.Second, 4*roundTrip),
-		OutagePerFault: faultsOverlap(d.sc),
+		Lag:        roundTrip + jitterAndQueues + applying,
+		Finding:    probePeriod + 2*roundTrip + jitterAndQueues + applying, // a probe, then a handshake
+		ClockError: max(2*time.Second, 4*roundTrip),
 	}
-}
-
-// faultsOverlap reports whether a fault may strike during the election that the one before it caused.
-func faultsOverlap(sc *scenario.Scenario) bool {
-	const election = 5 * time.Second
-	last := -election
-	for _, e := range sc.Events {
-		if e.Do == scenario.DoStart || e.Do == scenario.DoRate || e.Do == scenario.DoClock {
-			continue
-		}
-		if e.At != last && e.At-last < election {
-			return true
-		}
-		last = e.At
-	}
-	return false
 }
 
 // turmoil lists the spans in which an island hangs on a link that loses so much that it is neither up nor down.

@@ -183,5 +183,5 @@ func (w *World) limits() check.Limits {
 	for _, l := range w.scenario.Links {
 		roundTrip += l.RTT + l.Jitter
 	}
-	return check.Limits{Lag: roundTrip + 400*time.Millisecond, ClockError: max(2*time.Second, 4*roundTrip), Strict: true, Linearize: 200}
+	return check.Limits{Lag: roundTrip + 400*time.Millisecond, ClockError: max(2*time.Second, 4*roundTrip), Linearize: 200}
 }

@@ -48,7 +48,6 @@ func makeBigRun(ops, keys, nodes int) *Run {
 		m.run.Nodes = append(m.run.Nodes, fmt.Sprint("n", n))
 		m.run.Sessions = append(m.run.Sessions, new(Session), new(Session), new(Session), new(Session))
 	}
-	m.run.Limits.Strict = true
 	m.run.Changes = []Change{{At: 0, Islands: m.islands}}
 	for i := range ops {
 		now := time.Duration(float64(length)*float64(i)/float64(ops)) + 1

@@ -25,7 +25,7 @@ func (t *timeline) cutStays() {
 			}
 			if p.life != before.places[n].life || !p.keeps && changesKeepers(before, now, n) {
 				p.stay, p.newKeepers = p.stay+1, now.from
-			} else if t.limits.Strict && (!p.keeps || borrows[n]) && t.losesKeepers(n, e) {
+			} else if (!p.keeps || borrows[n]) && t.losesKeepers(n, e) {
 				p.stay, borrows[n] = p.stay+1, false
 			}
 		}

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -89,7 +88,6 @@ func newAudit(run *Run, big bool) (*audit, error) {
 	if limits.Finding == 0 {
 		limits.Finding = 500*time.Millisecond + limits.Lag
 	}
-	limits.Strict = limits.Strict || os.Getenv("ATOLL_STRICT") == "1"
 	for n, id := range run.Nodes {
 		a.nodes[id] = n
 	}

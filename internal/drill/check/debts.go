@@ -66,7 +66,7 @@ func (d *debts) writer() int32 { return d.cohorts[d.w.holder].fate }
 // owedFrom returns from when, to the end of an era, a cohort has no excuse for the write.
 func (d *debts) owedFrom(e int, reader *member, holders func() []holder) time.Duration {
 	w, n := d.w, d.cohorts[reader.cohort].fate
-	if !w.saved || !d.limits.Strict {
+	if !w.saved {
 		return never
 	}
 	x := d.excuseAt(n)

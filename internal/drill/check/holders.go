@@ -23,7 +23,7 @@ type showing struct {
 // noteShowing keeps each cohort's first showing of a write, unless the cohort
 // will prove before any fault that it has all writes of that age.
 func (j *judge) noteShowing(s *step, w *write) {
-	if !j.limits.Strict || !w.saved {
+	if !w.saved {
 		return
 	}
 	era := &j.eras[j.eraAt(s.End)]
@@ -48,7 +48,7 @@ func (a *audit) usedOwnCopy(op *Op) bool {
 // namedHolders appends those that the record names: the writer if it is a keeper,
 // the receipt's host and standby, and the keepers that showed the write.
 func (j *judge) namedHolders(holders []holder, w *write) []holder {
-	if !w.saved || !j.limits.Strict {
+	if !w.saved {
 		return holders
 	}
 	s := &j.steps[w.step]
@@ -93,7 +93,7 @@ func (s *Session) regimeAt(index uint32) *regime {
 // node held it that had been in the island ever since, with no merge.
 func (j *judge) inherits(of, w int32) bool {
 	s, write := &j.stretches[of], &j.writes[w]
-	if !j.limits.Strict || !write.saved || s.firstAnswer == never || write.start >= s.From || write.start < s.mergedBefore {
+	if !write.saved || s.firstAnswer == never || write.start >= s.From || write.start < s.mergedBefore {
 		return false
 	}
 	era := &j.eras[j.eraAt(s.firstAnswer)]

@@ -98,7 +98,7 @@ func (t *timeline) inherit(e int, island int32) lineage {
 		return old.lineage
 	case len(arrived) == 0 && stayed == old.size-1 && calm:
 		l.joined, l.regrouped, l.settles, l.stretch = old.joined, old.regrouped, old.settles, old.stretch
-	case len(arrived) == 0 && t.limits.Strict:
+	case len(arrived) == 0:
 		l.joined, l.settles = old.joined, old.settles
 	case len(arrived) == 1 && stayed == old.size:
 		l.newcomer, l.owesFrom = int32(arrived[0]), t.owesFrom(e, arrived[0])
@@ -106,7 +106,7 @@ func (t *timeline) inherit(e int, island int32) lineage {
 			l.regrouped = old.regrouped
 		}
 		// Two that return close together may have an epoch of their own.
-		if l.regrouped < l.since || t.limits.Strict && stayed >= 2 && l.since-old.joined >= settleLimit && t.bringsNoHost(e, arrived[0], old.island) {
+		if l.regrouped < l.since || stayed >= 2 && l.since-old.joined >= settleLimit && t.bringsNoHost(e, arrived[0], old.island) {
 			l.settles, l.stretch = old.settles, old.stretch
 		}
 	}
@@ -139,7 +139,7 @@ func (t *timeline) owesFrom(e, node int) time.Duration {
 	from := never
 	for _, era := range slices.Backward(t.eras[:e]) {
 		switch p := era.places[node]; {
-		case p.size > 1 || era.turmoil || p.size == 1 && t.limits.Strict:
+		case p.island != none || era.turmoil:
 			return from
 		case t.eras[e].from-era.from > settleLimit+blur:
 			return always

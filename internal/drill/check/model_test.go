@@ -93,7 +93,7 @@ func each(set *big.Int) (members []int) {
 func simulate(seed uint64, planted bug) *Run {
 	m := &model{rng: rand.New(rand.NewPCG(seed, 1)), bug: planted, timers: map[time.Duration][]func(){}, nextID: FirstID}
 	m.exact = m.rng.IntN(2) == 0
-	m.run.Limits = Limits{Strict: true, Linearize: 200}
+	m.run.Limits = Limits{Linearize: 200}
 	for k := range 6 {
 		m.run.Keys = append(m.run.Keys, Key{Counter: k >= 4, Preloaded: m.rng.IntN(2) == 0})
 		m.ofKey = append(m.ofKey, new(big.Int))

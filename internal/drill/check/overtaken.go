@@ -6,7 +6,7 @@ package check
 // overtakes reports whether b is such a later write, and a the uncertain one.
 func (r *register) overtakes(b, a int32) bool {
 	wa, wb := &r.writes[a], &r.writes[b]
-	if a == 0 || b == 0 || wa.saved || !wb.saved || wa.step > wb.step || !r.limits.Strict {
+	if a == 0 || b == 0 || wa.saved || !wb.saved || wa.step > wb.step {
 		return false
 	}
 	s := &r.steps[wa.step]

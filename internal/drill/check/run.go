@@ -95,11 +95,6 @@ type Limits struct {
 	// Finding bounds how long nodes take to find each other once a path is back.
 	// Default 500 ms plus Lag.
 	Finding time.Duration
-	// Strict lets only a real split excuse an old answer, and only a merge excuse
-	// a second order. ATOLL_STRICT=1 in the environment sets it too.
-	Strict bool
-	// OutagePerFault starts a write's 5 s anew at each change to its island. Strict ignores it.
-	OutagePerFault bool
 	// Linearize also gives each settled island's writes to Porcupine, for keys
 	// with at most this many of them. About 200 suits the simulator.
 	Linearize int

@@ -92,9 +92,6 @@ func (t *timeline) struckAgain(node, e int) bool {
 	if e == 0 || p.since < t.eras[e].from {
 		return false
 	}
-	if !t.limits.Strict {
-		return t.limits.OutagePerFault
-	}
 	gap := p.since - t.eras[e-1].places[node].since
 	return 0 < gap && gap < outageLimit && p.newcomer == none
 }

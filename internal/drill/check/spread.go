@@ -27,7 +27,7 @@ func (j *judge) spread(w *write, due, held []time.Duration) {
 			}
 			if held[c] == never {
 				waiting = true
-			} else if reader.keeps && j.limits.Strict {
+			} else if reader.keeps {
 				j.holders = append(j.holders, holder{c, held[c], reader.joined <= w.start})
 			}
 		}

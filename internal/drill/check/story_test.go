@@ -20,7 +20,7 @@ func at(s float64) time.Duration { return time.Duration(s * float64(time.Second)
 func newStory() *story {
 	return &story{Run: Run{
 		Nodes: []string{"a", "b", "c", "d"}, Keys: []Key{{Preloaded: true}, {Counter: true}},
-		Changes: []Change{{At: 0, Islands: []int{0, 0, 0, 0}}}, Limits: Limits{Strict: true, Linearize: 100},
+		Changes: []Change{{At: 0, Islands: []int{0, 0, 0, 0}}}, Limits: Limits{Linearize: 100},
 	}}
 }
 

@@ -140,12 +140,12 @@ func (t *timeline) cutEras(run *Run, changes []Change) {
 	}
 	// Excuses begin only with an era, so one begins wherever a split may become real.
 	for _, c := range changes {
-		if t.limits.Strict && slices.ContainsFunc(c.Islands, func(label int) bool { return label < 0 || label != c.Islands[0] }) {
+		if slices.ContainsFunc(c.Islands, func(label int) bool { return label < 0 || label != c.Islands[0] }) {
 			cuts = append(cuts, c.At+realAfter)
 		}
 	}
 	for _, s := range run.Turmoil {
-		if t.limits.Strict && s.From+realAfter < s.To {
+		if s.From+realAfter < s.To {
 			cuts = append(cuts, s.From+realAfter)
 		}
 	}

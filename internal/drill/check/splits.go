@@ -32,17 +32,38 @@ type fate struct {
 	splits      [][]split // by the other side's fate, oldest first
 }
 
-// findSplits works out each pair's real splits.
+// findSplits works out each pair's real splits: first those that a node timed
+// itself, and then with those that it took from an island that it joined.
 func (t *timeline) findSplits() {
-	for i := range t.fates {
-		f := &t.fates[i]
-		for _, other := range t.fates {
-			f.splits = append(f.splits, t.splitsBetween(f.node, other.node))
+	for other, far := range t.fates {
+		timed := make([][]split, len(t.fates))
+		for i, f := range t.fates {
+			timed[i] = t.splitsBetween(f.node, far.node, nil)
+		}
+		vouched := t.vouchedIslands(timed)
+		for i := range t.fates {
+			f := &t.fates[i]
+			f.splits = slices.Insert(f.splits, other, t.splitsBetween(f.node, far.node, vouched))
 		}
 	}
 }
 
-func (t *timeline) splitsBetween(node, other int) (splits []split) {
+// vouchedIslands lists, by era, the islands in which a node is in one of these splits.
+func (t *timeline) vouchedIslands(byFate [][]split) [][]int32 {
+	islands := make([][]int32, len(t.eras))
+	for i, splits := range byFate {
+		for _, s := range splits {
+			for e := s.era; e < len(t.eras) && t.eras[e].from < s.To; e++ {
+				if island := t.eras[e].places[t.fates[i].node].island; island != none {
+					islands[e] = include(islands[e], island)
+				}
+			}
+		}
+	}
+	return islands
+}
+
+func (t *timeline) splitsBetween(node, other int, vouched [][]int32) (splits []split) {
 	var ran time.Duration
 	s, absence := split{Span: Span{always, always}, era: none}, Span{always, always}
 	keep := func() {
@@ -73,6 +94,10 @@ func (t *timeline) splitsBetween(node, other int) (splits []split) {
 			absence.To = era.to
 		}
 		if (p.island != none || era.turmoil) && s.To > era.from && s.era == none {
+			// Only a node that was away as the break began has no count of its own to go by.
+			if vouched != nil && s.From < absence.To && p.island != q.island && slices.Contains(vouched[e], p.island) {
+				ran = staleLimit
+			}
 			if ran += min(s.To, era.to) - era.from; ran > realAfter {
 				s.era = e
 			}

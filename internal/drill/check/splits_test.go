@@ -85,6 +85,13 @@ var splitCases = []storyCase{
 		s.each(set(15, a, 2), get(pick(wrong, 22.0, 21), c, Preload))
 		s.end(2, 0)
 	}},
+	{"unless its island has", Fresh, func(s *story, wrong bool) {
+		s.islands(10, 0, 0, -1, pick(wrong, 1, -1))
+		s.islands(20, 0, 0, 1, 1)
+		s.islands(40, 0, 0, 0, 0)
+		s.each(set(15, a, 2), get(21, c, Preload))
+		s.end(2, 0)
+	}},
 	{"a split began when its node stopped", Fresh, func(s *story, wrong bool) {
 		s.pause(10, 20, c, d)
 		s.splitFor(pick(wrong, 22.0, 24), 30)

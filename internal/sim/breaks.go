@@ -233,7 +233,7 @@ func (w *World) noteThrough(r netmodel.Route) {
 // heardOf reports whether every node in one node's part has another in its view.
 func (w *World) heardOf(node, other int) bool {
 	return !slices.ContainsFunc(w.machines, func(m *Machine) bool {
-		return together(w.phase().parts, node, m.index) && !m.Node.Sees(w.machines[other].ID)
+		return together(w.phase().parts, node, m.index) && m.Node != nil && !m.Node.Sees(w.machines[other].ID)
 	})
 }
 
@@ -257,7 +257,9 @@ func (w *World) beginPhase(islands, parts []int) {
 		}
 		for other := range parts {
 			was, is := together(last.parts, m.index, other), together(parts, m.index, other)
-			if gaps := &w.gaps[m.index][other]; was && !is {
+			if gaps := &w.gaps[m.index][other]; was && !is && w.unmerged(m, w.machines[other]) {
+				(*gaps)[len(*gaps)-1].to = forever
+			} else if was && !is {
 				g := gap{began: w.now, from: w.now, to: forever, realAt: forever, left: lease, otherHolds: last.holds[other], sinceReboot: m.bootedAt > 0 && w.now-m.bootedAt < lease}
 				if parts[m.index] >= 0 {
 					g.realAt = w.now + lease
@@ -271,6 +273,17 @@ func (w *World) beginPhase(islands, parts []int) {
 	w.shareSplits(islands, parts)
 	w.logf("the parts are %v", parts)
 	w.phases = append(w.phases, phase{from: w.now, islands: islands, parts: parts})
+}
+
+// unmerged reports whether two nodes have met since their last break, but too briefly to share an epoch.
+// That break then goes on. Otherwise a site on a flapping link would have to stop every read in the mesh.
+func (w *World) unmerged(m, other *Machine) bool {
+	gaps := w.gaps[m.index][other.index]
+	if len(gaps) == 0 || !m.Running() {
+		return false
+	}
+	met := gaps[len(gaps)-1].to
+	return w.now-met < detourTime && m.timingFrom <= gaps[len(gaps)-1].from && m.followedUntil[other.lastEpoch] < met && other.followedUntil[m.lastEpoch] < met
 }
 
 // shareSplits makes a break of over a lease real for all nodes of an island, once it is for one of them.

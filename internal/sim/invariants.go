@@ -104,7 +104,7 @@ func (w *World) checkOneHost(s *savedWrite, start time.Duration) {
 		return
 	}
 	for _, later := range w.saving[i+1:] {
-		if later.from <= own.from || later.firstSaved >= start || w.saving[i].rivalled {
+		if later.from <= own.from || later.firstSaved >= start || w.saving[i].rivalled || w.copied(own.Host) || w.copied(later.Host) {
 			continue
 		}
 		gaps := w.gaps[s.host.index][w.Machine(later.Host).index]
@@ -114,4 +114,9 @@ func (w *World) checkOneHost(s *savedWrite, start time.Duration) {
 				s.epoch, start, later.Epoch, later.firstSaved, later.Host, w.describeBreak(s.host, w.Machine(later.Host)))
 		}
 	}
+}
+
+// copied reports whether a second machine runs under a node's ID, so that the ID does not say where a host is.
+func (w *World) copied(id string) bool {
+	return slices.ContainsFunc(w.machines, func(m *Machine) bool { return m.ID == id && m != w.Machine(id) })
 }

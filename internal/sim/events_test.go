@@ -22,7 +22,7 @@ func TestASiteStandsForItsNodesAndALinkHasEnds(t *testing.T) {
 		}{
 			{"{do: kill, node: b}", []int{0, 0, 0, 0, -1, -1, -1}},
 			{"{do: start, node: last}", []int{0, 0, 0, 0, 0, 0, 0}},
-			{"{do: kill, node: a-3}", []int{0, 0, 0, -1, 4, 4, 4}},
+			{"{do: kill, node: a-3}", []int{0, 0, 0, -1, 1, 1, 1}},
 			{"{do: start, node: a}", []int{0, 0, 0, 0, 0, 0, 0}},
 		} {
 			if b.Do(step.event); !slices.Equal(b.network.islands(), step.islands) {

@@ -19,12 +19,13 @@ It is one case of several. The first write can wait in any queue, be saved in an
 A floor needs the session to know of its doubt. Two additions cover a write with no answer.
 
 - The Go client agrees on a ceiling ahead of its writes, with `ATOLL.SESSION IFLOST`. It then has the floor already. This is exact, even for a write that the network holds.
-- Any other token has an ID. The host remembers each session's last arrival at each key for 5 s. A new host cannot know whose the last epoch's writes were, so it takes them for anyone's. A node that wakes dates the writes of its first 300 ms to the start of its stall. This cannot be exact: two writes that carry the same token differ only in real time.
+- Any other token has an ID. The host remembers each session's last arrival at each key for 5 s. A new host cannot know whose the last epoch's writes were, so it takes them for anyone's. A node that wakes refuses them for 300 ms. This cannot be exact: two writes that carry the same token differ only in real time.
 
 ## Wrong guesses
 
 - I first set the ceiling at the deadline. A floor then lifted a write by up to 2.4 s, past the 2 s within which the checker lets the earlier write win. Three quarters of the deadline is 1.8 s.
 - I first refused any write whose key had a stamp above its ceiling. One stamp from a clock that is far ahead would then close its key. A stamp that no retry could pass is now left out. That bound must come from the node's whole timeout: from the write's own remaining time, a real floor could look too far ahead.
+- A node that woke dated its first writes to the start of the stall. The independent audit lost a saved write that way, in 5 of 8 runs: when both nodes were frozen, the *second* write was dated before the first. Such writes are now refused.
 - I meant to add fields to the token. The Go client of 0.1.0 parses tokens strictly and would have failed on every reply. They travel as ranges under two origins that no log has.
 
 ## Numbers

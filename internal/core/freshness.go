@@ -12,6 +12,7 @@ import (
 
 // stepFreshness judges the node's own copy.
 func (n *Node) stepFreshness(now time.Duration) {
+	n.barrier.Step(now)
 	n.hearBeyond(now)
 	heard := n.links.ReachedAt()
 	if n.barrier.Wary() { // apps read without the loop, so the lease must run out in a freeze
@@ -24,6 +25,12 @@ func (n *Node) stepFreshness(now time.Duration) {
 	} else {
 		n.lease.Void()
 	}
+}
+
+// mayOrder reports whether a host has what its first write must build on. If it is far behind, it waits out a short break too.
+func (n *Node) mayOrder() bool {
+	held := n.replica.Held()
+	return n.lease.Met() || len(n.barrier.Owed(held)) == 0 && (n.barrier.Following().Partial != nil || !n.barrier.Unwaived(held))
 }
 
 // readsWaitFor is what the node's own copy lacks, if it has a whole one.

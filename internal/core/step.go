@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"atoll/internal/fresh"
 	"atoll/internal/order"
 	"atoll/internal/view"
 )
@@ -112,6 +113,9 @@ func (n *Node) noticeAlone(now time.Duration) {
 		n.lastAlone = now
 		n.lease.Interrupt(now)
 	}
+	if now-n.aloneSince > fresh.MaxAge {
+		n.barrier.Alone()
+	}
 	n.hopeless.Store(now-n.aloneSince > hopelessAfter)
 }
 
@@ -131,7 +135,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	n.retrySynced(now)
 	switch d := n.duty.(type) {
 	case *order.Host:
-		caughtUp := n.lease.Met() || len(member{n}.Owed()) == 0
+		caughtUp := n.mayOrder()
 		next = min(next, d.Step(now, caughtUp))
 	case *order.Standby:
 		if n.partnerReached() {

@@ -33,7 +33,7 @@ type Barrier struct {
 	proof      Proof // the latest of the followed epoch; its Serial is 0 until one has come
 	firstProof time.Duration
 	started    time.Duration
-	vouched    bool // a sure proof has come in this run
+	vouched    bool // a sure proof has come since the node started or was long alone
 	lineage    bool // it followed an epoch with a whole host before this one
 
 	// The node knows of every record that its own epochs saved before knownAt, and of
@@ -52,6 +52,7 @@ type Barrier struct {
 
 	// A verdict on one copy holds until changes rises, which spares most steps the work.
 	changes, bestFor uint64
+	reviewedAt       time.Duration
 	best             time.Duration // AsOf(reach)
 }
 
@@ -90,6 +91,11 @@ func (b *Barrier) Owed(held frontier.Frontier) frontier.Frontier {
 		return nil
 	}
 	return b.named.Minus(held).Minus(b.exempt).Intersect(b.reach)
+}
+
+// Unwaived reports whether a copy lacks due records that are out of reach, but not for long enough.
+func (b *Barrier) Unwaived(held frontier.Frontier) bool {
+	return len(b.missing) > 0 && len(b.due.Minus(held).Minus(b.reach).Minus(b.waived)) > 0
 }
 
 // AsOf is the moment up to which a copy has every saved write that is not excused.
@@ -152,6 +158,16 @@ func (b *Barrier) Wary() bool { return b.wary }
 
 // Watched reports whether the node has run long enough, since a start or a freeze, to know its island.
 func (b *Barrier) Watched(now time.Duration) bool { return !b.doubts.blind(now, &b.absent) }
+
+// Step waives what has been out of reach for long enough, even if no proof comes.
+func (b *Barrier) Step(now time.Duration) {
+	if slices.ContainsFunc(b.missing, func(m dated) bool { return b.reviewedAt < m.at+MaxAge && m.at+MaxAge <= now }) {
+		b.review(now, now)
+	}
+}
+
+// Alone notes that the node has had no island for MaxAge. Like one that has just started, it then has no other side.
+func (b *Barrier) Alone() { b.vouched = false }
 
 // Woke notes that the node has not run since frozeAt.
 func (b *Barrier) Woke(frozeAt, now time.Duration) {
@@ -275,7 +291,7 @@ func (b *Barrier) age() {
 
 // review finds what is in reach. What has just gone out of it did so by missingSince.
 func (b *Barrier) review(now, missingSince time.Duration) {
-	b.changes++
+	b.changes, b.reviewedAt = b.changes+1, now
 	b.wary = b.absent.missesIsland(now, now+1)
 	v := b.absent.view
 	b.reach = b.proof.Holds

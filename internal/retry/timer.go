@@ -17,11 +17,11 @@ const (
 
 // A timer gives requests their turns. A write that waited in a socket while the node
 // stood still looks new, though its app may have given up and written again
-// elsewhere. So one that comes just after a stall counts as having come at its start.
+// elsewhere. Or it may be that second write. No time is right for both, so just after a
+// stall a session that can move is refused, unless it has agreed on a ceiling.
 type timer struct {
 	ticked  time.Duration
-	stalled time.Duration // when the last stall began
-	longest time.Duration // of the gaps in it
+	longest time.Duration // of the gaps in the last stall
 	left    time.Duration // of running time, in which writes may be from it
 	lastAt  int64
 }
@@ -30,9 +30,7 @@ type timer struct {
 func (t *timer) tick(now time.Duration) {
 	switch gap := now - t.ticked; {
 	case t.ticked == 0:
-	case gap > stall && t.left <= 0:
-		t.stalled, t.longest, t.left = t.ticked, gap, stall
-	case gap > max(t.longest, stall): // not for every gap, or a starved node would never take a write
+	case gap > stall && (t.left <= 0 || gap > t.longest): // not for every gap, or a starved node would never take a write
 		t.longest, t.left = gap, stall
 	default:
 		t.left -= min(gap, stall/4)
@@ -47,10 +45,8 @@ func (t *timer) give(turn *session.Turn, now, deadline time.Duration, meshTime i
 	}
 	given := *turn
 	*turn = session.Turn{Session: given.Session, At: meshTime, Life: cmp.Or(given.Life, (deadline - now).Milliseconds())}
-	if t.lastAt = meshTime; turn.Session != 0 && t.left > 0 {
-		turn.At -= (now - t.stalled).Milliseconds()
-	}
+	t.lastAt = meshTime
 	turn.Ceiling = min(turn.At+turn.Span(), cmp.Or(given.Ceiling, math.MaxInt64))
 	turn.Raise(given.Floor)
-	return meshTime <= turn.Ceiling
+	return meshTime <= turn.Ceiling && (t.left <= 0 || given.Session == 0 || given.Ceiling != 0)
 }

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/drill/check"
 	"atoll/internal/fresh"
 	"atoll/internal/order"
+	"atoll/internal/record"
 )
 
 const thinPair = `
@@ -123,6 +124,35 @@ func TestAStallDoesNotLaunderALaggingSite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALaggingSiteActsOnNoOldValueInAShortBreak(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.renewBehind(60)
+		b.Run(3 * time.Second)
+		b.pauseAll(1700*time.Millisecond, "a-0", "a-1", "a-2")
+		b.Run(900 * time.Millisecond) // or it would be sent to the paused host
+		o := b.try("b-1", record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("wrong"), Cond: record.IfEqual, Match: []byte("old")})
+		if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
+			b.t.Errorf("a condition held on a value that was replaced 5 s before, in epoch %s", o.Epoch)
+		}
+		b.Run(12 * time.Second)
+	})
+}
+
+func TestANodeThatWasAloneHasNoOtherSide(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.renewBehind(0)
+		b.set("a-0", "k", "old")
+		b.Do("{do: split, sides: [[a-0], [rest]]}")
+		b.burst("b-0", 20)
+		b.set("b-0", "k", "new")
+		saved := b.now
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[a-1, a-2], [rest]]}") // so that the backlog must cross the thin link
+		b.neverStale(saved, 6*time.Second, "a-0")
+		b.Mend()
+	})
 }
 
 func TestALaggingSiteServesInARealSplitAndOwesAgainAtTheMerge(t *testing.T) {

@@ -164,7 +164,7 @@ func (m *Mesh) stepTwins(now time.Duration) (next time.Duration) {
 		})
 		alive := slices.ContainsFunc(s.members, func(a *Advert) bool {
 			_, claimed := m.twins.said[utterance{step: stepClaim, id: a.ID, boot: a.Boot}]
-			return claimed
+			return claimed && (!s.answered() || m.contested(a))
 		})
 		until := s.until
 		if alive {
@@ -182,6 +182,21 @@ func (m *Mesh) stepTwins(now time.Duration) (next time.Duration) {
 		}
 	}
 	return next
+}
+
+// answered reports whether the other end has opened the link, and so has no live twin that it knows of.
+func (s *shutLink) answered() bool {
+	return slices.ContainsFunc(s.parked, func(msg []byte) bool { return wire.NewReader(msg).Byte() == kindAnswer })
+}
+
+// contested reports whether another boot has claimed a member's ID.
+func (m *Mesh) contested(a *Advert) bool {
+	for u := range m.twins.said {
+		if u.step == stepClaim && u.id == a.ID && u.boot != a.Boot {
+			return true
+		}
+	}
+	return false
 }
 
 // say starts a flood, unless one like it has just passed.

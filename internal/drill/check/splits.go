@@ -48,12 +48,13 @@ func (t *timeline) findSplits() {
 	}
 }
 
-// vouchedIslands lists, by era, the islands in which a node is in one of these splits.
+// vouchedIslands lists, by era, the islands in which a node is in one of these splits,
+// and cannot have found the other side yet.
 func (t *timeline) vouchedIslands(byFate [][]split) [][]int32 {
 	islands := make([][]int32, len(t.eras))
 	for i, splits := range byFate {
 		for _, s := range splits {
-			for e := s.era; e < len(t.eras) && t.eras[e].from < s.To; e++ {
+			for e := s.era; e < len(t.eras) && t.eras[e].from < s.To-afterglow; e++ {
 				if island := t.eras[e].places[t.fates[i].node].island; island != none {
 					islands[e] = include(islands[e], island)
 				}
@@ -75,7 +76,8 @@ func (t *timeline) splitsBetween(node, other int, vouched [][]int32) (splits []s
 	for e := range t.eras {
 		era := &t.eras[e]
 		p, q := &era.places[node], &era.places[other]
-		switch apart := era.turmoil || p.island == none || p.island != q.island; {
+		apart := era.turmoil || p.island == none || p.island != q.island
+		switch {
 		case apart && s.To < era.from:
 			keep()
 			s, ran = split{Span: Span{era.from, never}, era: none}, 0
@@ -84,7 +86,12 @@ func (t *timeline) splitsBetween(node, other int, vouched [][]int32) (splits []s
 			}
 		case apart:
 			s.To = never
-		case s.To == never:
+		}
+		// Only a node that was away as the break began has no count of its own to go by.
+		if vouched != nil && s.To == never && s.From < absence.To && slices.Contains(vouched[e], p.island) {
+			ran = staleLimit
+		}
+		if !apart && s.To == never {
 			s.To = t.breakEnd(era, q, realAfter-ran)
 		}
 		if p.island == none {
@@ -94,10 +101,6 @@ func (t *timeline) splitsBetween(node, other int, vouched [][]int32) (splits []s
 			absence.To = era.to
 		}
 		if (p.island != none || era.turmoil) && s.To > era.from && s.era == none {
-			// Only a node that was away as the break began has no count of its own to go by.
-			if vouched != nil && s.From < absence.To && p.island != q.island && slices.Contains(vouched[e], p.island) {
-				ran = staleLimit
-			}
 			if ran += min(s.To, era.to) - era.from; ran > realAfter {
 				s.era = e
 			}

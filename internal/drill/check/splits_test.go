@@ -92,6 +92,13 @@ var splitCases = []storyCase{
 		s.each(set(15, a, 2), get(21, c, Preload))
 		s.end(2, 0)
 	}},
+	{"and has yet to hear of the heal", Fresh, func(s *story, wrong bool) {
+		s.islands(10, 0, 0, -1, 1)
+		s.islands(20, 0, 0, -1, 0)
+		s.islands(pick(wrong, 20.1, 21.1), 0, 0, 0, 0)
+		s.each(set(15, a, 2), get(21.2, c, Preload))
+		s.end(2, 0)
+	}},
 	{"a split began when its node stopped", Fresh, func(s *story, wrong bool) {
 		s.pause(10, 20, c, d)
 		s.splitFor(pick(wrong, 22.0, 24), 30)

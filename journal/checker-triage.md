@@ -1,0 +1,16 @@
+# Chaos seeds that failed only the checker
+
+**Problem.** With the strict checker, about one seed in a thousand failed it while the simulator's exact oracle saw nothing. Each was read in its log and
+judged against the rule of `docs/checker.md`. Seeds shift with the product, so the numbers are only labels.
+
+## Faults of the product
+
+| Seed | What happened | Fix | Options left |
+|---|---|---|---|
+| 725 | Host and standby froze. The next host was behind a full link, and waited 79 ms for reports. It opened with its own 93 records while both other keepers had 992, and ordered increments without them. | A caller with no sealer waits the long wait (1 s) for a silent keeper, and the brief one only for caches. | Waiting without limit would let one full link stop an island's writes. Asking the standby alone covers one keeper. |
+
+## Every loosening of the checker
+
+| Seed | Loosening | Why the rule allows it | Test |
+|---|---|---|---|
+| 714 | A node that starts or wakes after a heal, but before the sides have found each other, takes its island's word that the split is real. Before, it had to return ahead of the heal. | No node can know of a heal before word of it arrives. | "and has yet to hear of the heal" |

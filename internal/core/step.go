@@ -86,6 +86,7 @@ func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 |
 func (n *Node) announce(now time.Duration) {
 	age, ok := n.lease.Lag(now)
 	_, hosting := n.duty.(*order.Host)
+	n.standing.Watch(now, age, n.elector.Open())
 	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
 	if n.retiring {
 		standing = min(standing, view.Joined)

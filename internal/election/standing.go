@@ -11,6 +11,8 @@ const (
 	// lapseAfter is how old its last proof of freshness may be before a node stops
 	// being ready. Past that it would have to catch up while writes wait for it.
 	lapseAfter = 3500 * time.Millisecond
+	// longestStep is more than lies between two updates of a node that runs.
+	longestStep = 300 * time.Millisecond
 	// promotionDelay lets the host's own promotion spread first, so that no view
 	// elects a follower for a moment.
 	promotionDelay = 300 * time.Millisecond
@@ -38,6 +40,9 @@ type Standing struct {
 	keepingUp bool
 	promoteAt time.Duration
 	readyAt   time.Duration
+
+	// hostless is for how long the island has had no host since the node's last proof.
+	hostless, provedAt, watchedAt time.Duration
 }
 
 // NewStanding starts a boot, in which the node has not caught up yet.
@@ -52,13 +57,26 @@ func NewStanding(r Record) *Standing {
 // Forget notes that the node has given up its copy.
 func (s *Standing) Forget() { s.Joined, s.keepingUp, s.now = false, false, view.Empty }
 
+// Watch comes before each Update. open says whether the island has a host.
+//
+// No node falls behind while there is none, so that time does not count towards a lapse, up to a limit.
+// Otherwise all would lapse in a slow election, one after another, and each of the last would call an epoch.
+func (s *Standing) Watch(now, age time.Duration, open bool) {
+	if now-age != s.provedAt {
+		s.provedAt, s.hostless = now-age, 0
+	} else if step := now - s.watchedAt; !open && s.keepingUp && step < longestStep {
+		s.hostless = min(s.hostless+step, lapseAfter)
+	}
+	s.watchedAt = now
+}
+
 // Update returns the standing to announce. age is that of the last proof of
 // freshness of a whole copy, and ok is false if it has none or has been alone since.
 func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int64) view.Standing {
 	if s.Member {
 		s.now = max(s.now, view.Member)
 	}
-	if !ok || age > lapseAfter {
+	if !ok || age-s.hostless > lapseAfter {
 		s.keepingUp, s.now = false, min(s.now, view.Lapsed)
 		return s.now
 	}

@@ -247,7 +247,7 @@ func (b *Barrier) hear(now time.Duration, beyond []epoch.Holder) {
 	var foreign frontier.Frontier
 	for _, h := range beyond {
 		if b.absent.split(now, h.Node) {
-			foreign = foreign.Union(h.Position.Minus(b.named.Intersect(b.reach)))
+			foreign = foreign.Union(h.Position)
 		} else {
 			b.name(never, h.Position.Minus(b.named))
 		}
@@ -269,6 +269,7 @@ func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
 
 // excuse takes records from across a real split. A node that had no whole island of its own has no other side.
 func (b *Barrier) excuse(foreign frontier.Frontier) {
+	foreign = foreign.Minus(b.named.Minus(b.waived)) // this side has those, or had them a moment ago
 	if !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
 		b.name(never, foreign)
 		return

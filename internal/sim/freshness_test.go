@@ -131,7 +131,7 @@ func TestALaggingSiteActsOnNoOldValueInAShortBreak(t *testing.T) {
 		b.renewBehind(60)
 		b.Run(3 * time.Second)
 		b.pauseAll(1700*time.Millisecond, "a-0", "a-1", "a-2")
-		b.Run(900 * time.Millisecond) // or it would be sent to the paused host
+		b.Run(1100 * time.Millisecond) // or it would be sent to the paused host
 		o := b.try("b-1", record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("wrong"), Cond: record.IfEqual, Match: []byte("old")})
 		if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
 			b.t.Errorf("a condition held on a value that was replaced 5 s before, in epoch %s", o.Epoch)

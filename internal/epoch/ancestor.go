@@ -113,6 +113,18 @@ func (o *Opening) Foreign(e Epoch) frontier.Frontier {
 	return o.Inherited().Minus(own)
 }
 
+// Others is all that the parents had which are neither e nor its successors. If o knows nothing of e, there are none.
+func (o *Opening) Others(e Epoch) (records frontier.Frontier) {
+	for _, p := range o.Parents {
+		if o.Knows(e) && !p.follows(e) {
+			records = records.Union(p.Position())
+		}
+	}
+	return records
+}
+
+func (p *Parent) follows(e Epoch) bool { return p.Epoch == e || p.ancestor(e) != nil }
+
 // From is what o took over, for a node that followed last, from other islands that had one of the given nodes as a holder or a host.
 func (o *Opening) From(last *Opening, given func(node string) bool) (records frontier.Frontier) {
 	ranBeside := func(e Epoch) bool {
@@ -120,9 +132,8 @@ func (o *Opening) From(last *Opening, given func(node string) bool) (records fro
 		return !sealed && !e.None() && e != last.Epoch && given(e.Host)
 	}
 	for _, p := range o.Parents {
-		foreign := p.Epoch != last.Epoch && p.ancestor(last.Epoch) == nil
 		for _, h := range p.Holders {
-			if foreign && (ranBeside(p.Epoch) || given(h.Node)) {
+			if !p.follows(last.Epoch) && (ranBeside(p.Epoch) || given(h.Node)) {
 				records = records.Union(h.Position)
 			}
 		}

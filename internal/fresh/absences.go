@@ -1,8 +1,10 @@
 package fresh
 
 import (
+	"slices"
 	"time"
 
+	"atoll/internal/epoch"
 	"atoll/internal/view"
 )
 
@@ -19,7 +21,7 @@ type absences struct {
 	countFrom time.Duration
 	startedAt time.Duration
 	lastLeft  time.Duration // when any node last left
-	rivalry   bool          // a member serves another epoch than this node's
+	rivalry   bool          // a member from across a real split still serves another epoch
 	mergedAt  time.Duration // when that last ended
 }
 
@@ -64,18 +66,18 @@ func (s *absences) missesIsland(now, before time.Duration) bool {
 	return count > 1
 }
 
+// mayRun reports whether a process is in the view, or is missed.
+func (s *absences) mayRun(now time.Duration, h epoch.Holder) bool {
+	m := s.view.Member(h.Node)
+	return m != nil && m.Boot == h.Boot || s.missed(now, h.Node)
+}
+
 // justBack reports whether a member has come back from a short break within MaxAge.
 func (s *absences) justBack(now time.Duration, id string) bool {
 	return !s.split(now, id) && now-s.byNode[id].backAt < MaxAge
 }
 
-func (s *absences) setView(now time.Duration, v *view.View, rivalry bool) {
-	if rivalry && !s.rivalry {
-		for id, a := range s.byNode { // a new rival must not revive a split that is over
-			a.split = s.split(now, id)
-			s.byNode[id] = a
-		}
-	}
+func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	for _, was := range s.view.Members {
 		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
 			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, split: s.rivalry && s.byNode[was.ID].split}, now
@@ -86,10 +88,32 @@ func (s *absences) setView(now time.Duration, v *view.View, rivalry bool) {
 			s.byNode[m.ID] = absence{backAt: now, back: true, split: s.split(now, m.ID)}
 		}
 	}
+	rivalry := slices.ContainsFunc(rivals, func(r Rival) bool { return s.split(now, r.Node) })
+	if rivalry && !s.rivalry {
+		for id, a := range s.byNode { // a new rival must not revive a split that is over
+			a.split = s.split(now, id)
+			s.byNode[id] = a
+		}
+	}
 	if s.rivalry && !rivalry {
 		s.mergedAt = now
 	}
 	s.view, s.rivalry = v, rivalry
+}
+
+// merged ends the split from each node that has a duty in an opening, or had one in the epochs that it sealed.
+func (s *absences) merged(now time.Duration, o *epoch.Opening) {
+	ids := []string{o.Epoch.Host, o.Standby}
+	for _, p := range o.Parents {
+		if p.Hosted {
+			ids = append(ids, p.Epoch.Host)
+		}
+	}
+	for _, id := range ids {
+		if s.byNode[id].back {
+			s.byNode[id] = absence{backAt: now - MaxAge, back: true}
+		}
+	}
 }
 
 // woke leaves a freeze out of every count. In one of over MaxAge any split may have ended, so the counts begin anew.

@@ -46,6 +46,7 @@ type Barrier struct {
 	named  frontier.Frontier // all of those
 
 	beyond  []epoch.Holder    // what members have beyond the host
+	former  []epoch.Holder    // earlier hosts, with what they had and the present one may lack
 	reach   frontier.Frontier // all that members have
 	missing []dated           // wanted, and out of reach since their dates
 	waived  frontier.Frontier // the part of missing that is MaxAge old
@@ -144,7 +145,11 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 
 // SetView takes a changed view. rivals are the members that serve an epoch which the followed one has not sealed.
 func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []Rival) {
-	b.absent.setView(now, v, len(rivals) > 0)
+	last := b.absent.view
+	b.absent.setView(now, v, rivals)
+	if b.knownAt < now-longFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
+		b.doubts.suspect(now, &b.absent, last)
+	}
 	b.sureAt = min(b.sureAt, b.doubts.setRivals(now, &b.absent, rivals))
 	if b.doubts.debtIsBack = len(rivals) > 0 && len(b.waived.Intersect(b.due)) > 0; b.doubts.debtIsBack {
 		b.sureAt = never
@@ -156,8 +161,10 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []Rival) {
 // split is real, unless this node stops counting. So the verdict must not outlast a freeze.
 func (b *Barrier) Wary() bool { return b.wary }
 
-// Watched reports whether the node has run long enough, since a start or a freeze, to know its island.
-func (b *Barrier) Watched(now time.Duration) bool { return !b.doubts.blind(now, &b.absent) }
+// Watched reports whether the node has run long enough, since a start or a freeze, to know its island, and misses no rival.
+func (b *Barrier) Watched(now time.Duration) bool {
+	return !b.doubts.blind(now, &b.absent) && !slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool { return b.absent.missed(now, r.Node) })
+}
 
 // Step waives what has been out of reach for long enough, even if no proof comes.
 func (b *Barrier) Step(now time.Duration) {
@@ -185,6 +192,7 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 // Follow moves to a new epoch. rivals are as for SetView.
 func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 	last := b.opening
+	b.former = epoch.AddHolders(b.former, epoch.Holder{Node: last.Epoch.Host, Boot: last.Epoch.Boot, Position: b.named.Intersect(b.proof.Holds)})
 	b.opening, b.proof, b.beyond = o, Proof{Holds: o.Own()}, nil
 	if b.lineage = !last.Epoch.None() && last.Partial == nil; !b.lineage || !o.Knows(last.Epoch) {
 		b.knownAt = never // the epoch's records may be of any age
@@ -192,9 +200,12 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 	foreign := o.Foreign(last.Epoch)
 	ours := o.Inherited().Minus(foreign)
 	b.name(b.knownAt, ours.Intersect(last.Own()))
-	b.name(never, ours.Minus(b.named)) // its holders may have fetched another island's records before they reported
+	// This island's holders may have fetched another's records before they reported.
+	foreign = foreign.Union(ours.Minus(b.named).Intersect(o.Others(last.Epoch)))
+	b.name(never, ours.Minus(b.named).Minus(foreign))
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
 	b.excuse(foreign)
+	b.absent.merged(now, o)
 
 	missingSince := now
 	if b.absent.view.Member(last.Epoch.Host) == nil {
@@ -274,7 +285,8 @@ func (b *Barrier) excuse(foreign frontier.Frontier) {
 		b.name(never, foreign)
 		return
 	}
-	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
+	owed := b.due.Union(b.named.Minus(b.waived))
+	b.exempt, b.named = b.exempt.Union(foreign.Minus(owed)), b.named.Union(foreign)
 }
 
 // age makes young records due. One that is out of reach stays young, and is forgotten
@@ -304,6 +316,12 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot {
 				b.reach = b.reach.Union(h.Available(m.DiskOK))
 			}
+		}
+	}
+	b.former = slices.DeleteFunc(b.former, func(h epoch.Holder) bool { return b.proof.Holds.Covers(h.Position) || !b.absent.mayRun(now, h) })
+	for _, h := range b.former {
+		if m := v.Member(h.Node); m != nil && !m.Cache {
+			b.reach = b.reach.Union(h.Position)
 		}
 	}
 	missing := b.named.Minus(b.reach).Minus(b.exempt)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
+	"atoll/internal/view"
 )
 
 // longFreeze is one in which others may have elected a host and saved writes
@@ -24,7 +25,7 @@ type doubts struct {
 	blindFrom time.Duration
 }
 
-// A Rival is an epoch, and a node that may be running it.
+// A Rival is a node that may be running an epoch, which is none if it is not known.
 type Rival struct {
 	Node  string
 	Epoch epoch.Epoch
@@ -69,11 +70,28 @@ func (d *doubts) setRivals(now time.Duration, s *absences, rivals []Rival) time.
 	return now
 }
 
+// suspect takes the nodes that have just left a view for rivals, if they are enough to be an island.
+func (d *doubts) suspect(now time.Duration, s *absences, last *view.View) {
+	if !s.missesIsland(now, now+1) {
+		return
+	}
+	for _, m := range last.Members {
+		if s.missed(now, m.ID) {
+			d.unsealed = append(d.unsealed, Rival{Node: m.ID})
+		}
+	}
+}
+
 func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
-	d.unsealed = append(d.unsealed, Rival{last.Host, last})
+	add := func(e epoch.Epoch) {
+		if !e.None() {
+			d.unsealed = append(d.unsealed, Rival{e.Host, e})
+		}
+	}
+	add(last)
 	for _, p := range o.Parents {
 		if o.Epoch.Host == self {
-			d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
+			add(p.Epoch)
 		}
 		if p.Watched && p.Epoch.Host != self { // the host that took over meanwhile has reported
 			d.blindFrom, d.wokeAt = never, never
@@ -81,7 +99,7 @@ func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
 	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
 		_, sealed := o.MarksOf(r.Epoch)
-		return sealed || r.Epoch.None() || r.Epoch == o.Epoch
+		return sealed || r.Epoch == o.Epoch
 	})
 }
 

@@ -54,7 +54,7 @@ func (y *Relay) Step(now time.Duration, parent string) {
 	y.forget(func(a asker) bool { return now-a.at > askLife })
 	if parent != "" && (parent != y.parent || now >= y.askAt) {
 		y.askAt = now + askEvery
-		y.links.Send(parent, link.Write, wire.AppendList(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), y.beyond, epoch.Holder.Append))
+		y.links.Send(parent, link.Control, wire.AppendList(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), y.beyond, epoch.Holder.Append))
 	}
 	y.parent = parent
 }

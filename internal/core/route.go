@@ -21,6 +21,7 @@ type route struct {
 	parent    string // "" at the root, or with no live link to the next hop
 	path      []string
 	roundTrip time.Duration
+	radius    time.Duration // the longest round trip of any member
 
 	moved        bool // since the requester last looked
 	linksChanged bool // since the route was found
@@ -30,6 +31,7 @@ func (n *Node) findRoute() {
 	next := route{moved: n.route.moved}
 	if root := n.elector.Elected(); root != "" {
 		tree := n.view.Tree(root)
+		next.radius = tree.Radius()
 		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
 			next.path = append(next.path, hop)
 		}

@@ -84,7 +84,7 @@ func (n *Node) stepElection(now time.Duration) (next time.Duration) {
 func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 func (n *Node) announce(now time.Duration) {
-	age, ok := n.lease.Lag(now)
+	age, ok := n.lease.Lag(now, n.route.radius)
 	_, hosting := n.duty.(*order.Host)
 	n.standing.Watch(now, age, n.elector.Open())
 	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))

@@ -111,6 +111,10 @@ func (e *Elector) succeeds(now time.Duration) bool {
 	if e.role == hosting && !e.Node.Sealed() {
 		return true
 	}
+	// A node that has just started adds no host by taking over from a member. That one seals its epoch on seeing it.
+	if e.following.Epoch.None() && e.Node.Whole() {
+		return slices.ContainsFunc(e.notices, func(p posted) bool { return p.duty.Host == p.by.ID })
+	}
 	// The others may have moved on without a node that was out of touch, or have the copy that it lacks.
 	if !e.Node.Continuous(now) || !e.Node.Whole() {
 		return false

@@ -307,7 +307,7 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 	l := NewLease(g.now)
 	keepsUp := func(held frontier.Frontier) bool {
 		l.Step(g.now, g.Barrier, held)
-		_, ok := l.Lag(g.now)
+		_, ok := l.Lag(g.now, 0)
 		return ok
 	}
 	first := g.loseSiteA(shortBreak, behind)

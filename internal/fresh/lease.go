@@ -90,9 +90,10 @@ func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
 
 // Lag is the time since the copy last had all that its island had. There is none for
 // a copy that has never had that, or that is slow to get what a new epoch has made due.
-func (l *Lease) Lag(now time.Duration) (lag time.Duration, ok bool) {
+// It gets two of the island's round trips for that, since in less no node could do better.
+func (l *Lease) Lag(now, roundTrip time.Duration) (lag time.Duration, ok bool) {
 	lag, ok = since(now, l.keptUpAt)
-	return lag, ok && (l.owingSince == 0 || now-l.owingSince < grace)
+	return lag, ok && (l.owingSince == 0 || now-l.owingSince < max(grace, 2*roundTrip))
 }
 
 func since(now, then time.Duration) (time.Duration, bool) {

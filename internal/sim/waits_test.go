@@ -58,3 +58,50 @@ func TestNoNodeLapsesInASlowElection(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeeperThatRestartsTakesOverFromCachesWithNoSearch(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.runIn()
+		b.killHubs("a", "b")
+		b.awaitEpochOf("a-3", "a-4")
+		b.Run(time.Second)
+		b.Start(b.Machine("a-1"), scenario.DiskKept)
+		b.awaitHost(time.Second, "a-1")
+		b.Mend()
+	})
+}
+
+// The node that ranks next is behind a satellite.
+const farHeir = `
+name: heir
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 2, ram_gib: [64, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: b, nodes: 2, ram_gib: [16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: c, nodes: 2, ram_gib: [32, 4], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 30}
+  - {name: bc, between: [b, c], kind: tunnel, rtt: 600ms, jitter: 0s, loss: 0, mbit: 8}
+`
+
+// The old standby's tail is overdue at every node, and none can have it within a round trip.
+func TestAFarHostHasTimeToFetchATail(t *testing.T) {
+	onSeeds(t, farHeir, idle(), func(b bench) {
+		b.Run(8 * time.Second)
+		b.increment("a-0")
+		b.awaitTail("a-1")
+		b.Run(500 * time.Microsecond)
+		b.Do("{do: kill, node: a-0}")
+		b.Do("{do: kill, node: a-1}")
+		b.Run(100 * time.Millisecond)
+		b.Do("{do: start, node: a-1, disk: kept}")
+		near := b.Machine("b-0")
+		b.RunUntil(5*time.Second, func() bool { return near.follows.Host == "c-0" })
+		first := near.follows
+		if b.Run(4 * time.Second); first.Host != "c-0" || near.follows != first {
+			b.t.Errorf("b-0 followed %v, and then %v", first, near.follows)
+		}
+		b.awaitValues("n", "1")
+	})
+}

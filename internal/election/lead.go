@@ -264,6 +264,7 @@ func (e *Elector) open(now time.Duration) {
 	var clocks []fresh.Offer
 	for _, p := range reports {
 		inherit(o, p)
+		_, o.Parent(p.followed).Heard = e.call.reports[p.followed.Host]
 		clocks = append(clocks, p.clock)
 	}
 	e.Clock.Settle(now, clocks)

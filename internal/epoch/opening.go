@@ -49,7 +49,8 @@ type Parent struct {
 	Epoch Epoch // none for members that had followed no epoch since they started
 	// Sealed says that its host or standby has stopped, so it saves no more writes.
 	Sealed    bool
-	Hosted    bool  // its host has reported
+	Heard     bool  // its host's machine has reported, if only after a restart
+	Hosted    bool  // its host has reported, in that role
 	Watched   bool  // and had been running long enough to know its island
 	Marks     Marks // if Sealed
 	Holders   []Holder
@@ -138,12 +139,12 @@ func ReadOpening(r *wire.Reader) *Opening {
 }
 
 func (p Parent) append(b []byte) []byte {
-	b = p.Marks.Append(wire.AppendBool(wire.AppendBool(wire.AppendBool(p.Epoch.Append(b), p.Sealed), p.Hosted), p.Watched))
+	b = p.Marks.Append(wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendBool(p.Epoch.Append(b), p.Sealed), p.Heard), p.Hosted), p.Watched))
 	return wire.AppendList(wire.AppendList(b, p.Holders, Holder.Append), p.Ancestors, Ancestor.Append)
 }
 
 func readParent(r *wire.Reader) Parent {
-	return Parent{Read(r), r.Bool(), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
+	return Parent{Read(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
 }
 
 // Append appends the encoding of m.

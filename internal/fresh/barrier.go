@@ -28,13 +28,13 @@ type Barrier struct {
 	doubts doubts
 	wary   bool
 
-	opening    *epoch.Opening
-	early      Proof // the latest of another epoch, since proofs can overtake the opening
-	proof      Proof // the latest of the followed epoch; its Serial is 0 until one has come
-	firstProof time.Duration
-	started    time.Duration
-	vouched    bool // a sure proof has come since the node started or was long alone
-	lineage    bool // it followed an epoch with a whole host before this one
+	opening, last *epoch.Opening
+	early         Proof // the latest of another epoch, since proofs can overtake the opening
+	proof         Proof // the latest of the followed epoch; its Serial is 0 until one has come
+	firstProof    time.Duration
+	started       time.Duration
+	vouched       bool // a sure proof has come since the node started or was long alone
+	lineage       bool // it followed an epoch with a whole host before this one
 
 	// The node knows of every record that its own epochs saved before knownAt, and of
 	// every record at all, real splits apart, from before sureAt.
@@ -65,7 +65,7 @@ type dated struct {
 // NewBarrier returns a Barrier that no copy passes until a proof from after now
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
-	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{},
+	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{}, last: &epoch.Opening{},
 		started: now, knownAt: never, sureAt: never, best: never}
 }
 
@@ -193,7 +193,7 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 	last := b.opening
 	b.former = epoch.AddHolders(b.former, epoch.Holder{Node: last.Epoch.Host, Boot: last.Epoch.Boot, Position: b.named.Intersect(b.proof.Holds)})
-	b.opening, b.proof, b.beyond = o, Proof{Holds: o.Own()}, nil
+	b.last, b.opening, b.proof, b.beyond = last, o, Proof{Holds: o.Own()}, nil
 	if b.lineage = !last.Epoch.None() && last.Partial == nil; !b.lineage || !o.Knows(last.Epoch) {
 		b.knownAt = never // the epoch's records may be of any age
 	}
@@ -204,7 +204,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 	foreign = foreign.Union(ours.Minus(b.named).Intersect(o.Others(last.Epoch)))
 	b.name(never, ours.Minus(b.named).Minus(foreign))
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
-	b.excuse(foreign)
+	b.excuse(now, foreign)
 	b.absent.merged(now, o)
 
 	missingSince := now
@@ -212,7 +212,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 		missingSince = max(b.absent.lastLeft, b.absent.countFrom)
 	}
 	b.review(now, missingSince)
-	b.doubts.follow(o, last.Epoch, b.self)
+	b.doubts.follow(now, o, last.Epoch, b.self)
 	b.SetView(now, b.absent.view, rivals)
 	b.Add(now, b.early)
 }
@@ -263,7 +263,7 @@ func (b *Barrier) hear(now time.Duration, beyond []epoch.Holder) {
 			b.name(never, h.Position.Minus(b.named))
 		}
 	}
-	b.excuse(foreign)
+	b.excuse(now, foreign)
 }
 
 // name adds records that were saved no sooner than at.
@@ -279,14 +279,16 @@ func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
 }
 
 // excuse takes records from across a real split. A node that had no whole island of its own has no other side.
-func (b *Barrier) excuse(foreign frontier.Frontier) {
+func (b *Barrier) excuse(now time.Duration, foreign frontier.Frontier) {
+	if !b.absent.split(now, b.last.Epoch.Host) { // whoever brings them, this side's own host saved them
+		b.name(never, foreign.Intersect(b.last.Own()).Minus(b.named))
+	}
 	foreign = foreign.Minus(b.named.Minus(b.waived)) // this side has those, or had them a moment ago
 	if !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
 		b.name(never, foreign)
 		return
 	}
-	owed := b.due.Union(b.named.Minus(b.waived))
-	b.exempt, b.named = b.exempt.Union(foreign.Minus(owed)), b.named.Union(foreign)
+	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
 }
 
 // age makes young records due. One that is out of reach stays young, and is forgotten

@@ -15,8 +15,12 @@ const longFreeze = MaxAge / 2
 // doubts are the reasons to think that some epoch besides the followed one is saving
 // writes, with no real split to excuse them. Proofs make no read fresh while there is one.
 type doubts struct {
-	unsealed   []Rival // that the followed epoch has not sealed, in view or not
-	debtIsBack bool    // a rival is in view, and may have what this node has waived
+	unsealed []Rival // that the followed epoch has not sealed, in view or not
+	// The last epoch's host has not reported to this node, its successor. If it is in view, word of its records is on its way.
+	unheard      string
+	unheardUntil time.Duration
+
+	debtIsBack bool // a rival is in view, and may have what this node has waived
 
 	// After a start or a freeze the view is out of date, and the nodes that it then
 	// loses may have given this one up long before.
@@ -46,7 +50,8 @@ func (d *doubts) blind(now time.Duration, s *absences) bool {
 }
 
 func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
-	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
+	return now < d.unheardUntil && !s.split(now, d.unheard) ||
+		slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
 }
 
 // lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
@@ -82,13 +87,16 @@ func (d *doubts) suspect(now time.Duration, s *absences, last *view.View) {
 	}
 }
 
-func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch, self string) {
+func (d *doubts) follow(now time.Duration, o *epoch.Opening, last epoch.Epoch, self string) {
 	add := func(e epoch.Epoch) {
 		if !e.None() {
 			d.unsealed = append(d.unsealed, Rival{e.Host, e})
 		}
 	}
 	add(last)
+	if p := o.Parent(last); o.Epoch.Host == self && p != nil && !last.None() && !p.Sealed && !p.Heard {
+		d.unheard, d.unheardUntil = last.Host, now+MaxAge
+	}
 	for _, p := range o.Parents {
 		if o.Epoch.Host == self {
 			add(p.Epoch)

@@ -24,8 +24,8 @@ type logWatch struct {
 // A saver is an epoch that has saved a write.
 type saver struct {
 	reign
-	firstSaved time.Duration
-	rivalled   bool // one report is enough
+	firstSaved, lastSaved time.Duration
+	rivalled              bool // one report is enough
 }
 
 // shown is what a process had at its last step, and has answered as a cache.
@@ -100,15 +100,16 @@ func (w *World) checkOneHost(s *savedWrite, start time.Duration) {
 	own := w.pairs[s.epoch]
 	i := slices.IndexFunc(w.saving, func(other saver) bool { return other.Epoch == own.Epoch })
 	if i < 0 {
-		w.saving = append(w.saving, saver{reign: own, firstSaved: w.now})
+		w.saving = append(w.saving, saver{reign: own, firstSaved: w.now, lastSaved: w.now})
 		return
 	}
+	w.saving[i].lastSaved = w.now
 	for _, later := range w.saving[i+1:] {
 		if later.from <= own.from || later.firstSaved >= start || w.saving[i].rivalled || w.copied(own.Host) || w.copied(later.Host) {
 			continue
 		}
 		gaps := w.gaps[s.host.index][w.Machine(later.Host).index]
-		if len(gaps) == 0 || gaps[len(gaps)-1].to+electionLimit < start {
+		if len(gaps) == 0 || gaps[len(gaps)-1].to+electionLimit < min(start, later.lastSaved) {
 			w.saving[i].rivalled = true
 			w.failf("two-hosts: epoch %s saved a write that began at %v, though epoch %v had saved one at %v. %s is %s",
 				s.epoch, start, later.Epoch, later.firstSaved, later.Host, w.describeBreak(s.host, w.Machine(later.Host)))

@@ -30,7 +30,7 @@ var bugs = []bug{
 	{"waive-at-once", "fresh/barrier.go",
 		"if now-m.at >= MaxAge {", "if now-m.at >= 0 {"},
 	{"exempt-a-debt", "fresh/barrier.go",
-		"owed := b.due.Union(b.named.Minus(b.waived))", "owed := b.named.Minus(b.waived)"},
+		"b.exempt.Union(foreign.Minus(b.due))", "b.exempt.Union(foreign)"},
 	{"trust-a-woken-host", "fresh/doubts.go",
 		"	d.frozeAt, d.wokeAt = frozeAt, now\n", "	d.blindFrom = never\n"},
 	{"a-cache-trusts-any-keeper", "cache/upstream.go",

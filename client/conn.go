@@ -68,8 +68,7 @@ func (c *Client) greet(cn *conn) error {
 	} else {
 		cn.send(sessionCommand)
 	}
-	cn.askIfLost()
-	token, err := cn.ask()
+	token, err := cn.askTokens()
 	if err != nil {
 		return err
 	}
@@ -121,8 +120,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 			return nil, replies[i].Err
 		}
 	}
-	cn.askIfLost()
-	last, err := cn.ask()
+	last, err := cn.askTokens()
 	if err == nil {
 		err = c.learn(cn, last)
 	}
@@ -132,11 +130,14 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 	return replies, nil
 }
 
-// askIfLost takes the reply to ATOLL.SESSION IFLOST. The reply after it shows any failure.
-func (cn *conn) askIfLost() {
-	if token, err := cn.ask(); err == nil {
+// askTokens takes the replies to ATOLL.SESSION IFLOST and to the ATOLL.SESSION after it, which shows any refusal.
+func (cn *conn) askTokens() (token any, err error) {
+	if token, err = cn.ask(); err == nil {
 		cn.ifLost, _ = token.(string)
+	} else if cn.resp.Err() != nil {
+		return nil, err
 	}
+	return cn.ask()
 }
 
 // send buffers a command. A failure sticks, and the next reply reports it.

@@ -18,7 +18,8 @@ const (
 // A timer gives requests their turns. A write that waited in a socket while the node
 // stood still looks new, though its app may have given up and written again
 // elsewhere. Or it may be that second write. No time is right for both, so just after a
-// stall a session that can move is refused, unless it has agreed on a ceiling.
+// stall a session that can move is refused. A ceiling is no help,
+// since the HTTP port agrees on one only when it reads the request.
 type timer struct {
 	ticked  time.Duration
 	longest time.Duration // of the gaps in the last stall
@@ -48,5 +49,5 @@ func (t *timer) give(turn *session.Turn, now, deadline time.Duration, meshTime i
 	t.lastAt = meshTime
 	turn.Ceiling = min(turn.At+turn.Span(), cmp.Or(given.Ceiling, math.MaxInt64))
 	turn.Raise(given.Floor)
-	return meshTime <= turn.Ceiling && (t.left <= 0 || given.Session == 0 || given.Ceiling != 0)
+	return meshTime <= turn.Ceiling && (t.left <= 0 || given.Session == 0)
 }

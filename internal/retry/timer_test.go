@@ -16,7 +16,7 @@ func TestAWriteThatMayHaveWaitedOutAStallIsRefusedAndNeverDatedBack(t *testing.T
 	}{
 		"a session that can move":   {session.Turn{Session: 1}, 0, false},
 		"the same, a little later":  {session.Turn{Session: 1}, 2 * stall, true},
-		"one that agreed a ceiling": {session.Turn{Session: 1, Ceiling: meshTime + 100}, 0, true},
+		"one that agreed a ceiling": {session.Turn{Session: 1, Ceiling: meshTime + 100}, 0, false},
 		"a plain connection":        {session.Turn{}, 0, true},
 	} {
 		var clock timer

@@ -67,7 +67,7 @@ func (p *Policy) SetView(now time.Duration, v *view.View) {
 			continue
 		case m.ID == v.Self.ID:
 			place = size
-		case !m.Cache && m.Standing >= view.Joined:
+		case !m.Cache && m.Standing >= view.Owing:
 			keepers++
 		}
 		size++

@@ -19,7 +19,7 @@ func ChooseKeeper(v *view.View, neighbours []string, host, standby string) *view
 	var best *view.Advert
 	for _, id := range neighbours {
 		m := v.Member(id)
-		if m == nil || m.Cache || m.Standing < view.Joined {
+		if m == nil || m.Cache || m.Standing < view.Owing {
 			continue
 		}
 		if best == nil || score(m) > score(best) || score(m) == score(best) && view.Outranks(m, best) {

@@ -39,7 +39,7 @@ func (n *Node) describeNodes(at func(time.Duration) time.Time) []status.Node {
 		if a := n.view.Member(peer.ID); a != nil {
 			node.Reachable, node.Role, node.Standing, node.DiskFailed = true, "cache", a.Standing.String(), !a.DiskOK
 			node.ClockErrorS = a.ClockError
-			if !a.Cache && a.Standing >= view.Joined {
+			if !a.Cache && a.Standing >= view.Owing {
 				node.Role = "keeper"
 			}
 		} else if peer.LostAt != 0 {

@@ -92,7 +92,7 @@ func (n *Node) source() cache.Source {
 		return own
 	case k.keeper != nil:
 		return cache.Source{Node: k.keeper.ID, Whole: true}
-	case elected != nil && elected.Standing < view.Joined && k.inFeed:
+	case elected != nil && elected.Standing < view.Owing && k.inFeed:
 		return cache.Source{Node: n.cfg.ID}
 	}
 	return cache.Source{Node: n.route.parent}

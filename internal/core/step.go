@@ -84,12 +84,15 @@ func (n *Node) stepElection(now time.Duration) (next time.Duration) {
 func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 func (n *Node) announce(now time.Duration) {
-	age, ok := n.lease.Lag(now, n.route.radius)
 	_, hosting := n.duty.(*order.Host)
+	grace := fresh.Grace(n.route.radius)
+	age, ok := n.lease.Lag(now, grace)
 	n.standing.Watch(now, age, n.elector.Open())
 	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
 	if n.retiring {
 		standing = min(standing, view.Joined)
+	} else if (standing == view.Joined || standing == view.Lapsed) && n.lease.Owing(now, grace) {
+		standing = view.Owing // when no node is ready, the host must still be one that can order writes
 	}
 	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || n.retiring)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())

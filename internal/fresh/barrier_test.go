@@ -307,7 +307,7 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 	l := NewLease(g.now)
 	keepsUp := func(held frontier.Frontier) bool {
 		l.Step(g.now, g.Barrier, held)
-		_, ok := l.Lag(g.now, 0)
+		_, ok := l.Lag(g.now, Grace(0))
 		return ok
 	}
 	first := g.loseSiteA(shortBreak, behind)
@@ -318,7 +318,7 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 	g.merge(first, upTo(1, 500))
 	l.Follow()
 	keepsUp(behind)
-	if g.run(grace); keepsUp(behind) || !keepsUp(upTo(1, 10)) {
+	if g.run(leastGrace); keepsUp(behind) || !keepsUp(upTo(1, 10)) {
 		t.Error("in the merge it must keep up only once it has paid")
 	}
 }

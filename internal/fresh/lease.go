@@ -11,8 +11,8 @@ import (
 const (
 	// continuity is how long a node counts as part of a working island after it last kept up.
 	continuity = 5 * time.Second
-	// grace is how long a node may lack what is due in a new epoch. If it is the host, writes wait that long.
-	grace = 500 * time.Millisecond
+	// leastGrace is how long a node may lack what is due in a new epoch. If it is the host, writes wait that long.
+	leastGrace = 500 * time.Millisecond
 	// heardGrain keeps the loop from often writing what every read loads.
 	heardGrain = 10 * time.Millisecond
 )
@@ -30,6 +30,7 @@ type Lease struct {
 	judged      frontier.Frontier // the copy at the last verdict
 	judgedAt    uint64            // the barrier's count of changes then, or 0
 	owingSince  time.Duration     // since when it has entered an epoch without all that is due, or 0
+	shortSince  time.Duration     // the same for all that a host must have, due or not
 }
 
 // NewLease returns the Lease of a copy that has yet to pass.
@@ -67,6 +68,12 @@ func (l *Lease) Step(now time.Duration, b *Barrier, held frontier.Frontier) {
 	}
 	l.keptUpAt = max(l.keptUpAt, keptUpAt)
 	l.met = l.met || b.Proved() && keptUpAt >= b.firstProof
+	// Also what is out of reach: a late report would otherwise clear the debt in each new epoch.
+	if l.met || held.Union(b.exempt).Covers(b.named) {
+		l.shortSince = 0
+	} else if l.shortSince == 0 {
+		l.shortSince = now
+	}
 }
 
 // Follow notes a new epoch. The lease so far stays good until it runs out.
@@ -74,7 +81,7 @@ func (l *Lease) Follow() { l.met = false }
 
 // Void stops reads from the copy until the next Step.
 func (l *Lease) Void() {
-	l.judgedAt = 0
+	l.judgedAt, l.shortSince = 0, 0
 	l.asOf.Store(never)
 }
 
@@ -88,12 +95,19 @@ func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
 	return since(now, time.Duration(l.bestAt.Load()))
 }
 
+// Grace is for Lag and Owing. No node can fetch a record in under two of the island's round trips.
+func Grace(roundTrip time.Duration) time.Duration { return max(leastGrace, 2*roundTrip) }
+
 // Lag is the time since the copy last had all that its island had. There is none for
 // a copy that has never had that, or that is slow to get what a new epoch has made due.
-// It gets two of the island's round trips for that, since in less no node could do better.
-func (l *Lease) Lag(now, roundTrip time.Duration) (lag time.Duration, ok bool) {
+func (l *Lease) Lag(now, grace time.Duration) (lag time.Duration, ok bool) {
 	lag, ok = since(now, l.keptUpAt)
-	return lag, ok && (l.owingSince == 0 || now-l.owingSince < max(grace, 2*roundTrip))
+	return lag, ok && (l.owingSince == 0 || now-l.owingSince < grace)
+}
+
+// Owing reports whether the copy has lacked, for a whole grace, what it would need to start an epoch.
+func (l *Lease) Owing(now, grace time.Duration) bool {
+	return l.shortSince != 0 && now-l.shortSince >= grace
 }
 
 func since(now, then time.Duration) (time.Duration, bool) {

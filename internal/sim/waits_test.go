@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/drill/scenario"
+	"atoll/internal/order"
 )
 
 // The guards against a second host and a stale read must not hold writes for longer than they need.
@@ -103,5 +104,34 @@ func TestAFarHostHasTimeToFetchATail(t *testing.T) {
 			b.t.Errorf("b-0 followed %v, and then %v", first, near.follows)
 		}
 		b.awaitValues("n", "1")
+	})
+}
+
+// The site that ranks first after the host's is behind a thin radio.
+const thinHeir = `
+name: heir
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 2, ram_gib: [16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: b, nodes: 2, ram_gib: [12, 4], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 20ms, jitter: 0s, loss: 0, mbit: 1}
+`
+
+// Only nodes that have restarted have the backlog, so no node is ready.
+func TestAHostThatOwesABacklogGivesWayToANodeThatHasIt(t *testing.T) {
+	onSeeds(t, thinHeir, idle(), func(b bench) {
+		b.runIn()
+		b.burst("a-0", 100)
+		b.Run(3 * time.Second)
+		site := b.pair("a")
+		b.killAll(site...)
+		b.startAll(scenario.DiskKept, site...)
+		b.Run(4 * time.Second)
+		if o := b.try("a-1", addOne); o.Fate != order.Saved {
+			b.t.Errorf("the write is %+v", o)
+		}
+		b.Do("{do: link, name: ab, mbit: 20}") // the backlog would take 50 s
 	})
 }

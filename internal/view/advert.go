@@ -18,6 +18,7 @@ type Standing uint8
 const (
 	Empty  Standing = iota // has never heard from a host
 	Member                 // has, but has no whole copy
+	Owing                  // has a whole copy, but as host would have to wait for records that it is slow to get
 	Joined                 // has caught up in some boot
 	Lapsed                 // has caught up in this boot, but is not known to be keeping up
 	Ready                  // is keeping up

@@ -41,6 +41,7 @@ func (v *View) Crossings() (edges []Edge) {
 	return edges
 }
 
+// String is the name in a status, where Owing is one way of catching up.
 func (s Standing) String() string {
-	return [...]string{"empty", "member", "joined", "lapsed", "ready"}[s]
+	return [...]string{"empty", "member", "joined", "joined", "lapsed", "ready"}[s]
 }

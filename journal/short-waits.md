@@ -13,7 +13,8 @@ on a thin or long link. That is too few to sort, so I also ran storms with the l
 
 I left the refusal of a write that was held for over 1.8 s. It costs a retry, about 0.35 s in the storm that showed it, and a new ceiling would have to reach the cache that passed the write on.
 
-**Figures.** I ran 46 seeds that had had long waits, each with three timings, and excused no bad link. Without the last two fixes 12 runs had a wait of over 4 s, and 4 of over 5 s.
+**Figures.** Of the first 1,500 storms, 2 had a wait of over 5 s before and none after. Five more had one on a bad link, both before and after.
+I ran 46 seeds that had had long waits, each with three timings, and excused no bad link. Without the last two fixes 12 runs had a wait of over 4 s, and 4 of over 5 s.
 With them, and with the host's longer grace, 8 and 3 had. That is within chance, so the evidence is the scripts in `internal/sim/waits_test.go`.
 
 **A wrong guess.** At first only records in reach made a node owing. A restarted node whose holders had not reported yet then outranked one of those holders, and in one run it would have served a stale read.

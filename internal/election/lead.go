@@ -22,7 +22,7 @@ const (
 	// standbyPatience is how long a better standby must stay the better one.
 	standbyPatience = time.Second
 	// Besides the island's round trip, a caller waits this long for ordinary
-	// members: briefly if it has kept up itself, else long enough for a slow one.
+	// members: briefly if they hold nothing that it needs, else long enough for a slow one.
 	briefWait = 30 * time.Millisecond
 	longWait  = time.Second
 	// partnerWait is the least that it waits for the second node of a sealed epoch.
@@ -231,18 +231,23 @@ func (e *Elector) heardByPartner(p posted) bool {
 }
 
 // membersDue is how long to wait for the other members. A sealed host or
-// standby has the whole end of its epoch; without one, any member may hold the
+// standby has the whole end of its epoch; without one, any keeper may hold the
 // longest tail.
 func (e *Elector) membersDue(now time.Duration) time.Duration {
-	if !slices.ContainsFunc(e.view.Members, func(m *view.Advert) bool {
-		_, ok := e.call.reports[m.ID]
-		return !ok
-	}) {
+	silent := func(least view.Standing) bool {
+		return slices.ContainsFunc(e.view.Members, func(m *view.Advert) bool {
+			_, ok := e.call.reports[m.ID]
+			return !ok && m.Standing >= least
+		})
+	}
+	if !silent(view.Empty) {
 		return now
 	}
 	wait := longWait
 	if e.Node.Continuous(now) {
-		wait = briefWait
+		if !silent(view.Joined) {
+			wait = briefWait
+		}
 		for _, p := range e.call.reports {
 			if p.role != follower && p.followed == e.following.Epoch {
 				return now

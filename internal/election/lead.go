@@ -25,10 +25,9 @@ const (
 	// members: briefly if they hold nothing that it needs, else long enough for a slow one.
 	briefWait = 30 * time.Millisecond
 	longWait  = time.Second
-	// partnerWait is the least that it waits for the second node of a sealed epoch.
+	// partnerWait is the least that it waits for the second node of a sealed epoch. It adds
+	// longWait while the first still has a link to it: it is then slow, or answering another caller.
 	partnerWait = 100 * time.Millisecond
-	// heardWait is added while the first still has a link to it, so that it is most likely only slow.
-	heardWait = 400 * time.Millisecond
 
 	forever = time.Duration(math.MaxInt64)
 )
@@ -201,7 +200,7 @@ func (e *Elector) leadersDue() (until time.Duration) {
 		}
 		// A report can overtake the adverts of its island, so the view may not show its sender's partner yet.
 		if p.role != follower && sealers[p.followed] == 1 && e.view.Member(p.from.Node) == nil {
-			until = max(until, e.call.sealedAt[p.followed]+heardWait)
+			until = max(until, e.call.sealedAt[p.followed]+longWait)
 		}
 	}
 	for _, p := range e.notices {
@@ -213,7 +212,7 @@ func (e *Elector) leadersDue() (until time.Duration) {
 		}
 		wait := partnerWait + min(2*e.view.Tree(e.ID).RoundTrip(p.by.ID), 2*partnerWait)
 		if e.heardByPartner(p) { // from its partner's report, since an island may join a call late
-			until = max(until, e.call.sealedAt[p.duty]+wait+heardWait)
+			until = max(until, e.call.sealedAt[p.duty]+wait+longWait)
 		}
 		until = max(until, e.calledAt+wait)
 	}

@@ -27,3 +27,18 @@ func TestACallerThatLostBothLeadersWaitsForASlowKeeperButNoCache(t *testing.T) {
 		}
 	}
 }
+
+// On a long path the host and its standby may each hear a different caller first.
+func TestAStandbyWaitsOutALongPathForAHostThatItStillHears(t *testing.T) {
+	m := newMesh(t, 4)
+	m.run(2 * time.Second)
+	first, opened := m.wantEpoch("a", "b"), len(m.opened)
+	m.node("a").advert.Standing, m.node("a").paused = view.Lapsed, true
+	if m.run(900 * time.Millisecond); len(m.opened) > opened {
+		t.Fatal("an epoch opened without the last host's report")
+	}
+	m.split(1, 0, 0, 0)
+	if m.run(300 * time.Millisecond); !m.wantEpoch("b", "c").Seals(first.Epoch) {
+		t.Error("the standby did not go on once the host had left")
+	}
+}

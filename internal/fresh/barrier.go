@@ -146,6 +146,9 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 // SetView takes a changed view. rivals are the members that serve an epoch which the followed one has not sealed.
 func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []Rival) {
 	last := b.absent.view
+	if last.Member(b.opening.Epoch.Host) != nil { // records age even if no proof comes, less the time that a break takes to show
+		b.age(now - 2*MaxAge)
+	}
 	b.absent.setView(now, v, rivals)
 	if b.knownAt < now-longFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
 		b.doubts.suspect(now, &b.absent, last)
@@ -244,7 +247,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		b.firstProof = max(b.knownAt, b.started)
 	}
 	b.review(now, now)
-	b.age()
+	b.age(b.knownAt - MaxAge)
 }
 
 // Hear takes what members have beyond the host, as the host learns it from below.
@@ -291,11 +294,11 @@ func (b *Barrier) excuse(now time.Duration, foreign frontier.Frontier) {
 	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
 }
 
-// age makes young records due. One that is out of reach stays young, and is forgotten
+// age makes the young records from before a time due. One that is out of reach stays young, and is forgotten
 // once waived: it was not due when the split began, so it counts as the other side's.
-func (b *Barrier) age() {
+func (b *Barrier) age(before time.Duration) {
 	for i, y := range b.young {
-		if y.at < b.knownAt-MaxAge {
+		if y.at < before {
 			b.due = b.due.Union(y.records.Intersect(b.reach).Minus(b.exempt))
 			b.named = b.named.Minus(y.records.Intersect(b.waived).Minus(b.due))
 			b.young[i].records = y.records.Minus(b.reach).Minus(b.waived).Minus(b.due).Minus(b.exempt)

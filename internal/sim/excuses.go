@@ -15,7 +15,7 @@ func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
 		return true
 	}
 	// A node that was stopped meanwhile may take its island's word, while no holder is back.
-	return m.timingFrom > s.at-lease && w.lostSince(m, s, began, func(bool) bool {
+	return max(m.timingFrom, m.stoppedAt) > s.at-lease && w.lostSince(m, s, began, func(bool) bool {
 		return slices.ContainsFunc(w.machines, func(o *Machine) bool {
 			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) && w.merging(o, s)
 		})

@@ -41,7 +41,7 @@ func (s *absences) split(now time.Duration, id string) bool {
 	if a.back {
 		return a.split && (s.rivalry || now-max(a.backAt, s.mergedAt) < MaxAge)
 	}
-	return a.split || now-max(a.leftAt, s.countFrom) >= MaxAge
+	return a.split || now-max(a.leftAt, s.countFrom) >= splitAfter
 }
 
 // missed reports whether a node is out of the view, and not yet across a real split.
@@ -51,10 +51,10 @@ func (s *absences) missed(now time.Duration, id string) bool {
 
 // missesIsland reports whether the nodes that left before a time, and are still missed, are enough to have a host.
 func (s *absences) missesIsland(now, before time.Duration) bool {
-	if now < s.startedAt+MaxAge { // it cannot count those that it has never seen
+	if now < s.startedAt+splitAfter { // it cannot count those that it has never seen
 		return true
 	}
-	if now >= max(s.lastLeft, s.countFrom)+MaxAge {
+	if now >= max(s.lastLeft, s.countFrom)+splitAfter {
 		return false
 	}
 	count := 0
@@ -122,7 +122,7 @@ func (s *absences) woke(frozeAt, now time.Duration) {
 	for id, a := range s.byNode {
 		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge}
 	}
-	if frozeAt < s.startedAt+MaxAge {
+	if frozeAt < s.startedAt+splitAfter {
 		s.startedAt += frozen
 	}
 	s.countFrom, s.lastLeft, s.mergedAt = resume(s.countFrom, frozeAt, now), s.lastLeft+frozen, s.mergedAt+frozen

@@ -171,7 +171,7 @@ func (b *Barrier) Watched(now time.Duration) bool {
 
 // Step waives what has been out of reach for long enough, even if no proof comes.
 func (b *Barrier) Step(now time.Duration) {
-	if slices.ContainsFunc(b.missing, func(m dated) bool { return b.reviewedAt < m.at+MaxAge && m.at+MaxAge <= now }) {
+	if slices.ContainsFunc(b.missing, func(m dated) bool { return b.reviewedAt < m.at+splitAfter && m.at+splitAfter <= now }) {
 		b.review(now, now)
 	}
 }
@@ -232,7 +232,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	b.name(never, p.Holds.Minus(b.named))
 	if !b.vouched { // a restart must not clear a site's debt
 		b.name(never, p.Waived)
-		b.missing = append(b.missing, dated{now - MaxAge, p.Waived.Minus(b.waived)})
+		b.missing = append(b.missing, dated{now - splitAfter, p.Waived.Minus(b.waived)})
 	}
 	b.proof, b.proof.Holds = p, p.Holds.Union(own)
 
@@ -337,7 +337,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 	b.missing = slices.DeleteFunc(append(b.missing, dated{missingSince, news}), func(m dated) bool { return len(m.records) == 0 })
 	b.waived = nil
 	for _, m := range b.missing {
-		if now-m.at >= MaxAge {
+		if now-m.at >= splitAfter {
 			b.waived = b.waived.Union(m.records)
 		}
 	}

@@ -25,6 +25,9 @@ const (
 	// driftMargin covers boot clocks that run up to 1% apart.
 	driftMargin = 70 * time.Millisecond
 
+	// splitAfter is MaxAge on the fastest of those clocks.
+	splitAfter = MaxAge + MaxAge/100
+
 	never = math.MinInt64
 )
 

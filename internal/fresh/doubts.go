@@ -46,7 +46,7 @@ func (d *doubts) islandWide(now time.Duration, s *absences, allInView func() boo
 }
 
 func (d *doubts) blind(now time.Duration, s *absences) bool {
-	return now < d.blindFrom+MaxAge || d.blindFrom != never && d.lostOnWaking(now, s)
+	return now < d.blindFrom+splitAfter || d.blindFrom != never && d.lostOnWaking(now, s)
 }
 
 func (d *doubts) ofRivals(now time.Duration, s *absences) bool {

@@ -100,6 +100,9 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	if s.in.at > g.to {
 		return "had ended before the write"
 	}
+	if other == s.host && s.in.at > g.began {
+		return ""
+	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
 			if back, _ := w.holdersIn(i, m, s); !back {

@@ -275,15 +275,16 @@ func (w *World) beginPhase(islands, parts []int) {
 	w.phases = append(w.phases, phase{from: w.now, islands: islands, parts: parts})
 }
 
-// unmerged reports whether two nodes have met since their last break, but too briefly to share an epoch.
-// That break then goes on. Otherwise a site on a flapping link would have to stop every read in the mesh.
+// unmerged reports whether two nodes have met since a real split, but too briefly to share an epoch.
+// That split then goes on. Otherwise a site on a flapping link would have to stop every read in the mesh.
 func (w *World) unmerged(m, other *Machine) bool {
 	gaps := w.gaps[m.index][other.index]
 	if len(gaps) == 0 || !m.Running() {
 		return false
 	}
-	met := gaps[len(gaps)-1].to
-	return w.now-met < detourTime && m.timingFrom <= gaps[len(gaps)-1].from && m.followedUntil[other.lastEpoch] < met && other.followedUntil[m.lastEpoch] < met
+	last := gaps[len(gaps)-1]
+	met := last.to
+	return last.realBy(met) && w.now-met < lease && m.timingFrom <= last.from && m.followedUntil[other.lastEpoch] < met && other.followedUntil[m.lastEpoch] < met
 }
 
 // shareSplits makes a break of over a lease real for all nodes of an island, once it is for one of them.

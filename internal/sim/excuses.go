@@ -105,12 +105,28 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
-			if back, _ := w.holdersIn(i, m, s); !back {
+			if back, lost := w.holdersIn(i, m, s); lost || !back && w.awayForALease(i, m, s) {
 				return ""
 			}
 		}
 	}
 	return "never took all holders away"
+}
+
+// awayForALease reports whether a node's part had no holder of a write for over a lease around a phase.
+func (w *World) awayForALease(i int, m *Machine, s *savedWrite) bool {
+	away := func(i int) bool {
+		back, _ := w.holdersIn(i, m, s)
+		return !back
+	}
+	first, last := i, i
+	for first > 0 && w.phases[first].from > s.in.at && away(first-1) {
+		first--
+	}
+	for last+1 < len(w.phases) && away(last+1) {
+		last++
+	}
+	return w.endOfPhase(last)-w.phases[first].from > lease
 }
 
 func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {

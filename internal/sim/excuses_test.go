@@ -104,6 +104,15 @@ func TestLostLeadersExcuseNothingWhileAKeeperHasTheWrite(t *testing.T) {
 	b.excusedAfter(4*time.Second, s, false, false)
 }
 
+// The host's death is a real split, but not from the write's other holders.
+func TestADeadHostAndAShortStallExcuseNothing(t *testing.T) {
+	b, s := heldUpWrite(t)
+	b.Kill(b.Machine("a-0"), true)
+	b.Run(3 * time.Second)
+	b.pauseEach(100*time.Millisecond, "a-1", "a-2")
+	b.excusedAfter(time.Second, s, false, false)
+}
+
 func TestOnlyANodesOwnRunningTimeMakesASplitReal(t *testing.T) {
 	for name, stop := range map[string]func(b bench){
 		"freeze": func(b bench) {

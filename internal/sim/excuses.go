@@ -17,9 +17,19 @@ func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
 	// A node that was stopped meanwhile may take its island's word, while no holder is back.
 	return max(m.timingFrom, m.stoppedAt) > s.at-lease && w.lostSince(m, s, began, func(bool) bool {
 		return slices.ContainsFunc(w.machines, func(o *Machine) bool {
-			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) && w.merging(o, s)
+			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) && w.merging(o, s) && w.lackedSince(o, s, m.timingFrom)
 		})
 	})
+}
+
+// lackedSince reports whether a node has been without a write's record at some time since t.
+func (w *World) lackedSince(m *Machine, s *savedWrite, t time.Duration) bool {
+	for i := len(w.phases) - 2; i >= 0 && w.endOfPhase(i) >= t; i-- {
+		if !w.phases[i].holds[m.index].Has(s.Dot) {
+			return true
+		}
+	}
+	return !m.holds().Has(s.Dot)
 }
 
 // lostSince looks back for a phase that excuses a write, with no holder in the node's part for over a lease since.

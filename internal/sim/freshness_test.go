@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/cache"
 	"atoll/internal/drill/check"
+	"atoll/internal/drill/scenario"
 	"atoll/internal/fresh"
 	"atoll/internal/order"
 	"atoll/internal/record"
@@ -167,6 +168,24 @@ func TestALaggingSiteServesInARealSplitAndOwesAgainAtTheMerge(t *testing.T) {
 				b.t.Fatalf("%s does not serve in a real split:%s", id, b.Describe())
 			}
 		}
+		b.Do("{do: heal}")
+		b.RunUntil(2*time.Second, func() bool { return b.Machine("b-4").Node.Status().Host == "a-0" })
+		b.neverStale(saved, 12*time.Second, farReaders...)
+		b.awaitValues("k", "new")
+	})
+}
+
+func TestADebtReturnsAtTheMergeAfterARestart(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		saved := b.renewBehind(80)
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(4 * time.Second)
+		site := b.machines[3:]
+		b.killAll(site...)
+		b.Run(200 * time.Millisecond)
+		b.startAll(scenario.DiskKept, site...)
+		b.Run(6 * time.Second)
 		b.Do("{do: heal}")
 		b.RunUntil(2*time.Second, func() bool { return b.Machine("b-4").Node.Status().Host == "a-0" })
 		b.neverStale(saved, 12*time.Second, farReaders...)

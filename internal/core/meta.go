@@ -10,6 +10,7 @@ import (
 	"atoll/internal/disk"
 	"atoll/internal/election"
 	"atoll/internal/fresh"
+	"atoll/internal/frontier"
 	"atoll/internal/replica"
 	"atoll/internal/secret"
 	"atoll/internal/wire"
@@ -30,6 +31,7 @@ type meta struct {
 	epochFloor uint64 // the highest epoch number followed
 	clock      fresh.Saved
 	peers      []byte
+	debt       frontier.Frontier // what was due when a split took it out of reach, and has not come since
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -45,7 +47,7 @@ func (m meta) encode() []byte {
 	b = wire.AppendInt(m.clock.Append(wire.AppendUint(b, m.epochFloor)), m.clock.WallError)
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
-	return wire.AppendBytes(b, m.peers)
+	return wire.AppendBytes(m.debt.Append(b), m.peers)
 }
 
 func parseMeta(data []byte) (meta, error) {
@@ -65,6 +67,7 @@ func parseMeta(data []byte) (meta, error) {
 		m.clock = fresh.Saved{Reading: fresh.ReadReading(r), WallError: r.Int()}
 		m.ran, m.milestones = time.Duration(r.Int()), wire.ReadList(r, readMilestone)
 		m.moves, m.addresses = uint16(r.Uint()), wire.ReadList(r, (*wire.Reader).Text)
+		m.debt = frontier.Read(r)
 	}
 	m.peers = r.Bytes()
 	if err := r.Done(); err != nil {
@@ -132,6 +135,10 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.clock = fresh.Saved{Reading: n.clock.Read(now), WallError: n.clock.WallError(now)}
 	}
 	m.ran = now - n.ageing.startedAt
+	if m.debt = nil; n.whole() {
+		m.debt = n.meta.debt.Union(n.barrier.Debt()).Minus(n.replica.Held())
+	}
+	changed = changed || !slices.Equal(m.debt, n.meta.debt)
 	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= clockSaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()

@@ -176,6 +176,15 @@ func (b *Barrier) Step(now time.Duration) {
 	}
 }
 
+// Debt is what is due and out of reach. A node keeps it across a restart.
+func (b *Barrier) Debt() frontier.Frontier { return b.due.Minus(b.reach) }
+
+// Resume takes on the debt of the node's last run.
+func (b *Barrier) Resume(now time.Duration, debt frontier.Frontier) {
+	b.name(never, debt)
+	b.review(now, now)
+}
+
 // Alone notes that the node has had no island for MaxAge. Like one that has just started, it then has no other side.
 func (b *Barrier) Alone() { b.vouched = false }
 
@@ -184,8 +193,11 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	if b.Wary() {
 		b.sureAt = never
 	}
-	b.absent.woke(frozeAt, now)
-	b.doubts.woke(frozeAt, now)
+	if b.absent.woke(frozeAt, now); frozeAt == b.started { // it has only been opening its disk
+		b.doubts.blindFrom = now
+	} else {
+		b.doubts.woke(frozeAt, now)
+	}
 	for i, m := range b.missing {
 		b.missing[i].at = resume(m.at, frozeAt, now)
 	}

@@ -80,3 +80,16 @@ func TestACallerWaitsForThePartnerOfAHostThatItCannotSeeYet(t *testing.T) {
 		t.Errorf("with both reports, it waits until %v", until)
 	}
 }
+
+func TestAQueueOfLateProofsIsOneFlap(t *testing.T) {
+	s, now := NewStanding(Record{Joined: true}), time.Minute
+	for range 5 {
+		for _, age := range []time.Duration{lapseAfter - 20*time.Millisecond, lapseAfter + 60*time.Millisecond} {
+			now += 50 * time.Millisecond
+			s.Update(now, age, true, true, now.Milliseconds())
+		}
+	}
+	if got := s.Update(now, 0, true, true, now.Milliseconds()); got != view.Ready {
+		t.Errorf("once it has caught up it is %v, after %.1f flaps", got, s.Flaps)
+	}
+}

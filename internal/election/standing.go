@@ -13,6 +13,8 @@ const (
 	lapseAfter = 3500 * time.Millisecond
 	// longestStep is more than lies between two updates of a node that runs.
 	longestStep = 300 * time.Millisecond
+	// returnBy is less, or a queue of late proofs would count as one flap each.
+	returnBy = lapseAfter - 500*time.Millisecond
 	// promotionDelay lets the host's own promotion spread first, so that no view
 	// elects a follower for a moment.
 	promotionDelay = 300 * time.Millisecond
@@ -76,7 +78,7 @@ func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int
 	if s.Member {
 		s.now = max(s.now, view.Member)
 	}
-	if !ok || age-s.hostless > lapseAfter {
+	if !ok || age-s.hostless > lapseAfter || !s.keepingUp && age > returnBy {
 		s.keepingUp, s.now = false, min(s.now, view.Lapsed)
 		return s.now
 	}

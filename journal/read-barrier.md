@@ -52,3 +52,26 @@ The thaw of two leaders passed on the old code at first. It needs the standby to
 ## Small gaps
 With the barrier alone, a site behind a relay that had lost its keepers refused reads until that relay had its whole copy. Asking for every recent batch on such a relay would double 4 s of the feed on a link that is already full.
 Instead a whole node names the gaps that its reads have waited 100 ms for, and a relay fetches just those from a neighbour's recent batches.
+
+## What the oracle and the audit found afterwards
+The scripts all passed before any of these was known. The oracle by records failed 228 of 1,000 seeds at `fbb16dd`. With the barrier,
+the last three sweeps before the final fixes failed 2 of 3,000, 2 of 2,500 and 3 of 3,500.
+
+| Fault | Fix |
+|---|---|
+| A node lost its peers, froze before the split was real, and served on its old verdict | A verdict is *wary* while the missed nodes could be an island, and does not outlast a freeze |
+| A woken node trusted the report of a host that had itself just started or woken | `Watched`: that host must have run long enough, and miss no rival |
+| Records that only a former host had counted as out of reach, though that host was in view | `former` keeps those hosts as holders |
+| A node that had been alone took the whole mesh for "the other side" | `Alone` gives it no exemption, like a start. The audit found this |
+| A conditional write on a lagging site acted on an old value in a short break | `Unwaived`. The audit found this too |
+| A fast boot clock made 1.99 s a real split | `splitAfter` is 2 s on the fastest clock |
+| Records never fell due in an island with no proofs | They age at each change of view |
+| All keepers of a lagging site restarted in a split, and forgot their debt | The meta file keeps it |
+| A slow opening of the disk counted as a freeze | It no longer does. This probably caused the 0.86 s at a host's restart in `district`, against 0.20 s |
+
+Other failing seeds were the oracle's own errors, and `second-reading.md` judges those corrections.
+
+**The cost.** In `district` the read hold raised read p99.9 from 40 to 765 ms. On a starved `tidewater` the wait at a split went from 2.1 to 11.0 s (one run each).
+My guess is that held reads fill the connections and then come all at once; I have not profiled it. Dating an absence from the first silence, as above, is the first thing to try.
+
+**100,000 seeds are still owed.** One machine runs about 20 a second, and a cluster was refused three times.

@@ -18,6 +18,13 @@ The measure was the brief and section 1 of the design. The stricter forms are on
 
 "Yes" is 350 chaos seeds at `5657115`, and the scripts of freshness, serving, excuses and caches at `f9e506f`.
 
+What became of them:
+
+- The three stricter forms that the product passed are on main (`134d436`, `cfd174f`, `f81c52d`).
+- The debt that a restart cleared was a fault of the product. A keeper now saves it in its meta file (`46c5a91`), and the reader's test is on main. The oracle and the checker still have the excuse.
+- The two stricter forms for thin and long links are **not** on main, since the product fails them. They are `6a02b12` and `02d2acd`, on the branch `reader`. Land them with the work on waits.
+- The two that were not written are still open. `docs/testing.md` lists them.
+
 ## Sound
 
 | Change | Why |

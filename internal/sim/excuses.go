@@ -110,12 +110,12 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	if s.in.at > g.to {
 		return "had ended before the write"
 	}
-	if other == s.host && s.in.at > g.began {
+	if other == s.host && s.in.at > g.from && w.phaseAt(max(g.realAt, s.in.at)).parts[other.index] >= 0 {
 		return ""
 	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
-			if back, lost := w.holdersIn(i, m, s); lost || !back && w.awayForALease(i, m, s) {
+			if back, lost := w.holdersIn(i, m, s); lost || !back && w.awayForALease(i, g.from, m, s) {
 				return ""
 			}
 		}
@@ -124,7 +124,7 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 }
 
 // awayForALease reports whether a node's part had no holder of a write for over a lease around a phase.
-func (w *World) awayForALease(i int, m *Machine, s *savedWrite) bool {
+func (w *World) awayForALease(i int, from time.Duration, m *Machine, s *savedWrite) bool {
 	away := func(i int) bool {
 		back, _ := w.holdersIn(i, m, s)
 		return !back
@@ -136,7 +136,7 @@ func (w *World) awayForALease(i int, m *Machine, s *savedWrite) bool {
 	for last+1 < len(w.phases) && away(last+1) {
 		last++
 	}
-	return w.endOfPhase(last)-w.phases[first].from > lease
+	return w.endOfPhase(last)-max(w.phases[first].from, from) > lease
 }
 
 func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {

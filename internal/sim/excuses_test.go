@@ -138,3 +138,24 @@ func TestOnlyANodesOwnRunningTimeMakesASplitReal(t *testing.T) {
 		})
 	}
 }
+
+// The host's death makes its absence a real split, but the write's other holders were in reach.
+func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
+	for name, fault := range map[string]func(bench){
+		"short break":  func(b bench) { b.Do("{do: split, sides: [[a], [b]]}") },
+		"short freeze": func(b bench) { b.pauseEach(500*time.Millisecond, "b-1") },
+		"long freeze":  func(b bench) { b.pauseEach(3*time.Second, "b-1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, _ := heldUpWrite(t)
+			fault(b)
+			b.Run(20 * time.Millisecond)
+			b.set("a-0", "later", "new")
+			s := b.saved[slices.IndexFunc(b.saved, func(s *savedWrite) bool { return string(s.Key) == "later" })]
+			b.Run(50 * time.Millisecond)
+			b.Kill(b.Machine("a-0"), true)
+			b.Do("{do: heal}")
+			b.excusedAfter(5500*time.Millisecond, s, false, false)
+		})
+	}
+}

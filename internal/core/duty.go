@@ -28,6 +28,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.noteHost(now, o)
 	n.endDuty(o)
 	n.keeping.keeperStale = true
+	n.barrier.Called(n.elector.CalledAt())
 	n.barrier.Follow(now, o, n.elector.Rivals())
 	n.lease.Follow()
 	n.heardIn = nil

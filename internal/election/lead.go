@@ -166,6 +166,9 @@ func (e *Elector) Steady() bool {
 	return e.Elected() != e.ID || e.standby == nil || e.standby.ID == e.following.Standby || e.standby.Standing != view.Ready
 }
 
+// CalledAt is when this node last called an epoch.
+func (e *Elector) CalledAt() time.Duration { return e.calledAt }
+
 func (e *Elector) startCall(now time.Duration, why string) {
 	e.highest++
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}

@@ -49,6 +49,16 @@ func (s *absences) missed(now time.Duration, id string) bool {
 	return !s.byNode[id].back && !s.split(now, id)
 }
 
+// missesAny reports whether any node that has been in the view is missed.
+func (s *absences) missesAny(now time.Duration) bool {
+	for id := range s.byNode {
+		if s.missed(now, id) {
+			return true
+		}
+	}
+	return false
+}
+
 // missesIsland reports whether the nodes that left before a time, and are still missed, are enough to have a host.
 func (s *absences) missesIsland(now, before time.Duration) bool {
 	if now < s.startedAt+splitAfter { // it cannot count those that it has never seen

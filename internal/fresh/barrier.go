@@ -204,6 +204,9 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	b.review(now, now)
 }
 
+// Called notes when this node last called an epoch, which is as old as the reports in its opening can be.
+func (b *Barrier) Called(at time.Duration) { b.doubts.calledAt = at }
+
 // Follow moves to a new epoch. rivals are as for SetView.
 func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 	last := b.opening

@@ -27,6 +27,7 @@ type doubts struct {
 	frozeAt, wokeAt time.Duration
 	// blindFrom is when the node started or woke from a long freeze, or never once a host has vouched for its island.
 	blindFrom time.Duration
+	calledAt  time.Duration // when this node last called an epoch
 }
 
 // A Rival is a node that may be running an epoch, which is none if it is not known.
@@ -46,7 +47,7 @@ func (d *doubts) islandWide(now time.Duration, s *absences, allInView func() boo
 }
 
 func (d *doubts) blind(now time.Duration, s *absences) bool {
-	return now < d.blindFrom+splitAfter || d.blindFrom != never && d.lostOnWaking(now, s)
+	return now < d.blindFrom+splitAfter || d.blindFrom != never && s.missesAny(now) // it cannot know what they hold
 }
 
 func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
@@ -97,11 +98,12 @@ func (d *doubts) follow(now time.Duration, o *epoch.Opening, last epoch.Epoch, s
 	if p := o.Parent(last); o.Epoch.Host == self && p != nil && !last.None() && !p.Sealed && !p.Heard {
 		d.unheard, d.unheardUntil = last.Host, now+MaxAge
 	}
+	outdated := o.Epoch.Host == self && d.calledAt < d.wokeAt // the reports may be from before the freeze
 	for _, p := range o.Parents {
 		if o.Epoch.Host == self {
 			add(p.Epoch)
 		}
-		if p.Watched && p.Epoch.Host != self { // the host that took over meanwhile has reported
+		if p.Watched && p.Epoch.Host != self && !outdated { // the host that took over meanwhile has reported
 			d.blindFrom, d.wokeAt = never, never
 		}
 	}

@@ -57,3 +57,7 @@ What became of them:
 
 None escapes everything. The oracle found all 31 failing seeds, and the checker's `fresh-reads` showed in only 2 of them, so a drill that passes says little about freshness.
 `TestLeadersThatWakeTogetherServeNothingOld` passes with `trust-a-woken-host`.
+
+## A later change
+Another helper read what came after `efad0e6`. I had excused any write that the far host saved during a real split. But a host's death makes its absence a real split,
+so a break of 80 ms or the reader's own freeze was excused for good. `awayForALease` also counted that freeze. Both have the helper's stricter forms now, and its three cases are in `excuses_test.go`.

@@ -66,7 +66,8 @@ func (n member) NewOrigin() frontier.Origin {
 }
 
 func (n member) Holder() epoch.Holder {
-	return epoch.Holder{Node: n.cfg.ID, Boot: n.boot, Position: n.Position(), Unsynced: n.Position().Minus(n.available())}
+	position := n.Position()
+	return epoch.Holder{Node: n.cfg.ID, Boot: n.boot, Position: position, Unsynced: position.Minus(n.available())}
 }
 
 func (n member) Position() frontier.Frontier { return n.replica.Accepted().Union(n.available()) }

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -49,15 +50,18 @@ func (s *absences) missed(now time.Duration, id string) bool {
 	return !s.byNode[id].back && !s.split(now, id)
 }
 
-// missesAny reports whether any node that has been in the view is missed.
-func (s *absences) missesAny(now time.Duration) bool {
-	for id := range s.byNode {
-		if s.missed(now, id) {
-			return true
+// countMissed counts the nodes that left the view before a time, and are still missed.
+func (s *absences) countMissed(now, before time.Duration) (count int) {
+	for id, a := range s.byNode {
+		if a.leftAt < before && s.missed(now, id) {
+			count++
 		}
 	}
-	return false
+	return count
 }
+
+// missesAny reports whether any node that has been in the view is missed.
+func (s *absences) missesAny(now time.Duration) bool { return s.countMissed(now, math.MaxInt64) > 0 }
 
 // missesIsland reports whether the nodes that left before a time, and are still missed, are enough to have a host.
 func (s *absences) missesIsland(now, before time.Duration) bool {
@@ -67,13 +71,7 @@ func (s *absences) missesIsland(now, before time.Duration) bool {
 	if now >= max(s.lastLeft, s.countFrom)+splitAfter {
 		return false
 	}
-	count := 0
-	for id, a := range s.byNode {
-		if a.leftAt < before && s.missed(now, id) {
-			count++
-		}
-	}
-	return count > 1
+	return s.countMissed(now, before) > 1
 }
 
 // mayRun reports whether a process is in the view, or is missed.

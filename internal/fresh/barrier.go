@@ -19,9 +19,6 @@ import (
 //   - A record is waived only after MaxAge out of reach, and only while it stays so.
 //   - AsOf passes no moment at which an epoch that this node has not accounted for
 //     may have saved a write, unless that epoch's host is across a real split.
-//
-// Release 0.1.0 asked only for what the latest epoch had taken over. Then each short
-// break, pause or hung disk that kept records out of an opening also excused them.
 type Barrier struct {
 	self   string
 	absent absences
@@ -327,10 +324,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 	b.changes, b.reviewedAt = b.changes+1, now
 	b.wary = b.absent.missesIsland(now, now+1)
 	v := b.absent.view
-	b.reach = b.proof.Holds
-	for _, h := range b.beyond {
-		b.reach = b.reach.Union(h.Position)
-	}
+	b.reach = b.proof.Holds.Union(epoch.HeldBy(b.beyond))
 	for _, p := range b.opening.Parents {
 		for _, h := range p.Holders {
 			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot {

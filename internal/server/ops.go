@@ -49,14 +49,19 @@ func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, op), ""
 }
 
-func msetOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	if len(args)%2 == 0 {
-		return nil, arityError("mset")
+var msetOps = pairOps("mset", func(key, value []byte) record.Op { return record.Op{Kind: record.Set, Key: key, Value: value} })
+
+// pairOps serves a command that takes keys and values in turn.
+func pairOps(name string, opOf func(key, value []byte) record.Op) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		if len(args)%2 == 0 {
+			return nil, arityError(name)
+		}
+		for pair := range slices.Chunk(args[1:], 2) {
+			ops = append(ops, opOf(pair[0], pair[1]))
+		}
+		return ops, ""
 	}
-	for pair := range slices.Chunk(args[1:], 2) {
-		ops = append(ops, record.Op{Kind: record.Set, Key: pair[0], Value: pair[1]})
-	}
-	return ops, ""
 }
 
 func ifVersionOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, string) {

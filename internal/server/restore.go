@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"atoll/internal/record"
@@ -24,19 +23,6 @@ var (
 	replaceOps = pairOps("atoll.replace", record.ReplaceOp)
 	fillOps    = pairOps("atoll.fill", func(key, value []byte) record.Op { return record.Op{Kind: record.Fill, Key: key, Value: value} })
 )
-
-// pairOps serves a command that takes keys and values in turn.
-func pairOps(name string, opOf func(key, value []byte) record.Op) func([]record.Op, [][]byte) ([]record.Op, string) {
-	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
-		if len(args)%2 == 0 {
-			return nil, arityError(name)
-		}
-		for pair := range slices.Chunk(args[1:], 2) {
-			ops = append(ops, opOf(pair[0], pair[1]))
-		}
-		return ops, ""
-	}
-}
 
 // adoptOps reads: key version time node [value].
 func adoptOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

@@ -128,11 +128,18 @@ func TestAStallDoesNotLaunderALaggingSite(t *testing.T) {
 }
 
 func TestALaggingSiteActsOnNoOldValueInAShortBreak(t *testing.T) {
+	// The site has lost its host by the later time. Before that the write may go to the paused one.
+	for _, after := range []time.Duration{900 * time.Millisecond, 1100 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) { writeInAShortBreak(t, after) })
+	}
+}
+
+func writeInAShortBreak(t *testing.T, after time.Duration) {
 	onSeeds(t, thinPair, idle(), func(b bench) {
 		b.renewBehind(60)
 		b.Run(3 * time.Second)
 		b.pauseAll(1700*time.Millisecond, "a-0", "a-1", "a-2")
-		b.Run(1100 * time.Millisecond) // or it would be sent to the paused host
+		b.Run(after)
 		o := b.try("b-1", record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("wrong"), Cond: record.IfEqual, Match: []byte("old")})
 		if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
 			b.t.Errorf("a condition held on a value that was replaced 5 s before, in epoch %s", o.Epoch)

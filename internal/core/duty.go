@@ -28,11 +28,9 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.noteHost(now, o)
 	n.endDuty(o)
 	n.keeping.keeperStale = true
-	n.barrier.Called(n.elector.CalledAt())
 	n.barrier.Follow(now, o, n.elector.Rivals())
 	n.lease.Follow()
-	n.heardIn = nil
-	n.tellBeyond()
+	n.giveAccount(now)
 	n.requester.Follow(o)
 	n.duty, n.epochText, n.followedAt = nil, o.Epoch.String(), now
 	n.tailOffer, n.tailAt = order.TailOffer{}, now
@@ -82,8 +80,6 @@ func (n *Node) available() frontier.Frontier {
 }
 
 func (n member) Continuous(now time.Duration) bool { return n.lease.Continuous(now) }
-
-func (n member) Watched(now time.Duration) bool { return n.barrier.Watched(now) }
 
 func (n member) NextDot() frontier.Dot { return n.duty.(*order.Standby).Next() }
 

@@ -41,3 +41,6 @@ func (n *Node) Shown(key []byte) (record.State, bool) {
 	}
 	return n.front.Remembered(key)
 }
+
+// Explain says what the node's read barrier makes of a record.
+func (n *Node) Explain(d frontier.Dot) string { return n.barrier.Explain(d) }

@@ -18,7 +18,6 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/disk"
 	"atoll/internal/election"
-	"atoll/internal/epoch"
 	"atoll/internal/feed"
 	"atoll/internal/fresh"
 	"atoll/internal/link"
@@ -77,8 +76,6 @@ type Node struct {
 	relay     *fresh.Relay
 	lease     *fresh.Lease
 	barrier   *fresh.Barrier
-	heard     []epoch.Holder // see hearBeyond
-	heardIn   *view.View
 	boot      uint64
 	clock     *fresh.Clock
 	front     *cache.Front
@@ -152,7 +149,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor,
 		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.wireDataPath(now)
-	n.tellBeyond()
+	n.giveAccount(now)
 	n.takeView(now)
 	n.front.Step(now, n.source(), false)
 	n.publishStatus()

@@ -51,8 +51,6 @@ type Node interface {
 	Holder() epoch.Holder
 	// Continuous reports whether the node has kept up with a working island.
 	Continuous(now time.Duration) bool
-	// Watched reports whether the node has run long enough, since a start or a freeze, to know its island.
-	Watched(now time.Duration) bool
 	// Owed is what the node must still get from the epochs that the followed one took over.
 	Owed() frontier.Frontier
 	// SendUp sends msg towards the elected node.
@@ -310,7 +308,7 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 		p.outbids = e.highest
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
-		p.baton, p.awaited, p.watched = e.bequeath(call, after), e.awaited(now), e.Node.Watched(now)
+		p.baton, p.awaited = e.bequeath(call, after), e.awaited(now)
 	}
 	// A caller that has missed this epoch would otherwise take it for another island's.
 	if _, succeeds := e.following.MarksOf(after); now-e.followedAt < youngEpoch && (p.role != follower || succeeds && e.Node.Whole()) {

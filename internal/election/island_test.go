@@ -182,7 +182,6 @@ func (n *node) Holder() epoch.Holder {
 func (n *node) Sealed() bool                  { return !n.onDuty }
 func (n *node) Whole() bool                   { return n.advert.Standing >= view.Joined }
 func (n *node) Held() frontier.Frontier       { return n.holds }
-func (n *node) Watched(time.Duration) bool    { return true }
 func (n *node) Continuous(time.Duration) bool { return true }
 func (n *node) Owed() frontier.Frontier       { return nil }
 

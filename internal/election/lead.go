@@ -166,9 +166,6 @@ func (e *Elector) Steady() bool {
 	return e.Elected() != e.ID || e.standby == nil || e.standby.ID == e.following.Standby || e.standby.Standing != view.Ready
 }
 
-// CalledAt is when this node last called an epoch.
-func (e *Elector) CalledAt() time.Duration { return e.calledAt }
-
 func (e *Elector) startCall(now time.Duration, why string) {
 	e.highest++
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}
@@ -271,10 +268,10 @@ func (e *Elector) open(now time.Duration) {
 	var clocks []fresh.Offer
 	for _, p := range reports {
 		inherit(o, p)
-		_, o.Parent(p.followed).Heard = e.call.reports[p.followed.Host]
 		clocks = append(clocks, p.clock)
 	}
 	e.Clock.Settle(now, clocks)
+	o.HostLacks = o.Inherited().Minus(e.Node.Held())
 	if !e.Node.Whole() {
 		o.Partial = joinPartials(reports, e.Clock.Now(now))
 	}
@@ -307,7 +304,7 @@ func inherit(o *epoch.Opening, p report) {
 		parent.Ancestors = p.ancestors
 	}
 	if p.role == hosting {
-		parent.Hosted, parent.Watched = true, p.watched
+		parent.Hosted = true
 	}
 	// A standby's marks are exact. A host's also count what never reached the standby.
 	if p.role == standingBy || p.role == hosting && !parent.Sealed {

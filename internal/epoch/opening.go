@@ -19,6 +19,8 @@ type Opening struct {
 	Parents []Parent
 	// Partial is nil unless the host has no whole copy, which happens only in an island with no keeper.
 	Partial *Partial
+	// HostLacks is the part of Inherited that the host had yet to get.
+	HostLacks frontier.Frontier
 }
 
 // Partial describes a run of epochs whose hosts had no whole copy. They know
@@ -49,9 +51,7 @@ type Parent struct {
 	Epoch Epoch // none for members that had followed no epoch since they started
 	// Sealed says that its host or standby has stopped, so it saves no more writes.
 	Sealed    bool
-	Heard     bool  // its host's machine has reported, if only after a restart
 	Hosted    bool  // its host has reported, in that role
-	Watched   bool  // and had been running long enough to know its island
 	Marks     Marks // if Sealed
 	Holders   []Holder
 	Ancestors []Ancestor
@@ -126,12 +126,12 @@ func (p *Parent) Position() frontier.Frontier { return HeldBy(p.Holders) }
 // Append appends the encoding of o.
 func (o *Opening) Append(b []byte) []byte {
 	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
-	return o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append))
+	return o.HostLacks.Append(o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append)))
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
-	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r)}
+	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r), frontier.Read(r)}
 	if o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
 		r.Fail()
 	}
@@ -139,12 +139,12 @@ func ReadOpening(r *wire.Reader) *Opening {
 }
 
 func (p Parent) append(b []byte) []byte {
-	b = p.Marks.Append(wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendBool(p.Epoch.Append(b), p.Sealed), p.Heard), p.Hosted), p.Watched))
+	b = p.Marks.Append(wire.AppendBool(wire.AppendBool(p.Epoch.Append(b), p.Sealed), p.Hosted))
 	return wire.AppendList(wire.AppendList(b, p.Holders, Holder.Append), p.Ancestors, Ancestor.Append)
 }
 
 func readParent(r *wire.Reader) Parent {
-	return Parent{Read(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
+	return Parent{Read(r), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
 }
 
 // Append appends the encoding of m.

@@ -24,6 +24,9 @@ type absences struct {
 	lastLeft  time.Duration // when any node last left
 	rivalry   bool          // a member from across a real split still serves another epoch
 	mergedAt  time.Duration // when that last ended
+	// The nodes that had left by unknownUntil may have records from before their split that nobody named.
+	// There is no telling those from later ones, so their return is like that from a short break.
+	unknownUntil time.Duration
 }
 
 type absence struct {
@@ -33,7 +36,7 @@ type absence struct {
 }
 
 func newAbsences(now time.Duration) absences {
-	return absences{view: &view.View{}, byNode: map[string]absence{}, countFrom: now, startedAt: now, lastLeft: now}
+	return absences{view: &view.View{}, byNode: map[string]absence{}, countFrom: now, startedAt: now, lastLeft: now, unknownUntil: never}
 }
 
 // split reports whether a node is across a real split. One that was never seen has been away since the start.
@@ -74,12 +77,6 @@ func (s *absences) missesIsland(now, before time.Duration) bool {
 	return s.countMissed(now, before) > 1
 }
 
-// mayRun reports whether a process is in the view, or is missed.
-func (s *absences) mayRun(now time.Duration, h epoch.Holder) bool {
-	m := s.view.Member(h.Node)
-	return m != nil && m.Boot == h.Boot || s.missed(now, h.Node)
-}
-
 // justBack reports whether a member has come back from a short break within MaxAge.
 func (s *absences) justBack(now time.Duration, id string) bool {
 	return !s.split(now, id) && now-s.byNode[id].backAt < MaxAge
@@ -92,8 +89,8 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 		}
 	}
 	for _, m := range v.Members {
-		if !s.byNode[m.ID].back {
-			s.byNode[m.ID] = absence{backAt: now, back: true, split: s.split(now, m.ID)}
+		if a := s.byNode[m.ID]; !a.back {
+			s.byNode[m.ID] = absence{a.leftAt, now, true, s.split(now, m.ID) && a.leftAt > s.unknownUntil}
 		}
 	}
 	rivalry := slices.ContainsFunc(rivals, func(r Rival) bool { return s.split(now, r.Node) })
@@ -129,6 +126,9 @@ func (s *absences) woke(frozeAt, now time.Duration) {
 	frozen := now - frozeAt
 	for id, a := range s.byNode {
 		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge}
+	}
+	if s.unknownUntil != never {
+		s.unknownUntil += frozen
 	}
 	if frozeAt < s.startedAt+splitAfter {
 		s.startedAt += frozen

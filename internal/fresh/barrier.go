@@ -20,14 +20,16 @@ import (
 //   - AsOf passes no moment at which an epoch that this node has not accounted for
 //     may have saved a write, unless that epoch's host is across a real split.
 type Barrier struct {
-	self   string
-	absent absences
-	doubts doubts
-	wary   bool
+	self     string
+	absent   absences
+	accounts accounts
+	doubts   doubts
+	wary     bool
 
 	opening, last *epoch.Opening
-	early         Proof // the latest of another epoch, since proofs can overtake the opening
-	proof         Proof // the latest of the followed epoch; its Serial is 0 until one has come
+	early         Proof             // the latest of another epoch, since proofs can overtake the opening
+	proof         Proof             // the latest of the followed epoch; its Serial is 0 until one has come
+	hostHad       frontier.Frontier // when it opened the followed epoch
 	firstProof    time.Duration
 	started       time.Duration
 	vouched       bool // a sure proof has come since the node started or was long alone
@@ -36,14 +38,14 @@ type Barrier struct {
 	// The node knows of every record that its own epochs saved before knownAt, and of
 	// every record at all, real splits apart, from before sureAt.
 	knownAt, sureAt time.Duration
+	// accountedAt is sureAt, but goes back only as far as the break in which a rival can have begun.
+	accountedAt time.Duration
 
 	due    frontier.Frontier // may have been saved over MaxAge ago
 	young  []dated           // saved no sooner than their dates
 	exempt frontier.Frontier
 	named  frontier.Frontier // all of those
 
-	beyond  []epoch.Holder    // what members have beyond the host
-	former  []epoch.Holder    // earlier hosts, with what they had and the present one may lack
 	reach   frontier.Frontier // all that members have
 	missing []dated           // wanted, and out of reach since their dates
 	waived  frontier.Frontier // the part of missing that is MaxAge old
@@ -63,7 +65,7 @@ type dated struct {
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
 	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{}, last: &epoch.Opening{},
-		started: now, knownAt: never, sureAt: never, best: never}
+		started: now, knownAt: never, sureAt: never, accountedAt: never, best: never}
 }
 
 // Following is the epoch whose proofs count.
@@ -140,31 +142,54 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 	return at
 }
 
-// SetView takes a changed view. rivals are the members that serve an epoch which the followed one has not sealed.
-func (b *Barrier) SetView(now time.Duration, v *view.View, rivals []Rival) {
-	last := b.absent.view
-	if last.Member(b.opening.Epoch.Host) != nil { // records age even if no proof comes, less the time that a break takes to show
-		b.age(now - 2*MaxAge)
+// SetView takes a changed view. leaders are the members that serve an epoch which the followed one has not sealed.
+func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
+	last, host := b.absent.view, b.opening.Epoch.Host
+	if last.Member(host) != nil && b.knownAt < now-leastGrace { // records age even if no proof comes
+		b.age(b.dueAtBreak(now))
+	}
+	b.accounts.setView(v)
+	rivals := append(leaders, b.accounts.strangers(b.opening.Epoch)...)
+	if b.losesUnknown(now, v) {
+		b.absent.unknownUntil = now
 	}
 	b.absent.setView(now, v, rivals)
 	if b.knownAt < now-longFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
 		b.doubts.suspect(now, &b.absent, last)
 	}
-	b.sureAt = min(b.sureAt, b.doubts.setRivals(now, &b.absent, rivals))
-	if b.doubts.debtIsBack = len(rivals) > 0 && len(b.waived.Intersect(b.due)) > 0; b.doubts.debtIsBack {
-		b.sureAt = never
+	b.doubts.setRivals(now, &b.absent, rivals)
+	for _, r := range rivals {
+		if b.absent.justBack(now, r.Node) {
+			b.sureAt, b.accountedAt = never, min(b.accountedAt, b.absent.byNode[r.Node].leftAt)
+		}
 	}
+	if b.doubts.lostOnWaking(now, &b.absent) {
+		b.sureAt, b.accountedAt = min(b.sureAt, b.doubts.frozeAt), min(b.accountedAt, b.doubts.frozeAt)
+	}
+	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Epoch)
+	b.hear(now)
 	b.review(now, now)
+}
+
+// dueAtBreak is the date of the records that were due when a break began which the view shows only now.
+func (b *Barrier) dueAtBreak(now time.Duration) time.Duration {
+	return now - MaxAge - Grace(b.absent.view.Tree(b.opening.Epoch.Host).Radius())
+}
+
+// losesUnknown reports whether the next view lacks a node that may have records which were due at the break, and were never named.
+func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
+	last := b.absent.view
+	leaves := func(id string) bool {
+		was, is := last.Member(id), next.Member(id)
+		return was != nil && (is == nil || is.Boot != was.Boot) && !b.absent.split(now, id)
+	}
+	return leaves(b.opening.Epoch.Host) && b.knownAt < b.dueAtBreak(now) ||
+		slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool { return leaves(r.Node) && r.Epoch != b.last.Epoch && b.accountedAt < b.dueAtBreak(now) })
 }
 
 // Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
 // split is real, unless this node stops counting. So the verdict must not outlast a freeze.
 func (b *Barrier) Wary() bool { return b.wary }
-
-// Watched reports whether the node has run long enough, since a start or a freeze, to know its island, and misses no rival.
-func (b *Barrier) Watched(now time.Duration) bool {
-	return !b.doubts.blind(now, &b.absent) && !slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool { return b.absent.missed(now, r.Node) })
-}
 
 // Step waives what has been out of reach for long enough, even if no proof comes.
 func (b *Barrier) Step(now time.Duration) {
@@ -201,14 +226,11 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	b.review(now, now)
 }
 
-// Called notes when this node last called an epoch, which is as old as the reports in its opening can be.
-func (b *Barrier) Called(at time.Duration) { b.doubts.calledAt = at }
-
-// Follow moves to a new epoch. rivals are as for SetView.
-func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
+// Follow moves to a new epoch. leaders are as for SetView.
+func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	last := b.opening
-	b.former = epoch.AddHolders(b.former, epoch.Holder{Node: last.Epoch.Host, Boot: last.Epoch.Boot, Position: b.named.Intersect(b.proof.Holds)})
-	b.last, b.opening, b.proof, b.beyond = last, o, Proof{Holds: o.Own()}, nil
+	b.last, b.opening, b.proof, b.hostHad = last, o, Proof{Holds: o.Own()}, o.Inherited().Minus(o.HostLacks)
+	b.accounts.follow(o, last.Epoch)
 	if b.lineage = !last.Epoch.None() && last.Partial == nil; !b.lineage || !o.Knows(last.Epoch) {
 		b.knownAt = never // the epoch's records may be of any age
 	}
@@ -227,8 +249,8 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, rivals []Rival) {
 		missingSince = max(b.absent.lastLeft, b.absent.countFrom)
 	}
 	b.review(now, missingSince)
-	b.doubts.follow(now, o, last.Epoch, b.self)
-	b.SetView(now, b.absent.view, rivals)
+	b.doubts.follow(o, last.Epoch)
+	b.SetView(now, b.absent.view, leaders)
 	b.Add(now, b.early)
 }
 
@@ -240,45 +262,30 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	}
 	own, first := b.opening.Own(), !b.Proved()
 	b.name(b.knownAt, p.Holds.Intersect(own))
-	b.hear(now, p.Beyond)
+	b.hear(now)
 	b.name(never, p.Holds.Minus(b.named))
 	if !b.vouched { // a restart must not clear a site's debt
 		b.name(never, p.Waived)
 		b.missing = append(b.missing, dated{now - splitAfter, p.Waived.Minus(b.waived)})
 	}
 	b.proof, b.proof.Holds = p, p.Holds.Union(own)
+	b.review(now, now)
 
 	if p.AsOf > b.started {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
-		if p.Sure && !b.doubts.own(now, &b.absent) {
-			b.sureAt, b.vouched = max(b.sureAt, p.AsOf), true
-			b.doubts.vouched(p.AsOf)
+		if b.doubts.lift(now, &b.absent, p) && !b.debtMayBeBack() {
+			b.sureAt, b.accountedAt, b.vouched = max(b.sureAt, p.AsOf), max(b.accountedAt, p.AsOf), true
 		}
 	}
 	if first {
 		b.firstProof = max(b.knownAt, b.started)
 	}
-	b.review(now, now)
 	b.age(b.knownAt - MaxAge)
 }
 
-// Hear takes what members have beyond the host, as the host learns it from below.
-func (b *Barrier) Hear(now time.Duration, beyond []epoch.Holder) {
-	b.hear(now, beyond)
-	b.review(now, now)
-}
-
-func (b *Barrier) hear(now time.Duration, beyond []epoch.Holder) {
-	b.beyond = beyond
-	var foreign frontier.Frontier
-	for _, h := range beyond {
-		if b.absent.split(now, h.Node) {
-			foreign = foreign.Union(h.Position)
-		} else {
-			b.name(never, h.Position.Minus(b.named))
-		}
-	}
-	b.excuse(now, foreign)
+// debtMayBeBack reports whether a member may hold what this node has waived, with no account to say so yet.
+func (b *Barrier) debtMayBeBack() bool {
+	return b.doubts.unlisted && len(b.waived.Intersect(b.due)) > 0
 }
 
 // name adds records that were saved no sooner than at.
@@ -324,18 +331,12 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 	b.changes, b.reviewedAt = b.changes+1, now
 	b.wary = b.absent.missesIsland(now, now+1)
 	v := b.absent.view
-	b.reach = b.proof.Holds.Union(epoch.HeldBy(b.beyond))
+	b.reach = b.proof.Holds.Union(b.accounts.beyond())
 	for _, p := range b.opening.Parents {
 		for _, h := range p.Holders {
 			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot {
 				b.reach = b.reach.Union(h.Available(m.DiskOK))
 			}
-		}
-	}
-	b.former = slices.DeleteFunc(b.former, func(h epoch.Holder) bool { return b.proof.Holds.Covers(h.Position) || !b.absent.mayRun(now, h) })
-	for _, h := range b.former {
-		if m := v.Member(h.Node); m != nil && !m.Cache {
-			b.reach = b.reach.Union(h.Position)
 		}
 	}
 	missing := b.named.Minus(b.reach).Minus(b.exempt)
@@ -350,6 +351,9 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 			b.waived = b.waived.Union(m.records)
 		}
 	}
+	if b.debtMayBeBack() {
+		b.sureAt = never
+	}
 }
 
 // Merged ends the exemption of what has come. serving is the copy that answers this node's reads.
@@ -360,9 +364,26 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 	}
 }
 
-// Vouch completes a proof that this node makes as host. allInView says that every node that it knows is in view.
+// Vouch takes a proof that this node makes as host, and completes it for the others.
+// allInView says that every node that it knows is in view.
 func (b *Barrier) Vouch(now time.Duration, p Proof, allInView func() bool) Proof {
-	p.Sure = !b.doubts.islandWide(now, &b.absent, allInView)
-	p.Waived = b.waived.Intersect(b.due)
+	p.Sure = b.doubts.sees(now, &b.absent, allInView)
+	b.Add(now, p)
+	p.Sure, p.Waived = b.sureAt >= p.AsOf && !b.overdue(p.Holds) && !b.Unwaived(p.Holds), b.waived.Intersect(b.due)
 	return p
+}
+
+// Explain says what the barrier makes of a record, for a person.
+func (b *Barrier) Explain(d frontier.Dot) string {
+	switch {
+	case b.exempt.Has(d):
+		return "exempt"
+	case b.waived.Has(d):
+		return "waived"
+	case b.due.Has(d):
+		return "due"
+	case b.named.Has(d):
+		return "young"
+	}
+	return "unknown"
 }

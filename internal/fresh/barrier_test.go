@@ -20,7 +20,6 @@ func TestOnlyASureProofOfTheFollowedEpochMakesACopyFresh(t *testing.T) {
 		"of another epoch":        {func(p *Proof) { p.Epoch++ }, false},
 		"of a host that doubts":   {func(p *Proof) { p.Sure = false }, false},
 		"of more than it has":     {func(p *Proof) { p.Holds = upTo(1, 11) }, false},
-		"of a member's records":   {func(p *Proof) { p.Beyond = []epoch.Holder{{Node: "b0", Position: upTo(9, 1)}} }, false},
 		"of the host's own debts": {func(p *Proof) { p.Waived = upTo(9, 1) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,7 +122,7 @@ func TestADebtIsWaivedInARealSplitAndReturnsAtTheMerge(t *testing.T) {
 	g.run(realSplit - shortBreak)
 	g.want(true, behind, "in a real split")
 	g.want(false, upTo(1, 3), "without what the island has")
-	if p := g.Vouch(g.now, Proof{}, func() bool { return false }); !slices.Equal(p.Waived, due.Minus(behind)) || g.Owed(behind) != nil {
+	if p := g.Vouch(g.now, g.proof(), nil); !slices.Equal(p.Waived, due.Minus(behind)) || g.Owed(behind) != nil {
 		t.Errorf("it has waived %v, and owes %v", p.Waived, g.Owed(behind))
 	}
 	g.merge(first, upTo(1, 500))
@@ -164,7 +163,7 @@ func TestAnyHolderInViewKeepsARecordFromBeingWaived(t *testing.T) {
 			g.follow(opening(2, "b0", epoch.Parent{Epoch: g.Following().Epoch, Holders: []epoch.Holder{c.holder}}), behind)
 			g.run(3 * MaxAge)
 			g.want(!c.inReach, behind, "long after")
-			g.others = []epoch.Holder{{Node: "b0", Position: due}}
+			g.hearFrom("b0", g.Following().Epoch, due)
 			g.run(proofEvery)
 			g.want(false, behind, "once a member says that it has the records")
 		})
@@ -177,11 +176,11 @@ func TestWhatALateMemberBringsIsExemptOnlyAfterARealSplit(t *testing.T) {
 		g.see(siteA, siteB[1:])
 		g.run(away)
 		g.see(siteA, siteB)
-		g.Hear(g.now, []epoch.Holder{{Node: "b0", Position: upTo(7, 5)}})
+		g.hearFrom("b0", epoch.Epoch{}, upTo(7, 5))
 		g.want(away > MaxAge, g.holds, "after "+away.String())
 
 		g.run(realSplit)
-		g.Hear(g.now, []epoch.Holder{{Node: "b0", Position: upTo(8, 5)}})
+		g.hearFrom("b0", g.Following().Epoch, upTo(8, 5))
 		g.want(false, g.holds.Union(upTo(7, 5)), "when the split is long over")
 	}
 }
@@ -227,32 +226,6 @@ func TestANodeThatLosesAnIslandOnWakingGoesBackToItsOldProofs(t *testing.T) {
 	g.want(false, g.holds, "MaxAge after the freeze began")
 	g.run(realSplit)
 	g.want(true, g.holds, "in a real split")
-}
-
-func TestAHostVouchesOnlyForAnIslandThatItHasWatched(t *testing.T) {
-	for name, c := range map[string]struct {
-		before          func(g *rig)
-		allInView, sure bool
-	}{
-		"started, with all in view":   {func(g *rig) { *g = *bootRig(g.t) }, true, true},
-		"started, with some missing":  {func(g *rig) { *g = *bootRig(g.t) }, false, false},
-		"running":                     {func(*rig) {}, false, true},
-		"stalled":                     {func(g *rig) { g.freeze(400 * ms) }, false, true},
-		"stalled, and lost one node":  {func(g *rig) { g.freeze(400 * ms); g.see(siteA[1:], siteB) }, false, true},
-		"stalled, and lost an island": {func(g *rig) { g.freeze(900 * ms); g.see(siteB) }, false, true},
-		"frozen":                      {func(g *rig) { g.freeze(5 * time.Second) }, true, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newRig(t)
-			c.before(g)
-			sureAfter := func(d time.Duration) bool {
-				return g.Vouch(g.now+d, Proof{}, func() bool { return c.allInView }).Sure
-			}
-			if soon, later := sureAfter(shortBreak), sureAfter(realSplit); soon != c.sure || !later {
-				t.Errorf("it is sure within MaxAge: %v, and after it: %v", soon, later)
-			}
-		})
-	}
 }
 
 func TestAnOpeningThatKnowsNothingOfTheNodeExcusesNothing(t *testing.T) {

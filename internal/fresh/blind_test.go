@@ -5,21 +5,63 @@ import (
 	"time"
 )
 
-func (g *rig) vouches() bool { return g.Vouch(g.now, Proof{}, func() bool { return false }).Sure }
+// vouches lets d pass, and makes a proof as host.
+func (g *rig) vouches(d time.Duration, allInView bool) bool {
+	g.now += d
+	return g.Vouch(g.now, g.proof(), func() bool { return allInView }).Sure
+}
 
-func TestOnlyAReportFromAfterAFreezeEndsAHostsDoubt(t *testing.T) {
-	for _, calledAfter := range []bool{false, true} {
+func TestAHostVouchesOnlyForAnIslandThatItHasWatched(t *testing.T) {
+	start := func(g *rig) {
+		*g = *bootRig(g.t)
+		g.follow(opening(1, "me"), nil)
+	}
+	for name, c := range map[string]struct {
+		before          func(g *rig)
+		allInView, sure bool
+	}{
+		"started, with all in view":   {start, true, true},
+		"started, with some missing":  {start, false, false},
+		"running":                     {func(*rig) {}, false, true},
+		"stalled":                     {func(g *rig) { g.freeze(400 * ms) }, false, true},
+		"stalled, and lost one node":  {func(g *rig) { g.freeze(400 * ms); g.see(siteA[:1], siteB) }, false, true},
+		"stalled, and lost an island": {func(g *rig) { g.freeze(900 * ms); g.see(siteB) }, false, false},
+		"frozen":                      {func(g *rig) { g.freeze(5 * time.Second) }, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t)
+			c.before(g)
+			if soon, later := g.vouches(shortBreak, c.allInView), g.vouches(realSplit-shortBreak, c.allInView); soon != c.sure || !later {
+				t.Errorf("it is sure within MaxAge: %v, and after it: %v", soon, later)
+			}
+		})
+	}
+}
+
+func TestOnlyANodeThatHasStartedOrWokenNeedsItsHostsWord(t *testing.T) {
+	for _, frozen := range []time.Duration{0, 5 * time.Second} {
 		g := newRig(t)
-		parent := sealed(g.Following(), "a0", g.holds)
-		parent.Hosted, parent.Watched = true, true
-		g.Called(g.now)
-		if g.freeze(5 * time.Second); calledAfter {
-			g.Called(g.now)
+		if frozen > 0 {
+			g.freeze(frozen)
 		}
-		g.follow(opening(2, "me", parent), g.holds)
-		if g.vouches() != calledAfter {
-			t.Errorf("called after the freeze: %v, but vouches: %v", calledAfter, g.vouches())
-		}
+		g.now += realSplit
+		p := g.proof()
+		p.Sure = false
+		g.Add(g.now, p)
+		g.want(frozen == 0, g.holds, "on the proof of a host that doubts")
+		g.run(proofEvery)
+		g.want(true, g.holds, "on its word")
+	}
+}
+
+func TestAHostThatLacksWhatIsDueGivesNoWord(t *testing.T) {
+	g := newRig(t)
+	g.hearFrom("b0", g.Following().Epoch, upTo(7, 5))
+	if g.vouches(proofEvery, true) {
+		t.Error("it vouches without a member's records")
+	}
+	if g.holds = g.holds.Union(upTo(7, 5)); !g.vouches(proofEvery, true) {
+		t.Error("it does not vouch with them")
 	}
 }
 
@@ -29,10 +71,10 @@ func TestANewHostWaitsOutTheLossOfOneNodeThatItKnowsNothingOf(t *testing.T) {
 	g.now += realSplit
 	g.see(siteB)
 	g.follow(opening(2, "me"), nil)
-	if g.now += shortBreak; g.vouches() {
+	if g.vouches(shortBreak, false) {
 		t.Error("it vouches in a short break")
 	}
-	if g.now += realSplit - shortBreak; !g.vouches() {
+	if !g.vouches(realSplit-shortBreak, false) {
 		t.Error("it does not vouch in a real split")
 	}
 }

@@ -16,43 +16,32 @@ const longFreeze = MaxAge / 2
 // writes, with no real split to excuse them. Proofs make no read fresh while there is one.
 type doubts struct {
 	unsealed []Rival // that the followed epoch has not sealed, in view or not
-	// The last epoch's host has not reported to this node, its successor. If it is in view, word of its records is on its way.
-	unheard      string
-	unheardUntil time.Duration
-
-	debtIsBack bool // a rival is in view, and may have what this node has waived
+	unlisted bool    // a member may have records that its account does not list
 
 	// After a start or a freeze the view is out of date, and the nodes that it then
 	// loses may have given this one up long before.
 	frozeAt, wokeAt time.Duration
-	// blindFrom is when the node started or woke from a long freeze, or never once a host has vouched for its island.
+	// blindFrom is when the node started or woke from a long freeze, or never once it knows its island.
 	blindFrom time.Duration
-	calledAt  time.Duration // when this node last called an epoch
 }
 
-// A Rival is a node that may be running an epoch, which is none if it is not known.
+// A Rival is a node that may have the records of an epoch, which is none if it is not known.
 type Rival struct {
 	Node  string
 	Epoch epoch.Epoch
 }
 
-// own reports a doubt of this node's reads.
-func (d *doubts) own(now time.Duration, s *absences) bool {
-	return d.debtIsBack || d.ofRivals(now, s) || d.lostOnWaking(now, s)
+// lift reports whether there is no doubt left at a proof. A node that does not know its island yet takes the word of a host that does.
+func (d *doubts) lift(now time.Duration, s *absences, p Proof) bool {
+	if p.Sure && p.AsOf > d.blindFrom {
+		d.blindFrom = never
+	}
+	return d.blindFrom == never && !d.lostOnWaking(now, s) && !slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
 }
 
-// islandWide reports a doubt that this node, as host, must pass on. A short freeze is its own affair: the others saw it.
-func (d *doubts) islandWide(now time.Duration, s *absences, allInView func() bool) bool {
-	return d.ofRivals(now, s) || d.blind(now, s) && !(d.frozeAt == never && allInView())
-}
-
-func (d *doubts) blind(now time.Duration, s *absences) bool {
-	return now < d.blindFrom+splitAfter || d.blindFrom != never && s.missesAny(now) // it cannot know what they hold
-}
-
-func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
-	return now < d.unheardUntil && !s.split(now, d.unheard) ||
-		slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
+// sees reports whether a host, which has nobody's word to take, knows its island.
+func (d *doubts) sees(now time.Duration, s *absences, allInView func() bool) bool {
+	return d.blindFrom == never || now >= d.blindFrom+splitAfter && !s.missesAny(now) || d.frozeAt == never && allInView()
 }
 
 // lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
@@ -63,17 +52,9 @@ func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
 	return s.missesIsland(now, d.wokeAt+MaxAge)
 }
 
-// setRivals takes those that are in view. It returns the time since which one may have been saving unnoticed, or now.
-func (d *doubts) setRivals(now time.Duration, s *absences, rivals []Rival) time.Duration {
-	// One that is in view and no rival has ended its duty.
+// setRivals takes those that are in view. A member that is not among them has ended its duty, and given its account.
+func (d *doubts) setRivals(now time.Duration, s *absences, rivals []Rival) {
 	d.unsealed = append(slices.DeleteFunc(d.unsealed, func(r Rival) bool { return !s.missed(now, r.Node) }), rivals...)
-	switch {
-	case slices.ContainsFunc(rivals, func(r Rival) bool { return s.justBack(now, r.Node) }):
-		return never
-	case d.lostOnWaking(now, s):
-		return d.frozeAt
-	}
-	return now
 }
 
 // suspect takes the nodes that have just left a view for rivals, if they are enough to be an island.
@@ -88,24 +69,15 @@ func (d *doubts) suspect(now time.Duration, s *absences, last *view.View) {
 	}
 }
 
-func (d *doubts) follow(now time.Duration, o *epoch.Opening, last epoch.Epoch, self string) {
+func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch) {
 	add := func(e epoch.Epoch) {
 		if !e.None() {
 			d.unsealed = append(d.unsealed, Rival{e.Host, e})
 		}
 	}
 	add(last)
-	if p := o.Parent(last); o.Epoch.Host == self && p != nil && !last.None() && !p.Sealed && !p.Heard {
-		d.unheard, d.unheardUntil = last.Host, now+MaxAge
-	}
-	outdated := o.Epoch.Host == self && d.calledAt < d.wokeAt // the reports may be from before the freeze
 	for _, p := range o.Parents {
-		if o.Epoch.Host == self {
-			add(p.Epoch)
-		}
-		if p.Watched && p.Epoch.Host != self && !outdated { // the host that took over meanwhile has reported
-			d.blindFrom, d.wokeAt = never, never
-		}
+		add(p.Epoch)
 	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
 		_, sealed := o.MarksOf(r.Epoch)
@@ -120,11 +92,4 @@ func (d *doubts) woke(frozeAt, now time.Duration) {
 		d.blindFrom += now - frozeAt
 	}
 	d.frozeAt, d.wokeAt = frozeAt, now
-}
-
-// vouched notes a sure proof.
-func (d *doubts) vouched(asOf time.Duration) {
-	if asOf > d.blindFrom {
-		d.blindFrom = never
-	}
 }

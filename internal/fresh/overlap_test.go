@@ -63,7 +63,7 @@ func TestAHostThatOftenStallsVouchesAfterItsStart(t *testing.T) {
 		g.now += time.Second
 		g.freeze(400 * ms)
 	}
-	if !g.Vouch(g.now, Proof{}, func() bool { return true }).Sure {
+	if g.follow(opening(1, "me"), nil); !g.vouches(proofEvery, true) {
 		t.Error("it is still blind after running for 5 s")
 	}
 }
@@ -99,7 +99,6 @@ func BenchmarkStep(b *testing.B) {
 			case "split":
 				g.loseSiteA(3*MaxAge, old)
 			case "merge":
-				g.others = nil
 				mine := g.holds
 				g.merge(g.loseSiteA(3*MaxAge, mine), mine.Union(upTo(1, 500)))
 				g.holds = mine

@@ -17,19 +17,17 @@ type Proof struct {
 	Mirrored bool // the standby has all of Holds too
 	MeshTime Reading
 
-	Sure   bool              // the host knows of no other epoch that may be saving, real splits apart
-	Beyond []epoch.Holder    // what members have that the host lacks
+	Sure   bool              // the host knows its island, and Holds and Waived have all that is due there
 	Waived frontier.Frontier // the host's debt to the other side of a split
 }
 
 func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
 	b = p.MeshTime.Append(wire.AppendBool(p.Holds.Append(b), p.Mirrored))
-	return p.Waived.Append(wire.AppendList(wire.AppendBool(b, p.Sure), p.Beyond, epoch.Holder.Append))
+	return p.Waived.Append(wire.AppendBool(b, p.Sure))
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
-	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
-		r.Bool(), wire.ReadList(r, epoch.ReadHolder), frontier.Read(r)}
+	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r), r.Bool(), frontier.Read(r)}
 	return p, r.Done()
 }

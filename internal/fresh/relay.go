@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"atoll/internal/epoch"
 	"atoll/internal/link"
 	"atoll/internal/wire"
 )
@@ -24,26 +23,21 @@ type Links interface {
 	Queued(peer string, class link.Class) int
 }
 
-// A Relay gets proofs from a node's parent and passes them to its children. The other
-// way, it tells the host what this node and those below it have that the host may lack.
+// A Relay gets proofs from a node's parent and passes them to its children.
 type Relay struct {
 	links  Links
 	parent string
 	askAt  time.Duration
 	askers []asker
 	latest Proof
-
-	own    epoch.Holder
-	beyond []epoch.Holder // own and the askers'
 }
 
 // An asker sent its clock reading. It was read before it arrived here, so the
 // asker's clock is ahead of this node's by at least ahead.
 type asker struct {
-	peer   string
-	ahead  time.Duration
-	at     time.Duration
-	beyond []epoch.Holder
+	peer  string
+	ahead time.Duration
+	at    time.Duration
 }
 
 // NewRelay returns a Relay with no parent.
@@ -51,60 +45,28 @@ func NewRelay(links Links) *Relay { return &Relay{links: links} }
 
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
-	y.forget(func(a asker) bool { return now-a.at > askLife })
+	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
 	if parent != "" && (parent != y.parent || now >= y.askAt) {
 		y.askAt = now + askEvery
-		y.links.Send(parent, link.Control, wire.AppendList(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), y.beyond, epoch.Holder.Append))
+		y.links.Send(parent, link.Control, wire.AppendInt([]byte{wire.KindAsk}, int64(now)))
 	}
 	y.parent = parent
 }
 
 // LinkDown forgets a peer: after a restart its clock reads differently.
 func (y *Relay) LinkDown(peer string) {
-	y.forget(func(a asker) bool { return a.peer == peer })
+	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return a.peer == peer })
 	if y.parent == peer {
 		y.parent = ""
 	}
 }
 
-func (y *Relay) forget(gone func(asker) bool) {
-	if slices.ContainsFunc(y.askers, gone) {
-		y.askers = slices.DeleteFunc(y.askers, gone)
-		y.gather()
-	}
-}
-
-// Hold says what this node has that the host may lack.
-func (y *Relay) Hold(own epoch.Holder) {
-	y.own = own
-	y.gather()
-}
-
-// Beyond is what this node and those below it have that the host may lack. It is the same slice until that changes.
-func (y *Relay) Beyond() []epoch.Holder { return y.beyond }
-
-// gather sends news up at once. That the host has caught up can wait.
-func (y *Relay) gather() {
-	beyond := epoch.AddHolders(nil, y.own)
-	for _, a := range y.askers {
-		beyond = epoch.AddHolders(beyond, a.beyond...)
-	}
-	if slices.EqualFunc(beyond, y.beyond, epoch.Holder.Equal) {
-		return
-	}
-	if !epoch.HeldBy(y.beyond).Covers(epoch.HeldBy(beyond)) {
-		y.askAt = 0
-	}
-	y.beyond = beyond
-}
-
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a := asker{peer, time.Duration(r.Int()) - now, now, wire.ReadList(r, epoch.ReadHolder)}
+	a := asker{peer, time.Duration(r.Int()) - now, now}
 	if err := r.Done(); err != nil {
 		return err
 	}
-	defer y.gather()
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
 		y.askers[i] = a
 		return nil

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/epoch"
 	"atoll/internal/link"
 	"atoll/internal/wire"
 )
@@ -80,8 +79,7 @@ func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
 	c, host, _, leaf := newChain(t)
 	c.run(time.Second)
 	made := leaf.clock()
-	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1}, Sure: true,
-		Beyond: []epoch.Holder{{Node: "b0", Boot: 3, Position: upTo(2, 2)}}, Waived: upTo(3, 1)}
+	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1}, Sure: true, Waived: upTo(3, 1)}
 	host.Spread(sent)
 	host.Spread(sent)
 	if c.run(time.Second); len(leaf.got) != 1 {
@@ -108,26 +106,6 @@ func TestProofsComeOnlyFromTheParent(t *testing.T) {
 	leaf.parent = "host"
 	if c.run(4 * hopTime); len(leaf.got) != 1 {
 		t.Error("a new child did not get the latest proof at once")
-	}
-}
-
-func TestTheHostHearsAtOnceWhatAMemberHasAndForgetsItWhenTheMemberGoes(t *testing.T) {
-	for name, leave := range map[string]func(relay, leaf *hop){
-		"its link drops": func(relay, leaf *hop) { leaf.LinkDown("relay"); relay.LinkDown("leaf") },
-		"it moves on":    func(_, _ *hop) {},
-	} {
-		c, host, relay, leaf := newChain(t)
-		c.run(3 * hopTime)
-		own := epoch.Holder{Node: "leaf", Position: upTo(4, 9)}
-		leaf.Hold(own)
-		if c.run(3 * hopTime); !reflect.DeepEqual(host.Beyond(), []epoch.Holder{own}) {
-			t.Fatalf("the host has heard of %v", host.Beyond())
-		}
-		leaf.parent = ""
-		leave(relay, leaf)
-		if c.run(MaxAge); len(host.Beyond()) > 0 {
-			t.Errorf("%s: the host still counts on %v", name, host.Beyond())
-		}
 	}
 }
 

@@ -11,7 +11,7 @@ func TestAnOldHostsReturnExemptsNothingThatThisSideHasJustHad(t *testing.T) {
 	returns := map[string]func(g *rig, first *epoch.Opening){
 		"as a member": func(g *rig, _ *epoch.Opening) {
 			g.see(siteA[:1], siteB)
-			g.others = []epoch.Holder{{Node: "a0", Position: upTo(1, 20)}}
+			g.hearFrom("a0", g.Following().Epoch, upTo(1, 20))
 			g.run(proofEvery)
 		},
 		"in an opening": func(g *rig, first *epoch.Opening) {

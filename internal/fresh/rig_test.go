@@ -54,7 +54,6 @@ type rig struct {
 	now    time.Duration
 	serial uint64
 	holds  frontier.Frontier // the host's
-	others []epoch.Holder    // what members have beyond that
 }
 
 func bootRig(t *testing.T) *rig {
@@ -74,6 +73,21 @@ func newRig(t *testing.T) *rig {
 
 func (g *rig) see(sites ...[]string) { g.SetView(g.now, viewOf(sites...), nil) }
 
+// hearFrom gives a member of the view an account.
+func (g *rig) hearFrom(id string, e epoch.Epoch, beyond frontier.Frontier) {
+	g.SetView(g.now, withAccount(g.absent.view, id, Account{e, beyond}), nil)
+}
+
+func withAccount(v *view.View, id string, a Account) *view.View {
+	var members []view.Advert
+	for _, m := range v.Members {
+		if members = append(members, *m); m.ID == id {
+			members[len(members)-1].Account = a.Encode()
+		}
+	}
+	return view.Of("me", members...)
+}
+
 func (g *rig) follow(o *epoch.Opening, hostHolds frontier.Frontier) {
 	g.holds = hostHolds
 	g.Follow(g.now, o, nil)
@@ -81,7 +95,7 @@ func (g *rig) follow(o *epoch.Opening, hostHolds frontier.Frontier) {
 
 func (g *rig) proof() Proof {
 	g.serial++
-	return Proof{Epoch: g.Following().Epoch.Tag(), Serial: g.serial, AsOf: g.now, Holds: g.holds, Sure: true, Beyond: g.others}
+	return Proof{Epoch: g.Following().Epoch.Tag(), Serial: g.serial, AsOf: g.now, Holds: g.holds, Sure: true}
 }
 
 // run lets d pass, with proofs.

@@ -157,8 +157,8 @@ func (m *Machine) failStale(what string, s *savedWrite, began time.Duration) {
 		}
 	}
 	status := m.Node.Status()
-	w.failf("stale: %s, a %s in epoch %q, %s without record %x:%d of %s, %v after it was saved at %v through %s in epoch %q."+
+	w.failf("stale: %s, a %s in epoch %q, %s without the %s record %x:%d of %s, %v after it was saved at %v through %s in epoch %q."+
 		"\n\tNo waiver, since its holders are: %s.\n\tNo merge, since %s.",
-		m.ID, status.Role, status.Epoch, what, uint64(s.Dot.Origin), s.Dot.Seq, s.Key, (began - s.at).Round(time.Millisecond), s.at.Round(time.Millisecond),
+		m.ID, status.Role, status.Epoch, what, m.Node.Explain(s.Dot), uint64(s.Dot.Origin), s.Dot.Seq, s.Key, (began - s.at).Round(time.Millisecond), s.at.Round(time.Millisecond),
 		s.writer.ID, s.epoch, strings.Join(holders, ", "), w.whyNoMerge(m, s))
 }

@@ -52,6 +52,7 @@ type Advert struct {
 	DiskOK    bool
 	Cache     bool   // it does not follow the feed, or is about to stop
 	Notice    []byte // the election's, and opaque here
+	Account   []byte // the read barrier's, and opaque here
 	Addresses []netip.AddrPort
 	Links     []Link // sorted by Peer
 
@@ -119,7 +120,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
 	b = wire.AppendBool(b, a.searching)
 	b = wire.AppendInt(b, a.ClockError)
-	b = wire.AppendBytes(b, a.Notice)
+	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
 	b = wire.AppendList(b, a.Addresses, appendAddress)
 	return wire.AppendList(b, a.Links, appendLink)
 }
@@ -138,6 +139,9 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	a.ClockError = r.Int()
 	if notice := r.Bytes(); len(notice) > 0 {
 		a.Notice = notice
+	}
+	if account := r.Bytes(); len(account) > 0 {
+		a.Account = account
 	}
 	a.Addresses = readAddresses(r)
 	a.Links = wire.ReadList(r, readLink)

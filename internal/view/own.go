@@ -34,6 +34,13 @@ func (m *Mesh) AnnounceClockError(seconds int64) {
 	m.own.changed()
 }
 
+// AnnounceAccount is Announce for the advert's Account, which it keeps.
+func (m *Mesh) AnnounceAccount(account []byte) {
+	m.own.next.Account = account
+	m.own.changed()
+	m.own.hurry()
+}
+
 // changed schedules an advert for a change that can wait.
 func (o *ownAdvert) changed() { o.issueAt = min(o.issueAt, o.lastIssued+lazyHold) }
 

@@ -1,0 +1,150 @@
+package fresh
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/view"
+	"atoll/internal/wire"
+)
+
+// pastEpochs is more epochs than a member that is keeping up can be behind.
+const pastEpochs = 6
+
+// An Account is a node's word for all that it holds: nothing but what Epoch's host
+// has, and Beyond. It is part of the node's advert, so no node enters a view without it.
+// A node that holds nothing gives the zero Account.
+type Account struct {
+	Epoch  epoch.Epoch // none until it has followed one
+	Beyond frontier.Frontier
+}
+
+// Encode returns the Account as an advert carries it.
+func (a Account) Encode() []byte {
+	if a.Epoch.None() && len(a.Beyond) == 0 {
+		return nil
+	}
+	return a.Beyond.Append(a.Epoch.Append(nil))
+}
+
+// readAccount takes one that it cannot read for that of an epoch which nobody knows.
+func readAccount(m *view.Advert) Account {
+	r := wire.NewReader(m.Account)
+	if a := (Account{epoch.Read(r), frontier.Read(r)}); r.Done() == nil {
+		return a
+	}
+	return Account{Epoch: epoch.Epoch{Number: math.MaxUint64}}
+}
+
+// accounts holds this node's Account, and those of the other members.
+type accounts struct {
+	own    Account
+	others []posted
+	past   []epoch.Epoch // that this node followed until they were sealed
+}
+
+type posted struct {
+	Account
+	by *view.Advert
+}
+
+func (c *accounts) setView(v *view.View) {
+	known := c.others
+	c.others = nil
+	for _, m := range v.Members {
+		if len(m.Account) == 0 || m == v.Self {
+			continue
+		}
+		if i := slices.IndexFunc(known, func(p posted) bool { return p.by == m }); i >= 0 {
+			c.others = append(c.others, known[i])
+		} else {
+			c.others = append(c.others, posted{readAccount(m), m})
+		}
+	}
+}
+
+func (c *accounts) follow(o *epoch.Opening, last epoch.Epoch) {
+	if _, sealed := o.MarksOf(last); sealed {
+		c.past = append(c.past[max(0, len(c.past)+1-pastEpochs):], last)
+	}
+}
+
+// strangers lists the members whose accounts rest on an epoch that may have records which this node has not heard of.
+func (c *accounts) strangers(followed epoch.Epoch) (rivals []Rival) {
+	for _, p := range c.others {
+		if !p.Epoch.None() && p.Epoch != followed && !slices.Contains(c.past, p.Epoch) {
+			rivals = append(rivals, Rival{p.by.ID, p.Epoch})
+		}
+	}
+	return rivals
+}
+
+// complete reports whether the accounts name all that members have beyond the followed epoch's host.
+func (c *accounts) complete(followed epoch.Epoch) bool {
+	return !slices.ContainsFunc(c.others, func(p posted) bool { return !p.Epoch.None() && p.Epoch != followed })
+}
+
+func (c *accounts) beyond() frontier.Frontier {
+	all := c.own.Beyond
+	for _, p := range c.others {
+		all = all.Union(p.Beyond)
+	}
+	return all
+}
+
+// Account is this node's own.
+func (b *Barrier) Account() Account { return b.accounts.own }
+
+// Hold takes all that this node can hand on, and reports whether that changes its Account.
+// keeps says that the node takes the feed. Within an epoch an Account lists a record for
+// as long as the node has it, so that adverts are few.
+func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, keeps bool) bool {
+	was, next := b.accounts.own, Account{}
+	if keeps || len(held) > 0 {
+		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad)}
+	}
+	if b.Orphaned(now) {
+		next.Beyond = next.Beyond.Union(held.Intersect(b.opening.Own()))
+	}
+	if next.Epoch == was.Epoch {
+		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
+		if slices.Equal(next.Beyond, was.Beyond) {
+			return false
+		}
+	}
+	b.accounts.own = next
+	b.hear(now)
+	b.review(now, now)
+	return true
+}
+
+// Orphaned reports that the followed epoch has lost its host, and none has taken over as soon as a standby would.
+// No proof will name its last records then, so the accounts do.
+func (b *Barrier) Orphaned(now time.Duration) bool {
+	return b.knownAt < now-longFreeze && !b.opening.Epoch.None() && b.absent.view.Member(b.opening.Epoch.Host) == nil
+}
+
+// hear names what the accounts list.
+func (b *Barrier) hear(now time.Duration) {
+	var ours, foreign frontier.Frontier
+	add := func(id string, beyond frontier.Frontier) {
+		switch {
+		case len(beyond) == 0:
+		case b.absent.split(now, id):
+			foreign = foreign.Union(beyond)
+		case !b.absent.rivalry || b.absent.justBack(now, id): // or else it may have fetched the rival's records, which the merge will name
+			ours = ours.Union(beyond)
+		}
+	}
+	add(b.self, b.accounts.own.Beyond)
+	for _, p := range b.accounts.others {
+		add(p.by.ID, p.Beyond)
+	}
+	own := b.opening.Own()
+	b.name(b.knownAt, ours.Intersect(own).Minus(b.named))
+	b.name(never, ours.Minus(b.named))
+	b.excuse(now, foreign.Minus(own))
+}

@@ -15,11 +15,12 @@ func (n *Node) stepFreshness(now time.Duration) {
 	if n.barrier.Orphaned(now) {
 		n.giveAccount(now)
 	}
-	heard := n.links.ReachedAt()
-	if n.barrier.Wary() { // apps read without the loop, so the lease must run out in a freeze
-		heard = min(heard, now+frozenAfter-fresh.MaxAge)
+	// Apps read without the loop, so the lease must run out in a freeze.
+	freeze := fresh.LongFreeze
+	if n.barrier.Wary() {
+		freeze = frozenAfter
 	}
-	n.lease.Heard(heard)
+	n.lease.Heard(min(n.links.ReachedAt(), now+freeze-fresh.MaxAge))
 	// A proof from a host with a partial copy says nothing about a whole one.
 	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
 		n.lease.Step(now, n.barrier, n.replica.Held())
@@ -50,7 +51,7 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 		holds := n.replica.Held()
 		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds,
 			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now)}
-		n.tookProof(now, n.barrier.Vouch(now, p, func() bool { return len(n.view.Members) >= len(n.mesh.Known()) }))
+		n.tookProof(now, n.barrier.Vouch(now, p))
 	}
 }
 

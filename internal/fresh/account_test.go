@@ -88,12 +88,11 @@ func TestAnAccountListsWhatTheHostMayLack(t *testing.T) {
 	want(false, Account{first.Epoch, upTo(7, 5)}, "when the host has them")
 
 	second := opening(2, "a1", sealed(first, "a1", held))
-	second.HostLacks = upTo(7, 2)
-	g.follow(second, nil)
+	g.follow(second, held.Minus(upTo(7, 2)))
 	held = held.Union(upTo(2, 3))
 	want(true, Account{second.Epoch, upTo(7, 2)}, "in the next epoch")
 	g.see(siteB)
-	g.now += longFreeze + proofEvery
+	g.now += LongFreeze + proofEvery
 	want(true, Account{second.Epoch, upTo(7, 2).Union(upTo(2, 3))}, "when that has lost its host")
 	if g.Hold(g.now, nil, false); g.Account().Encode() != nil || g.Account().Epoch != (epoch.Epoch{}) {
 		t.Errorf("a cache gives the account %v", g.Account())

@@ -154,7 +154,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		b.absent.unknownUntil = now
 	}
 	b.absent.setView(now, v, rivals)
-	if b.knownAt < now-longFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
+	if b.knownAt < now-LongFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
 		b.doubts.suspect(now, &b.absent, last)
 	}
 	b.doubts.setRivals(now, &b.absent, rivals)
@@ -164,7 +164,8 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		}
 	}
 	if b.doubts.lostOnWaking(now, &b.absent) {
-		b.sureAt, b.accountedAt = min(b.sureAt, b.doubts.frozeAt), min(b.accountedAt, b.doubts.frozeAt)
+		from := b.doubts.frozeAt - leastGrace // the break may be older than the freeze
+		b.sureAt, b.accountedAt = min(b.sureAt, from), min(b.accountedAt, from)
 	}
 	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Epoch)
 	b.hear(now)
@@ -184,11 +185,14 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 		return was != nil && (is == nil || is.Boot != was.Boot) && !b.absent.split(now, id)
 	}
 	return leaves(b.opening.Epoch.Host) && b.knownAt < b.dueAtBreak(now) ||
-		slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool { return leaves(r.Node) && r.Epoch != b.last.Epoch && b.accountedAt < b.dueAtBreak(now) })
+		slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool {
+			return leaves(r.Node) && r.Epoch != b.last.Epoch && b.accountedAt < b.dueAtBreak(now)
+		})
 }
 
-// Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
-// split is real, unless this node stops counting. So the verdict must not outlast a freeze.
+// Wary reports that nodes which have just left, or did in a freeze, may be an island. Its writes fall due only once the
+// split is real, unless this node stops counting. So the verdict must not outlast any freeze, where
+// at other times it outlasts one of up to LongFreeze.
 func (b *Barrier) Wary() bool { return b.wary }
 
 // Step waives what has been out of reach for long enough, even if no proof comes.
@@ -212,7 +216,7 @@ func (b *Barrier) Alone() { b.vouched = false }
 
 // Woke notes that the node has not run since frozeAt.
 func (b *Barrier) Woke(frozeAt, now time.Duration) {
-	if b.Wary() {
+	if b.wary || now-frozeAt > LongFreeze {
 		b.sureAt = never
 	}
 	if b.absent.woke(frozeAt, now); frozeAt == b.started { // it has only been opening its disk
@@ -249,7 +253,7 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 		missingSince = max(b.absent.lastLeft, b.absent.countFrom)
 	}
 	b.review(now, missingSince)
-	b.doubts.follow(o, last.Epoch)
+	b.doubts.follow(o, last)
 	b.SetView(now, b.absent.view, leaders)
 	b.Add(now, b.early)
 }
@@ -329,9 +333,9 @@ func (b *Barrier) age(before time.Duration) {
 // review finds what is in reach. What has just gone out of it did so by missingSince.
 func (b *Barrier) review(now, missingSince time.Duration) {
 	b.changes, b.reviewedAt = b.changes+1, now
-	b.wary = b.absent.missesIsland(now, now+1)
+	b.wary = b.absent.missesIsland(now, now+1) || b.doubts.justWoke(now)
 	v := b.absent.view
-	b.reach = b.proof.Holds.Union(b.accounts.beyond())
+	b.reach = b.proof.Holds.Union(b.hostHad).Union(b.accounts.beyond())
 	for _, p := range b.opening.Parents {
 		for _, h := range p.Holders {
 			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot {
@@ -365,11 +369,10 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 }
 
 // Vouch takes a proof that this node makes as host, and completes it for the others.
-// allInView says that every node that it knows is in view.
-func (b *Barrier) Vouch(now time.Duration, p Proof, allInView func() bool) Proof {
-	p.Sure = b.doubts.sees(now, &b.absent, allInView)
+func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
+	p.Sure = b.doubts.sees(now, &b.absent)
 	b.Add(now, p)
-	p.Sure, p.Waived = b.sureAt >= p.AsOf && !b.overdue(p.Holds) && !b.Unwaived(p.Holds), b.waived.Intersect(b.due)
+	p.Sure, p.Waived = b.AsOf(p.Holds) >= p.AsOf, b.waived.Intersect(b.due)
 	return p
 }
 

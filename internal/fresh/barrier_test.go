@@ -122,7 +122,7 @@ func TestADebtIsWaivedInARealSplitAndReturnsAtTheMerge(t *testing.T) {
 	g.run(realSplit - shortBreak)
 	g.want(true, behind, "in a real split")
 	g.want(false, upTo(1, 3), "without what the island has")
-	if p := g.Vouch(g.now, g.proof(), nil); !slices.Equal(p.Waived, due.Minus(behind)) || g.Owed(behind) != nil {
+	if p := g.Vouch(g.now, g.proof()); !slices.Equal(p.Waived, due.Minus(behind)) || g.Owed(behind) != nil {
 		t.Errorf("it has waived %v, and owes %v", p.Waived, g.Owed(behind))
 	}
 	g.merge(first, upTo(1, 500))

@@ -6,9 +6,9 @@ import (
 )
 
 // vouches lets d pass, and makes a proof as host.
-func (g *rig) vouches(d time.Duration, allInView bool) bool {
+func (g *rig) vouches(d time.Duration) bool {
 	g.now += d
-	return g.Vouch(g.now, g.proof(), func() bool { return allInView }).Sure
+	return g.Vouch(g.now, g.proof()).Sure
 }
 
 func TestAHostVouchesOnlyForAnIslandThatItHasWatched(t *testing.T) {
@@ -17,21 +17,20 @@ func TestAHostVouchesOnlyForAnIslandThatItHasWatched(t *testing.T) {
 		g.follow(opening(1, "me"), nil)
 	}
 	for name, c := range map[string]struct {
-		before          func(g *rig)
-		allInView, sure bool
+		before func(g *rig)
+		sure   bool
 	}{
-		"started, with all in view":   {start, true, true},
-		"started, with some missing":  {start, false, false},
-		"running":                     {func(*rig) {}, false, true},
-		"stalled":                     {func(g *rig) { g.freeze(400 * ms) }, false, true},
-		"stalled, and lost one node":  {func(g *rig) { g.freeze(400 * ms); g.see(siteA[:1], siteB) }, false, true},
-		"stalled, and lost an island": {func(g *rig) { g.freeze(900 * ms); g.see(siteB) }, false, false},
-		"frozen":                      {func(g *rig) { g.freeze(5 * time.Second) }, true, false},
+		"started":                     {start, false},
+		"running":                     {func(*rig) {}, true},
+		"stalled":                     {func(g *rig) { g.freeze(400 * ms) }, true},
+		"stalled, and lost one node":  {func(g *rig) { g.freeze(400 * ms); g.see(siteA[:1], siteB) }, true},
+		"stalled, and lost an island": {func(g *rig) { g.freeze(900 * ms); g.see(siteB) }, false},
+		"frozen":                      {func(g *rig) { g.freeze(5 * time.Second) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t)
 			c.before(g)
-			if soon, later := g.vouches(shortBreak, c.allInView), g.vouches(realSplit-shortBreak, c.allInView); soon != c.sure || !later {
+			if soon, later := g.vouches(shortBreak), g.vouches(realSplit-shortBreak); soon != c.sure || !later {
 				t.Errorf("it is sure within MaxAge: %v, and after it: %v", soon, later)
 			}
 		})
@@ -57,10 +56,10 @@ func TestOnlyANodeThatHasStartedOrWokenNeedsItsHostsWord(t *testing.T) {
 func TestAHostThatLacksWhatIsDueGivesNoWord(t *testing.T) {
 	g := newRig(t)
 	g.hearFrom("b0", g.Following().Epoch, upTo(7, 5))
-	if g.vouches(proofEvery, true) {
+	if g.vouches(proofEvery) {
 		t.Error("it vouches without a member's records")
 	}
-	if g.holds = g.holds.Union(upTo(7, 5)); !g.vouches(proofEvery, true) {
+	if g.holds = g.holds.Union(upTo(7, 5)); !g.vouches(proofEvery) {
 		t.Error("it does not vouch with them")
 	}
 }
@@ -71,10 +70,10 @@ func TestANewHostWaitsOutTheLossOfOneNodeThatItKnowsNothingOf(t *testing.T) {
 	g.now += realSplit
 	g.see(siteB)
 	g.follow(opening(2, "me"), nil)
-	if g.vouches(shortBreak, false) {
+	if g.vouches(shortBreak) {
 		t.Error("it vouches in a short break")
 	}
-	if !g.vouches(realSplit-shortBreak, false) {
+	if !g.vouches(realSplit - shortBreak) {
 		t.Error("it does not vouch in a real split")
 	}
 }

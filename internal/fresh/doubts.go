@@ -8,9 +8,9 @@ import (
 	"atoll/internal/view"
 )
 
-// longFreeze is one in which others may have elected a host and saved writes
+// LongFreeze is one in which others may have elected a host and saved writes
 // that fall due before this node can find that out.
-const longFreeze = MaxAge / 2
+const LongFreeze = MaxAge / 2
 
 // doubts are the reasons to think that some epoch besides the followed one is saving
 // writes, with no real split to excuse them. Proofs make no read fresh while there is one.
@@ -40,9 +40,12 @@ func (d *doubts) lift(now time.Duration, s *absences, p Proof) bool {
 }
 
 // sees reports whether a host, which has nobody's word to take, knows its island.
-func (d *doubts) sees(now time.Duration, s *absences, allInView func() bool) bool {
-	return d.blindFrom == never || now >= d.blindFrom+splitAfter && !s.missesAny(now) || d.frozeAt == never && allInView()
+func (d *doubts) sees(now time.Duration, s *absences) bool {
+	return d.blindFrom == never || now >= d.blindFrom+splitAfter && !s.missesAny(now)
 }
+
+// justWoke reports that the view may not show yet who left in the last freeze.
+func (d *doubts) justWoke(now time.Duration) bool { return d.frozeAt != never && now < d.wokeAt+MaxAge }
 
 // lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
 func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
@@ -69,24 +72,19 @@ func (d *doubts) suspect(now time.Duration, s *absences, last *view.View) {
 	}
 }
 
-func (d *doubts) follow(o *epoch.Opening, last epoch.Epoch) {
-	add := func(e epoch.Epoch) {
-		if !e.None() {
-			d.unsealed = append(d.unsealed, Rival{e.Host, e})
-		}
-	}
-	add(last)
+func (d *doubts) follow(o, last *epoch.Opening) {
+	d.unsealed = append(d.unsealed, Rival{last.Epoch.Host, last.Epoch}, Rival{last.Standby, last.Epoch})
 	for _, p := range o.Parents {
-		add(p.Epoch)
+		d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
 	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
 		_, sealed := o.MarksOf(r.Epoch)
-		return sealed || r.Epoch == o.Epoch
+		return sealed || r.Epoch == o.Epoch || r.Node == ""
 	})
 }
 
 func (d *doubts) woke(frozeAt, now time.Duration) {
-	if now-frozeAt > longFreeze {
+	if now-frozeAt > LongFreeze {
 		d.blindFrom = now
 	} else if d.blindFrom != never {
 		d.blindFrom += now - frozeAt

@@ -63,7 +63,7 @@ func TestAHostThatOftenStallsVouchesAfterItsStart(t *testing.T) {
 		g.now += time.Second
 		g.freeze(400 * ms)
 	}
-	if g.follow(opening(1, "me"), nil); !g.vouches(proofEvery, true) {
+	if g.follow(opening(1, "me"), nil); !g.vouches(proofEvery) {
 		t.Error("it is still blind after running for 5 s")
 	}
 }

@@ -17,7 +17,7 @@ type Proof struct {
 	Mirrored bool // the standby has all of Holds too
 	MeshTime Reading
 
-	Sure   bool              // the host knows its island, and Holds and Waived have all that is due there
+	Sure   bool              // the host knows its island, and Holds and Waived have all that it knows of
 	Waived frontier.Frontier // the host's debt to the other side of a split
 }
 

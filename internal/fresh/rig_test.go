@@ -89,7 +89,7 @@ func withAccount(v *view.View, id string, a Account) *view.View {
 }
 
 func (g *rig) follow(o *epoch.Opening, hostHolds frontier.Frontier) {
-	g.holds = hostHolds
+	g.holds, o.HostLacks = hostHolds, o.Inherited().Minus(hostHolds)
 	g.Follow(g.now, o, nil)
 }
 

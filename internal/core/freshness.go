@@ -15,12 +15,11 @@ func (n *Node) stepFreshness(now time.Duration) {
 	if n.barrier.Orphaned(now) {
 		n.giveAccount(now)
 	}
-	// Apps read without the loop, so the lease must run out in a freeze.
-	freeze := fresh.LongFreeze
-	if n.barrier.Wary() {
-		freeze = frozenAfter
+	heard := n.links.ReachedAt()
+	if n.barrier.Wary() { // apps read without the loop, so the lease must run out in a freeze
+		heard = min(heard, now+frozenAfter-fresh.MaxAge)
 	}
-	n.lease.Heard(min(n.links.ReachedAt(), now+freeze-fresh.MaxAge))
+	n.lease.Heard(heard)
 	// A proof from a host with a partial copy says nothing about a whole one.
 	if n.keeping.inFeed && !(n.whole() && n.elector.Following().Partial != nil) {
 		n.lease.Step(now, n.barrier, n.replica.Held())
@@ -49,7 +48,7 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 	return func(now, asOf time.Duration, standbyHolds frontier.Frontier) {
 		serial++
 		holds := n.replica.Held()
-		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds,
+		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Silence: max(0, n.relay.Silence(now)-(now-asOf)),
 			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now)}
 		n.tookProof(now, n.barrier.Vouch(now, p))
 	}

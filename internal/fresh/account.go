@@ -124,7 +124,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, keeps bool) bo
 // Orphaned reports that the followed epoch has lost its host, and none has taken over as soon as a standby would.
 // No proof will name its last records then, so the accounts do.
 func (b *Barrier) Orphaned(now time.Duration) bool {
-	return b.knownAt < now-LongFreeze && !b.opening.Epoch.None() && b.absent.view.Member(b.opening.Epoch.Host) == nil
+	return b.knownAt < now-longFreeze && !b.opening.Epoch.None() && b.absent.view.Member(b.opening.Epoch.Host) == nil
 }
 
 // hear names what the accounts list.

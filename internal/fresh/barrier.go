@@ -38,8 +38,8 @@ type Barrier struct {
 	// The node knows of every record that its own epochs saved before knownAt, and of
 	// every record at all, real splits apart, from before sureAt.
 	knownAt, sureAt time.Duration
-	// accountedAt is sureAt, but goes back only as far as the break in which a rival can have begun.
-	accountedAt time.Duration
+	// voidFrom is when the short break began from which a rival has returned, or forever once that is accounted for.
+	voidFrom time.Duration
 
 	due    frontier.Frontier // may have been saved over MaxAge ago
 	young  []dated           // saved no sooner than their dates
@@ -65,7 +65,7 @@ type dated struct {
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
 	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{}, last: &epoch.Opening{},
-		started: now, knownAt: never, sureAt: never, accountedAt: never, best: never}
+		started: now, knownAt: never, sureAt: never, voidFrom: forever, best: never}
 }
 
 // Following is the epoch whose proofs count.
@@ -100,6 +100,9 @@ func (b *Barrier) Unwaived(held frontier.Frontier) bool {
 
 // AsOf is the moment up to which a copy has every saved write that is not excused.
 func (b *Barrier) AsOf(held frontier.Frontier) time.Duration {
+	if b.voidFrom != forever {
+		return never
+	}
 	return min(b.sureAt, b.firstGap(held.Union(b.waived)))
 }
 
@@ -154,18 +157,20 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		b.absent.unknownUntil = now
 	}
 	b.absent.setView(now, v, rivals)
-	if b.knownAt < now-LongFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
+	if b.knownAt < now-longFreeze { // with no proof for so long, the nodes that leave may have had a host of their own
 		b.doubts.suspect(now, &b.absent, last)
 	}
 	b.doubts.setRivals(now, &b.absent, rivals)
 	for _, r := range rivals {
 		if b.absent.justBack(now, r.Node) {
-			b.sureAt, b.accountedAt = never, min(b.accountedAt, b.absent.byNode[r.Node].leftAt)
+			b.voidFrom = min(b.voidFrom, b.absent.byNode[r.Node].leftAt)
 		}
 	}
+	if !b.doubts.ofRivals(now, &b.absent) {
+		b.voidFrom = forever
+	}
 	if b.doubts.lostOnWaking(now, &b.absent) {
-		from := b.doubts.frozeAt - leastGrace // the break may be older than the freeze
-		b.sureAt, b.accountedAt = min(b.sureAt, from), min(b.accountedAt, from)
+		b.sureAt = min(b.sureAt, b.doubts.frozeAt)
 	}
 	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Epoch)
 	b.hear(now)
@@ -186,13 +191,12 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 	}
 	return leaves(b.opening.Epoch.Host) && b.knownAt < b.dueAtBreak(now) ||
 		slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool {
-			return leaves(r.Node) && r.Epoch != b.last.Epoch && b.accountedAt < b.dueAtBreak(now)
+			return leaves(r.Node) && r.Epoch != b.last.Epoch && min(b.sureAt, b.voidFrom) < b.dueAtBreak(now)
 		})
 }
 
-// Wary reports that nodes which have just left, or did in a freeze, may be an island. Its writes fall due only once the
-// split is real, unless this node stops counting. So the verdict must not outlast any freeze, where
-// at other times it outlasts one of up to LongFreeze.
+// Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
+// split is real, unless this node stops counting. So the verdict must not outlast a freeze.
 func (b *Barrier) Wary() bool { return b.wary }
 
 // Step waives what has been out of reach for long enough, even if no proof comes.
@@ -216,7 +220,7 @@ func (b *Barrier) Alone() { b.vouched = false }
 
 // Woke notes that the node has not run since frozeAt.
 func (b *Barrier) Woke(frozeAt, now time.Duration) {
-	if b.wary || now-frozeAt > LongFreeze {
+	if b.wary {
 		b.sureAt = never
 	}
 	if b.absent.woke(frozeAt, now); frozeAt == b.started { // it has only been opening its disk
@@ -278,7 +282,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	if p.AsOf > b.started {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
 		if b.doubts.lift(now, &b.absent, p) && !b.debtMayBeBack() {
-			b.sureAt, b.accountedAt, b.vouched = max(b.sureAt, p.AsOf), max(b.accountedAt, p.AsOf), true
+			b.sureAt, b.voidFrom, b.vouched = max(b.sureAt, p.AsOf-p.Silence), forever, true
 		}
 	}
 	if first {
@@ -333,7 +337,7 @@ func (b *Barrier) age(before time.Duration) {
 // review finds what is in reach. What has just gone out of it did so by missingSince.
 func (b *Barrier) review(now, missingSince time.Duration) {
 	b.changes, b.reviewedAt = b.changes+1, now
-	b.wary = b.absent.missesIsland(now, now+1) || b.doubts.justWoke(now)
+	b.wary = b.absent.missesIsland(now, now+1)
 	v := b.absent.view
 	b.reach = b.proof.Holds.Union(b.hostHad).Union(b.accounts.beyond())
 	for _, p := range b.opening.Parents {
@@ -372,7 +376,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
 	p.Sure = b.doubts.sees(now, &b.absent)
 	b.Add(now, p)
-	p.Sure, p.Waived = b.AsOf(p.Holds) >= p.AsOf, b.waived.Intersect(b.due)
+	p.Sure, p.Waived = b.AsOf(p.Holds) >= p.AsOf-p.Silence, b.waived.Intersect(b.due)
 	return p
 }
 

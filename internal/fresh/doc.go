@@ -28,7 +28,7 @@ const (
 	// splitAfter is MaxAge on the fastest of those clocks.
 	splitAfter = MaxAge + MaxAge/100
 
-	never = math.MinInt64
+	never, forever = math.MinInt64, math.MaxInt64
 )
 
 // current reports whether a copy that has all that was saved before asOf may serve a read.

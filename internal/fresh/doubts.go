@@ -8,9 +8,9 @@ import (
 	"atoll/internal/view"
 )
 
-// LongFreeze is one in which others may have elected a host and saved writes
+// longFreeze is one in which others may have elected a host and saved writes
 // that fall due before this node can find that out.
-const LongFreeze = MaxAge / 2
+const longFreeze = MaxAge / 2
 
 // doubts are the reasons to think that some epoch besides the followed one is saving
 // writes, with no real split to excuse them. Proofs make no read fresh while there is one.
@@ -36,16 +36,17 @@ func (d *doubts) lift(now time.Duration, s *absences, p Proof) bool {
 	if p.Sure && p.AsOf > d.blindFrom {
 		d.blindFrom = never
 	}
-	return d.blindFrom == never && !d.lostOnWaking(now, s) && !slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
+	return d.blindFrom == never && !d.lostOnWaking(now, s) && !d.ofRivals(now, s)
+}
+
+func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
+	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
 }
 
 // sees reports whether a host, which has nobody's word to take, knows its island.
 func (d *doubts) sees(now time.Duration, s *absences) bool {
 	return d.blindFrom == never || now >= d.blindFrom+splitAfter && !s.missesAny(now)
 }
-
-// justWoke reports that the view may not show yet who left in the last freeze.
-func (d *doubts) justWoke(now time.Duration) bool { return d.frozeAt != never && now < d.wokeAt+MaxAge }
 
 // lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
 func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
@@ -84,7 +85,7 @@ func (d *doubts) follow(o, last *epoch.Opening) {
 }
 
 func (d *doubts) woke(frozeAt, now time.Duration) {
-	if now-frozeAt > LongFreeze {
+	if now-frozeAt > longFreeze {
 		d.blindFrom = now
 	} else if d.blindFrom != never {
 		d.blindFrom += now - frozeAt

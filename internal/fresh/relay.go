@@ -21,15 +21,18 @@ const (
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
+	Peer(id string) (link.Info, bool)
 }
 
-// A Relay gets proofs from a node's parent and passes them to its children.
+// A Relay gets proofs from a node's parent and passes them to its children. The other
+// way, it tells the host of members that have fallen silent; see silence.go.
 type Relay struct {
 	links  Links
 	parent string
 	askAt  time.Duration
 	askers []asker
 	latest Proof
+	silence
 }
 
 // An asker sent its clock reading. It was read before it arrived here, so the
@@ -38,6 +41,8 @@ type asker struct {
 	peer  string
 	ahead time.Duration
 	at    time.Duration
+	// Members below it have been silent since then, or it is forever.
+	silentFrom time.Duration
 }
 
 // NewRelay returns a Relay with no parent.
@@ -46,9 +51,9 @@ func NewRelay(links Links) *Relay { return &Relay{links: links} }
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
 	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
-	if parent != "" && (parent != y.parent || now >= y.askAt) {
+	if parent != "" && (y.listen(now) || parent != y.parent || now >= y.askAt) {
 		y.askAt = now + askEvery
-		y.links.Send(parent, link.Control, wire.AppendInt([]byte{wire.KindAsk}, int64(now)))
+		y.links.Send(parent, link.Control, wire.AppendInt(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), int64(y.Silence(now))))
 	}
 	y.parent = parent
 }
@@ -63,7 +68,10 @@ func (y *Relay) LinkDown(peer string) {
 
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a := asker{peer, time.Duration(r.Int()) - now, now}
+	a := asker{peer, time.Duration(r.Int()) - now, now, forever}
+	if silence := time.Duration(r.Int()); silence > 0 {
+		a.silentFrom, y.listenAt = now-silence, now
+	}
 	if err := r.Done(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 // A hop is a node in a chain of Relays, with a clock of its own.
 type hop struct {
+	unheard map[string]time.Duration
 	*Relay
 	chain      *chain
 	id, parent string
@@ -38,6 +39,11 @@ func newChain(t *testing.T) (c *chain, host, relay, leaf *hop) {
 }
 
 func (h *hop) clock() time.Duration { return h.chain.now + h.ahead }
+
+// Peer has heard from every peer just now, unless the test says otherwise.
+func (h *hop) Peer(id string) (link.Info, bool) {
+	return link.Info{ReachedAt: h.clock() - h.unheard[id]}, true
+}
 
 func (h *hop) Queued(string, link.Class) int { return 0 }
 
@@ -79,7 +85,7 @@ func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
 	c, host, _, leaf := newChain(t)
 	c.run(time.Second)
 	made := leaf.clock()
-	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1}, Sure: true, Waived: upTo(3, 1)}
+	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1}, Silence: 5 * ms, Sure: true, Waived: upTo(3, 1)}
 	host.Spread(sent)
 	host.Spread(sent)
 	if c.run(time.Second); len(leaf.got) != 1 {

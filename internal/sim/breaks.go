@@ -220,7 +220,7 @@ func (w *World) noteThrough(r netmodel.Route) {
 		switch parts := w.phase().parts; {
 		case !w.talk(r.From, r.To) || together(parts, r.From, r.To):
 			delete(w.meeting, pair)
-		case w.heardOf(r.From, r.To) && w.heardOf(r.To, r.From):
+		case w.linked(r.From, r.To) && w.heardOf(r.From, r.To) && w.heardOf(r.To, r.From):
 			delete(w.meeting, pair)
 			w.joinParts(func(a, b int) bool { return pair == [2]int{min(a, b), max(a, b)} })
 		default:
@@ -228,6 +228,17 @@ func (w *World) noteThrough(r netmodel.Route) {
 		}
 	}
 	w.After(0, look)
+}
+
+// linked reports whether two nodes have the same link to each other. With none, a view that has the other is only out of date.
+func (w *World) linked(a, b int) bool {
+	here, there := w.machines[a], w.machines[b]
+	if here.Node == nil || there.Node == nil {
+		return false
+	}
+	out, ok := here.Node.Link(there.ID)
+	back, okBack := there.Node.Link(here.ID)
+	return ok && okBack && out.Session == back.Session
 }
 
 // heardOf reports whether every node in one node's part has another in its view.

@@ -1,0 +1,77 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/view"
+)
+
+// A view shows a break only once its links have timed out, which a stall or a long path
+// puts off. The other side may be quicker. So each node watches its children in the
+// tree, and a proof counts only up to the time at which silent ones can have had a host.
+
+const (
+	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
+	leastElection = 500 * time.Millisecond
+	listenEvery   = 50 * time.Millisecond
+)
+
+type silence struct {
+	tree     *view.Tree
+	children []child
+	listenAt time.Duration
+	silent   bool // at the last look
+}
+
+type child struct {
+	id    string
+	nodes int // it and those below it, counted up to two
+}
+
+// SetTree takes the tree that leads to the elected node.
+func (y *Relay) SetTree(v *view.View, t *view.Tree) {
+	if t == y.tree {
+		return
+	}
+	y.tree, y.children, y.listenAt = t, y.children[:0], 0
+	for _, l := range v.Self.Links {
+		if t.Parent(l.Peer) != v.Self.ID {
+			continue
+		}
+		c := child{l.Peer, 1}
+		if slices.ContainsFunc(v.Member(c.id).Links, func(l view.Link) bool { return t.Parent(l.Peer) == c.id }) {
+			c.nodes++
+		}
+		y.children = append(y.children, c)
+	}
+}
+
+// Silence is for how long nodes below this one can have had a host of their own, for all that it has heard. That takes two.
+func (y *Relay) Silence(now time.Duration) time.Duration {
+	first, second := now, now
+	for _, c := range y.children {
+		info, linked := y.links.Peer(c.id)
+		if !linked { // the view is about to show that
+			continue
+		}
+		from := info.ReachedAt + info.RTT + leastElection
+		for range c.nodes {
+			first, second = min(first, from), min(second, max(first, from))
+		}
+	}
+	for _, a := range y.askers {
+		second = min(second, a.silentFrom)
+	}
+	return now - second
+}
+
+// listen reports whether a silence has begun or ended.
+func (y *Relay) listen(now time.Duration) bool {
+	if now < y.listenAt {
+		return false
+	}
+	was := y.silent
+	y.silent, y.listenAt = y.Silence(now) > 0, now+listenEvery
+	return y.silent != was
+}

@@ -1,0 +1,48 @@
+package fresh
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheHostLearnsOfASilenceThatCanHideAnIsland(t *testing.T) {
+	const unheard = 3 * leastElection
+	for name, c := range map[string]struct {
+		children []child
+		silent   bool
+	}{
+		"one leaf":             {[]child{{"x", 1}, {"heard", 2}}, false},
+		"two leaves":           {[]child{{"x", 1}, {"heard", 1}, {"y", 1}}, true},
+		"a node with children": {[]child{{"x", 2}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain, host, _, leaf := newChain(t)
+			leaf.children, leaf.unheard = c.children, map[string]time.Duration{"x": leastElection / 2, "y": leastElection / 2}
+			if chain.run(time.Second); host.Silence(host.clock()) != 0 {
+				t.Fatal("it counts a silence that is too short for an election")
+			}
+			leaf.unheard["x"], leaf.unheard["y"] = unheard, unheard
+			chain.run(2*listenEvery + 2*hopTime)
+			if got := host.Silence(host.clock()); (got >= unheard-leastElection) != c.silent {
+				t.Errorf("the host counts a silence of %v", got)
+			}
+			clear(leaf.unheard)
+			if chain.run(2*listenEvery + 2*hopTime); host.Silence(host.clock()) != 0 {
+				t.Error("the silence does not end")
+			}
+		})
+	}
+}
+
+func TestAProofCountsOnlyUpToASilence(t *testing.T) {
+	g := newRig(t)
+	for silence := proofEvery; silence <= realSplit; silence += proofEvery {
+		g.now += proofEvery
+		p := g.proof()
+		p.Silence = silence
+		g.Add(g.now, p)
+		g.want(silence < MaxAge, g.holds, "after "+silence.String())
+	}
+	g.run(proofEvery)
+	g.want(true, g.holds, "when all are heard again")
+}

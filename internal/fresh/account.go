@@ -72,10 +72,15 @@ func (c *accounts) follow(o *epoch.Opening, last epoch.Epoch) {
 	}
 }
 
-// strangers lists the members whose accounts rest on an epoch that may have records which this node has not heard of.
+// knows reports whether this node has heard of all the records that an account of epoch e leaves out.
+func (c *accounts) knows(e, followed epoch.Epoch) bool {
+	return e.None() || e == followed || slices.Contains(c.past, e)
+}
+
+// strangers lists the members whose accounts rest on another epoch.
 func (c *accounts) strangers(followed epoch.Epoch) (rivals []Rival) {
 	for _, p := range c.others {
-		if !p.Epoch.None() && p.Epoch != followed && !slices.Contains(c.past, p.Epoch) {
+		if !c.knows(p.Epoch, followed) {
 			rivals = append(rivals, Rival{p.by.ID, p.Epoch})
 		}
 	}
@@ -141,7 +146,9 @@ func (b *Barrier) hear(now time.Duration) {
 	}
 	add(b.self, b.accounts.own.Beyond)
 	for _, p := range b.accounts.others {
-		add(p.by.ID, p.Beyond)
+		if b.accounts.knows(p.Epoch, b.opening.Epoch) { // only the merge's opening tells whose records a stranger has
+			add(p.by.ID, p.Beyond)
+		}
 	}
 	own := b.opening.Own()
 	b.name(b.knownAt, ours.Intersect(own).Minus(b.named))

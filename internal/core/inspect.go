@@ -4,6 +4,7 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/record"
+	"atoll/internal/view"
 )
 
 // These let the simulator look inside a node. Only the loop may call them.
@@ -25,8 +26,8 @@ func (n *Node) Queued(peer string) (bytes int) {
 // Neighbours lists the peers to which the node has a live link.
 func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }
 
-// Sees reports whether a node is in the view.
-func (n *Node) Sees(id string) bool { return n.view.Member(id) != nil }
+// Sees returns a node's advert if it is in the view, or nil.
+func (n *Node) Sees(id string) *view.Advert { return n.view.Member(id) }
 
 // Detouring reports whether the node has a whole copy, and yet sends its commands to another.
 func (n *Node) Detouring() bool { return n.whole() && n.front.Remote() }

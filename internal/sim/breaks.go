@@ -9,6 +9,7 @@ import (
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/netmodel"
 	"atoll/internal/frontier"
+	"atoll/internal/view"
 )
 
 // Nodes are apart while no path through running nodes joins them. A path that exists ends a
@@ -215,12 +216,18 @@ func (w *World) noteThrough(r netmodel.Route) {
 		return
 	}
 	w.meeting[pair] = true
+	from, to := w.machines[r.From], w.machines[r.To]
+	var fromSaid, toSaid *view.Advert // when they were first linked
 	var look func()
 	look = func() {
+		linked := w.linked(from, to)
+		if linked && fromSaid == nil {
+			fromSaid, toSaid = from.Node.Sees(from.ID), to.Node.Sees(to.ID)
+		}
 		switch parts := w.phase().parts; {
 		case !w.talk(r.From, r.To) || together(parts, r.From, r.To):
 			delete(w.meeting, pair)
-		case w.linked(r.From, r.To) && w.heardOf(r.From, r.To) && w.heardOf(r.To, r.From):
+		case linked && w.heardOf(r.From, toSaid) && w.heardOf(r.To, fromSaid):
 			delete(w.meeting, pair)
 			w.joinParts(func(a, b int) bool { return pair == [2]int{min(a, b), max(a, b)} })
 		default:
@@ -230,9 +237,8 @@ func (w *World) noteThrough(r netmodel.Route) {
 	w.After(0, look)
 }
 
-// linked reports whether two nodes have the same link to each other. With none, a view that has the other is only out of date.
-func (w *World) linked(a, b int) bool {
-	here, there := w.machines[a], w.machines[b]
+// linked reports whether two nodes have the same link to each other.
+func (w *World) linked(here, there *Machine) bool {
 	if here.Node == nil || there.Node == nil {
 		return false
 	}
@@ -241,10 +247,15 @@ func (w *World) linked(a, b int) bool {
 	return ok && okBack && out.Session == back.Session
 }
 
-// heardOf reports whether every node in one node's part has another in its view.
-func (w *World) heardOf(node, other int) bool {
+// heardOf reports whether every node in one node's part has another in its view, by an advert or a later one.
+// A view that has only an earlier one has yet to hear of the break.
+func (w *World) heardOf(node int, said *view.Advert) bool {
 	return !slices.ContainsFunc(w.machines, func(m *Machine) bool {
-		return together(w.phase().parts, node, m.index) && m.Node != nil && !m.Node.Sees(w.machines[other].ID)
+		if !together(w.phase().parts, node, m.index) || m.Node == nil {
+			return false
+		}
+		seen := m.Node.Sees(said.ID)
+		return seen == nil || seen.Seq < said.Seq && seen.Boot == said.Boot
 	})
 }
 

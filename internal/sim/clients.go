@@ -115,7 +115,10 @@ func (w *World) preload() error {
 			send(record.Op{Kind: record.Set, Key: []byte(keyName(key)), Value: value})
 		}
 	}
-	if !w.RunUntil(30*time.Second, func() bool { return unsaved == 0 && w.identical() && w.allReady() }) {
+	loaded := func() bool { return unsaved == 0 && w.identical() }
+	ready := func() bool { return loaded() && w.allReady() }
+	// A keeper that lagged behind the load is held down for up to a minute more, though it serves.
+	if !w.RunUntil(30*time.Second, ready) && !(loaded() && w.RunUntil(time.Minute, ready)) {
 		return fmt.Errorf("the keys were not loaded (%d unsaved):%s", unsaved, w.Describe())
 	}
 	return nil

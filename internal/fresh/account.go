@@ -112,7 +112,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, keeps bool) bo
 		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad)}
 	}
 	if b.Orphaned(now) {
-		next.Beyond = next.Beyond.Union(held.Intersect(b.opening.Own()))
+		next.Beyond = held
 	}
 	if next.Epoch == was.Epoch {
 		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
@@ -127,7 +127,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, keeps bool) bo
 }
 
 // Orphaned reports that the followed epoch has lost its host, and none has taken over as soon as a standby would.
-// No proof will name its last records then, so the accounts do.
+// What the host had then says nothing of who has what, so the accounts list everything.
 func (b *Barrier) Orphaned(now time.Duration) bool {
 	return b.knownAt < now-longFreeze && !b.opening.Epoch.None() && b.absent.view.Member(b.opening.Epoch.Host) == nil
 }

@@ -93,7 +93,7 @@ func TestAnAccountListsWhatTheHostMayLack(t *testing.T) {
 	want(true, Account{second.Epoch, upTo(7, 2)}, "in the next epoch")
 	g.see(siteB)
 	g.now += longFreeze + proofEvery
-	want(true, Account{second.Epoch, upTo(7, 2).Union(upTo(2, 3))}, "when that has lost its host")
+	want(true, Account{second.Epoch, held}, "when that has lost its host")
 	if g.Hold(g.now, nil, false); g.Account().Encode() != nil || g.Account().Epoch != (epoch.Epoch{}) {
 		t.Errorf("a cache gives the account %v", g.Account())
 	}

@@ -148,8 +148,12 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 // SetView takes a changed view. leaders are the members that serve an epoch which the followed one has not sealed.
 func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	last, host := b.absent.view, b.opening.Epoch.Host
-	if last.Member(host) != nil && b.knownAt < now-leastGrace { // records age even if no proof comes
-		b.age(b.dueAtBreak(now))
+	if len(b.young) > 0 && b.knownAt < now-leastGrace { // records age even if no proof comes
+		reach := b.reach
+		if last.Member(host) == nil {
+			reach = b.accounts.beyond()
+		}
+		b.age(b.dueAtBreak(now), reach)
 	}
 	b.accounts.setView(v)
 	rivals := append(leaders, b.accounts.strangers(b.opening.Epoch)...)
@@ -288,7 +292,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	if first {
 		b.firstProof = max(b.knownAt, b.started)
 	}
-	b.age(b.knownAt - MaxAge)
+	b.age(b.knownAt-MaxAge, b.reach)
 }
 
 // debtMayBeBack reports whether a member may hold what this node has waived, with no account to say so yet.
@@ -323,12 +327,12 @@ func (b *Barrier) excuse(now time.Duration, foreign frontier.Frontier) {
 
 // age makes the young records from before a time due. One that is out of reach stays young, and is forgotten
 // once waived: it was not due when the split began, so it counts as the other side's.
-func (b *Barrier) age(before time.Duration) {
+func (b *Barrier) age(before time.Duration, reach frontier.Frontier) {
 	for i, y := range b.young {
 		if y.at < before {
-			b.due = b.due.Union(y.records.Intersect(b.reach).Minus(b.exempt))
+			b.due = b.due.Union(y.records.Intersect(reach).Minus(b.exempt))
 			b.named = b.named.Minus(y.records.Intersect(b.waived).Minus(b.due))
-			b.young[i].records = y.records.Minus(b.reach).Minus(b.waived).Minus(b.due).Minus(b.exempt)
+			b.young[i].records = y.records.Minus(reach).Minus(b.waived).Minus(b.due).Minus(b.exempt)
 		}
 	}
 	b.young = slices.DeleteFunc(b.young, func(y dated) bool { return len(y.records) == 0 })

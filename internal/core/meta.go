@@ -31,7 +31,7 @@ type meta struct {
 	epochFloor uint64 // the highest epoch number followed
 	clock      fresh.Saved
 	peers      []byte
-	debt       frontier.Frontier // what was due when a split took it out of reach, and has not come since
+	debt       frontier.Frontier // what has been due, and has yet to come
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -136,7 +136,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	}
 	m.ran = now - n.ageing.startedAt
 	if m.debt = nil; n.whole() {
-		m.debt = n.meta.debt.Union(n.barrier.Debt()).Minus(n.replica.Held())
+		m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held())
 	}
 	changed = changed || !slices.Equal(m.debt, n.meta.debt)
 	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= clockSaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {

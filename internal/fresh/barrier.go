@@ -210,8 +210,8 @@ func (b *Barrier) Step(now time.Duration) {
 	}
 }
 
-// Debt is what is due and out of reach. A node keeps it across a restart.
-func (b *Barrier) Debt() frontier.Frontier { return b.due.Minus(b.reach) }
+// Due is what may have been saved over MaxAge ago. What a keeper lacks of that is a debt, which it keeps across a restart.
+func (b *Barrier) Due() frontier.Frontier { return b.due }
 
 // Resume takes on the debt of the node's last run.
 func (b *Barrier) Resume(now time.Duration, debt frontier.Frontier) {

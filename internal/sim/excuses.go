@@ -76,7 +76,7 @@ func (w *World) merging(m *Machine, s *savedWrite) bool {
 	if s.merging != nil && s.merging[m.index] {
 		return true
 	}
-	for _, other := range [...]*Machine{s.host, s.writer} {
+	for _, other := range [...]*Machine{s.host, s.writer, s.standby} {
 		for _, g := range slices.Backward(w.gaps[m.index][other.index]) {
 			if g.to+lease < s.in.at {
 				break
@@ -94,7 +94,7 @@ func (w *World) merging(m *Machine, s *savedWrite) bool {
 	return false
 }
 
-// noMergeIn says why a gap between m and a write's host or writer does not excuse the write, or is empty if it does.
+// noMergeIn says why a gap between m and a write's host, standby or writer does not excuse the write, or is empty if it does.
 func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	switch {
 	case !g.realBy(w.now):
@@ -141,7 +141,7 @@ func (w *World) awayForALease(i int, from time.Duration, m *Machine, s *savedWri
 
 func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {
 	why := ""
-	for _, other := range slices.Compact([]*Machine{s.host, s.writer}) {
+	for _, other := range slices.Compact([]*Machine{s.host, s.writer, s.standby}) {
 		for _, g := range w.gaps[m.index][other.index] {
 			if g.to+lease >= s.in.at && g.to > g.from && g.from < s.at+2*lease {
 				why += fmt.Sprintf("; the break from %s, %v, %s", other.ID, g, w.noMergeIn(g, m, other, s))
@@ -149,7 +149,7 @@ func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {
 		}
 	}
 	if why == "" {
-		return "no break has parted it from the write's host or writer"
+		return "no break has parted it from the write's host, standby or writer"
 	}
 	return why[2:]
 }

@@ -26,10 +26,10 @@ type ledger struct {
 
 type savedWrite struct {
 	ordered
-	at           time.Duration
-	epoch        string
-	host, writer *Machine
-	merging      []bool // by node: it has been found to be part of a merge there
+	at                    time.Duration
+	epoch                 string
+	host, standby, writer *Machine
+	merging               []bool // by node: it has been found to be part of a merge there
 }
 
 type keyDues struct {
@@ -70,7 +70,7 @@ func (m *Machine) noteSaved(start time.Duration, ops []record.Op, o order.Outcom
 			}
 		}
 		if found.in != nil {
-			s := &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), writer: m}
+			s := &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), standby: w.Machine(w.pairs[o.Epoch].standby), writer: m}
 			w.saved = append(w.saved, s)
 			w.checkOneHost(s, start)
 		}

@@ -54,7 +54,8 @@ type pending struct {
 	began   time.Duration
 }
 
-// patience is how long a handshake gets to finish before the opposite one may begin.
+// patience is how long a handshake gets to finish before another may begin. That goes by the
+// shorter of their paths, so that one which was begun on a satellite does not hold up one on a radio.
 func patience(rtt time.Duration) time.Duration { return 4*rtt + 200*time.Millisecond }
 
 // newNoise binds the handshake to the process that made the offer.
@@ -82,12 +83,12 @@ func (e *Endpoint) readPeer(r *wire.Reader, now time.Duration) peer {
 // greet takes up an offer. The ticket is the peer's age when it made the offer.
 func (e *Endpoint) greet(now time.Duration, p probe, target identity, ticket time.Duration, shared *credential) {
 	if a := e.attemptTo(target.name); a != nil && a.target == target {
-		if now-a.began > patience(a.rtt) {
-			a.probe = p // the first address may have died
+		if now-a.began > patience(min(a.rtt, now-p.at)) { // the first address may have died
+			a.probe, a.rtt, a.retryAt = p, min(a.rtt, now-p.at), now
 		}
 		return
 	}
-	if w := e.pendingFrom(target.name); w != nil && w.peer.identity == target && now-w.began < patience(w.rtt) {
+	if w := e.pendingFrom(target.name); w != nil && w.peer.identity == target && now-w.began < patience(min(w.rtt, now-p.at)) {
 		return
 	}
 	e.endAttempt(target.name)
@@ -132,7 +133,7 @@ func (e *Endpoint) onHello(now time.Duration, from netip.AddrPort, packet []byte
 	}
 	// When both ends dial at once, the lesser ID's handshake goes ahead.
 	if a := e.attemptTo(dialler.name); a != nil && a.target == dialler.identity &&
-		e.cfg.ID < dialler.id && now-a.began < patience(a.rtt) {
+		e.cfg.ID < dialler.id && now-a.began < patience(min(a.rtt, rtt)) {
 		return
 	}
 	e.endAttempt(dialler.name)

@@ -198,3 +198,21 @@ func TestKeysChangeWithThePacketNumber(t *testing.T) {
 		t.Fatal("the key never changed")
 	}
 }
+
+// A probe that waited for a frozen peer seems to have had a round trip of seconds.
+func TestASlowHandshakeOnADeadPathHoldsUpNoOther(t *testing.T) {
+	first, second := cleanLAN(), cleanLAN()
+	w := newWorld(t, 1, first, second)
+	a, b := w.add("a"), w.add("b")
+	second.cut(true)
+	b.freeze(3 * time.Second)
+	a.dial(b)
+	w.within(4*time.Second, "a handshake", func() bool { return len(a.attempts) > 0 })
+	first.cut(true)
+	second.cut(false)
+	for range 4 {
+		a.dial(b)
+		w.run(250 * ms)
+	}
+	w.within(0, "a link on the other path", func() bool { return linked(a, b) })
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/epoch"
@@ -75,7 +76,16 @@ func (n *Node) tookProof(now time.Duration, p fresh.Proof) {
 
 // giveAccount tells the island what this node has and its host may lack.
 func (n *Node) giveAccount(now time.Duration) {
-	if n.barrier.Hold(now, n.available(), n.keeping.inFeed) {
+	if n.barrier.Hold(now, n.available(), n.keeping.inFeed || n.bridges()) {
 		n.mesh.AnnounceAccount(n.barrier.Account().Encode())
 	}
+}
+
+// bridges reports whether another part of the mesh may see this node's part through it. The other
+// nodes may reach such a view by the adverts that they had before a break, so this one must name their epoch.
+func (n *Node) bridges() bool {
+	return n.view != nil && slices.ContainsFunc(n.mesh.Neighbours(), func(peer string) bool {
+		m := n.view.Member(peer)
+		return m == nil || m.Site != n.cfg.Site
+	})
 }

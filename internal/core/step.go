@@ -67,6 +67,9 @@ func (n *Node) noticeFreeze(now time.Duration) {
 // stepElection lets the view and the election act on each other: a new notice
 // or standing changes the view, and so perhaps who is elected.
 func (n *Node) stepElection(now time.Duration) (next time.Duration) {
+	if n.route.linksChanged {
+		n.giveAccount(now)
+	}
 	for range 2 {
 		n.announce(now)
 		next = n.mesh.Step(now)

@@ -16,7 +16,7 @@ const pastEpochs = 6
 
 // An Account is a node's word for all that it holds: nothing but what Epoch's host
 // has, and Beyond. It is part of the node's advert, so no node enters a view without it.
-// A node that holds nothing gives the zero Account.
+// Most caches give the zero Account.
 type Account struct {
 	Epoch  epoch.Epoch // none until it has followed one
 	Beyond frontier.Frontier
@@ -104,11 +104,11 @@ func (c *accounts) beyond() frontier.Frontier {
 func (b *Barrier) Account() Account { return b.accounts.own }
 
 // Hold takes all that this node can hand on, and reports whether that changes its Account.
-// keeps says that the node takes the feed. Within an epoch an Account lists a record for
+// A node that holds nothing gives one only if it must. Within an epoch an Account lists a record for
 // as long as the node has it, so that adverts are few.
-func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, keeps bool) bool {
+func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must bool) bool {
 	was, next := b.accounts.own, Account{}
-	if keeps || len(held) > 0 {
+	if must || len(held) > 0 {
 		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad)}
 	}
 	if b.Orphaned(now) {

@@ -57,6 +57,7 @@ type Advert struct {
 	Links     []Link // sorted by Peer
 
 	searching bool // see search.go
+	failures  byte // counts the links that it has lost and not closed on purpose
 
 	ClockError int64 // seconds that its wall clock is ahead of the mesh clock; 0 if about right
 
@@ -118,7 +119,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendUint(b, a.RAM)
 	b = append(b, byte(a.Standing))
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
-	b = wire.AppendBool(b, a.searching)
+	b = append(wire.AppendBool(b, a.searching), a.failures)
 	b = wire.AppendInt(b, a.ClockError)
 	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
 	b = wire.AppendList(b, a.Addresses, appendAddress)
@@ -135,7 +136,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	id, seq, boot := readVersion(r)
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
-	a.searching = r.Bool()
+	a.searching, a.failures = r.Bool(), r.Byte()
 	a.ClockError = r.Int()
 	if notice := r.Bytes(); len(notice) > 0 {
 		a.Notice = notice

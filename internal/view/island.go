@@ -81,7 +81,7 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 // same site has just lost. Hubs find out first: their links are short and busy.
 func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 	witness := m.nodes[a.slot]
-	if !witness.hub || a.Boot != old.Boot {
+	if !witness.hub || a.Boot != old.Boot || a.failures == old.failures {
 		return
 	}
 	for _, slot := range old.peers {

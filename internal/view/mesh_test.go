@@ -16,6 +16,7 @@ import (
 type recorder struct {
 	sent   [][]byte
 	queued int
+	doubts int
 }
 
 func (*recorder) Dial(time.Duration, string, []netip.AddrPort) {}
@@ -23,7 +24,7 @@ func (*recorder) Close(time.Duration, string)                  {}
 func (*recorder) SetAddresses(string, []netip.AddrPort)        {}
 func (*recorder) SetFar(string, bool)                          {}
 func (r *recorder) SetMinor(string, bool)                      {}
-func (r *recorder) Doubt(time.Duration, string)                {}
+func (r *recorder) Doubt(time.Duration, string)                { r.doubts++ }
 func (*recorder) Quiet() []string                              { return nil }
 func (*recorder) Contact(time.Duration) link.Contact           { return link.Contact{} }
 func (*recorder) Peer(string) (link.Info, bool)                { return link.Info{Session: 1, RTT: ms}, true }
@@ -86,6 +87,24 @@ func TestEdgeNeedsBothEndsInOneSession(t *testing.T) {
 	deliver(t, m, 2*time.Second, pack(advert("c", 2, "b")))
 	if m.View().Member("c") == nil || before.Member("c") != nil || before.Tree("c").Parent("a") != "" {
 		t.Fatal("c should be in the new view, and not in the old")
+	}
+}
+
+func TestOnlyALinkThatFailedPutsOthersToItsPeerInDoubt(t *testing.T) {
+	for failures := range 2 {
+		m, r := linkedMesh(t, 1, nil)
+		m.LinkUp(time.Second, "c")
+		if err := m.Message(time.Second, "c", []byte{kindHello}); err != nil {
+			t.Fatal(err)
+		}
+		deliver(t, m, time.Second, pack(advert("b", 2, "a", "c"), advert("c", 1, "a", "b")))
+		m.Step(2 * time.Second)
+		b := advert("b", 3, "a")
+		b.failures = byte(failures)
+		b.data = b.encode()
+		if deliver(t, m, 2*time.Second, pack(b)); r.doubts != failures {
+			t.Errorf("%d doubts after %d failures", r.doubts, failures)
+		}
 	}
 }
 

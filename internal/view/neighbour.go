@@ -108,6 +108,7 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 	case nb.released && !n.wanted:
 		m.own.changed()
 	default:
+		m.own.next.failures++
 		m.own.changedUrgently()
 		n.failedAt = now
 		m.probes.raiseAlarm(now)

@@ -76,16 +76,5 @@ Other failing seeds were the oracle's own errors, and `second-reading.md` judges
 **The cost.** In `district` the read hold raised read p99.9 from 40 to 765 ms. On a starved `tidewater` the wait at a split went from 2.1 to 11.0 s (one run each).
 My guess is that held reads fill the connections and then come all at once; I have not profiled it. Dating an absence from the first silence, as above, is the first thing to try.
 
-## Still failing, at `7624098`
-100,000 clean seeds are still owed. One machine runs about 20 a second, and a cluster was refused three times. Seeds 120000 to 122999 had two failures.
-The causes below are read from the logs, and no fix has confirmed them.
-
-| Seed | What happens | Likely cause |
-|---|---|---|
-| 121727 | A new host would serve 10 ms after its opening, 6.4 s stale. A holder of the record was never apart from it | Its first proof comes before that holder's report or `Beyond` |
-| 110555, 120131 | Others save a write in a break of under 2 s. It ends, and within 0.2 s the node is cut off, and serves on its lease | Proofs from during a break count on hearing of its writes when it ends. Nothing takes them back if that word never comes |
-| 110538 | Both leaders freeze for 0.97 s, and two others elect a host, save a write and die. The old host would serve 38 ms before the split is real for it | The freeze is just under `longFreeze` |
-| 110065 | A write waits 5.9 s | Not traced; nor are 45281, 43450, 29005 and 43411, from earlier commits |
-
-The first three have one thing in common: a host vouches although it has not heard what every member holds. I would try that as the rule: a proof is sure only as of the oldest `Beyond` from any
-member in view, and a member that returns voids the verdict until its own has come. It might replace `Watched`, `unheard` and part of `blind`, which have grown one seed at a time.
+## What came next
+At `7624098` about one seed in 1,100 still showed a stale read. `accounts.md` has the causes, and the two rules that replaced `Beyond`, `Watched`, `unheard` and `former`.

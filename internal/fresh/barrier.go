@@ -12,10 +12,10 @@ import (
 // A Barrier is what a copy must hold before this node may serve a read from it,
 // whether the copy is the node's own or a keeper's. It guarantees:
 //
-//   - Each record that a proof or an opening has named is due, young or exempt, or was
+//   - Each record that a proof, an opening or an account has named is due, young or exempt, or was
 //     young when a real split took it out of reach.
 //   - Due only grows, and nothing due becomes exempt.
-//   - Only records from nodes across a real split become exempt.
+//   - Only records from nodes across a real split become exempt, and only if all that was due at its start was known.
 //   - A record is waived only after MaxAge out of reach, and only while it stays so.
 //   - AsOf passes no moment at which an epoch that this node has not accounted for
 //     may have saved a write, unless that epoch's host is across a real split.

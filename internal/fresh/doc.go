@@ -4,8 +4,8 @@
 // Ten times a second the standby confirms that the epoch is still unsealed, and the
 // host sends a Proof down the tree: at that moment the island had these records. A
 // Relay restates the moment on each child's own clock, erring early. Every node,
-// keeper or cache, gathers proofs and openings in a Barrier, which says how fresh
-// any copy is. A Lease holds that verdict on the node's own copy, for other goroutines.
+// keeper or cache, gathers proofs, openings and the members' Accounts in a Barrier, which
+// says how fresh any copy is. A Lease holds that verdict on the node's own copy, for other goroutines.
 //
 // Only a real split excuses anything: one that has kept nodes out of the view for
 // MaxAge while this node ran. It does so in two ways.

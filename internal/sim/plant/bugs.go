@@ -6,6 +6,7 @@ type bug struct{ name, file, right, wrong string }
 // scripts names a test for each bug that random faults seldom reach.
 var scripts = map[string]string{
 	"order-before-catching-up": "TestTheThirdHostWaitsForWhatTheSecondNeverGot",
+	"ignore-a-silence":         "TestASiteThatIsSlowToSeeABreakServesNothingOld",
 }
 
 var bugs = []bug{
@@ -33,6 +34,10 @@ var bugs = []bug{
 		"b.exempt.Union(foreign.Minus(b.due))", "b.exempt.Union(foreign)"},
 	{"trust-a-woken-host", "fresh/doubts.go",
 		"	d.frozeAt, d.wokeAt = frozeAt, now\n", "	d.blindFrom = never\n"},
+	{"ignore-accounts", "fresh/account.go",
+		"if len(m.Account) == 0 || m == v.Self {", "if true {"},
+	{"ignore-a-silence", "fresh/barrier.go",
+		"max(b.sureAt, p.AsOf-p.Silence)", "max(b.sureAt, p.AsOf)"},
 	{"a-cache-trusts-any-keeper", "cache/upstream.go",
 		"f.Barrier.Passes(now, p.held)", "true"},
 	{"resend-what-may-be-ordered", "order/requester.go",

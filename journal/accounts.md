@@ -1,0 +1,58 @@
+# Accounts in adverts, and silence in proofs
+
+**Problem.** The barrier of `read-barrier.md` had been mended one seed at a time, and I reported 2 failures in 3,000. That was a lucky sample:
+14,000 new seeds at `4ef8295` had 13 stale reads. Each had another story, so I stopped reading stories and asked what the barrier assumed.
+
+A read is right if three things hold: the node has heard of every old write, what it exempts is really the other side's, and what it waives is really out of reach.
+The first rested on two assumptions that nothing enforced.
+
+1. **A node in the view has said what it holds.** Adverts brought a node into the view, but word of its records went up the tree to the host and down again in a proof.
+   In between, the node counted as present and harmless. A second cut in that time hid its records for good.
+2. **A view shows a break before the other side can save a write.** Usually both take 0.8 s. But a node's own stalls do not count towards a link's timeout, and I saw views that were 1.3 to 2.9 s late.
+
+## Options for the first
+
+| Option | Cost | Verdict |
+|---|---|---|
+| A proof is sure only as of the oldest answer from any member. I had proposed this | Two slow members anywhere stop every read in the mesh, and each returning node holds them for a round trip | Not built: a bad link must cost only itself |
+| Each keeper advertises its whole frontier at each epoch | With 300 origins, 36 keepers and 400 nodes, about 40 MB of flooding during each failover | Not built |
+| Each keeper advertises its epoch, and only what it has beyond that epoch's host | One small advert for each keeper and epoch | **Built** |
+
+Now no node can enter a view without its account, and every node judges the adverts for itself. That deleted the gathering of `Beyond` in `Relay`, `Proof.Beyond`, `Hear`,
+`Watched`, `Called`, `Parent.Heard`, `unheard`, `former`, and the shortcut for a host that sees every node that it knows. A host's doubts no longer stop its followers' reads.
+
+## Options for the second
+
+| Option | Verdict |
+|---|---|
+| End the lease in any freeze of 1 s, and be wary for 2 s after any freeze | Built first. It mended three seeds, and the next sweep had three more with shorter freezes. Removed |
+| No reads for 2 s after any stall | A starved host would never serve. I had made that mistake before |
+| Each proof is dated by the oldest ack in the whole tree | On a satellite the acks alone are 1.4 s old |
+| Each parent reports only a child that is late *for its own link*, and the proof says for how long | **Built** (`silence.go`). It sends nothing in calm. One silent leaf does not count, since it cannot be an island |
+
+`TestASiteThatIsSlowToSeeABreakServesNothingOld` fails at `4ef8295`. It needs no rare timing, only a site whose nodes all stall for 290 ms in every 320.
+
+## The rest
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 201730 | Short breaks, then a long one: records that the node had never heard of were exempt at the merge | A split that began with old records unknown exempts nothing (`unknownUntil`) |
+| 205648, 3082735 | With the host gone, nobody named or aged its last records, though their holders were in view | After 1 s with no host, accounts list everything |
+| 207702 | Records were aged as if a view took 2 s to show a break | They are aged as if it took 0.5 s, or two round trips |
+| 1000302 | A wiped node knew only three nodes, saw them all, and vouched | The shortcut is gone. **The first reads of an island that starts now wait up to 2 s** |
+| 1042244, 1053046 | A newcomer took the word of a host that lacked a young record | A host gives its word only when its own copy passes |
+| 1082294 | The old host came back with an old disk, and that ended the doubt of its epoch | The standby is doubted too |
+| 1103106 | My own error: accounts leave out what the host had, so that must count as in reach | `hostHad` |
+| 3120963 | A standby's account exempted records whose host had been away only briefly | Only the opening judges a stranger's records |
+| 6008403 | A site re-entered a view through a cache, and its keepers came by their adverts from before the break | A cache that links to another site gives an account |
+| 3181511 | A probe waited for a frozen peer, so the handshake seemed to have a round trip of seconds, and kept two sites apart for 10 s | A handshake on a quicker path replaces it |
+| 6059670 | A spare link was closed on purpose during a swap to a satellite. Its neighbours took that for a failure and cut their wait short | Adverts count failed links |
+
+## Wrong guesses
+- I voided a node's proofs for good when a stranger returned. A script showed reads held for a proof's length although the opening came in the same step. The void is now a state, and ends when the stranger is accounted for.
+- Three failures were the oracle's. It ended a break when each view *had* the other side, also if that view had yet to lose it. `second-reading.md` judges the correction.
+
+## Left as it is
+- `TestTheSearchCostsACrashNothingAndASplitLittle` allows a host's crash 750 ms. On 60 other seeds it took 760 to 810 ms in 5 before this change and in 9 after.
+  The new host gets the old standby's tail only after it opens, and proves nothing before that: 70 ms on that chain. Sending the tail with the report would save it.
+- Two silent leaves under different parents are not added up.

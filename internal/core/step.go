@@ -60,6 +60,8 @@ func (n *Node) noticeFreeze(now time.Duration) {
 		n.wokeAt = now
 		n.lease.Interrupt(now)
 		n.barrier.Woke(n.steppedAt, now)
+	} else if now-n.steppedAt > 2*tick {
+		n.barrier.Stalled(n.steppedAt, now)
 	}
 	n.steppedAt = now
 }

@@ -146,7 +146,8 @@ func (b *Barrier) hear(now time.Duration) {
 	}
 	add(b.self, b.accounts.own.Beyond)
 	for _, p := range b.accounts.others {
-		if b.accounts.knows(p.Epoch, b.opening.Epoch) { // only the merge's opening tells whose records a stranger has
+		// Only the merge's opening tells whether a stranger's host was across the split too.
+		if b.accounts.knows(p.Epoch, b.opening.Epoch) || !b.absent.split(now, p.by.ID) {
 			add(p.by.ID, p.Beyond)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/epoch"
+	"atoll/internal/frontier"
 	"atoll/internal/view"
 )
 
@@ -96,5 +97,18 @@ func TestAnAccountListsWhatTheHostMayLack(t *testing.T) {
 	want(true, Account{second.Epoch, held}, "when that has lost its host")
 	if g.Hold(g.now, nil, false); g.Account().Encode() != nil || g.Account().Epoch != (epoch.Epoch{}) {
 		t.Errorf("a cache gives the account %v", g.Account())
+	}
+}
+
+func TestWhatAStrangerBringsFromAShortBreakIsDueWhoeverElseHasIt(t *testing.T) {
+	g := newRig(t)
+	first, theirs := g.Following(), upTo(1, 12)
+	g.see(siteA[1:], siteB)
+	g.now += time.Second
+	g.loseSiteA(shortBreak, g.holds)
+	v := withAccount(viewOf(siteA, siteB), "a0", Account{Beyond: theirs})
+	g.SetView(g.now, withAccount(v, "a1", Account{first.Epoch, theirs}), nil)
+	if g.Explain(frontier.Dot{Origin: 1, Seq: 12}) != "due" {
+		t.Errorf("%v is exempt", g.Exempt())
 	}
 }

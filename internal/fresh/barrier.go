@@ -227,10 +227,17 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	if b.wary {
 		b.sureAt = never
 	}
-	if b.absent.woke(frozeAt, now); frozeAt == b.started { // it has only been opening its disk
+	if b.Stalled(frozeAt, now); frozeAt == b.started { // it has only been opening its disk
 		b.doubts.blindFrom = now
 	} else {
 		b.doubts.woke(frozeAt, now)
+	}
+}
+
+// Stalled leaves a time in which the node did not run out of every count. It is for stalls too short for Woke.
+func (b *Barrier) Stalled(frozeAt, now time.Duration) {
+	if b.absent.woke(frozeAt, now); b.doubts.blindFrom != never {
+		b.doubts.blindFrom += now - frozeAt
 	}
 	for i, m := range b.missing {
 		b.missing[i].at = resume(m.at, frozeAt, now)
@@ -380,7 +387,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
 	p.Sure = b.doubts.sees(now, &b.absent)
 	b.Add(now, p)
-	p.Sure, p.Waived = b.AsOf(p.Holds) >= p.AsOf-p.Silence, b.waived.Intersect(b.due)
+	p.Sure, p.Waived = p.Silence == 0 && b.AsOf(p.Holds) >= p.AsOf, b.waived.Intersect(b.due)
 	return p
 }
 

@@ -77,3 +77,23 @@ func TestANewHostWaitsOutTheLossOfOneNodeThatItKnowsNothingOf(t *testing.T) {
 		t.Error("it does not vouch in a real split")
 	}
 }
+
+func TestAWokenHostGivesNoWordOnItsOldProofs(t *testing.T) {
+	g := newRig(t)
+	g.freeze(realSplit)
+	g.now += proofEvery
+	p := g.proof()
+	if p.Silence = realSplit + proofEvery; g.Vouch(g.now, p).Sure {
+		t.Error("it vouches for an island that it has not heard since the freeze")
+	}
+}
+
+func TestAShortStallIsNoPartOfASplit(t *testing.T) {
+	g := bootRig(t)
+	g.follow(opening(1, "me"), nil)
+	g.now += 2 * proofEvery
+	g.Stalled(g.now-2*proofEvery, g.now)
+	if soon, later := g.vouches(shortBreak+proofEvery), g.vouches(2*proofEvery); soon || !later {
+		t.Errorf("it is sure before it has run for MaxAge: %v, and after: %v", soon, later)
+	}
+}

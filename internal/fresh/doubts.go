@@ -87,8 +87,6 @@ func (d *doubts) follow(o, last *epoch.Opening) {
 func (d *doubts) woke(frozeAt, now time.Duration) {
 	if now-frozeAt > longFreeze {
 		d.blindFrom = now
-	} else if d.blindFrom != never {
-		d.blindFrom += now - frozeAt
 	}
 	d.frozeAt, d.wokeAt = frozeAt, now
 }

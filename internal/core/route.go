@@ -32,7 +32,7 @@ func (n *Node) findRoute() {
 	if root := n.elector.Elected(); root != "" {
 		tree := n.view.Tree(root)
 		next.radius = tree.Radius()
-		n.relay.SetTree(n.view, tree)
+		n.relay.SetTree(n.steppedAt, n.view, tree)
 		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
 			next.path = append(next.path, hop)
 		}

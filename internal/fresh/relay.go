@@ -46,12 +46,12 @@ type asker struct {
 }
 
 // NewRelay returns a Relay with no parent.
-func NewRelay(links Links) *Relay { return &Relay{links: links} }
+func NewRelay(links Links) *Relay { return &Relay{links: links, silence: silence{ownFrom: forever}} }
 
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
 	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
-	if parent != "" && (y.listen(now) || parent != y.parent || now >= y.askAt) {
+	if news := y.listen(now); parent != "" && (news || parent != y.parent || now >= y.askAt) {
 		y.askAt = now + askEvery
 		y.links.Send(parent, link.Control, wire.AppendInt(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), int64(y.Silence(now))))
 	}

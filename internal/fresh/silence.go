@@ -21,7 +21,10 @@ type silence struct {
 	tree     *view.Tree
 	children []child
 	listenAt time.Duration
-	silent   bool // at the last look
+	silent   bool          // at the last look
+	ownFrom  time.Duration // childrenSilent then
+	// A child that leaves the view in silence counts until lostUntil, since the advert that says so may be slower than a proof.
+	lostFrom, lostUntil time.Duration
 }
 
 type child struct {
@@ -30,9 +33,12 @@ type child struct {
 }
 
 // SetTree takes the tree that leads to the elected node.
-func (y *Relay) SetTree(v *view.View, t *view.Tree) {
+func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 	if t == y.tree {
 		return
+	}
+	if y.ownFrom < now {
+		y.lostFrom, y.lostUntil = y.ownFrom, now+leastElection
 	}
 	y.tree, y.children, y.listenAt = t, y.children[:0], 0
 	for _, l := range v.Self.Links {
@@ -47,9 +53,21 @@ func (y *Relay) SetTree(v *view.View, t *view.Tree) {
 	}
 }
 
-// Silence is for how long nodes below this one can have had a host of their own, for all that it has heard. That takes two.
+// Silence is for how long nodes below this one can have had a host of their own, for all that it has heard.
 func (y *Relay) Silence(now time.Duration) time.Duration {
-	first, second := now, now
+	from := min(now, y.childrenSilent())
+	for _, a := range y.askers {
+		from = min(from, a.silentFrom)
+	}
+	if now < y.lostUntil {
+		from = min(from, y.lostFrom)
+	}
+	return now - from
+}
+
+// childrenSilent is since when two nodes can have had a host, going by this node's own links, or forever.
+func (y *Relay) childrenSilent() time.Duration {
+	var first, second time.Duration = forever, forever
 	for _, c := range y.children {
 		info, linked := y.links.Peer(c.id)
 		if !linked { // the view is about to show that
@@ -60,10 +78,7 @@ func (y *Relay) Silence(now time.Duration) time.Duration {
 			first, second = min(first, from), min(second, max(first, from))
 		}
 	}
-	for _, a := range y.askers {
-		second = min(second, a.silentFrom)
-	}
-	return now - second
+	return second
 }
 
 // listen reports whether a silence has begun or ended.
@@ -72,6 +87,7 @@ func (y *Relay) listen(now time.Duration) bool {
 		return false
 	}
 	was := y.silent
+	y.ownFrom = y.childrenSilent()
 	y.silent, y.listenAt = y.Silence(now) > 0, now+listenEvery
 	return y.silent != was
 }

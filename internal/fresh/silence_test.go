@@ -46,3 +46,17 @@ func TestAProofCountsOnlyUpToASilence(t *testing.T) {
 	g.run(proofEvery)
 	g.want(true, g.holds, "when all are heard again")
 }
+
+func TestASilenceOutlastsItsLinkUntilTheNewsCanHaveSpread(t *testing.T) {
+	chain, host, _, leaf := newChain(t)
+	leaf.children, leaf.unheard = []child{{"x", 2}}, map[string]time.Duration{"x": 2 * leastElection}
+	chain.run(time.Second)
+	alone := viewOf([]string{"me"})
+	leaf.SetTree(leaf.clock(), alone, alone.Tree("me"))
+	if chain.run(leastElection / 2); host.Silence(host.clock()) == 0 {
+		t.Error("it ends with the link")
+	}
+	if chain.run(leastElection + 2*hopTime); host.Silence(host.clock()) != 0 {
+		t.Error("it does not end")
+	}
+}

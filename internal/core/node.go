@@ -139,7 +139,10 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 
 	n.boot = n.rand.Uint64()
 	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
-		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() }})
+		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
+		Accepts: func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
+			return n.mesh.Accepts(now, peer, addr, rtt)
+		}})
 	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: n.boot, Addresses: cfg.Addresses,
 		Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
 	if err != nil {

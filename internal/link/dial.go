@@ -18,6 +18,7 @@ const (
 // A probe asks an address whether a peer is there, at the cost of one hash.
 type probe struct {
 	at    time.Duration
+	peer  string // "" for anyone
 	addr  netip.AddrPort
 	addrs []netip.AddrPort // all that were dialled together: the link's other paths
 }
@@ -38,18 +39,18 @@ func (e *Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) 
 		name, paths = e.nameOf(peer), slices.Clone(addrs)
 	}
 	for _, addr := range addrs {
-		e.sendProbe(now, unmapped(addr), name, paths)
+		e.sendProbe(probe{now, peer, unmapped(addr), paths}, name)
 	}
 }
 
-func (e *Endpoint) sendProbe(now time.Duration, to netip.AddrPort, name uint64, paths []netip.AddrPort) {
-	e.forgetProbes(now)
+func (e *Endpoint) sendProbe(p probe, name uint64) {
+	e.forgetProbes(p.at)
 	nonce := e.cfg.Rand.Uint64()
-	e.probes[nonce] = probe{now, to, paths}
+	e.probes[nonce] = p
 	e.probeOrder.push(nonce)
 	b := wire.AppendFixed(wire.AppendFixed(e.begin(kindProbe), nonce), name)
 	b = e.keyring.oldest().sign(append(b, make([]byte, probePadding)...), 0)
-	e.cfg.Send(to, e.keyring[0].sign(b, 0))
+	e.cfg.Send(p.addr, e.keyring[0].sign(b, 0))
 }
 
 // forgetProbes drops old probes, and makes room for one more.
@@ -104,7 +105,7 @@ func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
 		e.meetTwin(now, seen)
 	case l != nil:
 		e.compareTwins(now, l, seen)
-	default:
+	case e.cfg.Accepts == nil || e.cfg.Accepts(now, p.peer, p.addr, now-p.at):
 		e.greet(now, p, peer, claim.Age, shared)
 	}
 }

@@ -58,6 +58,8 @@ type Config struct {
 	Handler Handler
 	// Weight, which may be nil, decides first between two processes with one ID. The greater stays.
 	Weight func() uint64
+	// Accepts, which may be nil, says whether a dial is still worth a handshake, once it has been answered.
+	Accepts func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool
 }
 
 // A Handler hears an Endpoint's events. It may call Send, Dial and Close.

@@ -76,7 +76,7 @@ func (e *Endpoint) meetTwin(now time.Duration, twin sighting) {
 // the peer has restarted. Its old link then soon drops, and a repeat of the hello succeeds.
 func (e *Endpoint) onRival(now time.Duration, from netip.AddrPort, l *link, rival peer) {
 	if l.outlives(now, rival.boot) {
-		e.sendProbe(now, from, rival.name, nil)
+		e.sendProbe(probe{at: now, addr: from}, rival.name)
 	}
 }
 
@@ -88,7 +88,7 @@ func (e *Endpoint) compareTwins(now time.Duration, l *link, seen sighting) {
 	case seen.Boot != l.peer.boot:
 		if seen.probe.at >= l.peer.metAt && (rival == nil || now-rival.at >= sightingGap) && seen.probe.addr != l.paths.current.addr {
 			l.peer.rival = &seen
-			e.sendProbe(now, l.paths.current.addr, l.peer.name, nil)
+			e.sendProbe(probe{at: now, addr: l.paths.current.addr}, l.peer.name)
 		}
 	case rival != nil && seen.probe.at >= rival.at && now-rival.at < probeLife:
 		l.peer.rival = nil

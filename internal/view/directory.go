@@ -37,6 +37,8 @@ type node struct {
 	dialAt    time.Duration // for a wanted link
 	backoff   time.Duration
 	dialledAt time.Duration
+	soughtAt  time.Duration // when a search last dialled it
+	waitedAt  time.Duration // when its answer was taken up after being put off
 	failedAt  time.Duration // when this node's last link to it failed
 	inSite    int           // its rank among its site's known nodes
 }
@@ -80,7 +82,7 @@ func (m *Mesh) node(id string) *node {
 	if m.view != nil && len(m.view.slots) == len(m.slots) {
 		m.slots = maps.Clone(m.slots) // the view shares it
 	}
-	n := &node{id: id, slot: int32(len(m.nodes)), dialledAt: longAgo, failedAt: longAgo}
+	n := &node{id: id, slot: int32(len(m.nodes)), dialledAt: longAgo, soughtAt: longAgo, waitedAt: longAgo, failedAt: longAgo}
 	m.slots[id], m.nodes, m.adverts = n.slot, append(m.nodes, n), append(m.adverts, nil)
 	return n
 }
@@ -91,6 +93,16 @@ func (d *directory) find(id []byte) *node {
 		return d.nodes[slot]
 	}
 	return nil
+}
+
+// nodeAt returns a node that has advertised an address, or nil. It prefers a member.
+func (d *directory) nodeAt(addr netip.AddrPort) (found *node) {
+	for _, n := range d.met {
+		if (found == nil || n.member) && slices.Contains(n.addresses, addr) {
+			found = n
+		}
+	}
+	return found
 }
 
 func (d *directory) site(name string) *site {

@@ -64,18 +64,23 @@ func (m *Mesh) forward(now time.Duration) {
 	}
 	urgent := m.news.urgent
 	m.news = news{nodes: m.news.nodes[:0]}
+	m.chooseCrossings()
 	for _, b := range batches {
 		m.push(now, b.from, b.adverts, urgent)
 	}
 }
 
 // covered reports whether another node is to push the news that came from one
-// neighbour to another. The sender sees to its own neighbours. News that is not
+// neighbour to another. The sender sees to its own neighbours, but for those of another site:
+// links between two sites share a radio, so each hub uses only one. News that is not
 // urgent also takes just one way into each node of a site: from its top node.
 func (m *Mesh) covered(from, to *neighbour, urgent bool) bool {
 	linked := func(n *node) bool {
 		a := m.adverts[n.slot]
 		return a != nil && slices.Contains(a.peers, to.node.slot)
+	}
+	if to.seconded {
+		return true
 	}
 	if from == nil {
 		return false
@@ -88,7 +93,32 @@ func (m *Mesh) covered(from, to *neighbour, urgent bool) bool {
 			return true
 		}
 	}
-	return linked(from.node)
+	return linked(from.node) && (from.node.site == m.self.site || to.node.site != m.self.site)
+}
+
+// chooseCrossings picks one neighbour in each other cell to push news to. Each hub
+// takes the one of its own rank there, so that no node's death stops all of them.
+func (m *Mesh) chooseCrossings() {
+	if !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool { return nb.seconded || nb.node.site != m.self.site }) {
+		return
+	}
+	g := m.view.graph
+	places := g.places()
+	own := places[m.self.slot]
+	distance := func(nb *neighbour) int32 { return (places[nb.node.slot].inCell - own.inCell + maxNodes) % maxNodes }
+	chosen := map[int32]*neighbour{}
+	for _, nb := range m.neighbours {
+		n := nb.node
+		if nb.seconded = n.member && n.site != m.self.site && nb.open() && !nb.quiet && g.confirms(m.self.slot, n.slot); !nb.seconded {
+			continue
+		}
+		if cell := places[n.slot].cell; chosen[cell] == nil || distance(nb) < distance(chosen[cell]) {
+			chosen[cell] = nb
+		}
+	}
+	for _, nb := range chosen {
+		nb.seconded = false
+	}
 }
 
 // push leaves out the neighbours that others cover. That rests on adverts which

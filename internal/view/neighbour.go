@@ -33,6 +33,7 @@ type neighbour struct {
 	boots        []byte    // for its next hello; see twins.go
 
 	owedOffer bool
+	seconded  bool // another link takes this node's news to its cell
 
 	quiet  bool // the link is likely to drop
 	sought bool // and so are all others to its site
@@ -67,7 +68,10 @@ func (m *Mesh) LinkUp(now time.Duration, peer string) {
 	rtt := quantise(roundTrip(info))
 	n.neighbour = &neighbour{
 		node: n, session: info.Session, boot: info.Boot, cost: cost{value: rtt},
-		patientUntil: now + 3*rtt + m.jitter(greetPatience+rtt), neededAt: now, found: m.seeks(n.site),
+		patientUntil: now + m.patience(rtt), neededAt: now, found: m.seeks(n.site),
+	}
+	if now-n.waitedAt < lostLength {
+		n.neighbour.patientUntil = now
 	}
 	i, _ := slices.BinarySearchFunc(m.neighbours, peer, func(nb *neighbour, id string) int {
 		return strings.Compare(nb.node.id, id)

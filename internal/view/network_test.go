@@ -127,7 +127,10 @@ func (h *host) start() {
 	}
 	boot := n.rand.Uint64()
 	h.links = link.New(link.Config{ID: h.id, Boot: boot, Secret: []byte("0123456789abcdef0123456789abcdef"),
-		Rand: rand.NewChaCha8(key), Log: quiet, Send: h.transmit, Handler: h})
+		Rand: rand.NewChaCha8(key), Log: quiet, Send: h.transmit, Handler: h,
+		Accepts: func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
+			return h.mesh.Accepts(now, peer, addr, rtt)
+		}})
 	mesh, err := New(Config{ID: h.id, Site: fmt.Sprint("s", h.site), RAM: h.ram, Boot: boot, Addresses: h.told,
 		Seeds: h.seeds, Peers: h.saved, Links: h.links, Rand: rand.New(rand.NewPCG(boot, 2))}, n.now)
 	if err != nil {

@@ -64,6 +64,7 @@ type probes struct {
 	waveSize   int
 
 	hushedAt time.Duration
+	putOff   []putOff // at most one for each site
 
 	seeds     []netip.AddrPort
 	seedTurn  int
@@ -165,7 +166,7 @@ func (m *Mesh) probe(now time.Duration) {
 	if now >= m.seedAt() {
 		m.dialSeed(now)
 	}
-	p.at = min(p.waveAt, m.seedAt())
+	p.at = min(p.waveAt, m.seedAt(), m.dialPutOff(now))
 	for i := range p.sweeps {
 		s := &p.sweeps[i]
 		if i == lostPeers {

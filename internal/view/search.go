@@ -183,6 +183,7 @@ func (m *Mesh) searchWave(now time.Duration) {
 			}
 			if tried++; tried <= firstSought || now-n.dialledAt >= alarmLength {
 				m.dial(now, n)
+				n.soughtAt = now
 				left--
 			}
 		}
@@ -200,7 +201,7 @@ func (m *Mesh) inContact(now time.Duration) bool {
 		return false
 	}
 	c := m.links.Contact(now)
-	return c.Shaking || c.ProbedAt > began && now < began+probedLength ||
+	return c.Shaking || len(m.probes.putOff) > 0 || c.ProbedAt > began && now < began+probedLength ||
 		slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
 			return !nb.quiet && (m.stranger(nb) || nb.found && !slices.Contains(m.adverts[nb.node.slot].peers, m.self.slot))
 		})

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -53,6 +54,16 @@ func newGraph(v *View) *graph {
 	g := &graph{members: v.Members, slots: v.slots, bySlot: v.bySlot}
 	g.places = sync.OnceValue(g.arrange)
 	return g
+}
+
+// confirms reports whether two members have an edge.
+func (g *graph) confirms(a, b int32) bool {
+	i := slices.Index(g.bySlot[a].peers, b)
+	if i < 0 {
+		return false
+	}
+	_, ok := g.bySlot[a].edge(i, g.bySlot[b])
+	return ok
 }
 
 func (g *graph) tree(root string) *Tree {

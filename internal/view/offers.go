@@ -1,0 +1,65 @@
+package view
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// When a split heals, every node's probes get through at once, and on a long path
+// they go on doing so for seconds. Links between all those pairs would fill it with
+// handshakes and heartbeats. So an answer to a probe is taken up only if the link is needed.
+
+// patience is how long the gateways get to join two islands, before other nodes try.
+func (m *Mesh) patience(rtt time.Duration) time.Duration { return 3*rtt + m.jitter(greetPatience+rtt) }
+
+// A putOff is an answer from a site that is out of view. It is asked for again if that lasts.
+type putOff struct {
+	node           *node
+	dialAt, takeAt time.Duration
+	until          time.Duration
+}
+
+// Accepts reports whether to shake hands with a peer that has answered a probe in rtt. A seed has no name.
+func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
+	n := m.find([]byte(peer))
+	if n == nil {
+		n = m.nodeAt(addr)
+	}
+	switch {
+	case n == nil || n.site == nil || n.site == m.self.site || n.wanted:
+		return true
+	case n.member:
+		return m.seeks(n.site) || n.justLost(now)
+	case m.likelyWanted(now, n) || now-rtt <= n.soughtAt:
+		return true
+	}
+	p := &m.probes
+	i := slices.IndexFunc(p.putOff, func(o putOff) bool { return o.node.site == n.site })
+	if i < 0 {
+		takeAt := now + m.patience(rtt)
+		p.putOff, p.at = append(p.putOff, putOff{n, takeAt - rtt, takeAt - rtt/2, takeAt + 3*searchGap}), now
+		return false
+	}
+	if now < p.putOff[i].takeAt {
+		return false
+	}
+	n.waitedAt, p.putOff = now, slices.Delete(p.putOff, i, i+1) // the next one waits anew
+	return true
+}
+
+// dialPutOff returns when it is next due.
+func (m *Mesh) dialPutOff(now time.Duration) (next time.Duration) {
+	p := &m.probes
+	p.putOff = slices.DeleteFunc(p.putOff, func(o putOff) bool { return o.node.member || now >= o.until })
+	next = never
+	for i := range p.putOff {
+		o := &p.putOff[i]
+		if now >= o.dialAt {
+			m.dial(now, o.node)
+			o.dialAt = now + searchGap
+		}
+		next = min(next, o.dialAt)
+	}
+	return next
+}

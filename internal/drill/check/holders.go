@@ -28,7 +28,7 @@ func (j *judge) noteShowing(s *step, w *write) {
 	}
 	era := &j.eras[j.eraAt(s.End)]
 	p := &era.places[j.cohorts[s.cohort].node]
-	if p.cohort != s.cohort || era.from <= w.start && w.end+staleLimit <= era.members[p.member].sureOwnRead || !j.usedOwnCopy(s.Op) {
+	if p.cohort != s.cohort || era.from <= w.start && w.end+staleLimit <= era.members[p.member].sureOwnRead || !j.usedOwnCopy(s.Op) || j.mayRemember(s, w) {
 		return
 	}
 	for i := w.shown; i != none; i = j.showings[i].next {
@@ -43,6 +43,20 @@ func (j *judge) noteShowing(s *step, w *write) {
 
 func (a *audit) usedOwnCopy(op *Op) bool {
 	return a.keptThrough(int(op.Node), op.Start, op.End) && !a.tookDetour(op)
+}
+
+// mayRemember reports whether a keeper may have shown a write from memory. It goes on showing what it
+// answered through another, since no key may go back, though its copy may have come from one that lacks that.
+func (j *judge) mayRemember(s *step, w *write) bool {
+	node := int(s.Node)
+	detour := func(d Span) bool { return d.From <= s.End && w.start <= d.To }
+	if j.keptThrough(node, w.start, s.End) && (node >= len(j.detours) || !slices.ContainsFunc(j.detours[node], detour)) {
+		return false
+	}
+	return slices.ContainsFunc(j.steps, func(earlier step) bool {
+		return earlier.Node == s.Node && w.start <= earlier.End && earlier.Start < s.End && answered(earlier.Op) &&
+			(earlier.Kind != Get || earlier.Value == w.value) && !j.usedOwnCopy(earlier.Op)
+	})
 }
 
 // namedHolders appends those that the record names: the writer if it is a keeper,

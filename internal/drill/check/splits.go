@@ -22,7 +22,7 @@ type split struct {
 	Span     // its afterglow included
 	era  int // the first in which it is real
 	// restart is the first era in which it is real and the node has started
-	// since it began, and so has forgotten what it owed. Or it is past the last.
+	// since it began, and so may have forgotten what it owed. Or it is past the last.
 	restart int
 }
 

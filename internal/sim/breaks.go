@@ -14,7 +14,8 @@ import (
 
 // Nodes are apart while no path through running nodes joins them. A path that exists ends a
 // break once packets have crossed it both ways and word of that has reached both sides, and
-// after detourTime in any case. Only the network begins one, so a false split earns nothing.
+// after detourTime in any case. A node that hears sooner stops counting then.
+// Only the network begins one, so a false split earns nothing.
 // The groups that this leaves are parts: each lies within a true island.
 
 const (
@@ -56,12 +57,13 @@ type gap struct {
 	began       time.Duration     // the break
 	from, to    time.Duration     // this gap
 	realAt      time.Duration     // when the node has run for a lease in the break
+	heardAt     time.Duration     // when word came to the node that the break is over, while others still wait for it; or 0
 	left        time.Duration     // of that lease, while the node does not run
 	otherHolds  frontier.Frontier // when the break began
-	sinceReboot bool              // the node started in the break, or so shortly before that it has learnt nothing
+	sinceReboot bool              // the node started in the break, or so shortly before that it has learnt nothing; see keptDebt
 }
 
-func (g gap) realBy(t time.Duration) bool { return g.realAt < min(t, g.to) }
+func (g gap) realBy(t time.Duration) bool { return g.realAt < min(t, g.to, cmp.Or(g.heardAt, forever)) }
 
 func newBreaks(nodes int) breaks {
 	b := breaks{gaps: make([][][]gap, nodes), through: map[netmodel.Route]traffic{}, meeting: map[[2]int]bool{}}
@@ -129,6 +131,7 @@ func (w *World) noteBreaks(islands []int) {
 	if routes == len(w.through) && slices.Equal(islands, last.islands) {
 		return
 	}
+	w.forgetWord()
 	inUse := map[[2]int]bool{}
 	for r, t := range w.through {
 		if w.now-t.last < idleAfter {
@@ -231,6 +234,10 @@ func (w *World) noteThrough(r netmodel.Route) {
 			delete(w.meeting, pair)
 			w.joinParts(func(a, b int) bool { return pair == [2]int{min(a, b), max(a, b)} })
 		default:
+			if linked {
+				w.noteWord(r.From, to, toSaid)
+				w.noteWord(r.To, from, fromSaid)
+			}
 			w.After(lookAgain, look)
 		}
 	}
@@ -247,16 +254,45 @@ func (w *World) linked(here, there *Machine) bool {
 	return ok && okBack && out.Session == back.Session
 }
 
-// heardOf reports whether every node in one node's part has another in its view, by an advert or a later one.
+// heard reports whether a node has another in its view, by an advert or a later one.
 // A view that has only an earlier one has yet to hear of the break.
+func (m *Machine) heard(said *view.Advert) bool {
+	seen := m.Node.Sees(said.ID)
+	return seen != nil && (seen.Seq >= said.Seq || seen.Boot != said.Boot)
+}
+
+// heardOf reports whether every node in one node's part has heard an advert.
 func (w *World) heardOf(node int, said *view.Advert) bool {
 	return !slices.ContainsFunc(w.machines, func(m *Machine) bool {
-		if !together(w.phase().parts, node, m.index) || m.Node == nil {
-			return false
-		}
-		seen := m.Node.Sees(said.ID)
-		return seen == nil || seen.Seq < said.Seq && seen.Boot == said.Boot
+		return together(w.phase().parts, node, m.index) && m.Node != nil && !m.heard(said)
 	})
+}
+
+// noteWord stops the count of a break for those in a node's part that have heard of its end.
+// Otherwise one slow node would turn a short break into a real split for all.
+func (w *World) noteWord(node int, far *Machine, said *view.Advert) {
+	parts := w.phase().parts
+	for _, m := range w.machines {
+		if !together(parts, node, m.index) || m.Node == nil || !m.heard(said) {
+			continue
+		}
+		for _, other := range w.machines {
+			if gaps := w.gaps[m.index][other.index]; together(parts, far.index, other.index) && m.Node.Sees(other.ID) != nil {
+				gaps[len(gaps)-1].heardAt = cmp.Or(gaps[len(gaps)-1].heardAt, w.now)
+			}
+		}
+	}
+}
+
+// forgetWord lets the count of each open break go on, since a fault may have ended a meeting.
+func (w *World) forgetWord() {
+	for _, row := range w.gaps {
+		for _, gaps := range row {
+			if n := len(gaps) - 1; n >= 0 && gaps[n].to == forever {
+				gaps[n].heardAt = 0
+			}
+		}
+	}
 }
 
 // talk reports whether packets have crossed both ways between two nodes of one island.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"atoll/internal/drill/check"
 )
 
 // Only a real split lets a node serve without a write that is due. See breaks.go for what that is.
@@ -11,15 +13,48 @@ import (
 // waived reports whether a real split has taken every holder of a write from a node,
 // and none has been back for a lease by the time that a read began.
 func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
-	if w.lostSince(m, s, began, func(lost bool) bool { return lost }) {
-		return true
+	end, backUntil := w.now, began
+	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
+		switch back, lost := w.holdersIn(i, m, s); {
+		case !back && (lost || w.takesWord(i, m, s)):
+			return true
+		case !back:
+			backUntil = min(w.phases[i].from, began)
+		case backUntil-w.phases[i].from > lease:
+			return false
+		}
+		end = w.phases[i].from
 	}
-	// A node that was stopped meanwhile may take its island's word, while no holder is back.
-	return max(m.timingFrom, m.stoppedAt) > s.at-lease && w.lostSince(m, s, began, func(bool) bool {
-		return slices.ContainsFunc(w.machines, func(o *Machine) bool {
-			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) && w.merging(o, s) && w.lackedSince(o, s, m.timingFrom)
-		})
-	})
+	return false
+}
+
+// takesWord reports whether a node may go by its island's count of a split in a phase. Only a stop
+// has kept the node from counting that split itself, and a witness has yet to merge the write.
+func (w *World) takesWord(i int, m *Machine, s *savedWrite) bool {
+	for _, other := range s.savers() {
+		own, apart := w.gapAt(m.index, other.index, w.endOfPhase(i))
+		if !apart || min(own.to, w.now)-own.began <= lease || w.ranThrough(m, own.began, min(own.to, w.now)) {
+			continue
+		}
+		sameSplit := func(g gap) bool { return g.realBy(w.now) && g.began < own.to && own.began < g.to }
+		if slices.ContainsFunc(w.machines, func(o *Machine) bool {
+			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) &&
+				slices.ContainsFunc(w.gaps[o.index][other.index], sameSplit) && w.merging(o, s) && w.lackedSince(o, s, w.phases[i].from)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// ranThrough reports whether a node was neither down nor paused between two times.
+func (w *World) ranThrough(m *Machine, from, to time.Duration) bool {
+	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) >= from; i-- {
+		if p := w.phases[i]; p.from < to && p.parts[m.index] < 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // lackedSince reports whether a node has been without a write's record at some time since t.
@@ -30,23 +65,6 @@ func (w *World) lackedSince(m *Machine, s *savedWrite, t time.Duration) bool {
 		}
 	}
 	return !m.holds().Has(s.Dot)
-}
-
-// lostSince looks back for a phase that excuses a write, with no holder in the node's part for over a lease since.
-func (w *World) lostSince(m *Machine, s *savedWrite, began time.Duration, excuses func(lost bool) bool) bool {
-	end, backUntil := w.now, began
-	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
-		switch back, lost := w.holdersIn(i, m, s); {
-		case !back && excuses(lost):
-			return true
-		case !back:
-			backUntil = min(w.phases[i].from, began)
-		case backUntil-w.phases[i].from > lease:
-			return false
-		}
-		end = w.phases[i].from
-	}
-	return false
 }
 
 // holdersIn looks at the end of a phase. It reports whether a node in m's part had a
@@ -76,7 +94,7 @@ func (w *World) merging(m *Machine, s *savedWrite) bool {
 	if s.merging != nil && s.merging[m.index] {
 		return true
 	}
-	for _, other := range [...]*Machine{s.host, s.writer, s.standby} {
+	for _, other := range s.savers() {
 		for _, g := range slices.Backward(w.gaps[m.index][other.index]) {
 			if g.to+lease < s.in.at {
 				break
@@ -96,15 +114,17 @@ func (w *World) merging(m *Machine, s *savedWrite) bool {
 
 // noMergeIn says why a gap between m and a write's host, standby or writer does not excuse the write, or is empty if it does.
 func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
-	switch {
-	case !g.realBy(w.now):
+	if !g.realBy(w.now) {
 		return "was no real split"
-	case g.began-s.at >= lease && !g.sinceReboot:
+	}
+	forgot := g.sinceReboot && !w.keptDebt(m, s)
+	if g.began-s.at >= lease && !forgot {
 		return "began when the write was already due"
 	}
 	// Once a path is back, the other side's host goes on until it hears of that.
 	pathBack := s.in.at > g.to || s.in.at > g.from && together(w.phaseAt(s.in.at).islands, m.index, other.index)
-	if pathBack && s.in.at-g.to < lease && m.followedUntil[s.epoch] < max(s.in.at, g.to) {
+	// A standby's return does not make its host's epoch the other side's.
+	if (other == s.host || other == s.writer) && pathBack && s.in.at-g.to < lease && m.followedUntil[s.epoch] < max(s.in.at, g.to) {
 		return ""
 	}
 	if s.in.at > g.to {
@@ -115,16 +135,50 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	}
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
-			if back, lost := w.holdersIn(i, m, s); lost || !back && w.awayForALease(i, g.from, m, s) {
+			back, lost := w.holdersIn(i, m, s)
+			if back {
+				continue
+			}
+			// A saver that has died stays away, so its gap may outlast the write's youth.
+			if from, to := w.awayAround(i, m, s); (from-s.at < lease || forgot) && (lost || to-max(from, g.from) > lease) {
 				return ""
 			}
 		}
 	}
-	return "never took all holders away"
+	return "never took all holders away while the write was young"
 }
 
-// awayForALease reports whether a node's part had no holder of a write for over a lease around a phase.
-func (w *World) awayForALease(i int, from time.Duration, m *Machine, s *savedWrite) bool {
+// keptDebt reports whether no restart excuses a keeper from knowing that it owes a write. It had run beside the write's
+// host until the write was due, and then for long enough to save that, and it still has the disk.
+func (w *World) keptDebt(m *Machine, s *savedWrite) bool {
+	met := forever
+	for i, p := range w.phases {
+		if p.parts[m.index] < 0 || !together(p.parts, m.index, s.host.index) {
+			met = forever
+			continue
+		}
+		if met = min(met, max(p.from, s.at)); w.endOfPhase(i) < met+lease {
+			continue
+		}
+		saved := met + lease + check.DebtSaveTime
+		if saved < w.now && w.ranThrough(m, met, saved) && m.keptDisk(check.Span{From: met, To: saved}) {
+			return true
+		}
+		met = forever
+	}
+	return false
+}
+
+// keptDisk reports whether a node was a keeper with a sound disk throughout a span, and has not lost that disk since.
+func (m *Machine) keptDisk(in check.Span) bool {
+	r := &m.w.record
+	return slices.ContainsFunc(r.Keepers[m.index], func(k check.Span) bool { return k.From <= in.From && k.To == forever }) &&
+		!slices.ContainsFunc(r.Hindered, func(h check.Span) bool { return h.From < in.To && in.From < h.To }) &&
+		!slices.ContainsFunc(r.Starts, func(s check.Start) bool { return s.Node == m.index && s.DiskLost && s.At > in.From })
+}
+
+// awayAround is the time around a phase in which a node's part had no holder of a write.
+func (w *World) awayAround(i int, m *Machine, s *savedWrite) (from, to time.Duration) {
 	away := func(i int) bool {
 		back, _ := w.holdersIn(i, m, s)
 		return !back
@@ -136,12 +190,12 @@ func (w *World) awayForALease(i int, from time.Duration, m *Machine, s *savedWri
 	for last+1 < len(w.phases) && away(last+1) {
 		last++
 	}
-	return w.endOfPhase(last)-max(w.phases[first].from, from) > lease
+	return w.phases[first].from, w.endOfPhase(last)
 }
 
 func (w *World) whyNoMerge(m *Machine, s *savedWrite) string {
 	why := ""
-	for _, other := range slices.Compact([]*Machine{s.host, s.writer, s.standby}) {
+	for _, other := range slices.Compact(s.savers()) {
 		for _, g := range w.gaps[m.index][other.index] {
 			if g.to+lease >= s.in.at && g.to > g.from && g.from < s.at+2*lease {
 				why += fmt.Sprintf("; the break from %s, %v, %s", other.ID, g, w.noMergeIn(g, m, other, s))

@@ -23,10 +23,24 @@ links:
   - {name: ab, between: [a, b], kind: radio, rtt: 20ms, mbit: 1}
 `
 
-// heldUpWrite saves a write in site a that takes over 8 s to reach site b.
-func heldUpWrite(t *testing.T) (bench, *savedWrite) {
+// Word of site c takes 300 ms to get from site b to site a.
+const longChain = `
+name: chain
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 2, ram_gib: [32, 16], lan: {rtt: 2ms, mbit: 200}}
+  - {name: b, nodes: 2, ram_gib: [8, 4], lan: {rtt: 2ms, mbit: 200}}
+  - {name: c, nodes: 2, ram_gib: [4, 2], lan: {rtt: 2ms, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 600ms, mbit: 20}
+  - {name: bc, between: [b, c], kind: radio, rtt: 4ms, mbit: 20}
+`
+
+// keepersAtRest is a mesh of keepers that has run for a while.
+func keepersAtRest(t *testing.T, mesh string) bench {
 	t.Parallel()
-	sc, err := scenario.Parse([]byte(slowRadio))
+	sc, err := scenario.Parse([]byte(mesh))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,10 +52,20 @@ func heldUpWrite(t *testing.T) (bench, *savedWrite) {
 	}
 	b := bench{w, t}
 	b.Run(3 * time.Second)
+	return b
+}
+
+// heldUpWrite saves a write in site a that takes over 8 s to reach site b.
+func heldUpWrite(t *testing.T) (bench, *savedWrite) {
+	b := keepersAtRest(t, slowRadio)
 	b.Burst(b.Machine("a-0"), bytesIn(10*time.Second, 1))
 	b.Run(300 * time.Millisecond)
-	b.set("a-0", "k", "new")
-	return b, b.saved[slices.IndexFunc(b.saved, func(s *savedWrite) bool { return string(s.Key) == "k" })]
+	return b, b.saveInA("k")
+}
+
+func (b bench) saveInA(key string) *savedWrite {
+	b.set("a-0", key, "new")
+	return b.saved[slices.IndexFunc(b.saved, func(s *savedWrite) bool { return string(s.Key) == key })]
 }
 
 // excusedAfter lets d pass, and requires these excuses for b-1.
@@ -134,7 +158,7 @@ func TestOnlyANodesOwnRunningTimeMakesASplitReal(t *testing.T) {
 			b.Run(time.Second)
 			stop(b)
 			b.excusedAfter(1990*time.Millisecond, s, false, false)
-			b.excusedAfter(20*time.Millisecond, s, true, name == "restart") // which forgets what it owed
+			b.excusedAfter(20*time.Millisecond, s, true, name == "restart") // which came too soon for it to save its debt
 		})
 	}
 }
@@ -150,12 +174,155 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 			b, _ := heldUpWrite(t)
 			fault(b)
 			b.Run(20 * time.Millisecond)
-			b.set("a-0", "later", "new")
-			s := b.saved[slices.IndexFunc(b.saved, func(s *savedWrite) bool { return string(s.Key) == "later" })]
+			s := b.saveInA("later")
 			b.Run(50 * time.Millisecond)
 			b.Kill(b.Machine("a-0"), true)
 			b.Do("{do: heal}")
 			b.excusedAfter(5500*time.Millisecond, s, false, false)
 		})
 	}
+}
+
+func TestOnlyARestartThatCanLoseADebtMakesItAMerges(t *testing.T) {
+	for name, c := range map[string]struct {
+		ran     time.Duration // since the write was due
+		disk    scenario.Disk
+		hangs   bool
+		merging bool
+	}{
+		"it had time to save the debt": {2100 * time.Millisecond, scenario.DiskKept, false, false},
+		"it had not":                   {1900 * time.Millisecond, scenario.DiskKept, false, true},
+		"its disk hung":                {2100 * time.Millisecond, scenario.DiskKept, true, true},
+		"its disk is new":              {2100 * time.Millisecond, scenario.DiskEmpty, false, true},
+		"its disk was put back":        {2100 * time.Millisecond, scenario.DiskOld, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, s := heldUpWrite(t)
+			m := b.Machine("b-1")
+			b.Run(lease + 100*time.Millisecond)
+			b.Do("{do: split, sides: [[a], [b]]}")
+			if c.hangs {
+				b.BreakDisk(m, DiskHangs, c.ran)
+			}
+			b.Run(c.ran - 100*time.Millisecond)
+			b.Kill(m, true)
+			b.Start(m, c.disk)
+			b.excusedAfter(2100*time.Millisecond, s, true, c.merging)
+		})
+	}
+}
+
+func TestOnlyAStopInASplitLetsANodeTakeItsIslandsWord(t *testing.T) {
+	for _, later := range []time.Duration{10 * time.Millisecond, 2100 * time.Millisecond} {
+		t.Run(fmt.Sprint("a later pause of ", later), func(t *testing.T) {
+			b, s := heldUpWrite(t)
+			b.Do("{do: split, sides: [[a], [b]]}")
+			b.Run(time.Second)
+			b.pauseEach(2100*time.Millisecond, "b-1")
+			b.Run(1500 * time.Millisecond)
+			b.Do("{do: heal}")
+			b.RunUntil(detourTime, b.whole)
+			b.excusedAfter(1950*time.Millisecond, s, true, false)
+			b.excusedAfter(100*time.Millisecond, s, false, false)
+			b.pauseEach(later, "b-1")
+			b.excusedAfter(later+100*time.Millisecond, s, false, false)
+			if witness := b.Machine("b-0"); !b.merging(witness, s) || witness.holds().Has(s.Dot) {
+				t.Error("the write is not still in b-0's merge")
+			}
+		})
+	}
+}
+
+// The host returns at once with no disk, so the only real split is that from the standby.
+func TestARealSplitFromTheOnlyHolderMakesAMerge(t *testing.T) {
+	b, s := heldUpWrite(t)
+	b.pauseEach(4*time.Second, s.standby.ID)
+	for _, m := range b.machines[:3] {
+		if m != s.standby {
+			b.Kill(m, true)
+			b.Start(m, scenario.DiskEmpty)
+		}
+	}
+	b.excusedAfter(1990*time.Millisecond, s, false, false)
+	b.excusedAfter(20*time.Millisecond, s, true, true)
+}
+
+func TestADeadSaverDoesNotMakeALaterSplitsDebtAMerges(t *testing.T) {
+	for _, saver := range []string{"a-0", "a-1"} {
+		t.Run(saver, func(t *testing.T) {
+			b, s := heldUpWrite(t)
+			b.Kill(b.Machine(saver), true)
+			b.Run(2100 * time.Millisecond)
+			b.Do("{do: split, sides: [[a], [b]]}")
+			b.excusedAfter(2100*time.Millisecond, s, true, false)
+		})
+	}
+}
+
+func TestAStandbysReturnExcusesNoWriteOfThisSidesHost(t *testing.T) {
+	b, _ := heldUpWrite(t)
+	b.pauseEach(2100*time.Millisecond, "a-1")
+	b.Run(2100 * time.Millisecond)
+	b.RunUntil(detourTime, b.whole)
+	s := b.saveInA("later")
+	s.standby, s.epoch = b.Machine("a-1"), "one that b-1 has missed"
+	b.excusedAfter(0, s, false, false)
+}
+
+// Site a has yet to hear of the break when it is mended, so its view is whole only by being out of date.
+func TestABreakEndsWhenWordOfThatHasCome(t *testing.T) {
+	b := keepersAtRest(t, longChain)
+	b.Do("{do: split, sides: [[a, b], [c]]}")
+	b.RunUntil(lease, func() bool { return b.Machine("b-0").Node.Sees("c-0") == nil })
+	b.Do("{do: heal}")
+	healed := b.now
+	b.RunUntil(detourTime, b.whole)
+	if took := b.now - healed; took < 300*time.Millisecond || took > 600*time.Millisecond {
+		t.Errorf("the break ended %v after the heal", took)
+	}
+}
+
+func TestABreakIsRealOnlyForNodesThatHeardOfItsEndTooLate(t *testing.T) {
+	for length, want := range map[time.Duration][2]bool{
+		1400 * time.Millisecond: {false, false},
+		1750 * time.Millisecond: {false, true},
+		2010 * time.Millisecond: {true, true},
+	} {
+		t.Run(length.String(), func(t *testing.T) {
+			b := keepersAtRest(t, longChain)
+			b.Do("{do: split, sides: [[a, b], [c]]}")
+			b.Run(length)
+			b.Do("{do: heal}")
+			healed := b.now
+			b.Run(detourTime)
+			for i, id := range []string{"b-0", "a-0"} {
+				if g, _ := b.gapAt(b.Machine(id).index, b.Machine("c-0").index, healed); g.realBy(b.now) != want[i] {
+					t.Errorf("for %s the break %v is real: %v", id, g, !want[i])
+				}
+			}
+		})
+	}
+}
+
+func TestTheSetUpWaitsLongerOnlyForAHoldDown(t *testing.T) {
+	t.Run("a keeper is held down", func(t *testing.T) {
+		b := keepersAtRest(t, slowRadio)
+		for m, flaps := b.Machine("b-1"), 0; flaps < 6; flaps++ {
+			b.Kill(m, false)
+			b.Start(m, scenario.DiskKept)
+			b.Run(3 * time.Second)
+		}
+		began := b.now
+		if err := b.preload(); err != nil || b.now-began <= mergeLimit {
+			t.Errorf("after %v: %v", b.now-began, err)
+		}
+	})
+	t.Run("a keeper is behind", func(t *testing.T) {
+		b := keepersAtRest(t, slowRadio)
+		b.Burst(b.Machine("a-0"), bytesIn(45*time.Second, 1))
+		began := b.now
+		if err := b.preload(); err == nil || b.now-began > mergeLimit {
+			t.Errorf("after %v: %v", b.now-began, err)
+		}
+	})
 }

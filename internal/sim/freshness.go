@@ -32,6 +32,8 @@ type savedWrite struct {
 	merging               []bool // by node: it has been found to be part of a merge there
 }
 
+func (s *savedWrite) savers() []*Machine { return []*Machine{s.host, s.writer, s.standby} }
+
 type keyDues struct {
 	writes []*savedWrite // oldest first
 	joined record.State  // of them all

@@ -9,31 +9,28 @@ import (
 
 // Floors lifts a session's writes above those that this node has given up on. The
 // session does that itself once it has the answer, but by then a pipeline has more on their way.
-type Floors struct{ bySession recent[Session, floor] }
-
-type floor struct {
-	stamp int64
-	at    time.Duration
+type Floors struct {
+	Own       record.Writer // this node
+	bySession recent[Session, int64]
 }
 
 // Doubt notes that a session's request has ended uncertain.
 func (f *Floors) Doubt(now time.Duration, s Session, ops []record.Op) {
-	turn := ops[0].Turn
-	if turn.None() {
-		return
+	if turn := ops[0].Turn; !turn.None() {
+		f.bySession.age(int64(now), int64(session.MaxLift))
+		f.bySession.put(s, max(f.bySession.get(s), turn.Next()))
 	}
-	f.bySession.age(int64(now), int64(session.MaxLift))
-	last := f.bySession.get(s)
-	if last.at != now { // a node further on may have lifted it for the same reason
-		turn.Raise(last.stamp)
-	}
-	f.bySession.put(s, floor{max(last.stamp, turn.Next()), now})
 }
 
-// Lift comes before a request is sent on.
-func (f *Floors) Lift(now time.Duration, s Session, ops []record.Op) {
-	if turn := &ops[0].Turn; !f.bySession.empty() && !turn.None() {
-		f.bySession.age(int64(now), int64(session.MaxLift))
-		turn.Raise(f.bySession.get(s).stamp)
+// Lift comes before a request is sent on, and reports whether it may be. Only the app's node
+// may raise a request's top, since that node's floor must be above it if no answer comes.
+func (f *Floors) Lift(now time.Duration, s Session, ops []record.Op) bool {
+	turn := &ops[0].Turn
+	if f.bySession.empty() || turn.None() {
+		return true
 	}
+	f.bySession.age(int64(now), int64(session.MaxLift))
+	top := turn.Top()
+	turn.Raise(f.bySession.get(s))
+	return s.Writer == f.Own || turn.Top() == top
 }

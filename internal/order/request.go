@@ -63,6 +63,9 @@ const (
 	TooLate  = "the write reached the host too late, and might have replaced a later one"
 )
 
+// AfterDoubt is the reason for refusing what Floors cannot lift.
+const AfterDoubt = "an earlier write of this pipeline has just ended uncertain"
+
 // An Outcome is the answer to a Request.
 type Outcome struct {
 	Fate    Fate

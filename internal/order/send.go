@@ -132,7 +132,10 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 		q.refuse(c, "the island cannot save writes this fast")
 		return
 	}
-	q.Floors.Lift(now, c.session(), c.Ops)
+	if !q.Floors.Lift(now, c.session(), c.Ops) {
+		q.refuse(c, AfterDoubt)
+		return
+	}
 	if c.encoded = q.encode(c, merging, hostHolds); len(c.encoded) > maxEncodedBytes {
 		q.refuse(c, TooLarge)
 		return

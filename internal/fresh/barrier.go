@@ -385,7 +385,7 @@ func (b *Barrier) Merged(serving frontier.Frontier) {
 
 // Vouch takes a proof that this node makes as host, and completes it for the others.
 func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
-	p.Sure = b.doubts.sees(now, &b.absent)
+	p.Sure, p.Split = b.doubts.sees(now, &b.absent), b.absent.view.Absent > 1
 	b.Add(now, p)
 	p.Sure, p.Waived = p.Silence == 0 && b.AsOf(p.Holds) >= p.AsOf, b.waived.Intersect(b.due)
 	return p

@@ -97,3 +97,16 @@ func TestAShortStallIsNoPartOfASplit(t *testing.T) {
 		t.Errorf("it is sure before it has run for MaxAge: %v, and after: %v", soon, later)
 	}
 }
+
+func TestANodeThatStartsInASplitTimesItForItself(t *testing.T) {
+	g := bootRig(t)
+	g.see(siteB)
+	g.follow(opening(2, "b0"), upTo(1, 10))
+	for _, d := range []time.Duration{shortBreak, realSplit - shortBreak} {
+		g.now += d
+		p := g.proof()
+		p.Split = true
+		g.Add(g.now, p)
+		g.want(d != shortBreak, g.holds, "after "+d.String()+" more")
+	}
+}

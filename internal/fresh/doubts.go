@@ -32,8 +32,9 @@ type Rival struct {
 }
 
 // lift reports whether there is no doubt left at a proof. A node that does not know its island yet takes the word of a host that does.
+// But it may have been with the absent nodes a moment ago, so it times a split for itself.
 func (d *doubts) lift(now time.Duration, s *absences, p Proof) bool {
-	if p.Sure && p.AsOf > d.blindFrom {
+	if p.Sure && p.AsOf > d.blindFrom && (!p.Split || now >= d.blindFrom+splitAfter) {
 		d.blindFrom = never
 	}
 	return d.blindFrom == never && !d.lostOnWaking(now, s) && !d.ofRivals(now, s)

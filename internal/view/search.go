@@ -46,7 +46,7 @@ type search struct {
 
 // Searching reports whether nodes outside the view may yet prove to be in reach.
 func (v *View) Searching(now time.Duration) bool {
-	return v.incomplete && (v.searchers && now < v.giveUpAt || now < v.sweptAt)
+	return v.Absent > 0 && (v.searchers && now < v.giveUpAt || now < v.sweptAt)
 }
 
 // noteSearch completes a new view.
@@ -56,7 +56,11 @@ func (m *Mesh) noteSearch(now time.Duration, v *View) {
 		old = v
 	}
 	v.searchers = slices.ContainsFunc(v.Members, func(a *Advert) bool { return a.searching })
-	v.incomplete = slices.ContainsFunc(m.met, func(n *node) bool { return !n.member && !n.forgotten() })
+	for _, n := range m.met {
+		if !n.member && !n.forgotten() {
+			v.Absent++
+		}
+	}
 	if len(old.Members) == 1 && now >= s.until {
 		s.sweptAt = now + sweepPeriod
 	}
@@ -194,7 +198,7 @@ func (m *Mesh) searchWave(now time.Duration) {
 // inContact reports whether the latest search has had a sign of a node that is not in the view by a working link yet.
 func (m *Mesh) inContact(now time.Duration) bool {
 	began, swept := m.search.beganAt, m.search.sweptAt-2*searchGap
-	if now >= swept && m.view.incomplete { // no sooner, or a site that starts would flood twice as many adverts
+	if now >= swept && m.view.Absent > 0 { // no sooner, or a site that starts would flood twice as many adverts
 		began = max(began, swept)
 	}
 	if now >= began+searchLimit {

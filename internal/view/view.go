@@ -11,14 +11,15 @@ import (
 type View struct {
 	Self    *Advert
 	Members []*Advert // best rank first
+	Absent  int       // how many known nodes are outside it, but for forgotten ones
 
 	slots  map[string]int32
 	bySlot []*Advert // nil for a node outside the island
 	graph  *graph
 
 	// See Searching.
-	incomplete, searchers bool
-	sweptAt, giveUpAt     time.Duration
+	searchers         bool
+	sweptAt, giveUpAt time.Duration
 }
 
 // Member returns a member's advert, or nil if id is not in the island.

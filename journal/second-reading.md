@@ -21,9 +21,9 @@ The measure was the brief and section 1 of the design. The stricter forms are on
 What became of them:
 
 - The three stricter forms that the product passed are on main (`134d436`, `cfd174f`, `f81c52d`).
-- The debt that a restart cleared was a fault of the product. A keeper now saves it in its meta file (`46c5a91`), and the reader's test is on main. The oracle and the checker still have the excuse.
+- The debt that a restart cleared was a fault of the product. A keeper now saves it in its meta file (`46c5a91`), and the reader's test is on main. The next reading, below, narrows the excuse.
 - The two stricter forms for thin and long links are **not** on main, since the product fails them. They are `6a02b12` and `02d2acd`, on the branch `reader`. Land them with the work on waits.
-- The two that were not written are still open. `docs/testing.md` lists them.
+- Of the two that were not written, the pause is done below. The full link is still open, and `docs/testing.md` lists it.
 
 ## Sound
 
@@ -61,3 +61,42 @@ None escapes everything. The oracle found all 31 failing seeds, and the checker'
 ## A later change
 Another helper read what came after `efad0e6`. I had excused any write that the far host saved during a real split. But a host's death makes its absence a real split,
 so a break of 80 ms or the reader's own freeze was excused for good. `awayForALease` also counted that freeze. Both have the helper's stricter forms now, and its three cases are in `excuses_test.go`.
+
+## A third reading, up to `2a61104`
+
+A helper who wrote none of them read three changes to the simulator's judge, and the changes to the tests of `fresh` since `4ef8295`.
+Each rule has cases for both sides in `excuses_test.go`. With the older form put back, the case that it concerns fails.
+
+| Change | Was the old form wrong? | Is the new one as strict as the promise? |
+|---|---|---|
+| A break ends only when word of its end has come (`69387ba`, `dc93dfb`) | Yes. A view that had yet to lose the other side counted as word. In seed 3001067 the break ended at 14.0 s, and the stale node's site had no link towards it until 14.5 s | **No.** The last node to hear decided for all, so a break of 1.75 s was real for a node that heard at once. Each node now stops counting when it hears. That takes the excuse from some node in 127 seeds of 1,500 |
+| The set-up waits out a hold-down (`b7ceab6`) | Yes. In seed 209029 all nodes had the keys and served. No promise says when a keeper may be host again | Yes. All must still have the keys and serve within 30 s |
+| A write's standby is one of its savers (`2a61104`) | Yes. In seed 4001481 the host lost its disk, and the real split from the standby was one from the only holder | **No**, in two ways. A standby's return made a new epoch of this side's own host the other side's. And a dead saver stays away for good, so any later split turned the old debt into a merge's. That hole was there for a dead host too. The holders must now be lost while the write is young |
+
+Seed 1037528 was not replayed. The end of a break still rests on the product's views: if every one were slow, a short break would become real, for up to 3.5 s.
+Two scripts bound that on healthy links.
+
+The tests of `fresh` lost one assertion with the mechanism behind it: a frozen node that then opens an epoch must still doubt. `woken_test.go` has it again, and passes.
+The other removed tests have equal or stricter successors. One rule is looser on purpose: a node that has run throughout now takes the proof of a host that doubts. The oracle judges that by records.
+
+### Two findings of the checker
+
+| Seed | Who is wrong | Why |
+|---|---|---|
+| 1014338 at `66c9572` | The checker | A cache wrote a key, and in a split became a keeper from a copy that lacked the write. It went on showing its own value from memory, as it must. The checker took it for a holder, and so denied its neighbour the waiver. A value that the node had answered through another now proves nothing |
+| 4083025 at `79c26ca` | The product | A cache ran until 22.3 s, and after a blackout went on from a mesh time that it had saved near 0 s. Its island's blind `SET` at 33.4 s was stamped 6.8 s, and lost to the value from 17.8 s. No other island had written the key, so a client saw its key go back to what it was before the split. The clock lost more than the time off. A saved clock that is never behind what the node has lived through would prevent that, so the checker stays as it is |
+
+`TestABlindSetOutranksWhatWasSavedBeforeItsIslandStopped`, on the branch `judge-clock`, shows the second. The checker sees that fault only against a key's first value, since it stops trusting stamps after such a restart.
+
+### The two open excuses
+
+| Excuse | Stricter form |
+|---|---|
+| An island's word after any pause | The node was stopped in a break of over a lease from one of the write's savers. The witness had a real split from that saver at the same time, and still lacked the write |
+| A restart makes an old debt a merge's | Not for a keeper that ran beside the write's host for a lease, had 2 s more to save the debt, and still has its copy. The checker has the same rule. A cache keeps the excuse, since it saves no debt |
+
+Seeds 6000001 to 6001500 ran on these forms without the count by node, and 6100001 to 6101500 on all of them, both with the product of `2a61104`. No stricter form failed a seed.
+One stale read, 6100379, fails under the older forms too.
+
+The storms say little about these two excuses: in the second 1,500, none needed an island's word, and 12 reached the restart's rule. So `debts_test.go` stops nodes in a lagging site on every seed.
+One of its first 600 failed, under the older forms too: a node counted a pause of 150 ms as running time. Since `7233dda`, 400 of 400 pass.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/fresh"
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/view"
@@ -84,7 +85,7 @@ func (a *ageing) horizon(now, age time.Duration) int64 {
 	for _, m := range slices.Backward(a.milestones) {
 		if m.ran <= now-a.startedAt-age {
 			// A node that was seen may yet restart from the clock that it last saved.
-			return m.stamp - min(age/horizonSteps, 2*clockSaveEvery).Milliseconds()
+			return m.stamp - min(age/horizonSteps, 2*fresh.SaveEvery).Milliseconds()
 		}
 	}
 	return 0

@@ -20,9 +20,8 @@ const (
 	// Version 1 has only the mesh time and the wall time of the clock.
 	metaVersion = 2
 	// A new peer is saved within saveGap. The clock is checked against the wall
-	// that often, and saved every clockSaveEvery even if they agree.
-	saveGap        = time.Second
-	clockSaveEvery = time.Minute
+	// that often, and saved every fresh.SaveEvery even if they agree.
+	saveGap = time.Second
 )
 
 // meta is what a node remembers across restarts, besides its data.
@@ -139,7 +138,7 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held())
 	}
 	changed = changed || !slices.Equal(m.debt, n.meta.debt)
-	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= clockSaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
+	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()
 		n.meta = m

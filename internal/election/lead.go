@@ -270,9 +270,11 @@ func (e *Elector) open(now time.Duration) {
 		inherit(o, p)
 		clocks = append(clocks, p.clock)
 	}
-	e.Clock.Settle(now, clocks)
 	o.HostLacks = o.Inherited().Minus(e.Node.Held())
-	if !e.Node.Whole() {
+	if e.Node.Whole() {
+		e.Clock.Settle(now, clocks)
+	} else {
+		e.Clock.SettlePartial(now, clocks)
 		o.Partial = joinPartials(reports, e.Clock.Now(now))
 	}
 	if o.Start = e.chooseStart(o.Partial != nil); o.Partial != nil {

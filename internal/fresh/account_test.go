@@ -112,3 +112,15 @@ func TestWhatAStrangerBringsFromAShortBreakIsDueWhoeverElseHasIt(t *testing.T) {
 		t.Errorf("%v is exempt", g.Exempt())
 	}
 }
+
+func TestAnOldHostThatLeavesAgainUnheardExemptsNothing(t *testing.T) {
+	g := newRig(t)
+	mine := g.holds
+	first := g.loseSiteA(shortBreak, mine)
+	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", first.Epoch}})
+	g.run(MaxAge)
+	g.see(siteB)
+	g.run(3 * MaxAge)
+	g.merge(first, upTo(1, 500))
+	g.want(false, mine, "in the merge")
+}

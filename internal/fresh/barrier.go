@@ -193,10 +193,14 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 		was, is := last.Member(id), next.Member(id)
 		return was != nil && (is == nil || is.Boot != was.Boot) && !b.absent.split(now, id)
 	}
-	return leaves(b.opening.Epoch.Host) && b.knownAt < b.dueAtBreak(now) ||
-		slices.ContainsFunc(b.doubts.unsealed, func(r Rival) bool {
-			return leaves(r.Node) && r.Epoch != b.last.Epoch && min(b.sureAt, b.voidFrom) < b.dueAtBreak(now)
-		})
+	hides := func(r Rival) bool {
+		since := b.voidFrom
+		if r.Epoch != b.last.Epoch { // or else it may only be slow to follow this side's new host
+			since = min(since, b.sureAt)
+		}
+		return leaves(r.Node) && since < b.dueAtBreak(now)
+	}
+	return leaves(b.opening.Epoch.Host) && b.knownAt < b.dueAtBreak(now) || slices.ContainsFunc(b.doubts.unsealed, hides)
 }
 
 // Wary reports that the nodes which have just left may be an island. Its writes fall due only once the

@@ -45,6 +45,9 @@ func (r Reading) SameClock(other Reading) bool {
 
 func (r Reading) measured() int64 { return r.Time - r.Since }
 
+// SaveEvery is how often a node saves its clock at least.
+const SaveEvery = time.Minute
+
 // Saved is what a node keeps of its clock across restarts.
 type Saved struct {
 	Reading

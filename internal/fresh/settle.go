@@ -79,6 +79,17 @@ func (c *Clock) Settle(now time.Duration, offers []Offer) {
 	c.set(now, best)
 }
 
+// SettlePartial is Settle for an epoch with no whole copy. Its writes have not seen the values that they
+// replace, and outrank them only by time. So a clock that has lost time goes on from the latest at which it can have stopped.
+func (c *Clock) SettlePartial(now time.Duration, offers []Offer) {
+	running := c.running || slices.ContainsFunc(offers, func(o Offer) bool { return o.running })
+	c.Settle(now, offers)
+	if r := c.Read(now); !running && !slices.ContainsFunc(offers, func(o Offer) bool { return o.Blind >= r.Blind }) {
+		r.Time, r.Since = r.Time+SaveEvery.Milliseconds(), r.Since+SaveEvery.Milliseconds()
+		c.set(now, r)
+	}
+}
+
 // restart sets a clock that no node has running. It goes on from the best saved
 // one by the middle estimate of the time off. Of two estimates it takes the
 // lesser, since a write that is stamped in the future beats all until then.

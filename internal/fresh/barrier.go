@@ -264,6 +264,9 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	foreign = foreign.Union(ours.Minus(b.named).Intersect(o.Others(last.Epoch)))
 	b.name(never, ours.Minus(b.named).Minus(foreign))
 	b.name(never, foreign.Intersect(o.From(last, func(id string) bool { return !b.absent.split(now, id) })))
+	if o.Parent(last.Epoch) == nil && b.voidFrom != forever && b.doubts.ofOthers(now, &b.absent, o) {
+		b.name(never, foreign.Minus(b.named)) // an opening that this node missed may have taken over from a short break too
+	}
 	b.excuse(now, foreign)
 	b.absent.merged(now, o)
 

@@ -44,6 +44,11 @@ func (d *doubts) ofRivals(now time.Duration, s *absences) bool {
 	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) })
 }
 
+// ofOthers is ofRivals for the epochs that o says nothing of.
+func (d *doubts) ofOthers(now time.Duration, s *absences, o *epoch.Opening) bool {
+	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) && r.Epoch != o.Epoch && !o.Knows(r.Epoch) })
+}
+
 // sees reports whether a host, which has nobody's word to take, knows its island.
 func (d *doubts) sees(now time.Duration, s *absences) bool {
 	return d.blindFrom == never || now >= d.blindFrom+splitAfter && !s.missesAny(now)

@@ -111,3 +111,18 @@ func BenchmarkStep(b *testing.B) {
 		})
 	}
 }
+
+func TestAMissedOpeningExemptsNothingWhileARivalFromAShortBreakIsUnaccountedFor(t *testing.T) {
+	g, theirs := newRig(t), opening(2, "b0")
+	g.see(siteA, []string{"me"})
+	g.run(time.Second)
+	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"b0", theirs.Epoch}})
+	all := g.holds.Union(upTo(2, 50))
+	missed := opening(3, "a0", sealed(g.Following(), "a0", g.holds), unsealed(theirs, "b1", upTo(2, 50)))
+	parent := sealed(missed, "a1", all)
+	parent.Ancestors = missed.Ancestors()
+	g.follow(opening(4, "a0", parent), all)
+	if len(g.Exempt()) > 0 {
+		t.Errorf("%v is exempt", g.Exempt())
+	}
+}

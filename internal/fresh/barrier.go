@@ -64,7 +64,7 @@ type dated struct {
 // NewBarrier returns a Barrier that no copy passes until a proof from after now
 // has come: the node's last boot may have shown anything before that.
 func NewBarrier(now time.Duration, self string) *Barrier {
-	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{frozeAt: never, blindFrom: now}, opening: &epoch.Opening{}, last: &epoch.Opening{},
+	return &Barrier{self: self, absent: newAbsences(now), doubts: doubts{blindFrom: now}, opening: &epoch.Opening{}, last: &epoch.Opening{},
 		started: now, knownAt: never, sureAt: never, voidFrom: forever, best: never}
 }
 
@@ -174,7 +174,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		b.voidFrom = forever
 	}
 	if b.doubts.lostOnWaking(now, &b.absent) {
-		b.sureAt = min(b.sureAt, b.doubts.frozeAt)
+		b.sureAt = min(b.sureAt, b.doubts.sureBeforeWaking(now))
 	}
 	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Epoch)
 	b.hear(now)
@@ -234,7 +234,7 @@ func (b *Barrier) Woke(frozeAt, now time.Duration) {
 	if b.Stalled(frozeAt, now); frozeAt == b.started { // it has only been opening its disk
 		b.doubts.blindFrom = now
 	} else {
-		b.doubts.woke(frozeAt, now)
+		b.doubts.woke(frozeAt, now, b.sureAt)
 	}
 }
 

@@ -98,6 +98,24 @@ func TestAShortStallIsNoPartOfASplit(t *testing.T) {
 	}
 }
 
+func TestANodeThatLosesAnIslandAfterAFreezeGoesBackToItsProofsFromBefore(t *testing.T) {
+	for name, before := range map[string]func(g *rig){
+		"it had none for a while": func(g *rig) { g.now += shortBreak },
+		"it had only just woken":  func(g *rig) { g.freeze(900 * ms); g.run(proofEvery); g.freeze(800 * ms); g.run(proofEvery) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t)
+			before(g)
+			g.freeze(400 * ms)
+			g.run(proofEvery)
+			g.see(siteA, []string{"me"})
+			g.want(false, g.holds, "on a proof from after the freeze")
+			g.run(realSplit)
+			g.want(true, g.holds, "in a real split")
+		})
+	}
+}
+
 func TestANodeThatStartsInASplitTimesItForItself(t *testing.T) {
 	g := bootRig(t)
 	g.see(siteB)

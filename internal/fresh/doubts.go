@@ -20,9 +20,14 @@ type doubts struct {
 
 	// After a start or a freeze the view is out of date, and the nodes that it then
 	// loses may have given this one up long before.
-	frozeAt, wokeAt time.Duration
+	wakes []wake // the last, and those in the MaxAge before it
 	// blindFrom is when the node started or woke from a long freeze, or never once it knows its island.
 	blindFrom time.Duration
+}
+
+type wake struct {
+	at     time.Duration
+	sureAt time.Duration // the barrier's, before the freeze
 }
 
 // A Rival is a node that may have the records of an epoch, which is none if it is not known.
@@ -56,10 +61,20 @@ func (d *doubts) sees(now time.Duration, s *absences) bool {
 
 // lostOnWaking reports whether nodes that left the view around a freeze may be an island, and are not yet across a real split.
 func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
-	if d.frozeAt == never || now >= d.wokeAt+2*MaxAge {
+	if len(d.wakes) == 0 {
 		return false
 	}
-	return s.missesIsland(now, d.wokeAt+MaxAge)
+	wokeAt := d.wakes[len(d.wakes)-1].at
+	return now < wokeAt+2*MaxAge && s.missesIsland(now, wokeAt+MaxAge)
+}
+
+// sureBeforeWaking is how far proofs had come before the freezes that lostOnWaking is about.
+func (d *doubts) sureBeforeWaking(now time.Duration) time.Duration {
+	i := slices.IndexFunc(d.wakes, func(w wake) bool { return now < w.at+MaxAge })
+	if i < 0 {
+		i = len(d.wakes) - 1
+	}
+	return d.wakes[i].sureAt
 }
 
 // setRivals takes those that are in view. A member that is not among them has ended its duty, and given its account.
@@ -90,9 +105,9 @@ func (d *doubts) follow(o, last *epoch.Opening) {
 	})
 }
 
-func (d *doubts) woke(frozeAt, now time.Duration) {
+func (d *doubts) woke(frozeAt, now, sureAt time.Duration) {
 	if now-frozeAt > longFreeze {
 		d.blindFrom = now
 	}
-	d.frozeAt, d.wokeAt = frozeAt, now
+	d.wakes = append(slices.DeleteFunc(d.wakes, func(w wake) bool { return now >= w.at+MaxAge }), wake{now, sureAt})
 }

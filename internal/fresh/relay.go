@@ -46,7 +46,9 @@ type asker struct {
 }
 
 // NewRelay returns a Relay with no parent.
-func NewRelay(links Links) *Relay { return &Relay{links: links, silence: silence{ownFrom: forever}} }
+func NewRelay(links Links) *Relay {
+	return &Relay{links: links, silence: silence{ownFrom: forever, voices: map[string]*voice{}}}
+}
 
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
@@ -61,19 +63,19 @@ func (y *Relay) Step(now time.Duration, parent string) {
 // LinkDown forgets a peer: after a restart its clock reads differently.
 func (y *Relay) LinkDown(peer string) {
 	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return a.peer == peer })
-	if y.parent == peer {
+	if delete(y.voices, peer); y.parent == peer {
 		y.parent = ""
 	}
 }
 
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a := asker{peer, time.Duration(r.Int()) - now, now, forever}
-	if silence := time.Duration(r.Int()); silence > 0 {
-		a.silentFrom, y.listenAt = now-silence, now
-	}
+	a, silence := asker{peer, time.Duration(r.Int()) - now, now, forever}, time.Duration(r.Int())
 	if err := r.Done(); err != nil {
 		return err
+	}
+	if sentAt := y.hear(now, a); silence > 0 {
+		a.silentFrom, y.listenAt = sentAt-silence, now
 	}
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
 		y.askers[i] = a

@@ -20,6 +20,7 @@ const (
 type silence struct {
 	tree     *view.Tree
 	children []child
+	voices   map[string]*voice // of the peers that have asked on their present link
 	listenAt time.Duration
 	silent   bool          // at the last look
 	ownFrom  time.Duration // childrenSilent then
@@ -30,6 +31,40 @@ type silence struct {
 type child struct {
 	id    string
 	nodes int // it and those below it, counted up to two
+}
+
+// A voice is what a peer's asks have told.
+type voice struct {
+	// By the quickest of them, its clock is ahead of this node's by at least ahead, as of at.
+	ahead, at time.Duration
+	// A child that others depend on was silent from silentFrom until silentUntil, and has not spoken of
+	// them since. Its link's acks can come before that. silentFrom is forever once it has.
+	silentFrom, silentUntil time.Duration
+}
+
+// hear takes an ask, and returns when it was sent, but for the link's least delay.
+func (y *Relay) hear(now time.Duration, a asker) (sentAt time.Duration) {
+	v := y.voices[a.peer]
+	if v == nil {
+		v = &voice{a.ahead, now, forever, never}
+		y.voices[a.peer] = v
+	}
+	v.ahead, v.at = max(a.ahead, v.ahead-(now-v.at)/100), now // clocks may drift apart by 1%
+	if sentAt = now + a.ahead - v.ahead; sentAt >= v.silentFrom {
+		v.silentFrom = forever
+	}
+	return sentAt
+}
+
+// outlast takes what its link says of a child's silence, and returns since when it counts.
+func (v *voice) outlast(now, from time.Duration) time.Duration {
+	if now-askLife > v.silentUntil { // it has moved on to another parent
+		v.silentFrom = forever
+	}
+	if from < now {
+		v.silentFrom, v.silentUntil = min(v.silentFrom, from), now
+	}
+	return min(from, v.silentFrom)
 }
 
 // SetTree takes the tree that leads to the elected node.
@@ -55,7 +90,7 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 
 // Silence is for how long nodes below this one can have had a host of their own, for all that it has heard.
 func (y *Relay) Silence(now time.Duration) time.Duration {
-	from := min(now, y.childrenSilent())
+	from := min(now, y.childrenSilent(now))
 	for _, a := range y.askers {
 		from = min(from, a.silentFrom)
 	}
@@ -66,7 +101,7 @@ func (y *Relay) Silence(now time.Duration) time.Duration {
 }
 
 // childrenSilent is since when two nodes can have had a host, going by this node's own links, or forever.
-func (y *Relay) childrenSilent() time.Duration {
+func (y *Relay) childrenSilent(now time.Duration) time.Duration {
 	var first, second time.Duration = forever, forever
 	for _, c := range y.children {
 		info, linked := y.links.Peer(c.id)
@@ -74,6 +109,9 @@ func (y *Relay) childrenSilent() time.Duration {
 			continue
 		}
 		from := info.ReachedAt + info.RTT + leastElection
+		if v := y.voices[c.id]; v != nil && c.nodes > 1 {
+			from = v.outlast(now, from)
+		}
 		for range c.nodes {
 			first, second = min(first, from), min(second, max(first, from))
 		}
@@ -87,7 +125,7 @@ func (y *Relay) listen(now time.Duration) bool {
 		return false
 	}
 	was := y.silent
-	y.ownFrom = y.childrenSilent()
+	y.ownFrom = y.childrenSilent(now)
 	y.silent, y.listenAt = y.Silence(now) > 0, now+listenEvery
 	return y.silent != was
 }

@@ -60,3 +60,32 @@ func TestASilenceOutlastsItsLinkUntilTheNewsCanHaveSpread(t *testing.T) {
 		t.Error("it does not end")
 	}
 }
+
+// A link's acks say that a child is back, but only its own word says that those below it are.
+func TestASilenceLastsUntilTheChildHasSpokenOfThoseBelowIt(t *testing.T) {
+	chain, host, relay, _ := newChain(t)
+	host.children = []child{{"relay", 2}}
+	chain.run(time.Second)
+	host.unheard, relay.parent = map[string]time.Duration{"relay": 2 * leastElection}, ""
+	chain.run(2 * listenEvery)
+	clear(host.unheard)
+	if chain.run(2 * listenEvery); host.Silence(host.clock()) < leastElection {
+		t.Error("it ends at an ack")
+	}
+	relay.parent = "host"
+	if chain.run(3 * hopTime); host.Silence(host.clock()) != 0 {
+		t.Error("it does not end")
+	}
+}
+
+func TestWordOfASilenceLosesNoTimeOnItsWay(t *testing.T) {
+	const delay = 400 * ms
+	chain, host, relay, _ := newChain(t)
+	chain.run(time.Second)
+	relay.children, relay.unheard = []child{{"x", 2}}, map[string]time.Duration{"x": 2 * leastElection}
+	relay.Step(relay.clock()+listenEvery, relay.parent)
+	chain.now += listenEvery + delay
+	if chain.run(hopTime); host.Silence(host.clock()) < leastElection+delay-hopTime {
+		t.Errorf("the host counts a silence of only %v", host.Silence(host.clock()))
+	}
+}

@@ -268,6 +268,9 @@ func (e *Elector) open(now time.Duration) {
 	var clocks []fresh.Offer
 	for _, p := range reports {
 		inherit(o, p)
+		if _, reported := e.call.reports[p.rival.Host]; !reported && !p.rival.None() && !slices.Contains(o.Rivals, p.rival) {
+			o.Rivals = append(o.Rivals, p.rival)
+		}
 		clocks = append(clocks, p.clock)
 	}
 	o.HostLacks = o.Inherited().Minus(e.Node.Held())

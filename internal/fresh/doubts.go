@@ -99,6 +99,9 @@ func (d *doubts) follow(o, last *epoch.Opening) {
 	for _, p := range o.Parents {
 		d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
 	}
+	for _, e := range o.Rivals {
+		d.unsealed = append(d.unsealed, Rival{e.Host, e})
+	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
 		_, sealed := o.MarksOf(r.Epoch)
 		return sealed || r.Epoch == o.Epoch || r.Node == ""

@@ -126,3 +126,16 @@ func TestAMissedOpeningExemptsNothingWhileARivalFromAShortBreakIsUnaccountedFor(
 		t.Errorf("%v is exempt", g.Exempt())
 	}
 }
+
+func TestACallThatMayHaveOpenedIsDoubtedUntilTheSplitIsReal(t *testing.T) {
+	g := newRig(t)
+	g.now += 700 * ms
+	g.see(siteB)
+	o := opening(3, "b0", sealed(g.Following(), "b0", g.holds))
+	o.Rivals = append(o.Rivals, opening(2, "a1").Epoch)
+	g.follow(o, g.holds)
+	g.run(shortBreak)
+	g.want(false, g.holds, "in a short break")
+	g.run(realSplit - shortBreak)
+	g.want(true, g.holds, "in a real split")
+}

@@ -178,10 +178,14 @@ func TestTheOnlyWayLeftIsBetweenSitesThatNeverHadALink(t *testing.T) {
 }
 
 // waitAround is that of the writes that were due in the 3 s from at, or just before.
-func (w *World) waitAround(at time.Duration) (longest time.Duration) {
-	for _, wait := range w.Waits() {
-		if wait.Due > at-time.Second && wait.Due < at+3*time.Second {
-			longest = max(longest, wait.Saved-wait.Due)
+// Nodes that have no keeper in reach owe only a plain SET: they refuse other writes until one has written the key.
+func (w *World) waitAround(at time.Duration, keeperless ...string) (longest time.Duration) {
+	for _, s := range w.record.Sessions {
+		for op := range s.All() {
+			owed := op.Kind == check.Set || op.Kind != check.Get && !slices.Contains(keeperless, w.machines[op.Node].ID)
+			if owed && (op.Outcome == check.OK || op.Outcome == check.Skipped) && op.Due > at-time.Second && op.Due < at+3*time.Second {
+				longest = max(longest, op.End-op.Due)
+			}
 		}
 	}
 	return longest
@@ -201,7 +205,11 @@ func TestTheSearchCostsACrashNothingAndASplitLittle(t *testing.T) {
 				at := b.now
 				b.Do(event)
 				b.Run(4 * time.Second)
-				if wait := b.waitAround(at); wait > limit {
+				var keeperless []string
+				if strings.Contains(event, "isle-3") {
+					keeperless = []string{"isle-3", "isle-4"}
+				}
+				if wait := b.waitAround(at, keeperless...); wait > limit {
 					b.t.Errorf("a write waited %v", wait)
 				}
 				b.Mend()

@@ -29,6 +29,7 @@ type command struct {
 	kind    kind
 	open    bool // allowed before AUTH
 	history bool // needs the version and the conflicts
+	adds    bool // an increment, which must not run twice
 	pubsub  bool // allowed while subscribed in RESP2
 	listens bool // subscribes, and so waits for its watcher
 	summary string
@@ -110,6 +111,9 @@ func lookup(args [][]byte) (cmd *command, refusal string) {
 	}
 	if cmd.arity > 0 && len(args) != cmd.arity || len(args) < -cmd.arity {
 		return nil, arityError(cmd.name)
+	}
+	if cmd.name == neverSettled.name && string(args[1]) == resentID {
+		return neverSettled, ""
 	}
 	for _, key := range cmd.keysOf(args) {
 		if len(key) > record.MaxKeyBytes {

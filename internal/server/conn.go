@@ -44,6 +44,7 @@ type conn struct {
 	burst
 	sender
 	farewell
+	trail
 	pipeline
 	fetcher
 	memory
@@ -53,6 +54,7 @@ type conn struct {
 func newConn(s *Server, sock *socket, id int64) *conn {
 	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now(), drained: true}
 	c.now, c.tally.Meter = c.opened, &s.meter
+	c.machine = machineOf(sock.tcp.RemoteAddr())
 	c.setAuthed(s.cfg.Password == "")
 	return c
 }
@@ -68,6 +70,8 @@ func (c *conn) serve() {
 	defer c.account(0)
 	defer c.stopListening()
 	defer func() {
+		c.watchAttempt()
+		c.server.attempts.remove(&c.slow)
 		c.addBacklog(-c.waiting)
 		c.shallow()
 		if c.alarm != nil {
@@ -82,6 +86,7 @@ func (c *conn) serve() {
 			c.stream()
 		}
 		c.flush()
+		c.watchAttempt()
 		if c.paused && !c.mustPause() {
 			continue
 		}
@@ -138,6 +143,9 @@ func (c *conn) fill(timeout time.Duration) {
 		return
 	}
 	first := c.heard == 0
+	if wasIdle && len(c.queue) == 0 {
+		c.noteStart(space[:n])
+	}
 	c.in.Filled(n)
 	c.hear(n, wasIdle && (c.drained || c.now-before > briefBurst))
 	c.drained = n < len(space)
@@ -150,7 +158,7 @@ func (c *conn) fill(timeout time.Duration) {
 func (c *conn) read(buf []byte, timeout time.Duration) int {
 	n, err := c.sock.read(buf, timeout)
 	c.now = c.server.backend.Now()
-	if err != nil {
+	if c.bytes += int64(n); err != nil {
 		c.exhausted = true
 		c.hangUp()
 	}
@@ -197,7 +205,10 @@ func (c *conn) parse() {
 			c.noteWrite(&next)
 		}
 		next.arrived = c.arrival()
-		if c.late() {
+		if next.is(write) && next.cmd.adds && c.repeats() {
+			c.countRefused(meter.Write, lateResent, &next)
+			c.addToRun(&next, lateResent)
+		} else if c.late() {
 			c.shed(&next)
 		} else if len(c.queue) > 0 || next.is(write) || !c.answer(&next) {
 			c.enqueue(next)
@@ -208,9 +219,9 @@ func (c *conn) parse() {
 	}
 }
 
-// mustPause reports whether the queue has no room for the next command.
+// mustPause reports whether the queue has no room for the next command, or it is too soon to take it up.
 func (c *conn) mustPause() bool {
-	return c.full() && !(c.late() && c.lateBytes < c.share(maxQueuedBytes))
+	return c.awaitsResend() || c.full() && !(c.late() && c.lateBytes < c.share(maxQueuedBytes))
 }
 
 func (c *conn) parseError(err error) string {

@@ -18,6 +18,7 @@ const (
 	lateWrite = iota
 	lateRead
 	lateOther
+	lateResent // not late, but as cheap to refuse; see resend.go
 
 	countBits = 6
 	maxCount  = 1<<countBits - 1
@@ -25,9 +26,10 @@ const (
 
 // These are short, as a client may have millions to read.
 var lateRefusals = [...]string{
-	lateWrite: "TRYAGAIN out of time",
-	lateRead:  "STALE out of time",
-	lateOther: "ERR out of time",
+	lateWrite:  "TRYAGAIN out of time",
+	lateRead:   "STALE out of time",
+	lateOther:  "ERR out of time",
+	lateResent: errResent,
 }
 
 // cutoff is when it becomes too late to take up the next command.
@@ -66,6 +68,10 @@ func (c *conn) shed(k *call) {
 		c.lateBytes += c.queue[len(c.queue)-1].weight
 		return
 	}
+	c.addToRun(k, class)
+}
+
+func (c *conn) addToRun(k *call, class int) {
 	if last := len(c.queue) - 1; last < 0 || c.queue[last].run == nil {
 		c.enqueue(call{refusal: lateRefusals[lateOther], arrived: k.arrived, run: new(lateRun), late: true})
 		c.lateBytes += c.queue[last+1].weight

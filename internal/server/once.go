@@ -75,3 +75,6 @@ func (c *conn) answerOutcome(v record.Verdict) {
 		c.out.Status("UNKNOWN")
 	}
 }
+
+// neverSettled is ATOLL.OUTCOME for resentID.
+var neverSettled = &command{name: "atoll.outcome", run: func(c *conn, _ [][]byte) { c.answerOutcome(record.Unknown) }}

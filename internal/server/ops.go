@@ -17,10 +17,10 @@ var writeCommands = []*command{
 	{name: "atoll.dismiss", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Dismiss), summary: "Takes a conflict off a key's list."},
 	{name: "atoll.once", arity: -4, kind: write, ops: onceOps, summary: "Runs a write once for an ID, and repeats its first answer."},
 	{name: "atoll.outcome", arity: -2, kind: write, ops: outcomeOps, summary: "Says whether an uncertain write was saved."},
-	{name: "incr", arity: 2, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds one to a counter."},
-	{name: "decr", arity: 2, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes one from a counter."},
-	{name: "incrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(1), summary: "Adds to a counter."},
-	{name: "decrby", arity: 3, lastKey: 1, kind: write, ops: incrOps(-1), summary: "Takes from a counter."},
+	{name: "incr", arity: 2, lastKey: 1, kind: write, adds: true, ops: incrOps(1), summary: "Adds one to a counter."},
+	{name: "decr", arity: 2, lastKey: 1, kind: write, adds: true, ops: incrOps(-1), summary: "Takes one from a counter."},
+	{name: "incrby", arity: 3, lastKey: 1, kind: write, adds: true, ops: incrOps(1), summary: "Adds to a counter."},
+	{name: "decrby", arity: 3, lastKey: 1, kind: write, adds: true, ops: incrOps(-1), summary: "Takes from a counter."},
 }
 
 func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

@@ -89,6 +89,7 @@ type Server struct {
 	subscribed atomic.Int64            // bytes of all subscriptions
 	classes    atomic.Pointer[classes] // nil until set
 	cursors    cursors
+	attempts   attempts
 	meter      meter.Meter
 
 	mu     sync.Mutex // guards the fields below

@@ -160,6 +160,9 @@ func (s *socket) poll() (events int16) {
 	return events
 }
 
+// reset reports that the client has surely left. Any goroutine may call it.
+func (s *socket) reset() bool { return s.broken.Load() || s.poll()&(unix.POLLERR|unix.POLLHUP) != 0 }
+
 // inputAge is how long ago the kernel last got input, and whether the client has closed its side.
 func (s *socket) inputAge() (age time.Duration, ended bool) {
 	_ = s.raw.Control(func(fd uintptr) {

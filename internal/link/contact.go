@@ -12,10 +12,16 @@ import (
 // maxKnocks bounds what anyone can make a node remember by sending probes.
 const maxKnocks = 16
 
-// A knock is a probe from an address that no link has.
+// A knock is a probe from an address that no link has, or a packet of a lost link that has found another path.
 type knock struct {
 	from netip.AddrPort
 	at   time.Duration
+}
+
+// A lostLink is one to another site that has timed out.
+type lostLink struct {
+	index uint32
+	addr  netip.AddrPort
 }
 
 // Contact tells of peers that are in reach, and not linked yet.
@@ -44,6 +50,19 @@ func (e *Endpoint) noteKnock(now time.Duration, from netip.AddrPort) {
 		e.knocks = slices.Delete(e.knocks, 0, 1)
 	}
 	e.knocks = append(e.knocks, knock{from, now})
+}
+
+func (e *Endpoint) noteLost(l *link) {
+	if l.watch.far {
+		e.lost = append(e.lost[max(0, len(e.lost)+1-maxKnocks):], lostLink{l.session.local, l.paths.current.addr})
+	}
+}
+
+// noteStray takes a packet of a session that has ended here. Its sender may be slower to miss the link, and to probe.
+func (e *Endpoint) noteStray(now time.Duration, from netip.AddrPort, index uint32) {
+	if slices.ContainsFunc(e.lost, func(l lostLink) bool { return l.index == index && l.addr != from }) {
+		e.noteKnock(now, from)
+	}
 }
 
 func (e *Endpoint) forgetKnock(from netip.AddrPort) {

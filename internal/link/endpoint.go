@@ -48,6 +48,7 @@ type Endpoint struct {
 	strangers  strangers
 	silenced   []silenced // the latest links that dropped for silence
 	knocks     []knock    // oldest first
+	lost       []lostLink // the latest
 	quiet      []string   // see Quiet
 	feed       feedMemory
 	waited     time.Duration // see Waited
@@ -268,6 +269,7 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 		e.cfg.Log.Debug("link down", "peer", l.peer.id, "cause", cause)
 	default:
 		e.cfg.Log.Info("link down", "peer", l.peer.id, "cause", cause)
+		e.noteLost(l)
 	}
 	// A goodbye crosses a one-way cut, and so ends the link at both ends together.
 	if cause != errGoodbye && cause != errGone && cause != errReplaced {

@@ -50,6 +50,7 @@ func (e *Endpoint) onData(now time.Duration, from netip.AddrPort, packet []byte)
 			l.receive(now, from, p.number, frames)
 		}
 	} else if len(packet) >= goneSize {
+		e.noteStray(now, from, p.index)
 		e.sayGone(now, from, p.index)
 	}
 }

@@ -85,66 +85,6 @@ func (b *Barrier) Mirrored(f frontier.Frontier) bool {
 // Exempt is what other islands saved in a real split, and has yet to come.
 func (b *Barrier) Exempt() frontier.Frontier { return b.exempt }
 
-// Owed is what a copy lacks and can get.
-func (b *Barrier) Owed(held frontier.Frontier) frontier.Frontier {
-	if held.Covers(b.named) {
-		return nil
-	}
-	return b.named.Minus(held).Minus(b.exempt).Intersect(b.reach)
-}
-
-// Unwaived reports whether a copy lacks due records that are out of reach, but not for long enough.
-func (b *Barrier) Unwaived(held frontier.Frontier) bool {
-	return len(b.missing) > 0 && len(b.due.Minus(held).Minus(b.reach).Minus(b.waived)) > 0
-}
-
-// AsOf is the moment up to which a copy has every saved write that is not excused.
-func (b *Barrier) AsOf(held frontier.Frontier) time.Duration {
-	if b.voidFrom != forever {
-		return never
-	}
-	return min(b.sureAt, b.firstGap(held.Union(b.waived)))
-}
-
-// Passes reports whether a read may be answered from a copy.
-func (b *Barrier) Passes(now time.Duration, held frontier.Frontier) bool {
-	return current(now, b.AsOf(held))
-}
-
-// Passable reports whether any copy could pass.
-func (b *Barrier) Passable(now time.Duration) bool {
-	if b.bestFor != b.changes {
-		b.best, b.bestFor = b.AsOf(b.reach), b.changes
-	}
-	return current(now, b.best)
-}
-
-// keptUpAt is AsOf for what the island has, whatever may lie outside it.
-func (b *Barrier) keptUpAt(held frontier.Frontier) time.Duration {
-	for _, m := range b.missing {
-		held = held.Union(m.records)
-	}
-	return b.firstGap(held)
-}
-
-// overdue reports whether a copy lacks records that are due and in reach.
-func (b *Barrier) overdue(held frontier.Frontier) bool {
-	return !held.Covers(b.due) && len(b.due.Minus(held).Intersect(b.reach)) > 0
-}
-
-func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
-	if held = held.Union(b.exempt); !held.Covers(b.due) {
-		return never
-	}
-	at := b.knownAt
-	for _, y := range b.young {
-		if y.at < at && !held.Covers(y.records) {
-			at = y.at
-		}
-	}
-	return at
-}
-
 // SetView takes a changed view. leaders are the members that serve an epoch which the followed one has not sealed.
 func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	last, host := b.absent.view, b.opening.Epoch.Host
@@ -206,22 +146,6 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 // Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
 // split is real, unless this node stops counting. So the verdict must not outlast a freeze.
 func (b *Barrier) Wary() bool { return b.wary }
-
-// Step waives what has been out of reach for long enough, even if no proof comes.
-func (b *Barrier) Step(now time.Duration) {
-	if slices.ContainsFunc(b.missing, func(m dated) bool { return b.reviewedAt < m.at+splitAfter && m.at+splitAfter <= now }) {
-		b.review(now, now)
-	}
-}
-
-// Due is what may have been saved over MaxAge ago. What a keeper lacks of that is a debt, which it keeps across a restart.
-func (b *Barrier) Due() frontier.Frontier { return b.due }
-
-// Resume takes on the debt of the node's last run.
-func (b *Barrier) Resume(now time.Duration, debt frontier.Frontier) {
-	b.name(never, debt)
-	b.review(now, now)
-}
 
 // Alone notes that the node has had no island for MaxAge. Like one that has just started, it then has no other side.
 func (b *Barrier) Alone() { b.vouched = false }
@@ -309,106 +233,10 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	b.age(b.knownAt-MaxAge, b.reach)
 }
 
-// debtMayBeBack reports whether a member may hold what this node has waived, with no account to say so yet.
-func (b *Barrier) debtMayBeBack() bool {
-	return b.doubts.unlisted && len(b.waived.Intersect(b.due)) > 0
-}
-
-// name adds records that were saved no sooner than at.
-func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
-	if len(records) == 0 {
-		return
-	}
-	if b.named = b.named.Union(records); at == never {
-		b.due = b.due.Union(records.Minus(b.exempt))
-	} else {
-		b.young = append(b.young, dated{at, records})
-	}
-}
-
-// excuse takes records from across a real split. A node that had no whole island of its own has no other side.
-func (b *Barrier) excuse(now time.Duration, foreign frontier.Frontier) {
-	if !b.absent.split(now, b.last.Epoch.Host) { // whoever brings them, this side's own host saved them
-		b.name(never, foreign.Intersect(b.last.Own()).Minus(b.named))
-	}
-	foreign = foreign.Minus(b.named.Minus(b.waived)) // this side has those, or had them a moment ago
-	if !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
-		b.name(never, foreign)
-		return
-	}
-	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
-}
-
-// age makes the young records from before a time due. One that is out of reach stays young, and is forgotten
-// once waived: it was not due when the split began, so it counts as the other side's.
-func (b *Barrier) age(before time.Duration, reach frontier.Frontier) {
-	for i, y := range b.young {
-		if y.at < before {
-			b.due = b.due.Union(y.records.Intersect(reach).Minus(b.exempt))
-			b.named = b.named.Minus(y.records.Intersect(b.waived).Minus(b.due))
-			b.young[i].records = y.records.Minus(reach).Minus(b.waived).Minus(b.due).Minus(b.exempt)
-		}
-	}
-	b.young = slices.DeleteFunc(b.young, func(y dated) bool { return len(y.records) == 0 })
-}
-
-// review finds what is in reach. What has just gone out of it did so by missingSince.
-func (b *Barrier) review(now, missingSince time.Duration) {
-	b.changes, b.reviewedAt = b.changes+1, now
-	b.wary = b.absent.missesIsland(now, now+1)
-	v := b.absent.view
-	b.reach = b.proof.Holds.Union(b.hostHad).Union(b.accounts.beyond())
-	for _, p := range b.opening.Parents {
-		for _, h := range p.Holders {
-			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot {
-				b.reach = b.reach.Union(h.Available(m.DiskOK))
-			}
-		}
-	}
-	missing := b.named.Minus(b.reach).Minus(b.exempt)
-	news := missing
-	for i, m := range b.missing {
-		b.missing[i].records, news = m.records.Intersect(missing), news.Minus(m.records)
-	}
-	b.missing = slices.DeleteFunc(append(b.missing, dated{missingSince, news}), func(m dated) bool { return len(m.records) == 0 })
-	b.waived = nil
-	for _, m := range b.missing {
-		if now-m.at >= splitAfter {
-			b.waived = b.waived.Union(m.records)
-		}
-	}
-	if b.debtMayBeBack() {
-		b.sureAt = never
-	}
-}
-
-// Merged ends the exemption of what has come. serving is the copy that answers this node's reads.
-func (b *Barrier) Merged(serving frontier.Frontier) {
-	if come := b.exempt.Intersect(serving); len(come) > 0 {
-		b.exempt, b.due = b.exempt.Minus(come), b.due.Union(come)
-		b.changes++
-	}
-}
-
 // Vouch takes a proof that this node makes as host, and completes it for the others.
 func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
 	p.Sure, p.Split = b.doubts.sees(now, &b.absent), b.absent.view.Absent > 1
 	b.Add(now, p)
 	p.Sure, p.Waived = p.Silence == 0 && b.AsOf(p.Holds) >= p.AsOf, b.waived.Intersect(b.due)
 	return p
-}
-
-// Explain says what the barrier makes of a record, for a person.
-func (b *Barrier) Explain(d frontier.Dot) string {
-	switch {
-	case b.exempt.Has(d):
-		return "exempt"
-	case b.waived.Has(d):
-		return "waived"
-	case b.due.Has(d):
-		return "due"
-	case b.named.Has(d):
-		return "young"
-	}
-	return "unknown"
 }

@@ -1,0 +1,107 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/frontier"
+)
+
+// How a record comes to be young, due, exempt or waived.
+
+// Step waives what has been out of reach for long enough, even if no proof comes.
+func (b *Barrier) Step(now time.Duration) {
+	if slices.ContainsFunc(b.missing, func(m dated) bool { return b.reviewedAt < m.at+splitAfter && m.at+splitAfter <= now }) {
+		b.review(now, now)
+	}
+}
+
+// Due is what may have been saved over MaxAge ago. What a keeper lacks of that is a debt, which it keeps across a restart.
+func (b *Barrier) Due() frontier.Frontier { return b.due }
+
+// Resume takes on the debt of the node's last run.
+func (b *Barrier) Resume(now time.Duration, debt frontier.Frontier) {
+	b.name(never, debt)
+	b.review(now, now)
+}
+
+// debtMayBeBack reports whether a member may hold what this node has waived, with no account to say so yet.
+func (b *Barrier) debtMayBeBack() bool {
+	return b.doubts.unlisted && len(b.waived.Intersect(b.due)) > 0
+}
+
+// name adds records that were saved no sooner than at.
+func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
+	if len(records) == 0 {
+		return
+	}
+	if b.named = b.named.Union(records); at == never {
+		b.due = b.due.Union(records.Minus(b.exempt))
+	} else {
+		b.young = append(b.young, dated{at, records})
+	}
+}
+
+// excuse takes records from across a real split. A node that had no whole island of its own has no other side.
+func (b *Barrier) excuse(now time.Duration, foreign frontier.Frontier) {
+	if !b.absent.split(now, b.last.Epoch.Host) { // whoever brings them, this side's own host saved them
+		b.name(never, foreign.Intersect(b.last.Own()).Minus(b.named))
+	}
+	foreign = foreign.Minus(b.named.Minus(b.waived)) // this side has those, or had them a moment ago
+	if !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
+		b.name(never, foreign)
+		return
+	}
+	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
+}
+
+// age makes the young records from before a time due. One that is out of reach stays young, and is forgotten
+// once waived: it was not due when the split began, so it counts as the other side's.
+func (b *Barrier) age(before time.Duration, reach frontier.Frontier) {
+	for i, y := range b.young {
+		if y.at < before {
+			b.due = b.due.Union(y.records.Intersect(reach).Minus(b.exempt))
+			b.named = b.named.Minus(y.records.Intersect(b.waived).Minus(b.due))
+			b.young[i].records = y.records.Minus(reach).Minus(b.waived).Minus(b.due).Minus(b.exempt)
+		}
+	}
+	b.young = slices.DeleteFunc(b.young, func(y dated) bool { return len(y.records) == 0 })
+}
+
+// review finds what is in reach. What has just gone out of it did so by missingSince.
+func (b *Barrier) review(now, missingSince time.Duration) {
+	b.changes, b.reviewedAt = b.changes+1, now
+	b.wary = b.absent.missesIsland(now, now+1)
+	v := b.absent.view
+	b.reach = b.proof.Holds.Union(b.hostHad).Union(b.accounts.beyond())
+	for _, p := range b.opening.Parents {
+		for _, h := range p.Holders {
+			if m := v.Member(h.Node); m != nil && m.Boot == h.Boot {
+				b.reach = b.reach.Union(h.Available(m.DiskOK))
+			}
+		}
+	}
+	missing := b.named.Minus(b.reach).Minus(b.exempt)
+	news := missing
+	for i, m := range b.missing {
+		b.missing[i].records, news = m.records.Intersect(missing), news.Minus(m.records)
+	}
+	b.missing = slices.DeleteFunc(append(b.missing, dated{missingSince, news}), func(m dated) bool { return len(m.records) == 0 })
+	b.waived = nil
+	for _, m := range b.missing {
+		if now-m.at >= splitAfter {
+			b.waived = b.waived.Union(m.records)
+		}
+	}
+	if b.debtMayBeBack() {
+		b.sureAt = never
+	}
+}
+
+// Merged ends the exemption of what has come. serving is the copy that answers this node's reads.
+func (b *Barrier) Merged(serving frontier.Frontier) {
+	if come := b.exempt.Intersect(serving); len(come) > 0 {
+		b.exempt, b.due = b.exempt.Minus(come), b.due.Union(come)
+		b.changes++
+	}
+}

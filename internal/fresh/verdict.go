@@ -1,0 +1,84 @@
+package fresh
+
+import (
+	"time"
+
+	"atoll/internal/frontier"
+)
+
+// What the barrier says of a copy.
+
+// Owed is what a copy lacks and can get.
+func (b *Barrier) Owed(held frontier.Frontier) frontier.Frontier {
+	if held.Covers(b.named) {
+		return nil
+	}
+	return b.named.Minus(held).Minus(b.exempt).Intersect(b.reach)
+}
+
+// Unwaived reports whether a copy lacks due records that are out of reach, but not for long enough.
+func (b *Barrier) Unwaived(held frontier.Frontier) bool {
+	return len(b.missing) > 0 && len(b.due.Minus(held).Minus(b.reach).Minus(b.waived)) > 0
+}
+
+// AsOf is the moment up to which a copy has every saved write that is not excused.
+func (b *Barrier) AsOf(held frontier.Frontier) time.Duration {
+	if b.voidFrom != forever {
+		return never
+	}
+	return min(b.sureAt, b.firstGap(held.Union(b.waived)))
+}
+
+// Passes reports whether a read may be answered from a copy.
+func (b *Barrier) Passes(now time.Duration, held frontier.Frontier) bool {
+	return current(now, b.AsOf(held))
+}
+
+// Passable reports whether any copy could pass.
+func (b *Barrier) Passable(now time.Duration) bool {
+	if b.bestFor != b.changes {
+		b.best, b.bestFor = b.AsOf(b.reach), b.changes
+	}
+	return current(now, b.best)
+}
+
+// keptUpAt is AsOf for what the island has, whatever may lie outside it.
+func (b *Barrier) keptUpAt(held frontier.Frontier) time.Duration {
+	for _, m := range b.missing {
+		held = held.Union(m.records)
+	}
+	return b.firstGap(held)
+}
+
+// overdue reports whether a copy lacks records that are due and in reach.
+func (b *Barrier) overdue(held frontier.Frontier) bool {
+	return !held.Covers(b.due) && len(b.due.Minus(held).Intersect(b.reach)) > 0
+}
+
+func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
+	if held = held.Union(b.exempt); !held.Covers(b.due) {
+		return never
+	}
+	at := b.knownAt
+	for _, y := range b.young {
+		if y.at < at && !held.Covers(y.records) {
+			at = y.at
+		}
+	}
+	return at
+}
+
+// Explain says what the barrier makes of a record, for a person.
+func (b *Barrier) Explain(d frontier.Dot) string {
+	switch {
+	case b.exempt.Has(d):
+		return "exempt"
+	case b.waived.Has(d):
+		return "waived"
+	case b.due.Has(d):
+		return "due"
+	case b.named.Has(d):
+		return "young"
+	}
+	return "unknown"
+}

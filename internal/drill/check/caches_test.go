@@ -60,6 +60,16 @@ var cacheCases = []storyCase{
 		s.each(set(5, a, 2), get(pick(wrong, 5.5, 4), c, pick(wrong, 2, Preload)), get(15, c, 2), get(25, d, Preload))
 		s.end(2, 0)
 	}},
+	{"but a restart clears its memory", Fresh, func(s *story, wrong bool) {
+		s.keepers(a, b, d)
+		s.Keepers[c] = []Span{{at(13), never}}
+		s.restart(pick(wrong, 1.0, 7), c, 0, 0, 0, 0)
+		s.islands(10, 0, 0, 1, 1)
+		s.islands(14, 0, -1, 1, 1)
+		s.islands(40, 0, 0, 0, 0)
+		s.each(set(4, a, 2), get(4.5, c, 2), peek(pick(wrong, 2.2, 8.2), c, 0), get(15, c, 2), get(25, d, Preload))
+		s.end(2, 0)
+	}},
 	{"with no keeper only a plain SET must be saved", ShortOutage, func(s *story, wrong bool) {
 		s.stray()
 		s.each(vain(incr(34, c, 1, 0)), vain(del(34, c)), vain(pick(wrong, swap(34, d, Preload, 2), set(34, d, 2))))

@@ -27,6 +27,7 @@ type debts struct {
 	*timeline
 	circles map[circleKey]*circle
 	stalls  []Span // in which some node's disk or processor may have been of no use
+	hostOf  func(*write) int32
 
 	// Of the write in hand:
 	w       *write
@@ -57,8 +58,8 @@ type excuse struct {
 	foreign, young int
 }
 
-func (a *audit) newDebts() debts {
-	return debts{timeline: a.timeline, circles: map[circleKey]*circle{}, stalls: slices.Concat(a.Hindered, slices.Concat(a.Slowed...)), excuses: make([]excuse, len(a.fates))}
+func (a *audit) newDebts(hostOf func(*write) int32) debts {
+	return debts{timeline: a.timeline, hostOf: hostOf, circles: map[circleKey]*circle{}, stalls: slices.Concat(a.Hindered, slices.Concat(a.Slowed...)), excuses: make([]excuse, len(a.fates))}
 }
 
 func (d *debts) take(w *write) {
@@ -123,7 +124,40 @@ func (d *debts) excuseAt(n int32) excuse {
 			x.young = min(x.young, max(s.restart, d.keepsDebtUntil(n)))
 		}
 	}
+	if x.young < x.foreign {
+		x.foreign = min(x.foreign, d.hostAcross(n))
+	}
 	return *x
+}
+
+// hostAcross finds a split, real by the write's end, between a fate and a possible host that the writer had gone over to.
+// The write is then that side's, however short the writer's own break. It returns the era of that end, or one past the last.
+func (d *debts) hostAcross(n int32) int {
+	w, host := d.w, d.hostOf(d.w)
+	for far, f := range d.fates {
+		s := d.fates[n].lastSplit(int32(far), d.eraAt(w.end))
+		if s.To > w.start && (host == none || host == int32(far)) && d.wentOver(d.fates[n].node, f.node, s.From) {
+			return d.eraAt(w.end)
+		}
+	}
+	return len(d.eras)
+}
+
+// wentOver reports whether the writer has been with a far node while the reader ran elsewhere, at
+// some time from since to the write's end, and did not leave that node before the write.
+func (d *debts) wentOver(reader, far int, since time.Duration) bool {
+	for e := d.eraAt(d.w.end); e >= 0 && d.eras[e].to > since; e-- {
+		places := d.eras[e].places
+		here, there := places[reader].island, places[far].island
+		with := there != none && there == places[d.fates[d.writer()].node].island
+		if with && here != none && here != there {
+			return true
+		}
+		if !with && d.eras[e].from <= d.w.start {
+			break
+		}
+	}
+	return false
 }
 
 // keepsDebtUntil returns the first era in which a start may leave a fate unaware that it owes the write. A keeper

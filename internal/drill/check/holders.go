@@ -47,6 +47,7 @@ func (a *audit) usedOwnCopy(op *Op) bool {
 
 // mayRemember reports whether a keeper may have shown a write from memory. It goes on showing what it
 // answered through another, since no key may go back, though its copy may have come from one that lacks that.
+// A restart clears that memory.
 func (j *judge) mayRemember(s *step, w *write) bool {
 	node := int(s.Node)
 	detour := func(d Span) bool { return d.From <= s.End && w.start <= d.To }
@@ -55,7 +56,8 @@ func (j *judge) mayRemember(s *step, w *write) bool {
 	}
 	return slices.ContainsFunc(j.steps, func(earlier step) bool {
 		return earlier.Node == s.Node && w.start <= earlier.End && earlier.Start < s.End && answered(earlier.Op) &&
-			(earlier.Kind != Get || earlier.Value == w.value) && !j.usedOwnCopy(earlier.Op)
+			(earlier.Kind != Get || earlier.Value == w.value) && !j.usedOwnCopy(earlier.Op) &&
+			!slices.ContainsFunc(j.starts[node], func(at time.Duration) bool { return earlier.End < at && at < s.Start })
 	})
 }
 
@@ -69,8 +71,7 @@ func (j *judge) namedHolders(holders []holder, w *write) []holder {
 	if j.usedOwnCopy(s.Op) {
 		holders = append(holders, holder{w.holder, always, true})
 	}
-	// A write that was under way in a fault may have been saved by a later epoch than its receipt names.
-	if r := j.Sessions[s.session].regimeAt(w.index); r != nil && j.placeAt(int(s.Node), w.end).since <= w.start {
+	if r := j.savedBy(w); r != nil {
 		for _, id := range [...]string{r.host, r.standby} {
 			if node, ok := j.nodes[id]; ok {
 				holders = append(holders, holder{j.placeAt(node, w.start).cohort, always, true})
@@ -81,6 +82,26 @@ func (j *judge) namedHolders(holders []holder, w *write) []holder {
 		holders = append(holders, j.holderFrom(w, j.showings[i].cohort, j.showings[i].at))
 	}
 	return holders
+}
+
+// savedBy returns who saved a write, or nil. One that was under way in a fault
+// may have been saved by a later epoch than its receipt names.
+func (j *judge) savedBy(w *write) *regime {
+	s := &j.steps[w.step]
+	if j.placeAt(int(s.Node), w.end).since > w.start {
+		return nil
+	}
+	return j.Sessions[s.session].regimeAt(w.index)
+}
+
+// hostFate returns the fate of a saved write's host, or none if the record does not show it.
+func (j *judge) hostFate(w *write) int32 {
+	if r := j.savedBy(w); r != nil {
+		if node, ok := j.nodes[r.host]; ok {
+			return j.fateOf[node]
+		}
+	}
+	return none
 }
 
 // holderFrom describes a cohort that had got a write by some time.

@@ -60,7 +60,8 @@ type write struct {
 }
 
 func newJudge(a *audit, found *findings) *judge {
-	j := &judge{audit: a, found: found, reacher: a.newReacher(), debts: a.newDebts()}
+	j := &judge{audit: a, found: found, reacher: a.newReacher()}
+	j.debts = a.newDebts(j.hostFate)
 	j.reads, j.owed = make([]bool, len(a.cohorts)), make([]time.Duration, len(a.cohorts))
 	j.ladders.slots = make([]ladder, ladderKinds*max(len(a.cohorts), len(a.stretches)))
 	j.register.judge, j.counter.judge = j, j

@@ -22,6 +22,13 @@ func (s *story) restartInDebt(t float64) {
 	s.end(2, 0)
 }
 
+// goOver splits a and b from c and d. At 20 s c joins a and b, while d has the given label, and 0.6 s later all meet.
+func (s *story) goOver(split float64, dThen int) {
+	s.islands(split, 0, 0, 1, 1)
+	s.islands(20, 0, 0, 0, dThen)
+	s.islands(20.6, 0, 0, 0, 0)
+}
+
 // splitCases are about what excuses an old answer.
 var splitCases = []storyCase{
 	{"a short break is no split", Fresh, func(s *story, wrong bool) {
@@ -74,6 +81,48 @@ var splitCases = []storyCase{
 	{"the other side's writes are owed soon after a merge", Fresh, func(s *story, wrong bool) {
 		s.splitFor(10, 20)
 		s.each(set(pick(wrong, 22.9, 23.1), a, 2), get(26, c, Preload))
+		s.end(2, 0)
+	}},
+	{"a writer that has gone over to the other side writes for that side", Fresh, func(s *story, wrong bool) {
+		s.goOver(10, pick(wrong, 1, 0))
+		s.each(set(20.3, c, 2), get(24, d, Preload))
+		s.end(2, 0)
+	}},
+	{"until that side has heard of the heal", Fresh, func(s *story, wrong bool) {
+		s.goOver(10, 1)
+		s.each(set(pick(wrong, 23.4, 23.6), c, 2), get(26, d, Preload))
+		s.end(2, 0)
+	}},
+	{"but not what was saved before it went", Fresh, func(s *story, wrong bool) {
+		s.goOver(10, 1)
+		s.each(set(19.8, c, 2).until(pick(wrong, 20.3, 19.85)), get(24, d, Preload))
+		s.end(2, 0)
+	}},
+	{"nor once it has come back", Fresh, func(s *story, wrong bool) {
+		s.islands(10, 0, 0, 1, 1)
+		s.islands(20, 0, 0, 0, 1)
+		s.islands(20.5, 0, 0, 1, 1)
+		s.islands(21, 0, 0, 0, 0)
+		s.each(set(pick(wrong, 20.3, 21.5), c, 2), get(25, d, Preload))
+		s.end(2, 0)
+	}},
+	{"nor if that was no real split", Fresh, func(s *story, wrong bool) {
+		s.goOver(pick(wrong, 10.0, 19.8), 1)
+		s.each(set(20.3, c, 2), get(24, d, Preload))
+		s.end(2, 0)
+	}},
+	{"nor if its host went with it", Fresh, func(s *story, wrong bool) {
+		s.islands(10, 0, 1, 1, 1)
+		s.islands(20, 0, 0, 0, 1)
+		s.islands(20.6, 0, 0, 0, 0)
+		s.saved(set(20.3, c, 2), "2", pick(wrong, "a", "b"), "c")
+		s.each(get(24, d, Preload))
+		s.end(2, 0)
+	}},
+	{"nor if the reader only froze", Fresh, func(s *story, wrong bool) {
+		s.goOver(10, pick(wrong, 1, -1))
+		s.Changes[3].At = at(pick(wrong, 20.6, 21.1)) // too late to take an island's word
+		s.each(set(20.3, c, 2), get(24, d, Preload))
 		s.end(2, 0)
 	}},
 	{"a node's own freeze is no split", Fresh, func(s *story, wrong bool) {

@@ -39,8 +39,21 @@ func (w *World) takesWord(i int, m *Machine, s *savedWrite) bool {
 		sameSplit := func(g gap) bool { return g.realBy(w.now) && g.began < own.to && own.began < g.to }
 		if slices.ContainsFunc(w.machines, func(o *Machine) bool {
 			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) &&
-				slices.ContainsFunc(w.gaps[o.index][other.index], sameSplit) && w.merging(o, s) && w.lackedSince(o, s, w.phases[i].from)
+				slices.ContainsFunc(w.gaps[o.index][other.index], sameSplit) && w.merging(o, s) && w.lackedSince(o, s, w.phases[i].from) &&
+				w.cutOffWith(i, m, o, s)
 		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// cutOffWith reports whether a witness ran with no holder of a write in its part, since m last had one before a phase.
+// The break from a dead saver never ends, so a stop in that break does not show that m missed the split.
+func (w *World) cutOffWith(i int, m, witness *Machine, s *savedWrite) bool {
+	from, _ := w.awayAround(i, m, s)
+	for ; i >= 0 && w.phases[i].from >= from; i-- {
+		if back, _ := w.holdersIn(i, witness, s); !back && w.phases[i].parts[witness.index] >= 0 {
 			return true
 		}
 	}

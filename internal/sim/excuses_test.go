@@ -326,3 +326,24 @@ func TestTheSetUpWaitsLongerOnlyForAHoldDown(t *testing.T) {
 		}
 	})
 }
+
+// The break from a dead host never ends, so every later pause lies in it.
+func TestADeadHostDoesNotLetALaterPauseTakeAnIslandsWord(t *testing.T) {
+	for _, later := range []time.Duration{10 * time.Millisecond, 2100 * time.Millisecond} {
+		t.Run(later.String(), func(t *testing.T) {
+			b, s := heldUpWrite(t)
+			b.Do("{do: split, sides: [[a], [b]]}")
+			b.Kill(b.Machine("a-0"), true)
+			b.Run(time.Second)
+			b.pauseEach(2100*time.Millisecond, "b-1")
+			b.Run(1500 * time.Millisecond)
+			b.Do("{do: heal}")
+			b.excusedAfter(3500*time.Millisecond, s, false, false)
+			b.pauseEach(later, "b-1")
+			b.excusedAfter(later+100*time.Millisecond, s, false, false)
+			if witness := b.Machine("b-0"); !b.merging(witness, s) || witness.holds().Has(s.Dot) {
+				t.Error("the write is not still in b-0's merge")
+			}
+		})
+	}
+}

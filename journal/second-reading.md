@@ -100,3 +100,33 @@ One stale read, 6100379, fails under the older forms too.
 
 The storms say little about these two excuses: in the second 1,500, none needed an island's word, and 12 reached the restart's rule. So `debts_test.go` stops nodes in a lagging site on every seed.
 One of its first 600 failed, under the older forms too: a node counted a pause of 150 ms as running time. Since `7233dda`, 400 of 400 pass.
+
+## A fourth reading, of the third reader's own changes
+
+A helper who wrote none of them read `6be11d0`, `c8e683a` and `e441453`.
+
+| Change | Was the old form wrong? | Is the new one as strict as the promise? |
+|---|---|---|
+| A value that a keeper may remember proves nothing (`mayRemember`) | Yes. A node must go on showing what it has shown, whatever its copy holds, so that answer named no holder. The node's own reads are judged as before | **No.** That memory dies with the process, but an answer from before a restart still counted. Now it does not. Any answered write of the key through another still counts, since a record does not show the state in its reply |
+| An island's word needs a stop in the same break (`takesWord`) | Yes, it was too loose | **No.** The break from a dead saver never ends. So after a host's death, a pause of 10 ms earned a new waiver, seconds after a holder had come back. The witness must now have run with no holder, since the node last had one. `TestADeadHostDoesNotLetALaterPauseTakeAnIslandsWord` fails without that |
+| A keeper keeps its debt; each node stops its own count; holders are lost while the write is young; a standby's return | Yes, they were too loose | They only take excuses away. A restarted cache's old debt still counts as a merge's, which is wider than the design. `docs/testing.md` lists that |
+| `e441453` | It adds a test, and changes no rule | |
+
+### Seed 6084126 at `dfa00b9`: the checker is wrong
+
+`a-0` was split from `b-2` from 22.4 s to 28.9 s. `b-0` went over to `b-2` at 27.1 s, and `b-2` saved its increment at 28.7 s, in an epoch that `a-0` never followed.
+That is "what the other side saved during a real split", so it is exempt until the merge is done. The total that the checker demanded at 30.8 s also held six increments by `b-2` and `b-3`, which it knew to be exempt.
+It took `b-0` for a node of the reader's side that had had the write all along, only because their own break was short.
+
+The checker now counts a write as the other side's (`hostAcross`) if all of these hold:
+
+- The reader's split from some node was real by the write's end, and was not over at its start.
+- In that split the writer shared an island with that node while the reader ran elsewhere, and did not leave it before the write.
+- No trusted receipt names a host that fails these conditions.
+
+That gives no waiver, so older writes that the writer holds stay due. Seven pairs of cases in `splits_test.go` show both sides, and the seed passes.
+With no receipt the checker cannot tell the far host from one that went over with the writer, and excuses both. The oracle knows the host.
+The checker remains stricter than the rule where a split became real only after the write. No seed has shown that.
+
+Seeds 7100001 to 7100320 passed with the new checker. With the new oracle too, 200 seeds of `debts_test.go` passed, and 389 of the storms 7200001 to 7200390.
+In 7200220 a write waits 5.3 s, as it does on `8f83389` without these changes. That is open.

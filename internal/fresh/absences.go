@@ -85,7 +85,8 @@ func (s *absences) justBack(now time.Duration, id string) bool {
 func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	for _, was := range s.view.Members {
 		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
-			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, split: s.rivalry && s.byNode[was.ID].split}, now
+			a := s.byNode[was.ID] // a meeting that is too brief for a merge does not end a split
+			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, split: s.rivalry && a.split && now-a.backAt < MaxAge}, now
 		}
 	}
 	for _, m := range v.Members {

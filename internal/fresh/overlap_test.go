@@ -139,3 +139,17 @@ func TestACallThatMayHaveOpenedIsDoubtedUntilTheSplitIsReal(t *testing.T) {
 	g.run(realSplit - shortBreak)
 	g.want(true, g.holds, "in a real split")
 }
+
+func TestOnlyABriefMeetingLetsASplitGoOn(t *testing.T) {
+	for _, met := range []time.Duration{shortBreak, realSplit} {
+		g := newRig(t)
+		mine := g.holds
+		first := g.loseSiteA(realSplit, mine)
+		g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", first.Epoch}})
+		g.run(met)
+		g.see(siteB)
+		g.run(time.Second)
+		g.merge(first, upTo(1, 500))
+		g.want(met < MaxAge, mine, "after a meeting of "+met.String())
+	}
+}

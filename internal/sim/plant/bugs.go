@@ -33,7 +33,7 @@ var bugs = []bug{
 	{"exempt-a-debt", "fresh/records.go",
 		"b.exempt.Union(foreign.Minus(b.due))", "b.exempt.Union(foreign)"},
 	{"trust-a-woken-host", "fresh/doubts.go",
-		"	d.frozeAt, d.wokeAt = frozeAt, now\n", "	d.blindFrom = never\n"},
+		"		d.blindFrom = now\n", "		d.blindFrom = never\n"},
 	{"ignore-accounts", "fresh/account.go",
 		"if len(m.Account) == 0 || m == v.Self {", "if true {"},
 	{"ignore-a-silence", "fresh/barrier.go",

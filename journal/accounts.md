@@ -47,6 +47,19 @@ Now no node can enter a view without its account, and every node judges the adve
 | 6008403 | A site re-entered a view through a cache, and its keepers came by their adverts from before the break | A cache that links to another site gives an account |
 | 3181511 | A probe waited for a frozen peer, so the handshake seemed to have a round trip of seconds, and kept two sites apart for 10 s | A handshake on a quicker path replaces it |
 | 6059670 | A spare link was closed on purpose during a swap to a satellite. Its neighbours took that for a failure and cut their wait short | Adverts count failed links |
+| 7043625, 7026950, 7059527 | My own errors: a woken host gave its word on old proofs; a stall of under 300 ms counted towards a split; a stranger from a short break was not heard | One line each |
+| 7001682 | A silence ended when its link dropped, ahead of the advert of that | It lingers for 0.5 s |
+| 8008847 | A node went back only to the start of its last freeze, and a silence lost the time that its report spent on the way | It goes back to its proofs from before, and the report is dated by its sender |
+| 7010957, 7086332 | At a heal, 40 nodes all shook hands over 1 Mbit/s, and the views stayed apart for over 3.5 s | Only gateways and hubs link at once, and each hub pushes adverts over one link |
+| 9087063 | A restarted node took its new host's word for a split that had begun, for itself, 1.7 s before | It times a split for itself. **A node that starts while two others are absent waits 2 s for its first read** |
+| 6100379, 9081751, 11013562 | Three ways in which a short break's writes rode along with a real split's | Each now exempts nothing |
+| 10004150 | A call had opened on the far side of a break, unseen | The opening lists the calls that its members had answered |
+| 11036619 | A link failed during a swap to a satellite, so one side dropped all its links early, and ended its search before the other began to probe | A lost link's packet on a new path prolongs the search |
+| 9035804 | **A saved write was replaced.** A keeper lifted a cache's write after an uncertain one, and the cache gave the next write the same stamp | Only the app's node may raise a write's top. Others refuse it |
+| 4083025 | A keeperless island restarted with no usable wall clock, and its `SET` lost to a value from before the stop | Such an island goes on from the latest time at which it can have stopped |
+
+Wrong answers in each sweep of new seeds, in order: 13 in 14,000 (`4ef8295`), 1 in 7,000, 9 in 48,000, about 8 in 35,000, 4 in 32,000, 2 in 51,000, 3 in 25,000, 6 in 38,000, 3 in 60,000, 2 in 90,000.
+The totals are estimates where I cut a sweep short. Any change to a message's size redraws every seed, so the last fixes were kept off the wire.
 
 ## Wrong guesses
 - I voided a node's proofs for good when a stranger returned. A script showed reads held for a proof's length although the opening came in the same step. The void is now a state, and ends when the stranger is accounted for.
@@ -55,4 +68,5 @@ Now no node can enter a view without its account, and every node judges the adve
 ## Left as it is
 - `TestTheSearchCostsACrashNothingAndASplitLittle` allows a host's crash 750 ms. On 60 other seeds it took 760 to 810 ms in 5 before this change and in 9 after.
   The new host gets the old standby's tail only after it opens, and proves nothing before that: 70 ms on that chain. Sending the tail with the report would save it.
+- Each fix of this kind ends in a refusal, or in a merge with no exemption. If both sides of a large merge lose theirs, the host must fetch the backlog before it orders writes. I have not measured that.
 - Two silent leaves under different parents are not added up.

@@ -104,7 +104,7 @@ func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
 // merging reports whether a write belongs, for a node, to the other side of a real split.
 // The node may then serve until it has the write. Finish bounds how long that takes.
 func (w *World) merging(m *Machine, s *savedWrite) bool {
-	if s.merging != nil && s.merging[m.index] {
+	if s.mergingAt(m) {
 		return true
 	}
 	for _, other := range s.savers() {
@@ -146,14 +146,18 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	if other == s.host && s.in.at > g.from && w.phaseAt(max(g.realAt, s.in.at)).parts[other.index] >= 0 {
 		return ""
 	}
+	from, to := forever, forever // of the last phase with no holder, which its neighbours share
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
 			back, lost := w.holdersIn(i, m, s)
 			if back {
 				continue
 			}
+			if w.phases[i].from <= from && (from == forever || w.endOfPhase(i) <= from) {
+				from, to = w.awayAround(i, m, s)
+			}
 			// A saver that has died stays away, so its gap may outlast the write's youth.
-			if from, to := w.awayAround(i, m, s); (from-s.at < lease || forgot) && (lost || to-max(from, g.from) > lease) {
+			if (from-s.at < lease || forgot) && (lost || to-max(from, g.from) > lease) {
 				return ""
 			}
 		}

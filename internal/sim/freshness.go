@@ -17,6 +17,8 @@ import (
 // that only in the keys that clients happen to read. This looks at records: whenever a keeper
 // would serve, and at each answer of a cache. The two excuses are in excuses.go.
 
+const siftEvery = 100 * time.Millisecond
+
 // A ledger lists the writes that were answered as saved.
 type ledger struct {
 	saved  []*savedWrite // oldest first
@@ -34,6 +36,8 @@ type savedWrite struct {
 
 func (s *savedWrite) savers() []*Machine { return []*Machine{s.host, s.writer, s.standby} }
 
+func (s *savedWrite) mergingAt(m *Machine) bool { return s.merging != nil && s.merging[m.index] }
+
 type keyDues struct {
 	writes []*savedWrite // oldest first
 	joined record.State  // of them all
@@ -44,7 +48,8 @@ type debts struct {
 	held    frontier.Frontier // at the last look
 	checked int               // this many writes of the ledger are in held or in lacks
 	lacks   []*savedWrite
-	failed  bool // one report is enough
+	siftAt  time.Duration // when to look for merges among them
+	failed  bool          // one report is enough
 }
 
 // noteSaved enters the records of a request that began at start, and has just been answered.
@@ -103,11 +108,16 @@ func (m *Machine) checkCopy() {
 		*d = debts{}
 	}
 	d.held, d.lacks, d.checked = held, append(d.lacks, w.saved[d.checked:w.due]...), w.due
+	// A long waiver would otherwise search the whole past for a merge, for each write at each step.
+	sift := w.now >= d.siftAt
+	if sift {
+		d.siftAt = w.now + siftEvery
+	}
 	d.lacks = slices.DeleteFunc(d.lacks, func(s *savedWrite) bool {
-		return held.Has(s.Dot) || w.merging(m, s) || store.State(s.Key).Covers(s.State)
+		return held.Has(s.Dot) || sift && w.merging(m, s) || store.State(s.Key).Covers(s.State)
 	})
 	for _, s := range d.lacks {
-		if !w.waived(m, s, w.now) {
+		if !s.mergingAt(m) && !w.waived(m, s, w.now) && !w.merging(m, s) {
 			m.failStale("would serve", s, w.now)
 			return
 		}

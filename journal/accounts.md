@@ -60,10 +60,22 @@ Now no node can enter a view without its account, and every node judges the adve
 
 Wrong answers in each sweep of new seeds, in order: 13 in 14,000 (`4ef8295`), 1 in 7,000, 9 in 48,000, about 8 in 35,000, 4 in 32,000, 2 in 51,000, 3 in 25,000, 6 in 38,000, 3 in 60,000, 2 in 90,000.
 The totals are estimates where I cut a sweep short. Any change to a message's size redraws every seed, so the last fixes were kept off the wire.
+At `39d197e`, seeds 11000000 to 11099999 gave **no wrong answer in 100,000**. Those are the seeds of the "2 in 90,000", so a fresh 100,000 may well find one or two more.
+24 failed only for a wait of 5.0 to 6.9 s, and 439 more waited over 5 s on a thin or long link. The 24: 11006406, 11006813, 11008065, 11009185, 11009293, 11021453, 11024565, 11025729,
+11033336, 11039955, 11045738, 11047807, 11051279, 11052399, 11066488, 11066762, 11066787, 11068875, 11075828, 11084704, 11085877, 11088377, 11091494, 11093038.
+Seed 11059316 passes, but takes minutes in the judge's `waived`.
 
 ## Wrong guesses
 - I voided a node's proofs for good when a stranger returned. A script showed reads held for a proof's length although the opening came in the same step. The void is now a state, and ends when the stranger is accounted for.
 - Three failures were the oracle's. It ended a break when each view *had* the other side, also if that view had yet to lose it. `second-reading.md` judges the correction.
+
+## The cost on a starved machine
+Full `tidewater`, `4ef8295` against `66d2d9c`, three runs each in turn: the longest wait at the first heal rose from 15.0, 4.0 and 5.2 s to 13.6, 12.8 and 13.2 s, and calm p99 from 2.3, 0.7 and 1.1 s to 10.4, 2.6 and 4.7 s.
+I suspected lost exemptions, but a dump showed them all in place. Two causes are likelier, and I have proved neither.
+
+- At `66d2d9c` a heal linked hundreds of pairs of caches, and each then flooded an account. The rule that only hubs link at once came after it.
+- In one local run that waited 11 s, proofs carried silences of over 1 s during the merge, which leaves a late cache no lease. In the next there was hardly any silence, and the heal waited 2.1 s.
+  Single local runs of a 62 s cut waited 3.0 s at `4ef8295`, and 1.8 s with silences ignored.
 
 ## Left as it is
 - `TestTheSearchCostsACrashNothingAndASplitLittle` allows a host's crash 750 ms. On 60 other seeds it took 760 to 810 ms in 5 before this change and in 9 after.

@@ -22,7 +22,7 @@ What became of them:
 
 - The three stricter forms that the product passed are on main (`134d436`, `cfd174f`, `f81c52d`).
 - The debt that a restart cleared was a fault of the product. A keeper now saves it in its meta file (`46c5a91`), and the reader's test is on main. The next reading, below, narrows the excuse.
-- The two stricter forms for thin and long links are **not** on main, since the product fails them. They are `6a02b12` and `02d2acd`, on the branch `reader`. Land them with the work on waits.
+- The two stricter forms for thin and long links are **not** on main, since the product fails them. They are `6a02b12` and `02d2acd`, on the branch `reader`. The branch `next` has them.
 - Of the two that were not written, the pause is done below. The full link is still open, and `docs/testing.md` lists it.
 
 ## Sound
@@ -86,7 +86,7 @@ The other removed tests have equal or stricter successors. One rule is looser on
 | 1014338 at `66c9572` | The checker | A cache wrote a key, and in a split became a keeper from a copy that lacked the write. It went on showing its own value from memory, as it must. The checker took it for a holder, and so denied its neighbour the waiver. A value that the node had answered through another now proves nothing |
 | 4083025 at `79c26ca` | The product | A cache ran until 22.3 s, and after a blackout went on from a mesh time that it had saved near 0 s. Its island's blind `SET` at 33.4 s was stamped 6.8 s, and lost to the value from 17.8 s. No other island had written the key, so a client saw its key go back to what it was before the split. The clock lost more than the time off. A saved clock that is never behind what the node has lived through would prevent that, so the checker stays as it is |
 
-`TestABlindSetOutranksWhatWasSavedBeforeItsIslandStopped`, on the branch `judge-clock`, shows the second. The checker sees that fault only against a key's first value, since it stops trusting stamps after such a restart.
+`TestABlindSetOutranksWhatWasSavedBeforeItsIslandStopped` shows the second, and passes since the fix in `accounts.md`. The checker sees that fault only against a key's first value, since it stops trusting stamps after such a restart.
 
 ### The two open excuses
 

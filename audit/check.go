@@ -109,6 +109,7 @@ func check(r *record) *checker {
 	c.answers()
 	c.outages()
 	c.lone()
+	c.clock()
 	c.agreement()
 	return c
 }
@@ -116,6 +117,7 @@ func check(r *record) *checker {
 // The families of keys that have checks of their own in place of the common ones.
 var families = map[string]func(*checker, *key){
 	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel, "next": (*checker).next,
+	"multi": (*checker).transaction,
 }
 
 // A key is one key's part of the record.

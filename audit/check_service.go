@@ -56,11 +56,23 @@ func (c *checker) answers() {
 		if o.Cmd == "once" && strings.Contains(o.Error, "settled as NOT_SAVED") {
 			known = []string{"ERR"}
 		}
-		if running(up[o.Node], o) && o.Error != abandoned {
+		if running(up[o.Node], o) && o.Error != abandoned && !c.diedIdle(o) {
 			c.expect("answers", slices.Contains(known, o.Status), o)
 			c.timely("answers", o.Start, o.End, o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
 		}
 	}
+}
+
+// diedIdle says whether o was lost because its connection led to a process that had been killed
+// since. A client that is idle through a quick restart learns that only from its next command.
+func (c *checker) diedIdle(o *op) bool {
+	if o.Status != lost || o.Dialed == 0 {
+		return false
+	}
+	kill := "{do: kill, node: " + c.Nodes[o.Node].ID + "}"
+	return slices.ContainsFunc(c.Phases, func(p phase) bool {
+		return o.Dialed < p.From && p.From < o.Start && strings.Contains(p.Event, kill)
+	})
 }
 
 // outages checks the gaps between each node's saved probes. A node that has just come back

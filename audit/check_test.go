@@ -82,6 +82,7 @@ func sound() (*record, map[string]*op) {
 	add("read sure", 23, op{Session: 18, Node: 1, Cmd: "get", Key: "next:1", Value: "second"})
 	add("restore", 8, op{Session: 15, Cmd: "restore", Key: "duel:1", If: "2", Arg: "old"})
 	add("late losers", 12, op{Session: 16, Node: 1, Cmd: "losers", Key: "duel:1", List: []string{"1", "older"}})
+	add("multi", 9, op{Session: 19, Cmd: "multi", Key: "multi:1", Arg: "m", List: []string{ok, "-ERR", "-ERR", "-EXECABORT", "m"}})
 	add("split read", 29, op{Session: 17, Node: 1, Cmd: "get", Key: "swap:0", Value: "y", Version: "2"})
 	named["scan"] = &op{Node: 1, Cmd: "scan", Key: "once:", Start: 8 * sec, End: 9 * sec, Status: ok, List: []string{"once:1"}}
 	r.Scans = []*op{named["scan"]}
@@ -104,6 +105,15 @@ func TestSoundRecordPasses(t *testing.T) {
 	}
 }
 
+func TestAConnectionEndsWithItsProcess(t *testing.T) {
+	r, o := sound()
+	r.Phases[1].Event = "{do: kill, node: b}"
+	o["split read"].Status, o["split read"].Dialed = lost, 19*sec
+	if broken := check(r).broken["answers"]; len(broken) > 0 {
+		t.Fatal(broken)
+	}
+}
+
 // answer gives o an HTTP answer in place of its own.
 func answer(o *op, status int, etag, body string) {
 	o.Value, o.Version = "", ""
@@ -121,6 +131,12 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"saved", "lost increment", func(r *record, _ ops) { r.Final["count:0"] = entry{Value: "4", Version: "2"} }},
 		{"refused", "takes effect", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "z", Version: "3"} }},
 		{"refused", "increment counts", func(_ *record, o ops) { o["add 1"].Status = tryAgain }},
+		{"refused", "a transaction is refused at once", func(_ *record, o ops) { o["multi"].List[0] = "-ERR" }},
+		{"refused", "a transaction's write runs", func(r *record, _ ops) { r.Final["multi:1"] = entry{Value: "m"} }},
+		{"history", "a loser from the future", func(r *record, _ ops) {
+			r.Began = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+			r.Final["example:1"].History[0].Time = "2084-01-01T00:00:00Z"
+		}},
 		{"once", "increment doubles", func(r *record, _ ops) { r.Final["count:0"] = entry{Value: "6", Version: "3"} }},
 		{"once", "set lands twice", func(_ *record, o ops) { o["late read"].Version = "3" }},
 		{"one-host", "shared epoch", func(_ *record, o ops) { o["y"].Host = "c" }},
@@ -137,6 +153,14 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"pipeline", "swapped writes", func(_ *record, o ops) { o["read q"].Value = "p" }},
 		{"answers", "late", func(_ *record, o ops) { o["late read"].End += 3 * sec }},
 		{"answers", "closed", func(_ *record, o ops) { o["late read"].Status = lost }},
+		{"answers", "closed after a restart", func(r *record, o ops) {
+			r.Phases[1].Event = "{do: kill, node: b}"
+			o["split read"].Status, o["split read"].Dialed = lost, 21*sec
+		}},
+		{"answers", "closed by a pause", func(r *record, o ops) {
+			r.Phases[1].Event = "{do: pause, node: b, for: 1s}"
+			o["split read"].Status, o["split read"].Dialed = lost, 19*sec
+		}},
 		{"outage", "no probe saved", func(_ *record, o ops) { o["lone write"].Key = "once:1" }},
 		{"fresh", "old read", func(_ *record, o ops) { readX(o["late read"]) }},
 		{"session", "own write missing", func(_ *record, o ops) { readX(o["read y"]) }},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strconv"
 	"strings"
+	"time"
 )
 
 var errNoToken = errors.New("no token")
@@ -13,6 +14,7 @@ type client struct {
 	mesh          *mesh
 	node, session int
 	conn          *conn
+	dialed        time.Duration
 	token         string
 	web           bool
 	ops, scans    []*op
@@ -40,7 +42,7 @@ func (c *client) connect() bool {
 	if c.conn, err = c.mesh.nodes[c.node].dial(addr); err != nil {
 		return false
 	}
-	c.conn.patience = c.mesh.patience
+	c.conn.patience, c.dialed = c.mesh.patience, c.mesh.now()
 	if c.token == "" {
 		c.newSession()
 	} else if c.web {
@@ -128,6 +130,9 @@ func (c *client) send(roams bool, ops ...*op) {
 		return
 	}
 	defer c.mesh.doubts.note(ops)
+	for _, o := range ops {
+		o.Dialed = c.dialed
+	}
 	if c.web {
 		c.sendWeb(ops)
 		return

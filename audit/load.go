@@ -54,6 +54,9 @@ func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
 		run(n, 200*time.Millisecond, (*worker).persistElsewhere)
 		run(n, 200*time.Millisecond, (*worker).persistImpatiently)
 	}
+	for n := range m.nodes {
+		run(n, 500*time.Millisecond, (*worker).transact)
+	}
 	return l
 }
 

@@ -22,7 +22,7 @@ func main() {
 	binary := flag.String("atoll", "", "the binary to test (default: build ./cmd/atoll)")
 	seeds := flag.String("seeds", "1,2,3", "seeds, separated by commas")
 	roles := flag.String("roles", "auto,keeper", "values for --role, separated by commas")
-	plays := flag.String("plays", "episodes,stalls", "which sets of faults to play, separated by commas")
+	plays := flag.String("plays", "episodes,stalls,mishaps", "which sets of faults to play, separated by commas")
 	dir := flag.String("dir", "", "where to keep records and logs (default: a new temporary folder)")
 	atOnce := flag.Int("parallel", 6, "how many meshes to run at once; each needs about three cores")
 	nodes := flag.String("nodes", "", "only record, from the running mesh in this nodes.json; its password is $ATOLL_PASSWORD")
@@ -76,8 +76,8 @@ func checkFile(path, faults string, skew time.Duration) (bool, error) {
 }
 
 func runAll(binary, dir string, plays, seeds, roles []string, atOnce int) (held bool, err error) {
-	if slices.ContainsFunc(plays, func(play string) bool { return play != "episodes" && play != "stalls" }) {
-		return false, errors.New("-plays takes episodes and stalls")
+	if slices.ContainsFunc(plays, func(play string) bool { return play != "episodes" && play != "stalls" && play != "mishaps" }) {
+		return false, errors.New("-plays takes episodes, stalls and mishaps")
 	}
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "audit"); err != nil {
@@ -103,7 +103,7 @@ func runAll(binary, dir string, plays, seeds, roles []string, atOnce int) (held 
 			for _, role := range roles {
 				folder := filepath.Join(dir, play+"-"+role+"-"+text)
 				runs.Go(func() error {
-					r, err := run(binary, folder, role, play == "stalls", seed)
+					r, err := run(binary, folder, role, play, seed)
 					if err != nil {
 						return fmt.Errorf("%s: %w", folder, err)
 					}
@@ -121,7 +121,7 @@ func runAll(binary, dir string, plays, seeds, roles []string, atOnce int) (held 
 }
 
 // run makes one record, in a folder that must be new: old data would look like invented values.
-func run(binary, dir, role string, stalls bool, seed uint64) (*record, error) {
+func run(binary, dir, role, play string, seed uint64) (*record, error) {
 	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
 		return nil, err
 	}
@@ -135,12 +135,16 @@ func run(binary, dir, role string, stalls bool, seed uint64) (*record, error) {
 	defer m.stop()
 	r, err := m.observe(seed, func(r *record) {
 		s := storm{m, rand.New(rand.NewPCG(seed, 0))}
-		if r.Stalls = stalls; stalls {
+		r.Stalls = play != "episodes"
+		switch play {
+		case "stalls":
 			r.Lacking = s.runStalls(seed)
-			return
+		case "mishaps":
+			r.Lacking = s.runMishaps()
+		default:
+			r.Examples = s.playExamples()
+			s.run(seed)
 		}
-		r.Examples = s.playExamples()
-		s.run(seed)
 	})
 	if err != nil {
 		return nil, err

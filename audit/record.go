@@ -37,13 +37,14 @@ type op struct {
 	ID     string        `json:",omitempty"` // of ATOLL.ONCE, ATOLL.OUTCOME or UNCERTAIN
 	List   []string      `json:",omitempty"` // the values, keys or versions that a read listed
 	Heard  time.Duration `json:",omitempty"` // when the notification came that led to this read
+	Dialed time.Duration `json:",omitempty"` // when its connection was opened
 	Web    bool          `json:",omitempty"` // sent over HTTP
 	Roams  bool          `json:",omitempty"` // the session may have brought a token
 	Repeat bool          `json:",omitempty"` // not the first attempt under its ID
 }
 
 func (o *op) write() bool {
-	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan"}, o.Cmd)
+	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi"}, o.Cmd)
 }
 
 func (o *op) live() bool   { return o.saved() || o.maybe() }
@@ -122,7 +123,7 @@ type entry struct {
 type record struct {
 	Nodes    []node
 	Remote   bool          // made with -nodes, so the phases come from a faults file
-	Stalls   bool          // it played the stalls, and not the episodes
+	Stalls   bool          // it played stalls or mishaps, and not the episodes
 	Lacking  []string      // events that the binary did not know, so that stalls were left out
 	Began    time.Time     // time 0, by the wall clock
 	Drift    time.Duration // the most that the wall clock strayed from the record's times

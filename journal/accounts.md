@@ -77,6 +77,11 @@ I suspected lost exemptions, but a dump showed them all in place. Two causes are
 - In one local run that waited 11 s, proofs carried silences of over 1 s during the merge, which leaves a late cache no lease. In the next there was hardly any silence, and the heal waited 2.1 s.
   Single local runs of a 62 s cut waited 3.0 s at `4ef8295`, and 1.8 s with silences ignored.
 
+At `39d197e` I measured again, with `tidewater` cut to 90 s. The heal waited 15.8, 11.2 and 4.1 s at `4ef8295`, and 14.8, 5.0 and 8.1 s now. In the two pairs of runs that were equally starved, the new code was the worse.
+One full run on an idle machine that kept up passed, with 0.5 s at that heal. So a cost under starvation is likely, and silences are the first thing to look at.
+
+In five of the six full runs above, on both commits, `identical` failed for one stand-in keeper, with no value differing. It most likely gave up its copy during the drill's final reading, which then dates it at that reading's end. No log was kept to confirm that.
+
 ## Left as it is
 - `TestTheSearchCostsACrashNothingAndASplitLittle` allows a host's crash 750 ms. On 60 other seeds it took 760 to 810 ms in 5 before this change and in 9 after.
   The new host gets the old standby's tail only after it opens, and proves nothing before that: 70 ms on that chain. Sending the tail with the report would save it.

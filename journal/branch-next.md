@@ -11,6 +11,7 @@ Since then about 30,000 seeds have been judged, across several commits. That is 
 | What | Where |
 |---|---|
 | `TestCopiedFoldersMeetTheirMesh` fails: a parcel outlasts the 0.5 s grace, and the host flaps | `internal/sim` |
+| `redis-cli --pipe` gets `TRYAGAIN`, where it must be slowed: `TestALongPipelineIsAnsweredInTimeAndCountsOnce` | `compat` |
 | Several new scripts pass only on some seeds. `TestASiteThatTheFeedCannotReachSavesItsOwnWrites` failed a third of them | `internal/sim/health_test.go`, `links_test.go` |
 | Three loosenings of the checker have had no second reading | `b02ca91`, `1d70fc7`, `80fe4a7` |
 | Nor have three changed tests | `share_test.go`, `TestAHostsDeathExcusesNothing…`, `TestANewHostWaitsFor…` |

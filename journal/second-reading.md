@@ -130,3 +130,7 @@ The checker remains stricter than the rule where a split became real only after 
 
 Seeds 7100001 to 7100320 passed with the new checker. With the new oracle too, 200 seeds of `debts_test.go` passed, and 389 of the storms 7200001 to 7200390.
 In 7200220 a write waits 5.3 s, as it does on `8f83389` without these changes. That is open.
+
+## The audit's idle connections
+The audit failed `answers` when a connection ended although its node was running. Those connections had been opened to a process that was killed and started again within a second.
+It now allows that (`diedIdle`). A helper who had not written the change found it sound: in 12 runs it excused 56 commands, each an immediate end of a connection from before the kill.

@@ -23,3 +23,5 @@ Its authors' figures, each from few runs on shared cores, are in its own journal
 0.5 s in `fade`, 2.6 s in `thin-detour`, 3.7 s in `thin-dead-end` and 4.0 s in `site-restart`.
 
 Two more branches hold work that it lacks: `paths-rejoin` (a failing script of a rejoin behind 0.7 Mbit/s) and `paths-idle` (less idle traffic, at the cost of slower failover).
+
+These seeds were judged wrong on its way, and nobody has traced them: 740099 and 740244 on the branch `apps-seeds`, 770047 at `e70c253`, and 92 and 760 on a commit that was not kept.

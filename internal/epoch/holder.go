@@ -24,11 +24,6 @@ func (h Holder) Available(diskOK bool) frontier.Frontier {
 	return h.Position.Minus(h.Unsynced)
 }
 
-// Equal reports whether two holders are one process with the same records.
-func (h Holder) Equal(other Holder) bool {
-	return h.Node == other.Node && h.Boot == other.Boot && slices.Equal(h.Position, other.Position)
-}
-
 // HeldBy is all that the holders have.
 func HeldBy(holders []Holder) (all frontier.Frontier) {
 	for _, h := range holders {

@@ -7,8 +7,8 @@ import (
 	"atoll/internal/wire"
 )
 
-// maxAncestors is more epochs than a node that is keeping up can miss.
-const maxAncestors = 6
+// MaxAncestors is more epochs than a node that is keeping up can miss.
+const MaxAncestors = 6
 
 // An Ancestor is an epoch that a parent had sealed, or its parents had. When
 // several islands meet, openings follow each other so fast that some nodes miss
@@ -33,7 +33,7 @@ func (o *Opening) Ancestors() (list []Ancestor) {
 	}
 	slices.SortFunc(sealed, func(a, b Epoch) int { return b.Compare(a) })
 	for _, e := range slices.Compact(sealed) {
-		if len(list) < maxAncestors {
+		if len(list) < MaxAncestors {
 			marks, _ := o.MarksOf(e)
 			list = append(list, Ancestor{e, marks, o.Foreign(e), o.TakenOver(e)})
 		}

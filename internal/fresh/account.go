@@ -11,9 +11,6 @@ import (
 	"atoll/internal/wire"
 )
 
-// pastEpochs is more epochs than a member that is keeping up can be behind.
-const pastEpochs = 6
-
 // An Account is a node's word for all that it holds: nothing but what Epoch's host
 // has, and Beyond. It is part of the node's advert, so no node enters a view without it.
 // Most caches give the zero Account.
@@ -68,7 +65,7 @@ func (c *accounts) setView(v *view.View) {
 
 func (c *accounts) follow(o *epoch.Opening, last epoch.Epoch) {
 	if _, sealed := o.MarksOf(last); sealed {
-		c.past = append(c.past[max(0, len(c.past)+1-pastEpochs):], last)
+		c.past = append(c.past[max(0, len(c.past)+1-epoch.MaxAncestors):], last)
 	}
 }
 

@@ -53,6 +53,16 @@ func (n *Node) owesRescue() bool {
 	return n.replica.Store().OrphanCount() > 0 || n.whole() && n.replica.FillsGaps() && !n.barrier.CaughtUp(n.replica.Held())
 }
 
+// handOverLosers reports whether a copy that is about to go has no loser left to give its island. One that cannot take in the rest of
+// a merge must give them all. Call it once the host holds all of the copy: no later write can then make a loser that the host does not see.
+func (n *Node) handOverLosers() bool {
+	k, done := &n.keeping, true
+	if n.whole() && !n.replica.FillsGaps() && !n.barrier.CaughtUp(n.replica.Held()) {
+		k.nextRow, done = n.replica.Store().OrphanAll(k.nextRow)
+	}
+	return done && !n.owesRescue()
+}
+
 // announceLosers makes a backup on any member wait for the losers that only this keeper lists. Once
 // they are archived, another's reads may still miss them for MaxAge.
 func (n *Node) announceLosers(now time.Duration) {
@@ -80,7 +90,12 @@ func (n *Node) rescueOrphans(now time.Duration) {
 			bytes += ops[count].Size()
 		}
 		r.open++
-		n.front.Write(now, &order.Request{Ops: ops[:count:count], Deadline: now + rescueWait*time.Second, Done: func(order.Outcome) { r.open-- }})
+		sent := ops[:count:count]
+		n.front.Write(now, &order.Request{Ops: sent, Deadline: now + rescueWait*time.Second, Done: func(o order.Outcome) {
+			if r.open--; o.Fate == order.Saved && n.keeping.leaving && !n.replica.FillsGaps() { // the record may never come here
+				store.Rescued(sent)
+			}
+		}})
 		ops, size = ops[count:], size+bytes
 	}
 	r.sendAt = now + max(tick, time.Duration(size)*time.Second/time.Duration(rate))

@@ -32,6 +32,7 @@ type keeping struct {
 	leaving bool
 	// Until closeUntil it holds new writes, to drop its copy once the rest are answered.
 	closeUntil time.Duration
+	nextRow    int // see handOverLosers
 
 	keeper      *view.Advert // the neighbour to use while this node has no whole copy
 	keeperStale bool
@@ -53,6 +54,9 @@ func (n *Node) stepRole(now time.Duration) {
 			n.leave(now)
 		}
 	}
+	if !k.leaving {
+		k.nextRow = 0
+	}
 	if !k.inFeed && !n.whole() {
 		n.lease.Forget(now) // a new copy starts from a new proof
 	}
@@ -64,7 +68,7 @@ func (n *Node) leave(now time.Duration) {
 	k := &n.keeping
 	// An epoch that has ended vouches for nothing, and the next may count on this node's report.
 	working := n.elector.Open() && now-n.followedAt >= steadyEpoch
-	if !n.view.Self.Cache || !working || !n.barrier.Mirrored(member{n}.Position()) || !n.merger.Idle() || n.owesRescue() {
+	if !n.view.Self.Cache || !working || !n.barrier.Mirrored(member{n}.Position()) || !n.merger.Idle() || !n.handOverLosers() {
 		return
 	}
 	if now >= k.closeUntil+4*closeLimit {

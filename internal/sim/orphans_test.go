@@ -20,8 +20,8 @@ sites:
   - {name: a, nodes: 7, ram_gib: [64, 32, 16, 8, 6, 4, 2], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 200}}
 `
 
-// orphanOnTemporaryKeepers has a-3 to a-6 alone list x, which a-2 replaces, and heals.
-func (b bench) orphanOnTemporaryKeepers() {
+// orphanOnTemporaryKeepers has a-3 to a-6 alone list x, which a-2 replaces, and heals after any more steps.
+func (b bench) orphanOnTemporaryKeepers(more ...func()) {
 	b.Run(5 * time.Second)
 	b.Do("{do: split, sides: [[a-0, a-1], [a-2, a-3, a-4], [a-5, a-6]]}")
 	b.Run(5 * time.Second)
@@ -34,6 +34,9 @@ func (b bench) orphanOnTemporaryKeepers() {
 		b.t.Fatalf("a-3 lists %v", got)
 	}
 	b.set("a-2", "k", "z")
+	for _, step := range more {
+		step()
+	}
 	b.Do("{do: heal}")
 }
 

@@ -293,3 +293,18 @@ func TestAnOutgrownKeeperThatLinksTwoSitesReadsThroughAnother(t *testing.T) {
 		b.Start(relay, scenario.DiskKept) // with no limit, or its copy could never be like the others
 	})
 }
+
+func TestKeepersThatAreOutgrownSaveTheLosersThatOnlyTheyList(t *testing.T) {
+	unjudged(t, siteOfSeven, idle(), func(b bench) {
+		b.limitStores(4*testLimit, "a-0", "a-1", "a-2")
+		b.limitStores(testLimit/8, "a-3", "a-4", "a-5", "a-6")
+		b.orphanOnTemporaryKeepers(func() {
+			for i := range 30 {
+				b.save("a-2", photo("photo", i))
+			}
+			b.Run(6 * time.Second)
+		})
+		b.awaitBothLosers()
+		b.await(10*time.Second, "the small nodes have no copy", func(m *Machine) bool { return m.Node.Status().Joined == (m.ID < "a-3") })
+	})
+}

@@ -73,12 +73,39 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 				t.dropped.Store(true)
 			}
 		case !slices.ContainsFunc(h.inMemory(e.Key), loser.Is):
-			caught := orphan{string(e.Key), loser.Clone()}
-			t.add(caught)
-			t.unsaved = append(t.unsaved, caught)
-			t.dropped.Store(true)
+			t.catch(e.Key, loser)
 		}
 	}
+}
+
+func (t *orphans) catch(key []byte, loser record.Sibling) {
+	caught := orphan{string(key), loser.Clone()}
+	t.add(caught)
+	t.unsaved = append(t.unsaved, caught)
+	t.dropped.Store(true)
+}
+
+// OrphanAll makes an orphan of every loser that a state has, for a copy that will never see which of them a merge drops.
+// It does one short turn, from a row on, and returns the row for the next.
+func (s *Store) OrphanAll(row int) (next int, done bool) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	t, h := &s.states, &s.history
+	var loan Loan
+	end := min(t.rows.len, row+rowsPerTurn)
+	for work := 0; row < end && work < entriesPerTurn; row++ {
+		if !t.suspects.has(row) {
+			continue
+		}
+		work++
+		key := t.keyAt(nil, uint32(row))
+		for _, loser := range t.lend(&loan, key).Without(h.horizon.Horizon).Losing() {
+			if !slices.ContainsFunc(h.inMemory(key), loser.Is) {
+				h.orphans.catch(key, loser)
+			}
+		}
+	}
+	return row, row == t.rows.len
 }
 
 func (t *orphans) has(o orphan) bool { return slices.ContainsFunc(t.byKey[o.key], o.loser.Is) }
@@ -150,4 +177,15 @@ func (s *Store) Orphans(size int) (ops []record.Op) {
 		}
 	}
 	return ops
+}
+
+// Rescued lets go of the orphans that some ops from Orphans have archived.
+func (s *Store) Rescued(ops []record.Op) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	for _, op := range ops {
+		for _, loser := range op.Rescued() {
+			s.history.orphans.archived(op.Key, &loser)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -11,36 +12,42 @@ import (
 // waived reports whether a real split has taken every holder of a write from a node,
 // and none has been back for a lease by the time that a read began.
 func (w *World) waived(m *Machine, s *savedWrite, began time.Duration) bool {
+	var away []int // the phases since then in which it had no holder
 	end, backUntil := w.now, began
 	for i := len(w.phases) - 1; i >= 0 && end > max(m.timingFrom, s.in.at); i-- {
-		switch back, lost := w.holdersIn(i, m, s); {
-		case !back && (lost || w.takesWord(i, m, s)):
-			return true
-		case !back:
-			backUntil = min(w.phases[i].from, began)
-		case backUntil-w.phases[i].from > lease:
-			return false
+		if !w.holderNear(i, m, s) {
+			if w.holdersLost(i, m, s) {
+				return true
+			}
+			away, backUntil = append(away, i), min(w.phases[i].from, began)
+		} else if backUntil-w.phases[i].from > lease {
+			break
 		}
 		end = w.phases[i].from
 	}
-	return false
+	return w.takesWord(away, m, s)
 }
 
-// takesWord reports whether a node may go by its island's count of a split in a phase. Only a stop
+// takesWord reports whether a node may go by its island's count of a split in one of some phases. Only a stop
 // has kept the node from counting that split itself, and a witness has yet to merge the write.
-func (w *World) takesWord(i int, m *Machine, s *savedWrite) bool {
-	for _, other := range s.savers() {
-		own, apart := w.gapAt(m.index, other.index, w.endOfPhase(i))
-		if !apart || min(own.to, w.now)-own.began <= lease || w.ranThrough(m, own.began, min(own.to, w.now)) {
-			continue
-		}
-		sameSplit := func(g gap) bool { return g.realBy(w.now) && g.began < own.to && own.began < g.to }
-		if slices.ContainsFunc(w.machines, func(o *Machine) bool {
-			return (o.ID == m.follows.Host || together(w.phase().islands, m.index, o.index)) &&
-				slices.ContainsFunc(w.gaps[o.index][other.index], sameSplit) && w.merging(o, s) && w.lackedSince(o, s, w.phases[i].from) &&
-				w.cutOffWith(i, m, o, s)
-		}) {
-			return true
+func (w *World) takesWord(phases []int, m *Machine, s *savedWrite) bool {
+	witnesses := sync.OnceValue(func() []*Machine { // each costs a search of the whole past
+		return slices.DeleteFunc(slices.Clone(w.machines), func(o *Machine) bool {
+			return o.ID != m.follows.Host && !together(w.phase().islands, m.index, o.index) || !w.merging(o, s)
+		})
+	})
+	for _, i := range phases {
+		for _, other := range s.savers() {
+			own, apart := w.gapAt(m.index, other.index, w.endOfPhase(i))
+			if !apart || min(own.to, w.now)-own.began <= lease || w.ranThrough(m, own.began, min(own.to, w.now)) {
+				continue
+			}
+			sameSplit := func(g gap) bool { return g.realBy(w.now) && g.began < own.to && own.began < g.to }
+			if slices.ContainsFunc(witnesses(), func(o *Machine) bool {
+				return slices.ContainsFunc(w.gaps[o.index][other.index], sameSplit) && w.lackedSince(o, s, w.phases[i].from) && w.cutOffWith(i, m, o, s)
+			}) {
+				return true
+			}
 		}
 	}
 	return false
@@ -51,7 +58,7 @@ func (w *World) takesWord(i int, m *Machine, s *savedWrite) bool {
 func (w *World) cutOffWith(i int, m, witness *Machine, s *savedWrite) bool {
 	from, _ := w.awayAround(i, m, s)
 	for ; i >= 0 && w.phases[i].from >= from; i-- {
-		if back, _ := w.holdersIn(i, witness, s); !back && w.phases[i].parts[witness.index] >= 0 {
+		if !w.holderNear(i, witness, s) && w.phases[i].parts[witness.index] >= 0 {
 			return true
 		}
 	}
@@ -78,25 +85,48 @@ func (w *World) lackedSince(m *Machine, s *savedWrite, t time.Duration) bool {
 	return !m.holds().Has(s.Dot)
 }
 
-// holdersIn looks at the end of a phase. It reports whether a node in m's part had a
-// write's record, or else whether a real split lay between m and all that had it.
+// heldIn reports whether a node had a write's record at the end of a phase.
+func (w *World) heldIn(i int, h *Machine, s *savedWrite) bool {
+	if holds := w.phases[i].holds; holds != nil {
+		return holds[h.index].Has(s.Dot)
+	}
+	return h.holds().Has(s.Dot)
+}
+
+// holderNear reports whether a node in m's part had a write's record at the end of a phase.
+// The judge asks that of the whole past at each step, so it keeps the answers for the phases that are over.
+func (w *World) holderNear(i int, m *Machine, s *savedWrite) bool {
+	look := func(i int) bool {
+		return slices.ContainsFunc(w.machines, func(h *Machine) bool { return together(w.phases[i].parts, m.index, h.index) && w.heldIn(i, h, s) })
+	}
+	if i == len(w.phases)-1 {
+		return look(i)
+	}
+	if s.near == nil {
+		s.near = make([][]bool, len(w.machines))
+	}
+	near := &s.near[m.index]
+	for len(*near) <= i {
+		*near = append(*near, look(len(*near)))
+	}
+	return (*near)[i]
+}
+
+// holdersLost reports whether, at the end of a phase with no holder near, a real split lay between m and all that had a write's record.
 // A node that got the record only after it had left m does not count.
-func (w *World) holdersIn(i int, m *Machine, s *savedWrite) (back, lost bool) {
-	p, end, blocked := w.phases[i], w.endOfPhase(i), false
+func (w *World) holdersLost(i int, m *Machine, s *savedWrite) (lost bool) {
+	end := w.endOfPhase(i)
 	for _, h := range w.machines {
-		if p.holds != nil && !p.holds[h.index].Has(s.Dot) || p.holds == nil && !h.holds().Has(s.Dot) {
+		if !w.heldIn(i, h, s) {
 			continue
-		}
-		if together(p.parts, m.index, h.index) {
-			return true, false
 		}
 		if g, ok := w.gapAt(m.index, h.index, end); ok && g.realBy(end) {
 			lost = true
 		} else if !ok || g.otherHolds.Has(s.Dot) || g.from > g.began {
-			blocked = true
+			return false
 		}
 	}
-	return false, lost && !blocked
+	return lost
 }
 
 // merging reports whether a write belongs, for a node, to the other side of a real split.
@@ -146,15 +176,14 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 	from, to := forever, forever // of the last phase with no holder, which its neighbours share
 	for i := len(w.phases) - 1; i >= 0 && w.endOfPhase(i) > s.in.at; i-- {
 		if w.phases[i].from < g.to && w.endOfPhase(i) > g.from {
-			back, lost := w.holdersIn(i, m, s)
-			if back {
+			if w.holderNear(i, m, s) {
 				continue
 			}
 			if w.phases[i].from <= from && (from == forever || w.endOfPhase(i) <= from) {
 				from, to = w.awayAround(i, m, s)
 			}
 			// A saver that has died stays away, so its gap may outlast the write's youth.
-			if from-s.at < lease && (lost || to-max(from, g.from) > lease) {
+			if from-s.at < lease && (to-max(from, g.from) > lease || w.holdersLost(i, m, s)) {
 				return ""
 			}
 		}
@@ -164,15 +193,11 @@ func (w *World) noMergeIn(g gap, m, other *Machine, s *savedWrite) string {
 
 // awayAround is the time around a phase in which a node's part had no holder of a write.
 func (w *World) awayAround(i int, m *Machine, s *savedWrite) (from, to time.Duration) {
-	away := func(i int) bool {
-		back, _ := w.holdersIn(i, m, s)
-		return !back
-	}
 	first, last := i, i
-	for first > 0 && w.phases[first].from > s.in.at && away(first-1) {
+	for first > 0 && w.phases[first].from > s.in.at && !w.holderNear(first-1, m, s) {
 		first--
 	}
-	for last+1 < len(w.phases) && away(last+1) {
+	for last+1 < len(w.phases) && !w.holderNear(last+1, m, s) {
 		last++
 	}
 	return w.phases[first].from, w.endOfPhase(last)

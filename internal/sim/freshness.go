@@ -31,7 +31,8 @@ type savedWrite struct {
 	at                    time.Duration
 	epoch                 string
 	host, standby, writer *Machine
-	merging               []bool // by node: it has been found to be part of a merge there
+	merging               []bool   // by node: it has been found to be part of a merge there
+	near                  [][]bool // by node and phase; see holderNear
 }
 
 func (s *savedWrite) savers() []*Machine { return []*Machine{s.host, s.writer, s.standby} }

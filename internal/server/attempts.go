@@ -180,10 +180,10 @@ func (t *attempts) addStart(tr *trail, s outset) bool {
 		tr.starts = slices.Delete(tr.starts, 1, maxStarts/4)
 	}
 	tr.starts = append(tr.starts, s)
-	var events [16]unix.EpollEvent
-	for n := len(events); n == len(events); {
-		n, _ = unix.EpollWait(t.hangUps, events[:], 0)
-		for _, event := range events[:max(n, 0)] {
+	var room [16]unix.EpollEvent
+	for events := room[:]; len(events) == len(room); {
+		events = epollNow(t.hangUps, room[:])
+		for _, event := range events {
 			if id := int64(uint32(event.Fd)) | int64(event.Pad)<<32; t.trails[id] != nil {
 				t.endLocked(id)
 			}

@@ -155,17 +155,13 @@ func (s *socket) delivered() int64 {
 }
 
 func (s *socket) queued(which uint) (bytes int) { // zero after any error
-	_ = s.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), which) })
+	_ = s.raw.Control(func(fd uintptr) { bytes = queuedBytes(fd, which) })
 	return bytes
 }
 
 // poll gives the socket's state as poll(2) does, without waiting.
 func (s *socket) poll() (events int16) {
-	_ = s.raw.Control(func(fd uintptr) {
-		fds := [1]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | unix.POLLRDHUP}}
-		_, _ = unix.Poll(fds[:], 0) // an error leaves no events
-		events = fds[0].Revents
-	})
+	_ = s.raw.Control(func(fd uintptr) { events = pollNow(fd, unix.POLLIN|unix.POLLRDHUP) })
 	return events
 }
 

@@ -40,8 +40,16 @@ func TestTwoNodes(t *testing.T) {
 	n.converge("heal", mergeLimit)
 }
 
+// Which adverts share a round is chance, so this takes ten seeds for each of -seeds.
 func TestIslandReturnsInOnePieceWithFreshNotices(t *testing.T) {
-	n := chain(t, 6).boot()
+	t.Parallel()
+	for seed := range uint64(10 * *seeds) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) { returnInOnePiece(t, seed+1) })
+	}
+}
+
+func returnInOnePiece(t *testing.T, seed uint64) {
+	n := newNetwork(t, seed, []int{6, 6, 6}, []medium{radio(0, 1, 12*ms), radio(1, 2, 8*ms)}).boot()
 	far := n.host(2, 5)
 	far.mesh.Announce(Ready, true, make([]byte, MaxNotice))
 	n.run(time.Second)

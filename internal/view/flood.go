@@ -24,7 +24,8 @@ const (
 type flood struct {
 	offers  []*node
 	offerAt time.Duration
-	// joinedAt is when nodes last entered the view. Urgent news that took a shorter way than theirs would bring only some of them.
+	// joinedAt is when nodes last entered the view. All news then goes through the site's top node. Urgent news
+	// that took a shorter way would bring only some of them, and a top node that took theirs for urgent would not pass it on.
 	joinedAt time.Duration
 
 	asked     []*node
@@ -64,7 +65,7 @@ func (m *Mesh) forward(now time.Duration) {
 		}
 		batches[i].adverts = append(batches[i].adverts, m.adverts[n.slot])
 	}
-	urgent := m.news.urgent && (m.flood.joinedAt == now || now-m.flood.joinedAt > offerDelay)
+	urgent := m.news.urgent && now-m.flood.joinedAt > offerDelay
 	m.news = news{nodes: m.news.nodes[:0]}
 	m.chooseCrossings()
 	for _, b := range batches {

@@ -14,15 +14,44 @@ import (
 	"atoll/internal/store"
 )
 
+// A format says how history and horizons are written. In disk format 4 a horizon is a bare time, and no loser says what it lost to.
+type format int
+
+func inBothFormats(t *testing.T, test func(*testing.T, format)) {
+	for _, f := range []format{4, 5} {
+		t.Run(fmt.Sprint("format ", f), func(t *testing.T) { test(t, f) })
+	}
+}
+
+func (f format) history(batches int) history {
+	h := newHistory(3, batches)
+	for i := 0; f == 4 && i < len(h); i++ {
+		b := record.NewBuilder(frontier.Dot{Origin: h[i].Range.Origin, Seq: h[i].Range.First})
+		h[i].Walk(new(record.Coder), func(e record.Entry) bool {
+			for j, loser := range e.Hidden {
+				e.Hidden[j] = record.Holding(loser.Write, loser.Conflict().Value)
+			}
+			b.Add(e.Key, e.State, e.Hidden)
+			return true
+		})
+		h[i] = b.Finish()
+	}
+	return h
+}
+
 // horizon is the nth batch of a host that only moves the horizon.
-func horizon(n uint64, stamp int64) record.Batch {
+func (f format) horizon(n uint64, stamp int64) record.Batch {
 	dot := frontier.Dot{Origin: 9, Seq: n}
 	b := record.NewBuilder(dot)
 	var all frontier.Frontier
 	for origin := range frontier.Origin(3) {
 		all = all.Add(frontier.Range{Origin: origin + 1, First: 1, Last: 1 << 20})
 	}
-	b.Add(record.OfHorizon.Key(), record.State{}, []record.Sibling{record.Holding(record.Write{Dot: dot}, record.Upgrade{Held: all, Stamp: stamp}.Op().Value)})
+	note := record.Holding(record.Write{Dot: dot}, record.Upgrade{Held: all, Stamp: stamp}.Op().Value)
+	if f == 4 {
+		note = record.Holding(record.Write{Dot: dot, Stamp: stamp}, nil)
+	}
+	b.Add(record.OfHorizon.Key(), record.State{}, []record.Sibling{note})
 	return b.Finish()
 }
 
@@ -58,8 +87,10 @@ func (g *rig) historyBytes() (size int) {
 	return size
 }
 
-func TestAHorizonGivesTheRoomBack(t *testing.T) {
-	h := append(newHistory(3, 600), horizon(1, 400), horizon(2, 1000))
+func TestAHorizonGivesTheRoomBack(t *testing.T) { inBothFormats(t, giveTheRoomBack) }
+
+func giveTheRoomBack(t *testing.T, f format) {
+	h := append(f.history(600), f.horizon(1, 400), f.horizon(2, 1000))
 	g := newRig(t, memfs.New(1), h, 0)
 	for part := range slices.Chunk(h[:600], 200) {
 		g.addAll(part)
@@ -85,8 +116,12 @@ func TestAHorizonGivesTheRoomBack(t *testing.T) {
 
 func TestPruningSurvivesACrashOrAFaultAtEveryOperation(t *testing.T) {
 	exhaustive(t)
-	base := newHistory(3, 120)
-	h := slices.Concat(base[:80], history{horizon(1, 30), horizon(2, 200)}, base[80:100], history{horizon(3, 201)})
+	inBothFormats(t, pruneThroughFaults)
+}
+
+func pruneThroughFaults(t *testing.T, f format) {
+	base := f.history(120)
+	h := slices.Concat(base[:80], history{f.horizon(1, 30), f.horizon(2, 200)}, base[80:100], history{f.horizon(3, 201)})
 	for op := 1; ; op++ {
 		g := newRig(t, memfs.New(uint64(op)), h, 0)
 		g.addAll(h[:80])

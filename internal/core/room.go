@@ -16,19 +16,13 @@ type roominess struct {
 }
 
 // Measured tells the node how much memory and disk it has. Until then it assumes that they are enough.
-func (n *Node) Measured(m room.Machine) { n.room.gauge.Measured(m, n.storeSize()) }
+func (n *Node) Measured(m room.Machine) { n.room.gauge.Measured(m, n.replica.Store().Footprint()) }
 
 // Tight reports that the host may be refusing writes for lack of room. Any goroutine may call it.
 func (n *Node) Tight() bool { return n.room.tight.Load() }
 
-// storeSize includes the markers of deleted keys, and the notes of IDs.
-func (n *Node) storeSize() int64 {
-	ids, names := n.replica.Store().NoteBytes()
-	return n.replica.Store().Stats().Bytes + ids + names
-}
-
 func (n *Node) stepRoom() {
-	r, size := &n.room, n.storeSize()
+	r, size := &n.room, n.replica.Store().Footprint()
 	own := r.gauge.Own(size, n.keeping.policy.Wanted(), n.whole())
 	if own.Outgrown && !r.outgrown {
 		n.env.Log.Warn("the store is too large for this node's memory, so it will keep no copy", "room_mib", own.Memory>>20)

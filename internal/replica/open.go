@@ -29,7 +29,7 @@ func Found(fs disk.FS, mesh, node string, meta []byte) error {
 // Open replays a folder, and blocks meanwhile. An empty folder becomes this
 // node's; one that holds data needs no free space. Damage is no error: see
 // Damaged. A folder that is not for this node gives disk.ErrOtherMesh,
-// disk.ErrOtherNode or disk.ErrVersion, and is left as it was.
+// disk.ErrOtherNode, disk.ErrVersion or ErrTooLarge, and is left as it was.
 func Open(cfg Config) (*Replica, error) {
 	if cfg.Pacer == nil {
 		cfg.Pacer = new(unpaced)
@@ -63,7 +63,7 @@ func (r *Replica) open() error {
 	if err != nil {
 		return err
 	}
-	p, err := replayInBothOrders(replayPlan{folder: r.folder, ledger: r.files.ledger, files: r.files.ledger.current(files),
+	p, err := replayInBothOrders(replayPlan{folder: r.folder, ledger: r.files.ledger, files: r.files.ledger.current(files), maxBytes: r.cfg.MaxBytes,
 		keepsOrphans: r.cfg.KeepsOrphans && r.folder.MetaVersion() >= firstWithReminders})
 	if err != nil {
 		return err

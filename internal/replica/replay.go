@@ -35,7 +35,7 @@ type replay struct {
 	lastHasBatches bool     // the latest of those
 	unjoined       uint64   // the first parcel that no note calls joined
 	guessed        [][]byte // the orphans of a replay in the other order
-	failed         error    // of a parcel's join in the middle of a log
+	failed         error    // of a parcel's join in the middle of a log, or ErrTooLarge
 
 	bad    []disk.Name
 	faults []error
@@ -51,6 +51,7 @@ type replayPlan struct {
 	files  map[disk.Kind][]uint64
 
 	keepsOrphans   bool
+	maxBytes       int64
 	parcelsFirstAt int // a frame's number, or 0
 }
 
@@ -133,7 +134,15 @@ func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFi
 			historyErr = p.history.restore(p.folder, p.store, c.History, p.ledger.rotten)
 		}
 		return wanted && historyErr == nil
-	}, p.store.Reload)
+	}, func(chunk []byte) error {
+		if p.overflows() { // an error from here would count as damage
+			return nil
+		}
+		return p.store.Reload(chunk)
+	})
+	if p.failed != nil {
+		return file, p.failed
+	}
 	// A checkpoint is of no use without its history: it would claim entries that it lacks.
 	if err = cmp.Or(err, historyErr); p.noteDamage(name, err) {
 		return file, errTainted
@@ -185,7 +194,7 @@ func (p *replay) readLogs() error {
 }
 
 func (p *replay) readEntry(e disk.Entry) error {
-	if p.failed != nil {
+	if p.failed != nil || e.Opens && p.overflows() {
 		return nil
 	}
 	if e.Opens {

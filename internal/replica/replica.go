@@ -54,6 +54,8 @@ type Config struct {
 	// CheckpointBytes is the least that logs and parcels hold before a
 	// checkpoint replaces them. 0 means DefaultCheckpointBytes.
 	CheckpointBytes int64
+	// MaxBytes is the largest store that Open may load. 0 means any.
+	MaxBytes int64
 	// KeepsOrphans says that the owner reviews the store and archives its orphans. Open then finds those that a crash left unsaved.
 	KeepsOrphans bool
 	// Showing, which may be nil, is called before the store takes in records: a batch at once, or a parcel key by key.

@@ -1,5 +1,22 @@
 package replica
 
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrTooLarge is returned by Open for a folder that passes Config.MaxBytes.
+var ErrTooLarge = errors.New("its store is too large for this node's memory")
+
+// overflows fails a replay before it runs out of memory.
+func (p *replay) overflows() bool {
+	if p.failed == nil && p.maxBytes > 0 && p.store.Footprint() > p.maxBytes {
+		p.failed = fmt.Errorf("%w, which has room for %d MiB. The folder is unchanged: give the node more memory, "+
+			"and empty the folder only if other nodes have all its writes", ErrTooLarge, p.maxBytes>>20)
+	}
+	return p.failed != nil
+}
+
 // LimitLogs keeps room for a checkpoint on a small disk. One starts once logs and parcels
 // hold soon, if it is not due before. Past most, the log waits for it.
 func (r *Replica) LimitLogs(soon, most int64) {

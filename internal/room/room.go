@@ -32,8 +32,13 @@ type Machine struct {
 // memoryLimit leaves room for the merge of two islands that have each reached it. The store then
 // doubles, and a node holds the parcels that it sends and takes beside it.
 func (m Machine) memoryLimit() int64 {
-	return cmp.Or(m.Store, max(m.Memory-workingMemory, m.Memory/4)*2/9)
+	return cmp.Or(m.Store, m.spareMemory()*2/9)
 }
+
+// Capacity is the largest store that a node can load at all. An operator's limit can only raise it.
+func (m Machine) Capacity() int64 { return max(m.Store, m.spareMemory()/16*15) }
+
+func (m Machine) spareMemory() int64 { return max(m.Memory-workingMemory, m.Memory/4) }
 
 // holds reports whether a node could take a whole copy of this size, with its parcel.
 func holds(r view.Room, size int64) bool { return r.Memory == 0 || size <= r.Memory*9/4 }

@@ -106,6 +106,12 @@ func (s *Store) NoteBytes() (ids, names int64) {
 	return s.history.ids.bytes(), s.history.names.bytes()
 }
 
+// Footprint is all the memory that the store takes, with its notes.
+func (s *Store) Footprint() int64 {
+	ids, names := s.NoteBytes()
+	return s.Stats().Bytes + ids + names
+}
+
 func (n notes) bytes() (sum int64) {
 	for _, p := range n {
 		sum += p.bytes

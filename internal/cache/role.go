@@ -108,6 +108,9 @@ func (p *Policy) Step(now time.Duration, needed, whole bool) {
 	}
 }
 
+// Willing reports whether the node's role or rank would have it keep a copy, if it had the room.
+func (p *Policy) Willing() bool { return p.Role == RoleKeeper || p.chosen || p.chosenAt == 0 }
+
 // Wanted reports whether the node should keep a copy.
 func (p *Policy) Wanted() bool { return p.wanted }
 

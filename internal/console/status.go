@@ -124,7 +124,7 @@ func since(s *status.Status, t *time.Time) string {
 // Unsettled says why no node of the island, this one included, should be stopped yet, or is "".
 func Unsettled(s *status.Status, hasItsRole bool) string {
 	for _, w := range s.Warnings {
-		if w.Severity == status.Critical || w.Code == "one_copy" || w.Code == "unmirrored" {
+		if w.Severity == status.Critical || w.Code == "outgrown" || w.Code == "one_copy" || w.Code == "unmirrored" {
 			return w.Message
 		}
 	}

@@ -28,6 +28,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
 	s.Merging = n.barrier.Merging() || len(n.front.Listed()) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
 	s.StoreFull = n.room.refusal
+	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()
 	s.Sites = status.SitesOf(s.Nodes)
 	if r := n.refusal; r.cause != nil && now-r.at < refusalShown {
 		s.Obstacles = []string{fmt.Sprintf("at %v, %v", r.by, r.cause)}

@@ -82,7 +82,7 @@ func (n *Node) publishStatus() {
 	if n.front.Direct() {
 		s.Role, s.Settled = "keeper", k.policy.Wanted() && n.elector.Steady() && n.replica.Store().OrphanCount() == 0
 	} else {
-		s.Settled = !k.inFeed && !k.policy.Due()
+		s.Settled = (!k.inFeed || k.conduit) && !k.policy.Due()
 	}
 	if o := n.elector.Following(); n.elector.Open() && n.barrier.Proved() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText

@@ -28,6 +28,8 @@ type keeping struct {
 	// inFeed says that the node follows the feed: it is wanted as a keeper, or
 	// still has records.
 	inFeed bool
+	// conduit says that it only passes the feed on, and holds nothing.
+	conduit bool
 	// leaving says that it has told caches and the tree to go elsewhere.
 	leaving bool
 	// Until closeUntil it holds new writes, to drop its copy once the rest are answered.
@@ -42,12 +44,15 @@ type keeping struct {
 
 func (n *Node) whole() bool { return n.standing.Joined }
 
+func (n *Node) hasDuty() bool { return n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() }
+
 func (n *Node) stepRole(now time.Duration) {
 	k := &n.keeping
-	needed := n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() || n.feed.HasChildren()
-	k.policy.Step(now, needed, n.whole())
+	conduit := n.room.outgrown && n.feed.HasChildren() && !n.hasDuty()
+	k.policy.Step(now, n.hasDuty() || n.feed.HasChildren() && !conduit, n.whole())
 	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.TailLoad() > 0
-	k.inFeed, k.leaving = k.policy.Wanted() || hasCopy, false
+	k.inFeed, k.leaving, k.conduit = k.policy.Wanted() || hasCopy || conduit, false, conduit && !hasCopy
+	n.replica.Bypass(n.room.outgrown && !n.hasDuty() && n.front.Remote() && n.requester.Idle())
 	if hasCopy && !k.policy.Wanted() {
 		stats := n.replica.Store().Stats()
 		if k.leaving = k.policy.Leaving(now, stats.Keys+stats.Tombstones); k.leaving {
@@ -77,13 +82,16 @@ func (n *Node) leave(now time.Duration) {
 	if now >= k.closeUntil || !n.requester.Idle() {
 		return
 	}
-	k.inFeed = false // so that the disk falls idle
+	// The disk must fall idle. An outgrown node may have children, which still need the feed.
+	k.inFeed = n.feed.HasChildren()
+	n.replica.Bypass(k.inFeed)
 	m := n.meta
 	m.Joined = false
 	if n.front.Drop(now, func() bool { return n.replica.Drop(now, m.encode()) }) {
 		n.env.Log.Info("gave up the copy: this node is now a cache")
 		n.meta, k.leaving = m, false
 		n.standing.Forget()
+		n.lease.Forget(now)
 	}
 }
 

@@ -23,6 +23,8 @@ func (n *Node) Tight() bool { return n.room.tight.Load() }
 
 func (n *Node) stepRoom() {
 	r, size := &n.room, n.replica.Store().Footprint()
+	// Its children may go elsewhere once it gives way, and must not be drawn back to a copy that is about to go.
+	r.gauge.OnlyRelays = (n.feed.HasChildren() || r.outgrown && n.whole()) && !n.keeping.policy.Willing() && !n.hasDuty()
 	own := r.gauge.Own(size, n.keeping.policy.Wanted(), n.whole())
 	if own.Outgrown && !r.outgrown {
 		n.env.Log.Warn("the store is too large for this node's memory, so it will keep no copy", "room_mib", own.Memory>>20)

@@ -51,9 +51,9 @@ func (l *logState) hasRoom(b record.Batch) bool {
 
 // Add makes b durable and then shows it. An urgent batch is synced at once, or
 // right after the sync under way; any other within 25 ms. Add returns false if
-// b is already accepted or the queue is full.
+// b is already accepted, the queue is full or the copy is bypassed.
 func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
-	if r.accepted.HasRange(b.Range) || !r.log.hasRoom(b) {
+	if r.bypassed || r.accepted.HasRange(b.Range) || !r.log.hasRoom(b) {
 		return false
 	}
 	r.accepted = r.accepted.Add(b.Range)

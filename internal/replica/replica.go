@@ -93,6 +93,7 @@ type Replica struct {
 	loss       loss
 
 	declines bool // see Decline
+	bypassed bool // see Bypass
 	unmarked bool // the store has changed since its last mark
 	marks    int
 	markAt   time.Duration

@@ -31,5 +31,8 @@ func (r *Replica) awaitsRoom() bool {
 // Decline says whether the store is too large for this node, which then takes in no parcel.
 func (r *Replica) Decline(declines bool) { r.declines = declines }
 
+// Bypass says whether the copy takes in no batch either, so that the feed only passes through the node.
+func (r *Replica) Bypass(bypassed bool) { r.bypassed = bypassed }
+
 // FillsGaps is false if the copy will not get what it lacks, so that the node can only pass that on.
 func (r *Replica) FillsGaps() bool { return r.Healthy() && !r.declines }

@@ -45,6 +45,9 @@ func holds(r view.Room, size int64) bool { return r.Memory == 0 || size <= r.Mem
 
 // A Gauge follows one node's room, and its island's.
 type Gauge struct {
+	// OnlyRelays says that the node has no use for a copy but to carry the feed. It then gives way at its limit, and sets none for others.
+	OnlyRelays bool
+
 	machine Machine
 	base    int64 // the store's size at the last checkpoint
 	own     view.Room
@@ -97,7 +100,7 @@ func settle(told, is int64) int64 {
 	return is
 }
 
-// limits reports whether a member's memory bounds the store. One that only carries the feed holds
+// limits reports whether a member's memory bounds the store. A standby with no whole copy holds
 // just what has passed through it, so it counts only once that has filled its room.
 func limits(m *view.Advert) bool {
 	r := m.Room
@@ -136,11 +139,16 @@ func (g *Gauge) SetView(v *view.View) {
 // Own is what the node should advertise. One that has a whole copy gives way only to two that have room.
 func (g *Gauge) Own(size int64, keeps, whole bool) view.Room {
 	if g.own.Memory > 0 {
-		g.own.Stored, g.own.Keeps = settle(g.own.Stored, size/grain*grain), keeps
-		g.own.Outgrown = !holds(g.own, g.largest) && (!whole || g.holders >= 2 || g.own.Outgrown && g.holders > 0)
+		yields := g.OnlyRelays && g.Relieved()
+		fits := holds(g.own, g.largest) && (!yields || g.largest < g.own.Memory)
+		g.own.Stored, g.own.Keeps = settle(g.own.Stored, size/grain*grain), keeps && !yields
+		g.own.Outgrown = !fits && (!whole || g.Relieved() || g.own.Outgrown && g.holders > 0)
 	}
 	return g.own
 }
+
+// Relieved reports whether two other members have a whole copy, and room for it.
+func (g *Gauge) Relieved() bool { return g.holders >= 2 }
 
 // Refusal is why a store of this size may not grow, or "".
 func (g *Gauge) Refusal(size int64) string {

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/order"
 	"atoll/internal/phrase"
@@ -259,38 +261,90 @@ links:
   - {name: bc, between: [b, c], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 30}
 `
 
+func (b bench) cutBetween(from, to []*Machine, cut bool) {
+	for _, m := range from {
+		for _, other := range to {
+			b.Cut(m, other, cut)
+			b.Cut(other, m, cut)
+		}
+	}
+}
+
+// linkBySmallRelay leaves b-0, which has little room, as the only way between the other sites.
+func (b bench) linkBySmallRelay() (hq, camp []*Machine) {
+	hq, camp = b.machines[:2], b.machines[3:]
+	b.cutBetween(hq, camp, true)
+	b.limitStores(4*testLimit, "a-0", "a-1", "c-0", "c-1")
+	b.limitStores(testLimit/8, "b-0")
+	b.Run(5 * time.Second)
+	return hq, camp
+}
+
+func (b bench) expectSettled(m *Machine) {
+	b.t.Helper()
+	if !b.RunUntil(time.Minute, func() bool { return m.unsettled() == "" }) {
+		b.t.Fatalf("%s%s", m.unsettled(), b.Describe())
+	}
+}
+
 func TestAnOutgrownKeeperThatLinksTwoSitesReadsThroughAnother(t *testing.T) {
 	onSeeds(t, loneRelay, idle(), func(b bench) {
 		relay := b.Machine("b-0")
-		cut := func(from, to []*Machine, cut bool) {
-			for _, m := range from {
-				for _, other := range to {
-					b.Cut(m, other, cut)
-					b.Cut(other, m, cut)
-				}
-			}
-		}
-		hq, camp := b.machines[:2], b.machines[3:]
-		cut(hq, camp, true)
-		b.limitStores(4*testLimit, "a-0", "a-1", "c-0", "c-1")
-		b.limitStores(testLimit/8, relay.ID)
-		b.Run(5 * time.Second)
+		others := slices.Concat(b.linkBySmallRelay())
 		b.set("a-0", "beds", "1")
 		b.Run(time.Second)
-		cut(hq, []*Machine{relay}, true)
-		cut(camp, []*Machine{relay}, true)
+		b.cutBetween(others, []*Machine{relay}, true)
 		b.Run(5 * time.Second)
 		b.set("a-0", "beds", "2")
 		for i := range 30 {
 			b.save("a-0", photo("photo", i))
 		}
 		b.Run(6 * time.Second)
-		cut(hq, []*Machine{relay}, false)
-		cut(camp, []*Machine{relay}, false)
-		b.Run(40 * time.Second)
+		b.cutBetween(others, []*Machine{relay}, false)
+		b.Run(27 * time.Second) // past any excuse for a merge
 		b.awaitValues("beds", "2")
-		b.Kill(relay, false)
-		b.Start(relay, scenario.DiskKept) // with no limit, or its copy could never be like the others
+		b.expectSettled(relay)
+	})
+}
+
+func TestASmallCacheThatLinksTwoSitesNeverFillsTheStore(t *testing.T) {
+	o := Defaults()
+	o.Roles = []cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache, cache.RoleAuto}
+	onSeeds(t, loneRelay, o, func(b bench) {
+		relay := b.Machine("b-0")
+		b.linkBySmallRelay()
+		for i := range 80 {
+			if o := b.try("c-1", photo("photo", i)); o.Fate != order.Saved {
+				b.t.Fatalf("value %d: %+v", i, o)
+			}
+			b.Run(100 * time.Millisecond)
+		}
+		b.expectSettled(relay)
+		if relay.Node.Status().Joined {
+			b.t.Error("the relay has kept its copy")
+		}
+		b.awaitValues("photo79", string(photo("photo", 79).Value))
+	})
+}
+
+func TestAnEmptiedKeeperThatCannotCopyTheStoreIsNotSettled(t *testing.T) {
+	onSeeds(t, fastTrio, idle(), func(b bench) {
+		for i := range 30 {
+			b.save("a-0", photo("photo", i))
+		}
+		b.limitStores(testLimit/8, "a-0", "a-1", "a-2")
+		emptied := b.Machine("a-2")
+		b.expectSettled(emptied)
+		b.Kill(emptied, false)
+		b.Start(emptied, scenario.DiskEmpty)
+		b.limitStores(testLimit/8, emptied.ID)
+		if b.RunUntil(20*time.Second, func() bool { return emptied.unsettled() == "" }) || !strings.Contains(emptied.unsettled(), "too large") {
+			b.t.Fatalf("it says %q:%s", emptied.unsettled(), b.Describe())
+		}
+		b.limitStores(4*testLimit, emptied.ID)
+		if b.expectSettled(emptied); !emptied.Node.Status().Joined {
+			b.t.Error("it has no copy")
+		}
 	})
 }
 

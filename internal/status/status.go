@@ -28,6 +28,8 @@ type Status struct {
 	Merging bool `json:"merging"`
 	// StoreFull is why writes that would grow the store are refused. Only a keeper can tell.
 	StoreFull string `json:"store_full,omitempty"`
+	// Outgrown says that this node should keep a copy and is too small to, with no two others that have room in its place. It shows in a warning.
+	Outgrown bool `json:"-"`
 	// Route is the hops from this node to the host, which is the last of them.
 	Route   []string `json:"route"`
 	Members int      `json:"members"` // how many of Nodes are reachable

@@ -27,6 +27,7 @@ func TestWarnings(t *testing.T) {
 		},
 		"one_copy This island has only one whole copy of the data: b.": func(s *Status) { s.Nodes[1].Role = "keeper" },
 		"unmirrored":       func(s *Status) { s.Unmirrored = true },
+		"outgrown":         func(s *Status) { s.Outgrown = true },
 		"no_host":          func(s *Status) { s.Host, s.Serving = "", false },
 		"commands_failing": func(s *Status) { s.Traffic = Traffic{Reads: Rates{PerS: 9000}, Writes: Rates{PerS: 10, FailedPerS: 1}} },
 		"no_keeper":        func(s *Status) { s.Partial, s.Serving = true, false },

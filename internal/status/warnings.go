@@ -54,6 +54,10 @@ var rules = []rule{
 		func(s *Status) string {
 			return when(s.StoreFull != "", "Writes that add data are refused, since "+s.StoreFull+".")
 		}},
+	{"outgrown", Degraded, "Give it more memory, or delete keys. Empty no other keeper's folder until then.",
+		func(s *Status) string {
+			return when(s.Outgrown, "The store is too large for this node, so it keeps no copy, and no two other nodes have room for one.")
+		}},
 	{"cannot_link", Degraded, "Check this node's seeds, and that those machines have the same secret and release.",
 		func(s *Status) string {
 			return naming("Cannot link: ", s.Obstacles, func(why string) string { return why })

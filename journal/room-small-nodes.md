@@ -22,5 +22,4 @@ The error names IDs when they are a quarter of the store.
 **On the way.** The first guess for the site was that endless fetches kept it from falling idle; `owesRescue` alone was the cause.
 The relay's test passed without the fix until the relay had a site of its own.
 
-**Still open.** IDs can still fill the store of a small keeper (`room-ids-fill-empty-store`).
-A small relay keeps all that it carries, so it stops new keys once that fills its room. An outgrown relay does not pass `atoll status --wait`.
+**Fixed later.** [That loser](outgrown-keepers-dropped-a-loser.md), [the IDs](ids-filled-the-store.md), and [a relay that kept all that it carried](small-relay-filled-the-store.md).

@@ -22,7 +22,10 @@ func (n *Node) Measured(m room.Machine) { n.room.gauge.Measured(m, n.replica.Sto
 func (n *Node) Tight() bool { return n.room.tight.Load() }
 
 func (n *Node) stepRoom() {
-	r, size := &n.room, n.replica.Store().Footprint()
+	r := &n.room
+	ids, names := n.replica.Store().NoteBytes()
+	r.gauge.Notes = ids + names
+	size := n.replica.Store().Stats().Bytes + r.gauge.Notes
 	// Its children may go elsewhere once it gives way, and must not be drawn back to a copy that is about to go.
 	r.gauge.OnlyRelays = (n.feed.HasChildren() || r.outgrown && n.whole()) && !n.keeping.policy.Willing() && !n.hasDuty()
 	own := r.gauge.Own(size, n.keeping.policy.Wanted(), n.whole())
@@ -36,9 +39,8 @@ func (n *Node) stepRoom() {
 	if tight := r.gauge.Tight(size); tight != r.tight.Load() {
 		r.tight.Store(tight)
 	}
-	ids, _ := n.replica.Store().NoteBytes()
-	r.refusal = room.Blame(r.gauge.Refusal(size), size, ids)
+	r.refusal = r.gauge.Refusal(size)
 	if h, ok := n.duty.(*order.Host); ok {
-		h.NoRoom = r.refusal
+		h.NoRoom, h.NoteRoom = r.refusal, r.gauge.NoteRoom()
 	}
 }

@@ -175,7 +175,7 @@ func (s *sequencer) ended(e epoch.Tag) bool { return e == s.tag || s.Roll.Ended(
 
 func (s *sequencer) full() bool {
 	ids, names := s.store.NoteBytes()
-	return ids+names >= MaxNoteBytes
+	return ids+names >= min(MaxNoteBytes, cmp.Or(s.NoteRoom, MaxNoteBytes))
 }
 
 // fenced reports whether a request must not run, since its outcome was asked for.

@@ -36,9 +36,11 @@ type sequencer struct {
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
 	NoRoom string
-	tag    epoch.Tag
-	own    frontier.Frontier
-	fences bool // some request may be fenced
+	// NoteRoom lowers MaxNoteBytes, unless it is 0.
+	NoteRoom int64
+	tag      epoch.Tag
+	own      frontier.Frontier
+	fences   bool // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
 	steps   []step

@@ -47,6 +47,8 @@ func holds(r view.Room, size int64) bool { return r.Memory == 0 || size <= r.Mem
 type Gauge struct {
 	// OnlyRelays says that the node has no use for a copy but to carry the feed. It then gives way at its limit, and sets none for others.
 	OnlyRelays bool
+	// Notes is the part of the store's size that IDs take. No delete frees that, so it has a limit of its own.
+	Notes int64
 
 	machine Machine
 	base    int64 // the store's size at the last checkpoint
@@ -55,6 +57,7 @@ type Gauge struct {
 	limit    int64
 	node     string // whose limit that is
 	resource string
+	noteRoom int64
 	largest  int64 // of the members' copies
 	holders  int   // other members that have a whole copy, and room for the largest
 }
@@ -69,7 +72,7 @@ func (g *Gauge) Measured(m Machine, size int64) {
 	if d := m.Disk; d.Total > 0 {
 		// The last checkpoint, the next, and as much again in logs.
 		spare := d.Usable() - min(diskMargin, d.Total/8) - 3*g.nextCheckpoint(size)
-		g.own.Disk = settle(g.own.Disk, min(max(1, size+spare/3), ampleDisk))
+		g.own.Disk = settle(g.own.Disk, min(max(1, size-g.Notes+spare/3), ampleDisk))
 	}
 }
 
@@ -126,6 +129,7 @@ func (g *Gauge) SetView(v *view.View) {
 			second = m
 		}
 	}
+	g.noteRoom = g.limit
 	if second != nil && diskRoom(second) < g.limit {
 		g.limit, g.node, g.resource = diskRoom(second), second.ID, "disk"
 	}
@@ -150,20 +154,19 @@ func (g *Gauge) Own(size int64, keeps, whole bool) view.Room {
 // Relieved reports whether two other members have a whole copy, and room for it.
 func (g *Gauge) Relieved() bool { return g.holders >= 2 }
 
+// NoteRoom is how much the IDs may take beside the keys: as much as those, on the smallest keeper.
+func (g *Gauge) NoteRoom() int64 { return g.noteRoom }
+
 // Refusal is why a store of this size may not grow, or "".
 func (g *Gauge) Refusal(size int64) string {
-	if size < g.limit {
+	if size-g.Notes < g.limit {
 		return ""
 	}
-	return fmt.Sprintf("%s: the %s of %s has room for %d MiB; delete keys, or give it more", phrase.StoreFull, g.resource, g.node, g.limit>>20)
-}
-
-// Blame adds to a refusal how much of the store is IDs, if that is much, since no delete frees them.
-func Blame(refusal string, size, ids int64) string {
-	if refusal == "" || ids < size/4 {
-		return refusal
+	refusal := fmt.Sprintf("%s: the %s of %s has room for %d MiB; delete keys, or give it more", phrase.StoreFull, g.resource, g.node, g.limit>>20)
+	if g.resource == "disk" && g.Notes >= size/4 {
+		refusal += fmt.Sprintf("; the IDs of recent requests take %d MiB more until they expire, and no delete frees that", g.Notes>>20)
 	}
-	return fmt.Sprintf("%s; the IDs of recent requests take %d MiB of it until they expire, and no delete frees that", refusal, ids>>20)
+	return refusal
 }
 
 // Tight reports whether the host may be refusing writes, as far as a node with a store of this size can tell.

@@ -101,11 +101,13 @@ func TestANodeWithNoCopyLimitsTheStoreOnlyByWhatItHolds(t *testing.T) {
 	}
 }
 
-func TestARefusalNamesIDsThatFillTheStore(t *testing.T) {
-	if got := Blame("full", 34*mib, 33*mib); !strings.Contains(got, "IDs of recent requests take 33 MiB") {
-		t.Errorf("with many IDs: %q", got)
-	}
-	if few, none := Blame("full", 34*mib, mib), Blame("", 34*mib, 33*mib); few != "full" || none != "" {
-		t.Errorf("with few: %q; with room: %q", few, none)
+func TestARefusalNamesIDsThatFillADisk(t *testing.T) {
+	small := view.Room{Disk: mib}
+	for notes, want := range map[int64]string{33 * mib: "IDs of recent requests take 33 MiB", mib: "give it more"} {
+		g := Gauge{Notes: notes}
+		g.SetView(island(small, small))
+		if got := g.Refusal(34 * mib); !strings.Contains(got, want) || strings.Contains(got, "IDs") != (notes > mib) {
+			t.Errorf("with %d in IDs: %q", notes, got)
+		}
 	}
 }

@@ -88,6 +88,25 @@ func TestDeletedKeysCountTowardsTheLimit(t *testing.T) {
 	})
 }
 
+func TestIDsHaveALimitOfTheirOwn(t *testing.T) {
+	onSeeds(t, fastTrio, idle(), func(b bench) {
+		b.limitStores(testLimit, "a-2")
+		swap := photo("photo", 0)
+		swap.WantOld = true // so that each ID keeps a value
+		for i := 0; ; i++ {
+			o := b.tryAll("a-1", record.Once(nil, fmt.Append(nil, i), []record.Op{swap})...)
+			if o.Fate != order.Saved || i > 70 {
+				b.t.Fatalf("ID %d: fate %d, %s", i, o.Fate, o.Reason)
+			} else if o.Results[0].Verdict() == record.TooMany && i > 25 {
+				break
+			}
+		}
+		if saved, _ := b.fillStore("a-1", "other"); saved < 25 {
+			b.t.Errorf("only %d values fit", saved)
+		}
+	})
+}
+
 func TestAMergePastTheLimitLosesNothing(t *testing.T) {
 	onSeeds(t, largeSites, idle(), func(b bench) {
 		b.limitStores(testLimit, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")

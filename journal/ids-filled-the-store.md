@@ -1,0 +1,13 @@
+# IDs alone made a store of one key full
+
+**Found by** a model-run tester of the store's limit (`cases/room-ids-fill-empty-store`).
+
+**How it showed.** On keepers of 350 MB, 304,000 increments of one counter under IDs made the island refuse every new key for ten minutes. No delete could help.
+
+**Cause.** IDs counted towards the store's limit, but were themselves held only to a fixed 96 MiB.
+
+**Fix.** Each has its own limit. IDs no longer count as keys, and may take no more than the keys may. So they cannot run a small keeper out of memory either.
+
+**Test.** `TestIDsHaveALimitOfTheirOwn` in `sim`.
+
+**Cost.** An island whose limit is under 96 MiB remembers fewer IDs, and answers `TRYAGAIN` for new ones sooner.

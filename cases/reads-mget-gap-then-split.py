@@ -4,7 +4,8 @@
 An app at hq runs MSET a 1 b 1 on a new pair, and 0.3 s later INCR b. So a pair is only ever (nil, nil), (1, 1) or (1, 2).
 The camp's gateway is killed. Just as new writes reach the camp again, its link to hq breaks for good.
 Five seconds later an app at the camp reads all pairs, together and one by one. The camp cannot have the missing half, so it may
-refuse a pair, but only one whose b it shows as 2: no other can be ahead of its a. With --control the link breaks 2 s later.
+refuse keys, but only where it shows a write to one and lacks an earlier write that may have been to another. Some pair must really be torn.
+With --control the link breaks 2 s later.
 """
 
 import asyncio
@@ -16,25 +17,35 @@ NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "hq2": ("hq", 16), "camp0": ("cam
 LEGAL = [[None, None], ["1", "1"], ["1", "2"]]
 
 
+def ahead(writes, alone):
+    """The pairs whose b was incremented after a write that the camp lacks, and whose a was not set after that write."""
+    shown = [alone[i][0] == "1" if kind == "mset" else alone[i][1] == "2" for kind, i in writes]
+    place = {write: n for n, write in enumerate(writes)}
+    incremented = {i: n for (kind, i), n in place.items() if kind == "incr" and shown[n]}
+    return {i for i, n in incremented.items() if not all(shown[place.get(("mset", i), 0) : n])}, shown != sorted(shown, reverse=True)
+
+
 async def test(mesh, control):
     await mesh.up()
-    last = 0
+    last, log, torn = 0, [], 0
 
     async def write():
         nonlocal last
         c, saved = await mesh.connect("hq0"), []
         while True:
             last += 1
+            log.append(("mset", last))
             if await c("MSET", f"a:{last}", 1, f"b:{last}", 1, "last", last) == "OK":
                 saved.append((time.monotonic(), last))
             while saved and saved[0][0] < time.monotonic() - 0.3:
-                await c("INCR", f"b:{saved.pop(0)[1]}")
+                log.append(("incr", saved.pop(0)[1]))
+                await c("INCR", f"b:{log[-1][1]}")
             await asyncio.sleep(0.01)
 
     app = asyncio.create_task(write())
     for attempt in range(1, 4):
         await asyncio.sleep(3)
-        c, first = await mesh.connect("camp2"), last
+        c, first, began = await mesh.connect("camp2"), last, len(log)
         await mesh.stop("camp0")
         await asyncio.sleep(0.2)
         seen = (await c("ATOLL.PEEK", "last"))[1]
@@ -47,18 +58,27 @@ async def test(mesh, control):
         values = await c("MGET", *[k for i in pairs for k in (f"a:{i}", f"b:{i}")])
         if app.done() or control and isinstance(values, Refusal):
             raise SetupFailed(f"no answer: {values}")
+        alone = {i: [await c("GET", f"a:{i}"), await c("GET", f"b:{i}")] for i in range(1, pairs.stop)}
+        if any(isinstance(value, Refusal) for pair in alone.values() for value in pair):
+            return True, f"at attempt {attempt}, a key was refused by itself"
+        may_refuse, gap = ahead([write for write in log[began:] if write[1] in alone], alone)
+        torn += sum(alone[i] not in LEGAL for i in pairs)
+        if isinstance(values, Refusal) and not gap:
+            return True, f"at attempt {attempt}, all pairs together were refused, with no write missing: {values}"
         shown = [] if isinstance(values, Refusal) else [(i, values[2 * j : 2 * j + 2]) for j, i in enumerate(pairs)]
         for i in pairs:
             if not isinstance(pair := await c("MGET", f"a:{i}", f"b:{i}"), Refusal):
                 shown.append((i, pair))
-            elif await c("GET", f"b:{i}") != "2":
+            elif i not in may_refuse:
                 return True, f"at attempt {attempt}, pair {i} was refused, though it is in step: {pair}"
         if odd := [(i, pair) for i, pair in shown if pair not in LEGAL]:
             return True, f"at attempt {attempt}, 5 s into the split, {len(odd)} pairs were in a state that never existed, such as {odd[0]}"
         mesh.split()
         mesh.start("camp0")
         await mesh.settle()
-    return False, "every pair was in a state that it had had"
+    if not (control or torn):
+        raise SetupFailed("no split left half of an MSET at the camp")
+    return False, f"every pair was in a state that it had had, and {torn} torn ones were refused"
 
 
 run(NODES, test, delay=lambda a, b: 0 if NODES[a][0] == NODES[b][0] else 0.05)

@@ -44,16 +44,22 @@ func (b bench) heal(node string) {
 func TestAnOverdueMergeExcusesNothingAndStopsNoPlainSet(t *testing.T) {
 	onSeeds(t, thinPair, idle(), func(b bench) {
 		b.splitOver(240)
+		b.set("a-0", "lock", "taken")
+		b.save("a-0", addOne)
 		healed := b.now
 		b.heal("b-4")
 		b.keepsServing(20*time.Second, 500*ms, farReaders...)
 		b.Run(healed + mergeLimit - b.now)
-		for _, id := range farReaders {
-			if o := b.try(id, record.Op{Kind: record.Set, Key: []byte("k"), Cond: record.IfEqual, Match: []byte("gone"), WantOld: true}); o.Fate == order.Saved && string(o.Results[0].Old) != "new" {
-				b.t.Errorf("%s took a condition without the other side's writes: %+v", id, o)
+		for i, id := range farReaders {
+			if r := b.insist(id, ifAbsent("lock", id)); r.Status != record.Skipped {
+				b.t.Errorf("%s took a condition without the other side's writes: %+v", id, r)
+			}
+			if sum := b.insist(id, addOne).Number; sum != int64(2+i) {
+				b.t.Errorf("an increment at %s gave %d", id, sum)
 			}
 			b.set(id, "plain", "v")
 		}
+		b.stillMerging("b-0", "a-0")
 		b.neverStale(healed, 3*time.Second, farReaders...)
 		b.save("a-2", addOne)
 		if b.hostChanges("b-1", 15*time.Second) > 0 {

@@ -43,7 +43,7 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 		parts, err := as[[]any](page.Value, page.Err)
 		if err != nil {
 			return Dump{}, err
-		} else if len(parts) != 3 {
+		} else if len(parts) < 3 {
 			return Dump{}, errUnexpected(parts)
 		}
 		list, err := asConflicts(parts[1], nil)
@@ -53,7 +53,7 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 		if lists = append(lists, list); parts[2] == nil {
 			slices.Reverse(lists)
 			d.Value, d.Exists = parts[0].(string)
-			d.Conflicts = slices.Concat(lists...)
+			d.Conflicts, d.Partial = slices.Concat(lists...), len(parts) > 3 && parts[3] == int64(1)
 			return d, nil
 		}
 		page = c.DoMany(ctx, append(slices.Clip(command), parts[2]))[0]
@@ -81,6 +81,9 @@ type Dump struct {
 	Key, Value string
 	Exists     bool
 	Conflicts  []Conflict
+	// Partial is set by [Client.DumpManyAt] if the value rests on a write of several keys, such as
+	// an MSET, that the snapshot may have only in part. A split or a merge can keep the rest away.
+	Partial bool
 }
 
 // DumpMany reads any number of keys in pipelines, each at a moment of its own. The dumps are in the order of the keys.

@@ -18,4 +18,4 @@ History only grows, so a snapshot needs only its ends. `ATOLL.DUMPAT` reads a ke
 **Tests.** `TestABackupHasAllKeysAsTheyWereAtOneMoment` and `TestABackupStartsAgainOnceItsSnapshotHasGone` in `bulk`, on a keeper and a cache. `TestEachSnapshotStaysAsItWas` in `store`.
 
 **Cost.** The keeper holds one old state for each key that changes, until 15 s after the backup. A restart or a change of keeper starts the backup again. One to standard output needs room in `TMPDIR`.
-A backup waits while its keeper joins a parcel, and is refused on a cache that has shown writes which its keepers lack. `atoll export` still reads each key at its own moment, since it streams.
+A backup waits while its keeper joins a parcel, and is refused on a cache that has shown writes which its keepers lack. `atoll export` [came later](export-half-mset.md).

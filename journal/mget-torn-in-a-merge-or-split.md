@@ -21,4 +21,4 @@ While a hole is in reach, any later write of its log puts a key ahead. After a s
 - `cases/gate-brief-heal-stops-mget.py`: one increment in a brief merge had its key refused for the whole next split.
 - `cases/gate-half-mset-reaches-third-site.py`: a third site got the half in a parcel, and knew of no hole. The half is now told from the state itself, which also holds across a restart.
 
-**Still open.** A split that cuts a merge just after such a compare-and-set leaves its result beside the old half. A keeper that restarts in a split forgets a gap, and then refuses only a value that was set in it.
+**Left.** A split that cut a merge just after such a compare-and-set left its result beside the old half, until [values named their ties](backup-in-a-cut-merge.md). A keeper that restarts in a split forgets a gap. It still shows no half write, but may show one `SET` without an earlier one.

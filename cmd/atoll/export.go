@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 type saveFlags struct {
 	prefix string
 	force  bool
+	asIs   bool
 }
 
 func (f *saveFlags) add(cmd *cobra.Command) {
@@ -25,32 +27,60 @@ func (f *saveFlags) add(cmd *cobra.Command) {
 	// Saves removing the old file first; that gain was not measured. Off, since that file may be the only backup. Give it
 	// in a job that reuses one name. No journal entry covers it.
 	cmd.Flags().BoolVar(&f.force, "force", false, "replace FILE if it exists")
+	// Gives a site a backup in a split that has cut a merge short. Off, since the file then has a state that never existed.
+	// Give it where such a backup is better than none, as in a scheduled job. See journal/backup-in-a-cut-merge.md.
+	cmd.Flags().BoolVar(&f.asIs, "as-is", false, "save the keys even if a split has left only part of an MSET here")
 }
 
-// save runs fill on a new file, or on standard output, under a progress bar.
-func (f *saveFlags) save(ctx context.Context, cmd *cobra.Command, c *client.Client, path string, fill func(out io.Writer, progress func(int)) error) error {
-	err := awaitWholeIsland(ctx, cmd, c, "another island's writes may be missing")
-	if err != nil {
-		return err
-	}
-	total := int64(-1)
-	if path == "-" && console.IsTerminal(cmd.OutOrStdout()) {
-		total = 0 // the rows are their own progress
-	} else if f.prefix == "" {
-		if total, err = c.Size(ctx); err != nil {
+// A filler reads the mesh's keys into a file.
+type filler func(out io.Writer, progress func(int)) (bulk.Saved, error)
+
+// save gives a new file, or standard output, what fill writes, once that is whole.
+func (f *saveFlags) save(ctx context.Context, cmd *cobra.Command, c *client.Client, path string, fill filler) (saved bulk.Saved, err error) {
+	err = bulk.Persist(func() error {
+		if err := awaitWholeIsland(ctx, cmd, c, "another island's writes may be missing"); err != nil {
 			return err
+		}
+		read := func(out io.Writer) (err error) {
+			if saved, err = f.underBar(ctx, cmd, c, out, fill); err != nil {
+				return err
+			}
+			return f.judge(cmd, saved)
+		}
+		if path == "-" { // a pipe cannot start again
+			return bulk.WriteWhole(cmd.OutOrStdout(), read)
+		}
+		return bulk.WriteFile(path, f.force, read)
+	})
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err) // which signal, if one ended it
+	}
+	return saved, err
+}
+
+func (f *saveFlags) underBar(ctx context.Context, cmd *cobra.Command, c *client.Client, out io.Writer, fill filler) (_ bulk.Saved, err error) {
+	total := int64(-1)
+	if f.prefix == "" {
+		if total, err = c.Size(ctx); err != nil {
+			return bulk.Saved{}, err
 		}
 	}
 	bar := console.NewBar(cmd.ErrOrStderr(), "Reading", total, false)
 	defer bar.Close()
-	if path == "-" {
-		err = fill(cmd.OutOrStdout(), bar.Add)
-	} else {
-		err = bulk.WriteFile(path, f.force, func(out io.Writer) error { return fill(out, bar.Add) })
+	return fill(out, bar.Add)
+}
+
+// judge refuses a file that may have part of a write, unless the user has asked for that.
+func (f *saveFlags) judge(cmd *cobra.Command, saved bulk.Saved) error {
+	if saved.Partial == 0 {
+		return nil
 	}
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err) // which signal, if one ended it
+	problem := fmt.Sprintf("this island has only part of a write of several keys, such as an MSET, in %s, starting with %q",
+		console.Count(saved.Partial, "key"), saved.FirstPartial)
+	if !f.asIs {
+		return errors.New(problem + ": wait for the merge, set those keys again, or give --as-is to save them as they are")
 	}
+	cmd.PrintErrln("warning: " + problem)
 	return nil
 }
 
@@ -69,18 +99,8 @@ FILE appears only once it is whole. - is standard output.`,
 		if args[0] == "-" && console.IsTerminal(cmd.OutOrStdout()) {
 			return errors.New("a backup is not text: name a file, or use a pipe")
 		}
-		var saved bulk.Counts
-		err := bulk.Persist(func() error {
-			return flags.save(ctx, cmd, c, args[0], func(out io.Writer, progress func(int)) error {
-				fill := func(out io.Writer) (err error) {
-					saved, err = bulk.Backup(ctx, c, flags.prefix, out, progress)
-					return err
-				}
-				if args[0] == "-" { // a pipe cannot start again
-					return bulk.WriteWhole(out, fill)
-				}
-				return fill(out)
-			})
+		saved, err := flags.save(ctx, cmd, c, args[0], func(out io.Writer, progress func(int)) (bulk.Saved, error) {
+			return bulk.Backup(ctx, c, flags.prefix, out, progress)
 		})
 		if err == nil {
 			cmd.PrintErrf("Backed up %s and %s.\n", console.Count(saved.Keys, "key"), console.Count(saved.Conflicts, "conflict"))
@@ -96,7 +116,7 @@ func newExportCommand() *cobra.Command {
 		Use:   "export [FILE]",
 		Short: "Write keys and values as CSV or JSON Lines",
 		Long: `Writes keys and values in the order of the keys, to FILE or standard output.
-"atoll import" reads them back exactly.
+All are as they were at one moment, and "atoll import" reads them back exactly.
 
 In CSV, a cell that a spreadsheet would run as a formula, or rewrite as a number or
 a date, gets a leading apostrophe, and binary data is in base64. A third column says so.`,
@@ -113,10 +133,8 @@ a date, gets a leading apostrophe, and binary data is in base64. A third column 
 		} else if format == "" && path != "-" {
 			return errors.New("end the file's name in .csv or .jsonl, or give --format")
 		}
-		var saved bulk.Counts
-		err = flags.save(ctx, cmd, c, path, func(out io.Writer, progress func(int)) (err error) {
-			saved, err = bulk.Export(ctx, c, flags.prefix, sheet.NewWriter(out, format), progress)
-			return err
+		saved, err := flags.save(ctx, cmd, c, path, func(out io.Writer, progress func(int)) (bulk.Saved, error) {
+			return bulk.Export(ctx, c, flags.prefix, sheet.NewWriter(out, format), progress)
 		})
 		if err == nil {
 			cmd.PrintErrf("Exported %s.\n", console.Count(saved.Keys, "key"))

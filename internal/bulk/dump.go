@@ -15,11 +15,18 @@ const (
 	keysPerRead = 30
 )
 
-// Values calls each for every key with the prefix, in byte order. A key that has
-// a value throughout is given once, with a value that it had meanwhile.
-func Values(ctx context.Context, c *client.Client, prefix string, each func(backup.Record) error) error {
-	read := func(ctx context.Context, keys []string) ([]backup.Record, error) { return readValues(ctx, c, keys) }
-	return inOrder(ctx, pages(c.ScanPage, prefix), read, forEach(each))
+// atOneMoment calls each for every key with the prefix that was ever written, in byte order, as it was at one moment.
+// If it gives client.ErrNoSnapshot, what each got is of no use; see Persist.
+func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func(client.Dump) error) error {
+	snapshot, err := c.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	read := func(ctx context.Context, keys []string) ([]client.Dump, error) {
+		return c.DumpManyAt(ctx, snapshot, keys...)
+	}
+	// No key leaves that list, so it has all of the snapshot's.
+	return inOrder(ctx, pages(c.WrittenPage, prefix), read, forEach(each))
 }
 
 // Histories calls each for every key with the prefix that has conflicts, deleted ones too.

@@ -14,32 +14,41 @@ import (
 	"atoll/internal/sheet"
 )
 
+// Saved says what a backup or an export holds.
+type Saved struct {
+	Counts
+	// Partial counts the keys that rest on a write of several keys which the file may have only in part.
+	Partial      int64
+	FirstPartial []string // the first ten of them
+}
+
+// save gives write the values of the keys with the prefix, and perhaps their conflicts.
+func save(ctx context.Context, c *client.Client, prefix string, conflicts bool, progress func(records int), write func(backup.Record) error) (n Saved, err error) {
+	write = n.counting(progress, write)
+	err = atOneMoment(ctx, c, prefix, func(d client.Dump) (err error) {
+		if d.Partial {
+			if n.Partial++; n.Partial <= 10 {
+				n.FirstPartial = append(n.FirstPartial, d.Key)
+			}
+		}
+		if d.Exists {
+			err = write(backup.Record{Key: d.Key, Value: d.Value})
+		}
+		for i := 0; conflicts && i < len(d.Conflicts) && err == nil; i++ {
+			err = write(backup.Record{Key: d.Key, Conflict: &d.Conflicts[i]})
+		}
+		return err
+	})
+	return n, err
+}
+
 // Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment.
-// If it gives client.ErrNoSnapshot, what it wrote is of no use; see Persist.
-func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer, progress func(records int)) (n Counts, err error) {
-	snapshot, err := c.Snapshot(ctx)
-	if err != nil {
-		return n, err
-	}
+func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer, progress func(records int)) (n Saved, err error) {
 	w, err := backup.NewWriter(out)
 	if err != nil {
 		return n, err
 	}
-	write := n.counting(progress, w.Write)
-	read := func(ctx context.Context, keys []string) ([]client.Dump, error) {
-		return c.DumpManyAt(ctx, snapshot, keys...)
-	}
-	// No key leaves that list, so it has all of the snapshot's.
-	err = inOrder(ctx, pages(c.WrittenPage, prefix), read, forEach(func(d client.Dump) (err error) {
-		if d.Exists {
-			err = write(backup.Record{Key: d.Key, Value: d.Value})
-		}
-		for i := 0; i < len(d.Conflicts) && err == nil; i++ {
-			err = write(backup.Record{Key: d.Key, Conflict: &d.Conflicts[i]})
-		}
-		return err
-	}))
-	if err != nil {
+	if n, err = save(ctx, c, prefix, true, progress, w.Write); err != nil {
 		return n, err
 	}
 	return n, w.Close()
@@ -47,14 +56,14 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 
 const backupTries = 10
 
-// Persist runs a backup again whenever a restart or a change of keeper has taken its snapshot.
+// Persist runs a backup or an export again whenever a restart or a change of keeper has taken its snapshot.
 func Persist(backUp func() error) (err error) {
 	for range backupTries {
 		if err = backUp(); !errors.Is(err, client.ErrNoSnapshot) {
 			return err
 		}
 	}
-	return fmt.Errorf("the backup had to start again %d times: %w", backupTries, err)
+	return fmt.Errorf("the reading had to start again %d times: %w", backupTries, err)
 }
 
 // WriteWhole gives out what fill writes, but only once that has succeeded. So out cannot slow it either.
@@ -73,9 +82,9 @@ func WriteWhole(out io.Writer, fill func(io.Writer) error) error {
 	return err
 }
 
-// Export writes the values of the keys with the prefix.
-func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer, progress func(records int)) (n Counts, err error) {
-	if err := Values(ctx, c, prefix, n.counting(progress, func(r backup.Record) error { return w.Write(r.Key, r.Value) })); err != nil {
+// Export writes the values of the keys with the prefix, all as they were at one moment.
+func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer, progress func(records int)) (n Saved, err error) {
+	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error { return w.Write(r.Key, r.Value) }); err != nil {
 		return n, err
 	}
 	return n, w.Flush()

@@ -15,6 +15,7 @@ import (
 	"atoll/internal/backup"
 	"atoll/internal/bulk"
 	"atoll/internal/drill/meshtest"
+	"atoll/internal/sheet"
 )
 
 // Each key's conflict is restored in the middle of the backup. One key was deleted, and has no conflict afterwards.
@@ -55,17 +56,26 @@ func TestABackupHasEachKeyAsItWasAtOneMoment(t *testing.T) {
 	})
 }
 
-// backUpBeside runs meanwhile once the backup has its first key, of more than it reads ahead, and returns the first and last values.
+const filled = 12_000
+
+// fill sets more keys than a job reads ahead, and returns the first and last.
+func fill(t *testing.T, c *client.Client, prefix string) (first, last string) {
+	all := map[string]string{}
+	for i := range filled {
+		all[fmt.Sprint(prefix, 100_000+i)] = "old"
+	}
+	meshtest.Must(t, c.SetMany(t.Context(), all))
+	return prefix + "100000", fmt.Sprint(prefix, 100_000+filled-1)
+}
+
+// backUpBeside runs meanwhile once the backup has its first key, and returns the first and last values.
 func backUpBeside(t *testing.T, addr string, meanwhile func(c *client.Client, first, last string)) (values []string) {
 	c, err := client.New(client.Options{Addrs: []string{addr}})
 	meshtest.Must(t, err)
 	defer c.Close()
-	prefix, all := meshtest.Prefix(t), map[string]string{}
-	for i := range 12_000 {
-		all[fmt.Sprint(prefix, 100_000+i)] = "old"
-	}
-	meshtest.Must(t, c.SetMany(t.Context(), all))
-	once := sync.OnceFunc(func() { meanwhile(c, prefix+"100000", prefix+"111999") })
+	prefix := meshtest.Prefix(t)
+	first, last := fill(t, c, prefix)
+	once := sync.OnceFunc(func() { meanwhile(c, first, last) })
 	var file bytes.Buffer
 	meshtest.Must(t, bulk.Persist(func() error {
 		return bulk.WriteWhole(&file, func(out io.Writer) error {
@@ -77,7 +87,7 @@ func backUpBeside(t *testing.T, addr string, meanwhile func(c *client.Client, fi
 		values = append(values, r.Value)
 		return nil
 	}))
-	if len(values) != len(all) {
+	if len(values) != filled {
 		t.Fatalf("the backup has %d keys", len(values))
 	}
 	return []string{values[0], values[len(values)-1]}
@@ -91,6 +101,30 @@ func TestABackupHasAllKeysAsTheyWereAtOneMoment(t *testing.T) {
 			}
 		}); !slices.Equal(got, []string{"old", "old"}) {
 			t.Errorf("the backup has %q", got)
+		}
+	})
+}
+
+func TestAnExportHasAllKeysAsTheyWereAtOneMoment(t *testing.T) {
+	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+		c, err := client.New(client.Options{Addrs: []string{addr}})
+		meshtest.Must(t, err)
+		defer c.Close()
+		prefix := meshtest.Prefix(t)
+		first, last := fill(t, c, prefix)
+		once := sync.OnceFunc(func() {
+			if _, err := c.Do(t.Context(), "MSET", first, "new", last, "new"); err != nil {
+				t.Error(err)
+			}
+		})
+		var file bytes.Buffer
+		meshtest.Must(t, bulk.Persist(func() error {
+			file.Reset()
+			_, err := bulk.Export(t.Context(), c, prefix, sheet.NewWriter(&file, ""), func(int) { once() })
+			return err
+		}))
+		if changed := strings.Count(file.String(), ",new"); changed == 1 || changed+strings.Count(file.String(), ",old") != filled {
+			t.Errorf("the export has %d of the MSET's two keys, in %d bytes", changed, file.Len())
 		}
 	})
 }

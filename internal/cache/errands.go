@@ -96,6 +96,9 @@ func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier
 	var r inspections
 	for _, key := range j.keys {
 		i := f.Replica.Store().BeginInspection(key, part)
+		if part.Take {
+			f.Replica.Store().JudgeSnapshot(i.Snapshot, f.Lease.Gate().Parts(f.Replica.Seen()))
+		}
 		r.all, r.size, short = append(r.all, i), r.size+i.State.Size(), short && i.Short()
 		f.budget.charge(j, inspectWork+i.Work()+i.State.Size()/bytesPerWork)
 	}

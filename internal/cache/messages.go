@@ -121,11 +121,11 @@ func readResult(r *wire.Reader) (id uint64, res result) {
 
 func appendHistory(h store.Info, b []byte) []byte {
 	b = wire.AppendUint(wire.AppendList(b, h.Conflicts, appendConflict), uint64(h.Count))
-	return append(wire.AppendBool(wire.AppendUint(b, h.Snapshot), h.More), byte(slices.Index(historyErrors, h.Err)))
+	return append(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, h.Snapshot), h.More), h.Partial), byte(slices.Index(historyErrors, h.Err)))
 }
 
 func readHistory(r *wire.Reader) store.Info {
-	h := store.Info{Conflicts: wire.ReadList(r, readConflict), Count: readSize(r), Snapshot: r.Uint(), More: r.Bool()}
+	h := store.Info{Conflicts: wire.ReadList(r, readConflict), Count: readSize(r), Snapshot: r.Uint(), More: r.Bool(), Partial: r.Bool()}
 	if n := int(r.Byte()); n < len(historyErrors) {
 		h.Err = historyErrors[n]
 	} else {

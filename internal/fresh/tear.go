@@ -10,7 +10,7 @@ import (
 // A Tear judges a read of several keys, from their states at one instant. The read is torn if one key
 // is ahead of a missing record, and that record may yet change another. A key is ahead
 //
-//   - of the write that set its value, if that came alone, as half of an MSET can;
+//   - of the write of several keys that its value rests on, if the copy lacks that;
 //   - of all that came before its writes in their logs, while that is in reach;
 //   - of a gap before the writes that make up its value, even after a split.
 //
@@ -24,7 +24,7 @@ type Tear struct {
 
 type tornKey struct {
 	key     []byte
-	setBy   frontier.Dot
+	tie     frontier.Dot
 	dotsEnd int
 }
 
@@ -42,14 +42,14 @@ func (t *Tear) Add(key []byte, state record.State) {
 		t.ahead = t.ahead.Union(state.Past().Intersect(g.coming)).Union(state.Basis().Intersect(g.gaps))
 	}
 	t.dots = state.AppendContext(t.dots)
-	t.keys = append(t.keys, tornKey{key, state.SetBy(), len(t.dots)})
+	t.keys = append(t.keys, tornKey{key, state.Tie(), len(t.dots)})
 }
 
 // Torn reports whether the keys may show a write without an earlier one, or half of an MSET. seen covers the copy that they are from.
 func (t *Tear) Torn(seen frontier.Frontier) bool {
 	ahead := t.ahead
 	for _, k := range t.keys {
-		if d := k.setBy; t.gate.split && d.Seq > 0 && !seen.Has(d) {
+		if d := k.tie; t.gate.lacks(d, seen) {
 			ahead = ahead.Add(frontier.Range{Origin: d.Origin, First: d.Seq, Last: d.Seq})
 		}
 	}
@@ -59,6 +59,20 @@ func (t *Tear) Torn(seen frontier.Frontier) bool {
 		from = k.dotsEnd
 		return len(t.gate.lists.Touching(k.key, ahead.Minus(past))) > 0
 	})
+}
+
+// lacks reports whether a copy is without a value's tie, and may yet get it.
+func (g *Gate) lacks(tie frontier.Dot, seen frontier.Frontier) bool {
+	return tie.Seq > 0 && (g.coming.Has(tie) || g.split && !seen.Has(tie))
+}
+
+// Parts tells which states of a copy rest on a write of several keys that it may have only in part.
+// It is nil if none can. seen covers the copy.
+func (g *Gate) Parts(seen frontier.Frontier) func(record.State) bool {
+	if g == nil {
+		return nil
+	}
+	return func(s record.State) bool { return g.lacks(s.Tie(), seen) }
 }
 
 // Mending reports whether a torn read has anything to wait for.

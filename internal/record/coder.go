@@ -12,6 +12,7 @@ import (
 // batches, chunks and the store's memory share one compact format:
 //
 //	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced
+//	tie     = 0 for none; 1 for the base's dot; 2, dot. One follows each sibling if the count has tiedCount added
 //	dot     = origin number × 4 + form, seq
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; counter: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
@@ -90,10 +91,13 @@ func ReadState(r *wire.Reader) State {
 
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	count := uint64(len(s.context))
+	count, tied := uint64(len(s.context)), s.tied()
+	if tied {
+		count += tiedCount
+	}
 	if c.Writers != nil {
 		if c.isPlain(s) {
-			return c.appendPlain(b, &s.siblings[0].Write)
+			return c.appendPlain(b, &s.siblings[0].Write, tied)
 		}
 		count <<= 1
 	}
@@ -101,7 +105,10 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 	live := s.siblings
 	for _, d := range s.context {
 		if len(live) > 0 && live[0].Dot == d {
-			b, live = c.AppendSibling(b, &live[0]), live[1:]
+			if b = c.AppendSibling(b, &live[0]); tied {
+				b = c.appendTie(b, &live[0].base)
+			}
+			live = live[1:]
 		} else {
 			b = c.AppendDot(b, d)
 		}
@@ -120,6 +127,10 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 		}
 		n >>= 1
 	}
+	tied := n >= tiedCount
+	if tied {
+		n -= tiedCount
+	}
 	for ; n > 0; n-- {
 		d, form := c.readDot(r)
 		if d.Origin <= last {
@@ -128,8 +139,11 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 		}
 		last = d.Origin
 		c.dots = append(c.dots, d)
-		if form != formNone {
-			c.readSibling(r, d, form)
+		if form == formNone {
+			continue
+		}
+		if c.readSibling(r, d, form); tied && r.Err() == nil {
+			c.readTie(r, &c.siblings[len(c.siblings)-1].base)
 		}
 	}
 	if r.Err() != nil || len(c.dots) == firstDot {

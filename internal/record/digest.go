@@ -27,6 +27,9 @@ func (d Digest) WithState(s State) Digest {
 	}
 	for i := range s.siblings {
 		d = d.WithSibling(&s.siblings[i])
+		if tie := s.siblings[i].base.tie; tie.Origin != 0 {
+			d = d.With(uint64(tie.Origin)).With(tie.Seq)
+		}
 	}
 	return d
 }

@@ -168,6 +168,7 @@ func (res Result) Verdict() Verdict { return Verdict(res.Number) }
 func Once(to []Op, id []byte, ops []Op) []Op {
 	var command []byte
 	for _, op := range ops {
+		op.Several = false // an ID from before an upgrade still names its command
 		command = op.Append(command)
 	}
 	sum := sha256.Sum256(command)

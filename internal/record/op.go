@@ -62,6 +62,7 @@ type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
+	Several    bool         // its command writes other keys too
 	Key, Value []byte       // Value is for Set
 	Match      []byte       // for IfEqual and IfVersion
 	Delta      int64        // for Incr
@@ -92,6 +93,7 @@ const (
 	opCondShift = 5
 	opWantsOld  = 1 << 8
 	opHasTurn   = 1 << 9
+	opSeveral   = 1 << 10
 )
 
 func (op Op) hasValue() bool { return op.Kind != Del && op.Kind != Incr }
@@ -103,6 +105,9 @@ func (op Op) Append(b []byte) []byte {
 	head := uint64(op.Kind)<<opKindShift | uint64(op.Cond)<<opCondShift
 	if op.WantOld {
 		head |= opWantsOld
+	}
+	if op.Several {
+		head |= opSeveral
 	}
 	if !op.Turn.None() {
 		head |= opHasTurn
@@ -133,7 +138,7 @@ func (op Op) Append(b []byte) []byte {
 // ReadOp reads what Op.Append wrote. The Op points into r's bytes.
 func ReadOp(r *wire.Reader) Op {
 	head := r.Uint()
-	op := Op{Kind: Kind(head >> opKindShift & 15), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0}
+	op := Op{Kind: Kind(head >> opKindShift & 15), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0}
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
@@ -152,7 +157,7 @@ func ReadOp(r *wire.Reader) Op {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opHasTurn<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
+	if head >= opSeveral<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
 		r.Fail()
 	}
 	return op

@@ -39,6 +39,3 @@ func upTo(d frontier.Dot) frontier.Range {
 
 // SetAt is the stamp of the Set or Del under the value of s, or 0. Any earlier write would lose to it.
 func (s State) SetAt() int64 { return s.winner().base.stamp }
-
-// SetBy is that Set or Del, or the zero Dot.
-func (s State) SetBy() frontier.Dot { return s.winner().base.dot }

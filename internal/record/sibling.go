@@ -37,6 +37,7 @@ type base struct {
 	stamp  int64
 	value  []byte
 	exists bool
+	tie    frontier.Dot // see tie.go; a history does not keep it
 }
 
 // A tally is all the increments that one origin has made on one base, or with one floor. An origin

@@ -229,7 +229,7 @@ func (s *Sibling) incremented(op Op, w Write, tallies []tally) Sibling {
 }
 
 func (s *Sibling) overwritten(op Op, w Write) Sibling {
-	next := base{dot: w.Dot, stamp: w.Stamp}
+	next := base{dot: w.Dot, stamp: w.Stamp, tie: s.tieAfter(op, w)}
 	if op.Kind == Set {
 		next.value, next.exists = op.Value, true
 	}

@@ -58,7 +58,9 @@ func pairOps(name string, opOf func(key, value []byte) record.Op) func([]record.
 			return nil, arityError(name)
 		}
 		for pair := range slices.Chunk(args[1:], 2) {
-			ops = append(ops, opOf(pair[0], pair[1]))
+			op := opOf(pair[0], pair[1])
+			op.Several = len(args) > 3
+			ops = append(ops, op)
 		}
 		return ops, ""
 	}
@@ -82,7 +84,7 @@ func conflictOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, str
 
 func delOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	for _, key := range args[1:] {
-		ops = append(ops, record.Op{Kind: record.Del, Key: key})
+		ops = append(ops, record.Op{Kind: record.Del, Key: key, Several: len(args) > 2})
 	}
 	return ops, ""
 }

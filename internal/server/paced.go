@@ -67,6 +67,9 @@ func (p paced) Inspect(key []byte) store.Info {
 		part.Room = cache.PageBytes
 	}
 	i := p.BeginInspection(key, part)
+	if b := p.c.server.backend; part.Take { // if the Gate has changed since before, the command runs again
+		p.JudgeSnapshot(i.Snapshot, b.Gate().Parts(b.Seen()))
+	}
 	if i.Short() {
 		i.Turn()
 	} else if !p.readHistory(i.Turn) {

@@ -86,7 +86,7 @@ func (c *conn) answerFromStore(k *call) bool {
 			return c.refuseOrHold(k, "STALE ")
 		}
 		start, gate := len(c.out.Buf), b.Gate()
-		tear := gate.Tear(k.atomic() && !k.cmd.whole) // a backup warns of a merge instead
+		tear := gate.Tear(k.atomic() && !k.cmd.whole) // a snapshot is judged as its keys are read
 		switch {
 		case k.barred(gate, s):
 			c.fail(k, "STALE "+cache.OnItsWay)
@@ -216,13 +216,14 @@ func (c *conn) dump(args [][]byte) {
 	if len(args) > 3 {
 		c.out.Error(arityError("atoll.dump"))
 	} else {
-		c.dumpPage(args[1])
+		c.dumpPage(args[1], 3)
 	}
 }
 
-func (c *conn) dumpPage(key []byte) {
-	if info, ok := c.history(key); ok {
-		c.out.Array(3)
+// dumpPage gives the first three parts of a reply.
+func (c *conn) dumpPage(key []byte, parts int) (info store.Info, ok bool) {
+	if info, ok = c.history(key); ok {
+		c.out.Array(parts)
 		c.out.Value(info.Value, info.Exists)
 		if c.listConflicts(info); info.More {
 			c.out.Text(info.Conflicts[0].Version)
@@ -230,6 +231,7 @@ func (c *conn) dumpPage(key []byte) {
 			c.out.Null()
 		}
 	}
+	return info, ok
 }
 
 func (c *conn) listConflicts(info store.Info) {

@@ -27,7 +27,9 @@ func pageOfSnapshot(args [][]byte) store.Part {
 func (c *conn) dumpAt(args [][]byte) {
 	if len(args) > 4 {
 		c.out.Error(arityError("atoll.dumpat"))
-	} else {
-		c.dumpPage(args[1])
+	} else if info, ok := c.dumpPage(args[1], 4); ok && info.Partial {
+		c.out.Int(1)
+	} else if ok {
+		c.out.Int(0)
 	}
 }

@@ -30,6 +30,9 @@ func (b bench) splitUnder(burst int, ops ...record.Op) {
 }
 
 func (b bench) tryAll(node string, ops ...record.Op) (outcome order.Outcome) {
+	for i := range ops {
+		ops[i].Several = len(ops) > 1
+	}
 	done := false
 	b.Machine(node).Write(&order.Request{Ops: ops, Done: func(o order.Outcome) { outcome, done = o, true }})
 	b.RunUntil(2*commandLimit, func() bool { return done })
@@ -203,6 +206,73 @@ func TestASplitThatCutsAMergeRefusesOnlyHalfWrites(t *testing.T) {
 		b.Mend()
 		b.Run(30 * time.Second)
 	})
+}
+
+// partial is those of keys that a new snapshot has as part of a write.
+func (b bench) partial(node string, keys ...string) (partial []string) {
+	b.t.Helper()
+	read := func(key string, part store.Part) store.Info {
+		var answer *cache.Answer
+		b.Machine(node).Read(&cache.Read{Keys: [][]byte{[]byte(key)}, Atomic: part.Take, Conflicts: true, Part: part, Done: func(a cache.Answer) { answer = &a }})
+		if !b.RunUntil(2*commandLimit, func() bool { return answer != nil }) || answer.Refusal != "" || answer.Infos[0].Err != nil {
+			b.t.Fatalf("%s gives no snapshot: %+v", node, answer)
+		}
+		return answer.Infos[0]
+	}
+	snapshot := read("", store.Part{Count: true, Take: true}).Snapshot
+	return slices.DeleteFunc(keys, func(key string) bool { return !read(key, store.Part{Paged: true, Snapshot: snapshot}).Partial })
+}
+
+// Conditions bring over one key each of two writes, and a key that was set alone. Then a split cuts the merge.
+func TestNoReadOrSnapshotPassesOffPartOfAWrite(t *testing.T) {
+	for name, sides := range map[string][3]string{"the host's side has the part": {"b-0", "a-1", "a-2"}, "the other side has it": {"a-0", "b-1", "b-4"}} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, thinPair, idle(), func(b bench) {
+				writer, asker := sides[0], sides[1]
+				b.splitWithOld("[[a], [b]]")
+				b.noteBulk()
+				b.burst(writer, 100)
+				b.tryAll(writer, setOp("left", "new"), setOp("right", "new"))
+				b.tryAll(writer, setOp("up", "new"), setOp("down", "new"))
+				b.set(writer, "alone", "new")
+				b.Run(6 * time.Second)
+				b.heal("b-4")
+				b.insist(asker, ifAbsent("up", "other"))
+				b.insist(asker, ifAbsent("alone", "other"))
+				for _, swap := range [][2]string{{"new", "newer"}, {"newer", "newest"}} {
+					b.insist(asker, record.Op{Kind: record.Set, Key: []byte("left"), Value: []byte(swap[1]), Cond: record.IfEqual, Match: []byte(swap[0])})
+				}
+				b.Run(300 * ms)
+				b.Do("{do: split, sides: [[a], [b]]}")
+				b.Run(5 * time.Second)
+				b.stillMerging(asker, writer)
+				check := func(when string, want ...string) {
+					for _, id := range sides[1:] {
+						if got := b.partial(id, "left", "right", "up", "down", "alone", "k"); !slices.Equal(got, want) {
+							b.t.Errorf("%s, a snapshot at %s has %q in part", when, id, got)
+						}
+						if got := b.together(id, "left", "right"); (got == nil) != slices.Contains(want, "left") {
+							b.t.Errorf("%s, %s gives %q", when, id, got)
+						}
+						if got := b.together(id, "alone", "k"); !slices.Equal(got, []string{"new", "old"}) {
+							b.t.Errorf("%s, %s gives %q for keys that were set alone", when, id, got)
+						}
+					}
+				}
+				check("in the split", "left", "up")
+				b.killAll(b.Machine(asker))
+				b.Start(b.Machine(asker), scenario.DiskKept)
+				b.Run(8 * time.Second)
+				check("after a restart", "left", "up")
+				b.tryAll(asker, setOp("left", "again"), setOp("right", "again"))
+				b.Run(time.Second)
+				check("once one pair is set again", "up")
+				b.Mend()
+				b.Run(30 * time.Second)
+				check("after the merge")
+			})
+		})
+	}
 }
 
 func TestLargeStatesThatAreAskedForHoldUpNoWrite(t *testing.T) {

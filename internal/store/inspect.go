@@ -37,6 +37,7 @@ type Info struct {
 	Count     int               // in their place, for Part.Count
 	More      bool              // there are greater versions than this page has
 	Snapshot  uint64            // the one that Part.Take took
+	Partial   bool              // the value rests on a write of several keys that Part.Snapshot may have only in part
 	// Err is set if the key's conflicts cannot be given. The other fields are right.
 	Err error
 }
@@ -91,6 +92,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 	} else if n := s.states.snapshots.use(part.Snapshot); n >= 0 {
 		v := s.states.snapshots.list[n]
 		h, i.State, i.walk = v.history, s.states.stateIn(n, key), s.beginWalkIn(v.history, v.poolSizes, key, nil)
+		i.Partial = v.partial != nil && v.partial(i.State)
 	} else {
 		i.Err, i.sealed = ErrNoSnapshot, true
 		return i

@@ -32,6 +32,8 @@ type snapshot struct {
 	saved map[int][]byte // what followed the key in a row's cell
 	bytes int64
 
+	partial func(record.State) bool // see JudgeSnapshot
+
 	history   *history // its pools may have grown since
 	poolSizes []int
 
@@ -120,6 +122,15 @@ func (s *Store) takeSnapshot() uint64 {
 	t.use(v.id)
 	t.trim(s.states.bytes())
 	return v.id
+}
+
+// JudgeSnapshot says which of a snapshot's states rest on a write that it has only in part. It must come before the ID is given out.
+func (s *Store) JudgeSnapshot(id uint64, partial func(record.State) bool) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	if i := s.states.snapshots.use(id); i >= 0 {
+		s.states.snapshots.list[i].partial = partial
+	}
 }
 
 // stateIn is a copy of the state of key in the i'th snapshot.

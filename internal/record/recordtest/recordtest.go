@@ -99,6 +99,7 @@ func DrawOp(t *rapid.T) record.Op {
 		Kind:    rapid.SampledFrom([]record.Kind{record.Incr, record.Set, record.Incr, record.Del}).Draw(t, "kind"),
 		Key:     []byte(rapid.SampledFrom(Keys).Draw(t, "key")),
 		WantOld: rapid.Bool().Draw(t, "wantOld"),
+		Several: rapid.Bool().Draw(t, "several"),
 	}
 	switch op.Kind {
 	case record.Incr:

@@ -1,0 +1,65 @@
+package record
+
+import (
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// A key's state can reach a node ahead of the record that made it: in a later write's entry, or in a
+// parcel from a node that got it so. A value therefore names its tie: the write of several keys that it
+// rests on. A node that lacks that record may have only part of the write.
+
+// Tie is the write of several keys that the value of s rests on, or the zero Dot.
+func (s State) Tie() frontier.Dot { return s.winner().base.tie }
+
+// tieAfter is the tie of the value that op puts in the place of s. An increment keeps its base, and so its tie.
+func (s *Sibling) tieAfter(op Op, w Write) frontier.Dot {
+	switch {
+	case op.Several:
+		return w.Dot
+	case op.Cond != Always: // it took effect only because of what was there
+		return s.base.tie
+	}
+	return frontier.Dot{}
+}
+
+// tiedCount is added to the count of a state whose siblings are each followed by a tie. No state has so many origins.
+const tiedCount = 1 << 20
+
+// The forms of a tie.
+const (
+	noTie = iota
+	tiedToBase
+	tiedToDot
+)
+
+func (s State) tied() bool {
+	for i := range s.siblings {
+		if s.siblings[i].base.tie.Origin != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coder) appendTie(b []byte, of *base) []byte {
+	switch of.tie {
+	case frontier.Dot{}:
+		return append(b, noTie)
+	case of.dot:
+		return append(b, tiedToBase)
+	}
+	return c.AppendDot(append(b, tiedToDot), of.tie)
+}
+
+func (c *Coder) readTie(r *wire.Reader, into *base) {
+	switch r.Byte() {
+	case noTie:
+	case tiedToBase:
+		into.tie = into.dot
+	case tiedToDot:
+		into.tie = c.ReadDot(r)
+	default:
+		r.Fail()
+	}
+}

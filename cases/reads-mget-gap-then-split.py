@@ -43,7 +43,9 @@ async def test(mesh, control):
             await asyncio.sleep(0.01)
 
     app = asyncio.create_task(write())
-    for attempt in range(1, 4):
+    for attempt in range(1, 10):
+        if attempt > 3 and (control or torn):
+            break
         await asyncio.sleep(3)
         c, first, began = await mesh.connect("camp2"), last, len(log)
         await mesh.stop("camp0")

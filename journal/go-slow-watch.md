@@ -12,4 +12,4 @@
 
 **Cost.** A slow loop holds up to one copy of the watched data. A client that uses the keys that it watches makes up to one more read for each use.
 
-**Left.** A client of `ATOLL.WATCH` or of the HTTP port must drain its own socket: the node cannot take back what is in it. The port's own client reads only 64 KiB ahead, since that is the node's memory.
+**Left.** The node's own queue was [mended later](raw-watch-gave-old-values.md). A client of `ATOLL.WATCH` or of the HTTP port must drain its own socket: the node cannot take back what is in it. The port's own client reads only 64 KiB ahead, since that is the node's memory.

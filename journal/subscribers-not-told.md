@@ -19,4 +19,4 @@ A sweep widens its patterns as a poll does. A connection remembers that it is st
 
 **Not built.** Logging the late write's own event would give `del` last for a key that exists. A new log for each gap would restart the search at each one, and hold up watches.
 
-**Left.** In a merge, a live write can reach a key before the parcel does. The parcel may then leave that key out, and nothing marks its earlier writes.
+A live write that overtakes a merge was [mended later](merge-overtook-a-subscriber.md).

@@ -37,6 +37,7 @@ func (n *Node) CatchUp(at time.Duration, done func()) { n.front.CatchUp(at, done
 
 func (n *Node) showing(records frontier.Frontier, atOnce bool) {
 	n.lease.Showing(n.barrier, n.replica.Held(), records, atOnce)
+	n.replica.Store().Missing(n.lease.Holes().Minus(records))
 }
 
 // Serving reports whether the node can answer reads, from its own copy or through a keeper.

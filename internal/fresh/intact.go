@@ -33,6 +33,9 @@ func (l *Lease) noteHoles(b *Barrier, shown frontier.Frontier) {
 	l.holes = l.holes.Union(b.named.Minus(own).Union(gapsIn(shown).Intersect(own)).Minus(shown).Minus(b.waived))
 }
 
+// Holes is the records that the copy lacks, and may show later ones without.
+func (l *Lease) Holes() frontier.Frontier { return l.holes }
+
 // Showing must come before a copy that has held takes in more records, at once or key by key.
 func (l *Lease) Showing(b *Barrier, held, records frontier.Frontier, atOnce bool) {
 	if !atOnce {

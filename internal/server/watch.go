@@ -1,6 +1,8 @@
 package server
 
 import (
+	"golang.org/x/sys/unix"
+
 	"atoll/internal/record"
 	"atoll/internal/watch"
 )
@@ -24,7 +26,15 @@ func (c *conn) watchPrefix(args [][]byte) {
 		c.out.Error(errKeyTooLarge)
 	default:
 		c.watcher = c.server.hub.Values(string(args[1]), c.brought, c.sock.wake)
+		c.sock.queueLittle()
 	}
+}
+
+// queueLittle keeps values out of the kernel until the client has room for them. There they would grow old, megabytes of them.
+func (s *socket) queueLittle() {
+	_ = s.raw.Control(func(fd uintptr) { // a socket pair has no such option, and a small buffer
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, smallShareBytes)
+	})
 }
 
 func (c *conn) unwatch([][]byte) {

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
+	"atoll/internal/frontier"
 	"atoll/internal/record"
 )
 
@@ -12,9 +13,11 @@ const (
 	logEntries = 1 << 19
 	// logMarks is how many marks, which come each second, a log outlives its last reader.
 	logMarks  = 20
-	eventBits = 2
+	eventBits = 3
 	// someWrites is in the log, in place of an event, for writes that it cannot list one by one.
 	someWrites = record.WasIncremented + 1
+	// lostWrites is for writes that have lost a merge, and so changed no value.
+	lostWrites = someWrites + 1
 	// skimRows is how many rows one page of a search may pass over.
 	skimRows = 128 << 10
 )
@@ -40,7 +43,7 @@ func (p Position) SameLog(q Position) bool { return p.Log|gapBit == q.Log|gapBit
 // Nowhere is a position that no store has.
 var Nowhere = Position{Log: 1}
 
-// A changeLog notes which rows get a new version, while anyone reads it.
+// A changeLog notes which rows get a new state, while anyone reads it.
 type changeLog struct {
 	id     uint64   // 0 while there is none
 	ring   []uint32 // a row, then its event
@@ -48,12 +51,29 @@ type changeLog struct {
 	unread atomic.Int32 // marks since the last read
 
 	importing bool // so a state stands for any number of writes
+	missing   atomic.Pointer[frontier.Frontier]
+}
+
+// Missing names the records that later ones may overtake. It must come before those are applied.
+func (s *Store) Missing(records frontier.Frontier) {
+	if l := &s.states.log; len(records) == 0 {
+		l.missing.Store(nil)
+	} else {
+		l.missing.Store(new(records))
+	}
+}
+
+// overtakes reports whether a key passes over missing records. They may have written it, and no parcel will say so.
+func (l *changeLog) overtakes(before, after record.State) bool {
+	missing := l.missing.Load()
+	return missing != nil && !before.Past().Covers(after.Past().Intersect(*missing))
 }
 
 func (l *changeLog) note(row int, before, after record.State) {
 	switch {
 	case after.SameVersion(before):
-	case l.importing:
+		l.add(row, lostWrites)
+	case l.importing, l.overtakes(before, after):
 		l.add(row, someWrites)
 	default:
 		l.add(row, after.Event())
@@ -121,6 +141,8 @@ func (s *Store) listChanges(p *pager) {
 			change := t.log.ring[at.Next%logEntries]
 			switch e, event := p.offer(int(change>>eventBits)), record.Event(change&(1<<eventBits-1)); {
 			case e == nil:
+			case event == lostWrites:
+				p.page.Entries, at.Log = p.page.Entries[:len(p.page.Entries)-1], afterGap
 			case event == someWrites: // the entry keeps the event of its present state
 				at.Log = afterGap
 			default:

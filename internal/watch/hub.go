@@ -7,6 +7,7 @@
 //
 // A watcher with too much unread gets nothing more until it has room. It then
 // sweeps its keys for those that have changed, as it did for their first values.
+// A value that waits for its watcher gives way to the next, so none leaves the hub out of date.
 //
 // A watcher of notices gets one for each write, except between Stale and Fresh.
 package watch
@@ -260,7 +261,7 @@ func (h *Hub) handOut(page *cache.Page) {
 		var notice, value *Update // shared by all that take them
 		repeat := valued[string(e.Key)]
 		for w := range h.index.lookUp(e.Key) {
-			if w.behind || w.lastEntry == e || w.values && repeat || !w.match.Match(e.Key) || w.skips(e, nil) {
+			if w.closed || w.behind && !w.values || w.lastEntry == e || w.values && repeat || !w.match.Match(e.Key) || w.skips(e, nil) {
 				continue
 			}
 			if w.lastEntry == nil {
@@ -280,9 +281,15 @@ func (h *Hub) handOut(page *cache.Page) {
 		}
 	}
 	for _, w := range touched {
-		if w.hasRoom() && page.Held.Covers(w.need) {
+		usable := page.Held.Covers(w.need)
+		if usable {
+			w.batch = w.refresh(w.batch)
+		}
+		switch {
+		case w.behind, len(w.batch) == 0:
+		case usable && w.hasRoom():
 			w.push(w.batch...)
-		} else {
+		default:
 			w.fallBehind(h.have)
 		}
 		w.batch, w.lastEntry = nil, nil

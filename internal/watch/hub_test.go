@@ -307,6 +307,16 @@ func TestASubscriberThatMissesAnEventIsTold(t *testing.T) {
 				k.store.Apply(batches[i])
 			}
 		}, []string{"stale", "k 0", "k 0", "k 0", "fresh"}},
+		"overtaken in a merge": {func(k *keeper, source *store.Store, batches []record.Batch) {
+			k.store.Missing(frontier.Of(batches[0].Range).Add(batches[1].Range))
+			k.store.Apply(batches[2])
+			_ = source.Export(frontier.Of(batches[2].Range), k.store.Import)
+		}, told},
+		"lost in a merge": {func(k *keeper, source *store.Store, _ []record.Batch) {
+			k.store.Apply(recordtest.Order(k.store.State, frontier.Dot{Origin: 2, Seq: 1}, 100, []record.Op{{Key: []byte("k")}}))
+			k.run(100 * time.Millisecond)
+			_ = source.Export(nil, k.store.Import)
+		}, []string{"k 0", "stale", "fresh"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k, hub := newKeeper(1 << 20)
@@ -329,6 +339,34 @@ func TestASubscriberThatMissesAnEventIsTold(t *testing.T) {
 				t.Errorf("a watcher of values hears %q", got)
 			}
 		})
+	}
+}
+
+func TestASlowWatcherIsGivenNoValueThatHasBeenReplaced(t *testing.T) {
+	for _, room := range []int64{16 << 10, 8 << 20} { // in the first it falls behind
+		k, hub := newKeeper(room)
+		w, latest, given := hub.Values("k", nil, func() {}), map[string]string{}, 0
+		for i := range 3000 {
+			key, value := fmt.Sprint("k", i*7%200), fmt.Sprint(i)
+			k.write(record.Op{Key: []byte(key), Value: []byte(value)})
+			latest[key] = value
+			if k.run(10 * time.Millisecond); i%10 != 0 {
+				continue
+			}
+			if u := w.Next(); u != nil && u.Kind == Changed {
+				if given++; string(u.Value) != latest[string(u.Key)] {
+					t.Fatalf("it is given %s for %s, which has %s", u.Value, u.Key, latest[string(u.Key)])
+				}
+			}
+		}
+		if given < 250 {
+			t.Errorf("it was given only %d values", given)
+		}
+		k.delay = time.Minute
+		k.run(3 * lagLimit)
+		if got := heard(w); !slices.Equal(got, []string{"stale"}) || hub.unread.Load() != 0 {
+			t.Errorf("once its node has served no read for long, it hears %q", got)
+		}
 	}
 }
 

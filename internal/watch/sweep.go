@@ -77,6 +77,7 @@ func (w *Watcher) swept(now time.Duration, page *cache.Page) {
 			updates = append(updates, updateOf(e, w.values))
 		}
 	}
+	updates = w.refresh(updates)
 	if s.pages++; s.pages == 1 {
 		s.held = page.Held
 	}

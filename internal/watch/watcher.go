@@ -60,8 +60,9 @@ type Watcher struct {
 	asked   uint64 // the last ticket; its owner's
 	granted atomic.Uint64
 
-	mu     sync.Mutex // guards the next three
+	mu     sync.Mutex // guards the next four
 	queue  []*Update
+	places places
 	unread int64
 	full   bool // the hub waits to hear of room
 
@@ -131,25 +132,28 @@ func (w *Watcher) grant(granted *wish) {
 }
 
 // Close ends the watch.
-func (w *Watcher) Close() {
-	w.hub.do(func(time.Duration) {
-		for w.end(); w.Next() != nil; {
-		}
-	})
-}
+func (w *Watcher) Close() { w.hub.do(func(time.Duration) { w.end() }) }
 
-func (w *Watcher) end() { w.closed, w.behind, w.hub.changed = true, true, true }
+// end also drops what is unread.
+func (w *Watcher) end() {
+	w.closed, w.behind, w.hub.changed = true, true, true
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.hub.unread.Add(-w.unread)
+	w.queue, w.places, w.unread, w.full = nil, places{}, 0, false
+}
 
 // Next takes the oldest update, or returns nil.
 func (w *Watcher) Next() *Update {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.queue) == 0 {
-		w.queue = nil
+		w.queue, w.places = nil, places{}
 		return nil
 	}
 	u := w.queue[0]
 	w.queue[0], w.queue = nil, w.queue[1:]
+	w.places.take(u)
 	w.unread -= u.size()
 	w.hub.unread.Add(-u.size())
 	if w.full && w.unread <= w.hub.leastRoom() {
@@ -197,9 +201,10 @@ func (w *Watcher) drained() bool {
 func (w *Watcher) tellStale(reason string) {
 	if !w.stale && !w.closed && w.granted.Load() > 0 {
 		w.stale, w.hub.stale = true, append(w.hub.stale, w)
-		if w.push(&Update{Kind: Stale, Reason: reason}); w.values {
+		if w.values { // nothing would keep its unread values up to date
 			w.end()
 		}
+		w.push(&Update{Kind: Stale, Reason: reason})
 	}
 }
 

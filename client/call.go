@@ -131,6 +131,7 @@ func (k *call) answered(reply Reply) {
 	case k.stage == settling:
 		k.settle(reply)
 	case k.stage != sending && reply.Err != nil && strings.Contains(reply.Err.Error(), phrase.StoreFull): // an earlier attempt may yet find room
+	case k.stage != sending && reply.Err != nil && strings.Contains(reply.Err.Error(), phrase.LostToken): // or have outlived the loss
 	case !passing(reply.Err):
 		*k.reply, k.stage = reply, done
 	case k.stage != sending:

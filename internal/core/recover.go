@@ -48,4 +48,16 @@ func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 			n.front.WriteOff()
 		}
 	}
+	if len(n.keeping.recoveries) > 0 {
+		n.keeping.recovered.Store(&recovered{n.keeping.recoveries, n.inReach()})
+	}
+}
+
+// recovered is the records that recoveries have left, and all that the island has.
+type recovered struct{ marks, inReach frontier.Frontier }
+
+// Lost reports whether a token is from before a recovery, and names writes that the island lacks. Any goroutine may call it.
+func (n *Node) Lost(token frontier.Frontier) bool {
+	r := n.keeping.recovered.Load()
+	return r != nil && !token.Covers(r.marks) && !r.inReach.Covers(token)
 }

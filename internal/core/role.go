@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"atoll/internal/cache"
@@ -40,6 +41,7 @@ type keeping struct {
 	keeperStale bool
 
 	recoveries frontier.Frontier // see noticeRecovery
+	recovered  atomic.Pointer[recovered]
 }
 
 func (n *Node) whole() bool { return n.standing.Joined }

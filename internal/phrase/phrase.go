@@ -17,6 +17,7 @@ const (
 	ReplyTooLarge  = "reply too large"
 	TooMuchOldData = "too much old data in these keys"
 	StoreFull      = "the store is full"
+	LostToken      = "session token names lost writes"
 	TooManyClients = "max number of clients"
 	NeedlessAuth   = "AUTH <password>" // the node has no password
 )

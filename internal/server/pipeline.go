@@ -237,6 +237,7 @@ func (c *conn) reply(k *call) bool {
 
 // fail answers a call that may have been held with an error.
 func (c *conn) fail(k *call, message string) {
+	message = c.finalIfLost(message)
 	c.tally.Fail(message)
 	c.refuse(k, message)
 }

@@ -74,8 +74,10 @@ type Config struct {
 	DeadWait       time.Duration // for a client with any unread replies to take some
 	Folder         disk.FS       // for knowing resends after a kill; nil for none
 	Tight          func() bool   // whether the store may be full; nil for never
-	Version        string
-	Log            *slog.Logger
+	// Lost reports whether a token names writes that the mesh was recovered without. It may be nil.
+	Lost    func(token frontier.Frontier) bool
+	Version string
+	Log     *slog.Logger
 }
 
 // A Server serves app connections, each on one goroutine.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/order"
+	"atoll/internal/phrase"
 	"atoll/internal/record"
 	"atoll/internal/session"
 )
@@ -47,6 +49,15 @@ func (c *conn) holdsToken() bool {
 // awaitsToken reports whether writes must wait here for the session's token.
 // With no store they take it along, and the backend judges.
 func (c *conn) awaitsToken() bool { return !c.holdsToken() && c.server.backend.Store() != nil }
+
+// finalIfLost makes a refusal final if no retry can work, since the session's token names writes that are gone.
+func (c *conn) finalIfLost(refusal string) string {
+	passing := strings.HasPrefix(refusal, "STALE ") || strings.HasPrefix(refusal, "TRYAGAIN ")
+	if lost := c.server.cfg.Lost; passing && lost != nil && !c.holdsToken() && lost(c.brought) {
+		return "ERR " + phrase.LostToken + ", from before the mesh was recovered: drop it, and connect again"
+	}
+	return refusal
+}
 
 // see adds to what the session has seen. The node's own frontier will not do,
 // because it shrinks when a cache changes keeper.

@@ -82,6 +82,12 @@ func TestSessionTokens(t *testing.T) {
 	c.expectToken(servedHere(elsewhere))
 }
 
+func TestATokenOfLostWritesGetsAFinalError(t *testing.T) {
+	c := start(t, Config{Lost: func(frontier.Frontier) bool { return true }}).dial()
+	c.script("SET a 1", "+OK", "ATOLL.SESSION "+tokenOf(t, 0, frontier.Range{Origin: 2, First: 1, Last: 1}), "a1...",
+		"GET a", "-ERR session token names lost writes...", "SET a 2", "-ERR session token names lost writes...")
+}
+
 func TestTokenSizeIsBounded(t *testing.T) {
 	var seen frontier.Frontier
 	for origin := range frontier.Origin(10000) {

@@ -8,6 +8,7 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/core"
 	"atoll/internal/drill/scenario"
+	"atoll/internal/frontier"
 	"atoll/internal/record"
 )
 
@@ -93,6 +94,21 @@ func (b bench) loseKeepers(through string) (keepers []*Machine) {
 	}
 	b.killAll(keepers...)
 	return keepers
+}
+
+func TestOnlyATokenFromBeforeARecoveryCountsAsLost(t *testing.T) {
+	recovered(t, largeSites, func(b bench) {
+		keepers := b.loseKeepers("b-4")
+		old, unheardOf := b.Machine("b-4").Node.Seen(), frontier.Range{Origin: 7, First: 1, Last: 1}
+		b.Run(100 * time.Millisecond)
+		b.startAll(scenario.DiskEmpty, keepers...)
+		b.Run(6 * time.Second)
+		b.await(0, "no token is lost yet", func(m *Machine) bool { return !m.Node.Lost(old) })
+		b.recover(b.Machine("a-0"))
+		b.awaitValues("beds", "-")
+		b.await(time.Second, "the old token is lost", func(m *Machine) bool { return m.Node.Lost(old) })
+		b.await(0, "one from another island is not", func(m *Machine) bool { return !m.Node.Lost(b.Machine("a-0").Node.Seen().Add(unheardOf)) })
+	})
 }
 
 func TestARecoveredKeeperServesWhileANodeIsAway(t *testing.T) {

@@ -117,7 +117,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.onProof(now, peer, r)
 	case wire.KindSubscribe, wire.KindUnsubscribe, wire.KindOffer, wire.KindBatch, wire.KindPackedBatch, wire.KindLateBatch, wire.KindResend, wire.KindResent, wire.KindCommitted:
 		return n.feed.Message(now, peer, msg)
-	case wire.KindWant, wire.KindParcel, wire.KindChunk, wire.KindParcelEnd:
+	case wire.KindWant, wire.KindParcel, wire.KindChunk, wire.KindParcelEnd, wire.KindCredit:
 		return n.merger.Message(now, peer, kind, r)
 	case wire.KindWhichKeys, wire.KindKeys, wire.KindWhatStates, wire.KindStates:
 		return n.scout.Message(now, peer, kind, r)

@@ -35,6 +35,7 @@ func (n *Node) stepRoom() {
 	r.outgrown, n.keeping.policy.Outgrown = own.Outgrown, own.Outgrown
 	n.mesh.AnnounceRoom(own)
 	n.replica.Decline(own.Outgrown && n.elector.Elected() != n.cfg.ID) // a host must catch up
+	n.merger.Room = own.Memory
 	n.replica.LimitLogs(r.gauge.LogRoom(size))
 	if tight := r.gauge.Tight(size); tight != r.tight.Load() {
 		r.tight.Store(tight)

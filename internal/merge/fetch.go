@@ -25,6 +25,8 @@ type fetch struct {
 	peer      string
 	parcel    *parcel // nil until the peer has named one
 	from      int     // the chunk at which it resumed
+	window    int     // of its want
+	until     int     // the peer sends no chunk from this one on, if there is a window
 	ended     bool
 	cancelled bool
 	heardAt   time.Duration
@@ -35,20 +37,22 @@ type fetch struct {
 type want struct {
 	lacks, has frontier.Frontier
 	partial    []partial
+	window     int // how many chunks may come before the first credit; 0 for all
 }
 
 // A partial is a parcel of which the asker has the first chunks.
 type partial struct{ id, chunks uint64 }
 
 func (w want) encode() []byte {
-	b := w.has.Append(w.lacks.Append([]byte{wire.KindWant}))
+	b := wire.AppendUint(w.has.Append(w.lacks.Append([]byte{wire.KindWant})), uint64(w.window))
 	return wire.AppendList(b, w.partial, func(p partial, b []byte) []byte {
 		return wire.AppendUint(wire.AppendFixed(b, p.id), p.chunks)
 	})
 }
 
 func readWant(r *wire.Reader) (want, error) {
-	w := want{frontier.Read(r), frontier.Read(r), wire.ReadList(r, func(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} })}
+	w := want{lacks: frontier.Read(r), has: frontier.Read(r), window: int(r.Uint())}
+	w.partial = wire.ReadList(r, func(r *wire.Reader) partial { return partial{r.Fixed(), r.Uint()} })
 	return w, r.Done()
 }
 
@@ -95,12 +99,12 @@ func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) 
 // ask sends a want, with the parcels of which this node has the start.
 func (m *Merger) ask(now time.Duration, peer string, w want) *fetch {
 	for _, p := range m.shelf {
-		if !p.whole() && !m.arriving(p) {
+		if !p.whole() && !m.arriving(p) && p.spent == 0 {
 			w.partial = append(w.partial, partial{p.id, uint64(len(p.Chunks))})
 		}
 	}
 	slices.SortStableFunc(w.partial, func(a, b partial) int { return cmp.Compare(b.chunks, a.chunks) })
-	f := &fetch{peer: peer, heardAt: now}
+	f := &fetch{peer: peer, window: w.window, heardAt: now}
 	m.fetches = append(m.fetches, f)
 	m.Links.Send(peer, link.Control, w.encode())
 	return f
@@ -112,7 +116,7 @@ func (m *Merger) ask(now time.Duration, peer string, w want) *fetch {
 func (m *Merger) review(now time.Duration, f *fetch) {
 	detour := !m.InTree(f.peer) && (f.parcel == nil || 4*(len(f.parcel.Chunks)-f.from) < f.parcel.count)
 	stalled := now-f.heardAt > stallAfter
-	if !f.ended && !f.cancelled && (detour || stalled) {
+	if !f.ended && !f.cancelled && (detour || stalled || m.untaken(f)) {
 		if stalled {
 			m.Log.Warn("a parcel has stalled, and is asked for again", "from", f.peer, "begun", f.parcel != nil)
 		}
@@ -137,11 +141,15 @@ func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
 	switch known := m.shelved(p.id); {
 	case known == nil && from == 0:
 		m.shelf, f.parcel = append(m.shelf, p), p
+	case f.window > 0 && from < uint64(p.count) && (known == nil || !m.inUse(known) && uint64(len(known.Chunks)) < from): // it resumes for a neighbour
+		p.Chunks, p.spent, p.unapplied = make([][]byte, from), int(from), false
+		m.shelf, f.parcel, f.from = append(slices.DeleteFunc(m.shelf, func(p *parcel) bool { return p == known }), p), p, int(from)
 	case known != nil && !m.arriving(known) && uint64(len(known.Chunks)) == from:
 		f.parcel, f.from = known, len(known.Chunks)
 	case known != nil && known.whole():
-		known.unapplied = true // the replica has dropped it, or it would not be wanted
+		known.unapplied = known.spent == 0 // the replica has dropped it, or it would not be wanted
 	}
+	f.until = int(from) + f.window
 	m.Log.Debug("receiving a parcel", "from", f.peer, "records", p.Gives.Minus(p.Requires).Len(), "chunks", p.count, "resumes", from)
 	return nil
 }

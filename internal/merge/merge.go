@@ -51,6 +51,9 @@ type Config struct {
 // A Merger fetches and serves one node's parcels.
 type Merger struct {
 	Config
+	// Room is the memory for a parcel that the node only passes on. 0 means any.
+	Room int64
+
 	shelf    []*parcel
 	fetches  []*fetch  // at most one for each peer
 	uploads  []*upload // likewise
@@ -62,6 +65,8 @@ type parcel struct {
 	replica.Parcel
 	id    uint64
 	count int
+	// spent is how many of its first chunks are not kept. It is then of use only to the transfers under way.
+	spent int
 	// unapplied says that it came from a peer and the replica has not taken it yet.
 	unapplied bool
 	applyBy   time.Duration
@@ -79,6 +84,9 @@ func New(cfg Config) *Merger { return &Merger{Config: cfg} }
 func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Reader) error {
 	if kind == wire.KindWant {
 		return m.onWant(now, peer, r)
+	}
+	if kind == wire.KindCredit {
+		return m.onCredit(peer, r)
 	}
 	f := m.fetchFrom(peer)
 	if f == nil {
@@ -115,12 +123,13 @@ func (m *Merger) Step(now time.Duration) {
 	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return m.serve(now, u) })
 	for _, f := range m.fetches {
 		m.review(now, f)
+		m.slide(f)
 	}
 	idle := slices.DeleteFunc(slices.Clone(m.shelf), m.inUse)
 	slices.SortStableFunc(idle, func(a, b *parcel) int { return cmp.Compare(b.keepUntil, a.keepUntil) })
 	m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool {
 		i := slices.Index(idle, p)
-		return i >= maxIdle || i >= 0 && now >= p.keepUntil
+		return i >= maxIdle || i >= 0 && (now >= p.keepUntil || p.spent > 0)
 	})
 }
 
@@ -130,7 +139,11 @@ func (m *Merger) Idle() bool {
 }
 
 func (m *Merger) inUse(p *parcel) bool {
-	return m.arriving(p) || p.whole() && p.unapplied || slices.ContainsFunc(m.uploads, func(u *upload) bool { return u.parcel == p })
+	return m.arriving(p) || p.whole() && p.unapplied || m.uploading(p)
+}
+
+func (m *Merger) uploading(p *parcel) bool {
+	return slices.ContainsFunc(m.uploads, func(u *upload) bool { return u.parcel == p })
 }
 
 func (m *Merger) shelved(id uint64) *parcel {

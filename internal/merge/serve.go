@@ -19,6 +19,7 @@ type upload struct {
 	want
 	parcel *parcel // nil until one is chosen
 	next   int     // chunk to send
+	until  int     // the first that the peer has no room for
 
 	passedOn *fetch // see passOn
 }
@@ -62,7 +63,7 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 		}
 	}
 	if p := u.parcel; p != nil {
-		for ; u.next < len(p.Chunks) && m.Links.Queued(u.peer, link.Backlog) < sendAhead; u.next++ {
+		for ; u.next < min(len(p.Chunks), u.until) && m.Links.Queued(u.peer, link.Backlog) < sendAhead; u.next++ {
 			m.Links.Send(u.peer, link.Backlog, append([]byte{wire.KindChunk}, p.Chunks[u.next]...))
 		}
 		if u.next < len(p.Chunks) || !p.whole() && m.arriving(p) {
@@ -81,7 +82,7 @@ func (m *Merger) choose(u *upload) bool {
 	for _, part := range u.partial {
 		// A node with no more chunks than the asker may be getting them from it,
 		// and then each would wait for the other.
-		if p := m.shelved(part.id); p != nil && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
+		if p := m.shelved(part.id); p != nil && part.chunks >= uint64(p.spent) && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
 			m.start(u, p, int(part.chunks))
 			return true
 		}
@@ -90,7 +91,7 @@ func (m *Merger) choose(u *upload) bool {
 		// A parcel made for a node that lacked far more would waste the link.
 		thrifty := p.Gives.Minus(p.Requires).Len() <= 2*p.Gives.Minus(u.has).Len()+1000
 		begun := slices.ContainsFunc(u.partial, func(part partial) bool { return part.id == p.id })
-		if thrifty && !begun && m.helps(p, u.want) {
+		if thrifty && !begun && p.spent == 0 && m.helps(p, u.want) {
 			m.start(u, p, 0)
 			return true
 		}
@@ -106,7 +107,9 @@ func (m *Merger) helps(p *parcel, w want) bool {
 }
 
 func (m *Merger) start(u *upload, p *parcel, from int) {
-	u.parcel, u.next = p, from
+	if u.parcel, u.next, u.until = p, from, p.count; u.window > 0 {
+		u.until = from + u.window
+	}
 	m.Links.Send(u.peer, link.Backlog, p.header(from))
 }
 

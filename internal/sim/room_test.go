@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -326,10 +327,13 @@ func TestAnOutgrownKeeperThatLinksTwoSitesReadsThroughAnother(t *testing.T) {
 	})
 }
 
-func TestASmallCacheThatLinksTwoSitesNeverFillsTheStore(t *testing.T) {
-	o := Defaults()
+func withPinnedRelay(o Options) Options {
 	o.Roles = []cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache, cache.RoleAuto}
-	onSeeds(t, loneRelay, o, func(b bench) {
+	return o
+}
+
+func TestASmallCacheThatLinksTwoSitesNeverFillsTheStore(t *testing.T) {
+	onSeeds(t, loneRelay, withPinnedRelay(Defaults()), func(b bench) {
 		relay := b.Machine("b-0")
 		b.linkBySmallRelay()
 		for i := range 80 {
@@ -343,6 +347,30 @@ func TestASmallCacheThatLinksTwoSitesNeverFillsTheStore(t *testing.T) {
 			b.t.Error("the relay has kept its copy")
 		}
 		b.awaitValues("photo79", string(photo("photo", 79).Value))
+	})
+}
+
+func TestASmallRelayPassesOnAWholeCopyThroughBreaks(t *testing.T) {
+	unjudged(t, loneRelay, withPinnedRelay(idle()), func(b bench) {
+		hq, camp := b.linkBySmallRelay()
+		b.limitStores(100*testLimit, "a-0", "a-1", "c-0", "c-1")
+		random, last := rand.NewChaCha8([32]byte{}), photo("photo", 0)
+		for i := range 300 {
+			last = photo("photo", i)
+			_, _ = random.Read(last.Value)
+			b.save("c-0", last)
+		}
+		b.killAll(camp...)
+		b.Run(6 * time.Second)
+		b.startAll(scenario.DiskEmpty, camp...)
+		for _, side := range [][]*Machine{hq, camp} {
+			b.Run(time.Second + b.upTo(2*time.Second))
+			b.cutBetween(side, b.machines[2:3], true)
+			b.Run(b.upTo(3 * time.Second))
+			b.cutBetween(side, b.machines[2:3], false)
+		}
+		b.awaitKeepers(30*time.Second, "a-0", "a-1", "c-0", "c-1")
+		b.awaitValues(string(last.Key), string(last.Value))
 	})
 }
 

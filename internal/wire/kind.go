@@ -59,4 +59,6 @@ const (
 
 	KindCount // package fresh
 	KindTally
+
+	KindCredit // package merge
 )

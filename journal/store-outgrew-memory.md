@@ -23,5 +23,5 @@ The Go client does not take that refusal of a resend as final, since the first a
 - A refusal for each command inside a saved request. `ATOLL.OUTCOME` would call it saved.
 - `--ram-gib` as the memory. It is also set only to choose a host.
 
-**Still open.** A merge of three or more full islands, or into a store that fewer than two nodes can hold, may still run out. So may a start whose folder is larger than the memory that is left to it.
-So may a gateway that is too small for a parcel which it passes on.
+**Still open.** A merge of three or more full islands, or into a store that fewer than two nodes can hold, may still run out.
+[A start with too large a folder](folder-larger-than-memory.md) and [a small gateway](gateway-held-a-whole-parcel.md) were fixed later.

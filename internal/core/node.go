@@ -40,6 +40,7 @@ type Config struct {
 	OldSecret        []byte // also accepted, while the mesh changes its secret
 	Addresses, Seeds []netip.AddrPort
 	HistoryAge       time.Duration // past which this node, as host, removes history; 0 for never
+	Capacity         int64         // the largest store that a start may load; 0 for any
 	CheckpointBytes  int64         // 0 for the default
 	CacheBytes       int           // of served states that a cache remembers; 0 for the default
 }
@@ -132,7 +133,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
-		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, KeepsOrphans: true, Showing: n.showing, Applied: n.applied})
+		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, MaxBytes: cfg.Capacity, KeepsOrphans: true, Showing: n.showing, Applied: n.applied})
 	if err != nil {
 		return nil, err
 	}

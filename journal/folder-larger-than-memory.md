@@ -1,0 +1,17 @@
+# A keeper with less memory than its folder needed crashed at each start
+
+**Found by** a model-run stress tester (`cases/stress-keeper-restarts-with-less-memory`).
+
+**How it showed.** A folder of 320 MB under a cap of 300 MB ended each start with Go's `fatal error`.
+
+**Cause.** A node measured its memory only after the replay.
+
+**Fix.** It measures first. The replay stops once the store passes what fits, and the node exits with an error that says so. Under caps from 200 to 600 MB, with large values and with 2.5 million small ones, each start either refused or ran.
+
+**Test.** `TestAFolderThatIsTooLargeIsRefusedAndLeftWhole` in `replica`.
+
+**Cost.** A folder within about 50 MiB of the cap is refused though it might have loaded, as is one that needs swap. `--max-store-mib` overrides that.
+
+**Rejected.** Starting as a cache beside the folder. The folder may have writes and losers that no other node has, and nothing would hand them over.
+
+**On the way.** An error from the reader of a chunk counts as damage, and would have set a sound checkpoint aside. The refusal therefore goes around the reader.

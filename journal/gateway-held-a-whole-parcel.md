@@ -1,0 +1,18 @@
+# A small gateway ran out of memory on a parcel that it only passed on
+
+**Found by** the developer of [the store's limit](store-outgrew-memory.md), by reading. `cases/room-small-gateway-passes-a-copy` shows it on real processes.
+
+**How it showed.** A gateway with 100 MB to spare crashed when a keeper behind it copied a store of 130 MB.
+
+**Cause.** It kept every chunk until the transfer had ended, and its source sent as fast as the link allowed.
+
+**Fix.** It asks with a window, gives credit as its slowest taker moves on, and lets go of the chunks behind that (`merge/relay.go`). A cut transfer resumes from the source, at the taker's place.
+
+**Tests.** `TestASmallRelayHoldsOnlyAWindowOfAParcel` in `merge`, and `TestASmallRelayPassesOnAWholeCopyThroughBreaks` in `sim`.
+
+**Cost.** One more kind of message. Takers of a parcel that is larger than the window go at the pace of the slowest, and one that comes late gets a transfer of its own afterwards. The same holds for a relay whose disk has failed.
+
+**On the way.** With every taker cut off, the transfer got no credit and stalled for 10 s. It is now cancelled once its window is full.
+
+**Still open.** Keepers hold whole parcels beside their stores, so several full islands can run one out of memory (`cases/room-full-islands-merge-out-of-memory`).
+Declining such a parcel would leave the merge unfinished for good, with deletes refused too. A fix needs parcels that are built and joined from disk.

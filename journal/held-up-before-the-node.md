@@ -25,4 +25,4 @@
 | `app-handed-token-starves-far-writer` | Two apps with one token are one session, and the nearer always overtook the other | An app that takes two such refusals in a row, and goes on, has not left. Its connection is spared those checks for 5 s | `TestASessionIsSharedOnlyIfItsAppRetriesAndIsOvertakenAgain` |
 
 A new session ID after a refusal lost on paper. The session's held-up writes under the old ID would then pass, and a Go client would hand the old ID back with its next call.
-The cost is two refusals in every 5 s for such an app, and no cover for a write that it abandons in that time. An HTTP request has no connection to remember by, so it can still be starved (`app-handed-token-starves-http-writer`).
+The cost is two refusals in every 5 s for such an app, and no cover for a write that it abandons in that time. An HTTP request has no connection to remember by, so it [gets a new session with a floor](shared-token-starved-http.md).

@@ -98,7 +98,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		}
 		ports = append(ports, "http", browsers.Addr())
 		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof,
-			Connect: door.Connect, Password: cfg.Password, Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
+			Connect: door.Connect, Ceiling: srv.Ceiling, Password: cfg.Password, Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
 		defer serveHTTP(browsers, handler, secure, cfg)()
 	}
 	cfg.Log.Info("listening", ports...)

@@ -172,8 +172,15 @@ func (c *conn) token(args [][]byte) {
 // tokenIfLost sets a ceiling for the connection's next writes, and gives a token whose
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
 func (c *conn) tokenIfLost() {
-	c.taken.ID, c.ceiling = c.sessionID(), c.server.backend.MeshTime(c.now)+c.turn(nil).Span()
+	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
 	c.out.Bulk(c.taken.IfLost(c.ceiling).Text(c.server.cfg.Mesh))
+}
+
+// Ceiling is the greatest stamp of a write that has come by now, unless its floor is higher.
+func (s *Server) Ceiling() int64 { return s.ceilingAt(s.backend.Now()) }
+
+func (s *Server) ceilingAt(now time.Duration) int64 {
+	return s.backend.MeshTime(now) + session.Turn{Life: s.hold.Milliseconds()}.Span()
 }
 
 // sessionID makes the session's ID when a token first needs it.

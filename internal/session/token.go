@@ -53,6 +53,13 @@ func (t Token) IfLost(ceiling int64) Token {
 	return lost.raise()
 }
 
+// Fork is t for a new session, whose writes rank above all that t has made under a ceiling.
+func (t Token) Fork(id uint64, ceiling int64) Token {
+	t = t.Join(t.IfLost(ceiling))
+	t.ID = id
+	return t
+}
+
 // Lost is t after a connection has broken with writes unanswered. ifLost is the token that its
 // node gave for that case. The writes may have had the floors of t, too. With no keys, they may be to any.
 func (t Token) Lost(ifLost Token, keys ...[]byte) Token {

@@ -56,6 +56,7 @@ func (p *port) inSession(handle func(*session) error) handler {
 		s := &session{c, w, r}
 		if err = handle(s); err != nil {
 			s.giveToken() // a missing key and a failed condition are things seen too
+			p.forkIfOvertaken(w.Header(), r, err)
 		}
 		return err
 	})

@@ -43,6 +43,7 @@ type Config struct {
 	Connect  func(local net.Addr) (net.Conn, error)
 	Password string // empty for none
 	Timeout  time.Duration
+	Ceiling  func() int64
 }
 
 type port struct {

@@ -1,0 +1,21 @@
+package web
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"strings"
+
+	"atoll/internal/order"
+	tokens "atoll/internal/session"
+)
+
+// forkIfOvertaken gives a session of its own to an app whose write came too late. If the app reads that
+// answer, it had not moved on, so another is using its token, and may overtake each of its retries too.
+func (p *port) forkIfOvertaken(answer http.Header, r *http.Request, err error) {
+	if r.Header.Get(sessionHeader) == "" || !strings.Contains(err.Error(), order.TooLate) {
+		return
+	}
+	if token, mesh, err := tokens.Parse([]byte(answer.Get(sessionHeader))); err == nil {
+		answer.Set(sessionHeader, string(token.Fork(tokens.NewID(rand.Uint64()), p.Ceiling()).Text(mesh)))
+	}
+}

@@ -110,6 +110,6 @@ func (c *conn) sendValue(u *watch.Update) {
 }
 
 func (c *conn) endWatch(reason string) {
-	c.out.Error("STALE the watch has ended: " + reason)
+	c.out.Error(c.finalIfLost("STALE the watch has ended: " + reason))
 	c.stopListening()
 }

@@ -54,14 +54,9 @@ func (c *checker) expect(promise string, held bool, evidence ...any) {
 	}
 }
 
-// strained says whether a node was slow, a disk bad or a link thin at some time in a span.
-func (c *checker) strained(from, to time.Duration) bool {
-	return slices.ContainsFunc(c.Phases, func(p phase) bool { return p.Strained && p.From <= to && p.To >= from })
-}
-
-// timely is expect for a promise of time. Under strain, a miss is listed apart from the broken promises.
-func (c *checker) timely(promise string, from, to time.Duration, held bool, evidence ...any) {
-	if !held && c.strained(from, to) {
+// timely is expect for a promise of time to node n. Under strain, a miss is listed apart from the broken promises.
+func (c *checker) timely(promise string, n int, from, to time.Duration, held bool, evidence ...any) {
+	if !held && slices.ContainsFunc(c.Phases, func(p phase) bool { return p.strains(n) && p.From <= to && p.To >= from }) {
 		c.waits[promise] = append(c.waits[promise], fmt.Sprintln(evidence...))
 		return
 	}

@@ -30,7 +30,7 @@ func (c *checker) elected() {
 				}
 			}
 			if c.always(top, s.Start-settle, s.End, isReady) {
-				c.timely("rank", s.Start, s.End, s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
+				c.timely("rank", n, s.Start, s.End, s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
 			}
 		}
 	}
@@ -47,7 +47,7 @@ func (c *checker) keepersServe() {
 	}
 	for _, o := range c.Ops {
 		if p := c.during(o, mergeTime); p != nil && bound[p][o.Node] && o.Cmd != "once" {
-			c.timely("island", o.Start, o.End, !o.failed(), o)
+			c.timely("island", o.Node, o.Start, o.End, !o.failed(), o)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (c *checker) hosts() {
 			continue
 		}
 		c.expect("one-host", p.together(w.Node, pair[0]) && p.together(w.Node, pair[1]), "saved outside its island:", w)
-		if w.Start < p.From+settle || p.Strained { // a strained host may step aside; connected checks that it stops
+		if w.Start < p.From+settle || p.strains(w.Node) { // a strained host may step aside; connected checks that it stops
 			continue
 		}
 		// A higher-ranked node may become ready and take over, but the old host must then stop.
@@ -58,7 +58,7 @@ func (c *checker) answers() {
 		}
 		if running(up[o.Node], o) && o.Error != abandoned && !c.diedIdle(o) {
 			c.expect("answers", slices.Contains(known, o.Status), o)
-			c.timely("answers", o.Start, o.End, o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
+			c.timely("answers", o.Node, o.Start, o.End, o.End-o.Start <= answerTime+slack, o.End-o.Start, o)
 		}
 	}
 }
@@ -104,11 +104,11 @@ func (c *checker) outages() {
 	}
 }
 
-// outage judges one gap. A long one is listed apart if it was under strain, or if no one fault fills 5 s of it.
+// outage judges one gap. A long one is listed apart unless one fault, with no strain, fills 5 s of it.
 func (c *checker) outage(n int, from, to time.Duration) {
 	evidence := []any{c.Nodes[n].ID, "saved nothing from", from, "to", to}
-	oneFault := slices.ContainsFunc(c.Phases, func(p phase) bool { return min(to, p.To)-max(from, p.From) > outage })
-	if to-from > outage && (!oneFault || c.strained(from, to)) {
+	oneFault := slices.ContainsFunc(c.Phases, func(p phase) bool { return !p.strains(n) && min(to, p.To)-max(from, p.From) > outage })
+	if to-from > outage && !oneFault {
 		c.longestWait = max(c.longestWait, to-from)
 		c.waits["outage"] = append(c.waits["outage"], fmt.Sprintln(evidence...))
 		return
@@ -146,7 +146,7 @@ func (o *op) failed() bool {
 func (c *checker) serves() {
 	for _, o := range c.Ops {
 		if p := c.during(o, mergeTime); p != nil && p.whole() && o.Cmd != "once" {
-			c.timely("serves", o.Start, o.End, !o.failed(), o)
+			c.timely("serves", o.Node, o.Start, o.End, !o.failed(), o)
 		}
 	}
 }

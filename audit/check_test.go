@@ -162,6 +162,10 @@ func TestBrokenRecordsFail(t *testing.T) {
 			o["split read"].Status, o["split read"].Dialed = lost, 19*sec
 		}},
 		{"outage", "no probe saved", func(_ *record, o ops) { o["lone write"].Key = "once:1" }},
+		{"outage", "the strain is on another island", func(r *record, o ops) {
+			o["lone write"].Key = "once:1"
+			r.Phases[0].Strained, r.Phases[1].Strained, r.Phases[1].Ailing = true, true, []int{2}
+		}},
 		{"fresh", "old read", func(_ *record, o ops) { readX(o["late read"]) }},
 		{"session", "own write missing", func(_ *record, o ops) { readX(o["read y"]) }},
 		{"node", "next connection", func(_ *record, o ops) { readX(o["late read"]); o["late read"].Node = 0 }},

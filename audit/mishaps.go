@@ -31,7 +31,7 @@ func (s storm) thawSlowly() {
 		s.faultAll(sameIslands, pair, "slow", "cpu: 0.1, for: "+(d+3*time.Second).String())
 		s.pauseAll(pair, d, nil)
 		s.wait(3 * time.Second)
-	})
+	}, pair...)
 }
 
 // bootInThePast boots a cut-off site as far back as the clock event allows, and then again with the right time.
@@ -64,7 +64,7 @@ func (s storm) deleteHostsLog() {
 			s.err = os.Remove(slices.Max(logs))
 		}
 		s.wait(settle)
-	})
+	}, pair...)
 	s.faultAll(func(p *phase) { p.stop(pair, true) }, pair, "kill", "")
 	s.heal()
 	s.start(pair[0], "kept")

@@ -71,15 +71,16 @@ type phase struct {
 	Off      []bool // killed or paused
 	Disk     []int  // rises when the node's disk is emptied or rolled back
 	Strained bool   `json:",omitempty"` // a node is slow, a disk bad or a link too thin, or the mesh is recovering from that
+	Ailing   []int  `json:",omitempty"` // if there are any, the strain is only on these nodes and their islands
 }
 
 func firstPhase(nodes int) phase {
-	return phase{0, never, "up", make([]int, nodes), make([]bool, nodes), make([]int, nodes), false}
+	return phase{0, never, "up", make([]int, nodes), make([]bool, nodes), make([]int, nodes), false, nil}
 }
 
 // next gives a copy of p that begins at the given time and has no end yet.
 func (p *phase) next(from time.Duration, event string) phase {
-	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk), p.Strained}
+	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk), p.Strained, p.Ailing}
 }
 
 func (p *phase) stop(nodes []int, off bool) {
@@ -89,6 +90,10 @@ func (p *phase) stop(nodes []int, off bool) {
 }
 
 func (p *phase) together(a, b int) bool { return !p.Off[a] && !p.Off[b] && p.Side[a] == p.Side[b] }
+
+func (p *phase) strains(n int) bool {
+	return p.Strained && (len(p.Ailing) == 0 || slices.ContainsFunc(p.Ailing, func(other int) bool { return other == n || p.together(n, other) }))
+}
 
 // size counts the nodes of n's island.
 func (p *phase) size(n int) (count int) {

@@ -12,8 +12,8 @@ func (s storm) between(least, most int) time.Duration {
 }
 
 // strain marks the time of play, and of the recovery from it, as one in which waits are reported apart.
-func (s storm) strain(name string, recovery time.Duration, play func()) {
-	s.mark(s.now(), name, func(p *phase) { p.Strained = true })
+func (s storm) strain(name string, recovery time.Duration, play func(), ailing ...int) {
+	s.mark(s.now(), name, func(p *phase) { p.Strained, p.Ailing = true, ailing })
 	play()
 	s.wait(recovery)
 	s.mark(s.now(), "the strain is over", func(p *phase) { p.Strained = false })

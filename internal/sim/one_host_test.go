@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
+	"atoll/internal/order"
+	"atoll/internal/record"
 )
 
 // A network that stays connected must keep one host, whichever of its links fail.
@@ -177,16 +180,27 @@ func TestTheOnlyWayLeftIsBetweenSitesThatNeverHadALink(t *testing.T) {
 	}
 }
 
-// waitAround is that of the writes that were due in the 3 s from at, or just before. atOnce leaves out those that were sent again.
+// waitAround is that of the writes that were due in the 3 s from at, or just before, saved or not. atOnce leaves out those that were sent again.
 // Nodes that have no keeper in reach owe only a plain SET: they refuse other writes until one has written the key.
 func (w *World) waitAround(at time.Duration, keeperless ...string) (longest, atOnce time.Duration) {
+	var ops []check.Op
 	for _, s := range w.record.Sessions {
 		for op := range s.All() {
-			owed := op.Kind == check.Set || op.Kind != check.Get && !slices.Contains(keeperless, w.machines[op.Node].ID)
-			if owed && (op.Outcome == check.OK || op.Outcome == check.Skipped) && op.Due > at-time.Second && op.Due < at+3*time.Second {
-				if longest = max(longest, op.End-op.Due); op.Start == op.Due {
-					atOnce = max(atOnce, op.End-op.Due)
-				}
+			ops = append(ops, *op)
+		}
+	}
+	for _, c := range w.clients {
+		for _, a := range c.pipeline {
+			op := a.Op
+			op.End = cmp.Or(op.End, w.now)
+			ops = append(ops, op)
+		}
+	}
+	for _, op := range ops {
+		owed := op.Kind == check.Set || op.Kind != check.Get && !slices.Contains(keeperless, w.machines[op.Node].ID)
+		if owed && op.Due > at-time.Second && op.Due < at+3*time.Second {
+			if longest = max(longest, op.End-op.Due); op.Start == op.Due {
+				atOnce = max(atOnce, op.End-op.Due)
 			}
 		}
 	}
@@ -214,6 +228,12 @@ func TestTheSearchCostsACrashNothingAndASplitLittle(t *testing.T) {
 				// A new host refuses a write from before its time if the key has changed since. Its app then pauses, and takes another round trip.
 				if wait, atOnce := b.waitAround(at, keeperless...); atOnce > limit || wait > limit+150*time.Millisecond {
 					b.t.Errorf("a write waited %v, and one that was sent only once %v", wait, atOnce)
+				}
+				for _, node := range keeperless { // a key that their island has set takes any write, at once
+					b.set(keeperless[0], "bare", "1")
+					if o := b.try(node, record.Op{Kind: record.Incr, Key: []byte("bare"), Delta: 1}); o.Fate != order.Saved || o.Results[0].Number != 2 {
+						b.t.Errorf("%s answers an increment with %+v", node, o)
+					}
 				}
 				b.Mend()
 				b.Run(2 * time.Second)

@@ -123,6 +123,7 @@ func (w *World) noteBatch(b record.Batch) *proposal {
 	w.mustCross(len(b.Data))
 	w.checkLog(b)
 	for e := range b.Entries {
+		delete(w.untouched, string(e.Key))
 		if !e.State.Touches(frontier.Of(frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq})) {
 			continue
 		}

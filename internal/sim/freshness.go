@@ -113,6 +113,7 @@ func (m *Machine) checkCopy() {
 	sift := w.now >= d.siftAt
 	if sift {
 		d.siftAt = w.now + siftEvery
+		m.checkGate()
 	}
 	d.lacks = slices.DeleteFunc(d.lacks, func(s *savedWrite) bool {
 		return held.Has(s.Dot) || sift && w.merging(m, s) || store.State(s.Key).Covers(s.State)

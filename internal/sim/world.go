@@ -77,10 +77,11 @@ type World struct {
 	breaks
 	logWatch
 	capacity
-	record  check.Run
-	detours []time.Duration // see noteDetour
-	trace   uint32          // a checksum of every packet sent, and when
-	faults  []string        // what went wrong that the checker cannot see
+	untouched map[string]bool // see checkGate
+	record    check.Run
+	detours   []time.Duration // see noteDetour
+	trace     uint32          // a checksum of every packet sent, and when
+	faults    []string        // what went wrong that the checker cannot see
 }
 
 // New boots a mesh, loads its keys and starts its clients.
@@ -113,6 +114,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	for _, m := range w.machines {
 		m.oldDisk = m.Disk.Clone()
 	}
+	w.noteLoaded()
 	w.noteIslands()
 	w.noteBadLinks()
 	if o.Ballast > 0 {

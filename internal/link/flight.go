@@ -25,6 +25,8 @@ type sent struct {
 	salt    uint32
 	count   uint8  // of spans, which are resent if the packet is lost
 	size    uint16 // as charged to its lane; 0 if it was not paced
+	length  uint16 // sealed
+	filler  bool   // it tries the path, so its loss is none of the link's
 	backlog bool
 	haste   haste
 	fate    fate
@@ -86,7 +88,10 @@ func (l *link) onAck(now time.Duration, a ack) {
 }
 
 func (l *link) resolve(now time.Duration, p *sent, fate fate) {
-	p.fate = fate
+	if p.fate = fate; p.filler && fate == missed {
+		p.fate = untold
+	}
+	l.sizing.note(p)
 	l.control.resolved(now, p, &l.rtt)
 	l.encoder.forget(p.symbol)
 	if fate != delivered {

@@ -43,7 +43,7 @@ func FuzzFrames(f *testing.F) {
 		b.Send(a.id, Write, noiseBytes[:5000])
 		b.step()
 		l := b.links[0]
-		l.receive(w.now, a.addr(0), l.arrivals.largest+2, frames[:min(len(frames), frameRoom)])
+		l.receive(w.now, a.addr(0), l.arrivals.largest+2, frames[:min(len(frames), l.frameRoom())])
 		b.step()
 		w.run(time.Second)
 		if b.ups != 1 || b.downs > 1 {

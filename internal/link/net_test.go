@@ -26,6 +26,7 @@ type medium struct {
 	rtt, jitter       time.Duration
 	loss, burst, mbit float64
 	duplicate         float64
+	mtu               int
 	ways              [2]way // from even nodes, and from odd ones
 }
 
@@ -238,7 +239,7 @@ func (n *node) transmit(to netip.AddrPort, packet []byte) {
 	m, from := w.media[ip[1]], n.addr(int(ip[1]))
 	y := &m.ways[n.index%2]
 	y.packets, y.bytes = y.packets+1, y.bytes+len(packet)+udpOverhead
-	if y.cut {
+	if y.cut || m.mtu > 0 && len(packet)+udpOverhead > m.mtu {
 		return
 	}
 	if y.freeAt-w.now > 100*ms {

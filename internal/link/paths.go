@@ -247,7 +247,7 @@ func (l *link) move(now time.Duration, to *path) {
 	l.rtt = newRoundTrip(now, to.rtt)
 	l.control = newCongestion(now, l.e.feed.rateFor(&l.rtt), &l.rtt)
 	l.arrivals.reorder, l.arrivals.ackAt = to.rtt/4, now
-	l.watch.breaks = [3]time.Duration{}
+	l.watch.breaks, l.sizing = [3]time.Duration{}, sizing{}
 	l.heard(now, true)
 	l.watch.roundAt += to.rtt // the first acks are a round trip away
 }

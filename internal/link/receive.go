@@ -10,7 +10,7 @@ import (
 // A sealed packet is a list of frames, each after its type. Fields are varints
 // or length-prefixed bytes.
 const (
-	framePadding byte = iota // ends a rebuilt symbol
+	framePadding byte = iota // ends a packet or a rebuilt symbol
 	frameAck                 // largest, delay in microseconds, largest less settled, gaps, bitmap
 	frameHurry               // marks a tail probe, and asks for an ack at once
 	framePing                // path, time
@@ -75,6 +75,8 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 	data, ackWithin := false, ackDelay(l.rtt.smooth)
 	for r.Len() > 0 && !l.dropped {
 		switch frame := r.Byte(); {
+		case frame == framePadding:
+			r.Rest()
 		case frame == frameAck:
 			if a := readAck(r); r.Err() == nil && a.largest < l.flight.next() {
 				l.noteGapOut(now, a.gaps)

@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	// frameRoom is where a packet's frames must end.
-	frameRoom = MaxPacket - sealSize
-	// maxSymbol leaves room for a repair of it under the longest header.
-	maxSymbol = frameRoom - (prefixSize + 4 + 7) - repairHeader
+	// symbolMargin leaves room in a packet for a repair of its symbol, under the longest header.
+	symbolMargin = sealSize + (prefixSize + 4 + 7) + repairHeader
+	maxSymbol    = MaxPacket - symbolMargin
 	// streamHeader bounds a stream frame, apart from its data.
 	streamHeader = 1 + 8 + 2
 	// A handshake that took longer than a satellite hop most likely spanned a pause.
@@ -37,6 +36,7 @@ type link struct {
 	paths      paths
 	watch      watch
 	insistence insistence
+	sizing     sizing
 
 	sentAt     time.Duration // the last packet on the current path
 	dataAt     time.Duration // the last packet with live data
@@ -77,7 +77,7 @@ func (l *link) step(now time.Duration) time.Duration {
 		return now
 	}
 	l.probeTail(now)
-	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.insist(now))
+	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.insist(now), l.stepSize(now))
 	next = min(next, l.drain(now, false), l.drain(now, true))
 	if now >= l.beatAt() {
 		// Now and then every floor is told, in case the acks that told it were all lost.
@@ -88,7 +88,7 @@ func (l *link) step(now time.Duration) time.Duration {
 	}
 	if now >= l.arrivals.ackAt {
 		b := l.appendAck(l.begin(), now)
-		if l.repairRides(now, frameRoom-len(b)) {
+		if l.repairRides(now, l.frameRoom()-len(b)) {
 			b = l.appendRepair(b, now)
 		}
 		l.emit(now, l.paths.current.addr, b, sent{})
@@ -155,8 +155,8 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 		b = l.appendHaste(b, now, &p)
 	}
 	// A symbol's header is no longer than a repair's.
-	room := frameRoom - len(b) - repairHeader
-	frames := l.fill(now, &p, min(room, maxSymbol))
+	room := l.frameRoom() - len(b) - repairHeader
+	frames := l.fill(now, &p, min(room, l.packetSize()-symbolMargin))
 	if !backlog {
 		l.dataAt, l.feedsTurn = now, !l.feedsTurn
 		if l.repairRides(now, room-len(frames)) {
@@ -222,6 +222,7 @@ func (l *link) emit(now time.Duration, to netip.AddrPort, packet []byte, p sent)
 		l.control.lane(p.backlog).charge(int(p.size))
 	}
 	packet, p.salt = l.session.seal(now, packet, l.flight.next(), uint32(l.e.cfg.Rand.Uint64()))
+	p.length = uint16(len(packet))
 	l.flight.packets.push(p)
 	l.e.cfg.Send(to, packet)
 }

@@ -58,6 +58,7 @@ func (n *Node) stepFeed(now time.Duration) {
 	}
 	n.merger.Step(now)
 	n.links.Expect(now, n.feed.Rate())
+	n.links.Packs(n.feed.Saving())
 }
 
 func (n *Node) noticeFreeze(now time.Duration) {

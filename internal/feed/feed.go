@@ -60,6 +60,7 @@ type Feed struct {
 	parent string
 	edges  []*edge
 	recent recent
+	saving float64 // see Saving
 
 	source     source // see resume.go
 	resumption resumption
@@ -264,6 +265,9 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 			continue
 		}
 		e.told = e.told.Add(span)
+	}
+	if msg != nil && !late(msg) {
+		f.noteSaving(len(b.Data), len(msg))
 	}
 }
 

@@ -23,6 +23,15 @@ func pack(batch []byte) []byte {
 	return append([]byte{wire.KindBatch}, batch...)
 }
 
+// noteSaving takes a batch's size, and its message's. It remembers about savingMemory bytes.
+func (f *Feed) noteSaving(size, packed int) {
+	const savingMemory = 256 << 10
+	f.saving += (max(1-float64(packed)/float64(size), 0) - f.saving) * min(float64(size)/savingMemory, 1)
+}
+
+// Saving is the share of Rate that compression has lately saved.
+func (f *Feed) Saving() float64 { return f.saving }
+
 // unpack is the batch in a message of any of the three kinds.
 func unpack(msg []byte) ([]byte, error) {
 	if msg[0] != wire.KindPackedBatch {

@@ -56,7 +56,8 @@ type Endpoint struct {
 	backlogs   int           // links with backlog to send, at the last Step
 	work       workMeter
 
-	reachedAt time.Duration // see ReachedAt
+	reachedAt   time.Duration // see ReachedAt
+	thinChanges uint64        // see ThinChanges
 
 	started bool
 	lag     peak          // how late this node's steps have been
@@ -133,7 +134,7 @@ func (e *Endpoint) Send(peer string, class Class, msg []byte) {
 		l.overflowed = true
 		return
 	}
-	l.out[class].push(msg)
+	l.out[class].push(e.now, msg)
 }
 
 // Queued is the number of bytes in a class that have not been sent once.
@@ -184,6 +185,7 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 		Session: l.session.id, Boot: l.peer.boot, Addr: l.paths.current.addr,
 		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
 		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks,
+		Thin: l.paths.current.thin, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,
 	}, true
 }
 

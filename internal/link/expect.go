@@ -17,6 +17,7 @@ type feedMemory struct {
 	lasting   recentPeak
 	sample    float64
 	sampledAt time.Duration
+	saving    float64 // see Packs
 }
 
 // A recentPeak is about the highest rate within capacityMemory.
@@ -53,6 +54,15 @@ func (e *Endpoint) Expect(now time.Duration, feed float64) {
 		}
 	}
 }
+
+// Packs gives the share of the feed that compression saves.
+func (e *Endpoint) Packs(saving float64) { e.feed.saving = saving }
+
+// packed is the present feed, as links carry it.
+func (m *feedMemory) packed() float64 { return m.present * (1 - m.saving) }
+
+// usual is the same of the last minute's feed, but for bursts.
+func (m *feedMemory) usual() float64 { return m.lasting.rate * (1 - m.saving) }
 
 // rateFor is the feed that a link must be ready for. A long path is often thin and slow to tell so, and
 // one that started at the rate of a past burst would lose a third of its packets for seconds.

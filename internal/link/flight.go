@@ -65,6 +65,9 @@ func (l *link) onAck(now time.Duration, a ack) {
 			progress, newestAt, f.lastAcked = true, p.at, max(f.lastAcked, n)
 			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
 				l.rtt.add(now, sample)
+				if a.waited+l.e.waited > busyEnd {
+					l.settle(now)
+				}
 				l.watch.lag.add(now, sample-l.rtt.least()*5/4)
 				l.control.sample(now, p.at, sample-a.waited-l.e.waited, &l.rtt)
 			}
@@ -94,7 +97,9 @@ func (l *link) resolve(now time.Duration, p *sent, fate fate) {
 	l.sizing.note(p)
 	l.control.resolved(now, p, &l.rtt)
 	l.encoder.forget(p.symbol)
-	if fate != delivered {
+	if fate == delivered {
+		l.gauge.delivered += int(p.size)
+	} else {
 		l.resend(p)
 	}
 }

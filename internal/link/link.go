@@ -94,4 +94,6 @@ type Info struct {
 	HeardAt time.Duration
 	// Breaks is when the last three breaks that the link outlived ended, or 0.
 	Breaks [3]time.Duration
+	// Thin says that the path in use cannot carry the feed, and LeftThin that another cannot.
+	Thin, LeftThin bool
 }

@@ -25,6 +25,7 @@ type path struct {
 	id    uint64
 	addr  netip.AddrPort
 	given bool
+	thinness
 
 	rtt        time.Duration
 	loss       float64
@@ -46,7 +47,11 @@ func (p *path) cost() time.Duration {
 	if p.misses >= badStreak {
 		return time.Hour
 	}
-	return p.rtt + seconds(max(p.loss-0.2, 0))
+	cost := p.rtt + seconds(max(p.loss-0.2, 0))
+	if p.shunned() {
+		cost += thinCost
+	}
+	return cost
 }
 
 // mayBeLong reports whether a path's answer may take longer than a search.
@@ -170,7 +175,7 @@ func (l *link) probePath(now time.Duration, p *path) {
 
 func (l *link) ping(now time.Duration, p *path) {
 	b := wire.AppendInt(wire.AppendUint(append(l.begin(), framePing), p.id), int64(now))
-	l.emitSignal(now, p.addr, b)
+	l.emitSignal(now, p.addr, wire.AppendUint(wire.AppendBool(b, p.thin), uint64(l.e.feed.packed())>>10))
 }
 
 // emitSignal sends a ping or a pong. On the current path it also serves as a beat.
@@ -182,9 +187,13 @@ func (l *link) emitSignal(now time.Duration, to netip.AddrPort, b []byte) {
 }
 
 func (l *link) onPing(now time.Duration, from netip.AddrPort, r *wire.Reader) {
-	id, at := r.Uint(), r.Int()
+	id, at, thin, feed := r.Uint(), r.Int(), r.Bool(), r.Uint()
 	if r.Err() != nil {
 		return
+	}
+	l.gauge.peerFeed = float64(min(feed, MaxQueued>>10) << 10)
+	if p := l.paths.at(from); p != nil && p.peerThin != thin {
+		p.peerThin, l.paths.due = thin, 0
 	}
 	if from == l.paths.current.addr && !l.watch.mayPong(now) {
 		return
@@ -242,12 +251,19 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 // nothing is lost or repeated; all that was measured of the old path is dropped.
 func (l *link) move(now time.Duration, to *path) {
 	l.e.cfg.Log.Info("link moved", "peer", l.peer.id, "from", l.paths.current.addr, "to", to.addr, "rtt", to.rtt)
-	l.abandonFlight(now)
 	l.paths.current, l.paths.movedAt = to, now
 	l.rtt = newRoundTrip(now, to.rtt)
-	l.control = newCongestion(now, l.e.feed.rateFor(&l.rtt), &l.rtt)
+	l.relearn(now)
+	l.e.thinChanges++
 	l.arrivals.reorder, l.arrivals.ackAt = to.rtt/4, now
 	l.watch.breaks, l.sizing = [3]time.Duration{}, sizing{}
 	l.heard(now, true)
 	l.watch.roundAt += to.rtt // the first acks are a round trip away
+}
+
+// relearn starts the search for the path's capacity anew.
+func (l *link) relearn(now time.Duration) {
+	l.abandonFlight(now)
+	l.control = newCongestion(now, l.e.feed.rateFor(&l.rtt), &l.rtt)
+	l.settle(now)
 }

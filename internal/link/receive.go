@@ -13,7 +13,7 @@ const (
 	framePadding byte = iota // ends a packet or a rebuilt symbol
 	frameAck                 // largest, delay in microseconds, largest less settled, gaps, bitmap
 	frameHurry               // marks a tail probe, and asks for an ack at once
-	framePing                // path, time
+	framePing                // path, time, whether it is thin, the feed in KiB/s
 	framePong                // the ping's path and time, the address that it came from
 	frameGoodbye             //
 	frameSymbol              // number, stream frames
@@ -25,6 +25,8 @@ const (
 	frameQuestion byte = 16 // asks for an ack at once, and another question may follow
 	frameLazy     byte = 17 // lets the ack wait
 	frameTrip     byte = 18 // the round trip in microseconds; see sequel.go
+	frameTrial    byte = 19 // its start, whether it asks, and if so the time; see thin.go
+	frameTried    byte = 20 // that start and time, the count of the trial's packets
 
 	classMask = byte(classes - 1)
 	// maxSymbolNumber keeps sums of symbol numbers from wrapping.
@@ -101,6 +103,12 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 			late = 0 // it may have come by another path
 		case frame == framePong:
 			l.onPong(now, r)
+			late = 0
+		case frame == frameTrial:
+			l.onTrial(now, from, r)
+			late = 0
+		case frame == frameTried:
+			l.onTried(now, r)
 			late = 0
 		case frame == frameTrip:
 			readTrip(r)

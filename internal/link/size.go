@@ -9,7 +9,7 @@ const (
 	smallPacket = 576 - 20 - 8
 	// An outage takes packets of all sizes in one run. So it takes this many
 	// runs of lost large packets, with only smaller ones arriving between them.
-	sizeStrikes = 6
+	sizeStrikes = 12
 	sizeRetry   = time.Second
 )
 
@@ -59,10 +59,8 @@ func (l *link) stepSize(now time.Duration) time.Duration {
 	s := &l.sizing
 	if s.strikes >= sizeStrikes {
 		l.e.cfg.Log.Info("link sends small packets, since large ones are lost", "peer", l.peer.id, "addr", l.paths.current.addr)
-		l.abandonFlight(now)
-		// Those losses said nothing of the path's noise or capacity.
-		l.loss, l.control = lossMeter{}, newCongestion(now, l.control.feed, &l.rtt)
-		*s = sizing{small: true}
+		l.relearn(now) // those losses said nothing of the path's noise or capacity
+		l.loss, *s = lossMeter{}, sizing{small: true}
 	}
 	if !s.small {
 		return never

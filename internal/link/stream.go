@@ -37,6 +37,7 @@ type resend struct {
 type message struct {
 	offset uint64 // of its length prefix
 	data   []byte
+	at     time.Duration // when it was queued
 }
 
 func (m *message) end() uint64 {
@@ -53,8 +54,8 @@ type outStream struct {
 	echoes   queue[resend] // second copies of resends
 }
 
-func (s *outStream) push(data []byte) {
-	m := message{s.end, data}
+func (s *outStream) push(now time.Duration, data []byte) {
+	m := message{s.end, data, now}
 	s.messages.push(m)
 	s.end = m.end()
 }

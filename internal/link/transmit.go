@@ -37,6 +37,9 @@ type link struct {
 	watch      watch
 	insistence insistence
 	sizing     sizing
+	gauge      gauge
+	trial      trial
+	tally      tally
 
 	sentAt     time.Duration // the last packet on the current path
 	dataAt     time.Duration // the last packet with live data
@@ -63,6 +66,7 @@ func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.A
 		l.loss = presumedLoss
 	}
 	l.control = newCongestion(now, e.feed.rateFor(&l.rtt), &l.rtt)
+	l.settle(now)
 	l.watch.lag.add(now, e.wronged(now, peer.identity))
 	l.paths.current = l.paths.add(addr)
 	l.paths.current.rtt = rtt
@@ -77,8 +81,9 @@ func (l *link) step(now time.Duration) time.Duration {
 		return now
 	}
 	l.probeTail(now)
+	l.stepGauge(now)
 	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.insist(now), l.stepSize(now))
-	next = min(next, l.drain(now, false), l.drain(now, true))
+	next = min(next, l.drain(now, false), l.drain(now, true), l.stepTrial(now))
 	if now >= l.beatAt() {
 		// Now and then every floor is told, in case the acks that told it were all lost.
 		for class := range l.in {
@@ -223,6 +228,9 @@ func (l *link) emit(now time.Duration, to netip.AddrPort, packet []byte, p sent)
 	}
 	packet, p.salt = l.session.seal(now, packet, l.flight.next(), uint32(l.e.cfg.Rand.Uint64()))
 	p.length = uint16(len(packet))
+	if t := &l.trial; t.path != nil && t.path.addr == to {
+		t.credit -= float64(p.length)
+	}
 	l.flight.packets.push(p)
 	l.e.cfg.Send(to, packet)
 }

@@ -127,6 +127,9 @@ func (l *link) excuse(now, gap time.Duration) {
 		w.heardAt = min(w.heardAt+gap, now)
 	}
 	l.rtt.trustFrom, l.flight.doubtedAt = now, now
+	if gap > busyEnd {
+		l.settle(now)
+	}
 	if gap > l.busyBeat() {
 		l.suspect(now)
 	}
@@ -206,7 +209,7 @@ func (l *link) failOver(now time.Duration) {
 	searched := w.rounds >= failOverRounds && now-w.searchAt >= l.searchSpan()*failOverRounds/searchRounds+l.answerTime()
 	to := ps.best(func(p *path) bool {
 		// Over crossed one-way paths nothing is heard on the current one, so any old answer would do.
-		return searched && p.answeredAt > w.searchAt || p.misses == 0 && min(p.usedAt, p.answeredAt) > w.heardAt+l.quietAfter()
+		return searched && p.answeredAt > w.searchAt || p.misses == 0 && !p.shunned() && min(p.usedAt, p.answeredAt) > w.heardAt+l.quietAfter()
 	})
 	if to == nil {
 		return

@@ -42,6 +42,7 @@ type Link struct {
 	Session uint32        // the low bits of the link's session
 	Cost    time.Duration // the round trip, quantised
 	Failing bool          // it keeps breaking, or loses most packets; see flaps.go
+	thin    thinPath
 }
 
 // An Advert is what a node says about itself. It is immutable.
@@ -107,6 +108,7 @@ func (a *Advert) edge(i int, b *Advert) (l Link, ok bool) {
 	}
 	l = a.Links[i]
 	l.Cost, l.Failing = max(l.Cost, b.Links[back].Cost), l.Failing || b.Links[back].Failing
+	l.thin = thinPath{max(l.thin.cost, b.Links[back].thin.cost), l.thin.inUse || b.Links[back].thin.inUse}
 	return l, true
 }
 
@@ -193,15 +195,26 @@ func validID(id string) bool { return id != "" && len(id) <= maxName }
 func appendLink(l Link, b []byte) []byte {
 	b = wire.AppendBytes(b, l.Peer)
 	b = wire.AppendUint(b, uint64(l.Session))
-	return wire.AppendBool(wire.AppendUint(b, uint64(l.Cost/costUnit)), l.Failing)
+	b = wire.AppendBool(wire.AppendUint(b, uint64(l.Cost/costUnit)), l.Failing)
+	if b = wire.AppendUint(b, uint64(l.thin.cost/costUnit)); l.HasThinPath() {
+		b = wire.AppendBool(b, l.thin.inUse)
+	}
+	return b
 }
 
 func readLink(r *wire.Reader) Link {
-	peer, session, cost := r.Text(), r.Uint(), r.Uint()
+	l := Link{Peer: r.Text(), Session: uint32(r.Uint()), Cost: readCost(r), Failing: r.Bool()}
+	l.thin.cost = readCost(r)
+	l.thin.inUse = l.HasThinPath() && r.Bool()
+	return l
+}
+
+func readCost(r *wire.Reader) time.Duration {
+	cost := r.Uint()
 	if cost > uint64(maxCost/costUnit) {
 		r.Fail()
 	}
-	return Link{Peer: peer, Session: uint32(session), Cost: time.Duration(cost) * costUnit, Failing: r.Bool()}
+	return time.Duration(cost) * costUnit
 }
 
 func appendAddress(addr netip.AddrPort, b []byte) []byte {

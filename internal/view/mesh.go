@@ -32,6 +32,7 @@ type Transport interface {
 	SetMinor(peer string, minor bool)
 	Doubt(now time.Duration, peer string)
 	Quiet() []string
+	ThinChanges() uint64
 	Shaking(now time.Duration) (roundTrip time.Duration, ok bool)
 }
 
@@ -82,6 +83,8 @@ type Mesh struct {
 	pace
 	greetAt  time.Duration
 	choresAt time.Duration
+
+	thinChanges uint64 // the Transport's, as last advertised
 }
 
 // New starts with a view that holds only this node.
@@ -174,6 +177,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	}
 	m.stepSearch(now)
 	m.stepFlaps(now)
+	m.stepThin()
 	if now >= m.roundAt() {
 		m.round(now)
 	}

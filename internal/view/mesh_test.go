@@ -25,6 +25,7 @@ func (*recorder) SetAddresses(string, []netip.AddrPort)        {}
 func (*recorder) SetFar(string, bool)                          {}
 func (r *recorder) SetMinor(string, bool)                      {}
 func (r *recorder) Doubt(time.Duration, string)                { r.doubts++ }
+func (*recorder) ThinChanges() uint64                          { return 0 }
 func (*recorder) Quiet() []string                              { return nil }
 func (*recorder) Shaking(time.Duration) (time.Duration, bool)  { return 0, false }
 func (*recorder) Peer(string) (link.Info, bool)                { return link.Info{Session: 1, RTT: ms}, true }

@@ -41,6 +41,8 @@ type neighbour struct {
 	owedOffer bool
 	seconded  bool // another link takes this node's news to its cell
 
+	thin thinPath
+
 	failing bool // see Link
 	quiet   bool // the link is likely to drop
 	sought  bool // and so are all others to its site

@@ -93,7 +93,7 @@ func (m *Mesh) issue(now time.Duration) {
 	a.Addresses = m.addresses.list()
 	for _, nb := range m.neighbours {
 		if nb.open() {
-			a.Links = append(a.Links, Link{Peer: nb.node.id, Session: uint32(nb.session), Cost: nb.cost.value, Failing: nb.failing})
+			a.Links = append(a.Links, Link{Peer: nb.node.id, Session: uint32(nb.session), Cost: nb.cost.value, Failing: nb.failing, thin: nb.thin})
 			a.peers = append(a.peers, nb.node.slot)
 		}
 	}

@@ -55,6 +55,7 @@ type graph struct {
 	bySlot  []*Advert
 
 	places func() []place // by slot; computed on first use
+	thin   func() []Edge
 
 	mutex sync.Mutex // guards trees
 	trees map[string]*Tree
@@ -62,7 +63,7 @@ type graph struct {
 
 func newGraph(v *View) *graph {
 	g := &graph{members: v.Members, slots: v.slots, bySlot: v.bySlot}
-	g.places = sync.OnceValue(g.arrange)
+	g.places, g.thin = sync.OnceValue(g.arrange), sync.OnceValue(g.thinEdges)
 	return g
 }
 

@@ -24,4 +24,4 @@ The rule that refused a late keeper's writes is gone: they [ask for their key's 
 drops off again early in it (`cases/mesh-second-split-in-merge-refuses-reads.py`; why those records fall due was not traced). The `Gate` now stands in for any listed record, and a restarted keeper serves itself if its host lacks its writes
 (`TestASiteThatRestartsInAMergeServesItsOwnKeys`). And `ATOLL.PEEK` gave a barred key the age of the whole copy (`cases/gate-peek-calls-barred-key-fresh.py`). It now gives none.
 
-**Still open.** Scans and watches are refused while any key is barred, since a pattern cannot be matched against hashes. When all nodes start unmerged, no host is sure of its island, so all reads wait for the merge.
+**Still open.** Scans and watches are refused while any key is barred, since a pattern cannot be matched against hashes.

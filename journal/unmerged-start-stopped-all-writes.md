@@ -13,4 +13,4 @@ Other writes are refused with the true reason.
 
 **Cost.** Such a `SET` may not have seen its key's last value, which then goes to the history.
 
-**Still open.** Reads, increments and conditional writes are refused until the merge is done. After a start, a merge's backlog looks just like a gap in one island's log, and ordering across such a gap can grant a lock twice.
+Reads, increments and conditions were [mended later](unmerged-start-refused-conditions.md).

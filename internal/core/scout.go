@@ -25,19 +25,20 @@ func (n *Node) glimpse() order.Glimpse {
 	if len(coming) == 0 || !n.whole() {
 		return nil
 	}
-	late := coming.Intersect(n.barrier.Late())
-	return func(now time.Duration, op record.Op) (record.State, bool) {
-		switch {
-		case order.Blind(op), op.Kind == record.Ask, op.Kind == record.Expire, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
+	// What is due here may be exempt at the host, which then does not wait for it.
+	unexcused := coming.Intersect(n.barrier.Late().Union(n.barrier.Due()))
+	young, lists := coming.Minus(unexcused).Minus(n.barrier.Exempt()), n.scout.Lists()
+	return func(now time.Duration, op *record.Op, patient bool) (record.State, bool) {
+		switch op.Unasked = false; {
+		case order.Blind(*op), op.Kind == record.Ask, op.Kind == record.Expire, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
 			return record.State{}, true
 		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
-		case op.Kind > record.Incr && op.Kind != record.Fill && len(n.scout.Lists().Touching(op.Key, late)) > 0:
+		case op.Kind > record.Incr && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
 			return record.State{}, false
-		case op.Kind == record.Guard:
-			return record.State{}, true
-		// Increments add up, so only the answer is behind, and no more than a read. If all asked, a storm would stall; see journal/merge-granted-a-lock-twice.md.
-		case op.Kind == record.Incr:
-			return n.scout.State(now, op.Key, late)
+		// Increments on one base add up, so only the answer is behind. If all asked, a storm would stall; see journal/increment-in-a-merge.md.
+		case op.Kind == record.Guard, op.Kind == record.Incr && !patient && !lists.Recounted(op.Key, coming):
+			op.Unasked = len(young) > 0 && len(lists.Touching(op.Key, young)) > 0
+			return n.scout.State(now, op.Key, unexcused)
 		}
 		return n.scout.State(now, op.Key, coming)
 	}

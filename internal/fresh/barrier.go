@@ -227,6 +227,9 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 	b.name(b.knownAt, p.Holds.Intersect(own))
 	b.hear(now)
 	b.name(never, p.Holds.Minus(b.named))
+	if b.doubts.blindFrom != never { // it takes the host's word of its island, and may not have heard these records' holders yet
+		b.name(never, p.Owed.Minus(b.named))
+	}
 	if !b.vouched { // a restart must not clear a site's debt
 		b.name(never, p.Waived)
 		b.missing = append(b.missing, dated{now - splitAfter, p.Waived.Minus(b.waived)})
@@ -255,6 +258,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 func (b *Barrier) Vouch(now time.Duration, p Proof) Proof {
 	p.Sure, p.Split = b.doubts.sees(now, &b.absent), b.absent.view.Absent > 1
 	b.Add(now, p)
-	p.Sure, p.Waived = p.Silence == 0 && b.AsOf(p.Holds) >= p.AsOf, b.waived.Intersect(b.due)
+	p.Owed, p.Waived = b.Owed(p.Holds), b.waived.Intersect(b.due)
+	p.Sure = p.Silence == 0 && b.AsOf(p.Holds.Union(p.Owed)) >= p.AsOf
 	return p
 }

@@ -7,14 +7,14 @@ import "atoll/internal/frontier"
 
 // A Gate takes over where this leaves off: for a merge's backlog, and for a gap that a split has left open.
 
-// torn reports whether a copy may have a record without one that was ordered before it, real splits apart.
-func (b *Barrier) torn(shown frontier.Frontier) bool {
+// torn reports whether a copy may have a record without one that was ordered before it, real splits and listed records apart.
+func (b *Barrier) torn(shown, listed frontier.Frontier) bool {
 	own := b.opening.Own()
 	known := b.named.Union(own)
-	if !known.Covers(shown) || !own.Covers(b.Owed(shown)) { // it has a later epoch's records, or lacks an earlier one's
+	if !known.Covers(shown) || !own.Covers(b.Owed(shown).Minus(listed)) { // it has a later epoch's records, or lacks an earlier one's
 		return true
 	}
-	return len(gapsIn(shown).Intersect(known).Minus(b.exempt).Minus(b.waived)) > 0
+	return len(gapsIn(shown).Intersect(known).Minus(b.exempt).Minus(b.waived).Minus(listed)) > 0
 }
 
 // gapsIn is the records that come before a shown one in its log, and are not shown.
@@ -33,6 +33,9 @@ func (l *Lease) noteHoles(b *Barrier, shown frontier.Frontier) {
 	l.holes = l.holes.Union(b.named.Minus(own).Union(gapsIn(shown).Intersect(own)).Minus(shown).Minus(b.waived))
 }
 
+// listedHoles is those that the Gate can judge key by key.
+func (l *Lease) listedHoles() frontier.Frontier { return l.Gate().Listed().Intersect(l.holes) }
+
 // Holes is the records that the copy lacks, and may show later ones without.
 func (l *Lease) Holes() frontier.Frontier { return l.holes }
 
@@ -41,7 +44,7 @@ func (l *Lease) Showing(b *Barrier, held, records frontier.Frontier, atOnce bool
 	if !atOnce {
 		l.joining = l.joining.Union(records)
 	}
-	if !atOnce || b.torn(held.Union(records)) {
+	if !atOnce || b.torn(held.Union(records), l.listedHoles()) {
 		l.setTorn(true)
 		l.noteHoles(b, held.Union(records))
 	} else if l.judgedAt != b.changes { // a merge may have begun since the last Step
@@ -56,7 +59,7 @@ func (l *Lease) judgeTears(b *Barrier, held frontier.Frontier) {
 		l.holes = l.holes.Intersect(b.reach)
 	}
 	l.setGate(b, held)
-	l.setTorn(len(l.joining) > 0 || b.torn(held) && !b.atStandstill(held))
+	l.setTorn(len(l.joining) > 0 || b.torn(held, l.listedHoles()) && !b.atStandstill(held))
 }
 
 func (l *Lease) setTorn(torn bool) {

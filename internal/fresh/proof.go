@@ -19,19 +19,20 @@ type Proof struct {
 
 	// Silence is how long before AsOf some members, unheard since, can have begun to save writes of their own.
 	Silence time.Duration
-	Sure    bool              // the host knows its island, and Holds and Waived have all that it knows of
+	Sure    bool              // the host knows its island, and Holds, Waived and Owed have all that it knows of
 	Split   bool              // enough known nodes to be an island are out of its view
 	Waived  frontier.Frontier // the host's debt to the other side of a split
+	Owed    frontier.Frontier // what it has yet to get from its own island
 }
 
 func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
 	b = p.MeshTime.Append(wire.AppendBool(p.Holds.Append(b), p.Mirrored))
-	return p.Waived.Append(wire.AppendBool(wire.AppendBool(wire.AppendInt(b, int64(p.Silence)), p.Sure), p.Split))
+	return p.Owed.Append(p.Waived.Append(wire.AppendBool(wire.AppendBool(wire.AppendInt(b, int64(p.Silence)), p.Sure), p.Split)))
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
 	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
-		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r)}
+		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r), frontier.Read(r)}
 	return p, r.Done()
 }

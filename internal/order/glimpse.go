@@ -13,20 +13,23 @@ const glimpseWait = time.Second
 const OnItsWay = "the key is still on its way from the other side of a merge"
 
 // A Glimpse gives the state that op must build on, from records that are in the island and that
-// neither this node nor the host has yet. It reports false until it knows.
-type Glimpse func(now time.Duration, op record.Op) (_ record.State, ok bool)
+// neither this node nor the host has yet. It reports false until it knows. An increment can mostly do
+// without, and so asks only while it is patient. The Glimpse sets op.Unasked.
+type Glimpse func(now time.Duration, op *record.Op, patient bool) (_ record.State, ok bool)
 
 // An aside has the calls that wait for a Glimpse, and those behind them in their lanes. The others go on.
 // They are older than all that waits, and are looked at again only at each sweep, since a storm has thousands.
 type aside struct {
 	calls []*call
 	lanes lanesInUse
+
+	crowded bool // the node has had many writes open at once in this merge
 }
 
 // putBack returns the calls that were set aside to the front of the queue.
 func (q *Requester) putBack() {
 	if len(q.aside.calls) > 0 {
-		q.waiting, q.aside = append(q.aside.calls, q.waiting...), aside{}
+		q.waiting, q.aside = append(q.aside.calls, q.waiting...), aside{crowded: q.aside.crowded}
 	}
 }
 
@@ -36,8 +39,11 @@ func (q *Requester) setAside(now time.Duration, c *call, glimpse Glimpse) (waits
 	if c.glimpsed = c.glimpsed[:0]; c.answered {
 		return false
 	}
+	// So increments that can do without add nothing to a storm, nor to the wait for a host.
+	a.crowded = glimpse != nil && (a.crowded || q.open > fewWrites)
+	patient := !a.crowded && now-c.cameAt < glimpseWait
 	for i := 0; glimpse != nil && i < len(c.Ops); i++ { // all of them, so that all are asked for together
-		state, ok := glimpse(now, c.Ops[i])
+		state, ok := glimpse(now, &c.Ops[i], patient)
 		c.glimpsed, waits = append(c.glimpsed, state), waits || !ok
 	}
 	switch {
@@ -55,4 +61,9 @@ func (q *Requester) setAside(now time.Duration, c *call, glimpse Glimpse) (waits
 	a.calls = append(a.calls, c)
 	a.lanes.add(c)
 	return true
+}
+
+// needsHostsCopy reports whether op depends on more than its request carries.
+func needsHostsCopy(op record.Op) bool {
+	return op.Unasked || op.Kind > record.Incr && op.Kind != record.Fill && op.Kind != record.Guard
 }

@@ -63,7 +63,7 @@ const (
 	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, or 2 MiB of values that ATOLL.REPLACE displaces"
 	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
-	Unmerged  = "only a plain SET works until a merge has ended"
+	Unmerged  = "the host lacks records that this write may depend on, until a merge has ended"
 )
 
 // Reasons for a refusal that come from a node on the way.

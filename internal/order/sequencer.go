@@ -32,7 +32,7 @@ type sequencer struct {
 
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
-	// Owing says that the host lacks records which its writes should build on, so that it can only run plain sets.
+	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
 	NoRoom string
@@ -94,7 +94,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	s.marks[ticket], s.ticket = seq, ticket
 	s.turns.take(steps[0].op.Turn)
 	name := steps[0].op.Name
-	unmerged := s.Owing && slices.ContainsFunc(steps, func(st step) bool { return !Blind(st.op) })
+	unmerged := s.Owing && slices.ContainsFunc(steps, func(st step) bool { return needsHostsCopy(st.op) })
 	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
 	full := runnable && s.lacksRoom(steps)
 	if runnable && !full {

@@ -63,6 +63,7 @@ type Op struct {
 	Cond       Cond
 	WantOld    bool
 	Several    bool         // its command writes other keys too
+	Unasked    bool         // it goes without what its own island's latest records have made of its key, so a host that lacks those must not run it
 	Key, Value []byte       // Value is for Set
 	Match      []byte       // for IfEqual and IfVersion
 	Delta      int64        // for Incr
@@ -94,6 +95,7 @@ const (
 	opWantsOld  = 1 << 8
 	opHasTurn   = 1 << 9
 	opSeveral   = 1 << 10
+	opUnasked   = 1 << 11
 )
 
 func (op Op) hasValue() bool { return op.Kind != Del && op.Kind != Incr }
@@ -108,6 +110,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if op.Several {
 		head |= opSeveral
+	}
+	if op.Unasked {
+		head |= opUnasked
 	}
 	if !op.Turn.None() {
 		head |= opHasTurn
@@ -138,7 +143,7 @@ func (op Op) Append(b []byte) []byte {
 // ReadOp reads what Op.Append wrote. The Op points into r's bytes.
 func ReadOp(r *wire.Reader) Op {
 	head := r.Uint()
-	op := Op{Kind: Kind(head >> opKindShift & 15), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0}
+	op := Op{Kind: Kind(head >> opKindShift & 15), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0, Unasked: head&opUnasked != 0}
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
@@ -157,7 +162,7 @@ func ReadOp(r *wire.Reader) Op {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opSeveral<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
+	if head >= opUnasked<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
 		r.Fail()
 	}
 	return op

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -168,8 +169,11 @@ func TestAMeshThatStartsUnmergedSavesPlainSetsAndGuessesNothing(t *testing.T) {
 	for _, gap := range []time.Duration{0, 1500 * ms} {
 		t.Run(gap.String(), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
-				b.splitOver(70)
-				b.burst("b-0", 70)
+				b.set("a-0", "same", "v")
+				b.splitOver(140)
+				b.burst("b-0", 140)
+				b.save("a-0", addOne)
+				b.save("b-0", addOne)
 				b.set("b-0", "lock", "b")
 				b.Run(time.Second)
 				b.killAll(b.machines...)
@@ -187,7 +191,22 @@ func TestAMeshThatStartsUnmergedSavesPlainSetsAndGuessesNothing(t *testing.T) {
 					}
 					b.neverStale(0, 200*ms, farReaders...)
 				}
-				b.Run(10 * time.Second)
+				for i, id := range []string{"a-2", "b-1", "b-4"} {
+					if r := b.insist(id, ifAbsent("lock", id)); r.Status != record.Skipped {
+						b.t.Errorf("%s was granted a lock that was taken", id)
+					}
+					if r := b.insist(id, ifAbsent(id, "v")); r.Status != record.Applied {
+						b.t.Errorf("%s was not granted a free lock", id)
+					}
+					if sum := b.insist(id, addOne).Number; sum != int64(3+i) {
+						b.t.Errorf("an increment at %s gave %d", id, sum)
+					}
+					if got := b.together(id, "same"); !slices.Equal(got, []string{"v"}) {
+						b.t.Errorf("%s gives %q for a key that neither side has changed", id, got)
+					}
+				}
+				b.stillMerging("a-0", "b-0")
+				b.Run(20 * time.Second)
 				b.awaitValues("k", "new")
 				b.save("b-4", addOne)
 			})

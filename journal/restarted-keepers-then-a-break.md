@@ -15,3 +15,5 @@
 The checker found no wrong answer. It counted waits of over 5 s in each run with the long break.
 
 **Why it stays.** The site had shown, or may have shown, writes that none of its disks holds. To answer would risk a key going backwards.
+
+Keys that those writes have not changed were [freed later](cut-off-while-catching-up.md).

@@ -1,10 +1,12 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/order"
+	"atoll/internal/record"
 )
 
 // Refusals by a copy that is fresh in its other keys.
@@ -38,6 +40,15 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 		f.finish(now, j, f.readLocally(j, held, partial), f.Replica.Seen(), partial)
 	}
 	return true
+}
+
+// unshown is the records that the copy lacks, and that j can do without even if its node has shown them.
+func (f *Front) unshown(j *job, held frontier.Frontier) frontier.Frontier {
+	if j.query != nil || j.part.Take {
+		return nil
+	}
+	history := j.conflicts || slices.ContainsFunc(j.ops, func(op record.Op) bool { return op.Kind > record.Incr })
+	return f.Lease.Gate().Unshown(f.Replica.Store(), j.keys, history, f.Barrier.Due().Union(f.Barrier.Exempt()).Minus(held))
 }
 
 // Listed is the records that the source lacks, and whose keys it knows.

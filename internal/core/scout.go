@@ -8,13 +8,17 @@ import (
 	"atoll/internal/merge"
 	"atoll/internal/order"
 	"atoll/internal/record"
+	"atoll/internal/store"
 )
 
 // stepScout has a whole copy find out which keys it is behind in.
 func (n *Node) stepScout(now time.Duration) {
 	var wanted frontier.Frontier
 	if n.whole() {
-		wanted = n.barrier.Backlog(n.replica.Held())
+		held := n.replica.Held()
+		if wanted = n.barrier.Backlog(held); !n.lease.CaughtUp() { // its site shows those through another, and may be cut off first
+			wanted = wanted.Union(n.barrier.Missed(held))
+		}
 	}
 	n.scout.Step(now, wanted)
 }
@@ -36,7 +40,7 @@ func (n *Node) glimpse() order.Glimpse {
 		case op.Kind > record.Incr && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
 			return record.State{}, false
 		// Increments on one base add up, so only the answer is behind. If all asked, a storm would stall; see journal/increment-in-a-merge.md.
-		case op.Kind == record.Guard, op.Kind == record.Incr && !patient && !lists.Recounted(op.Key, coming):
+		case op.Kind == record.Guard, op.Kind == record.Incr && !patient && !lists.Name(op.Key, store.Recounted, coming):
 			op.Unasked = len(young) > 0 && len(lists.Touching(op.Key, young)) > 0
 			return n.scout.State(now, op.Key, unexcused)
 		}

@@ -35,6 +35,7 @@ type Barrier struct {
 	proof         Proof             // the latest of the followed epoch; its Serial is 0 until one has come
 	hostHad       frontier.Frontier // when it opened the followed epoch
 	firstProof    time.Duration
+	firstHolds    frontier.Frontier // that proof's
 	started       time.Duration
 	vouched       bool // a sure proof has come since the node started or was long alone
 	lineage       bool // it followed an epoch with a whole host before this one
@@ -249,7 +250,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		}
 	}
 	if first {
-		b.firstProof = max(b.knownAt, b.started)
+		b.firstProof, b.firstHolds = max(b.knownAt, b.started), p.Holds
 	}
 	b.age(b.knownAt-MaxAge, b.reach)
 }

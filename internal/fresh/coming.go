@@ -13,3 +13,8 @@ func (b *Barrier) CaughtUp(held frontier.Frontier) bool {
 
 // Backlog is what a copy lacks, and can get, of the records of earlier epochs.
 func (b *Barrier) Backlog(held frontier.Frontier) frontier.Frontier { return b.backlog.Minus(held) }
+
+// Missed is what a copy lacks of the followed epoch's records from before this node followed its feed.
+func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {
+	return b.firstHolds.Union(gapsIn(held)).Intersect(b.opening.Own()).Intersect(b.reach).Minus(held)
+}

@@ -51,6 +51,16 @@ func (g *Gate) Spared(s *store.Store, keys [][]byte, history bool) frontier.Fron
 	return g.spared(s, keys, history, g.Listed())
 }
 
+// Unshown is the part of Listed that can have shown an app nothing of these keys. A record can also carry
+// the state that another has made, so there is none unless the lists clear the keys of all the records in known.
+func (g *Gate) Unshown(s *store.Store, keys [][]byte, history bool, known frontier.Frontier) frontier.Frontier {
+	spared := g.Spared(s, keys, history)
+	if len(spared) == 0 || !spared.Covers(known) || slices.ContainsFunc(keys, func(key []byte) bool { return g.lists.Name(key, store.Carried, spared) }) {
+		return nil
+	}
+	return spared
+}
+
 func (g *Gate) spared(s *store.Store, keys [][]byte, history bool, records frontier.Frontier) frontier.Frontier {
 	for i := 0; i < len(keys) && len(records) > 0; i++ {
 		missed := g.lists.Touching(keys[i], records)
@@ -68,7 +78,8 @@ func (l *Lease) Gate() *Gate { return l.gate.Load() }
 // setGate must come before the copy shows what the new Gate is about.
 func (l *Lease) setGate(b *Barrier, held frontier.Frontier) {
 	var g *Gate
-	if listed := l.lists.Records().Minus(held); len(listed)+len(l.holes) > 0 || !b.entire {
+	// A keeper that lacks the followed epoch's records serves all keys through another, so their list waits for a split.
+	if listed := l.lists.Records().Minus(held).Minus(b.opening.Own()); len(listed)+len(l.holes) > 0 || !b.entire {
 		late := listed.Intersect(b.due.Union(b.excuses.ended())).Minus(b.waived)
 		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), l.holes.Minus(b.reach).Minus(b.exempt), !b.entire}
 	}

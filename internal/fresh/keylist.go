@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"atoll/internal/frontier"
+	"atoll/internal/store"
 )
 
 // A KeyList names every key that some records have changed, and perhaps a few more. It is never changed, so goroutines may share one.
@@ -14,17 +15,8 @@ type KeyList struct {
 	Hashes  []uint32 // sorted
 }
 
-// HashKey is a key as a KeyList has it.
-func HashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
-
-// AppendKey adds a key to a list's hashes. One that the records have set to a number, or deleted, also has its hash's complement.
-func AppendKey(hashes []uint32, key []byte, recounted bool) []uint32 {
-	hash := HashKey(key)
-	if recounted {
-		return append(hashes, hash, ^hash)
-	}
-	return append(hashes, hash)
-}
+// HashKey is what a KeyList has for a key and one Touch of it.
+func HashKey(key []byte, t store.Touch) uint32 { return uint32(xxh3.Hash(key)) + uint32(t)<<30 }
 
 func (l *KeyList) has(hash uint32) bool {
 	_, listed := slices.BinarySearch(l.Hashes, hash)
@@ -44,7 +36,7 @@ func (lists KeyLists) Records() (records frontier.Frontier) {
 
 // Touching is the part of records that may have changed a key.
 func (lists KeyLists) Touching(key []byte, records frontier.Frontier) frontier.Frontier {
-	hash := HashKey(key)
+	hash := HashKey(key, store.Changed)
 	for _, l := range lists {
 		if !l.has(hash) {
 			records = records.Minus(l.Records)
@@ -53,8 +45,7 @@ func (lists KeyLists) Touching(key []byte, records frontier.Frontier) frontier.F
 	return records
 }
 
-// Recounted reports whether a list says that some of records have set a key to a number, or deleted it.
-func (lists KeyLists) Recounted(key []byte, records frontier.Frontier) bool {
-	hash := HashKey(key)
-	return slices.ContainsFunc(lists, func(l *KeyList) bool { return l.has(^hash) && l.has(hash) && len(l.Records.Intersect(records)) > 0 })
+// Name reports whether a list of any of records has a key with this Touch.
+func (lists KeyLists) Name(key []byte, t store.Touch, records frontier.Frontier) bool {
+	return slices.ContainsFunc(lists, func(l *KeyList) bool { return l.has(HashKey(key, t)) && len(l.Records.Intersect(records)) > 0 })
 }

@@ -150,7 +150,7 @@ func (s *Scout) makeList(records frontier.Frontier) {
 	if s.making || len(records) == 0 {
 		return
 	}
-	s.making = s.Replica.Touched(records, fresh.AppendKey, func(now time.Duration, hashes []uint32, err error) {
+	s.making = s.Replica.Touched(records, fresh.HashKey, func(now time.Duration, hashes []uint32, err error) {
 		if s.making = false; err != nil {
 			s.orders = nil // they come again, but not at once
 			return

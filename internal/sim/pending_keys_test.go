@@ -311,3 +311,43 @@ func TestASiteThatRestartsInAMergeServesItsOwnKeys(t *testing.T) {
 		b.Run(50 * time.Second)
 	})
 }
+
+// A site restarts behind, and shows more through the other than it can remember. Then it is cut off.
+func TestASiteThatIsCutOffWhileCatchingUpServesTheKeysThatItHas(t *testing.T) {
+	o := idle()
+	o.CacheBytes = 1 << 10
+	onSeeds(t, thinPair, o, func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "same", "v")
+		b.set("a-0", "k", "old")
+		b.awaitValues("k", "old")
+		site := b.machines[3:]
+		b.killAll(site...)
+		b.noteBulk()
+		b.burst("a-0", 140)
+		b.set("a-0", "k", "new")
+		b.startAll(scenario.DiskKept, site...)
+		b.Run(7 * time.Second)
+		for _, id := range farReaders {
+			b.readNow(b.Machine(id), "k", func(string) {})
+			for i := range 100 {
+				b.readNow(b.Machine(id), fmt.Sprint("other", i), func(string) {})
+				b.Run(10 * ms)
+			}
+		}
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(7 * time.Second)
+		b.stillMerging("b-1", "a-0")
+		for i, id := range farReaders {
+			if got := b.together(id, "same", "free"); !slices.Equal(got, []string{"v", ""}) {
+				b.t.Errorf("%s gives %q for keys that it has", id, got)
+			}
+			if sum := b.insist(id, addOne).Number; sum != int64(1+i) {
+				b.t.Errorf("an increment at %s gave %d", id, sum)
+			}
+		}
+		b.neverStale(0, time.Second, farReaders...)
+		b.Mend()
+		b.Run(40 * time.Second)
+	})
+}

@@ -8,17 +8,33 @@ import (
 	"atoll/internal/record"
 )
 
-// Touched calls each with every key whose state, history or notes the given records may have changed, and with its state's Recounted.
+// A Touch is one thing that some records may have done to a key.
+type Touch uint8
+
+// The touches.
+const (
+	Changed   Touch = iota // its state, history or notes
+	Recounted              // see record.State.Recounted
+	Carried                // given it a state from a record that is not here, as a failed condition does in a merge
+)
+
+// Touched calls each for all that the given records may have done. seen covers the store whenever it is called.
 // The store must have all of held, and those records with it. A key may come twice, and is valid only during the call.
-func (s *Store) Touched(held, records frontier.Frontier, each func(key []byte, recounted bool)) error {
+func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Frontier, each func(key []byte, t Touch)) error {
 	for _, r := range records { // a later write of the same log hides that an earlier one was there
 		held = held.Minus(frontier.Of(frontier.Range{Origin: r.Origin, First: r.First, Last: math.MaxInt64}))
 	}
 	sift := func(chunk []byte) error {
 		return readChunk(chunk, func(entries []record.Entry) {
 			for i := range entries {
-				if e := &entries[i]; len(e.Hidden) > 0 && records.Has(e.Dot) || len(e.State.Past().Intersect(records)) > 0 {
-					each(e.Key, e.State.Recounted(records))
+				e := &entries[i]
+				if len(e.Hidden) > 0 && records.Has(e.Dot) || len(e.State.Past().Intersect(records)) > 0 {
+					each(e.Key, Changed)
+				} else if !e.State.Within(seen()) {
+					each(e.Key, Carried)
+				}
+				if e.State.Recounted(records) {
+					each(e.Key, Recounted)
 				}
 			}
 		})

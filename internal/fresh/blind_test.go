@@ -3,6 +3,8 @@ package fresh
 import (
 	"testing"
 	"time"
+
+	"atoll/internal/wire"
 )
 
 // vouches lets d pass, and makes a proof as host.
@@ -53,14 +55,21 @@ func TestOnlyANodeThatHasStartedOrWokenNeedsItsHostsWord(t *testing.T) {
 	}
 }
 
-func TestAHostThatLacksWhatIsDueGivesNoWord(t *testing.T) {
-	g := newRig(t)
-	g.hearFrom("b0", g.Following().Epoch, upTo(7, 5))
-	if g.vouches(proofEvery) {
-		t.Error("it vouches without a member's records")
+func TestTheWordOfAHostThatLacksWhatIsDuePassesNoCopyWithoutIt(t *testing.T) {
+	host, woken := newRig(t), newRig(t)
+	host.hearFrom("b0", host.Following().Epoch, upTo(7, 5)) // the other has not heard this member
+	woken.freeze(5 * time.Second)
+	woken.now += realSplit
+	host.now = woken.now
+	word := host.Vouch(host.now, host.proof())
+	sent, err := readProof(wire.NewReader(word.encode()[1:]))
+	if err != nil {
+		t.Fatal(err)
 	}
-	if g.holds = g.holds.Union(upTo(7, 5)); !g.vouches(proofEvery) {
-		t.Error("it does not vouch with them")
+	woken.Add(woken.now, sent)
+	for _, g := range []*rig{host, woken} {
+		g.want(false, g.holds, "without a member's records")
+		g.want(true, g.holds.Union(upTo(7, 5)), "with them")
 	}
 }
 

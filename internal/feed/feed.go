@@ -123,12 +123,15 @@ func (f *Feed) TellChildren(msg []byte) {
 	}
 }
 
+// addEdge makes an offer due, also on an edge that this end has kept. While the tree turned round, the peer may have dropped its end, and the last offer with it.
 func (f *Feed) addEdge(now time.Duration, peer string) *edge {
-	if f.edge(peer) == nil {
-		f.edges = append(f.edges, &edge{peer: peer, since: now, toldAt: now - offerEvery})
-		f.changed = true
+	e := f.edge(peer)
+	if e == nil {
+		e = &edge{peer: peer, since: now}
+		f.edges = append(f.edges, e)
 	}
-	return f.edge(peer)
+	e.toldAt, f.changed = now-offerEvery, true
+	return e
 }
 
 func (f *Feed) pruneEdges() {

@@ -53,6 +53,11 @@ func TestACacheReadsAHistoryOfAnySize(t *testing.T) {
 	if a := s.cache.begin(history("long", store.Part{}))(); a.Refusal != "" || a.Infos[0].Err != store.ErrTooLong {
 		t.Errorf("the whole list is %+.20v", a)
 	}
+	shared := history("long", store.Part{})
+	shared.Keys = append(shared.Keys, shared.Keys[0])
+	if a := s.cache.begin(shared)(); a.Refusal == "" {
+		t.Error("reads that share a list which is too long are not sent back to go alone")
+	}
 	total := 0
 	for part, more := (store.Part{Paged: true}), true; more; {
 		info := s.cache.begin(history("long", part))().Infos[0]

@@ -134,7 +134,7 @@ func (r *inspections) turn() (_ result, done bool) {
 		if !slices.Contains(historyErrors, i.Err) {
 			return refusal(i.Err.Error()), true
 		}
-		if r.size += i.Size(); len(r.all) > 1 && r.size > MaxAnswerBytes {
+		if r.size += i.Size(); len(r.all) > 1 && (r.size > MaxAnswerBytes || i.Err == store.ErrTooLong) { // alone, a read may need only the count
 			return refusal(TooLarge), true
 		}
 		r.res.states, r.res.histories = append(r.res.states, i.State), append(r.res.histories, i.Info)

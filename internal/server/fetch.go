@@ -10,6 +10,7 @@ import (
 	"atoll/internal/frontier"
 	"atoll/internal/phrase"
 	"atoll/internal/record"
+	"atoll/internal/store"
 )
 
 // A fetcher gets a connection's reads through Backend.Read, on a node with no store.
@@ -86,7 +87,7 @@ func (c *conn) askFor(k *call) bool {
 // reports false if k must wait, which the front of the queue never does.
 func (c *conn) gather(k *call) bool {
 	keys, alone := k.cmd.keysOf(k.args), k.alone || k.is(peek) || k.query != nil
-	if f := c.gathering; f != nil && (alone || f.closed || f.read.Conflicts != (k.cmd.history != nil) || f.read.Part != k.part() ||
+	if f := c.gathering; f != nil && (alone || f.closed || f.read.Conflicts != (k.cmd.history != nil) || !sameButForCount(f.read.Part, k.part()) ||
 		len(f.read.Keys)+len(keys) > requestOps || f.keyBytes > requestBytes) {
 		c.dispatch()
 	}
@@ -100,10 +101,17 @@ func (c *conn) gather(k *call) bool {
 	f := c.gathering
 	k.fetch, k.first, k.end = f, len(f.read.Keys), len(f.read.Keys)+len(keys)
 	f.read.Keys, f.read.Atomic = append(f.read.Keys, keys...), f.read.Atomic || k.atomic()
-	f.read.Presence = f.read.Presence && k.cmd.counts
+	f.read.Presence, f.read.Part.Count = f.read.Presence && k.cmd.counts, f.read.Part.Count && k.part().Count
 	f.keyBytes += k.weight
 	f.calls++
 	return true
+}
+
+// sameButForCount reports whether one fetch can bring two parts of a history. A list gives its own count,
+// and a key's ATOLL.GET and ATOLL.CONFLICTS would otherwise take a round trip each.
+func sameButForCount(a, b store.Part) bool {
+	a.Count, b.Count = false, false
+	return a == b
 }
 
 func (c *conn) awaitsFetch(keys [][]byte) bool {

@@ -120,6 +120,27 @@ func TestAnUnknownHistoryIsNotCalledEmpty(t *testing.T) {
 	}
 }
 
+func TestACountAndAListOfOneHistoryShareAFetch(t *testing.T) {
+	f := startCache(t, Config{})
+	c := f.dial()
+	c.script("HELLO 3", "{...", "SET k old", "+OK")
+	f.apply(record.Op{Kind: record.Set, Key: []byte("k"), Value: []byte("new")}, frontier.Dot{Origin: 2, Seq: 1}, record.State{})
+	counted := "{value new version " + f.store.Inspect([]byte("k")).Version + " conflicts :1}"
+	c.send("ATOLL.GET k", "ATOLL.CONFLICTS k", "ATOLL.GET k")
+	f.answer(f.nextRead("k k k"))
+	c.expect(counted, "[{value old ...", counted)
+
+	// A list that is too long for a cache costs the count nothing.
+	c.send("ATOLL.GET k", "ATOLL.CONFLICTS k")
+	f.nextRead("k k").Done(cache.Answer{Refusal: cache.TooLarge})
+	count := f.nextRead("k")
+	if f.answer(count); !count.Part.Count {
+		t.Error("the count asks for the whole list again")
+	}
+	f.nextRead("k").Done(cache.Answer{Refusal: cache.TooLarge})
+	c.expect(counted, "-ERR...")
+}
+
 func TestReadsFlyTogetherButAKeyFliesOnce(t *testing.T) {
 	f := startCache(t, Config{})
 	c := f.dial()

@@ -176,7 +176,7 @@ func (c *conn) inspect(args [][]byte) {
 	c.out.Value(info.Value, info.Exists)
 	c.textField("version", info.Version)
 	if c.out.Text("conflicts"); info.Err == nil {
-		c.out.Int(int64(info.Count))
+		c.out.Int(int64(info.Count + len(info.Conflicts))) // a fetch may have brought the list instead
 	} else {
 		c.out.Null()
 	}

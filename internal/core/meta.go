@@ -21,8 +21,8 @@ import (
 
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
-	// and version 3 the partial epoch.
-	metaVersion = 4
+	// version 3 the partial epoch, and version 4 the discarded records.
+	metaVersion = 5
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
 	// A new peer is saved within saveGap. The clock is checked against the wall
@@ -38,7 +38,8 @@ type meta struct {
 	peers      []byte
 	debt       frontier.Frontier // what has been due, and has yet to come
 	bequest    cache.Bequest
-	partial    *epoch.Partial // of the last epoch followed
+	partial    *epoch.Partial    // of the last epoch followed
+	discarded  frontier.Frontier // of a standby's tail; see dropped.go
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -55,7 +56,7 @@ func (m meta) encode() []byte {
 	b = m.bequest.Append(m.clock.Append(wire.AppendUint(b, m.epochFloor)))
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
-	if b = wire.AppendBytes(m.partial.Append(m.debt.Append(b)), m.peers); m.upgrade.Stamp != 0 {
+	if b = wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.peers); m.upgrade.Stamp != 0 {
 		b = m.upgrade.Append(b)
 	}
 	return b
@@ -87,6 +88,9 @@ func parseMeta(data []byte) (meta, error) {
 	}
 	if version > 3 {
 		m.partial = epoch.ReadPartial(r)
+	}
+	if version > 4 {
+		m.discarded = frontier.Read(r)
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -167,7 +171,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	}
 	m.ran = now - n.ageing.startedAt
 	if m.debt = nil; m.Joined {
-		m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held())
+		m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held()).Minus(n.barrier.Void())
 	}
 	m.bequest = n.bequest(now)
 	changed = changed || !slices.Equal(m.debt, n.meta.debt) || !slices.Equal(m.bequest.Records, n.meta.bequest.Records)

@@ -36,14 +36,14 @@ func (n *Node) GiveUp(now time.Duration, r *order.Request) { n.clerk.GiveUp(now,
 func (n *Node) MeshTime(now time.Duration) int64 { return n.clerk.TimeAt(now) }
 
 // endDuty keeps what the node's sealed duty knows of writes that may yet turn up.
-func (n *Node) endDuty(next *epoch.Opening) {
+func (n *Node) endDuty(next *epoch.Opening, discarded frontier.Frontier) {
 	switch d := n.duty.(type) {
 	case *order.Host:
 		for _, key := range d.Unsaved(d.Opening.Epoch, next) {
 			n.clerk.Doubt(key, d.Opening.Epoch.Tag())
 		}
 	case *order.Standby:
-		n.roll.StoodBy(d.Next())
+		n.roll.StoodBy(d.Next(), discarded)
 	}
 	n.roll.Follow(next, func(id string) bool { return n.view.Member(id) != nil })
 }
@@ -69,6 +69,9 @@ func (n present) Send(peer string, class link.Class, msg []byte) { n.links.Send(
 // A node with no whole copy would host from nothing, and so know of no fence. Such a
 // host runs only plain sets, and the only old ones that it can have are other nodes'.
 func (n present) Heeds(records frontier.Frontier) bool {
+	if !n.discardsLast() {
+		return false
+	}
 	if n.whole() {
 		return n.replica.Held().Covers(records)
 	}

@@ -43,6 +43,8 @@ type Node interface {
 	NewOrigin() frontier.Origin
 	// NextDot is where a sealed standby's log ends.
 	NextDot() frontier.Dot
+	// Dropped is what the node knows hosts to have dropped, itself included once it is sealed.
+	Dropped() []epoch.Dropped
 	// Whole reports whether the node has a whole copy.
 	Whole() bool
 	// Held is what the node's store has.
@@ -329,7 +331,7 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 		p.outbids = e.highest
 	} else if e.role != follower {
 		p.role, p.marks = e.role, e.Node.Seal()
-		p.baton, p.awaited = e.bequeath(call, after), e.awaited(now)
+		p.baton, p.awaited, p.dropped = e.bequeath(call, after), e.awaited(now), e.Node.Dropped()
 	}
 	// A caller that has missed this epoch would otherwise take it for another island's.
 	if _, succeeds := e.following.MarksOf(after); now-e.followedAt < youngEpoch && (p.role != follower || succeeds && e.Node.Whole()) {

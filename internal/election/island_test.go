@@ -179,6 +179,7 @@ func (n *node) Holder() epoch.Holder {
 	return epoch.Holder{Node: n.ID, Boot: n.Boot, Position: n.holds}
 }
 
+func (n *node) Dropped() []epoch.Dropped      { return nil }
 func (n *node) Sealed() bool                  { return !n.onDuty }
 func (n *node) Whole() bool                   { return n.advert.Standing >= view.Joined }
 func (n *node) Held() frontier.Frontier       { return n.holds }

@@ -253,13 +253,15 @@ func (e *Elector) open(now time.Duration) {
 		return strings.Compare(a.from.Node, b.from.Node)
 	})
 	var clocks []fresh.Offer
+	dropped := slices.Clone(e.following.Dropped)
 	for _, p := range reports {
 		inherit(o, p)
 		if _, reported := e.call.reports[p.rival.Host]; !reported && !p.rival.None() && !slices.Contains(o.Rivals, p.rival) {
 			o.Rivals = append(o.Rivals, p.rival)
 		}
-		clocks = append(clocks, p.clock)
+		clocks, dropped = append(clocks, p.clock), append(dropped, p.dropped...)
 	}
+	o.NoteDropped(dropped)
 	o.HostLacks = o.Inherited().Minus(e.Node.Held())
 	if e.Node.Whole() {
 		e.Clock.Settle(now, clocks)

@@ -70,6 +70,7 @@ type report struct {
 	awaited []epoch.Holder
 	// overslept says that the sender may have missed an election; see patience.go.
 	overslept bool
+	dropped   []epoch.Dropped // that a host or standby knows of
 }
 
 func (p report) encode() []byte {
@@ -77,12 +78,13 @@ func (p report) encode() []byte {
 	b = p.rival.Append(wire.AppendList(p.followed.Append(p.from.Append(b)), p.ancestors, epoch.Ancestor.Append))
 	b = append(wire.AppendUint(b, p.outbids), byte(p.role))
 	b = p.partial.Append(p.baton.Append(p.clock.Append(p.marks.Append(b))))
-	return wire.AppendBool(wire.AppendList(b, p.awaited, epoch.Holder.Append), p.overslept)
+	b = wire.AppendBool(wire.AppendList(b, p.awaited, epoch.Holder.Append), p.overslept)
+	return wire.AppendList(b, p.dropped, epoch.Dropped.Append)
 }
 
 func readReport(r *wire.Reader) (report, error) {
 	p := report{epoch.Read(r), epoch.ReadHolder(r), epoch.Read(r), wire.ReadList(r, epoch.ReadAncestor), epoch.Read(r),
 		r.Uint(), role(r.Byte()), epoch.ReadMarks(r), fresh.ReadOffer(r),
-		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder), r.Bool()}
+		frontier.ReadDot(r), epoch.ReadPartial(r), wire.ReadList(r, epoch.ReadHolder), r.Bool(), wire.ReadList(r, epoch.ReadDropped)}
 	return p, r.Done()
 }

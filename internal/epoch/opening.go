@@ -22,7 +22,8 @@ type Opening struct {
 	// HostLacks is the part of Inherited that the host had yet to get.
 	HostLacks frontier.Frontier
 	// Rivals are calls that members had answered before this one, and whose callers have not reported. They may have opened.
-	Rivals []Epoch
+	Rivals  []Epoch
+	Dropped []Dropped // the latest first
 }
 
 // Partial describes a run of epochs whose hosts had no whole copy. They know
@@ -129,12 +130,13 @@ func (p *Parent) Position() frontier.Frontier { return HeldBy(p.Holders) }
 func (o *Opening) Append(b []byte) []byte {
 	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
 	b = o.HostLacks.Append(o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append)))
-	return wire.AppendList(b, o.Rivals, Epoch.Append)
+	return wire.AppendList(wire.AppendList(b, o.Rivals, Epoch.Append), o.Dropped, Dropped.Append)
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
-	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r), frontier.Read(r), wire.ReadList(r, Read)}
+	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r), frontier.Read(r),
+		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped)}
 	if o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
 		r.Fail()
 	}

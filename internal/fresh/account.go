@@ -46,6 +46,14 @@ func readAccount(m *view.Advert) Account {
 	return Account{Epoch: epoch.Epoch{Number: math.MaxUint64}}
 }
 
+// kept is Beyond, but for what a former standby is about to discard, when it follows o.
+func (a Account) kept(o *epoch.Opening) frontier.Frontier {
+	if a.Epoch == o.Epoch {
+		return a.Beyond
+	}
+	return a.Beyond.Minus(o.DroppedSince(a.Epoch.Number))
+}
+
 // Behind reports whether a member's Account says so.
 func Behind(m *view.Advert) bool { return readAccount(m).Behind }
 
@@ -156,14 +164,14 @@ func (b *Barrier) hear(now time.Duration) {
 			ours = ours.Union(beyond)
 		}
 	}
-	add(b.self, b.accounts.own.Beyond)
+	add(b.self, b.accounts.own.kept(b.opening))
 	for _, p := range b.accounts.others {
 		if slices.Contains(p.Alibi.Boots, b.absent.view.Self.Boot) {
 			b.excuses.cleared = b.excuses.cleared.Union(p.Alibi.Records)
 		}
 		// Only the merge's opening tells whether a stranger's host was across the split too.
 		if b.accounts.knows(p.Epoch, b.opening.Epoch) || !b.absent.split(now, p.by.ID) {
-			add(p.by.ID, p.Beyond)
+			add(p.by.ID, p.kept(b.opening))
 		}
 	}
 	own := b.opening.Own()

@@ -78,6 +78,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 	for _, records := range b.Holders {
 		b.reach = b.reach.Union(records)
 	}
+	b.unname(b.Void())
 	b.backlog = b.named.Minus(b.opening.Own()).Intersect(b.reach)
 	b.missing, b.waived = redate(b.missing, b.named.Minus(b.reach), missingSince), nil
 	for _, m := range b.missing {
@@ -88,6 +89,19 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 	b.excuses.review(now, b.exempt.Minus(b.waived))
 	if b.debtMayBeBack() {
 		b.sureAt = never
+	}
+}
+
+// Void is what hosts have dropped, and no member has. A former standby may have named it before this node knew that.
+func (b *Barrier) Void() frontier.Frontier { return b.opening.DroppedSince(0).Minus(b.reach) }
+
+func (b *Barrier) unname(records frontier.Frontier) {
+	if len(records) == 0 {
+		return
+	}
+	b.named, b.due, b.exempt = b.named.Minus(records), b.due.Minus(records), b.exempt.Minus(records)
+	for i, y := range b.young {
+		b.young[i].records = y.records.Minus(records)
 	}
 }
 

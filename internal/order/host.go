@@ -57,6 +57,7 @@ type Host struct {
 	syncTime      smoothed // from a proposal to the standby's answer
 	confirmAt     time.Duration
 	tails         frontier.Frontier // proposed before the first write, which must build on them
+	dropped       frontier.Frontier
 }
 
 type proposal struct {
@@ -70,11 +71,17 @@ func NewHost(cfg HostConfig) *Host {
 }
 
 // Seal stops the host for good. Proposals that the standby has not confirmed are
-// dropped here: whether they take effect is now up to the standby's tail alone.
+// dropped here: they take effect only if a next epoch takes over the standby's tail.
 func (h *Host) Seal() epoch.Marks {
+	for _, p := range h.unsynced {
+		h.dropped = h.dropped.Add(p.batch.Range)
+	}
 	h.sealed, h.inbox, h.unsynced, h.pending = true, nil, nil, nil
 	return h.marks
 }
+
+// Dropped is the records that the host ordered, and that its seal dropped.
+func (h *Host) Dropped() frontier.Frontier { return h.dropped.Intersect(h.Opening.Own()) }
 
 // Sealed reports whether the host has stopped.
 func (h *Host) Sealed() bool { return h.sealed }

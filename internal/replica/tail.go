@@ -30,6 +30,15 @@ func (r *Replica) InTail(records frontier.Range) (record.Batch, bool) {
 	return record.Batch{}, false
 }
 
+// Discard takes the batches within records out of the tail, and returns what they had. The logs still have them.
+func (r *Replica) Discard(records frontier.Frontier) frontier.Frontier {
+	before := r.tail.records()
+	r.tail.forget(records)
+	discarded := before.Minus(r.tail.records())
+	r.log.unlisted = r.log.unlisted.Minus(discarded)
+	return discarded
+}
+
 // TailLoad is how full the tail is, from 0 to 1 or a little over.
 func (r *Replica) TailLoad() float64 {
 	return max(float64(r.tail.bytes)/maxTailBytes, float64(len(r.tail.batches))/maxTailBatches)

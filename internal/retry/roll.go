@@ -56,7 +56,7 @@ type Roll struct {
 	calling
 }
 
-// An ending is all that a sealed epoch's standby was sent.
+// An ending is all that a sealed epoch's standby was sent, and has not discarded.
 type ending struct {
 	epoch   epoch.Tag
 	records frontier.Frontier
@@ -86,9 +86,9 @@ func NewRoll(id string, node Node, clerk *Clerk) *Roll {
 }
 
 // StoodBy notes where the followed epoch's log ended, once this node has sealed it as its standby.
-func (r *Roll) StoodBy(next frontier.Dot) {
+func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
 	o := r.opening
-	records := frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: next.Seq - 1})
+	records := frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: next.Seq - 1}).Minus(discarded)
 	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch.Tag(), records})
 }
 

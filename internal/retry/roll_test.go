@@ -54,7 +54,7 @@ func TestANodeIsAbsentUntilItHasTheFenceAndTheHostHasItsTail(t *testing.T) {
 	for id, p := range map[string]*peer{"host": host, "other": other} {
 		p.Roll = NewRoll(id, p, NewClerk(Config{Rand: rand.New(rand.NewPCG(1, 1))}))
 		if p.Follow(opening(1), inView); p == other {
-			p.StoodBy(frontier.Dot{Origin: 1, Seq: 4})
+			p.StoodBy(frontier.Dot{Origin: 1, Seq: 4}, nil)
 		}
 		p.Follow(opening(2), inView)
 	}

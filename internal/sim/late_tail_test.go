@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"atoll/internal/order"
+	"atoll/internal/record"
 )
 
 // The host and its standby are far from the nodes that rank next.
@@ -102,4 +104,70 @@ func TestAHostDoesNotTakeItsOwnIslandsTailForAnothers(t *testing.T) {
 		b.awaitInstant("a third epoch", func() bool { return b.Machine("b-0").follows != missed })
 		b.expectOneOrder(first, b.increment("b-0"))
 	})
+}
+
+// The standby has a compare-and-set that its host never saved, and comes back when the key has been counted on.
+func TestWhatAHostDroppedUndoesNoLaterWrite(t *testing.T) {
+	for _, away := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 6 * time.Second} {
+		for _, killed := range []bool{false, true} {
+			t.Run(fmt.Sprint(away, " killed ", killed), func(t *testing.T) {
+				onSeeds(t, largeSites, idle(), func(b bench) {
+					b.Run(6 * time.Second)
+					b.set("a-0", "n", "40")
+					b.Run(time.Second)
+					host, standby := b.Machine("a-0"), b.Machine("a-1")
+					b.Cut(standby, host, true)
+					b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+					b.awaitTail("a-1")
+					b.Run(30 * time.Millisecond)
+					if killed {
+						b.Do("{do: kill, node: a-1}")
+					} else {
+						b.Do(fmt.Sprintf("{do: pause, node: a-1, for: %v}", away))
+					}
+					var answers []*order.Outcome
+					b.Run(away / 2)
+					answers = append(answers, b.increment("a-2"))
+					b.Run(away / 2)
+					b.Mend()
+					// It restarts again before a checkpoint has taken the tail out of its logs.
+					for range 2 {
+						for range 40 {
+							if b.Run(100 * time.Millisecond); away > time.Second && !host.Fresh() {
+								b.t.Fatal("the standby's return holds up the host's reads")
+							}
+							answers = append(answers, b.increment("a-2"))
+						}
+						b.Run(time.Second)
+						b.Do("{do: kill, node: a-1}")
+						b.Run(3 * time.Second)
+						b.Mend()
+					}
+					b.Run(3 * time.Second)
+					answers = append(answers, b.increment("a-2"))
+					b.Run(time.Second)
+					b.awaitValues("n", fmt.Sprint(b.expectOneCount(answers)))
+				})
+			})
+		}
+	}
+}
+
+// expectOneCount checks that nothing but these increments of 1 changed a key between the first that was saved and the last.
+func (b bench) expectOneCount(answers []*order.Outcome) (total int64) {
+	b.t.Helper()
+	var uncertain int64
+	for _, o := range answers {
+		switch o.Fate {
+		case order.Uncertain:
+			uncertain++
+		case order.Saved:
+			next := o.Results[0].Number
+			if total != 0 && (next <= total || next > total+1+uncertain) {
+				b.t.Fatalf("an increment gave %d, and the next %d", total, next)
+			}
+			total = next
+		}
+	}
+	return total
 }

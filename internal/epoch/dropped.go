@@ -1,0 +1,48 @@
+package epoch
+
+import (
+	"cmp"
+	"slices"
+
+	"atoll/internal/frontier"
+	"atoll/internal/wire"
+)
+
+// maxDropped is how many lost standbys an island remembers.
+const maxDropped = 8
+
+// Dropped is what a host had proposed, and its standby had not confirmed, when it sealed its epoch. The host
+// syncs second, so that epoch saved none of it. If the island goes on without the standby, these records must
+// never take effect there: their conditions were tested on states that later writes have built on or replaced.
+type Dropped struct {
+	Epoch   uint64 // its number
+	Records frontier.Frontier
+}
+
+// NoteDropped adds to o's list, which leaves out what o has taken over after all. Call it once the parents are known.
+func (o *Opening) NoteDropped(more []Dropped) {
+	for _, d := range more {
+		listed := slices.ContainsFunc(o.Dropped, func(old Dropped) bool { return slices.Equal(old.Records, d.Records) })
+		if !listed && len(d.Records) > 0 && len(d.Records.Intersect(o.Inherited())) == 0 {
+			o.Dropped = append(o.Dropped, d)
+		}
+	}
+	slices.SortStableFunc(o.Dropped, func(a, b Dropped) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	o.Dropped = o.Dropped[:min(len(o.Dropped), maxDropped)]
+}
+
+// DroppedSince is what the hosts of the epochs from a number on have dropped.
+func (o *Opening) DroppedSince(number uint64) (records frontier.Frontier) {
+	for _, d := range o.Dropped {
+		if d.Epoch >= number {
+			records = records.Union(d.Records)
+		}
+	}
+	return records
+}
+
+// Append appends the encoding of d.
+func (d Dropped) Append(b []byte) []byte { return d.Records.Append(wire.AppendUint(b, d.Epoch)) }
+
+// ReadDropped reads what Dropped.Append wrote.
+func ReadDropped(r *wire.Reader) Dropped { return Dropped{r.Uint(), frontier.Read(r)} }

@@ -105,7 +105,7 @@ func TestAQuestionJustAfterADeathDoesNotStopTheRetry(t *testing.T) {
 	})
 }
 
-// The standby dies with or without the write, and only its disk can tell which.
+// The standby dies with or without the write, and might hand it to another island. Once it is back, it never will.
 func TestARetryWaitsForALostStandby(t *testing.T) {
 	for name, reached := range map[string]bool{"it has the write": true, "it lacks the write": false} {
 		t.Run(name, func(t *testing.T) {
@@ -129,13 +129,13 @@ func TestARetryWaitsForALostStandby(t *testing.T) {
 
 				b.Mend()
 				b.Run(5 * time.Second)
-				if reached {
-					b.expectOnce("b-0", "x", record.Repeated, 1)
-					b.expectOutcome("b-0", id, record.Saved)
-				} else {
-					b.expectOutcome("b-0", id, record.NotSaved)
-					b.expectOnce("b-0", "x", record.Ran, 1)
-				}
+				b.expectOutcome("b-0", id, record.NotSaved)
+				b.expectOnce("b-0", "x", record.Ran, 1)
+				b.Do("{do: kill, node: a-1}") // its logs still have the write
+				b.Mend()
+				b.Run(5 * time.Second)
+				b.expectOutcome("b-0", id, record.NotSaved)
+				b.awaitValues("k", "-")
 				b.awaitValues("n", "1")
 			})
 		})

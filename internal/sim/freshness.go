@@ -49,8 +49,9 @@ type debts struct {
 	held    frontier.Frontier // at the last look
 	checked int               // this many writes of the ledger are in held or in lacks
 	lacks   []*savedWrite
-	siftAt  time.Duration // when to look for merges among them
-	failed  bool          // one report is enough
+	barred  map[*savedWrite]time.Duration // when it first served other keys without one of those
+	siftAt  time.Duration                 // when to look for merges among them
+	failed  bool                          // one report is enough
 }
 
 // noteSaved enters the records of a request that began at start, and has just been answered.
@@ -80,7 +81,9 @@ func (m *Machine) noteSaved(start time.Duration, ops []record.Op, o order.Outcom
 		if found.in != nil {
 			s := &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), standby: w.Machine(w.pairs[o.Epoch].standby), writer: m}
 			w.saved = append(w.saved, s)
-			w.checkOneHost(s, start)
+			if w.checkOneHost(s, start); op.Kind == record.Incr {
+				m.checkTotal(start, found)
+			}
 		}
 	}
 }
@@ -105,8 +108,8 @@ func (m *Machine) checkCopy() {
 	}
 	w.noteDue()
 	held := m.Node.Held()
-	if !held.Covers(d.held) {
-		*d = debts{}
+	if d.barred == nil || !held.Covers(d.held) {
+		*d = debts{barred: map[*savedWrite]time.Duration{}}
 	}
 	d.held, d.lacks, d.checked = held, append(d.lacks, w.saved[d.checked:w.due]...), w.due
 	// A long waiver would otherwise search the whole past for a merge, for each write at each step.
@@ -118,10 +121,28 @@ func (m *Machine) checkCopy() {
 	d.lacks = slices.DeleteFunc(d.lacks, func(s *savedWrite) bool {
 		return held.Has(s.Dot) || sift && w.merging(m, s) || store.State(s.Key).Covers(s.State)
 	})
+	gated := false
 	for _, s := range d.lacks {
-		if !s.mergingAt(m) && !w.waived(m, s, w.now) && !w.merging(m, s) && m.Serves(s.Key) {
+		if s.mergingAt(m) || w.waived(m, s, w.now) || w.merging(m, s) {
+			continue
+		}
+		if m.Serves(s.Key) {
 			m.failStale("would serve", s, w.now)
 			return
+		}
+		if gated = true; d.barred[s] == 0 {
+			d.barred[s] = w.now
+		}
+	}
+	w.noteSpan(&w.record.Gated[m.index], gated)
+}
+
+// checkTotal requires that an increment builds on the writes for which its keeper had barred the key. Its answer is a read.
+func (m *Machine) checkTotal(start time.Duration, own ordered) {
+	w, d := m.w, &m.debts
+	for _, s := range d.lacks {
+		if at := d.barred[s]; at != 0 && at < start && !d.failed && bytes.Equal(s.Key, own.Key) && !own.State.Covers(s.State) && !w.waived(m, s, start) && !w.merging(m, s) {
+			m.failStale("saved an increment", s, start)
 		}
 	}
 }

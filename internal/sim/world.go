@@ -96,6 +96,7 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	}
 	w.record.Keepers = make([][]check.Span, len(w.machines))
 	w.record.Detours = make([][]check.Span, len(w.machines))
+	w.record.Gated = make([][]check.Span, len(w.machines))
 	if err := w.machines[sc.Founder()].found(); err != nil {
 		return nil, err
 	}

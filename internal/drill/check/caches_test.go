@@ -35,6 +35,12 @@ var cacheCases = []storyCase{
 		s.each(incr(40, c, 1, 1))
 		s.end(Preload, 5)
 	}},
+	{"a keeper that refuses only a write's key may lack that write", OneOrder, func(s *story, wrong bool) {
+		s.detour(incr(20, a, 4, 4), get(30.5, c, Preload))
+		s.Detours, s.Gated = nil, [][]Span{c: {{at(30), at(pick(wrong, 31, 30.4))}}}
+		s.each(incr(40, c, 1, 1))
+		s.end(Preload, 5)
+	}},
 	{"an increment builds on what its node showed through another", OneOrder, func(s *story, wrong bool) {
 		s.detour(incr(20, a, 4, 4), peek(30.5, c, 4))
 		s.each(incr(40, c, 1, pick[Value](wrong, 5, 1)))

@@ -35,6 +35,7 @@ type timeline struct {
 	clockUntil time.Duration
 	hasCaches  bool
 	detours    [][]Span // see Run
+	gated      [][]Span // likewise
 	hindrances
 }
 
@@ -71,7 +72,7 @@ type place struct {
 	drought    drought
 
 	lastRead    time.Duration // the latest start of a read that it served within this era
-	lastOwnRead time.Duration // the same, for a read that took no detour
+	lastOwnRead time.Duration // the same, for a read that took no detour and passed no gate
 	firstAnswer time.Duration // the earliest answer to a command sent in this era
 }
 
@@ -80,7 +81,7 @@ func newTimeline(run *Run, limits Limits) (*timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline{limits: limits, clockUntil: never, detours: run.Detours, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
+	t := &timeline{limits: limits, clockUntil: never, detours: run.Detours, gated: run.Gated, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
 	t.cutEras(run, changes)
 	for _, s := range run.Starts {
 		t.noteStart(s)
@@ -226,15 +227,18 @@ func (t *timeline) noteAnswer(op *Op) {
 	}
 	if op.Kind == Get && op.End+blur < era.to {
 		p.lastRead = max(p.lastRead, op.Start)
-		if !t.tookDetour(op) {
+		if !t.tookDetour(op) && !endsIn(t.gated, op) {
 			p.lastOwnRead = max(p.lastOwnRead, op.Start)
 		}
 	}
 }
 
-func (t *timeline) tookDetour(op *Op) bool {
-	return int(op.Node) < len(t.detours) &&
-		slices.ContainsFunc(t.detours[op.Node], func(s Span) bool { return s.From <= op.End && op.End <= s.To })
+func (t *timeline) tookDetour(op *Op) bool { return endsIn(t.detours, op) }
+
+// endsIn reports whether an operation ends in one of its node's spans.
+func endsIn(spans [][]Span, op *Op) bool {
+	return int(op.Node) < len(spans) &&
+		slices.ContainsFunc(spans[op.Node], func(s Span) bool { return s.From <= op.End && op.End <= s.To })
 }
 
 func answered(op *Op) bool { return op.Outcome == OK || op.Outcome == Skipped }

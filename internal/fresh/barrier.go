@@ -103,7 +103,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		if last.Member(host) == nil {
 			reach = b.accounts.beyond()
 		}
-		b.age(b.dueAtBreak(now), reach)
+		b.age(dueAtBreak(now, 0), reach) // even a long path may show a break soon, and a few more due records cost little
 	}
 	b.accounts.setView(v)
 	b.entire = b.entire && v.Absent == 0
@@ -134,14 +134,12 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	b.review(now, now)
 }
 
-// dueAtBreak is the date of the records that were due when a break began which the view shows only now.
-func (b *Barrier) dueAtBreak(now time.Duration) time.Duration {
-	return now - MaxAge - Grace(b.absent.view.Tree(b.opening.Epoch.Host).Radius())
-}
+// dueAtBreak is the date of the records that were due when a break began which the view shows only now, on a path of that round trip.
+func dueAtBreak(now, roundTrip time.Duration) time.Duration { return now - MaxAge - Grace(roundTrip) }
 
 // losesUnknown reports whether the next view lacks a node that may have records which were due at the break, and were never named.
 func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
-	last := b.absent.view
+	last, host := b.absent.view, b.opening.Epoch.Host
 	leaves := func(id string) bool {
 		was, is := last.Member(id), next.Member(id)
 		return was != nil && (is == nil || is.Boot != was.Boot) && !b.absent.split(now, id)
@@ -151,9 +149,9 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 		if r.Epoch != b.last.Epoch { // or else it may only be slow to follow this side's new host
 			since = min(since, b.sureAt)
 		}
-		return leaves(r.Node) && since < b.dueAtBreak(now)
+		return leaves(r.Node) && since < dueAtBreak(now, last.Tree(host).Radius())
 	}
-	return leaves(b.opening.Epoch.Host) && b.knownAt < b.dueAtBreak(now) || slices.ContainsFunc(b.doubts.unsealed, hides)
+	return leaves(host) && b.knownAt < dueAtBreak(now, last.Tree(host).RoundTrip(b.self)) || slices.ContainsFunc(b.doubts.unsealed, hides)
 }
 
 // Wary reports that the nodes which have just left may be an island. Its writes fall due only once the

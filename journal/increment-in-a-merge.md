@@ -1,12 +1,12 @@
 # An increment early in a merge missed the other side's writes (partly open)
 
-**Found by** three routes. The manual admitted the low answer. A model-run tester of the core showed that the total can be wrong too (`cases/heart-increment-after-heal-lost`). A sweep found the third form, in seed 310100810.
+**Found by** three routes. The manual admitted the low answer. A model-run tester of the core showed that the total can be wrong too (`cases/heart-increment-after-heal-lost`). A sweep found the third form, in seed 310100810, and that tester its twin (`cases/heart-restarted-keeper-increments-old-value`).
 
 **How it showed.** For 25 s after a heal, under one host:
 
 - An increment's answer left out the other side's increments.
 - Ten decrements of a key that the other side had recounted were saved, and then lost to that `SET`.
-- Through a keeper that lagged its own island, the answer left out that island's increments too.
+- Through a keeper that lagged its own island, the answer left out that island's increments too. One that had restarted in the merge went on so past the 25 s, and ran the other side's `ATOLL.ONCE` IDs again. Only exempt records ever became late, and these were due.
 
 **What the brief promises.** One host orders an island's writes, and none is silently dropped. It gives reads 30 s to agree. So the second is the worst, and the third had no excuse at all.
 
@@ -16,7 +16,7 @@
 
 | Case | If no answer comes in 1 s |
 |---|---|
-| A read at its keeper would have no excuse | Refused |
+| A read at its keeper would have no excuse. An ID on the list is then refused too | Refused |
 | The list of keys says that the other side set it to a number, or deleted it | Refused |
 | Its keeper has not had over 32 writes open at once in this merge | It goes without |
 

@@ -41,7 +41,10 @@ type keeping struct {
 	keeperStale bool
 
 	recoveries frontier.Frontier // see noticeRecovery
-	recovered  atomic.Pointer[recovered]
+
+	foldersIn *view.View // see stepFolders
+	foldersAt time.Duration
+	recovered atomic.Pointer[recovered]
 }
 
 func (n *Node) whole() bool { return n.standing.Joined }
@@ -68,6 +71,15 @@ func (n *Node) stepRole(now time.Duration) {
 		n.lease.Forget(now) // a new copy starts from a new proof
 	}
 	n.front.HoldWrites(k.leaving && now < k.closeUntil)
+	n.stepFolders(now)
+}
+
+// stepFolders tells a copy of the forgotten and emptied nodes, which no view misses. A write-off need not change the view.
+func (n *Node) stepFolders(now time.Duration) {
+	if k := &n.keeping; k.inFeed && n.view.Absent == 0 && (k.foldersIn != n.view || now-k.foldersAt >= time.Second) {
+		k.foldersIn, k.foldersAt = n.view, now
+		n.barrier.SetUnaccounted(len(n.mesh.Unaccounted()) > 0)
+	}
 }
 
 // leave drops the copy, once the host and its standby both hold all of it.

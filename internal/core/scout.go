@@ -25,12 +25,12 @@ func (n *Node) stepScout(now time.Duration) {
 
 // glimpse is nil unless the island has records that both this node and the host lack.
 func (n *Node) glimpse() order.Glimpse {
-	coming := n.barrier.Backlog(n.replica.Held()).Minus(n.barrier.HostHolds())
+	coming := n.barrier.Unmerged(n.replica.Held()).Minus(n.barrier.HostHolds())
 	if len(coming) == 0 || !n.whole() {
 		return nil
 	}
 	// What is due here may be exempt at the host, which then does not wait for it.
-	unexcused := coming.Intersect(n.barrier.Late().Union(n.barrier.Due()))
+	unexcused := coming.Intersect(n.barrier.Unexcused())
 	young, lists := coming.Minus(unexcused).Minus(n.barrier.Exempt()), n.scout.Lists()
 	return func(now time.Duration, op *record.Op, patient bool) (record.State, bool) {
 		switch op.Unasked = false; {

@@ -53,11 +53,12 @@ type Barrier struct {
 
 	still dated // the last tally of a Standstill
 
-	reach   frontier.Frontier // all that members have
-	backlog frontier.Frontier // the named part of that, but for the followed epoch's own records
-	entire  bool              // no known node is absent, so what is out of reach is gone for good
-	missing []dated           // wanted, and out of reach since their dates
-	waived  frontier.Frontier // the part of missing that is MaxAge old
+	reach       frontier.Frontier // all that members have
+	backlog     frontier.Frontier // the named part of that, but for the followed epoch's own records
+	entire      bool              // no known node is absent, so what is out of reach is gone for good
+	unaccounted bool              // but see SetUnaccounted
+	missing     []dated           // wanted, and out of reach since their dates
+	waived      frontier.Frontier // the part of missing that is MaxAge old
 
 	// A verdict on one copy holds until changes rises, which spares most steps the work.
 	changes, bestFor uint64
@@ -240,6 +241,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		b.knownAt = max(b.knownAt+1, p.AsOf)
 		if b.doubts.lift(now, &b.absent, p) && !b.debtMayBeBack() {
 			b.sureAt, b.voidFrom, b.vouched = max(b.sureAt, p.AsOf-p.Silence), forever, true
+			b.excuses.proved(now)
 			if v := b.absent.view; !b.doubts.unlisted {
 				b.entire = v.Absent == 0 && !p.Split
 				b.excuses.meet(v, b.entire)

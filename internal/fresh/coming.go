@@ -14,6 +14,17 @@ func (b *Barrier) CaughtUp(held frontier.Frontier) bool {
 // Backlog is what a copy lacks, and can get, of the records of earlier epochs.
 func (b *Barrier) Backlog(held frontier.Frontier) frontier.Frontier { return b.backlog.Minus(held) }
 
+// Unmerged is Backlog, with the due and exempt records that only a short break has taken out of reach.
+func (b *Barrier) Unmerged(held frontier.Frontier) frontier.Frontier {
+	records := b.backlog
+	for _, m := range b.missing {
+		if !b.waived.Covers(m.records) {
+			records = records.Union(m.records.Intersect(b.exempt.Union(b.due)))
+		}
+	}
+	return records.Minus(held)
+}
+
 // Missed is what a copy lacks of the followed epoch's records from before this node followed its feed.
 func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {
 	return b.firstHolds.Union(gapsIn(held)).Intersect(b.opening.Own()).Intersect(b.reach).Minus(held)

@@ -15,6 +15,7 @@ const MergeLimit = 25 * time.Second
 // exempt records, so the end of an excuse stalls neither.
 type excuses struct {
 	running []dated           // in reach since their dates. A real split ends the count, and the next merge has its own
+	coming  frontier.Frontier // in reach at the last review
 	late    frontier.Frontier // have been in reach for MergeLimit
 	// unearned may be from before this node started. Its last run may have owed them, and cannot always have saved that.
 	unearned frontier.Frontier
@@ -41,21 +42,32 @@ func (x *excuses) meet(v *view.View, whole bool) {
 	}
 }
 
-// review takes the exempt records that no real split keeps away.
+// review takes the exempt records that are in reach. The others keep their dates, since it may be only this node that has dropped out.
 func (x *excuses) review(now time.Duration, coming frontier.Frontier) {
-	x.running = redate(x.running, coming.Minus(x.late), now)
+	x.coming = coming
+	news := coming.Minus(x.late)
 	for _, r := range x.running {
-		if now-r.at >= MergeLimit {
-			x.late = x.late.Union(r.records)
+		if news = news.Minus(r.records); now-r.at >= MergeLimit {
+			x.late = x.late.Union(r.records.Intersect(coming))
 		}
+	}
+	if len(news) > 0 {
+		x.running = append(x.running, dated{now, news})
+	}
+}
+
+// proved takes a proof that the node is with its island. So what is out of reach is across a real split.
+func (x *excuses) proved(now time.Duration) {
+	if len(x.running) > 0 {
+		x.running = redate(x.running, x.coming.Minus(x.late), now)
 	}
 }
 
 // ended is the exempt records that a read may not miss. It can do without them only if they have not changed its keys.
 func (x *excuses) ended() frontier.Frontier { return x.late.Union(x.unearned.Minus(x.cleared)) }
 
-// Late is the records that a merge has had its time to bring.
-func (b *Barrier) Late() frontier.Frontier { return b.excuses.late }
+// Unexcused is the records that no read may miss while they are in reach.
+func (b *Barrier) Unexcused() frontier.Frontier { return b.due.Union(b.excuses.ended()) }
 
 // lacks reports whether a copy is without some of the records, waived ones apart.
 func (b *Barrier) lacks(held, records frontier.Frontier) bool {

@@ -79,9 +79,9 @@ func (l *Lease) Gate() *Gate { return l.gate.Load() }
 func (l *Lease) setGate(b *Barrier, held frontier.Frontier) {
 	var g *Gate
 	// A keeper that lacks the followed epoch's records serves all keys through another, so their list waits for a split.
-	if listed := l.lists.Records().Minus(held).Minus(b.opening.Own()); len(listed)+len(l.holes) > 0 || !b.entire {
-		late := listed.Intersect(b.due.Union(b.excuses.ended())).Minus(b.waived)
-		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), l.holes.Minus(b.reach).Minus(b.exempt), !b.entire}
+	if listed := l.lists.Records().Minus(held).Minus(b.opening.Own()); len(listed)+len(l.holes) > 0 || b.parted() {
+		late := listed.Intersect(b.Unexcused()).Minus(b.waived)
+		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), l.holes.Minus(b.reach).Minus(b.exempt), b.parted()}
 	}
 	if !g.equal(l.Gate()) {
 		l.gate.Store(g)

@@ -27,6 +27,16 @@ func gapsIn(shown frontier.Frontier) (before frontier.Frontier) {
 	return before.Minus(shown)
 }
 
+// SetUnaccounted says whether a folder that is not written off may be running out of reach, though no known node is absent.
+func (b *Barrier) SetUnaccounted(some bool) {
+	if some != b.unaccounted {
+		b.unaccounted, b.changes = some, b.changes+1
+	}
+}
+
+// parted reports whether the rest of a write may exist out of reach.
+func (b *Barrier) parted() bool { return !b.entire || b.unaccounted }
+
 // noteHoles adds what the island has, and a copy may show later records without. A hole outlasts a split.
 func (l *Lease) noteHoles(b *Barrier, shown frontier.Frontier) {
 	own := b.opening.Own()
@@ -55,7 +65,7 @@ func (l *Lease) Showing(b *Barrier, held, records frontier.Frontier, atOnce bool
 
 func (l *Lease) judgeTears(b *Barrier, held frontier.Frontier) {
 	l.joining, l.holes = l.joining.Minus(held), l.holes.Minus(held)
-	if l.noteHoles(b, held); b.entire {
+	if l.noteHoles(b, held); !b.parted() {
 		l.holes = l.holes.Intersect(b.reach)
 	}
 	l.setGate(b, held)

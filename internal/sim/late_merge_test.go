@@ -71,6 +71,22 @@ func TestAnOverdueMergeExcusesNothingAndStopsNoPlainSet(t *testing.T) {
 	})
 }
 
+func TestATimeAloneRenewsNoExcuse(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitUnder(240, setOp("k", "new"))
+		healed := b.now
+		b.heal("b-4")
+		b.Run(12 * time.Second)
+		b.Do("{do: split, sides: [[a-2], [rest]]}")
+		b.Run(4 * time.Second)
+		b.Do("{do: heal}")
+		b.Run(healed + mergeLimit - b.now)
+		b.neverStale(healed, 3*time.Second, "a-2")
+		b.stillMerging("a-2", "b-0")
+		b.Run(30 * time.Second)
+	})
+}
+
 func TestASiteServesAgainWhenASplitCutsAnOverdueMerge(t *testing.T) {
 	onSeeds(t, thinPair, idle(), func(b bench) {
 		b.splitOver(240)

@@ -351,3 +351,48 @@ func TestASiteThatIsCutOffWhileCatchingUpServesTheKeysThatItHas(t *testing.T) {
 		b.Run(40 * time.Second)
 	})
 }
+
+func TestForgettingASiteShowsNoPartOfItsWriteUntilItIsWrittenOff(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitUnder(100, setOp("left", "new"), setOp("right", "new"))
+		b.heal("b-4")
+		b.insist("a-2", ifAbsent("left", "other"))
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(8 * time.Second)
+		for _, lost := range []bool{false, true} {
+			b.mustForget("a-1", lost, "b-0", "b-1", "b-2", "b-3", "b-4")
+			b.Run(4 * time.Second)
+			for _, id := range mainReaders {
+				if got := b.together(id, "left", "right"); (got != nil) != lost || (len(b.partial(id, "left")) == 0) != lost {
+					b.t.Errorf("written off: %v, and %s gives %q", lost, id, got)
+				}
+			}
+		}
+		b.Mend()
+		b.Run(50 * time.Second)
+	})
+}
+
+func TestAShortBreakInAMergeGrantsNoLockTwice(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		var locks []record.Op
+		for i := range 40 {
+			locks = append(locks, setOp(fmt.Sprint("lock", i), "b"))
+		}
+		b.splitUnder(150, locks...)
+		b.heal("b-4")
+		b.Run(6 * time.Second)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.After(1300*ms, func() { b.Do("{do: heal}") })
+		for i, lock := range locks {
+			b.Machine("a-1").Write(&order.Request{Ops: []record.Op{ifAbsent(string(lock.Key), "a")}, Session: uint32(i), Done: func(o order.Outcome) {
+				if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
+					b.t.Errorf("%s was granted twice", lock.Key)
+				}
+			}})
+			b.Run(40 * ms)
+		}
+		b.stillMerging("a-0", "b-0")
+		b.Run(40 * time.Second)
+	})
+}

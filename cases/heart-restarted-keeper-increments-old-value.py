@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""Through a keeper that restarted in a merge, increments act on old values for as long as the merge lasts, not 25 s.
+
+Site b counts tickets up to 100 in a split, with a backlog, and runs an increment under an ID. 5 s after the heal a-1 is restarted,
+and 5 s later the radio drops for 1.2 s. 40 s after the heal an app on a-1 takes a ticket, and repeats the ID. With --control a-1 is not restarted.
+
+Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
+"""
+
+from lib.record import CONTROL, Mesh, Refusal, Setup, now, radio, run, site, sleep
+
+
+def test() -> tuple[bool, str]:
+    once = ("ATOLL.ONCE", "admit-7f3a", "INCR", "admitted")
+    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+        mesh.split("b")
+        sleep(4)
+        mesh.bulk("b-0", 14000)
+        mesh.client("b-0").insist("INCRBY", "ticket", "100")
+        mesh.client("b-0").insist(*once)
+        sleep(2)
+        mesh.fault("heal")
+        healed = now()
+        sleep(5)
+        if not CONTROL:
+            mesh.fault("kill", node="a-1")
+            mesh.fault("start", node="a-1")
+        sleep(5)
+        mesh.split("b")
+        sleep(1.2)
+        mesh.fault("heal")
+        sleep(healed + 40 - now())
+        app = mesh.client("a-1")
+        if not isinstance(app("GET", "ticket"), Refusal):
+            raise Setup("the merge is over")
+        ticket, repeat = app.insist("INCR", "ticket"), app(*once)
+        admitted = mesh.client("b-0").insist("GET", "admitted")
+        return ticket != 101 or admitted != "1", f"40 s after the heal, INCR after 100 gave {ticket}; b's ID, repeated, got {str(repeat)[:40]}, and has counted {admitted}"
+
+
+if __name__ == "__main__":
+    run(test)

@@ -37,7 +37,7 @@ var bugs = []bug{
 	{"forget-a-wake", "fresh/doubts.go",
 		"if len(d.wakes) == 0 {", "if true {"},
 	{"bar-every-key", "fresh/keylist.go",
-		"hash); !listed {", "hash); !listed && false {"},
+		"if !l.has(hash) {", "if !l.has(hash) && false {"},
 	{"ignore-accounts", "fresh/account.go",
 		"if len(m.Account) == 0 || m == v.Self {", "if true {"},
 	{"ignore-a-silence", "fresh/barrier.go",

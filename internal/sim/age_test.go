@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,10 @@ func TestAge(t *testing.T) {
 		w.Do("{do: heal}")
 		w.Run(1500 * time.Millisecond)
 		if round%10 == 0 {
+			hosts := func(m *Machine) bool { return m.Node.Status().Host == m.ID }
+			if !w.RunUntil(electionLimit, func() bool { return slices.ContainsFunc(w.machines, hosts) }) { // the merge may be just now
+				t.Fatalf("no host after a heal:%s", w.Describe())
+			}
 			w.Do("{do: kill, node: host}")
 			w.Run(1500 * time.Millisecond)
 			w.Do("{do: start, node: last, disk: kept}")

@@ -53,11 +53,11 @@ func NewRelay(links Links) *Relay {
 // Step asks the parent, which may be "", for proofs.
 func (y *Relay) Step(now time.Duration, parent string) {
 	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
-	if news := y.listen(now); parent != "" && (news || parent != y.parent || now >= y.askAt) {
+	moved := parent != y.parent
+	if y.parent = parent; (y.listen(now) || moved || now >= y.askAt) && parent != "" {
 		y.askAt = now + askEvery
 		y.links.Send(parent, link.Control, wire.AppendInt(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), int64(y.Silence(now))))
 	}
-	y.parent = parent
 }
 
 // LinkDown forgets a peer: after a restart its clock reads differently.

@@ -92,7 +92,10 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 func (y *Relay) Silence(now time.Duration) time.Duration {
 	from := min(now, y.childrenSilent(now))
 	for _, a := range y.askers {
-		from = min(from, a.silentFrom)
+		// A child that has become the parent must not be told its own silence, or a tree that keeps moving would never let that end.
+		if a.peer != y.parent {
+			from = min(from, a.silentFrom)
+		}
 	}
 	if now < y.lostUntil {
 		from = min(from, y.lostFrom)

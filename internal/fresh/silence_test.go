@@ -89,3 +89,14 @@ func TestWordOfASilenceLosesNoTimeOnItsWay(t *testing.T) {
 		t.Errorf("the host counts a silence of only %v", host.Silence(host.clock()))
 	}
 }
+
+func TestNodesThatExchangePlacesKeepNoSilenceUp(t *testing.T) {
+	chain, _, relay, leaf := newChain(t)
+	leaf.children, leaf.unheard = []child{{"x", 2}}, map[string]time.Duration{"x": 2 * leastElection}
+	chain.run(time.Second)
+	clear(leaf.unheard)
+	leaf.parent, relay.parent = "host", "leaf"
+	if chain.run(askLife / 2); leaf.Silence(leaf.clock()) != 0 {
+		t.Error("the leaf is told its own silence")
+	}
+}

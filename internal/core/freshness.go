@@ -66,7 +66,8 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 
 func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 	p, news, err := n.relay.OnProof(now, peer, r)
-	if news {
+	// Routes often move as an epoch opens. Writes wait for its first proof, so that may come from a former parent too.
+	if news || err == nil && p.Epoch != n.relay.Latest().Epoch && n.elector.Expects(p.Epoch) && n.view.Member(peer) != nil {
 		n.barrier.Add(now, p)
 		n.tookProof(now, p)
 		if p.Epoch == n.elector.Following().Epoch.Tag() {

@@ -100,7 +100,7 @@ func (n *Node) announce(now time.Duration) {
 	_, hosting := n.duty.(*order.Host)
 	grace := fresh.Grace(n.route.radius)
 	age, ok := n.lease.Lag(now, grace)
-	n.standing.Watch(now, age, n.elector.Open())
+	n.standing.Watch(now, age, grace, n.elector.Open())
 	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
 	leaving := n.retiring && !n.draining(now)
 	if n.room.outgrown { // below every node that can catch up
@@ -112,7 +112,7 @@ func (n *Node) announce(now time.Duration) {
 	}
 	n.stepFitness(now, grace)
 	n.mesh.AnnounceState(n.folderState())
-	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), Parent: n.route.parent, At: n.servedAt(now)})
+	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now)})
 	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || leaving)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
 }
@@ -120,8 +120,8 @@ func (n *Node) announce(now time.Duration) {
 // servedAt is when this node last had both writes and reads. A sound keeper's lease shows whether the feed keeps up.
 func (n *Node) servedAt(now time.Duration) time.Duration {
 	at := n.elector.ServedAt()
-	if age, ok := n.lease.Age(now); ok && n.whole() && n.replica.Healthy() {
-		at = min(at, now-age+fresh.MaxAge/2)
+	if asOf, ok := n.lease.LastPassed(); ok && n.whole() && n.replica.Healthy() {
+		at = min(at, asOf+fresh.MaxAge/2)
 	}
 	return at
 }

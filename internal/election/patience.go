@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/epoch"
 	"atoll/internal/fresh"
 	"atoll/internal/view"
 )
@@ -14,9 +15,11 @@ import (
 // The wait is counted from the last time that the side was served, so that a flapping path cannot renew it.
 
 const (
-	// splitWait is how long after the view has lost them the other nodes are given up. It outlasts a
-	// round of probes, and leaves time to hear from a path that came back just before the split was real.
-	splitWait = fresh.MaxAge + 300*time.Millisecond
+	// splitWait is how long after a break the other nodes are given up. It leaves time
+	// to hear from a path that came back just before the split was real.
+	splitWait = fresh.MaxAge + 200*time.Millisecond
+	// A view shows a break within lossLag, unless its links are long or strained.
+	lossLag = 1300 * time.Millisecond
 	// waitLimit ends that wait sooner if links were slow to drop, or have flapped.
 	waitLimit = 3300 * time.Millisecond
 	// searchLimit is for a search that has found a path. It leaves time for an election within the promised 5 s.
@@ -25,6 +28,8 @@ const (
 	leastWait = 700 * time.Millisecond
 	// settleTime is how long, besides a round trip, a host's proofs must have come before its writes can be expected to.
 	settleTime = 400 * time.Millisecond
+	// On a shortPath the first is enough, since the answers to writes that have waited come with it.
+	shortPath = 150 * time.Millisecond
 	// Others can open an epoch after a freeze of longFreeze, but only if they have been unserved for MaxAge.
 	longFreeze = leastWait + 200*time.Millisecond
 )
@@ -39,7 +44,8 @@ type patience struct {
 	frozenFrom, frozenUntil time.Duration
 
 	serial     uint64        // of the last proof
-	provedFrom time.Duration // the first since the side has had its host, or 0
+	provedAt   time.Duration // when that came
+	provedFrom time.Duration // the first since the side has had its host with no long break, or 0
 }
 
 // Proved takes the latest proof that has come. A meeting that is too brief for a write serves nobody.
@@ -47,10 +53,19 @@ func (e *Elector) Proved(now time.Duration, p fresh.Proof, roundTrip time.Durati
 	if !e.Open() {
 		e.provedFrom = 0
 	} else if p.Serial != e.serial && p.Epoch == e.following.Epoch.Tag() {
-		if e.serial, e.provedFrom = p.Serial, cmp.Or(e.provedFrom, now); now-e.provedFrom >= roundTrip+settleTime {
+		if now-e.provedAt > fresh.MaxAge-roundTrip { // a write that met such a break has run out of time, though the link lives
+			e.provedFrom = 0
+		}
+		e.serial, e.provedFrom, e.provedAt = p.Serial, cmp.Or(e.provedFrom, now), now
+		if roundTrip <= shortPath || now-e.provedFrom >= roundTrip+settleTime {
 			e.servedAt, e.overslept = now, false
 		}
 	}
+}
+
+// Expects reports whether this node has answered the call of an epoch, and follows no later one.
+func (e *Elector) Expects(t epoch.Tag) bool {
+	return !e.answering.None() && e.answering.Tag() == t && !e.following.Epoch.After(e.answering)
 }
 
 // ServedAt is when writes last got through, as far as this node knows.
@@ -147,5 +162,11 @@ func (e *Elector) splitDue(now time.Duration) time.Duration {
 		return now
 	}
 	slices.Sort(missedFrom)
-	return min(missedFrom[len(missedFrom)-2]+splitWait, e.giveUpAt())
+	missedAt := missedFrom[len(missedFrom)-2]
+	due := missedAt + splitWait
+	// Proofs end with the break, so they date it better than the view does. Held writes have only 2.5 s.
+	if e.provedAt > max(missedAt-lossLag, wokeAt) {
+		due = min(due, max(e.provedAt+splitWait, missedAt+view.SweptAfter))
+	}
+	return min(due, e.giveUpAt())
 }

@@ -66,24 +66,28 @@ func NewStanding(r Record) *Standing {
 // Forget notes that the node has given up its copy.
 func (s *Standing) Forget() { s.Joined, s.keepingUp, s.now = false, false, view.Empty }
 
-// Watch comes before each Update. open says whether the island has a host.
+// Watch comes before each Update. open says whether the island has a host, and electionTime is how long it needs for a new one.
 //
 // No node falls behind while there is none, so that time does not count towards a lapse, up to a limit.
 // Otherwise all would lapse in a slow election, one after another, and each of the last would call an epoch.
-func (s *Standing) Watch(now, age time.Duration, open bool) {
+func (s *Standing) Watch(now, age, electionTime time.Duration, open bool) {
 	if now-age != s.provedAt {
 		s.provedAt, s.hostless = now-age, 0
 	} else if step := now - s.watchedAt; !open && s.keepingUp && step < longestStep {
 		s.hostless = min(s.hostless+step, lapseAfter)
 	}
 	if now-s.watchedAt >= longestStep {
-		s.noteFreeze(s.watchedAt, now)
+		s.noteFreeze(s.watchedAt, now, electionTime)
 	}
 	s.watchedAt = now
 }
 
-func (s *Standing) noteFreeze(frozeAt, now time.Duration) {
-	if frozeAt-s.wokeAt >= shortRun || s.frozenFrom == 0 {
+func (s *Standing) noteFreeze(frozeAt, now, electionTime time.Duration) {
+	needs := shortRun
+	if now-frozeAt > longFreeze { // a series of those ends its epoch at each wake
+		needs += electionTime
+	}
+	if frozeAt-s.wokeAt >= needs || s.frozenFrom == 0 {
 		s.frozenFrom = frozeAt
 	} else if now-s.frozenFrom > starvedAfter {
 		s.starvedUntil = now + starvedAfter

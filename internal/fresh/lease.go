@@ -28,6 +28,7 @@ type Lease struct {
 
 	begunAt     time.Duration // of the copy
 	keptUpAt    time.Duration // when it last had all that its island had
+	passedAsOf  time.Duration // see LastPassed
 	interrupted time.Duration
 	met         bool
 	stuck       bool              // the disk has failed in a merge, so that may never end here
@@ -51,6 +52,7 @@ func NewLease(now time.Duration) *Lease {
 // Forget voids the verdicts so far, which were on another copy or a partial one.
 func (l *Lease) Forget(now time.Duration) {
 	l.begunAt, l.interrupted, l.keptUpAt, l.met = now, now, never, false
+	l.passedAsOf = never
 	l.Void()
 	l.bestAt.Store(never)
 	l.stillAt.Store(never)
@@ -92,6 +94,9 @@ func (l *Lease) Step(now time.Duration, b *Barrier, c Copy) {
 		l.asOf.Store(int64(asOf))
 		l.bestAt.Store(max(l.bestAt.Load(), int64(asOf)))
 	}
+	if current(now, asOf) {
+		l.passedAsOf = max(l.passedAsOf, asOf)
+	}
 	l.keptUpAt = max(l.keptUpAt, keptUpAt)
 	l.met = l.met || b.Proved() && keptUpAt >= b.firstProof
 	// Also what is out of reach: a late report would otherwise clear the debt in each new epoch.
@@ -122,6 +127,11 @@ func (l *Lease) AsOf() time.Duration { return time.Duration(l.asOf.Load()) }
 // Age is the time since the copy was last known to be up to date, if it ever was.
 func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
 	return since(now, time.Duration(l.bestAt.Load()))
+}
+
+// LastPassed is the latest AsOf that let a read through, if any did. A copy that follows at a greater distance answers none.
+func (l *Lease) LastPassed() (asOf time.Duration, ok bool) {
+	return l.passedAsOf, l.passedAsOf != never
 }
 
 // Grace is for Lag and Owing. No node can fetch a record in under two of the island's round trips.

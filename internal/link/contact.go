@@ -49,14 +49,24 @@ func (l *link) matchGaps(now time.Duration) {
 	}
 }
 
-// Shaking reports whether a handshake is under way, and the longest round trip of any.
-func (e *Endpoint) Shaking(now time.Duration) (roundTrip time.Duration, ok bool) {
+// ProbedAt is when a peer last asked for its lost link back, or 0. That comes half a round trip before any answer of its.
+func (e *Endpoint) ProbedAt(peer string) time.Duration {
+	if s := e.sequelWith[peer]; s != nil {
+		return s.probedAt
+	}
+	return 0
+}
+
+// Shaking reports whether a handshake is under way with a peer that counts, and the longest round trip of any. A seed has no name.
+func (e *Endpoint) Shaking(now time.Duration, counts func(peer string) bool) (roundTrip time.Duration, ok bool) {
 	for _, a := range e.attempts {
-		roundTrip, ok = max(roundTrip, a.rtt), true
+		if counts(a.probe.peer) {
+			roundTrip, ok = max(roundTrip, a.rtt), true
+		}
 	}
 	for _, w := range e.pending {
 		// Its dialler may have resumed the link instead, on a quicker offer.
-		if now-w.began < patience(w.rtt) && e.byPeer[w.peer.id] == nil {
+		if now-w.began < patience(w.rtt) && e.byPeer[w.peer.id] == nil && counts(w.peer.id) {
 			roundTrip, ok = max(roundTrip, w.rtt), true
 		}
 	}

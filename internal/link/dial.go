@@ -92,6 +92,9 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 		return
 	}
 	b := wire.AppendFixed(wire.AppendFixed(e.begin(kindOffer), nonce), e.self.name)
+	if s := e.sequelAt[index]; s != nil {
+		s.probedAt = now
+	}
 	resumes := e.sequelAt[index] != nil || e.byIndex[index] != nil // it may have just taken up an offer itself
 	e.cfg.Send(from, shared.sign(wire.AppendBool(e.claim(now).Append(b), resumes), 0))
 }
@@ -110,10 +113,18 @@ func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
 	case name == e.self.name:
 		e.meetTwin(now, seen)
 	case l != nil:
+		l.remeasure(now, p)
 		e.compareTwins(now, l, seen)
 	case e.cfg.Accepts != nil && !e.cfg.Accepts(now, p.peer, p.addr, now-p.at):
 	case e.awaits(now, peer, now-p.at):
 	case !resumes || !e.resume(now, p, peer):
 		e.greet(now, p, peer, claim.Age, shared)
+	}
+}
+
+// remeasure takes a further answer to the probes that made a link. A peer that wakes answers its oldest first, so that one overstates the path.
+func (l *link) remeasure(now time.Duration, p probe) {
+	if rtt := now - p.at; l.watch.reachedAt == 0 && p.addr == l.paths.current.addr && rtt < l.rtt.least() {
+		l.rtt, l.paths.current.rtt = newRoundTrip(now, rtt), rtt
 	}
 }

@@ -183,8 +183,8 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 	}
 	return Info{
 		Session: l.session.id, Boot: l.peer.boot, Addr: l.paths.current.addr,
-		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
-		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks,
+		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Beat: l.beat(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
+		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks, Rides: l.ridesUntil() > 0,
 		Thin: l.paths.current.thin, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,
 	}, true
 }
@@ -255,6 +255,7 @@ func (e *Endpoint) raise(now time.Duration, l *link) {
 	}
 	e.endAttempt(l.peer.name)
 	e.endPending(l.peer.name)
+	e.noteReturn(now, l)
 	e.keepSequel(l)
 	e.links = append(e.links, l)
 	e.byPeer[l.peer.id], e.byIndex[l.session.local] = l, l
@@ -279,6 +280,7 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 	if cause != errGoodbye && cause != errGone && cause != errReplaced {
 		l.sayGoodbye(now)
 	}
+	e.noteBreak(now, l)
 	e.lastAt[l.peer.id] = l.paths.current.addr
 	e.cfg.Handler.LinkDown(now, l.peer.id)
 }

@@ -87,11 +87,14 @@ type Info struct {
 	RTT     time.Duration  // smoothed
 	MinRTT  time.Duration  // the path's recent least: steadier, so a better cost
 	Loss    float64        // share of sent packets lost lately
+	Beat    time.Duration  // the longest time between two packets of an idle link
 	Timeout time.Duration  // the silence after which a busy link drops
 	// ReachedAt is when the newest packet that the peer is known to have got was sent.
 	ReachedAt time.Duration
 	// HeardAt is when the last packet came from the peer, by any path.
 	HeardAt time.Duration
+	// Rides says that the link expects short breaks, and outlives them.
+	Rides bool
 	// Breaks is when the last three breaks that the link outlived ended, or 0.
 	Breaks [3]time.Duration
 	// Thin says that the path in use cannot carry the feed, and LeftThin that another cannot.

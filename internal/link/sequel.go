@@ -18,6 +18,8 @@ type sequel struct {
 	peer          peer
 	in, out       [32]byte
 	local, remote uint32
+	brokeAt       time.Duration // when its link fell silent, if it has dropped for that
+	probedAt      time.Duration // when a probe last named it
 }
 
 func newSequel(in, out [32]byte) sequel {

@@ -84,7 +84,7 @@ func TestAHandshakeThatASequelOvertookIsNotWaitedFor(t *testing.T) {
 	}
 	w.run(2 * time.Second)
 	b.receive(a.addr(1), hello) // it was overtaken
-	if trip, shaking := b.Shaking(w.now); !linked(a, b) || shaking {
+	if trip, shaking := b.Shaking(w.now, func(string) bool { return true }); !linked(a, b) || shaking {
 		t.Errorf("linked: %v; waiting for a handshake of %v", linked(a, b), trip)
 	}
 }
@@ -129,5 +129,21 @@ func TestAUsedSequelKeepsNoKey(t *testing.T) {
 	a.dial(b)
 	if w.within(2*time.Second, "link up", func() bool { return linked(a, b) }); used.in != [32]byte{} || used.out != [32]byte{} {
 		t.Error("its keys are still in memory")
+	}
+}
+
+func TestTheQuickestAnswerOfAWokenPeerMeasuresTheLink(t *testing.T) {
+	w := newWorld(t, 1, radio().losing(0, 0))
+	a, b := w.pair()
+	w.run(time.Second)
+	b.freeze(3 * time.Second)
+	w.run(2300 * ms)
+	for range 7 {
+		a.dial(b)
+		w.run(100 * ms)
+	}
+	w.within(time.Second, "link up", func() bool { return a.ups == 2 })
+	if w.run(5 * ms); a.info(b).MinRTT > 200*ms {
+		t.Errorf("the round trip is %v", a.info(b).MinRTT)
 	}
 }

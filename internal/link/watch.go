@@ -39,8 +39,9 @@ type watch struct {
 
 	scare, scareAt time.Duration // the longest recent silence, and when it ended
 
-	breaks [3]time.Duration // see Info
-	gaps   gaps
+	returnedAt time.Duration    // when the link came up, if that was soon after the last one fell silent
+	breaks     [3]time.Duration // see Info
+	gaps       gaps
 
 	lag       peak          // of round trips, beyond the path's own
 	doubtedAt time.Duration // see Doubt; 0 once the peer has been heard since
@@ -147,7 +148,7 @@ func (l *link) deadline(now time.Duration) time.Duration {
 	if w.doubted() {
 		timeout = min(timeout, doubtedTimeout+l.grace(now))
 	}
-	return max(min(w.lastHeard(), w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt)
+	return max(min(w.lastHeard(), w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt, l.ridesUntil())
 }
 
 func (l *link) silent(now time.Duration) bool { return now >= l.deadline(now) }

@@ -22,11 +22,12 @@ const flapWindow = 12 * time.Second
 // noteParting follows each step of a node.
 func (m *Machine) noteParting() {
 	w, own := m.w, m.Node.Sees(m.ID)
-	if m.parting == own.Parting {
+	was := m.parting
+	if m.parting = own.PartsFrom != ""; was || !m.parting {
 		return
 	}
-	far := w.scenario.SiteIndex(own.PartsFrom)
-	if m.parting = own.Parting; !own.Parting || far == m.spec.Site || !w.flapped(m, far) {
+	far := w.Machine(own.PartsFrom).spec.Site
+	if far == m.spec.Site || !w.flapped(m, far) {
 		return
 	}
 	maps.DeleteFunc(w.through, func(r netmodel.Route, _ traffic) bool {

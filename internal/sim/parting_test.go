@@ -94,3 +94,43 @@ func TestDropOutsThatCostNoServiceChangeNoRoute(t *testing.T) {
 		}
 	})
 }
+
+// Each meeting is long enough to serve the camp.
+func TestAShortPathThatKeepsBreakingMakesNoSecondHost(t *testing.T) {
+	for _, c := range []struct{ rtt, down, up int }{{20, 1000, 300}, {20, 1500, 500}, {20, 1800, 500}, {60, 1500, 500}, {100, 1500, 700}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			onSeeds(t, hqAndCamp(3, 2, c.rtt), light(), func(b bench) {
+				b.runIn()
+				hq, camp := b.probe(b.Machine("hq-0")), b.probe(b.Machine("camp-1"))
+				for range 6 {
+					b.Do("{do: link, name: radio, up: false}")
+					b.expectNoEpochOf(time.Duration(c.down)*ms, "camp-0", "camp-1")
+					b.Do("{do: link, name: radio, up: true}")
+					b.expectNoEpochOf(time.Duration(c.up)*ms, "camp-0", "camp-1")
+				}
+				b.expectServed(hq)
+				b.expectServed(camp)
+			})
+		})
+	}
+}
+
+func TestASideThatHasPartedSaysSoUntilThePathIsSteady(t *testing.T) {
+	onSeeds(t, hqAndCamp(3, 2, 300), idle(), func(b bench) {
+		b.runIn()
+		for range 8 {
+			b.Do("{do: link, name: radio, up: false}")
+			b.Run(1800 * ms)
+			b.Do("{do: link, name: radio, up: true}")
+			b.Run(500 * ms)
+		}
+		m := b.Machine("camp-0")
+		heldOff := func() []string { return m.Node.Describe(m.Clock(), m.wall()).HeldOff }
+		if got := heldOff(); !slices.Equal(got, []string{"hq"}) {
+			b.t.Errorf("the camp holds off %v", got)
+		}
+		if b.awaitHost(4*time.Second, "hq-0"); len(heldOff()) > 0 {
+			b.t.Errorf("after the merge it holds off %v", heldOff())
+		}
+	})
+}

@@ -27,7 +27,7 @@ func (b bench) expectNoEpochOf(d time.Duration, hosts ...string) {
 }
 
 func TestAShortBreakMakesNoSecondHost(t *testing.T) {
-	for _, c := range []struct{ gap, rtt int }{{1000, 20}, {1900, 20}, {1900, 300}, {1000, 600}, {1200, 700}, {1500, 700}, {0, 1600}, {300, 900}} {
+	for _, c := range []struct{ gap, rtt int }{{1000, 20}, {1900, 20}, {1900, 300}, {1000, 600}, {1200, 700}, {1500, 700}, {1700, 600}, {0, 1600}, {300, 900}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 3, 20)+spare("hq", "camp", c.rtt), light(), func(b bench) {
 				b.runIn()
@@ -130,6 +130,21 @@ func TestLeadersThatKeepStallingServeWhileASiteIsAway(t *testing.T) {
 		}
 		if reads, writes := p.stop(); max(reads, writes) > 5*time.Second {
 			b.t.Errorf("hq-2 went %v with no read, and %v with no write", reads, writes)
+		}
+		b.Do("{do: link, name: radio, up: true}")
+	})
+}
+
+// Writes that are held from the break on run out of time after 2.5 s, and their retries then swamp the new host.
+func TestASideElectsAsSoonAsItsSplitIsReal(t *testing.T) {
+	onSeeds(t, hqAndCamp(3, 3, 20), idle(), func(b bench) {
+		b.runIn()
+		p := b.probe(b.Machine("camp-1"))
+		b.Do("{do: link, name: radio, up: false}")
+		b.expectNoEpochOf(2*time.Second, "camp-0", "camp-1", "camp-2")
+		b.Run(3 * time.Second)
+		if _, writes := p.stop(); writes > 2500*ms {
+			b.t.Errorf("camp-1 went %v with no write", writes)
 		}
 		b.Do("{do: link, name: radio, up: true}")
 	})

@@ -30,6 +30,21 @@ func TestAStarvedLeaderGivesWay(t *testing.T) {
 	}
 }
 
+// Each wake ends their epoch, and they never run for long enough to open the next and serve the camp.
+func TestLeadersThatStallAgainAndAgainGiveWay(t *testing.T) {
+	for _, c := range []struct{ stall, run int }{{1000, 500}, {1900, 200}, {2300, 200}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			onSeeds(t, hqAndCamp(2, 2, 300), idle(), func(b bench) {
+				b.runIn()
+				p := b.probe(b.Machine("camp-0"))
+				b.stallEvery(time.Duration(c.stall+c.run)*ms, time.Duration(c.stall)*ms, 12*time.Second, "hq-0", "hq-1")
+				b.Run(15 * time.Second)
+				b.expectServed(p)
+			})
+		})
+	}
+}
+
 // The others are about to open an epoch when the leaders wake.
 func TestOnePauseOfTheLeadersCostsOneWait(t *testing.T) {
 	for _, rtt := range []int{20, 300, 500} {

@@ -39,6 +39,7 @@ func TestWarnings(t *testing.T) {
 		"wrong_clock Wall clocks that differ from the mesh clock: a (57 years behind), b (5 hours ahead), c (70 seconds ahead).": func(s *Status) {
 			s.Nodes[0].ClockErrorS, s.Nodes[1].ClockErrorS, s.Nodes[2].ClockErrorS = -1_800_000_000, 17_999, 70
 		},
+		"held_off Kept apart, since the path there keeps failing: camp.": func(s *Status) { s.HeldOff = []string{"camp"} },
 		"lossy_link Losing many packets: base to camp (25%).": func(s *Status) {
 			s.Links = []Link{{FromSite: "base", ToSite: "camp", InUse: true, Loss: new(0.25)}}
 		},

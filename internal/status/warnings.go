@@ -71,6 +71,10 @@ var rules = []rule{
 		func(s *Status) string {
 			return naming("Cut off from here: ", s.Sites, func(site Site) string { return when(site.Reachable == 0 && s.Members > 1, site.Name) })
 		}},
+	{"held_off", Degraded, "Each side has its own host meanwhile, as in any split. They merge once the path has stayed up for 2 s.",
+		func(s *Status) string {
+			return naming("Kept apart, since the path there keeps failing: ", s.HeldOff, func(site string) string { return site })
+		}},
 	{"nodes_unreachable", Degraded, "Check those machines. If one is retired for good, run: atoll forget NODE",
 		func(s *Status) string {
 			inTouch := map[string]bool{}

@@ -67,8 +67,7 @@ type Advert struct {
 	slowJoin  time.Duration // see View
 	failures  byte          // counts the links that it has lost and not closed on purpose
 
-	// Parting says that it has given up a flapping path to the site PartsFrom; see flaps.go.
-	Parting   bool
+	// PartsFrom is the node to which it has given up a flapping path, or empty; see parting.go.
 	PartsFrom string
 
 	ClockError int64         // seconds that its wall clock is ahead of the mesh clock; 0 if about right
@@ -122,7 +121,7 @@ func (a *Advert) sameRoutes(b *Advert) bool {
 // The end of a search does not: it would overtake the island that the search has found.
 func (a *Advert) urgentAfter(old *Advert) bool {
 	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching && !old.searching ||
-		a.Fitness != old.Fitness || a.folder != old.folder || a.slowJoin > old.slowJoin || a.Parting != old.Parting || !bytes.Equal(a.Notice, old.Notice) {
+		a.Fitness != old.Fitness || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
@@ -138,7 +137,7 @@ func (a *Advert) encode() []byte {
 	b = append(b, byte(a.Standing))
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
 	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.slowJoin/time.Second))
-	b = wire.AppendBytes(wire.AppendBool(b, a.Parting), a.PartsFrom)
+	b = wire.AppendBytes(b, a.PartsFrom)
 	b = wire.AppendBool(append(b, byte(a.Fitness)), a.Pinned)
 	b = a.folder.append(wire.AppendInt(wire.AppendInt(b, a.ClockError), a.HistoryAge.Milliseconds()))
 	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
@@ -160,7 +159,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
 	a.searching, a.failures, a.slowJoin = r.Bool(), r.Byte(), time.Duration(r.Byte())*time.Second
-	a.Parting, a.PartsFrom = r.Bool(), r.Text()
+	a.PartsFrom = r.Text()
 	a.Fitness, a.Pinned = Fitness(r.Byte()), r.Bool()
 	a.ClockError, a.HistoryAge, a.folder = r.Int(), time.Duration(r.Int())*time.Millisecond, readFolder(r)
 	if notice := r.Bytes(); len(notice) > 0 {

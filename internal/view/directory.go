@@ -43,6 +43,7 @@ type node struct {
 	dialledAt time.Duration
 	soughtAt  time.Duration // when a search last dialled it
 	waitedAt  time.Duration // when its answer was taken up after being put off
+	heldAt    time.Duration // when a link to it was last kept shut
 	failedAt  time.Duration // when this node's last link to it failed
 	inSite    int           // its rank among its site's known nodes
 }

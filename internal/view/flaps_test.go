@@ -7,67 +7,168 @@ import (
 	"atoll/internal/link"
 )
 
-type oneLink struct {
-	Transport
-	info link.Info
+const flapRTT = 40 * ms
+
+// A flapRig plays the links of one node at hq, which has a host. They outlive every break.
+type flapRig struct {
+	*Mesh
+	now  time.Duration
+	info map[string]*link.Info
 }
 
-func (l oneLink) Peer(string) (link.Info, bool) { return l.info, true }
+type playedLinks struct {
+	Transport
+	info map[string]*link.Info
+}
 
-// overBreaks is a node with a host, whose one link, of 40 ms to another site, has outlived three breaks.
-func overBreaks(now time.Duration, ago ...time.Duration) (*Mesh, *neighbour) {
-	const rtt = 40 * time.Millisecond
-	info := link.Info{RTT: rtt, ReachedAt: now - rtt, HeardAt: now, Breaks: [3]time.Duration{now - ago[0], now - ago[1], now - ago[2]}}
-	far := &node{id: "far", site: &site{name: "camp"}}
-	far.neighbour = &neighbour{node: far, cost: cost{value: rtt, lowest: rtt}}
-	m := &Mesh{links: oneLink{info: info}, view: &View{}, self: &node{site: &site{name: "hq"}}, neighbours: []*neighbour{far.neighbour}}
-	m.flaps = flaps{history: map[*node]*history{far: {}}, Service: Service{Host: "self", Parent: far.id, At: now - 4*time.Second}}
-	return m, far.neighbour
+func (l playedLinks) Peer(id string) (link.Info, bool) { return *l.info[id], true }
+
+func newFlapRig() *flapRig {
+	r := &flapRig{now: time.Minute, info: map[string]*link.Info{}}
+	r.Mesh = &Mesh{links: playedLinks{info: r.info}, view: &View{}, self: &node{site: &site{name: "hq"}}}
+	r.flaps = flaps{history: map[*node]*history{}, Service: Service{Host: "self", At: r.now}}
+	return r
+}
+
+func (r *flapRig) linkTo(id string, s *site) *neighbour {
+	n := &node{id: id, site: s, member: true}
+	n.neighbour = &neighbour{node: n, cost: cost{value: flapRTT, lowest: flapRTT}, upAt: time.Second, greeted: true, heard: true}
+	r.neighbours = append(r.neighbours, n.neighbour)
+	r.info[id] = &link.Info{RTT: flapRTT, Beat: 100 * ms, HeardAt: r.now, ReachedAt: r.now - flapRTT}
+	return n.neighbour
+}
+
+// pass lets d go by, in which the given links work and the rest do not. All are in the tree.
+func (r *flapRig) pass(d time.Duration, working ...*neighbour) {
+	for end := r.now + d; r.now < end; {
+		r.now += listenGap
+		for _, nb := range working {
+			info := r.info[nb.node.id]
+			if r.now-info.HeardAt > listenGap {
+				info.Breaks = [3]time.Duration{info.Breaks[1], info.Breaks[2], r.now}
+			}
+			info.HeardAt, info.ReachedAt = r.now, r.now-flapRTT
+		}
+		for _, nb := range r.neighbours {
+			r.listen(r.now, nb).inTreeAt = r.now
+		}
+	}
+}
+
+// flap has a link down and up for the given times in turn.
+func (r *flapRig) flap(nb *neighbour, times ...time.Duration) {
+	for i, d := range times {
+		r.pass(d, []*neighbour{nb}[:i%2]...)
+	}
 }
 
 func TestBriefDropOutsKeepTwoHostsApartOnlyForAWhile(t *testing.T) {
-	const now = time.Minute
 	for apart, held := range map[time.Duration]bool{flapMemory / 2: true, flapMemory + time.Second: false} {
-		m, nb := overBreaks(now, 3700*time.Millisecond, 2300*time.Millisecond, 900*time.Millisecond)
-		m.flaps.history[nb.node].leftAt = now - apart
-		if got := now < m.heldUntil(now, nb); got != held {
+		r := newFlapRig()
+		nb := r.linkTo("far", &site{name: "camp"})
+		r.flap(nb, 400*ms, time.Second, 400*ms, time.Second, 400*ms, 900*ms)
+		nb.node.member, r.flaps.history[nb.node].leftAt = false, r.now-apart
+		if got := r.now < r.heldUntil(r.now, nb); got != held {
 			t.Errorf("after %v apart, the link is held: %v", apart, got)
 		}
 	}
 }
 
-// A full path loses packets both ways too, and still carries some.
-func TestNoSidePartsFromAPathThatAnswers(t *testing.T) {
-	const now = time.Minute
-	m, nb := overBreaks(now, 3*time.Second, 2*time.Second, time.Second)
-	if nb.greeted, nb.heard = true, true; m.starves(now, nb.node) {
-		t.Error("it parts")
-	}
-}
-
-func TestNoSidePartsFromASiteThatIsInViewForTheSakeOfOneNode(t *testing.T) {
-	const now = time.Minute
-	m, nb := overBreaks(now, 0, 0, 0)
-	dead := nb.node
-	dead.neighbour, m.neighbours = nil, nil
-	m.flaps.history[dead] = &history{linkedAt: now - 2*time.Second, failures: [3]time.Duration{0, now - 3*time.Second, now - time.Second}}
-	for members, parts := range []bool{true, false} {
-		if dead.site.members = members; m.starves(now, dead) != parts {
-			t.Errorf("with %d of the site in view, it parts: %v", members, !parts)
+// The sides had met through one other node, which has died.
+func TestALinkThatWorkedAsItsNodeLeftTheViewIsNotHeld(t *testing.T) {
+	for steady, held := range map[time.Duration]bool{100 * ms: true, time.Second: false} {
+		r := newFlapRig()
+		nb := r.linkTo("far", &site{name: "camp"})
+		r.flap(nb, time.Second, time.Second, time.Second, steady)
+		nb.node.member, r.flaps.history[nb.node].leftAt = false, r.now
+		if got := r.now < r.heldUntil(r.now, nb); got != held {
+			t.Errorf("after %v up, the link is held: %v", steady, got)
 		}
 	}
 }
 
-// A side that lags behind a thin link has no service either, and leaving the path would not be the cure.
-func TestTwoDropOutsPartOnlyASideThatTheyHaveStarved(t *testing.T) {
-	const now = time.Minute
-	for unserved, parts := range map[time.Duration]bool{4 * time.Second: true, 8 * time.Second: false} {
-		m, nb := overBreaks(now, now, now, 3*time.Second)
-		info := m.links.(oneLink).info
-		info.HeardAt = now - 600*time.Millisecond
-		m.links, m.flaps.At = oneLink{info: info}, now-unserved
-		if nb.greeted, nb.heard = true, true; m.starves(now, nb.node) != parts {
-			t.Errorf("after %v unserved, it parts: %v", unserved, !parts)
+func TestWhichBreaksStarveASide(t *testing.T) {
+	for name, c := range map[string]struct {
+		lagged time.Duration // unserved before the first break
+		times  []time.Duration
+		parts  bool
+	}{
+		"two that add up to a real split":    {0, []time.Duration{1500 * ms, 300 * ms, 1500 * ms}, true},
+		"many short ones":                    {0, []time.Duration{600 * ms, 200 * ms, 600 * ms, 200 * ms, 600 * ms, 200 * ms, 600 * ms}, true},
+		"not if the path answers":            {0, []time.Duration{1500 * ms, 300 * ms, 1500 * ms, 300 * ms, 1500 * ms, 100 * ms}, false},
+		"not two that add up to less":        {0, []time.Duration{800 * ms, 2 * time.Second, 800 * ms}, false},
+		"not one, however long":              {0, []time.Duration{4 * time.Second}, false},
+		"not two, if it lagged long before":  {8 * time.Second, []time.Duration{1500 * ms, 3 * time.Second, 1500 * ms}, false},
+		"many, though it lagged long before": {8 * time.Second, []time.Duration{1500 * ms, time.Second, 1500 * ms, time.Second, 1500 * ms}, true},
+	} {
+		r := newFlapRig()
+		nb := r.linkTo("far", &site{name: "camp"})
+		r.pass(c.lagged+listenGap, nb)
+		if r.flap(nb, c.times...); r.starves(r.now, nb.node) != c.parts {
+			t.Errorf("%s: it parts: %v", name, !c.parts)
+		}
+	}
+}
+
+// A long break is noted at the first packet after it, when the link is still waiting for an ack.
+func TestOneBreakCountsOnce(t *testing.T) {
+	r := newFlapRig()
+	nb := r.linkTo("far", &site{name: "camp"})
+	r.pass(listenGap, nb)
+	r.pass(2300 * ms)
+	r.info["far"].HeardAt, r.info["far"].Breaks[2] = r.now, r.now
+	if r.pass(100 * ms); r.starves(r.now, nb.node) {
+		t.Error("it parts")
+	}
+}
+
+// A node can have the far site's name, and stand on this side of the radio.
+func TestOnlyALinkOverThePathShowsThatItIsBack(t *testing.T) {
+	for _, visitor := range []bool{true, false} {
+		r, camp := newFlapRig(), &site{name: "camp"}
+		nb, other := r.linkTo("far", camp), r.linkTo("other", camp)
+		var spared []*neighbour
+		if visitor {
+			spared = append(spared, other)
+		}
+		r.pass(listenGap, nb, other)
+		r.pass(1500*ms, spared...)
+		r.pass(300*ms, nb, other)
+		r.pass(1500*ms, spared...)
+		if r.pass(100*ms, other); r.starves(r.now, nb.node) != visitor {
+			t.Errorf("with a visitor: %v, it parts: %v", visitor, !visitor)
+		}
+	}
+}
+
+func TestNoSidePartsFromANodeThatDidNotServeIt(t *testing.T) {
+	r := newFlapRig()
+	nb := r.linkTo("far", &site{name: "camp"})
+	r.flap(nb, 0, listenGap, 1500*ms, 300*ms, 1500*ms)
+	if r.flaps.history[nb.node].inTreeAt = 0; r.starves(r.now, nb.node) {
+		t.Error("it parts")
+	}
+}
+
+// Only a parting that has worked lets a side elect early, and keeps it from the nodes that it has lost.
+func TestAPartingConcernsOnlyTheNodesThatLeftWithIt(t *testing.T) {
+	const at = time.Minute
+	for name, c := range map[string]struct {
+		member  bool
+		left    []time.Duration
+		parting bool
+	}{
+		"two nodes":                        {false, []time.Duration{at, at}, true},
+		"not if another path leads there":  {true, []time.Duration{at, at}, false},
+		"not one dead node":                {false, []time.Duration{time.Second, at}, false},
+		"not once a later break has begun": {false, []time.Duration{at, at, at + time.Second, at + time.Second}, false},
+	} {
+		m := &Mesh{directory: newDirectory()}
+		far := m.node("far")
+		far.member, m.flaps.history = c.member, map[*node]*history{far: {leftAt: at}}
+		v := &View{Members: []*Advert{{PartsFrom: "far"}}, Left: c.left}
+		if m.notePartings(at+time.Second, v); v.Parting != c.parting {
+			t.Errorf("%s: Parting is %v", name, v.Parting)
 		}
 	}
 }
@@ -83,17 +184,5 @@ func TestOnlyANewHostClosesLatecomers(t *testing.T) {
 		if m.SetService(Service{Host: c.host}); m.flaps.gotHost != c.closes {
 			t.Errorf("step %d: %v", i, m.flaps.gotHost)
 		}
-	}
-}
-
-// A long break is noted at the first packet after it, when the link is still waiting for an ack.
-func TestOneBreakCountsOnce(t *testing.T) {
-	const now = time.Minute
-	m, nb := overBreaks(now, now, now, 100*time.Millisecond)
-	info := m.links.(oneLink).info
-	info.ReachedAt = now - 2300*time.Millisecond
-	m.links = oneLink{info: info}
-	if nb.greeted, nb.heard, nb.quiet = true, true, true; m.starves(now, nb.node) {
-		t.Error("it parts")
 	}
 }

@@ -101,7 +101,10 @@ func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 // lost. They most likely share its radio, and the view waits for the last of them.
 func (m *Mesh) doubtSite(now time.Duration, lost *node) {
 	for _, nb := range m.neighbours {
-		if nb.node.site == lost.site && lost.site != m.self.site {
+		if nb.node.site != lost.site || lost.site == m.self.site {
+			continue
+		}
+		if info, _ := m.links.Peer(nb.node.id); !info.Rides {
 			m.links.Doubt(now, nb.node.id)
 		}
 	}

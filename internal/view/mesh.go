@@ -33,7 +33,8 @@ type Transport interface {
 	Doubt(now time.Duration, peer string)
 	Quiet() []string
 	ThinChanges() uint64
-	Shaking(now time.Duration) (roundTrip time.Duration, ok bool)
+	ProbedAt(peer string) time.Duration
+	Shaking(now time.Duration, counts func(peer string) bool) (roundTrip time.Duration, ok bool)
 }
 
 // Config is all that a Mesh needs from outside.

@@ -19,18 +19,19 @@ type recorder struct {
 	doubts int
 }
 
-func (*recorder) Dial(time.Duration, string, []netip.AddrPort) {}
-func (*recorder) Close(time.Duration, string)                  {}
-func (*recorder) SetAddresses(string, []netip.AddrPort)        {}
-func (*recorder) SetFar(string, bool)                          {}
-func (r *recorder) SetMinor(string, bool)                      {}
-func (r *recorder) Doubt(time.Duration, string)                { r.doubts++ }
-func (*recorder) ThinChanges() uint64                          { return 0 }
-func (*recorder) Quiet() []string                              { return nil }
-func (*recorder) Shaking(time.Duration) (time.Duration, bool)  { return 0, false }
-func (*recorder) Peer(string) (link.Info, bool)                { return link.Info{Session: 1, RTT: ms}, true }
-func (r *recorder) Queued(string, link.Class) int              { return r.queued }
-func (r *recorder) Send(_ string, _ link.Class, msg []byte)    { r.sent = append(r.sent, msg) }
+func (*recorder) Dial(time.Duration, string, []netip.AddrPort)                   {}
+func (*recorder) Close(time.Duration, string)                                    {}
+func (*recorder) SetAddresses(string, []netip.AddrPort)                          {}
+func (*recorder) SetFar(string, bool)                                            {}
+func (r *recorder) SetMinor(string, bool)                                        {}
+func (r *recorder) Doubt(time.Duration, string)                                  { r.doubts++ }
+func (*recorder) ThinChanges() uint64                                            { return 0 }
+func (*recorder) Quiet() []string                                                { return nil }
+func (*recorder) ProbedAt(string) time.Duration                                  { return 0 }
+func (*recorder) Shaking(time.Duration, func(string) bool) (time.Duration, bool) { return 0, false }
+func (*recorder) Peer(string) (link.Info, bool)                                  { return link.Info{Session: 1, RTT: ms}, true }
+func (r *recorder) Queued(string, link.Class) int                                { return r.queued }
+func (r *recorder) Send(_ string, _ link.Class, msg []byte)                      { r.sent = append(r.sent, msg) }
 
 // take returns the kinds of the messages sent since its last call, but for digests, which have no part in flooding.
 func (r *recorder) take() (kinds []byte) {

@@ -148,6 +148,7 @@ func (m *Mesh) greet(now time.Duration) {
 		stranger := m.stranger(nb)
 		switch {
 		case now < m.heldUntil(now, nb):
+			n.heldAt = now
 			m.greetAt = min(m.greetAt, now+searchGap)
 			continue
 		case !stranger && !nb.heard && !n.wanted && !nb.found:
@@ -207,6 +208,9 @@ func (m *Mesh) hearHello(nb *neighbour, versions []version) {
 }
 
 func (m *Mesh) opened(nb *neighbour) {
+	if info, ok := m.links.Peer(nb.node.id); ok { // the first measure may have spanned a pause
+		nb.cost.value = min(nb.cost.value, quantise(roundTrip(info)))
+	}
 	if m.own.changed(); m.stranger(nb) {
 		m.own.hurry()
 	}

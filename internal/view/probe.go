@@ -31,6 +31,8 @@ const (
 const (
 	// sweepPeriod is the time in which every absent node is dialled, unless they are very many.
 	sweepPeriod = 1500 * time.Millisecond
+	// SweptAfter is how long after a loss that has been done twice. The sweeps hurry until then, within their rates.
+	SweptAfter = 1300 * time.Millisecond
 	// Most breaks are short, so a peer is dialled often for this long after its link fails.
 	lostLength = 3 * time.Second
 
@@ -64,6 +66,7 @@ type probes struct {
 	waveAt     time.Duration
 	waveSize   int
 
+	lostAt   time.Duration // when a node last left the view
 	hushedAt time.Duration
 	putOff   []putOff // at most one for each site
 
@@ -87,7 +90,7 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 		},
 		// One wave only: a whole site may be starting, and all of it would answer.
 		alarmUntil: now, waveAt: now, waveSize: firstWave,
-		seeds: slices.Clone(seeds), lastSeed: longAgo, hushedAt: longAgo,
+		seeds: slices.Clone(seeds), lastSeed: longAgo, hushedAt: longAgo, lostAt: longAgo,
 	}
 }
 
@@ -181,10 +184,14 @@ func (m *Mesh) probe(now time.Duration) {
 			s.at = never
 			continue
 		}
+		period := s.period
+		if period == sweepPeriod && now-p.lostAt < SweptAfter {
+			period = SweptAfter * 9 / 20
+		}
 		if s.at == never {
 			// A random start keeps a site's nodes from all dialling the same one.
 			s.turn = m.rand.IntN(len(s.nodes))
-			s.at = now + time.Duration(m.rand.Int64N(int64(s.period)))/time.Duration(len(s.nodes))
+			s.at = now + time.Duration(m.rand.Int64N(int64(period)))/time.Duration(len(s.nodes))
 		}
 		if now >= s.at {
 			s.turn = (s.turn + 1) % len(s.nodes)
@@ -194,7 +201,7 @@ func (m *Mesh) probe(now time.Duration) {
 			} else if !p.hushed(now, i) || n.site == m.self.site {
 				m.dial(now, n)
 			}
-			s.at = now + m.jitter(max(s.period/time.Duration(len(s.nodes)), s.gap*time.Duration(len(n.addresses))))
+			s.at = now + m.jitter(max(period/time.Duration(len(s.nodes)), s.gap*time.Duration(len(n.addresses))))
 		}
 		p.at = min(p.at, s.at)
 	}

@@ -18,10 +18,14 @@ const (
 	searchLength = link.LongestTrip/2 + 2*searchGap
 	// contactLength is how long after its start handshakes and greetings prolong a search.
 	contactLength = 4500 * time.Millisecond
+	// A lost peer's probe is the first sign of a long path. It may work only one way, so it counts for probedLength after the loss.
+	probedLength = 2200 * time.Millisecond
 	// joinTrips is the round trips that those take, with one to spare.
 	joinTrips = 5
 	// An answer that took longer than slowestPath lay in the socket of a paused node.
 	slowestPath = 2 * time.Second
+	// A join over a quickPath needs no more than the usual time.
+	quickPath = link.LongestTrip * 3 / 4
 	// searchGap is the time between a search's waves of dials.
 	searchGap = 80 * time.Millisecond
 	// firstSought is how many more nodes of a quiet site the first wave dials. Each wave doubles that.
@@ -192,11 +196,24 @@ func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duratio
 	if now >= began+max(contactLength, m.own.next.slowJoin) {
 		return false, 0
 	}
-	trip, shaking := m.links.Shaking(now)
-	if !shaking && len(m.probes.putOff) == 0 && !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
+	trip, shaking := m.links.Shaking(now, func(peer string) bool {
+		n := m.find([]byte(peer))
+		return n == nil || !n.member || m.seeks(n.site)
+	})
+	probed := slices.ContainsFunc(m.probes.sweeps[lostPeers].nodes, func(n *node) bool {
+		return now-n.failedAt < probedLength && m.links.ProbedAt(n.id) > n.failedAt
+	})
+	if !shaking && !probed && len(m.probes.putOff) == 0 && !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
 		return !nb.quiet && (m.stranger(nb) || nb.found && !slices.Contains(m.adverts[nb.node.slot].peers, m.self.slot))
 	}) {
 		return false, 0
+	}
+	// An answer can also be slow for having lain in a paused node's socket. A quick link then shows that.
+	if slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
+		info, _ := m.links.Peer(nb.node.id)
+		return m.stranger(nb) && info.MinRTT < quickPath
+	}) {
+		return true, 0
 	}
 	if slowJoin = m.own.next.slowJoin; trip > link.LongestTrip && trip <= slowestPath {
 		slowJoin = max(slowJoin, (joinTrips * trip).Round(time.Second))

@@ -16,15 +16,15 @@ type View struct {
 	Left []time.Duration
 	// SlowJoin is how long a join takes over a very long path that a member's search has found, or 0.
 	SlowJoin time.Duration
-	// Parting says that a member has given up a flapping path, and no other leads to the site beyond it. Its nodes will not be back soon.
+	// Parting says that a member has given up a flapping path, and no other leads to the nodes beyond it. They will not be back soon.
 	Parting bool
 
 	slots  map[string]int32
 	bySlot []*Advert // nil for a node outside the island
 	graph  *graph
 
-	leaving   bool     // a member has given up a path, whether or not another is left
-	partsFrom []string // the sites that this node's own is leaving
+	leaving   bool    // a member has given up a path, whether or not another is left
+	partsFrom []*site // of the nodes that members are leaving
 
 	// See Searching.
 	searchers bool

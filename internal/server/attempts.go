@@ -75,11 +75,10 @@ type attempts struct {
 	file      attemptFile
 }
 
-// open must come before any client's connection, and close after all.
-func (t *attempts) open(now func() time.Duration, leastTimeout time.Duration, folder disk.FS, stop <-chan struct{}) (err error) {
+// open must come before any connection is followed, and close after all.
+func (t *attempts) open(folder disk.FS, stop <-chan struct{}) (err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.now, t.leastTimeout = now, leastTimeout
 	t.trails, t.byKey = map[int64]*trail{}, map[uint64][]*attempt{}
 	for _, a := range t.file.open(folder, stop) {
 		t.add(a)

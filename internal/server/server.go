@@ -123,13 +123,15 @@ func New(cfg Config, backend Backend) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.AuthWait, cfg.DeadWait = cmp.Or(cfg.AuthWait, defaultAuthWait), cmp.Or(cfg.DeadWait, defaultDeadWait)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	return &Server{
+	s := &Server{
 		process: rand.Uint64(), gates: newGates(),
 		cfg: cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
+	s.attempts.now, s.attempts.leastTimeout = backend.Now, s.leastTimeout()
+	return s
 }
 
 // Serve accepts connections until l is closed. It then lets each connection
@@ -137,7 +139,7 @@ func New(cfg Config, backend Backend) *Server {
 func (s *Server) Serve(l net.Listener) {
 	stopped := make(chan struct{})
 	defer close(stopped)
-	if err := s.attempts.open(s.backend.Now, s.leastTimeout(), s.cfg.Folder, stopped); err != nil {
+	if err := s.attempts.open(s.cfg.Folder, stopped); err != nil {
 		s.cfg.Log.Warn("cannot watch for clients that leave, so a quick resend may count twice", "error", err)
 	}
 	defer s.attempts.close()

@@ -49,3 +49,14 @@ func TestNearTheLimitADeleteSharesNoRequestWithASet(t *testing.T) {
 		t.Errorf("a request of %d, and %q", len(set.Ops), got)
 	}
 }
+
+// The HTTP port can be ahead of the app port.
+func TestAConnectionInsideTheProcessMayEndBeforeTheServerListens(t *testing.T) {
+	s := New(Config{}, &fake{born: time.Now()})
+	inner, err := (&Door{Server: s}).Connect(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	inner.Close()
+	s.running.Wait()
+}

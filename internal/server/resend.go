@@ -57,7 +57,8 @@ func machineOf(addr net.Addr) uint64 {
 }
 
 // leastTimeout is how long a client must have waited for its leaving to be a timeout.
-func (s *Server) leastTimeout() time.Duration { return s.hold / 4 }
+// A longer Timeout makes no client more patient.
+func (s *Server) leastTimeout() time.Duration { return s.attempts.leastTimeout }
 
 func (s *Server) longestJudgement() time.Duration { return s.leastTimeout() * 3 / 4 }
 

@@ -172,7 +172,7 @@ func TestAClientThatHasReadItsRepliesAbandonsNothing(t *testing.T) {
 }
 
 func TestAResendWhoseRestComesLateIsStillKnown(t *testing.T) {
-	f := start(t, Config{Timeout: 5 * time.Second})
+	f := start(t, Config{Timeout: 5 * time.Second, leastTimeout: 1200 * time.Millisecond})
 	f.giveUp("INCR a", "INCR b")
 	f.resume()
 	again := f.dial()
@@ -304,7 +304,7 @@ func TestAnOldIncrementIsNotInDoubtForTheAckOfALaterReply(t *testing.T) {
 
 // redis-py shuts a connection down before it closes it, and TLS does much the same.
 func TestALateReplyThatCrossesAShutdownLeavesItsIncrementInDoubt(t *testing.T) {
-	f := start(t, Config{Timeout: 5 * time.Second})
+	f := start(t, Config{Timeout: 5 * time.Second, leastTimeout: 1200 * time.Millisecond})
 	f.stall()
 	first := f.dial()
 	first.send("INCR a")
@@ -319,5 +319,17 @@ func TestALateReplyThatCrossesAShutdownLeavesItsIncrementInDoubt(t *testing.T) {
 	first.CloseWrite()
 	time.Sleep(farewellPoll)
 	first.Close()
+	f.dial().script("INCR a", "-UNCERTAIN w:resent ...")
+}
+
+func TestAResendIsKnownWhateverTheNodesTimeout(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute})
+	f.stall()
+	first := f.dial()
+	first.send("INCR a")
+	f.awaitOps(1)
+	time.Sleep(time.Second)
+	first.Close()
+	f.resume()
 	f.dial().script("INCR a", "-UNCERTAIN w:resent ...")
 }

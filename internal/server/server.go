@@ -78,6 +78,8 @@ type Config struct {
 	Lost    func(token frontier.Frontier) bool
 	Version string
 	Log     *slog.Logger
+
+	leastTimeout time.Duration // for tests that need more slack
 }
 
 // A Server serves app connections, each on one goroutine.
@@ -130,7 +132,7 @@ func New(cfg Config, backend Backend) *Server {
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
-	s.attempts.now, s.attempts.leastTimeout = backend.Now, s.leastTimeout()
+	s.attempts.now, s.attempts.leastTimeout = backend.Now, cmp.Or(cfg.leastTimeout, min(s.hold/4, 600*time.Millisecond))
 	return s
 }
 

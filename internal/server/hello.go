@@ -123,12 +123,16 @@ func (c *conn) setName(name []byte) bool {
 	return true
 }
 
-// reset keeps what the session has seen: forgetting could let a key go backwards.
+// reset keeps what the session has seen here: forgetting could let a key go backwards.
+// A ceiling, or a token that this node cannot honour, would only refuse the connection's next user.
 func (c *conn) reset([][]byte) {
 	if c.authed { // a stranger's time runs on
 		c.opened = c.now
 	}
-	c.inMulti, c.name, c.out.RESP3 = false, "", false
+	c.inMulti, c.name, c.out.RESP3, c.ceiling = false, "", false, 0
+	if !c.holdsToken() {
+		c.taken.There, c.taken.Elsewhere, c.brought = nil, nil, nil
+	}
 	c.setAuthed(c.server.cfg.Password == "")
 	c.stopListening()
 	c.out.Status("RESET")

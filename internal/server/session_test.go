@@ -231,3 +231,14 @@ func TestASessionIsSharedOnlyIfItsAppRetriesAndIsOvertakenAgain(t *testing.T) {
 		t.Errorf("the retries have %+v and %+v", second, third)
 	}
 }
+
+func TestResetDropsACeilingAndATokenThatIsRefused(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	c.script("ATOLL.SESSION IFLOST", "a1...", "ATOLL.SESSION "+tokenOf(t, 0, frontier.Range{Origin: 2, First: 1, Last: 1}), "a1...")
+	c.script("RESET", "+RESET", "ATOLL.SESSION", "a1...", "GET a", "nil")
+	f.stall()
+	if turn := f.refuseAsLate(c, "SET a 1"); turn.Ceiling != 0 {
+		t.Errorf("the turn is %+v", turn)
+	}
+}

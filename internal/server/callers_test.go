@@ -166,3 +166,45 @@ func TestAnIncrementThatCameWithItsClientsCloseIsKnownIfItsReplyIsNotRead(t *tes
 		f.dial().script("INCR n", next)
 	}
 }
+
+// A proxy passes a write on after its app has given up, and stays connected.
+func TestAWriteAfterASilenceDoesNotUndoWhatItsConnectionsReplacementSaved(t *testing.T) {
+	const refused = "-TRYAGAIN..."
+	for name, c := range map[string]struct {
+		meanwhile, write, want string
+		older, leaves, reads   bool
+	}{
+		"a set":                   {meanwhile: "SET k 2", write: "SET k 3", want: refused},
+		"a delete":                {meanwhile: "INCR k", write: "DEL other k", want: refused},
+		"another key":             {meanwhile: "SET other 2", write: "SET k 3", want: "+OK"},
+		"a lock that was not won": {meanwhile: "SET k 2 NX", write: "DEL k", want: ":1"},
+		"a condition":             {meanwhile: "SET k 2", write: "SET k 3 IFEQ 2", want: "+OK"},
+		"an increment":            {meanwhile: "SET k 2", write: "INCR k", want: ":3"},
+		"a pool's other":          {meanwhile: "SET k 2", write: "SET k 3", want: "+OK", older: true},
+		"a tool":                  {meanwhile: "SET k 2", write: "SET k 3", want: "+OK", leaves: true},
+		"it reads first":          {meanwhile: "SET k 2", write: "SET k 3", want: "+OK", reads: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, Config{})
+			other, silent := f.dial(), f.dial()
+			silent.script("SET k 1", "+OK")
+			if time.Sleep(f.server.leastTimeout() + 50*time.Millisecond); !c.older {
+				other = f.dial()
+			}
+			if other.script(c.meanwhile, "..."); c.leaves {
+				other.CloseWrite()
+				other.expect("EOF")
+			}
+			if c.reads {
+				silent.script("GET k", "2")
+			}
+			silent.script(c.write, c.want)
+			if c.want == refused {
+				time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
+				f.dial().script("SET k 4", "+OK")
+			}
+			silent.script("SET k 5", "+OK")
+		})
+	}
+}

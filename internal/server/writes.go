@@ -139,7 +139,7 @@ func (c *conn) answerWrite(k *call) bool {
 		return true
 	}
 	c.noteTurn(k, &f.outcome)
-	c.noteAnswered(ops)
+	c.noteAnswered(k)
 	switch outcome := &f.outcome; {
 	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
 		c.see(f.seen)

@@ -32,6 +32,7 @@ type outset struct {
 	extent        // that came before; in an attempt, that came after
 	key    uint64 // of the client's address, and the first increment
 	at     time.Duration
+	rested time.Duration // the connection's rests until then
 }
 
 // A trail is what a connection would leave behind for a resend.

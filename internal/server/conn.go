@@ -151,7 +151,7 @@ func (c *conn) fill(timeout time.Duration) {
 	if n == 0 {
 		return
 	}
-	if wasIdle && len(c.queue) == 0 {
+	if c.noteRest(wasIdle); wasIdle && len(c.queue) == 0 {
 		c.noteBurst(n)
 		c.wentOn()
 	}

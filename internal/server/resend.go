@@ -16,11 +16,18 @@ import (
 // pipeline; see attempts. When the same machine sends the same ones, they do not run.
 //
 // They get UNCERTAIN, which is true of a resend and also of a new pipeline that only looks like one.
+//
+// Two things must hold. An increment that may have run is remembered until its client has surely taken the
+// reply, and has ended its pipeline; see attempts. And no connection is refused for longer than a pipeline lasts.
+// A pipeline has ended at a small burst or a long pause, and once its client has rested for longestRests in all.
 
 const (
 	// resentID is never settled: the node cannot tell which attempt its app means.
 	resentID  = "w:resent"
 	errResent = "UNCERTAIN " + resentID + " it may be a resend"
+
+	// longestRests is more than stock clients allow for sending a pipeline, and less than an election may take.
+	longestRests = 4 * time.Second
 )
 
 // resends is a connection's part in that.
@@ -28,6 +35,12 @@ type resends struct {
 	machine uint64 // a hash of the client's address; 0 inside the process, where nothing resends
 	input   extent // all that has come
 	trail   *trail // nil until the first increment
+
+	// A client rests between a whole command and its next input. One that counts steadily does little else.
+	// A slow link seldom seems to, since it cuts a pipeline anywhere.
+	rested    time.Duration // in all
+	runFrom   time.Duration // that, when a pipeline last surely ended
+	doubtFrom time.Duration // and when the resend began
 
 	readWait time.Duration // how long the read of the last input took
 	opening  outset        // the last burst; its key is 0 until it has an increment
@@ -68,8 +81,9 @@ func (c *conn) noteBurst(n int) {
 	before := c.input
 	before.bytes -= int64(n)
 	ended := before.bytes-c.opening.bytes < wholeBytes || c.now-c.heard > c.server.cfg.Timeout
-	if c.opening = (outset{extent: before, at: c.now}); ended && c.doubted > 0 {
-		c.doubted, c.patientAt = 0, c.now+resendWindow
+	if c.opening = (outset{extent: before, at: c.now, rested: c.rested}); ended {
+		c.runFrom = c.rested
+		c.endDoubt()
 	}
 	if c.trail != nil {
 		c.idle = false
@@ -77,8 +91,27 @@ func (c *conn) noteBurst(n int) {
 			c.tidyFirsts()
 			if c.trail.owed, c.trail.endsBy = true, 0; ended {
 				c.trail.starts = c.trail.starts[:0]
+			} else if c.rested-c.runFrom > longestRests { // this client's rests are between its pipelines
+				c.trail.starts = slices.DeleteFunc(c.trail.starts, func(s outset) bool { return c.rested-s.rested > c.server.leastTimeout() })
 			}
 		})
+	}
+}
+
+// noteRest comes with all input that goes straight to the parser, which may have had no part of a command.
+func (c *conn) noteRest(wasIdle bool) {
+	if sending := c.sock.tunnel.gathered(); wasIdle && c.drained {
+		c.rested += max(0, c.now-c.heard-sending)
+	}
+	if c.rested-c.doubtFrom > longestRests {
+		c.endDoubt()
+	}
+}
+
+// endDoubt is for a pipeline that has proved shorter than the attempt that it was taken for.
+func (c *conn) endDoubt() {
+	if c.doubted > 0 {
+		c.doubted, c.patientAt = 0, c.now+resendWindow
 	}
 }
 
@@ -156,7 +189,7 @@ func (c *conn) judgeResend(final bool) {
 	if !c.gaveUp(began.at) || c.unheard && !c.hungUp { // one that has gone would use up the attempt for nothing
 		var resent extent
 		resent, longer = c.server.attempts.claim(c.trail, began.key, c.sums, unparsed, final || !sending, !c.unheard)
-		c.doubted, c.resentSum = resent.increments, began.sum+resent.sum
+		c.doubted, c.resentSum, c.doubtFrom = resent.increments, began.sum+resent.sum, began.rested
 	}
 	if longer && !final && c.doubted == 0 {
 		c.wakeBy(c.now + farewellPoll)

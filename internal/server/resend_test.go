@@ -333,3 +333,39 @@ func TestAResendIsKnownWhateverTheNodesTimeout(t *testing.T) {
 	f.resume()
 	f.dial().script("INCR a", "-UNCERTAIN w:resent ...")
 }
+
+// steadily sends so many equal batches as from a timer, and reads the replies beside that. It gives how many batches were refused.
+func (c *client) steadily(batches int, gap time.Duration) (refused int) {
+	batch := slices.Repeat([]string{"INCR a"}, 40)
+	go func() {
+		for range batches {
+			c.Write(encode(batch...))
+			time.Sleep(gap)
+		}
+	}()
+	return batches - c.tally(batches * len(batch))[":"]/len(batch)
+}
+
+func TestASteadyCounterIsNotRefusedForAsLongAsItHadCounted(t *testing.T) {
+	const gap, batches = 50 * time.Millisecond, 120
+	for name, most := range map[string]time.Duration{"in steps": longestRests / 2, "at once": longestRests + time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := start(t, Config{})
+			if name == "at once" {
+				f.giveUp(slices.Repeat([]string{"INCR a"}, 40*batches)...)
+			} else {
+				old := f.dial()
+				old.steadily(batches, gap)
+				f.stall()
+				old.send("INCR a")
+				f.awaitOps(1)
+				old.leave()
+			}
+			f.resume()
+			if refused := f.dial().steadily(batches, gap); time.Duration(refused)*gap > most {
+				t.Errorf("%d of %d batches were refused", refused, batches)
+			}
+		})
+	}
+}

@@ -37,6 +37,23 @@ type tunnel struct {
 	tls           *tls.Conn
 	open, sealing bool
 	sealed        []byte
+	began         time.Time // see gathered
+}
+
+func (t *tunnel) Read(b []byte) (int, error) {
+	n, err := t.stream.Read(b)
+	if n > 0 && t.began.IsZero() {
+		t.began = time.Now()
+	}
+	return n, err
+}
+
+// gathered is for how long input has been coming since the last call. TLS shows none of a record until it has all.
+func (t *tunnel) gathered() (took time.Duration) {
+	if t != nil && !t.began.IsZero() {
+		took, t.began = time.Since(t.began), time.Time{}
+	}
+	return took
 }
 
 func (t *tunnel) Write(b []byte) (int, error) {

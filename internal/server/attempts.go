@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,6 +48,8 @@ type trail struct {
 	claimed   *attempt      // the one that it is resending, until it has sent as much
 	mayReset  bool          // its client has hung up just after a late reply
 	left      *attempt
+	hasty     bool        // only its client's leaving before any timeout made that
+	waiting   atomic.Bool // an increment's reply has yet to be worded
 	// unconfirmed is what claimed was taken from before all of it had come. A real resend may yet want it.
 	unconfirmed *attempt
 
@@ -202,7 +205,11 @@ func (t *attempts) endLocked(id int64) {
 	}
 	wasReset := tr.sock.reset()
 	if tr.left = tr.claimed; tr.left == nil {
-		tr.left = t.attemptOf(tr)
+		tr.left = t.attemptOf(tr, t.leastTimeout)
+		// Stock clients also resend when a connection breaks. One that closed as it sent is waiting for its reply.
+		if _, waited := tr.sock.lastInput(); tr.waiting.Load() && (wasReset || waited > briefBurst) {
+			tr.hasty, tr.left = len(tr.left.starts) == 0, t.attemptOf(tr, 0)
+		}
 	} else if tr.unconfirmed != nil { // the next resend gets its own time
 		tr.left.starts = append(tr.left.starts, tr.unconfirmed.starts...)
 		t.remove(tr.unconfirmed)
@@ -217,11 +224,11 @@ func (t *attempts) endLocked(id int64) {
 	t.file.put(&tr.slot, nil)
 }
 
-// attemptOf has the starts since which the client waited for long enough to time out.
-func (t *attempts) attemptOf(tr *trail) *attempt {
+// attemptOf has the starts since which the client waited for so long.
+func (t *attempts) attemptOf(tr *trail, least time.Duration) *attempt {
 	a, starts, waitedUntil := new(attempt), tr.starts, tr.repliedAt
 	add := func(s outset, until time.Duration) {
-		if s.increments < tr.counted.increments && until-s.at > t.leastTimeout {
+		if s.increments < tr.counted.increments && until-s.at > least {
 			a.starts = append(a.starts, tr.since(s))
 		}
 	}

@@ -74,7 +74,7 @@ func (c *conn) serve() {
 	defer func() {
 		c.leaveCutAttempt()
 		c.server.attempts.forget(c.id)
-		c.leaveHeldAttempt()
+		c.judgeByLastReply()
 		c.addBacklog(-c.waiting)
 		c.shallow()
 		if c.alarm != nil {

@@ -56,17 +56,34 @@ func TestAPipelineThatOnlyBeginsLikeAnAbandonedOneRuns(t *testing.T) {
 	within(t, 0, briefTimeout/2, func() { exchange(restarted) })
 }
 
-func TestAClientThatLeavesAtOnceIsNoTimeout(t *testing.T) {
-	f := start(t, Config{})
-	f.stall()
-	for i := range 3 {
+func TestAnIncrementWhoseConnectionBreaksBeforeItsReplyDoesNotRunAgain(t *testing.T) {
+	for _, end := range []func(*client){(*client).leave, func(c *client) { c.Close() }} {
+		f := start(t, Config{})
+		f.stall()
 		c := f.dial()
 		c.send("INCR a")
-		f.awaitOps(i + 1)
-		c.leave()
+		f.awaitOps(1)
+		time.Sleep(5 * briefBurst)
+		end(c)
+		f.resume()
+		again := f.dial()
+		again.script("INCR a", "-UNCERTAIN w:resent ...")
+		again.script("INCR a", ":2")
 	}
+}
+
+func TestAClientThatClosesOnlyItsSideAbandonsNothing(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute, leastTimeout: 10 * time.Second})
+	f.stall()
+	c := f.dial()
+	c.send("INCR a")
+	f.awaitOps(1)
+	time.Sleep(5 * briefBurst)
+	c.CloseWrite()
+	time.Sleep(5 * briefBurst)
 	f.resume()
-	f.dial().script("INCR a", ":4")
+	c.expect(":1", "EOF")
+	f.dial().script("INCR a", ":2")
 }
 
 // giveUp sends a pipeline to a stalled mesh, and closes the connection once it has timed out.

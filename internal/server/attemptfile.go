@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -17,7 +18,10 @@ import (
 const (
 	attemptFileName = "unanswered"
 
-	// The file is a row of slots, each with an attempt's first start and its last ones.
+	// The file is a row of slots, each with some of an attempt's starts. Above a start's bytes is the
+	// attempt's first slot, or none if the attempt has no other.
+	bytesBits     = 48
+	bytesMask     = 1<<bytesBits - 1
 	startsPerSlot = 4
 	startBytes    = 32
 	slotBytes     = startsPerSlot * startBytes
@@ -56,9 +60,15 @@ func (f *attemptFile) open(folder disk.FS, stop <-chan struct{}) (left []*attemp
 	size, _ := file.Size() // what cannot be read stays empty
 	f.table = make([]byte, min(size/slotBytes, maxSlots)*slotBytes)
 	_, _ = file.ReadAt(f.table, 0)
+	byFirst := map[slot]*attempt{}
 	for s := slot(len(f.table) / slotBytes); s > 0; s-- {
-		left = append(left, &attempt{starts: readStarts(f.bytesOf(s))})
-		f.put(new(s), nil)
+		first := cmp.Or(slot(binary.LittleEndian.Uint64(f.bytesOf(s))>>bytesBits), s)
+		if byFirst[first] == nil {
+			byFirst[first] = new(attempt)
+			left = append(left, byFirst[first])
+		}
+		byFirst[first].starts = append(readStarts(f.bytesOf(s)), byFirst[first].starts...)
+		f.put(&[]slot{s}, nil)
 	}
 	go f.write(folder, file, stop)
 	return left
@@ -69,56 +79,57 @@ func (f *attemptFile) bytesOf(s slot) []byte { return f.table[(s-1)*slotBytes:][
 func readStarts(b []byte) (starts []outset) {
 	for b := range slices.Chunk(b, startBytes) {
 		word := func(i int) uint64 { return binary.LittleEndian.Uint64(b[8*i:]) }
-		if s := (outset{extent: extent{int64(word(0)), int64(word(1)), word(2)}, key: word(3)}); s.increments > 0 {
+		if s := (outset{extent: extent{int64(word(0) & bytesMask), int64(word(1)), word(2)}, key: word(3)}); s.increments > 0 {
 			starts = append(starts, s)
 		}
 	}
 	return starts
 }
 
-// put fills a slot, taking one if it is none, or frees it if there are no starts. It gives what await needs.
-func (f *attemptFile) put(s *slot, starts []outset) (written <-chan struct{}) {
-	var content [slotBytes]byte
-	b := content[:0]
-	for i, start := range starts {
-		if i == 0 || i > len(starts)-startsPerSlot {
-			for _, word := range [...]uint64{uint64(start.bytes), uint64(start.increments), start.sum, start.key} {
+// put fills an attempt's slots, and takes or frees some to fit its starts. It gives what await needs.
+func (f *attemptFile) put(slots *[]slot, starts []outset) (written <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	needed := (len(starts) + startsPerSlot - 1) / startsPerSlot
+	for len(*slots) < needed && f.due != nil && (len(f.free) > 0 || len(f.table) < maxSlots*slotBytes) {
+		*slots = append(*slots, f.take())
+	}
+	for i, s := range *slots {
+		var content [slotBytes]byte
+		b := content[:0]
+		for _, start := range starts[min(i*startsPerSlot, len(starts)):min((i+1)*startsPerSlot, len(starts))] {
+			for _, word := range [...]uint64{uint64(start.bytes)&bytesMask | uint64((*slots)[0])<<bytesBits, uint64(start.increments), start.sum, start.key} {
 				b = binary.LittleEndian.AppendUint64(b, word)
 			}
 		}
+		if f.fill(s, content[:]) && needed > 0 && !f.stuck {
+			written = f.written
+		}
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if *s == 0 && len(starts) > 0 && f.due != nil {
-		*s = f.take()
+	kept := min(needed, len(*slots))
+	f.free, *slots = append(f.free, (*slots)[kept:]...), (*slots)[:kept]
+	return written
+}
+
+func (f *attemptFile) fill(s slot, content []byte) (changed bool) {
+	if bytes.Equal(f.bytesOf(s), content) {
+		return false
 	}
-	if *s == 0 {
-		return nil
-	}
-	at := *s
-	if len(starts) == 0 {
-		f.free, *s = append(f.free, at), 0
-	}
-	if bytes.Equal(f.bytesOf(at), content[:]) {
-		return nil
-	}
-	copy(f.bytesOf(at), content[:])
-	if end := int(at) * slotBytes; f.to == 0 {
+	copy(f.bytesOf(s), content)
+	if end := int(s) * slotBytes; f.to == 0 {
 		f.from, f.to = end-slotBytes, end
 		f.due <- struct{}{}
 	} else {
 		f.from, f.to = min(f.from, end-slotBytes), max(f.to, end)
 	}
-	if f.latest = f.written; f.stuck || len(starts) == 0 {
-		return nil
-	}
-	return f.written
+	f.latest = f.written
+	return true
 }
 
 func (f *attemptFile) take() (s slot) {
 	if last := len(f.free) - 1; last >= 0 {
 		s, f.free = f.free[last], f.free[:last]
-	} else if len(f.table) < maxSlots*slotBytes {
+	} else {
 		f.table = append(f.table, make([]byte, slotBytes)...)
 		s = slot(len(f.table) / slotBytes)
 	}

@@ -3,7 +3,9 @@ package server
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"atoll/internal/disk"
 )
@@ -96,4 +98,76 @@ func TestAPipelineThatAStopCutsIsKnownToTheNextProcess(t *testing.T) {
 	next := afterKill(t, dir)
 	next.dial().script("INCR a", "-UNCERTAIN w:resent ...", "INCR b", "-UNCERTAIN w:resent ...", "INCR c", ":1")
 	next.dial().script("INCR whole", ":1")
+}
+
+// awaitSaved waits until a kill would leave something, or nothing.
+func (f *fake) awaitSaved(some bool) {
+	file := &f.server.attempts.file
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		file.mu.Lock()
+		used := len(file.free) < len(file.table)/slotBytes
+		file.mu.Unlock()
+		if used == some {
+			file.flush()
+			return
+		}
+	}
+	f.t.Fatalf("the file never came to have attempts: %v", some)
+}
+
+func TestAReplyThatWasNeverDeliveredIsInDoubtAfterAKillOrAStop(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		dir := t.TempDir()
+		f := start(t, Config{Folder: folderAt(t, dir)})
+		f.stall()
+		c := f.dial()
+		c.send("INCR a")
+		f.awaitOps(1)
+		dropInput(t, c.TCPConn)
+		f.resume()
+		if time.Sleep(2 * nextPartWait); stops {
+			f.server.drain()
+		}
+		f.awaitSaved(true)
+		afterKill(t, dir).dial().script("INCR a", "-UNCERTAIN w:resent ...")
+	}
+}
+
+// The clock stands still, so that the next part is never overdue.
+func TestAKillBetweenThePartsOfAPipelineLeavesItAsOneAttempt(t *testing.T) {
+	now := time.Hour
+	all := attempts{now: func() time.Duration { return now }}
+	dir, stop := t.TempDir(), make(chan struct{})
+	defer close(stop)
+	if err := all.open(folderAt(t, dir), stop); err != nil {
+		t.Fatal(err)
+	}
+	defer all.close()
+	ours, _ := connectedSockets(t)
+	sock, _ := newSocket(ours, time.Minute)
+	tr := all.follow(1, sock)
+	defer all.forget(1)
+	const parts = 20
+	for i := range int64(parts) {
+		all.addStart(tr, outset{extent: extent{increments: i}, key: uint64(i + 1)})
+	}
+	all.record(1, func() { tr.counted, tr.owed, tr.repliedAt = extent{increments: parts}, false, now })
+	all.file.flush()
+
+	next := afterKill(t, dir)
+	next.dial().script("PING", "+PONG")
+	left := &next.server.attempts
+	left.update(func() {
+		if first := left.byKey[1]; len(left.byKey) != parts || len(first) != 1 || len(first[0].starts) != parts {
+			t.Errorf("it has %v", left.byKey)
+		}
+	})
+}
+
+func TestAPipelineThatHasEndedLeavesNothingForAKill(t *testing.T) {
+	f := start(t, Config{Folder: folderAt(t, t.TempDir())})
+	c := f.dial()
+	c.send(slices.Repeat([]string{"INCR a"}, 40)...)
+	c.tally(40)
+	f.awaitSaved(false)
 }

@@ -15,6 +15,10 @@ const (
 	resendWindow = 15 * time.Second // longer than stock clients wait between attempts
 	maxStarts    = 512              // of a connection
 	maxAbandoned = 16 << 10         // starts, of all connections
+
+	// A kill leaves so many of a connection's starts, and of its firsts.
+	savedStarts, savedFirsts = 28, 4
+	ackPoll                  = 50 * time.Millisecond
 )
 
 // An extent is a stretch of a connection's input. Its sum is of its increments' digests,
@@ -55,13 +59,16 @@ type trail struct {
 
 	firsts []firstUnanswered // oldest first
 	sent   int64             // reply bytes, at the least
-	slot   slot              // of what a kill would leave
+	slots  []slot            // of what a kill would leave
+	due    bool              // those will be looked at again
+	// ackWait is for a client on this machine, which surely has a reply whose ack it has only put off.
+	ackWait time.Duration
 }
 
 // An attempt is a pipeline that a client has abandoned.
 type attempt struct {
 	starts []outset
-	slot   slot
+	slots  []slot
 }
 
 // attempts has the abandoned pipelines, and the trails of the connections that may yet leave one.
@@ -105,6 +112,9 @@ func (t *attempts) update(change func()) {
 // follow gives a connection its trail.
 func (t *attempts) follow(id int64, sock *socket) *trail {
 	tr := &trail{sock: sock, owed: true}
+	if machineOf(sock.tcp.RemoteAddr()) == machineOf(sock.tcp.LocalAddr()) {
+		tr.ackWait = nextPartWait
+	}
 	t.update(func() { t.trails[id] = tr })
 	t.listen(id, sock, unix.EPOLL_CTL_ADD, unix.EPOLLRDHUP)
 	return tr
@@ -124,7 +134,7 @@ func (t *attempts) forget(id int64) {
 	}
 	t.update(func() {
 		if tr := t.trails[id]; tr != nil {
-			t.file.put(&tr.slot, nil)
+			t.file.put(&tr.slots, nil)
 		}
 		delete(t.trails, id)
 	})
@@ -145,29 +155,57 @@ func (t *attempts) record(id int64, change func()) {
 	var written <-chan struct{}
 	t.update(func() {
 		change()
-		tr := t.trails[id]
-		if tr == nil { // it has ended
-			return
-		}
-		var room [startsPerSlot]outset
-		starts := room[:0]
-		add := func(s outset) {
-			if s.increments < tr.counted.increments {
-				starts = append(starts, tr.since(s))
-			}
-		}
-		if n := len(tr.starts); n > 0 && tr.owed {
-			add(tr.starts[0])
-			add(tr.starts[n-1])
-		}
-		for _, f := range tr.firsts[max(0, len(tr.firsts)-2):] {
-			if f.repliedAt == 0 {
-				add(f.outset)
-			}
-		}
-		written = t.file.put(&tr.slot, starts)
+		written = t.save(id)
 	})
 	t.file.await(written)
+}
+
+// save puts that attempt in the file, and comes back to it while time or an ack may change it.
+func (t *attempts) save(id int64) (written <-chan struct{}) {
+	tr := t.trails[id]
+	if tr == nil { // it has ended
+		return nil
+	}
+	var room [savedStarts + savedFirsts]outset
+	starts, settled := t.ifCut(room[:0], tr, savedStarts, tr.ackWait)
+	if !settled && !tr.due {
+		tr.due = true
+		time.AfterFunc(ackPoll, func() {
+			t.update(func() {
+				tr.due = false
+				t.save(id)
+			})
+		})
+	}
+	return t.file.put(&tr.slots, starts)
+}
+
+// ifCut appends what the client may resend if this process ends now: its pipeline, while that lacks a reply or may
+// go on, and the increments whose replies it has not acked after ackWait. Of many starts it gives the first and the last.
+func (t *attempts) ifCut(starts []outset, tr *trail, most int, ackWait time.Duration) (_ []outset, settled bool) {
+	add := func(s outset) {
+		if s.increments < tr.counted.increments {
+			starts = append(starts, tr.since(s))
+		}
+	}
+	now, firsts := t.now(), tr.firsts
+	if len(firsts) > 0 && firsts[0].repliedAt != 0 {
+		firsts = t.untaken(tr, false)
+	}
+	goesOn := !tr.ended && now-tr.repliedAt < nextPartWait
+	open := tr.owed || goesOn
+	for i, f := range firsts {
+		if (i == 0 || i > len(firsts)-savedFirsts) && (f.repliedAt == 0 || now-f.repliedAt >= ackWait) {
+			open = true
+			add(f.outset)
+		}
+	}
+	for i, s := range tr.starts {
+		if open && (i == 0 || i > len(tr.starts)-most) {
+			add(s)
+		}
+	}
+	return starts, !goesOn && (len(firsts) == 0 || firsts[0].repliedAt == 0)
 }
 
 // since is what a resend from s would repeat.
@@ -221,7 +259,7 @@ func (t *attempts) endLocked(id int64) {
 	}
 	delete(t.trails, id)
 	t.add(tr.left)
-	t.file.put(&tr.slot, nil)
+	t.file.put(&tr.slots, nil)
 }
 
 // attemptOf has the starts since which the client waited for so long.
@@ -277,7 +315,7 @@ func (t *attempts) add(a *attempt) {
 		}
 	}
 	t.abandoned += len(a.starts)
-	t.file.put(&a.slot, a.starts)
+	t.file.put(&a.slots, a.starts)
 	time.AfterFunc(resendWindow, func() { t.update(func() { t.remove(a) }) })
 }
 
@@ -289,7 +327,7 @@ func (t *attempts) remove(a *attempt) {
 	}
 	t.abandoned -= len(a.starts)
 	a.starts = nil
-	t.file.put(&a.slot, nil)
+	t.file.put(&a.slots, nil)
 }
 
 // claim takes the longest attempt that a pipeline repeats, and gives its extent. sums covers the part

@@ -89,27 +89,33 @@ func TestAWriteThatTheNetworkHeldUntilItsClientLeftDoesNotStart(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	control := func(end *net.TCPConn, set func(fd int) error) {
-		raw, _ := end.SyscallConn()
-		_ = raw.Control(func(fd uintptr) {
-			if err := set(int(fd)); err != nil {
-				t.Error(err)
-			}
-		})
-	}
 	// With no pacing, loopback delivers a packet within the call that causes it.
-	control(theirs, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
-	control(ours, func(fd int) error {
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	})
+	control(t, theirs, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
+	dropInput(t, ours)
 	_, _ = theirs.Write(encode("SET k held"))
 	time.Sleep(time.Second)
 	theirs.Close()
 	f.dial().script("SET k later", "+OK")
-	control(ours, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+	control(t, ours, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
 	serving.Wait()
 	f.dial().script("GET k", "later")
+}
+
+func control(t *testing.T, end *net.TCPConn, set func(fd int) error) {
+	raw, _ := end.SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		if err := set(int(fd)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// dropInput loses all packets to one end, as a network that has faded does.
+func dropInput(t *testing.T, end *net.TCPConn) {
+	control(t, end, func(fd int) error {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	})
 }
 
 // sendWithClose puts both in one packet, so that no pause of the test comes between them.

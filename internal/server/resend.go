@@ -277,26 +277,27 @@ func (c *conn) judgeByLastReply() {
 	}
 }
 
-// leaveCutAttempt is for a stop in the middle of a pipeline, whose client will send all of it to the next process.
+// leaveCutAttempt is for a stop, after which a client sends what it has not finished to the next process.
 func (c *conn) leaveCutAttempt() {
 	if !c.stopping.Load() || c.trail == nil {
 		return
 	}
-	for end := c.server.backend.Now() + closeWait; c.in.Idle() && !c.look(); time.Sleep(farewellPoll) {
-		if c.hungUp || c.sock.broken.Load() || c.server.backend.Now() >= end {
-			return
-		}
+	all, tr, end := &c.server.attempts, c.trail, c.server.backend.Now()+closeWait
+	if !tr.ended {
+		end = max(end, tr.repliedAt+nextPartWait)
 	}
-	all := &c.server.attempts
+	goesOn := func() bool { return !c.in.Idle() || c.look() && c.sock.unreadInput() > 0 }
+	for !goesOn() && !c.hungUp && !c.sock.broken.Load() && c.server.backend.Now() < end {
+		time.Sleep(farewellPoll)
+	}
+	cut := goesOn()
+	if !cut && (c.hungUp || c.sock.broken.Load()) {
+		all.end(c.id)
+		return
+	}
 	all.update(func() {
-		var starts []outset
-		for _, s := range c.trail.starts {
-			if s.increments < c.trail.counted.increments {
-				starts = append(starts, c.trail.since(s))
-			}
-		}
-		for some := range slices.Chunk(starts, startsPerSlot) { // any may be the pipeline's, so the file must have all
-			all.add(&attempt{starts: some})
-		}
+		tr.owed = cut
+		starts, _ := all.ifCut(nil, tr, maxStarts, 0)
+		all.add(&attempt{starts: starts})
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/gomodule/redigo/redis"
+
+	"atoll/internal/session"
 )
 
 const sessionCommand, ifLostOption = "ATOLL.SESSION", "IFLOST"
@@ -23,6 +25,9 @@ type conn struct {
 	ifLost string      // the one to take on if writes go unanswered
 	used   time.Time   // when it gave those
 	detach func() bool // from the life of its stay or client
+
+	floor int64         // the session's, when the node was last asked
+	wait  time.Duration // for which the node would then have held a write
 }
 
 // dial returns a connection that has logged in and taken on the session's token.
@@ -105,6 +110,7 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 			cn.close()
 		}
 	}()
+	cn.floor = c.session.floor()
 	token := c.Token()
 	if token != cn.token {
 		cn.send(sessionCommand, token)
@@ -139,6 +145,8 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 func (cn *conn) askTokens() (token any, err error) {
 	if token, err = cn.ask(); err == nil {
 		cn.ifLost, _ = token.(string)
+		bound, _, _ := session.Parse([]byte(cn.ifLost))
+		cn.wait = bound.Wait()
 	} else if cn.resp.Err() != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -229,14 +230,43 @@ func (c *Client) resendBehind(ctx context.Context, calls []*call, cn *conn) (kep
 func (c *Client) connect(ctx context.Context, s *stay, forWrite bool) (*conn, error) {
 	cn := c.takeIdle(s)
 	if cn == nil {
-		return c.dial(ctx, s.addr, s)
+		var err error
+		if cn, err = c.dial(ctx, s.addr, s); err != nil {
+			return nil, err
+		}
 	}
-	if forWrite && time.Since(cn.used) > trustedRest {
-		if _, err := c.exchange(ctx, cn, nil); err != nil {
+	if forWrite {
+		if err := c.prepareWrite(ctx, cn); err != nil {
 			return nil, err
 		}
 	}
 	return cn, nil
+}
+
+// prepareWrite tries a connection that has rested, and waits out a floor for all keys. The node would hold
+// the write for that too, but a call that ended there would be in doubt, and raise the floor again.
+func (c *Client) prepareWrite(ctx context.Context, cn *conn) error {
+	for ask := time.Since(cn.used) > trustedRest || c.session.floor() > cn.floor; ask || cn.floor > 0 && cn.wait > 0; ask = false {
+		if !ask && !sleep(ctx, cn.stay.life, time.Until(cn.used.Add(cn.wait))) {
+			cn.close()
+			return unreachable(cn.addr, cmp.Or(ctx.Err(), cn.stay.life.Err()))
+		}
+		if _, err := c.exchange(ctx, cn, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sleep reports false if either context has ended first.
+func sleep(ctx, life context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+		return true
+	case <-ctx.Done():
+	case <-life.Done():
+	}
+	return false
 }
 
 // stopped is the error of a call that must not go on.
@@ -252,10 +282,6 @@ func (c *Client) stopped(ctx context.Context) error {
 func (c *Client) pause(ctx context.Context, failures int) {
 	if nodes := len(c.opts.Addrs); failures%nodes == 0 {
 		least := 5 * time.Millisecond << min(failures/nodes, 5)
-		select {
-		case <-time.After(least + rand.N(least)):
-		case <-ctx.Done():
-		case <-c.life.Done():
-		}
+		sleep(ctx, c.life, least+rand.N(least))
 	}
 }

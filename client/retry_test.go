@@ -159,3 +159,19 @@ func TestANodeThatDiedBetweenCallsLeavesNoDoubt(t *testing.T) {
 	})
 	is(t, want)(c.Get(ctx, "beds"))
 }
+
+func TestACallThatEndsBeforeTheFloorOfAllKeysIsNotInDoubt(t *testing.T) {
+	cut, values := &cutter{addr: nodes()[0]}, map[string]string{}
+	for i, prefix := 0, meshtest.Prefix(t); i < 200; i++ {
+		values[fmt.Sprint(prefix, i)] = "pier"
+	}
+	early, cancel := context.WithTimeout(t.Context(), time.Second) // the floor will be later than this
+	defer cancel()
+	c := open(t, client.Options{Addrs: []string{cut.addr}, Dial: cut.dial, RetryFor: -1})
+	cut.armed.Store(true)
+	failsWith(t, client.ErrUncertain, c.MSet(t.Context(), values))
+	if err := c.MSet(early, values); !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrUncertain) {
+		t.Fatalf("got error %v", err)
+	}
+	must(t, c.MSet(t.Context(), values))
+}

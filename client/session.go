@@ -16,6 +16,8 @@ type memory struct {
 	seen session.Token
 	mesh uint32
 	text string // of seen; empty before the first token
+
+	lostFloor int64
 }
 
 // Token stands for all that the session has seen or saved. Give it to
@@ -30,6 +32,13 @@ func (c *Client) Token() string {
 // Resume makes the session take on all that another one has seen. It changes
 // nothing if the token is empty, damaged or known to be from another mesh.
 func (c *Client) Resume(token string) error { return c.session.join(token, true) }
+
+// floor is the last floor for all keys that this client's own lost writes have set.
+func (m *memory) floor() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lostFloor
+}
 
 // join takes on a token. If the app is not shown what it covers, only the order of writes is kept.
 func (m *memory) join(token string, shown bool) error {
@@ -60,7 +69,10 @@ func (m *memory) lose(ifLost string, calls []*call) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if bound, _, err := session.Parse([]byte(ifLost)); err == nil {
-		m.seen = m.seen.Lost(bound, writtenKeys(calls)...)
+		before := m.seen.Floor
+		if m.seen = m.seen.Lost(bound, writtenKeys(calls)...); m.seen.Floor > before {
+			m.lostFloor = m.seen.Floor
+		}
 		for _, k := range calls {
 			if name, _ := k.command[0].(string); !slices.Contains(increments, strings.ToUpper(name)) {
 				for _, key := range writtenKeys([]*call{k}) {

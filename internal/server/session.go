@@ -75,12 +75,19 @@ func (c *conn) awaitsFloor(k *call) bool {
 	if c.taken.Floor == 0 || c.now >= deadline {
 		return false
 	}
+	wait := c.floorWait()
+	if wait > 0 {
+		c.wakeBy(min(c.now+wait, deadline))
+	}
+	return wait > 0
+}
+
+func (c *conn) floorWait() time.Duration {
 	wait := time.Duration(c.taken.Floor-c.server.backend.MeshTime(c.now)) * time.Millisecond
 	if wait <= 0 || wait > c.server.hold-c.server.hold/8 {
-		return false
+		return 0
 	}
-	c.wakeBy(min(c.now+wait, deadline))
-	return true
+	return wait
 }
 
 // turn is that of the session's next request.
@@ -173,7 +180,7 @@ func (c *conn) token(args [][]byte) {
 // floor is above it. An app that gets no answer to them is then as safe as after UNCERTAIN.
 func (c *conn) tokenIfLost() {
 	c.taken.ID, c.ceiling = c.sessionID(), c.server.ceilingAt(c.now)
-	c.out.Bulk(c.taken.IfLost(c.ceiling).Text(c.server.cfg.Mesh))
+	c.out.Bulk(c.taken.IfLost(c.ceiling).WithWait(c.floorWait()).Text(c.server.cfg.Mesh))
 }
 
 // Ceiling is the greatest stamp of a write that has come by now, unless its floor is higher.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/wire"
@@ -51,6 +52,18 @@ func (t Token) IfLost(ceiling int64) Token {
 		lost.Keys[i].Floor += gap
 	}
 	return lost.raise()
+}
+
+// WithWait adds to a token from IfLost for how long its node would now hold a write for the session's Floor.
+// Such a token names no process, so the wait takes that place, where Join and older clients ignore it.
+func (t Token) WithWait(wait time.Duration) Token {
+	t.Process = uint64(wait.Milliseconds())
+	return t
+}
+
+// Wait is what WithWait added.
+func (t Token) Wait() time.Duration {
+	return time.Duration(min(t.Process, uint64(MaxLife.Milliseconds()))) * time.Millisecond
 }
 
 // Fork is t for a new session, whose writes rank above all that t has made under a ceiling.

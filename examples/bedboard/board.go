@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"crypto/rand"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -9,6 +12,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"atoll/client"
 )
@@ -33,12 +38,30 @@ func newBoard(store *client.Client) http.Handler {
 // events passes a watch on to the page: every shelter's count, then each change.
 func (b board) events(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/event-stream")
+	var sending sync.Mutex
 	send := func(kind string, data any) {
+		sending.Lock()
+		defer sending.Unlock()
 		text, _ := json.Marshal(data) // strings always encode
 		fmt.Fprintf(w, "event: %s\ndata: %s\n\n", kind, text)
 		_ = http.NewResponseController(w).Flush() // a page that has left ends the context
 	}
-	for event, err := range b.store.Watch(r.Context(), prefix) {
+	// A link that has gone silent looks like a quiet board, unless the page expects something.
+	ctx, stop := context.WithCancel(r.Context())
+	var beats sync.WaitGroup
+	defer beats.Wait()
+	defer stop()
+	beats.Go(func() {
+		for tick := time.Tick(time.Second); ; {
+			select {
+			case <-tick:
+				send("beat", nil)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for event, err := range b.store.Watch(ctx, prefix) {
 		shelter := strings.TrimPrefix(event.Key, prefix)
 		switch {
 		case err != nil:
@@ -66,9 +89,9 @@ func (b board) change(w http.ResponseWriter, r *http.Request) {
 	switch key := prefix + shelter; r.FormValue("action") {
 	// Increments add up when islands merge. Of two counts, only the later would stand.
 	case "take":
-		_, err = b.store.Add(ctx, key, -1)
+		err = b.add(r, key, -1)
 	case "free":
-		_, err = b.store.Add(ctx, key, 1)
+		err = b.add(r, key, 1)
 	case "count":
 		beds, bad := strconv.ParseUint(r.FormValue("beds"), 10, 20)
 		if bad != nil {
@@ -90,4 +113,10 @@ func (b board) change(w http.ResponseWriter, r *http.Request) {
 	default:
 		w.WriteHeader(http.StatusNoContent)
 	}
+}
+
+// add counts once for the page's ID, since a browser resends a request whose connection breaks.
+func (b board) add(r *http.Request, key string, beds int) error {
+	_, err := b.store.Do(r.Context(), "ATOLL.ONCE", "bedboard:"+cmp.Or(r.FormValue("id"), rand.Text()), "INCRBY", key, beds)
+	return err
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"net/http"
@@ -59,6 +61,30 @@ func TestBadChangesWriteNothing(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAResentClickTakesOneBedAndAQuietBoardBeats(t *testing.T) {
+	m, err := meshtest.Calm()
+	must(t, err)
+	url, store := serve(t, m.Addr(meshtest.Keeper))
+	shelter, id := meshtest.Prefix(t), rand.Text()
+	defer store.Delete(t.Context(), prefix+shelter)
+	for range 2 {
+		reply, err := http.PostForm(url+"/change", map[string][]string{"action": {"take"}, "shelter": {shelter}, "id": {id}})
+		must(t, err)
+		reply.Body.Close()
+	}
+	if beds, err := store.Get(t.Context(), prefix+shelter); beds != "-1" {
+		t.Errorf("one click left %q, %v", beds, err)
+	}
+	stream, err := (&http.Client{Timeout: meshtest.Patience}).Get(url + "/events")
+	must(t, err)
+	defer stream.Body.Close()
+	for lines := bufio.NewScanner(stream.Body); lines.Text() != "event: beat"; {
+		if !lines.Scan() {
+			t.Fatal("no beat came:", lines.Err())
+		}
+	}
 }
 
 // A tab shows one board in a real browser.

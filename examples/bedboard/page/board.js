@@ -10,8 +10,9 @@ const named = new Set();
  * @returns {Promise<boolean>} whether the change was saved
  */
 async function change(fields) {
+  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
   try {
-    const reply = await fetch("change", { method: "POST", body: new URLSearchParams(fields) });
+    const reply = await fetch("change", { method: "POST", body: new URLSearchParams({ ...fields, id }) });
     problem.textContent = await reply.text();
     return reply.ok;
   } catch {
@@ -60,18 +61,37 @@ function showState(live, detail = "") {
   state.title = detail;
 }
 
-const events = new EventSource("events");
-/** @param {string} kind @param {(data: any) => void} act */
-const on = (kind, act) => events.addEventListener(kind, (event) => act(JSON.parse(event.data)));
-on("count", ([shelter, count]) => showCount(shelter, count));
-on("closed", removeCard);
-on("interrupted", (cause) => showState(false, cause));
-on("synced", () => {
-  for (const shelter of cards.keys()) if (!named.has(shelter)) removeCard(shelter);
-  showState(true);
-});
-events.onopen = () => named.clear();
-events.onerror = () => showState(false);
+/** The board sends something each second, so a longer silence is a lost link. */
+function listen() {
+  const events = new EventSource("events");
+  let silence;
+  const heard = () => {
+    clearTimeout(silence);
+    silence = setTimeout(() => {
+      events.close();
+      showState(false);
+      listen();
+    }, 5000);
+  };
+  /** @param {string} kind @param {(data: any) => void} act */
+  const on = (kind, act) =>
+    events.addEventListener(kind, (event) => {
+      heard();
+      act(JSON.parse(event.data));
+    });
+  on("beat", () => {});
+  on("count", ([shelter, count]) => showCount(shelter, count));
+  on("closed", removeCard);
+  on("interrupted", (cause) => showState(false, cause));
+  on("synced", () => {
+    for (const shelter of cards.keys()) if (!named.has(shelter)) removeCard(shelter);
+    showState(true);
+  });
+  events.onopen = () => named.clear();
+  events.onerror = () => showState(false);
+  heard();
+}
+listen();
 
 const form = document.querySelector("#count");
 form.onsubmit = async (event) => {

@@ -19,5 +19,7 @@ All new connections share the next proof, and the requests of one HTTP connectio
 **Still open.**
 
 - A connection that was open before the write, as in a pool over several nodes. In run 1 a client writes on node A, gets `OK`, and at once reads on its old connection to node B. In run 2 nobody writes, and another client sends the same read at the same moment.
-  The write is saved before any packet about it reaches B, so B gets the same bytes at the same times. It can serve run 2 from its lease only by being wrong in run 1. The cure is a round trip for every read, which the 2 s exist to avoid.
-- A first read that waits out the lease, since no proof comes. It is served as before.
+  The write is saved before any packet about it reaches B, so B gets the same bytes at the same times. It can serve run 2 from its lease only by being wrong in run 1. One cure is a round trip for every read, which the 2 s exist to avoid.
+  A model-run tester of apps tried to refute this, and found that it stands in general, but is not the only cure. The mesh could learn beforehand that one address has connections with no token to two nodes, and make only that machine's reads wait for a proof.
+  That fails for an app that reaches one node by loopback, or has several addresses, and every read of such a machine would wait up to 100 ms and a round trip. It was not built.
+- A first read that waits out the lease, since no proof comes. It is served as before. As that tester showed, this is a choice and no impossibility: the node knows that no proof came, and could say `STALE`. But every new connection would then lose the reads that its lease allows in an election.

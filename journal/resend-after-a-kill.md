@@ -19,16 +19,20 @@
 
 ## What no node can tell apart
 
+A model-run tester of apps tried to refute each claim below. The pairs of runs do look alike, but `UNCERTAIN` is true in both, so a node needs only a cheap reason for doubt. Its verdicts follow each claim.
+
 **Another node.** X and Y serve one machine, and the counter is 0.
 
 1. An app sends `INCR k` to X. It is saved, and X dies before its reply. The library sends `INCR k` to Y. The right total is 1.
 2. An app sends `INCR k` to X. It is saved, and X replies and dies before its next packet to the mesh. The app calls `INCR k` again, on Y. The right total is 2.
 
 Y and every other node get the same bytes at the same times. Only X knew whether it had replied. Y could say `UNCERTAIN` in both, if each request carried its client's address and digest to the host, and each node later said which it had answered.
-That is a note for every increment, and still fails when Y is across a split from the host that saved the first. It was not built.
+That is a note for every increment, and still fails when Y is across a split from the host that saved the first. It was not built. The claim stands across a split. Within an island it is a matter of cost.
 
-**A power cut** is the same two runs, with Y as X after its reboot.
+**A power cut** is the same two runs, with Y as X after its reboot. This can be fixed: a node can know that its machine has rebooted, and doubt each connection's first increments for 15 s. That was not built, since it would drop every client's first counts after each reboot, and few clients hold a resend for so long.
 
-**A reply that left in time.** X replies, and the client's kernel or a proxy acks it. Either the app reads it and calls again on a new connection, or it never sees it and resends. X sees the same packets.
+**A reply that left in time.** X replies, and the client's kernel or a proxy acks it. Either the app reads it and calls again on a new connection, or it never sees it and resends. X sees the same packets behind a proxy. For a direct client that was wrong: one that closes with a reply unread sends a reset. Jedis always does, but `CLIENT SETINFO` names the library. A rule by library was not built, so an app that is paused with its reply unread still counts twice.
+
+The tester also found two double counts with a plain signal, which are fixed: [a reply that was never sent](resend-after-a-quick-break.md), and [one that was never acked](restart-forgot-undelivered-reply.md).
 
 `ATOLL.ONCE` tells all of these apart, since the app names its call.

@@ -12,4 +12,4 @@
 
 **Second round.** Another tester sent two slow pipelines on one connection (`cases/late-stop-cuts-second-pipeline`). A slot in the file has only an attempt's first start and its last three, so the second pipeline's was dropped. A stop now writes every start, in several slots. The case is the only test of that.
 
-**Left.** A client that pauses for over 0.1 s within a pipeline, just at the stop. And a kill between two parts of a slowly sent pipeline, when no reply is owed: that case shows it with `KILL=1`.
+**Left.** A client that pauses for over 0.25 s within a pipeline, just at the stop. A kill between two parts was left too, and is [now covered](restart-forgot-undelivered-reply.md).

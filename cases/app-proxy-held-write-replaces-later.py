@@ -5,6 +5,7 @@ The app is a pool with no token, and uses one node. The proxy stays connected to
 Usage: FILE ATOLL [--control]. In the control the proxy passes the write on at once, and only its reply is lost.
 """
 
+import os
 import socket
 import time
 
@@ -23,7 +24,7 @@ def test() -> tuple[bool, str]:
         time.sleep(3)
         app.socket.shutdown(socket.SHUT_RDWR)
 
-        app = mesh.client("a-2")
+        app = mesh.client(os.environ.get("NEXT_NODE", "a-2"))
         app.insist("SET", "beds", "11")
         if app.insist("GET", "beds") != "11":
             raise Setup("the second write was not saved")

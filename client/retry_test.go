@@ -162,8 +162,8 @@ func TestANodeThatDiedBetweenCallsLeavesNoDoubt(t *testing.T) {
 
 func TestACallThatEndsBeforeTheFloorOfAllKeysIsNotInDoubt(t *testing.T) {
 	cut, values := &cutter{addr: nodes()[0]}, map[string]string{}
-	for i, prefix := 0, meshtest.Prefix(t); i < 200; i++ {
-		values[fmt.Sprint(prefix, i)] = "pier"
+	for i := range 150 { // short, since the cutter needs all in one write
+		values[fmt.Sprint("floor", i)] = "1"
 	}
 	early, cancel := context.WithTimeout(t.Context(), time.Second) // the floor will be later than this
 	defer cancel()

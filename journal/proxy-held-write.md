@@ -16,4 +16,4 @@
 - Any other connection as the rival would refuse every pool's idle connections.
 - Keeping the displaced value as a conflict refuses nothing. But the answer stays wrong, and plain use would fill histories with no split.
 
-**Left.** A next write that goes to another node, over an older connection, or over one that has closed again. A held write that comes while the next is still in flight, or behind a read that is answered first.
+**Left.** A next write that goes to another node (`cases/app-proxy-held-write-replaces-other-nodes.py`), over an older connection, or over one that has closed again. A held write that comes while the next is still in flight, or behind a read that is answered first.

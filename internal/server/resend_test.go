@@ -65,9 +65,9 @@ func TestAnIncrementWhoseConnectionBreaksBeforeItsReplyDoesNotRunAgain(t *testin
 		f.awaitOps(1)
 		time.Sleep(5 * briefBurst)
 		end(c)
-		f.resume()
 		again := f.dial()
 		again.script("INCR a", "-UNCERTAIN w:resent ...")
+		f.resume()
 		again.script("INCR a", ":2")
 	}
 }

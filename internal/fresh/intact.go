@@ -54,10 +54,15 @@ func (l *Lease) Showing(b *Barrier, held, records frontier.Frontier, atOnce bool
 	if !atOnce {
 		l.joining = l.joining.Union(records)
 	}
+	// A node with no whole copy can bring a later part of its island's log, and nobody names the rest. An older gap may be a recovery's.
+	opens := l.CaughtUp() && !held.Covers(gapsIn(records))
+	if opens {
+		l.holes = l.holes.Union(gapsIn(held.Union(records)).Minus(gapsIn(held)))
+	}
 	if !atOnce || b.torn(held.Union(records), l.listedHoles()) {
 		l.setTorn(true)
 		l.noteHoles(b, held.Union(records))
-	} else if l.judgedAt != b.changes { // a merge may have begun since the last Step
+	} else if opens || l.judgedAt != b.changes { // a merge may have begun since the last Step
 		l.noteHoles(b, held.Union(records))
 		l.setGate(b, held)
 	}

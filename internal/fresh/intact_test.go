@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"atoll/internal/frontier"
+	"atoll/internal/record"
 )
 
 func TestACopyIsIntactOnlyWithNoGapThatASplitDoesNotExplain(t *testing.T) {
@@ -50,4 +51,25 @@ func TestACopyIsIntactOnlyWithNoGapThatASplitDoesNotExplain(t *testing.T) {
 	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a1", second.Epoch}})
 	g.follow(opening(4, "a1", sealed(second, "a1", held.Union(upTo(2, 9))), sealed(g.Following(), "b0", held)), held.Union(upTo(2, 9)))
 	take(span(2, 9, 9).Union(upTo(4, 1)), true, true, "batches past a merge's backlog")
+}
+
+func TestAGapThatNobodyNamesTearsAReadInASplit(t *testing.T) {
+	g := newRig(t)
+	l := NewLease(0)
+	g.run(realSplit)
+	g.SetUnaccounted(true)
+	l.Step(g.now, g.Barrier, whole(g.holds))
+	later := frontier.Dot{Origin: 9, Seq: 5}
+	records := frontier.Of(frontier.Range{Origin: later.Origin, First: later.Seq, Last: later.Seq})
+	g.hearFrom("b0", g.Following().Epoch, records)
+	l.Showing(g.Barrier, g.holds, records, true)
+	tear := l.Gate().Tear(true)
+	if tear == nil {
+		t.Fatal("no read is judged")
+	}
+	ahead, _, _ := record.State{}.Apply(record.Op{}, record.Write{Dot: later})
+	tear.Add([]byte("left"), record.State{})
+	if tear.Add([]byte("right"), ahead); !tear.Torn(g.holds.Union(records)) {
+		t.Error("a write is shown without the ones before it in its log")
+	}
 }

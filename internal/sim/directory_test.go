@@ -272,11 +272,27 @@ func TestAnIDThatALoneKeeperHadDoesNotAlsoRunWithANewcomer(t *testing.T) {
 
 func TestANodeOfAnyRoleThatStopsUnderLoadCanBeForgotten(t *testing.T) {
 	underPeak(t, twoSitesWithCaches, func(b bench, p *Peak) {
-		for _, id := range []string{"base-1", "base-0", "camp-0", "camp-5"} {
+		ids := []string{"base-1", "base-0", "camp-0", "camp-5"}
+		for _, id := range ids {
 			p.Spare = b.Machine(id)
 			b.stop(p.Spare)
 			b.Run(2 * time.Second)
 			b.mustForget("pier-2", false, id)
 		}
+		expectUnaccounted := func(want []string) {
+			for _, m := range b.machines {
+				if !m.Running() {
+					continue
+				}
+				if got := m.Node.Describe(m.Clock(), m.wall()).Unaccounted; !slices.Equal(got, want) {
+					b.t.Errorf("at %s, %q are unaccounted for, want %q", m.ID, got, want)
+				}
+			}
+		}
+		b.Run(2 * time.Second)
+		expectUnaccounted(slices.Sorted(slices.Values(ids)))
+		b.mustForget("pier-2", true, ids...)
+		b.Run(2 * time.Second)
+		expectUnaccounted(nil)
 	})
 }

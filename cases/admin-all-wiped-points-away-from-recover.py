@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""When every keeper's disk is wiped, the mesh refuses reads, and the tools point to atoll recover.
+"""When every keeper's disk is wiped, the mesh says "no keeper", and the tools point to atoll recover.
 
 Usage: FILE ATOLL [--control]. The mesh is the guide's: three nodes, all keepers. The control has three caches too.
 """
@@ -25,7 +25,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
         node.start()
     time.sleep(10)
     read, status, restore = str(a.once("GET", "beds")), a.cli("status").stdout, a.cli("restore", "backup.atoll").stderr
-    broken = not read.startswith("STALE") or "recover" not in status or "recover" not in restore
+    broken = not read.startswith("STALE") or "no keeper" not in read or "recover" not in status or "recover" not in restore
     return broken, f"GET: {read!r}; status: {' '.join(status.split())[:170]!r}; restore: {restore!r}"
 
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"atoll/internal/fresh"
@@ -79,6 +80,7 @@ func (n *Node) WriterName(w record.Writer) string {
 func (n *Node) publishStatus() {
 	s := status.Summary{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members),
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined}
+	s.Blank = s.Members > 1 && !slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.Standing != view.Empty })
 	k := &n.keeping
 	if n.front.Direct() {
 		s.Role, s.Settled = "keeper", k.policy.Wanted() && n.elector.Steady() && n.replica.Store().OrphanCount() == 0

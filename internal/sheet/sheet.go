@@ -118,8 +118,12 @@ func Read(file io.Reader, opts Options, each func(Row) error) error {
 // refusingUndecoded catches what decoders put in place of bad bytes, and a plain line end read as UTF-16.
 func refusingUndecoded(each func(Row) error) func(Row) error {
 	return func(row Row) error {
-		if row.Problem == "" && strings.ContainsAny(row.Key+row.Value, "\ufffd\u0a0d") {
-			row.Problem = "it has bytes that are not in the file's encoding, as when a file is cut short or added to; mend it, and save it as UTF-8"
+		switch text := row.Key + row.Value; {
+		case row.Problem != "":
+		case strings.ContainsRune(text, '\ufffd'):
+			row.Problem = "it has bytes that are not in the file's encoding, or else the character U+FFFD, which is taken only in UTF-8; check the row, and save the file as UTF-8"
+		case strings.ContainsRune(text, '\u0a0d'):
+			row.Problem = "it has bytes that are not in the file's encoding, as when a file is added to; mend it, and save it as UTF-8"
 		}
 		return each(row)
 	}

@@ -93,6 +93,7 @@ func TestFaultsAreNamed(t *testing.T) {
 		utf16("key,value\na,12") + "3":               "line 2: it has bytes that are not in the file's encoding",
 		utf16("key,value\na,12") + "\x3d\xd8\n\x00":  "not in the file's encoding",
 		utf16("key,value\na,12") + "\r\nb,34\r\n":    "not in the file's encoding",
+		utf16("key,value\na,12") + "\xfd\xff":        "U+FFFD, which is taken only in UTF-8",
 		`{"key":"a","value":null}`:                   "null",
 		`{"key":"a","value":"\ud83d"}`:               "surrogate",
 		`{"key":"a","value":"","value_base64":""}`:   "twice",

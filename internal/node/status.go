@@ -57,8 +57,11 @@ func (o *observer) Describe(ctx context.Context) (*status.Status, error) {
 
 // Report is Describe, after a moment for other sites to report their links and merges.
 func (o *observer) Report(ctx context.Context) (*status.Status, error) {
-	done := make(chan struct{})
-	_, _ = ask(ctx, o, surveyWait, done, func(now time.Duration) { o.Node.Survey(now, func() { close(done) }) })
+	done, patience := make(chan struct{}), surveyWait
+	if deadline, ok := ctx.Deadline(); ok { // the rest is for Describe
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	_, _ = ask(ctx, o, patience, done, func(now time.Duration) { o.Node.Survey(now, func() { close(done) }) })
 	return o.Describe(ctx)
 }
 

@@ -90,6 +90,7 @@ func (f *Front) searchOffLoop(j *job, search *store.Search, held frontier.Fronti
 // inspectLocally reads keys with their histories from this node's whole copy.
 func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier) {
 	part, short := j.part, true
+	part.Now = now
 	if part.Room = MaxAnswerBytes; part.Paged {
 		part.Room = PageBytes
 	}

@@ -63,6 +63,7 @@ func (p paced) readHistory(turn func() bool) (inTime bool) {
 
 func (p paced) Inspect(key []byte) store.Info {
 	part := p.part
+	part.Now = p.c.now
 	if part.Room = maxReplyBytes; part.Paged {
 		part.Room = cache.PageBytes
 	}

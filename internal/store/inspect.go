@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -24,8 +25,9 @@ type Part struct {
 	After string
 	Room  int // bytes; 0 for no limit
 
-	Snapshot uint64 // if set, the key is read as it was in that one
-	Take     bool   // also take a snapshot of the whole store
+	Snapshot uint64        // if set, the key is read as it was in that one
+	Take     bool          // also take a snapshot of the whole store
+	Now      time.Duration // on this node's clock, for those two
 }
 
 // Info is all that a client can learn of a key.
@@ -83,7 +85,10 @@ type candidate struct {
 func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 	i := &Inspection{part: part}
 	if part.Take {
-		i.Snapshot = s.takeSnapshot()
+		if i.Snapshot, i.Err = s.takeSnapshot(part.Now); i.Err != nil {
+			i.sealed = true
+			return i
+		}
 	}
 	defer s.mu.read().RUnlock()
 	h := &s.history
@@ -91,6 +96,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		i.State, i.walk = s.states.state(key), s.beginWalk(key, nil)
 	} else if n := s.states.snapshots.use(part.Snapshot); n >= 0 {
 		v := s.states.snapshots.list[n]
+		v.usedAt.Store(int64(part.Now))
 		h, i.State, i.walk = v.history, s.states.stateIn(n, key), s.beginWalkIn(v.history, v.poolSizes, key, nil)
 		i.Partial = v.partial != nil && v.partial(i.State)
 	} else {

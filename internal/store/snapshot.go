@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"atoll/internal/phrase"
 	"atoll/internal/record"
@@ -14,6 +16,8 @@ import (
 
 const (
 	maxSnapshots = 50 // one for each node of a large site
+	// A snapshot that was read so lately is in use, and no new one may take its place.
+	snapshotInUse = 5 * time.Second
 	// snapshotMarks is how many marks, which come each second while writes do, a snapshot outlives its last read.
 	snapshotMarks = 15
 	// Several snapshots together may take as much memory as the states, or leastSnapshotRoom.
@@ -23,6 +27,9 @@ const (
 
 // ErrNoSnapshot says that a Part names a snapshot which this store has dropped, or never had.
 var ErrNoSnapshot = errors.New(phrase.NoSnapshot + ": it is another keeper's, or has gone unread too long")
+
+// ErrTooManySnapshots refuses a Part that takes one.
+var ErrTooManySnapshots = fmt.Errorf("this keeper is serving %d backups or exports, which is its limit", maxSnapshots)
 
 // A snapshot is the store at one instant. A write saves the state that it replaces, and only in the newest
 // snapshot. So a row's state is the first that this snapshot or a later one has saved, or else the present one.
@@ -38,6 +45,7 @@ type snapshot struct {
 	poolSizes []int
 
 	readAt atomic.Uint64 // on the snapshots' clock
+	usedAt atomic.Int64  // the same, as a Part's Now
 	unread atomic.Int32  // marks since then
 }
 
@@ -71,10 +79,19 @@ func (t *snapshots) use(id uint64) int {
 	return i
 }
 
+// full reports whether a new snapshot would push out one that is in use.
+func (t *snapshots) full(now time.Duration) bool {
+	return len(t.list) >= maxSnapshots && now-time.Duration(t.idlest().usedAt.Load()) < snapshotInUse
+}
+
+func (t *snapshots) idlest() *snapshot {
+	return slices.MinFunc(t.list, func(a, b *snapshot) int { return cmp.Compare(a.readAt.Load(), b.readAt.Load()) })
+}
+
 // trim drops those that were read longest ago, until the rest are in use and fit.
 func (t *snapshots) trim(room int64) {
 	for len(t.list) > 0 {
-		idlest := slices.MinFunc(t.list, func(a, b *snapshot) int { return cmp.Compare(a.readAt.Load(), b.readAt.Load()) })
+		idlest := t.idlest()
 		if idlest.unread.Load() <= snapshotMarks && (len(t.list) == 1 || len(t.list) <= maxSnapshots && t.bytes() <= max(room, leastSnapshotRoom)) {
 			return
 		}
@@ -105,10 +122,13 @@ func (t *snapshots) bytes() (sum int64) {
 }
 
 // takeSnapshot returns an ID that no other store gives.
-func (s *Store) takeSnapshot() uint64 {
+func (s *Store) takeSnapshot(now time.Duration) (uint64, error) {
 	s.mu.lock()
 	defer s.mu.unlock()
 	t, h := &s.states.snapshots, &s.history
+	if t.full(now) {
+		return 0, ErrTooManySnapshots
+	}
 	v := &snapshot{id: maphash.Comparable(s.states.seed, t.clock.Add(1)) | 1, rows: s.states.rows.len, saved: map[int][]byte{},
 		history: &history{archive: h.archive, pools: h.pools, horizon: h.horizon}}
 	for _, p := range h.pools {
@@ -120,8 +140,9 @@ func (s *Store) takeSnapshot() uint64 {
 	}
 	t.list = append(t.list, v)
 	t.use(v.id)
+	v.usedAt.Store(int64(now))
 	t.trim(s.states.bytes())
-	return v.id
+	return v.id, nil
 }
 
 // JudgeSnapshot says which of a snapshot's states rest on a write that it has only in part. It must come before the ID is given out.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"atoll/internal/frontier"
 	"atoll/internal/record"
@@ -27,7 +28,7 @@ func TestEachSnapshotStaysAsItWas(t *testing.T) {
 			s.Apply(batch)
 			switch held = held.Add(batch.Range); random.IntN(12) {
 			case 0, 1, 2:
-				id := s.BeginInspection(nil, Part{Take: true}).Snapshot
+				id := s.BeginInspection(nil, Part{Take: true, Now: time.Duration(seq) * snapshotInUse}).Snapshot
 				for k := range keys {
 					taken[id] = append(taken[id], s.Inspect(key(k)))
 				}
@@ -56,4 +57,37 @@ func TestEachSnapshotStaysAsItWas(t *testing.T) {
 			t.Errorf("%d were crowded out, and %d outlast their time", dropped, left)
 		}
 	}
+}
+
+func TestASnapshotPastTheLimitIsRefusedUntilOneIsIdle(t *testing.T) {
+	s, now := New(), time.Hour
+	inspect := func(part Part) Info {
+		part.Now = now
+		i := s.BeginInspection(nil, part)
+		for !i.Turn() {
+		}
+		return i.Info
+	}
+	var taken []uint64
+	for range maxSnapshots {
+		taken = append(taken, inspect(Part{Take: true}).Snapshot)
+	}
+	read := func(ids []uint64) {
+		for _, id := range ids {
+			if err := inspect(Part{Snapshot: id}).Err; err != nil {
+				t.Fatalf("one that is in use got %v", err)
+			}
+		}
+	}
+	for range 3 {
+		now += snapshotInUse - 1
+		if err := inspect(Part{Take: true}).Err; err != ErrTooManySnapshots {
+			t.Fatalf("one too many got %v", err)
+		}
+		read(taken)
+	}
+	now += snapshotInUse
+	read(taken[1:])
+	taken[0] = inspect(Part{Take: true}).Snapshot
+	read(taken)
 }

@@ -17,7 +17,12 @@ import (
 
 const statusPoll = 250 * time.Millisecond
 
-func fetchStatus(ctx context.Context, c *client.Client) (s *status.Status, err error) {
+// A commander is the part of a client.Client that sends one command.
+type commander interface {
+	Do(ctx context.Context, command ...any) (any, error)
+}
+
+func fetchStatus(ctx context.Context, c commander) (s *status.Status, err error) {
 	reply, err := c.Do(ctx, "ATOLL.MESH")
 	if err == nil {
 		err = json.Unmarshal(fmt.Append(nil, reply), &s)

@@ -16,16 +16,26 @@ type roominess struct {
 }
 
 // Measured tells the node how much memory and disk it has. Until then it assumes that they are enough.
-func (n *Node) Measured(m room.Machine) { n.room.gauge.Measured(m, n.replica.Store().Footprint()) }
+func (n *Node) Measured(m room.Machine) {
+	size := n.weighStore()
+	if n.room.gauge.Measured(m, size); n.room.gauge.WantsCheckpoint(size) {
+		n.replica.AskCheckpoint()
+	}
+}
+
+// weighStore returns the store's size, and tells the gauge of its parts.
+func (n *Node) weighStore() int64 {
+	g, stats := &n.room.gauge, n.replica.Store().Stats()
+	ids, names := n.replica.Store().NoteBytes()
+	g.Notes, g.Unsealed = ids+names, stats.Unsealed
+	return stats.Bytes + g.Notes
+}
 
 // Tight reports that the host may be refusing writes for lack of room. Any goroutine may call it.
 func (n *Node) Tight() bool { return n.room.tight.Load() }
 
 func (n *Node) stepRoom() {
-	r := &n.room
-	ids, names := n.replica.Store().NoteBytes()
-	r.gauge.Notes = ids + names
-	size := n.replica.Store().Stats().Bytes + r.gauge.Notes
+	r, size := &n.room, n.weighStore()
 	// Its children may go elsewhere once it gives way, and must not be drawn back to a copy that is about to go.
 	r.gauge.OnlyRelays = (n.feed.HasChildren() || r.outgrown && n.whole()) && !n.keeping.policy.Willing() && !n.hasDuty()
 	own := r.gauge.Own(size, n.keeping.policy.Wanted(), n.whole())

@@ -55,6 +55,7 @@ type checkpointState struct {
 	limit    int64 // of pile.bytes
 	unsealed int64 // bytes of history in memory, at the last mark
 	prune    bool  // the history had entries to remove then
+	asked    bool  // see AskCheckpoint
 	retry    backoff
 
 	repair bool        // Open found damage, which a checkpoint clears away
@@ -62,7 +63,7 @@ type checkpointState struct {
 }
 
 func (c *checkpointState) due() bool {
-	return c.repair || c.prune || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
+	return c.repair || c.asked || c.prune || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
 }
 
 func (c *checkpointState) overdue() bool {
@@ -92,7 +93,7 @@ func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 	case now < c.retry.until:
 		return c.retry.until
 	default:
-		c.phase = wanted
+		c.phase, c.asked = wanted, false
 	}
 	return never
 }

@@ -23,6 +23,9 @@ func (r *Replica) LimitLogs(soon, most int64) {
 	r.checkpoint.limit, r.log.most = min(r.checkpoint.limit, soon), most
 }
 
+// AskCheckpoint starts one soon, unless one is under way.
+func (r *Replica) AskCheckpoint() { r.checkpoint.asked = r.checkpoint.phase == resting }
+
 // awaitsRoom reports whether more logs would fill the disk before the checkpoint under way has replaced them.
 func (r *Replica) awaitsRoom() bool {
 	return r.log.most > 0 && r.checkpoint.phase >= rotated && r.checkpoint.pile.bytes > r.log.most && !r.loss.awaitsLog()

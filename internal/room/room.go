@@ -49,6 +49,8 @@ type Gauge struct {
 	OnlyRelays bool
 	// Notes is the part of the store's size that IDs take. No delete frees that, so it has a limit of its own.
 	Notes int64
+	// Unsealed is the part that is history, which the next checkpoint moves to the disk.
+	Unsealed int64
 
 	machine Machine
 	base    int64 // the store's size at the last checkpoint
@@ -82,6 +84,17 @@ func (g *Gauge) nextCheckpoint(size int64) int64 {
 		return size
 	}
 	return min(size, g.machine.Disk.Checkpoint+max(0, size-g.base))
+}
+
+// WantsCheckpoint reports whether one may give a store of this size much more room: by moving history out of
+// memory, or by showing how well its growth compresses. Refused writes fill no log, so nothing else would start it.
+func (g *Gauge) WantsCheckpoint(size int64) bool {
+	d, next := g.machine.Disk, g.nextCheckpoint(size)
+	if d.Total > 0 && d.Free < next {
+		return false
+	}
+	guessed := next - d.Checkpoint
+	return g.Unsealed > max(g.own.Memory/8, grain) || d.Total > 0 && guessed > max(g.own.Disk-(size-g.Notes), size/16, grain)
 }
 
 // LogRoom is how much logs and parcels may hold before they would crowd out the checkpoint that replaces them, and
@@ -159,7 +172,11 @@ func (g *Gauge) NoteRoom() int64 { return g.noteRoom }
 
 // Refusal is why a store of this size may not grow, or "".
 func (g *Gauge) Refusal(size int64) string {
-	if size-g.Notes < g.limit {
+	counted := size - g.Notes
+	if g.resource == "memory" { // history that is on its way to the disk may borrow from the room for merges
+		counted -= min(g.Unsealed, g.limit/2)
+	}
+	if counted < g.limit {
 		return ""
 	}
 	refusal := fmt.Sprintf("%s: the %s of %s has room for %d MiB; delete keys, or give it more", phrase.StoreFull, g.resource, g.node, g.limit>>20)

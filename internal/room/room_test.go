@@ -58,6 +58,27 @@ func TestADiskNeverFillsWithAStoresOwnWrites(t *testing.T) {
 	}
 }
 
+func TestAStoreThatCompressesFillsItsDiskWithNoRewriting(t *testing.T) {
+	var g Gauge
+	var size int64
+	d, checkpoints := disk.Space{Total: 100 * mib}, 0
+	for range 1000 {
+		d.Free = d.Total - d.Checkpoint - d.Logs
+		if g.Measured(Machine{Memory: 1 << 40, Disk: d}, size); g.WantsCheckpoint(size) {
+			d.Checkpoint, d.Logs = size/2, 0
+			checkpoints++
+			continue
+		}
+		own := g.Own(size, true, true)
+		if g.SetView(island(own, own)); g.Refusal(size) == "" {
+			size, d.Logs = size+mib/4, d.Logs+mib/8
+		}
+	}
+	if size < 50*mib || checkpoints > 10 {
+		t.Errorf("it took %d MiB, with %d checkpoints", size/mib, checkpoints)
+	}
+}
+
 func TestNoCheckpointIsHurriedThatCannotFit(t *testing.T) {
 	var g Gauge
 	g.Measured(Machine{Disk: disk.Space{Total: 100 * mib, Free: mib, Checkpoint: 10 * mib, Logs: 5 * mib}}, 10*mib)

@@ -18,7 +18,11 @@ func (n *Node) stepStandstill(now time.Duration) {
 func (n *Node) sourceAt(now time.Duration) cache.Source {
 	keeper := n.standstill.Keeper(now)
 	if keeper == "" || n.elector.Open() {
-		return n.source()
+		source := n.source()
+		if source.Whole && source.Node != n.cfg.ID {
+			n.mesh.Use(now, source.Node)
+		}
+		return source
 	}
 	source := cache.Source{Node: n.cfg.ID, Whole: true, Keeps: n.whole()}
 	if !n.whole() || !n.barrier.Tallied(n.replica.Held()) {

@@ -108,6 +108,22 @@ func TestIDsHaveALimitOfTheirOwn(t *testing.T) {
 	})
 }
 
+func TestHistoryThatHasYetToReachTheDiskDoesNotFillTheStore(t *testing.T) {
+	o := idle()
+	o.CheckpointBytes = 1 << 30
+	unjudged(t, fastTrio, o, func(b bench) {
+		for i := range 100 {
+			if i%10 == 0 {
+				b.limitStores(testLimit, "a-0", "a-1", "a-2") // as a node measures each second
+			}
+			op, _ := record.AdoptOp([]byte("photo"), record.Conflict{Value: photo("", 0).Value, Version: fmt.Sprintf("%016x-%016x-%016x-%016x", 0, 7, i+1, 0)})
+			if o := b.try("a-1", op); o.Fate != order.Saved || o.Results[0].Status != record.Applied {
+				b.t.Fatalf("loser %d: %+v", i, o)
+			}
+		}
+	})
+}
+
 func TestAMergePastTheLimitLosesNothing(t *testing.T) {
 	onSeeds(t, largeSites, idle(), func(b bench) {
 		b.limitStores(testLimit, "a-0", "a-1", "a-2", "b-0", "b-1", "b-2")
@@ -123,6 +139,50 @@ func TestAMergePastTheLimitLosesNothing(t *testing.T) {
 			}
 		}
 		b.save("b-1", record.Op{Kind: record.Del, Key: []byte("a0")})
+	})
+}
+
+func TestOutgrownHubsLeaveTheDutiesToKeepers(t *testing.T) {
+	onSeeds(t, sixInASite, idle(), func(b bench) {
+		hubs := b.machines[:3]
+		b.limitStores(4*testLimit, "a-3", "a-4", "a-5")
+		for _, m := range hubs {
+			b.Kill(m, false)
+			b.Run(8 * time.Second)
+		}
+		b.awaitKeepers(20*time.Second, "a-3", "a-4", "a-5")
+		for i := range 40 {
+			b.save("a-5", photo("photo", i))
+		}
+		b.startAll(scenario.DiskEmpty, hubs...)
+		for _, m := range hubs {
+			m.Node.Measured(room.Machine{Store: testLimit / 8})
+		}
+		b.Run(10 * time.Second)
+		for i := range 20 {
+			b.save("a-0", photo("more", i))
+		}
+		b.expectSettled(b.Machine("a-3"))
+	})
+}
+
+func TestANewHubThatIsStillCopyingFailsNoWriteOfACache(t *testing.T) {
+	unjudged(t, strings.Replace(siteOfSeven, "loss: 0.02, mbit: 200", "loss: 0, mbit: 20", 1), idle(), func(b bench) {
+		b.killAll(b.machines[0])
+		b.Run(25 * time.Second)
+		random := rand.NewChaCha8([32]byte{})
+		for i := range 400 {
+			op := photo("photo", i)
+			_, _ = random.Read(op.Value)
+			b.save("a-1", op)
+		}
+		b.Run(6 * time.Second)
+		b.startAll(scenario.DiskEmpty, b.machines[0])
+		for end := b.now + 4*time.Second; b.now < end; {
+			if o := b.try("a-6", setOp("k", "v")); o.Fate != order.Saved {
+				b.t.Fatalf("%+v%s", o, b.Describe())
+			}
+		}
 	})
 }
 

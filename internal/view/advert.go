@@ -114,7 +114,7 @@ func (a *Advert) edge(i int, b *Advert) (l Link, ok bool) {
 // sameRoutes reports whether b gives the same trees as a.
 func (a *Advert) sameRoutes(b *Advert) bool {
 	return a.Site == b.Site && a.RAM == b.RAM && a.Standing == b.Standing && a.DiskOK == b.DiskOK && a.Cache == b.Cache &&
-		slices.Equal(a.Links, b.Links)
+		a.Room.Outgrown == b.Room.Outgrown && slices.Equal(a.Links, b.Links)
 }
 
 // urgentAfter reports whether a, following old, announces something or has lost a link.

@@ -40,12 +40,22 @@ type plan struct {
 	wanted       []*node
 	dialAt       time.Duration
 	remoteRedial time.Duration
+
+	usedUntil map[string]time.Duration // see Use
+}
+
+// Use keeps a link that carries this node's commands from being closed as spare, until their answers have had time to come.
+func (m *Mesh) Use(now time.Duration, peer string) {
+	if m.plan.usedUntil == nil {
+		m.plan.usedUntil = map[string]time.Duration{}
+	}
+	m.plan.usedUntil[peer] = now + releaseAfter
 }
 
 func (p *plan) schedule() { p.at = p.last + planGap }
 
 // wants reports whether two members should have a link. Rank alone decides, so
-// no link moves when a standing changes. Only if every hub's disk has failed are there more, so that a host finds a standby.
+// no link moves when a standing changes. Only if no hub has a working disk and room for the store are there more, so that a host finds a standby.
 func wants(a, b *Advert, places []place) bool {
 	p, q := places[a.slot], places[b.slot]
 	best, worst := min(p.inCell, q.inCell), max(p.inCell, q.inCell)
@@ -149,13 +159,13 @@ func (m *Mesh) release(now time.Duration, nb *neighbour) {
 		return
 	}
 	nb.neededAt = now
-	if nb.released = m.spare(nb); nb.released {
+	if nb.released = m.spare(now, nb); nb.released {
 		m.send(nb, []byte{kindRelease})
 	}
 }
 
 func (m *Mesh) hearRelease(now time.Duration, nb *neighbour) {
-	if m.spare(nb) {
+	if m.spare(now, nb) {
 		nb.released = true
 		m.links.Close(now, nb.node.id)
 	}
@@ -165,10 +175,10 @@ func (m *Mesh) hearRelease(now time.Duration, nb *neighbour) {
 // inside their cell, or join their two cells. Every node orders edges alike, and
 // no edge is spare because of a worse one, so any number can close together and
 // leave the view whole.
-func (m *Mesh) spare(nb *neighbour) bool {
+func (m *Mesh) spare(now time.Duration, nb *neighbour) bool {
 	g := m.view.graph
 	places := g.places()
-	if !nb.node.member {
+	if !nb.node.member || now < m.plan.usedUntil[nb.node.id] {
 		return false
 	}
 	self, peer := g.bySlot[m.self.slot], g.bySlot[nb.node.slot]

@@ -98,13 +98,13 @@ type place struct {
 	cell   int32 // from 1
 	inCell int32 // rank in the cell
 	inSite int32 // rank in the site
-	sound  bool  // it is the best of its cell whose disk works
+	sound  bool  // it is the best of its cell whose disk works, or the best of those with room for the store
 }
 
 func (g *graph) arrange() []place {
 	places := make([]place, len(g.bySlot))
 	var cellSizes []int32
-	hasSound := map[int32]bool{}
+	hasSound, hasRoomy := map[int32]bool{}, map[int32]bool{}
 	siteSizes := map[string]int32{}
 	for rank, a := range g.members {
 		p := &places[a.slot]
@@ -117,8 +117,8 @@ func (g *graph) arrange() []place {
 				func(_, to *Advert) { places[to.slot].cell = cell })
 		}
 		p.rank, p.inCell, p.inSite = int32(rank), cellSizes[p.cell-1], siteSizes[a.Site]
-		if a.DiskOK && !hasSound[p.cell] {
-			p.sound, hasSound[p.cell] = true, true
+		if a.DiskOK && (!hasSound[p.cell] || !hasRoomy[p.cell] && !a.Room.Outgrown) {
+			p.sound, hasSound[p.cell], hasRoomy[p.cell] = true, true, !a.Room.Outgrown
 		}
 		cellSizes[p.cell-1]++
 		siteSizes[a.Site]++

@@ -81,6 +81,7 @@ func TestAThreeWaySplitHealsInEveryOrder(t *testing.T) {
 				b.Do("{do: split, sides: " + first + "}")
 				b.Run(3 * time.Second)
 				b.Do("{do: heal}")
+				b.Run(2 * time.Second) // a loser that is listed in the midst of the merge stays listed
 				b.awaitValues("k", "last in b-0", "last in a-2", "last in c-1")
 			})
 		})

@@ -9,5 +9,7 @@ it comes half a round trip before any answer. A handshake with a node that is in
 
 **Test.** `TestASideElectsAsSoonAsItsSplitIsReal`. In virtual time, a split of `district` stops writes for 2.35 s, not 3.1 s.
 
+**What failed on the way.** Two hurried rounds in a mesh of 60 nodes made more writes late after a gap before a satellite. With over 12 absent nodes there is one.
+
 **Cost.** A break or a pause of the leaders of 2.2 to 3 s, which is a real split, now gives a second host, and the sides then stay apart for 3 s. So does a break of 1.8 to 2 s that ends on a satellite.
 In a large mesh a round of probes is bound by its rate, so a lone pair that could bridge the break has 1.3 s to meet, not 2.3 s.

@@ -31,7 +31,7 @@ const (
 const (
 	// sweepPeriod is the time in which every absent node is dialled, unless they are very many.
 	sweepPeriod = 1500 * time.Millisecond
-	// SweptAfter is how long after a loss that has been done twice. The sweeps hurry until then, within their rates.
+	// SweptAfter is how long after a loss that has been done at least once. The sweeps hurry until then, within their rates.
 	SweptAfter = 1300 * time.Millisecond
 	// Most breaks are short, so a peer is dialled often for this long after its link fails.
 	lostLength = 3 * time.Second
@@ -186,7 +186,10 @@ func (m *Mesh) probe(now time.Duration) {
 		}
 		period := s.period
 		if period == sweepPeriod && now-p.lostAt < SweptAfter {
-			period = SweptAfter * 9 / 20
+			// Two rounds by every node of a large side would fill a thin path just as it comes up.
+			if period = SweptAfter * 9 / 10; len(s.nodes) <= fewAbsent {
+				period /= 2
+			}
 		}
 		if s.at == never {
 			// A random start keeps a site's nodes from all dialling the same one.

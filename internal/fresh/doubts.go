@@ -54,6 +54,13 @@ func (d *doubts) ofOthers(now time.Duration, s *absences, o *epoch.Opening) bool
 	return slices.ContainsFunc(d.unsealed, func(r Rival) bool { return !s.split(now, r.Node) && r.Epoch != o.Epoch && !o.Knows(r.Epoch) })
 }
 
+// ofMissed is ofOthers for the nodes that are out of the view.
+func (d *doubts) ofMissed(now time.Duration, s *absences, o *epoch.Opening) bool {
+	return slices.ContainsFunc(d.unsealed, func(r Rival) bool {
+		return s.missed(now, r.Node) && !r.Epoch.None() && r.Epoch != o.Epoch && !o.Knows(r.Epoch)
+	})
+}
+
 // sees reports whether a host, which has nobody's word to take, knows its island.
 func (d *doubts) sees(now time.Duration, s *absences) bool {
 	return d.blindFrom == never || now >= d.blindFrom+splitAfter && !s.missesAny(now)

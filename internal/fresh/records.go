@@ -43,13 +43,15 @@ func (b *Barrier) name(at time.Duration, records frontier.Frontier) {
 }
 
 // excuse takes records from across a real split, and those of them that strangers bring.
-// A node that had no whole island of its own has no other side.
+// A node that had no whole island of its own has no other side. And while a rival from a short
+// break is away again, its writes cannot be told from the rest: anyone may have fetched them.
 func (b *Barrier) excuse(now time.Duration, foreign, ofStrangers frontier.Frontier) {
 	if !b.absent.split(now, b.last.Epoch.Host) { // whoever brings them, this side's own host saved them
 		b.name(never, foreign.Intersect(b.last.Own()).Minus(b.named))
 	}
 	foreign = foreign.Minus(b.named.Minus(b.waived)) // this side has those, or had them a moment ago
-	if !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
+	carried := b.voidFrom != forever && b.doubts.ofMissed(now, &b.absent, b.opening)
+	if carried || !b.vouched || !b.lineage && !b.Proved() || b.opening.Partial != nil {
 		b.name(never, foreign)
 		return
 	}

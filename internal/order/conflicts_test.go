@@ -168,3 +168,18 @@ func TestALoserStaysUntilItIsResolvedOrAged(t *testing.T) {
 }
 
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+func TestTheNextWriteDoesNotArchiveALoserThatHasAgedUnderAnotherWinner(t *testing.T) {
+	strays, hq, camp := newIsland(t, 3), newIsland(t, 2), newIsland(t, 1)
+	camp.do(set("k", "35"))
+	hq.do(set("k", "38"))
+	hq.learn(camp)
+	hq.expect("k", "38", "35")
+	hq.do(record.ExpireOp(hq.written().Union(camp.written())))
+	hq.expect("k", "38")
+	strays.do(set("k", "39"))
+	hq.learn(strays)
+	hq.expect("k", "39", "38")
+	hq.do(set("k", "40"))
+	hq.expect("k", "40", "38")
+}

@@ -199,11 +199,14 @@ func (s *sequencer) run(st *step) record.Result {
 		return record.Result{}
 	}
 	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
-	state, hidden, result := state.Apply(st.op, w)
-	if result.Status != record.Applied || st.op.Kind == record.Incr {
-		state = state.Clone() // these keep some of the old state, which is on loan
+	next, hidden, result := state.Apply(st.op, w)
+	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back
+		hidden = state.Without(s.store.Horizon()).Losing()
 	}
-	s.add(st.op.Key, state, hidden)
+	if result.Status != record.Applied || st.op.Kind == record.Incr {
+		next = next.Clone() // these keep some of the old state, which is on loan
+	}
+	s.add(st.op.Key, next, hidden)
 	return result
 }
 

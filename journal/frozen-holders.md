@@ -6,13 +6,19 @@
 
 **Cause.** Records that are out of reach for 2 s are waived, and a frozen node is out of reach.
 
-**No whole fix exists.** Take a far site F, and two runs that are the same up to a time T.
+**No fix exists while an `OK` waits for only one site.** Take a far site F, and two runs that are the same up to a time T.
 
 1. At T the host and the standby save `SET beds 9` and answer `OK`. Both freeze before a packet about it has left their site.
 2. At T nobody writes, and the link to F is cut for an hour.
 
 F gets the same packets in both: all up to T, and none after. A write is saved by two nodes of one site, so nothing need leave it first. In run 2, F is an island, and must serve `beds` within 5 s. So it does in run 1.
-To refute this, show a packet that reaches F in only one of the runs. Only an `OK` that waited for every site would make one, and then no write could be saved in a split.
+
+**It is a trade, and no impossibility.** This page first said that no fix exists. A model-run tester tried to refute that. It found no packet that reaches F in only one run, but named two other write paths. Neither was built or run.
+
+| Change | What it closes | Price |
+|---|---|---|
+| Hold each `OK` until every site has the batch, or that site's 2 s have run out | All: run 1 gives no `OK`. A split costs one wait of about 2 s | The farthest round trip on every write, and a thin link paces the whole island |
+| Put the standby on another site than the host | The freeze or loss of one site no longer takes both holders. With two sites that is the case's scene | One link's round trip on every write |
 
 **The part that was fixed** is [a cache that leaves its keepers](moved-cache-served-what-it-knew-was-old.md): there a node knows of the debt, and its site loses nothing if it refuses.
 

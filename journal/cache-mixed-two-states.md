@@ -11,12 +11,4 @@
 
 **Tests.** `internal/cache/atomic_test.go`, and `TestOnlyAReadOfSeveralKeysAsksForOneState`.
 
-**Cost.** In a split that takes such a value's keepers away, that cache refuses `MGET` and `ATOLL.CONFLICTS` of that key until the heal.
-
-**Still open.** `GET` on that cache gives the value that it has shown, and its island gives another, until the heal. The cache cannot tell two runs apart: one in which the value was written by `SET`,
-and one in which an `MSET` wrote it with a key that the cache never read. Handing the value to its new island is right in the first. In the second it puts half an `MSET` on every keeper there.
-Dropping the value makes the key go back. Refusing it would break the same promise as differing does, and serve nobody.
-
-Precisely: a cache with site H reads `beds` as 38, and is then moved to a side C that has 35. In run 1, H ran `SET beds 38`. In run 2 it ran `MSET beds 38 cots 7`. A state does not say what was written with it,
-and a cache gets only the keys that it asks for, so it has the same bytes in both. If it hands 38 to C, then in run 2 C's keepers show half an `MSET`, or must refuse `beds` with any other key until the heal.
-If it does not, it differs from C, goes back, or refuses. To refute this, find something in the cache that differs between the runs. A mark on each state for "written alone" would be one, and would mend run 1 only.
+**Cost.** While its keeper lacks such a value, that cache refuses `MGET` and `ATOLL.CONFLICTS` of that key. In a split that lasts until [it has given the value to its island](cache-differed-from-its-island.md).

@@ -15,4 +15,6 @@
 
 **Rejected.** A floor, as for what a cache has shown. That would stop its increments too, and outlast a restart.
 
-**Still open.** A restart forgets the debt. A cache that stays with one of its keepers shares that keeper's waiver; see [frozen holders](frozen-holders.md).
+**Later.** The debt now holds [across a restart](restart-cleared-a-caches-debt.md) and [in an island with no keeper](cache-among-strays-served-old.md).
+
+**Still open.** A cache that stays with one of its keepers shares that keeper's waiver; see [frozen holders](frozen-holders.md).

@@ -12,3 +12,15 @@
 
 **Cost.** A sound keeper that crashed under load, and restarted apart from the rest of its site, gives its own apps only a plain `SET` from when they meet until the merge has brought the writes that it just missed.
 Telling the two apart would take the folder's list of its runs, and would still miss a snapshot from within a run. What a keeper serves before any witness comes cannot be helped.
+
+## A witness that restarts
+
+**Found by** reading the README's list again (`cases/disk-old-copy-witness-restarts.py`). A site is often off while a folder is put back, and a witness kept its departures only in memory.
+It now saves them, and a cache saves what is due. `TestAWitnessThatRestartsStillTellsAKeeperWithAnOldDisk` fails without that. It costs each node of the site one write of `meta` when a keeper leaves, and one when it returns.
+
+## Left open: no witness
+
+`cases/disk-old-copy-no-witness.py` is an expected failure. After a snapshot is rolled back, the keeper has the same disk and gets the same packets as one that stopped when the snapshot was taken. That one must serve.
+
+A plain copy could be told apart, and that was not built. `meta` would hold its own birth time, and a start that finds another would count as damage that lasts until a whole host or every known node is in reach.
+It would miss snapshots, copies over the old files and file systems with no birth times, and would stop any folder that was honestly moved during a split.

@@ -80,6 +80,7 @@ type Front struct {
 	arrivals
 	listing
 	errands
+	gifts   gifts
 	served  served
 	sweepAt time.Duration
 	now     time.Duration // of the last Step
@@ -92,7 +93,7 @@ type Front struct {
 	// resolved covers the writes through this node that changed a history, which no served state shows.
 	resolved  frontier.Frontier
 	inherited Bequest
-	debt      debt
+	debt      Debt
 
 	answeredAsOf time.Duration // asOf, for the answers that are being taken
 	leads        store.Leads   // of all its sources so far
@@ -288,7 +289,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt.records) == 0 && !f.anyWritingElsewhere() {
+	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.anyWritingElsewhere() {
 		f.served, f.inherited = served{limit: f.served.limit}, Bequest{}
 		f.ahead = nil
 		f.direct.Store(true)
@@ -393,7 +394,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		f.endWrite(j)
 		f.Requester.Floors.Note(j.from, j.ops, res.Outcome)
 	}
-	if res.Fate == order.Saved && !partial && f.debt.bars(j, res) {
+	if res.Fate == order.Saved && f.debt.bars(j, res) {
 		res = refusal(BelowFloor)
 	}
 	if res.Fate == order.Saved && !f.Direct() {

@@ -21,8 +21,8 @@ import (
 
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
-	// version 3 the partial epoch, and version 4 the discarded records.
-	metaVersion = 5
+	// version 3 the partial epoch, version 4 the discarded records, and version 5 the returns.
+	metaVersion = 6
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
 	// A new peer is saved within saveGap. The clock is checked against the wall
@@ -40,6 +40,7 @@ type meta struct {
 	bequest    cache.Bequest
 	partial    *epoch.Partial    // of the last epoch followed
 	discarded  frontier.Frontier // of a standby's tail; see dropped.go
+	returns    []byte            // see encodeReturns
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -56,7 +57,8 @@ func (m meta) encode() []byte {
 	b = m.bequest.Append(m.clock.Append(wire.AppendUint(b, m.epochFloor)))
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
-	if b = wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.peers); m.upgrade.Stamp != 0 {
+	b = wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns)
+	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
 		b = m.upgrade.Append(b)
 	}
 	return b
@@ -91,6 +93,9 @@ func parseMeta(data []byte) (meta, error) {
 	}
 	if version > 4 {
 		m.discarded = frontier.Read(r)
+	}
+	if version > 5 {
+		m.returns = r.Bytes()
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -170,11 +175,12 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.clock = fresh.Saved{Reading: n.clock.Read(now), WallError: n.clock.WallError(now), Boot: n.env.Boot, At: now}
 	}
 	m.ran = now - n.ageing.startedAt
-	if m.debt = nil; m.Joined {
-		m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held()).Minus(n.barrier.Void())
-	}
-	m.bequest = n.bequest(now)
-	changed = changed || !slices.Equal(m.debt, n.meta.debt) || !slices.Equal(m.bequest.Records, n.meta.bequest.Records)
+	m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held()).Minus(n.barrier.Void())
+	m.bequest, m.returns = n.bequest(now), n.encodeReturns()
+	// A cache's debt grows with every write. It matters if the cache starts among other keepers, so mostly in a split.
+	debtPresses := m.Joined || n.view.Absent > 0 && m.ran-n.meta.ran >= fresh.MaxAge-saveGap/2
+	changed = changed || debtPresses && !slices.Equal(m.debt, n.meta.debt) ||
+		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
 	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()

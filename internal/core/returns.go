@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ type departure struct {
 // noteReturns takes the next view, before the barrier does.
 func (n *Node) noteReturns(now time.Duration, next *view.View) {
 	if n.view == nil {
-		n.returns.left = map[string]departure{}
+		n.resumeReturns()
 		return
 	}
 	for _, was := range n.view.Members {
@@ -38,13 +39,15 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 		}
 		m := next.Member(was.ID)
 		if stays := m != nil && m.Boot == was.Boot; !stays && was.Standing == view.Ready && !was.Cache {
-			n.returns.left[was.ID] = departure{cache.Bequest{Records: n.barrier.Owed(nil), Time: n.clock.Now(now)}, was.Boot, false}
+			// What is due here need not have been due there: a node that starts in a merge owes the other side's records too.
+			shown := n.barrier.Owed(nil).Minus(fresh.Awaited(was))
+			n.returns.left[was.ID] = departure{cache.Bequest{Records: shown, Time: n.clock.Now(now)}, was.Boot, false}
 		}
 	}
 	for _, m := range next.Members {
 		switch d, away := n.returns.left[m.ID]; {
 		case !away:
-		case m.Boot == d.boot || d.told && m.Standing == view.Ready && n.view.Member(m.ID) != nil:
+		case m.Boot == d.boot || d.told && (m.Standing == view.Ready || m.Cache && next.Absent == 0) && n.view.Member(m.ID) != nil:
 			delete(n.returns.left, m.ID)
 		case slices.Contains(n.mesh.Neighbours(), m.ID):
 			d.told = true
@@ -56,6 +59,28 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 	}
 }
 
+// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, and the departures.
+func (n *Node) encodeReturns() []byte {
+	b := wire.AppendList(wire.AppendBytes(nil, n.barrier.Company()), n.front.Debt(), cache.Bequest.Append)
+	return wire.AppendList(b, slices.Sorted(maps.Keys(n.returns.left)), func(id string, b []byte) []byte {
+		d := n.returns.left[id]
+		return d.Append(wire.AppendFixed(wire.AppendBytes(b, id), d.boot))
+	})
+}
+
+// resumeReturns is the reverse. A folder of an earlier release has none of it.
+func (n *Node) resumeReturns() {
+	n.returns.left = map[string]departure{}
+	r := wire.NewReader(n.meta.returns)
+	n.barrier.ResumeCompany(r.Bytes())
+	n.front.ResumeDebt(wire.ReadList(r, cache.ReadBequest), cache.Bequest{Records: n.meta.debt, Time: n.meta.clock.Time})
+	wire.ReadList(r, func(r *wire.Reader) string {
+		id, boot := r.Text(), r.Fixed()
+		n.returns.left[id] = departure{Bequest: cache.ReadBequest(r), boot: boot}
+		return id
+	})
+}
+
 // onBequest takes a neighbour's word of this node's last run. It may have served without that word, but must not go on.
 func (n *Node) onBequest(now time.Duration, r *wire.Reader) error {
 	b := cache.ReadBequest(r)
@@ -65,9 +90,12 @@ func (n *Node) onBequest(now time.Duration, r *wire.Reader) error {
 	return r.Err()
 }
 
-// stepReturns lets go of inherited records once no node that could bring them is absent.
+// stepReturns gives the island what only this node has shown, and lets go of inherited records once no node that could bring them is absent.
 func (n *Node) stepReturns(now time.Duration) {
 	steady := n.elector.Open() && now-n.followedAt >= steadyEpoch
+	if steady && !n.retiring {
+		n.front.Give(now)
+	}
 	if len(n.front.Inherited().Records) == 0 || !steady || !n.barrier.Passable(now) {
 		return
 	}

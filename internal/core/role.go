@@ -146,8 +146,8 @@ func (n *Node) source() cache.Source {
 	switch {
 	case n.whole() && n.lease.CaughtUp() && !n.standsIn(k.keeper):
 		return own
-	// A keeper that has restarted serves through one that has caught up, if it can.
-	case n.whole() && (k.keeper == nil || k.keeper.Standing < view.Lapsed || elected != nil && elected.ID == n.cfg.ID):
+	// A keeper that has restarted serves through one that has caught up and answers reads, if it can.
+	case n.whole() && (k.keeper == nil || k.keeper.Standing < view.Lapsed || fresh.Behind(k.keeper) || elected != nil && elected.ID == n.cfg.ID):
 		return own
 	// In a merge those may all be of the other side, and lack its own side's writes. It then serves the keys that it has.
 	case n.whole() && proved && n.replica.Healthy() && k.keeper.Site != n.cfg.Site && !n.barrier.HostHolds().Covers(n.replica.Held()):

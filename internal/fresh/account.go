@@ -19,6 +19,7 @@ type Account struct {
 	Beyond frontier.Frontier
 	Behind bool // its copy answers no read until a merge has brought more
 	Alibi  Alibi
+	Awaits frontier.Frontier // a keeper lacks these records of earlier epochs, or did when its merge began
 }
 
 // Encode returns the Account as an advert carries it.
@@ -27,8 +28,8 @@ func (a Account) Encode() []byte {
 		return nil
 	}
 	b := a.Beyond.Append(a.Epoch.Append(nil))
-	if a.Behind || len(a.Alibi.Boots) > 0 { // only in a merge, so other adverts are spared the bytes
-		b = a.Alibi.append(wire.AppendBool(b, a.Behind))
+	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits) > 0 { // only in a merge, so other adverts are spared the bytes
+		b = a.Awaits.Append(a.Alibi.append(wire.AppendBool(b, a.Behind)))
 	}
 	return b
 }
@@ -38,7 +39,7 @@ func readAccount(m *view.Advert) Account {
 	r := wire.NewReader(m.Account)
 	a := Account{Epoch: epoch.Read(r), Beyond: frontier.Read(r)}
 	if r.Len() > 0 {
-		a.Behind, a.Alibi = r.Bool(), readAlibi(r)
+		a.Behind, a.Alibi, a.Awaits = r.Bool(), readAlibi(r), frontier.Read(r)
 	}
 	if r.Done() == nil {
 		return a
@@ -56,6 +57,9 @@ func (a Account) kept(o *epoch.Opening) frontier.Frontier {
 
 // Behind reports whether a member's Account says so.
 func Behind(m *view.Advert) bool { return readAccount(m).Behind }
+
+// Awaited is what a member's Account says that it awaits.
+func Awaited(m *view.Advert) frontier.Frontier { return readAccount(m).Awaits }
 
 // accounts holds this node's Account, and those of the other members.
 type accounts struct {
@@ -127,14 +131,14 @@ func (b *Barrier) Account() Account { return b.accounts.own }
 func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind bool) bool {
 	was, next := b.accounts.own, Account{}
 	if must || len(held) > 0 {
-		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now)}
+		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held)}
 	}
 	if b.Orphaned(now) {
 		next.Beyond = held
 	}
 	if next.Epoch == was.Epoch {
 		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
-		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) {
+		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) {
 			return false
 		}
 	}
@@ -142,6 +146,18 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 	b.hear(now)
 	b.review(now, now)
 	return true
+}
+
+// awaited changes only when a merge begins, grows or ends, so that adverts are few. Young records begin none.
+func (b *Barrier) awaited(held frontier.Frontier) frontier.Frontier {
+	lacks, was := b.Backlog(held), b.accounts.own.Awaits
+	if len(lacks) == 0 || b.absent.view.Self.Standing < view.Owing {
+		return nil
+	}
+	if was.Covers(lacks.Intersect(b.due.Union(b.exempt))) {
+		return was
+	}
+	return lacks
 }
 
 // Orphaned reports that the followed epoch has lost its host, and none has taken over as soon as a standby would.

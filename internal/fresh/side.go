@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/frontier"
 	"atoll/internal/view"
+	"atoll/internal/wire"
 )
 
 // A site that is cut off goes on without the due records that its keepers lacked, or it would serve nothing for
@@ -16,6 +17,25 @@ type company struct {
 	keepers []string
 	shared  frontier.Frontier
 }
+
+// Company encodes that, for the node's next run. A keeper is always with itself, and needs none.
+func (b *Barrier) Company() []byte {
+	if slices.Contains(b.side.keepers, b.self) {
+		return nil
+	}
+	return b.side.shared.Append(wire.AppendList(nil, b.side.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) }))
+}
+
+// ResumeCompany goes with Resume.
+func (b *Barrier) ResumeCompany(saved []byte) {
+	r := wire.NewReader(saved)
+	if c := (company{keepers: wire.ReadList(r, (*wire.Reader).Text), shared: frontier.Read(r)}); r.Done() == nil {
+		b.side = c
+	}
+}
+
+// Reach is all that the members are known to have.
+func (b *Barrier) Reach() frontier.Frontier { return b.reach }
 
 // noteSide takes a view whose members have accounted for all that they hold.
 func (b *Barrier) noteSide(now time.Duration) {

@@ -12,7 +12,8 @@ import (
 //
 //   - of the write of several keys that its value rests on, if the copy lacks that;
 //   - of all that came before its writes in their logs, while that is in reach;
-//   - of a gap before the writes that make up its value, even after a split.
+//   - of a gap before the writes that make up its value, even after a split;
+//   - of all that came before such a write in its log, if no merge has named that: a cache has brought the value across a split.
 //
 // A split that cuts a merge short leaves only the first, or one increment would refuse its key until the heal.
 type Tear struct {
@@ -40,6 +41,13 @@ func (g *Gate) Tear(several bool) *Tear {
 func (t *Tear) Add(key []byte, state record.State) {
 	if g := t.gate; len(g.coming)+len(g.gaps) > 0 {
 		t.ahead = t.ahead.Union(state.Past().Intersect(g.coming)).Union(state.Basis().Intersect(g.gaps))
+	}
+	if g := t.gate; g.split && !state.Within(g.known) {
+		for _, r := range state.Basis() {
+			if !g.known.Has(frontier.Dot{Origin: r.Origin, Seq: r.Last}) {
+				t.ahead = t.ahead.Union(frontier.Of(r).Minus(g.known))
+			}
+		}
 	}
 	t.dots = state.AppendContext(t.dots)
 	t.keys = append(t.keys, tornKey{key, state.Tie(), len(t.dots)})

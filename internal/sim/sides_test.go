@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"atoll/internal/drill/scenario"
 )
 
 // A keeper is away while a write falls due. Then a cache goes over to it, and has to become its standby.
@@ -25,4 +27,61 @@ func TestACacheThatChangesSidesServesNothingThatItKnowsIsOld(t *testing.T) {
 		b.neverStale(saved, 5*time.Second, "b-4")
 		b.awaitValues("k", "new")
 	})
+}
+
+// The island's own write is from before the one that the cache owes.
+func TestACacheThatJoinsOlderStraysServesNothingThatItKnowsIsOld(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.Do("{do: split, sides: [[a-5, a-6], [rest]]}")
+		b.Run(3 * time.Second)
+		b.set("a-5", "k", "old")
+		b.Run(time.Second)
+		b.set("a-0", "k", "new")
+		saved := b.now
+		b.Run(8 * time.Second)
+		b.Do("{do: split, sides: [[a-5, a-6, a-7], [rest]]}")
+		b.neverStale(saved, 10*time.Second, "a-7")
+		b.set("a-5", "since", "v")
+		b.await(5*time.Second, "it reads a key set since", func(m *Machine) bool { return m.ID != "a-7" || slices.Equal(b.values(m, "since"), []string{"v"}) })
+		b.Do("{do: heal}")
+		b.awaitValues("k", "new", "old")
+	})
+}
+
+func TestARestartDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
+	move := func(b bench) { b.Do("{do: split, sides: [[b-2, b-4], [rest]]}") }
+	for name, script := range map[string]func(b bench, m *Machine){
+		"after the move": func(b bench, m *Machine) {
+			move(b)
+			b.Run(5 * time.Second)
+			b.set("b-2", "since", "v")
+			b.Run(5 * time.Second)
+			b.Kill(m, true)
+			b.Start(m, scenario.DiskKept)
+		},
+		"in the move": func(b bench, m *Machine) {
+			b.Kill(m, true)
+			move(b)
+			b.Run(time.Second)
+			b.Start(m, scenario.DiskKept)
+			b.Run(3 * time.Second)
+			b.set("b-2", "since", "v")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, thinPair, idle(), func(b bench) {
+				b.splitWithOld("[[b-2], [rest]]")
+				b.set("a-0", "k", "new")
+				saved, m := b.now, b.Machine("b-4")
+				b.Run(8 * time.Second)
+				script(b, m)
+				b.neverStale(saved, 10*time.Second, "b-4")
+				b.wantOn([]string{"b-4"}, "since", "v")
+				b.Do("{do: heal}")
+				b.neverStale(saved, 5*time.Second, "b-4")
+				b.awaitValues("k", "new")
+			})
+		})
+	}
 }

@@ -1,0 +1,13 @@
+#!/usr/bin/env python3
+"""A keeper whose folder was put back serves a value older than it had shown, if no node in reach knows better.
+
+It returns with one cache, which was off during the write. The control leaves the keeper's disk alone.
+
+Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
+"""
+
+from lib.oldcopy import test_old_copy
+from lib.record import run
+
+if __name__ == "__main__":
+    run(lambda: test_old_copy(cache_saw_it=False))

@@ -1,0 +1,85 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/epoch"
+	"atoll/internal/frontier"
+	"atoll/internal/order"
+	"atoll/internal/record"
+)
+
+// A node never shows a key older than it has. So if a split takes away all holders of a state that it has shown, it
+// would differ from its island until the heal. It gives the island that state, in a write that changes nothing else.
+
+const (
+	// A node sends so many bytes at a time, and pauses when they are answered.
+	giftBytes = 8 << 10
+	giftPause = 200 * time.Millisecond
+	giftWait  = 2 * time.Second
+	// giftOverhead is about what a request and its answer add to a key and its state.
+	giftOverhead = 64
+	// noVersion is a version that no state has.
+	noVersion = "-"
+)
+
+type gifts struct {
+	// The keys were listed for this epoch, these records and this time.
+	epoch epoch.Epoch
+	lost  frontier.Frontier
+	since int64
+
+	keys   []string
+	open   int // requests
+	lookAt time.Duration
+}
+
+// Give is to be called while the followed epoch is steady. It sends nothing unless this node has shown
+// records that no member has, so a change of keeper inside an island costs no write.
+func (f *Front) Give(now time.Duration) {
+	g := &f.gifts
+	if now < g.lookAt || g.open > 0 || f.Direct() || !f.Barrier.Passable(now) {
+		return
+	}
+	g.lookAt = now + giftPause
+	o := f.Barrier.Following()
+	has := f.Barrier.Reach().Union(o.Own())
+	lost := f.seen.Load().Minus(has)
+	// A key is read only if it was set after the debt, or in the island with no keeper. That wins over an older state.
+	since, b := f.debt.before(), f.raise(&job{})
+	barred := !has.Covers(b.floor)
+	if o.Partial != nil {
+		since, barred = max(since, o.Partial.Since), barred && b.floorTime >= o.Partial.Since
+	}
+	if len(lost) == 0 || barred { // below its floor, it shows nothing
+		*g = gifts{lookAt: g.lookAt}
+		return
+	}
+	if g.epoch != o.Epoch || !g.lost.Covers(lost) || since < g.since {
+		g.epoch, g.lost, g.since = o.Epoch, lost, since
+		g.keys = slices.DeleteFunc(f.served.keys(), func(key string) bool {
+			state, _, _ := f.served.get([]byte(key))
+			return state.Within(has) || state.Stamp() < since
+		})
+	}
+	for size := 0; size < giftBytes && len(g.keys) > 0; g.keys = g.keys[1:] {
+		key := g.keys[0]
+		state, _, _ := f.served.get([]byte(key))
+		size += len(key) + state.Size() + giftOverhead
+		f.give(now, key)
+	}
+}
+
+// give sends a delete whose condition must fail. Like any write, it carries what was shown of its key.
+func (f *Front) give(now time.Duration, key string) {
+	g := &f.gifts
+	g.open++
+	op := record.Op{Kind: record.Del, Key: []byte(key), Cond: record.IfVersion, Match: []byte(noVersion)}
+	f.Write(now, &order.Request{Ops: []record.Op{op}, Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
+		g.open, g.lookAt = g.open-1, f.now+giftPause
+		if o.Fate != order.Saved && o.Reason != noKeeper && o.Reason != order.TooLarge {
+			g.keys, g.lookAt = append(g.keys, key), f.now+giftWait
+		}
+	}})
+}

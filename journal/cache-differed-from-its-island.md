@@ -1,0 +1,26 @@
+# A cache gave other values than its island until the heal
+
+**Found by** a model-run tester of merges (`cases/merge-cache-differs-from-island.py`).
+
+**How it showed.** A cache read `beds` as 38, and moved to a side that had 35. It gave 38, and the others 35, for the whole split.
+
+**Cause.** A cache joins each answer with what it has shown, and told nobody.
+
+**A wrong argument.** This was recorded as unfixable: the cache cannot tell a `SET` from part of an `MSET`, so handing the value over might put half an `MSET` on every keeper. A model-run tester of the core refuted that.
+The cache need not tell. A value names its tie, and keepers refuse to read it with other keys while they lack that record. The tester showed it on the unchanged program, with a `SET NX` that fails and so only carries the state.
+
+**Fix.** The cache sends such a write itself (`internal/cache/gifts.go`), once the epoch is 2 s old, for each state that it has shown and no member has.
+
+Two things keep that small. Records that any member has are left to the feed, so a change of keeper inside an island sends nothing. And a state from before the cache's
+[debt](moved-cache-served-what-it-knew-was-old.md) is left out, since the cache answers only for keys that have been set since. What is left is usually the last seconds' writes. It goes at up to 40 KiB/s for each cache, and again in each new epoch of the split.
+
+**On the way.** The tie is not enough. After `SET cots 7` and `SET beds 38`, a cache that had read only `beds` made its new island's `MGET` give 38 beside the old `cots`. An app's write through that cache could already do so.
+A value that rests on a record which the copy lacks, and no merge has named, is now ahead of all before it in that log (`internal/fresh/tear.go`).
+Sparing a read that has every such record's key itself was tried, and deleted: even in the case's two writes it spared nothing.
+
+**Not taken.** Sending a state only when a read is mended. That costs less, but the island would then agree only after someone had read the key on that cache.
+
+**Tests.** `gifts_test.go` in `sim`. Four fail without the fix, and the fifth requires that losing three keepers causes no write.
+
+**Cost.** All nodes of the island refuse to read such a key with others until it is set again or the heal. Each can be read alone. If its value is part of an `MSET`, a backup names it.
+A keeper that restarts after a merge was cut short no longer knows what that merge had named, so it does the same for the keys that were ahead of it.

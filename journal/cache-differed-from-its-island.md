@@ -23,4 +23,4 @@ Sparing a read that has every such record's key itself was tried, and deleted: e
 **Tests.** `gifts_test.go` in `sim`. Four fail without the fix, and the fifth requires that losing three keepers causes no write.
 
 **Cost.** All nodes of the island refuse to read such a key with others until it is set again or the heal. Each can be read alone. If its value is part of an `MSET`, a backup names it.
-A keeper that restarts after a merge was cut short no longer knows what that merge had named, so it does the same for the keys that were ahead of it.
+A node saves what a merge has named, or after a restart it would do the same for keys that were ahead of a merge that was cut short; an older test caught that. A keeper that makes a new copy in such a split still does.

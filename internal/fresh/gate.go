@@ -83,7 +83,7 @@ func (l *Lease) setGate(b *Barrier, held frontier.Frontier) {
 	if listed := l.lists.Records().Minus(held).Minus(b.opening.Own()); len(listed)+len(l.holes) > 0 || b.parted() {
 		late := listed.Intersect(b.Unexcused()).Minus(b.waived)
 		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), l.holes.Minus(b.reach).Minus(b.exempt), b.parted(),
-			held.Union(b.opening.Own()).Union(b.exempt)}
+			held.Union(b.opening.Own()).Union(b.unmerged())}
 	}
 	if !g.equal(l.Gate()) {
 		l.gate.Store(g)

@@ -14,25 +14,31 @@ import (
 
 // A company is the keepers that a node was last with, and the debt that it shared with them.
 type company struct {
-	keepers []string
-	shared  frontier.Frontier
+	keepers  []string
+	shared   frontier.Frontier
+	unmerged frontier.Frontier // were exempt in an earlier run
 }
 
-// Company encodes that, for the node's next run. A keeper is always with itself, and needs none.
+// Company encodes that, for the node's next run. A keeper is always with itself, and needs no list.
 func (b *Barrier) Company() []byte {
-	if slices.Contains(b.side.keepers, b.self) {
-		return nil
+	c := b.side
+	if slices.Contains(c.keepers, b.self) {
+		c = company{}
 	}
-	return b.side.shared.Append(wire.AppendList(nil, b.side.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) }))
+	saved := wire.AppendList(nil, c.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) })
+	return b.unmerged().Append(c.shared.Append(saved))
 }
 
 // ResumeCompany goes with Resume.
 func (b *Barrier) ResumeCompany(saved []byte) {
 	r := wire.NewReader(saved)
-	if c := (company{keepers: wire.ReadList(r, (*wire.Reader).Text), shared: frontier.Read(r)}); r.Done() == nil {
+	if c := (company{wire.ReadList(r, (*wire.Reader).Text), frontier.Read(r), frontier.Read(r)}); r.Done() == nil {
 		b.side = c
 	}
 }
+
+// unmerged is what merges of this run or an earlier one have named, and have yet to bring.
+func (b *Barrier) unmerged() frontier.Frontier { return b.exempt.Union(b.side.unmerged.Minus(b.due)) }
 
 // Reach is all that the members are known to have.
 func (b *Barrier) Reach() frontier.Frontier { return b.reach }
@@ -43,7 +49,7 @@ func (b *Barrier) noteSide(now time.Duration) {
 		return
 	}
 	v := b.absent.view
-	b.side = company{b.side.keepers[:0], b.due.Minus(b.reach)}
+	b.side = company{b.side.keepers[:0], b.due.Minus(b.reach), b.side.unmerged}
 	for _, m := range v.Members {
 		if m.Standing >= view.Owing && (m == v.Self || !b.absent.split(now, m.ID)) {
 			b.side.keepers = append(b.side.keepers, m.ID)

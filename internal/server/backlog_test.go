@@ -1,11 +1,13 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 )
 
 const briefTimeout = 500 * time.Millisecond
+
+// slowdown stretches the times within which a test has the node work through much data.
+var slowdown time.Duration = 1
 
 // heavy marks a test that moves too much data against the clock for the race detector.
 func heavy(t *testing.T) {
@@ -110,7 +115,8 @@ func TestRefusalsThatAreNotReadTakeLittleMemory(t *testing.T) {
 	f.server.buffered.Add(maxBufferedBytes + 1) // as if other connections held it
 	defer f.server.buffered.Add(-maxBufferedBytes - 1)
 	const n = 600_000
-	c.SetWriteDeadline(time.Now().Add(3 * time.Second))
+	c.SetReadDeadline(time.Now().Add(20 * time.Second * slowdown))
+	c.SetWriteDeadline(time.Now().Add(3 * time.Second * slowdown))
 	if _, err := c.Write(bytes.Repeat(encode("GET "+key), n)); err != nil {
 		t.Fatal(err)
 	}
@@ -122,6 +128,19 @@ func TestRefusalsThatAreNotReadTakeLittleMemory(t *testing.T) {
 	if replies := bytes.Count(all, []byte("$20\r\n")) + bytes.Count(all, []byte("\r\n-")); replies != n {
 		t.Errorf("got %d replies", replies)
 	}
+}
+
+// dialPastStalls gives a client that the node does not doubt after a stall of the test's own process; see doubtAfterStall.
+func (f *fake) dialPastStalls(t *testing.T) *client {
+	f.dial().script("PING", "+PONG") // so the server is running
+	ours, theirs := connectedSockets(t)
+	sock, _ := newSocket(ours, time.Minute)
+	c := newConn(f.server, sock, -1)
+	c.askedAt = f.Now() + time.Hour
+	var serving sync.WaitGroup
+	serving.Go(c.serve)
+	t.Cleanup(func() { theirs.Close(); serving.Wait() })
+	return &client{t, theirs, bufio.NewReader(theirs)}
 }
 
 // Each of these takes several timeouts.
@@ -138,11 +157,13 @@ func TestAStreamIsSlowedAndNotRefused(t *testing.T) {
 		{"a client that reads", "INCR " + pad, "", 60 * maxQueued, DefaultTimeout / 50, DefaultTimeout},
 	} {
 		t.Run(stream.name, func(t *testing.T) {
+			input := append(bytes.Repeat(encode(stream.command), stream.n), stream.end...) // before any clock runs
 			t.Parallel()
-			f := start(t, Config{Timeout: stream.timeout})
-			f.slowly(stream.gap)
-			c := f.dial()
-			go c.Write(append(bytes.Repeat(encode(stream.command), stream.n), stream.end...))
+			f := start(t, Config{Timeout: stream.timeout * slowdown})
+			f.slowly(stream.gap * slowdown)
+			c := f.dialPastStalls(t)
+			c.SetDeadline(time.Now().Add(20 * time.Second * slowdown))
+			go c.Write(input)
 			if got := c.tally(stream.n); got[":"]+got["+OK"] != stream.n {
 				t.Error(got)
 			}

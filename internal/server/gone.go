@@ -100,7 +100,7 @@ func (c *conn) handOver(r *order.Request, arrived time.Duration) {
 	gone, unsure := c.judgeLeaving(arrived)
 	machine, quietSince := c.app()
 	if gone || unsure && s.rivals.overtook(machine, r.Ops, c.id, quietSince) {
-		r.Done(order.Outcome{Fate: order.Refused, Reason: "the client closed the connection before the write could start"})
+		r.Done(order.Outcome{Fate: order.Refused, Reason: "the client may have given up before the write could start"})
 		return
 	}
 	if c.mayUndoReplacement(r.Ops, machine, quietSince, arrived) {

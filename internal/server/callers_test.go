@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net"
@@ -55,27 +56,70 @@ func TestAWriteThroughTheDoorStartsOnlyWhileItsCallerWaits(t *testing.T) {
 
 // The node gets the write and the end of the input together, and cannot tell whether the client still reads.
 func TestAWriteThatComesWithItsClientsCloseStartsUnlessItsKeyWasWrittenMeanwhile(t *testing.T) {
-	for _, c := range []struct{ before, meanwhile, write, want string }{
-		{"SET k 1", "SET other 1", "SET k 2", "+OK"},
-		{"PING", "INCR k", "INCR k", ":2"},
-		{"PING", "SET k 1", "SET k 2", "-TRYAGAIN"},
-		{"PING", "SET k 1", "INCR k", "-TRYAGAIN"},
-		{"PING", "INCR k", "MSET other 1 k 2", "-TRYAGAIN"},
+	for _, c := range []struct{ before, meanwhile, write, want, value string }{
+		{"SET k 1", "SET other 1", "SET k 2", "+OK", "2"},
+		{"PING", "INCR k", "INCR k", ":2", "2"},
+		{"PING", "SET k 1", "SET k 2", "-TRYAGAIN", "1"},
+		{"PING", "SET k 1", "INCR k", "-TRYAGAIN", "1"},
+		{"PING", "INCR k", "MSET other 1 k 2", "-TRYAGAIN", "1"},
 	} {
-		f := start(t, Config{})
-		app := f.dial()
-		app.script(c.before, "...")
-		ours, theirs := connectedSockets(t)
-		sock, _ := newSocket(ours, time.Minute)
-		closing := newConn(f.server, sock, -1)
-		app.script(c.meanwhile, "...")
-		sendWithClose(theirs, c.write)
-		closing.serve()
-		if reply, _ := io.ReadAll(theirs); !bytes.HasPrefix(reply, []byte(c.want)) {
-			t.Errorf("%+v: got %q", c, reply)
+		for _, how := range []string{"its side", "wholly", "at the door"} {
+			t.Run(c.meanwhile+", "+c.write+", "+how, func(t *testing.T) {
+				f := start(t, Config{})
+				app := f.dial()
+				app.script(c.before, "...")
+				ours, theirs := connectedSockets(t)
+				var serve func() (reply []byte)
+				if how == "at the door" {
+					serve = f.throughDoor(t, ours, c.write)
+				} else {
+					sock, _ := newSocket(ours, time.Minute)
+					closing := newConn(f.server, sock, -1)
+					serve = func() []byte {
+						closing.serve()
+						reply, _ := io.ReadAll(theirs)
+						return reply
+					}
+				}
+				app.script(c.meanwhile, "...")
+				sent := time.Now()
+				if sendWithClose(theirs, c.write); how != "its side" {
+					theirs.Close()
+				}
+				reply := serve()
+				if c.value == "2" && time.Since(sent) > longSilence-briefBurst {
+					t.Skip("the test stood still for so long that the node may call the write abandoned")
+				}
+				if how != "wholly" && !bytes.HasPrefix(reply, []byte(c.want)) {
+					t.Errorf("got %q", reply)
+				}
+				app.script("GET k", c.value)
+			})
 		}
 	}
 }
+
+// throughDoor accepts a client of the HTTP port. The function that it gives runs that client's write.
+func (f *fake) throughDoor(t *testing.T, accepted *net.TCPConn, command string) func() (reply []byte) {
+	outer, _ := Callers{Listener: oneClient{conn: accepted}}.Accept()
+	return func() []byte {
+		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer inner.Close()
+		_, _ = inner.Write(encode(command))
+		reply, _ := bufio.NewReader(inner).ReadBytes('\n')
+		return reply
+	}
+}
+
+type oneClient struct {
+	net.Listener
+	conn net.Conn
+}
+
+func (l oneClient) Accept() (net.Conn, error) { return l.conn, nil }
 
 func TestAWriteThatTheNetworkHeldUntilItsClientLeftDoesNotStart(t *testing.T) {
 	f := start(t, Config{})

@@ -1,6 +1,6 @@
 # A backup failed in a merge of over 70 s
 
-**Found by** a model-run tester, as a lead from the code.
+**Found by** a model-run tester, as a lead from the code. With 11 MB behind a link of 1 Mbit/s, a backup failed after 70 s. It now ends well after 111 s.
 
 **Cause.** The command waited a minute for the merge, and then went on with a warning. But a node refuses listings once a merge is 25 s old, so the backup failed with `STALE` after its 10 s of retries.
 

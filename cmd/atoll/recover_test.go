@@ -24,4 +24,5 @@ func TestAMeshOfEmptiedNodesPointsToRecover(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "no keeper")
 	})
 	u.expectFailure("atoll recover", "restore", file, "--retry-for", "1s")
+	u.expectFailure("atoll recover", "import", fileWith(t, "beds.csv", "key,value\nbeds,12\n"), "--retry-for", "1s")
 }

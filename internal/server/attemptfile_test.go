@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,6 +99,41 @@ func TestAPipelineThatAStopCutsIsKnownToTheNextProcess(t *testing.T) {
 	next := afterKill(t, dir)
 	next.dial().script("INCR a", "-UNCERTAIN w:resent ...", "INCR b", "-UNCERTAIN w:resent ...", "INCR c", ":1")
 	next.dial().script("INCR whole", ":1")
+}
+
+// The node cannot tell where one pipeline ended, so the next process must know each of the parts as a start.
+func TestAStopThatCutsAConnectionsSecondPipelineLeavesItsStart(t *testing.T) {
+	const parts = 3 * startsPerSlot
+	part := func(i int) (commands []string) {
+		for j := range wholeBytes / 16 {
+			commands = append(commands, fmt.Sprintf("INCR %d:%d", i, j))
+		}
+		return commands
+	}
+	dir := t.TempDir()
+	f := start(t, Config{Folder: folderAt(t, dir), Timeout: time.Minute})
+	cut := f.dial()
+	for i := range parts {
+		cut.send(part(i)...)
+		cut.tally(len(part(i)))
+	}
+	cut.Write(append(encode("INCR last"), "*2\r\n"...))
+	cut.expect(":1")
+	f.server.each((*conn).stop)
+	cut.expect("EOF")
+	f.server.attempts.file.flush()
+
+	for second := range parts {
+		var again []string
+		for i := second; i < parts; i++ {
+			again = append(again, part(i)...)
+		}
+		c := afterKill(t, dir).dial()
+		c.send(append(again, "INCR last")...)
+		if got := c.tally(len(again) + 1); got[":"] > 0 {
+			t.Errorf("a resend from part %d got %v", second, got)
+		}
+	}
 }
 
 // awaitSaved waits until a kill would leave something, or nothing.

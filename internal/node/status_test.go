@@ -51,9 +51,11 @@ func TestTheStatusNamesASeedThatDoesNotResolve(t *testing.T) {
 }
 
 func TestASiteThatIsSlowToReportLeavesTimeForTheStatus(t *testing.T) {
-	l, o := observed(t)
+	booted, o := observed(t)
 	synctest.Test(t, func(t *testing.T) {
-		o.turn, l.inbox.bell = make(chan struct{}, 1), make(chan struct{}, 1)
+		l := &loop{inbox: newMailbox[func(time.Duration)]()} // whose bell no socket rings
+		l.seedErr.Store(booted.seedErr.Load())
+		o.loop, o.turn = l, make(chan struct{}, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), surveyWait/2)
 		defer cancel()
 		go func() { // the loop

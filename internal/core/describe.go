@@ -30,6 +30,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	s.HeldOff = n.mesh.HeldOff(now)
 	s.StoreFull = n.room.refusal
 	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()
+	s.DeadPaths, s.ThinPaths = n.view.BadPaths()
 	s.Sites = status.SitesOf(s.Nodes)
 	if r := n.refusal; r.cause != nil && now-r.at < refusalShown {
 		s.Obstacles = []string{fmt.Sprintf("at %v, %v", r.by, r.cause)}

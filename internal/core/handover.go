@@ -14,6 +14,8 @@ const drainLimit = 250 * time.Millisecond
 // A handover is a change of epoch for a polite stop. Over a long link, a write that met
 // one would run out of time if it had to wait for the last epoch's tail and the next one's proof.
 type handover struct {
+	incumbency incumbency
+
 	drains     *order.Host
 	drainsFrom time.Duration
 	orderly    bool // the followed epoch began with one, so writes need not wait for its proof

@@ -111,6 +111,7 @@ func (n *Node) announce(now time.Duration) {
 		standing = view.Owing // when no node is ready, the host must still be one that can order writes
 	}
 	n.stepFitness(now, grace)
+	n.mesh.AnnounceBid(n.bid(now))
 	n.mesh.AnnounceState(n.folderState())
 	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now)})
 	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || leaving)

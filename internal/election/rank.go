@@ -9,7 +9,27 @@ import (
 // Host is the node that a view elects: the best-ranked of the members with the
 // best standing, and before all one with a neighbour that could stand by. It is nil if no member has both a working
 // disk and a place in the mesh. Nodes with the same view name the same host, with no vote.
-func Host(v *view.View) *view.Advert {
+// A ready incumbent comes before the others that are ready.
+func Host(v *view.View) *view.Advert { return elect(v, true) }
+
+// Heir is whom a view would elect if it had no incumbent.
+func Heir(v *view.View) *view.Advert { return elect(v, false) }
+
+// claim is a member's standing, raised for what thin links make of it.
+func claim(v *view.View, m *view.Advert, incumbents bool) view.Standing {
+	claim := m.Standing
+	if incumbents && m.Bid == view.Incumbent && claim == view.Ready {
+		claim++
+	}
+	// From the other side most writes would cross a link that cannot carry them. That may also be why this one has lapsed.
+	if m.Standing >= view.Owing && !m.Cache && m.Bid != view.Adrift && v.OnWideSide(m) {
+		claim += view.Ready
+	}
+	return claim
+}
+
+func elect(v *view.View, incumbents bool) *view.Advert {
+	standing := func(m *view.Advert) view.Standing { return claim(v, m, incumbents) }
 	sound := func(l view.Link) bool {
 		peer := v.Member(l.Peer)
 		return peer != nil && peer.DiskOK
@@ -17,10 +37,10 @@ func Host(v *view.View) *view.Advert {
 	var best *view.Advert
 	bestPaired := false
 	for _, m := range v.Members { // best rank first
-		if !m.DiskOK || m.Standing == view.Empty || bestPaired && m.Standing <= best.Standing {
+		if !m.DiskOK || m.Standing == view.Empty || bestPaired && standing(m) <= standing(best) {
 			continue
 		}
-		if paired := slices.ContainsFunc(m.Links, sound); paired || !bestPaired && (best == nil || m.Standing > best.Standing) {
+		if paired := slices.ContainsFunc(m.Links, sound); paired || !bestPaired && (best == nil || standing(m) > standing(best)) {
 			best, bestPaired = m, paired
 		}
 	}

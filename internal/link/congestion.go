@@ -101,6 +101,7 @@ type congestion struct {
 	feed          float64 // see Expect
 	steadyFeed    float64 // see feedMemory
 	backlogs      int     // of all the node's links
+	thin          bool    // the path cannot carry the feed, so floors would only overflow it, and its queue is no longer path
 	start         float64 // the live rate of an idle link
 
 	// A round ends once packets sent after its start have given enough samples.
@@ -300,6 +301,9 @@ func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) 
 // owed is the rate that the feed needs. Links are meant to carry it, and delay may come from
 // a busy router or from others' traffic, so only an overflow takes a link below it.
 func (c *congestion) owed(now time.Duration) float64 {
+	if c.thin {
+		return 0
+	}
 	if now < c.knownUntil {
 		return min(feedMargin*c.feed, c.capacity*3/4)
 	}
@@ -317,7 +321,7 @@ func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
 	n.calm = 0
 	if c.congested++; c.congested == 1 {
 		c.firstQueue = queue
-	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy && !c.upholds(queue) {
+	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy && !c.upholds(queue) && !c.thin {
 		rtt.rebase(now, max(c.least, rtt.least())) // a queue would have shrunk by now
 	}
 	// One slow round may be a pause of the peer. And a link that is nearly idle
@@ -348,7 +352,7 @@ func gain(step, round time.Duration, calm int) float64 {
 func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTrip) {
 	n := &c.backlog
 	loop := rtt.least() + ackDelay(rtt.smooth) + queue
-	if !n.limited || c.window > minWindow || queue <= target || now < c.overflowUntil {
+	if !n.limited || c.window > minWindow || queue <= target || now < c.overflowUntil || c.thin {
 		c.squeezedAt = now
 	} else if now-c.squeezedAt > 2*time.Second {
 		rtt.rebase(now, max(c.least, rtt.least())) // or a longer path would starve backlog
@@ -375,7 +379,7 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 	c.filled = n.limited && (c.filled || n.calm == 0)
 	share := min(1, mostShares/float64(max(c.backlogs, 1)))
 	switch {
-	case rtt.long() || now < c.overflowUntil: // its queue is no processor's
+	case rtt.long() || c.thin || now < c.overflowUntil: // its queue is no processor's
 	case queue < shareQueue && !c.swamped():
 		c.window = max(c.window, share*backlogShare*max(c.liveRate, c.steadyFeed)*loop.Seconds())
 	case 8*c.lost < c.acked && !c.live.limited:

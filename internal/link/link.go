@@ -99,4 +99,8 @@ type Info struct {
 	Breaks [3]time.Duration
 	// Thin says that the path in use cannot carry the feed, and LeftThin that another cannot.
 	Thin, LeftThin bool
+	// Spare says that another path answers, and is not known to be thin.
+	Spare bool
+	// SpareSilence is the longest time for which another of the peer's addresses, which has worked, has given no answer.
+	SpareSilence time.Duration
 }

@@ -131,6 +131,15 @@ func (ps *paths) best(qualifies func(*path) bool) (best *path) {
 	return best
 }
 
+func (ps *paths) spareSilence(now time.Duration) (longest time.Duration) {
+	for _, p := range ps.all {
+		if p != ps.current && p.given && p.answeredAt > 0 && p.misses >= badStreak {
+			longest = max(longest, now-p.answeredAt)
+		}
+	}
+	return longest
+}
+
 // stepPaths pings each path at its slow pace, and moves to one that is clearly better.
 func (l *link) stepPaths(now time.Duration) time.Duration {
 	ps := &l.paths

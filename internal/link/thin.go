@@ -75,6 +75,7 @@ func (l *link) late(now, span time.Duration) bool {
 func (l *link) stepGauge(now time.Duration) {
 	g, span := &l.gauge, lateAfter+2*l.rtt.least()
 	waiting := l.out[Write].unsent() + l.out[Feed].unsent()
+	l.control.thin = l.paths.current.shunned()
 	switch {
 	case !l.watch.far || now < g.blindUntil || !l.late(now, span):
 		g.blind(0)

@@ -39,6 +39,8 @@ type Status struct {
 	HeldOff []string `json:"-"`
 	// Obstacles say why an address that this node tries gives no link. They show in a warning.
 	Obstacles []string `json:"-"`
+	// DeadPaths and ThinPaths name pairs of sites. They show in warnings.
+	DeadPaths, ThinPaths []string `json:"-"`
 
 	Warnings    []Warning    `json:"warnings"` // gravest first
 	Sites       []Site       `json:"sites"`    // by name

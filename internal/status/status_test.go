@@ -43,7 +43,9 @@ func TestWarnings(t *testing.T) {
 		"lossy_link Losing many packets: base to camp (25%).": func(s *Status) {
 			s.Links = []Link{{FromSite: "base", ToSite: "camp", InUse: true, Loss: new(0.25)}}
 		},
-		"merging Catching up: n, n, n, n, n, n and 2 more.": func(s *Status) { s.Merges = slices.Repeat([]Merge{{Node: "n"}}, 8) },
+		"thin_path Too slow for the writes: a path from base to camp.": func(s *Status) { s.ThinPaths = []string{"base to camp"} },
+		"dead_path Has stopped working: a path from base to camp.":     func(s *Status) { s.DeadPaths = []string{"base to camp"} },
+		"merging Catching up: n, n, n, n, n, n and 2 more.":            func(s *Status) { s.Merges = slices.Repeat([]Merge{{Node: "n"}}, 8) },
 	} {
 		s := &Status{Members: 3, Host: "a", Serving: true,
 			Nodes: []Node{{ID: "a", Site: "base", Reachable: true}, {ID: "b", Site: "base", Reachable: true}, {ID: "c", Site: "camp", Reachable: true}}}

@@ -108,6 +108,14 @@ var rules = []rule{
 				return fmt.Sprintf("%s to %s (%.0f%%)", l.FromSite, l.ToSite, 100**l.Loss)
 			})
 		}},
+	{"thin_path", Degraded, "Writes go another way if there is one. If not, mend the link or take it down, so that each side serves by itself.",
+		func(s *Status) string {
+			return naming("Too slow for the writes: a path from ", s.ThinPaths, func(sites string) string { return sites })
+		}},
+	{"dead_path", Degraded, "Another path carries on. Check that radio or tunnel. If it is gone for good, restart the three best nodes of one of those sites, in turn.",
+		func(s *Status) string {
+			return naming("Has stopped working: a path from ", s.DeadPaths, func(sites string) string { return sites })
+		}},
 	{"merging", Notice, "Nothing to do. Until it ends, some writes from the other side are not visible there.",
 		func(s *Status) string {
 			return naming("Catching up: ", s.Merges, func(m Merge) string { return m.Node })

@@ -61,6 +61,7 @@ type Advert struct {
 
 	Fitness Fitness
 	Pinned  bool // as a cache, so it takes no place among its site's keepers
+	Bid     Bid
 
 	folder    folder
 	searching bool          // see search.go
@@ -69,6 +70,8 @@ type Advert struct {
 
 	// PartsFrom is the node to which it has given up a flapping path, or empty; see parting.go.
 	PartsFrom string
+
+	DeadPaths []string // the sites in view to which one of its paths has stopped working; see spares.go
 
 	ClockError int64         // seconds that its wall clock is ahead of the mesh clock; 0 if about right
 	HistoryAge time.Duration // for which it wants losers kept; 0 for ever
@@ -107,7 +110,8 @@ func (a *Advert) edge(i int, b *Advert) (l Link, ok bool) {
 	}
 	l = a.Links[i]
 	l.Cost, l.Failing = max(l.Cost, b.Links[back].Cost), l.Failing || b.Links[back].Failing
-	l.thin = thinPath{max(l.thin.cost, b.Links[back].thin.cost), l.thin.inUse || b.Links[back].thin.inUse}
+	theirs := b.Links[back].thin
+	l.thin = thinPath{max(l.thin.cost, theirs.cost), l.thin.inUse || theirs.inUse, l.thin.spare || theirs.spare}
 	return l, true
 }
 
@@ -121,7 +125,7 @@ func (a *Advert) sameRoutes(b *Advert) bool {
 // The end of a search does not: it would overtake the island that the search has found.
 func (a *Advert) urgentAfter(old *Advert) bool {
 	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching && !old.searching ||
-		a.Fitness != old.Fitness || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
+		a.Fitness != old.Fitness || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
@@ -138,10 +142,11 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
 	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.slowJoin/time.Second))
 	b = wire.AppendBytes(b, a.PartsFrom)
-	b = wire.AppendBool(append(b, byte(a.Fitness)), a.Pinned)
+	b = wire.AppendBool(append(b, byte(a.Fitness), byte(a.Bid)), a.Pinned)
 	b = a.folder.append(wire.AppendInt(wire.AppendInt(b, a.ClockError), a.HistoryAge.Milliseconds()))
 	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
 	b = wire.AppendList(a.Room.append(b), a.Addresses, appendAddress)
+	b = wire.AppendList(b, a.DeadPaths, func(site string, b []byte) []byte { return wire.AppendBytes(b, site) })
 	if b = wire.AppendList(b, a.Links, appendLink); a.NewLosers { // which is rare, so other adverts are spared the byte
 		b = wire.AppendBool(b, true)
 	}
@@ -160,7 +165,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
 	a.searching, a.failures, a.slowJoin = r.Bool(), r.Byte(), time.Duration(r.Byte())*time.Second
 	a.PartsFrom = r.Text()
-	a.Fitness, a.Pinned = Fitness(r.Byte()), r.Bool()
+	a.Fitness, a.Bid, a.Pinned = Fitness(r.Byte()), Bid(r.Byte()), r.Bool()
 	a.ClockError, a.HistoryAge, a.folder = r.Int(), time.Duration(r.Int())*time.Millisecond, readFolder(r)
 	if notice := r.Bytes(); len(notice) > 0 {
 		a.Notice = notice
@@ -169,7 +174,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 		a.Account = account
 	}
 	a.Room, a.Addresses = readRoom(r), readAddresses(r)
-	a.Links = wire.ReadList(r, readLink)
+	a.DeadPaths, a.Links = wire.ReadList(r, (*wire.Reader).Text), wire.ReadList(r, readLink)
 	a.NewLosers = r.Len() > 0 && r.Bool()
 	if !a.valid() {
 		r.Fail()
@@ -185,7 +190,7 @@ func (a *Advert) valid() bool {
 		}
 		last = l.Peer
 	}
-	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Fitness <= Lagging &&
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Fitness <= Lagging && a.Bid <= Adrift &&
 		len(a.Notice) <= MaxNotice
 }
 
@@ -195,16 +200,18 @@ func appendLink(l Link, b []byte) []byte {
 	b = wire.AppendBytes(b, l.Peer)
 	b = wire.AppendUint(b, uint64(l.Session))
 	b = wire.AppendBool(wire.AppendUint(b, uint64(l.Cost/costUnit)), l.Failing)
-	if b = wire.AppendUint(b, uint64(l.thin.cost/costUnit)); l.HasThinPath() {
-		b = wire.AppendBool(b, l.thin.inUse)
+	thin := l.thin != thinPath{}
+	if b = wire.AppendBool(b, thin); thin {
+		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, uint64(l.thin.cost/costUnit)), l.thin.inUse), l.thin.spare)
 	}
 	return b
 }
 
 func readLink(r *wire.Reader) Link {
 	l := Link{Peer: r.Text(), Session: uint32(r.Uint()), Cost: readCost(r), Failing: r.Bool()}
-	l.thin.cost = readCost(r)
-	l.thin.inUse = l.HasThinPath() && r.Bool()
+	if r.Bool() {
+		l.thin = thinPath{readCost(r), r.Bool(), r.Bool()}
+	}
 	return l
 }
 

@@ -86,6 +86,8 @@ type Mesh struct {
 	choresAt time.Duration
 
 	thinChanges uint64 // the Transport's, as last advertised
+	thinGraph   *graph // the view's then
+	crossings   []crossing
 }
 
 // New starts with a view that holds only this node.
@@ -236,6 +238,7 @@ func (m *Mesh) chores(now time.Duration) {
 	m.dropStrays(now)
 	m.twinChores(now)
 	m.judgeLinks(now)
+	m.noteDeadPaths(now)
 	for _, nb := range m.neighbours {
 		if info, ok := m.links.Peer(nb.node.id); ok && nb.cost.sample(roundTrip(info), nb.node.site == m.self.site) && nb.open() {
 			m.own.changed()

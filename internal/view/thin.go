@@ -6,26 +6,40 @@ import (
 	"time"
 )
 
-// A link advertises a path that cannot carry the feed; see link/thin.go. It stays in the graph, so the
-// island stays whole and has one host. Trees go round it if they can.
+// A link advertises a path that cannot carry the feed; see link/thin.go. It stays in the graph, so the island stays whole
+// and has one host. Trees go round it if they can. If not, it divides the island into sides, and the host belongs on the wide one.
 
-// A thinPath is a link's account of such a path. It is zero if there is none.
+const (
+	// Past a thin link no copy keeps up, so even a satellite is better.
+	thinWeight = 10 * time.Second
+	// With no way round, the route stays on the link that it has. Each other would first overflow the path, to learn its rate.
+	untriedWeight = cacheWeight / 2
+	// longestQueue is how much longer a link can seem that came up while its path was full.
+	longestQueue = 300 * time.Millisecond
+)
+
+// A thinPath is a link's account of such a path. It is zero while the view has none.
 type thinPath struct {
-	cost  time.Duration // of the link when it found that
+	cost  time.Duration // of the link when it found that, or 0 if it has found none
 	inUse bool          // it has no better one
+	spare bool          // it has a second path that answers, and is not known to be thin
 }
 
 // stepThin advertises what the links have measured.
 func (m *Mesh) stepThin() {
-	changes := m.links.ThinChanges()
-	if changes == m.thinChanges {
+	changes, g := m.links.ThinChanges(), m.view.graph
+	if changes == m.thinChanges && g == m.thinGraph {
 		return
 	}
-	m.thinChanges = changes
+	m.thinChanges, m.thinGraph = changes, g
 	for _, nb := range m.neighbours {
-		var thin thinPath
-		if info, _ := m.links.Peer(nb.node.id); info.Thin || info.LeftThin {
-			thin = thinPath{cmp.Or(nb.thin.cost, nb.cost.value), info.Thin}
+		if nb.node.site == m.self.site {
+			continue
+		}
+		info, _ := m.links.Peer(nb.node.id)
+		thin := thinPath{inUse: info.Thin, spare: info.Spare && (info.Thin || len(g.thin()) > 0)}
+		if info.Thin || info.LeftThin {
+			thin.cost = cmp.Or(nb.thin.cost, nb.cost.value)
 		}
 		if thin != nb.thin {
 			nb.thin = thin
@@ -38,28 +52,83 @@ func (m *Mesh) stepThin() {
 func (g *graph) thinEdges() (edges []Edge) {
 	for _, a := range g.members {
 		for i, l := range a.Links {
-			if b := g.bySlot[a.peers[i]]; l.thin.cost > 0 && b != nil {
-				edges = append(edges, Edge{a, b, l.thin.cost})
+			if l.HasThinPath() && g.bySlot[a.peers[i]] != nil {
+				edges = append(edges, Edge{a, g.bySlot[a.peers[i]], l.thin.cost})
 			}
 		}
 	}
 	return edges
 }
 
-// isThin reports whether an edge uses a thin path. One that has found none is taken to share another's if it joins the same
-// sites, is not much longer, and has an end that reaches the other's far end too. Or routes would try each link of a radio in turn.
-func (g *graph) isThin(from, to *Advert, edge Link) bool {
-	if edge.thin.cost > 0 {
-		return edge.thin.inUse
+// thinWeight is what a thin path adds to an edge.
+func (g *graph) thinWeight(from, to *Advert, edge Link) time.Duration {
+	switch {
+	case edge.thin.inUse:
+		return thinWeight
+	case !edge.HasThinPath() && slices.ContainsFunc(g.thin(), func(thin Edge) bool { return g.shares(from, to, edge, thin) }):
+		return thinWeight + untriedWeight
 	}
-	return slices.ContainsFunc(g.thin(), func(thin Edge) bool {
-		a, b := from, to
-		if a.Site != thin.A.Site {
-			a, b = b, a
+	return 0
+}
+
+// shares guesses whether an edge uses the same path as a thin one. Routes would otherwise try each link of a radio in turn.
+func (g *graph) shares(a, b *Advert, edge Link, thin Edge) bool {
+	if a.Site != thin.A.Site {
+		a, b = b, a
+	}
+	if a.Site != thin.A.Site || b.Site != thin.B.Site || !slices.Contains(a.peers, thin.B.slot) && !slices.Contains(b.peers, thin.A.slot) {
+		return false
+	}
+	longest := thin.Cost*3/2 + costSlack
+	if !edge.thin.spare && g.linksTo(thin.A, b.Site) > 1 && g.linksTo(thin.B, a.Site) > 1 { // the thin path joins whole sites
+		longest += longestQueue
+	}
+	return edge.Cost <= longest
+}
+
+func (g *graph) linksTo(from *Advert, site string) (count int) {
+	for _, slot := range from.peers {
+		if to := g.bySlot[slot]; to != nil && to.Site == site {
+			count++
 		}
-		return a.Site == thin.A.Site && b.Site == thin.B.Site && edge.Cost <= thin.Cost*3/2+costSlack &&
-			(slices.Contains(a.peers, thin.B.slot) || slices.Contains(b.peers, thin.A.slot))
-	})
+	}
+	return count
+}
+
+// wideSide marks, by slot, the members that reach over half of the island with no thin edge. It is nil if all or none do.
+func (g *graph) wideSide() []bool {
+	if len(g.thin()) == 0 {
+		return nil
+	}
+	seen := make([]bool, len(g.bySlot))
+	follow := func(from, to *Advert) bool {
+		if seen[to.slot] {
+			return false
+		}
+		edge, _ := from.edge(slices.Index(from.peers, to.slot), to)
+		return edge.thin.spare || g.thinWeight(from, to, edge) == 0 // such a link is about to move
+	}
+	for _, first := range g.members {
+		if seen[first.slot] {
+			continue
+		}
+		side, size := make([]bool, len(g.bySlot)), 0
+		reach := func(_, to *Advert) { seen[to.slot], side[to.slot], size = true, true, size+1 }
+		reach(nil, first)
+		if walk(g.bySlot, first, follow, reach); 2*size > len(g.members) && size < len(g.members) {
+			return side
+		}
+	}
+	return nil
+}
+
+// OnWideSide reports whether thin links divide the island, and a member is on a side that has most of it.
+func (v *View) OnWideSide(m *Advert) bool {
+	if v.graph == nil { // a view of members alone has no links to divide it
+		return false
+	}
+	wide := v.graph.wide()
+	return wide != nil && wide[m.slot]
 }
 
 // HasThinPath reports whether the link has a path that cannot carry the feed.

@@ -54,8 +54,6 @@ const (
 	cacheWeight = time.Second
 	// So is one that avoids a failing link.
 	failingWeight = time.Second
-	// Past a thin link no copy keeps up, so even a satellite is better.
-	thinWeight = 10 * time.Second
 	// A node without a working disk forwards nothing, so any detour is better.
 	diskWeight = time.Hour
 
@@ -122,10 +120,7 @@ func (g *graph) grow(root string) *Tree {
 			if local {
 				inside[slot] = weight
 			} else {
-				weight = base + crossingWeight(edge, isEntry, to, p)
-			}
-			if !local && g.isThin(from, to, edge) {
-				weight += thinWeight
+				weight = base + crossingWeight(edge, isEntry, to, p) + g.thinWeight(from, to, edge)
 			}
 			heap.Push(&offers, offer{branch{from, o.roundTrip + edge.Cost}, to, weight, 0, p.rank, places[from.slot].rank})
 		}

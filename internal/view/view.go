@@ -56,6 +56,7 @@ type graph struct {
 
 	places func() []place // by slot; computed on first use
 	thin   func() []Edge
+	wide   func() []bool
 
 	mutex sync.Mutex // guards trees
 	trees map[string]*Tree
@@ -63,7 +64,7 @@ type graph struct {
 
 func newGraph(v *View) *graph {
 	g := &graph{members: v.Members, slots: v.slots, bySlot: v.bySlot}
-	g.places, g.thin = sync.OnceValue(g.arrange), sync.OnceValue(g.thinEdges)
+	g.places, g.thin, g.wide = sync.OnceValue(g.arrange), sync.OnceValue(g.thinEdges), sync.OnceValue(g.wideSide)
 	return g
 }
 

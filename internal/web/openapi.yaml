@@ -342,7 +342,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, wrong_clock, commands_failing, lossy_link, merging, unmirrored]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, unmirrored]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}

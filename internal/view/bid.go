@@ -1,0 +1,19 @@
+package view
+
+// A Bid is what a node says of itself as a host for an island that has, or may have, a thin link. See core/bid.go.
+type Bid uint8
+
+// The bids.
+const (
+	NoBid     Bid = iota
+	Incumbent     // it is a busy host, which a better node must not replace yet
+	Adrift        // it is on the wide side, but as host would first have to fetch much
+)
+
+// AnnounceBid is Announce for the advert's Bid.
+func (m *Mesh) AnnounceBid(bid Bid) {
+	if bid != m.own.next.Bid {
+		m.own.next.Bid = bid
+		m.own.changedUrgently()
+	}
+}

@@ -1,0 +1,32 @@
+# A host behind a thin link stopped the whole island
+
+**Found by** drills of faults in the field. In one, the best node rejoins behind 1.5 Mbit/s, under a feed of 2 Mbit/s. In another, a site's only link drops to that rate.
+
+**How it showed.** In the first, 44 to 47% of all writes were never saved. In the second, the site behind the link had none answered.
+
+**Cause.** The election knew only standing and RAM, so three sites' writes and their feed crossed the thin link. The pacing's floors then kept it overflowing, and under half of it did any good.
+
+**Fix.**
+- A busy host of most of the mesh is an *incumbent*: a better node of another site takes over only after it has kept up for 5 s (`core/bid.go`).
+- If [thin](thin-path-never-left.md) links divide an island, the side with most of the nodes has the host.
+- A thin path has no floors, and its queue is never taken for a longer path.
+
+**Tests.** `TestTheBestNodeTakesNoIslandOverAThinLink` and `TestTheHostLeavesASiteWhoseOnlyLinkIsThin`.
+
+**Cost.** Under a feed of over 0.5 Mbit/s, a merge that brings the best node takes two elections, at least 5 s apart.
+
+**What failed on the way.**
+- Moving the host back after the merge, with no incumbent. Its backlog had to cross the link first, and the island swung between two hosts.
+- Sending answers about keys in the idle class of the link changed nothing. Those waited since the route hopped between links of one radio: one that came up in the queue had looked like another, longer path.
+
+## Still open: the site's own writes
+
+They are ordered and saved, but only the feed carries answers, so apps get `UNCERTAIN` or `TRYAGAIN` (`cases/links-thin-dead-end-answers-no-write`).
+
+**Built, and taken out.** The site's keepers passed commands across the link, as caches do, with the feed off and reads rationed. In the simulator at 1.8 Mbit/s, writes then waited under 2.6 s once it had settled, and a tenth of the reads were served.
+But the site had then shown values that none of its copies held. When the link died after 8 s, its nodes still differed on 201 of 2,000 sampled keys after 30 s of quiet. That trades refusals for wrong answers, on a likely sequence of faults.
+It can return once a cache hands what it has served to its island.
+
+**Not built.** Giving the link up, as if it were dead. That makes two hosts in a connected island.
+
+A condition on the other sites can also wait over 5 s, while what the thin site has saved crosses the link. At 1 Mbit/s under a feed of 2, that was so in 4 of 40 simulated runs, for up to 8.5 s.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run tester of stored data. Each new snapshot dropped the idlest, whose backup began again and dropped another. Some gave up after ten tries, with `no such snapshot`.
 
-**Fix.** A keeper refuses a new snapshot with `STALE` while all 50 have been read in the last 5 s, and names the limit. The command retries that for `--retry-for`, so it mostly gets a turn.
+**Fix.** A keeper refuses a new snapshot with `STALE` while all 50 have been read in the last 5 s, and names the limit. The command retries that for `--retry-for`. Of 70 at once, 50 ended well and 20 failed with those words.
 
 **Test.** `TestASnapshotPastTheLimitIsRefusedUntilOneIsIdle` in `store`.
 

@@ -219,7 +219,7 @@ func (c *conn) answerFetched(k *call) bool {
 	case result.Refusal == cache.TooLarge && k.end-k.first == len(k.fetch.read.Keys):
 		c.fail(k, fmt.Sprintf("ERR %s: the limit on a cache is %d bytes", phrase.ReplyTooLarge, cache.MaxAnswerBytes))
 	case result.Refusal != "" && c.server.backend.Status().Blank:
-		c.fail(k, "STALE "+phrase.NoKeeper+" is in reach, and every node here has an empty folder")
+		c.fail(k, "STALE "+phrase.NoKeeper+" is in reach: each node here is empty, or has lost its meta file")
 	case result.Refusal != "":
 		c.fail(k, "STALE "+result.Refusal)
 	default:

@@ -9,5 +9,5 @@ type Summary struct {
 	Members              int
 	Ready, Joined        bool
 	Settled              bool // no change of role or standby is due or under way
-	Blank                bool // it has an island, in which no node has ever heard from a host
+	Blank                bool // it has an island, in which no node remembers a host
 }

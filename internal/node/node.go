@@ -143,7 +143,7 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 		cfg.Log.Warn("cannot resolve a seed", "error", err)
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
-	m, _ := measure(cfg) // the disk is tried again in a moment
+	m, _ := measure(cfg, machineMemory()) // the disk is tried again in a moment
 	l.node, err = core.New(
 		core.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Capacity: m.Capacity(), Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
 		core.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: &l.rand, Wall: wallClock(cfg.ClockOffsetFile), Boot: bootID(), Log: cfg.Log},

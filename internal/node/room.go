@@ -14,25 +14,32 @@ import (
 	"atoll/internal/room"
 )
 
-const measureEvery = time.Second
+const (
+	measureEvery = time.Second
+	// A cgroup's limit seldom changes, and takes many system calls to find.
+	measureMachineEvery = 10 * time.Second
+)
 
 // watchRoom tells the core how much memory and disk there is. Both can change while a node runs.
 func (l *loop) watchRoom(ctx context.Context, cfg Config) {
-	for tick := time.Tick(measureEvery); ; {
+	machine := machineMemory()
+	for tick, slowTick := time.Tick(measureEvery), time.Tick(measureMachineEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-slowTick:
+			machine = machineMemory()
 		case <-tick:
 		}
-		if m, err := measure(cfg); err == nil { // or else the last figures stand
+		if m, err := measure(cfg, machine); err == nil { // or else the last figures stand
 			l.post(func(time.Duration) { l.node.Measured(m) })
 		}
 	}
 }
 
 // measure gives the memory even with an error, which is the disk's.
-func measure(cfg Config) (room.Machine, error) {
-	m := room.Machine{Memory: usableMemory(), Store: cfg.MaxStore}
+func measure(cfg Config, machine uint64) (room.Machine, error) {
+	m := room.Machine{Memory: usableMemory(machine), Store: cfg.MaxStore}
 	if cfg.Dir == "" {
 		return m, nil
 	}
@@ -43,14 +50,20 @@ func measure(cfg Config) (room.Machine, error) {
 	return m, err
 }
 
-// usableMemory is the least of the machine's RAM, the cgroup's limit and what the process's own limits leave to Go.
-func usableMemory() int64 {
+// machineMemory is the lesser of the machine's RAM and the cgroup's limit.
+func machineMemory() uint64 {
 	least := uint64(1 << 60)
 	for _, provider := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if bytes, err := provider(); err == nil && bytes > 0 {
 			least = min(least, bytes)
 		}
 	}
+	return least
+}
+
+// usableMemory is as much of the machine's as the process's own limits leave to Go.
+func usableMemory(machine uint64) int64 {
+	least := machine
 	// These limits count mappings that hold nothing, such as most of a thread's stack.
 	var all, data, other uint64
 	statm, _ := os.ReadFile("/proc/self/statm") // without it they are taken whole

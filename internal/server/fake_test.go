@@ -46,6 +46,9 @@ type fake struct {
 	early   time.Duration // how long before that it comes; the server waits only a little longer
 }
 
+// pulseEvery is the longest that a node's loop sleeps.
+const pulseEvery = 50 * time.Millisecond
+
 func start(t testing.TB, cfg Config) *fake {
 	f := &fake{t: t, store: store.New(), born: time.Now(), reads: make(chan *cache.Read, maxQueued),
 		expiry: order.Outcome{Fate: order.Refused, Reason: "no host"}}
@@ -56,7 +59,18 @@ func start(t testing.TB, cfg Config) *fake {
 	}
 	f.server, f.addr = New(cfg, f), l.Addr().String()
 	var serving sync.WaitGroup
-	serving.Go(func() { f.server.Serve(l) })
+	served := make(chan struct{})
+	serving.Go(func() { f.server.Serve(l); close(served) })
+	serving.Go(func() {
+		for beats := time.Tick(pulseEvery); ; {
+			f.server.pulse.beat(f.Now())
+			select {
+			case <-beats:
+			case <-served:
+				return
+			}
+		}
+	})
 	t.Cleanup(func() {
 		l.Close()
 		serving.Wait()

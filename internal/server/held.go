@@ -50,7 +50,9 @@ func (s *Server) wakeWhen(c *conn, w want) {
 
 // Changed wakes the connections whose held command can now be answered. Call it
 // whenever Fresh, Intact, Held, Store or Hopeless may have changed. It is cheap if none waits.
+// A long gap between calls counts as a stall of the process.
 func (s *Server) Changed(now time.Duration) {
+	s.pulse.beat(now)
 	if !s.anyHeld.Load() {
 		return
 	}

@@ -5,24 +5,15 @@ import (
 	"time"
 )
 
-const pulseEvery = 50 * time.Millisecond
-
 // A pulse tells when the whole process has stood still, which no connection can tell from a silent client.
+// It beats with the node's loop. A timer of its own would double the wake-ups of an idle node.
 type pulse struct {
 	beatAt, wokeAt atomic.Int64
 }
 
-func (p *pulse) run(now func() time.Duration, stop <-chan struct{}) {
-	for beats := time.Tick(pulseEvery); ; {
-		at := now()
-		p.wokeAt.Store(int64(p.woke(at)))
-		p.beatAt.Store(int64(at))
-		select {
-		case <-beats:
-		case <-stop:
-			return
-		}
-	}
+func (p *pulse) beat(now time.Duration) {
+	p.wokeAt.Store(int64(p.woke(now)))
+	p.beatAt.Store(int64(now))
 }
 
 // woke is when the last stall of over longSilence ended. The caller may be the first to run after it.

@@ -119,7 +119,7 @@ type Server struct {
 	lastID int64
 }
 
-// New makes a server. Its owner must call Changed as the backend changes.
+// New makes a server. Its owner must call Changed as the backend changes, and every 50 ms.
 func New(cfg Config, backend Backend) *Server {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
@@ -145,7 +145,6 @@ func (s *Server) Serve(l net.Listener) {
 		s.cfg.Log.Warn("cannot watch for clients that leave, so a quick resend may count twice", "error", err)
 	}
 	defer s.attempts.close()
-	go s.pulse.run(s.backend.Now, stopped)
 	for {
 		tcp, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -6,7 +6,7 @@
 
 **Cause.** A snapshot was not checked for tears. `MGET` was, but by the write that had set a value, and a compare-and-set replaces that. Nor could a node tell half of an `MSET` from a `SET` that had come alone.
 
-**Fix.** A value names its tie: the write of several keys that it rests on (`internal/record/tie.go`). An increment or a condition keeps the tie, and a plain `SET` ends it. It is part of the state, so it reaches third sites and outlasts restarts.
+**Fix.** A value names its tie: the write of several keys that it rests on (`internal/record/tie.go`). An increment or a condition keeps the tie, and a plain `SET` ends it unless [its host has all of that write](partial-log-tore-a-read.md#a-set-after-an-mset). It is part of the state, so it reaches third sites and outlasts restarts.
 A copy that lacks a value's tie has part of a write. `MGET` goes by that, in place of its guess. A snapshot marks such keys, and `backup` and `export` name them and fail. With `--as-is` they save them and warn, so a cut-off site can always take a backup.
 
 **Tests.** `TestNoReadOrSnapshotPassesOffPartOfAWrite`, on keepers and caches of both sides, and `TestPartOfAWriteIsSavedOnlyOnRequest`.

@@ -12,5 +12,12 @@
 
 **Cost.** A third site that merges with one whose merge was cut takes on that gap. Until the rest comes, it refuses to read a key that was written in the cut merge together with an older one.
 
-**Still open.** A plain `SET` that followed an `MSET` of its key can show beside the other key's older value in three cases: a split has cut a merge, the keeper has restarted since the gap opened, or the `SET` is in a new log.
-No value of the `MSET` shows then, but the pair never existed. A `SET` could keep its key's [tie](backup-in-a-cut-merge.md) if its host has that record. Every key that was ever in an `MSET` would then carry one for good, so that was not built.
+## A `SET` after an `MSET`
+
+The same pair showed after a split had cut a merge (`cases/merge-cut-set-passes-its-mset`), since a plain `SET` ended its key's [tie](backup-in-a-cut-merge.md).
+It now keeps the tie if its host has that write. An island that has only part still frees a key by setting it. The test is `TestASetShowsBesideNoValueFromBeforeItsKeysMSET`.
+
+**Cost.** A key that was ever in an `MSET`, as imported keys are, keeps a tie: up to about 10 bytes in memory and in each write. That was not measured at full size. More backups in a cut merge need `--as-is`.
+
+**Still open.** The tester's random runs still gave such a pair in four seeds of four, 1 to 72 times in about 25,000 reads. The first came within 3 s of a change of sides each time.
+They were not traced. In three, the writer's node had just moved to another island. That island's host may never have had the `MSET`, and then cannot order the `SET` after it.

@@ -199,6 +199,9 @@ func (s *sequencer) run(st *step) record.Result {
 		return record.Result{}
 	}
 	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
+	if tie := state.Tie(); tie.Seq > 0 { // so an island that has only part of that write frees a key by setting it
+		st.op.Follows = s.own.Has(tie) || s.Roll.Holds(tie)
+	}
 	next, hidden, result := state.Apply(st.op, w)
 	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back
 		hidden = state.Without(s.store.Horizon()).Losing()

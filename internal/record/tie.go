@@ -17,7 +17,7 @@ func (s *Sibling) tieAfter(op Op, w Write) frontier.Dot {
 	switch {
 	case op.Several:
 		return w.Dot
-	case op.Cond != Always: // it took effect only because of what was there
+	case op.Cond != Always, op.Follows: // it took effect because of that write, or after all of it
 		return s.base.tie
 	}
 	return frontier.Dot{}

@@ -275,6 +275,29 @@ func TestNoReadOrSnapshotPassesOffPartOfAWrite(t *testing.T) {
 	}
 }
 
+// One key of site a's MSET is set again in a merge, which a split then cuts.
+func TestASetShowsBesideNoValueFromBeforeItsKeysMSET(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitOver(100)
+		b.tryAll("a-0", setOp("left", "new"), setOp("right", "new"))
+		b.Run(3 * time.Second)
+		b.heal("b-4")
+		b.set("b-1", "right", "newer")
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(6 * time.Second)
+		b.stillMerging("b-1", "a-0")
+		if got := b.together("b-1", "left", "right"); got != nil {
+			b.t.Errorf("it shows %q", got)
+		}
+		b.set("b-1", "right", "own")
+		if got := b.together("b-1", "left", "right"); !slices.Equal(got, []string{"", "own"}) {
+			b.t.Errorf("once it has set the key itself, it gives %q", got)
+		}
+		b.Mend()
+		b.Run(30 * time.Second)
+	})
+}
+
 func TestLargeStatesThatAreAskedForHoldUpNoWrite(t *testing.T) {
 	onSeeds(t, thinPair, idle(), func(b bench) {
 		b.splitUnder(150, setOp("far", "new"))

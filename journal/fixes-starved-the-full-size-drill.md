@@ -20,5 +20,6 @@ The watch for stalls had a Go timer of 50 ms, and each such timer also wakes the
 
 **Wrong guesses.** Profiles pointed to the system calls, and do not show the monitor thread at all. Total processor time on a busy machine varied by more than any one change.
 
-**What is left.** Under load a cache still runs about a fifth longer than in 0.2.0. Most of that is probably the file of unanswered increments, which is written twice for each.
-A system call that does not tell the runtime would save it, but would freeze the node with its disk.
+I then suspected the file of unanswered increments. A build without it saved under 1 ms in each second.
+
+**What is left.** At 17 writes and 170 reads a second, a cache runs for 36 to 37 ms of each second, against 31 to 32 in 0.2.0. No one function has more than 1.3% of that.

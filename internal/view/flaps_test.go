@@ -173,6 +173,23 @@ func TestAPartingConcernsOnlyTheNodesThatLeftWithIt(t *testing.T) {
 	}
 }
 
+// Its ends advertise a link between members only after a while, so the view may lose its far end first.
+func TestAPartingSparesAnOpenLinkToAnotherSite(t *testing.T) {
+	r, camp, yard := newFlapRig(), &site{name: "camp"}, &site{name: "yard"}
+	flapping, round := r.linkTo("camp-0", camp), r.linkTo("yard-0", yard)
+	r.pass(time.Second, flapping, round)
+	r.view.Parting, r.view.partsFrom = true, []*site{camp}
+	for _, nb := range r.neighbours {
+		nb.node.member, r.flaps.history[nb.node].leftAt = false, r.now
+	}
+	if !r.shuns(r.now, flapping) || r.shuns(r.now, round) {
+		t.Errorf("it shuns the path that it leaves: %v, and the way round: %v", r.shuns(r.now, flapping), r.shuns(r.now, round))
+	}
+	if r.pass(time.Second); !r.shuns(r.now, round) {
+		t.Error("it keeps a silent link")
+	}
+}
+
 // A change of standby leaves a side with no open epoch for a moment, in which it may greet another.
 func TestOnlyANewHostClosesLatecomers(t *testing.T) {
 	m := &Mesh{}

@@ -168,7 +168,9 @@ func (m *Mesh) listenToAll(now time.Duration) {
 // shuns reports whether a link shares the path that this side is leaving.
 func (m *Mesh) shuns(now time.Duration, nb *neighbour) bool {
 	if !nb.node.member {
-		return m.view.Parting && now < m.heldUntil(now, nb)
+		// An open link to another site may be a sound way round, whose adverts have yet to come.
+		other := nb.open() && !m.silent(now, nb) && !slices.Contains(m.view.partsFrom, nb.node.site)
+		return m.view.Parting && !other && now < m.heldUntil(now, nb)
 	}
 	return m.flapping(now, nb.node) || nb.node.site != m.self.site && slices.Contains(m.view.partsFrom, nb.node.site) && m.silent(now, nb)
 }

@@ -24,4 +24,4 @@ A held-up increment was also counted beside its resend (`app-resend-after-delaye
 - A wait of eight times the least round trip is 24 µs on loopback, and BBR paced the close by 50 µs.
 - The kernel's time of the last data sent is no measure of silence: the node was sending its last reply again, since its ack had been lost too.
 
-**Left.** The rule sees one node, and a connection only from when it is accepted. If the close is lost once more, or a proxy holds the write and stays connected, the node gets exactly the packets of an idle connection that writes. This entry concluded that only the app could help. A model-run tester refuted that for one node: see [a write that a proxy held](proxy-held-write.md).
+**Left.** The rule sees one node, and a connection only from when it is accepted. If the close is lost once more, or a proxy holds the write and stays connected, the node gets exactly the packets of an idle connection that writes. Only the app can help, short of refusing plain use: see [a write that a proxy held](proxy-held-write.md).

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -103,52 +102,21 @@ func (c *conn) handOver(r *order.Request, arrived time.Duration) {
 		r.Done(order.Outcome{Fate: order.Refused, Reason: "the client may have given up before the write could start"})
 		return
 	}
-	if c.mayUndoReplacement(r.Ops, machine, quietSince, arrived) {
-		r.Done(order.Outcome{Fate: order.Refused, Reason: "the write may have been held up, and a newer connection from its machine has since changed the key"})
-		return
-	}
-	s.rivals.note(machine, r.Ops, rival{conn: c.id, until: r.Deadline})
+	s.rivals.note(machine, r.Ops, rival{c.id, r.Deadline})
 	c.mayBeHeldUp = c.mayBeHeldUp || unsure && arrived-quietSince > s.leastTimeout()
 	s.backend.Write(r)
 }
 
-// mayUndoReplacement reports whether ops may have been held up until their app went on with another connection; see newcomer.
-// A connection that is still used after such a refusal was not given up, and is spared the next for a while.
-func (c *conn) mayUndoReplacement(ops []record.Op, machine uint64, quietSince, arrived time.Duration) bool {
-	from := quietSince + c.server.leastTimeout()
-	if arrived < from || ops[0].Turn.Session != 0 {
-		return false
-	}
-	suspectedAt := &c.appSocket().suspectedAt
-	if at := time.Duration(suspectedAt.Load()); at != 0 && at < from && arrived-at < longestHoldUp || !c.server.rivals.wouldUndo(machine, ops, from, arrived) {
-		return false
-	}
-	suspectedAt.Store(int64(arrived))
-	return true
-}
-
-// noteAnswered ends the time in which a write counts as under way.
-func (c *conn) noteAnswered(k *call) {
-	f, sock, by := k.flight, c.appSocket(), rival{conn: c.id, until: c.now}
-	if opened := c.opened - c.sock.born.Sub(sock.born); c.now-opened < longestHoldUp && f.request.Ops[0].Turn.Session == 0 && f.outcome.Fate == order.Saved &&
-		slices.ContainsFunc(f.outcome.Results[k.first:k.end], func(r record.Result) bool { return r.Status == record.Applied }) {
-		by.newcomer = newcomer{sock.raw, opened, c.now}
-	}
+// noteAnswered ends the time in which a request counts as under way.
+func (c *conn) noteAnswered(ops []record.Op) {
 	machine, _ := c.app()
-	c.server.rivals.note(machine, f.request.Ops[k.first:k.end], by)
+	c.server.rivals.note(machine, ops, rival{c.id, c.now})
 }
 
 // caller is nil unless the connection stands in for one.
 func (c *conn) caller() *caller {
 	end, _ := c.sock.tcp.(pairEnd)
 	return end.caller
-}
-
-func (c *conn) appSocket() *socket {
-	if caller := c.caller(); caller != nil {
-		return caller.sock
-	}
-	return c.sock
 }
 
 // app gives the app's machine, and the time of its last reply, or of its coming.

@@ -41,8 +41,6 @@ type socket struct {
 	born     time.Time
 	deadWait time.Duration // how long it waits for the client to take anything
 
-	suspectedAt atomic.Int64 // see mayUndoReplacement
-
 	// One system call's buffer and result, kept here to avoid allocation.
 	buf     []byte
 	n       int

@@ -139,7 +139,7 @@ func (c *conn) answerWrite(k *call) bool {
 		return true
 	}
 	c.noteTurn(k, &f.outcome)
-	c.noteAnswered(k)
+	c.noteAnswered(ops)
 	switch outcome := &f.outcome; {
 	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
 		c.see(f.seen)

@@ -23,6 +23,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         results = {}
         for end in "close", "reset":
             c = m.conn("far-0")
+            c("CLIENT", "SETINFO", "LIB-NAME", "go-redis")
             c("SET", end, 0)
             c.sock.sendall(encode("INCR", end))
             time.sleep(0.7 if control else 0.1)

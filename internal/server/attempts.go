@@ -52,8 +52,8 @@ type trail struct {
 	claimed   *attempt      // the one that it is resending, until it has sent as much
 	mayReset  bool          // its client has hung up just after a late reply
 	left      *attempt
-	hasty     bool        // only its client's leaving before any timeout made that
-	waiting   atomic.Bool // an increment's reply has yet to be worded
+	// A library resends whenever its connection breaks, and never closes only its side. A script may just not wait.
+	resendsAtOnce atomic.Bool // it is a library, and an increment's reply has yet to be worded
 	// unconfirmed is what claimed was taken from before all of it had come. A real resend may yet want it.
 	unconfirmed *attempt
 
@@ -243,11 +243,11 @@ func (t *attempts) endLocked(id int64) {
 	}
 	wasReset := tr.sock.reset()
 	if tr.left = tr.claimed; tr.left == nil {
-		tr.left = t.attemptOf(tr, t.leastTimeout)
-		// Stock clients also resend when a connection breaks. One that closed as it sent is waiting for its reply.
-		if _, waited := tr.sock.lastInput(); tr.waiting.Load() && (wasReset || waited > briefBurst) {
-			tr.hasty, tr.left = len(tr.left.starts) == 0, t.attemptOf(tr, 0)
+		least := t.leastTimeout
+		if tr.resendsAtOnce.Load() {
+			least = 0
 		}
+		tr.left = t.attemptOf(tr, least)
 	} else if tr.unconfirmed != nil { // the next resend gets its own time
 		tr.left.starts = append(tr.left.starts, tr.unconfirmed.starts...)
 		t.remove(tr.unconfirmed)

@@ -74,7 +74,7 @@ func (c *conn) serve() {
 	defer func() {
 		c.leaveCutAttempt()
 		c.server.attempts.forget(c.id)
-		c.judgeByLastReply()
+		c.leaveHeldAttempt()
 		c.addBacklog(-c.waiting)
 		c.shallow()
 		if c.alarm != nil {

@@ -252,28 +252,19 @@ func (c *conn) watchAttempt() {
 	}
 }
 
-// judgeByLastReply is for a client whose close left it open whether it still reads. If its increments came with the close
-// and their reply meets a reset, its wait was spent in the network, and it may send them again. If it closed before any
-// timeout and takes the reply, it closed only its side. A library never does that, so a proxy has taken its reply.
-func (c *conn) judgeByLastReply() {
-	if c.trail == nil {
-		return
-	}
-	all := &c.server.attempts
-	left := c.trail.left != nil && all.has(c.trail.left)
-	held, hasty := !left && c.mayBeHeldUp && c.opening.key != 0, left && c.trail.hasty && !c.library
-	if !held && !hasty {
+// leaveHeldAttempt is for increments that came with their client's close. If their reply meets a
+// reset, the client's wait was spent in the network, and it may send them again.
+func (c *conn) leaveHeldAttempt() {
+	if !c.mayBeHeldUp || c.opening.key == 0 || c.trail.left != nil && c.server.attempts.has(c.trail.left) {
 		return
 	}
 	for end := c.server.backend.Now() + c.server.leastTimeout(); c.sock.queued(unix.SIOCOUTQ) > 0 && !c.sock.reset() && c.server.backend.Now() < end; {
 		time.Sleep(time.Millisecond)
 	}
-	if reset := c.sock.reset(); held && reset {
+	if all := &c.server.attempts; c.sock.reset() {
 		all.update(func() {
 			all.add(&attempt{starts: []outset{{extent: c.input.minus(c.opening.extent), key: c.opening.key}}})
 		})
-	} else if hasty && !reset && c.sock.queued(unix.SIOCOUTQ) == 0 {
-		all.withdraw(c.trail)
 	}
 }
 

@@ -61,15 +61,30 @@ func TestAnIncrementWhoseConnectionBreaksBeforeItsReplyDoesNotRunAgain(t *testin
 		f := start(t, Config{})
 		f.stall()
 		c := f.dial()
+		c.script("CLIENT SETINFO LIB-NAME go-redis", "+OK")
 		c.send("INCR a")
 		f.awaitOps(1)
-		time.Sleep(5 * briefBurst)
 		end(c)
 		again := f.dial()
 		again.script("INCR a", "-UNCERTAIN w:resent ...")
 		f.resume()
 		again.script("INCR a", ":2")
 	}
+}
+
+func TestAScriptThatLeavesAtOnceIsNoTimeout(t *testing.T) {
+	f := start(t, Config{Timeout: time.Minute, leastTimeout: 10 * time.Second})
+	f.stall()
+	c := f.dial()
+	c.send("INCR a")
+	f.awaitOps(1)
+	time.Sleep(5 * briefBurst)
+	c.leave()
+	again := f.dial()
+	again.send("INCR a")
+	f.awaitOps(2)
+	f.resume()
+	again.expect(":2")
 }
 
 func TestAClientThatClosesOnlyItsSideAbandonsNothing(t *testing.T) {

@@ -41,7 +41,7 @@ func (c *conn) noteAnswers() {
 	}
 	if i := slices.IndexFunc(c.queue, func(k call) bool { return k.start.key != 0 }); i < 0 {
 		c.first, c.answered = outset{}, true
-		c.trail.waiting.Store(false)
+		c.trail.resendsAtOnce.Store(false)
 	} else if c.queue[i].start != c.first {
 		c.answered = true
 		c.setFirst(c.queue[i].start)
@@ -51,7 +51,7 @@ func (c *conn) noteAnswers() {
 func (c *conn) setFirst(s outset) {
 	c.first = s
 	all, tr := &c.server.attempts, c.trail
-	tr.waiting.Store(true)
+	tr.resendsAtOnce.Store(c.library)
 	all.record(c.id, func() {
 		if len(tr.firsts)%tidyEvery == tidyEvery-1 {
 			all.dropTaken(tr)

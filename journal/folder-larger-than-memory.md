@@ -15,3 +15,6 @@
 **Rejected.** Starting as a cache beside the folder. The folder may have writes and losers that no other node has, and nothing would hand them over.
 
 **On the way.** An error from the reader of a chunk counts as damage, and would have set a sound checkpoint aside. The refusal therefore goes around the reader.
+
+**The first limit was too low.** A model-run tester of this fix started a folder of 40 MB under a cap at which 0.2.0 serves it, and the node exited (`cases/small-folder-that-fits-refused.py`).
+The limit took off all 48 MiB of working memory, which an idle node does not need. It now takes off about half of that, and the error names `--max-store-mib`. The test is `TestAFolderThatAnIdleNodeCanLoadIsNotRefused`.

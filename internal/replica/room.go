@@ -12,7 +12,7 @@ var ErrTooLarge = errors.New("its store is too large for this node's memory")
 func (p *replay) overflows() bool {
 	if p.failed == nil && p.maxBytes > 0 && p.store.Footprint() > p.maxBytes {
 		p.failed = fmt.Errorf("%w, which has room for %d MiB. The folder is unchanged: give the node more memory, "+
-			"and empty the folder only if other nodes have all its writes", ErrTooLarge, p.maxBytes>>20)
+			"or raise --max-store-mib at the risk of a crash, and empty the folder only if other nodes have all its writes", ErrTooLarge, p.maxBytes>>20)
 	}
 	return p.failed != nil
 }

@@ -36,7 +36,8 @@ func (m Machine) memoryLimit() int64 {
 }
 
 // Capacity is the largest store that a node can load at all. An operator's limit can only raise it.
-func (m Machine) Capacity() int64 { return max(m.Store, m.spareMemory()/16*15) }
+// An idle node needs little of the working memory, and a folder that has served must not be refused.
+func (m Machine) Capacity() int64 { return max(m.Store, m.spareMemory()/16*15+workingMemory/2) }
 
 func (m Machine) spareMemory() int64 { return max(m.Memory-workingMemory, m.Memory/4) }
 

@@ -132,3 +132,10 @@ func TestARefusalNamesIDsThatFillADisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatAnIdleNodeCanLoadIsNotRefused(t *testing.T) {
+	const memory = 86 << 20 // in which release 0.2.0 serves a store of 40 MiB
+	if got := (Machine{Memory: memory}).Capacity(); got < 40<<20 || got >= memory {
+		t.Errorf("it may load %d MiB", got>>20)
+	}
+}

@@ -14,6 +14,10 @@ The barrier does not wait for them. The write's outcome is then `NOT_SAVED`, and
 **Tests.** `TestWhatAHostDroppedUndoesNoLaterWrite` fails without the discard, and without the note. The case is `heart-late-tail-undoes-saved-writes`.
 `TestARetryWaitsForALostStandby` expected the late write to be saved. It now expects that it never is, also after one more restart.
 
+**Two holes in the first fix,** from a model-run tester of it.
+- A standby that came back during a call reported its tail before it could follow, and so had it taken over. A call now carries the list too (`TestWhatAHostDroppedIsNotTakenOverAtALaterCall`, `leader-tail-returns-in-election`).
+- A standby discarded a tail that it had reported to another island, which then waited for it without end. It now keeps a tail that another caller has heard of (`leader-discard-stalls-other-island`; it has no test but that case).
+
 **Ways that I gave up, on paper.**
 - The host saves its dropped proposals in the next epoch. The standby's side may resend the same requests, which would count twice.
 - The host logs empty records under the same dots. Another island may hold the real ones, and the copies would differ for good.
@@ -22,4 +26,4 @@ The barrier does not wait for them. The write's outcome is then `NOT_SAVED`, and
 **Cost.** One more list in reports and openings, and version 5 of `meta`'s state.
 
 **What is left.** If host and standby are both away when the island goes on, nobody knows whether the tail was saved. It then merges as the other side of a split does.
-So does a tail whose island has forgotten it: after 8 more lost standbys, or a restart of all its nodes.
+So does a tail whose island has forgotten it: after 8 more lost standbys, or a restart of all its nodes. And so does that of a standby which calls the next epoch itself, or has reported to another island.

@@ -17,19 +17,35 @@ func (n member) Dropped() []epoch.Dropped {
 	return o.Dropped
 }
 
-// discardDropped takes out of a former standby's tail what its host dropped and the island went on without.
-// A node that has followed a later epoch keeps its tail, since it may have handed that to another island.
-func (n *Node) discardDropped(o *epoch.Opening) (discarded frontier.Frontier) {
-	if discarded = n.replica.Discard(o.DroppedSince(n.meta.epochFloor)); len(discarded) > 0 {
-		n.env.Log.Info("discarding writes that their host never saved", "records", discarded.Len())
-		// The logs keep them until the next checkpoint, so each start discards them again.
-		n.meta.discarded, n.discarding = n.meta.discarded.Union(discarded), true
+// discards is a former standby's part in that.
+type discards struct {
+	// The logs keep discarded records until the next checkpoint, so meta names them, and each start discards them again.
+	discarded frontier.Frontier
+	unsaved   bool
+	callers   []string // to which it has reported since it last followed an epoch
+}
+
+// Reporting comes before each report to another node's call, which lists what its island has gone on without.
+func (n member) Reporting(caller string, dropped []epoch.Dropped) {
+	if n.discardDropped(caller, dropped); !slices.Contains(n.callers, caller) {
+		n.callers = append(n.callers, caller)
 	}
-	return discarded
+}
+
+// discardDropped takes out of the tail what its host dropped, and the island of a host or caller went on without.
+// A node that has followed a later epoch, or reported to another caller, keeps it: that island may count on it.
+func (n *Node) discardDropped(host string, dropped []epoch.Dropped) {
+	if slices.ContainsFunc(n.callers, func(caller string) bool { return caller != host }) {
+		return
+	}
+	if records := n.replica.Discard(epoch.DroppedSince(dropped, n.meta.epochFloor)); len(records) > 0 {
+		n.env.Log.Info("discarding writes that their host never saved", "records", records.Len())
+		n.discarded, n.unsaved = n.discarded.Union(records), true
+	}
 }
 
 // discardsLast reports that no restart can bring back what the node has discarded. Until then it may not say that it lacks it.
 func (n *Node) discardsLast() bool {
-	n.discarding = n.discarding && (n.meta.epochFloor < n.elector.Following().Epoch.Number || !n.replica.MetaSaved())
-	return !n.discarding
+	n.unsaved = n.unsaved && (!slices.Equal(n.meta.discarded, n.discarded) || !n.replica.MetaSaved())
+	return !n.unsaved
 }

@@ -27,7 +27,9 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	}
 	n.noteHost(now, o)
 	n.noteHandover(o)
-	n.endDuty(o, n.discardDropped(o))
+	n.discardDropped(o.Epoch.Host, o.Dropped)
+	n.callers = nil
+	n.endDuty(o)
 	n.keeping.keeperStale = true
 	n.barrier.Follow(now, o, n.elector.Rivals())
 	n.lease.Follow()

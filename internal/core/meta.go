@@ -163,6 +163,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.Record = n.savedStanding()
 	m.epochFloor, m.partial = max(m.epochFloor, n.elector.Following().Epoch.Number), n.elector.Partial()
 	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor || m.partial != n.meta.partial || !n.clock.Read(now).SameClock(m.clock.Reading)
+	m.discarded, changed = n.discarded, changed || !slices.Equal(n.discarded, n.meta.discarded)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	if !changed && now < n.metaCheckAt {

@@ -92,13 +92,13 @@ type Node struct {
 	hostLog    hostLog
 	refusal    refusal // the last of a link
 
-	duty       duty // nil unless host or standby of the followed epoch
-	view       *view.View
-	epochText  string // the followed epoch, for Status
-	route      route
-	tailOffer  order.TailOffer
-	tailAt     time.Duration // when to look at the tail next
-	discarding bool          // see discardsLast
+	duty      duty // nil unless host or standby of the followed epoch
+	view      *view.View
+	epochText string // the followed epoch, for Status
+	route     route
+	tailOffer order.TailOffer
+	tailAt    time.Duration // when to look at the tail next
+	discards
 
 	heldSynced []byte // see wake.go
 
@@ -141,7 +141,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	if n.meta, err = parseMeta(n.replica.Meta()); err != nil {
 		return nil, err
 	}
-	n.meta.discarded = n.replica.Discard(n.meta.discarded)
+	n.discarded = n.replica.Discard(n.meta.discarded)
 	n.barrier.Resume(now, n.meta.debt.Minus(n.replica.Held()))
 	record := n.meta.Record
 	// A damaged copy would answer "no such key" for what it has lost, so it may not lead.

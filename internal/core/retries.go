@@ -36,14 +36,14 @@ func (n *Node) GiveUp(now time.Duration, r *order.Request) { n.clerk.GiveUp(now,
 func (n *Node) MeshTime(now time.Duration) int64 { return n.clerk.TimeAt(now) }
 
 // endDuty keeps what the node's sealed duty knows of writes that may yet turn up.
-func (n *Node) endDuty(next *epoch.Opening, discarded frontier.Frontier) {
+func (n *Node) endDuty(next *epoch.Opening) {
 	switch d := n.duty.(type) {
 	case *order.Host:
 		for _, key := range d.Unsaved(d.Opening.Epoch, next) {
 			n.clerk.Doubt(key, d.Opening.Epoch.Tag())
 		}
 	case *order.Standby:
-		n.roll.StoodBy(d.Next(), discarded)
+		n.roll.StoodBy(d.Next(), n.discarded)
 	}
 	n.roll.Follow(next, func(id string) bool { return n.view.Member(id) != nil })
 }

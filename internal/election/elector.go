@@ -45,6 +45,8 @@ type Node interface {
 	NextDot() frontier.Dot
 	// Dropped is what the node knows hosts to have dropped, itself included once it is sealed.
 	Dropped() []epoch.Dropped
+	// Reporting comes before an answer to a call, whose island has gone on without what is listed.
+	Reporting(caller string, dropped []epoch.Dropped)
 	// Whole reports whether the node has a whole copy.
 	Whole() bool
 	// Held is what the node's store has.
@@ -228,7 +230,7 @@ func (e *Elector) post() {
 		n.opening = e.following
 	}
 	if e.call != nil {
-		n.calls, n.after = e.call.epoch, e.following.Epoch
+		n.calls, n.after, n.dropped = e.call.epoch, e.following.Epoch, e.following.Dropped
 	}
 	if n.duty != e.posted.duty || n.calls != e.posted.calls || n.opening != e.posted.opening {
 		e.posted, e.notice = n, n.encode()
@@ -241,6 +243,7 @@ func (e *Elector) followElected(now time.Duration) {
 	case !n.calls.None():
 		// The enlistment can overtake the advert that ends the call.
 		if n.calls != e.following.Epoch {
+			e.Node.Reporting(n.calls.Host, n.dropped)
 			e.answer(now, n.calls, n.after)
 		}
 	case o == nil || o.Epoch == e.following.Epoch:

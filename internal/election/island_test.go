@@ -179,12 +179,13 @@ func (n *node) Holder() epoch.Holder {
 	return epoch.Holder{Node: n.ID, Boot: n.Boot, Position: n.holds}
 }
 
-func (n *node) Dropped() []epoch.Dropped      { return nil }
-func (n *node) Sealed() bool                  { return !n.onDuty }
-func (n *node) Whole() bool                   { return n.advert.Standing >= view.Joined }
-func (n *node) Held() frontier.Frontier       { return n.holds }
-func (n *node) Continuous(time.Duration) bool { return true }
-func (n *node) Owed() frontier.Frontier       { return nil }
+func (n *node) Dropped() []epoch.Dropped          { return nil }
+func (n *node) Reporting(string, []epoch.Dropped) {}
+func (n *node) Sealed() bool                      { return !n.onDuty }
+func (n *node) Whole() bool                       { return n.advert.Standing >= view.Joined }
+func (n *node) Held() frontier.Frontier           { return n.holds }
+func (n *node) Continuous(time.Duration) bool     { return true }
+func (n *node) Owed() frontier.Frontier           { return nil }
 
 // wantEpoch requires that all of the host's island follow one open epoch, and returns it.
 func (m *mesh) wantEpoch(host, standby string) *epoch.Opening {

@@ -13,8 +13,9 @@ type notice struct {
 	// duty is the epoch that this node is, or last was, host or standby of.
 	duty epoch.Epoch
 	// calls is the epoch that this node wants to open, once it has reports.
-	calls epoch.Epoch
-	after epoch.Epoch // what it followed when it called
+	calls   epoch.Epoch
+	after   epoch.Epoch     // what it followed when it called
+	dropped []epoch.Dropped // the list of that epoch
 	// opening is the epoch that this node is hosting.
 	opening *epoch.Opening
 }
@@ -24,7 +25,7 @@ func (n notice) encode() []byte {
 		return nil
 	}
 	b := n.after.Append(n.calls.Append(n.duty.Append(nil)))
-	b = wire.AppendBool(b, n.opening != nil)
+	b = wire.AppendBool(wire.AppendList(b, n.dropped, epoch.Dropped.Append), n.opening != nil)
 	if n.opening != nil {
 		b = n.opening.Append(b)
 	}
@@ -33,7 +34,7 @@ func (n notice) encode() []byte {
 
 func parseNotice(data []byte) (notice, error) {
 	r := wire.NewReader(data)
-	n := notice{duty: epoch.Read(r), calls: epoch.Read(r), after: epoch.Read(r)}
+	n := notice{duty: epoch.Read(r), calls: epoch.Read(r), after: epoch.Read(r), dropped: wire.ReadList(r, epoch.ReadDropped)}
 	if r.Bool() {
 		n.opening = epoch.ReadOpening(r)
 	}

@@ -32,8 +32,8 @@ func (o *Opening) NoteDropped(more []Dropped) {
 }
 
 // DroppedSince is what the hosts of the epochs from a number on have dropped.
-func (o *Opening) DroppedSince(number uint64) (records frontier.Frontier) {
-	for _, d := range o.Dropped {
+func DroppedSince(list []Dropped, number uint64) (records frontier.Frontier) {
+	for _, d := range list {
 		if d.Epoch >= number {
 			records = records.Union(d.Records)
 		}

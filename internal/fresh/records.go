@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 )
 
@@ -95,7 +96,9 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 }
 
 // Void is what hosts have dropped, and no member has. A former standby may have named it before this node knew that.
-func (b *Barrier) Void() frontier.Frontier { return b.opening.DroppedSince(0).Minus(b.reach) }
+func (b *Barrier) Void() frontier.Frontier {
+	return epoch.DroppedSince(b.opening.Dropped, 0).Minus(b.reach)
+}
 
 func (b *Barrier) unname(records frontier.Frontier) {
 	if len(records) == 0 {

@@ -171,3 +171,33 @@ func (b bench) expectOneCount(answers []*order.Outcome) (total int64) {
 	}
 	return total
 }
+
+// The standby comes back while its old host is calling an epoch, and so reports before it follows one.
+func TestWhatAHostDroppedIsNotTakenOverAtALaterCall(t *testing.T) {
+	const three = `
+name: three
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 3, ram_gib: [64, 32, 16], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+`
+	onSeeds(t, three, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "n", "40")
+		b.Run(time.Second)
+		b.Cut(b.Machine("a-1"), b.Machine("a-0"), true)
+		b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+		b.awaitTail("a-1")
+		b.Run(30 * time.Millisecond)
+		b.Do("{do: kill, node: a-1}")
+		b.Cut(b.Machine("a-1"), b.Machine("a-0"), false)
+		b.Run(4 * time.Second)
+		b.save("a-0", addOne)
+		b.Do("{do: kill, node: a-2}")
+		b.Run(4 * time.Second)
+		b.Do("{do: start, node: a-1, disk: kept}")
+		b.Run(6 * time.Second)
+		b.Mend()
+		b.awaitValues("n", "41")
+	})
+}

@@ -10,7 +10,7 @@
 
 **Tests.** `TestASmallRelayHoldsOnlyAWindowOfAParcel` in `merge`, and `TestASmallRelayPassesOnAWholeCopyThroughBreaks` in `sim`.
 
-**Cost.** One more kind of message. Takers of a parcel that is larger than the window go at the pace of the slowest, and one that comes late gets a transfer of its own afterwards. The same holds for a relay whose disk has failed.
+**Cost.** One more kind of message. Other takers waited for the slowest, until [transfers got lanes](slow-copy-blocked-a-gateway.md).
 
 **On the way.** With every taker cut off, the transfer got no credit and stalled for 10 s. It is now cancelled once its window is full.
 

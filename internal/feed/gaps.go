@@ -90,10 +90,11 @@ func (f *Feed) passable(to *edge) (offers frontier.Frontier) {
 }
 
 // SourceFor names the neighbour on whose behalf this node has offered most of what another lacks, or is "".
-func (f *Feed) SourceFor(asker string, lacks frontier.Frontier) (source string) {
+// sought gives what may be asked of each.
+func (f *Feed) SourceFor(sought func(peer string) frontier.Frontier) (source string) {
 	var most uint64
 	for _, e := range f.edges {
-		if has := e.offers.Intersect(lacks).Len(); has > most && e.peer != asker && !f.Replica.FillsGaps() {
+		if has := e.offers.Intersect(sought(e.peer)).Len(); has > most && !f.Replica.FillsGaps() {
 			source, most = e.peer, has
 		}
 	}

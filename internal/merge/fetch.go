@@ -22,7 +22,7 @@ const (
 
 // A fetch is a request to one peer, from the want to the end of its answer.
 type fetch struct {
-	peer      string
+	lane
 	parcel    *parcel // nil until the peer has named one
 	from      int     // the chunk at which it resumed
 	window    int     // of its want
@@ -33,7 +33,7 @@ type fetch struct {
 	retryAt   time.Duration
 }
 
-// A want asks for a parcel. One that lacks nothing cancels the one before it.
+// A want asks for a parcel. One that lacks nothing cancels the one before it in its lane.
 type want struct {
 	lacks, has frontier.Frontier
 	partial    []partial
@@ -43,8 +43,8 @@ type want struct {
 // A partial is a parcel of which the asker has the first chunks.
 type partial struct{ id, chunks uint64 }
 
-func (w want) encode() []byte {
-	b := wire.AppendUint(w.has.Append(w.lacks.Append([]byte{wire.KindWant})), uint64(w.window))
+func (w want) encode(l lane) []byte {
+	b := wire.AppendUint(w.has.Append(w.lacks.Append(l.message(wire.KindWant))), uint64(w.window))
 	return wire.AppendList(b, w.partial, func(p partial, b []byte) []byte {
 		return wire.AppendUint(wire.AppendFixed(b, p.id), p.chunks)
 	})
@@ -56,9 +56,9 @@ func readWant(r *wire.Reader) (want, error) {
 	return w, r.Done()
 }
 
-func (m *Merger) fetchFrom(peer string) *fetch {
+func (m *Merger) fetchIn(l lane) *fetch {
 	for _, f := range m.fetches {
-		if f.peer == peer && !f.ended {
+		if f.lane == l && !f.ended {
 			return f
 		}
 	}
@@ -104,9 +104,12 @@ func (m *Merger) ask(now time.Duration, peer string, w want) *fetch {
 		}
 	}
 	slices.SortStableFunc(w.partial, func(a, b partial) int { return cmp.Compare(b.chunks, a.chunks) })
-	f := &fetch{peer: peer, window: w.window, heardAt: now}
+	f := &fetch{lane: lane{peer: peer}, window: w.window, heardAt: now}
+	for m.fetchIn(f.lane) != nil {
+		f.number++
+	}
 	m.fetches = append(m.fetches, f)
-	m.Links.Send(peer, link.Control, w.encode())
+	m.Links.Send(peer, link.Control, w.encode(f.lane))
 	return f
 }
 
@@ -121,13 +124,13 @@ func (m *Merger) review(now time.Duration, f *fetch) {
 			m.Log.Warn("a parcel has stalled, and is asked for again", "from", f.peer, "begun", f.parcel != nil)
 		}
 		f.cancelled = true
-		m.Links.Send(f.peer, link.Control, want{}.encode())
+		m.Links.Send(f.peer, link.Control, want{}.encode(f.lane))
 	}
 }
 
 // header announces p, whose chunks follow from the given one on.
-func (p *parcel) header(from int) []byte {
-	b := p.Gives.Append(p.Requires.Append(wire.AppendFixed([]byte{wire.KindParcel}, p.id)))
+func (p *parcel) header(l lane, from int) []byte {
+	b := p.Gives.Append(p.Requires.Append(wire.AppendFixed(l.message(wire.KindParcel), p.id)))
 	return wire.AppendUint(wire.AppendUint(b, uint64(p.count)), uint64(from))
 }
 
@@ -141,13 +144,14 @@ func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
 	switch known := m.shelved(p.id); {
 	case known == nil && from == 0:
 		m.shelf, f.parcel = append(m.shelf, p), p
-	case f.window > 0 && from < uint64(p.count) && (known == nil || !m.inUse(known) && uint64(len(known.Chunks)) < from): // it resumes for a neighbour
-		p.Chunks, p.spent, p.unapplied = make([][]byte, from), int(from), false
-		m.shelf, f.parcel, f.from = append(slices.DeleteFunc(m.shelf, func(p *parcel) bool { return p == known }), p), p, int(from)
 	case known != nil && !m.arriving(known) && uint64(len(known.Chunks)) == from:
 		f.parcel, f.from = known, len(known.Chunks)
+	case f.window > 0 && from < uint64(p.count): // a window of its own, for a neighbour
+		m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool { return p == known && !m.inUse(p) })
+		p.Chunks, p.spent, p.unapplied = make([][]byte, from), int(from), false
+		m.shelf, f.parcel, f.from = append(m.shelf, p), p, int(from)
 	case known != nil && known.whole():
-		known.unapplied = known.spent == 0 // the replica has dropped it, or it would not be wanted
+		known.unapplied = true // the replica has dropped it, or it would not be wanted
 	}
 	f.until = int(from) + f.window
 	m.Log.Debug("receiving a parcel", "from", f.peer, "records", p.Gives.Minus(p.Requires).Len(), "chunks", p.count, "resumes", from)

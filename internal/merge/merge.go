@@ -45,7 +45,7 @@ type Config struct {
 	// InTree reports whether a peer is this node's parent or child.
 	InTree func(peer string) bool
 	// SourceFor names the peer to which another's want must be passed on, if any.
-	SourceFor func(asker string, lacks frontier.Frontier) string
+	SourceFor func(sought func(peer string) frontier.Frontier) string
 }
 
 // A Merger fetches and serves one node's parcels.
@@ -55,10 +55,19 @@ type Merger struct {
 	Room int64
 
 	shelf    []*parcel
-	fetches  []*fetch  // at most one for each peer
+	fetches  []*fetch  // at most one in each lane
 	uploads  []*upload // likewise
 	building bool
 }
+
+// A lane carries one transfer at a time from or to a peer. Only a relay opens more than one.
+type lane struct {
+	peer   string
+	number uint64
+}
+
+// message starts a message about the lane's transfer.
+func (l lane) message(kind byte) []byte { return wire.AppendUint([]byte{kind}, l.number) }
 
 // A parcel is whole once it has count chunks.
 type parcel struct {
@@ -82,13 +91,14 @@ func New(cfg Config) *Merger { return &Merger{Config: cfg} }
 
 // Message handles a message of this package.
 func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Reader) error {
+	l := lane{peer, r.Uint()}
 	if kind == wire.KindWant {
-		return m.onWant(now, peer, r)
+		return m.onWant(now, l, r)
 	}
 	if kind == wire.KindCredit {
-		return m.onCredit(peer, r)
+		return m.onCredit(l, r)
 	}
-	f := m.fetchFrom(peer)
+	f := m.fetchIn(l)
 	if f == nil {
 		return nil
 	}
@@ -105,10 +115,16 @@ func (m *Merger) Message(now time.Duration, peer string, kind byte, r *wire.Read
 
 // LinkDown suspends the transfers to and from a peer.
 func (m *Merger) LinkDown(now time.Duration, peer string) {
-	if f := m.fetchFrom(peer); f != nil {
-		m.endFetch(now, f)
+	for _, f := range m.fetches {
+		if f.peer == peer && !f.ended {
+			m.endFetch(now, f)
+		}
 	}
-	m.cutUpload(now, peer)
+	for _, u := range slices.Clone(m.uploads) {
+		if u.peer == peer {
+			m.cutUpload(now, u.lane)
+		}
+	}
 }
 
 // Step applies whole parcels, sends chunks and clears the shelf.
@@ -120,6 +136,7 @@ func (m *Merger) Step(now time.Duration) {
 		m.apply(now, p)
 	}
 	m.fetches = slices.DeleteFunc(m.fetches, func(f *fetch) bool { return f.ended && now >= f.retryAt })
+	slices.SortStableFunc(m.uploads, func(a, b *upload) int { return cmp.Compare(a.sentAt, b.sentAt) }) // the lanes of a link take turns
 	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return m.serve(now, u) })
 	for _, f := range m.fetches {
 		m.review(now, f)
@@ -146,9 +163,10 @@ func (m *Merger) uploading(p *parcel) bool {
 	return slices.ContainsFunc(m.uploads, func(u *upload) bool { return u.parcel == p })
 }
 
+// shelved finds a parcel with all its chunks so far. A relay may also have windows of it, for takers at different places.
 func (m *Merger) shelved(id uint64) *parcel {
 	for _, p := range m.shelf {
-		if p.id == id {
+		if p.id == id && p.spent == 0 {
 			return p
 		}
 	}

@@ -26,10 +26,10 @@ func relaying(t *testing.T) (*Merger, *outbox, *parcel) {
 	out := &outbox{}
 	m := New(Config{Links: out, Replica: r, Log: slog.New(slog.DiscardHandler),
 		Recent: func() frontier.Frontier { return nil }, InTree: func(string) bool { return true },
-		SourceFor: func(string, frontier.Frontier) string { return "" }})
+		SourceFor: func(func(string) frontier.Frontier) string { return "" }})
 	p := &parcel{id: 7, count: 5, Parcel: replica.Parcel{Gives: frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 9})}}
 	m.Fetch(0, "up", p.Gives)
-	for _, msg := range [][]byte{p.header(0), {wire.KindChunk, 1}, {wire.KindChunk, 2}} {
+	for _, msg := range [][]byte{p.header(lane{}, 0), {wire.KindChunk, 0, 1}, {wire.KindChunk, 0, 2}} {
 		deliver(t, m, "up", msg)
 	}
 	*out = nil
@@ -50,7 +50,7 @@ func TestAParcelResumesOnlyFromANodeThatIsAhead(t *testing.T) {
 		4: string([]byte{wire.KindParcelEnd}),
 	} {
 		m, out, p := relaying(t)
-		deliver(t, m, "up", want{lacks: p.Gives, partial: []partial{{p.id, chunks}}}.encode())
+		deliver(t, m, "up", want{lacks: p.Gives, partial: []partial{{p.id, chunks}}}.encode(lane{}))
 		if string(*out) != sends {
 			t.Errorf("a peer with %d chunks was sent kinds %v", chunks, *out)
 		}
@@ -63,7 +63,7 @@ func TestAStalledParcelIsCancelledAndNoLongerExpected(t *testing.T) {
 		t.Fatalf("it gave up early: %v", *out)
 	}
 	m.Step(stallAfter + 1)
-	deliver(t, m, "up", []byte{wire.KindParcelEnd})
+	deliver(t, m, "up", lane{}.message(wire.KindParcelEnd))
 	if string(*out) != string([]byte{wire.KindWant}) || len(m.Incoming()) > 0 {
 		t.Errorf("it sent %v, and expects %v", *out, m.Incoming())
 	}

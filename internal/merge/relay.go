@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/wire"
 )
@@ -20,40 +21,67 @@ func (m *Merger) passOn(now time.Duration, u *upload) bool {
 	if u.passedOn != nil {
 		return !u.passedOn.ended
 	}
-	source := m.SourceFor(u.peer, u.lacks.Minus(m.Replica.Held()))
+	source := m.SourceFor(func(peer string) frontier.Frontier { return m.sought(u, peer) })
 	if source == "" {
 		return false
 	}
-	// A parcel that is coming from there may suit this peer too. One that is spent must first leave, since it may come again.
-	if !slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == source }) &&
-		!slices.ContainsFunc(m.shelf, func(p *parcel) bool { return p.spent > 0 }) {
+	// A parcel that is coming from there may suit this peer too. One that waits for its takers may take hours.
+	if !slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == source && !f.paced() }) {
 		w := want{lacks: u.lacks, has: u.has}
 		if m.Room > 0 {
-			w.window, w.partial = max(int(m.Room/chunkRoom), leastWindow), slices.Clone(u.partial)
+			w.window, w.partial = m.freeWindow(), slices.Clone(u.partial)
 		}
 		u.passedOn = m.ask(now, source, w)
 	}
 	return true
 }
 
-// slide keeps only a window of a parcel that is passed on, and has no more sent than the slowest taker leaves room for.
+// sought is what a peer could give for u. A peer also offers what it is still taking from here, which would come back at its pace.
+func (m *Merger) sought(u *upload, peer string) frontier.Frontier {
+	if peer == u.peer {
+		return nil
+	}
+	sought := u.lacks.Minus(m.Replica.Held())
+	for _, other := range m.uploads {
+		if other.peer == peer && other.parcel != nil {
+			sought = sought.Minus(other.parcel.Gives.Minus(other.has))
+		}
+	}
+	return sought
+}
+
+// paced reports whether the transfer needs more credit to end.
+func (f *fetch) paced() bool {
+	return f.window > 0 && !f.ended && f.parcel != nil && f.until < f.parcel.count
+}
+
+// freeWindow gives all the room to one large parcel at a time.
+func (m *Merger) freeWindow() int {
+	if slices.ContainsFunc(m.fetches, (*fetch).paced) || slices.ContainsFunc(m.shelf, func(p *parcel) bool { return p.spent > 0 }) {
+		return leastWindow
+	}
+	return max(int(m.Room/chunkRoom), leastWindow)
+}
+
+// slide keeps only a window of a parcel that is passed on, and has no more sent than its takers leave room for.
+// A taker that falls half a window behind the fastest is not waited for.
 func (m *Merger) slide(f *fetch) {
 	p := f.parcel
 	if f.window == 0 || p == nil || f.ended || p.whole() { // the replica may have taken a whole one
 		return
 	}
-	slowest := len(p.Chunks)
-	for _, u := range m.uploads {
-		if u.parcel == p {
-			slowest = min(slowest, u.next)
-		}
-	}
-	for ; p.spent < min(slowest, len(p.Chunks)-f.window); p.spent++ {
+	for ; p.spent < len(p.Chunks)-f.window; p.spent++ {
 		p.Chunks[p.spent], p.unapplied = nil, false
 	}
-	if until := slowest + f.window; m.uploading(p) && f.until < min(until, p.count) {
+	slowest, fastest := len(p.Chunks), 0
+	for _, u := range m.uploads {
+		if u.parcel == p {
+			slowest, fastest = min(slowest, u.next), max(fastest, u.next)
+		}
+	}
+	if until := max(slowest, fastest-f.window/2) + f.window; m.uploading(p) && f.until < min(until, p.count) {
 		f.until = until
-		m.Links.Send(f.peer, link.Control, wire.AppendUint([]byte{wire.KindCredit}, uint64(until)))
+		m.Links.Send(f.peer, link.Control, wire.AppendUint(f.message(wire.KindCredit), uint64(until)))
 	}
 }
 
@@ -63,10 +91,10 @@ func (m *Merger) untaken(f *fetch) bool {
 	return f.window > 0 && f.until > 0 && (p == nil || !p.whole() && len(p.Chunks) >= f.until && !m.uploading(p))
 }
 
-func (m *Merger) onCredit(peer string, r *wire.Reader) error {
+func (m *Merger) onCredit(l lane, r *wire.Reader) error {
 	until := int(r.Uint())
 	for _, u := range m.uploads {
-		if u.peer == peer {
+		if u.lane == l {
 			u.until = max(u.until, until)
 		}
 	}

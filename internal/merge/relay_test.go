@@ -41,7 +41,7 @@ func (s *star) add(t *testing.T, id, source string) *Merger {
 	r.Decline(true)
 	s.nodes[id] = New(Config{Links: port{s, id}, Replica: r, Log: slog.New(slog.DiscardHandler),
 		Recent: func() frontier.Frontier { return nil }, InTree: func(string) bool { return true },
-		SourceFor: func(string, frontier.Frontier) string { return source }})
+		SourceFor: func(func(string) frontier.Frontier) string { return source }})
 	return s.nodes[id]
 }
 
@@ -103,5 +103,70 @@ func TestASmallRelayHoldsOnlyAWindowOfAParcel(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestASlowTakerHoldsUpNoOtherAtASmallRelay(t *testing.T) {
+	made := func(id uint64, count int, records frontier.Range) *parcel {
+		p := &parcel{id: id, count: count, keepUntil: time.Hour, Parcel: replica.Parcel{Gives: frontier.Of(records)}}
+		for i := range count {
+			p.Chunks = append(p.Chunks, []byte{byte(i)})
+		}
+		return p
+	}
+	large, small := made(7, 250, frontier.Range{Origin: 1, First: 1, Last: 9}), made(8, 2, frontier.Range{Origin: 2, First: 1, Last: 1})
+	for name, c := range map[string]struct {
+		wanted  *parcel
+		holder  string
+		asksAt  time.Duration
+		slowWay [2]string
+	}{
+		"another parcel":         {small, "source", time.Second, [2]string{"relay", "slow"}},
+		"from another peer":      {small, "other", time.Second, [2]string{"relay", "slow"}},
+		"the same one, later":    {large, "source", time.Second, [2]string{"relay", "slow"}},
+		"the same one, together": {large, "source", 0, [2]string{"relay", "slow"}},
+		"from a slow source":     {small, "source", time.Second, [2]string{"source", "relay"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ids := &star{map[string]*Merger{}, map[[2]string][][]byte{}}, []string{"source", "other", "slow", "fast"}
+			for _, id := range ids {
+				s.add(t, id, "")
+			}
+			s.nodes["source"].shelf, s.nodes["other"].shelf = []*parcel{large, small}, []*parcel{small}
+			relay := s.add(t, "relay", "")
+			relay.Room = 1
+			relay.SourceFor = func(sought func(string) frontier.Frontier) string {
+				switch {
+				case len(sought("slow").Intersect(s.nodes["slow"].Incoming())) > 0: // a node offers what is on its way to it
+					return "slow"
+				case sought("fast") == nil:
+					return c.holder
+				}
+				return "source"
+			}
+			waiting := map[string]*parcel{"slow": large, "fast": c.wanted}
+			for now := time.Duration(0); len(waiting) > 0; now += time.Millisecond {
+				if waiting["fast"] != nil && now > c.asksAt+2*time.Second || now > 30*time.Second {
+					t.Fatalf("after %v, %d still wait", now, len(waiting))
+				}
+				for _, id := range ids {
+					m := s.nodes[id]
+					if wanted := waiting[id]; wanted != nil && (id == "slow" || now >= c.asksAt) {
+						if p := m.shelved(wanted.id); p == nil || !p.whole() {
+							m.Fetch(now, "relay", wanted.Gives)
+						} else if delete(waiting, id); !slices.EqualFunc(p.Chunks, wanted.Chunks, slices.Equal) {
+							t.Fatalf("%s has %v", id, p.Chunks)
+						}
+					}
+					for _, way := range [][2]string{{id, "relay"}, {"relay", id}} {
+						if way != c.slowWay || now%(100*time.Millisecond) == 0 {
+							s.move(t, now, way[0], way[1], 1)
+						}
+					}
+					m.Step(now)
+				}
+				relay.Step(now)
+			}
+		})
 	}
 }

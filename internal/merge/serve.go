@@ -15,32 +15,33 @@ const sendAhead = 128 << 10
 
 // An upload answers one peer's want.
 type upload struct {
-	peer string
+	lane
 	want
 	parcel *parcel // nil until one is chosen
 	next   int     // chunk to send
 	until  int     // the first that the peer has no room for
+	sentAt time.Duration
 
 	passedOn *fetch // see passOn
 }
 
-func (m *Merger) onWant(now time.Duration, peer string, r *wire.Reader) error {
+func (m *Merger) onWant(now time.Duration, l lane, r *wire.Reader) error {
 	w, err := readWant(r)
 	if err != nil {
 		return err
 	}
-	cut := m.cutUpload(now, peer)
+	cut := m.cutUpload(now, l)
 	if len(w.lacks) > 0 {
-		m.uploads = append(m.uploads, &upload{peer: peer, want: w})
+		m.uploads = append(m.uploads, &upload{lane: l, want: w})
 	} else if cut {
-		m.Links.Send(peer, link.Backlog, []byte{wire.KindParcelEnd})
+		m.Links.Send(l.peer, link.Backlog, l.message(wire.KindParcelEnd))
 	}
 	return nil
 }
 
-// cutUpload stops the upload to peer, if there is one, so that it can resume later.
-func (m *Merger) cutUpload(now time.Duration, peer string) bool {
-	i := slices.IndexFunc(m.uploads, func(u *upload) bool { return u.peer == peer })
+// cutUpload stops the upload in a lane, if there is one, so that it can resume later.
+func (m *Merger) cutUpload(now time.Duration, l lane) bool {
+	i := slices.IndexFunc(m.uploads, func(u *upload) bool { return u.lane == l })
 	if i < 0 {
 		return false
 	}
@@ -62,9 +63,10 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 			return false
 		}
 	}
-	if p := u.parcel; p != nil {
+	if p := u.parcel; p != nil && u.next >= p.spent { // a peer that the window has left behind asks again
 		for ; u.next < min(len(p.Chunks), u.until) && m.Links.Queued(u.peer, link.Backlog) < sendAhead; u.next++ {
-			m.Links.Send(u.peer, link.Backlog, append([]byte{wire.KindChunk}, p.Chunks[u.next]...))
+			m.Links.Send(u.peer, link.Backlog, append(u.message(wire.KindChunk), p.Chunks[u.next]...))
+			u.sentAt = now
 		}
 		if u.next < len(p.Chunks) || !p.whole() && m.arriving(p) {
 			return false
@@ -72,7 +74,7 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 		// Chunks may still be in the queue, and the link may yet drop.
 		p.keep(now + keepFinished)
 	}
-	m.Links.Send(u.peer, link.Backlog, []byte{wire.KindParcelEnd})
+	m.Links.Send(u.peer, link.Backlog, u.message(wire.KindParcelEnd))
 	return true
 }
 
@@ -82,9 +84,11 @@ func (m *Merger) choose(u *upload) bool {
 	for _, part := range u.partial {
 		// A node with no more chunks than the asker may be getting them from it,
 		// and then each would wait for the other.
-		if p := m.shelved(part.id); p != nil && part.chunks >= uint64(p.spent) && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
-			m.start(u, p, int(part.chunks))
-			return true
+		for _, p := range m.shelf {
+			if p.id == part.id && part.chunks >= uint64(p.spent) && part.chunks < uint64(len(p.Chunks)) && m.helps(p, u.want) {
+				m.start(u, p, int(part.chunks))
+				return true
+			}
 		}
 	}
 	for _, p := range slices.Backward(m.shelf) {
@@ -110,7 +114,7 @@ func (m *Merger) start(u *upload, p *parcel, from int) {
 	if u.parcel, u.next, u.until = p, from, p.count; u.window > 0 {
 		u.until = from + u.window
 	}
-	m.Links.Send(u.peer, link.Backlog, p.header(from))
+	m.Links.Send(u.peer, link.Backlog, p.header(u.lane, from))
 }
 
 func (m *Merger) build(u *upload) {

@@ -1,4 +1,4 @@
-# A node with no whole copy brought the end of a log, and `MGET` read across the gap (partly open)
+# A node with no whole copy brought the end of a log, and `MGET` read across the gap
 
 **Found by** a model-run tester of the operator's tools, in random runs: `cases/operator-small-standby-brings-half-mset`.
 
@@ -19,5 +19,12 @@ It now keeps the tie if its host has that write. An island that has only part st
 
 **Cost.** A key that was ever in an `MSET`, as imported keys are, keeps a tie: up to about 10 bytes in memory and in each write. That was not measured at full size. More backups in a cut merge need `--as-is`.
 
-**Still open.** The tester's random runs still gave such a pair in four seeds of four, 1 to 72 times in about 25,000 reads. The first came within 3 s of a change of sides each time.
-They were not traced. In three, the writer's node had just moved to another island. That island's host may never have had the `MSET`, and then cannot order the `SET` after it.
+## The pairs that were left
+
+The tester's random runs still gave such pairs. A build that logged each key's tie traced all 187 of them, in 12 runs, to one kind.
+The writer's node had changed sides after its `MSET`, and its next plain `SET` was ordered by a host that lacked that `MSET`. No reader saw a value of the `MSET` beside an older one, and the writer's own node never gave the pair.
+
+That state did exist: it is the new island's, with a write of its own on top. Any other app's `SET` there gives the same, and the manual names it as the way to free a key.
+The tester's checker asks that a session's writes to different keys appear in order across a split, which nothing promises. The manual now says so.
+
+**Rejected.** Keeping the tie there too. The key would then be refused with others, and fail backups, until the heal, however often it was set. An earlier write to a third key would still be missing.

@@ -11,3 +11,13 @@
 **Test.** `TestACacheThatJoinsOlderStraysServesNothingThatItKnowsIsOld` in `sim`.
 
 **Cost.** Such a cache refuses the keys that the island set before it came, until they are set again.
+
+## A cache that was off at the split refused the island's keys
+
+**Found by** a model-run tester of merges, as an effect of this fix and of saving the debt (`cases/joined-late-cache-refuses-islands-keys`).
+
+**Cause.** The cache started, and took on what the island's host had waived. It counted that as a debt of its own, dated at its start, so every key that the island had set was too old.
+
+**Fix.** In an island with no keeper, waived records that a node first hears of from the host are shared (`shareStrays` in `internal/fresh/side.go`). What the node owed before keeps its own time.
+
+**Test.** `TestACacheThatStartsAmongStraysReadsWhatTheyHaveSet`. Its first form passed without the fix, and was changed until the late cache took the waiver from another node's proof.

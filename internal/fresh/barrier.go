@@ -231,6 +231,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 		b.name(never, p.Owed.Minus(b.named))
 	}
 	if !b.vouched { // a restart must not clear a site's debt
+		b.shareStrays(p.Waived)
 		b.name(never, p.Waived)
 		b.missing = append(b.missing, dated{now - splitAfter, p.Waived.Minus(b.waived)})
 	}

@@ -57,6 +57,14 @@ func (b *Barrier) noteSide(now time.Duration) {
 	}
 }
 
+// shareStrays takes what an island with no keeper has waived. What is news to this node did not leave with its keepers:
+// it is that island's debt, which shows only the keys that it has set since.
+func (b *Barrier) shareStrays(waived frontier.Frontier) {
+	if b.opening.Partial != nil {
+		b.side.shared = b.side.shared.Union(waived.Minus(b.named))
+	}
+}
+
 // Unshared is the records that were due here, and went out of reach with every keeper of this node's side.
 // They may be waived, but a read of this node's apps must not miss them.
 func (b *Barrier) Unshared() frontier.Frontier {

@@ -49,6 +49,26 @@ func TestACacheThatJoinsOlderStraysServesNothingThatItKnowsIsOld(t *testing.T) {
 	})
 }
 
+func TestACacheThatStartsAmongStraysReadsWhatTheyHaveSet(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		late := b.Machine("b-5")
+		b.Kill(late, true)
+		b.set("a-0", "other", "v")
+		b.Run(4 * time.Second)
+		b.Do("{do: split, sides: [[b-3, b-4, b-5], [rest]]}")
+		b.Run(5 * time.Second)
+		b.set("b-3", "k", "v")
+		b.Run(3 * time.Second)
+		b.Start(late, scenario.DiskKept)
+		b.Run(8 * time.Second)
+		b.wantOn([]string{"b-3", "b-5"}, "k", "v")
+		b.wantOn([]string{"b-3", "b-5"}, "other")
+		b.Do("{do: heal}")
+		b.awaitValues("other", "v")
+	})
+}
+
 func TestARestartDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
 	move := func(b bench) { b.Do("{do: split, sides: [[b-2, b-4], [rest]]}") }
 	for name, script := range map[string]func(b bench, m *Machine){

@@ -12,7 +12,7 @@ The cache need not tell. A value names its tie, and keepers refuse to read it wi
 **Fix.** The cache sends such a write itself (`internal/cache/gifts.go`), once the epoch is 2 s old, for each state that it has shown and no member has.
 
 Two things keep that small. Records that any member has are left to the feed, so a change of keeper inside an island sends nothing. And a state from before the cache's
-[debt](moved-cache-served-what-it-knew-was-old.md) is left out, since the cache answers only for keys that have been set since. What is left is usually the last seconds' writes. It goes at up to 40 KiB/s for each cache, and again in each new epoch of the split.
+[debt](moved-cache-served-what-it-knew-was-old.md) is left out, since the cache answers only for keys that have been set since. What is left is usually the last seconds' writes. It goes again in each new epoch of the split.
 
 **On the way.** The tie is not enough. After `SET cots 7` and `SET beds 38`, a cache that had read only `beds` made its new island's `MGET` give 38 beside the old `cots`. An app's write through that cache could already do so.
 A value that rests on a record which the copy lacks, and no merge has named, is now ahead of all before it in that log (`internal/fresh/tear.go`).
@@ -24,3 +24,10 @@ Sparing a read that has every such record's key itself was tried, and deleted: e
 
 **Cost.** All nodes of the island refuse to read such a key with others until it is set again or the heal. Each can be read alone. If its value is part of an `MSET`, a backup names it.
 A node saves what a merge has named, or after a restart it would do the same for keys that were ahead of a merge that was cut short; an older test caught that. A keeper that makes a new copy in such a split still does.
+
+## The gifts were too slow
+
+A model-run tester of merges moved a cache that had just written 2 MB (`cases/joined-slow-gifts-differ-past-30s`). At a fixed 40 KiB/s, it and its island still differed after 30 s.
+A round now doubles from 8 to 128 KiB while it is answered within 200 ms, and halves otherwise. The test is `TestACacheGivesItsIslandMegabytesInSeconds`.
+
+**Cost.** A cache can send up to 640 KiB/s for some seconds. One whose writes take over 200 ms stays at the old pace, so with a megabyte to give it still takes over 30 s.

@@ -14,10 +14,12 @@ import (
 // would differ from its island until the heal. It gives the island that state, in a write that changes nothing else.
 
 const (
-	// A node sends so many bytes at a time, and pauses when they are answered.
-	giftBytes = 8 << 10
-	giftPause = 200 * time.Millisecond
-	giftWait  = 2 * time.Second
+	// A node sends a round of gifts, and pauses when they are answered. A round that took
+	// less than the pause doubles the next, and any other halves it, which spares a thin link.
+	leastGiftBytes = 8 << 10
+	mostGiftBytes  = 128 << 10
+	giftPause      = 200 * time.Millisecond
+	giftWait       = 2 * time.Second
 	// giftOverhead is about what a request and its answer add to a key and its state.
 	giftOverhead = 64
 	// noVersion is a version that no state has.
@@ -33,6 +35,8 @@ type gifts struct {
 	keys   []string
 	open   int // requests
 	lookAt time.Duration
+	sent   int           // bytes in the last round
+	took   time.Duration // until its last answer
 }
 
 // Give is to be called while the followed epoch is steady. It sends nothing unless this node has shown
@@ -63,10 +67,15 @@ func (f *Front) Give(now time.Duration) {
 			return state.Within(has) || state.Stamp() < since
 		})
 	}
-	for size := 0; size < giftBytes && len(g.keys) > 0; g.keys = g.keys[1:] {
+	limit := g.sent / 2
+	if g.took < giftPause {
+		limit = g.sent * 2
+	}
+	limit = min(max(limit, leastGiftBytes), mostGiftBytes)
+	for g.sent = 0; g.sent < limit && len(g.keys) > 0; g.keys = g.keys[1:] {
 		key := g.keys[0]
 		state, _, _ := f.served.get([]byte(key))
-		size += len(key) + state.Size() + giftOverhead
+		g.sent += len(key) + state.Size() + giftOverhead
 		f.give(now, key)
 	}
 }
@@ -77,9 +86,9 @@ func (f *Front) give(now time.Duration, key string) {
 	g.open++
 	op := record.Op{Kind: record.Del, Key: []byte(key), Cond: record.IfVersion, Match: []byte(noVersion)}
 	f.Write(now, &order.Request{Ops: []record.Op{op}, Writer: record.WriterOf(f.ID), Deadline: now + giftWait, Done: func(o order.Outcome) {
-		g.open, g.lookAt = g.open-1, f.now+giftPause
+		g.open, g.lookAt, g.took = g.open-1, f.now+giftPause, f.now-now
 		if o.Fate != order.Saved && o.Reason != noKeeper && o.Reason != order.TooLarge {
-			g.keys, g.lookAt = append(g.keys, key), f.now+giftWait
+			g.keys, g.lookAt, g.sent = append(g.keys, key), f.now+giftWait, 0
 		}
 	}})
 }

@@ -61,6 +61,27 @@ func TestAnIslandAgreesWithACacheThatHasComeOver(t *testing.T) {
 	})
 }
 
+func TestACacheGivesItsIslandMegabytesInSeconds(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		var ops []record.Op
+		for i := range 40 {
+			ops = append(ops, plainSet(fmt.Sprint("photo", i), strings.Repeat("v", 30000)))
+		}
+		b.carryOver(func() {
+			for part := range slices.Chunk(ops, 10) {
+				b.tryAll("a-7", part...)
+			}
+		})
+		for _, op := range ops {
+			if got := b.values(b.Machine("b-0"), string(op.Key)); !slices.Equal(got, []string{string(op.Value)}) {
+				b.t.Fatalf("b-0 gives %.10q for %s", got, op.Key)
+			}
+		}
+		b.Mend()
+		b.Run(30 * time.Second)
+	})
+}
+
 // Site b has two nodes, so the cache makes a copy there.
 func TestACacheThatBecomesAKeeperReadsWhatItBroughtAsItsIslandDoes(t *testing.T) {
 	onSeeds(t, strings.Replace(largeSites, "nodes: 6, ram_gib: [24, 12, 8, 6, 2]", "nodes: 2, ram_gib: [24, 12]", 1), idle(), func(b bench) {

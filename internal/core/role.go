@@ -144,6 +144,9 @@ func (n *Node) source() cache.Source {
 	elected := n.view.Member(n.elector.Elected())
 	_, proved := n.lease.Age(n.steppedAt)
 	switch {
+	// An outgrown copy will never catch up, so among caches it goes the way that they do.
+	case n.whole() && n.room.outgrown && k.keeper == nil && n.route.parent != "" && elected != nil && elected.DiskOK && !elected.Room.Outgrown:
+		return cache.Source{Node: n.route.parent, Keeps: true}
 	case n.whole() && n.lease.CaughtUp() && !n.standsIn(k.keeper):
 		return own
 	// A keeper that has restarted serves through one that has caught up and answers reads, if it can.

@@ -469,3 +469,24 @@ func TestKeepersThatAreOutgrownSaveTheLosersThatOnlyTheyList(t *testing.T) {
 		b.await(10*time.Second, "the small nodes have no copy", func(m *Machine) bool { return m.Node.Status().Joined == (m.ID < "a-3") })
 	})
 }
+
+func TestAnOutgrownKeeperAmongCachesReadsThroughThem(t *testing.T) {
+	const link = "  - {name: radio, between: [a, b], kind: radio, rtt: 30ms, jitter: 0s, loss: 0, mbit: 30}\n"
+	unjudged(t, twoSitesWith(2, 4, link), idle(), func(b bench) {
+		hq, camp := b.machines[:2], b.machines[2:]
+		b.limitStores(100*testLimit, "a-0", "a-1")
+		b.limitStores(testLimit, "b-0", "b-1", "b-2", "b-3")
+		b.cutBetween(hq, camp, true)
+		b.Run(6 * time.Second)
+		for i := range 100 {
+			b.save("a-0", photo("photo", i))
+		}
+		b.set("a-0", "beds", "35")
+		b.BreakDisk(b.Machine("b-2"), DiskFull, time.Hour) // so it cannot give up its copy
+		b.set("b-0", "tents", "1")
+		b.cutBetween(hq, camp[:2], false)
+		b.Run(45 * time.Second)
+		b.set("b-2", "cots", "2")
+		b.awaitValues("beds", "35")
+	})
+}

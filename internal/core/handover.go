@@ -15,6 +15,7 @@ const drainLimit = 250 * time.Millisecond
 // one would run out of time if it had to wait for the last epoch's tail and the next one's proof.
 type handover struct {
 	incumbency incumbency
+	origins    origins
 
 	drains     *order.Host
 	drainsFrom time.Duration

@@ -11,6 +11,8 @@ import (
 const (
 	// maxHops ends a message that circles while views differ.
 	maxHops = 64
+	// leftSite is set beside the hops of a message that has crossed to another site on its way up.
+	leftSite = 0x80
 	// maxUpBytes is the most that waits to go up. Senders repeat what is dropped.
 	maxUpBytes = 8 << 20
 )
@@ -19,6 +21,7 @@ const (
 type route struct {
 	usable    bool
 	parent    string // "" at the root, or with no live link to the next hop
+	crosses   bool   // the parent is of another site
 	path      []string
 	roundTrip time.Duration
 	radius    time.Duration // the longest round trip of any member
@@ -40,6 +43,7 @@ func (n *Node) findRoute() {
 			next.usable = true
 		} else if _, linked := n.links.Peer(next.path[0]); linked {
 			next.usable, next.parent, next.roundTrip = true, next.path[0], tree.RoundTrip(n.cfg.ID)
+			next.crosses = n.view.Member(next.parent).Site != n.cfg.Site
 		}
 	}
 	if next.parent != n.route.parent || !slices.Equal(next.path, n.route.path) {
@@ -68,9 +72,14 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	}
 	switch {
 	case n.elector.Elected() == n.cfg.ID:
+		if msg[2] == wire.KindRequests {
+			n.handover.origins.note(len(msg), msg[1]&leftSite != 0)
+		}
 		return n.arrived(now, msg[2], wire.NewReader(msg[3:]))
-	case msg[1] > 0 && n.route.parent != "" && n.links.Queued(n.route.parent, class) < maxUpBytes:
-		msg[1]--
+	case msg[1]&^leftSite > 0 && n.route.parent != "" && n.links.Queued(n.route.parent, class) < maxUpBytes:
+		if msg[1]--; n.route.crosses {
+			msg[1] |= leftSite
+		}
 		n.links.Send(n.route.parent, class, msg)
 	}
 	return nil

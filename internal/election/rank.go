@@ -16,20 +16,22 @@ func Host(v *view.View) *view.Advert { return elect(v, true) }
 func Heir(v *view.View) *view.Advert { return elect(v, false) }
 
 // claim is a member's standing, raised for what thin links make of it.
-func claim(v *view.View, m *view.Advert, incumbents bool) view.Standing {
+func claim(v *view.View, m *view.Advert, incumbents, sides bool) view.Standing {
 	claim := m.Standing
-	if incumbents && m.Bid == view.Incumbent && claim == view.Ready {
+	if incumbents && m.Bid&view.Incumbent != 0 && claim == view.Ready {
 		claim++
 	}
 	// From the other side most writes would cross a link that cannot carry them. That may also be why this one has lapsed.
-	if m.Standing >= view.Owing && !m.Cache && m.Bid != view.Adrift && v.OnWideSide(m) {
+	if sides && m.Standing >= view.Owing && !m.Cache && m.Bid&view.Adrift == 0 && v.OnWideSide(m) {
 		claim += view.Ready
 	}
 	return claim
 }
 
 func elect(v *view.View, incumbents bool) *view.Advert {
-	standing := func(m *view.Advert) view.Standing { return claim(v, m, incumbents) }
+	// The wide side has most of the nodes, but a rooted host on the other has most of the writes.
+	sides := v.Divided() && !slices.ContainsFunc(v.Members, func(m *view.Advert) bool { return m.Bid&view.Rooted != 0 && !v.OnWideSide(m) })
+	standing := func(m *view.Advert) view.Standing { return claim(v, m, incumbents, sides) }
 	sound := func(l view.Link) bool {
 		peer := v.Member(l.Peer)
 		return peer != nil && peer.DiskOK

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ type path struct {
 	id    uint64
 	addr  netip.AddrPort
 	given bool
+	// replaced says that the peer went from here to a new address, so no radio or tunnel has failed.
+	replaced bool
 	thinness
 
 	rtt        time.Duration
@@ -37,6 +40,7 @@ type path struct {
 
 	awaited          bool
 	pingedAt, pingAt time.Duration
+	firstPingAt      time.Duration
 
 	observed  netip.AddrPort // this node's address, as the peer sees it on this path
 	observeAt time.Duration
@@ -49,7 +53,7 @@ func (p *path) cost() time.Duration {
 	}
 	cost := p.rtt + seconds(max(p.loss-0.2, 0))
 	if p.shunned() {
-		cost += thinCost
+		cost += thinCost + seconds(thinBytes/p.width())
 	}
 	return cost
 }
@@ -133,7 +137,7 @@ func (ps *paths) best(qualifies func(*path) bool) (best *path) {
 
 func (ps *paths) spareSilence(now time.Duration) (longest time.Duration) {
 	for _, p := range ps.all {
-		if p != ps.current && p.given && p.answeredAt > 0 && p.misses >= badStreak {
+		if p != ps.current && p.given && !p.replaced && p.answeredAt > 0 && p.misses >= badStreak {
 			longest = max(longest, now-p.answeredAt)
 		}
 	}
@@ -178,13 +182,14 @@ func (l *link) probePath(now time.Duration, p *path) {
 			wait = 3 * rarePing
 		}
 	}
+	p.firstPingAt = cmp.Or(p.firstPingAt, now)
 	p.awaited, p.pingedAt, p.pingAt = true, now, l.e.onGrid(now+wait+2*p.rtt)
 	l.ping(now, p)
 }
 
 func (l *link) ping(now time.Duration, p *path) {
 	b := wire.AppendInt(wire.AppendUint(append(l.begin(), framePing), p.id), int64(now))
-	l.emitSignal(now, p.addr, wire.AppendUint(wire.AppendBool(b, p.thin), uint64(l.e.feed.packed())>>10))
+	l.emitSignal(now, p.addr, wire.AppendUint(wire.AppendUint(b, uint64(p.carried)>>10), uint64(l.e.feed.packed())>>10))
 }
 
 // emitSignal sends a ping or a pong. On the current path it also serves as a beat.
@@ -196,13 +201,13 @@ func (l *link) emitSignal(now time.Duration, to netip.AddrPort, b []byte) {
 }
 
 func (l *link) onPing(now time.Duration, from netip.AddrPort, r *wire.Reader) {
-	id, at, thin, feed := r.Uint(), r.Int(), r.Bool(), r.Uint()
+	id, at, carried, feed := r.Uint(), r.Int(), float64(min(r.Uint(), MaxQueued>>10)<<10), r.Uint()
 	if r.Err() != nil {
 		return
 	}
 	l.gauge.peerFeed = float64(min(feed, MaxQueued>>10) << 10)
-	if p := l.paths.at(from); p != nil && p.peerThin != thin {
-		p.peerThin, l.paths.due = thin, 0
+	if p := l.paths.at(from); p != nil && p.peerCarried != carried {
+		p.peerCarried, l.paths.due = carried, 0
 	}
 	if from == l.paths.current.addr && !l.watch.mayPong(now) {
 		return
@@ -235,7 +240,7 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		l.rtt.lows[0] = min(l.rtt.lows[0], now-sentAt) // an idle link has few other samples
 		l.watch.lag.add(now, now-sentAt-l.rtt.least()*5/4)
 	}
-	p.answeredAt, p.misses = now, 0
+	p.answeredAt, p.misses, p.replaced = now, 0, false
 	if p.awaited {
 		p.awaited, p.answers, p.loss = false, p.answers+1, p.loss*15/16
 		p.pingAt = l.e.onGrid(now + steadyPing)
@@ -260,6 +265,7 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 // nothing is lost or repeated; all that was measured of the old path is dropped.
 func (l *link) move(now time.Duration, to *path) {
 	l.e.cfg.Log.Info("link moved", "peer", l.peer.id, "from", l.paths.current.addr, "to", to.addr, "rtt", to.rtt)
+	l.paths.current.replaced = now-cmp.Or(to.firstPingAt, now) < steadyPing
 	l.paths.current, l.paths.movedAt = to, now
 	l.rtt = newRoundTrip(now, to.rtt)
 	l.relearn(now)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -27,17 +28,26 @@ const (
 	// Trials are trialGap apart. The wait for the first doubles each time that a path is soon thin again.
 	trialGap, longestTrialGap = 4 * time.Second, 4 * time.Minute
 
-	thinCost = 10 * time.Second
+	// A thin path costs thinCost, and the time that it would take for thinBytes, so the widest of several is used.
+	thinCost, thinBytes = 10 * time.Second, 32 << 20
+	leastCarried        = 10 << 10 // keeps that under the cost of a dead path
 )
 
 // thinness is what is known of one path.
 type thinness struct {
-	thin, peerThin bool // by this end's measure, and by the peer's
-	trialAt        time.Duration
-	firstGap       time.Duration
+	thin bool
+	// The bytes a second that it carries, by this end's measure and by the peer's. 0 if not found thin.
+	carried, peerCarried float64
+	trialAt              time.Duration
+	firstGap             time.Duration
 }
 
-func (t *thinness) shunned() bool { return t.thin || t.peerThin }
+func (t *thinness) shunned() bool { return t.thin || t.peerCarried > 0 }
+
+// width is what a shunned path carries, or 0 for another.
+func (t *thinness) width() float64 {
+	return min(cmp.Or(t.carried, t.peerCarried), cmp.Or(t.peerCarried, t.carried))
+}
 
 // A gauge follows the writes and the feed on the current path.
 type gauge struct {
@@ -99,7 +109,8 @@ func (l *link) stepGauge(now time.Duration) {
 
 func (l *link) markThin(now time.Duration, carried float64) {
 	p := l.paths.current
-	if p.thin {
+	if carried = max(carried, leastCarried); p.thin {
+		p.carried += (carried - p.carried) / 4
 		return
 	}
 	l.e.cfg.Log.Warn("a path cannot carry the feed", "peer", l.peer.id, "addr", p.addr, "kbit_per_s", int(carried*8/1000))
@@ -108,11 +119,11 @@ func (l *link) markThin(now time.Duration, carried float64) {
 	}
 	p.firstGap = min(max(2*p.firstGap, trialGap), longestTrialGap)
 	p.trialAt = now + p.firstGap
-	l.setThin(now, p, true)
+	l.setThin(now, p, carried)
 }
 
-func (l *link) setThin(now time.Duration, p *path, thin bool) {
-	p.thin, p.pingAt, l.paths.due = thin, now, 0 // a ping tells the peer
+func (l *link) setThin(now time.Duration, p *path, carried float64) {
+	p.thin, p.carried, p.pingAt, l.paths.due = carried > 0, carried, now, 0 // a ping tells the peer
 	l.e.thinChanges++
 }
 
@@ -137,7 +148,11 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 		return never
 	}
 	if now >= t.tickAt+trialTick {
-		t.credit += trialMargin * max(l.e.feed.packed(), l.gauge.peerFeed) * (now - t.tickAt).Seconds()
+		rate := max(l.e.feed.packed(), l.gauge.peerFeed)
+		if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
+			rate = max(rate, l.paths.current.width())
+		}
+		t.credit += trialMargin * rate * (now - t.tickAt).Seconds()
 		for t.tickAt = now; t.credit > float64(l.packetSize()); {
 			l.sendTrial(now, false)
 		}
@@ -164,7 +179,7 @@ func (l *link) endTrial(now time.Duration, passed bool) {
 	l.trial.path, p.trialAt = nil, now+trialGap+8*p.rtt
 	if passed {
 		l.e.cfg.Log.Info("a path can carry the feed again", "peer", l.peer.id, "addr", p.addr)
-		if l.setThin(now, p, false); p == l.paths.current { // its overflows are out of date
+		if l.setThin(now, p, 0); p == l.paths.current { // its overflows are out of date
 			l.relearn(now)
 		}
 	}

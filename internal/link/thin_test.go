@@ -117,3 +117,17 @@ func TestASoundPathIsNotThin(t *testing.T) {
 		}
 	}
 }
+
+func TestOfTwoThinPathsALinkUsesTheWider(t *testing.T) {
+	for seed := range uint64(10) {
+		first, backup := radio(), tunnel()
+		backup.mbit = 0.5
+		w, a, b, _ := fedPair(t, seed, 4, first, backup)
+		first.mbit = 3
+		w.within(6*time.Second, "on the backup", func() bool { return a.info(b).Addr == b.addr(1) })
+		w.within(10*time.Second, "back on the radio", func() bool { return a.info(b).Addr == b.addr(0) && b.info(a).Addr == a.addr(0) })
+		moves := said("link moved", a, b)
+		w.run(time.Minute)
+		atMost(t, "more moves", said("link moved", a, b)-moves, 0)
+	}
+}

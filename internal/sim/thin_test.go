@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/order"
+	"atoll/internal/record"
 	"atoll/internal/view"
 )
 
@@ -89,6 +91,15 @@ func TestEveryStatusNamesADeadSparePath(t *testing.T) {
 	}
 }
 
+func TestANewAddressIsNoDeadPath(t *testing.T) {
+	onSeeds(t, chainOf(3), light(), func(b bench) {
+		b.Run(15 * time.Second)
+		b.Do("{do: readdress, node: road-0}")
+		b.Run(20 * time.Second)
+		b.await(0, "no dead path", func(m *Machine) bool { return len(m.Node.Describe(m.Clock(), time.Time{}).DeadPaths) == 0 })
+	})
+}
+
 // expectRestServed lets d pass. The host must have left the site behind the thin link, and the others' writes must be saved.
 func (b bench) expectRestServed(p *Peak, d time.Duration, behind, host string) {
 	b.t.Helper()
@@ -136,5 +147,55 @@ func TestTheBestNodeTakesNoIslandOverAThinLink(t *testing.T) {
 		b.expectRestServed(p, 12*time.Second, "hill", "isle-0")
 		b.Do("{do: link, name: hill-road, mbit: 20}")
 		b.awaitHost(30*time.Second, "hill-0")
+	})
+}
+
+func twoSitesWith(nodesA, nodesB int, links string) string {
+	const site = "  - {name: %s, nodes: %d, ram_gib: %s, lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}\n"
+	return "name: two\nseed: 1\nduration: 1s\nsites:\n" + fmt.Sprintf(site, "a", nodesA, "[64, 32, 16]") + fmt.Sprintf(site, "b", nodesB, "[8, 4]") + "links:\n" + links
+}
+
+// writeBulk has a node write at this rate for d, and waits for no answer.
+func (b bench) writeBulk(node string, mbit float64, d time.Duration) {
+	const gap = 40 * time.Millisecond
+	for end := b.now + d; b.now < end; b.Run(gap) {
+		op := record.Op{Key: fmt.Append(nil, "bulk", b.now), Value: make([]byte, int(mbit*1e6/8*gap.Seconds()))}
+		for i := range op.Value {
+			op.Value[i] = byte(b.rand.Uint32())
+		}
+		b.Machine(node).Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
+	}
+}
+
+func TestAMendedRadioIsUsedBesideAThinTunnel(t *testing.T) {
+	for rtt, within := range map[string]time.Duration{"100ms": 5 * time.Second, "22ms": 25 * time.Second} {
+		t.Run(rtt, func(t *testing.T) {
+			links := "  - {name: radio, between: [a, b], ends: [a-0, b-1], kind: radio, rtt: 20ms, jitter: 0s, loss: 0, mbit: 40}\n" +
+				"  - {name: tunnel, between: [a, b], ends: [a-0, b-0], kind: tunnel, rtt: " + rtt + ", jitter: 0s, loss: 0, mbit: 1}\n"
+			unjudged(t, twoSitesWith(3, 2, links), idle(), func(b bench) {
+				b.Do("{do: link, name: radio, up: false}")
+				b.writeBulk("a-2", 2, 15*time.Second)
+				b.Do("{do: link, name: radio, up: true}")
+				b.writeBulk("a-2", 2, within+10*time.Second)
+				if !b.Machine("b-1").Fresh() {
+					b.t.Errorf("b-1 serves no reads:%s", b.Describe())
+				}
+			})
+		})
+	}
+}
+
+func TestTheHostStaysAtTheSiteThatMakesTheWrites(t *testing.T) {
+	const link = "  - {name: radio, between: [a, b], kind: radio, rtt: 30ms, jitter: 0s, loss: 0, mbit: 3}\n"
+	unjudged(t, twoSitesWith(2, 3, link), idle(), func(b bench) {
+		epoch := b.Machine("a-0").Node.Status().Epoch
+		b.writeBulk("a-1", 5, 10*time.Second)
+		if !b.anyThin() {
+			b.t.Error("the radio does not count as thin")
+		}
+		b.Run(20 * time.Second)
+		if now := b.Machine("a-0").Node.Status().Epoch; now != epoch {
+			b.t.Errorf("the epoch went from %s to %s", epoch, now)
+		}
 	})
 }

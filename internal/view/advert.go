@@ -111,7 +111,7 @@ func (a *Advert) edge(i int, b *Advert) (l Link, ok bool) {
 	l = a.Links[i]
 	l.Cost, l.Failing = max(l.Cost, b.Links[back].Cost), l.Failing || b.Links[back].Failing
 	theirs := b.Links[back].thin
-	l.thin = thinPath{max(l.thin.cost, theirs.cost), l.thin.inUse || theirs.inUse, l.thin.spare || theirs.spare}
+	l.thin = thinPath{cost: max(l.thin.cost, theirs.cost), inUse: l.thin.inUse || theirs.inUse, spare: l.thin.spare || theirs.spare, old: l.thin.old || theirs.old}
 	return l, true
 }
 
@@ -190,7 +190,7 @@ func (a *Advert) valid() bool {
 		}
 		last = l.Peer
 	}
-	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Fitness <= Lagging && a.Bid <= Adrift &&
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Fitness <= Lagging && a.Bid <= Incumbent|Adrift|Rooted &&
 		len(a.Notice) <= MaxNotice
 }
 
@@ -203,6 +203,7 @@ func appendLink(l Link, b []byte) []byte {
 	thin := l.thin != thinPath{}
 	if b = wire.AppendBool(b, thin); thin {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, uint64(l.thin.cost/costUnit)), l.thin.inUse), l.thin.spare)
+		b = wire.AppendBool(b, l.thin.old)
 	}
 	return b
 }
@@ -210,7 +211,7 @@ func appendLink(l Link, b []byte) []byte {
 func readLink(r *wire.Reader) Link {
 	l := Link{Peer: r.Text(), Session: uint32(r.Uint()), Cost: readCost(r), Failing: r.Bool()}
 	if r.Bool() {
-		l.thin = thinPath{readCost(r), r.Bool(), r.Bool()}
+		l.thin = thinPath{readCost(r), r.Bool(), r.Bool(), r.Bool()}
 	}
 	return l
 }

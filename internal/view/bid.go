@@ -3,11 +3,11 @@ package view
 // A Bid is what a node says of itself as a host for an island that has, or may have, a thin link. See core/bid.go.
 type Bid uint8
 
-// The bids.
+// The flags of a bid.
 const (
-	NoBid     Bid = iota
-	Incumbent     // it is a busy host, which a better node must not replace yet
-	Adrift        // it is on the wide side, but as host would first have to fetch much
+	Incumbent Bid = 1 << iota // it is a busy host, which a better node must not replace yet
+	Adrift                    // it is on the wide side, but as host would first have to fetch much
+	Rooted                    // it is a host whose own site makes most of the writes
 )
 
 // AnnounceBid is Announce for the advert's Bid.

@@ -85,8 +85,9 @@ type Mesh struct {
 	greetAt  time.Duration
 	choresAt time.Duration
 
-	thinChanges uint64 // the Transport's, as last advertised
-	thinGraph   *graph // the view's then
+	thinChanges uint64        // the Transport's, as last advertised
+	thinGraph   *graph        // the view's then
+	thinAgesAt  time.Duration // the first of the neighbours'
 	crossings   []crossing
 }
 
@@ -180,7 +181,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	}
 	m.stepSearch(now)
 	m.stepFlaps(now)
-	m.stepThin()
+	m.stepThin(now)
 	if now >= m.roundAt() {
 		m.round(now)
 	}

@@ -41,7 +41,8 @@ type neighbour struct {
 	owedOffer bool
 	seconded  bool // another link takes this node's news to its cell
 
-	thin thinPath
+	thin       thinPath
+	thinAgesAt time.Duration
 
 	failing bool // see Link
 	quiet   bool // the link is likely to drop

@@ -13,7 +13,8 @@ const (
 	// Past a thin link no copy keeps up, so even a satellite is better.
 	thinWeight = 10 * time.Second
 	// With no way round, the route stays on the link that it has. Each other would first overflow the path, to learn its rate.
-	untriedWeight = cacheWeight / 2
+	// After guessFor it tries the next, since that may be another radio.
+	untriedWeight, guessFor = cacheWeight / 2, 20 * time.Second
 	// longestQueue is how much longer a link can seem that came up while its path was full.
 	longestQueue = 300 * time.Millisecond
 )
@@ -23,15 +24,16 @@ type thinPath struct {
 	cost  time.Duration // of the link when it found that, or 0 if it has found none
 	inUse bool          // it has no better one
 	spare bool          // it has a second path that answers, and is not known to be thin
+	old   bool          // it was found over guessFor ago
 }
 
 // stepThin advertises what the links have measured.
-func (m *Mesh) stepThin() {
+func (m *Mesh) stepThin(now time.Duration) {
 	changes, g := m.links.ThinChanges(), m.view.graph
-	if changes == m.thinChanges && g == m.thinGraph {
+	if changes == m.thinChanges && g == m.thinGraph && now < m.thinAgesAt {
 		return
 	}
-	m.thinChanges, m.thinGraph = changes, g
+	m.thinChanges, m.thinGraph, m.thinAgesAt = changes, g, never
 	for _, nb := range m.neighbours {
 		if nb.node.site == m.self.site {
 			continue
@@ -39,7 +41,12 @@ func (m *Mesh) stepThin() {
 		info, _ := m.links.Peer(nb.node.id)
 		thin := thinPath{inUse: info.Thin, spare: info.Spare && (info.Thin || len(g.thin()) > 0)}
 		if info.Thin || info.LeftThin {
-			thin.cost = cmp.Or(nb.thin.cost, nb.cost.value)
+			if thin.cost = cmp.Or(nb.thin.cost, nb.cost.value); nb.thin.cost == 0 {
+				nb.thinAgesAt = now + guessFor
+			}
+			if thin.old = now >= nb.thinAgesAt; !thin.old {
+				m.thinAgesAt = min(m.thinAgesAt, nb.thinAgesAt)
+			}
 		}
 		if thin != nb.thin {
 			nb.thin = thin
@@ -48,12 +55,18 @@ func (m *Mesh) stepThin() {
 	}
 }
 
-// thinEdges lists the edges that have a thin path, with that path's cost.
-func (g *graph) thinEdges() (edges []Edge) {
+// A thinEdge has a thin path, and that path's cost.
+type thinEdge struct {
+	Edge
+	old bool
+}
+
+func (g *graph) thinEdges() (edges []thinEdge) {
 	for _, a := range g.members {
 		for i, l := range a.Links {
 			if l.HasThinPath() && g.bySlot[a.peers[i]] != nil {
-				edges = append(edges, Edge{a, g.bySlot[a.peers[i]], l.thin.cost})
+				both, _ := a.edge(i, g.bySlot[a.peers[i]]) // the other end may find it thin much later
+				edges = append(edges, thinEdge{Edge{a, g.bySlot[a.peers[i]], l.thin.cost}, both.thin.old})
 			}
 		}
 	}
@@ -61,14 +74,20 @@ func (g *graph) thinEdges() (edges []Edge) {
 }
 
 // thinWeight is what a thin path adds to an edge.
-func (g *graph) thinWeight(from, to *Advert, edge Link) time.Duration {
-	switch {
-	case edge.thin.inUse:
+func (g *graph) thinWeight(from, to *Advert, edge Link) (weight time.Duration) {
+	if edge.thin.inUse {
 		return thinWeight
-	case !edge.HasThinPath() && slices.ContainsFunc(g.thin(), func(thin Edge) bool { return g.shares(from, to, edge, thin) }):
-		return thinWeight + untriedWeight
 	}
-	return 0
+	for _, thin := range g.thin() {
+		switch {
+		case edge.HasThinPath() || !g.shares(from, to, edge, thin.Edge):
+		case thin.old:
+			weight = thinWeight - untriedWeight
+		default:
+			return thinWeight + untriedWeight
+		}
+	}
+	return weight
 }
 
 // shares guesses whether an edge uses the same path as a thin one. Routes would otherwise try each link of a radio in turn.
@@ -83,7 +102,7 @@ func (g *graph) shares(a, b *Advert, edge Link, thin Edge) bool {
 	if !edge.thin.spare && g.linksTo(thin.A, b.Site) > 1 && g.linksTo(thin.B, a.Site) > 1 { // the thin path joins whole sites
 		longest += longestQueue
 	}
-	return edge.Cost <= longest
+	return edge.Cost <= longest && thin.Cost <= edge.Cost*3/2+costSlack
 }
 
 func (g *graph) linksTo(from *Advert, site string) (count int) {
@@ -124,12 +143,11 @@ func (g *graph) wideSide() []bool {
 
 // OnWideSide reports whether thin links divide the island, and a member is on a side that has most of it.
 func (v *View) OnWideSide(m *Advert) bool {
-	if v.graph == nil { // a view of members alone has no links to divide it
-		return false
-	}
-	wide := v.graph.wide()
-	return wide != nil && wide[m.slot]
+	return v.Divided() && v.graph.wide()[m.slot]
 }
+
+// Divided reports whether thin links divide the island, and one side has most of it.
+func (v *View) Divided() bool { return v.graph != nil && v.graph.wide() != nil }
 
 // HasThinPath reports whether the link has a path that cannot carry the feed.
 func (l Link) HasThinPath() bool { return l.thin.cost > 0 }

@@ -55,7 +55,7 @@ type graph struct {
 	bySlot  []*Advert
 
 	places func() []place // by slot; computed on first use
-	thin   func() []Edge
+	thin   func() []thinEdge
 	wide   func() []bool
 
 	mutex sync.Mutex // guards trees

@@ -11,11 +11,12 @@ import (
 // is ahead of a missing record, and that record may yet change another. A key is ahead
 //
 //   - of the write of several keys that its value rests on, if the copy lacks that;
+//   - of the missing writes to it that such a write replaced in a merge, since those may have been of several keys too;
 //   - of all that came before its writes in their logs, while that is in reach;
 //   - of a gap before the writes that make up its value, even after a split;
 //   - of all that came before such a write in its log, if no merge has named that: a cache has brought the value across a split.
 //
-// A split that cuts a merge short leaves only the first, or one increment would refuse its key until the heal.
+// A split that cuts a merge short leaves only the first two, or one increment would refuse its key until the heal.
 type Tear struct {
 	gate  *Gate
 	ahead frontier.Frontier
@@ -49,6 +50,7 @@ func (t *Tear) Add(key []byte, state record.State) {
 			}
 		}
 	}
+	t.ahead = t.ahead.Union(t.gate.replaced(key, state))
 	t.dots = state.AppendContext(t.dots)
 	t.keys = append(t.keys, tornKey{key, state.Tie(), len(t.dots)})
 }
@@ -74,13 +76,22 @@ func (g *Gate) lacks(tie frontier.Dot, seen frontier.Frontier) bool {
 	return tie.Seq > 0 && (g.coming.Has(tie) || g.split && !seen.Has(tie))
 }
 
+// replaced is the records out of reach that may have changed a key, before a write of several keys did so in their merge.
+// A write from after the merge was cut frees the key.
+func (g *Gate) replaced(key []byte, s record.State) frontier.Frontier {
+	if len(g.cut) == 0 || !g.midMerge.Has(s.Tie()) || !g.midMerge.Has(s.SetBy()) {
+		return nil
+	}
+	return g.lists.Touching(key, s.Past().Intersect(g.cut))
+}
+
 // Parts tells which states of a copy rest on a write of several keys that it may have only in part.
 // It is nil if none can. seen covers the copy.
-func (g *Gate) Parts(seen frontier.Frontier) func(record.State) bool {
+func (g *Gate) Parts(seen frontier.Frontier) func(key []byte, s record.State) bool {
 	if g == nil {
 		return nil
 	}
-	return func(s record.State) bool { return g.lacks(s.Tie(), seen) }
+	return func(key []byte, s record.State) bool { return g.lacks(s.Tie(), seen) || len(g.replaced(key, s)) > 0 }
 }
 
 // Mending reports whether a torn read has anything to wait for.

@@ -51,3 +51,6 @@ func (s State) Recounted(records frontier.Frontier) bool {
 
 // SetAt is the stamp of the Set or Del under the value of s, or 0. Any earlier write would lose to it.
 func (s State) SetAt() int64 { return s.winner().base.stamp }
+
+// SetBy is the Set or Del under the value of s, or the zero Dot.
+func (s State) SetBy() frontier.Dot { return s.winner().base.dot }

@@ -275,6 +275,42 @@ func TestNoReadOrSnapshotPassesOffPartOfAWrite(t *testing.T) {
 	}
 }
 
+// Site a moves beds from one ward to a second in a split, and to a third in the merge, which a split then cuts.
+func TestAnMSETShowsBesideNoValueFromBeforeItsKeysLastMSET(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitOver(100)
+		b.tryAll("a-0", setOp("one", "90"), setOp("two", "110"))
+		b.Run(3 * time.Second)
+		b.heal("b-4")
+		b.Run(3 * time.Second)
+		b.tryAll("b-1", setOp("one", "80"), setOp("three", "110"))
+		b.tryAll("b-1", setOp("up", "new"), setOp("down", "new"))
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(6 * time.Second)
+		b.stillMerging("b-1", "a-0")
+		check := func(when string, want ...string) {
+			for _, id := range []string{"b-1", "b-4"} {
+				if got := b.together(id, "one", "two", "three"); (got == nil) != (len(want) > 0) {
+					b.t.Errorf("%s, %s gives %q", when, id, got)
+				}
+				if got := b.partial(id, "one", "two", "three", "up"); !slices.Equal(got, want) {
+					b.t.Errorf("%s, a snapshot at %s has %q in part", when, id, got)
+				}
+				if b.together(id, "one", "three") == nil || b.together(id, "up", "two") == nil {
+					b.t.Errorf("%s, %s refuses keys that are in step", when, id)
+				}
+			}
+		}
+		check("in the split", "one")
+		b.set("b-1", "one", "own")
+		b.Run(time.Second)
+		check("once the key is set again")
+		b.Mend()
+		b.Run(30 * time.Second)
+		check("after the merge")
+	})
+}
+
 // One key of site a's MSET is set again in a merge, which a split then cuts.
 func TestASetShowsBesideNoValueFromBeforeItsKeysMSET(t *testing.T) {
 	onSeeds(t, thinPair, idle(), func(b bench) {

@@ -98,7 +98,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		v := s.states.snapshots.list[n]
 		v.usedAt.Store(int64(part.Now))
 		h, i.State, i.walk = v.history, s.states.stateIn(n, key), s.beginWalkIn(v.history, v.poolSizes, key, nil)
-		i.Partial = v.partial != nil && v.partial(i.State)
+		i.Partial = v.partial != nil && v.partial(key, i.State)
 	} else {
 		i.Err, i.sealed = ErrNoSnapshot, true
 		return i

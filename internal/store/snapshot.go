@@ -39,7 +39,7 @@ type snapshot struct {
 	saved map[int][]byte // what followed the key in a row's cell
 	bytes int64
 
-	partial func(record.State) bool // see JudgeSnapshot
+	partial func(key []byte, s record.State) bool // see JudgeSnapshot
 
 	history   *history // its pools may have grown since
 	poolSizes []int
@@ -146,7 +146,7 @@ func (s *Store) takeSnapshot(now time.Duration) (uint64, error) {
 }
 
 // JudgeSnapshot says which of a snapshot's states rest on a write that it has only in part. It must come before the ID is given out.
-func (s *Store) JudgeSnapshot(id uint64, partial func(record.State) bool) {
+func (s *Store) JudgeSnapshot(id uint64, partial func(key []byte, s record.State) bool) {
 	s.mu.lock()
 	defer s.mu.unlock()
 	if i := s.states.snapshots.use(id); i >= 0 {

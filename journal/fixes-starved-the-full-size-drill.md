@@ -23,3 +23,7 @@ The watch for stalls had a Go timer of 50 ms, and each such timer also wakes the
 I then suspected the file of unanswered increments. A build without it saved under 1 ms in each second.
 
 **What is left.** At 17 writes and 170 reads a second, a cache runs for 36 to 37 ms of each second, against 31 to 32 in 0.2.0. No one function has more than 1.3% of that.
+
+At 400 nodes and half load, caches took 15% more than in 0.2.0 before these changes, and 12 to 18% more after them and the other last fixes. So the gain does not show at that size, and the cause there is still open.
+
+Earlier in the round, three runs of the whole `tidewater` had 589,523, 129,820 and 37,998 attempts that waited over 5 s, against 10, 4,691 and 124 for 0.2.0.

@@ -13,3 +13,6 @@
 **Cost.** The next write waits up to 1.9 s for that floor, also when the write was too late for another reason. A write that the network still holds from the app's earlier Redis connection, and that has reached no node, is no longer known as its own.
 
 **Rejected.** Counting refusals in the token, and sparing the app the check as on a connection. A write that it gave up on meanwhile could then replace its next.
+
+**It is not cured.** A model-run tester of this fix put 10 ms between each answer and its retry, and the app never saved a write (`cases/retry-forked-http-session-still-starves.py`, open). The first case passes only because it retries at once.
+The new floor is about the retry's own ceiling, so the retry is too late again, and forks again. Each refusal now takes 1.9 s. Waiting out the floor before asking for a ceiling, as the Go client does, may mend it, and was not tried.

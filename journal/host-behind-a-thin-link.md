@@ -30,3 +30,12 @@ It can return once a cache hands what it has served to its island.
 **Not built.** Giving the link up, as if it were dead. That makes two hosts in a connected island.
 
 A condition on the other sites can also wait over 5 s, while what the thin site has saved crosses the link. At 1 Mbit/s under a feed of 2, that was so in 4 of 40 simulated runs, for up to 8.5 s.
+
+## The incumbent's cost at 400 nodes
+
+At half of `tidewater`'s load, the heal of the best node's site stopped writes for 5.2 to 6.8 s, where it had been 1.4 to 2.0 s. Increments began to ask for their keys at about the same time, so both may share in that.
+In three alternate runs of just that split and heal, it was 8.9, 4.7 and 4.8 s with the incumbent, and 5.4, 2.1 and 4.1 s without. The returning site's own longest waits were 8.9, 4.5 and 4.8 s, against 3.8, 1.7 and 3.2 s.
+
+A removal was prepared, and not kept. Without the rule, `thin-host` fell 69% short of its load, against 26% with it (one run each, on 3 cores, stopped before their reports). That is the worse bug.
+The two cases look the same at the merge: in both, the best node was the last host. **The longer wait is open.**
+A lead: one log shows the returning node open an epoch for two of three islands, 0.2 s before the incumbent opened its own. Requests that went to the first may hold up their nodes' later ones until they time out.

@@ -10,7 +10,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import asyncio
 import time
 
-from lib.fresh import Mesh, Refusal, SetupFailed, run
+from lib.fresh import Mesh, SetupFailed, run
+from lib.twohosts import try_for_two_hosts
 
 HQ, CAMP = ["hq0", "hq1", "hq2"], ["camp0", "camp1", "camp2"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}
@@ -30,52 +31,18 @@ async def fault(mesh: Mesh, control: bool) -> float:
 
 
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
-    await mesh.up()
-    winners: dict[int, list[str]] = {}
-    saved: list[float] = []
-    reads: list[tuple[float, int]] = []
-
-    async def locker(node: str) -> None:
-        c = await mesh.connect(node)
-        while True:
-            tick = int(time.monotonic() * 10)
-            if await c("SET", f"lock:{tick}", node, "NX") == "OK":
-                winners.setdefault(tick, []).append(node)
-            await asyncio.sleep(0.03)
-
-    async def writer() -> None:
-        c = await mesh.connect("hq2")
-        while True:
-            if await c("SET", "count", len(saved)) == "OK":
-                saved.append(time.monotonic())
-            await asyncio.sleep(0.05)
-
-    async def reader() -> None:
-        c = await mesh.connect("camp2")
-        while True:
-            began, reply = time.monotonic(), await c("GET", "count")
-            if reply is not None and not isinstance(reply, Refusal):
-                reads.append((began, int(reply)))
-            await asyncio.sleep(0.05)
-
-    apps = [asyncio.create_task(a) for a in (locker("hq2"), locker("camp1"), writer(), reader())]
-    for _ in range(3):
+    async def once() -> str:
         if "hq0" not in mesh.procs:
             mesh.start("hq0")
         path["one way"] = 0.02
         await asyncio.sleep(11)
         await mesh.settle()
-        lasted = await fault(mesh, control)
+        if (lasted := await fault(mesh, control)) >= 2:
+            raise SetupFailed("the break was too long")
         await asyncio.sleep(7)
-        if any(a.done() for a in apps) or not reads or lasted >= 2:
-            raise SetupFailed("an app stopped, or the break was too long")
-        twice = sum(len(nodes) > 1 for nodes in winners.values())
-        stale = max(began - saved[n + 1] for began, n in reads if n + 1 < len(saved))
-        if twice or stale > 2:
-            break
-    return bool(twice) or stale > 2, (
-        f"after a break of {lasted:.2f} s, {twice} locks went to both apps, and a read at the camp missed a write saved {stale:.1f} s before"
-    )
+        return f"after a break of {lasted:.2f} s"
+
+    return await try_for_two_hosts(mesh, once)
 
 
 if __name__ == "__main__":

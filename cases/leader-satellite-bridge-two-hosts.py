@@ -10,9 +10,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import asyncio
 import sys
-import time
 
-from lib.fresh import Mesh, Refusal, SetupFailed, run
+from lib.fresh import Mesh, run
+from lib.twohosts import try_for_two_hosts
 
 HQ, CAMP = [f"hq{i}" for i in range(6)], [f"camp{i}" for i in range(6)]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}
@@ -24,51 +24,16 @@ def delay(a: str, b: str) -> float:
 
 
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
-    await mesh.up()
-    winners: dict[int, list[str]] = {}
-    saved: list[float] = []
-    reads: list[tuple[float, int]] = []
-
-    async def locker(node: str) -> None:
-        c = await mesh.connect(node)
-        while True:
-            tick = int(time.monotonic() * 10)
-            if await c("SET", f"lock:{tick}", node, "NX") == "OK":
-                winners.setdefault(tick, []).append(node)
-            await asyncio.sleep(0.03)
-
-    async def writer() -> None:
-        c = await mesh.connect("hq2")
-        while True:
-            if await c("SET", "count", len(saved)) == "OK":
-                saved.append(time.monotonic())
-            await asyncio.sleep(0.05)
-
-    async def reader() -> None:
-        c = await mesh.connect("camp2")
-        while True:
-            began, reply = time.monotonic(), await c("GET", "count")
-            if reply is not None and not isinstance(reply, Refusal):
-                reads.append((began, int(reply)))
-            await asyncio.sleep(0.05)
-
-    apps = [asyncio.create_task(a) for a in (locker("hq2"), locker("camp1"), writer(), reader())]
-    for _ in range(3):
+    async def once() -> str:
         mesh.split()
         await asyncio.sleep(11)
         await mesh.settle()
         mesh.split(CAMP)
         mesh.cut -= {BRIDGE, BRIDGE[::-1]}
         await asyncio.sleep(14)
-        if any(a.done() for a in apps) or not reads:
-            raise SetupFailed("an app stopped")
-        twice = sum(len(nodes) > 1 for nodes in winners.values())
-        stale = max(began - saved[n + 1] for began, n in reads if n + 1 < len(saved))
-        if twice or stale > 2:
-            break
-    return bool(twice) or stale > 2, (
-        f"in a bridged break, {twice} locks went to both apps, and a read at the camp missed a write saved {stale:.1f} s before"
-    )
+        return "in a bridged break"
+
+    return await try_for_two_hosts(mesh, once)
 
 
 if __name__ == "__main__":

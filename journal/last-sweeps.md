@@ -66,3 +66,7 @@ In the first kind each leaf links to about 18 others. Adverts on all those links
 | The last two together | 2.8 s | 1 |
 
 None is kept. The last helps, but does not end the misses, and it slows the search that prevents a second host. It was not drilled at full size.
+
+## Later batches
+
+2,000 seeds each, from 311700001 at `9456029`, 311800001 at `1ffd228` and 311900001 at `97ce099`. None failed; 13, 7 and 16 had a long wait on a bad link. A fourth batch was stopped, and is not counted.

@@ -22,3 +22,5 @@ It had gone by the time between the input and the close. It now goes by who the 
 The tests are `TestAScriptThatLeavesAtOnceIsNoTimeout` and the one above, which no longer pauses. The cases are `retry-unawaited-increments-dropped`, `retry-break-within-10ms-counts-twice` and `retry-tls-close-counts-twice`.
 
 **Left.** An old library that does not name itself still counts twice after a quick break. A program that exits without awaiting a library's increment costs the next equal one an `UNCERTAIN`.
+**That is an open regression.** A second tester showed that such programs chain: each refused one leaves a new attempt, so 1 of 20 counts (`cases/final-library-unawaited-increments-dropped.py`).
+Letting an attempt be claimed only once would still drop every second one. The other choice is to undo this rule, which brings back the double count.

@@ -14,7 +14,7 @@ are about 14,000 epochs.
 | Hand it on; the standby returns it over its link to its host (`541aa77`) | 6 origins after 200 splits |
 
 **Chosen: the last.** The right to append exists once and only in memory, so an old disk cannot reuse a dot.
-It is lost when its holder dies, or when a standby dies with it. `docs/figures.md` has the long run.
+It is lost when its holder dies, or when a standby dies with it. [The older figures](figures-of-older-releases.md#age) have the long run.
 
 Still weak: a key written by n origins carries n entries on the wire. The design's "leave out what the receiver
 already holds" is not built.

@@ -75,7 +75,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
 	// With keeper on every node, any few nodes that stray can read everything, and the median read took 0.7 ms against
 	// 5.5. Off, since it took 4,807 MiB on the LANs against 3,080, and 10,501 MiB of disk writes against 3,833
-	// (docs/figures.md). Turn it on where the LAN and disks have that room. See journal/keepers-and-caches.md.
+	// (journal/figures-of-older-releases.md). Turn it on where the LAN and disks have that room. See journal/keepers-and-caches.md.
 	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	// Lets a new node find the mesh; that gain was not measured. Empty, since only the operator knows an address. Give it
 	// to every node that joins. journal/views.md covers how seeds are dialled.

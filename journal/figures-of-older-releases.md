@@ -1,0 +1,196 @@
+# Figures of 0.2.0, 0.1.0 and earlier builds
+
+These stood in `docs/figures.md` until 0.3.0, which has the method. Unless a section says otherwise, one AMD EPYC virtual machine with 32 cores ran everything.
+The first section is for 0.2.0. The others were measured on 0.1.0 or before, with a checker that excused more stale reads.
+
+## 0.2.0, beside 0.1.0
+
+`district` has 60 nodes and 10,000 writes a second. These are medians of three runs of each, alternately, on an idle machine. All passed.
+They came before the last fixes to freshness, one of which may shorten the restart.
+
+| | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Calm p99; p99.9 | 94; 120 ms | 95; 128 ms |
+| Longest wait at the split | 0.81 s | 1.08 s |
+| At the host's kill | 0.59 s | 0.60 s |
+| At the host's restart | 0.20 s | 0.86 s |
+| Read p99.9 | 40 ms | 765 ms |
+
+A split costs more for two reasons. A node [searches](../docs/views.md#searching) for another path before it leads. And the side that loses its host holds reads for about 0.9 s, until the split is real.
+
+One run of `tidewater`, on a machine that kept up, held every promise in 69.5 million operations.
+
+| | |
+|---|---|
+| Calm p99; p99.9, with a floor of 77 ms | 141; 168 ms |
+| Longest wait at a split; a merge; the host's kill | 3.0; 0.75; 1.3 s |
+| A merge is readable everywhere after | 4.6 to 5.8 s |
+| Reads refused | 0.003% |
+
+**On a machine that falls behind, it breaks the 5 s promise.** Cut to its first split and merge, it ran three times on a slower one. The longest waits were 14.8, 5.0 and 8.1 s, and no answer was wrong.
+
+Two drills of a mesh that stays connected ran three times each, on 8 cores. All six held every promise, and none changed its host.
+
+| Fault | Longest wait |
+|---|---|
+| A site that relays for another loses its three keepers | 1.8, 1.7 and 3.1 s |
+| A radio is swapped for a satellite with a round trip of 640 ms | 3.9, 4.3 and 3.2 s |
+
+## Full size: `tidewater`
+
+400 nodes, 2 million keys, 30,000 writes and 300,000 reads a second, and 2% loss. Three runs in a row at `dca22f6`, the last beside some other work.
+Every promise held in each, in 69.5 million operations. The machine's speed varies by half, and [when it is slow](#on-a-slow-day) the waits are far longer.
+
+| | Runs 1, 2 and 3 | Goal |
+|---|---|---|
+| Calm p50 | 51, 50, 54 ms | |
+| Calm p99, against a floor of 77 ms | 125, 123, 185 ms | 116 ms: **missed** |
+| Calm p99.9 | 149, 174, 430 ms | 193 ms: **missed** once |
+| Longest wait when the host is killed | 0.87, 0.96, 0.99 s | 1 s |
+| When the mesh splits in halves | 0.95, 0.91, 0.91 s | 1 s |
+| When the host's site is cut off | 1.21, 1.11, 1.30 s | 1 s: **missed** |
+| When the old host takes over again | 0.35, 0.25, 0.33 s | 0.5 s |
+| At a swap with a gap of 200 ms | 0.55, 0.56, 0.54 s | 0.5 s: **missed** |
+| At the worst of three merges | 0.83, 0.65, 1.11 s | 0.5 s: **missed** |
+| `UNCERTAIN` answers at the kill, the handover and the swap | 0 | 0 |
+| At the merges | 0, 0, 12 | 0: **missed** once |
+| At a split, at most | 5,345, 5,254, 5,807 | |
+| The worst merge is readable everywhere after | 5.5, 5.7, 7.2 s | 5 s: **missed** |
+| Needless host changes | 0 | 0 |
+| Reads that reach a host, busiest second | 222, 283, 295 | 3,000 |
+| Reads refused | 0.003% | 0.01% |
+| Read p99 on a keeper | 5.5, 5.4, 8.8 ms | 1 ms: **missed** |
+| On a cache | 22, 19, 64 ms | 12 ms: **missed** |
+| Memory of a keeper, and of a cache | at most 246 and 49 MiB | 400 and 64 MiB |
+| Busiest link between sites, in calm | 25.4, 27.1, 43.6 Mbit/s | 25 Mbit/s: **missed** |
+
+The 400 processes share the machine, which adds to every wait: with processors that cost nothing, the calm p99 is [much nearer the floor](../docs/links.md#figures).
+A split takes 0.55 s to notice, so that a swap does not count as one. The third run's merge outlasted the 5 s after which the time counts as calm.
+
+### On a slow day
+
+Two runs at `f22b4fe` on the same machine, when the drill took 7,200 processor seconds and not 5,600. Both report that the machine was the limit. **The second broke the 5 s promise**, in a merge.
+Neither lost a write or gave a wrong answer.
+
+| | Runs 1 and 2 |
+|---|---|
+| Calm p50; p99; p99.9 | 111, 116 ms; 1,033, 1,061 ms; 1,368, 2,316 ms |
+| Longest wait at the host's kill; at the worst split; at the worst merge | 1.72, 2.36 s; 2.30, 1.81 s; 3.71, 8.43 s |
+| The worst merge is readable everywhere after | 12.0, 11.9 s |
+| Read p99 on a keeper; on a cache | 26, 29 ms; 148, 140 ms |
+| Memory of a keeper; of a cache | 250, 244 MiB; 68, 47 MiB |
+
+### Other runs on that mesh
+
+| Scenario | At | Result |
+|---|---|---|
+| `storm`: 306,000 changed keys a side | `9ac07e5`, `a2a63f5`, `dca22f6`, one run each | All passed. Readable everywhere 4.3, 4.4 and 4.7 s after the heal (goal 10 s). Longest wait at the heal 0.45, 0.43 and 0.57 s. |
+| `storm-conflicts`: 204,000 keys in conflict | `9ac07e5`; `dca22f6` beside other work | Both passed. Readable everywhere after 5.3 and 7.0 s (goal 15 s), with every loser in the history. Longest wait at the heal 0.60 and 1.70 s. |
+| Both storms on a slow machine, which was the limit | `2bedce8`, three runs each | `storm` passed twice, and `storm-conflicts` **never**: the longest wait at the heal was 1.2 to 9.4 s, and 10.6 to 12.6 s. Readable everywhere after 10.9 to 14.5 s. |
+| `storm-conflicts` on the usual machine's slow day | `3e51b66` and `f22b4fe`, one run each | The first failed, with 6.1 s at the heal and readable after 14.3 s. The second passed, with 2.8 s and 7.8 s. |
+| `lossy`: 5 minutes at 10% loss | `a2a63f5`, three runs beside `calm` | All passed, with no host change. Calm p99 169, 100 and 101 ms. |
+| `calm`: 30 minutes at 2% loss | Three runs; **none passed** | At `9ac07e5` and just after `acfa311` the host never changed, but writes waited up to 7.2 and 6.2 s behind a late load generator, which now has more workers. At `b87f9ff` the host did not change for 21 minutes. Three more meshes of 400 nodes then started on the machine, and it saved nothing for the 5 minutes until two had ended. |
+| `tidewater` cut to 45 s, with two keepers wiped | `a2a63f5`, one run | Passed. Each was a keeper again after 6.4 and 6.8 s. |
+
+## `district`, beside the baseline
+
+60 nodes and 10,000 writes a second, with a floor of 94 ms. Three runs of each commit, alternately; medians, with ranges. All passed. In the baseline every node is a keeper.
+
+| | Baseline, `1cb0751` | `2bedce8` |
+|---|---|---|
+| Calm p99, ms | 114 (110 to 627) | 94 (93 to 95) |
+| Calm p99.9, ms | 155 (153 to 778) | 124 (123 to 127) |
+| Longest wait at the split, s | 0.82 (0.81 to 0.85) | 0.78 (0.77 to 0.78) |
+| At the host's kill | 0.93 (0.89 to 1.34) | 0.60 (0.59 to 0.62) |
+| At its freeze | 1.08 (1.04 to 1.10) | 0.77 (0.75 to 0.85) |
+| At the merge | 0.39 (0.37 to 1.47) | 0.34 (0.33 to 0.35) |
+| The merge is readable everywhere after, s | 3.6 (3.2 to 19.6) | 1.5 (1.4 to 2.4) |
+| Read p50, ms | 0.5 | 5.7, since most nodes are caches |
+| Read p99 on a keeper, ms | | 2.3 (2.1 to 2.3) |
+| Processor time of the whole drill, s | 2,363 | 1,259 |
+
+The baseline's slowest run was short of processor time.
+
+## Small meshes and thin links
+
+Three runs of each at `f22b4fe`, each alone on a machine of 8 cores. All passed, as did `atoll drill --random` 1 to 30, whose longest wait was 4.2 s.
+
+| | Floor | Calm p99 | Calm p99.9 | Longest wait |
+|---|---|---|---|---|
+| `demo` | 59 ms | 79 to 81 ms | 82 to 95 ms | 0.65, 0.59, 0.64 s |
+| `backcountry` | 625 ms | 695 to 707 ms | 743 to 766 ms | 2.35, 2.27, 2.30 s |
+| `backcountry --role keeper` | 625 ms | 729 to 748 ms | 794 to 825 ms | 2.38, 2.40, 2.32 s |
+
+## Keepers and caches
+
+One run of `district` with each role at `9ee4eef`, on 8 cores. The machine was the limit in the second, so its waits are too high.
+
+| | `auto` | `keeper` |
+|---|---|---|
+| Bytes on the LANs | 3,080 MiB | 4,807 MiB |
+| Packets on the LANs | 5.9 million | 6.5 million |
+| Written to disk | 3,833 MiB | 10,501 MiB |
+| Memory of a node | 98 MiB on a keeper, 42 on a cache | 97 MiB |
+| Read p50; p99 | 5.5; 13 ms | 0.7; 37 ms |
+
+## Real machines
+
+`tidewater` on twelve machines of 8 cores, a site each, with a 1500-byte MTU and real partitions and power loss. Between machines there was 2% loss and a round trip of 24 ms, and inside a site neither.
+Three runs at `7a30580` and three at `f22b4fe`. **All six broke the 5 s promise** when a whole site started again. None lost a write or gave a wrong answer. In four, some connections to that site were silent for 4 s.
+
+| | Five runs | The sixth, on the busiest machine |
+|---|---|---|
+| Calm p50, against a floor of about 50 ms at p99 | 33 to 45 ms | 72 ms |
+| Calm p99, which takes in the end of the restart | 94, 97, 120, 1,487 and 2,132 ms | 12.5 s |
+| Longest wait at a split in halves; at its heal | 0.86 to 1.43 s; 0.66 to 1.01 s | 1.91 s; 14.8 s |
+| That merge is readable everywhere after | 4.7 to 6.0 s | 35 s |
+| The site of host and standby loses power | 0.92 to 1.31 s | 3.55 s |
+| Its 46 nodes start together | **5.9 to 13.3 s** | 14.9 s |
+| The standby is killed | 0.56 to 0.73 s | 12.6 s |
+| That site is cut off; it returns | 0.90 to 1.10 s; 0.60 to 0.81 s | 16.0 s; 14.8 s |
+
+At that start the machine is over 90% busy. Its 43 caches serve through keepers of other sites, while its own take 4 to 11 s to open their data.
+In two runs the host answered 104,000 and 153,000 reads for other nodes in its busiest second; in the others, at most 187. The one run that has passed, at `dca22f6`, waited 4.46 s there.
+
+Real machines differ from the emulator in three ways. The network is flat, so merges are quicker than over the scenario's tree. A machine drops packets when all its nodes
+start at once. And keepers take longer to open their data after a power loss.
+
+## Headroom: `ocean`
+
+1,000 nodes on thirty machines of 8 cores, a site each, all 24 ms apart with 2% loss. The first host and its standby share a further machine. There are ten reads for each write.
+Each column is one run, and the machines' speed differed between runs, except in the middle two. No run lost a write or gave a wrong answer. **The goal of 100,000 writes a second is missed.**
+
+| Writes a second; keys | 30,000; 2 million | 60,000; 2 million | The same, with the host feeding every site (`4b38190`) | 100,000; 10 million |
+|---|---|---|---|---|
+| The 5 s promise | Held, like all the others | **Broken** | **Broken** | **Broken** |
+| Calm p50 | 53 ms; p99 80 ms | 58 ms | 1,488 ms | 94 ms |
+| The host's machine sends, in calm | 150 Mbit/s | 265 Mbit/s | 750 Mbit/s | 405 Mbit/s |
+| Longest wait at a split | 1.22 s | 2.55 s | 5.16 s | 1.97 s |
+| At its heal | 0.82 s | 12.7 s | 15.0 s | 14.8 s |
+| At the host's kill | 1.37 s | 12.5 s | 14.8 s | 14.5 s |
+| The merge is readable everywhere after | 3.9 s | 36.6 s | 18.3 s | 43.1 s |
+| Writes not saved | 0.1% | 2.4% | 24% | 6.2% |
+| Reads refused | 14 | 3.3% | 0.8% | 7.3% |
+
+The first column is at `8bc57f0`. The second and fourth are `4b38190` with the changes of `c3f375e` and `8bc57f0`.
+
+With a [bounded fan-out](../docs/views.md#trees), the host saves 100,000 writes a second in calm. Its loop is then 93% busy: 45% ordering and applying, and 34% on its links. Three things break:
+
+- **The keeper that serves a site's caches, in a merge.** Their reads take most of a core in calm. On a machine that is 80 to 90% busy it falls out of the feed,
+  and its site waits for parcels. At 60,000 writes a second, two sites of thirty stayed behind for 15 s or more. In these runs that keeper also relayed for other sites, which it no longer does.
+- **Failover waits for the slowest hub.** On a flat network a host has links to 87 hubs of other sites, and stays in the view until the last drops it. One starved gateway took 3.1 s, where all the others took at most 1.5 s.
+- **A host on a crowded machine.** Beside its site's 39 other nodes and their clients, it just kept up with 100,000 in calm, and saved under a fifth after the kill. That run was not checked.
+
+An earlier run of the whole scenario, at `9ac07e5` on faster machines and with the host feeding every site, held through the split and the heal (1.52 and 1.32 s), and broke at the kill (14.6 s).
+At half the rate its longest wait was 2.91 s. Both failed the check that nodes agree within 30 s, most likely because the drill's own polls were lost. A keeper takes 0.8 to 1.25 GB of memory with 10 million keys.
+
+## Age
+
+One simulated run at `9ee4eef` (see [testing](../docs/testing.md)): 11 nodes, 5,000 splits and merges, 500 host restarts, 13,657 epochs.
+
+| | |
+|---|---|
+| Origins | 7 after 500 splits and 47 at the end: about one more for every 110 splits |
+| A token | 554 bytes at the end |
+| A key that every island has written | 695 bytes at the end |
+| History, at `05e96e9` | 46 bytes of disk and 0.4 of memory for each loser, and 8 of memory for each key that has any |

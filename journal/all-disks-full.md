@@ -21,3 +21,5 @@ An epoch that only proves: it would inherit the write that found the disks full,
 
 **Still open.** With under two working disks, reads are refused if a known node is absent, or if no keeper has all that the others show. That is so when caches saved writes after the keepers' disks filled, and
 can be after a node restarts while a standby has an unsaved write.
+
+**In `cases/`:** `disk-full-and-one-node-off-refuses-reads` (open).

@@ -12,3 +12,5 @@
 **Tests.** `internal/cache/atomic_test.go`, and `TestOnlyAReadOfSeveralKeysAsksForOneState`.
 
 **Cost.** While its keeper lacks such a value, that cache refuses `MGET` and `ATOLL.CONFLICTS` of that key. In a split that lasts until [it has given the value to its island](cache-differed-from-its-island.md).
+
+**In `cases/`:** `clients-half-mset-on-cache`, `fresh-cache-mget-half-mset`.

@@ -11,3 +11,5 @@
 **Test.** `TestAKeeperThatIsPromotedAfterAMergeIsNotWholeWithoutIt`.
 
 **Cost.** A node that is promoted during a merge serves as a cache until the merge has reached it.
+
+**In `cases/`:** `fresh-promoted-cache-serves-empty-store`.

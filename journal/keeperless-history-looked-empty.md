@@ -9,3 +9,5 @@
 **Fix.** An answer can now say that a history is unknown. `ATOLL.CONFLICTS` is refused, and `ATOLL.GET` gives the value and version with nil for the count. The Go client gives -1, and HTTP leaves the field out.
 
 **Tests.** `TestThreeCachesCutOffKnowOnlyWhatTheyWrite` and `TestAnUnknownHistoryIsNotCalledEmpty`.
+
+**In `cases/`:** `merge-no-keeper-says-no-conflicts`.

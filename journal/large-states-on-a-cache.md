@@ -11,3 +11,5 @@
 **Tests.** `TestACacheCountsKeysWhoseValuesItCouldNotFetch` and `TestAWriteThatCannotCarryItsKeysStatesIsNotRefused`.
 
 **Cost.** After such an answer, a cache that moves to a lagging keeper waits for it.
+
+**In `cases/`:** `clients-exists-refused-on-cache`.

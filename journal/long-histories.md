@@ -25,3 +25,5 @@
 - With 100,000 entries on one key, judging them in one turn made answers late, and oldest-first served 1 read of 1,000. They are now judged in piles, by base, and the lane takes the latest read first. A restore of that key still failed, since each bundle decoded all its entries in memory; those now carry a hash of their base.
 - One run of the restore's case saw two epochs and no gap. That was its new mesh changing its first standby, as 11 of 48 did with no restore at all. The case now waits for that.
 - Outlines with no values at all read every short history twice.
+
+**In `cases/`:** `stress-backup-fails-with-history`, `stress-conflicts-list-stalls-keeper`, `stress-history-reads-stop-writes`, `stress-known13-history-on-cache`, `stress-known13-restore-long-history`.

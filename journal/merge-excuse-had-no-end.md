@@ -22,3 +22,5 @@ After it, three of three gave no wrong answer. They refused 7 to 34% of reads (b
 - Ending the excuse only when the merge makes no progress. The drill's merge trickles on for 40 s, and the checker rightly calls a read wrong from 30 s.
 - Making the records due. The next host would wait for them, and all nodes of a side would lose their standing together.
 - Serving through another site whenever a merge is late. Commands outrank parcels on a link, so that merge might never end.
+
+**In `cases/`:** `disk-nearly-full-keeper-serves-old`.

@@ -19,3 +19,5 @@ and checks afterwards that it held throughout. Reads of one key go on.
 - Checking that nothing was applied during the read. A long `MGET` would never pass under load.
 
 A gap that a real split leaves open was [mended later](mget-torn-in-a-merge-or-split.md).
+
+**In `cases/`:** `fresh-keeper-mget-skips-gap`.

@@ -13,3 +13,5 @@
 **Cost.** In such a pipeline a read may miss what another client wrote before the pipeline's earlier write to another key. It is still at most 2 s old.
 
 **Still slow.** A read of a key that the pipeline has written waits for that write. If a later write then waits for that read, or for one behind it, the pair costs a round trip.
+
+**In `cases/`:** `clients-short-mixed-pipeline-refused`, `clients-pipeline-that-reads-its-writes-is-refused` (open).

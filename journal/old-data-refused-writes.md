@@ -19,3 +19,5 @@
 **Cost.** One more look at the store for each pipelined write. The island's other writes wait while a command's old data goes to the standby.
 
 **Rejected.** Sending a refused request's commands again one by one would put them behind the pipeline's later writes. Splitting a request over batches would let a crash save half of it, under a name that `ATOLL.OUTCOME` calls not saved.
+
+**In `cases/`:** `clients-pipelined-nx-refused-for-ever`, `merge-pipeline-refused-for-ever`, `ops-import-refused-over-conflicts`.

@@ -14,3 +14,5 @@ standby in the next, sends its writes without waiting for a proof (`internal/cor
 **Cost.** A pause of one write's time, and at most 250 ms. If the new host dies before its first proof, those writes end uncertain, where they were refused.
 
 **Still open.** Such a write takes a little over three round trips, so past about 700 ms it needs a longer `--timeout`.
+
+**In `cases/`:** `ops-sigterm-very-long-link` (open).

@@ -11,3 +11,5 @@
 **Tests.** `TestAScanThatChangesNodesPassesDeletedKeys` and `TestAPortableCursorPassesDeletedKeys`.
 
 **Cost.** An HTTP cursor from an earlier release is refused as invalid. This release's Go client cannot scan an earlier node.
+
+**In `cases/`:** `clients-http-scan-never-ends`.

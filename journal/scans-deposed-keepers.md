@@ -11,3 +11,5 @@
 **Tests.** `TestAStepServesOnlyItsShareOfScans` and `TestScansAndHistoriesWaitTheirTurnUntilTheirDeadline`.
 
 **Cost.** A scan that gets no turn in time is refused with `STALE`. A keeper's own apps scan on two processors at most.
+
+**In `cases/`:** `stress-scans-depose-keeper`.

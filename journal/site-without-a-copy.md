@@ -9,3 +9,5 @@ It did not show at first, and in 1 of 20 seeds with the radio moved to the new n
 My first fix took an old copy for a copy, so keepers that returned after a long absence did the same harm. It now waits until they have caught up.
 
 **Test.** `TestASiteKeepsItsCopiesUntilLargerNewNodesHaveTheirs`. **Cost.** The old keepers hold their memory for that long.
+
+**In `cases/`:** `core-keepers-drop-before-successors`, `tools-growing-site-drops-keepers`.

@@ -14,3 +14,5 @@ Other writes are refused with the true reason.
 **Cost.** Such a `SET` may not have seen its key's last value, which then goes to the history.
 
 Reads, increments and conditions were [mended later](unmerged-start-refused-conditions.md).
+
+**In `cases/`:** `tools-cold-start-merge-stops-all-writes`.

@@ -16,8 +16,10 @@ import (
 
 const (
 	// splitWait is how long after a break the other nodes are given up. It leaves time
-	// to hear from a path that came back just before the split was real.
-	splitWait = fresh.MaxAge + 200*time.Millisecond
+	// to hear from a satellite that came up just before the split was real.
+	splitWait = fresh.MaxAge + 450*time.Millisecond
+	// lossWait is enough from the view's loss, which comes a link's timeout after the break.
+	lossWait = fresh.MaxAge + 200*time.Millisecond
 	// A view shows a break within lossLag, unless its links are long or strained.
 	lossLag = 1300 * time.Millisecond
 	// waitLimit ends that wait sooner if links were slow to drop, or have flapped.
@@ -163,10 +165,11 @@ func (e *Elector) splitDue(now time.Duration) time.Duration {
 	}
 	slices.Sort(missedFrom)
 	missedAt := missedFrom[len(missedFrom)-2]
-	due := missedAt + splitWait
+	due := missedAt + lossWait
 	// Proofs end with the break, so they date it better than the view does. Held writes have only 2.5 s.
+	// But they also end with the host, and links may have worked for longer.
 	if e.provedAt > max(missedAt-lossLag, wokeAt) {
-		due = min(due, max(e.provedAt+splitWait, missedAt+view.SweptAfter))
+		due = min(due, max(max(e.provedAt, e.view.BrokeAt)+splitWait, missedAt+view.SweptAfter))
 	}
 	return min(due, e.giveUpAt())
 }

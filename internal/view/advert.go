@@ -33,6 +33,8 @@ const (
 	maxSeq       = 1 << 62
 	costUnit     = time.Millisecond
 	maxCost      = time.Minute
+	silenceUnit  = 10 * time.Millisecond
+	maxSilence   = 255 * silenceUnit
 )
 
 // A Link is one end's account of a live link. It is an edge of the graph only
@@ -67,6 +69,7 @@ type Advert struct {
 	searching bool          // see search.go
 	slowJoin  time.Duration // see View
 	failures  byte          // counts the links that it has lost and not closed on purpose
+	silence   time.Duration // since any of those last worked, up to maxSilence
 
 	// PartsFrom is the node to which it has given up a flapping path, or empty; see parting.go.
 	PartsFrom string
@@ -140,7 +143,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendUint(b, a.RAM)
 	b = append(b, byte(a.Standing))
 	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
-	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.slowJoin/time.Second))
+	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.silence/silenceUnit), byte(a.slowJoin/time.Second))
 	b = wire.AppendBytes(b, a.PartsFrom)
 	b = wire.AppendBool(append(b, byte(a.Fitness), byte(a.Bid)), a.Pinned)
 	b = a.folder.append(wire.AppendInt(wire.AppendInt(b, a.ClockError), a.HistoryAge.Milliseconds()))
@@ -163,7 +166,8 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	id, seq, boot := readVersion(r)
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
-	a.searching, a.failures, a.slowJoin = r.Bool(), r.Byte(), time.Duration(r.Byte())*time.Second
+	a.searching, a.failures = r.Bool(), r.Byte()
+	a.silence, a.slowJoin = time.Duration(r.Byte())*silenceUnit, time.Duration(r.Byte())*time.Second
 	a.PartsFrom = r.Text()
 	a.Fitness, a.Bid, a.Pinned = Fitness(r.Byte()), Bid(r.Byte()), r.Bool()
 	a.ClockError, a.HistoryAge, a.folder = r.Int(), time.Duration(r.Int())*time.Millisecond, readFolder(r)

@@ -72,7 +72,10 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 		n.unseat = n.unseat || a.Boot != old.Boot
 		m.news.urgent = m.news.urgent || a.urgentAfter(old)
 		m.news.notice = m.news.notice || !bytes.Equal(a.Notice, old.Notice)
-		m.doubtLost(now, old, a)
+		if a.Boot == old.Boot && a.failures != old.failures {
+			m.search.brokeAt = max(m.search.brokeAt, now-a.silence)
+			m.doubtLost(now, old, a)
+		}
 		m.news.routes = m.news.routes || !a.sameRoutes(old)
 	}
 	m.news.add(n)
@@ -82,7 +85,7 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 // same site has just lost. Hubs find out first: their links are short and busy.
 func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 	witness := m.nodes[a.slot]
-	if !witness.hub || a.Boot != old.Boot || a.failures == old.failures {
+	if !witness.hub {
 		return
 	}
 	for _, slot := range old.peers {

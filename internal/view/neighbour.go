@@ -125,7 +125,7 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 	default:
 		m.own.next.failures++
 		m.own.changedUrgently()
-		n.failedAt = now
+		n.failedAt, m.search.workedAt = now, max(m.search.workedAt, m.historyOf(n, nb.boot).lastAt)
 		m.probes.raiseAlarm(now)
 		m.searchAfter(now, nb)
 		m.doubtSite(now, n)
@@ -154,8 +154,8 @@ func (m *Mesh) greet(now time.Duration) {
 			continue
 		case !stranger && !nb.heard && !n.wanted && !nb.found:
 			continue // a new plan brings it here again
-		case stranger && !nb.heard && now < nb.patientUntil && !nb.found && !m.likelyWanted(now, n):
-			m.greetAt = min(m.greetAt, nb.patientUntil)
+		case stranger && !nb.heard && now < nb.patientUntil && !nb.found && !m.likelyWanted(now, n) && !m.onlyWayBack(now, n, nb.cost.value):
+			m.greetAt = min(m.greetAt, nb.patientUntil, now+searchGap)
 			continue
 		case stranger && busy >= maxGreetings:
 			m.greetAt = min(m.greetAt, now+greetWindow/2)
@@ -165,7 +165,7 @@ func (m *Mesh) greet(now time.Duration) {
 		}
 		nb.greeted = true
 		m.sendDigest(nb)
-		if stranger {
+		if stranger || n.site != m.self.site { // the other end may have lost this one from its view by the time that it hears
 			m.send(nb, wire.AppendBytes([]byte{kindHost}, m.flaps.Host))
 		}
 		m.sendBoots(nb)

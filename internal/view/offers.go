@@ -16,6 +16,7 @@ func (m *Mesh) patience(rtt time.Duration) time.Duration { return 3*rtt + m.jitt
 // A putOff is an answer from a site that is out of view. It is asked for again if that lasts.
 type putOff struct {
 	node           *node
+	rtt            time.Duration
 	dialAt, takeAt time.Duration
 	until          time.Duration
 }
@@ -31,14 +32,14 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 		return true
 	case n.member:
 		return m.seeks(n.site) || n.justLost(now)
-	case m.likelyWanted(now, n) || now-rtt <= n.soughtAt:
+	case m.likelyWanted(now, n) || now-rtt <= n.soughtAt || m.onlyWayBack(now, n, rtt):
 		return true
 	}
 	p := &m.probes
 	i := slices.IndexFunc(p.putOff, func(o putOff) bool { return o.node.site == n.site })
 	if i < 0 {
 		takeAt := now + m.patience(rtt)
-		p.putOff, p.at = append(p.putOff, putOff{n, takeAt - rtt, takeAt - rtt/2, takeAt + 3*searchGap}), now
+		p.putOff, p.at = append(p.putOff, putOff{n, rtt, takeAt - rtt, takeAt - rtt/2, takeAt + 3*searchGap}), now
 		return false
 	}
 	if now < p.putOff[i].takeAt {
@@ -48,6 +49,14 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 	return true
 }
 
+// onlyWayBack reports whether a side that has just lost its host has nothing to wait for. On a long path
+// the hubs hear their lost peers well before any answer comes, and would say that they are searching.
+func (m *Mesh) onlyWayBack(now time.Duration, n *node, rtt time.Duration) bool {
+	h := m.flaps.history[n]
+	return m.flaps.Host == "" && rtt > greetPatience && h != nil && now-h.leftAt < lostLength &&
+		!slices.ContainsFunc(m.view.Members, func(a *Advert) bool { return a.searching && a != m.view.Self && m.nodes[a.slot].hub })
+}
+
 // dialPutOff returns when it is next due.
 func (m *Mesh) dialPutOff(now time.Duration) (next time.Duration) {
 	p := &m.probes
@@ -55,11 +64,11 @@ func (m *Mesh) dialPutOff(now time.Duration) (next time.Duration) {
 	next = never
 	for i := range p.putOff {
 		o := &p.putOff[i]
-		if now >= o.dialAt {
+		if m.onlyWayBack(now, o.node, o.rtt) && now >= o.node.dialledAt+searchGap || now >= o.dialAt {
 			m.dial(now, o.node)
 			o.dialAt = now + searchGap
 		}
-		next = min(next, o.dialAt)
+		next = min(next, o.dialAt, now+searchGap)
 	}
 	return next
 }

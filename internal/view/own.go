@@ -90,7 +90,7 @@ func (m *Mesh) issue(now time.Duration) {
 	o.next.Seq++
 
 	a := o.next
-	a.Addresses = m.addresses.list()
+	a.Addresses, a.silence = m.addresses.list(), min(now-m.search.workedAt, maxSilence)
 	for _, nb := range m.neighbours {
 		if nb.open() {
 			a.Links = append(a.Links, Link{Peer: nb.node.id, Session: uint32(nb.session), Cost: nb.cost.value, Failing: nb.failing, thin: nb.thin})

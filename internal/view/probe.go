@@ -80,7 +80,7 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 	return probes{
 		at: now,
 		sweeps: [sweeps]sweep{
-			lostPeers:      {period: 100 * time.Millisecond, gap: 4 * time.Millisecond},
+			lostPeers:      {period: 50 * time.Millisecond, gap: 4 * time.Millisecond},
 			nearHubs:       {period: 250 * time.Millisecond, gap: 15 * time.Millisecond},
 			remoteGateways: {period: 500 * time.Millisecond, gap: 40 * time.Millisecond},
 			nearNodes:      {period: sweepPeriod, gap: 12 * time.Millisecond},

@@ -18,8 +18,9 @@ const (
 	searchLength = link.LongestTrip/2 + 2*searchGap
 	// contactLength is how long after its start handshakes and greetings prolong a search.
 	contactLength = 4500 * time.Millisecond
-	// A lost peer's probe is the first sign of a long path. It may work only one way, so it counts for probedLength after the loss.
-	probedLength = 2200 * time.Millisecond
+	// A lost peer's probe is the first sign of a long path. It may work only one way, so it counts only
+	// until the answer is due from a path that came up before the split was real. That is from when their link last worked.
+	probedLength = realSilence + link.LongestTrip + searchGap
 	// joinTrips is the round trips that those take, with one to spare.
 	joinTrips = 5
 	// An answer that took longer than slowestPath lay in the socket of a paused node.
@@ -38,8 +39,13 @@ type search struct {
 	until   time.Duration // this node's own, unless there is contact
 	lostAt  time.Duration // its last link to fail
 
+	// The last time that a link which has failed worked: of this node's, and of any member's.
+	workedAt, brokeAt time.Duration
+
 	// A node that has been alone has no loss to start from, and waits for a whole sweep.
 	sweptAt time.Duration
+
+	slowJoin time.Duration // see inContact
 
 	hadQuiet bool // some link was, at the last step
 	waveAt   time.Duration
@@ -63,7 +69,7 @@ func (m *Mesh) noteSearch(now time.Duration, v *View) {
 	if len(old.Members) == 1 && now >= s.until {
 		s.sweptAt = now + sweepPeriod
 	}
-	v.sweptAt = s.sweptAt
+	v.sweptAt, v.BrokeAt = s.sweptAt, s.brokeAt
 	if v.searchers && !old.searchers && !m.own.next.searching {
 		s.beganAt = now
 	}
@@ -111,8 +117,10 @@ func (m *Mesh) stepSearch(now time.Duration) {
 		m.noteQuiet(now, quiet)
 	}
 	s.dueAt = never
-	contact, slowJoin := m.inContact(now)
-	searching := now < s.until || contact
+	var contact bool
+	contact, s.slowJoin = m.inContact(now)
+	lateJoin := m.lateJoin(now)
+	searching, slowJoin := now < s.until || contact || lateJoin > 0, max(s.slowJoin, lateJoin)
 	if next := &m.own.next; searching != next.searching || slowJoin != next.slowJoin {
 		next.searching, next.slowJoin = searching, slowJoin
 		m.own.changedUrgently()
@@ -186,6 +194,24 @@ func (m *Mesh) searchWave(now time.Duration) {
 	}
 }
 
+// lateJoin is how long a side with no host should wait, from its last service, for a new link to a node that it has just lost.
+// A long path that is found late needs more than the usual time. It gets that only while it is heard, and has not failed before.
+func (m *Mesh) lateJoin(now time.Duration) (wait time.Duration) {
+	if m.flaps.Host != "" {
+		return 0
+	}
+	for _, nb := range m.neighbours {
+		h, needs := m.flaps.history[nb.node], (lostLength + joinTrips*min(nb.cost.value, link.LongestTrip)).Round(time.Second)
+		if h == nil || nb.node.member || nb.cost.value <= greetPatience || now >= h.leftAt+needs || m.silent(now, nb) {
+			continue
+		}
+		if before, _ := m.failures(now, nb); !lately(now, before) {
+			wait = max(wait, needs)
+		}
+	}
+	return wait
+}
+
 // inContact reports whether the latest search has had an answer from a node that is not in the view by a working
 // link yet. slowJoin is how long its path needs for that, if it is longer than any that the promises allow for.
 func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duration) {
@@ -193,7 +219,7 @@ func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duratio
 	if now >= swept && m.view.Absent > 0 { // no sooner, or a site that starts would flood twice as many adverts
 		began = max(began, swept)
 	}
-	if now >= began+max(contactLength, m.own.next.slowJoin) {
+	if now >= began+max(contactLength, m.search.slowJoin) {
 		return false, 0
 	}
 	trip, shaking := m.links.Shaking(now, func(peer string) bool {
@@ -201,7 +227,7 @@ func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duratio
 		return n == nil || !n.member || m.seeks(n.site)
 	})
 	probed := slices.ContainsFunc(m.probes.sweeps[lostPeers].nodes, func(n *node) bool {
-		return now-n.failedAt < probedLength && m.links.ProbedAt(n.id) > n.failedAt
+		return m.links.ProbedAt(n.id) > n.failedAt && now-m.flaps.history[n].lastAt < probedLength
 	})
 	if !shaking && !probed && len(m.probes.putOff) == 0 && !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
 		return !nb.quiet && (m.stranger(nb) || nb.found && !slices.Contains(m.adverts[nb.node.slot].peers, m.self.slot))
@@ -215,7 +241,7 @@ func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duratio
 	}) {
 		return true, 0
 	}
-	if slowJoin = m.own.next.slowJoin; trip > link.LongestTrip && trip <= slowestPath {
+	if slowJoin = m.search.slowJoin; trip > link.LongestTrip && trip <= slowestPath {
 		slowJoin = max(slowJoin, (joinTrips * trip).Round(time.Second))
 	}
 	return true, slowJoin

@@ -14,6 +14,8 @@ type View struct {
 	Absent  int       // how many known nodes are outside it, but for forgotten ones
 	// Left is when each of those left it, or this node started.
 	Left []time.Duration
+	// BrokeAt is the last time that any link worked which a member has since lost. It dates a break.
+	BrokeAt time.Duration
 	// SlowJoin is how long a join takes over a very long path that a member's search has found, or 0.
 	SlowJoin time.Duration
 	// Parting says that a member has given up a flapping path, and no other leads to the nodes beyond it. They will not be back soon.

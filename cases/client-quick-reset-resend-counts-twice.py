@@ -6,6 +6,7 @@ go-redis, redis-py and ioredis do at their defaults.
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the host is 900 ms away, and the connection ends after 0.7 s)
 """
 
+import os
 import socket
 import struct
 import time
@@ -23,7 +24,8 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         results = {}
         for end in "close", "reset":
             c = m.conn("far-0")
-            c("CLIENT", "SETINFO", "LIB-NAME", "go-redis")
+            if "UNNAMED" not in os.environ:
+                c("CLIENT", "SETINFO", "LIB-NAME", "go-redis")
             c("SET", end, 0)
             c.sock.sendall(encode("INCR", end))
             time.sleep(0.7 if control else 0.1)

@@ -5,11 +5,13 @@ The host is 60 ms away. Each of 20 runs sends SET and INCR, and exits 20 ms late
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control each run stays for 200 ms)
 """
 
+import os
 import time
 
 from lib.clients import Mesh, encode, run
 
 RUNS = 20
+SAME = "SAME_SCRIPT" in os.environ
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:
@@ -19,14 +21,15 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         links=[dict(name="radio", between=["hq", "far"], kind="radio", rtt="60ms", mbit=100)],
     )
     with Mesh(binary, plan) as m:
+        keys = [f"visitor:{0 if SAME else i}" for i in range(RUNS)]
         for i in range(RUNS):
             script = m.conn("far-0")
             script("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
-            script.sock.sendall(encode("SET", f"visitor:{i}", "seen") + encode("INCR", "visitors"))
+            script.sock.sendall(encode("SET", keys[i], "seen") + encode("INCR", "visitors"))
             time.sleep(0.2 if control else 0.02)
             script.close()
             time.sleep(1)
-        sets = m.ask("far-0", "EXISTS", *(f"visitor:{i}" for i in range(RUNS)))
+        sets = m.ask("far-0", "EXISTS", *keys)
         total = int(m.ask("far-0", "GET", "visitors") or 0)
         return total < sets, f"{sets} SETs and {total} INCRs of {RUNS} took effect; a client that waits then got {m.ask('far-0', 'INCR', 'visitors')!r}"
 

@@ -21,6 +21,29 @@ It had gone by the time between the input and the close. It now goes by who the 
 
 The tests are `TestAScriptThatLeavesAtOnceIsNoTimeout` and the one above, which no longer pauses. The cases are `retry-unawaited-increments-dropped`, `retry-break-within-10ms-counts-twice` and `retry-tls-close-counts-twice`.
 
-**Left.** An old library that does not name itself still counts twice after a quick break. A program that exits without awaiting a library's increment costs the next equal one an `UNCERTAIN`.
-**That is an open regression.** A second tester showed that such programs chain: each refused one leaves a new attempt, so 1 of 20 counts (`cases/final-library-unawaited-increments-dropped.py`).
-Letting an attempt be claimed only once would still drop every second one. The other choice is to undo this rule, which brings back the double count.
+## The second fix dropped the increments of scripts that use a library
+
+**Found by** a second model-run tester of it (`cases/final-library-unawaited-increments-dropped.py`). Scripts that greet, send a `SET` and an `INCR`, and exit counted 1 of 20.
+
+**Cause.** Each looked like the last one's resend. Its refusal waited behind the `SET`, so it left with no reply, and was remembered for 15 s in its turn.
+
+**Fix,** in two parts.
+- A library resends all that had no reply, in order. So a quick break's attempt also has the connection's first write, if that was no increment and had no reply (`server/leads.go`). A connection that cannot have sent that write is no resend. The case counts 20 of 20.
+- A quick break after a refusal passes the attempt on, with its old end. So a chain ends after 15 s.
+
+**Tests.** `TestAnIncrementIsNoResendWithoutTheUnansweredWriteThatWentAheadOfIt` and `TestRefusedScriptsDoNotKeepAnAttemptForEver` fail without the fix. `TestAResendThatBreaksAgainAndAgainCountsOnce` and `TestAResendLacksAWriteThatHadItsReply` guard the other side.
+
+**Cost.** A resend counts twice if quick breaks go on for over 15 s. So does an app's own retry after a quick break of a new connection, if it changes or omits the write ahead of the increment. Each script that did not wait can still cost one equal increment an `UNCERTAIN`, on a connection that has had other writes answered.
+
+**Left, and why.** In each pair the node gets the same packets at the same times.
+
+| Open case | One run | The other | The node takes it for |
+|---|---|---|---|
+| `retry-same-scripts-dropped` | Scripts greet, send the same bytes, and exit before the reply. Each must count. | One library resends one call through a tunnel that closes each time. One must count. | The second. Such scripts count once in 15 s, or every second time if no write goes ahead of the increment. |
+| `retry-old-library-quick-break-counts-twice` | A script with no greeting counts and exits, and another counts and waits. The total must be 2. | A library with no greeting loses its connection, and resends. The total must be 1. | The first. The test of the quick break demanded the second before libraries were told apart. |
+
+**Options that lost,** on paper.
+- How the connection ended. A process that exits and a tunnel that stops both close it, or reset it if they have input unread.
+- How soon the next one comes. A resend waits for its tunnel, which can take any time.
+- Holding a look-alike, and running it if its sender leaves. That counts all scripts, but counts twice when a connection breaks twice in a row, and the hold makes that likelier.
+- Ending the chain at the first refusal has that fault too, and counts only every second script.

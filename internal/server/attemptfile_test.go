@@ -181,7 +181,7 @@ func TestAKillBetweenThePartsOfAPipelineLeavesItAsOneAttempt(t *testing.T) {
 	defer all.close()
 	ours, _ := connectedSockets(t)
 	sock, _ := newSocket(ours, time.Minute)
-	tr := all.follow(1, sock)
+	tr := all.follow(1, sock, new(lead))
 	defer all.forget(1)
 	const parts = 20
 	for i := range int64(parts) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,10 @@ type trail struct {
 	left      *attempt
 	// A library resends whenever its connection breaks, and never closes only its side. A script may just not wait.
 	resendsAtOnce atomic.Bool // it is a library, and an increment's reply has yet to be worded
+	lead          *lead
+	led           bool     // that came before its first increment
+	resent        *attempt // the last that it was taken to resend
+	refused       int64    // its increments up to the end of that
 	// unconfirmed is what claimed was taken from before all of it had come. A real resend may yet want it.
 	unconfirmed *attempt
 
@@ -69,6 +74,8 @@ type trail struct {
 type attempt struct {
 	starts []outset
 	slots  []slot
+	lead   uint64 // a write that its resend must have; see lead
+	until  time.Duration
 }
 
 // attempts has the abandoned pipelines, and the trails of the connections that may yet leave one.
@@ -110,8 +117,8 @@ func (t *attempts) update(change func()) {
 }
 
 // follow gives a connection its trail.
-func (t *attempts) follow(id int64, sock *socket) *trail {
-	tr := &trail{sock: sock, owed: true}
+func (t *attempts) follow(id int64, sock *socket, lead *lead) *trail {
+	tr := &trail{sock: sock, owed: true, lead: lead, led: lead.unanswered() != noLead}
 	if machineOf(sock.tcp.RemoteAddr()) == machineOf(sock.tcp.LocalAddr()) {
 		tr.ackWait = nextPartWait
 	}
@@ -243,11 +250,9 @@ func (t *attempts) endLocked(id int64) {
 	}
 	wasReset := tr.sock.reset()
 	if tr.left = tr.claimed; tr.left == nil {
-		least := t.leastTimeout
-		if tr.resendsAtOnce.Load() {
-			least = 0
+		if tr.left = t.attemptOf(tr, t.leastTimeout); tr.resendsAtOnce.Load() {
+			t.addQuickBreak(tr)
 		}
-		tr.left = t.attemptOf(tr, least)
 	} else if tr.unconfirmed != nil { // the next resend gets its own time
 		tr.left.starts = append(tr.left.starts, tr.unconfirmed.starts...)
 		t.remove(tr.unconfirmed)
@@ -260,6 +265,21 @@ func (t *attempts) endLocked(id int64) {
 	delete(t.trails, id)
 	t.add(tr.left)
 	t.file.put(&tr.slots, nil)
+}
+
+// addQuickBreak widens what a library leaves. If it met no timeout, it may have been a script that did not wait.
+// Such a one's refused increments are not remembered anew, or each script would have the next refused, without end.
+func (t *attempts) addQuickBreak(tr *trail) {
+	timedOut := len(tr.left.starts) > 0
+	if tr.left = t.attemptOf(tr, 0); timedOut {
+		return
+	}
+	if tr.led && (tr.resent == nil || tr.resent.lead != noLead) { // or else it keeps another's place
+		tr.left.lead = tr.lead.unanswered()
+	}
+	if tr.resent != nil && tr.counted.increments <= tr.refused {
+		tr.left.until = tr.resent.until
+	}
 }
 
 // attemptOf has the starts since which the client waited for so long.
@@ -316,7 +336,8 @@ func (t *attempts) add(a *attempt) {
 	}
 	t.abandoned += len(a.starts)
 	t.file.put(&a.slots, a.starts)
-	time.AfterFunc(resendWindow, func() { t.update(func() { t.remove(a) }) })
+	a.until = cmp.Or(a.until, t.now()+resendWindow)
+	time.AfterFunc(a.until-t.now(), func() { t.update(func() { t.remove(a) }) })
 }
 
 func (t *attempts) remove(a *attempt) {
@@ -334,15 +355,18 @@ func (t *attempts) remove(a *attempt) {
 // that is parsed, and an attempt that goes further counts if it has at most so many bytes. longer reports
 // that more input could match one that does not. Unless the input has ended, nothing is taken then.
 // A client that may not be present leaves the attempt to its next resend.
-func (t *attempts) claim(tr *trail, key uint64, sums []uint64, bytes int64, ended, present bool) (resent extent, longer bool) {
+func (t *attempts) claim(tr *trail, began outset, sums []uint64, bytes int64, ended, present bool) (resent extent, longer bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var best outset
 	var owner *attempt
-	for _, a := range t.byKey[key] {
+	for _, a := range t.byKey[began.key] {
+		if !tr.lead.mayRepeat(a) {
+			continue
+		}
 		for _, s := range a.starts {
 			switch parsed := s.increments <= int64(len(sums)); {
-			case s.key != key, parsed && sums[s.increments-1] != s.sum:
+			case s.key != began.key, parsed && sums[s.increments-1] != s.sum:
 			case !parsed && max(s.bytes, 1) > bytes: // a start within a read lacks the rest of that
 				longer = true
 			case s.increments > best.increments:
@@ -353,6 +377,7 @@ func (t *attempts) claim(tr *trail, key uint64, sums []uint64, bytes int64, ende
 	if owner == nil || longer && !ended {
 		return extent{}, longer
 	}
+	tr.resent, tr.refused = owner, began.increments+best.increments
 	if tr.claimed, tr.unconfirmed = (&attempt{starts: []outset{best}}), owner; present && best.increments <= int64(len(sums)) {
 		t.remove(owner)
 	}

@@ -209,6 +209,7 @@ func (c *conn) parse() {
 			c.ended = true
 		} else if next.is(write) {
 			c.noteWrite(&next)
+			c.lead.note(&next)
 		}
 		next.arrived = c.arrival()
 		if next.is(write) && next.cmd.adds && c.repeats(&next) {

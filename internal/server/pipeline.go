@@ -167,6 +167,7 @@ func (c *conn) retire(k *call) {
 	}
 	c.asked = max(0, c.asked-1)
 	c.retireScouted(k)
+	c.lead.retire(k)
 	if k.fetch != nil {
 		c.release(k)
 	}

@@ -35,6 +35,7 @@ type resends struct {
 	machine uint64 // a hash of the client's address; 0 inside the process, where nothing resends
 	input   extent // all that has come
 	trail   *trail // nil until the first increment
+	lead    lead
 
 	// A client rests between a whole command and its next input. One that counts steadily does little else.
 	// A slow link seldom seems to, since it cuts a pipeline anywhere.
@@ -123,10 +124,7 @@ func (c *conn) repeats(k *call) bool {
 	if c.sums != nil && c.late() {
 		c.judgeResend(true) // it needs them all in the queue
 	}
-	digest := c.machine
-	for _, arg := range k.args {
-		digest = (digest + xxh3.Hash(arg)) * c.machine
-	}
+	digest := digestOf(k.args, c.machine)
 	if began := &c.opening; began.key == 0 {
 		began.key = digest | 1
 		c.addStart(*began)
@@ -156,7 +154,7 @@ func (c *conn) addStart(s outset) {
 	}
 	all := &c.server.attempts
 	if c.trail == nil {
-		c.trail = all.follow(c.id, c.sock)
+		c.trail = all.follow(c.id, c.sock, &c.lead)
 	}
 	if all.addStart(c.trail, s) && c.doubted == 0 {
 		c.sums, c.judgeBy, c.judgedBytes = []uint64{}, c.now+c.server.longestJudgement(), s.bytes
@@ -188,7 +186,7 @@ func (c *conn) judgeResend(final bool) {
 	var longer bool
 	if !c.gaveUp(began.at) || c.unheard && !c.hungUp { // one that has gone would use up the attempt for nothing
 		var resent extent
-		resent, longer = c.server.attempts.claim(c.trail, began.key, c.sums, unparsed, final || !sending, !c.unheard)
+		resent, longer = c.server.attempts.claim(c.trail, began, c.sums, unparsed, final || !sending, !c.unheard)
 		c.doubted, c.resentSum, c.doubtFrom = resent.increments, began.sum+resent.sum, began.rested
 	}
 	if longer && !final && c.doubted == 0 {

@@ -228,7 +228,7 @@ func TestARefusalAheadOfAResentIncrementInvitesNoThirdAttempt(t *testing.T) {
 }
 
 func TestAFullTableKeepsAnAttemptsLastStart(t *testing.T) {
-	all := attempts{byKey: map[uint64][]*attempt{}, abandoned: maxAbandoned + 1}
+	all := attempts{now: func() time.Duration { return 0 }, byKey: map[uint64][]*attempt{}, abandoned: maxAbandoned + 1}
 	all.update(func() { all.add(&attempt{starts: []outset{{key: 1}, {key: 3}, {key: 5}}}) })
 	if len(all.byKey[1]) != 1 || len(all.byKey[5]) != 1 {
 		t.Errorf("it keeps %v", all.byKey)

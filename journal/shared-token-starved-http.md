@@ -14,5 +14,16 @@
 
 **Rejected.** Counting refusals in the token, and sparing the app the check as on a connection. A write that it gave up on meanwhile could then replace its next.
 
-**It is not cured.** A model-run tester of this fix put 10 ms between each answer and its retry, and the app never saved a write (`cases/retry-forked-http-session-still-starves.py`, open). The first case passes only because it retries at once.
-The new floor is about the retry's own ceiling, so the retry is too late again, and forks again. Each refusal now takes 1.9 s. Waiting out the floor before asking for a ceiling, as the Go client does, may mend it, and was not tried.
+## The fork starved the app too
+
+**Found by** a model-run tester of this fix, who put 10 ms between each answer and its retry (`cases/retry-forked-http-session-still-starves.py`). The app never saved a write. The first case had passed only because it retries at once.
+
+**Cause.** The new floor is about the retry's own ceiling. The node holds the retry for that floor, so it was too late again, and forked again.
+
+**Fix.** A write that may have waited for its session's floor gets no fork. The app now has two refusals, as on a connection, and then saved 78 writes in 12 s.
+
+**Test.** `TestAWriteThatWaitedForItsForksFloorGetsNoOtherFork`.
+
+**Cost.** A token that two apps share within about 3 s of its fork is forked only after that time.
+
+**Options that lost.** Waiting out the floor before asking for a ceiling saves the second refusal, but an answer could then take 4.3 s. Holding the first refusal until the floor has passed leaves out the writes that the app gives up on meanwhile.

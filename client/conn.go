@@ -73,7 +73,7 @@ func (c *Client) greet(cn *conn) error {
 	}
 	// A node of another mesh must say so before it is sent any write.
 	cn.send(sessionCommand, ifLostOption)
-	if token := c.Token(); token != "" {
+	if token := c.session.token(); token != "" {
 		cn.send(sessionCommand, token)
 	} else {
 		cn.send(sessionCommand)
@@ -110,8 +110,13 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 			cn.close()
 		}
 	}()
+	return c.collect(cn, c.offer(cn, commands), len(commands))
+}
+
+// offer is the sending half of exchange. It reports whether the first token was needed.
+func (c *Client) offer(cn *conn, commands [][]any) (resumed bool) {
 	cn.floor = c.session.floor()
-	token := c.Token()
+	token := c.session.token()
 	if token != cn.token {
 		cn.send(sessionCommand, token)
 	}
@@ -120,12 +125,18 @@ func (c *Client) exchange(ctx context.Context, cn *conn, commands [][]any) (repl
 	}
 	cn.send(sessionCommand, ifLostOption)
 	cn.send(sessionCommand)
-	if token != cn.token {
+	_ = cn.resp.Flush() // a failure sticks
+	return token != cn.token
+}
+
+// collect is the other half. It gives all replies, or an error.
+func (c *Client) collect(cn *conn, resumed bool, commands int) ([]Reply, error) {
+	if resumed {
 		if _, err := cn.ask(); err != nil {
 			return nil, err
 		}
 	}
-	replies = make([]Reply, len(commands))
+	replies := make([]Reply, commands)
 	for i := range replies {
 		if replies[i].Value, replies[i].Err = cn.ask(); cn.resp.Err() != nil {
 			return nil, replies[i].Err

@@ -81,6 +81,7 @@ func (c *Client) usesIDs() bool {
 // run tries until every call has its reply, or else returns why it gave up.
 func (c *Client) run(ctx context.Context, calls []*call) error {
 	until := time.Now().Add(c.opts.RetryFor)
+	c.awaitCancelled(ctx, calls)
 	var kept *conn
 	for failures := 1; ; failures++ {
 		var failed *stay
@@ -201,10 +202,10 @@ func (c *Client) send(ctx context.Context, cn *conn, calls []*call) (replies []R
 	for i, k := range calls {
 		commands[i] = k.next()
 	}
-	if replies, err = c.exchange(ctx, cn, commands); replies == nil && anyWrite(calls) {
-		c.session.lose(cn.ifLost, calls)
+	if anyWrite(calls) {
+		return c.exchangeWrites(ctx, cn, calls, commands)
 	}
-	return replies, err
+	return c.exchange(ctx, cn, commands)
 }
 
 // resendBehind resends writes on a node that the client has left, and returns cn while that should go on.

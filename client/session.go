@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ type memory struct {
 	text string // of seen; empty before the first token
 
 	lostFloor int64
+	feared    []*loss // of cancelled calls; never changed in place
 }
 
 // Token stands for all that the session has seen or saved. Give it to
@@ -26,7 +28,21 @@ type memory struct {
 func (c *Client) Token() string {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
-	return c.session.text
+	if len(c.session.feared) == 0 {
+		return c.session.text
+	}
+	seen := c.session.seen
+	for _, l := range c.session.feared {
+		seen = l.after(seen)
+	}
+	return string(seen.Text(c.session.mesh))
+}
+
+// token is Token for the client's own calls, which wait for the cancelled writes that concern them.
+func (m *memory) token() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.text
 }
 
 // Resume makes the session take on all that another one has seen. It changes
@@ -64,24 +80,46 @@ func (m *memory) join(token string, shown bool) error {
 
 var increments = []string{"INCR", "DECR", "INCRBY", "DECRBY"}
 
-// lose puts the session's next writes above those that a connection has left unanswered.
-func (m *memory) lose(ifLost string, calls []*call) {
+// A loss is the writes that a connection has left unanswered.
+type loss struct {
+	ifLost      string
+	keys        [][]byte // sorted; nil if they may be any
+	overwritten [][]byte
+	settled     chan struct{} // see linger
+}
+
+func lossOf(ifLost string, calls []*call) *loss {
+	l := &loss{ifLost: ifLost, keys: writtenKeys(calls)}
+	slices.SortFunc(l.keys, bytes.Compare)
+	for _, k := range calls {
+		if name, _ := k.command[0].(string); !slices.Contains(increments, strings.ToUpper(name)) {
+			l.overwritten = append(l.overwritten, writtenKeys([]*call{k})...)
+		}
+	}
+	return l
+}
+
+// after puts a session's next writes above the lost ones.
+func (l *loss) after(seen session.Token) session.Token {
+	bound, _, err := session.Parse([]byte(l.ifLost))
+	if err != nil {
+		return seen
+	}
+	seen = seen.Lost(bound, l.keys...)
+	for _, key := range l.overwritten {
+		seen = seen.Overwrote(key)
+	}
+	return seen
+}
+
+func (m *memory) lose(l *loss) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if bound, _, err := session.Parse([]byte(ifLost)); err == nil {
-		before := m.seen.Floor
-		if m.seen = m.seen.Lost(bound, writtenKeys(calls)...); m.seen.Floor > before {
-			m.lostFloor = m.seen.Floor
-		}
-		for _, k := range calls {
-			if name, _ := k.command[0].(string); !slices.Contains(increments, strings.ToUpper(name)) {
-				for _, key := range writtenKeys([]*call{k}) {
-					m.seen = m.seen.Overwrote(key)
-				}
-			}
-		}
-		m.text = string(m.seen.Text(m.mesh))
+	before := m.seen.Floor
+	if m.seen = l.after(m.seen); m.seen.Floor > before {
+		m.lostFloor = m.seen.Floor
 	}
+	m.text = string(m.seen.Text(m.mesh))
 }
 
 // writtenKeys is nil if the calls may write keys that it cannot name.
@@ -106,7 +144,7 @@ func writtenKeys(calls []*call) (keys [][]byte) {
 			case string:
 				keys = append(keys, []byte(key))
 			case []byte:
-				keys = append(keys, key)
+				keys = append(keys, bytes.Clone(key))
 			default:
 				return nil
 			}

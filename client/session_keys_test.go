@@ -16,7 +16,7 @@ func TestALostConnectionGivesFloorsToTheKeysOfItsWritesAlone(t *testing.T) {
 		calls = append(calls, k)
 	}
 	var m memory
-	m.lose(string(session.Token{Floor: 5000}.Text(0)), calls)
+	m.lose(lossOf(string(session.Token{Floor: 5000}.Text(0)), calls))
 	for _, key := range "abcdefx" {
 		if floor := max(m.seen.Floor, m.seen.Keys.Of([]byte{byte(key)})); (floor >= 5000) != (key != 'x') {
 			t.Errorf("the floor of %c is %d", key, floor)

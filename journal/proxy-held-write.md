@@ -17,4 +17,17 @@ An error in everyday use was judged worse than a part of a bug that needs a prox
 - Any other connection as the rival would refuse every pool's idle connections.
 - Keeping the displaced value as a conflict refuses nothing. But the answer stays wrong, and plain use would fill histories with no split.
 
+**The two runs that no node can tell apart.** Connection A is open to a node, and has used no token. Connection B is from the same address, to that node or another, and has none either.
+
+| Time | What the nodes get | Run 1: one app behind a proxy | Run 2: two apps, no fault |
+|---|---|---|---|
+| 0 s | Nothing on A, whose peer acks all that it is sent | The app sends `SET k 12`, and the proxy holds it | The first app is idle |
+| 3 s | `SET k 11` on B, answered `OK` | The app has closed its connection to the proxy, which keeps A open | The second app writes |
+| 4 s | `SET k 12` on A, which stays open and takes the reply | The proxy passes it on | The first app writes |
+| 6 s | `GET k` | Must give 11 | Must give 12, and the write must not be refused |
+
+A proxy ends TCP, so A's segments, timestamps and acks are made at 4 s in both runs. The command carries no time or ID. The runs differ only between the app and the proxy, so a mesh answers both alike, and one answer is wrong.
+The three open cases are this pair: with B on the same node, with B on another (`app-proxy-held-write-replaces-other-nodes`), and with 2,000 keys (`retry-held-long-pipeline-undoes-next`), whose run 2 is two jobs that load the same keys in turn.
+To refute this, name something that a node can observe and that differs between the runs. Asking A's peer does not: a stock client answers no question, and the proxy takes any bytes. If the proxy passes the close on with the write, the runs do differ, and [one node's rule](cancelled-write-ran-late.md) uses that.
+
 **What an app can do.** `ATOLL.SESSION IFLOST` closes the whole bug, and the Go client uses it.

@@ -105,9 +105,24 @@ func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []S
 				return g.sameVersion(&loser) || !loser.foreign() && g.base.compare(&loser.base) == 0
 			})
 		}
-		if !listed(archived) && listed(append(slices.Clip(archived), loser)) {
+		if !listed(archived) && !next.outgrew(&loser, archived) && listed(append(slices.Clip(archived), loser)) {
 			return next, []Sibling{loser}, Result{}
 		}
 	}
 	return s, nil, Result{Status: Skipped}
+}
+
+// outgrew reports whether a foreign loser is an earlier stage of a counter that is listed or dismissed here.
+// The time and the node of its last increment tell that it is from this mesh, if the key still has that write.
+func (s State) outgrew(loser *Sibling, archived []Sibling) bool {
+	neverSet := func(a Sibling) bool {
+		return a.base.dot.Origin == 0 && len(a.tallies) > 0 && a.tallies[0].origin != standInOrigin
+	}
+	count := loser.increments()
+	isLast := func(a Sibling) bool {
+		return neverSet(a) && !a.dismisses() && a.Stamp == loser.Stamp && a.Writer == loser.Writer && (a.sameVersion(loser) || a.increments() < count)
+	}
+	return loser.foreign() && slices.ContainsFunc(slices.Concat(s.siblings, archived), isLast) &&
+		(slices.ContainsFunc(s.losers(archived), func(g Sibling) bool { return neverSet(g) && g.increments() > count }) ||
+			slices.ContainsFunc(archived, func(d Sibling) bool { return neverSet(d) && d.dismisses() && d.dismissedCount() > count }))
 }

@@ -141,3 +141,31 @@ func TestACounterFromAnotherMeshIsListedBesideThisOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestACounterThatHasGrownSinceItsBackupIsNotListedAgain(t *testing.T) {
+	at := func(origin frontier.Origin, seq uint64) Write {
+		return Write{frontier.Dot{Origin: origin, Seq: seq}, 100 + int64(origin), Writer(origin)}
+	}
+	merged, _, _ := State{}.Apply(Op{Kind: Set, Value: []byte("50")}, at(1, 1))
+	var backups []Conflict
+	for origin := frontier.Origin(2); origin < 5; origin++ {
+		counter, _, _ := State{}.Apply(Op{Kind: Incr, Delta: int64(origin)}, at(origin, 1))
+		merged = Join(merged, counter)
+		backups = append(backups, merged.Conflicts(nil)[0])
+	}
+	_, dismissal, _ := merged.Dismiss(nil, backups[2].Version, at(9, 1))
+	rewritten, hidden, _ := merged.Apply(Op{Kind: Set}, at(9, 2))
+	for _, c := range backups[:2] {
+		for _, dismissals := range [][]Sibling{nil, {dismissal}} {
+			_, _, live := adopt(t, merged, dismissals, c, at(9, 3))
+			if _, _, archived := adopt(t, rewritten, append(dismissals, hidden...), c, at(9, 3)); live != Skipped || archived != Skipped {
+				t.Errorf("with %d dismissals, %s is listed again", len(dismissals), c.Value)
+			}
+			other := c
+			other.Stamp--
+			if _, _, status := adopt(t, merged, dismissals, other, at(9, 3)); status != Applied {
+				t.Errorf("with %d dismissals, another mesh's %s is left out", len(dismissals), c.Value)
+			}
+		}
+	}
+}

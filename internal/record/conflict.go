@@ -28,13 +28,16 @@ func (s *Sibling) dismisses() bool {
 	return len(s.tallies) > 0 && s.tallies[len(s.tallies)-1].origin == dismissalOrigin
 }
 
+// dismissedCount is how many increments a dismissal has seen.
+func (s *Sibling) dismissedCount() uint64 { return s.tallies[len(s.tallies)-1].count - 1 }
+
 // dismissed reports whether these dismissals of its base have seen all of s, between them.
 // A counter that has gained increments since is news again.
 func (s *Sibling) dismissed(dismissals []*Sibling) bool {
 	var seen []tally
 	for _, d := range dismissals {
 		last := len(d.tallies) - 1
-		switch count := d.tallies[last].count - 1; {
+		switch count := d.dismissedCount(); {
 		case last > 0 && d.tallies[0].origin != standInOrigin && !s.standsIn():
 			seen = mergeTallies(seen, d.tallies)
 		case last > 0 && s.base.dot.Origin == 0: // one of the two is foreign

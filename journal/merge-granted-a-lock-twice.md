@@ -34,5 +34,5 @@ A large answer now waits for a short queue, and a question lives only until it i
 
 The question also hid a planted bug, in which a host orders writes before it has caught up. That script now also sends a plain `SET`.
 
-**Still open.** Increments were [taken up again](increment-in-a-merge.md).
+**Still open.** Increments [now ask too](increment-in-a-merge.md).
 An `ATOLL.ONCE` ID and a key's history come only with the parcel, so for 25 s they are still judged by one side alone.

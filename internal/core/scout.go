@@ -8,7 +8,6 @@ import (
 	"atoll/internal/merge"
 	"atoll/internal/order"
 	"atoll/internal/record"
-	"atoll/internal/store"
 )
 
 // stepScout has a whole copy find out which keys it is behind in.
@@ -32,15 +31,14 @@ func (n *Node) glimpse() order.Glimpse {
 	// What is due here may be exempt at the host, which then does not wait for it.
 	unexcused := coming.Intersect(n.barrier.Unexcused())
 	young, lists := coming.Minus(unexcused).Minus(n.barrier.Exempt()), n.scout.Lists()
-	return func(now time.Duration, op *record.Op, patient bool) (record.State, bool) {
+	return func(now time.Duration, op *record.Op) (record.State, bool) {
 		switch op.Unasked = false; {
 		case order.Blind(*op), op.Kind == record.Ask, op.Kind == record.Expire, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
 			return record.State{}, true
 		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
 		case op.Kind > record.Incr && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
 			return record.State{}, false
-		// Increments on one base add up, so only the answer is behind. If all asked, a storm would stall; see journal/increment-in-a-merge.md.
-		case op.Kind == record.Guard, op.Kind == record.Incr && !patient && !lists.Name(op.Key, store.Recounted, coming):
+		case op.Kind == record.Guard:
 			op.Unasked = len(young) > 0 && len(lists.Touching(op.Key, young)) > 0
 			return n.scout.State(now, op.Key, unexcused)
 		}

@@ -13,23 +13,20 @@ const glimpseWait = time.Second
 const OnItsWay = "the key is still on its way from the other side of a merge"
 
 // A Glimpse gives the state that op must build on, from records that are in the island and that
-// neither this node nor the host has yet. It reports false until it knows. An increment can mostly do
-// without, and so asks only while it is patient. The Glimpse sets op.Unasked.
-type Glimpse func(now time.Duration, op *record.Op, patient bool) (_ record.State, ok bool)
+// neither this node nor the host has yet. It reports false until it knows. It sets op.Unasked.
+type Glimpse func(now time.Duration, op *record.Op) (_ record.State, ok bool)
 
 // An aside has the calls that wait for a Glimpse, and those behind them in their lanes. The others go on.
 // They are older than all that waits, and are looked at again only at each sweep, since a storm has thousands.
 type aside struct {
 	calls []*call
 	lanes lanesInUse
-
-	crowded bool // the node has had many writes open at once in this merge
 }
 
 // putBack returns the calls that were set aside to the front of the queue.
 func (q *Requester) putBack() {
 	if len(q.aside.calls) > 0 {
-		q.waiting, q.aside = append(q.aside.calls, q.waiting...), aside{crowded: q.aside.crowded}
+		q.waiting, q.aside = append(q.aside.calls, q.waiting...), aside{}
 	}
 }
 
@@ -39,11 +36,8 @@ func (q *Requester) setAside(now time.Duration, c *call, glimpse Glimpse) (waits
 	if c.glimpsed = c.glimpsed[:0]; c.answered {
 		return false
 	}
-	// So increments that can do without add nothing to a storm, nor to the wait for a host.
-	a.crowded = glimpse != nil && (a.crowded || q.open > fewWrites)
-	patient := !a.crowded && now-c.cameAt < glimpseWait
 	for i := 0; glimpse != nil && i < len(c.Ops); i++ { // all of them, so that all are asked for together
-		state, ok := glimpse(now, &c.Ops[i], patient)
+		state, ok := glimpse(now, &c.Ops[i])
 		c.glimpsed, waits = append(c.glimpsed, state), waits || !ok
 	}
 	switch {

@@ -37,18 +37,6 @@ func upTo(d frontier.Dot) frontier.Range {
 	return frontier.Range{Origin: d.Origin, First: 1, Last: d.Seq}
 }
 
-// Recounted reports whether one of the records is a Set or Del under s that an increment could build on.
-func (s State) Recounted(records frontier.Frontier) bool {
-	for i := range s.siblings {
-		if b := &s.siblings[i].base; records.Has(b.dot) {
-			if _, isNumber := ParseInt(b.value); isNumber || !b.exists {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // SetAt is the stamp of the Set or Del under the value of s, or 0. Any earlier write would lose to it.
 func (s State) SetAt() int64 { return s.winner().base.stamp }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -52,28 +53,30 @@ func TestAnIncrementEarlyInAMergeBuildsOnTheOtherSide(t *testing.T) {
 	})
 }
 
-func TestABusyKeeperHoldsUpOnlyIncrementsThatARecountWouldBeat(t *testing.T) {
-	onSeeds(t, thinPair, idle(), func(b bench) {
-		ops := append([]record.Op{setOp("beds", "50")}, addToEach(5)...)
-		b.splitUnder(200, ops...)
-		b.heal("b-4")
-		m := b.Machine("a-1")
-		if !b.RunUntil(8*time.Second, func() bool { return len(m.Node.Gate().Listed()) > 0 }) {
-			b.t.Fatal("no list of keys has come")
-		}
-		ops[0] = add("beds", -1)
-		sums := b.allAtOnce(m, ops)
-		if len(sums) != len(ops) || sums["beds"] != 49 {
-			b.t.Errorf("%d increments were saved, and the recounted key's gave %d", len(sums), sums["beds"])
-		}
-		if sums["taken99"] != 5 {
-			b.t.Error("a busy keeper asked for a counter that would add up anyway")
-		}
-		b.stillMerging("a-0", "b-0")
-		b.await(time.Minute, "the totals are right", func(m *Machine) bool {
-			return slices.Equal(b.values(m, "beds"), []string{"49"}) && slices.Equal(b.values(m, "taken99"), []string{"10"})
+func TestABusyKeepersIncrementsBuildOnTheOtherSide(t *testing.T) {
+	for _, listed := range []bool{false, true} {
+		t.Run(fmt.Sprint("listed=", listed), func(t *testing.T) {
+			onSeeds(t, thinPair, idle(), func(b bench) {
+				b.splitUnder(200, append(addToEach(5), setOp("beds", "50"))...)
+				b.heal("b-4")
+				m := b.Machine("a-1")
+				if listed && !b.RunUntil(8*time.Second, func() bool { return len(m.Node.Gate().Listed()) > 0 }) {
+					b.t.Fatal("no list of keys has come")
+				}
+				want := map[string]int64{"beds": 49}
+				for _, op := range addToEach(5) {
+					want[string(op.Key)] = 10
+				}
+				if sums := b.allAtOnce(m, append(addToEach(5), add("beds", -1))); !maps.Equal(sums, want) {
+					b.t.Errorf("the increments gave %v", sums)
+				}
+				b.stillMerging("a-0", "b-0")
+				b.await(time.Minute, "the totals are right", func(m *Machine) bool {
+					return slices.Equal(b.values(m, "beds"), []string{"49"}) && slices.Equal(b.values(m, "taken99"), []string{"10"})
+				})
+			})
 		})
-	})
+	}
 }
 
 // Site c is far behind its own island when that merges under a host which lacks those records too.

@@ -13,9 +13,8 @@ type Touch uint8
 
 // The touches.
 const (
-	Changed   Touch = iota // its state, history or notes
-	Recounted              // see record.State.Recounted
-	Carried                // given it a state from a record that is not here, as a failed condition does in a merge
+	Changed Touch = iota // its state, history or notes
+	Carried              // given it a state from a record that is not here, as a failed condition does in a merge
 )
 
 // Touched calls each for all that the given records may have done. seen covers the store whenever it is called.
@@ -32,9 +31,6 @@ func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Fr
 					each(e.Key, Changed)
 				} else if !e.State.Within(seen()) {
 					each(e.Key, Carried)
-				}
-				if e.State.Recounted(records) {
-					each(e.Key, Recounted)
 				}
 			}
 		})

@@ -1,4 +1,4 @@
-# A lost `MSET` fails backups whenever any node is off (open)
+# A lost `MSET` failed backups whenever any node was off
 
 **Found by** a model-run tester of merges: `cases/joined-written-off-mset-refused-when-any-node-is-off`. It came with [ties](backup-in-a-cut-merge.md).
 
@@ -6,8 +6,13 @@
 
 **Cause.** A copy judges a tie by whether it has that record, and whether any node is absent. It does not remember that the record was missing while none was.
 
-**Not fixed.** A log's name does not say whose it was, so a write-off names no records. Two other ways were weighed, and neither was built.
-- Passing over values from before the mesh was last whole. That rests on the mesh clock, so an error would show half a write. It also misses a compare-and-set, which keeps the tie under a new stamp.
-- Listing the missing ties while the mesh is whole. That is exact, but needs a walk of the whole store and a place on disk.
+**Fix.** The store keeps each log's last write that any state has seen (`store/past.go`), so a keeper knows with no walk which records its values rest on and it lacks.
+If a later proof finds the whole mesh in reach and no node with them, they are lost (`fresh/lost.go`). They existed before that proof, so no later split can hide them. The list is saved in `meta`. A record leaves it if a node that was written off brings it after all.
 
-Ties stay, since without them a backup held half a write and said nothing.
+**Test.** `TestAWriteThatWasWrittenOffStaysSoWhileANodeIsOff`, also across a restart.
+
+**Cost.** `meta` has version 7. Each state that is joined costs a search among the logs, which was not measured.
+
+**Left.** Each keeper must itself have seen the whole mesh for about 2 s. One that gets its copy while a node is off refuses those keys until that node is back, or they are set.
+
+**Rejected.** Passing over values from before the mesh was last whole. That rests on the mesh clock, so an error would show half a write. It also misses a compare-and-set, which keeps the tie under a new stamp.

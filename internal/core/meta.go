@@ -21,8 +21,8 @@ import (
 
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
-	// version 3 the partial epoch, version 4 the discarded records, and version 5 the returns.
-	metaVersion = 6
+	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost records.
+	metaVersion = 7
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
 	// A new peer is saved within saveGap. The clock is checked against the wall
@@ -41,6 +41,7 @@ type meta struct {
 	partial    *epoch.Partial    // of the last epoch followed
 	discarded  frontier.Frontier // of a standby's tail; see dropped.go
 	returns    []byte            // see encodeReturns
+	lost       frontier.Frontier // see fresh.Barrier.Lost
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -57,7 +58,7 @@ func (m meta) encode() []byte {
 	b = m.bequest.Append(m.clock.Append(wire.AppendUint(b, m.epochFloor)))
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
-	b = wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns)
+	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
 		b = m.upgrade.Append(b)
 	}
@@ -96,6 +97,9 @@ func parseMeta(data []byte) (meta, error) {
 	}
 	if version > 5 {
 		m.returns = r.Bytes()
+	}
+	if version > 6 {
+		m.lost = frontier.Read(r)
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -164,6 +168,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.epochFloor, m.partial = max(m.epochFloor, n.elector.Following().Epoch.Number), n.elector.Partial()
 	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor || m.partial != n.meta.partial || !n.clock.Read(now).SameClock(m.clock.Reading)
 	m.discarded, changed = n.discarded, changed || !slices.Equal(n.discarded, n.meta.discarded)
+	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	if !changed && now < n.metaCheckAt {

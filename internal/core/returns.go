@@ -73,6 +73,7 @@ func (n *Node) resumeReturns() {
 	n.returns.left = map[string]departure{}
 	r := wire.NewReader(n.meta.returns)
 	n.barrier.ResumeCompany(r.Bytes())
+	n.barrier.ResumeLost(n.meta.lost)
 	n.front.ResumeDebt(wire.ReadList(r, cache.ReadBequest), cache.Bequest{Records: n.meta.debt, Time: n.meta.clock.Time})
 	wire.ReadList(r, func(r *wire.Reader) string {
 		id, boot := r.Text(), r.Fixed()

@@ -79,6 +79,9 @@ func (n *Node) stepFolders(now time.Duration) {
 	if k := &n.keeping; k.inFeed && n.view.Absent == 0 && (k.foldersIn != n.view || now-k.foldersAt >= time.Second) {
 		k.foldersIn, k.foldersAt = n.view, now
 		n.barrier.SetUnaccounted(len(n.mesh.Unaccounted()) > 0)
+		if n.whole() {
+			n.barrier.NoteLacked(now, n.replica.Store().Past().Minus(n.replica.Held()))
+		}
 	}
 }
 

@@ -28,6 +28,7 @@ type Barrier struct {
 	excuses  excuses
 	witness  witness
 	side     company
+	losses   losses
 	wary     bool
 
 	opening, last *epoch.Opening

@@ -25,6 +25,11 @@ func (b *Barrier) Unmerged(held frontier.Frontier) frontier.Frontier {
 	return records.Minus(held)
 }
 
+// Awaits reports whether a member has a record, or had it until a break that is not yet a real split.
+func (b *Barrier) Awaits(d frontier.Dot) bool {
+	return b.reach.Has(d) || b.named.Has(d) && !b.waived.Has(d)
+}
+
 // Missed is what a copy lacks of the followed epoch's records from before this node followed its feed.
 func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {
 	return b.firstHolds.Union(gapsIn(held)).Intersect(b.opening.Own()).Intersect(b.reach).Minus(held)

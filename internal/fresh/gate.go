@@ -18,7 +18,8 @@ type Gate struct {
 	coming frontier.Frontier // the copy's holes that are in reach
 	gaps   frontier.Frontier // those of its own island that a split has left open
 	split  bool              // absent nodes may have records that nobody here has heard of
-	known  frontier.Frontier // what the copy has, is sent, or was to get in a merge
+	known  frontier.Frontier // what the copy has, is sent, or was to get in a merge, and what is lost
+	lost   frontier.Frontier // see losses
 
 	cut      frontier.Frontier // the copy's holes that are out of reach
 	midMerge frontier.Frontier // see Lease.noteMidMerge
@@ -27,7 +28,7 @@ type Gate struct {
 func (g *Gate) equal(h *Gate) bool {
 	return g == h || g != nil && h != nil && g.split == h.split && slices.Equal(g.coming, h.coming) && slices.Equal(g.known, h.known) &&
 		slices.Equal(g.lists, h.lists) && slices.Equal(g.listed, h.listed) && slices.Equal(g.late, h.late) && slices.Equal(g.gaps, h.gaps) &&
-		slices.Equal(g.cut, h.cut) && slices.Equal(g.midMerge, h.midMerge)
+		slices.Equal(g.lost, h.lost) && slices.Equal(g.cut, h.cut) && slices.Equal(g.midMerge, h.midMerge)
 }
 
 // Late is the records that the copy lacks, and no read may miss. A listing may have any key, so it needs them all.
@@ -88,7 +89,7 @@ func (l *Lease) setGate(b *Barrier, held frontier.Frontier) {
 		late := listed.Intersect(b.Unexcused()).Minus(b.waived)
 		cut := l.holes.Minus(b.reach)
 		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), cut.Minus(b.exempt), b.parted(),
-			held.Union(b.opening.Own()).Union(b.unmerged()), cut, l.midMerge}
+			held.Union(b.opening.Own()).Union(b.unmerged()).Union(b.Lost()), b.Lost(), cut, l.midMerge}
 	}
 	if !g.equal(l.Gate()) {
 		l.gate.Store(g)

@@ -73,7 +73,7 @@ func (t *Tear) Torn(seen frontier.Frontier) bool {
 
 // lacks reports whether a copy is without a value's tie, and may yet get it.
 func (g *Gate) lacks(tie frontier.Dot, seen frontier.Frontier) bool {
-	return tie.Seq > 0 && (g.coming.Has(tie) || g.split && !seen.Has(tie))
+	return tie.Seq > 0 && (g.coming.Has(tie) || g.split && !seen.Has(tie) && !g.lost.Has(tie))
 }
 
 // replaced is the records out of reach that may have changed a key, before a write of several keys did so in their merge.

@@ -13,6 +13,7 @@ import (
 // the resulting states into batches.
 type sequencer struct {
 	store   *store.Store
+	awaits  func(frontier.Dot) bool
 	marks   epoch.Marks
 	next    frontier.Dot
 	partial *epoch.Partial
@@ -49,8 +50,8 @@ type sequencer struct {
 	loan    store.Loan
 }
 
-func newSequencer(o *epoch.Opening, s *store.Store) sequencer {
-	return sequencer{store: s, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
+func newSequencer(o *epoch.Opening, s *store.Store, awaits func(frontier.Dot) bool) sequencer {
+	return sequencer{store: s, awaits: awaits, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
 		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
 }
 
@@ -200,7 +201,7 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
 	if tie := state.Tie(); tie.Seq > 0 { // so an island that has only part of that write frees a key by setting it
-		st.op.Follows = s.own.Has(tie) || s.Roll.Holds(tie)
+		st.op.Follows = s.own.Has(tie) || s.Roll.Holds(tie) || s.awaits(tie)
 	}
 	next, hidden, result := state.Apply(st.op, w)
 	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back

@@ -68,7 +68,7 @@ type Op struct {
 	Match      []byte       // for IfEqual and IfVersion
 	Delta      int64        // for Incr
 	Floor      int64        // for Incr; see floor.go. It does not travel: the host takes it from the Turn
-	Follows    bool         // the host has all of the write that the key is tied to. It does not travel
+	Follows    bool         // the island has all of the write that the key is tied to. It does not travel
 	Met        uint64       // for Guard: stands for the nodes that the app's node knows of
 	Name       Name         // of the request, if this is its first Op
 	Turn       session.Turn // the same

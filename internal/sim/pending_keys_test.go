@@ -334,6 +334,29 @@ func TestASetShowsBesideNoValueFromBeforeItsKeysMSET(t *testing.T) {
 	})
 }
 
+// The host lacks site b's MSET when that site sets one of its keys again. Then a split cuts the merge.
+func TestASetInAMergeKeepsTheTieThatItsHostAwaits(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitUnder(150, setOp("left", "new"), setOp("right", "new"))
+		b.heal("b-4")
+		b.set("b-1", "right", "newer")
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(6 * time.Second)
+		b.stillMerging("a-0", "b-0")
+		for _, id := range mainReaders {
+			if got := b.together(id, "left", "right"); got != nil || len(b.partial(id, "right")) == 0 {
+				b.t.Errorf("%s shows %q, or has it in a snapshot", id, got)
+			}
+		}
+		b.set("a-1", "right", "own")
+		if got := b.together("a-1", "left", "right"); !slices.Equal(got, []string{"", "own"}) {
+			b.t.Errorf("once it has set the key itself, it gives %q", got)
+		}
+		b.Mend()
+		b.Run(50 * time.Second)
+	})
+}
+
 func TestLargeStatesThatAreAskedForHoldUpNoWrite(t *testing.T) {
 	onSeeds(t, thinPair, idle(), func(b bench) {
 		b.splitUnder(150, setOp("far", "new"))
@@ -427,6 +450,32 @@ func TestForgettingASiteShowsNoPartOfItsWriteUntilItIsWrittenOff(t *testing.T) {
 				}
 			}
 		}
+		b.Mend()
+		b.Run(50 * time.Second)
+	})
+}
+
+func TestAWriteThatWasWrittenOffStaysSoWhileANodeIsOff(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitUnder(100, setOp("left", "new"), setOp("right", "new"))
+		b.heal("b-4")
+		b.insist("a-2", ifAbsent("left", "other"))
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(8 * time.Second)
+		b.mustForget("a-1", true, "b-0", "b-1", "b-2", "b-3", "b-4")
+		b.Run(4 * time.Second)
+		check := func(when string) {
+			b.Run(8 * time.Second)
+			if b.Machine("a-1").Node.Store() == nil || b.together("a-1", "left", "right") == nil || len(b.partial("a-1", "left")) > 0 {
+				b.t.Errorf("%s, the keeper does not give the keys from its copy", when)
+			}
+		}
+		b.Kill(b.Machine("a-2"), false)
+		check("with a node off")
+		b.Do("{do: kill, node: a-1}")
+		b.Run(time.Second)
+		b.Do("{do: start, node: a-1, disk: kept}")
+		check("after a restart")
 		b.Mend()
 		b.Run(50 * time.Second)
 	})

@@ -34,6 +34,7 @@ type states struct {
 	live  int // keys that have a value
 	sum   fingerprint
 	leads Leads
+	past  past
 
 	snapshots snapshots
 	log       changeLog
@@ -212,6 +213,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, now generation, f
 		return
 	}
 	t.leads.Raise(groupOf(key), s.Stamp())
+	t.past.add(s)
 	slot, rest := t.find(hash, key)
 	if slot == nil {
 		t.insert(hash, key, s, now)

@@ -158,6 +158,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	next = n.requester.Step(now, order.Route{
 		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable,
+		Proof:     n.relay.Latest().Serial,
 		CaughtUp:  n.lease.Met(),
 		Hopeless:  n.hopeless.Load(),
 		Moved:     n.route.moved,

@@ -21,18 +21,21 @@ const (
 type replay struct {
 	upTo     time.Duration // writes that came by then may go
 	at       time.Duration
+	holding  bool             // the last write that it was asked about had to wait
 	favoured []Session        // in this Step
 	overdue  map[Session]bool // whose writes have timed out since any could be sent
 }
 
-// due is when the first waiting write may go.
+// due is when the first waiting write may go. A replay that has begun goes by the clock, however seldom
+// it is asked. On a busy node it would otherwise run slower than the writes came.
 func (r *replay) due(now, cameAt time.Duration) time.Duration {
-	if now-r.at > replaySlice { // nothing could be sent, or nothing was waiting
+	if !r.holding && now-r.at > replaySlice { // nothing could be sent, or nothing was waiting
 		r.upTo = max(r.upTo, cameAt+replaySlice)
 	} else {
 		r.upTo += replaySpeed * (now - r.at)
 	}
 	r.upTo, r.at = min(r.upTo, now), now
+	r.holding = cameAt > r.upTo
 	return now + (cameAt-r.upTo+replaySpeed-1)/replaySpeed
 }
 

@@ -41,3 +41,17 @@ func TestAFavouredSessionTakesItsEarlierWritesAlong(t *testing.T) {
 		t.Errorf("took %v and left %v of %v", taken, rest, calls)
 	}
 }
+
+func TestAReplayKeepsItsSpeedOnABusyNode(t *testing.T) {
+	const ms = time.Millisecond
+	var r replay
+	stallEnd, now := 10*time.Second, 10*time.Second
+	for cameAt := stallEnd - 800*ms; cameAt <= stallEnd; cameAt += 10 * ms {
+		for r.due(now, cameAt) > now {
+			now += 2 * replaySlice
+		}
+	}
+	if took := now - stallEnd; took < 350*ms || took > 450*ms {
+		t.Errorf("the replay took %v", took)
+	}
+}

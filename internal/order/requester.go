@@ -48,6 +48,9 @@ type Requester struct {
 
 	sender
 	sweepAt time.Duration
+
+	proof    uint64 // the last Route's
+	provedAt time.Duration
 }
 
 // A series is the requests sent in one epoch, numbered from 1 under one ticket.
@@ -71,6 +74,7 @@ type call struct {
 	cameAt, sentAt time.Duration
 	answered       bool
 	hurried        bool          // see replay.hurry
+	released       bool          // its turn in the replay has come, so it holds up none when it is put back
 	asideAt        time.Duration // when it first waited for a Glimpse
 	glimpsed       []record.State
 }
@@ -80,6 +84,8 @@ type Route struct {
 	// Confirmed says that the view elects the followed epoch's host, and that a
 	// proof of that epoch has come down the tree.
 	Confirmed bool
+	// Proof changes with each proof that comes.
+	Proof uint64
 	// CaughtUp says that the node holds all that earlier epochs left in its island.
 	CaughtUp bool
 	// Hopeless says that waiting for a host is no use.
@@ -236,6 +242,9 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	defer q.replay.endStep()
 	if !route.Confirmed || route.Moved {
 		q.brokeAt = now
+	}
+	if route.Proof != q.proof {
+		q.proof, q.provedAt = route.Proof, now
 	}
 	if q.open == 0 && len(q.earlier) == 0 {
 		q.waiting = nil

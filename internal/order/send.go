@@ -13,6 +13,8 @@ const (
 	bundleBytes = 16 << 10
 	// After a route has changed, so much is sent again without asking. More might wait behind its own copies.
 	blindResendBytes = 64 << 10
+	// busyHostWait is bounded, since proofs also reach a node that the host cannot hear.
+	busyHostWait = time.Second
 )
 
 // Links are reliable, so a request is lost only when a route changes, and a late
@@ -70,9 +72,7 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.postponeAsking(now)
 		q.SendUp(now, q.header())
 	}
-	// Once answers are overdue the host may be out of reach. A request held back
-	// here can go to the next host, while one that was sent may end uncertain.
-	if len(s.calls) == 0 || now-s.calls[0].sentAt < q.answerTime.overdue() {
+	if !q.unheard(now) {
 		next = q.admit(now, route)
 	}
 	for q.unsent = max(q.unsent, s.first); q.unsent < s.first+uint64(len(s.calls)); {
@@ -89,6 +89,16 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.SendUp(now, msg)
 	}
 	return next
+}
+
+// unheard reports that answers are overdue, so the host may be out of reach. A request held back then can go to the next host,
+// while one that was sent may end uncertain. A host whose proofs still come is more likely busy, as in a merge, so it gets longer.
+func (q *Requester) unheard(now time.Duration) bool {
+	if len(q.current.calls) == 0 {
+		return false
+	}
+	sentAt := q.current.calls[0].sentAt
+	return now-max(sentAt, min(q.provedAt, sentAt+busyHostWait)) >= q.answerTime.overdue()
 }
 
 func (q *Requester) header() []byte {
@@ -108,15 +118,17 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 		if !q.fits(len(s.calls), s.bytes) {
 			return false
 		}
-		if !q.setAside(now, c, route.Glimpse) {
+		if c.released = true; !q.setAside(now, c, route.Glimpse) {
 			q.enter(now, c, merging, route.HostHolds)
 		}
 		return true
 	}
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
-		if at := q.replay.due(now, q.waiting[0].cameAt); at > now && len(q.waiting) > fewWrites {
-			q.waiting = q.replay.hurry(q.waiting, take)
-			return min(at, q.sweepAt)
+		if c := q.waiting[0]; !c.released {
+			if at := q.replay.due(now, c.cameAt); at > now && len(q.waiting) > fewWrites {
+				q.waiting = q.replay.hurry(q.waiting, take)
+				return min(at, q.sweepAt)
+			}
 		}
 		if !take(q.waiting[0]) {
 			break

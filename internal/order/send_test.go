@@ -1,6 +1,7 @@
 package order
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -100,5 +101,58 @@ func TestABreakShrinksNoWindowAndAWriteThatCannotBeAnsweredIsRefused(t *testing.
 	q.Step(f.now, Route{})
 	if q.Step(f.now, Route{Confirmed: true, RoundTrip: 700 * time.Millisecond}); q.size() != maxSentBytes || !slices.Equal(fates, []Fate{Uncertain, Refused}) {
 		t.Errorf("the window is %d, and the writes ended as %v", q.size(), fates)
+	}
+}
+
+// A tap is a requester whose host never answers.
+type tap struct {
+	*office
+	sent     int
+	sessions uint32
+}
+
+func newTap(t *testing.T) *tap {
+	p := &tap{office: newOffice(t, 1)}
+	p.requester.SendUp = func(_ time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		p.sent += len(u.requests)
+	}
+	return p
+}
+
+// write lets 10 ms pass, and submits op in a session of its own.
+func (p *tap) write(kind record.Kind, route Route) {
+	p.now += 10 * time.Millisecond
+	p.sessions++
+	op := record.Op{Kind: kind, Key: fmt.Append(nil, p.sessions)}
+	p.requester.Submit(p.now, &Request{Ops: []record.Op{op}, Session: p.sessions, Deadline: p.now + time.Minute, Done: func(Outcome) {}})
+	p.requester.Step(p.now, route)
+}
+
+func TestNewWritesThatWaitForTheirKeysHoldUpNoOlderOnes(t *testing.T) {
+	p := newTap(t)
+	for range 200 {
+		p.write(record.Set, Route{})
+	}
+	merging := Route{Confirmed: true, RoundTrip: time.Second, Glimpse: func(_ time.Duration, op *record.Op) (record.State, bool) {
+		return record.State{}, Blind(*op)
+	}}
+	for range 50 {
+		p.write(record.Del, merging)
+	}
+	if p.sent < 95 || p.sent > 105 {
+		t.Errorf("%d of 200 held writes were sent in a quarter of the stall's time", p.sent)
+	}
+}
+
+func TestWritesGoOnForAWhileToAHostWhoseProofsCome(t *testing.T) {
+	for proofs, want := range map[uint64]int{0: 18, 3: 39, 100: 118} {
+		p := newTap(t)
+		for i := range uint64(300) {
+			p.write(record.Set, Route{Confirmed: true, RoundTrip: 50 * time.Millisecond, Proof: min((i+9)/10, proofs)})
+		}
+		if p.sent != want {
+			t.Errorf("with %d proofs, %d writes were sent, want %d", proofs, p.sent, want)
+		}
 	}
 }

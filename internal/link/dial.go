@@ -91,6 +91,9 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 	if name != 0 && name != e.self.name {
 		return
 	}
+	if e.cfg.Probed != nil {
+		e.cfg.Probed(now, from)
+	}
 	b := wire.AppendFixed(wire.AppendFixed(e.begin(kindOffer), nonce), e.self.name)
 	if s := e.sequelAt[index]; s != nil {
 		s.probedAt = now

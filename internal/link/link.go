@@ -60,6 +60,8 @@ type Config struct {
 	Weight func() uint64
 	// Accepts, which may be nil, says whether a dial is still worth a handshake, once it has been answered.
 	Accepts func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool
+	// Probed, which may be nil, is told where each probe for this node came from. It must not call the Endpoint.
+	Probed func(now time.Duration, from netip.AddrPort)
 }
 
 // A Handler hears an Endpoint's events. It may call Send, Dial and Close.

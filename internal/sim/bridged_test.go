@@ -66,6 +66,14 @@ func TestAShortBreakAfterTheHostsCrashMakesNoSecondHost(t *testing.T) {
 	}
 }
 
+// breakBesideTheDish waits for the links that the dish brings up to close again.
+func (b bench) breakBesideTheDish() {
+	b.Do("{do: link, name: spare, up: true}")
+	b.Run(4 * time.Second)
+	b.runIn()
+	b.Do("{do: link, name: radio, up: false}")
+}
+
 // Node 3 is the lowest of its site.
 func TestABreakThatASatelliteBridgesAtALeafMakesNoSecondHost(t *testing.T) {
 	sizes, rtts := []int{6}, []int{300, 600, 800}
@@ -77,14 +85,19 @@ func TestABreakThatASatelliteBridgesAtALeafMakesNoSecondHost(t *testing.T) {
 			for _, ends := range [][2]string{{"hq-3", "camp-3"}, {"hq-0", "camp-3"}, {"hq-3", "camp-0"}} {
 				t.Run(fmt.Sprintf("size=%d,rtt=%d,%s,%s", size, rtt, ends[0], ends[1]), func(t *testing.T) {
 					onSeeds(t, hqAndCamp(size, size, 40)+dish(rtt, ends[0], ends[1]), light(), func(b bench) {
-						b.Do("{do: link, name: spare, up: true}")
-						b.Run(4 * time.Second)
-						b.runIn()
-						b.Do("{do: link, name: radio, up: false}")
+						b.breakBesideTheDish()
 						b.expectTheCampToWait(rtt >= 600)
 					})
 				})
 			}
 		}
 	}
+}
+
+// With so many absent nodes, the answer to the camp's own sweep can come too late.
+func TestAProbeFromTheFarEndOfABridgeHoldsTheElection(t *testing.T) {
+	onSeeds(t, hqAndCamp(16, 16, 40)+dish(800, "hq-3", "camp-3"), idle(), func(b bench) {
+		b.breakBesideTheDish()
+		b.expectTheCampToWait(true)
+	}, 6, 7)
 }

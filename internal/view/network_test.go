@@ -128,6 +128,7 @@ func (h *host) start() {
 	boot := n.rand.Uint64()
 	h.links = link.New(link.Config{ID: h.id, Boot: boot, Secret: []byte("0123456789abcdef0123456789abcdef"),
 		Rand: rand.NewChaCha8(key), Log: quiet, Send: h.transmit, Handler: h,
+		Probed: func(now time.Duration, from netip.AddrPort) { h.mesh.Probed(now, from) },
 		Accepts: func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
 			return h.mesh.Accepts(now, peer, addr, rtt)
 		}})

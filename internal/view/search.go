@@ -1,6 +1,7 @@
 package view
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -46,6 +47,9 @@ type search struct {
 	sweptAt time.Duration
 
 	slowJoin time.Duration // see inContact
+
+	prober   *node // see Probed; nil once its answer is overdue
+	probedAt time.Duration
 
 	hadQuiet bool // some link was, at the last step
 	waveAt   time.Duration
@@ -117,6 +121,7 @@ func (m *Mesh) stepSearch(now time.Duration) {
 		m.noteQuiet(now, quiet)
 	}
 	s.dueAt = never
+	m.dialProber(now)
 	var contact bool
 	contact, s.slowJoin = m.inContact(now)
 	lateJoin := m.lateJoin(now)
@@ -194,6 +199,29 @@ func (m *Mesh) searchWave(now time.Duration) {
 	}
 }
 
+// Probed notes the first lost node to probe this one after a break. If one pair is the only way round,
+// the far end's sweep may come to it long before this end's does.
+func (m *Mesh) Probed(now time.Duration, from netip.AddrPort) {
+	s, lostAt := &m.search, m.probes.lostAt
+	if m.flaps.Host != "" || s.probedAt > lostAt || now > lostAt+SweptAfter+link.LongestTrip/2 {
+		return
+	}
+	if n := m.nodeAt(from); n != nil && !n.member && m.onlyWayBack(now, n, link.LongestTrip) {
+		s.prober, s.probedAt = n, now
+	}
+}
+
+func (m *Mesh) dialProber(now time.Duration) {
+	s := &m.search
+	switch n := s.prober; {
+	case n == nil:
+	case n.member || now > s.probedAt+link.LongestTrip+searchGap:
+		s.prober = nil
+	case now >= n.dialledAt+searchGap && m.onlyWayBack(now, n, link.LongestTrip):
+		m.dial(now, n)
+	}
+}
+
 // lateJoin is how long a side with no host should wait, from its last service, for a new link to a node that it has just lost.
 // A long path that is found late needs more than the usual time. It gets that only while it is heard, and has not failed before.
 func (m *Mesh) lateJoin(now time.Duration) (wait time.Duration) {
@@ -226,7 +254,7 @@ func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duratio
 		n := m.find([]byte(peer))
 		return n == nil || !n.member || m.seeks(n.site)
 	})
-	probed := slices.ContainsFunc(m.probes.sweeps[lostPeers].nodes, func(n *node) bool {
+	probed := m.search.prober != nil || slices.ContainsFunc(m.probes.sweeps[lostPeers].nodes, func(n *node) bool {
 		return m.links.ProbedAt(n.id) > n.failedAt && now-m.flaps.history[n].lastAt < probedLength
 	})
 	if !shaking && !probed && len(m.probes.putOff) == 0 && !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {

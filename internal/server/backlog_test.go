@@ -1,13 +1,11 @@
 package server
 
 import (
-	"bufio"
 	"bytes"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -130,19 +128,6 @@ func TestRefusalsThatAreNotReadTakeLittleMemory(t *testing.T) {
 	}
 }
 
-// dialPastStalls gives a client that the node does not doubt after a stall of the test's own process; see doubtAfterStall.
-func (f *fake) dialPastStalls(t *testing.T) *client {
-	f.dial().script("PING", "+PONG") // so the server is running
-	ours, theirs := connectedSockets(t)
-	sock, _ := newSocket(ours, time.Minute)
-	c := newConn(f.server, sock, -1)
-	c.askedAt = f.Now() + time.Hour
-	var serving sync.WaitGroup
-	serving.Go(c.serve)
-	t.Cleanup(func() { theirs.Close(); serving.Wait() })
-	return &client{t, theirs, bufio.NewReader(theirs)}
-}
-
 // Each of these takes several timeouts.
 func TestAStreamIsSlowedAndNotRefused(t *testing.T) {
 	heavy(t)
@@ -161,13 +146,36 @@ func TestAStreamIsSlowedAndNotRefused(t *testing.T) {
 			t.Parallel()
 			f := start(t, Config{Timeout: stream.timeout * slowdown})
 			f.slowly(stream.gap * slowdown)
-			c := f.dialPastStalls(t)
+			c := f.dial()
 			c.SetDeadline(time.Now().Add(20 * time.Second * slowdown))
 			go c.Write(input)
-			if got := c.tally(stream.n); got[":"]+got["+OK"] != stream.n {
+			got := c.tally(stream.n)
+			if refused := stream.n - got[":"] - got["+OK"]; refused > 0 && f.server.pulse.woke(f.Now()) > 0 {
+				t.Skip("this process has stalled, which is a fault:", got)
+			} else if refused > 0 {
 				t.Error(got)
 			}
 		})
+	}
+}
+
+// Its client's close could be waiting behind its input, so the node may refuse one write to see if the reply is taken.
+func TestAStallCostsAStreamAtMostOneWrite(t *testing.T) {
+	heavy(t)
+	f := start(t, Config{})
+	f.slowly(DefaultTimeout / 50)
+	c, n := f.dial(), 12*maxQueued
+	go c.Write(bytes.Repeat(encode("SET k "+strings.Repeat("v", 900)), n))
+	saved := c.tally(maxQueued)["+OK"]
+	time.Sleep(2 * pulseEvery)
+	woke := f.Now()
+	stalled := f.server.pulse.wokeAt.Swap(int64(woke)) > 0
+	got := c.tally(n - maxQueued)
+	if stalled || f.server.pulse.woke(f.Now()) > woke {
+		t.Skip("this process has really stalled too")
+	}
+	if saved += got["+OK"]; saved < n-1 || saved+got["-TRYAGAIN"] != n {
+		t.Error(saved, got)
 	}
 }
 

@@ -65,26 +65,49 @@ func TestASplitOutlastsEveryTimerAndTheSeedsAreGone(t *testing.T) {
 	})
 }
 
+// healThreeWays has each of three islands write a key twice, and then joins them in two steps.
+func (b bench) healThreeWays(first string) {
+	b.set("a-0", "k", "before")
+	b.awaitValues("k", "before")
+	b.Do("{do: split, sides: [[a], [b], [c]]}")
+	b.Run(2 * time.Second)
+	for _, node := range []string{"c-1", "a-2", "b-0"} {
+		b.set(node, "k", "early in "+node)
+		b.set(node, "k", "last in "+node)
+		b.Run(time.Second)
+	}
+	b.Do("{do: split, sides: " + first + "}")
+	b.Run(3 * time.Second)
+	b.Do("{do: heal}")
+}
+
+// A loser that has been listed stays listed. So what the history must end as depends on what an app saw in the merge.
 func TestAThreeWaySplitHealsInEveryOrder(t *testing.T) {
 	for _, first := range []string{"[[a, b], [c]]", "[[a, c], [b]]", "[[b, c], [a]]", "[[a, b, c], [rest]]"} {
-		t.Run(first, func(t *testing.T) {
-			onSeeds(t, threeSites, Defaults(), func(b bench) {
-				b.set("a-0", "k", "before")
-				b.awaitValues("k", "before")
-				b.Do("{do: split, sides: [[a], [b], [c]]}")
-				b.Run(2 * time.Second)
-				for _, node := range []string{"c-1", "a-2", "b-0"} {
-					b.set(node, "k", "early in "+node)
-					b.set(node, "k", "last in "+node)
-					b.Run(time.Second)
-				}
-				b.Do("{do: split, sides: " + first + "}")
-				b.Run(3 * time.Second)
-				b.Do("{do: heal}")
-				b.Run(2 * time.Second) // a loser that is listed in the midst of the merge stays listed
-				b.awaitValues("k", "last in b-0", "last in a-2", "last in c-1")
+		for _, looks := range []bool{false, true} {
+			t.Run(fmt.Sprint(first, " looks=", looks), func(t *testing.T) {
+				onSeeds(t, threeSites, Defaults(), func(b bench) {
+					b.healThreeWays(first)
+					healed, listed := b.now, map[string]bool{}
+					for ; b.now < healed+2*time.Second; b.Run(5 * ms) {
+						for _, m := range b.machines {
+							if looks && m.Fresh() {
+								for i, value := range b.values(m, "k") {
+									listed[value] = listed[value] || i > 0
+								}
+							}
+						}
+					}
+					var want []string
+					for _, node := range []string{"b-0", "a-2", "c-1"} {
+						if want = append(want, "last in "+node); listed["early in "+node] {
+							want = append(want, "early in "+node)
+						}
+					}
+					b.await(8*time.Second, fmt.Sprint("k is ", want), func(m *Machine) bool { return m.Fresh() && slices.Equal(b.values(m, "k"), want) })
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -14,10 +14,13 @@ import (
 )
 
 // A path that keeps failing counts as down once a side has given it up. Only the network earns that: it must
-// have parted the two sites twice within flapWindow. The break then ends as any other does.
+// have parted the two sites twice within flapWindow, for leastDown in all. The break then ends as any other does.
 
 // flapWindow is the nodes' memory of failures, and the time that a link takes to show one.
 const flapWindow = 12 * time.Second
+
+// leastDown is half of the time that a side must be out of contact. The rest may go on finding the path again.
+const leastDown = lease / 2
 
 // noteParting follows each step of a node.
 func (m *Machine) noteParting() {
@@ -50,7 +53,7 @@ func (w *World) justParted(a, b int) bool {
 // flapped reports whether the network has lately broken twice between a node and a site.
 func (w *World) flapped(m *Machine, site int) bool {
 	return slices.ContainsFunc(w.machines, func(other *Machine) bool {
-		breaks, changes := 0, w.record.Changes
+		breaks, down, until, changes := 0, time.Duration(0), w.now, w.record.Changes
 		for i := len(changes) - 1; i > 0 && other.spec.Site == site; i-- {
 			islands := changes[i].Islands
 			met := together(islands, m.index, other.index)
@@ -61,8 +64,12 @@ func (w *World) flapped(m *Machine, site int) bool {
 			if !met && !crashed && together(changes[i-1].Islands, m.index, other.index) {
 				breaks++
 			}
+			if !met && !crashed {
+				down += until - changes[i].At
+			}
+			until = changes[i].At
 		}
-		return breaks >= 2
+		return breaks >= 2 && down >= leastDown
 	})
 }
 
@@ -114,7 +121,7 @@ func (s *storm) flapForLong() {
 			probers = append(probers, s.probe(pick(s.rand, keepers...)))
 		}
 	}
-	side, calm := [][]string{{s.scenario.Sites[s.victim().spec.Site].Name}}, true
+	side, calm, began := [][]string{{s.scenario.Sites[s.victim().spec.Site].Name}}, true, s.now
 	draw := func() time.Duration {
 		return 200*time.Millisecond + s.upTo(pick(s.rand, 800*time.Millisecond, 3800*time.Millisecond))
 	}
@@ -124,8 +131,13 @@ func (s *storm) flapForLong() {
 		s.heal()
 		calm = calm && !slices.Contains(s.network.islands(), -1) // an earlier fault may strike late
 	}
+	badLink := slices.ContainsFunc(s.bad, func(bad check.Span) bool { return bad.To > began })
 	for _, p := range probers {
-		if reads, writes := p.stop(); max(reads, writes) > electionLimit && calm && len(s.bad) == 0 {
+		switch reads, writes := p.stop(); {
+		case max(reads, writes) <= electionLimit || !calm:
+		case badLink:
+			s.badLinkWait = true
+		default:
 			s.failf("flapping: %s went %v with no read, and %v with no write", p.at.ID, reads, writes)
 		}
 	}

@@ -24,6 +24,8 @@ type ledger struct {
 	saved  []*savedWrite // oldest first
 	due    int           // how many of them are older than a lease
 	dueFor map[string]*keyDues
+
+	barredKeys map[string]bool // those that a keeper has refused for want of a due write, while it served others
 }
 
 type savedWrite struct {
@@ -81,8 +83,8 @@ func (m *Machine) noteSaved(start time.Duration, ops []record.Op, o order.Outcom
 		if found.in != nil {
 			s := &savedWrite{ordered: found, at: w.now, epoch: o.Epoch, host: w.Machine(o.Host), standby: w.Machine(w.pairs[o.Epoch].standby), writer: m}
 			w.saved = append(w.saved, s)
-			if w.checkOneHost(s, start); op.Kind == record.Incr {
-				m.checkTotal(start, found)
+			if w.checkOneHost(s, start); op.Kind != record.Set || op.Cond != record.Always {
+				m.checkBuildsOn(start, found)
 			}
 		}
 	}
@@ -131,18 +133,18 @@ func (m *Machine) checkCopy() {
 			return
 		}
 		if gated = true; d.barred[s] == 0 {
-			d.barred[s] = w.now
+			d.barred[s], w.barredKeys[string(s.Key)] = w.now, true
 		}
 	}
 	w.noteSpan(&w.record.Gated[m.index], gated)
 }
 
-// checkTotal requires that an increment builds on the writes for which its keeper had barred the key. Its answer is a read.
-func (m *Machine) checkTotal(start time.Duration, own ordered) {
+// checkBuildsOn requires that an increment, a delete or a condition builds on the writes for which its keeper had barred the key. Its answer is a read.
+func (m *Machine) checkBuildsOn(start time.Duration, own ordered) {
 	w, d := m.w, &m.debts
 	for _, s := range d.lacks {
 		if at := d.barred[s]; at != 0 && at < start && !d.failed && bytes.Equal(s.Key, own.Key) && !own.State.Covers(s.State) && !w.waived(m, s, start) && !w.merging(m, s) {
-			m.failStale("saved an increment", s, start)
+			m.failStale("saved a write", s, start)
 		}
 	}
 }

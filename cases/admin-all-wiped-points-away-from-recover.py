@@ -24,9 +24,9 @@ def main(world: World, control: bool) -> tuple[bool, str]:
         node.wipe()
         node.start()
     time.sleep(10)
-    read, status, restore = str(a.once("GET", "beds")), a.cli("status").stdout, a.cli("restore", "backup.atoll").stderr
-    broken = not read.startswith("STALE") or "no keeper" not in read or "recover" not in status or "recover" not in restore
-    return broken, f"GET: {read!r}; status: {' '.join(status.split())[:170]!r}; restore: {restore!r}"
+    read, status, restore = str(a.once("GET", "beds")), a.cli("status").stdout, a.cli("restore", "backup.atoll")
+    broken = not read.startswith("STALE") or "no keeper" not in read or "recover" not in status or "recover" not in restore.stderr or restore.returncode != 1
+    return broken, f"GET: {read!r}; status: {' '.join(status.split())[:170]!r}; restore exits {restore.returncode}: {restore.stderr!r}"
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import subprocess
 import sys
 
-from lib.record import CONTROL, Mesh, Setup, radio, run, site, sleep
+from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep
 
 WARDS = ["ward1", "ward2", "ward3"]
 
@@ -41,7 +41,8 @@ def test() -> tuple[bool, str]:
         got = b("MGET", *WARDS)
         words = [sys.argv[1], "export", "--format", "csv", "--prefix", "ward", "--resp", mesh.nodes["b-0"]["resp"]]
         export = subprocess.run(words, capture_output=True, text=True, timeout=85, check=False)
-        return got == alone or export.returncode == 0, f"MGET at b gives {got}; its export exits {export.returncode} with {export.stdout.split()}"
+        refused = isinstance(got, Refusal) and got.startswith("STALE") and export.returncode == 1 and "ward1" in export.stderr and "ward" not in export.stdout
+        return not refused, f"MGET at b gives {got}; its export exits {export.returncode} with {export.stdout.split()} and {export.stderr!r}"
 
 
 if __name__ == "__main__":

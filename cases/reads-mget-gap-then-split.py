@@ -53,7 +53,7 @@ async def test(mesh, control):
         seen = (await c("ATOLL.PEEK", "last"))[1]
         while (await c("ATOLL.PEEK", "last"))[1] == seen:
             await asyncio.sleep(0.002)
-        await asyncio.sleep(2 if control else 0.02)
+        await asyncio.sleep(2 if control else 0.02 * (attempt % 2))
         mesh.split(["hq0", "hq1", "hq2"])
         pairs = range(first, last + 1)
         await asyncio.sleep(5)
@@ -75,6 +75,8 @@ async def test(mesh, control):
                 return True, f"at attempt {attempt}, pair {i} was refused, though it is in step: {pair}"
         if odd := [(i, pair) for i, pair in shown if pair not in LEGAL]:
             return True, f"at attempt {attempt}, 5 s into the split, {len(odd)} pairs were in a state that never existed, such as {odd[0]}"
+        if other := [(i, pair, alone[i]) for i, pair in shown if pair != alone[i]]:
+            return True, f"at attempt {attempt}, with no write, MGET and GET differ: {other[0]}"
         mesh.split()
         mesh.start("camp0")
         await mesh.settle()

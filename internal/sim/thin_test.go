@@ -103,24 +103,25 @@ func TestANewAddressIsNoDeadPath(t *testing.T) {
 // expectRestServed lets d pass. The host must have left the site behind the thin link, and the others' writes must be saved.
 func (b bench) expectRestServed(p *Peak, d time.Duration, behind, host string) {
 	b.t.Helper()
-	b.NoteBadLinkWaits = true // an expected failure: that site's own writes are not answered
+	b.NoteBadLinkWaits = true // for that site's own writes; the others' are judged here
 	p.Waits = nil
 	b.Run(d)
-	late, inTime := 0, 0
+	late, inTime, unanswered := 0, 0, 0
 	for _, w := range p.Waits {
-		switch {
-		case strings.HasPrefix(w.Node, behind):
-		case w.Saved-w.Due > electionLimit:
+		switch isBehind, isLate := strings.HasPrefix(w.Node, behind), w.Saved-w.Due > electionLimit; {
+		case isBehind && isLate:
+			unanswered++
+		case isLate:
 			late++
-		default:
+		case !isBehind:
 			inTime++
 		}
 	}
-	if offered := p.Rate * d.Seconds() * 3 / 4; float64(inTime) < offered*0.85 {
-		b.t.Errorf("%d of the other sites' %.0f writes were saved in time", inTime, offered)
-	} else if late > 0 {
-		b.t.Logf("expected failure: %d of them waited over 5 s for what that site had saved", late)
+	if offered := p.Rate * d.Seconds() * 3 / 4; float64(late) > offered*0.005 || float64(inTime) < offered*0.95 {
+		b.t.Errorf("%d of the other sites' %.0f writes were saved in time, and %d late", inTime, offered, late)
 	}
+	b.expectFailure(late > 0, "%d of the other sites' writes waited over 5 s", late)
+	b.expectFailure(unanswered > 0, "%d of that site's own writes waited over 5 s", unanswered)
 	if got := b.Machine("road-0").Node.Status().Host; got != host {
 		b.t.Errorf("the host is %q, not %s", got, host)
 	}

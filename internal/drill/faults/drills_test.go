@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"atoll/internal/drill"
+	"atoll/internal/drill/check"
 	"atoll/internal/drill/meshtest"
 	"atoll/internal/drill/report"
 	"atoll/internal/drill/scenario"
@@ -13,7 +14,7 @@ import (
 
 // -drills plays a long split, a thin link and two peers for real; that gain was not measured. It is off because it takes up to 13
 // minutes. Turn it on after a change to links or merges. No journal entry covers it.
-var drills = flag.Bool("drills", false, "run the drills in testdata, which take up to 13 minutes")
+var drills = flag.Bool("drills", false, "run the drills, which take up to 13 minutes")
 
 // runDrill runs a scenario, in which every promise must hold.
 func runDrill(t *testing.T, name string) *report.Report {
@@ -23,15 +24,21 @@ func runDrill(t *testing.T, name string) *report.Report {
 		t.Skip("needs -drills")
 	}
 	t.Parallel()
+	r := play(t, sc)
+	if !r.Passed() {
+		t.Error("a promise was broken")
+	}
+	return r
+}
+
+func play(t *testing.T, sc *scenario.Scenario) *report.Report {
 	binary, err := meshtest.Binary()
 	must(t, err)
 	r, err := drill.Run(t.Context(), sc, drill.Options{Dir: t.TempDir(), Binary: binary})
 	must(t, err)
 	var text strings.Builder
 	r.Print(&text)
-	if t.Log(&text); !r.Passed() {
-		t.Error("a promise was broken")
-	}
+	t.Log(&text)
 	return r
 }
 
@@ -65,5 +72,26 @@ func TestASiteFarBehindRejoinsOverAThinLinkThatDrops(t *testing.T) {
 	expectLastMerge(t, r, 15) // a transfer that began anew would take 20 s
 	if r.RSS.KeeperMax > mostMiB {
 		t.Errorf("a keeper took %.0f MiB, which is over %d", r.RSS.KeeperMax, mostMiB)
+	}
+}
+
+// This is an expected failure: at a split or a heal, writes wait over 5 s. All other promises must hold.
+// It needs a machine of 32 cores to itself, so it runs before the other drills.
+func TestNoWriteWaitsOver5SecondsAtFullSize(t *testing.T) {
+	sc, err := scenario.Load("tidewater")
+	must(t, err)
+	if !*drills {
+		t.Skip("needs -drills")
+	}
+	r := play(t, sc)
+	for _, v := range r.Violations {
+		if v.Promise == check.ShortOutage {
+			t.Log("expected failure:", v)
+		} else {
+			t.Error(v)
+		}
+	}
+	if !r.Identical {
+		t.Error("the nodes ended differently")
 	}
 }

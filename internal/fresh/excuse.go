@@ -73,3 +73,8 @@ func (b *Barrier) Unexcused() frontier.Frontier { return b.due.Union(b.excuses.e
 func (b *Barrier) lacks(held, records frontier.Frontier) bool {
 	return !held.Covers(records) && !held.Union(b.waived).Covers(records)
 }
+
+// endExemption is the only way out of exempt. An ended excuse that outlived its record would bar reads for good.
+func (b *Barrier) endExemption(records frontier.Frontier) {
+	b.exempt, b.excuses.late, b.excuses.unearned = b.exempt.Minus(records), b.excuses.late.Minus(records), b.excuses.unearned.Minus(records)
+}

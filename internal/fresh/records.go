@@ -105,7 +105,8 @@ func (b *Barrier) unname(records frontier.Frontier) {
 	if len(records) == 0 {
 		return
 	}
-	b.named, b.due, b.exempt = b.named.Minus(records), b.due.Minus(records), b.exempt.Minus(records)
+	b.named, b.due = b.named.Minus(records), b.due.Minus(records)
+	b.endExemption(records)
 	for i, y := range b.young {
 		b.young[i].records = y.records.Minus(records)
 	}
@@ -138,8 +139,8 @@ func redate(list []dated, records frontier.Frontier, at time.Duration) []dated {
 // Merged ends the exemption of what has come to this node's copy, or to its keeper's if it has no whole one.
 func (b *Barrier) Merged(held frontier.Frontier) {
 	if come := b.exempt.Intersect(held); len(come) > 0 {
-		b.exempt, b.due = b.exempt.Minus(come), b.due.Union(come)
-		b.excuses.late, b.excuses.unearned = b.excuses.late.Minus(come), b.excuses.unearned.Minus(come)
+		b.due = b.due.Union(come)
+		b.endExemption(come)
 		b.changes++
 	}
 }

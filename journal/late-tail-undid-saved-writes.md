@@ -26,4 +26,4 @@ The barrier does not wait for them. The write's outcome is then `NOT_SAVED`, and
 **Cost.** One more list in reports and openings, and version 5 of `meta`'s state.
 
 **What is left.** If host and standby are both away when the island goes on, nobody knows whether the tail was saved. It then merges as the other side of a split does.
-So does a tail whose island has forgotten it: after 8 more lost standbys, or a restart of all its nodes. And so does that of a standby which calls the next epoch itself, or has reported to another island.
+So does that of a standby which has reported to another island. Three more ways were [closed later](dropped-tail-came-back.md).

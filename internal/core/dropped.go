@@ -10,11 +10,11 @@ import (
 
 // Dropped is the followed epoch's list, with what this node has dropped as its sealed host.
 func (n member) Dropped() []epoch.Dropped {
-	o := n.elector.Following()
+	list := n.elector.Dropped()
 	if h, ok := n.duty.(*order.Host); ok {
-		return append(slices.Clip(o.Dropped), epoch.Dropped{Epoch: o.Epoch.Number, Records: h.Dropped()})
+		return append(slices.Clip(list), epoch.Dropped{Epoch: h.Opening.Epoch.Number, Standby: h.Opening.Standby, Records: h.Dropped()})
 	}
-	return o.Dropped
+	return list
 }
 
 // discards is a former standby's part in that.
@@ -25,9 +25,10 @@ type discards struct {
 	callers   []string // to which it has reported since it last followed an epoch
 }
 
-// Reporting comes before each report to another node's call, which lists what its island has gone on without.
+// Reporting comes before each report to a call, which lists what its island has gone on without.
+// Nothing can count on a report to this node's own call before it follows that epoch.
 func (n member) Reporting(caller string, dropped []epoch.Dropped) {
-	if n.discardDropped(caller, dropped); !slices.Contains(n.callers, caller) {
+	if n.discardDropped(caller, dropped); caller != n.cfg.ID && !slices.Contains(n.callers, caller) {
 		n.callers = append(n.callers, caller)
 	}
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
-	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost records.
+	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost and dropped records.
 	metaVersion = 7
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
@@ -40,6 +40,7 @@ type meta struct {
 	bequest    cache.Bequest
 	partial    *epoch.Partial    // of the last epoch followed
 	discarded  frontier.Frontier // of a standby's tail; see dropped.go
+	dropped    []epoch.Dropped   // the last followed epoch's list
 	returns    []byte            // see encodeReturns
 	lost       frontier.Frontier // see fresh.Barrier.Lost
 
@@ -59,6 +60,7 @@ func (m meta) encode() []byte {
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
+	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
 		b = m.upgrade.Append(b)
 	}
@@ -99,7 +101,7 @@ func parseMeta(data []byte) (meta, error) {
 		m.returns = r.Bytes()
 	}
 	if version > 6 {
-		m.lost = frontier.Read(r)
+		m.lost, m.dropped = frontier.Read(r), wire.ReadList(r, epoch.ReadDropped)
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -167,6 +169,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.Record = n.savedStanding()
 	m.epochFloor, m.partial = max(m.epochFloor, n.elector.Following().Epoch.Number), n.elector.Partial()
 	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor || m.partial != n.meta.partial || !n.clock.Read(now).SameClock(m.clock.Reading)
+	m.dropped, changed = n.elector.Dropped(), changed || !slices.EqualFunc(n.elector.Dropped(), n.meta.dropped, epoch.Dropped.Equal)
 	m.discarded, changed = n.discarded, changed || !slices.Equal(n.discarded, n.meta.discarded)
 	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.

@@ -163,7 +163,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.notePlace()
-	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor, Resumed: n.resumedPartial(),
+	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
 		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.elector.Draining = n.draining
 	n.wireDataPath(now)

@@ -45,7 +45,7 @@ type Node interface {
 	NextDot() frontier.Dot
 	// Dropped is what the node knows hosts to have dropped, itself included once it is sealed.
 	Dropped() []epoch.Dropped
-	// Reporting comes before an answer to a call, whose island has gone on without what is listed.
+	// Reporting comes before an answer to a call, its own too, whose island has gone on without what is listed.
 	Reporting(caller string, dropped []epoch.Dropped)
 	// Whole reports whether the node has a whole copy.
 	Whole() bool
@@ -75,10 +75,13 @@ type Config struct {
 	Floor uint64
 	// Resumed is the Partial of the last epoch followed before this boot.
 	Resumed *epoch.Partial
-	Node    Node
-	Clock   *fresh.Clock
-	Links   Links
-	Log     *slog.Logger
+	// ResumedDropped is that epoch's list of what hosts have dropped.
+	ResumedDropped []epoch.Dropped
+
+	Node  Node
+	Clock *fresh.Clock
+	Links Links
+	Log   *slog.Logger
 }
 
 // An Elector is one node's part in the election. It guarantees:
@@ -230,7 +233,7 @@ func (e *Elector) post() {
 		n.opening = e.following
 	}
 	if e.call != nil {
-		n.calls, n.after, n.dropped = e.call.epoch, e.following.Epoch, e.following.Dropped
+		n.calls, n.after, n.dropped = e.call.epoch, e.following.Epoch, e.callsWithout()
 	}
 	if n.duty != e.posted.duty || n.calls != e.posted.calls || n.opening != e.posted.opening {
 		e.posted, e.notice = n, n.encode()
@@ -307,7 +310,7 @@ func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 		e.brought = e.Node.Holder().Position.Minus(o.Own())
 	}
 	e.brought = e.brought.Minus(o.Inherited())
-	e.following, e.role, e.heir, e.followedAt = o, r, epoch.Epoch{}, now
+	e.following, e.role, e.heir, e.followedAt, e.learned = o, r, epoch.Epoch{}, now, nil
 	e.highest = max(e.highest, o.Epoch.Number)
 	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
 	e.Node.Follow(now, o)
@@ -322,7 +325,7 @@ func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 
 // report seals this node's duty, unless the call is too low to replace it.
 func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
-	p := report{answers: call, followed: e.following.Epoch, partial: e.Partial(), overslept: e.overslept}
+	p := report{answers: call, followed: e.following.Epoch, partial: e.Partial(), overslept: e.overslept, dropped: e.Dropped()}
 	p.clock = e.Clock.Offer(now)
 	if call != e.answering {
 		e.rival, e.answering = e.answering, call

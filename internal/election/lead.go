@@ -42,6 +42,8 @@ type leading struct {
 	sealedAt time.Duration // when this node found its last epoch as host sealed
 	outbid   bool          // a member cannot follow the call or the open epoch
 
+	learned []epoch.Dropped // from reports, since this node last followed an epoch
+
 	standbyView *view.View // standby was chosen from this view
 	standby     *view.Advert
 	betterSince time.Duration // since when standby has been better than the one in office, or 0
@@ -52,15 +54,17 @@ type call struct {
 	reports map[string]report
 	// sealedAt is when the first of each epoch's host and standby reported.
 	sealedAt map[epoch.Epoch]time.Duration
+	dropped  []epoch.Dropped // that the members' islands have gone on without
 }
 
 func newCall(next epoch.Epoch) *call {
-	return &call{next, map[string]report{}, map[epoch.Epoch]time.Duration{}}
+	return &call{next, map[string]report{}, map[epoch.Epoch]time.Duration{}, nil}
 }
 
 func (c *call) add(now time.Duration, p report) {
 	p.clock.Heard(now)
 	c.reports[p.from.Node] = p
+	c.noteDropped(p)
 	if _, known := c.sealedAt[p.followed]; !known && p.role != follower {
 		c.sealedAt[p.followed] = now
 	}
@@ -114,6 +118,8 @@ func (e *Elector) reasonToCall(now time.Duration) string {
 	switch {
 	case e.outbid:
 		return "a member has followed a higher epoch"
+	case len(e.unheeded()) > 0:
+		return "a member has writes that their host dropped"
 	case e.call != nil:
 		return ""
 	case e.role != hosting:
@@ -156,6 +162,8 @@ func (e *Elector) Steady() bool {
 func (e *Elector) startCall(now time.Duration, why string) {
 	e.highest++
 	next := epoch.Epoch{Number: e.highest, Host: e.ID, Boot: e.Boot}
+	e.learned = append(e.learned, e.unheeded()...)
+	e.Node.Reporting(e.ID, e.callsWithout())
 	own := e.report(now, next, e.following.Epoch)
 	e.take(baton{own.followed, own.baton})
 	e.call = newCall(next)
@@ -253,7 +261,7 @@ func (e *Elector) open(now time.Duration) {
 		return strings.Compare(a.from.Node, b.from.Node)
 	})
 	var clocks []fresh.Offer
-	dropped := slices.Clone(e.following.Dropped)
+	dropped := e.callsWithout()
 	for _, p := range reports {
 		inherit(o, p)
 		if _, reported := e.call.reports[p.rival.Host]; !reported && !p.rival.None() && !slices.Contains(o.Rivals, p.rival) {
@@ -261,7 +269,8 @@ func (e *Elector) open(now time.Duration) {
 		}
 		clocks, dropped = append(clocks, p.clock), append(dropped, p.dropped...)
 	}
-	o.NoteDropped(dropped)
+	o.NoteDropped(slices.DeleteFunc(dropped, e.settled))
+	e.loseBatons(o.Dropped)
 	o.HostLacks = o.Inherited().Minus(e.Node.Held())
 	if e.Node.Whole() {
 		e.Clock.Settle(now, clocks)

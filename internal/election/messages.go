@@ -15,7 +15,7 @@ type notice struct {
 	// calls is the epoch that this node wants to open, once it has reports.
 	calls   epoch.Epoch
 	after   epoch.Epoch     // what it followed when it called
-	dropped []epoch.Dropped // the list of that epoch
+	dropped []epoch.Dropped // what the members must discard before they report
 	// opening is the epoch that this node is hosting.
 	opening *epoch.Opening
 }
@@ -71,7 +71,7 @@ type report struct {
 	awaited []epoch.Holder
 	// overslept says that the sender may have missed an election; see patience.go.
 	overslept bool
-	dropped   []epoch.Dropped // that a host or standby knows of
+	dropped   []epoch.Dropped // that the sender knows of
 }
 
 func (p report) encode() []byte {

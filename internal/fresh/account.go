@@ -58,6 +58,9 @@ func (a Account) kept(o *epoch.Opening) frontier.Frontier {
 // Behind reports whether a member's Account says so.
 func Behind(m *view.Advert) bool { return readAccount(m).Behind }
 
+// Followed is the epoch that a member's Account rests on.
+func Followed(m *view.Advert) epoch.Epoch { return readAccount(m).Epoch }
+
 // Awaited is what a member's Account says that it awaits.
 func Awaited(m *view.Advert) frontier.Frontier { return readAccount(m).Awaits }
 

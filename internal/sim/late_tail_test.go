@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,32 +174,75 @@ func (b bench) expectOneCount(answers []*order.Outcome) (total int64) {
 	return total
 }
 
-// The standby comes back while its old host is calling an epoch, and so reports before it follows one.
-func TestWhatAHostDroppedIsNotTakenOverAtALaterCall(t *testing.T) {
-	const three = `
-name: three
+const oneSite = `
+name: one-site
 seed: 1
 duration: 1s
 sites:
-  - {name: a, nodes: 3, ram_gib: [64, 32, 16], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: a, nodes: %d, ram_gib: [%s], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
 `
-	onSeeds(t, three, idle(), func(b bench) {
-		b.Run(6 * time.Second)
-		b.set("a-0", "n", "40")
-		b.Run(time.Second)
-		b.Cut(b.Machine("a-1"), b.Machine("a-0"), true)
-		b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
-		b.awaitTail("a-1")
-		b.Run(30 * time.Millisecond)
-		b.Do("{do: kill, node: a-1}")
-		b.Cut(b.Machine("a-1"), b.Machine("a-0"), false)
-		b.Run(4 * time.Second)
-		b.save("a-0", addOne)
-		b.Do("{do: kill, node: a-2}")
-		b.Run(4 * time.Second)
-		b.Do("{do: start, node: a-1, disk: kept}")
-		b.Run(6 * time.Second)
-		b.Mend()
-		b.awaitValues("n", "41")
-	})
+
+// In each of these the standby a-1 has a compare-and-set that its host dropped, and reports to a call before it follows an epoch.
+func TestWhatAHostDroppedIsNotTakenOverAtALaterCall(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes int
+		pause bool // the standby is paused for 8 s, and not killed
+		then  []string
+	}{
+		"its old host calls":       {3, false, []string{"kill a-2", "", "start a-1"}},
+		"it calls after a restart": {3, false, []string{"kill a-0", "", "start a-1"}},
+		"it calls after a pause":   {3, true, []string{"kill a-0", ""}},
+		"the others restart":       {3, false, []string{"kill a-0", "kill a-2", "start a-0", "start a-2", "", "start a-1"}},
+		"all start together":       {3, false, []string{"kill a-0", "kill a-2", "", "start a-0", "start a-1", "start a-2"}},
+		"20 more standbys crash":   {4, false, append(slices.Repeat([]string{"crash", ""}, 20), "start a-1")},
+		"it starts with one other": {3, false, []string{"kill a-0", "kill a-2", "", "start a-1", "start a-2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, fmt.Sprintf(oneSite, c.nodes, "64, 32, 16, 8"), idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				b.set("a-0", "n", "40")
+				b.Run(time.Second)
+				b.Cut(b.Machine("a-1"), b.Machine("a-0"), true)
+				b.send("a-0", record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+				b.awaitTail("a-1")
+				b.Run(30 * time.Millisecond)
+				b.Do(map[bool]string{false: "{do: kill, node: a-1}", true: "{do: pause, node: a-1, for: 8s}"}[c.pause])
+				b.Cut(b.Machine("a-1"), b.Machine("a-0"), false)
+				b.Run(4 * time.Second)
+				b.save("a-0", addOne)
+				for _, step := range c.then {
+					switch do, node, _ := strings.Cut(step, " "); do {
+					case "kill":
+						b.Do("{do: kill, node: " + node + "}")
+					case "crash":
+						node = b.Machine("a-0").Node.Status().Standby
+						b.Do("{do: pause, node: " + node + ", for: 1s}")
+						b.send("a-0", record.Op{Key: []byte("k"), Value: []byte("v")})
+						b.Run(50 * time.Millisecond)
+						b.Do("{do: kill, node: " + node + "}")
+						b.Run(2 * time.Second)
+						b.Do("{do: start, node: " + node + ", disk: kept}")
+					case "start":
+						b.Do("{do: start, node: " + node + ", disk: kept}")
+					default:
+						b.Run(4 * time.Second)
+					}
+				}
+				hosted := map[uint64]bool{}
+				for range 160 {
+					b.send("a-1", record.Op{Key: []byte("k"), Value: []byte("v")})
+					b.Run(50 * time.Millisecond)
+					if e := b.Machine("a-1").follows; e.Host == "a-1" {
+						hosted[e.Number] = true
+					}
+				}
+				if c.pause && len(hosted) > 1 { // it still had the baton, and an epoch that went on with that log would end at its gap
+					b.t.Errorf("a-1 needed %d epochs", len(hosted))
+				}
+				b.save("a-1", addOne)
+				b.Mend()
+				b.awaitValues("n", "42")
+			})
+		})
+	}
 }

@@ -19,6 +19,8 @@ type Roll interface {
 	Call()
 	// Ended reports whether the host holds all that an epoch has saved or ever will.
 	Ended(e epoch.Tag) bool
+	// ForgotAfter reports whether a node may have hosted an epoch after one that has ended, and has restarted since.
+	ForgotAfter(e epoch.Tag) bool
 	// Absent counts the known nodes that have not said, since the record at dot
 	// was saved, that they follow this host and have nothing that it lacks.
 	Absent(dot frontier.Dot) int
@@ -166,8 +168,9 @@ func (s *sequencer) inDoubt(n record.Note) bool {
 	}
 	// The keeper that had it can save nothing alone: an island takes two. And the app's
 	// node would miss the other too, since a host runs an ID only if both know of the same nodes.
-	absent := s.Roll.Absent(n.Dot)
-	return absent > 1 || absent == 1 && !ended
+	// But one absent node may be the standby of a later epoch, of which only its host would have a doubt.
+	absent, e := s.Roll.Absent(n.Dot), epoch.Tag(n.Epoch)
+	return absent > 1 || absent == 1 && (!ended || e != s.tag && s.Roll.ForgotAfter(e))
 }
 
 // ended counts this host's own epoch too: it knows all that it has ordered.

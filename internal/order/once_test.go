@@ -21,6 +21,7 @@ func (m wholeMesh) Holds(frontier.Dot) bool { return !m.midParcel }
 
 func (wholeMesh) Call()                       {}
 func (wholeMesh) Ended(epoch.Tag) bool        { return false }
+func (wholeMesh) ForgotAfter(epoch.Tag) bool  { return false }
 func (wholeMesh) Absent(frontier.Dot) int     { return 0 }
 func (wholeMesh) Missing() int                { return 0 }
 func (wholeMesh) HasMet(uint64) bool          { return true }

@@ -48,6 +48,8 @@ type Roll struct {
 	*Clerk
 	id   string
 	node Node
+	// Floor is the highest epoch number that the node followed before this boot.
+	Floor uint64
 
 	opening *epoch.Opening
 	endings []ending // oldest first
@@ -59,6 +61,7 @@ type Roll struct {
 // An ending is all that a sealed epoch's standby was sent, and has not discarded.
 type ending struct {
 	epoch   epoch.Tag
+	number  uint64 // the epoch's
 	records frontier.Frontier
 }
 
@@ -77,7 +80,8 @@ type calling struct {
 	rounds            []round // oldest first
 	// cleared is, for each node, what the host held at the last round for which it had nothing new.
 	cleared map[string]frontier.Frontier
-	ended   map[epoch.Tag]frontier.Frontier
+	ended   map[epoch.Tag]ending
+	floor   uint64 // the highest of the nodes that have answered
 }
 
 // NewRoll returns a Roll that follows no epoch.
@@ -89,14 +93,14 @@ func NewRoll(id string, node Node, clerk *Clerk) *Roll {
 func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
 	o := r.opening
 	records := frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: next.Seq - 1}).Minus(discarded)
-	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch.Tag(), records})
+	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch.Tag(), o.Epoch.Number, records})
 }
 
 // Follow moves to a new epoch. inView reports whether a node is in the island.
 func (r *Roll) Follow(o *epoch.Opening, inView func(id string) bool) {
 	last := r.opening
 	r.opening, r.heard, r.owed, r.retold = o, 0, nil, 0
-	r.calling = calling{cleared: map[string]frontier.Frontier{}, ended: map[epoch.Tag]frontier.Frontier{}}
+	r.calling = calling{cleared: map[string]frontier.Frontier{}, ended: map[epoch.Tag]ending{}}
 	r.early = !last.Epoch.None() && last.Epoch.Host != r.id && !inView(last.Standby) || slices.ContainsFunc(o.Parents, func(p epoch.Parent) bool {
 		_, sealed := o.MarksOf(p.Epoch)
 		return !sealed && !p.Epoch.None()
@@ -152,19 +156,22 @@ func (r *Roll) OnCall(peer string, in *wire.Reader) error {
 func (r *Roll) encodeAnswer(call round) []byte {
 	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
 	b = wire.AppendFixed(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), r.node.Fingerprint())
-	return wire.AppendList(b, r.endings, func(e ending, b []byte) []byte { return e.records.Append(wire.AppendFixed(b, uint64(e.epoch))) })
+	return wire.AppendList(wire.AppendUint(b, r.Floor), r.endings, func(e ending, b []byte) []byte {
+		return e.records.Append(wire.AppendUint(wire.AppendFixed(b, uint64(e.epoch)), e.number))
+	})
 }
 
 // OnAnswer handles an answer that has come up the tree.
 func (r *Roll) OnAnswer(in *wire.Reader) error {
-	tag, id, number, beyond, directory := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed()
-	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.ReadTag(in), frontier.Read(in)} })
+	tag, id, number, beyond, directory, floor := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed(), in.Uint()
+	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.ReadTag(in), in.Uint(), frontier.Read(in)} })
 	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
 		return in.Err()
 	}
 	for _, e := range endings {
-		r.ended[e.epoch] = e.records
+		r.ended[e.epoch] = e
 	}
+	r.floor = max(r.floor, floor)
 	// A node with another directory may know of one that this host has yet to hear of.
 	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == number })
 	if i >= 0 && r.node.Held().Covers(beyond) && directory == r.node.Fingerprint() {
@@ -181,9 +188,11 @@ func (r *Roll) Early() bool { return r.early }
 func (r *Roll) HasMet(met uint64) bool { return met == r.Met() }
 
 func (r *Roll) Ended(e epoch.Tag) bool {
-	records, ok := r.ended[e]
-	return ok && r.node.Held().Covers(records)
+	end, ok := r.ended[e]
+	return ok && r.node.Held().Covers(end.records)
 }
+
+func (r *Roll) ForgotAfter(e epoch.Tag) bool { return r.floor > r.ended[e].number }
 
 func (r *Roll) Holds(dot frontier.Dot) bool { return r.node.Held().Has(dot) }
 

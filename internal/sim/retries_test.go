@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/order"
 	"atoll/internal/record"
@@ -313,4 +315,32 @@ func TestACacheThatSaidSavedNeverReadsFromBeforeTheWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The write waits at its keeper for the next epoch. Only that epoch's standby gets it, and its host forgets that in a restart.
+func TestARetryWaitsForTheStandbyOfALaterEpoch(t *testing.T) {
+	o := idle()
+	o.Roles = []cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleAuto, cache.RoleCache}
+	onSeeds(t, fmt.Sprintf(oneSite, 4, "64, 32, 16, 4"), o, func(b bench) {
+		b.Run(6 * time.Second)
+		b.Do("{do: pause, node: a-1, for: 4s}")
+		b.send("a-0", record.Op{Key: []byte("k"), Value: []byte("v")})
+		b.Run(100 * time.Millisecond)
+		first := b.sendOnce("a-3", "x")
+		b.awaitTail("a-2")
+		b.Do("{do: kill, node: a-0}")
+		b.Run(50 * time.Millisecond)
+		b.Do("{do: kill, node: a-2}")
+		b.expectUncertain(first)
+		b.Do("{do: start, node: a-0, disk: kept}")
+		b.Run(8 * time.Second)
+		for range 10 {
+			b.expectOnce("a-3", "x", record.Unknown, 0)
+			b.Run(200 * time.Millisecond)
+		}
+		b.Mend()
+		b.Run(5 * time.Second)
+		b.once("a-3", "x")
+		b.awaitValues("n", "1")
+	})
 }

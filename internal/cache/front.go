@@ -419,7 +419,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 			}
 			if joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
 				res.states[i] = joined
-			} else if !given.Covers(j.shownStates[i]) { // the source's history is that of another state
+			} else if !given.Covers(j.shownStates[i]) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
 				res.states[i], res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/cache"
 	"atoll/internal/drill/scenario"
 )
 
@@ -104,4 +105,28 @@ func TestARestartDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A SET replaces the value that the cache owes, but not the key's losers.
+func TestACacheThatChangesSidesDoesNotCallAHistoryEmpty(t *testing.T) {
+	onSeeds(t, largeSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.Do("{do: split, sides: [[a], [b-1, b-2], [rest]]}")
+		b.Run(5 * time.Second)
+		b.set("b-0", "k", "lost")
+		b.set("a-7", "k", "won")
+		b.Do("{do: split, sides: [[b-1, b-2], [rest]]}")
+		b.Run(5 * time.Second)
+		b.set("a-7", "k", "later")
+		b.Run(5 * time.Second)
+		b.Do("{do: split, sides: [[b-1, b-2, a-7], [rest]]}")
+		b.Run(8 * time.Second)
+		b.set("a-7", "k", "since")
+		b.Run(time.Second)
+		if got := b.Inspect(b.Machine("a-7"), []byte("k")); got.Refusal != "" || string(got.Infos[0].Value) != "since" || got.Infos[0].Err != cache.ErrHistoryUnknown {
+			b.t.Errorf("it gives %+v", got.Infos)
+		}
+		b.Do("{do: heal}")
+		b.awaitValues("k", "since", "lost")
+	})
 }

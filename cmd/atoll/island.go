@@ -15,18 +15,16 @@ const mergePatience = time.Minute
 // awaitWholeIsland lets a merge reach the node before a job on all keys. If the
 // node may still lack another island's writes, it prints a warning that ends with risk.
 func awaitWholeIsland(ctx context.Context, cmd *cobra.Command, c commander, risk string) error {
-	served, furthest := false, 0
+	served, furthest := false, map[string]int{}
 	for deadline := time.Now().Add(mergePatience); ; time.Sleep(statusPoll) {
 		s, err := fetchStatus(ctx, c)
 		if err != nil {
 			return err
 		}
-		chunks := 0
 		for _, m := range s.Merges {
-			chunks += m.ChunksDone
-		}
-		if chunks > furthest { // a transfer that only keeps starting again is no progress
-			furthest, deadline = chunks, time.Now().Add(mergePatience)
+			if m.ChunksDone > furthest[m.Node] { // a transfer that only keeps starting again is no progress
+				furthest[m.Node], deadline = m.ChunksDone, time.Now().Add(mergePatience)
+			}
 		}
 		// A node that has yet to serve may not know of a merge, and a cache learns of one only from an answer.
 		if unaware := !served && !s.Partial; unaware || s.Merging && time.Now().Before(deadline) {

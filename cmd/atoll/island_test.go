@@ -29,7 +29,10 @@ func (n *mergingNode) Do(_ context.Context, command ...any) (any, error) {
 	}
 	var s status.Status
 	if age := time.Since(n.began); n.served && age < n.takes {
-		s.Merging, s.Merges = true, []status.Merge{{ChunksDone: n.chunks(int(age.Seconds()))}}
+		s.Merging, s.Merges = true, []status.Merge{{Node: "slow", ChunksDone: n.chunks(int(age.Seconds()))}}
+		if age < 5*time.Second {
+			s.Merges = append(s.Merges, status.Merge{Node: "quick", ChunksDone: 1000})
+		}
 	}
 	text, err := json.Marshal(s)
 	return string(text), err

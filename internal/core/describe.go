@@ -26,7 +26,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 		HostChanges: n.hostLog.describe(at), Totals: status.Totals{HostChanges: n.hostLog.count, HostReads: n.HostReads()},
 	}
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
-	s.Merging = n.barrier.Merging() || len(n.front.Listed()) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+	s.Merging = n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
 	s.HeldOff = n.mesh.HeldOff(now)
 	s.StoreFull = n.room.refusal
 	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()

@@ -99,6 +99,7 @@ type Node struct {
 	tailOffer order.TailOffer
 	tailAt    time.Duration // when to look at the tail next
 	discards
+	recovery
 
 	heldSynced []byte // see wake.go
 

@@ -2,8 +2,10 @@ package core
 
 import (
 	"log/slog"
+	"slices"
 
 	"atoll/internal/disk"
+	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/replica"
 )
@@ -33,13 +35,26 @@ func Recover(fs disk.FS, id string, secret []byte, nonce uint32, log *slog.Logge
 	return int(r.Store().Stats().Keys), nil
 }
 
+// recovery is what a node needs to tell lost records from absent ones.
+type recovery struct {
+	noticed frontier.Frontier // all marks that this run has dealt with; a later recovery may have lost the earlier ones
+	strays  frontier.Frontier // shown in an island with no keeper, and not since seen on a whole host
+}
+
 // noticeRecovery writes off what the node has shown of lost copies, once for each recovery that its host holds.
+// No recovery loses what is only on the disks of caches, so it waits while the node has shown some of that.
 func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
+	k := &n.keeping
+	if partial := n.barrier.Following().Partial; partial != nil {
+		n.strays = n.strays.Union(partial.Written)
+	} else if len(n.strays) > 0 {
+		n.strays = n.strays.Intersect(n.front.Seen()).Minus(hostHolds)
+	}
 	for _, span := range hostHolds {
-		if span.Origin>>32 != recoveryMark || n.keeping.recoveries.HasRange(span) {
+		if span.Origin>>32 != recoveryMark || n.noticed.HasRange(span) || len(n.strays) > 0 && n.view.Absent > 0 {
 			continue
 		}
-		n.keeping.recoveries = n.keeping.recoveries.Add(span)
+		n.noticed, k.recoveries = n.noticed.Add(span), k.recoveries.Intersect(hostHolds).Add(span)
 		if n.front.Inherited().Records.HasRange(span) { // an earlier run has dealt with it
 			continue
 		}
@@ -48,8 +63,8 @@ func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 			n.front.WriteOff()
 		}
 	}
-	if len(n.keeping.recoveries) > 0 {
-		n.keeping.recovered.Store(&recovered{n.keeping.recoveries, n.inReach()})
+	if len(k.recoveries) > 0 {
+		k.recovered.Store(&recovered{k.recoveries, n.inReach()})
 	}
 }
 
@@ -57,7 +72,9 @@ func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 type recovered struct{ marks, inReach frontier.Frontier }
 
 // Lost reports whether a token is from before a recovery, and names writes that the island lacks. Any goroutine may call it.
+// An island with no keeper gives tokens that name no recovery at any time.
 func (n *Node) Lost(token frontier.Frontier) bool {
 	r := n.keeping.recovered.Load()
-	return r != nil && !token.Covers(r.marks) && !r.inReach.Covers(token)
+	return r != nil && !token.Covers(r.marks) &&
+		slices.ContainsFunc(token.Minus(r.inReach), func(missing frontier.Range) bool { return !epoch.IsPartial(missing.Origin) })
 }

@@ -85,6 +85,9 @@ func (e *Elector) take(b baton) {
 
 // chooseStart picks the origin of a new epoch.
 func (e *Elector) chooseStart(partial bool) frontier.Dot {
+	if partial {
+		return frontier.Dot{Origin: epoch.PartialOrigin(e.Node.NewOrigin()), Seq: 1}
+	}
 	held := e.Node.Held()
 	holdsUpTo := func(d frontier.Dot) bool {
 		return held.HasRange(frontier.Range{Origin: d.Origin, First: 1, Last: d.Seq - 1})
@@ -94,7 +97,7 @@ func (e *Elector) chooseStart(partial bool) frontier.Dot {
 	if i < 0 {
 		i = slices.IndexFunc(e.spares, func(b baton) bool { return holdsUpTo(b.next) })
 	}
-	if i < 0 || partial {
+	if i < 0 {
 		return frontier.Dot{Origin: e.Node.NewOrigin(), Seq: 1}
 	}
 	start := e.spares[i].next

@@ -33,6 +33,17 @@ type Partial struct {
 	Since   int64 // the mesh time when the first of them opened
 }
 
+// The origins of such epochs share their first 12 bits, so that any node can tell their records. Their 52 others keep them apart.
+const partialMark, partialShift = 0xa71, 52
+
+// PartialOrigin makes a random origin one for such an epoch.
+func PartialOrigin(random frontier.Origin) frontier.Origin {
+	return partialMark<<partialShift | random&(1<<partialShift-1)
+}
+
+// IsPartial is true of those, and of one other origin in 4,096.
+func IsPartial(o frontier.Origin) bool { return o>>partialShift == partialMark }
+
 // Append appends the encoding of p, which may be nil.
 func (p *Partial) Append(b []byte) []byte {
 	if b = wire.AppendBool(b, p != nil); p == nil {

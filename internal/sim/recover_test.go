@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,4 +144,66 @@ sites:
 			b.awaitValues("beds", "-")
 		}
 	}, cache.RoleKeeper, cache.RoleKeeper, cache.RoleKeeper, cache.RoleCache)
+}
+
+// recoverAll wipes every keeper, and recovers the mesh.
+func (b bench) recoverAll() {
+	keepers := b.loseKeepers("b-4")
+	b.Run(100 * time.Millisecond)
+	b.startAll(scenario.DiskEmpty, keepers...)
+	b.Run(6 * time.Second)
+	b.recover(b.Machine("a-0"))
+	b.awaitValues("beds", "-")
+	b.Run(10 * time.Second)
+}
+
+// Three caches are cut off, and one of them gets a new disk. So what it then shows names no recovery.
+func (b bench) strayWithANewDisk() {
+	b.set("a-0", "beds", "12")
+	b.Run(3 * time.Second)
+	b.Do("{do: split, sides: [[b-3, b-4, b-5], [rest]]}")
+	b.Run(4 * time.Second)
+	b.Kill(b.Machine("b-5"), true)
+	b.Start(b.Machine("b-5"), scenario.DiskEmpty)
+	b.Run(4 * time.Second)
+	b.set("b-5", "beds", "9")
+	b.Run(3 * time.Second)
+}
+
+func TestARecoveryWritesOffNothingThatAnIslandWithNoKeeperSaved(t *testing.T) {
+	recovered(t, largeSites, func(b bench) {
+		b.recoverAll()
+		b.strayWithANewDisk()
+		b.Do("{do: split, sides: [[b-3, b-4], [rest]]}")
+		var shown []string
+		for range 80 {
+			b.readNow(b.Machine("b-5"), "beds", func(value string) { shown = append(shown, value) })
+			b.Run(100 * time.Millisecond)
+		}
+		if slices.Contains(shown, "12") || !slices.Contains(shown, "9") {
+			b.t.Errorf("after saving 9 it shows %v", slices.Compact(shown))
+		}
+		b.Do("{do: heal}")
+		b.awaitValues("beds", "9", "12")
+	}, append(make([]cache.Role, 11), cache.RoleCache, cache.RoleCache, cache.RoleCache)...)
+}
+
+func TestATokenOfAnIslandWithNoKeeperIsNotLost(t *testing.T) {
+	recovered(t, largeSites, func(b bench) {
+		b.recoverAll()
+		b.strayWithANewDisk()
+		if token := b.Machine("b-5").Node.Seen(); b.Machine("a-7").Node.Lost(token) {
+			b.t.Errorf("%v counts as lost", token)
+		}
+	})
+}
+
+func TestATokenFromAfterASecondRecoveryIsNotLost(t *testing.T) {
+	recovered(t, largeSites, func(b bench) {
+		b.recoverAll()
+		first := b.Machine("a-0").Node.Seen().Add(frontier.Range{Origin: 7, First: 1, Last: 1})
+		b.recoverAll()
+		second := b.Machine("a-0").Node.Seen().Add(frontier.Range{Origin: 7, First: 1, Last: 1})
+		b.await(0, "only the first is lost", func(m *Machine) bool { return m.Node.Lost(first) && !m.Node.Lost(second) })
+	})
 }

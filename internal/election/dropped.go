@@ -32,21 +32,16 @@ func (c *call) noteDropped(p report) {
 	}
 }
 
-// unheeded is what the call did not list, and a node has reported that could discard it.
+// unheeded is what the call did not list, and its standby has reported though it could discard it.
 func (e *Elector) unheeded() (list []epoch.Dropped) {
 	if e.call == nil {
 		return nil
 	}
 	listed := e.callsWithout()
 	for _, d := range e.call.dropped {
-		if slices.ContainsFunc(listed, d.Equal) {
-			continue
-		}
-		for _, p := range e.call.reports {
-			if p.followed.Number <= d.Epoch && len(p.from.Position.Intersect(d.Records)) > 0 {
-				list = append(list, d)
-				break
-			}
+		p := e.call.reports[d.Standby]
+		if !slices.ContainsFunc(listed, d.Equal) && p.followed.Number <= d.Epoch && len(p.from.Position.Intersect(d.Records)) > 0 {
+			list = append(list, d)
 		}
 	}
 	return list

@@ -288,8 +288,8 @@ func TestOpenSidesPartUnderConstantFlapping(t *testing.T) {
 	})
 }
 
-// The two bursts would fill the link for 10 s in all, and the writes stop 8 s after the second.
-// It misses the 30 s in about one seed of 40, and often takes over 20. In the control no node restarts.
+// The two bursts would fill the link for 17 s in all, and the writes stop 8 s after the second.
+// Most seeds take over 20 s, and one in six misses the 30 s. In the control the links have 8 Mbit/s.
 func TestOpenAMergeCrawlsOverAThinLossyLink(t *testing.T) {
 	const mesh = `
 name: chain
@@ -305,21 +305,24 @@ links:
 `
 	o := light()
 	o.Roles, o.NoteBadLinkWaits = []cache.Role{cache.RoleKeeper}, true
-	withControl(t, mesh, o, func(b bench, restart bool) (bool, string) {
+	withControl(t, mesh, o, func(b bench, thin bool) (bool, string) {
+		if !thin {
+			b.Do("{do: link, name: ab, mbit: 8}")
+			b.Do("{do: link, name: bc, mbit: 8}")
+		}
 		b.runIn()
 		b.noteBulk()
 		burst := func(prefix string) {
-			for _, op := range b.bulk(prefix, 600<<10) {
+			for _, op := range b.bulk(prefix, 1<<20) {
 				b.Machine("c-0").Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
 			}
 		}
 		burst("first")
 		b.Run(b.upTo(6 * time.Second))
-		if restart {
-			b.killAll(b.Machine("c-4"), b.Machine("b-0"))
-		}
+		restarting := []*Machine{b.Machine("c-4"), b.Machine("b-0")}
+		b.killAll(restarting...)
 		b.Run(b.upTo(time.Second))
-		b.Mend()
+		b.startAll(scenario.DiskKept, restarting...)
 		b.Do("{do: split, sides: [[c], [rest]]}")
 		b.Run(time.Second)
 		b.Do("{do: heal}")

@@ -10,6 +10,7 @@ import (
 // A client that reconnects may have written, or read, on another node a moment ago. With no token
 // it cannot say what, so its first read waits until this node has all that was saved before it came.
 type arrival struct {
+	spared   bool // it has brought a token that has seen something
 	asked    bool
 	caughtUp *atomic.Bool // an HTTP connection's requests share one
 }
@@ -18,7 +19,7 @@ type arrival struct {
 func (c *conn) awaitsProof(k *call) bool {
 	b, a := c.server.backend, &c.firstRead
 	until := min(c.opened+fresh.MaxAge-cache.LeaseMargin, k.arrived+c.server.hold/2)
-	if c.resumed || c.now >= until {
+	if a.spared || c.now >= until {
 		return false
 	}
 	if a.caughtUp == nil {

@@ -35,3 +35,23 @@ func TestAFirstReadIsAnsweredWithinAShortTimeout(t *testing.T) {
 		t.Errorf("it took %v", time.Since(began))
 	}
 }
+
+func TestAFirstWatchWaitsToCatchUpAndSoDoesAReadWithATokenThatHasSeenNothing(t *testing.T) {
+	for first, want := range map[string]string{"ATOLL.WATCH k": "[value k new ...", "GET k": "new"} {
+		f := start(t, Config{Timeout: time.Minute})
+		arrivals := make(chan func(), 8)
+		f.arrivals.Store(&arrivals)
+		writer, reader := f.dial(), f.dial()
+		writer.send("ATOLL.SESSION")
+		reader.script("ATOLL.SESSION "+writer.reply(), "...")
+		reader.send(first)
+		select {
+		case caughtUp := <-arrivals:
+			writer.script("SET k new", "+OK")
+			caughtUp()
+			reader.expect(want)
+		case <-time.After(5 * time.Second):
+			t.Errorf("%s did not wait", first)
+		}
+	}
+}

@@ -207,3 +207,31 @@ func TestAPipelineThatHasEndedLeavesNothingForAKill(t *testing.T) {
 	c.tally(40)
 	f.awaitSaved(false)
 }
+
+func TestAReplyThatABusyAppMayNotHaveReadIsInDoubtAfterAKill(t *testing.T) {
+	for overlaps, want := range map[bool]string{true: "-UNCERTAIN w:resent ...", false: ":1"} {
+		dir := t.TempDir()
+		f := start(t, Config{Folder: folderAt(t, dir), Timeout: time.Minute, leastTimeout: 10 * time.Second})
+		c := f.dial()
+		c.script("CLIENT SETINFO LIB-NAME ioredis", "+OK")
+		if overlaps {
+			f.stall()
+			c.send("SET a 1")
+			f.awaitOps(1)
+			c.send("SET b 1")
+			f.awaitOps(2)
+			f.resume()
+			c.tally(2)
+		}
+		for i := range 2 * tidyEvery {
+			c.script(fmt.Sprint("INCR k", i), ":1")
+		}
+		c.script("INCR unread", ":1", "INCR last", ":1")
+		time.Sleep(nextPartWait + 2*ackPoll)
+		f.awaitSaved(overlaps)
+		afterKill(t, dir).dial().script("INCR k0", ":1")
+		again := afterKill(t, dir).dial()
+		again.send("INCR unread", "INCR last", "INCR new")
+		again.expect(want, want, ":1")
+	}
+}

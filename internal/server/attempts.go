@@ -19,6 +19,7 @@ const (
 
 	// A kill leaves so many of a connection's starts, and of its firsts.
 	savedStarts, savedFirsts = 28, 4
+	savedUnread              = 16 // see mayBeUnread
 	ackPoll                  = 50 * time.Millisecond
 )
 
@@ -62,10 +63,13 @@ type trail struct {
 	// unconfirmed is what claimed was taken from before all of it had come. A real resend may yet want it.
 	unconfirmed *attempt
 
-	firsts []firstUnanswered // oldest first
-	sent   int64             // reply bytes, at the least
-	slots  []slot            // of what a kill would leave
-	due    bool              // those will be looked at again
+	cutOff
+
+	firsts   []firstUnanswered // oldest first
+	overlaps bool              // see mayBeUnread
+	sent     int64             // reply bytes, at the least
+	slots    []slot            // of what a kill would leave
+	due      bool              // those will be looked at again
 	// ackWait is for a client on this machine, which surely has a reply whose ack it has only put off.
 	ackWait time.Duration
 }
@@ -76,6 +80,7 @@ type attempt struct {
 	slots  []slot
 	lead   uint64 // a write that its resend must have; see lead
 	until  time.Duration
+	open   *trail // of a connection that has not ended; see cutOff
 }
 
 // attempts has the abandoned pipelines, and the trails of the connections that may yet leave one.
@@ -142,6 +147,7 @@ func (t *attempts) forget(id int64) {
 	t.update(func() {
 		if tr := t.trails[id]; tr != nil {
 			t.file.put(&tr.slots, nil)
+			t.unstrand(tr)
 		}
 		delete(t.trails, id)
 	})
@@ -173,8 +179,14 @@ func (t *attempts) save(id int64) (written <-chan struct{}) {
 	if tr == nil { // it has ended
 		return nil
 	}
-	var room [savedStarts + savedFirsts]outset
+	t.watchCutOff(tr)
+	var room [savedStarts + savedFirsts + savedUnread]outset
 	starts, settled := t.ifCut(room[:0], tr, savedStarts, tr.ackWait)
+	for _, f := range t.mayBeUnread(tr) {
+		if f.repliedAt != 0 && f.increments < tr.counted.increments {
+			starts, settled = append(starts, tr.since(f.outset)), false
+		}
+	}
 	if !settled && !tr.due {
 		tr.due = true
 		time.AfterFunc(ackPoll, func() {
@@ -228,6 +240,7 @@ func (t *attempts) addStart(tr *trail, s outset) bool {
 		tr.starts = slices.Delete(tr.starts, 1, maxStarts/4)
 	}
 	tr.starts = append(tr.starts, s)
+	t.recheckCutOff(s.key) // first, since a reset also ends the retransmissions
 	var room [16]unix.EpollEvent
 	for events := room[:]; len(events) == len(room); {
 		events = epollNow(t.hangUps, room[:])
@@ -263,6 +276,7 @@ func (t *attempts) endLocked(id int64) {
 		return
 	}
 	delete(t.trails, id)
+	t.unstrand(tr)
 	t.add(tr.left)
 	t.file.put(&tr.slots, nil)
 }
@@ -326,6 +340,14 @@ func (t *attempts) add(a *attempt) {
 	if len(a.starts) == 0 {
 		return
 	}
+	t.index(a)
+	t.file.put(&a.slots, a.starts)
+	a.until = cmp.Or(a.until, t.now()+resendWindow)
+	time.AfterFunc(a.until-t.now(), func() { t.update(func() { t.remove(a) }) })
+}
+
+// index lets a resend find an attempt.
+func (t *attempts) index(a *attempt) {
 	if n := len(a.starts); t.abandoned > maxAbandoned && n > 2 {
 		a.starts = []outset{a.starts[0], a.starts[n-1]} // a slow sender's, and any other client's
 	}
@@ -335,9 +357,6 @@ func (t *attempts) add(a *attempt) {
 		}
 	}
 	t.abandoned += len(a.starts)
-	t.file.put(&a.slots, a.starts)
-	a.until = cmp.Or(a.until, t.now()+resendWindow)
-	time.AfterFunc(a.until-t.now(), func() { t.update(func() { t.remove(a) }) })
 }
 
 func (t *attempts) remove(a *attempt) {
@@ -361,7 +380,7 @@ func (t *attempts) claim(tr *trail, began outset, sums []uint64, bytes int64, en
 	var best outset
 	var owner *attempt
 	for _, a := range t.byKey[began.key] {
-		if !tr.lead.mayRepeat(a) {
+		if a.open == tr || !tr.lead.mayRepeat(a) {
 			continue
 		}
 		for _, s := range a.starts {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"net"
 	"sync/atomic"
 	"time"
@@ -49,9 +50,9 @@ func (l Callers) Accept() (net.Conn, error) {
 	return callerConn{conn, &caller{Addr: conn.LocalAddr(), sock: sock, tls: l.TLS, machine: machineOf(conn.RemoteAddr())}}, nil
 }
 
-// silence is the time since the last reply.
+// silence is the time since the last reply, or since the client connected.
 func (c *caller) silence() time.Duration {
-	return time.Since(c.sock.born) - time.Duration(c.repliedAt.Load())
+	return time.Since(c.sock.born) - cmp.Or(time.Duration(c.repliedAt.Load()), -c.sock.handshake)
 }
 
 func (c *caller) hungUp() bool { return c.sock.poll()&unix.POLLRDHUP != 0 }

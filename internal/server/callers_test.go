@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -140,12 +141,12 @@ func TestAWriteThatTheNetworkHeldUntilItsClientLeftDoesNotStart(t *testing.T) {
 	time.Sleep(time.Second)
 	theirs.Close()
 	f.dial().script("SET k later", "+OK")
-	control(t, ours, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+	control(t, ours, detachFilter)
 	serving.Wait()
 	f.dial().script("GET k", "later")
 }
 
-func control(t *testing.T, end *net.TCPConn, set func(fd int) error) {
+func control(t *testing.T, end syscall.Conn, set func(fd int) error) {
 	raw, _ := end.SyscallConn()
 	_ = raw.Control(func(fd uintptr) {
 		if err := set(int(fd)); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -98,12 +99,13 @@ func (c *conn) handOver(r *order.Request, arrived time.Duration) {
 	defer s.starting.Unlock()
 	gone, unsure := c.judgeLeaving(arrived)
 	machine, quietSince := c.app()
-	if gone || unsure && s.rivals.overtook(machine, r.Ops, c.id, quietSince) {
+	heldUp := unsure && arrived-quietSince > s.leastTimeout()
+	if gone || unsure && s.rivals.overtook(machine, r.Ops, c.id, quietSince, heldUp) {
 		r.Done(order.Outcome{Fate: order.Refused, Reason: "the client may have given up before the write could start"})
 		return
 	}
 	s.rivals.note(machine, r.Ops, rival{c.id, r.Deadline})
-	c.mayBeHeldUp = c.mayBeHeldUp || unsure && arrived-quietSince > s.leastTimeout()
+	c.mayBeHeldUp = c.mayBeHeldUp || heldUp
 	s.backend.Write(r)
 }
 
@@ -125,7 +127,7 @@ func (c *conn) app() (machine uint64, quietSince time.Duration) {
 		silence := caller.silence()
 		return caller.machine, c.server.backend.Now() - silence
 	}
-	return c.machine, max(c.opened, c.repliedAt)
+	return c.machine, cmp.Or(c.repliedAt, c.opened-c.sock.handshake)
 }
 
 // awaitClose is for a write after a silence, which the network may have held up until its client left.

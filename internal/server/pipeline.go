@@ -224,7 +224,7 @@ func (c *conn) reply(k *call) bool {
 		return c.answerFetched(k)
 	case k.cmd.query != nil && !c.readQuery(k):
 		c.out.Error(k.refusal)
-	case k.cmd.kind == read && c.awaitsProof(k):
+	case (k.cmd.kind == read || k.cmd.name == "atoll.watch") && c.awaitsProof(k):
 		return false
 	case k.cmd.kind == read || k.cmd.kind == peek:
 		return c.answerFromStore(k)

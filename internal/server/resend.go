@@ -49,6 +49,7 @@ type resends struct {
 	counting bool          // an increment that may have taken effect is not yet in the trail
 
 	first    outset // the first increment with no reply; its key is 0 if there is none
+	overlaps bool   // it has sent a command while an earlier one had no reply
 	answered bool   // an earlier first has a reply, of which the trail does not know
 
 	// sums has the input's sum since the opening after each increment, while those wait to be judged.
@@ -103,6 +104,7 @@ func (c *conn) noteBurst(n int) {
 func (c *conn) noteRest(wasIdle bool) {
 	if sending := c.sock.tunnel.gathered(); wasIdle && c.drained {
 		c.rested += max(0, c.now-c.heard-sending)
+		c.overlaps = c.overlaps || len(c.queue) > 0
 	}
 	if c.rested-c.doubtFrom > longestRests {
 		c.endDoubt()

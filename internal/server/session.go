@@ -173,6 +173,7 @@ func (c *conn) token(args [][]byte) {
 	}
 	c.taken, c.brought, c.joined = taken, taken.Need(process), c.server.backend.MeshTime(c.now)
 	c.resumed = c.resumed || len(args) == 2
+	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)
 }
 

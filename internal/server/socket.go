@@ -35,11 +35,12 @@ type socket struct {
 	ending func()        // called by abort, while the socket is still open
 	broken atomic.Bool   // nothing more can be sent
 
-	sent     int64        // bytes given to send
-	pending  atomic.Int64 // bytes that the background sender has yet to write
-	progress atomic.Int64 // when it last wrote, as time since born
-	born     time.Time
-	deadWait time.Duration // how long it waits for the client to take anything
+	sent      int64        // bytes given to send
+	pending   atomic.Int64 // bytes that the background sender has yet to write
+	progress  atomic.Int64 // when it last wrote, as time since born
+	born      time.Time
+	handshake time.Duration // see measureHandshake
+	deadWait  time.Duration // how long it waits for the client to take anything
 
 	// One system call's buffer and result, kept here to avoid allocation.
 	buf     []byte
@@ -67,6 +68,9 @@ func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
 	s := &socket{tcp: tcp, raw: raw, tunnel: tunnel, bell: make(chan struct{}, 1), born: time.Now(), deadWait: deadWait}
 	s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
 	s.writeFn = func(fd uintptr) bool { s.call(syscall.SYS_WRITE, fd); return true }
+	if err == nil {
+		s.handshake = s.measureHandshake()
+	}
 	return s, err
 }
 
@@ -187,13 +191,35 @@ func (s *socket) awaitClose(limit time.Duration) {
 // lastInput is how long ago the kernel last got input, and, if the client has closed
 // its side, for how long it may have waited before that. A socket pair gives zeros.
 func (s *socket) lastInput() (age, waited time.Duration) {
+	info := s.info()
+	age = time.Duration(info.Last_data_recv) * time.Millisecond
+	return age, age - time.Duration(info.Last_ack_recv)*time.Millisecond // the FIN is the last ack
+}
+
+// retransmits reports that the kernel's wait for an ack has run out, and that none has come since.
+func (s *socket) retransmits() bool { return s.info().Retransmits > 0 }
+
+// longestHandshake is more than Linux lets one take.
+const longestHandshake = 2 * time.Minute
+
+// measureHandshake gives the most by which the client can have connected before the kernel had the connection.
+// Its first request can be held up for that long. Ask before anything is sent.
+func (s *socket) measureHandshake() time.Duration {
+	info := s.info()
+	if info.Total_retrans > 0 { // the kernel then has no sure measure
+		return longestHandshake
+	}
+	return time.Duration(info.Rtt) * time.Microsecond
+}
+
+// info is all zeros for a socket pair, and after any error.
+func (s *socket) info() (info unix.TCPInfo) {
 	_ = s.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			age = time.Duration(info.Last_data_recv) * time.Millisecond
-			waited = age - time.Duration(info.Last_ack_recv)*time.Millisecond // the FIN is the last ack
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
 		}
 	})
-	return age, waited
+	return info
 }
 
 func (s *socket) setDeadline(t time.Time) {

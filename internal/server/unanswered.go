@@ -53,6 +53,7 @@ func (c *conn) setFirst(s outset) {
 	all, tr := &c.server.attempts, c.trail
 	tr.resendsAtOnce.Store(c.library)
 	all.record(c.id, func() {
+		tr.overlaps = c.library && c.overlaps
 		if len(tr.firsts)%tidyEvery == tidyEvery-1 {
 			all.dropTaken(tr)
 		}
@@ -90,7 +91,20 @@ func (c *conn) tidyFirsts() {
 }
 
 func (t *attempts) dropTaken(tr *trail) {
-	tr.firsts = slices.Delete(tr.firsts, 0, len(tr.firsts)-len(t.untaken(tr, true)))
+	tr.firsts = slices.Delete(tr.firsts, 0, len(tr.firsts)-max(len(t.untaken(tr, true)), len(t.mayBeUnread(tr))))
+}
+
+// mayBeUnread is the last of a trail's firsts, from those whose replies a busy app may have left in its kernel. If the node is killed,
+// a library whose calls overlap learns that as it writes. It throws those replies away, and resends their commands.
+func (t *attempts) mayBeUnread(tr *trail) []firstUnanswered {
+	if !tr.overlaps {
+		return nil
+	}
+	firsts, now := tr.firsts[max(0, len(tr.firsts)-savedUnread):], t.now()
+	for len(firsts) > 0 && firsts[0].repliedAt != 0 && now-firsts[0].repliedAt > t.leastTimeout {
+		firsts = firsts[1:]
+	}
+	return firsts
 }
 
 // untaken is those of a trail's firsts whose replies the client may not have read. Its kernel has acked

@@ -21,7 +21,8 @@
 1. Another app sets `k` at 1 s, and the delayed `SET k 1` then replaces that, so it is stamped 1 s. `SET k 2` must win.
 2. `SET k 1` never arrives. Another app sets `k` at 1 s, and should win.
 
-The app's island sees the same in both, so it gives one stamp, and the other island's state has a base stamped 1 s in both. Three ways out were weighed, and none was built.
+The app's island sees the same in both, so it gives one stamp, and the other island's state has a base stamped 1 s in both. Three ways out were weighed, and the last was tried (`cases/merge-write-after-doubt-beats-later`, open).
 - Let no write replace one that is later than its own sending. A busy key would then refuse all its far writers.
 - Name the write in doubt in both states. That gives no total order among three writes.
-- Hold each reply until its stamp has passed. The two writes of the second run then overlap, and either may win. That is sound, and small. But every writer of that key would stall for up to 1.8 s after a fault, on top of an election that already takes most of the 5 s.
+- Hold each reply until its stamp has passed. The two writes of the second run then overlap, and either may win. Built in the keeper's requester, that passed the case, and was undone.
+  A Go app that sets one key with a deadline of 0.25 s then saved nothing for the 22 s after a pause of 1 s, against 1.0 s without it. Each held reply ended in a cancel, which [raised the floor again](go-deadline-renewed-its-floor.md). Other apps' writes, which inherit the stamp, would have to be held too.

@@ -40,7 +40,7 @@ def test() -> tuple[bool, str]:
             raise Setup(f"the merge was not cut short: {alone}")
         got = b("MGET", *WARDS)
         words = [sys.argv[1], "export", "--format", "csv", "--prefix", "ward", "--resp", mesh.nodes["b-0"]["resp"]]
-        export = subprocess.run(words, capture_output=True, text=True, timeout=85, check=False)
+        export = subprocess.run(words, capture_output=True, text=True, timeout=20, check=False)
         refused = isinstance(got, Refusal) and got.startswith("STALE") and export.returncode == 1 and "ward1" in export.stderr and "ward" not in export.stdout
         return not refused, f"MGET at b gives {got}; its export exits {export.returncode} with {export.stdout.split()} and {export.stderr!r}"
 

@@ -337,3 +337,27 @@ links:
 		return took > mergeLimit, fmt.Sprint("the nodes agreed after ", took)
 	})
 }
+
+// Site b has the second of two MSETs that share a key, and lacks the first. In the control its keepers do not restart.
+func TestOpenARestartInACutMergeShowsHalfOfAnMSET(t *testing.T) {
+	withControl(t, thinPair, idle(), func(b bench, restart bool) (bool, string) {
+		b.tryAll("a-0", plainSet("ward1", "100"), plainSet("ward2", "100"), plainSet("ward3", "100"))
+		b.splitOver(60)
+		b.tryAll("a-0", plainSet("ward1", "90"), plainSet("ward2", "110"))
+		b.heal("b-1")
+		b.Run(4 * time.Second)
+		b.tryAll("a-0", plainSet("ward1", "80"), plainSet("ward3", "110"))
+		b.Run(time.Second)
+		b.stillMerging("b-1", "a-0")
+		b.Do("{do: split, sides: [[a], [b]]}")
+		if b.Run(5 * time.Second); restart {
+			b.killAll(b.machines[3:6]...)
+			b.startAll(scenario.DiskKept, b.machines[3:6]...)
+		}
+		b.Run(8 * time.Second)
+		b.wantOn([]string{"b-1"}, "ward3", "110")
+		got := b.together("b-1", "ward1", "ward2", "ward3")
+		b.Mend()
+		return got != nil, fmt.Sprintf("b-1 gives %q", got)
+	})
+}

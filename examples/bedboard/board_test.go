@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -26,7 +27,9 @@ var must = meshtest.Must
 func serve(t *testing.T, addr string) (url string, store *client.Client) {
 	store, err := client.New(client.Options{Addrs: []string{addr}})
 	must(t, err)
-	server := httptest.NewServer(newBoard(store))
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = newServer(store)
+	server.Start()
 	t.Cleanup(func() {
 		store.Close()
 		server.CloseClientConnections()
@@ -83,6 +86,31 @@ func TestAResentClickTakesOneBedAndAQuietBoardBeats(t *testing.T) {
 	for lines := bufio.NewScanner(stream.Body); lines.Text() != "event: beat"; {
 		if !lines.Scan() {
 			t.Fatal("no beat came:", lines.Err())
+		}
+	}
+}
+
+func TestASlowPageSkipsToTheLatestCounts(t *testing.T) {
+	const rounds, most = 300, 100 // of 10 KB each; the page's own socket holds 128 KB
+	m, err := meshtest.Calm()
+	must(t, err)
+	url, store := serve(t, m.Addr(meshtest.Keeper))
+	key, padding := prefix+meshtest.Prefix(t), strings.Repeat("0", 10_000)
+	defer store.Delete(t.Context(), key)
+	stream, err := (&http.Client{Timeout: meshtest.Patience}).Get(url + "/events")
+	must(t, err)
+	defer stream.Body.Close()
+	for i := range rounds {
+		must(t, store.Set(t.Context(), key, fmt.Sprint(padding, i+1)))
+		time.Sleep(3 * time.Millisecond)
+	}
+	old := 0
+	for lines := bufio.NewScanner(stream.Body); !strings.Contains(lines.Text(), fmt.Sprint(padding, rounds, `"`)); {
+		if strings.Contains(lines.Text(), padding) {
+			old++
+		}
+		if !lines.Scan() || old > most {
+			t.Fatalf("%d replaced counts came, and not the last: %v", old, lines.Err())
 		}
 	}
 }

@@ -30,6 +30,16 @@ func main() {
 		log.Fatal(err)
 	}
 	log.Printf("The bed board is at http://%s", listener.Addr())
-	server := http.Server{Handler: newBoard(store), ReadHeaderTimeout: 10 * time.Second}
-	log.Fatal(server.Serve(listener))
+	log.Fatal(newServer(store).Serve(listener))
+}
+
+func newServer(store *client.Client) *http.Server {
+	return &http.Server{Handler: newBoard(store), ReadHeaderTimeout: 10 * time.Second, ConnState: queueLittle}
+}
+
+// queueLittle leaves a slow page's counts with the watch, which keeps only the latest. In the kernel, megabytes of them would grow old.
+func queueLittle(conn net.Conn, state http.ConnState) {
+	if tcp, ok := conn.(*net.TCPConn); ok && state == http.StateNew {
+		_ = tcp.SetWriteBuffer(16 << 10) // the page works without it
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"atoll/internal/watch"
 )
 
+// relayedBytes is the room for values in a Door's socket pair, and again in its caller's socket.
+const relayedBytes = 16 << 10
+
 var watchCommands = []*command{
 	{name: "atoll.watch", arity: 2, kind: barrier, run: (*conn).watchPrefix, summary: "Streams the values of the keys with a prefix, then their changes."},
 	{name: "atoll.unwatch", arity: 1, kind: barrier, run: (*conn).unwatch, summary: "Ends ATOLL.WATCH."},
@@ -26,15 +29,22 @@ func (c *conn) watchPrefix(args [][]byte) {
 		c.out.Error(errKeyTooLarge)
 	default:
 		c.watcher = c.server.hub.Values(string(args[1]), c.brought, c.sock.wake)
-		c.sock.queueLittle()
+		c.queueLittle()
 	}
 }
 
 // queueLittle keeps values out of the kernel until the client has room for them. There they would grow old, megabytes of them.
-func (s *socket) queueLittle() {
-	_ = s.raw.Control(func(fd uintptr) { // a socket pair has no such option, and a small buffer
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, smallShareBytes)
-	})
+func (c *conn) queueLittle() {
+	if caller := c.caller(); caller != nil {
+		c.sock.setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, relayedBytes)
+		caller.sock.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, relayedBytes)
+	} else {
+		c.sock.setOption(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, smallShareBytes)
+	}
+}
+
+func (s *socket) setOption(level, option, value int) {
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
 }
 
 func (c *conn) unwatch([][]byte) {

@@ -178,6 +178,9 @@ func (c *Client) attempt(ctx context.Context, until time.Time, calls []*call, cn
 	}
 	switch {
 	case stopped != nil:
+		if replies == nil {
+			c.probe(s)
+		}
 	case replies == nil:
 		c.closeIdle(s)
 		c.moveOn(s, time.Since(began) >= c.opts.ReplyTimeout)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ type stay struct {
 	begun chan struct{}  // closed once the last stay has no calls
 	calls sync.WaitGroup // grows only while the stay is the client's
 	idle  []*conn        // guarded by the client's mu
+
+	probed atomic.Bool // now, or a moment ago
 
 	present context.Context // ends when the client moves on
 	leave   context.CancelFunc
@@ -130,17 +133,45 @@ func (c *Client) scout(ctx context.Context, until time.Time, s *stay, command []
 		defer func() { <-c.scouts; close(ended) }()
 		for i := 1; i < nodes && s.present.Err() == nil; i++ {
 			index := (s.index + i) % nodes
-			cn, err := c.dial(s.present, c.opts.Addrs[index], nil)
-			if err != nil {
-				continue
-			}
-			replies, _ := c.exchange(s.present, cn, [][]any{command})
-			if cn.close(); replies != nil && helps(replies[0]) {
+			if reply, answered := c.try(s, index, command); answered && helps(reply) {
 				c.move(s, index)
 			}
 		}
 	}()
 	c.await(ctx, until, ended, nil)
+}
+
+// probe judges a node for a call that was stopped before its answer. Calls with short deadlines would
+// otherwise never see it fall silent, or refuse what it has held. It reads in the background, and learns nothing.
+func (c *Client) probe(s *stay) {
+	if len(c.opts.Addrs) == 1 || s.probed.Swap(true) {
+		return
+	}
+	go func() {
+		command, began := []any{"EXISTS", "atoll:probe"}, time.Now()
+		switch reply, answered := c.try(s, s.index, command); {
+		case s.present.Err() != nil:
+		case !answered:
+			c.moveOn(s, time.Since(began) >= c.opts.ReplyTimeout)
+		case !served(reply):
+			c.scout(s.present, time.Time{}, s, command, served)
+		}
+		sleep(s.present, c.life, c.opts.ReplyTimeout/3)
+		s.probed.Store(false)
+	}()
+}
+
+// try sends a harmless command to a node, unless s ends first. The session does not learn from it.
+func (c *Client) try(s *stay, index int, command []any) (_ Reply, answered bool) {
+	cn, err := c.dial(s.present, c.opts.Addrs[index], nil)
+	if err != nil {
+		return Reply{}, false
+	}
+	defer cn.close()
+	if replies, _ := c.exchange(s.present, cn, [][]any{command}); replies != nil {
+		return replies[0], true
+	}
+	return Reply{}, false
 }
 
 func served(r Reply) bool { return !passing(r.Err) }

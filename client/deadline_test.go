@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"atoll/client"
+)
+
+const shortTimeout = time.Second
+
+// hurry makes calls with deadlines far under shortTimeout, and reports whether one is served in time.
+func hurry(t *testing.T, c *client.Client, within time.Duration, command ...any) bool {
+	for end := time.Now().Add(within); time.Now().Before(end); {
+		ctx, cancel := context.WithTimeout(t.Context(), shortTimeout/10)
+		_, err := c.Do(ctx, command...)
+		if cancel(); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestCallsWithShortDeadlinesLeaveANodeThatDoesNotServe(t *testing.T) {
+	good := side(t, 1, func([]string) string { return "" })
+	mute := side(t, 1, func([]string) string { <-t.Context().Done(); return "" })
+	holding := side(t, 1, func(command []string) string {
+		if time.Sleep(shortTimeout / 2); command[0] == "SET" {
+			return "-TRYAGAIN no host"
+		}
+		return "-STALE no host"
+	})
+	for name, bad := range map[string]string{"frozen": listen(t, silent), "mute": mute, "holding": holding} {
+		for _, command := range [][]any{{"GET", "k"}, {"SET", "k", "v"}} {
+			t.Run(name+command[0].(string), func(t *testing.T) {
+				t.Parallel()
+				c := open(t, client.Options{Addrs: []string{bad, bad, good}, ReplyTimeout: shortTimeout})
+				if !hurry(t, c, 10*shortTimeout, command...) {
+					t.Error("no call was served")
+				}
+			})
+		}
+	}
+}
+
+func TestCallsWithShortDeadlinesDoNotLeaveOrCrowdANodeThatIsOnlySlow(t *testing.T) {
+	var probes atomic.Int32
+	slow := side(t, 1, func(command []string) string {
+		if command[0] != "GET" {
+			probes.Add(1)
+		}
+		time.Sleep(shortTimeout / 4)
+		return ""
+	})
+	c := open(t, client.Options{Addrs: []string{slow, side(t, 1, func([]string) string { return "" })}, ReplyTimeout: shortTimeout})
+	hurry(t, c, 3*shortTimeout, "GET", "k")
+	if c.Addr() != slow || probes.Load() > 9 {
+		t.Errorf("the client is at %s, not %s, or made too many probes: %d", c.Addr(), slow, probes.Load())
+	}
+}

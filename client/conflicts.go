@@ -97,6 +97,12 @@ func (c *Client) Snapshot(ctx context.Context) (string, error) {
 	return as[string](c.Do(ctx, "ATOLL.SNAPSHOT"))
 }
 
+// Release drops a snapshot at once, so that its keeper has room for another.
+func (c *Client) Release(ctx context.Context, snapshot string) error {
+	_, err := c.Do(ctx, "ATOLL.RELEASE", snapshot)
+	return err
+}
+
 // DumpManyAt is [Client.DumpMany] for keys as they were in a snapshot. It gives [ErrNoSnapshot] if that
 // has gone, or if another keeper now serves the client.
 func (c *Client) DumpManyAt(ctx context.Context, snapshot string, keys ...string) ([]Dump, error) {

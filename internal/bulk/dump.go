@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"atoll/client"
 	"atoll/internal/backup"
@@ -13,6 +14,7 @@ const (
 	pageKeys = 1000
 	// keysPerRead of the largest values fit in one reply from a cache.
 	keysPerRead = 30
+	releaseWait = time.Second
 )
 
 // atOneMoment calls each for every key with the prefix that was ever written, in byte order, as it was at one moment.
@@ -22,6 +24,11 @@ func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func
 	if err != nil {
 		return err
 	}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseWait)
+		defer cancel()
+		_ = c.Release(ctx, snapshot) // or else it goes once it has been unread for a while
+	}()
 	read := func(ctx context.Context, keys []string) ([]client.Dump, error) {
 		return c.DumpManyAt(ctx, snapshot, keys...)
 	}

@@ -147,6 +147,30 @@ func TestABackupStartsAgainOnceItsSnapshotHasGone(t *testing.T) {
 	})
 }
 
+func TestFinishedExportsLeaveRoomForTheNext(t *testing.T) {
+	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+		c, err := client.New(client.Options{Addrs: []string{addr}})
+		meshtest.Must(t, err)
+		defer c.Close()
+		key := meshtest.Prefix(t)
+		meshtest.Must(t, c.Set(t.Context(), key, "old"))
+		kept, err := c.Snapshot(t.Context())
+		meshtest.Must(t, err)
+		// A keeper that is full makes an export wait, and then gives it the place of the idlest snapshot.
+		for range 60 {
+			_, err := bulk.Export(t.Context(), c, key, sheet.NewWriter(io.Discard, ""), func(int) {
+				if err := c.Set(t.Context(), key, "new"); err != nil {
+					t.Error(err)
+				}
+			})
+			meshtest.Must(t, err)
+		}
+		if dumps, err := c.DumpManyAt(t.Context(), kept, key); err != nil || dumps[0].Value != "old" {
+			t.Errorf("the first snapshot gives %v, %v", dumps, err)
+		}
+	})
+}
+
 func TestAFileThatAppearsMeanwhileIsNotReplaced(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	err := bulk.WriteFile(path, false, func(io.Writer) error { return os.WriteFile(path, []byte("another"), 0o600) })

@@ -15,6 +15,9 @@ import (
 // The flags of a read of keys.
 const asksConflicts, asksAtomic, asksPresence = 1, 2, 4
 
+// What a read of histories may do besides.
+const takesSnapshot, releasesSnapshot = 1, 2
+
 // historyErrors are those that a key's history can have in a result.
 var historyErrors = []error{nil, ErrHistoryUnknown, store.ErrTooLong, store.ErrNoSnapshot}
 
@@ -42,7 +45,13 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	}
 	if b = append(b, asks); j.conflicts {
 		b = wire.AppendBytes(wire.AppendBool(wire.AppendBool(b, j.part.Count), j.part.Paged), j.part.After)
-		b = wire.AppendBool(wire.AppendUint(b, j.part.Snapshot), j.part.Take)
+		var does byte
+		if j.part.Take {
+			does = takesSnapshot
+		} else if j.part.Release {
+			does = releasesSnapshot
+		}
+		b = append(wire.AppendUint(b, j.part.Snapshot), does)
 	}
 	return wire.AppendList(b, j.keys, func(key, b []byte) []byte { return wire.AppendBytes(b, key) })
 }
@@ -57,7 +66,9 @@ func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
 		readQuery(r, j)
 	} else {
 		if j.conflicts, j.atomic, j.presence = asks&asksConflicts != 0, asks&asksAtomic != 0, asks&asksPresence != 0; j.conflicts {
-			j.part = store.Part{Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint(), Take: r.Bool()}
+			j.part = store.Part{Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint()}
+			does := r.Byte()
+			j.part.Take, j.part.Release = does == takesSnapshot, does == releasesSnapshot
 		}
 		j.keys = wire.ReadList(r, (*wire.Reader).Bytes)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"strconv"
 
 	"atoll/internal/store"
@@ -16,12 +17,28 @@ func (c *conn) snapshot([][]byte) {
 
 // pageOfSnapshot reads: key snapshot [after].
 func pageOfSnapshot(args [][]byte) store.Part {
-	const noSuchID = 2 // all are odd
 	part := onePage(args[1:])
-	if part.Snapshot, _ = strconv.ParseUint(string(args[2]), 16, 64); part.Snapshot == 0 {
-		part.Snapshot = noSuchID
-	}
+	part.Snapshot = snapshotID(args[2])
 	return part
+}
+
+func snapshotID(name []byte) uint64 {
+	const noSuchID = 2 // all are odd
+	id, _ := strconv.ParseUint(string(name), 16, 64)
+	return cmp.Or(id, noSuchID)
+}
+
+// releaseSnapshot travels as a read of the snapshot, with its name for a key, so it reaches the same keeper.
+func releaseSnapshot(args [][]byte) store.Part {
+	return store.Part{Snapshot: snapshotID(args[1]), Release: true}
+}
+
+func (c *conn) dropSnapshot(args [][]byte) {
+	if err := c.source.Inspect(args[1]).Err; err != nil && err != store.ErrNoSnapshot {
+		c.refuseRead(err)
+	} else {
+		c.out.Status("OK")
+	}
 }
 
 func (c *conn) dumpAt(args [][]byte) {

@@ -28,6 +28,7 @@ type Part struct {
 	Snapshot uint64        // if set, the key is read as it was in that one
 	Take     bool          // also take a snapshot of the whole store
 	Now      time.Duration // on this node's clock, for those two
+	Release  bool          // drop Snapshot first
 }
 
 // Info is all that a client can learn of a key.
@@ -89,6 +90,9 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 			i.sealed = true
 			return i
 		}
+	}
+	if part.Release {
+		s.releaseSnapshot(part.Snapshot)
 	}
 	defer s.mu.read().RUnlock()
 	h := &s.history

@@ -95,16 +95,20 @@ func (t *snapshots) trim(room int64) {
 		if idlest.unread.Load() <= snapshotMarks && (len(t.list) == 1 || len(t.list) <= maxSnapshots && t.bytes() <= max(room, leastSnapshotRoom)) {
 			return
 		}
-		i := slices.Index(t.list, idlest)
-		if i > 0 {
-			for row, rest := range idlest.saved {
-				if t.list[i-1].lacks(row) {
-					t.list[i-1].keep(row, rest)
-				}
+		t.drop(slices.Index(t.list, idlest))
+	}
+}
+
+// drop leaves what the i'th snapshot has saved to the one before it.
+func (t *snapshots) drop(i int) {
+	if i > 0 {
+		for row, rest := range t.list[i].saved {
+			if t.list[i-1].lacks(row) {
+				t.list[i-1].keep(row, rest)
 			}
 		}
-		t.list = slices.Delete(t.list, i, i+1)
 	}
+	t.list = slices.Delete(t.list, i, i+1)
 }
 
 func (t *snapshots) mark(room int64) {
@@ -143,6 +147,14 @@ func (s *Store) takeSnapshot(now time.Duration) (uint64, error) {
 	v.usedAt.Store(int64(now))
 	t.trim(s.states.bytes())
 	return v.id, nil
+}
+
+func (s *Store) releaseSnapshot(id uint64) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	if i := s.states.snapshots.use(id); i >= 0 {
+		s.states.snapshots.drop(i)
+	}
 }
 
 // JudgeSnapshot says which of a snapshot's states rest on a write that it has only in part. It must come before the ID is given out.

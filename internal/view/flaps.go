@@ -188,6 +188,7 @@ func lately(now, at time.Duration) bool { return at > 0 && now-at < flapMemory }
 func (m *Mesh) heldUntil(now time.Duration, nb *neighbour) time.Duration {
 	n, until, h := nb.node, longAgo, m.listen(now, nb)
 	before, last := m.failures(now, nb)
+	givenUp := m.view.Parting && slices.Contains(m.view.partsFrom, n.site)
 	switch {
 	case n.member: // the island is whole without it
 		if n.site == m.self.site {
@@ -195,7 +196,7 @@ func (m *Mesh) heldUntil(now time.Duration, nb *neighbour) time.Duration {
 		}
 	case nb.boot != h.leftBoot:
 		return until
-	case !m.view.Parting && max(nb.upAt, last) < h.leftAt-oneFailure: // it has worked since before the view lost its node, so there is no break
+	case !givenUp && max(nb.upAt, last) < h.leftAt-oneFailure: // it has worked since before the view lost its node, so there is no break
 		return until
 	case m.view.Parting || m.flaps.Host != "" && (nb.host == nil || *nb.host != "" && m.view.Member(*nb.host) == nil):
 		until = h.leftAt + holdDown

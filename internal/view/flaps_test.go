@@ -87,6 +87,21 @@ func TestALinkThatWorkedAsItsNodeLeftTheViewIsNotHeld(t *testing.T) {
 	}
 }
 
+// It was still held for its own earlier breaks, when another path failed and took its node out of the view.
+func TestAPartingHoldsNoWorkingLinkToAnotherSite(t *testing.T) {
+	camp, yard := &site{name: "camp"}, &site{name: "yard"}
+	for to, held := range map[*site]bool{camp: true, yard: false} {
+		r := newFlapRig()
+		nb := r.linkTo("far", to)
+		r.flap(nb, time.Second, time.Second, time.Second, time.Second)
+		nb.node.member, r.flaps.history[nb.node].leftAt = false, r.now
+		r.view.Parting, r.view.partsFrom = true, []*site{camp}
+		if got := r.now < r.heldUntil(r.now, nb); got != held {
+			t.Errorf("the link to %s is held: %v", to.name, got)
+		}
+	}
+}
+
 func TestWhichBreaksStarveASide(t *testing.T) {
 	for name, c := range map[string]struct {
 		lagged time.Duration // unserved before the first break

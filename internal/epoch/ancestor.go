@@ -126,16 +126,27 @@ func (o *Opening) Others(e Epoch) (records frontier.Frontier) {
 func (p *Parent) follows(e Epoch) bool { return p.Epoch == e || p.ancestor(e) != nil }
 
 // From is what o took over, for a node that followed last, from other islands that had one of the given nodes as a holder or a host.
-func (o *Opening) From(last *Opening, given func(node string) bool) (records frontier.Frontier) {
-	ranBeside := func(e Epoch) bool {
-		_, sealed := last.MarksOf(e)
-		return !sealed && !e.None() && e != last.Epoch && given(e.Host)
-	}
+func (o *Opening) From(last *Opening, given func(node string) bool) frontier.Frontier {
+	records := o.Beside(last, func(e Epoch) bool { return given(e.Host) })
 	for _, p := range o.Parents {
 		for _, h := range p.Holders {
-			if !p.follows(last.Epoch) && (ranBeside(p.Epoch) || given(h.Node)) {
+			if !p.follows(last.Epoch) && given(h.Node) {
 				records = records.Union(h.Position)
 			}
+		}
+	}
+	return records
+}
+
+// Beside is what o took over from other islands that had one of the given epochs, and ran it beside last.
+func (o *Opening) Beside(last *Opening, given func(Epoch) bool) (records frontier.Frontier) {
+	ranBeside := func(e Epoch) bool {
+		_, sealed := last.MarksOf(e)
+		return !sealed && !e.None() && e != last.Epoch && given(e)
+	}
+	for _, p := range o.Parents {
+		if !p.follows(last.Epoch) && ranBeside(p.Epoch) {
+			records = records.Union(p.Position())
 		}
 		for _, a := range p.Ancestors {
 			if ranBeside(a.Epoch) {

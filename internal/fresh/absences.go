@@ -33,6 +33,8 @@ type absence struct {
 	leftAt, backAt time.Duration
 	back           bool
 	split          bool // settled, whatever leftAt says
+	// brought is the latest other epoch that the node was seen in, within MaxAge of its return.
+	brought epoch.Epoch
 }
 
 func newAbsences(now time.Duration) absences {
@@ -91,7 +93,13 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	}
 	for _, m := range v.Members {
 		if a := s.byNode[m.ID]; !a.back {
-			s.byNode[m.ID] = absence{a.leftAt, now, true, s.split(now, m.ID) && a.leftAt > s.unknownUntil}
+			s.byNode[m.ID] = absence{leftAt: a.leftAt, backAt: now, back: true, split: s.split(now, m.ID) && a.leftAt > s.unknownUntil}
+		}
+	}
+	for _, r := range rivals {
+		if a := s.byNode[r.Node]; a.back && now-a.backAt < MaxAge && r.Epoch.After(a.brought) {
+			a.brought = r.Epoch
+			s.byNode[r.Node] = a
 		}
 	}
 	rivalry := slices.ContainsFunc(rivals, func(r Rival) bool { return s.split(now, r.Node) })
@@ -105,6 +113,13 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 		s.mergedAt = now
 	}
 	s.view, s.rivalry = v, rivalry
+}
+
+// wentOn reports whether an epoch's host may have opened it after MaxAge back in the view. Its own view had
+// then lost this side again, with no real split, so what it saved there has no excuse.
+func (s *absences) wentOn(now time.Duration, e epoch.Epoch) bool {
+	a := s.byNode[e.Host]
+	return a.back && now-a.backAt >= MaxAge && !a.brought.None() && e.After(a.brought)
 }
 
 // merged ends the split from each node that has a duty in an opening, or had one in the epochs that it sealed.
@@ -126,7 +141,7 @@ func (s *absences) merged(now time.Duration, o *epoch.Opening) {
 func (s *absences) woke(frozeAt, now time.Duration) {
 	frozen := now - frozeAt
 	for id, a := range s.byNode {
-		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge}
+		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge, a.brought}
 	}
 	if s.unknownUntil != never {
 		s.unknownUntil += frozen

@@ -206,6 +206,8 @@ func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 		b.name(never, foreign.Minus(b.named)) // an opening that this node missed may have taken over from a short break too
 	}
 	b.excuse(now, foreign, o.From(last, b.excuses.stranger))
+	overdue := o.Beside(last, func(e epoch.Epoch) bool { return b.absent.wentOn(now, e) })
+	b.excuses.late = b.excuses.late.Union(overdue.Intersect(b.exempt))
 	b.absent.merged(now, o)
 
 	missingSince := now

@@ -38,3 +38,34 @@ func TestAnOldHostsReturnExemptsNothingThatThisSideHasJustHad(t *testing.T) {
 		}
 	}
 }
+
+// This node's view keeps the other side, whose own view has lost this one again.
+func TestWhatTheOtherSideSavesLongAfterAMeetingHasNoExcuse(t *testing.T) {
+	for name, c := range map[string]struct {
+		opensAfter time.Duration // another epoch of its own, or 0
+		excused    bool
+	}{
+		"a slow merge":               {0, true},
+		"an epoch as the sides meet": {shortBreak, true},
+		"an epoch after that":        {realSplit, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newRig(t)
+			mine, all := g.holds, upTo(1, 500)
+			theirs, met := g.loseSiteA(realSplit, mine), g.now
+			g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", theirs.Epoch}})
+			if g.now += c.opensAfter; c.opensAfter > 0 {
+				theirs, all = opening(3, "a0"), all.Union(upTo(3, 5))
+				g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", theirs.Epoch}})
+			}
+			g.now = met + 3*MaxAge
+			g.follow(opening(4, "a0", sealed(theirs, "a0", all), sealed(g.Following(), "b0", mine)), all)
+			g.run(proofEvery)
+			g.want(c.excused, mine, "in the merge")
+			g.want(true, all, "with everything")
+			if owed := g.Owed(mine); len(owed) > 0 {
+				t.Errorf("a host would wait for %v", owed)
+			}
+		})
+	}
+}

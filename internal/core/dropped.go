@@ -39,7 +39,9 @@ func (n *Node) discardDropped(host string, dropped []epoch.Dropped) {
 	if slices.ContainsFunc(n.callers, func(caller string) bool { return caller != host }) {
 		return
 	}
-	if records := n.replica.Discard(epoch.DroppedSince(dropped, n.meta.epochFloor)); len(records) > 0 {
+	// Another node's tail has those numbers only for later records, which were saved; see Opening.ForgetReused.
+	own := slices.DeleteFunc(slices.Clone(dropped), func(d epoch.Dropped) bool { return d.Standby != n.cfg.ID })
+	if records := n.replica.Discard(epoch.DroppedSince(own, n.meta.epochFloor)); len(records) > 0 {
 		n.env.Log.Info("discarding writes that their host never saved", "records", records.Len())
 		n.discarded, n.unsaved = n.discarded.Union(records), true
 	}

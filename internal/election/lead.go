@@ -281,6 +281,7 @@ func (e *Elector) open(now time.Duration) {
 	if o.Start = e.chooseStart(o.Partial != nil); o.Partial != nil {
 		o.Partial.Written = o.Partial.Written.Union(o.Own())
 	}
+	o.ForgetReused()
 	e.call = nil
 	e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
 	e.follow(now, o, hosting)

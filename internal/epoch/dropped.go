@@ -34,6 +34,12 @@ func (o *Opening) NoteDropped(more []Dropped) {
 	o.Dropped = o.Dropped[:min(len(o.Dropped), maxDropped)]
 }
 
+// ForgetReused takes off o's list the records that never reached their standby, if o goes on
+// from where that one's log ended. It gives their numbers to new records. Call it once Start is known.
+func (o *Opening) ForgetReused() {
+	o.Dropped = slices.DeleteFunc(o.Dropped, func(d Dropped) bool { return d.Records.Has(o.Start) })
+}
+
 // DroppedSince is what the hosts of the epochs from a number on have dropped.
 func DroppedSince(list []Dropped, number uint64) (records frontier.Frontier) {
 	for _, d := range list {

@@ -47,6 +47,7 @@ type Machine struct {
 	lostDisks []lostDisk
 	damaged   bool
 	hungUntil time.Duration // disk jobs wait for this
+	filesLag  time.Duration // how much longer it takes to write a file than to add to a log
 
 	lag time.Duration // added to its packets to and from other sites
 
@@ -294,6 +295,9 @@ func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration))
 	}
 	// The job takes effect somewhere within its time, so the loop and a crash can fall on either side.
 	before := w.upTo(takes)
+	if lane == replica.FileLane {
+		before, takes = before+m.filesLag, takes+m.filesLag
+	}
 	var start func()
 	start = func() {
 		if w.now < m.hungUntil {

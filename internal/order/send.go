@@ -101,6 +101,14 @@ func (q *Requester) unheard(now time.Duration) bool {
 	return now-max(sentAt, min(q.provedAt, sentAt+busyHostWait)) >= q.answerTime.overdue()
 }
 
+// unanswered is how long the oldest request has been on its way. Answers take at least so long, though none may have shown it yet.
+func (q *Requester) unanswered(now time.Duration) time.Duration {
+	if len(q.current.calls) == 0 {
+		return 0
+	}
+	return now - q.current.calls[0].sentAt
+}
+
 func (q *Requester) header() []byte {
 	s := q.current
 	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first)}.header()
@@ -142,7 +150,7 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 	if c.answered {
 		return
 	}
-	if q.tooLate(now, c, q.answerTime) {
+	if q.tooLate(now, c, max(q.answerTime, smoothed(q.unanswered(now)))) {
 		q.refuse(c, "the island cannot save writes this fast")
 		return
 	}

@@ -156,3 +156,16 @@ func TestWritesGoOnForAWhileToAHostWhoseProofsCome(t *testing.T) {
 		}
 	}
 }
+
+// No answer has shown yet that the host is slow, but the oldest request's wait has.
+func TestAWriteWithLessTimeLeftThanTheOldestHasWaitedIsRefused(t *testing.T) {
+	p := newTap(t)
+	route := Route{Confirmed: true, RoundTrip: 20 * time.Millisecond}
+	p.write(record.Set, route)
+	var outcome *Outcome
+	p.requester.Submit(p.now, &Request{Ops: []record.Op{set("k", "v")}, Deadline: p.now + time.Second, Done: func(o Outcome) { outcome = &o }})
+	route.Proof++
+	if p.requester.Step(p.now+700*time.Millisecond, route); p.sent != 1 || outcome == nil || outcome.Fate != Refused {
+		t.Errorf("%d writes were sent, and the second ended as %+v", p.sent, outcome)
+	}
+}

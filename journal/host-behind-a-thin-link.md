@@ -37,5 +37,5 @@ At half of `tidewater`'s load, the heal of the best node's site stopped writes f
 In three alternate runs of just that split and heal, it was 8.9, 4.7 and 4.8 s with the incumbent, and 5.4, 2.1 and 4.1 s without. The returning site's own longest waits were 8.9, 4.5 and 4.8 s, against 3.8, 1.7 and 3.2 s.
 
 A removal was prepared, and not kept. Without the rule, `thin-host` fell 69% short of its load, against 26% with it (one run each, on 3 cores, stopped before their reports). That is the worse bug.
-The two cases look the same at the merge: in both, the best node was the last host. **The longer wait is open.**
-A lead: one log shows the returning node open an epoch for two of three islands, 0.2 s before the incumbent opened its own. Requests that went to the first may hold up their nodes' later ones until they time out.
+The two cases look the same at the merge: in both, the best node was the last host.
+The wait had [other causes](held-writes-after-a-heal.md), and the rule stays.

@@ -16,13 +16,4 @@ In a large mesh a round of probes is bound by its rate, so a lone pair that coul
 
 ## What it broke
 
-A model-run tester of this fix found two breaks of just under 2 s that now give a second host, with locks granted twice and reads up to 4.7 s old. Both are open.
-
-| Case | Why |
-|---|---|
-| `leader-short-break-to-satellite-two-hosts` | After 1.92 s a path with a round trip of 600 ms works. Its first packet arrives after the side has elected. Breaks of up to 1.73 s held. |
-| `leader-crash-then-short-break-two-hosts` | The host crashes 0.25 s before a break of 1.93 s. The crash ended the proofs, so the break is dated too early. With 0.57 s between them it held. |
-
-Waiting 1.6 s from the view's loss, in place of 1.3 s, did not mend the second. The first needs about 3 s, which is the old wait.
-The fix stays, since the old wait broke the 5 s promise in every plain split at 400 nodes, and these need a break within 0.3 s of being a real split.
-The second could be mended if the node at the broken link told when it last heard it.
+A model-run tester of this fix found two breaks of just under 2 s that now give a second host, with locks granted twice and reads up to 4.7 s old. Both are [fixed](short-break-gave-two-hosts-again.md), by a wait of 2.45 s.

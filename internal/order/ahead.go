@@ -50,7 +50,7 @@ func (a *ahead) strip(dot frontier.Dot, key []byte, state record.State, hidden [
 		}
 	}
 	switch {
-	case state.HasSibling(dot):
+	case state.Touches(frontier.Of(frontier.Range{Origin: dot.Origin, First: dot.Seq, Last: dot.Seq})): // this entry made it
 		return state, rest
 	case state.Touches(a.written), a.states[string(key)].Covers(state): // an earlier entry has it
 	case a.phase == gathering:

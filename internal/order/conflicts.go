@@ -25,7 +25,7 @@ func (s *sequencer) editHistory(st *step, run edit) record.Result {
 		return record.Result{Status: record.Unreadable}
 	}
 	next, hidden, result := run(state.Without(horizon), st.op, archived, s.write(st.writer))
-	if next.SameVersion(state) {
+	if !state.IsZero() && next.SameVersion(state) {
 		next = state // with its aged losers, since only a write may change a state
 	}
 	s.add(key, next, hidden)

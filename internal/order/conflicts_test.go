@@ -183,3 +183,32 @@ func TestTheNextWriteDoesNotArchiveALoserThatHasAgedUnderAnotherWinner(t *testin
 	hq.do(set("k", "40"))
 	hq.expect("k", "40", "38")
 }
+
+// Island a has never had the key, and gets one of its conflicts from a backup.
+func TestAnAdoptedConflictBeatsNoWriteOfAnotherIsland(t *testing.T) {
+	adopt, _ := record.AdoptOp([]byte("k"), record.Conflict{Value: []byte("old"), Stamp: 1,
+		Version: "0000000000000001-0000000000000009-0000000000000001-0000000000000000"})
+	for _, c := range []struct {
+		theirs record.Op
+		later  []record.Op
+		want   string
+	}{
+		{set("k", "40"), nil, "40"},
+		{incr("k", 40), nil, "40"},
+		{incr("k", 40), []record.Op{incr("k", 2)}, "42"},
+	} {
+		a, b := newIsland(t, 2), newIsland(t, 1)
+		b.do(c.theirs)
+		a.do(append([]record.Op{adopt}, c.later...)...)
+		if c.later == nil {
+			a.expect("k", "", "old")
+			if a.store.State([]byte("k")).IsZero() {
+				t.Error("no walk would find the key")
+			}
+		}
+		b.learn(a)
+		a.learn(b)
+		a.expect("k", c.want, "old")
+		b.expect("k", c.want, "old")
+	}
+}

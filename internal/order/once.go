@@ -119,7 +119,7 @@ func (s *sequencer) hasWriteOf(done *record.Note) bool {
 	if done.Dot == (frontier.Dot{}) {
 		return len(done.Command) > 0
 	}
-	return s.own.Has(done.Dot) || s.Roll.Holds(done.Dot)
+	return s.holds(done.Dot)
 }
 
 // learn lists an ID's notes, with those that came with its guard. It orders the doubts that are new.

@@ -41,7 +41,8 @@ type sequencer struct {
 	NoteRoom int64
 	tag      epoch.Tag
 	own      frontier.Frontier
-	fences   bool // some request may be fenced
+	common   frontier.Frontier // what every side had when the epoch opened
+	fences   bool              // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
 	steps   []step
@@ -52,7 +53,7 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store, awaits func(frontier.Dot) bool) sequencer {
 	return sequencer{store: s, awaits: awaits, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
+		tag: o.Epoch.Tag(), own: o.Own(), common: o.Common(), turns: turns{own: o.Own()}}
 }
 
 func (s *sequencer) begin(stamp int64) {
@@ -200,9 +201,7 @@ func (s *sequencer) run(st *step) record.Result {
 		return record.Result{}
 	}
 	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
-	if tie := state.Tie(); tie.Seq > 0 { // so an island that has only part of that write frees a key by setting it
-		st.op.Follows = s.own.Has(tie) || s.Roll.Holds(tie) || s.awaits(tie)
-	}
+	st.op.Tie = s.tie(st.op.Cond, state, w.Dot)
 	next, hidden, result := state.Apply(st.op, w)
 	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back
 		hidden = state.Without(s.store.Horizon()).Losing()

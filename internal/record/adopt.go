@@ -90,13 +90,13 @@ func parseWide(text []byte) (wide, bool) {
 	return wide{low, n.Rsh(n.Sub(n, big.NewInt(low)), 64).Int64()}, true
 }
 
-// Adopt runs an Op of that kind as the write w. A key that was never written
-// becomes a deleted one, and any other keeps its state. It only ever adds to the list
+// Adopt runs an Op of that kind as the write w. A key that was never written gets a state with no sibling,
+// so that walks find its history and it beats no other island's write. Any other keeps its state. It only ever adds to the list
 // of conflicts, so it does nothing if the loser's base is listed, or if the loser is
 // dismissed or is the key's value. Stamps play no part: the backup may be from another clock.
 func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
 	if next = s; s.IsZero() {
-		next = State{[]frontier.Dot{w.Dot}, []Sibling{neverWritten.overwritten(Op{Kind: Del}, w)}}
+		next = State{context: []frontier.Dot{w.Dot}}
 	}
 	if loser, ok := op.loser(w.Dot); ok {
 		loser = loser.losing(&base{dot: w.Dot, stamp: w.Stamp}, adopted)

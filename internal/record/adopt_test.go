@@ -3,6 +3,7 @@ package record
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"atoll/internal/frontier"
@@ -60,8 +61,12 @@ func TestAdoptedConflictsReadAsTheOriginals(t *testing.T) {
 	if _, exists := restored.Value(nil); exists || len(want) != 4 || !reflect.DeepEqual(restored.Conflicts(archived), want) {
 		t.Fatalf("got %+v, want %+v", restored.Conflicts(archived), want)
 	}
-	if got := Join(restored, counter).Conflicts(archived); !reflect.DeepEqual(got, want) {
+	if got := Join(after(restored, 9, set), counter).Conflicts(archived); !reflect.DeepEqual(got, want) {
 		t.Fatalf("with the original counter too: %+v", got)
+	}
+	others := slices.DeleteFunc(slices.Clone(want), func(c Conflict) bool { return c.Version == counter.Version() })
+	if both := Join(restored, counter); !both.SameVersion(counter) || len(others) != 3 || !reflect.DeepEqual(both.Conflicts(archived), others) {
+		t.Fatalf("with the original counter as the only write: %s and %+v", both.Version(), both.Conflicts(archived))
 	}
 
 	for _, c := range want {

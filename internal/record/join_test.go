@@ -69,7 +69,7 @@ func TestAVersionNamesOneValue(t *testing.T) {
 				if known, ok := values[c.Version]; ok && known != got {
 					t.Fatalf("version %s is both %s and %s", c.Version, known, got)
 				}
-				if values[c.Version] = got; i > 0 && c.Version >= s.Version() {
+				if values[c.Version] = got; i > 0 && s.Written() && c.Version >= s.Version() {
 					t.Fatalf("the loser %s does not sort before its key's %s", c.Version, s.Version())
 				}
 			}
@@ -93,7 +93,9 @@ func TestAVersionNamesOneValue(t *testing.T) {
 				if got := adopter.Conflicts(hidden); len(got) != 1 || got[0].Version != c.Version {
 					t.Fatalf("%+v was adopted as %+v", c, got)
 				}
-				see(adopter, hidden)
+				if see(adopter, hidden); adopter.Written() || !record.Join(adopter, state).SameVersion(state) {
+					t.Fatalf("adopting %+v wrote the key, at %s", c, adopter.Version())
+				}
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 
+	"atoll/internal/frontier"
 	"atoll/internal/session"
 	"atoll/internal/wire"
 )
@@ -68,7 +69,7 @@ type Op struct {
 	Match      []byte       // for IfEqual and IfVersion
 	Delta      int64        // for Incr
 	Floor      int64        // for Incr; see floor.go. It does not travel: the host takes it from the Turn
-	Follows    bool         // the island has all of the write that the key is tied to. It does not travel
+	Tie        frontier.Dot // the write of several keys that it comes after, if any. It does not travel: the host picks it
 	Met        uint64       // for Guard: stands for the nodes that the app's node knows of
 	Name       Name         // of the request, if this is its first Op
 	Turn       session.Turn // the same

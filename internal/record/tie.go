@@ -12,15 +12,24 @@ import (
 // Tie is the write of several keys that the value of s rests on, or the zero Dot.
 func (s State) Tie() frontier.Dot { return s.winner().base.tie }
 
+// Ties yields the ties of all siblings, the losers' too.
+func (s State) Ties(yield func(frontier.Dot) bool) {
+	for i := range s.siblings {
+		if tie := s.siblings[i].base.tie; tie.Seq > 0 && !yield(tie) {
+			return
+		}
+	}
+}
+
 // tieAfter is the tie of the value that op puts in the place of s. An increment keeps its base, and so its tie.
 func (s *Sibling) tieAfter(op Op, w Write) frontier.Dot {
 	switch {
 	case op.Several:
 		return w.Dot
-	case op.Cond != Always, op.Follows: // it took effect because of that write, or after all of it
+	case op.Cond != Always && op.Tie.Seq == 0: // it took effect because of that write
 		return s.base.tie
 	}
-	return frontier.Dot{}
+	return op.Tie
 }
 
 // tiedCount is added to the count of a state whose siblings are each followed by a tie. No state has so many origins.

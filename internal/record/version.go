@@ -11,11 +11,14 @@ import "fmt"
 // Version is text that names one value, and sorts in the order in which a key may move.
 // Neither Apply nor Join lowers it. It is empty for a key that was never written.
 func (s State) Version() string {
-	if len(s.siblings) == 0 {
+	if !s.Written() {
 		return ""
 	}
 	return s.winner().version()
 }
+
+// Written is false for the zero State, and for a key that only has conflicts from a backup.
+func (s State) Written() bool { return len(s.siblings) > 0 }
 
 // SameVersion compares the versions of s and t without making their text.
 func (s State) SameVersion(t State) bool { return s.winner().sameVersion(t.winner()) }

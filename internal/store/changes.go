@@ -71,6 +71,7 @@ func (l *changeLog) overtakes(before, after record.State) bool {
 
 func (l *changeLog) note(row int, before, after record.State) {
 	switch {
+	case !after.Written():
 	case after.SameVersion(before):
 		l.add(row, lostWrites)
 	case l.importing, l.overtakes(before, after):

@@ -334,14 +334,22 @@ func (f *Front) raise(j *job) bar {
 }
 
 // carry gives, for each key of a write, what was shown here that held lacks.
+// A keeper that writes through another adds what its own copy has: in a merge that one may be of the other side.
 func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
-	if held.Covers(*f.seen.Load()) {
+	ahead := f.source.Keeps && f.Remote() && !held.Covers(f.Replica.Seen())
+	if !ahead && held.Covers(*f.seen.Load()) {
 		return j.carried
 	}
 	carried := make([]record.State, len(j.keys))
 	copy(carried, j.carried)
 	for i, key := range j.keys {
 		if state, _, ok := f.served.get(key); ok && !state.Within(held) {
+			carried[i] = record.Join(carried[i], state)
+		}
+		if !ahead {
+			continue
+		}
+		if state := f.Replica.Store().State(key); !state.Within(held) {
 			carried[i] = record.Join(carried[i], state)
 		}
 	}

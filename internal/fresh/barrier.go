@@ -104,6 +104,9 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		reach := b.reach
 		if last.Member(host) == nil {
 			reach = b.accounts.beyond()
+			if last.Member(b.opening.Standby) != nil { // it has all that its epoch saved, though its account may not say so yet
+				reach = reach.Union(b.reach.Intersect(b.opening.Own()))
+			}
 		}
 		b.age(dueAtBreak(now, 0), reach) // even a long path may show a break soon, and a few more due records cost little
 	}

@@ -69,3 +69,17 @@ func TestWhatTheOtherSideSavesLongAfterAMeetingHasNoExcuse(t *testing.T) {
 		})
 	}
 }
+
+// The standby's account, which would list the records, does not get through.
+func TestRecordsFallDueWhileOnlyTheStandbyIsInView(t *testing.T) {
+	g := newRig(t)
+	first, behind := g.Following(), g.holds
+	first.Standby, g.holds = "a1", upTo(1, 20)
+	g.run(proofEvery)
+	g.see(siteA[1:], siteB)
+	g.now += 2 * MaxAge
+	g.loseSiteA(2*realSplit, behind)
+	g.want(true, behind, "in the split")
+	g.merge(first, upTo(1, 20))
+	g.want(false, behind, "in the merge")
+}

@@ -16,5 +16,5 @@ so a node also discards only what was proposed to itself.
 
 **What failed.** With one speed for all disk jobs, the epoch was saved before the write. The tests slow the standby's files by 100 ms.
 
-**Left, by reading.** The same node is standby before and after a split, crashes in that moment, and starts on the old host's side. It then discards its copy, and the write returns only with its own host.
+**Left then,** and [fixed since](standby-of-both-sides-discarded-a-saved-write.md): the same node is standby before and after a split.
 To close that, a standby would have to save its epoch before it confirms a write.

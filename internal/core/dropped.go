@@ -23,6 +23,8 @@ type discards struct {
 	discarded frontier.Frontier
 	unsaved   bool
 	callers   []string // to which it has reported since it last followed an epoch
+	// stoodBy is the last epoch for which the node may have been standby, until its disk names a later one.
+	stoodBy epoch.Epoch
 }
 
 // Reporting comes before each report to a call, which lists what its island has gone on without.
@@ -51,4 +53,18 @@ func (n *Node) discardDropped(host string, dropped []epoch.Dropped) {
 func (n *Node) discardsLast() bool {
 	n.unsaved = n.unsaved && (!slices.Equal(n.meta.discarded, n.discarded) || !n.replica.MetaSaved())
 	return !n.unsaved
+}
+
+// leavesOldTail reports whether no restart could make this node discard, for an earlier host, what it confirms from now on.
+// The next host may have taken that tail over, or used its numbers again.
+func (n *Node) leavesOldTail() bool {
+	o := n.elector.Following()
+	if n.meta.epochFloor >= max(o.Epoch.Number, n.stoodBy.Number+1) && n.replica.MetaSaved() {
+		n.stoodBy = epoch.Epoch{}
+	}
+	left := n.stoodBy.Number == 0 || n.stoodBy.Host == o.Epoch.Host
+	if left && o.Standby == n.cfg.ID {
+		n.stoodBy = o.Epoch
+	}
+	return left
 }

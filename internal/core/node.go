@@ -142,7 +142,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	if n.meta, err = parseMeta(n.replica.Meta()); err != nil {
 		return nil, err
 	}
-	n.discarded = n.replica.Discard(n.meta.discarded)
+	n.discarded, n.stoodBy.Number = n.replica.Discard(n.meta.discarded), n.meta.epochFloor
 	n.barrier.Resume(now, n.meta.debt.Minus(n.replica.Held()))
 	record := n.meta.Record
 	// A damaged copy would answer "no such key" for what it has lost, so it may not lead.

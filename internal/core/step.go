@@ -171,6 +171,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	}
 	n.offerTail(now)
 	n.retrySynced(now)
+	mayConfirm := n.leavesOldTail()
 	switch d := n.duty.(type) {
 	case *order.Host:
 		caughtUp := n.mayOrder()
@@ -180,7 +181,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		caughtUp = caughtUp && !n.handsOver(now)
 		next = min(next, d.Step(now, caughtUp))
 	case *order.Standby:
-		if n.partnerReached() {
+		if mayConfirm && n.partnerReached() {
 			d.Step(now)
 		}
 	}

@@ -417,37 +417,6 @@ func TestOpenANewCopyRefusesAWrittenOffMSET(t *testing.T) {
 	})
 }
 
-// Node a-1 is standby on both sides of a split, and crashes with its new host. In the control the old host proposes nothing in the split.
-func TestOpenAStandbyOfBothSidesDiscardsASavedWrite(t *testing.T) {
-	const mesh = `
-name: two
-seed: 1
-duration: 1s
-sites:
-  - {name: a, nodes: 4, ram_gib: [64, 16, 8, 4], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
-  - {name: b, nodes: 1, ram_gib: [32], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
-links:
-  - {name: ab, between: [a, b], ends: [a-1, b-0], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 50}
-`
-	withControl(t, mesh, idle(), func(b bench, proposes bool) (bool, string) {
-		b.Run(6 * time.Second)
-		b.set("a-0", "n", "40")
-		b.Run(time.Second)
-		if b.Do("{do: split, sides: [[a-1, b-0], [rest]]}"); proposes {
-			b.send("a-0", record.Op{Key: []byte("other"), Value: []byte("1")})
-		}
-		b.crashOnceSaved(b.send("b-0", record.Op{Key: []byte("n"), Value: []byte("100")}), "b-0", "a-1")
-		b.Run(6 * time.Second)
-		b.Do("{do: heal}")
-		b.Do("{do: start, node: a-1, disk: kept}")
-		b.Run(8 * time.Second)
-		got := b.values(b.Machine("a-1"), "n")
-		b.Mend()
-		b.awaitValues("n", "100")
-		return !slices.Equal(got, []string{"100"}), fmt.Sprintf("with its new host still down, the standby gives %q", got)
-	})
-}
-
 // Both sites have written a key with an MSET, and it is set again in a merge that a split cuts. In the control no keeper restarts.
 func TestOpenARestartForgetsOneOfTwoRivalMSETs(t *testing.T) {
 	withControl(t, thinPair, idle(), func(b bench, restart bool) (bool, string) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,37 @@ func TestOnlyItsOwnStandbyDiscardsWhatAHostDropped(t *testing.T) {
 		b.Do("{do: heal}")
 		b.Do("{do: start, node: a-2, disk: kept}")
 		b.Run(8 * time.Second)
+		b.awaitValues("n", "100")
+	})
+}
+
+// Node a-1 is standby on both sides of a split, and crashes with its new host.
+func TestAStandbyOfBothSidesDiscardsNoSavedWrite(t *testing.T) {
+	const mesh = `
+name: two
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 4, ram_gib: [64, 16, 8, 4], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: b, nodes: 1, ram_gib: [32], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], ends: [a-1, b-0], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 50}
+`
+	onSeeds(t, mesh, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "n", "40")
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a-1, b-0], [rest]]}")
+		b.send("a-0", record.Op{Key: []byte("other"), Value: []byte("1")})
+		b.crashOnceSaved(b.send("b-0", record.Op{Key: []byte("n"), Value: []byte("100")}), "b-0", "a-1")
+		b.Run(6 * time.Second)
+		b.Do("{do: heal}")
+		b.Do("{do: start, node: a-1, disk: kept}")
+		b.Run(8 * time.Second)
+		if got := b.values(b.Machine("a-1"), "n"); !slices.Equal(got, []string{"100"}) {
+			b.t.Errorf("with its new host still down, the standby gives %q", got)
+		}
+		b.Mend()
 		b.awaitValues("n", "100")
 	})
 }

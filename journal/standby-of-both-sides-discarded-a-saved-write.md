@@ -1,0 +1,15 @@
+# A standby of both sides discarded a saved write
+
+**Found by** reading, after [a related fix](a-saved-write-was-discarded-under-a-dropped-number.md). A model-run reader of the tests then showed it in the simulator, in 6 seeds of 6, with the standby's small files slowed by 100 ms. It was not tried on real processes.
+
+**How it showed.** A node was standby before and after a split, crashed with its new host just after a write was saved, and restarted on the old host's side. It discarded that write, and served the older value until the new host came back.
+
+**Cause.** A standby discards what its old host dropped, unless `meta` says that it has followed a later epoch. It confirmed that epoch's writes before `meta` said so.
+
+**Fix.** A node that may have stood by for another host confirms nothing until its disk names the new epoch.
+
+**Test.** `TestAStandbyOfBothSidesDiscardsNoSavedWrite`, which fails without the fix.
+
+**Cost.** The first write of such an epoch waits for one write of `meta`.
+
+**Rejected.** Waiting so in every epoch. A host that stays knows what it has dropped and reused, and most merges keep their host, when the disks are busiest.

@@ -13,3 +13,6 @@
 **Cost.** The first write of such an epoch waits for one write of `meta`.
 
 **Rejected.** Waiting so in every epoch. A host that stays knows what it has dropped and reused, and most merges keep their host, when the disks are busiest.
+
+**My first fix stopped some meshes for good.** It waited for a *higher* number on the disk, but two islands' epochs can have the same one. The whole simulator suite passed, and the next sweep failed 12 seeds of 2,000, four of them for ever.
+It now waits for the followed epoch's own number (`TestTheSeedOfARepeatedEpochNumber`). Where the numbers are equal, the disk cannot tell the epochs apart, so the discard remains possible there.

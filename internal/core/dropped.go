@@ -23,7 +23,7 @@ type discards struct {
 	discarded frontier.Frontier
 	unsaved   bool
 	callers   []string // to which it has reported since it last followed an epoch
-	// stoodBy is the last epoch for which the node may have been standby, until its disk names a later one.
+	// stoodBy is the last epoch for which the node may have been standby, until its disk names the next.
 	stoodBy epoch.Epoch
 }
 
@@ -59,7 +59,7 @@ func (n *Node) discardsLast() bool {
 // The next host may have taken that tail over, or used its numbers again.
 func (n *Node) leavesOldTail() bool {
 	o := n.elector.Following()
-	if n.meta.epochFloor >= max(o.Epoch.Number, n.stoodBy.Number+1) && n.replica.MetaSaved() {
+	if !o.Epoch.None() && n.meta.epochFloor >= o.Epoch.Number && n.replica.MetaSaved() {
 		n.stoodBy = epoch.Epoch{}
 	}
 	left := n.stoodBy.Number == 0 || n.stoodBy.Host == o.Epoch.Host

@@ -83,6 +83,16 @@ func TestTheSeedOfAStarvedSide(t *testing.T) {
 	}
 }
 
+// A standby once confirmed nothing in an epoch that had the number of its last one.
+func TestTheSeedOfARepeatedEpochNumber(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	if _, err := runSeed(412200820, (*storm).strains); err != nil {
+		t.Error(err)
+	}
+}
+
 // Each of these once found a fault. A seed's faults outlast changes to the
 // product, but its timing does not, so most kinds also have a scripted test.
 func TestSeedsThatOnceFailed(t *testing.T) {

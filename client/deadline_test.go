@@ -2,11 +2,17 @@ package client_test
 
 import (
 	"context"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/gomodule/redigo/redis"
+
 	"atoll/client"
+	"atoll/internal/frontier"
+	"atoll/internal/session"
 )
 
 const shortTimeout = time.Second
@@ -58,5 +64,33 @@ func TestCallsWithShortDeadlinesDoNotLeaveOrCrowdANodeThatIsOnlySlow(t *testing.
 	hurry(t, c, 3*shortTimeout, "GET", "k")
 	if c.Addr() != slow || probes.Load() > 9 {
 		t.Errorf("the client is at %s, not %s, or made too many probes: %d", c.Addr(), slow, probes.Load())
+	}
+}
+
+// A node holds the first read of a session that has seen nothing, until it has heard from its host.
+func TestCallsWithShortDeadlinesGetPastTheFirstRead(t *testing.T) {
+	seen := string(session.Token{Process: 1, Elsewhere: frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 1})}.Text(1))
+	far := listen(t, func(conn net.Conn) {
+		token := string(session.Token{Process: 1}.Text(1))
+		for in := redis.NewConn(conn, 0, 0); ; {
+			command, err := redis.Strings(in.Receive())
+			if err != nil {
+				return
+			}
+			reply := "OK"
+			if command[0] == "ATOLL.SESSION" {
+				if brought, _, _ := session.Parse([]byte(command[len(command)-1])); len(brought.Need(0)) > 0 {
+					token = seen
+				}
+				reply = token
+			} else if token != seen {
+				time.Sleep(shortTimeout / 2)
+				token = seen
+			}
+			_, _ = io.WriteString(conn, "+"+reply+"\r\n")
+		}
+	})
+	if c := open(t, client.Options{Addrs: []string{far}, ReplyTimeout: shortTimeout}); !hurry(t, c, 10*shortTimeout, "GET", "k") {
+		t.Error("no read was served")
 	}
 }

@@ -56,6 +56,13 @@ func (m *memory) floor() int64 {
 	return m.lostFloor
 }
 
+// blank reports that the session has seen no record.
+func (m *memory) blank() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.seen.There)+len(m.seen.Elsewhere) == 0
+}
+
 // join takes on a token. If the app is not shown what it covers, only the order of writes is kept.
 func (m *memory) join(token string, shown bool) error {
 	m.mu.Lock()

@@ -133,7 +133,7 @@ func (c *Client) scout(ctx context.Context, until time.Time, s *stay, command []
 		defer func() { <-c.scouts; close(ended) }()
 		for i := 1; i < nodes && s.present.Err() == nil; i++ {
 			index := (s.index + i) % nodes
-			if reply, answered := c.try(s, index, command); answered && helps(reply) {
+			if reply, answered := c.try(s, index, command, false); answered && helps(reply) {
 				c.move(s, index)
 			}
 		}
@@ -142,14 +142,16 @@ func (c *Client) scout(ctx context.Context, until time.Time, s *stay, command []
 }
 
 // probe judges a node for a call that was stopped before its answer. Calls with short deadlines would
-// otherwise never see it fall silent, or refuse what it has held. It reads in the background, and learns nothing.
+// otherwise never see it fall silent, or refuse what it has held. It reads in the background. Only a session that has
+// seen nothing learns from it: its first read waits for the host, and might never end within those deadlines.
 func (c *Client) probe(s *stay) {
-	if len(c.opts.Addrs) == 1 || s.probed.Swap(true) {
+	first := c.session.blank()
+	if len(c.opts.Addrs) == 1 && !first || s.probed.Swap(true) {
 		return
 	}
 	go func() {
 		command, began := []any{"EXISTS", "atoll:probe"}, time.Now()
-		switch reply, answered := c.try(s, s.index, command); {
+		switch reply, answered := c.try(s, s.index, command, first); {
 		case s.present.Err() != nil:
 		case !answered:
 			c.moveOn(s, time.Since(began) >= c.opts.ReplyTimeout)
@@ -161,9 +163,14 @@ func (c *Client) probe(s *stay) {
 	}()
 }
 
-// try sends a harmless command to a node, unless s ends first. The session does not learn from it.
-func (c *Client) try(s *stay, index int, command []any) (_ Reply, answered bool) {
-	cn, err := c.dial(s.present, c.opts.Addrs[index], nil)
+// try sends a harmless command to a node, unless s ends first. The session can learn only from the node of s.
+func (c *Client) try(s *stay, index int, command []any, learn bool) (_ Reply, answered bool) {
+	var within *stay
+	if learn && c.reenter(s) {
+		defer s.calls.Done()
+		within = s
+	}
+	cn, err := c.dial(s.present, c.opts.Addrs[index], within)
 	if err != nil {
 		return Reply{}, false
 	}

@@ -194,3 +194,16 @@ One simulated run at `9ee4eef` (see [testing](../docs/testing.md)): 11 nodes, 5,
 | A token | 554 bytes at the end |
 | A key that every island has written | 695 bytes at the end |
 | History, at `05e96e9` | 46 bytes of disk and 0.4 of memory for each loser, and 8 of memory for each key that has any |
+
+## Field drills, midway through the fixes for 0.3.0
+
+Four drills of faults in the field ran alternately with 0.2.0, each on 8 cores. These too came before the last fixes.
+
+| Fault | 0.2.0 | This release |
+|---|---|---|
+| A relaying site loses its keepers | Passed 3 of 3, waiting 1.5 to 3.0 s | Passed 3 of 3, waiting 1.5 to 2.0 s |
+| A radio fades | Passed 3 of 3, 0.5 to 1.0 s | Passed 3 of 3, 0.7 to 1.5 s |
+| A radio is swapped for a satellite | Passed 3 of 3, 3.3 to 4.5 s | Passed 2 of 3, 2.9 to 5.9 s |
+| The host is behind a thin link | Wrong answers in 2 of 3; 238,000 to 249,000 attempts over 5 s | No wrong answer; 239,000 to 317,000 over 5 s |
+
+**A gap of 1.4 s before a satellite is at the edge of the 5 s promise.** On 8 cores of a busy machine, this release passed 3 of 5 runs. In the others, one or two of 45,000 writes waited 5.1 s from the end of the gap. 0.2.0, in which that site elects a second host, passed 2 of 3 on an idle one.

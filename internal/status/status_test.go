@@ -45,6 +45,7 @@ func TestWarnings(t *testing.T) {
 		},
 		"thin_path Too slow for the writes: a path from base to camp.": func(s *Status) { s.ThinPaths = []string{"base to camp"} },
 		"dead_path Has stopped working: a path from base to camp.":     func(s *Status) { s.DeadPaths = []string{"base to camp"} },
+		"merging Another island":                                       func(s *Status) { s.Merging = true },
 		"merging Catching up: n, n, n, n, n, n and 2 more.":            func(s *Status) { s.Merges = slices.Repeat([]Merge{{Node: "n"}}, 8) },
 	} {
 		s := &Status{Members: 3, Host: "a", Serving: true,

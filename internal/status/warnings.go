@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -118,7 +119,8 @@ var rules = []rule{
 		}},
 	{"merging", Notice, "Nothing to do. Until it ends, some writes from the other side are not visible there.",
 		func(s *Status) string {
-			return naming("Catching up: ", s.Merges, func(m Merge) string { return m.Node })
+			return cmp.Or(naming("Catching up: ", s.Merges, func(m Merge) string { return m.Node }),
+				when(s.Merging, "Another island has joined, and its writes are still coming."))
 		}},
 	{"unmirrored", Notice, "Stop no node until that has passed; atoll status --wait says when.",
 		func(s *Status) string {

@@ -87,20 +87,29 @@ func TestTheDashboardThroughASplit(t *testing.T) {
 	b.press(`\x77\x61`)
 	b.shows(".loser", "written on camp-1")
 	b.shows(".loser pre", markup)
-	// The page is out of date twice: after a write, and after a delete.
-	base.expect(204, "", "PUT "+key, "after the page was drawn")
-	b.press("Restore")
-	b.shows("#detail", "the key has changed since it was shown. Here it is now.after the page was drawn")
-	base.expect(200, "after the page was drawn", "GET "+key+"?raw", "")
+	// The opened key follows writes and deletes, and none of that moves a button.
+	const place = `document.querySelector(".loser button").getBoundingClientRect().top + scrollY`
+	before := b.value(place)
+	base.expect(204, "", "PUT "+key, strings.Repeat("a long value\n", 40))
+	b.shows("#current", `a long value\u{a}`)
 	base.expect(204, "", "DELETE "+key, "")
+	b.shows("#current", "The key has no value.")
+	base.expect(204, "", "PUT "+key, "12 ")
+	b.shows("#current", `12\u{20}`)
+
+	// A restore erases nothing, and a second press finds no other button in its place.
 	b.press("Restore")
-	b.shows("#detail", "Here it is now.The key has no value.")
-	base.expect(204, "", "PUT "+key, "after the delete")
+	b.shows(".loser", "Restored.")
+	b.shows(".loser:last-child pre", `12\u{20}`)
 	b.press("Restore")
-	b.shows("#detail", "Here it is now.after the delete")
-	b.press("Restore")
-	b.shows("#detail", "Restored.")
+	b.shows("#current", markup)
+	if after := b.value(place); after != before {
+		t.Errorf("the button has moved from %s to %s", before, after)
+	}
 	base.expect(200, markup, "GET "+key+"?raw", "")
+	base.expect(200, `"value":"12 "`, "GET "+strings.Replace(key, "keys", "conflicts", 1), "")
+	b.value(`(window.confirm = () => true, document.querySelector(".loser:last-child button:last-child").click(), "")`)
+	b.shows(".loser:last-child", "Dismissed.")
 	base.expect(200, `{"keys":[]}`, "GET /v1/conflicts", "")
 
 	base.expect(204, "", "PUT /v1/keys/beds", "12")

@@ -17,6 +17,7 @@
  * @property {string} epoch
  * @property {string[]} route
  * @property {number} members
+ * @property {boolean} merging
  * @property {{code: string, severity: string, message: string, advice: string}[]} warnings
  * @property {Site[]} sites
  * @property {Member[]} nodes

@@ -1,4 +1,5 @@
 // Everything is built from nodes and never from markup, so users' text stays text.
+import { Problem } from "./api.js";
 
 /** @typedef {Node | string} Child */
 /** @typedef {Record<string, string | number>} Attributes */
@@ -22,6 +23,19 @@ export function html(tag, attributes, ...children) {
 /** @param {string} tag @param {Attributes} attributes @param {...Child} children @returns {SVGElement} */
 export function svg(tag, attributes, ...children) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** @param {() => void} action @param {...Child} label @returns {HTMLElement} */
+export function button(action, ...label) {
+  const element = html("button", {}, ...label);
+  // The second click of a double click may land on what the first has brought up.
+  element.addEventListener("click", (event) => event.detail > 1 || action());
+  return element;
+}
+
+/** @param {unknown} error @returns {HTMLElement} */
+export function complaint(error) {
+  return html("span", { class: "bad" }, error instanceof Problem ? `${error.code}: ${error.message}. ` : String(error));
 }
 
 /** @param {string} id @returns {HTMLElement} */

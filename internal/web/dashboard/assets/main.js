@@ -1,7 +1,8 @@
 // Polls the node, and chooses the page.
 import { call } from "./api.js";
-import { openData } from "./data.js";
+import { noteMerges, openData } from "./data.js";
 import { byId } from "./dom.js";
+import { closeKey } from "./key.js";
 import { showMesh } from "./mesh.js";
 import { announce, judge } from "./verdict.js";
 import { clock } from "./words.js";
@@ -28,6 +29,7 @@ async function poll() {
     document.body.classList.remove("outdated");
     byId("whoami").textContent = `seen from ${latest.node}, a ${latest.role} in ${latest.site}`;
     announce(judge(latest));
+    noteMerges(latest);
     if (!document.hidden && Math.abs(heardAt - trafficAt) >= trafficMs) [traffic, trafficAt] = [await call("traffic"), heardAt];
     draw();
   } catch (error) {
@@ -46,6 +48,7 @@ function turnPage() {
   document.querySelectorAll("nav a").forEach((a) => a.setAttribute("aria-current", a.getAttribute("href") === page ? "page" : "false"));
   byId("island").hidden = page !== "#mesh";
   byId("data").hidden = page === "#mesh";
+  closeKey();
   if (page !== "#mesh") openData(page === "#conflicts");
   draw();
 }

@@ -1,0 +1,118 @@
+// The opened key. It is kept up to date, and no update moves a button: each part that changes has a fixed
+// height, a conflict that has gone keeps its row, and a new one goes at the end.
+import { call, keyQuery } from "./api.js";
+import { button, byId, complaint, html, show } from "./dom.js";
+import { keyText, valueBox } from "./text.js";
+
+/** @typedef {import("./api.js").Key} Key */
+/** @typedef {import("./api.js").Value} Value */
+/** @typedef {Value & {version: string, time: string, node: string}} Loser */
+/** @typedef {{element: HTMLElement, buttons: HTMLFieldSetElement, note: HTMLElement, listed: boolean, acting: boolean, done: boolean}} Row */
+/** @typedef {{key: Key, current: HTMLElement, rows: Map<string, Row>, readings: number, timer: number}} Opened */
+
+const refreshMs = 1000;
+
+/** @type {Opened | undefined} */
+let opened;
+
+export function closeKey() {
+  opened = undefined;
+  byId("detail").hidden = true;
+}
+
+/** @param {Key} key */
+export function openKey(key) {
+  opened = { key, current: html("div", { id: "current" }, html("p", { class: "faint" }, "Looking…")), rows: new Map(), readings: 0, timer: 0 };
+  const detail = byId("detail");
+  detail.replaceChildren(html("h2", {}, keyText(key)), opened.current);
+  detail.hidden = false;
+  detail.scrollIntoView({ block: "nearest" });
+  refresh(opened);
+}
+
+/** @param {Opened} view */
+async function refresh(view) {
+  if (view !== opened) return;
+  const reading = ++view.readings;
+  clearTimeout(view.timer);
+  if (!document.hidden) {
+    const { parts, losers } = await read(view.key).catch((error) => lastKnown(view.key, error));
+    if (view !== opened || reading !== view.readings) return;
+    show(view.current, ...parts);
+    byId("detail").classList.toggle("unconfirmed", !losers);
+    if (losers) showLosers(view, losers);
+  }
+  view.timer = setTimeout(() => refresh(view), refreshMs);
+}
+
+/** @param {Key} key @returns {Promise<{parts: HTMLElement[], losers?: Loser[]}>} */
+async function read(key) {
+  /** @type {[Value & {version?: string}, {conflicts: Loser[]}]} */
+  const [entry, { conflicts }] = await Promise.all([
+    call(`keys/${keyQuery(key)}`).catch((error) => (error.code === "NOT_FOUND" ? { version: error.version } : Promise.reject(error))),
+    call(`conflicts/${keyQuery(key)}`),
+  ]);
+  return {
+    parts: [valueBox(entry, "The key has no value."), html("p", { class: "legend" }, entry.version ? `Version ${entry.version}` : "")],
+    losers: conflicts,
+  };
+}
+
+/** A node that is cut off may still know an old value. @param {Key} key @param {unknown} refusal @returns {Promise<{parts: HTMLElement[], losers?: Loser[]}>} */
+async function lastKnown(key, refusal) {
+  /** @type {Value & {age_ms?: number} | null} */
+  const known = await call(`keys/${keyQuery(key)}&peek`).catch(() => null);
+  if (!known) return { parts: [complaint(refusal)] };
+  const age = known.age_ms === undefined ? "of unknown age" : `${Math.round(known.age_ms / 1000)} s old`;
+  return { parts: [complaint(refusal), html("p", {}, `The last value known here, ${age}:`), valueBox(known, "No value.")] };
+}
+
+/** @param {Opened} view @param {Loser[]} losers */
+function showLosers(view, losers) {
+  for (const loser of losers) if (!view.rows.has(loser.version)) addRow(view, loser);
+  const versions = new Set(losers.map((loser) => loser.version));
+  for (const [version, row] of view.rows) {
+    const listed = versions.has(version);
+    if (listed !== row.listed && !row.done) row.note.replaceChildren(listed ? "" : "No longer a conflict.");
+    row.listed = listed;
+    mark(row);
+  }
+}
+
+/** @param {Row} row */
+function mark(row) {
+  row.buttons.disabled = row.acting || row.done || !row.listed;
+  row.element.classList.toggle("gone", row.done || !row.listed);
+}
+
+/** @param {Opened} view @param {Loser} loser */
+function addRow(view, loser) {
+  /** @type {(method: string, done: string) => Promise<void>} */
+  const settle = async (method, done) => {
+    row.acting = true;
+    mark(row);
+    try {
+      await call(`conflicts/${keyQuery(view.key)}&version=${encodeURIComponent(loser.version)}`, method);
+      row.done = true;
+      note.replaceChildren(html("span", { class: "good" }, done));
+    } catch (error) {
+      note.replaceChildren(complaint(error));
+    }
+    row.acting = false;
+    mark(row);
+    note.scrollIntoView({ block: "nearest" });
+    refresh(view);
+  };
+  // With no condition, a restore keeps the value that it replaces as a conflict.
+  const buttons = /** @type {HTMLFieldSetElement} */ (html("fieldset", {},
+    button(() => settle("POST", "Restored. If the key had another value, that is now a conflict."), "Restore"),
+    button(() => confirm("Dismiss this value for good?") && settle("DELETE", "Dismissed."), "Dismiss")));
+  const note = html("p", { role: "status" });
+  const element = html("div", { class: "loser" }, `Lost: written on ${loser.node}, ${new Date(loser.time).toLocaleString()}`,
+    valueBox(loser, "A delete."), html("div", { class: "actions" }, buttons, note));
+  const row = { element, buttons, note, listed: true, acting: false, done: false };
+  view.rows.set(loser.version, row);
+  byId("detail").append(element);
+}
+
+document.addEventListener("visibilitychange", () => opened && refresh(opened));

@@ -1,0 +1,28 @@
+// Keys and values as text in which no two look alike.
+import { hexBytes } from "./api.js";
+import { html } from "./dom.js";
+
+/** @typedef {import("./api.js").Value} Value */
+
+/** Spells out whatever cannot be told by eye. @param {string} text @returns {string} */
+function spelled(text) {
+  const unclear = text === text.normalize() ? /[\\\p{C}\p{DI}]|[^\S ]|^ | (?= |$)/gu : /\\|[^ -~]|^ | (?= |$)/gu;
+  return text.replace(unclear, (c) => (c === "\\" ? "\\\\" : `\\u{${c.codePointAt(0)?.toString(16)}}`));
+}
+
+/** @param {import("./api.js").Key} key @returns {string} */
+export function keyText({ key = "", key_base64 }) {
+  return key_base64 ? hexBytes(key_base64, "\\x") : spelled(key) || "(the empty key)";
+}
+
+/** @param {Value} value @returns {string | undefined} nothing for a delete */
+export function valueText({ value, value_base64 }) {
+  return value_base64 ? hexBytes(value_base64, "\\x") : value && spelled(value);
+}
+
+/** @param {Value} value @param {string} ifNone @returns {HTMLElement} */
+export function valueBox(value, ifNone) {
+  const text = valueText(value);
+  if (!text) return html("p", { class: "faint" }, text === undefined ? ifNone : "An empty value.");
+  return html("pre", {}, text.replace(/\\\\|\\u\{a\}/g, (escape) => (escape === "\\\\" ? escape : `${escape}\n`)));
+}

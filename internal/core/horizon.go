@@ -130,7 +130,7 @@ func (n *Node) moveHorizon(now time.Duration) {
 		return
 	}
 	held := a.horizon(now, age)
-	op := record.ExpireOp(held)
+	op := record.PruneOp(held)
 	if len(held) == 0 || op.Check() != nil || slices.ContainsFunc(n.replica.Store().Horizon().Held, func(f frontier.Frontier) bool { return f.Covers(held) }) {
 		return
 	}

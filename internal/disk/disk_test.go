@@ -182,14 +182,14 @@ func firstFrame(payload []byte) []byte {
 }
 
 func TestFormatAndVersion(t *testing.T) {
-	for version := range byte(7) {
+	for version := range byte(8) {
 		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04metablob")))).ReadMeta()
-		if known := version >= 3 && version <= 5; known && (err != nil || string(meta) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
+		if known := version >= 3 && version <= 6; known && (err != nil || string(meta) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
 			t.Errorf("version %d: %q, %v", version, meta, err)
 		}
 	}
-	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x06")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
-		t.Errorf("version 6, with another layout: %v", err)
+	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x07")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {
+		t.Errorf("version 7, with another layout: %v", err)
 	}
 }
 

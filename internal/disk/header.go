@@ -13,7 +13,7 @@ import (
 
 // Version is the format of every file that this build writes. Each version only adds to
 // the one before, so the files of all since oldestVersion are read as they are.
-const Version, oldestVersion = 5, 3
+const Version, oldestVersion = 6, 3
 
 const magic = "atoll"
 

@@ -35,7 +35,7 @@ func TestAnOldDismissalHidesNoNewIncrement(t *testing.T) {
 	hq.learn(north)
 	before := hq.written().Union(north.written())
 	hq.do(resolve(record.Dismiss, hq.expect("k", "recount", "3")[0]))
-	hq.do(record.ExpireOp(before))
+	hq.do(record.PruneOp(before))
 	south.do(incr("k", 7))
 	hq.learn(south)
 	hq.expect("k", "recount", "7")
@@ -134,7 +134,7 @@ func TestALoserStaysUntilItIsResolvedOrAged(t *testing.T) {
 				}
 			case choice == 10 && len(p.moments) > 0:
 				m := pick(random, p.moments...)
-				p.do(record.ExpireOp(m.held))
+				p.do(record.PruneOp(m.held))
 				for dot, base := range writes {
 					mayGo[base] = mayGo[base] || base != m.winner && m.held.Has(dot)
 				}
@@ -161,7 +161,7 @@ func TestALoserStaysUntilItIsResolvedOrAged(t *testing.T) {
 			}
 		}
 		last := parties[0]
-		if last.do(record.ExpireOp(last.held())); len(last.conflicts()) > 0 {
+		if last.do(record.PruneOp(last.held())); len(last.conflicts()) > 0 {
 			t.Fatalf("seed %d: %+v never age", seed, last.conflicts())
 		}
 	}
@@ -175,7 +175,7 @@ func TestTheNextWriteDoesNotArchiveALoserThatHasAgedUnderAnotherWinner(t *testin
 	hq.do(set("k", "38"))
 	hq.learn(camp)
 	hq.expect("k", "38", "35")
-	hq.do(record.ExpireOp(hq.written().Union(camp.written())))
+	hq.do(record.PruneOp(hq.written().Union(camp.written())))
 	hq.expect("k", "38")
 	strays.do(set("k", "39"))
 	hq.learn(strays)

@@ -191,7 +191,7 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.adopt(st)
 	case record.Fill:
 		return s.fill(st)
-	case record.Expire:
+	case record.Prune:
 		return s.raiseHorizon(st)
 	default:
 		return s.ask(st)

@@ -12,13 +12,14 @@ import (
 // batches, chunks and the store's memory share one compact format:
 //
 //	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced
-//	tie     = 0 for none; 1 for the base's dot; 2, dot. One follows each sibling if the count has tiedCount added
 //	dot     = origin number × 4 + form, seq
 //	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; counter: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
 //	base    = 0 if never set; else dot, stamp, value if set
 //	tallies = count, then for each: origin number, optionally 0 and a floor, count, sum in two parts
 //	value   = 0 for Known; else length + 1, bytes
+//
+// A sibling may be followed by optional parts; see optional.go.
 //
 // The reader's exported fields must start as the writer's did, but for Origins,
 // which must be as the writer's ended. What is read points into the input, and
@@ -91,13 +92,13 @@ func ReadState(r *wire.Reader) State {
 
 // AppendState appends s.
 func (c *Coder) AppendState(b []byte, s State) []byte {
-	count, tied := uint64(len(s.context)), s.tied()
-	if tied {
-		count += tiedCount
+	count, masked := uint64(len(s.context)), s.needsMasks()
+	if masked {
+		count += withMasks
 	}
 	if c.Writers != nil {
 		if c.isPlain(s) {
-			return c.appendPlain(b, &s.siblings[0].Write, tied)
+			return c.appendPlain(b, &s.siblings[0].Write, masked)
 		}
 		count <<= 1
 	}
@@ -105,8 +106,8 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 	live := s.siblings
 	for _, d := range s.context {
 		if len(live) > 0 && live[0].Dot == d {
-			if b = c.AppendSibling(b, &live[0]); tied {
-				b = c.appendTie(b, &live[0].base)
+			if b = c.appendSibling(b, &live[0]); masked {
+				b = c.appendOptional(b, &live[0])
 			}
 			live = live[1:]
 		} else {
@@ -127,9 +128,9 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 		}
 		n >>= 1
 	}
-	tied := n >= tiedCount
-	if tied {
-		n -= tiedCount
+	masked := n >= withMasks
+	if masked {
+		n -= withMasks
 	}
 	for ; n > 0; n-- {
 		d, form := c.readDot(r)
@@ -142,8 +143,8 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 		if form == formNone {
 			continue
 		}
-		if c.readSibling(r, d, form); tied && r.Err() == nil {
-			c.readTie(r, &c.siblings[len(c.siblings)-1].base)
+		if c.readSibling(r, d, form); masked {
+			c.readOptional(r)
 		}
 	}
 	if r.Err() != nil || len(c.dots) == firstDot {
@@ -152,11 +153,20 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 	return State{c.dots[firstDot:], c.siblings[firstSibling:]}
 }
 
-// AppendSibling appends s.
+// AppendSibling appends an entry of a history. Only one with a loss can have optional parts.
 func (c *Coder) AppendSibling(b []byte, s *Sibling) []byte {
-	if l := &s.loss; l.dot.Origin != 0 {
-		b = append(c.appendStamp(c.AppendDot(b, l.dot), l.stamp), byte(l.cause))
+	l := &s.loss
+	if l.dot.Origin == 0 {
+		return c.appendSibling(b, s)
 	}
+	b = c.appendStamp(c.AppendDot(b, l.dot), l.stamp)
+	if s.mask() == 0 {
+		return c.appendSibling(append(b, byte(l.cause)), s)
+	}
+	return c.appendOptional(c.appendSibling(append(b, byte(l.cause)|maskFollows), s), s)
+}
+
+func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 	form := s.base.form()
 	if len(s.tallies) > 0 {
 		form = formCounter
@@ -187,14 +197,19 @@ func (c *Coder) ReadSiblings(r *wire.Reader, n int) []Sibling {
 	first := len(c.siblings)
 	for c.hidden = true; n > 0 && r.Err() == nil; n-- {
 		var lost loss
+		var masked bool
 		d, form := c.readDot(r)
 		if form == formNone {
-			if lost = (loss{d, c.readStamp(r), cause(r.Byte())}); lost.cause >= causes {
+			lost = loss{d, c.readStamp(r), cause(r.Byte())}
+			if masked, lost.cause = lost.cause&maskFollows != 0, lost.cause&^maskFollows; lost.cause >= causes {
 				r.Fail()
 			}
 			d, form = c.readDot(r)
 		}
-		if c.readSibling(r, d, form); r.Err() == nil {
+		if c.readSibling(r, d, form); masked {
+			c.readOptional(r)
+		}
+		if r.Err() == nil {
 			c.siblings[len(c.siblings)-1].loss = lost
 		}
 	}

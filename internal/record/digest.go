@@ -27,9 +27,6 @@ func (d Digest) WithState(s State) Digest {
 	}
 	for i := range s.siblings {
 		d = d.WithSibling(&s.siblings[i])
-		if tie := s.siblings[i].base.tie; tie.Origin != 0 {
-			d = d.With(uint64(tie.Origin)).With(tie.Seq)
-		}
 	}
 	return d
 }
@@ -49,5 +46,5 @@ func (d Digest) WithSibling(s *Sibling) Digest {
 	if l := s.loss; l != (loss{}) {
 		d = d.With(uint64(l.dot.Origin)).With(l.dot.Seq).With(uint64(l.stamp)).With(uint64(l.cause))
 	}
-	return d.With(xxh3.Hash(s.base.value))
+	return d.With(xxh3.Hash(s.base.value)).withOptional(s)
 }

@@ -77,7 +77,7 @@ func (u Upgrade) Covers(other Upgrade) bool {
 func (u Upgrade) Append(b []byte) []byte { return wire.AppendInt(u.Held.Append(b), u.Stamp) }
 
 // Op returns the Op that adds u to the horizon.
-func (u Upgrade) Op() Op { return Op{Kind: Expire, Key: OfHorizon.Key(), Value: u.Append(nil)} }
+func (u Upgrade) Op() Op { return Op{Kind: Prune, Key: OfHorizon.Key(), Value: u.Append(nil)} }
 
 // Has reports whether h removes all that u does.
 func (h Horizon) Has(u Upgrade) bool {
@@ -113,9 +113,9 @@ func (s State) Without(h Horizon) State {
 	return s
 }
 
-// ExpireOp returns the Op that removes all that had lost to a holder of held.
-func ExpireOp(held frontier.Frontier) Op {
-	return Op{Kind: Expire, Key: OfHorizon.Key(), Value: held.Append(nil)}
+// PruneOp returns the Op that removes all that had lost to a holder of held.
+func PruneOp(held frontier.Frontier) Op {
+	return Op{Kind: Prune, Key: OfHorizon.Key(), Value: held.Append(nil)}
 }
 
 // fromStore is the Delta of an Adopt that brings a whole sibling. No stamp is negative.

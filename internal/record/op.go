@@ -37,7 +37,7 @@ const (
 	Dismiss // the same
 	Adopt   // a conflict from a backup; see AdoptOp
 	Fill    // a Set if the key has no value, answered with a count
-	Expire  // the history that the horizon in Value removes
+	Prune   // the history that the horizon in Value removes
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
 	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
 	kinds
@@ -98,6 +98,9 @@ const (
 	opHasTurn   = 1 << 9
 	opSeveral   = 1 << 10
 	opUnasked   = 1 << 11
+	// From here come four more bits of the kind. A further flag goes above them.
+	opHighKindShift = 12
+	opUnknown       = 1 << 16
 )
 
 func (op Op) hasValue() bool { return op.Kind != Del && op.Kind != Incr }
@@ -106,7 +109,7 @@ func (op Op) hasMatch() bool { return op.Cond >= IfEqual || op.Kind > Incr }
 
 // Append appends the encoding of op, without the fields that it does not use.
 func (op Op) Append(b []byte) []byte {
-	head := uint64(op.Kind)<<opKindShift | uint64(op.Cond)<<opCondShift
+	head := uint64(op.Kind&15)<<opKindShift | uint64(op.Kind>>4)<<opHighKindShift | uint64(op.Cond)<<opCondShift
 	if op.WantOld {
 		head |= opWantsOld
 	}
@@ -145,7 +148,7 @@ func (op Op) Append(b []byte) []byte {
 // ReadOp reads what Op.Append wrote. The Op points into r's bytes.
 func ReadOp(r *wire.Reader) Op {
 	head := r.Uint()
-	op := Op{Kind: Kind(head >> opKindShift & 15), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0, Unasked: head&opUnasked != 0}
+	op := Op{Kind: Kind(head>>opKindShift&15 | head>>opHighKindShift&15<<4), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0, Unasked: head&opUnasked != 0}
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
@@ -164,7 +167,7 @@ func ReadOp(r *wire.Reader) Op {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opUnasked<<1 || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
+	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
 		r.Fail()
 	}
 	return op

@@ -20,7 +20,7 @@ func (c *Coder) isPlain(s State) bool {
 		return false
 	}
 	only := &s.siblings[0]
-	return len(only.tallies) == 0 && only.base.exists && (only.base.tie.Origin == 0 || only.base.tie == only.Dot) && bytes.Equal(only.base.value, c.Known)
+	return len(only.tallies) == 0 && only.base.exists && only.mask() <= tiedToBase && bytes.Equal(only.base.value, c.Known)
 }
 
 func (c *Coder) appendPlain(b []byte, w *Write, tied bool) []byte {

@@ -32,42 +32,37 @@ func (s *Sibling) tieAfter(op Op, w Write) frontier.Dot {
 	return op.Tie
 }
 
-// tiedCount is added to the count of a state whose siblings are each followed by a tie. No state has so many origins.
-const tiedCount = 1 << 20
-
 // The forms of a tie.
 const (
-	noTie = iota
+	noTie mask = iota
 	tiedToBase
 	tiedToDot
 )
 
-func (s State) tied() bool {
-	for i := range s.siblings {
-		if s.siblings[i].base.tie.Origin != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *Coder) appendTie(b []byte, of *base) []byte {
-	switch of.tie {
+func (s *Sibling) tieForm() mask {
+	switch s.base.tie {
 	case frontier.Dot{}:
-		return append(b, noTie)
-	case of.dot:
-		return append(b, tiedToBase)
+		return noTie
+	case s.base.dot:
+		return tiedToBase
 	}
-	return c.AppendDot(append(b, tiedToDot), of.tie)
+	return tiedToDot
 }
 
-func (c *Coder) readTie(r *wire.Reader, into *base) {
-	switch r.Byte() {
+func (c *Coder) appendTie(b []byte, of *Sibling, form mask) []byte {
+	if form == tiedToDot {
+		return c.AppendDot(b, of.base.tie)
+	}
+	return b
+}
+
+func (c *Coder) readTie(r *wire.Reader, into *Sibling, form mask) {
+	switch form {
 	case noTie:
 	case tiedToBase:
-		into.tie = into.dot
+		into.base.tie = into.base.dot
 	case tiedToDot:
-		into.tie = c.ReadDot(r)
+		into.base.tie = c.ReadDot(r)
 	default:
 		r.Fail()
 	}

@@ -110,7 +110,7 @@ func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {
 		if op := &ops[i]; len(op.Key) > record.MaxKeyBytes {
 			return errKeyTooLarge
-		} else if op.Kind < record.Expire && record.TopicOf(op.Key) != record.NoTopic {
+		} else if op.Kind < record.Prune && record.TopicOf(op.Key) != record.NoTopic {
 			return "ERR keys that start with the bytes ff 00 fe a7 01 are reserved"
 		}
 	}

@@ -14,7 +14,7 @@ func BenchmarkPrune(b *testing.B) {
 		h.storm(rival, 200_000)
 		must(h.Seal(h.held, file))
 	}
-	h.history.raiseHorizon(new(record.Holding(record.Write{Dot: frontier.Dot{Origin: 3, Seq: 1}}, record.ExpireOp(frontier.Of(frontier.Range{Origin: 3, First: 1, Last: 1})).Value)))
+	h.history.raiseHorizon(new(record.Holding(record.Write{Dot: frontier.Dot{Origin: 3, Seq: 1}}, record.PruneOp(frontier.Of(frontier.Range{Origin: 3, First: 1, Last: 1})).Value)))
 	for b.Loop() {
 		must(h.Prune(h.held, new(memoryFile), func() {}))
 	}

@@ -1,0 +1,63 @@
+package record
+
+import "atoll/internal/wire"
+
+// Most siblings are a plain value or counter, and pay nothing for what others need. Any other
+// part is optional: a mask after the sibling says which it has, and they follow in the order of their bits.
+//
+//	optional = mask, then each part that the mask names
+//
+// In a state, every sibling has a mask if the count has withMasks added. In a history, an
+// entry has one if its cause has maskFollows added. Formats 4 and 5 read as they are, since
+// their only part was the tie, and its byte is the mask's lowest.
+//
+// A reader refuses a bit that it does not know, since it could not merge what it does not understand.
+// To add a part, give it the next bit, and a case in each function of this file.
+type mask uint64
+
+const (
+	tieForms     mask = 3 // these two bits are a number; see tie.go
+	unknownParts mask = 2 << iota
+)
+
+const (
+	withMasks   = 1 << 20 // no state has so many origins
+	maskFollows = 0x80
+)
+
+// mask names the optional parts that s has.
+func (s *Sibling) mask() mask {
+	return s.tieForm()
+}
+
+func (s State) needsMasks() bool {
+	for i := range s.siblings {
+		if s.siblings[i].mask() != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
+	m := s.mask()
+	return c.appendTie(wire.AppendUint(b, uint64(m)), s, m&tieForms)
+}
+
+// readOptional completes the sibling that was read last.
+func (c *Coder) readOptional(r *wire.Reader) {
+	m := mask(r.Uint())
+	if r.Err() != nil || m >= unknownParts {
+		r.Fail()
+		return
+	}
+	c.readTie(r, &c.siblings[len(c.siblings)-1], m&tieForms)
+}
+
+// withOptional adds nothing for a part that is absent, so that digests from before it existed stand.
+func (d Digest) withOptional(s *Sibling) Digest {
+	if tie := s.base.tie; tie.Origin != 0 {
+		d = d.With(uint64(tie.Origin)).With(tie.Seq)
+	}
+	return d
+}

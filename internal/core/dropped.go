@@ -12,7 +12,7 @@ import (
 func (n member) Dropped() []epoch.Dropped {
 	list := n.elector.Dropped()
 	if h, ok := n.duty.(*order.Host); ok {
-		return append(slices.Clip(list), epoch.Dropped{Epoch: h.Opening.Epoch.Number, Standby: h.Opening.Standby, Records: h.Dropped()})
+		return append(slices.Clip(list), epoch.Dropped{Epoch: h.Opening.Epoch, Standby: h.Opening.Standby, Records: h.Dropped()})
 	}
 	return list
 }
@@ -43,7 +43,7 @@ func (n *Node) discardDropped(host string, dropped []epoch.Dropped) {
 	}
 	// Another node's tail has those numbers only for later records, which were saved; see Opening.ForgetReused.
 	own := slices.DeleteFunc(slices.Clone(dropped), func(d epoch.Dropped) bool { return d.Standby != n.cfg.ID })
-	if records := n.replica.Discard(epoch.DroppedSince(own, n.meta.epochFloor)); len(records) > 0 {
+	if records := n.replica.Discard(epoch.DroppedSince(own, n.meta.followed)); len(records) > 0 {
 		n.env.Log.Info("discarding writes that their host never saved", "records", records.Len())
 		n.discarded, n.unsaved = n.discarded.Union(records), true
 	}
@@ -55,14 +55,14 @@ func (n *Node) discardsLast() bool {
 	return !n.unsaved
 }
 
-// leavesOldTail reports whether no restart could make this node discard, for an earlier host, what it confirms from now on.
+// leavesOldTail reports whether no restart could make this node discard, for an earlier epoch, what it confirms from now on.
 // The next host may have taken that tail over, or used its numbers again.
 func (n *Node) leavesOldTail() bool {
 	o := n.elector.Following()
-	if !o.Epoch.None() && n.meta.epochFloor >= o.Epoch.Number && n.replica.MetaSaved() {
+	if !o.Epoch.None() && n.meta.followed == o.Epoch && n.replica.MetaSaved() {
 		n.stoodBy = epoch.Epoch{}
 	}
-	left := n.stoodBy.Number == 0 || n.stoodBy.Host == o.Epoch.Host
+	left := n.stoodBy.None() || n.stoodBy == o.Epoch || n.stoodBy == o.Continues
 	if left && o.Standby == n.cfg.ID {
 		n.stoodBy = o.Epoch
 	}

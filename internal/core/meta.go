@@ -22,7 +22,8 @@ import (
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
 	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost and dropped records.
-	metaVersion = 7
+	// Up to version 7, an epoch is only its number.
+	metaVersion = 8
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
 	// A new peer is saved within saveGap. The clock is checked against the wall
@@ -33,16 +34,16 @@ const (
 // meta is what a node remembers across restarts, besides its data.
 type meta struct {
 	election.Record
-	epochFloor uint64 // the highest epoch number followed
-	clock      fresh.Saved
-	peers      []byte
-	debt       frontier.Frontier // what has been due, and has yet to come
-	bequest    cache.Bequest
-	partial    *epoch.Partial    // of the last epoch followed
-	discarded  frontier.Frontier // of a standby's tail; see dropped.go
-	dropped    []epoch.Dropped   // the last followed epoch's list
-	returns    []byte            // see encodeReturns
-	lost       frontier.Frontier // see fresh.Barrier.Lost
+	followed  epoch.Epoch // the last, which is the highest
+	clock     fresh.Saved
+	peers     []byte
+	debt      frontier.Frontier // what has been due, and has yet to come
+	bequest   cache.Bequest
+	partial   *epoch.Partial    // of the last epoch followed
+	discarded frontier.Frontier // of a standby's tail; see dropped.go
+	dropped   []epoch.Dropped   // the last followed epoch's list
+	returns   []byte            // see encodeReturns
+	lost      frontier.Frontier // see fresh.Barrier.Lost
 
 	ran        time.Duration // in all its runs
 	milestones []milestone
@@ -56,7 +57,7 @@ type meta struct {
 func (m meta) encode() []byte {
 	b := wire.AppendBool(wire.AppendBool([]byte{metaVersion}, m.Member), m.Joined)
 	b = wire.AppendInt(wire.AppendFixed(b, math.Float64bits(m.Flaps)), m.FlapsAt)
-	b = m.bequest.Append(m.clock.Append(wire.AppendUint(b, m.epochFloor)))
+	b = m.bequest.Append(m.clock.Append(m.followed.Append(b)))
 	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
@@ -76,7 +77,11 @@ func parseMeta(data []byte) (meta, error) {
 	if version < 1 || version > metaVersion {
 		return meta{}, fmt.Errorf("the node's saved state has format version %d, and this program reads 1 to %d", version, metaVersion)
 	}
-	m := meta{Record: election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, epochFloor: r.Uint()}
+	readEpoch := epoch.Read
+	if version < 8 {
+		readEpoch = func(r *wire.Reader) epoch.Epoch { return epoch.Epoch{Number: r.Uint()} }
+	}
+	m := meta{Record: election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, followed: readEpoch(r)}
 	switch version {
 	case 1:
 		m.clock.Time = r.Int()
@@ -101,7 +106,9 @@ func parseMeta(data []byte) (meta, error) {
 		m.returns = r.Bytes()
 	}
 	if version > 6 {
-		m.lost, m.dropped = frontier.Read(r), wire.ReadList(r, epoch.ReadDropped)
+		m.lost, m.dropped = frontier.Read(r), wire.ReadList(r, func(r *wire.Reader) epoch.Dropped {
+			return epoch.Dropped{Epoch: readEpoch(r), Standby: r.Text(), Records: frontier.Read(r)}
+		})
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -167,8 +174,11 @@ func Found(fs disk.FS, id string, secret []byte) error {
 func (n *Node) saveMeta(now time.Duration) {
 	m := n.meta
 	m.Record = n.savedStanding()
-	m.epochFloor, m.partial = max(m.epochFloor, n.elector.Following().Epoch.Number), n.elector.Partial()
-	changed := m.Record != n.meta.Record || m.epochFloor != n.meta.epochFloor || m.partial != n.meta.partial || !n.clock.Read(now).SameClock(m.clock.Reading)
+	if e := n.elector.Following().Epoch; !e.None() {
+		m.followed = e
+	}
+	m.partial = n.elector.Partial()
+	changed := m.Record != n.meta.Record || m.followed != n.meta.followed || m.partial != n.meta.partial || !n.clock.Read(now).SameClock(m.clock.Reading)
 	m.dropped, changed = n.elector.Dropped(), changed || !slices.EqualFunc(n.elector.Dropped(), n.meta.dropped, epoch.Dropped.Equal)
 	m.discarded, changed = n.discarded, changed || !slices.Equal(n.discarded, n.meta.discarded)
 	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)

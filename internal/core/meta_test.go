@@ -9,13 +9,14 @@ import (
 	"atoll/internal/frontier"
 
 	"atoll/internal/election"
+	"atoll/internal/epoch"
 	"atoll/internal/fresh"
 )
 
 func TestAMetaOfVersion1StillOpens(t *testing.T) {
 	// Joined, in epoch 7, with a wall clock that is 2 s ahead of the mesh time 1000, and three bytes of peers.
 	old, _ := hex.DecodeString("010101" + "000000000000000000" + "07" + "d00f" + "f02e" + "03616263")
-	want := meta{Record: election.Record{Member: true, Joined: true}, epochFloor: 7, peers: []byte("abc"),
+	want := meta{Record: election.Record{Member: true, Joined: true}, followed: epoch.Epoch{Number: 7}, peers: []byte("abc"),
 		clock: fresh.Saved{Reading: fresh.Reading{Time: 1000}, WallError: 2000}}
 	got, err := parseMeta(old)
 	if err != nil || !reflect.DeepEqual(got, want) {

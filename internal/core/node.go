@@ -142,7 +142,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	if n.meta, err = parseMeta(n.replica.Meta()); err != nil {
 		return nil, err
 	}
-	n.discarded, n.stoodBy.Number = n.replica.Discard(n.meta.discarded), n.meta.epochFloor
+	n.discarded, n.stoodBy = n.replica.Discard(n.meta.discarded), n.meta.followed
 	n.barrier.Resume(now, n.meta.debt.Minus(n.replica.Held()))
 	record := n.meta.Record
 	// A damaged copy would answer "no such key" for what it has lost, so it may not lead.
@@ -164,7 +164,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.notePlace()
-	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.epochFloor, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
+	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
 		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
 	n.elector.Draining = n.draining
 	n.wireDataPath(now)

@@ -26,7 +26,7 @@ func TestTheSavedStateOfEachReleaseIsRead(t *testing.T) {
 			t.Fatal(name, err)
 		}
 		m, err := parseMeta(r.Meta())
-		if err != nil || !m.Member || !m.Joined || m.epochFloor == 0 || m.clock.Time == 0 || !bytes.Contains(m.peers, []byte("b-1")) {
+		if err != nil || !m.Member || !m.Joined || m.followed.None() || m.clock.Time == 0 || !bytes.Contains(m.peers, []byte("b-1")) {
 			t.Errorf("%s: %+v, %v", name, m, err)
 		}
 	}

@@ -71,8 +71,8 @@ type Links interface {
 type Config struct {
 	ID   string
 	Boot uint64
-	// Floor is the highest epoch number followed before this boot.
-	Floor uint64
+	// Floor is the last epoch followed before this boot.
+	Floor epoch.Epoch
 	// Resumed is the Partial of the last epoch followed before this boot.
 	Resumed *epoch.Partial
 	// ResumedDropped is that epoch's list of what hosts have dropped.
@@ -109,6 +109,7 @@ type Elector struct {
 
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
+	toldAnother      bool // it has reported to another node since it last followed an epoch
 	early            []earlyReport
 
 	leading
@@ -126,7 +127,7 @@ type posted struct {
 
 // New returns an Elector that follows no epoch.
 func New(cfg Config) *Elector {
-	return &Elector{Config: cfg, following: &epoch.Opening{}, highest: cfg.Floor}
+	return &Elector{Config: cfg, following: &epoch.Opening{}, highest: cfg.Floor.Number}
 }
 
 // Elected is the ID of the node that the view elects, or "".
@@ -262,7 +263,7 @@ func (e *Elector) RouteMoved() { e.reportedAt -= reportEvery }
 
 // tooLow reports whether following next would be a step back.
 func (e *Elector) tooLow(next epoch.Epoch) bool {
-	return !next.After(e.following.Epoch) || next.Number < e.Floor
+	return !next.After(e.following.Epoch) || e.Floor.After(next)
 }
 
 // mayLeaveFor reports whether o has dealt with this node's epoch. If that
@@ -311,14 +312,14 @@ func (e *Elector) follow(now time.Duration, o *epoch.Opening, r role) {
 	}
 	e.brought = e.brought.Minus(o.Inherited())
 	e.following, e.role, e.heir, e.followedAt, e.learned = o, r, epoch.Epoch{}, now, nil
-	e.highest = max(e.highest, o.Epoch.Number)
+	e.highest, e.toldAnother = max(e.highest, o.Epoch.Number), false
 	e.Log.Info("following epoch", "epoch", o.Epoch, "standby", o.Standby, "parents", len(o.Parents))
 	e.Node.Follow(now, o)
 }
 
 func (e *Elector) answer(now time.Duration, call, after epoch.Epoch) {
 	if call != e.answering || now-e.reportedAt >= reportEvery {
-		e.reportedAt = now
+		e.reportedAt, e.toldAnother = now, true
 		e.Node.SendUp(now, e.report(now, call, after).encode())
 	}
 }

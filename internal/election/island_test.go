@@ -57,7 +57,7 @@ func newMesh(t *testing.T, size int) *mesh {
 
 func (n *node) boot(floor uint64) {
 	n.advert.Boot, n.onDuty, n.seen, n.followed = n.mesh.random.Uint64(), false, nil, &epoch.Opening{}
-	n.Elector = New(Config{ID: n.advert.ID, Boot: n.advert.Boot, Floor: floor, Node: n, Links: n, Clock: fresh.NewClock(0, fresh.Saved{}, func() time.Time { return time.Time{} }), Log: slog.New(slog.DiscardHandler)})
+	n.Elector = New(Config{ID: n.advert.ID, Boot: n.advert.Boot, Floor: epoch.Epoch{Number: floor}, Node: n, Links: n, Clock: fresh.NewClock(0, fresh.Saved{}, func() time.Time { return time.Time{} }), Log: slog.New(slog.DiscardHandler)})
 	n.look()
 }
 
@@ -148,7 +148,7 @@ func (n *node) Send(peer string, _ link.Class, msg []byte) {
 
 func (n *node) Follow(_ time.Duration, o *epoch.Opening) {
 	m := n.mesh
-	if n.onDuty || !o.Epoch.After(n.followed.Epoch) || o.Epoch.Number < n.Floor || o.Standby == o.Epoch.Host {
+	if n.onDuty || !o.Epoch.After(n.followed.Epoch) || n.Floor.After(o.Epoch) || o.Standby == o.Epoch.Host {
 		m.t.Fatalf("%s, on duty: %v, went from %v to %v with the standby %s", n.ID, n.onDuty, n.followed.Epoch, o.Epoch, o.Standby)
 	}
 	if o.Epoch.Host == n.ID {

@@ -282,6 +282,7 @@ func (e *Elector) open(now time.Duration) {
 		o.Partial.Written = o.Partial.Written.Union(o.Own())
 	}
 	o.ForgetReused()
+	o.Continues = e.continued(o)
 	e.call = nil
 	e.Links.Send(o.Standby, link.Write, o.Append([]byte{wire.KindEnlist}))
 	e.follow(now, o, hosting)

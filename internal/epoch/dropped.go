@@ -1,7 +1,6 @@
 package epoch
 
 import (
-	"cmp"
 	"slices"
 
 	"atoll/internal/frontier"
@@ -15,7 +14,7 @@ const maxDropped = 16
 // syncs second, so that epoch saved none of it. If the island goes on without the standby, these records must
 // never take effect there: their conditions were tested on states that later writes have built on or replaced.
 type Dropped struct {
-	Epoch   uint64 // its number
+	Epoch   Epoch
 	Standby string
 	Records frontier.Frontier
 }
@@ -30,7 +29,7 @@ func (o *Opening) NoteDropped(more []Dropped) {
 			o.Dropped = append(o.Dropped, d)
 		}
 	}
-	slices.SortStableFunc(o.Dropped, func(a, b Dropped) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	slices.SortStableFunc(o.Dropped, func(a, b Dropped) int { return b.Epoch.Compare(a.Epoch) })
 	o.Dropped = o.Dropped[:min(len(o.Dropped), maxDropped)]
 }
 
@@ -40,10 +39,11 @@ func (o *Opening) ForgetReused() {
 	o.Dropped = slices.DeleteFunc(o.Dropped, func(d Dropped) bool { return d.Records.Has(o.Start) })
 }
 
-// DroppedSince is what the hosts of the epochs from a number on have dropped.
-func DroppedSince(list []Dropped, number uint64) (records frontier.Frontier) {
+// DroppedSince is what the hosts of the epochs from first on have dropped. An older disk gives only
+// an epoch's number, and then none with that number counts: two islands' epochs can share one.
+func DroppedSince(list []Dropped, first Epoch) (records frontier.Frontier) {
 	for _, d := range list {
-		if d.Epoch >= number {
+		if d.Epoch.Number > first.Number || first.Host != "" && !first.After(d.Epoch) {
 			records = records.Union(d.Records)
 		}
 	}
@@ -52,8 +52,8 @@ func DroppedSince(list []Dropped, number uint64) (records frontier.Frontier) {
 
 // Append appends the encoding of d.
 func (d Dropped) Append(b []byte) []byte {
-	return d.Records.Append(wire.AppendBytes(wire.AppendUint(b, d.Epoch), d.Standby))
+	return d.Records.Append(wire.AppendBytes(d.Epoch.Append(b), d.Standby))
 }
 
 // ReadDropped reads what Dropped.Append wrote.
-func ReadDropped(r *wire.Reader) Dropped { return Dropped{r.Uint(), r.Text(), frontier.Read(r)} }
+func ReadDropped(r *wire.Reader) Dropped { return Dropped{Read(r), r.Text(), frontier.Read(r)} }

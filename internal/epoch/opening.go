@@ -24,6 +24,8 @@ type Opening struct {
 	// Rivals are calls that members had answered before this one, and whose callers have not reported. They may have opened.
 	Rivals  []Epoch
 	Dropped []Dropped // the latest first
+	// Continues is the host's last epoch, if no island can list what it dropped there. Otherwise it is none.
+	Continues Epoch
 }
 
 // Partial describes a run of epochs whose hosts had no whole copy. They know
@@ -152,13 +154,13 @@ func (p *Parent) Position() frontier.Frontier { return HeldBy(p.Holders) }
 func (o *Opening) Append(b []byte) []byte {
 	b = o.Start.Append(wire.AppendBytes(o.Epoch.Append(b), o.Standby))
 	b = o.HostLacks.Append(o.Partial.Append(wire.AppendList(b, o.Parents, Parent.append)))
-	return wire.AppendList(wire.AppendList(b, o.Rivals, Epoch.Append), o.Dropped, Dropped.Append)
+	return o.Continues.Append(wire.AppendList(wire.AppendList(b, o.Rivals, Epoch.Append), o.Dropped, Dropped.Append))
 }
 
 // ReadOpening reads what Opening.Append wrote.
 func ReadOpening(r *wire.Reader) *Opening {
 	o := &Opening{Read(r), r.Text(), frontier.ReadDot(r), wire.ReadList(r, readParent), ReadPartial(r), frontier.Read(r),
-		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped)}
+		wire.ReadList(r, Read), wire.ReadList(r, ReadDropped), Read(r)}
 	if o.Start.Seq == 0 || o.Start.Seq > math.MaxInt64 {
 		r.Fail()
 	}

@@ -52,7 +52,7 @@ func (a Account) kept(o *epoch.Opening) frontier.Frontier {
 	if a.Epoch == o.Epoch {
 		return a.Beyond
 	}
-	return a.Beyond.Minus(epoch.DroppedSince(o.Dropped, a.Epoch.Number))
+	return a.Beyond.Minus(epoch.DroppedSince(o.Dropped, a.Epoch))
 }
 
 // Behind reports whether a member's Account says so.

@@ -98,7 +98,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 
 // Void is what hosts have dropped, and no member has. A former standby may have named it before this node knew that.
 func (b *Barrier) Void() frontier.Frontier {
-	return epoch.DroppedSince(b.opening.Dropped, 0).Minus(b.reach)
+	return epoch.DroppedSince(b.opening.Dropped, epoch.Epoch{}).Minus(b.reach)
 }
 
 func (b *Barrier) unname(records frontier.Frontier) {

@@ -29,7 +29,7 @@ func TestReadsDoNotWaitForRecordsThatAHostHasDropped(t *testing.T) {
 			g.want(false, saved, "while the tail may be saved")
 
 			next := opening(4, "a0", sealed(g.Following(), "a0", saved))
-			next.Dropped = []epoch.Dropped{{Epoch: 2, Records: tail}}
+			next.Dropped = []epoch.Dropped{{Epoch: epoch.Epoch{Number: 2}, Records: tail}}
 			g.follow(next, saved)
 			g.run(realSplit)
 			g.want(true, saved, "once it is void")

@@ -20,16 +20,17 @@ const entriesPerTurn, rowsPerTurn = 256, 16 << 10
 // and perhaps some of what was applied since. The same calls in the same order give
 // the same chunks.
 func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) error {
-	return s.export(have, true, emit)
+	return s.export(have, true, (*export).stateLocked, emit)
 }
 
 // ExportUnsealed is Export of all that is in memory. With the index from Seal,
 // it gives the whole store.
 func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
-	return s.export(nil, false, emit)
+	return s.export(nil, false, (*export).stateLocked, emit)
 }
 
-func (s *Store) export(have frontier.Frontier, withSealed bool, emit func([]byte) error) error {
+// export emits the history that have lacks, and then gives each row of states to visit.
+func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *export, row int) bool, emit func([]byte) error) error {
 	stripe := s.mu.read()
 	x := export{store: s, have: have, since: s.marks.firstUnseen(have), emit: emit}
 	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
@@ -51,7 +52,7 @@ func (s *Store) export(have frontier.Frontier, withSealed bool, emit func([]byte
 			return err
 		}
 	}
-	if err := x.pass(rows, x.stateLocked); err != nil || x.out.empty() {
+	if err := x.pass(rows, func(i int) bool { return visit(&x, i) }); err != nil || x.out.empty() {
 		return err
 	}
 	return emit(x.out.finish())

@@ -298,7 +298,7 @@ func (e *Elector) Rivals() []fresh.Rival { return e.rivalsOf(e.following) }
 func (e *Elector) rivalsOf(o *epoch.Opening) (rivals []fresh.Rival) {
 	for _, p := range e.notices {
 		if !p.duty.None() && p.duty != o.Epoch && !o.Seals(p.duty) {
-			rivals = append(rivals, fresh.Rival{Node: p.by.ID, Epoch: p.duty})
+			rivals = append(rivals, fresh.Rival{Node: p.by.ID, Epoch: p.duty, Open: p.opening != nil})
 		}
 	}
 	return rivals

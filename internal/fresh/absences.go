@@ -35,6 +35,9 @@ type absence struct {
 	split          bool // settled, whatever leftAt says
 	// brought is the latest other epoch that the node was seen in, within MaxAge of its return.
 	brought epoch.Epoch
+	// hosts says that the view shows it as the open host of another epoch. hostedFor is how long after its return that last ended.
+	hosts     bool
+	hostedFor time.Duration
 }
 
 func newAbsences(now time.Duration) absences {
@@ -84,6 +87,17 @@ func (s *absences) justBack(now time.Duration, id string) bool {
 	return !s.split(now, id) && now-s.byNode[id].backAt < MaxAge
 }
 
+// losesAgain reports whether the next view lacks a member that is just back.
+func (s *absences) losesAgain(now time.Duration, next *view.View) bool {
+	return slices.ContainsFunc(s.view.Members, func(m *view.Advert) bool { return next.Member(m.ID) == nil && s.justBack(now, m.ID) })
+}
+
+// linksAcross reports whether a member has a link to a node that is still out of the view, across a real split.
+func (s *absences) linksAcross(now time.Duration) bool {
+	across := func(l view.Link) bool { return s.view.Member(l.Peer) == nil && s.split(now, l.Peer) }
+	return s.view.Absent > 0 && slices.ContainsFunc(s.view.Members, func(m *view.Advert) bool { return slices.ContainsFunc(m.Links, across) })
+}
+
 func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	for _, was := range s.view.Members {
 		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
@@ -94,11 +108,17 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	for _, m := range v.Members {
 		if a := s.byNode[m.ID]; !a.back {
 			s.byNode[m.ID] = absence{leftAt: a.leftAt, backAt: now, back: true, split: s.split(now, m.ID) && a.leftAt > s.unknownUntil}
+		} else if a.hosts {
+			a.hosts, a.hostedFor = false, now-a.backAt
+			s.byNode[m.ID] = a
 		}
 	}
 	for _, r := range rivals {
-		if a := s.byNode[r.Node]; a.back && now-a.backAt < MaxAge && r.Epoch.After(a.brought) {
-			a.brought = r.Epoch
+		if a := s.byNode[r.Node]; a.back {
+			if now-a.backAt < MaxAge && r.Epoch.After(a.brought) {
+				a.brought = r.Epoch
+			}
+			a.hosts = a.hosts || r.Open
 			s.byNode[r.Node] = a
 		}
 	}
@@ -115,11 +135,11 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	s.view, s.rivalry = v, rivalry
 }
 
-// wentOn reports whether an epoch's host may have opened it after MaxAge back in the view. Its own view had
-// then lost this side again, with no real split, so what it saved there has no excuse.
+// wentOn reports whether an epoch's host may have opened it, or kept it open, after MaxAge back in the view.
+// Its own view then lacked this side, with no real split, so what it saved there has no excuse.
 func (s *absences) wentOn(now time.Duration, e epoch.Epoch) bool {
 	a := s.byNode[e.Host]
-	return a.back && now-a.backAt >= MaxAge && !a.brought.None() && e.After(a.brought)
+	return a.back && now-a.backAt >= MaxAge && !a.brought.None() && (e.After(a.brought) || a.hosts || a.hostedFor >= MaxAge)
 }
 
 // merged ends the split from each node that has a duty in an opening, or had one in the epochs that it sealed.
@@ -141,7 +161,8 @@ func (s *absences) merged(now time.Duration, o *epoch.Opening) {
 func (s *absences) woke(frozeAt, now time.Duration) {
 	frozen := now - frozeAt
 	for id, a := range s.byNode {
-		s.byNode[id] = absence{a.leftAt + frozen, a.backAt + frozen, a.back, a.split && frozen <= MaxAge, a.brought}
+		a.leftAt, a.backAt, a.split = a.leftAt+frozen, a.backAt+frozen, a.split && frozen <= MaxAge
+		s.byNode[id] = a
 	}
 	if s.unknownUntil != never {
 		s.unknownUntil += frozen

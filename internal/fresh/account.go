@@ -106,7 +106,7 @@ func (c *accounts) knows(e, followed epoch.Epoch) bool {
 func (c *accounts) strangers(followed epoch.Epoch) (rivals []Rival) {
 	for _, p := range c.others {
 		if !c.knows(p.Epoch, followed) {
-			rivals = append(rivals, Rival{p.by.ID, p.Epoch})
+			rivals = append(rivals, Rival{Node: p.by.ID, Epoch: p.Epoch})
 		}
 	}
 	return rivals

@@ -116,10 +116,12 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	if b.losesUnknown(now, v) {
 		b.absent.unknownUntil = now
 	}
+	again := b.absent.losesAgain(now, v)
 	b.absent.setView(now, v, rivals)
 	b.witnessView(now, last, v)
 	// After so long with no proof, or with no word of them, the nodes that leave may have had a host of their own.
-	if b.knownAt < now-longFreeze || b.proof.Silence > MaxAge {
+	// So may those that have only just returned: the meeting began this node's count anew, and perhaps not theirs.
+	if b.knownAt < now-longFreeze || b.proof.Silence > MaxAge || again {
 		b.doubts.suspect(now, &b.absent, last)
 	}
 	b.doubts.setRivals(now, &b.absent, rivals)
@@ -135,6 +137,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		b.sureAt = min(b.sureAt, b.doubts.sureBeforeWaking(now))
 	}
 	b.doubts.unlisted = len(rivals) > 0 || !b.accounts.complete(b.opening.Epoch)
+	b.doubts.meeting = b.absent.linksAcross(now)
 	b.hear(now)
 	b.review(now, now)
 }

@@ -190,7 +190,7 @@ func TestARivalFromAShortBreakStopsReadsAtOnce(t *testing.T) {
 		g := newRig(t)
 		g.see(siteA, []string{"me"})
 		g.run(away)
-		g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"b0", opening(2, "b0").Epoch}})
+		g.SetView(g.now, viewOf(siteA, siteB), []Rival{{Node: "b0", Epoch: opening(2, "b0").Epoch}})
 		for range 3 {
 			g.want(away > MaxAge, g.holds, "after "+away.String())
 			g.run(MaxAge)

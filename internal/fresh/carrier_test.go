@@ -16,7 +16,7 @@ func TestANodeFromARealSplitCarriesNoShortBreaksWritesPastTheBarrier(t *testing.
 			g.run(3 * MaxAge)
 			g.see(siteA, me)
 			g.run(5 * proofEvery)
-			g.SetView(g.now, viewOf(siteA, me, []string{"b0"}), []Rival{{"b0", opening(2, "b0").Epoch}})
+			g.SetView(g.now, viewOf(siteA, me, []string{"b0"}), []Rival{{Node: "b0", Epoch: opening(2, "b0").Epoch}})
 			g.see(siteA, me)
 			if g.see(siteA, me, []string{"b1"}); byOpening {
 				g.follow(opening(3, "a0", sealed(g.Following(), "a0", mine), unsealed(&epoch.Opening{}, "b1", theirs)), mine)

@@ -17,6 +17,7 @@ const longFreeze = MaxAge / 2
 type doubts struct {
 	unsealed []Rival // that the followed epoch has not sealed, in view or not
 	unlisted bool    // a member may have records that its account does not list
+	meeting  bool    // a member has a link across a real split, and the other side's adverts have yet to come
 
 	// After a start or a freeze the view is out of date, and the nodes that it then
 	// loses may have given this one up long before.
@@ -34,6 +35,7 @@ type wake struct {
 type Rival struct {
 	Node  string
 	Epoch epoch.Epoch
+	Open  bool // the node is its host, and may still be saving writes
 }
 
 // lift reports whether there is no doubt left at a proof. A node that does not know its island yet takes the word of a host that does.
@@ -102,12 +104,12 @@ func (d *doubts) suspect(now time.Duration, s *absences, last *view.View) {
 }
 
 func (d *doubts) follow(o, last *epoch.Opening) {
-	d.unsealed = append(d.unsealed, Rival{last.Epoch.Host, last.Epoch}, Rival{last.Standby, last.Epoch})
+	d.unsealed = append(d.unsealed, Rival{Node: last.Epoch.Host, Epoch: last.Epoch}, Rival{Node: last.Standby, Epoch: last.Epoch})
 	for _, p := range o.Parents {
-		d.unsealed = append(d.unsealed, Rival{p.Epoch.Host, p.Epoch})
+		d.unsealed = append(d.unsealed, Rival{Node: p.Epoch.Host, Epoch: p.Epoch})
 	}
 	for _, e := range o.Rivals {
-		d.unsealed = append(d.unsealed, Rival{e.Host, e})
+		d.unsealed = append(d.unsealed, Rival{Node: e.Host, Epoch: e})
 	}
 	d.unsealed = slices.DeleteFunc(d.unsealed, func(r Rival) bool {
 		_, sealed := o.MarksOf(r.Epoch)

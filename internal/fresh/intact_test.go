@@ -48,7 +48,7 @@ func TestACopyIsIntactOnlyWithNoGapThatASplitDoesNotExplain(t *testing.T) {
 	g.see(siteB)
 	g.follow(opening(3, "b0", unsealed(second, "b0", held)), held)
 	g.run(realSplit)
-	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a1", second.Epoch}})
+	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{Node: "a1", Epoch: second.Epoch}})
 	g.follow(opening(4, "a1", sealed(second, "a1", held.Union(upTo(2, 9))), sealed(g.Following(), "b0", held)), held.Union(upTo(2, 9)))
 	take(span(2, 9, 9).Union(upTo(4, 1)), true, true, "batches past a merge's backlog")
 }

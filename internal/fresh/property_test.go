@@ -54,7 +54,7 @@ func (s *saga) change() {
 	last := s.Following()
 	switch {
 	case s.far != nil:
-		s.SetView(s.now, viewOf(siteA, siteB), []Rival{{"a0", s.far.Epoch}})
+		s.SetView(s.now, viewOf(siteA, siteB), []Rival{{Node: "a0", Epoch: s.far.Epoch}})
 		s.follow(s.open("a0", sealed(s.far.Opening, "a0", s.far.holds), sealed(last, "b0", s.holds)), s.far.holds.Union(s.holds))
 		s.far = nil
 	case s.random.IntN(3) == 0:

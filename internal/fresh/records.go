@@ -28,7 +28,7 @@ func (b *Barrier) Resume(now time.Duration, debt frontier.Frontier) {
 
 // debtMayBeBack reports whether a member may hold what this node has waived, with no account to say so yet.
 func (b *Barrier) debtMayBeBack() bool {
-	return b.doubts.unlisted && len(b.waived.Intersect(b.due.Union(b.excuses.ended()))) > 0
+	return (b.doubts.unlisted || b.doubts.meeting) && len(b.waived.Intersect(b.due.Union(b.excuses.ended()))) > 0
 }
 
 // name adds records that were saved no sooner than at.

@@ -53,10 +53,10 @@ func TestWhatTheOtherSideSavesLongAfterAMeetingHasNoExcuse(t *testing.T) {
 			g := newRig(t)
 			mine, all := g.holds, upTo(1, 500)
 			theirs, met := g.loseSiteA(realSplit, mine), g.now
-			g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", theirs.Epoch}})
+			g.SetView(g.now, viewOf(siteA, siteB), []Rival{{Node: "a0", Epoch: theirs.Epoch}})
 			if g.now += c.opensAfter; c.opensAfter > 0 {
 				theirs, all = opening(3, "a0"), all.Union(upTo(3, 5))
-				g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", theirs.Epoch}})
+				g.SetView(g.now, viewOf(siteA, siteB), []Rival{{Node: "a0", Epoch: theirs.Epoch}})
 			}
 			g.now = met + 3*MaxAge
 			g.follow(opening(4, "a0", sealed(theirs, "a0", all), sealed(g.Following(), "b0", mine)), all)

@@ -124,7 +124,7 @@ func (g *rig) loseSiteA(d time.Duration, holds frontier.Frontier) (first *epoch.
 
 // merge brings site a back, with what a0 holds by then.
 func (g *rig) merge(first *epoch.Opening, theirs frontier.Frontier) {
-	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{"a0", first.Epoch}})
+	g.SetView(g.now, viewOf(siteA, siteB), []Rival{{Node: "a0", Epoch: first.Epoch}})
 	g.follow(opening(3, "a0", sealed(first, "a0", theirs), sealed(g.Following(), "b0", g.holds)), theirs)
 	g.run(proofEvery)
 }

@@ -11,3 +11,10 @@ The same mistaken rule had caught a true wrong answer (310100810), so the judge 
 **Test.** On their own commits the first seed now passes, and the second fails 3 s sooner than before. The checker has a doctored record for the new span.
 
 **Left.** A drill on processes does not know those spans, and could report the same wrongly.
+
+## The excuse was still too wide
+
+A second reader found it looser than the rule before. A key that any keeper had ever refused was excused in every keeper's spans, whichever key those were for. The other keys were judged in a second run,
+whose short list of violations the excused keys could fill.
+
+The spans are now by key and node, and the checker judges each such key by a timeline of its own. All other keys are judged as before there were gates. A doctored record with two keepers' keys exchanged fails.

@@ -24,8 +24,6 @@ type ledger struct {
 	saved  []*savedWrite // oldest first
 	due    int           // how many of them are older than a lease
 	dueFor map[string]*keyDues
-
-	barredKeys map[string]bool // those that a keeper has refused for want of a due write, while it served others
 }
 
 type savedWrite struct {
@@ -123,7 +121,7 @@ func (m *Machine) checkCopy() {
 	d.lacks = slices.DeleteFunc(d.lacks, func(s *savedWrite) bool {
 		return held.Has(s.Dot) || sift && w.merging(m, s) || store.State(s.Key).Covers(s.State)
 	})
-	gated := false
+	var gated []string
 	for _, s := range d.lacks {
 		if s.mergingAt(m) || w.waived(m, s, w.now) || w.merging(m, s) {
 			continue
@@ -132,11 +130,11 @@ func (m *Machine) checkCopy() {
 			m.failStale("would serve", s, w.now)
 			return
 		}
-		if gated = true; d.barred[s] == 0 {
-			d.barred[s], w.barredKeys[string(s.Key)] = w.now, true
+		if gated = append(gated, string(s.Key)); d.barred[s] == 0 {
+			d.barred[s] = w.now
 		}
 	}
-	w.noteSpan(&w.record.Gated[m.index], gated)
+	m.noteGated(gated)
 }
 
 // checkBuildsOn requires that an increment, a delete or a condition builds on the writes for which its keeper had barred the key. Its answer is a read.

@@ -3,6 +3,8 @@ package sim
 import (
 	"maps"
 	"slices"
+
+	"atoll/internal/drill/check"
 )
 
 // The simulator's readers ask a node's own gate which keys it may show, so they take any refusal for right.
@@ -30,5 +32,22 @@ func (w *World) noteLoaded() {
 	}
 	for key := range uint32(w.Keys) {
 		w.untouched[keyName(key)] = true
+	}
+}
+
+// noteGated tells the checker which of its keys a keeper refuses now for want of a due write, while it serves others.
+func (m *Machine) noteGated(names []string) {
+	w := m.w
+	if len(names)+len(w.record.Gated) == 0 {
+		return
+	}
+	for key := range uint32(len(w.record.Keys)) {
+		gated := len(names) > 0 && slices.Contains(names, keyName(key))
+		if gated && w.record.Gated[key] == nil {
+			w.record.Gated[key] = make([][]check.Span, len(w.machines))
+		}
+		if spans := w.record.Gated[key]; spans != nil {
+			w.noteSpan(&spans[m.index], gated)
+		}
 	}
 }

@@ -121,10 +121,6 @@ func (w *World) check(hindered []check.Span) check.Result {
 	waits := run
 	run.Turmoil = slices.Concat(run.Turmoil, detours)
 	result := check.Check(&run)
-	if len(w.barredKeys) > 0 && len(result.Violations) == 0 { // a gate excuses only the keys that it barred
-		run.Gated = nil
-		result.Violations = slices.DeleteFunc(check.Check(&run).Violations, func(v check.Violation) bool { return w.barredKeys[v.Key] })
-	}
 	if len(detours) > 0 && len(result.Violations) == 0 {
 		for _, d := range detours {
 			waits.Hindered = append(waits.Hindered, check.Span{From: d.From, To: d.From + time.Nanosecond})

@@ -90,14 +90,13 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	w.network = newNetwork(w)
 	w.diskWatch, w.breaks = newDiskWatch(), newBreaks(len(sc.Nodes()))
 	w.dueFor, w.sums, w.bulkSize = map[string]*keyDues{}, map[frontier.Range]uint32{}, map[string]int{}
-	w.barredKeys = map[string]bool{}
 	for i, spec := range sc.Nodes() {
 		w.machines = append(w.machines, newMachine(w, i, spec))
 		w.record.Nodes = append(w.record.Nodes, spec.ID)
 	}
 	w.record.Keepers = make([][]check.Span, len(w.machines))
 	w.record.Detours = make([][]check.Span, len(w.machines))
-	w.record.Gated = make([][]check.Span, len(w.machines))
+	w.record.Gated = map[uint32][][]check.Span{}
 	if err := w.machines[sc.Founder()].found(); err != nil {
 		return nil, err
 	}

@@ -37,7 +37,14 @@ var cacheCases = []storyCase{
 	}},
 	{"a keeper that refuses only a write's key may lack that write", OneOrder, func(s *story, wrong bool) {
 		s.detour(incr(20, a, 4, 4), get(30.5, c, Preload))
-		s.Detours, s.Gated = nil, [][]Span{c: {{at(30), at(pick(wrong, 31, 30.4))}}}
+		s.Detours, s.Gated = nil, map[uint32][][]Span{count: {c: {{at(30), at(pick(wrong, 31, 30.4))}}}}
+		s.each(incr(40, c, 1, 1))
+		s.end(Preload, 5)
+	}},
+	{"a refused key excuses no other, though another keeper refuses that", OneOrder, func(s *story, wrong bool) {
+		s.detour(incr(20, a, 4, 4), get(30.5, c, Preload))
+		here, there := [][]Span{c: {{at(30), at(31)}}}, [][]Span{d: {{at(31), at(32)}}}
+		s.Detours, s.Gated = nil, map[uint32][][]Span{count: pick(wrong, here, there), plain: pick(wrong, there, here)}
 		s.each(incr(40, c, 1, 1))
 		s.end(Preload, 5)
 	}},

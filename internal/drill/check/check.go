@@ -2,7 +2,9 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +39,7 @@ func Check(run *Run) Result {
 	for _, s := range run.Sessions {
 		total += int64(s.Len())
 	}
-	a, err := newAudit(run, total >= bigRun)
+	a, err := newAudit(run, nil, total >= bigRun)
 	if err == nil {
 		err = a.gatherSequels(&found)
 	}
@@ -48,6 +50,11 @@ func Check(run *Run) Result {
 	found.constrained[WellFormed.index()] = total
 
 	a.runChecks(&found, total >= bigRun)
+	for _, key := range slices.Sorted(maps.Keys(run.Gated)) {
+		if err := a.checkGated(key, &found, total >= bigRun); err != nil {
+			found.report(WellFormed, 0, noKey, err.Error)
+		}
+	}
 	result := found.result(run, total)
 	result.Keeperless = a.droughts()
 	return result
@@ -77,7 +84,7 @@ func (a *audit) runChecks(found *findings, big bool) {
 	}
 }
 
-func newAudit(run *Run, big bool) (*audit, error) {
+func newAudit(run *Run, gated [][]Span, big bool) (*audit, error) {
 	a, limits := &audit{Run: run, nodes: map[string]int{}}, run.Limits
 	if limits.Lag == 0 {
 		limits.Lag = 500 * time.Millisecond
@@ -92,7 +99,7 @@ func newAudit(run *Run, big bool) (*audit, error) {
 		a.nodes[id] = n
 	}
 	var err error
-	if a.timeline, err = newTimeline(run, limits); err != nil {
+	if a.timeline, err = newTimeline(run, limits, gated); err != nil {
 		return nil, err
 	}
 	if err := a.survey(); err != nil {
@@ -170,9 +177,24 @@ func (a *audit) checkKeys(next *atomic.Int64, found *findings) {
 	j := newJudge(a, found)
 	for first := int(next.Add(1)) - 1; first < min(stride, len(a.Keys)); first = int(next.Add(1)) - 1 {
 		for key := first; key < len(a.Keys); key += stride {
-			j.check(uint32(key))
+			if a.Gated[uint32(key)] == nil {
+				j.check(uint32(key))
+			}
 		}
 	}
+}
+
+// checkGated judges a key by a timeline of its own, so that its spans excuse no other key.
+func (a *audit) checkGated(key uint32, found *findings, big bool) error {
+	if int(key) >= len(a.Keys) {
+		return fmt.Errorf("unknown key %d is gated", key)
+	}
+	own, err := newAudit(a.Run, a.Gated[key], big)
+	if err == nil {
+		own.sequels = a.sequels
+		newJudge(own, found).check(key)
+	}
+	return err
 }
 
 // ref is an operation of a session, or an entry of a dump.

@@ -47,9 +47,9 @@ type Run struct {
 	// own copy caught up. A write is due there as usual, but such a read does not show that the
 	// node holds it. It may be empty.
 	Detours [][]Span
-	// Gated gives, by node, the spans in which a keeper lacked a due write and refused only its key.
-	// A read of another key then does not show that it holds the write. It may be empty.
-	Gated [][]Span
+	// Gated gives, by key and node, the spans in which a keeper lacked a due write of that key and refused it.
+	// A read of another key then does not show that it holds that key's writes. It may be empty.
+	Gated map[uint32][][]Span
 
 	Limits Limits
 }

@@ -35,7 +35,7 @@ type timeline struct {
 	clockUntil time.Duration
 	hasCaches  bool
 	detours    [][]Span // see Run
-	gated      [][]Span // likewise
+	gated      [][]Span // those of one key, which alone is judged by this timeline
 	hindrances
 }
 
@@ -76,12 +76,12 @@ type place struct {
 	firstAnswer time.Duration // the earliest answer to a command sent in this era
 }
 
-func newTimeline(run *Run, limits Limits) (*timeline, error) {
+func newTimeline(run *Run, limits Limits, gated [][]Span) (*timeline, error) {
 	changes, err := completeChanges(run)
 	if err != nil {
 		return nil, err
 	}
-	t := &timeline{limits: limits, clockUntil: never, detours: run.Detours, gated: run.Gated, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
+	t := &timeline{limits: limits, clockUntil: never, detours: run.Detours, gated: gated, hindrances: newHindrances(run.Hindered), starts: make([][]time.Duration, len(run.Nodes))}
 	t.cutEras(run, changes)
 	for _, s := range run.Starts {
 		t.noteStart(s)

@@ -31,3 +31,10 @@ A model-run tester of merges moved a cache that had just written 2 MB (`cases/jo
 A round now doubles from 8 to 128 KiB while it is answered within 200 ms, and halves otherwise. The test is `TestACacheGivesItsIslandMegabytesInSeconds`.
 
 **Cost.** A cache can send up to 640 KiB/s for some seconds. One whose writes take over 200 ms stays at the old pace, so with a megabyte to give it still takes over 30 s.
+
+## Long and thin links
+
+With a round trip of 300 ms, every round looked like a queue, so 27 of 70 values of 30 kB had yet to cross after 30 s. A round is now judged against the quickest one so far, and all 70 cross (`TestACacheBringsMegabytesOverALongLink`).
+
+No pace helps on a link that is too thin. So 20 s after it has listed its keys, a cache that has not given them all refuses listings, and each read that it would have to mend. A key is served again once it has crossed.
+The count ends only when all have been given, so a new epoch does not prolong it (`TestACacheRefusesWhatItsLinkIsTooThinToBring`, at 0.4 Mbit/s). Both tests fail without their fixes.

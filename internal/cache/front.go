@@ -405,6 +405,9 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 	if res.Fate == order.Saved && f.debt.bars(j, res) {
 		res = refusal(BelowFloor)
 	}
+	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, res)) {
+		res = refusal(OnItsWay)
+	}
 	if res.Fate == order.Saved && !f.Direct() {
 		f.addSeen(seen)
 		if j.editsHistory() {

@@ -68,34 +68,6 @@ func (b bench) longestRefusal(node, key string, d time.Duration) (longest time.D
 	return longest
 }
 
-// In the control the cache's new island is near.
-func TestOpenACacheBringsMegabytesOverALongLink(t *testing.T) {
-	withControl(t, largeSites, idle(), func(b bench, long bool) (bool, string) {
-		if long {
-			b.Do("{do: link, name: ab, rtt: 300ms}")
-		}
-		var ops []record.Op
-		for i := range 70 {
-			ops = append(ops, plainSet(fmt.Sprint("photo", i), strings.Repeat("v", 30000)))
-		}
-		b.carryOver(func() {
-			for part := range slices.Chunk(ops, 10) {
-				b.tryAll("a-7", part...)
-			}
-		})
-		b.Run(mergeLimit - 5*time.Second) // so 30 s since the island has settled
-		differ := 0
-		for _, op := range ops {
-			if shown := b.values(b.Machine("a-7"), string(op.Key)); !slices.Equal(shown, b.values(b.Machine("b-0"), string(op.Key))) {
-				differ++
-			}
-		}
-		b.Mend()
-		b.Run(30 * time.Second)
-		return differ > 0, fmt.Sprintf("the cache and its keeper differ in %d of %d keys", differ, len(ops))
-	})
-}
-
 // In the control one of them restarts.
 func TestOpenTheKeepersOfALargeSiteRestartTogether(t *testing.T) {
 	mesh := strings.Replace(strings.Replace(largeSites, "nodes: 8", "nodes: 40", 1), "mbit: 200", "mbit: 100", 1)

@@ -10,6 +10,8 @@
 | 412000189 | All four nodes restart several times, beside link faults | A keeper would read without a write of 10 s before |
 | 412101498 | A break, in which the other side saves a write after 1.25 s | A keeper would read without it 2 s later |
 
+**Since traced.** The last four are in [short key lists](key-list-left-out-a-key.md) and [brief meetings](old-reads-after-a-brief-meeting.md).
+
 **A guess at the first.** The opening lists the hung host's unsynced batch as taken over, so its answers count, but the new host does not wait for a holder with a failed disk.
 
 **Test.** `TestOpenSeedsWithWrongAnswers` has them as expected failures. A seed's timing does not outlast changes to the product, so each still needs a script.

@@ -224,6 +224,7 @@ func (w *World) noteThrough(r netmodel.Route) {
 	w.meeting[pair] = true
 	from, to := w.machines[r.From], w.machines[r.To]
 	var fromSaid, toSaid *view.Advert // when they were first linked
+	var crossing bool
 	var look func()
 	look = func() {
 		linked := w.linked(from, to)
@@ -238,6 +239,11 @@ func (w *World) noteThrough(r netmodel.Route) {
 			w.joinParts(func(a, b int) bool { return pair == [2]int{min(a, b), max(a, b)} })
 		default:
 			if linked {
+				// Records can cross from now on, so who held what before must not be judged by the phase's end.
+				if !crossing && (from.heard(toSaid) || to.heard(fromSaid)) {
+					crossing = true
+					w.beginPhase(w.phase().islands, parts)
+				}
 				w.noteWord(r.From, to, toSaid)
 				w.noteWord(r.To, from, fromSaid)
 			}
@@ -282,6 +288,17 @@ func (w *World) noteWord(node int, far *Machine, said *view.Advert) {
 		for _, other := range w.machines {
 			if gaps := w.gaps[m.index][other.index]; together(parts, far.index, other.index) && m.Node.Sees(other.ID) != nil {
 				gaps[len(gaps)-1].heardAt = cmp.Or(gaps[len(gaps)-1].heardAt, w.now)
+			}
+		}
+	}
+}
+
+// noteWordLost begins a node's count anew if its view has lost the others again before the break has ended.
+func (m *Machine) noteWordLost() {
+	for other, gaps := range m.w.gaps[m.index] {
+		if n := len(gaps) - 1; n >= 0 && gaps[n].to == forever && gaps[n].heardAt != 0 && m.Node.Sees(m.w.machines[other].ID) == nil {
+			if g := &gaps[n]; !g.realBy(m.w.now) {
+				g.heardAt, g.realAt = 0, m.w.now+lease
 			}
 		}
 	}

@@ -236,6 +236,7 @@ func (m *Machine) step(p *process) {
 	}
 	m.noteRole()
 	m.noteParting()
+	m.noteWordLost()
 	m.checkGrowth()
 	m.checkCopy()
 	if p.spins++; wait > 0 {

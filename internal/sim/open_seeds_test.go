@@ -10,7 +10,7 @@ func TestOpenSeedsWithWrongAnswers(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	for _, seed := range []uint64{411800587, 411801464, 411801690, 412000189, 412101498} {
+	for _, seed := range []uint64{411800587} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runSeed(seed, (*storm).strains)

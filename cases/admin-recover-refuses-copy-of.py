@@ -20,7 +20,8 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     for node in (a, b):
         node.stop()
     for node in (a, b):
-        os.remove(os.path.join(node.dir, "meta"))  # damage of unknown extent
+        for name in "meta", "meta.spare":  # damage of unknown extent
+            os.remove(os.path.join(node.dir, name))
         node.start()
     time.sleep(4)
     if "STALE" not in (answer := str(a.once("GET", "beds"))):

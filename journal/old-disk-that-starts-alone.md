@@ -22,5 +22,4 @@ It now saves them, and a cache saves what is due. `TestAWitnessThatRestartsStill
 
 `cases/disk-old-copy-no-witness.py` is an expected failure. After a snapshot is rolled back, the keeper has the same disk and gets the same packets as one that stopped when the snapshot was taken. That one must serve.
 
-A plain copy could be told apart, and that was not built. `meta` would hold its own birth time, and a start that finds another would count as damage that lasts until a whole host or every known node is in reach.
-It would miss snapshots, copies over the old files and file systems with no birth times, and would stop any folder that was honestly moved during a split.
+A plain copy is now told apart, and that case holds: see `spare-meta-and-several-faults.md`.

@@ -183,9 +183,13 @@ func firstFrame(payload []byte) []byte {
 
 func TestFormatAndVersion(t *testing.T) {
 	for version := range byte(8) {
-		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04metablob")))).ReadMeta()
-		if known := version >= 3 && version <= 6; known && (err != nil || string(meta) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
-			t.Errorf("version %d: %q, %v", version, meta, err)
+		birth := ""
+		if version >= 6 {
+			birth = "\x00"
+		}
+		meta, err := folderOn(put(t, "meta", firstFrame([]byte("atoll"+string(version)+"\x04mesh\x04node\x04meta"+birth+"blob")))).ReadMeta()
+		if known := version >= 3 && version <= 6; known && (err != nil || string(meta.Body) != "blob") || !known && !errors.Is(err, disk.ErrVersion) {
+			t.Errorf("version %d: %q, %v", version, meta.Body, err)
 		}
 	}
 	if _, err := folderOn(put(t, "meta", firstFrame([]byte("atoll\x07")))).ReadMeta(); !errors.Is(err, disk.ErrVersion) {

@@ -11,18 +11,19 @@ import (
 // A Kind is a sort of file.
 type Kind string
 
-// Files of every kind but Meta are numbered from 1. Checkpoint n holds all
+// Files of every kind but Meta and Spare are numbered from 1. Checkpoint n holds all
 // that the logs before log n do, apart from the tail. History n was begun for
 // checkpoint n, and later checkpoints add to it.
 const (
 	Meta       Kind = "meta"
+	Spare      Kind = "meta.spare"
 	Log        Kind = "log"
 	Parcel     Kind = "parcel"
 	Checkpoint Kind = "checkpoint"
 	History    Kind = "history"
 )
 
-var kinds = []Kind{Meta, Log, Parcel, Checkpoint, History}
+var kinds = []Kind{Meta, Spare, Log, Parcel, Checkpoint, History}
 
 // A Name names one file.
 type Name struct {
@@ -31,8 +32,8 @@ type Name struct {
 }
 
 func (n Name) String() string {
-	if n.Kind == Meta {
-		return string(Meta)
+	if n.Kind == Meta || n.Kind == Spare {
+		return string(n.Kind)
 	}
 	return fmt.Sprintf("%s-%010d", n.Kind, n.Number)
 }
@@ -111,32 +112,6 @@ func (f Folder) write(name Name, fill func(File) error) error {
 func writeAt(file File, b []byte, at int64) error {
 	_, err := file.WriteAt(b, at)
 	return err
-}
-
-// WriteMeta replaces the meta file, atomically and durably.
-func (f Folder) WriteMeta(meta []byte) error {
-	return f.write(Name{Kind: Meta}, func(file File) error {
-		return writeAt(file, f.header(string(Meta), meta, 0), 0)
-	})
-}
-
-// ReadMeta returns what WriteMeta was last given.
-func (f Folder) ReadMeta() (meta []byte, err error) {
-	err = f.read(string(Meta), func(r *frameReader) (err error) {
-		meta, err = f.readHeader(r, string(Meta))
-		return err
-	})
-	return meta, err
-}
-
-// MetaVersion is the format of the meta file, or 0 if it cannot be read.
-func (f Folder) MetaVersion() (version uint64) {
-	_ = f.read(string(Meta), func(r *frameReader) error {
-		_, err := f.readHeader(r, string(Meta))
-		version = r.version
-		return err
-	})
-	return version
 }
 
 // SetAside keeps a damaged file for an operator, in place of the last damaged

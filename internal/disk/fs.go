@@ -19,6 +19,9 @@ type FS interface {
 	List() ([]string, error)
 	// Stat describes the file that a start would find under a name.
 	Stat(name string) (Info, error)
+	// Born is when a file was made, in hundredths of a second since 1970, or 0 if the file system does not say.
+	// A rename keeps that time, and a copy gets its own.
+	Born(name string) uint64
 	Rename(from, to string) error
 	Remove(name string) error
 	SyncDir() error

@@ -167,9 +167,15 @@ func (h *HistoryFile) Mend() error {
 	return err
 }
 
-func (h *HistoryFile) rewrite(patch *patched) error {
-	if err := writeAt(h.out.file, patch.bytes, patch.at); err != nil {
-		return err
+// rewrite writes whole sectors, since a disk cannot change part of one that it cannot read.
+func (h *HistoryFile) rewrite(mended *patched) error {
+	for _, p := range mended.patches {
+		from, to := p.at/sectorBytes*sectorBytes, p.at+int64(len(p.bytes))
+		sectors := make([]byte, min((to+sectorBytes-1)/sectorBytes*sectorBytes, h.end)-from)
+		readOrZeros(mended, sectors, from)
+		if err := writeAt(h.out.file, sectors, from); err != nil {
+			return err
+		}
 	}
 	return h.out.file.Sync()
 }

@@ -20,6 +20,19 @@ type Inventory struct {
 	files map[Name]*Info // a new pointer for each change
 	// unopened are files that the file system would not open. No start needs them, and they may yet hold data.
 	unopened []string
+	// spareWhole is set while the last write of the spare is known to have ended well.
+	spareWhole bool
+}
+
+// setSpareWhole returns the earlier setting.
+func (v *Inventory) setSpareWhole(whole bool) (was bool) {
+	if v == nil {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	was, v.spareWhole = v.spareWhole, whole
+	return was
 }
 
 func (v *Inventory) noteUnopened(name string) {
@@ -77,6 +90,9 @@ func (v *Inventory) forget(name Name) {
 }
 
 func (v *Inventory) get(name Name) *Info {
+	if v == nil {
+		return nil
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.files[name]

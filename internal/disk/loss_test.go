@@ -71,8 +71,8 @@ func TestAFolderThatTookOursPlaceIsLeftAlone(t *testing.T) {
 		if err := ours.WriteMeta([]byte("ours")); !errors.Is(err, disk.ErrLost) {
 			t.Errorf("a write gave %v", err)
 		}
-		if meta, err := theirs.ReadMeta(); string(meta) != "theirs" {
-			t.Fatalf("their meta is %q: %v", meta, err)
+		if meta, err := theirs.ReadMeta(); string(meta.Body) != "theirs" {
+			t.Fatalf("their meta is %q: %v", meta.Body, err)
 		}
 		_ = fs.Close() // the other node stops
 	}

@@ -149,6 +149,14 @@ func (o *osFS) path(name string) string { return o.dir + "/" + name }
 
 func (o *osFS) Stat(name string) (Info, error) { return stat(unix.AT_FDCWD, o.path(name)) }
 
+func (o *osFS) Born(name string) uint64 {
+	var x unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, o.path(name), 0, unix.STATX_BTIME, &x); err != nil || x.Mask&unix.STATX_BTIME == 0 {
+		return 0 // a fault of the file shows when it is read or written
+	}
+	return uint64(x.Btime.Sec)*100 + uint64(x.Btime.Nsec)/1e7
+}
+
 func (o *osFS) Create(name string) (File, error) {
 	// A log is read back after each sync, which should not update its inode.
 	const flags = os.O_RDWR | os.O_CREATE | os.O_TRUNC
@@ -268,6 +276,8 @@ func (p peekFS) Open(name string) (File, error) {
 	return osFile{File: f}, err
 }
 
+func (peekFS) Born(string) uint64 { return 0 }
+
 // SpaceOf measures a real folder.
 func SpaceOf(dir string) (s Space, err error) {
 	entries, err := os.ReadDir(dir)
@@ -287,7 +297,7 @@ func SpaceOf(dir string) (s Space, err error) {
 			count = &s.Free
 		case ours && name.Kind == Checkpoint && s.Checkpoint == 0:
 			count = &s.Checkpoint
-		case entry.Name() != Parcel.draft() && (!ours || name.Kind == History || name.Kind == Meta):
+		case entry.Name() != Parcel.draft() && (!ours || name.Kind == History || name.Kind == Meta || name.Kind == Spare):
 			continue
 		}
 		info, err := stat(unix.AT_FDCWD, filepath.Join(dir, entry.Name()))

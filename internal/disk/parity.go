@@ -63,53 +63,110 @@ func readOrZeros(file io.ReaderAt, b []byte, at int64) (gaps bool) {
 	return gaps
 }
 
-// A patched file has other bytes from an offset on, and zeros where it cannot be read.
+// A patched file has other bytes in some places, and zeros where it cannot be read.
 type patched struct {
-	file  io.ReaderAt
+	file    io.ReaderAt
+	patches []patch
+	gaps    bool // a read has failed
+}
+
+type patch struct {
 	at    int64
 	bytes []byte
-	gaps  bool // a read has failed
 }
 
 func (f *patched) ReadAt(b []byte, at int64) (int, error) {
 	f.gaps = readOrZeros(f.file, b, at) || f.gaps
-	if from := max(at, f.at); from < min(at+int64(len(b)), f.at+int64(len(f.bytes))) {
-		copy(b[from-at:], f.bytes[from-f.at:])
+	for _, p := range f.patches {
+		if from := max(at, p.at); from < min(at+int64(len(b)), p.at+int64(len(p.bytes))) {
+			copy(b[from-at:], p.bytes[from-p.at:])
+		}
 	}
 	return len(b), nil
 }
 
 // mend returns the first size bytes of a file as they were written, or nil if too much of it is bad.
-// The parity says what the wrong bytes should be, and the frames' checksums say which piece they are in.
+// The parity says what the wrong bytes should be, and each frame's checksum says which of them are its own.
+// So it mends any number of faults that lie at different places within their pieces.
 func (p parity) mend(file io.ReaderAt, size int64, salt uint32) *patched {
-	badAt, badEnd := firstBadFrame(file, size, salt, 0, size)
-	if badAt == badEnd { // a read failed on its way to bytes that do not count, or only once
-		return &patched{file: file}
-	}
+	mended := &patched{file: file}
 	wrong := parityOf(file, size)
 	wrong.add(p, 0)
-	for at := badAt; at < badEnd; at += parityBytes / 2 {
-		try := &patched{file: file, at: at, bytes: make([]byte, min(size-at, parityBytes))}
-		readOrZeros(file, try.bytes, at)
-		for i := range try.bytes {
-			try.bytes[i] ^= wrong[(at+int64(i))%parityBytes]
+	for at, end := firstBadFrame(file, size, salt, 0); at != end; at, end = firstBadFrame(mended, size, salt, at) {
+		found, ok := wrong.mendFrame(mended, size, salt, at, end)
+		if !ok {
+			return nil
 		}
-		if from, to := firstBadFrame(try, size, salt, badAt, at+int64(len(try.bytes))); from == to {
-			return try
-		}
+		before := make([]byte, len(found.bytes))
+		readOrZeros(mended, before, found.at)
+		wrong.add(before, found.at)
+		wrong.add(found.bytes, found.at)
+		mended.patches = append(mended.patches, found)
 	}
-	return nil
+	return mended
 }
 
-// firstBadFrame checks the frames that start between two offsets. The span that it gives is
-// empty if all are good, and is only the start of a frame whose head is bad.
-func firstBadFrame(file io.ReaderAt, size int64, salt uint32, from, to int64) (at, end int64) {
-	r := &frameReader{file: &patched{file: file}, in: bufio.NewReader(nil), size: size}
-	for r.seek(from); r.at < to; {
-		if at, r.salt = r.at, salt; at == 0 {
-			r.salt = 0
+// mendFrame looks for the run of wrong bytes that makes a bad frame good. It tries the longest first, since most files have one fault.
+func (wrong parity) mendFrame(file io.ReaderAt, size int64, salt uint32, at, end int64) (patch, bool) {
+	cells, width := wrong.cells()
+	start := func(i int) int64 { return int64(i/len(cells))*parityBytes + cells[i%len(cells)] } // over all the file's pieces
+	for count := len(cells); count > 0; count-- {
+		for i := int(at/parityBytes) * len(cells); start(i) < max(end, at+headBytes); i++ {
+			from, to := max(start(i), at), min(start(i+count-1)+width, size)
+			if start(i)+width <= at || from >= to {
+				continue
+			}
+			try := patch{from, make([]byte, to-from)}
+			readOrZeros(file, try.bytes, from)
+			for j := range try.bytes {
+				try.bytes[j] ^= wrong[(from+int64(j))%parityBytes]
+			}
+			r := readFrames(&patched{file: file, patches: []patch{try}}, size)
+			if r.check(at, salt) == nil && from < r.at {
+				return patch{from, try.bytes[:min(to, r.at)-from]}, true
+			}
 		}
-		if _, err := r.need(); err != nil {
+	}
+	return patch{}, false
+}
+
+// maxCells bounds the search, which tries each run of cells.
+const maxCells = 16
+
+// cells gives the offsets of the parts of a parity that are not blank, as narrow as maxCells allows.
+func (p parity) cells() (cells []int64, width int64) {
+	for width = 1; ; width *= 2 {
+		cells = cells[:0]
+		for at := int64(0); at < int64(len(p)) && len(cells) <= maxCells; at += width {
+			if !blank(p[at:min(at+width, int64(len(p)))]) {
+				cells = append(cells, at)
+			}
+		}
+		if len(cells) <= maxCells {
+			return cells, width
+		}
+	}
+}
+
+func readFrames(file io.ReaderAt, size int64) *frameReader {
+	return &frameReader{file: &patched{file: file}, in: bufio.NewReader(nil), size: size}
+}
+
+// check reads the frame at an offset, of a file with that salt.
+func (r *frameReader) check(at int64, salt uint32) error {
+	if r.salt = salt; at == 0 {
+		r.salt = 0
+	}
+	r.seek(at)
+	_, err := r.need()
+	return err
+}
+
+// firstBadFrame checks the frames from an offset on. The span that it gives is
+// empty if all are good, and is only the start of a frame whose head is bad.
+func firstBadFrame(file io.ReaderAt, size int64, salt uint32, at int64) (start, end int64) {
+	for r := readFrames(file, size); at < size; at = r.at {
+		if r.check(at, salt) != nil {
 			return at, max(r.at, at+1)
 		}
 	}

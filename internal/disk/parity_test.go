@@ -164,3 +164,30 @@ func TestASectorThatCannotBeReadCostsALogOnlyItsOwnFrames(t *testing.T) {
 		}
 	}
 }
+
+// spoilApart makes faults of up to a sector, no two of which lie at one place within their pieces of 64 KiB.
+func spoilApart(random *rand.Rand, fs *memfs.FS, name string, size, faults int) {
+	const sector, piece = 4 << 10, 64 << 10
+	// The frames of noise that these fall in differ, as do those of a real file.
+	for i, place := range random.Perm(piece / sector)[:faults] {
+		at := []int{2, 4, 6}[i]*piece + place*sector
+		if length := 1 << random.IntN(13); at+sector <= size {
+			spoilRun(random, fs, name, at+random.IntN(sector-length+1), length)
+		}
+	}
+}
+
+func TestSeveralFaultsInAParcelAreMended(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 5))
+	pieces := noise(random)
+	pieces[2] = pieces[2][:200<<10]
+	pieces = append(pieces, pieces[1], pieces[3])
+	whole := wholeParcel(t, pieces)
+	for try := range 100 {
+		fs := whole.Clone()
+		spoilApart(random, fs, parcelName.String(), int(disk.FramesEnd(whole.Used())), 2+try%2)
+		if p, chunks, err := readParcel(fs); err != nil || !p.Mended || !same(chunks, pieces) {
+			t.Fatalf("try %d: %v; mended: %v", try, err, p.Mended)
+		}
+	}
+}

@@ -19,7 +19,7 @@ const (
 	unbounded
 	// bounded damage took no more than the ledger's held.
 	bounded
-	// unsealed damage took that, and perhaps a last frame whose seal a power cut had taken.
+	// unsealed damage took that, and perhaps a last frame whose seal a power cut had taken, or all that came after the folder was copied.
 	unsealed
 )
 
@@ -71,6 +71,13 @@ func (p *replay) assess(l *ledger) {
 		l.damage = bounded
 	}
 	l.held = fromFirst(named.Union(p.ledger.held))
+}
+
+// doubtEnd notes that the copy may lack later records, which no file names.
+func (l *ledger) doubtEnd() {
+	if l.damage != unbounded {
+		l.damage = unsealed
+	}
 }
 
 // fromFirst is f with all earlier records of its origins.

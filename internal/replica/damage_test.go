@@ -29,7 +29,7 @@ func fullFolder(t *testing.T, h history) *memfs.FS {
 	g.AddParcel(g.now, h.parcel(70, 75))
 	g.wait(0)
 	newRig(t, fs, h, 0).addAll(h[75:])
-	want := []string{"checkpoint-0000000002", "history-0000000002", "log-0000000002", "log-0000000003", "meta", "parcel-0000000001"}
+	want := []string{"checkpoint-0000000002", "history-0000000002", "log-0000000002", "log-0000000003", "meta", "meta.spare", "parcel-0000000001"}
 	if names, _ := fs.List(); !slices.Equal(names, want) {
 		t.Fatalf("files are %v", names)
 	}
@@ -67,6 +67,14 @@ func TestDamageIsNoticedAndRepaired(t *testing.T) {
 func checkRepair(t *testing.T, fs *memfs.FS, h history, name string, sound []byte) {
 	g := newRig(t, fs, h, 0)
 	standIn := g.wantExactOrStandIn()
+	if strings.HasPrefix(name, "meta") {
+		g.wantHeld(h.records())
+		g.wait(time.Second)
+		if mended, err := g.folder.ReadMeta(); g.Damaged() || string(g.Meta()) != "meta" || err != nil || mended.Alone {
+			t.Fatalf("one bad meta file gave %q, damaged %v; then %+v, %v", g.Meta(), g.Damaged(), mended, err)
+		}
+		return
+	}
 	if !g.Damaged() { // it hit a log's seal
 		g.wantHeld(h.records())
 		if string(g.Meta()) != "meta" || !strings.HasPrefix(name, "log") {
@@ -126,9 +134,11 @@ func TestABadLogFrameCostsNoParcelThatRequiresIt(t *testing.T) {
 
 func TestMissingFileIsDamage(t *testing.T) {
 	h := newHistory(1, 80)
-	for _, name := range []string{"meta", "checkpoint-0000000002", "history-0000000002", "log-0000000002", "log-0000000003", "parcel-0000000001"} {
+	for _, name := range []string{"meta meta.spare", "checkpoint-0000000002", "history-0000000002", "log-0000000002", "log-0000000003", "parcel-0000000001"} {
 		fs := fullFolder(t, h)
-		_ = fs.Remove(name)
+		for file := range strings.FieldsSeq(name) {
+			_ = fs.Remove(file)
+		}
 		g := newRig(t, fs, h, 0)
 		if g.wantHeld(g.Held()); !g.Damaged() {
 			t.Errorf("%s was not missed", name)
@@ -208,7 +218,7 @@ func TestACopyIsRegainedOnlyIfItKnowsWhatItLost(t *testing.T) {
 		"a cut to nothing":               {func(fs *memfs.FS) { _ = fs.Truncate(log, 0) }, false},
 		"the whole log":                  {func(fs *memfs.FS) { overwrite(fs, 0, len(fs.Bytes(log))) }, false},
 		"no log":                         {func(fs *memfs.FS) { fs.Unlink(log) }, false},
-		"no ledger":                      {func(fs *memfs.FS) { fs.Unlink("meta") }, false},
+		"no ledger":                      {func(fs *memfs.FS) { fs.Unlink("meta"); fs.Unlink("meta.spare") }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t, memfs.New(1), h, 0)
@@ -363,7 +373,7 @@ func (f unopenable) Open(name string) (disk.File, error) {
 
 func TestFilesThatCannotBeOpenedAreDamageAndAreKept(t *testing.T) {
 	h := newHistory(1, 80)
-	for _, names := range [][]string{{"meta"}, {"checkpoint-0000000002"}, {"history-0000000002"}, {"parcel-0000000001"}, {"log-0000000002", "log-0000000003"}} {
+	for _, names := range [][]string{{"meta", "meta.spare"}, {"checkpoint-0000000002"}, {"history-0000000002"}, {"parcel-0000000001"}, {"log-0000000002", "log-0000000003"}} {
 		fs := fullFolder(t, h)
 		nothing := func(*Replica) error { return nil }
 		if _, err := Offline(Config{FS: unopenable{fs, names, syscall.EACCES}, Mesh: "mesh", Node: "node"}, nothing); !errors.Is(err, syscall.EACCES) {

@@ -46,7 +46,7 @@ func TestDropFreesTheDiskAndLeavesTheOldStore(t *testing.T) {
 	g.wantHeld(nil)
 	g.wait(time.Second)
 	g.wantStore(old, h.records())
-	if names, _ := g.fs.List(); !slices.Equal(names, []string{"log-0000000005", "meta"}) {
+	if names, _ := g.fs.List(); !slices.Equal(names, []string{"log-0000000005", "meta", "meta.spare"}) {
 		t.Fatalf("files are %v", names)
 	}
 }

@@ -26,11 +26,7 @@ func (l ledger) encode(blob []byte) []byte {
 	return append(wire.AppendBool(append(l.held.Append(b), byte(l.damage)), l.rotten), blob...)
 }
 
-func readLedger(folder disk.Folder) (l ledger, blob []byte, err error) {
-	body, err := folder.ReadMeta()
-	if err != nil {
-		return ledger{}, nil, err
-	}
+func parseLedger(body []byte) (l ledger, blob []byte, err error) {
 	r := wire.NewReader(body)
 	l, blob = ledger{r.Uint(), r.Uint(), r.Uint(), frontier.Read(r), damage(r.Byte()), r.Bool()}, r.Rest()
 	if r.Err() != nil {

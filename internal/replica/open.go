@@ -59,19 +59,20 @@ func (r *Replica) open() error {
 	if err != nil {
 		return err
 	}
-	metaLost, err := r.openMeta(files)
+	meta, metaLost, err := r.openMeta(files)
 	if err != nil {
 		return err
 	}
 	p, err := replayInBothOrders(replayPlan{folder: r.folder, ledger: r.files.ledger, files: r.files.ledger.current(files), maxBytes: r.cfg.MaxBytes,
-		keepsOrphans: r.cfg.KeepsOrphans && r.folder.MetaVersion() >= firstWithReminders})
+		hasNotes: meta.Version >= firstWithReminders, keepsOrphans: r.cfg.KeepsOrphans && meta.Version >= firstWithReminders})
 	if err != nil {
 		return err
 	}
 	if metaLost != nil {
 		p.faults, p.endLost = append(p.faults, metaLost), true
-		if len(files) > 1 { // else the folder would look new
+		if len(files) > len(files[disk.Meta])+len(files[disk.Spare]) { // else the folder would look new
 			_ = r.folder.SetAside(disk.Name{Kind: disk.Meta}) // failing that, it is overwritten
+			_ = r.folder.SetAside(disk.Name{Kind: disk.Spare})
 		}
 	}
 	r.adopt(p, files)
@@ -89,6 +90,13 @@ func (r *Replica) open() error {
 		first := max(p.checkpoint, f.ledger.firstLog)
 		_ = r.folder.Sweep(first, f.ledger.firstParcel, r.history.first(first), nil)
 	}
+	if meta.Copied {
+		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")
+		f.ledger.doubtEnd()
+	}
+	if meta.Copied || meta.Alone {
+		f.metaVersion = 1
+	}
 	if p.stoodIn != nil {
 		r.cfg.Log.Warn("a stand-in names what the checkpoint shows of the lost records", "records", p.stoodIn)
 	}
@@ -97,17 +105,17 @@ func (r *Replica) open() error {
 }
 
 // openMeta reads the meta file, or writes it in an empty folder.
-func (r *Replica) openMeta(files map[disk.Kind][]uint64) (lost, err error) {
-	switch {
-	case len(files) == 0:
-		return nil, r.folder.WriteMeta(ledger{}.encode(nil))
-	case len(files[disk.Meta]) == 0:
-		return errors.New("the meta file is missing"), nil
+func (r *Replica) openMeta(files map[disk.Kind][]uint64) (meta disk.MetaFile, lost, err error) {
+	if len(files) == 0 {
+		return disk.MetaFile{Version: disk.Version}, nil, r.folder.WriteMeta(ledger{}.encode(nil))
 	}
-	if r.files.ledger, r.files.meta, err = readLedger(r.folder); errors.Is(err, disk.ErrDamaged) {
-		return err, nil
+	if meta, err = r.folder.ReadMeta(); err == nil {
+		r.files.ledger, r.files.meta, err = parseLedger(meta.Body)
 	}
-	return nil, err
+	if errors.Is(err, disk.ErrDamaged) {
+		return meta, err, nil
+	}
+	return meta, nil, err
 }
 
 func (r *Replica) adopt(p *replay, files map[disk.Kind][]uint64) {

@@ -50,6 +50,7 @@ type replayPlan struct {
 	ledger ledger
 	files  map[disk.Kind][]uint64
 
+	hasNotes       bool // the logs say what a bad frame held
 	keepsOrphans   bool
 	maxBytes       int64
 	parcelsFirstAt int // a frame's number, or 0
@@ -182,7 +183,7 @@ func (p *replay) readLogs() error {
 		}
 		p.holes = p.holes || err != nil
 		if name.Number >= p.ledger.lastLog { // or else the ledger was saved after this log's end
-			p.endLost = p.endLost || errors.Is(err, disk.ErrEndLost) || err != nil && p.folder.MetaVersion() < firstWithReminders
+			p.endLost = p.endLost || errors.Is(err, disk.ErrEndLost) || err != nil && !p.hasNotes
 			p.endUnsealed = p.endUnsealed || errors.Is(err, disk.ErrEndUnsealed)
 		}
 	}

@@ -248,7 +248,7 @@ func TestCheckpointsBoundTheFolderAndKeepTheTail(t *testing.T) {
 		if strings.HasPrefix(names[0], "checkpoint") { // this disk counts the hole in it, and half is in that sum
 			history += disk.GapBytes / 2
 		}
-		if len(names) > 4 || g.fs.Used()-history > 24<<10 {
+		if len(names) > 5 || g.fs.Used()-history > 24<<10 {
 			t.Fatalf("after %d batches: %d bytes in %v", i, g.fs.Used(), names)
 		}
 	}

@@ -58,8 +58,8 @@ func TestALostKeeperIsReplacedAndItsReplacementStepsDown(t *testing.T) {
 		names, _ := disk.List()
 		// A checkpoint or a parcel is compressed, and would hide the marker.
 		packed := slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(name, "meta") && !strings.Contains(name, "log") })
-		if len(names) > 2 || packed || disk.Durable([]byte(marker)) {
-			b.t.Errorf("the former keeper has more than its meta file and an empty log: %v", names)
+		if len(names) > 3 || packed || disk.Durable([]byte(marker)) {
+			b.t.Errorf("the former keeper has more than its meta files and an empty log: %v", names)
 		}
 	})
 }

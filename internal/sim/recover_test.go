@@ -69,6 +69,7 @@ func TestRecoveringOneDamagedCopyKeepsWhatAnyOfThemHas(t *testing.T) {
 		m := b.Machine("a-2")
 		b.Kill(m, true)
 		b.LoseFile(m, "meta")
+		b.LoseFile(m, "meta.spare")
 		b.recover(m)
 		b.awaitValues("beds7", "12")
 		b.awaitValues("beds8", "-")

@@ -177,3 +177,6 @@ func (f *FS) SyncDir() error {
 
 // Close implements disk.FS. There is no lock to release.
 func (f *FS) Close() error { return nil }
+
+// Born gives no time, so a Clone is like a snapshot.
+func (f *FS) Born(string) uint64 { return 0 }

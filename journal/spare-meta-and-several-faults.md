@@ -35,4 +35,4 @@ Now each bad frame tries every run of the pattern's parts, up to 16 of them, and
 
 The change time would also catch a copy over the existing files, but `chown -R` changes it, and service managers run that at a start. Since `meta` is replaced once in each run, a copy from an earlier run is caught even then.
 
-**Left:** a snapshot has the same disk and packets as a node that stopped then, which must serve. **Cost:** a mesh whose keepers were all moved by copying waits for its absent nodes, or for `atoll forget`.
+**Left:** a snapshot has the same disk and packets as a node that stopped then, which must serve. **Cost:** a mesh whose keepers were all moved by copying waits for its absent nodes, or for `atoll recover`.

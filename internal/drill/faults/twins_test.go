@@ -41,6 +41,9 @@ func TestCopiedFoldersMeetTheirMesh(t *testing.T) {
 			m := startKeepers(t, c.nodes)
 			m.each((*node).kill)
 			copies := m[:2].copyFolders()
+			for i, clone := range copies { // a cloned machine has the very files, and cannot tell that it is a copy
+				clone.dir, m[i].dir = m[i].dir, clone.dir
+			}
 			c.seed(m, copies)
 			sides := []mesh{copies, m}
 			if c.younger {
@@ -72,4 +75,28 @@ func TestCopiedFoldersMeetTheirMesh(t *testing.T) {
 			append(m, copies...).each(func(n *node) { n.awaitValues("k", "second", "first") })
 		})
 	}
+}
+
+func TestCopiedFoldersServeNothingOldWhileANodeIsAbsent(t *testing.T) {
+	t.Parallel()
+	m := startKeepers(t, 3)
+	m[0].save("beds", "12")
+	m.each((*node).kill)
+	copies := m[:2].copyFolders()
+	m.start()[0].save("beds", "9")
+	m.each((*node).kill)
+
+	copies.each(func(n *node) { n.start() })
+	copies[1].save("cots", "4")
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if value, err := copies[0].dial().Get(t.Context(), "beds").Result(); err == nil {
+			t.Fatalf("an old copy gives %s", value)
+		}
+	}
+
+	// The operator says that the third node will not return.
+	copies[0].kill()
+	must(t, copies[0].command("recover").Run())
+	copies[0].start()
+	copies.each(func(n *node) { n.awaitValues("beds", "12") })
 }

@@ -111,17 +111,6 @@ func (o *Opening) Inherited() (all frontier.Frontier) {
 	return all
 }
 
-// Common is the part of Inherited that each parent had, of those that had anything.
-func (o *Opening) Common() frontier.Frontier {
-	common := o.Inherited()
-	for i := range o.Parents {
-		if position := o.Parents[i].Position(); len(position) > 0 {
-			common = common.Intersect(position)
-		}
-	}
-	return common
-}
-
 // Hosted is the part of Inherited from epochs that had their host to the end.
 func (o *Opening) Hosted() (all frontier.Frontier) {
 	for _, p := range o.Parents {

@@ -25,10 +25,8 @@ func (b *Barrier) Unmerged(held frontier.Frontier) frontier.Frontier {
 	return records.Minus(held)
 }
 
-// Awaits reports whether a member has a record, or had it until a break that is not yet a real split.
-func (b *Barrier) Awaits(d frontier.Dot) bool {
-	return b.reach.Has(d) || b.named.Has(d) && !b.waived.Has(d)
-}
+// InIsland is the records that members have, or had until a break that is not yet a real split.
+func (b *Barrier) InIsland() frontier.Frontier { return b.reach.Union(b.named.Minus(b.waived)) }
 
 // Missed is what a copy lacks of the followed epoch's records from before this node followed its feed.
 func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {

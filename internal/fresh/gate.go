@@ -20,15 +20,12 @@ type Gate struct {
 	split  bool              // absent nodes may have records that nobody here has heard of
 	known  frontier.Frontier // what the copy has, is sent, or was to get in a merge, and what is lost
 	lost   frontier.Frontier // see losses
-
-	cut      frontier.Frontier // the copy's holes that are out of reach
-	midMerge frontier.Frontier // see Lease.noteMidMerge
 }
 
 func (g *Gate) equal(h *Gate) bool {
 	return g == h || g != nil && h != nil && g.split == h.split && slices.Equal(g.coming, h.coming) && slices.Equal(g.known, h.known) &&
 		slices.Equal(g.lists, h.lists) && slices.Equal(g.listed, h.listed) && slices.Equal(g.late, h.late) && slices.Equal(g.gaps, h.gaps) &&
-		slices.Equal(g.lost, h.lost) && slices.Equal(g.cut, h.cut) && slices.Equal(g.midMerge, h.midMerge)
+		slices.Equal(g.lost, h.lost)
 }
 
 // Late is the records that the copy lacks, and no read may miss. A listing may have any key, so it needs them all.
@@ -87,9 +84,8 @@ func (l *Lease) setGate(b *Barrier, held frontier.Frontier) {
 	// A keeper that lacks the followed epoch's records serves all keys through another, so their list waits for a split.
 	if listed := l.lists.Records().Minus(held).Minus(b.opening.Own()); len(listed)+len(l.holes) > 0 || b.parted() {
 		late := listed.Intersect(b.Unexcused()).Minus(b.waived)
-		cut := l.holes.Minus(b.reach)
-		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), cut.Minus(b.exempt), b.parted(),
-			held.Union(b.opening.Own()).Union(b.unmerged()).Union(b.Lost()), b.Lost(), cut, l.midMerge}
+		g = &Gate{l.lists, listed, late, l.holes.Intersect(b.reach), l.holes.Minus(b.reach).Minus(b.exempt), b.parted(),
+			held.Union(b.opening.Own()).Union(b.unmerged()).Union(b.Lost()), b.Lost()}
 	}
 	if !g.equal(l.Gate()) {
 		l.gate.Store(g)

@@ -43,18 +43,6 @@ func (l *Lease) noteHoles(b *Barrier, shown frontier.Frontier) {
 	l.holes = l.holes.Union(b.named.Minus(own).Union(gapsIn(shown).Intersect(own)).Minus(shown).Minus(b.waived))
 }
 
-// noteMidMerge remembers the records that were ordered while a merge's backlog was coming, for as long as the copy has holes.
-func (l *Lease) noteMidMerge(b *Barrier, held frontier.Frontier) {
-	switch backlog := l.holes.Intersect(b.exempt); {
-	case len(backlog) == 0:
-		l.midMerge = nil
-	case len(backlog.Intersect(b.reach)) > 0:
-		l.midMerge = l.midMerge.Union(b.opening.Own())
-	default:
-		l.midMerge = l.midMerge.Intersect(held)
-	}
-}
-
 // listedHoles is those that the Gate can judge key by key.
 func (l *Lease) listedHoles() frontier.Frontier { return l.Gate().Listed().Intersect(l.holes) }
 
@@ -85,7 +73,6 @@ func (l *Lease) judgeTears(b *Barrier, held frontier.Frontier) {
 	if l.noteHoles(b, held); !b.parted() {
 		l.holes = l.holes.Intersect(b.reach)
 	}
-	l.noteMidMerge(b, held)
 	l.setGate(b, held)
 	l.setTorn(len(l.joining) > 0 || b.torn(held, l.listedHoles()) && !b.atStandstill(held))
 }

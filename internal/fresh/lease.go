@@ -35,7 +35,6 @@ type Lease struct {
 	behind      bool              // see Behind
 	joining     frontier.Frontier // what the store is taking in key by key
 	holes       frontier.Frontier // see noteHoles
-	midMerge    frontier.Frontier // see noteMidMerge
 	lists       KeyLists
 	judged      frontier.Frontier // the copy at the last verdict
 	judgedAt    uint64            // the barrier's count of changes then, or 0

@@ -24,6 +24,7 @@ func (s *sequencer) editHistory(st *step, run edit) record.Result {
 		s.add(key, state, nil)
 		return record.Result{Status: record.Unreadable}
 	}
+	st.op.Absent = s.absent(&st.op, state)
 	next, hidden, result := run(state.Without(horizon), st.op, archived, s.write(st.writer))
 	if !state.IsZero() && next.SameVersion(state) {
 		next = state // with its aged losers, since only a write may change a state

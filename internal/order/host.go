@@ -35,8 +35,8 @@ type HostConfig struct {
 	MeshTime func(now time.Duration) int64
 	// Foreign is what other islands wrote, and the host does not wait for.
 	Foreign func(now time.Duration) frontier.Frontier
-	// Awaits reports whether a record is in the island, though the host may lack it.
-	Awaits func(frontier.Dot) bool
+	// InIsland is the records that some member has, though the host may lack them.
+	InIsland func() frontier.Frontier
 	// Confirmed tells that the epoch was still unsealed at asOf, and what the standby held.
 	Confirmed func(now, asOf time.Duration, standbyHolds frontier.Frontier)
 }
@@ -69,7 +69,7 @@ type proposal struct {
 
 // NewHost starts an epoch whose standby has been enlisted.
 func NewHost(cfg HostConfig) *Host {
-	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), rounds: map[uint64]uint64{}, sequencer: newSequencer(cfg.Opening, cfg.Replica.Store(), cfg.Awaits)}
+	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), rounds: map[uint64]uint64{}, sequencer: newSequencer(cfg.Opening, cfg.Replica.Store(), cfg.InIsland)}
 }
 
 // Seal stops the host for good. Proposals that the standby has not confirmed are

@@ -185,3 +185,6 @@ func (s *sequencer) full() bool {
 func (s *sequencer) fenced(name record.Name) bool {
 	return s.fences && len(s.notes(name.Key())) > 0
 }
+
+// holds reports whether the host has all that the record at dot came with.
+func (s *sequencer) holds(dot frontier.Dot) bool { return s.own.Has(dot) || s.Roll.Holds(dot) }

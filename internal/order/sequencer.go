@@ -12,11 +12,11 @@ import (
 // A sequencer runs requests, each once and in its requester's order, and writes
 // the resulting states into batches.
 type sequencer struct {
-	store   *store.Store
-	awaits  func(frontier.Dot) bool
-	marks   epoch.Marks
-	next    frontier.Dot
-	partial *epoch.Partial
+	store    *store.Store
+	inIsland func() frontier.Frontier
+	marks    epoch.Marks
+	next     frontier.Dot
+	partial  *epoch.Partial
 
 	builder *record.Builder
 	stamp   int64
@@ -41,7 +41,7 @@ type sequencer struct {
 	NoteRoom int64
 	tag      epoch.Tag
 	own      frontier.Frontier
-	common   frontier.Frontier // what every side had when the epoch opened
+	island   frontier.Frontier // own and inIsland, once this batch has needed them
 	fences   bool              // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
@@ -51,13 +51,13 @@ type sequencer struct {
 	loan    store.Loan
 }
 
-func newSequencer(o *epoch.Opening, s *store.Store, awaits func(frontier.Dot) bool) sequencer {
-	return sequencer{store: s, awaits: awaits, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), common: o.Common(), turns: turns{own: o.Own()}}
+func newSequencer(o *epoch.Opening, s *store.Store, inIsland func() frontier.Frontier) sequencer {
+	return sequencer{store: s, inIsland: inIsland, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
+		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
 }
 
 func (s *sequencer) begin(stamp int64) {
-	s.builder, s.stamp = record.NewBuilder(s.next), stamp
+	s.builder, s.stamp, s.island = record.NewBuilder(s.next), stamp, nil
 	s.book.turn(s.next.Seq, stamp)
 	s.turns.begin(stamp)
 	_, names := s.store.NoteBytes()
@@ -201,7 +201,7 @@ func (s *sequencer) run(st *step) record.Result {
 		return record.Result{}
 	}
 	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
-	st.op.Tie = s.tie(st.op.Cond, state, w.Dot)
+	st.op.Absent = s.absent(&st.op, state)
 	next, hidden, result := state.Apply(st.op, w)
 	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back
 		hidden = state.Without(s.store.Horizon()).Losing()

@@ -37,6 +37,7 @@ type Coder struct {
 	dots     []frontier.Dot
 	siblings []Sibling
 	tallies  []tally
+	ties     frontier.Frontier
 }
 
 const (
@@ -47,12 +48,15 @@ const (
 )
 
 // Recycle lets c reuse the memory of all that it has read, which becomes invalid.
-func (c *Coder) Recycle() { c.dots, c.siblings, c.tallies = c.dots[:0], c.siblings[:0], c.tallies[:0] }
+func (c *Coder) Recycle() {
+	c.dots, c.siblings, c.tallies, c.ties = c.dots[:0], c.siblings[:0], c.tallies[:0], c.ties[:0]
+}
 
 // A room is memory for a usual state, so that making one takes one allocation.
 type room struct {
 	setRoom
 	tallies [2]tally
+	ties    [1]frontier.Range
 }
 
 // A setRoom is enough unless the state is a counter.
@@ -64,7 +68,7 @@ type setRoom struct {
 // Reserve gives c new memory, enough for a usual state. What it has read stays valid.
 func (c *Coder) Reserve() {
 	r := new(room)
-	c.dots, c.siblings, c.tallies = r.dots[:0], r.siblings[:0], r.tallies[:0]
+	c.dots, c.siblings, c.tallies, c.ties = r.dots[:0], r.siblings[:0], r.tallies[:0], r.ties[:0]
 }
 
 var appenders = sync.Pool{New: func() any { return new(Coder) }}
@@ -98,7 +102,7 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 	}
 	if c.Writers != nil {
 		if c.isPlain(s) {
-			return c.appendPlain(b, &s.siblings[0].Write, masked)
+			return c.appendPlain(b, &s.siblings[0])
 		}
 		count <<= 1
 	}

@@ -34,6 +34,7 @@ func (s *Sibling) carry(loser *Sibling) {
 		return
 	}
 	s.tallies = mergeTallies(s.tallies, slices.DeleteFunc(slices.Clone(loser.tallies), func(t tally) bool { return !after(t) }))
+	s.ties = s.ties.Union(loser.ties)
 	if cmp.Or(cmp.Compare(loser.Stamp, s.Stamp), CompareDots(loser.Dot, s.Dot)) > 0 {
 		s.Write = loser.Write
 	}

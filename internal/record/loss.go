@@ -24,7 +24,7 @@ const (
 )
 
 func (s Sibling) losing(to *base, why cause) Sibling {
-	s.loss, s.base.tie = loss{to.dot, to.stamp, why}, frontier.Dot{}
+	s.loss, s.ties = loss{to.dot, to.stamp, why}, nil
 	return s
 }
 

@@ -63,16 +63,16 @@ type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
-	Several    bool         // its command writes other keys too
-	Unasked    bool         // it goes without what its own island's latest records have made of its key, so a host that lacks those must not run it
-	Key, Value []byte       // Value is for Set
-	Match      []byte       // for IfEqual and IfVersion
-	Delta      int64        // for Incr
-	Floor      int64        // for Incr; see floor.go. It does not travel: the host takes it from the Turn
-	Tie        frontier.Dot // the write of several keys that it comes after, if any. It does not travel: the host picks it
-	Met        uint64       // for Guard: stands for the nodes that the app's node knows of
-	Name       Name         // of the request, if this is its first Op
-	Turn       session.Turn // the same
+	Several    bool              // its command writes other keys too
+	Unasked    bool              // it goes without what its own island's latest records have made of its key, so a host that lacks those must not run it
+	Key, Value []byte            // Value is for Set
+	Match      []byte            // for IfEqual and IfVersion
+	Delta      int64             // for Incr
+	Floor      int64             // for Incr; see floor.go. It does not travel: the host takes it from the Turn
+	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
+	Met        uint64            // for Guard: stands for the nodes that the app's node knows of
+	Name       Name              // of the request, if this is its first Op
+	Turn       session.Turn      // the same
 }
 
 // Size is what op counts against MaxRequestBytes.

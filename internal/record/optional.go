@@ -56,8 +56,10 @@ func (c *Coder) readOptional(r *wire.Reader) {
 
 // withOptional adds nothing for a part that is absent, so that digests from before it existed stand.
 func (d Digest) withOptional(s *Sibling) Digest {
-	if tie := s.base.tie; tie.Origin != 0 {
-		d = d.With(uint64(tie.Origin)).With(tie.Seq)
+	for _, tie := range s.ties {
+		if d = d.With(uint64(tie.Origin)).With(tie.Last); tie.Len() > 1 { // so that digests of disk format 5 stand
+			d = d.With(tie.First)
+		}
 	}
 	return d
 }

@@ -10,40 +10,50 @@ import (
 // Most states are plain: one origin has set the key to the Known value. A Coder
 // with Writers, which is for memory only, doubles other states' counts and writes these as
 //
-//	plain = (number in Writers of origin number, writer and plainTied) × 2 + 1, seq, stamp
+//	plain = (number in Writers of origin number, writer and tie marks) × 2 + 1, seq, stamp,
+//	        and if plainRange: distance back to the last tie, and from there to the first
 
-// plainTied marks a plain state that is tied to its own write.
-const plainTied = 1 << 63
+// The marks of a plain state that has ties.
+const (
+	plainTied  = 1 << 63 // to its own write alone
+	plainRange = 1 << 62 // to another range of its log
+)
 
 func (c *Coder) isPlain(s State) bool {
 	if len(s.context) != 1 || len(s.siblings) != 1 {
 		return false
 	}
-	only := &s.siblings[0]
-	return len(only.tallies) == 0 && only.base.exists && only.mask() <= tiedToBase && bytes.Equal(only.base.value, c.Known)
+	one := &s.siblings[0]
+	return len(one.tallies) == 0 && one.base.exists && one.mask() == one.tieForm() &&
+		(len(one.ties) == 0 || len(one.ties) == 1 && one.ties[0].Origin == one.Dot.Origin) && bytes.Equal(one.base.value, c.Known)
 }
 
-func (c *Coder) appendPlain(b []byte, w *Write, tied bool) []byte {
+func (c *Coder) appendPlain(b []byte, w *Sibling) []byte {
 	source := c.number(w.Dot.Origin)<<32 | uint64(w.Writer)
-	if tied {
+	if len(w.ties) > 0 && w.ties[0] == only(w.Dot) {
 		source |= plainTied
+	} else if len(w.ties) > 0 {
+		source |= plainRange
 	}
-	source = c.Writers.intern(source)
-	b = c.appendStamp(wire.AppendUint(wire.AppendUint(b, source<<1|1), w.Dot.Seq), w.Stamp)
-	c.Stamp = w.Stamp
+	b = c.appendStamp(wire.AppendUint(wire.AppendUint(b, c.Writers.intern(source)<<1|1), w.Dot.Seq), w.Stamp)
+	if c.Stamp = w.Stamp; source&plainRange != 0 {
+		b = wire.AppendUint(wire.AppendUint(b, w.Dot.Seq-w.ties[0].Last), w.ties[0].Len()-1)
+	}
 	return b
 }
 
 func (c *Coder) readPlain(r *wire.Reader, number uint64) State {
 	source := c.Writers.lookup(r, number)
-	d := frontier.Dot{Origin: c.origin(r, source&^plainTied>>32), Seq: r.Uint()}
+	d := frontier.Dot{Origin: c.origin(r, source&^(plainTied|plainRange)>>32), Seq: r.Uint()}
 	c.Stamp = c.readStamp(r)
 	c.dots, c.siblings = append(c.dots, d), append(c.siblings, Sibling{})
 	s := &c.siblings[len(c.siblings)-1]
 	s.Write = Write{d, c.Stamp, Writer(source)}
 	s.base.dot, s.base.stamp, s.base.value, s.base.exists = d, c.Stamp, c.Known, true
 	if source&plainTied != 0 {
-		s.base.tie = d
+		c.addTie(r, s, d, 0)
+	} else if source&plainRange != 0 {
+		c.addTie(r, s, frontier.Dot{Origin: d.Origin, Seq: d.Seq - r.Uint()}, r.Uint())
 	}
 	return State{c.dots[len(c.dots)-1:], c.siblings[len(c.siblings)-1:]}
 }

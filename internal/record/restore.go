@@ -36,7 +36,7 @@ func (op Op) Replaces() bool { return op.Kind == Restore && op.Delta == fromBack
 // A replacing op needs nothing in archived.
 func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
 	if op.Replaces() {
-		next, hidden = s.restore(Conflict{Value: op.Value}, op.Several, false, outranked, w)
+		next, hidden = s.restore(Conflict{Value: op.Value}, op, false, outranked, w)
 		return next, hidden, Result{}
 	}
 	loser, dismissal, found := s.Dismiss(archived, string(op.Match), w)
@@ -46,14 +46,14 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	case op.Cond == IfVersion && s.Version() != string(op.Value):
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
-		next, hidden = s.restore(loser, false, op.Cond == IfVersion, displaced, w)
+		next, hidden = s.restore(loser, op, op.Cond == IfVersion, displaced, w)
 	}
 	return next, append(hidden, dismissal.losing(&base{dot: w.Dot, stamp: w.Stamp}, outranked)), Result{} // or it would pass for an old entry
 }
 
 // restore writes c's value. Unless seen, it also hides a different value that it replaces.
-func (s State) restore(c Conflict, several, seen bool, why cause, w Write) (next State, hidden []Sibling) {
-	op := Op{Kind: Set, Value: c.Value, Several: several}
+func (s State) restore(c Conflict, by Op, seen bool, why cause, w Write) (next State, hidden []Sibling) {
+	op := Op{Kind: Set, Value: c.Value, Several: by.Several, Absent: by.Absent}
 	if c.Deleted {
 		op.Kind = Del
 	}

@@ -27,8 +27,9 @@ type Write struct {
 type Sibling struct {
 	Write
 	base    base
-	tallies []tally // sorted by origin and floor; empty unless the write is an increment
-	loss    loss    // only in a history
+	tallies []tally           // sorted by origin and floor; empty unless the write is an increment
+	ties    frontier.Frontier // see tie.go; a history does not keep them
+	loss    loss              // only in a history
 }
 
 // A base is the last Set or Del under a sibling. The zero base is "never set".
@@ -37,7 +38,6 @@ type base struct {
 	stamp  int64
 	value  []byte
 	exists bool
-	tie    frontier.Dot // see tie.go; a history does not keep it
 }
 
 // A tally is all the increments that one origin has made on one base, or with one floor. An origin
@@ -66,12 +66,12 @@ func (a *base) compare(b *base) int {
 
 // Clone is a copy of s that shares no memory with it.
 func (s Sibling) Clone() Sibling {
-	s.base.value, s.tallies = bytes.Clone(s.base.value), slices.Clone(s.tallies)
+	s.base.value, s.tallies, s.ties = bytes.Clone(s.base.value), slices.Clone(s.tallies), slices.Clone(s.ties)
 	return s
 }
 
 // Size is the memory that s points to.
-func (s *Sibling) Size() int { return len(s.base.value) + 40*len(s.tallies) }
+func (s *Sibling) Size() int { return len(s.base.value) + 40*len(s.tallies) + 24*len(s.ties) }
 
 // value is what a read of s gives. A counter's text is appended to buf.
 func (s *Sibling) value(buf []byte) ([]byte, bool) {
@@ -111,7 +111,7 @@ func group(siblings []Sibling) []Sibling {
 	groups := sorted[:1]
 	for _, s := range sorted[1:] {
 		if last := &groups[len(groups)-1]; last.base.compare(&s.base) == 0 {
-			last.tallies = mergeTallies(last.tallies, s.tallies)
+			last.tallies, last.ties = mergeTallies(last.tallies, s.tallies), last.ties.Union(s.ties)
 		} else {
 			groups = append(groups, s)
 		}

@@ -189,6 +189,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		in = new(setRoom)
 		in.siblings[0] = winner.overwritten(op, w)
 	}
+	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
 }
 
@@ -229,7 +230,7 @@ func (s *Sibling) incremented(op Op, w Write, tallies []tally) Sibling {
 }
 
 func (s *Sibling) overwritten(op Op, w Write) Sibling {
-	next := base{dot: w.Dot, stamp: w.Stamp, tie: s.tieAfter(op, w)}
+	next := base{dot: w.Dot, stamp: w.Stamp}
 	if op.Kind == Set {
 		next.value, next.exists = op.Value, true
 	}

@@ -79,7 +79,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		}
 		j.done(now, refusal(BelowFloor))
 	case j.ops != nil:
-		f.writeLocally(now, j, partial)
+		f.writeLocally(now, j, j.follows.Union(b.floor), partial)
 	case !f.Lease.Fresh(now) || j.atomic && !intact:
 		return false
 	case j.query != nil && partial:
@@ -141,10 +141,11 @@ func (f *Front) statesOf(j *job) result {
 	return result{states: states}
 }
 
-func (f *Front) writeLocally(now time.Duration, j *job, partial bool) {
+func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontier, partial bool) {
 	f.outrank(j)
 	f.beginWrite(j)
-	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()), Deadline: j.deadline,
+	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()),
+		Follows: follows, Deadline: j.deadline,
 		Done: func(o order.Outcome) {
 			var res result
 			if o.Fate == order.Saved {

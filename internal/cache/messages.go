@@ -28,7 +28,8 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	b = wire.AppendInt(b, (j.deadline - now).Milliseconds())
 	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
 	if b = wire.AppendList(b, j.ops, record.Op.Append); j.ops != nil {
-		return wire.AppendList(wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number)), j.carried, record.State.Append)
+		b = wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number))
+		return j.follows.Append(wire.AppendList(b, j.carried, record.State.Append))
 	}
 	if j.query != nil {
 		return appendQuery(append(b, asksPage), j)
@@ -62,6 +63,7 @@ func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
 	j.token, j.floor, j.floorTime = frontier.Read(r), frontier.Read(r), r.Int()
 	if j.ops = wire.ReadList(r, record.ReadOp); j.ops != nil {
 		j.keys, j.from.Writer, j.from.Number, j.carried = keysOf(j.ops), record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
+		j.follows = frontier.Read(r)
 	} else if asks := r.Byte(); asks == asksPage {
 		readQuery(r, j)
 	} else {

@@ -67,6 +67,7 @@ type job struct {
 
 	ops     []record.Op // nil for a read
 	carried []record.State
+	follows frontier.Frontier // see order.Request
 	from    order.Session
 
 	bar

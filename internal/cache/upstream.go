@@ -71,7 +71,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 			return true
 		}
 		f.outrank(j)
-		out.carried = f.carry(j, held)
+		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt()))
 	}
 	watched := f.watchlists[peer]
 	out.sameMatch = j.watches() && watched.repeats(j)

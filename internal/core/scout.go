@@ -31,9 +31,11 @@ func (n *Node) glimpse() order.Glimpse {
 	// What is due here may be exempt at the host, which then does not wait for it.
 	unexcused := coming.Intersect(n.barrier.Unexcused())
 	young, lists := coming.Minus(unexcused).Minus(n.barrier.Exempt()), n.scout.Lists()
-	return func(now time.Duration, op *record.Op) (record.State, bool) {
+	return func(now time.Duration, op *record.Op, follows frontier.Frontier) (record.State, bool) {
 		switch op.Unasked = false; {
-		case order.Blind(*op), op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
+		case order.Blind(*op):
+			return n.scout.State(now, op.Key, follows.Intersect(coming))
+		case op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
 			return record.State{}, true
 		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
 		case op.Kind > record.Incr && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:

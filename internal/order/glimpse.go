@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"atoll/internal/frontier"
 	"atoll/internal/record"
 )
 
@@ -14,7 +15,8 @@ const OnItsWay = "the key is still on its way from the other side of a merge"
 
 // A Glimpse gives the state that op must build on, from records that are in the island and that
 // neither this node nor the host has yet. It reports false until it knows. It sets op.Unasked.
-type Glimpse func(now time.Duration, op *record.Op) (_ record.State, ok bool)
+// A Blind op builds only on the records that its request Follows.
+type Glimpse func(now time.Duration, op *record.Op, follows frontier.Frontier) (_ record.State, ok bool)
 
 // An aside has the calls that wait for a Glimpse, and those behind them in their lanes. The others go on.
 // They are older than all that waits, and are looked at again only at each sweep, since a storm has thousands.
@@ -37,7 +39,7 @@ func (q *Requester) setAside(now time.Duration, c *call, glimpse Glimpse) (waits
 		return false
 	}
 	for i := 0; glimpse != nil && i < len(c.Ops); i++ { // all of them, so that all are asked for together
-		state, ok := glimpse(now, &c.Ops[i])
+		state, ok := glimpse(now, &c.Ops[i], c.Follows)
 		c.glimpsed, waits = append(c.glimpsed, state), waits || !ok
 	}
 	switch {

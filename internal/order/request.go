@@ -24,6 +24,8 @@ type Request struct {
 	Writer record.Writer     // the node that the app spoke to
 	// Carried, if not nil, has for each operation a state of its key that the app may have seen.
 	Carried []record.State
+	// Follows is what the app's side of a merge has written, and this node may lack. Even a plain SET must come after that.
+	Follows frontier.Frontier
 	// Session tells the Writer's sessions apart. Requests keep their order within each Lane.
 	Session  uint32
 	Deadline time.Duration // on the boot clock

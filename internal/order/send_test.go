@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/frontier"
 	"atoll/internal/record"
 	"atoll/internal/wire"
 )
@@ -134,7 +135,7 @@ func TestNewWritesThatWaitForTheirKeysHoldUpNoOlderOnes(t *testing.T) {
 	for range 200 {
 		p.write(record.Set, Route{})
 	}
-	merging := Route{Confirmed: true, RoundTrip: time.Second, Glimpse: func(_ time.Duration, op *record.Op) (record.State, bool) {
+	merging := Route{Confirmed: true, RoundTrip: time.Second, Glimpse: func(_ time.Duration, op *record.Op, _ frontier.Frontier) (record.State, bool) {
 		return record.State{}, Blind(*op)
 	}}
 	for range 50 {

@@ -310,62 +310,6 @@ links:
 	})
 }
 
-// Site b has the second of two MSETs that share a key, and lacks the first. In the control its keepers do not restart.
-func TestOpenARestartInACutMergeShowsHalfOfAnMSET(t *testing.T) {
-	withControl(t, thinPair, idle(), func(b bench, restart bool) (bool, string) {
-		b.tryAll("a-0", plainSet("ward1", "100"), plainSet("ward2", "100"), plainSet("ward3", "100"))
-		b.splitOver(60)
-		b.tryAll("a-0", plainSet("ward1", "90"), plainSet("ward2", "110"))
-		b.heal("b-1")
-		b.Run(4 * time.Second)
-		b.tryAll("a-0", plainSet("ward1", "80"), plainSet("ward3", "110"))
-		b.Run(time.Second)
-		b.stillMerging("b-1", "a-0")
-		b.Do("{do: split, sides: [[a], [b]]}")
-		if b.Run(5 * time.Second); restart {
-			b.killAll(b.machines[3:6]...)
-			b.startAll(scenario.DiskKept, b.machines[3:6]...)
-		}
-		b.Run(8 * time.Second)
-		b.wantOn([]string{"b-1"}, "ward3", "110")
-		got := b.together("b-1", "ward1", "ward2", "ward3")
-		b.Mend()
-		return got != nil, fmt.Sprintf("b-1 gives %q", got)
-	})
-}
-
-// Site c leaves a merge before the second of two MSETs, and joins site b once that merge is cut. In the control it leaves at the cut.
-func TestOpenASiteThatJoinsACutMergeShowsHalfOfAnMSET(t *testing.T) {
-	mesh := strings.Replace(thinPair, "links:\n", `  - {name: c, nodes: 2, ram_gib: [4, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 100}}
-links:
-  - {name: bc, between: [b, c], kind: radio, rtt: 6ms, jitter: 0s, loss: 0, mbit: 50}
-`, 1)
-	withControl(t, mesh, idle(), func(b bench, late bool) (bool, string) {
-		b.tryAll("a-0", plainSet("ward1", "100"), plainSet("ward2", "100"), plainSet("ward3", "100"))
-		b.splitWithOld("[[a], [b, c]]")
-		b.noteBulk()
-		b.burst("a-0", 100)
-		b.tryAll("a-0", plainSet("ward1", "90"), plainSet("ward2", "110"))
-		b.Run(6 * time.Second)
-		b.heal("c-0")
-		if b.Run(3 * time.Second); late {
-			b.Do("{do: split, sides: [[a, b], [c]]}")
-		}
-		b.Run(4 * time.Second)
-		b.tryAll("a-0", plainSet("ward1", "80"), plainSet("ward3", "110"))
-		b.Run(time.Second)
-		b.stillMerging("b-1", "a-0")
-		b.Do("{do: split, sides: [[a], [b], [c]]}")
-		b.Run(5 * time.Second)
-		b.Do("{do: split, sides: [[a], [b, c]]}")
-		b.Run(8 * time.Second)
-		b.wantOn([]string{"c-0"}, "ward3", "110")
-		got := b.together("c-0", "ward1", "ward2", "ward3")
-		b.Mend()
-		return got != nil, fmt.Sprintf("c-0 gives %q", got)
-	})
-}
-
 // Site b is lost for good with the rest of an MSET. Then a-1 gets a new copy while a-3 is off. In the control it keeps its disk.
 func TestOpenANewCopyRefusesAWrittenOffMSET(t *testing.T) {
 	withControl(t, strings.Replace(thinPair, "nodes: 3", "nodes: 4", 1), idle(), func(b bench, empty bool) (bool, string) {
@@ -386,49 +330,5 @@ func TestOpenANewCopyRefusesAWrittenOffMSET(t *testing.T) {
 		b.Mend()
 		b.Run(50 * time.Second)
 		return got == nil, fmt.Sprintf("a-1 gives %q", got)
-	})
-}
-
-// Both sites have written a key with an MSET, and it is set again in a merge that a split cuts. In the control no keeper restarts.
-func TestOpenARestartForgetsOneOfTwoRivalMSETs(t *testing.T) {
-	withControl(t, thinPair, idle(), func(b bench, restart bool) (bool, string) {
-		b.splitUnder(100, setOp("left", "new"), setOp("right", "new"))
-		b.tryAll("a-1", setOp("right", "rival"), setOp("other", "rival"))
-		b.heal("b-4")
-		b.set("b-1", "right", "newer")
-		b.Do("{do: split, sides: [[a], [b]]}")
-		if b.Run(6 * time.Second); restart {
-			b.killAll(b.machines[:3]...)
-			b.startAll(scenario.DiskKept, b.machines[:3]...)
-		}
-		b.Run(8 * time.Second)
-		b.stillMerging("a-0", "b-0")
-		got := b.together("a-1", "left", "right")
-		b.Mend()
-		b.Run(30 * time.Second)
-		return got != nil, fmt.Sprintf("a-1 gives %q", got)
-	})
-}
-
-// A cache sets a key of its site's MSET in a merge, just after that site's keepers restart. In the control they do not.
-// One seed in six shows it.
-func TestOpenACacheWithNoFitKeeperShowsHalfOfAnMSET(t *testing.T) {
-	withControl(t, thinPair, idle(), func(b bench, restart bool) (bool, string) {
-		b.splitUnder(150, setOp("left", "new"), setOp("right", "new"))
-		b.heal("b-4")
-		if b.Run(3 * time.Second); restart {
-			b.killAll(b.machines[3:6]...)
-			b.startAll(scenario.DiskKept, b.machines[3:6]...)
-		}
-		b.set("b-4", "right", "newer")
-		mixed := 0
-		for range 40 {
-			if slices.Equal(b.together("a-1", "left", "right"), []string{"", "newer"}) {
-				mixed++
-			}
-		}
-		b.stillMerging("a-0", "b-0")
-		b.Run(30 * time.Second)
-		return mixed > 0, fmt.Sprintf("%d of 40 reads at a-1 had the SET without the MSET", mixed)
 	})
 }

@@ -151,3 +151,52 @@ func TestACacheWithNoFitKeeperShowsNoHalfOfAnMSET(t *testing.T) {
 		return mixed > 0, fmt.Sprintf("%d of 40 reads at a-1 had the SET without the MSET", mixed)
 	})
 }
+
+// An increment brings one key of a transfer ahead of the backlog. Then a split cuts the merge, and the keepers restart.
+func TestNoReadShowsHalfOfATransfer(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		add := func(key string, n int64) record.Op { return record.Op{Kind: record.Incr, Key: []byte(key), Delta: n} }
+		b.splitOver(60)
+		b.tryAll("a-0", add("from", -5), add("to", 5))
+		b.heal("b-1")
+		b.insist("b-1", add("to", 1))
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(5 * time.Second)
+		b.killAll(b.machines[3:6]...)
+		b.startAll(scenario.DiskKept, b.machines[3:6]...)
+		b.Run(8 * time.Second)
+		b.stillMerging("b-1", "a-0")
+		b.wantOn([]string{"b-1"}, "to", "6")
+		if got := b.together("b-1", "from", "to"); got != nil || len(b.partial("b-1", "to")) == 0 {
+			b.t.Errorf("b-1 shows %q, or has it in a snapshot", got)
+		}
+		for _, value := range []string{"1", "2"} {
+			b.tryAll("b-1", setOp("to", value), setOp("spare", value))
+			if got := b.together("b-1", "from", "to", "spare"); !slices.Equal(got, []string{"", value, value}) {
+				b.t.Errorf("once it has set the key itself, b-1 gives %q", got)
+			}
+		}
+		b.Mend()
+		b.Run(30 * time.Second)
+	})
+}
+
+// The keepers stay off until the cache has turned to the other side's, and are back before that is a split.
+func TestASetThroughTheOtherSideComesAfterItsOwnSidesMSET(t *testing.T) {
+	onSeeds(t, thinPair, idle(), func(b bench) {
+		b.splitUnder(100, setOp("left", "new"), setOp("right", "new"))
+		b.heal("b-4")
+		b.Run(3 * time.Second)
+		b.killAll(b.machines[3:6]...)
+		b.After(1200*ms, func() { b.startAll(scenario.DiskKept, b.machines[3:6]...) })
+		b.Run(900 * ms)
+		b.set("b-4", "right", "newer")
+		b.Run(time.Second)
+		if got := b.together("a-1", "left", "right"); slices.Equal(got, []string{"", "newer"}) {
+			b.t.Error("a-1 has the SET without the MSET")
+		}
+		b.stillMerging("a-0", "b-0")
+		b.Run(30 * time.Second)
+		b.awaitValues("right", "newer")
+	})
+}

@@ -41,6 +41,7 @@ type Config struct {
 	Lease     *fresh.Lease
 	Requester *order.Requester
 	MeshTime  func(now time.Duration) int64
+	Clock     func(now time.Duration) record.Clock // for deadlines
 }
 
 // A Source is where a Front sends its jobs.

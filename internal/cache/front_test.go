@@ -60,7 +60,8 @@ func newSite(t *testing.T, memory int) *site {
 		}
 		n := &node{site: s, from: Source{Node: source, Whole: true}}
 		n.Front = NewFront(Config{ID: id, Memory: memory, Links: n, Replica: r, Barrier: fresh.NewBarrier(s.now, id), Lease: fresh.NewLease(s.now),
-			Requester: order.NewRequester(order.RequesterConfig{Replica: r, Rand: rand.New(rand.NewPCG(1, 1))}), MeshTime: time.Duration.Milliseconds})
+			Requester: order.NewRequester(order.RequesterConfig{Replica: r, Rand: rand.New(rand.NewPCG(1, 1))}), MeshTime: time.Duration.Milliseconds,
+			Clock: func(now time.Duration) record.Clock { return record.Clock{Now: now.Milliseconds()} }})
 		n.Barrier.Follow(s.now, s.opening, nil)
 		n.desk, s.nodes[id] = NewDesk(n.Front), n
 		return n

@@ -25,6 +25,7 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	if j.spared = nil; j.query == nil && !j.part.Take { // a listing or a snapshot may have any key
 		j.spared = gate.Spared(own, j.keys, j.conflicts)
 	}
+	overdue := f.overdueKeys(now, j)
 	switch torn := tear != nil && tear.Torn(f.Replica.Seen()); {
 	case !j.spared.Covers(gate.Late()):
 		j.done(now, refusal(OnItsWay))
@@ -32,6 +33,8 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 		return false
 	case torn:
 		j.done(now, refusal(OutOfStep))
+	case len(overdue) > 0:
+		return f.endFirst(now, j, overdue)
 	case j.query != nil:
 		return f.listLocally(now, j, held)
 	case j.conflicts && !partial:
@@ -47,7 +50,7 @@ func (f *Front) unshown(j *job, held frontier.Frontier) frontier.Frontier {
 	if j.query != nil || j.part.Take {
 		return nil
 	}
-	history := j.conflicts || slices.ContainsFunc(j.ops, func(op record.Op) bool { return op.Kind > record.Incr })
+	history := j.conflicts || slices.ContainsFunc(j.ops, func(op record.Op) bool { return !op.Kind.Plain() })
 	return f.Lease.Gate().Unshown(f.Replica.Store(), j.keys, history, f.Barrier.Due().Union(f.Barrier.Exempt()).Minus(held))
 }
 

@@ -71,7 +71,7 @@ func appendPage(b []byte, p *Page) []byte {
 func readPage(r *wire.Reader) *Page {
 	entries := wire.ReadList(r, func(r *wire.Reader) store.Entry {
 		e := store.Entry{Key: r.Bytes(), Event: record.Event(r.Byte()), State: record.ReadState(r)}
-		if e.Event > record.WasIncremented {
+		if e.Event >= record.Events {
 			r.Fail()
 		}
 		return e

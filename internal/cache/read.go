@@ -149,6 +149,7 @@ func (r result) answer(j *job) Answer {
 			infos[i].Version = s.Version()
 		}
 		infos[i].Value, infos[i].Exists = s.Value(nil)
+		infos[i].Deadline = s.Deadline()
 	}
 	return Answer{Infos: infos, Page: r.page}
 }

@@ -86,6 +86,7 @@ type Node struct {
 	desk      *cache.Desk
 	keeping   keeping
 	room      roominess
+	expiry    expiry
 	retries
 	standstill fresh.Standstill
 	surveyor   survey.Surveyor
@@ -190,7 +191,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.relay = fresh.NewRelay(n.links)
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
-		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now})
+		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock})
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}

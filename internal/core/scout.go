@@ -38,7 +38,7 @@ func (n *Node) glimpse() order.Glimpse {
 		case op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
 			return record.State{}, true
 		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
-		case op.Kind > record.Incr && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
+		case !op.Kind.Plain() && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
 			return record.State{}, false
 		case op.Kind == record.Guard:
 			op.Unasked = len(young) > 0 && len(lists.Touching(op.Key, young)) > 0

@@ -34,15 +34,26 @@ type Reading struct {
 	Guesses, Blind uint64
 	// Past names the settings that this one went on from, the latest first. 0 is an unknown one.
 	Past [pastKept]uint16
+	// Corrected is the sum of the steps of Correct. Deadlines leave those out, so a correction ends no value and prolongs none.
+	Corrected int64
 }
 
 const pastKept = 16
 
+// hasCorrected is added to Blind in an encoding that ends with Corrected. Disk format 5 had none.
+const hasCorrected = 1 << 32
+
 // Append appends the encoding of r.
 func (r Reading) Append(b []byte) []byte {
+	if r.Corrected != 0 {
+		r.Blind += hasCorrected
+	}
 	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(wire.AppendInt(b, r.Time), r.Since), r.Guesses), r.Blind)
 	for _, setting := range r.Past[:min(r.Guesses, pastKept)] {
 		b = wire.AppendUint(b, uint64(setting))
+	}
+	if r.Corrected != 0 {
+		b = wire.AppendInt(b, r.Corrected)
 	}
 	return b
 }
@@ -52,6 +63,9 @@ func ReadReading(r *wire.Reader) Reading {
 	reading := ReadWithoutPast(r)
 	for i := range min(reading.Guesses, pastKept) {
 		reading.Past[i] = uint16(r.Uint())
+	}
+	if reading.Blind >= hasCorrected {
+		reading.Blind, reading.Corrected = reading.Blind-hasCorrected, r.Int()
 	}
 	return reading
 }
@@ -71,11 +85,12 @@ func (r Reading) measured() int64 { return r.Time - r.Since }
 // ran is measured with no forfeits.
 func (r Reading) ran() int64 { return r.measured() + int64(r.Guesses)*guessCost }
 
-func (r Reading) setting() uint16 { return uint16(uint64(r.Since)%math.MaxUint16) + 1 }
+// Setting names the setting of the clock that r comes from. It is never 0.
+func (r Reading) Setting() uint16 { return uint16(uint64(r.Since)%math.MaxUint16) + 1 }
 
 // setAnew is the clock that goes on from r.
 func (r Reading) setAnew(time, since int64) Reading {
-	next := Reading{Time: time, Since: since, Guesses: r.Guesses + 1, Blind: r.Blind, Past: [pastKept]uint16{r.setting()}}
+	next := Reading{Time: time, Since: since, Guesses: r.Guesses + 1, Blind: r.Blind, Past: [pastKept]uint16{r.Setting()}, Corrected: r.Corrected}
 	copy(next.Past[1:], r.Past[:])
 	return next
 }
@@ -83,7 +98,7 @@ func (r Reading) setAnew(time, since int64) Reading {
 // mayComeFrom reports whether r went on from the setting that other still has, or has forgotten whether it did.
 func (r Reading) mayComeFrom(other Reading) bool {
 	back := r.Guesses - other.Guesses - 1
-	return r.Guesses > other.Guesses && (back >= pastKept || r.Past[back] == 0 || r.Past[back] == other.setting())
+	return r.Guesses > other.Guesses && (back >= pastKept || r.Past[back] == 0 || r.Past[back] == other.Setting())
 }
 
 // after is the reading so much later. One that was never set stays so.
@@ -184,5 +199,6 @@ func (c *Clock) Consider(now time.Duration, r Reading) {
 // Correct moves the clock by some milliseconds, as one that all others must yield to.
 func (c *Clock) Correct(now time.Duration, by int64) {
 	r := c.Read(now)
+	r.Corrected += by
 	c.set(now, r.setAnew(r.Time+by, r.Since+by-guessCost))
 }

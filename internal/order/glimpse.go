@@ -61,5 +61,5 @@ func (q *Requester) setAside(now time.Duration, c *call, glimpse Glimpse) (waits
 
 // needsHostsCopy reports whether op depends on more than its request carries.
 func needsHostsCopy(op record.Op) bool {
-	return op.Unasked || op.Kind > record.Incr && op.Kind != record.Fill && op.Kind != record.Guard
+	return op.Unasked || !op.Kind.Plain() && op.Kind != record.Fill && op.Kind != record.Guard
 }

@@ -33,6 +33,8 @@ type HostConfig struct {
 	SendDown func(msg []byte)
 	// MeshTime stamps writes.
 	MeshTime func(now time.Duration) int64
+	// Clock is what deadlines go by.
+	Clock func(now time.Duration) record.Clock
 	// Foreign is what other islands wrote, and the host does not wait for.
 	Foreign func(now time.Duration) frontier.Frontier
 	// InIsland is the records that some member has, though the host may lack them.
@@ -217,6 +219,7 @@ func (h *Host) standbyKeepsUp(now time.Duration) bool {
 
 func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
+	h.clock = h.Clock(now)
 	for h.builder.Size() < batchBytes && h.nextBundle(now) {
 		u := &h.inbox[0]
 		if u.steps == nil {

@@ -44,7 +44,7 @@ func newOffice(t *testing.T, number uint64, parents ...epoch.Parent) *office {
 		f.requester.Applied(now, b)
 	})
 	f.tail = open(nil)
-	f.host = NewHost(HostConfig{Opening: o, Links: f, Replica: own, MeshTime: func(time.Duration) int64 { return 1 },
+	f.host = NewHost(HostConfig{Opening: o, Links: f, Replica: own, Clock: func(time.Duration) record.Clock { return record.Clock{Now: 1} }, MeshTime: func(time.Duration) int64 { return 1 },
 		Foreign:   func(time.Duration) frontier.Frontier { return nil },
 		Confirmed: func(_, _ time.Duration, _ frontier.Frontier) {}})
 	f.standby = NewStandby(o, f, f.tail)

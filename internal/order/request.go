@@ -42,7 +42,7 @@ func (r *Request) session() Session { return Session{r.Writer, r.Session} }
 
 // Blind reports whether op has the same effect and answer whatever its key holds.
 func Blind(op record.Op) bool {
-	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld
+	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld && op.Timing != record.KeepDeadline
 }
 
 // Fate is what became of a request.

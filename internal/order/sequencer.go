@@ -20,6 +20,7 @@ type sequencer struct {
 
 	builder *record.Builder
 	stamp   int64
+	clock   record.Clock
 
 	pending *pending
 	drafts  drafts
@@ -182,7 +183,9 @@ func (s *sequencer) takeBack(m mark) {
 // gets an entry too, so that its client's node holds the state behind the answer.
 func (s *sequencer) run(st *step) record.Result {
 	switch st.op.Kind {
-	case record.Set, record.Del, record.Incr:
+	case record.Set, record.Del, record.Incr, record.Expire:
+	case record.End:
+		return s.end(st)
 	case record.Restore:
 		return s.restore(st)
 	case record.Dismiss:
@@ -196,17 +199,19 @@ func (s *sequencer) run(st *step) record.Result {
 	default:
 		return s.ask(st)
 	}
-	state, w := s.state(st), s.write(st.writer)
+	state := s.living(st)
+	w := s.write(st.writer)
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
 	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
 	st.op.Absent = s.absent(&st.op, state)
+	st.op.On(s.clock)
 	next, hidden, result := state.Apply(st.op, w)
 	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back
 		hidden = state.Without(s.store.Horizon()).Losing()
 	}
-	if result.Status != record.Applied || st.op.Kind == record.Incr {
+	if result.Status != record.Applied || st.op.Kind >= record.Incr || !next.HasSibling(w.Dot) {
 		next = next.Clone() // these keep some of the old state, which is on loan
 	}
 	s.add(st.op.Key, next, hidden)
@@ -217,7 +222,7 @@ func (s *sequencer) run(st *step) record.Result {
 func (s *sequencer) restore(st *step) record.Result {
 	now := s.stamp
 	defer func() { s.stamp = now }()
-	if s.stamp = s.turns.admit(&st.op, s.state(st)); s.turns.late {
+	if s.stamp = s.turns.admit(&st.op, s.living(st)); s.turns.late {
 		return record.Result{}
 	}
 	return s.resolve(st)
@@ -252,7 +257,7 @@ func (s *sequencer) state(st *step) record.State {
 // copy, it can for a plain set, and for a key that its island has written.
 func (s *sequencer) knows(steps []step) bool {
 	return s.partial == nil || !slices.ContainsFunc(steps, func(st step) bool {
-		return st.op.Kind > record.Incr || !Blind(st.op) && !s.state(&st).Touches(s.partial.Written)
+		return !st.op.Kind.Plain() || !Blind(st.op) && !s.state(&st).Touches(s.partial.Written)
 	})
 }
 

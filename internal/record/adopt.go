@@ -25,20 +25,20 @@ func (s *Sibling) foreign() bool { return s.standsIn() && s.base.dot.Origin == 0
 // restore during a split, since their tallies would add up.
 func groupWithStandIns(losers []Sibling) []Sibling {
 	var foreign []Sibling
-	var original map[frontier.Dot]bool
+	var original map[baseID]bool
 	for i := range losers {
 		if losers[i].standsIn() {
-			original = map[frontier.Dot]bool{}
+			original = map[baseID]bool{}
 			break
 		}
 	}
 	for i := 0; original != nil && i < len(losers); i++ {
-		original[losers[i].base.dot] = original[losers[i].base.dot] || !losers[i].standsIn()
+		original[losers[i].base.id()] = original[losers[i].base.id()] || !losers[i].standsIn()
 		if losers[i].foreign() {
 			foreign = append(foreign, losers[i])
 		}
 	}
-	groups := group(slices.DeleteFunc(losers, func(s Sibling) bool { return s.foreign() || original[s.base.dot] && s.standsIn() }))
+	groups := group(slices.DeleteFunc(losers, func(s Sibling) bool { return s.foreign() || original[s.base.id()] && s.standsIn() }))
 	if foreign == nil {
 		return groups
 	}
@@ -63,15 +63,17 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	deleted, version := r.Bool(), r.Text()
 	var count uint64
 	b := &s.base
-	_, _ = fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count) // it is compared below
+	if _, err := fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count); err != nil {
+		_, _ = fmt.Sscanf(version, "%x-%x-%x.%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &b.era, &count) // it is compared below
+	}
 	ok = b.dot.Origin != 0 && b.dot.Seq > 0 && b.dot.Seq <= math.MaxInt64
 	if count == 0 {
 		s.Dot, b.value, b.exists = b.dot, op.Value, !deleted
-		ok = ok && s.Stamp == b.stamp
+		ok = ok && s.Stamp == b.stamp && b.era == 0
 	} else {
 		sum, isNumber := parseWide(op.Value)
 		s.Dot, s.tallies = dot, []tally{{origin: standInOrigin, count: count, sum: sum}}
-		ok = (ok || b.compare(&base{}) == 0) && isNumber && count < math.MaxInt64
+		ok = (ok || b.compare(&base{era: b.era}) == 0) && b.era >= 0 && isNumber && count < math.MaxInt64
 	}
 	// Older backups give a counter's rank as its version.
 	return s, ok && r.Done() == nil && b.stamp >= 0 && s.Stamp >= b.stamp && s.Stamp <= lastStamp && (version == s.version() || version == s.rank())
@@ -116,7 +118,7 @@ func (s State) Adopt(op Op, archived []Sibling, w Write) (next State, hidden []S
 // The time and the node of its last increment tell that it is from this mesh, if the key still has that write.
 func (s State) outgrew(loser *Sibling, archived []Sibling) bool {
 	neverSet := func(a Sibling) bool {
-		return a.base.dot.Origin == 0 && len(a.tallies) > 0 && a.tallies[0].origin != standInOrigin
+		return a.base.id() == (baseID{era: loser.base.era}) && len(a.tallies) > 0 && a.tallies[0].origin != standInOrigin
 	}
 	count := loser.increments()
 	isLast := func(a Sibling) bool {

@@ -13,7 +13,7 @@ import (
 //
 //	state   = count, then for each origin in order: dot, and the rest of a sibling unless replaced
 //	dot     = origin number × 4 + form, seq
-//	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; counter: base, tallies
+//	sibling = dot, stamp, writer, then by form: set: value; deleted: nothing; any later write: base, tallies
 //	hidden  = optionally a loss: dot with no form, stamp, cause; then a sibling
 //	base    = 0 if never set; else dot, stamp, value if set
 //	tallies = count, then for each: origin number, optionally 0 and a floor, count, sum in two parts
@@ -37,6 +37,8 @@ type Coder struct {
 	dots     []frontier.Dot
 	siblings []Sibling
 	tallies  []tally
+	lives    []life
+	timers   []timer
 	ties     frontier.Frontier
 }
 
@@ -50,6 +52,7 @@ const (
 // Recycle lets c reuse the memory of all that it has read, which becomes invalid.
 func (c *Coder) Recycle() {
 	c.dots, c.siblings, c.tallies, c.ties = c.dots[:0], c.siblings[:0], c.tallies[:0], c.ties[:0]
+	c.lives, c.timers = c.lives[:0], c.timers[:0]
 }
 
 // A room is memory for a usual state, so that making one takes one allocation.
@@ -69,6 +72,7 @@ type setRoom struct {
 func (c *Coder) Reserve() {
 	r := new(room)
 	c.dots, c.siblings, c.tallies, c.ties = r.dots[:0], r.siblings[:0], r.tallies[:0], r.ties[:0]
+	c.lives, c.timers = nil, nil
 }
 
 var appenders = sync.Pool{New: func() any { return new(Coder) }}
@@ -172,7 +176,7 @@ func (c *Coder) AppendSibling(b []byte, s *Sibling) []byte {
 
 func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 	form := s.base.form()
-	if len(s.tallies) > 0 {
+	if !s.isBase() {
 		form = formCounter
 	}
 	b = c.appendWriter(c.appendStamp(c.appendDot(b, s.Dot, form), s.Stamp), s.Writer)
@@ -245,7 +249,9 @@ func (c *Coder) readSibling(r *wire.Reader, d frontier.Dot, form uint64) {
 			r.Fail()
 		}
 	}
-	s.tallies = c.readTallies(r, s.Stamp)
+	if s.tallies = c.readTallies(r, s.Stamp); len(s.tallies) == 0 && (s.base.dot == d || s.base.dot.Origin == 0) {
+		r.Fail()
+	}
 }
 
 func (c *Coder) readTallies(r *wire.Reader, stamp int64) []tally {
@@ -263,9 +269,6 @@ func (c *Coder) readTallies(r *wire.Reader, stamp int64) []tally {
 		}
 		last = t
 		c.tallies = append(c.tallies, t)
-	}
-	if len(c.tallies) == first {
-		r.Fail()
 	}
 	return c.tallies[first:]
 }

@@ -55,25 +55,33 @@ func (s *Sibling) dismissed(dismissals []*Sibling) bool {
 
 // losers has one group for each losing base, the greatest first.
 func (s State) losers(archived []Sibling) []Sibling {
-	dismissals := map[frontier.Dot][]*Sibling{}
+	dismissals := map[baseID][]*Sibling{}
 	for i := range archived {
 		if a := &archived[i]; a.dismisses() {
-			dismissals[a.base.dot] = append(dismissals[a.base.dot], a)
+			dismissals[a.base.id()] = append(dismissals[a.base.id()], a)
 		}
 	}
-	winner := s.winner()
-	all := slices.DeleteFunc(slices.Concat(s.siblings, archived), func(a Sibling) bool {
+	winner := *s.winner()
+	over := winner.life.did(ended)
+	winner.life = nil
+	all := slices.DeleteFunc(slices.Concat(s.Losing(), archived), func(a Sibling) bool {
 		if a.loss.cause == adopted { // its stamp is another clock's, and may be later than the key's
-			return a.sameVersion(winner)
+			return !over && a.sameVersion(&winner)
+		}
+		if a.loss.cause == lapsed && over {
+			return a.base.compare(&winner.base) > 0
 		}
 		// In the middle of a merge, history may arrive before the write that beat it.
 		return a.dismisses() || a.base.compare(&winner.base) >= 0
 	})
-	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.dot]) })
+	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })
 }
 
 func (s *Sibling) conflict() Conflict {
 	c := Conflict{Deleted: true, Version: s.version(), Stamp: min(s.Stamp, lastStamp), Writer: s.Writer}
+	if len(s.tallies) == 0 { // its last write may only have moved its deadline
+		c.Stamp = min(s.base.stamp, lastStamp)
+	}
 	if value, ok := s.value(nil); ok {
 		c.Value, c.Deleted = append([]byte{}, value...), false
 	}
@@ -95,7 +103,7 @@ func (s State) Dismiss(archived []Sibling, version string, w Write) (c Conflict,
 		if g.version() == version {
 			w.Stamp = max(w.Stamp, g.Stamp)
 			tallies := append(slices.Clip(g.tallies), tally{origin: dismissalOrigin, count: g.increments() + 1})
-			return g.conflict(), Sibling{Write: w, base: base{dot: g.base.dot, stamp: g.base.stamp}, tallies: tallies}, true
+			return g.conflict(), Sibling{Write: w, base: base{dot: g.base.dot, stamp: g.base.stamp, era: g.base.era}, tallies: tallies}, true
 		}
 	}
 	return Conflict{}, Sibling{}, false

@@ -34,7 +34,7 @@ func (d Digest) WithState(s State) Digest {
 // WithSibling is d followed by all of s.
 func (d Digest) WithSibling(s *Sibling) Digest {
 	d = d.With(uint64(s.Dot.Origin)).With(s.Dot.Seq).With(uint64(s.Stamp)).With(uint64(s.Writer)<<2 | s.base.form())
-	if len(s.tallies) > 0 {
+	if !s.isBase() {
 		d = d.With(uint64(s.base.dot.Origin)).With(s.base.dot.Seq).With(uint64(s.base.stamp))
 	}
 	for _, t := range s.tallies {

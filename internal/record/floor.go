@@ -27,7 +27,7 @@ func (s *Sibling) floorFor(op Op) (floor int64) {
 // carry adds those of a loser's increments that came after the base of s. Text cannot be counted on.
 func (s *Sibling) carry(loser *Sibling) {
 	after := func(t tally) bool { return t.floor > s.base.stamp }
-	if !slices.ContainsFunc(loser.tallies, after) {
+	if !slices.ContainsFunc(loser.tallies, after) || loser.base.dot == s.base.dot { // an earlier era's have ended
 		return
 	}
 	if _, isNumber := ParseInt(s.base.value); s.base.exists && !isNumber {

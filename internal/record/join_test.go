@@ -108,6 +108,8 @@ func TestWritesRaiseTheVersion(t *testing.T) {
 				if !same(s.Before, s.After) || len(s.Hidden) > 0 {
 					t.Fatalf("step %d was not applied, yet changed the key", i)
 				}
+			} else if _, exists := s.Before.Value(nil); !exists && s.Op.Timing != 0 && same(s.Before, s.After) {
+				continue // a SET of a missing key, with a time that has passed
 			} else if s.After.Version() <= s.Before.Version() {
 				t.Fatalf("step %d went from %s to %s", i, s.Before.Version(), s.After.Version())
 			}
@@ -264,7 +266,7 @@ func (o *oracle) replay(t *rapid.T, key string) (all recordtest.Set) {
 // and any other write is the value or a conflict, whatever the order of the merges.
 func TestAnyMergeOrderMatchesTheNaiveRule(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		steps := recordtest.Draw(t)
+		steps := recordtest.DrawWith(t, false)
 		for _, key := range recordtest.Keys {
 			o := oracle{steps: steps, left: make([]outcome, len(steps))}
 			final := o.unreplaced(o.replay(t, key))

@@ -20,22 +20,23 @@ const (
 	outranked cause = iota // by the write at that dot
 	displaced              // by a restore of one of its key's conflicts
 	adopted                // it came from a backup, in the record at that dot
+	lapsed                 // the record at that dot ended it, perhaps before its time
 	causes
 )
 
 func (s Sibling) losing(to *base, why cause) Sibling {
-	s.loss, s.ties = loss{to.dot, to.stamp, why}, nil
+	s.loss, s.ties, s.life = loss{to.dot, to.stamp, why}, nil, nil
 	return s
 }
 
-// Losing lists the siblings that do not share the winner's base, as they would be archived.
+// Losing lists the siblings that do not share the winner's base, as they would be archived. One that has ended had no value to lose.
 func (s State) Losing() (losers []Sibling) {
 	if !s.Forked() {
 		return nil
 	}
 	winner := s.winner()
 	for _, sibling := range s.siblings {
-		if sibling.base.compare(&winner.base) != 0 {
+		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) {
 			losers = append(losers, sibling.losing(&winner.base, outranked))
 		}
 	}
@@ -43,7 +44,7 @@ func (s State) Losing() (losers []Sibling) {
 }
 
 // Is reports whether s and t are one loser. A dot alone may also be that of the dismissal which a restore made.
-func (s *Sibling) Is(t Sibling) bool { return s.Dot == t.Dot && s.base.dot == t.base.dot }
+func (s *Sibling) Is(t Sibling) bool { return s.Dot == t.Dot && s.base.id() == t.base.id() }
 
 // LostWithin reports whether a holder of f has s, and the write that it lost to.
 func (s *Sibling) LostWithin(f frontier.Frontier) bool {

@@ -40,11 +40,17 @@ const (
 	Prune   // the history that the horizon in Value removes
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
 	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
+
+	Expire // gives a value the deadline in Timing, or takes its own away
+	End    // a value, if its deadline has come. Any write of its key would do that first
 	kinds
 )
 
 // ChangesValue reports whether an Op of this kind can give its key another value.
-func (k Kind) ChangesValue() bool { return k <= Restore || k == Fill }
+func (k Kind) ChangesValue() bool { return k <= Restore || k == Fill || k == Expire }
+
+// Plain reports whether an Op of this kind needs nothing but its key's state.
+func (k Kind) Plain() bool { return k <= Incr || k == Expire || k == End }
 
 // Cond is what must be true of a key for an Op to take effect.
 type Cond uint8
@@ -65,9 +71,11 @@ type Op struct {
 	WantOld    bool
 	Several    bool              // its command writes other keys too
 	Unasked    bool              // it goes without what its own island's latest records have made of its key, so a host that lacks those must not run it
+	Timing     Timing            // for Set and Expire
+	setting    uint16            // see On
 	Key, Value []byte            // Value is for Set
 	Match      []byte            // for IfEqual and IfVersion
-	Delta      int64             // for Incr
+	Delta      int64             // for Incr, or the time of a Timing
 	Floor      int64             // for Incr; see floor.go. It does not travel: the host takes it from the Turn
 	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	Met        uint64            // for Guard: stands for the nodes that the app's node knows of
@@ -98,14 +106,15 @@ const (
 	opHasTurn   = 1 << 9
 	opSeveral   = 1 << 10
 	opUnasked   = 1 << 11
+	opTimed     = 1 << 12
 	// From here come four more bits of the kind. A further flag goes above them.
-	opHighKindShift = 12
-	opUnknown       = 1 << 16
+	opHighKindShift = 13
+	opUnknown       = 1 << 17
 )
 
-func (op Op) hasValue() bool { return op.Kind != Del && op.Kind != Incr }
-func (op Op) hasDelta() bool { return op.Kind > Del }
-func (op Op) hasMatch() bool { return op.Cond >= IfEqual || op.Kind > Incr }
+func (op Op) hasValue() bool { return op.Kind == Set || !op.Kind.Plain() }
+func (op Op) hasDelta() bool { return op.Kind == Incr || !op.Kind.Plain() || op.Timing.Rule() >= After }
+func (op Op) hasMatch() bool { return op.Cond >= IfEqual || !op.Kind.Plain() }
 
 // Append appends the encoding of op, without the fields that it does not use.
 func (op Op) Append(b []byte) []byte {
@@ -122,6 +131,9 @@ func (op Op) Append(b []byte) []byte {
 	if !op.Turn.None() {
 		head |= opHasTurn
 	}
+	if op.Timing != 0 {
+		head |= opTimed
+	}
 	if op.Name.None() {
 		b = wire.AppendUint(b, head)
 	} else {
@@ -129,6 +141,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if !op.Turn.None() {
 		b = op.Turn.Append(b)
+	}
+	if op.Timing != 0 {
+		b = append(b, byte(op.Timing))
 	}
 	if b = wire.AppendBytes(b, op.Key); op.hasValue() {
 		b = wire.AppendBytes(b, op.Value)
@@ -155,6 +170,9 @@ func ReadOp(r *wire.Reader) Op {
 	if head&opHasTurn != 0 {
 		op.Turn = session.ReadTurn(r)
 	}
+	if head&opTimed != 0 {
+		op.Timing = Timing(r.Byte())
+	}
 	if op.Key = r.Bytes(); op.hasValue() {
 		op.Value = r.Bytes()
 	}
@@ -167,7 +185,7 @@ func ReadOp(r *wire.Reader) Op {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Check() != nil {
+	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Timing.Rule() > At || op.Check() != nil {
 		r.Fail()
 	}
 	return op

@@ -16,8 +16,10 @@ import "atoll/internal/wire"
 type mask uint64
 
 const (
-	tieForms     mask = 3 // these two bits are a number; see tie.go
-	unknownParts mask = 2 << iota
+	tieForms mask = 3         // these two bits are a number; see tie.go
+	hasLife  mask = 2 << iota // see life.go
+	hasEra                    // a number
+	unknownParts
 )
 
 const (
@@ -27,7 +29,14 @@ const (
 
 // mask names the optional parts that s has.
 func (s *Sibling) mask() mask {
-	return s.tieForm()
+	m := s.tieForm()
+	if s.life != nil {
+		m |= hasLife
+	}
+	if s.base.era != 0 {
+		m |= hasEra
+	}
+	return m
 }
 
 func (s State) needsMasks() bool {
@@ -41,7 +50,14 @@ func (s State) needsMasks() bool {
 
 func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	m := s.mask()
-	return c.appendTie(wire.AppendUint(b, uint64(m)), s, m&tieForms)
+	b = c.appendTie(wire.AppendUint(b, uint64(m)), s, m&tieForms)
+	if m&hasLife != 0 {
+		b = c.appendLife(b, s)
+	}
+	if m&hasEra != 0 {
+		b = wire.AppendInt(b, s.Stamp-s.base.era)
+	}
+	return b
 }
 
 // readOptional completes the sibling that was read last.
@@ -51,7 +67,16 @@ func (c *Coder) readOptional(r *wire.Reader) {
 		r.Fail()
 		return
 	}
-	c.readTie(r, &c.siblings[len(c.siblings)-1], m&tieForms)
+	s := &c.siblings[len(c.siblings)-1]
+	c.readTie(r, s, m&tieForms)
+	if m&hasLife != 0 {
+		c.readLife(r, s)
+	}
+	if m&hasEra != 0 {
+		if s.base.era = s.Stamp - r.Int(); s.base.era <= 0 {
+			r.Fail()
+		}
+	}
 }
 
 // withOptional adds nothing for a part that is absent, so that digests from before it existed stand.
@@ -60,6 +85,12 @@ func (d Digest) withOptional(s *Sibling) Digest {
 		if d = d.With(uint64(tie.Origin)).With(tie.Last); tie.Len() > 1 { // so that digests of disk format 5 stand
 			d = d.With(tie.First)
 		}
+	}
+	if s.life != nil {
+		d = d.withLife(s.life)
+	}
+	if s.base.era != 0 {
+		d = d.With(uint64(s.base.era))
 	}
 	return d
 }

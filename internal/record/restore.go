@@ -41,7 +41,7 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	}
 	loser, dismissal, found := s.Dismiss(archived, string(op.Match), w)
 	switch next = s; {
-	case !found, op.Delta == noUndo && slices.ContainsFunc(archived, func(a Sibling) bool { return a.loss.cause == displaced && a.base.dot == dismissal.base.dot }):
+	case !found, op.Delta == noUndo && slices.ContainsFunc(archived, func(a Sibling) bool { return a.loss.cause == displaced && a.base.id() == dismissal.base.id() }):
 		return s, nil, Result{Status: Skipped}
 	case op.Cond == IfVersion && s.Version() != string(op.Value):
 		return s, nil, Result{Status: Outdated}

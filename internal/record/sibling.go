@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -27,8 +28,9 @@ type Write struct {
 type Sibling struct {
 	Write
 	base    base
-	tallies []tally           // sorted by origin and floor; empty unless the write is an increment
+	tallies []tally           // sorted by origin and floor; empty unless the base has been counted on
 	ties    frontier.Frontier // see tie.go; a history does not keep them
+	life    *life             // nil unless the base has had a deadline; a history does not keep it
 	loss    loss              // only in a history
 }
 
@@ -36,6 +38,7 @@ type Sibling struct {
 type base struct {
 	dot    frontier.Dot
 	stamp  int64
+	era    int64 // 0, unless that value has ended and counting has gone on; see reborn
 	value  []byte
 	exists bool
 }
@@ -61,13 +64,33 @@ func CompareDots(a, b frontier.Dot) int {
 
 // compare is the merge rule: the greater base wins.
 func (a *base) compare(b *base) int {
-	return cmp.Or(cmp.Compare(a.stamp, b.stamp), CompareDots(a.dot, b.dot))
+	return cmp.Or(cmp.Compare(a.stamp, b.stamp), CompareDots(a.dot, b.dot), cmp.Compare(a.era, b.era))
 }
+
+// A baseID tells the bases of one key apart.
+type baseID struct {
+	dot frontier.Dot
+	era int64
+}
+
+func (a *base) id() baseID { return baseID{a.dot, a.era} }
+
+// isBase reports whether the write of s is the Set or Del under it.
+func (s *Sibling) isBase() bool { return len(s.tallies) == 0 && s.Dot == s.base.dot }
 
 // Clone is a copy of s that shares no memory with it.
 func (s Sibling) Clone() Sibling {
 	s.base.value, s.tallies, s.ties = bytes.Clone(s.base.value), slices.Clone(s.tallies), slices.Clone(s.ties)
+	s.life = s.life.clone()
 	return s
+}
+
+// String gives all of s, for a test's or a simulator's report.
+func (s Sibling) String() string {
+	if s.life == nil {
+		return fmt.Sprint(s.Write, s.base, s.tallies, s.ties, s.loss)
+	}
+	return fmt.Sprint(s.Write, s.base, s.tallies, s.ties, s.loss, *s.life)
 }
 
 // Size is the memory that s points to.
@@ -75,6 +98,9 @@ func (s *Sibling) Size() int { return len(s.base.value) + 40*len(s.tallies) + 24
 
 // value is what a read of s gives. A counter's text is appended to buf.
 func (s *Sibling) value(buf []byte) ([]byte, bool) {
+	if s.life.did(ended) {
+		return nil, false
+	}
 	if len(s.tallies) == 0 {
 		return s.base.value, s.base.exists
 	}
@@ -112,6 +138,7 @@ func group(siblings []Sibling) []Sibling {
 	for _, s := range sorted[1:] {
 		if last := &groups[len(groups)-1]; last.base.compare(&s.base) == 0 {
 			last.tallies, last.ties = mergeTallies(last.tallies, s.tallies), last.ties.Union(s.ties)
+			last.foldLife(&s)
 		} else {
 			groups = append(groups, s)
 		}

@@ -13,6 +13,7 @@ package record
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"atoll/internal/frontier"
@@ -27,6 +28,9 @@ type State struct {
 
 // IsZero reports whether the key was never written.
 func (s State) IsZero() bool { return len(s.context) == 0 }
+
+// String is as for a Sibling.
+func (s State) String() string { return fmt.Sprint(s.context, s.siblings) }
 
 // Clone is a copy of s that shares no memory with it.
 func (s State) Clone() State {
@@ -169,8 +173,11 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		r.Status = Outdated
 		return s, nil, r
 	}
-	if !op.allowed(old, existed) {
+	if !op.allowed(old, existed) || op.Kind == Expire && !op.retimes(winner.deadline()) {
 		r.Status = Skipped
+		return s, nil, r
+	}
+	if op.Timing == passed && !existed { // like a Del of no key, it beats nothing
 		return s, nil, r
 	}
 
@@ -181,11 +188,18 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		}
 	}
 	var in *setRoom
-	if op.Kind == Incr {
+	switch {
+	case op.Kind == Incr:
+		if winner.life.did(ended) {
+			winner = winner.reborn()
+		}
 		whole := new(room)
 		in = &whole.setRoom
 		in.siblings[0] = winner.incremented(op, w, whole.tallies[:0])
-	} else {
+	case op.Kind == Expire && op.Timing.Rule() != passed:
+		in = new(setRoom)
+		in.siblings[0] = winner.retimed(op, w)
+	default:
 		in = new(setRoom)
 		in.siblings[0] = winner.overwritten(op, w)
 	}
@@ -196,7 +210,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 func (op Op) allowed(old []byte, existed bool) bool {
 	switch {
 	case !existed:
-		return op.Kind != Del && op.Cond != IfPresent && op.Cond != IfEqual
+		return op.Kind != Del && op.Kind != Expire && op.Cond != IfPresent && op.Cond != IfEqual
 	case op.Cond == IfEqual:
 		return bytes.Equal(old, op.Match)
 	}
@@ -226,12 +240,12 @@ func (s *Sibling) incremented(op Op, w Write, tallies []tally) Sibling {
 	tallies[i].count++
 	tallies[i].sum = tallies[i].sum.plus(wide{low: op.Delta})
 	w.Stamp = max(w.Stamp, own.floor)
-	return Sibling{Write: w, base: s.base, tallies: tallies}
+	return Sibling{Write: w, base: s.base, tallies: tallies, life: s.life.after(wrote)}
 }
 
 func (s *Sibling) overwritten(op Op, w Write) Sibling {
 	next := base{dot: w.Dot, stamp: w.Stamp}
-	if op.Kind == Set {
+	if op.Kind == Set && op.Timing != passed {
 		next.value, next.exists = op.Value, true
 	}
 	// The stamp steps only if the dot does not already put the new base ahead. A step
@@ -241,7 +255,7 @@ func (s *Sibling) overwritten(op Op, w Write) Sibling {
 		next.stamp++
 		w.Stamp++
 	}
-	return Sibling{Write: w, base: next}
+	return Sibling{Write: w, base: next, life: s.firstLife(&op, w)}
 }
 
 // Touches reports whether f holds any write that s has seen.

@@ -6,7 +6,7 @@ import "fmt"
 // count of increments on it, and rises whenever a write or a join changes the value.
 // A base has one value, but two islands can each make as many increments on it.
 // So it takes the total to tell those apart, and their order does not matter:
-// neither can follow the other.
+// neither can follow the other. A change of deadline counts as an increment does.
 
 // Version is text that names one value, and sorts in the order in which a key may move.
 // Neither Apply nor Join lowers it. It is empty for a key that was never written.
@@ -24,10 +24,23 @@ func (s State) Written() bool { return len(s.siblings) > 0 }
 func (s State) SameVersion(t State) bool { return s.winner().sameVersion(t.winner()) }
 
 func (s *Sibling) sameVersion(t *Sibling) bool {
-	return s.base.compare(&t.base) == 0 && s.increments() == t.increments() && (len(s.tallies) == 0 || s.total() == t.total())
+	switch {
+	case s.base.compare(&t.base) != 0 || s.steps() != t.steps():
+		return false
+	case s.life.did(ended) || t.life.did(ended):
+		return s.life.did(ended) == t.life.did(ended)
+	case len(s.tallies) == 0 || len(t.tallies) == 0:
+		return len(s.tallies) == len(t.tallies)
+	}
+	return s.total() == t.total()
 }
 
+func (s *Sibling) steps() uint64 { return s.increments() + s.life.changes() }
+
 func (s *Sibling) version() string {
+	if s.life.did(ended) {
+		return s.rank() + "-ended"
+	}
 	if len(s.tallies) == 0 {
 		return s.rank()
 	}
@@ -35,5 +48,9 @@ func (s *Sibling) version() string {
 }
 
 func (s *Sibling) rank() string {
-	return fmt.Sprintf("%016x-%016x-%016x-%016x", s.base.stamp, uint64(s.base.dot.Origin), s.base.dot.Seq, s.increments())
+	var era string
+	if s.base.era != 0 {
+		era = fmt.Sprintf(".%016x", s.base.era) // a full stop sorts after a hyphen
+	}
+	return fmt.Sprintf("%016x-%016x-%016x%s-%016x", s.base.stamp, uint64(s.base.dot.Origin), s.base.dot.Seq, era, s.steps())
 }

@@ -15,7 +15,7 @@ const (
 	logMarks  = 20
 	eventBits = 3
 	// someWrites is in the log, in place of an event, for writes that it cannot list one by one.
-	someWrites = record.WasIncremented + 1
+	someWrites = record.Events
 	// lostWrites is for writes that have lost a merge, and so changed no value.
 	lostWrites = someWrites + 1
 	// skimRows is how many rows one page of a search may pass over.
@@ -77,7 +77,9 @@ func (l *changeLog) note(row int, before, after record.State) {
 	case l.importing, l.overtakes(before, after):
 		l.add(row, someWrites)
 	default:
-		l.add(row, after.Event())
+		if l.add(row, after.Event()); after.SetTimed() {
+			l.add(row, record.WasTimed)
+		}
 	}
 }
 

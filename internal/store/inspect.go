@@ -35,6 +35,7 @@ type Part struct {
 type Info struct {
 	Value     []byte // nil unless Exists
 	Exists    bool
+	Deadline  int64             // see record.State.Deadline
 	Version   string            // empty if the key was never written
 	Conflicts []record.Conflict // the greatest version first
 	Count     int               // in their place, for Part.Count
@@ -111,7 +112,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		i.found = append(i.found, &outlined{loser: orphan})
 	}
 	s.history.orphans.noteListed(i.State)
-	i.Version = i.State.Version()
+	i.Version, i.Deadline = i.State.Version(), i.State.Deadline()
 	i.Value, i.Exists = i.State.Value(nil)
 	return i
 }

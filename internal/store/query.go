@@ -59,6 +59,8 @@ type Entry struct {
 	Key   []byte
 	Event record.Event // in Changes, State may already be that of a later one
 	State record.State
+	// Deadline is that of the state, even if the query is Bare. It does not cross a link.
+	Deadline int64
 }
 
 // page lists, for Conflicted, the keys that may have conflicts.
@@ -127,7 +129,7 @@ func (p *pager) offer(number int) *Entry {
 	if state.Within(p.Since) {
 		return nil
 	}
-	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event()}
+	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Deadline: state.Deadline()}
 	if p.size += len(key) + entryOverhead; !p.Bare {
 		e.State, p.size = state.Clone(), p.size+len(rest)
 	}

@@ -13,7 +13,7 @@ import (
 
 // states holds every key's state, each in one cell of the arena:
 //
-//	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, state
+//	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, any deadline, state
 //
 // The value is what a read gives, so Get decodes no state; the state refers to it
 // and does not repeat it. Rows list the keys in the order of their first writes.
@@ -35,6 +35,8 @@ type states struct {
 	sum   fingerprint
 	leads Leads
 	past  past
+
+	deadlines deadlines
 
 	snapshots snapshots
 	log       changeLog
@@ -154,6 +156,7 @@ func (t *states) appendState(dst, key []byte) []byte {
 func (t *states) decode(c *record.Coder, rest []byte) (s record.State, exists bool) {
 	c.Recycle()
 	c.Known, exists, rest = cutValue(rest)
+	_, rest = t.cutDeadline(rest)
 	c.Origins, c.Writers, c.Stamp = t.coder.Origins, &t.writers, t.baseline
 	r := wire.NewReader(rest)
 	s = c.ReadState(r)
@@ -172,7 +175,7 @@ func (t *states) encode(b []byte, s record.State) (c cell, exists bool) {
 		b = append(b, 0)
 	}
 	t.coder.Known, t.coder.Writers, t.coder.Stamp = value, &t.writers, t.baseline
-	t.encoded = t.coder.AppendState(b, s)
+	t.encoded = t.coder.AppendState(t.appendDeadline(b, s.Deadline()), s)
 	return t.encoded, exists
 }
 
@@ -263,6 +266,7 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 
 // note keeps what queries need to know of a change.
 func (t *states) note(row int, before, after record.State) {
+	t.deadlines.note(row, before.Deadline(), after.Deadline())
 	if after.Forked() {
 		t.suspects.add(row)
 	}
@@ -294,7 +298,7 @@ func (t *states) free(hole place) {
 }
 
 func (t *states) bytes() int64 {
-	return t.arena.bytes + int64(t.index.buckets)*64 + int64(t.rows.len)*8
+	return t.arena.bytes + int64(t.index.buckets)*64 + int64(t.rows.len+len(t.deadlines.blocks))*8
 }
 
 func count(b bool) int {

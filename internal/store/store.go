@@ -144,6 +144,7 @@ func (s *Store) Mark(seen frontier.Frontier) {
 // Stats are a store's totals.
 type Stats struct {
 	Keys        int      // that have a value
+	Timed       int      // those of them that have a deadline
 	Tombstones  int      // deleted keys
 	History     int      // archived losers; one that two hosts archived counts twice
 	Unsealed    int64    // the part of Bytes that Seal would free
@@ -156,6 +157,7 @@ func (s *Store) Stats() Stats {
 	defer s.mu.read().RUnlock()
 	return Stats{
 		Keys:        s.states.live,
+		Timed:       s.Timed(),
 		Tombstones:  s.states.rows.len - s.states.live,
 		History:     s.history.entries,
 		Unsealed:    s.history.poolBytes(),

@@ -98,7 +98,7 @@ func TestApplyIsTheJoinInAnyOrder(t *testing.T) {
 					state, archived = record.Join(state, step.After), append(archived, step.Hidden...)
 				}
 			}
-			want := Info{Version: state.Version(), Conflicts: state.Conflicts(archived)}
+			want := Info{Version: state.Version(), Deadline: state.Deadline(), Conflicts: state.Conflicts(archived)}
 			want.Value, want.Exists = state.Value(nil)
 			if got := s.Inspect([]byte(key)); fmt.Sprint(got, s.State([]byte(key))) != fmt.Sprint(want, state) {
 				t.Fatalf("%q is %v, want %v", key, got, want)

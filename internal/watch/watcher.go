@@ -167,7 +167,7 @@ func (w *Watcher) Next() *Update {
 // it has been given nothing, or the delete is within old, and so from before all that it was given.
 // The state decides, since it is what would be sent, and may be later than e's event.
 func (w *Watcher) skips(e *store.Entry, old frontier.Frontier) bool {
-	return !w.synced && e.State.Event() == record.WasDeleted && (!w.given || e.State.Within(old))
+	return !w.synced && e.State.Event().Removes() && (!w.given || e.State.Within(old))
 }
 
 func (w *Watcher) push(updates ...*Update) {

@@ -44,7 +44,11 @@ func (in *island) learn(key string, s record.State, saw Set) {
 
 // Draw makes a history of 1 to 64 steps. Islands change hosts, have unrelated clocks,
 // and learn from each other whole stores, or single records in any order.
-func Draw(t *rapid.T) []Step {
+// In about half of the histories, keys have deadlines.
+func Draw(t *rapid.T) []Step { return DrawWith(t, rapid.Bool().Draw(t, "deadlines")) }
+
+// DrawWith is Draw, with deadlines or without.
+func DrawWith(t *rapid.T, deadlines bool) []Step {
 	var steps []Step
 	var origins uint64
 	newOrigin := func() frontier.Dot {
@@ -58,7 +62,7 @@ func Draw(t *rapid.T) []Step {
 	pick := rapid.IntRange(0, len(islands)-1)
 	for n := rapid.IntRange(1, 64).Draw(t, "steps"); len(steps) < n; {
 		in := islands[pick.Draw(t, "island")]
-		steps = append(steps, in.write(t, len(steps)))
+		steps = append(steps, in.write(t, len(steps), deadlines))
 		switch rapid.IntRange(0, 5).Draw(t, "then") {
 		case 3:
 			from := islands[pick.Draw(t, "from")]
@@ -75,7 +79,7 @@ func Draw(t *rapid.T) []Step {
 	return steps
 }
 
-func (in *island) write(t *rapid.T, index int) Step {
+func (in *island) write(t *rapid.T, index int, deadlines bool) Step {
 	op := DrawOp(t)
 	if op.Kind == record.Incr {
 		op.Floor = max(0, rapid.Int64Range(-40, 25).Draw(t, "floor"))
@@ -83,13 +87,38 @@ func (in *island) write(t *rapid.T, index int) Step {
 	key := string(op.Key)
 	s := Step{Op: op, Saw: in.saw[key], Before: in.states[key]}
 	s.Write = record.Write{Dot: in.next, Stamp: rapid.Int64Range(-1, 20).Draw(t, "stamp"), Writer: record.Writer(index)}
-	s.After, s.Hidden, s.Result = s.Before.Apply(op, s.Write)
+	if deadlines {
+		s.applyTimed(t)
+	} else {
+		s.After, s.Hidden, s.Result = s.Before.Apply(op, s.Write)
+	}
 	b := record.NewBuilder(in.next)
 	b.Add(op.Key, s.After, s.Hidden)
 	b.Answer(record.Answer{Ticket: 7, Seq: uint64(index), Results: []record.Result{s.Result}})
 	s.Batch, in.next = b.Finish(), b.Next()
 	in.learn(key, s.After, 1<<index)
 	return s
+}
+
+// applyTimed may give the step a deadline, or make it the end of a value whose deadline has come.
+func (s *Step) applyTimed(t *rapid.T) {
+	const second = 1000
+	clock := record.Clock{Now: second * rapid.Int64Range(1, 12).Draw(t, "now"), Setting: uint16(rapid.IntRange(0, 5).Draw(t, "setting") / 5)}
+	if record.Due(s.Before.Deadline(), clock.Now) {
+		s.Op = record.Op{Kind: record.End, Key: s.Op.Key}
+		s.After, s.Hidden = s.Before.End(clock, s.Write.Dot)
+		return
+	}
+	timing := rapid.SampledFrom([]record.Timing{record.After, record.At, record.NoDeadline, record.KeepDeadline}).Draw(t, "timing")
+	if rapid.IntRange(0, 2).Draw(t, "retimes") == 0 {
+		timing |= rapid.SampledFrom([]record.Timing{0, 0, 0, record.IfUntimed, record.IfTimed, record.IfLater, record.IfSooner}).Draw(t, "if")
+		s.Op = record.Op{Kind: record.Expire, Key: s.Op.Key}
+	}
+	if s.Op.Kind == record.Set || s.Op.Kind == record.Expire {
+		s.Op.Timing, s.Op.Delta = timing, second*rapid.Int64Range(0, 14).Draw(t, "time")
+	}
+	s.Op.On(clock)
+	s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)
 }
 
 // DrawOp draws a command on one of Keys.

@@ -1,4 +1,4 @@
-# A second `MSET` hid that a site lacked the first (partly open)
+# A second `MSET` hid that a site lacked the first
 
 **Found by** a model-run tester of merges: `cases/joined-second-mset-shows-half-of-first`.
 
@@ -13,3 +13,5 @@
 **Cost.** The copy cannot tell whether the missing write was of several keys, so it takes it to be. If the cut came before it had the backlog's list of keys, every key of an `MSET` in that merge counts. Such keys are refused beside others that may be behind, and a backup names them.
 
 **Left.** The memory is not saved and does not travel. A keeper that restarts in that split, or a third site that merges with it, gives the mix. So does a key that a condition has replaced since the cut. A chain of ties in the state would close that, at a price in each write, and was not built.
+
+[Ties that are ranges](whole-reads.md) have since closed what was left.

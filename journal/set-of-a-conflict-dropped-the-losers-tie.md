@@ -1,4 +1,4 @@
-# A `SET` in a merge dropped the tie of an `MSET` that had lost its key (partly open)
+# A `SET` in a merge dropped the tie of an `MSET` that had lost its key
 
 **Found by** a model-run tester of the fixes to merges: `cases/seam-set-after-conflict-shows-half-of-mset`.
 
@@ -13,3 +13,5 @@
 **Cost.** After a cut, such a key is refused beside the others of that `MSET`, and a backup names it, until the heal or a `SET`.
 
 **Left.** A value still has one tie. If both sides wrote the key with an `MSET`, the refusal rests on memory that a restart loses, and a third site does not have it; before, the winner's tie outlasted both. If the host has both writes and another site has only one, the winner's tie stays. These come from reading the code, and no case shows them.
+
+[Ties that are ranges](whole-reads.md) have since closed what was left.

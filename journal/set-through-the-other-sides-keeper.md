@@ -13,3 +13,5 @@
 **Cost.** Such a write takes the key's old value across the link too. That was not measured.
 
 **Left.** A cache has no copy. If all its site's keepers are unfit in a merge, its `SET` of a key that it has not served lately still has no tie. This comes from reading the code, and no case shows it.
+
+That was [closed later](whole-reads.md).

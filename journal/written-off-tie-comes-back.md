@@ -13,6 +13,7 @@ If a later proof finds the whole mesh in reach and no node with them, they are l
 
 **Cost.** `meta` has version 7. Each state that is joined costs a search among the logs, which was not measured.
 
-**Left.** Each keeper must itself have seen the whole mesh for about 2 s. One that gets its copy while a node is off refuses those keys until that node is back, or they are set.
+**A new copy.** At first each keeper had to see the whole mesh itself, so one that got its copy while a node was off refused those keys. A keeper's account now names what is lost, and the others take its word (`TestANewCopyServesAWrittenOffMSET`).
+Proofs could have carried it too, but they go ten times a second, and only from the host.
 
 **Rejected.** Passing over values from before the mesh was last whole. That rests on the mesh clock, so an error would show half a write. It also misses a compare-and-set, which keeps the tie under a new stamp.

@@ -20,6 +20,7 @@ type Account struct {
 	Behind bool // its copy answers no read until a merge has brought more
 	Alibi  Alibi
 	Awaits frontier.Frontier // a keeper lacks these records of earlier epochs, or did when its merge began
+	Lost   frontier.Frontier // see losses
 }
 
 // Encode returns the Account as an advert carries it.
@@ -28,8 +29,8 @@ func (a Account) Encode() []byte {
 		return nil
 	}
 	b := a.Beyond.Append(a.Epoch.Append(nil))
-	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits) > 0 { // only in a merge, so other adverts are spared the bytes
-		b = a.Awaits.Append(a.Alibi.append(wire.AppendBool(b, a.Behind)))
+	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits)+len(a.Lost) > 0 { // only in a merge or after a loss, so other adverts are spared the bytes
+		b = a.Lost.Append(a.Awaits.Append(a.Alibi.append(wire.AppendBool(b, a.Behind))))
 	}
 	return b
 }
@@ -39,7 +40,7 @@ func readAccount(m *view.Advert) Account {
 	r := wire.NewReader(m.Account)
 	a := Account{Epoch: epoch.Read(r), Beyond: frontier.Read(r)}
 	if r.Len() > 0 {
-		a.Behind, a.Alibi, a.Awaits = r.Bool(), readAlibi(r), frontier.Read(r)
+		a.Behind, a.Alibi, a.Awaits, a.Lost = r.Bool(), readAlibi(r), frontier.Read(r), frontier.Read(r)
 	}
 	if r.Done() == nil {
 		return a
@@ -134,14 +135,15 @@ func (b *Barrier) Account() Account { return b.accounts.own }
 func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind bool) bool {
 	was, next := b.accounts.own, Account{}
 	if must || len(held) > 0 {
-		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held)}
+		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost()}
 	}
 	if b.Orphaned(now) {
 		next.Beyond = held
 	}
 	if next.Epoch == was.Epoch {
 		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
-		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) {
+		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) &&
+			slices.Equal(next.Lost, was.Lost) {
 			return false
 		}
 	}

@@ -19,6 +19,14 @@ func (b *Barrier) Lost() frontier.Frontier { return b.losses.records }
 // ResumeLost takes the Lost of an earlier run.
 func (b *Barrier) ResumeLost(records frontier.Frontier) { b.losses.records = records }
 
+// reviewLosses takes the word of other members, since a new copy may never see the whole mesh.
+func (b *Barrier) reviewLosses() {
+	for _, p := range b.accounts.others {
+		b.losses.records = b.losses.records.Union(p.Lost)
+	}
+	b.losses.records = b.losses.records.Minus(b.reach) // a node that was written off may return
+}
+
 // NoteLacked takes the records that a copy's values rest on, and that it lacks. They exist by now or never will,
 // so they are lost if a later proof finds the whole mesh without them. SetUnaccounted must be up to date.
 func (b *Barrier) NoteLacked(now time.Duration, records frontier.Frontier) {

@@ -82,7 +82,7 @@ func (b *Barrier) review(now, missingSince time.Duration) {
 		b.reach = b.reach.Union(records)
 	}
 	b.unname(b.Void())
-	b.losses.records = b.losses.records.Minus(b.reach) // a node that was written off may return
+	b.reviewLosses()
 	b.backlog = b.named.Minus(b.opening.Own()).Intersect(b.reach)
 	b.missing, b.waived = redate(b.missing, b.named.Minus(b.reach), missingSince), nil
 	for _, m := range b.missing {

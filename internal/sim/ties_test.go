@@ -200,3 +200,26 @@ func TestASetThroughTheOtherSideComesAfterItsOwnSidesMSET(t *testing.T) {
 		b.awaitValues("right", "newer")
 	})
 }
+
+// Site b is lost for good with the rest of an MSET. Then a-1 gets a new copy while a-3 is off. In the control it keeps its disk.
+func TestANewCopyServesAWrittenOffMSET(t *testing.T) {
+	withAndWithout(t, strings.Replace(thinPair, "nodes: 3", "nodes: 4", 1), idle(), func(b bench, empty bool) (bool, string) {
+		b.splitUnder(100, setOp("left", "new"), setOp("right", "new"))
+		b.heal("b-4")
+		b.insist("a-2", ifAbsent("left", "other"))
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(8 * time.Second)
+		b.mustForget("a-1", true, "b-0", "b-1", "b-2", "b-3", "b-4")
+		b.Run(4 * time.Second)
+		b.killAll(b.Machine("a-1"), b.Machine("a-3"))
+		b.Start(b.Machine("a-1"), map[bool]scenario.Disk{false: scenario.DiskKept, true: scenario.DiskEmpty}[empty])
+		b.Run(15 * time.Second)
+		if b.Machine("a-1").Node.Store() == nil || !b.readable("a-1", "left") || b.together("a-0", "left", "right") == nil {
+			b.t.Fatal("a-1 serves no copy, or an old keeper refuses the keys")
+		}
+		got := b.together("a-1", "left", "right")
+		b.Mend()
+		b.Run(50 * time.Second)
+		return got == nil, fmt.Sprintf("a-1 gives %q", got)
+	})
+}

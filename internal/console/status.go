@@ -36,6 +36,7 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 		last := s.HostChanges[n-1]
 		fmt.Fprintf(table, "Host changed\t%s ago: %s\n", s.Time.Sub(last.Time).Round(time.Second), last.Why)
 	}
+	fmt.Fprintf(table, "Release\t%s, at feature level %s\n", s.Version, featureLevel(s.Level))
 	if len(s.Unaccounted) > 0 {
 		fmt.Fprintf(table, "Unaccounted\t%s\n", Unaccounted(s.Unaccounted))
 	}
@@ -49,6 +50,16 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 		}
 	}
 	return table.Flush()
+}
+
+func featureLevel(l status.Level) string {
+	switch {
+	case l.Bound > l.Mesh:
+		return fmt.Sprintf("%d, rising to %d; this node can no longer go back", l.Mesh, l.Bound)
+	case l.Reads > l.Mesh:
+		return fmt.Sprintf("%d of %d; this node can still go back", l.Mesh, l.Reads)
+	}
+	return fmt.Sprint(l.Mesh)
 }
 
 // Unaccounted says what follows from folders that have not been written off, and what to do.

@@ -27,6 +27,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	}
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
 	s.Merging = n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+	s.Level = n.describeLevel()
 	s.HeldOff = n.mesh.HeldOff(now)
 	s.StoreFull = n.room.refusal
 	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()

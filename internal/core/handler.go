@@ -14,6 +14,7 @@ import (
 type handler struct{ *Node }
 
 func (n handler) LinkUp(now time.Duration, peer string) {
+	n.levels.LinkUp(peer)
 	n.mesh.LinkUp(now, peer)
 	n.route.linksChanged = true
 }
@@ -101,6 +102,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return err
 	case wire.KindResults:
 		return n.front.OnResults(now, peer, r)
+	case wire.KindLevel:
+		return n.levels.Message(now, r)
 	case wire.KindSurvey:
 		return n.surveyor.Message(now, r)
 	case wire.KindRoll:

@@ -13,6 +13,7 @@ import (
 	"atoll/internal/epoch"
 	"atoll/internal/fresh"
 	"atoll/internal/frontier"
+	"atoll/internal/level"
 	"atoll/internal/record"
 	"atoll/internal/replica"
 	"atoll/internal/secret"
@@ -22,7 +23,7 @@ import (
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
 	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost and dropped records.
-	// Up to version 7, an epoch is only its number.
+	// Up to version 7, an epoch is only its number, and there is no feature level.
 	metaVersion = 8
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
@@ -37,6 +38,7 @@ type meta struct {
 	followed  epoch.Epoch // the last, which is the highest
 	clock     fresh.Saved
 	peers     []byte
+	level     level.Saved
 	debt      frontier.Frontier // what has been due, and has yet to come
 	bequest   cache.Bequest
 	partial   *epoch.Partial    // of the last epoch followed
@@ -62,6 +64,7 @@ func (m meta) encode() []byte {
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
+	b = wire.AppendBytes(b, []byte(m.level))
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
 		b = m.upgrade.Append(b)
 	}
@@ -109,6 +112,9 @@ func parseMeta(data []byte) (meta, error) {
 		m.lost, m.dropped = frontier.Read(r), wire.ReadList(r, func(r *wire.Reader) epoch.Dropped {
 			return epoch.Dropped{Epoch: readEpoch(r), Standby: r.Text(), Records: frontier.Read(r)}
 		})
+	}
+	if version > 7 {
+		m.level = r.Bytes()
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -166,7 +172,7 @@ func Found(fs disk.FS, id string, secret []byte) error {
 	if id == "" {
 		return errors.New("a node needs an ID")
 	}
-	m := meta{Record: election.Record{Member: true, Joined: true}}
+	m := meta{Record: election.Record{Member: true, Joined: true}, level: level.Founded(level.This)}
 	return replica.Found(fs, MeshID(secret), id, m.encode())
 }
 
@@ -184,6 +190,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
+	changed = changed || n.levels.presses()
 	if !changed && now < n.metaCheckAt {
 		return
 	}
@@ -200,13 +207,16 @@ func (n *Node) saveMeta(now time.Duration) {
 	debtPresses := m.Joined || n.view.Absent > 0 && m.ran-n.meta.ran >= fresh.MaxAge-saveGap/2
 	changed = changed || debtPresses && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
+	changed = changed || n.levels.Changes() != n.levels.saved
 	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()
+		m.level, n.levels.saved = n.levels.Save()
 		n.meta = m
 		n.publishNames()
 		n.replica.SaveMeta(m.encode())
 		n.noteNames()
+		n.noteLevelSaved()
 	}
 }
 

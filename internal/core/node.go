@@ -20,6 +20,7 @@ import (
 	"atoll/internal/election"
 	"atoll/internal/feed"
 	"atoll/internal/fresh"
+	"atoll/internal/level"
 	"atoll/internal/link"
 	"atoll/internal/merge"
 	"atoll/internal/order"
@@ -43,6 +44,7 @@ type Config struct {
 	Capacity         int64         // the largest store that a start may load; 0 for any
 	CheckpointBytes  int64         // 0 for the default
 	CacheBytes       int           // of served states that a cache remembers; 0 for the default
+	Release          level.Release // level.This if it is zero
 }
 
 // Env is the world outside a node.
@@ -118,6 +120,7 @@ type Node struct {
 	meta        meta
 	metaCheckAt time.Duration
 	peerChanges uint64
+	levels      levels
 	newcomers   newcomers
 	returns     returns
 	timekeeping
@@ -136,7 +139,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
-		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, MaxBytes: cfg.Capacity, KeepsOrphans: true, Showing: n.showing, Applied: n.applied})
+		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, MaxBytes: cfg.Capacity, KeepsOrphans: true, CheckMeta: opens(cfg.release()),
+		Showing: n.showing, Applied: n.applied})
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +158,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 
 	n.boot = n.rand.Uint64()
 	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
-		Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
+		Release: cfg.release(), Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
 		Probed: func(now time.Duration, from netip.AddrPort) { n.mesh.Probed(now, from) },
 		Accepts: func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
 			return n.mesh.Accepts(now, peer, addr, rtt)
@@ -162,6 +166,9 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: n.boot, Addresses: cfg.Addresses,
 		Pinned: cfg.Role == cache.RoleCache, Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
 	if err != nil {
+		return nil, err
+	}
+	if err := n.wireLevel(now); err != nil {
 		return nil, err
 	}
 	n.notePlace()

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/disk"
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
+	"atoll/internal/level"
 	"atoll/internal/replica"
 )
 
@@ -17,7 +18,7 @@ const recoveryMark = 0xa7011ec0
 // Recover takes an operator's word that a stopped node's folder is a whole copy, whatever it has lost.
 // Nothing in a mesh can tell that no better one will return. It returns the number of keys there.
 func Recover(fs disk.FS, id string, secret []byte, nonce uint32, log *slog.Logger) (keys int, err error) {
-	r, err := replica.Offline(replica.Config{FS: fs, Mesh: MeshID(secret), Node: id, Log: log, KeepsOrphans: true}, func(r *replica.Replica) error {
+	r, err := replica.Offline(replica.Config{FS: fs, Mesh: MeshID(secret), Node: id, Log: log, KeepsOrphans: true, CheckMeta: opens(level.This)}, func(r *replica.Replica) error {
 		m, err := parseMeta(r.Meta())
 		if err != nil {
 			return err

@@ -94,12 +94,15 @@ func (n *Node) sendDown(msg []byte) {
 
 // forwardDown takes a whole KindDown message, which is laid out like KindUp.
 func (n *Node) forwardDown(msg []byte) error {
-	if len(msg) < 3 || msg[2] != wire.KindReceipt {
+	if len(msg) < 3 {
 		return wire.ErrMalformed
 	}
 	if msg[1] > 0 {
 		msg[1]--
 		n.feed.TellChildren(msg)
+	}
+	if msg[2] != wire.KindReceipt {
+		return nil // of a later release
 	}
 	return n.requester.OnReceipt(wire.NewReader(msg[3:]))
 }
@@ -119,5 +122,5 @@ func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 		}
 		return n.duty.Message(now, kind, r)
 	}
-	return wire.ErrMalformed
+	return nil // of a later release; the neighbour has only passed it on
 }

@@ -24,6 +24,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.noticeFreeze(now)
 	n.stepNewcomers(now)
 	next = min(now+tick, n.stepElection(now))
+	n.stepLevel(now)
 	n.stepMend(now)
 	n.stepRoom()
 	n.stepRole(now)

@@ -12,7 +12,7 @@ const (
 	maxProbes = 8192
 	probeLife = 5 * time.Second
 	// probePadding makes a probe as long as the offer that answers it.
-	probePadding = 5
+	probePadding = 1
 )
 
 // A probe asks an address whether a peer is there, at the cost of one hash.
@@ -54,7 +54,7 @@ func (e *Endpoint) sendProbe(p probe, name uint64) {
 		index = p.sequel.remote
 	}
 	b := wire.AppendFixed(wire.AppendFixed(wire.AppendFixed(e.begin(kindProbe), nonce), name), uint64(index))
-	b = e.keyring.oldest().sign(append(b, make([]byte, probePadding)...), 0)
+	b = e.keyring.oldest().sign(append(e.terms.append(b), make([]byte, probePadding)...), 0)
 	e.cfg.Send(p.addr, e.keyring[0].sign(b, 0))
 }
 
@@ -76,7 +76,7 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 		return
 	}
 	r := wire.NewReader(packet[prefixSize:])
-	nonce, name, index := r.Fixed(), r.Fixed(), uint32(r.Fixed())
+	nonce, name, index, theirs := r.Fixed(), r.Fixed(), uint32(r.Fixed()), readTerms(r)
 	r.Take(probePadding + 2*macSize)
 	var shared *credential
 	if r.Done() == nil {
@@ -88,7 +88,7 @@ func (e *Endpoint) onProbe(now time.Duration, from netip.AddrPort, packet []byte
 		e.refuse(now, from, packet, causeSecret)
 		return
 	}
-	if name != 0 && name != e.self.name {
+	if name != 0 && name != e.self.name || e.turnsAway(now, from, packet, theirs) {
 		return
 	}
 	if e.cfg.Probed != nil {

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"atoll/internal/level"
 )
 
 const (
@@ -32,6 +34,7 @@ var (
 type Endpoint struct {
 	cfg     Config
 	self    identity
+	terms   terms
 	keyring keyring
 	namer   *credential // hashes node IDs
 
@@ -76,6 +79,7 @@ func New(cfg Config) *Endpoint {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	e := &Endpoint{
 		cfg:        cfg,
+		terms:      terms{release: cmp.Or(cfg.Release, level.This)},
 		keyring:    newKeyring(cfg.Secret, cfg.OldSecret),
 		namer:      newCredential([]byte(cfg.Mesh)),
 		byPeer:     map[string]*link{},
@@ -181,8 +185,9 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 	if l == nil {
 		return Info{}, false
 	}
+	wire, _ := e.terms.release.Wire(l.peer.release)
 	return Info{
-		Session: l.session.id, Boot: l.peer.boot, Addr: l.paths.current.addr,
+		Session: l.session.id, Boot: l.peer.boot, Wire: wire, Addr: l.paths.current.addr,
 		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Beat: l.beat(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
 		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks, Rides: l.ridesUntil() > 0,
 		Thin: l.paths.current.thin, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,

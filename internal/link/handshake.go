@@ -26,6 +26,7 @@ var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSH
 // A peer is what a handshake tells of its other end.
 type peer struct {
 	identity
+	terms
 	id    string
 	metAt time.Duration
 	rival *sighting // of another process with its ID
@@ -72,12 +73,16 @@ func (e *Endpoint) newNoise(initiator bool, responder identity, shared *credenti
 }
 
 func (e *Endpoint) appendSelf(b []byte) []byte {
-	return wire.AppendFixed(wire.AppendBytes(b, e.cfg.ID), e.self.boot)
+	return e.terms.append(wire.AppendFixed(wire.AppendBytes(b, e.cfg.ID), e.self.boot))
 }
 
 func (e *Endpoint) readPeer(r *wire.Reader, now time.Duration) peer {
 	id := r.Text()
-	return peer{identity: identity{e.nameOf(id), r.Fixed()}, id: id, metAt: now}
+	p := peer{identity: identity{e.nameOf(id), r.Fixed()}, terms: readTerms(r), id: id, metAt: now}
+	if _, refused := e.terms.against(p.terms); refused { // a level has risen since the probe, and the next will learn that
+		r.Fail()
+	}
+	return p
 }
 
 // awaits reports whether a handshake that the peer has begun may yet finish.

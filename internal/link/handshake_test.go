@@ -100,7 +100,7 @@ func TestAFalseRefusalOnlyInforms(t *testing.T) {
 	}
 	a.dial(b)
 	w.within(50*ms, "link up", func() bool { return linked(a, b) })
-	if !slices.Equal(a.refusals, []error{ErrVersion, ErrSecret}) {
+	if !slices.Equal(a.refusals, []error{ErrVersion, ErrSecret, ErrOutdated, ErrPeerOutdated}) {
 		t.Fatalf("refusals %v", a.refusals)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"atoll/internal/level"
 )
 
 // A Class is one ordered, reliable stream of messages on a link.
@@ -38,9 +40,11 @@ const (
 
 // The causes given to Handler.Refused.
 var (
-	ErrSecret      = errors.New("the peer has another mesh's secret")
-	ErrVersion     = errors.New("the peer speaks another wire version")
-	ErrDuplicateID = errors.New("another live process has this node's ID")
+	ErrSecret       = errors.New("the peer has another mesh's secret")
+	ErrVersion      = errors.New("the peer speaks another wire version")
+	ErrOutdated     = errors.New("this node's release is too old for the mesh's feature level; upgrade it, and keep its folder, whose data will then merge")
+	ErrPeerOutdated = errors.New("the peer's release is too old for the mesh's feature level; upgrade it")
+	ErrDuplicateID  = errors.New("another live process has this node's ID")
 )
 
 // Config is all that an Endpoint needs from outside.
@@ -51,6 +55,7 @@ type Config struct {
 	Secret []byte
 	// OldSecret, if there is one, makes links with peers that lack Secret.
 	OldSecret []byte
+	Release   level.Release // level.This if it is zero
 	Rand      *rand.ChaCha8 // the source of keys: seed it from crypto/rand
 	Log       *slog.Logger
 	// Send transmits a packet, which is valid only during the call.
@@ -85,6 +90,7 @@ type Handler interface {
 type Info struct {
 	Session uint64         // unique, and the same at both ends
 	Boot    uint64         // the peer's
+	Wire    uint8          // the newest wire version that both ends speak
 	Addr    netip.AddrPort // the path in use
 	RTT     time.Duration  // smoothed
 	MinRTT  time.Duration  // the path's recent least: steadier, so a better cost

@@ -6,11 +6,11 @@ import (
 	"encoding/binary"
 )
 
-// Every packet starts with the wire version and its kind. Numbers in brackets
+// Every packet starts with the version of this layout, and its kind. Numbers in brackets
 // are sizes in bytes.
 //
 //	refusal    nonce[8] cause[1]
-//	probe      nonce[8] name[8] sequel[8] padding[5] mac mac
+//	probe      nonce[8] name[8] sequel[8] terms[4] padding[1] mac mac
 //	offer      nonce[8] name[8] boot[8] age[8] weight[8] resumes[1] mac
 //	hello      index[8] noise mac
 //	welcome    index[8] noise mac
@@ -21,9 +21,9 @@ import (
 // A probe is signed with the sender's old secret and then with its present one,
 // or twice with the only one. Either signature will do.
 //
-// A refusal, and a probe up to its nonce, must stay the same in every version:
-// they are how two versions tell each other apart. No answer to a packet from
-// outside a session is longer than that packet.
+// These layouts stay the same in every release, since they are how two of them
+// agree on a wire version. That governs the frames and messages inside a session.
+// No answer to a packet from outside a session is longer than that packet.
 const (
 	kindRefusal byte = iota
 	kindProbe
@@ -36,7 +36,7 @@ const (
 )
 
 const (
-	version    = 5
+	version    = 6
 	prefixSize = 2
 	macSize    = 12
 )

@@ -14,10 +14,12 @@ type cause byte
 const (
 	causeVersion cause = iota
 	causeSecret
+	causeOutdated
+	causePeerOutdated
 	causeDuplicate
 )
 
-var causes = [...]error{ErrVersion, ErrSecret, ErrDuplicateID}
+var causes = [...]error{ErrVersion, ErrSecret, ErrOutdated, ErrPeerOutdated, ErrDuplicateID}
 
 const (
 	refusalSize = prefixSize + 8 + 1
@@ -49,7 +51,7 @@ func (e *Endpoint) warn(now time.Duration, text string, addr netip.AddrPort, c c
 	}
 }
 
-// refuse answers a probe from another version or another mesh.
+// refuse answers a probe from another mesh, or from a release that does not fit.
 func (e *Endpoint) refuse(now time.Duration, from netip.AddrPort, probe []byte, c cause) {
 	if len(probe) < refusalSize || !e.strangers.mayReply(now) {
 		return
@@ -64,7 +66,7 @@ func (e *Endpoint) refuse(now time.Duration, from netip.AddrPort, probe []byte, 
 func (e *Endpoint) onRefusal(now time.Duration, packet []byte) {
 	r := wire.NewReader(packet[prefixSize:])
 	p, asked := e.probes[r.Fixed()]
-	if c := cause(r.Byte()); r.Err() == nil && asked && c <= causeSecret {
+	if c := cause(r.Byte()); r.Err() == nil && asked && c < causeDuplicate {
 		e.refused(now, p.addr, c)
 	}
 }

@@ -37,13 +37,18 @@ func (s *sequel) session(now time.Duration) *session {
 
 // keepSequel replaces the peer's last sequel with that of its new link.
 func (e *Endpoint) keepSequel(l *link) {
-	if old := e.sequelWith[l.peer.id]; old != nil {
-		delete(e.sequelAt, old.local)
-		*old = sequel{} // unanswered probes point to it, and its keys may open past traffic
-	}
+	e.endSequel(l.peer.id)
 	s := l.session.sequel
 	s.peer = l.peer
 	e.sequelWith[l.peer.id], e.sequelAt[s.local] = &s, &s
+}
+
+func (e *Endpoint) endSequel(peer string) {
+	if old := e.sequelWith[peer]; old != nil {
+		delete(e.sequelWith, peer)
+		delete(e.sequelAt, old.local)
+		*old = sequel{} // unanswered probes point to it, and its keys may open past traffic
+	}
 }
 
 // resume takes up an offer whose sender has the sequel that the probe named, and reports whether it could.
@@ -73,7 +78,7 @@ func (e *Endpoint) onSequel(now time.Duration, from netip.AddrPort, s *sequel, p
 }
 
 func (s *sequel) link(e *Endpoint, now time.Duration, session *session, addr netip.AddrPort, rtt time.Duration) *link {
-	return newLink(e, now, peer{identity: s.peer.identity, id: s.peer.id, metAt: now}, session, addr, rtt)
+	return newLink(e, now, peer{identity: s.peer.identity, terms: s.peer.terms, id: s.peer.id, metAt: now}, session, addr, rtt)
 }
 
 // appendTrip starts each packet until one has been acked: the peer may have no measure of the path.

@@ -115,6 +115,9 @@ func (r *Replica) openMeta(files map[disk.Kind][]uint64) (meta disk.MetaFile, lo
 	if errors.Is(err, disk.ErrDamaged) {
 		return meta, err, nil
 	}
+	if err == nil && r.cfg.CheckMeta != nil {
+		err = r.cfg.CheckMeta(r.files.meta)
+	}
 	return meta, nil, err
 }
 

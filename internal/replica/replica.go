@@ -58,6 +58,8 @@ type Config struct {
 	MaxBytes int64
 	// KeepsOrphans says that the owner reviews the store and archives its orphans. Open then finds those that a crash left unsaved.
 	KeepsOrphans bool
+	// CheckMeta, which may be nil, can refuse the folder by its saved state, before any other file is read.
+	CheckMeta func(meta []byte) error
 	// Showing, which may be nil, is called before the store takes in records: a batch at once, or a parcel key by key.
 	Showing func(records frontier.Frontier, atOnce bool)
 	// Applied is called once b is synced, joined and in Held, in the order of

@@ -14,6 +14,7 @@ import (
 	"atoll/internal/drill/check"
 	"atoll/internal/drill/scenario"
 	"atoll/internal/frontier"
+	"atoll/internal/level"
 	"atoll/internal/order"
 	"atoll/internal/replica"
 	"atoll/internal/sim/memfs"
@@ -41,7 +42,8 @@ type Machine struct {
 	w     *World
 	index int
 
-	copyOf    string // the node that its disk was made for, if it is another
+	copyOf    string        // the node that its disk was made for, if it is another
+	release   level.Release // that it next starts; this one if it is zero
 	Disk      *memfs.FS
 	oldDisk   *memfs.FS
 	lostDisks []lostDisk
@@ -165,7 +167,7 @@ func (m *Machine) boot() {
 	m.process = p
 	node, err := core.New(core.Config{
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
-		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: m.release,
 	}, core.Env{
 		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Log: slog.New(logHandler{m}),
 		Send: func(to netip.AddrPort, packet []byte) { m.w.network.send(m, to, packet) },

@@ -42,6 +42,7 @@ type Status struct {
 	// DeadPaths and ThinPaths name pairs of sites. They show in warnings.
 	DeadPaths, ThinPaths []string `json:"-"`
 
+	Level       Level        `json:"level"`
 	Warnings    []Warning    `json:"warnings"` // gravest first
 	Sites       []Site       `json:"sites"`    // by name
 	Nodes       []Node       `json:"nodes"`    // all ever met, best rank first
@@ -52,6 +53,17 @@ type Status struct {
 	Store       *Store       `json:"store"`        // null on a cache
 	Traffic     Traffic      `json:"traffic"`      // in the last 10 s
 	Totals      Totals       `json:"totals"`
+}
+
+// Level is the mesh's feature level, and what keeps it from rising.
+type Level struct {
+	Mesh  int `json:"mesh"`
+	Reads int `json:"reads"` // the highest that this node's release has
+	Bound int `json:"bound"` // what a release must read to open this node's folder
+	// Older lists the nodes that are not known to read all that this one does.
+	Older []string `json:"older"`
+	// Unbound lists, once there are none of those, the nodes that have yet to confirm the rise.
+	Unbound []string `json:"unbound"`
 }
 
 // Site sums up the nodes of one local network.

@@ -122,6 +122,11 @@ var rules = []rule{
 			return cmp.Or(naming("Catching up: ", s.Merges, func(m Merge) string { return m.Node }),
 				when(s.Merging, "Another island has joined, and its writes are still coming."))
 		}},
+	{"level_held", Notice, "New kinds of data wait until those nodes are upgraded and in touch. If one is retired for good, run: atoll forget NODE",
+		func(s *Status) string {
+			id := func(id string) string { return id }
+			return naming("The feature level waits for the upgrade of: ", s.Level.Older, id) + naming("The feature level is rising, and waits for word from: ", s.Level.Unbound, id)
+		}},
 	{"unmirrored", Notice, "Stop no node until that has passed; atoll status --wait says when.",
 		func(s *Status) string {
 			return when(s.Host != "" && !s.Partial && s.Unmirrored, "The host and its standby do not yet both have all that this node and the host hold.")

@@ -45,5 +45,5 @@ func readReport(r *wire.Reader) (p Report, err error) {
 	})
 	p.Lag = time.Duration(r.Int()) * time.Millisecond
 	p.Merge = merge.Progress{Running: r.Bool(), Records: r.Uint(), Chunks: int(r.Uint()), ChunksDone: int(r.Uint())}
-	return p, r.Done()
+	return p, r.Err() // a later release may add fields
 }

@@ -180,6 +180,7 @@ func decodeAdvert(data []byte) (*Advert, error) {
 	a.Room, a.Addresses = readRoom(r), readAddresses(r)
 	a.DeadPaths, a.Links = wire.ReadList(r, (*wire.Reader).Text), wire.ReadList(r, readLink)
 	a.NewLosers = r.Len() > 0 && r.Bool()
+	r.Rest() // the fields of later releases, which travel on in data
 	if !a.valid() {
 		r.Fail()
 	}

@@ -90,6 +90,7 @@ func (m series) island(s *status.Status) {
 	m.gauge("has_host", "1 if the node follows a confirmed host.", bit(s.Host != ""))
 	m.gauge("members", "Nodes in this island.", float64(s.Members))
 	m.gauge("known_nodes", "Nodes ever met, and not forgotten.", float64(len(s.Nodes)))
+	m.gauge("feature_level", "The mesh's feature level.", float64(s.Level.Mesh))
 	m.counter("host_changes_total", "Changes of host that the node has followed.", s.Totals.HostChanges)
 	m.counter("host_reads_total", "Keys read for other nodes while this one was host.", s.Totals.HostReads)
 	for _, site := range s.Sites {

@@ -322,6 +322,15 @@ components:
         route: {type: array, items: {type: string}, description: The hops from this node to the host.}
         members: {type: integer, description: How many nodes are reachable.}
         unaccounted: {type: array, items: {type: string}, description: "Forgotten nodes, and those on a new folder, whose old folder has not been written off."}
+        level:
+          type: object
+          description: The mesh's feature level, and what keeps it from rising.
+          properties:
+            mesh: {type: integer}
+            reads: {type: integer, description: The highest level that this node's release has.}
+            bound: {type: integer, description: What a release must read to open this node's folder.}
+            older: {type: array, items: {type: string}, description: Nodes that are not known to read all that this one does.}
+            unbound: {type: array, items: {type: string}, description: "Once there are none of those, the nodes that have yet to confirm the rise."}
         warnings: {type: array, items: {$ref: "#/components/schemas/Warning"}, description: Gravest first.}
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}, description: "All ever met and not forgotten, best rank first."}
@@ -342,7 +351,7 @@ components:
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, unmirrored]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, level_held, unmirrored]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}

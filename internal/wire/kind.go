@@ -61,4 +61,6 @@ const (
 	KindTally
 
 	KindCredit // package merge
+
+	KindLevel // package level
 )

@@ -82,10 +82,18 @@ type Mesh struct {
 
 // Launch starts a scenario's mesh, and waits until it has settled. It runs until Main ends.
 func Launch(text string, direct bool) (*Mesh, error) {
+	binary, err := Binary()
+	if err != nil {
+		return nil, err
+	}
+	return LaunchWith(binary, text, direct)
+}
+
+// LaunchWith is Launch with another atoll command.
+func LaunchWith(binary, text string, direct bool) (*Mesh, error) {
 	sc, err := scenario.Parse([]byte(text))
-	binary, buildErr := Binary()
 	dir, dirErr := os.MkdirTemp(scratch, "mesh-")
-	if err := errors.Join(err, buildErr, dirErr); err != nil {
+	if err := errors.Join(err, dirErr); err != nil {
 		return nil, err
 	}
 	started, err := mesh.Start(context.Background(), sc, mesh.Options{Dir: dir, Binary: binary, Faults: true, Direct: direct})

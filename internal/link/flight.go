@@ -56,6 +56,9 @@ func (f *flight) has(salt uint32) bool {
 // onAck settles the fates that an ack tells of.
 func (l *link) onAck(now time.Duration, a ack) {
 	f := &l.flight
+	if a.waited+l.e.waited > busyEnd {
+		l.settle(now)
+	}
 	progress, newestAt := false, time.Duration(0)
 	for n := f.first; n <= a.largest; n++ {
 		switch p := f.packets.at(int(n - f.first)); {
@@ -65,9 +68,6 @@ func (l *link) onAck(now time.Duration, a ack) {
 			progress, newestAt, f.lastAcked = true, p.at, max(f.lastAcked, n)
 			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
 				l.rtt.add(now, sample)
-				if a.waited+l.e.waited > busyEnd {
-					l.settle(now)
-				}
 				l.watch.lag.add(now, sample-l.rtt.least()*5/4)
 				l.control.sample(now, p.at, sample-a.waited-l.e.waited, &l.rtt)
 			}

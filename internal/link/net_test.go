@@ -209,7 +209,12 @@ func (n *node) freeze(d time.Duration) {
 
 func (n *node) receive(from netip.AddrPort, packet []byte) {
 	if n.frozen {
-		n.held = append(n.held, func() { n.receive(from, packet) })
+		arrived := n.w.now
+		n.held = append(n.held, func() {
+			n.Waited(n.w.now - arrived) // as the kernel's stamp tells a real node
+			n.receive(from, packet)
+			n.Waited(0)
+		})
 	} else if !n.dead {
 		n.Receive(n.w.now, from, slices.Clone(packet))
 		n.step()

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/link"
 	"atoll/internal/order"
+	"atoll/internal/record"
 	"atoll/internal/retry"
 )
 
@@ -17,6 +19,9 @@ type retries struct {
 	clerk    *retry.Clerk
 	roll     *retry.Roll
 	expireAt time.Duration
+
+	nextTwins int // where the next look at them starts
+	uncountAt time.Duration
 }
 
 func (n *Node) wireRetries() {
@@ -53,13 +58,42 @@ func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
 	proved := n.barrier.Proved()
 	if n.clock.Running() && now >= n.expireAt {
 		n.expireAt = now + expireEvery
-		n.replica.Store().ExpireNotes(now, n.clock.Now(now))
+		n.reviewNotes(now)
 		n.moveHorizon(now)
 		n.reviewOrphans(now)
 	}
 	n.rescueOrphans(now)
+	n.uncountTwins(now)
 	n.roll.Step(now, proved)
 	return n.clerk.Step(now, n.clock.Running(), proved && n.elector.Following().Partial == nil)
+}
+
+// reviewNotes is called about once a second.
+func (n *Node) reviewNotes(now time.Duration) {
+	store, meshTime := n.replica.Store(), n.clock.Now(now)
+	if n.whole() {
+		merged := n.elector.Open() && !n.barrier.Merging() && n.barrier.CaughtUp(n.replica.Held())
+		n.roll.Take(meshTime, n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }, merged)
+		store.HoldCounts(now, n.roll.Settled(), cmp.Or(n.room.gauge.NoteRoom(), order.MaxNoteBytes))
+	}
+	store.ExpireNotes(now, meshTime)
+}
+
+// uncountTwins has a host take back the increments that other islands have run under the same IDs.
+func (n *Node) uncountTwins(now time.Duration) {
+	if _, hosting := n.duty.(*order.Host); !hosting || now < n.uncountAt {
+		return
+	}
+	var ops []record.Op
+	n.uncountAt = now + tick
+	if ops, n.nextTwins = n.replica.Store().Uncounts(n.nextTwins); len(ops) > 0 {
+		n.uncountAt = now + expireEvery
+		n.front.Write(now, &order.Request{Ops: ops, Writer: n.writer, Deadline: n.uncountAt, Done: func(o order.Outcome) {
+			if o.Fate == order.Saved {
+				n.uncountAt = 0
+			}
+		}})
+	}
 }
 
 // present is the node as its roll sees it.

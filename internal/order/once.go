@@ -106,11 +106,23 @@ func (s *sequencer) guard(g *step, steps []step) {
 		}
 	}
 	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {
-		done := s.note(g.op.Key, record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]})
+		done := record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]}
+		if op := &steps[0].op; len(steps) == 1 && op.Kind == record.Incr && done.Results[0].Status == record.Applied {
+			done.Count = new(s.pending.get(op.Key).CountOf(*op))
+		}
+		done = s.note(g.op.Key, done)
 		s.attempts = append(s.attempts, attempt{g.op.Key, s.ticket, s.marks[s.ticket], done.Dot.Seq})
 	} else {
 		s.add(g.op.Key, record.State{}, nil)
 	}
+}
+
+// uncount takes back what other islands have counted under the same IDs.
+func (s *sequencer) uncount(st *step) record.Result {
+	state := s.state(st).Clone()
+	next, hidden, result := state.Uncount(st.op, s.write(st.writer))
+	s.add(st.op.Key, next, s.unaged(state, hidden))
+	return result
 }
 
 // hasWriteOf is false in the middle of a parcel, whose notes come ahead of its keys.

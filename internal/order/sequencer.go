@@ -196,6 +196,8 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.fill(st)
 	case record.Prune:
 		return s.raiseHorizon(st)
+	case record.Uncount:
+		return s.uncount(st)
 	default:
 		return s.ask(st)
 	}
@@ -208,14 +210,21 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.Absent = s.absent(&st.op, state)
 	st.op.On(s.clock)
 	next, hidden, result := state.Apply(st.op, w)
-	if len(hidden) > 0 { // an entry names the present winner, so one that aged under another would come back
-		hidden = state.Without(s.store.Horizon()).Losing()
-	}
+	hidden = s.unaged(state, hidden)
 	if result.Status != record.Applied || st.op.Kind >= record.Incr || !next.HasSibling(w.Dot) {
 		next = next.Clone() // these keep some of the old state, which is on loan
 	}
 	s.add(st.op.Key, next, hidden)
 	return result
+}
+
+// unaged is those of a write's hidden losers that are still listed. An entry
+// names the present winner, so one that aged under another would come back.
+func (s *sequencer) unaged(state record.State, hidden []record.Sibling) []record.Sibling {
+	if len(hidden) == 0 {
+		return nil
+	}
+	return state.Without(s.store.Horizon()).Losing()
 }
 
 // restore is a write like any other to its session.

@@ -16,6 +16,9 @@ const notePrefix = "\xff\x00\xfe\xa7\x01"
 // Window is how long the notes of an ID last, at the least.
 const Window = 10 * time.Minute
 
+// KeepTime is Window with a margin for the time that a command spends on its way.
+const KeepTime = Window + time.Minute
+
 // InWindow is the Delta of an Ask whose app says that the ID was first sent less than Window ago.
 const InWindow = 1
 
@@ -83,6 +86,12 @@ const (
 	Closed                 // and no other host has run it
 )
 
+// doneCounting is how Done is encoded if a Count follows.
+const doneCounting = 0x80 | Done
+
+// Counts reports whether s holds a note with a Count.
+func (s *Sibling) Counts() bool { return len(s.Held()) > 0 && Fact(s.Held()[0]) == doneCounting }
+
 // A Note is one fact about an ID or a Name.
 type Note struct {
 	Fact  Fact
@@ -91,6 +100,7 @@ type Note struct {
 
 	Command []byte   // for Done: a digest of the command
 	Results []Result // for Done
+	Count   *Count   // for Done, if the command was an increment and took effect
 
 	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to
 	Relayed bool   // for Doubt: a keeper had it, and may have sent it to a later epoch
@@ -98,10 +108,14 @@ type Note struct {
 
 // Append appends the encoding of n.
 func (n Note) Append(b []byte) []byte {
+	head := len(b)
 	b = wire.AppendInt(append(b, byte(n.Fact)), n.Time)
 	switch n.Fact {
 	case Done:
-		b = wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append)
+		if b = wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append); n.Count != nil {
+			b[head] = byte(doneCounting)
+			b = n.Count.append(b)
+		}
 	case Doubt:
 		b = wire.AppendBool(wire.AppendFixed(b, n.Epoch), n.Relayed)
 	}
@@ -113,8 +127,10 @@ func AppendNotes(notes []Note, data []byte, w Write) []Note {
 	for r := wire.NewReader(data); r.Len() > 0; {
 		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Write: w}
 		switch n.Fact {
-		case Done:
-			n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult)
+		case Done, doneCounting:
+			if n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult); n.Fact == doneCounting {
+				n.Fact, n.Count = Done, new(readCount(r))
+			}
 		case Doubt:
 			n.Epoch, n.Relayed = r.Fixed(), r.Bool()
 		}

@@ -49,6 +49,9 @@ func (a wide) plus(b wide) wide {
 	return sum
 }
 
+// negative is -n, which need not fit 64 bits.
+func negative(n int64) wide { return wide{low: ^n}.plus(wide{low: 1}) }
+
 func (a wide) appendText(b []byte) []byte {
 	if a.wraps == 0 {
 		return strconv.AppendInt(b, a.low, 10)

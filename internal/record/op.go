@@ -41,8 +41,9 @@ const (
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
 	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
 
-	Expire // gives a value the deadline in Timing, or takes its own away
-	End    // a value, if its deadline has come. Any write of its key would do that first
+	Expire  // gives a value the deadline in Timing, or takes its own away
+	End     // a value, if its deadline has come. Any write of its key would do that first
+	Uncount // the increments that islands have run under one ID, but for one; see twins.go
 	kinds
 )
 

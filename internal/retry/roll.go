@@ -46,6 +46,7 @@ type Node interface {
 // A Roll is one node's part in roll calls: it calls, passes on and answers.
 type Roll struct {
 	*Clerk
+	Attendance
 	id   string
 	node Node
 	// Floor is the highest epoch number that the node followed before this boot.

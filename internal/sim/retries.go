@@ -24,6 +24,7 @@ type errand struct {
 	id    []byte
 	once  []record.Op // nil for a plain write
 
+	sent check.Resend  // names the first attempt
 	open *check.Sequel // names the uncertain attempt
 	// doubter is the process that answered UNCERTAIN, if one did. It was last seen
 	// in doubterIn, the same as at doubterSince.
@@ -102,6 +103,7 @@ func (a *attempt) followUp(session *check.Session) {
 	if e == nil {
 		return
 	}
+	e.sent = check.Resend{Session: session, Index: session.Len()}
 	if e.write = a.Op; a.Outcome == check.Uncertain {
 		e.open = &check.Sequel{Session: session, Index: session.Len()}
 		e.w.errands = append(e.w.errands, e)
@@ -178,7 +180,8 @@ func (e *errand) resend(m *Machine) {
 	if op.End = w.now + commandLimit; !sameNode { // in case no answer comes
 		session.Add(op)
 	}
-	w.record.Sessions = append(w.record.Sessions, session)
+	e.sent.Again = session
+	w.record.Sessions, w.record.Resends = append(w.record.Sessions, session), append(w.record.Resends, e.sent)
 	unsure := e.open
 	e.open = nil // an outcome would not say which attempt it is of
 	m.Write(&order.Request{Ops: slices.Clone(e.once), Done: func(o order.Outcome) {

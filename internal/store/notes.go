@@ -12,8 +12,7 @@ import (
 const (
 	// shelfTime is the span of stamps that are dropped together.
 	shelfTime = int64(time.Minute / time.Millisecond)
-	// keepTime has a margin for the time that a command spends on its way.
-	keepTime = record.Window + time.Minute
+	keepTime  = record.KeepTime
 	// crowdedBytes is well over what a host admits, so only starts and merges get a store there.
 	crowdedBytes = 128 << 20
 )
@@ -26,6 +25,7 @@ type shelf struct {
 	*pool
 	end int64 // its stamps are in the minute before this
 	idling
+	counting
 }
 
 // Notes and receipts expire by the boot clock, since the mesh clock can leap, and
@@ -51,7 +51,11 @@ func (n *notes) add(key []byte, note *record.Sibling, by frontier.Dot) {
 		i, *n = len(*n), append(*n, &shelf{pool: newPool(), end: end})
 	}
 	if p, digest := (*n)[i], digestOfEntry(key, note, by); !p.has(digest, by, note.Dot) {
+		if note.Counts() {
+			n.noteCount(p, key, note.Dot.Origin)
+		}
 		p.add(digest, key, note, by)
+		p.overdue = false
 	}
 }
 
@@ -64,6 +68,7 @@ func (n *notes) thin(meshTime int64, d *dropped) {
 	if n.bytes() <= crowdedBytes {
 		return
 	}
+	*n = slices.DeleteFunc(*n, func(s *shelf) bool { return s.overdue })
 	slices.SortStableFunc(*n, func(a, b *shelf) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.end, b.end)) })
 	for n.bytes() > crowdedBytes && meshTime-(*n)[0].end > keepTime.Milliseconds() {
 		d.addShelf((*n)[0])
@@ -95,12 +100,14 @@ func (s *Store) Notes(key []byte) []record.Note {
 	}
 	var found []record.Sibling
 	for _, p := range shelves {
-		found = p.appendLosers(found, key, record.Horizon{})
+		if !p.overdue {
+			found = p.appendLosers(found, key, record.Horizon{})
+		}
 	}
 	return record.NotesIn(found)
 }
 
-// NoteBytes is the memory that the notes of IDs take, and those of names.
+// NoteBytes is the memory that the notes of IDs take, and those of names, until they are overdue.
 func (s *Store) NoteBytes() (ids, names int64) {
 	defer s.mu.read().RUnlock()
 	return s.history.ids.bytes(), s.history.names.bytes()
@@ -109,12 +116,14 @@ func (s *Store) NoteBytes() (ids, names int64) {
 // Footprint is all the memory that the store takes, with its notes.
 func (s *Store) Footprint() int64 {
 	ids, names := s.NoteBytes()
-	return s.Stats().Bytes + ids + names
+	return s.Stats().Bytes + ids + names + s.overdueBytes()
 }
 
 func (n notes) bytes() (sum int64) {
 	for _, p := range n {
-		sum += p.bytes
+		if !p.overdue {
+			sum += p.bytes
+		}
 	}
 	return sum
 }

@@ -30,6 +30,8 @@ type audit struct {
 	ops      byKey
 	entries  byKey
 	safeFrom []time.Duration // by final island
+
+	firstAttempts map[*Op]*Op // see gatherResends
 }
 
 // Check judges a run. It does not change the run.
@@ -49,6 +51,7 @@ func Check(run *Run) Result {
 	}
 	found.constrained[WellFormed.index()] = total
 
+	a.gatherResends()
 	a.runChecks(&found, total >= bigRun)
 	for _, key := range slices.Sorted(maps.Keys(run.Gated)) {
 		if err := a.checkGated(key, &found, total >= bigRun); err != nil {

@@ -16,6 +16,7 @@ type counter struct {
 	exact  bool
 	totals []rungTotal // by rung
 	saved  []int32
+	twins  map[int32]int32 // see findTwins
 }
 
 // rungTotal covers the increments up to a rung.
@@ -50,6 +51,7 @@ func (c *counter) check() {
 		c.exact = c.exact && w.value&(w.value-1) == 0 && w.value&bits == 0
 		bits |= w.value
 	}
+	c.findTwins()
 	c.spreadWrites()
 	last := int32(none)
 	for i := range c.steps {
@@ -111,7 +113,7 @@ func (c *counter) checkAnswer(i, last int32) {
 	}
 	if last != none && c.steps[last].Value > c.base {
 		c.found.constrain(SessionForward)
-		if !c.includes(found, c.steps[last].Value-c.base) {
+		if !c.keeps(found, c.steps[last].Value-c.base, s.End) {
 			c.violate(SessionForward, s.End, "%v went back from %v", c.tell(i), c.tell(last))
 			return
 		}
@@ -144,7 +146,7 @@ func (c *counter) checkDetours() {
 		}
 		for _, k := range c.saved {
 			s := &c.steps[k]
-			if s.Node != read.Node || s.Start <= read.End || c.includes(c.before(s), c.before(read)) {
+			if s.Node != read.Node || s.Start <= read.End || c.keeps(c.before(s), c.before(read), s.End) {
 				continue
 			}
 			if !slices.ContainsFunc(c.Starts, func(st Start) bool { return st.Node == int(s.Node) && read.End <= st.At && st.At <= s.End }) {
@@ -159,7 +161,7 @@ func (c *counter) checkDetours() {
 // and reports whether there were any.
 func (c *counter) checkFloor(i, top int32, why reason) bool {
 	s := &c.steps[i]
-	if least := c.upTo(top).least; !c.includes(c.before(s), least) {
+	if least := c.upTo(top).least; !c.keeps(c.before(s), least, s.End) {
 		c.violate(reasons[why].promise, s.End, "%v lacks part of the total %d, made by increments up to %v (%s)",
 			c.tell(i), c.base+least, c.tellWrite(c.ladders.rungs[top].write), reasons[why].floor)
 	}
@@ -180,7 +182,7 @@ func (c *counter) checkResults() {
 	})
 	for i := 1; i < len(c.saved); i++ {
 		a, b := c.saved[i-1], c.saved[i]
-		if sa, sb := &c.steps[a], &c.steps[b]; sa.stretch == sb.stretch && !c.includes(c.before(sb), sa.Value-c.base) {
+		if sa, sb := &c.steps[a], &c.steps[b]; sa.stretch == sb.stretch && !c.keeps(c.before(sb), sa.Value-c.base, max(sa.End, sb.End)) {
 			c.violate(OneOrder, sb.End, "neither of %v and %v builds on the other, in a settled island", c.tell(a), c.tell(b))
 		}
 	}
@@ -194,7 +196,10 @@ func (c *counter) checkFinal(f final) {
 	var sum Value
 	var optional []Value
 	for w := int32(1); int(w) < len(c.writes); w++ {
-		if c.mustLast(w, f.cohort) {
+		if _, twin := c.twins[w]; twin {
+			continue
+		}
+		if c.idMustLast(w, f.cohort) {
 			c.found.constrain(CountOnce)
 			sum += c.writes[w].value
 		} else {
@@ -208,7 +213,7 @@ func (c *counter) checkFinal(f final) {
 		return
 	}
 	for i := range c.steps {
-		if s := &c.steps[i]; s.Outcome == OK && s.Value > c.base && !c.includes(total, s.Value-c.base) && c.survives(s.cohort, always, f.cohort) {
+		if s := &c.steps[i]; s.Outcome == OK && s.Value > c.base && !c.keeps(total, s.Value-c.base, s.End) && c.survives(s.cohort, always, f.cohort) {
 			c.violate(CountOnce, s.End, "%v, which lacks part of %v", c.tellFinal(f), c.tell(int32(i)))
 			return
 		}

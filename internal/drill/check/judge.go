@@ -64,7 +64,7 @@ func newJudge(a *audit, found *findings) *judge {
 	j.debts = a.newDebts(j.hostFate)
 	j.reads, j.owed = make([]bool, len(a.cohorts)), make([]time.Duration, len(a.cohorts))
 	j.ladders.slots = make([]ladder, ladderKinds*max(len(a.cohorts), len(a.stretches)))
-	j.register.judge, j.counter.judge = j, j
+	j.register.judge, j.counter.judge, j.counter.twins = j, j, map[int32]int32{}
 	return j
 }
 

@@ -19,6 +19,7 @@ type Run struct {
 
 	Sessions []*Session
 	Sequels  []Sequel
+	Resends  []Resend
 	Dumps    []Dump // one for each node that runs at the end, in an island with a keeper
 
 	// Changes are the true islands over time, oldest first. Before the first,

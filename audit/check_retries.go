@@ -86,7 +86,7 @@ func (c *checker) ran(n int, from, to time.Duration) bool {
 	return c.throughout(from, to, func(p *phase) bool { return !p.Off[n] })
 }
 
-// intent checks that a command under ATOLL.ONCE ran no more often than docs/retries.md allows, and lasts.
+// intent checks that a command under ATOLL.ONCE ran no more often than docs/retries.md allows, and ends as counted once.
 func (c *checker) intent(k *key) {
 	var live []*op
 	most, least := 0, 0
@@ -108,7 +108,7 @@ func (c *checker) intent(k *key) {
 		runs, _ := strconv.Atoi(c.Final[k.name].Value)
 		c.expect("saved", runs >= least, "the end lacks", live)
 		if len(live) != 1 || runs > 1 {
-			c.expect("retry", runs <= most, "ran", runs, "times, not", most, "at most:", k.ops)
+			c.expect("retry", runs <= 1, "counts", runs, "times after the last merge:", k.ops)
 		}
 	}
 	for _, o := range live {

@@ -119,7 +119,7 @@ func (s *sequencer) guard(g *step, steps []step) {
 
 // uncount takes back what other islands have counted under the same IDs.
 func (s *sequencer) uncount(st *step) record.Result {
-	state := s.state(st).Clone()
+	state := s.living(st).Clone()
 	next, hidden, result := state.Uncount(st.op, s.write(st.writer))
 	s.add(st.op.Key, next, s.unaged(state, hidden))
 	return result

@@ -17,7 +17,7 @@ import (
 type Count struct {
 	Key   []byte
 	Delta int64
-	base  uint32 // a digest of its base's dot
+	base  uint32 // see base.digest
 	floor int64  // of its tally
 }
 
@@ -29,10 +29,12 @@ type twin struct {
 
 func digestOfDot(d frontier.Dot) Digest { return Digest(d.Origin).With(0).With(d.Seq) }
 
+func (a *base) digest() uint32 { return uint32(digestOfDot(a.dot).With(uint64(a.era))) }
+
 // CountOf describes an increment, given the state that it has left.
 func (s State) CountOf(op Op) Count {
 	w := s.winner()
-	return Count{op.Key, op.Delta, uint32(digestOfDot(w.base.dot)), w.floorFor(Op{})}
+	return Count{op.Key, op.Delta, w.base.digest(), w.floorFor(Op{})}
 }
 
 func (c Count) append(b []byte) []byte {
@@ -87,7 +89,10 @@ func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
 
 // counts reports whether the value of s includes t.
 func (s State) counts(t twin, winner *Sibling) bool {
-	return len(winner.tallies) > 0 && s.hasSeen(t.dot) && (uint32(digestOfDot(winner.base.dot)) == t.base || t.floor > winner.base.stamp)
+	if len(winner.tallies) == 0 || winner.life.did(ended) || !s.hasSeen(t.dot) {
+		return false
+	}
+	return winner.base.digest() == t.base || winner.base.era == 0 && t.floor > winner.base.stamp
 }
 
 // NeedsUncount reports whether an Uncount would change s.
@@ -101,7 +106,8 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 		return s, nil, Result{Status: Skipped}
 	}
 	w.Stamp = max(w.Stamp, s.Stamp())
-	corrected := winner.incremented(Op{Kind: Incr}, w, nil)
-	corrected.tallies = mergeTallies(corrected.tallies, missing)
+	nothing := Op{Kind: Incr}
+	corrected := winner.incremented(nothing, w, nil)
+	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(nothing, w.Dot, winner)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}
 }

@@ -87,7 +87,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	node := newObserver(backend{l.node, l}, cfg.Version)
 	srv := server.New(server.Config{
 		Mesh: secret.MeshOf(cfg.Secret).Token(), Password: cfg.Password, Timeout: cfg.Timeout,
-		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
+		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
 	}, node)
 	node.traffic = meter.NewHistory(srv.Meter(), time.Now())
 	door := &server.Door{Server: srv}

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -149,32 +151,23 @@ func TestAStreamIsSlowedAndNotRefused(t *testing.T) {
 			c := f.dial()
 			c.SetDeadline(time.Now().Add(20 * time.Second * slowdown))
 			go c.Write(input)
-			got := c.tally(stream.n)
-			if refused := stream.n - got[":"] - got["+OK"]; refused > 0 && f.server.pulse.woke(f.Now()) > 0 {
-				t.Skip("this process has stalled, which is a fault:", got)
-			} else if refused > 0 {
+			if got := c.tally(stream.n); got[":"]+got["+OK"] != stream.n {
 				t.Error(got)
 			}
 		})
 	}
 }
 
-// Its client's close could be waiting behind its input, so the node may refuse one write to see if the reply is taken.
-func TestAStallCostsAStreamAtMostOneWrite(t *testing.T) {
+// Its client's close could be waiting behind its input, but that matters only to a write that has a rival.
+func TestAStallCostsAStreamNoWrite(t *testing.T) {
 	heavy(t)
 	f := start(t, Config{})
 	f.slowly(DefaultTimeout / 50)
 	c, n := f.dial(), 12*maxQueued
 	go c.Write(bytes.Repeat(encode("SET k "+strings.Repeat("v", 900)), n))
 	saved := c.tally(maxQueued)["+OK"]
-	time.Sleep(2 * pulseEvery)
-	woke := f.Now()
-	stalled := f.server.pulse.wokeAt.Swap(int64(woke)) > 0
-	got := c.tally(n - maxQueued)
-	if stalled || f.server.pulse.woke(f.Now()) > woke {
-		t.Skip("this process has really stalled too")
-	}
-	if saved += got["+OK"]; saved < n-1 || saved+got["-TRYAGAIN"] != n {
+	f.wake()
+	if got := c.tally(n - maxQueued); saved+got["+OK"] != n {
 		t.Error(saved, got)
 	}
 }
@@ -190,7 +183,7 @@ func TestAnIncrementBehindASlowBulkLoadIsRefused(t *testing.T) {
 	c.expect("-TRYAGAIN out of time")
 }
 
-func TestWhatADepartedClientLeftDoesNotStart(t *testing.T) {
+func TestWhatADepartedClientLeftRuns(t *testing.T) {
 	for _, rest := range [][]string{{"GET a", "INCR a", "INCR b"}, append(slices.Repeat([]string{"SET c 1"}, 2*maxQueued), "INCR b")} {
 		f := start(t, Config{Timeout: 10 * time.Second})
 		f.stall()
@@ -207,7 +200,7 @@ func TestWhatADepartedClientLeftDoesNotStart(t *testing.T) {
 		for f.server.connections() > 1 {
 			time.Sleep(time.Millisecond)
 		}
-		stays.script("MGET a b", "[1 nil]")
+		stays.script("GET b", "1", "DEL b", ":1")
 
 		f.stall()
 		stays.send(append([]string{"SET a 1"}, rest...)...)
@@ -229,6 +222,7 @@ func TestWhatWasAbandonedBeforeItWasReadDoesNotRun(t *testing.T) {
 	time.Sleep(briefTimeout)
 	c.CloseWrite()
 	time.Sleep(briefBurst)
+	f.wake()
 	f.server.mu.Unlock()
 	c.expect("-TRYAGAIN...", "EOF")
 	f.dial().script("GET a", "nil")
@@ -282,51 +276,52 @@ func TestAFirstRefusalInvitesAResendOnlyIfNothingCanFollow(t *testing.T) {
 	c.expect("-TRYAGAIN", invites)
 }
 
+// holdBack gives a connection that the node reads only once release is called.
+func (f *fake) holdBack(t *testing.T) (_ *client, release func()) {
+	f.dial().script("PING", "+PONG") // so the server is running
+	ours, theirs := connectedSockets(t)
+	theirs.SetDeadline(time.Now().Add(20 * time.Second))
+	return &client{t, theirs, bufio.NewReader(theirs)}, func() { f.serveNow(ours, 0) }
+}
+
 // A pool's client times out, closes that connection, and writes on another, all while the process stands still.
-func TestAClosedConnectionsWriteDoesNotStartAfterAShortStall(t *testing.T) {
+func TestAClosedConnectionsWriteDoesNotReplaceItsAppsNext(t *testing.T) {
 	for _, reset := range []bool{false, true} {
 		f := start(t, Config{})
-		f.server.mu.Lock() // admits no connection
-		c := f.dial()
-		c.send("SET a old")
+		c, release := f.holdBack(t)
+		c.send("MSET a old b old")
 		time.Sleep(10 * briefBurst)
 		if reset {
 			c.SetLinger(0)
 		}
 		c.Close()
-		f.server.mu.Unlock()
 		pooled := f.dial()
-		pooled.script("PING", "+PONG")
-		for f.server.connections() > 1 {
-			time.Sleep(time.Millisecond)
-		}
-		pooled.script("GET a", "nil")
+		pooled.script("SET a new", "+OK")
+		release()
+		pooled.script("MGET a b", "[new old]")
 	}
 }
 
 // Its end waits in the client's kernel, behind more input than the node's takes.
-func TestAClosedConnectionsLongPipelineDoesNotStartAfterAStall(t *testing.T) {
+func TestAClosedConnectionsLongPipelineDoesNotReplaceItsAppsNextAfterAStall(t *testing.T) {
 	for _, stays := range []bool{false, true} {
 		f := start(t, Config{})
-		f.server.mu.Lock() // admits no connection
-		c, rest := f.dial(), slices.Repeat([]string{"SET b " + strings.Repeat("v", 100)}, 2000)
+		c, release := f.holdBack(t)
+		rest := slices.Repeat([]string{"SET b " + strings.Repeat("v", 100)}, 2000)
 		if c.send(append([]string{"SET a old"}, rest...)...); !stays {
 			c.Close()
 		}
-		time.Sleep(2 * pulseEvery)
-		f.server.pulse.beatAt.Store(int64(f.Now() - time.Second))
-		f.server.mu.Unlock()
-		other, want := f.dial(), "0"
-		if other.script("PING", "+PONG"); stays {
-			c.expect("-TRYAGAIN...")
-			if want = "1"; c.tally(len(rest))["+OK"] != len(rest) {
+		other := f.dial()
+		other.script("MSET a new b new", "+OK")
+		f.wake()
+		var serving sync.WaitGroup
+		if serving.Go(release); stays {
+			if c.expect("-TRYAGAIN..."); c.tally(len(rest))["+OK"] != len(rest) {
 				t.Error("the rest of a pipeline whose client stayed was refused")
 			}
 			c.Close()
 		}
-		for f.server.connections() > 1 {
-			time.Sleep(time.Millisecond)
-		}
-		other.script("EXISTS a b", ":"+want)
+		serving.Wait()
+		other.script("GET a", "new", "GET b", map[bool]string{false: "new", true: "vvv..."}[stays])
 	}
 }

@@ -1,15 +1,15 @@
 package server
 
 import (
-	"cmp"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Callers listens for the clients of another port, whose commands come through a Door. It lets
+// Callers listens for the clients of the HTTP port, whose commands come through a Door. It lets
 // the server see when one has given up. The socket travels as the connection's LocalAddr,
 // since that passes through the wrappers for limits and TLS, and reaches each HTTP request.
 type Callers struct {
@@ -17,15 +17,19 @@ type Callers struct {
 	TLS          bool
 }
 
-// A caller is the socket of such a client, which the server only looks at.
+// A caller is the socket of such a client.
 type caller struct {
 	net.Addr
-	sock    *socket
-	tls     bool
-	machine uint64 // see resends
+	sock     *socket
+	tls      bool
+	machine  uint64      // see conn
+	came     time.Time   // when the kernel had its first input, or else when it was accepted
+	caughtUp atomic.Bool // see arrival
 
-	repliedAt atomic.Int64 // as time since the socket was born
-	caughtUp  atomic.Bool  // see arrival
+	mu        sync.Mutex
+	repliedAt time.Time
+	replying  bool // it has been sent something since its last input
+	begun     bool // that was only the first byte of a response; see farewell
 }
 
 type callerConn struct {
@@ -35,9 +39,26 @@ type callerConn struct {
 
 func (c callerConn) LocalAddr() net.Addr { return c.caller }
 
+func (c callerConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if n > 0 {
+		c.caller.mu.Lock()
+		defer c.caller.mu.Unlock()
+		c.caller.replying = c.caller.begun
+	}
+	return n, err
+}
+
 func (c callerConn) Write(b []byte) (int, error) {
-	c.caller.repliedAt.Store(int64(time.Since(c.caller.sock.born)))
-	return c.Conn.Write(b)
+	caller, sent := c.caller, 0
+	caller.mu.Lock()
+	if caller.begun && len(b) > 0 {
+		caller.begun, sent = false, 1
+	}
+	caller.repliedAt, caller.replying = time.Now(), true
+	caller.mu.Unlock()
+	n, err := c.Conn.Write(b[sent:])
+	return sent + n, err
 }
 
 // Accept is that of a net.Listener.
@@ -47,17 +68,39 @@ func (l Callers) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	sock, _ := newSocket(conn, 0) // fails only for a nil connection
-	return callerConn{conn, &caller{Addr: conn.LocalAddr(), sock: sock, tls: l.TLS, machine: machineOf(conn.RemoteAddr())}}, nil
+	c := &caller{Addr: conn.LocalAddr(), sock: sock, tls: l.TLS, machine: machineOf(conn.RemoteAddr()), came: sock.born}
+	_ = sock.raw.Control(func(fd uintptr) {
+		if _, came, _ := receiveStamped(fd, make([]byte, 1), unix.MSG_PEEK); !came.IsZero() && came.Before(c.came) {
+			c.came = came
+		}
+	})
+	return callerConn{conn, c}, nil
 }
 
-// silence is the time since the last reply, or since the client connected.
-func (c *caller) silence() time.Duration {
-	return time.Since(c.sock.born) - cmp.Or(time.Duration(c.repliedAt.Load()), -c.sock.handshake)
+// silence is the time since the last reply or, if there has been none, since the client came.
+func (c *caller) silence() (_ time.Duration, fresh bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.repliedAt.IsZero() {
+		return time.Since(c.came), true
+	}
+	return time.Since(c.repliedAt), false
 }
 
 func (c *caller) hungUp() bool { return c.sock.poll()&unix.POLLRDHUP != 0 }
 
-// gaveUp judges one that has hung up. Under TLS the closing alert hides how long it waited, so any counts.
-func (c *caller) gaveUp() bool {
-	return c.tls || c.sock.reset() || abandoned(c.sock.lastInput())
+// stays is that of a conn. Every response starts with the same byte. Under TLS that cannot be sent.
+func (c *caller) stays() (stays, sure bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.sock.poll()&(unix.POLLERR|unix.POLLHUP) != 0:
+		return false, true
+	case c.tls:
+		return true, true
+	case c.replying:
+		return true, c.sock.queued(unix.SIOCOUTQ) == 0
+	}
+	c.replying, c.begun = true, len(c.sock.push([]byte("H"))) == 0
+	return false, false
 }

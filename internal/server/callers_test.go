@@ -2,7 +2,7 @@ package server
 
 import (
 	"bufio"
-	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"sync"
@@ -14,89 +14,95 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestAWriteThroughTheDoorStartsOnlyWhileItsCallerWaits(t *testing.T) {
-	for name, c := range map[string]struct {
-		closes, tls bool
-		waits       time.Duration
-		saved       bool
-	}{
-		"it stays":            {waits: 5 * briefBurst, saved: true},
-		"it gave up":          {closes: true, waits: 5 * briefBurst},
-		"it closed under TLS": {closes: true, tls: true},
+// The node gets the write and the end of the input together. Only if the client has gone can the other write be its next.
+func TestAWriteThatComesWithItsClientsCloseIsPutInOrder(t *testing.T) {
+	for _, c := range []struct{ meanwhile, write, reply, ifWaits, ifGone string }{
+		{"SET other 1", "SET k 2", "+OK", "[2 1]", "[2 1]"},
+		{"INCR k", "INCR k", ":2", "[2 nil]", "[2 nil]"},
+		{"SET k 1", "SET k 2", "+OK", "[2 nil]", "[1 nil]"},
+		{"SET k 1", "INCR k", ":2", "[2 nil]", "[1 nil]"},
+		{"SET k 1", "DEL k", ":1", "[nil nil]", "[1 nil]"},
+		{"SET k 1", "SET k 2 NX", "$-1", "[1 nil]", "[1 nil]"},
+		{"INCR k", "MSET other 1 k 2", "+OK", "[2 1]", "[1 1]"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			check := func(err error) {
-				t.Helper()
-				if err != nil {
-					t.Fatal(err)
-				}
-			}
-			l, err := net.Listen("tcp", "127.0.0.1:0")
-			check(err)
-			defer l.Close()
-			app, err := net.Dial("tcp", l.Addr().String())
-			check(err)
-			defer app.Close()
-			accepted, err := Callers{l, c.tls}.Accept()
-			check(err)
-			defer accepted.Close()
-			_, err = app.Write([]byte("request"))
-			check(err)
-			if time.Sleep(c.waits); c.closes {
-				app.Close()
-			}
-			inner, err := (&Door{Server: start(t, Config{}).server}).Connect(accepted.LocalAddr())
-			check(err)
-			defer inner.Close()
-			if _, err := redis.NewConn(inner, 0, 0).Do("SET", "a", 1); (err == nil) != c.saved {
-				t.Errorf("the write got error %v", err)
-			}
-		})
-	}
-}
-
-// The node gets the write and the end of the input together, and cannot tell whether the client still reads.
-func TestAWriteThatComesWithItsClientsCloseStartsUnlessItsKeyWasWrittenMeanwhile(t *testing.T) {
-	for _, c := range []struct{ before, meanwhile, write, want, value string }{
-		{"SET k 1", "SET other 1", "SET k 2", "+OK", "2"},
-		{"PING", "INCR k", "INCR k", ":2", "2"},
-		{"PING", "SET k 1", "SET k 2", "-TRYAGAIN", "1"},
-		{"PING", "SET k 1", "INCR k", "-TRYAGAIN", "1"},
-		{"PING", "INCR k", "MSET other 1 k 2", "-TRYAGAIN", "1"},
-	} {
-		for _, how := range []string{"its side", "wholly", "at the door"} {
-			t.Run(c.meanwhile+", "+c.write+", "+how, func(t *testing.T) {
-				f := start(t, Config{})
-				app := f.dial()
-				app.script(c.before, "...")
-				ours, theirs := connectedSockets(t)
-				var serve func() (reply []byte)
-				if how == "at the door" {
-					serve = f.throughDoor(t, ours, c.write)
-				} else {
-					sock, _ := newSocket(ours, time.Minute)
-					closing := newConn(f.server, sock, -1)
-					serve = func() []byte {
-						closing.serve()
+		for _, door := range []bool{false, true} {
+			for gone, want := range map[bool]string{false: c.ifWaits, true: c.ifGone} {
+				t.Run(fmt.Sprintf("%s, %s, door %v, gone %v", c.meanwhile, c.write, door, gone), func(t *testing.T) {
+					f := start(t, Config{})
+					app := f.dial()
+					app.script("PING", "+PONG")
+					ours, theirs := connectedSockets(t)
+					if sendWithClose(theirs, c.write); gone {
+						theirs.Close()
+					}
+					serve := func() []byte {
+						f.serveNow(ours, 0)
 						reply, _ := io.ReadAll(theirs)
 						return reply
 					}
-				}
-				app.script(c.meanwhile, "...")
-				sent := time.Now()
-				if sendWithClose(theirs, c.write); how != "its side" {
-					theirs.Close()
-				}
-				reply := serve()
-				if c.value == "2" && time.Since(sent) > longSilence-briefBurst {
-					t.Skip("the test stood still for so long that the node may call the write abandoned")
-				}
-				if how != "wholly" && !bytes.HasPrefix(reply, []byte(c.want)) {
-					t.Errorf("got %q", reply)
-				}
-				app.script("GET k", c.value)
-			})
+					app.script(c.meanwhile, "...")
+					if door {
+						serve = f.throughDoor(t, ours, c.write)
+					}
+					if reply := serve(); !gone && string(reply) != c.reply+"\r\n" {
+						t.Errorf("got %q", reply)
+					}
+					app.script("MGET k other", want)
+				})
+			}
 		}
+	}
+}
+
+// Scripts can run faster than their node reads.
+func TestScriptsThatLeaveAtOnceEndWithTheLastOnesValue(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		f := start(t, Config{})
+		var serve []func()
+		for i := range order {
+			c, release := f.holdBack(t)
+			c.send(fmt.Sprint("SET k ", i))
+			c.Close()
+			serve = append(serve, release)
+		}
+		for _, i := range order {
+			serve[i]()
+		}
+		f.dial().script("GET k", "1")
+	}
+}
+
+func TestAResponseThatWasBegunEarlyComesWhole(t *testing.T) {
+	ours, theirs := connectedSockets(t)
+	outer, _ := Callers{Listener: oneClient{conn: ours}}.Accept()
+	theirs.CloseWrite()
+	for sure := false; !sure; time.Sleep(time.Millisecond) {
+		_, sure = outer.LocalAddr().(*caller).stays()
+	}
+	_, _ = io.WriteString(outer, "HTTP/1.1 200 OK")
+	outer.Close()
+	if got, _ := io.ReadAll(theirs); string(got) != "HTTP/1.1 200 OK" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAClosedTLSCallersWriteDoesNotReplaceItsAppsNext(t *testing.T) {
+	f := start(t, Config{})
+	ours, theirs := connectedSockets(t)
+	outer, _ := Callers{Listener: oneClient{conn: ours}, TLS: true}.Accept()
+	theirs.Close()
+	f.dial().script("SET k new", "+OK")
+	inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer inner.Close()
+	app := redis.NewConn(inner, 0, 0)
+	if _, err := app.Do("SET", "k", "old"); err == nil {
+		t.Error("the write ran")
+	}
+	if _, err := app.Do("SET", "other", "1"); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -199,21 +205,5 @@ func TestAStopLetsAClientInsideTheProcessFinish(t *testing.T) {
 		if _, err := app.Do("SET", "k", value); err != nil {
 			t.Fatal(err)
 		}
-	}
-}
-
-func TestAnIncrementThatCameWithItsClientsCloseIsKnownIfItsReplyIsNotRead(t *testing.T) {
-	for reads, next := range map[bool]string{true: ":2", false: "-UNCERTAIN w:resent..."} {
-		f := start(t, Config{})
-		f.dial().script("PING", "+PONG") // so the server is running
-		ours, theirs := connectedSockets(t)
-		sock, _ := newSocket(ours, time.Minute)
-		held := newConn(f.server, sock, -1)
-		held.opened -= time.Second
-		if sendWithClose(theirs, "INCR n"); !reads {
-			theirs.Close()
-		}
-		held.serve()
-		f.dial().script("INCR n", next)
 	}
 }

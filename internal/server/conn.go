@@ -3,9 +3,9 @@ package server
 import (
 	"errors"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"atoll/internal/guard"
 	"atoll/internal/meter"
 	"atoll/internal/resp"
 )
@@ -41,11 +41,14 @@ type conn struct {
 	parsed    int  // commands in the last parse
 	accounted int
 
+	machine    uint64       // a hash of the client's address; 0 inside the process, where nothing resends
+	trail      *guard.Trail // nil until the first increment
+	increments int64
+
 	backlog
 	burst
 	sender
 	farewell
-	resends
 	pipeline
 	fetcher
 	memory
@@ -56,7 +59,7 @@ func newConn(s *Server, sock *socket, id int64) *conn {
 	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now(), drained: true}
 	c.now, c.tally.Meter = c.opened, &s.meter
 	c.machine = machineOf(sock.tcp.RemoteAddr())
-	sock.ending = func() { s.attempts.end(id) }
+	sock.ending = c.endTrail
 	c.setAuthed(s.cfg.Password == "")
 	return c
 }
@@ -72,9 +75,6 @@ func (c *conn) serve() {
 	defer c.account(0)
 	defer c.stopListening()
 	defer func() {
-		c.leaveCutAttempt()
-		c.server.attempts.forget(c.id)
-		c.leaveHeldAttempt()
 		c.addBacklog(-c.waiting)
 		c.shallow()
 		if c.alarm != nil {
@@ -90,7 +90,6 @@ func (c *conn) serve() {
 			c.stream()
 		}
 		c.flush()
-		c.watchAttempt()
 		if c.paused && !c.mustPause() {
 			continue
 		}
@@ -151,25 +150,27 @@ func (c *conn) fill(timeout time.Duration) {
 	if n == 0 {
 		return
 	}
-	if c.noteRest(wasIdle); wasIdle && len(c.queue) == 0 {
-		c.noteBurst(n)
+	if wasIdle && len(c.queue) == 0 {
 		c.wentOn()
+	}
+	if c.readFirst == 0 && !c.sock.came.IsZero() {
+		c.readFirst, c.came = c.now, min(c.now, c.server.backend.Now()-time.Since(c.sock.came))
+	}
+	if c.drained && !c.hungUp {
+		c.quietSince = c.repliedAt
 	}
 	c.in.Filled(n)
 	c.hear(n, wasIdle && (c.drained || c.now-before > briefBurst))
-	c.drained, c.readWait = n < len(space), c.now-before
+	c.drained = n < len(space)
 }
 
 // read is socket.read. It then reads the clock, and deals with the end of the input.
 func (c *conn) read(buf []byte, timeout time.Duration) int {
 	n, err := c.sock.read(buf, timeout)
 	c.now = c.server.backend.Now()
-	if c.input.bytes += int64(n); err != nil {
+	if err != nil {
 		c.exhausted = true
 		c.hangUp()
-	}
-	if errors.Is(err, syscall.ECONNRESET) {
-		c.sock.abort()
 	}
 	return n
 }
@@ -209,7 +210,6 @@ func (c *conn) parse() {
 			c.ended = true
 		} else if next.is(write) {
 			c.noteWrite(&next)
-			c.lead.note(&next)
 		}
 		next.arrived = c.arrival()
 		if next.is(write) && next.cmd.adds && c.repeats(&next) {
@@ -246,6 +246,9 @@ func (c *conn) flush() {
 	if c.tally.Flush(); len(c.out.Buf) > 0 {
 		c.repliedAt = c.now
 	}
-	c.out.Buf = c.sock.send(c.out.Buf)
+	c.finishBegun()
+	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
+		c.trail.Sent(c.sock.sentInAll(), c.now)
+	}
 	c.account(c.unread() + c.queuedBytes)
 }

@@ -20,7 +20,7 @@ func (f *fake) loseReply(t *testing.T) *client {
 	time.Sleep(100 * time.Millisecond) // for the ack
 	dropInput(t, c.TCPConn)
 	f.resume()
-	time.Sleep(2 * f.server.leastTimeout())
+	time.Sleep(2 * clientTimeout)
 	return c
 }
 
@@ -39,4 +39,21 @@ func TestAConnectionThatComesBackAbandonsNothing(t *testing.T) {
 	c.expect(":1", ":2")
 	c.script("INCR a", ":3")
 	f.dial().script("INCR a", ":4")
+}
+
+func TestAResendIsKnownAfterItsReplyWasLost(t *testing.T) {
+	f := start(t, Config{})
+	pooled := f.dial()
+	pooled.script("INCR other", ":1")
+	f.loseReply(t).leave()
+	pooled.script("INCR a", resent, "INCR a", ":2")
+}
+
+// After a dropout, a pool's connections come back one by one.
+func TestAConnectionThatIsBackSoonerIsNoResend(t *testing.T) {
+	f := start(t, Config{})
+	pooled := f.dial()
+	pooled.script("INCR a", ":1")
+	f.loseReply(t)
+	pooled.script("INCR a", ":3")
 }

@@ -63,7 +63,8 @@ func start(t testing.TB, cfg Config) *fake {
 	serving.Go(func() { f.server.Serve(l); close(served) })
 	serving.Go(func() {
 		for beats := time.Tick(pulseEvery); ; {
-			f.server.pulse.beat(f.Now())
+			f.server.pulse.Beat(f.Now())
+			f.server.resends.Tick(f.Now())
 			select {
 			case <-beats:
 			case <-served:
@@ -190,6 +191,17 @@ func (f *fake) apply(op record.Op, dot frontier.Dot, state record.State) record.
 	f.held.Store(new(f.Held().Add(batch.Range)))
 	f.server.Changed(f.Now())
 	return result
+}
+
+// wake has the process come out of a stall.
+func (f *fake) wake() {
+	f.server.pulse.Beat(f.Now() - time.Second)
+	f.server.pulse.Beat(f.Now())
+}
+
+func (f *fake) woke() time.Duration {
+	_, woke := f.server.pulse.LastStall(f.Now())
+	return woke
 }
 
 // stall holds writes until resume, or their deadline.

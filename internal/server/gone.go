@@ -1,58 +1,48 @@
 package server
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"atoll/internal/order"
+	"atoll/internal/guard"
 	"atoll/internal/record"
 )
 
-// A client that has left may have sent its commands again, so those that have not
-// started never do. But the end of its input can also mean that it is waiting
-// for the replies. Only a reply tells which: it is taken, or it resets the connection.
+// A write runs even if its client has gone. But that client may have cancelled it, or given up on it, and its next write of
+// the key may have got ahead on another connection. The first is then put before that rival: it leaves the key as it is.
+//
+// The end of the input can also mean that a script is waiting for its reply, and then its write must come last. Only
+// a byte that is sent tells which: it is acked, or it resets the connection. So the reply's first byte goes ahead.
 type farewell struct {
 	hungUp    bool  // the client will send no more
 	exhausted bool  // and all that it sent has been read
 	sentFirst int64 // reply bytes before it hung up
-	stayed    bool  // it has taken a reply since
+	stayed    bool  // it has taken a byte since
+	begun     byte  // the first byte of the next reply, if that has been sent
 
 	// unheard says that it may have hung up during a stall, behind more input than the kernel takes.
 	unheard bool
-	askedAt time.Duration // when that was last set
+	askedAt time.Duration // the end of the last stall that was asked about
+	faulted bool          // it has hung up in a stall, or while packets were lost
 
-	awaitedAt   time.Duration // see awaitClose
-	mayBeHeldUp bool          // a write came with the close, after time enough for its client to give up
+	quietSince      time.Duration // the input in the parser was sent after this
+	came, readFirst time.Duration // when the kernel had the first input, if it says, and when that was read
+	awaitedAt       time.Duration // see awaitsClose
+	parked          []*flight     // requests that wait for word of the client, in order
 }
 
 const (
-	farewellPoll = 5 * time.Millisecond
-	// longSilence is for how long a client that closed its side as it sent is taken to wait for a reply.
-	longSilence = 250 * time.Millisecond
-	// leastResend is about how soon TCP sends a lost packet again.
-	leastResend = 190 * time.Millisecond
+	farewellPoll = time.Millisecond
 	// leastWindow is half of what Linux takes from a client that is not being read.
 	leastWindow = 32 << 10
+	errGaveUp   = "TRYAGAIN the client may have given up before the write could start"
 )
 
 func (c *conn) hangUp() {
 	if !c.hungUp {
-		c.hungUp, c.sentFirst = true, c.sock.sent
-	}
-}
-
-// justWoke reports whether the process has come out of a stall since then.
-func (c *conn) justWoke(now, since time.Duration) bool {
-	woke := c.server.pulse.woke(now)
-	return woke > since && now-woke < longSilence
-}
-
-// doubtAfterStall treats a client with a long pipeline as one that has hung up, until it takes a reply.
-func (c *conn) doubtAfterStall(now time.Duration) {
-	if c.justWoke(now, c.askedAt+longSilence) && c.received+int64(c.sock.unreadInput()) >= leastWindow {
-		c.unheard, c.askedAt, c.stayed, c.sentFirst = true, now, false, c.sock.sent
+		c.hungUp, c.sentFirst, c.stayed = true, c.sock.sent, false
 	}
 }
 
@@ -60,59 +50,12 @@ func (c *conn) doubtAfterStall(now time.Duration) {
 func (c *conn) look() bool {
 	events := c.sock.poll()
 	if events&(unix.POLLERR|unix.POLLHUP) != 0 {
-		c.sock.abort()
-		return false
+		c.sock.deaf.Store(true)
 	}
-	if events&unix.POLLRDHUP != 0 {
+	if events&(unix.POLLERR|unix.POLLHUP|unix.POLLRDHUP) != 0 {
 		c.hangUp()
 	}
 	return events&unix.POLLIN != 0 && !c.exhausted
-}
-
-// mayHaveLeft reports whether k, a write, must wait to learn if its client is still there.
-func (c *conn) mayHaveLeft(k *call) bool {
-	if c.sock.broken.Load() {
-		return true
-	}
-	if c.doubtAfterStall(c.now); !c.hungUp && !c.unheard || c.stayed || c.now >= k.arrived+c.server.hold {
-		return false
-	}
-	if c.sock.delivered() > c.sentFirst {
-		c.stayed, c.unheard = c.hungUp, false
-		return false
-	}
-	// With no reply to find out by, the first write's must serve.
-	if k == &c.queue[0] && c.sock.sent == c.sentFirst && len(c.out.Buf) == 0 {
-		return false
-	}
-	c.wakeBy(c.now + farewellPoll)
-	return true
-}
-
-// handOver starts a request that arrived at the given time, unless its client has given up on it.
-// The look and the start are one step for all connections. So, wherever this process stalls,
-// a write starts before any that its client sent after it closed the connection, or never.
-func (c *conn) handOver(r *order.Request, arrived time.Duration) {
-	s := c.server
-	c.awaitClose(arrived)
-	s.starting.Lock()
-	defer s.starting.Unlock()
-	gone, unsure := c.judgeLeaving(arrived)
-	machine, quietSince := c.app()
-	heldUp := unsure && arrived-quietSince > s.leastTimeout()
-	if gone || unsure && s.rivals.overtook(machine, r.Ops, c.id, quietSince, heldUp) {
-		r.Done(order.Outcome{Fate: order.Refused, Reason: "the client may have given up before the write could start"})
-		return
-	}
-	s.rivals.note(machine, r.Ops, rival{c.id, r.Deadline})
-	c.mayBeHeldUp = c.mayBeHeldUp || heldUp
-	s.backend.Write(r)
-}
-
-// noteAnswered ends the time in which a request counts as under way.
-func (c *conn) noteAnswered(ops []record.Op) {
-	machine, _ := c.app()
-	c.server.rivals.note(machine, ops, rival{c.id, c.now})
 }
 
 // caller is nil unless the connection stands in for one.
@@ -121,54 +64,226 @@ func (c *conn) caller() *caller {
 	return end.caller
 }
 
-// app gives the app's machine, and the time of its last reply, or of its coming.
-func (c *conn) app() (machine uint64, quietSince time.Duration) {
+// A sending is who sent a request, and between what times.
+type sending struct {
+	guard.Writer
+	sock         *socket // the app's own
+	earliest, by time.Duration
+	quietSince   time.Duration // the same as earliest, but for a handshake whose length is unsure
+}
+
+func (c *conn) sendingOf(k *call) sending {
+	s := sending{Writer: guard.Writer{Machine: c.machine, Conn: c.id}, sock: c.sock, by: k.arrived}
+	fresh := c.quietSince == 0
 	if caller := c.caller(); caller != nil {
-		silence := caller.silence()
-		return caller.machine, c.server.backend.Now() - silence
+		var silence time.Duration
+		s.Machine, s.sock = caller.machine, caller.sock
+		silence, fresh = caller.silence()
+		s.quietSince = c.server.backend.Now() - silence
+	} else if s.quietSince = min(c.quietSince, k.arrived); fresh {
+		s.quietSince = c.opened
+		if c.came != 0 && k.arrived == c.readFirst {
+			s.quietSince, s.by = min(c.opened, c.came), c.came
+		}
 	}
-	return c.machine, cmp.Or(c.repliedAt, c.opened-c.sock.handshake)
+	if stopped, _ := c.server.pulse.LastStall(c.now); s.by != c.came && c.server.pulse.HeldUp(k.arrived, c.now) {
+		s.quietSince = min(s.quietSince, stopped)
+	}
+	if s.earliest = s.quietSince; fresh {
+		s.earliest, s.quietSince = s.earliest-s.sock.handshake.most, s.quietSince-s.sock.handshake.least
+	}
+	return s
 }
 
-// awaitClose is for a write after a silence, which the network may have held up until its client left.
-// A client that has itself asked for a ceiling needs no such care.
-func (c *conn) awaitClose(arrived time.Duration) {
-	if _, quietSince := c.app(); arrived-max(quietSince, c.awaitedAt) < leastResend {
-		return
+// silence is for how long the network may have held the request up.
+func (s *sending) silence() time.Duration { return s.by - s.quietSince }
+
+// startParked starts the connection's requests in order, as far as it can.
+func (c *conn) startParked() {
+	started := 0
+	for started < len(c.parked) && c.handOver(c.parked[started]) {
+		started++
 	}
+	if c.parked = slices.Delete(c.parked, 0, started); len(c.parked) > 0 {
+		c.wakeBy(c.now + farewellPoll)
+	}
+}
+
+// handOver starts a request, or reports false if it must wait. The look for rivals and the start are one step for
+// all connections. So, wherever this process stalls, no write undoes one that its client sent after closing.
+func (c *conn) handOver(f *flight) bool {
+	s := c.server
+	if f.increment != 0 {
+		s.starting.Lock()
+		settled := c.settle(f)
+		if s.starting.Unlock(); !settled {
+			return false
+		}
+		c.trail.Start(f.increment, c.now)
+	}
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	if !c.settle(f) {
+		return false
+	}
+	if len(f.request.Ops) > 0 {
+		s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by)
+		c.takeOff(f)
+	}
+	return true
+}
+
+// overtaken reports whether another connection of the app's machine may have written op's key since op was sent.
+// After a silence that is likely, if the client has hung up: the network may have held both the write and the close.
+func (c *conn) overtaken(f *flight, op *record.Op) (may, likely bool) {
+	at, known := c.server.rivals.Latest(f.sent.Writer, op)
+	return at > max(0, f.sent.earliest), known && at > f.sent.quietSince && f.sent.silence() >= guard.LeastResend
+}
+
+// settle takes from a request what its client's leaving has made wrong. It reports false while it cannot tell.
+// With no rival and no fault, it asks the kernel nothing.
+func (c *conn) settle(f *flight) bool {
+	var contested, heldUp bool
+	for i := range f.request.Ops {
+		may, likely := c.overtaken(f, &f.request.Ops[i])
+		contested, heldUp = contested || may, heldUp || likely
+	}
+	now := c.server.backend.Now
+	if !contested && f.increment == 0 {
+		return true
+	}
+	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now())
+	lossy := f.increment != 0 && c.quietSince != 0 && f.sent.silence() >= guard.LeastResend && c.sock.resentSince(now()-f.sent.quietSince)
+	if !contested && !stalled && !lossy && !c.faulted {
+		return true
+	}
+	late := c.now >= f.request.Deadline
+	if !c.mayHaveLeft(f) {
+		return late || !c.awaitsClose(f)
+	}
+	c.faulted = c.faulted || c.hungUp && (stalled || lossy)
+	// A proxy acks for a client that has gone. So where that is likely, one that seems to wait is refused.
+	doubts := !c.stayed && (heldUp || stalled || lossy || c.unheard)
 	if caller := c.caller(); caller != nil {
-		caller.sock.awaitClose(c.server.leastTimeout())
-	} else if c.ceiling == 0 {
-		c.sock.awaitClose(c.server.leastTimeout())
+		doubts = doubts || caller.tls
 	}
-	c.awaitedAt = c.server.backend.Now()
+	stays, sure := c.stays(f, doubts)
+	switch {
+	case !sure && !late:
+		return false
+	case sure && !stays:
+		c.sift(f, func(k *call, ops []record.Op) []record.Op { return c.putInOrder(f, k, ops) })
+	case doubts || !sure || c.begun == '-':
+		c.sift(f, func(k *call, ops []record.Op) []record.Op {
+			if k == &c.queue[0] && c.begun == '-' || !c.unheard && len(c.putInOrder(f, k, slices.Clone(ops))) < len(ops) {
+				return nil
+			}
+			return ops
+		})
+	}
+	c.unheard = c.unheard && !(sure && stays)
+	return true
 }
 
-// gaveUp reports whether the client has surely left.
-func (c *conn) gaveUp(arrived time.Duration) bool {
-	gone, _ := c.judgeLeaving(arrived)
-	return gone
+// putInOrder leaves those of a command's ops that no later write has replaced.
+// An increment that its client gave up on in a fault is left to its resend.
+func (c *conn) putInOrder(f *flight, k *call, ops []record.Op) []record.Op {
+	all := len(ops)
+	whole := ops[0].Kind == record.Guard // its ID stands for all of them
+	ops = slices.DeleteFunc(ops, func(op record.Op) bool {
+		may, _ := c.overtaken(f, &op)
+		return may
+	})
+	if k.increment != 0 && (c.faulted || c.unheard) || whole && len(ops) < all {
+		return nil
+	}
+	return ops
 }
 
-// judgeLeaving knows a client that waited for a reply, and then left. Of one that closed as it sent it is
-// unsure: that may have closed only its side, or have cancelled, or the network may have held both up.
-func (c *conn) judgeLeaving(arrived time.Duration) (gone, unsure bool) {
-	if c.look(); c.sock.broken.Load() {
-		return true, false
+// sift replaces each command's ops in a request, and refuses those that have none left.
+func (c *conn) sift(f *flight, keep func(*call, []record.Op) []record.Op) {
+	var kept []record.Op
+	f.increment = 0
+	for i := range c.queue {
+		k := &c.queue[i]
+		if k.flight != f {
+			continue
+		}
+		ops := keep(k, f.request.Ops[k.first:k.end])
+		k.first, k.end, kept = len(kept), len(kept)+len(ops), append(kept, ops...)
+		if len(ops) == 0 {
+			k.flight, k.refusal = nil, errGaveUp
+		} else {
+			f.increment = max(f.increment, k.increment)
+		}
 	}
-	if caller := c.caller(); caller != nil && caller.hungUp() {
-		return caller.gaveUp(), true
+	f.request.Ops = kept
+}
+
+// mayHaveLeft reports whether the app has closed its side, or may have done so unseen.
+func (c *conn) mayHaveLeft(f *flight) bool {
+	if c.look(); c.hungUp || f.sent.sock != c.sock {
+		return c.hungUp || c.caller().hungUp()
 	}
 	now := c.server.backend.Now()
-	if c.doubtAfterStall(now); c.unheard || !c.hungUp || c.stayed {
-		return c.unheard, false
+	_, woke := c.server.pulse.LastStall(now)
+	if woke > c.askedAt+guard.Stall && c.server.pulse.HeldUp(now, now) && c.received+int64(c.sock.unreadInput()) >= leastWindow {
+		c.unheard, c.askedAt, c.stayed, c.sentFirst = true, woke, false, c.sock.sent
 	}
-	age, waited := c.sock.lastInput()
-	if c.sock.tunnel != nil { // its closing alert is input too, and hides when the commands came
-		return abandoned(now-arrived, age) || c.justWoke(now, 0), true
-	}
-	return abandoned(max(age, now-arrived), waited), true
+	return c.unheard
 }
 
-// abandoned judges a request by its age, and by how long its client waited before it closed its side.
-func abandoned(age, waited time.Duration) bool { return waited > briefBurst || age > longSilence }
+// awaitsClose gives a client that was silent a round trip in which to hang up. After a loss, its kernel sends one packet again,
+// and a close that waits behind it only once that is acked. A client that has asked for a ceiling needs no such care.
+func (c *conn) awaitsClose(f *flight) bool {
+	now := c.server.backend.Now()
+	if f.sent.by-max(f.sent.quietSince, c.awaitedAt) >= guard.LeastResend && (c.ceiling == 0 || f.sent.sock != c.sock) {
+		c.awaitedAt = now + f.sent.sock.ackNow()
+	}
+	return now < c.awaitedAt
+}
+
+// stays reports whether an app that may have left is still reading. If no earlier reply will show that, it begins the next.
+func (c *conn) stays(f *flight, toRefuse bool) (stays, sure bool) {
+	switch caller := c.caller(); {
+	case c.sock.deaf.Load():
+		return false, true
+	case caller != nil && !c.hungUp:
+		return caller.stays()
+	case c.stayed || c.sock.sent > c.sentFirst:
+		c.stayed = c.stayed || c.sock.delivered() > c.sentFirst
+		return true, c.stayed
+	case c.queue[0].flight == f && c.unread() == 0:
+		if c.begun = '-'; !toRefuse {
+			c.begun = firstByte(f.request.Ops[c.queue[0].first:])
+		}
+		c.sock.send([]byte{c.begun})
+	}
+	return false, false
+}
+
+// firstByte is how a write's reply starts unless it fails. If that depends on the key, it is a refusal's.
+func firstByte(ops []record.Op) byte {
+	op := &ops[0]
+	if op.Kind == record.Guard {
+		op = &ops[1]
+	}
+	switch {
+	case op.Kind == record.Set && op.Cond == record.Always && !op.WantOld:
+		return '+'
+	case op.Kind == record.Incr || op.Kind == record.Del && op.Cond == record.Always:
+		return ':'
+	}
+	return '-'
+}
+
+// finishBegun leaves out the byte that has been sent. If the reply starts otherwise, its client gets no more, as if the connection had broken.
+func (c *conn) finishBegun() {
+	if c.begun == 0 || len(c.out.Buf) == 0 {
+		return
+	}
+	if c.out.Buf[0] != c.begun {
+		c.sock.deaf.Store(true)
+	}
+	c.out.Buf, c.begun = c.out.Buf[1:], 0
+}

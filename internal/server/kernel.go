@@ -1,6 +1,7 @@
 package server
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,35 @@ func pollNow(fd uintptr, events int16) int16 {
 	return asked.Revents
 }
 
-func epollNow(fd int, room []unix.EpollEvent) []unix.EpollEvent {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
-	if errno != 0 {
-		return nil
+func infoOf(fd uintptr) (info unix.TCPInfo) {
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
+}
+
+// askForStamps has the kernel note when each of a socket's packets comes. It does so for packets
+// that come before that call only if some other socket has asked.
+func askForStamps(fd uintptr) {
+	on := int32(1)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
+}
+
+// receiveStamped reads, and says when the last of that input came, if the kernel knows.
+func receiveStamped(fd uintptr, buf []byte, flags uintptr) (n int, came time.Time, _ unix.Errno) {
+	var stamp struct {
+		unix.Cmsghdr
+		unix.Timespec
 	}
-	return room[:n]
+	vector := unix.Iovec{Base: &buf[0]}
+	vector.SetLen(len(buf))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&stamp))}
+	message.SetControllen(int(unsafe.Sizeof(stamp)))
+	read, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), flags)
+	if errno != 0 {
+		return 0, came, errno
+	}
+	if stamp.Level == unix.SOL_SOCKET && stamp.Type == unix.SCM_TIMESTAMPNS {
+		came = time.Unix(stamp.Unix())
+	}
+	return int(read), came, 0
 }

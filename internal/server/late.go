@@ -77,9 +77,7 @@ func (c *conn) addToRun(k *call, class int) {
 		c.lateBytes += c.queue[last+1].weight
 	}
 	last := &c.queue[len(c.queue)-1]
-	if last.start.key == 0 {
-		last.start = k.start
-	}
+	last.increment = max(last.increment, k.increment)
 	counts := last.run.counts
 	if end := len(counts) - 1; end >= 0 && int(counts[end]>>countBits) == class && counts[end]&maxCount < maxCount {
 		counts[end]++

@@ -42,7 +42,7 @@ type call struct {
 	weight  int
 	query   *store.Query // of a listing, once its arguments are read
 
-	start outset // of an increment, or of a run's first
+	increment int64 // its number in the trail, or that of a run's last
 
 	run        *lateRun // if set, this is many commands
 	flight     *flight  // a started write is ops first to end of this request
@@ -109,7 +109,7 @@ func (c *conn) argList(n int) [][]byte {
 // advance answers and starts all that it can.
 func (c *conn) advance() {
 	c.timer = 0
-	defer c.noteAnswers()
+	c.startParked()
 	c.judgeResend(false)
 	for len(c.queue) > 0 {
 		for c.passed < len(c.queue) && c.pass(&c.queue[c.passed]) {
@@ -152,7 +152,7 @@ func (c *conn) pass(k *call) bool {
 	c.permit(k)
 	switch {
 	case k.is(write):
-		return !c.awaitsJudgement(k) && !c.mayHaveLeft(k) && c.start(k)
+		return !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k)
 	case k.fences():
 		return false
 	}
@@ -167,7 +167,9 @@ func (c *conn) retire(k *call) {
 	}
 	c.asked = max(0, c.asked-1)
 	c.retireScouted(k)
-	c.lead.retire(k)
+	if k.increment != 0 {
+		c.trail.Answered(k.increment)
+	}
 	if k.fetch != nil {
 		c.release(k)
 	}
@@ -213,7 +215,7 @@ func (c *conn) reply(k *call) bool {
 		c.refuse(k, k.refusal)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
-	case k.cmd.kind == write && (c.awaitsJudgement(k) || c.mayHaveLeft(k) || c.awaitsFloor(k)):
+	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k)):
 		return false
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()

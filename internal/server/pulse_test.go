@@ -11,11 +11,12 @@ func TestOnlyALongGapInItsOwnersCallsIsAStall(t *testing.T) {
 		now += pulseEvery
 		s.Changed(now)
 	}
-	if woke := s.pulse.woke(now + pulseEvery); woke != 0 {
+	if _, woke := s.pulse.LastStall(now + pulseEvery); woke != 0 {
 		t.Errorf("a steady loop woke at %v", woke)
 	}
 	now += time.Second
-	if s.Changed(now); s.pulse.woke(now+pulseEvery) != now {
+	s.Changed(now)
+	if _, woke := s.pulse.LastStall(now + pulseEvery); woke != now {
 		t.Error("a gap of a second was not noticed")
 	}
 }

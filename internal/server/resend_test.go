@@ -7,9 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"atoll/internal/guard"
 	"atoll/internal/order"
+)
+
+const (
+	resent = "-UNCERTAIN w:resent ..."
+	// clientTimeout is the least that a client is taken to have.
+	clientTimeout = 600 * time.Millisecond
 )
 
 // leave closes the connection as a client does that has replies unread.
@@ -18,20 +23,77 @@ func (c *client) leave() {
 	c.Close()
 }
 
-func TestAnIncrementThatItsClientGaveUpOnDoesNotRunAgain(t *testing.T) {
-	f := start(t, Config{Timeout: 2 * briefTimeout})
-	f.stall()
-	first := f.dial()
-	first.send("INCR a")
-	f.awaitOps(1)
-	time.Sleep(briefTimeout)
-	first.Close()
+func TestAnIncrementThatItsClientGaveUpOnInAStallDoesNotRunAgain(t *testing.T) {
+	for _, timeout := range []time.Duration{2 * briefTimeout, time.Minute} {
+		f := start(t, Config{Timeout: timeout})
+		f.giveUp("INCR a")
+		f.resume()
+		again := f.dial()
+		again.script("INCR b", ":1")
+		again.script("INCR a", resent)
+		again.script("ATOLL.OUTCOME w:resent SINCE 1", "+UNKNOWN")
+		again.script("INCR a", ":2")
+	}
+}
+
+// A script that ends, a task that is cancelled and a client that times out all send these bytes.
+func TestWithNoFaultAClientThatLeavesCostsNobodyAnIncrement(t *testing.T) {
+	for _, wait := range []time.Duration{0, clientTimeout + 100*time.Millisecond} {
+		for _, end := range []func(*client){(*client).leave, func(c *client) { c.Close() }} {
+			f := start(t, Config{})
+			f.stall()
+			c := f.dial()
+			c.script("CLIENT SETINFO LIB-NAME go-redis", "+OK")
+			c.send("INCR a")
+			f.awaitOps(1)
+			time.Sleep(wait)
+			end(c)
+			f.resume()
+			f.dial().script("INCR a", ":2")
+		}
+	}
+}
+
+// The process stood still, and writes its reply before it sees that the client has closed.
+func TestAReplyThatCameTooLateLeavesItsIncrementInDoubt(t *testing.T) {
+	f := start(t, Config{})
+	f.giveUp("INCR a")
 	f.resume()
-	again := f.dial()
-	again.script("INCR b", ":1")
-	again.script("INCR a", "-UNCERTAIN w:resent ...")
-	again.script("ATOLL.OUTCOME w:resent SINCE 1", "+UNKNOWN")
-	again.script("INCR a", ":2")
+	for f.server.connections() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	f.dial().script("INCR a", resent, "GET a", "1")
+}
+
+func TestAResendThatBreaksAgainAndAgainCountsOnce(t *testing.T) {
+	f := start(t, Config{})
+	f.giveUp("SET a 1", "INCR b")
+	time.Sleep(2 * guard.Stall)
+	for i := range 3 {
+		c := f.dial()
+		c.send("SET a 1", "INCR b")
+		f.awaitOps(3 + i)
+		c.leave()
+	}
+	f.resume()
+	f.dial().script("SET a 1", "+OK", "INCR b", resent, "GET b", "1")
+}
+
+func TestAStallCostsAClientThatWaitsNothing(t *testing.T) {
+	f := start(t, Config{})
+	f.stall()
+	c := f.dial()
+	c.send("INCR a")
+	f.awaitOps(1)
+	f.wake()
+	other := f.dial()
+	other.send("INCR a")
+	f.awaitOps(2)
+	f.resume()
+	c.expect(":1")
+	other.expect(":2")
+	c.Close()
+	f.dial().script("INCR a", ":3")
 }
 
 func TestAPipelineThatOnlyBeginsLikeAnAbandonedOneRuns(t *testing.T) {
@@ -56,39 +118,8 @@ func TestAPipelineThatOnlyBeginsLikeAnAbandonedOneRuns(t *testing.T) {
 	within(t, 0, briefTimeout/2, func() { exchange(restarted) })
 }
 
-func TestAnIncrementWhoseConnectionBreaksBeforeItsReplyDoesNotRunAgain(t *testing.T) {
-	for _, end := range []func(*client){(*client).leave, func(c *client) { c.Close() }} {
-		f := start(t, Config{})
-		f.stall()
-		c := f.dial()
-		c.script("CLIENT SETINFO LIB-NAME go-redis", "+OK")
-		c.send("INCR a")
-		f.awaitOps(1)
-		end(c)
-		again := f.dial()
-		again.script("INCR a", "-UNCERTAIN w:resent ...")
-		f.resume()
-		again.script("INCR a", ":2")
-	}
-}
-
-func TestAScriptThatLeavesAtOnceIsNoTimeout(t *testing.T) {
-	f := start(t, Config{Timeout: time.Minute, leastTimeout: 10 * time.Second})
-	f.stall()
-	c := f.dial()
-	c.send("INCR a")
-	f.awaitOps(1)
-	time.Sleep(5 * briefBurst)
-	c.leave()
-	again := f.dial()
-	again.send("INCR a")
-	f.awaitOps(2)
-	f.resume()
-	again.expect(":2")
-}
-
 func TestAClientThatClosesOnlyItsSideAbandonsNothing(t *testing.T) {
-	f := start(t, Config{Timeout: time.Minute, leastTimeout: 10 * time.Second})
+	f := start(t, Config{Timeout: time.Minute})
 	f.stall()
 	c := f.dial()
 	c.send("INCR a")
@@ -101,12 +132,17 @@ func TestAClientThatClosesOnlyItsSideAbandonsNothing(t *testing.T) {
 	f.dial().script("INCR a", ":2")
 }
 
-// giveUp sends a pipeline to a stalled mesh, and closes the connection once it has timed out.
+// giveUp sends a pipeline that starts but gets no answer, and closes the connection in a stall of the process.
 func (f *fake) giveUp(pipeline ...string) {
 	f.stall()
 	c := f.dial()
 	c.send(pipeline...)
-	time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
+	f.closeInStall(c)
+}
+
+func (f *fake) closeInStall(c *client) {
+	time.Sleep(200 * time.Millisecond * slowdown)
+	f.wake()
 	c.Close()
 }
 
@@ -128,7 +164,7 @@ func TestAResendIsKnownByItsIncrements(t *testing.T) {
 		}
 	}
 	again.tally(len(reads) + 1)
-	again.expect("-UNCERTAIN w:resent ...", "-UNCERTAIN w:resent ...")
+	again.expect(resent, resent)
 	again.script("MGET a b c", "[2 1 1]")
 }
 
@@ -142,12 +178,11 @@ func TestEachResendOfARepeatedPipelineIsKnownInTime(t *testing.T) {
 	}
 	f.stall()
 	first.send(pipeline...)
-	time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
-	first.Close()
+	f.closeInStall(first)
 	f.giveUp(append(pipeline, "SET b 1")...) // the first resend stalls too
 	f.resume()
 	again := f.dial()
-	within(t, 0, f.server.leastTimeout(), func() {
+	within(t, 0, clientTimeout, func() {
 		if again.send(pipeline...); again.tally(len(pipeline))[":"] != 0 {
 			t.Error("the second resend ran")
 		}
@@ -157,34 +192,15 @@ func TestEachResendOfARepeatedPipelineIsKnownInTime(t *testing.T) {
 	again.script("GET a", "280")
 }
 
-// The process stood still, and writes its reply before it sees that the client has closed.
-func TestAReplyThatCameTooLateLeavesItsIncrementInDoubt(t *testing.T) {
-	f := start(t, Config{})
-	f.mu.Lock() // holds the connection's goroutine inside the write
-	first := f.dial()
-	first.send("INCR a")
-	time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
-	first.Close()
-	again := f.dial()
-	again.send("INCR a")
-	time.Sleep(50 * time.Millisecond)
-	f.mu.Unlock()
-	again.expect("-UNCERTAIN w:resent ...")
-	for f.server.connections() > 1 { // until the first has run
-		time.Sleep(time.Millisecond)
-	}
-	again.script("GET a", "1")
-}
-
 func TestAClientThatHasReadItsRepliesAbandonsNothing(t *testing.T) {
 	f := start(t, Config{})
 	pipeline := slices.Repeat([]string{"INCR a"}, 40)
 	for run, leave := range []func(*client){
-		func(c *client) { time.Sleep(f.server.leastTimeout() + 50*time.Millisecond); c.leave() },
+		func(c *client) { time.Sleep(clientTimeout + 50*time.Millisecond); c.leave() },
 		(*client).leave,
 		func(c *client) { c.Close() }, // after a late reply
 		func(c *client) {
-			time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
+			time.Sleep(clientTimeout + 50*time.Millisecond)
 			c.script("SET done 1", "+OK")
 			c.leave()
 		},
@@ -193,7 +209,7 @@ func TestAClientThatHasReadItsRepliesAbandonsNothing(t *testing.T) {
 		c := f.dial()
 		if run == 2 {
 			f.stall()
-			time.AfterFunc(f.server.leastTimeout()+50*time.Millisecond, f.resume)
+			time.AfterFunc(clientTimeout+50*time.Millisecond, f.resume)
 		}
 		if c.send(pipeline...); c.tally(len(pipeline))[":"] != len(pipeline) {
 			t.Fatalf("run %d was refused", run)
@@ -204,14 +220,14 @@ func TestAClientThatHasReadItsRepliesAbandonsNothing(t *testing.T) {
 }
 
 func TestAResendWhoseRestComesLateIsStillKnown(t *testing.T) {
-	f := start(t, Config{Timeout: 5 * time.Second, leastTimeout: 1200 * time.Millisecond})
+	f := start(t, Config{})
 	f.giveUp("INCR a", "INCR b")
 	f.resume()
 	again := f.dial()
 	again.send("INCR a")
 	time.Sleep(nextPartWait + 50*time.Millisecond)
 	again.send("INCR b")
-	again.expect("-UNCERTAIN w:resent ...", "-UNCERTAIN w:resent ...")
+	again.expect(resent, resent)
 }
 
 // go-redis sends a whole pipeline again if its first reply starts with "TRYAGAIN ".
@@ -224,29 +240,7 @@ func TestARefusalAheadOfAResentIncrementInvitesNoThirdAttempt(t *testing.T) {
 	again.send("SET a 1", "INCR b")
 	f.awaitOps(1)
 	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: "no host"})
-	again.expect("-"+refusedInPart, "-UNCERTAIN w:resent ...")
-}
-
-func TestAFullTableKeepsAnAttemptsLastStart(t *testing.T) {
-	all := attempts{now: func() time.Duration { return 0 }, byKey: map[uint64][]*attempt{}, abandoned: maxAbandoned + 1}
-	all.update(func() { all.add(&attempt{starts: []outset{{key: 1}, {key: 3}, {key: 5}}}) })
-	if len(all.byKey[1]) != 1 || len(all.byKey[5]) != 1 {
-		t.Errorf("it keeps %v", all.byKey)
-	}
-}
-
-func TestAPipelineThatWasSentWithStallsIsKnownWhenResent(t *testing.T) {
-	f := start(t, Config{})
-	part, first := slices.Repeat([]string{"INCR a"}, 40), f.dial()
-	first.send(part...)
-	time.Sleep(f.server.leastTimeout() + 100*time.Millisecond)
-	first.send(part...)
-	time.Sleep(100 * time.Millisecond)
-	first.leave()
-	again := f.dial()
-	again.send(slices.Concat(part, part)...)
-	again.tally(2 * len(part))
-	again.script("GET a", "80")
+	again.expect("-"+refusedInPart, resent)
 }
 
 // The client's calls overlap, so it resends from the middle of what the node saw as one pipeline.
@@ -260,7 +254,7 @@ func TestAResendOfOnlyTheUnansweredCallsIsKnown(t *testing.T) {
 		f.saveLocked(r)
 	}
 	first.send("INCR k0")
-	for i := 1; i < 2*tidyEvery; i++ {
+	for i := 1; i < 32; i++ {
 		f.awaitOps(1)
 		first.send(fmt.Sprint("INCR k", i))
 		f.awaitOps(2)
@@ -269,11 +263,10 @@ func TestAResendOfOnlyTheUnansweredCallsIsKnown(t *testing.T) {
 	}
 	first.send("INCR last")
 	f.awaitOps(2)
-	time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
-	first.Close()
+	f.closeInStall(first)
 	f.resume()
 	again := f.dial()
-	again.script(fmt.Sprint("INCR k", 2*tidyEvery-1), "-UNCERTAIN w:resent ...", "INCR last", "-UNCERTAIN w:resent ...", "INCR new", ":1")
+	again.script(fmt.Sprint("INCR k", 31), resent, "INCR last", resent, "INCR new", ":1")
 	again.script("INCR k7", ":2")
 }
 
@@ -284,7 +277,7 @@ func TestABusyLookalikeLeavesAnAttemptToItsResend(t *testing.T) {
 		f.resume()
 		other := f.dial()
 		other.send("INCR total")
-		for end := time.Now().Add(f.server.leastTimeout()); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		for end := time.Now().Add(clientTimeout); time.Now().Before(end); time.Sleep(time.Millisecond) {
 			other.send(call)
 		}
 		if got := other.reply(); len(call) < wholeBytes && got != ":2" {
@@ -315,7 +308,7 @@ func TestALongResendIsKnownJustAfterAStall(t *testing.T) {
 	f.giveUp(job...)
 	f.resume()
 	again := f.dial()
-	f.server.pulse.wokeAt.Store(int64(f.Now()))
+	f.wake()
 	again.send(job...)
 	again.tally(len(job))
 	again.script("MGET a b", "[1 1]")
@@ -326,44 +319,12 @@ func TestAnOldIncrementIsNotInDoubtForTheAckOfALaterReply(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()
 	c.script("INCR a", ":1")
-	time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
+	time.Sleep(clientTimeout + 50*time.Millisecond)
 	for range 40 {
 		c.script("GET a", "1")
 	}
 	c.leave()
 	f.dial().script("INCR a", ":2")
-}
-
-// redis-py shuts a connection down before it closes it, and TLS does much the same.
-func TestALateReplyThatCrossesAShutdownLeavesItsIncrementInDoubt(t *testing.T) {
-	f := start(t, Config{Timeout: 5 * time.Second, leastTimeout: 1200 * time.Millisecond})
-	f.stall()
-	first := f.dial()
-	first.send("INCR a")
-	time.Sleep(f.server.leastTimeout() + 50*time.Millisecond)
-	f.resume()
-	raw, _ := first.SyscallConn()
-	raw.Read(func(fd uintptr) bool { // until the reply is there
-		n, _, _ := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
-		return n > 0
-	})
-	time.Sleep(farewellPoll)
-	first.CloseWrite()
-	time.Sleep(farewellPoll)
-	first.Close()
-	f.dial().script("INCR a", "-UNCERTAIN w:resent ...")
-}
-
-func TestAResendIsKnownWhateverTheNodesTimeout(t *testing.T) {
-	f := start(t, Config{Timeout: time.Minute})
-	f.stall()
-	first := f.dial()
-	first.send("INCR a")
-	f.awaitOps(1)
-	time.Sleep(time.Second)
-	first.Close()
-	f.resume()
-	f.dial().script("INCR a", "-UNCERTAIN w:resent ...")
 }
 
 // steadily sends so many equal batches as from a timer, and reads the replies beside that. It gives how many batches were refused.
@@ -380,7 +341,7 @@ func (c *client) steadily(batches int, gap time.Duration) (refused int) {
 
 func TestASteadyCounterIsNotRefusedForAsLongAsItHadCounted(t *testing.T) {
 	const gap, batches = 50 * time.Millisecond, 120
-	for name, most := range map[string]time.Duration{"in steps": longestRests / 2, "at once": longestRests + time.Second} {
+	for name, most := range map[string]time.Duration{"in steps": time.Second / 2, "at once": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := start(t, Config{})
@@ -392,7 +353,7 @@ func TestASteadyCounterIsNotRefusedForAsLongAsItHadCounted(t *testing.T) {
 				f.stall()
 				old.send("INCR a")
 				f.awaitOps(1)
-				old.leave()
+				f.closeInStall(old)
 			}
 			f.resume()
 			if refused := f.dial().steadily(batches, gap); time.Duration(refused)*gap > most {

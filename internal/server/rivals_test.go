@@ -4,18 +4,22 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"atoll/internal/guard"
 	"atoll/internal/record"
 )
+
+var connIDs atomic.Int64
 
 // serveNow serves an accepted connection until it ends.
 func (f *fake) serveNow(ours *net.TCPConn, quiet time.Duration) {
 	sock, _ := newSocket(ours, time.Minute)
-	held := newConn(f.server, sock, -1)
+	held := newConn(f.server, sock, -connIDs.Add(1))
 	held.opened -= quiet
 	held.serve()
 }
@@ -24,26 +28,17 @@ func TestARivalCountsHoweverManyKeysWereWrittenSince(t *testing.T) {
 	f := start(t, Config{})
 	app := f.dial()
 	app.script("SET k later", "+OK")
-	for i := range 3 * maxRivals {
-		f.server.rivals.note(1, []record.Op{{Key: fmt.Append(nil, i)}}, rival{1, f.Now()})
+	for i := range 3 * guard.RivalKeys {
+		f.server.rivals.Note(guard.Writer{Machine: 1}, []record.Op{{Key: fmt.Append(nil, i)}}, f.Now())
 	}
 	for quiet, want := range map[time.Duration]string{time.Minute: "later", 0: "new"} {
 		key := fmt.Sprint("k", strings.TrimPrefix(want, "later"))
 		ours, theirs := connectedSockets(t)
 		sendWithClose(theirs, "SET "+key+" new")
+		theirs.Close()
 		f.serveNow(ours, quiet)
 		app.script("GET "+key, want)
 	}
-}
-
-func TestAHeldUpIncrementDoesNotRunAfterItsResend(t *testing.T) {
-	f := start(t, Config{})
-	app := f.dial()
-	app.script("INCR n", ":1")
-	ours, theirs := connectedSockets(t)
-	sendWithClose(theirs, "INCR n")
-	f.serveNow(ours, 3*time.Second)
-	app.script("GET n", "1")
 }
 
 // The listener loses all but the SYN, so the connection is complete only with a later try of its request.

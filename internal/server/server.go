@@ -13,10 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"atoll/internal/cache"
 	"atoll/internal/disk"
 	"atoll/internal/fresh"
 	"atoll/internal/frontier"
+	"atoll/internal/guard"
 	"atoll/internal/meter"
 	"atoll/internal/order"
 	"atoll/internal/phrase"
@@ -73,13 +76,12 @@ type Config struct {
 	AuthWait       time.Duration // for a new connection to authenticate
 	DeadWait       time.Duration // for a client with any unread replies to take some
 	Folder         disk.FS       // for knowing resends after a kill; nil for none
+	Boot           string        // tells one start of the machine from another
 	Tight          func() bool   // whether the store may be full; nil for never
 	// Lost reports whether a token names writes that the mesh was recovered without. It may be nil.
 	Lost    func(token frontier.Frontier) bool
 	Version string
 	Log     *slog.Logger
-
-	leastTimeout time.Duration // for tests that need more slack
 }
 
 // A Server serves app connections, each on one goroutine.
@@ -106,12 +108,12 @@ type Server struct {
 	classes    atomic.Pointer[classes] // nil until set
 	cursors    cursors
 	gates      gates
-	attempts   attempts
-	rivals     rivals
-	pulse      pulse
+	resends    *guard.Resends
+	pulse      guard.Pulse
 	meter      meter.Meter
 
-	starting sync.Mutex // see handOver
+	starting sync.Mutex   // see handOver
+	rivals   guard.Rivals // under that
 
 	mu     sync.Mutex // guards the fields below
 	conns  map[*conn]struct{}
@@ -132,19 +134,20 @@ func New(cfg Config, backend Backend) *Server {
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
-	s.attempts.now, s.attempts.leastTimeout = backend.Now, cmp.Or(cfg.leastTimeout, min(s.hold/4, 600*time.Millisecond))
+	s.resends = guard.NewResends(&s.pulse)
 	return s
 }
 
 // Serve accepts connections until l is closed. It then lets each connection
 // answer the commands that it has read, and returns within Timeout, or a few seconds if that is less.
 func (s *Server) Serve(l net.Listener) {
-	stopped := make(chan struct{})
-	defer close(stopped)
-	if err := s.attempts.open(s.cfg.Folder, stopped); err != nil {
-		s.cfg.Log.Warn("cannot watch for clients that leave, so a quick resend may count twice", "error", err)
+	s.resends.Open(s.cfg.Folder, s.cfg.Boot, s.backend.Now())
+	defer s.resends.Close()
+	// This socket is never used. It makes the kernel stamp input that comes before its connection is accepted.
+	if fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
+		defer unix.Close(fd)
+		askForStamps(uintptr(fd))
 	}
-	defer s.attempts.close()
 	for {
 		tcp, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {

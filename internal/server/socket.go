@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"atoll/internal/guard"
 )
 
 const (
@@ -32,14 +34,18 @@ type socket struct {
 	woken  atomic.Bool
 	bell   chan struct{} // rung by wake, for a goroutine that is not reading
 	timed  bool          // a read deadline is set
-	ending func()        // called by abort, while the socket is still open
-	broken atomic.Bool   // nothing more can be sent
+	deaf   atomic.Bool   // the client takes no more replies, though its input may yet be read
+	broken atomic.Bool   // the node has given up on it
+
+	trail  atomic.Pointer[guard.Trail]
+	ending func(*guard.Trail) // gets that while the socket is still open
+	came   time.Time          // when the kernel had the first input, if it says
 
 	sent      int64        // bytes given to send
 	pending   atomic.Int64 // bytes that the background sender has yet to write
 	progress  atomic.Int64 // when it last wrote, as time since born
 	born      time.Time
-	handshake time.Duration // see measureHandshake
+	handshake handshake
 	deadWait  time.Duration // how long it waits for the client to take anything
 
 	// One system call's buffer and result, kept here to avoid allocation.
@@ -66,12 +72,21 @@ func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
 	}
 	raw, err := tcp.SyscallConn()
 	s := &socket{tcp: tcp, raw: raw, tunnel: tunnel, bell: make(chan struct{}, 1), born: time.Now(), deadWait: deadWait}
-	s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
+	s.readFn = s.readFirst
 	s.writeFn = func(fd uintptr) bool { s.call(syscall.SYS_WRITE, fd); return true }
 	if err == nil {
 		s.handshake = s.measureHandshake()
+		_ = raw.Control(askForStamps)
 	}
 	return s, err
+}
+
+// readFirst also learns when the input came. A script's write and close can wait for longer than it takes to run the next.
+func (s *socket) readFirst(fd uintptr) bool {
+	if s.n, s.came, s.errno = receiveStamped(fd, s.buf, 0); s.n > 0 {
+		s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
+	}
+	return s.errno != syscall.EAGAIN
 }
 
 // call reads or writes buf. The socket never blocks, so the runtime need not
@@ -153,6 +168,14 @@ func (s *socket) receive(buf []byte) (err error) {
 // unreadInput is how many bytes are waiting to be read.
 func (s *socket) unreadInput() int { return s.queued(unix.SIOCINQ) }
 
+// sentInAll counts what TLS sent by itself too.
+func (s *socket) sentInAll() int64 {
+	if s.tunnel != nil {
+		return s.sent + s.tunnel.greeted
+	}
+	return s.sent
+}
+
 // delivered is how many bytes the client's kernel has surely taken.
 func (s *socket) delivered() int64 {
 	return s.sent - int64(s.unsent()) - int64(s.queued(unix.SIOCOUTQ))
@@ -169,56 +192,46 @@ func (s *socket) poll() (events int16) {
 	return events
 }
 
-// reset reports that the client has surely left. Any goroutine may call it.
-func (s *socket) reset() bool { return s.broken.Load() || s.poll()&(unix.POLLERR|unix.POLLHUP) != 0 }
-
-// awaitClose gives a client a round trip in which to hang up. After a loss,
-// its kernel sends one packet again, and a close that waits behind it only once that is acked.
-func (s *socket) awaitClose(limit time.Duration) {
-	var wait time.Duration
-	_ = s.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
-			trip := time.Duration(info.Min_rtt) * time.Microsecond // the mean counts delayed acks
-			wait = min(8*trip+time.Millisecond, 2*trip+briefBurst, limit)
-		}
-	})
-	if s.poll()&unix.POLLRDHUP == 0 {
-		time.Sleep(wait) // a wait in the kernel would hold a thread, which the loop may need
-	}
+// ackNow sends any ack that the kernel has put off, and gives the time in which the client's answer to it will come.
+func (s *socket) ackNow() time.Duration {
+	const longest = 600 * time.Millisecond
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
+	trip := time.Duration(s.info().Min_rtt) * time.Microsecond // the mean counts delayed acks
+	return min(8*trip+time.Millisecond, 2*trip+briefBurst, longest)
 }
 
-// lastInput is how long ago the kernel last got input, and, if the client has closed
-// its side, for how long it may have waited before that. A socket pair gives zeros.
-func (s *socket) lastInput() (age, waited time.Duration) {
+// State is that of a guard.Socket.
+func (s *socket) State() guard.State {
 	info := s.info()
-	age = time.Duration(info.Last_data_recv) * time.Millisecond
-	return age, age - time.Duration(info.Last_ack_recv)*time.Millisecond // the FIN is the last ack
+	return guard.State{Acked: int64(info.Bytes_acked), Left: info.State != unix.BPF_TCP_ESTABLISHED, Retransmits: info.Retransmits > 0}
 }
 
-// retransmits reports that the kernel's wait for an ack has run out, and that none has come since.
-func (s *socket) retransmits() bool { return s.info().Retransmits > 0 }
-
-// longestHandshake is more than Linux lets one take.
-const longestHandshake = 2 * time.Minute
-
-// measureHandshake gives the most by which the client can have connected before the kernel had the connection.
-// Its first request can be held up for that long. Ask before anything is sent.
-func (s *socket) measureHandshake() time.Duration {
+// resentSince reports whether the kernel has had to send again what it was last given, so long ago.
+func (s *socket) resentSince(age time.Duration) bool {
 	info := s.info()
-	if info.Total_retrans > 0 { // the kernel then has no sure measure
-		return longestHandshake
+	return info.Total_retrans > 0 && time.Duration(info.Last_data_sent)*time.Millisecond < age-guard.LeastResend/2
+}
+
+// A handshake bounds the time by which a client connected before the kernel had the connection, if the
+// network held it up. Its first request can be held up for that long.
+type handshake struct{ least, most time.Duration }
+
+// measureHandshake must come before anything is sent. The kernel first sends its part again after a second, and then doubles the wait.
+func (s *socket) measureHandshake() handshake {
+	const mostTries = 6
+	info := s.info()
+	if tries := max(info.Total_retrans, uint32(info.Total_rto)); tries > 0 {
+		return handshake{time.Second, 2 * time.Second << min(tries, mostTries)}
 	}
-	return time.Duration(info.Rtt) * time.Microsecond
+	if took := time.Duration(info.Rtt) * time.Microsecond; took >= guard.LeastResend {
+		return handshake{took, took}
+	}
+	return handshake{}
 }
 
 // info is all zeros for a socket pair, and after any error.
 func (s *socket) info() (info unix.TCPInfo) {
-	_ = s.raw.Control(func(fd uintptr) {
-		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			info = *got
-		}
-	})
+	_ = s.raw.Control(func(fd uintptr) { info = infoOf(fd) })
 	return info
 }
 
@@ -245,7 +258,7 @@ func (s *socket) sleep(timeout time.Duration) {
 // send writes b, or starts to, and returns the buffer to go on appending to.
 // While an earlier send is unfinished that is b itself; a wake marks its end.
 func (s *socket) send(b []byte) []byte {
-	if s.broken.Load() {
+	if s.deaf.Load() {
 		return nil
 	}
 	if len(b) == 0 || s.unsent() > 0 {
@@ -259,7 +272,9 @@ func (s *socket) send(b []byte) []byte {
 		}
 	}
 	s.sent += int64(len(b))
-	if rest := s.push(b); len(rest) > 0 {
+	if rest := s.push(b); s.errno == syscall.EPIPE || s.errno == syscall.ECONNRESET {
+		s.deaf.Store(true)
+	} else if len(rest) > 0 {
 		s.pending.Store(int64(len(rest)))
 		s.progress.Store(int64(time.Since(s.born)))
 		go s.sendSlowly(rest)
@@ -289,7 +304,9 @@ func (s *socket) sendSlowly(b []byte) {
 		_ = s.tcp.SetWriteDeadline(time.Now().Add(s.deadWait))
 		n, err := s.tcp.Write(b[:min(len(b), smallShareBytes)])
 		if err != nil {
-			s.abort()
+			if s.deaf.Store(true); errors.Is(err, os.ErrDeadlineExceeded) {
+				s.abort()
+			}
 			break
 		}
 		b = b[n:]
@@ -307,7 +324,7 @@ func (s *socket) unsent() int { return int(s.pending.Load()) }
 // client has taken nothing for patience. Wakes that it meets are kept for later.
 func (s *socket) awaitProgress(patience time.Duration) bool {
 	left := patience - time.Since(s.born) + time.Duration(s.progress.Load())
-	if left <= 0 || s.broken.Load() {
+	if left <= 0 || s.deaf.Load() {
 		return false
 	}
 	select {
@@ -324,10 +341,17 @@ func (s *socket) awaitProgress(patience time.Duration) bool {
 
 // abort gives up on the client.
 func (s *socket) abort() {
+	s.deaf.Store(true)
 	s.broken.Store(true)
-	s.ending()
-	_ = s.tcp.Close()
+	s.release()
 	s.wake()
+}
+
+func (s *socket) release() {
+	if trail := s.trail.Load(); trail != nil {
+		s.ending(trail)
+	}
+	_ = s.tcp.Close()
 }
 
 // close lets the last replies reach the client. Closing with input unread
@@ -341,5 +365,5 @@ func (s *socket) close() {
 		s.setDeadline(time.Now().Add(closeWait))
 		_, _ = io.Copy(io.Discard, s.tcp)
 	}
-	_ = s.tcp.Close()
+	s.release()
 }

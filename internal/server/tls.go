@@ -37,27 +37,12 @@ type tunnel struct {
 	tls           *tls.Conn
 	open, sealing bool
 	sealed        []byte
-	began         time.Time // see gathered
-}
-
-func (t *tunnel) Read(b []byte) (int, error) {
-	n, err := t.stream.Read(b)
-	if n > 0 && t.began.IsZero() {
-		t.began = time.Now()
-	}
-	return n, err
-}
-
-// gathered is for how long input has been coming since the last call. TLS shows none of a record until it has all.
-func (t *tunnel) gathered() (took time.Duration) {
-	if t != nil && !t.began.IsZero() {
-		took, t.began = time.Since(t.began), time.Time{}
-	}
-	return took
+	greeted       int64 // bytes sent in the handshake
 }
 
 func (t *tunnel) Write(b []byte) (int, error) {
 	if !t.open {
+		t.greeted += int64(len(b))
 		return t.stream.Write(b)
 	}
 	if !t.sealing && len(t.sealed) > maxUnprompted {

@@ -31,6 +31,10 @@ type flight struct {
 	seen    frontier.Frontier // the same
 	landed  atomic.Bool
 	givenUp bool
+
+	sent      sending
+	increment int64 // the number of its last, if it has any
+	started   bool
 }
 
 // start adds a write to a request, or refuses it. It reports false if the
@@ -92,10 +96,10 @@ func (c *conn) board(k *call, ops []record.Op) {
 		if alone {
 			room = len(ops)
 		}
-		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}}
+		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}, sent: c.sendingOf(k)}
 	}
-	c.counting = c.counting || k.cmd.adds
 	f := c.filling
+	f.increment = max(f.increment, k.increment)
 	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
 	f.request.Ops = append(f.request.Ops, ops...)
 	if f.weight, f.old = f.weight+size, f.old+old; alone {
@@ -103,13 +107,17 @@ func (c *conn) board(k *call, ops []record.Op) {
 	}
 }
 
-// launch hands the request being filled to the backend.
+// launch ends the request being filled, and starts it if it can.
 func (c *conn) launch() {
-	f := c.filling
-	if f == nil {
-		return
+	if c.filling != nil {
+		c.parked, c.filling = append(c.parked, c.filling), nil
+		c.startParked()
 	}
-	c.filling, f.request.Ops[0].Turn = nil, c.turn(f.request.Ops)
+}
+
+// takeOff hands a request to the backend.
+func (c *conn) takeOff(f *flight) {
+	f.started, f.request.Ops[0].Turn = true, c.turn(f.request.Ops)
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	f.request.Done = func(outcome order.Outcome) {
@@ -119,12 +127,14 @@ func (c *conn) launch() {
 		c.sock.wake()
 	}
 	request := f.request // the backend's own copy
-	c.countIncrements()
-	c.handOver(&request, request.Deadline-c.server.hold)
+	c.server.backend.Write(&request)
 }
 
 func (c *conn) answerWrite(k *call) bool {
 	f := k.flight
+	if !f.started {
+		return false
+	}
 	landed, ops := f.landed.Load(), f.request.Ops[k.first:k.end]
 	if due := k.arrived + c.server.backstop; c.now < due && (!landed || c.awaitsFollowers(k)) {
 		c.wakeBy(due)
@@ -139,7 +149,6 @@ func (c *conn) answerWrite(k *call) bool {
 		return true
 	}
 	c.noteTurn(k, &f.outcome)
-	c.noteAnswered(ops)
 	switch outcome := &f.outcome; {
 	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
 		c.see(f.seen)

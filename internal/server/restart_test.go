@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"atoll/internal/disk"
+	"atoll/internal/guard"
 )
 
 func folderAt(t *testing.T, dir string) disk.FS {
@@ -20,6 +21,9 @@ func folderAt(t *testing.T, dir string) disk.FS {
 	return folder
 }
 
+// sweptBy is long enough for a reply to be acked, and for the log to say so.
+const sweptBy = 200 * time.Millisecond
+
 // afterKill starts a server on what a kill would leave of a folder now.
 func afterKill(t *testing.T, dir string) *fake {
 	left := filepath.Join(t.TempDir(), "left")
@@ -30,7 +34,6 @@ func afterKill(t *testing.T, dir string) *fake {
 }
 
 func TestAResendIsKnownAfterAKill(t *testing.T) {
-	const resent = "-UNCERTAIN w:resent ..."
 	dir := t.TempDir()
 	f := start(t, Config{Folder: folderAt(t, dir)})
 	f.dial().script("INCR answered", ":1")
@@ -49,7 +52,7 @@ func TestAResendIsKnownAfterAKill(t *testing.T) {
 	shared.expect(":1")
 	f.dial().send("INCR d", "INCR e")
 	f.awaitOps(4)
-	f.server.attempts.file.flush()
+	time.Sleep(sweptBy)
 
 	next := afterKill(t, dir)
 	next.dial().script("INCR answered", ":1")
@@ -65,6 +68,8 @@ type hungFolder struct {
 	closed chan struct{}
 }
 
+func (h hungFolder) Open(string) (disk.File, error) { return nil, os.ErrNotExist }
+
 func (h hungFolder) Reopen(string) (disk.File, error) { return nil, os.ErrNotExist }
 
 func (h hungFolder) Create(string) (disk.File, error) {
@@ -76,7 +81,7 @@ func TestAHungDiskHoldsUpOneIncrement(t *testing.T) {
 	folder := hungFolder{closed: make(chan struct{})}
 	defer close(folder.closed)
 	c := start(t, Config{Folder: folder}).dial()
-	within(t, slotWait, 50*slotWait, func() {
+	within(t, guard.LogWait, 50*guard.LogWait, func() {
 		for range 100 {
 			c.send("INCR a")
 			c.expect(":...")
@@ -94,16 +99,16 @@ func TestAPipelineThatAStopCutsIsKnownToTheNextProcess(t *testing.T) {
 	f.server.each((*conn).stop)
 	cut.expect("EOF")
 	whole.expect("EOF")
-	f.server.attempts.file.flush()
+	time.Sleep(sweptBy)
 
 	next := afterKill(t, dir)
-	next.dial().script("INCR a", "-UNCERTAIN w:resent ...", "INCR b", "-UNCERTAIN w:resent ...", "INCR c", ":1")
+	next.dial().script("INCR a", resent, "INCR b", resent, "INCR c", ":1")
 	next.dial().script("INCR whole", ":1")
 }
 
 // The node cannot tell where one pipeline ended, so the next process must know each of the parts as a start.
 func TestAStopThatCutsAConnectionsSecondPipelineLeavesItsStart(t *testing.T) {
-	const parts = 3 * startsPerSlot
+	const parts = 12
 	part := func(i int) (commands []string) {
 		for j := range wholeBytes / 16 {
 			commands = append(commands, fmt.Sprintf("INCR %d:%d", i, j))
@@ -121,7 +126,7 @@ func TestAStopThatCutsAConnectionsSecondPipelineLeavesItsStart(t *testing.T) {
 	cut.expect(":1")
 	f.server.each((*conn).stop)
 	cut.expect("EOF")
-	f.server.attempts.file.flush()
+	time.Sleep(sweptBy)
 
 	for second := range parts {
 		var again []string
@@ -134,21 +139,6 @@ func TestAStopThatCutsAConnectionsSecondPipelineLeavesItsStart(t *testing.T) {
 			t.Errorf("a resend from part %d got %v", second, got)
 		}
 	}
-}
-
-// awaitSaved waits until a kill would leave something, or nothing.
-func (f *fake) awaitSaved(some bool) {
-	file := &f.server.attempts.file
-	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-		file.mu.Lock()
-		used := len(file.free) < len(file.table)/slotBytes
-		file.mu.Unlock()
-		if used == some {
-			file.flush()
-			return
-		}
-	}
-	f.t.Fatalf("the file never came to have attempts: %v", some)
 }
 
 func TestAReplyThatWasNeverDeliveredIsInDoubtAfterAKillOrAStop(t *testing.T) {
@@ -164,74 +154,131 @@ func TestAReplyThatWasNeverDeliveredIsInDoubtAfterAKillOrAStop(t *testing.T) {
 		if time.Sleep(2 * nextPartWait); stops {
 			f.server.drain()
 		}
-		f.awaitSaved(true)
-		afterKill(t, dir).dial().script("INCR a", "-UNCERTAIN w:resent ...")
+		time.Sleep(sweptBy)
+		afterKill(t, dir).dial().script("INCR a", resent)
 	}
-}
-
-// The clock stands still, so that the next part is never overdue.
-func TestAKillBetweenThePartsOfAPipelineLeavesItAsOneAttempt(t *testing.T) {
-	now := time.Hour
-	all := attempts{now: func() time.Duration { return now }}
-	dir, stop := t.TempDir(), make(chan struct{})
-	defer close(stop)
-	if err := all.open(folderAt(t, dir), stop); err != nil {
-		t.Fatal(err)
-	}
-	defer all.close()
-	ours, _ := connectedSockets(t)
-	sock, _ := newSocket(ours, time.Minute)
-	tr := all.follow(1, sock, new(lead))
-	defer all.forget(1)
-	const parts = 20
-	for i := range int64(parts) {
-		all.addStart(tr, outset{extent: extent{increments: i}, key: uint64(i + 1)})
-	}
-	all.record(1, func() { tr.counted, tr.owed, tr.repliedAt = extent{increments: parts}, false, now })
-	all.file.flush()
-
-	next := afterKill(t, dir)
-	next.dial().script("PING", "+PONG")
-	left := &next.server.attempts
-	left.update(func() {
-		if first := left.byKey[1]; len(left.byKey) != parts || len(first) != 1 || len(first[0].starts) != parts {
-			t.Errorf("it has %v", left.byKey)
-		}
-	})
-}
-
-func TestAPipelineThatHasEndedLeavesNothingForAKill(t *testing.T) {
-	f := start(t, Config{Folder: folderAt(t, t.TempDir())})
-	c := f.dial()
-	c.send(slices.Repeat([]string{"INCR a"}, 40)...)
-	c.tally(40)
-	f.awaitSaved(false)
 }
 
 func TestAReplyThatABusyAppMayNotHaveReadIsInDoubtAfterAKill(t *testing.T) {
-	for overlaps, want := range map[bool]string{true: "-UNCERTAIN w:resent ...", false: ":1"} {
+	for overlaps, want := range map[bool]string{true: resent, false: ":1"} {
 		dir := t.TempDir()
-		f := start(t, Config{Folder: folderAt(t, dir), Timeout: time.Minute, leastTimeout: 10 * time.Second})
+		f := start(t, Config{Folder: folderAt(t, dir), Timeout: time.Minute})
 		c := f.dial()
 		c.script("CLIENT SETINFO LIB-NAME ioredis", "+OK")
 		if overlaps {
 			f.stall()
-			c.send("SET a 1")
+			c.send("INCR a")
 			f.awaitOps(1)
-			c.send("SET b 1")
+			c.send("INCR b")
 			f.awaitOps(2)
 			f.resume()
 			c.tally(2)
 		}
-		for i := range 2 * tidyEvery {
+		for i := range 32 {
 			c.script(fmt.Sprint("INCR k", i), ":1")
 		}
 		c.script("INCR unread", ":1", "INCR last", ":1")
-		time.Sleep(nextPartWait + 2*ackPoll)
-		f.awaitSaved(overlaps)
-		afterKill(t, dir).dial().script("INCR k0", ":1")
-		again := afterKill(t, dir).dial()
-		again.send("INCR unread", "INCR last", "INCR new")
-		again.expect(want, want, ":1")
+		time.Sleep(sweptBy)
+		other, both, last := afterKill(t, dir), afterKill(t, dir), afterKill(t, dir)
+		other.dial().script("INCR k0", ":1")
+		both.dial().script("INCR unread", resent, "INCR last", resent, "INCR new", ":1")
+		last.dial().script("INCR last", want)
 	}
+}
+
+func TestSmallPartsAndUnreadRepliesAreInDoubtAfterAKillOrAStop(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		dir := t.TempDir()
+		f := start(t, Config{Folder: folderAt(t, dir)})
+		c := f.dial()
+		for _, part := range []string{"INCR a", "INCR b"} {
+			c.send(part)
+			time.Sleep(sweptBy / 2)
+		}
+		if stops {
+			f.server.drain()
+			time.Sleep(sweptBy)
+		}
+		afterKill(t, dir).dial().script("INCR a", resent, "INCR b", resent, "INCR c", ":1")
+	}
+}
+
+func TestAPipelineThatHasEndedLeavesNothingForAKill(t *testing.T) {
+	dir, pipeline := t.TempDir(), slices.Repeat([]string{"INCR a"}, 40)
+	c := start(t, Config{Folder: folderAt(t, dir)}).dial()
+	c.send(pipeline...)
+	c.tally(len(pipeline))
+	time.Sleep(clientTimeout + sweptBy)
+	next := afterKill(t, dir).dial()
+	if next.send(pipeline...); next.tally(len(pipeline))[":"] != len(pipeline) {
+		t.Error("a new pipeline was refused")
+	}
+}
+
+func TestAKillCostsAClientThatWaitsForEachReplyOnlyItsLastIncrement(t *testing.T) {
+	dir := t.TempDir()
+	f := start(t, Config{Folder: folderAt(t, dir)})
+	c := f.dial()
+	for range 30_000 { // so the log starts again
+		c.script("INCR a", ":...")
+	}
+	f.stall()
+	c.send("INCR a")
+	f.awaitOps(1)
+	next := afterKill(t, dir).dial()
+	next.script("INCR a", resent)
+	next.script("INCR a", ":1")
+}
+
+// A syncedFolder has only what would outlast a power cut.
+type syncedFolder struct {
+	disk.FS
+	synced disk.FS
+}
+
+type syncedFile struct {
+	disk.File
+	name   string
+	synced disk.FS
+}
+
+func (s syncedFolder) Create(name string) (disk.File, error) {
+	file, err := s.FS.Create(name)
+	return syncedFile{file, name, s.synced}, err
+}
+
+func (s syncedFile) Sync() error {
+	size, _ := s.Size()
+	data := make([]byte, size)
+	_, _ = s.ReadAt(data, 0)
+	_ = s.synced.Remove(s.name)
+	file, err := s.synced.Create(s.name)
+	if err == nil {
+		defer file.Close()
+		_, err = file.WriteAt(data, 0)
+	}
+	return err
+}
+
+func TestAResendIsKnownAfterAPowerCut(t *testing.T) {
+	dir := t.TempDir()
+	f := start(t, Config{Folder: syncedFolder{folderAt(t, t.TempDir()), folderAt(t, dir)}, Boot: "first"})
+	f.stall()
+	f.dial().send("INCR beds")
+	f.awaitOps(1)
+	time.Sleep(sweptBy)
+	next := afterKill(t, dir)
+	next.dial().script("INCR cots", ":1")
+	next.dial().script("INCR beds", resent)
+	next.dial().script("INCR beds", ":1")
+}
+
+func TestAStopBeforeARebootLeavesNoAnsweredIncrementInDoubt(t *testing.T) {
+	dir := t.TempDir()
+	f := start(t, Config{Folder: syncedFolder{folderAt(t, t.TempDir()), folderAt(t, dir)}, Boot: "first"})
+	f.dial().script("INCR beds", ":1")
+	f.server.drain()
+	f.server.resends.Close()
+	time.Sleep(sweptBy)
+	afterKill(t, dir).dial().script("INCR beds", ":1")
 }

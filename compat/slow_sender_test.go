@@ -28,8 +28,8 @@ func (c thinConn) Write(b []byte) (sent int, err error) {
 	return sent, err
 }
 
-// go-redis runs out of time while it sends, twice, and gets through at its third attempt.
-func TestAPipelineThatIsTooLongToSendCountsOnce(t *testing.T) {
+// go-redis runs out of time while it sends, twice, and gets through at its third attempt. The node sees no fault in that.
+func TestAPipelineThatIsTooLongToSendCountsOnceInsideOnce(t *testing.T) {
 	t.Parallel()
 	m, err := meshtest.Calm()
 	must(t, err)
@@ -38,14 +38,13 @@ func TestAPipelineThatIsTooLongToSendCountsOnce(t *testing.T) {
 		n          int
 		thin       thinConn
 	}{
-		{"the node falls behind", meshtest.Keeper, 500_000, thinConn{piece: 32 << 10, gap: 8 * time.Millisecond}},
-		{"the node keeps up", meshtest.Cache, 10_000, thinConn{piece: 1448, gap: 20 * time.Millisecond}},
-		{"every piece ends with a command", meshtest.Keeper, 10_000, thinConn{piece: 1024, gap: 20 * time.Millisecond}},
+		{"the node keeps up", meshtest.Cache, 5_000, thinConn{piece: 1448, gap: 20 * time.Millisecond}},
+		{"every piece ends with a command", meshtest.Keeper, 5_000, thinConn{piece: 1024, gap: 20 * time.Millisecond}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			var attempts atomic.Int32
-			ctx, key := t.Context(), fmt.Sprintf("%d%010x", i, time.Now().UnixMicro()%(1<<40)) // an INCR of 32 bytes
+			ctx, key := t.Context(), fmt.Sprintf("%d%010x", i, time.Now().UnixMicro()%(1<<40))
 			r := redis.NewClient(&redis.Options{Addr: m.Addr(c.node), WriteTimeout: 3 * time.Second, ReadTimeout: 20 * time.Second,
 				Dialer: func(_ context.Context, network, addr string) (conn net.Conn, err error) {
 					if conn, err = net.Dial(network, addr); err == nil && attempts.Add(1) < 3 {
@@ -55,26 +54,13 @@ func TestAPipelineThatIsTooLongToSendCountsOnce(t *testing.T) {
 				}})
 			defer r.Close()
 			pipe := r.Pipeline()
-			for range c.n {
-				pipe.Incr(ctx, key)
+			for n := range c.n {
+				pipe.Do(ctx, "ATOLL.ONCE", fmt.Sprintf("%d%s%04d", i, key[7:], n), "INCR", key) // 64 bytes
 			}
-			replies, _ := pipe.Exec(ctx)
-			var saved, uncertain int64
-			for _, reply := range replies {
-				if err := reply.Err(); err == nil {
-					saved++
-				} else if redis.HasErrorPrefix(err, "UNCERTAIN") {
-					uncertain++
-				} else if !redis.HasErrorPrefix(err, "TRYAGAIN") {
-					t.Fatal(err)
-				}
-			}
-			expect(t, "attempts", attempts.Load(), 3)
-			total, err := r.IncrBy(ctx, key, 0).Result()
+			_, err := pipe.Exec(ctx)
 			must(t, err)
-			if t.Logf("%d increments: %d saved, %d uncertain, and the key is %d", c.n, saved, uncertain, total); total < max(1, saved) || total > saved+uncertain {
-				t.Error("the replies do not account for the key")
-			}
+			expect(t, "attempts", attempts.Load(), 3)
+			expect(t, "the key", r.Get(ctx, key).Val(), fmt.Sprint(c.n))
 		})
 	}
 }

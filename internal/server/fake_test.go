@@ -199,11 +199,6 @@ func (f *fake) wake() {
 	f.server.pulse.Beat(f.Now())
 }
 
-func (f *fake) woke() time.Duration {
-	_, woke := f.server.pulse.LastStall(f.Now())
-	return woke
-}
-
 // stall holds writes until resume, or their deadline.
 func (f *fake) stall() {
 	f.mu.Lock()

@@ -39,29 +39,36 @@ func TestAClientThatClosesItsSideAsItSendsIsServed(t *testing.T) {
 					served++
 				}
 			}
-			if served < 8 { // a busy machine can make this client look as if it had waited
+			if served < 10 {
 				t.Errorf("%s got %d in only %d of 10 tries", line, want, served)
 			}
 		}
 	})
 }
 
-func TestTheWriteOfAClientThatGaveUpDoesNotStart(t *testing.T) {
+func TestTheWriteOfAClientThatGaveUpRunsButNotAfterItsNext(t *testing.T) {
 	t.Parallel()
 	m := meshtest.Start(t)
 	c := callerOf(t, m, meshtest.Keeper)
 	c.await(204, "", "PUT /v1/keys/beds", "first")
-	const stall = 200 * time.Millisecond // too short for the node to distrust its input anyway
-	began := time.Now()
-	m.Pause(t, meshtest.Keeper, stall)
+	m.Pause(t, meshtest.Keeper, 200*time.Millisecond) // too short for the node to distrust its input anyway
 	time.Sleep(20 * time.Millisecond)
-	conn := c.send("PUT /v1/keys/beds", "abandoned")
-	time.Sleep(50 * time.Millisecond)
-	if meshtest.Must(t, conn.CloseWrite()); time.Since(began) >= stall {
-		t.Skip("the node woke before its client had given up")
+	const keys = 10 // the woken node takes the requests in any order
+	var next []*net.TCPConn
+	c.send("PUT /v1/keys/beds", "abandoned").Close()
+	for i := range keys {
+		line := fmt.Sprint("PUT /v1/keys/cots", i)
+		c.send(line, "abandoned").Close()
+		next = append(next, c.send(line, "next"))
 	}
-	if got := statusOn(t, conn); got != http.StatusServiceUnavailable {
-		t.Errorf("the write got %d", got)
+	for _, conn := range next {
+		if got := statusOn(t, conn); got != http.StatusNoContent {
+			t.Errorf("the next write got %d", got)
+		}
 	}
-	c.await(200, "first", "GET /v1/keys/beds", "")
+	c.await(200, "abandoned", "GET /v1/keys/beds", "")
+	time.Sleep(time.Second)
+	for i := range keys {
+		c.expect(200, `"value":"next"`, fmt.Sprint("GET /v1/keys/cots", i), "")
+	}
 }

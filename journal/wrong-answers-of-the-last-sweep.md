@@ -1,4 +1,4 @@
-# Five wrong answers of the last sweep (open, not traced)
+# Five wrong answers of the last sweep
 
 **Found by** sweeps of new seeds, too late to be traced. None lost a write, and none was tried on real processes. Whether the last fixes caused them is not known.
 
@@ -14,4 +14,6 @@
 
 **A guess at the first.** The opening lists the hung host's unsynced batch as taken over, so its answers count, but the new host does not wait for a holder with a failed disk.
 
-**Test.** `TestOpenSeedsWithWrongAnswers` has them as expected failures. A seed's timing does not outlast changes to the product, so each still needs a script.
+That was right, and is [fixed](an-answer-counts-only-if-built-on.md).
+
+**Test.** The seeds were expected failures until each cause had a script. A seed's timing does not outlast changes to the product.

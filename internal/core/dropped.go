@@ -55,11 +55,19 @@ func (n *Node) discardsLast() bool {
 	return !n.unsaved
 }
 
+// epochSaved reports whether the node's disk names the followed epoch.
+func (n *Node) epochSaved() bool {
+	if n.replica.MetaSaved() {
+		n.savedEpoch = n.meta.followed
+	}
+	return !n.savedEpoch.None() && n.savedEpoch == n.elector.Following().Epoch
+}
+
 // leavesOldTail reports whether no restart could make this node discard, for an earlier epoch, what it confirms from now on.
 // The next host may have taken that tail over, or used its numbers again.
 func (n *Node) leavesOldTail() bool {
 	o := n.elector.Following()
-	if !o.Epoch.None() && n.meta.followed == o.Epoch && n.replica.MetaSaved() {
+	if n.epochSaved() {
 		n.stoodBy = epoch.Epoch{}
 	}
 	left := n.stoodBy.None() || n.stoodBy == o.Epoch || n.stoodBy == o.Continues

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/epoch"
 	"atoll/internal/frontier"
 	"atoll/internal/order"
+	"atoll/internal/record"
 	"atoll/internal/wire"
 )
 
@@ -16,6 +17,7 @@ type duty interface {
 	Partner() string
 	Seal() epoch.Marks
 	Sealed() bool
+	Skipped() frontier.Frontier
 }
 
 // member is the node as its elector sees it.
@@ -30,6 +32,10 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.discardDropped(o.Epoch.Host, o.Dropped)
 	n.callers = nil
 	n.endDuty(o)
+	if h, ok := n.duty.(*order.Host); ok {
+		n.unsettled = n.unsettled.Union(h.Unsettled())
+	}
+	n.unsettled = n.unsettled.Minus(n.replica.Held())
 	n.keeping.keeperStale = true
 	n.barrier.Follow(now, o, n.elector.Rivals())
 	n.lease.Follow()
@@ -62,6 +68,26 @@ func (n member) Seal() epoch.Marks {
 }
 
 func (n member) Sealed() bool { return n.duty == nil || n.duty.Sealed() }
+
+// Skipped is all of the opening's records for a node that has no word of what the host began with.
+func (n member) Skipped() frontier.Frontier {
+	switch {
+	case n.duty != nil:
+		return n.duty.Skipped()
+	case n.barrier.Proved():
+		return n.barrier.Skipped()
+	}
+	return n.elector.Following().Inherited()
+}
+
+// markLate marks a batch that this node ordered as host, and synced only after it had sealed that epoch.
+// Its requesters may not have heard of the next.
+func (n *Node) markLate(b record.Batch) record.Batch {
+	if h, ok := n.duty.(*order.Host); ok && h.Unsettled().HasRange(b.Range) || n.unsettled.HasRange(b.Range) {
+		return b.Late()
+	}
+	return b
+}
 
 func (n member) NewOrigin() frontier.Origin {
 	return frontier.Origin(1 + n.rand.Uint64N(math.MaxUint64))

@@ -30,7 +30,7 @@ func (n *Node) stepFreshness(now time.Duration) {
 	}
 }
 
-// mayOrder reports whether a host has what its first write must build on. If it is far behind, it waits out a short break
+// mayOrder reports whether a host has what its first write must build on. If the holders have left, it waits out a short break
 // too, unless its side has parted from the others and so made the split real.
 func (n *Node) mayOrder() bool {
 	held := n.replica.Held()
@@ -59,7 +59,7 @@ func (n *Node) prover(o *epoch.Opening) func(now, asOf time.Duration, standbyHol
 		serial++
 		holds := n.replica.Held()
 		p := fresh.Proof{Epoch: o.Epoch.Tag(), Serial: serial, AsOf: asOf, Holds: holds, Silence: max(0, n.relay.Silence(now)-(now-asOf)),
-			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now)}
+			Mirrored: standbyHolds.Union(o.Own()).Covers(holds), MeshTime: n.clock.Read(now), Skipped: n.duty.Skipped()}
 		n.tookProof(now, n.barrier.Vouch(now, p))
 	}
 }

@@ -18,8 +18,10 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/disk"
 	"atoll/internal/election"
+	"atoll/internal/epoch"
 	"atoll/internal/feed"
 	"atoll/internal/fresh"
+	"atoll/internal/frontier"
 	"atoll/internal/level"
 	"atoll/internal/link"
 	"atoll/internal/merge"
@@ -100,7 +102,8 @@ type Node struct {
 	epochText string // the followed epoch, for Status
 	route     route
 	tailOffer order.TailOffer
-	tailAt    time.Duration // when to look at the tail next
+	tailAt    time.Duration     // when to look at the tail next
+	unsettled frontier.Frontier // of the epochs that it has hosted; see markLate
 	discards
 	recovery
 
@@ -118,6 +121,7 @@ type Node struct {
 	handover          handover
 
 	meta        meta
+	savedEpoch  epoch.Epoch // see epochSaved
 	metaCheckAt time.Duration
 	peerChanges uint64
 	levels      levels
@@ -238,6 +242,7 @@ func (n *Node) applied(now time.Duration, b record.Batch) {
 	if h, ok := n.duty.(*order.Host); ok {
 		h.Applied(b)
 	}
+	b = n.markLate(b)
 	n.feed.Publish(now, b)
 	n.requester.Applied(now, b)
 }

@@ -161,6 +161,8 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	next = n.requester.Step(now, order.Route{
 		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable,
 		Proof:     n.relay.Latest().Serial,
+		Begun:     n.barrier.Proved(),
+		Skipped:   n.barrier.Skipped(),
 		CaughtUp:  n.lease.Met(),
 		Hopeless:  n.hopeless.Load(),
 		Moved:     n.route.moved,
@@ -176,6 +178,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	mayConfirm := n.leavesOldTail()
 	switch d := n.duty.(type) {
 	case *order.Host:
+		d.Forgetful = !n.epochSaved()
 		caughtUp := n.mayOrder()
 		if d.Owing = !caughtUp && n.allOwe(now); d.Owing {
 			caughtUp = true // enough for plain sets

@@ -57,6 +57,8 @@ type Node interface {
 	Continuous(now time.Duration) bool
 	// Owed is what the node must still get from the epochs that the followed one took over.
 	Owed() frontier.Frontier
+	// Skipped is the part of the followed opening's records that its host may have begun without.
+	Skipped() frontier.Frontier
 	// SendUp sends msg towards the elected node.
 	SendUp(now time.Duration, msg []byte)
 }
@@ -342,7 +344,7 @@ func (e *Elector) report(now time.Duration, call, after epoch.Epoch) report {
 	}
 	// A caller that has missed this epoch would otherwise take it for another island's.
 	if _, succeeds := e.following.MarksOf(after); now-e.followedAt < youngEpoch && (p.role != follower || succeeds && e.Node.Whole()) {
-		p.ancestors = e.following.Ancestors()
+		p.ancestors = e.following.Ancestors(e.Node.Skipped())
 	}
 	// The caller would take what was brought for this epoch's own, and order nothing until it had that backlog.
 	p.from = e.Node.Holder()

@@ -185,6 +185,7 @@ func (n *node) Sealed() bool                      { return !n.onDuty }
 func (n *node) Whole() bool                       { return n.advert.Standing >= view.Joined }
 func (n *node) Held() frontier.Frontier           { return n.holds }
 func (n *node) Continuous(time.Duration) bool     { return true }
+func (n *node) Skipped() frontier.Frontier        { return nil }
 func (n *node) Owed() frontier.Frontier           { return nil }
 
 // wantEpoch requires that all of the host's island follow one open epoch, and returns it.

@@ -17,11 +17,11 @@ type Ancestor struct {
 	Epoch     Epoch
 	Marks     Marks
 	Foreign   frontier.Frontier // what the parent had taken over from other islands than this one's
-	TakenOver frontier.Frontier
+	TakenOver frontier.Frontier // what the parent's host built on, like each host before it since this one
 }
 
-// Ancestors lists the latest epochs that o has sealed, or its parents had.
-func (o *Opening) Ancestors() (list []Ancestor) {
+// Ancestors lists the latest epochs that o has sealed, or its parents had. skipped is what o's host began without.
+func (o *Opening) Ancestors(skipped frontier.Frontier) (list []Ancestor) {
 	var sealed []Epoch
 	for _, p := range o.Parents {
 		if p.Sealed {
@@ -35,7 +35,7 @@ func (o *Opening) Ancestors() (list []Ancestor) {
 	for _, e := range slices.Compact(sealed) {
 		if len(list) < MaxAncestors {
 			marks, _ := o.MarksOf(e)
-			list = append(list, Ancestor{e, marks, o.Foreign(e), o.TakenOver(e)})
+			list = append(list, Ancestor{e, marks, o.Foreign(e), o.TakenOver(e).Minus(skipped)})
 		}
 	}
 	return list
@@ -82,15 +82,20 @@ func (o *Opening) Knows(e Epoch) bool {
 	return sealed || o.Parent(e) != nil
 }
 
-// TakenOver is what the first host after e knew of when it opened. A record of e
-// beyond that was ordered beside that host's writes, not before them.
+// TakenOver is what o inherits, and each host between e and o built on. Any other record of e was ordered beside
+// a later host's writes, not before them. It is empty if a host may have come between that nobody has accounted for.
 func (o *Opening) TakenOver(e Epoch) frontier.Frontier {
+	records, traced := o.Inherited(), false
 	for i := range o.Parents {
 		if a := o.Parents[i].ancestor(e); a != nil {
-			return a.TakenOver
+			records, traced = records.Intersect(a.TakenOver), true
 		}
 	}
-	return o.Answerable()
+	later := func(p Parent) bool { return p.Epoch.After(e) }
+	if p := o.Parent(e); traced || p != nil && (p.Hosted || !slices.ContainsFunc(o.Parents, later)) {
+		return records
+	}
+	return nil
 }
 
 // Foreign is what o took over from other islands than the one that followed e.

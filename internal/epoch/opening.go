@@ -121,21 +121,6 @@ func (o *Opening) Hosted() (all frontier.Frontier) {
 	return all
 }
 
-// Answerable is the part of Inherited whose answers still hold. An epoch that lost its
-// host may have been succeeded by one that never heard of its last records, and wrote beside them.
-func (o *Opening) Answerable() (all frontier.Frontier) {
-	for _, p := range o.Parents {
-		position := p.Position()
-		for _, other := range o.Parents {
-			if !p.Hosted && other.Epoch.After(p.Epoch) {
-				position = position.Intersect(other.Position())
-			}
-		}
-		all = all.Union(position)
-	}
-	return all
-}
-
 // Position is all that the parent's holders had.
 func (p *Parent) Position() frontier.Frontier { return HeldBy(p.Holders) }
 

@@ -89,6 +89,9 @@ func (b *Barrier) Proved() bool { return b.proof.Serial > 0 }
 // HostHolds is what the followed epoch's host is known to have.
 func (b *Barrier) HostHolds() frontier.Frontier { return b.proof.Holds }
 
+// Skipped is what that host began without, once Proved.
+func (b *Barrier) Skipped() frontier.Frontier { return b.proof.Skipped }
+
 // Mirrored reports whether both the host and its standby have all of f.
 func (b *Barrier) Mirrored(f frontier.Frontier) bool {
 	return b.proof.Mirrored && b.opening.Partial == nil && b.HostHolds().Covers(f)

@@ -14,7 +14,7 @@ func TestANodeThatMissesAnOpeningLearnsItFromTheNext(t *testing.T) {
 		first := g.loseSiteA(apart, mine)
 		missed := opening(3, "a0", sealed(first, "a0", all), sealed(g.Following(), "b0", mine))
 		parent := sealed(missed, "a1", all)
-		parent.Ancestors = missed.Ancestors()
+		parent.Ancestors = missed.Ancestors(nil)
 		g.SetView(g.now, viewOf(siteA, siteB), []Rival{{Node: "a0", Epoch: missed.Epoch}})
 		g.follow(opening(4, "a0", parent), all)
 		g.run(MaxAge)
@@ -120,7 +120,7 @@ func TestAMissedOpeningExemptsNothingWhileARivalFromAShortBreakIsUnaccountedFor(
 	all := g.holds.Union(upTo(2, 50))
 	missed := opening(3, "a0", sealed(g.Following(), "a0", g.holds), unsealed(theirs, "b1", upTo(2, 50)))
 	parent := sealed(missed, "a1", all)
-	parent.Ancestors = missed.Ancestors()
+	parent.Ancestors = missed.Ancestors(nil)
 	g.follow(opening(4, "a0", parent), all)
 	if len(g.Exempt()) > 0 {
 		t.Errorf("%v is exempt", g.Exempt())

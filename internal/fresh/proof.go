@@ -23,16 +23,18 @@ type Proof struct {
 	Split   bool              // enough known nodes to be an island are out of its view
 	Waived  frontier.Frontier // the host's debt to the other side of a split
 	Owed    frontier.Frontier // what it has yet to get from its own island
+	Skipped frontier.Frontier // what its opening lists, and it began without
 }
 
 func (p Proof) encode() []byte {
 	b := wire.AppendInt(wire.AppendUint(p.Epoch.Message(wire.KindProof), p.Serial), int64(p.AsOf))
 	b = p.MeshTime.Append(wire.AppendBool(p.Holds.Append(b), p.Mirrored))
-	return p.Owed.Append(p.Waived.Append(wire.AppendBool(wire.AppendBool(wire.AppendInt(b, int64(p.Silence)), p.Sure), p.Split)))
+	b = p.Owed.Append(p.Waived.Append(wire.AppendBool(wire.AppendBool(wire.AppendInt(b, int64(p.Silence)), p.Sure), p.Split)))
+	return p.Skipped.Append(b)
 }
 
 func readProof(r *wire.Reader) (Proof, error) {
 	p := Proof{epoch.ReadTag(r), r.Uint(), time.Duration(r.Int()), frontier.Read(r), r.Bool(), ReadReading(r),
-		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r), frontier.Read(r)}
+		time.Duration(r.Int()), r.Bool(), r.Bool(), frontier.Read(r), frontier.Read(r), frontier.Read(r)}
 	return p, r.Done()
 }

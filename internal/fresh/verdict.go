@@ -16,9 +16,9 @@ func (b *Barrier) Owed(held frontier.Frontier) frontier.Frontier {
 	return b.named.Minus(held).Minus(b.exempt).Intersect(b.reach)
 }
 
-// Unwaived reports whether a copy lacks due records that are out of reach, but not for long enough.
+// Unwaived reports whether a copy lacks records of its own side that are out of reach, but not for long enough.
 func (b *Barrier) Unwaived(held frontier.Frontier) bool {
-	return len(b.missing) > 0 && len(b.due.Minus(held).Minus(b.reach).Minus(b.waived)) > 0
+	return len(b.missing) > 0 && len(b.named.Minus(held).Minus(b.exempt).Minus(b.reach).Minus(b.waived)) > 0
 }
 
 // AsOf is the moment up to which a copy has every saved write that is neither waived nor exempt.

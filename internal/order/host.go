@@ -48,6 +48,9 @@ type Host struct {
 	HostConfig
 	tag    epoch.Tag
 	sealed bool
+	// Forgetful says that the host's disk has yet to name this epoch. It runs no ID until
+	// then, since after a restart it must say that it may have; see Roll.ForgotAfter.
+	Forgetful bool
 
 	inbox      []bundle
 	inboxBytes int
@@ -62,6 +65,9 @@ type Host struct {
 	confirmAt     time.Duration
 	tails         frontier.Frontier // proposed before the first write, which must build on them
 	dropped       frontier.Frontier
+	unsettled     frontier.Frontier
+	begun         bool
+	skipped       frontier.Frontier
 }
 
 type proposal struct {
@@ -77,6 +83,9 @@ func NewHost(cfg HostConfig) *Host {
 // Seal stops the host for good. Proposals that the standby has not confirmed are
 // dropped here: they take effect only if a next epoch takes over the standby's tail.
 func (h *Host) Seal() epoch.Marks {
+	if !h.sealed {
+		h.unsettled = h.Replica.Accepted().Minus(h.Replica.Held()).Intersect(h.Opening.Own())
+	}
 	for _, p := range h.unsynced {
 		h.dropped = h.dropped.Add(p.batch.Range)
 	}
@@ -96,6 +105,19 @@ func (h *Host) Partner() string { return h.Opening.Standby }
 // Ordered reports whether this host has ordered span, and is still in office.
 func (h *Host) Ordered(span frontier.Range) bool {
 	return !h.sealed && span.Origin == h.next.Origin && span.First >= h.Opening.Start.Seq && span.Last < h.next.Seq
+}
+
+// Unsettled is what a sealed host was still syncing, and may have finished since.
+func (h *Host) Unsettled() frontier.Frontier { return h.unsettled }
+
+// Skipped is the part of its opening's records that the host began without. It never changes once the host has begun.
+// The standby hears of it ahead of any proposal, and all other nodes with each proof.
+func (h *Host) Skipped() frontier.Frontier { return h.skipped }
+
+// fixSkipped leaves out the writes of an island that had its own host until the merge, which are rightly concurrent.
+func (h *Host) fixSkipped(now time.Duration) {
+	concurrent := h.Foreign(now).Intersect(h.Opening.Hosted())
+	h.begun, h.skipped = true, h.Opening.Inherited().Minus(h.Replica.Held()).Minus(h.tails).Minus(concurrent)
 }
 
 // Message handles a message from the standby, or one that came up the tree.
@@ -145,15 +167,10 @@ func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
 		return err
 	}
 	if !slices.ContainsFunc(h.unsynced, func(p proposal) bool { return p.batch.Range == b.Range }) {
-		early := h.next == h.Opening.Start
-		if early {
+		if h.next == h.Opening.Start {
 			h.tails = h.tails.Add(b.Range)
 		}
-		// Its answers fit one order only if its island's later writes all build on it.
-		anotherIsland := h.Foreign(now).Intersect(h.Opening.Hosted()).HasRange(b.Range)
-		if !anotherIsland && !(early && h.Opening.Answerable().HasRange(b.Range)) {
-			b = b.Unanswered()
-		}
+		b = b.Late()
 		h.propose(now, b)
 	}
 	return nil
@@ -188,9 +205,12 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	if h.sealed || !caughtUp {
 		return now + confirmEvery
 	}
+	if !h.begun {
+		h.fixSkipped(now)
+	}
 	if now >= h.confirmAt {
 		h.confirmAt = now + confirmEvery
-		h.Links.Send(h.Opening.Standby, link.Write, wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now)))
+		h.Links.Send(h.Opening.Standby, link.Write, h.skipped.Append(wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now))))
 	}
 	if !h.Replica.Held().Covers(h.tails) {
 		return h.confirmAt

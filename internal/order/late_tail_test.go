@@ -151,11 +151,16 @@ func TestALateBatchThatOvertakesTheOpeningAnswersNothing(t *testing.T) {
 func TestTheFirstWriteBuildsOnATailThatIsOnlyProposed(t *testing.T) {
 	old, first := lostHost(t)
 	holder := epoch.Holder{Node: "old standby", Position: frontier.Of(old.tail.Tail()[0].Range)}
-	next := newOffice(t, 2, epoch.Parent{Epoch: old.host.Opening.Epoch, Sealed: true, Holders: []epoch.Holder{holder}})
+	next := newOffice(t, 2, epoch.Parent{Epoch: old.host.Opening.Epoch, Sealed: true, Marks: old.standby.Seal(), Holders: []epoch.Holder{holder}})
 	old.offerTail(next)
 	second := next.increment()
 	next.settle()
 	old.feed(next)
+	if *first != 0 {
+		t.Errorf("the first increment gave %d before its node knew what the next host began with", *first)
+	}
+	old.requester.Follow(next.host.Opening)
+	old.requester.Step(old.now, Route{Begun: true, Skipped: next.standby.Skipped()})
 	if *first != 1 || *second != 2 {
 		t.Errorf("the increments gave %d and %d, want 1 and 2", *first, *second)
 	}

@@ -41,6 +41,7 @@ type Requester struct {
 	// earlier series may have been ordered by earlier epochs. Nothing newer is
 	// sent until they are settled, so pipelined writes keep their order.
 	earlier []*series
+	begun   bool // the followed epoch has; see answers.go
 
 	open, openBytes int // unanswered requests
 	replay          replay
@@ -63,8 +64,9 @@ type series struct {
 	first   uint64            // the number of calls[0]
 	calls   []*call           // from the oldest unanswered one
 	bytes   int
-	// takenOver is, for an earlier series, what the next host knew to wait for.
-	takenOver frontier.Frontier
+	// builtOn is, for an earlier series, what no later host is known to have begun without.
+	builtOn frontier.Frontier
+	held    []heldAnswer
 }
 
 type call struct {
@@ -86,6 +88,9 @@ type Route struct {
 	Confirmed bool
 	// Proof changes with each proof that comes.
 	Proof uint64
+	// Begun says that the followed epoch's host has begun to order writes, and Skipped what it began without.
+	Begun   bool
+	Skipped frontier.Frontier
 	// CaughtUp says that the node holds all that earlier epochs left in its island.
 	CaughtUp bool
 	// Hopeless says that waiting for a host is no use.
@@ -144,88 +149,18 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		s.calls = s.calls[:ordered]
 	}
 	if len(s.calls) > 0 {
-		s.takenOver, q.earlier = o.TakenOver(s.epoch), append(q.earlier, s)
+		s.builtOn, q.earlier = o.Inherited(), append(q.earlier, s)
 	}
-	q.current = &series{ticket: q.Rand.Uint64(), epoch: o.Epoch, own: o.Own(), first: 1, refusal: TooLarge,
+	for _, s := range q.earlier {
+		s.builtOn = s.builtOn.Intersect(o.TakenOver(s.epoch))
+	}
+	q.begun = false
+	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, refusal: TooLarge,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
 	if o.Partial != nil {
 		q.current.refusal = NoKeeper
 	}
 	q.sender = sender{round: 1, window: window{share: q.share}}
-}
-
-func (q *Requester) series(ticket uint64) *series {
-	if q.current.ticket == ticket {
-		return q.current
-	}
-	for _, s := range q.earlier {
-		if s.ticket == ticket {
-			return s
-		}
-	}
-	return nil
-}
-
-// Expects reports whether a client of this node is waiting for b.
-func (q *Requester) Expects(b record.Batch) bool {
-	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
-		return false
-	}
-	for a := range b.Answers {
-		if q.series(a.Ticket) != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// Applied answers the requests in a batch that this node now holds.
-func (q *Requester) Applied(now time.Duration, b record.Batch) {
-	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
-		return
-	}
-	for a := range b.Answers {
-		s := q.series(a.Ticket)
-		if s == nil || a.Seq < s.first || a.Seq-s.first >= uint64(len(s.calls)) {
-			continue
-		}
-		// A tail that turns up late was ordered beside the next host's writes, not
-		// before them. Its answers fit no one order, so its writes end uncertain.
-		if s != q.current && !s.takenOver.HasRange(b.Range) {
-			continue
-		}
-		c := s.calls[a.Seq-s.first]
-		// One more result says where the request's old data begins, if that went ahead. With a gap there, the write ends uncertain.
-		if len(a.Results) == len(c.Ops)+1 {
-			if !q.Replica.Held().HasRange(frontier.Range{Origin: b.Range.Origin, First: uint64(a.Results[len(c.Ops)].Number), Last: b.Range.Last}) {
-				continue
-			}
-			a.Results = a.Results[:len(c.Ops)]
-		}
-		if len(a.Results) == 1 && len(c.Ops) > 1 && a.Results[0].Status == record.Overflow {
-			q.refuse(c, Oversized)
-		} else if len(a.Results) == 1 && a.Results[0].Status == record.OutOfTurn {
-			q.refuse(c, TooLate)
-		} else if len(a.Results) == 1 && a.Results[0].Status == record.Unmerged {
-			q.refuse(c, Unmerged)
-		} else if len(a.Results) == 1 && a.Results[0].Status == record.NoRoom {
-			q.refuse(c, string(a.Results[0].Old))
-		} else if len(a.Results) != len(c.Ops) {
-			q.refuse(c, s.refusal)
-		}
-		saved := s.saved
-		saved.Results = a.Results
-		q.answer(c, saved)
-		if s == q.current {
-			q.answerTime.add(now - c.sentAt)
-			q.note(now, c, s.bytes)
-			q.count(now)
-			q.drained()
-			q.asks = 0
-			q.postponeAsking(now)
-		}
-		s.trim()
-	}
 }
 
 // trim drops the answered calls from the front.
@@ -245,6 +180,9 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	}
 	if route.Proof != q.proof {
 		q.proof, q.provedAt = route.Proof, now
+	}
+	if route.Begun && !q.begun {
+		q.begin(now, route.Skipped)
 	}
 	if q.open == 0 && len(q.earlier) == 0 {
 		q.waiting = nil

@@ -28,10 +28,11 @@ type Standby struct {
 	replica *replica.Replica
 	sealed  bool
 
-	marks  epoch.Marks
-	next   frontier.Dot // where the epoch's log ends
-	synced uint64       // proposals
-	told   uint64       // how many the host has heard of as synced
+	skipped frontier.Frontier
+	marks   epoch.Marks
+	next    frontier.Dot // where the epoch's log ends
+	synced  uint64       // proposals
+	told    uint64       // how many the host has heard of as synced
 
 	untold    []frontier.Range  // the proposals after those
 	waitsFrom time.Duration     // since when the host has been waiting to hear of them
@@ -55,6 +56,9 @@ func (s *Standby) Seal() epoch.Marks {
 // Next is the dot after the last one that the host has proposed.
 func (s *Standby) Next() frontier.Dot { return s.next }
 
+// Skipped is its host's. It is empty until the host has said, and no write can be saved before that.
+func (s *Standby) Skipped() frontier.Frontier { return s.skipped }
+
 // Sealed reports whether the standby has stopped.
 func (s *Standby) Sealed() bool { return s.sealed }
 
@@ -68,6 +72,7 @@ func (s *Standby) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	}
 	if kind == wire.KindConfirm {
 		s.tell(wire.KindConfirmed, r.Uint(), s.replica.Held())
+		s.skipped = frontier.Read(r)
 		return r.Done()
 	}
 	b, err := record.ParseBatch(r.Rest())

@@ -67,7 +67,11 @@ func (c *checker) items(promise string, s *stream, keys map[string]*key) (given 
 				version := k.versions[it.Value]
 				written = k.writer[it.Value] != nil && k.writer[it.Value].live() && (version == "" || version == it.Version)
 			} else if written {
-				written = slices.ContainsFunc(k.ops, func(o *op) bool { return o.live() && (promise == "notify" || o.Cmd == "del") })
+				written = slices.ContainsFunc(k.ops, func(o *op) bool {
+					// After a write in doubt, a delete of a missing key leaves a marker too.
+					marks := o.Cmd == "del" && o.Status == unmet && slices.ContainsFunc(k.ops, (*op).maybe)
+					return marks || o.live() && (promise == "notify" || o.Cmd == "del")
+				})
 			}
 			c.expect(promise, written, s, "gave what no write explains:", it)
 			if all := given[it.Key]; len(all) > 0 {

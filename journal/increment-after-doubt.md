@@ -31,4 +31,4 @@ The merge gave 5 with 45 in the history, and `closed` was in neither. A floor co
 **No answer, and a move** (`cases/order-unanswered-set-replaces-increment`, open; nothing was built). In run 1 an app sends `SET 100` to one island, and takes its earlier token to another, where it adds 5. In run 2 another app sends that `SET`.
 The second island gets the same bytes in both, and the two merges join the same states. Run 1 should end as 105, and run 2 as 100 by the merge rule. So no floor can be exact. It is no impossibility, since the first host knows whose `SET` it was: each base and tally could name its session, at 10 bytes for every key.
 
-**Left.** A winner that is no integer cannot be counted on, so the counter goes to the history. A bare `IFLOST` token names no keys, so it protects no increment on another node. A `DEL` of a missing key is no write, so it does not beat a `SET` in doubt.
+**Left.** A winner that is no integer cannot be counted on, so the counter goes to the history. A bare `IFLOST` token names no keys, so it protects no increment on another node. A `DEL` of a missing key did not beat a `SET` in doubt, which is [fixed](delete-after-doubt.md).

@@ -43,7 +43,7 @@ func (f *Floors) Lift(s Session, ops []record.Op) bool {
 			if s.Writer != f.Own && floor > given.Top(op.Key) {
 				return false
 			}
-			if turn.RaiseKey(op.Key, floor); op.Kind == record.Incr {
+			if turn.RaiseKey(op.Key, floor); takesFloor(op) {
 				turn.Overwrites = turn.Overwrites.With(op.Key, floor)
 			}
 		}
@@ -51,12 +51,15 @@ func (f *Floors) Lift(s Session, ops []record.Op) bool {
 	return true
 }
 
+// takesFloor reports whether op, unlike a SET, may not outrank a write in doubt by its stamp alone.
+func takesFloor(op *record.Op) bool { return op.Kind == record.Incr || op.Kind == record.Del }
+
 // TurnOf is a session's part of a request's turn, with the floors of the request's own keys.
 func TurnOf(token session.Token, ops []record.Op) session.Turn {
 	turn := token.Turn()
 	for i := range ops {
 		key := ops[i].Key
-		if turn.RaiseKey(key, token.Keys.Of(key)); ops[i].Kind == record.Incr {
+		if turn.RaiseKey(key, token.Keys.Of(key)); takesFloor(&ops[i]) {
 			turn.Overwrites = turn.Overwrites.With(key, token.Overwrites.Of(key))
 		}
 	}

@@ -174,8 +174,10 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		return s, nil, r
 	}
 	if !op.allowed(old, existed) || op.Kind == Expire && !op.retimes(winner.deadline()) {
-		r.Status = Skipped
-		return s, nil, r
+		// A plain delete still leaves its marker if an earlier write is in doubt, which another island may have saved.
+		if r.Status = Skipped; op.Kind != Del || op.Floor == 0 || op.Cond != Always {
+			return s, nil, r
+		}
 	}
 	if op.Timing == passed && !existed { // like a Del of no key, it beats nothing
 		return s, nil, r

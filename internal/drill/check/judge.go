@@ -21,6 +21,7 @@ type judge struct {
 	due, held []time.Duration
 	ladders   ladders
 	showings  []showing
+	doubts    []ref // the key's uncertain writes; nil until followsDoubt needs them
 	// By cohort: whether it served a read of the key, and from when it has owed the write in hand.
 	reads   []bool
 	owed    []time.Duration
@@ -95,6 +96,7 @@ func (j *judge) gather() {
 	j.steps = reserve(j.steps[:0], len(j.ops.of(j.key)))
 	j.writes = append(j.writes[:0], write{step: none, saved: true, start: always, end: always, stretch: none, heldFrom: never})
 	j.showings = j.showings[:0]
+	j.doubts = nil
 	clear(j.reads)
 	if k := j.Keys[j.key]; k.Preloaded && !k.Counter {
 		j.writes[0].value = Preload
@@ -110,6 +112,12 @@ func (j *judge) gather() {
 			j.writes = append(reserve(j.writes, 1), j.newWrite(&s, len(j.steps), r.index))
 		}
 		j.steps = append(j.steps, s)
+		if op.Kind == Del && op.Outcome == Skipped && j.followsDoubt(&s) {
+			marker := *op
+			marker.Outcome, s.Op, s.stretch = Uncertain, &marker, none
+			j.writes = append(j.writes, j.newWrite(&s, len(j.steps), r.index))
+			j.steps = append(j.steps, s)
+		}
 	}
 	slices.SortFunc(j.writes[1:], func(a, b write) int {
 		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.step, b.step))
@@ -117,6 +125,18 @@ func (j *judge) gather() {
 	for i := 1; i < len(j.writes); i++ {
 		j.steps[j.writes[i].step].write = int32(i)
 	}
+}
+
+// followsDoubt reports whether a step's session or node had sent a write to the key that ended uncertain.
+// A delete of a missing key may then leave a marker, though it answers 0.
+func (j *judge) followsDoubt(s *step) bool {
+	opAt := func(r ref) *Op { return j.Sessions[r.owner].at(int(r.index)) }
+	if j.doubts == nil {
+		j.doubts = slices.DeleteFunc(slices.Clone(j.ops.of(j.key)), func(r ref) bool { return opAt(r).Kind == Get || opAt(r).Outcome != Uncertain })
+	}
+	return slices.ContainsFunc(j.doubts, func(r ref) bool {
+		return opAt(r).Start <= s.Start && (r.owner == s.session || opAt(r).Node == s.Node)
+	})
 }
 
 func (j *judge) newWrite(s *step, step int, index uint32) write {

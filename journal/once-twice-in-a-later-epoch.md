@@ -15,4 +15,8 @@ But it can be a later epoch's standby. That epoch's host has a doubt of its own 
 
 **Rejected.** Keeping the doubt whenever a node is absent. A retry would then never run after the loss of one keeper, which the manual promises.
 
-**What is left.** A host that dies within the milliseconds before its new epoch number is on its disk, having already proposed the write.
+**Left then.** A host that dies before its new epoch is on its disk, having already proposed the write. With its small files slowed by 200 ms, the retry counted twice in the simulator.
+
+**Closed since.** A host now runs no request with an ID until its disk names its epoch (`Host.Forgetful`). Other requesters' writes pass it. The roll also compares whole epochs, since two can share a number.
+`TestARetryCountsOnceIfItsHostWasSlowToSaveItsEpoch` fails without the wait. The first such writes of an epoch wait for one write of `meta`, which starts at the opening.
+Holding all writes for it would have been simpler, and would slow every failover on a busy disk.

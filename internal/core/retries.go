@@ -27,7 +27,7 @@ type retries struct {
 func (n *Node) wireRetries() {
 	n.clerk = retry.NewClerk(retry.Config{Rand: n.rand, Write: n.front.Write, Vouch: n.front.Vouch, MeshTime: n.clock.Now, Met: n.mesh.Met, Hopeless: n.Hopeless})
 	n.roll = retry.NewRoll(n.cfg.ID, present{member{n}}, n.clerk)
-	n.roll.Floor = n.meta.followed.Number
+	n.roll.Floor = n.meta.followed
 	n.requester.Doubts = n.clerk
 }
 

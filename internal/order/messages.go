@@ -52,6 +52,7 @@ type bundle struct {
 	body  []byte // all the requests, which take far less room like this than decoded
 	steps []step // those of requests, once the first has had its turn
 
+	hasID      bool // one of its requests has
 	recalls    []*recall
 	recallOf   map[string]*recall
 	waitsUntil time.Duration // for those
@@ -76,7 +77,9 @@ func readBundle(r *wire.Reader) (bundle, error) {
 			r.Fail()
 		}
 		for i := 0; i < count && r.Err() == nil; i++ {
-			u.noteRecall(readStep(r).op)
+			op := readStep(r).op
+			u.noteRecall(op)
+			u.hasID = u.hasID || op.Kind == record.Guard
 		}
 		u.requests = append(u.requests, count)
 	}

@@ -79,7 +79,7 @@ func (h *Host) nextBundle(now time.Duration) bool {
 		}
 		switch {
 		case slices.Contains(waiting, u.ticket):
-		case h.recalled(now, u):
+		case h.recalled(now, u) && !(u.hasID && h.Forgetful):
 			if i > 0 {
 				first := *u
 				copy(h.inbox[1:], h.inbox[:i])

@@ -49,8 +49,8 @@ type Roll struct {
 	Attendance
 	id   string
 	node Node
-	// Floor is the highest epoch number that the node followed before this boot.
-	Floor uint64
+	// Floor is the last epoch that the node followed before this boot.
+	Floor epoch.Epoch
 
 	opening *epoch.Opening
 	endings []ending // oldest first
@@ -61,8 +61,7 @@ type Roll struct {
 
 // An ending is all that a sealed epoch's standby was sent, and has not discarded.
 type ending struct {
-	epoch   epoch.Tag
-	number  uint64 // the epoch's
+	epoch   epoch.Epoch
 	records frontier.Frontier
 }
 
@@ -82,7 +81,7 @@ type calling struct {
 	// cleared is, for each node, what the host held at the last round for which it had nothing new.
 	cleared map[string]frontier.Frontier
 	ended   map[epoch.Tag]ending
-	floor   uint64 // the highest of the nodes that have answered
+	floor   epoch.Epoch // the highest of the nodes that have answered
 }
 
 // NewRoll returns a Roll that follows no epoch.
@@ -94,7 +93,7 @@ func NewRoll(id string, node Node, clerk *Clerk) *Roll {
 func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
 	o := r.opening
 	records := frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: next.Seq - 1}).Minus(discarded)
-	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch.Tag(), o.Epoch.Number, records})
+	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch, records})
 }
 
 // Follow moves to a new epoch. inView reports whether a node is in the island.
@@ -157,22 +156,24 @@ func (r *Roll) OnCall(peer string, in *wire.Reader) error {
 func (r *Roll) encodeAnswer(call round) []byte {
 	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
 	b = wire.AppendFixed(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), r.node.Fingerprint())
-	return wire.AppendList(wire.AppendUint(b, r.Floor), r.endings, func(e ending, b []byte) []byte {
-		return e.records.Append(wire.AppendUint(wire.AppendFixed(b, uint64(e.epoch)), e.number))
+	return wire.AppendList(r.Floor.Append(b), r.endings, func(e ending, b []byte) []byte {
+		return e.records.Append(e.epoch.Append(b))
 	})
 }
 
 // OnAnswer handles an answer that has come up the tree.
 func (r *Roll) OnAnswer(in *wire.Reader) error {
-	tag, id, number, beyond, directory, floor := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed(), in.Uint()
-	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.ReadTag(in), in.Uint(), frontier.Read(in)} })
+	tag, id, number, beyond, directory, floor := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed(), epoch.Read(in)
+	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.Read(in), frontier.Read(in)} })
 	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
 		return in.Err()
 	}
 	for _, e := range endings {
-		r.ended[e.epoch] = e
+		r.ended[e.epoch.Tag()] = e
 	}
-	r.floor = max(r.floor, floor)
+	if floor.After(r.floor) {
+		r.floor = floor
+	}
 	// A node with another directory may know of one that this host has yet to hear of.
 	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == number })
 	if i >= 0 && r.node.Held().Covers(beyond) && directory == r.node.Fingerprint() {
@@ -193,7 +194,7 @@ func (r *Roll) Ended(e epoch.Tag) bool {
 	return ok && r.node.Held().Covers(end.records)
 }
 
-func (r *Roll) ForgotAfter(e epoch.Tag) bool { return r.floor > r.ended[e].number }
+func (r *Roll) ForgotAfter(e epoch.Tag) bool { return r.floor.After(r.ended[e].epoch) }
 
 func (r *Roll) Holds(dot frontier.Dot) bool { return r.node.Held().Has(dot) }
 

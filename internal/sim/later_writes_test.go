@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"atoll/internal/cache"
+	"atoll/internal/record"
+)
+
+// An app is not sure that it has a lock, and frees it in an island that never had the key.
+func TestASetInDoubtDoesNotOutliveTheAppsDelete(t *testing.T) {
+	lock, free := record.Op{Key: []byte("lock"), Value: []byte("mine"), Cond: record.IfAbsent}, record.Op{Kind: record.Del, Key: []byte("lock")}
+	for name, c := range map[string]struct {
+		first, second string
+		wait          time.Duration
+	}{
+		"at once":         {"b-2", "b-2", 0},
+		"later":           {"b-2", "b-2", 5 * time.Second},
+		"through a cache": {"b-4", "b-4", 5 * time.Second},
+		"on another node": {"b-2", "b-3", 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, calmSites, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				a := b.roamingApp()
+				first := a.write(c.first, lock)
+				b.awaitTail("a-1")
+				b.Do("{do: split, sides: [[b], [rest]]}")
+				b.expectUncertain(first)
+				b.awaitEpochOf("b-0", c.first)
+				if b.Run(c.wait); c.wait > 0 {
+					a.token = a.token.Aged(math.MaxInt64)
+				}
+				if s := b.answerTo(a.write(c.second, free)); len(s.Results) != 1 || s.Results[0].Existed {
+					b.t.Fatalf("the delete is %+v", s.Outcome)
+				}
+				b.Mend()
+				b.awaitValues("lock", "-", "mine")
+			})
+		})
+	}
+}
+
+// As in TestARetryWaitsForTheStandbyOfALaterEpoch, but the host dies before its disk names that epoch.
+func TestARetryCountsOnceIfItsHostWasSlowToSaveItsEpoch(t *testing.T) {
+	o := idle()
+	o.Roles = []cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleAuto, cache.RoleCache}
+	onSeeds(t, fmt.Sprintf(oneSite, 4, "64, 32, 16, 4"), o, func(b bench) {
+		b.Run(6 * time.Second)
+		b.Machine("a-0").filesLag = 200 * time.Millisecond
+		b.Do("{do: pause, node: a-1, for: 4s}")
+		b.send("a-0", record.Op{Key: []byte("k"), Value: []byte("v")})
+		b.Run(100 * time.Millisecond)
+		first := b.sendOnce("a-3", "x")
+		b.awaitTail("a-2")
+		b.Do("{do: kill, node: a-0}")
+		b.Run(50 * time.Millisecond)
+		b.Do("{do: kill, node: a-2}")
+		b.expectUncertain(first)
+		b.Machine("a-0").filesLag = 0
+		b.Do("{do: start, node: a-0, disk: kept}")
+		b.Run(8 * time.Second)
+		b.once("a-3", "x")
+		b.Mend()
+		b.Run(5 * time.Second)
+		b.once("a-3", "x")
+		b.awaitValues("n", "1")
+	})
+}

@@ -14,4 +14,7 @@
 
 **Options that lost.** The greatest stamp in the token, or a longer wait, would lift or refuse every key for one that is ahead, and for days after a wrong clock.
 
-**Left.** A cache forgets these stamps when it restarts.
+**Left then.** A cache forgot these stamps when it restarted, and its next `SET` of the key lost to the one before.
+
+**Closed since.** A cache saves the stamps that are ahead in `meta`, within a second. That is one byte while none is, and about 32 KiB if every group has one.
+`TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart` fails without it. A cache that crashes within that second still forgets, as it forgets [what it has shown](returns-with-less.md).

@@ -49,7 +49,16 @@ func (f *Front) appendLeads(b []byte, told *store.Leads) []byte {
 	return append(b, 0)
 }
 
-func (f *Front) readLeads(r *wire.Reader) {
+// AppendLeads saves them for the node's next run. A copy of its own has the stamps themselves.
+func (f *Front) AppendLeads(b []byte) []byte {
+	if f.Direct() {
+		return append(b, 0)
+	}
+	return f.appendLeads(b, &store.Leads{})
+}
+
+// ReadLeads takes in a source's, or those of the node's last run.
+func (f *Front) ReadLeads(r *wire.Reader) {
 	for group := r.Uint(); group > 0; group = r.Uint() {
 		if group > store.LeadGroups {
 			r.Fail()

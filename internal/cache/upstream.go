@@ -116,7 +116,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	partial := r.Bool()
 	p.lasting, p.held, p.seen = r.Bool(), readChange(r, p.held), readChange(r, p.seen)
 	p.listed = readChange(r, p.listed)
-	f.readLeads(r)
+	f.ReadLeads(r)
 	if f.told[peer] = p; peer == f.source.Node {
 		f.held.Store(new(p.held))
 	} else {

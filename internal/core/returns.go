@@ -59,13 +59,14 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 	}
 }
 
-// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, and the departures.
+// encodeReturns gives what the next run needs beside its debt: whom that is shared with, how old its parts are, the departures, and the stamps that are ahead.
 func (n *Node) encodeReturns() []byte {
 	b := wire.AppendList(wire.AppendBytes(nil, n.barrier.Company()), n.front.Debt(), cache.Bequest.Append)
-	return wire.AppendList(b, slices.Sorted(maps.Keys(n.returns.left)), func(id string, b []byte) []byte {
+	b = wire.AppendList(b, slices.Sorted(maps.Keys(n.returns.left)), func(id string, b []byte) []byte {
 		d := n.returns.left[id]
 		return d.Append(wire.AppendFixed(wire.AppendBytes(b, id), d.boot))
 	})
+	return n.front.AppendLeads(b)
 }
 
 // resumeReturns is the reverse. A folder of an earlier release has none of it.
@@ -80,6 +81,7 @@ func (n *Node) resumeReturns() {
 		n.returns.left[id] = departure{Bequest: cache.ReadBequest(r), boot: boot}
 		return id
 	})
+	n.front.ReadLeads(r)
 }
 
 // onBequest takes a neighbour's word of this node's last run. It may have served without that word, but must not go on.

@@ -70,3 +70,33 @@ func TestARetryCountsOnceIfItsHostWasSlowToSaveItsEpoch(t *testing.T) {
 		b.awaitValues("n", "1")
 	})
 }
+
+// As in TestAPlainSetOutranksAValueOfItsSessionThatIsStampedAhead, but the cache restarts as it loses its keepers.
+func TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart(t *testing.T) {
+	for _, sides := range []string{"[[b-3, b-4], [rest]]", "[[a, b-4], [rest]]"} {
+		t.Run(sides, func(t *testing.T) {
+			unjudged(t, calmSites, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				b.Do("{do: split, sides: [[a], [b]]}")
+				b.Run(5 * time.Second)
+				keeper, other := b.Machine("b-2"), b.roamingApp()
+				other.token.Floor = keeper.Node.MeshTime(keeper.Clock()) + time.Hour.Milliseconds()
+				other.mustSave("b-2", setOp("k", "another app's"))
+				b.set("b-4", "k", "first")
+				b.Run(2 * time.Second)
+				b.Do("{do: split, sides: " + sides + "}")
+				for range 2 {
+					b.restartNow("b-4")
+					b.Run(8 * time.Second)
+				}
+				b.set("b-4", "k", "second")
+				b.set("b-4", "unlifted", "earlier")
+				b.Run(time.Second)
+				b.set("b-2", "unlifted", "later")
+				b.Mend()
+				b.awaitValues("k", "second", "first")
+				b.awaitValues("unlifted", "later", "earlier")
+			})
+		})
+	}
+}

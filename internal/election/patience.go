@@ -1,7 +1,6 @@
 package election
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,10 +27,6 @@ const (
 	searchLimit = 4300 * time.Millisecond
 	// leastWait is what the loss of a host or standby earns, however long writes have waited.
 	leastWait = 700 * time.Millisecond
-	// settleTime is how long, besides a round trip, a host's proofs must have come before its writes can be expected to.
-	settleTime = 400 * time.Millisecond
-	// On a shortPath the first is enough, since the answers to writes that have waited come with it.
-	shortPath = 150 * time.Millisecond
 	// Others can open an epoch after a freeze of longFreeze, but only if they have been unserved for MaxAge.
 	longFreeze = leastWait + 200*time.Millisecond
 )
@@ -45,23 +40,14 @@ type patience struct {
 	// The last series of long freezes, each of which came before service could be back.
 	frozenFrom, frozenUntil time.Duration
 
-	serial     uint64        // of the last proof
-	provedAt   time.Duration // when that came
-	provedFrom time.Duration // the first since the side has had its host with no long break, or 0
+	serial   uint64        // of the last proof
+	provedAt time.Duration // when that came
 }
 
-// Proved takes the latest proof that has come. A meeting that is too brief for a write serves nobody.
-func (e *Elector) Proved(now time.Duration, p fresh.Proof, roundTrip time.Duration) {
-	if !e.Open() {
-		e.provedFrom = 0
-	} else if p.Serial != e.serial && p.Epoch == e.following.Epoch.Tag() {
-		if now-e.provedAt > fresh.MaxAge-roundTrip { // a write that met such a break has run out of time, though the link lives
-			e.provedFrom = 0
-		}
-		e.serial, e.provedFrom, e.provedAt = p.Serial, cmp.Or(e.provedFrom, now), now
-		if roundTrip <= shortPath || now-e.provedFrom >= roundTrip+settleTime {
-			e.servedAt, e.overslept = now, false
-		}
+// Proved takes the latest proof that has come. A meeting that brings one has carried writes too, since a link that breaks sends without waiting for acks.
+func (e *Elector) Proved(now time.Duration, p fresh.Proof) {
+	if e.Open() && p.Serial != e.serial && p.Epoch == e.following.Epoch.Tag() {
+		e.serial, e.provedAt, e.servedAt, e.overslept = p.Serial, now, now, false
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 
 const (
 	askEvery = 500 * time.Millisecond
+	// A reading that has waited out a break makes the proofs after it seem that much older, so such a link gets one every eagerAsk.
+	eagerAsk = 100 * time.Millisecond
 	// askLife ends the service of a child that has moved on, and bounds how long
 	// two clocks may drift apart between readings.
 	askLife = 1300 * time.Millisecond
@@ -56,6 +58,9 @@ func (y *Relay) Step(now time.Duration, parent string) {
 	moved := parent != y.parent
 	if y.parent = parent; (y.listen(now) || moved || now >= y.askAt) && parent != "" {
 		y.askAt = now + askEvery
+		if info, _ := y.links.Peer(parent); info.Breaking {
+			y.askAt = now + eagerAsk
+		}
 		y.links.Send(parent, link.Control, wire.AppendInt(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), int64(y.Silence(now))))
 	}
 }

@@ -59,9 +59,9 @@ type lane struct {
 	calm     int  // rounds in a row that found no queue
 }
 
-// openAt is when the lane can take a packet: never, if it needs an ack first.
-func (n *lane) openAt(now time.Duration) time.Duration {
-	pace := max(n.rate, n.rush)
+// refill adds the tokens that the time has earned, and returns the pace.
+func (n *lane) refill(now time.Duration) (pace float64) {
+	pace = max(n.rate, n.rush)
 	saved := n.burst
 	if n.paused { // a late step must not cost the lane its rate
 		saved = max(saved, min(now-n.filledAt, longestWait))
@@ -71,7 +71,12 @@ func (n *lane) openAt(now time.Duration) time.Duration {
 		depth = max(depth, n.tokens)
 	}
 	n.tokens, n.filledAt = min(n.tokens+pace*(now-n.filledAt).Seconds(), depth), now
-	switch {
+	return pace
+}
+
+// openAt is when the lane can take a packet: never, if it needs an ack first.
+func (n *lane) openAt(now time.Duration) time.Duration {
+	switch pace := n.refill(now); {
 	case n.probing:
 		return now
 	case float64(n.inFlight) >= n.window:
@@ -84,10 +89,11 @@ func (n *lane) openAt(now time.Duration) time.Duration {
 	return now
 }
 
-func (n *lane) charge(size int) {
-	n.tokens -= float64(size)
-	n.inFlight += size
-	n.probing = false
+func (n *lane) charge(p *sent) {
+	if n.tokens -= float64(p.size); !p.repeat {
+		n.inFlight += int(p.size)
+		n.probing = false
+	}
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
@@ -181,7 +187,9 @@ func (c *congestion) delivery() float64 { return max(c.meters[0], c.meters[1]) }
 
 // resolved takes a packet out of flight.
 func (c *congestion) resolved(now time.Duration, p *sent, rtt *roundTrip) {
-	c.lane(p.backlog).inFlight -= int(p.size)
+	if !p.repeat {
+		c.lane(p.backlog).inFlight -= int(p.size)
+	}
 	switch {
 	case p.size == 0:
 	case p.fate == delivered:

@@ -27,6 +27,7 @@ type sent struct {
 	size    uint16 // as charged to its lane; 0 if it was not paced
 	length  uint16 // sealed
 	filler  bool   // it tries the path, so its loss is none of the link's
+	repeat  bool   // see insist.go; it takes no room in the window
 	backlog bool
 	haste   haste
 	fate    fate
@@ -91,7 +92,8 @@ func (l *link) onAck(now time.Duration, a ack) {
 }
 
 func (l *link) resolve(now time.Duration, p *sent, fate fate) {
-	if p.fate = fate; p.filler && fate == missed {
+	// A loss in a break says nothing of the path's capacity or noise.
+	if p.fate = fate; fate == missed && (p.filler || p.at < l.watch.breaks[2]) {
 		p.fate = untold
 	}
 	l.sizing.note(p)

@@ -101,6 +101,8 @@ type Info struct {
 	ReachedAt time.Duration
 	// HeardAt is when the last packet came from the peer, by any path.
 	HeardAt time.Duration
+	// Breaking says that the path seems to be down, or has been lately.
+	Breaking bool
 	// Rides says that the link expects short breaks, and outlives them.
 	Rides bool
 	// Breaks is when the last three breaks that the link outlived ended, or 0.

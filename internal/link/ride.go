@@ -4,7 +4,6 @@ import "time"
 
 // A link that drops loses its streams, and the next one needs several round trips to take them up. The meetings of a
 // flapping path may be too short for that. So a link between sites that has just come back outlives further short breaks.
-// A long one gains nothing by that: it needs most of a meeting to resend what it has lost.
 const (
 	// rideFor is how long after its return, or after its last break, a link expects another.
 	rideFor = 3 * time.Second
@@ -29,7 +28,7 @@ func (e *Endpoint) noteReturn(now time.Duration, l *link) {
 // ridesUntil is the soonest that such a link drops, or 0 for any other. A peer that its own neighbours have lost is not waited for.
 func (l *link) ridesUntil() time.Duration {
 	w := &l.watch
-	if !w.far || l.rtt.long() || w.returnedAt == 0 || w.doubted() || w.confirmedAt-max(w.returnedAt, w.breaks[2]) > rideFor {
+	if !w.far || w.returnedAt == 0 || w.doubted() || w.confirmedAt-max(w.returnedAt, w.breaks[2]) > rideFor {
 		return 0
 	}
 	return w.confirmedAt + rideSilence

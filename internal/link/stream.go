@@ -124,6 +124,10 @@ func (s *outStream) next(now time.Duration, class Class, room int, twice bool) (
 	return picked, false
 }
 
+func (s *outStream) appendFrame(b []byte, sp span) []byte {
+	return s.appendSpan(wire.AppendUint(wire.AppendUint(append(b, frameStream+byte(sp.class)), sp.offset), uint64(sp.length)), sp)
+}
+
 // appendSpan appends the stream's bytes in sp, which must not start before floor.
 func (s *outStream) appendSpan(b []byte, sp span) []byte {
 	i := sort.Search(s.messages.len(), func(i int) bool { return s.messages.at(i).offset > sp.offset }) - 1

@@ -82,8 +82,8 @@ func (l *link) step(now time.Duration) time.Duration {
 	}
 	l.probeTail(now)
 	l.stepGauge(now)
-	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.insist(now), l.stepSize(now))
-	next = min(next, l.drain(now, false), l.drain(now, true), l.stepTrial(now))
+	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.stepSize(now))
+	next = min(next, l.drain(now, false), l.insist(now), l.drain(now, true), l.stepTrial(now))
 	if now >= l.beatAt() {
 		// Now and then every floor is told, in case the acks that told it were all lost.
 		for class := range l.in {
@@ -190,8 +190,7 @@ func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 			turns = turns[1:]
 			continue
 		}
-		b = wire.AppendUint(wire.AppendUint(append(b, frameStream+byte(class)), s.offset), uint64(s.length))
-		b = l.out[class].appendSpan(b, s)
+		b = l.out[class].appendFrame(b, s)
 		if !echo {
 			p.spans[p.count] = s
 			p.count++
@@ -202,9 +201,10 @@ func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 
 // appendAck tells the peer which packets came, and how far each busy stream is whole.
 func (l *link) appendAck(b []byte, now time.Duration) []byte {
+	breaking := l.breaking(now) // any number of acks may then be lost, and the peer repeats from where it last heard
 	for class := range l.in {
-		if in := &l.in[class]; in.reports > 0 && in.have > 0 {
-			in.reports--
+		if in := &l.in[class]; (in.reports > 0 || breaking) && in.have > 0 {
+			in.reports = max(in.reports-1, 0)
 			b = wire.AppendUint(append(b, frameHave+byte(class)), in.have)
 		}
 	}
@@ -224,7 +224,7 @@ func (l *link) emit(now time.Duration, to netip.AddrPort, packet []byte, p sent)
 		p.fate = untold
 	}
 	if p.size > 0 {
-		l.control.lane(p.backlog).charge(int(p.size))
+		l.control.lane(p.backlog).charge(&p)
 	}
 	packet, p.salt = l.session.seal(now, packet, l.flight.next(), uint32(l.e.cfg.Rand.Uint64()))
 	p.length = uint16(len(packet))

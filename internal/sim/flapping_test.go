@@ -28,7 +28,7 @@ links:
 func TestBothSidesOfAFlappingPathServe(t *testing.T) {
 	type timing struct{ hq, camp, rtt, down, up int }
 	timings := []timing{{3, 2, 100, 1500, 500}, {2, 6, 20, 1000, 200}, {2, 6, 100, 2500, 500}, {3, 2, 300, 1500, 1500},
-		{3, 2, 300, 200, 200}, {3, 2, 300, 2500, 1000}, {3, 2, 700, 1000, 500}}
+		{3, 2, 300, 200, 200}, {3, 2, 300, 2500, 1000}, {3, 2, 700, 1000, 500}, {3, 2, 300, 1500, 200}}
 	if *wholeGrid {
 		timings = nil
 		times := []int{200, 500, 1000, 1500, 2000, 2500, 3000, 4000}
@@ -61,11 +61,7 @@ func TestBothSidesOfAFlappingPathServe(t *testing.T) {
 				for _, p := range probes {
 					reads, writes := p.stop()
 					b.t.Logf("%s went %v with no read, and %v with no write", p.at.ID, reads, writes)
-					switch wait := max(reads, writes); {
-					case wait <= electionLimit:
-					case c.rtt == 700 && !*wholeGrid && wait <= 2*electionLimit:
-						b.t.Log("expected failure: on such a path a side takes too long to give it up")
-					default:
+					if max(reads, writes) > electionLimit {
 						b.t.Error("that is over", electionLimit)
 					}
 				}

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Each meeting is too short for a loss to be noticed and resent, so only a link that waits for no ack can use it.
+func TestALongPathThatKeepsBreakingServesUnderOneHost(t *testing.T) {
+	for _, c := range []struct{ rtt, down, up int }{{200, 800, 400}, {200, 400, 200}, {300, 400, 200}, {300, 1500, 1500}, {500, 800, 400}, {700, 1000, 500}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			onSeeds(t, hqAndCamp(3, 3, c.rtt), light(), func(b bench) {
+				b.runIn()
+				hq, camp := b.probe(b.Machine("hq-0")), b.probe(b.Machine("camp-1"))
+				for end := b.now + 12*time.Second; b.now < end; {
+					b.Do("{do: link, name: radio, up: false}")
+					b.expectNoEpochOf(time.Duration(c.down)*ms, "camp-0", "camp-1", "camp-2")
+					b.Do("{do: link, name: radio, up: true}")
+					b.expectNoEpochOf(time.Duration(c.up)*ms, "camp-0", "camp-1", "camp-2")
+				}
+				b.expectNoEpochOf(3*time.Second, "camp-0", "camp-1", "camp-2")
+				b.expectServed(hq)
+				b.expectServed(camp)
+			})
+		})
+	}
+}

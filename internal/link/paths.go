@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxGiven, maxPaths = 24, 32
+	// maxLearned bounds the paths that nobody gave. Every given one is tried.
+	maxLearned = 8
 	// How often a path is pinged: one in doubt, one that answers, and one that never has.
 	eagerPing, steadyPing, rarePing = 100 * time.Millisecond, 2 * time.Second, 10 * time.Second
 	// A path is taken by choice after goodStreak answers in a row, and left
@@ -74,9 +75,6 @@ func (ps *paths) at(addr netip.AddrPort) *path {
 }
 
 func (ps *paths) add(addr netip.AddrPort) *path {
-	if len(ps.all) == maxPaths {
-		ps.all = without(ps.all, find(ps.all, func(p *path) bool { return !p.given && p != ps.current }))
-	}
 	ps.lastID++
 	p := &path{id: ps.lastID, addr: addr}
 	ps.all, ps.due = append(ps.all, p), 0
@@ -87,7 +85,7 @@ func (ps *paths) give(addrs []netip.AddrPort) {
 	for _, p := range ps.all {
 		p.given = false
 	}
-	for _, addr := range addrs[:min(len(addrs), maxGiven)] {
+	for _, addr := range addrs {
 		p := ps.at(unmapped(addr))
 		if p == nil {
 			p = ps.add(unmapped(addr))
@@ -102,6 +100,10 @@ func (ps *paths) learn(now time.Duration, from netip.AddrPort) {
 		return
 	}
 	if p := ps.at(from); p == nil {
+		spare := slices.DeleteFunc(slices.Clone(ps.all), func(p *path) bool { return p.given || p == ps.current })
+		if len(spare) >= maxLearned {
+			ps.all = without(ps.all, spare[0])
+		}
 		ps.add(from)
 	} else if p.answers == 0 && now-p.pingedAt > 2*eagerPing+2*p.rtt {
 		p.pingAt, ps.due = now, 0

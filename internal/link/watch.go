@@ -14,6 +14,8 @@ const (
 	minorBeat          = time.Second
 	searchTime         = 160 * time.Millisecond
 	searchRounds       = 16
+	// Past searchWidth paths, those that have never answered take turns in the rounds.
+	searchWidth = 40
 	// failOverRounds must go unanswered before the current path is left.
 	failOverRounds = 8
 	// swapTimeout outlasts a 200 ms gap between transports, with time to try the new one.
@@ -185,10 +187,13 @@ func (l *link) search(now time.Duration) {
 	if w.heardAt > w.searchAt && now-w.heardAt < l.busyBeat() {
 		current = 1 // more would only lengthen its queue
 	}
-	for _, p := range l.paths.all {
+	turns := 1 + len(l.paths.all)/searchWidth
+	for i, p := range l.paths.all {
 		copies := others
 		if p == l.paths.current {
 			copies = current
+		} else if p.answeredAt == 0 && (i+w.rounds/2)%turns != 0 {
+			copies = 0
 		}
 		for range copies {
 			l.ping(now, p)

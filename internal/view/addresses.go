@@ -1,13 +1,15 @@
 package view
 
 import (
+	"log/slog"
 	"net/netip"
 	"slices"
 	"time"
 )
 
 const (
-	maxObserved = 8
+	maxObserved   = 8
+	maxConfigured = maxAddresses - maxObserved
 	// An observed address that no peer has reported for this long is dropped.
 	observedLife = 5 * time.Minute
 	// A new address displaces only one that has gone unreported for this long.
@@ -27,15 +29,36 @@ type sighting struct {
 	at   time.Duration
 }
 
-func (b *addressBook) configure(addrs []netip.AddrPort) bool {
-	before := b.list()
+func (b *addressBook) configure(addrs []netip.AddrPort, log *slog.Logger) bool {
+	before, seen := b.list(), map[netip.AddrPort]bool{}
 	b.configured = nil
 	for _, addr := range addrs {
-		if dialable(addr) && len(b.configured) < maxAddresses-maxObserved && !slices.Contains(b.configured, addr) {
-			b.configured = append(b.configured, addr)
+		if dialable(addr) && !seen[addr] {
+			seen[addr], b.configured = true, append(b.configured, addr)
 		}
 	}
+	if has := len(b.configured); has > maxConfigured {
+		b.configured = leastAlike(b.configured, maxConfigured)
+		log.Warn("this node has too many addresses to advertise, so some of the most alike are left out; name those that matter with --advertise",
+			"addresses", has, "limit", maxConfigured)
+	}
 	return !slices.Equal(before, b.list())
+}
+
+// leastAlike keeps one address of each range before a second of any. Containers and their services
+// crowd into a few ranges, while a radio or a tunnel has its own, wherever it comes in the list.
+func leastAlike(addrs []netip.AddrPort, count int) []netip.AddrPort {
+	slices.SortFunc(addrs, netip.AddrPort.Compare)
+	shared := map[netip.AddrPort]int{} // leading bits, with the address before
+	for i, addr := range addrs[1:] {
+		for bits := addr.Addr().BitLen(); bits > 0 && shared[addr] == 0; bits-- {
+			if netip.PrefixFrom(addr.Addr(), bits).Contains(addrs[i].Addr()) {
+				shared[addr] = bits
+			}
+		}
+	}
+	slices.SortStableFunc(addrs, func(a, b netip.AddrPort) int { return shared[a] - shared[b] })
+	return addrs[:count]
 }
 
 func dialable(addr netip.AddrPort) bool {

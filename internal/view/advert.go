@@ -29,7 +29,7 @@ const (
 	MaxNotice = 1 << 20
 
 	maxName      = 255
-	maxAddresses = 32
+	maxAddresses = 256
 	maxSeq       = 1 << 62
 	costUnit     = time.Millisecond
 	maxCost      = time.Minute

@@ -122,7 +122,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		// Seeds, and the peers that remember this node, can still find it.
 		m.log.Warn("the saved peers are unreadable", "error", err)
 	}
-	m.addresses.configure(cfg.Addresses)
+	m.addresses.configure(cfg.Addresses, m.log)
 	m.round(now)
 	return m, nil
 }
@@ -157,7 +157,7 @@ func (m *Mesh) AnnounceCache(cache bool) {
 
 // SetAddresses replaces the configured addresses.
 func (m *Mesh) SetAddresses(addrs []netip.AddrPort) {
-	if m.addresses.configure(addrs) {
+	if m.addresses.configure(addrs, m.log) {
 		m.own.changed()
 	}
 }

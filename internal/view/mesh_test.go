@@ -196,7 +196,7 @@ func TestCostIgnoresJitterButNotASwap(t *testing.T) {
 func TestObservedAddressesAreBoundedAndExpire(t *testing.T) {
 	at := func(port int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(port)) }
 	var b addressBook
-	b.configure([]netip.AddrPort{at(1), at(1), at(0), {}})
+	b.configure([]netip.AddrPort{at(1), at(1), at(0), {}}, quiet)
 	for port := 1; port < 50; port++ {
 		b.observe(0, at(port))
 	}

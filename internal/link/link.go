@@ -86,6 +86,12 @@ type Handler interface {
 	Refused(now time.Duration, addr netip.AddrPort, cause error)
 }
 
+// A Path is one address of a peer, and the round trip to it.
+type Path struct {
+	Addr netip.AddrPort
+	RTT  time.Duration
+}
+
 // Info describes a live link.
 type Info struct {
 	Session uint64         // unique, and the same at both ends
@@ -109,6 +115,8 @@ type Info struct {
 	Breaks [3]time.Duration
 	// Thin says that the path in use cannot carry the feed, and LeftThin that another cannot.
 	Thin, LeftThin bool
+	// Longest is the longest path that has answered on this link, or zero.
+	Longest Path
 	// Spare says that another path answers, and is not known to be thin.
 	Spare bool
 	// SpareSilence is the longest time for which another of the peer's addresses, which has worked, has given no answer.

@@ -65,6 +65,7 @@ func (p *path) mayBeLong() bool { return p.answers == 0 || p.rtt > startFlight }
 type paths struct {
 	all     []*path
 	current *path
+	longest Path // of those that have answered
 	movedAt time.Duration
 	lastID  uint64
 	due     time.Duration // the earliest pingAt, or before it
@@ -243,6 +244,9 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		l.watch.lag.add(now, now-sentAt-l.rtt.least()*5/4)
 	}
 	p.answeredAt, p.misses, p.replaced = now, 0, false
+	if longest := &l.paths.longest; p.rtt > longest.RTT || p.addr == longest.Addr {
+		*longest = Path{p.addr, p.rtt}
+	}
 	if p.awaited {
 		p.awaited, p.answers, p.loss = false, p.answers+1, p.loss*15/16
 		p.pingAt = l.e.onGrid(now + steadyPing)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"atoll/internal/link"
 	"atoll/internal/wire"
 )
 
@@ -45,6 +46,7 @@ type node struct {
 	waitedAt  time.Duration // when its answer was taken up after being put off
 	heldAt    time.Duration // when a link to it was last kept shut
 	failedAt  time.Duration // when this node's last link to it failed
+	way       link.Path     // see ways.go
 	inSite    int           // its rank among its site's known nodes
 }
 

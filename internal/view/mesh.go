@@ -241,9 +241,11 @@ func (m *Mesh) chores(now time.Duration) {
 	m.judgeLinks(now)
 	m.noteDeadPaths(now)
 	for _, nb := range m.neighbours {
-		if info, ok := m.links.Peer(nb.node.id); ok && nb.cost.sample(roundTrip(info), nb.node.site == m.self.site) && nb.open() {
+		info, ok := m.links.Peer(nb.node.id)
+		if ok && nb.cost.sample(roundTrip(info), nb.node.site == m.self.site) && nb.open() {
 			m.own.changed()
 		}
+		nb.node.noteWay(info.Longest)
 		m.compareDirectories(nb)
 		m.release(now, nb)
 	}

@@ -19,6 +19,8 @@ type sweep struct {
 // The sweeps. Only gateways run those of hubs, gateways, forgotten nodes and addresses.
 const (
 	lostPeers      = iota // whose links to this node have just failed
+	knownWays             // that have just left the view, and to which this node has had a link; see ways.go
+	justLeft              // all that have, of this site and near sites, if they are enough for a host
 	nearHubs              // of this site, and of wholly absent near sites
 	remoteGateways        // of the other wholly absent sites
 	nearNodes             // all absent nodes of this site and near sites
@@ -35,6 +37,10 @@ const (
 	SweptAfter = 1300 * time.Millisecond
 	// Most breaks are short, so a peer is dialled often for this long after its link fails.
 	lostLength = 3 * time.Second
+
+	// Together, the members of a view dial the nodes that have just left at most once in islandGap. So a small side
+	// finds even a new path at once, and a large one does not fill a thin path just as it comes up.
+	islandGap = time.Second / 1500
 
 	// After a link fails, absent nodes are dialled in waves that double in size.
 	// Best ranks come first, so if the first wave finds the new hubs, the rest of
@@ -81,6 +87,8 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 		at: now,
 		sweeps: [sweeps]sweep{
 			lostPeers:      {period: 50 * time.Millisecond, gap: 4 * time.Millisecond},
+			knownWays:      {period: 50 * time.Millisecond, gap: 20 * time.Millisecond},
+			justLeft:       {period: 50 * time.Millisecond, gap: 4 * time.Millisecond},
 			nearHubs:       {period: 250 * time.Millisecond, gap: 15 * time.Millisecond},
 			remoteGateways: {period: 500 * time.Millisecond, gap: 40 * time.Millisecond},
 			nearNodes:      {period: sweepPeriod, gap: 12 * time.Millisecond},
@@ -110,10 +118,16 @@ func (p *probes) hush(now time.Duration) {
 }
 
 func (p *probes) hushed(now time.Duration, i int) bool {
-	return now-p.hushedAt < hushLength && (i == nearNodes || i == remoteNodes) && len(p.sweeps[i].nodes) > fewAbsent
+	return now-p.hushedAt < hushLength && (i == justLeft || (i == nearNodes || i == remoteNodes) && len(p.sweeps[i].nodes) > fewAbsent)
 }
 
 func (n *node) justLost(now time.Duration) bool { return now-n.failedAt < lostLength }
+
+// justLeft reports whether the break that took a node out of the view may still end in time to be no split.
+func (m *Mesh) justLeft(now time.Duration, n *node) bool {
+	h := m.flaps.history[n]
+	return h != nil && h.leftAt > 0 && now-h.leftAt < realSilence
+}
 
 // listAbsent shares the absent nodes among the sweeps: this site's first, and
 // then by rank.
@@ -149,6 +163,9 @@ func (m *Mesh) listAbsent(now time.Duration) {
 			if n.justLost(now) {
 				add(lostPeers, n)
 			}
+			if n.site.near && m.justLeft(now, n) {
+				add(justLeft, n)
+			}
 			n.site.absent++
 			fast, slow, top := remoteGateways, remoteNodes, gateways
 			if n.site.near {
@@ -163,6 +180,10 @@ func (m *Mesh) listAbsent(now time.Duration) {
 			add(slow, n)
 		}
 	}
+	if len(s[justLeft].nodes) == 1 {
+		s[justLeft].nodes = nil
+	}
+	s[knownWays].nodes = m.waysBack(s[justLeft].nodes)
 	m.probes.at = now
 }
 
@@ -177,8 +198,11 @@ func (m *Mesh) probe(now time.Duration) {
 	p.at = min(p.waveAt, m.seedAt(), m.dialPutOff(now))
 	for i := range p.sweeps {
 		s := &p.sweeps[i]
-		if i == lostPeers {
+		switch i {
+		case lostPeers:
 			s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return !n.justLost(now) })
+		case knownWays, justLeft:
+			s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return !m.justLeft(now, n) })
 		}
 		if len(s.nodes) == 0 {
 			s.at = never
@@ -186,10 +210,7 @@ func (m *Mesh) probe(now time.Duration) {
 		}
 		period := s.period
 		if period == sweepPeriod && now-p.lostAt < SweptAfter {
-			// Two rounds by every node of a large side would fill a thin path just as it comes up.
-			if period = SweptAfter * 9 / 10; len(s.nodes) <= fewAbsent {
-				period /= 2
-			}
+			period = SweptAfter * 9 / 10
 		}
 		if s.at == never {
 			// A random start keeps a site's nodes from all dialling the same one.
@@ -199,15 +220,28 @@ func (m *Mesh) probe(now time.Duration) {
 		if now >= s.at {
 			s.turn = (s.turn + 1) % len(s.nodes)
 			n := s.nodes[s.turn]
-			if i == oldAddresses {
-				m.links.Dial(now, "", slices.DeleteFunc(slices.Clone(n.addresses), m.view.advertises))
-			} else if !p.hushed(now, i) || n.site == m.self.site {
-				m.dial(now, n)
-			}
-			s.at = now + m.jitter(max(period/time.Duration(len(s.nodes)), s.gap*time.Duration(len(n.addresses))))
+			s.at = now + m.jitter(max(period/time.Duration(len(s.nodes)), m.dialInTurn(now, i, n)))
 		}
 		p.at = min(p.at, s.at)
 	}
+}
+
+// dialInTurn dials a sweep's next node, and returns the least time that those packets take of its rate.
+func (m *Mesh) dialInTurn(now time.Duration, i int, n *node) time.Duration {
+	gap := m.probes.sweeps[i].gap
+	switch {
+	case i == knownWays:
+		m.links.Dial(now, n.id, []netip.AddrPort{n.way.Addr})
+		return gap
+	case i == oldAddresses:
+		m.links.Dial(now, "", slices.DeleteFunc(slices.Clone(n.addresses), m.view.advertises))
+	case !m.probes.hushed(now, i) || n.site == m.self.site:
+		m.dial(now, n)
+	}
+	if i == justLeft {
+		gap = max(gap, islandGap*time.Duration(len(m.view.Members)))
+	}
+	return gap * time.Duration(len(n.addresses))
 }
 
 // wave dials no node twice in one alarmLength, which bounds a flapping link's cost.

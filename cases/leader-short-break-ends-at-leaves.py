@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A break of under 2 s gives a second host, if it ends on a satellite that only each site's smallest node has.
+"""A break of under 2 s must give no second host, even if it ends on a satellite that only each site's smallest node has.
 
 Two sites of six nodes. The radio (40 ms) fails for good. 1.95 s later a path of 700 ms between hq5 and camp5 works.
 The apps are those of leader-satellite-bridge-two-hosts. Up to three tries. With --control the path works after 1 s.

@@ -96,7 +96,11 @@ func TestAThreeWaySplitHealsInEveryOrder(t *testing.T) {
 					for ; b.now < healed+2*time.Second; b.Run(5 * ms) {
 						for _, m := range b.machines {
 							if looks && m.Fresh() {
-								for i, value := range b.values(m, "k") {
+								values := b.values(m, "k")
+								for i, value := range values {
+									if node, early := strings.CutPrefix(value, "early in "); early && !listed[value] && slices.Contains(values, "last in "+node) {
+										b.t.Fatalf("%s is the first to list %q, though it has what replaced that: %v", m.ID, value, values)
+									}
 									listed[value] = listed[value] || i > 0
 								}
 							}

@@ -17,7 +17,7 @@ func startValkey(t *testing.T) (addr string) {
 	program := installed(t, "valkey-server")
 	addr = meshtest.FreeAddr(t)
 	cmd := command(t, program, "--bind", "127.0.0.1", "--port", portOf(addr), "--dir", t.TempDir(),
-		"--save", "", "--databases", "1", "--notify-keyspace-events", "K$g")
+		"--save", "", "--databases", "1", "--notify-keyspace-events", "K$gx")
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // killed as the test ends
 	meshtest.Await(t, "Valkey to listen", func() bool {
@@ -92,14 +92,14 @@ func compareOnEach(t *testing.T, test func(t *testing.T, connect func() pair, pr
 	})
 }
 
-// agree sends one pipeline to both, and reports whether all replies are the same bytes.
+// agree sends one pipeline to both, and reports whether all replies are the same bytes, or the same time.
 func (p pair) agree(commands ...[]string) bool {
 	t := p.atoll.t
 	t.Helper()
 	got, want := p.atoll.pipeline(commands...), p.valkey.pipeline(commands...)
 	same := true
 	for i, command := range commands {
-		if got[i] != want[i] {
+		if got[i] != want[i] && !sameTime(command[0], got[i], want[i]) {
 			same = false
 			t.Errorf("%q\n Atoll: %q\nValkey: %q", command, got[i], want[i])
 		}

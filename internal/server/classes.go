@@ -8,7 +8,7 @@ import (
 
 const (
 	eventsSetting = "notify-keyspace-events"
-	// allTypes is what A stands for. Only the first two ever occur here.
+	// allTypes is what A stands for. Only g, $ and x ever occur here.
 	allTypes = "g$lshzxetd"
 )
 
@@ -23,9 +23,12 @@ func (s *Server) eventClasses() classes {
 }
 
 func (c classes) allow(event record.Event, channel byte) bool {
-	class := byte('$')
-	if event == record.WasDeleted {
-		class = 'g'
+	class := byte('g')
+	switch event {
+	case record.WasSet, record.WasIncremented:
+		class = '$'
+	case record.WasExpired:
+		class = 'x'
 	}
 	return strings.IndexByte(string(c), class) >= 0 && strings.IndexByte(string(c), channel) >= 0
 }

@@ -78,7 +78,7 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = slices.Concat(commands, operatorCommands, restoreCommands)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

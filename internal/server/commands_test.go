@@ -34,9 +34,9 @@ func TestStrings(t *testing.T) {
 		"SET a 1 NX IFEQ 1", "-"+errSyntax,
 		"SET a 1 IFEQ 1 XX", "-"+errSyntax,
 		"SET a 1 IFEQ", "-"+errSyntax,
-		"SET a 1 EX 10", "-"+errNoExpiry,
+		"SET a 1 EX 10 KEEPTTL", "-"+errSyntax,
 		"GET", "-ERR wrong number of arguments for 'get' command",
-		"SETEX a 1 x\r\ny", "-ERR unknown command 'SETEX', with args beginning with: 'a' '1' 'x  y' ",
+		"LPUSH a 1 x\r\ny", "-ERR unknown command 'LPUSH', with args beginning with: 'a' '1' 'x  y' ",
 		"GET a", "nil",
 	)
 }

@@ -15,6 +15,7 @@ import (
 	"atoll/internal/cache"
 	"atoll/internal/fresh"
 	"atoll/internal/frontier"
+	"atoll/internal/level"
 	"atoll/internal/order"
 	"atoll/internal/record"
 	"atoll/internal/resp"
@@ -101,6 +102,13 @@ func (f *fake) CatchUp(_ time.Duration, done func()) {
 		done()
 	}
 }
+
+func (f *fake) Times(now time.Duration) (deadline, unix int64, guessed bool) {
+	return f.MeshTime(now), f.MeshTime(now), false
+}
+
+// Level is that of a mesh in the middle of an upgrade.
+func (f *fake) Level() *level.State { return &level.State{Older: []string{"n7"}} }
 
 func (f *fake) Gate() *fresh.Gate { return nil }
 

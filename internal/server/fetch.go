@@ -47,9 +47,22 @@ type delivery struct {
 
 // ask sends all the reads that can go now.
 func (c *conn) ask() {
-	if c.server.backend.Store() != nil {
-		return
+	if c.server.backend.Store() == nil {
+		c.askAll()
 	}
+}
+
+// fetchFirst has k and the reads right behind it fetched, though the node has a store. It reports that k must wait.
+func (c *conn) fetchFirst(k *call) bool {
+	if len(c.queue) > 0 && k == &c.queue[0] {
+		c.asked = 0
+		c.askAll()
+		c.unstarted = k.fetch != nil || k.refusal != ""
+	}
+	return false
+}
+
+func (c *conn) askAll() {
 	for c.scout(); c.asked < len(c.queue) && c.askFor(&c.queue[c.asked]); {
 		c.asked++
 	}

@@ -61,7 +61,7 @@ func (c *conn) info(args [][]byte) {
 		"atoll_settled", bit(status.Settled), "atoll_host_reads", s.backend.HostReads(),
 		"atoll_keys", stats.Keys, "atoll_tombstones", stats.Tombstones, "atoll_history", stats.History,
 	}, fingerprint...)...)
-	section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=0,avg_ttl=0", stats.Keys))
+	section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", stats.Keys, stats.Timed))
 	c.out.Verbatim(text.String())
 }
 

@@ -8,10 +8,10 @@ import (
 )
 
 var writeCommands = []*command{
-	{name: "set", arity: -3, lastKey: 1, kind: write, ops: setOps, summary: "Sets a key. Options: NX, XX, IFEQ value, GET."},
+	{name: "set", arity: -3, lastKey: 1, kind: write, ops: setOps, summary: "Sets a key. Options: NX, XX, IFEQ value, GET, EX, PX, EXAT, PXAT, KEEPTTL."},
 	{name: "del", arity: -2, lastKey: -1, kind: write, ops: delOps, summary: "Deletes keys."},
 	{name: "mset", arity: -3, kind: write, ops: msetOps, summary: "Sets several keys at once."},
-	{name: "atoll.setif", arity: 4, lastKey: 1, kind: write, ops: ifVersionOps(record.Set), summary: "Sets a key if it is still at a version."},
+	{name: "atoll.setif", arity: -4, lastKey: 1, kind: write, ops: ifVersionOps(record.Set), summary: "Sets a key if it is still at a version. Options: EX, PX, EXAT, PXAT, KEEPTTL."},
 	{name: "atoll.delif", arity: 3, lastKey: 1, kind: write, ops: ifVersionOps(record.Del), summary: "Deletes a key if it is still at a version."},
 	{name: "atoll.restore", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Restore), summary: "Gives a key the value of one of its conflicts, and dismisses that."},
 	{name: "atoll.dismiss", arity: 3, lastKey: 1, kind: write, ops: conflictOps(record.Dismiss), summary: "Takes a conflict off a key's list."},
@@ -25,7 +25,12 @@ var writeCommands = []*command{
 
 func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	op := record.Op{Kind: record.Set, Key: args[1], Value: args[2], Cond: record.Always}
+	var times timeOptions
 	for rest := args[3:]; len(rest) > 0; rest = rest[1:] {
+		if n := times.take(rest, record.Set); n > 0 {
+			rest = rest[n-1:]
+			continue
+		}
 		cond := op.Cond
 		switch option := rest[0]; {
 		case named(option, "get"):
@@ -36,8 +41,6 @@ func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 			cond = record.IfPresent
 		case named(option, "ifeq") && len(rest) > 1 && op.Cond == record.Always:
 			cond, op.Match, rest = record.IfEqual, rest[1], rest[1:]
-		case named(option, "ex", "px", "exat", "pxat", "keepttl"):
-			return nil, errNoExpiry
 		default:
 			return nil, errSyntax
 		}
@@ -46,10 +49,13 @@ func setOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		}
 		op.Cond = cond
 	}
-	return append(ops, op), ""
+	refusal := times.give(&op, "set")
+	return append(ops, op), refusal
 }
 
-var msetOps = pairOps("mset", func(key, value []byte) record.Op { return record.Op{Kind: record.Set, Key: key, Value: value} })
+var msetOps = pairOps("mset", setOp)
+
+func setOp(key, value []byte) record.Op { return record.Op{Kind: record.Set, Key: key, Value: value} }
 
 // pairOps serves a command that takes keys and values in turn.
 func pairOps(name string, opOf func(key, value []byte) record.Op) func([]record.Op, [][]byte) ([]record.Op, string) {
@@ -69,10 +75,12 @@ func pairOps(name string, opOf func(key, value []byte) record.Op) func([]record.
 func ifVersionOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, string) {
 	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		op := record.Op{Kind: kind, Key: args[1], Cond: record.IfVersion, Match: args[2]}
+		var refusal string
 		if kind == record.Set {
 			op.Value = args[3]
+			refusal = takeTimeOptions(&op, args[4:], "atoll.setif")
 		}
-		return append(ops, op), ""
+		return append(ops, op), refusal
 	}
 }
 
@@ -110,7 +118,7 @@ func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {
 		if op := &ops[i]; len(op.Key) > record.MaxKeyBytes {
 			return errKeyTooLarge
-		} else if op.Kind < record.Prune && record.TopicOf(op.Key) != record.NoTopic {
+		} else if (op.Kind < record.Prune || op.Kind.Plain()) && record.TopicOf(op.Key) != record.NoTopic {
 			return "ERR keys that start with the bytes ff 00 fe a7 01 are reserved"
 		}
 	}

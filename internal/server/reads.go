@@ -17,6 +17,7 @@ const errNoHistory = "STALE this node cannot read the key's history from its dis
 type source interface {
 	Get(dst, key []byte) (value []byte, ok bool)
 	GetMany(keys [][]byte, each func(value []byte, ok bool))
+	Deadline(key []byte) (deadline int64, exists bool)
 	Inspect(key []byte) store.Info
 	Query(store.Query) (store.Page, error)
 }
@@ -37,6 +38,8 @@ func (f *fetched) GetMany(_ [][]byte, each func([]byte, bool)) {
 		each(info.Value, info.Exists)
 	}
 }
+
+func (f *fetched) Deadline([]byte) (int64, bool) { return f.infos[0].Deadline, f.infos[0].Exists }
 
 func (f *fetched) Inspect([]byte) store.Info { return f.infos[0] }
 
@@ -65,14 +68,15 @@ func onePage(args [][]byte) store.Part {
 }
 
 // readFrom keeps no hold on the source, so a copy that is given up can be freed.
-func (c *conn) readFrom(s source, k *call) {
-	c.source = s
-	if k.query != nil {
-		c.list(k)
+// It reports false, with no reply, if k is a scan of the node's own copy that has met an overdue key.
+func (c *conn) readFrom(s source, k *call) (ok bool) {
+	if c.source, ok = s, true; k.query != nil {
+		ok = c.list(k)
 	} else {
 		k.cmd.run(c, k.args)
 	}
 	c.source = nil
+	return ok
 }
 
 // answerFromStore replies from the node's own copy, or reports false if k must
@@ -91,12 +95,14 @@ func (c *conn) answerFromStore(k *call) bool {
 		case k.barred(gate, s):
 			c.fail(k, "STALE "+cache.OnItsWay)
 			return true
+		case c.readsOverdue(k, s):
+			return c.fetchFirst(k)
 		case tear != nil:
 			c.readFrom(judged{s, tear}, k)
 		case k.query == nil && k.cmd.history == nil:
 			c.readFrom(s, k)
-		default:
-			c.readFrom(paced{s, c, k.part(), k.arrived + c.server.hold}, k)
+		case !c.readFrom(paced{s, c, k.part(), k.arrived + c.server.hold}, k):
+			return c.fetchFirst(k)
 		}
 		if tear != nil && tear.Torn(b.Seen()) {
 			c.out.Buf = c.out.Buf[:start]
@@ -171,7 +177,7 @@ func (c *conn) inspect(args [][]byte) {
 		c.refuseRead(info.Err)
 		return
 	}
-	c.out.Map(3)
+	c.out.Map(3 + bit(info.Deadline != 0))
 	c.out.Text("value")
 	c.out.Value(info.Value, info.Exists)
 	c.textField("version", info.Version)
@@ -179,6 +185,10 @@ func (c *conn) inspect(args [][]byte) {
 		c.out.Int(int64(info.Count + len(info.Conflicts))) // a fetch may have brought the list instead
 	} else {
 		c.out.Null()
+	}
+	if info.Deadline != 0 {
+		c.out.Text("expires_at_ms")
+		c.writeDeadline(info.Deadline, atMilli)
 	}
 }
 
@@ -220,18 +230,28 @@ func (c *conn) dump(args [][]byte) {
 	}
 }
 
-// dumpPage gives the first three parts of a reply.
-func (c *conn) dumpPage(key []byte, parts int) (info store.Info, ok bool) {
-	if info, ok = c.history(key); ok {
-		c.out.Array(parts)
-		c.out.Value(info.Value, info.Exists)
-		if c.listConflicts(info); info.More {
-			c.out.Text(info.Conflicts[0].Version)
-		} else {
-			c.out.Null()
-		}
+// dumpPage gives so many parts, or all five for a value with a deadline.
+func (c *conn) dumpPage(key []byte, parts int) {
+	info, ok := c.history(key)
+	if !ok {
+		return
 	}
-	return info, ok
+	if info.Deadline != 0 {
+		parts = 5
+	}
+	c.out.Array(parts)
+	c.out.Value(info.Value, info.Exists)
+	if c.listConflicts(info); info.More {
+		c.out.Text(info.Conflicts[0].Version)
+	} else {
+		c.out.Null()
+	}
+	if parts > 3 {
+		c.out.Int(int64(bit(info.Partial)))
+	}
+	if parts > 4 {
+		c.writeDeadline(info.Deadline, atMilli)
+	}
 }
 
 func (c *conn) listConflicts(info store.Info) {

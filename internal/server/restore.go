@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"atoll/internal/record"
@@ -19,6 +20,9 @@ var restoreCommands = []*command{
 	{name: "atoll.restoreloser", arity: 3, lastKey: 1, kind: write, ops: restoreLoserOps, summary: "Restores a conflict, unless that would undo the restore of another."},
 	{name: "atoll.replace", arity: -3, kind: write, ops: replaceOps, summary: "Sets several keys, and keeps the values that it replaces as conflicts."},
 	{name: "atoll.fill", arity: -3, kind: write, ops: fillOps, summary: "Sets those of several keys that have no value, and counts them."},
+	{name: "atoll.setuntil", arity: -4, kind: write, ops: untilOps("atoll.setuntil", setOp), summary: "Is MSET with a Unix time in milliseconds after each value, at which it expires."},
+	{name: "atoll.replaceuntil", arity: -4, kind: write, ops: untilOps("atoll.replaceuntil", record.ReplaceOp), summary: "Is ATOLL.REPLACE with such times."},
+	{name: "atoll.filluntil", arity: -4, kind: write, ops: untilOps("atoll.filluntil", fillOp), summary: "Is ATOLL.FILL with such times."},
 	{name: "atoll.addconflict", arity: -5, lastKey: 1, kind: write, ops: adoptOps, summary: "Puts an entry from ATOLL.CONFLICTS back in a key's history."},
 }
 
@@ -32,8 +36,30 @@ func restoreLoserOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 
 var (
 	replaceOps = pairOps("atoll.replace", record.ReplaceOp)
-	fillOps    = pairOps("atoll.fill", func(key, value []byte) record.Op { return record.Op{Kind: record.Fill, Key: key, Value: value} })
+	fillOps    = pairOps("atoll.fill", fillOp)
 )
+
+func fillOp(key, value []byte) record.Op { return record.Op{Kind: record.Fill, Key: key, Value: value} }
+
+// untilOps serves a command that takes keys, values and deadlines in turn.
+func untilOps(name string, opOf func(key, value []byte) record.Op) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		if len(args)%3 != 1 {
+			return nil, arityError(name)
+		}
+		for three := range slices.Chunk(args[1:], 3) {
+			op := opOf(three[0], three[1])
+			if op.Several = len(args) > 4; op.Kind == record.Restore { // which has no room for a time
+				ops, op = append(ops, op), record.Op{Kind: record.Expire, Key: op.Key}
+			}
+			if refusal := atMilli.give(&op, three[2], 1, name); refusal != "" {
+				return nil, refusal
+			}
+			ops = append(ops, op)
+		}
+		return ops, ""
+	}
+}
 
 // adoptOps reads: key version time node [value].
 func adoptOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

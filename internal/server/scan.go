@@ -108,17 +108,20 @@ func scanOptions(q *store.Query, options [][]byte) (refusal string) {
 	return ""
 }
 
-// list answers a listing from c.source.
-func (c *conn) list(k *call) {
+// list answers a listing from c.source, with the result of readFrom.
+func (c *conn) list(k *call) bool {
 	page, err := c.source.Query(*k.query)
 	switch {
 	case err != nil:
 		c.refuseRead(err)
+	case k.fetch == nil && len(page.Overdue(k.query.Listing, c.deadlineNow())) > 0:
+		return false
 	case k.query.Listing == store.Count:
 		c.out.Int(int64(page.Count))
 	default:
 		c.answerScan(page, k.cmd.name != "scan", bytes.HasPrefix(k.args[1], portableMark))
 	}
+	return true
 }
 
 func (c *conn) answerScan(page store.Page, withDeleted, portable bool) {
@@ -128,7 +131,7 @@ func (c *conn) answerScan(page store.Page, withDeleted, portable bool) {
 	} else if page.More {
 		cursor = strconv.FormatUint(c.server.cursors.give(string(page.Next)), 10)
 	}
-	found := slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return !withDeleted && e.Event == record.WasDeleted })
+	found := slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return !withDeleted && e.Event.Removes() })
 	c.out.Array(2)
 	c.out.Text(cursor)
 	c.out.Array(len(found))

@@ -20,6 +20,7 @@ import (
 	"atoll/internal/fresh"
 	"atoll/internal/frontier"
 	"atoll/internal/guard"
+	"atoll/internal/level"
 	"atoll/internal/meter"
 	"atoll/internal/order"
 	"atoll/internal/phrase"
@@ -36,6 +37,8 @@ type Backend interface {
 	Now() time.Duration
 	// MeshTime is now on the mesh clock, or 0 until the node has met a host.
 	MeshTime(now time.Duration) int64
+	// Times is now as a deadline has it and by the wall clock, in milliseconds, and whether no host has yet set the first.
+	Times(now time.Duration) (deadline, unix int64, guessed bool)
 	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
 	Write(r *order.Request)
 	// GiveUp says that the app of an earlier Write has been told UNCERTAIN, whatever its outcome.
@@ -62,6 +65,7 @@ type Backend interface {
 	// Both can shrink. Seen covers an answer from when its Done is called.
 	Held() frontier.Frontier
 	Seen() frontier.Frontier
+	Level() *level.State
 	Status() status.Summary
 	HostReads() uint64
 	WriterName(record.Writer) string

@@ -44,9 +44,7 @@ func (c *conn) dropSnapshot(args [][]byte) {
 func (c *conn) dumpAt(args [][]byte) {
 	if len(args) > 4 {
 		c.out.Error(arityError("atoll.dumpat"))
-	} else if info, ok := c.dumpPage(args[1], 4); ok && info.Partial {
-		c.out.Int(1)
-	} else if ok {
-		c.out.Int(0)
+	} else {
+		c.dumpPage(args[1], 4)
 	}
 }

@@ -29,7 +29,8 @@ const (
 )
 
 var (
-	eventNames = [...]string{record.WasSet: "set", record.WasDeleted: "del", record.WasIncremented: "incrby"}
+	eventNames = [...]string{record.WasSet: "set", record.WasDeleted: "del", record.WasIncremented: "incrby",
+		record.WasExpired: "expired", record.WasTimed: "expire", record.WasPersisted: "persist"}
 
 	errSubscriptions = fmt.Sprintf("ERR too many subscriptions: the limits are %d for a connection and %d MiB for a node", maxSubscriptions, maxSubscribedBytes>>20)
 )

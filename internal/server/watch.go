@@ -107,7 +107,7 @@ func (c *conn) sendValue(u *watch.Update) {
 		c.out.Push(4)
 		c.out.Text("value")
 		c.out.Bulk(u.Key)
-		c.out.Value(u.Value, u.Event != record.WasDeleted)
+		c.out.Value(u.Value, !u.Event.Removes())
 		c.out.Text(u.Version)
 		c.see(c.server.backend.Seen())
 	case watch.Synced:

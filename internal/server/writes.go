@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,7 +17,6 @@ const (
 	errSyntax     = "ERR syntax error"
 	errNotInteger = "ERR value is not an integer or out of range"
 	mayOrMayNot   = " the write may or may not take effect"
-	errNoExpiry   = "ERR keys do not expire in Atoll: EX, PX, EXAT, PXAT and KEEPTTL are not supported"
 )
 
 // requestOldBytes keeps one command's keys from making a request too large for the others, or slow.
@@ -42,7 +42,7 @@ type flight struct {
 func (c *conn) start(k *call) bool {
 	ops, refusal := k.cmd.ops(c.oneOp[:0], k.args)
 	if refusal == "" {
-		refusal = checkKeys(ops)
+		refusal = cmp.Or(checkKeys(ops), c.checkLevel(ops))
 	}
 	deadline := k.arrived + c.server.hold
 	switch {
@@ -59,6 +59,7 @@ func (c *conn) start(k *call) bool {
 	case c.server.writeBytes.Load() > maxWriteBytes:
 		k.refusal = "TRYAGAIN this node has too many writes in flight"
 	default:
+		c.fromUnix(ops)
 		c.board(k, ops)
 	}
 	return true
@@ -179,10 +180,11 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 		c.refuse(k, "TRYAGAIN the host cannot read the key's history from its disk")
 	case result.Status == record.Outdated:
 		c.out.Null()
-	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss, op.Kind == record.Adopt, op.Kind == record.Fill:
+	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss, op.Kind == record.Adopt, op.Kind == record.Fill,
+		op.Kind == record.Expire && !op.WantOld:
 		var applied int64
-		for _, r := range results {
-			if r.Status == record.Applied {
+		for i, r := range results {
+			if r.Status == record.Applied && ops[i].Kind == op.Kind {
 				applied++
 			}
 		}

@@ -50,6 +50,9 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func()) (*World, chec
 	if err != nil {
 		return nil, check.Result{}, err
 	}
+	if more != nil && seed%2 == 1 {
+		w.startLogins()
+	}
 	s := storm{World: w}
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
@@ -67,6 +70,7 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func()) (*World, chec
 		pick(r, kinds...)()
 	}
 	s.over = true
+	w.stopLogins()
 	w.Run(s.busyUntil - w.now)
 	w.Mend()
 	w.Run(7 * time.Second) // long enough to see that writes come back

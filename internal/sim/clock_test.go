@@ -308,6 +308,7 @@ func TestAMeshThatWasStoredForMonthsTakesTheTimeThatItsWallClocksAgreeOn(t *test
 		b.switchOff("b")
 		b.switchOn("a", 200*day)
 		b.switchOn("b", 200*day)
+		b.save("a-1", lasting(plainSet("k", "v"), 7*time.Hour))
 		for _, m := range b.machines { // boot clocks count a sleep
 			b.Do("{do: pause, node: " + m.ID + ", for: 6h}")
 		}
@@ -318,6 +319,12 @@ func TestAMeshThatWasStoredForMonthsTakesTheTimeThatItsWallClocksAgreeOn(t *test
 		b.Run(time.Minute + 5*time.Second)
 		if warning := b.clockWarning("b-1"); warning != "" {
 			b.t.Error(warning)
+		}
+		b.Kill(b.Machine("b-1"), false)
+		b.Start(b.Machine("b-1"), scenario.DiskKept)
+		b.awaitValues("k", "v")
+		if left := b.lifeLeft("b-1", "k"); left < 59*time.Minute || left > time.Hour {
+			b.t.Errorf("after the correction a key has %v left, of an hour", left)
 		}
 	})
 }

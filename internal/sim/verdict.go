@@ -66,7 +66,7 @@ func (w *World) Finish() (check.Result, error) {
 	// A tail may surface just after the nodes first agree, so they must agree for a while.
 	since := w.now
 	agreed := func() bool {
-		if !w.identical() {
+		if !w.identical() || w.expiring() {
 			since = w.now
 		}
 		return w.now-since >= time.Second
@@ -84,6 +84,9 @@ func (w *World) Finish() (check.Result, error) {
 		if m.Running() {
 			w.record.Dumps = append(w.record.Dumps, w.dump(m, since))
 		}
+	}
+	if i := slices.IndexFunc(w.machines, func(m *Machine) bool { return m.Running() && m.Node.Store() != nil }); i >= 0 {
+		w.judgeLogins(w.machines[i].Node.Store())
 	}
 	w.record.Limits = w.limits()
 	result := w.judge()

@@ -77,6 +77,7 @@ type World struct {
 	breaks
 	logWatch
 	capacity
+	logins    logins
 	untouched map[string]bool // see checkGate
 	record    check.Run
 	detours   []time.Duration // see noteDetour

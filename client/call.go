@@ -35,9 +35,10 @@ var kinds = map[string]kind{}
 
 func init() {
 	for kind, names := range map[kind]string{
-		read: "GET MGET EXISTS SCAN DBSIZE PING ECHO INFO COMMAND CONFIG " +
+		read: "GET MGET EXISTS TTL PTTL EXPIRETIME PEXPIRETIME SCAN DBSIZE PING ECHO INFO COMMAND CONFIG " +
 			"ATOLL.GET ATOLL.PEEK ATOLL.CONFLICTS ATOLL.CONFLICTED ATOLL.WRITTEN ATOLL.DUMP ATOLL.SNAPSHOT ATOLL.DUMPAT ATOLL.RELEASE ATOLL.STATUS ATOLL.OUTCOME ATOLL.MESH ATOLL.FORGET",
-		write: "SET MSET DEL INCR DECR INCRBY DECRBY ATOLL.SETIF ATOLL.DELIF ATOLL.RESTORE ATOLL.RESTOREIF ATOLL.RESTORELOSER ATOLL.REPLACE ATOLL.DISMISS ATOLL.ONCE",
+		write: "SET MSET DEL INCR DECR INCRBY DECRBY ATOLL.SETIF ATOLL.DELIF ATOLL.RESTORE ATOLL.RESTOREIF ATOLL.RESTORELOSER ATOLL.REPLACE ATOLL.DISMISS ATOLL.ONCE " +
+			"SETEX PSETEX GETEX EXPIRE PEXPIRE EXPIREAT PEXPIREAT PERSIST ATOLL.SETUNTIL ATOLL.REPLACEUNTIL",
 		forbidden: "HELLO AUTH RESET QUIT MULTI SUBSCRIBE PSUBSCRIBE UNSUBSCRIBE PUNSUBSCRIBE " +
 			"ATOLL.WATCH ATOLL.UNWATCH ATOLL.SESSION ATOLL.RECEIPT",
 	} {
@@ -86,7 +87,7 @@ func newCall(command []any, reply *Reply) (*call, error) {
 	if name = strings.ToUpper(name); name == "" {
 		return nil, fmt.Errorf("%w: a command starts with its name, as a string", ErrRejected)
 	}
-	k := &call{command: command, kind: kinds[name], reply: reply, plain: name == "MSET" || name == "SET" && len(command) == 3}
+	k := &call{command: command, kind: kinds[name], reply: reply, plain: isPlain(name, command)}
 	if k.kind == forbidden {
 		return nil, fmt.Errorf("%w: %s needs a connection of its own", ErrRejected, name)
 	}
@@ -106,6 +107,13 @@ func newCall(command []any, reply *Reply) (*call, error) {
 		k.command, k.id, k.once, k.ownID = command[2:], fmt.Sprint(withStrings(command[1])), true, true
 	}
 	return k, nil
+}
+
+func isPlain(name string, command []any) bool {
+	if name == "SET" {
+		return len(command) == 3 || len(command) == 5 && (command[3] == "PX" || command[3] == "EX")
+	}
+	return name == "MSET" || name == "SETEX" || name == "PSETEX" || name == "ATOLL.SETUNTIL"
 }
 
 // next is the command for this attempt.

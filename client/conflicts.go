@@ -54,6 +54,9 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 			slices.Reverse(lists)
 			d.Value, d.Exists = parts[0].(string)
 			d.Conflicts, d.Partial = slices.Concat(lists...), len(parts) > 3 && parts[3] == int64(1)
+			if len(parts) > 4 {
+				d.ExpiresAt = deadlineOf(parts[4])
+			}
 			return d, nil
 		}
 		page = c.DoMany(ctx, append(slices.Clip(command), parts[2]))[0]
@@ -80,6 +83,7 @@ func (c *Client) ConflictsMany(ctx context.Context, keys ...string) ([][]Conflic
 type Dump struct {
 	Key, Value string
 	Exists     bool
+	ExpiresAt  time.Time // as in an [Entry]
 	Conflicts  []Conflict
 	// Partial is set by [Client.DumpManyAt] if the value rests on a write of several keys, such as
 	// an MSET, that the snapshot may have only in part. A split or a merge can keep the rest away.

@@ -86,7 +86,7 @@ func TestBadOptionsAndCommandsAreRejected(t *testing.T) {
 		}
 	}
 	onEachRole(t, func(t *testing.T, c *client.Client, p string) {
-		for _, command := range [][]any{{}, {7}, {"subscribe", "x"}, {"MULTI"}, {"NOSUCH"}, {"SET", p}, {"SET", p, "v", "EX", 1},
+		for _, command := range [][]any{{}, {7}, {"subscribe", "x"}, {"MULTI"}, {"NOSUCH"}, {"SET", p}, {"SET", p, "v", "EX", 0},
 			{"SET", p, nil}, {"SET", p, struct{}{}}} {
 			failsWith(t, client.ErrRejected, errOf(c.Do(t.Context(), command...)))
 		}

@@ -40,15 +40,17 @@ func (c *Client) MGet(ctx context.Context, keys ...string) (map[string]string, e
 type Entry struct {
 	Value     string
 	Exists    bool
-	Version   string // sorts in the order in which the key may move
-	Conflicts int    // values that lost a merge, or -1 if no node in reach has the history; see [Client.Conflicts]
+	Version   string    // sorts in the order in which the key may move
+	Conflicts int       // values that lost a merge, or -1 if no node in reach has the history; see [Client.Conflicts]
+	ExpiresAt time.Time // by the node's wall clock; zero if the value has no deadline
 }
 
 // Inspect returns a key's value with its version. A missing key is no error.
 func (c *Client) Inspect(ctx context.Context, key string) (Entry, error) {
 	f, err := asFields(c.Do(ctx, "ATOLL.GET", key))
 	value, exists := field[string](f, "value")
-	e := Entry{value, exists, f.text("version"), f.number("conflicts")}
+	deadline, _ := field[any](f, "expires_at_ms")
+	e := Entry{value, exists, f.text("version"), f.number("conflicts"), deadlineOf(deadline)}
 	if _, known := field[int64](f, "conflicts"); !known && err == nil {
 		e.Conflicts = -1
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,7 @@ func newGetCommand() *cobra.Command {
 	}
 	// These two give output for programs; that gain was not measured. Off, since people read the default. Give one in a
 	// script. No journal entry covers them.
-	asJSON := cmd.Flags().Bool("json", false, "print the value, its version and the number of conflicts as JSON")
+	asJSON := cmd.Flags().Bool("json", false, "print the value, its version, any deadline and the number of conflicts as JSON")
 	raw := cmd.Flags().Bool("raw", false, "print the value's bytes and nothing else")
 	// Gets an answer from a node that refuses reads; that gain was not measured. Off, since the value may be of any age.
 	// Give it when an old value is better than none. No journal entry covers it.
@@ -47,7 +48,8 @@ func newGetCommand() *cobra.Command {
 				Exists    bool   `json:"exists"`
 				Version   string `json:"version"`
 				Conflicts int    `json:"conflicts"`
-			}{sheet.PairOf(args[0], entry.Value, entry.Exists), entry.Exists, entry.Version, entry.Conflicts})
+				ExpiresAt string `json:"expires_at,omitempty"`
+			}{sheet.PairOf(args[0], entry.Value, entry.Exists), entry.Exists, entry.Version, entry.Conflicts, sheet.DeadlineText(entry.ExpiresAt)})
 		case !entry.Exists:
 			return fmt.Errorf("no such key: %s", console.Text(args[0]))
 		case *raw:
@@ -85,24 +87,29 @@ func newSetCommand() *cobra.Command {
 	// journal/versions-and-restores.md covers versions.
 	ifAbsent := cmd.Flags().Bool("if-absent", false, "fail if the key has a value")
 	ifVersion := cmd.Flags().String("if-version", "", "fail unless the key still has this `version`, from \"atoll get --json\"")
+	ttl := cmd.Flags().Duration("ttl", 0, "have the value expire after this `time`, such as 90s or 12h")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-version")
 	cmd.ValidArgsFunction = clientCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		value, err := valueToSet(cmd, args[1:], *file)
-		saved := true
-		switch {
-		case err != nil:
-		case *ifAbsent:
-			saved, err = c.SetIfAbsent(ctx, args[0], value)
-		case cmd.Flags().Changed("if-version"):
-			saved, err = c.SetIfVersion(ctx, args[0], *ifVersion, value)
-		default:
-			err = c.Set(ctx, args[0], value)
-		}
-		if err == nil && !saved {
-			err = errors.New("not saved: the condition does not hold")
-		}
 		if err != nil {
 			return err
+		}
+		command := []any{"SET", args[0], value}
+		if *ifAbsent {
+			command = append(command, "NX")
+		} else if cmd.Flags().Changed("if-version") {
+			command = []any{"ATOLL.SETIF", args[0], *ifVersion, value}
+		}
+		if cmd.Flags().Changed("ttl") {
+			if *ttl < time.Millisecond {
+				return errors.New("--ttl must be 1ms or more")
+			}
+			command = append(command, "PX", ttl.Milliseconds())
+		}
+		if reply, err := c.Do(ctx, command...); err != nil {
+			return err
+		} else if reply == nil {
+			return errors.New("not saved: the condition does not hold")
 		}
 		return printLine(cmd, "OK")
 	}).completeKeys(1)

@@ -4,6 +4,7 @@
 //	file   = "atoll backup " version "\n", then zstd of: record… end
 //	record = length[4] and one of
 //	         'v' key value
+//	         't' key deadline value, since version 2
 //	         'c' key version time node exists value
 //	end    = a length of 0, then the SHA-256 of all before it in the stream
 package backup
@@ -28,10 +29,11 @@ import (
 )
 
 const (
-	magic   = "atoll backup "
-	version = 1
+	magic                  = "atoll backup "
+	version, oldestVersion = 2, 1
 
 	kindValue    = 'v'
+	kindTimed    = 't'
 	kindConflict = 'c'
 
 	maxRecordBytes = 1 << 17
@@ -44,6 +46,7 @@ var ErrDamaged = errors.New("the backup is damaged or cut short")
 // A Record is a key's value, or one entry of its conflict history.
 type Record struct {
 	Key, Value string
+	ExpiresAt  time.Time        // of the value, if it has a deadline
 	Conflict   *client.Conflict // if set, Value is unused
 }
 
@@ -71,6 +74,9 @@ func (w *Writer) Write(r Record) error {
 	if c := r.Conflict; c != nil {
 		b[4], value = kindConflict, c.Value
 		b = wire.AppendBool(wire.AppendBytes(wire.AppendInt(wire.AppendBytes(b, c.Version), c.Time.UnixMilli()), c.Node), c.Exists)
+	} else if !r.ExpiresAt.IsZero() {
+		b[4] = kindTimed
+		b = wire.AppendInt(b, r.ExpiresAt.UnixMilli())
 	}
 	w.buf = wire.AppendBytes(b, value)
 	binary.LittleEndian.PutUint32(w.buf, uint32(len(w.buf)-4))
@@ -134,8 +140,8 @@ func readVersion(in *bufio.Reader) error {
 		return errors.New(`this is not a file from "atoll backup"; for CSV or JSON Lines, use "atoll import"`)
 	case err != nil:
 		return ErrDamaged
-	case got != version:
-		return fmt.Errorf("the backup has format version %d, and this program reads version %d", got, version)
+	case got < oldestVersion || got > version:
+		return fmt.Errorf("the backup has format version %d, and this program reads %d to %d", got, oldestVersion, version)
 	}
 	return nil
 }
@@ -159,6 +165,8 @@ func parseRecord(body []byte) (Record, error) {
 	switch kind {
 	case kindValue:
 		record.Value = r.Text()
+	case kindTimed:
+		record.ExpiresAt, record.Value = time.UnixMilli(r.Int()).UTC(), r.Text()
 	case kindConflict:
 		record.Conflict = &client.Conflict{Version: r.Text(), Time: time.UnixMilli(r.Int()).UTC(), Node: r.Text(), Exists: r.Bool(), Value: r.Text()}
 	default:

@@ -67,7 +67,7 @@ func TestDamageNeverChangesARecordUnnoticed(t *testing.T) {
 		}
 	}
 	for want, other := range map[string][]byte{
-		"format version 2": bytes.Replace(file, []byte("1\n"), []byte("2\n"), 1),
+		"format version 3": bytes.Replace(file, []byte("2\n"), []byte("3\n"), 1),
 		"checksum":         slices.Concat(file, file),
 		"atoll import":     []byte("key,value\n"),
 	} {

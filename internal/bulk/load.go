@@ -68,18 +68,40 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		return nil
 	}
 	// Values go first: a conflict of a key that was never written marks it as deleted.
-	if err = inOrder(ctx, s.batches(false, opts.PerSecond, window), write, count); err == nil && s.Conflicts > 0 {
-		err = inOrder(ctx, s.batches(true, opts.PerSecond, window), write, count)
+	for kind, some := range []bool{plainValues: true, timedValues: s.timed, conflicts: s.Conflicts > 0} {
+		if some && err == nil {
+			err = inOrder(ctx, s.batches(kind, opts.PerSecond, window), write, count)
+		}
 	}
 	return total, err
 }
 
-// batches cuts the spool's values, or its conflicts, into batches.
-func (s *Spool) batches(conflicts bool, perSecond int, window *window) func(context.Context, func([]backup.Record) error) error {
+// The kinds of record. A batch has only one.
+const (
+	plainValues = iota
+	timedValues
+	conflicts
+)
+
+func kindOf(r backup.Record) int {
+	switch {
+	case r.Conflict != nil:
+		return conflicts
+	case r.ExpiresAt.IsZero():
+		return plainValues
+	}
+	return timedValues
+}
+
+// batches cuts the spool's records of one kind into batches.
+func (s *Spool) batches(kind int, perSecond int, window *window) func(context.Context, func([]backup.Record) error) error {
 	return func(ctx context.Context, submit func([]backup.Record) error) error {
 		var batch []backup.Record
 		var size int
 		most, due := batchRecords, time.Now()
+		if kind == timedValues { // each takes three of a command's arguments
+			most = batchRecords * 2 / 3
+		}
 		if perSecond > 0 {
 			most = min(most, max(1, perSecond/10))
 		}
@@ -99,7 +121,7 @@ func (s *Spool) batches(conflicts bool, perSecond int, window *window) func(cont
 			return submit(full)
 		}
 		err := s.read(func(r backup.Record) error {
-			if (r.Conflict != nil) != conflicts {
+			if kindOf(r) != kind {
 				return nil
 			}
 			if batch, size = append(batch, r), size+sizeOf(r); len(batch) < most && size < window.batchBytes() {
@@ -124,10 +146,19 @@ func sizeOf(records ...backup.Record) (size int) {
 	return size
 }
 
+// timedCommands stand in for those that take no deadlines.
+var timedCommands = map[string]string{"MSET": "ATOLL.SETUNTIL", "ATOLL.REPLACE": "ATOLL.REPLACEUNTIL", "ATOLL.FILL": "ATOLL.FILLUNTIL"}
+
 func withPairs(name string, batch []backup.Record) []any {
-	command := append(make([]any, 0, 1+2*len(batch)), name)
+	timed := kindOf(batch[0]) == timedValues
+	if timed {
+		name = timedCommands[name]
+	}
+	command := append(make([]any, 0, 1+3*len(batch)), name)
 	for _, r := range batch {
-		command = append(command, r.Key, r.Value)
+		if command = append(command, r.Key, r.Value); timed {
+			command = append(command, r.ExpiresAt.UnixMilli())
+		}
 	}
 	return command
 }

@@ -23,7 +23,7 @@ type Saved struct {
 }
 
 // save gives write the values of the keys with the prefix, and perhaps their conflicts.
-func save(ctx context.Context, c *client.Client, prefix string, conflicts bool, progress func(records int), write func(backup.Record) error) (n Saved, err error) {
+func save(ctx context.Context, c *client.Client, prefix string, withConflicts bool, progress func(records int), write func(backup.Record) error) (n Saved, err error) {
 	write = n.counting(progress, write)
 	err = atOneMoment(ctx, c, prefix, func(d client.Dump) (err error) {
 		if d.Partial {
@@ -32,9 +32,9 @@ func save(ctx context.Context, c *client.Client, prefix string, conflicts bool, 
 			}
 		}
 		if d.Exists {
-			err = write(backup.Record{Key: d.Key, Value: d.Value})
+			err = write(backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt})
 		}
-		for i := 0; conflicts && i < len(d.Conflicts) && err == nil; i++ {
+		for i := 0; withConflicts && i < len(d.Conflicts) && err == nil; i++ {
 			err = write(backup.Record{Key: d.Key, Conflict: &d.Conflicts[i]})
 		}
 		return err
@@ -84,7 +84,7 @@ func WriteWhole(out io.Writer, fill func(io.Writer) error) error {
 
 // Export writes the values of the keys with the prefix, all as they were at one moment.
 func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer, progress func(records int)) (n Saved, err error) {
-	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error { return w.Write(r.Key, r.Value) }); err != nil {
+	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error { return w.Write(r.Key, r.Value, r.ExpiresAt) }); err != nil {
 		return n, err
 	}
 	return n, w.Flush()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,7 +21,9 @@ import (
 // checked, even if the file is a pipe or changes meanwhile.
 type Spool struct {
 	Counts
-	file *os.File
+	Expired int64 // keys that are left out, since their deadlines have passed
+	timed   bool  // some value has a deadline
+	file    *os.File
 }
 
 // scratchFile has no name, so it goes with the process.
@@ -44,7 +47,12 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	w, err := backup.NewWriter(file)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
+			if !r.ExpiresAt.IsZero() && time.Until(r.ExpiresAt) <= 0 {
+				s.Expired++
+				return nil
+			}
 			s.add(r)
+			s.timed = s.timed || !r.ExpiresAt.IsZero()
 			return w.Write(r)
 		})
 	}
@@ -100,7 +108,7 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 				empty.count(row, row.Value == "")
 				padded.count(row, strings.Trim(row.Value, " \u00a0") != row.Value)
 				formatted.count(row, isFormattedInteger(row.Value))
-				return add(backup.Record{Key: row.Key, Value: row.Value})
+				return add(backup.Record{Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt})
 			}
 			return nil
 		})
@@ -157,7 +165,7 @@ type sighting struct {
 
 // judge gives a row its problem, if it has one, and reports whether it repeats an earlier row.
 func (s sightings) judge(row *sheet.Row) (repeat bool) {
-	key, value := xxh3.HashString128(row.Key), xxh3.HashString(row.Value)
+	key, value := xxh3.HashString128(row.Key), xxh3.HashStringSeed(row.Value, uint64(row.ExpiresAt.UnixMilli()))
 	switch first, seen := s[key]; {
 	case row.Problem != "":
 	case len(row.Key) > record.MaxKeyBytes:

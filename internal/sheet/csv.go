@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -84,7 +85,9 @@ func newCSVWriter(out io.Writer) csvWriter {
 	return w
 }
 
-func (w csvWriter) Write(key, value string) error { return w.out.Write(escape(key, value)) }
+func (w csvWriter) Write(key, value string, expiresAt time.Time) error {
+	return w.out.Write(escape(key, value, expiresAt))
+}
 
 func (w csvWriter) Flush() error {
 	w.out.Flush()

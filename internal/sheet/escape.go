@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -18,6 +19,8 @@ const (
 	apostrophe  = "apostrophe" // a leading one is no part of the cell
 	base64Key   = "base64-key"
 	base64Value = "base64-value"
+	// A deadline has no column, since a sheet of supplies may well have one for when they expire.
+	expiresMark = "expires:"
 )
 
 var (
@@ -29,7 +32,7 @@ var (
 )
 
 // escape returns the cells of a row.
-func escape(key, value string) []string {
+func escape(key, value string, expiresAt time.Time) []string {
 	cells := []string{key, value, ""}
 	var marks []string
 	if needsBase64(key) || strings.TrimSpace(key) != key {
@@ -47,6 +50,9 @@ func escape(key, value string) []string {
 	}
 	if guardKey || guardValue {
 		marks = append(marks, apostrophe)
+	}
+	if !expiresAt.IsZero() {
+		marks = append(marks, expiresMark+DeadlineText(expiresAt))
 	}
 	cells[2] = strings.Join(marks, " ")
 	return cells
@@ -80,6 +86,10 @@ func (row *Row) unescape(marks string) {
 		row.Key, row.Value = strings.TrimPrefix(row.Key, "'"), strings.TrimPrefix(row.Value, "'")
 	}
 	for mark := range strings.FieldsSeq(marks) {
+		if deadline, ok := strings.CutPrefix(mark, expiresMark); ok {
+			row.takeDeadline(strings.ToUpper(deadline))
+			continue
+		}
 		switch mark {
 		case apostrophe:
 		case base64Key:

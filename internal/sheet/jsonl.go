@@ -10,10 +10,11 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
-const base64Suffix = "_base64"
+const base64Suffix, expiresField = "_base64", "atoll_expires"
 
 func readJSONL(text io.Reader, opts Options, each func(Row) error) error {
 	lines := bufio.NewScanner(text)
@@ -79,6 +80,11 @@ func (r *objectReader) row(data []byte) (row Row) {
 	r.fields = fieldsOf(data)
 	r.take(&row, &row.Key, r.opts.KeyColumn)
 	r.take(&row, &row.Value, r.opts.ValueColumn)
+	if slices.ContainsFunc(r.fields, func(f field) bool { return sameName(f.name, expiresField) }) {
+		var deadline string
+		r.take(&row, &deadline, expiresField)
+		row.takeDeadline(deadline)
+	}
 	for _, f := range r.fields {
 		if !r.noted[f.name] && len(r.noted) < mostNoted && row.Problem == "" {
 			r.noted[f.name] = true
@@ -143,4 +149,9 @@ func newJSONLWriter(out io.Writer) jsonlWriter {
 	return jsonlWriter{buffer, lines}
 }
 
-func (w jsonlWriter) Write(key, value string) error { return w.lines.Encode(PairOf(key, value, true)) }
+func (w jsonlWriter) Write(key, value string, expiresAt time.Time) error {
+	return w.lines.Encode(struct {
+		Pair
+		Expires string `json:"atoll_expires,omitempty"`
+	}{PairOf(key, value, true), DeadlineText(expiresAt)})
+}

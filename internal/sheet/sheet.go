@@ -12,6 +12,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -52,7 +53,8 @@ func FormatToWrite(name, path string) (Format, error) {
 type Row struct {
 	Line       int
 	Key, Value string
-	Problem    string // if set, why the row is bad
+	ExpiresAt  time.Time // zero for no deadline
+	Problem    string    // if set, why the row is bad
 }
 
 // Options say how to read a file.
@@ -131,7 +133,7 @@ func refusingUndecoded(each func(Row) error) func(Row) error {
 
 // A Writer writes the rows of a file.
 type Writer interface {
-	Write(key, value string) error
+	Write(key, value string, expiresAt time.Time) error
 	Flush() error
 }
 

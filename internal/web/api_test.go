@@ -94,7 +94,7 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	c.expect(204, "", "PUT"+key, largest)
 	c.expect(413, "the limit is 65536", "PUT"+key, largest+"v")
 	for _, bad := range [][]string{
-		{"unknown parameter", "PUT" + key + "?ttl=5", "x"},
+		{"unknown parameter", "PUT" + key + "?expires=5", "x"},
 		{"malformed", "PUT" + key + "?key=%zz", "x"},
 		{"give one key", "PUT" + key + "?key=b", "x"},
 		{"give one key", "DELETE /v1/keys/", ""},

@@ -13,6 +13,7 @@ import (
 type entry struct {
 	sheet.Pair
 	Version   string `json:"version,omitempty"`
+	ExpiresAt string `json:"expires_at,omitempty"`
 	Conflicts *int   `json:"conflicts,omitempty"`
 	AgeMS     *int64 `json:"age_ms,omitempty"`
 }
@@ -48,7 +49,7 @@ func getKey(s *session, key string) error {
 		s.giveToken()
 		return replyRaw(s.w, "application/octet-stream", e.Value)
 	}
-	reply := entry{Pair: sheet.PairOf(key, e.Value, true), Version: e.Version}
+	reply := entry{Pair: sheet.PairOf(key, e.Value, true), Version: e.Version, ExpiresAt: sheet.DeadlineText(e.ExpiresAt)}
 	if e.Conflicts >= 0 {
 		reply.Conflicts = &e.Conflicts
 	}
@@ -73,18 +74,34 @@ func putKey(s *session, key string) error {
 	if err != nil {
 		return err
 	}
+	ttl, err := ttlOf(s.r, "keep", "KEEPTTL")
+	if err != nil {
+		return err
+	}
 	value, err := bodyOf(s.w, s.r)
+	command := []any{"SET", key, value}
 	switch {
 	case err != nil:
 		return err
 	case when.version != "":
-		return s.apply(errCondition, "ATOLL.SETIF", key, when.version, value)
+		command = []any{"ATOLL.SETIF", key, when.version, value}
 	case when.absent:
-		return s.apply(errCondition, "SET", key, value, "NX")
+		command = append(command, "NX")
 	case when.present:
-		return s.apply(errCondition, "SET", key, value, "XX")
+		command = append(command, "XX")
 	}
-	return s.apply(nil, "SET", key, value)
+	return s.apply(errCondition, append(command, ttl...)...)
+}
+
+// retimeKey sends GETEX, whose reply tells a missing key from one that had no deadline.
+func retimeKey(s *session, key string) error {
+	ttl, err := ttlOf(s.r, "none", "PERSIST")
+	if err = cmp.Or(err, unconditional(s.r)); err != nil {
+		return err
+	} else if ttl == nil {
+		return invalid("give ?ttl=SECONDS or ?ttl=none; to set a value, use PUT")
+	}
+	return s.apply(errNoKey, append([]any{"GETEX", key}, ttl...)...)
 }
 
 func deleteKey(s *session, key string) error {

@@ -52,11 +52,21 @@ paths:
       parameters:
         - $ref: "#/components/parameters/ifMatch"
         - {name: If-None-Match, in: header, description: Sets the key only if it has no value., schema: {type: string, enum: ["*"]}}
+        - {name: ttl, in: query, description: "Seconds until the value expires, or keep for the key's present deadline. With none, the value stays.", schema: {type: string}}
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         description: The value, stored as it is, whatever its type. At most 64 KiB.
         content:
           "*/*": {schema: {type: string, format: binary}}
+      responses:
+        "204": {$ref: "#/components/responses/Saved"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: retimeKey
+      summary: Changes when a key expires. One with no value gets 404.
+      parameters:
+        - {name: ttl, in: query, required: true, description: "Seconds until the value expires, or none.", schema: {type: string}}
+        - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "204": {$ref: "#/components/responses/Saved"}
         default: {$ref: "#/components/responses/Problem"}
@@ -290,6 +300,7 @@ components:
         value: {type: string}
         value_base64: {type: string, format: byte}
         version: {type: string, description: Sorts in the order in which the key may move.}
+        expires_at: {type: string, format: date-time, description: "When the value expires, by the node's wall clock. Absent if it has no deadline."}
         conflicts: {type: integer, description: How many values lost a merge. Absent if no node in reach has the history.}
         age_ms: {type: integer, description: Of a peeked value. Absent if the node has never been fresh since it started.}
     Loser:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -26,7 +27,7 @@ func keepKeys(next http.Handler) http.Handler {
 	})
 }
 
-// checkQuery refuses what would otherwise be ignored, such as a ttl or a misspelt prefix.
+// checkQuery refuses what would otherwise be ignored, such as a misspelt prefix.
 func checkQuery(r *http.Request, known []string) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -62,6 +63,23 @@ func flagOf(r *http.Request, name string) (bool, error) {
 		return on, nil
 	}
 	return query.Has(name), nil
+}
+
+// mostTTL is about a hundred years, in seconds.
+const mostTTL = 3e9
+
+// ttlOf reads ?ttl= as a command's options. It may also be one word, which stands for one option.
+func ttlOf(r *http.Request, word, option string) ([]any, error) {
+	query := r.URL.Query()
+	switch seconds, err := strconv.ParseFloat(query.Get("ttl"), 64); {
+	case !query.Has("ttl"):
+		return nil, nil
+	case query.Get("ttl") == word:
+		return []any{option}, nil
+	case err == nil && seconds >= 0.001 && seconds <= mostTTL:
+		return []any{"PX", int64(math.Round(seconds * 1000))}, nil
+	}
+	return nil, invalid("ttl must be %q, or seconds from 0.001 to %d", word, int64(mostTTL))
 }
 
 func bodyOf(w http.ResponseWriter, r *http.Request) ([]byte, error) {

@@ -65,7 +65,8 @@ func (p *port) routes() []route {
 	return []route{
 		{"GET /v1/keys", []string{"prefix", "cursor", "limit", "values"}, p.inSession(listKeys)},
 		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek"}, p.onKey(getKey)},
-		{"PUT /v1/keys/{key...}", []string{"key"}, p.onKey(putKey)},
+		{"PUT /v1/keys/{key...}", []string{"key", "ttl"}, p.onKey(putKey)},
+		{"PATCH /v1/keys/{key...}", []string{"key", "ttl"}, p.onKey(retimeKey)},
 		{"POST /v1/keys/{key...}", []string{"key"}, p.onKey(incrementKey)},
 		{"DELETE /v1/keys/{key...}", []string{"key"}, p.onKey(deleteKey)},
 		{"GET /v1/conflicts", []string{"prefix", "cursor", "limit"}, p.inSession(listConflicted)},

@@ -47,15 +47,21 @@ async function refresh(view) {
 
 /** @param {Key} key @returns {Promise<{parts: HTMLElement[], losers?: Loser[]}>} */
 async function read(key) {
-  /** @type {[Value & {version?: string}, {conflicts: Loser[]}]} */
+  /** @type {[Value & {version?: string, expires_at?: string}, {conflicts: Loser[]}]} */
   const [entry, { conflicts }] = await Promise.all([
     call(`keys/${keyQuery(key)}`).catch((error) => (error.code === "NOT_FOUND" ? { version: error.version } : Promise.reject(error))),
     call(`conflicts/${keyQuery(key)}`),
   ]);
   return {
-    parts: [valueBox(entry, "The key has no value."), html("p", { class: "legend" }, entry.version ? `Version ${entry.version}` : "")],
+    parts: [valueBox(entry, "The key has no value."), html("p", { class: "legend" }, legend(entry))],
     losers: conflicts,
   };
+}
+
+/** @param {{version?: string, expires_at?: string}} entry */
+function legend({ version, expires_at }) {
+  const expiry = expires_at ? `Expires ${new Date(expires_at).toLocaleString()}. ` : "";
+  return version ? `${expiry}Version ${version}` : "";
 }
 
 /** A node that is cut off may still know an old value. @param {Key} key @param {unknown} refusal @returns {Promise<{parts: HTMLElement[], losers?: Loser[]}>} */

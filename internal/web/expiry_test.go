@@ -1,0 +1,33 @@
+package web_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAKeyExpires(t *testing.T) {
+	onEachRole(t, func(t *testing.T, c caller, prefix string) {
+		key := " /v1/keys/" + prefix + "position"
+		timed := func(want bool) string {
+			t.Helper()
+			read := c.expect(200, "", "GET"+key, "")
+			if strings.Contains(read.body, `"expires_at":"20`) != want {
+				t.Fatalf("got %s", read.body)
+			}
+			return read.Header.Get("ETag")
+		}
+		for _, bad := range []string{"", "0", "-1", "soon", "NaN", "1e99", "none"} {
+			c.expect(400, "ttl must be", "PUT"+key+"?ttl="+bad, "pier")
+		}
+		c.expect(404, "NOT_FOUND", "PATCH"+key+"?ttl=60", "")
+		c.expect(204, "", "PUT"+key+"?ttl=3600", "pier", "If-None-Match", "*")
+		c.expect(204, "", "PUT"+key+"?ttl=keep", "school", "If-Match", timed(true))
+		timed(true)
+		c.expect(400, "give ?ttl", "PATCH"+key, "")
+		c.expect(204, "", "PATCH"+key+"?ttl=none", "")
+		c.expect(204, "", "PATCH"+key+"?ttl=none", "")
+		timed(false)
+		c.expect(204, "", "PATCH"+key+"?ttl=0.05", "")
+		c.await(404, "NOT_FOUND", "GET"+key, "")
+	})
+}

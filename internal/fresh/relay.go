@@ -43,13 +43,12 @@ type asker struct {
 	peer  string
 	ahead time.Duration
 	at    time.Duration
-	// Members below it have been silent since then, or it is forever.
-	silentFrom time.Duration
+	below unheard // as it has told
 }
 
 // NewRelay returns a Relay with no parent.
 func NewRelay(links Links) *Relay {
-	return &Relay{links: links, silence: silence{ownFrom: forever, voices: map[string]*voice{}}}
+	return &Relay{links: links, silence: silence{own: allHeard, all: allHeard, voices: map[string]*voice{}}}
 }
 
 // Step asks the parent, which may be "", for proofs.
@@ -61,7 +60,7 @@ func (y *Relay) Step(now time.Duration, parent string) {
 		if info, _ := y.links.Peer(parent); info.Breaking {
 			y.askAt = now + eagerAsk
 		}
-		y.links.Send(parent, link.Control, wire.AppendInt(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), int64(y.Silence(now))))
+		y.links.Send(parent, link.Control, y.below(now, y.childrenSilent(now)).append(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), now))
 	}
 }
 
@@ -75,12 +74,12 @@ func (y *Relay) LinkDown(peer string) {
 
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a, silence := asker{peer, time.Duration(r.Int()) - now, now, forever}, time.Duration(r.Int())
+	a := asker{peer, time.Duration(r.Int()) - now, now, readUnheard(r)}
 	if err := r.Done(); err != nil {
 		return err
 	}
-	if sentAt := y.hear(now, a); silence > 0 {
-		a.silentFrom, y.listenAt = sentAt-silence, now
+	if a.below = a.below.after(y.hear(now, a)); a.below != allHeard {
+		y.listenAt = now
 	}
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
 		y.askers[i] = a

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"atoll/internal/view"
+	"atoll/internal/wire"
 )
 
 // A view shows a break only once its links have timed out, which a stall or a long path
 // puts off. The other side may be quicker. So each node watches its children in the
 // tree, and a proof counts only up to the time at which silent ones can have had a host.
+// That takes two, which may be under different parents, so word of one goes up the tree too.
 
 const (
 	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
@@ -22,10 +24,63 @@ type silence struct {
 	children []child
 	voices   map[string]*voice // of the peers that have asked on their present link
 	listenAt time.Duration
-	silent   bool          // at the last look
-	ownFrom  time.Duration // childrenSilent then
-	// A child that leaves the view in silence counts until lostUntil, since the advert that says so may be slower than a proof.
-	lostFrom, lostUntil time.Duration
+	own, all unheard // among its children and among all below it, at the last look
+	// A child that leaves the view in silence counts a little longer, since the advert that says so may be slower than a proof.
+	lost []lostChildren
+}
+
+type lostChildren struct {
+	unheard
+	until time.Duration
+}
+
+// unheard is since when one member has been silent, and since when two have. Either may be forever.
+type unheard struct {
+	node     string // that one. While the tree moves, two parents may tell of it
+	one, two time.Duration
+}
+
+var allHeard = unheard{one: forever, two: forever}
+
+func (u unheard) join(other unheard) unheard {
+	if other.one < u.one {
+		u, other = other, u
+	}
+	if u.two = min(u.two, other.two); other.node != u.node {
+		u.two = min(u.two, other.one)
+	}
+	return u
+}
+
+// append gives the times as lengths, and nothing while all are heard.
+func (u unheard) append(b []byte, now time.Duration) []byte {
+	if u.one >= now {
+		return b
+	}
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, uint64(now-u.one)), uint64(now-min(now, u.two))), u.node)
+}
+
+// readUnheard reads the rest of an ask, as times before 0.
+func readUnheard(r *wire.Reader) unheard {
+	if r.Len() == 0 {
+		return allHeard
+	}
+	length := func() time.Duration { return time.Duration(min(r.Uint(), uint64(time.Hour))) }
+	u := unheard{one: -length(), two: -length(), node: r.Text()}
+	if u.two == 0 {
+		u.two = forever
+	}
+	return u
+}
+
+// after moves the times on by d.
+func (u unheard) after(d time.Duration) unheard {
+	for _, at := range []*time.Duration{&u.one, &u.two} {
+		if *at != forever {
+			*at += d
+		}
+	}
+	return u
 }
 
 type child struct {
@@ -72,8 +127,8 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 	if t == y.tree {
 		return
 	}
-	if y.ownFrom < now {
-		y.lostFrom, y.lostUntil = y.ownFrom, now+leastElection
+	if y.own != allHeard {
+		y.lost = append(y.lost, lostChildren{y.own, now + leastElection})
 	}
 	y.tree, y.children, y.listenAt = t, y.children[:0], 0
 	for _, l := range v.Self.Links {
@@ -90,22 +145,28 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 
 // Silence is for how long nodes below this one can have had a host of their own, for all that it has heard.
 func (y *Relay) Silence(now time.Duration) time.Duration {
-	from := min(now, y.childrenSilent(now))
+	return now - min(now, y.below(now, y.childrenSilent(now)).two)
+}
+
+// below adds what it has been told to what its own links say.
+func (y *Relay) below(now time.Duration, u unheard) unheard {
 	for _, a := range y.askers {
 		// A child that has become the parent must not be told its own silence, or a tree that keeps moving would never let that end.
 		if a.peer != y.parent {
-			from = min(from, a.silentFrom)
+			u = u.join(a.below)
 		}
 	}
-	if now < y.lostUntil {
-		from = min(from, y.lostFrom)
+	for _, l := range y.lost {
+		if now < l.until {
+			u = u.join(l.unheard)
+		}
 	}
-	return now - from
+	return u
 }
 
-// childrenSilent is since when two nodes can have had a host, going by this node's own links, or forever.
-func (y *Relay) childrenSilent(now time.Duration) time.Duration {
-	var first, second time.Duration = forever, forever
+// childrenSilent goes by this node's own links. A child is silent from when it can have been in an island with a host.
+func (y *Relay) childrenSilent(now time.Duration) unheard {
+	u := allHeard
 	for _, c := range y.children {
 		info, linked := y.links.Peer(c.id)
 		if !linked { // the view is about to show that
@@ -115,20 +176,25 @@ func (y *Relay) childrenSilent(now time.Duration) time.Duration {
 		if v := y.voices[c.id]; v != nil && c.nodes > 1 {
 			from = v.outlast(now, from)
 		}
-		for range c.nodes {
-			first, second = min(first, from), min(second, max(first, from))
+		switch {
+		case from >= now:
+		case c.nodes > 1:
+			u = u.join(unheard{c.id, from, from})
+		default:
+			u = u.join(unheard{c.id, from, forever})
 		}
 	}
-	return second
+	return u
 }
 
-// listen reports whether a silence has begun or ended.
+// listen reports whether a silence of one or of two has begun or ended.
 func (y *Relay) listen(now time.Duration) bool {
 	if now < y.listenAt {
 		return false
 	}
-	was := y.silent
-	y.ownFrom = y.childrenSilent(now)
-	y.silent, y.listenAt = y.Silence(now) > 0, now+listenEvery
-	return y.silent != was
+	was := y.all
+	y.lost = slices.DeleteFunc(y.lost, func(l lostChildren) bool { return now >= l.until })
+	y.own = y.childrenSilent(now)
+	y.all, y.listenAt = y.below(now, y.own), now+listenEvery
+	return y.all.node != was.node || (y.all.two == forever) != (was.two == forever)
 }

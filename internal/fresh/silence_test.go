@@ -100,3 +100,15 @@ func TestNodesThatExchangePlacesKeepNoSilenceUp(t *testing.T) {
 		t.Error("the leaf is told its own silence")
 	}
 }
+
+func TestSilentNodesUnderDifferentParentsAddUpUnlessTheyAreOne(t *testing.T) {
+	for other, counts := range map[string]bool{"y": true, "x": false} {
+		chain, host, relay, leaf := newChain(t)
+		chain.run(time.Second)
+		leaf.children, leaf.unheard = []child{{"x", 1}}, map[string]time.Duration{"x": 2 * leastElection}
+		relay.children, relay.unheard = []child{{other, 1}}, map[string]time.Duration{other: 2 * leastElection}
+		if chain.run(2*listenEvery + 3*hopTime); (host.Silence(host.clock()) > 0) != counts {
+			t.Errorf("with x and %s silent, the host counts %v", other, host.Silence(host.clock()))
+		}
+	}
+}

@@ -13,4 +13,12 @@ That node took the write for the other side's, and served reads without it 6 s l
 
 **Cost.** A merge that begins in those 2 s has no exemption, so its keys are refused until they have come.
 
-**Left.** If the rival has never been seen, the carrier's records are still exempt. That needs a second host within a short break, and a carrier that arrives before either of that epoch's nodes.
+## When the carrier comes first
+
+If the rival had never been seen, the carrier's records were still exempt. But the rival is back within 2 s, or else its split is real, and that is before its writes fall due.
+So when a node returns from a short break with another epoch, the records that came in reach during that break lose their excuse. If it has restarted and has no epoch, those that it holds do (`fresh/excuse.go`).
+They stay exempt, so no host waits for them. Their keys are refused until they have come.
+
+`TestAShortBreaksWritesLoseTheirExcuseWhenItsNodesReturn` fails without that. It is a script of the barrier alone: no storm has shown the case.
+
+**Not taken.** Ending the excuse whenever two nodes are missed at the start of a merge. In a large mesh under load that is common, and would refuse the merge's keys for no reason.

@@ -131,6 +131,12 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	for _, r := range rivals {
 		if b.absent.justBack(now, r.Node) {
 			b.voidFrom = min(b.voidFrom, b.absent.byNode[r.Node].leftAt)
+			b.excuses.endSince(b.absent.byNode[r.Node].leftAt, b.exempt)
+		}
+	}
+	for _, p := range b.accounts.others {
+		if len(p.Beyond) > 0 && b.absent.justBack(now, p.by.ID) {
+			b.excuses.endSince(b.absent.byNode[p.by.ID].leftAt, p.Beyond)
 		}
 	}
 	if !b.doubts.ofRivals(now, &b.absent) {

@@ -56,6 +56,16 @@ func (x *excuses) review(now time.Duration, coming frontier.Frontier) {
 	}
 }
 
+// endSince ends the excuse of those of some records that came in reach during a short break.
+// Its nodes may have saved them, and a node from across a real split only carried them here.
+func (x *excuses) endSince(began time.Duration, records frontier.Frontier) {
+	for _, r := range x.running {
+		if r.at >= began {
+			x.late = x.late.Union(r.records.Intersect(records).Intersect(x.coming))
+		}
+	}
+}
+
 // proved takes a proof that the node is with its island. So what is out of reach is across a real split.
 func (x *excuses) proved(now time.Duration) {
 	if len(x.running) > 0 {

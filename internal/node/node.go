@@ -15,6 +15,7 @@ import (
 	"atoll/internal/core"
 	"atoll/internal/disk"
 	"atoll/internal/meter"
+	"atoll/internal/record"
 	"atoll/internal/secret"
 	"atoll/internal/server"
 	"atoll/internal/web"
@@ -86,7 +87,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	ports := []any{"mesh", l.udp.local, "resp", apps.Addr()}
 	node := newObserver(backend{l.node, l}, cfg.Version)
 	srv := server.New(server.Config{
-		Mesh: secret.MeshOf(cfg.Secret).Token(), Password: cfg.Password, Timeout: cfg.Timeout,
+		Mesh: secret.MeshOf(cfg.Secret).Token(), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
 	}, node)
 	node.traffic = meter.NewHistory(srv.Meter(), time.Now())

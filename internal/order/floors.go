@@ -60,7 +60,7 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 	for i := range ops {
 		key := ops[i].Key
 		if turn.RaiseKey(key, token.Keys.Of(key)); takesFloor(&ops[i]) {
-			turn.Overwrites = turn.Overwrites.With(key, token.Overwrites.Of(key))
+			turn.Overwrites, turn.Left = turn.Overwrites.With(key, token.Overwrites.Of(key)), token.Left
 		}
 	}
 	return turn

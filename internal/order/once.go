@@ -32,6 +32,10 @@ type Roll interface {
 	Early() bool
 	// HasMet reports whether the host knows of just the nodes that met stands for.
 	HasMet(met uint64) bool
+	// MayTurnUp reports whether another island may yet bring a write that a node took before a time.
+	MayTurnUp(node record.Writer, before int64) bool
+	// Here reports whether a node is in the island.
+	Here(node record.Writer) bool
 	// Doubts lists those that the host's own node has of an ID.
 	Doubts(key []byte) []record.Note
 }

@@ -46,10 +46,11 @@ type sequencer struct {
 	fences   bool              // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
-	steps   []step
-	keys    [][]byte
-	results []record.Result
-	loan    store.Loan
+	steps    []step
+	keys     [][]byte
+	results  []record.Result
+	loan     store.Loan
+	claiming record.Claiming
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store, inIsland func() frontier.Frontier) sequencer {
@@ -206,7 +207,7 @@ func (s *sequencer) run(st *step) record.Result {
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
-	st.op.Floor = s.turns.turn.Overwrites.Of(st.op.Key)
+	s.claim(st)
 	st.op.Absent = s.absent(&st.op, state)
 	st.op.On(s.clock)
 	next, hidden, result := state.Apply(st.op, w)

@@ -115,7 +115,8 @@ func (s *Sibling) retimed(op Op, w Write) Sibling {
 // reborn is the base on which counting goes on once s has ended. Islands that have
 // ended the same deadline derive the same one, so their new counts add up.
 func (s *Sibling) reborn() *Sibling {
-	return &Sibling{base: base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, s.life.longest().deadline)}, ties: s.ties}
+	next := base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, overText+1, s.life.longest().deadline)}
+	return &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
 }
 
 // lateMs is longer than a working host takes to end a value.

@@ -1,9 +1,6 @@
 package record
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 // A SET or DEL that ended uncertain may be saved in another island. It would then outrank the base on
 // which its app goes on counting. So those increments have a floor, above the stamp of the write in
@@ -24,16 +21,33 @@ func (s *Sibling) floorFor(op Op) (floor int64) {
 	return floor
 }
 
-// carry adds those of a loser's increments that came after the base of s. Text cannot be counted on.
+// carry adds those of a loser's increments that came after the base of s. For text, see claim.go.
 func (s *Sibling) carry(loser *Sibling) {
-	after := func(t tally) bool { return t.floor > s.base.stamp }
-	if !slices.ContainsFunc(loser.tallies, after) || loser.base.dot == s.base.dot { // an earlier era's have ended
+	if s.base.isText() {
 		return
 	}
-	if _, isNumber := ParseInt(s.base.value); s.base.exists && !isNumber {
-		return
+	if after := loser.floored(&s.base); after != nil {
+		s.tallies = mergeTallies(s.tallies, after)
+		s.restOn(loser)
 	}
-	s.tallies = mergeTallies(s.tallies, slices.DeleteFunc(slices.Clone(loser.tallies), func(t tally) bool { return !after(t) }))
+}
+
+// floored lists the tallies of s that go along to a later base. Those that have ended with their era go to the
+// next one too, since they may yet count on another. There each has an opposite, which is named after it.
+func (s *Sibling) floored(to *base) (after []tally) {
+	for _, t := range s.tallies {
+		if t.floor <= to.stamp {
+			continue
+		}
+		if after = append(after, t); to.dot == s.base.dot {
+			after = append(after, tally{origin: originNamed(Digest(t.origin).With(1).With(uint64(t.floor))), count: t.count, sum: wide{}.minus(t.sum)})
+		}
+	}
+	return after
+}
+
+// restOn follows the taking of a loser's increments.
+func (s *Sibling) restOn(loser *Sibling) {
 	s.ties = s.ties.Union(loser.ties)
 	if cmp.Or(cmp.Compare(loser.Stamp, s.Stamp), CompareDots(loser.Dot, s.Dot)) > 0 {
 		s.Write = loser.Write

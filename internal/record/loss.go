@@ -26,7 +26,16 @@ const (
 
 func (s Sibling) losing(to *base, why cause) Sibling {
 	s.loss, s.ties, s.life = loss{to.dot, to.stamp, why}, nil, nil
+	s.shares, s.base.author = nil, 0
 	return s
+}
+
+// victor is what the losers of s have lost to. The dot of a later era is older than their loss, or is none at all.
+func (s *Sibling) victor() *base {
+	if s.base.era != 0 {
+		return &base{dot: s.Dot, stamp: s.Stamp}
+	}
+	return &s.base
 }
 
 // Losing lists the siblings that do not share the winner's base, as they would be archived. One that has ended had no value to lose.
@@ -37,7 +46,7 @@ func (s State) Losing() (losers []Sibling) {
 	winner := s.winner()
 	for _, sibling := range s.siblings {
 		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) {
-			losers = append(losers, sibling.losing(&winner.base, outranked))
+			losers = append(losers, sibling.losing(winner.victor(), outranked))
 		}
 	}
 	return losers
@@ -102,8 +111,8 @@ func (s State) Without(h Horizon) State {
 	all, winner := s.siblings, s.winner()
 	for _, loser := range s.Losing() {
 		// It may have lost, and aged, before the present winner came.
-		if slices.ContainsFunc(all, func(rival Sibling) bool {
-			return rival.base.compare(&loser.base) > 0 && h.Removes(new(loser.losing(&rival.base, outranked)), frontier.Dot{})
+		if h.Removes(&loser, frontier.Dot{}) || slices.ContainsFunc(all, func(rival Sibling) bool {
+			return rival.base.compare(&loser.base) > 0 && h.Removes(new(loser.losing(rival.victor(), outranked)), frontier.Dot{})
 		}) {
 			s.siblings = slices.DeleteFunc(slices.Clone(s.siblings), func(live Sibling) bool { return live.Dot == loser.Dot })
 		}

@@ -49,6 +49,8 @@ func (a wide) plus(b wide) wide {
 	return sum
 }
 
+func (a wide) minus(b wide) wide { return a.plus(negative(b.low)).plus(wide{wraps: -b.wraps}) }
+
 // negative is -n, which need not fit 64 bits.
 func negative(n int64) wide { return wide{low: ^n}.plus(wide{low: 1}) }
 

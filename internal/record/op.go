@@ -77,6 +77,8 @@ type Op struct {
 	Key, Value []byte            // Value is for Set
 	Match      []byte            // for IfEqual and IfVersion
 	Delta      int64             // for Incr, or the time of a Timing
+	Author     Author            // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
+	Claiming   *Claiming         // the same, for Incr
 	Floor      int64             // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
 	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	Met        uint64            // for Guard: stands for the nodes that the app's node knows of

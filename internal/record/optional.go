@@ -16,9 +16,11 @@ import "atoll/internal/wire"
 type mask uint64
 
 const (
-	tieForms mask = 3         // these two bits are a number; see tie.go
-	hasLife  mask = 2 << iota // see life.go
-	hasEra                    // a number
+	tieForms  mask = 3         // these two bits are a number; see tie.go
+	hasLife   mask = 2 << iota // see life.go
+	hasEra                     // a number
+	hasAuthor                  // 2 bytes
+	hasShares                  // see claim.go
 	unknownParts
 )
 
@@ -35,6 +37,12 @@ func (s *Sibling) mask() mask {
 	}
 	if s.base.era != 0 {
 		m |= hasEra
+	}
+	if s.base.author != 0 {
+		m |= hasAuthor
+	}
+	if len(s.shares) > 0 {
+		m |= hasShares
 	}
 	return m
 }
@@ -57,6 +65,12 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	if m&hasEra != 0 {
 		b = wire.AppendInt(b, s.Stamp-s.base.era)
 	}
+	if m&hasAuthor != 0 {
+		b = s.base.author.append(b)
+	}
+	if m&hasShares != 0 {
+		b = c.appendShares(b, s)
+	}
 	return b
 }
 
@@ -77,6 +91,12 @@ func (c *Coder) readOptional(r *wire.Reader) {
 			r.Fail()
 		}
 	}
+	if m&hasAuthor != 0 {
+		s.base.author = readAuthor(r)
+	}
+	if m&hasShares != 0 {
+		c.readShares(r, s)
+	}
 }
 
 // withOptional adds nothing for a part that is absent, so that digests from before it existed stand.
@@ -92,5 +112,8 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	if s.base.era != 0 {
 		d = d.With(uint64(s.base.era))
 	}
-	return d
+	if s.base.author != 0 {
+		d = d.With(uint64(s.base.author))
+	}
+	return d.withShares(s.shares)
 }

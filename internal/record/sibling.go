@@ -30,6 +30,7 @@ type Sibling struct {
 	base    base
 	tallies []tally           // sorted by origin and floor; empty unless the base has been counted on
 	ties    frontier.Frontier // see tie.go; a history does not keep them
+	shares  []share           // see claim.go; sorted, and a history does not keep them
 	life    *life             // nil unless the base has had a deadline; a history does not keep it
 	loss    loss              // only in a history
 }
@@ -41,6 +42,7 @@ type base struct {
 	era    int64 // 0, unless that value has ended and counting has gone on; see reborn
 	value  []byte
 	exists bool
+	author Author // see claim.go; a history does not keep it
 }
 
 // A tally is all the increments that one origin has made on one base, or with one floor. An origin
@@ -51,6 +53,9 @@ type tally struct {
 	count  uint64
 	sum    wide
 }
+
+// originNamed is for a tally that every host must make alike. It is clear of the reserved origins.
+func originNamed(d Digest) frontier.Origin { return 1 + frontier.Origin(d>>1) }
 
 // compareTallies is 0 for two of which one includes the other.
 func compareTallies(a, b tally) int {
@@ -81,7 +86,7 @@ func (s *Sibling) isBase() bool { return len(s.tallies) == 0 && s.Dot == s.base.
 // Clone is a copy of s that shares no memory with it.
 func (s Sibling) Clone() Sibling {
 	s.base.value, s.tallies, s.ties = bytes.Clone(s.base.value), slices.Clone(s.tallies), slices.Clone(s.ties)
-	s.life = s.life.clone()
+	s.life, s.shares = s.life.clone(), slices.Clone(s.shares)
 	return s
 }
 
@@ -94,7 +99,9 @@ func (s Sibling) String() string {
 }
 
 // Size is the memory that s points to.
-func (s *Sibling) Size() int { return len(s.base.value) + 40*len(s.tallies) + 24*len(s.ties) }
+func (s *Sibling) Size() int {
+	return len(s.base.value) + 40*len(s.tallies) + 64*len(s.shares) + 24*len(s.ties)
+}
 
 // value is what a read of s gives. A counter's text is appended to buf.
 func (s *Sibling) value(buf []byte) ([]byte, bool) {
@@ -149,7 +156,7 @@ func group(siblings []Sibling) []Sibling {
 func mergeTallies(a, b []tally) []tally {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(a, b tally) int {
-		return cmp.Or(compareTallies(a, b), cmp.Compare(b.count, a.count))
+		return cmp.Or(compareTallies(a, b), cmp.Compare(b.count, a.count), cmp.Compare(a.sum.low, b.sum.low)) // only starts can tie and differ
 	})
 	return slices.CompactFunc(all, func(a, b tally) bool { return compareTallies(a, b) == 0 })
 }

@@ -138,9 +138,14 @@ func (s State) winner() *Sibling {
 		return &neverWritten
 	}
 	groups := group(s.siblings)
+	if !s.Forked() {
+		return &groups[0]
+	}
+	groups[0].gatherShares(s.siblings)
 	for i := 1; i < len(groups); i++ {
 		groups[0].carry(&groups[i])
 	}
+	groups[0].countShares(s.siblings)
 	return &groups[0]
 }
 
@@ -242,11 +247,17 @@ func (s *Sibling) incremented(op Op, w Write, tallies []tally) Sibling {
 	tallies[i].count++
 	tallies[i].sum = tallies[i].sum.plus(wide{low: op.Delta})
 	w.Stamp = max(w.Stamp, own.floor)
-	return Sibling{Write: w, base: s.base, tallies: tallies, life: s.life.after(wrote)}
+	var shares []share
+	if len(s.shares) > 0 || op.Claiming != nil && len(op.Claiming.New) > 0 {
+		if shares = s.claimed(&op, w.Dot); len(shares) > 0 {
+			w.Stamp = max(w.Stamp, shares[len(shares)-1].Floor)
+		}
+	}
+	return Sibling{Write: w, base: s.base, tallies: tallies, shares: shares, life: s.life.after(wrote)}
 }
 
 func (s *Sibling) overwritten(op Op, w Write) Sibling {
-	next := base{dot: w.Dot, stamp: w.Stamp}
+	next := base{dot: w.Dot, stamp: w.Stamp, author: op.Author}
 	if op.Kind == Set && op.Timing != passed {
 		next.value, next.exists = op.Value, true
 	}

@@ -75,7 +75,7 @@ func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
 		slices.SortFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(b.floor, a.floor), CompareDots(a.dot, b.dot)) })
 		twins = slices.CompactFunc(twins, func(a, b twin) bool { return a.dot == b.dot })
 		for _, t := range twins[min(1, len(twins)):] {
-			back := tally{origin: 1 + frontier.Origin(digestOfDot(t.dot)>>1), count: 1, sum: negative(t.Delta)}
+			back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: negative(t.Delta)}
 			if t.floor > winner.base.stamp {
 				back.floor = t.floor
 			}
@@ -92,7 +92,8 @@ func (s State) counts(t twin, winner *Sibling) bool {
 	if len(winner.tallies) == 0 || winner.life.did(ended) || !s.hasSeen(t.dot) {
 		return false
 	}
-	return winner.base.digest() == t.base || winner.base.era == 0 && t.floor > winner.base.stamp
+	return winner.base.digest() == t.base || winner.base.era <= overText && t.floor > winner.base.stamp ||
+		slices.ContainsFunc(winner.shares, func(sh share) bool { return winner.owes(sh) && sh.origin == t.dot.Origin && sh.first <= t.dot.Seq })
 }
 
 // NeedsUncount reports whether an Uncount would change s.

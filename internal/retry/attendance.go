@@ -1,6 +1,10 @@
 package retry
 
-import "atoll/internal/record"
+import (
+	"slices"
+
+	"atoll/internal/record"
+)
 
 // flight is how long before or after a moment a write can have been on its way, with room for a slow link.
 const flight = 10_000 // milliseconds
@@ -49,4 +53,18 @@ func (a *Attendance) Settled() int64 {
 		until = min(until, t)
 	}
 	return until - flight
+}
+
+// Here reports whether a node is in the island.
+func (a *Attendance) Here(node record.Writer) bool { return a.nodes[node].since != 0 }
+
+// MayTurnUp reports whether another island may yet bring a write that a node took shortly before a time.
+// Nodes that have been away since long before then cannot have it, if that node was here all the while.
+func (a *Attendance) MayTurnUp(node record.Writer, before int64) bool {
+	if before <= a.Settled() {
+		return false
+	}
+	s := a.nodes[node]
+	stayed := s.since != 0 && s.since < before-flight && s.until >= before+flight
+	return !stayed || slices.ContainsFunc(a.away, func(until int64) bool { return before-flight < until && until < before+flight })
 }

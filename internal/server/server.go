@@ -74,6 +74,7 @@ type Backend interface {
 // Config sets up a Server. Zero numbers take the defaults.
 type Config struct {
 	Mesh           uint32        // tells this mesh's session tokens from another's
+	Node           record.Writer // names this node in them
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives
 	MaxConnections int

@@ -160,18 +160,22 @@ func (c *conn) token(args [][]byte) {
 		}
 		// A pooled connection serves one session after another. A token from before
 		// there were IDs must lead to the same one on every node.
+		if more.ID != taken.ID {
+			taken.Left = nil
+		}
 		taken = taken.Join(more)
 		taken.ID = cmp.Or(more.ID, session.NewID(more.Process))
 	} else {
 		taken.ID = c.sessionID()
 	}
-	taken = taken.Aged(c.server.backend.MeshTime(c.now))
+	meshTime := c.server.backend.MeshTime(c.now)
+	taken = taken.Aged(meshTime).UsedAt(uint32(c.server.cfg.Node), process, meshTime)
 	token, err := encodeToken(mesh, taken.Join(session.Token{Process: process, There: c.seen}))
 	if err != nil {
 		c.out.Error("ERR " + err.Error())
 		return
 	}
-	c.taken, c.brought, c.joined = taken, taken.Need(process), c.server.backend.MeshTime(c.now)
+	c.taken, c.brought, c.joined = taken, taken.Need(process), meshTime
 	c.resumed = c.resumed || len(args) == 2
 	c.firstRead.spared = len(taken.There)+len(taken.Elsewhere) > 0
 	c.out.Bulk(token)

@@ -49,6 +49,17 @@ func (f Floors) with(more ...KeyFloor) Floors {
 	return f
 }
 
+// latest is with, but keeps only so many of the highest floors.
+func (f Floors) latest(most int, more []KeyFloor) Floors {
+	for _, k := range more {
+		if f = f.with(k); len(f) > most {
+			i := slices.Index(f, slices.MinFunc(f, func(a, b KeyFloor) int { return cmp.Compare(a.Floor, b.Floor) }))
+			f = slices.Concat(f[:i], f[i+1:])
+		}
+	}
+	return f
+}
+
 // above leaves out the floors up to a time.
 func (f Floors) above(time int64) (rest Floors) {
 	for _, k := range f {

@@ -1,11 +1,6 @@
 package session
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/zeebo/xxh3"
-)
+import "github.com/zeebo/xxh3"
 
 // Overwrites has a floor above each key's last SET or DEL in doubt, for record.Op.Floor.
 // Time does not end one, since the write may be in another island for as long as a split
@@ -28,16 +23,8 @@ func (o Overwrites) With(key []byte, floor int64) Overwrites {
 	return Overwrites(Floors(o).with(KeyFloor{longHashOf(key), floor}))
 }
 
-// join keeps the latest of both.
 func (o Overwrites) join(more ...KeyFloor) Overwrites {
-	all := Floors(o)
-	for _, k := range more {
-		if all = all.with(k); len(all) > maxOverwrites {
-			i := slices.Index(all, slices.MinFunc(all, func(a, b KeyFloor) int { return cmp.Compare(a.Floor, b.Floor) }))
-			all = slices.Concat(all[:i], all[i+1:])
-		}
-	}
-	return Overwrites(all)
+	return Overwrites(Floors(o).latest(maxOverwrites, more))
 }
 
 // Overwrote follows Doubt or Lost, if the write to the key was no increment.

@@ -26,6 +26,8 @@ type Token struct {
 	Floor int64
 
 	Overwrites Overwrites
+	Node       uint32 // the record.Writer that last gave it or took it on, or 0
+	Left       Moves
 }
 
 // maxKeys is how many floors a token keeps apart. The lowest go into the one for all keys.
@@ -119,7 +121,8 @@ func (t Token) Join(later Token) Token {
 	t = t.raise(later.Keys...)
 	later.ID, later.Floor, later.Keys = t.ID, t.Floor, t.Keys
 	t.Overwrites = t.Overwrites.join(later.Overwrites...)
-	later.Overwrites = t.Overwrites
+	t.Node, t.Left = cmp.Or(later.Node, t.Node), t.Left.join(later.Left...)
+	later.Overwrites, later.Node, later.Left = t.Overwrites, t.Node, t.Left
 	switch {
 	case len(later.There) == 0:
 		t.Elsewhere = t.Elsewhere.Union(later.Elsewhere)
@@ -134,6 +137,8 @@ func (t Token) Join(later Token) Token {
 // The ID and the floors travel in Elsewhere, under origins that no log has. A Go
 // client from before they were added therefore takes them, and hands them back.
 const (
+	nodeOrigin       frontier.Origin = moveOrigins - 1
+	moveOrigins      frontier.Origin = overwriteOrigins - 1<<32
 	overwriteOrigins frontier.Origin = keyOrigins - 1<<32
 	keyOrigins       frontier.Origin = idOrigin - 1<<16 // the first, and then one for each hash
 	idOrigin         frontier.Origin = math.MaxUint64 - 1
@@ -150,6 +155,12 @@ func (t Token) Append(b []byte) []byte {
 		elsewhere = elsewhere.Union(frontier.Of(frontier.Range{Origin: idOrigin, First: t.ID, Last: t.ID}))
 	}
 	var keys []frontier.Range
+	if t.Node != 0 {
+		keys = append(keys, frontier.Range{Origin: nodeOrigin, First: uint64(t.Node), Last: uint64(t.Node)})
+	}
+	for _, k := range t.Left {
+		keys = append(keys, frontier.Range{Origin: moveOrigins + frontier.Origin(k.Key), First: 1, Last: uint64(k.Floor)})
+	}
 	for _, k := range t.Overwrites {
 		keys = append(keys, frontier.Range{Origin: overwriteOrigins + frontier.Origin(k.Key), First: 1, Last: uint64(k.Floor)})
 	}
@@ -164,7 +175,7 @@ func ReadToken(r *wire.Reader) Token {
 	t := Token{Process: r.Fixed(), There: frontier.Read(r)}
 	for _, span := range frontier.Read(r) {
 		switch {
-		case span.Origin < overwriteOrigins:
+		case span.Origin < nodeOrigin:
 			t.Elsewhere = append(t.Elsewhere, span)
 		case span.Origin == idOrigin:
 			t.ID = cmp.Or(t.ID, span.First)
@@ -172,6 +183,10 @@ func ReadToken(r *wire.Reader) Token {
 			r.Fail()
 		case span.Origin == floorOrigin:
 			t.Floor = max(t.Floor, int64(span.Last))
+		case span.Origin == nodeOrigin:
+			t.Node = uint32(span.First)
+		case span.Origin < overwriteOrigins:
+			t.Left = t.Left.join(KeyFloor{uint32(span.Origin - moveOrigins), int64(span.Last)})
 		case span.Origin < keyOrigins:
 			t.Overwrites = t.Overwrites.join(KeyFloor{uint32(span.Origin - overwriteOrigins), int64(span.Last)})
 		default:

@@ -30,8 +30,9 @@ type Turn struct {
 	Joined, Since int64
 	// Shared says that two apps are using the session, so that a later write does not show that this one was given up.
 	Shared bool
-	// Overwrites is for the keys of its increments.
+	// Overwrites is for the keys of its increments, and Left is there if it has any.
 	Overwrites Overwrites
+	Left       Moves
 	// Epoch is the tag of the one that its node followed then. It does not travel.
 	Epoch uint64
 }
@@ -80,7 +81,7 @@ func (t *Turn) RaiseKey(key []byte, floor int64) {
 func (t *Turn) RaiseTo(given Turn) {
 	t.Raise(given.Floor)
 	t.Keys = t.Keys.with(given.Keys.above(t.At - t.Life)...)
-	t.Overwrites = given.Overwrites
+	t.Overwrites, t.Left = given.Overwrites, given.Left
 }
 
 // What follows a turn's time and life. A calm write on a plain connection has none of them.
@@ -93,6 +94,7 @@ const (
 	isShared
 	hasOverwrites
 	hasKeys
+	hasLeft
 	lifeShift = iota
 )
 
@@ -123,6 +125,9 @@ func (t Turn) Append(b []byte) []byte {
 	if len(t.Keys) > 0 {
 		head |= hasKeys
 	}
+	if len(t.Left) > 0 {
+		head |= hasLeft
+	}
 	if b = wire.AppendInt(wire.AppendUint(b, head), t.At); t.Session != 0 {
 		b = wire.AppendFixed(b, t.Session)
 	}
@@ -143,6 +148,9 @@ func (t Turn) Append(b []byte) []byte {
 	}
 	if len(t.Keys) > 0 {
 		b = t.Keys.append(b, t.At)
+	}
+	if len(t.Left) > 0 {
+		b = Floors(t.Left).append(b, t.At)
 	}
 	return b
 }
@@ -171,6 +179,9 @@ func ReadTurn(r *wire.Reader) Turn {
 	}
 	if head&hasKeys != 0 {
 		t.Keys = readFloors(r, t.At)
+	}
+	if head&hasLeft != 0 {
+		t.Left = Moves(readFloors(r, t.At))
 	}
 	if t.None() {
 		r.Fail()

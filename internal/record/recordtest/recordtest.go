@@ -44,11 +44,15 @@ func (in *island) learn(key string, s record.State, saw Set) {
 
 // Draw makes a history of 1 to 64 steps. Islands change hosts, have unrelated clocks,
 // and learn from each other whole stores, or single records in any order.
-// In about half of the histories, keys have deadlines.
-func Draw(t *rapid.T) []Step { return DrawWith(t, rapid.Bool().Draw(t, "deadlines")) }
+// In about half of the histories, keys have deadlines, and in about half, claims.
+func Draw(t *rapid.T) []Step {
+	return draw(t, rapid.Bool().Draw(t, "deadlines"), rapid.Bool().Draw(t, "claims"))
+}
 
-// DrawWith is Draw, with deadlines or without.
-func DrawWith(t *rapid.T, deadlines bool) []Step {
+// DrawWith is Draw with no claims, and with deadlines or without.
+func DrawWith(t *rapid.T, deadlines bool) []Step { return draw(t, deadlines, false) }
+
+func draw(t *rapid.T, deadlines, claims bool) []Step {
 	var steps []Step
 	var origins uint64
 	newOrigin := func() frontier.Dot {
@@ -62,7 +66,7 @@ func DrawWith(t *rapid.T, deadlines bool) []Step {
 	pick := rapid.IntRange(0, len(islands)-1)
 	for n := rapid.IntRange(1, 64).Draw(t, "steps"); len(steps) < n; {
 		in := islands[pick.Draw(t, "island")]
-		steps = append(steps, in.write(t, len(steps), deadlines))
+		steps = append(steps, in.write(t, len(steps), deadlines, claims))
 		switch rapid.IntRange(0, 5).Draw(t, "then") {
 		case 3:
 			from := islands[pick.Draw(t, "from")]
@@ -79,7 +83,7 @@ func DrawWith(t *rapid.T, deadlines bool) []Step {
 	return steps
 }
 
-func (in *island) write(t *rapid.T, index int, deadlines bool) Step {
+func (in *island) write(t *rapid.T, index int, deadlines, claims bool) Step {
 	op := DrawOp(t)
 	if op.Kind == record.Incr {
 		op.Floor = max(0, rapid.Int64Range(-40, 25).Draw(t, "floor"))
@@ -87,10 +91,13 @@ func (in *island) write(t *rapid.T, index int, deadlines bool) Step {
 	key := string(op.Key)
 	s := Step{Op: op, Saw: in.saw[key], Before: in.states[key]}
 	s.Write = record.Write{Dot: in.next, Stamp: rapid.Int64Range(-1, 20).Draw(t, "stamp"), Writer: record.Writer(index)}
+	if claims {
+		s.drawClaims(t)
+	}
 	if deadlines {
 		s.applyTimed(t)
 	} else {
-		s.After, s.Hidden, s.Result = s.Before.Apply(op, s.Write)
+		s.After, s.Hidden, s.Result = s.Before.Apply(s.Op, s.Write)
 	}
 	b := record.NewBuilder(in.next)
 	b.Add(op.Key, s.After, s.Hidden)
@@ -98,6 +105,20 @@ func (in *island) write(t *rapid.T, index int, deadlines bool) Step {
 	s.Batch, in.next = b.Finish(), b.Next()
 	in.learn(key, s.After, 1<<index)
 	return s
+}
+
+// drawClaims has the step come from one of two sessions or none, on one of two nodes. An increment may have claims about any of those.
+func (s *Step) drawClaims(t *rapid.T) {
+	author, node := rapid.Map(rapid.IntRange(0, 2), func(n int) record.Author { return record.Author(n) }), rapid.SampledFrom([]record.Writer{1, 2})
+	s.Op.Author, s.Write.Writer = author.Draw(t, "author"), node.Draw(t, "node")
+	s.Op.Claiming = &record.Claiming{Open: func(record.Claim) bool { return true }}
+	for range rapid.IntRange(0, 2).Draw(t, "claims") {
+		c := record.Claim{Author: author.Draw(t, "about"), Node: node.Draw(t, "on"), Floor: s.Op.Floor}
+		if c.Author != 0 {
+			c.Floor = rapid.Int64Range(1, 25).Draw(t, "below")
+		}
+		s.Op.Claiming.New = append(s.Op.Claiming.New, record.NewClaim{Claim: c, Enough: c.Floor})
+	}
 }
 
 // applyTimed may give the step a deadline, or make it the end of a value whose deadline has come.

@@ -122,7 +122,7 @@ func (s *Scout) add(n *note, item []byte) {
 
 func (s *Scout) send(n *note) {
 	if n.msg != nil && len(n.msg) <= link.MaxMessage && s.Links.Queued(n.peer, n.class) < maxQueuedBytes {
-		s.Links.Send(n.peer, n.class, n.msg)
+		s.Links.Send(n.peer, s.classFor(n.peer, n.class), n.msg)
 	}
 	n.msg = nil
 }

@@ -142,7 +142,7 @@ func (s *Scout) fill(now time.Duration, o *order) bool {
 	for _, hash := range piece {
 		msg, last = wire.AppendUint(msg, uint64(hash-last)), hash
 	}
-	s.Links.Send(o.peer, o.class, msg)
+	s.Links.Send(o.peer, s.classFor(o.peer, o.class), msg)
 	return true
 }
 

@@ -45,6 +45,15 @@ func readClass(r *wire.Reader) link.Class {
 	return link.Write
 }
 
+// classFor is the class for a message that writes are waiting for. Behind a thin link's own traffic it would hold up
+// the rest of the island for as long. So it passes a long queue, but never makes one ahead of proofs and adverts.
+func (s *Scout) classFor(peer string, usual link.Class) link.Class {
+	if s.Links.Queued(peer, usual) > 4*noteBytes && s.Links.Queued(peer, link.Control) < link.MaxPacket {
+		return link.Control
+	}
+	return usual
+}
+
 // A Scout finds out about records ahead of their parcel: which keys they have changed, and what they
 // have made of one key. It asks the next node towards a holder, which asks on if it must. So each answer
 // crosses a link once, however many nodes behind it want to know. Nothing that it learns enters the store.

@@ -100,31 +100,35 @@ func TestANewAddressIsNoDeadPath(t *testing.T) {
 	})
 }
 
-// expectRestServed lets d pass. The host must have left the site behind the thin link, and the others' writes must be saved.
+// expectRestServed lets d pass, and mends the link. The host must have left the site behind it, and
+// every write of the others must be saved within 5 s, even one that ends only after the mend.
 func (b bench) expectRestServed(p *Peak, d time.Duration, behind, host string) {
 	b.t.Helper()
 	b.NoteBadLinkWaits = true // for that site's own writes; the others' are judged here
 	p.Waits = nil
 	b.Run(d)
+	if got := b.Machine("road-0").Node.Status().Host; got != host {
+		b.t.Errorf("the host is %q, not %s", got, host)
+	}
+	whileThin := len(p.Waits)
+	b.Do("{do: link, name: hill-road, mbit: 20}")
+	b.awaitHost(30*time.Second, "hill-0")
+	b.Run(electionLimit)
 	late, inTime, unanswered := 0, 0, 0
-	for _, w := range p.Waits {
+	for i, w := range p.Waits {
 		switch isBehind, isLate := strings.HasPrefix(w.Node, behind), w.Saved-w.Due > electionLimit; {
 		case isBehind && isLate:
 			unanswered++
 		case isLate:
 			late++
-		case !isBehind:
+		case !isBehind && i < whileThin:
 			inTime++
 		}
 	}
-	if offered := p.Rate * d.Seconds() * 3 / 4; float64(late) > offered*0.005 || float64(inTime) < offered*0.95 {
+	if offered := p.Rate * d.Seconds() * 3 / 4; late > 0 || float64(inTime) < offered*0.95 {
 		b.t.Errorf("%d of the other sites' %.0f writes were saved in time, and %d late", inTime, offered, late)
 	}
-	b.expectFailure(late > 0, "%d of the other sites' writes waited over 5 s", late)
 	b.expectFailure(unanswered > 0, "%d of that site's own writes waited over 5 s", unanswered)
-	if got := b.Machine("road-0").Node.Status().Host; got != host {
-		b.t.Errorf("the host is %q, not %s", got, host)
-	}
 }
 
 func TestTheHostLeavesASiteWhoseOnlyLinkIsThin(t *testing.T) {
@@ -132,8 +136,6 @@ func TestTheHostLeavesASiteWhoseOnlyLinkIsThin(t *testing.T) {
 		b.Run(7 * time.Second)
 		b.Do("{do: link, name: hill-road, mbit: 1}")
 		b.expectRestServed(p, 15*time.Second, "hill", "isle-0")
-		b.Do("{do: link, name: hill-road, mbit: 20}")
-		b.awaitHost(30*time.Second, "hill-0")
 	})
 }
 
@@ -146,8 +148,6 @@ func TestTheBestNodeTakesNoIslandOverAThinLink(t *testing.T) {
 			b.t.Error("the host has changed at the merge")
 		}
 		b.expectRestServed(p, 12*time.Second, "hill", "isle-0")
-		b.Do("{do: link, name: hill-road, mbit: 20}")
-		b.awaitHost(30*time.Second, "hill-0")
 	})
 }
 

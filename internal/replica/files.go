@@ -78,6 +78,7 @@ func (r *Replica) writeMeta(now time.Duration) {
 		err := r.folder.WriteMeta(body)
 		if err == nil && sweep {
 			_ = r.folder.Sweep(ledger.firstLog, ledger.firstParcel, ledger.firstLog, bad) // failing that, the next one will
+			_ = r.folder.FS.SyncDir()
 		}
 		return err
 	}, func(now time.Duration, err error) {

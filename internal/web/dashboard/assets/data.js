@@ -1,8 +1,8 @@
 // The key browser, and the same list for the keys that have conflicts.
 import { call } from "./api.js";
-import { button, byId, complaint, html } from "./dom.js";
+import { button, byId, html } from "./dom.js";
 import { openKey } from "./key.js";
-import { keyText, valueText } from "./text.js";
+import { complaint, keyText, valueText } from "./text.js";
 
 /** @typedef {import("./api.js").Key} Key */
 /** @typedef {import("./api.js").Value} Value */

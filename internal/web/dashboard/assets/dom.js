@@ -1,5 +1,4 @@
 // Everything is built from nodes and never from markup, so users' text stays text.
-import { Problem } from "./api.js";
 
 /** @typedef {Node | string} Child */
 /** @typedef {Record<string, string | number>} Attributes */
@@ -31,11 +30,6 @@ export function button(action, ...label) {
   // The second click of a double click may land on what the first has brought up.
   element.addEventListener("click", (event) => event.detail > 1 || action());
   return element;
-}
-
-/** @param {unknown} error @returns {HTMLElement} */
-export function complaint(error) {
-  return html("span", { class: "bad" }, error instanceof Problem ? `${error.code}: ${error.message}. ` : String(error));
 }
 
 /** @param {string} id @returns {HTMLElement} */

@@ -1,8 +1,8 @@
 // The opened key. It is kept up to date, and no update moves a button: each part that changes has a fixed
 // height, a conflict that has gone keeps its row, and a new one goes at the end.
 import { call, keyQuery } from "./api.js";
-import { button, byId, complaint, html, show } from "./dom.js";
-import { keyText, valueBox } from "./text.js";
+import { button, byId, html, show } from "./dom.js";
+import { complaint, keyText, valueBox } from "./text.js";
 
 /** @typedef {import("./api.js").Key} Key */
 /** @typedef {import("./api.js").Value} Value */

@@ -1,5 +1,5 @@
-// Keys and values as text in which no two look alike.
-import { hexBytes } from "./api.js";
+// Keys, values and errors as text. No two keys or values look alike.
+import { hexBytes, Problem } from "./api.js";
 import { html } from "./dom.js";
 
 /** @typedef {import("./api.js").Value} Value */
@@ -25,4 +25,9 @@ export function valueBox(value, ifNone) {
   const text = valueText(value);
   if (!text) return html("p", { class: "faint" }, text === undefined ? ifNone : "An empty value.");
   return html("pre", {}, text.replace(/\\\\|\\u\{a\}/g, (escape) => (escape === "\\\\" ? escape : `${escape}\n`)));
+}
+
+/** @param {unknown} error @returns {HTMLElement} */
+export function complaint(error) {
+  return html("span", { class: "bad" }, error instanceof Problem ? `${error.code}: ${error.message}. ` : String(error));
 }

@@ -26,6 +26,8 @@ With the wait, the case gives `OK` and 1 to the first app and nil and 2 to the s
 **Tests.** `sim/built_on_test.go`: hangs and cuts of 1.5 and 3.6 s, through the host, the standby and a third node; on links of 80 ms; five times over; and with the next host or standby
 restarted, or its disk hung, as its epoch opens. Their writes have a limit of 8 s. With the usual 2.5 s, only the wait failed any script: the timeout hid the other four parts.
 
+500 new storms passed. `TestTheBestNodeTakesNoIslandOverAThinLink` failed its first seed afterwards, so I ran 56: it fails 9 before this change and 8 after, on keys that wait for a merge.
+
 **Cost.** When the last holder of a record leaves during a change of host, writes wait until it is back, for up to 2 s. The answers that are on their way at a change of epoch wait for its first proof, as new writes already did.
 A proof and a confirmation grow by one byte, unless something was skipped.
 

@@ -190,14 +190,7 @@ func TestAHostWaitsForASavedWriteWhoseLastHolderIsBrieflyAway(t *testing.T) {
 	for _, fault := range []string{"{do: pause, node: a-1, for: 1500ms}", "{do: kill, node: a-1}"} {
 		t.Run(fault, func(t *testing.T) {
 			onSeeds(t, farLeaders, idle(), func(b bench) {
-				b.Run(6 * time.Second)
-				first := b.increment("a-0")
-				b.awaitTail("a-1")
-				for _, m := range b.machines[1:] { // so that no other node gets the batch
-					b.Cut(b.Machine("a-0"), m, true)
-				}
-				b.awaitInstant("the first increment is saved", func() bool { return first.Fate == order.Saved })
-				b.Do("{do: kill, node: a-0}")
+				first := b.saveOnlyOnLeaders()
 				b.awaitEpochOf("b-0", "b-0")
 				b.Do(fault)
 				second := b.increment("b-1")

@@ -71,14 +71,7 @@ func TestTheThirdHostWaitsForWhatTheSecondNeverGot(t *testing.T) {
 
 func underAThirdHost(t *testing.T, write func(b bench, first *order.Outcome)) {
 	onSeeds(t, farLeaders, idle(), func(b bench) {
-		b.Run(6 * time.Second)
-		first := b.increment("a-0")
-		b.awaitTail("a-1")
-		for _, m := range b.machines[1:] { // so that no other node gets the batch
-			b.Cut(b.Machine("a-0"), m, true)
-		}
-		b.awaitInstant("the first increment is saved", func() bool { return first.Fate == order.Saved })
-		b.Do("{do: kill, node: a-0}")
+		first := b.saveOnlyOnLeaders()
 
 		b.awaitEpochOf("b-0", "a-1") // no longer a standby, so no call waits for it
 		b.Run(time.Millisecond)
@@ -245,4 +238,17 @@ func TestWhatAHostDroppedIsNotTakenOverAtALaterCall(t *testing.T) {
 			})
 		})
 	}
+}
+
+// saveOnlyOnLeaders saves an increment, and kills the host a-0 when only its standby has that too.
+func (b bench) saveOnlyOnLeaders() *order.Outcome {
+	b.Run(6 * time.Second)
+	first := b.increment("a-0")
+	b.awaitTail("a-1")
+	for _, m := range b.machines[1:] { // so that no other node gets the batch
+		b.Cut(b.Machine("a-0"), m, true)
+	}
+	b.awaitInstant("the first increment is saved", func() bool { return first.Fate == order.Saved })
+	b.Do("{do: kill, node: a-0}")
+	return first
 }

@@ -51,15 +51,7 @@ func TestARetryCountsOnceIfItsHostWasSlowToSaveItsEpoch(t *testing.T) {
 	onSeeds(t, fmt.Sprintf(oneSite, 4, "64, 32, 16, 4"), o, func(b bench) {
 		b.Run(6 * time.Second)
 		b.Machine("a-0").filesLag = 200 * time.Millisecond
-		b.Do("{do: pause, node: a-1, for: 4s}")
-		b.send("a-0", record.Op{Key: []byte("k"), Value: []byte("v")})
-		b.Run(100 * time.Millisecond)
-		first := b.sendOnce("a-3", "x")
-		b.awaitTail("a-2")
-		b.Do("{do: kill, node: a-0}")
-		b.Run(50 * time.Millisecond)
-		b.Do("{do: kill, node: a-2}")
-		b.expectUncertain(first)
+		b.loseOnceInTheNextEpoch()
 		b.Machine("a-0").filesLag = 0
 		b.Do("{do: start, node: a-0, disk: kept}")
 		b.Run(8 * time.Second)
@@ -76,12 +68,7 @@ func TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart(t *t
 	for _, sides := range []string{"[[b-3, b-4], [rest]]", "[[a, b-4], [rest]]"} {
 		t.Run(sides, func(t *testing.T) {
 			unjudged(t, calmSites, idle(), func(b bench) {
-				b.Run(6 * time.Second)
-				b.Do("{do: split, sides: [[a], [b]]}")
-				b.Run(5 * time.Second)
-				keeper, other := b.Machine("b-2"), b.roamingApp()
-				other.token.Floor = keeper.Node.MeshTime(keeper.Clock()) + time.Hour.Milliseconds()
-				other.mustSave("b-2", setOp("k", "another app's"))
+				b.stampAhead()
 				b.set("b-4", "k", "first")
 				b.Run(2 * time.Second)
 				b.Do("{do: split, sides: " + sides + "}")

@@ -323,15 +323,7 @@ func TestARetryWaitsForTheStandbyOfALaterEpoch(t *testing.T) {
 	o.Roles = []cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleAuto, cache.RoleCache}
 	onSeeds(t, fmt.Sprintf(oneSite, 4, "64, 32, 16, 4"), o, func(b bench) {
 		b.Run(6 * time.Second)
-		b.Do("{do: pause, node: a-1, for: 4s}")
-		b.send("a-0", record.Op{Key: []byte("k"), Value: []byte("v")})
-		b.Run(100 * time.Millisecond)
-		first := b.sendOnce("a-3", "x")
-		b.awaitTail("a-2")
-		b.Do("{do: kill, node: a-0}")
-		b.Run(50 * time.Millisecond)
-		b.Do("{do: kill, node: a-2}")
-		b.expectUncertain(first)
+		b.loseOnceInTheNextEpoch()
 		b.Do("{do: start, node: a-0, disk: kept}")
 		b.Run(8 * time.Second)
 		for range 10 {
@@ -343,4 +335,17 @@ func TestARetryWaitsForTheStandbyOfALaterEpoch(t *testing.T) {
 		b.once("a-3", "x")
 		b.awaitValues("n", "1")
 	})
+}
+
+// loseOnceInTheNextEpoch sends the ID "x" through a cache, and kills the leaders of the epoch after a-1's when only a-2 has it.
+func (b bench) loseOnceInTheNextEpoch() {
+	b.Do("{do: pause, node: a-1, for: 4s}")
+	b.send("a-0", record.Op{Key: []byte("k"), Value: []byte("v")})
+	b.Run(100 * time.Millisecond)
+	first := b.sendOnce("a-3", "x")
+	b.awaitTail("a-2")
+	b.Do("{do: kill, node: a-0}")
+	b.Run(50 * time.Millisecond)
+	b.Do("{do: kill, node: a-2}")
+	b.expectUncertain(first)
 }

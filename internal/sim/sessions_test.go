@@ -377,14 +377,9 @@ func TestAPlainSetOutranksAValueOfItsSessionThatIsStampedAhead(t *testing.T) {
 	for _, sides := range []string{"[[b-3, b-4], [rest]]", "[[a, b-4], [rest]]"} {
 		t.Run(sides, func(t *testing.T) {
 			unjudged(t, calmSites, idle(), func(b bench) {
-				b.Run(6 * time.Second)
-				b.Do("{do: split, sides: [[a], [b]]}")
-				b.Run(5 * time.Second)
-				keeper, other := b.Machine("b-2"), b.roamingApp()
-				other.token.Floor = keeper.Node.MeshTime(keeper.Clock()) + time.Hour.Milliseconds()
-				other.mustSave("b-2", setOp("k", "another app's"))
+				b.stampAhead()
 				b.set("b-2", "k", "first")
-				token := keeper.Node.Seen()
+				token := b.Machine("b-2").Node.Seen()
 				set := func(key, value string) {
 					var o order.Outcome
 					b.Machine("b-4").Write(&order.Request{Ops: []record.Op{setOp(key, value)}, Need: token, Done: func(got order.Outcome) { o = got }})
@@ -404,4 +399,14 @@ func TestAPlainSetOutranksAValueOfItsSessionThatIsStampedAhead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// stampAhead parts the sites, and stamps "k" an hour ahead in site b.
+func (b bench) stampAhead() {
+	b.Run(6 * time.Second)
+	b.Do("{do: split, sides: [[a], [b]]}")
+	b.Run(5 * time.Second)
+	keeper, other := b.Machine("b-2"), b.roamingApp()
+	other.token.Floor = keeper.Node.MeshTime(keeper.Clock()) + time.Hour.Milliseconds()
+	other.mustSave("b-2", setOp("k", "another app's"))
 }

@@ -16,7 +16,7 @@ import (
 
 var (
 	// testBench matches the folders that are not the product.
-	testBench = regexp.MustCompile(`^(internal/(drill|sim|record/recordtest)|scenarios|audit|bench|cases|compat|examples)(/|$)`)
+	testBench = regexp.MustCompile(`^(test|scenarios|examples|internal/data/record/recordtest)(/|$)`)
 	firstCell = regexp.MustCompile(`(?m)^\|[^|]*`)
 	codeSpan  = regexp.MustCompile("`([^`]+)`")
 
@@ -35,7 +35,7 @@ func listedUnder(t *testing.T, heading string) (dirs []string) {
 	section, _, _ = strings.Cut(section, "\n#")
 	for _, cell := range firstCell.FindAllString(section, -1) {
 		for _, name := range codeSpan.FindAllStringSubmatch(cell, -1) {
-			if dir := name[1]; dir == "client" || dir == "cmd/atoll" {
+			if dir := name[1]; dir == "client" || strings.HasPrefix(dir, "cmd/") {
 				dirs = append(dirs, dir)
 			} else {
 				dirs = append(dirs, "internal/"+dir)
@@ -102,7 +102,7 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestTheProtocolDoesNoIO(t *testing.T) {
 	protocol := listedUnder(t, "The protocol")
 	for name, file := range productFiles(t) {
-		if !slices.Contains(protocol, path.Dir(name)) || name == "internal/disk/os.go" {
+		if !slices.Contains(protocol, path.Dir(name)) || name == "internal/storage/disk/os.go" {
 			continue
 		}
 		for _, imported := range importsOf(file) {
@@ -128,7 +128,7 @@ func TestTheFilesThatThePageNamesExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range regexp.MustCompile(`\w+/\w+\.go`).FindAllString(string(doc), -1) {
+	for _, name := range regexp.MustCompile(`[\w/]+/\w+\.go`).FindAllString(string(doc), -1) {
 		if _, err := os.Stat("internal/" + name); err != nil {
 			t.Error(err)
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 var benchKeys = flag.Int("keys", 100_000, "how many keys the benchmarks load")

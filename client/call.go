@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"atoll/internal/phrase"
+	"atoll/internal/data/phrase"
 )
 
 const onceCommand = "ATOLL.ONCE"

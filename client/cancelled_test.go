@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/session"
+	"atoll/internal/data/session"
+	"atoll/test/drill/meshtest"
 )
 
 // A slowConn ends its call's context as the value "held" is sent, and passes that write on late, closed or not.

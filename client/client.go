@@ -31,7 +31,7 @@ type Options struct {
 
 	// TLS turns encryption on. Its ServerName defaults to each address's host.
 	// It is off because nodes speak plain TCP by default. Set it, like Password, when the nodes ask for it. Neither's gain
-	// or cost was measured. journal/http-port.md covers the nodes' side.
+	// or cost was measured. journal/decisions/http-port.md covers the nodes' side.
 	TLS *tls.Config
 
 	// Dial opens the connection under TLS. The default is a [net.Dialer].
@@ -39,7 +39,7 @@ type Options struct {
 
 	// Token continues an earlier session; see [Client.Token].
 	// The client then never sees less than that session did; that gain was not measured. It is empty because only nodes
-	// that hold as much can serve it. Set it when work moves between processes. See journal/go-client.md.
+	// that hold as much can serve it. Set it when work moves between processes. See journal/decisions/go-client.md.
 	Token string
 
 	// RetryFor is how long a call keeps trying, unless its context ends first.
@@ -50,7 +50,7 @@ type Options struct {
 	// OnceForSets sends Set and MSet inside ATOLL.ONCE, like all other writes.
 	// Without it they end as ErrUncertain if their node dies during the call.
 	// It is off because an island remembers only about 900,000 IDs, for 10 minutes. Turn it on if an island's apps make
-	// under 1,000 writes a second. How many doubts it saves was not measured. See journal/go-client.md.
+	// under 1,000 writes a second. How many doubts it saves was not measured. See journal/decisions/go-client.md.
 	OnceForSets bool
 
 	// ReplyTimeout is how long a node may be silent before it counts as lost.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"atoll/internal/phrase"
+	"atoll/internal/data/phrase"
 )
 
 // A Conflict is a write that lost a merge.

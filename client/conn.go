@@ -9,7 +9,7 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 
-	"atoll/internal/session"
+	"atoll/internal/data/session"
 )
 
 const sessionCommand, ifLostOption = "ATOLL.SESSION", "IFLOST"

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 // listen serves each connection on a loopback port with a function.

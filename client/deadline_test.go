@@ -11,8 +11,8 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"atoll/client"
-	"atoll/internal/frontier"
-	"atoll/internal/session"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/session"
 )
 
 const shortTimeout = time.Second

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"atoll/internal/phrase"
+	"atoll/internal/data/phrase"
 )
 
 // Test for these with [errors.Is]. A write that failed has changed nothing,

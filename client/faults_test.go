@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 // An app is one session under load. It checks every answer as it comes.

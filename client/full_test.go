@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"atoll/internal/phrase"
+	"atoll/internal/data/phrase"
 )
 
 func TestAFullStoreSettlesNoDoubt(t *testing.T) {

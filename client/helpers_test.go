@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/session"
+	"atoll/internal/data/session"
+	"atoll/test/drill/meshtest"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }

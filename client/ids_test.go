@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 // To a node, an ID that it has forgotten is the same as one that was never used.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"atoll/internal/record"
+	"atoll/internal/data/record"
 )
 
 const (

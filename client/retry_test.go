@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func idOf(t *testing.T, err error) string {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"atoll/internal/glob"
+	"atoll/internal/data/glob"
 )
 
 const pageKeys = 1000

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func collect(keys iter.Seq2[string, error]) (all []string, _ error) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 // startSecureNode runs a lone node with a password and TLS, and returns the authority to trust.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"atoll/internal/session"
+	"atoll/internal/data/session"
 )
 
 // memory is all that the session has seen. A node may die at any moment, so the

@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"atoll/internal/session"
+	"atoll/internal/data/session"
 )
 
 func TestALostConnectionGivesFloorsToTheKeysOfItsWritesAlone(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func startFaulty(t *testing.T) *meshtest.Mesh {

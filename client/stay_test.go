@@ -15,8 +15,8 @@ import (
 	"github.com/gomodule/redigo/redis"
 
 	"atoll/client"
-	"atoll/internal/frontier"
-	"atoll/internal/session"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/session"
 )
 
 // side plays a node on one side of a split. It refuses a session that has seen another side.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func TestACountersVersionNamesOneValueAcrossASplit(t *testing.T) {

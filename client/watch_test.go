@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 // A mirror is what an app builds from a watch. It checks each event.

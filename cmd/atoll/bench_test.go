@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"atoll/client"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 const (

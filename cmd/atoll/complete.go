@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"atoll/client"
-	"atoll/internal/drill/scenario"
-	"atoll/internal/settings"
+	"atoll/cmd/atoll/settings"
+	"atoll/test/drill/scenario"
 )
 
 const (

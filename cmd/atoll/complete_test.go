@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func TestTheShellIsOfferedWords(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/bulk"
-	"atoll/internal/console"
-	"atoll/internal/sheet"
+	"atoll/cmd/atoll/bulk"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/api/sheet"
 )
 
 func newConflictsCommand() *cobra.Command {
@@ -58,7 +58,7 @@ func newRestoreConflictCommand() *cobra.Command {
 	cmd.Long += "\n\nThe value that it replaces becomes a conflict, unless you name it with --if-version.\nTo undo a restore, give VERSION."
 	// Keeps a restore from replacing a value that its user has not seen; that gain was not measured. Off, since the
 	// replaced value is then dropped, not kept as a conflict. Give it after reading the key. See
-	// journal/versions-and-restores.md.
+	// journal/decisions/versions-and-restores.md.
 	cmd.Flags().StringVar(&seen, "if-version", "", "fail unless the key still has this `version`, from \"atoll get --json\", and drop that value")
 	return cmd
 }

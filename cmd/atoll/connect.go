@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"atoll/client"
-	"atoll/internal/settings"
+	"atoll/cmd/atoll/settings"
 )
 
 // connectFlags say how a command reaches a node. Those that serve has too mean

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"syscall"
 
-	"atoll/internal/drill"
-	"atoll/internal/drill/report"
-	"atoll/internal/drill/scenario"
+	"atoll/test/drill"
+	"atoll/test/drill/report"
+	"atoll/test/drill/scenario"
 
 	"github.com/spf13/cobra"
 )

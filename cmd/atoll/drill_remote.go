@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"atoll/internal/drill"
-	"atoll/internal/drill/layout"
-	"atoll/internal/drill/scenario"
-	"atoll/internal/settings"
+	"atoll/cmd/atoll/settings"
+	"atoll/test/drill"
+	"atoll/test/drill/layout"
+	"atoll/test/drill/scenario"
 )
 
 // remoteFlags name a mesh that runs on other machines.
@@ -164,7 +164,7 @@ hold, and an event. A site or a machine stands for all its nodes:
 	cmd.Flags().DurationVar(&outside.Skew, "skew", 100*time.Millisecond, "the most that a generator's clock differs from the one that timed the faults")
 	// Lets the checker judge link and swap events; that gain was not measured. Off, since real machines usually all reach
 	// each other. Give it when the network was built with the scenario's links. No journal entry covers the flag;
-	// journal/drilling-caches.md covers such drills.
+	// journal/decisions/drilling-caches.md covers such drills.
 	cmd.Flags().BoolVar(&outside.OwnLinks, "own-links", false, "sites reach each other only by the scenario's links (default: all directly)")
 	cmd.Flags().StringVar(&reportFile, "report", "", "also write the report to this `file`, as JSON")
 	return cmd

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/drill/report"
-	"atoll/internal/drill/scenario"
+	"atoll/test/drill/meshtest"
+	"atoll/test/drill/report"
+	"atoll/test/drill/scenario"
 )
 
 // An operator follows the recipe for real machines, with loopback as the only one.

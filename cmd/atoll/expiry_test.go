@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func TestDeadlinesOutlastBackupsAndExports(t *testing.T) {

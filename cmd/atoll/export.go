@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/bulk"
-	"atoll/internal/console"
-	"atoll/internal/sheet"
+	"atoll/cmd/atoll/bulk"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/api/sheet"
 )
 
 // saveFlags are those of the commands that copy the mesh's keys to a file.
@@ -28,7 +28,7 @@ func (f *saveFlags) add(cmd *cobra.Command) {
 	// in a job that reuses one name. No journal entry covers it.
 	cmd.Flags().BoolVar(&f.force, "force", false, "replace FILE if it exists")
 	// Gives a site a backup in a split that has cut a merge short. Off, since the file then has a state that never existed.
-	// Give it where such a backup is better than none, as in a scheduled job. See journal/backup-in-a-cut-merge.md.
+	// Give it where such a backup is better than none, as in a scheduled job. See journal/bugs/backup-in-a-cut-merge.md.
 	cmd.Flags().BoolVar(&f.asIs, "as-is", false, "save the keys even if a split has left only part of an MSET here")
 }
 

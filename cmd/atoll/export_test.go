@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/bulk"
+	"atoll/cmd/atoll/bulk"
 )
 
 func TestPartOfAWriteIsSavedOnlyOnRequest(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/drill/mesh"
+	"atoll/test/drill/mesh"
 )
 
 func newFaultCommand() *cobra.Command {

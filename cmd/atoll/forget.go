@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/console"
+	"atoll/cmd/atoll/console"
 )
 
 func newForgetCommand() *cobra.Command {
@@ -28,7 +28,7 @@ also goes for the old folder of a node that is running on a new one.`,
 	}
 	// Lets ATOLL.OUTCOME say NOT_SAVED again after a node has died or retired; that gain was not measured. Off, since the answer
 	// could be false if the folder still exists. Give it once the disk is known to be destroyed. See
-	// journal/unaccounted-folders.md.
+	// journal/bugs/unaccounted-folders.md.
 	lost := cmd.Flags().Bool("lost", false, "vouch that the folder is gone for good, and that no node joined through it unseen")
 	cmd.ValidArgsFunction = clientCommand(cmd, func(ctx context.Context, c *client.Client, ids []string) (failed error) {
 		for _, id := range ids {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/bulk"
-	"atoll/internal/console"
-	"atoll/internal/phrase"
-	"atoll/internal/sheet"
+	"atoll/cmd/atoll/bulk"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/api/sheet"
+	"atoll/internal/data/phrase"
 )
 
 // openInput opens a file, or standard input for "-". The size is -1 if it is unknown.
@@ -120,7 +120,7 @@ are added to each key's history. - is standard input.`,
 	}
 	// These two undo writes made since the backup; that gain was not measured. Off, since they replace newer values, and
 	// --discard loses them. Give --overwrite to roll keys back, and --discard if the newer values are junk. See
-	// journal/versions-and-restores.md.
+	// journal/decisions/versions-and-restores.md.
 	overwrite := cmd.Flags().Bool("overwrite", false, "replace newer values too, and keep them as conflicts")
 	discard := cmd.Flags().Bool("discard", false, "like --overwrite, but the values that it replaces are gone")
 	existing := func() bulk.Policy {
@@ -159,7 +159,7 @@ spreadsheet saved it. JSON Lines has {"key": …, "value": …} on each line.`,
 	// cells are padded. No journal entry covers it.
 	flags.BoolVar(&opts.Trim, "trim", false, "take the spaces off the ends of CSV cells")
 	// Spares the values that apps have written; that gain was not measured. Off, since an import is usually meant to
-	// update keys. Give it to fill gaps in a live mesh. journal/backups.md says why it uses ATOLL.FILL.
+	// update keys. Give it to fill gaps in a live mesh. journal/decisions/backups.md says why it uses ATOLL.FILL.
 	keep := flags.Bool("keep-existing", false, "leave alone the keys that have a value")
 	existing := func() bulk.Policy {
 		if *keep {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/core"
-	"atoll/internal/disk"
-	"atoll/internal/secret"
-	"atoll/internal/settings"
+	"atoll/cmd/atoll/settings"
+	"atoll/internal/data/secret"
+	"atoll/internal/role/member"
+	"atoll/internal/storage/disk"
 )
 
 func newInitCommand() *cobra.Command {
@@ -52,7 +52,7 @@ func runInit(cmd *cobra.Command, flags *folderFlags) error {
 	if secret.Weak(meshSecret) {
 		return errors.New("that secret could be guessed: give a longer, random one, or give none and one is made")
 	}
-	if err := core.Found(folder, flags.id, meshSecret); err != nil {
+	if err := member.Found(folder, flags.id, meshSecret); err != nil {
 		if made {
 			err = errors.Join(err, folder.Remove(secretFile))
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/console"
+	"atoll/cmd/atoll/console"
 )
 
 // mergePatience is how long to wait for a merge that shows no progress.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/status"
+	"atoll/internal/data/status"
+	"atoll/test/drill/meshtest"
 )
 
 // A mergingNode has just started, and learns of its island's merge when it first serves a read.

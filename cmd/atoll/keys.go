@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/console"
-	"atoll/internal/record"
-	"atoll/internal/sheet"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/api/sheet"
+	"atoll/internal/data/record"
 )
 
 func newGetCommand() *cobra.Command {
@@ -84,7 +84,7 @@ func newSetCommand() *cobra.Command {
 	file := cmd.Flags().String("file", "", "take the value from this `file`; - is standard input")
 	// These two keep a write from replacing a value that its user has not seen; that gain was not measured. Off, since a
 	// plain set should not fail. Give one when others write the key too. No journal entry covers the flags;
-	// journal/versions-and-restores.md covers versions.
+	// journal/decisions/versions-and-restores.md covers versions.
 	ifAbsent := cmd.Flags().Bool("if-absent", false, "fail if the key has a value")
 	ifVersion := cmd.Flags().String("if-version", "", "fail unless the key still has this `version`, from \"atoll get --json\"")
 	ttl := cmd.Flags().Duration("ttl", 0, "have the value expire after this `time`, such as 90s or 12h")

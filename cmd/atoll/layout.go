@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/drill/layout"
-	"atoll/internal/drill/scenario"
+	"atoll/test/drill/layout"
+	"atoll/test/drill/scenario"
 )
 
 func newLayoutCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/status"
+	"atoll/internal/data/status"
+	"atoll/test/drill/meshtest"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/settings"
+	"atoll/cmd/atoll/settings"
+	"atoll/test/drill/meshtest"
 )
 
 func TestMistakesAreRefusedBeforeAnythingIsWritten(t *testing.T) {

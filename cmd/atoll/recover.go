@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/console"
-	"atoll/internal/core"
-	"atoll/internal/disk"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/role/member"
+	"atoll/internal/storage/disk"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -51,7 +51,7 @@ func runRecover(cmd *cobra.Command, flags *folderFlags, copyOf *string) error {
 	}
 	defer folder.Close()
 	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-	keys, err := core.Recover(folder, cmp.Or(*copyOf, flags.id), meshSecret, rand.Uint32(), log)
+	keys, err := member.Recover(folder, cmp.Or(*copyOf, flags.id), meshSecret, rand.Uint32(), log)
 	if err != nil {
 		return fmt.Errorf("recover %s: %w", flags.dir, err)
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func TestAMeshOfEmptiedNodesPointsToRecover(t *testing.T) {

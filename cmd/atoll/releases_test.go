@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 const twoNodes = `
@@ -24,7 +24,7 @@ func TestTheBackupOfEachReleaseRestoresWhole(t *testing.T) {
 			m, err := meshtest.Launch(twoNodes, false)
 			meshtest.Must(t, err)
 			defer m.Close()
-			u, path := user{t, m.Addr("hq-0")}, "../../internal/replica/testdata/"+name
+			u, path := user{t, m.Addr("hq-0")}, "../../internal/storage/replica/testdata/"+name
 			u.run("restore", path+".backup")
 			for ending, command := range map[string]string{".values": "export - --format csv", ".conflicts": "conflicts --json"} {
 				want, err := os.ReadFile(path + ending)

@@ -15,9 +15,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"atoll/internal/drill/meshtest"
-	"atoll/internal/level"
-	"atoll/internal/status"
+	"atoll/internal/data/level"
+	"atoll/internal/data/status"
+	"atoll/test/drill/meshtest"
 )
 
 const threeSites = `
@@ -34,7 +34,7 @@ links:
 
 // nextRelease builds the program with one more file, which raises its wire version and its level.
 func nextRelease(t *testing.T) string {
-	root, err := exec.Command("go", "list", "-f", "{{.Dir}}", "atoll/internal/level").Output()
+	root, err := exec.Command("go", "list", "-f", "{{.Dir}}", "atoll/internal/data/level").Output()
 	meshtest.Must(t, err)
 	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(strings.TrimSpace(string(root)), "next.go"): fileWith(t, "next.go",
 		"package level\nfunc init() { This.NewestWire++; This.Reads++ }\n")}})
@@ -162,7 +162,7 @@ func TestARollingUpgradeFailsNoWrite(t *testing.T) {
 
 func TestTheNodesThatAnOldFolderKnowsHoldTheLevelUntilTheyAreForgotten(t *testing.T) {
 	dir := t.TempDir()
-	meshtest.Must(t, os.CopyFS(dir, os.DirFS("../../internal/replica/testdata/format4")))
+	meshtest.Must(t, os.CopyFS(dir, os.DirFS("../../internal/storage/replica/testdata/format4")))
 	flags := append([]string{"--secret-file", fileWith(t, "secret", "only-for-the-format-4-fixture")}, anyLoopbackPorts...)
 	old := serveNode(t, append([]string{"--dir", dir}, flags...)...)
 	added := serveNode(t, append([]string{"--dir", t.TempDir(), "--id", "new", "--site", "hq", "--ram-gib", "1", "--seed", old.mesh}, flags...)...)

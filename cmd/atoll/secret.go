@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/secret"
+	"atoll/internal/data/secret"
 )
 
 func newSecretCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func TestChangingTheSecretKeepsDataAndTokens(t *testing.T) {

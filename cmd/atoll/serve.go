@@ -18,13 +18,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"atoll/internal/cache"
-	"atoll/internal/disk"
-	"atoll/internal/link"
+	"atoll/cmd/atoll/settings"
+	"atoll/internal/api/server"
+	"atoll/internal/data/secret"
+	"atoll/internal/mesh/link"
 	"atoll/internal/node"
-	"atoll/internal/secret"
-	"atoll/internal/server"
-	"atoll/internal/settings"
+	"atoll/internal/role/cache"
+	"atoll/internal/storage/disk"
 )
 
 type serveFlags struct {
@@ -67,18 +67,18 @@ environment (ATOLL_RAM_GIB), the config file (ram-gib: 8), a remembered flag.`,
 func (f *serveFlags) add(flags *pflag.FlagSet) {
 	f.folderFlags.add(flags)
 	// Keeps the mesh whole while its secret changes: in one such change no answer took over 0.11 s. Off, since the old
-	// secret still lets a node in. Give it only during the change. See journal/changing-the-secret.md.
+	// secret still lets a node in. Give it only during the change. See journal/decisions/changing-the-secret.md.
 	flags.StringVar(&f.oldSecretFile, "old-secret-file", "", "`file` with a secret to accept too, while the mesh changes it (default: $"+oldSecretVariable+", or else none)")
 	// Brings in the writes of a copied folder, which otherwise stay out; that gain was not measured. Off, since a folder
-	// under another ID is usually a mistake. Give it when a copy was refused as a twin. See journal/twins.md.
+	// under another ID is usually a mistake. Give it when a copy was refused as a twin. See journal/decisions/twins.md.
 	flags.StringVar(&f.node.CopyOf, "copy-of", "", "the `node` that the folder was made for, to run it under a new --id with its data")
 	flags.StringVar(&f.node.Site, "site", "main", "`name` shared by the nodes of one local network")
 	// With keeper on every node, any few nodes that stray can read everything, and the median read took 0.7 ms against
 	// 5.5. Off, since it took 4,807 MiB on the LANs against 3,080, and 10,501 MiB of disk writes against 3,833
-	// (journal/figures-of-older-releases.md). Turn it on where the LAN and disks have that room. See journal/keepers-and-caches.md.
+	// (journal/decisions/figures-of-older-releases.md). Turn it on where the LAN and disks have that room. See journal/decisions/keepers-and-caches.md.
 	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	// Lets a new node find the mesh; that gain was not measured. Empty, since only the operator knows an address. Give it
-	// to every node that joins. journal/views.md covers how seeds are dialled.
+	// to every node that joins. journal/decisions/views.md covers how seeds are dialled.
 	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
 	flags.StringVar(&f.node.Listen, "listen", ":"+strconv.Itoa(node.DefaultMeshPort), "UDP `address` for the mesh")
 	// Lets peers dial an address that no interface has; that gain was not measured. Empty, since the interfaces' addresses
@@ -86,29 +86,29 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.node.Advertise, "advertise", nil, "`addresses` at which peers reach this node (default: those of its interfaces)")
 	flags.Float64Var(&f.ramGiB, "ram-gib", 0, "rank for election, as `GiB` of RAM (default: the machine's)")
 	// Lets the store take more of the memory, or less; neither was measured. Unset, since the default leaves room for a
-	// merge. Give it where memory is shared, or the store has outgrown the default. See journal/store-outgrew-memory.md.
+	// merge. Give it where memory is shared, or the store has outgrown the default. See journal/bugs/store-outgrew-memory.md.
 	flags.IntVar(&f.maxStoreMiB, "max-store-mib", 0, "refuse writes that grow the store past this many `MiB` (default: about a fifth of the memory)")
 	flags.StringVar(&f.node.RESP, "resp", defaultRESP, "TCP `address` for apps, in the Redis protocol")
 	flags.StringVar(&f.node.HTTP, "http", "127.0.0.1:7380", "TCP `address` for the dashboard, the HTTP API, metrics and health checks; empty for none")
 	addPasswordFlag(flags, &f.passwordFile)
 	// These two hide the password and the data on both TCP ports; neither gain nor cost was measured. Off, since they need
 	// a certificate, and the ports are on loopback by default. Turn them on when apps cross a network that is not trusted.
-	// See journal/http-port.md.
+	// See journal/decisions/http-port.md.
 	flags.StringVar(&f.node.TLSCertFile, "tls-cert", "", "PEM `file` with a certificate; the app and HTTP ports then speak only TLS")
 	flags.StringVar(&f.node.TLSKeyFile, "tls-key", "", "PEM `file` with that certificate's key")
 	flags.DurationVar(&f.node.Timeout, "timeout", server.DefaultTimeout, "answer every command within this time")
 	flags.IntVar(&f.node.MaxConnections, "max-connections", server.DefaultMaxConnections, "most app connections at once")
 	// Bounds the history on disk; the space that it saves was not measured. Off, since it removes losing values for good,
 	// and each removal copies the rest (1.9 s for 2 million entries). Turn it on when history outgrows the disk and nobody
-	// needs old conflicts. See journal/removing-history.md.
+	// needs old conflicts. See journal/decisions/removing-history.md.
 	flags.DurationVar(&f.node.HistoryAge, "history-age", 0, "remove conflicts that lost longer ago than this, such as 720h; the longest setting of any node counts (default: keep them)")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "`format` of the log: text or json")
 	// Lets a drill give one node a wrong clock; it has no gain to measure. Off, since it falsifies the time. Turn it on
-	// only in tests. No journal entry covers the flag; journal/wrong-clocks.md covers the fault.
+	// only in tests. No journal entry covers the flag; journal/decisions/wrong-clocks.md covers the fault.
 	flags.StringVar(&f.node.ClockOffsetFile, "clock-offset-file", "", "`file` with a duration to add to the wall clock")
 	// Shows where time and memory go; neither gain nor cost was measured. Off, since profiles show the process's insides
-	// and take processor time. Turn it on while tracing a slow or large node. See journal/http-guards.md.
+	// and take processor time. Turn it on while tracing a slow or large node. See journal/bugs/http-guards.md.
 	flags.BoolVar(&f.node.Pprof, "pprof", os.Getenv("ATOLL_PPROF") != "", "serve profiles at /debug/pprof/")
 	flags.Lookup("clock-offset-file").Hidden = true
 	flags.Lookup("pprof").Hidden = true

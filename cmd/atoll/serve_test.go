@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 
 	"github.com/redis/go-redis/v9"
 )

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"atoll/internal/secret"
-	"atoll/internal/settings"
+	"atoll/cmd/atoll/settings"
+	"atoll/internal/data/secret"
 )
 
 const (
@@ -33,7 +33,7 @@ func addConfigFlag(flags *pflag.FlagSet) {
 func addPasswordFlag(flags *pflag.FlagSet, path *string) {
 	// Keeps out those who can reach the ports, local users too; neither gain nor cost was measured. Off, since the ports
 	// are on loopback by default. Turn it on for a shared machine; off loopback the node demands it. See
-	// journal/http-port.md.
+	// journal/decisions/http-port.md.
 	flags.StringVar(path, "password-file", "", "`file` that holds the apps' password (default: $"+passwordVariable+", or else none)")
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/console"
-	"atoll/internal/status"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/data/status"
 )
 
 const statusPoll = 250 * time.Millisecond
@@ -46,7 +46,7 @@ Fails if that node cannot serve its apps.`,
 	// one node. No journal entry covers it.
 	all := cmd.Flags().Bool("nodes", false, "list every node")
 	// Tells a script when the next node may stop; that gain was not measured. Off, since a status should come at once.
-	// Give it between the steps of a rolling restart or a retirement. See journal/retiring-loses-writes.md.
+	// Give it between the steps of a rolling restart or a retirement. See journal/bugs/retiring-loses-writes.md.
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the node to serve, its island's keepers to catch up, and host and standby to have all that it holds")
 	node := clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		s, err := fetchStatus(ctx, c)

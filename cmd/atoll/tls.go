@@ -19,7 +19,7 @@ type tlsFlags struct {
 
 func (f *tlsFlags) add(flags *pflag.FlagSet) {
 	// These three reach a node that speaks only TLS; neither gain nor cost was measured. Off, since nodes speak plain TCP
-	// by default. Give one when the node has --tls-cert. See journal/cli-trust.md.
+	// by default. Give one when the node has --tls-cert. See journal/decisions/cli-trust.md.
 	flags.BoolVar(&f.tls, "tls", false, "connect with TLS")
 	flags.StringVar(&f.caFile, "ca-file", "", "connect with TLS, and trust the certificates in this `file`")
 	flags.StringVar(&f.certFile, "tls-cert", "", "connect with TLS to the node that has the certificate in this `file`, as its config file says")

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 func TestANodesConfigFileIsEnoughToReachItOverTLS(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"atoll/internal/drill/mesh"
-	"atoll/internal/drill/scenario"
+	"atoll/test/drill/mesh"
+	"atoll/test/drill/scenario"
 )
 
 const defaultMeshDir = ".atoll"
@@ -47,7 +47,7 @@ you get nine nodes on three sites, the first of them on the Redis port.`,
 	}
 	cmd.Flags().StringVar(&opts.Dir, "dir", defaultMeshDir, "folder for the nodes' data and logs; a second run keeps the data")
 	// Takes the emulator's delay and processor time out of a measurement; that gain was not measured by itself. Off, since
-	// links can then have no loss, delay or split. Give it to measure speed. journal/emulator.md has the emulator's costs.
+	// links can then have no loss, delay or split. Give it to measure speed. journal/decisions/emulator.md has the emulator's costs.
 	cmd.Flags().BoolVar(&opts.Direct, "direct", false, "connect the nodes without the emulator, for speed measurements")
 	addRoleFlag(cmd, &opts.Role)
 	return cmd

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/meshtest"
 )
 
 // The folder's README says what it holds. A new node must get all of that from it too.
@@ -15,7 +15,7 @@ func TestANodeServesTheFolderOfRelease010(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			meshtest.Must(t, os.CopyFS(dir, os.DirFS("../../internal/replica/testdata/format4")))
+			meshtest.Must(t, os.CopyFS(dir, os.DirFS("../../internal/storage/replica/testdata/format4")))
 			flags := append([]string{"--secret-file", fileWith(t, "secret", "only-for-the-format-4-fixture"),
 				"--clock-offset-file", fileWith(t, "offset", offset)}, anyLoopbackPorts...)
 			old := serveNode(t, append([]string{"--dir", dir}, flags...)...)

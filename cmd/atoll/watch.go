@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"atoll/client"
-	"atoll/internal/console"
-	"atoll/internal/sheet"
+	"atoll/cmd/atoll/console"
+	"atoll/internal/api/sheet"
 )
 
 func newWatchCommand() *cobra.Command {

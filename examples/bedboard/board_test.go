@@ -16,8 +16,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"atoll/client"
-	"atoll/internal/drill/browser"
-	"atoll/internal/drill/meshtest"
+	"atoll/test/drill/browser"
+	"atoll/test/drill/meshtest"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }

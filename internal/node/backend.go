@@ -4,15 +4,15 @@ import (
 	"context"
 	"time"
 
-	"atoll/internal/cache"
-	"atoll/internal/core"
-	"atoll/internal/order"
-	"atoll/internal/server"
+	"atoll/internal/api/server"
+	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
+	"atoll/internal/role/member"
 )
 
 // A backend is the core as the app port sees it.
 type backend struct {
-	*core.Node
+	*member.Node
 	loop *loop
 }
 

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/net/netutil"
 
-	"atoll/internal/server"
-	"atoll/internal/web"
+	"atoll/internal/api/server"
+	"atoll/internal/api/web"
 )
 
 const lastAnswersWait = 500 * time.Millisecond

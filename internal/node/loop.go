@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/core"
-	"atoll/internal/replica"
+	"atoll/internal/role/member"
+	"atoll/internal/storage/replica"
 )
 
 // maxDrain bounds the packets taken in before a Step, so a flood cannot starve timers.
@@ -22,7 +22,7 @@ const lastJobsWait = 200 * time.Millisecond
 // A loop is the one goroutine that drives the core. Everything that it waits
 // for goes through Go's poller and one channel, so it holds no thread while idle.
 type loop struct {
-	node  *core.Node
+	node  *member.Node
 	udp   *udpSocket
 	alarm *alarm
 	rest  rester

@@ -43,8 +43,8 @@ func (h heapUse) percent() int { return int((100*h.headroom()-1)/max(h.live, 4<<
 // tuneCollector sets GOGC anew after each collection, unless the user has set it.
 var tuneCollector = sync.OnceFunc(func() {
 	// GOGC gives the operator Go's own trade of memory for time. An early run found no gain: 100 made 235,000 writes a second
-	// against 238,000 (journal/peers.md). Unset, since tuning kept a busy keeper at 292 to 309 MiB, against 355 to 382
-	// with GOGC 25 and ballast (journal/node-loop.md). Set it only if a profile shows the collector to be the limit.
+	// against 238,000 (journal/decisions/peers.md). Unset, since tuning kept a busy keeper at 292 to 309 MiB, against 355 to 382
+	// with GOGC 25 and ballast (journal/decisions/node-loop.md). Set it only if a profile shows the collector to be the limit.
 	if os.Getenv("GOGC") == "" {
 		retune(0)
 	}

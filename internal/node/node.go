@@ -1,4 +1,4 @@
-// Package node is the real process around a core.Node: its socket, clock, disk
+// Package node is the real process around a member.Node: its socket, clock, disk
 // and goroutines, and the ports for apps and operators. It runs on Linux.
 package node
 
@@ -11,14 +11,14 @@ import (
 	"sync"
 	"time"
 
-	"atoll/internal/cache"
-	"atoll/internal/core"
-	"atoll/internal/disk"
-	"atoll/internal/meter"
-	"atoll/internal/record"
-	"atoll/internal/secret"
-	"atoll/internal/server"
-	"atoll/internal/web"
+	"atoll/internal/api/meter"
+	"atoll/internal/api/server"
+	"atoll/internal/api/web"
+	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
+	"atoll/internal/role/cache"
+	"atoll/internal/role/member"
+	"atoll/internal/storage/disk"
 )
 
 // Config is a node's settings. Addresses are host:port.
@@ -145,9 +145,9 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)
 	m, _ := measure(cfg, machineMemory()) // the disk is tried again in a moment
-	l.node, err = core.New(
-		core.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Capacity: m.Capacity(), Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
-		core.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: &l.rand, Wall: wallClock(cfg.ClockOffsetFile), Boot: bootID(), Log: cfg.Log},
+	l.node, err = member.New(
+		member.Config{ID: cfg.ID, CopyOf: cfg.CopyOf, Site: cfg.Site, RAM: cfg.RAM, Capacity: m.Capacity(), Role: cfg.Role, Secret: cfg.Secret, OldSecret: cfg.OldSecret, HistoryAge: cfg.HistoryAge, Addresses: l.addresses, Seeds: l.seeds},
+		member.Env{FS: cfg.FS, Runner: l, Pacer: &l.pacer, Send: l.udp.send, Rand: &l.rand, Wall: wallClock(cfg.ClockOffsetFile), Boot: bootID(), Log: cfg.Log},
 		bootTime())
 	if err == nil {
 		l.node.Measured(m)

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/disk"
-	"atoll/internal/replica"
+	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
 )
 
 func testLoop(t *testing.T, listen string) *loop {

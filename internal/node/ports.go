@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net"
 
-	"atoll/internal/core"
-	"atoll/internal/disk"
+	"atoll/internal/role/member"
+	"atoll/internal/storage/disk"
 )
 
 // ErrNeedsPassword is returned for an app port that other machines could use freely.
@@ -21,7 +21,7 @@ func Check(cfg Config, dir string) error {
 	if _, err := net.ResolveUDPAddr("udp", cfg.Listen); err != nil {
 		return fmt.Errorf("mesh port: %w", err)
 	}
-	return cmp.Or(appErr, tlsErr, disk.CheckOwner(dir, core.MeshID(cfg.Secret), cmp.Or(cfg.CopyOf, cfg.ID)))
+	return cmp.Or(appErr, tlsErr, disk.CheckOwner(dir, member.MeshID(cfg.Secret), cmp.Or(cfg.CopyOf, cfg.ID)))
 }
 
 // appAddresses resolves the TCP ports, and refuses to leave them open to strangers.

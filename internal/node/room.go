@@ -10,8 +10,8 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
-	"atoll/internal/disk"
-	"atoll/internal/room"
+	"atoll/internal/island/room"
+	"atoll/internal/storage/disk"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"atoll/internal/cache"
-	"atoll/internal/meter"
-	"atoll/internal/status"
+	"atoll/internal/api/meter"
+	"atoll/internal/data/status"
+	"atoll/internal/role/cache"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"atoll/internal/disk"
-	"atoll/internal/meter"
-	"atoll/internal/status"
+	"atoll/internal/api/meter"
+	"atoll/internal/data/status"
+	"atoll/internal/storage/disk"
 )
 
 // observed boots a node, whose loop the test must run.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"atoll/internal/link"
+	"atoll/internal/mesh/link"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"atoll/internal/link"
+	"atoll/internal/mesh/link"
 )
 
 func openSockets(t *testing.T) (sockets [3]*udpSocket) {

@@ -1,0 +1,176 @@
+// Package backup is the format of a backup file. It owes nothing to the format
+// of a data folder, so a backup outlasts changes to that.
+//
+//	file   = "atoll backup " version "\n", then zstd of: record… end
+//	record = length[4] and one of
+//	         'v' key value
+//	         't' key deadline value, since version 2
+//	         'c' key version time node exists value
+//	end    = a length of 0, then the SHA-256 of all before it in the stream
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"atoll/client"
+	"atoll/internal/data/wire"
+)
+
+const (
+	magic                  = "atoll backup "
+	version, oldestVersion = 2, 1
+
+	kindValue    = 'v'
+	kindTimed    = 't'
+	kindConflict = 'c'
+
+	maxRecordBytes = 1 << 17
+	bufferBytes    = 1 << 16
+)
+
+// ErrDamaged is what Read returns for a backup that is not whole.
+var ErrDamaged = errors.New("the backup is damaged or cut short")
+
+// A Record is a key's value, or one entry of its conflict history.
+type Record struct {
+	Key, Value string
+	ExpiresAt  time.Time        // of the value, if it has a deadline
+	Conflict   *client.Conflict // if set, Value is unused
+}
+
+// A Writer writes a backup, which is whole only after Close.
+type Writer struct {
+	packer *zstd.Encoder
+	sum    hash.Hash
+	out    *bufio.Writer // to both of those
+	buf    []byte
+}
+
+// NewWriter starts a backup.
+func NewWriter(file io.Writer) (*Writer, error) {
+	if _, err := fmt.Fprintf(file, "%s%d\n", magic, version); err != nil {
+		return nil, err
+	}
+	packer, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	sum := sha256.New()
+	return &Writer{packer: packer, sum: sum, out: bufio.NewWriterSize(io.MultiWriter(packer, sum), bufferBytes)}, err
+}
+
+// Write adds a record.
+func (w *Writer) Write(r Record) error {
+	b, value := wire.AppendBytes(append(w.buf[:0], 0, 0, 0, 0, kindValue), r.Key), r.Value
+	if c := r.Conflict; c != nil {
+		b[4], value = kindConflict, c.Value
+		b = wire.AppendBool(wire.AppendBytes(wire.AppendInt(wire.AppendBytes(b, c.Version), c.Time.UnixMilli()), c.Node), c.Exists)
+	} else if !r.ExpiresAt.IsZero() {
+		b[4] = kindTimed
+		b = wire.AppendInt(b, r.ExpiresAt.UnixMilli())
+	}
+	w.buf = wire.AppendBytes(b, value)
+	binary.LittleEndian.PutUint32(w.buf, uint32(len(w.buf)-4))
+	_, err := w.out.Write(w.buf)
+	return err
+}
+
+// Close ends the backup, and leaves its file open.
+func (w *Writer) Close() error {
+	_, _ = w.out.Write(make([]byte, 4)) // Flush reports a failure
+	if err := w.out.Flush(); err != nil {
+		return err
+	}
+	_, err := w.packer.Write(w.sum.Sum(nil))
+	return errors.Join(err, w.packer.Close())
+}
+
+// Read calls each for every record, until that fails. Only a nil result shows
+// that the records were sound.
+func Read(file io.Reader, each func(Record) error) error {
+	packed := bufio.NewReaderSize(file, bufferBytes)
+	if err := readVersion(packed); err != nil {
+		return err
+	}
+	unpacker, err := zstd.NewReader(packed, zstd.WithDecoderMaxWindow(64<<20))
+	if err != nil {
+		return err
+	}
+	defer unpacker.Close()
+	in, sum := bufio.NewReaderSize(unpacker, bufferBytes), sha256.New()
+	for buf := make([]byte, 4+maxRecordBytes); ; {
+		body, err := readFrame(in, buf)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		if sum.Write(buf[:4+len(body)]); len(body) == 0 {
+			break
+		}
+		record, err := parseRecord(body)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		if err := each(record); err != nil {
+			return err
+		}
+	}
+	if rest, err := io.ReadAll(io.LimitReader(in, 2*sha256.Size)); err != nil || !bytes.Equal(rest, sum.Sum(nil)) {
+		return fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
+	}
+	return nil
+}
+
+func readVersion(in *bufio.Reader) error {
+	line, err := in.ReadSlice('\n')
+	if err != nil && err != io.EOF && err != bufio.ErrBufferFull {
+		return err
+	}
+	number, ok := strings.CutPrefix(string(line), magic)
+	switch got, err := strconv.Atoi(strings.TrimSuffix(number, "\n")); {
+	case !ok:
+		return errors.New(`this is not a file from "atoll backup"; for CSV or JSON Lines, use "atoll import"`)
+	case err != nil:
+		return ErrDamaged
+	case got < oldestVersion || got > version:
+		return fmt.Errorf("the backup has format version %d, and this program reads %d to %d", got, oldestVersion, version)
+	}
+	return nil
+}
+
+// readFrame reads a length and its body into buf.
+func readFrame(in io.Reader, buf []byte) (body []byte, err error) {
+	if _, err := io.ReadFull(in, buf[:4]); err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint32(buf)
+	if size > maxRecordBytes {
+		return nil, wire.ErrMalformed
+	}
+	_, err = io.ReadFull(in, buf[4:4+size])
+	return buf[4 : 4+size], err
+}
+
+func parseRecord(body []byte) (Record, error) {
+	r := wire.NewReader(body)
+	kind, record := r.Byte(), Record{Key: r.Text()}
+	switch kind {
+	case kindValue:
+		record.Value = r.Text()
+	case kindTimed:
+		record.ExpiresAt, record.Value = time.UnixMilli(r.Int()).UTC(), r.Text()
+	case kindConflict:
+		record.Conflict = &client.Conflict{Version: r.Text(), Time: time.UnixMilli(r.Int()).UTC(), Node: r.Text(), Exists: r.Bool(), Value: r.Text()}
+	default:
+		r.Fail()
+	}
+	return record, r.Done()
+}

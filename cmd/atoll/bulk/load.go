@@ -1,0 +1,266 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"atoll/client"
+	"atoll/cmd/atoll/bulk/backup"
+	"atoll/internal/data/phrase"
+)
+
+// These bound a batch on a link with room.
+const (
+	batchRecords = 500
+	batchBytes   = 48 << 10
+)
+
+// replacedBytes bounds the values that one command moves to the history, well under what a host takes.
+const replacedBytes = 256 << 10
+
+// A Policy says what becomes of a value that a key has already.
+type Policy int
+
+// The policies.
+const (
+	Keep    Policy = iota // it stays
+	Archive               // it is replaced, and becomes a conflict if it differs
+	Discard               // it is replaced
+)
+
+// LoadOptions say how a spool is written.
+type LoadOptions struct {
+	Existing  Policy
+	PerSecond int // the most records a second; 0 for no limit
+	Progress  func(records int)
+}
+
+// Loaded says what became of the records that are done.
+type Loaded struct {
+	Counts       // that were written
+	Kept   int64 // keys that had a value, and were left alone
+	Unsure int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
+	done   int
+}
+
+// Load writes a spool to the mesh. After an error, records that it does not
+// count may have been written too.
+func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (total Loaded, err error) {
+	window := newWindow()
+	write := func(ctx context.Context, batch []backup.Record) (Loaded, error) {
+		defer func(start time.Time) { window.leave(sizeOf(batch...), time.Since(start)) }(time.Now())
+		switch {
+		case batch[0].Conflict != nil:
+			return addConflicts(ctx, c, batch)
+		case opts.Existing == Archive:
+			return replace(ctx, c, batch)
+		case opts.Existing == Discard:
+			return overwrite(ctx, c, "MSET", batch)
+		}
+		return addMissing(ctx, c, batch)
+	}
+	count := func(l Loaded) error {
+		total.Keys, total.Conflicts, total.Kept = total.Keys+l.Keys, total.Conflicts+l.Conflicts, total.Kept+l.Kept
+		total.Unsure += l.Unsure
+		opts.Progress(l.done)
+		return nil
+	}
+	// Values go first: a conflict of a key that was never written marks it as deleted.
+	for kind, some := range []bool{plainValues: true, timedValues: s.timed, conflicts: s.Conflicts > 0} {
+		if some && err == nil {
+			err = inOrder(ctx, s.batches(kind, opts.PerSecond, window), write, count)
+		}
+	}
+	return total, err
+}
+
+// The kinds of record. A batch has only one.
+const (
+	plainValues = iota
+	timedValues
+	conflicts
+)
+
+func kindOf(r backup.Record) int {
+	switch {
+	case r.Conflict != nil:
+		return conflicts
+	case r.ExpiresAt.IsZero():
+		return plainValues
+	}
+	return timedValues
+}
+
+// batches cuts the spool's records of one kind into batches.
+func (s *Spool) batches(kind int, perSecond int, window *window) func(context.Context, func([]backup.Record) error) error {
+	return func(ctx context.Context, submit func([]backup.Record) error) error {
+		var batch []backup.Record
+		var size int
+		most, due := batchRecords, time.Now()
+		if kind == timedValues { // each takes three of a command's arguments
+			most = batchRecords * 2 / 3
+		}
+		if perSecond > 0 {
+			most = min(most, max(1, perSecond/10))
+		}
+		flush := func() error {
+			if len(batch) == 0 {
+				return nil
+			}
+			if perSecond > 0 { // time lost to a stall is not made up in a burst
+				time.Sleep(time.Until(due))
+				due = time.Now().Add(time.Duration(len(batch)) * time.Second / time.Duration(perSecond))
+			}
+			if err := window.enter(ctx, size); err != nil {
+				return err
+			}
+			full := batch
+			batch, size = make([]backup.Record, 0, len(full)), 0
+			return submit(full)
+		}
+		err := s.read(func(r backup.Record) error {
+			if kindOf(r) != kind {
+				return nil
+			}
+			if batch, size = append(batch, r), size+sizeOf(r); len(batch) < most && size < window.batchBytes() {
+				return nil
+			}
+			return flush()
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
+	}
+}
+
+// sizeOf is about what records take on a link.
+func sizeOf(records ...backup.Record) (size int) {
+	for _, r := range records {
+		if size += 16 + len(r.Key) + len(r.Value); r.Conflict != nil {
+			size += len(r.Conflict.Version) + len(r.Conflict.Value)
+		}
+	}
+	return size
+}
+
+// timedCommands stand in for those that take no deadlines.
+var timedCommands = map[string]string{"MSET": "ATOLL.SETUNTIL", "ATOLL.REPLACE": "ATOLL.REPLACEUNTIL", "ATOLL.FILL": "ATOLL.FILLUNTIL"}
+
+func withPairs(name string, batch []backup.Record) []any {
+	timed := kindOf(batch[0]) == timedValues
+	if timed {
+		name = timedCommands[name]
+	}
+	command := append(make([]any, 0, 1+3*len(batch)), name)
+	for _, r := range batch {
+		if command = append(command, r.Key, r.Value); timed {
+			command = append(command, r.ExpiresAt.UnixMilli())
+		}
+	}
+	return command
+}
+
+// inParts writes a batch, and halves one whose keys hold too much for one command.
+func inParts(batch []backup.Record, write func([]backup.Record) error) error {
+	err := write(batch)
+	if len(batch) < 2 || !errors.Is(err, client.ErrRejected) || !strings.Contains(err.Error(), phrase.TooMuchOldData) {
+		return err
+	}
+	if err := inParts(batch[:len(batch)/2], write); err != nil {
+		return err
+	}
+	return inParts(batch[len(batch)/2:], write)
+}
+
+func overwrite(ctx context.Context, c *client.Client, command string, batch []backup.Record) (Loaded, error) {
+	err := inParts(batch, func(part []backup.Record) error {
+		_, err := c.Do(ctx, withPairs(command, part)...)
+		return err
+	})
+	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
+}
+
+// presentSizes gives the size of each key's value in the mesh, or -1 if it has none.
+func presentSizes(ctx context.Context, c *client.Client, batch []backup.Record) ([]int, error) {
+	keys, sizes := make([]string, len(batch)), make([]int, len(batch))
+	for i, r := range batch {
+		keys[i] = r.Key
+	}
+	present, err := readValues(ctx, c, keys)
+	for i, key := range keys {
+		if sizes[i] = -1; len(present) > 0 && present[0].Key == key {
+			sizes[i], present = len(present[0].Value), present[1:]
+		}
+	}
+	return sizes, err
+}
+
+// replace reads first, since a small value may replace a large one.
+func replace(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	sizes, err := presentSizes(ctx, c, batch)
+	for first, end := 0, 0; err == nil && first < len(batch); first = end {
+		for size := 0; end < len(batch) && size < replacedBytes; end++ {
+			size += sizes[end]
+		}
+		_, err = overwrite(ctx, c, "ATOLL.REPLACE", batch[first:end])
+	}
+	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
+}
+
+// addMissing reads first, so that keys which are there cost the mesh no writes.
+func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	sizes, err := presentSizes(ctx, c, batch)
+	var missing []backup.Record
+	for i, r := range batch {
+		if sizes[i] < 0 {
+			missing = append(missing, r)
+		}
+	}
+	var written, unsure int64
+	if err == nil && len(missing) > 0 {
+		err = inParts(missing, func(part []backup.Record) error {
+			n, doubted, err := sumOf(ctx, c, [][]any{withPairs("ATOLL.FILL", part)}, int64(len(part)))
+			written, unsure = written+n, unsure+doubted
+			return err
+		})
+	}
+	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, Unsure: unsure, done: len(batch)}, err
+}
+
+func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	commands := make([][]any, len(batch))
+	for i, r := range batch {
+		loser := r.Conflict
+		if commands[i] = []any{"ATOLL.ADDCONFLICT", r.Key, loser.Version, loser.Time.Format(time.RFC3339Nano), loser.Node}; loser.Exists {
+			commands[i] = append(commands[i], loser.Value)
+		}
+	}
+	added, unsure, err := sumOf(ctx, c, commands, 1)
+	return Loaded{Counts: Counts{Conflicts: added}, Unsure: unsure, done: len(batch)}, err
+}
+
+// mostAttempts bounds the repeats of a command whose outcome is uncertain.
+const mostAttempts = 5
+
+// sumOf sends commands that are harmless to repeat, and adds up their replies: how
+// many of its records each wrote. Those that a repeat left alone are unsure.
+func sumOf(ctx context.Context, c *client.Client, commands [][]any, records int64) (sum, unsure int64, err error) {
+	for attempt := 1; len(commands) > 0; attempt++ {
+		var again [][]any
+		for i, reply := range c.DoMany(ctx, commands...) {
+			n, _ := reply.Value.(int64)
+			if sum += n; errors.Is(reply.Err, client.ErrUncertain) && attempt < mostAttempts {
+				again = append(again, commands[i])
+			} else if reply.Err != nil {
+				return sum, unsure, reply.Err
+			} else if attempt > 1 {
+				unsure += records - n
+			}
+		}
+		commands = again
+	}
+	return sum, unsure, nil
+}

@@ -1,0 +1,143 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"atoll/client"
+	"atoll/cmd/atoll/bulk/backup"
+	"atoll/internal/api/sheet"
+)
+
+// Saved says what a backup or an export holds.
+type Saved struct {
+	Counts
+	// Partial counts the keys that rest on a write of several keys which the file may have only in part.
+	Partial      int64
+	FirstPartial []string // the first ten of them
+}
+
+// save gives write the values of the keys with the prefix, and perhaps their conflicts.
+func save(ctx context.Context, c *client.Client, prefix string, withConflicts bool, progress func(records int), write func(backup.Record) error) (n Saved, err error) {
+	write = n.counting(progress, write)
+	err = atOneMoment(ctx, c, prefix, func(d client.Dump) (err error) {
+		if d.Partial {
+			if n.Partial++; n.Partial <= 10 {
+				n.FirstPartial = append(n.FirstPartial, d.Key)
+			}
+		}
+		if d.Exists {
+			err = write(backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt})
+		}
+		for i := 0; withConflicts && i < len(d.Conflicts) && err == nil; i++ {
+			err = write(backup.Record{Key: d.Key, Conflict: &d.Conflicts[i]})
+		}
+		return err
+	})
+	return n, err
+}
+
+// Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment.
+func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer, progress func(records int)) (n Saved, err error) {
+	w, err := backup.NewWriter(out)
+	if err != nil {
+		return n, err
+	}
+	if n, err = save(ctx, c, prefix, true, progress, w.Write); err != nil {
+		return n, err
+	}
+	return n, w.Close()
+}
+
+const backupTries = 10
+
+// Persist runs a backup or an export again whenever a restart or a change of keeper has taken its snapshot.
+func Persist(backUp func() error) (err error) {
+	for range backupTries {
+		if err = backUp(); !errors.Is(err, client.ErrNoSnapshot) {
+			return err
+		}
+	}
+	return fmt.Errorf("the reading had to start again %d times: %w", backupTries, err)
+}
+
+// WriteWhole gives out what fill writes, but only once that has succeeded. So out cannot slow it either.
+func WriteWhole(out io.Writer, fill func(io.Writer) error) error {
+	file, err := scratchFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err = fill(file); err == nil {
+		_, err = file.Seek(0, io.SeekStart)
+	}
+	if err == nil {
+		_, err = io.Copy(out, file)
+	}
+	return err
+}
+
+// Export writes the values of the keys with the prefix, all as they were at one moment.
+func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer, progress func(records int)) (n Saved, err error) {
+	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error { return w.Write(r.Key, r.Value, r.ExpiresAt) }); err != nil {
+		return n, err
+	}
+	return n, w.Flush()
+}
+
+func (c *Counts) counting(progress func(int), write func(backup.Record) error) func(backup.Record) error {
+	return func(r backup.Record) error {
+		c.add(r)
+		progress(1)
+		return write(r)
+	}
+}
+
+// WriteFile gives path to what fill writes, once all of it is on the disk. Only
+// the user can read the file. If anything fails, an older file stays as it was.
+func WriteFile(path string, replace bool, fill func(io.Writer) error) error {
+	if err := mayWrite(path, replace); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	draft, err := os.CreateTemp(folder.Name(), ".atoll-draft-")
+	if err != nil {
+		return err
+	}
+	defer draft.Close()
+	if err = fill(draft); err == nil {
+		err = draft.Sync()
+	}
+	if err == nil {
+		err = mayWrite(path, replace) // another may have come meanwhile
+	}
+	if err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return folder.Sync()
+}
+
+func mayWrite(path string, replace bool) error {
+	switch info, err := os.Lstat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf(`%s is not a plain file; name a file, or "-" for standard output`, path)
+	case !replace:
+		return fmt.Errorf("%s exists; give --force to replace it", path)
+	}
+	return nil
+}

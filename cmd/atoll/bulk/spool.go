@@ -1,0 +1,185 @@
+package bulk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/cmd/atoll/bulk/backup"
+	"atoll/internal/api/sheet"
+	"atoll/internal/data/record"
+)
+
+// A Spool holds the checked records of a file. So what is written is what was
+// checked, even if the file is a pipe or changes meanwhile.
+type Spool struct {
+	Counts
+	Expired int64 // keys that are left out, since their deadlines have passed
+	timed   bool  // some value has a deadline
+	file    *os.File
+}
+
+// scratchFile has no name, so it goes with the process.
+func scratchFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "atoll-spool-")
+	if err != nil {
+		return nil, fmt.Errorf("%w; set TMPDIR to a folder with room for the data", err)
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
+	file, err := scratchFile()
+	if err != nil {
+		return nil, err
+	}
+	s := &Spool{file: file}
+	w, err := backup.NewWriter(file)
+	if err == nil {
+		err = fill(func(r backup.Record) error {
+			if !r.ExpiresAt.IsZero() && time.Until(r.ExpiresAt) <= 0 {
+				s.Expired++
+				return nil
+			}
+			s.add(r)
+			s.timed = s.timed || !r.ExpiresAt.IsZero()
+			return w.Write(r)
+		})
+	}
+	if err == nil {
+		err = w.Close()
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close frees the spool's space.
+func (s *Spool) Close() error { return s.file.Close() }
+
+func (s *Spool) read(each func(backup.Record) error) error {
+	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return backup.Read(s.file, each)
+}
+
+// SpoolBackup checks a backup, and keeps its keys that have the prefix.
+func SpoolBackup(file io.Reader, prefix string) (*Spool, error) {
+	return newSpool(func(add func(backup.Record) error) error {
+		return backup.Read(file, func(r backup.Record) error {
+			if !strings.HasPrefix(r.Key, prefix) {
+				return nil
+			}
+			return add(r)
+		})
+	})
+}
+
+const mostBadRowsNamed = 10
+
+// SpoolSheet checks a CSV or JSON Lines file, and puts prefix before each key.
+// If any row is bad, the error names the first few.
+func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, error) {
+	return newSpool(func(add func(backup.Record) error) error {
+		seen := sightings{}
+		var bad int
+		var empty, padded, formatted oddRows
+		var named strings.Builder
+		err := sheet.Read(file, opts, func(row sheet.Row) error {
+			row.Key = prefix + row.Key
+			if repeat := seen.judge(&row); row.Problem != "" {
+				if bad++; bad <= mostBadRowsNamed {
+					fmt.Fprintf(&named, "\n  line %d: %s", row.Line, row.Problem)
+				}
+			} else if !repeat && bad == 0 {
+				empty.count(row, row.Value == "")
+				padded.count(row, strings.Trim(row.Value, " \u00a0") != row.Value)
+				formatted.count(row, isFormattedInteger(row.Value))
+				return add(backup.Record{Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt})
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if bad == 0 {
+			empty.note(opts, "empty values are saved as such")
+			padded.note(opts, "spaces at the ends of values are kept (in CSV, --trim takes them off)")
+			formatted.note(opts, "numbers such as 1,250, 12.0 or 1.2E+11 are saved as text, which INCR refuses (a spreadsheet's format 0 gives plain digits)")
+			if len(seen) == 0 {
+				opts.Note("the file has no rows")
+			}
+			return nil
+		}
+		if bad > mostBadRowsNamed {
+			fmt.Fprintf(&named, "\n  and %d more", bad-mostBadRowsNamed)
+		}
+		return fmt.Errorf("bad rows:%s", &named)
+	})
+}
+
+// formattedInteger is a whole number as a spreadsheet shows it: grouped, with
+// zeros after the point, or rounded to an exponent.
+var formattedInteger = regexp.MustCompile(`^-?(\d{1,3}([,.' \x{a0}\x{202f}]\d{3})+([.,]0+)?|\d+[.,]0+|\d([.,]\d+)?E\+\d+)$`)
+
+func isFormattedInteger(value string) bool {
+	const longest = 32 // spares most values the pattern
+	return len(value) <= longest && formattedInteger.MatchString(value)
+}
+
+// oddRows are good, but may not be what their author meant.
+type oddRows struct{ rows, firstLine int }
+
+func (o *oddRows) count(row sheet.Row, odd bool) {
+	if odd {
+		o.rows, o.firstLine = o.rows+1, cmp.Or(o.firstLine, row.Line)
+	}
+}
+
+func (o oddRows) note(opts sheet.Options, text string) {
+	if o.rows > 0 {
+		opts.Note(fmt.Sprintf("%s: %d, the first on line %d", text, o.rows, o.firstLine))
+	}
+}
+
+// sightings holds hashes, so a file does not have to fit in memory.
+type sightings map[xxh3.Uint128]sighting
+
+type sighting struct {
+	line  int
+	value uint64
+}
+
+// judge gives a row its problem, if it has one, and reports whether it repeats an earlier row.
+func (s sightings) judge(row *sheet.Row) (repeat bool) {
+	key, value := xxh3.HashString128(row.Key), xxh3.HashStringSeed(row.Value, uint64(row.ExpiresAt.UnixMilli()))
+	switch first, seen := s[key]; {
+	case row.Problem != "":
+	case len(row.Key) > record.MaxKeyBytes:
+		row.Problem = "the " + record.ErrKeyTooLong.Error()
+	case record.TopicOf([]byte(row.Key)) != record.NoTopic:
+		row.Problem = "the key starts with bytes that are reserved"
+	case len(row.Value) > record.MaxValueBytes:
+		row.Problem = "the " + record.ErrValueTooLong.Error()
+	case !seen:
+		s[key] = sighting{row.Line, value}
+	case first.value != value:
+		row.Problem = fmt.Sprintf("the key %.80q has another value on line %d", row.Key, first.line)
+	default:
+		return true
+	}
+	return false
+}

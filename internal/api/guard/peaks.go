@@ -1,0 +1,107 @@
+package guard
+
+import (
+	"math/bits"
+	"time"
+
+	"atoll/internal/storage/disk"
+)
+
+// A power cut loses the log, and a sync for each increment would cost too much. So increments are sorted into a few groups by
+// their digests, and a synced file says how many of each group may be unanswered. That seldom changes. After a power cut,
+// so many are doubted among the first increments of new connections.
+
+const (
+	peaksName  = "unanswered-most"
+	groupBits  = 6
+	peakSpan   = 10 * time.Minute // a peak is forgotten after one or two of these
+	largestBit = 24
+)
+
+type counts [1 << groupBits]int
+
+// peaks are under the lock of their Resends.
+type peaks struct {
+	owed, most counts // now, and in this span
+	saved      counts
+	changed    bool
+	spanEnds   time.Duration
+	doubted    counts
+	doubtUntil time.Duration // 0 once that is over
+}
+
+func groupOf(digest uint64) uint64 { return digest >> (64 - groupBits) }
+
+// encode rounds each count up to one less than a power of two.
+func (c counts) encode() []byte {
+	data := make([]byte, len(c))
+	for i, n := range c {
+		data[i] = byte(bits.Len(uint(n)))
+	}
+	return data
+}
+
+func roundUp(n int) int { return 1<<bits.Len(uint(n)) - 1 }
+
+func readPeaks(folder disk.FS) (c counts) {
+	if data := readFile(folder, peaksName); len(data) == len(c) {
+		for i, length := range data {
+			c[i] = 1<<min(length, largestBit) - 1
+		}
+	}
+	return c
+}
+
+// count takes in a change to what a trail owes.
+func (p *peaks) count(t *Trail) {
+	owed := t.digests[max(0, len(t.digests)-t.owed()):]
+	from := t.started - int64(len(owed))
+	// As a rule, some of the oldest have been answered and some new ones have come.
+	gone := min(int(from-t.countedFrom), len(t.counted))
+	if gone < 0 || len(t.counted)-gone > len(owed) {
+		gone = len(t.counted)
+	}
+	for _, digest := range t.counted[:gone] {
+		p.owed[groupOf(digest)]--
+	}
+	for _, digest := range owed[len(t.counted)-gone:] {
+		g := groupOf(digest)
+		p.owed[g]++
+		if p.most[g] = max(p.most[g], p.owed[g]); p.owed[g] > p.saved[g] {
+			p.saved[g], p.changed = roundUp(p.owed[g]), true
+		}
+	}
+	t.counted, t.countedFrom = owed, from
+}
+
+// age reports whether the file must change.
+func (p *peaks) age(now time.Duration) bool {
+	if now >= p.doubtUntil {
+		p.doubtUntil = 0
+	}
+	if now < p.spanEnds {
+		return false
+	}
+	for g := range p.saved {
+		if lower := roundUp(p.most[g]); p.spanEnds != 0 && lower < p.saved[g] {
+			p.saved[g], p.changed = lower, true
+		}
+	}
+	p.most, p.spanEnds = p.owed, now+peakSpan
+	return p.changed
+}
+
+// doubtsBlindly reports whether an increment may be one that a power cut left unanswered, and takes it for that.
+func (r *Resends) doubtsBlindly(digest uint64) bool {
+	if !r.alert.Load() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	left := &r.peaks.doubted[groupOf(digest)]
+	if r.peaks.doubtUntil == 0 || *left == 0 {
+		return false
+	}
+	*left--
+	return true
+}

@@ -1,0 +1,112 @@
+package guard
+
+import (
+	"hash/maphash"
+	"time"
+
+	"atoll/internal/data/record"
+)
+
+const (
+	// RivalKeys bounds each of two generations.
+	RivalKeys = 1 << 14
+	// forgottenSlots is how many times stand for all older keys.
+	forgottenSlots = 1 << 16
+)
+
+// Rivals remembers which connection of a machine last wrote a key, and when. An app that cancels a write, or gives up on
+// it, sends its next on another connection, and that can get ahead. Its owner must not use it from two goroutines at once.
+type Rivals struct {
+	young, old map[uint64]lastWrites
+	forgotten  []time.Duration // the latest time among the dropped keys that share a slot
+}
+
+// A Writer is a connection, and the machine that it comes from.
+type Writer struct {
+	Machine uint64
+	Conn    int64
+}
+
+const (
+	counted = iota
+	deleted
+	set
+)
+
+// lastWrites has a key's last write of each of those kinds.
+type lastWrites [3]struct {
+	conn int64
+	at   time.Duration
+}
+
+var keySeed = maphash.MakeSeed()
+
+func (w Writer) keyOf(op *record.Op) uint64 { return maphash.Bytes(keySeed, op.Key) + w.Machine }
+
+func kindOf(op *record.Op) int {
+	switch op.Kind {
+	case record.Incr:
+		return counted
+	case record.Del:
+		return deleted
+	}
+	return set
+}
+
+// Note takes writes that are starting, and that were sent by some time.
+func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) {
+	for i := range ops {
+		if r.young == nil || len(r.young) >= RivalKeys {
+			r.age()
+		}
+		key := w.keyOf(&ops[i])
+		writes, _ := r.find(key)
+		if last := &writes[kindOf(&ops[i])]; sentBy >= last.at {
+			last.conn, last.at = w.Conn, sentBy
+		}
+		r.young[key] = writes
+	}
+}
+
+func (r *Rivals) find(key uint64) (writes lastWrites, ok bool) {
+	if writes, ok = r.young[key]; !ok {
+		writes, ok = r.old[key]
+	}
+	return writes, ok
+}
+
+func (r *Rivals) age() {
+	if r.old != nil && r.forgotten == nil {
+		r.forgotten = make([]time.Duration, forgottenSlots)
+	}
+	for key, writes := range r.old {
+		if _, renewed := r.young[key]; !renewed {
+			slot := &r.forgotten[key%forgottenSlots]
+			*slot = max(*slot, writes[counted].at, writes[deleted].at, writes[set].at)
+		}
+	}
+	clear(r.old)
+	if r.young, r.old = r.old, r.young; r.young == nil {
+		r.young = map[uint64]lastWrites{}
+	}
+}
+
+// Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
+// If the key has been forgotten, the time is only a bound, and known is false.
+func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration, known bool) {
+	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask {
+		return 0, true
+	}
+	key := w.keyOf(op)
+	writes, known := r.find(key)
+	if !known && r.forgotten != nil {
+		return r.forgotten[key%forgottenSlots], false
+	}
+	for kind, last := range writes {
+		harmless := kind == counted && op.Kind == record.Incr || kind != deleted && op.Cond == record.IfAbsent
+		if last.conn != w.Conn && !harmless {
+			at = max(at, last.at)
+		}
+	}
+	return at, true
+}

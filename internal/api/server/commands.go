@@ -1,0 +1,153 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// A kind says what a command waits for, and what waits for it.
+type kind uint8
+
+const (
+	plain   kind = iota // needs nothing but its turn
+	read                // needs freshness and the session's token
+	peek                // reads, and needs neither
+	write               // needs the token, and starts ahead of its turn
+	barrier             // changes how later writes are treated, so they wait for it
+	resume              // a barrier if it has an argument
+)
+
+// A command is one row of the table. Arity and keys are as in Redis's COMMAND.
+type command struct {
+	name    string
+	arity   int // arguments with the name; -n means n or more
+	lastKey int // keys are arguments 1 to this one; 0 for none, -1 for all
+	kind    kind
+	open    bool // allowed before AUTH
+	counts  bool // a read that needs no values
+	whole   bool // a read of all keys at one instant, which names none
+	adds    bool // an increment, which must not run twice
+	pubsub  bool // allowed while subscribed in RESP2
+	listens bool // subscribes, and so waits for its watcher
+	summary string
+	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
+	history func(args [][]byte) store.Part                                // for a read that needs the version, and so much of the conflicts
+	run     func(c *conn, args [][]byte)
+	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
+}
+
+var (
+	quitCommand = &command{name: "quit", arity: -1, kind: barrier, open: true, run: (*conn).ok, summary: "Closes the connection."}
+	commands    []*command
+	byName      = map[string]*command{}
+)
+
+// The table is filled here because COMMAND, which is in it, reads it.
+func init() {
+	commands = []*command{
+		{name: "get", arity: 2, lastKey: 1, kind: read, run: (*conn).get, summary: "Returns a key's value."},
+		{name: "mget", arity: -2, lastKey: -1, kind: read, run: (*conn).mget, summary: "Returns the values of several keys."},
+		{name: "exists", arity: -2, lastKey: -1, kind: read, counts: true, run: (*conn).exists, summary: "Counts the keys that have a value."},
+
+		{name: "atoll.get", arity: 2, lastKey: 1, kind: read, history: countOnly, run: (*conn).inspect, summary: "Returns a key's value, version and count of conflicts."},
+		{name: "atoll.conflicts", arity: 2, lastKey: 1, kind: read, history: wholeList, run: (*conn).conflicts, summary: "Lists the values that lost a merge."},
+		{name: "atoll.peek", arity: 2, lastKey: 1, kind: peek, run: (*conn).peek, summary: "Returns the last value known here, however old."},
+		{name: "atoll.session", arity: -1, kind: resume, run: (*conn).token, summary: "Returns the session's token, after taking on the one given."},
+		{name: "atoll.receipt", arity: 1, run: (*conn).lastReceipt, summary: "Says who saved this connection's last write."},
+		{name: "atoll.status", arity: 1, run: (*conn).status, summary: "Describes this node and its island."},
+
+		{name: "hello", arity: -1, kind: barrier, open: true, run: (*conn).hello, summary: "Chooses RESP2 or RESP3."},
+		{name: "auth", arity: -2, kind: barrier, open: true, run: (*conn).auth, summary: "Gives the password."},
+		{name: "reset", arity: 1, kind: barrier, open: true, run: (*conn).reset, summary: "Resets the connection's settings."},
+		quitCommand,
+		{name: "ping", arity: -1, run: (*conn).ping, summary: "Answers PONG."},
+		{name: "echo", arity: 2, run: (*conn).echo, summary: "Returns its argument."},
+		{name: "select", arity: 2, run: (*conn).selectDB, summary: "Accepts database 0, the only one."},
+		{name: "client", arity: -2, run: (*conn).client, summary: "Names or describes the connection."},
+		{name: "command", arity: -1, run: (*conn).describe, summary: "Describes commands."},
+		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings, or sets notify-keyspace-events."},
+		{name: "info", arity: -1, run: (*conn).info, summary: "Returns facts and figures about this node."},
+
+		{name: "multi", arity: 1, kind: barrier, run: (*conn).multi, summary: "Not supported: refuses every command until EXEC or DISCARD."},
+		{name: "exec", arity: 1, kind: barrier, run: (*conn).exec, summary: "Ends a refused transaction, with an error."},
+		{name: "discard", arity: 1, kind: barrier, run: (*conn).discard, summary: "Ends a refused transaction."},
+	}
+	commands = append(commands, writeCommands...)
+	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands)
+	for _, cmd := range commands {
+		byName[cmd.name] = cmd
+	}
+}
+
+// find returns the command of that name in any case, or nil.
+func find(name []byte) *command {
+	var lower [24]byte
+	if len(name) > len(lower) {
+		return nil
+	}
+	for i, char := range name {
+		if 'A' <= char && char <= 'Z' {
+			char += 'a' - 'A'
+		}
+		lower[i] = char
+	}
+	return byName[string(lower[:len(name)])]
+}
+
+// lookup returns the command that args call for, or the error to answer with.
+func lookup(args [][]byte) (cmd *command, refusal string) {
+	cmd = find(args[0])
+	if cmd == nil {
+		var start strings.Builder
+		for _, arg := range args[1:] {
+			if start.Len() < 128 {
+				start.WriteString("'" + excerpt(arg) + "' ")
+			}
+		}
+		return nil, "ERR unknown command '" + excerpt(args[0]) + "', with args beginning with: " + start.String()
+	}
+	if cmd.arity > 0 && len(args) != cmd.arity || len(args) < -cmd.arity {
+		return nil, arityError(cmd.name)
+	}
+	if cmd.name == neverSettled.name && string(args[1]) == resentID {
+		return neverSettled, ""
+	}
+	for _, key := range cmd.keysOf(args) {
+		if len(key) > record.MaxKeyBytes {
+			return nil, errKeyTooLarge
+		}
+	}
+	return cmd, ""
+}
+
+func (cmd *command) keysOf(args [][]byte) [][]byte {
+	if cmd.whole {
+		return [][]byte{{}} // a fetch needs one
+	}
+	if cmd.lastKey < 0 {
+		return args[1:]
+	}
+	return args[1 : 1+cmd.lastKey]
+}
+
+func arityError(name string) string {
+	return "ERR wrong number of arguments for '" + name + "' command"
+}
+
+// named reports whether arg is one of names, in any case.
+func named(arg []byte, names ...string) bool {
+	for _, name := range names {
+		if len(arg) == len(name) && bytes.EqualFold(arg, []byte(name)) {
+			return true
+		}
+	}
+	return false
+}
+
+// excerpt is as much of a client's text as an error quotes.
+func excerpt(arg []byte) string { return string(arg[:min(len(arg), 128)]) }

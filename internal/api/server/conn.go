@@ -1,0 +1,254 @@
+package server
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/api/guard"
+	"atoll/internal/api/meter"
+	"atoll/internal/api/resp"
+)
+
+// A conn is one app connection, which is one session. Only its own goroutine
+// touches it, apart from stopping and the socket's wake.
+type conn struct {
+	server   *Server
+	sock     *socket
+	id       int64
+	opened   time.Duration
+	stopping atomic.Bool
+	expired  atomic.Bool // see expire
+
+	in      resp.Parser
+	out     resp.Writer
+	tally   meter.Tally
+	scratch []byte
+	source  source  // of the read being answered
+	fetched fetched // one such
+
+	now     time.Duration // read after every command that has been parsed arrived
+	arrived time.Duration // when the input in the parser counts as having arrived
+	timer   time.Duration // when the held command gives up; zero if none is held
+
+	alarm   *time.Timer // see wakeBy
+	alarmAt time.Duration
+
+	drained   bool // the last read left no input waiting
+	paused    bool // the parser holds commands for which the queue has no room
+	ended     bool // no more commands will be parsed
+	choked    bool // clogged has given up on the client
+	parsed    int  // commands in the last parse
+	accounted int
+
+	machine    uint64       // a hash of the client's address; 0 inside the process, where nothing resends
+	trail      *guard.Trail // nil until the first increment
+	increments int64
+
+	backlog
+	burst
+	sender
+	farewell
+	pipeline
+	fetcher
+	memory
+	listener
+}
+
+func newConn(s *Server, sock *socket, id int64) *conn {
+	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now(), drained: true}
+	c.now, c.tally.Meter = c.opened, &s.meter
+	c.machine = machineOf(sock.tcp.RemoteAddr())
+	sock.ending = c.endTrail
+	c.setAuthed(s.cfg.Password == "")
+	return c
+}
+
+// stop makes the connection answer what it has read, and close.
+func (c *conn) stop() {
+	c.stopping.Store(true)
+	c.sock.wake()
+}
+
+func (c *conn) serve() {
+	defer c.sock.close()
+	defer c.account(0)
+	defer c.stopListening()
+	defer func() {
+		c.addBacklog(-c.waiting)
+		c.shallow()
+		if c.alarm != nil {
+			c.alarm.Stop()
+		}
+	}()
+	for !c.sock.broken.Load() {
+		c.noteExpiry()
+		c.advance()
+		c.parse()
+		c.advance()
+		if c.watcher != nil {
+			c.stream()
+		}
+		c.flush()
+		if c.paused && !c.mustPause() {
+			continue
+		}
+		parsedAll := !c.paused && len(c.pieces) == 0
+		// A client inside the process leaves by itself, and may be about to send the write that it has greeted for.
+		c.ended = c.ended || parsedAll && (c.exhausted || c.stopping.Load() && c.machine != 0) || !c.authed && c.now >= c.opened+c.server.cfg.AuthWait
+		if c.ended && len(c.queue) == 0 && c.unread() == 0 {
+			return
+		}
+		c.wait()
+	}
+}
+
+// wait blocks until there may be something to do, and then reads the clock.
+func (c *conn) wait() {
+	var timeout time.Duration
+	if c.timer > 0 {
+		timeout = max(1, c.timer-c.server.backend.Now())
+	} else if !c.authed {
+		timeout = max(c.server.cfg.AuthWait/60, c.opened+c.server.cfg.AuthWait-c.now)
+	}
+	if c.paused {
+		if cutoff := c.cutoff(); cutoff > c.now {
+			c.wakeBy(cutoff)
+		}
+	}
+	hungry := !c.paused && !c.ended
+	if hungry && c.watcher != nil && c.look() { // a read gives way to a wake, and a busy listener always has one
+		c.sock.forgetWake()
+		timeout = time.Millisecond
+	}
+	switch {
+	case hungry && len(c.pieces) > 0:
+		c.now = c.server.backend.Now()
+	case hungry:
+		c.fill(timeout)
+		hungry = false
+	case c.hasRoom():
+		c.stash(timeout)
+	default:
+		c.sock.sleep(timeout)
+		c.now = c.server.backend.Now()
+	}
+	if c.behind() {
+		c.readAhead()
+	} else if c.ended || c.hungUp || len(c.pieces) > 0 {
+		c.look()
+	}
+	if hungry {
+		c.feed()
+	}
+}
+
+// fill waits for input, and gives it to the parser.
+func (c *conn) fill(timeout time.Duration) {
+	before, wasIdle, space := c.now, c.in.Idle(), c.in.Space()
+	n := c.read(space, timeout)
+	if n == 0 {
+		return
+	}
+	if wasIdle && len(c.queue) == 0 {
+		c.wentOn()
+	}
+	if c.readFirst == 0 && !c.sock.came.IsZero() {
+		c.readFirst, c.came = c.now, min(c.now, c.server.backend.Now()-time.Since(c.sock.came))
+	}
+	if c.drained && !c.hungUp {
+		c.quietSince = c.repliedAt
+	}
+	c.in.Filled(n)
+	c.hear(n, wasIdle && (c.drained || c.now-before > briefBurst))
+	c.drained = n < len(space)
+}
+
+// read is socket.read. It then reads the clock, and deals with the end of the input.
+func (c *conn) read(buf []byte, timeout time.Duration) int {
+	n, err := c.sock.read(buf, timeout)
+	c.now = c.server.backend.Now()
+	if err != nil {
+		c.exhausted = true
+		c.hangUp()
+	}
+	return n
+}
+
+// wakeBy has the connection woken at due or sooner, in case the backend never
+// answers. An earlier alarm is left to ring, so a busy connection sets few.
+func (c *conn) wakeBy(due time.Duration) {
+	if c.now < c.alarmAt && c.alarmAt <= due {
+		return
+	}
+	c.alarmAt = due
+	if left := due - c.server.backend.Now(); c.alarm == nil {
+		c.alarm = time.AfterFunc(left, c.sock.wake)
+	} else {
+		c.alarm.Reset(left)
+	}
+}
+
+// parse takes in commands while the queue has room. It answers at once those
+// that wait for nothing, which needs no copy and no allocation.
+func (c *conn) parse() {
+	for c.paused, c.parsed = false, 0; !c.ended; c.parsed++ {
+		if c.paused = c.mustPause(); c.paused {
+			return
+		}
+		args, err := c.in.Next()
+		if args == nil && err == nil {
+			return
+		}
+		next := call{args: args}
+		if err == nil {
+			next.cmd, next.refusal = lookup(args)
+		} else {
+			next.refusal = c.parseError(err)
+		}
+		if next.cmd == quitCommand {
+			c.ended = true
+		} else if next.is(write) {
+			c.noteWrite(&next)
+		}
+		next.arrived = c.arrival()
+		if next.is(write) && next.cmd.adds && c.repeats(&next) {
+			c.countRefused(meter.Write, lateResent, &next)
+			c.addToRun(&next, lateResent)
+		} else if c.late() {
+			c.shed(&next)
+		} else if len(c.queue) > 0 || next.is(write) || !c.answer(&next) {
+			c.enqueue(next)
+		}
+		if !c.authed {
+			c.advance() // so that AUTH is never queued, and lifts the limits at once
+		}
+	}
+}
+
+// mustPause reports whether the queue has no room for the next command.
+func (c *conn) mustPause() bool {
+	return c.full() && !(c.late() && c.lateBytes < c.share(maxQueuedBytes))
+}
+
+func (c *conn) parseError(err error) string {
+	if _, fatal := errors.AsType[resp.ProtocolError](err); fatal {
+		c.ended = true
+		return "ERR " + err.Error()
+	}
+	if !c.authed {
+		return errNoAuth
+	}
+	return limitError(err)
+}
+
+func (c *conn) flush() {
+	if c.tally.Flush(); len(c.out.Buf) > 0 {
+		c.repliedAt = c.now
+	}
+	c.finishBegun()
+	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
+		c.trail.Sent(c.sock.sentInAll(), c.now)
+	}
+	c.account(c.unread() + c.queuedBytes)
+}

@@ -1,0 +1,289 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"atoll/internal/api/guard"
+	"atoll/internal/data/record"
+)
+
+// A write runs even if its client has gone. But that client may have cancelled it, or given up on it, and its next write of
+// the key may have got ahead on another connection. The first is then put before that rival: it leaves the key as it is.
+//
+// The end of the input can also mean that a script is waiting for its reply, and then its write must come last. Only
+// a byte that is sent tells which: it is acked, or it resets the connection. So the reply's first byte goes ahead.
+type farewell struct {
+	hungUp    bool  // the client will send no more
+	exhausted bool  // and all that it sent has been read
+	sentFirst int64 // reply bytes before it hung up
+	stayed    bool  // it has taken a byte since
+	begun     byte  // the first byte of the next reply, if that has been sent
+
+	// unheard says that it may have hung up during a stall, behind more input than the kernel takes.
+	unheard bool
+	askedAt time.Duration // the end of the last stall that was asked about
+	faulted bool          // it has hung up in a stall, or while packets were lost
+
+	quietSince      time.Duration // the input in the parser was sent after this
+	came, readFirst time.Duration // when the kernel had the first input, if it says, and when that was read
+	awaitedAt       time.Duration // see awaitsClose
+	parked          []*flight     // requests that wait for word of the client, in order
+}
+
+const (
+	farewellPoll = time.Millisecond
+	// leastWindow is half of what Linux takes from a client that is not being read.
+	leastWindow = 32 << 10
+	errGaveUp   = "TRYAGAIN the client may have given up before the write could start"
+)
+
+func (c *conn) hangUp() {
+	if !c.hungUp {
+		c.hungUp, c.sentFirst, c.stayed = true, c.sock.sent, false
+	}
+}
+
+// look checks on the client without reading, and reports whether it has input waiting.
+func (c *conn) look() bool {
+	events := c.sock.poll()
+	if events&(unix.POLLERR|unix.POLLHUP) != 0 {
+		c.sock.deaf.Store(true)
+	}
+	if events&(unix.POLLERR|unix.POLLHUP|unix.POLLRDHUP) != 0 {
+		c.hangUp()
+	}
+	return events&unix.POLLIN != 0 && !c.exhausted
+}
+
+// caller is nil unless the connection stands in for one.
+func (c *conn) caller() *caller {
+	end, _ := c.sock.tcp.(pairEnd)
+	return end.caller
+}
+
+// A sending is who sent a request, and between what times.
+type sending struct {
+	guard.Writer
+	sock         *socket // the app's own
+	earliest, by time.Duration
+	quietSince   time.Duration // the same as earliest, but for a handshake whose length is unsure
+}
+
+func (c *conn) sendingOf(k *call) sending {
+	s := sending{Writer: guard.Writer{Machine: c.machine, Conn: c.id}, sock: c.sock, by: k.arrived}
+	fresh := c.quietSince == 0
+	if caller := c.caller(); caller != nil {
+		var silence time.Duration
+		s.Machine, s.sock = caller.machine, caller.sock
+		silence, fresh = caller.silence()
+		s.quietSince = c.server.backend.Now() - silence
+	} else if s.quietSince = min(c.quietSince, k.arrived); fresh {
+		s.quietSince = c.opened
+		if c.came != 0 && k.arrived == c.readFirst {
+			s.quietSince, s.by = min(c.opened, c.came), c.came
+		}
+	}
+	if stopped, _ := c.server.pulse.LastStall(c.now); s.by != c.came && c.server.pulse.HeldUp(k.arrived, c.now) {
+		s.quietSince = min(s.quietSince, stopped)
+	}
+	if s.earliest = s.quietSince; fresh {
+		s.earliest, s.quietSince = s.earliest-s.sock.handshake.most, s.quietSince-s.sock.handshake.least
+	}
+	return s
+}
+
+// silence is for how long the network may have held the request up.
+func (s *sending) silence() time.Duration { return s.by - s.quietSince }
+
+// startParked starts the connection's requests in order, as far as it can.
+func (c *conn) startParked() {
+	started := 0
+	for started < len(c.parked) && c.handOver(c.parked[started]) {
+		started++
+	}
+	if c.parked = slices.Delete(c.parked, 0, started); len(c.parked) > 0 {
+		c.wakeBy(c.now + farewellPoll)
+	}
+}
+
+// handOver starts a request, or reports false if it must wait. The look for rivals and the start are one step for
+// all connections. So, wherever this process stalls, no write undoes one that its client sent after closing.
+func (c *conn) handOver(f *flight) bool {
+	s := c.server
+	if f.increment != 0 {
+		s.starting.Lock()
+		settled := c.settle(f)
+		if s.starting.Unlock(); !settled {
+			return false
+		}
+		c.trail.Start(f.increment, c.now)
+	}
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	if !c.settle(f) {
+		return false
+	}
+	if len(f.request.Ops) > 0 {
+		s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by)
+		c.takeOff(f)
+	}
+	return true
+}
+
+// overtaken reports whether another connection of the app's machine may have written op's key since op was sent.
+// After a silence that is likely, if the client has hung up: the network may have held both the write and the close.
+func (c *conn) overtaken(f *flight, op *record.Op) (may, likely bool) {
+	at, known := c.server.rivals.Latest(f.sent.Writer, op)
+	return at > max(0, f.sent.earliest), known && at > f.sent.quietSince && f.sent.silence() >= guard.LeastResend
+}
+
+// settle takes from a request what its client's leaving has made wrong. It reports false while it cannot tell.
+// With no rival and no fault, it asks the kernel nothing.
+func (c *conn) settle(f *flight) bool {
+	var contested, heldUp bool
+	for i := range f.request.Ops {
+		may, likely := c.overtaken(f, &f.request.Ops[i])
+		contested, heldUp = contested || may, heldUp || likely
+	}
+	now := c.server.backend.Now
+	if !contested && f.increment == 0 {
+		return true
+	}
+	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now())
+	lossy := f.increment != 0 && c.quietSince != 0 && f.sent.silence() >= guard.LeastResend && c.sock.resentSince(now()-f.sent.quietSince)
+	if !contested && !stalled && !lossy && !c.faulted {
+		return true
+	}
+	late := c.now >= f.request.Deadline
+	if !c.mayHaveLeft(f) {
+		return late || !c.awaitsClose(f)
+	}
+	c.faulted = c.faulted || c.hungUp && (stalled || lossy)
+	// A proxy acks for a client that has gone. So where that is likely, one that seems to wait is refused.
+	doubts := !c.stayed && (heldUp || stalled || lossy || c.unheard)
+	if caller := c.caller(); caller != nil {
+		doubts = doubts || caller.tls
+	}
+	stays, sure := c.stays(f, doubts)
+	switch {
+	case !sure && !late:
+		return false
+	case sure && !stays:
+		c.sift(f, func(k *call, ops []record.Op) []record.Op { return c.putInOrder(f, k, ops) })
+	case doubts || !sure || c.begun == '-':
+		c.sift(f, func(k *call, ops []record.Op) []record.Op {
+			if k == &c.queue[0] && c.begun == '-' || !c.unheard && len(c.putInOrder(f, k, slices.Clone(ops))) < len(ops) {
+				return nil
+			}
+			return ops
+		})
+	}
+	c.unheard = c.unheard && !(sure && stays)
+	return true
+}
+
+// putInOrder leaves those of a command's ops that no later write has replaced.
+// An increment that its client gave up on in a fault is left to its resend.
+func (c *conn) putInOrder(f *flight, k *call, ops []record.Op) []record.Op {
+	all := len(ops)
+	whole := ops[0].Kind == record.Guard // its ID stands for all of them
+	ops = slices.DeleteFunc(ops, func(op record.Op) bool {
+		may, _ := c.overtaken(f, &op)
+		return may
+	})
+	if k.increment != 0 && (c.faulted || c.unheard) || whole && len(ops) < all {
+		return nil
+	}
+	return ops
+}
+
+// sift replaces each command's ops in a request, and refuses those that have none left.
+func (c *conn) sift(f *flight, keep func(*call, []record.Op) []record.Op) {
+	var kept []record.Op
+	f.increment = 0
+	for i := range c.queue {
+		k := &c.queue[i]
+		if k.flight != f {
+			continue
+		}
+		ops := keep(k, f.request.Ops[k.first:k.end])
+		k.first, k.end, kept = len(kept), len(kept)+len(ops), append(kept, ops...)
+		if len(ops) == 0 {
+			k.flight, k.refusal = nil, errGaveUp
+		} else {
+			f.increment = max(f.increment, k.increment)
+		}
+	}
+	f.request.Ops = kept
+}
+
+// mayHaveLeft reports whether the app has closed its side, or may have done so unseen.
+func (c *conn) mayHaveLeft(f *flight) bool {
+	if c.look(); c.hungUp || f.sent.sock != c.sock {
+		return c.hungUp || c.caller().hungUp()
+	}
+	now := c.server.backend.Now()
+	_, woke := c.server.pulse.LastStall(now)
+	if woke > c.askedAt+guard.Stall && c.server.pulse.HeldUp(now, now) && c.received+int64(c.sock.unreadInput()) >= leastWindow {
+		c.unheard, c.askedAt, c.stayed, c.sentFirst = true, woke, false, c.sock.sent
+	}
+	return c.unheard
+}
+
+// awaitsClose gives a client that was silent a round trip in which to hang up. After a loss, its kernel sends one packet again,
+// and a close that waits behind it only once that is acked. A client that has asked for a ceiling needs no such care.
+func (c *conn) awaitsClose(f *flight) bool {
+	now := c.server.backend.Now()
+	if f.sent.by-max(f.sent.quietSince, c.awaitedAt) >= guard.LeastResend && (c.ceiling == 0 || f.sent.sock != c.sock) {
+		c.awaitedAt = now + f.sent.sock.ackNow()
+	}
+	return now < c.awaitedAt
+}
+
+// stays reports whether an app that may have left is still reading. If no earlier reply will show that, it begins the next.
+func (c *conn) stays(f *flight, toRefuse bool) (stays, sure bool) {
+	switch caller := c.caller(); {
+	case c.sock.deaf.Load():
+		return false, true
+	case caller != nil && !c.hungUp:
+		return caller.stays()
+	case c.stayed || c.sock.sent > c.sentFirst:
+		c.stayed = c.stayed || c.sock.delivered() > c.sentFirst
+		return true, c.stayed
+	case c.queue[0].flight == f && c.unread() == 0:
+		if c.begun = '-'; !toRefuse {
+			c.begun = firstByte(f.request.Ops[c.queue[0].first:])
+		}
+		c.sock.send([]byte{c.begun})
+	}
+	return false, false
+}
+
+// firstByte is how a write's reply starts unless it fails. If that depends on the key, it is a refusal's.
+func firstByte(ops []record.Op) byte {
+	op := &ops[0]
+	if op.Kind == record.Guard {
+		op = &ops[1]
+	}
+	switch {
+	case op.Kind == record.Set && op.Cond == record.Always && !op.WantOld:
+		return '+'
+	case op.Kind == record.Incr || op.Kind == record.Del && op.Cond == record.Always:
+		return ':'
+	}
+	return '-'
+}
+
+// finishBegun leaves out the byte that has been sent. If the reply starts otherwise, its client gets no more, as if the connection had broken.
+func (c *conn) finishBegun() {
+	if c.begun == 0 || len(c.out.Buf) == 0 {
+		return
+	}
+	if c.out.Buf[0] != c.begun {
+		c.sock.deaf.Store(true)
+	}
+	c.out.Buf, c.begun = c.out.Buf[1:], 0
+}

@@ -1,0 +1,139 @@
+package server
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"atoll/internal/data/phrase"
+	"atoll/internal/data/record"
+)
+
+const (
+	errNoAuth     = "NOAUTH Authentication required."
+	errWrongPass  = "WRONGPASS invalid username-password pair or user is disabled."
+	errClientName = "ERR Client names cannot contain spaces, newlines or special characters."
+)
+
+func (c *conn) setAuthed(authed bool) {
+	c.authed, c.in.Limits = authed, strangerLimits
+	if authed {
+		c.in.Limits = clientLimits
+	}
+}
+
+// login checks a user and password, and replies only if they are wrong.
+func (c *conn) login(user, password []byte) bool {
+	// Comparing hashes hides the password's length too.
+	got, want := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
+	right := subtle.ConstantTimeCompare(got[:], want[:]) == 1 || c.server.cfg.Password == ""
+	if !right || string(user) != "default" {
+		c.out.Error(errWrongPass)
+		return false
+	}
+	c.setAuthed(true)
+	return true
+}
+
+func (c *conn) auth(args [][]byte) {
+	user := []byte("default")
+	switch {
+	case len(args) > 3:
+		c.out.Error(errSyntax)
+		return
+	case len(args) == 3:
+		user = args[1]
+	case c.server.cfg.Password == "":
+		c.out.Error("ERR " + phrase.NeedlessAuth + " called without any password configured for the default user. Are you sure your configuration is correct?")
+		return
+	}
+	if c.login(user, args[len(args)-1]) {
+		c.out.Status("OK")
+	}
+}
+
+func (c *conn) hello(args [][]byte) {
+	proto := c.proto()
+	if len(args) > 1 {
+		var ok bool
+		if proto, ok = record.ParseInt(args[1]); !ok {
+			c.out.Error("ERR Protocol version is not an integer or out of range")
+			return
+		}
+	}
+	if proto != 2 && proto != 3 {
+		c.out.Error("NOPROTO unsupported protocol version")
+		return
+	}
+	if !c.helloOptions(args[min(2, len(args)):]) {
+		return
+	}
+	c.out.RESP3, c.library = proto == 3, true
+	c.out.Map(7)
+	c.textField("server", "atoll")
+	c.textField("version", redisVersion)
+	c.intField("proto", proto)
+	c.intField("id", c.id)
+	c.textField("mode", "standalone")
+	c.textField("role", "master")
+	c.out.Text("modules")
+	c.out.Array(0)
+}
+
+// helloOptions applies AUTH and SETNAME, and replies only if it fails.
+func (c *conn) helloOptions(options [][]byte) bool {
+	var credentials [][]byte
+	name := []byte(c.name)
+	for len(options) > 0 {
+		switch {
+		case named(options[0], "auth") && len(options) >= 3:
+			credentials, options = options[1:3], options[3:]
+		case named(options[0], "setname") && len(options) >= 2:
+			name, options = options[1], options[2:]
+		default:
+			c.out.Error("ERR Syntax error in HELLO option '" + excerpt(options[0]) + "'")
+			return false
+		}
+	}
+	if credentials != nil && !c.login(credentials[0], credentials[1]) {
+		return false
+	}
+	if !c.authed {
+		c.out.Error(errNoAuth)
+		return false
+	}
+	return c.setName(name)
+}
+
+func (c *conn) proto() int64 {
+	if c.out.RESP3 {
+		return 3
+	}
+	return 2
+}
+
+// setName replies only if the name is not allowed.
+func (c *conn) setName(name []byte) bool {
+	for _, char := range name {
+		if char < '!' || char > '~' {
+			c.out.Error(errClientName)
+			return false
+		}
+	}
+	c.name = string(name)
+	return true
+}
+
+// reset keeps what the session has seen here: forgetting could let a key go backwards.
+// A ceiling, or a token that this node cannot honour, would only refuse the connection's next user.
+func (c *conn) reset([][]byte) {
+	if c.authed { // a stranger's time runs on
+		c.opened = c.now
+	}
+	c.inMulti, c.name, c.out.RESP3, c.ceiling = false, "", false, 0
+	if !c.holdsToken() {
+		c.taken.There, c.taken.Elsewhere, c.brought = nil, nil, nil
+	}
+	c.setAuthed(c.server.cfg.Password == "")
+	c.stopListening()
+	c.out.Status("RESET")
+}

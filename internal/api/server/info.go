@@ -1,0 +1,73 @@
+package server
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"atoll/internal/storage/store"
+)
+
+// redisVersion is the Redis whose replies these follow. Clients pick features by it.
+const redisVersion = "7.2.0"
+
+func (c *conn) status([][]byte) {
+	status := c.server.backend.Status()
+	c.out.Map(7)
+	c.textField("node", status.Node)
+	c.textField("site", status.Site)
+	c.textField("role", status.Role)
+	c.textField("host", status.Host)
+	c.textField("standby", status.Standby)
+	c.textField("epoch", status.Epoch)
+	c.intField("members", int64(status.Members))
+}
+
+func (c *conn) info(args [][]byte) {
+	var text strings.Builder
+	section := func(title string, namesAndValues ...any) {
+		wanted := func(arg []byte) bool { return named(arg, title, "all", "default", "everything") }
+		if len(args) > 1 && !slices.ContainsFunc(args[1:], wanted) {
+			return
+		}
+		if text.Len() > 0 {
+			text.WriteString("\r\n")
+		}
+		fmt.Fprintf(&text, "# %s\r\n", title)
+		for field := range slices.Chunk(namesAndValues, 2) {
+			fmt.Fprintf(&text, "%s:%v\r\n", field...)
+		}
+	}
+	s := c.server
+	var stats store.Stats
+	var fingerprint []any
+	if own := s.backend.Store(); own != nil {
+		stats = own.Stats()
+		fingerprint = []any{"atoll_fingerprint", hex.EncodeToString(stats.Fingerprint[:])}
+	}
+	status := s.backend.Status()
+	section("Server", "redis_version", redisVersion, "redis_mode", "standalone", "server_name", "atoll",
+		"atoll_version", s.cfg.Version, "process_id", os.Getpid(), "uptime_in_seconds", int64((c.now - s.started).Seconds()))
+	section("Clients", "connected_clients", s.connections(), "maxclients", s.cfg.MaxConnections)
+	section("Memory", "used_memory", stats.Bytes)
+	section("Persistence", "loading", 0)
+	section("Replication", "role", "master") // every node takes writes
+	section("Cluster", "cluster_enabled", 0)
+	section("Atoll", append([]any{"atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,
+		"atoll_host", status.Host, "atoll_standby", status.Standby, "atoll_epoch", status.Epoch,
+		"atoll_members", status.Members, "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Serving(c.now)),
+		"atoll_settled", bit(status.Settled), "atoll_host_reads", s.backend.HostReads(),
+		"atoll_keys", stats.Keys, "atoll_tombstones", stats.Tombstones, "atoll_history", stats.History,
+	}, fingerprint...)...)
+	section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", stats.Keys, stats.Timed))
+	c.out.Verbatim(text.String())
+}
+
+func bit(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"errors"
+	"runtime"
+	"time"
+
+	"atoll/internal/role/cache"
+	"atoll/internal/storage/store"
+)
+
+// gateWidth is how many connections may be through one gate. Thousands at once would leave the node's loop no processor.
+const gateWidth = 2
+
+var errBusy = errors.New(cache.Busy)
+
+// gates bound the scans and reads of history that connections do on the node's own copy. A read of
+// history has its first turn at one gate and the rest at another, so a short one never waits for a long one.
+type gates struct{ scans, fresh, long chan struct{} }
+
+func newGates() gates {
+	return gates{make(chan struct{}, gateWidth), make(chan struct{}, gateWidth), make(chan struct{}, gateWidth)}
+}
+
+// A paced store is the source of one such command. It gives up at the command's deadline.
+type paced struct {
+	*store.Store
+	c        *conn
+	part     store.Part
+	deadline time.Duration
+}
+
+// through runs turn until it reports true, or else reports that time has run out.
+func (p paced) through(gate chan struct{}, turn func() bool) (inTime bool) {
+	c := p.c
+	defer func() { c.now = c.server.backend.Now() }() // the commands behind this one may be late by now
+	select {
+	case gate <- struct{}{}:
+	default:
+		timeout := time.NewTimer(p.deadline - c.server.backend.Now())
+		defer timeout.Stop()
+		select {
+		case gate <- struct{}{}:
+		case <-timeout.C:
+			return false
+		}
+	}
+	defer func() { <-gate }()
+	for c.server.backend.Now() < p.deadline {
+		if turn() {
+			return true
+		}
+		runtime.Gosched() // a quiet node has one thread
+	}
+	return false
+}
+
+// readHistory is through for both of a history's gates.
+func (p paced) readHistory(turn func() bool) (inTime bool) {
+	var done bool
+	return p.through(p.c.server.gates.fresh, func() bool { done = turn(); return true }) && (done || p.through(p.c.server.gates.long, turn))
+}
+
+func (p paced) Inspect(key []byte) store.Info {
+	part := p.part
+	part.Now = p.c.now
+	if part.Room = maxReplyBytes; part.Paged {
+		part.Room = cache.PageBytes
+	}
+	i := p.BeginInspection(key, part)
+	if b := p.c.server.backend; part.Take { // if the Gate has changed since before, the command runs again
+		p.JudgeSnapshot(i.Snapshot, b.Gate().Parts(b.Seen()))
+	}
+	if i.Short() {
+		i.Turn()
+	} else if !p.readHistory(i.Turn) {
+		return store.Info{Err: errBusy}
+	}
+	return i.Info
+}
+
+func (p paced) Query(q store.Query) (store.Page, error) {
+	if !q.Listing.Sorted() {
+		return p.Store.Query(q)
+	}
+	var search *store.Search
+	refusal := errBusy
+	if !p.through(p.c.server.gates.scans, func() bool {
+		if !p.Sort() {
+			refusal = errors.New(cache.StillSorting)
+			return false
+		}
+		search = p.BeginSearch(q)
+		return true
+	}) {
+		return store.Page{}, refusal
+	}
+	if !search.Done() && !p.readHistory(search.Turn) {
+		return store.Page{}, errBusy
+	}
+	return search.Page, search.Err
+}

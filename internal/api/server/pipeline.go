@@ -1,0 +1,264 @@
+package server
+
+import (
+	"hash/maphash"
+	"time"
+
+	"atoll/internal/api/meter"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// A pipeline holds a connection's commands that cannot be answered yet.
+//
+// Commands are answered in order, and all but writes also run in order, when
+// they reach the front. So a read sees every earlier write. A write starts
+// ahead of its turn, in order with other writes, unless a command before it
+// could tell: a read of one of its keys, or a change to the session. Making it
+// wait for every earlier read would cost a mixed pipeline a round trip a write.
+//
+// Reads too can start ahead of their turn; see fetcher and earlyReads.
+type pipeline struct {
+	queue       []call
+	queuedBytes int
+	lateBytes   int            // the part of that which was taken in past the limits; see shed
+	lag         time.Duration  // how long the last write was in the queue
+	passed      int            // calls at the front that later writes need not wait for
+	reading     map[uint64]int // how many of those read a key, by its hash
+	filling     *flight        // the request being put together
+	unstarted   bool           // the front call can start, and has not
+	firstRead   arrival
+	oneOp       [1]record.Op // scratch
+	argLists    [][]byte     // the args of queued calls, used again once the queue is empty
+}
+
+// A call is one command on its way to an answer.
+type call struct {
+	cmd     *command
+	args    [][]byte
+	arrived time.Duration
+	queued  time.Duration
+	refusal string // if set, the answer
+	weight  int
+	query   *store.Query // of a listing, once its arguments are read
+
+	increment int64 // its number in the trail, or that of a run's last
+
+	run        *lateRun // if set, this is many commands
+	flight     *flight  // a started write is ops first to end of this request
+	fetch      *fetch   // a started read is keys first to end of this
+	first, end int
+	alone      bool // a read that shares no fetch
+	replayable bool // it may be the first of a pipeline; see refuse
+	unworded   bool // refuse has put off its answer
+	late       bool // its weight is in lateBytes
+}
+
+func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
+
+// fences reports whether later commands must not start before k is answered.
+// A listing reads keys that it does not name.
+func (k *call) fences() bool {
+	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && k.cmd.query != nil
+}
+
+var keySeed = maphash.MakeSeed()
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
+
+func (c *conn) full() bool {
+	if len(c.queue) >= maxQueued && (len(c.queue) >= maxDeepQueued || c.queuedBytes > maxQueuedBytes/2 || c.streams || !c.deep && !c.deepen()) {
+		return true
+	}
+	return c.queuedBytes > smallShareBytes && c.queuedBytes > c.share(maxQueuedBytes)
+}
+
+// enqueue copies the call out of the parser's buffer, to the end of the queue.
+func (c *conn) enqueue(k call) {
+	size := 0
+	for _, arg := range k.args {
+		size += len(arg)
+	}
+	buf, args := make([]byte, 0, size), c.argList(len(k.args))
+	for i, arg := range k.args {
+		buf = append(buf, arg...)
+		args[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
+	}
+	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
+	k.queued, k.replayable = c.now, len(c.queue) == 0 && len(c.out.Buf) == 0
+	c.queue = append(c.queue, k)
+	c.queuedBytes += k.weight
+}
+
+// argList is room for a call's n arguments.
+func (c *conn) argList(n int) [][]byte {
+	if len(c.queue) == 0 {
+		c.argLists = c.argLists[:0]
+	}
+	used := len(c.argLists)
+	if used+n > 3*requestOps {
+		return make([][]byte, n)
+	}
+	if used+n > cap(c.argLists) {
+		c.argLists, used = make([][]byte, 0, 2*(used+n)), 0
+	}
+	c.argLists = c.argLists[:used+n]
+	return c.argLists[used : used+n : used+n]
+}
+
+// advance answers and starts all that it can.
+func (c *conn) advance() {
+	c.timer = 0
+	c.startParked()
+	c.judgeResend(false)
+	for len(c.queue) > 0 {
+		for c.passed < len(c.queue) && c.pass(&c.queue[c.passed]) {
+			c.passed++
+		}
+		c.launch()
+		c.collect()
+		c.ask()
+		answered := 0
+		c.unstarted = false
+		for answered < len(c.queue) && c.answer(&c.queue[answered]) {
+			c.retire(&c.queue[answered])
+			answered++
+		}
+		if answered == 0 && !c.unstarted {
+			return
+		}
+		if answered == len(c.queue) && cap(c.queue) <= requestOps {
+			c.queue = c.queue[:0]
+		} else if c.queue = c.queue[answered:]; len(c.queue) == 0 {
+			c.queue = nil
+		}
+	}
+}
+
+// permit refuses k if the connection's state does not allow it. The commands
+// that change that state are barriers, so none is left before k.
+func (c *conn) permit(k *call) {
+	switch {
+	case k.refusal != "" || k.flight != nil:
+	case c.inMulti:
+		permitInMulti(k)
+	case c.watcher != nil:
+		c.permitInStream(k)
+	}
+}
+
+// pass reports whether later writes may start, and starts k if it is a write.
+func (c *conn) pass(k *call) bool {
+	c.permit(k)
+	switch {
+	case k.is(write):
+		return !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k)
+	case k.fences():
+		return false
+	}
+	c.countReads(k, 1)
+	return true
+}
+
+func (c *conn) retire(k *call) {
+	if c.passed > 0 {
+		c.passed--
+		c.countReads(k, -1)
+	}
+	c.asked = max(0, c.asked-1)
+	c.retireScouted(k)
+	if k.increment != 0 {
+		c.trail.Answered(k.increment)
+	}
+	if k.fetch != nil {
+		c.release(k)
+	}
+	if k.flight != nil {
+		c.lag = c.now - k.queued
+	} else if k.late {
+		c.lateBytes -= k.weight
+	}
+	c.queuedBytes -= k.weight
+	clear(k.args)
+	*k = call{}
+}
+
+func (c *conn) countReads(k *call, delta int) {
+	if k.cmd == nil || k.cmd.kind == write {
+		return
+	}
+	for _, key := range k.cmd.keysOf(k.args) {
+		if c.reading == nil {
+			c.reading = map[uint64]int{}
+		}
+		hash := hashKey(key)
+		if c.reading[hash] += delta; c.reading[hash] == 0 {
+			delete(c.reading, hash)
+		}
+	}
+}
+
+// reply answers the call at the front, or reports false if it must wait.
+func (c *conn) reply(k *call) bool {
+	if k.flight != nil {
+		return c.answerWrite(k)
+	}
+	if k.run != nil {
+		return c.answerLate(k)
+	}
+	c.permit(k)
+	clogged := c.clogged()
+	switch {
+	case c.swamped():
+		return false
+	case k.refusal != "":
+		c.refuse(k, k.refusal)
+	case !c.authed && !k.cmd.open:
+		c.out.Error(errNoAuth)
+	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k)):
+		return false
+	case k.cmd.kind == write:
+		c.unstarted = !c.awaitsToken()
+		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
+	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume:
+		c.out.Error("ERR too many unread replies")
+	case k.fetch != nil:
+		return c.answerFetched(k)
+	case k.cmd.query != nil && !c.readQuery(k):
+		c.out.Error(k.refusal)
+	case (k.cmd.kind == read || k.cmd.name == "atoll.watch") && c.awaitsProof(k):
+		return false
+	case k.cmd.kind == read || k.cmd.kind == peek:
+		return c.answerFromStore(k)
+	case k.cmd.listens && !c.subscribed(k):
+		return false
+	default:
+		k.cmd.run(c, k.args)
+	}
+	return true
+}
+
+// fail answers a call that may have been held with an error.
+func (c *conn) fail(k *call, message string) {
+	message = c.finalIfLost(message)
+	c.tally.Fail(message)
+	c.refuse(k, message)
+}
+
+// answer is reply, and counts the reads and writes that it answers.
+func (c *conn) answer(k *call) bool {
+	if k.unworded = false; !c.reply(k) || k.unworded {
+		return false
+	}
+	if k.refusal != "" {
+		c.tally.Fail(k.refusal)
+	}
+	switch {
+	case k.cmd == nil:
+	case k.cmd.kind == write:
+		c.tally.Count(meter.Write, c.now-k.arrived)
+	case k.cmd.kind == read || k.cmd.kind == peek:
+		c.tally.Count(meter.Read, c.now-k.arrived)
+	}
+	return true
+}

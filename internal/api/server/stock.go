@@ -1,0 +1,161 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"atoll/internal/data/glob"
+	"atoll/internal/data/record"
+)
+
+// This file holds what stock clients and tools send around their real work.
+
+func (c *conn) ok([][]byte) { c.out.Status("OK") }
+
+func (c *conn) echo(args [][]byte) { c.out.Bulk(args[1]) }
+
+func (c *conn) ping(args [][]byte) {
+	switch {
+	case len(args) > 2:
+		c.out.Error(arityError("ping"))
+	case c.onlyListens():
+		c.out.Array(2)
+		c.out.Text("pong")
+		c.out.Bulk(slices.Concat(args[1:]...))
+	case len(args) == 1:
+		c.out.Status("PONG")
+	default:
+		c.echo(args)
+	}
+}
+
+func (c *conn) selectDB(args [][]byte) {
+	switch db, ok := record.ParseInt(args[1]); {
+	case !ok:
+		c.out.Error(errNotInteger)
+	case db != 0:
+		c.out.Error("ERR DB index is out of range")
+	default:
+		c.out.Status("OK")
+	}
+}
+
+func (c *conn) client(args [][]byte) {
+	switch sub := args[1]; {
+	case named(sub, "id") && len(args) == 2:
+		c.out.Int(c.id)
+	case named(sub, "getname") && len(args) == 2:
+		c.out.Value([]byte(c.name), c.name != "")
+	case named(sub, "setname") && len(args) == 3:
+		if c.setName(args[2]) {
+			c.out.Status("OK")
+		}
+	case named(sub, "setinfo") && len(args) == 4 && named(args[2], "lib-name", "lib-ver"):
+		c.library = true
+		c.out.Status("OK")
+	case named(sub, "info") && len(args) == 2:
+		c.out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d\n",
+			c.id, c.sock.tcp.RemoteAddr(), c.sock.tcp.LocalAddr(), c.name, c.proto()))
+	default:
+		c.unknownSubcommand(sub)
+	}
+}
+
+func (c *conn) config(args [][]byte) {
+	if named(args[1], "set") {
+		c.configSet(args)
+		return
+	}
+	if !named(args[1], "get") || len(args) < 3 {
+		c.unknownSubcommand(args[1])
+		return
+	}
+	settings := [][2]string{
+		{"appendfsync", "always"}, {"appendonly", "yes"}, {"databases", "1"},
+		{"maxclients", strconv.Itoa(c.server.cfg.MaxConnections)},
+		{"maxmemory", "0"}, {"maxmemory-policy", "noeviction"}, {eventsSetting, c.server.eventClasses().String()},
+		{"proto-max-bulk-len", strconv.Itoa(clientLimits.ArgBytes)}, {"save", ""}, {"timeout", "0"},
+	}
+	settings = slices.DeleteFunc(settings, func(setting [2]string) bool {
+		return !slices.ContainsFunc(args[2:], func(pattern []byte) bool {
+			return glob.Match(strings.ToLower(string(pattern)), []byte(setting[0]))
+		})
+	})
+	c.out.Map(len(settings))
+	for _, setting := range settings {
+		c.textField(setting[0], setting[1])
+	}
+}
+
+// describe answers COMMAND.
+func (c *conn) describe(args [][]byte) {
+	chosen := commands
+	if len(args) > 2 {
+		chosen = nil
+		for _, name := range args[2:] {
+			chosen = append(chosen, find(name))
+		}
+	}
+	switch {
+	case len(args) == 1 || named(args[1], "info"):
+		c.out.Array(len(chosen))
+		for _, cmd := range chosen {
+			c.commandInfo(cmd)
+		}
+	case named(args[1], "docs"):
+		chosen = slices.DeleteFunc(slices.Clone(chosen), func(cmd *command) bool { return cmd == nil })
+		c.out.Map(len(chosen))
+		for _, cmd := range chosen {
+			c.out.Text(cmd.name)
+			c.out.Map(2)
+			c.textField("summary", cmd.summary)
+			c.textField("group", "generic")
+		}
+	case named(args[1], "count") && len(args) == 2:
+		c.out.Int(int64(len(commands)))
+	case named(args[1], "list") && len(args) == 2:
+		c.out.Array(len(commands))
+		for _, cmd := range commands {
+			c.out.Text(cmd.name)
+		}
+	default:
+		c.unknownSubcommand(args[1])
+	}
+}
+
+func (c *conn) commandInfo(cmd *command) {
+	if cmd == nil {
+		c.out.Null()
+		return
+	}
+	flag, firstKey := "fast", int64(0)
+	if cmd.lastKey != 0 {
+		flag, firstKey = "readonly", 1
+	}
+	if cmd.kind == write {
+		flag = "write"
+	} else if cmd.kind == read {
+		flag = "readonly"
+	}
+	lastKey, step := int64(cmd.lastKey), firstKey
+	if cmd.name == "mset" {
+		firstKey, lastKey, step = 1, -1, 2
+	}
+	c.out.Array(10)
+	c.out.Text(cmd.name)
+	c.out.Int(int64(cmd.arity))
+	c.out.Array(1)
+	c.out.Status(flag)
+	c.out.Int(firstKey)
+	c.out.Int(lastKey)
+	c.out.Int(step)
+	for range 4 { // ACL categories, tips, key specifications, subcommands
+		c.out.Array(0)
+	}
+}
+
+func (c *conn) unknownSubcommand(name []byte) {
+	c.out.Error("ERR unknown subcommand or wrong number of arguments for '" + excerpt(name) + "'")
+}

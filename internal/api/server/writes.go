@@ -1,0 +1,217 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/phrase"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/island/retry"
+)
+
+const (
+	errSyntax     = "ERR syntax error"
+	errNotInteger = "ERR value is not an integer or out of range"
+	mayOrMayNot   = " the write may or may not take effect"
+)
+
+// requestOldBytes keeps one command's keys from making a request too large for the others, or slow.
+const requestOldBytes = 256 << 10
+
+// A flight is one request: writes of one connection that arrived together.
+type flight struct {
+	request order.Request
+	weight  int
+	old     int               // bytes that its keys hold here
+	outcome order.Outcome     // set before landed
+	seen    frontier.Frontier // the same
+	landed  atomic.Bool
+	givenUp bool
+
+	sent      sending
+	increment int64 // the number of its last, if it has any
+	started   bool
+}
+
+// start adds a write to a request, or refuses it. It reports false if the
+// write must wait.
+func (c *conn) start(k *call) bool {
+	ops, refusal := k.cmd.ops(c.oneOp[:0], k.args)
+	if refusal == "" {
+		refusal = cmp.Or(checkKeys(ops), c.checkLevel(ops))
+	}
+	deadline := k.arrived + c.server.hold
+	switch {
+	case !c.authed:
+		k.refusal = errNoAuth
+	case refusal != "":
+		k.refusal = refusal
+	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k):
+		return false
+	case c.now >= deadline:
+		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"
+	case c.unread() > c.share(maxUnreadBytes) && c.clogged():
+		k.refusal = "TRYAGAIN too many unread replies"
+	case c.server.writeBytes.Load() > maxWriteBytes:
+		k.refusal = "TRYAGAIN this node has too many writes in flight"
+	default:
+		c.fromUnix(ops)
+		c.board(k, ops)
+	}
+	return true
+}
+
+// readsKeyOf reports whether an earlier read has yet to look at a key of ops.
+func (c *conn) readsKeyOf(ops []record.Op) bool {
+	return len(c.reading) > 0 && slices.ContainsFunc(ops, func(op record.Op) bool { return c.reading[hashKey(op.Key)] > 0 })
+}
+
+// board puts k's ops in the request being filled, or in a new one.
+func (c *conn) board(k *call, ops []record.Op) {
+	size, old, own := 0, 0, c.server.backend.Store()
+	for _, op := range ops {
+		if own != nil && len(c.queue) > 1 {
+			old += own.Size(op.Key)
+		}
+		size += len(op.Key) + len(op.Value) + len(op.Match)
+		if op.WantOld { // its answer may be as large as any value
+			size += record.MaxValueBytes
+			k.weight += record.MaxValueBytes
+			c.queuedBytes += record.MaxValueBytes
+		}
+	}
+	deadline := k.arrived + c.server.hold
+	// With no keeper, one write that needs its key's past refuses its whole request. So does one that makes a full store larger.
+	// A question may be put to the host more than once.
+	alone := own == nil || ops[0].Kind == record.Ask || c.server.cfg.Tight != nil && c.server.cfg.Tight()
+	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
+		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > requestBytes || f.old+old > requestOldBytes) {
+		c.launch()
+	}
+	if c.filling == nil {
+		room := min(requestOps, len(c.queue)-c.passed) // the calls that may yet join it
+		if alone {
+			room = len(ops)
+		}
+		c.filling = &flight{request: order.Request{Ops: make([]record.Op, 0, room), Need: c.brought, Session: uint32(c.id), Deadline: deadline}, sent: c.sendingOf(k)}
+	}
+	f := c.filling
+	f.increment = max(f.increment, k.increment)
+	k.flight, k.first, k.end = f, len(f.request.Ops), len(f.request.Ops)+len(ops)
+	f.request.Ops = append(f.request.Ops, ops...)
+	if f.weight, f.old = f.weight+size, f.old+old; alone {
+		c.launch()
+	}
+}
+
+// launch ends the request being filled, and starts it if it can.
+func (c *conn) launch() {
+	if c.filling != nil {
+		c.parked, c.filling = append(c.parked, c.filling), nil
+		c.startParked()
+	}
+}
+
+// takeOff hands a request to the backend.
+func (c *conn) takeOff(f *flight) {
+	f.started, f.request.Ops[0].Turn = true, c.turn(f.request.Ops)
+	weight := int64(f.weight + opWeight*len(f.request.Ops))
+	c.server.writeBytes.Add(weight)
+	f.request.Done = func(outcome order.Outcome) {
+		c.server.writeBytes.Add(-weight)
+		f.outcome, f.seen = outcome, c.server.backend.Seen()
+		f.landed.Store(true)
+		c.sock.wake()
+	}
+	request := f.request // the backend's own copy
+	c.server.backend.Write(&request)
+}
+
+func (c *conn) answerWrite(k *call) bool {
+	f := k.flight
+	if !f.started {
+		return false
+	}
+	landed, ops := f.landed.Load(), f.request.Ops[k.first:k.end]
+	if due := k.arrived + c.server.backstop; c.now < due && (!landed || c.awaitsFollowers(k)) {
+		c.wakeBy(due)
+		return false
+	} else if !landed {
+		c.taken = order.Doubted(c.taken, c.turnAt(c.now, ops), ops) // the loop may still be timing the request's own
+		if !f.givenUp {
+			f.givenUp = true
+			c.server.backend.GiveUp(&f.request)
+		}
+		c.answerUncertain(k, "")
+		return true
+	}
+	c.noteTurn(k, &f.outcome)
+	switch outcome := &f.outcome; {
+	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
+		c.see(f.seen)
+		c.answerOutcome(outcome.Results[0].Verdict())
+	case outcome.Fate == order.Saved:
+		c.see(f.seen)
+		if ops[0].Kind != record.Guard || outcome.Results[k.first].Verdict() == record.Ran {
+			c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
+		}
+		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
+	case outcome.Fate == order.Refused && (outcome.Reason == order.Oversized || strings.HasPrefix(outcome.Reason, phrase.StoreFull)) && len(ops) == len(f.request.Ops):
+		c.fail(k, "ERR "+outcome.Reason)
+	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
+		c.fail(k, "TRYAGAIN "+outcome.Reason)
+	default:
+		c.taken = order.Doubted(c.taken, f.request.Ops[0].Turn, ops)
+		c.answerUncertain(k, outcome.ID)
+	}
+	return true
+}
+
+// answerSaved words the results of one command.
+func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
+	switch op, result := &ops[0], results[0]; {
+	case op.Kind == record.Guard:
+		c.answerOnce(k, ops, results)
+	case result.Status == record.Unreadable:
+		c.refuse(k, "TRYAGAIN the host cannot read the key's history from its disk")
+	case result.Status == record.Outdated:
+		c.out.Null()
+	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss, op.Kind == record.Adopt, op.Kind == record.Fill,
+		op.Kind == record.Expire && !op.WantOld:
+		var applied int64
+		for i, r := range results {
+			if r.Status == record.Applied && ops[i].Kind == op.Kind {
+				applied++
+			}
+		}
+		c.out.Int(applied)
+	case result.Status == record.NotInteger:
+		c.out.Error(errNotInteger)
+	case result.Status == record.Overflow:
+		c.out.Error("ERR increment or decrement would overflow")
+	case op.Kind == record.Incr:
+		c.out.Int(result.Number)
+	case op.WantOld:
+		c.out.Value(result.Old, result.Existed)
+	case result.Status == record.Applied:
+		c.out.Status("OK")
+	default:
+		c.out.Null()
+	}
+}
+
+// answerUncertain gives the ID under which ATOLL.OUTCOME knows k.
+func (c *conn) answerUncertain(k *call, outcomeID string) {
+	switch ops := k.flight.request.Ops; ops[k.first].Kind {
+	case record.Ask:
+		c.answerOutcome(record.Unknown)
+	case record.Guard:
+		c.fail(k, "UNCERTAIN "+string(k.args[1])+mayOrMayNot)
+	default:
+		c.fail(k, "UNCERTAIN "+retry.ID(ops[0].Name, outcomeID)+mayOrMayNot)
+	}
+}

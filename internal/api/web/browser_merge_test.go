@@ -1,0 +1,65 @@
+package web_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"atoll/test/drill/meshtest"
+)
+
+func TestTheDashboardDeniesNoConflictThatAMergeIsBringing(t *testing.T) {
+	t.Parallel()
+	b, m := openTab(t), meshtest.Start(t)
+	base, camp := callerOf(t, m, meshtest.Cache), callerOf(t, m, "camp-1")
+	b.do(chromedp.Navigate(base.base + "/#conflicts"))
+	b.shows("#list-note", "No conflicts.")
+
+	m.Split(t)
+	camp.await(204, "", "PUT /v1/keys/beds", "12")
+	for i := range 40 {
+		photo := make([]byte, 30_000)
+		rand.Read(photo)
+		camp.await(204, "", fmt.Sprint("PUT /v1/keys/photo", i), string(photo))
+	}
+	base.await(204, "", "PUT /v1/keys/beds", "9")
+	time.Sleep(5 * time.Second) // so that the writes come as one parcel
+	m.Fault(t, "{do: link, name: radio, mbit: 1}")
+	m.Fault(t, "{do: heal}")
+
+	b.shows("#merge-note", "A merge is under way")
+	b.shows("#list-note", "None so far.")
+	meshtest.Await(t, "the conflict", func() bool {
+		page := b.value(`document.querySelector("main").innerText`)
+		if strings.Contains(page, "No conflicts.") || strings.Contains(page, "No warnings.") && !strings.Contains(page, "beds") {
+			t.Fatalf("in a merge the page says:\n%s", page)
+		}
+		return strings.Contains(page, "beds")
+	})
+}
+
+func TestTheDashboardShowsNoTwoValuesAlike(t *testing.T) {
+	t.Parallel()
+	b, c, prefix := openTab(t), callerOf(t, calm(t), meshtest.Keeper), meshtest.Prefix(t)
+	values := []string{"12", "12 ", " 12", "1 2", "1  2", "12\n", "12\r\n", "12\x00", "12\xff", "12\u200b", `12\u{20}`, ""}
+	for i, value := range values {
+		c.expect(204, "", fmt.Sprint("PUT /v1/keys/", prefix, i), value)
+	}
+	b.do(chromedp.Navigate(c.base+"/#keys"), chromedp.SendKeys("#prefix", prefix+"\n"))
+	meshtest.Await(t, "the keys", func() bool {
+		return b.value(`[...document.querySelectorAll("#found .key")].map((e) => e.textContent.startsWith("`+prefix+`"))`) == strings.Repeat(",true", len(values))[1:]
+	})
+	looks := map[string]bool{}
+	for i := range values {
+		b.value(fmt.Sprintf(`(document.querySelectorAll("#found button")[%d].click(), "")`, i))
+		b.shows("#detail .legend", "Version")
+		looks[b.value(`document.querySelector("#detail .legend").previousSibling.innerText.replace(/\p{C}/gu, "").replace(/\s+/g, " ").trim()`)] = true
+	}
+	if len(looks) != len(values) || looks[""] {
+		t.Errorf("%d values look like %v", len(values), looks)
+	}
+}

@@ -1,0 +1,142 @@
+package web
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"net/http"
+
+	"atoll/internal/api/sheet"
+)
+
+// An entry is a key with what is known of it.
+type entry struct {
+	sheet.Pair
+	Version   string `json:"version,omitempty"`
+	ExpiresAt string `json:"expires_at,omitempty"`
+	Conflicts *int   `json:"conflicts,omitempty"`
+	AgeMS     *int64 `json:"age_ms,omitempty"`
+}
+
+func getKey(s *session, key string) error {
+	raw, rawErr := flagOf(s.r, "raw")
+	peek, peekErr := flagOf(s.r, "peek")
+	switch {
+	case rawErr != nil || peekErr != nil:
+		return cmp.Or(rawErr, peekErr)
+	case raw && peek:
+		return invalid("give raw or peek, not both: a peeked value needs its age beside it")
+	case peek:
+		return peekKey(s, key)
+	}
+	e, err := s.Inspect(s.r.Context(), key)
+	if err != nil {
+		return err
+	}
+	if !e.Exists {
+		missing := *errNoKey
+		missing.Version = e.Version
+		return &missing
+	}
+	etag := `"` + e.Version + `"`
+	s.w.Header().Set("ETag", etag)
+	switch match := s.r.Header.Values("If-Match"); {
+	case len(match) > 0 && !lists(match, etag):
+		return errCondition
+	case lists(s.r.Header.Values("If-None-Match"), etag):
+		return s.replyEmpty(http.StatusNotModified)
+	case raw:
+		s.giveToken()
+		return replyRaw(s.w, "application/octet-stream", e.Value)
+	}
+	reply := entry{Pair: sheet.PairOf(key, e.Value, true), Version: e.Version, ExpiresAt: sheet.DeadlineText(e.ExpiresAt)}
+	if e.Conflicts >= 0 {
+		reply.Conflicts = &e.Conflicts
+	}
+	return s.reply(reply)
+}
+
+func peekKey(s *session, key string) error {
+	glimpse, err := s.Peek(s.r.Context(), key)
+	if err != nil {
+		return err
+	}
+	// Not 404 for a missing key: that too is old news, and needs its age.
+	e := entry{Pair: sheet.PairOf(key, glimpse.Value, glimpse.Exists)}
+	if glimpse.Age >= 0 {
+		e.AgeMS = new(glimpse.Age.Milliseconds())
+	}
+	return s.reply(e)
+}
+
+func putKey(s *session, key string) error {
+	when, err := conditionOf(s.r)
+	if err != nil {
+		return err
+	}
+	ttl, err := ttlOf(s.r, "keep", "KEEPTTL")
+	if err != nil {
+		return err
+	}
+	value, err := bodyOf(s.w, s.r)
+	command := []any{"SET", key, value}
+	switch {
+	case err != nil:
+		return err
+	case when.version != "":
+		command = []any{"ATOLL.SETIF", key, when.version, value}
+	case when.absent:
+		command = append(command, "NX")
+	case when.present:
+		command = append(command, "XX")
+	}
+	return s.apply(errCondition, append(command, ttl...)...)
+}
+
+// retimeKey sends GETEX, whose reply tells a missing key from one that had no deadline.
+func retimeKey(s *session, key string) error {
+	ttl, err := ttlOf(s.r, "none", "PERSIST")
+	if err = cmp.Or(err, unconditional(s.r)); err != nil {
+		return err
+	} else if ttl == nil {
+		return invalid("give ?ttl=SECONDS or ?ttl=none; to set a value, use PUT")
+	}
+	return s.apply(errNoKey, append([]any{"GETEX", key}, ttl...)...)
+}
+
+func deleteKey(s *session, key string) error {
+	switch when, err := conditionOf(s.r); {
+	case err != nil:
+		return err
+	case when.absent:
+		return invalid("a delete takes no If-None-Match")
+	case when.version != "":
+		return s.apply(errCondition, "ATOLL.DELIF", key, when.version)
+	case when.present:
+		return s.apply(errCondition, "DEL", key)
+	}
+	return s.apply(errNoKey, "DEL", key)
+}
+
+func incrementKey(s *session, key string) error {
+	if err := unconditional(s.r); err != nil {
+		return err
+	}
+	body, err := bodyOf(s.w, s.r)
+	if err != nil {
+		return err
+	}
+	var request struct {
+		Increment *int64 `json:"increment"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if !json.Valid(body) || decoder.Decode(&request) != nil || request.Increment == nil {
+		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits; to set a value, use PUT`)
+	}
+	total, err := s.write("INCRBY", key, *request.Increment)
+	if err != nil {
+		return err
+	}
+	return s.reply(map[string]any{"total": total})
+}

@@ -1,0 +1,244 @@
+package record
+
+import (
+	"fmt"
+	"sync"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A Batch is a run of one origin's log, with the answers to the requests that
+// made it. Only ParseBatch and Builder.Finish make one.
+//
+//	batch   = range, length of answers, answers, origin table, one entry for each seq
+//	answers = nothing; or ticket table, then for each: ticket number, seq, count, results
+//	entry   = key length × 2 + (1 if it hides losers), key, state, and if so: count, siblings
+type Batch struct {
+	Range frontier.Range
+	Data  []byte // the whole encoding; never changed
+
+	answers, entries []byte // parts of Data
+}
+
+// An Entry is one record of a log: a key's whole state after a write.
+type Entry struct {
+	Dot    frontier.Dot
+	Key    []byte
+	State  State     // may be zero, and need not hold Dot
+	Hidden []Sibling // losers that this record moves to the key's history
+}
+
+// An Answer gives a requester the results of one of its requests.
+type Answer struct {
+	Ticket, Seq uint64 // the requester's random ID, and its number for the request
+	Results     []Result
+}
+
+var parsers = sync.Pool{New: func() any { return new(Coder) }}
+
+// ParseBatch checks all of data, so that later walks cannot fail. It keeps data.
+func ParseBatch(data []byte) (Batch, error) {
+	c := parsers.Get().(*Coder)
+	defer parsers.Put(c)
+	return parseBatch(data, c, func(Entry) bool { c.Recycle(); return true })
+}
+
+// A Parser is memory for the entries of one batch at a time. Its zero value is ready.
+type Parser struct {
+	coder   Coder
+	entries []Entry
+}
+
+// Parse is ParseBatch that also gives the entries, which saves a second walk.
+// They are valid until the next call.
+func (p *Parser) Parse(data []byte) (Batch, []Entry, error) {
+	p.entries = p.entries[:0]
+	b, err := parseBatch(data, &p.coder, func(e Entry) bool { p.entries = append(p.entries, e); return true })
+	return b, p.entries, err
+}
+
+func parseBatch(data []byte, c *Coder, yield func(Entry) bool) (Batch, error) {
+	b, err := splitBatch(data)
+	if err == nil {
+		err = b.walkAnswers(func(Answer) bool { return true }, false)
+	}
+	if err == nil {
+		err = b.walk(c, yield)
+	}
+	if err != nil {
+		return Batch{}, fmt.Errorf("batch: %w", err)
+	}
+	return b, nil
+}
+
+func splitBatch(data []byte) (Batch, error) {
+	r := wire.NewReader(data)
+	b := Batch{Range: frontier.ReadRange(r), Data: data, answers: r.Bytes(), entries: r.Rest()}
+	if b.Range.Origin == 0 {
+		r.Fail()
+	}
+	return b, r.Err()
+}
+
+// Answers yields the answers in order, without decoding any state.
+func (b Batch) Answers(yield func(Answer) bool) {
+	_ = b.walkAnswers(yield, true) // ParseBatch has checked them
+}
+
+// Unanswered is b without its answers.
+func (b Batch) Unanswered() Batch {
+	bare, _ := splitBatch(append(wire.AppendBytes(b.Range.Append(nil), ""), b.entries...)) // the range is a good one
+	return bare
+}
+
+func (b Batch) walkAnswers(yield func(Answer) bool, withResults bool) error {
+	if len(b.answers) == 0 {
+		return nil
+	}
+	r := wire.NewReader(b.answers)
+	tickets := ReadTable(r)
+	var spare []Result // one allocation serves many answers
+	for r.Len() > 0 {
+		a := Answer{Ticket: tickets.lookup(r, r.Uint()), Seq: r.Uint()}
+		n := r.Count()
+		if withResults && n > 0 {
+			if n > len(spare) {
+				spare = make([]Result, max(n, min(int(b.Range.Len()), 64)))
+			}
+			a.Results, spare = spare[:n:n], spare[n:]
+		}
+		for i := range n {
+			if res := ReadResult(r); withResults {
+				a.Results[i] = res
+			}
+		}
+		if !yield(a) {
+			break
+		}
+	}
+	return r.Err()
+}
+
+// Entries yields the entries in order. They point into b.Data, and may be kept.
+func (b Batch) Entries(yield func(Entry) bool) { b.Walk(new(Coder), yield) }
+
+// Walk is Entries in c's memory, so a caller that recycles c causes no allocation.
+func (b Batch) Walk(c *Coder, yield func(Entry) bool) {
+	_ = b.walk(c, yield) // ParseBatch has checked them
+}
+
+func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
+	r := wire.NewReader(b.entries)
+	c.Origins, c.Stamp, c.Known = ReadTable(r), 0, nil
+	c.Recycle()
+	for seq := b.Range.First; seq <= b.Range.Last; seq++ {
+		c.Own = frontier.Dot{Origin: b.Range.Origin, Seq: seq}
+		head := r.Uint()
+		if head>>1 > MaxKeyBytes {
+			r.Fail()
+		}
+		e := Entry{Dot: c.Own, Key: r.Take(int(head >> 1)), State: c.ReadState(r)}
+		if head&1 != 0 {
+			e.Hidden = c.ReadSiblings(r, r.Count())
+		}
+		if r.Err() != nil || !yield(e) {
+			return r.Err()
+		}
+	}
+	return r.Done()
+}
+
+// A Builder makes one Batch. It copies all that it is given.
+type Builder struct {
+	first        uint64
+	coder        Coder // Own is the next entry's dot
+	tickets      Table
+	finishedSize int
+	*buffers     // nil after Finish
+}
+
+// buffers pass from one Builder to the next, so that none has to grow its own.
+type buffers struct{ answers, entries []byte }
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
+
+// NewBuilder starts a batch whose first entry has the given dot.
+func NewBuilder(first frontier.Dot) *Builder {
+	spare := spareBuffers.Get().(*buffers)
+	spare.answers, spare.entries = spare.answers[:0], spare.entries[:0]
+	return &Builder{first: first.Seq, coder: Coder{Own: first}, buffers: spare}
+}
+
+// Next is the dot of the next entry.
+func (b *Builder) Next() frontier.Dot { return b.coder.Own }
+
+// Len is the number of entries so far.
+func (b *Builder) Len() int { return int(b.coder.Own.Seq - b.first) }
+
+// Add adds one entry, which takes one seq. s may be zero, and may lack that dot.
+func (b *Builder) Add(key []byte, s State, hidden []Sibling) {
+	out := wire.AppendUint(b.entries, uint64(len(key)<<1|min(len(hidden), 1)))
+	out = b.coder.AppendState(append(out, key...), s)
+	if len(hidden) > 0 {
+		out = wire.AppendUint(out, uint64(len(hidden)))
+		for i := range hidden {
+			out = b.coder.AppendSibling(out, &hidden[i])
+		}
+	}
+	b.entries = out
+	b.coder.Own.Seq++
+}
+
+// A Position is a place between a Builder's entries.
+type Position struct {
+	seq              uint64
+	stamp            int64
+	entries, origins int
+}
+
+// Position is the place after the last entry.
+func (b *Builder) Position() Position {
+	return Position{b.coder.Own.Seq, b.coder.Stamp, len(b.entries), b.coder.Origins.Len()}
+}
+
+// Rewind takes back the entries since p. Answers stay.
+func (b *Builder) Rewind(p Position) {
+	b.coder.Own.Seq, b.coder.Stamp, b.entries = p.seq, p.stamp, b.entries[:p.entries]
+	b.coder.Origins.truncate(p.origins)
+}
+
+// Answer adds an answer.
+func (b *Builder) Answer(a Answer) {
+	b.answers = wire.AppendUint(wire.AppendUint(b.answers, b.tickets.intern(a.Ticket)), a.Seq)
+	b.answers = wire.AppendList(b.answers, a.Results, Result.Append)
+}
+
+// Size is an upper bound, within 48 bytes, on the length of the batch's Data.
+func (b *Builder) Size() int {
+	if b.buffers == nil {
+		return b.finishedSize
+	}
+	return 48 + len(b.tickets.words) + len(b.answers) + len(b.coder.Origins.words) + len(b.entries)
+}
+
+// Finish is the batch. It must have at least one entry, or it would have no place in its log.
+// Nothing may be added afterwards.
+func (b *Builder) Finish() Batch {
+	if b.Len() == 0 {
+		panic("record: a batch needs an entry")
+	}
+	var answers []byte
+	if len(b.answers) > 0 {
+		answers = append(b.tickets.Append(nil), b.answers...)
+	}
+	span := frontier.Range{Origin: b.coder.Own.Origin, First: b.first, Last: b.coder.Own.Seq - 1}
+	data := wire.AppendBytes(span.Append(make([]byte, 0, b.Size())), answers)
+	batch, err := splitBatch(append(b.coder.Origins.Append(data), b.entries...))
+	if err != nil {
+		panic("record: a batch cannot have the range " + span.String())
+	}
+	spareBuffers.Put(b.buffers)
+	b.finishedSize, b.buffers = len(batch.Data), nil
+	return batch
+}

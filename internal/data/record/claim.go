@@ -1,0 +1,217 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A floor counts a doubter's increments on any number below it. That leaves two ways for an app's own SET to replace
+// its later increment: the SET is of text, or nobody doubts it, since the app has left without its answer.
+//
+// For those a counter keeps claims. Each names the SETs that it is about, so no other app's is touched, and
+// repeats the increments from then on. On reading, they count on such a SET if it wins. Text cannot be
+// counted on, so the counter then starts from the value that the app saw, in an era just above the text.
+//
+// As with floors, no base below a claim's floor has those increments, and a version never falls:
+// a write that replaces a claim keeps it, has a base at or above its floor, or knows that no such SET is left.
+
+// An Author is a short hash of a session and the node that it wrote through, or 0 for a connection with no token.
+type Author uint16
+
+// AuthorOf is 0 only for session 0.
+func AuthorOf(session uint64, node Writer) Author {
+	if session == 0 {
+		return 0
+	}
+	return max(Author(Digest(session).With(uint64(node))>>48), 1)
+}
+
+// A Claim is about the SETs and DELs of an author that are stamped below Floor. With no author, it is about a node's SETs of text.
+type Claim struct {
+	Author Author
+	Node   Writer
+	Floor  int64
+}
+
+// Claiming is what a host adds to an increment.
+type Claiming struct {
+	// New are made unless the counter has them already, or has no room.
+	New []NewClaim
+	// Open reports whether such a SET may yet turn up. The other claims go.
+	Open func(Claim) bool
+}
+
+// A NewClaim is not needed beside one of the same SETs whose floor is Enough.
+type NewClaim struct {
+	Claim
+	Enough int64
+	// Routine says that its node is still in the island, as when a balancer spreads an app's requests.
+	Routine bool
+}
+
+// A counter has room for so many claims. Routine ones leave most of that to the others.
+const maxClaims, maxRoutineClaims = 64, 8
+
+// A share is all that one origin has added since it saw a claim. Of two, the greater count includes the other.
+type share struct {
+	Claim
+	start  int64 // the counter before the claim
+	origin frontier.Origin
+	first  uint64 // the seq of its first increment
+	count  uint64
+	sum    wide
+}
+
+func compareShares(a, b share) int {
+	return cmp.Or(cmp.Compare(a.Floor, b.Floor), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Author, b.Author), cmp.Compare(a.origin, b.origin))
+}
+
+const (
+	overText    = 1                 // the era of a counter that has taken the place of a text
+	startOrigin = standInOrigin - 1 // of the tally that has its start
+)
+
+func (a *base) isText() bool {
+	_, isNumber := ParseInt(a.value)
+	return a.exists && !isNumber
+}
+
+// claimed gives the shares that follow an increment of s, which has the dot w.
+func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
+	var firsts []share // one of each claim
+	for _, sh := range s.shares {
+		if op.Claiming == nil || op.Claiming.Open(sh.Claim) {
+			if shares = append(shares, sh); len(firsts) == 0 || firsts[len(firsts)-1].Claim != sh.Claim {
+				firsts = append(firsts, sh)
+			}
+		}
+	}
+	for i := 0; op.Claiming != nil && i < len(op.Claiming.New); i++ {
+		c := op.Claiming.New[i]
+		room := len(firsts) < maxRoutineClaims || len(firsts) < maxClaims && !c.Routine
+		if room && c.Floor > s.base.stamp && !slices.ContainsFunc(firsts, func(sh share) bool {
+			return sh.Author == c.Author && sh.Node == c.Node && sh.Floor >= c.Enough
+		}) {
+			firsts = append(firsts, share{Claim: c.Claim, start: s.total().low})
+		}
+	}
+	for _, of := range firsts {
+		own := share{Claim: of.Claim, start: of.start, origin: w.Origin, first: w.Seq}
+		i, found := slices.BinarySearchFunc(shares, own, compareShares)
+		if !found {
+			shares = slices.Insert(shares, i, own)
+		}
+		shares[i].count++
+		shares[i].sum = shares[i].sum.plus(wide{low: op.Delta})
+	}
+	return shares
+}
+
+// gatherShares gives the winner s those of all siblings that may still count. It takes the place of its text if one is about that.
+func (s *Sibling) gatherShares(siblings []Sibling) {
+	var all []share
+	for i := range siblings {
+		all = append(all, siblings[i].shares...)
+	}
+	if all == nil {
+		return
+	}
+	all = slices.DeleteFunc(all, func(sh share) bool { return sh.Floor <= s.base.stamp })
+	slices.SortFunc(all, func(a, b share) int { return cmp.Or(compareShares(a, b), cmp.Compare(b.count, a.count)) })
+	s.shares = slices.CompactFunc(all, func(a, b share) bool { return compareShares(a, b) == 0 })
+	if !s.base.isText() || !slices.ContainsFunc(s.shares, func(sh share) bool { return s.owes(sh) || sh.Author == 0 && sh.Node == s.Writer }) {
+		return
+	}
+	s.base, s.life = base{dot: s.base.dot, stamp: s.base.stamp, era: overText, author: s.base.author}, nil
+	var start share // of the claim that has the most increments, and so came first
+	for _, sh := range s.shares {
+		count := uint64(0)
+		for _, other := range s.shares {
+			if other.Claim == sh.Claim {
+				count += other.count
+			}
+		}
+		if s.owes(sh) && count > start.count {
+			start.start, start.count = sh.start, count
+		}
+	}
+	s.tallies = []tally{{origin: startOrigin, count: 1, sum: wide{low: start.start}}}
+}
+
+// owes reports whether a share counts on s. Once a counter has taken the place of a text, all that has a floor above it does.
+func (s *Sibling) owes(sh share) bool {
+	if sh.Author == 0 {
+		return s.base.era == overText
+	}
+	return sh.Author == s.base.author
+}
+
+// countShares follows carry. An origin's tallies on s and its shares all end with its last increment, so the longest has them all.
+func (s *Sibling) countShares(siblings []Sibling) {
+	for _, sh := range s.shares {
+		if !s.owes(sh) {
+			continue
+		}
+		missing := tally{origin: sh.origin, count: sh.count, sum: sh.sum}
+		var floored uint64
+		for _, t := range s.tallies {
+			if t.origin == sh.origin && t.floor != 0 {
+				floored, missing.sum = floored+t.count, missing.sum.minus(t.sum)
+			}
+		}
+		if sh.count > floored {
+			missing.count -= floored
+			s.tallies = mergeTallies(s.tallies, []tally{missing})
+		}
+		for i := range siblings {
+			if slices.Contains(siblings[i].shares, sh) {
+				s.restOn(&siblings[i])
+			}
+		}
+	}
+}
+
+// The encoding is
+//
+//	shares = count, then for each: author, node (4 bytes), floor, start, dot of the first increment, count, sum in two parts
+//
+// where a floor is a distance from the sibling's stamp.
+func (c *Coder) appendShares(b []byte, of *Sibling) []byte {
+	b = wire.AppendUint(b, uint64(len(of.shares)))
+	for _, sh := range of.shares {
+		b = wire.AppendInt(wire.AppendInt(sh.Node.append(sh.Author.append(b)), of.Stamp-sh.Floor), sh.start)
+		b = wire.AppendUint(c.AppendDot(b, frontier.Dot{Origin: sh.origin, Seq: sh.first}), sh.count)
+		b = wire.AppendInt(wire.AppendInt(b, sh.sum.low), sh.sum.wraps)
+	}
+	return b
+}
+
+func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		sh := share{Claim: Claim{readAuthor(r), readWriter(r), into.Stamp - r.Int()}, start: r.Int()}
+		first := c.ReadDot(r)
+		sh.origin, sh.first, sh.count, sh.sum = first.Origin, first.Seq, r.Uint(), wide{r.Int(), r.Int()}
+		if last := len(into.shares) - 1; sh.count == 0 || last >= 0 && compareShares(sh, into.shares[last]) <= 0 {
+			r.Fail()
+		}
+		into.shares = append(into.shares, sh)
+	}
+	if len(into.shares) == 0 {
+		r.Fail()
+	}
+}
+
+func (a Author) append(b []byte) []byte { return append(b, byte(a), byte(a>>8)) }
+
+func readAuthor(r *wire.Reader) Author { return Author(r.Byte()) | Author(r.Byte())<<8 }
+
+func (d Digest) withShares(shares []share) Digest {
+	for _, sh := range shares {
+		d = d.With(uint64(sh.Node)<<16 | uint64(sh.Author)).With(uint64(sh.Floor)).With(uint64(sh.start))
+		d = d.With(uint64(sh.origin)).With(sh.first).With(sh.count).With(uint64(sh.sum.low)).With(uint64(sh.sum.wraps))
+	}
+	return d
+}

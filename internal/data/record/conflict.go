@@ -1,0 +1,110 @@
+package record
+
+import (
+	"math"
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// A Conflict is a value that lost to a write which had not seen it.
+type Conflict struct {
+	Value   []byte // nil only if Deleted
+	Deleted bool
+	Version string
+	Stamp   int64 // for a counter, Stamp and Writer are its last increment's
+	Writer  Writer
+}
+
+// lastStamp is the end of the year 9999, the last time that RFC 3339 can write.
+const lastStamp = 253_402_300_799_999
+
+// History only grows, so a dismissal is one more entry of it: a counter on the loser's
+// base, with the loser's tallies and a last one under an origin that no log has. Its count
+// is one more than the increments that were dismissed. Before disk format 5 it stood alone.
+const dismissalOrigin frontier.Origin = math.MaxUint64
+
+func (s *Sibling) dismisses() bool {
+	return len(s.tallies) > 0 && s.tallies[len(s.tallies)-1].origin == dismissalOrigin
+}
+
+// dismissedCount is how many increments a dismissal has seen.
+func (s *Sibling) dismissedCount() uint64 { return s.tallies[len(s.tallies)-1].count - 1 }
+
+// dismissed reports whether these dismissals of its base have seen all of s, between them.
+// A counter that has gained increments since is news again.
+func (s *Sibling) dismissed(dismissals []*Sibling) bool {
+	var seen []tally
+	for _, d := range dismissals {
+		last := len(d.tallies) - 1
+		switch count := d.dismissedCount(); {
+		case last > 0 && d.tallies[0].origin != standInOrigin && !s.standsIn():
+			seen = mergeTallies(seen, d.tallies)
+		case last > 0 && s.base.dot.Origin == 0: // one of the two is foreign
+			if s.increments() == count && s.total() == d.total() {
+				return true
+			}
+		case s.increments() <= count && s.Stamp <= d.Stamp: // there are no origins to compare
+			return true
+		}
+	}
+	return len(seen) > 0 && !slices.ContainsFunc(s.tallies, func(t tally) bool {
+		return !slices.ContainsFunc(seen, func(d tally) bool { return compareTallies(d, t) == 0 && d.count >= t.count })
+	})
+}
+
+// losers has one group for each losing base, the greatest first.
+func (s State) losers(archived []Sibling) []Sibling {
+	dismissals := map[baseID][]*Sibling{}
+	for i := range archived {
+		if a := &archived[i]; a.dismisses() {
+			dismissals[a.base.id()] = append(dismissals[a.base.id()], a)
+		}
+	}
+	winner := *s.winner()
+	over := winner.life.did(ended)
+	winner.life = nil
+	all := slices.DeleteFunc(slices.Concat(s.Losing(), archived), func(a Sibling) bool {
+		if a.loss.cause == adopted { // its stamp is another clock's, and may be later than the key's
+			return !over && a.sameVersion(&winner)
+		}
+		if a.loss.cause == lapsed && over {
+			return a.base.compare(&winner.base) > 0
+		}
+		// In the middle of a merge, history may arrive before the write that beat it.
+		return a.dismisses() || a.base.compare(&winner.base) >= 0
+	})
+	return slices.DeleteFunc(groupWithStandIns(all), func(g Sibling) bool { return g.dismissed(dismissals[g.base.id()]) })
+}
+
+func (s *Sibling) conflict() Conflict {
+	c := Conflict{Deleted: true, Version: s.version(), Stamp: min(s.Stamp, lastStamp), Writer: s.Writer}
+	if len(s.tallies) == 0 { // its last write may only have moved its deadline
+		c.Stamp = min(s.base.stamp, lastStamp)
+	}
+	if value, ok := s.value(nil); ok {
+		c.Value, c.Deleted = append([]byte{}, value...), false
+	}
+	return c
+}
+
+// Conflicts lists the losers of s together with those archived from it, one for
+// each base, the greatest version first. Archiving a loser does not change the list.
+func (s State) Conflicts(archived []Sibling) (conflicts []Conflict) {
+	for _, g := range s.losers(archived) {
+		conflicts = append(conflicts, g.conflict())
+	}
+	return conflicts
+}
+
+// Dismiss finds the conflict that has this version. The record w must archive the dismissal.
+func (s State) Dismiss(archived []Sibling, version string, w Write) (c Conflict, dismissal Sibling, found bool) {
+	for _, g := range s.losers(archived) {
+		if g.version() == version {
+			w.Stamp = max(w.Stamp, g.Stamp)
+			tallies := append(slices.Clip(g.tallies), tally{origin: dismissalOrigin, count: g.increments() + 1})
+			return g.conflict(), Sibling{Write: w, base: base{dot: g.base.dot, stamp: g.base.stamp, era: g.base.era}, tallies: tallies}, true
+		}
+	}
+	return Conflict{}, Sibling{}, false
+}

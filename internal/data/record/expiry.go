@@ -1,0 +1,161 @@
+package record
+
+import (
+	"math"
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// No read consults a clock. A value is there until a host logs its end, which is a write on
+// the value's own base. So it loses to a new base and to a longer deadline, and beats nothing.
+
+// A Clock is a host's reading of the time that deadlines go by.
+type Clock struct {
+	Now       int64  // in milliseconds. It is the mesh time, less Corrected
+	Corrected int64  // the sum of the steps by which the mesh clock has been put right
+	Setting   uint16 // differs between two clocks unless only boot clocks have moved one to the other
+}
+
+// Timing is what a Set or an Expire does to its key's deadline.
+type Timing uint8
+
+// The timings.
+const (
+	NoDeadline Timing = iota
+	KeepDeadline
+	After // Delta milliseconds
+	At    // Delta, as a Clock's Now
+
+	passed // only from Op.On. It deletes the key
+)
+
+// An Expire takes effect only if all that its Timing has of these holds. No deadline counts as the latest.
+const (
+	IfUntimed Timing = 8 << iota
+	IfTimed
+	IfLater
+	IfSooner
+
+	timingConds = IfUntimed | IfTimed | IfLater | IfSooner
+)
+
+// Rule is t without its conditions.
+func (t Timing) Rule() Timing { return t &^ timingConds }
+
+// On readies op for Apply on a host whose clock reads c.
+func (op *Op) On(c Clock) {
+	rule := op.Timing.Rule()
+	if rule == After {
+		op.Delta = c.Now + min(op.Delta, math.MaxInt64-c.Now)
+	} else if rule != At {
+		return
+	}
+	if rule, op.setting = At, c.Setting; op.Delta <= c.Now {
+		rule = passed
+	}
+	op.Timing = op.Timing&timingConds | rule
+}
+
+// Deadline is when the value of s is to end, as a Clock's Now, or 0 if it has no value or no deadline.
+func (s State) Deadline() int64 {
+	if !slices.ContainsFunc(s.siblings, func(s Sibling) bool { return s.life != nil }) {
+		return 0
+	}
+	return s.winner().deadline()
+}
+
+func (s *Sibling) deadline() int64 {
+	if s.life.did(ended) {
+		return 0
+	}
+	return s.life.longest().deadline
+}
+
+// Due reports whether a deadline has come, if there is one.
+func Due(deadline, now int64) bool { return deadline != 0 && deadline <= now }
+
+// retimes reports whether an Expire changes a key with this deadline.
+func (op Op) retimes(deadline int64) bool {
+	switch t := op.Timing; {
+	case t.Rule() == KeepDeadline, t&IfUntimed != 0 && deadline != 0:
+		return false
+	case t.Rule() == NoDeadline, t&IfTimed != 0 && deadline == 0:
+		return deadline != 0
+	}
+	return (op.Timing&IfLater == 0 || deadline != 0 && op.Delta > deadline) && (op.Timing&IfSooner == 0 || deadline == 0 || op.Delta < deadline)
+}
+
+// firstLife is that of the base which op puts in the place of s.
+func (s *Sibling) firstLife(op *Op, w Write) *life {
+	switch rule := op.Timing.Rule(); {
+	case rule == At:
+		return newLife(wroteTimed, timer{origin: w.Dot.Origin, deadline: op.Delta, setting: op.setting})
+	case rule == passed:
+		return newLife(ended, timer{origin: w.Dot.Origin, deadline: max(w.Stamp, 1)})
+	case rule == KeepDeadline && s.deadline() != 0:
+		kept := s.life.longest()
+		kept.origin, kept.changes = w.Dot.Origin, 0
+		return newLife(wrote, kept)
+	}
+	return nil
+}
+
+// retimed is s with the deadline of op. It still names the value's writer.
+func (s *Sibling) retimed(op Op, w Write) Sibling {
+	own := timer{origin: w.Dot.Origin, deadline: forever}
+	if op.Timing.Rule() == At {
+		own.deadline, own.setting = op.Delta, op.setting
+	}
+	next := *s
+	next.Dot, next.Stamp, next.life = w.Dot, w.Stamp, s.life.changed(own, retimed)
+	return next
+}
+
+// reborn is the base on which counting goes on once s has ended. Islands that have
+// ended the same deadline derive the same one, so their new counts add up.
+func (s *Sibling) reborn() *Sibling {
+	next := base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, overText+1, s.life.longest().deadline)}
+	return &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
+}
+
+// lateMs is longer than a working host takes to end a value.
+const lateMs = 2000
+
+// End is the record at dot that ends the value of s, which must be Due. The result shares no memory with s.
+// The marker keeps its tallies, which count again if another island has kept the value.
+func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
+	winner := s.winner()
+	own := winner.life.longest()
+	leaptOver := own.setting != c.Setting && c.Now-own.deadline > lateMs // the time may not really have passed
+	if hidden = s.Losing(); leaptOver || s.countedPast(winner, own.deadline+c.Corrected) {
+		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.Now + c.Corrected}, lapsed))
+	}
+	marker := *winner
+	marker.ties = s.TiesAt(dot, false)
+	own.origin = dot.Origin
+	marker.Dot, marker.Stamp, marker.life = dot, s.Stamp(), winner.life.changed(own, ended)
+	if _, isNumber := ParseInt(marker.base.value); isNumber { // see carry, which must take the same increments as before
+		marker.base.exists = false
+	}
+	marker.base.value = nil
+	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{marker.Clone()}}, hidden
+}
+
+// countedPast reports whether an island that knew nothing of the winner's deadline wrote the value after it.
+func (s State) countedPast(winner *Sibling, stamp int64) bool {
+	return s.Forked() && slices.ContainsFunc(s.siblings, func(a Sibling) bool {
+		return a.base.compare(&winner.base) == 0 && a.Stamp > stamp && !a.life.did(ended) && a.deadline() != winner.deadline()
+	})
+}
+
+// EndOps asks a host to end as many of some keys as fit in a request, if their deadlines have come by its clock.
+func EndOps(keys [][]byte) (ops []Op) {
+	size := 0
+	for _, key := range keys[:min(len(keys), MaxOps)] {
+		if size += len(key); size <= MaxRequestBytes {
+			ops = append(ops, Op{Kind: End, Key: key})
+		}
+	}
+	return ops
+}

@@ -1,0 +1,192 @@
+package record
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"atoll/internal/data/wire"
+)
+
+// A note is a fact about writes, not about a key: that an ID has been used, for
+// example. It is logged and merged as a hidden sibling of a reserved key that has
+// no state. So it needs no format of its own, and leaves no tombstone when it goes.
+
+const notePrefix = "\xff\x00\xfe\xa7\x01"
+
+// Window is how long the notes of an ID last, at the least.
+const Window = 10 * time.Minute
+
+// KeepTime is Window with a margin for the time that a command spends on its way.
+const KeepTime = Window + time.Minute
+
+// InWindow is the Delta of an Ask whose app says that the ID was first sent less than Window ago.
+const InWindow = 1
+
+// maxNoteBytes leaves room for the old value that a Set has returned.
+const maxNoteBytes = MaxValueBytes + 2<<10
+
+// A Topic is what the notes under a key are about.
+type Topic byte
+
+// The topics.
+const (
+	NoTopic    Topic = 0   // an app's key
+	OfID       Topic = 'i' // an ID that an app chose
+	OfName     Topic = 'n' // a request whose outcome was asked for
+	OfReceipts Topic = 'r' // the requests that a batch ran
+	OfHorizon  Topic = 'h' // which history has been removed by age
+	OfDropped  Topic = 'd' // which notes and receipts a store no longer has
+)
+
+// TopicOf is NoTopic for any key that an app may write.
+func TopicOf(key []byte) Topic {
+	if len(key) <= len(notePrefix) || string(key[:len(notePrefix)]) != notePrefix {
+		return NoTopic
+	}
+	return Topic(key[len(notePrefix)])
+}
+
+// Key is the key of a topic that has only one, and starts the keys of the others.
+func (t Topic) Key() []byte { return append(append(make([]byte, 0, 24), notePrefix...), byte(t)) }
+
+// KeyOfID is where the notes of an app's ID are.
+func KeyOfID(id []byte) []byte {
+	sum := sha256.Sum256(id)
+	return append(OfID.Key(), sum[:16]...)
+}
+
+// Key is where the notes of n are.
+func (n Name) Key() []byte { return n.Append(OfName.Key()) }
+
+// NameIn is the reverse of Name.Key, or the zero Name.
+func NameIn(key []byte) Name {
+	if TopicOf(key) != OfName {
+		return Name{}
+	}
+	return ReadName(wire.NewReader(key[len(notePrefix)+1:]))
+}
+
+// Holding is the sibling in which the record w carries a note's bytes.
+func Holding(w Write, note []byte) Sibling {
+	return Sibling{Write: w, base: base{dot: w.Dot, stamp: w.Stamp, value: note, exists: true}}
+}
+
+// Held is the reverse of Holding.
+func (s *Sibling) Held() []byte { return s.base.value }
+
+// A Fact is what a Note says.
+type Fact byte
+
+// The facts.
+const (
+	Done   Fact = iota + 1 // the command ran
+	Doubt                  // an attempt ended uncertain, so it may have run elsewhere
+	Asked                  // its outcome was asked for
+	Fenced                 // no host that knows this runs it
+	Closed                 // and no other host has run it
+)
+
+// doneCounting is how Done is encoded if a Count follows.
+const doneCounting = 0x80 | Done
+
+// Counts reports whether s holds a note with a Count.
+func (s *Sibling) Counts() bool { return len(s.Held()) > 0 && Fact(s.Held()[0]) == doneCounting }
+
+// A Note is one fact about an ID or a Name.
+type Note struct {
+	Fact  Fact
+	Time  int64 // on the mesh clock
+	Write       // its record; not encoded
+
+	Command []byte   // for Done: a digest of the command
+	Results []Result // for Done
+	Count   *Count   // for Done, if the command was an increment and took effect
+
+	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to
+	Relayed bool   // for Doubt: a keeper had it, and may have sent it to a later epoch
+}
+
+// Append appends the encoding of n.
+func (n Note) Append(b []byte) []byte {
+	head := len(b)
+	b = wire.AppendInt(append(b, byte(n.Fact)), n.Time)
+	switch n.Fact {
+	case Done:
+		if b = wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append); n.Count != nil {
+			b[head] = byte(doneCounting)
+			b = n.Count.append(b)
+		}
+	case Doubt:
+		b = wire.AppendBool(wire.AppendFixed(b, n.Epoch), n.Relayed)
+	}
+	return b
+}
+
+// AppendNotes appends the notes that data holds one after another, up to any fault.
+func AppendNotes(notes []Note, data []byte, w Write) []Note {
+	for r := wire.NewReader(data); r.Len() > 0; {
+		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Write: w}
+		switch n.Fact {
+		case Done, doneCounting:
+			if n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult); n.Fact == doneCounting {
+				n.Fact, n.Count = Done, new(readCount(r))
+			}
+		case Doubt:
+			n.Epoch, n.Relayed = r.Fixed(), r.Bool()
+		}
+		if r.Err() == nil {
+			notes = append(notes, n)
+		}
+	}
+	return notes
+}
+
+// NotesIn decodes the notes that siblings hold.
+func NotesIn(siblings []Sibling) (notes []Note) {
+	for i := range siblings {
+		notes = AppendNotes(notes, siblings[i].Held(), siblings[i].Write)
+	}
+	return notes
+}
+
+// First is the earliest note of a fact, or nil.
+func First(notes []Note, fact Fact) (first *Note) {
+	for i := range notes {
+		n := &notes[i]
+		if n.Fact == fact && (first == nil || n.Time < first.Time || n.Time == first.Time && CompareDots(n.Dot, first.Dot) < 0) {
+			first = n
+		}
+	}
+	return first
+}
+
+// A Verdict is the Number in the Result of a Guard or an Ask.
+type Verdict int64
+
+// The verdicts.
+const (
+	Ran          Verdict = iota + 1 // the results that follow are new
+	Repeated                        // they are the first attempt's
+	OtherCommand                    // the ID was used for another command
+	TooSoon                         // the host has yet to hear which IDs are in doubt
+	TooMany                         // the island can remember no more IDs
+	Saved                           // for Ask; the Result's Old is a frontier.Frontier that has the write
+	NotSaved                        // and never will be
+	Unknown                         // an attempt may have run where the host cannot see
+	Soon                            // Unknown, but the host is finding out
+	StoreFull                       // it would make a full store larger; the Result's Old says why
+)
+
+// Verdict is for the Result of a Guard or an Ask.
+func (res Result) Verdict() Verdict { return Verdict(res.Number) }
+
+// Once makes ops take effect only if id is new. It appends a guard, and then ops.
+func Once(to []Op, id []byte, ops []Op) []Op {
+	var command []byte
+	for _, op := range ops {
+		op.Several = false // an ID from before an upgrade still names its command
+		command = op.Append(command)
+	}
+	sum := sha256.Sum256(command)
+	return append(append(to, Op{Kind: Guard, Key: KeyOfID(id), Value: sum[:8], Delta: int64(len(ops))}), ops...)
+}

@@ -1,0 +1,260 @@
+package record
+
+import (
+	"fmt"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/session"
+	"atoll/internal/data/wire"
+)
+
+// Limits on what a client may write.
+const (
+	MaxKeyBytes     = 1024
+	MaxValueBytes   = 64 << 10
+	MaxOps          = 1024      // in one request
+	MaxRequestBytes = 256 << 10 // the sum of Op.Size over one request
+)
+
+// Errors from Op.Check.
+var (
+	ErrKeyTooLong   = fmt.Errorf("key is longer than %d bytes", MaxKeyBytes)
+	ErrValueTooLong = fmt.Errorf("value is longer than %d bytes", MaxValueBytes)
+)
+
+// Kind is what an Op does.
+type Kind uint8
+
+// The kinds of Op.
+const (
+	Set Kind = iota
+	Del
+	Incr
+
+	// The host runs the rest itself: they need more than a key's state.
+
+	Restore // the conflict whose version is Match
+	Dismiss // the same
+	Adopt   // a conflict from a backup; see AdoptOp
+	Fill    // a Set if the key has no value, answered with a count
+	Prune   // the history that the horizon in Value removes
+	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
+	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
+
+	Expire  // gives a value the deadline in Timing, or takes its own away
+	End     // a value, if its deadline has come. Any write of its key would do that first
+	Uncount // the increments that islands have run under one ID, but for one; see twins.go
+	kinds
+)
+
+// ChangesValue reports whether an Op of this kind can give its key another value.
+func (k Kind) ChangesValue() bool { return k <= Restore || k == Fill || k == Expire }
+
+// Plain reports whether an Op of this kind needs nothing but its key's state.
+func (k Kind) Plain() bool { return k <= Incr || k == Expire || k == End }
+
+// Cond is what must be true of a key for an Op to take effect.
+type Cond uint8
+
+// The conditions. IfEqual fails on a missing key.
+const (
+	Always Cond = iota
+	IfAbsent
+	IfPresent
+	IfEqual
+	IfVersion
+)
+
+// An Op is one command on one key, before a host has ordered it.
+type Op struct {
+	Kind       Kind
+	Cond       Cond
+	WantOld    bool
+	Several    bool              // its command writes other keys too
+	Unasked    bool              // it goes without what its own island's latest records have made of its key, so a host that lacks those must not run it
+	Timing     Timing            // for Set and Expire
+	setting    uint16            // see On
+	Key, Value []byte            // Value is for Set
+	Match      []byte            // for IfEqual and IfVersion
+	Delta      int64             // for Incr, or the time of a Timing
+	Author     Author            // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
+	Claiming   *Claiming         // the same, for Incr
+	Floor      int64             // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
+	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
+	Met        uint64            // for Guard: stands for the nodes that the app's node knows of
+	Name       Name              // of the request, if this is its first Op
+	Turn       session.Turn      // the same
+}
+
+// Size is what op counts against MaxRequestBytes.
+func (op Op) Size() int { return len(op.Key) + len(op.Value) + len(op.Match) }
+
+// Check reports a key or value that is too long. ReadOp refuses such an Op.
+func (op Op) Check() error {
+	switch {
+	case len(op.Key) > MaxKeyBytes:
+		return ErrKeyTooLong
+	case len(op.Value) > MaxValueBytes, len(op.Match) > MaxValueBytes && op.Kind != Guard:
+		return ErrValueTooLong
+	}
+	return nil
+}
+
+// An Op's head has its kind and condition above these bits.
+const (
+	opNamed     = 1
+	opKindShift = 1
+	opCondShift = 5
+	opWantsOld  = 1 << 8
+	opHasTurn   = 1 << 9
+	opSeveral   = 1 << 10
+	opUnasked   = 1 << 11
+	opTimed     = 1 << 12
+	// From here come four more bits of the kind. A further flag goes above them.
+	opHighKindShift = 13
+	opUnknown       = 1 << 17
+)
+
+func (op Op) hasValue() bool { return op.Kind == Set || !op.Kind.Plain() }
+func (op Op) hasDelta() bool { return op.Kind == Incr || !op.Kind.Plain() || op.Timing.Rule() >= After }
+func (op Op) hasMatch() bool { return op.Cond >= IfEqual || !op.Kind.Plain() }
+
+// Append appends the encoding of op, without the fields that it does not use.
+func (op Op) Append(b []byte) []byte {
+	head := uint64(op.Kind&15)<<opKindShift | uint64(op.Kind>>4)<<opHighKindShift | uint64(op.Cond)<<opCondShift
+	if op.WantOld {
+		head |= opWantsOld
+	}
+	if op.Several {
+		head |= opSeveral
+	}
+	if op.Unasked {
+		head |= opUnasked
+	}
+	if !op.Turn.None() {
+		head |= opHasTurn
+	}
+	if op.Timing != 0 {
+		head |= opTimed
+	}
+	if op.Name.None() {
+		b = wire.AppendUint(b, head)
+	} else {
+		b = op.Name.Append(wire.AppendUint(b, head|opNamed))
+	}
+	if !op.Turn.None() {
+		b = op.Turn.Append(b)
+	}
+	if op.Timing != 0 {
+		b = append(b, byte(op.Timing))
+	}
+	if b = wire.AppendBytes(b, op.Key); op.hasValue() {
+		b = wire.AppendBytes(b, op.Value)
+	}
+	if op.hasDelta() {
+		b = wire.AppendInt(b, op.Delta)
+	}
+	if op.hasMatch() {
+		b = wire.AppendBytes(b, op.Match)
+	}
+	if op.Kind == Guard {
+		b = wire.AppendFixed(b, op.Met)
+	}
+	return b
+}
+
+// ReadOp reads what Op.Append wrote. The Op points into r's bytes.
+func ReadOp(r *wire.Reader) Op {
+	head := r.Uint()
+	op := Op{Kind: Kind(head>>opKindShift&15 | head>>opHighKindShift&15<<4), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0, Unasked: head&opUnasked != 0}
+	if head&opNamed != 0 {
+		op.Name = ReadName(r)
+	}
+	if head&opHasTurn != 0 {
+		op.Turn = session.ReadTurn(r)
+	}
+	if head&opTimed != 0 {
+		op.Timing = Timing(r.Byte())
+	}
+	if op.Key = r.Bytes(); op.hasValue() {
+		op.Value = r.Bytes()
+	}
+	if op.hasDelta() {
+		op.Delta = r.Int()
+	}
+	if op.hasMatch() {
+		op.Match = r.Bytes()
+	}
+	if op.Kind == Guard {
+		op.Met = r.Fixed()
+	}
+	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Timing.Rule() > At || op.Check() != nil {
+		r.Fail()
+	}
+	return op
+}
+
+// Status is how an Op ended. Only Applied changes the key.
+type Status uint8
+
+// The statuses.
+const (
+	Applied    Status = iota
+	Skipped           // the condition failed, or Del found no key
+	NotInteger        // Incr found a value that is not a 64-bit integer
+	Overflow          // Incr would have left the 64-bit range
+	Outdated          // the key is not at the version that the Op named
+	Unreadable        // the host could not read the key's history
+	OutOfTurn         // as a request's only result: it came too late, and none of it ran
+	Unmerged          // likewise: it depends on its keys, and the host lacks records that may have changed them
+	NoRoom            // likewise: it would make a full store larger. Old says why
+)
+
+// A Result is what the client learns from an Op.
+type Result struct {
+	Status  Status
+	Existed bool   // the key had a value before the Op
+	Old     []byte // that value, if the Op asked for it
+	Number  int64  // the value after an Incr
+}
+
+const (
+	resultExisted = 4 << iota
+	resultHasOld
+	resultHasNumber
+	resultHighStatus // from here up are the higher bits of the status
+)
+
+// Append appends the encoding of res: one byte for a plain Set.
+func (res Result) Append(b []byte) []byte {
+	head := len(b)
+	b = append(b, byte(res.Status&3)|byte(res.Status>>2)*resultHighStatus)
+	if res.Existed {
+		b[head] |= resultExisted
+	}
+	if res.Old != nil {
+		b[head] |= resultHasOld
+		b = wire.AppendBytes(b, res.Old)
+	}
+	if res.Number != 0 {
+		b[head] |= resultHasNumber
+		b = wire.AppendInt(b, res.Number)
+	}
+	return b
+}
+
+// ReadResult reads what Result.Append wrote.
+func ReadResult(r *wire.Reader) Result {
+	head := r.Byte()
+	res := Result{Status: Status(head&3 | head/resultHighStatus<<2), Existed: head&resultExisted != 0}
+	if head&resultHasOld != 0 {
+		res.Old = r.Bytes()
+	}
+	if head&resultHasNumber != 0 {
+		res.Number = r.Int()
+	}
+	if res.Status > NoRoom {
+		r.Fail()
+	}
+	return res
+}

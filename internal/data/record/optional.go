@@ -1,0 +1,119 @@
+package record
+
+import "atoll/internal/data/wire"
+
+// Most siblings are a plain value or counter, and pay nothing for what others need. Any other
+// part is optional: a mask after the sibling says which it has, and they follow in the order of their bits.
+//
+//	optional = mask, then each part that the mask names
+//
+// In a state, every sibling has a mask if the count has withMasks added. In a history, an
+// entry has one if its cause has maskFollows added. Formats 4 and 5 read as they are, since
+// their only part was the tie, and its byte is the mask's lowest.
+//
+// A reader refuses a bit that it does not know, since it could not merge what it does not understand.
+// To add a part, give it the next bit, and a case in each function of this file.
+type mask uint64
+
+const (
+	tieForms  mask = 3         // these two bits are a number; see tie.go
+	hasLife   mask = 2 << iota // see life.go
+	hasEra                     // a number
+	hasAuthor                  // 2 bytes
+	hasShares                  // see claim.go
+	unknownParts
+)
+
+const (
+	withMasks   = 1 << 20 // no state has so many origins
+	maskFollows = 0x80
+)
+
+// mask names the optional parts that s has.
+func (s *Sibling) mask() mask {
+	m := s.tieForm()
+	if s.life != nil {
+		m |= hasLife
+	}
+	if s.base.era != 0 {
+		m |= hasEra
+	}
+	if s.base.author != 0 {
+		m |= hasAuthor
+	}
+	if len(s.shares) > 0 {
+		m |= hasShares
+	}
+	return m
+}
+
+func (s State) needsMasks() bool {
+	for i := range s.siblings {
+		if s.siblings[i].mask() != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
+	m := s.mask()
+	b = c.appendTie(wire.AppendUint(b, uint64(m)), s, m&tieForms)
+	if m&hasLife != 0 {
+		b = c.appendLife(b, s)
+	}
+	if m&hasEra != 0 {
+		b = wire.AppendInt(b, s.Stamp-s.base.era)
+	}
+	if m&hasAuthor != 0 {
+		b = s.base.author.append(b)
+	}
+	if m&hasShares != 0 {
+		b = c.appendShares(b, s)
+	}
+	return b
+}
+
+// readOptional completes the sibling that was read last.
+func (c *Coder) readOptional(r *wire.Reader) {
+	m := mask(r.Uint())
+	if r.Err() != nil || m >= unknownParts {
+		r.Fail()
+		return
+	}
+	s := &c.siblings[len(c.siblings)-1]
+	c.readTie(r, s, m&tieForms)
+	if m&hasLife != 0 {
+		c.readLife(r, s)
+	}
+	if m&hasEra != 0 {
+		if s.base.era = s.Stamp - r.Int(); s.base.era <= 0 {
+			r.Fail()
+		}
+	}
+	if m&hasAuthor != 0 {
+		s.base.author = readAuthor(r)
+	}
+	if m&hasShares != 0 {
+		c.readShares(r, s)
+	}
+}
+
+// withOptional adds nothing for a part that is absent, so that digests from before it existed stand.
+func (d Digest) withOptional(s *Sibling) Digest {
+	for _, tie := range s.ties {
+		if d = d.With(uint64(tie.Origin)).With(tie.Last); tie.Len() > 1 { // so that digests of disk format 5 stand
+			d = d.With(tie.First)
+		}
+	}
+	if s.life != nil {
+		d = d.withLife(s.life)
+	}
+	if s.base.era != 0 {
+		d = d.With(uint64(s.base.era))
+	}
+	if s.base.author != 0 {
+		d = d.With(uint64(s.base.author))
+	}
+	return d.withShares(s.shares)
+}

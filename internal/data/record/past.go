@@ -1,0 +1,44 @@
+package record
+
+import "atoll/internal/data/frontier"
+
+// Past is the records that can add nothing to s, since a write has seen all that came before it in its log.
+func (s State) Past() frontier.Frontier { return PastOf(s.context) }
+
+// AppendContext appends each log's last write of the key.
+func (s State) AppendContext(dots []frontier.Dot) []frontier.Dot { return append(dots, s.context...) }
+
+// PastOf is Past for such a context.
+func PastOf(context []frontier.Dot) (past frontier.Frontier) {
+	for _, d := range context {
+		past = append(past, upTo(d))
+	}
+	return past
+}
+
+// Basis is the writes that make up the value of s, with all that came before them in their logs.
+// It leaves out the writes that a Set or Del of another log has replaced.
+func (s State) Basis() (basis frontier.Frontier) {
+	for i := range s.siblings {
+		sibling := &s.siblings[i]
+		basis = basis.Add(upTo(sibling.Dot)).Add(upTo(sibling.base.dot))
+		for _, d := range s.context {
+			for _, t := range sibling.tallies {
+				if t.origin == d.Origin {
+					basis = basis.Add(upTo(d))
+				}
+			}
+		}
+	}
+	return basis
+}
+
+func upTo(d frontier.Dot) frontier.Range {
+	return frontier.Range{Origin: d.Origin, First: 1, Last: d.Seq}
+}
+
+// SetAt is the stamp of the Set or Del under the value of s, or 0. Any earlier write would lose to it.
+func (s State) SetAt() int64 { return s.winner().base.stamp }
+
+// SetBy is the Set or Del under the value of s, or the zero Dot.
+func (s State) SetBy() frontier.Dot { return s.winner().base.dot }

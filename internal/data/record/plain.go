@@ -1,0 +1,70 @@
+package record
+
+import (
+	"bytes"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// Most states are plain: one origin has set the key to the Known value. A Coder
+// with Writers, which is for memory only, doubles other states' counts and writes these as
+//
+//	plain = (number in Writers of origin number, writer and marks) × 2 + 1, seq, stamp,
+//	        and if plainRange: distance back to the last tie, and from there to the first,
+//	        and if plainAuthor: author
+
+// The marks of a plain state that has ties, or an author.
+const (
+	plainTied   = 1 << 63 // to its own write alone
+	plainRange  = 1 << 62 // to another range of its log
+	plainAuthor = 1 << 61
+)
+
+func (c *Coder) isPlain(s State) bool {
+	if len(s.context) != 1 || len(s.siblings) != 1 {
+		return false
+	}
+	one := &s.siblings[0]
+	return len(one.tallies) == 0 && one.base.exists && one.mask()&^hasAuthor == one.tieForm() &&
+		(len(one.ties) == 0 || len(one.ties) == 1 && one.ties[0].Origin == one.Dot.Origin) && bytes.Equal(one.base.value, c.Known)
+}
+
+func (c *Coder) appendPlain(b []byte, w *Sibling) []byte {
+	source := c.number(w.Dot.Origin)<<32 | uint64(w.Writer)
+	if len(w.ties) > 0 && w.ties[0] == only(w.Dot) {
+		source |= plainTied
+	} else if len(w.ties) > 0 {
+		source |= plainRange
+	}
+	if w.base.author != 0 {
+		source |= plainAuthor
+	}
+	b = c.appendStamp(wire.AppendUint(wire.AppendUint(b, c.Writers.intern(source)<<1|1), w.Dot.Seq), w.Stamp)
+	if c.Stamp = w.Stamp; source&plainRange != 0 {
+		b = wire.AppendUint(wire.AppendUint(b, w.Dot.Seq-w.ties[0].Last), w.ties[0].Len()-1)
+	}
+	if source&plainAuthor != 0 {
+		b = w.base.author.append(b)
+	}
+	return b
+}
+
+func (c *Coder) readPlain(r *wire.Reader, number uint64) State {
+	source := c.Writers.lookup(r, number)
+	d := frontier.Dot{Origin: c.origin(r, source&^(plainTied|plainRange|plainAuthor)>>32), Seq: r.Uint()}
+	c.Stamp = c.readStamp(r)
+	c.dots, c.siblings = append(c.dots, d), append(c.siblings, Sibling{})
+	s := &c.siblings[len(c.siblings)-1]
+	s.Write = Write{d, c.Stamp, Writer(source)}
+	s.base.dot, s.base.stamp, s.base.value, s.base.exists = d, c.Stamp, c.Known, true
+	if source&plainTied != 0 {
+		c.addTie(r, s, d, 0)
+	} else if source&plainRange != 0 {
+		c.addTie(r, s, frontier.Dot{Origin: d.Origin, Seq: d.Seq - r.Uint()}, r.Uint())
+	}
+	if source&plainAuthor != 0 {
+		s.base.author = readAuthor(r)
+	}
+	return State{c.dots[len(c.dots)-1:], c.siblings[len(c.siblings)-1:]}
+}

@@ -1,0 +1,162 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/data/frontier"
+)
+
+// A Writer says where a write was made: a hash of the node's ID.
+type Writer uint32
+
+// WriterOf is the Writer of a node.
+func WriterOf(nodeID string) Writer { return Writer(xxh3.HashString(nodeID)) }
+
+// A Write is what a host adds to an Op when it orders it.
+type Write struct {
+	Dot    frontier.Dot
+	Stamp  int64 // mesh time, in Unix milliseconds
+	Writer Writer
+}
+
+// A Sibling is a key as one write left it. Its dot decides all its content.
+type Sibling struct {
+	Write
+	base    base
+	tallies []tally           // sorted by origin and floor; empty unless the base has been counted on
+	ties    frontier.Frontier // see tie.go; a history does not keep them
+	shares  []share           // see claim.go; sorted, and a history does not keep them
+	life    *life             // nil unless the base has had a deadline; a history does not keep it
+	loss    loss              // only in a history
+}
+
+// A base is the last Set or Del under a sibling. The zero base is "never set".
+type base struct {
+	dot    frontier.Dot
+	stamp  int64
+	era    int64 // 0, unless that value has ended and counting has gone on; see reborn
+	value  []byte
+	exists bool
+	author Author // see claim.go; a history does not keep it
+}
+
+// A tally is all the increments that one origin has made on one base, or with one floor. An origin
+// sees its own increments, so the tally with the greater count includes the other.
+type tally struct {
+	origin frontier.Origin
+	floor  int64 // 0, or above the base's stamp; see floor.go
+	count  uint64
+	sum    wide
+}
+
+// originNamed is for a tally that every host must make alike. It is clear of the reserved origins.
+func originNamed(d Digest) frontier.Origin { return 1 + frontier.Origin(d>>1) }
+
+// compareTallies is 0 for two of which one includes the other.
+func compareTallies(a, b tally) int {
+	return cmp.Or(cmp.Compare(a.origin, b.origin), cmp.Compare(a.floor, b.floor))
+}
+
+// CompareDots orders dots by origin, then by sequence number.
+func CompareDots(a, b frontier.Dot) int {
+	return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Seq, b.Seq))
+}
+
+// compare is the merge rule: the greater base wins.
+func (a *base) compare(b *base) int {
+	return cmp.Or(cmp.Compare(a.stamp, b.stamp), CompareDots(a.dot, b.dot), cmp.Compare(a.era, b.era))
+}
+
+// A baseID tells the bases of one key apart.
+type baseID struct {
+	dot frontier.Dot
+	era int64
+}
+
+func (a *base) id() baseID { return baseID{a.dot, a.era} }
+
+// isBase reports whether the write of s is the Set or Del under it.
+func (s *Sibling) isBase() bool { return len(s.tallies) == 0 && s.Dot == s.base.dot }
+
+// Clone is a copy of s that shares no memory with it.
+func (s Sibling) Clone() Sibling {
+	s.base.value, s.tallies, s.ties = bytes.Clone(s.base.value), slices.Clone(s.tallies), slices.Clone(s.ties)
+	s.life, s.shares = s.life.clone(), slices.Clone(s.shares)
+	return s
+}
+
+// String gives all of s, for a test's or a simulator's report.
+func (s Sibling) String() string {
+	if s.life == nil {
+		return fmt.Sprint(s.Write, s.base, s.tallies, s.ties, s.loss)
+	}
+	return fmt.Sprint(s.Write, s.base, s.tallies, s.ties, s.loss, *s.life)
+}
+
+// Size is the memory that s points to.
+func (s *Sibling) Size() int {
+	return len(s.base.value) + 40*len(s.tallies) + 64*len(s.shares) + 24*len(s.ties)
+}
+
+// value is what a read of s gives. A counter's text is appended to buf.
+func (s *Sibling) value(buf []byte) ([]byte, bool) {
+	if s.life.did(ended) {
+		return nil, false
+	}
+	if len(s.tallies) == 0 {
+		return s.base.value, s.base.exists
+	}
+	return s.total().appendText(buf), true
+}
+
+// total is the value of a counter.
+func (s *Sibling) total() wide {
+	start, _ := ParseInt(s.base.value) // a deleted base counts from 0
+	total := wide{low: start}
+	for _, t := range s.tallies {
+		total = total.plus(t.sum)
+	}
+	return total
+}
+
+func (s *Sibling) increments() (count uint64) {
+	for _, t := range s.tallies {
+		count += t.count
+	}
+	return count
+}
+
+// group folds siblings that share a base into one, under the latest of their
+// writes, and sorts the groups from the winner down.
+func group(siblings []Sibling) []Sibling {
+	if len(siblings) < 2 {
+		return siblings
+	}
+	sorted := slices.Clone(siblings)
+	slices.SortFunc(sorted, func(a, b Sibling) int {
+		return cmp.Or(b.base.compare(&a.base), cmp.Compare(b.Stamp, a.Stamp), CompareDots(b.Dot, a.Dot))
+	})
+	groups := sorted[:1]
+	for _, s := range sorted[1:] {
+		if last := &groups[len(groups)-1]; last.base.compare(&s.base) == 0 {
+			last.tallies, last.ties = mergeTallies(last.tallies, s.tallies), last.ties.Union(s.ties)
+			last.foldLife(&s)
+		} else {
+			groups = append(groups, s)
+		}
+	}
+	return groups
+}
+
+func mergeTallies(a, b []tally) []tally {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(a, b tally) int {
+		return cmp.Or(compareTallies(a, b), cmp.Compare(b.count, a.count), cmp.Compare(a.sum.low, b.sum.low)) // only starts can tie and differ
+	})
+	return slices.CompactFunc(all, func(a, b tally) bool { return compareTallies(a, b) == 0 })
+}

@@ -1,0 +1,43 @@
+package record
+
+import "atoll/internal/data/frontier"
+
+// Stamps are the times of a key's latest writes, as a late write must respect them.
+type Stamps struct {
+	Set int64 // of a Set or Del
+	Any int64 // of those, or an increment
+}
+
+// StampsOf is the Stamps of one write.
+func StampsOf(kind Kind, stamp int64) Stamps {
+	if kind == Incr {
+		return Stamps{Any: stamp}
+	}
+	return Stamps{stamp, stamp}
+}
+
+// Against is the latest write that a write of this kind must not come after, if it
+// is the earlier one. Increments add up in any order.
+func (s Stamps) Against(kind Kind) int64 {
+	if kind == Incr {
+		return s.Set
+	}
+	return s.Any
+}
+
+// Max is the later of each stamp.
+func (s Stamps) Max(t Stamps) Stamps { return Stamps{max(s.Set, t.Set), max(s.Any, t.Any)} }
+
+// Stamps leaves out the writes that skip holds.
+func (s State) Stamps(skip frontier.Frontier) (stamps Stamps) {
+	for i := range s.siblings {
+		w := &s.siblings[i]
+		if skip == nil || !skip.Has(w.Dot) {
+			stamps.Any = max(stamps.Any, w.Stamp)
+		}
+		if skip == nil || !skip.Has(w.base.dot) {
+			stamps.Set = max(stamps.Set, w.base.stamp)
+		}
+	}
+	return stamps
+}

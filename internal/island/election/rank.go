@@ -1,0 +1,81 @@
+package election
+
+import (
+	"slices"
+
+	"atoll/internal/mesh/view"
+)
+
+// Host is the node that a view elects: the best-ranked of the members with the
+// best standing, and before all one with a neighbour that could stand by. It is nil if no member has both a working
+// disk and a place in the mesh. Nodes with the same view name the same host, with no vote.
+// A ready incumbent comes before the others that are ready.
+func Host(v *view.View) *view.Advert { return elect(v, true) }
+
+// Heir is whom a view would elect if it had no incumbent.
+func Heir(v *view.View) *view.Advert { return elect(v, false) }
+
+// claim is a member's standing, raised for what thin links make of it.
+func claim(v *view.View, m *view.Advert, incumbents, sides bool) view.Standing {
+	claim := m.Standing
+	if incumbents && m.Bid&view.Incumbent != 0 && claim == view.Ready {
+		claim++
+	}
+	// From the other side most writes would cross a link that cannot carry them. That may also be why this one has lapsed.
+	if sides && m.Standing >= view.Owing && !m.Cache && m.Bid&view.Adrift == 0 && v.OnWideSide(m) {
+		claim += view.Ready
+	}
+	return claim
+}
+
+func elect(v *view.View, incumbents bool) *view.Advert {
+	// The wide side has most of the nodes, but a rooted host on the other has most of the writes.
+	sides := v.Divided() && !slices.ContainsFunc(v.Members, func(m *view.Advert) bool { return m.Bid&view.Rooted != 0 && !v.OnWideSide(m) })
+	standing := func(m *view.Advert) view.Standing { return claim(v, m, incumbents, sides) }
+	sound := func(l view.Link) bool {
+		peer := v.Member(l.Peer)
+		return peer != nil && peer.DiskOK
+	}
+	var best *view.Advert
+	bestPaired := false
+	for _, m := range v.Members { // best rank first
+		if !m.DiskOK || m.Standing == view.Empty || bestPaired && standing(m) <= standing(best) {
+			continue
+		}
+		if paired := slices.ContainsFunc(m.Links, sound); paired || !bestPaired && (best == nil || standing(m) > standing(best)) {
+			best, bestPaired = m, paired
+		}
+	}
+	return best
+}
+
+// chooseStandby picks among the host's direct neighbours: one that will stay and has room, then a ready keeper before
+// others, then one in the host's site, then the best rank. A standby needs only
+// a working disk, so an island of two can write while one of them catches up.
+func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
+	fitness := func(m *view.Advert) (n int) {
+		if !m.Stopping() {
+			n += 16
+		}
+		if !m.Room.Outgrown {
+			n += 8
+		}
+		if m.Standing == view.Ready && !m.Cache {
+			n += 4
+		}
+		if !m.Cache {
+			n += 2
+		}
+		if m.Site == v.Self.Site {
+			n++
+		}
+		return n
+	}
+	var best *view.Advert
+	for _, m := range v.Members {
+		if m.ID != v.Self.ID && m.DiskOK && (best == nil || fitness(m) > fitness(best)) && linked(m.ID) {
+			best = m
+		}
+	}
+	return best
+}

@@ -1,0 +1,137 @@
+package election
+
+import (
+	"math"
+	"time"
+
+	"atoll/internal/mesh/view"
+)
+
+const (
+	// lapseAfter is how old its last proof of freshness may be before a node stops
+	// being ready. Past that it would have to catch up while writes wait for it.
+	lapseAfter = 3500 * time.Millisecond
+	// longestStep is more than lies between two updates of a node that runs.
+	longestStep = 300 * time.Millisecond
+	// A node is starved once it has been frozen again and again for starvedAfter, with runs of under shortRun between.
+	// It may keep its links and yet finish no write. That ends when it has run for starvedAfter.
+	starvedAfter = 1500 * time.Millisecond
+	shortRun     = 100 * time.Millisecond
+	// returnBy is less, or a queue of late proofs would count as one flap each.
+	returnBy = lapseAfter - 500*time.Millisecond
+	// promotionDelay lets the host's own promotion spread first, so that no view
+	// elects a follower for a moment.
+	promotionDelay = 300 * time.Millisecond
+
+	// Each promotion adds 1 to a node's flaps, which halve every flapHalfLife.
+	// Above flapAllowance it waits before it is ready again, twice as long per flap.
+	flapHalfLife  = time.Minute
+	flapAllowance = 1.9
+	firstHoldDown = 8 * time.Second
+	maxHoldDown   = time.Minute
+)
+
+// A Record is the part of a node's standing that outlives a restart.
+type Record struct {
+	Member  bool    // it has heard from a host of this mesh
+	Joined  bool    // it has a copy that has been whole
+	Flaps   float64 // as of FlapsAt
+	FlapsAt int64   // mesh time
+}
+
+// Standing decides how fit a node says it is to be host.
+type Standing struct {
+	Record
+	now       view.Standing
+	keepingUp bool
+	promoteAt time.Duration
+	readyAt   time.Duration
+
+	// hostless is for how long the island has had no host since the node's last proof.
+	hostless, provedAt, watchedAt time.Duration
+
+	wokeAt, frozenFrom time.Duration // the end of the last freeze, and the start of its series
+	starvedUntil       time.Duration
+}
+
+// NewStanding starts a boot, in which the node has not caught up yet.
+func NewStanding(r Record) *Standing {
+	s := &Standing{Record: r}
+	if r.Joined {
+		s.now = view.Joined
+	}
+	return s
+}
+
+// Forget notes that the node has given up its copy.
+func (s *Standing) Forget() { s.Joined, s.keepingUp, s.now = false, false, view.Empty }
+
+// Watch comes before each Update. open says whether the island has a host, and electionTime is how long it needs for a new one.
+//
+// No node falls behind while there is none, so that time does not count towards a lapse, up to a limit.
+// Otherwise all would lapse in a slow election, one after another, and each of the last would call an epoch.
+func (s *Standing) Watch(now, age, electionTime time.Duration, open bool) {
+	if now-age != s.provedAt {
+		s.provedAt, s.hostless = now-age, 0
+	} else if step := now - s.watchedAt; !open && s.keepingUp && step < longestStep {
+		s.hostless = min(s.hostless+step, lapseAfter)
+	}
+	if now-s.watchedAt >= longestStep {
+		s.noteFreeze(s.watchedAt, now, electionTime)
+	}
+	s.watchedAt = now
+}
+
+func (s *Standing) noteFreeze(frozeAt, now, electionTime time.Duration) {
+	needs := shortRun
+	if now-frozeAt > longFreeze { // a series of those ends its epoch at each wake
+		needs += electionTime
+	}
+	if frozeAt-s.wokeAt >= needs || s.frozenFrom == 0 {
+		s.frozenFrom = frozeAt
+	} else if now-s.frozenFrom > starvedAfter {
+		s.starvedUntil = now + starvedAfter
+	}
+	s.wokeAt = now
+}
+
+// Update returns the standing to announce. age is that of the last proof of
+// freshness of a whole copy, and ok is false if it has none or has been alone since.
+func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int64) view.Standing {
+	if s.Member {
+		s.now = max(s.now, view.Member)
+	}
+	if now < s.starvedUntil { // below lapsed, since the others may lapse for want of it
+		s.keepingUp, s.now = false, min(s.now, view.Joined)
+		return s.now
+	}
+	if !ok || age-s.hostless > lapseAfter || !s.keepingUp && age > returnBy {
+		s.keepingUp, s.now = false, min(s.now, view.Lapsed)
+		return s.now
+	}
+	if !s.keepingUp {
+		s.keepingUp, s.Joined, s.promoteAt = true, true, now
+		if !hosting {
+			s.promoteAt += promotionDelay
+		}
+		s.readyAt = s.promoteAt + s.flap(meshTime)
+	}
+	switch {
+	case now >= s.readyAt:
+		s.now = view.Ready
+	case now >= s.promoteAt:
+		s.now = view.Lapsed
+	}
+	return s.now
+}
+
+// flap counts a return to the island, and gives the hold-down that it earns.
+func (s *Standing) flap(meshTime int64) time.Duration {
+	elapsed := time.Duration(max(0, meshTime-s.FlapsAt)) * time.Millisecond
+	before := s.Flaps * math.Exp2(-float64(elapsed)/float64(flapHalfLife))
+	s.Flaps, s.FlapsAt = min(before+1, 8), meshTime
+	if before <= flapAllowance {
+		return 0
+	}
+	return min(time.Duration(float64(firstHoldDown)*math.Exp2(before-flapAllowance)), maxHoldDown)
+}

@@ -1,0 +1,295 @@
+// Package feed carries committed batches along the tree that is rooted at the
+// elected host. A node passes a batch on as soon as it arrives, and shows it
+// once its own disk has it.
+//
+// Neighbours in the tree also tell each other what they can offer, both ways.
+// A gap that the recent batches of any node cover is filled here, also through
+// relays that have no copy yet. Package merge
+// fills the rest, so no queue grows for a node that has fallen behind.
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+	"atoll/internal/storage/replica"
+)
+
+const (
+	// A neighbour is behind once a batch has waited a whole lagPeriod to be sent and
+	// the queue has grown for two more, or once maxQueuedBytes are waiting.
+	lagPeriod      = time.Second
+	maxQueuedBytes = 8 << 20
+)
+
+// Links is the part of the transport that the feed uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+	Peer(id string) (link.Info, bool)
+}
+
+// Config is fixed for the life of a Feed.
+type Config struct {
+	Links   Links
+	Replica *replica.Replica
+	// Urgent reports whether a client of this node is waiting for b.
+	Urgent func(b record.Batch) bool
+	// CanWait reports whether reads would go on for a while with no more batches.
+	CanWait func(now time.Duration) bool
+	// Owed is what reads from this node's copy are waiting for.
+	Owed func() frontier.Frontier
+	// Synced reports whether peer, as this node's standby, has a batch in its tail.
+	Synced func(peer string, span frontier.Range) bool
+}
+
+// A Feed is one node's part of the tree. It guarantees:
+//
+//   - It carries only batches that a host and its standby have synced, and never
+//     changes their records. So a copy only grows, and no origin's log forks.
+//   - It passes a batch on at most once while it is recent, so none circles when trees differ.
+//   - Whatever one neighbour has, the other gets or is told of, in either direction, even if this node's disk has failed.
+//   - A gap that recent batches cover never waits for a parcel.
+//   - No neighbour's queue grows far past maxQueuedBytes.
+type Feed struct {
+	Config
+	parent string
+	edges  []*edge
+	recent recent
+	saving float64 // see Saving
+
+	source     source // see resume.go
+	resumption resumption
+
+	checkAt     time.Duration
+	owed, stuck frontier.Frontier // see noteOwed
+	owedAt      time.Duration
+	changed     bool // an offer or a resend has come since the last check
+}
+
+// An edge is a neighbour in the tree: the parent, a child, or briefly both.
+type edge struct {
+	peer  string
+	child bool
+	since time.Duration
+
+	offers    frontier.Frontier // what the peer has or is getting
+	recent    frontier.Frontier // the part of that which it can resend as batches
+	wants     frontier.Frontier // gaps that hold up reads at the peer or behind it
+	told      frontier.Frontier // what the peer knows that this node has
+	toldWants frontier.Frontier
+	toldAt    time.Duration
+
+	asked      frontier.Frontier // in an unanswered request to resend
+	askAfter   time.Duration
+	sentLate   frontier.Frontier // queued for the peer since its last such request
+	behind     bool              // the link could not carry the feed, so it is off
+	lagAt      time.Duration     // when the present lagPeriod ends
+	lagPending int               // bytes queued within it
+	lagQueued  int               // bytes waiting at its start
+	lags       int               // periods in a row that fell further behind
+}
+
+// New returns a Feed with no neighbours.
+func New(cfg Config) *Feed { return &Feed{Config: cfg} }
+
+func (f *Feed) edge(peer string) *edge {
+	for _, e := range f.edges {
+		if e.peer == peer {
+			return e
+		}
+	}
+	return nil
+}
+
+// InTree reports whether a peer is this node's parent or child.
+func (f *Feed) InTree(peer string) bool { return f.edge(peer) != nil }
+
+// HasChildren reports whether any node gets the feed through this one.
+func (f *Feed) HasChildren() bool {
+	return slices.ContainsFunc(f.edges, func(e *edge) bool { return e.child })
+}
+
+// TellChildren sends msg behind the batches so far.
+func (f *Feed) TellChildren(msg []byte) {
+	for _, e := range f.edges {
+		if e.child && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes {
+			f.Links.Send(e.peer, link.Feed, msg)
+		}
+	}
+}
+
+// addEdge makes an offer due, also on an edge that this end has kept. While the tree turned round, the peer may have dropped its end, and the last offer with it.
+func (f *Feed) addEdge(now time.Duration, peer string) *edge {
+	e := f.edge(peer)
+	if e == nil {
+		e = &edge{peer: peer, since: now}
+		f.edges = append(f.edges, e)
+	}
+	e.toldAt, f.changed = now-offerEvery, true
+	return e
+}
+
+func (f *Feed) pruneEdges() {
+	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool { return !e.child && e.peer != f.parent })
+}
+
+// SetParent names the next hop towards the host: a linked peer, or "".
+func (f *Feed) SetParent(now time.Duration, parent string) {
+	if parent != f.parent {
+		f.subscribe(now, parent, nil)
+	}
+}
+
+func (f *Feed) subscribe(now time.Duration, parent string, missed frontier.Frontier) {
+	if f.parent != "" {
+		f.Links.Send(f.parent, link.Feed, []byte{wire.KindUnsubscribe})
+	}
+	if f.parent = parent; parent != "" {
+		f.Links.Send(parent, link.Feed, missed.Append([]byte{wire.KindSubscribe}))
+		f.addEdge(now, parent)
+	}
+	f.pruneEdges()
+}
+
+// LinkDown forgets a peer.
+func (f *Feed) LinkDown(peer string) {
+	if f.parent == peer {
+		f.parent = ""
+	}
+	if f.resumption.peer == peer {
+		f.resumption = resumption{}
+	}
+	f.source.lost = f.source.lost || f.source.peer == peer
+	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool { return e.peer == peer })
+}
+
+// Message handles a message of this package; msg includes its kind.
+func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
+	r := wire.NewReader(msg[1:])
+	e := f.edge(peer)
+	switch kind := msg[0]; {
+	case f.resumption.awaits(peer):
+		f.resumption.parked = append(f.resumption.parked, msg)
+		return nil
+	case kind == wire.KindSubscribe:
+		f.onSubscribe(now, peer, frontier.Read(r))
+	case kind == wire.KindResend:
+		return f.onResend(now, peer, r)
+	case e == nil && len(f.edges) == 0: // this node has left the feed
+		return nil
+	case kind == wire.KindBatch || kind == wire.KindPackedBatch || kind == wire.KindLateBatch:
+		return f.onBatch(now, e, msg)
+	case kind == wire.KindCommitted:
+		f.onCommitted(now, e, frontier.ReadRange(r))
+	case e == nil: // no longer a neighbour in the tree
+		return nil
+	case kind == wire.KindUnsubscribe:
+		e.child = false
+		f.pruneEdges()
+	case kind == wire.KindOffer:
+		e.offers, e.recent, e.wants = frontier.Read(r), frontier.Read(r), frontier.Read(r)
+		f.changed = true
+	case kind == wire.KindResent:
+		f.onResent(now, e)
+	}
+	return r.Done()
+}
+
+func (f *Feed) onBatch(now time.Duration, from *edge, msg []byte) error {
+	data, err := unpack(msg)
+	if err != nil {
+		return err
+	}
+	b, err := record.ParseBatch(data)
+	if err != nil {
+		return err
+	}
+	f.take(now, from, b, msg)
+	return nil
+}
+
+// onCommitted stands for a batch that has crossed the link already, as a proposal.
+func (f *Feed) onCommitted(now time.Duration, from *edge, span frontier.Range) {
+	if b, ok := f.Replica.InTail(span); ok {
+		f.take(now, from, b, nil)
+	}
+}
+
+func (f *Feed) take(now time.Duration, from *edge, b record.Batch, msg []byte) {
+	if from != nil {
+		from.offers = from.offers.Add(b.Range)
+	}
+	f.Replica.Add(now, b, late(msg) || f.Urgent(b))
+	f.spread(now, b, msg)
+}
+
+func late(msg []byte) bool { return msg != nil && msg[0] == wire.KindLateBatch }
+
+// Publish starts a batch down the tree, unless it came from there.
+func (f *Feed) Publish(now time.Duration, b record.Batch) {
+	if !f.recent.covers.HasRange(b.Range) {
+		f.spread(now, b, nil)
+	}
+}
+
+// spread passes a batch to every neighbour that lacks it. A late one, which
+// fills a gap, stays behind live traffic on every link. msg is what b came in, or nil.
+func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
+	span := b.Range
+	if f.recent.covers.HasRange(span) {
+		return
+	}
+	f.recent.add(recentBatch{span, b.Data, now})
+	if !late(msg) {
+		f.source = source{peer: f.parent, last: span, at: now}
+	}
+	for _, e := range f.edges {
+		switch {
+		case e.offers.HasRange(span) || f.resumption.awaits(e.peer):
+			continue
+		case f.Synced(e.peer, span):
+			f.Links.Send(e.peer, link.Feed, span.Append([]byte{wire.KindCommitted}))
+		case e.behind:
+			continue
+		case !late(msg):
+			if msg == nil {
+				msg = pack(b.Data)
+			}
+			f.sendLive(e, msg)
+		case f.Links.Queued(e.peer, link.Backlog) < resendBytes:
+			f.Links.Send(e.peer, link.Backlog, msg)
+			e.sentLate = e.sentLate.Add(span)
+		default:
+			continue
+		}
+		e.told = e.told.Add(span)
+	}
+	if msg != nil && !late(msg) {
+		f.noteSaving(len(b.Data), len(msg))
+	}
+}
+
+func (f *Feed) sendLive(e *edge, msg []byte) {
+	f.Links.Send(e.peer, link.Feed, msg)
+	e.lagPending += len(msg)
+}
+
+// checkLag stops the live feed to a neighbour whose link cannot carry it, which
+// leaves the link to changed keys. The feed starts again in onResend.
+func (f *Feed) checkLag(now time.Duration, e *edge) {
+	queued := f.Links.Queued(e.peer, link.Feed)
+	if now >= e.lagAt {
+		// The allowance is for offers and proofs, which share the queue.
+		if e.lags++; queued <= e.lagPending+16<<10 || queued < e.lagQueued {
+			e.lags = 0
+		}
+		e.behind = e.behind || e.lags > 2
+		e.lagAt, e.lagPending, e.lagQueued = now+lagPeriod, 0, queued
+	}
+	e.behind = e.behind || queued > maxQueuedBytes
+}

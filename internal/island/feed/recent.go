@@ -1,0 +1,52 @@
+package feed
+
+import (
+	"time"
+
+	"atoll/internal/data/frontier"
+)
+
+const (
+	// Batches are kept a little longer than a client waits, since only a batch
+	// carries answers. An older gap costs less to fill with changed keys.
+	recentAge   = 4 * time.Second
+	recentBytes = 16 << 20
+)
+
+// recent is the batches that passed through this node lately, oldest first.
+type recent struct {
+	batches []recentBatch
+	bytes   int
+	covers  frontier.Frontier
+}
+
+type recentBatch struct {
+	span frontier.Range
+	data []byte
+	at   time.Duration
+}
+
+func (r *recent) add(b recentBatch) {
+	r.batches = append(r.batches, b)
+	r.bytes += len(b.data)
+	r.covers = r.covers.Add(b.span)
+}
+
+// size is the bytes of the batches that lie in a gap.
+func (r *recent) size(gap frontier.Frontier) (bytes int) {
+	for _, b := range r.batches {
+		if gap.HasRange(b.span) {
+			bytes += len(b.data)
+		}
+	}
+	return bytes
+}
+
+func (r *recent) expire(now time.Duration) {
+	for len(r.batches) > 0 && (r.bytes > recentBytes || now-r.batches[0].at > recentAge) {
+		r.bytes -= len(r.batches[0].data)
+		r.covers = r.covers.Minus(frontier.Of(r.batches[0].span))
+		r.batches[0] = recentBatch{}
+		r.batches = r.batches[1:]
+	}
+}

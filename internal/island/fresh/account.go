@@ -1,0 +1,202 @@
+package fresh
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/view"
+)
+
+// An Account is a node's word for all that it holds: nothing but what Epoch's host
+// has, and Beyond. It is part of the node's advert, so no node enters a view without it.
+// Most caches give the zero Account.
+type Account struct {
+	Epoch  epoch.Epoch // none until it has followed one
+	Beyond frontier.Frontier
+	Behind bool // its copy answers no read until a merge has brought more
+	Alibi  Alibi
+	Awaits frontier.Frontier // a keeper lacks these records of earlier epochs, or did when its merge began
+	Lost   frontier.Frontier // see losses
+}
+
+// Encode returns the Account as an advert carries it.
+func (a Account) Encode() []byte {
+	if a.Epoch.None() && len(a.Beyond) == 0 {
+		return nil
+	}
+	b := a.Beyond.Append(a.Epoch.Append(nil))
+	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits)+len(a.Lost) > 0 { // only in a merge or after a loss, so other adverts are spared the bytes
+		b = a.Lost.Append(a.Awaits.Append(a.Alibi.append(wire.AppendBool(b, a.Behind))))
+	}
+	return b
+}
+
+// readAccount takes one that it cannot read for that of an epoch which nobody knows.
+func readAccount(m *view.Advert) Account {
+	r := wire.NewReader(m.Account)
+	a := Account{Epoch: epoch.Read(r), Beyond: frontier.Read(r)}
+	if r.Len() > 0 {
+		a.Behind, a.Alibi, a.Awaits, a.Lost = r.Bool(), readAlibi(r), frontier.Read(r), frontier.Read(r)
+	}
+	if r.Done() == nil {
+		return a
+	}
+	return Account{Epoch: epoch.Epoch{Number: math.MaxUint64}}
+}
+
+// kept is Beyond, but for what a former standby is about to discard, when it follows o.
+func (a Account) kept(o *epoch.Opening) frontier.Frontier {
+	if a.Epoch == o.Epoch {
+		return a.Beyond
+	}
+	return a.Beyond.Minus(epoch.DroppedSince(o.Dropped, a.Epoch))
+}
+
+// Behind reports whether a member's Account says so.
+func Behind(m *view.Advert) bool { return readAccount(m).Behind }
+
+// Followed is the epoch that a member's Account rests on.
+func Followed(m *view.Advert) epoch.Epoch { return readAccount(m).Epoch }
+
+// Awaited is what a member's Account says that it awaits.
+func Awaited(m *view.Advert) frontier.Frontier { return readAccount(m).Awaits }
+
+// accounts holds this node's Account, and those of the other members.
+type accounts struct {
+	own    Account
+	others []posted
+	past   []epoch.Epoch // that this node followed until they were sealed
+}
+
+type posted struct {
+	Account
+	by *view.Advert
+}
+
+func (c *accounts) setView(v *view.View) {
+	known := c.others
+	c.others = nil
+	for _, m := range v.Members {
+		if len(m.Account) == 0 || m == v.Self {
+			continue
+		}
+		if i := slices.IndexFunc(known, func(p posted) bool { return p.by == m }); i >= 0 {
+			c.others = append(c.others, known[i])
+		} else {
+			c.others = append(c.others, posted{readAccount(m), m})
+		}
+	}
+}
+
+func (c *accounts) follow(o *epoch.Opening, last epoch.Epoch) {
+	if _, sealed := o.MarksOf(last); sealed {
+		c.past = append(c.past[max(0, len(c.past)+1-epoch.MaxAncestors):], last)
+	}
+}
+
+// knows reports whether this node has heard of all the records that an account of epoch e leaves out.
+func (c *accounts) knows(e, followed epoch.Epoch) bool {
+	return e.None() || e == followed || slices.Contains(c.past, e)
+}
+
+// strangers lists the members whose accounts rest on another epoch.
+func (c *accounts) strangers(followed epoch.Epoch) (rivals []Rival) {
+	for _, p := range c.others {
+		if !c.knows(p.Epoch, followed) {
+			rivals = append(rivals, Rival{Node: p.by.ID, Epoch: p.Epoch})
+		}
+	}
+	return rivals
+}
+
+// complete reports whether the accounts name all that members have beyond the followed epoch's host.
+func (c *accounts) complete(followed epoch.Epoch) bool {
+	return !slices.ContainsFunc(c.others, func(p posted) bool { return !p.Epoch.None() && p.Epoch != followed })
+}
+
+func (c *accounts) beyond() frontier.Frontier {
+	all := c.own.Beyond
+	for _, p := range c.others {
+		all = all.Union(p.Beyond)
+	}
+	return all
+}
+
+// Account is this node's own.
+func (b *Barrier) Account() Account { return b.accounts.own }
+
+// Hold takes all that this node can hand on, and reports whether that changes its Account.
+// A node that holds nothing gives one only if it must. Within an epoch an Account lists a record for
+// as long as the node has it, so that adverts are few.
+func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind bool) bool {
+	was, next := b.accounts.own, Account{}
+	if must || len(held) > 0 {
+		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost()}
+	}
+	if b.Orphaned(now) {
+		next.Beyond = held
+	}
+	if next.Epoch == was.Epoch {
+		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
+		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) &&
+			slices.Equal(next.Lost, was.Lost) {
+			return false
+		}
+	}
+	b.accounts.own = next
+	b.hear(now)
+	b.review(now, now)
+	return true
+}
+
+// awaited changes only when a merge begins, grows or ends, so that adverts are few. Young records begin none.
+func (b *Barrier) awaited(held frontier.Frontier) frontier.Frontier {
+	lacks, was := b.Backlog(held), b.accounts.own.Awaits
+	if len(lacks) == 0 || b.absent.view.Self.Standing < view.Owing {
+		return nil
+	}
+	if was.Covers(lacks.Intersect(b.due.Union(b.exempt))) {
+		return was
+	}
+	return lacks
+}
+
+// Orphaned reports that the followed epoch has lost its host, and none has taken over as soon as a standby would.
+// What the host had then says nothing of who has what, so the accounts list everything.
+func (b *Barrier) Orphaned(now time.Duration) bool {
+	return b.knownAt < now-longFreeze && !b.opening.Epoch.None() && b.absent.view.Member(b.opening.Epoch.Host) == nil
+}
+
+// hear names what the accounts list.
+func (b *Barrier) hear(now time.Duration) {
+	var ours, foreign, ofStrangers frontier.Frontier
+	add := func(id string, beyond frontier.Frontier) {
+		switch {
+		case len(beyond) == 0:
+		case b.absent.split(now, id):
+			if foreign = foreign.Union(beyond); b.excuses.stranger(id) {
+				ofStrangers = ofStrangers.Union(beyond)
+			}
+		case !b.absent.rivalry || b.absent.justBack(now, id): // or else it may have fetched the rival's records, which the merge will name
+			ours = ours.Union(beyond)
+		}
+	}
+	add(b.self, b.accounts.own.kept(b.opening))
+	for _, p := range b.accounts.others {
+		if slices.Contains(p.Alibi.Boots, b.absent.view.Self.Boot) {
+			b.excuses.cleared = b.excuses.cleared.Union(p.Alibi.Records)
+		}
+		// Only the merge's opening tells whether a stranger's host was across the split too.
+		if b.accounts.knows(p.Epoch, b.opening.Epoch) || !b.absent.split(now, p.by.ID) {
+			add(p.by.ID, p.kept(b.opening))
+		}
+	}
+	own := b.opening.Own()
+	b.name(b.knownAt, ours.Intersect(own).Minus(b.named))
+	b.name(never, ours.Minus(b.named))
+	b.excuse(now, foreign.Minus(own), ofStrangers)
+}

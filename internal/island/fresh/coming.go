@@ -1,0 +1,34 @@
+package fresh
+
+import "atoll/internal/data/frontier"
+
+// Merging reports whether members may have records that a read here may miss: exempt ones
+// that no real split keeps away, or those of an epoch that no opening has yet named.
+func (b *Barrier) Merging() bool { return b.doubts.unlisted || !b.waived.Covers(b.exempt) }
+
+// CaughtUp reports whether held has all that is due or exempt, but for what a real split keeps away.
+func (b *Barrier) CaughtUp(held frontier.Frontier) bool {
+	return held.Covers(b.exempt.Union(b.due).Minus(b.waived))
+}
+
+// Backlog is what a copy lacks, and can get, of the records of earlier epochs.
+func (b *Barrier) Backlog(held frontier.Frontier) frontier.Frontier { return b.backlog.Minus(held) }
+
+// Unmerged is Backlog, with the due and exempt records that only a short break has taken out of reach.
+func (b *Barrier) Unmerged(held frontier.Frontier) frontier.Frontier {
+	records := b.backlog
+	for _, m := range b.missing {
+		if !b.waived.Covers(m.records) {
+			records = records.Union(m.records.Intersect(b.exempt.Union(b.due)))
+		}
+	}
+	return records.Minus(held)
+}
+
+// InIsland is the records that members have, or had until a break that is not yet a real split.
+func (b *Barrier) InIsland() frontier.Frontier { return b.reach.Union(b.named.Minus(b.waived)) }
+
+// Missed is what a copy lacks of the followed epoch's records from before this node followed its feed.
+func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {
+	return b.firstHolds.Union(gapsIn(held)).Intersect(b.opening.Own()).Intersect(b.reach).Minus(held)
+}

@@ -1,0 +1,51 @@
+package fresh
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/storage/store"
+)
+
+// A KeyList names every key that some records have changed, and perhaps a few more. It is never changed, so goroutines may share one.
+type KeyList struct {
+	Records frontier.Frontier
+	Hashes  []uint32 // sorted
+}
+
+// HashKey is what a KeyList has for a key and one Touch of it.
+func HashKey(key []byte, t store.Touch) uint32 { return uint32(xxh3.Hash(key)) + uint32(t)<<30 }
+
+func (l *KeyList) has(hash uint32) bool {
+	_, listed := slices.BinarySearch(l.Hashes, hash)
+	return listed
+}
+
+// KeyLists are all that a node knows of the keys in records that it lacks.
+type KeyLists []*KeyList
+
+// Records is those that have a list.
+func (lists KeyLists) Records() (records frontier.Frontier) {
+	for _, l := range lists {
+		records = records.Union(l.Records)
+	}
+	return records
+}
+
+// Touching is the part of records that may have changed a key.
+func (lists KeyLists) Touching(key []byte, records frontier.Frontier) frontier.Frontier {
+	hash := HashKey(key, store.Changed)
+	for _, l := range lists {
+		if !l.has(hash) {
+			records = records.Minus(l.Records)
+		}
+	}
+	return records
+}
+
+// Name reports whether a list of any of records has a key with this Touch.
+func (lists KeyLists) Name(key []byte, t store.Touch, records frontier.Frontier) bool {
+	return slices.ContainsFunc(lists, func(l *KeyList) bool { return l.has(HashKey(key, t)) && len(l.Records.Intersect(records)) > 0 })
+}

@@ -1,0 +1,119 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+const (
+	askEvery = 500 * time.Millisecond
+	// A reading that has waited out a break makes the proofs after it seem that much older, so such a link gets one every eagerAsk.
+	eagerAsk = 100 * time.Millisecond
+	// askLife ends the service of a child that has moved on, and bounds how long
+	// two clocks may drift apart between readings.
+	askLife = 1300 * time.Millisecond
+	// maxQueuedBytes skips proofs that would only wait in a long queue.
+	maxQueuedBytes = 256 << 10
+)
+
+// Links is the part of the transport that a Relay uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+	Peer(id string) (link.Info, bool)
+}
+
+// A Relay gets proofs from a node's parent and passes them to its children. The other
+// way, it tells the host of members that have fallen silent; see silence.go.
+type Relay struct {
+	links  Links
+	parent string
+	askAt  time.Duration
+	askers []asker
+	latest Proof
+	silence
+}
+
+// An asker sent its clock reading. It was read before it arrived here, so the
+// asker's clock is ahead of this node's by at least ahead.
+type asker struct {
+	peer  string
+	ahead time.Duration
+	at    time.Duration
+	below unheard // as it has told
+}
+
+// NewRelay returns a Relay with no parent.
+func NewRelay(links Links) *Relay {
+	return &Relay{links: links, silence: silence{own: allHeard, all: allHeard, voices: map[string]*voice{}}}
+}
+
+// Step asks the parent, which may be "", for proofs.
+func (y *Relay) Step(now time.Duration, parent string) {
+	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return now-a.at > askLife })
+	moved := parent != y.parent
+	if y.parent = parent; (y.listen(now) || moved || now >= y.askAt) && parent != "" {
+		y.askAt = now + askEvery
+		if info, _ := y.links.Peer(parent); info.Breaking {
+			y.askAt = now + eagerAsk
+		}
+		y.links.Send(parent, link.Control, y.below(now, y.childrenSilent(now)).append(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), now))
+	}
+}
+
+// LinkDown forgets a peer: after a restart its clock reads differently.
+func (y *Relay) LinkDown(peer string) {
+	y.askers = slices.DeleteFunc(y.askers, func(a asker) bool { return a.peer == peer })
+	if delete(y.voices, peer); y.parent == peer {
+		y.parent = ""
+	}
+}
+
+// OnAsk handles a child's clock reading.
+func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
+	a := asker{peer, time.Duration(r.Int()) - now, now, readUnheard(r)}
+	if err := r.Done(); err != nil {
+		return err
+	}
+	if a.below = a.below.after(y.hear(now, a)); a.below != allHeard {
+		y.listenAt = now
+	}
+	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
+		y.askers[i] = a
+		return nil
+	}
+	y.askers = append(y.askers, a)
+	if y.latest.Serial > 0 && now-y.latest.AsOf < MaxAge {
+		y.send(a)
+	}
+	return nil
+}
+
+// OnProof returns a proof from the parent if it is news. The caller then passes it to Spread.
+func (y *Relay) OnProof(now time.Duration, peer string, r *wire.Reader) (p Proof, news bool, err error) {
+	p, err = readProof(r)
+	p.AsOf = min(p.AsOf, now)
+	return p, err == nil && peer == y.parent && (p.Epoch != y.latest.Epoch || p.Serial > y.latest.Serial), err
+}
+
+// Latest is the last proof that was spread.
+func (y *Relay) Latest() Proof { return y.latest }
+
+// Spread sends p to the children. It goes ahead of the feed, so that a node which falls behind knows what it owes.
+func (y *Relay) Spread(p Proof) {
+	y.latest = p
+	for _, a := range y.askers {
+		y.send(a)
+	}
+}
+
+func (y *Relay) send(a asker) {
+	if y.links.Queued(a.peer, link.Control) < maxQueuedBytes {
+		p := y.latest
+		p.AsOf += a.ahead
+		y.links.Send(a.peer, link.Control, p.encode())
+	}
+}

@@ -1,0 +1,200 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/view"
+)
+
+// A view shows a break only once its links have timed out, which a stall or a long path
+// puts off. The other side may be quicker. So each node watches its children in the
+// tree, and a proof counts only up to the time at which silent ones can have had a host.
+// That takes two, which may be under different parents, so word of one goes up the tree too.
+
+const (
+	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
+	leastElection = 500 * time.Millisecond
+	listenEvery   = 50 * time.Millisecond
+)
+
+type silence struct {
+	tree     *view.Tree
+	children []child
+	voices   map[string]*voice // of the peers that have asked on their present link
+	listenAt time.Duration
+	own, all unheard // among its children and among all below it, at the last look
+	// A child that leaves the view in silence counts a little longer, since the advert that says so may be slower than a proof.
+	lost []lostChildren
+}
+
+type lostChildren struct {
+	unheard
+	until time.Duration
+}
+
+// unheard is since when one member has been silent, and since when two have. Either may be forever.
+type unheard struct {
+	node     string // that one. While the tree moves, two parents may tell of it
+	one, two time.Duration
+}
+
+var allHeard = unheard{one: forever, two: forever}
+
+func (u unheard) join(other unheard) unheard {
+	if other.one < u.one {
+		u, other = other, u
+	}
+	if u.two = min(u.two, other.two); other.node != u.node {
+		u.two = min(u.two, other.one)
+	}
+	return u
+}
+
+// append gives the times as lengths, and nothing while all are heard.
+func (u unheard) append(b []byte, now time.Duration) []byte {
+	if u.one >= now {
+		return b
+	}
+	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, uint64(now-u.one)), uint64(now-min(now, u.two))), u.node)
+}
+
+// readUnheard reads the rest of an ask, as times before 0.
+func readUnheard(r *wire.Reader) unheard {
+	if r.Len() == 0 {
+		return allHeard
+	}
+	length := func() time.Duration { return time.Duration(min(r.Uint(), uint64(time.Hour))) }
+	u := unheard{one: -length(), two: -length(), node: r.Text()}
+	if u.two == 0 {
+		u.two = forever
+	}
+	return u
+}
+
+// after moves the times on by d.
+func (u unheard) after(d time.Duration) unheard {
+	for _, at := range []*time.Duration{&u.one, &u.two} {
+		if *at != forever {
+			*at += d
+		}
+	}
+	return u
+}
+
+type child struct {
+	id    string
+	nodes int // it and those below it, counted up to two
+}
+
+// A voice is what a peer's asks have told.
+type voice struct {
+	// By the quickest of them, its clock is ahead of this node's by at least ahead, as of at.
+	ahead, at time.Duration
+	// A child that others depend on was silent from silentFrom until silentUntil, and has not spoken of
+	// them since. Its link's acks can come before that. silentFrom is forever once it has.
+	silentFrom, silentUntil time.Duration
+}
+
+// hear takes an ask, and returns when it was sent, but for the link's least delay.
+func (y *Relay) hear(now time.Duration, a asker) (sentAt time.Duration) {
+	v := y.voices[a.peer]
+	if v == nil {
+		v = &voice{a.ahead, now, forever, never}
+		y.voices[a.peer] = v
+	}
+	v.ahead, v.at = max(a.ahead, v.ahead-(now-v.at)/100), now // clocks may drift apart by 1%
+	if sentAt = now + a.ahead - v.ahead; sentAt >= v.silentFrom {
+		v.silentFrom = forever
+	}
+	return sentAt
+}
+
+// outlast takes what its link says of a child's silence, and returns since when it counts.
+func (v *voice) outlast(now, from time.Duration) time.Duration {
+	if now-askLife > v.silentUntil { // it has moved on to another parent
+		v.silentFrom = forever
+	}
+	if from < now {
+		v.silentFrom, v.silentUntil = min(v.silentFrom, from), now
+	}
+	return min(from, v.silentFrom)
+}
+
+// SetTree takes the tree that leads to the elected node.
+func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
+	if t == y.tree {
+		return
+	}
+	if y.own != allHeard {
+		y.lost = append(y.lost, lostChildren{y.own, now + leastElection})
+	}
+	y.tree, y.children, y.listenAt = t, y.children[:0], 0
+	for _, l := range v.Self.Links {
+		if t.Parent(l.Peer) != v.Self.ID {
+			continue
+		}
+		c := child{l.Peer, 1}
+		if slices.ContainsFunc(v.Member(c.id).Links, func(l view.Link) bool { return t.Parent(l.Peer) == c.id }) {
+			c.nodes++
+		}
+		y.children = append(y.children, c)
+	}
+}
+
+// Silence is for how long nodes below this one can have had a host of their own, for all that it has heard.
+func (y *Relay) Silence(now time.Duration) time.Duration {
+	return now - min(now, y.below(now, y.childrenSilent(now)).two)
+}
+
+// below adds what it has been told to what its own links say.
+func (y *Relay) below(now time.Duration, u unheard) unheard {
+	for _, a := range y.askers {
+		// A child that has become the parent must not be told its own silence, or a tree that keeps moving would never let that end.
+		if a.peer != y.parent {
+			u = u.join(a.below)
+		}
+	}
+	for _, l := range y.lost {
+		if now < l.until {
+			u = u.join(l.unheard)
+		}
+	}
+	return u
+}
+
+// childrenSilent goes by this node's own links. A child is silent from when it can have been in an island with a host.
+func (y *Relay) childrenSilent(now time.Duration) unheard {
+	u := allHeard
+	for _, c := range y.children {
+		info, linked := y.links.Peer(c.id)
+		if !linked { // the view is about to show that
+			continue
+		}
+		from := info.ReachedAt + info.RTT + leastElection
+		if v := y.voices[c.id]; v != nil && c.nodes > 1 {
+			from = v.outlast(now, from)
+		}
+		switch {
+		case from >= now:
+		case c.nodes > 1:
+			u = u.join(unheard{c.id, from, from})
+		default:
+			u = u.join(unheard{c.id, from, forever})
+		}
+	}
+	return u
+}
+
+// listen reports whether a silence of one or of two has begun or ended.
+func (y *Relay) listen(now time.Duration) bool {
+	if now < y.listenAt {
+		return false
+	}
+	was := y.all
+	y.lost = slices.DeleteFunc(y.lost, func(l lostChildren) bool { return now >= l.until })
+	y.own = y.childrenSilent(now)
+	y.all, y.listenAt = y.below(now, y.own), now+listenEvery
+	return y.all.node != was.node || (y.all.two == forever) != (was.two == forever)
+}

@@ -1,0 +1,212 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
+)
+
+const tallyPause = 100 * time.Millisecond
+
+// A Standstill stands in for proofs in a mesh that has too few working disks for an epoch. The best-ranked
+// node adds up, round after round, what every node shows. Its host shows a write before it is acknowledged,
+// so the sum has all that was acknowledged before the round began. That rests on no disk staying failed.
+//
+// A round counts only if every known node has answered, and knows of no other. A node dates it by
+// its own answer to the round before, so no clocks are compared.
+type Standstill struct {
+	Links interface {
+		Send(peer string, class link.Class, msg []byte)
+	}
+	Barrier *Barrier
+
+	view  *view.View
+	boots uint64 // everyone(view)
+	// older is what the node could hand on when boots last changed. Its tail of then may be all
+	// that is left of a saved write, if that write's host has come back with less on its disk.
+	older frontier.Frontier
+
+	round    uint64
+	parent   string // "" at the root
+	awaited  []string
+	open     bool // the node has yet to answer round
+	sum      tally
+	answered [2]answer // the latest last
+
+	complete int // rounds in a row, at the root
+	nextAt   time.Duration
+
+	keeper string
+}
+
+type answer struct {
+	round uint64
+	at    time.Duration
+}
+
+// A tally is the answer of part of the tree.
+type tally struct {
+	boots  uint64 // their sum, which stands for those who answered
+	shown  frontier.Frontier
+	keeper string // the one whose whole copy holds the most
+	kept   uint64 // records
+}
+
+func (t *tally) add(u tally) {
+	t.boots, t.shown = t.boots+u.boots, t.shown.Union(u.shown)
+	if u.keeper != "" && (t.keeper == "" || u.kept > t.kept) {
+		t.keeper, t.kept = u.keeper, u.kept
+	}
+}
+
+func (t tally) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendBytes(t.shown.Append(wire.AppendFixed(b, t.boots)), t.keeper), t.kept)
+}
+
+func readTally(r *wire.Reader) tally {
+	return tally{r.Fixed(), frontier.Read(r), r.Text(), r.Uint()}
+}
+
+// everyone is the boots of a tally from all known nodes, or 0 if some are absent.
+func everyone(v *view.View) (boots uint64) {
+	if v.Absent > 0 {
+		return 0
+	}
+	for _, m := range v.Members {
+		boots += m.Boot
+	}
+	return boots
+}
+
+// A Share is what one node adds to a round.
+type Share struct {
+	Shown, Held frontier.Frontier
+	Available   frontier.Frontier // Held and the tail
+	Whole       bool
+}
+
+// Step begins a round at the root, and answers one once the node's children have.
+func (s *Standstill) Step(now time.Duration, own func() Share) {
+	b := s.Barrier
+	v := b.absent.view
+	if v != s.view {
+		was := s.boots
+		if s.view, s.boots = v, everyone(v); s.boots != was {
+			s.older = own().Available
+		}
+	}
+	if v.Members[0].ID == b.self && now >= s.nextAt && tooFewDisks(v) {
+		if s.open || s.parent != "" || s.round == 0 {
+			s.complete, s.round = 0, s.round+v.Self.Boot // far from the numbers of earlier rounds
+		}
+		last := s.sum
+		if s.complete < 2 {
+			last = tally{}
+		}
+		s.nextAt = now + MaxAge
+		s.begin(now, "", s.round+1, last)
+	}
+	if !s.open || len(s.awaited) > 0 || s.boots == 0 {
+		return
+	}
+	share := own()
+	mine := tally{boots: v.Self.Boot, shown: share.Shown.Union(s.older.Intersect(share.Available))}
+	if share.Whole {
+		mine.keeper, mine.kept = b.self, share.Held.Len()
+	}
+	s.sum.add(mine)
+	s.open, s.answered = false, [2]answer{s.answered[1], {s.round, now}}
+	if s.parent != "" {
+		msg := wire.AppendFixed(wire.AppendFixed([]byte{wire.KindTally}, s.round), s.boots)
+		s.Links.Send(s.parent, link.Control, s.sum.append(msg))
+	} else if s.nextAt, s.complete = now+tallyPause, s.complete+1; s.sum.boots != s.boots {
+		s.complete = 0
+	}
+}
+
+func tooFewDisks(v *view.View) bool {
+	works := func(m *view.Advert) bool { return m.DiskOK }
+	first := slices.IndexFunc(v.Members, works)
+	return len(v.Members) > 1 && v.Absent == 0 && !slices.ContainsFunc(v.Members[first+1:], works)
+}
+
+// begin takes the sum of the round before, if it and the one before it were complete, and passes the call on.
+func (s *Standstill) begin(now time.Duration, parent string, round uint64, last tally) {
+	b := s.Barrier
+	v := b.absent.view
+	if last.boots != 0 && last.boots == s.boots && s.answered[0].round == round-2 && s.answered[1].round == round-1 {
+		b.still, b.changes, s.keeper = dated{s.answered[0].at, last.shown}, b.changes+1, ""
+		if last.kept == last.shown.Len() {
+			s.keeper = last.keeper
+		}
+	}
+	s.round, s.parent, s.open, s.sum, s.awaited = round, parent, true, tally{}, nil
+	tree := v.Tree(v.Members[0].ID)
+	for _, l := range v.Self.Links {
+		if tree.Parent(l.Peer) == b.self {
+			s.awaited = append(s.awaited, l.Peer)
+			s.Links.Send(l.Peer, link.Control, last.append(wire.AppendFixed([]byte{wire.KindCount}, round)))
+		}
+	}
+}
+
+// OnCount handles a parent's call.
+func (s *Standstill) OnCount(now time.Duration, peer string, r *wire.Reader) error {
+	round, last := r.Fixed(), readTally(r)
+	if r.Done() == nil && round != s.round { // while views differ, a call may circle
+		s.begin(now, peer, round, last)
+	}
+	return r.Done()
+}
+
+// OnTally handles a child's answer.
+func (s *Standstill) OnTally(peer string, r *wire.Reader) error {
+	round, knows, t := r.Fixed(), r.Fixed(), readTally(r)
+	if i := slices.Index(s.awaited, peer); r.Done() == nil && i >= 0 && round == s.round {
+		if s.awaited = slices.Delete(s.awaited, i, i+1); knows == s.boots {
+			s.sum.add(t)
+		}
+	}
+	return r.Done()
+}
+
+// Keeper names a node whose copy has all that a current tally calls for, or is "".
+func (s *Standstill) Keeper(now time.Duration) string {
+	if !current(now, s.Barrier.stillAt(s.Barrier.still.records)) {
+		return ""
+	}
+	return s.keeper
+}
+
+// Tallied reports whether a copy has all that the last tally found.
+func (b *Barrier) Tallied(held frontier.Frontier) bool { return b.stillAt(held) != never }
+
+// stillAt is AsOf by the last tally.
+func (b *Barrier) stillAt(held frontier.Frontier) time.Duration {
+	if b.still.at == 0 || !held.Covers(b.still.records) {
+		return never
+	}
+	return b.still.at
+}
+
+// atStandstill reports whether a copy is just what the whole mesh had at the last tally.
+func (b *Barrier) atStandstill(held frontier.Frontier) bool {
+	return b.still.at != 0 && slices.Equal(held, b.still.records)
+}
+
+// Tally judges a copy by the last tally, which holds whatever epoch the node follows.
+func (l *Lease) Tally(b *Barrier, held frontier.Frontier, whole bool) {
+	at := b.stillAt(held)
+	if !whole || at <= l.begunAt {
+		at = never
+	} else if b.atStandstill(held) && held.Covers(l.joining) {
+		l.setTorn(false)
+	}
+	if l.stillAt.Load() != int64(at) {
+		l.stillAt.Store(int64(at))
+	}
+}

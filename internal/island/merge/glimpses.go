@@ -1,0 +1,185 @@
+package merge
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+const (
+	// Past maxGlimpseBytes a node forgets all, and asks again for what it needs.
+	maxGlimpseBytes = 32 << 20
+	glimpseBytes    = 160
+	// A message ends at noteBytes. Live writes share its queue, so a state that is larger than a write
+	// waits until that is shorter than one message. Nothing is sent past maxQueuedBytes: it would come too late.
+	noteBytes      = 16 << 10
+	smallBytes     = 256
+	maxQueuedBytes = 1 << 20
+	// lookEvery spaces the looks at neighbours' waiting questions.
+	lookEvery = 10 * time.Millisecond
+)
+
+// glimpses is a Scout's part in finding the states of single keys.
+type glimpses struct {
+	known      map[string]*glimpse
+	knownBytes int
+	usedAt     time.Duration
+	askedOf    map[string]bool
+	lostAt     time.Duration
+
+	questions []*question // of neighbours
+	lookAt    time.Duration
+	asks      []*note // to send in this Step
+}
+
+// A glimpse is a key's state with all that records have made of it.
+type glimpse struct {
+	state   record.State
+	records frontier.Frontier
+
+	askedUntil time.Duration // or 0, once an answer has come
+}
+
+type question struct {
+	peer    string
+	class   link.Class // of its answers
+	records frontier.Frontier
+	keys    [][]byte // those not answered yet
+	until   time.Duration
+}
+
+// A note is a message about some records that is being filled with keys.
+type note struct {
+	peer    string
+	class   link.Class
+	head    []byte
+	records frontier.Frontier
+	msg     []byte
+}
+
+// State gives what records add to a key's state in this node's copy. Until it knows, it reports false, and asks.
+func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) (_ record.State, ok bool) {
+	if s.Replica.Held().Covers(records) {
+		return record.State{}, true
+	}
+	s.usedAt = now
+	g := s.known[string(key)]
+	if g != nil && g.records.Covers(records) {
+		return g.state, true
+	} else if g != nil && now < g.askedUntil && g.askedUntil > s.lostAt+askAgain {
+		return record.State{}, false
+	}
+	unknown := s.Lists().Touching(key, records.Minus(s.Replica.Held()))
+	if len(unknown) == 0 {
+		return record.State{}, true
+	}
+	g = s.glimpse(key)
+	if unknown = unknown.Minus(g.records); len(unknown) == 0 || s.Replica.Store().State(key).Past().Covers(unknown) {
+		return g.state, true
+	}
+	for _, leg := range s.towards(unknown) {
+		g.askedUntil, s.askedOf[leg.Peer] = now+askAgain, true
+		i := slices.IndexFunc(s.asks, func(n *note) bool { return n.peer == leg.Peer && slices.Equal(n.records, leg.Records) })
+		if i < 0 {
+			i, s.asks = len(s.asks), append(s.asks, &note{peer: leg.Peer, class: link.Write, head: leg.head(wire.KindWhatStates), records: leg.Records})
+		}
+		s.add(s.asks[i], wire.AppendBytes(nil, key))
+	}
+	return record.State{}, false
+}
+
+// LinkDown has the questions asked again that may have been lost with a link.
+func (s *Scout) LinkDown(now time.Duration, peer string) {
+	if s.askedOf[peer] {
+		s.lostAt = now
+	}
+}
+
+func (s *Scout) glimpse(key []byte) *glimpse {
+	g := s.known[string(key)]
+	if g == nil {
+		if s.known == nil {
+			s.known, s.askedOf = map[string]*glimpse{}, map[string]bool{}
+		}
+		g = &glimpse{}
+		s.known[string(key)], s.knownBytes = g, s.knownBytes+len(key)+glimpseBytes
+	}
+	return g
+}
+
+func (s *Scout) add(n *note, item []byte) {
+	if n.msg == nil {
+		n.msg = n.records.Append(slices.Clone(n.head))
+	}
+	if n.msg = append(n.msg, item...); len(n.msg) >= noteBytes {
+		s.send(n)
+	}
+}
+
+func (s *Scout) send(n *note) {
+	if n.msg != nil && len(n.msg) <= link.MaxMessage && s.Links.Queued(n.peer, n.class) < maxQueuedBytes {
+		s.Links.Send(n.peer, s.classFor(n.peer, n.class), n.msg)
+	}
+	n.msg = nil
+}
+
+func (s *Scout) onWhatStates(now time.Duration, peer string, r *wire.Reader) {
+	// It is asked again if it still matters, and must not then be answered twice.
+	q := &question{peer: peer, class: readClass(r), records: frontier.Read(r), until: now + askAgain}
+	for r.Len() > 0 {
+		q.keys = append(q.keys, r.Bytes())
+	}
+	if r.Err() == nil && !s.answer(now, q) {
+		s.questions = append(s.questions, q)
+	}
+}
+
+// answer sends what this node knows by now, and reports whether that was all.
+func (s *Scout) answer(now time.Duration, q *question) bool {
+	reply := &note{peer: q.peer, class: q.class, head: []byte{wire.KindStates}, records: q.records}
+	full := false
+	q.keys = slices.DeleteFunc(q.keys, func(key []byte) bool {
+		state, ok := s.State(now, key, q.records)
+		if !ok || full {
+			return false
+		}
+		if state = record.Join(state, s.Replica.Store().State(key)); len(state.Past().Intersect(q.records)) == 0 {
+			state = record.State{}
+		}
+		if full = state.Size() > smallBytes && s.Links.Queued(q.peer, q.class) >= noteBytes; full {
+			return false
+		}
+		s.add(reply, state.Append(wire.AppendBytes(nil, key)))
+		return true
+	})
+	s.send(reply)
+	return len(q.keys) == 0
+}
+
+func (s *Scout) onStates(r *wire.Reader) {
+	for records := frontier.Read(r); r.Len() > 0; {
+		before := r.Len()
+		if key, state := r.Bytes(), record.ReadState(r); r.Err() == nil {
+			g := s.glimpse(key)
+			g.state, g.records, g.askedUntil = record.Join(g.state, state.Clone()), records.Union(g.records), 0
+			s.knownBytes += before - r.Len()
+		}
+	}
+}
+
+func (s *Scout) stepGlimpses(now time.Duration) {
+	if len(s.questions) > 0 && now >= s.lookAt {
+		s.lookAt = now + lookEvery
+		s.questions = slices.DeleteFunc(s.questions, func(q *question) bool { return s.answer(now, q) || now >= q.until })
+	}
+	for _, n := range s.asks {
+		s.send(n)
+	}
+	if s.asks = nil; s.knownBytes > maxGlimpseBytes || now-s.usedAt > keepCut {
+		s.known, s.knownBytes = nil, 0
+	}
+}

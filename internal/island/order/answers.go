@@ -1,0 +1,116 @@
+package order
+
+import (
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// An answer counts at once only if it is from the followed epoch, and that epoch's host saved it while in office.
+// Any other was ordered before a change of host, and fits one order only if every later host has built on it.
+// So it waits until the followed epoch has begun, and counts unless a host began without its batch.
+// Its write then ends uncertain.
+
+// series finds the requests that an answer belongs to, or gives nil.
+func (q *Requester) series(a record.Answer) *series {
+	ticket := a.Ticket &^ record.LateTicket
+	if q.current.ticket == ticket {
+		return q.current
+	}
+	for _, s := range q.earlier {
+		if s.ticket == ticket {
+			return s
+		}
+	}
+	return nil
+}
+
+// Expects reports whether a client of this node is waiting for b.
+func (q *Requester) Expects(b record.Batch) bool {
+	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
+		return false
+	}
+	for a := range b.Answers {
+		if q.series(a) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// A heldAnswer waits for an epoch to begin.
+type heldAnswer struct {
+	record.Answer
+	batch frontier.Range
+}
+
+// Applied answers the requests in a batch that this node now holds.
+func (q *Requester) Applied(now time.Duration, b record.Batch) {
+	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
+		return
+	}
+	for a := range b.Answers {
+		switch s := q.series(a); {
+		case s == nil:
+		case s == q.current && a.Ticket == s.ticket:
+			q.take(now, s, a, b.Range)
+		case s == q.current || !q.begun:
+			s.held = append(s.held, heldAnswer{a, b.Range})
+		case s.builtOn.HasRange(b.Range):
+			q.take(now, s, a, b.Range)
+		}
+	}
+}
+
+// begin takes what the followed epoch's host began without.
+func (q *Requester) begin(now time.Duration, skipped frontier.Frontier) {
+	q.begun = true
+	for _, s := range q.earlier {
+		s.builtOn = s.builtOn.Minus(skipped)
+		for _, a := range s.held {
+			if s.builtOn.HasRange(a.batch) {
+				q.take(now, s, a.Answer, a.batch)
+			}
+		}
+		s.held = nil
+	}
+}
+
+// take gives a request its answer, unless it has had one.
+func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch frontier.Range) {
+	if a.Seq < s.first || a.Seq-s.first >= uint64(len(s.calls)) {
+		return
+	}
+	c := s.calls[a.Seq-s.first]
+	// One more result says where the request's old data begins, if that went ahead. With a gap there, the write ends uncertain.
+	if len(a.Results) == len(c.Ops)+1 {
+		if !q.Replica.Held().HasRange(frontier.Range{Origin: batch.Origin, First: uint64(a.Results[len(c.Ops)].Number), Last: batch.Last}) {
+			return
+		}
+		a.Results = a.Results[:len(c.Ops)]
+	}
+	if len(a.Results) == 1 && len(c.Ops) > 1 && a.Results[0].Status == record.Overflow {
+		q.refuse(c, Oversized)
+	} else if len(a.Results) == 1 && a.Results[0].Status == record.OutOfTurn {
+		q.refuse(c, TooLate)
+	} else if len(a.Results) == 1 && a.Results[0].Status == record.Unmerged {
+		q.refuse(c, Unmerged)
+	} else if len(a.Results) == 1 && a.Results[0].Status == record.NoRoom {
+		q.refuse(c, string(a.Results[0].Old))
+	} else if len(a.Results) != len(c.Ops) {
+		q.refuse(c, s.refusal)
+	}
+	saved := s.saved
+	saved.Results = a.Results
+	q.answer(c, saved)
+	if s == q.current {
+		q.answerTime.add(now - c.sentAt)
+		q.note(now, c, s.bytes)
+		q.count(now)
+		q.drained()
+		q.asks = 0
+		q.postponeAsking(now)
+	}
+	s.trim()
+}

@@ -1,0 +1,86 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+	"atoll/internal/storage/store"
+)
+
+// BenchmarkCommands runs batches of 45 requests from 400 senders, as at 30,000 writes/s.
+// It times all that a host does for one: decoding, ordering and joining it to the store.
+func BenchmarkCommands(b *testing.B) {
+	for _, keys := range []int{1000, 2_000_000} {
+		in, rng := newTestSequencer(1, store.New()), rand.New(rand.NewPCG(1, 1))
+		in.Roll = wholeMesh{}
+		run := func(msg []byte) (size int) {
+			u, _ := readBundle(wire.NewReader(msg))
+			for in.begin(1); len(u.requests) > 0; {
+				in.orderNext(&u)
+			}
+			batch, _ := in.finish()
+			in.store.Apply(batch)
+			in.Applied(batch)
+			return len(batch.Data)
+		}
+		key, value := func() string { return fmt.Sprintf("key:%08d", rng.IntN(keys)) }, string(make([]byte, 35))
+		for first := 0; first < keys; first += 1000 {
+			var ops []record.Op
+			for i := range 1000 {
+				ops = append(ops, set(fmt.Sprintf("key:%08d", first+i), value))
+			}
+			run(encodeBundle(in.marks[1]+1, ops))
+		}
+		var numbers [400]uint64
+		for _, c := range []struct {
+			name string
+			ops  func() []record.Op
+		}{
+			{"SET with no receipt", func() []record.Op { return []record.Op{set(key(), value)} }},
+			{"SET", func() []record.Op { return []record.Op{set(key(), value)} }},
+			{"MSET of 10", func() (ops []record.Op) {
+				for range 10 {
+					ops = append(ops, set(key(), value))
+				}
+				return ops
+			}},
+			{"SETIF", func() []record.Op {
+				op := set(key(), value)
+				op.Cond, op.Match = record.IfVersion, []byte(in.store.State(op.Key).Version())
+				return []record.Op{op}
+			}},
+			{"DISMISS", func() []record.Op { return []record.Op{{Kind: record.Dismiss, Key: []byte(key())}} }},
+			{"OUTCOME", func() []record.Op {
+				return []record.Op{{Kind: record.Ask, Key: record.Name{Sender: 1 + rng.Uint64N(400), Number: 1}.Key()}}
+			}},
+			{"ONCE SET", func() []record.Op { return once(fmt.Sprint(rng.Uint64()), set(key(), value)) }},
+		} {
+			b.Run(fmt.Sprint(keys, " keys/", c.name), func(b *testing.B) {
+				var msgs [][]byte
+				for seq := 0; seq < b.N; seq += 45 {
+					requests := make([][]record.Op, 45)
+					for i := range requests {
+						if requests[i] = c.ops(); c.name != "SET with no receipt" {
+							sender := rng.IntN(len(numbers))
+							numbers[sender]++
+							requests[i][0].Name = record.Name{Sender: uint64(1 + sender), Number: numbers[sender]}
+						}
+					}
+					msgs = append(msgs, encodeBundle(in.marks[1]+1+uint64(seq), requests...))
+				}
+				before, _ := in.store.NoteBytes()
+				size := 0
+				b.ResetTimer()
+				for _, msg := range msgs {
+					size += run(msg)
+				}
+				after, _ := in.store.NoteBytes()
+				b.ReportMetric(float64(size)/float64(b.N), "feed-B/op")
+				b.ReportMetric(float64(after-before)/float64(b.N), "note-B/op")
+			})
+		}
+	}
+}

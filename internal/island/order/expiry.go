@@ -1,0 +1,25 @@
+package order
+
+import "atoll/internal/data/record"
+
+// living is state, after logging the end of a value whose deadline has come. So no write builds on one.
+func (s *sequencer) living(st *step) record.State {
+	state := s.state(st)
+	if !record.Due(state.Deadline(), s.clock.Now) {
+		return state
+	}
+	s.turns.inherit(st.op.Key, state)
+	next, hidden := state.Without(s.store.Horizon()).End(s.clock, s.builder.Next())
+	s.add(st.op.Key, next, hidden)
+	return next
+}
+
+// end logs a key's state if that is not due, since a reader that asked may lack its later deadline.
+func (s *sequencer) end(st *step) record.Result {
+	dot := s.builder.Next()
+	if state := s.living(st); s.builder.Next() == dot {
+		s.add(st.op.Key, state.Clone(), nil)
+		return record.Result{Status: record.Skipped}
+	}
+	return record.Result{}
+}

@@ -1,0 +1,269 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+	"atoll/internal/storage/replica"
+)
+
+const (
+	// While a batch is on its way, the next one waits for company, since every
+	// keeper pays a packet and perhaps a sync for each. It waits half the time
+	// that the standby takes, within these bounds.
+	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
+	batchBytes                  = 32 << 10
+	maxUnsyncedBytes            = 2 << 20  // proposed, and not yet synced by the standby
+	maxQueuedBytes              = 64 << 10 // waiting for the standby's link, ahead of confirmations
+	maxInboxBytes               = 32 << 20 // past this, requests are dropped and their requesters resend
+	confirmEvery                = 100 * time.Millisecond
+)
+
+// HostConfig is fixed for one epoch.
+type HostConfig struct {
+	Opening *epoch.Opening
+	Links   Links
+	Replica *replica.Replica
+	// SendDown sends msg to every requester.
+	SendDown func(msg []byte)
+	// MeshTime stamps writes.
+	MeshTime func(now time.Duration) int64
+	// Clock is what deadlines go by.
+	Clock func(now time.Duration) record.Clock
+	// Foreign is what other islands wrote, and the host does not wait for.
+	Foreign func(now time.Duration) frontier.Frontier
+	// InIsland is the records that some member has, though the host may lack them.
+	InIsland func() frontier.Frontier
+	// Confirmed tells that the epoch was still unsealed at asOf, and what the standby held.
+	Confirmed func(now, asOf time.Duration, standbyHolds frontier.Frontier)
+}
+
+// A Host orders its island's writes for one epoch.
+type Host struct {
+	HostConfig
+	tag    epoch.Tag
+	sealed bool
+	// Forgetful says that the host's disk has yet to name this epoch. It runs no ID until
+	// then, since after a restart it must say that it may have; see Roll.ForgotAfter.
+	Forgetful bool
+
+	inbox      []bundle
+	inboxBytes int
+	rounds     map[uint64]uint64 // of each ticket's last receipt
+	sequencer
+
+	unsynced      []proposal // oldest first
+	unsyncedBytes int
+	synced        uint64 // how many proposals the standby has synced
+	proposedAt    time.Duration
+	syncTime      smoothed // from a proposal to the standby's answer
+	confirmAt     time.Duration
+	tails         frontier.Frontier // proposed before the first write, which must build on them
+	dropped       frontier.Frontier
+	unsettled     frontier.Frontier
+	begun         bool
+	skipped       frontier.Frontier
+}
+
+type proposal struct {
+	batch record.Batch
+	at    time.Duration
+}
+
+// NewHost starts an epoch whose standby has been enlisted.
+func NewHost(cfg HostConfig) *Host {
+	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), rounds: map[uint64]uint64{}, sequencer: newSequencer(cfg.Opening, cfg.Replica.Store(), cfg.InIsland)}
+}
+
+// Seal stops the host for good. Proposals that the standby has not confirmed are
+// dropped here: they take effect only if a next epoch takes over the standby's tail.
+func (h *Host) Seal() epoch.Marks {
+	if !h.sealed {
+		h.unsettled = h.Replica.Accepted().Minus(h.Replica.Held()).Intersect(h.Opening.Own())
+	}
+	for _, p := range h.unsynced {
+		h.dropped = h.dropped.Add(p.batch.Range)
+	}
+	h.sealed, h.inbox, h.unsynced, h.pending = true, nil, nil, nil
+	return h.marks
+}
+
+// Dropped is the records that the host ordered, and that its seal dropped.
+func (h *Host) Dropped() frontier.Frontier { return h.dropped.Intersect(h.Opening.Own()) }
+
+// Sealed reports whether the host has stopped.
+func (h *Host) Sealed() bool { return h.sealed }
+
+// Partner is the other node of the epoch.
+func (h *Host) Partner() string { return h.Opening.Standby }
+
+// Ordered reports whether this host has ordered span, and is still in office.
+func (h *Host) Ordered(span frontier.Range) bool {
+	return !h.sealed && span.Origin == h.next.Origin && span.First >= h.Opening.Start.Seq && span.Last < h.next.Seq
+}
+
+// Unsettled is what a sealed host was still syncing, and may have finished since.
+func (h *Host) Unsettled() frontier.Frontier { return h.unsettled }
+
+// Skipped is the part of its opening's records that the host began without. It never changes once the host has begun.
+// The standby hears of it ahead of any proposal, and all other nodes with each proof.
+func (h *Host) Skipped() frontier.Frontier { return h.skipped }
+
+// fixSkipped leaves out the writes of an island that had its own host until the merge, which are rightly concurrent.
+func (h *Host) fixSkipped(now time.Duration) {
+	concurrent := h.Foreign(now).Intersect(h.Opening.Hosted())
+	h.begun, h.skipped = true, h.Opening.Inherited().Minus(h.Replica.Held()).Minus(h.tails).Minus(concurrent)
+}
+
+// Message handles a message from the standby, or one that came up the tree.
+func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
+	if h.sealed {
+		return nil
+	}
+	switch kind {
+	case wire.KindRequests:
+		return h.onRequests(r)
+	case wire.KindTail:
+		return h.onTail(now, r)
+	}
+	tag, n, holds := epoch.ReadTag(r), r.Uint(), frontier.Read(r)
+	if err := r.Done(); err != nil || tag != h.tag {
+		return err
+	}
+	switch kind {
+	case wire.KindSynced:
+		h.commit(now, n)
+	case wire.KindConfirmed:
+		h.Confirmed(now, min(now, time.Duration(n)), holds)
+	case wire.KindSealed:
+		h.Seal()
+	}
+	return nil
+}
+
+func (h *Host) onRequests(r *wire.Reader) error {
+	u, err := readBundle(r)
+	if err == nil && u.epoch == h.tag && h.inboxBytes < maxInboxBytes {
+		h.inbox = append(h.inbox, u)
+		h.inboxBytes += u.size
+	}
+	return err
+}
+
+// onTail takes a batch that an earlier standby synced and its host may never
+// have. It goes through the new standby too, so it is on two disks when shown.
+func (h *Host) onTail(now time.Duration, r *wire.Reader) error {
+	// One that was meant for another epoch is not in this one's opening, and would lose its answers.
+	if epoch.ReadTag(r) != h.tag {
+		return r.Err()
+	}
+	b, err := record.ParseBatch(r.Rest())
+	if err != nil || h.Replica.Accepted().HasRange(b.Range) || h.unsyncedBytes >= maxUnsyncedBytes {
+		return err
+	}
+	if !slices.ContainsFunc(h.unsynced, func(p proposal) bool { return p.batch.Range == b.Range }) {
+		if h.next == h.Opening.Start {
+			h.tails = h.tails.Add(b.Range)
+		}
+		b = b.Late()
+		h.propose(now, b)
+	}
+	return nil
+}
+
+func (h *Host) propose(now time.Duration, b record.Batch) {
+	h.Links.Send(h.Opening.Standby, link.Write, append(h.tag.Message(wire.KindPropose), b.Data...))
+	h.unsynced = append(h.unsynced, proposal{b, now})
+	h.unsyncedBytes += len(b.Data)
+	h.proposedAt = now
+}
+
+// commit starts the host's own sync of what the standby has synced.
+func (h *Host) commit(now time.Duration, synced uint64) {
+	for ; h.synced < synced && len(h.unsynced) > 0; h.synced++ {
+		p := h.unsynced[0]
+		h.unsynced = h.unsynced[1:]
+		h.unsyncedBytes -= len(p.batch.Data)
+		h.syncTime.add(now - p.at)
+		if !h.Replica.Add(now, p.batch, true) && !h.Replica.Accepted().HasRange(p.batch.Range) {
+			h.Seal() // the disk cannot keep up, and the log must have no hole
+		}
+	}
+}
+
+// Step proposes what has arrived. Until the host has caught up with the epochs
+// that it took over, it orders nothing and proves nothing.
+func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
+	if caughtUp && !h.Replica.Held().HasRange(h.Opening.Before()) {
+		h.Seal() // the end of its origin has left the island, so the next epoch takes another
+	}
+	if h.sealed || !caughtUp {
+		return now + confirmEvery
+	}
+	if !h.begun {
+		h.fixSkipped(now)
+	}
+	if now >= h.confirmAt {
+		h.confirmAt = now + confirmEvery
+		h.Links.Send(h.Opening.Standby, link.Write, h.skipped.Append(wire.AppendUint(h.tag.Message(wire.KindConfirm), uint64(now))))
+	}
+	if !h.Replica.Held().Covers(h.tails) {
+		return h.confirmAt
+	}
+	for before := len(h.unsynced); h.standbyKeepsUp(now) && h.nextBundle(now); {
+		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)
+		if len(h.unsynced) > 0 && h.inboxBytes+h.ahead.bytes < batchBytes && now < at {
+			return at
+		}
+		if len(h.unsynced) > before {
+			return now // nothing is sent until a Step ends, so a long one leaves the standby idle
+		}
+		h.orderBatch(now)
+	}
+	return h.confirmAt
+}
+
+// standbyKeepsUp holds requests back from a standby that may be gone: one that
+// is not ordered yet can go to the next epoch, while a proposed one is uncertain.
+func (h *Host) standbyKeepsUp(now time.Duration) bool {
+	if h.Links.Queued(h.Opening.Standby, link.Write) > maxQueuedBytes {
+		return false
+	}
+	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()
+}
+
+func (h *Host) orderBatch(now time.Duration) {
+	h.begin(h.MeshTime(now))
+	h.clock = h.Clock(now)
+	for h.builder.Size() < batchBytes && h.nextBundle(now) {
+		u := &h.inbox[0]
+		if u.steps == nil {
+			h.giveReceipt(u)
+		}
+		if h.orderNext(u); len(u.requests) == 0 {
+			h.inboxBytes -= u.size
+			*u = bundle{}
+			h.inbox = h.inbox[1:]
+		}
+	}
+	if b, ok := h.finish(); ok {
+		h.propose(now, b)
+	}
+}
+
+// giveReceipt answers an empty bundle, or one that follows a gap, once in each round.
+func (h *Host) giveReceipt(u *bundle) {
+	p := receipt{ticket: u.ticket, round: u.round}
+	if next := max(h.marks[u.ticket]+1, u.floor); next < u.first {
+		p.lacks = next
+	}
+	if (p.lacks > 0 || len(u.requests) == 0) && h.rounds[u.ticket] < u.round {
+		h.rounds[u.ticket] = u.round
+		h.SendDown(p.encode())
+	}
+}

@@ -1,0 +1,98 @@
+package order
+
+import (
+	"bytes"
+	"hash/maphash"
+
+	"atoll/internal/data/record"
+)
+
+const (
+	leastPending = 16
+	// A larger ring is given up when it empties.
+	maxIdlePending = 16 << 10
+)
+
+// pending holds the states that are ordered and not yet in the store. They leave
+// in the order in which they came, so they lie in a ring, and each hash chain runs
+// from new to old. A chain ends at the first position that has left: nothing is unlinked.
+// No result depends on the hash's seed.
+type pending struct {
+	seed        maphash.Seed
+	ring        []pendingState // a power of two of them
+	heads       []uint64       // as many: the newest position of each chain
+	first, next uint64         // positions, from 1
+}
+
+type pendingState struct {
+	key      []byte
+	state    record.State
+	seq      uint64
+	hash     uint64
+	previous uint64 // in its chain
+}
+
+func newPending() *pending {
+	p := &pending{seed: maphash.MakeSeed(), first: 1, next: 1}
+	p.rebuild(leastPending)
+	return p
+}
+
+func (p *pending) at(position uint64) *pendingState { return &p.ring[position&uint64(len(p.ring)-1)] }
+
+// get is the newest state of key, or the zero state.
+func (p *pending) get(key []byte) record.State {
+	hash := maphash.Bytes(p.seed, key)
+	for position := p.heads[hash&uint64(len(p.heads)-1)]; position >= p.first; {
+		e := p.at(position)
+		if e.hash == hash && bytes.Equal(e.key, key) {
+			return e.state
+		}
+		position = e.previous
+	}
+	return record.State{}
+}
+
+// add keeps key and state. Each seq must be greater than the last.
+func (p *pending) add(key []byte, state record.State, seq uint64) {
+	if int(p.next-p.first) == len(p.ring) {
+		p.rebuild(2 * len(p.ring))
+	}
+	p.link(pendingState{key: key, state: state, seq: seq, hash: maphash.Bytes(p.seed, key)})
+}
+
+func (p *pending) link(e pendingState) {
+	head := &p.heads[e.hash&uint64(len(p.heads)-1)]
+	e.previous = *head
+	if last := p.at(*head); *head >= p.first && last.hash == e.hash && bytes.Equal(last.key, e.key) {
+		e.previous = last.previous // or a hot key would make its chain long
+	}
+	*p.at(p.next), *head = e, p.next
+	p.next++
+}
+
+func (p *pending) rebuild(size int) {
+	old := *p
+	p.ring, p.heads, p.next = make([]pendingState, size), make([]uint64, size), p.first
+	for position := old.first; position < old.next; position++ {
+		p.link(*old.at(position))
+	}
+}
+
+// dropThrough lets go of the states up to seq.
+func (p *pending) dropThrough(seq uint64) {
+	for ; p.first < p.next && p.at(p.first).seq <= seq; p.first++ {
+		*p.at(p.first) = pendingState{}
+	}
+	if p.first == p.next && len(p.ring) > maxIdlePending {
+		p.rebuild(leastPending)
+	}
+}
+
+// takeBack undoes the adding of seq and of all later ones.
+func (p *pending) takeBack(seq uint64) {
+	for p.first < p.next && p.at(p.next-1).seq >= seq {
+		p.next--
+	}
+	p.rebuild(len(p.ring))
+}

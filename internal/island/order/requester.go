@@ -1,0 +1,242 @@
+package order
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/replica"
+)
+
+const (
+	// A node refuses writes at once while it has this many unanswered.
+	maxOpenRequests = 1 << 16
+	maxOpenBytes    = 32 << 20
+
+	sweepEvery = 20 * time.Millisecond
+)
+
+// RequesterConfig is fixed for the life of a Requester.
+type RequesterConfig struct {
+	Replica *replica.Replica
+	Rand    *rand.Rand
+	Doubts  Doubts
+	// SendUp sends msg towards the elected node.
+	SendUp func(now time.Duration, msg []byte)
+}
+
+// A Requester takes this node's writes to the host and answers them from the
+// feed. It sends a write to a second epoch only when the first one's marks prove
+// that it never ordered it.
+type Requester struct {
+	RequesterConfig
+
+	waiting []*call // not sent in any epoch, oldest first
+	aside   aside
+	current *series // sent in the epoch that the node follows
+	// earlier series may have been ordered by earlier epochs. Nothing newer is
+	// sent until they are settled, so pipelined writes keep their order.
+	earlier []*series
+	begun   bool // the followed epoch has; see answers.go
+
+	open, openBytes int // unanswered requests
+	replay          replay
+	Floors          Floors
+
+	sender
+	sweepAt time.Duration
+
+	proof    uint64 // the last Route's
+	provedAt time.Duration
+}
+
+// A series is the requests sent in one epoch, numbered from 1 under one ticket.
+type series struct {
+	ticket  uint64
+	epoch   epoch.Epoch
+	own     frontier.Frontier // what that epoch writes
+	saved   Outcome           // the answer, but for its results
+	refusal string            // what an answer with no results means
+	first   uint64            // the number of calls[0]
+	calls   []*call           // from the oldest unanswered one
+	bytes   int
+	// builtOn is, for an earlier series, what no later host is known to have begun without.
+	builtOn frontier.Frontier
+	held    []heldAnswer
+}
+
+type call struct {
+	*Request
+	size           int
+	encoded        []byte // while in a series
+	cameAt, sentAt time.Duration
+	answered       bool
+	hurried        bool          // see replay.hurry
+	released       bool          // its turn in the replay has come, so it holds up none when it is put back
+	asideAt        time.Duration // when it first waited for a Glimpse
+	glimpsed       []record.State
+}
+
+// A Route is what the node knows of its way to the host.
+type Route struct {
+	// Confirmed says that the view elects the followed epoch's host, and that a
+	// proof of that epoch has come down the tree.
+	Confirmed bool
+	// Proof changes with each proof that comes.
+	Proof uint64
+	// Begun says that the followed epoch's host has begun to order writes, and Skipped what it began without.
+	Begun   bool
+	Skipped frontier.Frontier
+	// CaughtUp says that the node holds all that earlier epochs left in its island.
+	CaughtUp bool
+	// Hopeless says that waiting for a host is no use.
+	Hopeless bool
+	// Moved says that the path to the host has changed, so requests may be lost.
+	Moved     bool
+	RoundTrip time.Duration
+	// HostHolds is what the host has at the least.
+	HostHolds frontier.Frontier
+	// Glimpse is nil unless a merge has yet to bring records to both this node and the host.
+	Glimpse Glimpse
+}
+
+// NewRequester returns a Requester with no epoch to send to.
+func NewRequester(cfg RequesterConfig) *Requester {
+	return &Requester{RequesterConfig: cfg, current: &series{}}
+}
+
+// Submit queues a request behind its session's earlier ones.
+func (q *Requester) Submit(now time.Duration, r *Request) {
+	c := &call{Request: r, cameAt: now}
+	for _, op := range r.Ops {
+		c.size += len(op.Key) + len(op.Value) + len(op.Match)
+	}
+	q.open++
+	q.openBytes += c.size
+	if q.open > maxOpenRequests || q.openBytes > maxOpenBytes {
+		q.refuse(c, "this node has too many writes waiting")
+		return
+	}
+	q.waiting = append(q.waiting, c)
+	q.replay.favour(c)
+}
+
+func (q *Requester) answer(c *call, o Outcome) {
+	if !c.answered {
+		c.answered = true
+		q.open--
+		q.openBytes -= c.size
+		q.Floors.Note(c.session(), c.Ops, o)
+		c.Done(o)
+	}
+}
+
+func (q *Requester) refuse(c *call, reason string) {
+	q.answer(c, Outcome{Fate: Refused, Reason: reason})
+}
+
+// Follow moves to a new epoch, and takes back what the last one never ordered.
+func (q *Requester) Follow(o *epoch.Opening) {
+	q.putBack()
+	s := q.current
+	if marks, sealed := o.MarksOf(s.epoch); sealed {
+		ordered := min(max(marks[s.ticket]+1, s.first)-s.first, uint64(len(s.calls)))
+		q.waiting = slices.Concat(s.calls[ordered:], q.waiting)
+		s.calls = s.calls[:ordered]
+	}
+	if len(s.calls) > 0 {
+		s.builtOn, q.earlier = o.Inherited(), append(q.earlier, s)
+	}
+	for _, s := range q.earlier {
+		s.builtOn = s.builtOn.Intersect(o.TakenOver(s.epoch))
+	}
+	q.begun = false
+	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, refusal: TooLarge,
+		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
+	if o.Partial != nil {
+		q.current.refusal = NoKeeper
+	}
+	q.sender = sender{round: 1, window: window{share: q.share}}
+}
+
+// trim drops the answered calls from the front.
+func (s *series) trim() {
+	for len(s.calls) > 0 && s.calls[0].answered {
+		s.bytes -= len(s.calls[0].encoded)
+		s.calls[0] = nil
+		s.calls, s.first = s.calls[1:], s.first+1
+	}
+}
+
+// Step sends what it can, and answers what has waited too long.
+func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
+	defer q.replay.endStep()
+	if !route.Confirmed || route.Moved {
+		q.brokeAt = now
+	}
+	if route.Proof != q.proof {
+		q.proof, q.provedAt = route.Proof, now
+	}
+	if route.Begun && !q.begun {
+		q.begin(now, route.Skipped)
+	}
+	if q.open == 0 && len(q.earlier) == 0 {
+		q.waiting = nil
+		return math.MaxInt64
+	}
+	if now >= q.sweepAt {
+		q.sweepAt = now + sweepEvery
+		q.sweep(now, route.Hopeless)
+	}
+	q.earlier = slices.DeleteFunc(q.earlier, func(s *series) bool {
+		if route.CaughtUp { // so an answer that has not come is not in this island
+			q.giveUp(s, math.MaxInt64)
+		}
+		return len(s.calls) == 0
+	})
+	if route.Confirmed && len(q.earlier) == 0 {
+		return q.send(now, route)
+	}
+	return q.sweepAt
+}
+
+func (q *Requester) sweep(now time.Duration, hopeless bool) {
+	q.putBack()
+	q.waiting = slices.DeleteFunc(q.waiting, func(c *call) bool {
+		if hopeless {
+			q.refuse(c, Alone)
+		} else if now >= c.Deadline {
+			q.replay.timedOut(c)
+			q.refuse(c, NoHost)
+		}
+		return c.answered
+	})
+	if s := q.current; len(s.calls) > 0 && s.calls[0].Deadline <= now {
+		q.note(now, s.calls[0], s.bytes)
+	}
+	sent := q.current.bytes
+	if q.giveUp(q.current, now); q.current.bytes < sent {
+		q.abandoned, q.abandonedIn = q.abandoned+sent-q.current.bytes, q.round
+	}
+	for _, s := range q.earlier {
+		q.giveUp(s, now)
+	}
+}
+
+// giveUp answers the sent calls whose deadline is at or before due.
+func (q *Requester) giveUp(s *series, due time.Duration) {
+	for _, c := range s.calls {
+		if !c.answered && c.Deadline <= due {
+			q.replay.timedOut(c)
+			q.answer(c, q.uncertain(c, s.epoch.Tag()))
+		}
+	}
+	s.trim()
+}
+
+// Idle reports whether every request has been answered.
+func (q *Requester) Idle() bool { return q.open == 0 }

@@ -1,0 +1,30 @@
+package order
+
+import "atoll/internal/data/record"
+
+// lacksRoom reports whether steps must be refused, since one would make a full store larger.
+// It passes over those under an ID, which may have run already: their guard asks for itself.
+func (s *sequencer) lacksRoom(steps []step) bool {
+	for i := 0; s.NoRoom != "" && i < len(steps); i++ {
+		if st := &steps[i]; st.op.Kind == record.Guard {
+			i += int(min(uint64(st.op.Delta), uint64(len(steps))))
+		} else if s.grows(st) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *sequencer) grows(st *step) bool {
+	op := st.op
+	switch op.Kind {
+	case record.Set, record.Incr:
+	case record.Fill:
+		op.Kind, op.Cond = record.Set, record.IfAbsent
+	default:
+		return op.Kind == record.Restore || op.Kind == record.Adopt && op.Rescued() == nil
+	}
+	op.WantOld = true
+	_, _, result := s.state(st).Apply(op, s.write(st.writer))
+	return result.Status == record.Applied && (!result.Existed || len(op.Value) > len(result.Old))
+}

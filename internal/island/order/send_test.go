@@ -1,0 +1,172 @@
+package order
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+func TestLateReceiptsFreeTheWindow(t *testing.T) {
+	const step, delay = 10 * time.Millisecond, 1500 * time.Millisecond
+	f := newOffice(t, 1)
+	q, sent := f.requester, 0
+	receipts := map[time.Duration][]byte{} // by when they arrive
+	q.SendUp = func(now time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		if sent += len(u.requests); len(u.requests) == 0 {
+			receipts[now+delay] = receipt{ticket: u.ticket, round: u.round}.encode()[1:]
+		}
+	}
+	write := func(hold time.Duration) {
+		q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 60<<10)))}, Deadline: f.now + hold, Done: func(Outcome) {}})
+	}
+	run := func(span time.Duration) {
+		for end := f.now + span; f.now < end; f.now += step {
+			if msg := receipts[f.now]; msg != nil {
+				_ = q.OnReceipt(wire.NewReader(msg))
+			}
+			q.Step(f.now, Route{Confirmed: true, CaughtUp: true})
+		}
+	}
+	write(time.Second)
+	run(time.Second + 5*step)
+	write(time.Minute)
+	if run(time.Second); sent != 1 {
+		t.Fatalf("%d writes were sent, while one that was given up may still fill the queue", sent)
+	}
+	if run(2 * delay); sent != 2 {
+		t.Fatalf("%d writes were sent, after a receipt had shown the queue empty", sent)
+	}
+}
+
+func TestOnlyASmallWindowIsResentWhenTheRouteMoves(t *testing.T) {
+	for writes, want := range map[int]int{2: 2, 20: 0} {
+		f := newOffice(t, 1)
+		q, sent := f.requester, 0
+		var last bundle
+		q.SendUp = func(_ time.Duration, msg []byte) {
+			last, _ = readBundle(wire.NewReader(msg[1:]))
+			sent += len(last.requests)
+		}
+		for range writes {
+			q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 8<<10)))}, Deadline: f.now + time.Minute})
+		}
+		q.Step(f.now, Route{Confirmed: true})
+		sent = 0
+		if q.Step(f.now, Route{Confirmed: true, Moved: true}); sent != want {
+			t.Errorf("%d of %d writes were resent at the move, want %d", sent, writes, want)
+		}
+		_ = q.OnReceipt(wire.NewReader(receipt{ticket: last.ticket, round: last.round, lacks: 1}.encode()[1:]))
+		if q.Step(f.now, Route{Confirmed: true}); sent != want+writes {
+			t.Errorf("%d of %d writes were resent when the host lacked them", sent-want, writes)
+		}
+	}
+}
+
+// They may be retries that timed out at another keeper, so none is known to be overdue.
+func TestAFewHeldWritesGoAtOnce(t *testing.T) {
+	f := newOffice(t, 1)
+	q, sent := f.requester, 0
+	q.SendUp = func(_ time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		sent += len(u.requests)
+	}
+	for session := range uint32(3) {
+		q.Submit(f.now, &Request{Ops: []record.Op{set(string(rune('a'+session)), "v")}, Session: session, Deadline: f.now + time.Minute})
+		f.now += time.Second
+		q.Step(f.now, Route{})
+	}
+	if q.Step(f.now, Route{Confirmed: true}); sent != 3 {
+		t.Errorf("%d of 3 writes were sent", sent)
+	}
+}
+
+func TestABreakShrinksNoWindowAndAWriteThatCannotBeAnsweredIsRefused(t *testing.T) {
+	f := newOffice(t, 1)
+	q := f.requester
+	q.SendUp = func(time.Duration, []byte) {}
+	var fates []Fate
+	write := func() {
+		q.Submit(f.now, &Request{Ops: []record.Op{set("k", "v")}, Deadline: f.now + 2500*time.Millisecond, Done: func(o Outcome) { fates = append(fates, o.Fate) }})
+	}
+	write()
+	q.Step(f.now, Route{Confirmed: true, RoundTrip: 20 * time.Millisecond})
+	f.now += 500 * time.Millisecond
+	write()
+	f.now += 2100 * time.Millisecond
+	q.Step(f.now, Route{})
+	if q.Step(f.now, Route{Confirmed: true, RoundTrip: 700 * time.Millisecond}); q.size() != maxSentBytes || !slices.Equal(fates, []Fate{Uncertain, Refused}) {
+		t.Errorf("the window is %d, and the writes ended as %v", q.size(), fates)
+	}
+}
+
+// A tap is a requester whose host never answers.
+type tap struct {
+	*office
+	sent     int
+	sessions uint32
+}
+
+func newTap(t *testing.T) *tap {
+	p := &tap{office: newOffice(t, 1)}
+	p.requester.SendUp = func(_ time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		p.sent += len(u.requests)
+	}
+	return p
+}
+
+// write lets 10 ms pass, and submits op in a session of its own.
+func (p *tap) write(kind record.Kind, route Route) {
+	p.now += 10 * time.Millisecond
+	p.sessions++
+	op := record.Op{Kind: kind, Key: fmt.Append(nil, p.sessions)}
+	p.requester.Submit(p.now, &Request{Ops: []record.Op{op}, Session: p.sessions, Deadline: p.now + time.Minute, Done: func(Outcome) {}})
+	p.requester.Step(p.now, route)
+}
+
+func TestNewWritesThatWaitForTheirKeysHoldUpNoOlderOnes(t *testing.T) {
+	p := newTap(t)
+	for range 200 {
+		p.write(record.Set, Route{})
+	}
+	merging := Route{Confirmed: true, RoundTrip: time.Second, Glimpse: func(_ time.Duration, op *record.Op, _ frontier.Frontier) (record.State, bool) {
+		return record.State{}, Blind(*op)
+	}}
+	for range 50 {
+		p.write(record.Del, merging)
+	}
+	if p.sent < 95 || p.sent > 105 {
+		t.Errorf("%d of 200 held writes were sent in a quarter of the stall's time", p.sent)
+	}
+}
+
+func TestWritesGoOnForAWhileToAHostWhoseProofsCome(t *testing.T) {
+	for proofs, want := range map[uint64]int{0: 18, 3: 39, 100: 118} {
+		p := newTap(t)
+		for i := range uint64(300) {
+			p.write(record.Set, Route{Confirmed: true, RoundTrip: 50 * time.Millisecond, Proof: min((i+9)/10, proofs)})
+		}
+		if p.sent != want {
+			t.Errorf("with %d proofs, %d writes were sent, want %d", proofs, p.sent, want)
+		}
+	}
+}
+
+// No answer has shown yet that the host is slow, but the oldest request's wait has.
+func TestAWriteWithLessTimeLeftThanTheOldestHasWaitedIsRefused(t *testing.T) {
+	p := newTap(t)
+	route := Route{Confirmed: true, RoundTrip: 20 * time.Millisecond}
+	p.write(record.Set, route)
+	var outcome *Outcome
+	p.requester.Submit(p.now, &Request{Ops: []record.Op{set("k", "v")}, Deadline: p.now + time.Second, Done: func(o Outcome) { outcome = &o }})
+	route.Proof++
+	if p.requester.Step(p.now+700*time.Millisecond, route); p.sent != 1 || outcome == nil || outcome.Fate != Refused {
+		t.Errorf("%d writes were sent, and the second ended as %+v", p.sent, outcome)
+	}
+}

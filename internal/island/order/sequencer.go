@@ -1,0 +1,286 @@
+package order
+
+import (
+	"slices"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// A sequencer runs requests, each once and in its requester's order, and writes
+// the resulting states into batches.
+type sequencer struct {
+	store    *store.Store
+	inIsland func() frontier.Frontier
+	marks    epoch.Marks
+	next     frontier.Dot
+	partial  *epoch.Partial
+
+	builder *record.Builder
+	stamp   int64
+	clock   record.Clock
+
+	pending *pending
+	drafts  drafts
+	applied uint64 // the last seq of its origin that is in the store
+	book    book
+	turns   turns
+	ahead   ahead
+
+	attempts []attempt // not yet in the store, oldest first
+	ticket   uint64    // of the request being run
+
+	// Roll must be set before a request with an ID or a question comes.
+	Roll Roll
+	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
+	Owing bool
+	// NoRoom is why the store may not grow, or "".
+	NoRoom string
+	// NoteRoom lowers MaxNoteBytes, unless it is 0.
+	NoteRoom int64
+	tag      epoch.Tag
+	own      frontier.Frontier
+	island   frontier.Frontier // own and inIsland, once this batch has needed them
+	fences   bool              // some request may be fenced
+
+	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
+	steps    []step
+	keys     [][]byte
+	results  []record.Result
+	loan     store.Loan
+	claiming record.Claiming
+}
+
+func newSequencer(o *epoch.Opening, s *store.Store, inIsland func() frontier.Frontier) sequencer {
+	return sequencer{store: s, inIsland: inIsland, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
+		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
+}
+
+func (s *sequencer) begin(stamp int64) {
+	s.builder, s.stamp, s.island = record.NewBuilder(s.next), stamp, nil
+	s.book.turn(s.next.Seq, stamp)
+	s.turns.begin(stamp)
+	_, names := s.store.NoteBytes()
+	s.fences = names > 0 || s.fences && len(s.drafts.queue) > 0
+}
+
+// finish returns the batch since begin, unless it is empty.
+func (s *sequencer) finish() (record.Batch, bool) {
+	if s.builder.Next() == s.next {
+		return record.Batch{}, false
+	}
+	s.addReceipts()
+	s.next = s.builder.Next()
+	return s.builder.Finish(), true
+}
+
+// orderNext takes the first request off u, or goes a step towards that. A repeat is dropped, and so is a
+// request that has overtaken a lost one: its requester will send both again.
+func (s *sequencer) orderNext(u *bundle) {
+	if len(u.requests) == 0 {
+		return
+	}
+	if u.steps == nil {
+		s.open(u)
+	}
+	steps, seq := u.steps[:u.requests[0]], u.first
+	dropped := seq != max(s.marks[u.ticket]+1, u.floor)
+	if dropped || !s.logAhead(u.ticket, seq) && s.answer(steps, u.ticket, seq) {
+		u.steps, u.requests, u.first = u.steps[len(steps):], u.requests[1:], u.first+1
+	}
+}
+
+// answer runs or refuses a request, unless it is put off.
+func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
+	before, end := s.marks[ticket], refused
+	s.marks[ticket], s.ticket = seq, ticket
+	s.turns.take(steps[0].op.Turn)
+	name := steps[0].op.Name
+	unmerged := s.Owing && slices.ContainsFunc(steps, func(st step) bool { return needsHostsCopy(st.op) })
+	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
+	full := runnable && s.lacksRoom(steps)
+	if runnable && !full {
+		end = s.runWhole(steps, seq)
+	}
+	answer := record.Answer{Ticket: ticket, Seq: seq} // with no results, it is a refusal
+	switch {
+	case end == putOff:
+		s.marks[ticket] = before
+		return false
+	case end == ran:
+		s.turns.ran()
+		if answer.Results = s.results; !name.None() {
+			s.book.add(name)
+		}
+	case s.turns.late:
+		answer.Results = outOfTurn
+	case unmerged:
+		answer.Results = []record.Result{{Status: record.Unmerged}}
+	case full:
+		answer.Results = []record.Result{{Status: record.NoRoom, Old: []byte(s.NoRoom)}}
+	case end == oversized:
+		answer.Results = []record.Result{{Status: record.Overflow}}
+	}
+	if end != ran {
+		s.builder.Add(steps[0].op.Key, record.State{}, nil)
+	}
+	s.builder.Answer(answer)
+	s.ahead = ahead{}
+	return true
+}
+
+// open decodes a bundle when its turn comes, and fetches all its keys' memory at once.
+func (s *sequencer) open(u *bundle) {
+	clear(s.steps)
+	clear(s.keys)
+	s.steps, s.keys = u.appendSteps(s.steps[:0]), s.keys[:0]
+	for i := range s.steps {
+		s.keys = append(s.keys, s.steps[i].op.Key)
+	}
+	s.store.Prefetch(s.keys)
+	u.steps = s.steps
+}
+
+// runAll runs a request, and stops if it proves late or too large. The caller must then take it back.
+func (s *sequencer) runAll(steps []step) bool {
+	size := s.builder.Size()
+	clear(s.results)
+	s.results = s.results[:0]
+	for len(s.results) < len(steps) {
+		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
+			s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))])
+		} else {
+			s.results = append(s.results, s.run(st))
+		}
+		if s.turns.late || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes || s.ahead.bytes > MaxOldBytes {
+			return false
+		}
+	}
+	return true
+}
+
+// A mark is a place between the sequencer's entries.
+type mark struct {
+	record.Position
+	seq uint64
+}
+
+func (s *sequencer) mark() mark { return mark{s.builder.Position(), s.builder.Next().Seq} }
+
+// takeBack undoes the entries since m.
+func (s *sequencer) takeBack(m mark) {
+	if s.builder.Next().Seq == m.seq {
+		return
+	}
+	s.builder.Rewind(m.Position)
+	s.pending.takeBack(m.seq)
+	s.drafts.takeBack(m.seq)
+	s.attempts = slices.DeleteFunc(s.attempts, func(a attempt) bool { return a.record >= m.seq })
+}
+
+// run adds one operation's entry to the batch. An operation that changes nothing
+// gets an entry too, so that its client's node holds the state behind the answer.
+func (s *sequencer) run(st *step) record.Result {
+	switch st.op.Kind {
+	case record.Set, record.Del, record.Incr, record.Expire:
+	case record.End:
+		return s.end(st)
+	case record.Restore:
+		return s.restore(st)
+	case record.Dismiss:
+		return s.resolve(st)
+	case record.Adopt:
+		return s.adopt(st)
+	case record.Fill:
+		return s.fill(st)
+	case record.Prune:
+		return s.raiseHorizon(st)
+	case record.Uncount:
+		return s.uncount(st)
+	default:
+		return s.ask(st)
+	}
+	state := s.living(st)
+	w := s.write(st.writer)
+	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
+		return record.Result{}
+	}
+	s.claim(st)
+	st.op.Absent = s.absent(&st.op, state)
+	st.op.On(s.clock)
+	next, hidden, result := state.Apply(st.op, w)
+	hidden = s.unaged(state, hidden)
+	if result.Status != record.Applied || st.op.Kind >= record.Incr || !next.HasSibling(w.Dot) {
+		next = next.Clone() // these keep some of the old state, which is on loan
+	}
+	s.add(st.op.Key, next, hidden)
+	return result
+}
+
+// unaged is those of a write's hidden losers that are still listed. An entry
+// names the present winner, so one that aged under another would come back.
+func (s *sequencer) unaged(state record.State, hidden []record.Sibling) []record.Sibling {
+	if len(hidden) == 0 {
+		return nil
+	}
+	return state.Without(s.store.Horizon()).Losing()
+}
+
+// restore is a write like any other to its session.
+func (s *sequencer) restore(st *step) record.Result {
+	now := s.stamp
+	defer func() { s.stamp = now }()
+	if s.stamp = s.turns.admit(&st.op, s.living(st)); s.turns.late {
+		return record.Result{}
+	}
+	return s.resolve(st)
+}
+
+// write is that of the next entry.
+func (s *sequencer) write(by record.Writer) record.Write {
+	return record.Write{Dot: s.builder.Next(), Stamp: s.stamp, Writer: by}
+}
+
+// add makes an entry, and keeps state.
+func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling) {
+	dot := s.builder.Next()
+	s.drafts.add(key, hidden, dot.Seq)
+	if !state.IsZero() {
+		s.pending.add(key, state, dot.Seq)
+	}
+	state, hidden = s.ahead.strip(dot, key, state, hidden)
+	s.builder.Add(key, state, hidden)
+}
+
+// state is valid until the next call.
+func (s *sequencer) state(st *step) record.State {
+	state := record.Join(s.store.Lend(&s.loan, st.op.Key), s.pending.get(st.op.Key))
+	if st.carries {
+		state = record.Join(state, st.carried)
+	}
+	return state
+}
+
+// knows reports whether the host can tell what the steps would do. With no whole
+// copy, it can for a plain set, and for a key that its island has written.
+func (s *sequencer) knows(steps []step) bool {
+	return s.partial == nil || !slices.ContainsFunc(steps, func(st step) bool {
+		return !st.op.Kind.Plain() || !Blind(st.op) && !s.state(&st).Touches(s.partial.Written)
+	})
+}
+
+// Applied lets go of the pending states that b has put in the store.
+func (s *sequencer) Applied(b record.Batch) {
+	if b.Range.Origin != s.next.Origin {
+		return
+	}
+	s.applied = max(s.applied, b.Range.Last)
+	for len(s.attempts) > 0 && s.attempts[0].record <= b.Range.Last {
+		s.attempts[0], s.attempts = attempt{}, s.attempts[1:]
+	}
+	if s.drafts.dropThrough(b.Range.Last); s.pending != nil { // a sealed host has none
+		s.pending.dropThrough(b.Range.Last)
+	}
+}

@@ -1,0 +1,215 @@
+package retry
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+// A host calls the roll only while an app is waiting on it. The call floods the
+// island with what the host holds. Each node that follows the host answers with
+// what it has beyond that, and with where the epochs ended for which it stood by.
+
+const (
+	// Rounds are further apart in a large mesh.
+	callGap, callGapPerNode = 80 * time.Millisecond, 500 * time.Microsecond
+	callFor                 = 500 * time.Millisecond // after the last Call
+	// earlyFor is how long a new host leaves for doubts to arrive, if nobody can tell it how the last epoch ended.
+	earlyFor = 500 * time.Millisecond
+
+	maxRounds  = 32
+	maxEndings = 16
+)
+
+// A Node is what a Roll needs from the rest of its node.
+type Node interface {
+	Neighbours() []string
+	Send(peer string, class link.Class, msg []byte)
+	SendUp(now time.Duration, msg []byte)
+	Held() frontier.Frontier
+	// Position is all that the node can hand on, its tail included.
+	Position() frontier.Frontier
+	// Heeds reports whether the node, whatever island it is in next, will run
+	// nothing that a fence among these records forbids.
+	Heeds(records frontier.Frontier) bool
+	// Census lists the known nodes, and counts those of them that are out of view.
+	// unaccounted counts the other folders that may be running, or have left an island that is.
+	Census() (known []string, missing, unaccounted int)
+	// Fingerprint is equal on two nodes only if they know of the same nodes and folders.
+	Fingerprint() uint64
+}
+
+// A Roll is one node's part in roll calls: it calls, passes on and answers.
+type Roll struct {
+	*Clerk
+	Attendance
+	id   string
+	node Node
+	// Floor is the last epoch that the node followed before this boot.
+	Floor epoch.Epoch
+
+	opening *epoch.Opening
+	endings []ending // oldest first
+	heard   uint64   // the last round
+	owed    *round   // heard, and not answered yet
+	calling
+}
+
+// An ending is all that a sealed epoch's standby was sent, and has not discarded.
+type ending struct {
+	epoch   epoch.Epoch
+	records frontier.Frontier
+}
+
+type round struct {
+	number uint64
+	holds  frontier.Frontier
+}
+
+// calling is what only a host uses. It lasts for one epoch.
+type calling struct {
+	early      bool
+	earlyUntil time.Duration
+
+	called            bool
+	callAt, callUntil time.Duration
+	rounds            []round // oldest first
+	// cleared is, for each node, what the host held at the last round for which it had nothing new.
+	cleared map[string]frontier.Frontier
+	ended   map[epoch.Tag]ending
+	floor   epoch.Epoch // the highest of the nodes that have answered
+}
+
+// NewRoll returns a Roll that follows no epoch.
+func NewRoll(id string, node Node, clerk *Clerk) *Roll {
+	return &Roll{Clerk: clerk, id: id, node: node, opening: &epoch.Opening{}}
+}
+
+// StoodBy notes where the followed epoch's log ended, once this node has sealed it as its standby.
+func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
+	o := r.opening
+	records := frontier.Of(frontier.Range{Origin: o.Start.Origin, First: o.Start.Seq, Last: next.Seq - 1}).Minus(discarded)
+	r.endings = append(r.endings[max(0, len(r.endings)-maxEndings+1):], ending{o.Epoch, records})
+}
+
+// Follow moves to a new epoch. inView reports whether a node is in the island.
+func (r *Roll) Follow(o *epoch.Opening, inView func(id string) bool) {
+	last := r.opening
+	r.opening, r.heard, r.owed, r.retold = o, 0, nil, 0
+	r.calling = calling{cleared: map[string]frontier.Frontier{}, ended: map[epoch.Tag]ending{}}
+	r.early = !last.Epoch.None() && last.Epoch.Host != r.id && !inView(last.Standby) || slices.ContainsFunc(o.Parents, func(p epoch.Parent) bool {
+		_, sealed := o.MarksOf(p.Epoch)
+		return !sealed && !p.Epoch.None()
+	})
+}
+
+// Step calls and answers. proved says that the followed epoch has begun to take writes.
+func (r *Roll) Step(now time.Duration, proved bool) {
+	if r.early && proved {
+		if r.earlyUntil == 0 {
+			r.earlyUntil = now + earlyFor
+		}
+		r.early = now < r.earlyUntil
+	}
+	if r.called {
+		r.called, r.callUntil = false, now+callFor
+	}
+	if now < r.callUntil && now >= r.callAt {
+		known, _, _ := r.node.Census()
+		r.callAt = now + callGap + time.Duration(len(known))*callGapPerNode
+		next := round{r.heard + 1, r.node.Held()}
+		r.rounds = append(r.rounds[max(0, len(r.rounds)-maxRounds+1):], next)
+		r.hear(next, "")
+	}
+	if r.owed != nil && r.node.Heeds(r.owed.holds) {
+		owed := *r.owed
+		r.owed = nil
+		r.node.SendUp(now, r.encodeAnswer(owed))
+	}
+}
+
+func (r *Roll) hear(call round, from string) {
+	if r.heard = call.number; r.owed == nil { // a node that lags must get to answer one
+		r.owed = &call
+	}
+	msg := call.holds.Append(wire.AppendUint(r.opening.Epoch.Tag().Message(wire.KindRoll), call.number))
+	for _, peer := range r.node.Neighbours() {
+		if peer != from {
+			r.node.Send(peer, link.Write, slices.Clone(msg))
+		}
+	}
+}
+
+// OnCall handles a call from a neighbour.
+func (r *Roll) OnCall(peer string, in *wire.Reader) error {
+	tag, call := epoch.ReadTag(in), round{in.Uint(), frontier.Read(in)}
+	if in.Done() == nil && tag == r.opening.Epoch.Tag() && call.number > r.heard {
+		r.hear(call, peer)
+	}
+	return in.Err()
+}
+
+func (r *Roll) encodeAnswer(call round) []byte {
+	b := wire.AppendUint(wire.AppendBytes(r.opening.Epoch.Tag().Message(wire.KindPresent), r.id), call.number)
+	b = wire.AppendFixed(r.node.Position().Minus(call.holds).Minus(r.opening.Own()).Append(b), r.node.Fingerprint())
+	return wire.AppendList(r.Floor.Append(b), r.endings, func(e ending, b []byte) []byte {
+		return e.records.Append(e.epoch.Append(b))
+	})
+}
+
+// OnAnswer handles an answer that has come up the tree.
+func (r *Roll) OnAnswer(in *wire.Reader) error {
+	tag, id, number, beyond, directory, floor := epoch.ReadTag(in), in.Text(), in.Uint(), frontier.Read(in), in.Fixed(), epoch.Read(in)
+	endings := wire.ReadList(in, func(in *wire.Reader) ending { return ending{epoch.Read(in), frontier.Read(in)} })
+	if in.Done() != nil || tag != r.opening.Epoch.Tag() || len(r.rounds) == 0 {
+		return in.Err()
+	}
+	for _, e := range endings {
+		r.ended[e.epoch.Tag()] = e
+	}
+	if floor.After(r.floor) {
+		r.floor = floor
+	}
+	// A node with another directory may know of one that this host has yet to hear of.
+	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == number })
+	if i >= 0 && r.node.Held().Covers(beyond) && directory == r.node.Fingerprint() {
+		r.cleared[id] = r.rounds[i].holds
+	}
+	return nil
+}
+
+// Call implements order.Roll, as do the methods below.
+func (r *Roll) Call() { r.called = true }
+
+func (r *Roll) Early() bool { return r.early }
+
+func (r *Roll) HasMet(met uint64) bool { return met == r.Met() }
+
+func (r *Roll) Ended(e epoch.Tag) bool {
+	end, ok := r.ended[e]
+	return ok && r.node.Held().Covers(end.records)
+}
+
+func (r *Roll) ForgotAfter(e epoch.Tag) bool { return r.floor.After(r.ended[e].epoch) }
+
+func (r *Roll) Holds(dot frontier.Dot) bool { return r.node.Held().Has(dot) }
+
+func (r *Roll) Missing() int {
+	_, missing, unaccounted := r.node.Census()
+	return missing + unaccounted
+}
+
+func (r *Roll) Absent(dot frontier.Dot) int {
+	known, missing, unaccounted := r.node.Census()
+	silent := 0
+	for _, id := range known {
+		if !r.cleared[id].Has(dot) {
+			silent++
+		}
+	}
+	return max(silent, missing) + unaccounted
+}

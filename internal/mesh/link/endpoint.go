@@ -1,0 +1,295 @@
+package link
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"atoll/internal/data/level"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// tick is the grid for unhurried timers, so that one wake-up serves many links.
+	tick = 25 * time.Millisecond
+	// stall is how late a Step must be to mean that this node was not listening.
+	stall = 20 * time.Millisecond
+)
+
+// Why a link dropped.
+var (
+	errSilent   = errors.New("no answer on any path")
+	errClosed   = errors.New("closed here")
+	errGoodbye  = errors.New("closed by the peer")
+	errGone     = errors.New("the peer no longer has the session")
+	errReplaced = errors.New("replaced by a new session")
+	errOverflow = errors.New("a message or a queue is over its limit")
+)
+
+// An Endpoint is one node's end of all its links.
+type Endpoint struct {
+	cfg     Config
+	self    identity
+	terms   terms
+	keyring keyring
+	namer   *credential // hashes node IDs
+
+	links   []*link // oldest first, so that runs replay; Step sweeps out dropped ones
+	byPeer  map[string]*link
+	byIndex map[uint32]*link
+	// lastAt is where each peer was when its link dropped. That may be newer than any advert.
+	lastAt map[string]netip.AddrPort
+	// The sequel of each peer's latest link, by its ID and by the sequel's local index.
+	sequelWith map[string]*sequel
+	sequelAt   map[uint32]*sequel
+
+	probes     map[uint64]probe // unanswered, by nonce
+	probeOrder queue[uint64]
+	attempts   []*attempt // handshakes begun here
+	pending    []*pending // handshakes answered here, not yet confirmed
+	strangers  strangers
+	silenced   []silenced // the latest links that dropped for silence
+	quiet      []string   // see Quiet
+	feed       feedMemory
+	waited     time.Duration // see Waited
+	backlogs   int           // links with backlog to send, at the last Step
+	work       workMeter
+
+	reachedAt   time.Duration // see ReachedAt
+	thinChanges uint64        // see ThinChanges
+
+	started bool
+	lag     peak          // how late this node's steps have been
+	now     time.Duration // the last time seen
+	born    time.Duration // the first time seen
+	due     time.Duration // when the last Step asked to be called again
+	phase   time.Duration // of the tick grid, so that nodes do not beat together
+
+	// Scratch space, so that the steady path allocates nothing.
+	packet [MaxPacket]byte
+	body   [MaxPacket]byte
+}
+
+// New makes an Endpoint with no links.
+func New(cfg Config) *Endpoint {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	e := &Endpoint{
+		cfg:        cfg,
+		terms:      terms{release: cmp.Or(cfg.Release, level.This)},
+		keyring:    newKeyring(cfg.Secret, cfg.OldSecret),
+		namer:      newCredential([]byte(cfg.Mesh)),
+		byPeer:     map[string]*link{},
+		byIndex:    map[uint32]*link{},
+		lastAt:     map[string]netip.AddrPort{},
+		sequelWith: map[string]*sequel{},
+		sequelAt:   map[uint32]*sequel{},
+		probes:     map[uint64]probe{},
+		phase:      time.Duration(cfg.Rand.Uint64() % uint64(tick)),
+	}
+	e.self = identity{e.nameOf(cfg.ID), cfg.Boot}
+	return e
+}
+
+// Waited tells how long the next packets have lain in the socket. Both ends leave
+// that out of the queue that they pace by, since it is no fault of the path.
+func (e *Endpoint) Waited(d time.Duration) { e.waited = max(d, 0) }
+
+// Receive takes one UDP payload. It may overwrite packet, and does not keep it.
+func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
+	if len(packet) < prefixSize || len(packet) > MaxPacket {
+		return
+	}
+	e.wake(now)
+	from = unmapped(from)
+	switch kind := packet[1]; {
+	case kind == kindRefusal:
+		e.onRefusal(now, packet)
+	case kind == kindProbe:
+		e.onProbe(now, from, packet)
+	case packet[0] != version:
+	case kind == kindData:
+		e.onData(now, from, packet)
+	case kind == kindOffer:
+		e.onOffer(now, packet)
+	case kind == kindHello:
+		e.onHello(now, from, packet)
+	case kind == kindWelcome:
+		e.onWelcome(now, packet)
+	case kind == kindDuplicate:
+		e.onDuplicate(now, from, packet)
+	case kind == kindGone:
+		e.onGone(now, from, packet)
+	}
+}
+
+// Send queues msg for the next Step. It keeps msg and never changes it, so one
+// msg can go to many peers. It does nothing if the peer is not linked.
+func (e *Endpoint) Send(peer string, class Class, msg []byte) {
+	l := e.byPeer[peer]
+	if l == nil || l.overflowed {
+		return
+	}
+	l.due = 0
+	if len(msg) > MaxMessage || l.out[class].unsent() > MaxQueued {
+		l.overflowed = true
+		return
+	}
+	l.out[class].push(e.now, msg)
+}
+
+// Queued is the number of bytes in a class that have not been sent once.
+func (e *Endpoint) Queued(peer string, class Class) int {
+	if l := e.byPeer[peer]; l != nil {
+		return l.out[class].unsent()
+	}
+	return 0
+}
+
+// SetAddresses gives a live link more paths to try, in place of those given before.
+func (e *Endpoint) SetAddresses(peer string, addrs []netip.AddrPort) {
+	if l := e.byPeer[peer]; l != nil {
+		l.paths.give(addrs)
+		l.due = 0
+	}
+}
+
+// SetFar says that a linked peer is in another site, so that its link waits
+// long enough for another transport to take over. Call it after each LinkUp.
+func (e *Endpoint) SetFar(peer string, far bool) {
+	if l := e.byPeer[peer]; l != nil {
+		l.watch.far = far
+	}
+}
+
+// SetMinor says that a link matters little while it is idle, so that it beats slowly.
+func (e *Endpoint) SetMinor(peer string, minor bool) {
+	if l := e.byPeer[peer]; l != nil && l.watch.minor != minor {
+		l.watch.minor, l.due = minor, 0
+	}
+}
+
+// Close drops a link and tells the peer. LinkDown is called before it returns.
+func (e *Endpoint) Close(now time.Duration, peer string) {
+	if l := e.byPeer[peer]; l != nil {
+		e.drop(now, l, errClosed)
+	}
+}
+
+// Peer describes the link to a peer, if there is one.
+func (e *Endpoint) Peer(id string) (Info, bool) {
+	l := e.byPeer[id]
+	if l == nil {
+		return Info{}, false
+	}
+	wire, _ := e.terms.release.Wire(l.peer.release)
+	return Info{
+		Session: l.session.id, Boot: l.peer.boot, Wire: wire, Addr: l.paths.current.addr,
+		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Beat: l.beat(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
+		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks, Breaking: l.breaking(e.now), Rides: l.ridesUntil() > 0,
+		Longest: l.paths.longest, Thin: l.paths.current.thin, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,
+		Spare: l.paths.best(func(p *path) bool { return p.answeredAt > 0 && p.misses < badStreak && !p.shunned() }) != nil, SpareSilence: l.paths.spareSilence(e.now),
+	}, true
+}
+
+// Step runs timers, then packs and sends. Call it after every burst of events,
+// and again by the time that it returns.
+func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
+	e.wake(now)
+	// Drops come first, since the handler may answer them with more to send.
+	for _, l := range e.links {
+		if l.due > now || l.dropped {
+			continue
+		}
+		if l.overflowed {
+			e.drop(now, l, errOverflow)
+		} else if l.silent(now) {
+			e.noteSilence(now, l)
+			e.drop(now, l, errSilent)
+		}
+	}
+	if len(e.links) > len(e.byPeer) {
+		e.links = slices.DeleteFunc(e.links, func(l *link) bool { return l.dropped })
+	}
+	next = min(now+time.Second, e.stepHandshakes(now))
+	backlogs := e.backlogs
+	e.backlogs, e.quiet = 0, e.quiet[:0]
+	for _, l := range e.links {
+		if l.due <= now {
+			l.due = l.step(now)
+		}
+		l.control.backlogs, l.control.steadyFeed = backlogs, e.feed.steady
+		if l.out[Backlog].unsent() > 0 {
+			e.backlogs++
+		}
+		if l.quiet(now) {
+			e.quiet = append(e.quiet, l.peer.id)
+		}
+		next = min(next, l.due)
+	}
+	e.due = next
+	return next
+}
+
+// wake notices time in which this node did not run, so that no peer is blamed for it.
+func (e *Endpoint) wake(now time.Duration) {
+	if !e.started {
+		e.started, e.born, e.due = true, now, now
+	}
+	e.now = now
+	if gap := now - e.due; gap > stall {
+		if gap < longestLag { // more is a freeze, which does not come again
+			e.lag.add(now, gap)
+		}
+		for _, l := range e.links {
+			l.excuse(now, gap)
+		}
+		e.due = now
+	}
+}
+
+// onGrid rounds t down to a tick.
+func (e *Endpoint) onGrid(t time.Duration) time.Duration { return t - (t+e.phase)%tick }
+
+// raise makes l the link to its peer, and ends all other ways to one.
+func (e *Endpoint) raise(now time.Duration, l *link) {
+	if old := e.byPeer[l.peer.id]; old != nil {
+		e.drop(now, old, errReplaced)
+	}
+	e.endAttempt(l.peer.name)
+	e.endPending(l.peer.name)
+	e.noteReturn(now, l)
+	e.keepSequel(l)
+	e.links = append(e.links, l)
+	e.byPeer[l.peer.id], e.byIndex[l.session.local] = l, l
+	e.cfg.Log.Debug("link up", "peer", l.peer.id, "addr", l.paths.current.addr)
+	e.cfg.Handler.LinkUp(now, l.peer.id)
+}
+
+func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
+	if l.dropped {
+		return
+	}
+	l.dropped = true
+	delete(e.byPeer, l.peer.id)
+	delete(e.byIndex, l.session.local)
+	switch cause {
+	case errGoodbye, errGone, errReplaced, errClosed:
+		e.cfg.Log.Debug("link down", "peer", l.peer.id, "cause", cause)
+	default:
+		e.cfg.Log.Info("link down", "peer", l.peer.id, "cause", cause)
+	}
+	// A goodbye crosses a one-way cut, and so ends the link at both ends together.
+	if cause != errGoodbye && cause != errGone && cause != errReplaced {
+		l.sayGoodbye(now)
+	}
+	e.noteBreak(now, l)
+	e.lastAt[l.peer.id] = l.paths.current.addr
+	e.cfg.Handler.LinkDown(now, l.peer.id)
+}
+
+// unmapped gives an IPv4 address one spelling, whatever socket it came from.
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }

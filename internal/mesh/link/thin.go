@@ -1,0 +1,216 @@
+package link
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"atoll/internal/data/wire"
+)
+
+// A path between sites is thin if live traffic is late on it and it delivers less than the feed, for want of capacity or through loss.
+// The link then takes another path, or tells the view. A path that has been left is idle and looks well,
+// so only a trial with filler at the feed's rate clears it.
+const (
+	// A path is judged while a write or a batch is lateAfter and two round trips old, in spans of that length.
+	lateAfter = 500 * time.Millisecond
+	// A path that carries the usual feed may fall behind in a burst, as after a stall, for this many spans.
+	burstSpans = 6
+	// Nothing is judged while packets lie in a socket for busyEnd, since a node is then the limit,
+	// nor for settleTime after an outage or a move, while the link finds its rate.
+	busyEnd    = 100 * time.Millisecond
+	settleTime = 500 * time.Millisecond
+
+	// A trial sends trialMargin times the feed for trialLength. It passes if trialShare arrives, and no queue builds up.
+	trialLength, trialTick  = 500 * time.Millisecond, 10 * time.Millisecond
+	trialMargin, trialShare = 1.2, 0.85
+	trialQueue              = 50 * time.Millisecond
+	// Trials are trialGap apart. The wait for the first doubles each time that a path is soon thin again.
+	trialGap, longestTrialGap = 4 * time.Second, 4 * time.Minute
+
+	// A thin path costs thinCost, and the time that it would take for thinBytes, so the widest of several is used.
+	thinCost, thinBytes = 10 * time.Second, 32 << 20
+	leastCarried        = 10 << 10 // keeps that under the cost of a dead path
+)
+
+// thinness is what is known of one path.
+type thinness struct {
+	thin bool
+	// The bytes a second that it carries, by this end's measure and by the peer's. 0 if not found thin.
+	carried, peerCarried float64
+	trialAt              time.Duration
+	firstGap             time.Duration
+}
+
+func (t *thinness) shunned() bool { return t.thin || t.peerCarried > 0 }
+
+// width is what a shunned path carries, or 0 for another.
+func (t *thinness) width() float64 {
+	return min(cmp.Or(t.carried, t.peerCarried), cmp.Or(t.peerCarried, t.carried))
+}
+
+// A gauge follows the writes and the feed on the current path.
+type gauge struct {
+	from       time.Duration // the start of the span, or 0 if they are on time
+	waiting    int           // unsent bytes then
+	delivered  int           // bytes since, in any order
+	behind     int           // spans in a row
+	blindUntil time.Duration
+	peerFeed   float64
+}
+
+// A trial is the sending end of one. It is named by its start.
+type trial struct {
+	path          *path // nil if none runs
+	began, tickAt time.Duration
+	credit        float64 // bytes. What else the link sends on that path counts too
+	sent, arrived uint64
+	least         time.Duration
+	queued        int // answers in a row
+}
+
+// blind discounts the present span, and the time until then.
+func (g *gauge) blind(until time.Duration) {
+	g.from, g.behind, g.blindUntil = 0, 0, max(g.blindUntil, until)
+}
+
+func (l *link) settle(now time.Duration) { l.gauge.blind(now + settleTime + 4*l.rtt.least()) }
+
+// late reports whether a write or a batch has been on its way for a span.
+func (l *link) late(now, span time.Duration) bool {
+	old := func(s *outStream) bool { return s.messages.len() > 0 && now-s.messages.at(0).at >= span }
+	return old(&l.out[Write]) || old(&l.out[Feed])
+}
+
+func (l *link) stepGauge(now time.Duration) {
+	g, span := &l.gauge, lateAfter+2*l.rtt.least()
+	waiting := l.out[Write].unsent() + l.out[Feed].unsent()
+	l.control.thin = l.paths.current.shunned()
+	switch {
+	case !l.watch.far || now < g.blindUntil || !l.late(now, span):
+		g.blind(0)
+		return
+	case now-l.watch.confirmedAt > 2*l.quietAfter():
+		l.settle(now)
+		return
+	case g.from == 0:
+	case now-g.from < span:
+		return
+	default:
+		if g.behind++; waiting <= g.waiting {
+			g.behind = 0
+		}
+		if carried := float64(g.delivered) / (now - g.from).Seconds(); g.behind >= burstSpans || carried < l.e.feed.usual() {
+			l.markThin(now, carried)
+		}
+	}
+	g.from, g.waiting, g.delivered = now, waiting, 0
+}
+
+func (l *link) markThin(now time.Duration, carried float64) {
+	p := l.paths.current
+	if carried = max(carried, leastCarried); p.thin {
+		p.carried += (carried - p.carried) / 4
+		return
+	}
+	l.e.cfg.Log.Warn("a path cannot carry the feed", "peer", l.peer.id, "addr", p.addr, "kbit_per_s", int(carried*8/1000))
+	if now-p.trialAt > longestTrialGap {
+		p.firstGap = 0
+	}
+	p.firstGap = min(max(2*p.firstGap, trialGap), longestTrialGap)
+	p.trialAt = now + p.firstGap
+	l.setThin(now, p, carried)
+}
+
+func (l *link) setThin(now time.Duration, p *path, carried float64) {
+	p.thin, p.carried, p.pingAt, l.paths.due = carried > 0, carried, now, 0 // a ping tells the peer
+	l.e.thinChanges++
+}
+
+// ThinChanges differs whenever some link's Info.Thin or LeftThin may have changed.
+func (e *Endpoint) ThinChanges() uint64 { return e.thinChanges }
+
+// stepTrial returns when it is next due. A link's beats are often enough to begin one.
+func (l *link) stepTrial(now time.Duration) time.Duration {
+	t := &l.trial
+	if t.path == nil {
+		p := find(l.paths.all, func(p *path) bool { return p.thin && now >= p.trialAt && p.answers > 0 })
+		if p == nil {
+			return never
+		}
+		*t = trial{path: p, began: now, tickAt: now - trialTick, least: never}
+	}
+	if end := t.began + trialLength; now >= end {
+		if end += t.path.rtt*5/4 + 2*trialQueue; now < end {
+			return end
+		}
+		l.endTrial(now, float64(t.arrived) >= trialShare*float64(t.sent))
+		return never
+	}
+	if now >= t.tickAt+trialTick {
+		rate := max(l.e.feed.packed(), l.gauge.peerFeed)
+		if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
+			rate = max(rate, l.paths.current.width())
+		}
+		t.credit += trialMargin * rate * (now - t.tickAt).Seconds()
+		for t.tickAt = now; t.credit > float64(l.packetSize()); {
+			l.sendTrial(now, false)
+		}
+		l.sendTrial(now, true)
+	}
+	return t.tickAt + trialTick
+}
+
+// sendTrial sends a packet of filler, or a small one that asks how many have come.
+func (l *link) sendTrial(now time.Duration, asks bool) {
+	t := &l.trial
+	b := wire.AppendInt(append(l.begin(), frameTrial), int64(t.began))
+	if b = wire.AppendBool(b, asks); asks {
+		b = wire.AppendInt(b, int64(now))
+	} else {
+		b = padded(b, l.packetSize())
+	}
+	t.sent++
+	l.emit(now, t.path.addr, b, sent{filler: true})
+}
+
+func (l *link) endTrial(now time.Duration, passed bool) {
+	p := l.trial.path
+	l.trial.path, p.trialAt = nil, now+trialGap+8*p.rtt
+	if passed {
+		l.e.cfg.Log.Info("a path can carry the feed again", "peer", l.peer.id, "addr", p.addr)
+		if l.setThin(now, p, 0); p == l.paths.current { // its overflows are out of date
+			l.relearn(now)
+		}
+	}
+}
+
+// A tally counts the packets of the peer's latest trial.
+type tally struct {
+	began int64
+	count uint64
+}
+
+func (l *link) onTrial(now time.Duration, from netip.AddrPort, r *wire.Reader) {
+	if began := r.Int(); began != l.tally.began {
+		l.tally = tally{began: began}
+	}
+	if l.tally.count++; r.Bool() {
+		b := wire.AppendInt(wire.AppendInt(append(l.begin(), frameTried), l.tally.began), r.Int())
+		l.emitSignal(now, from, wire.AppendUint(b, l.tally.count))
+	}
+}
+
+func (l *link) onTried(now time.Duration, r *wire.Reader) {
+	t := &l.trial
+	began, trip, count := time.Duration(r.Int()), now-time.Duration(r.Int()), r.Uint()
+	if t.path == nil || began != t.began {
+		return
+	}
+	t.arrived, t.least = max(t.arrived, count), min(t.least, trip)
+	if t.queued++; trip <= t.least*9/8+trialQueue {
+		t.queued = 0
+	} else if t.queued == 4 { // before it overflows for long
+		l.endTrial(now, false)
+	}
+}

@@ -1,0 +1,100 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+	"atoll/internal/storage/store"
+)
+
+// maxReplyBytes is the most that may wait for one peer before its reads are refused.
+const maxReplyBytes = 8 << 20
+
+// A Desk serves other nodes' jobs through this node's Front.
+type Desk struct {
+	front   *Front
+	callers map[string]*caller
+	due     []*caller // have results to send
+}
+
+// A caller is a peer that has sent jobs in this link session.
+type caller struct {
+	peer      string
+	told      position
+	leads     store.Leads
+	results   []byte
+	watchlist watchlist
+}
+
+// NewDesk returns a Desk that serves through f.
+func NewDesk(f *Front) *Desk { return &Desk{front: f, callers: map[string]*caller{}} }
+
+// OnJobs takes a peer's jobs, and counts the keys that they read.
+func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead int, err error) {
+	c := d.callers[peer]
+	if c == nil {
+		c = &caller{peer: peer}
+		d.callers[peer] = c
+	}
+	for r.Len() > 0 {
+		id, j := readJob(r, now)
+		if j.watches() && !c.watchlist.complete(j) {
+			r.Fail()
+		}
+		if r.Err() != nil {
+			break
+		}
+		j.done = func(_ time.Duration, res result) { d.reply(c, id, j, res) }
+		if j.ops == nil {
+			keysRead += len(j.keys)
+		}
+		d.front.submit(now, j)
+	}
+	return keysRead, r.Err()
+}
+
+func (d *Desk) reply(c *caller, id uint64, j *job, res result) {
+	if d.callers[c.peer] != c {
+		return // the link has gone
+	}
+	if j.ops == nil && d.front.Links.Queued(c.peer, link.Write) > maxReplyBytes {
+		res = refusal("the link to the keeper is full")
+	}
+	if c.results == nil {
+		d.due = append(d.due, c)
+	}
+	before := len(c.results)
+	res.spared = j.spared
+	if c.results = appendResult(c.results, id, res); len(c.results)-before > link.MaxMessage*3/4 {
+		c.results = appendResult(c.results[:before], id, tooLargeToTell(id, j))
+	}
+	if len(c.results) >= messageBytes {
+		d.send(c)
+	}
+}
+
+// Flush sends the results so far.
+func (d *Desk) Flush() {
+	for _, c := range d.due {
+		d.send(c)
+	}
+	d.due = d.due[:0]
+}
+
+func (d *Desk) send(c *caller) {
+	if c.results == nil || d.callers[c.peer] != c {
+		return
+	}
+	f := d.front
+	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct()}
+	msg := wire.AppendBool([]byte{wire.KindResults}, f.Barrier.Following().Partial != nil)
+	msg = appendChange(appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held), c.told.seen, now.seen)
+	msg = appendChange(msg, c.told.listed, now.listed)
+	f.Links.Send(c.peer, link.Write, slices.Concat(f.appendLeads(msg, &c.leads), c.results))
+	c.told, c.results = now, nil
+}
+
+// LinkDown forgets a peer.
+func (d *Desk) LinkDown(peer string) { delete(d.callers, peer) }

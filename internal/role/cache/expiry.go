@@ -1,0 +1,28 @@
+package cache
+
+import (
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+// A copy shows a value until the host has logged its end, so no clock can make a key go back. A read that finds
+// one past its deadline asks the host to end it, and waits. So it is right however far behind the host's sweep is.
+
+// overdueKeys is those of a read of keys. A snapshot's are old on purpose.
+func (f *Front) overdueKeys(now time.Duration, j *job) [][]byte {
+	if own := f.Replica.Store(); own.Timed() > 0 && j.part.Snapshot == 0 && !j.part.Take {
+		return own.Overdue(j.keys, f.Clock(now).Now)
+	}
+	return nil
+}
+
+// endFirst has a read tried again once the host has looked at its overdue keys. It reports false if j must stay in the queue.
+func (f *Front) endFirst(now time.Duration, j *job, keys [][]byte) bool {
+	if f.holdWrites || f.detouring {
+		return false
+	}
+	f.Requester.Submit(now, &order.Request{Ops: record.EndOps(keys), Deadline: j.deadline, Done: func(order.Outcome) { f.parked = append(f.parked, j) }})
+	return true
+}

@@ -1,0 +1,498 @@
+package cache
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/island/fresh"
+	"atoll/internal/island/order"
+	"atoll/internal/mesh/link"
+	"atoll/internal/storage/replica"
+	"atoll/internal/storage/store"
+)
+
+const (
+	// DefaultMemory is the default of Config.Memory.
+	DefaultMemory = 8 << 20
+
+	tokenWait  = 250 * time.Millisecond
+	maxJobs    = 1 << 16 // waiting here, and again in flight
+	maxHops    = 64      // as for a message on its way to the host
+	sweepEvery = 20 * time.Millisecond
+)
+
+// Links is the part of the transport that this package uses.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
+	Hurry(peer string)
+}
+
+// Config is fixed for the life of a Front.
+type Config struct {
+	ID        string
+	Memory    int // bytes of served states to remember
+	Links     Links
+	Replica   *replica.Replica
+	Barrier   *fresh.Barrier
+	Lease     *fresh.Lease
+	Requester *order.Requester
+	MeshTime  func(now time.Duration) int64
+	Clock     func(now time.Duration) record.Clock // for deadlines
+}
+
+// A Source is where a Front sends its jobs.
+type Source struct {
+	Node  string // this node's ID for its own copy; "" if there is none
+	Whole bool   // that node has a whole copy, so it will not pass them on
+	Keeps bool   // this node has one too, and will fall back on it
+}
+
+// A Front orders a node's commands to its source. It guarantees, whichever sources it uses:
+//
+//   - Each job ends exactly once, and no write goes to a second source.
+//   - The writes of an order.Lane go to a new source only once the last has answered or lost them.
+//   - A read is answered only from a copy that passes this node's barrier.
+//   - No answer shows a key older than an earlier answer did. Either served has that
+//     state and joins it in, or the source holds the floor.
+//   - An atomic read is never mended in that way. It waits for a source that needs no mending.
+//   - Seen covers all that was shown, and never shrinks.
+//
+// Direct, Held and Seen may be called from any goroutine.
+type Front struct {
+	Config
+	source   Source
+	hopeless bool
+
+	waiting []*job // oldest first
+	// A lane's writes keep their order, so they go to a new source only once
+	// the last one has answered all of its own.
+	writesOpen  map[order.Lane]openWrites
+	stopped     map[order.Lane]bool // in this Step, behind a write that waits for that
+	holdWrites  bool
+	floorBlocks bool // an earlier write in the queue waits for its floor, so none may pass it
+	detouring   bool // to another source, once its own requester has answered all writes
+
+	upstream
+	parking
+	arrivals
+	listing
+	errands
+	gifts   gifts
+	served  served
+	sweepAt time.Duration
+	now     time.Duration // of the last Step
+	budget  budget
+
+	// brought covers the tokens of the sessions that sources have served for this
+	// node. All of it is from before broughtTime, on the mesh clock.
+	brought     frontier.Frontier
+	broughtTime int64
+	// resolved covers the writes through this node that changed a history, which no served state shows.
+	resolved  frontier.Frontier
+	inherited Bequest
+	debt      Debt
+
+	answeredAsOf time.Duration // asOf, for the answers that are being taken
+	leads        store.Leads   // of all its sources so far
+
+	direct     atomic.Bool
+	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
+}
+
+type openWrites struct {
+	at    string
+	count int
+}
+
+// NewFront returns a Front with no source.
+func NewFront(cfg Config) *Front {
+	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Lane]openWrites{}, stopped: map[order.Lane]bool{}, upstream: newUpstream()}
+	f.held.Store(new(frontier.Frontier))
+	f.seen.Store(new(frontier.Frontier))
+	return f
+}
+
+// Direct reports whether apps may read the node's store themselves.
+func (f *Front) Direct() bool { return f.direct.Load() }
+
+// Remote reports whether another node is the source. Only the loop may call it.
+func (f *Front) Remote() bool { return f.source.Node != "" && f.source.Node != f.ID }
+
+// Held is what the node can show now.
+func (f *Front) Held() frontier.Frontier {
+	if held := f.Replica.Held(); f.Direct() {
+		return held
+	}
+	return *f.held.Load()
+}
+
+// Seen covers all that the node has shown.
+func (f *Front) Seen() frontier.Frontier {
+	own := f.Replica.Seen() // first, since Drop moves it to seen
+	return own.Union(*f.seen.Load())
+}
+
+func (f *Front) addSeen(more frontier.Frontier) {
+	if seen := *f.seen.Load(); !seen.Covers(more) {
+		f.seen.Store(new(seen.Union(more)))
+	}
+}
+
+// Vouch reports whether the node can show records now. If so, they count as shown.
+// Their keys are not known, so every later source must hold them.
+func (f *Front) Vouch(now time.Duration, records frontier.Frontier) bool {
+	if !f.Held().Covers(records) {
+		return false
+	}
+	if !f.Direct() {
+		f.addSeen(records)
+		f.served.raiseFloor(records, f.MeshTime(now))
+	}
+	return true
+}
+
+// Read takes an app's read.
+func (f *Front) Read(now time.Duration, r *Read) {
+	if r.Peek && f.peek(now, r) {
+		return
+	}
+	j := &job{keys: r.Keys, atomic: r.Atomic, presence: r.Presence, conflicts: r.Conflicts, part: r.Part,
+		query: r.Query, wait: r.Wait, bar: bar{token: r.Need}, deadline: r.Deadline}
+	j.done = func(now time.Duration, res result) {
+		a := res.answer(j)
+		if r.Peek {
+			a.Age = now - f.freshAt(j)
+		}
+		r.Done(a)
+	}
+	f.submit(now, j)
+}
+
+// freshAt is when the states in the answer to j were last known to be the latest.
+func (f *Front) freshAt(j *job) time.Duration {
+	if j.ops != nil {
+		return j.arrived
+	}
+	return max(f.answeredAsOf, j.arrived-fresh.MaxAge)
+}
+
+// peek answers from what was served or from a copy that is in use, unless another node may know better.
+func (f *Front) peek(now time.Duration, r *Read) bool {
+	res, oldest, dated := result{}, now, true
+	for _, key := range r.Keys {
+		state, at, ok := f.served.get(key)
+		if !ok && (!f.source.Keeps || f.Remote()) {
+			return false
+		}
+		if !ok {
+			age, known := f.Lease.Age(now)
+			state, at, dated = f.Replica.Store().State(key), now-age, dated && known && !f.Lease.Gate().Bars(f.Replica.Store(), [][]byte{key}, false)
+		}
+		res.states, oldest = append(res.states, state), min(oldest, at)
+	}
+	a := res.answer(&job{})
+	if a.Age = now - oldest; !dated {
+		a.Age = -1
+	}
+	r.Done(a)
+	return true
+}
+
+// Write takes an app's write.
+func (f *Front) Write(now time.Duration, r *order.Request) {
+	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && !f.detouring && held.Covers(r.Need) {
+		f.Requester.Submit(now, r)
+		return
+	}
+	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, from: order.Session{Writer: r.Writer, Number: r.Session}, bar: f.writeBar(r.Need), deadline: r.Deadline,
+		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
+}
+
+// writeBar makes a floor of a token that this node has honoured before. Its age
+// is then known, so a plain SET can outdate it on a keeper that lacks it.
+func (f *Front) writeBar(token frontier.Frontier) bar {
+	if len(token) == 0 || f.Direct() || !f.served.floor.Covers(token.Minus(f.brought)) {
+		return bar{token: token}
+	}
+	return bar{floor: token, floorTime: f.broughtTime} // raise adds the floor's own time
+}
+
+func (f *Front) submit(now time.Duration, j *job) {
+	if j.arrived = now; len(f.waiting)+len(f.parked)+len(f.listening)+len(f.away) >= maxJobs || j.hops > maxHops {
+		j.done(now, refusal("this node has too many commands waiting, or no way to a keeper"))
+		return
+	}
+	if j.shown = *f.seen.Load(); j.part.Take { // nothing can mend a snapshot's keys
+		j.floor = j.floor.Union(j.shown)
+	}
+	for i := 0; j.conflicts && i < len(j.keys); i++ {
+		state, _, _ := f.served.get(j.keys[i])
+		j.shownStates = append(j.shownStates, state)
+	}
+	if j.query != nil { // in the queue, it would send the writes behind it the long way
+		f.parked = append(f.parked, j)
+	} else {
+		f.waiting = append(f.waiting, j)
+	}
+}
+
+// Step hands waiting jobs to the source, and refuses those that cannot wait.
+func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time.Duration) {
+	f.stepDebt(now)
+	// What apps have read or written through its own copy becomes the floor of the next source.
+	if f.detouring = f.Direct() && source.Node != f.ID; f.detouring && f.Requester.Idle() {
+		f.detouring = !f.Drop(now, func() bool { return true })
+	}
+	if !f.detouring {
+		f.setSource(source)
+	}
+	f.hopeless, f.now, f.budget = hopeless, now, budget{}
+	if now >= f.sweepAt {
+		f.sweepAt = now + sweepEvery
+		f.expire(now)
+	}
+	f.passable = !f.Remote() || f.Barrier.Passable(now)
+	if f.stepArrivals(now); !f.Remote() {
+		f.answeredAsOf = f.asOf()
+	}
+	f.unpark(now)
+	f.stepListing(now)
+	f.stepErrands(now)
+	if f.floorBlocks = false; len(f.waiting) > 0 {
+		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) || f.park(now, j) })
+		clear(f.stopped)
+		f.flush()
+	}
+	if f.budget.short {
+		return now
+	}
+	if next = f.listingDue(now); len(f.waiting)+len(f.parked)+len(f.sent)+len(f.away) == 0 {
+		return next
+	}
+	return min(next, f.sweepAt)
+}
+
+func (f *Front) setSource(source Source) {
+	if source.Node != f.source.Node {
+		f.held.Store(new(f.told[source.Node].held))
+		f.recallReads()
+		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown = false, 0, 0, false
+	}
+	f.source = source
+	if source.Node != f.ID || f.Direct() {
+		return
+	}
+	held := f.Replica.Held()
+	if !slices.Equal(held, *f.held.Load()) {
+		f.held.Store(new(held))
+	}
+	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.anyWritingElsewhere() {
+		f.served, f.inherited = served{limit: f.served.limit}, Bequest{}
+		f.ahead = nil
+		f.direct.Store(true)
+	}
+}
+
+// dispatch reports whether j has left the queue.
+func (f *Front) dispatch(now time.Duration, j *job) bool {
+	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.writingElsewhere(j))
+	switch {
+	case f.hopeless:
+		j.done(now, refusal(order.Alone))
+	case now >= j.deadline && j.ops != nil:
+		j.done(now, refusal(order.NoHost))
+	case now >= j.deadline && (j.errand != nil || j.putOff):
+		j.done(now, refusal(Busy))
+	case now >= j.deadline:
+		j.done(now, refusal("no proof of freshness"))
+	case f.source.Node == "" || blocked || j.ops == nil && !f.mayAsk(now):
+		return false
+	case f.source.Node == f.ID:
+		return f.serveLocally(now, j)
+	default:
+		return f.send(now, j)
+	}
+	return true
+}
+
+// raise adds this node's own demands to a job's.
+func (f *Front) raise(j *job) bar {
+	b := j.bar
+	if !f.Direct() {
+		if j.readsHistory() {
+			b.floor = b.floor.Union(f.resolved)
+		}
+		if j.hops == 0 && len(f.inherited.Records) > 0 {
+			b.floor, b.floorTime = b.floor.Union(f.inherited.Records), max(b.floorTime, f.inherited.Time)
+		}
+		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)
+	}
+	return b
+}
+
+// carry gives, for each key of a write, what was shown here that held lacks.
+// A keeper that writes through another adds what its own copy has: in a merge that one may be of the other side.
+func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
+	ahead := f.source.Keeps && f.Remote() && !held.Covers(f.Replica.Seen())
+	if !ahead && held.Covers(*f.seen.Load()) {
+		return j.carried
+	}
+	carried := make([]record.State, len(j.keys))
+	copy(carried, j.carried)
+	for i, key := range j.keys {
+		if state, _, ok := f.served.get(key); ok && !state.Within(held) {
+			carried[i] = record.Join(carried[i], state)
+		}
+		if !ahead {
+			continue
+		}
+		if state := f.Replica.Store().State(key); !state.Within(held) {
+			carried[i] = record.Join(carried[i], state)
+		}
+	}
+	return carried
+}
+
+// writingElsewhere reports whether j must wait for another source. The rest of its lanes then wait for j.
+func (f *Front) writingElsewhere(j *job) (waits bool) {
+	for lane := range order.Lanes(j.from, j.ops) {
+		open, ok := f.writesOpen[lane]
+		waits = waits || f.stopped[lane] || ok && open.at != f.source.Node
+	}
+	if waits && f.source.Node != "" { // with none, all writes wait
+		for lane := range order.Lanes(j.from, j.ops) {
+			f.stopped[lane] = true
+		}
+	}
+	return waits
+}
+
+// anyWritingElsewhere leaves out the writes at the present source, which under load never all end.
+func (f *Front) anyWritingElsewhere() bool {
+	for _, open := range f.writesOpen {
+		if open.at != f.source.Node {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Front) beginWrite(j *job) {
+	for lane := range order.Lanes(j.from, j.ops) {
+		f.writesOpen[lane] = openWrites{f.source.Node, f.writesOpen[lane].count + 1}
+	}
+}
+
+func (f *Front) endWrite(j *job) {
+	for lane := range order.Lanes(j.from, j.ops) {
+		if open := f.writesOpen[lane]; open.count > 1 {
+			f.writesOpen[lane] = openWrites{open.at, open.count - 1}
+		} else {
+			delete(f.writesOpen, lane)
+		}
+	}
+}
+
+// finish ends a job that a source has taken. seen covers what the result shows.
+func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Frontier, partial bool) {
+	if j.ops != nil {
+		f.endWrite(j)
+		f.Requester.Floors.Note(j.from, j.ops, res.Outcome)
+	}
+	if res.Fate == order.Saved && f.debt.bars(j, res) {
+		res = refusal(BelowFloor)
+	}
+	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, res)) {
+		res = refusal(OnItsWay)
+	}
+	if res.Fate == order.Saved && !f.Direct() {
+		f.addSeen(seen)
+		if j.editsHistory() {
+			f.resolved = f.resolved.Union(seen)
+		}
+		if !f.brought.Covers(j.token) {
+			f.brought, f.broughtTime = f.brought.Union(j.token), max(f.broughtTime, f.MeshTime(now))
+		}
+		if j.atomic && f.outdoes(j, res) {
+			f.awaitShown(now, j, partial)
+			return
+		}
+		if res.bare { // there is nothing to remember
+			f.served.raiseFloor(seen, f.MeshTime(now))
+		}
+		asOf := f.freshAt(j)
+		for i, given := range res.states {
+			if j.part.Snapshot != 0 { // its states are old on purpose
+				break
+			}
+			if joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
+				res.states[i] = joined
+			} else if !given.Covers(j.shownStates[i]) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
+				res.states[i], res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown}
+			}
+		}
+		if res.page != nil && !f.joinPage(now, j, res.page) {
+			return
+		}
+		// An island with no keeper shows only its own few writes, and none is forgotten.
+		if !partial {
+			held := *f.held.Load()
+			if f.source.Keeps { // or the floor would shut its own copy out
+				held = held.Intersect(f.Replica.Held())
+			}
+			f.served.age(held, *f.seen.Load(), f.MeshTime(now))
+		}
+	}
+	j.done(now, res)
+}
+
+// outdoes reports whether this node may have shown one of the keys in a later state than res has.
+func (f *Front) outdoes(j *job, res result) bool {
+	if !res.bare {
+		return f.served.outdoes(j.keys, res.states)
+	}
+	return slices.ContainsFunc(j.keys, func(key []byte) bool {
+		state, _, _ := f.served.get(key)
+		return !state.Within(res.held)
+	})
+}
+
+// awaitShown has a read wait for a source that holds all that this node has shown.
+func (f *Front) awaitShown(now time.Duration, j *job, partial bool) {
+	if partial {
+		j.done(now, refusal(BelowFloor))
+		return
+	}
+	j.floor, f.parked = j.floor.Union(*f.seen.Load()), append(f.parked, j)
+}
+
+// HoldWrites makes new writes wait, or lets them go again.
+func (f *Front) HoldWrites(hold bool) { f.holdWrites = hold }
+
+// Drop stops serving from the node's copy, unless drop fails.
+func (f *Front) Drop(now time.Duration, drop func() bool) bool {
+	wasDirect, shown := f.Direct(), f.Replica.Seen()
+	f.gatherLeads(now)
+	if wasDirect {
+		f.addSeen(shown)
+		f.held.Store(new(frontier.Frontier))
+		f.direct.Store(false)
+	}
+	if !drop() {
+		f.direct.Store(wasDirect)
+		return false
+	}
+	if wasDirect {
+		f.served.raiseFloor(shown, f.MeshTime(now))
+	}
+	return true
+}
+
+// Relaying reports whether another node's write is waiting here.
+func (f *Front) Relaying() bool {
+	return slices.ContainsFunc(f.waiting, func(j *job) bool { return j.ops != nil && j.hops > 0 })
+}

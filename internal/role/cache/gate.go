@@ -1,0 +1,63 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+// Refusals by a copy that is fresh in its other keys.
+const (
+	OnItsWay  = order.OnItsWay
+	OutOfStep = "this node has a write to one of these keys, and may lack an earlier one to another: read them one at a time"
+)
+
+// readThroughGate answers a read from a fresh copy, or reports that it must wait.
+func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontier, partial bool) bool {
+	gate, own := f.Lease.Gate(), f.Replica.Store()
+	tear := gate.Tear(j.atomic)
+	if tear != nil {
+		own.GetStates(j.keys, tear.Add)
+	}
+	if j.spared = nil; j.query == nil && !j.part.Take { // a listing or a snapshot may have any key
+		j.spared = gate.Spared(own, j.keys, j.conflicts)
+	}
+	overdue := f.overdueKeys(now, j)
+	switch torn := tear != nil && tear.Torn(f.Replica.Seen()); {
+	case !j.spared.Covers(gate.Late()):
+		j.done(now, refusal(OnItsWay))
+	case torn && tear.Mending() && now-j.arrived < floorWait:
+		return false
+	case torn:
+		j.done(now, refusal(OutOfStep))
+	case len(overdue) > 0:
+		return f.endFirst(now, j, overdue)
+	case j.query != nil:
+		return f.listLocally(now, j, held)
+	case j.conflicts && !partial:
+		f.inspectLocally(now, j, held)
+	default:
+		f.finish(now, j, f.readLocally(j, held, partial), f.Replica.Seen(), partial)
+	}
+	return true
+}
+
+// unshown is the records that the copy lacks, and that j can do without even if its node has shown them.
+func (f *Front) unshown(j *job, held frontier.Frontier) frontier.Frontier {
+	if j.query != nil || j.part.Take {
+		return nil
+	}
+	history := j.conflicts || slices.ContainsFunc(j.ops, func(op record.Op) bool { return !op.Kind.Plain() })
+	return f.Lease.Gate().Unshown(f.Replica.Store(), j.keys, history, f.Barrier.Due().Union(f.Barrier.Exempt()).Minus(held))
+}
+
+// Listed is the records that the source lacks, and whose keys it knows.
+func (f *Front) Listed() frontier.Frontier {
+	if f.Remote() {
+		return f.told[f.source.Node].listed
+	}
+	return f.Lease.Gate().Listed()
+}

@@ -1,0 +1,157 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/phrase"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/storage/store"
+)
+
+const (
+	// MaxAnswerBytes bounds the states, the values or the conflicts in one answer.
+	MaxAnswerBytes = 2 << 20
+
+	// floorWait is about as long as a merge of a few keys takes.
+	floorWait = time.Second
+
+	noKeeper = order.NoKeeper
+)
+
+// Refusals of a read for what it would cost.
+const (
+	// TooLarge is final for a read of one command.
+	TooLarge = "the values would take over 2 MiB"
+	Busy     = "the node has too much to read"
+)
+
+// Refusals that keep a key from going backwards.
+const (
+	TokenAhead = "the session has seen more than this node"
+	BelowFloor = phrase.NoKeeper + " in reach has all that this node must show"
+)
+
+// outdates reports whether j only sets keys, and so late that its values win over all in the floor.
+func (j *job) outdates(b bar, meshTime int64) bool {
+	return j.ops != nil && meshTime > b.floorTime+floorWait.Milliseconds() && blind(j.ops)
+}
+
+// blind reports whether neither the effect of some writes nor their answers depend on what their keys hold.
+func blind(ops []record.Op) bool {
+	return !slices.ContainsFunc(ops, func(op record.Op) bool { return !order.Blind(op) })
+}
+
+// onlyTells reports whether j only brings a host its node's doubts of IDs. That shows no key, so any copy will do.
+func (j *job) onlyTells() bool {
+	return j.ops != nil && !slices.ContainsFunc(j.ops, func(op record.Op) bool { return op.Kind != record.Guard })
+}
+
+// serveLocally runs a job on this node's own copy, or reports that it must wait.
+func (f *Front) serveLocally(now time.Duration, j *job) bool {
+	held, b := f.Replica.Held(), f.raise(j)
+	if j.onlyTells() {
+		b = bar{}
+	} else if !held.Covers(b.floor) {
+		b.floor = b.floor.Minus(f.unshown(j, held))
+	}
+	partial := !f.source.Whole
+	_, intact := f.Lease.Intact()
+	lineage := f.Barrier.Following().Partial
+	if partial && lineage == nil {
+		return false // its epoch has not opened yet
+	}
+	switch {
+	case !held.Covers(b.token):
+		if now-j.arrived < tokenWait {
+			return false
+		}
+		j.done(now, refusal(TokenAhead))
+	// Whatever an island wrote from nothing is newer than a floor from before it began. So is a late SET.
+	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor) && !j.outdates(b, f.MeshTime(now)):
+		j.done(now, refusal(noKeeper))
+	case !partial && !held.Covers(b.floor) && (f.floorBlocks || !j.outdates(b, f.MeshTime(now))):
+		if now-j.arrived < floorWait {
+			f.floorBlocks = f.floorBlocks || j.ops != nil
+			return false
+		}
+		j.done(now, refusal(BelowFloor))
+	case j.ops != nil:
+		f.writeLocally(now, j, j.follows.Union(b.floor), partial)
+	case !f.Lease.Fresh(now) || j.atomic && !intact:
+		return false
+	case j.query != nil && partial:
+		j.done(now, refusal(noKeeper))
+	case j.errand != nil && j.errand.stands(f, b):
+		f.endErrand(now, j)
+	case !f.budget.allows(j):
+		return false
+	default:
+		return f.readThroughGate(now, j, held, partial)
+	}
+	return true
+}
+
+func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result {
+	res := f.statesOf(j)
+	for i := range res.states {
+		if partial && !res.states[i].Touches(f.Barrier.Following().Partial.Written) {
+			return refusal(noKeeper)
+		}
+		if j.conflicts { // a write replaces a key's value, but not its history
+			res.histories = append(res.histories, store.Info{Err: ErrHistoryUnknown})
+		}
+	}
+	switch {
+	case !res.bare:
+		return res
+	case partial: // no floor can stand for what an island with no keeper has shown
+		return refusal(noKeeper)
+	case !j.atomic: // its keys can be asked for one by one
+		return refusal(TooLarge)
+	}
+	size := 0
+	f.Replica.Store().GetMany(j.keys, func(value []byte, ok bool) {
+		v := store.Info{Exists: ok}
+		if size += len(value); !j.presence && size <= MaxAnswerBytes {
+			v.Value = slices.Clone(value)
+		}
+		res.values = append(res.values, v)
+	})
+	if !j.presence && size > MaxAnswerBytes {
+		return refusal(TooLarge)
+	}
+	res.dated, res.held = true, held
+	return res
+}
+
+// statesOf gives a result with the states of j's keys, or a bare one.
+func (f *Front) statesOf(j *job) result {
+	states, size, own := make([]record.State, len(j.keys)), 0, f.Replica.Store()
+	defer func() { f.budget.charge(j, len(j.keys)+size/bytesPerWork) }()
+	own.Prefetch(j.keys)
+	for i, key := range j.keys {
+		states[i] = own.State(key)
+		if size += states[i].Size(); size > MaxAnswerBytes && len(j.keys) > 1 {
+			return result{bare: true}
+		}
+	}
+	return result{states: states}
+}
+
+func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontier, partial bool) {
+	f.outrank(j)
+	f.beginWrite(j)
+	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()),
+		Follows: follows, Deadline: j.deadline,
+		Done: func(o order.Outcome) {
+			var res result
+			if o.Fate == order.Saved {
+				res = f.statesOf(j)
+			}
+			res.Outcome = o
+			f.finish(f.now, j, res, f.Replica.Seen(), partial)
+		}})
+}

@@ -1,0 +1,172 @@
+package member
+
+import (
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"atoll/internal/data/status"
+	"atoll/internal/mesh/view"
+	"atoll/internal/role/member/survey"
+)
+
+// Describe gathers what the node knows of its mesh, for an operator. It changes
+// nothing, and runs on the loop. wall is the time of day at now. The caller adds
+// what only the process knows, and then the warnings.
+func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
+	own := n.Status()
+	at := func(t time.Duration) time.Time { return wall.Add(t - now).Truncate(time.Millisecond) }
+	s := &status.Status{
+		Time: at(now), Node: own.Node, Site: own.Site, Role: own.Role, Serving: n.Serving(now),
+		Host: own.Host, Standby: own.Standby, Epoch: own.Epoch, Partial: own.Host != "" && n.elector.Following().Partial != nil,
+		Route: append([]string{}, n.route.path...), Members: len(n.view.Members),
+		Nodes: n.describeNodes(at), Links: n.describeLinks(now), Neighbours: n.describeNeighbours(), Merges: n.describeMerges(now),
+		HostChanges: n.hostLog.describe(at), Totals: status.Totals{HostChanges: n.hostLog.count, HostReads: n.HostReads()},
+	}
+	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
+	s.Merging = n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+	s.Level = n.describeLevel()
+	s.HeldOff = n.mesh.HeldOff(now)
+	s.StoreFull = n.room.refusal
+	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()
+	s.DeadPaths, s.ThinPaths = n.view.BadPaths()
+	s.Sites = status.SitesOf(s.Nodes)
+	if r := n.refusal; r.cause != nil && now-r.at < refusalShown {
+		s.Obstacles = []string{fmt.Sprintf("at %v, %v", r.by, r.cause)}
+	}
+	return s
+}
+
+// refusalShown outlasts the time between two tries of an address.
+const refusalShown = 30 * time.Second
+
+type refusal struct {
+	at    time.Duration
+	by    netip.AddrPort
+	cause error
+}
+
+// Survey asks each site for the link and merge figures that Describe gives. It
+// calls done when all have answered, which may be never.
+func (n *Node) Survey(now time.Duration, done func()) { n.surveyor.Start(now, n.surveyRoutes, done) }
+
+func (n *Node) describeNodes(at func(time.Duration) time.Time) []status.Node {
+	census := n.mesh.Census()
+	nodes := make([]status.Node, len(census))
+	for i, peer := range census {
+		node := status.Node{ID: peer.ID, Site: peer.Site, RAMGiB: math.Round(float64(peer.RAM)/(1<<30)*100) / 100}
+		if a := n.view.Member(peer.ID); a != nil {
+			node.Reachable, node.Role, node.Standing, node.DiskFailed = true, "cache", a.Standing.String(), !a.DiskOK
+			node.ClockErrorS = a.ClockError
+			if !a.Cache && a.Standing >= view.Owing {
+				node.Role = "keeper"
+			}
+		} else if peer.LostAt != 0 {
+			node.UnreachableSince = new(at(peer.LostAt))
+		}
+		nodes[i] = node
+	}
+	return nodes
+}
+
+// mainEdges picks one edge for each pair of sites: the one that carries the writes, or else the best nodes'.
+func (n *Node) mainEdges() (edges []view.Edge) {
+	index := map[[2]string]int{}
+	for _, e := range n.view.Crossings() {
+		pair := [2]string{min(e.A.Site, e.B.Site), max(e.A.Site, e.B.Site)}
+		if i, ok := index[pair]; !ok {
+			index[pair], edges = len(edges), append(edges, e)
+		} else if n.inTree(e.A.ID, e.B.ID) {
+			edges[i] = e
+		}
+	}
+	return edges
+}
+
+func (n *Node) inTree(a, b string) bool {
+	tree := n.view.Tree(n.elector.Elected())
+	return tree.Parent(a) == b || tree.Parent(b) == a
+}
+
+func (n *Node) describeLinks(now time.Duration) []status.Link {
+	links := []status.Link{}
+	for _, e := range n.mainEdges() {
+		measured := survey.Link{RTT: e.Cost}
+		report, _ := n.surveyor.Report(now, e.A.ID)
+		if i := slices.IndexFunc(report.Links, func(l survey.Link) bool { return l.Peer == e.B.ID }); i >= 0 {
+			measured = report.Links[i]
+		}
+		links = append(links, n.describeLink(e.A, e.B, measured))
+	}
+	return links
+}
+
+func (n *Node) describeNeighbours() []status.Link {
+	links := []status.Link{}
+	for _, l := range n.measureLinks() {
+		links = append(links, n.describeLink(n.view.Self, n.view.Member(l.Peer), l))
+	}
+	return links
+}
+
+func (n *Node) describeLink(from, to *view.Advert, measured survey.Link) status.Link {
+	l := status.Link{From: from.ID, To: to.ID, FromSite: from.Site, ToSite: to.Site, InUse: n.inTree(from.ID, to.ID),
+		RTTMS: float64(measured.RTT.Microseconds()) / 1000, Path: measured.Path}
+	if measured.Path != "" {
+		l.Loss = new(math.Round(measured.Loss*1e4) / 1e4)
+	}
+	return l
+}
+
+// measureLinks lists this node's links to members.
+func (n *Node) measureLinks() (links []survey.Link) {
+	for _, peer := range n.mesh.Neighbours() {
+		if info, ok := n.links.Peer(peer); ok && n.view.Member(peer) != nil {
+			links = append(links, survey.Link{Peer: peer, Path: info.Addr.String(), RTT: info.RTT, Loss: info.Loss})
+		}
+	}
+	return links
+}
+
+func (n *Node) describeMerges(now time.Duration) []status.Merge {
+	merges := []status.Merge{}
+	for _, a := range n.view.Members {
+		if report, _ := n.surveyor.Report(now, a.ID); report.Merge.Running {
+			p := report.Merge
+			merges = append(merges, status.Merge{Node: a.ID, Site: a.Site, Records: p.Records, Chunks: p.Chunks, ChunksDone: p.ChunksDone})
+		}
+	}
+	return merges
+}
+
+// ownReport is this node's answer to a survey.
+func (n *Node) ownReport() survey.Report {
+	local := func(l survey.Link) bool { return n.view.Member(l.Peer).Site == n.cfg.Site }
+	lag, _ := n.lease.Age(n.steppedAt)
+	return survey.Report{Links: slices.DeleteFunc(n.measureLinks(), local), Merge: n.merger.Progress(), Lag: lag}
+}
+
+// surveyRoutes leads to one end of each main edge, each site's best keeper, and the keepers that are not ready.
+func (n *Node) surveyRoutes() (routes [][]string) {
+	wanted, sites := map[string]bool{}, map[string]bool{}
+	for _, e := range n.mainEdges() {
+		wanted[e.A.ID] = true
+	}
+	tree := n.view.Tree(n.cfg.ID)
+	for _, a := range n.view.Members {
+		if !a.Cache && (!sites[a.Site] || a.Standing != view.Ready) {
+			wanted[a.ID], sites[a.Site] = true, true
+		}
+		var route []string
+		for hop := a.ID; wanted[a.ID] && hop != ""; hop = tree.Parent(hop) {
+			route = append(route, hop)
+		}
+		if len(route) > 1 {
+			slices.Reverse(route)
+			routes = append(routes, route)
+		}
+	}
+	return routes
+}

@@ -1,0 +1,83 @@
+package member
+
+import (
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/storage/store"
+)
+
+const (
+	// A host looks for overdue keys this often, and has one request of them open at a time.
+	expireGap = 10 * time.Millisecond
+	// It ends one in each endGap, and one more for each key that gains a deadline. So it keeps up with any
+	// load, and yet a million keys that share one deadline add only 20,000 records a second to the feed.
+	endGap = 50 * time.Microsecond
+	// wallSlack is how far the wall clock must move before Unix times in commands follow it. Without any, a
+	// time that an app has set would read back a millisecond or two off.
+	wallSlack = 100 * time.Millisecond
+)
+
+// expiry is the node's part in ending values.
+type expiry struct {
+	sweep           store.Sweep
+	sweptAt, wallAt time.Duration
+	open            bool
+
+	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
+	ahead, wallAhead atomic.Int64
+	running          atomic.Bool
+}
+
+// deadlineClock is the time that deadlines go by.
+func (n *Node) deadlineClock(now time.Duration) record.Clock {
+	r := n.clock.Read(now)
+	return record.Clock{Now: n.clock.Now(now) - r.Corrected, Corrected: r.Corrected, Setting: r.Setting()}
+}
+
+// Times gives the present as a deadline has it and by the wall clock, in milliseconds,
+// and whether no host has yet set the first. Any goroutine may call it.
+func (n *Node) Times(now time.Duration) (deadline, unix int64, guessed bool) {
+	x := &n.expiry
+	guessed, deadline = !x.running.Load(), now.Milliseconds()+x.ahead.Load()
+	return deadline, deadline + x.wallAhead.Load(), guessed
+}
+
+func (n *Node) publishTimes(now time.Duration) {
+	x, clock := &n.expiry, n.deadlineClock(now).Now
+	ahead := clock - now.Milliseconds()
+	if ahead == x.ahead.Load() && n.clock.Running() == x.running.Load() && now < x.wallAt {
+		return
+	}
+	x.wallAt = now + tick
+	if wallAhead := n.env.Wall().UnixMilli() - clock; nearby(wallAhead, 0, wallSlack/2) {
+		x.wallAhead.Store(0)
+	} else if !nearby(wallAhead, x.wallAhead.Load(), wallSlack) {
+		x.wallAhead.Store(wallAhead)
+	}
+	x.ahead.Store(ahead)
+	x.running.Store(n.clock.Running())
+}
+
+// stepExpiry has a host end the values whose time has come. They go the way of any write, so they wait their turn.
+func (n *Node) stepExpiry(now time.Duration) (next time.Duration) {
+	n.publishTimes(now)
+	x, own := &n.expiry, n.replica.Store()
+	if _, hosting := n.duty.(*order.Host); !hosting || n.duty.Sealed() || n.retiring || own.Timed() == 0 || x.open {
+		return now + tick
+	}
+	if gap := now - x.sweptAt; gap >= expireGap {
+		x.sweptAt = now
+		n.endOverdue(now, x.sweep.Next(own, n.deadlineClock(now).Now, min(int(gap/endGap)+x.sweep.Gained(own), record.MaxOps)))
+	}
+	return x.sweptAt + expireGap
+}
+
+func (n *Node) endOverdue(now time.Duration, keys [][]byte) {
+	if x := &n.expiry; len(keys) > 0 {
+		x.open = true
+		n.front.Write(now, &order.Request{Ops: record.EndOps(keys), Deadline: now + expireEvery, Done: func(order.Outcome) { x.open = false }})
+	}
+}

@@ -1,0 +1,129 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+// handler is the node as its links see it.
+type handler struct{ *Node }
+
+func (n handler) LinkUp(now time.Duration, peer string) {
+	n.levels.LinkUp(peer)
+	n.mesh.LinkUp(now, peer)
+	n.route.linksChanged = true
+}
+
+func (n handler) LinkDown(now time.Duration, peer string) {
+	n.mesh.LinkDown(now, peer)
+	n.feed.LinkDown(peer)
+	n.merger.LinkDown(now, peer)
+	n.scout.LinkDown(now, peer)
+	n.relay.LinkDown(peer)
+	n.newcomers.linkDown(peer)
+	n.front.LinkDown(now, peer)
+	n.desk.LinkDown(peer)
+	if n.duty != nil && n.duty.Partner() == peer {
+		n.duty.Seal() // proposals may have been lost with the link
+	}
+	if n.route.parent == peer {
+		n.route.parent, n.route.usable = "", false
+	}
+	n.route.linksChanged = true
+}
+
+func (n handler) Observed(now time.Duration, self netip.AddrPort) { n.mesh.Observed(now, self) }
+
+// Refused ends a process whose ID is taken. Only that refusal is authenticated;
+// anyone can send the others, so they are only reported.
+func (n handler) Refused(now time.Duration, by netip.AddrPort, cause error) {
+	n.refusal = refusal{now, by, cause}
+	if errors.Is(cause, link.ErrDuplicateID) {
+		n.mesh.Leave(now, by)
+		n.err = fmt.Errorf("the node at %v refused %q: %w", by, n.cfg.ID, cause)
+	}
+}
+
+func (n handler) Message(now time.Duration, peer string, _ link.Class, msg []byte) {
+	n.closeIfUnreadable(now, peer, n.dispatch(now, peer, msg))
+}
+
+func (n *Node) closeIfUnreadable(now time.Duration, peer string, err error) {
+	if err != nil {
+		n.env.Log.Warn("closing a link after an unreadable message", "peer", peer, "err", err)
+		n.links.Close(now, peer)
+	}
+}
+
+func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
+	if len(msg) == 0 {
+		return wire.ErrMalformed
+	}
+	kind, r := msg[0], wire.NewReader(msg[1:])
+	if kind < wire.FirstKind {
+		return n.mesh.Message(now, peer, msg)
+	}
+	if n.delay(peer, msg) {
+		return nil
+	}
+	switch kind {
+	case wire.KindUp:
+		return n.forwardUp(now, msg)
+	case wire.KindDown:
+		if peer != n.route.parent {
+			return nil
+		}
+		return n.forwardDown(msg)
+	case wire.KindEnlist:
+		return n.elector.OnEnlist(now, peer, r)
+	case wire.KindDecline:
+		return n.elector.OnDecline(r)
+	case wire.KindBaton:
+		return n.elector.OnBaton(r)
+	case wire.KindPropose, wire.KindSynced, wire.KindConfirm, wire.KindConfirmed, wire.KindSealed:
+		if n.duty == nil || n.duty.Partner() != peer {
+			return nil
+		}
+		if kind == wire.KindSynced {
+			return n.onSynced(now, msg)
+		}
+		return n.duty.Message(now, kind, r)
+	case wire.KindJobs:
+		n.usedAt, n.askedAt = now, now
+		keys, err := n.desk.OnJobs(now, peer, r)
+		if n.elector.Elected() == n.cfg.ID {
+			n.hostReads.Add(uint64(keys))
+		}
+		return err
+	case wire.KindResults:
+		return n.front.OnResults(now, peer, r)
+	case wire.KindLevel:
+		return n.levels.Message(now, r)
+	case wire.KindSurvey:
+		return n.surveyor.Message(now, r)
+	case wire.KindRoll:
+		return n.roll.OnCall(peer, r)
+	case wire.KindAsk:
+		return n.relay.OnAsk(now, peer, r)
+	case wire.KindBequest:
+		return n.onBequest(now, r)
+	case wire.KindCount:
+		return n.standstill.OnCount(now, peer, r)
+	case wire.KindTally:
+		return n.standstill.OnTally(peer, r)
+	case wire.KindProof:
+		return n.onProof(now, peer, r)
+	case wire.KindSubscribe, wire.KindUnsubscribe, wire.KindOffer, wire.KindBatch, wire.KindPackedBatch, wire.KindLateBatch, wire.KindResend, wire.KindResent, wire.KindCommitted:
+		return n.feed.Message(now, peer, msg)
+	case wire.KindWant, wire.KindParcel, wire.KindChunk, wire.KindParcelEnd, wire.KindCredit:
+		return n.merger.Message(now, peer, kind, r)
+	case wire.KindWhichKeys, wire.KindKeys, wire.KindWhatStates, wire.KindStates:
+		return n.scout.Message(now, peer, kind, r)
+	}
+	return wire.ErrMalformed
+}

@@ -1,0 +1,47 @@
+package member
+
+import (
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
+)
+
+// These let the simulator look inside a node. Only the loop may call them.
+
+// Link describes the node's link to a peer, if it has one.
+func (n *Node) Link(peer string) (link.Info, bool) { return n.links.Peer(peer) }
+
+// Tail is the batches that the node was given as a standby, and does not show yet.
+func (n *Node) Tail() []record.Batch { return n.replica.Tail() }
+
+// Queued counts the bytes that wait to be sent to a peer.
+func (n *Node) Queued(peer string) (bytes int) {
+	for class := link.Control; class <= link.Backlog; class++ {
+		bytes += n.links.Queued(peer, class)
+	}
+	return bytes
+}
+
+// Neighbours lists the peers to which the node has a live link.
+func (n *Node) Neighbours() []string { return n.mesh.Neighbours() }
+
+// Sees returns a node's advert if it is in the view, or nil.
+func (n *Node) Sees(id string) *view.Advert { return n.view.Member(id) }
+
+// Detouring reports whether the node has a whole copy, and yet sends its commands to another.
+func (n *Node) Detouring() bool { return n.whole() && n.front.Remote() }
+
+// Copy is the records in the node's own store, whether or not it serves from them.
+func (n *Node) Copy() frontier.Frontier { return n.replica.Held() }
+
+// Shown is the state behind the answer that Read has just given for a key, if the node still has it.
+func (n *Node) Shown(key []byte) (record.State, bool) {
+	if s := n.Store(); s != nil {
+		return s.State(key), true
+	}
+	return n.front.Remembered(key)
+}
+
+// Explain says what the node's read barrier makes of a record.
+func (n *Node) Explain(d frontier.Dot) string { return n.barrier.Explain(d) }

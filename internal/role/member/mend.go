@@ -1,0 +1,39 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/island/election"
+)
+
+// stepMend makes a copy whole in an island with no whole host, and ends the damage of one that is whole.
+func (n *Node) stepMend(now time.Duration) {
+	if !n.whole() && n.elector.Following().Partial != nil && n.hasAll() {
+		n.env.Log.Info("the copy is whole, though its host's is not")
+		record := n.standing.Record
+		record.Joined = true
+		n.standing = election.NewStanding(record)
+		n.lease.Forget(now) // its verdicts were on a partial copy
+		member{n}.Seal()    // a partial epoch stays so, whoever leads it
+	}
+	if n.whole() {
+		n.replica.Mended()
+	}
+}
+
+// hasAll reports whether a copy has all that any member has, and with that either all that it had
+// when it was last whole, or all of a whole member, which is no host only because it cannot write.
+func (n *Node) hasAll() bool {
+	held := n.replica.Held()
+	if !n.keeping.inFeed || !n.elector.Open() || !n.lease.Met() || len(n.barrier.Owed(held)) > 0 || n.barrier.Unwaived(held) {
+		return false
+	}
+	return n.meta.Joined && n.replica.Regained(n.view.Absent == 0) || n.barrier.CoversWhole(held)
+}
+
+// savedStanding is the standing for the next start. A damaged copy must remember that it was whole.
+func (n *Node) savedStanding() election.Record {
+	record := n.standing.Record
+	record.Joined = record.Joined || n.meta.Joined && n.replica.Damaged()
+	return record
+}

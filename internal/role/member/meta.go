@@ -1,0 +1,233 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+	"atoll/internal/data/secret"
+	"atoll/internal/data/wire"
+	"atoll/internal/island/election"
+	"atoll/internal/island/fresh"
+	"atoll/internal/role/cache"
+	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
+)
+
+const (
+	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
+	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost and dropped records.
+	// Up to version 7, an epoch is only its number, and there is no feature level.
+	metaVersion = 8
+	// lastOfFormat4 is the last version that went with a horizon by time.
+	lastOfFormat4 = 2
+	// A new peer is saved within saveGap. The clock is checked against the wall
+	// that often, and saved every fresh.SaveEvery even if they agree.
+	saveGap = time.Second
+)
+
+// meta is what a node remembers across restarts, besides its data.
+type meta struct {
+	election.Record
+	followed  epoch.Epoch // the last, which is the highest
+	clock     fresh.Saved
+	peers     []byte
+	level     level.Saved
+	debt      frontier.Frontier // what has been due, and has yet to come
+	bequest   cache.Bequest
+	partial   *epoch.Partial    // of the last epoch followed
+	discarded frontier.Frontier // of a standby's tail; see dropped.go
+	dropped   []epoch.Dropped   // the last followed epoch's list
+	returns   []byte            // see encodeReturns
+	lost      frontier.Frontier // see fresh.Barrier.Lost
+
+	ran        time.Duration // in all its runs
+	milestones []milestone
+	upgrade    record.Upgrade // until the horizon has it
+
+	// addresses are where it last started. moves counts its starts on none of the last ones.
+	addresses []string
+	moves     uint16
+}
+
+func (m meta) encode() []byte {
+	b := wire.AppendBool(wire.AppendBool([]byte{metaVersion}, m.Member), m.Joined)
+	b = wire.AppendInt(wire.AppendFixed(b, math.Float64bits(m.Flaps)), m.FlapsAt)
+	b = m.bequest.Append(m.clock.Append(m.followed.Append(b)))
+	b = wire.AppendList(wire.AppendInt(b, int64(m.ran)), m.milestones, milestone.append)
+	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
+	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
+	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
+	b = wire.AppendBytes(b, []byte(m.level))
+	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
+		b = m.upgrade.Append(b)
+	}
+	return b
+}
+
+func parseMeta(data []byte) (meta, error) {
+	if len(data) == 0 {
+		return meta{}, nil
+	}
+	r := wire.NewReader(data)
+	version := r.Byte()
+	if version < 1 || version > metaVersion {
+		return meta{}, fmt.Errorf("the node's saved state has format version %d, and this program reads 1 to %d", version, metaVersion)
+	}
+	readEpoch := epoch.Read
+	if version < 8 {
+		readEpoch = func(r *wire.Reader) epoch.Epoch { return epoch.Epoch{Number: r.Uint()} }
+	}
+	m := meta{Record: election.Record{Member: r.Bool(), Joined: r.Bool(), Flaps: math.Float64frombits(r.Fixed()), FlapsAt: r.Int()}, followed: readEpoch(r)}
+	switch version {
+	case 1:
+		m.clock.Time = r.Int()
+		m.clock.WallError = r.Int() - m.clock.Time
+	case 2:
+		m.clock = fresh.Saved{Reading: fresh.ReadWithoutPast(r), WallError: r.Int()}
+	default:
+		m.clock, m.bequest = fresh.ReadSaved(r), cache.ReadBequest(r)
+	}
+	if version > 1 {
+		m.ran, m.milestones = time.Duration(r.Int()), wire.ReadList(r, readMilestone)
+		m.moves, m.addresses = uint16(r.Uint()), wire.ReadList(r, (*wire.Reader).Text)
+		m.debt = frontier.Read(r)
+	}
+	if version > 3 {
+		m.partial = epoch.ReadPartial(r)
+	}
+	if version > 4 {
+		m.discarded = frontier.Read(r)
+	}
+	if version > 5 {
+		m.returns = r.Bytes()
+	}
+	if version > 6 {
+		m.lost, m.dropped = frontier.Read(r), wire.ReadList(r, func(r *wire.Reader) epoch.Dropped {
+			return epoch.Dropped{Epoch: readEpoch(r), Standby: r.Text(), Records: frontier.Read(r)}
+		})
+	}
+	if version > 7 {
+		m.level = r.Bytes()
+	}
+	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
+		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
+	}
+	if err := r.Done(); err != nil {
+		return meta{}, fmt.Errorf("the node's saved state: %w", err)
+	}
+	return m, nil
+}
+
+// resumedPartial says which keys the node's island wrote with no keeper. A damaged copy may have lost their last values.
+func (n *Node) resumedPartial() *epoch.Partial {
+	if n.replica.Damaged() {
+		return nil
+	}
+	return n.meta.partial
+}
+
+// timekeeping is what a node knows of time, besides the mesh clock.
+type timekeeping struct {
+	wallWatch wallWatch
+	ageing    ageing
+}
+
+// resumeClock goes on from the meta file.
+func (n *Node) resumeClock(now time.Duration) {
+	n.clock = fresh.NewClock(now, n.meta.clock, n.env.Wall)
+	n.clock.Resume(now, n.meta.clock, n.env.Boot)
+	n.meta.noteUpgrade(n.replica)
+	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
+}
+
+// notePlace counts a move, which tells a copied folder from its original. The next save keeps it.
+func (n *Node) notePlace() {
+	var here []string
+	for _, addr := range n.cfg.Addresses {
+		here = append(here, addr.String())
+	}
+	if m := &n.meta; len(here) > 0 {
+		if len(m.addresses) > 0 && m.moves < math.MaxUint16 && !slices.ContainsFunc(here, func(addr string) bool { return slices.Contains(m.addresses, addr) }) {
+			m.moves++
+		}
+		m.addresses = here
+	}
+	n.mesh.SetMoves(n.meta.moves)
+}
+
+// MeshID names the mesh that a secret belongs to. A change of secret keeps it.
+func MeshID(meshSecret []byte) string { return secret.MeshOf(meshSecret).ID() }
+
+// Found starts a new mesh in an empty folder. It is done once, on one node:
+// every other node is empty until it has caught up with a host. The mesh
+// clock starts with the first epoch, when there is a second wall clock to ask.
+func Found(fs disk.FS, id string, secret []byte) error {
+	if id == "" {
+		return errors.New("a node needs an ID")
+	}
+	m := meta{Record: election.Record{Member: true, Joined: true}, level: level.Founded(level.This)}
+	return replica.Found(fs, MeshID(secret), id, m.encode())
+}
+
+// saveMeta saves a new standing, epoch or clock at once, as it does a host's or standby's new peers, and the rest now and then.
+func (n *Node) saveMeta(now time.Duration) {
+	m := n.meta
+	m.Record = n.savedStanding()
+	if e := n.elector.Following().Epoch; !e.None() {
+		m.followed = e
+	}
+	m.partial = n.elector.Partial()
+	changed := m.Record != n.meta.Record || m.followed != n.meta.followed || m.partial != n.meta.partial || !n.clock.Read(now).SameClock(m.clock.Reading)
+	m.dropped, changed = n.elector.Dropped(), changed || !slices.EqualFunc(n.elector.Dropped(), n.meta.dropped, epoch.Dropped.Equal)
+	m.discarded, changed = n.discarded, changed || !slices.Equal(n.discarded, n.meta.discarded)
+	m.lost, changed = n.barrier.Lost(), changed || !slices.Equal(n.barrier.Lost(), n.meta.lost)
+	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
+	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
+	changed = changed || n.levels.presses()
+	if !changed && now < n.metaCheckAt {
+		return
+	}
+	n.metaCheckAt = now + saveGap
+	n.watchWall(now)
+	// A guess is never saved, or a wrong wall clock would pass for the mesh's time at the next start.
+	if n.clock.Running() {
+		m.clock = fresh.Saved{Reading: n.clock.Read(now), WallError: n.clock.WallError(now), Boot: n.env.Boot, At: now}
+	}
+	m.ran = now - n.ageing.startedAt
+	m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held()).Minus(n.barrier.Void())
+	m.bequest, m.returns = n.bequest(now), n.encodeReturns()
+	// A cache's debt grows with every write. It matters if the cache starts among other keepers, so mostly in a split.
+	debtPresses := m.Joined || n.view.Absent > 0 && m.ran-n.meta.ran >= fresh.MaxAge-saveGap/2
+	changed = changed || debtPresses && !slices.Equal(m.debt, n.meta.debt) ||
+		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
+	changed = changed || n.levels.Changes() != n.levels.saved
+	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
+		m.milestones = slices.Clone(n.ageing.milestones)
+		m.peers, n.peerChanges = n.mesh.SavePeers()
+		m.level, n.levels.saved = n.levels.Save()
+		n.meta = m
+		n.publishNames()
+		n.replica.SaveMeta(m.encode())
+		n.noteNames()
+		n.noteLevelSaved()
+	}
+}
+
+// Forget marks an absent node as retired, as view.Mesh.Forget does, and starts
+// to save that. MetaSaved says when it would outlast a crash.
+func (n *Node) Forget(now time.Duration, id string, lost bool) (bool, error) {
+	changed, err := n.mesh.Forget(id, lost)
+	n.metaCheckAt = now
+	n.saveMeta(now)
+	return changed, err
+}
+
+// MetaSaved reports whether all that the node has begun to save, apart from its data, is durable.
+func (n *Node) MetaSaved() bool { return n.replica.MetaSaved() }

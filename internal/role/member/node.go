@@ -1,0 +1,248 @@
+// Package member is one whole node with no I/O: it wires links, views, the
+// election, the write path, the feed, merges and freshness together. Packets,
+// requests and the time go in; packets and disk jobs come out. The real process
+// and the simulator run this same code.
+//
+// One goroutine, the loop, calls Receive, Write, SetAddresses and Step, and runs
+// the Runner's completions. Reads bypass it; see reads.go.
+package member
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+	"atoll/internal/data/status"
+	"atoll/internal/island/election"
+	"atoll/internal/island/feed"
+	"atoll/internal/island/fresh"
+	"atoll/internal/island/merge"
+	"atoll/internal/island/order"
+	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
+	"atoll/internal/role/cache"
+	"atoll/internal/role/member/survey"
+	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
+)
+
+// Config is a node's settings.
+type Config struct {
+	ID, Site         string
+	CopyOf           string // the node that the folder was made for, if it is another
+	RAM              uint64 // in bytes
+	Role             cache.Role
+	Secret           []byte
+	OldSecret        []byte // also accepted, while the mesh changes its secret
+	Addresses, Seeds []netip.AddrPort
+	HistoryAge       time.Duration // past which this node, as host, removes history; 0 for never
+	Capacity         int64         // the largest store that a start may load; 0 for any
+	CheckpointBytes  int64         // 0 for the default
+	CacheBytes       int           // of served states that a cache remembers; 0 for the default
+	Release          level.Release // level.This if it is zero
+}
+
+// Env is the world outside a node.
+type Env struct {
+	FS     disk.FS
+	Runner replica.Runner
+	Pacer  replica.Pacer // may be nil
+	// Send sends one packet, which is valid only during the call.
+	Send func(to netip.AddrPort, packet []byte)
+	Rand *rand.ChaCha8
+	// Wall is the wall clock. It sets the mesh clock only as docs/clocks.md describes.
+	Wall func() time.Time
+	// Boot names this boot of the machine, in which the times given to the node never start anew. It may be empty.
+	Boot string
+	Log  *slog.Logger
+}
+
+// A Node is one member of a mesh.
+type Node struct {
+	cfg    Config
+	env    Env
+	rand   *rand.Rand
+	writer record.Writer
+	err    error // fatal
+
+	links     *link.Endpoint
+	mesh      *view.Mesh
+	replica   *replica.Replica
+	elector   *election.Elector
+	standing  *election.Standing
+	requester *order.Requester
+	feed      *feed.Feed
+	merger    *merge.Merger
+	scout     *merge.Scout
+	relay     *fresh.Relay
+	lease     *fresh.Lease
+	barrier   *fresh.Barrier
+	boot      uint64
+	clock     *fresh.Clock
+	front     *cache.Front
+	desk      *cache.Desk
+	keeping   keeping
+	room      roominess
+	expiry    expiry
+	retries
+	standstill fresh.Standstill
+	surveyor   survey.Surveyor
+	hostLog    hostLog
+	refusal    refusal // the last of a link
+
+	duty      duty // nil unless host or standby of the followed epoch
+	view      *view.View
+	epochText string // the followed epoch, for Status
+	route     route
+	tailOffer order.TailOffer
+	tailAt    time.Duration     // when to look at the tail next
+	unsettled frontier.Frontier // of the epochs that it has hosted; see markLate
+	discards
+	recovery
+
+	heldSynced []byte // see wake.go
+
+	followedAt time.Duration
+	steppedAt  time.Duration
+	wokeAt     time.Duration // from the last freeze
+	aloneSince time.Duration
+	lastAlone  time.Duration
+	askedAt    time.Duration // by a peer, for its apps
+
+	retiring          bool
+	retiredAt, usedAt time.Duration // see Retire
+	handover          handover
+
+	meta        meta
+	savedEpoch  epoch.Epoch // see epochSaved
+	metaCheckAt time.Duration
+	peerChanges uint64
+	levels      levels
+	newcomers   newcomers
+	returns     returns
+	timekeeping
+
+	// For other goroutines.
+	status    atomic.Pointer[status.Summary]
+	names     atomic.Pointer[[]string] // of all nodes ever met
+	served    atomic.Bool              // a cache has a keeper that can answer
+	hopeless  atomic.Bool
+	hostReads atomic.Uint64
+}
+
+// New opens a node's disk, which blocks while it replays.
+func New(cfg Config, env Env, now time.Duration) (*Node, error) {
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, aloneSince: now,
+		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
+	var err error
+	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
+		Log: env.Log, CheckpointBytes: cfg.CheckpointBytes, MaxBytes: cfg.Capacity, KeepsOrphans: true, CheckMeta: opens(cfg.release()),
+		Showing: n.showing, Applied: n.applied})
+	if err != nil {
+		return nil, err
+	}
+	if n.meta, err = parseMeta(n.replica.Meta()); err != nil {
+		return nil, err
+	}
+	n.discarded, n.stoodBy = n.replica.Discard(n.meta.discarded), n.meta.followed
+	n.barrier.Resume(now, n.meta.debt.Minus(n.replica.Held()))
+	record := n.meta.Record
+	// A damaged copy would answer "no such key" for what it has lost, so it may not lead.
+	record.Joined = record.Joined && !n.replica.Damaged()
+	n.standing = election.NewStanding(record)
+	n.resumeClock(now)
+	n.replica.Store().Review(n.replica.Seen(), true)
+
+	n.boot = n.rand.Uint64()
+	n.links = link.New(link.Config{ID: cfg.ID, Boot: n.boot, Mesh: MeshID(cfg.Secret), Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+		Release: cfg.release(), Rand: env.Rand, Log: env.Log, Send: env.Send, Handler: handler{n}, Weight: func() uint64 { return n.mesh.Weight() },
+		Probed: func(now time.Duration, from netip.AddrPort) { n.mesh.Probed(now, from) },
+		Accepts: func(now time.Duration, peer string, addr netip.AddrPort, rtt time.Duration) bool {
+			return n.mesh.Accepts(now, peer, addr, rtt)
+		}})
+	n.mesh, err = view.New(view.Config{ID: cfg.ID, Site: cfg.Site, RAM: cfg.RAM, Boot: n.boot, Addresses: cfg.Addresses,
+		Pinned: cfg.Role == cache.RoleCache, Seeds: cfg.Seeds, Peers: n.meta.peers, Links: n.links, Rand: n.rand, Log: env.Log}, now)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.wireLevel(now); err != nil {
+		return nil, err
+	}
+	n.notePlace()
+	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
+		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})
+	n.elector.Draining = n.draining
+	n.wireDataPath(now)
+	n.front.Inherit(now, n.meta.bequest)
+	n.giveAccount(now)
+	n.takeView(now)
+	n.front.Step(now, n.source(), false)
+	n.publishStatus()
+	n.publishNames()
+	n.newcomers.savedIn = map[string]uint64{}
+	n.noteNames()
+	return n, nil
+}
+
+func (n *Node) wireDataPath(now time.Duration) {
+	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
+	n.requester.Floors.Own = n.writer
+	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
+		Owed: n.readsWaitFor, Synced: n.standbyHas})
+	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
+		SourceFor: n.feed.SourceFor})
+	n.scout = merge.NewScout(merge.ScoutConfig{Links: n.links, Replica: n.replica, Rand: n.rand, Towards: n.towards})
+	n.relay = fresh.NewRelay(n.links)
+	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
+	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
+		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock})
+	n.desk = cache.NewDesk(n.front)
+	n.wireRetries()
+	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
+	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
+}
+
+// Receive takes a packet, which has waited in the socket, and may overwrite it.
+func (n *Node) Receive(now, waited time.Duration, from netip.AddrPort, packet []byte) {
+	n.noticeFreeze(now)
+	n.links.Waited(waited)
+	n.links.Receive(now, from, packet)
+}
+
+// Write queues a request. A session's requests take effect in the order of these calls.
+func (n *Node) Write(now time.Duration, r *order.Request) {
+	r.Writer = n.writer
+	n.clerk.Submit(now, r, n.elector.Following().Epoch.Tag())
+}
+
+// Read answers a read for which Store is no use.
+func (n *Node) Read(now time.Duration, r *cache.Read) { n.front.Read(now, r) }
+
+// SetAddresses replaces the addresses that the node advertises.
+func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs) }
+
+// SetSeeds replaces the addresses at which the node looks for its mesh.
+func (n *Node) SetSeeds(seeds []netip.AddrPort) { n.mesh.SetSeeds(seeds) }
+
+// Err is not nil once the node must exit.
+func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }
+
+// Close saves what is pending. The Runner must have stopped.
+func (n *Node) Close() error { return n.replica.Close() }
+
+// applied runs for each batch once it is durable here and in the store.
+func (n *Node) applied(now time.Duration, b record.Batch) {
+	if h, ok := n.duty.(*order.Host); ok {
+		h.Applied(b)
+	}
+	b = n.markLate(b)
+	n.feed.Publish(now, b)
+	n.requester.Applied(now, b)
+}

@@ -1,0 +1,81 @@
+package member
+
+import (
+	"log/slog"
+	"slices"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
+	"atoll/internal/storage/disk"
+	"atoll/internal/storage/replica"
+)
+
+// A recovery leaves one empty record, whose origin has recoveryMark as its upper half.
+// Proofs then name it, so every node that has outlived the lost copies hears of it.
+const recoveryMark = 0xa7011ec0
+
+// Recover takes an operator's word that a stopped node's folder is a whole copy, whatever it has lost.
+// Nothing in a mesh can tell that no better one will return. It returns the number of keys there.
+func Recover(fs disk.FS, id string, secret []byte, nonce uint32, log *slog.Logger) (keys int, err error) {
+	r, err := replica.Offline(replica.Config{FS: fs, Mesh: MeshID(secret), Node: id, Log: log, KeepsOrphans: true, CheckMeta: opens(level.This)}, func(r *replica.Replica) error {
+		m, err := parseMeta(r.Meta())
+		if err != nil {
+			return err
+		}
+		m.noteUpgrade(r)
+		m.Member, m.Joined, m.debt, m.bequest.Records = true, true, nil, nil
+		r.SaveMeta(m.encode())
+		r.Mended()
+		r.AddParcel(0, replica.Parcel{Gives: frontier.Of(frontier.Range{Origin: recoveryMark<<32 | frontier.Origin(nonce), First: 1, Last: 1})})
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return int(r.Store().Stats().Keys), nil
+}
+
+// recovery is what a node needs to tell lost records from absent ones.
+type recovery struct {
+	noticed frontier.Frontier // all marks that this run has dealt with; a later recovery may have lost the earlier ones
+	strays  frontier.Frontier // shown in an island with no keeper, and not since seen on a whole host
+}
+
+// noticeRecovery writes off what the node has shown of lost copies, once for each recovery that its host holds.
+// No recovery loses what is only on the disks of caches, so it waits while the node has shown some of that.
+func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
+	k := &n.keeping
+	if partial := n.barrier.Following().Partial; partial != nil {
+		n.strays = n.strays.Union(partial.Written)
+	} else if len(n.strays) > 0 {
+		n.strays = n.strays.Intersect(n.front.Seen()).Minus(hostHolds)
+	}
+	for _, span := range hostHolds {
+		if span.Origin>>32 != recoveryMark || n.noticed.HasRange(span) || len(n.strays) > 0 && n.view.Absent > 0 {
+			continue
+		}
+		n.noticed, k.recoveries = n.noticed.Add(span), k.recoveries.Intersect(hostHolds).Add(span)
+		if n.front.Inherited().Records.HasRange(span) { // an earlier run has dealt with it
+			continue
+		}
+		if lost := n.front.Seen().Union(n.front.Shown()).Minus(n.inReach()); len(lost) > 0 {
+			n.env.Log.Warn("the mesh was recovered without writes that this node has shown", "records", lost.Len())
+			n.front.WriteOff()
+		}
+	}
+	if len(k.recoveries) > 0 {
+		k.recovered.Store(&recovered{k.recoveries, n.inReach()})
+	}
+}
+
+// recovered is the records that recoveries have left, and all that the island has.
+type recovered struct{ marks, inReach frontier.Frontier }
+
+// Lost reports whether a token is from before a recovery, and names writes that the island lacks. Any goroutine may call it.
+// An island with no keeper gives tokens that name no recovery at any time.
+func (n *Node) Lost(token frontier.Frontier) bool {
+	r := n.keeping.recovered.Load()
+	return r != nil && !token.Covers(r.marks) &&
+		slices.ContainsFunc(token.Minus(r.inReach), func(missing frontier.Range) bool { return !epoch.IsPartial(missing.Origin) })
+}

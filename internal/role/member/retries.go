@@ -1,0 +1,121 @@
+package member
+
+import (
+	"cmp"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/island/retry"
+	"atoll/internal/mesh/link"
+)
+
+const expireEvery = time.Second
+
+// retries is the node's part in safe retries.
+type retries struct {
+	clerk    *retry.Clerk
+	roll     *retry.Roll
+	expireAt time.Duration
+
+	nextTwins int // where the next look at them starts
+	uncountAt time.Duration
+}
+
+func (n *Node) wireRetries() {
+	n.clerk = retry.NewClerk(retry.Config{Rand: n.rand, Write: n.front.Write, Vouch: n.front.Vouch, MeshTime: n.clock.Now, Met: n.mesh.Met, Hopeless: n.Hopeless})
+	n.roll = retry.NewRoll(n.cfg.ID, present{member{n}}, n.clerk)
+	n.roll.Floor = n.meta.followed
+	n.requester.Doubts = n.clerk
+}
+
+// Name names a request ahead of Write, so that its app can be given an ID even if
+// the loop is stuck. Any goroutine may call it.
+func (n *Node) Name(r *order.Request) { n.clerk.Name(r) }
+
+// GiveUp follows the Write of a request whose app has been told UNCERTAIN without its outcome.
+func (n *Node) GiveUp(now time.Duration, r *order.Request) { n.clerk.GiveUp(now, r) }
+
+// MeshTime reads the mesh clock, or gives 0 until a host has set it. Any goroutine may call it.
+func (n *Node) MeshTime(now time.Duration) int64 { return n.clerk.TimeAt(now) }
+
+// endDuty keeps what the node's sealed duty knows of writes that may yet turn up.
+func (n *Node) endDuty(next *epoch.Opening) {
+	switch d := n.duty.(type) {
+	case *order.Host:
+		for _, key := range d.Unsaved(d.Opening.Epoch, next) {
+			n.clerk.Doubt(key, d.Opening.Epoch.Tag())
+		}
+	case *order.Standby:
+		n.roll.StoodBy(d.Next(), n.discarded)
+	}
+	n.roll.Follow(next, func(id string) bool { return n.view.Member(id) != nil })
+}
+
+func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
+	proved := n.barrier.Proved()
+	if n.clock.Running() && now >= n.expireAt {
+		n.expireAt = now + expireEvery
+		n.reviewNotes(now)
+		n.moveHorizon(now)
+		n.reviewOrphans(now)
+	}
+	n.rescueOrphans(now)
+	n.uncountTwins(now)
+	n.roll.Step(now, proved)
+	return n.clerk.Step(now, n.clock.Running(), proved && n.elector.Following().Partial == nil)
+}
+
+// reviewNotes is called about once a second.
+func (n *Node) reviewNotes(now time.Duration) {
+	store, meshTime := n.replica.Store(), n.clock.Now(now)
+	if n.whole() {
+		merged := n.elector.Open() && !n.barrier.Merging() && n.barrier.CaughtUp(n.replica.Held())
+		n.roll.Take(meshTime, n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }, merged)
+		store.HoldCounts(now, n.roll.Settled(), cmp.Or(n.room.gauge.NoteRoom(), order.MaxNoteBytes))
+	}
+	store.ExpireNotes(now, meshTime)
+}
+
+// uncountTwins has a host take back the increments that other islands have run under the same IDs.
+func (n *Node) uncountTwins(now time.Duration) {
+	if _, hosting := n.duty.(*order.Host); !hosting || now < n.uncountAt {
+		return
+	}
+	var ops []record.Op
+	n.uncountAt = now + tick
+	if ops, n.nextTwins = n.replica.Store().Uncounts(n.nextTwins); len(ops) > 0 {
+		n.uncountAt = now + expireEvery
+		n.front.Write(now, &order.Request{Ops: ops, Writer: n.writer, Deadline: n.uncountAt, Done: func(o order.Outcome) {
+			if o.Fate == order.Saved {
+				n.uncountAt = 0
+			}
+		}})
+	}
+}
+
+// present is the node as its roll sees it.
+type present struct{ member }
+
+func (n present) Send(peer string, class link.Class, msg []byte) { n.links.Send(peer, class, msg) }
+
+// A node with no whole copy would host from nothing, and so know of no fence. Such a
+// host runs only plain sets, and the only old ones that it can have are other nodes'.
+func (n present) Heeds(records frontier.Frontier) bool {
+	if !n.discardsLast() {
+		return false
+	}
+	if n.whole() {
+		return n.replica.Held().Covers(records)
+	}
+	return !n.front.Relaying()
+}
+
+func (n present) Fingerprint() uint64 { return n.mesh.Fingerprint() }
+
+func (n present) Census() (known []string, missing, unaccounted int) {
+	known = n.mesh.Known()
+	return known, len(known) - len(n.view.Members), len(n.mesh.Unaccounted())
+}

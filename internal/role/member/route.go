@@ -1,0 +1,126 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+const (
+	// maxHops ends a message that circles while views differ.
+	maxHops = 64
+	// leftSite is set beside the hops of a message that has crossed to another site on its way up.
+	leftSite = 0x80
+	// maxUpBytes is the most that waits to go up. Senders repeat what is dropped.
+	maxUpBytes = 8 << 20
+)
+
+// route is this node's way to the elected one, along the tree rooted there.
+type route struct {
+	usable    bool
+	parent    string // "" at the root, or with no live link to the next hop
+	crosses   bool   // the parent is of another site
+	path      []string
+	roundTrip time.Duration
+	radius    time.Duration // the longest round trip of any member
+
+	moved        bool // since the requester last looked
+	linksChanged bool // since the route was found
+}
+
+func (n *Node) findRoute() {
+	next := route{moved: n.route.moved}
+	if root := n.elector.Elected(); root != "" {
+		tree := n.view.Tree(root)
+		next.radius = tree.Radius()
+		n.relay.SetTree(n.steppedAt, n.view, tree)
+		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
+			next.path = append(next.path, hop)
+		}
+		if len(next.path) == 0 {
+			next.usable = true
+		} else if _, linked := n.links.Peer(next.path[0]); linked {
+			next.usable, next.parent, next.roundTrip = true, next.path[0], tree.RoundTrip(n.cfg.ID)
+			next.crosses = n.view.Member(next.parent).Site != n.cfg.Site
+		}
+	}
+	if next.parent != n.route.parent || !slices.Equal(next.path, n.route.path) {
+		next.moved = true
+		n.elector.RouteMoved()
+	}
+	n.route, n.keeping.keeperStale = next, true
+}
+
+// sendUp sends msg towards the elected node. It may be lost if the route changes.
+func (n *Node) sendUp(now time.Duration, msg []byte) {
+	if err := n.forwardUp(now, append([]byte{wire.KindUp, maxHops}, msg...)); err != nil {
+		n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
+	}
+}
+
+// forwardUp takes a whole KindUp message: kind, hops left, then the inner message.
+func (n *Node) forwardUp(now time.Duration, msg []byte) error {
+	if len(msg) < 3 {
+		return wire.ErrMalformed
+	}
+	// A caller waits for each host or standby whose advert reaches it, so reports must not queue behind writes.
+	class := link.Write
+	if msg[2] == wire.KindReport {
+		class = link.Control
+	}
+	switch {
+	case n.elector.Elected() == n.cfg.ID:
+		if msg[2] == wire.KindRequests {
+			n.handover.origins.note(len(msg), msg[1]&leftSite != 0)
+		}
+		return n.arrived(now, msg[2], wire.NewReader(msg[3:]))
+	case msg[1]&^leftSite > 0 && n.route.parent != "" && n.links.Queued(n.route.parent, class) < maxUpBytes:
+		if msg[1]--; n.route.crosses {
+			msg[1] |= leftSite
+		}
+		n.links.Send(n.route.parent, class, msg)
+	}
+	return nil
+}
+
+// sendDown sends a receipt to this node and all below it in the feed.
+func (n *Node) sendDown(msg []byte) {
+	if err := n.forwardDown(append([]byte{wire.KindDown, maxHops}, msg...)); err != nil {
+		n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
+	}
+}
+
+// forwardDown takes a whole KindDown message, which is laid out like KindUp.
+func (n *Node) forwardDown(msg []byte) error {
+	if len(msg) < 3 {
+		return wire.ErrMalformed
+	}
+	if msg[1] > 0 {
+		msg[1]--
+		n.feed.TellChildren(msg)
+	}
+	if msg[2] != wire.KindReceipt {
+		return nil // of a later release
+	}
+	return n.requester.OnReceipt(wire.NewReader(msg[3:]))
+}
+
+// arrived handles a message that has come up the tree to this node.
+func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
+	switch kind {
+	case wire.KindReport:
+		return n.elector.OnReport(now, r)
+	case wire.KindClock:
+		return n.onClock(now, r)
+	case wire.KindPresent:
+		return n.roll.OnAnswer(r)
+	case wire.KindRequests, wire.KindTail:
+		if n.duty == nil {
+			return nil
+		}
+		return n.duty.Message(now, kind, r)
+	}
+	return nil // of a later release; the neighbour has only passed it on
+}

@@ -1,0 +1,86 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/island/merge"
+	"atoll/internal/island/order"
+)
+
+// stepScout has a whole copy find out which keys it is behind in.
+func (n *Node) stepScout(now time.Duration) {
+	var wanted frontier.Frontier
+	if n.whole() {
+		held := n.replica.Held()
+		if wanted = n.barrier.Backlog(held); !n.lease.CaughtUp() { // its site shows those through another, and may be cut off first
+			wanted = wanted.Union(n.barrier.Missed(held))
+		}
+	}
+	n.scout.Step(now, wanted)
+}
+
+// glimpse is nil unless the island has records that both this node and the host lack.
+func (n *Node) glimpse() order.Glimpse {
+	coming := n.barrier.Unmerged(n.replica.Held()).Minus(n.barrier.HostHolds())
+	if len(coming) == 0 || !n.whole() {
+		return nil
+	}
+	// What is due here may be exempt at the host, which then does not wait for it.
+	unexcused := coming.Intersect(n.barrier.Unexcused())
+	young, lists := coming.Minus(unexcused).Minus(n.barrier.Exempt()), n.scout.Lists()
+	return func(now time.Duration, op *record.Op, follows frontier.Frontier) (record.State, bool) {
+		switch op.Unasked = false; {
+		case order.Blind(*op):
+			return n.scout.State(now, op.Key, follows.Intersect(coming))
+		case op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
+			return record.State{}, true
+		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
+		case !op.Kind.Plain() && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
+			return record.State{}, false
+		case op.Kind == record.Guard:
+			op.Unasked = len(young) > 0 && len(lists.Touching(op.Key, young)) > 0
+			return n.scout.State(now, op.Key, unexcused)
+		}
+		return n.scout.State(now, op.Key, coming)
+	}
+}
+
+// towards finds the nearest holders of records along the tree.
+func (n *Node) towards(records frontier.Frontier) (legs []merge.Leg) {
+	type way struct {
+		merge.Leg
+		hops int
+	}
+	var ways []way
+	tree, up := n.view.Tree(n.elector.Elected()), append([]string{n.cfg.ID}, n.route.path...)
+	for holder, has := range n.barrier.Holders {
+		w := way{Leg: merge.Leg{Records: has.Intersect(records)}}
+		if len(w.Records) == 0 || holder == n.cfg.ID {
+			continue
+		}
+		fork := holder
+		for ; fork != "" && !slices.Contains(up, fork); w.hops++ {
+			w.Peer, fork = fork, tree.Parent(fork)
+		}
+		if above := slices.Index(up, fork); above > 0 {
+			w.Peer, w.Up, w.hops = up[1], true, w.hops+above
+		}
+		if fork != "" {
+			ways = append(ways, w)
+		}
+	}
+	slices.SortStableFunc(ways, func(a, b way) int { return a.hops - b.hops })
+	for _, w := range ways {
+		part := w.Records.Intersect(records)
+		records = records.Minus(part)
+		if i := slices.IndexFunc(legs, func(leg merge.Leg) bool { return leg.Peer == w.Peer }); i >= 0 {
+			legs[i].Records = legs[i].Records.Union(part)
+		} else if w.Records = part; len(part) > 0 {
+			legs = append(legs, w.Leg)
+		}
+	}
+	return legs
+}

@@ -1,0 +1,205 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/island/fresh"
+	"atoll/internal/island/order"
+	"atoll/internal/mesh/view"
+)
+
+const (
+	// tick is the longest that a node sleeps, so parts with slow timers name no deadline.
+	tick = 50 * time.Millisecond
+	// frozenAfter is a gap between steps in which peers may have given up on this node.
+	frozenAfter = 300 * time.Millisecond
+	// hopelessAfter is how long a lone node holds commands, in case it is only a blip.
+	hopelessAfter = 700 * time.Millisecond
+	tailEvery     = 200 * time.Millisecond
+)
+
+// Step does all that is due. Call it after each burst of other calls and
+// completions, and again by the time that it returns.
+func (n *Node) Step(now time.Duration) (next time.Duration) {
+	n.noticeFreeze(now)
+	n.stepNewcomers(now)
+	next = min(now+tick, n.stepElection(now))
+	n.stepLevel(now)
+	n.stepMend(now)
+	n.stepRoom()
+	n.stepRole(now)
+	n.stepStandstill(now)
+	n.stepFreshness(now)
+	n.stepReturns(now)
+	next = min(next, n.front.Step(now, n.sourceAt(now), n.hopeless.Load()))
+	next = min(next, n.stepExpiry(now))
+	next = min(next, n.stepWrites(now))
+	next = min(next, n.stepRetries(now))
+	n.desk.Flush()
+	n.stepFeed(now)
+	n.stepScout(now)
+	n.relay.Step(now, n.route.parent)
+
+	n.saveMeta(now)
+	n.publishStatus()
+	next = min(next, n.replica.Step(now))
+	next = min(next, n.links.Step(now))
+	if n.route.linksChanged {
+		return now // the view must hear of it at once
+	}
+	return next
+}
+
+func (n *Node) stepFeed(now time.Duration) {
+	n.feed.SetParent(now, n.feedParent())
+	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil
+	for _, gap := range n.feed.Step(now, n.merger.Incoming(), n.barrier.Exempt()) {
+		if fetching {
+			n.merger.Fetch(now, gap.Peer, gap.Lacks)
+		}
+	}
+	n.merger.Step(now)
+	n.links.Expect(now, n.feed.Rate())
+	n.links.Packs(n.feed.Saving())
+}
+
+func (n *Node) noticeFreeze(now time.Duration) {
+	if now-n.steppedAt > frozenAfter {
+		n.wokeAt = now
+		n.lease.Interrupt(now)
+		n.elector.Woke(n.steppedAt, now)
+		n.barrier.Woke(n.steppedAt, now)
+	} else if now-n.steppedAt > 2*tick {
+		n.barrier.Stalled(n.steppedAt, now)
+	}
+	n.steppedAt = now
+}
+
+// stepElection lets the view and the election act on each other: a new notice
+// or standing changes the view, and so perhaps who is elected.
+func (n *Node) stepElection(now time.Duration) (next time.Duration) {
+	if n.route.linksChanged {
+		n.giveAccount(now)
+	}
+	n.elector.Proved(now, n.relay.Latest())
+	for range 2 {
+		n.announce(now)
+		next = n.mesh.Step(now)
+		n.takeView(now)
+		n.noticeAlone(now)
+		notice := n.elector.Notice()
+		next = min(next, n.elector.Step(now))
+		if sameSlice(notice, n.elector.Notice()) {
+			return next
+		}
+	}
+	return now
+}
+
+func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+func (n *Node) announce(now time.Duration) {
+	_, hosting := n.duty.(*order.Host)
+	grace := fresh.Grace(n.route.radius)
+	age, ok := n.lease.Lag(now, grace)
+	n.standing.Watch(now, age, grace, n.elector.Open())
+	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
+	leaving := n.retiring && !n.draining(now)
+	if n.room.outgrown { // below every node that can catch up
+		leaving, standing = true, min(standing, view.Owing)
+	} else if leaving {
+		standing = min(standing, view.Joined)
+	} else if (standing == view.Joined || standing == view.Lapsed) && n.lease.Owing(now, grace) {
+		standing = view.Owing // when no node is ready, the host must still be one that can order writes
+	}
+	n.stepFitness(now, grace)
+	n.mesh.AnnounceBid(n.bid(now))
+	n.mesh.AnnounceState(n.folderState())
+	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now)})
+	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || leaving)
+	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
+}
+
+// servedAt is when this node last had both writes and reads. A sound keeper's lease shows whether the feed keeps up.
+func (n *Node) servedAt(now time.Duration) time.Duration {
+	at := n.elector.ServedAt()
+	if asOf, ok := n.lease.LastPassed(); ok && n.whole() && n.replica.Healthy() {
+		at = min(at, asOf+fresh.MaxAge/2)
+	}
+	return at
+}
+
+func (n *Node) takeView(now time.Duration) {
+	if v := n.mesh.View(); v != n.view {
+		n.noteReturns(now, v)
+		n.view = v
+		n.elector.SetView(now, v)
+		n.barrier.SetView(now, v, n.elector.Rivals())
+		n.keeping.policy.SetView(now, v)
+		n.room.gauge.SetView(v)
+		n.findRoute()
+	} else if n.route.linksChanged {
+		n.findRoute()
+	}
+}
+
+func (n *Node) noticeAlone(now time.Duration) {
+	if len(n.view.Members) > 1 {
+		n.aloneSince = now
+	} else {
+		n.lastAlone = now
+		n.lease.Interrupt(now)
+	}
+	if now-n.aloneSince > fresh.MaxAge {
+		n.barrier.Alone()
+	}
+	// A peer that sends jobs has this node in its view, so this one's is about to grow.
+	n.hopeless.Store(now-max(n.aloneSince, n.askedAt) > hopelessAfter)
+}
+
+func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
+	next = n.requester.Step(now, order.Route{
+		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable,
+		Proof:     n.relay.Latest().Serial,
+		Begun:     n.barrier.Proved(),
+		Skipped:   n.barrier.Skipped(),
+		CaughtUp:  n.lease.Met(),
+		Hopeless:  n.hopeless.Load(),
+		Moved:     n.route.moved,
+		RoundTrip: n.route.roundTrip,
+		HostHolds: n.barrier.HostHolds(),
+		Glimpse:   n.glimpse(),
+	})
+	if n.route.moved {
+		n.route.moved, n.tailOffer = false, order.TailOffer{}
+	}
+	n.offerTail(now)
+	n.retrySynced(now)
+	mayConfirm := n.leavesOldTail()
+	switch d := n.duty.(type) {
+	case *order.Host:
+		d.Forgetful = !n.epochSaved()
+		caughtUp := n.mayOrder()
+		if d.Owing = !caughtUp && n.allOwe(now); d.Owing {
+			caughtUp = true // enough for plain sets
+		}
+		caughtUp = caughtUp && !n.handsOver(now)
+		next = min(next, d.Step(now, caughtUp))
+	case *order.Standby:
+		if mayConfirm && n.partnerReached() {
+			d.Step(now)
+		}
+	}
+	return next
+}
+
+// offerTail gives the host the batches that this node synced as the standby of
+// an earlier epoch, in this boot or another.
+func (n *Node) offerTail(now time.Duration) {
+	if now < n.tailAt || !n.elector.Open() {
+		return
+	}
+	n.tailAt = now + tailEvery
+	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.barrier.HostHolds(), n.feed.Upstream(),
+		func(msg []byte) { n.sendUp(now, msg) })
+}

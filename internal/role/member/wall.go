@@ -1,0 +1,67 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/island/fresh"
+	"atoll/internal/island/order"
+)
+
+const (
+	wallTolerance = fresh.WallTolerance * time.Millisecond
+	// wallPatience gives an operator time to act on the warning, before wall clocks that agree are taken to be right.
+	wallPatience = 6 * time.Hour
+)
+
+// wallWatch is what a node has told the others of its wall clock.
+type wallWatch struct {
+	error int64 // in milliseconds ahead of the mesh clock; 0 while it is about right
+	since time.Duration
+}
+
+func nearby(a, b int64, within time.Duration) bool { return max(a-b, b-a) <= within.Milliseconds() }
+
+// watchWall advertises a wrong wall clock. But the mesh clock may be the wrong one: after
+// a founding with unset clocks, months in storage or years of drift. So a host corrects it
+// once most wall clocks have long agreed, at a moment when no other island can exist.
+func (n *Node) watchWall(now time.Duration) {
+	w, wallError := &n.wallWatch, n.clock.WallError(now)
+	if nearby(wallError, 0, wallTolerance) {
+		wallError = 0
+	}
+	if !nearby(wallError, w.error, wallTolerance/2) {
+		w.error, w.since = wallError, now
+		n.mesh.AnnounceClockError(w.error / 1000)
+	}
+	if _, hosting := n.duty.(*order.Host); w.error == 0 || now-w.since < wallPatience || !hosting || n.duty.Sealed() {
+		return
+	}
+	agreeing := 0
+	for _, m := range n.view.Members {
+		if m.ClockError != 0 && nearby(1000*m.ClockError, wallError, wallTolerance) {
+			agreeing++
+		}
+	}
+	known := len(n.mesh.Known())
+	if len(n.view.Members) == known && 2*agreeing > known && n.clock.Now(now)+wallError > fresh.Earliest {
+		n.env.Log.Warn("setting the mesh clock to the time that most wall clocks agree on", "by_seconds", wallError/1000)
+		n.clock.Correct(now, wallError)
+	}
+}
+
+// followClock takes the host's time. A node that has run while its island was off joins
+// with no election, and so must tell the host that it knows better.
+func (n *Node) followClock(now time.Duration, host fresh.Reading) {
+	if own, better := n.clock.Follow(now, host); better {
+		n.sendUp(now, own.Append([]byte{wire.KindClock}))
+	}
+}
+
+func (n *Node) onClock(now time.Duration, r *wire.Reader) error {
+	reading := fresh.ReadReading(r)
+	if r.Done() == nil {
+		n.clock.Consider(now, reading)
+	}
+	return r.Err()
+}

@@ -1,0 +1,91 @@
+package disk
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"atoll/internal/data/wire"
+)
+
+// Version is the format of every file that this build writes. Each version only adds to
+// the one before, so the files of all since oldestVersion are read as they are.
+const Version, oldestVersion = 6, 3
+
+const magic = "atoll"
+
+// A whole file that belongs elsewhere gives one of these, never ErrDamaged.
+var (
+	ErrVersion   = errors.New("another format version")
+	ErrOtherMesh = errors.New("another mesh")
+	ErrOtherNode = errors.New("another node ID")
+)
+
+// identity opens the first frame of a file. That frame has no salt, and its
+// framing, magic and version stay as they are in all versions, so that a
+// flipped bit is never taken for a newer format.
+func (f Folder) identity(b []byte, version uint64, name string) []byte {
+	b = wire.AppendUint(append(b, magic...), version)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, f.Mesh), f.Node), name)
+}
+
+// salt is the same in all versions, since a history file goes on from one to the next.
+func (f Folder) salt(name string) uint32 {
+	return crc32.Checksum(f.identity(nil, oldestVersion, name), castagnoli)
+}
+
+// header is the first frame of a file.
+func (f Folder) header(name string, body []byte, syncedSize int64) []byte {
+	frame := append(f.identity(beginFrame(nil), Version, name), body...)
+	finishFrame(frame, 0, 0, syncedSize)
+	return frame
+}
+
+// read opens a file and passes it to use, which starts with readHeader.
+func (f Folder) read(name string, use func(*frameReader) error) error {
+	file, err := f.FS.Open(name)
+	var size int64
+	if err == nil {
+		defer file.Close()
+		size, err = file.Size()
+	}
+	if broken(err) {
+		f.Inventory.noteUnopened(name)
+		return fmt.Errorf("file %s: %w", name, damaged(err))
+	} else if err != nil {
+		return err
+	}
+	in := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), int(min(max(size, headBytes), 1<<20)))
+	if err := use(&frameReader{file: file, in: in, size: size}); err != nil {
+		return fmt.Errorf("file %s: %w", name, err)
+	}
+	return nil
+}
+
+// readHeader checks whose file this is, and returns the header's body.
+func (f Folder) readHeader(r *frameReader, name string) ([]byte, error) {
+	payload, err := r.need()
+	r.salt = f.salt(name)
+	if err != nil {
+		return nil, err
+	}
+	in := wire.NewReader(payload)
+	start, version := string(in.Take(len(magic))), in.Uint()
+	if start == magic && in.Err() == nil && (version < oldestVersion || version > Version) {
+		return nil, fmt.Errorf("it has %w: %d, and this program reads %d to %d", ErrVersion, version, oldestVersion, Version)
+	}
+	r.version = version
+	mesh, node, written := in.Text(), in.Text(), in.Text()
+	switch {
+	case in.Err() != nil || start != magic || written != name:
+		return nil, damaged("wrong header")
+	case mesh != f.Mesh:
+		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherMesh, mesh, f.Mesh)
+	case node != f.Node:
+		return nil, fmt.Errorf("it belongs to %w: %q, not %q", ErrOtherNode, node, f.Node)
+	}
+	return bytes.Clone(in.Rest()), nil
+}

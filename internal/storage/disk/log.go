@@ -1,0 +1,296 @@
+package disk
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"atoll/internal/data/wire"
+)
+
+const (
+	// A log keeps room ahead of its end, about as much as it holds but within
+	// these limits. A sync into blocks that exist need not write the inode too.
+	minAheadBytes = 4 << 10
+	maxAheadBytes = 256 << 10
+	// Filling that room with zeros writes each block twice, which pays only
+	// while frames are small. For larger ones it is left as a hole.
+	smallFrameBytes = 32 << 10
+	// maxKeptBytes is the largest buffer that a log keeps between appends.
+	maxKeptBytes = 1 << 20
+)
+
+// zeros are written a page at a time. Linux caches a larger write as one unit, and
+// would count all of it as dirty again at every small append.
+var zeros [minAheadBytes]byte
+
+// An Entry is one encoded batch in a log, or a note.
+type Entry struct {
+	Tail  bool // held for the host, not to be shown
+	Note  Note
+	Data  []byte
+	Opens bool // ReadLog sets it on the first entry of each frame
+}
+
+// A Note says what an entry is, if it is no batch.
+type Note byte
+
+// The notes. Each stands where a batch has its tail flag.
+const (
+	Reminder Note = 2 + iota // a frontier of records in earlier frames
+	Orphans                  // a chunk of losers that joins have dropped
+	Joined                   // the first parcel that is not yet joined, and all that is held
+)
+
+func (e Entry) append(b []byte) []byte {
+	if e.Note != 0 {
+		return wire.AppendBytes(append(b, byte(e.Note)), e.Data)
+	}
+	return wire.AppendBytes(wire.AppendBool(b, e.Tail), e.Data)
+}
+
+func readEntry(r *wire.Reader) Entry {
+	flag := r.Byte()
+	if Note(flag) >= Reminder {
+		return Entry{Note: Note(flag), Data: r.Bytes()}
+	}
+	return Entry{Tail: flag == 1, Data: r.Bytes()}
+}
+
+// A LogWriter appends to one log.
+//
+// Each sync covers exactly one frame, so a crash can tear only the last, and a
+// bad frame before a good one is damage. To extend that proof to the last
+// frame, an empty one follows it once it is synced. That seal gets no sync of
+// its own, and the next frame overwrites it.
+//
+// A sync says nothing of whether a start would find the file, or the frames before.
+// So each is followed by a look at the name, and at the ends of the last two frames.
+type LogWriter struct {
+	folder    Folder
+	name      Name
+	text      string // of the name
+	info      Info
+	last      witness // of the last frame
+	found     witness // memory to read one into
+	file      File
+	salt      uint32
+	end, size int64
+	frame     []byte
+	failed    error
+}
+
+// A witness is the last bytes of a frame before its closing zeros. The next write
+// can give a file that was cut short its size again, but not these.
+type witness struct {
+	at    int64
+	bytes [8]byte
+}
+
+func witnessOf(frame []byte, at int64) (w witness) {
+	from := max(0, len(bytes.TrimRight(frame, "\x00"))-len(w.bytes))
+	w.at = at + int64(from)
+	copy(w.bytes[:], frame[from:])
+	return w
+}
+
+// CreateLog makes a durable, empty log, in place of any of that number.
+func (f Folder) CreateLog(number uint64) (*LogWriter, error) {
+	name := Name{Log, number}
+	header := f.header(name.String(), nil, minAheadBytes)
+	w := &LogWriter{folder: f, name: name, text: name.String(), last: witnessOf(header, 0), salt: f.salt(name.String()), end: int64(len(header))}
+	w.size = w.end + minAheadBytes
+	var err error
+	w.file, w.info, err = f.publish(name, func(file File) error {
+		return writeAt(file, append(header, zeros[:minAheadBytes]...), 0)
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.seal()
+	return w, nil
+}
+
+// Append makes entries durable, all or none. After an error they may or may
+// not be, and the log takes no more: a later sync would prove nothing.
+func (w *LogWriter) Append(entries []Entry) error {
+	if w.failed == nil {
+		w.failed = w.append(entries)
+	}
+	if cap(w.frame) > maxKeptBytes {
+		w.frame = nil
+	}
+	return w.failed
+}
+
+func (w *LogWriter) append(entries []Entry) error {
+	w.frame = wire.AppendList(beginFrame(w.frame[:0]), entries, Entry.append)
+	if err := w.reserve(w.end + int64(len(w.frame)) + headBytes); err != nil {
+		return err
+	}
+	finishFrame(w.frame, w.salt, w.end, w.size)
+	if err := writeAt(w.file, w.frame, w.end); err != nil {
+		return err
+	}
+	this := witnessOf(w.frame, w.end)
+	w.end += int64(len(w.frame))
+	if err := w.extend(len(w.frame) <= smallFrameBytes); err != nil {
+		return err
+	}
+	if err := w.file.Sync(); err != nil {
+		return err
+	}
+	if err := cmp.Or(w.Check(), w.read(this)); err != nil {
+		return err
+	}
+	w.last = this
+	w.folder.Inventory.grow(w.name, w.size)
+	w.seal()
+	return nil
+}
+
+// Check returns ErrLost if a start would not find the log with all that was appended.
+func (w *LogWriter) Check() error {
+	w.info.Size = w.size
+	return cmp.Or(w.folder.check(w.text, w.info), w.read(w.last))
+}
+
+func (w *LogWriter) read(want witness) error {
+	w.found = witness{at: want.at}
+	if _, err := w.file.ReadAt(w.found.bytes[:], want.at); err != nil && err != io.EOF {
+		return err
+	} else if w.found != want {
+		return lost(w.text)
+	}
+	return nil
+}
+
+// reserve makes the log durably this large. Each frame must name a size that covers
+// it and the next head, or a cut there would pass for a torn end and hide all after it.
+func (w *LogWriter) reserve(size int64) error {
+	if size <= w.size {
+		return nil
+	}
+	if err := writeAt(w.file, zeros[:1], size-1); err != nil {
+		return err
+	}
+	w.size = size
+	return w.file.Sync()
+}
+
+// extend makes more room well before it is needed, so that few frames cost reserve's sync.
+func (w *LogWriter) extend(fill bool) error {
+	ahead := min(max(w.end, minAheadBytes), maxAheadBytes)
+	if w.size-w.end >= ahead/2 {
+		return nil
+	}
+	from := max(w.size, w.end)
+	w.size = w.end + ahead
+	if !fill {
+		from = w.size - 1
+	}
+	for from < w.size {
+		page := zeros[:min(w.size-from, minAheadBytes-from%minAheadBytes)]
+		if err := writeAt(w.file, page, from); err != nil {
+			return err
+		}
+		from += int64(len(page))
+	}
+	return nil
+}
+
+func (w *LogWriter) seal() {
+	w.frame = beginFrame(w.frame[:0])
+	finishFrame(w.frame, w.salt, w.end, w.size)
+	_ = writeAt(w.file, w.frame, w.end) // the entries are durable without it
+}
+
+// Close releases the file.
+func (w *LogWriter) Close() error { return w.file.Close() }
+
+// One of these comes with ErrDamaged for a log that may have had more after its last good frame.
+var (
+	ErrEndLost = errors.New("its end is lost")
+	// ErrEndUnsealed is what a power cut can leave of a frame that was never synced, but so can damage to one that was.
+	ErrEndUnsealed = errors.New("its last frame is bad, and has no seal")
+)
+
+// ReadLog passes each readable entry to each, which copies what it keeps, and says
+// if it is malformed. It reads on past damage, and then returns ErrDamaged. A last
+// frame with no seal is no error if it may be torn, and so never synced. Nor is it
+// if it has one wrong bit: it may have been synced, so it is mended and read.
+func (f Folder) ReadLog(number uint64, each func(Entry) error) error {
+	name := Name{Log, number}.String()
+	endKnown, endFault := false, ErrEndLost
+	err := f.read(name, func(r *frameReader) error {
+		readable := &patched{file: r.file} // a bad sector costs only its own frames
+		r.file = readable
+		r.seek(0)
+		_, damage := f.readHeader(r, name)
+		if damage != nil && !errors.Is(damage, ErrDamaged) {
+			return damage
+		}
+		skipped, end := false, r.at // end follows the last good frame
+		lastGood := damage == nil   // of the frames that are known to have been synced
+		for {
+			payload, err := r.next()
+			if err == io.EOF && readable.gaps { // its zeros would pass for a tear
+				return damaged("a read failed")
+			}
+			if err == io.EOF && skipped {
+				if r.lastHead > end { // a later frame was begun, so the bad one was synced
+					damage, lastGood = errBadFrame, false
+				}
+				if payload, err = r.mend(end); errors.Is(err, ErrDamaged) {
+					if lastGood && err == errBadFrame && r.size >= r.syncedSize {
+						endFault = ErrEndUnsealed
+					}
+					return err
+				}
+				skipped = false
+			}
+			switch {
+			case err == errBadFrame:
+				skipped = true
+				continue
+			case err == io.EOF && r.size < r.syncedSize:
+				return damaged("cut short")
+			case err == io.EOF:
+				endKnown = lastGood
+				return damage
+			case err != nil:
+				return err
+			case skipped:
+				damage, lastGood = errBadFrame, false
+			}
+			if len(payload) == 0 { // the seal: nothing after it was synced
+				endKnown = lastGood
+				return damage
+			}
+			skipped, end = false, r.at
+			err = readEntries(payload, each)
+			if lastGood = err == nil; !lastGood {
+				damage = damaged(err)
+			}
+		}
+	})
+	if errors.Is(err, ErrDamaged) && !endKnown {
+		return fmt.Errorf("%w, and %w", err, endFault)
+	}
+	return err
+}
+
+func readEntries(payload []byte, each func(Entry) error) (failed error) {
+	in := wire.NewReader(payload)
+	for i, n := 0, in.Count(); i < n && in.Err() == nil; i++ {
+		if entry := readEntry(in); in.Err() == nil {
+			entry.Opens = i == 0
+			if err := each(entry); err != nil {
+				failed = err
+			}
+		}
+	}
+	return errors.Join(failed, in.Done())
+}

@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// maxOrders bounds the calls of BuildParcel that wait.
+const maxOrders = 1024
+
+// An order is a call of BuildParcel.
+type order struct {
+	have  frontier.Frontier
+	built func(now time.Duration, p Parcel)
+}
+
+// BuildParcel makes, off the loop, the parcel that brings a holder of have up
+// to Held as it is at about the time of built. Requires is the part of have
+// that this node shows too, and Gives is the rest of Held. Calls that wait with
+// equal frontiers share one parcel, so nobody may change it. If a thousand
+// wait already, built is called at once with an empty parcel. The parcel is
+// empty too if the history cannot be read.
+func (r *Replica) BuildParcel(have frontier.Frontier, built func(now time.Duration, p Parcel)) {
+	if len(r.parcels.orders) >= maxOrders {
+		built(r.now, Parcel{})
+		return
+	}
+	r.parcels.orders = append(r.parcels.orders, order{have, built})
+}
+
+// buildParcel exports beside live writes. The export shows some of the batches
+// applied meanwhile, so adding all of them makes the parcel exact.
+func (r *Replica) buildParcel() {
+	s := &r.parcels
+	have := s.orders[0].have
+	var sharers []order
+	s.orders = slices.DeleteFunc(s.orders, func(o order) bool {
+		same := slices.Equal(o.have, have)
+		if same {
+			sharers = append(sharers, o)
+		}
+		return same
+	})
+	var p Parcel
+	common := have.Intersect(r.Held())
+	s.exporting = true
+	keep := func(chunk []byte) error {
+		p.Chunks = append(p.Chunks, chunk)
+		return nil
+	}
+	r.run(BulkLane, func() error {
+		return errors.Join(r.Store().ExportNotes(common, keep), r.Store().Export(common, keep))
+	}, func(_ time.Duration, err error) {
+		p.Requires, p.Gives = have.Intersect(r.Seen()), r.Held().Minus(have)
+		late := slices.DeleteFunc(s.meanwhile, func(b record.Batch) bool { return have.HasRange(b.Range) })
+		s.exporting, s.meanwhile = false, nil
+		s.unpacked = &build{p, late, sharers}
+		if err != nil {
+			r.cfg.Log.Error("cannot build a parcel", "err", err)
+			s.unpacked = &build{sharers: sharers}
+		}
+	})
+}
+
+// A build is a parcel that lacks only the batches applied during its export.
+type build struct {
+	parcel  Parcel
+	late    []record.Batch
+	sharers []order
+}
+
+func (r *Replica) finishParcel() {
+	b := r.parcels.unpacked
+	r.parcels.unpacked = nil
+	r.run(BulkLane, func() error {
+		b.parcel.Chunks = append(b.parcel.Chunks, store.Pack(b.late)...)
+		return nil
+	}, func(now time.Duration, _ error) {
+		for _, o := range b.sharers {
+			o.built(now, b.parcel)
+		}
+	})
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/storage/disk"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// DefaultCheckpointBytes is the default of Config.CheckpointBytes.
+const DefaultCheckpointBytes = 32 << 20
+
+const (
+	// maxFiles starts a checkpoint however small the logs and parcels are.
+	// Each boot adds a log, and each costs the next boot a sync.
+	maxFiles = 128
+	// A checkpoint that fails has often just filled the disk, so its tries
+	// are far apart.
+	firstCheckpointRetry = 2 * time.Second
+	lastCheckpointRetry  = time.Minute
+)
+
+// A checkpoint goes through these phases:
+//
+//  1. The log lane starts a new log that opens with the tail. All else in the
+//     earlier logs is in Held by then.
+//  2. The checkpoint lane seals the history of Held, and exports the rest of the
+//     store beside live writes and joins. The file claims Held as it was at the
+//     start. It also shows some of later batches and parcels, whose own files
+//     stay, so replay ends exact.
+//  3. The earlier logs and checkpoints go, and the parcels joined before 2.
+type phase int
+
+const (
+	resting phase = iota
+	wanted
+	rotated
+	writing
+)
+
+// A pile is the logs and parcels that a restart would replay.
+type pile struct {
+	bytes int64
+	files int
+}
+
+type checkpointState struct {
+	phase    phase
+	number   uint64 // of the checkpoint under way, and of its first log
+	pile     pile
+	replaced pile  // the part of pile that the checkpoint under way replaces
+	limit    int64 // of pile.bytes
+	unsealed int64 // bytes of history in memory, at the last mark
+	prune    bool  // the history had entries to remove then
+	asked    bool  // see AskCheckpoint
+	retry    backoff
+
+	repair bool        // Open found damage, which a checkpoint clears away
+	bad    []disk.Name // files to set aside then
+}
+
+func (c *checkpointState) due() bool {
+	return c.repair || c.asked || c.prune || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
+}
+
+func (c *checkpointState) overdue() bool {
+	return c.pile.bytes/2 > c.limit || c.pile.files/2 > maxFiles
+}
+
+func (c *checkpointState) rotated(log uint64) { c.phase, c.number, c.replaced = rotated, log, c.pile }
+
+// setLimit lets the pile grow to the size of the last checkpoint. More would
+// save checkpoints, but a start must replay it all. Up to half as much again, by node
+// and checkpoint, keeps nodes with the same feed from all writing at once.
+func (r *Replica) setLimit(number uint64, size int64) {
+	hash := xxhash.NewWithSeed(number)
+	_, _ = hash.WriteString(r.cfg.Node)
+	if r.history.file != nil { // its parity is nothing to replay
+		size -= int64(len(r.history.file.Parity()))
+	}
+	limit := min(max(r.cfg.CheckpointBytes, size), 1<<60)
+	r.checkpoint.limit = limit + int64(hash.Sum64()%uint64(limit/2+1))
+}
+
+func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
+	c := &r.checkpoint
+	switch {
+	case r.files.metaSaved < r.files.guard:
+	case c.phase != resting || !c.due() && !r.canMend():
+	case now < c.retry.until:
+		return c.retry.until
+	default:
+		c.phase, c.asked = wanted, false
+	}
+	return never
+}
+
+// stepCheckpoint lets merges go first, unless they have starved the checkpoint.
+func (r *Replica) stepCheckpoint(now time.Duration) {
+	if c := &r.checkpoint; c.phase == rotated && !r.lanes[CheckpointLane].busy && (!r.lanes[BulkLane].busy || c.overdue() || r.loss.mending) {
+		r.writeCheckpoint(now)
+	}
+}
+
+func (r *Replica) writeCheckpoint(now time.Duration) {
+	c, on := &r.checkpoint, r.lanes[CheckpointLane]
+	c.phase = writing
+	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
+	// Pruning copies the history to a new file, which also saves one that is lost but still open.
+	before, prune := r.history, r.Store().PruneDue() || r.history.file != nil && r.history.file.Lost()
+	if prune || r.history.file == nil || r.history.file.End() == 0 {
+		r.history = historyState{file: r.folder.NewHistory(r.history.next(number))}
+	}
+	claim := disk.Claim{Gives: r.Held()}
+	var size int64
+	var sealed bool
+	r.run(CheckpointLane, func() (err error) {
+		if claim.History, err = r.history.seal(r.Store(), claim.Gives, prune, on); err != nil {
+			return err
+		}
+		sealed = true
+		if size, err = r.folder.WriteParcel(disk.Name{Kind: disk.Checkpoint, Number: number}, claim, r.export); err != nil {
+			return err
+		}
+		on.moved()
+		// The sync keeps a power cut from bringing back a bad file.
+		return cmp.Or(r.folder.Sweep(number, firstParcel, r.history.first(number), bad), r.cfg.FS.SyncDir())
+	}, func(now time.Duration, err error) {
+		c.phase = resting
+		if prune && !sealed {
+			_ = r.history.close() // the store never took up the new file
+			r.history = before
+		}
+		if err != nil {
+			r.failed(&c.retry, "checkpoint", err)
+			c.retry.fail(now, firstCheckpointRetry, lastCheckpointRetry)
+			return
+		}
+		r.cfg.Log.Debug("wrote a checkpoint", "number", number, "bytes", size)
+		c.pile = pile{c.pile.bytes - c.replaced.bytes, c.pile.files - c.replaced.files}
+		c.retry, c.repair, c.bad, c.unsealed, c.prune = backoff{}, false, nil, 0, r.Store().PruneDue()
+		r.setLimit(number, size)
+		if r.loss.mending {
+			r.cfg.Log.Info("the data folder is whole again")
+			r.loss = loss{}
+		}
+	})
+	on.startClock(now, longHungAfter)
+}
+
+// export runs off the loop. Seen is read last, so it bounds all that was exported.
+func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, error) {
+	emit = r.lanes[CheckpointLane].noting(emit)
+	err := r.Store().ExportNotes(nil, emit)
+	if err == nil {
+		err = r.Store().ExportUnsealed(emit)
+	}
+	for _, chunk := range r.Store().AllOrphans() { // after the states, which may have dropped some meanwhile
+		if err == nil {
+			err = emit(chunk)
+		}
+	}
+	return r.Seen(), err
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/storage/disk"
+)
+
+const (
+	hungAfter = time.Second
+	// longHungAfter is for one step of a parcel or checkpoint. No write waits for
+	// those, and a disk that is only busy should not move the host.
+	longHungAfter = 4 * time.Second
+	// watchEvery is how often a running write is looked at. A longer gap means
+	// that the process was frozen, which is not counted against the disk.
+	watchEvery = 250 * time.Millisecond
+
+	firstRetry = 100 * time.Millisecond
+	lastRetry  = time.Second
+)
+
+// A Pacer keeps long jobs out of the loop's way. Its methods are called off the loop.
+type Pacer interface {
+	// An import holds the lock while it changes the store. On the store's own lock alone,
+	// the loop would get in one read for each of the import's turns, and fall behind the feed.
+	sync.Locker
+	// GiveWay is called after each piece of a checkpoint, and may sleep for under a second.
+	GiveWay()
+}
+
+type unpaced struct{ sync.Mutex }
+
+func (*unpaced) GiveWay() {}
+
+type lane struct {
+	giveWay func() // nil unless its jobs can wait
+	busy    bool
+	// For a job that writes: how long it may stand still, and how long it had when last looked at.
+	patience, still, lookedAt time.Duration
+	progress                  atomic.Bool // set by the job, and cleared by watch
+}
+
+func (l *lane) hung() bool { return l.still > l.patience }
+
+// Slow reports whether a write to the log is half way to counting as hung.
+func (r *Replica) Slow() bool { return r.lanes[LogLane].still >= hungAfter/2 }
+
+// moved is for a long job to call after each piece.
+func (l *lane) moved() {
+	if l.progress.Store(true); l.giveWay != nil {
+		l.giveWay()
+	}
+}
+
+// noting is emit, but notes each piece.
+func (l *lane) noting(emit func([]byte) error) func([]byte) error {
+	return func(chunk []byte) error {
+		defer l.moved()
+		return emit(chunk)
+	}
+}
+
+// startClock says how long the job just started may stand still.
+func (l *lane) startClock(now, patience time.Duration) { l.patience, l.lookedAt = patience, now }
+
+func (l *lane) watch(now time.Duration) (next time.Duration) {
+	if l.patience == 0 {
+		return now + idleWait
+	}
+	l.still += min(now-l.lookedAt, watchEvery)
+	l.lookedAt = now
+	if l.progress.Swap(false) {
+		l.still = 0
+	}
+	if l.hung() {
+		return now + watchEvery
+	}
+	return now + min(watchEvery, l.patience-l.still+time.Millisecond)
+}
+
+// run starts a job on an idle lane. The lane stays busy until done returns, so
+// that whatever done's callbacks ask for shares the next job.
+func (r *Replica) run(on Lane, job func() error, done func(now time.Duration, err error)) {
+	var err error
+	l := r.lanes[on]
+	l.busy = true
+	r.cfg.Runner.Run(on, func() { err = job() }, func(now time.Duration) {
+		done(now, err)
+		l.busy, l.patience, l.still = false, 0, 0
+		l.progress.Store(false)
+	})
+}
+
+// A backoff spaces out the tries of something that fails.
+type backoff struct{ wait, until time.Duration }
+
+func (b *backoff) failing() bool { return b.wait > 0 }
+
+func (b *backoff) fail(now, first, last time.Duration) {
+	b.wait = min(max(2*b.wait, first), last)
+	b.until = now + b.wait
+}
+
+// note records how a write went, and logs only when that changes.
+func (r *Replica) note(b *backoff, now time.Duration, what string, err error) {
+	switch {
+	case err != nil:
+		r.failed(b, what, err)
+		b.fail(now, firstRetry, lastRetry)
+	case b.failing():
+		r.cfg.Log.Info("the disk works again", "writing", what)
+		*b = backoff{}
+	}
+}
+
+func (r *Replica) failed(b *backoff, what string, err error) {
+	if errors.Is(err, disk.ErrLost) {
+		r.noteLoss(err)
+	} else if !b.failing() {
+		r.cfg.Log.Error("the disk is failing; retrying", "writing", what, "err", err)
+	}
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/disk"
+)
+
+const (
+	// lazyWait is how long a batch that is not urgent waits for company. It
+	// leaves 5 ms of the promised 25 for the sync.
+	lazyWait = 20 * time.Millisecond
+	// maxQueueBytes bounds the batches that wait for the log, each counted
+	// with itemBytes on top. An empty queue takes a batch of any size.
+	maxQueueBytes = 32 << 20
+	itemBytes     = 128
+	// maxGroupBytes ends a group, so that a backlog is not one long sync.
+	maxGroupBytes = 2 << 20
+)
+
+// An item is a batch on its way to the log.
+type item struct {
+	batch  record.Batch
+	tail   bool
+	synced func(now time.Duration) // for a tail batch
+}
+
+func weight(b record.Batch) int { return len(b.Data) + itemBytes }
+
+type logState struct {
+	// queue keeps an item until it is synced. After a failure the same items
+	// are written again, so none is confirmed or shown ahead of another.
+	queue   []item
+	bytes   int
+	syncAt  time.Duration // when the items that are not being written are due
+	auditAt time.Duration
+	retry   backoff
+	most    int64   // see LimitLogs
+	file    logFile // belongs to the running job, if there is one
+	// unlisted is the synced records that the saved ledger does not name. See remind.
+	unlisted frontier.Frontier
+	unnoted  unnoted
+}
+
+func (l *logState) hasRoom(b record.Batch) bool {
+	return len(l.queue) == 0 || l.bytes+weight(b) <= maxQueueBytes
+}
+
+// Add makes b durable and then shows it. An urgent batch is synced at once, or
+// right after the sync under way; any other within 25 ms. Add returns false if
+// b is already accepted, the queue is full or the copy is bypassed.
+func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
+	if r.bypassed || r.accepted.HasRange(b.Range) || !r.log.hasRoom(b) {
+		return false
+	}
+	r.accepted = r.accepted.Add(b.Range)
+	r.enqueue(now, item{batch: b}, urgent)
+	return true
+}
+
+// Hold syncs b at once as part of the tail, without showing it, and then calls
+// synced. Calls come in the order of Hold, and only on success; on a failing
+// disk they wait until it works. Hold returns false if the tail is full and b is
+// not in it. The host's window bounds these batches, so a full queue takes them too.
+func (r *Replica) Hold(now time.Duration, b record.Batch, synced func(now time.Duration)) bool {
+	if r.tail.full() && !r.tail.has(b.Range) {
+		return false
+	}
+	r.tail.add(b, r.Held())
+	r.enqueue(now, item{b, true, synced}, true)
+	return true
+}
+
+func (r *Replica) enqueue(now time.Duration, it item, urgent bool) {
+	l := &r.log
+	l.queue, l.bytes = append(l.queue, it), l.bytes+weight(it.batch)
+	l.syncAt = min(l.syncAt, now+lazyWait)
+	if urgent || l.bytes >= maxGroupBytes {
+		l.syncAt = now
+		r.stepLog(now)
+	}
+}
+
+// never is a time that does not come.
+const never = time.Duration(1<<63 - 1)
+
+func (r *Replica) stepLog(now time.Duration) (next time.Duration) {
+	l := &r.log
+	if r.lanes[LogLane].busy || r.awaitsRoom() {
+		return never
+	}
+	due := min(l.syncAt, l.auditAt)
+	if l.file.writer == nil || r.loss.awaitsLog() || r.checkpoint.phase == wanted || r.notesDue() {
+		due = now
+	}
+	if due = max(due, l.retry.until); now < due {
+		return due
+	}
+	r.syncGroup(now)
+	return never
+}
+
+// syncGroup writes the front of the queue, in a new log if a checkpoint or a loss wants one.
+func (r *Replica) syncGroup(now time.Duration) {
+	l := &r.log
+	entries, noted := r.joinNotes()
+	rotate, reclaim, audit := r.checkpoint.phase == wanted, r.loss.awaitsLog(), now >= l.auditAt
+	if rotate || reclaim { // the logs that hold the tail will go, or may have gone
+		for _, b := range r.tail.batches {
+			entries = append(entries, disk.Entry{Tail: true, Data: b.Data})
+		}
+	}
+	count, bytes := l.nextGroup(), 0
+	var records frontier.Frontier
+	for _, it := range l.queue[:count] {
+		records = records.Add(it.batch.Range)
+		entries = append(entries, disk.Entry{Tail: it.tail, Data: it.batch.Data})
+		bytes += weight(it.batch)
+	}
+	entries = remind(entries, l.unlisted.Minus(fromFirst(records)))
+	if count == len(l.queue) {
+		l.syncAt = never
+	}
+	before := l.file.next
+	r.run(LogLane, func() (err error) {
+		if reclaim {
+			err = l.file.reclaim(r.folder)
+		} else if audit {
+			err = l.file.audit(r.folder)
+		}
+		if err != nil {
+			return err
+		}
+		return l.file.append(r.folder, entries, rotate)
+	}, func(now time.Duration, err error) {
+		r.note(&l.retry, now, "log", err)
+		if l.file.next != before {
+			r.checkpoint.pile.files++
+		}
+		if err != nil {
+			l.syncAt = now
+			return
+		}
+		noted()
+		l.unlisted = l.unlisted.Union(records)
+		r.files.sawLog(l.file.number)
+		if rotate {
+			r.checkpoint.rotated(l.file.number)
+			r.loss.mending = r.canMend()
+		}
+		if reclaim {
+			r.reclaimed()
+		}
+		if audit {
+			l.auditAt = now + auditEvery
+		}
+		r.checkpoint.pile.bytes += int64(bytes - count*itemBytes)
+		r.finishGroup(now, count, bytes)
+	})
+	r.lanes[LogLane].startClock(now, hungAfter)
+}
+
+// nextGroup brings the items of the next sync to the front, and counts them.
+// The whole island waits for those of the tail, so they pass a backlog.
+func (l *logState) nextGroup() (count int) {
+	for bytes := 0; count < len(l.queue) && bytes < maxGroupBytes; count++ {
+		bytes += weight(l.queue[count].batch)
+	}
+	for i := count; i < len(l.queue); i++ {
+		if it := l.queue[i]; it.tail {
+			copy(l.queue[count+1:i+1], l.queue[count:i])
+			l.queue[count] = it
+			count++
+		}
+	}
+	return count
+}
+
+// finishGroup shows or confirms the first count items, which are durable.
+func (r *Replica) finishGroup(now time.Duration, count, bytes int) {
+	l := &r.log
+	for i := range count {
+		switch it := l.queue[i]; { // callbacks may append to the queue
+		case !it.tail:
+			r.apply(now, it.batch)
+		case it.synced != nil:
+			it.synced(now)
+		}
+	}
+	l.queue, l.bytes = slices.Delete(l.queue, 0, count), l.bytes-bytes
+}
+
+func (r *Replica) apply(now time.Duration, b record.Batch) {
+	records := frontier.Of(b.Range)
+	r.willShow(records, true)
+	r.Store().Apply(b)
+	r.didShow(records)
+	if r.parcels.exporting {
+		r.parcels.meanwhile = append(r.parcels.meanwhile, b)
+	}
+	if r.cfg.Applied != nil {
+		r.cfg.Applied(now, b)
+	}
+}
+
+// A logFile is the log being written, across failures and rotations.
+type logFile struct {
+	writer *disk.LogWriter // nil before the first job and after a failure
+	number uint64
+	// next passes number only once that log holds something. An empty log is
+	// replaced, so a failing disk does not fill up with them.
+	next uint64
+}
+
+func (f *logFile) append(folder disk.Folder, entries []disk.Entry, rotate bool) (err error) {
+	if rotate || f.writer == nil {
+		_ = f.close() // all that counts in it is synced
+		f.number = f.next
+		if f.writer, err = folder.CreateLog(f.number); err != nil {
+			return err
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := f.writer.Append(entries); err != nil {
+		_ = f.close()
+		return err
+	}
+	f.next = f.number + 1
+	return nil
+}
+
+func (f *logFile) close() error {
+	writer := f.writer
+	if f.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+const (
+	// These bound the parcels that are accepted and not yet joined. An empty
+	// queue takes a parcel of any size.
+	maxParcels     = 64
+	maxParcelBytes = 256 << 20
+)
+
+// A Parcel is the states of changed keys. To a holder of Requires, its Chunks
+// add exactly Gives.
+type Parcel struct {
+	Requires, Gives frontier.Frontier
+	Chunks          [][]byte
+}
+
+// An arrival is a parcel on its way to the store.
+type arrival struct {
+	Parcel
+	number  uint64 // of its file
+	bytes   int
+	written bool
+}
+
+type parcelState struct {
+	queue      []*arrival // written and joined in this order
+	next       uint64     // the next file's number
+	passedOver bool       // the meta file went first; it may not again
+	retry      backoff    // of the first that is unwritten
+
+	orders    []order
+	exporting bool
+	meanwhile []record.Batch // applied since the export began
+	unpacked  *build
+}
+
+// unwritten is the index of the first parcel that has no file yet, or -1.
+func (s *parcelState) unwritten() int {
+	return slices.IndexFunc(s.queue, func(p *arrival) bool { return !p.written })
+}
+
+// firstUnjoined is a file number below which every parcel is joined or given up.
+func (s *parcelState) firstUnjoined() uint64 {
+	if len(s.queue) > 0 {
+		return s.queue[0].number
+	}
+	return s.next
+}
+
+// AddParcel syncs p as a file and, once Held covers p.Requires, joins it off the
+// loop. It keeps p. It returns false if Accepted does not cover p.Requires or
+// too many parcels wait. A parcel with nothing new is taken and thrown away.
+func (r *Replica) AddParcel(_ time.Duration, p Parcel) bool {
+	if !r.accepted.Covers(p.Requires) || r.declines {
+		return false
+	}
+	if r.accepted.Covers(p.Gives) {
+		return true
+	}
+	s := &r.parcels
+	arrived := &arrival{Parcel: p, number: s.next}
+	for _, chunk := range p.Chunks {
+		arrived.bytes += len(chunk)
+	}
+	total := arrived.bytes
+	for _, waiting := range s.queue {
+		total += waiting.bytes
+	}
+	if len(s.queue) >= maxParcels || len(s.queue) > 0 && total > maxParcelBytes {
+		return false
+	}
+	s.queue, s.next = append(s.queue, arrived), s.next+1
+	r.accepted = r.accepted.Union(p.Gives)
+	return true
+}
+
+func (r *Replica) canJoin() bool {
+	queue := r.parcels.queue
+	return len(queue) > 0 && queue[0].written && r.Held().Covers(queue[0].Requires)
+}
+
+func (r *Replica) joinParcel() {
+	p := r.parcels.queue[0]
+	r.willShow(p.Gives, false)
+	r.run(BulkLane, func() error {
+		for _, chunk := range p.Chunks {
+			if err := r.Store().ImportUnder(r.cfg.Pacer, chunk); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(_ time.Duration, err error) {
+		if err != nil {
+			panic(fmt.Sprintf("replica: a chunk that was checked did not import: %v", err))
+		}
+		r.parcels.queue = slices.Delete(r.parcels.queue, 0, 1)
+		r.didShow(p.Gives)
+		r.checkpoint.pile.bytes += int64(p.bytes)
+		r.checkpoint.pile.files++
+		r.files.metaVersion++ // only the ledger or a note can tell if the file goes missing
+		r.log.unnoted.joins++
+	})
+}

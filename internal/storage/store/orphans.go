@@ -1,0 +1,191 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// A loser stays in its key's state until the next write archives it. But an island that
+// had it as its value may have replaced it, and then a join drops it. Such a loser is an
+// orphan. The store goes on listing it, and its owner keeps it on disk, until a record has archived it.
+//
+// Values that only pass by in a merge, as one write follows another, are not orphans unless someone has read them.
+type orphans struct {
+	merged frontier.Frontier    // a loser within this is not passing by
+	recent [3]frontier.Frontier // what the store had at the last calls of Review, the oldest first
+	review int                  // counts those calls
+
+	mu     sync.Mutex           // for listed, under the store's read lock
+	listed map[frontier.Dot]int // losers to keep that merged may not show, each with the review in which that was noted
+
+	byKey map[string][]record.Sibling
+	keys  []string // oldest first; some may have left byKey
+	count atomic.Int64
+	sum   fingerprint
+
+	unsaved []orphan    // caught since the last TakeOrphans
+	dropped atomic.Bool // a join has dropped a loser since then, passing by or not
+	keepAll bool
+	forked  atomic.Bool // as of the last Review
+}
+
+type orphan struct {
+	key   string
+	loser record.Sibling
+}
+
+// noteListed is told of a state whose conflicts a reader gets. A store that nobody reviews keeps no orphans, since nobody would archive them.
+func (t *orphans) noteListed(s record.State) {
+	for _, loser := range s.Losing() {
+		if t.review > 0 && !loser.LostWithin(t.merged) {
+			t.list(loser.Dot)
+		}
+	}
+}
+
+func (t *orphans) list(loser frontier.Dot) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.listed == nil {
+		t.listed = map[frontier.Dot]int{}
+	}
+	t.listed[loser] = t.review + 1
+}
+
+// catchOrphans is told that e moves a forked state from before to after.
+func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
+	t := &h.orphans
+	for _, loser := range before.Without(h.horizon.Horizon).Losing() {
+		keep := t.keepAll || t.listed[loser.Dot] != 0 || loser.LostWithin(t.merged)
+		switch {
+		case after.HasSibling(loser.Dot): // perhaps under a new winner
+			if keep && !t.keepAll {
+				t.list(loser.Dot)
+			}
+		case slices.ContainsFunc(e.Hidden, loser.Is):
+		case !keep:
+			if t.review > 0 {
+				t.dropped.Store(true)
+			}
+		case !slices.ContainsFunc(h.inMemory(e.Key), loser.Is):
+			t.catch(e.Key, loser)
+		}
+	}
+}
+
+func (t *orphans) catch(key []byte, loser record.Sibling) {
+	caught := orphan{string(key), loser.Clone()}
+	t.add(caught)
+	t.unsaved = append(t.unsaved, caught)
+	t.dropped.Store(true)
+}
+
+// OrphanAll makes an orphan of every loser that a state has, for a copy that will never see which of them a merge drops.
+// It does one short turn, from a row on, and returns the row for the next.
+func (s *Store) OrphanAll(row int) (next int, done bool) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	t, h := &s.states, &s.history
+	var loan Loan
+	end := min(t.rows.len, row+rowsPerTurn)
+	for work := 0; row < end && work < entriesPerTurn; row++ {
+		if !t.suspects.has(row) {
+			continue
+		}
+		work++
+		key := t.keyAt(nil, uint32(row))
+		for _, loser := range t.lend(&loan, key).Without(h.horizon.Horizon).Losing() {
+			if !slices.ContainsFunc(h.inMemory(key), loser.Is) {
+				h.orphans.catch(key, loser)
+			}
+		}
+	}
+	return row, row == t.rows.len
+}
+
+func (t *orphans) has(o orphan) bool { return slices.ContainsFunc(t.byKey[o.key], o.loser.Is) }
+
+func (t *orphans) add(o orphan) {
+	if t.byKey == nil {
+		t.byKey = map[string][]record.Sibling{}
+	}
+	if len(t.byKey[o.key]) == 0 {
+		t.keys = append(t.keys, o.key)
+	}
+	t.byKey[o.key] = append(t.byKey[o.key], o.loser)
+	t.count.Add(1)
+	t.sum.add(record.DigestOf([]byte(o.key)).WithSibling(&o.loser))
+}
+
+// archived lets go of an orphan, if loser is one.
+func (t *orphans) archived(key []byte, loser *record.Sibling) {
+	list := t.byKey[string(key)]
+	i := slices.IndexFunc(list, loser.Is)
+	if i < 0 {
+		return
+	}
+	t.sum.remove(record.DigestOf(key).WithSibling(&list[i]))
+	t.count.Add(-1)
+	if t.byKey[string(key)] = slices.Delete(list, i, i+1); len(list) == 1 {
+		delete(t.byKey, string(key))
+	}
+	for len(t.keys) > 0 && t.byKey[t.keys[0]] == nil {
+		t.keys = t.keys[1:]
+	}
+}
+
+// Review is to be called at a start and then once a second, with all that the store has seen. caughtUp says that it has all
+// that it has known of for 2 s. A value that had lost before then, and is still there, is not passing by.
+func (s *Store) Review(seen frontier.Frontier, caughtUp bool) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	t := &s.history.orphans
+	if t.review == 0 { // a store from a disk may have listed any loser in its last run
+		t.merged, t.recent = seen, [3]frontier.Frontier{seen, seen, seen}
+	}
+	if t.review++; caughtUp {
+		t.merged = t.recent[0]
+		maps.DeleteFunc(t.listed, func(_ frontier.Dot, review int) bool { return review <= t.review-len(t.recent) })
+	}
+	t.forked.Store(len(s.states.suspects) > 0)
+	copy(t.recent[:], t.recent[1:])
+	t.recent[len(t.recent)-1] = seen
+}
+
+// HasForked reports whether any key had had a loser by the last Review. It takes no lock.
+func (s *Store) HasForked() bool { return s.history.orphans.forked.Load() }
+
+// OrphanCount is how many of its losers no record has archived, and no state has. It takes no lock.
+func (s *Store) OrphanCount() int { return int(s.history.orphans.count.Load()) }
+
+// Orphans gives the ops that archive the oldest orphans, as far as they fit in size.
+func (s *Store) Orphans(size int) (ops []record.Op) {
+	defer s.mu.read().RUnlock()
+	t := &s.history.orphans
+	for _, key := range t.keys {
+		for _, loser := range t.byKey[key] {
+			op := record.RescueOp([]byte(key), loser)
+			if size -= op.Size(); size < 0 {
+				return ops
+			}
+			ops = append(ops, op)
+		}
+	}
+	return ops
+}
+
+// Rescued lets go of the orphans that some ops from Orphans have archived.
+func (s *Store) Rescued(ops []record.Op) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	for _, op := range ops {
+		for _, loser := range op.Rescued() {
+			s.history.orphans.archived(op.Key, &loser)
+		}
+	}
+}

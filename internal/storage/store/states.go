@@ -1,0 +1,309 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"math/bits"
+	"runtime"
+	"sync"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// states holds every key's state, each in one cell of the arena:
+//
+//	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, any deadline, state
+//
+// The value is what a read gives, so Get decodes no state; the state refers to it
+// and does not repeat it. Rows list the keys in the order of their first writes.
+// That order is stable and owes nothing to the hash, which can so have a secret seed.
+type states struct {
+	seed  maphash.Seed
+	index index
+	arena arena
+	rows  list[row]
+	stems stems
+
+	coder    record.Coder // its Origins serve every cell
+	writers  record.Table // so do these
+	baseline int64        // cells hold stamps as distances from this, the first one seen
+	encoded  []byte
+	number   [20]byte // room for a counter's text
+
+	live  int // keys that have a value
+	sum   fingerprint
+	leads Leads
+	past  past
+
+	deadlines deadlines
+
+	snapshots snapshots
+	log       changeLog
+	suspects  rowSet // may have conflicts; Sort adds to it too, under a read lock and its own
+}
+
+type row struct {
+	at      place
+	changed generation
+}
+
+// A cell is the bytes of one key, and perhaps some slack after them.
+type cell []byte
+
+func (c cell) row() int { return int(binary.LittleEndian.Uint32(c)) }
+
+// key is the key of c, and what follows it.
+func (t *states) key(c cell) (key splitKey, rest []byte) { return t.stems.cutKey(c[4:]) }
+
+// cutValue splits what follows a cell's key.
+func cutValue(b []byte) (value []byte, ok bool, state []byte) {
+	n, rest := cutLength(b)
+	if n == 0 {
+		return nil, false, rest
+	}
+	return rest[: n-1 : n-1], true, rest[n-1:]
+}
+
+func cutLength(b []byte) (int, []byte) {
+	if b[0] < 0x80 {
+		return int(b[0]), b[1:]
+	}
+	n, size := binary.Uvarint(b)
+	return int(n), b[size:]
+}
+
+func (t *states) cell(at place) cell     { return t.arena.cell(at) }
+func (t *states) hash(key []byte) uint64 { return maphash.Bytes(t.seed, key) }
+
+// keyAt is a row's key, in the memory of room if it fits.
+func (t *states) keyAt(room []byte, row uint32) []byte {
+	key, _ := t.key(t.cell(t.rows.at(int(row)).at))
+	return key.append(room[:0])
+}
+
+func (t *states) hashAt(at place) uint64 {
+	key, _ := t.key(t.cell(at))
+	return t.hash(key.append(make([]byte, 0, 128)))
+}
+
+// hashAll touches the cells first, so that the waits for them overlap.
+func (t *states) hashAll(places []place) (hashes [bucketSlots]uint64) {
+	var touched byte
+	for _, at := range places {
+		c := t.cell(at)
+		touched += c[0] + c[len(c)/2]
+	}
+	runtime.KeepAlive(touched)
+	for i, at := range places {
+		hashes[i] = t.hashAt(at)
+	}
+	return hashes
+}
+
+// find returns the index's slot for key and what follows the key in its cell, or nils.
+func (t *states) find(hash uint64, key []byte) (slot *place, rest []byte) {
+	slot = t.index.find(hash, func(at place) bool {
+		held, after := t.key(t.cell(at))
+		if !held.equals(key) {
+			return false
+		}
+		rest = after
+		return true
+	})
+	return slot, rest
+}
+
+// value points into the arena.
+func (t *states) value(key []byte) (value []byte, ok bool) {
+	if _, rest := t.find(t.hash(key), key); rest != nil {
+		value, ok, _ = cutValue(rest)
+	}
+	return value, ok
+}
+
+// state shares no memory with the store.
+func (t *states) state(key []byte) record.State { return t.lend(new(Loan), key) }
+
+func (t *states) lend(l *Loan, key []byte) record.State {
+	_, rest := t.find(t.hash(key), key)
+	if rest == nil {
+		return record.State{}
+	}
+	if l.cell == nil {
+		l.coder.Reserve()
+	}
+	l.cell = append(l.cell[:0], rest...)
+	s, _ := t.decode(&l.coder, l.cell)
+	return s
+}
+
+var cellReaders = sync.Pool{New: func() any { return new(record.Coder) }}
+
+func (t *states) appendState(dst, key []byte) []byte {
+	_, rest := t.find(t.hash(key), key)
+	if rest == nil {
+		return record.State{}.Append(dst)
+	}
+	c := cellReaders.Get().(*record.Coder)
+	defer cellReaders.Put(c)
+	s, _ := t.decode(c, rest)
+	c.Writers = nil // or the pool would keep a dropped store alive
+	return s.Append(dst)
+}
+
+// decode reads what follows a cell's key, recycling c.
+func (t *states) decode(c *record.Coder, rest []byte) (s record.State, exists bool) {
+	c.Recycle()
+	c.Known, exists, rest = cutValue(rest)
+	_, rest = t.cutDeadline(rest)
+	c.Origins, c.Writers, c.Stamp = t.coder.Origins, &t.writers, t.baseline
+	r := wire.NewReader(rest)
+	s = c.ReadState(r)
+	if r.Err() != nil {
+		panic("store: a key's state is damaged in memory")
+	}
+	return s, exists
+}
+
+// encode completes the cell for s from b, which is its row and key in t.encoded.
+func (t *states) encode(b []byte, s record.State) (c cell, exists bool) {
+	value, exists := s.Value(t.number[:0])
+	if exists {
+		b = append(wire.AppendUint(b, uint64(len(value))+1), value...)
+	} else {
+		b = append(b, 0)
+	}
+	t.coder.Known, t.coder.Writers, t.coder.Stamp = value, &t.writers, t.baseline
+	t.encoded = t.coder.AppendState(t.appendDeadline(b, s.Deadline()), s)
+	return t.encoded, exists
+}
+
+// prefetch brings the buckets, cells and rows of up to groupSize keys into the cache.
+// A join waits for those three in turn; here the waits of all the keys overlap.
+func (t *states) prefetch(hashes []uint64) {
+	if t.index.depth == 0 {
+		return // a single table's keys are in the cache already
+	}
+	var (
+		buckets [groupSize]*bucket
+		cells   [groupSize]cell
+		found   int
+		touched byte
+	)
+	for i, hash := range hashes {
+		buckets[i] = t.index.tableFor(hash).bucket(hash, 0)
+		touched += buckets[i].used
+	}
+	for i, hash := range hashes {
+		if m := buckets[i].matches(tagOf(hash)); m != 0 {
+			cells[found] = t.cell(buckets[i].places[bits.TrailingZeros(m)])
+			found++
+		}
+	}
+	for _, c := range cells[:found] {
+		touched += c[0] + c[len(c)/2] + c[len(c)-1]
+	}
+	for _, c := range cells[:found] {
+		touched += byte(t.rows.at(c.row()).changed)
+	}
+	runtime.KeepAlive(touched) // or the compiler would drop the loads
+}
+
+// join merges s into the state of key, whose hash is given. It tells forked of a change to a forked state.
+func (t *states) join(hash uint64, key []byte, s record.State, now generation, forked func(before, after record.State)) {
+	if s.IsZero() {
+		return
+	}
+	t.leads.Raise(groupOf(key), s.Stamp())
+	t.past.add(s)
+	slot, rest := t.find(hash, key)
+	if slot == nil {
+		t.insert(hash, key, s, now)
+		return
+	}
+	old, existed := t.decode(&t.coder, rest)
+	if old.Covers(s) {
+		t.log.noteLate(t.cell(*slot).row(), old, s)
+		return
+	}
+	if s = record.Join(s, old); old.Forked() {
+		forked(old, s)
+	}
+
+	// Both states may point into the cell, so read them before it changes.
+	digest := record.DigestOf(key)
+	t.sum.remove(digest.WithState(old))
+	t.sum.add(digest.WithState(s))
+	held := t.cell(*slot)
+	t.snapshots.save(held.row(), rest)
+	t.note(held.row(), old, s)
+	next, exists := t.encode(append(t.encoded[:0], held[:len(held)-len(rest)]...), s)
+	t.live += count(exists) - count(existed)
+
+	// Some slack saves moving a key each time that its value's length wavers.
+	if slack := len(held) - len(next); slack >= 0 && slack <= max(len(held)/4, 8) {
+		copy(held, next)
+		t.rows.at(next.row()).changed = now
+		return
+	}
+	hole := *slot
+	*slot = t.put(next, now)
+	t.free(hole)
+}
+
+func (t *states) insert(hash uint64, key []byte, s record.State, now generation) {
+	if t.rows.len == 0 {
+		t.baseline = s.Stamp()
+	}
+	number := binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(t.rows.add(row{})))
+	c, exists := t.encode(t.stems.appendKey(number, key), s)
+	t.index.insert(hash, t.put(c, now), t.hashAll)
+	t.live += count(exists)
+	t.sum.add(record.DigestOf(key).WithState(s))
+	t.note(c.row(), record.State{}, s)
+}
+
+// note keeps what queries need to know of a change.
+func (t *states) note(row int, before, after record.State) {
+	t.deadlines.note(row, before.Deadline(), after.Deadline())
+	if after.Forked() {
+		t.suspects.add(row)
+	}
+	if t.log.ring != nil {
+		t.log.note(row, before, after)
+	}
+}
+
+// suspect notes that key has history. Sort looks for that of a key with no row yet.
+func (t *states) suspect(hash uint64, key []byte) {
+	if slot, _ := t.find(hash, key); slot != nil {
+		t.suspects.add(t.cell(*slot).row())
+	}
+}
+
+// put copies c to a new place, and points its row there.
+func (t *states) put(c cell, now generation) place {
+	at := t.arena.allocate(len(c))
+	copy(t.cell(at), c)
+	*t.rows.at(c.row()) = row{at, now}
+	return at
+}
+
+func (t *states) free(hole place) {
+	if from := t.arena.free(hole); from != hole {
+		t.rows.at(t.cell(hole).row()).at = hole
+		*t.index.find(t.hashAt(hole), func(at place) bool { return at == from }) = hole
+	}
+}
+
+func (t *states) bytes() int64 {
+	return t.arena.bytes + int64(t.index.buckets)*64 + int64(t.rows.len+len(t.deadlines.blocks))*8
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"bytes"
+
+	"atoll/internal/data/wire"
+)
+
+const (
+	maxStems            = 256
+	leastStem, mostStem = 3, 64
+)
+
+// stems are the beginnings that keys share, such as "bed:north:", so that a cell
+// needs only a number for one. They go to the first keys that come, and never change.
+// A cell holds its key as
+//
+//	length of the tail × 2 + (1 if it has a stem), the stem's number if so, tail
+type stems struct {
+	list    []string
+	numbers map[string]byte
+}
+
+// stemOf ends at the last separator before any digit, since an ID most often starts with one.
+func stemOf(key []byte) []byte {
+	end := 0
+	for i, b := range key[:min(len(key), mostStem)] {
+		if '0' <= b && b <= '9' {
+			break
+		} else if b == ':' || b == '/' {
+			end = i + 1
+		}
+	}
+	return key[:end]
+}
+
+// appendKey appends key as a cell holds it.
+func (s *stems) appendKey(b, key []byte) []byte {
+	stem := stemOf(key)
+	number, known := s.numbers[string(stem)]
+	if !known {
+		if len(stem) < leastStem || len(s.list) == maxStems {
+			return append(wire.AppendUint(b, uint64(len(key))<<1), key...)
+		}
+		if s.numbers == nil {
+			s.numbers = map[string]byte{}
+		}
+		number, s.list = byte(len(s.list)), append(s.list, string(stem))
+		s.numbers[s.list[number]] = number
+	}
+	tail := key[len(stem):]
+	return append(append(wire.AppendUint(b, uint64(len(tail))<<1|1), number), tail...)
+}
+
+// A splitKey is a key in the two parts in which the store has it.
+type splitKey struct {
+	stem string
+	tail []byte
+}
+
+// cutKey splits off what appendKey wrote.
+func (s *stems) cutKey(b []byte) (key splitKey, rest []byte) {
+	n, rest := cutLength(b)
+	if n&1 != 0 {
+		key.stem, rest = s.list[rest[0]], rest[1:]
+	}
+	key.tail = rest[:n>>1]
+	return key, rest[n>>1:]
+}
+
+func (k splitKey) len() int { return len(k.stem) + len(k.tail) }
+
+func (k splitKey) append(b []byte) []byte { return append(append(b, k.stem...), k.tail...) }
+
+func (k splitKey) equals(key []byte) bool {
+	return len(key) == k.len() && bytes.Equal(key[len(k.stem):], k.tail) && string(key[:len(k.stem)]) == k.stem
+}

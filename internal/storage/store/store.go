@@ -1,0 +1,167 @@
+// Package store holds every key's state in memory, and the conflict history,
+// which Seal moves to a file.
+//
+// A store changes only by joins, so it is the same whatever the order in which
+// batches and chunks reach it, and however often each does. Only its orphans
+// depend on that, until they are archived. It is safe for concurrent use. Long jobs give
+// up the lock between short turns.
+package store
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// A Store is the join of all that was applied to it or imported.
+type Store struct {
+	sorted sorted
+
+	mu      stripedLock // guards all below
+	states  states
+	history history
+	marks   marks
+	batches record.Coder // memory for the entries that Apply is reading
+}
+
+// New returns an empty store.
+func New() *Store {
+	return &Store{mu: newStripedLock(), states: states{seed: maphash.MakeSeed()}}
+}
+
+// Get appends the value of key to dst. If there is none, it returns dst and false.
+func (s *Store) Get(dst, key []byte) (value []byte, ok bool) {
+	stripe := s.mu.read()
+	value, ok = s.states.value(key)
+	dst = append(dst, value...)
+	stripe.RUnlock()
+	return dst, ok
+}
+
+// GetMany reads keys in order, and sees a batch whole or not at all. It calls
+// each under the lock: each must copy what it keeps, and must not block or use the store.
+func (s *Store) GetMany(keys [][]byte, each func(value []byte, ok bool)) {
+	defer s.mu.read().RUnlock()
+	for _, key := range keys {
+		each(s.states.value(key))
+	}
+}
+
+// State is a copy of the state of key.
+func (s *Store) State(key []byte) record.State {
+	defer s.mu.read().RUnlock()
+	return s.states.state(key)
+}
+
+// A Loan is memory for one state at a time. Its zero value is ready.
+type Loan struct {
+	coder record.Coder
+	cell  []byte
+}
+
+// Lend is State with no allocation. The copy is valid until l is used again.
+func (s *Store) Lend(l *Loan, key []byte) record.State {
+	defer s.mu.read().RUnlock()
+	return s.states.lend(l, key)
+}
+
+// AppendState appends the state of key for record.ReadState, and allocates only to grow dst.
+func (s *Store) AppendState(dst, key []byte) []byte {
+	defer s.mu.read().RUnlock()
+	return s.states.appendState(dst, key)
+}
+
+// Prefetch brings keys that are about to be used into the processor's cache. In a
+// large store, most of State's time is a wait for memory; here those waits overlap.
+func (s *Store) Prefetch(keys [][]byte) {
+	defer s.mu.read().RUnlock()
+	for group := range slices.Chunk(keys, groupSize) {
+		s.prefetchLocked(group)
+	}
+}
+
+func (s *Store) prefetchLocked(group [][]byte) {
+	var hashes [groupSize]uint64
+	for i, key := range group {
+		hashes[i] = s.states.hash(key)
+	}
+	s.states.prefetch(hashes[:len(group)])
+}
+
+// Apply joins the entries of b. Readers see all of them or none, so it holds
+// the lock for the whole batch.
+func (s *Store) Apply(b record.Batch) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	var group [groupSize]record.Entry
+	n := 0
+	b.Walk(&s.batches, func(e record.Entry) bool {
+		group[n] = e
+		if n++; n == groupSize {
+			s.joinLocked(group[:])
+			s.batches.Recycle()
+			n = 0
+		}
+		return true
+	})
+	s.joinLocked(group[:n])
+}
+
+// groupSize is how many entries have their memory fetched together.
+const groupSize = 16
+
+func (s *Store) joinLocked(group []record.Entry) {
+	var hashes [groupSize]uint64
+	for i := range group {
+		hashes[i] = s.states.hash(group[i].Key)
+	}
+	s.states.prefetch(hashes[:len(group)])
+	for i := range group {
+		e := &group[i]
+		s.states.join(hashes[i], e.Key, e.State, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
+		losers := s.history.entries
+		for j := range e.Hidden {
+			s.history.add(e.Key, &e.Hidden[j], e.Dot)
+		}
+		if s.history.entries > losers {
+			s.states.suspect(hashes[i], e.Key)
+		}
+	}
+}
+
+// Mark notes that all in the store so far came from records in seen. An Export to
+// a holder of seen then skips, unread, every key that has not changed since.
+func (s *Store) Mark(seen frontier.Frontier) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	s.marks.add(seen)
+	s.states.log.closeIfUnread()
+	s.states.snapshots.mark(s.states.bytes())
+}
+
+// Stats are a store's totals.
+type Stats struct {
+	Keys        int      // that have a value
+	Timed       int      // those of them that have a deadline
+	Tombstones  int      // deleted keys
+	History     int      // archived losers; one that two hosts archived counts twice
+	Unsealed    int64    // the part of Bytes that Seal would free
+	Bytes       int64    // of memory, roughly; it varies a little with the hash's seed
+	Fingerprint [16]byte // equal on stores with the same states and history
+}
+
+// Stats takes constant time.
+func (s *Store) Stats() Stats {
+	defer s.mu.read().RUnlock()
+	return Stats{
+		Keys:        s.states.live,
+		Timed:       s.Timed(),
+		Tombstones:  s.states.rows.len - s.states.live,
+		History:     s.history.entries,
+		Unsealed:    s.history.poolBytes(),
+		Bytes:       s.states.bytes() + s.history.poolBytes() + s.history.archive.bytes(),
+		Fingerprint: s.states.sum.with(s.history.sum, s.history.orphans.sum),
+	}
+}

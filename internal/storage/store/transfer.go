@@ -1,0 +1,201 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// One turn with the lock handles this many entries, or passes over this many rows.
+const entriesPerTurn, rowsPerTurn = 256, 16 << 10
+
+// Export emits, as chunks that emit may keep, all that a holder of have lacks: the
+// history entries and states that came from records outside have. It calls emit
+// without the lock, and stops at its first error, or at an ErrHistory.
+//
+// Export runs beside Apply. It sends everything that the store held when it began,
+// and perhaps some of what was applied since. The same calls in the same order give
+// the same chunks.
+func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) error {
+	return s.export(have, true, (*export).stateLocked, emit)
+}
+
+// ExportUnsealed is Export of all that is in memory. With the index from Seal,
+// it gives the whole store.
+func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
+	return s.export(nil, false, (*export).stateLocked, emit)
+}
+
+// export emits the history that have lacks, and then gives each row of states to visit.
+func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *export, row int) bool, emit func([]byte) error) error {
+	stripe := s.mu.read()
+	x := export{store: s, have: have, since: s.marks.firstUnseen(have), emit: emit}
+	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
+	var sizes []int
+	for _, p := range pools {
+		sizes = append(sizes, p.entries.len)
+	}
+	stripe.RUnlock()
+	defer x.out.release()
+
+	// History goes first, so that a receiver never hides a loser before it has archived it.
+	if withSealed && archive != nil {
+		if err := x.sealedLosers(archive); err != nil {
+			return err
+		}
+	}
+	for n, p := range pools {
+		if err := x.pass(sizes[n], func(i int) bool { return x.loserLocked(p, i) }); err != nil {
+			return err
+		}
+	}
+	if err := x.pass(rows, func(i int) bool { return visit(&x, i) }); err != nil || x.out.empty() {
+		return err
+	}
+	return emit(x.out.finish())
+}
+
+type export struct {
+	store         *Store
+	have          frontier.Frontier
+	since         generation
+	emit          func([]byte) error
+	cells, losers record.Coder
+	key           []byte
+	out           chunkWriter
+}
+
+// pass calls visit for 0 to n-1, in short turns. visit reports whether it had work to do.
+func (x *export) pass(n int, visit func(i int) bool) error {
+	for i := 0; i < n; {
+		stripe := x.store.mu.read()
+		for end, work := min(n, i+rowsPerTurn), 0; i < end && work < entriesPerTurn && !x.out.full(); i++ {
+			work += count(visit(i))
+		}
+		stripe.RUnlock()
+		if err := x.emitIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *export) emitIfFull() error {
+	if !x.out.full() {
+		return nil
+	}
+	return x.emit(x.out.finish())
+}
+
+// sealedLosers reads only the blocks that may hold what the receiver lacks.
+func (x *export) sealedLosers(a *archive) error {
+	var c chunkReader
+	for i, b := range a.blocks {
+		if x.have.HasRange(b.span) {
+			continue
+		}
+		entries, _, err := a.read(&c, uint32(i+1))
+		if err != nil {
+			return err
+		}
+		for _, e := range entries {
+			if !x.have.Has(e.Dot) {
+				x.out.add(e)
+			}
+		}
+		if err := x.emitIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *export) loserLocked(p *pool, i int) bool {
+	if x.have.Has(p.entries.at(i).by) {
+		return false
+	}
+	x.out.add(p.entry(&x.losers, i))
+	return true
+}
+
+func (x *export) stateLocked(i int) bool {
+	t := &x.store.states
+	row := t.rows.at(i)
+	if row.changed < x.since {
+		return false
+	}
+	key, rest := t.key(t.cell(row.at))
+	if state, _ := t.decode(&x.cells, rest); !state.Within(x.have) {
+		x.key = key.append(x.key[:0])
+		x.out.add(record.Entry{Key: x.key, State: state})
+	}
+	return true
+}
+
+// Pack returns chunks whose Import has the same effect as applying batches.
+func Pack(batches []record.Batch) [][]byte {
+	var (
+		chunks [][]byte
+		in     record.Coder
+		out    chunkWriter
+	)
+	defer out.release()
+	for _, b := range batches {
+		b.Walk(&in, func(e record.Entry) bool {
+			if !isNoOp(&e) {
+				out.add(e)
+			}
+			if out.full() {
+				chunks = append(chunks, out.finish())
+			}
+			in.Recycle()
+			return true
+		})
+	}
+	if !out.empty() {
+		chunks = append(chunks, out.finish())
+	}
+	return chunks
+}
+
+// Import joins a chunk from Export or Pack. A malformed chunk changes nothing.
+func (s *Store) Import(chunk []byte) error { return s.ImportUnder(new(sync.Mutex), chunk) }
+
+// ImportUnder is Import, holding outer once the chunk is decoded.
+func (s *Store) ImportUnder(outer sync.Locker, chunk []byte) error {
+	return readChunk(chunk, func(entries []record.Entry) {
+		outer.Lock()
+		defer outer.Unlock()
+		s.Join(entries)
+	})
+}
+
+// Join joins entries in short turns, so readers may see only some. It keeps none of their memory.
+func (s *Store) Join(entries []record.Entry) {
+	for turn := range slices.Chunk(entries, entriesPerTurn) {
+		s.mu.lock()
+		s.states.log.importing = true
+		for group := range slices.Chunk(turn, groupSize) {
+			s.joinLocked(group)
+		}
+		s.states.log.importing = false
+		s.mu.unlock()
+	}
+}
+
+// CheckChunk returns the error that Import would, and changes no store.
+func CheckChunk(chunk []byte) error { return readChunk(chunk, func([]record.Entry) {}) }
+
+func readChunk(chunk []byte, use func([]record.Entry)) error {
+	c := chunkReaders.Get().(*chunkReader)
+	defer chunkReaders.Put(c)
+	entries, err := c.read(chunk)
+	if err != nil {
+		return fmt.Errorf("chunk: %w", err)
+	}
+	use(entries)
+	return nil
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"atoll/test/drill/scenario"
+)
+
+// The host returns among caches, so no other copy shows what it has lost.
+func TestAKeeperWithARottenLastFrameDoesNotServeTheValueBefore(t *testing.T) {
+	o := Defaults()
+	o.Think, o.CheckpointBytes = time.Hour, 1<<30 // so that the last write here is the last in the first log
+	onSeeds(t, largeSites, o, func(b bench) {
+		b.set("a-0", "k", "old value")
+		b.set("a-0", "k", "new value")
+		host := b.Machine("a-0")
+		host.Disk = host.Disk.Synced() // the power cut takes the seal
+		for _, m := range b.machines {
+			b.Kill(m, true)
+		}
+		const log = "log-0000000001"
+		at := uint64(bytes.LastIndex(host.Disk.Bytes(log), []byte("new value")))
+		host.noteDiskLost()
+		for _, bit := range []uint64{0, 9} {
+			if err := host.Disk.FlipBit(log, 8*at+bit); err != nil {
+				b.t.Fatal(err)
+			}
+		}
+		host.damaged = true
+		for _, node := range []string{"a-0", "a-4", "a-5"} {
+			b.Start(b.Machine(node), scenario.DiskKept)
+		}
+		b.servesOnly("a-0", "k", "new value", 5*time.Second)
+		for _, m := range b.machines {
+			if !m.Running() {
+				b.Start(m, scenario.DiskKept)
+			}
+		}
+		b.awaitValues("k", "new value")
+	})
+}

@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/level"
+	"atoll/internal/mesh/link"
+	"atoll/internal/role/member"
+	"atoll/test/drill/scenario"
+)
+
+var (
+	nextRelease = level.Release{OldestWire: level.This.OldestWire, NewestWire: level.This.NewestWire + 1, Needs: level.This.Needs, Reads: level.This.Reads + 1}
+	nextFeature = level.Feature{Name: "the next feature", Level: nextRelease.Reads}
+)
+
+func (b bench) install(r level.Release, ids ...string) {
+	for _, id := range ids {
+		m := b.Machine(id)
+		b.stop(m)
+		m.release = r
+		b.Start(m, scenario.DiskKept)
+		b.Run(3 * time.Second)
+	}
+}
+
+// opensWithThisRelease tries a copy of what a power cut would leave of the machine's folder.
+func (b bench) opensWithThisRelease(m *Machine) bool {
+	_, err := member.Recover(m.Disk.Synced(), m.ID, secret, 1, nil)
+	if err != nil && !errors.Is(err, level.ErrTooOld) {
+		b.t.Fatal(err)
+	}
+	return err == nil
+}
+
+func (b bench) expectRefusal(want string, ids ...string) {
+	b.t.Helper()
+	for _, id := range ids {
+		if got := b.Machine(id).Node.Level().Refusal(nextFeature); !strings.HasSuffix(got, want) || (got == "") != (want == "") {
+			b.t.Fatalf("%s says %q, want %q", id, got, want)
+		}
+	}
+}
+
+func TestANodeThatGoesBackInAnotherIslandHoldsTheLevel(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.install(nextRelease, "a-0", "a-1", "b-0", "b-1")
+		b.expectRefusal("upgrade or forget these nodes: b-2", "a-0", "b-0")
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.install(level.This, "a-1")
+		b.install(nextRelease, "b-2")
+		b.Run(10 * time.Second)
+		b.expectRefusal("once these nodes are in touch: a-0, a-1", "b-0", "b-2")
+		b.Do("{do: heal}")
+		b.Run(10 * time.Second)
+		b.expectRefusal("upgrade or forget these nodes: a-1", "a-0", "b-2")
+		b.set("a-1", "beds", "12")
+		b.awaitValues("beds", "12")
+		b.install(nextRelease, "a-1")
+		b.expectRefusal("", "a-0", "a-1", "b-0", "b-1", "b-2")
+	})
+}
+
+func TestTheLevelRisesOnlyOnceNoFolderCanGoBack(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.install(nextRelease, "a-0", "a-1", "b-0", "b-1")
+		slow := b.Machine("a-1")
+		if !b.opensWithThisRelease(slow) {
+			b.t.Fatal("a-1 cannot go back, though b-2 has yet to be upgraded")
+		}
+		slow.hungUntil = b.now + 12*time.Second
+		b.install(nextRelease, "b-2")
+		if !b.RunUntil(30*time.Second, func() bool {
+			return slices.ContainsFunc(b.machines, func(m *Machine) bool { return m.Node.Level().Mesh == nextFeature.Level })
+		}) {
+			b.t.Fatal("the level did not rise")
+		}
+		if i := slices.IndexFunc(b.machines, b.opensWithThisRelease); i >= 0 {
+			b.t.Fatalf("%s can go back after the rise", b.machines[i].ID)
+		}
+	})
+}
+
+func TestAForgottenOlderNodeIsRefusedAndKeepsItsData(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(5 * time.Second)
+		b.set("a-1", "beds", "12")
+		b.install(nextRelease, "b-0", "b-1", "b-2")
+		b.expectRefusal("upgrade or forget these nodes: a-0, a-1", "b-0")
+		b.mustForget("b-1", false, "a-0", "a-1")
+		b.expectRefusal("", "b-0", "b-1", "b-2")
+		b.Do("{do: heal}")
+		b.Run(20 * time.Second)
+		a := b.Machine("a-0")
+		if s := a.Node.Describe(a.Clock(), a.wall()); s.Members != 2 || !strings.Contains(strings.Join(s.Obstacles, ""), link.ErrOutdated.Error()) {
+			b.t.Fatalf("a-0 has %d members, and says %q", s.Members, s.Obstacles)
+		}
+		b.install(nextRelease, "a-0", "a-1")
+		b.Run(10 * time.Second)
+		b.awaitValues("beds", "12")
+		b.expectRefusal("", "a-0", "a-1")
+	})
+}
+
+func TestEmptyNodesOfALaterReleaseRaiseNoLevelAmongThemselves(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		pair := []*Machine{b.Machine("a-0"), b.Machine("a-1")}
+		b.killAll(pair...)
+		pair[0].release, pair[1].release = nextRelease, nextRelease
+		b.startAll(scenario.DiskEmpty, pair...)
+		b.Run(10 * time.Second)
+		b.Do("{do: heal}")
+		b.Run(15 * time.Second)
+		b.expectRefusal("upgrade or forget these nodes: b-0, b-1, b-2", "a-0", "a-1")
+	})
+}

@@ -1,0 +1,311 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
+	"atoll/test/drill/check"
+	"atoll/test/drill/scenario"
+)
+
+// Each test here shows one of the README's known issues, and is expected to fail. All else in its run must hold.
+
+// -open is off so that CI passes. Turn it on to work on a known issue.
+var failOpen = flag.Bool("open", false, "let the expected failures fail their tests")
+
+// expectFailure reports a broken promise that is a known issue.
+func (b bench) expectFailure(broken bool, format string, args ...any) {
+	b.t.Helper()
+	switch text := fmt.Sprintf(format, args...); {
+	case !broken:
+		b.t.Log("held:", text)
+	case *failOpen:
+		b.t.Error(text)
+	default:
+		b.t.Log("expected failure:", text)
+	}
+}
+
+// withControl runs a script with its trigger, as an expected failure, and then without, when it must hold.
+func withControl(t *testing.T, mesh string, o Options, script func(b bench, trigger bool) (broken bool, text string)) {
+	t.Parallel()
+	t.Run("trigger", func(t *testing.T) {
+		onSeeds(t, mesh, o, func(b bench) {
+			broken, text := script(b, true)
+			b.expectFailure(broken, "%s", text)
+		})
+	})
+	t.Run("control", func(t *testing.T) {
+		onSeeds(t, mesh, o, func(b bench) {
+			if broken, text := script(b, false); broken {
+				b.t.Error(text)
+			}
+		})
+	})
+}
+
+// readable reports whether a node answers a read of key within a moment.
+func (b bench) readable(node, key string) (served bool) {
+	b.readNow(b.Machine(node), key, func(string) { served = true })
+	b.Run(200 * ms)
+	return served
+}
+
+// longestRefusal lets d pass, and gives the longest time in which a node answered no read of key.
+func (b bench) longestRefusal(node, key string, d time.Duration) (longest time.Duration) {
+	for end, last := b.now+d, b.now; b.now < end; longest = max(longest, b.now-last) {
+		if b.readable(node, key) {
+			last = b.now
+		}
+	}
+	return longest
+}
+
+// In the control one of them restarts.
+func TestOpenTheKeepersOfALargeSiteRestartTogether(t *testing.T) {
+	mesh := strings.Replace(strings.Replace(largeSites, "nodes: 8", "nodes: 40", 1), "mbit: 200", "mbit: 100", 1)
+	withControl(t, mesh, light(), func(b bench, all bool) (bool, string) {
+		b.runIn()
+		keepers := b.machines[:1]
+		if all {
+			keepers = b.machines[:3]
+			b.record.Hindered = append(b.record.Hindered, check.Span{From: b.now, To: b.now + 10*time.Second})
+		}
+		at := b.now
+		b.killAll(keepers...)
+		b.Run(b.upTo(time.Second))
+		b.startAll(scenario.DiskKept, keepers...)
+		b.Run(10 * time.Second)
+		wait, _ := b.waitAround(at)
+		return wait > electionLimit, fmt.Sprint("a write waited ", wait)
+	})
+}
+
+// Each stop begins the wait for a split anew. In the control the two that return first stay.
+func TestOpenKeepersRestartInQuickTurn(t *testing.T) {
+	const mesh = `
+name: five
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 5, ram_gib: [4, 8, 8, 8, 2], lan: {rtt: 4ms, jitter: 1ms, loss: 0, mbit: 100}}
+`
+	withControl(t, mesh, idle(), func(b bench, again bool) (bool, string) {
+		b.runIn()
+		p, keepers := b.probe(b.Machine("a-0")), b.machines[1:4]
+		at := func(d time.Duration, event string) { b.After(d, func() { b.Do(event) }) }
+		b.killAll(keepers...)
+		at(210*ms, "{do: start, node: a-3, disk: kept}")
+		at(270*ms, "{do: start, node: a-2, disk: kept}")
+		at(3020*ms, "{do: start, node: a-1, disk: kept}")
+		if again {
+			b.After(1300*ms, func() { b.killAll(keepers[1:]...) })
+			at(5250*ms, "{do: start, node: a-3, disk: kept}")
+			at(8330*ms, "{do: start, node: a-2, disk: kept}")
+		}
+		b.Run(12 * time.Second)
+		_, wait := p.stop()
+		return wait > electionLimit, fmt.Sprint("a-0 saved no write for ", wait)
+	})
+}
+
+// Each side has a backlog for the other. In the control nothing else happens, and the first 25 s of a merge are served.
+func TestOpenAFaultInAMergeRefusesTheKeysToCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		backlog int
+		fault   func(b bench)
+	}{
+		"keepers' disks fill": {40, func(b bench) { // with fewer, a-2 serves through another
+			for _, m := range b.machines[:5] {
+				m.Disk.SetCapacity(m.Disk.Used())
+				b.After(20*time.Second, func() { m.Disk.SetCapacity(0) })
+			}
+			b.try("a-2", plainSet("filler", "v"))
+		}},
+		"a keeper restarts": {100, func(b bench) {
+			b.Kill(b.Machine("a-2"), true)
+			b.Run(time.Second)
+			b.Start(b.Machine("a-2"), scenario.DiskKept)
+		}},
+		"it takes over 25 s": {200, func(b bench) { b.Run(20 * time.Second) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withControl(t, thinPair, idle(), func(b bench, trigger bool) (bool, string) {
+				b.splitUnder(c.backlog, setOp("far", "new"))
+				b.burst("a-0", 40)
+				b.heal("b-4")
+				if b.Run(2 * time.Second); trigger {
+					c.fault(b)
+				}
+				refused := b.longestRefusal("a-2", "far", 18*time.Second)
+				b.await(2*time.Minute, "the merge ends", func(m *Machine) bool { return slices.Equal(b.values(m, "far"), []string{"new"}) })
+				return refused > electionLimit, fmt.Sprint("a-2 refused the key for ", refused)
+			})
+		})
+	}
+}
+
+// An increment brings one key of an MSET ahead of the backlog. In the control the merge ends before the split.
+func TestOpenASplitThatCutsAMergeRefusesKeysTogether(t *testing.T) {
+	withControl(t, thinPair, idle(), func(b bench, cut bool) (bool, string) {
+		b.splitOver(40)
+		b.tryAll("a-0", plainSet("n", "1"), plainSet("cots", "2"))
+		b.heal("b-1")
+		b.Run(2 * time.Second)
+		b.save("a-0", addOne)
+		if b.Run(time.Second); !cut {
+			b.Run(20 * time.Second)
+		}
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(10 * time.Second)
+		got := b.together("b-1", "n", "cots")
+		if got != nil && !slices.Equal(got, []string{"2", "2"}) {
+			b.t.Errorf("b-1 gives %q", got)
+		}
+		b.Mend()
+		return got == nil, fmt.Sprintf("10 s into the split, b-1 gives %q", got)
+	})
+}
+
+// The standby is the host's only neighbour. In the control it has room.
+func TestOpenAnOutgrownStandbyNeverSettles(t *testing.T) {
+	withControl(t, loneRelay, idle(), func(b bench, small bool) (bool, string) {
+		standby := b.Machine("b-0")
+		b.Kill(b.Machine("a-1"), true)
+		b.cutBetween(b.machines[:2], b.machines[3:], true)
+		b.Run(5 * time.Second)
+		for i := range 30 {
+			b.save("a-0", photo("photo", i))
+		}
+		if small {
+			b.limitStores(testLimit/8, "b-0")
+		}
+		b.Run(time.Minute)
+		why := standby.unsettled()
+		if got := standby.Node.Status().Standby; got != standby.ID {
+			b.t.Fatalf("the standby is %q", got)
+		}
+		b.limitStores(4*testLimit, "b-0")
+		b.Mend()
+		return why != "", fmt.Sprintf("after a minute, status --wait gives %q", why)
+	})
+}
+
+// Sites a and c are near each other, and b, the larger side, is behind a radio. In the control the writes are made at a.
+func TestOpenBulkWritesFromAThirdSiteMoveTheHost(t *testing.T) {
+	const mesh = `
+name: three
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 2, ram_gib: [64, 32], lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}
+  - {name: b, nodes: 5, ram_gib: [8, 4], lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}
+  - {name: c, nodes: 2, ram_gib: [2, 1], lan: {rtt: 2ms, jitter: 1ms, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 30ms, jitter: 0s, loss: 0, mbit: 3}
+  - {name: ac, between: [a, c], kind: radio, rtt: 6ms, jitter: 0s, loss: 0, mbit: 50}
+`
+	withControl(t, mesh, idle(), func(b bench, third bool) (bool, string) {
+		writer := "a-1"
+		if third {
+			writer = "c-1"
+		}
+		b.noteBulk()
+		p, hosts := b.probe(b.Machine("a-0")), []string{"a-0"}
+		for range 150 {
+			b.writeBulk(writer, 5, 200*ms)
+			if host := b.Machine("a-0").Node.Status().Host; host != "" && host != hosts[len(hosts)-1] {
+				hosts = append(hosts, host)
+			}
+		}
+		_, wait := p.stop()
+		b.Do("{do: link, name: ab, mbit: 50}")
+		return len(hosts) > 2 || wait > electionLimit, fmt.Sprintf("the hosts were %v, and a-0 saved no write for %v", hosts, wait)
+	})
+}
+
+// No break lasts 2 s. In the control the path is up for long enough to serve.
+func TestOpenSidesPartUnderConstantFlapping(t *testing.T) {
+	withControl(t, hqAndCamp(3, 2, 300), idle(), func(b bench, brief bool) (bool, string) {
+		b.runIn()
+		up, twice := 2500*ms, 0
+		if brief {
+			up = 500 * ms
+		}
+		granted := map[string]int{}
+		for i := range 8 {
+			b.Do("{do: link, name: radio, up: false}")
+			for _, id := range []string{"hq-0", "camp-1"} {
+				lock := fmt.Sprint("lock", i)
+				b.Machine(id).Write(&order.Request{Ops: []record.Op{ifAbsent(lock, id)}, Done: func(o order.Outcome) {
+					if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
+						granted[lock]++
+						twice += granted[lock] - 1
+					}
+				}})
+			}
+			b.Run(1500 * ms)
+			b.Do("{do: link, name: radio, up: true}")
+			b.Run(up)
+		}
+		b.Run(5 * time.Second)
+		return twice > 0, fmt.Sprintf("%d of 8 locks were granted twice", twice)
+	})
+}
+
+// The two bursts would fill the link for 17 s in all, and the writes stop 8 s after the second.
+// Most seeds take over 20 s, and one in six misses the 30 s. In the control the links have 8 Mbit/s.
+func TestOpenAMergeCrawlsOverAThinLossyLink(t *testing.T) {
+	const mesh = `
+name: chain
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 6, ram_gib: [8, 4], lan: {rtt: 1ms, jitter: 0s, loss: 0.02, burst: 2, mbit: 100}}
+  - {name: b, nodes: 9, ram_gib: [16, 8], lan: {rtt: 4ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 100}}
+  - {name: c, nodes: 5, ram_gib: [32], lan: {rtt: 8ms, jitter: 0s, loss: 0.02, mbit: 100}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 20ms, jitter: 0s, loss: 0.02, mbit: 1}
+  - {name: bc, between: [b, c], kind: radio, rtt: 20ms, jitter: 5ms, loss: 0.05, mbit: 1}
+`
+	o := light()
+	o.Roles, o.NoteBadLinkWaits = []cache.Role{cache.RoleKeeper}, true
+	withControl(t, mesh, o, func(b bench, thin bool) (bool, string) {
+		if !thin {
+			b.Do("{do: link, name: ab, mbit: 8}")
+			b.Do("{do: link, name: bc, mbit: 8}")
+		}
+		b.runIn()
+		b.noteBulk()
+		burst := func(prefix string) {
+			for _, op := range b.bulk(prefix, 1<<20) {
+				b.Machine("c-0").Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
+			}
+		}
+		burst("first")
+		b.Run(b.upTo(6 * time.Second))
+		restarting := []*Machine{b.Machine("c-4"), b.Machine("b-0")}
+		b.killAll(restarting...)
+		b.Run(b.upTo(time.Second))
+		b.startAll(scenario.DiskKept, restarting...)
+		b.Do("{do: split, sides: [[c], [rest]]}")
+		b.Run(time.Second)
+		b.Do("{do: heal}")
+		b.Run(b.upTo(8 * time.Second))
+		burst("second")
+		b.Run(8 * time.Second)
+		b.Quiet()
+		quiet := b.now
+		b.RunUntil(3*mergeLimit, b.identical)
+		took := b.now - quiet
+		b.Mend()
+		return took > mergeLimit, fmt.Sprint("the nodes agreed after ", took)
+	})
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+)
+
+// threeIslands sets n to 40, splits all sites, and runs one ID's increment in each of the named ones.
+func (b bench) threeIslands(ranIn ...string) {
+	b.set("a-2", "n", "40")
+	b.Run(time.Second)
+	b.Do("{do: split, sides: [[a], [b], [c]]}")
+	b.Run(6 * time.Second)
+	for _, site := range ranIn {
+		b.expectOnce(site+"-2", "x", record.Ran, 41)
+	}
+}
+
+// expectForGood also shows that no host takes an increment back a second time.
+func (b bench) expectForGood(key string, want ...string) {
+	b.t.Helper()
+	b.Run(5 * time.Second)
+	b.awaitValues(key, want...)
+	b.Do("{do: kill, node: host}")
+	b.Run(8 * time.Second)
+	b.awaitValues(key, want...)
+	b.Mend()
+}
+
+func TestAnIncrementResentInOtherIslandsCountsOnce(t *testing.T) {
+	for name, script := range map[string]func(b bench) (want []string){
+		"three islands merge at once": func(b bench) []string {
+			b.threeIslands("a", "b", "c")
+			b.save("b-1", addOne)
+			return []string{"42"}
+		},
+		"islands merge in pairs": func(b bench) []string {
+			b.threeIslands("a", "b", "c")
+			for _, sides := range []string{"[a], [b, c]", "[a, c], [b]"} {
+				b.Do("{do: split, sides: [" + sides + "]}")
+				b.Run(10 * time.Second)
+				b.awaitValues("n", "41")
+			}
+			return []string{"41"}
+		},
+		"the key is set after one": func(b bench) []string {
+			b.threeIslands("a", "b")
+			b.set("a-1", "n", "7")
+			b.save("a-1", addOne)
+			return []string{"8", "41"}
+		},
+		"the key is set between them": func(b bench) []string {
+			b.threeIslands("a")
+			b.set("b-1", "n", "7")
+			b.expectOnce("b-2", "x", record.Ran, 8)
+			return []string{"8", "41"}
+		},
+		"every node restarts": func(b bench) []string {
+			b.threeIslands("a", "b")
+			for _, m := range b.machines {
+				b.Do("{do: kill, node: " + m.ID + "}")
+			}
+			return []string{"41"}
+		},
+		"the split outlasts the window": func(b bench) []string {
+			b.threeIslands("a", "b")
+			b.Run(record.KeepTime + time.Minute)
+			b.expectOnce("a-2", "x", record.Ran, 42) // by now it is a new ID
+			return []string{"42"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, threeSites, idle(), func(b bench) {
+				want := script(b)
+				b.Mend()
+				b.expectForGood("n", want...)
+			})
+		})
+	}
+}
+
+// At some of these moments one side has both notes, at some both sides, and each then corrects for itself.
+func TestResentIncrementsCountOnceThoughTheMergeIsCut(t *testing.T) {
+	for meeting := 400 * time.Millisecond; meeting < 2*time.Second; meeting += 200 * time.Millisecond {
+		t.Run(fmt.Sprint(meeting), func(t *testing.T) {
+			onSeeds(t, strings.ReplaceAll(threeSites, "rtt: 14ms", "rtt: 80ms"), idle(), func(b bench) {
+				b.threeIslands("a", "b")
+				b.expectOnce("a-1", "y", record.Ran, 42)
+				b.expectOnce("b-1", "y", record.Ran, 42)
+				b.Do("{do: split, sides: [[a, b], [c]]}")
+				b.Run(meeting)
+				b.Do("{do: split, sides: [[a], [b], [c]]}")
+				b.Run(8 * time.Second)
+				b.Mend()
+				b.expectForGood("n", "42")
+			})
+		})
+	}
+}

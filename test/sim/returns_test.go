@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"atoll/test/drill/scenario"
+)
+
+func TestAKeeperWithAnOldDiskShowsNothingOlderThanItDid(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		m := b.Machine("b-2")
+		b.set("b-2", "k", "older")
+		m.oldDisk = m.Disk.Clone()
+		b.set("b-2", "k", "newer")
+		b.Kill(m, false)
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[b-2, b-4], [rest]]}")
+		b.Start(m, scenario.DiskOld)
+		b.servesOnly("b-2", "k", "newer", 8*time.Second)
+		b.set("b-2", "plain", "still saved")
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer")
+	})
+}
+
+// The witness comes straight from the main island, so its view still has that island's host.
+func TestAKeeperWithAnOldDiskThatStartsAloneHeedsItsFirstWitness(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		m := b.Machine("b-2")
+		b.set("b-2", "k", "older")
+		m.oldDisk = m.Disk.Clone()
+		b.set("b-2", "k", "newer")
+		b.Run(3 * time.Second)
+		b.Kill(m, false)
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[b-2], [rest]]}")
+		b.Start(m, scenario.DiskOld)
+		b.Run(4 * time.Second)
+		b.Do("{do: split, sides: [[b-2, b-4], [rest]]}")
+		b.servesOnly("b-2", "k", "newer", 8*time.Second)
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer")
+	})
+}
+
+// The cache b-3 has restarted too, so it makes an island with the keeper and cannot tell it anything.
+func TestAKeeperWithAnOldDiskHeedsAWitnessThatComesLate(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		m, other := b.Machine("b-2"), b.Machine("b-3")
+		b.set("b-2", "k", "older")
+		b.Run(time.Second)
+		m.oldDisk = m.Disk.Clone()
+		b.Kill(other, false)
+		b.set("b-2", "k", "newer")
+		b.Run(3 * time.Second)
+		b.Kill(m, false)
+		b.Run(3 * time.Second)
+		b.Do("{do: split, sides: [[b-2, b-3], [rest]]}")
+		b.Start(m, scenario.DiskOld)
+		b.Start(other, scenario.DiskKept)
+		b.Run(12 * time.Second)
+		b.Do("{do: split, sides: [[b-2, b-3, b-4], [rest]]}")
+		b.await(10*time.Second, "the witness has come", func(n *Machine) bool { return n != m || m.Node.Status().Members == 3 })
+		b.Run(time.Second)
+		b.servesOnly("b-2", "k", "newer", 8*time.Second)
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer")
+	})
+}
+
+// moveRestarted has the cache b-4 save a value, and then start among keepers that lack it.
+func (b bench) moveRestarted() {
+	b.Run(6 * time.Second)
+	b.set("a-0", "k", "older")
+	b.awaitValues("k", "older")
+	b.Do("{do: split, sides: [[a], [b]]}")
+	b.Run(5 * time.Second)
+	b.set("b-4", "k", "newer")
+	b.Run(3 * time.Second)
+	b.Kill(b.Machine("b-4"), true)
+	b.Do("{do: split, sides: [[a, b-4], [rest]]}")
+	b.Start(b.Machine("b-4"), scenario.DiskKept)
+	b.servesOnly("b-4", "k", "newer", 8*time.Second)
+}
+
+func TestACacheThatRestartsInAnotherIslandShowsNothingOlderThanItDid(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.moveRestarted()
+		b.set("b-4", "plain", "still saved")
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer")
+	})
+}
+
+func TestARestartedCacheServesOnceWhatItShowedIsGoneForGood(t *testing.T) {
+	unjudged(t, calmSites, idle(), func(b bench) {
+		b.moveRestarted()
+		b.killAll(b.machines[3:7]...)
+		b.startAll(scenario.DiskEmpty, b.machines[3:7]...)
+		b.Do("{do: heal}")
+		b.Run(10 * time.Second)
+		b.awaitValues("k", "older")
+	})
+}
+
+func TestAWitnessThatRestartsStillTellsAKeeperWithAnOldDisk(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		m, witness := b.Machine("b-2"), b.Machine("b-4")
+		b.set("b-2", "k", "older")
+		m.oldDisk = m.Disk.Clone()
+		b.set("b-2", "k", "newer")
+		b.Kill(m, false)
+		b.Run(5 * time.Second)
+		b.Kill(witness, true)
+		b.Do("{do: split, sides: [[b-2, b-4], [rest]]}")
+		b.Start(m, scenario.DiskOld)
+		b.Start(witness, scenario.DiskKept)
+		b.servesOnly("b-2", "k", "newer", 8*time.Second)
+		b.set("b-2", "plain", "still saved")
+		b.Do("{do: heal}")
+		b.awaitValues("k", "newer")
+	})
+}
+
+// The first to restart owes all of the merge, and is then the witness of the second.
+func TestRestartsInAMergeBindNoKeeperToTheOtherSidesWrites(t *testing.T) {
+	for name, first := range map[string]string{"a keeper first": "b-1", "a cache first": "b-4"} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, thinPair, idle(), func(b bench) {
+				b.Run(3 * time.Second)
+				b.set("a-0", "calm", "1")
+				b.splitOver(150)
+				b.heal("b-0")
+				b.Run(2 * time.Second)
+				for _, id := range []string{first, "b-2"} {
+					b.Kill(b.Machine(id), false)
+					b.Start(b.Machine(id), scenario.DiskKept)
+					b.Run(5 * time.Second)
+				}
+				b.stillMerging("b-0", "a-0")
+				b.Do("{do: split, sides: [[a], [b]]}")
+				b.Run(10 * time.Second)
+				b.wantOn([]string{"b-0", "b-1", "b-2"}, "calm", "1")
+				b.wantOn([]string{"b-0", "b-1", "b-2"}, "k", "old") // nobody at site b has shown the new one
+				b.save("b-2", addOne)
+				b.Do("{do: heal}")
+				b.Run(30 * time.Second)
+			})
+		})
+	}
+}

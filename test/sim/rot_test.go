@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/test/drill/check"
+	"atoll/test/drill/scenario"
+	"atoll/test/sim/memfs"
+)
+
+func withoutCheckpoints() Options {
+	o := idle()
+	o.CheckpointBytes = 1 << 30
+	return o
+}
+
+// rotAndRestart saves nine writes, cuts the power, and damages each keeper's copy of one write. It returns the disks from before.
+func (b bench) rotAndRestart(writes ...int) (sound []*memfs.FS) {
+	b.Run(6 * time.Second)
+	for i := range 9 {
+		b.set("a-0", fmt.Sprint("beds", i), "12")
+		b.Run(100 * time.Millisecond)
+	}
+	for i, m := range b.machines {
+		b.Kill(m, false)
+		sound = append(sound, m.Disk.Clone())
+		m.noteDiskLost()
+		if b.Rot(m, b.records[fmt.Sprint("beds", writes[i])][0].in.Batch); !m.damaged {
+			b.t.Fatalf("%s has no such write", m.ID)
+		}
+	}
+	b.Mend()
+	return sound
+}
+
+func TestDamagedCopiesThatTogetherHoldEveryWriteServeAgain(t *testing.T) {
+	for _, writes := range [][]int{{2, 4, 6}, {8, 3, 8}} {
+		t.Run(fmt.Sprint(writes), func(t *testing.T) {
+			onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {
+				b.rotAndRestart(writes...)
+				for i := range 9 {
+					b.awaitValues(fmt.Sprint("beds", i), "12")
+				}
+				b.set("a-2", "beds", "3")
+			})
+		})
+	}
+}
+
+func TestDamagedCopiesMendWhenTheLastOneReturnsAfterARestart(t *testing.T) {
+	onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {
+		b.rotAndRestart(4, 4, 6)
+		b.Do("{do: kill, node: a-2}")
+		b.staysPartial(10 * time.Second)
+		b.Do("{do: kill, node: a-0}")
+		b.Do("{do: kill, node: a-1}")
+		b.Mend()
+		b.awaitValues("beds4", "12")
+		b.awaitValues("beds6", "12")
+	})
+}
+
+func TestDamagedCopiesThatAllLackAWriteNeverServe(t *testing.T) {
+	for _, write := range []int{4, 8} {
+		t.Run(fmt.Sprint(write), func(t *testing.T) {
+			onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {
+				sound := b.rotAndRestart(write, write, write)
+				b.staysPartial(20 * time.Second)
+				m := b.Machine("a-2")
+				b.Kill(m, true)
+				m.noteDiskLost()
+				m.Disk = sound[m.index]
+				b.Start(m, scenario.DiskKept)
+				b.awaitValues(fmt.Sprint("beds", write), "12")
+			})
+		})
+	}
+}
+
+func (b bench) staysPartial(d time.Duration) {
+	b.t.Helper()
+	b.record.Hindered = append(b.record.Hindered, check.Span{From: b.now, To: b.now + d})
+	if b.RunUntil(d, func() bool {
+		return slices.ContainsFunc(b.machines, func(m *Machine) bool { return m.Running() && m.Node.Status().Joined })
+	}) {
+		b.t.Fatalf("a copy counts as whole:%s", b.Describe())
+	}
+}
+
+func TestACheckpointThatShowsALostLogStopsNobody(t *testing.T) {
+	o := Defaults()
+	o.SyncTime, o.Think, o.CheckpointBytes = 10*time.Millisecond, 10*time.Millisecond, 2<<10
+	const four = `
+name: four
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 4, ram_gib: [16, 12, 8, 4], lan: {rtt: 1ms, jitter: 0s, loss: 0, mbit: 100}}
+`
+	onSeeds(t, four, o, func(b bench) {
+		b.Run(6 * time.Second)
+		b.Do("{do: kill, node: a-2}")
+		b.Do("{do: kill, node: a-3}")
+		b.set("a-0", "beds", "12")
+		b.Run(time.Second)
+		m := b.Machine("a-0")
+		newestLog := func() string { return slices.Max(m.files("log")) }
+		if !b.RunUntil(5*time.Minute, func() bool {
+			disk := m.Disk.Synced()
+			disk.Unlink(newestLog())
+			left := m.replay(disk)
+			return !b.proposed.Covers(left.Held()) && !left.Store().State([]byte("beds")).IsZero()
+		}) {
+			b.t.Fatal("no checkpoint showed records of a later log")
+		}
+		b.Do("{do: kill, node: a-0}")
+		b.Do("{do: kill, node: a-1}")
+		b.LoseFile(m, newestLog())
+		for _, id := range []string{"a-0", "a-2", "a-3"} {
+			b.Start(b.Machine(id), scenario.DiskKept)
+		}
+		b.awaitValues("beds", "12")
+		b.set("a-2", "cots", "3")
+		b.Quiet()
+		b.await(10*time.Second, "all have the same values", func(other *Machine) bool {
+			return other.Node.Store() != nil && m.Node.Store() != nil && other.Node.Store().Stats().Fingerprint == m.Node.Store().Stats().Fingerprint
+		})
+		b.Mend()
+	})
+}
+
+// Some file systems leave old bytes where a write was not synced.
+func TestAPowerCutThatLeavesStrayBytesInEveryLogStopsNothing(t *testing.T) {
+	onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "beds", "12")
+		b.Run(time.Second)
+		for _, m := range b.machines {
+			b.Kill(m, false)
+			log, last := slices.Max(m.files("log")), b.records["beds"][0].in.Data
+			data := m.Disk.Bytes(log)
+			copy(data[bytes.LastIndex(data, last)+len(last):], bytes.Repeat([]byte("stray"), 40))
+			m.Disk.Replace(log, data)
+			if m.damaged = m.replay(m.Disk).Damaged(); !m.damaged {
+				b.t.Fatalf("%s takes the bytes for a tear", m.ID)
+			}
+		}
+		b.Mend()
+		b.awaitValues("beds", "12")
+	})
+}
+
+func TestABadByteInEveryCheckpointLosesNothing(t *testing.T) {
+	onSeeds(t, fastTrio, Defaults(), func(b bench) {
+		b.set("a-0", "beds", "12")
+		b.Run(20 * time.Second)
+		for _, m := range b.machines {
+			b.Kill(m, true)
+			m.noteDiskLost()
+			if b.RotFile(m, "checkpoint"); !m.damaged {
+				b.t.Fatalf("%s has no checkpoint", m.ID)
+			}
+		}
+		b.Mend()
+		b.awaitValues("beds", "12")
+	})
+}

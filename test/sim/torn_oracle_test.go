@@ -33,14 +33,14 @@ type trueCommand struct{ writes []*trueWrite }
 
 type commands map[*trueCommand]bool
 
-// islandsAt has, for each machine, what its running island held.
+// islandsAt has, for each machine, what its part held. Nodes that have a path, and have not yet met, are still apart.
 type islandsAt struct {
 	at   time.Duration
 	held []frontier.Frontier
 }
 
-// meetingLag is how long a host may not know of a node that has come into reach.
-const meetingLag = 2 * time.Second
+// meetingLag is how long a host may not know of a node that its part has met.
+const meetingLag = 300 * ms
 
 // marked is ops behind the SET that finds their records.
 func (o *tearOracle) marked(ops []record.Op) []record.Op {
@@ -53,10 +53,10 @@ func (o *tearOracle) marked(ops []record.Op) []record.Op {
 }
 
 func (o *tearOracle) noteIslands() {
-	islands, held := o.network.islands(), make([]frontier.Frontier, len(o.machines))
+	parts, held := o.phase().parts, make([]frontier.Frontier, len(o.machines))
 	for i := range held {
 		for _, m := range o.machines {
-			if m.Running() && islands[m.index] == islands[i] {
+			if m.Running() && parts[m.index] == parts[i] {
 				held[i] = held[i].Union(m.Node.Copy())
 			}
 		}

@@ -25,8 +25,14 @@ func (b *Barrier) Unmerged(held frontier.Frontier) frontier.Frontier {
 	return records.Minus(held)
 }
 
-// InIsland is the records that members have, or had until a break that is not yet a real split.
-func (b *Barrier) InIsland() frontier.Frontier { return b.reach.Union(b.named.Minus(b.waived)) }
+// OutOfIsland is the part of records that no member has, nor had until a break that is not yet a real split.
+// A member that has yet to account for what it holds may have any.
+func (b *Barrier) OutOfIsland(records frontier.Frontier) frontier.Frontier {
+	if records = records.Minus(b.reach); len(records) == 0 || b.doubts.unlisted {
+		return nil
+	}
+	return records.Minus(b.named.Minus(b.waived))
+}
 
 // Missed is what a copy lacks of the followed epoch's records from before this node followed its feed.
 func (b *Barrier) Missed(held frontier.Frontier) frontier.Frontier {

@@ -37,8 +37,8 @@ type HostConfig struct {
 	Clock func(now time.Duration) record.Clock
 	// Foreign is what other islands wrote, and the host does not wait for.
 	Foreign func(now time.Duration) frontier.Frontier
-	// InIsland is the records that some member has, though the host may lack them.
-	InIsland func() frontier.Frontier
+	// OutOfIsland is the part of some records that no member has.
+	OutOfIsland func(frontier.Frontier) frontier.Frontier
 	// Confirmed tells that the epoch was still unsealed at asOf, and what the standby held.
 	Confirmed func(now, asOf time.Duration, standbyHolds frontier.Frontier)
 }
@@ -77,7 +77,7 @@ type proposal struct {
 
 // NewHost starts an epoch whose standby has been enlisted.
 func NewHost(cfg HostConfig) *Host {
-	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), rounds: map[uint64]uint64{}, sequencer: newSequencer(cfg.Opening, cfg.Replica.Store(), cfg.InIsland)}
+	return &Host{HostConfig: cfg, tag: cfg.Opening.Epoch.Tag(), rounds: map[uint64]uint64{}, sequencer: newSequencer(cfg.Opening, cfg.Replica.Store(), cfg.OutOfIsland)}
 }
 
 // Seal stops the host for good. Proposals that the standby has not confirmed are

@@ -12,11 +12,11 @@ import (
 // A sequencer runs requests, each once and in its requester's order, and writes
 // the resulting states into batches.
 type sequencer struct {
-	store    *store.Store
-	inIsland func() frontier.Frontier
-	marks    epoch.Marks
-	next     frontier.Dot
-	partial  *epoch.Partial
+	store       *store.Store
+	outOfIsland func(frontier.Frontier) frontier.Frontier
+	marks       epoch.Marks
+	next        frontier.Dot
+	partial     *epoch.Partial
 
 	builder *record.Builder
 	stamp   int64
@@ -42,8 +42,7 @@ type sequencer struct {
 	NoteRoom int64
 	tag      epoch.Tag
 	own      frontier.Frontier
-	island   frontier.Frontier // own and inIsland, once this batch has needed them
-	fences   bool              // some request may be fenced
+	fences   bool // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
 	steps    []step
@@ -53,13 +52,13 @@ type sequencer struct {
 	claiming record.Claiming
 }
 
-func newSequencer(o *epoch.Opening, s *store.Store, inIsland func() frontier.Frontier) sequencer {
-	return sequencer{store: s, inIsland: inIsland, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
+func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
+	return sequencer{store: s, outOfIsland: outOfIsland, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
 		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
 }
 
 func (s *sequencer) begin(stamp int64) {
-	s.builder, s.stamp, s.island = record.NewBuilder(s.next), stamp, nil
+	s.builder, s.stamp = record.NewBuilder(s.next), stamp
 	s.book.turn(s.next.Seq, stamp)
 	s.turns.begin(stamp)
 	_, names := s.store.NoteBytes()

@@ -15,7 +15,7 @@ import (
 )
 
 func newTestSequencer(origin frontier.Origin, s *store.Store) *sequencer {
-	q := newSequencer(&epoch.Opening{Start: frontier.Dot{Origin: origin, Seq: 1}}, s, func() frontier.Frontier { return nil })
+	q := newSequencer(&epoch.Opening{Start: frontier.Dot{Origin: origin, Seq: 1}}, s, func(f frontier.Frontier) frontier.Frontier { return f })
 	return &q
 }
 

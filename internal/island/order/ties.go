@@ -11,8 +11,5 @@ func (s *sequencer) absent(op *record.Op, state record.State) frontier.Frontier 
 	if len(ties) == 0 {
 		return nil
 	}
-	if s.island == nil {
-		s.island = s.own.Union(s.inIsland())
-	}
-	return ties.Minus(s.island)
+	return s.outOfIsland(ties).Minus(s.own)
 }

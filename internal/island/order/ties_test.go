@@ -25,8 +25,8 @@ func TestAWriteOfAForkedKeyKeepsTheTiesThatItsIslandHas(t *testing.T) {
 		{condition, gone, theirs, []frontier.Origin{theirs, gone}},
 	} {
 		host := newIsland(t, own)
-		host.inIsland = func() frontier.Frontier {
-			return frontier.Frontier{{Origin: ours, First: 1, Last: 2}, {Origin: theirs, First: 1, Last: 2}}
+		host.outOfIsland = func(f frontier.Frontier) frontier.Frontier {
+			return f.Minus(frontier.Frontier{{Origin: ours, First: 1, Last: 2}, {Origin: theirs, First: 1, Last: 2}})
 		}
 		for _, origin := range []frontier.Origin{c.loser, c.winner} {
 			side, mset := newIsland(t, origin), set("k", "part")

@@ -48,8 +48,8 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
 		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Clock: n.deadlineClock,
-			InIsland: func() frontier.Frontier { return n.barrier.InIsland().Union(n.replica.Held()) },
-			Foreign:  func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
+			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
+			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
 		n.duty.(*order.Host).Roll = n.roll
 	}
 }

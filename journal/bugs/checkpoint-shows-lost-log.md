@@ -19,4 +19,4 @@
 
 **Tests.** `TestACheckpointThatShowsALostLogStopsNobody` in `sim`, and `TestAStandIn...` in `replica`.
 
-**Cost.** One more origin in frontiers and tokens, for good, for each such loss. Until a holder of the lost frame returns, an island can have part of an `MSET` that was in it. [Ties](whole-reads.md) now refuse to read it with other keys (`TestAnMSETFromALostLogCountsAsAPart`).
+**Cost.** One more origin in frontiers and tokens, for good, for each such loss. Until a holder of the lost frame returns, an island can have part of an `MSET` that was in it. [Ties](../decisions/whole-reads.md) now refuse to read it with other keys (`TestAnMSETFromALostLogCountsAsAPart`).

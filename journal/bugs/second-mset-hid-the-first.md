@@ -14,4 +14,4 @@
 
 **Left.** The memory is not saved and does not travel. A keeper that restarts in that split, or a third site that merges with it, gives the mix. So does a key that a condition has replaced since the cut. A chain of ties in the state would close that, at a price in each write, and was not built.
 
-[Ties that are ranges](whole-reads.md) have since closed what was left.
+[Ties that are ranges](../decisions/whole-reads.md) have since closed what was left.

@@ -14,4 +14,4 @@
 
 **Left.** A value still has one tie. If both sides wrote the key with an `MSET`, the refusal rests on memory that a restart loses, and a third site does not have it; before, the winner's tie outlasted both. If the host has both writes and another site has only one, the winner's tie stays. These come from reading the code, and no case shows them.
 
-[Ties that are ranges](whole-reads.md) have since closed what was left.
+[Ties that are ranges](../decisions/whole-reads.md) have since closed what was left.

@@ -14,4 +14,4 @@
 
 **Left.** A cache has no copy. If all its site's keepers are unfit in a merge, its `SET` of a key that it has not served lately still has no tie. This comes from reading the code, and no case shows it.
 
-That was [closed later](whole-reads.md).
+That was [closed later](../decisions/whole-reads.md).

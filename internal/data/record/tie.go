@@ -12,7 +12,7 @@ import (
 // rests on. A node that lacks one of those records may have only part of that write.
 //
 // Ties are ranges, from the key's first such write in a log to its last. So they also name records of other
-// keys, but do not grow with the number of writes. See journal/whole-reads.md.
+// keys, but do not grow with the number of writes. See journal/decisions/whole-reads.md.
 
 // maxTiesInLog bounds the ranges of one log. There are several only where an island has lacked the records between them.
 const maxTiesInLog = 8

@@ -17,6 +17,7 @@ const (
 // Rivals remembers which connection of a machine last wrote a key, and when. An app that cancels a write, or gives up on
 // it, sends its next on another connection, and that can get ahead. Its owner must not use it from two goroutines at once.
 type Rivals struct {
+	recounts
 	young, old map[uint64]lastWrites
 	forgotten  []time.Duration // the latest time among the dropped keys that share a slot
 }
@@ -53,8 +54,9 @@ func kindOf(op *record.Op) int {
 	return set
 }
 
-// Note takes writes that are starting, and that were sent by some time.
-func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) {
+// Note takes writes that are starting, and that were sent by some time. It gives a number for Ended.
+func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) (number uint64) {
+	number = r.next
 	for i := range ops {
 		if r.young == nil || len(r.young) >= RivalKeys {
 			r.age()
@@ -64,8 +66,11 @@ func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) {
 		if last := &writes[kindOf(&ops[i])]; sentBy >= last.at {
 			last.conn, last.at = w.Conn, sentBy
 		}
-		r.young[key] = writes
+		if r.young[key] = writes; ops[i].Kind == record.Incr {
+			r.add(key, w.Conn, sentBy, ops[i].Delta)
+		}
 	}
+	return number
 }
 
 func (r *Rivals) find(key uint64) (writes lastWrites, ok bool) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/gomodule/redigo/redis"
 	"golang.org/x/sys/unix"
+
+	"atoll/internal/island/order"
 )
 
 // The node gets the write and the end of the input together. Only if the client has gone can the other write be its next.
@@ -23,7 +25,8 @@ func TestAWriteThatComesWithItsClientsCloseIsPutInOrder(t *testing.T) {
 		{"SET k 1", "INCR k", ":2", "[2 nil]", "[1 nil]"},
 		{"SET k 1", "DEL k", ":1", "[nil nil]", "[1 nil]"},
 		{"SET k 1", "SET k 2 NX", "$-1", "[1 nil]", "[1 nil]"},
-		{"INCR k", "MSET other 1 k 2", "+OK", "[2 1]", "[1 1]"},
+		{"INCR k", "MSET other 1 k 2", "+OK", "[2 1]", "[3 1]"},
+		{"INCR k", "SET k text", "+OK", "[text nil]", "[1 nil]"},
 	} {
 		for _, door := range []bool{false, true} {
 			for gone, want := range map[bool]string{false: c.ifWaits, true: c.ifGone} {
@@ -54,18 +57,40 @@ func TestAWriteThatComesWithItsClientsCloseIsPutInOrder(t *testing.T) {
 	}
 }
 
+func TestASetWhoseClientHasGoneGoesBeneathTheIncrementsThatAreSaved(t *testing.T) {
+	f := start(t, Config{})
+	script, release := f.holdBack(t)
+	script.send("SET k 100")
+	script.Close()
+	refused, saved, next := f.dial(), f.dial(), f.dial()
+	f.stall()
+	refused.send("INCRBY k 20")
+	f.awaitOps(1)
+	saved.send("INCRBY k 3")
+	f.awaitOps(2)
+	var serving sync.WaitGroup
+	serving.Go(release)
+	time.Sleep(100 * time.Millisecond)
+	next.send("INCR k")
+	f.takeWaiting().Done(order.Outcome{Fate: order.Refused, Reason: "no host"})
+	f.resume()
+	saved.expect(":3")
+	next.expect(":104")
+	serving.Wait()
+}
+
 // Scripts can run faster than their node reads.
 func TestScriptsThatLeaveAtOnceEndWithTheLastOnesValue(t *testing.T) {
-	for _, order := range [][]int{{0, 1}, {1, 0}} {
+	for _, turns := range [][]int{{0, 1}, {1, 0}} {
 		f := start(t, Config{})
 		var serve []func()
-		for i := range order {
+		for i := range turns {
 			c, release := f.holdBack(t)
 			c.send(fmt.Sprint("SET k ", i))
 			c.Close()
 			serve = append(serve, release)
 		}
-		for _, i := range order {
+		for _, i := range turns {
 			serve[i]()
 		}
 		f.dial().script("GET k", "1")

@@ -75,6 +75,7 @@ func (c *conn) serve() {
 	defer c.account(0)
 	defer c.stopListening()
 	defer func() {
+		c.releaseRivals()
 		c.addBacklog(-c.waiting)
 		c.shallow()
 		if c.alarm != nil {

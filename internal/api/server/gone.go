@@ -11,7 +11,8 @@ import (
 )
 
 // A write runs even if its client has gone. But that client may have cancelled it, or given up on it, and its next write of
-// the key may have got ahead on another connection. The first is then put before that rival: it leaves the key as it is.
+// the key may have got ahead on another connection. The first is then put before that rival: it leaves the key as
+// it is, or has the rival's increment added again.
 //
 // The end of the input can also mean that a script is waiting for its reply, and then its write must come last. Only
 // a byte that is sent tells which: it is acked, or it resets the connection. So the reply's first byte goes ahead.
@@ -123,12 +124,11 @@ func (c *conn) handOver(f *flight) bool {
 	}
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	if !c.settle(f) {
+	if c.now < f.request.Deadline && s.rivals.Held(f.sent.Writer, f.request.Ops) || !c.settle(f) || f.gone && !c.putInOrder(f) {
 		return false
 	}
 	if len(f.request.Ops) > 0 {
-		s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by)
-		c.takeOff(f)
+		c.takeOff(f, s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by))
 	}
 	return true
 }
@@ -172,32 +172,68 @@ func (c *conn) settle(f *flight) bool {
 	case !sure && !late:
 		return false
 	case sure && !stays:
-		c.sift(f, func(k *call, ops []record.Op) []record.Op { return c.putInOrder(f, k, ops) })
+		f.gone = true
+		c.refuseIf(f, c.leftToResend)
 	case doubts || !sure || c.begun == '-':
-		c.sift(f, func(k *call, ops []record.Op) []record.Op {
-			if k == &c.queue[0] && c.begun == '-' || !c.unheard && len(c.putInOrder(f, k, slices.Clone(ops))) < len(ops) {
-				return nil
-			}
-			return ops
+		c.refuseIf(f, func(k *call) bool {
+			overtaken := slices.ContainsFunc(f.request.Ops[k.first:k.end], func(op record.Op) bool {
+				may, _ := c.overtaken(f, &op)
+				return may
+			})
+			return k == &c.queue[0] && c.begun == '-' || !c.unheard && (overtaken || c.leftToResend(k))
 		})
 	}
 	c.unheard = c.unheard && !(sure && stays)
 	return true
 }
 
-// putInOrder leaves those of a command's ops that no later write has replaced.
-// An increment that its client gave up on in a fault is left to its resend.
-func (c *conn) putInOrder(f *flight, k *call, ops []record.Op) []record.Op {
-	all := len(ops)
-	whole := ops[0].Kind == record.Guard // its ID stands for all of them
-	ops = slices.DeleteFunc(ops, func(op record.Op) bool {
-		may, _ := c.overtaken(f, &op)
-		return may
-	})
-	if k.increment != 0 && (c.faulted || c.unheard) || whole && len(ops) < all {
-		return nil
+// leftToResend reports whether k is an increment that its client may have given up on in a fault.
+func (c *conn) leftToResend(k *call) bool { return k.increment != 0 && (c.faulted || c.unheard) }
+
+// putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
+func (c *conn) putInOrder(f *flight) bool {
+	rivals, waits := &c.server.rivals, false
+	for i := range f.request.Ops {
+		if may, _ := c.overtaken(f, &f.request.Ops[i]); may {
+			_, certainty := rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.earliest)
+			waits = waits || certainty == guard.Pending
+		}
 	}
-	return ops
+	if waits && c.now < f.request.Deadline-c.server.hold/2 {
+		return false
+	}
+	c.sift(f, func(_ *call, ops []record.Op) (kept []record.Op) {
+		for _, op := range ops {
+			if may, _ := c.overtaken(f, &op); !may {
+				kept = append(kept, op)
+			} else if ops[0].Kind == record.Guard { // its ID stands for all of them
+				return nil
+			} else if sum, certainty := rivals.Recount(f.sent.Writer, &op, f.sent.earliest); certainty == guard.Sure {
+				kept = append(kept, op, record.Op{Kind: record.Incr, Key: op.Key, Delta: sum, Several: op.Several})
+			}
+		}
+		return kept
+	})
+	rivals.Release(f.sent.Writer)
+	return true
+}
+
+// releaseRivals is for a connection that ends while they wait for it.
+func (c *conn) releaseRivals() {
+	if len(c.parked) > 0 {
+		c.server.starting.Lock()
+		defer c.server.starting.Unlock()
+		c.server.rivals.Release(c.parked[0].sent.Writer)
+	}
+}
+
+func (c *conn) refuseIf(f *flight, refuses func(*call) bool) {
+	c.sift(f, func(k *call, ops []record.Op) []record.Op {
+		if refuses(k) {
+			return nil
+		}
+		return ops
+	})
 }
 
 // sift replaces each command's ops in a request, and refuses those that have none left.

@@ -34,6 +34,7 @@ type flight struct {
 
 	sent      sending
 	increment int64 // the number of its last, if it has any
+	gone      bool  // its client has
 	started   bool
 }
 
@@ -117,12 +118,13 @@ func (c *conn) launch() {
 }
 
 // takeOff hands a request to the backend.
-func (c *conn) takeOff(f *flight) {
+func (c *conn) takeOff(f *flight, noted uint64) {
 	f.started, f.request.Ops[0].Turn = true, c.turn(f.request.Ops)
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	f.request.Done = func(outcome order.Outcome) {
 		c.server.writeBytes.Add(-weight)
+		c.server.rivals.Ended(noted, f.request.Ops, outcome.Results, outcome.Fate == order.Uncertain)
 		f.outcome, f.seen = outcome, c.server.backend.Seen()
 		f.landed.Store(true)
 		c.sock.wake()

@@ -60,7 +60,7 @@ func TestABusyHealthyConnectionKeepsLittleAndSeldomAsksTheKernel(t *testing.T) {
 		trail.Start(number, now)
 		trail.Answered(number)
 		sock.sent += 4
-		trail.Sent(sock.sent, now)
+		trail.Sent(sock.sent, false, now)
 	}
 	if sock.asked > 25*seconds || len(trail.digests) > 500 {
 		t.Errorf("it asked %d times, and keeps %d increments", sock.asked, len(trail.digests))

@@ -181,9 +181,10 @@ func (t *Trail) start(upTo int64, now time.Duration, faulted bool) {
 // Answered says that the increments up to a number have their replies in the connection's buffer.
 func (t *Trail) Answered(upTo int64) { t.answered = upTo }
 
-// Sent says that the buffer is empty, and how many bytes the connection has sent.
-func (t *Trail) Sent(bytes int64, now time.Duration) {
-	if t.replied == t.answered {
+// Sent says that the buffer is empty, and how many bytes the connection has sent. If it owes
+// other replies, its last increments stay unanswered, since their whole pipeline may yet be resent.
+func (t *Trail) Sent(bytes int64, owesMore bool, now time.Duration) {
+	if t.replied == t.answered || owesMore && t.answered == t.parsed {
 		return
 	}
 	t.replied = t.answered

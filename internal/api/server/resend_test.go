@@ -24,7 +24,7 @@ func (c *client) leave() {
 }
 
 func TestAnIncrementThatItsClientGaveUpOnInAStallDoesNotRunAgain(t *testing.T) {
-	for _, timeout := range []time.Duration{2 * briefTimeout, time.Minute} {
+	for _, timeout := range []time.Duration{DefaultTimeout, time.Minute} {
 		f := start(t, Config{Timeout: timeout})
 		f.giveUp("INCR a")
 		f.resume()
@@ -141,7 +141,7 @@ func (f *fake) giveUp(pipeline ...string) {
 }
 
 func (f *fake) closeInStall(c *client) {
-	time.Sleep(200 * time.Millisecond * slowdown)
+	time.Sleep(clientTimeout)
 	f.wake()
 	c.Close()
 }

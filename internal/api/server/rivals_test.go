@@ -28,9 +28,11 @@ func TestARivalCountsHoweverManyKeysWereWrittenSince(t *testing.T) {
 	f := start(t, Config{})
 	app := f.dial()
 	app.script("SET k later", "+OK")
+	f.server.starting.Lock()
 	for i := range 3 * guard.RivalKeys {
 		f.server.rivals.Note(guard.Writer{Machine: 1}, []record.Op{{Key: fmt.Append(nil, i)}}, f.Now())
 	}
+	f.server.starting.Unlock()
 	for quiet, want := range map[time.Duration]string{time.Minute: "later", 0: "new"} {
 		key := fmt.Sprint("k", strings.TrimPrefix(want, "later"))
 		ours, theirs := connectedSockets(t)

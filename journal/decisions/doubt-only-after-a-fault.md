@@ -26,9 +26,11 @@ A write that comes with its close matters only if another connection of that mac
 
 A script that waits (`nc -N`) and an app that has cancelled send the same packets, and need opposite orders. Only a byte of data tells them apart. Urgent data [hung proxies](cancelled-write-ran-late.md), so the node sends the reply's own first byte early.
 
+**After a stall** the unstarted writes of a client that has left are still dropped. I first ran them, and then saw that the app has had time to save its next write on another node, which this node's table does not show. A ceiling in the past would let the host judge that, but a node refuses such a request. The same goes for an increment that comes with its close after lost packets.
+
 **Left, on purpose.** A proxy acks that byte for a client that has gone. If the node always believed the ack, a write that was held up behind a proxy, with its close, would replace the app's next. That is not lost today. So a waiting script still gets `TRYAGAIN` if it was silent for 0.2 s and its machine wrote the key in that time. It also does if its reply's first byte depends on the key.
 
-**Newly possible.** Behind a proxy, the ack is believed in three cases that the honest runs need: a silence of under 0.2 s, a key that the node has forgotten, and a rival from over a second before a handshake that lost a packet. An abandoned write can then replace its app's next. This is reasoned, and no run has shown it.
+**Newly possible.** Behind a proxy, the ack is believed in three cases that the honest runs need: a silence of under 0.2 s, a key that the node has forgotten, and a rival from over a second before a handshake that lost a packet. An abandoned write can then replace its app's next. This is reasoned, and no run has shown it. So can one that waits behind its own pipeline, or through a pause of under 250 ms, if its app moves to another node with no token.
 
 **Options that lost,** on paper.
 - Having each write wait for closed connections that are still unread gives the true order. It costs a system call for each write, and does nothing for a write that the network holds up.

@@ -158,7 +158,7 @@ func TestAStreamIsSlowedAndNotRefused(t *testing.T) {
 	}
 }
 
-// Its client's close could be waiting behind its input, but that matters only to a write that has a rival.
+// Its client's close could be waiting behind its input, but the replies that it takes show otherwise.
 func TestAStallCostsAStreamNoWrite(t *testing.T) {
 	heavy(t)
 	f := start(t, Config{})
@@ -300,6 +300,17 @@ func TestAClosedConnectionsWriteDoesNotReplaceItsAppsNext(t *testing.T) {
 		release()
 		pooled.script("MGET a b", "[new old]")
 	}
+}
+
+// The app may have moved to another node, whose writes this one cannot put in order with its own.
+func TestAWriteThatItsClientGaveUpOnInAStallDoesNotRun(t *testing.T) {
+	f := start(t, Config{})
+	c, release := f.holdBack(t)
+	c.send("SET a old")
+	c.Close()
+	f.wake()
+	release()
+	f.dial().script("GET a", "nil")
 }
 
 // Its end waits in the client's kernel, behind more input than the node's takes.

@@ -148,12 +148,9 @@ func (c *conn) settle(f *flight) bool {
 		may, likely := c.overtaken(f, &f.request.Ops[i])
 		contested, heldUp = contested || may, heldUp || likely
 	}
-	now := c.server.backend.Now
-	if !contested && f.increment == 0 {
-		return true
-	}
-	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now())
-	lossy := f.increment != 0 && c.quietSince != 0 && f.sent.silence() >= guard.LeastResend && c.sock.resentSince(now()-f.sent.quietSince)
+	now := c.server.backend.Now()
+	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now)
+	lossy := f.increment != 0 && c.quietSince != 0 && f.sent.silence() >= guard.LeastResend && c.sock.resentSince(now-f.sent.quietSince)
 	if !contested && !stalled && !lossy && !c.faulted {
 		return true
 	}
@@ -161,7 +158,8 @@ func (c *conn) settle(f *flight) bool {
 	if !c.mayHaveLeft(f) {
 		return late || !c.awaitsClose(f)
 	}
-	c.faulted = c.faulted || c.hungUp && (stalled || lossy)
+	// A client that gave up in a fault has had time to send its writes again, or its next ones to another node.
+	c.faulted = c.faulted || !c.unheard && (stalled || lossy)
 	// A proxy acks for a client that has gone. So where that is likely, one that seems to wait is refused.
 	doubts := !c.stayed && (heldUp || stalled || lossy || c.unheard)
 	if caller := c.caller(); caller != nil {
@@ -173,22 +171,19 @@ func (c *conn) settle(f *flight) bool {
 		return false
 	case sure && !stays:
 		f.gone = true
-		c.refuseIf(f, c.leftToResend)
+		c.refuseIf(f, func(*call) bool { return c.faulted || c.unheard })
 	case doubts || !sure || c.begun == '-':
 		c.refuseIf(f, func(k *call) bool {
 			overtaken := slices.ContainsFunc(f.request.Ops[k.first:k.end], func(op record.Op) bool {
 				may, _ := c.overtaken(f, &op)
 				return may
 			})
-			return k == &c.queue[0] && c.begun == '-' || !c.unheard && (overtaken || c.leftToResend(k))
+			return k == &c.queue[0] && c.begun == '-' || !c.unheard && (overtaken || c.faulted)
 		})
 	}
 	c.unheard = c.unheard && !(sure && stays)
 	return true
 }
-
-// leftToResend reports whether k is an increment that its client may have given up on in a fault.
-func (c *conn) leftToResend(k *call) bool { return k.increment != 0 && (c.faulted || c.unheard) }
 
 // putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
 func (c *conn) putInOrder(f *flight) bool {

@@ -112,21 +112,6 @@ func TestASetThatASplitCutsOffDoesNotReplaceTheIncrementAfterAMove(t *testing.T)
 	})
 }
 
-func TestADeleteOfAMissingKeyBeatsTheUnansweredSetBeforeAMove(t *testing.T) {
-	onSeeds(t, calmSites, idle(), func(b bench) {
-		a := b.roamingApp()
-		a.useToken("a-1")
-		b.Do("{do: split, sides: [[b], [rest]]}")
-		b.Run(8 * time.Second)
-		b.answerTo(a.writeAndLeave("a-1", setOp("n", "held")))
-		b.Run(100 * time.Millisecond)
-		a.useToken("b-4")
-		a.mustSave("b-4", record.Op{Kind: record.Del, Key: []byte("n")})
-		b.Mend()
-		b.awaitValues("n", "-", "held")
-	})
-}
-
 func TestACounterShedsItsClaimsThoughANodeIsOff(t *testing.T) {
 	onSeeds(t, calmSites, idle(), func(b bench) {
 		b.Do("{do: kill, node: b-4}")

@@ -26,7 +26,7 @@ func AuthorOf(session uint64, node Writer) Author {
 	if session == 0 {
 		return 0
 	}
-	return max(Author(Digest(session).With(uint64(node))>>48), 1)
+	return min(max(Author(Digest(session).With(uint64(node))>>48), 1), parked-1)
 }
 
 // A Claim is about the SETs and DELs of an author that are stamped below Floor. With no author, it is about a node's SETs of text.
@@ -116,9 +116,13 @@ func (s *Sibling) gatherShares(siblings []Sibling) {
 	for i := range siblings {
 		all = append(all, siblings[i].shares...)
 	}
+	if s.base.isText() {
+		all = park(all, siblings)
+	}
 	if all == nil {
 		return
 	}
+	defer s.unpark()
 	all = slices.DeleteFunc(all, func(sh share) bool { return sh.Floor <= s.base.stamp })
 	slices.SortFunc(all, func(a, b share) int { return cmp.Or(compareShares(a, b), cmp.Compare(b.count, a.count)) })
 	s.shares = slices.CompactFunc(all, func(a, b share) bool { return compareShares(a, b) == 0 })

@@ -119,3 +119,36 @@ func TestClaimsAreBoundedAndGoOnceTheyAreSettled(t *testing.T) {
 		t.Error("settled claims have left a trace")
 	}
 }
+
+// The south counts with a floor. A third island has that under a number, while the south goes on to a write that is no SET.
+func TestIncrementsWithAFloorOutlastADeadline(t *testing.T) {
+	expire := record.Op{Kind: record.Expire, Timing: record.At, Delta: 5000}
+	end := func(h *host) {
+		h.state, _ = h.state.End(record.Clock{Now: 5000}, h.next)
+		h.next.Seq++
+	}
+	for name, goOn := range map[string]func(south *host){
+		"the counter ends, and starts again": func(south *host) {
+			south.do(3000, expire)
+			end(south)
+			if r := south.do(5000, record.Op{Kind: record.Incr}); r.Number != 0 {
+				t.Errorf("it starts again from %d", r.Number)
+			}
+		},
+		"another app's text wins, and gets a deadline": func(south *host) {
+			east := newHost(4)
+			east.do(500, set("closed"))
+			south.state = record.Join(south.state, east.state)
+			south.do(3000, expire)
+		},
+	} {
+		north, south := newHost(1), newHost(2)
+		north.do(1000, set("100"))
+		south.do(1001, record.Op{Kind: record.Incr, Delta: 5, Floor: 2800})
+		third := record.Join(north.state, south.state)
+		goOn(south)
+		if all := record.Join(third, south.state); show(all) != `"105"` || all.Version() < third.Version() {
+			t.Errorf("%s: the key went from %s at %s to %s at %s", name, show(third), third.Version(), show(all), all.Version())
+		}
+	}
+}

@@ -116,7 +116,9 @@ func (s *Sibling) retimed(op Op, w Write) Sibling {
 // ended the same deadline derive the same one, so their new counts add up.
 func (s *Sibling) reborn() *Sibling {
 	next := base{dot: s.base.dot, stamp: s.base.stamp, era: max(s.base.era+1, overText+1, s.life.longest().deadline)}
-	return &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
+	born := &Sibling{base: next, tallies: mergeTallies(s.floored(&next), nil), ties: s.ties, shares: s.shares}
+	born.unpark()
+	return born
 }
 
 // lateMs is longer than a working host takes to end a value.

@@ -1,6 +1,10 @@
 package record
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // A SET or DEL that ended uncertain may be saved in another island. It would then outrank the base on
 // which its app goes on counting. So those increments have a floor, above the stamp of the write in
@@ -52,4 +56,32 @@ func (s *Sibling) restOn(loser *Sibling) {
 	if cmp.Or(cmp.Compare(loser.Stamp, s.Stamp), CompareDots(loser.Dot, s.Dot)) > 0 {
 		s.Write = loser.Write
 	}
+}
+
+// parked is the author of a share that stands for a tally with a floor. A text has no tallies, yet a
+// write that only moves or reaches its deadline must keep those of its losers, which may count on another base.
+const parked Author = math.MaxUint16
+
+func park(shares []share, siblings []Sibling) []share {
+	for i := range siblings {
+		for _, t := range siblings[i].tallies {
+			if t.floor != 0 {
+				shares = append(shares, share{Claim: Claim{Author: parked, Floor: t.floor}, origin: t.origin, first: 1, count: t.count, sum: t.sum})
+			}
+		}
+	}
+	return shares
+}
+
+// unpark makes them tallies again, unless s is a text.
+func (s *Sibling) unpark() {
+	if s.base.isText() {
+		return
+	}
+	s.shares = slices.DeleteFunc(slices.Clone(s.shares), func(sh share) bool {
+		if sh.Author == parked {
+			s.tallies = mergeTallies(s.tallies, []tally{{sh.origin, sh.Floor, sh.count, sh.sum}})
+		}
+		return sh.Author == parked
+	})
 }

@@ -34,6 +34,9 @@ func BenchmarkCommands(b *testing.B) {
 			}
 			run(encodeBundle(in.marks[1]+1, ops))
 		}
+		count := func() record.Op {
+			return record.Op{Kind: record.Incr, Key: fmt.Appendf(nil, "sum:%08d", rng.IntN(keys)), Delta: 1}
+		}
 		var numbers [400]uint64
 		for _, c := range []struct {
 			name string
@@ -56,6 +59,8 @@ func BenchmarkCommands(b *testing.B) {
 			{"OUTCOME", func() []record.Op {
 				return []record.Op{{Kind: record.Ask, Key: record.Name{Sender: 1 + rng.Uint64N(400), Number: 1}.Key()}}
 			}},
+			{"INCR", func() []record.Op { return []record.Op{count()} }},
+			{"ONCE INCR", func() []record.Op { return once(fmt.Sprint(rng.Uint64()), count()) }},
 			{"ONCE SET", func() []record.Op { return once(fmt.Sprint(rng.Uint64()), set(key(), value)) }},
 		} {
 			b.Run(fmt.Sprint(keys, " keys/", c.name), func(b *testing.B) {

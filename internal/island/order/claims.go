@@ -7,11 +7,6 @@ func (s *sequencer) claim(st *step) {
 	turn, c := &s.turns.turn, &s.claiming
 	if st.op.Floor = turn.Overwrites.Of(st.op.Key); st.op.Kind != record.Incr {
 		st.op.Author = record.AuthorOf(turn.Session, st.writer)
-		for _, move := range turn.Left {
-			if node := record.Writer(move.Key); !s.Roll.Here(node) && s.Roll.MayTurnUp(node, move.Floor) {
-				st.op.Floor = max(st.op.Floor, move.Floor) // so that a DEL of a missing key is a write
-			}
-		}
 		return
 	}
 	if c.Open == nil {

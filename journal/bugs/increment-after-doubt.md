@@ -32,3 +32,5 @@ The merge gave 5 with 45 in the history, and `closed` was in neither. A floor co
 The second island gets the same bytes in both, and the two merges join the same states. Run 1 should end as 105, and run 2 as 100 by the merge rule. So no floor can be exact. It is no impossibility, since the first host knows whose `SET` it was: each base and tally could name its session, at 10 bytes for every key.
 
 **Left.** A winner that is no integer cannot be counted on, so the counter goes to the history. A bare `IFLOST` token names no keys, so it protects no increment on another node. A `DEL` of a missing key did not beat a `SET` in doubt, which is [fixed](delete-after-doubt.md).
+
+**Since then.** Text in doubt, and no answer with a move, are closed by [claims](../decisions/claims.md).

@@ -132,6 +132,7 @@ func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
 	r := wire.NewReader(b.entries)
 	c.Origins, c.Stamp, c.Known = ReadTable(r), 0, nil
 	c.Recycle()
+	var previous []byte
 	for seq := b.Range.First; seq <= b.Range.Last; seq++ {
 		c.Own = frontier.Dot{Origin: b.Range.Origin, Seq: seq}
 		head := r.Uint()
@@ -141,8 +142,9 @@ func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
 		e := Entry{Dot: c.Own, Key: r.Take(int(head >> 1)), State: c.ReadState(r)}
 		if head&1 != 0 {
 			e.Hidden = c.ReadSiblings(r, r.Count())
+			e.nameCounter(previous)
 		}
-		if r.Err() != nil || !yield(e) {
+		if previous = e.Key; r.Err() != nil || !yield(e) {
 			return r.Err()
 		}
 	}

@@ -15,9 +15,9 @@ import (
 // the write that replaces them keeps them, or else has a base at or above their floor.
 
 // floorFor is that of the next increment of s. All that follow one with a floor have it too.
-func (s *Sibling) floorFor(op Op) (floor int64) {
-	if op.Floor > s.base.stamp {
-		floor = op.Floor
+func (s *Sibling) floorFor(doubt int64) (floor int64) {
+	if doubt > s.base.stamp {
+		floor = doubt
 	}
 	for _, t := range s.tallies {
 		floor = max(floor, t.floor)

@@ -115,9 +115,11 @@ const (
 	opUnknown       = 1 << 17
 )
 
-func (op Op) hasValue() bool { return op.Kind == Set || !op.Kind.Plain() }
-func (op Op) hasDelta() bool { return op.Kind == Incr || !op.Kind.Plain() || op.Timing.Rule() >= After }
-func (op Op) hasMatch() bool { return op.Cond >= IfEqual || !op.Kind.Plain() }
+func (op *Op) hasValue() bool { return op.Kind == Set || !op.Kind.Plain() }
+func (op *Op) hasDelta() bool {
+	return op.Kind == Incr || !op.Kind.Plain() || op.Timing.Rule() >= After
+}
+func (op *Op) hasMatch() bool { return op.Cond >= IfEqual || !op.Kind.Plain() }
 
 // Append appends the encoding of op, without the fields that it does not use.
 func (op Op) Append(b []byte) []byte {

@@ -202,19 +202,19 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		}
 		whole := new(room)
 		in = &whole.setRoom
-		in.siblings[0] = winner.incremented(op, w, whole.tallies[:0])
+		in.siblings[0] = winner.incremented(&op, w, whole.tallies[:0])
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in = new(setRoom)
 		in.siblings[0] = winner.retimed(op, w)
 	default:
 		in = new(setRoom)
-		in.siblings[0] = winner.overwritten(op, w)
+		in.siblings[0] = winner.overwritten(&op, w)
 	}
 	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
 }
 
-func (op Op) allowed(old []byte, existed bool) bool {
+func (op *Op) allowed(old []byte, existed bool) bool {
 	switch {
 	case !existed:
 		return op.Kind != Del && op.Kind != Expire && op.Cond != IfPresent && op.Cond != IfEqual
@@ -237,9 +237,9 @@ func add(old []byte, existed bool, delta int64) (int64, Status) {
 }
 
 // incremented appends the new tallies to an empty slice.
-func (s *Sibling) incremented(op Op, w Write, tallies []tally) Sibling {
+func (s *Sibling) incremented(op *Op, w Write, tallies []tally) Sibling {
 	tallies = append(tallies, s.tallies...)
-	own := tally{origin: w.Dot.Origin, floor: s.floorFor(op)}
+	own := tally{origin: w.Dot.Origin, floor: s.floorFor(op.Floor)}
 	i, found := slices.BinarySearchFunc(tallies, own, compareTallies)
 	if !found {
 		tallies = slices.Insert(tallies, i, own)
@@ -249,14 +249,14 @@ func (s *Sibling) incremented(op Op, w Write, tallies []tally) Sibling {
 	w.Stamp = max(w.Stamp, own.floor)
 	var shares []share
 	if len(s.shares) > 0 || op.Claiming != nil && len(op.Claiming.New) > 0 {
-		if shares = s.claimed(&op, w.Dot); len(shares) > 0 {
+		if shares = s.claimed(op, w.Dot); len(shares) > 0 {
 			w.Stamp = max(w.Stamp, shares[len(shares)-1].Floor)
 		}
 	}
 	return Sibling{Write: w, base: s.base, tallies: tallies, shares: shares, life: s.life.after(wrote)}
 }
 
-func (s *Sibling) overwritten(op Op, w Write) Sibling {
+func (s *Sibling) overwritten(op *Op, w Write) Sibling {
 	next := base{dot: w.Dot, stamp: w.Stamp, author: op.Author}
 	if op.Kind == Set && op.Timing != passed {
 		next.value, next.exists = op.Value, true
@@ -268,7 +268,7 @@ func (s *Sibling) overwritten(op Op, w Write) Sibling {
 		next.stamp++
 		w.Stamp++
 	}
-	return Sibling{Write: w, base: next, life: s.firstLife(&op, w)}
+	return Sibling{Write: w, base: next, life: s.firstLife(op, w)}
 }
 
 // Touches reports whether f holds any write that s has seen.

@@ -31,17 +31,27 @@ func digestOfDot(d frontier.Dot) Digest { return Digest(d.Origin).With(0).With(d
 
 func (a *base) digest() uint32 { return uint32(digestOfDot(a.dot).With(uint64(a.era))) }
 
-// CountOf describes an increment, given the state that it has left.
+// CountOf describes an increment, given the state that it has left. It leaves the key out of the feed; see nameCounter.
 func (s State) CountOf(op Op) Count {
 	w := s.winner()
-	return Count{op.Key, op.Delta, w.base.digest(), w.floorFor(Op{})}
+	return Count{nil, op.Delta, w.base.digest(), w.floorFor(0)}
 }
 
 func (c Count) append(b []byte) []byte {
-	return wire.AppendInt(wire.AppendUint(wire.AppendInt(wire.AppendBytes(b, c.Key), c.Delta), uint64(c.base)), c.floor)
+	return wire.AppendBytes(wire.AppendInt(wire.AppendUint(wire.AppendInt(b, c.Delta), uint64(c.base)), c.floor), c.Key)
 }
 
-func readCount(r *wire.Reader) Count { return Count{r.Bytes(), r.Int(), uint32(r.Uint()), r.Int()} }
+func readCount(r *wire.Reader) Count {
+	return Count{Delta: r.Int(), base: uint32(r.Uint()), floor: r.Int(), Key: r.Bytes()}
+}
+
+// nameCounter completes an entry of a batch if it is the note of an increment. previous is the key of the entry before it.
+func (e *Entry) nameCounter(previous []byte) {
+	if len(e.Hidden) == 1 && TopicOf(e.Key) == OfID && e.Hidden[0].Counts() {
+		note := &e.Hidden[0].base.value
+		*note = wire.AppendBytes(slices.Clip((*note)[:len(*note)-1]), previous) // in the place of its empty key
+	}
+}
 
 func (t twin) append(b []byte) []byte { return t.dot.Append(t.Count.append(b)) }
 
@@ -108,7 +118,7 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	}
 	w.Stamp = max(w.Stamp, s.Stamp())
 	nothing := Op{Kind: Incr}
-	corrected := winner.incremented(nothing, w, nil)
+	corrected := winner.incremented(&nothing, w, nil)
 	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(nothing, w.Dot, winner)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}
 }

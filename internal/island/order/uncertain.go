@@ -47,6 +47,7 @@ func (q *Requester) withNotes(op record.Op, merging bool) record.Op {
 			if !q.Replica.Held().Has(done.Dot) {
 				done.Command = nil // see hasWriteOf
 			}
+			done.Count = nil
 			op.Match = done.Append(nil)
 		}
 	}

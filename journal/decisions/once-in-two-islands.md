@@ -1,0 +1,24 @@
+# An ID that ran in two islands counts once
+
+**Problem.** An app resends `ATOLL.ONCE id INCR` in another island, which cannot know of the first attempt. Both stayed in the total (`merge-once-resent-in-another-island`: 38 beds, not 39).
+
+**Design.** The note of an increment has its amount, base and floor. A store that gets a second such note of one ID lists it, and the host writes an increment of 0 with a correction (`record/twins.go`).
+The correction is a tally whose origin is a hash of the duplicate's dot. So two hosts that both correct, as after a cut merge, write the same tally, and the join keeps one.
+Every host spares the same attempt: the one with the highest floor, then the lowest dot. A host that sees only two of three attempts therefore never cancels the one that all will spare.
+Only attempts that are in the present value are corrected, so a `SET` between them needs nothing. A calm mesh looks nothing up, since one origin never runs an ID twice.
+
+**Options not built.**
+- IDs in the counter's state need no repair write, but cost every increment under an ID for as long as a split may last.
+- A plain `DECRBY` by the host is doubled when two hosts do it.
+- Letting only the duplicate's own log correct it needs no name, but a merge ends one of the two logs.
+
+**Notes that expire.** A split often outlasts the window, and the script for that failed at first. A keeper now holds a minute's notes while some known node has not been met since (`retry/attendance.go`), and for a window after.
+They no longer answer a retry there or count against new IDs. They have 16 MiB, and the oldest go first. Dropping the newest would suit a single split, but a node that is off for good would then fill the room with useless ones.
+
+**A wrong step.** The first note repeated the key in the feed. The key is now filled in from the entry before it as a batch is read: 107 bytes of feed for an increment under an ID became 96. Doing that in `Store.Apply` missed the replay of a log, which the script with restarts caught.
+
+**Tests.** `TestAnIncrementResentInOtherIslandsCountsOnce` (three islands, merges in pairs, a `SET`, restarts, a split of 12 minutes), `TestResentIncrementsCountOnceThoughTheMergeIsCut` and `TestEachIDCountsOnceInAnyOrderOfMerges`.
+The scripts fail without the correction, but for the two with a `SET`, which show that it is not made. The checker now wants each ID once in the end, and lets a total fall by an attempt that was resent.
+
+**Left.** A total has both attempts from the merge until the correction is saved. A total that lost to a `SET` keeps both in the history.
+Each correction stays in the key until it is set again. Folding them needs every host to agree that their set is final, so a replay of thousands of IDs makes that counter large.

@@ -71,13 +71,15 @@ It took 1,474, 1,571 and 1,431 ns, against 2,067, 1,526 and 1,356 before, on a m
 `TestNoReadShowsHalfOfACommandInCutMerges` cuts merges among three sites at random, restarts keepers and moves caches. Its oracle works out exactly which commands each value rests on, from the hosts' records and the true islands.
 
 Before the change it failed on 19 of 20 seeds, also with only `MSET`s as the writes of several keys. Most of those were keys that a snapshot would not have marked, and some were reads.
-In those 20 seeds 68% of reads were served, and 68% in 60 seeds after the change. The rest fell in restarts, elections and merges.
+In those 20 seeds 68% of reads were served, and 68% in the first 60 seeds after the change. The causes of the refusals were not counted.
 
 Sweeps of the new mechanism failed twice in 660 seeds:
 
 - **The oracle was wrong.** It took 2 s after a link came up for the time by which two sides have met. One meeting took 2.8 s, and a `SET` in it was rightly one island's own. It now uses the simulator's record of meetings, and allows the host 0.3 s.
 - **The host freed a key too soon.** In the first 7 ms of an epoch, the only holder of a record had not yet given its account, so the record counted as absent. Now none does until every member has.
   `TestNothingIsOutOfTheIslandUntilEveryMemberHasGivenItsAccount` covers that. A `SET` in those moments frees no key.
+
+After both changes, 280 unused seeds passed. Of their 8.2 million reads 66% were served, and 59,429 found a copy with half of a command. None of those was served.
 
 **Cost.** A range also names other keys' records. So a key with one `MSET` before a missing backlog and one after it counts as ahead of that backlog, unless the keeper has its list of keys.
 After a restart in a cut merge, such a key is refused beside others, and named by a backup, until the heal or a `SET`.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,5 +180,31 @@ func TestManyKeysThatShareADeadline(t *testing.T) {
 			b.t.Errorf("%d keys are left %v after their deadline", left, b.now-due)
 		}
 		b.await(10*time.Second, "all keys have ended", func(m *Machine) bool { return m.Node.Store() == nil || m.Node.Store().Timed() == 0 })
+	})
+}
+
+// With no working disk there is no host to end a value.
+func TestAnOverdueKeyHoldsUpNoBackupAtAStandstill(t *testing.T) {
+	unjudged(t, twoTrios, withTrioCaches(), func(b bench) {
+		b.save("a-2", lasting(plainSet("k", "v"), 5*time.Second))
+		b.fillEveryDisk(30 * time.Second)
+		b.expectReadsEverywhere()
+		for _, node := range []string{"a-0", "b-2"} {
+			refusalOf := func(read cache.Read) (refusal string) {
+				refusal = "no answer"
+				read.Done = func(a cache.Answer) { refusal = a.Refusal }
+				b.Machine(node).Read(&read)
+				b.Run(commandLimit + 100*time.Millisecond)
+				return refusal
+			}
+			if got := refusalOf(cache.Read{Keys: [][]byte{[]byte("k")}}); !strings.Contains(got, "past its deadline") {
+				b.t.Errorf("%s refuses the key with %q", node, got)
+			}
+			if got := refusalOf(cache.Read{Query: &store.Query{Listing: store.Written, Match: glob.NewSet("*"), Limit: 100}}); got != "" {
+				b.t.Errorf("%s refuses a backup's list with %q", node, got)
+			}
+		}
+		b.Run(30 * time.Second)
+		b.awaitValues("k", "-")
 	})
 }

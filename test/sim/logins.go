@@ -38,6 +38,7 @@ type login struct {
 	notBefore time.Duration // it may not go sooner
 	notAfter  time.Duration // nor stay longer
 	early     time.Duration // the most by which its owner has missed it too soon
+	gone      bool          // as a renewal has found
 	lastSeen  time.Duration // when the last read began that found it
 }
 
@@ -74,10 +75,14 @@ func (w *World) nextLogin(m *Machine, l *login) {
 		return
 	}
 	life := pick(w.rand, 100*time.Millisecond, time.Second, longestLife)
+	stays := m.index%2 == 1 // for long enough to be renewed on one side of a split, and end on the other
+	if stays {
+		life = longestLife / 2
+	}
 	op := record.Op{Kind: record.Expire, Timing: record.After | record.IfLater, Delta: life.Milliseconds()}
 	switch {
 	case !m.Running():
-	case l == nil || w.oneIn(8):
+	case l == nil || l.gone || !stays && w.oneIn(8):
 		l = &login{key: fmt.Append(nil, "login:", len(w.logins.all))}
 		w.logins.all = append(w.logins.all, l)
 		op.Kind, op.Timing, op.Value = record.Set, record.After, l.key
@@ -102,6 +107,7 @@ func (w *World) renew(m *Machine, l *login, op record.Op) {
 		if o.Fate != order.Uncertain && l.notAfter == mine {
 			l.notAfter = max(before, w.now+life)
 		}
+		l.gone = l.gone || o.Fate == order.Saved && op.Kind == record.Expire && !o.Results[0].Existed
 		if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
 			l.notBefore = max(l.notBefore, sent+life)
 			l.token = l.token.Join(session.Token{Process: process, There: m.Node.Seen()})

@@ -11,7 +11,7 @@ import (
 
 // restoreCommands save values, and bring them back from the past. Each is harmless to repeat.
 var restoreCommands = []*command{
-	{name: "atoll.written", arity: -2, kind: read, query: scanQuery(store.Keys), summary: "Lists every key that was ever written, deleted ones too, as SCAN does."},
+	{name: "atoll.written", arity: -2, kind: read, query: scanQuery(store.Written), summary: "Lists every key that was ever written, deleted ones too, as SCAN does."},
 	{name: "atoll.dump", arity: -2, lastKey: 1, kind: read, history: onePage, run: (*conn).dump, summary: "Returns a key's value and a page of its conflicts, as they were at one moment."},
 	{name: "atoll.snapshot", arity: 1, kind: read, whole: true, history: takeSnapshot, run: (*conn).snapshot, summary: "Has a keeper remember all keys as they are now, and names that snapshot."},
 	{name: "atoll.dumpat", arity: -3, lastKey: 1, kind: read, history: pageOfSnapshot, run: (*conn).dumpAt, summary: "Is ATOLL.DUMP for a key as it was in a snapshot."},

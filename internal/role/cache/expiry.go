@@ -10,6 +10,8 @@ import (
 // A copy shows a value until the host has logged its end, so no clock can make a key go back. A read that finds
 // one past its deadline asks the host to end it, and waits. So it is right however far behind the host's sweep is.
 
+const unended = "a key is past its deadline, and no host has said whether it was renewed"
+
 // overdueKeys is those of a read of keys. A snapshot's are old on purpose.
 func (f *Front) overdueKeys(now time.Duration, j *job) [][]byte {
 	if own := f.Replica.Store(); own.Timed() > 0 && j.part.Snapshot == 0 && !j.part.Take {
@@ -23,6 +25,12 @@ func (f *Front) endFirst(now time.Duration, j *job, keys [][]byte) bool {
 	if f.holdWrites || f.detouring {
 		return false
 	}
-	f.Requester.Submit(now, &order.Request{Ops: record.EndOps(keys), Deadline: j.deadline, Done: func(order.Outcome) { f.parked = append(f.parked, j) }})
+	f.Requester.Submit(now, &order.Request{Ops: record.EndOps(keys), Deadline: j.deadline, Done: func(o order.Outcome) {
+		if o.Fate != order.Saved && f.now >= j.deadline-replyMargin {
+			j.done(f.now, refusal(unended))
+		} else {
+			f.parked = append(f.parked, j)
+		}
+	}})
 	return true
 }

@@ -99,7 +99,7 @@ func (f *Front) listingDue(now time.Duration) time.Duration {
 func (f *Front) joinPage(now time.Duration, j *job, page *Page) bool {
 	switch q, ahead := j.query, f.aheadOf(page.Held); {
 	case len(ahead) == 0, q.Listing == store.Conflicted && page.Held.Covers(j.shown):
-	case q.Listing == store.Keys:
+	case q.Listing == store.Keys, q.Listing == store.Written:
 		f.addAhead(page, q, ahead, q.From, page.Next)
 	case q.Listing == store.Changes && page.At.Log != q.At.Log && q.At != store.Position{}:
 		f.addAhead(page, q, ahead, nil, nil)

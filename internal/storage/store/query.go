@@ -24,6 +24,7 @@ const (
 	Keys                      // keys in order
 	Conflicted                // those of them that have conflicts
 	Changes                   // keys in the order of their changes
+	Written                   // as Keys, for a backup, which need not wait for overdue ones to end
 	listings
 )
 
@@ -31,7 +32,7 @@ const (
 func (l Listing) Valid() bool { return l < listings }
 
 // Sorted reports whether l lists keys in order, and so needs Sort first.
-func (l Listing) Sorted() bool { return l == Keys || l == Conflicted }
+func (l Listing) Sorted() bool { return l == Keys || l == Conflicted || l == Written }
 
 // A Query asks for one page of a listing.
 type Query struct {

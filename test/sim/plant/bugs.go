@@ -5,8 +5,9 @@ type bug struct{ name, file, right, wrong string }
 
 // scripts names a test for each bug that random faults seldom reach.
 var scripts = map[string]string{
-	"order-before-catching-up": "TestTheThirdHostWaitsForWhatTheSecondNeverGot",
-	"ignore-a-silence":         "TestASiteThatIsSlowToSeeABreakServesNothingOld",
+	"order-before-catching-up":  "TestTheThirdHostWaitsForWhatTheSecondNeverGot",
+	"let-an-end-beat-a-renewal": "TestExpiryAcrossASplit",
+	"ignore-a-silence":          "TestASiteThatIsSlowToSeeABreakServesNothingOld",
 }
 
 var bugs = []bug{

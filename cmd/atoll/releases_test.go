@@ -19,7 +19,7 @@ sites:
 func TestTheBackupOfEachReleaseRestoresWhole(t *testing.T) {
 	// The new mesh has not met the writers, and a counter's version has gained its total since 0.1.0.
 	changed := regexp.MustCompile(`"node":"[^"]*"|-97\b`)
-	for _, name := range []string{"release-0.1.0", "release-0.2.0"} {
+	for _, name := range []string{"release-0.1.0", "release-0.2.0", "format4-final", "format5"} {
 		t.Run(name, func(t *testing.T) {
 			m, err := meshtest.Launch(twoNodes, false)
 			meshtest.Must(t, err)

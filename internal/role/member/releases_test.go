@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheSavedStateOfEachReleaseIsRead(t *testing.T) {
-	for _, name := range []string{"release-0.1.0", "release-0.2.0"} {
+	for _, name := range []string{"release-0.1.0", "release-0.2.0", "format4-final", "format5"} {
 		dir := t.TempDir()
 		if err := os.CopyFS(dir, os.DirFS("../../storage/replica/testdata/"+name)); err != nil {
 			t.Fatal(err)

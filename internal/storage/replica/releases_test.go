@@ -90,7 +90,7 @@ func (old release) wantWhole(t *testing.T, fs *memfs.FS, when string) {
 
 // The first start writes a log, the meta file and, here, a checkpoint, all in the new format.
 func TestTheFolderOfEachReleaseOpensWholeThroughACrashAtAnyPoint(t *testing.T) {
-	for _, name := range []string{"release-0.1.0", "release-0.2.0"} {
+	for _, name := range []string{"release-0.1.0", "release-0.2.0", "format4-final", "format5"} {
 		t.Run(name, func(t *testing.T) {
 			for op, crashed := 1, true; crashed; op++ {
 				old := loadRelease(t, "testdata/"+name, uint64(op))

@@ -68,8 +68,8 @@ func (s State) losers(archived []Sibling) []Sibling {
 		if a.loss.cause == adopted { // its stamp is another clock's, and may be later than the key's
 			return !over && a.sameVersion(&winner)
 		}
-		if a.loss.cause == lapsed && over {
-			return a.base.compare(&winner.base) > 0
+		if a.loss.cause == lapsed { // it stays if another island brings the value back, or it would return with the next write
+			return !s.hasSeen(a.loss.dot)
 		}
 		// In the middle of a merge, history may arrive before the write that beat it.
 		return a.dismisses() || a.base.compare(&winner.base) >= 0

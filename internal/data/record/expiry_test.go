@@ -119,6 +119,17 @@ func TestAValueThatAClockLeaptOverGoesToTheHistory(t *testing.T) {
 	}
 }
 
+func TestAValueThatAClockLeaptOverStaysListedWhenItComesBack(t *testing.T) {
+	north, south := newHost(1), newHost(2)
+	north.live([]timedOp{{0, until(set("a"), minute(10))}}, 0)
+	south.state = north.state
+	north.do(minute(1), persist)
+	south.runTo(record.Clock{Now: minute(500), Setting: 1})
+	if south.state = record.Join(north.state, south.state); south.String() != `"a" "a"` {
+		t.Errorf("the merge gave %s", south)
+	}
+}
+
 func TestAMarkerHasNoValue(t *testing.T) {
 	h := newHost(1)
 	h.live([]timedOp{{0, until(set(strings.Repeat("secret", 100)), minute(1))}}, 1)

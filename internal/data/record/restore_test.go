@@ -18,7 +18,8 @@ func valuesOf(s record.State, archived []record.Sibling) (values []string) {
 		values = append(values, show(s))
 	}
 	for _, c := range s.Conflicts(archived) {
-		if !c.Deleted {
+		// A value that a clock leapt over may have come back. Its entry is then an earlier stage of the key's own counter.
+		if _, exists := s.Value(nil); !c.Deleted && !(exists && baseOf(c.Version) == baseOf(s.Version())) {
 			values = append(values, text(c.Value, true))
 		}
 	}

@@ -59,10 +59,12 @@ func (op *Op) On(c Clock) {
 
 // Deadline is when the value of s is to end, as a Clock's Now, or 0 if it has no value or no deadline.
 func (s State) Deadline() int64 {
-	if !slices.ContainsFunc(s.siblings, func(s Sibling) bool { return s.life != nil }) {
-		return 0
+	for i := range s.siblings {
+		if s.siblings[i].life != nil {
+			return s.winner().deadline()
+		}
 	}
-	return s.winner().deadline()
+	return 0
 }
 
 func (s *Sibling) deadline() int64 {
@@ -76,7 +78,7 @@ func (s *Sibling) deadline() int64 {
 func Due(deadline, now int64) bool { return deadline != 0 && deadline <= now }
 
 // retimes reports whether an Expire changes a key with this deadline.
-func (op Op) retimes(deadline int64) bool {
+func (op *Op) retimes(deadline int64) bool {
 	switch t := op.Timing; {
 	case t.Rule() == KeepDeadline, t&IfUntimed != 0 && deadline != 0:
 		return false
@@ -102,7 +104,7 @@ func (s *Sibling) firstLife(op *Op, w Write) *life {
 }
 
 // retimed is s with the deadline of op. It still names the value's writer.
-func (s *Sibling) retimed(op Op, w Write) Sibling {
+func (s *Sibling) retimed(op *Op, w Write) Sibling {
 	own := timer{origin: w.Dot.Origin, deadline: forever}
 	if op.Timing.Rule() == At {
 		own.deadline, own.setting = op.Delta, op.setting

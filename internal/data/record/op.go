@@ -90,7 +90,7 @@ type Op struct {
 func (op Op) Size() int { return len(op.Key) + len(op.Value) + len(op.Match) }
 
 // Check reports a key or value that is too long. ReadOp refuses such an Op.
-func (op Op) Check() error {
+func (op *Op) Check() error {
 	switch {
 	case len(op.Key) > MaxKeyBytes:
 		return ErrKeyTooLong
@@ -166,9 +166,16 @@ func (op Op) Append(b []byte) []byte {
 }
 
 // ReadOp reads what Op.Append wrote. The Op points into r's bytes.
-func ReadOp(r *wire.Reader) Op {
+func ReadOp(r *wire.Reader) (op Op) {
+	op.Read(r)
+	return op
+}
+
+// Read is ReadOp into a zero Op, which is too large to copy for every write.
+func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
-	op := Op{Kind: Kind(head>>opKindShift&15 | head>>opHighKindShift&15<<4), Cond: Cond(head >> opCondShift & 7), WantOld: head&opWantsOld != 0, Several: head&opSeveral != 0, Unasked: head&opUnasked != 0}
+	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
+	op.WantOld, op.Several, op.Unasked = head&opWantsOld != 0, head&opSeveral != 0, head&opUnasked != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
@@ -193,7 +200,6 @@ func ReadOp(r *wire.Reader) Op {
 	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Timing.Rule() > At || op.Check() != nil {
 		r.Fail()
 	}
-	return op
 }
 
 // Status is how an Op ended. Only Applied changes the key.

@@ -205,12 +205,12 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		in.siblings[0] = winner.incremented(&op, w, whole.tallies[:0])
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in = new(setRoom)
-		in.siblings[0] = winner.retimed(op, w)
+		in.siblings[0] = winner.retimed(&op, w)
 	default:
 		in = new(setRoom)
 		in.siblings[0] = winner.overwritten(&op, w)
 	}
-	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
+	in.siblings[0].ties = s.tiesAfter(&op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
 }
 

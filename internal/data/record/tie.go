@@ -37,7 +37,7 @@ func (s State) TiesAt(dot frontier.Dot, several bool) (ties frontier.Frontier) {
 
 // tiesAfter is the ties of the value that op puts in the place of winner, and of the losers in s.
 // What the island lacks is left out, unless op depends on the old value. So an island frees a key by setting it.
-func (s State) tiesAfter(op Op, dot frontier.Dot, winner *Sibling) frontier.Frontier {
+func (s State) tiesAfter(op *Op, dot frontier.Dot, winner *Sibling) frontier.Frontier {
 	ties := s.TiesAt(dot, op.Several).Minus(op.Absent) // a copy, since s may be on loan
 	if op.Kind == Incr || op.Kind == Expire || op.Cond != Always {
 		ties = ties.Union(winner.ties)

@@ -119,6 +119,6 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	w.Stamp = max(w.Stamp, s.Stamp())
 	nothing := Op{Kind: Incr}
 	corrected := winner.incremented(&nothing, w, nil)
-	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(nothing, w.Dot, winner)
+	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}
 }

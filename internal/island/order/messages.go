@@ -30,12 +30,12 @@ func (s step) append(b []byte) []byte {
 	return b
 }
 
-func readStep(r *wire.Reader) step {
-	s := step{op: record.ReadOp(r), writer: record.Writer(r.Uint()), carries: r.Bool()}
-	if s.carries {
+// read fills a zero step.
+func (s *step) read(r *wire.Reader) {
+	s.op.Read(r)
+	if s.writer, s.carries = record.Writer(r.Uint()), r.Bool(); s.carries {
 		s.carried = record.ReadState(r)
 	}
-	return s
 }
 
 // A bundle is consecutive requests of one requester.
@@ -77,9 +77,10 @@ func readBundle(r *wire.Reader) (bundle, error) {
 			r.Fail()
 		}
 		for i := 0; i < count && r.Err() == nil; i++ {
-			op := readStep(r).op
-			u.noteRecall(op)
-			u.hasID = u.hasID || op.Kind == record.Guard
+			var st step
+			st.read(r)
+			u.noteRecall(&st.op)
+			u.hasID = u.hasID || st.op.Kind == record.Guard
 		}
 		u.requests = append(u.requests, count)
 	}
@@ -90,9 +91,10 @@ func readBundle(r *wire.Reader) (bundle, error) {
 func (u *bundle) appendSteps(steps []step) []step {
 	for r := wire.NewReader(u.body); r.Len() > 0; {
 		for range r.Count() {
-			st := readStep(r)
+			steps = append(steps, step{})
+			st := &steps[len(steps)-1]
+			st.read(r)
 			st.recall = u.recallOf[string(st.op.Key)]
-			steps = append(steps, st)
 		}
 	}
 	return steps

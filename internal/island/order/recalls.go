@@ -30,7 +30,7 @@ func (r *recall) begin(s *store.Store) { r.read, r.errand = s.BeginRecall(r.key,
 func (r *recall) done() bool { return r.read != nil && (r.errand == nil || r.errand.Done()) }
 
 // noteRecall adds what op needs to the bundle's recalls.
-func (u *bundle) noteRecall(op record.Op) {
+func (u *bundle) noteRecall(op *record.Op) {
 	base, needs := op.HistoryBase()
 	if !needs {
 		return

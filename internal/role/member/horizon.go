@@ -152,7 +152,7 @@ func (m *meta) noteUpgrade(r *replica.Replica) {
 func (n *Node) shareUpgrade(now time.Duration) {
 	switch u := n.meta.upgrade; {
 	case u.Stamp == 0:
-	case n.replica.Store().Horizon().Has(u) || !n.keeping.inFeed || u.Op().Check() != nil:
+	case n.replica.Store().Horizon().Has(u) || !n.keeping.inFeed || new(u.Op()).Check() != nil:
 		n.meta.upgrade = record.Upgrade{}
 	default:
 		n.front.Write(now, &order.Request{Ops: []record.Op{u.Op()}, Deadline: now + expireEvery, Done: func(order.Outcome) {}})

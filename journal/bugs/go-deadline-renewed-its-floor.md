@@ -4,7 +4,7 @@
 
 **How it showed.** After a pause of 1 s, apps with deadlines of 0.25 and 0.5 s saved nothing in the remaining 22 s.
 
-**Cause.** Over 128 keys in doubt make [one floor for all](floors-by-key.md), for which the node holds writes. A call that ended in that wait was in doubt too, and raised the floor by 1.8 s again.
+**Cause.** Over 128 keys in doubt make [one floor for all](../decisions/floors-by-key.md), for which the node holds writes. A call that ended in that wait was in doubt too, and raised the floor by 1.8 s again.
 
 **Fix.** The client waits before it sends. It does not know the mesh clock, so the node's answer to `IFLOST` carries the wait, in a field that such a token did not use.
 

@@ -7,7 +7,7 @@
 **Cause.** A merge takes the processors, so a loop may step only every 30 to 80 ms, and an answer take a second.
 The writes that the election had held then stayed at their keeper until they were refused, and began again. Three things kept them there:
 
-- A new write that waited for its key's state was put back at the front of the [replay](after-a-stall.md). It was not due yet, so it stopped all the older ones. In a test, 6 held writes went where 100 should have.
+- A new write that waited for its key's state was put back at the front of the [replay](../decisions/after-a-stall.md). It was not due yet, so it stopped all the older ones. In a test, 6 held writes went where 100 should have.
 - The replay took a gap of 30 ms between steps for a new stall. On a busy node it so ran slower than the writes had come.
 - A new epoch guesses its answer time from the round trip. So a keeper sent for about 130 ms, took its answers for overdue, and sent no more until the first came.
 

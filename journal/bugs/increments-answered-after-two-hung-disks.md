@@ -21,4 +21,4 @@ The judge reports no lost write. The returned totals fit no one order, so a-3's 
 
 **Which commit.** The seed fails before a6e8783, at 9bf9c3f and at 733c4ed, so neither of the first two causes it. It passes before cebce1a and before 9ea1f87. That says little: the run before 9ea1f87 already differs at 5.4 s, in a merge 15 s before the disks hang. Those two commits are not cleared.
 
-**Fixed since.** It was the first of those two; see [an answer counts only if built on](an-answer-counts-only-if-built-on.md).
+**Fixed since.** It was the first of those two; see [an answer counts only if built on](../decisions/an-answer-counts-only-if-built-on.md).

@@ -31,7 +31,7 @@ Only the batch at `fe0f12d` has all the fixes below. At `d054907`, 300 storms wi
 
 | Seed | Cause | See |
 |---|---|---|
-| 210000085, from the [sweeps before](sweeps-during-the-fixes.md) | A parting from one dead node of its own site counted for all the island's links | [The new parting](parting-as-a-last-resort.md) |
+| 210000085, from the [sweeps before](sweeps-during-the-fixes.md) | A parting from one dead node of its own site counted for all the island's links | [The new parting](../decisions/parting-as-a-last-resort.md) |
 | 210600815, likewise | The hold-down began anew with each epoch of the small side | The same |
 | 310101770 | Sound links stayed shut when the only open one died | The same |
 | 310100810 | An increment did not ask for records that were due at its keeper | [Increments](increment-in-a-merge.md) |

@@ -5,7 +5,7 @@
 **How it showed.** Two apps both got `OK` for one `SET NX`, one of them by repeating its `ATOLL.ONCE`. An `IFEQ 40` took effect on a key that ten saved decrements had taken to 30.
 
 **Cause.** A host that loses its standby drops the proposals that it has not confirmed, and orders on without them. The standby kept them, and handed them over when it came back, perhaps hours later.
-Their states had been worked out before the island's later writes. [An earlier fix](late-tails.md) had only taken their answers away.
+Their states had been worked out before the island's later writes. [An earlier fix](../decisions/late-tails.md) had only taken their answers away.
 
 **Fix.** The host syncs second, so it knows that it saved none of them. It reports them as dropped, and each opening lists them until an epoch takes them over (`epoch/dropped.go`).
 The standby discards them when it follows such an opening, unless it has followed another epoch since, whose island may have saved them. It notes that in `meta`, since its logs keep them until a checkpoint, and answers no roll call before the note is durable.

@@ -51,7 +51,7 @@ The last cause has no test of its own. I did not see the 12 uncertain answers of
 
 **Problem.** `TestAStandbysTailDoesNotWaitForTheBacklog` failed on 3 of 331 seeds. A node that had to link anew got a 5 kB resend too late.
 
-**Wrong guess**, in [thin-links.md](thin-links.md): that no design could do better on a full 3 Mbit/s radio. The link was full because of us. The script writes 3 MB at once,
+**Wrong guess**, in [thin-links.md](../decisions/thin-links.md): that no design could do better on a full 3 Mbit/s radio. The link was full because of us. The script writes 3 MB at once,
 links remembered that as a feed of about 6 Mbit/s for a minute, and backlog's floor is the feed's rate.
 
 | Backlog's floor | Age of proofs on arrival, p90 and p99 | Failed |
@@ -60,5 +60,5 @@ links remembered that as a feed of about 6 Mbit/s for a minute, and backlog's fl
 | The present feed | 58 and 128 ms | 0 of 620 |
 | **The present feed, or a peak that lasted 5 to 10 s** | Not measured | 0 of 300 |
 
-The second would lower the floor after every split under steady load, which [starved-nodes.md](starved-nodes.md) needs. The third leaves that case alone, by reading: it has not run at full size.
+The second would lower the floor after every split under steady load, which [starved-nodes.md](../decisions/starved-nodes.md) needs. The third leaves that case alone, by reading: it has not run at full size.
 No script was loosened.

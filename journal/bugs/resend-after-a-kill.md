@@ -4,7 +4,7 @@
 
 **How it showed.** An `INCR` is saved, and its node is killed before it answers. The client connects to the restarted node and sends it again, as ioredis does at its defaults. The counter is 2.
 
-**Cause.** The [guard against resends](resend-guard.md) lived in the process's memory.
+**Cause.** The [guard against resends](../decisions/resend-guard.md) lived in the process's memory.
 
 **Fix.** Before an increment starts, the attempt that a kill would leave goes to a file in the folder (`server/attemptfile.go`). The next process takes those as abandoned. The file is not synced, and has a goroutine of its own. An increment waits for it for 100 ms at most, and only once while a write hangs.
 

@@ -1,6 +1,6 @@
 # Two silent nodes under different parents had a host unnoticed
 
-**Found by** scripting a line that [an earlier entry](accounts.md) had left open. It failed on all five seeds tried.
+**Found by** scripting a line that [an earlier entry](../decisions/accounts.md) had left open. It failed on all five seeds tried.
 
 **How it showed.** Two sites of one node each reach the host by different ways, and have a link of their own. Both ways are cut while the parents stall, so the view is slow to show it.
 The two elected a host and saved a write. The main side read without it 2.2 s later, and had not yet counted a real split.

@@ -14,6 +14,6 @@
 
 **A guess at the first.** The opening lists the hung host's unsynced batch as taken over, so its answers count, but the new host does not wait for a holder with a failed disk.
 
-That was right, and is [fixed](an-answer-counts-only-if-built-on.md).
+That was right, and is [fixed](../decisions/an-answer-counts-only-if-built-on.md).
 
 **Test.** The seeds were expected failures until each cause had a script. A seed's timing does not outlast changes to the product.

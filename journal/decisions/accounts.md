@@ -86,4 +86,4 @@ In five of the six full runs above, on both commits, `identical` failed for one 
 - `TestTheSearchCostsACrashNothingAndASplitLittle` allows a host's crash 750 ms. On 60 other seeds it took 760 to 810 ms in 5 before this change and in 9 after.
   The new host gets the old standby's tail only after it opens, and proves nothing before that: 70 ms on that chain. Sending the tail with the report would save it.
 - Each fix of this kind ends in a refusal, or in a merge with no exemption. If both sides of a large merge lose theirs, the host must fetch the backlog before it orders writes. I have not measured that.
-- Two silent leaves under different parents were not added up. [They are now](two-silent-nodes-under-different-parents.md).
+- Two silent leaves under different parents were not added up. [They are now](../bugs/two-silent-nodes-under-different-parents.md).

@@ -2,7 +2,7 @@
 
 **Problem.** Over many rounds the guard against resends had gained a rule for each double count. Those rules fired on healthy nodes. Model-run testers found that an app's restart cost 5,900 new increments, that each cancelled call cost another worker one, and that half of a script's `MSET`s were never saved. The guard also took about 13% of a cache's processor time.
 
-**Decision.** With no fault, every command runs. `internal/guard` replaces the rules of [the resend guard](resend-guard.md), [quick breaks](resend-after-a-quick-break.md) and [closed connections](closed-write-runs-late.md). Nothing now depends on whether a client is a library, how long it waited before it closed, or which write led its pipeline.
+**Decision.** With no fault, every command runs. `internal/guard` replaces the rules of [the resend guard](resend-guard.md), [quick breaks](../bugs/resend-after-a-quick-break.md) and [closed connections](../bugs/closed-write-runs-late.md). Nothing now depends on whether a client is a library, how long it waited before it closed, or which write led its pipeline.
 
 ## Resends
 
@@ -24,7 +24,7 @@ A write that comes with its close matters only if another connection of that mac
 | A rival counts from when it was sent, by the kernel's stamp on a connection's first input | 81 and 89 |
 | Increments that got ahead are added again on top of the `SET` | 100, three times |
 
-A script that waits (`nc -N`) and an app that has cancelled send the same packets, and need opposite orders. Only a byte of data tells them apart. Urgent data [hung proxies](cancelled-write-ran-late.md), so the node sends the reply's own first byte early.
+A script that waits (`nc -N`) and an app that has cancelled send the same packets, and need opposite orders. Only a byte of data tells them apart. Urgent data [hung proxies](../bugs/cancelled-write-ran-late.md), so the node sends the reply's own first byte early.
 
 **After a stall** the unstarted writes of a client that has left are still dropped. I first ran them, and then saw that the app has had time to save its next write on another node, which this node's table does not show. A ceiling in the past would let the host judge that, but a node refuses such a request. The same goes for an increment that comes with its close after lost packets.
 

@@ -25,4 +25,4 @@ The app's island sees the same in both, so it gives one stamp, and the other isl
 - Let no write replace one that is later than its own sending. A busy key would then refuse all its far writers.
 - Name the write in doubt in both states. That gives no total order among three writes.
 - Hold each reply until its stamp has passed. The two writes of the second run then overlap, and either may win. Built in the keeper's requester, that passed the case, and was undone.
-  A Go app that sets one key with a deadline of 0.25 s then saved nothing for the 22 s after a pause of 1 s, against 1.0 s without it. Each held reply ended in a cancel, which [raised the floor again](go-deadline-renewed-its-floor.md). Other apps' writes, which inherit the stamp, would have to be held too.
+  A Go app that sets one key with a deadline of 0.25 s then saved nothing for the 22 s after a pause of 1 s, against 1.0 s without it. Each held reply ended in a cancel, which [raised the floor again](../bugs/go-deadline-renewed-its-floor.md). Other apps' writes, which inherit the stamp, would have to be held too.

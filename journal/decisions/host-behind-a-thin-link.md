@@ -8,7 +8,7 @@
 
 **Fix.**
 - A busy host of most of the mesh is an *incumbent*: a better node of another site takes over only after it has kept up for 5 s (`core/bid.go`).
-- If [thin](thin-path-never-left.md) links divide an island, the side with most of the nodes has the host.
+- If [thin](../bugs/thin-path-never-left.md) links divide an island, the side with most of the nodes has the host.
 - A thin path has no floors, and its queue is never taken for a longer path.
 
 **Tests.** `TestTheBestNodeTakesNoIslandOverAThinLink` and `TestTheHostLeavesASiteWhoseOnlyLinkIsThin`.
@@ -38,4 +38,4 @@ In three alternate runs of just that split and heal, it was 8.9, 4.7 and 4.8 s w
 
 A removal was prepared, and not kept. Without the rule, `thin-host` fell 69% short of its load, against 26% with it (one run each, on 3 cores, stopped before their reports). That is the worse bug.
 The two cases look the same at the merge: in both, the best node was the last host.
-The wait had [other causes](held-writes-after-a-heal.md), and the rule stays.
+The wait had [other causes](../bugs/held-writes-after-a-heal.md), and the rule stays.

@@ -17,7 +17,7 @@ So the invariant is: a side has a second host only after 2 s out of contact, in 
 - The hold-down kept a link shut that had worked while the view lost its node, and began anew when a side closed a link itself.
 - Nothing told an operator that a site answered and was kept out. The warning `held_off` does.
 
-**Figures.** In virtual time, before the last tuning and the [shorter wait](split-wait-outlasted-held-writes.md); two seeds each of breaks and meetings of 0.2 to 4 s, on round trips of 20 to 700 ms:
+**Figures.** In virtual time, before the last tuning and the [shorter wait](../bugs/split-wait-outlasted-held-writes.md); two seeds each of breaks and meetings of 0.2 to 4 s, on round trips of 20 to 700 ms:
 
 | Of 450 runs | Before | After |
 |---|---|---|

@@ -21,7 +21,7 @@
 - A plain multiset of the increments in doubt needs no wait. But a client resends those that were answered too, and one that repeats a pipeline would be refused for as many as it had ever sent.
 - Taking any reset after 0.6 s for a timeout would cover an app that was itself paused. Jedis closes every idle connection so, and its next increment would be refused with no fault.
 
-**Left.** A paused app whose reply came in time. A resend [to another node](resend-after-a-kill.md).
+**Left.** A paused app whose reply came in time. A resend [to another node](../bugs/resend-after-a-kill.md).
 
 ## Second round
 

@@ -47,7 +47,7 @@ A real process does look at its addresses. `TestTwoNodesThatMoveAtOnceFindEachOt
 | A read through another keeper proves nothing held (`fed100b`) | Read its example: a node shows a counter at 4, then answers an increment of 1 with 1 | Tightened: that fails again. Seed 7101563 still passes. A new script catches "carry nothing with a write" |
 | Filler books avoid the real one (`ea725ea`) | Planted "forget what was dropped", for receipts and for IDs | Stands: both caught |
 | The audit's `carried` (`c0c74e0`) | Doctored seven records of a restarted cache that misses a write | Stands: five caught. Two are within 6 s of a heal, beside a node that also lacks it; the audit cannot tell whose epoch the cache follows |
-| The audit's `sealed` (`cf510d5`) | By reading | Stands: it allows an extra loser, never a missing one. [Merging](../docs/merging.md) now has the case |
+| The audit's `sealed` (`cf510d5`) | By reading | Stands: it allows an extra loser, never a missing one. [Merging](../../docs/merging.md) now has the case |
 | Narrower sentences in the guarantees | Compared with the brief | Stand. Each concerns a write on the other side of a split, and a session's token still holds |
 
 **One bug, in `9ac07e5`.** A new keeper used its copy only once no write was open. Since sessions no longer paused together, a busy one stayed a cache for good.
@@ -57,7 +57,7 @@ It now waits only for writes that are open at another node.
 
 Two audits on real machines each broke one check once, `fresh` and `scan`. Both writes were open when their host was cut off or lost power, and were answered
 as the standby's island opened its next epoch. Both were missed only on the old host's side, and neither was lost. The audit took the receipt's host to hold
-the write, which [the guarantees](../docs/guarantees.md) and `ATOLL.RECEIPT` do not promise.
+the write, which [the guarantees](../../docs/guarantees.md) and `ATOLL.RECEIPT` do not promise.
 
 It now drops that host only if a fault during the write left the writer's node with the standby and without the host, and that node next named another host.
 The standby still counts, and the keeper that answered now counts too. That covers 56 and 53 writes of the two records, each of which had waited over 0.4 s.

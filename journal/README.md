@@ -1,0 +1,351 @@
+# Journal
+
+Why Atoll is built as it is. Each entry gives the problem, the options that were tried with their numbers, and what failed.
+An entry describes the code as it was when written, with the paths of that time. The [manual](../README.md#manual) describes today's product.
+
+## Decisions
+
+### Links and views
+
+- [Why links have their own transport](decisions/transport.md)
+- [Repairs: sliding-window error correction, not repetition](decisions/loss-recovery.md)
+- [Thin links: the floors that kept a queue standing](decisions/thin-links.md)
+- [Views: flooding, neighbours and probing](decisions/views.md)
+- [Search before a second host leads](decisions/searching.md)
+- [A site feeds at most six others](decisions/fan-out.md)
+- [Trust a peer only while it hears this node](decisions/unheard.md)
+- [A side parted from a path that was serving it](decisions/parting-as-a-last-resort.md)
+- [Copied folders](decisions/twins.md)
+- [Forgetting is a count that only its node can undo](decisions/forgetting.md)
+- [A later secret carries the mesh's name](decisions/changing-the-secret.md)
+- [Upgrades with no stop: wire versions and the feature level](decisions/feature-level.md)
+- [Surveying links instead of flooding their figures](decisions/status-survey.md)
+
+### Election and the write path
+
+- [Calls and openings travel in adverts](decisions/election.md)
+- [An origin is a baton that the standby hands on](decisions/origins.md)
+- [The standby syncs first, and its marks settle every write](decisions/standby-first.md)
+- [The standby is in the host's site](decisions/standby-place.md)
+- [An answer counts only if the next host built on its write](decisions/an-answer-counts-only-if-built-on.md)
+- [A tail that turns up late gets no answers](decisions/late-tails.md)
+- [Batches: a short gap, no coalescing, light compression](decisions/batches.md)
+- [After a stall, whose writes go first](decisions/after-a-stall.md)
+- [What sets the tail of a write, and how the trade-offs were measured](decisions/write-tail.md)
+- [A host behind a thin link stopped the whole island](decisions/host-behind-a-thin-link.md)
+- [Waits that the guards added](decisions/short-waits.md)
+
+### Reads
+
+- [Proofs are pushed down the tree, and restated on each child's clock](decisions/freshness.md)
+- [One read barrier in place of seven exemptions](decisions/read-barrier.md)
+- [Accounts in adverts, and silence in proofs](decisions/accounts.md)
+- [One mechanism for reads that show no half of a command](decisions/whole-reads.md)
+- [Scans](decisions/scans.md)
+- [Watches](decisions/watches.md)
+
+### Data and merges
+
+- [A key's state](decisions/key-state.md)
+- [Backlog moves as named parcels, relayed before they are whole](decisions/parcels.md)
+- [Uncertain answers and stalls with no node lost](decisions/quick-merges.md)
+- [One value for a version, and restores that drop nothing](decisions/versions-and-restores.md)
+- [Dismissing and removing history](decisions/removing-history.md)
+- [Wrong wall clocks](decisions/wrong-clocks.md)
+
+### Sessions and retries
+
+- [Safe retries](decisions/safe-retries.md)
+- [A session's uncertain write must not replace its next one](decisions/session-order.md)
+- [A doubt about one key picked the winner of another](decisions/floors-by-key.md)
+- [An ID that ran in two islands counts once](decisions/once-in-two-islands.md)
+- [The guard against resends let them through, and refused honest increments](decisions/resend-guard.md)
+- [Resent pipelines](decisions/resent-pipelines.md)
+- [The guards against held and resent writes refuse honest ones (open)](decisions/guards-refuse-honest-writes.md)
+- [The app port doubts a command only after a fault that its node has seen](decisions/doubt-only-after-a-fault.md)
+- [Caveats that covered faults](decisions/stock-retries-and-caveats.md)
+- [Long pipelines and old clients](decisions/long-pipelines-and-old-clients.md)
+
+### Storage
+
+- [The store's layout](decisions/store-layout.md)
+- [How the log reaches the disk](decisions/disk-log.md)
+- [History on disk](decisions/history-on-disk.md)
+- [Files taken from a running node](decisions/lost-files.md)
+- [A spare `meta`, several faults in a checkpoint, and copied folders](decisions/spare-meta-and-several-faults.md)
+- [A keeper's start](decisions/start-time.md)
+- [A backup is made and restored by a client](decisions/backups.md)
+
+### Ports and clients
+
+- [The app port: one goroutine a connection, and writes that pass reads](decisions/app-port.md)
+- [HTTP through the app port, and TLS inside the socket](decisions/http-port.md)
+- [The Go client](decisions/go-client.md)
+- [The command line pins its own node's certificate](decisions/cli-trust.md)
+
+### Scale and speed
+
+- [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
+- [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
+- [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
+- [A full link must cost time, not the island](decisions/overload.md)
+- [The node's loop: timers and wake-ups](decisions/node-loop.md)
+- [Why overload, bad links and health wait on the branch `next`](decisions/branch-next.md)
+- [The baseline](decisions/baseline.md)
+- [Speed beside Valkey](decisions/peers.md)
+- [Figures of 0.2.0, 0.1.0 and earlier builds](decisions/figures-of-older-releases.md)
+
+### The test bench
+
+- [The emulator: real packets, on time, without root](decisions/emulator.md)
+- [The load generator](decisions/load-generator.md)
+- [How the checker judges 70 million answers](decisions/checker.md)
+- [The checker excuses an old answer only by a real split](decisions/checker-real-splits.md)
+- [What the simulator excuses](decisions/simulator-excuses.md)
+- [Every excuse in a test is checked by planting a bug behind it](decisions/test-excuses.md)
+- [The simulator replays disks, and counts crossed links](decisions/disk-check.md)
+- [What the outside audit lets a read miss](decisions/audit-owed-reads.md)
+- [Checking caches, and drills on real machines](decisions/drilling-caches.md)
+- [A second reading of the loosened tests](decisions/second-reading.md)
+- [A reading of five loosenings that had had none](decisions/unread-loosenings.md)
+- [A review by a model that did not write the code](decisions/design-review.md)
+
+## Bugs
+
+By the name of the file.
+
+- [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
+- [A parting held a working link to another site shut](bugs/a-parting-held-a-working-link-shut.md)
+- [A saved write was discarded under the number of a dropped one](bugs/a-saved-write-was-discarded-under-a-dropped-number.md)
+- [A restore that wrote no key deleted another island's value](bugs/adopted-conflict-deleted-a-live-key.md)
+- [A loser that age had removed came back at the next write](bugs/aged-loser-returned-at-next-write.md)
+- [A loser that age had removed came back](bugs/aged-loser-returned.md)
+- [One bad sector in each keeper's checkpoint lost the store](bugs/all-checkpoints-damaged.md)
+- [With every disk full, reads and deletes were refused](bugs/all-disks-full.md)
+- [One bad byte on each keeper made the store unreadable for good](bugs/all-keepers-damaged.md)
+- [A backup just after a heal lacked the other island's writes](bugs/backup-after-a-heal.md)
+- [A backup held half an MSET](bugs/backup-half-mset.md)
+- [A backup, or an `MGET`, had half an `MSET` after a split cut a merge](bugs/backup-in-a-cut-merge.md)
+- [A backup failed in a merge of over 70 s](bugs/backup-in-a-long-merge.md)
+- [A backup gave up on a merge that moved, and waited for one that had ended](bugs/backup-misjudged-a-merge.md)
+- [A backup mixed two moments of one key](bugs/backup-mixed-moments.md)
+- [One bad byte in a log cost a keeper its sound parcels](bugs/bad-log-cost-sound-parcels.md)
+- [The bed board took two beds for one click, and called an old count live](bugs/bed-board-lost-link.md)
+- [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
+- [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)
+- [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
+- [A subscriber with many patterns got no replies, and its node never stopped](bugs/busy-subscriber.md)
+- [A cache that joined an island with no keeper served a value that it knew was old](bugs/cache-among-strays-served-old.md)
+- [A cache gave other values than its island until the heal](bugs/cache-differed-from-its-island.md)
+- [A cache's MGET showed half of an MSET](bugs/cache-mixed-two-states.md)
+- [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
+- [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
+- [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
+- [Chaos seeds that failed only the checker](bugs/checker-triage.md)
+- [One bad sector stopped the sound nodes of an island](bugs/checkpoint-shows-lost-log.md)
+- [A restart with wrong wall clocks let an earlier write win](bugs/clock-across-restarts.md)
+- [Nodes that had been off set the clock of a running mesh](bugs/clock-lineage.md)
+- [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
+- [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
+- [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
+- [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
+- [The dashboard's lists misled](bugs/dashboard-lists.md)
+- [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
+- [A lock that its app had freed came back at the merge](bugs/delete-after-doubt.md)
+- [A keeper that had served through another could not go back to its copy](bugs/detour-shut-out-own-copy.md)
+- [A dismissal hid increments that it had never seen](bugs/dismissal-hid-new-increments.md)
+- [A parcel that did not fit was dropped](bugs/dropped-parcel.md)
+- [A standby dropped a proposal, and writes stopped for good](bugs/dropped-proposal.md)
+- [A dropped tail came back in three more ways](bugs/dropped-tail-came-back.md)
+- [A first read that ran early did not catch up](bugs/early-read-skipped-catching-up.md)
+- [A mesh of emptied nodes did not say why it refused reads](bugs/emptied-mesh-named-no-cause.md)
+- [A promoted cache called its empty store whole](bugs/empty-copy-became-whole.md)
+- [Nodes that exchanged addresses never met again](bugs/exchanged-addresses.md)
+- [An export held half an MSET](bugs/export-half-mset.md)
+- [A new subscriber was told `stale` on a healthy node](bugs/false-stale-after-idle.md)
+- [A cache over eight hops from a keeper refused everything](bugs/far-cache.md)
+- [Flapping on a long path stopped a side for over 5 s](bugs/far-flapping.md)
+- [A floor over a minute ahead was ignored, and a guessed clock made floors](bugs/far-floors.md)
+- [A host gave way while it waited to ask for six records](bugs/few-due-records.md)
+- [A cache's retries waited behind a replay of almost nothing](bugs/few-held-writes.md)
+- [Finished exports refused the next](bugs/finished-exports-refused-the-next.md)
+- [Two kinds of first read missed the client's own write](bugs/first-watch-and-empty-token.md)
+- [The fixes cost the full-size drill its last spare processors](bugs/fixes-starved-the-full-size-drill.md)
+- [Flags given on a full disk were never remembered](bugs/flags-lost-on-a-full-disk.md)
+- [A flapping or faded radio was never left for a sound path](bugs/flapping-beside-a-sound-path.md)
+- [The judges' excuses for flapping paths are too wide](bugs/flapping-excuses.md)
+- [A flapping radio stopped the healthy side](bugs/flapping-path.md)
+- [A keeper with less memory than its folder needed crashed at each start](bugs/folder-larger-than-memory.md)
+- [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
+- [An export left formulas live after a line break](bugs/formula-after-line-break.md)
+- [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
+- [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
+- [A gateway with a full disk stopped a merge](bugs/full-gateway-stopped-a-merge.md)
+- [A full radio was left for a far thinner backup](bugs/full-radio-left-for-thinner-backup.md)
+- [The store stayed full for want of a checkpoint](bugs/full-until-a-checkpoint.md)
+- [A gap before a satellite stopped a site's writes for 9 s](bugs/gap-before-a-satellite.md)
+- [The checker took a keeper that refused one key for a holder of its write](bugs/gated-read-proved-nothing.md)
+- [A small gateway ran out of memory on a parcel that it only passed on](bugs/gateway-held-a-whole-parcel.md)
+- [Go calls that waited for a connection ran past `RetryFor`](bugs/go-calls-outran-retryfor.md)
+- [A Go client with short deadlines never wrote again](bugs/go-deadline-renewed-its-floor.md)
+- [One write in doubt kept taking a Go client to a dead address](bugs/go-doubt-starved-calls.md)
+- [A Go client's session came to need both sides of a split](bugs/go-session-on-two-sides.md)
+- [A slow Go watch fell behind with no warning](bugs/go-slow-watch.md)
+- [A connection's first request was held up, and replaced its app's next write](bugs/held-first-request.md)
+- [A write that the network held up replaced its session's later one](bugs/held-up-before-the-node.md)
+- [On a busy node, a held-up write replaced its app's next](bugs/held-write-on-busy-node.md)
+- [Held writes ran out of time after a heal (partly open)](bugs/held-writes-after-a-heal.md)
+- [One failed read of the history ended the process](bugs/history-read-error.md)
+- [A hole in an old log passed for a lost end, and a lost parcel for nothing](bugs/hole-passed-for-a-lost-end.md)
+- [A request that came before the app port was served could crash the node](bugs/http-before-the-app-port.md)
+- [Profiles skipped the password, and a refused watch never came back](bugs/http-guards.md)
+- [An HTTP client that closed its sending side got 503](bugs/http-half-close.md)
+- [IDs alone made a store of one key full](bugs/ids-filled-the-store.md)
+- [An import saved wrong keys and values from ordinary files](bugs/import-misreads.md)
+- [An uncertain SET beat its app's later increment](bugs/increment-after-doubt.md)
+- [An increment early in a merge missed the other side's writes](bugs/increment-in-a-merge.md)
+- [Increments answered after both leaders' disks hung](bugs/increments-answered-after-two-hung-disks.md)
+- [Increments wait over 5 s in a merge over a lossy satellite (open)](bugs/increments-wait-in-a-satellite-merge.md)
+- [An island came back into a view in pieces](bugs/island-returned-in-pieces.md)
+- [An island with no keeper said that a key had no losers](bugs/keeperless-history-looked-empty.md)
+- [After a restart, an island with no keeper refused the keys that it had written](bugs/keeperless-island-forgot-its-keys.md)
+- [A list of changed keys left one out](bugs/key-list-left-out-a-key.md)
+- [A keeper that came back behind stopped the reads of its site's caches](bugs/lagging-keeper.md)
+- [Unread MGETs exhausted memory, and made other MGETs "too large"](bugs/large-replies.md)
+- [A cache refused for good what a keeper answered](bugs/large-states-on-a-cache.md)
+- [Sweeps in the last round of fixes](bugs/last-sweeps.md)
+- [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
+- [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
+- [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
+- [A link kept one root key for life, and a snapshot repeated its nonces](bugs/link-keys.md)
+- [A listed loser left the history at a later merge](bugs/listed-loser-left-the-history.md)
+- [An import or a restore never ended behind a thin link](bugs/load-on-a-thin-link.md)
+- [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
+- [Long conflict histories stopped a keeper's loop](bugs/long-histories.md)
+- [A long path made a due record count as the other side's](bugs/long-path-hid-a-due-record.md)
+- [A long tail stopped the mesh for good](bugs/long-tail-deadlock.md)
+- [A longer `--timeout` hid resends](bugs/long-timeout-hid-resends.md)
+- [Losers aged from their write, not from when they lost](bugs/losers-aged-from-their-write.md)
+- [Listed losers went with a temporary keeper's copy](bugs/losers-dropped-with-a-copy.md)
+- [Displaced losers lived only in memory, and spread slowly](bugs/losers-only-in-memory.md)
+- [A copy with one bad byte called itself whole, and served the value from before](bugs/lost-frame-of-unknown-extent.md)
+- [A mended radio was never used again beside a thin tunnel](bugs/mended-radio-never-used.md)
+- [A merge's excuse for old answers had no end](bugs/merge-excuse-had-no-end.md)
+- [One host granted a lock that the other side had granted](bugs/merge-granted-a-lock-twice.md)
+- [A merge hid writes from a subscriber](bugs/merge-overtook-a-subscriber.md)
+- [A keeper's MGET read across a gap](bugs/mget-read-across-a-gap.md)
+- [MGET showed half an MSET in a merge, or for a whole split](bugs/mget-torn-in-a-merge-or-split.md)
+- [A pipeline that read and then set each key lost half its writes](bugs/mixed-pipeline-ran-out-of-time.md)
+- [A cache that had changed sides called a history empty](bugs/moved-cache-called-a-history-empty.md)
+- [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
+- [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
+- [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
+- [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
+- [A host's crash cost a second more when the tree turned round](bugs/offer-lost-as-the-tree-turned.md)
+- [Small writes to keys with large values or losers were refused for ever](bugs/old-data-refused-writes.md)
+- [A keeper with an old disk ignored its witness if it had started alone](bugs/old-disk-that-starts-alone.md)
+- [A horizon of an earlier release removed new losers](bugs/old-horizon-after-an-upgrade.md)
+- [Old reads after a brief or one-sided meeting](bugs/old-reads-after-a-brief-meeting.md)
+- [The old secret went on working after a change](bugs/old-secret-remembered.md)
+- [`ATOLL.ONCE` counted twice on the cache that had answered `UNCERTAIN`](bugs/once-twice-in-a-later-epoch.md)
+- [ATOLL.ONCE counted twice on a node that had answered UNCERTAIN](bugs/once-twice.md)
+- [A new node never heard of absent ones](bugs/one-directory.md)
+- [One pause of the leaders stopped writes for over 5 s](bugs/one-pause-two-waits.md)
+- [One node with a short age removed history for all](bugs/one-short-age-removed-history.md)
+- [Idle connections took the files that the disk needed](bugs/open-files.md)
+- [The last open seeds](bugs/open-seeds.md)
+- [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
+- [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
+- [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)
+- [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
+- [A parting closed links that worked](bugs/parting-closed-sound-links.md)
+- [A parting closed a sound link to a third site](bugs/parting-closed-the-way-round.md)
+- [A path that dropped large packets stopped most of the mesh](bugs/path-drops-large-packets.md)
+- [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
+- [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
+- [A polite stop failed writes when the duty crossed a long link](bugs/polite-stop-over-a-long-link.md)
+- [A polite stop took over 5 s, or stayed standby](bugs/polite-stop-overran.md)
+- [A write on one connection replaced a later one on another](bugs/pool-order.md)
+- [A write that a proxy held replaced its app's next](bugs/proxy-held-write.md)
+- [A slow client of `ATOLL.WATCH` was sent old values (fixed in the node)](bugs/raw-watch-gave-old-values.md)
+- [/readyz said 200 while a stopping node refused every read](bugs/ready-while-stopping.md)
+- [ATOLL.RECEIPT named the epoch of a refused write](bugs/receipt-of-refusal.md)
+- [A client that reconnected missed its own write](bugs/reconnect-missed-own-write.md)
+- [Records stayed young beside their standby](bugs/records-stayed-young-beside-their-standby.md)
+- [`atoll recover` refused a folder that runs with `--copy-of`](bugs/recover-refused-a-copy.md)
+- [A recovery was noticed too early, too often, or overruled](bugs/recovery-noticed-wrongly.md)
+- [A recovered mesh took absent writes for lost ones](bugs/recovery-wrote-off-absent-writes.md)
+- [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
+- [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)
+- [A replayed "gone" ended a link](bugs/replayed-gone.md)
+- [A resend counted twice after its node was killed](bugs/resend-after-a-kill.md)
+- [An increment counted twice if its connection broke within 0.6 s](bugs/resend-after-a-quick-break.md)
+- [go-redis counted twice when its network dropped out](bugs/resend-before-the-close.md)
+- [RESET kept a connection open with no password](bugs/reset-and-auth.md)
+- [`RESET` left a ceiling and a refused token](bugs/reset-kept-a-ceiling.md)
+- [A restart made a cache serve a value that it was refusing as too old](bugs/restart-cleared-a-caches-debt.md)
+- [A restart turned a debt into a merge's backlog](bugs/restart-cleared-a-debt.md)
+- [A restart forgot an increment whose reply was not delivered](bugs/restart-forgot-undelivered-reply.md)
+- [Keepers that restart behind, and then a break: looked at, not changed](bugs/restarted-keepers-then-a-break.md)
+- [A restart of a site's new nodes made its old keepers drop every copy](bugs/restarting-successors-dropped-copies.md)
+- [Restarts in a merge made a sound keeper refuse reads](bugs/restarts-in-a-merge-bound-a-keeper.md)
+- [No backup could be restored once every keeper's disk was gone](bugs/restore-after-all-keepers-lost.md)
+- [A restore dropped conflicts](bugs/restore-dropped-conflicts.md)
+- [A restore lists a dismissed counter again (partly open)](bugs/restore-revived-a-dismissed-counter.md)
+- [Retiring nodes by the manual lost writes](bugs/retiring-loses-writes.md)
+- [A node that restarted showed less than it had](bugs/returns-with-less.md)
+- [Nodes too small for the store stopped new keys, or their own reads](bugs/room-small-nodes.md)
+- [A break that a satellite bridges between two small nodes gave a second host](bugs/satellite-bridge-gave-two-hosts.md)
+- [A listing never ended when its pages went to different nodes](bugs/scan-never-ended.md)
+- [Many scans through a cache deposed its keepers](bugs/scans-deposed-keepers.md)
+- [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
+- [A second `MSET` hid that a site lacked the first](bugs/second-mset-hid-the-first.md)
+- [One bad sector where a checkpoint's frames met its parity lost the file](bugs/sector-beside-parity.md)
+- [A session's saved SET lost to its own earlier SET](bugs/set-below-own-write.md)
+- [A `SET` in a merge hid that the host lacked an `MSET`](bugs/set-in-a-merge-dropped-its-tie.md)
+- [A `SET` in a merge dropped the tie of an `MSET` that had lost its key](bugs/set-of-a-conflict-dropped-the-losers-tie.md)
+- [A `SET` through the other side's keeper showed half of its own site's `MSET`](bugs/set-through-the-other-sides-keeper.md)
+- [An HTTP app with another app's token could never write a key that the other kept writing](bugs/shared-token-starved-http.md)
+- [Breaks of just under 2 s gave a second host again](bugs/short-break-gave-two-hosts-again.md)
+- [A node from a real split carried a short break's writes past the barrier](bugs/short-break-rode-with-a-restart.md)
+- [A Go client with short deadlines never left a silent node](bugs/short-deadlines-never-left-a-silent-node.md)
+- [A new Go client with short deadlines was never served a read](bugs/short-deadlines-never-passed-the-first-read.md)
+- [A settings file that was cut short stopped the next start](bugs/short-settings.md)
+- [`serve --show-settings` passed files that could not start](bugs/show-settings-passed-bad-files.md)
+- [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
+- [Old keepers dropped their copies before larger new nodes had theirs](bugs/site-without-a-copy.md)
+- [One slow copy through a small gateway held up every other merge](bugs/slow-copy-blocked-a-gateway.md)
+- [A slow HTTP watcher got values that had long been replaced](bugs/slow-http-watch-got-old-values.md)
+- [A merge over an idle satellite link missed its 30 s](bugs/slow-merge-on-a-long-path.md)
+- [A slow merge stopped every key at a healthy site](bugs/slow-merge-stopped-every-key.md)
+- [A small relay filled the store, and the status was wrong about outgrown nodes](bugs/small-relay-filled-the-store.md)
+- [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
+- [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
+- [A standby of both sides discarded a saved write](bugs/standby-of-both-sides-discarded-a-saved-write.md)
+- [A starved host kept its office](bugs/starved-host.md)
+- [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
+- [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
+- [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)
+- [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
+- [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
+- [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
+- [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
+- [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
+- [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)
+- [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
+- [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
+- [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
+- [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
+- [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
+- [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
+- [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
+- [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
+- [A mesh that started unmerged served only plain `SET`s](bugs/unmerged-start-refused-conditions.md)
+- [Starting a mesh whose sites had not merged stopped all writes](bugs/unmerged-start-stopped-all-writes.md)
+- [A file with a broken inode stopped every start](bugs/unopenable-file.md)
+- [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
+- [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
+- [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
+- [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
+- [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
+- [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)

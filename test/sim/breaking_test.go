@@ -26,3 +26,20 @@ func TestALongPathThatKeepsBreakingServesUnderOneHost(t *testing.T) {
 		})
 	}
 }
+
+// The first break is long enough to drop every link. The meeting brings a proof, and ends before any write is answered.
+func TestAMeetingThatAnswersNoWriteDoesNotRenewTheWaitAfterALongBreak(t *testing.T) {
+	for up := 900; up <= 1200; up += 60 {
+		t.Run(fmt.Sprint(up), func(t *testing.T) {
+			onSeeds(t, hqAndCamp(3, 2, 300), light(), func(b bench) {
+				b.runIn()
+				camp := b.probe(b.Machine("camp-1"))
+				for i, d := range []int{2300, up, 1800, 5000} {
+					b.Do(fmt.Sprintf("{do: link, name: radio, up: %v}", i%2 == 1))
+					b.Run(time.Duration(d) * ms)
+				}
+				b.expectServed(camp)
+			})
+		})
+	}
+}

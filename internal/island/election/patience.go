@@ -27,6 +27,8 @@ const (
 	searchLimit = 4300 * time.Millisecond
 	// leastWait is what the loss of a host or standby earns, however long writes have waited.
 	leastWait = 700 * time.Millisecond
+	// Once a lost path is back, views join in rejoinTrips round trips. Writes that were on their way are answered resendTrips later.
+	rejoinTrips, resendTrips = 2, 3
 	// Others can open an epoch after a freeze of longFreeze, but only if they have been unserved for MaxAge.
 	longFreeze = leastWait + 200*time.Millisecond
 )
@@ -40,14 +42,21 @@ type patience struct {
 	// The last series of long freezes, each of which came before service could be back.
 	frozenFrom, frozenUntil time.Duration
 
-	serial   uint64        // of the last proof
-	provedAt time.Duration // when that came
+	serial     uint64        // of the last proof
+	provedAt   time.Duration // when that came
+	hostlessAt time.Duration // when the side last had no open epoch
 }
 
-// Proved takes the latest proof that has come. A meeting that brings one has carried writes too, since a link that breaks sends without waiting for acks.
-func (e *Elector) Proved(now time.Duration, p fresh.Proof) {
-	if e.Open() && p.Serial != e.serial && p.Epoch == e.following.Epoch.Tag() {
-		e.serial, e.provedAt, e.servedAt, e.overslept = p.Serial, now, now, false
+// Proved takes the latest proof that has come. A meeting that brings one serves writes too, since a link outlives short breaks and
+// sends without waiting for acks. After a break as long as a real split it does not, so the meeting must last while writes are asked after and sent again.
+func (e *Elector) Proved(now time.Duration, p fresh.Proof, roundTrip time.Duration) {
+	if !e.Open() {
+		e.hostlessAt = now
+	} else if p.Serial != e.serial && p.Epoch == e.following.Epoch.Tag() {
+		e.serial, e.provedAt = p.Serial, now
+		if e.hostlessAt-e.servedAt <= fresh.MaxAge+rejoinTrips*roundTrip || now-e.hostlessAt >= resendTrips*roundTrip {
+			e.servedAt, e.overslept = now, false
+		}
 	}
 }
 

@@ -81,7 +81,7 @@ func (n *Node) stepElection(now time.Duration) (next time.Duration) {
 	if n.route.linksChanged {
 		n.giveAccount(now)
 	}
-	n.elector.Proved(now, n.relay.Latest())
+	n.elector.Proved(now, n.relay.Latest(), n.route.roundTrip)
 	for range 2 {
 		n.announce(now)
 		next = n.mesh.Step(now)

@@ -39,3 +39,19 @@ In three alternate runs of just that split and heal, it was 8.9, 4.7 and 4.8 s w
 A removal was prepared, and not kept. Without the rule, `thin-host` fell 69% short of its load, against 26% with it (one run each, on 3 cores, stopped before their reports). That is the worse bug.
 The two cases look the same at the merge: in both, the best node was the last host.
 The wait had [other causes](../bugs/held-writes-after-a-heal.md), and the rule stays.
+
+## The other sites waited behind the thin site's own writes
+
+**Found by** a stricter `expectRestServed`. It had allowed 0.5% of late writes, and missed those that ended after its window. Counting those, 7 of 20 seeds of `TestTheBestNodeTakesNoIslandOverAThinLink` had writes that waited 7 to 10 s.
+
+**Cause.** A condition or an increment in a merge asks the other side for its key's state. The answer shared a stream with that site's own requests, of which 480 KiB were queued at 0.5 Mbit/s.
+
+**Fix.** Such a message passes a queue of over 64 KiB in the control class, while that is empty. Both scripts now allow no late write at the other sites.
+
+| Seeds with a late write | |
+|---|---|
+| Before | 4 of 16 |
+| Answers and key lists take the other live class | 3 of 40. Both classes can be long |
+| **They take the control class** | 1 of 80, with one write |
+
+**Still open.** In that seed the route tried three links of one radio before any was found thin, and each kept its least rate. `TestTheHostLeavesASiteWhoseOnlyLinkIsThin` had a late write on 1 seed of 120 before, and on none of 100 with the stricter count; no cause was mended there.

@@ -1,0 +1,25 @@
+# A late path between two leaves gave a second host
+
+**Found by** a model-run tester (`cases/leader-short-break-ends-at-leaves`), and left open in [an earlier entry](satellite-bridge-gave-two-hosts.md).
+
+**Cause.** A side elects 2.45 s after the break. A satellite that comes up at 1.95 s must therefore be probed within about 0.15 s. Only lost links were probed that often, and two leaves have none.
+
+**Fix.** Two more sweeps, for 2 s after two or more nodes have left the view. They replace the doubled round for small sides.
+- All those nodes, at a rate that the whole side shares: 1,500 packets a second. That finds a path that has never been up, between sites of about six.
+- The longest path on which this node has had a link to each of up to four of them (`view/ways.go`). That does not depend on the sides' size.
+
+| Second hosts, or no word in time | Without | With |
+|---|---|---|
+| Six a side, a new path; 40 to 700 ms, up after 1.5 or 1.95 s | 4 of 30 | 0 of 60 |
+| 30 a side, a known path of 700 ms after 1.95 s; only the memory left out | 2 of 3 | 0 of 5 |
+| 110 a side, the same, with views and links only | 3 of 3 | 0 of 1, and 0 of 4 on an earlier form |
+
+**Tests.** Those rows: `sim/late_bridge_test.go` and `view/ways_test.go`.
+
+**Other options.** Waiting 3.9 s took second hosts from 12 of 20 runs to 2, and slows every split. Remembering every pair that has answered a probe would remember a whole site's radio, since all pairs answer in a heal.
+The first form kept the address on which a link came up. That misses a dish that was the link's second path.
+
+**Cost.** Nothing in calm. After a loss, up to 1,500 packets a second for a side and 50 for a node with such a memory, for 2 s.
+
+**Still open.** A path between two leaves of larger sites, on which they have had no link since they started, is still left to the slow sweep. Naming each as the other's seed makes that link.
+In the simulator, 110 nodes a side did not form a mesh from a cold start over one 8 Mbit/s radio, before this change or after it. That was not traced.

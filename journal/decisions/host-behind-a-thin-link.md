@@ -52,6 +52,7 @@ The wait had [other causes](../bugs/held-writes-after-a-heal.md), and the rule s
 |---|---|
 | Before | 4 of 16 |
 | Answers and key lists take the other live class | 3 of 40. Both classes can be long |
-| **They take the control class** | 1 of 80, with one write |
+| They take the control class | 1 of 80, and 1 of 30 after the timing had shifted |
+| **And a state of up to one packet is not held back** | 0 of 60. One of over 256 bytes had waited for a short queue, which a thin link never has |
 
-**Still open.** In that seed the route tried three links of one radio before any was found thin, and each kept its least rate. `TestTheHostLeavesASiteWhoseOnlyLinkIsThin` had a late write on 1 seed of 120 before, and on none of 100 with the stricter count; no cause was mended there.
+**Still open.** A larger state still waits. At such a merge the route tries several links of one radio before any is found thin, and each keeps its least rate. `TestTheHostLeavesASiteWhoseOnlyLinkIsThin` had a late write on 1 seed of 120 before, and on none of 100 with the stricter count; no cause was mended there.

@@ -14,10 +14,10 @@ const (
 	// Past maxGlimpseBytes a node forgets all, and asks again for what it needs.
 	maxGlimpseBytes = 32 << 20
 	glimpseBytes    = 160
-	// A message ends at noteBytes. Live writes share its queue, so a state that is larger than a write
+	// A message ends at noteBytes. Live writes share its queue, so a state that is larger than a packet
 	// waits until that is shorter than one message. Nothing is sent past maxQueuedBytes: it would come too late.
 	noteBytes      = 16 << 10
-	smallBytes     = 256
+	smallBytes     = link.MaxPacket
 	maxQueuedBytes = 1 << 20
 	// lookEvery spaces the looks at neighbours' waiting questions.
 	lookEvery = 10 * time.Millisecond

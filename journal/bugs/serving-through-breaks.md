@@ -1,6 +1,6 @@
 # Five short breaks on a long path gave two hosts
 
-**Found by** a model-run tester (`cases/hosts-flapping-path-serves-old`), and by scripts of flapping that failed a few seeds in 40.
+**Found by** a model-run tester (`test/cases/hosts-flapping-path-serves-old`), and by scripts of flapping that failed a few seeds in 40.
 
 **How it showed.** A 200 ms path was down for 0.8 s and up for 0.4 s, five times. The camp parted from it, and 40 locks went to two apps.
 With breaks of 0.4 s and meetings of 0.2 s on 300 ms, the links never dropped, nobody parted, and the camp saved nothing for up to 18 s.
@@ -42,7 +42,7 @@ With breaks and meetings of random length, 30 seeds each:
 **Tests.** `TestALongPathThatKeepsBreakingServesUnderOneHost`. `TestBothSidesOfAFlappingPathServe` no longer allows 10 s on 700 ms, and has a path that never serves.
 
 **What failed on the way.**
-- [An earlier round](parting-as-a-last-resort.md) tried long links and earlier repeats, and saw no gain. The second row agrees: nothing helps while the window holds it back.
+- [An earlier round](../decisions/parting-as-a-last-resort.md) tried long links and earlier repeats, and saw no gain. The second row agrees: nothing helps while the window holds it back.
 - Repeats that the delivery rate left out made a satellite with drop-outs pass for thin. They count as delivered, and take no room in the window.
 - Requiring a round trip of proofs after every rejoin left 2 second hosts in 30 on the tester's timing.
 - Counting one proof always was too much. After a break of over 2 s the new link does not outlive the next, and writes waited up to 7.3 s. There a proof counts only three round trips after the views join; one round trip of proofs was not enough.

@@ -2,7 +2,7 @@
 
 **Problem.** Over many rounds the guard against resends had gained a rule for each double count. Those rules fired on healthy nodes. Model-run testers found that an app's restart cost 5,900 new increments, that each cancelled call cost another worker one, and that half of a script's `MSET`s were never saved. The guard also took about 13% of a cache's processor time.
 
-**Decision.** With no fault, every command runs. `internal/guard` replaces the rules of [the resend guard](resend-guard.md), [quick breaks](../bugs/resend-after-a-quick-break.md) and [closed connections](../bugs/closed-write-runs-late.md). Nothing now depends on whether a client is a library, how long it waited before it closed, or which write led its pipeline.
+**Decision.** With no fault, every command runs. `internal/api/guard` replaces the rules of [the resend guard](resend-guard.md), [quick breaks](../bugs/resend-after-a-quick-break.md) and [closed connections](../bugs/closed-write-runs-late.md). Nothing now depends on whether a client is a library, how long it waited before it closed, or which write led its pipeline.
 
 ## Resends
 
@@ -30,6 +30,8 @@ A script that waits (`nc -N`) and an app that has cancelled send the same packet
 
 **Left, on purpose.** A proxy acks that byte for a client that has gone. If the node always believed the ack, a write that was held up behind a proxy, with its close, would replace the app's next. That is not lost today. So a waiting script still gets `TRYAGAIN` if it was silent for 0.2 s and its machine wrote the key in that time. It also does if its reply's first byte depends on the key.
 
+A departed client's write is still left out, with no overwrite to hide it, if what got ahead was an increment and its own value is text, a new deadline, or a write that then failed.
+
 **Newly possible.** Behind a proxy, the ack is believed in three cases that the honest runs need: a silence of under 0.2 s, a key that the node has forgotten, and a rival from over a second before a handshake that lost a packet. An abandoned write can then replace its app's next. This is reasoned, and no run has shown it. So can one that waits behind its own pipeline, or through a pause of under 250 ms, if its app moves to another node with no token.
 
 **Options that lost,** on paper.
@@ -54,7 +56,7 @@ It is not nothing. To outlast a kill, an increment still waits for one write to 
 
 ## Resends that now count twice
 
-In each, the node sees no stall of its own and loses no packet. The honest run gives it the same bytes at the same times, and there both increments must count. A slow host looks to a node's clients as a satellite does. The scripts stay in `cases/open.txt`, and `ATOLL.ONCE` makes each count once.
+In each, the node sees no stall of its own and loses no packet. The honest run gives it the same bytes at the same times, and there both increments must count. A slow host looks to a node's clients as a satellite does. The scripts stay in `test/cases/open.txt`, and `ATOLL.ONCE` makes each count once.
 
 | Case | What the node gets | The honest run |
 |---|---|---|

@@ -42,7 +42,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         sites=[dict(name="hq", nodes=2, ram_gib=[64, 32], lan=lan), dict(name="far", nodes=1, ram_gib=[8], lan=lan)],
         links=[dict(name="radio", between=["hq", "far"], kind="radio", rtt="2ms", mbit=100)],
     )
-    env = {"NODE_PATH": os.path.join(os.environ.get("ATOLL_SRC", "."), "compat", "node_modules"), **os.environ}
+    env = {"NODE_PATH": os.path.join(os.environ.get("ATOLL_SRC", "."), "test", "compat", "node_modules"), **os.environ}
     with Mesh(binary, plan) as m:
         words = ["node", "-e", APP, m.nodes["far-0"]["resp"], "waits" if control else "works"]
         app = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)

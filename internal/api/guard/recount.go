@@ -81,7 +81,7 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (sum int6
 	writes, known := r.find(key)
 	_, integer := record.ParseInt(op.Value)
 	replaced := func(kind int) bool { return writes[kind].conn != w.Conn && writes[kind].at > since }
-	if !known || replaced(set) || replaced(deleted) || r.increments == nil || r.droppedAt > since ||
+	if !known || replaced(set) || replaced(deleted) || replaced(timed) || r.increments == nil || r.droppedAt > since ||
 		op.Cond != record.Always || op.Kind != record.Del && (op.Kind != record.Set || !integer) {
 		return 0, Unsure
 	}

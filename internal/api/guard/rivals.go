@@ -32,10 +32,11 @@ const (
 	counted = iota
 	deleted
 	set
+	timed // given a deadline, or rid of one
 )
 
 // lastWrites has a key's last write of each of those kinds.
-type lastWrites [3]struct {
+type lastWrites [4]struct {
 	conn int64
 	at   time.Duration
 }
@@ -48,6 +49,8 @@ func kindOf(op *record.Op) int {
 	switch op.Kind {
 	case record.Incr:
 		return counted
+	case record.Expire:
+		return timed
 	case record.Del:
 		return deleted
 	}
@@ -87,7 +90,7 @@ func (r *Rivals) age() {
 	for key, writes := range r.old {
 		if _, renewed := r.young[key]; !renewed {
 			slot := &r.forgotten[key%forgottenSlots]
-			*slot = max(*slot, writes[counted].at, writes[deleted].at, writes[set].at)
+			*slot = max(*slot, writes[counted].at, writes[deleted].at, writes[set].at, writes[timed].at)
 		}
 	}
 	clear(r.old)
@@ -108,7 +111,8 @@ func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration, known bool) 
 		return r.forgotten[key%forgottenSlots], false
 	}
 	for kind, last := range writes {
-		harmless := kind == counted && op.Kind == record.Incr || kind != deleted && op.Cond == record.IfAbsent
+		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
+			kind == counted && op.Kind == record.Expire || kind != deleted && op.Cond == record.IfAbsent
 		if last.conn != w.Conn && !harmless {
 			at = max(at, last.at)
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/gomodule/redigo/redis"
 	"golang.org/x/sys/unix"
 
+	"atoll/internal/api/guard"
+	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
 
@@ -77,6 +79,18 @@ func TestASetWhoseClientHasGoneGoesBeneathTheIncrementsThatAreSaved(t *testing.T
 	saved.expect(":3")
 	next.expect(":104")
 	serving.Wait()
+}
+
+// A rate limiter's calls do not undo each other.
+func TestAnIncrementAndADeadlineAreNoRivals(t *testing.T) {
+	count, expire := record.Op{Kind: record.Incr, Key: []byte("k")}, record.Op{Kind: record.Expire, Key: []byte("k")}
+	for _, pair := range [][2]record.Op{{count, expire}, {expire, count}} {
+		var rivals guard.Rivals
+		rivals.Note(guard.Writer{Conn: 1}, pair[:1], time.Hour)
+		if at, _ := rivals.Latest(guard.Writer{Conn: 2}, &pair[1]); at != 0 {
+			t.Errorf("%v is a rival of %v", pair[0].Kind, pair[1].Kind)
+		}
+	}
 }
 
 // Scripts can run faster than their node reads.

@@ -302,7 +302,7 @@ func firstByte(ops []record.Op) byte {
 	switch {
 	case op.Kind == record.Set && op.Cond == record.Always && !op.WantOld:
 		return '+'
-	case op.Kind == record.Incr || op.Kind == record.Del && op.Cond == record.Always:
+	case op.Kind == record.Incr || op.Kind == record.Expire && !op.WantOld || op.Kind == record.Del && op.Cond == record.Always:
 		return ':'
 	}
 	return '-'

@@ -208,3 +208,33 @@ func TestAnOverdueKeyHoldsUpNoBackupAtAStandstill(t *testing.T) {
 		b.awaitValues("k", "-")
 	})
 }
+
+const farStandby = `
+name: far
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 1, ram_gib: [32], lan: {rtt: 1ms, mbit: 1000}}
+  - {name: b, nodes: 1, ram_gib: [16], lan: {rtt: 1ms, mbit: 1000}}
+links:
+  - {name: ab, between: [a, b], kind: tunnel, rtt: 120ms, mbit: 200}
+`
+
+// The keys come faster than the sweep's own pace, and than one request of it for each round trip.
+func TestTheSweepKeepsUpWithASteadyLoad(t *testing.T) {
+	const perSecond, each = 25_000, 250
+	unjudged(t, farStandby, idle(), func(b bench) {
+		host, saved := b.Machine("a-0"), 0
+		for first := 0; first < 5*perSecond; first += each {
+			var ops []record.Op
+			for k := first; k < first+each; k++ {
+				ops = append(ops, lasting(plainSet(fmt.Sprint("position:", k), "v"), 500*time.Millisecond))
+			}
+			host.Write(&order.Request{Ops: ops, Done: func(o order.Outcome) { saved += len(o.Results) }})
+			b.Run(time.Second * each / perSecond)
+		}
+		if left := host.Node.Store().Timed(); saved < 4*perSecond || left > perSecond {
+			b.t.Errorf("of %d keys, %d are left", saved, left)
+		}
+	})
+}

@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// A host looks for overdue keys this often, and has one request of them open at a time.
-	expireGap = 10 * time.Millisecond
-	// It ends one in each endGap, and one more for each key that gains a deadline. So it keeps up with any
+	// A host looks for overdue keys this often, and sends at most one request of them.
+	expireGap   = 10 * time.Millisecond
+	maxOpenEnds = 32
+	// It ends one in each endGap, and one more for each key that gains a deadline. So it keeps up with the
 	// load, and yet a million keys that share one deadline add only 20,000 records a second to the feed.
-	endGap = 50 * time.Microsecond
+	endGap      = 50 * time.Microsecond
+	mostAllowed = 8 * record.MaxOps
 	// wallSlack is how far the wall clock must move before Unix times in commands follow it. Without any, a
 	// time that an app has set would read back a millisecond or two off.
 	wallSlack = 100 * time.Millisecond
@@ -24,7 +26,8 @@ const (
 type expiry struct {
 	sweep           store.Sweep
 	sweptAt, wallAt time.Duration
-	open            bool
+	open, allowed   int // requests, and keys that it may yet end
+	roundEnded      bool
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
 	ahead, wallAhead atomic.Int64
@@ -65,19 +68,18 @@ func (n *Node) publishTimes(now time.Duration) {
 func (n *Node) stepExpiry(now time.Duration) (next time.Duration) {
 	n.publishTimes(now)
 	x, own := &n.expiry, n.replica.Store()
-	if _, hosting := n.duty.(*order.Host); !hosting || n.duty.Sealed() || n.retiring || own.Timed() == 0 || x.open {
+	if _, hosting := n.duty.(*order.Host); !hosting || n.duty.Sealed() || n.retiring || own.Timed() == 0 ||
+		x.open >= maxOpenEnds || x.open > 0 && x.roundEnded { // the next round would find the same keys
 		return now + tick
 	}
 	if gap := now - x.sweptAt; gap >= expireGap {
-		x.sweptAt = now
-		n.endOverdue(now, x.sweep.Next(own, n.deadlineClock(now).Now, min(int(gap/endGap)+x.sweep.Gained(own), record.MaxOps)))
+		x.allowed = min(x.allowed+int(gap/endGap)+x.sweep.Gained(own), mostAllowed)
+		var keys [][]byte
+		keys, x.roundEnded = x.sweep.Next(own, n.deadlineClock(now).Now, min(x.allowed, record.MaxOps))
+		if x.sweptAt, x.allowed = now, x.allowed-len(keys); len(keys) > 0 {
+			x.open++
+			n.front.Write(now, &order.Request{Ops: record.EndOps(keys), Deadline: now + expireEvery, Done: func(order.Outcome) { x.open-- }})
+		}
 	}
 	return x.sweptAt + expireGap
-}
-
-func (n *Node) endOverdue(now time.Duration, keys [][]byte) {
-	if x := &n.expiry; len(keys) > 0 {
-		x.open = true
-		n.front.Write(now, &order.Request{Ops: record.EndOps(keys), Deadline: now + expireEvery, Done: func(order.Outcome) { x.open = false }})
-	}
 }

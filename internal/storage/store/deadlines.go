@@ -130,29 +130,32 @@ func (w *Sweep) Gained(s *Store) int {
 	return int(w.given - before)
 }
 
-// Next lists some overdue keys: fewer than limit and one block of rows. It gives a key again until that has ended.
-func (w *Sweep) Next(s *Store, now int64, limit int) (keys [][]byte) {
+// Next lists some overdue keys: fewer than limit and one block of rows. It reports whether
+// it has come to the end of the store. The next round gives a key again unless that has ended.
+func (w *Sweep) Next(s *Store, now int64, limit int) (keys [][]byte, roundEnded bool) {
 	defer s.mu.read().RUnlock() // no other reader uses the times
 	t, d := &s.states, &s.states.deadlines
-	for passed, read := 0, 0; passed < len(d.blocks) && read < sweepBlocks+len(keys) && len(keys) < limit; {
-		w.block %= len(d.blocks)
+	for read := 0; w.block < len(d.blocks) && read < sweepBlocks+len(keys) && len(keys) < limit; {
 		shelf := w.block / shelfBlocks
 		end := (shelf + 1) * shelfBlocks
 		if !d.shelves[shelf].due(now) {
-			passed, w.block = passed+end-w.block, end
+			w.block = end
 			continue
 		}
 		if d.blocks[w.block].due(now) {
 			keys, read = t.sweepBlock(keys, w.block, now), read+1
 		}
-		if passed, w.block = passed+1, w.block+1; w.block == end {
+		if w.block++; w.block == end {
 			d.shelves[shelf] = 0
 			for _, time := range d.blocks[end-shelfBlocks : end] {
 				d.shelves[shelf].lower(int64(time))
 			}
 		}
 	}
-	return keys
+	if roundEnded = w.block >= len(d.blocks); roundEnded {
+		w.block = 0
+	}
+	return keys, roundEnded
 }
 
 func (t *states) sweepBlock(keys [][]byte, block int, now int64) [][]byte {

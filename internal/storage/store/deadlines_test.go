@@ -53,7 +53,7 @@ func TestSweepsFindJustTheOverdueKeys(t *testing.T) {
 			t.Fatalf("%d keys count as timed, want %d", got, len(s.want))
 		}
 		for range keys / blockRows { // more than enough
-			found := sweep.Next(s.Store, now, 100)
+			found, _ := sweep.Next(s.Store, now, 100)
 			if len(found) >= 100+blockRows || !slices.EqualFunc(s.Overdue(found, now), found, slices.Equal) {
 				t.Fatalf("at %d a sweep gave %q", now, found)
 			}

@@ -3,6 +3,10 @@ package web_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"atoll/test/drill/meshtest"
 )
 
 func TestAKeyExpires(t *testing.T) {
@@ -30,4 +34,18 @@ func TestAKeyExpires(t *testing.T) {
 		c.expect(204, "", "PATCH"+key+"?ttl=0.05", "")
 		c.await(404, "NOT_FOUND", "GET"+key, "")
 	})
+}
+
+func TestTheDashboardShowsADeadline(t *testing.T) {
+	t.Parallel()
+	b, c, prefix := openTab(t), callerOf(t, calm(t), meshtest.Cache), meshtest.Prefix(t)
+	c.expect(204, "", "PUT /v1/keys/"+prefix+"?ttl=3600", "pier")
+	b.do(chromedp.Navigate(c.base+"/#keys"), chromedp.SendKeys("#prefix", prefix+"\n"))
+	meshtest.Await(t, "the key", func() bool {
+		return b.value(`[...document.querySelectorAll("#found .key")].map((e) => e.textContent)`) == prefix
+	})
+	b.value(`(document.querySelector("#found button").click(), "")`)
+	b.shows("#detail .legend", "Expires ")
+	c.expect(204, "", "PATCH /v1/keys/"+prefix+"?ttl=0.05", "")
+	b.shows("#current", "The key has no value.")
 }

@@ -19,8 +19,11 @@ func Chaos(seed uint64, log io.Writer) (*World, check.Result, error) {
 	return chaos(seed, log, (*storm).strains)
 }
 
+// A change alters the mesh and the options that a seed has drawn.
+type change func(*rand.Rand, *scenario.Scenario, *Options)
+
 // chaos draws from more faults too, if it is given any. Without, the seeds that once found a bug keep their storms.
-func chaos(seed uint64, log io.Writer, more func(*storm) []func()) (*World, check.Result, error) {
+func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...change) (*World, check.Result, error) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	sc := randomMesh(r, seed)
 	o := Options{
@@ -41,7 +44,11 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func()) (*World, chec
 		}
 	}
 	if more != nil {
+		o.FreesEagerly = true
 		strainMesh(rand.New(rand.NewPCG(seed, 2)), sc, &o)
+	}
+	for _, change := range changes {
+		change(r, sc, &o)
 	}
 	if log != nil {
 		fmt.Fprintf(log, "%s%+v\n", sc.YAML(), o)
@@ -67,7 +74,9 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func()) (*World, chec
 	}
 	gap := pick(r, 300*time.Millisecond, 1500*time.Millisecond, 4*time.Second, 8*time.Second)
 	for end := w.now + sc.Duration; w.now < end; w.Run(min(w.around(gap), 3*gap)) {
-		pick(r, kinds...)()
+		if pick(r, kinds...)(); o.Shift > 0 {
+			s.letKeysBeFreed()
+		}
 	}
 	s.over = true
 	w.stopLogins()

@@ -26,14 +26,14 @@ func logWriter() io.Writer {
 }
 
 // runSeed turns a panic into an error, so that a long run names every seed that fails.
-func runSeed(seed uint64, more func(*storm) []func()) (badLinkWait bool, err error) {
+func runSeed(seed uint64, more func(*storm) []func(), changes ...change) (badLinkWait bool, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			stack := make([]byte, 4<<10)
 			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
 		}
 	}()
-	w, _, err := chaos(seed, logWriter(), more)
+	w, _, err := chaos(seed, logWriter(), more, changes...)
 	return err == nil && w.WaitedOnABadLink(), err
 }
 
@@ -51,14 +51,14 @@ func TestChaos(t *testing.T) { sweep(t, *seedCount, (*storm).strains) }
 // TestDiskChaos has slow, nearly full and damaged disks in place of strained links and loops.
 func TestDiskChaos(t *testing.T) { sweep(t, max(1, *seedCount/4), (*storm).diskFaults) }
 
-func sweep(t *testing.T, count uint64, more func(*storm) []func()) {
+func sweep(t *testing.T, count uint64, more func(*storm) []func(), changes ...change) {
 	var next, failed, slow atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= count; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				if badLinkWait, err := runSeed(seed, more); err != nil {
+				if badLinkWait, err := runSeed(seed, more, changes...); err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", seed, err)
 				} else if badLinkWait {

@@ -190,7 +190,7 @@ func (c *client) next() {
 	case len(c.retries) > 0:
 		c.pipeline, c.retries = c.retries, nil
 	case w.quiet || w.oneIn(2):
-		c.pipeline = []*attempt{{Op: check.Op{Kind: check.Get, Key: key}}}
+		c.pipeline = []*attempt{{Op: check.Op{Kind: check.Get, Key: w.anyShiftOf(key)}}}
 	default:
 		for range pick(w.rand, 1, 1, 1, 2, 5) {
 			c.pipeline = append(c.pipeline, c.newWrite(key))
@@ -203,12 +203,31 @@ func (c *client) next() {
 // need is what the client's node must hold for it.
 func (c *client) need() frontier.Frontier { return c.token.Need(c.at.id) }
 
-func (w *World) pickKey() uint32 { return uint32(w.rand.IntN(1 + w.rand.IntN(w.Keys))) }
+func (w *World) pickKey() uint32 {
+	if w.Shift == 0 {
+		return uint32(w.rand.IntN(1 + w.rand.IntN(w.Keys)))
+	}
+	size := w.Keys / shifts
+	return uint32(int(w.now/w.Shift)%shifts*size + w.rand.IntN(1+w.rand.IntN(size)))
+}
+
+// shifts is how many groups of keys take turns at being written; see Options.Shift.
+const shifts = 4
+
+// anyShiftOf lets reads go to the keys that rest too.
+func (w *World) anyShiftOf(key uint32) uint32 {
+	if w.Shift == 0 {
+		return key
+	}
+	return (key + uint32(w.rand.IntN(shifts)*(w.Keys/shifts))) % uint32(w.Keys)
+}
 
 func (c *client) newWrite(key uint32) *attempt {
 	a := &attempt{Op: check.Op{Kind: pick(c.w.rand, check.Set, check.Set, check.Set, check.Del), Key: key}}
 	if c.w.record.Keys[key].Counter {
 		a.Kind = check.Incr
+	} else if c.w.Shift > 0 && c.w.oneIn(2) {
+		a.Kind = check.Del
 	}
 	return a
 }
@@ -242,7 +261,7 @@ func (c *client) admit(arrived time.Duration) {
 			m.checkCopy()
 			key, version := []byte(keyName(first.Key)), ""
 			if c.w.retrying() && c.w.oneIn(2) {
-				version = store.State(key).Version()
+				version = store.Floor().Version(store.State(key))
 			}
 			value, exists := store.Get(nil, key)
 			c.served(first, value, exists, version)

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
+	"atoll/internal/storage/store"
 	"atoll/test/sim/memfs"
 )
 
@@ -187,9 +188,19 @@ func (m *Machine) hasSynced(r ordered, show bool) bool {
 	})
 }
 
+// has reports whether a store has seen all of a state.
+func has(s *store.Store, key []byte, state record.State) bool {
+	return covers(s.Floor(), s.State(key), state)
+}
+
+// covers is State.Covers for a holder of a floor, which stands for the writes that it has forgotten.
+func covers(floor *record.Floor, held, state record.State) bool {
+	return held.Covers(floor.Above(state, held))
+}
+
 // replays looks for r on a disk as a start would.
 func (m *Machine) replays(disk *memfs.FS, r ordered, show bool) bool {
 	replayed := m.replay(disk)
-	return replayed.Held().Has(r.Dot) && replayed.Store().State(r.Key).Covers(r.State) ||
+	return replayed.Held().Has(r.Dot) && has(replayed.Store(), r.Key, r.State) ||
 		!show && slices.ContainsFunc(replayed.Tail(), func(b record.Batch) bool { return b.Range == r.in.Range })
 }

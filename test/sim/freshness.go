@@ -119,7 +119,7 @@ func (m *Machine) checkCopy() {
 		m.checkGate()
 	}
 	d.lacks = slices.DeleteFunc(d.lacks, func(s *savedWrite) bool {
-		return held.Has(s.Dot) || sift && w.merging(m, s) || store.State(s.Key).Covers(s.State)
+		return held.Has(s.Dot) || sift && w.merging(m, s) || has(store, s.Key, s.State)
 	})
 	var gated []string
 	for _, s := range d.lacks {
@@ -141,7 +141,7 @@ func (m *Machine) checkCopy() {
 func (m *Machine) checkBuildsOn(start time.Duration, own ordered) {
 	w, d := m.w, &m.debts
 	for _, s := range d.lacks {
-		if at := d.barred[s]; at != 0 && at < start && !d.failed && bytes.Equal(s.Key, own.Key) && !own.State.Covers(s.State) && !w.waived(m, s, start) && !w.merging(m, s) {
+		if at := d.barred[s]; at != 0 && at < start && !d.failed && bytes.Equal(s.Key, own.Key) && !covers(m.Node.Floor(), own.State, s.State) && !w.waived(m, s, start) && !w.merging(m, s) {
 			m.failStale("saved a write", s, start)
 		}
 	}
@@ -164,7 +164,7 @@ func (m *Machine) checkAnswer(began time.Duration, r *cache.Read, a cache.Answer
 			continue
 		}
 		for _, s := range d.writes {
-			if began-s.at > lease && !reflects(shown, s.State) && !w.merging(m, s) && !w.waived(m, s, began) {
+			if began-s.at > lease && !reflects(shown, m.Node.Floor().Above(s.State, shown)) && !w.merging(m, s) && !w.waived(m, s, began) {
 				m.failStale("answered a read", s, began)
 				return
 			}

@@ -84,7 +84,7 @@ func (m *Machine) checkRestart() {
 // checkShown requires that a process's answers for a key never go back,
 // and that its token covers all that its own store once offered.
 func (m *Machine) checkShown(key []byte, state record.State) {
-	version := state.Version()
+	version := m.Node.Floor().Version(state)
 	if before := m.shown.versions[string(key)]; version < before {
 		m.w.failf("invariant: %s answered version %q of %s after %q", m.ID, version, key, before)
 	}

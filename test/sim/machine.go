@@ -167,7 +167,7 @@ func (m *Machine) boot() {
 	m.process = p
 	node, err := member.New(member.Config{
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
-		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: m.release,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: m.release, FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
 		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Log: slog.New(logHandler{m}),
 		Send: func(to netip.AddrPort, packet []byte) { m.w.network.send(m, to, packet) },

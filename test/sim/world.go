@@ -46,6 +46,10 @@ type Options struct {
 	NoteBadLinkWaits bool
 	// HistoryAge is every node's setting; 0 keeps all history.
 	HistoryAge time.Duration
+	// FreesEagerly has hosts free a single deleted key, where they would wait for more than a run has.
+	FreesEagerly bool
+	// Shift, unless it is 0, is how long one group of keys is written before the next. Most writes are then deletes, which rest and are freed.
+	Shift time.Duration
 	// Log gets the nodes' logs and the faults, if it is not nil.
 	Log io.Writer
 }

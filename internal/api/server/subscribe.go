@@ -216,7 +216,8 @@ func (c *conn) confirm(command []byte, name string, hasName bool) {
 // notify sends an update as the messages that the connection has subscribed to.
 func (c *conn) notify(u *watch.Update) {
 	if u.Kind != watch.Changed {
-		c.notifyStatus(u.Kind == watch.Stale)
+		c.notifyStatus(u.Kind != watch.Fresh)
+		c.ended = c.ended || u.Kind == watch.Ended // a subscriber reads its keys again when it reconnects
 		return
 	}
 	event, classes := eventNames[u.Event], c.server.eventClasses()

@@ -213,6 +213,9 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 				w.tellOfGap()
 			}
 		}
+		for i := 0; a.Page.Gone && i < len(h.watchers); i++ {
+			h.watchers[i].lose()
+		}
 		h.handOut(a.Page)
 		h.advance(now, a.Page)
 	} else if h.pollAt = now + retryPause; h.at == (store.Position{}) {
@@ -272,7 +275,7 @@ func (h *Hub) handOut(page *cache.Page) {
 				update = &value
 			}
 			if *update == nil {
-				*update = updateOf(e, w.values)
+				*update = updateOf(e, page.Floor, w.values)
 			}
 			w.batch = append(w.batch, *update)
 		}

@@ -62,6 +62,8 @@ func (h *Hub) stepSweeps(now time.Duration) {
 				w.tellStale(a.Refusal)
 				h.enlist(w)
 				h.retryAt = now + retryPause
+			case a.Page.Gone:
+				w.lose()
 			default:
 				w.swept(now, a.Page)
 			}
@@ -74,7 +76,7 @@ func (w *Watcher) swept(now time.Duration, page *cache.Page) {
 	var updates []*Update
 	for i := range page.Entries {
 		if e := &page.Entries[i]; w.match.Match(e.Key) && !w.skips(e, w.began) {
-			updates = append(updates, updateOf(e, w.values))
+			updates = append(updates, updateOf(e, page.Floor, w.values))
 		}
 	}
 	updates = w.refresh(updates)

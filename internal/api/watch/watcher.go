@@ -25,6 +25,7 @@ const (
 	Synced       // every current value has been given
 	Stale        // the node cannot tell of every change, for Reason
 	Fresh        // it can again, and has told of every key that changed meanwhile
+	Ended        // it has missed a delete that can no longer be told, and gets no more
 )
 
 // An Update is one thing that a watcher is told. Watchers share it, so it never changes.
@@ -37,11 +38,11 @@ type Update struct {
 	Event   record.Event
 }
 
-func updateOf(e *store.Entry, withValue bool) *Update {
+func updateOf(e *store.Entry, under *record.Floor, withValue bool) *Update {
 	u := &Update{Key: bytes.Clone(e.Key), Event: e.Event}
 	if withValue {
 		value, _ := e.State.Value(nil)
-		u.Value, u.Version, u.Event = bytes.Clone(value), e.State.Version(), e.State.Event()
+		u.Value, u.Version, u.Event = bytes.Clone(value), under.Version(e.State), e.State.Event()
 	}
 	return u
 }
@@ -205,6 +206,14 @@ func (w *Watcher) tellStale(reason string) {
 			w.end()
 		}
 		w.push(&Update{Kind: Stale, Reason: reason})
+	}
+}
+
+// lose ends a watcher that is too far behind to be told of every deleted key.
+func (w *Watcher) lose() {
+	if !w.closed && w.granted.Load() > 0 {
+		w.end()
+		w.push(&Update{Kind: Ended, Reason: "it fell behind, and keys that were deleted meanwhile have been freed"})
 	}
 }
 

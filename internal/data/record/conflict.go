@@ -68,6 +68,9 @@ func (s State) losers(archived []Sibling) []Sibling {
 		if a.loss.cause == adopted { // its stamp is another clock's, and may be later than the key's
 			return !over && a.sameVersion(&winner)
 		}
+		if !s.Written() && !s.IsZero() { // its marker was freed before this loser was archived
+			return a.dismisses()
+		}
 		if a.loss.cause == lapsed { // it stays if another island brings the value back, or it would return with the next write
 			return !s.hasSeen(a.loss.dot)
 		}

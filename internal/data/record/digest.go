@@ -25,6 +25,11 @@ func (d Digest) WithState(s State) Digest {
 	for _, dot := range s.context {
 		d = d.With(uint64(dot.Origin)).With(dot.Seq)
 	}
+	return d.WithSiblings(s)
+}
+
+// WithSiblings leaves out the replaced writes of s, which nodes forget at different moments.
+func (d Digest) WithSiblings(s State) Digest {
 	for i := range s.siblings {
 		d = d.WithSibling(&s.siblings[i])
 	}

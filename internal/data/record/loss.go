@@ -45,7 +45,7 @@ func (s State) Losing() (losers []Sibling) {
 	}
 	winner := s.winner()
 	for _, sibling := range s.siblings {
-		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) {
+		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) && !winner.base.absorbs(&sibling.base) {
 			losers = append(losers, sibling.losing(winner.victor(), outranked))
 		}
 	}

@@ -30,12 +30,14 @@ type Topic byte
 
 // The topics.
 const (
-	NoTopic    Topic = 0   // an app's key
-	OfID       Topic = 'i' // an ID that an app chose
-	OfName     Topic = 'n' // a request whose outcome was asked for
-	OfReceipts Topic = 'r' // the requests that a batch ran
-	OfHorizon  Topic = 'h' // which history has been removed by age
-	OfDropped  Topic = 'd' // which notes and receipts a store no longer has
+	NoTopic     Topic = 0   // an app's key
+	OfID        Topic = 'i' // an ID that an app chose
+	OfName      Topic = 'n' // a request whose outcome was asked for
+	OfReceipts  Topic = 'r' // the requests that a batch ran
+	OfHorizon   Topic = 'h' // which history has been removed by age
+	OfFloor     Topic = 'f' // the mesh's Floor
+	OfSurvivors Topic = 's' // which writes in the floor are still siblings; only in a parcel
+	OfDropped   Topic = 'd' // which notes and receipts a store no longer has
 )
 
 // TopicOf is NoTopic for any key that an app may write.

@@ -41,9 +41,11 @@ const (
 	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
 	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
 
-	Expire  // gives a value the deadline in Timing, or takes its own away
-	End     // a value, if its deadline has come. Any write of its key would do that first
-	Uncount // the increments that islands have run under one ID, but for one; see twins.go
+	Expire     // gives a value the deadline in Timing, or takes its own away
+	End        // a value, if its deadline has come. Any write of its key would do that first
+	Uncount    // the increments that islands have run under one ID, but for one; see twins.go
+	Free       // a marker, if the Floor allows
+	RaiseFloor // by the Floor in Value
 	kinds
 )
 
@@ -81,6 +83,7 @@ type Op struct {
 	Claiming   *Claiming         // the same, for Incr
 	Floor      int64             // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
 	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
+	Under      *Floor            // for Incr; the mesh's. It does not travel
 	Met        uint64            // for Guard: stands for the nodes that the app's node knows of
 	Name       Name              // of the request, if this is its first Op
 	Turn       session.Turn      // the same

@@ -21,7 +21,9 @@ func PastOf(context []frontier.Dot) (past frontier.Frontier) {
 func (s State) Basis() (basis frontier.Frontier) {
 	for i := range s.siblings {
 		sibling := &s.siblings[i]
-		basis = basis.Add(upTo(sibling.Dot)).Add(upTo(sibling.base.dot))
+		if basis = basis.Add(upTo(sibling.Dot)); sibling.base.dot.Origin != blankOrigin {
+			basis = basis.Add(upTo(sibling.base.dot))
+		}
 		for _, d := range s.context {
 			for _, t := range sibling.tallies {
 				if t.origin == d.Origin {

@@ -43,7 +43,7 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	switch next = s; {
 	case !found, op.Delta == noUndo && slices.ContainsFunc(archived, func(a Sibling) bool { return a.loss.cause == displaced && a.base.id() == dismissal.base.id() }):
 		return s, nil, Result{Status: Skipped}
-	case op.Cond == IfVersion && s.Version() != string(op.Value):
+	case op.Cond == IfVersion && !s.atVersion(op.Value):
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
 		next, hidden = s.restore(loser, op, op.Cond == IfVersion, displaced, w)

@@ -144,13 +144,18 @@ func group(siblings []Sibling) []Sibling {
 	groups := sorted[:1]
 	for _, s := range sorted[1:] {
 		if last := &groups[len(groups)-1]; last.base.compare(&s.base) == 0 {
-			last.tallies, last.ties = mergeTallies(last.tallies, s.tallies), last.ties.Union(s.ties)
-			last.foldLife(&s)
+			last.fold(&s)
 		} else {
 			groups = append(groups, s)
 		}
 	}
 	return groups
+}
+
+// fold adds another write on the same base to s.
+func (s *Sibling) fold(other *Sibling) {
+	s.tallies, s.ties = mergeTallies(s.tallies, other.tallies), s.ties.Union(other.ties)
+	s.foldLife(other)
 }
 
 func mergeTallies(a, b []tally) []tally {

@@ -143,7 +143,11 @@ func (s State) winner() *Sibling {
 	}
 	groups[0].gatherShares(s.siblings)
 	for i := 1; i < len(groups); i++ {
-		groups[0].carry(&groups[i])
+		if groups[0].base.absorbs(&groups[i].base) {
+			groups[0].absorb(&groups[i])
+		} else {
+			groups[0].carry(&groups[i])
+		}
 	}
 	groups[0].countShares(s.siblings)
 	return &groups[0]
@@ -174,7 +178,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	if op.WantOld && existed {
 		r.Old = append([]byte{}, old...)
 	}
-	if op.Cond == IfVersion && s.Version() != string(op.Match) {
+	if op.Cond == IfVersion && !s.atVersion(op.Match) {
 		r.Status = Outdated
 		return s, nil, r
 	}
@@ -197,9 +201,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	var in *setRoom
 	switch {
 	case op.Kind == Incr:
-		if winner.life.did(ended) {
-			winner = winner.reborn()
-		}
+		winner = op.Under.baseFor(winner)
 		whole := new(room)
 		in = &whole.setRoom
 		in.siblings[0] = winner.incremented(&op, w, whole.tallies[:0])

@@ -8,7 +8,7 @@ func (s *sequencer) resolve(st *step) record.Result { return s.editHistory(st, r
 // adopt puts a loser from a backup, or an orphan one, in its key's history.
 func (s *sequencer) adopt(st *step) record.Result {
 	if orphan := st.op.Rescued(); orphan != nil {
-		s.add(st.op.Key, record.State{}, orphan)
+		s.rescue(st, orphan)
 		return record.Result{}
 	}
 	return s.editHistory(st, record.State.Adopt)
@@ -33,9 +33,9 @@ func (s *sequencer) editHistory(st *step, run edit) record.Result {
 	return result
 }
 
-// raiseHorizon writes a note that holds the op's frontier.
-func (s *sequencer) raiseHorizon(st *step) record.Result {
-	s.add(record.OfHorizon.Key(), record.State{}, []record.Sibling{record.Holding(s.write(st.writer), st.op.Value)})
+// logNote writes a note that holds the op's value.
+func (s *sequencer) logNote(topic record.Topic, st *step) record.Result {
+	s.add(topic.Key(), record.State{}, []record.Sibling{record.Holding(s.write(st.writer), st.op.Value)})
 	return record.Result{}
 }
 

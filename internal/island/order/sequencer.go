@@ -61,6 +61,7 @@ func (s *sequencer) begin(stamp int64) {
 	s.builder, s.stamp = record.NewBuilder(s.next), stamp
 	s.book.turn(s.next.Seq, stamp)
 	s.turns.begin(stamp)
+	s.turns.under = s.store.Floor()
 	_, names := s.store.NoteBytes()
 	s.fences = names > 0 || s.fences && len(s.drafts.queue) > 0
 }
@@ -195,7 +196,11 @@ func (s *sequencer) run(st *step) record.Result {
 	case record.Fill:
 		return s.fill(st)
 	case record.Prune:
-		return s.raiseHorizon(st)
+		return s.logNote(record.OfHorizon, st)
+	case record.RaiseFloor:
+		return s.logNote(record.OfFloor, st)
+	case record.Free:
+		return s.free(st)
 	case record.Uncount:
 		return s.uncount(st)
 	default:
@@ -208,6 +213,7 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	s.claim(st)
 	st.op.Absent = s.absent(&st.op, state)
+	st.op.Under = s.turns.under
 	st.op.On(s.clock)
 	next, hidden, result := state.Apply(st.op, w)
 	hidden = s.unaged(state, hidden)
@@ -255,11 +261,11 @@ func (s *sequencer) add(key []byte, state record.State, hidden []record.Sibling)
 
 // state is valid until the next call.
 func (s *sequencer) state(st *step) record.State {
-	state := record.Join(s.store.Lend(&s.loan, st.op.Key), s.pending.get(st.op.Key))
+	var carried record.State
 	if st.carries {
-		state = record.Join(state, st.carried)
+		carried = st.carried
 	}
-	return state
+	return record.Join(s.store.LendJoined(&s.loan, st.op.Key, carried), s.pending.get(st.op.Key))
 }
 
 // knows reports whether the host can tell what the steps would do. With no whole

@@ -27,6 +27,8 @@ type turns struct {
 	own        frontier.Frontier // what this epoch writes
 	first, now int64             // the stamps of its first batch and of this one
 
+	under *record.Floor // the mesh's, as this batch began
+
 	// arrivals has the latest At of each session's writes to each key. Nothing
 	// says whose an earlier epoch's writes were, so their stamps count for anyone.
 	arrivals keyStamps
@@ -69,12 +71,12 @@ func (t *turns) take(turn session.Turn) {
 
 // admit gives the stamp of a write to a key in this state, and notes if it makes its request late.
 func (t *turns) admit(op *record.Op, state record.State) (stamp int64) {
-	stamps := state.Stamps(nil)
+	stamp, stamps := max(t.stamp, t.under.LeastStamp(state)), t.under.Stamps(state)
 	if stamps.Any > t.now-turnsKept {
 		t.inherit(op.Key, state)
 	}
 	if t.turn.None() {
-		return t.stamp
+		return stamp
 	}
 	if t.beyondTop(op, stamps.Against(op.Kind)) || t.beyondTop(op, t.floors.latest(anyone, op)) || t.turn.Session != 0 && t.overtaken(op, stamps) {
 		t.late = true
@@ -83,7 +85,7 @@ func (t *turns) admit(op *record.Op, state record.State) (stamp int64) {
 	if t.turn.Session != 0 || floor != 0 {
 		t.touched = append(t.touched, op)
 	}
-	return max(t.stamp, floor)
+	return max(stamp, floor)
 }
 
 // beyondTop leaves out a stamp so far ahead that a retry could not pass it either.

@@ -10,7 +10,7 @@ import (
 	"atoll/internal/mesh/link"
 )
 
-// A host calls the roll only while an app is waiting on it. The call floods the
+// A host calls the roll only while an app is waiting on it, or it is freeing deleted keys. The call floods the
 // island with what the host holds. Each node that follows the host answers with
 // what it has beyond that, and with where the epochs ended for which it stood by.
 
@@ -75,7 +75,7 @@ type calling struct {
 	early      bool
 	earlyUntil time.Duration
 
-	called            bool
+	called, once      bool
 	callAt, callUntil time.Duration
 	rounds            []round // oldest first
 	// cleared is, for each node, what the host held at the last round for which it had nothing new.
@@ -118,7 +118,8 @@ func (r *Roll) Step(now time.Duration, proved bool) {
 	if r.called {
 		r.called, r.callUntil = false, now+callFor
 	}
-	if now < r.callUntil && now >= r.callAt {
+	if (now < r.callUntil || r.once) && now >= r.callAt {
+		r.once = false
 		known, _, _ := r.node.Census()
 		r.callAt = now + callGap + time.Duration(len(known))*callGapPerNode
 		next := round{r.heard + 1, r.node.Held()}
@@ -180,6 +181,18 @@ func (r *Roll) OnAnswer(in *wire.Reader) error {
 		r.cleared[id] = r.rounds[i].holds
 	}
 	return nil
+}
+
+// CallOnce has one more round go out.
+func (r *Roll) CallOnce() { r.once = true }
+
+// Cleared reports whether every known node has answered a call that named some records, with nothing that the host lacked.
+func (r *Roll) Cleared(records frontier.Frontier) bool {
+	known, _, _ := r.node.Census()
+	return !slices.ContainsFunc(known, func(id string) bool {
+		cleared, ok := r.cleared[id]
+		return !ok || !cleared.Covers(records)
+	})
 }
 
 // Call implements order.Roll, as do the methods below.

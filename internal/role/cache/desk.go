@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 	"atoll/internal/storage/store"
@@ -25,6 +26,7 @@ type caller struct {
 	told      position
 	leads     store.Leads
 	results   []byte
+	under     *record.Floor // of those
 	watchlist watchlist
 }
 
@@ -62,6 +64,10 @@ func (d *Desk) reply(c *caller, id uint64, j *job, res result) {
 	if j.ops == nil && d.front.Links.Queued(c.peer, link.Write) > maxReplyBytes {
 		res = refusal("the link to the keeper is full")
 	}
+	if j.under != nil && j.under != c.under { // a message has one
+		d.send(c)
+		c.under = j.under
+	}
 	if c.results == nil {
 		d.due = append(d.due, c)
 	}
@@ -88,10 +94,10 @@ func (d *Desk) send(c *caller) {
 		return
 	}
 	f := d.front
-	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct()}
+	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct(), c.under}
 	msg := wire.AppendBool([]byte{wire.KindResults}, f.Barrier.Following().Partial != nil)
 	msg = appendChange(appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held), c.told.seen, now.seen)
-	msg = appendChange(msg, c.told.listed, now.listed)
+	msg = appendFloorChange(appendChange(msg, c.told.listed, now.listed), c.told.under, now.under)
 	f.Links.Send(c.peer, link.Write, slices.Concat(f.appendLeads(msg, &c.leads), c.results))
 	c.told, c.results = now, nil
 }

@@ -96,8 +96,9 @@ type Front struct {
 	inherited Bequest
 	debt      Debt
 
-	answeredAsOf time.Duration // asOf, for the answers that are being taken
-	leads        store.Leads   // of all its sources so far
+	answeredAsOf         time.Duration // asOf, for the answers that are being taken
+	meshFloor, lastUnder *record.Floor // see noteMeshFloor
+	leads                store.Leads   // of all its sources so far
 
 	direct     atomic.Bool
 	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
@@ -110,7 +111,7 @@ type openWrites struct {
 
 // NewFront returns a Front with no source.
 func NewFront(cfg Config) *Front {
-	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Lane]openWrites{}, stopped: map[order.Lane]bool{}, upstream: newUpstream()}
+	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Lane]openWrites{}, stopped: map[order.Lane]bool{}, upstream: newUpstream(), meshFloor: record.NoFloor}
 	f.held.Store(new(frontier.Frontier))
 	f.seen.Store(new(frontier.Frontier))
 	return f
@@ -409,6 +410,9 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, res)) {
 		res = refusal(OnItsWay)
 	}
+	if res.Fate == order.Saved {
+		f.noteMeshFloor(now, j, &res)
+	}
 	if res.Fate == order.Saved && !f.Direct() {
 		f.addSeen(seen)
 		if j.editsHistory() {
@@ -431,7 +435,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 			}
 			if joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
 				res.states[i] = joined
-			} else if !given.Covers(j.shownStates[i]) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
+			} else if !given.Covers(j.under.Above(j.shownStates[i], given)) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
 				res.states[i], res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown}
 			}
 		}

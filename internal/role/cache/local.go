@@ -57,6 +57,9 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 	} else if !held.Covers(b.floor) {
 		b.floor = b.floor.Minus(f.unshown(j, held))
 	}
+	if j.errand == nil || !j.errand.stands(f, b) {
+		j.under = f.Replica.Store().Floor()
+	}
 	partial := !f.source.Whole
 	_, intact := f.Lease.Intact()
 	lineage := f.Barrier.Following().Partial
@@ -148,6 +151,7 @@ func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontie
 		Follows: follows, Deadline: j.deadline,
 		Done: func(o order.Outcome) {
 			var res result
+			j.under = f.Replica.Store().Floor()
 			if o.Fate == order.Saved {
 				res = f.statesOf(j)
 			}

@@ -63,6 +63,7 @@ type job struct {
 	shown       frontier.Frontier
 	shownStates []record.State
 
+	under  *record.Floor     // the source's, from before it read the keys
 	spared frontier.Frontier // records that the source lacks, and that would change nothing in its answer
 
 	ops     []record.Op // nil for a read
@@ -101,6 +102,7 @@ type result struct {
 	states    []record.State // of each key, if Saved and not bare
 	histories []store.Info   // without their values and versions
 	page      *Page
+	under     *record.Floor // for the states' versions. It does not travel
 
 	// A bare result leaves out states that are too large to send. That of a read has values instead.
 	bare   bool
@@ -146,7 +148,7 @@ func (r result) answer(j *job) Answer {
 	for i, s := range r.states {
 		if j.conflicts {
 			infos[i] = r.histories[i]
-			infos[i].Version = s.Version()
+			infos[i].Version = r.under.Version(s)
 		}
 		infos[i].Value, infos[i].Exists = s.Value(nil)
 		infos[i].Deadline = s.Deadline()

@@ -19,6 +19,8 @@ type served struct {
 	oldSeen    frontier.Frontier // covers the old generation
 	oldTime    int64             // the mesh time when it was closed
 
+	under *record.Floor // of the answer that is being joined
+
 	floor     frontier.Frontier
 	floorTime int64
 }
@@ -37,7 +39,7 @@ func (s *served) get(key []byte) (state record.State, at time.Duration, ok bool)
 // join remembers state, which was fresh at a time, and returns it joined with what was shown before.
 func (s *served) join(at time.Duration, key []byte, state record.State) record.State {
 	if before, _, ok := s.get(key); ok {
-		state = record.Join(state, before)
+		state = record.Join(state, s.under.Above(before, state))
 	}
 	s.scratch = state.Append(s.scratch[:0])
 	s.young.put(key, s.scratch, at)
@@ -47,7 +49,8 @@ func (s *served) join(at time.Duration, key []byte, state record.State) record.S
 // outdoes reports whether join would give any of the keys another version than it has in states.
 func (s *served) outdoes(keys [][]byte, states []record.State) bool {
 	for i, key := range keys {
-		if before, _, ok := s.get(key); ok && !states[i].Covers(before) && !record.Join(states[i], before).SameVersion(states[i]) {
+		before, _, _ := s.get(key)
+		if before = s.under.Above(before, states[i]); !states[i].Covers(before) && !record.Join(states[i], before).SameVersion(states[i]) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
@@ -43,6 +44,7 @@ type position struct {
 	// lasting says that held is the node's own copy, so that it will never serve from less.
 	// A node that passes jobs on tells what its source holds, and may lose that source.
 	lasting bool
+	under   *record.Floor // nil until one is told
 }
 
 func newUpstream() upstream {
@@ -116,6 +118,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	partial := r.Bool()
 	p.lasting, p.held, p.seen = r.Bool(), readChange(r, p.held), readChange(r, p.seen)
 	p.listed = readChange(r, p.listed)
+	p.under = readFloorChange(r, p.under)
 	f.ReadLeads(r)
 	if f.told[peer] = p; peer == f.source.Node {
 		f.held.Store(new(p.held))
@@ -148,6 +151,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 			f.parked = append(f.parked, s.job)
 			continue
 		}
+		s.under = p.under
 		f.finish(now, s.job, res, p.seen, partial)
 	}
 	return r.Err()

@@ -43,5 +43,13 @@ func (n *Node) Shown(key []byte) (record.State, bool) {
 	return n.front.Remembered(key)
 }
 
+// Floor is the mesh's floor, as the node's answers go by it.
+func (n *Node) Floor() *record.Floor {
+	if s := n.Store(); s != nil {
+		return s.Floor()
+	}
+	return n.front.MeshFloor()
+}
+
 // Explain says what the node's read barrier makes of a record.
 func (n *Node) Explain(d frontier.Dot) string { return n.barrier.Explain(d) }

@@ -25,6 +25,7 @@ import (
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
+	"atoll/internal/island/reclaim"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
@@ -46,6 +47,7 @@ type Config struct {
 	Capacity         int64         // the largest store that a start may load; 0 for any
 	CheckpointBytes  int64         // 0 for the default
 	CacheBytes       int           // of served states that a cache remembers; 0 for the default
+	FreesEagerly     bool          // see reclaim.Reclaimer.Eager
 	Release          level.Release // level.This if it is zero
 }
 
@@ -94,6 +96,7 @@ type Node struct {
 	retries
 	standstill fresh.Standstill
 	surveyor   survey.Surveyor
+	reclaimer  *reclaim.Reclaimer // nil unless it is a host
 	hostLog    hostLog
 	refusal    refusal // the last of a link
 

@@ -35,7 +35,8 @@ func (n *Node) glimpse() order.Glimpse {
 		switch op.Unasked = false; {
 		case order.Blind(*op):
 			return n.scout.State(now, op.Key, follows.Intersect(coming))
-		case op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
+		case op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Free, op.Kind == record.RaiseFloor,
+			op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
 			return record.State{}, true
 		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
 		case !op.Kind.Plain() && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:

@@ -33,7 +33,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepReturns(now)
 	next = min(next, n.front.Step(now, n.sourceAt(now), n.hopeless.Load()))
 	next = min(next, n.stepExpiry(now))
-	next = min(next, n.stepWrites(now))
+	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepRetries(now))
 	n.desk.Flush()
 	n.stepFeed(now)

@@ -47,6 +47,7 @@ func (r *Replica) buildParcel() {
 		return same
 	})
 	var p Parcel
+	var survivors [][]byte
 	common := have.Intersect(r.Held())
 	s.exporting = true
 	keep := func(chunk []byte) error {
@@ -54,12 +55,13 @@ func (r *Replica) buildParcel() {
 		return nil
 	}
 	r.run(BulkLane, func() error {
-		return errors.Join(r.Store().ExportNotes(common, keep), r.Store().Export(common, keep))
+		return errors.Join(r.Store().ExportNotes(common, keep), r.Store().Export(common, keep),
+			r.Store().ExportSurvivors(common, func(chunk []byte) error { survivors = append(survivors, chunk); return nil }))
 	}, func(_ time.Duration, err error) {
 		p.Requires, p.Gives = have.Intersect(r.Seen()), r.Held().Minus(have)
 		late := slices.DeleteFunc(s.meanwhile, func(b record.Batch) bool { return have.HasRange(b.Range) })
 		s.exporting, s.meanwhile = false, nil
-		s.unpacked = &build{p, late, sharers}
+		s.unpacked = &build{p, late, survivors, sharers}
 		if err != nil {
 			r.cfg.Log.Error("cannot build a parcel", "err", err)
 			s.unpacked = &build{sharers: sharers}
@@ -69,16 +71,17 @@ func (r *Replica) buildParcel() {
 
 // A build is a parcel that lacks only the batches applied during its export.
 type build struct {
-	parcel  Parcel
-	late    []record.Batch
-	sharers []order
+	parcel    Parcel
+	late      []record.Batch
+	survivors [][]byte // go after those, which may have replaced what they leave out
+	sharers   []order
 }
 
 func (r *Replica) finishParcel() {
 	b := r.parcels.unpacked
 	r.parcels.unpacked = nil
 	r.run(BulkLane, func() error {
-		b.parcel.Chunks = append(b.parcel.Chunks, store.Pack(b.late)...)
+		b.parcel.Chunks = slices.Concat(b.parcel.Chunks, store.Pack(b.late), b.survivors)
 		return nil
 	}, func(now time.Duration, _ error) {
 		for _, o := range b.sharers {

@@ -18,7 +18,7 @@ func describe(r *Replica) string {
 	var text strings.Builder
 	stats := r.Store().Stats()
 	fmt.Fprintf(&text, "meta %q\nheld %v\n%d keys, %d tombstones, %d losers, fingerprint %x\n",
-		r.Meta(), r.Held(), stats.Keys, stats.Tombstones, stats.History, stats.Fingerprint)
+		r.Meta(), r.Held(), stats.Keys, stats.Tombstones, stats.History, r.Store().WholeFingerprint())
 	for _, b := range r.Tail() {
 		fmt.Fprintln(&text, "tail", b.Range)
 	}

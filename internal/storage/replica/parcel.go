@@ -91,6 +91,7 @@ func (r *Replica) canJoin() bool {
 func (r *Replica) joinParcel() {
 	p := r.parcels.queue[0]
 	r.willShow(p.Gives, false)
+	r.Store().Expect(r.Held().Union(p.Gives))
 	r.run(BulkLane, func() error {
 		for _, chunk := range p.Chunks {
 			if err := r.Store().ImportUnder(r.cfg.Pacer, chunk); err != nil {

@@ -87,6 +87,7 @@ func (p *replay) run() error {
 		}
 	}
 	p.store.KeepAllLosers(false)
+	p.store.ReapNow()
 	// Such a parcel may have been shown, and nothing else says what it gave.
 	p.endLost = p.endLost || slices.ContainsFunc(unusable, func(name disk.Name) bool { return name.Kind == disk.Parcel && name.Number >= p.unjoined })
 	p.tail.forget(p.held)
@@ -134,6 +135,7 @@ func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFi
 		if wanted = want(c); wanted && name.Kind == disk.Checkpoint {
 			historyErr = p.history.restore(p.folder, p.store, c.History, p.ledger.rotten)
 		}
+		p.store.Expect(p.held.Union(c.Gives))
 		return wanted && historyErr == nil
 	}, func(chunk []byte) error {
 		if p.overflows() { // an error from here would count as damage
@@ -156,6 +158,7 @@ func (p *replay) join(name disk.Name, want func(disk.Claim) bool) (disk.ParcelFi
 	}
 	if err == nil && wanted {
 		p.held, p.seen = p.held.Union(file.Gives), p.seen.Union(file.Seen)
+		p.store.Holds(p.held)
 	}
 	return file, err
 }
@@ -219,6 +222,7 @@ func (p *replay) readEntry(e disk.Entry) error {
 	p.beforeBatch()
 	p.store.Join(entries)
 	p.held = p.held.Add(b.Range)
+	p.store.Holds(p.held)
 	p.tail.forget(p.held)
 	return nil
 }

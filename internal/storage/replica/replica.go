@@ -94,12 +94,12 @@ type Replica struct {
 	history    historyState
 	loss       loss
 
-	declines bool // see Decline
-	bypassed bool // see Bypass
-	unmarked bool // the store has changed since its last mark
-	marks    int
-	markAt   time.Duration
-	now      time.Duration // of the last Step
+	declines       bool // see Decline
+	bypassed       bool // see Bypass
+	unmarked       bool // the store has changed since its last mark
+	marks          int
+	markAt, reapAt time.Duration
+	now            time.Duration // of the last Step
 }
 
 type sharedFrontier struct {
@@ -137,7 +137,7 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 	r.now = now
 	r.watchHistory()
 	next = min(r.stepMark(now), r.planCheckpoint(now), r.stepLog(now), r.stepFiles(now))
-	r.stepBulk()
+	r.stepBulk(now)
 	r.stepErrands(now)
 	r.stepCheckpoint(now)
 	for _, l := range r.lanes {
@@ -162,7 +162,7 @@ func (r *Replica) stepMark(now time.Duration) (next time.Duration) {
 }
 
 // stepBulk gives the bulk lane its next job.
-func (r *Replica) stepBulk() {
+func (r *Replica) stepBulk(now time.Duration) {
 	switch {
 	case r.lanes[BulkLane].busy:
 	case r.parcels.unpacked != nil:
@@ -171,6 +171,11 @@ func (r *Replica) stepBulk() {
 		r.joinParcel()
 	case len(r.parcels.orders) > 0:
 		r.buildParcel()
+	case now >= r.reapAt && r.checkpoint.phase != writing: // a checkpoint must have the floor of all that it lacks
+		if r.reapAt = now + markEvery; r.Store().ReapDue(now) {
+			own := r.Store()
+			r.run(BulkLane, func() error { own.Reap(); return nil }, func(time.Duration, error) {})
+		}
 	}
 }
 
@@ -183,7 +188,9 @@ func (r *Replica) willShow(f frontier.Frontier, atOnce bool) {
 
 // didShow must follow.
 func (r *Replica) didShow(f frontier.Frontier) {
-	r.held.set(r.Held().Union(f))
+	held := r.Held().Union(f)
+	r.Store().Holds(held)
+	r.held.set(held)
 	r.tail.forget(r.Held())
 	r.unmarked = true
 }

@@ -188,7 +188,7 @@ func (g *rig) wantHeld(want frontier.Frontier) {
 func (g *rig) wantStore(s *store.Store, f frontier.Frontier) {
 	g.t.Helper()
 	want := g.history.join(f)
-	if s.Stats().Fingerprint != want.Stats().Fingerprint {
+	if s.WholeFingerprint() != want.WholeFingerprint() {
 		g.t.Fatalf("the store is not the join of %v", f)
 	}
 	for k := range 2 { // the fingerprint does not read the history file

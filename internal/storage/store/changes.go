@@ -47,6 +47,7 @@ var Nowhere = Position{Log: 1}
 type changeLog struct {
 	id     uint64   // 0 while there is none
 	ring   []uint32 // a row, then its event
+	first  uint64   // the rows of earlier changes may have been freed
 	next   atomic.Uint64
 	unread atomic.Int32 // marks since the last read
 
@@ -72,6 +73,9 @@ func (l *changeLog) overtakes(before, after record.State) bool {
 func (l *changeLog) note(row int, before, after record.State) {
 	switch {
 	case !after.Written():
+		if _, existed := before.Value(nil); existed { // the marker has come and gone elsewhere
+			l.add(row, someWrites)
+		}
 	case after.SameVersion(before):
 		l.add(row, lostWrites)
 	case l.importing, l.overtakes(before, after):
@@ -130,9 +134,11 @@ func (s *Store) listChanges(p *pager) {
 	switch {
 	case at == Position{}:
 		at = Position{Log: t.log.id, Next: end}
-	case at.Log&^gapBit != t.log.id || at.Next > end || at.Rows > t.rows.len || at.Rows == 0 && end-at.Next > logEntries:
+	case at.Log&^gapBit != t.log.id || at.Next > end || at.Rows > t.rows.len || at.Rows == 0 && (end-at.Next > logEntries || at.Next < t.log.first):
+		p.noteGone()
 		at = Position{Log: afterGap, Next: end, Rows: t.rows.len}
 	case at.Rows > 0:
+		p.noteGone()
 		p.unseen = s.marks.firstUnseen(p.Since)
 		for stop := max(0, at.Rows-skimRows); at.Rows > stop && !p.full(); {
 			if at.Rows--; t.rows.at(at.Rows).changed >= p.unseen {

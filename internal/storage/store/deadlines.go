@@ -162,6 +162,9 @@ func (t *states) sweepBlock(keys [][]byte, block int, now int64) [][]byte {
 	time := &t.deadlines.blocks[block]
 	*time = 0
 	for row := block * blockRows; row < min((block+1)*blockRows, t.rows.len); row++ {
+		if t.unused.has(row) {
+			continue
+		}
 		key, rest := t.key(t.cell(t.rows.at(row).at))
 		deadline := t.deadlineIn(rest)
 		if time.lower(deadline); record.Due(deadline, now) {

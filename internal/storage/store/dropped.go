@@ -36,11 +36,10 @@ func (d *dropped) add(note *record.Sibling) {
 	}
 }
 
-// note is what a holder of have needs, if anything. Its record is none in particular.
+// note is what a holder of have needs, if anything.
 func (d *dropped) note(have frontier.Frontier) (note record.Sibling, needed bool) {
 	ids := d.ids.Minus(have)
-	w := record.Write{Dot: frontier.Dot{Origin: numberOrigin, Seq: 1}}
-	return record.Holding(w, d.hours.Append(ids.Append(nil))), len(ids)+len(d.hours) > 0
+	return unlogged(d.hours.Append(ids.Append(nil))), len(ids)+len(d.hours) > 0
 }
 
 func (d *dropped) expire(now time.Duration) {

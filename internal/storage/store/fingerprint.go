@@ -20,6 +20,26 @@ func (f *fingerprint) remove(d record.Digest) {
 	f[1] -= uint64(d.With(1))
 }
 
+// replace follows a change of a key's state. One that shows nothing counts for nothing, so freeing it changes no fingerprint.
+func (f *fingerprint) replace(key record.Digest, before, after record.State) {
+	if before.Shows() {
+		f.remove(key.WithSiblings(before))
+	}
+	if after.Shows() {
+		f.add(key.WithSiblings(after))
+	}
+}
+
+// WholeFingerprint also has the markers and the replaced writes, which nodes forget at different moments. It reads every key.
+func (s *Store) WholeFingerprint() [16]byte {
+	var sum fingerprint
+	s.eachState(false, func(row int, state record.State) {
+		sum.add(record.DigestOf(s.states.keyAt(nil, uint32(row))).WithState(state))
+	})
+	defer s.mu.read().RUnlock()
+	return sum.with(s.history.sum, s.history.orphans.sum)
+}
+
 // with is the fingerprint of all the sets together, as bytes.
 func (f fingerprint) with(others ...fingerprint) (sum [16]byte) {
 	for _, g := range others {

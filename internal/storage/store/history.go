@@ -24,6 +24,8 @@ type history struct {
 	ids, names notes
 	receipts   receipts
 	dropped    dropped
+	floors     floors
+	survivors  survivors
 }
 
 // add copies what it keeps.

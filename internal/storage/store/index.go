@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 const (
@@ -12,7 +13,7 @@ const (
 
 // An index finds a key's cell by its hash. The top bits of the hash choose a table,
 // the next a bucket, and the low seven are a tag. A full table splits alone, so
-// growth never pauses for long. Keys are never removed: a deleted key keeps its state.
+// growth never pauses for long.
 type index struct {
 	directory []*table // has 1<<depth entries; a table of lesser depth fills several
 	depth     uint8
@@ -28,7 +29,8 @@ type table struct {
 
 // A bucket is one cache line. A key whose bucket is full goes in the next.
 type bucket struct {
-	tags   [15]byte // 0 where there is no key
+	tags   [bucketSlots]byte // 0 where there is no key
+	passed uint16            // by keys that found it full, and lie further on
 	used   uint8
 	places [bucketSlots]place
 }
@@ -59,16 +61,33 @@ func (x *index) find(hash uint64, is func(place) bool) *place {
 		return nil
 	}
 	t := x.tableFor(hash)
-	for probe := 0; ; probe++ {
+	for probe := range t.buckets {
 		b := t.bucket(hash, probe)
 		for m := b.matches(tagOf(hash)); m != 0; m &= m - 1 {
 			if slot := &b.places[bits.TrailingZeros(m)]; is(*slot) {
 				return slot
 			}
 		}
-		if b.used < bucketSlots {
-			return nil
+		if b.passed == 0 {
+			break
 		}
+	}
+	return nil
+}
+
+// remove takes out a key that is there.
+func (x *index) remove(hash uint64, at place) {
+	t := x.tableFor(hash)
+	for probe := 0; ; probe++ {
+		b := t.bucket(hash, probe)
+		if i := slices.Index(b.places[:b.used], at); i >= 0 {
+			b.used--
+			b.tags[i], b.places[i] = b.tags[b.used], b.places[b.used]
+			b.tags[b.used] = 0
+			t.room++
+			return
+		}
+		b.passed--
 	}
 }
 
@@ -85,12 +104,14 @@ func (x *index) insert(hash uint64, at place, hashAll func([]place) [bucketSlots
 
 func (t *table) put(hash uint64, at place) {
 	for probe := 0; ; probe++ {
-		if b := t.bucket(hash, probe); b.used < bucketSlots {
+		b := t.bucket(hash, probe)
+		if b.used < bucketSlots {
 			b.tags[b.used], b.places[b.used] = tagOf(hash), at
 			b.used++
 			t.room--
 			return
 		}
+		b.passed++
 	}
 }
 

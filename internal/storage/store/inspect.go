@@ -36,7 +36,7 @@ type Info struct {
 	Value     []byte // nil unless Exists
 	Exists    bool
 	Deadline  int64             // see record.State.Deadline
-	Version   string            // empty if the key was never written
+	Version   string            // see record.Floor.Version
 	Conflicts []record.Conflict // the greatest version first
 	Count     int               // in their place, for Part.Count
 	More      bool              // there are greater versions than this page has
@@ -112,7 +112,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		i.found = append(i.found, &outlined{loser: orphan})
 	}
 	s.history.orphans.noteListed(i.State)
-	i.Version, i.Deadline = i.State.Version(), i.State.Deadline()
+	i.Version, i.Deadline = s.Floor().Version(i.State), i.State.Deadline()
 	i.Value, i.Exists = i.State.Value(nil)
 	return i
 }

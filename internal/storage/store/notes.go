@@ -86,6 +86,10 @@ func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, 
 		h.receipts.add(note)
 	case record.OfHorizon:
 		h.raiseHorizon(note)
+	case record.OfFloor:
+		h.floors.add(note)
+	case record.OfSurvivors:
+		h.survivors.add(note)
 	case record.OfDropped:
 		h.dropped.add(note)
 	}
@@ -147,6 +151,7 @@ func (s *Store) ExportNotes(have frontier.Frontier, emit func(chunk []byte) erro
 	stripe := s.mu.read()
 	h := &s.history
 	h.horizon.export(&x)
+	h.floors.export(&x)
 	if note, needed := h.dropped.note(have); needed {
 		x.addNote(record.OfDropped, note)
 	}

@@ -52,7 +52,10 @@ type Page struct {
 	Next    []byte   // the next page's From
 	At      Position // the next page's At; in a sorted listing, only the Log
 	Count   int      // of all keys that have a value; in Changes, of those past At
-	Work    int      // what it took to read, in keys looked at
+	// Gone says that a key which was deleted after the query's Since may have been freed, and so left out.
+	Gone  bool
+	Floor *record.Floor // for the entries' versions. It does not travel
+	Work  int           // what it took to read, in keys looked at
 }
 
 // An Entry shares no memory with the store.
@@ -85,6 +88,7 @@ func (s *Store) listSorted(p *pager) {
 	defer s.mu.read().RUnlock()
 	t := &s.states
 	p.page.At.Log, p.unseen = t.log.id, s.marks.firstUnseen(p.Since)
+	p.noteGone()
 	if p.Listing == Conflicted && len(t.suspects) == 0 {
 		return
 	}
@@ -110,6 +114,8 @@ type pager struct {
 	room       []byte // for a key
 }
 
+func (p *pager) noteGone() { p.page.Gone = len(p.Since) > 0 && !p.Since.Covers(p.states.reaper.lost) }
+
 func (p *pager) full() bool {
 	return p.work >= pageWork || p.size >= pageSize || len(p.page.Entries) >= max(p.Limit, 1)
 }
@@ -117,7 +123,7 @@ func (p *pager) full() bool {
 // offer adds a row to the page and returns its entry, if the query wants it.
 func (p *pager) offer(number int) *Entry {
 	row := p.states.rows.at(number)
-	if p.work++; row.changed < p.unseen {
+	if p.work++; row.changed < p.unseen || p.states.unused.has(number) {
 		return nil
 	}
 	split, rest := p.states.key(p.states.cell(row.at))

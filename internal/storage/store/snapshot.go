@@ -36,7 +36,7 @@ var ErrTooManySnapshots = fmt.Errorf("this keeper is serving %d backups or expor
 type snapshot struct {
 	id    uint64
 	rows  int
-	saved map[int][]byte // what followed the key in a row's cell
+	saved map[int][]byte // what followed the key in a row's cell; empty if the row was unused
 	bytes int64
 
 	partial func(key []byte, s record.State) bool // see JudgeSnapshot
@@ -61,6 +61,11 @@ func (t *snapshots) save(row int, rest []byte) {
 			newest.keep(row, bytes.Clone(rest))
 		}
 	}
+}
+
+// have reports whether some snapshot has an earlier state of a row.
+func (t *snapshots) have(row int) bool {
+	return slices.ContainsFunc(t.list, func(v *snapshot) bool { return len(v.saved[row]) > 0 })
 }
 
 func (v *snapshot) lacks(row int) bool { return row < v.rows && v.saved[row] == nil }
@@ -177,6 +182,9 @@ func (t *states) stateIn(i int, key []byte) record.State {
 			rest = saved
 			break
 		}
+	}
+	if len(rest) == 0 {
+		return record.State{}
 	}
 	state, _ := t.decode(new(record.Coder), bytes.Clone(rest))
 	return state

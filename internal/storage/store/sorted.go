@@ -16,12 +16,12 @@ const (
 )
 
 // sorted lists the rows in the order of their keys, in 4 bytes each. Writes never
-// touch it: rows are only ever added, so a scan first sorts those that are new.
+// touch it: a scan first sorts the rows that are new or reused.
 // A store that nobody scans has none of it.
 type sorted struct {
 	mu   sync.Mutex // taken before the store's lock
-	runs []run      // of the first rows, then the next, and so on; each is over twice all after it
-	rows int        // in the runs
+	runs []run      // the oldest first; each was over twice all after it
+	rows int        // those before this are in the runs, unless they are unused or reused
 	job  *sortJob
 }
 
@@ -32,11 +32,12 @@ type run []uint32
 // them into piles between sample keys, then sorts each pile. Both steps fetch many
 // keys at once, where a merge would wait for memory at each.
 type sortJob struct {
-	keptRuns  int
-	next, end int     // rows yet to be dealt
-	samples   []keyed // in order
-	piles     []run   // yet to be sorted
-	done      run
+	keptRuns int
+	end      int // for sorted.rows
+	undealt  run
+	samples  []keyed // in order
+	piles    []run   // yet to be sorted
+	done     run
 }
 
 type keyed struct {
@@ -55,7 +56,7 @@ func (s *Store) Sort() (done bool) {
 		return true
 	}
 	j := o.job
-	if j.next < j.end {
+	if len(j.undealt) > 0 {
 		if s.deal(j); len(j.piles) > 1 {
 			return false
 		}
@@ -73,33 +74,63 @@ func (s *Store) Sort() (done bool) {
 // planSort starts a job, if there are new rows.
 func (s *Store) planSort() bool {
 	o, stripe := &s.sorted, s.mu.read()
-	end := s.states.rows.len
+	j := &sortJob{end: s.states.rows.len, undealt: s.states.unsorted(o.rows)}
 	stripe.RUnlock()
-	if end == o.rows {
+	later := len(j.undealt)
+	if later == 0 {
 		return false
 	}
-	j := &sortJob{end: end}
 	for _, r := range o.runs {
-		if len(r) <= 2*(end-j.next-len(r)) {
+		later += len(r)
+	}
+	for _, r := range o.runs {
+		if later -= len(r); len(r) <= 2*later {
 			break
 		}
-		j.keptRuns, j.next = j.keptRuns+1, j.next+len(r)
+		j.keptRuns++
 	}
-	samples, random := make(run, (end-j.next)/pileRows), rand.New(rand.NewPCG(0, 0))
+	j.undealt = append(j.undealt, slices.Concat(o.runs[j.keptRuns:]...)...)
+	samples, random := make(run, len(j.undealt)/pileRows), rand.New(rand.NewPCG(0, 0))
 	for i := range samples {
-		samples[i] = uint32(j.next + random.IntN(end-j.next))
+		samples[i] = j.undealt[random.IntN(len(j.undealt))]
 	}
-	j.samples, j.piles, j.done = s.sortKeys(samples), make([]run, len(samples)+1), make(run, 0, end-j.next)
+	j.samples, j.piles, j.done = s.sortKeys(samples), make([]run, len(samples)+1), make(run, 0, len(j.undealt))
 	o.job = j
 	return true
 }
 
-func (s *Store) deal(j *sortJob) {
-	rows := make(run, min(j.end-j.next, sortTurn))
-	for i := range rows {
-		rows[i] = uint32(j.next + i)
+// unsorted takes the rows with a key that is new since the first so many were sorted.
+func (t *states) unsorted(sorted int) run {
+	rows := make(run, 0, t.rows.len-sorted)
+	for row := t.reused.next(0); row >= 0 && row < sorted; row = t.reused.next(row + 1) {
+		rows = append(rows, uint32(row))
 	}
-	j.next += len(rows)
+	t.reused = t.reused[:0]
+	for row := sorted; row < t.rows.len; row++ {
+		if !t.unused.has(row) {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
+}
+
+// forget takes out rows that have lost their keys.
+func (o *sorted) forget(rows rowSet) {
+	without := func(r run) run { return slices.DeleteFunc(r, func(row uint32) bool { return rows.has(int(row)) }) }
+	for i := range o.runs {
+		o.runs[i] = without(o.runs[i])
+	}
+	if j := o.job; j != nil {
+		j.undealt, j.done = without(j.undealt), without(j.done)
+		for i := range j.piles {
+			j.piles[i] = without(j.piles[i])
+		}
+	}
+}
+
+func (s *Store) deal(j *sortJob) {
+	rows := j.undealt[:min(len(j.undealt), sortTurn)]
+	j.undealt = j.undealt[len(rows):]
 	for _, k := range s.copyKeys(rows) {
 		n := sort.Search(len(j.samples), func(i int) bool { return bytes.Compare(j.samples[i].key, k.key) > 0 })
 		j.piles[n] = append(j.piles[n], k.row)

@@ -16,8 +16,8 @@ import (
 //	row number (4 bytes), key (see stems), value length + 1 (0 if none), value, any deadline, state
 //
 // The value is what a read gives, so Get decodes no state; the state refers to it
-// and does not repeat it. Rows list the keys in the order of their first writes.
-// That order is stable and owes nothing to the hash, which can so have a secret seed.
+// and does not repeat it. A key keeps its row until it is freed, and a new key takes the first unused one.
+// That order owes nothing to the hash, which can so have a secret seed.
 type states struct {
 	seed  maphash.Seed
 	index index
@@ -31,12 +31,18 @@ type states struct {
 	encoded  []byte
 	number   [20]byte // room for a counter's text
 
-	live  int // keys that have a value
-	sum   fingerprint
+	live  int         // keys that have a value
+	sum   fingerprint // see replace
 	leads Leads
 	past  past
 
 	deadlines deadlines
+
+	markers, unused         rowSet // rows whose keys have no value; rows with no key
+	reused                  rowSet // have got another key since Sort last looked; it clears this under a read lock and its own
+	markersMade             uint64
+	unusedRows, firstUnused int // none before that is unused
+	reaper                  reaper
 
 	snapshots snapshots
 	log       changeLog
@@ -210,22 +216,32 @@ func (t *states) prefetch(hashes []uint64) {
 	runtime.KeepAlive(touched) // or the compiler would drop the loads
 }
 
-// join merges s into the state of key, whose hash is given. It tells forked of a change to a forked state.
-func (t *states) join(hash uint64, key []byte, s record.State, now generation, forked func(before, after record.State)) {
+// join merges s into the state of key, whose hash is given. It tells forked of a change to a forked state,
+// and returns the writes that have lost to a freed delete.
+func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Floor, now generation, forked func(before, after record.State)) (outlived []record.Sibling) {
 	if s.IsZero() {
-		return
+		return nil
 	}
 	t.leads.Raise(groupOf(key), s.Stamp())
 	t.past.add(s)
 	slot, rest := t.find(hash, key)
-	if slot == nil {
-		t.insert(hash, key, s, now)
-		return
+	var old record.State
+	var existed bool
+	if slot != nil {
+		old, existed = t.decode(&t.coder, rest)
 	}
-	old, existed := t.decode(&t.coder, rest)
-	if old.Covers(s) {
+	if s = floor.Above(s, old); len(floor.Records) > 0 && !old.Written() {
+		s, outlived = floor.Outlived(s, old)
+	}
+	switch {
+	case s.IsZero():
+		return nil
+	case slot == nil:
+		t.insert(hash, key, s, now)
+		return outlived
+	case old.Covers(s):
 		t.log.noteLate(t.cell(*slot).row(), old, s)
-		return
+		return nil
 	}
 	if s = record.Join(s, old); old.Forked() {
 		forked(old, s)
@@ -233,34 +249,36 @@ func (t *states) join(hash uint64, key []byte, s record.State, now generation, f
 
 	// Both states may point into the cell, so read them before it changes.
 	digest := record.DigestOf(key)
-	t.sum.remove(digest.WithState(old))
-	t.sum.add(digest.WithState(s))
+	t.sum.replace(digest, old, s)
 	held := t.cell(*slot)
 	t.snapshots.save(held.row(), rest)
 	t.note(held.row(), old, s)
 	next, exists := t.encode(append(t.encoded[:0], held[:len(held)-len(rest)]...), s)
 	t.live += count(exists) - count(existed)
+	t.noteMarker(next.row(), existed, exists)
 
 	// Some slack saves moving a key each time that its value's length wavers.
 	if slack := len(held) - len(next); slack >= 0 && slack <= max(len(held)/4, 8) {
 		copy(held, next)
 		t.rows.at(next.row()).changed = now
-		return
+		return outlived
 	}
 	hole := *slot
 	*slot = t.put(next, now)
 	t.free(hole)
+	return outlived
 }
 
 func (t *states) insert(hash uint64, key []byte, s record.State, now generation) {
 	if t.rows.len == 0 {
 		t.baseline = s.Stamp()
 	}
-	number := binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(t.rows.add(row{})))
+	number := binary.LittleEndian.AppendUint32(t.encoded[:0], uint32(t.newRow()))
 	c, exists := t.encode(t.stems.appendKey(number, key), s)
 	t.index.insert(hash, t.put(c, now), t.hashAll)
 	t.live += count(exists)
-	t.sum.add(record.DigestOf(key).WithState(s))
+	t.noteMarker(c.row(), !exists, exists)
+	t.sum.replace(record.DigestOf(key), record.State{}, s)
 	t.note(c.row(), record.State{}, s)
 }
 

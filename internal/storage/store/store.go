@@ -120,7 +120,11 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)])
 	for i := range group {
 		e := &group[i]
-		s.states.join(hashes[i], e.Key, e.State, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
+		outlived := s.states.join(hashes[i], e.Key, e.State, s.Floor(), s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
+		for _, loser := range outlived {
+			s.history.orphans.catch(e.Key, loser)
+			s.states.suspect(hashes[i], e.Key)
+		}
 		losers := s.history.entries
 		for j := range e.Hidden {
 			s.history.add(e.Key, &e.Hidden[j], e.Dot)
@@ -149,7 +153,7 @@ type Stats struct {
 	History     int      // archived losers; one that two hosts archived counts twice
 	Unsealed    int64    // the part of Bytes that Seal would free
 	Bytes       int64    // of memory, roughly; it varies a little with the hash's seed
-	Fingerprint [16]byte // equal on stores with the same states and history
+	Fingerprint [16]byte // equal on stores with the same values and conflicts
 }
 
 // Stats takes constant time.
@@ -158,7 +162,7 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		Keys:        s.states.live,
 		Timed:       s.Timed(),
-		Tombstones:  s.states.rows.len - s.states.live,
+		Tombstones:  s.states.markerCount(),
 		History:     s.history.entries,
 		Unsealed:    s.history.poolBytes(),
 		Bytes:       s.states.bytes() + s.history.poolBytes() + s.history.archive.bytes(),

@@ -124,7 +124,7 @@ func TestFingerprintsDifferWhenStoresDo(t *testing.T) {
 		for _, key := range recordtest.Keys {
 			alike = alike && bytes.Equal(whole.State([]byte(key)).Append(nil), part.State([]byte(key)).Append(nil))
 		}
-		if (a.Fingerprint == b.Fingerprint) != alike {
+		if (whole.WholeFingerprint() == part.WholeFingerprint()) != alike || alike && a.Fingerprint != b.Fingerprint {
 			t.Fatalf("fingerprints mislead for\n%s\nand\n%s", contents(whole), contents(part))
 		}
 	})

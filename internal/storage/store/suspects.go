@@ -1,6 +1,9 @@
 package store
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // A rowSet has a bit for each row, up to the last that is in it.
 type rowSet []uint64
@@ -12,6 +15,22 @@ func (s *rowSet) add(row int) {
 		*s = append(*s, make([]uint64, missing)...)
 	}
 	(*s)[row/64] |= 1 << (row % 64)
+}
+
+func (s rowSet) remove(row int) {
+	if row/64 < len(s) {
+		s[row/64] &^= 1 << (row % 64)
+	}
+}
+
+// next is the first row in s from one on, or -1.
+func (s rowSet) next(from int) int {
+	for ; from/64 < len(s); from += 64 - from%64 {
+		if word := s[from/64] >> (from % 64); word != 0 {
+			return from + bits.TrailingZeros64(word)
+		}
+	}
+	return -1
 }
 
 // findSuspects notes the rows whose history came before them, or from the disk.

@@ -17,10 +17,17 @@ const (
 	Carried              // given it a state from a record that is not here, as a failed condition does in a merge
 )
 
+var errFreed = errors.New("keys that those records deleted may have been freed")
+
 // Touched calls each for all that the given records may have done. seen covers the store whenever it is called.
 // The store must have all of held, and those records with it. A key may come twice, and is valid only during the call.
 // Neither seen nor each may use the store.
 func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Frontier, each func(key []byte, t Touch)) error {
+	stripe := s.mu.read()
+	lost := s.states.reaper.lost
+	if stripe.RUnlock(); len(lost.Intersect(records)) > 0 {
+		return errFreed
+	}
 	for _, r := range records { // a later write of the same log hides that an earlier one was there
 		held = held.Minus(frontier.Of(frontier.Range{Origin: r.Origin, First: r.First, Last: math.MaxInt64}))
 	}

@@ -124,7 +124,7 @@ func (x *export) loserLocked(p *pool, i int) bool {
 func (x *export) stateLocked(i int) bool {
 	t := &x.store.states
 	row := t.rows.at(i)
-	if row.changed < x.since {
+	if row.changed < x.since || t.unused.has(i) {
 		return false
 	}
 	key, rest := t.key(t.cell(row.at))
@@ -182,7 +182,10 @@ func (s *Store) Join(entries []record.Entry) {
 			s.joinLocked(group)
 		}
 		s.states.log.importing = false
-		s.mu.unlock()
+		listed := s.history.survivors.whole
+		if s.mu.unlock(); listed {
+			s.keepOnlySurvivors()
+		}
 	}
 }
 

@@ -56,6 +56,8 @@ func (c *Client) readEntries(keys *Keys, batch []uint32, entries []check.Entry) 
 		entries[i] = check.Entry{Key: key, Value: keys.parseValue(key, r.field("value")), Digest: xxh3.HashSeed(r.text, uint64(key))}
 		if string(r.field("conflicts").text) != "0" {
 			conflicted = append(conflicted, i)
+		} else if entries[i].Value == check.Absent { // its version rises while deleted keys are freed, with no write
+			entries[i].Digest = 0
 		}
 		return nil
 	})

@@ -64,7 +64,7 @@ var bugs = []bug{
 	{"ignore-the-token", "data/session/token.go",
 		"return t.There.Union(t.Elsewhere)", "return nil"},
 	{"cache-forgets-what-it-served", "role/cache/served.go",
-		"state = record.Join(state, before)", "_ = before"},
+		"state = record.Join(state, s.under.Above(before, state))", "_ = before"},
 	{"no-such-key-from-a-partial-copy", "role/cache/local.go",
 		"if partial && !res.states[i].Touches(", "if false && !res.states[i].Touches("},
 }

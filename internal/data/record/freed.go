@@ -1,0 +1,180 @@
+package record
+
+import (
+	"fmt"
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A deleted key's marker goes in two steps. A host frees it, by a write that leaves no sibling.
+// Once that write is in the Floor, each store drops the empty state, since the floor says as much.
+
+// A Floor stands in for the markers that are gone. Hosts raise it in rounds, each of which ends
+// when every known node has the last one's result, and the host has all that those nodes wrote.
+// It is never changed in place.
+type Floor struct {
+	// Records are held by every known node, with all that was written without knowledge of them.
+	// So a sibling among them that a holder's state lacks has been replaced.
+	Records frontier.Frontier
+	// Era rises when the mesh clock is set back, which voids the times.
+	Era uint64
+	// Times has a mesh time from each of the last rounds, the latest first.
+	Times [rungs]int64
+}
+
+// No version may fall when a marker goes, so a key with no sibling has one that is above every freed
+// marker's, and below that of every write still to come. Nodes learn of a round at different moments, so
+// each use of a time is safe only two rounds after the last: one for all to know, one for their earlier writes to come.
+const (
+	stampsAbove  = 0 // a write to a missing key is stamped later than this
+	countsFrom   = 2 // increments of a missing key have a base of this time
+	missingSince = 4 // this is the version of a key with no sibling
+	freesBefore  = 6 // only markers from before this are freed
+	rungs        = 7
+)
+
+// NoFloor is the floor of a mesh that has freed nothing.
+var NoFloor = &Floor{}
+
+// Next is what one more round adds to f.
+func (f *Floor) Next(records frontier.Frontier, time int64) *Floor {
+	next := &Floor{Records: records.Minus(f.Records), Era: f.Era}
+	next.Times[0] = max(time, f.Times[0])
+	copy(next.Times[1:], f.Times[:])
+	return next
+}
+
+// Join is the floor that has all of f and g.
+func (f *Floor) Join(g *Floor) *Floor {
+	if f.Era < g.Era {
+		f, g = g, f
+	}
+	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times}
+	for i := 0; i < rungs && f.Era == g.Era; i++ {
+		joined.Times[i] = max(f.Times[i], g.Times[i])
+	}
+	return joined
+}
+
+// Latest is the time of the last round, and FreesBefore that before which markers may be freed.
+func (f *Floor) Latest() int64      { return f.Times[stampsAbove] }
+func (f *Floor) FreesBefore() int64 { return f.Times[freesBefore] }
+
+// Append appends the encoding of f.
+func (f *Floor) Append(b []byte) []byte {
+	b = wire.AppendUint(f.Records.Append(b), f.Era)
+	var last int64
+	for _, t := range f.Times {
+		b, last = wire.AppendInt(b, last-t), t
+	}
+	return b
+}
+
+// ReadFloor is the reverse of Append.
+func ReadFloor(r *wire.Reader) *Floor {
+	f := &Floor{Records: frontier.Read(r), Era: r.Uint()}
+	var last int64
+	for i := range f.Times {
+		if last -= r.Int(); last < 0 || last > lastStamp {
+			r.Fail()
+		}
+		f.Times[i] = last
+	}
+	return f
+}
+
+// FloorRanges is the most ranges of a Floor that fit in one note.
+const FloorRanges = 2048
+
+// Op returns the Op that joins f to the mesh's floor.
+func (f *Floor) Op() Op { return Op{Kind: RaiseFloor, Key: OfFloor.Key(), Value: f.Append(nil)} }
+
+// Version is s.Version, but for a key with no sibling, which may have been freed.
+func (f *Floor) Version(s State) string {
+	if s.Written() || f == nil || f.Times[missingSince] == 0 {
+		return s.Version()
+	}
+	return fmt.Sprintf("%016x", f.Times[missingSince])
+}
+
+// NamesNoWrite reports whether a version is that of a key with no sibling, under some floor.
+func NamesNoWrite(version string) bool { return len(version) == 0 || len(version) == 16 }
+
+// atVersion reports whether a condition on a version holds. A missing key's rises with the floor, though nobody writes it.
+func (s State) atVersion(version []byte) bool {
+	if !s.Written() {
+		return NamesNoWrite(string(version))
+	}
+	return s.Version() == string(version)
+}
+
+// Stamps is s.Stamps, with a bound in the place of a marker that may have been freed.
+func (f *Floor) Stamps(s State) Stamps {
+	if s.Written() {
+		return s.Stamps(nil)
+	}
+	return Stamps{f.FreesBefore(), f.FreesBefore()}
+}
+
+// LeastStamp is the earliest that a write to a key in this state may have.
+func (f *Floor) LeastStamp(s State) int64 {
+	if f.Latest() == 0 || s.winner().exists() {
+		return 0
+	}
+	return f.Latest() + 1
+}
+
+func (s *Sibling) exists() bool { return !s.life.did(ended) && (s.base.exists || len(s.tallies) > 0) }
+
+// Shows reports whether s has a value or a loser.
+func (s State) Shows() bool { return s.winner().exists() || len(s.Losing()) > 0 }
+
+// Frees reports whether s is a marker that no write can meet any more, and that has no loser.
+func (f *Floor) Frees(s State) bool {
+	return s.Written() && s.Stamp() < f.FreesBefore() && !s.Shows() && f.holdsPast(s)
+}
+
+// Replaces reports whether s says nothing that f does not.
+func (f *Floor) Replaces(s State) bool { return !s.Written() && f.holdsPast(s) }
+
+func (f *Floor) holdsPast(s State) bool {
+	return !slices.ContainsFunc(s.context, func(d frontier.Dot) bool { return !f.Records.HasRange(upTo(d)) })
+}
+
+// Freed is what the record at dot makes of a marker. It shares no memory with s.
+func (s State) Freed(dot frontier.Dot) State {
+	return State{context: mergeContexts(nil, s.context, []frontier.Dot{dot})}
+}
+
+// Above is s as it must be joined to held, which is the key's state at a holder of the floor.
+// It leaves out the writes in the floor that held no longer names.
+func (f *Floor) Above(s, held State) State {
+	if f == nil || len(f.Records) == 0 {
+		return s
+	}
+	gone := func(d frontier.Dot) bool { return !held.hasSeen(d) && f.Records.Has(d) }
+	if !slices.ContainsFunc(s.context, gone) {
+		return s
+	}
+	return State{slices.DeleteFunc(slices.Clone(s.context), func(d frontier.Dot) bool { return gone(d) && f.Records.HasRange(upTo(d)) }), s.WithoutSiblings(gone).siblings}
+}
+
+// WithoutSiblings is s once some of its writes have been replaced.
+func (s State) WithoutSiblings(replaced func(frontier.Dot) bool) State {
+	is := func(a Sibling) bool { return replaced(a.Dot) }
+	if slices.ContainsFunc(s.siblings, is) {
+		s.siblings = slices.DeleteFunc(slices.Clone(s.siblings), is)
+	}
+	return s
+}
+
+// Writes yields the dots of the siblings.
+func (s State) Writes(yield func(frontier.Dot) bool) {
+	for i := range s.siblings {
+		if !yield(s.siblings[i].Dot) {
+			return
+		}
+	}
+}

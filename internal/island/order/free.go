@@ -1,0 +1,23 @@
+package order
+
+import "atoll/internal/data/record"
+
+// free replaces a marker with a state that has no sibling. The key may have been written since the op was made.
+func (s *sequencer) free(st *step) record.Result {
+	key, state := st.op.Key, s.state(st)
+	if !s.store.Floor().Frees(state.Without(s.store.Horizon())) || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key) {
+		s.add(key, record.State{}, nil)
+		return record.Result{Status: record.Skipped}
+	}
+	s.add(key, state.Freed(s.builder.Next()), nil)
+	return record.Result{}
+}
+
+// rescue archives an orphan.
+func (s *sequencer) rescue(st *step, orphan []record.Sibling) {
+	var next record.State
+	if s.store.Floor() != record.NoFloor {
+		next, orphan = s.state(st).Rescue(orphan[0], s.builder.Next())
+	}
+	s.add(st.op.Key, next, orphan)
+}

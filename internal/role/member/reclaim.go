@@ -1,0 +1,46 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/island/reclaim"
+	"atoll/internal/storage/store"
+)
+
+// stepReclaim has a host free the markers of deleted keys.
+func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
+	host, _ := n.duty.(*order.Host)
+	if host == nil || host.Sealed() || !n.whole() || n.retiring || !n.clock.Running() || n.Level().Mesh < level.Freeing.Level {
+		n.reclaimer = nil
+		return now + tick
+	}
+	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {
+		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}
+	}
+	return n.reclaimer.Step(now)
+}
+
+// reclaiming is a host, in one epoch, as its Reclaimer sees it.
+type reclaiming struct {
+	n    *Node
+	host *order.Host
+}
+
+func (r reclaiming) Store() *store.Store              { return r.n.replica.Store() }
+func (r reclaiming) Held() frontier.Frontier          { return r.n.replica.Held() }
+func (r reclaiming) MeshTime(now time.Duration) int64 { return r.n.clock.Now(now) }
+func (r reclaiming) Call()                            { r.n.roll.CallOnce() }
+
+func (r reclaiming) Cleared(records frontier.Frontier) bool { return r.n.roll.Cleared(records) }
+
+func (r reclaiming) Nodes() (known int, all bool) {
+	return len(r.n.view.Members) + r.n.view.Absent, r.n.view.Absent == 0
+}
+
+func (r reclaiming) Write(deadline time.Duration, ops []record.Op, done func(saved bool)) {
+	r.n.front.Write(r.n.steppedAt, &order.Request{Ops: ops, Deadline: deadline, Done: func(o order.Outcome) { done(o.Fate == order.Saved) }})
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// floors has the mesh's floor, which is made of notes that hosts write.
+type floors struct {
+	noted *record.Floor // nil for none
+	// inForce is the part of it that the store has taken in. Any other record in it may yet be news.
+	inForce atomic.Pointer[record.Floor]
+	behind  atomic.Bool // they differ
+
+	expected frontier.Frontier // see Expect
+}
+
+func (f *floors) get() *record.Floor {
+	if floor := f.inForce.Load(); floor != nil {
+		return floor
+	}
+	return record.NoFloor
+}
+
+func (f *floors) add(note *record.Sibling) {
+	r := wire.NewReader(note.Held())
+	if floor := record.ReadFloor(r); r.Done() == nil {
+		if f.noted != nil {
+			floor = floor.Join(f.noted)
+		}
+		f.noted = floor
+		f.behind.Store(true)
+	}
+}
+
+func (f *floors) enforce(held frontier.Frontier) {
+	if !f.behind.Load() {
+		return
+	}
+	old, next := f.get(), *f.noted
+	next.Records = next.Records.Intersect(held).Union(old.Records)
+	f.behind.Store(!slices.Equal(next.Records, f.noted.Records))
+	if next.Times != old.Times || next.Era != old.Era || !slices.Equal(next.Records, old.Records) {
+		f.inForce.Store(&next)
+	}
+}
+
+func (f *floors) export(x *export) {
+	if f.noted == nil {
+		return
+	}
+	piece := *f.noted
+	for rest := piece.Records; ; {
+		n := min(len(rest), record.FloorRanges)
+		piece.Records, rest = rest[:n], rest[n:]
+		if x.addNote(record.OfFloor, unlogged(piece.Append(nil))); len(rest) == 0 {
+			return
+		}
+	}
+}
+
+// unlogged holds a note whose record is none in particular.
+func unlogged(note []byte) record.Sibling {
+	return record.Holding(record.Write{Dot: frontier.Dot{Origin: numberOrigin, Seq: 1}}, note)
+}
+
+// Floor is the floor in force. The pointer changes only when it does. It takes no lock.
+func (s *Store) Floor() *record.Floor { return s.history.floors.get() }
+
+// Holds tells the store which records it has taken in whole. It must come before anyone else is told.
+func (s *Store) Holds(held frontier.Frontier) {
+	if f := &s.history.floors; f.behind.Load() {
+		s.mu.lock()
+		defer s.mu.unlock()
+		f.enforce(held)
+	}
+}
+
+// Expect says what the store will hold once the parcel that is about to be imported has been.
+func (s *Store) Expect(held frontier.Frontier) {
+	s.mu.lock()
+	defer s.mu.unlock()
+	s.history.floors.expected = held
+}
+
+// LendJoined is Lend, joined with a state from another node, which may still have writes that are in the floor.
+func (s *Store) LendJoined(l *Loan, key []byte, other record.State) record.State {
+	defer s.mu.read().RUnlock()
+	own := s.states.lend(l, key)
+	return record.Join(own, s.Floor().Above(other, own))
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// A copy that lacks part of the floor has missed markers that no longer exist, as an old disk or a forgotten
+// node's has. So a parcel for it ends with the survivors: the writes in the floor that are still siblings. The
+// copy drops all others. That is true at any time and for any copy, so it is as safe to repeat as a join.
+//
+//	note = range, count, the distance of each seq from the last; or empty, after the last note
+const seqsPerNote = 4096
+
+// survivors is what has come of such a list.
+type survivors struct {
+	of    frontier.Frontier
+	seqs  map[frontier.Origin][]uint64 // sorted
+	whole bool
+}
+
+// ExportSurvivors emits the chunks that must end a parcel for a holder of have, if there are any.
+// They must follow all that the store has taken in by the time that it returns.
+func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) error) error {
+	floor := s.Floor().Records
+	if have.Covers(floor) {
+		return nil
+	}
+	x := export{store: s, emit: emit}
+	defer x.out.release()
+	seqs := map[frontier.Origin][]uint64{}
+	s.eachState(false, func(_ int, state record.State) {
+		for d := range state.Writes {
+			if floor.Has(d) {
+				seqs[d.Origin] = append(seqs[d.Origin], d.Seq)
+			}
+		}
+	})
+	for _, list := range seqs {
+		slices.Sort(list)
+	}
+	for _, r := range floor {
+		for r.Len() > 0 {
+			left, part := seqs[r.Origin], r
+			n, _ := slices.BinarySearch(left, r.Last+1)
+			if n > seqsPerNote {
+				n, part.Last = seqsPerNote, left[seqsPerNote-1]
+			}
+			note, last := wire.AppendUint(part.Append(nil), uint64(n)), part.First
+			for _, seq := range left[:n] {
+				note, last = wire.AppendUint(note, seq-last), seq
+			}
+			x.addNote(record.OfSurvivors, unlogged(note))
+			if err := x.emitIfFull(); err != nil {
+				return err
+			}
+			seqs[r.Origin], r.First = left[n:], part.Last+1
+		}
+	}
+	x.addNote(record.OfSurvivors, unlogged(nil))
+	return emit(x.out.finish())
+}
+
+// eachState visits the rows in short turns with the lock, which is the write lock if they may be changed.
+func (s *Store) eachState(changes bool, visit func(row int, state record.State)) {
+	var coder record.Coder
+	t := &s.states
+	for row, more := 0, true; more; {
+		unlock := s.mu.unlock
+		if changes {
+			s.mu.lock()
+		} else {
+			unlock = s.mu.read().RUnlock
+		}
+		for end := min(row+entriesPerTurn, t.rows.len); row < end; row++ {
+			if !t.unused.has(row) {
+				_, rest := t.key(t.cell(t.rows.at(row).at))
+				state, _ := t.decode(&coder, rest)
+				visit(row, state)
+			}
+		}
+		more = row < t.rows.len
+		unlock()
+	}
+}
+
+func (v *survivors) add(note *record.Sibling) {
+	r := wire.NewReader(note.Held())
+	if v.whole = r.Len() == 0; v.whole {
+		return
+	}
+	part := frontier.ReadRange(r)
+	seqs, last := v.seqs[part.Origin], part.First
+	for range r.Count() {
+		last += r.Uint()
+		seqs = append(seqs, last)
+	}
+	if r.Done() != nil {
+		return
+	}
+	if v.seqs == nil {
+		v.seqs = map[frontier.Origin][]uint64{}
+	}
+	v.of, v.seqs[part.Origin] = v.of.Add(part), seqs
+}
+
+func (v *survivors) lack(d frontier.Dot) bool {
+	if !v.of.Has(d) {
+		return false
+	}
+	_, found := slices.BinarySearch(v.seqs[d.Origin], d.Seq)
+	return !found
+}
+
+// keepOnlySurvivors acts on a whole list. The floor comes into force first, or a batch could bring a dropped write back.
+func (s *Store) keepOnlySurvivors() {
+	s.mu.lock()
+	h := &s.history
+	list := h.survivors
+	h.survivors = survivors{}
+	h.floors.enforce(h.floors.expected)
+	s.states.reaper.noteLoss(list.of)
+	s.mu.unlock()
+	s.eachState(true, func(row int, state record.State) {
+		if kept := state.WithoutSiblings(list.lack); !state.Covers(kept) {
+			s.states.log.importing = true
+			s.joinLocked([]record.Entry{{Key: s.states.keyAt(nil, uint32(row)), State: kept.Clone()}})
+			s.states.log.importing = false
+		}
+	})
+}

@@ -1,0 +1,8 @@
+package sim
+
+import "testing"
+
+// TestFreeingChaos has keys that are deleted, freed and written again between the faults.
+func TestFreeingChaos(t *testing.T) {
+	sweep(t, max(1, *seedCount/2), (*storm).freeingFaults, restingKeys)
+}

@@ -8,7 +8,7 @@ import "atoll/internal/data/frontier"
 //
 // Its dot has an origin that no log has. The seq is the earliest time of such a base × 2, plus
 // 1, plus 1 more if it follows a value that has ended. It then has the era that reborn gives.
-const blankOrigin = standInOrigin - 1
+const blankOrigin = startOrigin - 1
 
 // baseFor is the sibling that an increment of s builds on. f may be nil.
 func (f *Floor) baseFor(s *Sibling) *Sibling {

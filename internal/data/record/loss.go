@@ -30,9 +30,9 @@ func (s Sibling) losing(to *base, why cause) Sibling {
 	return s
 }
 
-// victor is what the losers of s have lost to. The dot of a later era is older than their loss, or is none at all.
+// victor is what the losers of s have lost to. The dot of a later era is older than their loss, or is none at all, like that of a blank base.
 func (s *Sibling) victor() *base {
-	if s.base.era != 0 {
+	if s.base.era != 0 || s.base.dot.Origin == blankOrigin {
 		return &base{dot: s.Dot, stamp: s.Stamp}
 	}
 	return &s.base

@@ -10,7 +10,11 @@ var ErrTooLarge = errors.New("its store is too large for this node's memory")
 
 // overflows fails a replay before it runs out of memory.
 func (p *replay) overflows() bool {
-	if p.failed == nil && p.maxBytes > 0 && p.store.Footprint() > p.maxBytes {
+	tooLarge := func() bool { return p.failed == nil && p.maxBytes > 0 && p.store.Footprint() > p.maxBytes }
+	if tooLarge() {
+		p.store.ReapNow()
+	}
+	if tooLarge() {
 		p.failed = fmt.Errorf("%w, which has room for %d MiB. The folder is unchanged: give the node more memory, "+
 			"or raise --max-store-mib at the risk of a crash, and empty the folder only if other nodes have all its writes", ErrTooLarge, p.maxBytes>>20)
 	}

@@ -141,7 +141,7 @@ func (s *Store) listChanges(p *pager) {
 		p.noteGone()
 		p.unseen = s.marks.firstUnseen(p.Since)
 		for stop := max(0, at.Rows-skimRows); at.Rows > stop && !p.full(); {
-			if at.Rows--; t.rows.at(at.Rows).changed >= p.unseen {
+			if at.Rows--; p.mayBeNews(at.Rows) {
 				p.offer(at.Rows)
 			}
 		}

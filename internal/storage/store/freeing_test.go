@@ -220,7 +220,6 @@ func (n *twin) setAndDelete(first, count int, now int64, keep func(i int) bool) 
 func TestKeysThatComeAndGoLeaveMemoryFlatAndScansRight(t *testing.T) {
 	const lot, keptEvery = 8000, 100
 	n, kept := newTwin(1), func(i int) bool { return i%keptEvery == 0 }
-	var first int64
 	for round := range 12 {
 		now := int64(1000 * (round + 1))
 		n.setAndDelete(round*lot, lot, now, kept)
@@ -228,9 +227,6 @@ func TestKeysThatComeAndGoLeaveMemoryFlatAndScansRight(t *testing.T) {
 			n.freeing.Sort()
 		}
 		n.freeAll(now + 500)
-		if round == 0 {
-			first = n.freeing.Stats().Bytes
-		}
 		if round%3 == 1 {
 			continue
 		}
@@ -250,8 +246,15 @@ func TestKeysThatComeAndGoLeaveMemoryFlatAndScansRight(t *testing.T) {
 			t.Fatalf("round %d lists %d keys of %+v", round, listed, stats)
 		}
 	}
-	if last := n.freeing.Stats().Bytes; last > 2*first {
-		t.Errorf("the store has grown from %d bytes to %d", first, last)
+	before := n.freeing.Stats().Bytes
+	n.setAndDelete(1e6, 20*lot, 20_000, func(int) bool { return false })
+	n.freeAll(21_000)
+	if after := n.freeing.Stats().Bytes; before > 256<<10 || after > 2*before {
+		t.Errorf("960 keys take %d bytes, and %d after a burst of others", before, after)
+	}
+	n.setAndDelete(2e6, lot, 22_000, func(int) bool { return true })
+	if copied := New(); n.freeing.Export(nil, copied.Import) != nil || copied.Stats().Fingerprint != n.keeping.Stats().Fingerprint {
+		t.Error("an export differs")
 	}
 }
 

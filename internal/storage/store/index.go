@@ -22,9 +22,9 @@ type index struct {
 }
 
 type table struct {
-	buckets []bucket // a power of two of them
-	room    int      // keys that it can still take
-	depth   uint8
+	buckets    []bucket // a power of two of them
+	keys, room int      // that it has, and can have
+	depth      uint8
 }
 
 // A bucket is one cache line. A key whose bucket is full goes in the next.
@@ -75,8 +75,8 @@ func (x *index) find(hash uint64, is func(place) bool) *place {
 	return nil
 }
 
-// remove takes out a key that is there.
-func (x *index) remove(hash uint64, at place) {
+// remove takes out a key that is there. A table that is left nearly empty shrinks.
+func (x *index) remove(hash uint64, at place, hashAll func([]place) [bucketSlots]uint64) {
 	t := x.tableFor(hash)
 	for probe := 0; ; probe++ {
 		b := t.bucket(hash, probe)
@@ -84,10 +84,12 @@ func (x *index) remove(hash uint64, at place) {
 			b.used--
 			b.tags[i], b.places[i] = b.tags[b.used], b.places[b.used]
 			b.tags[b.used] = 0
-			t.room++
-			return
+			break
 		}
 		b.passed--
+	}
+	if t.keys--; t.keys < len(t.buckets) && len(t.buckets) >= 4 {
+		x.rebuild(hash, len(t.buckets)/4, hashAll)
 	}
 }
 
@@ -96,8 +98,8 @@ func (x *index) insert(hash uint64, at place, hashAll func([]place) [bucketSlots
 	if x.directory == nil {
 		x.directory = []*table{x.newTable(1, 0)}
 	}
-	for x.tableFor(hash).room <= 0 {
-		x.grow(hash, hashAll)
+	for t := x.tableFor(hash); t.keys >= t.room; t = x.tableFor(hash) {
+		x.rebuild(hash, 2*len(t.buckets), hashAll)
 	}
 	x.tableFor(hash).put(hash, at)
 }
@@ -108,7 +110,7 @@ func (t *table) put(hash uint64, at place) {
 		if b.used < bucketSlots {
 			b.tags[b.used], b.places[b.used] = tagOf(hash), at
 			b.used++
-			t.room--
+			t.keys++
 			return
 		}
 		b.passed++
@@ -121,15 +123,15 @@ func (x *index) newTable(buckets int, depth uint8) *table {
 	x.tables++
 	percent := 60 + int(x.tables*19%31)
 	x.buckets += buckets
-	return &table{make([]bucket, buckets), buckets * bucketSlots * percent / 100, depth}
+	return &table{make([]bucket, buckets), 0, buckets * bucketSlots * percent / 100, depth}
 }
 
-// grow doubles the table of hash, or splits it if it is at full size.
-func (x *index) grow(hash uint64, hashAll func([]place) [bucketSlots]uint64) {
+// rebuild gives the table of hash so many buckets, or splits it if that is too many.
+func (x *index) rebuild(hash uint64, buckets int, hashAll func([]place) [bucketSlots]uint64) {
 	old := x.tableFor(hash)
 	x.buckets -= len(old.buckets)
-	if len(old.buckets) < maxBuckets {
-		x.directory[0] = x.newTable(2*len(old.buckets), 0) // only the first table is ever small
+	if buckets <= maxBuckets {
+		x.place(hash, x.newTable(buckets, old.depth))
 	} else {
 		x.split(hash, old.depth+1)
 	}
@@ -151,10 +153,16 @@ func (x *index) split(hash uint64, depth uint8) {
 		}
 		x.directory, x.depth = doubled, depth
 	}
-	half := 1 << (x.depth - depth)
-	first := int(hash>>(64-x.depth)) &^ (2*half - 1)
-	low, high := x.newTable(maxBuckets, depth), x.newTable(maxBuckets, depth)
-	for i := range half {
-		x.directory[first+i], x.directory[first+half+i] = low, high
+	half := uint64(1) << (64 - depth)
+	x.place(hash&^half, x.newTable(maxBuckets, depth))
+	x.place(hash|half, x.newTable(maxBuckets, depth))
+}
+
+// place makes t the table of hash, and of all that begin like it to its depth.
+func (x *index) place(hash uint64, t *table) {
+	entries := 1 << (x.depth - t.depth)
+	first := int(hash>>(64-x.depth)) &^ (entries - 1)
+	for i := range entries {
+		x.directory[first+i] = t
 	}
 }

@@ -149,13 +149,16 @@ func (s *Store) dropRows(rows run, floor *record.Floor) {
 
 func (t *states) drop(row int, key []byte) {
 	at := t.rows.at(row).at
-	t.index.remove(t.hash(key), at)
+	t.index.remove(t.hash(key), at, t.hashAll)
 	t.free(at)
 	t.markers.remove(row)
 	t.suspects.remove(row)
 	t.reused.remove(row)
 	t.unused.add(row)
 	t.unusedRows, t.firstUnused = t.unusedRows+1, min(t.firstUnused, row)
+	if t.unused.fills(row/listPage*listPage, listPage) {
+		t.rows.release(row)
+	}
 }
 
 // newRow takes the first unused row, or else one more.
@@ -165,6 +168,7 @@ func (t *states) newRow() int {
 	}
 	number := t.unused.next(t.firstUnused)
 	t.unused.remove(number)
+	t.rows.restore(number)
 	t.unusedRows, t.firstUnused = t.unusedRows-1, number+1
 	t.reused.add(number)
 	t.snapshots.save(number, []byte{})

@@ -120,13 +120,16 @@ func (p *pager) full() bool {
 	return p.work >= pageWork || p.size >= pageSize || len(p.page.Entries) >= max(p.Limit, 1)
 }
 
+func (p *pager) mayBeNews(row int) bool {
+	return !p.states.unused.has(row) && p.states.rows.at(row).changed >= p.unseen
+}
+
 // offer adds a row to the page and returns its entry, if the query wants it.
 func (p *pager) offer(number int) *Entry {
-	row := p.states.rows.at(number)
-	if p.work++; row.changed < p.unseen || p.states.unused.has(number) {
+	if p.work++; !p.mayBeNews(number) {
 		return nil
 	}
-	split, rest := p.states.key(p.states.cell(row.at))
+	split, rest := p.states.key(p.states.cell(p.states.rows.at(number).at))
 	key := split.append(p.room[:0])
 	p.room = key
 	if p.work += len(key) * p.Match.Cost() / stepsPerWork; !p.Match.Match(key) {

@@ -316,7 +316,7 @@ func (t *states) free(hole place) {
 }
 
 func (t *states) bytes() int64 {
-	return t.arena.bytes + int64(t.index.buckets)*64 + int64(t.rows.len+len(t.deadlines.blocks))*8
+	return t.arena.bytes + int64(t.index.buckets)*64 + int64(t.rows.kept()+len(t.deadlines.blocks))*8
 }
 
 func count(b bool) int {

@@ -23,6 +23,12 @@ func (s rowSet) remove(row int) {
 	}
 }
 
+// fills reports whether s has so many rows from one on. Both are multiples of 64.
+func (s rowSet) fills(from, count int) bool {
+	end := (from + count) / 64
+	return end <= len(s) && !slices.ContainsFunc(s[from/64:end], func(word uint64) bool { return ^word != 0 })
+}
+
 // next is the first row in s from one on, or -1.
 func (s rowSet) next(from int) int {
 	for ; from/64 < len(s); from += 64 - from%64 {

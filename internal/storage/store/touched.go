@@ -51,6 +51,9 @@ func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Fr
 	// No row is skipped for its age. A later write of another log may have come first, with the key's whole state,
 	// so that the records changed nothing here. The node that asks may lack that write too.
 	judge := func(x *export, row int) bool {
+		if s.states.unused.has(row) {
+			return false
+		}
 		key, rest := s.states.key(s.states.cell(s.states.rows.at(row).at))
 		if state, _ := s.states.decode(&x.cells, rest); !state.Within(held) {
 			if t, ok := touch(state); ok {

@@ -123,11 +123,10 @@ func (x *export) loserLocked(p *pool, i int) bool {
 
 func (x *export) stateLocked(i int) bool {
 	t := &x.store.states
-	row := t.rows.at(i)
-	if row.changed < x.since || t.unused.has(i) {
+	if t.unused.has(i) || t.rows.at(i).changed < x.since {
 		return false
 	}
-	key, rest := t.key(t.cell(row.at))
+	key, rest := t.key(t.cell(t.rows.at(i).at))
 	if state, _ := t.decode(&x.cells, rest); !state.Within(x.have) {
 		x.key = key.append(x.key[:0])
 		x.out.add(record.Entry{Key: x.key, State: state})

@@ -7,6 +7,10 @@ type bug struct{ name, file, right, wrong string }
 var scripts = map[string]string{
 	"order-before-catching-up":  "TestTheThirdHostWaitsForWhatTheSecondNeverGot",
 	"let-an-end-beat-a-renewal": "TestExpiryAcrossASplit",
+	"free-without-the-roll":     "TestAMarkerWaitsForAnAbsentSitesEarlierWrite",
+	"keep-what-was-freed":       "TestAnOldDiskBringsNoFreedKeyBack",
+	"remember-a-freed-key":      "TestACacheShowsNoFreedKeyFromItsMemory",
+	"count-on-a-freed-value":    "TestAForgottenSiteBringsNoFreedKeyBackAndKeepsItsOwnWrites",
 	"ignore-a-silence":          "TestASiteThatIsSlowToSeeABreakServesNothingOld",
 }
 
@@ -27,6 +31,14 @@ var bugs = []bug{
 		"if s.life.did(ended) && !other.life.did(ended) {", "if other.life.did(ended) {"},
 	{"end-a-value-early", "island/order/expiry.go",
 		"record.Due(state.Deadline(), s.clock.Now)", "record.Due(state.Deadline(), s.clock.Now+900)"},
+	{"free-without-the-roll", "role/member/reclaim.go",
+		"{ return r.n.roll.Cleared(records) }\n\nfunc (r reclaiming) Nodes() (known int, all bool) {", "{ return true }\n\nfunc (r reclaiming) Nodes() (known int, all bool) {\n\tdefer func() { all = true }()"},
+	{"keep-what-was-freed", "storage/store/survivors.go",
+		"	return !found\n", "	return !found && false\n"},
+	{"remember-a-freed-key", "role/cache/served.go",
+		"record.Join(state, s.under.Above(before, state))", "record.Join(state, before)"},
+	{"count-on-a-freed-value", "data/record/outlived.go",
+		"if a.base.exists && a.exists() &&", "if false &&"},
 	{"ignore-freshness", "island/fresh/lease.go",
 		"return current(now, time.Duration(min(max(l.asOf.Load(), l.stillAt.Load()), l.heardAt.Load())))", "return l.bestAt.Load() != never"},
 	{"fresh-without-the-records", "island/fresh/verdict.go",

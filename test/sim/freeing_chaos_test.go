@@ -6,3 +6,7 @@ import "testing"
 func TestFreeingChaos(t *testing.T) {
 	sweep(t, max(1, *seedCount/2), (*storm).freeingFaults, restingKeys)
 }
+
+func TestFreeingOnBadDisks(t *testing.T) {
+	sweep(t, max(1, *seedCount/8), (*storm).diskFaults, restingKeys)
+}

@@ -142,6 +142,11 @@ func TestACacheShowsNoFreedKeyFromItsMemory(t *testing.T) {
 		b.del("a-1", "counted")
 		b.del("a-1", "gone")
 		b.awaitDropped("gone", "a-0", "a-1", "b-0", "b-1")
+		var answer cache.Answer
+		b.Machine("b-2").Read(&cache.Read{Keys: [][]byte{[]byte("gone")}, Done: func(a cache.Answer) { answer = a }})
+		if b.Run(time.Second); len(answer.Infos) != 1 || answer.Infos[0].Exists {
+			b.t.Fatalf("the cache shows %+v", answer)
+		}
 		b.add("b-2", "counted", 2)
 		b.awaitValues("counted", "2")
 		b.expectMissing("gone", 0)

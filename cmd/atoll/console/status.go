@@ -54,6 +54,8 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 
 func featureLevel(l status.Level) string {
 	switch {
+	case l.Bound > l.Mesh && len(l.Older) > 0:
+		return fmt.Sprintf("%d of %d; this node cannot go back", l.Mesh, l.Reads)
 	case l.Bound > l.Mesh:
 		return fmt.Sprintf("%d, rising to %d; this node can no longer go back", l.Mesh, l.Bound)
 	case l.Reads > l.Mesh:

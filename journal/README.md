@@ -51,6 +51,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Uncertain answers and stalls with no node lost](decisions/quick-merges.md)
 - [One value for a version, and restores that drop nothing](decisions/versions-and-restores.md)
 - [Expiry: an end is a write on the value's own base](decisions/expiry.md)
+- [Freeing deleted keys](decisions/freeing-deleted-keys.md)
 - [Disk format 6: optional parts, and room for more types](decisions/format-6.md)
 - [Dismissing and removing history](decisions/removing-history.md)
 - [Wrong wall clocks](decisions/wrong-clocks.md)

@@ -69,7 +69,9 @@ func (c *checker) items(promise string, s *stream, keys map[string]*key) (given 
 			} else if written {
 				written = slices.ContainsFunc(k.ops, func(o *op) bool {
 					// After a write in doubt, a delete of a missing key leaves a marker too.
-					marks := o.Cmd == "del" && o.Status == unmet && slices.ContainsFunc(k.ops, (*op).maybe)
+					marks := o.Cmd == "del" && o.Status == unmet && slices.ContainsFunc(k.ops, func(doubt *op) bool {
+						return doubt.maybe() && doubt.Start < o.End && (doubt.Node == o.Node || doubt.Session == o.Session)
+					})
 					return marks || o.live() && (promise == "notify" || o.Cmd == "del")
 				})
 			}

@@ -194,7 +194,7 @@ func (a *audit) checkGated(key uint32, found *findings, big bool) error {
 	}
 	own, err := newAudit(a.Run, a.Gated[key], big)
 	if err == nil {
-		own.sequels = a.sequels
+		own.sequels, own.firstAttempts = a.sequels, a.firstAttempts
 		newJudge(own, found).check(key)
 	}
 	return err

@@ -113,7 +113,7 @@ func (c *counter) checkAnswer(i, last int32) {
 	}
 	if last != none && c.steps[last].Value > c.base {
 		c.found.constrain(SessionForward)
-		if !c.keeps(found, c.steps[last].Value-c.base, s.End) {
+		if !c.keeps(found, c.steps[last].Value-c.base, c.steps[last].End) {
 			c.violate(SessionForward, s.End, "%v went back from %v", c.tell(i), c.tell(last))
 			return
 		}
@@ -146,7 +146,7 @@ func (c *counter) checkDetours() {
 		}
 		for _, k := range c.saved {
 			s := &c.steps[k]
-			if s.Node != read.Node || s.Start <= read.End || c.keeps(c.before(s), c.before(read), s.End) {
+			if s.Node != read.Node || s.Start <= read.End || c.keeps(c.before(s), c.before(read), read.End) {
 				continue
 			}
 			if !slices.ContainsFunc(c.Starts, func(st Start) bool { return st.Node == int(s.Node) && read.End <= st.At && st.At <= s.End }) {
@@ -182,7 +182,7 @@ func (c *counter) checkResults() {
 	})
 	for i := 1; i < len(c.saved); i++ {
 		a, b := c.saved[i-1], c.saved[i]
-		if sa, sb := &c.steps[a], &c.steps[b]; sa.stretch == sb.stretch && !c.keeps(c.before(sb), sa.Value-c.base, max(sa.End, sb.End)) {
+		if sa, sb := &c.steps[a], &c.steps[b]; sa.stretch == sb.stretch && !c.keeps(c.before(sb), sa.Value-c.base, min(sa.End, sb.End)) {
 			c.violate(OneOrder, sb.End, "neither of %v and %v builds on the other, in a settled island", c.tell(a), c.tell(b))
 		}
 	}

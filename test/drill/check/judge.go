@@ -115,7 +115,9 @@ func (j *judge) gather() {
 		if op.Kind == Del && op.Outcome == Skipped && j.followsDoubt(&s) {
 			marker := *op
 			marker.Outcome, s.Op, s.stretch = Uncertain, &marker, none
-			j.writes = append(j.writes, j.newWrite(&s, len(j.steps), r.index))
+			w := j.newWrite(&s, len(j.steps), r.index)
+			w.end = op.End // it may never have been written, but cannot come after its answer
+			j.writes = append(j.writes, w)
 			j.steps = append(j.steps, s)
 		}
 	}

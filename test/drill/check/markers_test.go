@@ -14,3 +14,13 @@ func TestADeleteOfAMissingKeyIsAWriteOnlyAfterADoubtOfItsNode(t *testing.T) {
 		}
 	}
 }
+
+// The delete was answered, so its marker cannot come later, as an uncertain write can.
+func TestAMarkerExplainsNoLossOfALaterWrite(t *testing.T) {
+	s := newStory()
+	s.each(del(1, a), set(9.9, c, FirstID).was(Uncertain), del(20, c).was(Skipped), set(30, a, FirstID+1))
+	s.end(Absent, 0)
+	if Check(&s.Run).OK() {
+		t.Error("a saved write is gone, and nothing was reported")
+	}
+}

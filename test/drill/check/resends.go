@@ -35,7 +35,7 @@ func (c *counter) findTwins() {
 	}
 }
 
-// keeps is includes for a total from a time at which merges may have taken back the twins that had been sent.
+// keeps is includes, but a merge may have taken back the twins that had been sent when the part was known.
 func (c *counter) keeps(total, part Value, at time.Duration) bool {
 	for w := range c.twins {
 		if c.writes[w].start <= at {

@@ -26,3 +26,25 @@ func TestATotalFallsByNoMoreThanItsTwins(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatedKeysResendAlsoCountsOnce(t *testing.T) {
+	s := newStory()
+	again := incr(20, b, 3, 3)
+	s.Resends = []Resend{{s.do(incr(10, a, 3, 0).was(Uncertain)), 0, s.do(again)}}
+	s.Gated = map[uint32][][]Span{again.Key: make([][]Span, len(s.Nodes))}
+	s.end(Preload, 6)
+	if Check(&s.Run).OK() {
+		t.Error("an ID counts twice, and nothing was reported")
+	}
+}
+
+func TestATwinExcusesNoFallFromATotalThatItWasNotIn(t *testing.T) {
+	s := newStory()
+	first := s.do(incr(10, a, 3, 3))
+	s.do(peek(10.5, b, 3), peek(11, b, 0))
+	s.Resends = []Resend{{first, 0, s.do(incr(10.9, c, 3, 0).was(Uncertain))}}
+	s.end(Preload, 3)
+	if Check(&s.Run).OK() {
+		t.Error("a session went back, and nothing was reported")
+	}
+}

@@ -104,6 +104,7 @@ type Node struct {
 	view      *view.View
 	epochText string // the followed epoch, for Status
 	route     route
+	unrouted  unrouted
 	tailOffer order.TailOffer
 	tailAt    time.Duration     // when to look at the tail next
 	unsettled frontier.Frontier // of the epochs that it has hosted; see markLate

@@ -51,6 +51,9 @@ func (n *Node) findRoute() {
 		n.elector.RouteMoved()
 	}
 	n.route, n.keeping.keeperStale = next, true
+	if next.parent != "" {
+		n.sendUnrouted(n.steppedAt)
+	}
 }
 
 // sendUp sends msg towards the elected node. It may be lost if the route changes.
@@ -72,6 +75,9 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	}
 	switch {
 	case n.elector.Elected() == n.cfg.ID:
+		if !n.elector.Open() {
+			n.unrouted.keep(now, msg)
+		}
 		if msg[2] == wire.KindRequests {
 			n.handover.origins.note(len(msg), msg[1]&leftSite != 0)
 		}
@@ -81,6 +87,8 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 			msg[1] |= leftSite
 		}
 		n.links.Send(n.route.parent, class, msg)
+	case n.route.parent == "":
+		n.unrouted.keep(now, msg)
 	}
 	return nil
 }

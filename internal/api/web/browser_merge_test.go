@@ -63,3 +63,30 @@ func TestTheDashboardShowsNoTwoValuesAlike(t *testing.T) {
 		t.Errorf("%d values look like %v", len(values), looks)
 	}
 }
+
+func TestAPhoneShowsAConflictAndKeepsItsButtonStill(t *testing.T) {
+	t.Parallel()
+	b, m := openTab(t), meshtest.Start(t)
+	base, camp := callerOf(t, m, meshtest.Cache), callerOf(t, m, "camp-1")
+	m.Split(t)
+	camp.await(204, "", "PUT /v1/keys/beds", "12")
+	base.await(204, "", "PUT /v1/keys/beds", "9")
+	m.Fault(t, "{do: heal}")
+	b.do(chromedp.Navigate(base.base + "/#conflicts"))
+	b.shows("#found", "beds")
+	b.press("beds")
+	b.shows(".loser", "Lost")
+
+	const restore, note = `document.querySelector(".loser button")`, `document.querySelector(".actions p")`
+	if b.value(restore+".getBoundingClientRect().bottom <= innerHeight") != "true" {
+		t.Error("the opened key's first conflict is below the screen")
+	}
+	before := b.value(fmt.Sprintf(`(%[1]s.scrollIntoView({block: "end"}), %[1]s.click(), %[1]s.getBoundingClientRect().top)`, restore))
+	b.shows(".loser", "Restored.")
+	if after := b.value(restore + ".getBoundingClientRect().top"); after != before {
+		t.Errorf("a press at the screen's edge moved the button from %s to %s", before, after)
+	}
+	if b.value(fmt.Sprintf("%[1]s.scrollHeight <= %[1]s.clientHeight + 1", note)) != "true" {
+		t.Error("the note on the restore is cut short")
+	}
+}

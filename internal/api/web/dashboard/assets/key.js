@@ -106,12 +106,11 @@ function addRow(view, loser) {
     }
     row.acting = false;
     mark(row);
-    note.scrollIntoView({ block: "nearest" });
     refresh(view);
   };
   // With no condition, a restore keeps the value that it replaces as a conflict.
   const buttons = /** @type {HTMLFieldSetElement} */ (html("fieldset", {},
-    button(() => settle("POST", "Restored. If the key had another value, that is now a conflict."), "Restore"),
+    button(() => settle("POST", "Restored. Any value it replaced is now a conflict."), "Restore"),
     button(() => confirm("Dismiss this value for good?") && settle("DELETE", "Dismissed."), "Dismiss")));
   const note = html("p", { role: "status" });
   const element = html("div", { class: "loser" }, `Lost: written on ${loser.node}, ${new Date(loser.time).toLocaleString()}`,

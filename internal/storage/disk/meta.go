@@ -20,6 +20,8 @@ type MetaFile struct {
 	Copied bool
 	// Alone says that only one of the two files has this body.
 	Alone bool
+	// Fault is why the other could not be read, if it should have been there.
+	Fault error
 }
 
 // WriteMeta saves the small state, atomically and durably.
@@ -64,11 +66,14 @@ func (f Folder) ReadMeta() (MetaFile, error) {
 	switch {
 	case err == nil:
 		first.Alone = spareErr != nil || string(spare.Body) != string(first.Body)
+		if first.Version >= firstWithBirth {
+			first.Fault = spareErr
+		}
 		return first, nil
 	case errors.Is(spareErr, ErrDamaged):
 		return MetaFile{}, err
 	}
-	spare.Alone = true
+	spare.Alone, spare.Fault = true, err
 	return spare, spareErr
 }
 

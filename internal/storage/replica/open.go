@@ -94,6 +94,9 @@ func (r *Replica) open() error {
 		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")
 		f.ledger.doubtEnd()
 	}
+	if meta.Fault != nil {
+		r.cfg.Log.Warn("one of the two meta files is bad, so the other is used; nothing is lost", "cause", meta.Fault)
+	}
 	if meta.Copied || meta.Alone {
 		f.metaVersion = 1
 	}

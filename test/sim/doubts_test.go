@@ -70,3 +70,22 @@ func TestANodeRemembersThatItsHostDoubtedAnID(t *testing.T) {
 		b.Mend()
 	})
 }
+
+// One marker above the write in doubt is enough. Any later delete of the missing key beats nothing, as usual.
+func TestADeleteOfAMissingKeyIsNoWriteOnceTheDoubtIsOutranked(t *testing.T) {
+	onSeeds(t, calmSites, idle(), func(b bench) {
+		b.Run(6 * time.Second)
+		a, free := b.plainApp(), record.Op{Kind: record.Del, Key: []byte("lock")}
+		first := a.write("b-2", setOp("lock", "mine"))
+		b.awaitTail("a-1")
+		b.Do("{do: split, sides: [[b], [rest]]}")
+		b.expectUncertain(first)
+		b.Run(6 * time.Second)
+		a.mustSave("b-2", free)
+		b.set("a-2", "lock", "theirs")
+		b.Run(time.Second)
+		a.mustSave("b-2", free)
+		b.Mend()
+		b.awaitValues("lock", "theirs", "-")
+	})
+}

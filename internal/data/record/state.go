@@ -183,8 +183,8 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 		return s, nil, r
 	}
 	if !op.allowed(old, existed) || op.Kind == Expire && !op.retimes(winner.deadline()) {
-		// A plain delete still leaves its marker if an earlier write is in doubt, which another island may have saved.
-		if r.Status = Skipped; op.Kind != Del || op.Floor == 0 || op.Cond != Always {
+		// A plain delete still leaves its marker if none outranks a write in doubt, which another island may have saved.
+		if r.Status = Skipped; op.Kind != Del || op.Floor <= winner.base.stamp || op.Cond != Always {
 			return s, nil, r
 		}
 	}

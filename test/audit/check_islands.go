@@ -29,11 +29,27 @@ func (c *checker) elected() {
 					top = other
 				}
 			}
-			if c.always(top, s.Start-settle, s.End, isReady) {
-				c.timely("rank", n, s.Start, s.End, s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
+			readyFrom, from := s.Start-settle, s.Start
+			if 2*p.size(n) > len(c.Nodes) && c.followedAnotherSite(n, top, readyFrom, s.End) {
+				readyFrom, from = readyFrom-probation, readyFrom-probation
+			}
+			if c.always(top, readyFrom, s.End, isReady) {
+				c.timely("rank", n, from, s.End, s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)
 			}
 		}
 	}
+}
+
+// probation is how long a busy host of most of the mesh waits for a better node of another site to keep up; see docs/views.md.
+const probation = 5 * time.Second
+
+// followedAnotherSite reports whether n named a host in a span, and only ones outside the site of top.
+func (c *checker) followedAnotherSite(n, top int, from, to time.Duration) bool {
+	elsewhere := func(s status) bool {
+		return slices.ContainsFunc(c.Nodes, func(m node) bool { return m.ID == s.Host && m.Site != c.Nodes[top].Site })
+	}
+	return !c.always(n, from, to, func(s status) bool { return !elsewhere(s) }) &&
+		c.always(n, from, to, func(s status) bool { return s.Host == "" || elsewhere(s) })
 }
 
 // keepersServe checks that a keeper in company refuses nothing, though the mesh is split or has nodes down.

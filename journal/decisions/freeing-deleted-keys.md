@@ -45,6 +45,8 @@ Rows are reused, since renumbering 2 million under the lock would take too long.
 
 Ten million keys of 33 bytes with `PX 1000`, on three keepers and a cache that shared four busy cores: 328 s, with the store between 16 and 50 MiB and each keeper between 66 and 120 MiB resident. 16 s after the last write the store had no marker and under 1 MiB. `BenchmarkApply` and `BenchmarkCommands` showed no change beyond that machine's noise, which was 40%.
 
+**Pace.** The first rule was twice the recent rate of deletes, and at least 2,000 keys a second. A backlog of a million then took eight minutes, and after a burst the remembered rate filled a link of 2 Mbit/s until the far site refused reads (`TestTheBacklogOfAnAbsenceIsFreedAsFastAsTheLinksAllow`). Rounds already measure how far the slowest keeper lags. So the rate now rises while keys wait for it, and halves after a round that took 0.2 s more than the quickest. The run above had the first rule.
+
 ## Left
 
 - **Markers do not shrink while a node is away.** A hash in place of the name would save about half of a usual marker. But every miss would need a second lookup, the absent node would have to find its keys by their hashes, and watchers would lose the names. Not built.

@@ -84,6 +84,9 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...ch
 	w.Mend()
 	w.Run(7 * time.Second) // long enough to see that writes come back
 	result, err := w.Finish()
+	if err == nil && o.Shift > 0 {
+		err = w.awaitFreeing()
+	}
 	return w, result, err
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -23,6 +24,30 @@ func (s *storm) letKeysBeFreed() {
 	s.Run(s.busyUntil - s.now)
 	s.Mend()
 	s.Run(s.upTo(6 * time.Second))
+}
+
+// awaitFreeing requires that a mesh which is whole and quiet drops every deleted key that has no history.
+func (w *World) awaitFreeing() (err error) {
+	for range 40 {
+		if err = w.keptMarker(); err == nil {
+			break
+		}
+		w.Run(time.Second)
+	}
+	return err
+}
+
+func (w *World) keptMarker() error {
+	for _, m := range w.machines {
+		for i := 0; i < w.Keys && m.Running() && m.Node.Store() != nil; i++ {
+			s, key := m.Node.Store(), []byte(keyName(uint32(i)))
+			// A wrong clock may have stamped it ahead.
+			if state := s.State(key); !state.IsZero() && !state.Shows() && !s.MayHaveHistory(key) && state.Stamp() < m.Node.MeshTime(m.Clock()) {
+				return fmt.Errorf("%s has not dropped %s, which is %v under the floor %v", m.ID, key, state, *s.Floor())
+			}
+		}
+	}
+	return nil
 }
 
 // freeingFaults favour the disks that come back without the markers.

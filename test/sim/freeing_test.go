@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"atoll/internal/data/record"
 	"atoll/internal/role/cache"
@@ -176,6 +179,35 @@ func TestIncrementsAddUpWhereverASplitFallsInFreeing(t *testing.T) {
 			b.Do("{do: heal}")
 			b.awaitValues("beds", "8")
 			b.awaitValues("never set", "8")
+		})
+	}
+}
+
+func TestTheBacklogOfAnAbsenceIsFreedAsFastAsTheLinksAllow(t *testing.T) {
+	const keys = 150 * record.MaxOps
+	for mbit, limit := range map[int]time.Duration{100: 25 * time.Second, 2: 100 * time.Second} {
+		unjudged(t, pairAndThree, idle(), func(b bench) {
+			away := b.Machine("b-2")
+			b.Kill(away, false)
+			for first := 0; first < keys; first += record.MaxOps {
+				for _, kind := range []record.Kind{record.Set, record.Del} {
+					ops := make([]record.Op, record.MaxOps)
+					for i := range ops {
+						ops[i] = record.Op{Kind: kind, Key: fmt.Appendf(nil, "session:%x", xxhash.Sum64(fmt.Append(nil, first+i)))}
+					}
+					b.tryAll("a-0", ops...)
+				}
+			}
+			b.Run(40 * time.Second)
+			markers := func() int { return b.Machine("b-0").Node.Store().Stats().Tombstones }
+			if markers() != keys {
+				b.t.Fatalf("%d markers are left, though a node is away", markers())
+			}
+			b.Start(away, scenario.DiskKept)
+			b.Do(fmt.Sprintf("{do: link, name: %s, mbit: %d}", b.scenario.Links[0].Name, mbit))
+			if !b.RunUntil(limit, func() bool { return markers() == 0 || !b.Machine("b-0").Fresh() }) || markers() > 0 {
+				b.t.Fatalf("on %d Mbit/s %d markers are left, and b-0 is fresh: %v", mbit, markers(), b.Machine("b-0").Fresh())
+			}
 		})
 	}
 }

@@ -41,6 +41,6 @@ func (r reclaiming) Nodes() (known int, all bool) {
 	return len(r.n.view.Members) + r.n.view.Absent, r.n.view.Absent == 0
 }
 
-func (r reclaiming) Write(deadline time.Duration, ops []record.Op, done func(saved bool)) {
-	r.n.front.Write(r.n.steppedAt, &order.Request{Ops: ops, Deadline: deadline, Done: func(o order.Outcome) { done(o.Fate == order.Saved) }})
+func (r reclaiming) Write(deadline time.Duration, ops []record.Op, done func()) {
+	r.n.front.Write(r.n.steppedAt, &order.Request{Ops: ops, Deadline: deadline, Done: func(order.Outcome) { done() }})
 }

@@ -87,7 +87,7 @@ func (w *World) nextLogin(m *Machine, l *login) {
 		w.logins.all = append(w.logins.all, l)
 		op.Kind, op.Timing, op.Value = record.Set, record.After, l.key
 		w.renew(m, l, op)
-	case w.oneIn(4):
+	case w.oneIn(4) || stays && w.oneIn(3):
 		w.renew(m, l, op)
 	case w.oneIn(4):
 		w.useLimit(m, life)
@@ -96,18 +96,24 @@ func (w *World) nextLogin(m *Machine, l *login) {
 	default:
 		w.readLogin(m, l, true)
 	}
-	w.After(w.around(3*w.Think), func() { w.nextLogin(m, l) })
+	pause := w.around(3 * w.Think)
+	if stays {
+		pause = min(pause, 200*time.Millisecond)
+	}
+	w.After(pause, func() { w.nextLogin(m, l) })
 }
 
 func (w *World) renew(m *Machine, l *login, op record.Op) {
-	sent, life, process := w.now, time.Duration(op.Delta)*time.Millisecond, m.id
+	sent, life, process, notBefore := w.now, time.Duration(op.Delta)*time.Millisecond, m.id, l.notBefore
 	before, mine := l.notAfter, forever-sent
 	op.Key, l.notAfter = l.key, mine
 	m.Write(&order.Request{Ops: []record.Op{op}, Need: l.token.Need(process), Done: func(o order.Outcome) {
 		if o.Fate != order.Uncertain && l.notAfter == mine {
 			l.notAfter = max(before, w.now+life)
 		}
-		l.gone = l.gone || o.Fate == order.Saved && op.Kind == record.Expire && !o.Results[0].Existed
+		if o.Fate == order.Saved && op.Kind == record.Expire && !o.Results[0].Existed {
+			l.gone, l.early = true, max(l.early, notBefore-w.now)
+		}
 		if o.Fate == order.Saved && o.Results[0].Status == record.Applied {
 			l.notBefore = max(l.notBefore, sent+life)
 			l.token = l.token.Join(session.Token{Process: process, There: m.Node.Seen()})

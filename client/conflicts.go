@@ -83,7 +83,7 @@ func (c *Client) ConflictsMany(ctx context.Context, keys ...string) ([][]Conflic
 type Dump struct {
 	Key, Value string
 	Exists     bool
-	ExpiresAt  time.Time // as in an [Entry]
+	ExpiresAt  time.Time // by [Client.Clock]; zero if the value has no deadline
 	Conflicts  []Conflict
 	// Partial is set by [Client.DumpManyAt] if the value rests on a write of several keys, such as
 	// an MSET, that the snapshot may have only in part. A split or a merge can keep the rest away.

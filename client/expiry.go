@@ -40,6 +40,12 @@ func (c *Client) Persist(ctx context.Context, key string) (bool, error) {
 	return applied(c.Do(ctx, "PERSIST", key))
 }
 
+// Clock reads the mesh's own clock, which no single wall clock can put wrong. It gives the zero Time until a host has set it.
+func (c *Client) Clock(ctx context.Context) (time.Time, error) {
+	reply, err := c.Do(ctx, "ATOLL.CLOCK")
+	return deadlineOf(reply), err
+}
+
 // deadlineOf reads a Unix time in milliseconds. Any other reply gives the zero Time.
 func deadlineOf(reply any) time.Time {
 	if unix, ok := reply.(int64); ok {

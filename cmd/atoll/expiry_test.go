@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"atoll/test/drill/meshtest"
 )
@@ -37,4 +38,42 @@ func TestDeadlinesOutlastBackupsAndExports(t *testing.T) {
 		}
 		u.expectFailure("is not a time", "import", fileWith(t, "bad.jsonl", `{"key":"k","value":"v","atoll_expires":"soon"}`))
 	})
+}
+
+func TestAWrongWallClockChangesNoDeadlineInABackup(t *testing.T) {
+	m, err := meshtest.Launch(twoNodes, false)
+	meshtest.Must(t, err)
+	defer m.Close()
+	right, wrong := user{t, m.Addr("hq-0")}, user{t, m.Addr("hq-1")}
+	m.Fault(t, "{do: clock, node: hq-1, offset: -48h}")
+	right.run("set", "login", "v", "--ttl", "1h")
+	meshtest.Await(t, "the wall clock to step", func() bool {
+		seen, err := wrong.try("", "get", "login", "--json")
+		return err == nil && !strings.Contains(seen, time.Now().UTC().Add(time.Hour).Format(`"2006-01-02T`))
+	})
+	want := right.run("export", "-", "--format", "jsonl")
+	for _, through := range [][2]user{{wrong, right}, {right, wrong}} {
+		backup := filepath.Join(t.TempDir(), "backup")
+		through[0].run("backup", backup)
+		through[1].run("del", "login")
+		through[1].run("restore", backup)
+		through[1].expect(want, "export", "-", "--format", "jsonl")
+	}
+}
+
+// The host takes over a second to end so many.
+func TestAnExportLeavesOutOverdueValues(t *testing.T) {
+	m, err := meshtest.Launch(twoNodes, false)
+	meshtest.Must(t, err)
+	defer m.Close()
+	u, deadline := user{t, m.Addr("hq-0")}, time.Now().Add(5*time.Second)
+	var rows strings.Builder
+	for i := range 60_000 {
+		fmt.Fprintf(&rows, `{"key":"%d","value":"","atoll_expires":%q}`+"\n", i, deadline.Format(time.RFC3339Nano))
+	}
+	u.run("import", fileWith(t, "keys.jsonl", rows.String()))
+	time.Sleep(time.Until(deadline.Add(300 * time.Millisecond)))
+	if got := u.run("export", "-", "--format", "jsonl"); strings.Contains(got, "atoll_expires") {
+		t.Errorf("the export has %.200s", got)
+	}
 }

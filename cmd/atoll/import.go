@@ -66,7 +66,9 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if skipped := spool.Conflicts - done.Conflicts; skipped > 0 {
 			kept += fmt.Sprintf(" Skipped %s: listed already, dismissed, or now the key's value.", console.Count(skipped, "conflict"))
 		}
-		kept += describeExpired(spool)
+		if done.Expired > 0 {
+			kept += fmt.Sprintf(" Left out %s that had expired.", console.Count(done.Expired, "key"))
+		}
 		if done.Unsure > 0 {
 			kept += fmt.Sprintf(" Up to %d of those may be this run's own: a fault took the answer to an earlier attempt.", done.Unsure)
 		}
@@ -87,17 +89,10 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		}
 		defer spool.Close()
 		if *dryRun {
-			return printLine(cmd, "The file is good: %s. Nothing was written.%s", describeCounts(spool.Counts), describeExpired(spool))
+			return printLine(cmd, "The file is good: %s. Nothing was written.", describeCounts(spool.Counts))
 		}
 		return write(cmd, args)
 	}
-}
-
-func describeExpired(spool *bulk.Spool) string {
-	if spool.Expired == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" Left out %s that had expired.", console.Count(spool.Expired, "key"))
 }
 
 func describeCounts(n bulk.Counts) string {

@@ -35,6 +35,8 @@ Shifting every deadline when the mesh clock is put right would be a write for ea
 
 Turning `EXPIREAT` into a span would read back some milliseconds off. A node keeps one offset from its wall clock, and moves it only when that is 100 ms out.
 
+Backups first had deadlines by the wall clock of the node that served them. One taken through a node that was two days behind lost every login at the restore. Files now have the mesh's time, and are judged by it.
+
 ## The sweep
 
 A heap would cost every keeper 12 bytes and some cache misses for each timed key. The store keeps only the soonest deadline of each 32 rows, and the host reads the blocks that are due. Its ends go the way of any write.

@@ -39,16 +39,23 @@ type LoadOptions struct {
 
 // Loaded says what became of the records that are done.
 type Loaded struct {
-	Counts       // that were written
-	Kept   int64 // keys that had a value, and were left alone
-	Unsure int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
-	done   int
+	Counts        // that were written
+	Kept    int64 // keys that had a value, and were left alone
+	Expired int64 // keys that were left out, since their deadlines had passed
+	Unsure  int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
+	done    int
 }
 
 // Load writes a spool to the mesh. After an error, records that it does not
 // count may have been written too.
 func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (total Loaded, err error) {
 	window := newWindow()
+	var now time.Time
+	if s.timed {
+		if now, err = c.Clock(ctx); err != nil {
+			return total, err
+		}
+	}
 	write := func(ctx context.Context, batch []backup.Record) (Loaded, error) {
 		defer func(start time.Time) { window.leave(sizeOf(batch...), time.Since(start)) }(time.Now())
 		switch {
@@ -70,7 +77,14 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 	// Values go first: a conflict of a key that was never written marks it as deleted.
 	for kind, some := range []bool{plainValues: true, timedValues: s.timed, conflicts: s.Conflicts > 0} {
 		if some && err == nil {
-			err = inOrder(ctx, s.batches(kind, opts.PerSecond, window), write, count)
+			wanted := func(r backup.Record) bool {
+				if kind == timedValues && hasPassed(r.ExpiresAt, now) {
+					total.Expired++
+					return false
+				}
+				return kindOf(r) == kind
+			}
+			err = inOrder(ctx, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
 		}
 	}
 	return total, err
@@ -83,6 +97,12 @@ const (
 	conflicts
 )
 
+// mostOf bounds a batch. A value with a deadline takes three of a command's arguments.
+var mostOf = [...]int{plainValues: batchRecords, timedValues: batchRecords * 2 / 3, conflicts: batchRecords}
+
+// hasPassed is false if either time is the zero Time.
+func hasPassed(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
+
 func kindOf(r backup.Record) int {
 	switch {
 	case r.Conflict != nil:
@@ -93,15 +113,12 @@ func kindOf(r backup.Record) int {
 	return timedValues
 }
 
-// batches cuts the spool's records of one kind into batches.
-func (s *Spool) batches(kind int, perSecond int, window *window) func(context.Context, func([]backup.Record) error) error {
+// batches cuts some of the spool's records into batches.
+func (s *Spool) batches(wanted func(backup.Record) bool, most, perSecond int, window *window) func(context.Context, func([]backup.Record) error) error {
 	return func(ctx context.Context, submit func([]backup.Record) error) error {
 		var batch []backup.Record
 		var size int
-		most, due := batchRecords, time.Now()
-		if kind == timedValues { // each takes three of a command's arguments
-			most = batchRecords * 2 / 3
-		}
+		due := time.Now()
 		if perSecond > 0 {
 			most = min(most, max(1, perSecond/10))
 		}
@@ -121,7 +138,7 @@ func (s *Spool) batches(kind int, perSecond int, window *window) func(context.Co
 			return submit(full)
 		}
 		err := s.read(func(r backup.Record) error {
-			if kindOf(r) != kind {
+			if !wanted(r) {
 				return nil
 			}
 			if batch, size = append(batch, r), size+sizeOf(r); len(batch) < most && size < window.batchBytes() {

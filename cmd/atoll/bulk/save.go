@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk/backup"
@@ -25,13 +27,20 @@ type Saved struct {
 // save gives write the values of the keys with the prefix, and perhaps their conflicts.
 func save(ctx context.Context, c *client.Client, prefix string, withConflicts bool, progress func(records int), write func(backup.Record) error) (n Saved, err error) {
 	write = n.counting(progress, write)
+	clock := sync.OnceValues(func() (time.Time, error) { return c.Clock(ctx) })
 	err = atOneMoment(ctx, c, prefix, func(d client.Dump) (err error) {
 		if d.Partial {
 			if n.Partial++; n.Partial <= 10 {
 				n.FirstPartial = append(n.FirstPartial, d.Key)
 			}
 		}
-		if d.Exists {
+		var now time.Time
+		if !d.ExpiresAt.IsZero() {
+			if now, err = clock(); err != nil {
+				return err
+			}
+		}
+		if d.Exists && !hasPassed(d.ExpiresAt, now) { // the host may not have got to it yet
 			err = write(backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt})
 		}
 		for i := 0; withConflicts && i < len(d.Conflicts) && err == nil; i++ {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,9 +20,8 @@ import (
 // checked, even if the file is a pipe or changes meanwhile.
 type Spool struct {
 	Counts
-	Expired int64 // keys that are left out, since their deadlines have passed
-	timed   bool  // some value has a deadline
-	file    *os.File
+	timed bool // some value has a deadline
+	file  *os.File
 }
 
 // scratchFile has no name, so it goes with the process.
@@ -47,10 +45,6 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	w, err := backup.NewWriter(file)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
-			if !r.ExpiresAt.IsZero() && time.Until(r.ExpiresAt) <= 0 {
-				s.Expired++
-				return nil
-			}
 			s.add(r)
 			s.timed = s.timed || !r.ExpiresAt.IsZero()
 			return w.Write(r)

@@ -18,6 +18,7 @@ var expiryCommands = []*command{
 	{name: "expireat", arity: -3, lastKey: 1, kind: write, ops: expireOps("expireat", atSecond), summary: "Is EXPIRE with a Unix time."},
 	{name: "pexpireat", arity: -3, lastKey: 1, kind: write, ops: expireOps("pexpireat", atMilli), summary: "Is EXPIRE with a Unix time in milliseconds."},
 	{name: "persist", arity: 2, lastKey: 1, kind: write, ops: persistOps, summary: "Takes a key's deadline away."},
+	{name: "atoll.clock", arity: 1, run: (*conn).tellMeshTime, summary: "Returns the mesh clock's time, in milliseconds."},
 	{name: "ttl", arity: 2, lastKey: 1, kind: read, run: tellDeadline(inSeconds), summary: "Returns the seconds until a key expires."},
 	{name: "pttl", arity: 2, lastKey: 1, kind: read, run: tellDeadline(inMillis), summary: "Is TTL in milliseconds."},
 	{name: "expiretime", arity: 2, lastKey: 1, kind: read, run: tellDeadline(atSecond), summary: "Returns the Unix time at which a key expires."},
@@ -36,7 +37,9 @@ var (
 	inMillis  = timeForm{"px", record.After, 1}
 	atSecond  = timeForm{"exat", record.At, 1000}
 	atMilli   = timeForm{"pxat", record.At, 1}
-	timeForms = []*timeForm{&inSeconds, &inMillis, &atSecond, &atMilli}
+	// Files have the mesh's time, so that no node's wall clock decides what a backup is worth.
+	atMeshMilli = timeForm{"", record.AtMeshTime, 1}
+	timeForms   = []*timeForm{&inSeconds, &inMillis, &atSecond, &atMilli}
 )
 
 // give puts a time in op, unless it is below least or past the end of Unix time.
@@ -189,6 +192,14 @@ func tellDeadline(form timeForm) func(*conn, [][]byte) {
 	}
 }
 
+func (c *conn) tellMeshTime([][]byte) {
+	if now := c.server.backend.MeshTime(c.now); now != 0 {
+		c.out.Int(now)
+	} else {
+		c.out.Null()
+	}
+}
+
 // writeDeadline gives -1 for none.
 func (c *conn) writeDeadline(deadline int64, form timeForm) {
 	if deadline == 0 {
@@ -196,8 +207,11 @@ func (c *conn) writeDeadline(deadline int64, form timeForm) {
 		return
 	}
 	now, unix, _ := c.server.backend.Times(c.now)
-	if form.rule == record.After {
+	switch form.rule {
+	case record.After:
 		unix = 0
+	case record.AtMeshTime:
+		unix = now + c.server.backend.Corrected()
 	}
 	millis, unit := uint64(max(moved(deadline, now, unix), 0)), uint64(form.millis)
 	c.out.Int(int64((millis + unit/2) / unit))

@@ -107,6 +107,8 @@ func (f *fake) Times(now time.Duration) (deadline, unix int64, guessed bool) {
 	return f.MeshTime(now), f.MeshTime(now), false
 }
 
+func (f *fake) Corrected() int64 { return 0 }
+
 // Level is that of a mesh in the middle of an upgrade.
 func (f *fake) Level() *level.State { return &level.State{Older: []string{"n7"}} }
 

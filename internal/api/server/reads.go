@@ -250,7 +250,7 @@ func (c *conn) dumpPage(key []byte, parts int) {
 		c.out.Int(int64(bit(info.Partial)))
 	}
 	if parts > 4 {
-		c.writeDeadline(info.Deadline, atMilli)
+		c.writeDeadline(info.Deadline, atMeshMilli)
 	}
 }
 

@@ -20,7 +20,7 @@ var restoreCommands = []*command{
 	{name: "atoll.restoreloser", arity: 3, lastKey: 1, kind: write, ops: restoreLoserOps, summary: "Restores a conflict, unless that would undo the restore of another."},
 	{name: "atoll.replace", arity: -3, kind: write, ops: replaceOps, summary: "Sets several keys, and keeps the values that it replaces as conflicts."},
 	{name: "atoll.fill", arity: -3, kind: write, ops: fillOps, summary: "Sets those of several keys that have no value, and counts them."},
-	{name: "atoll.setuntil", arity: -4, kind: write, ops: untilOps("atoll.setuntil", setOp), summary: "Is MSET with a Unix time in milliseconds after each value, at which it expires."},
+	{name: "atoll.setuntil", arity: -4, kind: write, ops: untilOps("atoll.setuntil", setOp), summary: "Is MSET with a time of ATOLL.CLOCK after each value, at which it expires."},
 	{name: "atoll.replaceuntil", arity: -4, kind: write, ops: untilOps("atoll.replaceuntil", record.ReplaceOp), summary: "Is ATOLL.REPLACE with such times."},
 	{name: "atoll.filluntil", arity: -4, kind: write, ops: untilOps("atoll.filluntil", fillOp), summary: "Is ATOLL.FILL with such times."},
 	{name: "atoll.addconflict", arity: -5, lastKey: 1, kind: write, ops: adoptOps, summary: "Puts an entry from ATOLL.CONFLICTS back in a key's history."},
@@ -52,7 +52,7 @@ func untilOps(name string, opOf func(key, value []byte) record.Op) func([]record
 			if op.Several = len(args) > 4; op.Kind == record.Restore { // which has no room for a time
 				ops, op = append(ops, op), record.Op{Kind: record.Expire, Key: op.Key}
 			}
-			if refusal := atMilli.give(&op, three[2], 1, name); refusal != "" {
+			if refusal := atMeshMilli.give(&op, three[2], 1, name); refusal != "" {
 				return nil, refusal
 			}
 			ops = append(ops, op)

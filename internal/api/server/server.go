@@ -39,6 +39,8 @@ type Backend interface {
 	MeshTime(now time.Duration) int64
 	// Times is now as a deadline has it and by the wall clock, in milliseconds, and whether no host has yet set the first.
 	Times(now time.Duration) (deadline, unix int64, guessed bool)
+	// Corrected is how far the mesh clock is ahead of the deadlines'.
+	Corrected() int64
 	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
 	Write(r *order.Request)
 	// GiveUp says that the app of an earlier Write has been told UNCERTAIN, whatever its outcome.

@@ -24,8 +24,9 @@ type Timing uint8
 const (
 	NoDeadline Timing = iota
 	KeepDeadline
-	After // Delta milliseconds
-	At    // Delta, as a Clock's Now
+	After      // Delta milliseconds
+	At         // Delta, as a Clock's Now
+	AtMeshTime // Delta
 
 	passed // only from Op.On. It deletes the key
 )
@@ -48,6 +49,8 @@ func (op *Op) On(c Clock) {
 	rule := op.Timing.Rule()
 	if rule == After {
 		op.Delta = c.Now + min(op.Delta, math.MaxInt64-c.Now)
+	} else if rule == AtMeshTime {
+		op.Delta -= max(c.Corrected, op.Delta-math.MaxInt64)
 	} else if rule != At {
 		return
 	}

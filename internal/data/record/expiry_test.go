@@ -214,3 +214,11 @@ func TestAnyMergeMatchesTheNaiveRuleOfDeadlines(t *testing.T) {
 		}
 	})
 }
+
+func TestAMeshTimeLeavesOutTheClocksCorrections(t *testing.T) {
+	h, op := newHost(1), record.Op{Timing: record.AtMeshTime, Delta: minute(510)}
+	op.On(record.Clock{Now: minute(0), Corrected: minute(500) - minute(0)})
+	if h.do(minute(500), op); h.state.Deadline() != minute(10) {
+		t.Errorf("the deadline is %d, want %d", h.state.Deadline(), minute(10))
+	}
+}

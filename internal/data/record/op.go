@@ -200,7 +200,7 @@ func (op *Op) Read(r *wire.Reader) {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Timing.Rule() > At || op.Check() != nil {
+	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Timing.Rule() > AtMeshTime || op.Check() != nil {
 		r.Fail()
 	}
 }

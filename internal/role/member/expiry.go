@@ -31,6 +31,7 @@ type expiry struct {
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
 	ahead, wallAhead atomic.Int64
+	corrected        atomic.Int64
 	running          atomic.Bool
 }
 
@@ -48,6 +49,9 @@ func (n *Node) Times(now time.Duration) (deadline, unix int64, guessed bool) {
 	return deadline, deadline + x.wallAhead.Load(), guessed
 }
 
+// Corrected is that of record.Clock. Any goroutine may call it.
+func (n *Node) Corrected() int64 { return n.expiry.corrected.Load() }
+
 func (n *Node) publishTimes(now time.Duration) {
 	x, clock := &n.expiry, n.deadlineClock(now).Now
 	ahead := clock - now.Milliseconds()
@@ -61,6 +65,7 @@ func (n *Node) publishTimes(now time.Duration) {
 		x.wallAhead.Store(wallAhead)
 	}
 	x.ahead.Store(ahead)
+	x.corrected.Store(n.clock.Read(now).Corrected)
 	x.running.Store(n.clock.Running())
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -210,4 +211,19 @@ func TestTheBacklogOfAnAbsenceIsFreedAsFastAsTheLinksAllow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFullStoreNamesTheNodeThatItsMarkersWaitFor(t *testing.T) {
+	unjudged(t, pairAndThree, idle(), func(b bench) {
+		b.Kill(b.Machine("b-2"), false)
+		for i := range 400 {
+			key := fmt.Sprintf("%01000d", i)
+			b.set("a-0", key, "1")
+			b.del("a-0", key)
+		}
+		b.limitStores(256<<10, "a-0", "a-1", "b-0", "b-1")
+		if _, refusal := b.fillStore("a-0", "more"); !strings.HasSuffix(refusal, "400 deleted keys keep their room until these nodes are back, or forgotten: b-2") {
+			b.t.Fatalf("the refusal is %q", refusal)
+		}
+	})
 }

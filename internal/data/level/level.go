@@ -68,14 +68,15 @@ func (s *State) Refusal(f Feature) string {
 	lack := fmt.Sprintf("%s needs feature level %d, and the mesh has %d", f.Name, f.Level, s.Mesh)
 	switch {
 	case len(s.Older) > 0:
-		return fmt.Sprintf("ERR %s; upgrade or forget these nodes: %s", lack, some(s.Older))
+		return fmt.Sprintf("ERR %s; upgrade or forget these nodes: %s", lack, Some(s.Older))
 	case len(s.Unbound) > 0:
-		return fmt.Sprintf("TRYAGAIN %s; it rises once these nodes are in touch: %s", lack, some(s.Unbound))
+		return fmt.Sprintf("TRYAGAIN %s; it rises once these nodes are in touch: %s", lack, Some(s.Unbound))
 	}
 	return fmt.Sprintf("TRYAGAIN %s as far as this node knows; it has yet to hear from its island", lack)
 }
 
-func some(ids []string) string {
+// Some names the first few of the nodes that hold something up.
+func Some(ids []string) string {
 	if more := len(ids) - mostNamed; more > 0 {
 		return fmt.Sprintf("%s and %d more", strings.Join(ids[:mostNamed], ", "), more)
 	}

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -22,6 +24,18 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}
 	}
 	return n.reclaimer.Step(now)
+}
+
+// whyMarkersWait ends a full store's refusal, if many of its keys are deleted ones that cannot be freed. Deleting more would not help.
+func (n *Node) whyMarkersWait() string {
+	stats, r := n.replica.Store().Stats(), &n.room
+	if stats.Tombstones <= stats.Keys/4 || n.view.Absent == 0 {
+		return ""
+	}
+	if r.absentFrom != n.view {
+		r.absentFrom, r.absent = n.view, level.Some(slices.DeleteFunc(n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }))
+	}
+	return fmt.Sprintf("; %d deleted keys keep their room until these nodes are back, or forgotten: %s", stats.Tombstones, r.absent)
 }
 
 // reclaiming is a host, in one epoch, as its Reclaimer sees it.

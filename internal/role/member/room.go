@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/island/order"
 	"atoll/internal/island/room"
+	"atoll/internal/mesh/view"
 )
 
 // roominess is where the node stands with its memory and disk.
@@ -13,6 +14,9 @@ type roominess struct {
 	outgrown bool   // the node must keep no copy
 	refusal  string // why the store may not grow
 	tight    atomic.Bool
+
+	absent     string // see whyMarkersWait
+	absentFrom *view.View
 }
 
 // Measured tells the node how much memory and disk it has. Until then it assumes that they are enough.
@@ -50,7 +54,9 @@ func (n *Node) stepRoom() {
 	if tight := r.gauge.Tight(size); tight != r.tight.Load() {
 		r.tight.Store(tight)
 	}
-	r.refusal = r.gauge.Refusal(size)
+	if r.refusal = r.gauge.Refusal(size); r.refusal != "" {
+		r.refusal += n.whyMarkersWait()
+	}
 	if h, ok := n.duty.(*order.Host); ok {
 		h.NoRoom, h.NoteRoom = r.refusal, r.gauge.NoteRoom()
 	}

@@ -31,7 +31,9 @@ Property tests of 400 histories passed at once. With 20,000 they found faults. A
 
 ## Clocks
 
-Shifting every deadline when the mesh clock is put right would be a write for each key. The clock carries the sum of its corrections, and deadlines leave that out. A timer names the setting of its clock, in 2 bytes. A value that another setting ends over 2 s late goes to the history. That also takes in values that the sweep was slow to reach after a guess, which errs towards keeping data.
+Shifting every deadline when the mesh clock is put right would be a write for each key. The clock carries the sum of its corrections, and deadlines leave that out. A timer names the setting of its clock, in 2 bytes.
+
+At first, a value went to the history if another setting ended it over 2 s late. That was wrong both ways. A cut-off site that guessed an hour ahead ended a value on time by its own clock, and so lost it an hour early. And after a good guess, a slow sweep made conflicts of 52,000 of 100,000 keys. Now another setting keeps the value if a known node is absent, or if the deadline is from before the host got its clock or its epoch.
 
 Turning `EXPIREAT` into a span would read back some milliseconds off. A node keeps one offset from its wall clock, and moves it only when that is 100 ms out.
 

@@ -238,3 +238,45 @@ func TestTheSweepKeepsUpWithASteadyLoad(t *testing.T) {
 		}
 	})
 }
+
+// The guess leaves the key 20 s, so it ends on time by a clock that the merge then drops.
+func TestAGuessThatEndsAValueEarlyInASplitKeepsItInTheHistory(t *testing.T) {
+	unjudged(t, twoPairs, idle(), func(b bench) {
+		b.save("a-1", lasting(plainSet("k", "v"), time.Hour+30*time.Second))
+		b.awaitValues("k", "v")
+		b.cutOffB()
+		b.switchOff("b")
+		b.switchOn("b", time.Hour)
+		b.wantOn([]string{"b-1"}, "k", "v")
+		b.Run(30 * time.Second)
+		b.Do("{do: heal}")
+		b.awaitValues("k", "-", "v")
+	})
+}
+
+func TestASlowSweepAfterAGuessMakesNoConflicts(t *testing.T) {
+	const keys = 70_000
+	unjudged(t, twoPairs, idle(), func(b bench) {
+		host := b.Machine("a-0")
+		now, _, _ := host.Node.Times(host.Clock())
+		for first := 0; first < keys; first += 1000 {
+			var ops []record.Op
+			for k := first; k < first+1000; k++ {
+				ops = append(ops, record.Op{Key: fmt.Append(nil, k), Timing: record.At, Delta: now + 40_000})
+			}
+			b.tryAll("a-0", ops...)
+		}
+		b.switchOff("a")
+		b.switchOff("b")
+		b.switchOn("a", 0)
+		b.switchOn("b", 0)
+		b.awaitHost(10*time.Second, "a-0")
+		if left := host.Node.Store().Timed(); left != keys {
+			b.t.Fatalf("only %d keys have outlasted the restart", left)
+		}
+		b.RunUntil(time.Minute, func() bool { return host.Node.Store().Timed() == 0 })
+		if got := host.Node.Store().Stats(); got.Timed > 0 || got.History > 0 {
+			b.t.Errorf("the store has %+v", got)
+		}
+	})
+}

@@ -15,6 +15,8 @@ type Clock struct {
 	Now       int64  // in milliseconds. It is the mesh time, less Corrected
 	Corrected int64  // the sum of the steps by which the mesh clock has been put right
 	Setting   uint16 // differs between two clocks unless only boot clocks have moved one to the other
+	// A deadline before Sure that was read from another setting may not really have passed.
+	Sure int64
 }
 
 // Timing is what a Set or an Expire does to its key's deadline.
@@ -126,15 +128,12 @@ func (s *Sibling) reborn() *Sibling {
 	return born
 }
 
-// lateMs is longer than a working host takes to end a value.
-const lateMs = 2000
-
 // End is the record at dot that ends the value of s, which must be Due. The result shares no memory with s.
 // The marker keeps its tallies, which count again if another island has kept the value.
 func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	winner := s.winner()
 	own := winner.life.longest()
-	leaptOver := own.setting != c.Setting && c.Now-own.deadline > lateMs // the time may not really have passed
+	leaptOver := own.setting != c.Setting && own.deadline < c.Sure
 	if hidden = s.Losing(); leaptOver || s.countedPast(winner, own.deadline+c.Corrected) {
 		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.Now + c.Corrected}, lapsed))
 	}

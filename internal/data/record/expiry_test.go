@@ -101,9 +101,9 @@ func TestIncrementsMadeAfterAnUnknownDeadlineStayInTheHistory(t *testing.T) {
 
 func TestAValueThatAClockLeaptOverGoesToTheHistory(t *testing.T) {
 	for clock, want := range map[record.Clock]string{
-		{Now: minute(500), Setting: 1}:      `(nil) "a"`,
-		{Now: minute(500)}:                  `(nil)`, // the same clock has run all along
-		{Now: minute(10) + 100, Setting: 1}: `(nil)`, // it leapt, but not past the deadline
+		{Now: minute(500), Setting: 1, Sure: minute(499)}: `(nil) "a"`,
+		{Now: minute(500), Sure: minute(499)}:             `(nil)`, // the same clock has run all along
+		{Now: minute(500), Setting: 1, Sure: minute(9)}:   `(nil)`, // it leapt, but not past the deadline
 	} {
 		h := newHost(1)
 		h.live([]timedOp{{0, until(set("a"), minute(10))}}, 0)
@@ -124,7 +124,7 @@ func TestAValueThatAClockLeaptOverStaysListedWhenItComesBack(t *testing.T) {
 	north.live([]timedOp{{0, until(set("a"), minute(10))}}, 0)
 	south.state = north.state
 	north.do(minute(1), persist)
-	south.runTo(record.Clock{Now: minute(500), Setting: 1})
+	south.runTo(record.Clock{Now: minute(500), Setting: 1, Sure: minute(499)})
 	if south.state = record.Join(north.state, south.state); south.String() != `"a" "a"` {
 		t.Errorf("the merge gave %s", south)
 	}

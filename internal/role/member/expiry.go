@@ -1,6 +1,7 @@
 package member
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,9 @@ const (
 type expiry struct {
 	sweep           store.Sweep
 	sweptAt, wallAt time.Duration
-	open, allowed   int // requests, and keys that it may yet end
+	open, allowed   int    // requests, and keys that it may yet end
+	setting         uint16 // of the mesh clock, since setAt
+	setAt           time.Duration
 	roundEnded      bool
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
@@ -38,7 +41,16 @@ type expiry struct {
 // deadlineClock is the time that deadlines go by.
 func (n *Node) deadlineClock(now time.Duration) record.Clock {
 	r := n.clock.Read(now)
-	return record.Clock{Now: n.clock.Now(now) - r.Corrected, Corrected: r.Corrected, Setting: r.Setting()}
+	c := record.Clock{Now: n.clock.Now(now) - r.Corrected, Corrected: r.Corrected, Setting: r.Setting(), Sure: math.MaxInt64}
+	x := &n.expiry
+	if c.Setting != x.setting {
+		x.setting, x.setAt = c.Setting, now
+	}
+	// An absent node may have a better clock. With none, only a leap can have crossed a deadline: this clock's, or another island's at a merge.
+	if n.view.Absent == 0 {
+		c.Sure = c.Now - (now - max(x.setAt, n.followedAt)).Milliseconds()
+	}
+	return c
 }
 
 // Times gives the present as a deadline has it and by the wall clock, in milliseconds,

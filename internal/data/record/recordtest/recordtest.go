@@ -125,6 +125,7 @@ func (s *Step) drawClaims(t *rapid.T) {
 func (s *Step) applyTimed(t *rapid.T) {
 	const second = 1000
 	clock := record.Clock{Now: second * rapid.Int64Range(1, 12).Draw(t, "now"), Setting: uint16(rapid.IntRange(0, 5).Draw(t, "setting") / 5)}
+	clock.Sure = clock.Now - 2*second
 	if record.Due(s.Before.Deadline(), clock.Now) {
 		s.Op = record.Op{Kind: record.End, Key: s.Op.Key}
 		s.After, s.Hidden = s.Before.End(clock, s.Write.Dot)

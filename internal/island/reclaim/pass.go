@@ -18,11 +18,13 @@ const (
 
 // A pass goes through the markers once for each floor, and frees those that it can.
 type pass struct {
-	under  *record.Floor
-	row    int
-	keys   [][]byte
-	open   bool // a request
-	sendAt time.Duration
+	under    *record.Floor
+	row      int
+	keys     [][]byte
+	open     bool // a request
+	sendAt   time.Duration
+	wanted   bool // ever; a host that has few markers does not look
+	needless bool // it has met no marker that needs more rounds
 
 	rate     float64
 	waited   time.Duration // for the rate, since the last round
@@ -31,11 +33,17 @@ type pass struct {
 }
 
 func (p *pass) dueAt(s *store.Store) time.Duration {
-	if p.open || p.row == 0 && len(p.keys) == 0 && p.under == s.Floor() {
+	if p.open || !p.wanted || p.row == 0 && len(p.keys) == 0 && (p.under == s.Floor() || p.done()) {
 		return math.MaxInt64
 	}
 	return p.sendAt
 }
+
+// restart has the markers looked at anew, after any pass that is under way.
+func (p *pass) restart() { p.under, p.wanted, p.needless = nil, true, false }
+
+// done reports whether a whole pass has found nothing more to free or drop.
+func (p *pass) done() bool { return p.needless && p.row == 0 }
 
 // next gives the ops of a request, if one is due. It is then open.
 func (p *pass) next(now time.Duration, s *store.Store) (ops []record.Op) {
@@ -44,11 +52,11 @@ func (p *pass) next(now time.Duration, s *store.Store) (ops []record.Op) {
 	}
 	if len(p.keys) == 0 {
 		if p.row == 0 {
-			p.under = s.Floor()
+			p.under, p.needless = s.Floor(), true
 		}
-		if p.under.FreesBefore() > 0 {
-			p.keys, p.row = s.Freeable(p.row, requestMarkers)
-		}
+		var waiting bool
+		p.keys, p.row, waiting = s.Freeable(p.row, requestMarkers)
+		p.needless = p.needless && !waiting
 	}
 	for size := 0; len(p.keys) > 0 && size < requestBytes; p.keys = p.keys[1:] {
 		ops, size = append(ops, record.Op{Kind: record.Free, Key: p.keys[0]}), size+len(p.keys[0])

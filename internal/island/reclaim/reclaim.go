@@ -47,7 +47,8 @@ type Reclaimer struct {
 	// Eager starts rounds for a single marker, and hurries them, so that the simulator's short runs free their few keys.
 	Eager bool
 
-	// Rounds go on until the markers from before until have been freed, and then for so many more.
+	// Rounds go on until the markers from before until have been freed, and then for so many more,
+	// unless a pass finds nothing left to do.
 	until     int64
 	owed      int
 	counted   uint64 // of the markers ever made, when until was set
@@ -92,7 +93,6 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 		r.pass.roundTook(now, now-r.beganAt)
 		r.raise(now, next)
 	case now >= r.callAt:
-		r.countMarkers(now, time)
 		r.call(now, floor)
 	}
 }
@@ -107,7 +107,7 @@ func (r *Reclaimer) call(now time.Duration, floor *record.Floor) {
 		r.pass.rate = 0 // no round will say whether the links have room
 		return
 	}
-	if r.from == nil && (floor.FreesBefore() < r.until || r.owed > 0) {
+	if r.countMarkers(now); r.from == nil && !r.pass.done() && (floor.FreesBefore() < r.until || r.owed > 0) {
 		r.from, r.goal, r.beganAt = floor, r.Held(), now
 	}
 	if r.from != nil {
@@ -120,7 +120,7 @@ func (r *Reclaimer) raise(now time.Duration, by *record.Floor) {
 	r.Write(now+writeLimit, []record.Op{by.Op()}, func() { r.raising = false })
 }
 
-func (r *Reclaimer) countMarkers(now time.Duration, meshTime int64) {
+func (r *Reclaimer) countMarkers(now time.Duration) {
 	if r.countedAt == 0 {
 		r.countedAt = now
 	}
@@ -130,6 +130,7 @@ func (r *Reclaimer) countMarkers(now time.Duration, meshTime int64) {
 	// The last few of a burst do not wait, since rounds run anyway.
 	if many || news > 0 && (r.Eager || r.inBurst || now-r.countedAt >= longestWait) {
 		r.inBurst, r.owed, r.counted, r.countedAt = many, max(r.owed, roundsToDrop), made, now
-		r.until = meshTime + leastAge.Milliseconds() // a write that follows one in doubt is stamped a little ahead
+		r.pass.restart()
+		r.until = r.MeshTime(now) + leastAge.Milliseconds() // a write that follows one in doubt is stamped a little ahead
 	}
 }

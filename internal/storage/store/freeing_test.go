@@ -65,7 +65,7 @@ func (n *twin) raise(by *record.Floor) {
 }
 
 func (n *twin) free() (freed int) {
-	keys, _ := n.freeing.Freeable(0, 1<<30)
+	keys, _, _ := n.freeing.Freeable(0, 1<<30)
 	for _, key := range keys {
 		n.onlyFreeing(key, n.freeing.State(key).Freed(n.next))
 	}

@@ -24,18 +24,23 @@ func (s *Store) Markers() (now int, ever uint64) {
 func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }
 
 // Freeable lists the keys whose markers a host may free, from a row on. It looks at so many markers, and gives the next row, or 0 at the end.
-func (s *Store) Freeable(from, look int) (keys [][]byte, next int) {
+// waiting says that some of those markers need a higher floor before they can go.
+func (s *Store) Freeable(from, look int) (keys [][]byte, next int, waiting bool) {
 	defer s.mu.read().RUnlock()
 	floor := s.Floor()
 	next = s.states.eachMarker(from, look, func(row int, state record.State) {
-		if !floor.Frees(state.Without(s.history.horizon.Horizon)) {
+		state = state.Without(s.history.horizon.Horizon)
+		frees := floor.Frees(state)
+		if !frees && (waiting || state.Shows() || floor.Replaces(state)) {
 			return
 		}
 		if key := s.states.keyAt([]byte{}, uint32(row)); !s.history.mayList(key) {
-			keys = append(keys, key)
+			if waiting = true; frees {
+				keys = append(keys, key)
+			}
 		}
 	})
-	return keys, next
+	return keys, next, waiting
 }
 
 // MayHaveHistory is false only if no loser of key is archived, or waits to be. It reads no disk.

@@ -37,6 +37,7 @@ func (m *Mesh) accept(now time.Duration, from *neighbour, data []byte) error {
 			}
 		}
 	}
+	m.work.Adverts++
 	a, err := decodeAdvert(bytes.Clone(data)) // a copy, or one advert would pin its whole message
 	if err != nil {
 		return err
@@ -129,7 +130,7 @@ func (m *Mesh) recompute(now time.Duration) {
 		func(_, to *Advert) bool { return bySlot[to.slot] == nil },
 		func(_, to *Advert) { bySlot[to.slot] = to })
 
-	size, routes := 0, m.news.routes
+	size, routes, moved := 0, m.news.routes, false
 	for slot, n := range m.nodes {
 		member := bySlot[slot] != nil
 		if member {
@@ -138,7 +139,7 @@ func (m *Mesh) recompute(now time.Duration) {
 		if member == n.member {
 			continue
 		}
-		n.member, n.strayedAt, routes = member, now, true
+		n.member, n.strayedAt, routes, moved = member, now, true, true
 		if member {
 			m.flood.joinedAt = now
 			m.news.add(n) // the neighbours may have dropped even an unchanged advert
@@ -146,6 +147,7 @@ func (m *Mesh) recompute(now time.Duration) {
 			m.own.hurry() // the link may be open and not yet advertised
 		}
 	}
+	m.work.Walked += uint64(size)
 	changed := routes
 	for _, n := range m.news.nodes {
 		if a := bySlot[n.slot]; a != nil {
@@ -158,6 +160,9 @@ func (m *Mesh) recompute(now time.Duration) {
 	if !changed {
 		return
 	}
+	if m.work.Views++; moved {
+		m.work.Changes++
+	}
 	v := &View{Self: self, Members: make([]*Advert, 0, size), slots: m.slots, bySlot: bySlot}
 	for _, n := range m.ranked() {
 		if n.member {
@@ -166,6 +171,7 @@ func (m *Mesh) recompute(now time.Duration) {
 	}
 	if routes {
 		v.graph = newGraph(v)
+		v.graph.work = &m.work
 		m.plan.schedule()
 		m.flood.repairAt = min(m.flood.repairAt, now+repairGap)
 	} else {

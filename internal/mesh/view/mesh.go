@@ -89,6 +89,8 @@ type Mesh struct {
 	thinGraph   *graph        // the view's then
 	thinAgesAt  time.Duration // the first of the neighbours'
 	crossings   []crossing
+
+	work workCounts
 }
 
 // New starts with a view that holds only this node.
@@ -175,6 +177,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if m.err != nil {
 		return never
 	}
+	m.work.Steps++
 	m.stepping(now)
 	if now >= m.choresAt {
 		m.chores(now)

@@ -62,6 +62,7 @@ type graph struct {
 
 	mutex sync.Mutex // guards trees
 	trees map[string]*Tree
+	work  *workCounts // may be nil
 }
 
 func newGraph(v *View) *graph {
@@ -89,7 +90,9 @@ func (g *graph) tree(root string) *Tree {
 			g.trees = map[string]*Tree{}
 		}
 		t = g.grow(root)
-		g.trees[root] = t
+		if g.trees[root] = t; g.work != nil {
+			g.work.routed.Add(uint64(len(g.members)))
+		}
 	}
 	return t
 }

@@ -24,6 +24,7 @@ type Store struct {
 	history history
 	marks   marks
 	batches record.Coder // memory for the entries that Apply is reading
+	work    workCounts
 }
 
 // New returns an empty store.
@@ -113,6 +114,7 @@ func (s *Store) Apply(b record.Batch) {
 const groupSize = 16
 
 func (s *Store) joinLocked(group []record.Entry) {
+	s.work.joined += uint64(len(group))
 	var hashes [groupSize]uint64
 	for i := range group {
 		hashes[i] = s.states.hash(group[i].Key)

@@ -71,11 +71,12 @@ type export struct {
 // pass calls visit for 0 to n-1, in short turns. visit reports whether it had work to do.
 func (x *export) pass(n int, visit func(i int) bool) error {
 	for i := 0; i < n; {
-		stripe := x.store.mu.read()
-		for end, work := min(n, i+rowsPerTurn), 0; i < end && work < entriesPerTurn && !x.out.full(); i++ {
+		stripe, work := x.store.mu.read(), 0
+		for end := min(n, i+rowsPerTurn); i < end && work < entriesPerTurn && !x.out.full(); i++ {
 			work += count(visit(i))
 		}
 		stripe.RUnlock()
+		x.store.work.read.Add(uint64(work))
 		if err := x.emitIfFull(); err != nil {
 			return err
 		}
@@ -87,7 +88,9 @@ func (x *export) emitIfFull() error {
 	if !x.out.full() {
 		return nil
 	}
-	return x.emit(x.out.finish())
+	chunk := x.out.finish()
+	x.store.work.exported.Add(uint64(len(chunk)))
+	return x.emit(chunk)
 }
 
 // sealedLosers reads only the blocks that may hold what the receiver lacks.

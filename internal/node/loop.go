@@ -13,8 +13,8 @@ import (
 	"atoll/internal/storage/replica"
 )
 
-// maxDrain bounds the packets taken in before a Step, so a flood cannot starve timers.
-const maxDrain = 1024
+// MaxDrain bounds the packets taken in before a Step, so a flood cannot starve timers.
+const MaxDrain = 1024
 
 // lastJobsWait is what is left of a stop's 5 s, after the handover and the last HTTP answers and log lines.
 const lastJobsWait = 200 * time.Millisecond
@@ -25,11 +25,11 @@ type loop struct {
 	node  *member.Node
 	udp   *udpSocket
 	alarm *alarm
-	rest  rester
+	rest  Rester
 	inbox *mailbox[func(now time.Duration)]
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
-	pacer pacer
+	pacer Pacer
 	rand  rand.ChaCha8
 
 	addresses, seeds []netip.AddrPort      // at boot
@@ -72,7 +72,7 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			}
 			if taken += len(packets); len(packets) < batchPackets {
 				break
-			} else if taken >= maxDrain {
+			} else if taken >= MaxDrain {
 				l.inbox.ring()
 				break
 			}
@@ -95,7 +95,7 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 			l.udp.flush()
 			return nil
 		}
-		rest := l.rest.step(now, taken, len(events))
+		rest := l.rest.Step(now, taken, len(events))
 		if err := l.sleep(now, l.planRest(now, next, rest)); err != nil {
 			return err
 		}
@@ -104,13 +104,12 @@ func (l *loop) run(stepped func(now time.Duration)) error {
 
 // planRest sets what may wake the loop, and returns when it will look by itself.
 func (l *loop) planRest(now, next, rest time.Duration) time.Duration {
-	if l.inbox.hush(l.rest.dozing()); l.rest.dozing() && next > now {
-		next = now + rest
-	}
+	l.inbox.hush(l.rest.Dozing())
+	next = l.rest.Until(now, next)
 	// Out of files, the socket cannot be watched again, and so the rest goes on.
 	if l.udp.watch(rest == 0) != nil || rest > 0 {
 		next = min(next, now+max(rest, leastRest))
-		l.pacer.noteCrowded(now)
+		l.pacer.NoteCrowded(now)
 	}
 	return next
 }
@@ -125,7 +124,7 @@ func (l *loop) sleep(now, next time.Duration) error {
 	asleep := len(l.inbox.bell) == 0
 	<-l.inbox.bell
 	if asleep {
-		l.rest.woke(bootTime(), l.alarm.due)
+		l.rest.Woke(bootTime(), l.alarm.due)
 	}
 	return nil
 }
@@ -139,12 +138,12 @@ func (l *loop) command(event func(now time.Duration)) { l.inbox.putQuietly(event
 // Run implements replica.Runner.
 func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
 	if lane == replica.BulkLane {
-		l.pacer.longJobs.Add(1)
+		l.pacer.LongJobs.Add(1)
 	}
 	l.lanes[lane].put(func() {
 		job()
 		if lane == replica.BulkLane {
-			l.pacer.longJobs.Add(-1)
+			l.pacer.LongJobs.Add(-1)
 		}
 		if done != nil {
 			l.post(done)

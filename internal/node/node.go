@@ -119,7 +119,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	go l.watchRoom(ctx, cfg) // a hung disk must not hold up a stop
 	err = l.run(func(now time.Duration) {
 		srv.Changed(now)
-		tuner.step(now, l.pacer.longJobs.Load() > 0, l.node.Store() != nil)
+		tuner.step(now, l.pacer.LongJobs.Load() > 0, l.node.Store() != nil)
 	})
 	if err != nil {
 		return err

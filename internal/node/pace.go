@@ -14,31 +14,36 @@ const (
 	crowdedFor = 2 * time.Second
 )
 
-// A pacer keeps long jobs out of the loop's way. It implements replica.Pacer.
-type pacer struct {
+// A Pacer keeps long jobs out of the loop's way. It implements replica.Pacer.
+type Pacer struct {
 	sync.Mutex // held by the loop for each Step, which is where it uses the store
 
-	longJobs     atomic.Int32 // of merges, waiting or running
+	LongJobs     atomic.Int32 // of merges, waiting or running
 	crowdedUntil atomic.Int64
 	stintBegan   time.Duration // the checkpoint lane's
 }
 
-func (p *pacer) noteCrowded(now time.Duration) { p.crowdedUntil.Store(int64(now + crowdedFor)) }
+// NoteCrowded is called whenever the loop rests.
+func (p *Pacer) NoteCrowded(now time.Duration) { p.crowdedUntil.Store(int64(now + crowdedFor)) }
 
 // GiveWay sleeps if the processors are wanted for writes or a merge.
-func (p *pacer) GiveWay() {
-	if sleep := p.sleepAt(bootTime()); sleep > 0 {
+func (p *Pacer) GiveWay() {
+	if sleep := p.SleepAt(bootTime()); sleep > 0 {
 		time.Sleep(sleep)
-		p.stintBegan = bootTime()
+		p.Slept(bootTime())
 	}
 }
 
-func (p *pacer) sleepAt(now time.Duration) time.Duration {
+// Slept begins the next stint.
+func (p *Pacer) Slept(now time.Duration) { p.stintBegan = now }
+
+// SleepAt is how long GiveWay sleeps if it is called at now.
+func (p *Pacer) SleepAt(now time.Duration) time.Duration {
 	switch worked := now - p.stintBegan; {
 	case int64(now) >= p.crowdedUntil.Load():
 		p.stintBegan = now
 	case worked < stint:
-	case p.longJobs.Load() > 0:
+	case p.LongJobs.Load() > 0:
 		return min(mergingSleeps*worked, longestSleep)
 	default:
 		return min(crowdedSleeps*worked, longestSleep)

@@ -18,14 +18,14 @@ const (
 	dozeEvents = 2
 )
 
-// A rester decides when the loop looks for packets once in each rest, in
+// A Rester decides when the loop looks for packets once in each rest, in
 // place of waking for every one. That halves a busy node's wake-ups or better,
 // and is worth the delay only if the machine is so busy that they are late anyway.
 //
 // On a machine that is out of processor time, the rest grows into a doze, through which
 // apps' commands and the links' timers wait too. The node then sends fewer and fuller
-// packets, so the same load costs it and its peers less.
-type rester struct {
+// packets, so the same load costs it and its peers less. The simulator's loops use it too.
+type Rester struct {
 	rest time.Duration // 0 while it wakes for each
 	// lasting follows the lateness slowly, so that one stall starts no more than the shortest doze.
 	lasting time.Duration
@@ -36,17 +36,29 @@ type rester struct {
 	late              time.Duration // of those alarms, in all
 }
 
-func (r *rester) dozing() bool { return r.rest > mostRest }
+// Dozing reports whether commands and timers wait for the end of a rest too.
+func (r *Rester) Dozing() bool { return r.rest > mostRest }
 
-// woke notes a sleep that an alarm should have ended at due.
-func (r *rester) woke(now, due time.Duration) {
+// Until is when the loop looks next, after a pass at now whose timers are due at next.
+func (r *Rester) Until(now, next time.Duration) time.Duration {
+	switch {
+	case r.Dozing() && next > now:
+		return now + r.rest
+	case r.rest > 0:
+		return min(next, now+r.rest)
+	}
+	return next
+}
+
+// Woke notes a sleep that an alarm should have ended at due.
+func (r *Rester) Woke(now, due time.Duration) {
 	if now >= due {
 		r.alarms, r.late = r.alarms+1, r.late+now-due
 	}
 }
 
-// step counts the packets and commands of one pass, and returns how long to rest, or 0.
-func (r *rester) step(now time.Duration, packets, commands int) time.Duration {
+// Step counts the packets and commands of one pass, and returns how long to rest, or 0.
+func (r *Rester) Step(now time.Duration, packets, commands int) time.Duration {
 	r.packets, r.commands = r.packets+packets, r.commands+commands
 	span := now - r.at
 	if span < restSample {
@@ -58,7 +70,7 @@ func (r *rester) step(now time.Duration, packets, commands int) time.Duration {
 	if r.rest > 0 { // it takes less to go on, so that the choice is steady
 		rate, late = rate*1.5, late*3/2
 	}
-	*r = rester{at: now, lasting: lasting}
+	*r = Rester{at: now, lasting: lasting}
 	if doze := dozeFactor * lasting; doze > mostRest && events*doze.Seconds() >= dozeEvents {
 		r.rest = doze
 	} else if rate > restPackets && late > restLateness {

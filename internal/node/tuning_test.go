@@ -62,13 +62,13 @@ func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
 		{200 * time.Microsecond, 80 * time.Microsecond, 0},
 		{2500 * time.Microsecond, time.Millisecond, 0},
 	} {
-		r, rest := rester{}, time.Duration(0)
+		r, rest := Rester{}, time.Duration(0)
 		if c.want == 0 {
 			r.rest = leastRest
 		}
 		for now := time.Millisecond; now < time.Second; now += c.gap {
-			r.woke(now, now-c.late)
-			rest = r.step(now, 1, 0)
+			r.Woke(now, now-c.late)
+			rest = r.Step(now, 1, 0)
 		}
 		if rest != c.want {
 			t.Errorf("a packet every %v, %v late: the rest is %v, want %v", c.gap, c.late, rest, c.want)
@@ -77,24 +77,24 @@ func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
 }
 
 func TestTheLoopDozesOnlyWhileItIsStarved(t *testing.T) {
-	var r rester
+	var r Rester
 	now := time.Second
 	run := func(span, gap, late time.Duration) time.Duration {
 		for end := now + span; now < end; now += gap {
-			r.woke(now, now-late)
-			r.step(now, 1, 1)
+			r.Woke(now, now-late)
+			r.Step(now, 1, 1)
 		}
 		return r.rest
 	}
 	const cache, slight, starved = 5 * time.Millisecond, 300 * time.Microsecond, 3 * time.Millisecond
-	r.woke(now, 0)
-	if rest := r.step(now, 1000, 1000); r.dozing() {
+	r.Woke(now, 0)
+	if rest := r.Step(now, 1000, 1000); r.Dozing() {
 		t.Errorf("after one stall, the rest is %v", rest)
 	}
 	if rest := run(5*time.Second, cache, starved); rest.Round(time.Millisecond) != dozeFactor*starved {
 		t.Errorf("starved, the rest is %v", rest)
 	}
-	if rest := run(5*time.Second, cache, time.Second); rest > longestDoze || !r.dozing() {
+	if rest := run(5*time.Second, cache, time.Second); rest > longestDoze || !r.Dozing() {
 		t.Errorf("far more starved, the rest is %v", rest)
 	}
 	if rest := run(5*time.Second, 2*dozeFactor*starved, starved); rest != 0 {
@@ -118,18 +118,18 @@ func TestACommandFromADozeRingsAtItsEnd(t *testing.T) {
 }
 
 func TestACheckpointGivesWayOnlyOnACrowdedMachine(t *testing.T) {
-	var p pacer
+	var p Pacer
 	check := func(when string, now, want time.Duration) {
 		t.Helper()
-		if got := p.sleepAt(now); got != want {
+		if got := p.SleepAt(now); got != want {
 			t.Errorf("%s: sleeps %v, want %v", when, got, want)
 		}
 	}
 	check("with room", time.Second, 0)
-	p.noteCrowded(time.Second)
+	p.NoteCrowded(time.Second)
 	check("within a stint", time.Second+stint/2, 0)
 	check("after a stint", time.Second+stint, crowdedSleeps*stint)
-	p.longJobs.Add(1)
+	p.LongJobs.Add(1)
 	check("during a merge", time.Second+stint, mergingSleeps*stint)
 	check("after a long piece", 2*time.Second, longestSleep)
 	check("with room again", time.Second+crowdedFor, 0)

@@ -32,13 +32,16 @@ var allowed = sync.OnceValue(func() (cores []int) {
 // Anywhere is the turn of a thread that may use any core.
 const Anywhere = math.MinInt
 
+// Groups is the number of sets that Confine makes of so many cores.
+func Groups(cores int) int { return max(cores/group, 1) }
+
 // Confine keeps the calling thread, and what it starts, on a few cores. Turns go
 // round the cores from the first, or from the last if negative.
 func Confine(turn int) {
 	var set unix.CPUSet
 	all := allowed()
 	for i, core := range all {
-		if turn == Anywhere || (i-turn)%max(len(all)/group, 1) == 0 {
+		if turn == Anywhere || (i-turn)%Groups(len(all)) == 0 {
 			set.Set(core)
 		}
 	}

@@ -185,3 +185,8 @@ func (k *Keys) DrawWrite(rng *rand.Rand, site int) (kind check.Kind, name, value
 	id := check.Value(rng.Uint32())
 	return k.nextWrite(key), k.appendName(nil, key), check.AppendValue(nil, key, id, k.valueSize(key, id))
 }
+
+// DrawRead is DrawWrite for a read.
+func (k *Keys) DrawRead(rng *rand.Rand, site int) (name []byte) {
+	return k.appendName(make([]byte, 0, 16), k.draw(rng, k.reads, site))
+}

@@ -219,9 +219,13 @@ func (w *worker) retry(t *task, fate Fate) {
 		w.finishWrite(t, fate)
 		return
 	}
-	// The pause adds at most 5% to a long wait, and spares a node that refuses at once.
-	t.Fate, t.retryAt = fate, w.now+min(max(age/20, 5*time.Millisecond), 100*time.Millisecond)
+	t.Fate, t.retryAt = fate, w.now+RetryPause(age)
 	w.retries = append(w.retries, *t)
+}
+
+// RetryPause comes before the next attempt at a write of some age. It adds at most 5% to a long wait, and spares a node that refuses at once.
+func RetryPause(age time.Duration) time.Duration {
+	return min(max(age/20, 5*time.Millisecond), 100*time.Millisecond)
 }
 
 func (w *worker) sendRetries() {

@@ -13,32 +13,32 @@ const (
 	busyNice, ordinaryNice = 5, 17
 )
 
-// prioritise lowers a node's priority in a crowd. Real nodes have a processor
-// each. Here the network and the apps go first, so that they keep time, and then
-// the nodes that others wait for.
-func (m *Mesh) prioritise(node, pid int) {
-	own, err := unix.SchedGetAttr(0, 0)
-	if err != nil || len(m.nodes) <= cores.Crowd {
-		return
+// Placement is a node's turn for cores.Confine, and how much nicer it is than the drill. Both matter only in a crowd.
+//
+// Real nodes have a processor each. Here the network and the apps go first, so that they keep time, and then
+// the nodes that others wait for. The ordinary ones go round all the cores. The busy
+// ones start from the end that the emulator does not use, each site's best first.
+func Placement(nodes []scenario.Node, node int) (turn, nice int) {
+	if len(nodes) <= cores.Crowd {
+		return cores.Anywhere, 0
 	}
-	nice := ordinaryNice
-	if scenario.Place(m.scenario.Nodes(), node) < busyPerSite {
-		nice = busyNice
+	place, site, sites := scenario.Place(nodes, node), nodes[node].Site, nodes[len(nodes)-1].Site+1
+	if place >= busyPerSite {
+		return node - busyPerSite*site, ordinaryNice
 	}
-	// The group stands for all its threads. This fails only if the node has ended.
-	_ = unix.Setpriority(unix.PRIO_PGRP, pid, int(own.Nice)+nice)
+	return -1 - place*sites - site, busyNice
 }
 
-// turn places a node of a crowd. The ordinary ones go round all the cores. The busy
-// ones start from the end that the emulator does not use, each site's best first.
+// prioritise lowers a node's priority in a crowd.
+func (m *Mesh) prioritise(node, pid int) {
+	own, err := unix.SchedGetAttr(0, 0)
+	if _, nice := Placement(m.scenario.Nodes(), node); err == nil && nice != 0 {
+		// The group stands for all its threads. This fails only if the node has ended.
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, int(own.Nice)+nice)
+	}
+}
+
 func (m *Mesh) turn(node int) int {
-	if len(m.nodes) <= cores.Crowd {
-		return cores.Anywhere
-	}
-	nodes := m.scenario.Nodes()
-	place, site := scenario.Place(nodes, node), nodes[node].Site
-	if place >= busyPerSite {
-		return node - busyPerSite*site
-	}
-	return -1 - place*len(m.scenario.Sites) - site
+	turn, _ := Placement(m.scenario.Nodes(), node)
+	return turn
 }

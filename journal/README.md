@@ -91,6 +91,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
+- [The simulator charges for processor time](decisions/simulated-processors.md)
 - [A full link must cost time, not the island](decisions/overload.md)
 - [The node's loop: timers and wake-ups](decisions/node-loop.md)
 - [Why overload, bad links and health wait on the branch `next`](decisions/branch-next.md)

@@ -42,6 +42,7 @@ type Machine struct {
 	w     *World
 	index int
 
+	joinsLate bool          // see firstOfSite
 	copyOf    string        // the node that its disk was made for, if it is another
 	release   level.Release // that it next starts; this one if it is zero
 	Disk      *memfs.FS
@@ -70,6 +71,11 @@ type Machine struct {
 	followedUntil         map[string]time.Duration // by epoch
 	lastEpoch             string
 
+	// These are for Charge.
+	pool *pool
+	nice int
+	used Usage
+
 	Node *member.Node // nil while down
 	*process
 }
@@ -90,6 +96,7 @@ type process struct {
 	copying   bool // see copiesFromAfar
 	debts     debts
 	shown     shown
+	loop      *loop // nil while work takes no time
 }
 
 func newMachine(w *World, index int, spec scenario.Node) *Machine {
@@ -133,10 +140,12 @@ func (w *World) noteSpan(spans *[]check.Span, on bool) {
 
 // Read hands the node a read that it cannot serve from a store of its own.
 func (m *Machine) Read(r *cache.Read) {
-	m.inLoop(m.process, func() {
+	m.fromApp(appSend{keys: len(r.Keys), read: true}, func() {
 		began, watched := m.w.now, *r
 		watched.Deadline, watched.Done = m.Clock()+commandLimit, func(a cache.Answer) {
-			m.checkAnswer(began, r, a)
+			if !m.w.Unjudged {
+				m.checkAnswer(began, r, a)
+			}
 			r.Done(a)
 		}
 		m.Node.Read(m.Clock(), &watched)
@@ -169,14 +178,22 @@ func (m *Machine) boot() {
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
 		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: m.release, FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
-		FS: m.Disk, Runner: runner{m, p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Log: slog.New(logHandler{m}),
-		Send: func(to netip.AddrPort, packet []byte) { m.w.network.send(m, to, packet) },
+		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Log: slog.New(logHandler{m}),
+		Send: func(to netip.AddrPort, packet []byte) {
+			if p.loop != nil && p.loop.passing {
+				p.loop.send(to, packet)
+			} else {
+				m.w.network.send(m, to, packet)
+			}
+		},
 	}, m.Clock())
 	if err != nil {
 		m.w.failf("%s did not start: %v", m.ID, err)
 		return
 	}
-	m.Node = node
+	if m.Node = node; m.pool != nil {
+		m.startLoop()
+	}
 	m.checkRestart()
 	m.noteLook()
 	m.noteRole()
@@ -189,14 +206,29 @@ func (m *Machine) inLoop(p *process, do func()) {
 	case m.process != p || m.Node == nil:
 	case p.paused || p.starved:
 		p.held = append(p.held, do)
+	case p.loop != nil:
+		p.loop.post(do)
 	default:
 		do()
 		m.planStep()
 	}
 }
 
+// fromApp is inLoop for what an app has sent.
+func (m *Machine) fromApp(s appSend, do func()) {
+	if s.do = do; m.Node != nil && m.loop != nil {
+		m.loop.fromApp(s)
+	} else if do != nil {
+		m.inLoop(m.process, do)
+	}
+}
+
 func (m *Machine) receive(from netip.AddrPort, packet []byte) {
-	if m.Node != nil && len(m.held) < maxHeld && m.w.now >= m.deafUntil {
+	switch {
+	case m.Node == nil || m.w.now < m.deafUntil:
+	case m.loop != nil:
+		m.loop.receive(from, packet)
+	case len(m.held) < maxHeld:
 		arrived := m.w.now
 		m.inLoop(m.process, func() { m.Node.Receive(m.Clock(), m.w.now-arrived, from, packet) })
 	}
@@ -204,10 +236,10 @@ func (m *Machine) receive(from netip.AddrPort, packet []byte) {
 
 // Write hands the node a request, as its app server would.
 func (m *Machine) Write(r *order.Request) {
-	m.inLoop(m.process, func() {
+	m.fromApp(appSend{keys: len(r.Ops)}, func() {
 		began, watched := m.w.now, *r
 		watched.Deadline, watched.Done = m.Clock()+commandLimit, func(o order.Outcome) {
-			if o.Fate == order.Saved {
+			if o.Fate == order.Saved && !m.w.Unjudged {
 				m.noteSaved(began, r.Ops, o)
 			}
 			r.Done(o)
@@ -229,22 +261,13 @@ func (m *Machine) step(p *process) {
 	if m.process != p || p.paused || p.starved {
 		return
 	}
-	now := m.Clock()
-	wait := m.Node.Step(now) - now
-	if err := m.Node.Err(); err != nil {
-		m.w.failf("%s exited: %v", m.ID, err)
-		m.Node, m.process = nil, nil
+	if p.loop != nil {
+		p.loop.ring()
 		return
 	}
-	m.noteRole()
-	m.noteParting()
-	m.noteWordLost()
-	m.checkGrowth()
-	m.checkCopy()
-	if p.spins++; wait > 0 {
-		p.spins = 0
-	} else if p.spins == maxStepsAtOnce {
-		m.w.failf("%s spins", m.ID)
+	wait, alive := m.stepNode(p)
+	if !alive {
+		return
 	}
 	// A timer fires a little late, which also covers a slow boot clock.
 	at := m.w.now + max(wait, 0) + max(wait, 0)/64 + 20*time.Microsecond
@@ -256,6 +279,31 @@ func (m *Machine) step(p *process) {
 			}
 		})
 	}
+}
+
+// stepNode steps the node, checks it, and gives the time until its next step.
+func (m *Machine) stepNode(p *process) (wait time.Duration, alive bool) {
+	now := m.Clock()
+	wait = m.Node.Step(now) - now
+	if err := m.Node.Err(); err != nil {
+		m.w.failf("%s exited: %v", m.ID, err)
+		m.Node, m.process = nil, nil
+		return 0, false
+	}
+	if m.w.Unjudged {
+		return wait, true
+	}
+	m.noteRole()
+	m.noteParting()
+	m.noteWordLost()
+	m.checkGrowth()
+	m.checkCopy()
+	if p.spins++; wait > 0 {
+		p.spins = 0
+	} else if p.spins == maxStepsAtOnce {
+		m.w.failf("%s spins", m.ID)
+	}
+	return wait, true
 }
 
 // resume ends a pause.
@@ -289,7 +337,7 @@ type runner struct {
 
 func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration)) {
 	m, w := r.m, r.m.w
-	if lane == replica.LogLane {
+	if lane == replica.LogLane && !w.Unjudged {
 		w.noteTail(m)
 	}
 	takes := w.SyncTime/2 + w.around(w.SyncTime/2)
@@ -307,15 +355,23 @@ func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration))
 			w.After(m.hungUntil-w.now, start)
 			return
 		}
-		m.inLoop(r.p, func() {
-			job()
-			if m.Disk.Crashed() {
+		work := func() {
+			if job(); m.Disk.Crashed() {
 				w.Kill(m, true)
 			}
-			w.After(takes-before, func() { m.inLoop(r.p, func() { done(m.Clock()) }) })
-		})
+		}
+		finish := func() { w.After(takes-before, func() { m.inLoop(r.p, func() { done(m.Clock()) }) }) }
+		if l := r.p.loop; l != nil {
+			l.runJob(lane, work, finish)
+		} else {
+			m.inLoop(r.p, func() { work(); finish() })
+		}
 	}
-	w.After(before, start)
+	if l := r.p.loop; l != nil && l.passing {
+		l.outbox = append(l.outbox, func() { w.After(before, start) })
+	} else {
+		w.After(before, start)
+	}
 }
 
 // logHandler shows a node's log to the disk watch, and prints it with the true time.

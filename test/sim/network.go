@@ -60,7 +60,7 @@ func (n *network) seeds(m *Machine) (addrs []netip.AddrPort) {
 			continue
 		}
 		for _, link := range n.media(peer) {
-			if met[peer.spec.Site] > 2 && (link == netmodel.LAN || n.w.topology.Link(link).Ends[0] < 0) {
+			if m.joinsLate && link != netmodel.LAN || met[peer.spec.Site] > 2 && (link == netmodel.LAN || n.w.topology.Link(link).Ends[0] < 0) {
 				continue
 			}
 			if sameSite := peer.spec.Site == m.spec.Site; sameSite == (link == netmodel.LAN) && slices.Contains(n.media(m), link) {
@@ -96,7 +96,7 @@ func (n *network) send(from *Machine, to netip.AddrPort, packet []byte) {
 	deliver := func(after time.Duration) {
 		held := slices.Clone(packet)
 		w.After(after, func() {
-			if target.Running() && w.now >= target.deafUntil {
+			if !w.Unjudged && target.Running() && w.now >= target.deafUntil {
 				w.noteThrough(r)
 			}
 			target.receive(source, held)

@@ -9,24 +9,33 @@ import (
 	"atoll/internal/role/cache"
 	"atoll/test/drill/check"
 	"atoll/test/drill/load"
+	"atoll/test/drill/scenario"
 )
 
 const (
 	peakTick   = 250 * time.Microsecond
 	retryAfter = 10 * time.Millisecond
+	// Each node gets its reads as one pipeline this often, as in a drill.
+	burstEvery = 10 * time.Millisecond
 	// A write is given up after patience, as in a drill.
 	patience = 10 * time.Second
 )
 
 // A Peak offers a scenario's own writes, open-loop, beside the clients whose
 // answers are checked. It shows what the protocol and the network make of a
-// load when processors cost nothing.
+// load, and after Charge what the processors do.
 type Peak struct {
 	Rate               float64  // writes a second; it may be changed
 	Waits              []Wait   // of the writes that have ended
 	Spare              *Machine // gets no new writes
 	Saved              int
 	Refused, Uncertain int // answers
+	GivenUp            int // writes, for want of patience or as increments in doubt
+
+	// See StartReads.
+	ReadRate            float64
+	Reads, ReadsRefused int        // keys
+	ReadWaits           load.Waits // of pipelines that went through a loop
 
 	w        *World
 	keys     *load.Keys
@@ -55,19 +64,87 @@ func (p *Peak) tick() {
 		if m == p.Spare {
 			continue
 		}
-		kind, key, value := p.keys.DrawWrite(w.rand, m.spec.Site)
-		op := record.Op{Key: key, Value: value}
-		switch kind {
-		case check.Incr:
-			op = record.Op{Kind: record.Incr, Key: key, Delta: 1}
-		case check.Del:
-			op = record.Op{Kind: record.Del, Key: key}
-		case check.SetIf:
-			op.Cond = record.IfEqual
-		}
 		p.sessions++
-		(&offered{p, m, op, w.now, p.sessions}).attempt()
+		(&offered{p, m, p.draw(m.spec.Site), w.now, p.sessions}).attempt()
 	}
+}
+
+func (p *Peak) draw(site int) record.Op {
+	kind, key, value := p.keys.DrawWrite(p.w.rand, site)
+	op := record.Op{Key: key, Value: value}
+	switch kind {
+	case check.Incr:
+		op = record.Op{Kind: record.Incr, Key: key, Delta: 1}
+	case check.Del:
+		op = record.Op{Kind: record.Del, Key: key}
+	case check.SetIf:
+		op.Cond = record.IfEqual
+	}
+	return op
+}
+
+// StartReads adds the scenario's reads, whose answers are not checked.
+func (p *Peak) StartReads() {
+	w := p.w
+	p.ReadRate = w.scenario.Load.ReadsPerS
+	for _, m := range w.machines {
+		owed := w.rand.Float64()
+		var burst func()
+		burst = func() {
+			if w.quiet {
+				return
+			}
+			w.After(burstEvery, burst)
+			owed += p.ReadRate * burstEvery.Seconds() / float64(len(w.machines))
+			count := int(owed)
+			if owed -= float64(count); count > 0 && m.Running() {
+				p.read(m, count)
+			}
+		}
+		w.After(time.Duration(m.index)*time.Millisecond%burstEvery, burst)
+	}
+}
+
+func (p *Peak) read(m *Machine, count int) {
+	if p.Reads += count; m.Node.Store() != nil && m.Fresh() {
+		m.fromApp(appSend{keys: count, read: true}, nil)
+		return
+	}
+	due, keys := p.w.now, make([][]byte, count)
+	for i := range keys {
+		keys[i] = p.keys.DrawRead(p.w.rand, m.spec.Site)
+	}
+	m.Read(&cache.Read{Keys: keys, Done: func(a cache.Answer) {
+		if a.Refusal != "" {
+			p.ReadsRefused += count
+		} else {
+			p.ReadWaits.Add(p.w.now - due)
+		}
+	}})
+}
+
+// Hurry makes the writes of a stretch of time in a quarter of it, as long pipelines through each site's first node.
+// They take no processor time, and the load rests meanwhile. That is a cheap way to the backlog of a long split.
+func (p *Peak) Hurry(stretch time.Duration) {
+	const speed = 4
+	w, writes, reads, factor := p.w, p.Rate, p.ReadRate, p.w.processors.Factor
+	p.Rate, p.ReadRate, w.processors.Factor = 0, 0, Slower(0)
+	for range stretch / speed / burstEvery {
+		ops := make([][]record.Op, len(w.scenario.Sites))
+		for range int(speed * writes * burstEvery.Seconds()) {
+			site := pick(w.rand, w.machines...).spec.Site
+			op := p.draw(site)
+			op.Cond = record.Always
+			ops[site] = append(ops[site], op)
+		}
+		for site, s := range w.scenario.Sites {
+			for some := range slices.Chunk(ops[site], 32) {
+				w.Machine(scenario.NodeID(s.Name, 0)).Write(&order.Request{Ops: some, Done: func(order.Outcome) {}})
+			}
+		}
+		w.Run(burstEvery)
+	}
+	p.Rate, p.ReadRate, w.processors.Factor = writes, reads, factor
 }
 
 // An offered write is retried on its node until it is saved.
@@ -81,13 +158,14 @@ type offered struct {
 
 func (o *offered) attempt() {
 	switch m := o.at; {
-	case !m.Running() || m.Node.Hopeless() || o.w.quiet: // left out, as in a drill
+	case !m.Running() || m.Node.Hopeless() && m.loop == nil || o.w.quiet: // left out, as in a drill
 	case o.w.now-o.due > patience:
+		o.GivenUp++
 		o.end()
 	case o.op.Cond == record.IfEqual:
 		m.Read(&cache.Read{Keys: [][]byte{o.op.Key}, Done: func(a cache.Answer) {
 			if a.Refusal != "" {
-				o.w.After(retryAfter, o.attempt)
+				o.retry()
 				return
 			}
 			op := o.op
@@ -112,12 +190,22 @@ func (o *offered) write(op record.Op) {
 			o.Refused++
 		case order.Uncertain:
 			if o.Uncertain++; op.Kind == record.Incr {
+				o.GivenUp++
 				o.end()
 				return
 			}
 		}
-		o.w.After(retryAfter, o.attempt)
+		o.retry()
 	}})
+}
+
+// retry waits as a drill's client does, where attempts cost processor time.
+func (o *offered) retry() {
+	pause := retryAfter
+	if o.w.processors != nil {
+		pause = load.RetryPause(o.w.now - o.due)
+	}
+	o.w.After(pause, o.attempt)
 }
 
 func (o *offered) end() { o.Waits = append(o.Waits, Wait{Node: o.at.ID, Due: o.due, Saved: o.w.now}) }

@@ -19,7 +19,7 @@ var (
 	// measurement, with no gain of its own to measure. Turn it on to weigh a change to the write path. See
 	// journal/decisions/write-tail.md.
 	peakFigures = flag.Bool("peak", false, "run TestPeakFigures")
-	siteNodes   = flag.Int("site-nodes", 0, "for -peak: keep only this many nodes of each site")
+	siteNodes   = flag.Int("site-nodes", 0, "for -peak and -cores: keep only this many nodes of each site")
 	syncTime    = flag.Duration("sync", Defaults().SyncTime, "for -peak: the mean time of a sync")
 	allKeepers  = flag.Bool("keepers", false, "for -peak: every node keeps a copy")
 )
@@ -30,11 +30,7 @@ const (
 	spreadEvery = 20 * time.Millisecond
 )
 
-// TestPeakFigures plays a scenario at its full rate of writes, and prints the waits.
-func TestPeakFigures(t *testing.T) {
-	if !*peakFigures {
-		t.Skip("a benchmark: run it with -peak")
-	}
+func flaggedScenario(t *testing.T) *scenario.Scenario {
 	sc, err := scenario.Load(*scenarioName)
 	if err != nil {
 		t.Fatal(err)
@@ -43,6 +39,15 @@ func TestPeakFigures(t *testing.T) {
 		sc.Sites[i].Nodes = min(site.Nodes, cmp.Or(*siteNodes, site.Nodes))
 	}
 	sc.Seed += *firstSeed // or every run would lose the same packets
+	return sc
+}
+
+// TestPeakFigures plays a scenario at its full rate of writes, and prints the waits.
+func TestPeakFigures(t *testing.T) {
+	if !*peakFigures {
+		t.Skip("a benchmark: run it with -peak")
+	}
+	sc := flaggedScenario(t)
 	o := Defaults()
 	o.Think, o.SyncTime, o.CheckpointBytes, o.Log = time.Hour, *syncTime, 0, logWriter()
 	if *allKeepers {

@@ -50,6 +50,9 @@ type Options struct {
 	FreesEagerly bool
 	// Shift, unless it is 0, is how long one group of keys is written before the next. Most writes are then deletes, which rest and are freed.
 	Shift time.Duration
+	// Unjudged leaves out the record of every write and the checks after every step, which take most of the time at a scenario's
+	// full load. It is off because such a run cannot Finish. Turn it on to measure. See journal/decisions/simulated-processors.md.
+	Unjudged bool
 	// Log gets the nodes' logs and the faults, if it is not nil.
 	Log io.Writer
 }
@@ -58,6 +61,9 @@ type Options struct {
 func Defaults() Options {
 	return Options{Keys: 24, ValueBytes: 40, Think: 60 * time.Millisecond, SyncTime: 500 * time.Microsecond, CheckpointBytes: 16 << 10}
 }
+
+// In an Unjudged run, the best few of each site meet first. The rest then join on their LANs, which takes a tenth of the views.
+const firstOfSite = 3
 
 // maxPlans is far more packets and timers than a sound run has at once.
 const maxPlans = 1 << 20
@@ -74,6 +80,8 @@ type World struct {
 	network  *network
 	machines []*Machine
 	last     string // the node of the previous node event
+
+	processors *Processors // nil while work takes no time
 
 	workload
 	diskWatch
@@ -105,8 +113,13 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	if err := w.machines[sc.Founder()].found(); err != nil {
 		return nil, err
 	}
+	nodes := sc.Nodes()
 	for _, m := range w.machines {
-		w.After(w.upTo(300*time.Millisecond), m.boot)
+		if m.joinsLate = o.Unjudged && scenario.Place(nodes, m.index) >= firstOfSite; m.joinsLate {
+			w.After(2*time.Second, m.boot)
+		} else {
+			w.After(w.upTo(300*time.Millisecond), m.boot)
+		}
 	}
 	if !w.RunUntil(30*time.Second, w.allReady) {
 		return nil, fmt.Errorf("the mesh did not form: %s", w.Describe())

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"atoll/test/drill/scenario"
+)
+
+// crowded is just large enough for a drill to give its keepers the higher priority.
+const crowded = `
+name: crowded
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 36, ram_gib: [64, 32, 16, 4], lan: {rtt: 3ms, jitter: 2ms, loss: 0.02, mbit: 400}}
+  - {name: b, nodes: 36, ram_gib: [24, 16, 8, 4], lan: {rtt: 4ms, jitter: 2ms, loss: 0.02, mbit: 400}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 14ms, jitter: 4ms, loss: 0.02, burst: 2, mbit: 100}
+load:
+  writes_per_s: 1800
+  reads_per_s: 18000
+  classes:
+    - {prefix: team, keys: 20000, op: set, value_bytes: [28, 56], write_share: 1, read_share: 1, zipf: 0.8, local: 0.85}
+`
+
+func crowdOn(t *testing.T, processors Processors) (bench, *Peak) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	sc, err := scenario.Parse([]byte(crowded))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w, p := startCharged(t, sc, *firstSeed, processors)
+	return bench{w, t}, p
+}
+
+// No node or link fails. All nodes are short of processor time, and some then look dead, which costs the others more time.
+// In the control the same load has enough cores.
+func TestOpenLoadThatAllNodesShareChangesViews(t *testing.T) {
+	t.Parallel()
+	play := func(t *testing.T, cores int) (b bench, broken bool, text string) {
+		b, p := crowdOn(t, Processors{Cores: cores, Shared: true, Factor: Slower(4)})
+		used := b.use(15 * time.Second)
+		if len(b.faults) > 0 {
+			t.Error(b.faults)
+		}
+		return b, used.keepers.Changes+used.caches.Changes > 0 || used.keeperCount != 6, fmt.Sprintf("%d writes saved; %v", p.Saved, used)
+	}
+	t.Run("trigger", func(t *testing.T) {
+		b, broken, text := play(t, 1)
+		b.expectFailure(broken, "%s", text)
+	})
+	t.Run("control", func(t *testing.T) {
+		if _, broken, text := play(t, 8); broken {
+			t.Error(text)
+		}
+	})
+}
+
+func TestThreadsShareCoresByTheirPriorities(t *testing.T) {
+	w := &World{}
+	p := &pool{w: w, idle: 2}
+	var pieces [4]int
+	for i, nice := range []int{0, 0, 5, 5} {
+		thread := p.thread(nice)
+		var again func()
+		again = func() { thread.spend(3*ms, func() { pieces[i]++; again() }) }
+		again()
+	}
+	w.Run(12 * time.Second)
+	// Two cores do 8,000 pieces, and five steps of niceness are a factor of about three.
+	for i, want := range []int{3013, 3013, 987, 987} {
+		if pieces[i] < want*98/100 || pieces[i] > want*102/100 {
+			t.Errorf("thread %d did %d pieces, want about %d", i, pieces[i], want)
+		}
+	}
+}
+
+// The checker judges these runs, which also cover a pause, a restart and a merge's jobs on the charged loop.
+func TestChargedRunsAreRightAndReplayExactly(t *testing.T) {
+	t.Parallel()
+	play := func() (trace uint32, used Usage) {
+		b := newBench(t, largeSites, *firstSeed, Defaults())
+		b.Charge(Processors{Cores: 2, Shared: true, Factor: Slower(1)})
+		for _, event := range []string{"{do: pause, node: a-1, for: 1s}", "{do: kill, node: host}", "{do: start, node: a-0, disk: kept}",
+			"{do: split, sides: [[a], [b]]}", "{do: heal}"} {
+			b.Do(event)
+			b.Run(4 * time.Second)
+		}
+		if _, err := b.Finish(); err != nil {
+			t.Error(err)
+		}
+		all := b.use(0)
+		all.keepers.add(all.caches)
+		return b.Trace(), all.keepers
+	}
+	trace, used := play()
+	if again, usedAgain := play(); again != trace || usedAgain != used {
+		t.Errorf("one seed gave the traces %x and %x, and used %v and %v", trace, again, used, usedAgain)
+	}
+	for task, d := range used.Bill {
+		if d == 0 && Task(task) != ExportByte { // the store is under one chunk
+			t.Errorf("nothing was charged for %s", costs[task].name)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 const (
 	// socketPackets stands for the buffer of a running process's socket.
 	socketPackets = 4096
+	// appsTurn is how long Go lets the app port run before the loop has its turn.
+	appsTurn = 10 * time.Millisecond
 	// timerSlack is how late a timer fires on an idle machine.
 	timerSlack = 60 * time.Microsecond
 )
@@ -115,8 +117,15 @@ func (l *loop) turn() time.Duration {
 	if l.slept {
 		l.add(Wake, 1)
 	}
-	read := false
-	for _, s := range l.sends {
+	if l.serveApps(); l.rung && !l.importing {
+		l.pass()
+	}
+	return l.take()
+}
+
+func (l *loop) serveApps() {
+	for read := false; len(l.sends) > 0 && l.owed < appsTurn; l.sends = l.sends[1:] {
+		s := l.sends[0]
 		if !s.read || !read {
 			l.add(AppSend, 1)
 		}
@@ -125,10 +134,6 @@ func (l *loop) turn() time.Duration {
 			l.inbox, l.rung = append(l.inbox, s.do), l.rung || !l.rester.Dozing()
 		}
 	}
-	if l.sends = l.sends[:0]; l.rung && !l.importing {
-		l.pass()
-	}
-	return l.take()
 }
 
 func (l *loop) pass() {

@@ -19,7 +19,7 @@ var (
 	coreCount  = flag.Int("cores", 0, "run TestProcessorFigures on a machine with this many cores")
 	ownCores   = flag.Bool("own", false, "for -cores: each node has that many of its own")
 	benchCores = flag.Float64("bench-cores", 9.2, "for -cores: those that nodes do not get; the default is what tidewater left them on a full machine of 32")
-	slower     = flag.Float64("slower", 1, "for -cores: multiplies every cost")
+	slower     = flag.Float64("slower", 1.3, "for -cores: multiplies every cost; the default fits a machine that is full, and 1 one with room")
 	freeTasks  = flag.String("free", "", "for -cores: tasks that cost nothing, with commas between")
 	playFrom   = flag.Duration("from", 0, "for -cores: begin at this time of the scenario")
 	playUntil  = flag.Duration("until", 0, "for -cores: end at this time of the scenario")

@@ -25,7 +25,9 @@ load:
     - {prefix: team, keys: 20000, op: set, value_bytes: [28, 56], write_share: 1, read_share: 1, zipf: 0.8, local: 0.85}
 `
 
-func crowdOn(t *testing.T, processors Processors) (bench, *Peak) {
+// No node or link fails. All nodes are short of processor time, and some then look dead, which costs the others more time.
+// In the control the same load has enough cores.
+func TestOpenLoadThatAllNodesShareChangesViews(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -34,29 +36,26 @@ func crowdOn(t *testing.T, processors Processors) (bench, *Peak) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, p := startCharged(t, sc, *firstSeed, processors)
-	return bench{w, t}, p
-}
-
-// No node or link fails. All nodes are short of processor time, and some then look dead, which costs the others more time.
-// In the control the same load has enough cores.
-func TestOpenLoadThatAllNodesShareChangesViews(t *testing.T) {
-	t.Parallel()
 	play := func(t *testing.T, cores int) (b bench, broken bool, text string) {
-		b, p := crowdOn(t, Processors{Cores: cores, Shared: true, Factor: Slower(4)})
+		w, p := startCharged(t, sc, *firstSeed, Processors{Cores: cores, Shared: true, Factor: Slower(2.5)})
+		b = bench{w, t}
 		used := b.use(15 * time.Second)
 		if len(b.faults) > 0 {
 			t.Error(b.faults)
 		}
-		return b, used.keepers.Changes+used.caches.Changes > 0 || used.keeperCount != 6, fmt.Sprintf("%d writes saved; %v", p.Saved, used)
+		// A link whose cost settles late may give each node a new view or two.
+		changed := used.keepers.Changes+used.caches.Changes > 0 || used.each(used.keepers.Views+used.caches.Views) > 2
+		return b, changed || used.keeperCount != 6, fmt.Sprintf("%d writes saved; %v", p.Saved, used)
 	}
 	t.Run("trigger", func(t *testing.T) {
 		b, broken, text := play(t, 1)
 		b.expectFailure(broken, "%s", text)
 	})
 	t.Run("control", func(t *testing.T) {
-		if _, broken, text := play(t, 8); broken {
+		if _, broken, text := play(t, 4); broken {
 			t.Error(text)
+		} else {
+			t.Log(text)
 		}
 	})
 }
@@ -82,6 +81,9 @@ func TestThreadsShareCoresByTheirPriorities(t *testing.T) {
 
 // The checker judges these runs, which also cover a pause, a restart and a merge's jobs on the charged loop.
 func TestChargedRunsAreRightAndReplayExactly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
 	t.Parallel()
 	play := func() (trace uint32, used Usage) {
 		b := newBench(t, largeSites, *firstSeed, Defaults())

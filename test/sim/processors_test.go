@@ -43,8 +43,8 @@ func TestOpenLoadThatAllNodesShareChangesViews(t *testing.T) {
 		if len(b.faults) > 0 {
 			t.Error(b.faults)
 		}
-		// A link whose cost settles late may give each node a new view or two.
-		changed := used.keepers.Changes+used.caches.Changes > 0 || used.each(used.keepers.Views+used.caches.Views) > 2
+		// Only members and roles count. A link's cost that settles late also makes a view or two, with any load.
+		changed := used.keepers.Changes+used.caches.Changes > 0
 		return b, changed || used.keeperCount != 6, fmt.Sprintf("%d writes saved; %v", p.Saved, used)
 	}
 	t.Run("trigger", func(t *testing.T) {

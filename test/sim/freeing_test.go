@@ -227,3 +227,24 @@ func TestAFullStoreNamesTheNodeThatItsMarkersWaitFor(t *testing.T) {
 		}
 	})
 }
+
+func TestANewHostRaisesNoFloorForMarkersThatHaveHistory(t *testing.T) {
+	unjudged(t, pairAndThree, freeing(), func(b bench) {
+		b.cutOffA()
+		b.set("b-1", "beds", "11")
+		b.Run(time.Second)
+		b.del("b-1", "beds")
+		b.set("a-0", "beds", "12")
+		b.Do("{do: heal}")
+		b.Run(10 * time.Second)
+		b.del("a-0", "beds")
+		b.Run(20 * time.Second)
+		keeper := b.Machine("b-2")
+		before := keeper.Node.Floor()
+		b.stop(b.Machine(keeper.Node.Status().Standby))
+		b.Mend()
+		if b.Run(30 * time.Second); keeper.Node.Floor() != before {
+			b.t.Fatal("the floor has risen, and with it the version of every missing key")
+		}
+	})
+}

@@ -18,13 +18,14 @@ const (
 
 // A pass goes through the markers once for each floor, and frees those that it can.
 type pass struct {
-	under    *record.Floor
-	row      int
-	keys     [][]byte
-	open     bool // a request
-	sendAt   time.Duration
-	wanted   bool // ever; a host that has few markers does not look
-	needless bool // it has met no marker that needs more rounds
+	under  *record.Floor
+	row    int
+	keys   [][]byte
+	open   bool // a request
+	sendAt time.Duration
+	wanted bool // ever; a host that has few markers does not look
+	// met says that this pass has met a marker that needs more rounds, and needed that it or the last whole one has.
+	met, needed bool
 
 	rate     float64
 	waited   time.Duration // for the rate, since the last round
@@ -33,17 +34,14 @@ type pass struct {
 }
 
 func (p *pass) dueAt(s *store.Store) time.Duration {
-	if p.open || !p.wanted || p.row == 0 && len(p.keys) == 0 && (p.under == s.Floor() || p.done()) {
+	if p.open || !p.wanted || p.row == 0 && len(p.keys) == 0 && p.under == s.Floor() {
 		return math.MaxInt64
 	}
 	return p.sendAt
 }
 
 // restart has the markers looked at anew, after any pass that is under way.
-func (p *pass) restart() { p.under, p.wanted, p.needless = nil, true, false }
-
-// done reports whether a whole pass has found nothing more to free or drop.
-func (p *pass) done() bool { return p.needless && p.row == 0 }
+func (p *pass) restart() { p.under, p.wanted = nil, true }
 
 // next gives the ops of a request, if one is due. It is then open.
 func (p *pass) next(now time.Duration, s *store.Store) (ops []record.Op) {
@@ -52,11 +50,12 @@ func (p *pass) next(now time.Duration, s *store.Store) (ops []record.Op) {
 	}
 	if len(p.keys) == 0 {
 		if p.row == 0 {
-			p.under, p.needless = s.Floor(), true
+			p.under, p.met = s.Floor(), false
 		}
 		var waiting bool
 		p.keys, p.row, waiting = s.Freeable(p.row, requestMarkers)
-		p.needless = p.needless && !waiting
+		p.met = p.met || waiting
+		p.needed = p.met || p.needed && p.row > 0
 	}
 	for size := 0; len(p.keys) > 0 && size < requestBytes; p.keys = p.keys[1:] {
 		ops, size = append(ops, record.Op{Kind: record.Free, Key: p.keys[0]}), size+len(p.keys[0])

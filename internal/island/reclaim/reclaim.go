@@ -107,7 +107,7 @@ func (r *Reclaimer) call(now time.Duration, floor *record.Floor) {
 		r.pass.rate = 0 // no round will say whether the links have room
 		return
 	}
-	if r.countMarkers(now); r.from == nil && !r.pass.done() && (floor.FreesBefore() < r.until || r.owed > 0) {
+	if r.countMarkers(now); r.from == nil && r.pass.needed && (floor.FreesBefore() < r.until || r.owed > 0) {
 		r.from, r.goal, r.beganAt = floor, r.Held(), now
 	}
 	if r.from != nil {

@@ -7,46 +7,58 @@ import (
 	"atoll/internal/data/record"
 )
 
-// A SET or DEL can be put before increments that got ahead of it, by adding those again on top of it.
-// So Rivals also has the last increments, and how each has ended.
+// A plain SET or DEL that got ahead of a write hides it. An increment, a new deadline and a condition that failed do not.
+// So Rivals also has the last writes of those kinds, and how each has ended.
 
-const lastIncrements = 4096
+const lastFollowed = 4096
 
-// A Certainty says whether a sum can be relied on.
+// A Certainty says whether Ahead can be relied on.
 type Certainty uint64
 
 // The certainties, from best to worst.
 const (
 	Sure    Certainty = iota
-	Pending           // it will be known once some increments have ended
-	Unsure
-	notCounted // only of one increment
+	Pending           // it will be known once some writes have ended
+	Unsure            // or the key has been overwritten
+	failed            // only of one write
 
 	certaintyBits = 2
 )
 
-type increment struct {
+// Ahead is what other connections have done to a key.
+type Ahead struct {
+	Sum            int64
+	Counted, Timed bool
+}
+
+type followedWrite struct {
 	key   uint64
 	conn  int64
 	at    time.Duration
+	kind  int
 	delta int64
 	ended atomic.Uint64 // its number, and below that its certainty
 }
 
 type recounts struct {
-	increments *[lastIncrements]increment
-	next       uint64
-	droppedAt  time.Duration    // the latest among those that have been replaced
-	holds      map[uint64]int64 // the connection that waits for each key's increments
+	last      *[lastFollowed]followedWrite
+	next      uint64
+	droppedAt time.Duration    // the latest among those that have been replaced
+	holds     map[uint64]int64 // the connection that waits for each key's writes to end
 }
 
-func (r *recounts) add(key uint64, conn int64, at time.Duration, delta int64) {
-	if r.increments == nil {
-		r.increments = new([lastIncrements]increment)
+func followed(op *record.Op) bool {
+	kind := kindOf(op)
+	return kind != set && kind != deleted
+}
+
+func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) {
+	if r.last == nil {
+		r.last = new([lastFollowed]followedWrite)
 	}
-	n := &r.increments[r.next%lastIncrements]
+	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
-	n.key, n.conn, n.at, n.delta = key, conn, at, delta
+	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
 	n.ended.Store(r.next<<certaintyBits | uint64(Pending))
 	r.next++
 }
@@ -56,40 +68,44 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, delta int64) {
 func (r *Rivals) Ended(number uint64, ops []record.Op, results []record.Result, uncertain bool) {
 	guarded := 0 // ops to come that an ID has kept from running
 	for i := range ops {
-		switch ended := notCounted; ops[i].Kind {
-		case record.Guard:
-			if len(results) == len(ops) && results[i].Verdict() != record.Ran {
-				guarded = int(ops[i].Delta) + 1
-			}
-		case record.Incr:
+		if ops[i].Kind == record.Guard && len(results) == len(ops) && results[i].Verdict() != record.Ran {
+			guarded = int(ops[i].Delta) + 1
+		}
+		if ended := failed; followed(&ops[i]) {
 			if uncertain {
 				ended = Unsure
 			} else if len(results) == len(ops) && guarded <= 0 && results[i].Status == record.Applied {
 				ended = Sure
 			}
-			r.increments[number%lastIncrements].ended.CompareAndSwap(number<<certaintyBits|uint64(Pending), number<<certaintyBits|uint64(ended))
+			r.last[number%lastFollowed].ended.CompareAndSwap(number<<certaintyBits|uint64(Pending), number<<certaintyBits|uint64(ended))
 			number++
 		}
 		guarded--
 	}
 }
 
-// Recount gives what other connections of the machine have added to op's key since some time. It is Unsure
-// unless op can go beneath that. While it is Pending, their next writes of the key wait, until Release.
-func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (sum int64, certainty Certainty) {
+// Recount gives what other connections of the machine have done to op's key since some time.
+// While it is Pending, their next writes of the key wait, until Release.
+func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ahead, certainty Certainty) {
 	key := w.keyOf(op)
 	writes, known := r.find(key)
-	_, integer := record.ParseInt(op.Value)
 	replaced := func(kind int) bool { return writes[kind].conn != w.Conn && writes[kind].at > since }
-	if !known || replaced(set) || replaced(deleted) || replaced(timed) || r.increments == nil || r.droppedAt > since ||
-		op.Cond != record.Always || op.Kind != record.Del && (op.Kind != record.Set || !integer) {
-		return 0, Unsure
+	if !known || replaced(set) || replaced(deleted) || r.last == nil || r.droppedAt > max(0, since) {
+		return ahead, Unsure
 	}
-	for i := range r.increments {
-		if n := &r.increments[i]; n.key == key && n.conn != w.Conn && n.at > since {
-			if ended := Certainty(n.ended.Load() % (1 << certaintyBits)); ended != notCounted {
-				sum, certainty = sum+n.delta, max(certainty, ended)
-			}
+	for i := range r.last {
+		n := &r.last[i]
+		ended := Certainty(n.ended.Load() % (1 << certaintyBits))
+		if n.key != key || n.conn == w.Conn || n.at <= since || ended == failed {
+			continue
+		}
+		switch certainty = max(certainty, ended); {
+		case n.kind == counted:
+			ahead.Sum, ahead.Counted = ahead.Sum+n.delta, true
+		case n.kind == timed:
+			ahead.Timed = true
+		case ended == Sure:
+			return ahead, Unsure
 		}
 	}
 	if certainty == Pending && r.holds[key] == 0 {
@@ -98,7 +114,25 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (sum int6
 		}
 		r.holds[key] = w.Conn
 	}
-	return sum, certainty
+	return ahead, certainty
+}
+
+// Beneath appends the ops that leave a key as if op had come first. There may be none.
+func (a Ahead) Beneath(ops []record.Op, op record.Op) []record.Op {
+	_, integer := record.ParseInt(op.Value)
+	plainSet, plainDel := op.Kind == record.Set && op.Cond == record.Always, op.Kind == record.Del && op.Cond == record.Always
+	switch {
+	case a == Ahead{} || op.Kind == record.Incr || op.Kind == record.Expire && !a.Timed || op.Kind == record.Del && !a.Counted:
+		return append(ops, op)
+	case !(plainSet && (integer || !a.Counted) || plainDel && !a.Timed):
+		return ops
+	case a.Timed: // the deadline may have come
+		op.Cond, op.Timing, op.Delta = record.IfPresent, record.KeepDeadline, 0
+	}
+	if ops = append(ops, op); a.Counted {
+		ops = append(ops, record.Op{Kind: record.Incr, Key: op.Key, Delta: a.Sum, Several: op.Several})
+	}
+	return ops
 }
 
 // Held reports whether a write must wait for another connection's Release.
@@ -113,6 +147,9 @@ func (r *Rivals) Held(w Writer, ops []record.Op) bool {
 
 // Release lets the writes go on that wait for a connection.
 func (r *Rivals) Release(w Writer) {
+	if len(r.holds) == 0 {
+		return
+	}
 	for key, conn := range r.holds {
 		if conn == w.Conn {
 			delete(r.holds, key)

@@ -7,19 +7,15 @@ import (
 	"atoll/internal/data/record"
 )
 
-const (
-	// RivalKeys bounds each of two generations.
-	RivalKeys = 1 << 14
-	// forgottenSlots is how many times stand for all older keys.
-	forgottenSlots = 1 << 16
-)
+// RivalKeys bounds each of two generations.
+const RivalKeys = 1 << 14
 
 // Rivals remembers which connection of a machine last wrote a key, and when. An app that cancels a write, or gives up on
 // it, sends its next on another connection, and that can get ahead. Its owner must not use it from two goroutines at once.
 type Rivals struct {
 	recounts
 	young, old map[uint64]lastWrites
-	forgotten  []time.Duration // the latest time among the dropped keys that share a slot
+	forgotten  *forgotten
 }
 
 // A Writer is a connection, and the machine that it comes from.
@@ -33,10 +29,12 @@ const (
 	deleted
 	set
 	timed // given a deadline, or rid of one
+	tried // set on a condition
+	kinds
 )
 
 // lastWrites has a key's last write of each of those kinds.
-type lastWrites [4]struct {
+type lastWrites [kinds]struct {
 	conn int64
 	at   time.Duration
 }
@@ -54,6 +52,9 @@ func kindOf(op *record.Op) int {
 	case record.Del:
 		return deleted
 	}
+	if op.Kind == record.Set && op.Cond != record.Always {
+		return tried
+	}
 	return set
 }
 
@@ -69,8 +70,8 @@ func (r *Rivals) Note(w Writer, ops []record.Op, sentBy time.Duration) (number u
 		if last := &writes[kindOf(&ops[i])]; sentBy >= last.at {
 			last.conn, last.at = w.Conn, sentBy
 		}
-		if r.young[key] = writes; ops[i].Kind == record.Incr {
-			r.add(key, w.Conn, sentBy, ops[i].Delta)
+		if r.young[key] = writes; followed(&ops[i]) {
+			r.add(key, w.Conn, sentBy, &ops[i])
 		}
 	}
 	return number
@@ -85,12 +86,11 @@ func (r *Rivals) find(key uint64) (writes lastWrites, ok bool) {
 
 func (r *Rivals) age() {
 	if r.old != nil && r.forgotten == nil {
-		r.forgotten = make([]time.Duration, forgottenSlots)
+		r.forgotten = new(forgotten)
 	}
 	for key, writes := range r.old {
 		if _, renewed := r.young[key]; !renewed {
-			slot := &r.forgotten[key%forgottenSlots]
-			*slot = max(*slot, writes[counted].at, writes[deleted].at, writes[set].at, writes[timed].at)
+			r.forgotten.add(key, max(writes[counted].at, writes[deleted].at, writes[set].at, writes[timed].at, writes[tried].at))
 		}
 	}
 	clear(r.old)
@@ -100,15 +100,15 @@ func (r *Rivals) age() {
 }
 
 // Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
-// If the key has been forgotten, the time is only a bound, and known is false.
-func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration, known bool) {
+// If the key has been forgotten, any write counts, and the time is a bound.
+func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
 	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask {
-		return 0, true
+		return 0
 	}
 	key := w.keyOf(op)
 	writes, known := r.find(key)
 	if !known && r.forgotten != nil {
-		return r.forgotten[key%forgottenSlots], false
+		return r.forgotten.latest(key)
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
@@ -117,5 +117,5 @@ func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration, known bool) 
 			at = max(at, last.at)
 		}
 	}
-	return at, true
+	return at
 }

@@ -17,11 +17,14 @@ type Callers struct {
 	TLS          bool
 }
 
+// tlsData is the type of a TLS record with data, and its first byte.
+const tlsData = 23
+
 // A caller is the socket of such a client.
 type caller struct {
 	net.Addr
 	sock     *socket
-	tls      bool
+	first    byte        // of any response
 	machine  uint64      // see conn
 	came     time.Time   // when the kernel had its first input, or else when it was accepted
 	caughtUp atomic.Bool // see arrival
@@ -68,7 +71,10 @@ func (l Callers) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	sock, _ := newSocket(conn, 0) // fails only for a nil connection
-	c := &caller{Addr: conn.LocalAddr(), sock: sock, tls: l.TLS, machine: machineOf(conn.RemoteAddr()), came: sock.born}
+	c := &caller{Addr: conn.LocalAddr(), sock: sock, first: 'H', machine: machineOf(conn.RemoteAddr()), came: sock.born}
+	if l.TLS {
+		c.first = tlsData
+	}
 	_ = sock.raw.Control(func(fd uintptr) {
 		if _, came, _ := receiveStamped(fd, make([]byte, 1), unix.MSG_PEEK); !came.IsZero() && came.Before(c.came) {
 			c.came = came
@@ -89,18 +95,16 @@ func (c *caller) silence() (_ time.Duration, fresh bool) {
 
 func (c *caller) hungUp() bool { return c.sock.poll()&unix.POLLRDHUP != 0 }
 
-// stays is that of a conn. Every response starts with the same byte. Under TLS that cannot be sent.
+// stays is that of a conn. Every response starts with the same byte.
 func (c *caller) stays() (stays, sure bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case c.sock.poll()&(unix.POLLERR|unix.POLLHUP) != 0:
 		return false, true
-	case c.tls:
-		return true, true
 	case c.replying:
 		return true, c.sock.queued(unix.SIOCOUTQ) == 0
 	}
-	c.replying, c.begun = true, len(c.sock.push([]byte("H"))) == 0
+	c.replying, c.begun = true, len(c.sock.push([]byte{c.first})) == 0
 	return false, false
 }

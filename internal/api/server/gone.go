@@ -12,7 +12,7 @@ import (
 
 // A write runs even if its client has gone. But that client may have cancelled it, or given up on it, and its next write of
 // the key may have got ahead on another connection. The first is then put before that rival: it leaves the key as
-// it is, or has the rival's increment added again.
+// it is, or keeps the rival's increment or deadline.
 //
 // The end of the input can also mean that a script is waiting for its reply, and then its write must come last. Only
 // a byte that is sent tells which: it is acked, or it resets the connection. So the reply's first byte goes ahead.
@@ -31,6 +31,7 @@ type farewell struct {
 	quietSince      time.Duration // the input in the parser was sent after this
 	came, readFirst time.Duration // when the kernel had the first input, if it says, and when that was read
 	awaitedAt       time.Duration // see awaitsClose
+	askedUntil      time.Duration // see noteDelay
 	parked          []*flight     // requests that wait for word of the client, in order
 }
 
@@ -68,9 +69,8 @@ func (c *conn) caller() *caller {
 // A sending is who sent a request, and between what times.
 type sending struct {
 	guard.Writer
-	sock         *socket // the app's own
-	earliest, by time.Duration
-	quietSince   time.Duration // the same as earliest, but for a handshake whose length is unsure
+	sock           *socket // the app's own
+	quietSince, by time.Duration
 }
 
 func (c *conn) sendingOf(k *call) sending {
@@ -90,8 +90,8 @@ func (c *conn) sendingOf(k *call) sending {
 	if stopped, _ := c.server.pulse.LastStall(c.now); s.by != c.came && c.server.pulse.HeldUp(k.arrived, c.now) {
 		s.quietSince = min(s.quietSince, stopped)
 	}
-	if s.earliest = s.quietSince; fresh {
-		s.earliest, s.quietSince = s.earliest-s.sock.handshake.most, s.quietSince-s.sock.handshake.least
+	if fresh {
+		s.quietSince -= s.sock.handshake
 	}
 	return s
 }
@@ -127,7 +127,7 @@ func (c *conn) handOver(f *flight) bool {
 	if c.now < f.request.Deadline && s.rivals.Held(f.sent.Writer, f.request.Ops) || !c.settle(f) || f.gone && !c.putInOrder(f) {
 		return false
 	}
-	if len(f.request.Ops) > 0 {
+	if s.rivals.Release(f.sent.Writer); len(f.request.Ops) > 0 {
 		c.takeOff(f, s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by))
 	}
 	return true
@@ -136,12 +136,12 @@ func (c *conn) handOver(f *flight) bool {
 // overtaken reports whether another connection of the app's machine may have written op's key since op was sent.
 // After a silence that is likely, if the client has hung up: the network may have held both the write and the close.
 func (c *conn) overtaken(f *flight, op *record.Op) (may, likely bool) {
-	at, known := c.server.rivals.Latest(f.sent.Writer, op)
-	return at > max(0, f.sent.earliest), known && at > f.sent.quietSince && f.sent.silence() >= guard.LeastResend
+	may = c.server.rivals.Latest(f.sent.Writer, op) > max(0, f.sent.quietSince)
+	return may, may && f.sent.silence() >= guard.LeastResend
 }
 
 // settle takes from a request what its client's leaving has made wrong. It reports false while it cannot tell.
-// With no rival and no fault, it asks the kernel nothing.
+// With no rival, no fault and no silence, it asks the kernel nothing.
 func (c *conn) settle(f *flight) bool {
 	var contested, heldUp bool
 	for i := range f.request.Ops {
@@ -152,19 +152,22 @@ func (c *conn) settle(f *flight) bool {
 	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now)
 	lossy := f.increment != 0 && c.quietSince != 0 && f.sent.silence() >= guard.LeastResend && c.sock.resentSince(now-f.sent.quietSince)
 	if !contested && !stalled && !lossy && !c.faulted {
-		return true
+		return c.noteDelay(f, now)
 	}
 	late := c.now >= f.request.Deadline
 	if !c.mayHaveLeft(f) {
 		return late || !c.awaitsClose(f)
 	}
+	if contested && !stalled && !lossy && !c.faulted && c.begun == 0 && (heldUp || c.cannotBegin(f)) {
+		if pending, changed := c.awaitsRivals(f); pending || !changed {
+			return !pending
+		}
+		c.server.rivals.Release(f.sent.Writer)
+	}
 	// A client that gave up in a fault has had time to send its writes again, or its next ones to another node.
 	c.faulted = c.faulted || !c.unheard && (stalled || lossy)
 	// A proxy acks for a client that has gone. So where that is likely, one that seems to wait is refused.
 	doubts := !c.stayed && (heldUp || stalled || lossy || c.unheard)
-	if caller := c.caller(); caller != nil {
-		doubts = doubts || caller.tls
-	}
 	stays, sure := c.stays(f, doubts)
 	switch {
 	case !sure && !late:
@@ -185,17 +188,21 @@ func (c *conn) settle(f *flight) bool {
 	return true
 }
 
-// putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
-func (c *conn) putInOrder(f *flight) bool {
-	rivals, waits := &c.server.rivals, false
+// awaitsRivals reports whether to wait for a request's rivals to end, and else whether they may have changed its keys.
+func (c *conn) awaitsRivals(f *flight) (pending, changed bool) {
 	for i := range f.request.Ops {
 		if may, _ := c.overtaken(f, &f.request.Ops[i]); may {
-			_, certainty := rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.earliest)
-			waits = waits || certainty == guard.Pending
+			ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &f.request.Ops[i], f.sent.quietSince)
+			pending, changed = pending || certainty == guard.Pending, changed || certainty != guard.Sure || ahead != guard.Ahead{}
 		}
 	}
-	if waits && c.now < f.request.Deadline-c.server.hold/2 {
-		return false
+	return pending && c.now < f.request.Deadline-c.server.hold/2, changed
+}
+
+// putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
+func (c *conn) putInOrder(f *flight) bool {
+	if pending, changed := c.awaitsRivals(f); pending || !changed {
+		return !pending
 	}
 	c.sift(f, func(_ *call, ops []record.Op) (kept []record.Op) {
 		for _, op := range ops {
@@ -203,13 +210,12 @@ func (c *conn) putInOrder(f *flight) bool {
 				kept = append(kept, op)
 			} else if ops[0].Kind == record.Guard { // its ID stands for all of them
 				return nil
-			} else if sum, certainty := rivals.Recount(f.sent.Writer, &op, f.sent.earliest); certainty == guard.Sure {
-				kept = append(kept, op, record.Op{Kind: record.Incr, Key: op.Key, Delta: sum, Several: op.Several})
+			} else if ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &op, f.sent.quietSince); certainty == guard.Sure {
+				kept = ahead.Beneath(kept, op)
 			}
 		}
 		return kept
 	})
-	rivals.Release(f.sent.Writer)
 	return true
 }
 
@@ -284,13 +290,23 @@ func (c *conn) stays(f *flight, toRefuse bool) (stays, sure bool) {
 	case c.stayed || c.sock.sent > c.sentFirst:
 		c.stayed = c.stayed || c.sock.delivered() > c.sentFirst
 		return true, c.stayed
-	case c.queue[0].flight == f && c.unread() == 0:
+	case c.beginsReply(f):
 		if c.begun = '-'; !toRefuse {
 			c.begun = firstByte(f.request.Ops[c.queue[0].first:])
 		}
 		c.sock.send([]byte{c.begun})
 	}
 	return false, false
+}
+
+// beginsReply reports whether stays would have to send the first byte of the request's own reply.
+func (c *conn) beginsReply(f *flight) bool {
+	return (c.hungUp || c.caller() == nil) && !c.sock.deaf.Load() && !c.stayed && c.sock.sent == c.sentFirst && c.queue[0].flight == f && c.unread() == 0
+}
+
+// cannotBegin reports whether asking a client that waits would cost it its write.
+func (c *conn) cannotBegin(f *flight) bool {
+	return c.beginsReply(f) && firstByte(f.request.Ops[c.queue[0].first:]) == '-'
 }
 
 // firstByte is how a write's reply starts unless it fails. If that depends on the key, it is a refusal's.

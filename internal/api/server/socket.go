@@ -45,7 +45,7 @@ type socket struct {
 	pending   atomic.Int64 // bytes that the background sender has yet to write
 	progress  atomic.Int64 // when it last wrote, as time since born
 	born      time.Time
-	handshake handshake
+	handshake time.Duration // see measureHandshake
 	deadWait  time.Duration // how long it waits for the client to take anything
 
 	// One system call's buffer and result, kept here to avoid allocation.
@@ -212,21 +212,21 @@ func (s *socket) resentSince(age time.Duration) bool {
 	return info.Total_retrans > 0 && time.Duration(info.Last_data_sent)*time.Millisecond < age-guard.LeastResend/2
 }
 
-// A handshake bounds the time by which a client connected before the kernel had the connection, if the
-// network held it up. Its first request can be held up for that long.
-type handshake struct{ least, most time.Duration }
-
-// measureHandshake must come before anything is sent. The kernel first sends its part again after a second, and then doubles the wait.
-func (s *socket) measureHandshake() handshake {
+// measureHandshake bounds the time by which a client connected before the kernel had the connection, if the network
+// held it up. Its first request can be held up for that long. It must come before anything is sent.
+func (s *socket) measureHandshake() time.Duration {
 	const mostTries = 6
 	info := s.info()
-	if tries := max(info.Total_retrans, uint32(info.Total_rto)); tries > 0 {
-		return handshake{time.Second, 2 * time.Second << min(tries, mostTries)}
+	if info.Total_rto_time > 0 { // since Linux 6.7
+		return time.Duration(info.Total_rto_time) * time.Millisecond
+	}
+	if info.Total_retrans > 0 { // the kernel sends its part again after a second, and then doubles the wait
+		return 2 * time.Second << min(info.Total_retrans, mostTries)
 	}
 	if took := time.Duration(info.Rtt) * time.Microsecond; took >= guard.LeastResend {
-		return handshake{took, took}
+		return took
 	}
-	return handshake{}
+	return 0
 }
 
 // info is all zeros for a socket pair, and after any error.

@@ -119,7 +119,7 @@ func (c *conn) launch() {
 
 // takeOff hands a request to the backend.
 func (c *conn) takeOff(f *flight, noted uint64) {
-	f.started, f.request.Ops[0].Turn = true, c.turn(f.request.Ops)
+	f.started, f.request.Ops[0].Turn = true, c.turnOf(f)
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	f.request.Done = func(outcome order.Outcome) {

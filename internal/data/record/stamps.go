@@ -41,3 +41,9 @@ func (s State) Stamps(skip frontier.Frontier) (stamps Stamps) {
 	}
 	return stamps
 }
+
+// Overwrite gives the key's last write, if that is a Set or Del.
+func (s State) Overwrite() (Write, bool) {
+	w := s.winner()
+	return w.Write, !s.IsZero() && w.Dot == w.base.dot
+}

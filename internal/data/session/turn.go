@@ -27,6 +27,7 @@ type Turn struct {
 	At      int64  // when it came to that node; 0 until the node has timed it
 	// Joined is when its connection last gave or took a token, and Since when the app was last seen to
 	// use that connection. The write was sent after both. Since is 0 if it agreed on a Ceiling.
+	// With no Session, Since is set only if the client has gone, and the write was sent by then.
 	Joined, Since int64
 	// Shared says that two apps are using the session, so that a later write does not show that this one was given up.
 	Shared bool

@@ -211,6 +211,10 @@ func (s *sequencer) run(st *step) record.Result {
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
+	if s.overwrittenSince(st, state) {
+		s.add(st.op.Key, state.Clone(), nil)
+		return record.Result{Status: record.Skipped}
+	}
 	s.claim(st)
 	st.op.Absent = s.absent(&st.op, state)
 	st.op.Under = s.turns.under

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"atoll/internal/api/guard"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// closesAfterSilence sends a write with its close, on a connection that has been silent for a second. It gives the reply.
+func (f *fake) closesAfterSilence(t *testing.T, command string, gone bool) string {
+	ours, theirs := connectedSockets(t)
+	if sendWithClose(theirs, command); gone {
+		theirs.Close()
+	}
+	f.serveNow(ours, time.Second)
+	reply, _ := io.ReadAll(theirs)
+	return string(reply)
+}
+
+// A proxy acks for an app that has gone, so it looks like a script that waits.
+func TestAForgottenKeysRivalIsToldFromOtherKeys(t *testing.T) {
+	f := start(t, Config{})
+	app := f.dial()
+	app.script("SET k later", "+OK")
+	machine := machineOf(app.LocalAddr())
+	f.server.starting.Lock()
+	for i := range 4 * guard.RivalKeys {
+		f.server.rivals.Note(guard.Writer{Machine: machine}, []record.Op{{Key: fmt.Append(nil, i)}}, f.Now())
+	}
+	f.server.starting.Unlock()
+	f.closesAfterSilence(t, "SET k held", false)
+	app.script("GET k", "later")
+	for i := range 20 {
+		f.closesAfterSilence(t, fmt.Sprint("SET new", i, " 1"), i%2 == 0)
+		app.script(fmt.Sprint("GET new", i), "1")
+	}
+}
+
+// One app holds a lock, frees it and exits, while another has been trying to take it.
+func TestARivalWhoseConditionFailedKeepsNoWriteFromRunning(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		f := start(t, Config{})
+		f.mu.Lock()
+		f.apply(record.Op{Key: []byte("lock"), Value: []byte("first")}, frontier.Dot{Origin: 1, Seq: 1}, record.State{})
+		f.seq++
+		f.mu.Unlock()
+		app := f.dial()
+		app.script("SET lock second NX", "nil")
+		if reply := f.closesAfterSilence(t, "DEL lock", gone); !gone && reply != ":1\r\n" {
+			t.Errorf("got %q", reply)
+		}
+		app.script("SET lock second NX", "+OK")
+		f.closesAfterSilence(t, "DEL lock", gone)
+		app.script("GET lock", "second")
+	}
+}
+
+func TestAWriteGoesBeneathADeadlineThatGotAhead(t *testing.T) {
+	key := []byte("k")
+	set, del := record.Op{Key: key, Value: []byte("text"), Timing: record.After, Delta: 5}, record.Op{Kind: record.Del, Key: key}
+	var rivals guard.Rivals
+	expire := []record.Op{{Kind: record.Expire, Key: key, Timing: record.After, Delta: 1000}}
+	rivals.Ended(rivals.Note(guard.Writer{Conn: 1}, expire, time.Hour), expire, make([]record.Result, 1), false)
+	ahead, certainty := rivals.Recount(guard.Writer{Conn: 2}, &set, time.Minute)
+	if certainty != guard.Sure {
+		t.Fatalf("its certainty is %v", certainty)
+	}
+	if ops := ahead.Beneath(nil, set); len(ops) != 1 || ops[0].Timing != record.KeepDeadline || ops[0].Cond != record.IfPresent {
+		t.Errorf("a SET becomes %+v", ops)
+	}
+	if ops := ahead.Beneath(nil, del); len(ops) != 1 || ops[0].Kind != record.Del {
+		t.Errorf("a DEL becomes %+v", ops)
+	}
+}
+
+func TestTheHostLearnsWhenADelayedWriteOfADepartedClientWasSent(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		f := start(t, Config{})
+		f.stall()
+		c := f.dial()
+		before := f.MeshTime(f.Now())
+		c.send("SET a 1", "MGET a k", "SET k old")
+		f.awaitOps(1)
+		after := f.MeshTime(f.Now())
+		if c.CloseWrite(); gone {
+			c.Close()
+		}
+		time.Sleep(10 * briefBurst)
+		first := f.takeWaiting()
+		f.mu.Lock()
+		f.saveLocked(first)
+		f.mu.Unlock()
+		f.awaitOps(1)
+		since := f.takeWaiting().Ops[0].Turn.Since
+		if gone && (since < before-briefBurst.Milliseconds() || since > after) || !gone && since != 0 {
+			t.Errorf("gone is %v, and a write from %d to %d counts as sent by %d", gone, before, after, since)
+		}
+	}
+}
+
+func TestAnHTTPSClientThatWaitsIsToldFromOneThatHasGone(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		f := start(t, Config{})
+		ours, theirs := connectedSockets(t)
+		outer, _ := Callers{Listener: oneClient{conn: ours}, TLS: true}.Accept()
+		if theirs.CloseWrite(); gone {
+			theirs.Close()
+		}
+		app := f.dial()
+		app.script("SET k rival", "+OK")
+		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, _ = inner.Write(encode("MSET k own other own"))
+		_, _ = inner.Read(make([]byte, 1))
+		inner.Close()
+		app.script("MGET k other", map[bool]string{false: "[own own]", true: "[rival own]"}[gone])
+		sealed := []byte{23, 3, 3}
+		_, _ = outer.Write(sealed)
+		outer.Close()
+		if got, _ := io.ReadAll(theirs); !gone && string(got) != string(sealed) {
+			t.Errorf("the record came as %v", got)
+		}
+	}
+}

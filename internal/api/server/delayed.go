@@ -1,0 +1,41 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/session"
+)
+
+// A write can wait in its node, behind its pipeline or through a brief pause, until its app has left and has saved
+// the next on another node. Only the host sees both, so it is told when such a write was sent.
+
+// noteDelay finds out whether a request that has waited has lost its client. It reports false for up to a round trip.
+func (c *conn) noteDelay(f *flight, now time.Duration) bool {
+	if now-f.sent.quietSince < briefBurst || !c.mayHaveLeft(f) || now-c.sentBy(f) < briefBurst || c.cannotBegin(f) {
+		return true
+	}
+	if c.askedUntil == 0 {
+		c.askedUntil = now + f.sent.sock.ackNow() + farewellPoll
+	}
+	stays, sure := c.stays(f, false)
+	f.gone = sure && !stays
+	return sure || now >= c.askedUntil
+}
+
+// sentBy asks the kernel, since the process may have stood still before it read the request.
+func (c *conn) sentBy(f *flight) time.Duration {
+	const longestTick = 4 * time.Millisecond // of the kernel's clock, as a rule
+	now := c.server.backend.Now()
+	return min(f.sent.by, now-time.Duration(f.sent.sock.info().Last_data_recv)*time.Millisecond+longestTick)
+}
+
+// turnOf is that of a request that is starting. One with an ID is left as it is, since its answer is kept for a retry.
+func (c *conn) turnOf(f *flight) session.Turn {
+	turn := c.turn(f.request.Ops)
+	if f.gone && turn.Session == 0 && !slices.ContainsFunc(f.request.Ops, func(op record.Op) bool { return op.Kind == record.Guard }) {
+		turn.Since = c.server.backend.MeshTime(c.sentBy(f))
+	}
+	return turn
+}

@@ -1,0 +1,52 @@
+package order
+
+import (
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/session"
+	"atoll/internal/data/wire"
+	"atoll/internal/storage/store"
+)
+
+// The node is 100 ms from its host. The write was sent at 1100 by the host's clock, and waited in the node for 400 ms.
+func TestAWriteWhoseClientHasGoneGoesBeforeAnotherNodesLaterOverwrite(t *testing.T) {
+	const own, other = 0, 1
+	set, count := setIn(session.Turn{}, "k", "rival"), record.Op{Kind: record.Incr, Key: []byte("k"), Delta: 1}
+	for name, c := range map[string]struct {
+		rival     record.Op
+		writer    record.Writer
+		at, since int64
+		want      string
+	}{
+		"a later SET":                 {set, other, 1150, 1000, "rival"},
+		"a later DEL":                 {record.Op{Kind: record.Del, Key: []byte("k")}, other, 1150, 1000, ""},
+		"an earlier SET":              {set, other, 1050, 1000, "late"},
+		"a later increment":           {count, other, 1150, 1000, "late"},
+		"its own pipeline's SET":      {set, own, 1150, 1000, "late"},
+		"a later SET, if it is there": {set, other, 1150, 0, "late"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSequencer(1, store.New())
+			s.runsAt(t, 500, setIn(session.Turn{}, "k", "0"))
+			msg := wire.AppendList(bundle{ticket: 1, floor: 2, first: 2}.header(), []step{{op: c.rival, writer: c.writer}}, step.append)
+			u, err := readBundle(wire.NewReader(msg[1:]))
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.begin(c.at)
+			s.orderNext(&u)
+			b, _ := s.finish()
+			s.store.Apply(b)
+			s.Applied(b)
+
+			turn := turnAt(0, 1400)
+			turn.Since = c.since
+			s.runsAt(t, 1600, setIn(turn, "other", "late"), setIn(session.Turn{}, "k", "late"))
+			value, _ := s.store.Get(nil, []byte("k"))
+			if _, ran := s.store.Get(nil, []byte("other")); !ran || string(value) != c.want {
+				t.Errorf("k is %q, and the other key exists: %v", value, ran)
+			}
+		})
+	}
+}

@@ -32,7 +32,7 @@ A script that waits (`nc -N`) and an app that has cancelled send the same packet
 
 A departed client's write is still left out, with no overwrite to hide it, if what got ahead was an increment and its own value is text, a new deadline, or a write that then failed.
 
-**Newly possible.** Behind a proxy, the ack is believed in three cases that the honest runs need: a silence of under 0.2 s, a key that the node has forgotten, and a rival from over a second before a handshake that lost a packet. An abandoned write can then replace its app's next. This is reasoned, and no run has shown it. So can one that waits behind its own pipeline, or through a pause of under 250 ms, if its app moves to another node with no token.
+**Newly possible.** Behind a proxy, the ack is believed in three cases that the honest runs need: a silence of under 0.2 s, a key that the node has forgotten, and a rival from over a second before a handshake that lost a packet. An abandoned write can then replace its app's next. So can one that waits behind its own pipeline, or through a pause of under 250 ms, if its app moves to another node with no token. A tester then showed all five, and [all but the first are fixed](../bugs/abandoned-write-came-last.md). That entry also has the second reading of the table below.
 
 **Options that lost,** on paper.
 - Having each write wait for closed connections that are still unread gives the true order. It costs a system call for each write, and does nothing for a write that the network holds up.

@@ -129,3 +129,22 @@ func TestAnHTTPSClientThatWaitsIsToldFromOneThatHasGone(t *testing.T) {
 		}
 	}
 }
+
+// ioredis disconnects by closing its sending side, and goes on reading.
+func TestAnAppsNextWriteDoesNotOvertakeAConnectionThatItHasClosed(t *testing.T) {
+	f := start(t, Config{})
+	app := f.dial()
+	app.script("PING", "+PONG")
+	for i := range 20 {
+		ours, theirs := connectedSockets(t)
+		sock, _ := newSocket(ours, time.Minute)
+		closed := newConn(f.server, sock, -connIDs.Add(1))
+		f.server.closers.watch(closed)
+		sendWithClose(theirs, fmt.Sprint("SET k", i, " old"))
+		app.send(fmt.Sprint("SET k", i, " new"))
+		time.Sleep(time.Millisecond) // its goroutine is slow to run
+		closed.serve()
+		app.expect("+OK")
+		app.script(fmt.Sprint("GET k", i), "new")
+	}
+}

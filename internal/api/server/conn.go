@@ -75,6 +75,7 @@ func (c *conn) serve() {
 	defer c.account(0)
 	defer c.stopListening()
 	defer func() {
+		c.server.closers.release(c)
 		c.releaseRivals()
 		c.addBacklog(-c.waiting)
 		c.shallow()
@@ -89,6 +90,9 @@ func (c *conn) serve() {
 		c.advance()
 		if c.watcher != nil {
 			c.stream()
+		}
+		if c.hungUp && (c.exhausted || c.ended || c.paused || len(c.pieces) > 0) {
+			c.server.closers.release(c)
 		}
 		c.flush()
 		if c.paused && !c.mustPause() {

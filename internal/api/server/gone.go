@@ -32,6 +32,7 @@ type farewell struct {
 	came, readFirst time.Duration // when the kernel had the first input, if it says, and when that was read
 	awaitedAt       time.Duration // see awaitsClose
 	askedUntil      time.Duration // see noteDelay
+	closer          *closer       // nil once it has had its turn
 	parked          []*flight     // requests that wait for word of the client, in order
 }
 
@@ -114,6 +115,7 @@ func (c *conn) startParked() {
 // all connections. So, wherever this process stalls, no write undoes one that its client sent after closing.
 func (c *conn) handOver(f *flight) bool {
 	s := c.server
+	s.closers.await(f.sent.Machine, c.closer)
 	if f.increment != 0 {
 		s.starting.Lock()
 		settled := c.settle(f)

@@ -54,3 +54,12 @@ func receiveStamped(fd uintptr, buf []byte, flags uintptr) (n int, came time.Tim
 	}
 	return int(read), came, 0
 }
+
+// readyNow gives the number of events that it has taken from an epoll set.
+func readyNow(epoll int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}

@@ -74,10 +74,10 @@ func TestAFirstRequestThatWasHeldUpWithItsHandshakeDoesNotStart(t *testing.T) {
 				}
 				defer theirs.Close()
 				sendWithClose(theirs, "SET k held")
-				time.Sleep(outage)
+				time.Sleep(300 * time.Millisecond)
 				app := f.dial()
 				app.script("SET k later", "+OK")
-				time.Sleep(briefBurst)
+				time.Sleep(outage - 300*time.Millisecond + briefBurst)
 				control(t, l, detachFilter)
 				ours, err := l.AcceptTCP()
 				if err != nil {

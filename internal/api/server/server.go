@@ -119,6 +119,7 @@ type Server struct {
 	pulse      guard.Pulse
 	meter      meter.Meter
 
+	closers  closers
 	starting sync.Mutex   // see handOver
 	rivals   guard.Rivals // under that
 
@@ -150,6 +151,7 @@ func New(cfg Config, backend Backend) *Server {
 func (s *Server) Serve(l net.Listener) {
 	s.resends.Open(s.cfg.Folder, s.cfg.Boot, s.backend.Now())
 	defer s.resends.Close()
+	defer s.closers.open()()
 	// This socket is never used. It makes the kernel stamp input that comes before its connection is accepted.
 	if fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
 		defer unix.Close(fd)
@@ -187,6 +189,7 @@ func (s *Server) admit(tcp net.Conn) error {
 	s.lastID++
 	c := newConn(s, sock, s.lastID)
 	s.conns[c] = struct{}{}
+	s.closers.watch(c)
 	s.running.Go(func() {
 		c.serve()
 		s.mu.Lock()

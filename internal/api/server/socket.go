@@ -110,10 +110,15 @@ func (s *socket) call(trap, fd uintptr) syscall.Errno {
 func (s *socket) wake() {
 	if s.woken.CompareAndSwap(false, true) {
 		_ = s.tcp.SetReadDeadline(time.Unix(1, 0)) // fails only once closed
-		select {
-		case s.bell <- struct{}{}:
-		default:
-		}
+		s.ring()
+	}
+}
+
+// ring ends only a sleep.
+func (s *socket) ring() {
+	select {
+	case s.bell <- struct{}{}:
+	default:
 	}
 }
 

@@ -145,6 +145,7 @@ By the name of the file.
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
+- [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
 - [Chaos seeds that failed only the checker](bugs/checker-triage.md)
 - [One bad sector stopped the sound nodes of an island](bugs/checkpoint-shows-lost-log.md)
 - [A restart with wrong wall clocks let an earlier write win](bugs/clock-across-restarts.md)

@@ -6,7 +6,7 @@ Each row counts saved writes that an abandoned one replaced.
 
 | How | Old guard | New rules | Now |
 |---|---|---|---|
-| ioredis calls `disconnect()` with a write unanswered, and another connection writes that key. No proxy, no fault | 0 of 600 | 79 of 600 | 0 of 1,200 |
+| ioredis calls `disconnect()` with a write unanswered, and another connection writes that key. No proxy, no fault | 6 of 7,200 | 79 of 600 | 4 of 7,400 |
 | `port-proxy-hold-on-busy-node-replaces-next` | 0 of 10 | 10 | 0 |
 | `port-proxy-lost-handshake-replaces-next` | 0 of 1 | 1 | 0 |
 | `port-closed-pipeline-replaces-other-nodes` | 0 of 5 | 5 | 0 |
@@ -24,11 +24,13 @@ Three refusals went as well. The node follows how conditional writes and deadlin
 
 ## Left
 
+**ioredis can still lose, as often as with the old guard.** It sends its close a moment after `disconnect()` returns, so the next write can pass before it. That cause is reasoned, and was not traced. Short runs had shown no loss at all, for either build.
+
 **A proxy that holds a write and its close for under 0.2 s.** With `--twin`, that case has a waiting script send the same bytes and FIN at the same times, and ack the same reply. The old guard refused 10 of 10 such scripts. One of the two must lose, and only the script's run has no fault.
 
 More bytes would tell them apart, as the proxy fails to write the second and resets at the third. But the first three bytes of the reply are `+OK`, which a script would take for a saved write. Other replies have only one byte that is known ahead. This was not built.
 
-**A waiting script that was silent for 0.2 s** is still refused if its machine changed the key meanwhile. It is the same pair, with a hold long enough for any client's timeout. So is one whose reply's first byte depends on the key: 2 of 100 `SET … XX` by `nc -N` on a busy counter.
+**A waiting script that was silent for 0.2 s** is still refused if its machine changed the key meanwhile. It is the same pair, with a hold long enough for any client's timeout. So is one whose reply's first byte depends on the key: 5 of 200 `SET … XX` by `nc -N` on a busy counter.
 
 **After a stop,** each of 8 callers on one ioredis or node-redis connection had one new increment doubted. A clean close after the node's own would show that the replies were read. A proxy closes so for an app that has read nothing, so that would count twice behind one. This was not built either.
 

@@ -16,3 +16,5 @@ The drill's checker and the audit now allow such a delete to be a write, after a
 **Rejected.** A marker for every `DEL` of a missing key. Apps that clear keys which seldom exist would fill the store, and the manual says that those beat nothing.
 
 **Left.** A failed condition still beats nothing, so a conditional delete does not free such a lock.
+
+That [breaks no promise](late-effects.md).

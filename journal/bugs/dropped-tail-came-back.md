@@ -18,3 +18,5 @@ My first script of many crashes passed without its fix, since it killed a node t
 **Cost.** A second call, in such a return. Reports, `meta` (version 7 of its state) and the list's entries grow by some bytes.
 
 **What is left.** The list has room for 16 standbys that are away at once. A tail that another island has heard of is kept, and so is one whose host and standby were both away when the island went on. Those merge as the other side of a split does.
+
+The limit of 16 was [removed later](late-effects.md).

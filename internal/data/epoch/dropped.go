@@ -7,9 +7,6 @@ import (
 	"atoll/internal/data/wire"
 )
 
-// maxDropped is how many lost standbys an island remembers, of those that have yet to return.
-const maxDropped = 16
-
 // Dropped is what a host had proposed, and its standby had not confirmed, when it sealed its epoch. The host
 // syncs second, so that epoch saved none of it. If the island goes on without the standby, these records must
 // never take effect there: their conditions were tested on states that later writes have built on or replaced.
@@ -30,7 +27,6 @@ func (o *Opening) NoteDropped(more []Dropped) {
 		}
 	}
 	slices.SortStableFunc(o.Dropped, func(a, b Dropped) int { return b.Epoch.Compare(a.Epoch) })
-	o.Dropped = o.Dropped[:min(len(o.Dropped), maxDropped)]
 }
 
 // ForgetReused takes off o's list the records that never reached their standby, if o goes on

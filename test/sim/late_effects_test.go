@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/role/cache"
+)
+
+// strandTail leaves a write that is never saved with the standby of a-0, and kills that standby.
+func (b bench) strandTail(op record.Op) {
+	b.t.Helper()
+	host := b.Machine("a-0")
+	standby := b.Machine(host.Node.Status().Standby)
+	b.Cut(standby, host, true)
+	b.send(host.ID, op)
+	b.awaitTail(standby.ID)
+	b.Run(30 * ms)
+	b.Kill(standby, true)
+	b.Cut(standby, host, false)
+	b.Run(3 * time.Second)
+}
+
+// Each lost standby has a dropped write, and all are away at once. The first one's would undo a saved increment.
+func TestAnIslandRemembersTheTailOfEveryStandbyThatIsAway(t *testing.T) {
+	const lost = 18
+	o := idle()
+	o.Roles = []cache.Role{cache.RoleKeeper}
+	onSeeds(t, fmt.Sprintf(oneSite, lost+2, "64, 32, 16"), o, func(b bench) {
+		b.Run(6 * time.Second)
+		b.set("a-0", "n", "40")
+		b.Run(time.Second)
+		b.strandTail(record.Op{Key: []byte("n"), Value: []byte("100"), Cond: record.IfEqual, Match: []byte("40")})
+		b.save("a-0", addOne)
+		for range lost - 1 {
+			b.strandTail(setOp("k", "v"))
+		}
+		b.Mend()
+		b.Run(5 * time.Second)
+		b.awaitValues("n", "41")
+	})
+}
+
+// A conditional delete that finds nothing is no write. If it were one, it would free the lock
+// that another app holds in the other island. So the app sends it again after the merge.
+func TestAFailedDeleteLeavesTheOtherIslandsLockToItsHolder(t *testing.T) {
+	lock, free := ifAbsent("lock", "mine"), record.Op{Kind: record.Del, Key: []byte("lock"), Cond: record.IfEqual, Match: []byte("mine")}
+	for _, holder := range []string{"mine", "another's"} {
+		t.Run(holder, func(t *testing.T) {
+			onSeeds(t, calmSites, idle(), func(b bench) {
+				b.Run(6 * time.Second)
+				a := b.roamingApp()
+				first := a.write("b-2", lock)
+				if holder != "mine" {
+					b.send("a-0", ifAbsent("lock", holder))
+				}
+				b.awaitTail("a-1")
+				b.Do("{do: split, sides: [[b], [rest]]}")
+				b.expectUncertain(first)
+				b.awaitEpochOf("b-0", "b-2")
+				if s := b.answerTo(a.write("b-2", free)); len(s.Results) != 1 || s.Results[0].Status == record.Applied {
+					b.t.Fatalf("the delete is %+v", s.Outcome)
+				}
+				b.Mend()
+				b.awaitValues("lock", holder)
+				b.answerTo(a.write("b-2", free))
+				b.awaitValues("lock", map[string]string{"mine": "-", "another's": "another's"}[holder])
+			})
+		})
+	}
+}

@@ -62,6 +62,8 @@ type history struct {
 type Service struct {
 	Host string        // of its open epoch, or empty
 	At   time.Duration // when it last had both writes and reads
+	// StalledUntil is the end of this node's last stall, in which it heard none of its links.
+	StalledUntil time.Duration
 }
 
 // SetService comes before each Step.

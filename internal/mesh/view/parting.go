@@ -70,9 +70,10 @@ func (m *Mesh) contactAt(now time.Duration, nb *neighbour) (heardAt, at, patienc
 }
 
 // silent reports whether a link is down now. On a long path that shows well before it is quiet.
+// After a stall of this node every link seems so, until it has had time to answer.
 func (m *Mesh) silent(now time.Duration, nb *neighbour) bool {
 	heardAt, at, patience := m.contactAt(now, nb)
-	return now-heardAt > patience || now-at > realSilence
+	return now-m.flaps.StalledUntil > patience && (now-heardAt > patience || now-at > realSilence)
 }
 
 // listen brings the contact with a neighbour up to date.
@@ -102,7 +103,7 @@ func (m *Mesh) flapping(now time.Duration, n *node) bool {
 		if failures = slices.Concat(failures, info.Breaks[:]); now-info.HeardAt > oneFailure {
 			downAt = info.HeardAt
 		}
-	} else if n.member || now-h.lastAt <= oneFailure {
+	} else if n.member || now-max(h.lastAt, m.flaps.StalledUntil) <= oneFailure {
 		return false
 	}
 	return slices.ContainsFunc(failures, func(at time.Duration) bool { return lately(now, at) && at <= downAt+lateBeat })

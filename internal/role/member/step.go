@@ -115,7 +115,7 @@ func (n *Node) announce(now time.Duration) {
 	n.stepFitness(now, grace)
 	n.mesh.AnnounceBid(n.bid(now))
 	n.mesh.AnnounceState(n.folderState())
-	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now)})
+	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now), StalledUntil: n.wokeAt})
 	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || leaving)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
 }

@@ -23,3 +23,5 @@ The first form kept the address on which a link came up. That misses a dish that
 
 **Still open.** A path between two leaves of larger sites, on which they have had no link since they started, is still left to the slow sweep. Naming each as the other's seed makes that link.
 In the simulator, 110 nodes a side did not form a mesh from a cold start over one 8 Mbit/s radio, before this change or after it. That was not traced.
+
+`TestOpenANewPathBetweenLeavesOfLargeSitesIsFoundLate` is the expected failure for that path: with 20 nodes a side, 4 of 8 seeds get a second host.

@@ -228,6 +228,10 @@ By the name of the file.
 - [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
 - [Long conflict histories stopped a keeper's loop](bugs/long-histories.md)
 - [A long path made a due record count as the other side's](bugs/long-path-hid-a-due-record.md)
+- [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
+- [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
+- [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
+- [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A long tail stopped the mesh for good](bugs/long-tail-deadlock.md)
 - [A longer `--timeout` hid resends](bugs/long-timeout-hid-resends.md)
 - [Losers aged from their write, not from when they lost](bugs/losers-aged-from-their-write.md)

@@ -15,3 +15,5 @@ behind a queue was advertised at 0.74 s, so the node allowed 1.5 s where the vie
 
 **Left.** A node whose own path is long may have had no proof for 2 to 3.5 s, and then see the break quickly. What the host saved in the first part of that time is still exempt.
 With 0.5 s there too, nearly every split over a satellite would lose its whole exemption.
+
+That was [fixed later](near-break-on-a-long-path.md).

@@ -14,3 +14,5 @@ At a start everything is out of reach for a moment, which would move the debt's 
 **Cost.** While a known node is absent and the island writes, an idle cache writes `meta` every 2 s, as a busy one always did. `meta` has a new version.
 
 **Left.** A cache that crashes forgets what fell due since its last save: 2 s of that in a split, and up to a minute in a whole mesh.
+
+That was [fixed later](crash-forgot-a-debt.md).

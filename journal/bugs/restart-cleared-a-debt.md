@@ -24,3 +24,5 @@ The saved debt stays, since it also keeps a keeper that owes from becoming host.
 the absent node hosted one of the other side's last six epochs, or the debt was saved.
 
 **In `cases/`:** `record-known-3-restarted-cache`, `record-known-L12-keeper-debt`.
+
+The second-hand write was [fixed later](crash-forgot-a-debt.md).

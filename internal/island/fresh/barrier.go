@@ -111,7 +111,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 				reach = reach.Union(b.reach.Intersect(b.opening.Own()))
 			}
 		}
-		b.age(dueAtBreak(now, 0), reach) // even a long path may show a break soon, and a few more due records cost little
+		b.age(dueAtBreak(now, 0, v), reach) // even a long path may show a break soon, and a few more due records cost little
 	}
 	b.accounts.setView(v)
 	b.entire = b.entire && v.Absent == 0
@@ -152,7 +152,10 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 }
 
 // dueAtBreak is the date of the records that were due when a break began which the view shows only now, on a path of that round trip.
-func dueAtBreak(now, roundTrip time.Duration) time.Duration { return now - MaxAge - Grace(roundTrip) }
+// Only the loss of a long link is slow to show. A long path may break at a short one, and that has then worked for longer.
+func dueAtBreak(now, roundTrip time.Duration, v *view.View) time.Duration {
+	return min(max(now-Grace(roundTrip), v.BrokeAt), now-leastGrace) - MaxAge
+}
 
 // losesUnknown reports whether the next view lacks a node that may have records which were due at the break, and were never named.
 func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
@@ -166,9 +169,9 @@ func (b *Barrier) losesUnknown(now time.Duration, next *view.View) bool {
 		if r.Epoch != b.last.Epoch { // or else it may only be slow to follow this side's new host
 			since = min(since, b.sureAt)
 		}
-		return leaves(r.Node) && since < dueAtBreak(now, last.Tree(host).Radius())
+		return leaves(r.Node) && since < dueAtBreak(now, last.Tree(host).Radius(), next)
 	}
-	return leaves(host) && b.knownAt < dueAtBreak(now, last.Tree(host).RoundTrip(b.self)) || slices.ContainsFunc(b.doubts.unsealed, hides)
+	return leaves(host) && b.knownAt < dueAtBreak(now, last.Tree(host).RoundTrip(b.self), next) || slices.ContainsFunc(b.doubts.unsealed, hides)
 }
 
 // Wary reports that the nodes which have just left may be an island. Its writes fall due only once the
@@ -264,6 +267,7 @@ func (b *Barrier) Add(now time.Duration, p Proof) {
 			if v := b.absent.view; !b.doubts.unlisted {
 				b.entire = v.Absent == 0 && !p.Split
 				b.excuses.meet(v, b.entire)
+				b.excuses.forgetMet()
 				b.noteSide(now)
 			}
 		}

@@ -26,6 +26,8 @@ type excuses struct {
 	met    map[string]bool
 	metAll bool
 	metIn  *view.View
+	// earlier is the last epochs of earlier runs, while their leaders are strangers. A node that this run has met may bring their records.
+	earlier []lastEpoch
 }
 
 // stranger reports whether a node may bring records from before this node started.

@@ -20,6 +20,9 @@ func (b *Barrier) Step(now time.Duration) {
 // Due is what may have been saved over MaxAge ago. What a keeper lacks of that is a debt, which it keeps across a restart.
 func (b *Barrier) Due() frontier.Frontier { return b.due }
 
+// DueSoon is Due, with the young records that are in reach.
+func (b *Barrier) DueSoon() frontier.Frontier { return b.due.Union(b.Owed(nil)) }
+
 // Resume takes on the debt of the node's last run.
 func (b *Barrier) Resume(now time.Duration, debt frontier.Frontier) {
 	b.name(never, debt)
@@ -56,7 +59,7 @@ func (b *Barrier) excuse(now time.Duration, foreign, ofStrangers frontier.Fronti
 		b.name(never, foreign)
 		return
 	}
-	b.excuses.unearned = b.excuses.unearned.Union(foreign.Intersect(ofStrangers).Minus(b.due).Minus(b.exempt))
+	b.excuses.unearned = b.excuses.unearned.Union(foreign.Intersect(ofStrangers.Union(b.excuses.mayHaveOwed())).Minus(b.due).Minus(b.exempt))
 	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
 }
 

@@ -19,21 +19,26 @@ type company struct {
 	unmerged frontier.Frontier // were exempt in an earlier run
 }
 
-// Company encodes that, for the node's next run. A keeper is always with itself, and needs no list.
+// Company encodes that and the last epochs, for the node's next run. A keeper is always with itself, and needs no list.
 func (b *Barrier) Company() []byte {
 	c := b.side
 	if slices.Contains(c.keepers, b.self) {
 		c = company{}
 	}
 	saved := wire.AppendList(nil, c.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) })
-	return b.unmerged().Append(c.shared.Append(saved))
+	return wire.AppendList(b.unmerged().Append(c.shared.Append(saved)), b.excuses.lastEpochs(b.opening), lastEpoch.append)
 }
 
 // ResumeCompany goes with Resume.
 func (b *Barrier) ResumeCompany(saved []byte) {
 	r := wire.NewReader(saved)
-	if c := (company{wire.ReadList(r, (*wire.Reader).Text), frontier.Read(r), frontier.Read(r)}); r.Done() == nil {
-		b.side = c
+	c := company{wire.ReadList(r, (*wire.Reader).Text), frontier.Read(r), frontier.Read(r)}
+	var earlier []lastEpoch
+	if r.Len() > 0 { // an earlier release saved none
+		earlier = wire.ReadList(r, readLastEpoch)
+	}
+	if r.Done() == nil {
+		b.side, b.excuses.earlier = c, earlier
 	}
 }
 

@@ -201,11 +201,15 @@ func (n *Node) saveMeta(now time.Duration) {
 		m.clock = fresh.Saved{Reading: n.clock.Read(now), WallError: n.clock.WallError(now), Boot: n.env.Boot, At: now}
 	}
 	m.ran = now - n.ageing.startedAt
-	m.debt = n.meta.debt.Union(n.barrier.Due()).Minus(n.replica.Held()).Minus(n.barrier.Void())
+	// A cache's debt grows with every write. It matters if the cache starts among other keepers, which takes
+	// an absent node. It is then saved before it falls due, so that a crash forgets none of it.
+	debt, ahead := n.barrier.Due(), !m.Joined && n.view.Absent > 0
+	if ahead {
+		debt = n.barrier.DueSoon()
+	}
+	m.debt = debt.Minus(n.replica.Held()).Minus(n.barrier.Void())
 	m.bequest, m.returns = n.bequest(now), n.encodeReturns()
-	// A cache's debt grows with every write. It matters if the cache starts among other keepers, so mostly in a split.
-	debtPresses := m.Joined || n.view.Absent > 0 && m.ran-n.meta.ran >= fresh.MaxAge-saveGap/2
-	changed = changed || debtPresses && !slices.Equal(m.debt, n.meta.debt) ||
+	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
 	changed = changed || n.levels.Changes() != n.levels.saved
 	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {

@@ -1,0 +1,52 @@
+package fresh
+
+import (
+	"slices"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A lastEpoch is the one that a run of this node ended in. A node saves it as the epoch opens, so it covers
+// the debts that came too late to be saved. Its records have no excuse in a later run, whoever brings them.
+type lastEpoch struct {
+	host, standby string
+	records       frontier.Frontier // all that it took over, or may ever order
+}
+
+func (e lastEpoch) append(b []byte) []byte {
+	return e.records.Append(wire.AppendBytes(wire.AppendBytes(b, e.host), e.standby))
+}
+
+func readLastEpoch(r *wire.Reader) lastEpoch { return lastEpoch{r.Text(), r.Text(), frontier.Read(r)} }
+
+// lastEpochs is the list for the next run, if this one ends in o.
+func (x *excuses) lastEpochs(o *epoch.Opening) []lastEpoch {
+	if o.Epoch.None() {
+		return x.earlier
+	}
+	now := lastEpoch{o.Epoch.Host, o.Standby, o.Inherited().Union(o.Own())}
+	var list []lastEpoch
+	for _, e := range x.earlier { // one entry for each pair of leaders, however often the node restarts
+		if e.host == now.host && e.standby == now.standby {
+			now.records = now.records.Union(e.records)
+		} else {
+			list = append(list, e)
+		}
+	}
+	return append(list, now)
+}
+
+// forgetMet drops the epochs whose host or standby this run has met. Each has all that its epoch saved, and has named it.
+func (x *excuses) forgetMet() {
+	x.earlier = slices.DeleteFunc(x.earlier, func(e lastEpoch) bool { return !x.stranger(e.host) || !x.stranger(e.standby) })
+}
+
+// mayHaveOwed is the records of the epochs that are left.
+func (x *excuses) mayHaveOwed() (records frontier.Frontier) {
+	for _, e := range x.earlier {
+		records = records.Union(e.records)
+	}
+	return records
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"atoll/test/drill/scenario"
+)
+
+// The write is due when the cache crashes, at any point between two of its saves. It starts beside a keeper that lacks the write.
+func TestACrashDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*time.Second; phase += 500 * ms {
+		t.Run(phase.String(), func(t *testing.T) {
+			onSeeds(t, thinPair, idle(), func(b bench) {
+				b.splitWithOld("[[b-2], [rest]]")
+				b.Run(phase)
+				b.set("a-0", "k", "new")
+				saved, m := b.now, b.Machine("b-4")
+				b.Run(2050 * ms)
+				b.Kill(m, true)
+				b.Do("{do: split, sides: [[b-2, b-4], [rest]]}")
+				b.Run(time.Second)
+				b.Start(m, scenario.DiskKept)
+				b.neverStale(saved, 10*time.Second, "b-4")
+				b.Mend()
+			})
+		})
+	}
+}
+
+// A node of site c is with site a until the write is due there, and crashes. Its next run meets site b,
+// which then takes the write from site a. That is away again when b and c merge.
+func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) {
+	const mesh = `
+name: relay
+seed: 1
+duration: 1s
+sites:
+  - {name: a, nodes: 2, ram_gib: [16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: b, nodes: 2, ram_gib: [64, 32], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: c, nodes: 4, ram_gib: [12, 8, 6, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+links:
+  - {name: ab, between: [a, b], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 100}
+  - {name: ac, between: [a, c], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 3}
+  - {name: bc, between: [b, c], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 3}
+`
+	const id = "c-2"
+	for _, phase := range []time.Duration{0, 330 * ms, 660 * ms} { // of the node's saves
+		t.Run(phase.String(), func(t *testing.T) {
+			onSeeds(t, mesh, idle(), func(b bench) {
+				m := b.Machine(id)
+				b.splitWithOld("[[a, " + id + "], [rest]]")
+				b.noteBulk()
+				b.Run(phase)
+				b.burst("a-0", 40)
+				b.set("a-0", "k", "new")
+				saved := b.now
+				b.Run(2050 * ms)
+				b.Kill(m, true)
+				b.Do("{do: split, sides: [[a], [rest]]}")
+				b.Run(time.Second)
+				b.Start(m, scenario.DiskKept)
+				b.Run(6 * time.Second)
+				b.Do("{do: split, sides: [[a, b], [c]]}")
+				b.Run(8 * time.Second)
+				for range 7 { // so that no opening names a host of site a any more
+					b.restartNow("b-1")
+					b.Run(3 * time.Second)
+				}
+				b.Do("{do: split, sides: [[a], [b], [c]]}")
+				b.Run(5 * time.Second)
+				b.Do("{do: split, sides: [[a], [rest]]}")
+				b.await(5*time.Second, "the merge begins", func(o *Machine) bool { return o != m || m.follows.Host == "b-0" })
+				b.neverStale(saved, 8*time.Second, id)
+				b.Mend()
+			})
+		})
+	}
+}

@@ -13,13 +13,13 @@ import (
 )
 
 // valuesOf lists the values that a key shows or has in its history.
-func valuesOf(s record.State, archived []record.Sibling) (values []string) {
+func valuesOf(s record.State, archived []record.Sibling, timed bool) (values []string) {
 	if _, exists := s.Value(nil); exists {
 		values = append(values, show(s))
 	}
 	for _, c := range s.Conflicts(archived) {
 		// A value that a clock leapt over may have come back. Its entry is then an earlier stage of the key's own counter.
-		if _, exists := s.Value(nil); !c.Deleted && !(exists && baseOf(c.Version) == baseOf(s.Version())) {
+		if _, exists := s.Value(nil); !c.Deleted && !(timed && exists && baseOf(c.Version) == baseOf(s.Version())) {
 			values = append(values, text(c.Value, true))
 		}
 	}
@@ -31,8 +31,10 @@ func TestARestoreDropsOnlyTheValueThatItsCallerNames(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var state record.State
 		var archived []record.Sibling
+		timed := false
 		for _, s := range recordtest.Draw(t) {
 			if string(s.Op.Key) == recordtest.Keys[0] {
+				timed = timed || s.After.Deadline() != 0
 				state, archived = record.Join(state, s.After), append(archived, s.Hidden...)
 			}
 		}
@@ -41,10 +43,10 @@ func TestARestoreDropsOnlyTheValueThatItsCallerNames(t *testing.T) {
 			next, hidden, result := state.Resolve(op, archived, record.Write{Dot: frontier.Dot{Origin: 1, Seq: 1}})
 			return next, slices.Concat(archived, hidden), result.Status
 		}
-		before, conflicts := valuesOf(state, archived), state.Conflicts(archived)
+		before, conflicts := valuesOf(state, archived, timed), state.Conflicts(archived)
 		keepsAll := func(op record.Op, want string) {
 			next, history, status := run(op)
-			after := valuesOf(next, history)
+			after := valuesOf(next, history, timed)
 			if status != record.Applied || show(next) != want || slices.ContainsFunc(before, func(v string) bool { return !slices.Contains(after, v) }) {
 				t.Fatalf("restoring %s over %s left %s, and %v of %v", want, show(state), show(next), after, before)
 			}

@@ -35,6 +35,8 @@ Shifting every deadline when the mesh clock is put right would be a write for ea
 
 At first, a value went to the history if another setting ended it over 2 s late. That was wrong both ways. A cut-off site that guessed an hour ahead ended a value on time by its own clock, and so lost it an hour early. And after a good guess, a slow sweep made conflicts of 52,000 of 100,000 keys. Now another setting keeps the value if a known node is absent, or if the deadline is from before the host got its clock or its epoch.
 
+A host first doubted its clock whenever a known node was absent. In a large mesh one nearly always is, so one reboot or correction would have sent every older deadline's value to the history, even weeks later. The doubt now ends once the host has seen all nodes share its setting for 5 s. A restart forgets that, which errs towards keeping data.
+
 Turning `EXPIREAT` into a span would read back some milliseconds off. A node keeps one offset from its wall clock, and moves it only when that is 100 ms out.
 
 Backups first had deadlines by the wall clock of the node that served them. One taken through a node that was two days behind lost every login at the restore. Files now have the mesh's time, and are judged by it.

@@ -21,6 +21,8 @@ const (
 	// wallSlack is how far the wall clock must move before Unix times in commands follow it. Without any, a
 	// time that an app has set would read back a millisecond or two off.
 	wallSlack = 100 * time.Millisecond
+	// clocksMeet is longer than islands that have merged take to choose one of their clocks.
+	clocksMeet = 5 * time.Second
 )
 
 // expiry is the node's part in ending values.
@@ -29,7 +31,8 @@ type expiry struct {
 	sweptAt, wallAt time.Duration
 	open, allowed   int    // requests, and keys that it may yet end
 	setting         uint16 // of the mesh clock, since setAt
-	setAt           time.Duration
+	setAt, apartAt  time.Duration
+	shared          bool // every known node has had that setting
 	roundEnded      bool
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
@@ -44,10 +47,14 @@ func (n *Node) deadlineClock(now time.Duration) record.Clock {
 	c := record.Clock{Now: n.clock.Now(now) - r.Corrected, Corrected: r.Corrected, Setting: r.Setting(), Sure: math.MaxInt64}
 	x := &n.expiry
 	if c.Setting != x.setting {
-		x.setting, x.setAt = c.Setting, now
+		x.setting, x.setAt, x.shared = c.Setting, now, false
 	}
-	// An absent node may have a better clock. With none, only a leap can have crossed a deadline: this clock's, or another island's at a merge.
-	if n.view.Absent == 0 {
+	if n.view.Absent > 0 {
+		x.apartAt = now
+	}
+	x.shared = x.shared || now-max(x.setAt, x.apartAt) >= clocksMeet
+	// Until then an absent node may have a better clock. Afterwards only a leap can have crossed a deadline: this clock's, or another island's at a merge.
+	if x.shared {
 		c.Sure = c.Now - (now - max(x.setAt, n.followedAt)).Milliseconds()
 	}
 	return c

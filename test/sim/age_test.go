@@ -76,7 +76,7 @@ func TestAge(t *testing.T) {
 	}
 	w.Quiet()
 	b.await(mergeLimit, "all nodes agree", func(m *Machine) bool {
-		return m.Node.Store().Stats().Fingerprint == leaf.Node.Store().Stats().Fingerprint
+		return fingerprint(m.Node.Store()) == fingerprint(leaf.Node.Store())
 	})
 	// The checker's work grows with the square of the number of faults.
 	if *ageSplits <= 200 {

@@ -204,3 +204,11 @@ func (m *Machine) replays(disk *memfs.FS, r ordered, show bool) bool {
 	return replayed.Held().Has(r.Dot) && has(replayed.Store(), r.Key, r.State) ||
 		!show && slices.ContainsFunc(replayed.Tail(), func(b record.Batch) bool { return b.Range == r.in.Range })
 }
+
+// fingerprint covers markers and replaced writes too, until freeing lets nodes forget those at different moments.
+func fingerprint(s *store.Store) [16]byte {
+	if s.Floor() == record.NoFloor {
+		return s.WholeFingerprint()
+	}
+	return s.Stats().Fingerprint
+}

@@ -127,7 +127,7 @@ sites:
 		b.set("a-2", "cots", "3")
 		b.Quiet()
 		b.await(10*time.Second, "all have the same values", func(other *Machine) bool {
-			return other.Node.Store() != nil && m.Node.Store() != nil && other.Node.Store().Stats().Fingerprint == m.Node.Store().Stats().Fingerprint
+			return other.Node.Store() != nil && m.Node.Store() != nil && fingerprint(other.Node.Store()) == fingerprint(m.Node.Store())
 		})
 		b.Mend()
 	})

@@ -113,7 +113,7 @@ func (tw twinning) run(b bench) {
 	b.awaitValues("k", "mesh", "copy")
 	b.await(10*time.Second, "all nodes agree", func(m *Machine) bool {
 		own, first := m.Node.Store(), b.Machine("a-0").Node
-		return m.Node.Status().Host == "a-0" && (own == nil || own.Stats().Fingerprint == first.Store().Stats().Fingerprint)
+		return m.Node.Status().Host == "a-0" && (own == nil || fingerprint(own) == fingerprint(first.Store()))
 	})
 	if len(b.faults) > len(copies) {
 		b.t.Error(b.faults[len(copies):])

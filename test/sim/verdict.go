@@ -161,7 +161,7 @@ func (w *World) Inspect(m *Machine, keys ...[]byte) (answer cache.Answer) {
 func (w *World) dump(m *Machine, at time.Duration) check.Dump {
 	d := check.Dump{Node: m.index, At: at}
 	if store := m.Node.Store(); store != nil {
-		d.Fingerprint = fmt.Sprintf("%x", store.Stats().Fingerprint)
+		d.Fingerprint = fmt.Sprintf("%x", fingerprint(store))
 	}
 	var keys [][]byte
 	for key := range uint32(w.Keys) {

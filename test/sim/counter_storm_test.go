@@ -75,7 +75,9 @@ func (b bench) anyRunning() *Machine {
 
 // Resent IDs must count once, and no app's unanswered SET may replace its later increments.
 func TestIncrementsCountOnceThroughRandomSplitsAndCrashes(t *testing.T) {
-	onSeeds(t, threeSites, idle(), func(b bench) {
+	o := idle()
+	o.FreesEagerly = true
+	onSeeds(t, threeSites, o, func(b bench) {
 		resent := []*countedKey{{name: "set"}, {name: "missing"}, {name: "timed"}, {name: "reset", mayLose: true}, {name: "deleted", mayLose: true}}
 		b.set("a-2", "set", "0")
 		b.set("a-2", "timed", "0")

@@ -101,3 +101,43 @@ func TestResentIncrementsCountOnceThoughTheMergeIsCut(t *testing.T) {
 		})
 	}
 }
+
+// The split leaves each side with its own floor, and so with its own base for a missing key; see record/blank.go.
+func TestAResentIncrementOfAMissingKeyCountsOnceWhereverASplitFallsInFreeing(t *testing.T) {
+	for wait := 4900 * ms; wait < 6200*ms; wait += 130 * ms {
+		unjudged(t, pairAndThree, freeing(), func(b bench) {
+			b.set("a-0", "beds", "40")
+			b.del("a-0", "beds")
+			b.Run(wait)
+			b.Do("{do: split, sides: [[a], [rest]]}")
+			b.Run(5 * time.Second)
+			for _, key := range []string{"beds", "never set"} {
+				ops := record.Once(nil, []byte(key), []record.Op{{Kind: record.Incr, Key: []byte(key), Delta: 5}})
+				b.answerTo(b.send("a-1", ops...))
+				b.answerTo(b.send("b-1", ops...))
+			}
+			b.Do("{do: heal}")
+			b.Run(5 * time.Second)
+			b.awaitValues("beds", "5")
+			b.awaitValues("never set", "5")
+		})
+	}
+}
+
+// The ID's notes outlive the delete, and must take nothing from the counter that comes after it.
+func TestTwinsThatWereDeletedTakeNothingFromALaterCounter(t *testing.T) {
+	for wait := time.Second; wait < 16*time.Second; wait += time.Second {
+		unjudged(t, pairAndThree, freeing(), func(b bench) {
+			b.cutOffA()
+			b.expectOnce("a-1", "x", record.Ran, 1)
+			b.expectOnce("b-1", "x", record.Ran, 1)
+			b.Do("{do: heal}")
+			b.Run(5 * time.Second)
+			b.del("a-0", "n")
+			b.Run(wait)
+			b.add("a-0", "n", 7)
+			b.Run(3 * time.Second)
+			b.awaitValues("n", "7")
+		})
+	}
+}

@@ -24,7 +24,8 @@ type Count struct {
 // A twin is one run of an ID's increment.
 type twin struct {
 	Count
-	dot frontier.Dot
+	dot  frontier.Dot
+	time int64
 }
 
 func digestOfDot(d frontier.Dot) Digest { return Digest(d.Origin).With(0).With(d.Seq) }
@@ -53,9 +54,9 @@ func (e *Entry) nameCounter(previous []byte) {
 	}
 }
 
-func (t twin) append(b []byte) []byte { return t.dot.Append(t.Count.append(b)) }
+func (t twin) append(b []byte) []byte { return wire.AppendInt(t.dot.Append(t.Count.append(b)), t.time) }
 
-func readTwin(r *wire.Reader) twin { return twin{readCount(r), frontier.ReadDot(r)} }
+func readTwin(r *wire.Reader) twin { return twin{readCount(r), frontier.ReadDot(r), r.Int()} }
 
 // UncountOp returns the Op that takes back the twins among an ID's notes, if it has any.
 // Ops of one key can be made into one by appending their Match.
@@ -65,7 +66,7 @@ func UncountOp(notes []Note) (op Op, ok bool) {
 	for _, n := range notes {
 		// After its window an ID may stand for a new increment.
 		if n.Count != nil && bytes.Equal(n.Command, first.Command) && n.Time-first.Time < KeepTime.Milliseconds() {
-			t := twin{*n.Count, frontier.Dot{Origin: n.Dot.Origin, Seq: n.Dot.Seq - 1}} // a note follows its write
+			t := twin{*n.Count, frontier.Dot{Origin: n.Dot.Origin, Seq: n.Dot.Seq - 1}, n.Time} // a note follows its write
 			op.Key, t.Key = t.Key, nil
 			twins = append(twins, t)
 		}
@@ -102,8 +103,15 @@ func (s State) counts(t twin, winner *Sibling) bool {
 	if len(winner.tallies) == 0 || winner.life.did(ended) || !s.hasSeen(t.dot) {
 		return false
 	}
-	return winner.base.digest() == t.base || winner.base.era <= overText && t.floor > winner.base.stamp ||
+	return winner.base.digest() == t.base || winner.base.hasAbsorbed(t) || winner.base.era <= overText && t.floor > winner.base.stamp ||
 		slices.ContainsFunc(winner.shares, func(sh share) bool { return winner.owes(sh) && sh.origin == t.dot.Origin && sh.first <= t.dot.Seq })
+}
+
+// hasAbsorbed reports whether t is from another base that a stands for; see blank.go. A host chooses a blank base only if
+// its key was missing by that base's stamp, so a twin from before then was deleted. One from before its era has ended.
+func (a *base) hasAbsorbed(t twin) bool {
+	firstEra := base{dot: a.dot}
+	return a.dot.Origin == blankOrigin && t.time >= max(a.stamp, a.era) && t.base != firstEra.digest()
 }
 
 // NeedsUncount reports whether an Uncount would change s.

@@ -145,7 +145,9 @@ func (k *key) mark(o *op) mark {
 	case k.counter && o.write():
 		return mark{bits: bits(o.Arg)}
 	case k.counter:
-		return mark{o.Version, bits(o.Value)}
+		return mark{written(o.Version), bits(o.Value)}
+	case o.Version != "" && written(o.Version) == "" && !slices.ContainsFunc(k.ops, func(w *op) bool { return w.live() && (w.Cmd == "del" || w.Cmd == "delif") }):
+		return mark{} // only a delete can have let the key be freed
 	case o.Version == "" && o.write():
 		return mark{version: "\x00"} // unknown, but above that of a key never written
 	}

@@ -30,7 +30,10 @@ func (c *checker) elected() {
 				}
 			}
 			readyFrom, from := s.Start-settle, s.Start
-			if 2*p.size(n) > len(c.Nodes) && c.followedAnotherSite(n, top, readyFrom, s.End) {
+			if 2*p.size(n) > len(c.Nodes) && c.followedAnotherSite(n, top, readyFrom+findTime, s.End) {
+				if s.Start-p.From < settle+probation {
+					continue
+				}
 				readyFrom, from = readyFrom-probation, readyFrom-probation
 			}
 			if c.always(top, readyFrom, s.End, isReady) {

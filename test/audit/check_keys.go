@@ -69,6 +69,14 @@ func (c *checker) group(k *key) {
 	}
 }
 
+// written is a version, or empty for that of a key with no value and no marker. That one has 16 digits, and rises as other keys are freed.
+func written(version string) string {
+	if len(version) == 16 {
+		return ""
+	}
+	return version
+}
+
 // versioned replays ATOLL.SETIF and ATOLL.DELIF on a key with one writer, which reads it after each.
 func (c *checker) versioned(k *key) {
 	if family(k.name) != "cond" {
@@ -79,11 +87,11 @@ func (c *checker) versioned(k *key) {
 		if o.Cmd != "setif" && o.Cmd != "delif" || o.Status != ok && o.Status != unmet {
 			continue
 		}
-		acts := o.If == now.Version && (o.Cmd == "setif" || now.Value != "")
+		acts := written(o.If) == written(now.Version) && (o.Cmd == "setif" || now.Value != "")
 		c.expect("version", o.saved() == acts, "the key was", now, "at", o)
 		if i+1 < len(k.ops) && k.ops[i+1].served() {
 			r := k.ops[i+1]
-			c.expect("version", acts && r.Value == o.Arg && r.Version > now.Version || !acts && r.Value == now.Value && r.Version == now.Version,
+			c.expect("version", acts && r.Value == o.Arg && r.Version > now.Version || !acts && r.Value == now.Value && written(r.Version) == written(now.Version) && r.Version >= now.Version,
 				"the key was", now, "before", o, r)
 			now = entry{Value: r.Value, Version: r.Version}
 		}

@@ -200,6 +200,8 @@ func (m *Mesh) heldUntil(now time.Duration, nb *neighbour) time.Duration {
 		return until
 	case !givenUp && max(nb.upAt, last) < h.leftAt-oneFailure: // it has worked since before the view lost its node, so there is no break
 		return until
+	case !givenUp && !lately(now, before) && !lately(now, h.shunnedAt) && h.brokeBriefly(): // or the wait would make a real split of it
+		return until
 	case m.view.Parting || m.flaps.Host != "" && (nb.host == nil || *nb.host != "" && m.view.Member(*nb.host) == nil):
 		until = h.leftAt + holdDown
 	default:
@@ -213,6 +215,15 @@ func (m *Mesh) heldUntil(now time.Duration, nb *neighbour) time.Duration {
 		until = max(until, max(last, h.shunnedAt)+steady)
 	}
 	return until - nb.cost.value // the greetings take that long
+}
+
+// brokeBriefly reports whether the last silence is the one in which the node left the view, and was too short for a real split.
+func (h *history) brokeBriefly() bool {
+	if len(h.silences) == 0 {
+		return false
+	}
+	s := h.silences[len(h.silences)-1]
+	return s.from > 0 && s.from < h.leftAt && h.leftAt <= s.to+oneFailure && s.to-s.from < realSilence
 }
 
 // HeldOff lists the sites with nodes that answer, and are kept out of the view until their path is steady.

@@ -64,8 +64,7 @@ async function list(from) {
   try {
     const page = await nextKeys(from, listing), content = JSON.stringify(page.keys);
     if (listing !== listings) return;
-    const rows = page.keys.map((entry) => html("li", {}, button(() => openKey(entry),
-      html("span", { class: "key" }, keyText(entry)), html("span", { class: "faint" }, preview(valueText(entry) ?? "")))));
+    const rows = page.keys.map(rowOf);
     if (from) found.append(...rows);
     else if (content !== firstPage) found.replaceChildren(...rows);
     firstPage = from ? "" : content;
@@ -81,6 +80,14 @@ async function list(from) {
     if (prefix) note.append(" ", button(() => openKey({ key: prefix }), "Look up this exact key"));
   }
   if (!from) refreshLater();
+}
+
+/** A list of conflicts that is no longer renewed still drops a key that is settled here. @param {Key & Value} entry */
+function rowOf(entry) {
+  /** @type {HTMLElement} */
+  const row = html("li", {}, button(() => openKey(entry, () => conflictsOnly && !firstPage && row.remove()),
+    html("span", { class: "key" }, keyText(entry)), html("span", { class: "faint" }, preview(valueText(entry) ?? ""))));
+  return row;
 }
 
 /** @param {string} text @returns {string} */

@@ -8,7 +8,7 @@ import { complaint, keyText, valueBox } from "./text.js";
 /** @typedef {import("./api.js").Value} Value */
 /** @typedef {Value & {version: string, time: string, node: string}} Loser */
 /** @typedef {{element: HTMLElement, buttons: HTMLFieldSetElement, note: HTMLElement, listed: boolean, acting: boolean, done: boolean}} Row */
-/** @typedef {{key: Key, current: HTMLElement, rows: Map<string, Row>, readings: number, timer: number}} Opened */
+/** @typedef {{key: Key, current: HTMLElement, rows: Map<string, Row>, readings: number, timer: number, settled: () => void}} Opened */
 
 const refreshMs = 1000;
 
@@ -20,9 +20,9 @@ export function closeKey() {
   byId("detail").hidden = true;
 }
 
-/** @param {Key} key */
-export function openKey(key) {
-  opened = { key, current: html("div", { id: "current" }, html("p", { class: "faint" }, "Looking…")), rows: new Map(), readings: 0, timer: 0 };
+/** @param {Key} key @param {() => void} settled is called whenever the key is seen with no conflict */
+export function openKey(key, settled = () => {}) {
+  opened = { key, current: html("div", { id: "current" }, html("p", { class: "faint" }, "Looking…")), rows: new Map(), readings: 0, timer: 0, settled };
   const detail = byId("detail");
   detail.replaceChildren(html("h2", {}, keyText(key)), opened.current);
   detail.hidden = false;
@@ -41,6 +41,7 @@ async function refresh(view) {
     show(view.current, ...parts);
     byId("detail").classList.toggle("unconfirmed", !losers);
     if (losers) showLosers(view, losers);
+    if (losers?.length === 0) view.settled();
   }
   view.timer = setTimeout(() => refresh(view), refreshMs);
 }

@@ -203,7 +203,9 @@ func (m *Mesh) searchWave(now time.Duration) {
 // the far end's sweep may come to it long before this end's does.
 func (m *Mesh) Probed(now time.Duration, from netip.AddrPort) {
 	s, lostAt := &m.search, m.probes.lostAt
-	if m.flaps.Host != "" || s.probedAt > lostAt || now > lostAt+realSilence+link.LongestTrip/2 {
+	// A later probe is not from a path that came up in time. Over one that works one way, it would only prolong the wait.
+	sentBy := max(lostAt+SweptAfter, max(s.brokeAt, s.workedAt)+realSilence+2*searchGap)
+	if m.flaps.Host != "" || s.probedAt > lostAt || now > sentBy+link.LongestTrip/2 {
 		return
 	}
 	if n := m.nodeAt(from); n != nil && !n.member && m.onlyWayBack(now, n, link.LongestTrip) {

@@ -111,6 +111,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [What the outside audit lets a read miss](decisions/audit-owed-reads.md)
 - [Checking caches, and drills on real machines](decisions/drilling-caches.md)
 - [A second reading of the loosened tests](decisions/second-reading.md)
+- [A second reading of the judges, and an outside check, for 0.4](decisions/second-reading-of-0.4.md)
 - [A reading of five loosenings that had had none](decisions/unread-loosenings.md)
 - [A review by a model that did not write the code](decisions/design-review.md)
 

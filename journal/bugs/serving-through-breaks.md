@@ -53,4 +53,4 @@ With breaks and meetings of random length, 30 seeds each:
 
 **Still open.**
 - Breaks of about 1.5 s with meetings of under about 0.4 s still part a side. The first break drops the link, and such a meeting cannot join the views. The sides then stay apart for 3 s. Rejoining sooner was not tried: the remaining long waits of reads are in merges over such a path.
-- A short break, a meeting that brings one proof, and then a real split can stop writes for 5.5 s. That side used to part sooner.
+- A short break, a meeting that brings one proof, and then a real split can stop writes for 5.5 s. That side used to part sooner. [Mended since](../decisions/second-reading-of-0.4.md#scripts), but for round trips of 700 ms.

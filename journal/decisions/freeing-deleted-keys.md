@@ -47,6 +47,12 @@ Ten million keys of 33 bytes with `PX 1000`, on three keepers and a cache that s
 
 **Pace.** The first rule was twice the recent rate of deletes, and at least 2,000 keys a second. A backlog of a million then took eight minutes, and after a burst the remembered rate filled a link of 2 Mbit/s until the far site refused reads (`TestTheBacklogOfAnAbsenceIsFreedAsFastAsTheLinksAllow`). Rounds already measure how far the slowest keeper lags. So the rate now rises while keys wait for it, and halves after a round that took 0.2 s more than the quickest. The run above had the first rule.
 
+## Storms
+
+Ordinary storms seldom leave a marker alone for long enough, so `TestFreeingChaos` writes its keys in shifts and mends the mesh between faults. With the survivors, the cache's floor or the blank base broken on purpose, it fails 3, 3 and 1 of 40 seeds.
+
+About 1,650 such storms ran to their end as the code changed, and 700 ordinary ones with freeing on. None lost a write, brought a key back or lowered a version. They found that a marker which was stamped ahead was left behind, and that each new host ran needless rounds, which raise missing keys' versions on a quiet mesh. In one the judge held a refused `DEL` against an island of two caches, which had no keeper to ask. I did not find why it missed that.
+
 ## Left
 
 - **Markers do not shrink while a node is away.** A hash in place of the name would save about half of a usual marker. But every miss would need a second lookup, the absent node would have to find its keys by their hashes, and watchers would lose the names. Not built.

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// forgottenWhileFreeing cuts site a off and lets it write. The others then delete a key. With the
+// trigger they forget the site first, and so free that key. In the control they wait for the site.
+func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) (broken bool, text string)) {
+	t.Parallel()
+	for name, trigger := range map[string]bool{"trigger": true, "control": false} {
+		t.Run(name, func(t *testing.T) {
+			unjudged(t, pairAndThree, freeing(), func(b bench) {
+				b.add("a-0", "counted", 40)
+				b.set("a-0", "set", "old")
+				b.cutOffA()
+				atA(b)
+				b.Run(time.Second)
+				if trigger {
+					b.mustForget("b-1", false, "a-0", "a-1")
+				}
+				b.del("b-1", "set")
+				b.del("b-1", "counted")
+				b.Run(20 * time.Second)
+				if broken, text := judge(b); trigger {
+					b.expectFailure(broken, "%s", text)
+				} else if broken {
+					b.t.Error(text)
+				}
+			})
+		})
+	}
+}
+
+// afterTheHeal is a key's value, or "missing", and its version.
+func (b bench) afterTheHeal(key string) (value, version string) {
+	b.Do("{do: heal}")
+	b.Run(15 * time.Second)
+	info := b.Inspect(b.Machine("b-1"), []byte(key)).Infos[0]
+	if !info.Exists {
+		return "missing", info.Version
+	}
+	return string(info.Value), info.Version
+}
+
+func TestOpenAForgottenSitesNewKeyLowersItsVersion(t *testing.T) {
+	forgottenWhileFreeing(t, func(b bench) { b.set("a-1", "new", "1") }, func(b bench) (bool, string) {
+		before := b.Inspect(b.Machine("b-1"), []byte("new")).Infos[0].Version
+		_, after := b.afterTheHeal("new")
+		return after < before, fmt.Sprintf("the version went from %q to %q", before, after)
+	})
+}
+
+func TestOpenAForgottenSitesIncrementsOfAMissingKeyDoNotAddUp(t *testing.T) {
+	forgottenWhileFreeing(t, func(b bench) { b.add("a-1", "new", 5) }, func(b bench) (bool, string) {
+		b.add("b-1", "new", 3)
+		total, _ := b.afterTheHeal("new")
+		return total != "8", "5 and 3 gave " + total
+	})
+}
+
+func TestOpenAForgottenSitesEarlierWritesUndoFreedDeletes(t *testing.T) {
+	forgottenWhileFreeing(t, func(b bench) { b.set("a-1", "set", "earlier"); b.add("a-1", "counted", 1) }, func(b bench) (bool, string) {
+		set, _ := b.afterTheHeal("set")
+		counted, _ := b.afterTheHeal("counted")
+		return set != "missing" || counted != "missing", fmt.Sprintf("the deleted value is %s, and the deleted counter %s", set, counted)
+	})
+}

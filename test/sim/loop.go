@@ -41,9 +41,9 @@ type loop struct {
 	passing bool
 	waited  bool // for the bell, since the last pass
 
-	next, alarm time.Duration // in true time: when the last pass wants the next, and when the timer is set for
-	due         time.Duration // next, on the boot clock
-	passedAt    time.Duration
+	next, alarm      time.Duration // in true time: when the last pass wants the next, and when the timer is set for
+	due              time.Duration // next, on the boot clock
+	wokeAt, passedAt time.Duration
 
 	importing bool   // an import has the store
 	afterPass func() // an import that waits for it
@@ -105,7 +105,7 @@ func (l *loop) ring() {
 // wake asks for a core, if there is work that can be done.
 func (l *loop) wake() {
 	if !l.awake && l.runs() && (len(l.sends) > 0 || l.rung && !l.importing) {
-		l.awake = true
+		l.awake, l.wokeAt = true, l.m.w.now
 		l.thread.run(l.begin, l.end)
 	}
 }
@@ -120,6 +120,7 @@ func (l *loop) turn() time.Duration {
 	if l.serveApps(); l.rung && !l.importing {
 		l.pass()
 	}
+	l.m.used.Ran += l.owed
 	return l.take()
 }
 
@@ -193,6 +194,7 @@ func (l *loop) endTurn() {
 	if l.outbox = slices.Delete(l.outbox, 0, len(l.outbox)); l.passing {
 		l.endPass()
 	}
+	l.m.used.Awake += l.m.w.now - l.wokeAt
 	l.awake = false
 	l.wake()
 	l.slept = !l.awake

@@ -31,11 +31,12 @@ var (
 // afterSplit is how long -hurry plays a split's start.
 const afterSplit = 6 * time.Second
 
-// A tally is what the nodes have used, by the role that each had at the time.
+// A tally is what the nodes have used, by the role that each had at the time. Work counts when it begins, so one second can show more cores than there are.
 type tally struct {
 	span                  time.Duration
 	keepers, caches       Usage
 	keeperTime, cacheTime time.Duration // summed over nodes
+	busiest               string        // the keeper whose loop ran longest; only of one call of use
 	keeperCount           int           // at its end
 }
 
@@ -55,9 +56,12 @@ func (t *tally) add(more tally) {
 // use lets d pass, and gives what the nodes used in it.
 func (w *World) use(d time.Duration) tally {
 	w.Run(d)
-	t := tally{span: d}
+	t, most := tally{span: d}, time.Duration(0)
 	for _, m := range w.machines {
-		if m.Node != nil && m.Node.Status().Role == "keeper" {
+		if m.Node != nil && m.Node.Status().Joined {
+			if u := m.used; u.Ran > most {
+				most, t.busiest = u.Ran, fmt.Sprintf("%s's loop ran %.0f%% and waited %.0f%%", m.ID, 100*t.cores(u.Ran), 100*t.cores(u.Awake-u.Ran))
+			}
 			t.keepers.add(m.used)
 			t.keeperTime, t.keeperCount = t.keeperTime+d, t.keeperCount+1
 		} else {
@@ -144,7 +148,7 @@ func TestProcessorFigures(t *testing.T) {
 			second.waits.Add(wait.Saved - wait.Due)
 			stageAt(min(at, wait.Due-zero+time.Second)).waits.Add(wait.Saved - wait.Due) // an event holds up what came just before it
 		}
-		fmt.Fprintf(t.Output(), "%4.0fs %v; read p50 %v\n", at.Seconds(), &second, p.ReadWaits.Percentile(50).Round(time.Millisecond))
+		fmt.Fprintf(t.Output(), "%4.0fs %v; read p50 %v; %s\n", at.Seconds(), &second, p.ReadWaits.Percentile(50).Round(time.Millisecond), second.busiest)
 		s.add(second)
 		all.add(second.tally)
 	}

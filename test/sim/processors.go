@@ -36,6 +36,8 @@ func Slower(times float64) (factor [tasks]float64) {
 // Usage is what a machine has done since its work began to take time.
 type Usage struct {
 	Bill
+	// Of its loop's thread: the time on a core, and the time from wanting one until done with it.
+	Ran, Awake      time.Duration
 	Passes, Packets int // packets both ways
 	Views, Changes  int // see view.Work
 }

@@ -54,7 +54,7 @@ No one factor fits all rows. At 1.3 the worst misses are 29% low and 25% high. T
 | 400 nodes, 32 cores | 4.3; 4.1 | 15.2; **13.5** | Still getting worse when the run ended, at 15 s. In a run of 20 s, all reads were refused by then |
 | 96 nodes, 32 cores | 3.7; 3.7 | 1.5; **4.0** | Calm after 9 s, with no write unsaved. Keepers took 13.2 cores before the split, against 13.3 |
 | 400 nodes, 128 cores | not measured; 3.7 | not measured; **0.5** | Calm after 5 s |
-HROW
+| 400 nodes, 32 cores, at × 1 | 4.3; 3.8 | 15.2; **2.4** | Catching up when the run ended, at 11 s |
 
 So the model has the real collapse and its two exceptions, but only with the fitted factor, and it is too hard on 96 nodes. Use it to rank designs, and confirm on a real machine.
 

@@ -37,6 +37,8 @@ A key with no marker may have a version of 16 digits, which covers earlier write
 | Recorder: five old reads at a lagging site, 3 s into a split | Each side serves what it has |
 | Recorder: `UNKNOWN` at rest | One, from a node that had just started, once lost disks are written off |
 
+After the fixes, the audit passed the seed with the 229. The seed with the old reads showed only the two hosts after a parting.
+
 Four random drills held. Two cases, of a flapping path and of a hung host, held three times each, and so did their controls.
 
 ## Scripts

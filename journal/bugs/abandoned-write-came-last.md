@@ -7,11 +7,11 @@ Each row counts saved writes that an abandoned one replaced.
 | How | Old guard | New rules | Now |
 |---|---|---|---|
 | ioredis calls `disconnect()` with a write unanswered, and another connection writes that key. No proxy, no fault | 6 of 7,200 | 79 of 600 | 4 of 7,400 |
-| `port-proxy-hold-on-busy-node-replaces-next` | 0 of 10 | 10 | 0 |
-| `port-proxy-lost-handshake-replaces-next` | 0 of 1 | 1 | 0 |
-| `port-closed-pipeline-replaces-other-nodes` | 0 of 5 | 5 | 0 |
-| `port-brief-pause-replaces-other-nodes` | 0 of 6 | 6 | 0 |
-| `port-proxy-brief-hold-replaces-next` | 0 of 10 | 10 | **10** |
+| `sessions/proxy-hold-on-busy-node-replaces-next` | 0 of 10 | 10 | 0 |
+| `sessions/proxy-lost-handshake-replaces-next` | 0 of 1 | 1 | 0 |
+| `sessions/closed-pipeline-replaces-other-nodes` | 0 of 5 | 5 | 0 |
+| `sessions/brief-pause-replaces-other-nodes` | 0 of 6 | 6 | 0 |
+| `sessions/proxy-brief-hold-replaces-next` | 0 of 10 | 10 | **10** |
 
 ## Fixes
 
@@ -42,11 +42,11 @@ Each case that now counts twice ran in a network namespace of its own, with the 
 
 | Cases | What the node could see | Verdict |
 |---|---|---|
-| `client-quick-reset-…`, `retry-tls-close-…`, `record-resend-outruns-close`, `app-resend-after-shutdown`, `frames-resend-after-stalled-send` | No packet was sent again | The honest run stands |
-| `app-busy-lookalike-…`, `apps-resend-record-…`, `app-resend-on-impatient-connection`, `clients-resend-missed-by-first-read` | The same. Another node's disk or process is slow | It stands: a far host looks the same |
+| `client-quick-reset-…`, `retry-tls-close-…`, `count-once/resend-outruns-close`, `count-once/resend-after-shutdown`, `count-once/resend-after-stalled-send` | No packet was sent again | The honest run stands |
+| `app-busy-lookalike-…`, `apps-resend-record-…`, `count-once/resend-on-impatient-connection`, `count-once/resend-missed-by-first-read` | The same. Another node's disk or process is slow | It stands: a far host looks the same |
 | `retry-break-within-10ms-…` | 2 or 3 probes for a late ack, each a duplicate, and no timeout | It stands: nothing was lost |
-| `app-resend-after-delayed-request` | The client sent 6 packets again. On a plain listener, it and the honest run gave the same bytes, end and counts: 6 segments in, 3 out, none repeated or out of order | It stands |
-| `clients-resend-held-then-passes` | No packet was sent again, but the node's site is cut off for 1.3 s | It stands only because losing the host is not among the listed faults. A cancelled job and its next run send the same bytes in a split |
+| `count-once/resend-after-delayed-request` | The client sent 6 packets again. On a plain listener, it and the honest run gave the same bytes, end and counts: 6 segments in, 3 out, none repeated or out of order | It stands |
+| `count-once/resend-held-then-passes` | No packet was sent again, but the node's site is cut off for 1.3 s | It stands only because losing the host is not among the listed faults. A cancelled job and its next run send the same bytes in a split |
 
 The deleted tests of resends each demanded a doubt with no such fault. Two changes had hidden a loss. `TestAClosedConnectionsWriteDoesNotStartAfterAShortStall` had covered the brief pause, and `TestAWriteThatComesWithItsClientsClose…` turned the refusal that had covered ioredis into a demand that the write runs. The new tests cover both.
 

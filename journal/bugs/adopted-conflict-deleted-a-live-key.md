@@ -1,6 +1,6 @@
 # A restore that wrote no key deleted another island's value
 
-**Found by** a model-run tester of the fixes to merges: `cases/seam-restore-of-conflict-deletes-live-key`.
+**Found by** a model-run tester of the fixes to merges: `test/cases/backups/restore-of-conflict-deletes-live-key`.
 
 **How it showed.** A backup had a deleted key with one conflict. It was restored in a split, on a side that had never had the key, while the other side had set it. After the heal the key had no value.
 

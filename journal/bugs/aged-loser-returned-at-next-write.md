@@ -1,6 +1,6 @@
 # A loser that age had removed came back at the next write
 
-**Found by** a model-run tester of the core (`cases/heart-aged-loser-returns-at-next-write.py`). Release 0.2.0 does not have it.
+**Found by** a model-run tester of the core (`test/cases/merges/aged-loser-returns-at-next-write.py`). Release 0.2.0 does not have it.
 
 **How it showed.** 35 lost to 38 and aged out. An island with no keeper set 39, and after the merge one more `SET` listed 35 again.
 

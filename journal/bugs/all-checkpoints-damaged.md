@@ -1,6 +1,6 @@
 # One bad sector in each keeper's checkpoint lost the store
 
-**Found by** looking for the same mistake as in [all-keepers-damaged.md](all-keepers-damaged.md). `cases/disk-all-checkpoints-damaged` shows it.
+**Found by** looking for the same mistake as in [all-keepers-damaged.md](all-keepers-damaged.md). `test/cases/disks/all-checkpoints-damaged` shows it.
 
 **How it showed.** Three keepers each had 512 bad bytes in their checkpoint. All started with nearly nothing, and refused reads for good.
 

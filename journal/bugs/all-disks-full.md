@@ -1,6 +1,6 @@
 # With every disk full, reads and deletes were refused
 
-**Found by** a model-run stress tester (`cases/stress-known11-all-disks-full.py`).
+**Found by** a model-run stress tester (`test/cases/disks/all-disks-full.py`).
 
 **How it showed.** Once no disk took a write, `GET` gave `STALE` and `DEL` gave `TRYAGAIN`, so no command could make room.
 
@@ -22,4 +22,4 @@ An epoch that only proves: it would inherit the write that found the disks full,
 **Still open.** With under two working disks, reads are refused if a known node is absent, or if no keeper has all that the others show. That is so when caches saved writes after the keepers' disks filled, and
 can be after a node restarts while a standby has an unsaved write.
 
-**In `cases/`:** `disk-full-and-one-node-off-refuses-reads` (open).
+**In `cases/`:** `disks/full-and-one-node-off-refuses-reads` (open).

@@ -1,6 +1,6 @@
 # One bad byte on each keeper made the store unreadable for good
 
-**Found by** a model-run tester of disks (`cases/disk-all-damaged-never-serves`). The manual had admitted the same for a power cut that leaves stray bytes.
+**Found by** a model-run tester of disks (`test/cases/disks/all-damaged-never-serves`). The manual had admitted the same for a power cut that leaves stray bytes.
 
 **How it showed.** Three keepers each had one byte changed, in different writes. They repaired each other, and then refused every read for ever.
 

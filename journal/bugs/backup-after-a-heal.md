@@ -1,6 +1,6 @@
 # A backup just after a heal lacked the other island's writes
 
-**Found by** a model-run tester of the operator's tools (`tools-backup-after-heal-silent`).
+**Found by** a model-run tester of the operator's tools (`backups/backup-after-heal-silent`).
 
 **How it showed.** The backup had 1 key of 5,001, gave no warning, and exited with 0.
 
@@ -15,4 +15,4 @@
 
 **What failed.** The first try went by exempt records alone, with a read in between to be sure that they were known. Reads go on under older proofs, and the case still failed.
 
-**Just after a start.** A model-run tester of stored data began a backup as its mesh started, and got 5,100 of 8,000 conflicts with no warning (`cases/store-backup-after-start-lacks-losers`). A node that has no host yet knows of no merge. The job now has a read served before it looks at the status. The warning of a merge is also no longer hidden by that of an absent node. The case is its only test.
+**Just after a start.** A model-run tester of stored data began a backup as its mesh started, and got 5,100 of 8,000 conflicts with no warning (`test/cases/backups/backup-after-start-lacks-losers`). A node that has no host yet knows of no merge. The job now has a read served before it looks at the status. The warning of a merge is also no longer hidden by that of an absent node. The case is its only test.

@@ -1,6 +1,6 @@
 # A backup held half an MSET
 
-**Found by** a model-run tester of operations (`ops-backup-half-mset`).
+**Found by** a model-run tester of operations (`backups/backup-half-mset`).
 
 **How it showed.** Two keys were always set together, and a backup made beside that writer had them different.
 

@@ -1,6 +1,6 @@
 # A backup, or an `MGET`, had half an `MSET` after a split cut a merge
 
-**Found by** a model-run tester of the fixes to merges: `cases/late-backup-has-half-mset`. The `MGET` was [left open](mget-torn-in-a-merge-or-split.md) by those fixes.
+**Found by** a model-run tester of the fixes to merges: `test/cases/backups/backup-has-half-mset`. The `MGET` was [left open](mget-torn-in-a-merge-or-split.md) by those fixes.
 
 **How it showed.** A failed `SET NX` brought over one key of the other side's `MSET`, and that side dropped off again. A backup had the one key. After a compare-and-set of that key, `MGET` gave its result beside the old half too.
 

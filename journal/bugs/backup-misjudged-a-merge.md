@@ -4,7 +4,7 @@
 
 | Case | How it showed | Cause | Fix |
 |---|---|---|---|
-| `steps-backup-gives-up-on-moving-merge` | Three sites rejoined, and a backup at the one with a thin link failed after 76 s, though it gained every second | Progress was a new peak of all merges' chunks together. The sum fell when the quick ones ended | Each node has its own peak |
-| `steps-cut-merge-delays-every-backup` | After a split had cut a merge short, the status said `merging` for good, and each backup waited 60 s | It counted every list of missing keys, also of records that no member has | Only records in reach count |
+| `backups/backup-gives-up-on-moving-merge` | Three sites rejoined, and a backup at the one with a thin link failed after 76 s, though it gained every second | Progress was a new peak of all merges' chunks together. The sum fell when the quick ones ended | Each node has its own peak |
+| `backups/cut-merge-delays-every-backup` | After a split had cut a merge short, the status said `merging` for good, and each backup waited 60 s | It counted every list of missing keys, also of records that no member has | Only records in reach count |
 
 **Tests.** `TestAJobOnAllKeysWaitsForAMergeWhileItMakesProgress` now has a quick merge beside each slow one. `TestAMergeThatASplitCutShortIsOver` is new. Both fail without their fixes.

@@ -1,6 +1,6 @@
 # A backup mixed two moments of one key
 
-**Found by** a model-run tester of operations (`ops-backup-mixes-moments`).
+**Found by** a model-run tester of operations (`backups/backup-mixes-moments`).
 
 **How it showed.** A conflict was restored while a backup ran. The file had its value neither as the key's nor as a conflict, and a deleted key was not in it at all. The command exited with 0.
 
@@ -15,4 +15,4 @@ The command also looks again, just before it names the file, that no other has a
 
 **Cost.** One command for each key, where there was one for 30; `docs/cli.md` has the times. This release's `atoll backup` and `atoll conflicts` need a node of this release.
 
-**Left.** Keys differ in their moments, so a backup can hold part of an `MSET` that was saved while it ran (`ops-backup-half-mset`). One moment for all needs a snapshot of the store that outlasts a restart of its node. See [backup-half-mset](backup-half-mset.md).
+**Left.** Keys differ in their moments, so a backup can hold part of an `MSET` that was saved while it ran (`backups/backup-half-mset`). One moment for all needs a snapshot of the store that outlasts a restart of its node. See [backup-half-mset](backup-half-mset.md).

@@ -1,6 +1,6 @@
 # One bad byte in a log cost a keeper its sound parcels
 
-**Found by** a model-run tester of the fixes for damage (`cases/copies-bad-log-deletes-sound-parcel`).
+**Found by** a model-run tester of the fixes for damage (`test/cases/disks/bad-log-deletes-sound-parcel`).
 
 **How it showed.** Three keepers that had merged since their last checkpoint each got one bad byte in an earlier write. All three deleted their parcels, and the merged keys were gone.
 

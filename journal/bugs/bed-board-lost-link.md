@@ -1,6 +1,6 @@
 # The bed board took two beds for one click, and called an old count live
 
-**Found by** a model-run tester of clients, with Chromium behind a relay (`cases/client-bedboard-lost-link.py`).
+**Found by** a model-run tester of clients, with Chromium behind a relay (`test/cases/watches/bedboard-lost-link.py`).
 
 **Causes.** A browser resends a request whose connection closes, and the board gave each its own ID. And a silent link looked like a quiet board.
 

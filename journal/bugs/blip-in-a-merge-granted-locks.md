@@ -1,6 +1,6 @@
 # A short break in a merge granted locks that the other side held
 
-**Found by** a model-run tester of the core: `cases/heart-blip-in-merge-grants-lock-twice`.
+**Found by** a model-run tester of the core: `test/cases/one-host/blip-in-merge-grants-lock-twice`.
 
 **How it showed.** The radio dropped for 1.3 s, 6 s into a merge. Meanwhile `SET … NX` succeeded for keys that the other side had set, in the same epoch.
 

@@ -1,6 +1,6 @@
 # A log that nobody read took its node out of the mesh
 
-**Found by** a model-run tester of limits (`cases/stress-known14-blocked-log.py`).
+**Found by** a model-run tester of limits (`test/cases/limits/blocked-log.py`).
 
 **How it showed.** Standard error was a full pipe. At its next log line the node stopped saving, and left its island.
 

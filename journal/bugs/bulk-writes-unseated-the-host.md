@@ -1,6 +1,6 @@
 # Bulk writes at the host's site sent the host to and fro
 
-**Found by** a model-run tester of paths (`cases/path-bulk-writes-unseat-healthy-host`). It came from [keeping the host off a thin link](../decisions/host-behind-a-thin-link.md).
+**Found by** a model-run tester of paths (`test/cases/one-host/bulk-writes-unseat-healthy-host`). It came from [keeping the host off a thin link](../decisions/host-behind-a-thin-link.md).
 
 **How it showed.** With no fault, 6 Mbit/s of writes beside a radio of 3 left the island with no host for 5 to 18 s at a time.
 

@@ -1,6 +1,6 @@
 # A subscriber with many patterns got no replies, and its node never stopped
 
-**Found by** a model-run tester of limits: `cases/stress-subscriber-blocks-stop`. With 2,000 patterns and 10,000 writes a second that matched none, `PING` got no answer, and the node still ran 20 s after SIGTERM.
+**Found by** a model-run tester of limits: `test/cases/watches/subscriber-blocks-stop`. With 2,000 patterns and 10,000 writes a second that matched none, `PING` got no answer, and the node still ran 20 s after SIGTERM.
 
 **Cause.** Such patterns are widened, so the connection tests each change against each one. Its turn ended only when it had nothing left, or 64 KiB to send. There was a second cause: a read of the socket gives way to a wake, and a busy listener is woken every millisecond.
 

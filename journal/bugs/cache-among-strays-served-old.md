@@ -1,6 +1,6 @@
 # A cache that joined an island with no keeper served a value that it knew was old
 
-**Found by** a model-run tester of the core (`cases/heart-keeperless-side-gives-known-old-value.py`).
+**Found by** a model-run tester of the core (`test/cases/fresh-reads/keeperless-side-gives-known-old-value.py`).
 
 **How it showed.** Two caches were cut off and set 12. The rest saved 5. A third cache drifted over 10 s later, and gave 12.
 
@@ -14,7 +14,7 @@
 
 ## A cache that was off at the split refused the island's keys
 
-**Found by** a model-run tester of merges, as an effect of this fix and of saving the debt (`cases/joined-late-cache-refuses-islands-keys`).
+**Found by** a model-run tester of merges, as an effect of this fix and of saving the debt (`test/cases/short-outage/late-cache-refuses-islands-keys`).
 
 **Cause.** The cache started, and took on what the island's host had waived. It counted that as a debt of its own, dated at its start, so every key that the island had set was too old.
 

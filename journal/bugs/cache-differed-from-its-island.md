@@ -1,6 +1,6 @@
 # A cache gave other values than its island until the heal
 
-**Found by** a model-run tester of merges (`cases/merge-cache-differs-from-island.py`).
+**Found by** a model-run tester of merges (`test/cases/merges/cache-differs-from-island.py`).
 
 **How it showed.** A cache read `beds` as 38, and moved to a side that had 35. It gave 38, and the others 35, for the whole split.
 
@@ -27,7 +27,7 @@ A node saves what a merge has named, or after a restart it would do the same for
 
 ## The gifts were too slow
 
-A model-run tester of merges moved a cache that had just written 2 MB (`cases/joined-slow-gifts-differ-past-30s`). At a fixed 40 KiB/s, it and its island still differed after 30 s.
+A model-run tester of merges moved a cache that had just written 2 MB (`test/cases/merges/slow-gifts-differ-past-30s`). At a fixed 40 KiB/s, it and its island still differed after 30 s.
 A round now doubles from 8 to 128 KiB while it is answered within 200 ms, and halves otherwise. The test is `TestACacheGivesItsIslandMegabytesInSeconds`.
 
 **Cost.** A cache can send up to 640 KiB/s for some seconds. One whose writes take over 200 ms stays at the old pace, so with a megabyte to give it still takes over 30 s.

@@ -13,4 +13,4 @@
 
 **Cost.** While its keeper lacks such a value, that cache refuses `MGET` and `ATOLL.CONFLICTS` of that key. In a split that lasts until [it has given the value to its island](cache-differed-from-its-island.md).
 
-**In `cases/`:** `clients-half-mset-on-cache`, `fresh-cache-mget-half-mset`.
+**In `cases/`:** `whole-reads/half-mset-on-cache`, `whole-reads/cache-mget-half-mset`.

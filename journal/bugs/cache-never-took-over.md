@@ -1,6 +1,6 @@
 # No cache took over from keepers whose disks were full
 
-**Found by** model-run testers of disks and of stress (`cases/disk-cache-never-becomes-keeper`, `cases/stress-known16-full-disk-uncertain`).
+**Found by** model-run testers of disks and of stress (`test/cases/short-outage/cache-never-becomes-keeper`, `test/cases/disks/full-disk-uncertain`).
 
 **How it showed.** A cache became host and fetched all the data, but refused reads for good. A keeper with a full disk answered every write `UNCERTAIN`, though each took effect.
 

@@ -1,6 +1,6 @@
 # One bad sector stopped the sound nodes of an island
 
-**Found by** a model-run tester of disks (`cases/disk-damaged-log-wedges-island`).
+**Found by** a model-run tester of disks (`test/cases/disks/damaged-log-wedges-island`).
 
 **How it showed.** A keeper with a damaged log returned to two sound ones that were behind. No node read or wrote until it was stopped.
 

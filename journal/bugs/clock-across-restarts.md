@@ -1,6 +1,6 @@
 # A restart with wrong wall clocks let an earlier write win
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-L10-earlier-write-wins.py`). The manual admitted it.
+**Found by** a model-run tester with a record of all requests (`test/cases/merges/earlier-write-wins.py`). The manual admitted it.
 
 **How it showed.** A cut-off site's nodes restarted with wall clocks an hour ahead. Its write then beat one that another site made 5 s later.
 

@@ -1,6 +1,6 @@
 # Nodes that had been off set the clock of a running mesh
 
-**Found by** a model-run tester of merges (`cases/merge-wrong-clock-outweighs-running.py`). The lost message was a lead from reading.
+**Found by** a model-run tester of merges (`test/cases/merges/wrong-clock-outweighs-running.py`). The lost message was a lead from reading.
 
 **How it showed.** Five nodes had two power cuts while two others were off. The two came back 72 hours ahead, and the mesh took their clock. A write then beat one that was 5 s later.
 

@@ -1,6 +1,6 @@
 # A site that was cut off while its keepers caught up served only plain `SET`s
 
-**Found by** [a look at restarts](restarted-keepers-then-a-break.md), in the simulator. `cases/merge-cut-while-keepers-catch-up` shows it on real processes.
+**Found by** [a look at restarts](restarted-keepers-then-a-break.md), in the simulator. `test/cases/short-outage/cut-while-keepers-catch-up` shows it on real processes.
 
 **How it showed.** A site's keepers restarted behind, and served through another site. A split came before they had caught up. For all of it they refused reads, increments and conditions of every key.
 

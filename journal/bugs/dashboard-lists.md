@@ -15,4 +15,4 @@
 
 Two pages of the manual misled too. The alert `sum(atoll_is_host) != 1` could not fire in a split, since Prometheus scrapes only its own side. And the rolling upgrade stopped at its first node across wire versions. Both are rewritten.
 
-**Second round.** A model-run tester of the fix found that a key settled on a later page stayed listed, and that **More** then repeated rows (`cases/port-dashboard-list-wrong-after-more`). The rows were kept because the first page had not changed. A later page now ends that.
+**Second round.** A model-run tester of the fix found that a key settled on a later page stayed listed, and that **More** then repeated rows (`test/cases/operating/dashboard-list-wrong-after-more`). The rows were kept because the first page had not changed. A later page now ends that.

@@ -1,6 +1,6 @@
 # The status said that all was well while a spare path was dead
 
-**Found by** a model-run tester who worked from other systems' bug reports (`cases/reports-dead-spare-path-is-well`).
+**Found by** a model-run tester who worked from other systems' bug reports (`test/cases/operating/dead-spare-path-is-well`).
 
 **Cause.** Only a path's two ends knew of it, and the status showed one link for each pair of sites.
 

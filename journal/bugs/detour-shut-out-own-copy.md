@@ -12,4 +12,4 @@
 
 **Still open.** It can keep 2 MiB of such states. If apps have read more of the *changed* keys than that, it still refuses until the heal, since it cannot tell which keys would go back.
 
-**In `cases/`:** `core-restarted-keeper-refuses-peek`, `core-restarted-keepers-refuse-split`.
+**In `cases/`:** `short-outage/restarted-keeper-refuses-peek`, `short-outage/restarted-keepers-refuse-split`.

@@ -1,6 +1,6 @@
 # A dismissal hid increments that it had never seen
 
-**Found by** a model-run tester of other systems' bug reports (`reports-dismissal-hides-new-loser`). `versions-and-restores.md` had reasoned that it could happen.
+**Found by** a model-run tester of other systems' bug reports (`merges/dismissal-hides-new-loser`). `versions-and-restores.md` had reasoned that it could happen.
 
 **How it showed.** One site's five increments lost and were dismissed. They then aged, and a second site's two new ones were in neither the value nor the history.
 

@@ -1,6 +1,6 @@
 # A parcel that did not fit was dropped
 
-**Found by** a model-run tester of disks (`cases/disk-nearly-full-host-flaps`), and by a review of the code.
+**Found by** a model-run tester of disks (`test/cases/one-host/nearly-full-host-flaps`), and by a review of the code.
 
 **How it showed.** A top node with no room for a parcel took and lost the host's duty five times a second. In the simulator, a node that had reported a parcel and then dropped it left its island refusing reads until the parcel's source came back.
 

@@ -1,6 +1,6 @@
 # A standby dropped a proposal, and writes stopped for good
 
-**Found by** a model-run tester of disks (`cases/disk-standby-drops-proposal-stalls`).
+**Found by** a model-run tester of disks (`test/cases/short-outage/standby-drops-proposal-stalls`).
 
 **How it showed.** A keeper whose disk had fallen behind became the standby. Writes never resumed, with no error in any log.
 

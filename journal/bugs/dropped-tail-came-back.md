@@ -6,9 +6,9 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| `whole-restart-brings-dropped-tail-back` | The island's list lived only in memory, so a restart of its other nodes forgot it | Each node saves the list in `meta` |
-| `whole-standby-returns-as-host-with-dropped-tail` | A node discarded only for another's call, and only leaders reported the list. The former standby made the call itself | Every member reports the list. A caller that learns from it of a tail in the reports calls again, and discards its own |
-| `whole-eight-crashes-bring-dropped-tail-back` | Entries were never retired, so eight newer ones pushed out the one that mattered | An entry names its standby, and goes when that has followed a later epoch on a working disk |
+| `one-host/restart-brings-dropped-tail-back` | The island's list lived only in memory, so a restart of its other nodes forgot it | Each node saves the list in `meta` |
+| `one-host/standby-returns-as-host-with-dropped-tail` | A node discarded only for another's call, and only leaders reported the list. The former standby made the call itself | Every member reports the list. A caller that learns from it of a tail in the reports calls again, and discards its own |
+| `one-host/eight-crashes-bring-dropped-tail-back` | Entries were never retired, so eight newer ones pushed out the one that mattered | An entry names its standby, and goes when that has followed a later epoch on a working disk |
 
 The first call has by then taken the standby's baton. An epoch that went on with that log began after a gap, and was sealed at its first write. So a baton after dropped records is given up.
 

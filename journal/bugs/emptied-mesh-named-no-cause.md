@@ -1,6 +1,6 @@
 # A mesh of emptied nodes did not say why it refused reads
 
-**Found by** a model-run tester of the operator's tools: `cases/admin-all-wiped-points-away-from-recover`. Reads got `no proof of freshness`. The first fix mended only the advice of `status` and `restore`, and the case lost its check of the read.
+**Found by** a model-run tester of the operator's tools: `test/cases/disks/all-wiped-points-away-from-recover`. Reads got `no proof of freshness`. The first fix mended only the advice of `status` and `restore`, and the case lost its check of the read.
 
 **Cause.** Only a partial epoch said `no keeper`, and an island of empty nodes elects no host.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A node that is promoted during a merge serves as a cache until the merge has reached it.
 
-**In `cases/`:** `fresh-promoted-cache-serves-empty-store`.
+**In `cases/`:** `fresh-reads/promoted-cache-serves-empty-store`.

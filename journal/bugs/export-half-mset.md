@@ -1,6 +1,6 @@
 # An export held half an MSET
 
-**Found by** a model-run tester of operations, [in a backup](backup-half-mset.md); `cases/ops-export-half-mset` shows it in an export.
+**Found by** a model-run tester of operations, [in a backup](backup-half-mset.md); `test/cases/backups/export-half-mset` shows it in an export.
 
 **Cause.** It read 30 keys at a time, each group at its own moment.
 

@@ -1,6 +1,6 @@
 # A cache over eight hops from a keeper refused everything
 
-**Found by** a model-run tester of freshness: `cases/fresh-far-cache-refused-for-ever`, with 13 nodes in a row.
+**Found by** a model-run tester of freshness: `test/cases/short-outage/far-cache-refused-for-ever`, with 13 nodes in a row.
 
 **Cause.** A job was refused after 8 hops, which was meant to end loops. Other messages get 64.
 

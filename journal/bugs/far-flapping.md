@@ -1,6 +1,6 @@
 # Flapping on a long path stopped a side for over 5 s
 
-**Found by** a model-run tester of elections (`cases/hosts-far-flap-waits-over-5s`), and the grid of `TestBothSidesOfAFlappingPathServe`.
+**Found by** a model-run tester of elections (`test/cases/short-outage/far-flap-waits-over-5s`), and the grid of `TestBothSidesOfAFlappingPathServe`.
 
 **Causes, and fixes.**
 - A node knew that a path was down only from missing acks, which takes 1.4 s on a round trip of 700 ms, and it needed three failures. To hear nothing at all for 0.5 s is quicker and firmer, and now one earlier failure is enough with it.
@@ -21,7 +21,7 @@ and the simulator showed no gain. The node whose writes time out is often not th
 
 ## Two drop-outs parted a camp that was only lagging
 
-**Found by** a model-run tester of the fix (`cases/links-two-dropouts-part-lagging-camp`). Locks went to both sides, and a read was 10 s old.
+**Found by** a model-run tester of the fix (`test/cases/one-host/two-dropouts-part-lagging-camp`). Locks went to both sides, and a read was 10 s old.
 
 **Cause.** The quicker rule blamed two failures for any lack of service, also one that a thin link had caused long before.
 
@@ -41,10 +41,10 @@ and the simulator showed no gain. The node whose writes time out is often not th
 
 ## One break counted as two
 
-**Found by** a model-run tester of the fix (`cases/links-one-break-counts-as-two`). One break of 1.7 s gave a lagging camp its own host.
+**Found by** a model-run tester of the fix (`test/cases/one-host/one-break-counts-as-two`). One break of 1.7 s gave a lagging camp its own host.
 
 **Cause.** A long break is noted at the first packet after it. The link was still quiet then, which counted as a second failure.
 
 **Fix.** A quiet link counts only if it has had an ack since its last break. **Test.** `TestOneBreakCountsOnce`.
 
-**Still open.** A node that has the far site's name, and stands on this side of the radio, passes for a sound path there. The side then never parts, and saves nothing while the flapping lasts (`cases/links-visitor-stops-parting`).
+**Still open.** A node that has the far site's name, and stands on this side of the radio, passes for a sound path there. The side then never parts, and saves nothing while the flapping lasts (`test/cases/short-outage/visitor-stops-parting`).

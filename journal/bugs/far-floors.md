@@ -1,6 +1,6 @@
 # A floor over a minute ahead was ignored, and a guessed clock made floors
 
-**Found by** a model-run tester of merges (`cases/merge-iflost-fails-past-a-minute.py`, `cases/merge-restart-clock-lifts-session.py`).
+**Found by** a model-run tester of merges (`test/cases/sessions/iflost-fails-past-a-minute.py`, `test/cases/sessions/restart-clock-lifts-session.py`).
 
 **How it showed.** An island's clock was 5 minutes fast. A session lost a write's answer there, moved with both its tokens, and saved another value. The first won the merge. In the other case one node restarted with its wall clock 45 s fast, and a session's writes were timed 40 s late after one `UNCERTAIN`.
 

@@ -1,6 +1,6 @@
 # Finished exports refused the next
 
-**Found by** a model-run tester of the operator's tools. Case: `steps-finished-exports-refuse-next`.
+**Found by** a model-run tester of the operator's tools. Case: `backups/finished-exports-refuse-next`.
 
 **How it showed.** Of 120 exports, ten at a time with `--retry-for 1s`, 20 failed because the keeper was "serving 50".
 

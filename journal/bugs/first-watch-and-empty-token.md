@@ -4,8 +4,8 @@
 
 | Case in `cases/` | Cause | Fix |
 |---|---|---|
-| `user-first-watch-misses-own-write` | Only commands of the kind `read` waited, and a watch is a barrier | `ATOLL.WATCH` waits too, and so does the HTTP watch |
-| `user-go-first-reads-miss-own-write` | Any token spared the wait. A new Go client hands one connection's empty token to its others | Only a token that has seen something does |
+| `sessions/first-watch-misses-own-write` | Only commands of the kind `read` waited, and a watch is a barrier | `ATOLL.WATCH` waits too, and so does the HTTP watch |
+| `sessions/go-first-reads-miss-own-write` | Any token spared the wait. A new Go client hands one connection's empty token to its others | Only a token that has seen something does |
 
 **Test.** `TestAFirstWatchWaitsToCatchUpAndSoDoesAReadWithATokenThatHasSeenNothing`.
 

@@ -1,6 +1,6 @@
 # A flapping radio stopped the healthy side
 
-**Found by** a model-run tester of reads and elections (`cases/fresh-flapping-radio-stops-all-writes` and `-reads`).
+**Found by** a model-run tester of reads and elections (`test/cases/short-outage/flapping-radio-stops-all-writes` and `-reads`).
 
 **How it showed.** With a radio to two small nodes down for 1.5 s and up for 0.5 s, the main site served nothing for 28 s of 30.
 
@@ -23,7 +23,7 @@ Of the 100 at 300 and 700 ms, 20 do not, and the worst waits 10 s.
 
 ## Brief drop-outs kept two hosts for good
 
-**Found by** a model-run tester of the fix (`cases/hosts-usable-radio-never-rejoins`). After two real breaks, a radio that dropped out for 0.4 s in every 1.4 never let the sites merge.
+**Found by** a model-run tester of the fix (`test/cases/one-host/usable-radio-never-rejoins`). After two real breaks, a radio that dropped out for 0.4 s in every 1.4 never let the sites merge.
 
 **Cause.** Meeting needed 2 s with no failure, for as long as that took. One island outlives far worse.
 
@@ -33,7 +33,7 @@ Of the 100 at 300 and 700 ms, 20 do not, and the worst waits 10 s.
 
 ## Two short breaks made a second host
 
-**Found by** a model-run tester of the fix (`cases/hosts-two-short-breaks-two-hosts`). A camp parted 0.2 s before its radio came back for good, and 18 locks went to both sides.
+**Found by** a model-run tester of the fix (`test/cases/one-host/two-short-breaks-two-hosts`). A camp parted 0.2 s before its radio came back for good, and 18 locks went to both sides.
 
 **Cause.** Every side parted after 2.8 s, though only a long path needs that much time for the election.
 

@@ -1,6 +1,6 @@
 # A keeper with less memory than its folder needed crashed at each start
 
-**Found by** a model-run stress tester (`cases/stress-keeper-restarts-with-less-memory`).
+**Found by** a model-run stress tester (`test/cases/limits/keeper-restarts-with-less-memory`).
 
 **How it showed.** A folder of 320 MB under a cap of 300 MB ended each start with Go's `fatal error`.
 
@@ -16,5 +16,5 @@
 
 **On the way.** An error from the reader of a chunk counts as damage, and would have set a sound checkpoint aside. The refusal therefore goes around the reader.
 
-**The first limit was too low.** A model-run tester of this fix started a folder of 40 MB under a cap at which 0.2.0 serves it, and the node exited (`cases/small-folder-that-fits-refused.py`).
+**The first limit was too low.** A model-run tester of this fix started a folder of 40 MB under a cap at which 0.2.0 serves it, and the node exited (`test/cases/limits/folder-that-fits-refused.py`).
 The limit took off all 48 MiB of working memory, which an idle node does not need. It now takes off about half of that, and the error names `--max-store-mib`. The test is `TestAFolderThatAnIdleNodeCanLoadIsNotRefused`.

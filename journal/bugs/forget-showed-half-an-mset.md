@@ -1,6 +1,6 @@
 # After `atoll forget`, `MGET` showed half an `MSET`
 
-**Found by** a model-run tester of the operator's tools: `cases/operator-forget-shows-half-mset`.
+**Found by** a model-run tester of the operator's tools: `test/cases/whole-reads/forget-shows-half-mset`.
 
 **How it showed.** A split had cut a merge short, and `MGET` was rightly refused. The operator forgot the other site's nodes, which still ran. `MGET` then gave the half.
 

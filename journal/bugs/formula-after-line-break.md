@@ -1,6 +1,6 @@
 # An export left formulas live after a line break
 
-**Found by** a model-run tester of the operator's tools (`cases/ops-export-formula-after-line-break.py`).
+**Found by** a model-run tester of the operator's tools (`test/cases/backups/export-formula-after-line-break.py`).
 
 **How it showed.** A spreadsheet that splits at semicolons does not see the quotes around a value, so a line break in it starts a row. `@SUM(1+1)` on the second line became a cell.
 

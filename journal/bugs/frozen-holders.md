@@ -1,6 +1,6 @@
 # Reads miss a write whose holders are frozen (open)
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-L13-frozen-holders.py`).
+**Found by** a model-run tester with a record of all requests (`test/cases/fresh-reads/frozen-holders.py`).
 
 **How it shows.** The host and the standby freeze while a saved write waits for a thin link. The far site elects a host, and serves the older value for as long as they stay frozen.
 

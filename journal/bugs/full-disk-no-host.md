@@ -1,6 +1,6 @@
 # Full disks left sound nodes with no host
 
-**Found by** a model-run tester of disks (`cases/disk-one-full-disk-no-host`, `cases/disk-three-full-disks-stop-site`).
+**Found by** a model-run tester of disks (`test/cases/disks/one-full-disk-no-host`, `test/cases/disks/three-full-disks-stop-site`).
 
 **How it showed.** With one full disk next to the top node, or with a site's three hubs full, no node read or wrote. Killing the nodes concerned ended it.
 

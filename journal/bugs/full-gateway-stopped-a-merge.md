@@ -13,4 +13,4 @@ It also asks for the recent batches that its neighbours name.
 
 **Rejected.** Letting it fetch for itself. It has accepted batches that it could not write, so it does not lack them and cannot build a parcel of them either.
 
-**In `cases/`:** `disk-full-gateway-blocks-merge`.
+**In `cases/`:** `disks/full-gateway-blocks-merge`.

@@ -1,6 +1,6 @@
 # A full radio was left for a far thinner backup
 
-**Found by** a model-run tester of paths (`cases/path-full-radio-left-for-thinner-backup`). It came from [leaving thin paths](thin-path-never-left.md).
+**Found by** a model-run tester of paths (`test/cases/short-outage/full-radio-left-for-thinner-backup`). It came from [leaving thin paths](thin-path-never-left.md).
 
 **How it showed.** Apps overfilled a radio of 5 Mbit/s. The link moved to a backup of 0.3 and stayed there, and the site saved nothing for 5 to 6 s.
 

@@ -4,8 +4,8 @@
 
 | Case | How it showed | Cause |
 |---|---|---|
-| `operator-new-disks-say-store-full` | On new disks of the same size, with 9 MiB of 100 in use, new keys and a restore were refused for good | Growth since the last checkpoint counts as if it did not compress |
-| `operator-history-blocks-restore` | A backup with history could not be restored to the same nodes | History counts as memory until a checkpoint moves it to the disk |
+| `disks/new-disks-say-store-full` | On new disks of the same size, with 9 MiB of 100 in use, new keys and a restore were refused for good | Growth since the last checkpoint counts as if it did not compress |
+| `backups/history-blocks-restore` | A backup with history could not be restored to the same nodes | History counts as memory until a checkpoint moves it to the disk |
 
 Only a growing log started a checkpoint, and the refusal stopped the log from growing.
 

@@ -1,6 +1,6 @@
 # A small gateway ran out of memory on a parcel that it only passed on
 
-**Found by** the developer of [the store's limit](store-outgrew-memory.md), by reading. `cases/room-small-gateway-passes-a-copy` shows it on real processes.
+**Found by** the developer of [the store's limit](store-outgrew-memory.md), by reading. `test/cases/limits/small-gateway-passes-a-copy` shows it on real processes.
 
 **How it showed.** A gateway with 100 MB to spare crashed when a keeper behind it copied a store of 130 MB.
 
@@ -14,5 +14,5 @@
 
 **On the way.** With every taker cut off, the transfer got no credit and stalled for 10 s. It is now cancelled once its window is full.
 
-**Still open.** Keepers hold whole parcels beside their stores, so several full islands can run one out of memory (`cases/room-full-islands-merge-out-of-memory`).
+**Still open.** Keepers hold whole parcels beside their stores, so several full islands can run one out of memory (`test/cases/limits/full-islands-merge-out-of-memory`).
 Declining such a parcel would leave the merge unfinished for good, with deletes refused too. A fix needs parcels that are built and joined from disk.

@@ -1,6 +1,6 @@
 # Go calls that waited for a connection ran past `RetryFor`
 
-**Found by** a model-run tester of clients (`cases/apps-go-retryfor-overrun.py`).
+**Found by** a model-run tester of clients (`test/cases/clients/go-retryfor-overrun.py`).
 
 **How it showed.** With a frozen node and a `RetryFor` of 4 s, 640 calls took up to 16 s.
 

@@ -1,6 +1,6 @@
 # A Go client with short deadlines never wrote again
 
-**Found by** a model-run tester of clients (`cases/client-go-deadline-never-writes-again.py`).
+**Found by** a model-run tester of clients (`test/cases/clients/go-deadline-never-writes-again.py`).
 
 **How it showed.** After a pause of 1 s, apps with deadlines of 0.25 and 0.5 s saved nothing in the remaining 22 s.
 
@@ -16,7 +16,7 @@
 
 ## Cancelled calls kept a far writer from a hot key
 
-The same tester showed it (`cases/client-go-cancels-starve-far-writer.py`). Each cancel times the session's next write to that key 1.8 s ahead. A far write has a ceiling of 1.8 s from when it came to its own node, which is earlier. So it is refused while cancels on that key come more often than its delay.
+The same tester showed it (`test/cases/commands-run/go-cancels-starve-far-writer.py`). Each cancel times the session's next write to that key 1.8 s ahead. A far write has a ceiling of 1.8 s from when it came to its own node, which is earlier. So it is refused while cancels on that key come more often than its delay.
 
 **Fix.** A cancelled write returns at once, and its connection waits 0.3 s more for the answer (`client/cancelled.go`). Only a write that is unanswered then raises a floor. Meanwhile the session's next writes to those keys wait, the client does not finish a move, and `Token` counts the write as lost. The far writer went from 0 of 37 saved to 37 of 37.
 

@@ -1,6 +1,6 @@
 # One write in doubt kept taking a Go client to a dead address
 
-**Found by** a model-run tester of clients (`cases/apps-go-doubt-starves-calls.py`).
+**Found by** a model-run tester of clients (`test/cases/clients/go-doubt-starves-calls.py`).
 
 **How it showed.** Beside a healthy node, about half of the new writes waited over 5 s.
 

@@ -1,6 +1,6 @@
 # A Go client's session came to need both sides of a split
 
-**Found by** a model-run tester of clients, in two ways (`cases/clients-go-watch-on-other-side.py` and `cases/apps-go-calls-span-split.py`).
+**Found by** a model-run tester of clients, in two ways (`test/cases/sessions/go-watch-on-other-side.py` and `test/cases/sessions/go-calls-span-split.py`).
 
 **How it showed.** Every node refused the client until the merge. In the first case its watch also showed a counter without its own increment.
 

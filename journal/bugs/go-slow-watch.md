@@ -1,6 +1,6 @@
 # A slow Go watch fell behind with no warning
 
-**Found by** a model-run tester of clients (`cases/apps-go-slow-watch-goes-back.py`).
+**Found by** a model-run tester of clients (`test/cases/sessions/go-slow-watch-goes-back.py`).
 
 **How it showed.** A loop that took 100 ms for each event got a value over 8 s old, just after the same client had read a newer one.
 

@@ -1,6 +1,6 @@
 # A connection's first request was held up, and replaced its app's next write
 
-**Found by** a model-run tester of clients (`cases/user-held-first-request-replaces-later.py`).
+**Found by** a model-run tester of clients (`test/cases/sessions/held-first-request-replaces-later.py`).
 
 **How it showed.** The network dropped out just after curl had connected. It timed out, and a second curl saved a later value. TCP then delivered the first request with its close, and it ran.
 

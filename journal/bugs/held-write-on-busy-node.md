@@ -1,6 +1,6 @@
 # On a busy node, a held-up write replaced its app's next
 
-**Found by** a model-run tester of clients (`cases/user-busy-node-lets-held-write-replace-later.py`).
+**Found by** a model-run tester of clients (`test/cases/sessions/busy-node-lets-held-write-replace-later.py`).
 
 **How it showed.** An app's network dropped out. It gave up on a write, and saved a later one. After 40,000 writes to other keys, TCP delivered the first with its close, and it ran.
 

@@ -1,6 +1,6 @@
 # One failed read of the history ended the process
 
-**Found by** a model-run tester of disks (`cases/disk-history-read-error-exits`).
+**Found by** a model-run tester of disks (`test/cases/disks/history-read-error-exits`).
 
 **How it showed.** One `ATOLL.CONFLICTS` met bad bytes that were right again a moment later. The host exited, with no handover.
 

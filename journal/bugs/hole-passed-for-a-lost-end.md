@@ -1,6 +1,6 @@
 # A hole in an old log passed for a lost end, and a lost parcel for nothing
 
-**Found by** a model-run tester of the disk fixes (`frames-last-of-epoch-wedges-island`). The parcel was a lead from reading.
+**Found by** a model-run tester of the disk fixes (`disks/last-of-epoch-wedges-island`). The parcel was a lead from reading.
 
 **How it showed.** Three keepers each had one bad frame, the last of an old epoch. They filled each other's gaps, and still refused reads for good.
 

@@ -1,6 +1,6 @@
 # Profiles skipped the password, and a refused watch never came back
 
-**Found by** a model-run tester of limits and guards (`cases/stress-known25-guards.py`).
+**Found by** a model-run tester of limits and guards (`test/cases/operating/guards.py`).
 
 **How it showed.** With `--pprof` and a password, `/debug/pprof/goroutine` answered anyone, under any `Host`. The 257th watch got 503, after which a browser's `EventSource` never tries again.
 

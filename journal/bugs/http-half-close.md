@@ -1,6 +1,6 @@
 # An HTTP client that closed its sending side got 503
 
-**Found by** a model-run tester of clients (`cases/apps-http-half-close-refused.py`), in 33 to 40 of 40 requests.
+**Found by** a model-run tester of clients (`test/cases/commands-run/http-half-close-refused.py`), in 33 to 40 of 40 requests.
 
 **Cause.** net/http ends a request's context at the end of its input, and the handlers stopped there.
 

@@ -1,6 +1,6 @@
 # IDs alone made a store of one key full
 
-**Found by** a model-run tester of the store's limit (`cases/room-ids-fill-empty-store`).
+**Found by** a model-run tester of the store's limit (`test/cases/limits/ids-fill-empty-store`).
 
 **How it showed.** On keepers of 350 MB, 304,000 increments of one counter under IDs made the island refuse every new key for ten minutes. No delete could help.
 
@@ -12,5 +12,5 @@
 
 **Cost.** An island whose limit is under 96 MiB remembers fewer IDs, and answers `TRYAGAIN` for new ones sooner.
 
-**Still open.** A model-run tester of this fix merged two islands that had each filled both limits, on keepers of 350 MB, and they ran out of memory (`cases/small-two-islands-with-ids-out-of-memory.py`). They did before the fix too.
+**Still open.** A model-run tester of this fix merged two islands that had each filled both limits, on keepers of 350 MB, and they ran out of memory (`test/cases/limits/two-islands-with-ids-out-of-memory.py`). They did before the fix too.
 The room for merges does not count the IDs. Taking it from them would leave such a mesh about 120 IDs a second, so that was not tried.

@@ -1,7 +1,7 @@
 # An uncertain SET beat its app's later increment
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-L8-doubt-beats-increment.py`). Another found what was wrong with the first fix
-(`order-pool-doubt-beats-increment`, `order-increment-refused-in-split` and `order-increment-refused-for-good`).
+**Found by** a model-run tester with a record of all requests (`test/cases/sessions/doubt-beats-increment.py`). Another found what was wrong with the first fix
+(`sessions/pool-doubt-beats-increment`, `commands-run/increment-refused-in-split` and `commands-run/increment-refused-for-good`).
 
 **How it showed.** The key is 40. `SET 100` is saved as the link fails, and is answered `UNCERTAIN`. The app saves `INCRBY 5` in its own island, and gets 45. After the merge it reads 100.
 
@@ -25,10 +25,10 @@ Another app's recount that is timed before the floor also gets those increments.
 
 **Not built.** A new base that names the old one, with a host that later adds the other island's tallies by a write. The total would be short until then, and two hosts could both add them.
 
-**Text in doubt** (`cases/order-doubted-text-replaces-increment`, open). Counting on text as on a delete was tried, and undone. The key is 40, `SET closed` is saved in one island, and `INCRBY 5` with a floor in the other.
+**Text in doubt** (`test/cases/sessions/doubted-text-replaces-increment`, open). Counting on text as on a delete was tried, and undone. The key is 40, `SET closed` is saved in one island, and `INCRBY 5` with a floor in the other.
 The merge gave 5 with 45 in the history, and `closed` was in neither. A floor covers every app's `SET` below it, so a saved write would vanish. Letting the counter win is the raised rank above, under which a version falls.
 
-**No answer, and a move** (`cases/order-unanswered-set-replaces-increment`, open; nothing was built). In run 1 an app sends `SET 100` to one island, and takes its earlier token to another, where it adds 5. In run 2 another app sends that `SET`.
+**No answer, and a move** (`test/cases/sessions/unanswered-set-replaces-increment`, open; nothing was built). In run 1 an app sends `SET 100` to one island, and takes its earlier token to another, where it adds 5. In run 2 another app sends that `SET`.
 The second island gets the same bytes in both, and the two merges join the same states. Run 1 should end as 105, and run 2 as 100 by the merge rule. So no floor can be exact. It is no impossibility, since the first host knows whose `SET` it was: each base and tally could name its session, at 10 bytes for every key.
 
 **Left.** A winner that is no integer cannot be counted on, so the counter goes to the history. A bare `IFLOST` token names no keys, so it protects no increment on another node. A `DEL` of a missing key did not beat a `SET` in doubt, which is [fixed](delete-after-doubt.md).

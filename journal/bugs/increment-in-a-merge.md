@@ -1,6 +1,6 @@
 # An increment early in a merge missed the other side's writes
 
-**Found by** three routes. The manual admitted the low answer. A model-run tester of the core showed that the total can be wrong too (`cases/heart-increment-after-heal-lost`). A sweep found the third form, in seed 310100810, and that tester its twin (`cases/heart-restarted-keeper-increments-old-value`).
+**Found by** three routes. The manual admitted the low answer. A model-run tester of the core showed that the total can be wrong too (`test/cases/one-host/increment-after-heal-lost`). A sweep found the third form, in seed 310100810, and that tester its twin (`test/cases/one-host/restarted-keeper-increments-old-value`).
 
 **How it showed.** For 25 s after a heal, under one host:
 
@@ -20,7 +20,7 @@
 | The list of keys says that the other side set it to a number, or deleted it | Refused |
 | Its keeper has not had over 32 writes open at once in this merge | It goes without |
 
-That left a busy keeper's answers low for 25 s, and its increments could still lose to a `SET` (`cases/merge-busy-increment-answers-low`).
+That left a busy keeper's answers low for 25 s, and its increments could still lose to a `SET` (`test/cases/one-host/busy-increment-answers-low`).
 
 **Fix.** Every increment asks, as a condition does, and is refused if no answer comes in 1 s. The table above is gone, with its count of open writes and the list's second hash.
 

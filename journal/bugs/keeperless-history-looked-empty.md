@@ -10,4 +10,4 @@
 
 **Tests.** `TestThreeCachesCutOffKnowOnlyWhatTheyWrite` and `TestAnUnknownHistoryIsNotCalledEmpty`.
 
-**In `cases/`:** `merge-no-keeper-says-no-conflicts`.
+**In `cases/`:** `merges/no-keeper-says-no-conflicts`.

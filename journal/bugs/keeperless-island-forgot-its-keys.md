@@ -1,6 +1,6 @@
 # After a restart, an island with no keeper refused the keys that it had written
 
-**Found by** a model-run tester of freshness: `cases/fresh-keeperless-island-forgets-its-keys`. Two stray caches saved a key, restarted together, and refused to read it.
+**Found by** a model-run tester of freshness: `test/cases/saved-writes/keeperless-island-forgets-its-keys`. Two stray caches saved a key, restarted together, and refused to read it.
 
 **Cause.** Which records such an island has written was known only from its last opening, in memory.
 

@@ -1,6 +1,6 @@
 # A keeper that came back behind stopped the reads of its site's caches
 
-**Found by** a model-run tester of freshness: `cases/fresh-caches-use-lagging-keeper`. After a cut of 12 s, caches went back to the keeper at once, and refused every read for 8 s.
+**Found by** a model-run tester of freshness: `test/cases/short-outage/caches-use-lagging-keeper`. After a cut of 12 s, caches went back to the keeper at once, and refused every read for 8 s.
 
 **Cause.** A cache judged keepers by their standing, which is made for elections. "Lapsed" covers both a keeper that is far behind and one that is only held down, and it ranked above being the standby.
 

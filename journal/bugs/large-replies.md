@@ -1,6 +1,6 @@
 # Unread MGETs exhausted memory, and made other MGETs "too large"
 
-**Found by** a model-run tester of limits (`cases/stress-known12-unread-replies.py`, `cases/stress-mget-wrongly-too-large.py`).
+**Found by** a model-run tester of limits (`test/cases/limits/unread-replies.py`, `test/cases/commands-run/mget-wrongly-too-large.py`).
 
 **How it showed.** 200 connections each asked for 16 MB and read nothing. The host reached 1.2 GB and was deposed, or died. While a few clients stalled, another's `MGET` of 240 kB got the final error `ERR reply too large`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** After such an answer, a cache that moves to a lagging keeper waits for it.
 
-**In `cases/`:** `clients-exists-refused-on-cache`.
+**In `cases/`:** `commands-run/exists-refused-on-cache`.

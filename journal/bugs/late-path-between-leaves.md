@@ -1,6 +1,6 @@
 # A late path between two leaves gave a second host
 
-**Found by** a model-run tester (`test/cases/leader-short-break-ends-at-leaves`), and left open in [an earlier entry](satellite-bridge-gave-two-hosts.md).
+**Found by** a model-run tester (`test/cases/one-host/short-break-ends-at-leaves`), and left open in [an earlier entry](satellite-bridge-gave-two-hosts.md).
 
 **Cause.** A side elects 2.45 s after the break. A satellite that comes up at 1.95 s must therefore be probed within about 0.15 s. Only lost links were probed that often, and two leaves have none.
 

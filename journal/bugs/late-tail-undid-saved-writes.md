@@ -11,12 +11,12 @@ Their states had been worked out before the island's later writes. [An earlier f
 The standby discards them when it follows such an opening, unless it has followed another epoch since, whose island may have saved them. It notes that in `meta`, since its logs keep them until a checkpoint, and answers no roll call before the note is durable.
 The barrier does not wait for them. The write's outcome is then `NOT_SAVED`, and its ID can run.
 
-**Tests.** `TestWhatAHostDroppedUndoesNoLaterWrite` fails without the discard, and without the note. The case is `heart-late-tail-undoes-saved-writes`.
+**Tests.** `TestWhatAHostDroppedUndoesNoLaterWrite` fails without the discard, and without the note. The case is `one-host/late-tail-undoes-saved-writes`.
 `TestARetryWaitsForALostStandby` expected the late write to be saved. It now expects that it never is, also after one more restart.
 
 **Two holes in the first fix,** from a model-run tester of it.
-- A standby that came back during a call reported its tail before it could follow, and so had it taken over. A call now carries the list too (`TestWhatAHostDroppedIsNotTakenOverAtALaterCall`, `leader-tail-returns-in-election`).
-- A standby discarded a tail that it had reported to another island, which then waited for it without end. It now keeps a tail that another caller has heard of (`leader-discard-stalls-other-island`; it has no test but that case).
+- A standby that came back during a call reported its tail before it could follow, and so had it taken over. A call now carries the list too (`TestWhatAHostDroppedIsNotTakenOverAtALaterCall`, `one-host/tail-returns-in-election`).
+- A standby discarded a tail that it had reported to another island, which then waited for it without end. It now keeps a tail that another caller has heard of (`short-outage/discard-stalls-other-island`; it has no test but that case).
 
 **Ways that I gave up, on paper.**
 - The host saves its dropped proposals in the next epoch. The standby's side may resend the same requests, which would count twice.

@@ -1,6 +1,6 @@
 # Leaders that woke together saved beside the new host
 
-**Found by** a model-run tester of reads and elections (`cases/fresh-paused-leaders-save-beside-new-host`).
+**Found by** a model-run tester of reads and elections (`test/cases/one-host/paused-leaders-save-beside-new-host`).
 
 **How it showed.** After a pause of 5 s, the old host granted a lock that the new one had granted.
 

@@ -1,6 +1,6 @@
 # A listed loser left the history at a later merge
 
-**Found by** the model-run tester that checked a record of clients against every promise (`record-loser-leaves-history`).
+**Found by** the model-run tester that checked a record of clients against every promise (`merges/loser-leaves-history`).
 
 **How it showed.** Site `a` listed 35 as a loser. Site `c`, which had 35 as its value, set 30. After the merge no node had 35.
 
@@ -19,7 +19,7 @@ and the keeper has it archived: the host at once, and any other after 2 to 4 s w
 **Test.** `TestAListedLoserOutlastsALaterMerge`, with 1 and 3,000 keys, with the host killed in the second merge, and with a restart just before it. It failed before.
 
 **Left,** until [losers-only-in-memory](losers-only-in-memory.md). An orphan was lost if every keeper that has it stops before it is saved. Its value had then been replaced by a write that saw it.
-For a few orphans that the host has too, that time is one write. `record-loser-lost-in-power-cut` has one that only another keeper knows, and lost it in 3 runs of 4. With 4 s more between the merges the host has it too, and it was kept in 6 of 6. A start could find orphans again only by replaying files in the order in which they were joined, which the folder does not record.
+For a few orphans that the host has too, that time is one write. `merges/loser-lost-in-power-cut` has one that only another keeper knows, and lost it in 3 runs of 4. With 4 s more between the merges the host has it too, and it was kept in 6 of 6. A start could find orphans again only by replaying files in the order in which they were joined, which the folder does not record.
 
 **What failed on the way.**
 - Taking any second with no exempt records as the end of a merge kept values that only passed by in a stream of batches. Three simulator tests caught it. The store now looks 3 s back.

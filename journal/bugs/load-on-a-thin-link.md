@@ -1,6 +1,6 @@
 # An import or a restore never ended behind a thin link
 
-**Found by** a model-run tester of the operator's tools (`tools-import-never-ends-on-thin-link`).
+**Found by** a model-run tester of the operator's tools (`backups/import-never-ends-on-thin-link`).
 
 **How it showed.** Across an idle 0.5 Mbit/s link, each run of 6,000 rows failed with `UNCERTAIN`, and told the operator to run it again.
 

@@ -26,4 +26,4 @@
 - One run of the restore's case saw two epochs and no gap. That was its new mesh changing its first standby, as 11 of 48 did with no restore at all. The case now waits for that.
 - Outlines with no values at all read every short history twice.
 
-**In `cases/`:** `stress-backup-fails-with-history`, `stress-conflicts-list-stalls-keeper`, `stress-history-reads-stop-writes`, `stress-known13-history-on-cache`, `stress-known13-restore-long-history`.
+**In `cases/`:** `backups/backup-fails-with-history`, `limits/conflicts-list-stalls-keeper`, `limits/history-reads-stop-writes`, `limits/history-on-cache`, `backups/restore-long-history`.

@@ -1,6 +1,6 @@
 # A long tail stopped the mesh for good
 
-**Found by** a model-run tester of disks (`cases/disk-long-tail-deadlocks-mesh`).
+**Found by** a model-run tester of disks (`test/cases/short-outage/long-tail-deadlocks-mesh`).
 
 **How it showed.** All nodes crashed while the host's sync was slow. After that every command got `STALE` or `TRYAGAIN`, and restarts did not help.
 

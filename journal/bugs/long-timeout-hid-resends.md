@@ -1,6 +1,6 @@
 # A longer `--timeout` hid resends
 
-**Found by** a model-run tester of the operator's tools (`cases/operator-long-timeout-counts-twice.py`).
+**Found by** a model-run tester of the operator's tools (`test/cases/count-once/long-timeout-counts-twice.py`).
 
 **How it showed.** With `--timeout 10s`, 22 of 24 resends after a wait of 1 s counted twice.
 

@@ -6,9 +6,9 @@
 
 | Case | What vanished |
 |---|---|
-| `ops-overwrite-drops-aged-value` | A value that had not changed within the age, as soon as a restore replaced it |
-| `reports-forgotten-losers-vanish` | A forgotten site's loser, at the merge |
-| `merge-history-age-drops-new-loser` | A loser that was 3 s old, after a power cut had set the mesh clock back |
+| `backups/overwrite-drops-aged-value` | A value that had not changed within the age, as soon as a restore replaced it |
+| `merges/forgotten-losers-vanish` | A forgotten site's loser, at the merge |
+| `merges/history-age-drops-new-loser` | A loser that was 3 s old, after a power cut had set the mesh clock back |
 
 **Cause.** The horizon was a stamp, and hid every loser with an earlier one. A stamp says neither when a value lost nor, after a restart, when it was written.
 

@@ -1,6 +1,6 @@
 # Listed losers went with a temporary keeper's copy
 
-**Found by** a model-run tester of conflicts (`cases/losers-dropped-with-keepers-copy`). After two splits and a heal, with no node stopped, no node listed losers that four had listed.
+**Found by** a model-run tester of conflicts (`test/cases/merges/dropped-with-keepers-copy`). After two splits and a heal, with no node stopped, no node listed losers that four had listed.
 
 **Cause.** Orphans live in a store's memory until a record archives them, and a keeper that is not the host waits 2 to 4 s for its turn. A copy was dropped once host and standby held its position, which says nothing of orphans. A polite stop had the same mistake.
 

@@ -1,6 +1,6 @@
 # Displaced losers lived only in memory, and spread slowly
 
-**Found by** model-run testers of the request record, of conflicts and of the disk fixes (`record-loser-lost-in-power-cut`, `losers-histories-differ-after-merge`, `frames-polite-stop-loses-losers`).
+**Found by** model-run testers of the request record, of conflicts and of the disk fixes (`merges/loser-lost-in-power-cut`, `merges/histories-differ-after-merge`, `merges/polite-stop-loses-losers`).
 
 **How it showed.** After a merge of three islands, a power cut or a polite stop lost listed losers. With 6 MB of them, keepers listed different histories for 48 s, and a backup left some out with no warning.
 

@@ -1,6 +1,6 @@
 # A copy with one bad byte called itself whole, and served the value from before
 
-**Found by** a model-run tester of the disk fixes (`cases/copies-mended-copy-serves-old`). The fix in [all-keepers-damaged](all-keepers-damaged.md) had caused it; release 0.2.0 refuses.
+**Found by** a model-run tester of the disk fixes (`test/cases/sessions/mended-copy-serves-old`). The fix in [all-keepers-damaged](all-keepers-damaged.md) had caused it; release 0.2.0 refuses.
 
 **How it showed.** A keeper got a write by a merge, and lost power before its next ledger. With one bad byte in that write and only caches in reach, it logged that it was whole again and gave the older value.
 

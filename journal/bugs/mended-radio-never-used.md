@@ -1,6 +1,6 @@
 # A mended radio was never used again beside a thin tunnel
 
-**Found by** a model-run tester of paths (`cases/path-mended-radio-never-used-again`). It came from [leaving thin paths](thin-path-never-left.md).
+**Found by** a model-run tester of paths (`test/cases/short-outage/mended-radio-never-used-again`). It came from [leaving thin paths](thin-path-never-left.md).
 
 **How it showed.** The feed stayed on a tunnel of 1 Mbit/s, and a site served nothing, beside an idle radio of 40.
 

@@ -23,4 +23,4 @@ After it, three of three gave no wrong answer. They refused 7 to 34% of reads (b
 - Making the records due. The next host would wait for them, and all nodes of a side would lose their standing together.
 - Serving through another site whenever a merge is late. Commands outrank parcels on a link, so that merge might never end.
 
-**In `cases/`:** `disk-nearly-full-keeper-serves-old`.
+**In `cases/`:** `fresh-reads/nearly-full-keeper-serves-old`.

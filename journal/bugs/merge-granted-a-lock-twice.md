@@ -1,6 +1,6 @@
 # One host granted a lock that the other side had granted
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-5-merge-conditions.py`). The manual admitted it.
+**Found by** a model-run tester with a record of all requests (`test/cases/one-host/merge-conditions.py`). The manual admitted it.
 
 **How it showed.** 5.5 s after a heal, under one host, `SET … NX` succeeded for a key that the other side had set in the split.
 
@@ -29,7 +29,7 @@ One run each, with the cores full at the higher rate, gave these longest waits a
 
 The cause of the last column was not traced. No part of the asking showed in the host's profile. Most likely the host's own site comes to wait on the overloaded far side, and its retries keep that up.
 
-A model-run tester of this fix had one `DEL` of 150 large values stop all writes behind a thin link (`cases/gate-glimpse-stops-far-writes.py`): up to 1 MiB of answers stood ahead of them, and came again each second.
+A model-run tester of this fix had one `DEL` of 150 large values stop all writes behind a thin link (`test/cases/short-outage/glimpse-stops-far-writes.py`): up to 1 MiB of answers stood ahead of them, and came again each second.
 A large answer now waits for a short queue, and a question lives only until it is asked again (`TestLargeStatesThatAreAskedForHoldUpNoWrite`). Such a `DEL` still slows those writes, and may be refused for as long as the values take to cross.
 
 The question also hid a planted bug, in which a host orders writes before it has caught up. That script now also sends a plain `SET`.

@@ -1,6 +1,6 @@
 # A merge hid writes from a subscriber
 
-**Found by** reading, while [other missed events](subscribers-not-told.md) were fixed. `cases/merge-overtakes-subscriber` shows it.
+**Found by** reading, while [other missed events](subscribers-not-told.md) were fixed. `test/cases/watches/overtakes-subscriber` shows it.
 
 **How it showed.** The far side deleted a key in a split, and set it again just after the heal. A subscriber heard `set`, and neither `del` nor `stale`. Nor did it hear of a write that lost the merge.
 

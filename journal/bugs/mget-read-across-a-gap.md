@@ -20,4 +20,4 @@ and checks afterwards that it held throughout. Reads of one key go on.
 
 A gap that a real split leaves open was [mended later](mget-torn-in-a-merge-or-split.md).
 
-**In `cases/`:** `fresh-keeper-mget-skips-gap`.
+**In `cases/`:** `whole-reads/keeper-mget-skips-gap`.

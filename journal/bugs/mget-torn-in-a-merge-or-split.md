@@ -1,6 +1,6 @@
 # MGET showed half an MSET in a merge, or for a whole split
 
-**Found by** model-run testers: one with a record of all requests (`cases/record-known-5-merge-conditions.py`), and one of reads (`cases/reads-mget-gap-then-split.py`).
+**Found by** model-run testers: one with a record of all requests (`test/cases/one-host/merge-conditions.py`), and one of reads (`test/cases/whole-reads/mget-gap-then-split.py`).
 
 **How it showed.** In a merge, a failed condition carried one key of an `MSET` over alone. In a split that began while a keeper had a gap, an increment showed without the `MSET` that it built on.
 
@@ -17,8 +17,8 @@ While a hole is in reach, any later write of its log puts a key ahead. After a s
 
 **Failed on the way.** The first rule was one for all holes: a key was ahead if its value rested on a write in the hole or after it. A model-run tester of this fix broke that three ways.
 
-- `cases/gate-mget-torn-after-ifeq.py`: a compare-and-set replaced the value that it had tested, and so no longer rested on it.
-- `cases/gate-brief-heal-stops-mget.py`: one increment in a brief merge had its key refused for the whole next split.
-- `cases/gate-half-mset-reaches-third-site.py`: a third site got the half in a parcel, and knew of no hole. The half is now told from the state itself, which also holds across a restart.
+- `test/cases/whole-reads/mget-torn-after-ifeq.py`: a compare-and-set replaced the value that it had tested, and so no longer rested on it.
+- `test/cases/whole-reads/brief-heal-stops-mget.py`: one increment in a brief merge had its key refused for the whole next split.
+- `test/cases/whole-reads/half-mset-reaches-third-site.py`: a third site got the half in a parcel, and knew of no hole. The half is now told from the state itself, which also holds across a restart.
 
 **Left.** A split that cut a merge just after such a compare-and-set left its result beside the old half, until [values named their ties](backup-in-a-cut-merge.md). A keeper that restarts in a split forgets a gap. It still shows no half write, but may show one `SET` without an earlier one.

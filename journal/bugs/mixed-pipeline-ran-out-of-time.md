@@ -14,4 +14,4 @@
 
 **Still slow.** A read of a key that the pipeline has written waits for that write. If a later write then waits for that read, or for one behind it, the pair costs a round trip.
 
-**In `cases/`:** `clients-short-mixed-pipeline-refused`, `clients-pipeline-that-reads-its-writes-is-refused` (open).
+**In `cases/`:** `commands-run/short-mixed-pipeline-refused`, `commands-run/pipeline-that-reads-its-writes-is-refused` (open).

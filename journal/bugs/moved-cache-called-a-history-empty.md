@@ -1,6 +1,6 @@
 # A cache that had changed sides called a history empty
 
-**Found by** a model-run tester of the core (`cases/whole-moved-cache-calls-history-empty`).
+**Found by** a model-run tester of the core (`test/cases/merges/moved-cache-calls-history-empty`).
 
 **How it showed.** A cache listed a loser, and moved to keepers that had been away since before that conflict. It refused the key's history, as it should. After a `SET` of the key it gave an empty list.
 

@@ -1,6 +1,6 @@
 # A cache that changed sides served a value that it knew was old
 
-**Found by** a model-run tester of freshness (`cases/fresh-cache-serves-what-it-knows-is-old.py`).
+**Found by** a model-run tester of freshness (`test/cases/fresh-reads/cache-serves-what-it-knows-is-old.py`).
 
 **How it showed.** A keeper was cut off, and the rest saved 5 over 12. After 15 s a cache drifted over to that keeper, and gave 12 for as long as the split lasted.
 

@@ -1,6 +1,6 @@
 # A gateway's new address warned of a dead path for good
 
-**Found by** a model-run tester of paths (`cases/path-new-address-raises-dead-path`).
+**Found by** a model-run tester of paths (`test/cases/operating/new-address-raises-dead-path`).
 
 **Cause.** Behind NAT a node goes on advertising its old address. That had answered once, so it counted as a spare path that had died.
 

@@ -1,6 +1,6 @@
 # A new hub cut caches off from their keeper
 
-**Found by** a model-run tester of operator tools (`cases/operator-larger-node-fails-cache-writes`).
+**Found by** a model-run tester of operator tools (`test/cases/operating/larger-node-fails-cache-writes`).
 
 **How it showed.** 2 s after a larger node joined a site, the write in flight on each cache was `UNCERTAIN`.
 

@@ -1,6 +1,6 @@
 # With every node wiped, no tool pointed to `recover`
 
-**Found by** a model-run tester of operator tools: `cases/admin-all-wiped-points-away-from-recover`.
+**Found by** a model-run tester of operator tools: `test/cases/disks/all-wiped-points-away-from-recover`.
 
 **Cause.** Empty nodes elect no host, so nothing said `no keeper`, and all the advice hung on those words. `restore` said that running it again would finish the job.
 

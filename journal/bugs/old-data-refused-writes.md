@@ -20,4 +20,4 @@
 
 **Rejected.** Sending a refused request's commands again one by one would put them behind the pipeline's later writes. Splitting a request over batches would let a crash save half of it, under a name that `ATOLL.OUTCOME` calls not saved.
 
-**In `cases/`:** `clients-pipelined-nx-refused-for-ever`, `merge-pipeline-refused-for-ever`, `ops-import-refused-over-conflicts`.
+**In `cases/`:** `commands-run/pipelined-nx-refused-for-ever`, `commands-run/pipeline-refused-for-ever`, `backups/import-refused-over-conflicts`.

@@ -1,6 +1,6 @@
 # A horizon of an earlier release removed new losers
 
-**Found by** a model-run tester of the operator's tools (`admin-upgrade-horizon-eats-new-losers`, `admin-upgrade-drops-split-losers`, `admin-upgrade-revives-aged-loser`).
+**Found by** a model-run tester of the operator's tools (`merges/upgrade-horizon-eats-new-losers`, `merges/upgrade-drops-split-losers`, `merges/upgrade-revives-aged-loser`).
 
 **How it showed.** After an upgrade from 0.1.0, a split that was healed afterwards lost its losers at once. With a horizon that a wrong clock had put a year ahead, so did every later split. And a loser that had aged out came back if its winner was young.
 

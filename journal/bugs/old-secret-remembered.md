@@ -1,6 +1,6 @@
 # The old secret went on working after a change
 
-**Found by** a model-run tester of the operator's tools (`cases/ops-old-secret-remembered.py`).
+**Found by** a model-run tester of the operator's tools (`test/cases/operating/old-secret-remembered.py`).
 
 **How it showed.** After both steps of `atoll new-secret --help`, a lost machine with only the old secret joined, read and wrote.
 

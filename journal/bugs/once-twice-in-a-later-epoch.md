@@ -1,6 +1,6 @@
 # `ATOLL.ONCE` counted twice on the cache that had answered `UNCERTAIN`
 
-**Found by** a model-run tester of the core (`cases/whole-once-twice-on-cache-after-new-epoch`). 0.2.0 has it.
+**Found by** a model-run tester of the core (`test/cases/count-once/once-twice-on-cache-after-new-epoch`). 0.2.0 has it.
 
 **How it showed.** A cache's write waited at its keeper for the next epoch. Both leaders of that epoch were killed when only its standby had the write. The host restarted, the retry ran, and the standby's return counted it again.
 

@@ -4,9 +4,9 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| `merge-once-twice-after-pause` | The app port answered by itself for a stalled loop, which then got `Saved` and noted no doubt | The app port tells the loop, ahead of any retry |
-| `merge-once-twice-retry-node-moves` | The host's verdict `Unknown` is `UNCERTAIN` to the app, but came in a saved request | The verdict carries the host's doubts, and the node keeps them |
-| `merge-once-twice-doubt-not-told` | A cache that had shown more than its new keeper held could send only plain sets, so it never told its doubts | A request that only tells doubts shows nothing, and has no floor |
+| `count-once/once-twice-after-pause` | The app port answered by itself for a stalled loop, which then got `Saved` and noted no doubt | The app port tells the loop, ahead of any retry |
+| `count-once/once-twice-retry-node-moves` | The host's verdict `Unknown` is `UNCERTAIN` to the app, but came in a saved request | The verdict carries the host's doubts, and the node keeps them |
+| `count-once/once-twice-doubt-not-told` | A cache that had shown more than its new keeper held could send only plain sets, so it never told its doubts | A request that only tells doubts shows nothing, and has no floor |
 
 The rule is now that every path to `UNCERTAIN` for an ID ends in the clerk.
 

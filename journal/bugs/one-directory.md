@@ -16,4 +16,4 @@ A digest in each advert was the other choice; each new node would then have made
 **Cost.** 137 bytes each way when a link opens or a directory changes, and 9 in each advert. Nothing in calm.
 In one run each of `TestTwelveSites -full`, before and after, all traffic was 552 and 627 MB, of which digests were 1.4 MB and entries none. The cold start took 660 and 680 ms, and heals 165 to 175 and 160 to 185 ms. The saved peers have a new layout, and the old one is still read.
 
-**In `cases/`:** `reports-new-gateway-never-merges`, `reports-new-host-ages-absent-site`, `reports-new-node-hides-split`, `reports-not-saved-after-replacement`.
+**In `cases/`:** `one-host/new-gateway-never-merges`, `merges/new-host-ages-absent-site`, `operating/new-node-hides-split`, `count-once/not-saved-after-replacement`.

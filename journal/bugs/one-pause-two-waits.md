@@ -1,6 +1,6 @@
 # One pause of the leaders stopped writes for over 5 s
 
-**Found by** a model-run tester of elections (`cases/hosts-one-pause-waits-twice`). It waited 4.8 to 5.2 s, and 1.4 s on 0.2.0.
+**Found by** a model-run tester of elections (`test/cases/short-outage/one-pause-waits-twice`). It waited 4.8 to 5.2 s, and 1.4 s on 0.2.0.
 
 **Cause.** The leaders woke just before the others would have had a host. The sides then needed a handshake, a greeting, a call and its reports, one after another.
 

@@ -1,6 +1,6 @@
 # Idle connections took the files that the disk needed
 
-**Found by** a model-run tester of limits (`cases/stress-connections-starve-disk.py`).
+**Found by** a model-run tester of limits (`test/cases/limits/connections-starve-disk.py`).
 
 **How it showed.** With a limit of 1,024 open files, 1,100 connections that sent nothing made a checkpoint fail. The host gave up its duty, and its island of two saved nothing while they stayed. It needed no password.
 

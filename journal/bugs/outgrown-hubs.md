@@ -1,6 +1,6 @@
 # Outgrown hubs took the standby, and stopped new keys
 
-**Found by** a model-run tester of operator tools (`cases/operator-outgrown-hubs-stop-new-keys`).
+**Found by** a model-run tester of operator tools (`test/cases/limits/outgrown-hubs-stop-new-keys`).
 
 **How it showed.** Three nodes with much RAM and a small limit joined three keepers. One became standby for good, `status --wait` failed everywhere, and soon the store was full.
 

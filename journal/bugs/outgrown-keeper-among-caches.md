@@ -1,6 +1,6 @@
 # An outgrown keeper with only caches for neighbours served nothing
 
-**Found by** a model-run tester of small nodes (`cases/small-outgrown-keeper-has-no-way-out`, `cases/small-outgrown-keeper-refuses-until-it-drops`).
+**Found by** a model-run tester of small nodes (`test/cases/limits/outgrown-keeper-has-no-way-out`, `test/cases/limits/outgrown-keeper-refuses-until-it-drops`).
 
 **How it showed.** It missed a merge until it dropped its copy, and for good if its disk was full.
 

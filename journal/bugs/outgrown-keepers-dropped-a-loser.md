@@ -1,6 +1,6 @@
 # Keepers that the store had outgrown dropped a loser with their copies
 
-**Found by** the developer who let such keepers give up their copies, by reading. `cases/room-outgrown-keepers-drop-a-loser` shows it on real processes.
+**Found by** the developer who let such keepers give up their copies, by reading. `test/cases/merges/outgrown-keepers-drop-a-loser` shows it on real processes.
 
 **How it showed.** A camp of small keepers listed 35 as a loser. The other side had 35 as its value, replaced it, and grew the store past what the camp could hold. After the heal no node listed 35.
 

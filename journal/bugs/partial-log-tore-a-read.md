@@ -1,6 +1,6 @@
 # A node with no whole copy brought the end of a log, and `MGET` read across the gap
 
-**Found by** a model-run tester of the operator's tools, in random runs: `cases/operator-small-standby-brings-half-mset`.
+**Found by** a model-run tester of the operator's tools, in random runs: `test/cases/whole-reads/small-standby-brings-half-mset`.
 
 **How it showed.** A node that was too small for the store stood by for a while in a split, and then went over to the other side. There `MGET` gave a later `SET` of one key beside the other's value from before an `MSET` of both.
 
@@ -14,7 +14,7 @@
 
 ## A `SET` after an `MSET`
 
-The same pair showed after a split had cut a merge (`cases/merge-cut-set-passes-its-mset`), since a plain `SET` ended its key's [tie](backup-in-a-cut-merge.md).
+The same pair showed after a split had cut a merge (`test/cases/whole-reads/cut-set-passes-its-mset`), since a plain `SET` ended its key's [tie](backup-in-a-cut-merge.md).
 It now keeps the tie if its host has that write. An island that has only part still frees a key by setting it. The test is `TestASetShowsBesideNoValueFromBeforeItsKeysMSET`.
 
 **Cost.** A key that was ever in an `MSET`, as imported keys are, keeps a tie: up to about 10 bytes in memory and in each write. That was not measured at full size. More backups in a cut merge need `--as-is`.

@@ -1,6 +1,6 @@
 # A parting closed links that worked
 
-**Found by** a sweep of storms (seed 85000138) and a model-run tester of the mesh (`cases/mesh-one-radio-parts-whole-site`, `mesh-parting-spreads-after-heal`).
+**Found by** a sweep of storms (seed 85000138) and a model-run tester of the mesh (`test/cases/one-host/one-radio-parts-whole-site`, `one-host/parting-spreads-after-heal`).
 
 **How it showed.** Two hosts granted the same locks, and reads were up to 6.3 s old, while sound paths joined the sites.
 

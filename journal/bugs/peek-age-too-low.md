@@ -1,6 +1,6 @@
 # A cache's PEEK gave too low an age
 
-**Found by** a model-run tester of apps (`cases/app-peek-age-too-low-on-cache.py`).
+**Found by** a model-run tester of apps (`test/cases/fresh-reads/peek-age-too-low-on-cache.py`).
 
 **How it showed.** In a break of 1.4 s, a cache gave an age of 1 ms for a value that had been replaced 1,354 ms before.
 

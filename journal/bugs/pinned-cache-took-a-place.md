@@ -1,6 +1,6 @@
 # A node pinned as a cache took a keeper's place
 
-**Found by** a model-run tester of freshness: `cases/fresh-pinned-cache-takes-keeper-place`. A lost keeper was never replaced, since the next node by rank had `--role cache`.
+**Found by** a model-run tester of freshness: `test/cases/short-outage/pinned-cache-takes-keeper-place`. A lost keeper was never replaced, since the next node by rank had `--role cache`.
 
 **Cause.** Each node counted its place among all of its site, and adverts did not carry the role.
 

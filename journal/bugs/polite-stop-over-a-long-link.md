@@ -1,6 +1,6 @@
 # A polite stop failed writes when the duty crossed a long link
 
-**Found by** a model-run tester of the operator's tools (`cases/ops-sigterm-long-link.py`).
+**Found by** a model-run tester of the operator's tools (`test/cases/operating/sigterm-long-link.py`).
 
 **How it showed.** With two nodes at each end of a 600 ms link, stopping the host or the standby failed about one write on each connection.
 
@@ -15,4 +15,4 @@ standby in the next, sends its writes without waiting for a proof (`internal/cor
 
 **Still open.** Such a write takes a little over three round trips, so past about 700 ms it needs a longer `--timeout`.
 
-**In `cases/`:** `ops-sigterm-very-long-link` (open).
+**In `cases/`:** `operating/sigterm-very-long-link` (open).

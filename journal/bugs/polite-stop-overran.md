@@ -1,6 +1,6 @@
 # A polite stop took over 5 s, or stayed standby
 
-**Found by** model-run testers of stress and of the operator's tools (`cases/stress-slow-stop-with-timeout.py`, `cases/ops-sigterm-stays-standby.py`).
+**Found by** model-run testers of stress and of the operator's tools (`test/cases/operating/slow-stop-with-timeout.py`, `test/cases/operating/sigterm-stays-standby.py`).
 
 **How it showed.** With `--timeout 20s` and a client that read nothing, a stop took 20 s. A standby whose other neighbours were caches stayed in office until it exited, after 5.01 s, and writes elsewhere ended uncertain.
 

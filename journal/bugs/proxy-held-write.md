@@ -1,6 +1,6 @@
 # A write that a proxy held replaced its app's next
 
-**Found by** a model-run tester of apps (`cases/app-proxy-held-write-replaces-later.py`). [An earlier entry](cancelled-write-ran-late.md) held that no fix was possible. Another such tester proposed one for a single node, which was built, and undone. **The bug is open.**
+**Found by** a model-run tester of apps (`test/cases/sessions/proxy-held-write-replaces-later.py`). [An earlier entry](cancelled-write-ran-late.md) held that no fix was possible. Another such tester proposed one for a single node, which was built, and undone. **The bug is open.**
 
 **How it showed.** A proxy held `SET beds 12` until the app had given up, and had saved 11 on a new connection. It then passed the write on, and no close. The key ended as 12, and 11 was in no history.
 
@@ -11,7 +11,7 @@
 **Why it was undone.** A third model-run tester ran plain use against it: six apps that start 1.3 s apart on one machine, and each set one key every 3 s. With no fault, 8 of 36 writes were refused, and redis-py at its defaults raised an error.
 Behind a reverse proxy or NAT, all users are one machine. No rule that stops the held write can spare them, since the node gets the same packets in both runs, and in plain use the later write must win.
 The rule also stopped little: only the first 16 KiB of a held pipeline (1,642 of 2,000 saved values were still replaced), and nothing if the app's next write went to another node, or over an older or closed connection.
-An error in everyday use was judged worse than a part of a bug that needs a proxy to keep a close to itself. `cases/retry-second-app-gets-first-refused.py` guards against its return.
+An error in everyday use was judged worse than a part of a bug that needs a proxy to keep a close to itself. `test/cases/commands-run/second-app-gets-first-refused.py` guards against its return.
 
 **Options that lost,** on paper.
 - Any other connection as the rival would refuse every pool's idle connections.
@@ -27,7 +27,7 @@ An error in everyday use was judged worse than a part of a bug that needs a prox
 | 6 s | `GET k` | Must give 11 | Must give 12, and the write must not be refused |
 
 A proxy ends TCP, so A's segments, timestamps and acks are made at 4 s in both runs. The command carries no time or ID. The runs differ only between the app and the proxy, so a mesh answers both alike, and one answer is wrong.
-The three open cases are this pair: with B on the same node, with B on another (`app-proxy-held-write-replaces-other-nodes`), and with 2,000 keys (`retry-held-long-pipeline-undoes-next`), whose run 2 is two jobs that load the same keys in turn.
+The three open cases are this pair: with B on the same node, with B on another (`sessions/proxy-held-write-replaces-other-nodes`), and with 2,000 keys (`sessions/held-long-pipeline-undoes-next`), whose run 2 is two jobs that load the same keys in turn.
 To refute this, name something that a node can observe and that differs between the runs. Asking A's peer does not: a stock client answers no question, and the proxy takes any bytes. If the proxy passes the close on with the write, the runs do differ, and [one node's rule](cancelled-write-ran-late.md) uses that.
 
 **What an app can do.** `ATOLL.SESSION IFLOST` closes the whole bug, and the Go client uses it.

@@ -1,6 +1,6 @@
 # /readyz said 200 while a stopping node refused every read
 
-**Found by** a model-run tester of the operator's tools (`cases/ops-ready-while-stopping.py`).
+**Found by** a model-run tester of the operator's tools (`test/cases/operating/ready-while-stopping.py`).
 
 **How it showed.** After SIGTERM the app port was closed, and `/readyz` gave 200 until the process ended.
 

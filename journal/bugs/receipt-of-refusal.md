@@ -1,6 +1,6 @@
 # ATOLL.RECEIPT named the epoch of a refused write
 
-**Found by** a model-run tester of clients (`cases/apps-receipt-of-refused-write.py`).
+**Found by** a model-run tester of clients (`test/cases/count-once/receipt-of-refused-write.py`).
 
 **How it showed.** After a change of host, an ID that was reused for another command got `ERR`. The receipt then named the new epoch, which had ordered no write of that connection.
 

@@ -1,6 +1,6 @@
 # A client that reconnected missed its own write
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-L9-reconnect-goes-back.py`). The manual admitted it.
+**Found by** a model-run tester with a record of all requests (`test/cases/sessions/reconnect-goes-back.py`). The manual admitted it.
 
 **How it showed.** With no fault, a client wrote on one node, connected to another 100 ms away, and read the older value, 20 times of 20.
 
@@ -14,7 +14,7 @@ All new connections share the next proof, and the requests of one HTTP connectio
 
 **Cost.** That first read takes up to 100 ms and a round trip to the host, and up to 1.2 s in an election or on a site that lags. An app that connects for each read pays it each time, unless it brings a token.
 
-**Failed on the way.** The wait ignored a short `--timeout`, as a model-run tester found (`cases/gate-first-read-outlasts-timeout.py`). It now takes at most half of that.
+**Failed on the way.** The wait ignored a short `--timeout`, as a model-run tester found (`test/cases/commands-run/first-read-outlasts-timeout.py`). It now takes at most half of that.
 
 **Still open.**
 

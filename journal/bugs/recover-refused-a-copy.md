@@ -1,6 +1,6 @@
 # `atoll recover` refused a folder that runs with `--copy-of`
 
-**Found by** a model-run tester of operator tools: `cases/admin-recover-refuses-copy-of`.
+**Found by** a model-run tester of operator tools: `test/cases/disks/recover-refuses-copy-of`.
 
 **Cause.** It opened the folder under the node's ID, where a start uses the ID that the folder was made for.
 

@@ -1,6 +1,6 @@
 # A repeated `atoll conflicts restore KEY` undid itself
 
-**Found by** a model-run tester of operations (`ops-conflicts-restore-repeat-undoes`).
+**Found by** a model-run tester of operations (`merges/conflicts-restore-repeat-undoes`).
 
 **Cause.** With no version, the command takes the key's only conflict. After one run that is the value which the operator had rejected.
 

@@ -1,6 +1,6 @@
 # A replayed "gone" ended a link
 
-**Found by** a model-run tester of limits and guards (`cases/stress-known25-replay-gone.py`).
+**Found by** a model-run tester of limits and guards (`test/cases/operating/replay-gone.py`).
 
 **How it showed.** A relay with no secret sent junk under a handshake's index, and kept the signed "gone" that came back. Handed to the other node later, it ended the link.
 

@@ -1,6 +1,6 @@
 # A resend counted twice after its node was killed
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-1-resent-incr.py`). The manual admitted it.
+**Found by** a model-run tester with a record of all requests (`test/cases/count-once/increment-resent-to-another-node.py`). The manual admitted it.
 
 **How it showed.** An `INCR` is saved, and its node is killed before it answers. The client connects to the restarted node and sends it again, as ioredis does at its defaults. The counter is 2.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Before an increment starts, the attempt that a kill would leave goes to a file in the folder (`server/attemptfile.go`). The next process takes those as abandoned. The file is not synced, and has a goroutine of its own. An increment waits for it for 100 ms at most, and only once while a write hangs.
 
-**Tests.** `TestAResendIsKnownAfterAKill`, `TestAHungDiskHoldsUpOneIncrement` and `cases/record-resend-after-kill.py`. In one run each with 450 overlapping calls, go-redis, redis-py and ioredis at their defaults counted 5 twice before, and none after. node-redis does not resend.
+**Tests.** `TestAResendIsKnownAfterAKill`, `TestAHungDiskHoldsUpOneIncrement` and `test/cases/count-once/resend-after-kill.py`. In one run each with 450 overlapping calls, go-redis, redis-py and ioredis at their defaults counted 5 twice before, and none after. node-redis does not resend.
 
 **Cost.** Two writes to the page cache for each request with a plain increment, shared among connections. With `redis-benchmark` on four busy cores, that was within the noise: 11,000 to 12,000 `INCR`s a second at `-c 50`, against 8,000 to 14,000 before, in three runs each. After a kill, a client that does not resend gets one `UNCERTAIN` if its next increments equal those that it lost.
 

@@ -1,6 +1,6 @@
 # An increment counted twice if its connection broke within 0.6 s
 
-**Found by** a model-run tester of clients (`cases/client-quick-reset-resend-counts-twice.py`).
+**Found by** a model-run tester of clients (`test/cases/count-once/quick-reset-resend-counts-twice.py`).
 
 **How it showed.** A connection ended 0.1 s after an `INCR`, before any reply. The resend ran too.
 
@@ -19,11 +19,11 @@
 A model-run tester of that fix found three bugs. Scripts that send a `SET` and an `INCR`, and exit 20 ms later, counted 1 of 20, with no fault. And the fix missed a close within 10 ms of the last input, and any proper close under TLS.
 It had gone by the time between the input and the close. It now goes by who the client is: a library, which resends and never closes only its side, leaves an attempt however it ends. Any other client must have waited 0.6 s, as before. That removed the withdrawal of a hasty attempt.
 
-The tests are `TestAScriptThatLeavesAtOnceIsNoTimeout` and the one above, which no longer pauses. The cases are `retry-unawaited-increments-dropped`, `retry-break-within-10ms-counts-twice` and `retry-tls-close-counts-twice`.
+The tests are `TestAScriptThatLeavesAtOnceIsNoTimeout` and the one above, which no longer pauses. The cases are `commands-run/unawaited-increments-dropped`, `count-once/break-within-10ms-counts-twice` and `count-once/tls-close-counts-twice`.
 
 ## The second fix dropped the increments of scripts that use a library
 
-**Found by** a second model-run tester of it (`cases/final-library-unawaited-increments-dropped.py`). Scripts that greet, send a `SET` and an `INCR`, and exit counted 1 of 20.
+**Found by** a second model-run tester of it (`test/cases/commands-run/library-unawaited-increments-dropped.py`). Scripts that greet, send a `SET` and an `INCR`, and exit counted 1 of 20.
 
 **Cause.** Each looked like the last one's resend. Its refusal waited behind the `SET`, so it left with no reply, and was remembered for 15 s in its turn.
 
@@ -39,8 +39,8 @@ The tests are `TestAScriptThatLeavesAtOnceIsNoTimeout` and the one above, which 
 
 | Open case | One run | The other | The node takes it for |
 |---|---|---|---|
-| `retry-same-scripts-dropped` | Scripts greet, send the same bytes, and exit before the reply. Each must count. | One library resends one call through a tunnel that closes each time. One must count. | The second. Such scripts count once in 15 s, or every second time if no write goes ahead of the increment. |
-| `retry-old-library-quick-break-counts-twice` | A script with no greeting counts and exits, and another counts and waits. The total must be 2. | A library with no greeting loses its connection, and resends. The total must be 1. | The first. The test of the quick break demanded the second before libraries were told apart. |
+| `commands-run/same-scripts-dropped` | Scripts greet, send the same bytes, and exit before the reply. Each must count. | One library resends one call through a tunnel that closes each time. One must count. | The second. Such scripts count once in 15 s, or every second time if no write goes ahead of the increment. |
+| `count-once/old-library-quick-break-counts-twice` | A script with no greeting counts and exits, and another counts and waits. The total must be 2. | A library with no greeting loses its connection, and resends. The total must be 1. | The first. The test of the quick break demanded the second before libraries were told apart. |
 
 **Options that lost,** on paper.
 - How the connection ended. A process that exits and a tunnel that stops both close it, or reset it if they have input unread.

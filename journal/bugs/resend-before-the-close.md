@@ -1,6 +1,6 @@
 # go-redis counted twice when its network dropped out
 
-**Found by** a model-run tester of clients (`cases/user-dropout-makes-go-redis-count-twice.py`).
+**Found by** a model-run tester of clients (`test/cases/count-once/dropout-makes-go-redis-count-twice.py`).
 
 **How it showed.** After a dropout of 7.5 s, 17 of 20 calls in flight counted twice.
 

@@ -1,6 +1,6 @@
 # `RESET` left a ceiling and a refused token
 
-**Found by** a model-run tester of clients (`cases/client-reset-keeps-ceiling-and-token.py`).
+**Found by** a model-run tester of clients (`test/cases/commands-run/reset-keeps-ceiling-and-token.py`).
 
 **How it showed.** After `ATOLL.SESSION IFLOST`, or a token from across a split, a pooled connection refused all its next user's writes, in spite of `RESET`.
 

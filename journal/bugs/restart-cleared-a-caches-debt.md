@@ -1,6 +1,6 @@
 # A restart made a cache serve a value that it was refusing as too old
 
-**Found by** a model-run tester of the core (`cases/heart-restart-makes-cache-serve-old.py`).
+**Found by** a model-run tester of the core (`test/cases/fresh-reads/restart-makes-cache-serve-old.py`).
 
 **How it showed.** A cache had moved to a keeper that lacked an old write, and rightly refused the key. After a restart it gave the old value. A cache that was switched off for the move did the same.
 

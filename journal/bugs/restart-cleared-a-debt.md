@@ -23,6 +23,6 @@ The saved debt stays, since it also keeps a keeper that owes from becoming host.
 **Still open.** The old write may come second-hand: a node that this run has met takes it from one that it has not, which is gone again by the merge. That is noticed only if
 the absent node hosted one of the other side's last six epochs, or the debt was saved.
 
-**In `cases/`:** `record-known-3-restarted-cache`, `record-known-L12-keeper-debt`.
+**In `cases/`:** `fresh-reads/restarted-cache`, `fresh-reads/keeper-debt`.
 
 The second-hand write was [fixed later](crash-forgot-a-debt.md).

@@ -1,6 +1,6 @@
 # A restart forgot an increment whose reply was not delivered
 
-**Found by** a model-run tester of clients (`cases/client-restart-forgets-undelivered-reply.py`). A kill between the parts of a slow pipeline was known (`cases/late-kill-cuts-second-pipeline.py`).
+**Found by** a model-run tester of clients (`test/cases/count-once/restart-forgets-undelivered-reply.py`). A kill between the parts of a slow pipeline was known (`test/cases/count-once/kill-cuts-second-pipeline.py`).
 
 **How it showed.** The network dropped a reply, and the node was stopped or killed. The resend counted again.
 

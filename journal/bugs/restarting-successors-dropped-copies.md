@@ -1,6 +1,6 @@
 # A restart of a site's new nodes made its old keepers drop every copy
 
-**Found by** a model-run tester of copies (`cases/copies-restart-of-successors-drops-copies`). Three larger nodes were stopped politely in their first fetch, and the site was left with no copy.
+**Found by** a model-run tester of copies (`test/cases/saved-writes/restart-of-successors-drops-copies`). Three larger nodes were stopped politely in their first fetch, and the site was left with no copy.
 
 **Cause.** A keeper waited only for better nodes that advertised a fetch. A stopping node advertises itself as a cache, and so does one that has just started, but both keep their places by rank. The keeper's own delay had long run out, so one such view was enough.
 

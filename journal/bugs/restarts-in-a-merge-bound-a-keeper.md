@@ -1,6 +1,6 @@
 # Restarts in a merge made a sound keeper refuse reads
 
-**Found by** a model-run tester of the core (`cases/heart-restarts-in-merge-black-out-keeper.py`, and a run with random faults).
+**Found by** a model-run tester of the core (`test/cases/short-outage/restarts-in-merge-black-out-keeper.py`, and a run with random faults).
 
 **How it showed.** Two nodes of a site restarted while the other site's backlog crossed, and that site dropped off again. The second node refused every read for the whole split.
 

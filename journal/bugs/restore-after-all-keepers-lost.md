@@ -1,6 +1,6 @@
 # No backup could be restored once every keeper's disk was gone
 
-**Found by** a model-run tester of the operator's tools. `cases/ops-restore-after-keepers-lost` now shows it.
+**Found by** a model-run tester of the operator's tools. `test/cases/backups/restore-after-keepers-lost` now shows it.
 
 **How it showed.** With all keepers wiped and the caches alive, `atoll restore` failed with `no keeper`, and neither it nor the manual named a way out.
 

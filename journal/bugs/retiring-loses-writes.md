@@ -17,4 +17,4 @@ A node still exits within 5 s of SIGTERM, with status 0, whatever it holds: the 
 
 **Cost.** `--wait` takes as long as the merge. A node that was stopped during an election, or after both leaders, counts as holding writes of its own, and must be started once more or written off.
 
-**In `cases/`:** `ops-retire-keepers-loses-all`, `ops-retired-copy-loses-writes`.
+**In `cases/`:** `saved-writes/retire-keepers-loses-all`, `saved-writes/retired-copy-loses-writes`.

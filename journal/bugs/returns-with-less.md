@@ -1,6 +1,6 @@
 # A node that restarted showed less than it had
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-7-old-disk.py`, `cases/record-restarted-cache-goes-back.py`). The manual admitted both.
+**Found by** a model-run tester with a record of all requests (`test/cases/sessions/old-disk.py`, `test/cases/sessions/restarted-cache-goes-back.py`). The manual admitted both.
 
 **How it showed.** A keeper saved and showed 9. Its folder was put back, or its log lost its end, and it started with only a cache in reach. It served 12. A cache that had saved 9 restarted in another island, and served 12 too.
 
@@ -18,4 +18,4 @@
 
 - A cache that crashes within 2 s of showing a value, and starts in another island. Closing that takes a sync before each answer.
 - An old disk with no witness. A keeper that is put back to before a write has the same disk and gets the same packets as one that stopped before it.
-- A read on another node with no token (`cases/record-known-L9-reconnect-goes-back.py`, from which the restart was split off). That node gets the same packets whether the reader is the writer or a stranger, and whether or not a write is on its way. Only a round trip to the host for every read would do, which the 2 s of staleness exist to avoid.
+- A read on another node with no token (`test/cases/sessions/reconnect-goes-back.py`, from which the restart was split off). That node gets the same packets whether the reader is the writer or a stranger, and whether or not a write is on its way. Only a round trip to the host for every read would do, which the 2 s of staleness exist to avoid.

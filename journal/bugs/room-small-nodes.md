@@ -4,11 +4,11 @@
 
 | Case | How it showed | Cause |
 |---|---|---|
-| `room-small-relay-stops-all-new-keys` | A small cache that linked two sites made the whole island refuse new keys. | Every node that followed the feed counted for the limit, even with no copy. |
-| `room-small-site-returns-store-full` | The same for 2 s, whenever a site of small caches came back. | The same. |
-| `room-outgrown-site-wedges-mesh` | Small keepers that the store outgrew in a split kept their old copies, refused reads, and stopped new keys everywhere. | A copy goes only once it has the whole merge, which these decline. |
-| `room-outgrown-relay-never-reads-again` | Such a keeper, if it linked two sites, refused reads for good. | It served from a copy that could not catch up. |
-| `room-ids-fill-empty-store` | A store of one key was full. | Remembered IDs count towards the size, and the error did not say so. |
+| `limits/small-relay-stops-all-new-keys` | A small cache that linked two sites made the whole island refuse new keys. | Every node that followed the feed counted for the limit, even with no copy. |
+| `limits/small-site-returns-store-full` | The same for 2 s, whenever a site of small caches came back. | The same. |
+| `limits/outgrown-site-wedges-mesh` | Small keepers that the store outgrew in a split kept their old copies, refused reads, and stopped new keys everywhere. | A copy goes only once it has the whole merge, which these decline. |
+| `limits/outgrown-relay-never-reads-again` | Such a keeper, if it linked two sites, refused reads for good. | It served from a copy that could not catch up. |
+| `limits/ids-fill-empty-store` | A store of one key was full. | Remembered IDs count towards the size, and the error did not say so. |
 
 **Fix.** A node with no whole copy, or an outgrown one, counts for the limit only once its own store has reached its room.
 An outgrown keeper is treated like one with a failed disk: it reads through another keeper, and does not wait for the merge before it gives up its copy.

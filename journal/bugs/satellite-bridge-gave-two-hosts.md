@@ -1,6 +1,6 @@
 # A break that a satellite bridges between two small nodes gave a second host
 
-**Found by** a model-run tester of elections (`cases/leader-satellite-bridge-two-hosts`).
+**Found by** a model-run tester of elections (`test/cases/one-host/satellite-bridge-two-hosts`).
 
 **How it showed.** The radio between two sites failed, while a path of 600 ms between their lowest-ranked nodes worked throughout. Each run gave two hosts, 8 to 10 locks granted twice, and reads 6 s old.
 At 300 ms it was 1 break in 7. At 200 ms, or with the dish at the sites' best nodes, it held.
@@ -19,5 +19,5 @@ Before, 54 of 144 runs had a second host, on round trips of 100 to 800 ms with t
 **Cost.** A join that starts late on a long path can keep writes waiting for over 5 s. The side gives it up after 7 s at most.
 
 **Still open.** Low-ranked nodes find each other only by the sweep.
-- A break of 1.9 s that ends on a satellite between two leaves gave a second host in 3 runs of 10, and one of 1.5 s in none (`cases/leader-short-break-ends-at-leaves`).
+- A break of 1.9 s that ends on a satellite between two leaves gave a second host in 3 runs of 10, and one of 1.5 s in none (`test/cases/one-host/short-break-ends-at-leaves`).
 - If both sides have over about 100 nodes, neither's sweep is sure to come to the pair in time. That follows from the rates, and was not run.

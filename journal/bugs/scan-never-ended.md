@@ -12,4 +12,4 @@
 
 **Cost.** An HTTP cursor from an earlier release is refused as invalid. This release's Go client cannot scan an earlier node.
 
-**In `cases/`:** `clients-http-scan-never-ends`.
+**In `cases/`:** `clients/http-scan-never-ends`.

@@ -12,4 +12,4 @@
 
 **Cost.** A scan that gets no turn in time is refused with `STALE`. A keeper's own apps scan on two processors at most.
 
-**In `cases/`:** `stress-scans-depose-keeper`.
+**In `cases/`:** `limits/scans-depose-keeper`.

@@ -1,7 +1,7 @@
 # A side elected a host before its split was real
 
 **Found by** model-run testers of reads and elections, of a record against every promise, and of other systems' bug reports
-(`cases/fresh-bridged-break-two-hosts`, `record-known-L1-two-hosts`, `reports-swap-gives-stale-reads`).
+(`test/cases/one-host/bridged-break-two-hosts`, `one-host/two-hosts`, `fresh-reads/swap-gives-stale-reads`).
 
 **How it showed.** Two hosts granted the same locks while a path joined the sites. A gap of 1 s before a satellite gave reads 2.9 s stale.
 
@@ -28,7 +28,7 @@ from the cut, but left some at 8 s: the link is full with the backlog, and compa
 
 ## Woken leaders waited for a site that was long gone
 
-**Found by** a model-run tester of the fix (`cases/hosts-woken-host-stops-island`, `hosts-one-pause-waits-twice`). With a site away, leaders that stalled for 1.1 s in every 2.6
+**Found by** a model-run tester of the fix (`test/cases/short-outage/woken-host-stops-island`, `short-outage/one-pause-waits-twice`). With a site away, leaders that stalled for 1.1 s in every 2.6
 stopped their island's writes for 20 s. One pause of 2.9 s stopped them for 5.7 s.
 
 **Cause.** A woken caller counted every absent node as missed from its waking, so each stall began the 2.3 s anew.

@@ -1,6 +1,6 @@
 # A second `MSET` hid that a site lacked the first
 
-**Found by** a model-run tester of merges: `cases/joined-second-mset-shows-half-of-first`.
+**Found by** a model-run tester of merges: `test/cases/whole-reads/second-mset-shows-half-of-first`.
 
 **How it showed.** In a split, a site moved beds from one ward to a second with `MSET`. In the merge it moved more from that ward to a third. The link dropped before the first move had crossed, and the other site's `MGET` of all three had lost ten beds.
 

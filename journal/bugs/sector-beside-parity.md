@@ -1,6 +1,6 @@
 # One bad sector where a checkpoint's frames met its parity lost the file
 
-**Found by** a model-run tester of the disk fixes (`cases/copies-one-sector-beats-parity`).
+**Found by** a model-run tester of the disk fixes (`test/cases/disks/one-sector-beats-parity`).
 
 **How it showed.** With that sector overwritten on three keepers, no checkpoint was used and every read was refused. In a file under 4 KiB, any bad sector did it.
 

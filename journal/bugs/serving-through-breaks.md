@@ -1,6 +1,6 @@
 # Five short breaks on a long path gave two hosts
 
-**Found by** a model-run tester (`test/cases/hosts-flapping-path-serves-old`), and by scripts of flapping that failed a few seeds in 40.
+**Found by** a model-run tester (`test/cases/one-host/flapping-path-serves-old`), and by scripts of flapping that failed a few seeds in 40.
 
 **How it showed.** A 200 ms path was down for 0.8 s and up for 0.4 s, five times. The camp parted from it, and 40 locks went to two apps.
 With breaks of 0.4 s and meetings of 0.2 s on 300 ms, the links never dropped, nobody parted, and the camp saved nothing for up to 18 s.

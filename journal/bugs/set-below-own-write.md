@@ -1,6 +1,6 @@
 # A session's saved SET lost to its own earlier SET
 
-**Found by** a model-run tester with a record of all requests (`cases/core-moved-session-set-loses-to-own.py`).
+**Found by** a model-run tester with a record of all requests (`test/cases/sessions/moved-session-set-loses-to-own.py`).
 
 **How it showed.** Another app's floor stamped a key 1.8 s ahead, and the session's `SET first` inherited that. The session moved to a cache, which lost its keepers. Its `SET second` was saved, and lost the merge to `first`.
 

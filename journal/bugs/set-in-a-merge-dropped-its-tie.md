@@ -1,6 +1,6 @@
 # A `SET` in a merge hid that the host lacked an `MSET`
 
-**Found by** a model-run tester of merges: `cases/joined-set-shows-half-of-mset`.
+**Found by** a model-run tester of merges: `test/cases/whole-reads/set-shows-half-of-mset`.
 
 **How it showed.** In a split, a site moved beds between two wards with `MSET`. In the merge it set one of them again. The link dropped before the `MSET` had crossed, and the other site's `MGET` gave the new value beside one from before the move.
 

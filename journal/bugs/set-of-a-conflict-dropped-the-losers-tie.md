@@ -1,6 +1,6 @@
 # A `SET` in a merge dropped the tie of an `MSET` that had lost its key
 
-**Found by** a model-run tester of the fixes to merges: `cases/seam-set-after-conflict-shows-half-of-mset`.
+**Found by** a model-run tester of the fixes to merges: `test/cases/whole-reads/set-after-conflict-shows-half-of-mset`.
 
 **How it showed.** As [before](set-in-a-merge-dropped-its-tie.md), but the other site had also set the key in the split, and won it. After the cut its `MGET` gave a mix that no site ever had.
 

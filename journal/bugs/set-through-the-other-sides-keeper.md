@@ -1,6 +1,6 @@
 # A `SET` through the other side's keeper showed half of its own site's `MSET`
 
-**Found by** a model-run tester of the fixes to merges: `cases/seam-restart-in-merge-shows-half-of-mset`.
+**Found by** a model-run tester of the fixes to merges: `test/cases/whole-reads/restart-in-merge-shows-half-of-mset`.
 
 **How it showed.** A site ran `MSET x 1 y 1` in a split. In the merge both of its keepers restarted, or their disks filled, and its app ran `SET x 2`. The other site gave 2 and 0, with every node in reach.
 

@@ -1,6 +1,6 @@
 # An HTTP app with another app's token could never write a key that the other kept writing
 
-**Found by** a model-run tester of apps (`cases/app-handed-token-starves-http-writer`).
+**Found by** a model-run tester of apps (`test/cases/commands-run/handed-token-starves-http-writer`).
 
 **How it showed.** With no fault, all 20 `PUT`s of an app 100 ms away got `TRYAGAIN`.
 
@@ -16,7 +16,7 @@
 
 ## The fork starved the app too
 
-**Found by** a model-run tester of this fix, who put 10 ms between each answer and its retry (`cases/retry-forked-http-session-still-starves.py`). The app never saved a write. The first case had passed only because it retries at once.
+**Found by** a model-run tester of this fix, who put 10 ms between each answer and its retry (`test/cases/commands-run/forked-http-session-still-starves.py`). The app never saved a write. The first case had passed only because it retries at once.
 
 **Cause.** The new floor is about the retry's own ceiling. The node holds the retry for that floor, so it was too late again, and forked again.
 

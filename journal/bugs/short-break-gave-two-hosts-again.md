@@ -1,6 +1,6 @@
 # Breaks of just under 2 s gave a second host again
 
-**Found by** a model-run tester of the [shorter wait](split-wait-outlasted-held-writes.md) (`cases/leader-short-break-to-satellite-two-hosts`, `leader-crash-then-short-break-two-hosts`).
+**Found by** a model-run tester of the [shorter wait](split-wait-outlasted-held-writes.md) (`test/cases/one-host/short-break-to-satellite-two-hosts`, `one-host/crash-then-short-break-two-hosts`).
 
 **How it showed.** A break of 1.92 s ended on a satellite, or one of 1.93 s came 0.25 s after the host's crash. 15 to 17 locks were granted twice, and reads were up to 4.5 s old.
 

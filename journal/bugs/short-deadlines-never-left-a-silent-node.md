@@ -1,6 +1,6 @@
 # A Go client with short deadlines never left a silent node
 
-**Found by** a model-run tester of clients. Case: `user-go-deadlines-never-leave-silent-node`.
+**Found by** a model-run tester of clients. Case: `clients/go-deadlines-never-leave-silent-node`.
 
 **How it showed.** Each call had 2.9 s, and the node was frozen. None of 10 calls was served in 30 s, beside two sound nodes.
 

@@ -1,6 +1,6 @@
 # A new Go client with short deadlines was never served a read
 
-**Found by** a model-run tester of the fixes to clients (`cases/conn-go-short-deadlines-never-read`). It came with the fix that makes an empty token wait like none.
+**Found by** a model-run tester of the fixes to clients (`test/cases/clients/go-short-deadlines-never-read`). It came with the fix that makes an empty token wait like none.
 
 **How it showed.** With no fault, 600 ms from the host and with deadlines of 500 ms, none of 20 reads was served.
 

@@ -1,6 +1,6 @@
 # A settings file that was cut short stopped the next start
 
-**Found by** a model-run tester of disks (`cases/disk-short-settings-stop-start`).
+**Found by** a model-run tester of disks (`test/cases/disks/short-settings-stop-start`).
 
 **How it showed.** Every file of a running node was cut in half. It said that its folder was whole again, and then would not start.
 

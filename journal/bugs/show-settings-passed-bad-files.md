@@ -1,6 +1,6 @@
 # `serve --show-settings` passed files that could not start
 
-**Found by** a model-run tester of operator tools: `cases/ops-show-settings-passes-bad-config`. Six mistakes in a config file passed the check, so an operator who checked and then restarted took the node down.
+**Found by** a model-run tester of operator tools: `test/cases/operating/show-settings-passes-bad-config`. Six mistakes in a config file passed the check, so an operator who checked and then restarted took the node down.
 
 **Cause.** The check ended before the addresses, the TLS files and the folder were looked at.
 

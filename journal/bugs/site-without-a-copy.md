@@ -10,4 +10,4 @@ My first fix took an old copy for a copy, so keepers that returned after a long 
 
 **Test.** `TestASiteKeepsItsCopiesUntilLargerNewNodesHaveTheirs`. **Cost.** The old keepers hold their memory for that long.
 
-**In `cases/`:** `core-keepers-drop-before-successors`, `tools-growing-site-drops-keepers`.
+**In `cases/`:** `saved-writes/keepers-drop-before-successors`, `saved-writes/growing-site-drops-keepers`.

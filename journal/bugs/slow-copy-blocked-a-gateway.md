@@ -1,6 +1,6 @@
 # One slow copy through a small gateway held up every other merge
 
-**Found by** a model-run tester of small nodes (`cases/small-slow-copy-blocks-other-merges`). It came from [the window](gateway-held-a-whole-parcel.md).
+**Found by** a model-run tester of small nodes (`test/cases/limits/slow-copy-blocks-other-merges`). It came from [the window](gateway-held-a-whole-parcel.md).
 
 **How it showed.** While an outpost copied the store at 1 Mbit/s, two keys of another site did not cross the gateway in 45 s.
 

@@ -1,6 +1,6 @@
 # A slow HTTP watcher got values that had long been replaced
 
-**Found by** a model-run tester of clients. Case: `user-slow-http-watch-gets-old-values`.
+**Found by** a model-run tester of clients. Case: `watches/slow-http-watch-gets-old-values`.
 
 **How it showed.** Twenty keys changed at 400 KB/s, and a client of `/v1/watch` took 100 KB/s. After 30 s its values were 24 s old, and still ageing.
 

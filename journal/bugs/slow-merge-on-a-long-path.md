@@ -1,6 +1,6 @@
 # A merge over an idle satellite link missed its 30 s
 
-**Found by** a model-run tester of the core: `cases/mesh-idle-long-link-merge-misses-30s`. Two sides with 200,000 keys each, 600 ms apart on a link with no limit and no loss, took 37 s to merge. At 40 ms they took 3 s.
+**Found by** a model-run tester of the core: `test/cases/merges/idle-long-link-merge-misses-30s`. Two sides with 200,000 keys each, 600 ms apart on a link with no limit and no loss, took 37 s to merge. At 40 ms they took 3 s.
 
 **Cause.** Backlog starts at 128 KiB/s and grew by at most 8% a round. A round is 0.75 s there, so the rate doubled every 7 s, whatever the capacity.
 

@@ -1,6 +1,6 @@
 # A slow merge stopped every key at a healthy site
 
-**Found by** model-run testers of reads (`cases/reads-thin-merge-stops-main-site.py`) and of the operator's tools (`cases/tools-restart-in-merge-refuses-reads.py`).
+**Found by** model-run testers of reads (`test/cases/short-outage/thin-merge-stops-main-site.py`) and of the operator's tools (`test/cases/short-outage/restart-in-merge-refuses-reads.py`).
 
 **How it showed.** Two nodes behind a radio of 1 Mbit/s came back with 6 MB. From 25 s after the heal, the main site refused all but a plain `SET`, even for keys that only it had written.
 A keeper that restarted in a merge refused every read until the merge's end.
@@ -20,8 +20,8 @@ The rule that refused a late keeper's writes is gone: they [ask for their key's 
 - Passing reads to a keeper that has both sides. There may be none, and it is behind the thin link.
 - Listing all that an export holds. That takes in the keys written meanwhile, which are the main site's busiest.
 
-**Missed at first.** Model-run testers found two more ways to lack records that were due, and not exempt: a site whose keepers all restart in a merge (`cases/gate-site-restart-in-merge-refuses.py`), and one that
-drops off again early in it (`cases/mesh-second-split-in-merge-refuses-reads.py`; why those records fall due was not traced). The `Gate` now stands in for any listed record, and a restarted keeper serves itself if its host lacks its writes
-(`TestASiteThatRestartsInAMergeServesItsOwnKeys`). And `ATOLL.PEEK` gave a barred key the age of the whole copy (`cases/gate-peek-calls-barred-key-fresh.py`). It now gives none.
+**Missed at first.** Model-run testers found two more ways to lack records that were due, and not exempt: a site whose keepers all restart in a merge (`test/cases/short-outage/site-restart-in-merge-refuses.py`), and one that
+drops off again early in it (`test/cases/short-outage/second-split-in-merge-refuses-reads.py`; why those records fall due was not traced). The `Gate` now stands in for any listed record, and a restarted keeper serves itself if its host lacks its writes
+(`TestASiteThatRestartsInAMergeServesItsOwnKeys`). And `ATOLL.PEEK` gave a barred key the age of the whole copy (`test/cases/fresh-reads/peek-calls-barred-key-fresh.py`). It now gives none.
 
 **Still open.** Scans and watches are refused while any key is barred, since a pattern cannot be matched against hashes.

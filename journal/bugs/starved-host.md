@@ -1,6 +1,6 @@
 # A starved host kept its office
 
-**Found by** a model-run tester of elections (`cases/hosts-starved-host-keeps-office`).
+**Found by** a model-run tester of elections (`test/cases/short-outage/starved-host-keeps-office`).
 
 **How it showed.** With the host running for 10 ms in every 410, sound nodes saved no write for 23 s. A starved standby did the same.
 
@@ -11,7 +11,7 @@
 **Test.** `TestAStarvedLeaderGivesWay`.
 
 **What failed on the way.** The first rule took any node that slept longer than it ran. A main site that stalled for 0.5 s in every 0.8 could still save writes, and handed over to a camp behind a thin satellite
-(`cases/links-stalls-move-host-behind-satellite`, by a model-run tester of the fix; `TestAHostThatStallsAndWorksKeepsItsOffice`).
+(`test/cases/one-host/stalls-move-host-behind-satellite`, by a model-run tester of the fix; `TestAHostThatStallsAndWorksKeepsItsOffice`).
 
 **Cost.** Two elections for each such episode, with the usual hold-down if they repeat.
 

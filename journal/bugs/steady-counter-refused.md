@@ -1,6 +1,6 @@
 # A steady counter was refused for as long as it had been running
 
-**Found by** a model-run tester of clients (`cases/client-steady-counter-refused-for-its-lifetime.py`), also with ioredis at its defaults.
+**Found by** a model-run tester of clients (`test/cases/commands-run/steady-counter-refused-for-its-lifetime.py`), also with ioredis at its defaults.
 
 **How it showed.** An app sent 20 increments every 50 ms. After its own restart, or its node's, all got `UNCERTAIN w:resent` for 12 s and over 16 s.
 

@@ -1,6 +1,6 @@
 # A store that outgrew memory crash-looped its keepers
 
-**Found by** a model-run stress tester (`cases/stress-known11-no-quota.py`).
+**Found by** a model-run stress tester (`test/cases/limits/no-quota.py`).
 
 **How it showed.** With 500 MB for each node, all keepers crashed at about 310 MB of values, and again at each start.
 

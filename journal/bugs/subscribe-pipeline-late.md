@@ -1,6 +1,6 @@
 # A pipeline of subscriptions was answered late
 
-**Found by** a model-run tester of clients: `cases/clients-subscribe-pipeline-late`. On a cache, 1,000 pairs of `SUBSCRIBE` and `UNSUBSCRIBE` took 6 s.
+**Found by** a model-run tester of clients: `test/cases/commands-run/subscribe-pipeline-late`. On a cache, 1,000 pairs of `SUBSCRIBE` and `UNSUBSCRIBE` took 6 s.
 
 **Cause.** A subscription waits for a poll that covers its keys. Only those that directly followed each other shared one, and the last `UNSUBSCRIBE` closed the watcher.
 

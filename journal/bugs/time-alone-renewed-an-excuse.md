@@ -1,6 +1,6 @@
 # Four seconds alone gave a keeper 25 s more of old reads
 
-**Found by** a model-run tester of the core: `cases/heart-time-alone-renews-merge-excuse`.
+**Found by** a model-run tester of the core: `test/cases/fresh-reads/time-alone-renews-merge-excuse`.
 
 **How it showed.** A keeper dropped off by itself in a merge. Its site stopped giving an old value 25 s after the heal, and it went on until 46 s.
 

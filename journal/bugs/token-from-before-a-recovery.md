@@ -1,6 +1,6 @@
 # A token from before a recovery was told to try again for ever
 
-**Found by** a model-run tester of operator tools (`cases/admin-token-from-before-recover`).
+**Found by** a model-run tester of operator tools (`test/cases/sessions/token-from-before-recover`).
 
 **How it showed.** After `atoll recover`, a session with an older token got `STALE` or `TRYAGAIN` for every command.
 

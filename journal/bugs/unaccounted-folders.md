@@ -35,11 +35,11 @@ Only the newcomers know of the difference. Answering `UNKNOWN` in both would nee
 
 ## Left open: one absent node stops every `NOT_SAVED`
 
-`cases/record-known-8-outcome-unknown.py` wants an answer while one cache is off. These runs look the same to the island:
+`test/cases/count-once/outcome-unknown.py` wants an answer while one cache is off. These runs look the same to the island:
 
 1. A cache is off. An ID was used only here, and did not run.
 2. That node, as a standby or relay, got a copy just before it was cut off, from nodes that have since restarted. It has taken in a newcomer, and the two have saved the ID.
 
 A node with no copy runs no ID. So the answer could be given if each node's directory entry said "may have a copy", synced by whoever feeds it or enlists it before doing so. That puts a sync ahead of every new standby, and was not built.
 
-**In `cases/`:** `reports-not-saved-after-forget`, `reports-not-saved-after-new-disk`.
+**In `cases/`:** `count-once/not-saved-after-forget`, `count-once/not-saved-after-new-disk`.

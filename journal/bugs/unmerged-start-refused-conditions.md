@@ -1,6 +1,6 @@
 # A mesh that started unmerged served only plain `SET`s
 
-**Found by** a model-run tester of the operator's tools, and left open by [the first fix](unmerged-start-stopped-all-writes.md): `cases/merge-cold-start-refuses-conditions`.
+**Found by** a model-run tester of the operator's tools, and left open by [the first fix](unmerged-start-stopped-all-writes.md): `test/cases/short-outage/cold-start-refuses-conditions`.
 
 **How it showed.** For as long as the merge took, every read, increment and condition was refused, even of keys that neither side had changed.
 

@@ -15,4 +15,4 @@ Other writes are refused with the true reason.
 
 Reads, increments and conditions were [mended later](unmerged-start-refused-conditions.md).
 
-**In `cases/`:** `tools-cold-start-merge-stops-all-writes`.
+**In `cases/`:** `short-outage/cold-start-merge-stops-all-writes`.

@@ -1,6 +1,6 @@
 # A file with a broken inode stopped every start
 
-**Found by** a model-run tester of disks (`cases/disk-unopenable-file-stops-start`).
+**Found by** a model-run tester of disks (`test/cases/disks/unopenable-file-stops-start`).
 
 **Cause.** Errors from reading a file counted as damage, but those from opening it did not.
 

@@ -1,6 +1,6 @@
 # A busy ioredis app counted twice after its node was killed
 
-**Found by** a model-run tester of clients (`cases/user-busy-app-counts-twice-after-kill.py`).
+**Found by** a model-run tester of clients (`test/cases/count-once/busy-app-counts-twice-after-kill.py`).
 
 **How it showed.** An app that works for 60 ms between calls counted twice at 4 to 8 of 10 kills.
 

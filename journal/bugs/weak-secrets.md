@@ -1,6 +1,6 @@
 # A weak secret was accepted, and tokens let guesses of it be tested
 
-**Found by** a model-run tester of limits and guards (`cases/stress-known25-guards.py`).
+**Found by** a model-run tester of limits and guards (`test/cases/operating/guards.py`).
 
 **How it showed.** `atoll init` took `aaaaaaaaaaaaaaaa`. A token starts with four bytes of one SHA-256 of the mesh's first secret.
 

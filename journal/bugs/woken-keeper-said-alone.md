@@ -1,6 +1,6 @@
 # Healthy caches answered "this node is alone" when a keeper came back
 
-**Found by** a model-run tester of freshness: `cases/fresh-woken-keeper-refuses-caches`, at about one wake in ten. Another saw it end a watch.
+**Found by** a model-run tester of freshness: `test/cases/short-outage/woken-keeper-refuses-caches`, at about one wake in ten. Another saw it end a watch.
 
 **Cause.** Two views do not join at the same instant. A cache sent jobs to a keeper whose own view was still itself alone, and passed its refusal on.
 

@@ -1,6 +1,6 @@
 # A lost `MSET` failed backups whenever any node was off
 
-**Found by** a model-run tester of merges: `cases/joined-written-off-mset-refused-when-any-node-is-off`. It came with [ties](backup-in-a-cut-merge.md).
+**Found by** a model-run tester of merges: `test/cases/whole-reads/written-off-mset-refused-when-any-node-is-off`. It came with [ties](backup-in-a-cut-merge.md).
 
 **How it shows.** An island has part of an `MSET`, and the rest is lost for good and written off. `MGET` and backups work while every node is there. With any node absent, they refuse those keys again. One plain `SET` of each ends that for good.
 

@@ -1,6 +1,6 @@
 # An answer counts only if the next host built on its write
 
-**Problem.** Two apps got one lock with no split, in 9 rounds of 9 (`cases/tester-hung-host-grants-lock-twice`, and [a seed](../bugs/increments-answered-after-two-hung-disks.md)).
+**Problem.** Two apps got one lock with no split, in 9 rounds of 9 (`test/cases/one-host/hung-host-grants-lock-twice`, and [a seed](../bugs/increments-answered-after-two-hung-disks.md)).
 The host's disk hangs under a batch that its standby has confirmed, and the standby drops out for 1.5 s. The next opening lists the batch, since the old host reports it.
 The next host does not wait for it, since no member can hand it on. When it turns up, its requester gives the answers, since the opening listed it.
 

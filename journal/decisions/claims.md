@@ -1,7 +1,7 @@
 # Claims: an app's own SET does not replace its later increment
 
-**Problem.** [Floors](../bugs/increment-after-doubt.md) left two cases. An uncertain `SET closed` beat the app's later `INCRBY 5` (`order-doubted-text-replaces-increment`).
-So did a `SET 100` that had no answer, once the app had moved with its token (`order-unanswered-set-replaces-increment`). Both need to know whose `SET` has won, or they would undo other apps' writes.
+**Problem.** [Floors](../bugs/increment-after-doubt.md) left two cases. An uncertain `SET closed` beat the app's later `INCRBY 5` (`sessions/doubted-text-replaces-increment`).
+So did a `SET 100` that had no answer, once the app had moved with its token (`sessions/unanswered-set-replaces-increment`). Both need to know whose `SET` has won, or they would undo other apps' writes.
 
 **Design** (`record/claim.go`). A `SET` or `DEL` with a token has its *author*: 16 bits of a hash of session and node. A token lists the nodes that it has left.
 An increment after a move makes a *claim* about that author, and one after a doubt about the node's text, which a value names already. Each claim repeats all increments from then on, for each origin.

@@ -10,9 +10,9 @@ Each connection has a *trail*: the digests of its latest increments. A trail can
 
 - **A pool after a dropout** was refused because a connection that came back claimed the trail of one that had not yet. A trail whose connection is still open can now be claimed only by one that has never counted.
 - **Small parts, and unread replies.** A trail keeps answered increments until its connection has been quiet for 0.6 s. A client that waits for each reply sends only one increment while the node waits, so it matches none of them.
-- **A power cut** loses the unsynced log. A synced file has a bound on the unanswered increments in each of 64 groups of digests. It changes only when a bound doubles, or falls after 10 minutes. I began with 16 groups, and in `retry-power-cut-counts-twice` an honest increment of another key then took the resend's place. With 64 that is four times rarer, and still possible.
+- **A power cut** loses the unsynced log. A synced file has a bound on the unanswered increments in each of 64 groups of digests. It changes only when a bound doubles, or falls after 10 minutes. I began with 16 groups, and in `count-once/power-cut-counts-twice` an honest increment of another key then took the resend's place. With 64 that is four times rarer, and still possible.
 
-**More than the unanswered ones can be doubted,** in two ways. A client that sends without waiting cannot be told from one that has left its replies unread, so its last 0.25 s count: 80 increments after a stop in `client-steady-counter-refused-for-its-lifetime`. And after a power cut each group's bound is a recent peak, rounded up.
+**More than the unanswered ones can be doubted,** in two ways. A client that sends without waiting cannot be told from one that has left its replies unread, so its last 0.25 s count: 80 increments after a stop in `commands-run/steady-counter-refused-for-its-lifetime`. And after a power cut each group's bound is a recent peak, rounded up.
 
 ## Clients that close
 
@@ -60,13 +60,13 @@ In each, the node sees no stall of its own and loses no packet. The honest run g
 
 | Case | What the node gets | The honest run |
 |---|---|---|
-| `client-quick-reset-resend-counts-twice`, `retry-tls-close-counts-twice` | `INCR`, a close or reset 0.1 s later, and that `INCR` on a new connection | A task is cancelled, and another counts (`tester-cancelled-call-refuses-another`). TLS adds the same alert to both |
-| `retry-break-within-10ms-counts-twice` | Increments every 2 ms, a close with none answered, and the same again | A job that counts on those keys is ended and started again (`tester-app-restart-refuses-increments`) |
-| `record-resend-outruns-close`, `clients-resend-missed-by-first-read`, `clients-resend-held-then-passes` | A pipeline, a close after 0.7 or 0.8 s with no reply, and that pipeline again | A job's deadline ends its call, and its next run sends the same commands (`retry-same-scripts-dropped`, with a later exit) |
-| `app-busy-lookalike-takes-resend`, `apps-resend-record-taken-by-lookalike`, `app-resend-on-impatient-connection` | The same, beside another connection's calls | The same, beside that other app |
-| `app-resend-after-shutdown` | `INCR`, a shutdown and close near its reply after 0.75 s, and `INCR` again | A caller gives up at its deadline, or resets after its reply (`tester-reset-close-refuses-next-increment`), and the next one counts |
-| `frames-resend-after-stalled-send` | Parts of a list of increments 0.9 s apart, a close, and then the whole list | A job that never reads its replies is ended early, and its next run counts on every key. The case pauses its sender, and drops no packet |
-| `app-resend-after-delayed-request` | After a silence, `INCR` with a close, and later `INCR` | `(sleep 3; echo INCR beds) > /dev/tcp/…`, and then another script. Only the client's packets were lost, so the node sent nothing again |
+| `count-once/quick-reset-resend-counts-twice`, `count-once/tls-close-counts-twice` | `INCR`, a close or reset 0.1 s later, and that `INCR` on a new connection | A task is cancelled, and another counts (`commands-run/cancelled-call-refuses-another`). TLS adds the same alert to both |
+| `count-once/break-within-10ms-counts-twice` | Increments every 2 ms, a close with none answered, and the same again | A job that counts on those keys is ended and started again (`commands-run/app-restart-refuses-increments`) |
+| `count-once/resend-outruns-close`, `count-once/resend-missed-by-first-read`, `count-once/resend-held-then-passes` | A pipeline, a close after 0.7 or 0.8 s with no reply, and that pipeline again | A job's deadline ends its call, and its next run sends the same commands (`commands-run/same-scripts-dropped`, with a later exit) |
+| `count-once/busy-lookalike-takes-resend`, `count-once/resend-record-taken-by-lookalike`, `count-once/resend-on-impatient-connection` | The same, beside another connection's calls | The same, beside that other app |
+| `count-once/resend-after-shutdown` | `INCR`, a shutdown and close near its reply after 0.75 s, and `INCR` again | A caller gives up at its deadline, or resets after its reply (`commands-run/reset-close-refuses-next-increment`), and the next one counts |
+| `count-once/resend-after-stalled-send` | Parts of a list of increments 0.9 s apart, a close, and then the whole list | A job that never reads its replies is ended early, and its next run counts on every key. The case pauses its sender, and drops no packet |
+| `count-once/resend-after-delayed-request` | After a silence, `INCR` with a close, and later `INCR` | `(sleep 3; echo INCR beds) > /dev/tcp/…`, and then another script. Only the client's packets were lost, so the node sent nothing again |
 
 ## A wrong guess
 

@@ -1,6 +1,6 @@
 # A doubt about one key picked the winner of another
 
-**Found by** a model-run tester with a record of all requests (`cases/record-known-L10-earlier-write-wins.py`). The manual admitted it.
+**Found by** a model-run tester with a record of all requests (`test/cases/merges/earlier-write-wins.py`). The manual admitted it.
 
 **How it showed.** `SET other` was `UNCERTAIN`. The session's next write, to a different key, beat one that another island made 0.2 s later.
 
@@ -21,7 +21,7 @@
 1. Another app sets `k` at 1 s, and the delayed `SET k 1` then replaces that, so it is stamped 1 s. `SET k 2` must win.
 2. `SET k 1` never arrives. Another app sets `k` at 1 s, and should win.
 
-The app's island sees the same in both, so it gives one stamp, and the other island's state has a base stamped 1 s in both. Three ways out were weighed, and the last was tried (`cases/merge-write-after-doubt-beats-later`, open).
+The app's island sees the same in both, so it gives one stamp, and the other island's state has a base stamped 1 s in both. Three ways out were weighed, and the last was tried (`test/cases/merges/write-after-doubt-beats-later`, open).
 - Let no write replace one that is later than its own sending. A busy key would then refuse all its far writers.
 - Name the write in doubt in both states. That gives no total order among three writes.
 - Hold each reply until its stamp has passed. The two writes of the second run then overlap, and either may win. Built in the keeper's requester, that passed the case, and was undone.

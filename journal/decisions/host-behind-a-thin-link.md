@@ -21,7 +21,7 @@
 
 ## Still open: the site's own writes
 
-They are ordered and saved, but only the feed carries answers, so apps get `UNCERTAIN` or `TRYAGAIN` (`cases/links-thin-dead-end-answers-no-write`).
+They are ordered and saved, but only the feed carries answers, so apps get `UNCERTAIN` or `TRYAGAIN` (`test/cases/short-outage/thin-dead-end-answers-no-write`).
 
 **Built, and taken out.** The site's keepers passed commands across the link, as caches do, with the feed off and reads rationed. In the simulator at 1.8 Mbit/s, writes then waited under 2.6 s once it had settled, and a tenth of the reads were served.
 But the site had then shown values that none of its copies held. When the link died after 8 s, its nodes still differed on 201 of 2,000 sampled keys after 30 s of quiet. That trades refusals for wrong answers, on a likely sequence of faults.

@@ -1,6 +1,6 @@
 # An ID that ran in two islands counts once
 
-**Problem.** An app resends `ATOLL.ONCE id INCR` in another island, which cannot know of the first attempt. Both stayed in the total (`merge-once-resent-in-another-island`: 38 beds, not 39).
+**Problem.** An app resends `ATOLL.ONCE id INCR` in another island, which cannot know of the first attempt. Both stayed in the total (`count-once/once-resent-in-another-island`: 38 beds, not 39).
 
 **Design.** The note of an increment has its amount, base and floor. A store that gets a second such note of one ID lists it, and the host writes an increment of 0 with a correction (`record/twins.go`).
 The correction is a tally whose origin is a hash of the duplicate's dot. So two hosts that both correct, as after a cut merge, write the same tally, and the join keeps one.

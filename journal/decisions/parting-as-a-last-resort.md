@@ -1,6 +1,6 @@
 # A side parted from a path that was serving it
 
-**Found by** the known issues, a model-run tester of the mesh (`cases/links-visitor-stops-parting`), one of elections (`cases/hosts-far-flap-waits-over-5s`), and a sweep of storms (210000085, 210600815, 310101770).
+**Found by** the known issues, a model-run tester of the mesh (`test/cases/short-outage/visitor-stops-parting`), one of elections (`test/cases/short-outage/far-flap-waits-over-5s`), and a sweep of storms (210000085, 210600815, 310101770).
 
 **How it showed.** With a 20 ms radio down for 1.5 s and up for 0.5 s, the camp got a host of its own, though it had saved writes in every meeting. Both sides then granted the same locks.
 Other timings, and a node with the far site's name on this side, stopped a camp for 7 to 37 s.

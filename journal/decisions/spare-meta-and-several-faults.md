@@ -1,7 +1,7 @@
 # A spare `meta`, several faults in a checkpoint, and copied folders
 
 Three known issues of the disk. If every keeper lost `meta`, or had two faults in its checkpoint, the mesh refused reads until it was recovered.
-A keeper put back from a plain copy served old values if no witness was in reach. `cases/disk-all-keepers-lose-meta` and `cases/disk-old-copy-no-witness` showed the first and last.
+A keeper put back from a plain copy served old values if no witness was in reach. `test/cases/disks/all-keepers-lose-meta` and `test/cases/sessions/old-copy-no-witness` showed the first and last.
 
 ## The spare
 

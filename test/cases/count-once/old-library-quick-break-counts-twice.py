@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An increment that is resent after a quick break must not count twice, also if its library does not name itself.
 
-It is client-quick-reset-resend-counts-twice.py, with that one change. Usage: FILE ATOLL [--control].
+It is quick-reset-resend-counts-twice.py, with that one change. Usage: FILE ATOLL [--control].
 """
 
 import os
@@ -9,4 +9,4 @@ import runpy
 from pathlib import Path
 
 os.environ["UNNAMED"] = "1"
-runpy.run_path(str(Path(__file__).with_name("client-quick-reset-resend-counts-twice.py")))
+runpy.run_path(str(Path(__file__).with_name("quick-reset-resend-counts-twice.py")))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One INCR that a client resends after its node crashes, as stock clients do, counts twice.
 
-The resend goes to another node; record-resend-after-kill has the same node. The control has no crash.
+The resend goes to another node; count-once/resend-after-kill has the same node. The control has no crash.
 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """

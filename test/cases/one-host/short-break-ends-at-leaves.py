@@ -2,7 +2,7 @@
 """A break of under 2 s must give no second host, even if it ends on a satellite that only each site's smallest node has.
 
 Two sites of six nodes. The radio (40 ms) fails for good. 1.95 s later a path of 700 ms between hq5 and camp5 works.
-The apps are those of leader-satellite-bridge-two-hosts. Up to three tries. With --control the path works after 1 s.
+The apps are those of one-host/satellite-bridge-two-hosts. Up to three tries. With --control the path works after 1 s.
 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A loser that --history-age has removed is listed again at the first write after a merge with a keeperless island.
 
-It is losers-aged-loser-returns with one more SET. With --control a keeper is in that island too.
+It is merges/aged-loser-returns with one more SET. With --control a keeper is in that island too.
 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """

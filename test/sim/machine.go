@@ -54,6 +54,8 @@ type Machine struct {
 
 	lag time.Duration // added to its packets to and from other sites
 
+	work work
+
 	bootOffset time.Duration // boot clock at true time zero
 	bootID     string        // empty while the power is off
 	drift      float64
@@ -224,6 +226,7 @@ func (m *Machine) fromApp(s appSend, do func()) {
 }
 
 func (m *Machine) receive(from netip.AddrPort, packet []byte) {
+	m.work.packets++
 	switch {
 	case m.Node == nil || m.w.now < m.deafUntil:
 	case m.loop != nil:
@@ -293,6 +296,7 @@ func (m *Machine) stepNode(p *process) (wait time.Duration, alive bool) {
 	if m.w.Unjudged {
 		return wait, true
 	}
+	m.noteWork()
 	m.noteRole()
 	m.noteParting()
 	m.noteWordLost()

@@ -53,3 +53,14 @@ func (n *Node) Floor() *record.Floor {
 
 // Explain says what the node's read barrier makes of a record.
 func (n *Node) Explain(d frontier.Dot) string { return n.barrier.Explain(d) }
+
+// View is the node's view of its island.
+func (n *Node) View() *view.View { return n.view }
+
+// Tree is the routes to the elected node, or nil if there is none.
+func (n *Node) Tree() *view.Tree {
+	if root := n.elector.Elected(); root != "" {
+		return n.view.Tree(root)
+	}
+	return nil
+}

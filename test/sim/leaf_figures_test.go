@@ -66,7 +66,8 @@ func TestWorkFigures(t *testing.T) {
 	for _, site := range sc.Sites[1 : len(sc.Sites)/2] {
 		half += ", " + site.Name
 	}
-	stall := func(gap, length time.Duration) {
+	stall := func(length time.Duration) {
+		gap := 7 * 5 * time.Second / time.Duration(len(caches))
 		for at := time.Duration(0); at < 5*time.Second; at += gap {
 			w.After(at, func() {
 				if m := pick(w.rand, caches...); m.Running() {
@@ -75,25 +76,24 @@ func TestWorkFigures(t *testing.T) {
 			})
 		}
 	}
-	t.Logf("%-24s %-26s %s", "", "a cache", "a keeper: passes, packets in, views, trees")
+	t.Logf("%-26s %-26s %s", "", "a cache", "a keeper: passes, packets in, views, trees")
 	for _, event := range []struct {
 		name string
 		do   func()
 	}{
 		{"calm", func() {}},
 		{"a cache dies", func() { w.Kill(victim, true) }},
-		{"it is away", func() {}},
 		{"it restarts", func() { w.Start(victim, scenario.DiskKept) }},
-		{"50 caches stall for 2 s", func() { stall(100*time.Millisecond, 2*time.Second) }},
+		{"a seventh stall for 0.6 s", func() { stall(600 * time.Millisecond) }},
+		{"a seventh stall for 2 s", func() { stall(2 * time.Second) }},
 		{"the last of them return", func() {}},
-		{"all run only each 1.5 s", func() {
+		{"all run only each 0.6 s", func() {
 			for _, m := range caches {
-				w.Starve(m, 1500*time.Millisecond, 3*time.Second)
+				w.Starve(m, 600*time.Millisecond, 3*time.Second)
 			}
 		}},
 		{"they recover", func() {}},
 		{"a split", func() { w.Do("{do: split, sides: [" + half + "], [rest]]}") }},
-		{"it lasts", func() {}},
 		{"it heals", func() { w.Do("{do: heal}") }},
 		{"the host dies", func() { w.Do("{do: kill, node: host}") }},
 	} {
@@ -101,7 +101,7 @@ func TestWorkFigures(t *testing.T) {
 			event.do()
 			pprof.Do(t.Context(), pprof.Labels("event", event.name), func(context.Context) { w.Run(5 * time.Second) })
 		})
-		t.Logf("%-24s %v  %v", event.name, shares["cache"], shares["keeper"])
+		t.Logf("%-26s %v  %v", event.name, shares["cache"], shares["keeper"])
 	}
 	if _, err := w.Finish(); err != nil {
 		t.Error(err)

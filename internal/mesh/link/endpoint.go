@@ -172,6 +172,13 @@ func (e *Endpoint) SetMinor(peer string, minor bool) {
 	}
 }
 
+// SetPatient says that nothing waits for the peer's loss, so that a short stall of its loop should not cost the link.
+func (e *Endpoint) SetPatient(peer string, patient bool) {
+	if l := e.byPeer[peer]; l != nil {
+		l.watch.patient = patient
+	}
+}
+
 // Close drops a link and tells the peer. LinkDown is called before it returns.
 func (e *Endpoint) Close(now time.Duration, peer string) {
 	if l := e.byPeer[peer]; l != nil {

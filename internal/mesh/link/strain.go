@@ -16,6 +16,8 @@ const (
 	lagFactor  = 4
 	maxGrace   = 1500 * time.Millisecond
 	longestLag = time.Second
+	// patientGrace needs no such sign; see SetPatient.
+	patientGrace = 600 * time.Millisecond
 	// oneWayGrace is how much longer a link lasts whose peer is heard, but acks nothing.
 	oneWayGrace = 2 * time.Second
 	// muteAfter is how long past a round trip a link sends messages that nothing acks.
@@ -44,7 +46,11 @@ func (l *link) grace(now time.Duration) time.Duration {
 	if l.watch.doubted() { // the witness has given its own, and one slow node must not keep a dead host in view
 		most = doubtedGrace
 	}
-	return min(lagFactor*max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0), most)
+	earned := lagFactor * max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0)
+	if l.watch.patient {
+		earned = max(earned, patientGrace)
+	}
+	return min(earned, most)
 }
 
 // muted reports whether messages wait until the search is answered. Grace keeps

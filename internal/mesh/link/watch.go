@@ -30,6 +30,7 @@ const (
 
 type watch struct {
 	far, minor  bool
+	patient     bool
 	heardAt     time.Duration // the last packet on the current path, which may work only one way
 	elsewhereAt time.Duration // the last on another, whose answer may still be on its way
 	confirmedAt time.Duration // the last proof that some path works both ways

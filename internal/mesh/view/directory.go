@@ -34,6 +34,7 @@ type node struct {
 	unseat    bool          // its advert has unseated another boot's
 	from      *neighbour    // who sent that news; nil if no one did
 	offered   bool          // it is in flood.offers
+	held      bool          // it is in the held news
 	asked     request
 
 	neighbour *neighbour // nil without a live link

@@ -44,12 +44,13 @@ func (f *flood) dueAt() time.Duration { return min(f.offerAt, f.overdueAt, f.rep
 
 // forward pushes the round's news on. Only members' adverts travel, so another
 // island is passed on in one piece, when the last advert that joins it arrives.
-func (m *Mesh) forward(now time.Duration) {
+func (m *Mesh) forward(now time.Duration, old *View) {
 	type batch struct {
 		from    *neighbour
 		adverts []*Advert
 	}
 	var batches []batch
+	var told []*node
 	for _, n := range m.news.nodes {
 		from, unseat := n.from, n.unseat
 		n.unsent, n.unseat = false, false
@@ -63,13 +64,17 @@ func (m *Mesh) forward(now time.Duration) {
 		if i < 0 {
 			i, batches = len(batches), append(batches, batch{from: from})
 		}
-		batches[i].adverts = append(batches[i].adverts, m.adverts[n.slot])
+		batches[i].adverts, told = append(batches[i].adverts, m.adverts[n.slot]), append(told, n)
 	}
 	urgent := m.news.urgent && now-m.flood.joinedAt > offerDelay
 	m.news = news{nodes: m.news.nodes[:0]}
 	m.chooseCrossings()
+	if len(told) == 0 {
+		return
+	}
+	prompt := m.holdBack(now, old, told)
 	for _, b := range batches {
-		m.push(now, b.from, b.adverts, urgent)
+		m.push(now, prompt, b.from, b.adverts, func(to *neighbour) bool { return m.covered(b.from, to, urgent) })
 	}
 }
 
@@ -78,10 +83,6 @@ func (m *Mesh) forward(now time.Duration) {
 // links between two sites share a radio, so each hub uses only one. News that is not
 // urgent also takes just one way into each node of a site: from its top node.
 func (m *Mesh) covered(from, to *neighbour, urgent bool) bool {
-	linked := func(n *node) bool {
-		a := m.adverts[n.slot]
-		return a != nil && slices.Contains(a.peers, to.node.slot)
-	}
 	if to.seconded {
 		return true
 	}
@@ -92,11 +93,23 @@ func (m *Mesh) covered(from, to *neighbour, urgent bool) bool {
 		if top == m.self && from.node.site == m.self.site {
 			return false
 		}
-		if top.neighbour != nil && top.neighbour.open() && linked(top) {
+		if m.topReaches(to) {
 			return true
 		}
 	}
-	return linked(from.node) && (from.node.site == m.self.site || to.node.site != m.self.site)
+	return m.lists(from.node, to) && (from.node.site == m.self.site || to.node.site != m.self.site)
+}
+
+// topReaches reports whether another node is the top of this cell, and has links to this one and to a neighbour.
+func (m *Mesh) topReaches(to *neighbour) bool {
+	top := m.plan.top
+	return top != nil && top.neighbour != nil && top.neighbour.open() && m.lists(top, to)
+}
+
+// lists reports whether a node's advert has a link to a neighbour.
+func (m *Mesh) lists(n *node, to *neighbour) bool {
+	a := m.adverts[n.slot]
+	return a != nil && slices.Contains(a.peers, to.node.slot)
 }
 
 // chooseCrossings picks one neighbour in each other cell to push news to. Each hub
@@ -126,13 +139,13 @@ func (m *Mesh) chooseCrossings() {
 
 // push leaves out the neighbours that others cover. That rests on adverts which
 // may be out of date, so those get an offer a little later.
-func (m *Mesh) push(now time.Duration, from *neighbour, adverts []*Advert, urgent bool) {
+func (m *Mesh) push(now time.Duration, to []*neighbour, from *neighbour, adverts []*Advert, covered func(*neighbour) bool) {
 	var msgs [][]byte
 	skipped := false
-	for _, nb := range m.neighbours {
+	for _, nb := range to {
 		switch {
 		case nb == from || !nb.open():
-		case m.covered(from, nb, urgent) || m.links.Queued(nb.node.id, link.Control) > backlogBytes:
+		case covered(nb) || m.links.Queued(nb.node.id, link.Control) > backlogBytes:
 			nb.owedOffer, skipped = true, true
 		default:
 			if msgs == nil {
@@ -253,7 +266,7 @@ func (m *Mesh) repair(now time.Duration) {
 		return
 	}
 	nb := leads[m.rand.IntN(len(leads))]
-	m.flood.repairAt = now + repairGap + 2*nb.cost.value
+	m.flood.repairAt = now + m.repairDelay() + 2*nb.cost.value
 	if nb.open() && nb.answered {
 		m.sayHello(now, nb)
 	}

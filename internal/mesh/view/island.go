@@ -82,8 +82,8 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 	m.news.add(n)
 }
 
-// doubtLost checks this node's link to each hub, host or standby that a hub of the
-// same site has just lost. Hubs find out first: their links are short and busy.
+// doubtLost checks this node's link to each hub, host or standby that a hub of the same site has just lost.
+// Hubs find out first: their links are short and busy. A leaf gets the patience of one hub, not of each in turn.
 func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 	witness := m.nodes[a.slot]
 	if !witness.hub {
@@ -93,7 +93,7 @@ func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 		n := m.nodes[slot]
 		switch {
 		case !n.member || slices.Contains(a.peers, slot):
-		case n.site == witness.site && (n.hub || len(m.adverts[slot].Notice) > 0):
+		case n.site == witness.site && (n.hub || len(m.adverts[slot].Notice) > 0 || m.view.isIdleLeaf(slot)):
 			m.links.Doubt(now, n.id)
 		case witness.site == m.self.site:
 			m.doubtSite(now, n)
@@ -173,13 +173,14 @@ func (m *Mesh) recompute(now time.Duration) {
 		v.graph = newGraph(v)
 		v.graph.work = &m.work
 		m.plan.schedule()
-		m.flood.repairAt = min(m.flood.repairAt, now+repairGap)
 	} else {
 		v.graph = m.view.graph
 	}
 	m.noteAbsences(now, v)
 	m.noteSearch(now, v)
-	m.view = v
+	if m.view = v; routes {
+		m.flood.repairAt = min(m.flood.repairAt, now+m.repairDelay())
+	}
 }
 
 // dropStrays forgets the adverts of departed nodes, so that an island that

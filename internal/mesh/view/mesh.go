@@ -9,6 +9,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,6 +31,7 @@ type Transport interface {
 	SetAddresses(peer string, addrs []netip.AddrPort)
 	SetFar(peer string, far bool)
 	SetMinor(peer string, minor bool)
+	SetPatient(peer string, patient bool)
 	Doubt(now time.Duration, peer string)
 	Quiet() []string
 	ThinChanges() uint64
@@ -76,8 +78,10 @@ type Mesh struct {
 	twins   twins
 	news    news
 	flood   flood
+	held    heldNews
 	plan    plan
 	probes  probes
+	homing  homing
 	search  search
 	flaps   flaps
 
@@ -108,6 +112,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		directory: newDirectory(),
 		own:       newOwnAdvert(cfg, now),
 		flood:     flood{offerAt: never, overdueAt: never, repairAt: never},
+		held:      heldNews{dueAt: never},
 		plan:      plan{at: never, last: longAgo, dialAt: never},
 		probes:    newProbes(cfg.Seeds, now),
 		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, waveAt: now, dueAt: never},
@@ -119,6 +124,8 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 	if m.log == nil {
 		m.log = slog.New(slog.DiscardHandler)
 	}
+	m.homing.wokeAt = longAgo
+	m.homing.begin(now)
 	m.self = m.node(cfg.ID)
 	if err := m.load(cfg.Peers); err != nil {
 		// Seeds, and the peers that remember this node, can still find it.
@@ -195,6 +202,9 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.greetAt {
 		m.greet(now)
 	}
+	if now >= m.held.dueAt {
+		m.tellLeaves(now)
+	}
 	if now >= m.flood.dueAt() {
 		m.mend(now)
 	}
@@ -204,7 +214,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.probes.at {
 		m.probe(now)
 	}
-	m.due = max(now, min(twinsAt, m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
+	m.due = max(now, min(twinsAt, m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.held.dueAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
 	return m.due
 }
 
@@ -228,8 +238,9 @@ func (m *Mesh) round(now time.Duration) {
 		m.issue(now)
 	}
 	if m.news.any {
+		old := cmp.Or(m.view, &View{})
 		m.recompute(now)
-		m.forward(now)
+		m.forward(now, old)
 	}
 }
 

@@ -23,6 +23,7 @@ func (*recorder) Dial(time.Duration, string, []netip.AddrPort)                  
 func (*recorder) Close(time.Duration, string)                                    {}
 func (*recorder) SetAddresses(string, []netip.AddrPort)                          {}
 func (*recorder) SetFar(string, bool)                                            {}
+func (r *recorder) SetPatient(string, bool)                                      {}
 func (r *recorder) SetMinor(string, bool)                                        {}
 func (r *recorder) Doubt(time.Duration, string)                                  { r.doubts++ }
 func (*recorder) ThinChanges() uint64                                            { return 0 }

@@ -39,6 +39,7 @@ type neighbour struct {
 	exchange exchange
 
 	owedOffer bool
+	behind    bool // it is a leaf, and lacks the held news
 	seconded  bool // another link takes this node's news to its cell
 
 	thin       thinPath
@@ -127,6 +128,9 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 		m.own.changedUrgently()
 		n.failedAt, m.search.workedAt = now, max(m.search.workedAt, m.historyOf(n, nb.boot).lastAt)
 		m.probes.raiseAlarm(now)
+		if n.hub && n.site == m.self.site {
+			m.homing.lostHub(now)
+		}
 		m.searchAfter(now, nb)
 		m.doubtSite(now, n)
 	}

@@ -13,7 +13,7 @@ import (
 // patience is how long the gateways get to join two islands, before other nodes try.
 func (m *Mesh) patience(rtt time.Duration) time.Duration { return 3*rtt + m.jitter(greetPatience+rtt) }
 
-// A putOff is an answer from a site that is out of view. It is asked for again if that lasts.
+// A putOff is an answer from a node that hubs may yet bring into the view. It is asked for again if that lasts.
 type putOff struct {
 	node           *node
 	rtt            time.Duration
@@ -28,7 +28,7 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 		n = m.nodeAt(addr)
 	}
 	switch {
-	case n == nil || n.site == nil || n.site == m.self.site || n.wanted:
+	case n == nil || n.site == nil || n.wanted || n.site == m.self.site && (n.inSite < hubs || !m.view.isLeaf(m.self.slot)):
 		return true
 	case n.member:
 		return m.seeks(n.site) || n.justLost(now)
@@ -39,6 +39,9 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 	i := slices.IndexFunc(p.putOff, func(o putOff) bool { return o.node.site == n.site })
 	if i < 0 {
 		takeAt := now + m.patience(rtt)
+		if m.sheltered() && n.inSite >= hubs && n.site.members > 0 { // it may be back already, and that news held
+			takeAt += leafGap
+		}
 		p.putOff, p.at = append(p.putOff, putOff{n, rtt, takeAt - rtt, takeAt - rtt/2, takeAt + 3*searchGap}), now
 		return false
 	}

@@ -188,6 +188,10 @@ func (m *Mesh) listAbsent(now time.Duration) {
 }
 
 func (m *Mesh) probe(now time.Duration) {
+	if m.triesHubs(now) {
+		m.probeHubs(now)
+		return
+	}
 	p := &m.probes
 	if now >= p.waveAt {
 		m.wave(now)

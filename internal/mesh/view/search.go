@@ -219,7 +219,7 @@ func (m *Mesh) dialProber(now time.Duration) {
 	case n == nil:
 	case n.member || now > s.probedAt+link.LongestTrip+searchGap:
 		s.prober = nil
-	case now >= n.dialledAt+searchGap && m.onlyWayBack(now, n, link.LongestTrip):
+	case now >= n.dialledAt+searchGap && m.onlyWayBack(now, n, link.LongestTrip) && !m.triesHubs(now):
 		m.dial(now, n)
 	}
 }
@@ -245,6 +245,9 @@ func (m *Mesh) lateJoin(now time.Duration) (wait time.Duration) {
 // inContact reports whether the latest search has had an answer from a node that is not in the view by a working
 // link yet. slowJoin is how long its path needs for that, if it is longer than any that the promises allow for.
 func (m *Mesh) inContact(now time.Duration) (contact bool, slowJoin time.Duration) {
+	if m.sheltered() { // or each leaf that hears a lost one would tell the island
+		return false, 0
+	}
 	began, swept := m.search.beganAt, m.search.sweptAt-2*searchGap
 	if now >= swept && m.view.Absent > 0 { // no sooner, or a site that starts would flood twice as many adverts
 		began = max(began, swept)

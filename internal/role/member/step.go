@@ -67,6 +67,7 @@ func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
 		n.wokeAt = now
 		n.lease.Interrupt(now)
+		n.mesh.Woke(n.steppedAt, now)
 		n.elector.Woke(n.steppedAt, now)
 		n.barrier.Woke(n.steppedAt, now)
 	} else if now-n.steppedAt > 2*tick {

@@ -65,6 +65,9 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return wire.ErrMalformed
 	}
 	kind, r := msg[0], wire.NewReader(msg[1:])
+	if kind != wire.KindResults {
+		n.role.Stir()
+	}
 	if kind < wire.FirstKind {
 		return n.mesh.Message(now, peer, msg)
 	}

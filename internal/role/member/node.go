@@ -29,6 +29,7 @@ import (
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
+	"atoll/internal/role/leaf"
 	"atoll/internal/role/member/survey"
 	"atoll/internal/storage/disk"
 	"atoll/internal/storage/replica"
@@ -91,6 +92,8 @@ type Node struct {
 	front     *cache.Front
 	desk      *cache.Desk
 	keeping   keeping
+	role      leaf.Role
+	sentTo    cache.Source // its commands, at the last whole pass
 	room      roominess
 	expiry    expiry
 	retries

@@ -18,6 +18,7 @@ const (
 // It advertises itself as a cache that has not caught up, and all that follows from the view.
 func (n *Node) Retire(now time.Duration) {
 	n.retiring, n.retiredAt, n.usedAt = true, now, now
+	n.role.Stir()
 }
 
 // Relieved reports whether a retiring node can stop with no write failing.

@@ -55,7 +55,6 @@ func (n *Node) endDuty(next *epoch.Opening) {
 }
 
 func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
-	proved := n.barrier.Proved()
 	if n.clock.Running() && now >= n.expireAt {
 		n.expireAt = now + expireEvery
 		n.reviewNotes(now)
@@ -64,8 +63,12 @@ func (n *Node) stepRetries(now time.Duration) (next time.Duration) {
 	}
 	n.rescueOrphans(now)
 	n.uncountTwins(now)
-	n.roll.Step(now, proved)
-	return n.clerk.Step(now, n.clock.Running(), proved && n.elector.Following().Partial == nil)
+	n.roll.Step(now, n.barrier.Proved())
+	return n.stepClerk(now)
+}
+
+func (n *Node) stepClerk(now time.Duration) (next time.Duration) {
+	return n.clerk.Step(now, n.clock.Running(), n.barrier.Proved() && n.elector.Following().Partial == nil)
 }
 
 // reviewNotes is called about once a second.

@@ -22,8 +22,11 @@ const (
 // completions, and again by the time that it returns.
 func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.noticeFreeze(now)
+	if next, ok := n.stepAsLeaf(now); ok {
+		return next
+	}
 	n.stepNewcomers(now)
-	next = min(now+tick, n.stepElection(now))
+	dueAt := n.stepElection(now)
 	n.stepLevel(now)
 	n.stepMend(now)
 	n.stepRoom()
@@ -31,7 +34,8 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepStandstill(now)
 	n.stepFreshness(now)
 	n.stepReturns(now)
-	next = min(next, n.front.Step(now, n.sourceAt(now), n.hopeless.Load()))
+	n.sentTo = n.sourceAt(now)
+	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	next = min(next, n.stepExpiry(now))
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepRetries(now))
@@ -42,9 +46,14 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 
 	n.saveMeta(now)
 	n.publishStatus()
-	next = min(next, n.replica.Step(now))
-	next = min(next, n.links.Step(now))
-	if n.route.linksChanged {
+	dueAt = min(dueAt, n.replica.Step(now))
+	n.settleRole(now, dueAt)
+	return n.stepLinks(now, min(next, dueAt))
+}
+
+// stepLinks ends a pass, and returns when the next is due.
+func (n *Node) stepLinks(now, next time.Duration) time.Duration {
+	if next = min(next, now+tick, n.links.Step(now)); n.route.linksChanged {
 		return now // the view must hear of it at once
 	}
 	return next

@@ -1,0 +1,64 @@
+// Package leaf decides when a node may act as a leaf: a cache that only serves its own apps through a keeper.
+// Most of a leaf's passes are for its apps' commands and their answers, and need none of the protocol's other parts.
+// docs/views.md#leaves has the role.
+package leaf
+
+import "time"
+
+// A State is Leaf, or the reason for which a node is more than that.
+type State uint8
+
+// The first reason that holds names the state.
+const (
+	Starting State = iota
+	Stopping       // it is handing over whatever it has
+	Keeping        // it follows the feed, has a duty, or still has writes of its own copy under way
+	Adrift         // it has no host, or no keeper for a neighbour
+	Linking        // it is a hub, has a link to another site, or may be another node's only path
+	Leaf
+)
+
+// Facts are what a node knows of itself after a whole pass.
+type Facts struct {
+	Stopping bool
+	Keeps    bool // see Keeping
+	Served   bool // it follows an open epoch, and sends its commands to a neighbour that has a whole copy
+	Outmost  bool // its view has it as a leaf, and no news or route need pass through it
+}
+
+func (f Facts) state() State {
+	switch {
+	case f.Stopping:
+		return Stopping
+	case f.Keeps:
+		return Keeping
+	case !f.Served:
+		return Adrift
+	case !f.Outmost:
+		return Linking
+	}
+	return Leaf
+}
+
+// restFor is how long after a whole pass the others may be for the apps alone. Some parts have slow timers, and name no deadline.
+const restFor = 25 * time.Millisecond
+
+// A Role is one node's state. The zero Role is Starting.
+type Role struct {
+	state State
+	until time.Duration // passes may be short
+	dueAt time.Duration // see Settle
+}
+
+// Settle ends a whole pass. The parts that a leaf leaves out have nothing to do before dueAt, unless they are stirred.
+func (r *Role) Settle(now time.Duration, f Facts, dueAt time.Duration) {
+	r.state, r.until, r.dueAt = f.state(), min(dueAt, now+restFor), dueAt
+}
+
+// Stir makes the next pass a whole one. Call it for any event but an app's command or its answer.
+func (r *Role) Stir() { r.until = 0 }
+
+// Resting reports whether a pass may be for the apps alone, and when the other parts are next due.
+func (r *Role) Resting(now time.Duration) (dueAt time.Duration, ok bool) {
+	return r.dueAt, r.state == Leaf && now < r.until
+}

@@ -1,0 +1,28 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/role/leaf"
+)
+
+// settleRole ends a whole pass. dueAt is the first deadline of the parts that stepAsLeaf leaves out.
+func (n *Node) settleRole(now, dueAt time.Duration) {
+	n.role.Settle(now, leaf.Facts{
+		Stopping: n.retiring,
+		Keeps:    n.keeping.inFeed || n.duty != nil || !n.requester.Idle(),
+		Served:   n.elector.Open() && n.front.Remote() && n.sentTo.Whole,
+		Outmost:  n.view.Outmost(),
+	}, dueAt)
+}
+
+// stepAsLeaf serves the apps, if nothing else is due. To the other parts the node then seems idle.
+func (n *Node) stepAsLeaf(now time.Duration) (next time.Duration, ok bool) {
+	next, ok = n.role.Resting(now)
+	if !ok || n.route.linksChanged || !n.replica.MetaSaved() {
+		return 0, false
+	}
+	next = min(next, n.front.Step(now, n.sentTo, n.hopeless.Load()), n.stepClerk(now))
+	n.desk.Flush()
+	return n.stepLinks(now, next), true
+}

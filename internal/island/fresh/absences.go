@@ -17,6 +17,7 @@ import (
 // has an epoch and MaxAge more, so that all it brings is judged as the other side's.
 type absences struct {
 	view   *view.View
+	rivals []Rival // in that view
 	byNode map[string]absence
 	// countFrom is when this node last started, or woke from a freeze of over MaxAge. It cannot tell who was away before.
 	countFrom time.Duration
@@ -89,7 +90,12 @@ func (s *absences) justBack(now time.Duration, id string) bool {
 
 // losesAgain reports whether the next view lacks a member that is just back.
 func (s *absences) losesAgain(now time.Duration, next *view.View) bool {
-	return slices.ContainsFunc(s.view.Members, func(m *view.Advert) bool { return next.Member(m.ID) == nil && s.justBack(now, m.ID) })
+	for m := range s.view.NotIn(next) {
+		if next.Member(m.ID) == nil && s.justBack(now, m.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // linksAcross reports whether a member has a link to a node that is still out of the view, across a real split.
@@ -99,18 +105,21 @@ func (s *absences) linksAcross(now time.Duration) bool {
 }
 
 func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
-	for _, was := range s.view.Members {
+	for was := range s.view.NotIn(v) {
 		if m := v.Member(was.ID); m == nil || m.Boot != was.Boot {
 			a := s.byNode[was.ID] // a meeting that is too brief for a merge does not end a split
 			s.byNode[was.ID], s.lastLeft = absence{leftAt: now, split: s.rivalry && a.split && now-a.backAt < MaxAge}, now
 		}
 	}
-	for _, m := range v.Members {
+	for m := range v.NotIn(s.view) {
 		if a := s.byNode[m.ID]; !a.back {
 			s.byNode[m.ID] = absence{leftAt: a.leftAt, backAt: now, back: true, split: s.split(now, m.ID) && a.leftAt > s.unknownUntil}
-		} else if a.hosts {
+		}
+	}
+	for _, r := range s.rivals {
+		if a := s.byNode[r.Node]; a.hosts {
 			a.hosts, a.hostedFor = false, now-a.backAt
-			s.byNode[m.ID] = a
+			s.byNode[r.Node] = a
 		}
 	}
 	for _, r := range rivals {
@@ -132,7 +141,7 @@ func (s *absences) setView(now time.Duration, v *view.View, rivals []Rival) {
 	if s.rivalry && !rivalry {
 		s.mergedAt = now
 	}
-	s.view, s.rivalry = v, rivalry
+	s.view, s.rivals, s.rivalry = v, rivals, rivalry
 }
 
 // wentOn reports whether an epoch's host may have opened it, or kept it open, after MaxAge back in the view.

@@ -48,7 +48,7 @@ func (b *Barrier) witnessView(now time.Duration, last, v *view.View) {
 			old = old.Minus(y.records.Minus(b.due))
 		}
 	}
-	for _, was := range last.Members {
+	for was := range last.NotIn(v) {
 		if m := v.Member(was.ID); (m == nil || m.Boot != was.Boot) && b.knownAt >= now-MaxAge {
 			w.left[was.ID] = departure{was.Boot, old}
 		}

@@ -6,7 +6,6 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
-	"atoll/internal/mesh/view"
 )
 
 // A site that is cut off goes on without the due records that its keepers lacked, or it would serve nothing for
@@ -55,8 +54,8 @@ func (b *Barrier) noteSide(now time.Duration) {
 	}
 	v := b.absent.view
 	b.side = company{b.side.keepers[:0], b.due.Minus(b.reach), b.side.unmerged}
-	for _, m := range v.Members {
-		if m.Standing >= view.Owing && (m == v.Self || !b.absent.split(now, m.ID)) {
+	for _, m := range v.Whole {
+		if m == v.Self || !b.absent.split(now, m.ID) {
 			b.side.keepers = append(b.side.keepers, m.ID)
 		}
 	}

@@ -28,6 +28,7 @@ func BenchmarkThousandNodes(b *testing.B) {
 		slices.Sort(peers)
 		a := advert(name(site, i), 1, peers...)
 		a.Site, a.RAM = fmt.Sprint(site), uint64(size-i)
+		a.Standing, a.DiskOK, a.Cache = Ready, true, i >= hubs
 		a.data = a.encode()
 		adverts = append(adverts, a)
 	}

@@ -25,5 +25,6 @@ func Of(self string, members ...Advert) *View {
 	}
 	v.Members = slices.SortedFunc(slices.Values(v.bySlot), func(a, b *Advert) int { return compareRanks(a.RAM, a.ID, b.RAM, b.ID) })
 	v.Self, v.graph = v.Member(self), newGraph(v)
+	v.listWhole()
 	return v
 }

@@ -169,7 +169,7 @@ func (m *Mesh) recompute(now time.Duration) {
 			v.Members = append(v.Members, bySlot[n.slot])
 		}
 	}
-	if routes {
+	if v.listWhole(); routes {
 		v.graph = newGraph(v)
 		v.graph.work = &m.work
 		m.plan.schedule()

@@ -63,17 +63,28 @@ const (
 	fullWeight = 100 * time.Millisecond
 )
 
-// grow is Dijkstra's algorithm with three changes. The first node that it settles
+// grow first tries a tree in which the caches that link only inside their cell relay nothing. That is nearly always the best one.
+func (g *graph) grow(root string) *Tree {
+	if t, ok := g.growFrom(root, true); ok {
+		return t
+	}
+	t, _ := g.growFrom(root, false)
+	return t
+}
+
+// growFrom is Dijkstra's algorithm with three changes. The first node that it settles
 // in a cell is that cell's only entry, so the tree crosses into each cell once.
 // Handicaps steer it among nearly equal routes to one gateway for each cell.
 // And a crossing weighs more as its sender is given others.
-func (g *graph) grow(root string) *Tree {
+//
+// With skipCaches those caches only hang from the others. It then reports false if one of them might have made a better relay.
+func (g *graph) growFrom(root string, skipCaches bool) (*Tree, bool) {
 	t := &Tree{slots: g.slots, branches: make([]branch, len(g.bySlot))}
 	slot, ok := g.slots[root]
 	if !ok || g.bySlot[slot] == nil {
-		return t
+		return t, true
 	}
-	places := g.places()
+	places, reached := g.places(), 0
 	entered := make([]bool, len(g.members)+1) // by cell
 	settled := make([]bool, len(g.bySlot))
 	// The best offer so far from inside a node's cell. Offers from outside may
@@ -100,11 +111,14 @@ func (g *graph) grow(root string) *Tree {
 		}
 		settled[from.slot], entered[cell] = true, true
 		t.branches[from.slot] = o.branch
-		t.radius = max(t.radius, o.roundTrip)
+		reached++
 
 		base := o.weight
 		if o.parent != nil {
 			base += relayWeight(from)
+			if skipCaches && relayWeight(o.parent) >= cacheWeight && o.parent.slot != slot {
+				return nil, false
+			}
 		}
 		for i, slot := range from.peers {
 			to, p := g.bySlot[slot], places[slot]
@@ -117,15 +131,28 @@ func (g *graph) grow(root string) *Tree {
 			if !ok {
 				continue
 			}
-			if local {
-				inside[slot] = weight
-			} else {
+			switch {
+			case !local:
 				weight = base + crossingWeight(edge, isEntry, to, p) + g.thinWeight(from, to, edge)
+			case skipCaches && to.Cache && !slices.ContainsFunc(to.peers, func(peer int32) bool { return places[peer].cell != cell }):
+				if base-o.weight >= cacheWeight {
+					return nil, false
+				}
+				if inside[slot] == 0 {
+					reached++
+				}
+				inside[slot], t.branches[slot] = weight, branch{from, o.roundTrip + edge.Cost}
+				continue
+			default:
+				inside[slot] = weight
 			}
 			heap.Push(&offers, offer{branch{from, o.roundTrip + edge.Cost}, to, weight, 0, p.rank, places[from.slot].rank})
 		}
 	}
-	return t
+	for _, b := range t.branches {
+		t.radius = max(t.radius, b.roundTrip)
+	}
+	return t, reached == len(g.members)
 }
 
 // relayWeight is the price of passing through a. A node that is still catching

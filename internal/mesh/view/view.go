@@ -1,6 +1,7 @@
 package view
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 type View struct {
 	Self    *Advert
 	Members []*Advert // best rank first
+	Whole   []*Advert // those of them that have a whole copy
 	Absent  int       // how many known nodes are outside it, but for forgotten ones
 	// Left is when each of those left it, or this node started.
 	Left []time.Duration
@@ -33,12 +35,31 @@ type View struct {
 	sweptAt   time.Duration
 }
 
+func (v *View) listWhole() {
+	for _, a := range v.Members {
+		if a.Standing >= Owing {
+			v.Whole = append(v.Whole, a)
+		}
+	}
+}
+
 // Member returns a member's advert, or nil if id is not in the island.
 func (v *View) Member(id string) *Advert {
 	if slot, ok := v.slots[id]; ok {
 		return v.bySlot[slot]
 	}
 	return nil
+}
+
+// NotIn lists the members whose adverts another view lacks, or has in another version. Most views differ in only a few.
+func (v *View) NotIn(other *View) iter.Seq[*Advert] {
+	return func(yield func(*Advert) bool) {
+		for slot, a := range v.bySlot {
+			if a != nil && a != other.at(int32(slot)) && !yield(a) {
+				return
+			}
+		}
+	}
 }
 
 // Tree returns the routes between root and every member. Nodes that hold the

@@ -33,7 +33,7 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 		n.resumeReturns()
 		return
 	}
-	for _, was := range n.view.Members {
+	for was := range n.view.NotIn(next) {
 		if was.Site != n.cfg.Site {
 			continue
 		}

@@ -11,6 +11,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Repairs: sliding-window error correction, not repetition](decisions/loss-recovery.md)
 - [Thin links: the floors that kept a queue standing](decisions/thin-links.md)
 - [Views: flooding, neighbours and probing](decisions/views.md)
+- [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
 - [Search before a second host leads](decisions/searching.md)
 - [A site feeds at most six others](decisions/fan-out.md)
 - [Trust a peer only while it hears this node](decisions/unheard.md)

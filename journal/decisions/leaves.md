@@ -1,0 +1,97 @@
+# Leaves: a cache that misses its turn is its keepers' business
+
+## The problem
+
+`tidewater` failed every run, and passed with 60 caches in place of 364. The guess was feedback: a starved cache changes all 400 views, which starves more.
+`TestWorkFigures` counts passes, packets, views and trees for each node in the simulator, and showed three causes. Only the last was expected.
+
+1. **A hub dropped a leaf after 0.27 s.** The manual said 1.3 s, which is true of an idle link. But the parent sends proofs, so its search starts at once. Its advert then makes the other two hubs send, and they drop the leaf by 0.46 s.
+2. **A leaf that woke up linked to its whole site, and to other sites.** It was alone, so it was its own gateway. Everyone had been probing it, too. Each such link cost a handshake, a hello of 400 versions and 2 s of fast beats. And each leaf that heard it said `searching` in an urgent advert, twice.
+3. Each of those adverts made a view and a tree on every node.
+
+With one cache in seven stalled for 0.6 s, each of the others had 110 views in 5 s, and 13 times its passes in calm.
+
+## The design
+
+The plan was to take leaves out of the mesh-wide view. I kept them in it, and made them cheap to have there. The barrier and the election time each node's absence,
+since any two nodes can be an island. A leaf that a node has never seen counts as "away since the start", so what it brought as a new member would be excused: an old read.
+That needs a second record of who is present, with the same timing, which is most of a view. The list at the end has every such place.
+
+What is safe is to make **leaves** late. Keepers, hosts and standbys hear everything as before, so elections, roll calls, `forget`, levels, markers and ageing are as they were.
+A leaf's answer must also pass its keeper's barrier. And a leaf with a link to a sound keeper is never elected, so only such a keeper holds news back.
+
+A leaf is not declared. It follows from the view: no hub, no whole copy, no notice, a working disk, no link to another site. So the wire did not change, and a leaf stops being one in the round in which any of that ends.
+
+## What each step gained
+
+Views on one cache in 5 s, in four sites of 20. Each row adds to the one above. Until the harness was final, its stalls came at other rates, so the first rows are from runs at 400 nodes.
+
+| Step | A cache dies | It restarts | A seventh stall for 2 s | For 0.6 s |
+|---|---|---|---|---|
+| Before | 3 | 15 | 90 | 89 |
+| Keepers hold news of leaves for 1 s (400 nodes: 3, 12 and 104 before) | 1 | 9.4 | 71 | |
+| A leaf tries its hubs first; leaves leave it to the hubs | 1 | 2.3 | 26 | |
+| Leaves do not say `searching` while they have a host, and repair loose ends later | 1 | 2.1 | 14 | |
+| Nor does a leaf dial the first node that probed it | 1 | 2.1 | 6.2 | |
+| Hubs give a leaf 0.6 s more | 1 | 3.1 | 9.7 | **0** |
+| A leaf's patience with a lost leaf outlasts held news | 1 | 2.1 | 5.6 | 0 |
+
+At 400 nodes, for one cache in 5 s, with almost no load. One seed, before and after:
+
+FIGURES
+
+**Short passes** (`role/leaf`) gain little. In real processes, 20 nodes with 750 reads and 75 writes a second each, on four shared cores, in turn:
+caches took 17.8, 18.3 and 16.0 s before, and 17.2, 15.8 and 18.5 s after. That is within the noise. As a share of the keepers' time in the same run it is 0.65, 0.63 and 0.63, and then 0.61, 0.61 and 0.64.
+The prototype had measured 9%. It did not end a rest after 25 ms.
+
+**Cheaper views.** A tree of 1,000 nodes takes 0.41 ms in place of 0.93, with the caches kept out of its heap. The barrier looks only at adverts that differ. The run at 400 nodes sends the same packets with and without both.
+
+None of this was run at full size in real processes. It removes the feedback, and not the caches' 13 cores under load.
+
+## What failed, and wrong guesses
+
+- **Holding news back did almost nothing by itself** (104 views to 71). A leaf that returned had links to other sites, so it was no leaf. And a leaf whose own advert changes cannot wait, which `searching` did to all of them.
+- **`Cache` does not mark a cache.** One that is alone elects itself, follows the feed, and says so in the advert with which it returns. The test is now its standing.
+- **Held news made links.** A leaf whose view was a second old took a returned leaf for a stranger, and linked to it after the usual 250 ms.
+- **Short passes first added 13% of wake-ups when idle,** since they did not put off the 50 ms tick.
+- The simulator needs about two minutes to start 400 nodes, and far less for any event after that. The start is the worst storm there is, and is no better now: a node with no directory has no hubs to try.
+
+## What it costs
+
+- A dead leaf leaves the keepers' views after about 1.0 s, not 0.5, and the leaves' views up to 1 s later.
+- Two leaves that are silent for over 0.5 s hold proofs back (`fresh/silence.go`). They used to be dropped first. That can now take about 0.9 s of a read's 2 s, and a proof is not `Sure` meanwhile.
+- A leaf whose hubs have all gone while it slept looks for others 250 ms later.
+
+## What remains, largest first
+
+1. **The app port's one-thread loop.** That is most of a loaded cache's time.
+2. **A merge, a split or a new host still costs each leaf about 20 views,** nearly all for other sites' keepers' accounts and standings. A leaf needs only the host's notice and its own site. If its keeper's barrier alone judged its reads, apart from its own debt, the rest could wait too.
+3. **Leaves still report to calls.** `splitDue` takes two members that have not reported for a possible island, so a hub must vouch for the leaves that it has heard since the call. Their `followed`, `rival` and clock offers also count in `leadersDue` and `open`.
+4. **Keepers still have a round for each event of any leaf:** about 20 a second in a storm, of under 1 ms each. Hubs still search when they lose two leaves. To keep that inside the site, `silence.lost` must last until the news has crossed.
+5. **Leaves that lose all their hubs all search at once.** They are not staggered by rank, and each still links to all that answer.
+6. An idle leaf still has 48 passes a second: the 50 ms tick that finds freezes, and ten proofs.
+7. A leaf that is alone should not follow the feed, nor give an account, until it has company.
+8. Shared load can still drop a *keeper* from the view, and `cache.Policy` then promotes a cache at once if only one is left.
+
+## Code that assumes that caches are in the view
+
+| Place | What it needs of them |
+|---|---|
+| `view/flaps.go`: `Absent`, `Left`, `history` | Who is missing, and since when |
+| `view/plan.go`, `probe.go`, `search.go`, `offers.go` | The next hubs by rank; whom to probe; who is a stranger |
+| `view/neighbour.go` (hello), `twins.go` (`Weight`, boots), `island.go` (`looseEnds`) | Both ends hold the same members |
+| `view/folders.go`, `forget.go`, `entries.go` | A member's running folder; no member can be forgotten |
+| `view/thin.go`, `member/bid.go` | "Over half of the nodes" |
+| `view/tree.go`, `member/route.go`, `fresh/silence.go` | A leaf's parent, and a parent's silent children |
+| `election/rank.go` | A cache may host or stand by if no keeper can |
+| `election/patience.go` (`splitDue`), `lead.go` (`membersDue`) | Two absent or silent nodes may have a host |
+| `fresh/absences.go`, `doubts.go`, `alibi.go`, `excuse.go`, `barrier.go` (`entire`, `Split`) | Real splits, timed for each node; unseen means split |
+| `fresh/standstill.go` | The sum of all boots, gathered along the tree |
+| `member/retries.go`, `reclaim.go`, `retry/roll.go` | Roll calls and attendance: known less members is missing |
+| `member/horizon.go` | Every known node was seen, and the age that it asks for |
+| `member/wall.go` | All known nodes are present, and most agree on the time |
+| `member/returns.go`, `mend.go`, `recover.go`, `role.go`, `meta.go` | `Absent == 0` |
+| `member/newcomers.go`, `freshness.go` (`bridges`) | A neighbour outside the view is a stranger |
+| `member/describe.go`, `reads.go`, `retire.go`, `step.go` | The status; "alone" is one member |
+| `cache/role.go`, `room/room.go` | A node's place in its site; disks with room |
+| `test/sim`: `allReady`, `Sees` | Every node has every other in its view |

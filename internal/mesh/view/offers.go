@@ -28,6 +28,8 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 		n = m.nodeAt(addr)
 	}
 	switch {
+	case n != nil && n.site != nil && !m.ownHub(now, n) && m.triesHubs(now): // it was asked before a freeze
+		return false
 	case n == nil || n.site == nil || n.wanted || n.site == m.self.site && (n.inSite < hubs || !m.view.isLeaf(m.self.slot)):
 		return true
 	case n.member:

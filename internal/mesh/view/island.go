@@ -82,8 +82,8 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 	m.news.add(n)
 }
 
-// doubtLost checks this node's link to each hub, host or standby that a hub of the same site has just lost.
-// Hubs find out first: their links are short and busy. A leaf gets the patience of one hub, not of each in turn.
+// doubtLost checks this node's link to each hub, host or standby that a hub of the
+// same site has just lost. Hubs find out first: their links are short and busy.
 func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 	witness := m.nodes[a.slot]
 	if !witness.hub {
@@ -93,7 +93,7 @@ func (m *Mesh) doubtLost(now time.Duration, old, a *Advert) {
 		n := m.nodes[slot]
 		switch {
 		case !n.member || slices.Contains(a.peers, slot):
-		case n.site == witness.site && (n.hub || len(m.adverts[slot].Notice) > 0 || m.view.isIdleLeaf(slot)):
+		case n.site == witness.site && (n.hub || len(m.adverts[slot].Notice) > 0):
 			m.links.Doubt(now, n.id)
 		case witness.site == m.self.site:
 			m.doubtSite(now, n)

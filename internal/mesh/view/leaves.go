@@ -91,10 +91,14 @@ func (v *View) canWait(old *View, nb *neighbour) bool {
 	if !v.isIdleLeaf(slot) || old.at(slot) != v.at(slot) || v.at(slot).Boot != nb.boot {
 		return false
 	}
-	return !slices.ContainsFunc(v.at(slot).peers, func(peer int32) bool {
-		return v.at(peer) == nil || old.at(peer) == nil || !v.graph.confirms(slot, peer) || !old.graph.confirms(slot, peer) ||
-			peer != v.Self.slot && (v.isLeaf(peer) || !v.graph.confirms(v.Self.slot, peer))
+	return v.hasAllLinks(slot) && old.hasAllLinks(slot) && !slices.ContainsFunc(v.at(slot).peers, func(peer int32) bool {
+		return peer != v.Self.slot && (v.isLeaf(peer) || !v.graph.confirms(v.Self.slot, peer))
 	})
+}
+
+// hasAllLinks reports whether each link that a member names is confirmed by its other end.
+func (v *View) hasAllLinks(slot int32) bool {
+	return !slices.ContainsFunc(v.at(slot).peers, func(peer int32) bool { return v.at(peer) == nil || !v.graph.confirms(slot, peer) })
 }
 
 // holdBack returns the neighbours that must have this round's news now. It first gives those what they have missed.

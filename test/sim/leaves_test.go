@@ -43,7 +43,7 @@ func TestLeavesThatMissTheirTurnsChangeNoView(t *testing.T) {
 		for id, share := range b.workOf(func() {
 			for _, m := range b.machines {
 				if m.Node.Status().Role == "cache" {
-					b.Starve(m, 600*time.Millisecond, 5*time.Second)
+					b.Starve(m, 500*time.Millisecond, 5*time.Second)
 				}
 			}
 			b.Run(8 * time.Second)

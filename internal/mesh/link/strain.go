@@ -16,8 +16,8 @@ const (
 	lagFactor  = 4
 	maxGrace   = 1500 * time.Millisecond
 	longestLag = time.Second
-	// patientGrace needs no such sign; see SetPatient.
-	patientGrace = 600 * time.Millisecond
+	// patientGrace needs no such sign; see SetPatient. With more, reads would wait too long for two lost leaves to count as a real split.
+	patientGrace = 350 * time.Millisecond
 	// oneWayGrace is how much longer a link lasts whose peer is heard, but acks nothing.
 	oneWayGrace = 2 * time.Second
 	// muteAfter is how long past a round trip a link sends messages that nothing acks.

@@ -24,7 +24,7 @@ A leaf is not declared. It follows from the view: no hub, no whole copy, no noti
 
 ## What each step gained
 
-Views on one cache in 5 s, in four sites of 20. Each row adds to the one above. Until the harness was final, its stalls came at other rates, so the first rows are from runs at 400 nodes.
+Views on one cache in 5 s, in four sites of 20, on one seed. Each row adds to the one above. The second is from a run at 400 nodes.
 
 | Step | A cache dies | It restarts | A seventh stall for 2 s | For 0.6 s |
 |---|---|---|---|---|
@@ -33,45 +33,66 @@ Views on one cache in 5 s, in four sites of 20. Each row adds to the one above. 
 | A leaf tries its hubs first; leaves leave it to the hubs | 1 | 2.3 | 26 | |
 | Leaves do not say `searching` while they have a host, and repair loose ends later | 1 | 2.1 | 14 | |
 | Nor does a leaf dial the first node that probed it | 1 | 2.1 | 6.2 | |
-| Hubs give a leaf 0.6 s more | 1 | 3.1 | 9.7 | **0** |
+| Hubs give a leaf 0.6 s more (later cut to 350 ms; see below) | 1 | 3.1 | 9.7 | **0** |
 | A leaf's patience with a lost leaf outlasts held news | 1 | 2.1 | 5.6 | 0 |
 
 At 400 nodes, for one cache in 5 s, with almost no load. One seed, before and after:
 
-FIGURES
+| Event | Passes | Packets in | Views | A keeper's views | Seconds in `Step` and `Receive`, on all nodes |
+|---|---|---|---|---|---|
+| Calm | 237; 239 | 76; 76 | 0; 0 | 0; 1 | 4.2; 4.7 |
+| A cache dies | 271; 263 | 94; 90 | 3; 2 | 3; 3 | 5.9; 4.0 |
+| It restarts | 295; 255 | 108; 88 | 11; 3.4 | 11; 7 | 6.4; 4.1 |
+| A seventh stall for 0.6 s | 3,145; 329 | 2,205; 146 | 111; 5.2 | 113; 71 | 103; 9.0 |
+| A seventh stall for 2 s | 2,475; 479 | 1,665; 273 | 103; 7.3 | 107; 110 | 83; 17 |
+| The last of them return | 1,906; 707 | 1,189; 398 | 95; 35 | 96; 73 | 69; 24 |
+| All run only each 0.6 s | 1,310; 119 | 2,629; 353 | 48; 4.8 | 105; 59 | 73; 11 |
+| They recover | 525; 288 | 260; 112 | 25; 4 | 24; 17 | 19; 5.3 |
+| A split | 454; 430 | 150; 143 | 22; 20 | 22; 23 | 13; 8.8 |
+| It heals | 574; 632 | 297; 330 | 23; 30 | 24; 31 | 17; 18 |
+| The host dies | 533; 525 | 238; 232 | 27; 25 | 27; 27 | 19; 14 |
+
+The seconds are from profiles on a busy machine, so only large differences count. **A heal gains nothing,** and its views vary from 23 to 31 between runs of either build.
+
+`TestOpenLoadThatAllNodesShareChangesViews`, with 72 nodes on one slow core, **still fails.** Its caches miss their turns for longer than any grace. On three seeds it saved 5,220, 5,053 and 3,958 writes before, and 6,861, 6,054 and 3,933 after, with as many views.
 
 **Short passes** (`role/leaf`) gain little. In real processes, 20 nodes with 750 reads and 75 writes a second each, on four shared cores, in turn:
 caches took 17.8, 18.3 and 16.0 s before, and 17.2, 15.8 and 18.5 s after. That is within the noise. As a share of the keepers' time in the same run it is 0.65, 0.63 and 0.63, and then 0.61, 0.61 and 0.64.
 The prototype had measured 9%. It did not end a rest after 25 ms.
 
-**Cheaper views.** A tree of 1,000 nodes takes 0.41 ms in place of 0.93, with the caches kept out of its heap. The barrier looks only at adverts that differ. The run at 400 nodes sends the same packets with and without both.
+**Cheaper views.** A tree of 1,000 nodes takes 0.41 ms in place of 0.93, with the caches kept out of its heap. The barrier looks only at adverts that differ. The run at 400 nodes gave the same counts with and without both.
 
-None of this was run at full size in real processes. It removes the feedback, and not the caches' 13 cores under load.
+None of this was run at full size in real processes. It weakens the feedback, and leaves alone the caches' 13 cores under load.
 
 ## What failed, and wrong guesses
 
 - **Holding news back did almost nothing by itself** (104 views to 71). A leaf that returned had links to other sites, so it was no leaf. And a leaf whose own advert changes cannot wait, which `searching` did to all of them.
 - **`Cache` does not mark a cache.** One that is alone elects itself, follows the feed, and says so in the advert with which it returns. The test is now its standing.
 - **Held news made links.** A leaf whose view was a second old took a returned leaf for a stranger, and linked to it after the usual 250 ms.
+- **A grace of 600 ms was too long.** With it, stalls of 0.6 s made no view at all at 400 nodes. But a real split is counted from the view's loss, so two dead leaves around a stall of the host held reads for 1.5 s.
+  `TestReadsGoOnWhenABusyHostLosesTwoCaches` failed on 4 seeds of 20, on 10 of 50 with 450 ms, and on none of 50 with 350. With 1.2 s the crowded mesh saved 7,700 to 9,400 writes.
+- **Having the other hubs doubt a leaf that one has lost** let the least patient decide, and threw away the grace that the others had earned. The crowded mesh saved 4,200 to 5,000 writes with it, and 5,000 to 6,900 without.
 - **Short passes first added 13% of wake-ups when idle,** since they did not put off the 50 ms tick.
 - The simulator needs about two minutes to start 400 nodes, and far less for any event after that. The start is the worst storm there is, and is no better now: a node with no directory has no hubs to try.
 
 ## What it costs
 
-- A dead leaf leaves the keepers' views after about 1.0 s, not 0.5, and the leaves' views up to 1 s later.
-- Two leaves that are silent for over 0.5 s hold proofs back (`fresh/silence.go`). They used to be dropped first. That can now take about 0.9 s of a read's 2 s, and a proof is not `Sure` meanwhile.
+- A dead leaf leaves the keepers' views about 350 ms later, and the leaves' views up to 1 s later.
+- Two leaves that are silent for over 0.5 s hold proofs back (`fresh/silence.go`). They used to be dropped first. By reading, that can now take about 0.6 s of a read's 2 s, and a proof is not `Sure` meanwhile.
 - A leaf whose hubs have all gone while it slept looks for others 250 ms later.
 
 ## What remains, largest first
 
 1. **The app port's one-thread loop.** That is most of a loaded cache's time.
-2. **A merge, a split or a new host still costs each leaf about 20 views,** nearly all for other sites' keepers' accounts and standings. A leaf needs only the host's notice and its own site. If its keeper's barrier alone judged its reads, apart from its own debt, the rest could wait too.
-3. **Leaves still report to calls.** `splitDue` takes two members that have not reported for a possible island, so a hub must vouch for the leaves that it has heard since the call. Their `followed`, `rival` and clock offers also count in `leadersDue` and `open`.
-4. **Keepers still have a round for each event of any leaf:** about 20 a second in a storm, of under 1 ms each. Hubs still search when they lose two leaves. To keep that inside the site, `silence.lost` must last until the news has crossed.
-5. **Leaves that lose all their hubs all search at once.** They are not staggered by rank, and each still links to all that answer.
-6. An idle leaf still has 48 passes a second: the 50 ms tick that finds freezes, and ten proofs.
-7. A leaf that is alone should not follow the feed, nor give an account, until it has company.
-8. Shared load can still drop a *keeper* from the view, and `cache.Policy` then promotes a cache at once if only one is left.
+2. **A longer grace for leaves.** It gains most under shared load. First the barrier must date a leaf's absence from when its hubs last heard it, and not from the view's loss (`fresh/absences.go`, `election/patience.go`).
+3. **A merge, a split or a new host still costs each leaf 20 to 30 views,** most of them, I expect, for other sites' keepers' accounts and standings. A leaf needs only the host's notice and its own site. If its keeper's barrier alone judged its reads, apart from its own debt, the rest could wait too.
+4. **A few leaves that wake still link to another site,** and are then members for 2 s. That explained the extra views in the one run at 400 nodes that I traced. One cause is mended: an answer to a probe from before the freeze. A put-off answer from before it is the next suspect (`view/offers.go`).
+5. **Leaves still report to calls.** `splitDue` takes two members that have not reported for a possible island, so a hub must vouch for the leaves that it has heard since the call. Their `followed`, `rival` and clock offers also count in `leadersDue` and `open`.
+6. **Keepers still have a round for each event of any leaf:** about 20 a second in a storm, of under 1 ms each. Hubs still search when they lose two leaves. To keep that inside the site, `silence.lost` must last until the news has crossed.
+7. **Leaves that lose all their hubs all search at once.** They are not staggered by rank, and each still links to all that answer.
+8. An idle leaf still has 48 passes a second: the 50 ms tick that finds freezes, and ten proofs.
+9. A leaf that is alone should not follow the feed, nor give an account, until it has company.
+10. Shared load can still drop a *keeper* from the view, and `cache.Policy` then promotes a cache at once if only one is left.
 
 ## Code that assumes that caches are in the view
 

@@ -302,8 +302,9 @@ func (c *conn) stays(f *flight, toRefuse bool) (stays, sure bool) {
 }
 
 // beginsReply reports whether stays would have to send the first byte of the request's own reply.
+// There is only one, so a client that is doubted again before that reply cannot be asked.
 func (c *conn) beginsReply(f *flight) bool {
-	return (c.hungUp || c.caller() == nil) && !c.sock.deaf.Load() && !c.stayed && c.sock.sent == c.sentFirst && c.queue[0].flight == f && c.unread() == 0
+	return c.begun == 0 && (c.hungUp || c.caller() == nil) && !c.sock.deaf.Load() && !c.stayed && c.sock.sent == c.sentFirst && c.queue[0].flight == f && c.unread() == 0
 }
 
 // cannotBegin reports whether asking a client that waits would cost it its write.

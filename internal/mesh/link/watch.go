@@ -40,6 +40,9 @@ type watch struct {
 	searchAt    time.Duration // when the search began
 	verdictAt   time.Duration // when the last needed round has had time to be answered
 
+	// This node's last stall ended at wokeAt, and the last packet before it came at heardBeforeStall.
+	wokeAt, heardBeforeStall time.Duration
+
 	scare, scareAt time.Duration // the longest recent silence, and when it ended
 
 	returnedAt time.Duration    // when the link came up, if that was soon after the last one fell silent
@@ -106,10 +109,16 @@ func (l *link) heard(now time.Duration, current bool) {
 
 // reached notes that the peer got a packet that was sent at a time.
 func (l *link) reached(at time.Duration) {
-	l.watch.reachedAt, l.e.reachedAt = max(l.watch.reachedAt, at), max(l.e.reachedAt, at)
+	w := &l.watch
+	w.reachedAt = max(w.reachedAt, at)
+	if at < w.wokeAt { // a peer that was silent may have run only while this node did not
+		at = min(at, w.heardBeforeStall)
+	}
+	l.e.reachedAt = max(l.e.reachedAt, at)
 }
 
 // ReachedAt is when this node sent the newest packet that any peer is known to have got.
+// An answer that has waited out a stall of this node counts only up to when that peer was last heard before it.
 func (e *Endpoint) ReachedAt() time.Duration { return e.reachedAt }
 
 // suspect starts a search early.
@@ -123,6 +132,7 @@ func (l *link) suspect(now time.Duration) {
 // follows also finds out at once whether the peer has given up.
 func (l *link) excuse(now, gap time.Duration) {
 	w := &l.watch
+	w.wokeAt, w.heardBeforeStall = now, l.arrivals.largestAt
 	// A starved node is hardly ever running, and would keep a dead host in every view. Its whole search still has to go unanswered.
 	if !w.doubted() || gap >= longestLag {
 		w.confirmedAt, w.verdictAt = min(w.confirmedAt+gap, now), w.verdictAt+gap

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/island/fresh"
+)
+
+// The peers stop, and answer the node's packets only once it has stopped in turn. It wakes cut off, and finds those answers.
+func TestAnswersThatWaitedOutAFreezeDoNotKeepALoneNodeServing(t *testing.T) {
+	onSeeds(t, outpost, idle(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.stallSiteA()
+		b.Do("{do: pause, node: b-0, for: 400ms}") // after which its links outlast the silence
+		b.Run(700 * ms)
+		aloneAt := b.now
+		b.Do("{do: pause, node: a-0, for: 900ms}")
+		b.Do("{do: pause, node: a-1, for: 900ms}")
+		b.Run(850 * ms)
+		b.Do("{do: pause, node: b-0, for: 850ms}")
+		b.Run(800 * ms)
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(aloneAt + fresh.MaxAge - b.now)
+		if b.RunUntil(2*time.Second, b.Machine("b-0").Fresh) {
+			b.t.Errorf("b-0 serves reads %v after it last ran together with a peer", b.now-aloneAt)
+		}
+		b.Mend()
+		b.await(5*time.Second, "all are fresh", (*Machine).Fresh)
+	})
+}

@@ -129,6 +129,11 @@ func (l *Lease) Age(now time.Duration) (age time.Duration, ok bool) {
 	return since(now, time.Duration(l.bestAt.Load()))
 }
 
+// WholeAge is Age for all keys, so a copy that is fresh only through its Gate goes on ageing.
+func (l *Lease) WholeAge(now time.Duration) (age time.Duration, ok bool) {
+	return since(now, min(l.keptUpAt, time.Duration(l.bestAt.Load())))
+}
+
 // LastPassed is the latest AsOf that let a read through, if any did. A copy that follows at a greater distance answers none.
 func (l *Lease) LastPassed() (asOf time.Duration, ok bool) {
 	return l.passedAsOf, l.passedAsOf != never

@@ -69,7 +69,7 @@ func (n *Node) bid(now time.Duration) (bid view.Bid) {
 		return bid | view.Incumbent
 	}
 	if n.whole() && n.view.OnWideSide(n.view.Self) {
-		if age, known := n.lease.Age(now); !known || age > adriftAfter {
+		if age, known := n.lease.WholeAge(now); !known || age > adriftAfter {
 			return bid | view.Adrift
 		}
 	}

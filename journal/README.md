@@ -129,6 +129,7 @@ By the name of the file.
 - [One bad sector in each keeper's checkpoint lost the store](bugs/all-checkpoints-damaged.md)
 - [With every disk full, reads and deletes were refused](bugs/all-disks-full.md)
 - [One bad byte on each keeper made the store unreadable for good](bugs/all-keepers-damaged.md)
+- [A lone node served reads for over 2 s, on answers that had waited out its freeze](bugs/answers-that-waited-out-a-freeze.md)
 - [A backup just after a heal lacked the other island's writes](bugs/backup-after-a-heal.md)
 - [A backup held half an MSET](bugs/backup-half-mset.md)
 - [A backup, or an `MGET`, had half an `MSET` after a split cut a merge](bugs/backup-in-a-cut-merge.md)
@@ -214,6 +215,7 @@ By the name of the file.
 - [Increments answered after both leaders' disks hung](bugs/increments-answered-after-two-hung-disks.md)
 - [Increments wait over 5 s in a merge over a lossy satellite (open)](bugs/increments-wait-in-a-satellite-merge.md)
 - [An island came back into a view in pieces](bugs/island-returned-in-pieces.md)
+- [A keeper that was 8 MB behind became host over a thin link](bugs/keeper-far-behind-took-the-island.md)
 - [An island with no keeper said that a key had no losers](bugs/keeperless-history-looked-empty.md)
 - [After a restart, an island with no keeper refused the keys that it had written](bugs/keeperless-island-forgot-its-keys.md)
 - [A list of changed keys left one out](bugs/key-list-left-out-a-key.md)

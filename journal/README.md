@@ -11,7 +11,6 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Repairs: sliding-window error correction, not repetition](decisions/loss-recovery.md)
 - [Thin links: the floors that kept a queue standing](decisions/thin-links.md)
 - [Views: flooding, neighbours and probing](decisions/views.md)
-- [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
 - [Search before a second host leads](decisions/searching.md)
 - [A site feeds at most six others](decisions/fan-out.md)
 - [Trust a peer only while it hears this node](decisions/unheard.md)
@@ -51,17 +50,17 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Backlog moves as named parcels, relayed before they are whole](decisions/parcels.md)
 - [Uncertain answers and stalls with no node lost](decisions/quick-merges.md)
 - [One value for a version, and restores that drop nothing](decisions/versions-and-restores.md)
-- [Expiry: an end is a write on the value's own base](decisions/expiry.md)
-- [Freeing deleted keys](decisions/freeing-deleted-keys.md)
-- [Disk format 6: optional parts, and room for more types](decisions/format-6.md)
 - [Dismissing and removing history](decisions/removing-history.md)
 - [Wrong wall clocks](decisions/wrong-clocks.md)
+- [Expiry: an end is a write on the value's own base](decisions/expiry.md)
+- [Disk format 6: optional parts, and room for more types](decisions/format-6.md)
 
 ### Sessions and retries
 
 - [Safe retries](decisions/safe-retries.md)
 - [A session's uncertain write must not replace its next one](decisions/session-order.md)
 - [A doubt about one key picked the winner of another](decisions/floors-by-key.md)
+- [Claims: an app's own SET does not replace its later increment](decisions/claims.md)
 - [An ID that ran in two islands counts once](decisions/once-in-two-islands.md)
 - [The guard against resends let them through, and refused honest increments](decisions/resend-guard.md)
 - [Resent pipelines](decisions/resent-pipelines.md)
@@ -90,9 +89,9 @@ An entry describes the code as it was when written, with the paths of that time.
 ### Scale and speed
 
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
+- [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
-- [The simulator charges for processor time](decisions/simulated-processors.md)
 - [A full link must cost time, not the island](decisions/overload.md)
 - [The node's loop: timers and wake-ups](decisions/node-loop.md)
 - [Why overload, bad links and health wait on the branch `next`](decisions/branch-next.md)
@@ -112,7 +111,6 @@ An entry describes the code as it was when written, with the paths of that time.
 - [What the outside audit lets a read miss](decisions/audit-owed-reads.md)
 - [Checking caches, and drills on real machines](decisions/drilling-caches.md)
 - [A second reading of the loosened tests](decisions/second-reading.md)
-- [A second reading of the judges, and an outside check, for 0.4](decisions/second-reading-of-0.4.md)
 - [A reading of five loosenings that had had none](decisions/unread-loosenings.md)
 - [A review by a model that did not write the code](decisions/design-review.md)
 
@@ -123,6 +121,7 @@ By the name of the file.
 - [An epoch that opened long after a meeting passed for part of the split](bugs/a-late-epoch-passed-for-the-splits.md)
 - [A parting held a working link to another site shut](bugs/a-parting-held-a-working-link-shut.md)
 - [A saved write was discarded under the number of a dropped one](bugs/a-saved-write-was-discarded-under-a-dropped-number.md)
+- [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
 - [A restore that wrote no key deleted another island's value](bugs/adopted-conflict-deleted-a-live-key.md)
 - [A loser that age had removed came back at the next write](bugs/aged-loser-returned-at-next-write.md)
 - [A loser that age had removed came back](bugs/aged-loser-returned.md)
@@ -148,13 +147,13 @@ By the name of the file.
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
-- [An abandoned write came last, once closed connections' writes ran](bugs/abandoned-write-came-last.md)
 - [Chaos seeds that failed only the checker](bugs/checker-triage.md)
 - [One bad sector stopped the sound nodes of an island](bugs/checkpoint-shows-lost-log.md)
 - [A restart with wrong wall clocks let an earlier write win](bugs/clock-across-restarts.md)
 - [Nodes that had been off set the clock of a running mesh](bugs/clock-lineage.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
+- [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
@@ -223,6 +222,8 @@ By the name of the file.
 - [Unread MGETs exhausted memory, and made other MGETs "too large"](bugs/large-replies.md)
 - [A cache refused for good what a keeper answered](bugs/large-states-on-a-cache.md)
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
+- [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
+- [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
@@ -232,10 +233,6 @@ By the name of the file.
 - [An ID ran twice, since one absent node was taken to be harmless](bugs/lone-keeper-and-newcomer.md)
 - [Long conflict histories stopped a keeper's loop](bugs/long-histories.md)
 - [A long path made a due record count as the other side's](bugs/long-path-hid-a-due-record.md)
-- [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
-- [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
-- [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
-- [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A long tail stopped the mesh for good](bugs/long-tail-deadlock.md)
 - [A longer `--timeout` hid resends](bugs/long-timeout-hid-resends.md)
 - [Losers aged from their write, not from when they lost](bugs/losers-aged-from-their-write.md)
@@ -251,6 +248,7 @@ By the name of the file.
 - [A pipeline that read and then set each key lost half its writes](bugs/mixed-pipeline-ran-out-of-time.md)
 - [A cache that had changed sides called a history empty](bugs/moved-cache-called-a-history-empty.md)
 - [A cache that changed sides served a value that it knew was old](bugs/moved-cache-served-what-it-knew-was-old.md)
+- [A break nearby, on a long path, excused a due write](bugs/near-break-on-a-long-path.md)
 - [A gateway's new address warned of a dead path for good](bugs/new-address-warned-of-a-dead-path.md)
 - [A new hub cut caches off from their keeper](bugs/new-hub-cut-off-a-keeper.md)
 - [With every node wiped, no tool pointed to `recover`](bugs/no-word-of-recover.md)
@@ -291,6 +289,7 @@ By the name of the file.
 - [A repeated `atoll conflicts restore KEY` undid itself](bugs/repeated-restore-undid-itself.md)
 - [A sound UTF-16 file was called cut short](bugs/replacement-character-in-an-import.md)
 - [A replayed "gone" ended a link](bugs/replayed-gone.md)
+- [A refusal began with two dashes](bugs/reply-began-twice.md)
 - [A resend counted twice after its node was killed](bugs/resend-after-a-kill.md)
 - [An increment counted twice if its connection broke within 0.6 s](bugs/resend-after-a-quick-break.md)
 - [go-redis counted twice when its network dropped out](bugs/resend-before-the-close.md)
@@ -314,6 +313,7 @@ By the name of the file.
 - [A side elected a host before its split was real](bugs/second-host-before-a-real-split.md)
 - [A second `MSET` hid that a site lacked the first](bugs/second-mset-hid-the-first.md)
 - [One bad sector where a checkpoint's frames met its parity lost the file](bugs/sector-beside-parity.md)
+- [Five short breaks on a long path gave two hosts](bugs/serving-through-breaks.md)
 - [A session's saved SET lost to its own earlier SET](bugs/set-below-own-write.md)
 - [A `SET` in a merge hid that the host lacked an `MSET`](bugs/set-in-a-merge-dropped-its-tie.md)
 - [A `SET` in a merge dropped the tie of an `MSET` that had lost its key](bugs/set-of-a-conflict-dropped-the-losers-tie.md)
@@ -334,6 +334,7 @@ By the name of the file.
 - [A small relay filled the store, and the status was wrong about outgrown nodes](bugs/small-relay-filled-the-store.md)
 - [A backup on a restarted cache lacked the other side's writes](bugs/snapshot-before-a-merge.md)
 - [A plain split made writes wait over 5 s at 400 nodes](bugs/split-wait-outlasted-held-writes.md)
+- [A node took its own stall for a failing path](bugs/stall-made-a-parting.md)
 - [A standby of both sides discarded a saved write](bugs/standby-of-both-sides-discarded-a-saved-write.md)
 - [A starved host kept its office](bugs/starved-host.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
@@ -350,6 +351,7 @@ By the name of the file.
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
+- [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)

@@ -15,7 +15,7 @@ import signal
 from lib.fresh import Mesh, SetupFailed, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8), "c": ("hq", 4, "--role", "cache")}
-KEY = os.urandom(200).hex()  # long, so that its proposal, which has it twice, can be told by its size
+KEY = os.urandom(400).hex()  # long, so that its packet can be told by its size
 COUNT = ("ATOLL.ONCE", "count-7f3a", "INCR", KEY)
 
 
@@ -29,7 +29,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     proposed, give = asyncio.Event(), mesh.give
 
     def watch(sender: str, to: str, packet: bytes) -> None:
-        if (sender, to) == ("n0", "n2") and 2 * len(KEY) < len(packet) < 2 * len(KEY) + 350:
+        if (sender, to) == ("n0", "n2") and len(KEY) < len(packet) < len(KEY) + 350:
             proposed.set()
         give(sender, to, packet)
 

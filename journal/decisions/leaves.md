@@ -81,6 +81,24 @@ None of this was run at full size in real processes. It weakens the feedback, an
 - Two leaves that are silent for over 0.5 s hold proofs back (`fresh/silence.go`). They used to be dropped first. By reading, that can now take about 0.6 s of a read's 2 s, and a proof is not `Sure` meanwhile.
 - A leaf whose hubs have all gone while it slept looks for others 250 ms later.
 
+## A later check
+
+A model that wrote none of this ran random scripts on sites of 6 to 20 nodes, before and after the change. Each build had 288 runs under load, and 150 that looked for old reads beside a lagging site or a stray pair.
+The scripts lost all of a site's keepers, left a leaf with the only radio, let leaves stray or change sides, and paused or restarted leaves around splits. Each run under load had its fault at least twice.
+No run gave an old read or a second host. The only broken promise was the 5 s wait when every leaf ran just once in 0.55 to 1.2 s, on all 24 seeds of both builds.
+
+**The grace makes reads wait when two leaves die just before a stall of the host.** By reading, the host then loses them after its stall, and goes back to its older proofs until they are across a real split.
+Here two leaves die, and within 0.8 s the host stalls for 0.3 to 1.5 s. These are means, over 60 seeds, of a run's longest read on the other nodes:
+
+| Build | Round trip of 12 ms | Of 200 ms |
+|---|---|---|
+| Before leaves | 0.21 s | 0.45 s |
+| With leaves | 1.09 s | 1.09 s |
+| With leaves, but `patientGrace` at 0 | 0.23 s | 0.48 s |
+
+With a stall of 0.9 s, 0.35 s after the deaths, a read took over 1.5 s on 16 of 20 seeds, and one was refused. Before, the longest took 0.78 s.
+That is `TestOpenAHostsStallAfterTwoLeavesDieHoldsReads`. Dating a leaf's absence from when it was last heard (item 2 below) should end it.
+
 ## What remains, largest first
 
 1. **The app port's one-thread loop.** That is most of a loaded cache's time.

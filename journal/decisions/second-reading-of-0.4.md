@@ -20,8 +20,19 @@ A model that wrote none of these changes read each one, and then recorded real p
 
 The three gaps in the checker have tests that failed first. Every planted bug with a script is still caught.
 
-The reader then changed the audit twice, and nobody else has read those changes. `rank` gives an incumbent its documented 5 s; the last release broke the old check as well.
+The reader then changed the audit twice. `rank` gives an incumbent its documented 5 s; the last release broke the old check as well.
 A key with no marker may have a version of 16 digits, which covers earlier writes only if the key had a delete.
+
+Another model read those two, and the tests that the spare `meta` changed. These verdicts are model-read too.
+
+| Change | Verdict |
+|---|---|
+| Audit: an incumbent's 5 s | **A little too loose.** The manual asks for a feed of over 0.5 Mbit/s. The check spares any host of a majority, so an idle one could be 5 s late unnoticed. One that never gives way is still caught, 10 s into a phase and at the end. Neither branch has a test |
+| Audit: a key with no marker | **Too loose, and not mended.** Any delete of the key will do, even one from before the write. A made-up record had a `DEL`, a saved `SET`, a read of it, and an end with no value at a higher version of 16 digits. On a `reg` or `cond` key it broke no promise; with an empty version it broke `saved`. Other checks still fail `swap`, `cas` and `own` keys. Freshness and sessions use the same mark. It should cover only writes that a delete can have followed. There was no time to try that on real records |
+| Audit: conditions on such a version | As strict as the manual, which lets any of them, or the empty one, stand for the key |
+| Tests that lose both `meta` files in place of one | As strict. The same loss now takes two files, and the loss of one has stricter tests: all records held, no damage, both written again |
+| Limits on the number of files, each one higher | As strict. The limit on bytes and the search for a dropped value are the same |
+| The clones in `TestCopiedFoldersMeetTheirMesh` get the original files | As strict for a cloned machine, and a plain copy has a new test. The promise holds only where a copy changes the file's birth time. The unit test skips where there is none |
 
 ## What the record showed
 

@@ -8,6 +8,7 @@ import (
 
 // Each meeting is too short for a loss to be noticed and resent, so only a link that waits for no ack can use it.
 func TestALongPathThatKeepsBreakingServesUnderOneHost(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ rtt, down, up int }{{200, 800, 400}, {200, 400, 200}, {300, 400, 200}, {300, 1500, 1500}, {500, 800, 400}, {700, 1000, 500}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 3, c.rtt), light(), func(b bench) {
@@ -29,6 +30,7 @@ func TestALongPathThatKeepsBreakingServesUnderOneHost(t *testing.T) {
 
 // The first break is long enough to drop every link. The meeting brings a proof, and ends before any write is answered.
 func TestAMeetingThatAnswersNoWriteDoesNotRenewTheWaitAfterALongBreak(t *testing.T) {
+	t.Parallel()
 	for up := 900; up <= 1200; up += 60 {
 		t.Run(fmt.Sprint(up), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 2, 300), light(), func(b bench) {

@@ -34,6 +34,7 @@ func dish(rtt int, hq, camp string) string {
 }
 
 func TestABreakThatEndsOnASatelliteAtTheLastMomentMakesNoSecondHost(t *testing.T) {
+	t.Parallel()
 	for _, rtt := range []int{300, 600, 800} {
 		for name, path := range map[string]string{"shared": spare("hq", "camp", rtt), "dish": dish(rtt, "hq-0", "camp-0")} {
 			for _, gap := range []int{1900, 1990} {
@@ -51,6 +52,7 @@ func TestABreakThatEndsOnASatelliteAtTheLastMomentMakesNoSecondHost(t *testing.T
 
 // The crash ends the proofs, so they do not date the break.
 func TestAShortBreakAfterTheHostsCrashMakesNoSecondHost(t *testing.T) {
+	t.Parallel()
 	for _, rtt := range []int{40, 600} {
 		for after := 0; after <= 750; after += 125 {
 			t.Run(fmt.Sprintf("rtt=%d,after=%d", rtt, after), func(t *testing.T) {
@@ -76,6 +78,7 @@ func (b bench) breakBesideTheDish() {
 
 // Node 3 is the lowest of its site.
 func TestABreakThatASatelliteBridgesAtALeafMakesNoSecondHost(t *testing.T) {
+	t.Parallel()
 	sizes, rtts := []int{6}, []int{300, 600, 800}
 	if *wholeGrid {
 		sizes, rtts = []int{6, 16}, []int{100, 200, 300, 450, 600, 800}

@@ -38,6 +38,7 @@ func (b bench) strike(m *Machine) {
 
 // Each new host or standby is struck while the last one's fault goes on.
 func TestBriefFaultsThatOverlapRepeatNoTotal(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []string{"2ms", "60ms"} {
 		t.Run(roundTrip, func(t *testing.T) {
 			onSeeds(t, sixInARoom(roundTrip), idleKeepers(), func(b bench) {

@@ -9,6 +9,7 @@ import (
 // A meeting that brings a proof renews the wait for an election, so it must also answer the writes that have waited.
 // Each camp node hears of the meeting on a link of its own, some before the node that relays their writes.
 func TestABriefMeetingBeforeARealSplitAnswersEveryNodesWrites(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ rtt, down, up int }{{200, 1300, 1000}, {200, 1600, 700}, {200, 1600, 1000}, {300, 1600, 1000}, {300, 1900, 1000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 6, c.rtt), light(), func(b bench) {

@@ -110,6 +110,7 @@ func eachHangAndCut(t *testing.T, roundTrip string, then func(b bench, next pair
 }
 
 func TestAHungHostsLastWriteIsAnsweredOnlyIfTheNextHostBuiltOnIt(t *testing.T) {
+	t.Parallel()
 	t.Run("alone", func(t *testing.T) { eachHangAndCut(t, "2ms", nil) })
 	t.Run("on slow links", func(t *testing.T) { eachHangAndCut(t, "80ms", nil) })
 	t.Run("and the next host restarts", func(t *testing.T) {
@@ -153,6 +154,7 @@ func TestTheNextHostWaitsOutAShortHangAndCut(t *testing.T) {
 
 // The next host gives the increment up and orders another. Then it or its standby is gone before a third node has heard of that.
 func TestALaterEpochKnowsWhatAnEarlierOneBeganWithout(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"host", "standby"} {
 		t.Run("its "+lost+" is killed", func(t *testing.T) {
 			onSeeds(t, sixInARoom("2ms"), idleKeepers(), func(b bench) {
@@ -187,6 +189,7 @@ func TestASealedHostAnswersNothingByItself(t *testing.T) {
 
 // The increment has had its answer, so only waiting for it can keep one order.
 func TestAHostWaitsForASavedWriteWhoseLastHolderIsBrieflyAway(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"{do: pause, node: a-1, for: 1500ms}", "{do: kill, node: a-1}"} {
 		t.Run(fault, func(t *testing.T) {
 			onSeeds(t, farLeaders, idle(), func(b bench) {

@@ -190,6 +190,7 @@ func TestAForgetfulCacheCanSetAfterItJoinsOlderStrays(t *testing.T) {
 
 // The cache has never shown the key, so only its hosts' proofs tell it what it owes.
 func TestACacheThatChangesSidesOwesWhatItsHostsSaved(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(b bench){
 		"the epoch goes on": func(bench) {},
 		"the standby dies":  func(b bench) { b.Do("{do: kill, node: a-1}") },

@@ -96,6 +96,7 @@ func TestTheSeedOfARepeatedEpochNumber(t *testing.T) {
 // Each of these once found a fault. A seed's faults outlast changes to the
 // product, but its timing does not, so most kinds also have a scripted test.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("slow")
 	}

@@ -15,6 +15,7 @@ func (a *app) useToken(node string) {
 }
 
 func TestAnUncertainTextDoesNotReplaceTheAppsNextIncrement(t *testing.T) {
+	t.Parallel()
 	for name, goOn := range map[string]func(b bench, a *app){
 		"on another connection": func(b bench, _ *app) { b.plainApp().mustSave("b-4", addOne) },
 		"with a token taken afterwards": func(b bench, a *app) {
@@ -51,6 +52,7 @@ func TestAnUncertainTextDoesNotReplaceTheAppsNextIncrement(t *testing.T) {
 }
 
 func TestAnUnansweredSetDoesNotReplaceTheIncrementAfterAMove(t *testing.T) {
+	t.Parallel()
 	once := record.Once(nil, []byte("x"), []record.Op{addOne})
 	for name, c := range map[string]struct {
 		left    []record.Op

@@ -102,6 +102,7 @@ func (b bench) clockWarning(node string) string {
 }
 
 func TestASiteBootsWithAWrongClockAndThenARightOne(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{in1970, -5 * time.Hour, 54 * year} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			onSeeds(t, twoPairs, keepingHistoryFor(720*time.Hour), func(b bench) {
@@ -123,6 +124,7 @@ func TestASiteBootsWithAWrongClockAndThenARightOne(t *testing.T) {
 }
 
 func TestASiteBootsWithWrongClocks(t *testing.T) {
+	t.Parallel()
 	for _, errors := range [][]time.Duration{{54 * year}, {60 * day}, {in1970}, {5 * time.Hour, 0}, {0, 5 * time.Hour}, {in1970, 0}} {
 		t.Run(fmt.Sprint(errors), func(t *testing.T) {
 			onSeeds(t, twoPairs, keepingHistoryFor(time.Hour), func(b bench) {
@@ -138,6 +140,7 @@ func TestASiteBootsWithWrongClocks(t *testing.T) {
 
 // Five hours ahead on every node looks like five hours off, until the merge.
 func TestAGuessedClockYieldsToOneThatRan(t *testing.T) {
+	t.Parallel()
 	for _, guesser := range []string{"a", "b"} {
 		t.Run(guesser, func(t *testing.T) {
 			onSeeds(t, twoPairs, keepingHistoryFor(time.Hour), func(b bench) {
@@ -173,6 +176,7 @@ func TestAGuessedClockYieldsToALoneNodeThatRan(t *testing.T) {
 
 // With every node off, hours cost the simulator nothing.
 func TestTwoGuessedClocks(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{in1970, 54 * year, 3 * time.Hour, -3 * time.Hour} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			onSeeds(t, twoPairs, idle(), func(b bench) {
@@ -190,6 +194,7 @@ func TestTwoGuessedClocks(t *testing.T) {
 }
 
 func TestASiteThatWasOffForHoursStillWinsWithItsLaterWrite(t *testing.T) {
+	t.Parallel()
 	for _, steady := range []time.Duration{0, 9 * time.Hour, in1970} {
 		t.Run(steady.String(), func(t *testing.T) {
 			onSeeds(t, twoPairs, idle(), func(b bench) {
@@ -249,6 +254,7 @@ func (b bench) foundAnew(errors ...time.Duration) {
 }
 
 func TestAFounderWithAWrongClock(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{in1970, 54 * year, 5 * time.Hour} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			unjudged(t, twoPairs, idle(), func(b bench) {
@@ -331,6 +337,7 @@ func TestAMeshThatWasStoredForMonthsTakesTheTimeThatItsWallClocksAgreeOn(t *test
 
 // Only the processes stop, so the boot clocks know how long that took.
 func TestAnIslandThatRestartsWithNoRebootAsksNoWallClock(t *testing.T) {
+	t.Parallel()
 	for _, wrong := range []time.Duration{time.Hour, in1970} {
 		t.Run(wrong.String(), func(t *testing.T) {
 			onSeeds(t, twoPairs, idle(), func(b bench) {

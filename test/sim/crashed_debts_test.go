@@ -9,6 +9,7 @@ import (
 
 // The write is due when the cache crashes, at any point between two of its saves. It starts beside a keeper that lacks the write.
 func TestACrashDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
+	t.Parallel()
 	for phase := time.Duration(0); phase < 2*time.Second; phase += 500 * ms {
 		t.Run(phase.String(), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -31,6 +32,7 @@ func TestACrashDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
 // A node of site c is with site a until the write is due there, and crashes. Its next run meets site b,
 // which then takes the write from site a. That is away again when b and c merge.
 func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) {
+	t.Parallel()
 	const mesh = `
 name: relay
 seed: 1

@@ -95,6 +95,7 @@ func TestAForgottenNodeMayHaveSavedAWriteUntilItIsWrittenOff(t *testing.T) {
 }
 
 func TestANodeThatWasSeenToStopMayHaveRunSince(t *testing.T) {
+	t.Parallel()
 	t.Run("and is forgotten", func(t *testing.T) {
 		unjudged(t, pairAndThree, idle(), func(b bench) {
 			b.Run(time.Second)
@@ -210,6 +211,7 @@ func TestANodeThatStopsInMidMergeIsNotForgotten(t *testing.T) {
 }
 
 func TestASiteKeepsItsCopiesUntilLargerNewNodesHaveTheirs(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []scenario.Disk{scenario.DiskEmpty, scenario.DiskKept} {
 		t.Run(string(disk), func(t *testing.T) { largerNodesJoin(t, disk, func(bench, []*Machine) {}) })
 	}

@@ -138,6 +138,7 @@ func TestADeadHostAndAShortStallExcuseNothing(t *testing.T) {
 }
 
 func TestOnlyANodesOwnRunningTimeMakesASplitReal(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(b bench){
 		"freeze": func(b bench) {
 			b.pauseEach(3*time.Second, "b-0", "b-1")
@@ -165,6 +166,7 @@ func TestOnlyANodesOwnRunningTimeMakesASplitReal(t *testing.T) {
 
 // The host's death makes its absence a real split, but the write's other holders were in reach.
 func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(bench){
 		"short break":  func(b bench) { b.Do("{do: split, sides: [[a], [b]]}") },
 		"short freeze": func(b bench) { b.pauseEach(500*time.Millisecond, "b-1") },
@@ -184,6 +186,7 @@ func TestAHostsDeathExcusesNothingThatAShortBreakOrAFreezeHeldUp(t *testing.T) {
 }
 
 func TestNoRestartMakesADebtAMerges(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		ran   time.Duration // since the write was due
 		disk  scenario.Disk
@@ -212,6 +215,7 @@ func TestNoRestartMakesADebtAMerges(t *testing.T) {
 }
 
 func TestOnlyAStopInASplitLetsANodeTakeItsIslandsWord(t *testing.T) {
+	t.Parallel()
 	for _, later := range []time.Duration{10 * time.Millisecond, 2100 * time.Millisecond} {
 		t.Run(fmt.Sprint("a later pause of ", later), func(t *testing.T) {
 			b, s := heldUpWrite(t)
@@ -247,6 +251,7 @@ func TestARealSplitFromTheOnlyHolderMakesAMerge(t *testing.T) {
 }
 
 func TestADeadSaverDoesNotMakeALaterSplitsDebtAMerges(t *testing.T) {
+	t.Parallel()
 	for _, saver := range []string{"a-0", "a-1"} {
 		t.Run(saver, func(t *testing.T) {
 			b, s := heldUpWrite(t)
@@ -282,6 +287,7 @@ func TestABreakEndsWhenWordOfThatHasCome(t *testing.T) {
 }
 
 func TestABreakIsRealOnlyForNodesThatHeardOfItsEndTooLate(t *testing.T) {
+	t.Parallel()
 	for length, want := range map[time.Duration][2]bool{
 		1400 * time.Millisecond: {false, false},
 		1750 * time.Millisecond: {false, true},
@@ -304,6 +310,7 @@ func TestABreakIsRealOnlyForNodesThatHeardOfItsEndTooLate(t *testing.T) {
 }
 
 func TestTheSetUpWaitsLongerOnlyForAHoldDown(t *testing.T) {
+	t.Parallel()
 	t.Run("a keeper is held down", func(t *testing.T) {
 		b := keepersAtRest(t, slowRadio)
 		for m, flaps := b.Machine("b-1"), 0; flaps < 6; flaps++ {
@@ -328,6 +335,7 @@ func TestTheSetUpWaitsLongerOnlyForAHoldDown(t *testing.T) {
 
 // The break from a dead host never ends, so every later pause lies in it.
 func TestADeadHostDoesNotLetALaterPauseTakeAnIslandsWord(t *testing.T) {
+	t.Parallel()
 	for _, later := range []time.Duration{10 * time.Millisecond, 2100 * time.Millisecond} {
 		t.Run(later.String(), func(t *testing.T) {
 			b, s := heldUpWrite(t)

@@ -52,6 +52,7 @@ func (b bench) lifeLeft(node, key string) time.Duration {
 
 // Each key holds 40, and is due in the middle of the split.
 func TestExpiryAcrossASplit(t *testing.T) {
+	t.Parallel()
 	for _, through := range []string{"-1", "-2"} { // a keeper, and a cache
 		t.Run(through, func(t *testing.T) {
 			onSeeds(t, twoTrios, withTrioCaches(), func(b bench) {

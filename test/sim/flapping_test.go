@@ -26,6 +26,7 @@ links:
 }
 
 func TestBothSidesOfAFlappingPathServe(t *testing.T) {
+	t.Parallel()
 	type timing struct{ hq, camp, rtt, down, up int }
 	timings := []timing{{3, 2, 100, 1500, 500}, {2, 6, 20, 1000, 200}, {2, 6, 100, 2500, 500}, {3, 2, 300, 1500, 1500},
 		{3, 2, 300, 200, 200}, {3, 2, 300, 2500, 1000}, {3, 2, 700, 1000, 500}, {3, 2, 300, 1500, 200}}

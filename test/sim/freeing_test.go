@@ -73,6 +73,7 @@ func (b bench) cutOffA() {
 }
 
 func TestAMarkerWaitsForAnAbsentSitesEarlierWrite(t *testing.T) {
+	t.Parallel()
 	for name, roles := range map[string][]cache.Role{"keepers": nil, "caches": {cache.RoleAuto, cache.RoleAuto, cache.RoleCache}} {
 		t.Run(name, func(t *testing.T) {
 			unjudged(t, pairAndThree, freeing(roles...), func(b bench) {

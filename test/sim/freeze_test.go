@@ -31,6 +31,7 @@ func idle() Options {
 }
 
 func TestAWokenHostSavesNothingOnTheWordOfHeldPackets(t *testing.T) {
+	t.Parallel()
 	for _, freeze := range []string{"400ms", "2s"} {
 		t.Run(freeze, func(t *testing.T) {
 			onSeeds(t, twoNodes, idle(), func(b bench) {
@@ -71,6 +72,7 @@ func TestAWokenStandbyConfirmsNothingToAHostThatItCannotHear(t *testing.T) {
 }
 
 func TestAStallOfTheWholeMachineCostsNoElectionAndNoAnswer(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []string{"400ms", "1500ms"} {
 		t.Run(stall, func(t *testing.T) {
 			onSeeds(t, twoNodes, idle(), func(b bench) {

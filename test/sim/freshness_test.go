@@ -114,6 +114,7 @@ func (b bench) pauseAll(d time.Duration, ids ...string) {
 }
 
 func TestAStallDoesNotLaunderALaggingSite(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(stall.String(), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -128,6 +129,7 @@ func TestAStallDoesNotLaunderALaggingSite(t *testing.T) {
 }
 
 func TestALaggingSiteActsOnNoOldValueInAShortBreak(t *testing.T) {
+	t.Parallel()
 	// The site has lost its host by the later time. Before that the write may go to the paused one.
 	for _, after := range []time.Duration{900 * time.Millisecond, 1100 * time.Millisecond} {
 		t.Run(after.String(), func(t *testing.T) { writeInAShortBreak(t, after) })
@@ -223,6 +225,7 @@ func TestADebtThatReturnsDoesNotStopWrites(t *testing.T) {
 }
 
 func TestHungDisksExcuseNoStaleReadAndNoLostIncrement(t *testing.T) {
+	t.Parallel()
 	for _, hung := range [][]string{{"a-0"}, {"a-0", "a-1"}} {
 		t.Run(fmt.Sprint(hung), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -250,6 +253,7 @@ func TestHungDisksExcuseNoStaleReadAndNoLostIncrement(t *testing.T) {
 }
 
 func TestAnyKeeperInViewStandsInForPausedLeaders(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(b bench){
 		"both paused": func(b bench) { b.pauseAll(8*time.Second, "a-0", "a-1") },
 		"the host dies, and the standby is paused after its report": func(b bench) {
@@ -292,6 +296,7 @@ func TestLeadersThatWakeTogetherServeNothingOld(t *testing.T) {
 
 // Each side saves more in the break than the link carries in two seconds.
 func TestAShortBreakExemptsNothing(t *testing.T) {
+	t.Parallel()
 	for writer, readers := range map[string][]string{"a-0": farReaders, "b-0": {"a-0", "a-2"}} {
 		t.Run(writer, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {

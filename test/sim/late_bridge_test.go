@@ -8,6 +8,7 @@ import (
 
 // Node 3 is the lowest of its site, and the dish has never been up.
 func TestABreakThatEndsLateOnANewPathBetweenLeavesMakesNoSecondHost(t *testing.T) {
+	t.Parallel()
 	for _, rtt := range []int{40, 300, 700} {
 		for _, gap := range []int{1500, 1950} {
 			t.Run(fmt.Sprintf("rtt=%d,gap=%d", rtt, gap), func(t *testing.T) {

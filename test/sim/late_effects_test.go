@@ -46,6 +46,7 @@ func TestAnIslandRemembersTheTailOfEveryStandbyThatIsAway(t *testing.T) {
 // A conditional delete that finds nothing is no write. If it were one, it would free the lock
 // that another app holds in the other island. So the app sends it again after the merge.
 func TestAFailedDeleteLeavesTheOtherIslandsLockToItsHolder(t *testing.T) {
+	t.Parallel()
 	lock, free := ifAbsent("lock", "mine"), record.Op{Kind: record.Del, Key: []byte("lock"), Cond: record.IfEqual, Match: []byte("mine")}
 	for _, holder := range []string{"mine", "another's"} {
 		t.Run(holder, func(t *testing.T) {

@@ -156,6 +156,7 @@ func TestAKeeperThatIsPromotedAfterAMergeIsNotWholeWithoutIt(t *testing.T) {
 
 // The node is with site a until the write is due there, and restarts with site b.
 func TestARestartOnTheOtherSideClearsNoDebt(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"b-2", "b-4"} {
 		t.Run(id, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -182,6 +183,7 @@ func TestARestartOnTheOtherSideClearsNoDebt(t *testing.T) {
 
 // No node has a side of its own, so each owes the other side's records, and so would any host.
 func TestAMeshThatStartsUnmergedSavesPlainSetsAndGuessesNothing(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{0, 1500 * ms} {
 		t.Run(gap.String(), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {

@@ -57,6 +57,7 @@ func (b bench) expectOneOrder(first, second *order.Outcome) {
 }
 
 func TestTheThirdHostWaitsForWhatTheSecondNeverGot(t *testing.T) {
+	t.Parallel()
 	t.Run("an increment", func(t *testing.T) {
 		underAThirdHost(t, func(b bench, first *order.Outcome) { b.expectOneOrder(first, b.increment("b-1")) })
 	})
@@ -103,6 +104,7 @@ func TestAHostDoesNotTakeItsOwnIslandsTailForAnothers(t *testing.T) {
 
 // The standby has a compare-and-set that its host never saved, and comes back when the key has been counted on.
 func TestWhatAHostDroppedUndoesNoLaterWrite(t *testing.T) {
+	t.Parallel()
 	for _, away := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 6 * time.Second} {
 		for _, killed := range []bool{false, true} {
 			t.Run(fmt.Sprint(away, " killed ", killed), func(t *testing.T) {
@@ -177,6 +179,7 @@ sites:
 
 // In each of these the standby a-1 has a compare-and-set that its host dropped, and reports to a call before it follows an epoch.
 func TestWhatAHostDroppedIsNotTakenOverAtALaterCall(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		nodes int
 		pause bool // the standby is paused for 8 s, and not killed

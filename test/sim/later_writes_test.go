@@ -12,6 +12,7 @@ import (
 
 // An app is not sure that it has a lock, and frees it in an island that never had the key.
 func TestASetInDoubtDoesNotOutliveTheAppsDelete(t *testing.T) {
+	t.Parallel()
 	lock, free := record.Op{Key: []byte("lock"), Value: []byte("mine"), Cond: record.IfAbsent}, record.Op{Kind: record.Del, Key: []byte("lock")}
 	for name, c := range map[string]struct {
 		first, second string
@@ -65,6 +66,7 @@ func TestARetryCountsOnceIfItsHostWasSlowToSaveItsEpoch(t *testing.T) {
 
 // As in TestAPlainSetOutranksAValueOfItsSessionThatIsStampedAhead, but the cache restarts as it loses its keepers.
 func TestAPlainSetOutranksAValueStampedAheadThatItsCacheSavedBeforeARestart(t *testing.T) {
+	t.Parallel()
 	for _, sides := range []string{"[[b-3, b-4], [rest]]", "[[a, b-4], [rest]]"} {
 		t.Run(sides, func(t *testing.T) {
 			unjudged(t, calmSites, idle(), func(b bench) {

@@ -84,6 +84,7 @@ func TestEveryNodeLearnsOfADeadLeaf(t *testing.T) {
 }
 
 func TestALeafComesBackThroughItsKeepersAlone(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]func(b bench){
 		"from a freeze": func(b bench) { b.pauseAll(2500*time.Millisecond, "b-5") },
 		"from a crash": func(b bench) {
@@ -139,6 +140,7 @@ func TestTwoFrozenLeavesStrayTogether(t *testing.T) {
 }
 
 func TestAFrozenLeafFindsItsOnlyPath(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"b-7", "a-7"} {
 		t.Run("through "+way, func(t *testing.T) {
 			onLeaves(t, Defaults(), func(b bench) {

@@ -54,6 +54,7 @@ func TestAnIncrementEarlyInAMergeBuildsOnTheOtherSide(t *testing.T) {
 }
 
 func TestABusyKeepersIncrementsBuildOnTheOtherSide(t *testing.T) {
+	t.Parallel()
 	for _, listed := range []bool{false, true} {
 		t.Run(fmt.Sprint("listed=", listed), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {

@@ -88,6 +88,7 @@ func (b bench) expectViewsWhole(lacked, limit time.Duration) {
 }
 
 func TestASiteLosesItsHubs(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ sites, host string }{
 		{"yard", "hill-0"}, {"road yard", "hill-0"}, {"isle", "hill-0"}, {"hill", "isle-0"}, {"hill yard", "isle-0"},
 	} {
@@ -111,6 +112,7 @@ func TestIdleSitesLoseTheirHubs(t *testing.T) {
 }
 
 func TestPausedNodesWakeAndFindTheirHost(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []string{"isle-0 isle-1 isle-2 isle-3", "isle-0 isle-3 road-2", "yard-1 yard-3"} {
 		t.Run(nodes, func(t *testing.T) {
 			onSeeds(t, chainOf(4), light(), func(b bench) {
@@ -139,6 +141,7 @@ func TestASiteBehindASatelliteLosesItsHubs(t *testing.T) {
 }
 
 func TestARadioIsSwappedForALongerPath(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		a, b     string
 		rtt, gap int
@@ -163,6 +166,7 @@ func TestAPathBecomesMuchLonger(t *testing.T) {
 }
 
 func TestTheOnlyWayLeftIsBetweenSitesThatNeverHadALink(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		radio, a, b string
 		rtt, gap    int
@@ -208,6 +212,7 @@ func (w *World) waitAround(at time.Duration, keeperless ...string) (longest, atO
 }
 
 func TestTheSearchCostsACrashNothingAndASplitLittle(t *testing.T) {
+	t.Parallel()
 	for event, limit := range map[string]time.Duration{
 		"{do: kill, node: host}":                         750 * time.Millisecond,
 		"{do: kill, node: standby}":                      750 * time.Millisecond,

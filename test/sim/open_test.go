@@ -118,6 +118,7 @@ sites:
 
 // Each side has a backlog for the other. In the control nothing else happens, and the first 25 s of a merge are served.
 func TestOpenAFaultInAMergeRefusesTheKeysToCome(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		backlog int
 		fault   func(b bench)

@@ -44,6 +44,7 @@ func TestOneGatewaysFlappingRadioMakesNoSecondHost(t *testing.T) {
 }
 
 func TestAFlappingRadioIsLeftForTheSoundPathsBesideIt(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		node, site string
 		down       time.Duration
@@ -97,6 +98,7 @@ func TestDropOutsThatCostNoServiceChangeNoRoute(t *testing.T) {
 
 // Each meeting is long enough to serve the camp.
 func TestAShortPathThatKeepsBreakingMakesNoSecondHost(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ rtt, down, up int }{{20, 1000, 300}, {20, 1500, 500}, {20, 1800, 500}, {60, 1500, 500}, {100, 1500, 700}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 2, c.rtt), light(), func(b bench) {

@@ -117,6 +117,7 @@ func TestAKeeperThatRestartsInAMergeServesTheOtherKeys(t *testing.T) {
 }
 
 func TestAMergedIslandGrantsNoLockTwiceAndShowsNoHalfWrite(t *testing.T) {
+	t.Parallel()
 	for name, sides := range map[string][2]string{"the host's side asks": {"b-0", "a-2"}, "the other side asks": {"a-0", "b-4"}} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -225,6 +226,7 @@ func (b bench) partial(node string, keys ...string) (partial []string) {
 
 // Conditions bring over one key each of two writes, and a key that was set alone. Then a split cuts the merge.
 func TestNoReadOrSnapshotPassesOffPartOfAWrite(t *testing.T) {
+	t.Parallel()
 	for name, sides := range map[string][3]string{"the host's side has the part": {"b-0", "a-1", "a-2"}, "the other side has it": {"a-0", "b-1", "b-4"}} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {

@@ -87,6 +87,7 @@ func (b bench) healThreeWays(first string) {
 
 // A loser that has been listed stays listed. So what the history must end as depends on what an app saw in the merge.
 func TestAThreeWaySplitHealsInEveryOrder(t *testing.T) {
+	t.Parallel()
 	for _, first := range []string{"[[a, b], [c]]", "[[a, c], [b]]", "[[b, c], [a]]", "[[a, b, c], [rest]]"} {
 		for _, looks := range []bool{false, true} {
 			t.Run(fmt.Sprint(first, " looks=", looks), func(t *testing.T) {
@@ -144,6 +145,7 @@ func TestDeletedKeysStayDeleted(t *testing.T) {
 }
 
 func TestTheHostReturnsWithoutItsData(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"empty", "old"} {
 		for _, sides := range []string{"[[a-0, a-1], [rest]]", "[[a, b, c], [rest]]"} {
 			t.Run(disk+sides, func(t *testing.T) {
@@ -242,6 +244,7 @@ func TestASiteFarBehindRejoinsOverAThinLinkThatDrops(t *testing.T) {
 }
 
 func TestAFrozenHostWakesToHeldPackets(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []time.Duration{500 * time.Millisecond, 1500 * time.Millisecond, 2500 * time.Millisecond, 20 * time.Second} {
 		t.Run(pause.String(), func(t *testing.T) {
 			onSeeds(t, threeSites, Defaults(), func(b bench) {
@@ -347,6 +350,7 @@ func TestADamagedFileIsRepairedFromPeers(t *testing.T) {
 }
 
 func TestALeadersDiskFails(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []DiskFault{DiskFull, DiskHangs, DiskFailsSync} {
 		for _, leader := range []string{"a-0", "a-1"} {
 			t.Run(fmt.Sprint(leader, " ", fault), func(t *testing.T) {

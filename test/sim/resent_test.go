@@ -32,6 +32,7 @@ func (b bench) expectForGood(key string, want ...string) {
 }
 
 func TestAnIncrementResentInOtherIslandsCountsOnce(t *testing.T) {
+	t.Parallel()
 	for name, script := range map[string]func(b bench) (want []string){
 		"three islands merge at once": func(b bench) []string {
 			b.threeIslands("a", "b", "c")
@@ -85,6 +86,7 @@ func TestAnIncrementResentInOtherIslandsCountsOnce(t *testing.T) {
 
 // At some of these moments one side has both notes, at some both sides, and each then corrects for itself.
 func TestResentIncrementsCountOnceThoughTheMergeIsCut(t *testing.T) {
+	t.Parallel()
 	for meeting := 400 * time.Millisecond; meeting < 2*time.Second; meeting += 200 * time.Millisecond {
 		t.Run(fmt.Sprint(meeting), func(t *testing.T) {
 			onSeeds(t, strings.ReplaceAll(threeSites, "rtt: 14ms", "rtt: 80ms"), idle(), func(b bench) {

@@ -7,6 +7,7 @@ import (
 )
 
 func TestRetriesInStorms(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("slow")
 	}

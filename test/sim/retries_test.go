@@ -109,6 +109,7 @@ func TestAQuestionJustAfterADeathDoesNotStopTheRetry(t *testing.T) {
 
 // The standby dies with or without the write, and might hand it to another island. Once it is back, it never will.
 func TestARetryWaitsForALostStandby(t *testing.T) {
+	t.Parallel()
 	for name, reached := range map[string]bool{"it has the write": true, "it lacks the write": false} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, farLeaders, idle(), func(b bench) {
@@ -152,6 +153,7 @@ func (m *Machine) tailOrNone() []record.Batch {
 }
 
 func TestARetryAcrossASplitWaitsForTheMerge(t *testing.T) {
+	t.Parallel()
 	for name, reached := range map[string]bool{"saved on the other side": true, "lost on the way": false} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, farLeaders, idle(), func(b bench) {
@@ -294,6 +296,7 @@ func TestNoNodeJoinsBeforeAMemberHasSavedItsName(t *testing.T) {
 }
 
 func TestACacheThatSaidSavedNeverReadsFromBeforeTheWrite(t *testing.T) {
+	t.Parallel()
 	for name, confirm := range map[string]func(b bench){
 		"by its outcome": func(b bench) { b.expectOutcome("a-5", "x", record.Saved) },
 		"by a repeat":    func(b bench) { b.expectOnce("a-5", "x", record.Repeated, 1) },

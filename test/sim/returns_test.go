@@ -129,6 +129,7 @@ func TestAWitnessThatRestartsStillTellsAKeeperWithAnOldDisk(t *testing.T) {
 
 // The first to restart owes all of the merge, and is then the witness of the second.
 func TestRestartsInAMergeBindNoKeeperToTheOtherSidesWrites(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]string{"a keeper first": "b-1", "a cache first": "b-4"} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {

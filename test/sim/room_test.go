@@ -233,6 +233,7 @@ func (b bench) expectReadsEverywhere() {
 }
 
 func TestAMeshThatCanSaveNothingStillAnswersReads(t *testing.T) {
+	t.Parallel()
 	for name, mesh := range map[string]string{"trio": fastTrio, "sites": largeSites} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, mesh, Defaults(), func(b bench) {

@@ -38,6 +38,7 @@ func (b bench) rotAndRestart(writes ...int) (sound []*memfs.FS) {
 }
 
 func TestDamagedCopiesThatTogetherHoldEveryWriteServeAgain(t *testing.T) {
+	t.Parallel()
 	for _, writes := range [][]int{{2, 4, 6}, {8, 3, 8}} {
 		t.Run(fmt.Sprint(writes), func(t *testing.T) {
 			onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {
@@ -65,6 +66,7 @@ func TestDamagedCopiesMendWhenTheLastOneReturnsAfterARestart(t *testing.T) {
 }
 
 func TestDamagedCopiesThatAllLackAWriteNeverServe(t *testing.T) {
+	t.Parallel()
 	for _, write := range []int{4, 8} {
 		t.Run(fmt.Sprint(write), func(t *testing.T) {
 			onSeeds(t, fastTrio, withoutCheckpoints(), func(b bench) {

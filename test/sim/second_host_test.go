@@ -27,6 +27,7 @@ func (b bench) expectNoEpochOf(d time.Duration, hosts ...string) {
 }
 
 func TestAShortBreakMakesNoSecondHost(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ gap, rtt int }{{1000, 20}, {1900, 20}, {1900, 300}, {1000, 600}, {1200, 700}, {1500, 700}, {1700, 600}, {0, 1600}, {300, 900}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 3, 20)+spare("hq", "camp", c.rtt), light(), func(b bench) {
@@ -73,6 +74,7 @@ func TestABreakThatTwoLeavesBridgeMakesNoSecondHost(t *testing.T) {
 
 // Their shared switch is so much nearer than the others that they hear each other first.
 func TestLeadersThatWakeTogetherSaveNothingBesideTheNewHost(t *testing.T) {
+	t.Parallel()
 	lock := func(owner string) record.Op {
 		return record.Op{Kind: record.Set, Cond: record.IfAbsent, Key: []byte("lock"), Value: []byte(owner)}
 	}

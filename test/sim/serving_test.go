@@ -49,6 +49,7 @@ func (b bench) realSplit() {
 func (b bench) backlogs() { b.burst("a-0", 50); b.burst("b-0", 50); b.Run(6 * time.Second) }
 
 func TestASplitBecomesRealThoughANodeOftenStalls(t *testing.T) {
+	t.Parallel()
 	for _, busy := range []string{"b-0", "b-2", "a-0"} {
 		t.Run(busy, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -76,6 +77,7 @@ func TestReadsGoOnWhenABusyHostLosesTwoCaches(t *testing.T) {
 }
 
 func TestANodeThatStartedInASplitServesThroughTheMerge(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"b-2", "b-4"} {
 		t.Run(id, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -94,6 +96,7 @@ func TestANodeThatStartedInASplitServesThroughTheMerge(t *testing.T) {
 }
 
 func TestReadsGoOnThroughStallsInAMerge(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"a-0", "b-0", "b-4"} {
 		for _, stall := range []time.Duration{320 * ms, 900 * ms} {
 			t.Run(fmt.Sprint(id, stall), func(t *testing.T) {
@@ -111,6 +114,7 @@ func TestReadsGoOnThroughStallsInAMerge(t *testing.T) {
 }
 
 func TestReadsGoOnWhileThreeIslandsMeetInTurn(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{150 * ms, 2500 * ms} {
 		for _, first := range []string{"[[a, b], [c]]", "[[a], [b, c]]"} {
 			t.Run(fmt.Sprint(gap, first), func(t *testing.T) {
@@ -149,6 +153,7 @@ func TestAReturnedStandbyDoesNotExcuseAShortBreak(t *testing.T) {
 
 // The link comes up for a moment, and then for good.
 func TestReadsGoOnThroughAStutteringMerge(t *testing.T) {
+	t.Parallel()
 	for _, up := range []time.Duration{150 * ms, 300 * ms, 600 * ms} {
 		t.Run(up.String(), func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -166,6 +171,7 @@ func TestReadsGoOnThroughAStutteringMerge(t *testing.T) {
 
 // A leader dies just as the islands meet.
 func TestReadsGoOnWhenALeaderDiesAtTheMerge(t *testing.T) {
+	t.Parallel()
 	for _, ids := range [][]string{{"a-0"}, {"b-0"}, {"b-0", "b-1"}} {
 		for _, at := range []time.Duration{0, 200 * ms} {
 			t.Run(fmt.Sprint(ids, at), func(t *testing.T) {
@@ -187,6 +193,7 @@ func TestReadsGoOnWhenALeaderDiesAtTheMerge(t *testing.T) {
 
 // A node is frozen or cut off for a moment just as the islands meet.
 func TestReadsGoOnAfterAFreezeJustBeforeTheMerge(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"a-0", "b-2", "b-4"} {
 		t.Run(id, func(t *testing.T) {
 			onSeeds(t, thinPair, idle(), func(b bench) {
@@ -202,6 +209,7 @@ func TestReadsGoOnAfterAFreezeJustBeforeTheMerge(t *testing.T) {
 }
 
 func TestWritesGoOnWhenTheBestNodeHasNotTimedTheSplit(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(b bench){
 		"frozen for 1.1 s": func(b bench) { b.backlogs(); b.pauseAll(1100*ms, "a-0"); b.Run(2 * time.Second) },
 		"restarted": func(b bench) {

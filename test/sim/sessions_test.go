@@ -93,6 +93,7 @@ func (b bench) expectValue(key, want string) {
 }
 
 func TestAWriteInAStalledKeeperDoesNotReplaceTheNext(t *testing.T) {
+	t.Parallel()
 	k := []byte("n")
 	for name, c := range map[string]struct {
 		first, second []record.Op
@@ -154,6 +155,7 @@ func TestAFloorMovesWithItsTokenAndOutlastsTheHost(t *testing.T) {
 }
 
 func TestAWriteWithNoAnswerDoesNotReplaceTheNext(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		node, stalled string
 		more          time.Duration
@@ -186,6 +188,7 @@ func TestAWriteWithNoAnswerDoesNotReplaceTheNext(t *testing.T) {
 
 // The first write is ordered after the second, by a host that lacks that one.
 func TestAWriteOfAnotherIslandDoesNotWinOverTheNext(t *testing.T) {
+	t.Parallel()
 	t.Run("after an uncertain answer", func(t *testing.T) {
 		onSeeds(t, calmSites, idle(), func(b bench) {
 			wake, a := b.stallKeeper(), b.plainApp()
@@ -248,6 +251,7 @@ func TestAnUncertainWriteDoesNotReplaceTheNextOfItsPipeline(t *testing.T) {
 
 // The app's SET is saved on the other side of a split, and its answer is lost.
 func TestASetInDoubtDoesNotBeatTheAppsNextIncrement(t *testing.T) {
+	t.Parallel()
 	inDoubt := func(b bench, a *app, node string, saved bool) {
 		b.set("a-2", "n", "40")
 		b.Run(6 * time.Second)
@@ -303,6 +307,7 @@ func TestASetInDoubtDoesNotBeatTheAppsNextIncrement(t *testing.T) {
 
 // An app gives up on a connection, and writes again on another to the same node.
 func TestANodesWritesToAKeyKeepTheirOrderAcrossConnections(t *testing.T) {
+	t.Parallel()
 	t.Run("held in a stalled keeper", func(t *testing.T) {
 		onSeeds(t, calmSites, idle(), func(b bench) {
 			wake := b.stallKeeper()
@@ -374,6 +379,7 @@ func TestADoubtAboutOneKeyDoesNotLiftAnother(t *testing.T) {
 }
 
 func TestAPlainSetOutranksAValueOfItsSessionThatIsStampedAhead(t *testing.T) {
+	t.Parallel()
 	for _, sides := range []string{"[[b-3, b-4], [rest]]", "[[a, b-4], [rest]]"} {
 		t.Run(sides, func(t *testing.T) {
 			unjudged(t, calmSites, idle(), func(b bench) {

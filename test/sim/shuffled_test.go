@@ -23,6 +23,7 @@ links:
 // hq-2 loses its host only once, and for under 2 s. Its new side has nodes that have been away for longer, so that
 // side gets a host at once. When the path is back, hq-2 must not be kept out until its own split seems real.
 func TestAShortBreakBesideALongerSplitMakesNoReadOld(t *testing.T) {
+	t.Parallel()
 	for _, first := range []time.Duration{2300 * ms, 2700 * ms} {
 		t.Run(fmt.Sprint(first), func(t *testing.T) {
 			onSeeds(t, fifteenNodes, light(), func(b bench) {

@@ -71,6 +71,7 @@ func TestACacheThatStartsAmongStraysReadsWhatTheyHaveSet(t *testing.T) {
 }
 
 func TestARestartDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
+	t.Parallel()
 	move := func(b bench) { b.Do("{do: split, sides: [[b-2, b-4], [rest]]}") }
 	for name, script := range map[string]func(b bench, m *Machine){
 		"after the move": func(b bench, m *Machine) {

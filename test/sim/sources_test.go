@@ -81,6 +81,7 @@ func TestCachesAreServedWhileAKeeperComesAndGoes(t *testing.T) {
 
 // A dead keeper costs its caches one wait. One that is sick again and again may cost them two.
 func TestCachesKeepAwayFromAKeeperThatKeepsStumbling(t *testing.T) {
+	t.Parallel()
 	const sick = 20 * time.Second
 	for name, c := range map[string]struct {
 		load  Options

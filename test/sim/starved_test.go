@@ -10,6 +10,7 @@ import (
 
 // It runs often enough to keep its links, and never for long enough to save a write.
 func TestAStarvedLeaderGivesWay(t *testing.T) {
+	t.Parallel()
 	for _, node := range []string{"hq-0", "hq-1"} {
 		t.Run(node, func(t *testing.T) {
 			onSeeds(t, hqAndCamp(3, 3, 40), idle(), func(b bench) {
@@ -32,6 +33,7 @@ func TestAStarvedLeaderGivesWay(t *testing.T) {
 
 // Each wake ends their epoch, and they never run for long enough to open the next and serve the camp.
 func TestLeadersThatStallAgainAndAgainGiveWay(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ stall, run int }{{1000, 500}, {1900, 200}, {2300, 200}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(2, 2, 300), idle(), func(b bench) {
@@ -47,6 +49,7 @@ func TestLeadersThatStallAgainAndAgainGiveWay(t *testing.T) {
 
 // The others are about to open an epoch when the leaders wake.
 func TestOnePauseOfTheLeadersCostsOneWait(t *testing.T) {
+	t.Parallel()
 	for _, rtt := range []int{20, 300, 500} {
 		t.Run(fmt.Sprint(rtt), func(t *testing.T) {
 			onSeeds(t, hqAndCamp(2, 2, rtt), idle(), func(b bench) {

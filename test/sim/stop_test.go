@@ -33,6 +33,7 @@ links:
 `
 
 func TestAStopFailsNoWriteThoughTheDutyCrossesALongLink(t *testing.T) {
+	t.Parallel()
 	for _, stops := range []string{"hq-0", "hq-1"} {
 		t.Run(stops, func(t *testing.T) {
 			onSeeds(t, overASatellite, idle(), func(b bench) {

@@ -50,6 +50,7 @@ func TestAnOnlyRadioThatDropsLargePacketsCarriesTheFeed(t *testing.T) {
 }
 
 func TestTheFeedGoesRoundAThinRadioUntilItHasMended(t *testing.T) {
+	t.Parallel()
 	for _, to := range []string{"isle", "road"} {
 		t.Run("by a tunnel to "+to, func(t *testing.T) {
 			underPeak(t, busyChain(tunnel("hill", to)), func(b bench, p *Peak) {
@@ -72,6 +73,7 @@ func TestTheFeedGoesRoundAThinRadioUntilItHasMended(t *testing.T) {
 }
 
 func TestEveryStatusNamesADeadSparePath(t *testing.T) {
+	t.Parallel()
 	for _, to := range []string{"isle", "road"} { // its own links, or a second path of the radio's
 		t.Run("a tunnel to "+to, func(t *testing.T) {
 			onSeeds(t, chainOf(3, tunnel("hill", to)), light(), func(b bench) {
@@ -169,6 +171,7 @@ func (b bench) writeBulk(node string, mbit float64, d time.Duration) {
 }
 
 func TestAMendedRadioIsUsedBesideAThinTunnel(t *testing.T) {
+	t.Parallel()
 	for rtt, within := range map[string]time.Duration{"100ms": 5 * time.Second, "22ms": 25 * time.Second} {
 		t.Run(rtt, func(t *testing.T) {
 			links := "  - {name: radio, between: [a, b], ends: [a-0, b-1], kind: radio, rtt: 20ms, jitter: 0s, loss: 0, mbit: 40}\n" +

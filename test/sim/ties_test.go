@@ -13,6 +13,7 @@ import (
 
 // Both sites write a key in a split, and it is set again in the merge. Then a split cuts the merge.
 func TestASetInAMergeKeepsTheTieOfALoser(t *testing.T) {
+	t.Parallel()
 	for name, rival := range map[string][]record.Op{
 		"set":  {setOp("right", "rival")},
 		"mset": {setOp("right", "rival"), setOp("other", "rival")},

@@ -121,6 +121,7 @@ func (tw twinning) run(b bench) {
 }
 
 func TestCopiedFoldersMeetTheirMesh(t *testing.T) {
+	t.Parallel()
 	only := func(spare, other string) func(string, string) bool {
 		return func(s, o string) bool { return s == spare && o == other }
 	}

@@ -9,6 +9,7 @@ import (
 
 // The dish has never been up, and comes up at the last moment of a short break. In the control it joins the sites' best nodes.
 func TestOpenANewPathBetweenLeavesOfLargeSitesIsFoundLate(t *testing.T) {
+	t.Parallel()
 	for name, node := range map[string]int{"trigger": 17, "control": 0} {
 		t.Run(name, func(t *testing.T) {
 			mesh := hqAndCamp(20, 20, 40) + dish(700, fmt.Sprint("hq-", node), fmt.Sprint("camp-", node))

@@ -10,6 +10,7 @@ import (
 // A short break keeps proofs from the camp. Before the next one comes, the camp loses the node that has its dish,
 // which its view shows much sooner than it would the loss of the satellite. A write is due by then.
 func TestAWriteThatNoProofHadNamedIsDueAfterASplitNearby(t *testing.T) {
+	t.Parallel()
 	mesh := strings.Replace(hqAndCamp(3, 4, 700), "kind", "ends: [hq-0, camp-3], kind", 1)
 	for _, gap := range []time.Duration{1750 * ms, 1900 * ms} {
 		t.Run(fmt.Sprint(gap), func(t *testing.T) {

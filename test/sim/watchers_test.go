@@ -226,6 +226,7 @@ func (b bench) observed(script func()) (tally observed) {
 }
 
 func TestScansAndWatchesInAStorm(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/5); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

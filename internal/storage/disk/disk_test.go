@@ -149,6 +149,9 @@ func TestLogTakesNothingAfterAFailedSync(t *testing.T) {
 }
 
 func TestAnyHarmToAParcelIsNoticed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	whole := memfs.New(1)
 	must(t, writeParcel(whole, []byte("one"), []byte("two")))
 	for at := range whole.Used() {

@@ -118,9 +118,8 @@ func (wrong parity) mendFrame(file io.ReaderAt, size int64, salt uint32, at, end
 			}
 			try := patch{from, make([]byte, to-from)}
 			readOrZeros(file, try.bytes, from)
-			for j := range try.bytes {
-				try.bytes[j] ^= wrong[(from+int64(j))%parityBytes]
-			}
+			n := subtle.XORBytes(try.bytes, try.bytes, wrong[from%parityBytes:])
+			subtle.XORBytes(try.bytes[n:], try.bytes[n:], wrong) // a run is at most one piece long
 			r := readFrames(&patched{file: file, patches: []patch{try}}, size)
 			if r.check(at, salt) == nil && from < r.at {
 				return patch{from, try.bytes[:min(to, r.at)-from]}, true

@@ -48,6 +48,9 @@ func wholeParcel(t *testing.T, pieces []string) *memfs.FS {
 }
 
 func TestOneRunOfBadBytesInAParcelIsMended(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	random := rand.New(rand.NewPCG(1, 1))
 	pieces := noise(random)
 	whole := wholeParcel(t, pieces)
@@ -178,6 +181,9 @@ func spoilApart(random *rand.Rand, fs *memfs.FS, name string, size, faults int) 
 }
 
 func TestSeveralFaultsInAParcelAreMended(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	random := rand.New(rand.NewPCG(1, 5))
 	pieces := noise(random)
 	pieces[2] = pieces[2][:200<<10]

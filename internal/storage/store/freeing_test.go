@@ -138,6 +138,9 @@ var freeingSeeds = flag.Int("freeing-seeds", 60, "how many histories TestFreeing
 
 // Every node is a host here, and hears of the others only now and then, so all writes that can be concurrent are.
 func TestFreeingChangesNoAnswer(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow, and runs in one goroutine")
+	}
 	var freed, dropped int
 	for seed := range uint64(*freeingSeeds) {
 		r := rand.New(rand.NewPCG(seed, 0))

@@ -54,6 +54,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Wrong wall clocks](decisions/wrong-clocks.md)
 - [Expiry: an end is a write on the value's own base](decisions/expiry.md)
 - [Disk format 6: optional parts, and room for more types](decisions/format-6.md)
+- [Freeing deleted keys](decisions/freeing-deleted-keys.md)
 
 ### Sessions and retries
 
@@ -113,6 +114,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A second reading of the loosened tests](decisions/second-reading.md)
 - [A reading of five loosenings that had had none](decisions/unread-loosenings.md)
 - [A review by a model that did not write the code](decisions/design-review.md)
+- [The simulator charges for processor time](decisions/simulated-processors.md)
+- [A second reading of the judges, and an outside check, for 0.4](decisions/second-reading-of-0.4.md)
 
 ## Bugs
 
@@ -347,6 +350,7 @@ By the name of the file.
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
 - [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
+- [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)

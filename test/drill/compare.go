@@ -98,7 +98,7 @@ func (d *drill) read(ctx context.Context, islands [][]int, before []standing, at
 	for _, nodes := range r.islands {
 		still := true // a cache shows what its keepers hold, so it takes its date from them
 		for _, node := range nodes {
-			same := after[node].fingerprint != "" && after[node].fingerprint == before[node].fingerprint
+			same := unchanged(node, nodes, before, after)
 			if same || still && before[node].isCache() {
 				r.dumps[node].At = d.rests.since(node, before, at)
 			}
@@ -106,6 +106,19 @@ func (d *drill) read(ctx context.Context, islands [][]int, before []standing, at
 		}
 	}
 	return r
+}
+
+// unchanged reports whether a keeper showed the same data throughout a reading. A stand-in may have dropped its copy
+// meanwhile. It then answered through the island's other keepers, so all of them must still have what it had.
+func unchanged(node int, island []int, before, after []standing) bool {
+	had := before[node].fingerprint
+	sources := []int{node}
+	if after[node].isCache() {
+		sources = keepersOf(island, after)
+	}
+	return had != "" && len(sources) > 0 && !slices.ContainsFunc(sources, func(keeper int) bool {
+		return before[keeper].fingerprint != had || after[keeper].fingerprint != had
+	})
 }
 
 // shares says, by node, which keys to read from it.

@@ -58,10 +58,18 @@ func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
 type Reader struct {
 	rest   []byte
 	failed bool
+	owned  bool // see Own
 }
 
 // NewReader reads from b. Slices that it returns point into b.
 func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+
+// Own makes a copy of the unread bytes, unless it has. Slices that are read afterwards outlast the input.
+func (r *Reader) Own() {
+	if !r.owned {
+		r.rest, r.owned = append([]byte(nil), r.rest...), true
+	}
+}
 
 // Fail marks the input as malformed, for checks that only the caller can make.
 func (r *Reader) Fail() { r.rest, r.failed = nil, true }

@@ -69,6 +69,9 @@ func (b *Barrier) firstGap(held frontier.Frontier) time.Duration {
 		return never
 	}
 	at := b.knownAt
+	if held.Covers(b.named) {
+		return at
+	}
 	for _, y := range b.young {
 		if y.at < at && !held.Covers(y.records) {
 			at = y.at

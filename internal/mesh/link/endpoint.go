@@ -41,6 +41,8 @@ type Endpoint struct {
 	links   []*link // oldest first, so that runs replay; Step sweeps out dropped ones
 	byPeer  map[string]*link
 	byIndex map[uint32]*link
+	recent  *link // the last that was looked up: a leaf's is nearly always the same
+	copies  copies
 	// lastAt is where each peer was when its link dropped. That may be newer than any advert.
 	lastAt map[string]netip.AddrPort
 	// The sequel of each peer's latest link, by its ID and by the sequel's local index.
@@ -129,21 +131,44 @@ func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte
 // Send queues msg for the next Step. It keeps msg and never changes it, so one
 // msg can go to many peers. It does nothing if the peer is not linked.
 func (e *Endpoint) Send(peer string, class Class, msg []byte) {
-	l := e.byPeer[peer]
-	if l == nil || l.overflowed {
-		return
+	if l := e.linkTo(peer); l != nil && l.admits(class, msg) {
+		l.out[class].push(e.now, msg, nil)
 	}
+}
+
+// SendCopy is Send for a caller that will use msg's memory again.
+func (e *Endpoint) SendCopy(peer string, class Class, msg []byte) {
+	if l := e.linkTo(peer); l != nil && l.admits(class, msg) {
+		data, pool := e.copies.of(msg)
+		l.out[class].push(e.now, data, pool)
+	}
+}
+
+func (l *link) admits(class Class, msg []byte) bool {
 	l.due = 0
-	if len(msg) > MaxMessage || l.out[class].unsent() > MaxQueued {
-		l.overflowed = true
-		return
+	l.overflowed = l.overflowed || len(msg) > MaxMessage || l.out[class].unsent() > MaxQueued
+	return !l.overflowed
+}
+
+// linkTo is the link to a peer, or nil.
+func (e *Endpoint) linkTo(peer string) *link {
+	if e.recent == nil || e.recent.peer.id != peer {
+		e.recent = e.byPeer[peer]
 	}
-	l.out[class].push(e.now, msg)
+	return e.recent
+}
+
+// linkAt is the link whose packets bear an index, or nil.
+func (e *Endpoint) linkAt(index uint32) *link {
+	if e.recent == nil || e.recent.session.local != index {
+		e.recent = e.byIndex[index]
+	}
+	return e.recent
 }
 
 // Queued is the number of bytes in a class that have not been sent once.
 func (e *Endpoint) Queued(peer string, class Class) int {
-	if l := e.byPeer[peer]; l != nil {
+	if l := e.linkTo(peer); l != nil {
 		return l.out[class].unsent()
 	}
 	return 0
@@ -280,7 +305,10 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 	if l.dropped {
 		return
 	}
-	l.dropped = true
+	l.dropped, e.recent = true, nil
+	for class := range l.out {
+		l.out[class].abandon()
+	}
 	delete(e.byPeer, l.peer.id)
 	delete(e.byIndex, l.session.local)
 	switch cause {

@@ -26,7 +26,7 @@ const (
 // Hurry says that the peer will answer what was just sent as soon as it arrives.
 // The link then resends after one round trip with no answer.
 func (e *Endpoint) Hurry(peer string) {
-	if l := e.byPeer[peer]; l != nil {
+	if l := e.linkTo(peer); l != nil {
 		l.asking = true
 	}
 }

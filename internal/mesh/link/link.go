@@ -61,6 +61,8 @@ type Config struct {
 	// Send transmits a packet, which is valid only during the call.
 	Send    func(to netip.AddrPort, packet []byte)
 	Handler Handler
+	// Borrows, which may be nil, says by a message's first byte that the handler will keep none of it.
+	Borrows func(first byte) bool
 	// Weight, which may be nil, decides first between two processes with one ID. The greater stays.
 	Weight func() uint64
 	// Accepts, which may be nil, says whether a dial is still worth a handshake, once it has been answered.
@@ -76,7 +78,7 @@ type Handler interface {
 	LinkUp(now time.Duration, peer string)
 	// LinkDown says that undelivered messages are gone for good.
 	LinkDown(now time.Duration, peer string)
-	// Message hands over msg, which the handler then owns.
+	// Message hands over msg, which the handler then owns unless it Borrows it.
 	Message(now time.Duration, peer string, class Class, msg []byte)
 	// Observed gives an address at which a peer sees this node. It repeats
 	// every few seconds.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"atoll/internal/data/wire"
@@ -39,7 +40,7 @@ func (e *Endpoint) onData(now time.Duration, from netip.AddrPort, packet []byte)
 	if !ok {
 		return
 	}
-	if l := e.byIndex[p.index]; l != nil {
+	if l := e.linkAt(p.index); l != nil {
 		if !l.arrivals.fresh(p.number) {
 			return
 		}
@@ -175,7 +176,10 @@ func (l *link) onPayload(now time.Duration, number uint64, frame byte, r *wire.R
 
 func (l *link) onStream(now time.Duration, frame byte, r *wire.Reader) {
 	class, offset, data := Class(frame&classMask), r.Uint(), r.Bytes()
-	deliver := func(msg []byte) {
+	deliver := func(msg []byte, lent bool) {
+		if borrows := l.e.cfg.Borrows; lent && (borrows == nil || len(msg) == 0 || !borrows(msg[0])) {
+			msg = slices.Clone(msg)
+		}
 		if !l.dropped { // the handler may have closed the link at the last message
 			l.e.cfg.Handler.Message(now, l.peer.id, class, msg)
 		}

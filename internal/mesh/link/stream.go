@@ -38,6 +38,29 @@ type message struct {
 	offset uint64 // of its length prefix
 	data   []byte
 	at     time.Duration // when it was queued
+	pool   *copies       // takes data back, if not nil
+}
+
+// copies has buffers for small messages. The last to come back is used first, since a processor may still have it in its cache.
+type copies struct {
+	free [][]byte
+	made int
+}
+
+// of gives a copy of msg, and c if that should come back.
+func (c *copies) of(msg []byte) ([]byte, *copies) {
+	const size, most = 2 << 10, 512
+	switch last := len(c.free) - 1; {
+	case len(msg) > size || last < 0 && c.made >= most:
+		return slices.Clone(msg), nil
+	case last < 0:
+		c.made++
+		return append(make([]byte, 0, size), msg...), c
+	default:
+		buffer := c.free[last]
+		c.free = c.free[:last]
+		return append(buffer, msg...), c
+	}
 }
 
 func (m *message) end() uint64 {
@@ -54,8 +77,8 @@ type outStream struct {
 	echoes   queue[resend] // second copies of resends
 }
 
-func (s *outStream) push(now time.Duration, data []byte) {
-	m := message{s.end, data, now}
+func (s *outStream) push(now time.Duration, data []byte, pool *copies) {
+	m := message{s.end, data, now, pool}
 	s.messages.push(m)
 	s.end = m.end()
 }
@@ -72,9 +95,17 @@ func (s *outStream) release(floor uint64) bool {
 	}
 	s.floor = max(s.floor, floor)
 	for s.messages.len() > 0 && s.messages.at(0).end() <= s.floor {
-		s.messages.pop()
+		if m := s.messages.pop(); m.pool != nil {
+			m.pool.free = append(m.pool.free, m.data[:0])
+		}
 	}
 	return true
+}
+
+// abandon frees all messages.
+func (s *outStream) abandon() {
+	s.sent = s.end
+	s.release(s.end)
 }
 
 // firstAt is when the first resend of q that the peer may still lack is due.
@@ -162,8 +193,8 @@ type inStream struct {
 }
 
 // accept takes bytes in any order and any number of times, and delivers the
-// messages that they complete. It fails if the peer broke a limit.
-func (s *inStream) accept(offset uint64, data []byte, deliver func(msg []byte)) bool {
+// messages that they complete. One that came whole is only lent. It fails if the peer broke a limit.
+func (s *inStream) accept(offset uint64, data []byte, deliver func(msg []byte, lent bool)) bool {
 	s.reports = ackRepeats
 	if offset > s.have {
 		return s.keep(offset, data)
@@ -200,7 +231,7 @@ func (s *inStream) keep(offset uint64, data []byte) bool {
 }
 
 // read takes bytes that start at or before have.
-func (s *inStream) read(offset uint64, data []byte, deliver func(msg []byte)) bool {
+func (s *inStream) read(offset uint64, data []byte, deliver func(msg []byte, lent bool)) bool {
 	data = data[min(s.have-offset, uint64(len(data))):]
 	s.have += uint64(len(data))
 	for len(data) > 0 {
@@ -214,13 +245,19 @@ func (s *inStream) read(offset uint64, data []byte, deliver func(msg []byte)) bo
 			if b >= 0x80 {
 				continue
 			}
+			if size := s.size; size <= len(data) {
+				s.size, s.shift = 0, 0
+				deliver(data[:size:size], true)
+				data = data[size:]
+				continue
+			}
 			s.partial = make([]byte, 0, s.size)
 		}
 		n := min(len(data), s.size-len(s.partial))
 		s.partial, data = append(s.partial, data[:n]...), data[n:]
 		if msg := s.partial; len(msg) == s.size {
 			s.partial, s.size, s.shift = nil, 0, 0
-			deliver(msg)
+			deliver(msg, false)
 		}
 	}
 	return true

@@ -49,6 +49,6 @@ func (f *Front) stepArrivals(now time.Duration) {
 	// A keeper tells what it holds only with an answer.
 	if len(f.arrived) > 0 && f.Remote() && !f.pinging && f.Barrier.Best() >= f.arrived[0].at {
 		f.pinging = true
-		f.submit(now, &job{deadline: now + floorWait, done: func(time.Duration, result) { f.pinging = false }})
+		f.Read(now, &Read{Deadline: now + floorWait, Done: func(Answer) { f.pinging = false }})
 	}
 }

@@ -18,10 +18,13 @@ type Desk struct {
 	front   *Front
 	callers map[string]*caller
 	due     []*caller // have results to send
+	msg     []byte
 }
 
 // A caller is a peer that has sent jobs in this link session.
 type caller struct {
+	desk      *Desk
+	gone      bool // its link has
 	peer      string
 	told      position
 	leads     store.Leads
@@ -37,18 +40,19 @@ func NewDesk(f *Front) *Desk { return &Desk{front: f, callers: map[string]*calle
 func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead int, err error) {
 	c := d.callers[peer]
 	if c == nil {
-		c = &caller{peer: peer}
+		c = &caller{desk: d, peer: peer}
 		d.callers[peer] = c
 	}
 	for r.Len() > 0 {
-		id, j := readJob(r, now)
+		j := d.front.newJob()
+		j.caller = c
+		readJob(r, j, now)
 		if j.watches() && !c.watchlist.complete(j) {
 			r.Fail()
 		}
 		if r.Err() != nil {
 			break
 		}
-		j.done = func(_ time.Duration, res result) { d.reply(c, id, j, res) }
 		if j.ops == nil {
 			keysRead += len(j.keys)
 		}
@@ -57,24 +61,25 @@ func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead 
 	return keysRead, r.Err()
 }
 
-func (d *Desk) reply(c *caller, id uint64, j *job, res result) {
-	if d.callers[c.peer] != c {
-		return // the link has gone
+func (c *caller) reply(j *job, res *result) {
+	d, id := c.desk, j.id
+	if c.gone {
+		return
 	}
 	if j.ops == nil && d.front.Links.Queued(c.peer, link.Write) > maxReplyBytes {
-		res = refusal("the link to the keeper is full")
+		*res = refusal("the link to the keeper is full")
 	}
 	if j.under != nil && j.under != c.under { // a message has one
 		d.send(c)
 		c.under = j.under
 	}
-	if c.results == nil {
+	if len(c.results) == 0 {
 		d.due = append(d.due, c)
 	}
 	before := len(c.results)
 	res.spared = j.spared
 	if c.results = appendResult(c.results, id, res); len(c.results)-before > link.MaxMessage*3/4 {
-		c.results = appendResult(c.results[:before], id, tooLargeToTell(id, j))
+		c.results = appendResult(c.results[:before], id, new(tooLargeToTell(id, j)))
 	}
 	if len(c.results) >= messageBytes {
 		d.send(c)
@@ -90,17 +95,27 @@ func (d *Desk) Flush() {
 }
 
 func (d *Desk) send(c *caller) {
-	if c.results == nil || d.callers[c.peer] != c {
+	if len(c.results) == 0 || c.gone {
 		return
 	}
 	f := d.front
 	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct(), c.under}
-	msg := wire.AppendBool([]byte{wire.KindResults}, f.Barrier.Following().Partial != nil)
-	msg = appendChange(appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held), c.told.seen, now.seen)
+	msg := wire.AppendBool(append(d.msg, wire.KindResults), f.Barrier.Following().Partial != nil)
+	msg = appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held)
+	differs := !slices.Equal(now.held, now.seen)
+	if msg = wire.AppendBool(msg, differs); differs {
+		msg = appendChange(msg, c.told.seen, now.seen)
+	}
 	msg = appendFloorChange(appendChange(msg, c.told.listed, now.listed), c.told.under, now.under)
-	f.Links.Send(c.peer, link.Write, slices.Concat(f.appendLeads(msg, &c.leads), c.results))
-	c.told, c.results = now, nil
+	msg = append(f.appendLeads(msg, &c.leads), c.results...)
+	f.Links.SendCopy(c.peer, link.Write, msg)
+	c.told, c.results, d.msg = now, emptied(c.results, 2*messageBytes), emptied(msg, 2*messageBytes)
 }
 
 // LinkDown forgets a peer.
-func (d *Desk) LinkDown(peer string) { delete(d.callers, peer) }
+func (d *Desk) LinkDown(peer string) {
+	if c := d.callers[peer]; c != nil {
+		c.gone = true
+		delete(d.callers, peer)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/storage/replica"
 	"atoll/internal/storage/store"
 )
@@ -120,15 +121,16 @@ type inspections struct {
 	all         []*store.Inspection
 	res         result // of those that have ended
 	size, turns int
+	maker       record.ReadingMaker
 }
 
 // turn goes on until a key needs another turn, or it has done the work of one.
 func (r *inspections) turn() (_ result, done bool) {
-	for work := 0; len(r.res.states) < len(r.all); r.turns = 0 {
+	for work := 0; len(r.res.histories) < len(r.all); r.turns = 0 {
 		if work >= stepWork/8 {
 			return result{}, false
 		}
-		i := r.all[len(r.res.states)]
+		i := r.all[len(r.res.histories)]
 		if r.turns++; !i.Turn() {
 			return refusal(longHistory), len(r.all) > 1 && r.turns >= sharedTurns
 		}
@@ -138,7 +140,8 @@ func (r *inspections) turn() (_ result, done bool) {
 		if r.size += i.Size(); len(r.all) > 1 && (r.size > MaxAnswerBytes || i.Err == store.ErrTooLong) { // alone, a read may need only the count
 			return refusal(TooLarge), true
 		}
-		r.res.states, r.res.histories = append(r.res.states, i.State), append(r.res.histories, i.Info)
+		r.res.readings.add(r.maker.Of(i.State))
+		r.res.histories = append(r.res.histories, i.Info)
 		work += i.Work()
 	}
 	return r.res, true

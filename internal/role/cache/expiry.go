@@ -27,7 +27,7 @@ func (f *Front) endFirst(now time.Duration, j *job, keys [][]byte) bool {
 	}
 	f.Requester.Submit(now, &order.Request{Ops: record.EndOps(keys), Deadline: j.deadline, Done: func(o order.Outcome) {
 		if o.Fate != order.Saved && f.now >= j.deadline-replyMargin {
-			j.done(f.now, refusal(unended))
+			f.end(f.now, j, refusal(unended))
 		} else {
 			f.parked = append(f.parked, j)
 		}

@@ -26,7 +26,7 @@ const (
 
 // Links is the part of the transport that this package uses.
 type Links interface {
-	Send(peer string, class link.Class, msg []byte)
+	SendCopy(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
 	Hurry(peer string)
 }
@@ -67,11 +67,9 @@ type Front struct {
 	source   Source
 	hopeless bool
 
-	waiting []*job // oldest first
-	// A lane's writes keep their order, so they go to a new source only once
-	// the last one has answered all of its own.
-	writesOpen  map[order.Lane]openWrites
-	stopped     map[order.Lane]bool // in this Step, behind a write that waits for that
+	waiting     []*job // oldest first
+	spare       []*job
+	lanes       lanes
 	holdWrites  bool
 	floorBlocks bool // an earlier write in the queue waits for its floor, so none may pass it
 	detouring   bool // to another source, once its own requester has answered all writes
@@ -86,6 +84,7 @@ type Front struct {
 	sweepAt time.Duration
 	now     time.Duration // of the last Step
 	budget  budget
+	lookup  lookup
 
 	// brought covers the tokens of the sessions that sources have served for this
 	// node. All of it is from before broughtTime, on the mesh clock.
@@ -104,14 +103,9 @@ type Front struct {
 	held, seen atomic.Pointer[frontier.Frontier] // the source's, and all that sources have shown
 }
 
-type openWrites struct {
-	at    string
-	count int
-}
-
 // NewFront returns a Front with no source.
 func NewFront(cfg Config) *Front {
-	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, writesOpen: map[order.Lane]openWrites{}, stopped: map[order.Lane]bool{}, upstream: newUpstream(), meshFloor: record.NoFloor}
+	f := &Front{Config: cfg, served: served{limit: cfg.Memory / 2}, upstream: newUpstream(), meshFloor: record.NoFloor}
 	f.held.Store(new(frontier.Frontier))
 	f.seen.Store(new(frontier.Frontier))
 	return f
@@ -138,7 +132,11 @@ func (f *Front) Seen() frontier.Frontier {
 }
 
 func (f *Front) addSeen(more frontier.Frontier) {
-	if seen := *f.seen.Load(); !seen.Covers(more) {
+	switch seen, held := *f.seen.Load(), f.held.Load(); {
+	case seen.Covers(more):
+	case more.Covers(seen) && slices.Equal(more, *held):
+		f.seen.Store(held)
+	default:
 		f.seen.Store(new(seen.Union(more)))
 	}
 }
@@ -161,15 +159,9 @@ func (f *Front) Read(now time.Duration, r *Read) {
 	if r.Peek && f.peek(now, r) {
 		return
 	}
-	j := &job{keys: r.Keys, atomic: r.Atomic, presence: r.Presence, conflicts: r.Conflicts, part: r.Part,
-		query: r.Query, wait: r.Wait, bar: bar{token: r.Need}, deadline: r.Deadline}
-	j.done = func(now time.Duration, res result) {
-		a := res.answer(j)
-		if r.Peek {
-			a.Age = now - f.freshAt(j)
-		}
-		r.Done(a)
-	}
+	j := f.newJob()
+	j.read, j.keys, j.token, j.deadline = r, r.Keys, r.Need, r.Deadline
+	j.atomic, j.presence, j.conflicts, j.part, j.query, j.wait = r.Atomic, r.Presence, r.Conflicts, r.Part, r.Query, r.Wait
 	f.submit(now, j)
 }
 
@@ -193,9 +185,10 @@ func (f *Front) peek(now time.Duration, r *Read) bool {
 			age, known := f.Lease.Age(now)
 			state, at, dated = f.Replica.Store().State(key), now-age, dated && known && !f.Lease.Gate().Bars(f.Replica.Store(), [][]byte{key}, false)
 		}
-		res.states, oldest = append(res.states, state), min(oldest, at)
+		res.readings.add(f.lookup.maker.Of(state))
+		oldest = min(oldest, at)
 	}
-	a := res.answer(&job{})
+	a := r.answer(&res)
 	if a.Age = now - oldest; !dated {
 		a.Age = -1
 	}
@@ -209,8 +202,10 @@ func (f *Front) Write(now time.Duration, r *order.Request) {
 		f.Requester.Submit(now, r)
 		return
 	}
-	f.submit(now, &job{keys: keysOf(r.Ops), ops: r.Ops, from: order.Session{Writer: r.Writer, Number: r.Session}, bar: f.writeBar(r.Need), deadline: r.Deadline,
-		done: func(_ time.Duration, res result) { r.Done(res.Outcome) }})
+	j := f.newJob()
+	j.setOps(r.Ops)
+	j.write, j.from, j.bar, j.deadline = r, order.Session{Writer: r.Writer, Number: r.Session}, f.writeBar(r.Need), r.Deadline
+	f.submit(now, j)
 }
 
 // writeBar makes a floor of a token that this node has honoured before. Its age
@@ -224,7 +219,7 @@ func (f *Front) writeBar(token frontier.Frontier) bar {
 
 func (f *Front) submit(now time.Duration, j *job) {
 	if j.arrived = now; len(f.waiting)+len(f.parked)+len(f.listening)+len(f.away) >= maxJobs || j.hops > maxHops {
-		j.done(now, refusal("this node has too many commands waiting, or no way to a keeper"))
+		f.end(now, j, refusal("this node has too many commands waiting, or no way to a keeper"))
 		return
 	}
 	if j.shown = *f.seen.Load(); j.part.Take { // nothing can mend a snapshot's keys
@@ -265,21 +260,26 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	f.stepErrands(now)
 	if f.floorBlocks = false; len(f.waiting) > 0 {
 		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) || f.park(now, j) })
-		clear(f.stopped)
+		f.lanes.stopped = nil
 		f.flush()
 	}
 	if f.budget.short {
 		return now
 	}
-	if next = f.listingDue(now); len(f.waiting)+len(f.parked)+len(f.sent)+len(f.away) == 0 {
-		return next
+	switch next = f.listingDue(now); {
+	case len(f.waiting)+len(f.parked)+len(f.away) > 0:
+		return min(next, f.sweepAt)
+	case f.sent.len() > 0:
+		return min(next, max(f.sweepAt, f.soonest))
 	}
-	return min(next, f.sweepAt)
+	return next
 }
 
 func (f *Front) setSource(source Source) {
 	if source.Node != f.source.Node {
-		f.held.Store(new(f.told[source.Node].held))
+		f.lanes.leave(f.source.Node)
+		f.keeper = f.keeperNamed(source.Node)
+		f.held.Store(new(f.keeper.held))
 		f.recallReads()
 		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown = false, 0, 0, false
 	}
@@ -291,7 +291,7 @@ func (f *Front) setSource(source Source) {
 	if !slices.Equal(held, *f.held.Load()) {
 		f.held.Store(new(held))
 	}
-	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.anyWritingElsewhere() {
+	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.lanes.openElsewhere(f.ID) {
 		f.served, f.inherited = served{limit: f.served.limit}, Bequest{}
 		f.ahead = nil
 		f.direct.Store(true)
@@ -300,16 +300,16 @@ func (f *Front) setSource(source Source) {
 
 // dispatch reports whether j has left the queue.
 func (f *Front) dispatch(now time.Duration, j *job) bool {
-	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.writingElsewhere(j))
+	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.lanes.hold(j, f.source.Node))
 	switch {
 	case f.hopeless:
-		j.done(now, refusal(order.Alone))
+		f.end(now, j, refusal(order.Alone))
 	case now >= j.deadline && j.ops != nil:
-		j.done(now, refusal(order.NoHost))
+		f.end(now, j, refusal(order.NoHost))
 	case now >= j.deadline && (j.errand != nil || j.putOff):
-		j.done(now, refusal(Busy))
+		f.end(now, j, refusal(Busy))
 	case now >= j.deadline:
-		j.done(now, refusal("no proof of freshness"))
+		f.end(now, j, refusal("no proof of freshness"))
 	case f.source.Node == "" || blocked || j.ops == nil && !f.mayAsk(now):
 		return false
 	case f.source.Node == f.ID:
@@ -358,56 +358,16 @@ func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
 	return carried
 }
 
-// writingElsewhere reports whether j must wait for another source. The rest of its lanes then wait for j.
-func (f *Front) writingElsewhere(j *job) (waits bool) {
-	for lane := range order.Lanes(j.from, j.ops) {
-		open, ok := f.writesOpen[lane]
-		waits = waits || f.stopped[lane] || ok && open.at != f.source.Node
-	}
-	if waits && f.source.Node != "" { // with none, all writes wait
-		for lane := range order.Lanes(j.from, j.ops) {
-			f.stopped[lane] = true
-		}
-	}
-	return waits
-}
-
-// anyWritingElsewhere leaves out the writes at the present source, which under load never all end.
-func (f *Front) anyWritingElsewhere() bool {
-	for _, open := range f.writesOpen {
-		if open.at != f.source.Node {
-			return true
-		}
-	}
-	return false
-}
-
-func (f *Front) beginWrite(j *job) {
-	for lane := range order.Lanes(j.from, j.ops) {
-		f.writesOpen[lane] = openWrites{f.source.Node, f.writesOpen[lane].count + 1}
-	}
-}
-
-func (f *Front) endWrite(j *job) {
-	for lane := range order.Lanes(j.from, j.ops) {
-		if open := f.writesOpen[lane]; open.count > 1 {
-			f.writesOpen[lane] = openWrites{open.at, open.count - 1}
-		} else {
-			delete(f.writesOpen, lane)
-		}
-	}
-}
-
 // finish ends a job that a source has taken. seen covers what the result shows.
 func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Frontier, partial bool) {
 	if j.ops != nil {
-		f.endWrite(j)
+		f.lanes.end(j)
 		f.Requester.Floors.Note(j.from, j.ops, res.Outcome)
 	}
-	if res.Fate == order.Saved && f.debt.bars(j, res) {
+	if res.Fate == order.Saved && f.debt.bars(j, &res) {
 		res = refusal(BelowFloor)
 	}
-	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, res)) {
+	if res.Fate == order.Saved && j.ops == nil && f.gifts.overdue(now) && (j.query != nil || f.outdoes(j, &res)) {
 		res = refusal(OnItsWay)
 	}
 	if res.Fate == order.Saved {
@@ -421,29 +381,21 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		if !f.brought.Covers(j.token) {
 			f.brought, f.broughtTime = f.brought.Union(j.token), max(f.broughtTime, f.MeshTime(now))
 		}
-		if j.atomic && f.outdoes(j, res) {
+		if j.atomic && f.outdoes(j, &res) {
 			f.awaitShown(now, j, partial)
 			return
 		}
 		if res.bare { // there is nothing to remember
 			f.served.raiseFloor(seen, f.MeshTime(now))
 		}
-		asOf := f.freshAt(j)
-		for i, given := range res.states {
-			if j.part.Snapshot != 0 { // its states are old on purpose
-				break
-			}
-			if joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
-				res.states[i] = joined
-			} else if !given.Covers(j.under.Above(j.shownStates[i], given)) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
-				res.states[i], res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown}
-			}
+		if j.part.Snapshot == 0 { // a snapshot's states are old on purpose
+			f.remember(j, &res)
 		}
 		if res.page != nil && !f.joinPage(now, j, res.page) {
 			return
 		}
 		// An island with no keeper shows only its own few writes, and none is forgotten.
-		if !partial {
+		if !partial && f.served.full() {
 			held := *f.held.Load()
 			if f.source.Keeps { // or the floor would shut its own copy out
 				held = held.Intersect(f.Replica.Held())
@@ -451,13 +403,33 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 			f.served.age(held, *f.seen.Load(), f.MeshTime(now))
 		}
 	}
-	j.done(now, res)
+	f.end(now, j, res)
+}
+
+// remember notes what a result shows, and mends any key that it has in an older state than was shown before.
+func (f *Front) remember(j *job, res *result) {
+	asOf := f.freshAt(j)
+	if res.newest && !j.conflicts {
+		f.served.putAll(asOf, j.keys, res.readings)
+		return
+	}
+	mended := readings{bytes: make([]byte, 0, len(res.readings.bytes))}
+	for i, reading := range res.readings.all {
+		given := reading.State()
+		if _, joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
+			reading = joined
+		} else if !given.Covers(j.under.Above(j.shownStates[i], given)) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
+			reading, res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown}
+		}
+		mended.add(reading)
+	}
+	res.readings = mended
 }
 
 // outdoes reports whether this node may have shown one of the keys in a later state than res has.
-func (f *Front) outdoes(j *job, res result) bool {
+func (f *Front) outdoes(j *job, res *result) bool {
 	if !res.bare {
-		return f.served.outdoes(j.keys, res.states)
+		return !res.newest && f.served.outdoes(j.keys, res.readings)
 	}
 	return slices.ContainsFunc(j.keys, func(key []byte) bool {
 		state, _, _ := f.served.get(key)
@@ -468,7 +440,7 @@ func (f *Front) outdoes(j *job, res result) bool {
 // awaitShown has a read wait for a source that holds all that this node has shown.
 func (f *Front) awaitShown(now time.Duration, j *job, partial bool) {
 	if partial {
-		j.done(now, refusal(BelowFloor))
+		f.end(now, j, refusal(BelowFloor))
 		return
 	}
 	j.floor, f.parked = j.floor.Union(*f.seen.Load()), append(f.parked, j)
@@ -481,6 +453,7 @@ func (f *Front) HoldWrites(hold bool) { f.holdWrites = hold }
 func (f *Front) Drop(now time.Duration, drop func() bool) bool {
 	wasDirect, shown := f.Direct(), f.Replica.Seen()
 	f.gatherLeads(now)
+	f.lookup = lookup{} // or it would keep the store alive
 	if wasDirect {
 		f.addSeen(shown)
 		f.held.Store(new(frontier.Frontier))

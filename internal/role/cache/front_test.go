@@ -79,9 +79,10 @@ func (s *site) Run(_ replica.Lane, job func(), done func(time.Duration)) {
 func (n *node) Queued(string, link.Class) int { return 0 }
 func (n *node) Hurry(string)                  {}
 
-func (n *node) Send(peer string, _ link.Class, msg []byte) {
-	s := n.site
+func (n *node) SendCopy(peer string, _ link.Class, msg []byte) {
+	s, msg := n.site, slices.Clone(msg)
 	s.later = append(s.later, func() {
+		defer clear(msg) // it is only lent
 		to, r := s.nodes[peer], wire.NewReader(msg[1:])
 		var err error
 		if msg[0] == wire.KindJobs {

@@ -28,11 +28,11 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	overdue := f.overdueKeys(now, j)
 	switch torn := tear != nil && tear.Torn(f.Replica.Seen()); {
 	case !j.spared.Covers(gate.Late()):
-		j.done(now, refusal(OnItsWay))
+		f.end(now, j, refusal(OnItsWay))
 	case torn && tear.Mending() && now-j.arrived < floorWait:
 		return false
 	case torn:
-		j.done(now, refusal(OutOfStep))
+		f.end(now, j, refusal(OutOfStep))
 	case len(overdue) > 0:
 		return f.endFirst(now, j, overdue)
 	case j.query != nil:
@@ -57,7 +57,7 @@ func (f *Front) unshown(j *job, held frontier.Frontier) frontier.Frontier {
 // Listed is the records that the source lacks, and whose keys it knows.
 func (f *Front) Listed() frontier.Frontier {
 	if f.Remote() {
-		return f.told[f.source.Node].listed
+		return f.keeper.listed
 	}
 	return f.Lease.Gate().Listed()
 }

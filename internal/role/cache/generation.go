@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"iter"
+	"runtime"
 	"time"
 )
 
@@ -20,17 +21,43 @@ type generation struct {
 
 type slot struct{ hash, end uint32 } // end is where the entry's head ends; 0 if the slot is free
 
-const headBytes = 16
+const (
+	headBytes = 16
+	slotBytes = 24 // for a key, on average
+)
 
 var keySeed = maphash.MakeSeed()
 
 func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
 
-func (g *generation) bytes() int { return len(g.entries) + 8*len(g.slots) }
+func (g *generation) bytes() int { return len(g.entries) + slotBytes*g.keys }
 
-// sibling is an empty generation with room for about as much as g, since growing leaves much garbage.
-func (g *generation) sibling(limit int) generation {
-	return generation{entries: make([]byte, 0, min(len(g.entries)*33/32, limit))}
+// emptied is an empty generation in the memory of g.
+func (g *generation) emptied(limit int) generation {
+	clear(g.slots)
+	return generation{entries: emptied(g.entries, limit*5/4), slots: g.slots}
+}
+
+// expect comes before puts of keys, whose states take size bytes. It loads their slots, so that the waits
+// for memory overlap. And it grows in large steps up to limit, since small ones leave much garbage.
+func (g *generation) expect(keys [][]byte, size, limit int) {
+	var hashes [32]uint32
+	for i, key := range keys {
+		if size += headBytes + len(key); i < len(hashes) {
+			hashes[i] = hashOf(key)
+		}
+	}
+	var touched uint32
+	for i := 0; g.keys > 0 && i < min(len(keys), len(hashes)); i++ {
+		touched += g.slots[hashes[i]&uint32(len(g.slots)-1)].end
+	}
+	runtime.KeepAlive(touched) // or the compiler would drop the loads
+	if size += len(g.entries); size > cap(g.entries) && size < limit {
+		for limit/8 > size {
+			limit /= 8
+		}
+		g.entries = append(make([]byte, 0, limit), g.entries...)
+	}
 }
 
 // entry splits the entry whose head ends at end.
@@ -93,9 +120,11 @@ func (g *generation) grow() {
 	old := g.slots
 	g.slots = make([]slot, max(2*len(old), 4))
 	for _, s := range old {
-		if s.end != 0 {
-			_, key, _ := g.entry(s.end)
-			*g.slot(s.hash, key) = s
+		for i := s.hash; s.end != 0; i++ {
+			if free := &g.slots[i&uint32(len(g.slots)-1)]; free.end == 0 {
+				*free = s
+				break
+			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (f *Front) outrank(j *job) {
 			turn.RaiseKey(j.ops[i].Key, lead+1)
 		}
 	}
-	lasting := f.source.Whole && (!f.Remote() || f.told[f.source.Node].lasting)
+	lasting := f.source.Whole && (!f.Remote() || f.keeper.lasting)
 	if len(turn.Keys) > 0 && !(lasting && f.Held().Covers(f.raise(j).floor)) {
 		j.ops[0].Turn.Keys = turn.Keys
 	}

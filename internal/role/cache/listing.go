@@ -47,7 +47,7 @@ func (f *Front) listLocally(now time.Duration, j *job, held frontier.Frontier) b
 		if f.sorting = true; now < j.deadline-replyMargin {
 			return false
 		}
-		j.done(now, refusal(StillSorting))
+		f.end(now, j, refusal(StillSorting))
 		return true
 	}
 	q, changeCount := *j.query, own.ChangeCount()
@@ -110,7 +110,7 @@ func (f *Front) joinPage(now time.Duration, j *job, page *Page) bool {
 	for i := range page.Entries {
 		e := &page.Entries[i]
 		given := e.State
-		if e.State = f.served.join(f.freshAt(j), e.Key, given); !e.State.SameVersion(given) {
+		if e.State, _ = f.served.join(f.freshAt(j), e.Key, given); !e.State.SameVersion(given) {
 			e.Event = e.State.Event()
 		}
 	}

@@ -71,22 +71,22 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		if now-j.arrived < tokenWait {
 			return false
 		}
-		j.done(now, refusal(TokenAhead))
+		f.end(now, j, refusal(TokenAhead))
 	// Whatever an island wrote from nothing is newer than a floor from before it began. So is a late SET.
 	case partial && b.floorTime >= lineage.Since && !held.Covers(b.floor) && !j.outdates(b, f.MeshTime(now)):
-		j.done(now, refusal(noKeeper))
+		f.end(now, j, refusal(noKeeper))
 	case !partial && !held.Covers(b.floor) && (f.floorBlocks || !j.outdates(b, f.MeshTime(now))):
 		if now-j.arrived < floorWait {
 			f.floorBlocks = f.floorBlocks || j.ops != nil
 			return false
 		}
-		j.done(now, refusal(BelowFloor))
+		f.end(now, j, refusal(BelowFloor))
 	case j.ops != nil:
 		f.writeLocally(now, j, j.follows.Union(b.floor), partial)
 	case !f.Lease.Fresh(now) || j.atomic && !intact:
 		return false
 	case j.query != nil && partial:
-		j.done(now, refusal(noKeeper))
+		f.end(now, j, refusal(noKeeper))
 	case j.errand != nil && j.errand.stands(f, b):
 		f.endErrand(now, j)
 	case !f.budget.allows(j):
@@ -99,13 +99,11 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 
 func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result {
 	res := f.statesOf(j)
-	for i := range res.states {
-		if partial && !res.states[i].Touches(f.Barrier.Following().Partial.Written) {
-			return refusal(noKeeper)
-		}
-		if j.conflicts { // a write replaces a key's value, but not its history
-			res.histories = append(res.histories, store.Info{Err: ErrHistoryUnknown})
-		}
+	if partial && res.readings.any(func(_ int, s record.State) bool { return !s.Touches(f.Barrier.Following().Partial.Written) }) {
+		return refusal(noKeeper)
+	}
+	if j.conflicts { // a write replaces a key's value, but not its history
+		res.histories = slices.Repeat([]store.Info{{Err: ErrHistoryUnknown}}, res.readings.count)
 	}
 	switch {
 	case !res.bare:
@@ -130,23 +128,36 @@ func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result
 	return res
 }
 
-// statesOf gives a result with the states of j's keys, or a bare one.
-func (f *Front) statesOf(j *job) result {
-	states, size, own := make([]record.State, len(j.keys)), 0, f.Replica.Store()
-	defer func() { f.budget.charge(j, len(j.keys)+size/bytesPerWork) }()
+// A lookup is the memory in which a Front reads its own copy.
+type lookup struct {
+	loan  store.Loan
+	maker record.ReadingMaker
+	found []byte
+}
+
+// statesOf gives a result with the states of j's keys, or a bare one. It is valid until the next call.
+func (f *Front) statesOf(j *job) (res result) {
+	l, size, own := &f.lookup, 0, f.Replica.Store()
 	own.Prefetch(j.keys)
-	for i, key := range j.keys {
-		states[i] = own.State(key)
-		if size += states[i].Size(); size > MaxAnswerBytes && len(j.keys) > 1 {
-			return result{bare: true}
+	res.readings.bytes = l.found[:0]
+	for _, key := range j.keys {
+		state := own.Lend(&l.loan, key)
+		if size += state.Size(); size > MaxAnswerBytes && len(j.keys) > 1 {
+			res = result{bare: true}
+			break
 		}
+		res.readings.add(l.maker.Of(state))
 	}
-	return result{states: states}
+	if l.found = res.readings.bytes; size > 4*messageBytes {
+		*l = lookup{}
+	}
+	f.budget.charge(j, len(j.keys)+size/bytesPerWork)
+	return res
 }
 
 func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontier, partial bool) {
 	f.outrank(j)
-	f.beginWrite(j)
+	f.lanes.begin(j)
 	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()),
 		Follows: follows, Deadline: j.deadline,
 		Done: func(o order.Outcome) {

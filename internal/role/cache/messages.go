@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,11 +16,17 @@ import (
 // The flags of a read of keys.
 const asksConflicts, asksAtomic, asksPresence = 1, 2, 4
 
+// asksWrite stands in their place for a write, and givesReadings where a result has its fate, if it has nothing but readings.
+const asksWrite, givesReadings = 0x40, 0x40
+
 // What a read of histories may do besides.
 const takesSnapshot, releasesSnapshot = 1, 2
 
 // historyErrors are those that a key's history can have in a result.
 var historyErrors = []error{nil, ErrHistoryUnknown, store.ErrTooLong, store.ErrNoSnapshot}
+
+// Borrows reports whether a link need only lend a kind of message. The usual read keeps none of it, and all else calls Own first.
+func Borrows(kind byte) bool { return kind == wire.KindJobs || kind == wire.KindResults }
 
 // A deadline crosses a link as a span from the moment of sending.
 
@@ -27,7 +34,8 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	b = append(wire.AppendUint(b, id), j.hops+1)
 	b = wire.AppendInt(b, (j.deadline - now).Milliseconds())
 	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
-	if b = wire.AppendList(b, j.ops, record.Op.Append); j.ops != nil {
+	if j.ops != nil {
+		b = wire.AppendList(append(b, asksWrite), j.ops, record.Op.Append)
 		b = wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number))
 		return j.follows.Append(wire.AppendList(b, j.carried, record.State.Append))
 	}
@@ -57,32 +65,40 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	return wire.AppendList(b, j.keys, func(key, b []byte) []byte { return wire.AppendBytes(b, key) })
 }
 
-func readJob(r *wire.Reader, now time.Duration) (id uint64, j *job) {
-	id, j = r.Uint(), &job{hops: r.Byte()}
+func readJob(r *wire.Reader, j *job, now time.Duration) {
+	j.id, j.hops = r.Uint(), r.Byte()
 	j.deadline = now + min(time.Duration(r.Int()), 3_600_000)*time.Millisecond
 	j.token, j.floor, j.floorTime = frontier.Read(r), frontier.Read(r), r.Int()
-	if j.ops = wire.ReadList(r, record.ReadOp); j.ops != nil {
-		j.keys, j.from.Writer, j.from.Number, j.carried = keysOf(j.ops), record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
+	switch asks := r.Byte(); asks {
+	case asksWrite:
+		r.Own()
+		j.setOps(wire.ReadList(r, record.ReadOp))
+		j.from.Writer, j.from.Number, j.carried = record.Writer(r.Uint()), uint32(r.Uint()), wire.ReadList(r, record.ReadState)
 		j.follows = frontier.Read(r)
-	} else if asks := r.Byte(); asks == asksPage {
+	case asksPage:
+		r.Own()
 		readQuery(r, j)
-	} else {
+	default:
 		if j.conflicts, j.atomic, j.presence = asks&asksConflicts != 0, asks&asksAtomic != 0, asks&asksPresence != 0; j.conflicts {
 			j.part = store.Part{Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint()}
 			does := r.Byte()
 			j.part.Take, j.part.Release = does == takesSnapshot, does == releasesSnapshot
 		}
-		j.keys = wire.ReadList(r, (*wire.Reader).Bytes)
+		for range min(r.Count(), record.MaxOps+1) {
+			j.addKey(r.Bytes())
+		}
 	}
 	if len(j.keys) > record.MaxOps || j.carried != nil && len(j.carried) != len(j.ops) {
 		r.Fail()
 	}
-	return id, j
 }
 
-func appendResult(b []byte, id uint64, res result) []byte {
+func appendResult(b []byte, id uint64, res *result) []byte {
 	if res.page != nil {
 		return appendPage(wire.AppendBool(append(wire.AppendUint(b, id), givesPage), res.dated), res.page)
+	}
+	if res.Fate == order.Saved && len(res.Results)+len(res.histories)+len(res.spared) == 0 && !res.dated && !res.bare {
+		return res.readings.append(append(wire.AppendUint(b, id), givesReadings))
 	}
 	b = append(wire.AppendUint(b, id), byte(res.Fate))
 	if res.Fate != order.Saved {
@@ -99,11 +115,17 @@ func appendResult(b []byte, id uint64, res result) []byte {
 	if b = wire.AppendBool(b, res.bare); res.bare {
 		return wire.AppendList(b, res.values, func(v store.Info, b []byte) []byte { return wire.AppendBytes(wire.AppendBool(b, v.Exists), v.Value) })
 	}
-	return wire.AppendList(wire.AppendList(b, res.states, record.State.Append), res.histories, appendHistory)
+	return wire.AppendList(res.readings.append(b), res.histories, appendHistory)
 }
 
-func readResult(r *wire.Reader) (id uint64, res result) {
+// readResult reuses the names in last, which is the sender's last saved write.
+func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 	id, res.Fate = r.Uint(), order.Fate(r.Byte())
+	if byte(res.Fate) == givesReadings {
+		res.Fate, res.readings = order.Saved, readReadings(r)
+		return id, res
+	}
+	r.Own()
 	if byte(res.Fate) == givesPage {
 		res = result{dated: r.Bool(), page: readPage(r)}
 		res.held = res.page.Held
@@ -117,7 +139,7 @@ func readResult(r *wire.Reader) (id uint64, res result) {
 		return id, res
 	}
 	if res.Results = wire.ReadList(r, record.ReadResult); res.Results != nil {
-		res.Epoch, res.Host, res.Standby = r.Text(), r.Text(), r.Text()
+		res.Epoch, res.Host, res.Standby = readName(r, &last.Epoch), readName(r, &last.Host), readName(r, &last.Standby)
 	} else {
 		res.spared = frontier.Read(r)
 	}
@@ -127,9 +149,16 @@ func readResult(r *wire.Reader) (id uint64, res result) {
 	if res.bare = r.Bool(); res.bare {
 		res.values = wire.ReadList(r, func(r *wire.Reader) store.Info { return store.Info{Exists: r.Bool(), Value: r.Bytes()} })
 	} else {
-		res.states, res.histories = wire.ReadList(r, record.ReadState), wire.ReadList(r, readHistory)
+		res.readings, res.histories = readReadings(r), wire.ReadList(r, readHistory)
 	}
 	return id, res
+}
+
+func readName(r *wire.Reader, last *string) string {
+	if name := r.Bytes(); string(name) != *last {
+		*last = string(name)
+	}
+	return *last
 }
 
 func appendHistory(h store.Info, b []byte) []byte {
@@ -168,11 +197,39 @@ func readConflict(r *wire.Reader) record.Conflict {
 	return c
 }
 
+// How a frontier has changed. Most changes only make one range longer.
+const unchanged, reshaped, firstLengthened = 0, 1, 2
+
 // appendChange tells a frontier to a peer that knows the one before it.
 func appendChange(b []byte, before, after frontier.Frontier) []byte {
-	return after.Minus(before).Append(before.Minus(after).Append(b))
+	i := 0
+	for i < min(len(before), len(after)) && before[i] == after[i] {
+		i++
+	}
+	switch {
+	case len(before) != len(after):
+	case i == len(after):
+		return append(b, unchanged)
+	case before[i].Origin == after[i].Origin && before[i].First == after[i].First && before[i].Last < after[i].Last && slices.Equal(before[i+1:], after[i+1:]):
+		return wire.AppendUint(wire.AppendUint(b, uint64(firstLengthened+i)), after[i].Last-before[i].Last)
+	}
+	return after.Minus(before).Append(before.Minus(after).Append(append(b, reshaped)))
 }
 
 func readChange(r *wire.Reader, before frontier.Frontier) frontier.Frontier {
-	return before.Minus(frontier.Read(r)).Union(frontier.Read(r))
+	how := r.Uint()
+	switch how {
+	case unchanged:
+		return before
+	case reshaped:
+		return before.Minus(frontier.Read(r)).Union(frontier.Read(r))
+	}
+	i, more := how-firstLengthened, r.Uint()
+	if i >= uint64(len(before)) || more > math.MaxInt64-before[i].Last {
+		r.Fail()
+		return nil
+	}
+	longer := before[i]
+	longer.Last += more
+	return before.Add(longer)
 }

@@ -15,7 +15,6 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
-	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
 )
@@ -23,7 +22,8 @@ import (
 // ErrHistoryUnknown is the Err of an Info whose value and version are right, but whose history no node in reach has.
 var ErrHistoryUnknown = errors.New(phrase.NoKeeper + " in reach has this key's history")
 
-// A Read asks for keys, or for a page of a listing.
+// A Read asks for keys, or for a page of a listing. It has the memory of its Answer,
+// so one that is used again allocates nothing, and overwrites its last Answer.
 type Read struct {
 	Keys      [][]byte
 	Atomic    bool              // the keys must be from one state of the store
@@ -36,6 +36,9 @@ type Read struct {
 	Need      frontier.Frontier // what the session has seen on other nodes
 	Deadline  time.Duration     // on the boot clock
 	Done      func(Answer)      // called once, on the node's loop; it must not block
+
+	infos  []store.Info
+	values []byte
 }
 
 // An Answer has an Info for each key of a Read, or says why it was refused.
@@ -46,112 +49,27 @@ type Answer struct {
 	Refusal string
 }
 
-// A job is a read or a write on its way through a Front.
-type job struct {
-	keys      [][]byte
-	atomic    bool
-	presence  bool
-	conflicts bool
-	part      store.Part
-	errand    *errand // on this node's own copy
-	putOff    bool    // by a Step that had done its share of reading
-	query     *store.Query
-	wait      time.Duration
-	sameMatch bool // on a link: its patterns are those of the last query for changes
-
-	// A read of history may be overtaken by later reads. It need only be as new as what had been shown when it came.
-	shown       frontier.Frontier
-	shownStates []record.State
-
-	under  *record.Floor     // the source's, from before it read the keys
-	spared frontier.Frontier // records that the source lacks, and that would change nothing in its answer
-
-	ops     []record.Op // nil for a read
-	carried []record.State
-	follows frontier.Frontier // see order.Request
-	from    order.Session
-
-	bar
-	hops              byte // nodes that it has passed through
-	arrived, deadline time.Duration
-	done              func(now time.Duration, r result)
-}
-
-func (j *job) readsHistory() bool {
-	return j.conflicts || j.query != nil && j.query.Listing == store.Conflicted
-}
-
-func (j *job) editsHistory() bool {
-	return slices.ContainsFunc(j.ops, func(op record.Op) bool {
-		return op.Kind == record.Dismiss || op.Kind == record.Restore || op.Kind == record.Adopt
-	})
-}
-
-// A bar is what a copy must reach before it may serve a job.
-type bar struct {
-	token frontier.Frontier // the session's
-	// floor covers what the nodes on the way have shown and no longer remember.
-	// All of it is from before floorTime, on the mesh clock.
-	floor     frontier.Frontier
-	floorTime int64
-}
-
-// A result ends a job. A read that was served has the fate Saved.
-type result struct {
-	order.Outcome
-	states    []record.State // of each key, if Saved and not bare
-	histories []store.Info   // without their values and versions
-	page      *Page
-	under     *record.Floor // for the states' versions. It does not travel
-
-	// A bare result leaves out states that are too large to send. That of a read has values instead.
-	bare   bool
-	values []store.Info
-
-	// dated says that the read is of a copy that held just this, which may be less than its node holds now.
-	dated bool
-	held  frontier.Frontier
-
-	spared frontier.Frontier // on a link: the job's
-}
-
-// fits reports whether a saved result has the parts that j asked for.
-func (r *result) fits(j *job) bool {
-	keys := len(r.states)
-	if r.bare {
-		keys = len(r.values)
+// answer copies the values, since a result only borrows its readings.
+func (r *Read) answer(res *result) Answer {
+	if res.Fate != order.Saved {
+		return Answer{Refusal: res.Reason}
 	}
-	return (keys == len(j.keys) || r.bare && j.ops != nil) && (r.page == nil) == (j.query == nil) && len(r.Results) == len(j.ops) &&
-		(!j.conflicts || !r.bare && len(r.histories) == len(j.keys))
-}
-
-func refusal(reason string) result {
-	return result{Outcome: order.Outcome{Fate: order.Refused, Reason: reason}}
-}
-
-func keysOf(ops []record.Op) [][]byte {
-	keys := make([][]byte, len(ops))
-	for i, op := range ops {
-		keys[i] = op.Key
+	if res.bare {
+		return Answer{Infos: res.values}
 	}
-	return keys
-}
-
-func (r result) answer(j *job) Answer {
-	if r.Fate != order.Saved {
-		return Answer{Refusal: r.Reason}
-	}
-	if r.bare {
-		return Answer{Infos: r.values}
-	}
-	infos := make([]store.Info, len(r.states))
-	for i, s := range r.states {
-		if j.conflicts {
-			infos[i] = r.histories[i]
-			infos[i].Version = r.under.Version(s)
+	infos, values := slices.Grow(r.infos, res.readings.count), slices.Grow(r.values, len(res.readings.bytes))
+	r.infos, r.values = emptied(infos, spareKeys), emptied(values, 2*spareBytes)
+	for i, reading := range res.readings.all {
+		var info store.Info
+		if i < len(res.histories) {
+			info = res.histories[i]
+			info.Version = res.under.Version(reading.State())
 		}
-		infos[i].Value, infos[i].Exists = s.Value(nil)
-		infos[i].Deadline = s.Deadline()
+		if info.Value, info.Exists, info.Deadline = reading.Value(); info.Exists {
+			values = append(values, info.Value...)
+			info.Value = slices.Clip(values[len(values)-len(info.Value):])
+		}
+		infos = append(infos, info)
 	}
-	return Answer{Infos: infos, Page: r.page}
+	return Answer{Infos: infos, Page: res.page}
 }

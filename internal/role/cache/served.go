@@ -1,12 +1,10 @@
 package cache
 
 import (
-	"bytes"
 	"time"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
-	"atoll/internal/data/wire"
 )
 
 // served is the states that this node has shown lately, in two generations.
@@ -15,7 +13,7 @@ import (
 type served struct {
 	limit      int // bytes in a generation
 	young, old generation
-	scratch    []byte
+	maker      record.ReadingMaker
 	oldSeen    frontier.Frontier // covers the old generation
 	oldTime    int64             // the mesh time when it was closed
 
@@ -31,47 +29,54 @@ func (s *served) get(key []byte) (state record.State, at time.Duration, ok bool)
 		encoded, at = s.old.get(key)
 	}
 	if encoded != nil {
-		state = record.ReadState(wire.NewReader(bytes.Clone(encoded)))
+		state = record.Reading(encoded).State()
 	}
 	return state, at, encoded != nil
 }
 
 // join remembers state, which was fresh at a time, and returns it joined with what was shown before.
-func (s *served) join(at time.Duration, key []byte, state record.State) record.State {
+func (s *served) join(at time.Duration, key []byte, state record.State) (record.State, record.Reading) {
 	if before, _, ok := s.get(key); ok {
 		state = record.Join(state, s.under.Above(before, state))
 	}
-	s.scratch = state.Append(s.scratch[:0])
-	s.young.put(key, s.scratch, at)
-	return state
+	reading := s.maker.Of(state)
+	s.young.put(key, reading, at)
+	return state, reading
 }
 
-// outdoes reports whether join would give any of the keys another version than it has in states.
-func (s *served) outdoes(keys [][]byte, states []record.State) bool {
-	for i, key := range keys {
-		before, _, _ := s.get(key)
-		if before = s.under.Above(before, states[i]); !states[i].Covers(before) && !record.Join(states[i], before).SameVersion(states[i]) {
-			return true
-		}
+// putAll remembers readings that cover all that was shown of their keys.
+func (s *served) putAll(at time.Duration, keys [][]byte, rs readings) {
+	s.young.expect(keys, len(rs.bytes), s.limit)
+	for i, reading := range rs.all {
+		s.young.put(keys[i], reading, at)
 	}
-	return false
 }
 
-// age forgets the old generation once the young one is full. held is what the
+// outdoes reports whether join would give any of the keys another version than it has in rs.
+func (s *served) outdoes(keys [][]byte, rs readings) bool {
+	return rs.any(func(i int, given record.State) bool {
+		before, _, _ := s.get(keys[i])
+		before = s.under.Above(before, given)
+		return !given.Covers(before) && !record.Join(given, before).SameVersion(given)
+	})
+}
+
+func (s *served) full() bool { return s.young.bytes() >= s.limit }
+
+// age forgets the old generation. Call it once the young one is full. held is what the
 // present source holds: the few states beyond it stay, or the floor would shut
 // that source out. seen covers all that was shown so far.
 func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
-	if s.young.bytes() < s.limit {
-		return
-	}
 	old := s.old
-	s.old, s.young = s.young, s.young.sibling(s.limit)
+	s.old, s.young = s.young, generation{}
 	forgotten := s.oldSeen
-	if !held.Covers(s.oldSeen) {
+	if held.Covers(s.oldSeen) {
+		s.young = old.emptied(s.limit)
+	} else {
 		forgotten = held
 		for key := range old.all() {
 			state, at := old.get(key)
-			if newer, _ := s.old.get(key); newer == nil && !record.ReadState(wire.NewReader(state)).Within(held) {
+			if newer, _ := s.old.get(key); newer == nil && !record.Reading(state).State().Within(held) {
 				s.young.put(key, state, at)
 			}
 		}

@@ -24,17 +24,19 @@ const (
 
 // upstream is a Front's side of its links to other nodes' desks.
 type upstream struct {
-	sent       map[uint64]sentJob
-	lastID     uint64
-	out        []byte // the message being filled, for the source
-	told       map[string]position
-	watchlists map[string]watchlist
-	soonest    time.Duration // no sent job has an earlier deadline
+	sent    sentJobs
+	out     []byte // the message being filled, for the source
+	keepers map[string]*keeper
+	keeper  *keeper       // the source's
+	soonest time.Duration // no sent job has an earlier deadline
 }
 
-type sentJob struct {
-	*job
-	peer string
+// A keeper is a node that has been the source in this link session.
+type keeper struct {
+	id string
+	position
+	watchlist watchlist
+	lastSaved order.Outcome
 }
 
 // A position is what a desk's node holds and has shown, as told on one link.
@@ -47,14 +49,22 @@ type position struct {
 	under   *record.Floor // nil until one is told
 }
 
-func newUpstream() upstream {
-	return upstream{sent: map[uint64]sentJob{}, told: map[string]position{}, watchlists: map[string]watchlist{}}
+func newUpstream() upstream { return upstream{keepers: map[string]*keeper{}, keeper: &keeper{}} }
+
+func (u *upstream) keeperNamed(id string) *keeper {
+	if u.keeper.id == id {
+		return u.keeper
+	}
+	if u.keepers[id] == nil {
+		u.keepers[id] = &keeper{id: id}
+	}
+	return u.keepers[id]
 }
 
 // send adds j to the next message for the source, or reports that it must wait.
 func (f *Front) send(now time.Duration, j *job) bool {
 	peer := f.source.Node
-	if len(f.sent) >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes {
+	if f.sent.len() >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes {
 		return false
 	}
 	var held frontier.Frontier
@@ -63,120 +73,108 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	if j.hops >= nearHops {
 		out.deadline = j.deadline - farMargin
 	}
-	if told := f.told[peer]; told.lasting && f.source.Whole {
-		held = told.held
+	if f.keeper.lasting && f.source.Whole {
+		held = f.keeper.held
 		out.token, out.floor = out.token.Minus(held), out.floor.Minus(held)
 	}
 	if j.ops != nil {
 		if !f.Requester.Floors.Lift(j.from, j.ops) {
-			j.done(now, refusal(order.AfterDoubt))
+			f.end(now, j, refusal(order.AfterDoubt))
 			return true
 		}
 		f.outrank(j)
 		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt()))
 	}
-	watched := f.watchlists[peer]
+	watched := f.keeper.watchlist
 	out.sameMatch = j.watches() && watched.repeats(j)
-	encoded := appendJob(nil, f.lastID+1, &out, now)
-	if len(encoded) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry
-		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()), f.MeshTime(now)
-		encoded = appendJob(nil, f.lastID+1, &out, now)
+	if len(f.out) == 0 {
+		f.out = append(f.out, wire.KindJobs)
 	}
-	if len(encoded) > MaxAnswerBytes {
-		j.done(now, refusal(order.TooLarge))
+	msg := appendJob(f.out, f.sent.nextID(), &out, now)
+	if len(msg)-len(f.out) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry
+		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()), f.MeshTime(now)
+		msg = appendJob(f.out, f.sent.nextID(), &out, now)
+	}
+	if len(msg)-len(f.out) > MaxAnswerBytes {
+		f.end(now, j, refusal(order.TooLarge))
 		return true
 	}
 	if j.ops != nil {
-		f.beginWrite(j)
+		f.lanes.begin(j)
 	} else if j.wait == 0 {
 		f.Links.Hurry(peer)
 	}
 	if j.watches() {
-		f.watchlists[peer] = watched
+		f.keeper.watchlist = watched
 	}
-	f.lastID++
-	f.sent[f.lastID], f.soonest = sentJob{j, peer}, min(f.soonest, j.deadline)
-	if f.out == nil {
-		f.out = []byte{wire.KindJobs}
-	}
-	if f.out = append(f.out, encoded...); len(f.out) >= messageBytes {
+	f.sent.add(j, f.keeper)
+	if f.out, f.soonest = msg, min(f.soonest, j.deadline); len(f.out) >= messageBytes {
 		f.flush()
 	}
 	return true
 }
 
 func (f *Front) flush() {
-	if f.out != nil {
-		f.Links.Send(f.source.Node, link.Write, f.out)
-		f.out = nil
+	if len(f.out) > 1 {
+		f.Links.SendCopy(f.source.Node, link.Write, f.out)
+		f.out = emptied(f.out, 2*messageBytes)
 	}
 }
 
 // OnResults handles a desk's answers.
 func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
-	p := f.told[peer]
+	k := f.keeperNamed(peer)
+	// The keys were read after the last message was sent, but perhaps before this one's position was taken.
+	hadAll := k.lasting && k.held.Covers(*f.seen.Load())
 	partial := r.Bool()
-	p.lasting, p.held, p.seen = r.Bool(), readChange(r, p.held), readChange(r, p.seen)
-	p.listed = readChange(r, p.listed)
-	p.under = readFloorChange(r, p.under)
-	f.ReadLeads(r)
-	if f.told[peer] = p; peer == f.source.Node {
-		f.held.Store(new(p.held))
+	if k.lasting, k.held = r.Bool(), readChange(r, k.held); r.Bool() {
+		k.seen = readChange(r, k.seen)
 	} else {
-		f.aheadKnown = false
+		k.seen = k.held
 	}
-	f.answeredAsOf = f.Barrier.AsOf(p.held.Union(p.listed))
-	trusted := f.Barrier.Passes(now, p.held.Union(p.listed))
-	if trusted && peer == f.source.Node {
+	k.listed = readChange(r, k.listed)
+	k.under = readFloorChange(r, k.under)
+	if f.ReadLeads(r); k != f.keeper {
+		f.aheadKnown = false
+	} else if !slices.Equal(k.held, *f.held.Load()) {
+		f.held.Store(new(k.held))
+	}
+	f.answeredAsOf = f.Barrier.AsOf(k.held.Union(k.listed))
+	trusted := f.Barrier.Passes(now, k.held.Union(k.listed))
+	if trusted && k == f.keeper {
 		f.distrusted = false
 	}
 	for r.Len() > 0 {
-		id, res := readResult(r)
-		s, ok := f.sent[id]
-		if !ok || s.peer != peer || r.Err() != nil {
+		id, res := readResult(r, &k.lastSaved)
+		j := f.sent.find(id, k)
+		if j == nil || r.Err() != nil {
 			continue
 		}
-		if res.Fate == order.Saved && !res.fits(s.job) {
+		if res.Fate == order.Saved && !res.fits(j) {
 			return wire.ErrMalformed
 		}
-		delete(f.sent, id)
-		if s.ops == nil && res.Fate == order.Saved && !trusted {
-			f.distrust(now, s.job)
+		f.sent.remove(id)
+		if j.ops == nil && res.Fate == order.Saved && !trusted {
+			f.distrust(now, j)
 			continue
 		}
-		if s.spared = res.spared; s.ops == nil && res.Fate == order.Saved && !s.spared.Covers(p.listed) && !f.Barrier.Passes(now, p.held.Union(s.spared)) {
+		if j.spared = res.spared; j.ops == nil && res.Fate == order.Saved && !j.spared.Covers(k.listed) && !f.Barrier.Passes(now, k.held.Union(j.spared)) {
 			res = refusal(OnItsWay)
 		}
-		if res.dated && !f.Barrier.Passes(now, res.held.Union(s.spared)) {
-			f.parked = append(f.parked, s.job)
+		if res.dated && !f.Barrier.Passes(now, res.held.Union(j.spared)) {
+			f.parked = append(f.parked, j)
 			continue
 		}
-		s.under = p.under
-		f.finish(now, s.job, res, p.seen, partial)
+		j.under, res.newest = k.under, hadAll && k.lasting && !res.dated
+		f.finish(now, j, res, k.seen, partial)
 	}
 	return r.Err()
-}
-
-// takeBack removes the sent jobs that match, oldest first.
-func (f *Front) takeBack(match func(sentJob) bool, each func(id uint64, j *job)) {
-	var ids []uint64
-	for id, s := range f.sent {
-		if match(s) {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	for _, id := range ids {
-		j := f.sent[id].job
-		delete(f.sent, id)
-		each(id, j)
-	}
 }
 
 // recallReads puts the reads in flight back in the queue, for another source.
 func (f *Front) recallReads() {
 	var reads []*job
-	f.takeBack(func(s sentJob) bool { return s.ops == nil }, func(_ uint64, j *job) { reads = append(reads, j) })
+	f.sent.takeBack(func(s sentJob) bool { return s.ops == nil }, func(_ uint64, j *job) { reads = append(reads, j) })
 	f.waiting = append(reads, f.waiting...)
 }
 
@@ -194,20 +192,20 @@ func (f *Front) expire(now time.Duration) {
 		return
 	}
 	f.soonest = now + time.Hour
-	f.takeBack(func(s sentJob) bool {
+	f.sent.takeBack(func(s sentJob) bool {
 		if now < s.deadline {
 			f.soonest = min(f.soonest, s.deadline)
 		}
 		return now >= s.deadline
 	}, func(id uint64, j *job) { f.giveUp(now, id, j) })
-	f.soonest = max(f.soonest, now+scanPause(len(f.sent)))
+	f.soonest = max(f.soonest, now+scanPause(f.sent.len()))
 }
 
 // LinkDown ends the writes that were sent to peer. Its reads go to the next source.
 func (f *Front) LinkDown(now time.Duration, peer string) {
-	delete(f.told, peer)
-	delete(f.watchlists, peer)
-	f.takeBack(func(s sentJob) bool { return s.peer == peer && s.ops != nil }, func(id uint64, j *job) { f.giveUp(now, id, j) })
+	k := f.keepers[peer]
+	delete(f.keepers, peer)
+	f.sent.takeBack(func(s sentJob) bool { return s.to == k && s.ops != nil }, func(id uint64, j *job) { f.giveUp(now, id, j) })
 	if f.source.Node == peer {
 		f.setSource(Source{})
 	}

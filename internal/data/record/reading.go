@@ -1,0 +1,59 @@
+package record
+
+import (
+	"bytes"
+
+	"atoll/internal/data/wire"
+)
+
+// A Reading is an encoded state that starts with what a read of it gives. So a cache
+// can answer from it, and remember it, without decoding the state:
+//
+//	value length + 1 (0 if none), value, deadline, origins, state
+//
+// The state refers to the value, and does not repeat it. Other bytes may follow.
+type Reading []byte
+
+// A ReadingMaker is memory for one Reading at a time. Its zero value is ready.
+type ReadingMaker struct {
+	coder          Coder
+	state, reading []byte
+	number         [20]byte
+}
+
+// Of is the Reading of s. It is valid until the next call.
+func (m *ReadingMaker) Of(s State) Reading {
+	value, exists := s.Value(m.number[:0])
+	b := append(m.reading[:0], 0)
+	if exists {
+		b = append(wire.AppendUint(b[:0], uint64(len(value))+1), value...)
+	}
+	c := &m.coder
+	c.Origins.reset()
+	c.Stamp, c.Known = 0, value
+	m.state = c.AppendState(m.state[:0], s)
+	c.Known = nil
+	m.reading = append(c.Origins.Append(wire.AppendInt(b, s.Deadline())), m.state...)
+	return m.reading
+}
+
+// Value is that of the state, with its Deadline. It points into g.
+func (g Reading) Value() (value []byte, exists bool, deadline int64) {
+	return readShown(wire.NewReader(g))
+}
+
+func readShown(r *wire.Reader) (value []byte, exists bool, deadline int64) {
+	if n := r.Uint(); n > 0 {
+		value, exists = r.Take(int(n-1)), true
+	}
+	return value, exists, r.Int()
+}
+
+// State shares no memory with g.
+func (g Reading) State() State {
+	r := wire.NewReader(bytes.Clone(g))
+	value, _, _ := readShown(r)
+	c := Coder{Known: value, Origins: ReadTable(r)}
+	c.Reserve()
+	return c.ReadState(r)
+}

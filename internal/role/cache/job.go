@@ -1,0 +1,137 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/storage/store"
+)
+
+const (
+	// Ended jobs and buffers are used again, since new memory is in no processor's cache. These bound what a burst leaves behind.
+	spareJobs  = 256
+	spareKeys  = 64
+	spareBytes = 4 << 10
+)
+
+// A job is a read or a write on its way through a Front. Nothing may use it after Front.end.
+type job struct {
+	// Its result goes to one of these.
+	read   *Read
+	write  *order.Request
+	caller *caller
+	id     uint64 // the caller's for it
+
+	bar
+	hops              byte // nodes that it has passed through
+	arrived, deadline time.Duration
+
+	keys      [][]byte
+	atomic    bool
+	presence  bool
+	conflicts bool
+	putOff    bool // by a Step that had done its share of reading
+	sameMatch bool // on a link: its patterns are those of the last query for changes
+	part      store.Part
+	errand    *errand // on this node's own copy
+	query     *store.Query
+	wait      time.Duration
+
+	// A read of history may be overtaken by later reads. It need only be as new as what had been shown when it came.
+	shown       frontier.Frontier
+	shownStates []record.State
+
+	under  *record.Floor     // the source's, from before it read the keys
+	spared frontier.Frontier // records that the source lacks, and that would change nothing in its answer
+
+	ops     []record.Op // nil for a read
+	carried []record.State
+	follows frontier.Frontier // see order.Request
+	from    order.Session
+	place   int // in lanes.present, or -1 once its source is a former one
+
+	keyRoom  [][]byte
+	byteRoom []byte
+}
+
+func (j *job) readsHistory() bool {
+	return j.conflicts || j.query != nil && j.query.Listing == store.Conflicted
+}
+
+func (j *job) editsHistory() bool {
+	for i := range j.ops {
+		if kind := j.ops[i].Kind; kind == record.Dismiss || kind == record.Restore || kind == record.Adopt {
+			return true
+		}
+	}
+	return false
+}
+
+func (j *job) setOps(ops []record.Op) {
+	for i := range ops {
+		j.keyRoom = append(j.keyRoom, ops[i].Key)
+	}
+	j.ops, j.keys = ops, j.keyRoom
+}
+
+// addKey keeps a copy of key.
+func (j *job) addKey(key []byte) {
+	j.byteRoom = append(j.byteRoom, key...)
+	j.keyRoom = append(j.keyRoom, slices.Clip(j.byteRoom[len(j.byteRoom)-len(key):]))
+	j.keys = j.keyRoom
+}
+
+// A bar is what a copy must reach before it may serve a job.
+type bar struct {
+	token frontier.Frontier // the session's
+	// floor covers what the nodes on the way have shown and no longer remember.
+	// All of it is from before floorTime, on the mesh clock.
+	floor     frontier.Frontier
+	floorTime int64
+}
+
+func (f *Front) newJob() *job {
+	if len(f.spare) == 0 {
+		return new(job)
+	}
+	return pop(&f.spare)
+}
+
+// end gives a job its result.
+func (f *Front) end(now time.Duration, j *job, res result) {
+	switch {
+	case j.caller != nil:
+		j.caller.reply(j, &res)
+	case j.write != nil:
+		j.write.Done(res.Outcome)
+	default:
+		a := j.read.answer(&res)
+		if j.read.Peek {
+			a.Age = now - f.freshAt(j)
+		}
+		j.read.Done(a)
+	}
+	if len(f.spare) < spareJobs {
+		clear(j.keyRoom)
+		*j = job{keyRoom: emptied(j.keyRoom, spareKeys), byteRoom: emptied(j.byteRoom, spareBytes)}
+		f.spare = append(f.spare, j)
+	}
+}
+
+// emptied is room for the next use of a buffer, unless it has grown past most.
+func emptied[S ~[]T, T any](buffer S, most int) S {
+	if cap(buffer) > most {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func pop[T any](stack *[]T) (top T) {
+	last := len(*stack) - 1
+	top, (*stack)[last] = (*stack)[last], top
+	*stack = (*stack)[:last]
+	return top
+}

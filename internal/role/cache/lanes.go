@@ -1,0 +1,80 @@
+package cache
+
+import "atoll/internal/island/order"
+
+// lanes has the writes that sources have yet to answer. A lane's writes keep their order, so they go to a new source
+// only once the last has answered all of its own. While the source stays, no write's lanes need be known.
+type lanes struct {
+	present []*job                    // at the source, since it became that
+	earlier map[order.Lane]openWrites // from before the source last changed
+	stopped map[order.Lane]bool       // in this Step, behind a write that waits for another source
+}
+
+type openWrites struct {
+	at    string
+	count int
+}
+
+func (l *lanes) begin(j *job) { j.place, l.present = len(l.present), append(l.present, j) }
+
+func (l *lanes) end(j *job) {
+	if j.place >= 0 {
+		if last := pop(&l.present); last != j {
+			last.place, l.present[j.place] = j.place, last
+		}
+		return
+	}
+	for lane := range order.Lanes(j.from, j.ops) {
+		if open := l.earlier[lane]; open.count > 1 {
+			l.earlier[lane] = openWrites{open.at, open.count - 1}
+		} else {
+			delete(l.earlier, lane)
+		}
+	}
+	if len(l.earlier) == 0 {
+		l.earlier = nil
+	}
+}
+
+// leave notes that a node is no longer the source.
+func (l *lanes) leave(source string) {
+	for _, j := range l.present {
+		if j.place = -1; l.earlier == nil {
+			l.earlier = map[order.Lane]openWrites{}
+		}
+		for lane := range order.Lanes(j.from, j.ops) {
+			l.earlier[lane] = openWrites{source, l.earlier[lane].count + 1}
+		}
+	}
+	l.present = nil
+}
+
+// hold reports whether j must wait for another node than source. The rest of its lanes then wait for j.
+func (l *lanes) hold(j *job, source string) (waits bool) {
+	if l.earlier == nil && l.stopped == nil {
+		return false
+	}
+	for lane := range order.Lanes(j.from, j.ops) {
+		open, ok := l.earlier[lane]
+		waits = waits || l.stopped[lane] || ok && open.at != source
+	}
+	if waits && source != "" { // with none, all writes wait
+		if l.stopped == nil {
+			l.stopped = map[order.Lane]bool{}
+		}
+		for lane := range order.Lanes(j.from, j.ops) {
+			l.stopped[lane] = true
+		}
+	}
+	return waits
+}
+
+// openElsewhere leaves out the writes at the source, which under load never all end.
+func (l *lanes) openElsewhere(source string) bool {
+	for _, open := range l.earlier {
+		if open.at != source {
+			return true
+		}
+	}
+	return false
+}

@@ -71,9 +71,10 @@ type directory struct {
 	met    []*node // those with a site; read through ranked
 	sorted bool
 
-	changes uint64
-	saved   []byte  // nil once stale
-	summed  *digest // likewise
+	changes  uint64
+	saved    []byte              // nil once stale
+	summed   *digest             // likewise
+	networks map[siteNetwork]int // the addresses on each; likewise
 }
 
 func newDirectory() directory {
@@ -148,7 +149,7 @@ func (d *directory) markNear(s *site) {
 	}
 }
 
-func (d *directory) touch() { d.changes, d.saved, d.summed = d.changes+1, nil, nil }
+func (d *directory) touch() { d.changes, d.saved, d.summed, d.networks = d.changes+1, nil, nil, nil }
 
 // ranked returns every node that has been a member, best rank first.
 func (d *directory) ranked() []*node {

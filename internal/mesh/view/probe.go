@@ -19,7 +19,7 @@ type sweep struct {
 // The sweeps. Only gateways run those of hubs, gateways, forgotten nodes and addresses.
 const (
 	lostPeers      = iota // whose links to this node have just failed
-	knownWays             // that have just left the view, and to which this node has had a link; see ways.go
+	ownWays               // that have just left the view, and to which this node may have the only way; see ways.go
 	justLeft              // all that have, of this site and near sites, if they are enough for a host
 	nearHubs              // of this site, and of wholly absent near sites
 	remoteGateways        // of the other wholly absent sites
@@ -67,6 +67,7 @@ const (
 type probes struct {
 	at     time.Duration
 	sweeps [sweeps]sweep
+	ways   []way // to the nodes of ownWays
 
 	alarmUntil time.Duration
 	waveAt     time.Duration
@@ -87,7 +88,7 @@ func newProbes(seeds []netip.AddrPort, now time.Duration) probes {
 		at: now,
 		sweeps: [sweeps]sweep{
 			lostPeers:      {period: 50 * time.Millisecond, gap: 4 * time.Millisecond},
-			knownWays:      {period: 50 * time.Millisecond, gap: 20 * time.Millisecond},
+			ownWays:        {period: 50 * time.Millisecond, gap: 20 * time.Millisecond},
 			justLeft:       {period: 50 * time.Millisecond, gap: 4 * time.Millisecond},
 			nearHubs:       {period: 250 * time.Millisecond, gap: 15 * time.Millisecond},
 			remoteGateways: {period: 500 * time.Millisecond, gap: 40 * time.Millisecond},
@@ -183,7 +184,12 @@ func (m *Mesh) listAbsent(now time.Duration) {
 	if len(s[justLeft].nodes) == 1 {
 		s[justLeft].nodes = nil
 	}
-	s[knownWays].nodes = m.waysBack(s[justLeft].nodes)
+	m.probes.ways = m.waysBack(s[justLeft].nodes)
+	for _, w := range m.probes.ways {
+		if !slices.Contains(s[ownWays].nodes, w.node) {
+			add(ownWays, w.node)
+		}
+	}
 	m.probes.at = now
 }
 
@@ -205,7 +211,7 @@ func (m *Mesh) probe(now time.Duration) {
 		switch i {
 		case lostPeers:
 			s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return !n.justLost(now) })
-		case knownWays, justLeft:
+		case ownWays, justLeft:
 			s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return !m.justLeft(now, n) })
 		}
 		if len(s.nodes) == 0 {
@@ -234,9 +240,15 @@ func (m *Mesh) probe(now time.Duration) {
 func (m *Mesh) dialInTurn(now time.Duration, i int, n *node) time.Duration {
 	gap := m.probes.sweeps[i].gap
 	switch {
-	case i == knownWays:
-		m.links.Dial(now, n.id, []netip.AddrPort{n.way.Addr})
-		return gap
+	case i == ownWays:
+		var addrs []netip.AddrPort
+		for _, w := range m.probes.ways {
+			if w.node == n {
+				addrs = append(addrs, w.addr)
+			}
+		}
+		m.links.Dial(now, n.id, addrs)
+		return gap * time.Duration(len(addrs))
 	case i == oldAddresses:
 		m.links.Dial(now, "", slices.DeleteFunc(slices.Clone(n.addresses), m.view.advertises))
 	case !m.probes.hushed(now, i) || n.site == m.self.site:

@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"iter"
 	"sync"
 
 	"atoll/internal/data/frontier"
@@ -61,7 +62,7 @@ func (p *Parser) Parse(data []byte) (Batch, []Entry, error) {
 func parseBatch(data []byte, c *Coder, yield func(Entry) bool) (Batch, error) {
 	b, err := splitBatch(data)
 	if err == nil {
-		err = b.walkAnswers(func(Answer) bool { return true }, false)
+		err = b.walkAnswers(func(uint64) bool { return false }, nil)
 	}
 	if err == nil {
 		err = b.walk(c, yield)
@@ -83,7 +84,27 @@ func splitBatch(data []byte) (Batch, error) {
 
 // Answers yields the answers in order, without decoding any state.
 func (b Batch) Answers(yield func(Answer) bool) {
-	_ = b.walkAnswers(yield, true) // ParseBatch has checked them
+	_ = b.walkAnswers(func(uint64) bool { return true }, yield) // ParseBatch has checked them
+}
+
+// AnswersTo is Answers for some tickets. It allocates nothing for the others.
+func (b Batch) AnswersTo(wants func(ticket uint64) bool) iter.Seq[Answer] {
+	return func(yield func(Answer) bool) {
+		if b.HasAnswerTo(wants) {
+			_ = b.walkAnswers(wants, yield)
+		}
+	}
+}
+
+// HasAnswerTo reads only the table of tickets.
+func (b Batch) HasAnswerTo(wants func(ticket uint64) bool) bool {
+	tickets := ReadTable(wire.NewReader(b.answers))
+	for i := range tickets.len() {
+		if wants(tickets.at(i)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Unanswered is b without its answers.
@@ -92,28 +113,30 @@ func (b Batch) Unanswered() Batch {
 	return bare
 }
 
-func (b Batch) walkAnswers(yield func(Answer) bool, withResults bool) error {
+func (b Batch) walkAnswers(wants func(ticket uint64) bool, yield func(Answer) bool) error {
 	if len(b.answers) == 0 {
 		return nil
 	}
 	r := wire.NewReader(b.answers)
 	tickets := ReadTable(r)
 	var spare []Result // one allocation serves many answers
+	made := 0
 	for r.Len() > 0 {
 		a := Answer{Ticket: tickets.lookup(r, r.Uint()), Seq: r.Uint()}
-		n := r.Count()
-		if withResults && n > 0 {
+		n, wanted := r.Count(), wants(a.Ticket)
+		if wanted && n > 0 {
 			if n > len(spare) {
-				spare = make([]Result, max(n, min(int(b.Range.Len()), 64)))
+				spare = make([]Result, max(n, min(2*made, 64)))
+				made += len(spare)
 			}
 			a.Results, spare = spare[:n:n], spare[n:]
 		}
 		for i := range n {
-			if res := ReadResult(r); withResults {
+			if res := ReadResult(r); wanted {
 				a.Results[i] = res
 			}
 		}
-		if !yield(a) {
+		if wanted && !yield(a) {
 			break
 		}
 	}

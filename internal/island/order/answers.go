@@ -28,15 +28,11 @@ func (q *Requester) series(a record.Answer) *series {
 
 // Expects reports whether a client of this node is waiting for b.
 func (q *Requester) Expects(b record.Batch) bool {
-	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
-		return false
-	}
-	for a := range b.Answers {
-		if q.series(a) != nil {
-			return true
-		}
-	}
-	return false
+	return (len(q.current.calls) > 0 || len(q.earlier) > 0) && b.HasAnswerTo(q.holdsTicket)
+}
+
+func (q *Requester) holdsTicket(ticket uint64) bool {
+	return q.series(record.Answer{Ticket: ticket}) != nil
 }
 
 // A heldAnswer waits for an epoch to begin.
@@ -50,7 +46,7 @@ func (q *Requester) Applied(now time.Duration, b record.Batch) {
 	if len(q.current.calls) == 0 && len(q.earlier) == 0 {
 		return
 	}
-	for a := range b.Answers {
+	for a := range b.AnswersTo(q.holdsTicket) {
 		switch s := q.series(a); {
 		case s == nil:
 		case s == q.current && a.Ticket == s.ticket:

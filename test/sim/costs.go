@@ -25,6 +25,7 @@ const (
 	Sync
 	RowRead
 	ExportByte
+	ImageByte
 	Advert
 	ViewMember
 	TreeMember
@@ -53,8 +54,9 @@ var costs = [tasks]cost{
 	Order:      {"ordering", 4500 * time.Nanosecond}, // each record: the host's profile less a follower's
 	Join:       {"joins", 2200 * time.Nanosecond},    // each record applied or imported, with the collector's share: the keepers' profile
 	Sync:       {"syncs", 155 * time.Microsecond},    // a bare program's
-	RowRead:    {"rows", 100 * time.Nanosecond},      // for a list of keys, a parcel or a checkpoint: the list's benchmark
-	ExportByte: {"exports", 19 * time.Nanosecond},    // the rest of a checkpoint's time
+	RowRead:    {"rows", 100 * time.Nanosecond},      // for a list of keys or a parcel: the list's benchmark
+	ExportByte: {"exports", 19 * time.Nanosecond},    // the rest of a parcel's time
+	ImageByte:  {"checkpoints", 2 * time.Nanosecond}, // copying and writing: the replica's benchmark
 	Advert:     {"adverts", 10 * time.Microsecond},   // these three: a profile of a split and a heal on 400 simulated nodes
 	ViewMember: {"views", 1350 * time.Nanosecond},    // each member, in each recomputation
 	TreeMember: {"trees", 370 * time.Nanosecond},     // each member, in each tree
@@ -100,6 +102,7 @@ func (t *meter) read() (joined float64) {
 	t.add(Join, joined)
 	t.add(RowRead, grew(s.Read, t.store.Read))
 	t.add(ExportByte, grew(s.Exported, t.store.Exported))
+	t.add(ImageByte, grew(s.Copied, t.store.Copied))
 	t.add(Upkeep, grew(v.Steps, t.views.Steps))
 	t.add(Advert, grew(v.Adverts, t.views.Adverts))
 	t.add(ViewMember, grew(v.Walked, t.views.Walked))

@@ -8,7 +8,7 @@ import (
 )
 
 // Most states are plain: one origin has set the key to the Known value. A Coder
-// with Writers, which is for memory only, doubles other states' counts and writes these as
+// with Writers, which is for a store's cells, doubles other states' counts and writes these as
 //
 //	plain = (number in Writers of origin number, writer and marks) × 2 + 1, seq, stamp,
 //	        and if plainRange: distance back to the last tie, and from there to the first,

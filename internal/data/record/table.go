@@ -67,7 +67,18 @@ func (t *Table) lookup(r *wire.Reader, i uint64) uint64 {
 }
 
 // Append appends the encoding of t.
-func (t *Table) Append(b []byte) []byte { return append(wire.AppendUint(b, t.len()), t.words...) }
+func (t *Table) Append(b []byte) []byte { return t.AppendFrom(b, 0) }
+
+// AppendFrom is Append without the first n IDs.
+func (t *Table) AppendFrom(b []byte, n int) []byte {
+	return append(wire.AppendUint(b, uint64(t.Len()-n)), t.words[8*n:]...)
+}
+
+// Extend gives the IDs of more the next numbers.
+func (t *Table) Extend(more Table) {
+	t.words = append(t.words, more.words...)
+	clear(t.index)
+}
 
 // ReadTable reads what Table.Append wrote.
 func ReadTable(r *wire.Reader) Table { return Table{words: r.Take(8 * r.Count())} }

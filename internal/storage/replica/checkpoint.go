@@ -72,8 +72,8 @@ func (c *checkpointState) overdue() bool {
 
 func (c *checkpointState) rotated(log uint64) { c.phase, c.number, c.replaced = rotated, log, c.pile }
 
-// setLimit lets the pile grow to the size of the last checkpoint. More would
-// save checkpoints, but a start must replay it all. Up to half as much again, by node
+// setLimit lets the pile grow to one and a half times the last checkpoint. More would
+// save disk writes, but a start must replay it all. Up to half as much again, by node
 // and checkpoint, keeps nodes with the same feed from all writing at once.
 func (r *Replica) setLimit(number uint64, size int64) {
 	hash := xxhash.NewWithSeed(number)
@@ -81,7 +81,7 @@ func (r *Replica) setLimit(number uint64, size int64) {
 	if r.history.file != nil { // its parity is nothing to replay
 		size -= int64(len(r.history.file.Parity()))
 	}
-	limit := min(max(r.cfg.CheckpointBytes, size), 1<<60)
+	limit := min(max(r.cfg.CheckpointBytes, size+size/2), 1<<60)
 	r.checkpoint.limit = limit + int64(hash.Sum64()%uint64(limit/2+1))
 }
 
@@ -156,7 +156,7 @@ func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, erro
 	emit = r.lanes[CheckpointLane].noting(emit)
 	err := r.Store().ExportNotes(nil, emit)
 	if err == nil {
-		err = r.Store().ExportUnsealed(emit)
+		err = r.Store().ExportImage(emit)
 	}
 	for _, chunk := range r.Store().AllOrphans() { // after the states, which may have dropped some meanwhile
 		if err == nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,11 +66,17 @@ func residentMiB() float64 {
 	return float64(pages*os.Getpagesize()) / (1 << 20)
 }
 
+func processorTime() time.Duration {
+	var use syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &use)
+	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
+}
+
 // measure reports the time that work takes, and the peaks of memory and of the folder.
 func measure(b *testing.B, name, dir string, work func()) {
 	debug.FreeOSMemory()
 	var memory, folder float64
-	stop, start := make(chan bool), time.Now()
+	stop, start, used := make(chan bool), time.Now(), processorTime()
 	go func() {
 		for {
 			memory, folder = max(memory, residentMiB()), max(folder, folderMiB(dir))
@@ -82,7 +89,8 @@ func measure(b *testing.B, name, dir string, work func()) {
 	}()
 	work()
 	<-stop
-	b.Logf("%-24s %5.2f s  %3.0f MiB resident  %3.0f MiB on disk", name, time.Since(start).Seconds(), memory, folder)
+	b.Logf("%-24s %5.2f s  %5.2f processor s  %3.0f MiB resident  %3.0f MiB on disk",
+		name, time.Since(start).Seconds(), (processorTime() - used).Seconds(), memory, folder)
 }
 
 // BenchmarkFullSize takes one keeper of 2 million keys through its largest jobs,
@@ -103,15 +111,17 @@ func BenchmarkFullSize(b *testing.B) {
 		b.ReportMetric(float64(k.written.Load()-before)/writes, "disk-B/write")
 		k.rest()
 		measure(b, "checkpoint", dir, func() {
-			for k.checkpoint.phase = wanted; k.checkpoint.phase != resting; {
-				k.write(200)
-			}
+			k.checkpoint.phase = wanted
+			k.rest()
 		})
+		k.close(b)
+		k.live = nil
+		measure(b, "restart after it", dir, func() { k.live = openLiveWith(b, dir, 0) })
 		k.write(1_000_000)
 		k.rest()
 		k.close(b)
 		k.live = nil
-		measure(b, "restart", dir, func() { k.live = openLiveWith(b, dir, 0) })
+		measure(b, "and after 1M writes", dir, func() { k.live = openLiveWith(b, dir, 0) })
 
 		var whole, changed Parcel
 		measure(b, "build a whole store", dir, func() { whole = k.build(nil) })

@@ -134,3 +134,55 @@ func (f *memoryFile) size() (bytes int) {
 	}
 	return bytes
 }
+
+func BenchmarkDeployedImage(b *testing.B) {
+	s := deployed().Store
+	for b.Loop() {
+		size := 0
+		must(0, s.ExportImage(func(chunk []byte) error { size += len(chunk); return nil }))
+		b.ReportMetric(float64(size)/1e6, "MB")
+	}
+}
+
+func BenchmarkDeployedReload(b *testing.B) {
+	chunks := imageOf(deployed().Store)
+	for b.Loop() {
+		s := New()
+		for _, chunk := range chunks {
+			must(0, s.Reload(chunk))
+		}
+	}
+}
+
+// BenchmarkDeployedFollow is a keeper's work on the feed. Between syncs, other
+// programs take the processor's caches, as they do on a shared machine.
+func BenchmarkDeployedFollow(b *testing.B) {
+	const batches, perBatch, perSync = 20_000, 50, 4
+	h, follower, random := newHost(1), New(), rand.New(rand.NewPCG(1, 1))
+	for ops := range recordtest.Preload(random, 20) {
+		follower.Apply(h.order(ops))
+	}
+	others := make([]byte, 32<<20)
+	for b.Loop() {
+		var feed [][]byte
+		for range batches {
+			feed = append(feed, h.order(recordtest.Writes(random, perBatch)).Data)
+		}
+		var spent time.Duration
+		for group := range slices.Chunk(feed, perSync) {
+			for i := 0; i < len(others); i += 1024 + 64 {
+				others[i]++
+			}
+			spent += follow(follower, group)
+		}
+		b.ReportMetric(float64(spent)/(batches*perBatch), "ns/write")
+	}
+}
+
+func follow(s *Store, feed [][]byte) time.Duration {
+	start := time.Now()
+	for _, data := range feed {
+		s.Apply(must(record.ParseBatch(data)))
+	}
+	return time.Since(start)
+}

@@ -55,7 +55,7 @@ func restart(t rapid.TB, s *Store, index []byte, file HistoryFile) *Store {
 			t.Fatal(err)
 		}
 	}
-	if err := s.ExportUnsealed(next.Import); err != nil {
+	if err := s.ExportImage(next.Reload); err != nil {
 		t.Fatal(err)
 	}
 	return next

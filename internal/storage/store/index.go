@@ -104,6 +104,22 @@ func (x *index) insert(hash uint64, at place, hashAll func([]place) [bucketSlots
 	x.tableFor(hash).put(hash, at)
 }
 
+// maxReserved bounds the memory that reserve takes before anyone knows that the keys fit: 64 MiB.
+const maxReserved = 8 << 20
+
+// reserve gives an empty index the tables that so many keys would make it grow, so that few are rehashed.
+func (x *index) reserve(keys uint64) {
+	const fullest = maxBuckets * bucketSlots * 9 / 10
+	if x.directory != nil || keys < fullest {
+		return
+	}
+	x.depth = uint8(bits.Len64(min(keys, maxReserved) / fullest))
+	x.directory = make([]*table, 1<<x.depth)
+	for i := range x.directory {
+		x.directory[i] = x.newTable(maxBuckets, x.depth)
+	}
+}
+
 func (t *table) put(hash uint64, at place) {
 	for probe := 0; ; probe++ {
 		b := t.bucket(hash, probe)

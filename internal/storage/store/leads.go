@@ -3,7 +3,7 @@ package store
 import (
 	"iter"
 
-	"github.com/zeebo/xxh3"
+	"atoll/internal/data/record"
 )
 
 // LeadGroups is how many groups of keys Leads tells apart.
@@ -16,7 +16,7 @@ type Leads struct {
 	byGroup *[LeadGroups]int64
 }
 
-func groupOf(key []byte) int { return int(xxh3.Hash(key) % LeadGroups) }
+func groupOf(key record.Digest) int { return int(key % LeadGroups) }
 
 // Raise reports whether the stamp is news.
 func (l *Leads) Raise(group int, stamp int64) bool {
@@ -35,7 +35,7 @@ func (l *Leads) Of(key []byte) int64 {
 	if l.byGroup == nil {
 		return 0
 	}
-	return l.byGroup[groupOf(key)]
+	return l.byGroup[groupOf(record.DigestOf(key))]
 }
 
 // After gives the groups whose stamps are past a time, with those stamps.

@@ -52,10 +52,13 @@ func packOrphans(all []orphan) (chunks [][]byte) {
 	return chunks
 }
 
-// Reload is Import for a chunk from the store's own disk, which may be one of orphans.
+// Reload is Import for a chunk from the store's own disk, which may be one of orphans or of an image.
 func (s *Store) Reload(chunk []byte) error {
-	if len(chunk) == 0 || chunk[0] != orphanChunk {
+	switch {
+	case len(chunk) == 0 || chunk[0] < orphanChunk || chunk[0] > packedCellsChunk:
 		return s.Import(chunk)
+	case chunk[0] != orphanChunk:
+		return s.reloadImage(chunk[0], chunk[1:])
 	}
 	return readChunk(chunk[1:], func(entries []record.Entry) {
 		s.mu.lock()

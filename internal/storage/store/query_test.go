@@ -97,7 +97,7 @@ func TestConflictedListsJustTheKeysWithConflicts(t *testing.T) {
 		if index := must(whole.Seal(held, file)); index != nil {
 			must(0, restarted.Restore(index, file))
 		}
-		must(0, whole.ExportUnsealed(restarted.Import))
+		must(0, whole.ExportImage(restarted.Reload))
 		check(restarted)
 	})
 }

@@ -153,10 +153,10 @@ func (s *Store) copyKeys(rows run) []keyed {
 	for i, row := range rows {
 		places[i] = t.rows.at(int(row)).at
 	}
-	for i, at := range places {
+	for i, at := range places[:len(rows)] {
 		cells[i] = t.cell(at)
 	}
-	for i, c := range cells {
+	for i, c := range cells[:len(rows)] {
 		split[i], _ = t.key(c)
 		size += split[i].len()
 	}
@@ -200,7 +200,7 @@ func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 						continue
 					}
 					if len(r)%groupSize == 0 {
-						t.prefetchRows((*[groupSize]uint32)(r))
+						t.prefetchRows(r[:groupSize])
 					}
 					keys[i], read[i] = t.keyAt(keys[i], r[0]), true
 				}
@@ -216,8 +216,8 @@ func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 	}
 }
 
-// prefetchRows lets the waits for several rows' cells overlap.
-func (t *states) prefetchRows(rows *[groupSize]uint32) {
+// prefetchRows lets the waits for up to groupSize rows' cells overlap.
+func (t *states) prefetchRows(rows []uint32) {
 	var (
 		places  [groupSize]place
 		cells   [groupSize]cell

@@ -18,6 +18,7 @@ import (
 // The value is what a read gives, so Get decodes no state; the state refers to it
 // and does not repeat it. A key keeps its row until it is freed, and a new key takes the first unused one.
 // That order owes nothing to the hash, which can so have a secret seed.
+// A checkpoint holds cells as they are, so a change to their layout is a change of the disk format.
 type states struct {
 	seed  maphash.Seed
 	index index
@@ -57,10 +58,12 @@ type row struct {
 // A cell is the bytes of one key, and perhaps some slack after them.
 type cell []byte
 
+const rowBytes = 4
+
 func (c cell) row() int { return int(binary.LittleEndian.Uint32(c)) }
 
 // key is the key of c, and what follows it.
-func (t *states) key(c cell) (key splitKey, rest []byte) { return t.stems.cutKey(c[4:]) }
+func (t *states) key(c cell) (key splitKey, rest []byte) { return t.stems.cutKey(c[rowBytes:]) }
 
 // cutValue splits what follows a cell's key.
 func cutValue(b []byte) (value []byte, ok bool, state []byte) {
@@ -222,7 +225,8 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 	if s.IsZero() {
 		return nil
 	}
-	t.leads.Raise(groupOf(key), s.Stamp())
+	digest := record.DigestOf(key)
+	t.leads.Raise(groupOf(digest), s.Stamp())
 	t.past.add(s)
 	slot, rest := t.find(hash, key)
 	var old record.State
@@ -237,6 +241,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 	case s.IsZero():
 		return nil
 	case slot == nil:
+		t.sum.replace(digest, old, s)
 		t.insert(hash, key, s, now)
 		return outlived
 	case old.Covers(s):
@@ -248,7 +253,6 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 	}
 
 	// Both states may point into the cell, so read them before it changes.
-	digest := record.DigestOf(key)
 	t.sum.replace(digest, old, s)
 	held := t.cell(*slot)
 	t.snapshots.save(held.row(), rest)
@@ -259,7 +263,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 
 	// Some slack saves moving a key each time that its value's length wavers.
 	if slack := len(held) - len(next); slack >= 0 && slack <= max(len(held)/4, 8) {
-		copy(held, next)
+		clear(held[copy(held, next):]) // or an image would carry the end of the old value
 		t.rows.at(next.row()).changed = now
 		return outlived
 	}
@@ -278,7 +282,6 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 	t.index.insert(hash, t.put(c, now), t.hashAll)
 	t.live += count(exists)
 	t.noteMarker(c.row(), !exists, exists)
-	t.sum.replace(record.DigestOf(key), record.State{}, s)
 	t.note(c.row(), record.State{}, s)
 }
 

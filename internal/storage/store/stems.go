@@ -39,17 +39,38 @@ func (s *stems) appendKey(b, key []byte) []byte {
 	stem := stemOf(key)
 	number, known := s.numbers[string(stem)]
 	if !known {
-		if len(stem) < leastStem || len(s.list) == maxStems {
+		if number = byte(len(s.list)); !s.add(stem) {
 			return append(wire.AppendUint(b, uint64(len(key))<<1), key...)
 		}
-		if s.numbers == nil {
-			s.numbers = map[string]byte{}
-		}
-		number, s.list = byte(len(s.list)), append(s.list, string(stem))
-		s.numbers[s.list[number]] = number
 	}
 	tail := key[len(stem):]
 	return append(append(wire.AppendUint(b, uint64(len(tail))<<1|1), number), tail...)
+}
+
+// add gives a stem the next number, if it is worth one and one is left.
+func (s *stems) add(stem []byte) bool {
+	if len(stem) < leastStem || len(s.list) == maxStems {
+		return false
+	}
+	if s.numbers == nil {
+		s.numbers = map[string]byte{}
+	}
+	s.list = append(s.list, string(stem))
+	s.numbers[s.list[len(s.list)-1]] = byte(len(s.list) - 1)
+	return true
+}
+
+// readKey appends the key that appendKey wrote, from bytes that may be malformed.
+func (s *stems) readKey(key []byte, r *wire.Reader) []byte {
+	n := r.Uint()
+	if n&1 != 0 {
+		if number := int(r.Byte()); number < len(s.list) {
+			key = append(key, s.list[number]...)
+		} else {
+			r.Fail()
+		}
+	}
+	return append(key, r.Take(int(n>>1))...)
 }
 
 // A splitKey is a key in the two parts in which the store has it.

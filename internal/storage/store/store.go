@@ -24,6 +24,7 @@ type Store struct {
 	history history
 	marks   marks
 	batches record.Coder // memory for the entries that Apply is reading
+	image   imageReader
 	work    workCounts
 }
 

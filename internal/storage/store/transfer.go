@@ -23,17 +23,14 @@ func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) er
 	return s.export(have, true, (*export).stateLocked, emit)
 }
 
-// ExportUnsealed is Export of all that is in memory. With the index from Seal,
-// it gives the whole store.
-func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
-	return s.export(nil, false, (*export).stateLocked, emit)
-}
-
-// export emits the history that have lacks, and then gives each row of states to visit.
+// export emits the history that have lacks, and then gives each row of states to visit, unless that is nil.
 func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *export, row int) bool, emit func([]byte) error) error {
 	stripe := s.mu.read()
 	x := export{store: s, have: have, since: s.marks.firstUnseen(have), emit: emit}
 	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
+	if visit == nil {
+		rows = 0
+	}
 	var sizes []int
 	for _, p := range pools {
 		sizes = append(sizes, p.entries.len)

@@ -60,6 +60,10 @@ func randomCommand(r *rand.Rand, prefix string) []string {
 			args[i] = pick(r, "NX", "XX", "GET", "nx", "xx", "get", "bad")
 		}
 	}
+	return sometimesMangled(r, prefix, args)
+}
+
+func sometimesMangled(r *rand.Rand, prefix string, args []string) []string {
 	switch r.IntN(20) {
 	case 0:
 		args = args[:len(args)-1]
@@ -71,23 +75,7 @@ func randomCommand(r *rand.Rand, prefix string) []string {
 	return args
 }
 
-func TestRandomPipelinesGetValkeysReplies(t *testing.T) {
-	compareOnEach(t, func(t *testing.T, connect func() pair, prefix string) {
-		both := connect()
-		for seed := range *seeds {
-			r := rand.New(rand.NewPCG(seed, 0))
-			for round := range 12 {
-				commands := make([][]string, 1+r.IntN(20))
-				for i := range commands {
-					commands[i] = randomCommand(r, fmt.Sprint(prefix, seed, ":"))
-				}
-				if !both.agree(commands...) {
-					t.Fatalf("seed %d, pipeline %d: %q", seed, round, commands)
-				}
-			}
-		}
-	})
-}
+func TestRandomPipelinesGetValkeysReplies(t *testing.T) { compareRandom(t, 12, randomCommand) }
 
 func TestNotificationsAreValkeysBytes(t *testing.T) {
 	compareOnEach(t, func(t *testing.T, connect func() pair, prefix string) {

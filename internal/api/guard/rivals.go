@@ -29,7 +29,7 @@ const (
 	deleted
 	set
 	timed // given a deadline, or rid of one
-	tried // set on a condition
+	tried // written on a condition, or from what the host has read
 	kinds
 )
 
@@ -50,7 +50,12 @@ func kindOf(op *record.Op) int {
 	case record.Expire:
 		return timed
 	case record.Del:
+		if op.Cond == record.Derived || op.Cond == record.IfEqual {
+			return tried
+		}
 		return deleted
+	case record.Append, record.SetRange, record.AddFloat, record.Copy, record.Read, record.Require:
+		return tried
 	}
 	if op.Kind == record.Set && op.Cond != record.Always {
 		return tried
@@ -102,7 +107,7 @@ func (r *Rivals) age() {
 // Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
 // If the key has been forgotten, any write counts, and the time is a bound.
 func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
-	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask {
+	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read {
 		return 0
 	}
 	key := w.keyOf(op)
@@ -112,7 +117,7 @@ func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
-			kind == counted && op.Kind == record.Expire || kind != deleted && op.Cond == record.IfAbsent
+			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && op.Kind.Edits())
 		if last.conn != w.Conn && !harmless {
 			at = max(at, last.at)
 		}

@@ -38,6 +38,7 @@ type command struct {
 	history func(args [][]byte) store.Part                                // for a read that needs the version, and so much of the conflicts
 	run     func(c *conn, args [][]byte)
 	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
+	reply   *wording                                                             // for some of those
 }
 
 var (
@@ -78,7 +79,7 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}
@@ -103,6 +104,9 @@ func find(name []byte) *command {
 func lookup(args [][]byte) (cmd *command, refusal string) {
 	cmd = find(args[0])
 	if cmd == nil {
+		if refusal = refusedByDesign(args[0]); refusal != "" {
+			return nil, refusal
+		}
 		var start strings.Builder
 		for _, arg := range args[1:] {
 			if start.Len() < 128 {

@@ -36,7 +36,7 @@ func TestStrings(t *testing.T) {
 		"SET a 1 IFEQ", "-"+errSyntax,
 		"SET a 1 EX 10 KEEPTTL", "-"+errSyntax,
 		"GET", "-ERR wrong number of arguments for 'get' command",
-		"LPUSH a 1 x\r\ny", "-ERR unknown command 'LPUSH', with args beginning with: 'a' '1' 'x  y' ",
+		"PFADD a 1 x\r\ny", "-ERR unknown command 'PFADD', with args beginning with: 'a' '1' 'x  y' ",
 		"GET a", "nil",
 	)
 }

@@ -147,11 +147,13 @@ func persistOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, record.Op{Kind: record.Expire, Key: args[1]}), ""
 }
 
-// checkLevel refuses a deadline while some node might not be able to read it.
+// checkLevel refuses ops that some node might not be able to read.
 func (c *conn) checkLevel(ops []record.Op) (refusal string) {
 	for i := range ops {
 		if ops[i].Kind == record.Expire || ops[i].Timing != record.NoDeadline {
 			return c.server.backend.Level().Refusal(level.Expiry)
+		} else if ops[i].Kind >= record.Append {
+			return c.server.backend.Level().Refusal(level.Groups)
 		}
 	}
 	return ""

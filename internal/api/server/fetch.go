@@ -237,11 +237,16 @@ func (c *conn) answerFetched(k *call) bool {
 		c.fail(k, "STALE "+result.Refusal)
 	default:
 		c.fetched = fetched{result.Infos[k.first:k.end], result.Age, result.Page}
-		c.readFrom(&c.fetched, k)
+		done := c.readFrom(&c.fetched, k)
 		c.fetched = fetched{}
 		if k.is(read) {
 			c.see(result.seen)
 		}
+		if !done {
+			c.release(k)
+			c.asked, c.unstarted = 0, true
+		}
+		return done
 	}
 	return true
 }

@@ -210,7 +210,7 @@ func (c *conn) putInOrder(f *flight) bool {
 		for _, op := range ops {
 			if may, _ := c.overtaken(f, &op); !may {
 				kept = append(kept, op)
-			} else if ops[0].Kind == record.Guard { // its ID stands for all of them
+			} else if slices.ContainsFunc(ops, standsForOthers) {
 				return nil
 			} else if ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &op, f.sent.quietSince); certainty == guard.Sure {
 				kept = ahead.Beneath(kept, op)
@@ -220,6 +220,9 @@ func (c *conn) putInOrder(f *flight) bool {
 	})
 	return true
 }
+
+// standsForOthers reports whether op decides on the ops after it, so that none of them can be taken out.
+func standsForOthers(op record.Op) bool { return op.Kind == record.Guard || op.Kind == record.Require }
 
 // releaseRivals is for a connection that ends while they wait for it.
 func (c *conn) releaseRivals() {
@@ -294,7 +297,7 @@ func (c *conn) stays(f *flight, toRefuse bool) (stays, sure bool) {
 		return true, c.stayed
 	case c.beginsReply(f):
 		if c.begun = '-'; !toRefuse {
-			c.begun = firstByte(f.request.Ops[c.queue[0].first:])
+			c.begun = c.queue[0].firstByte()
 		}
 		c.sock.send([]byte{c.begun})
 	}
@@ -309,11 +312,15 @@ func (c *conn) beginsReply(f *flight) bool {
 
 // cannotBegin reports whether asking a client that waits would cost it its write.
 func (c *conn) cannotBegin(f *flight) bool {
-	return c.beginsReply(f) && firstByte(f.request.Ops[c.queue[0].first:]) == '-'
+	return c.beginsReply(f) && c.queue[0].firstByte() == '-'
 }
 
 // firstByte is how a write's reply starts unless it fails. If that depends on the key, it is a refusal's.
-func firstByte(ops []record.Op) byte {
+func (k *call) firstByte() byte {
+	if w := k.wording(); w != nil {
+		return w.first
+	}
+	ops := k.flight.request.Ops[k.first:]
 	op := &ops[0]
 	if op.Kind == record.Guard {
 		op = &ops[1]
@@ -321,7 +328,7 @@ func firstByte(ops []record.Op) byte {
 	switch {
 	case op.Kind == record.Set && op.Cond == record.Always && !op.WantOld:
 		return '+'
-	case op.Kind == record.Incr || op.Kind == record.Expire && !op.WantOld || op.Kind == record.Del && op.Cond == record.Always:
+	case op.Kind == record.Incr || op.Kind == record.Expire && !op.WantOld || op.Kind == record.Del && op.Cond != record.IfVersion:
 		return ':'
 	}
 	return '-'

@@ -51,6 +51,14 @@ func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, op), ""
 }
 
+// wording is that of k's command, or of the one that ATOLL.ONCE runs.
+func (k *call) wording() *wording {
+	if k.cmd.name == "atoll.once" {
+		return find(k.args[2]).reply
+	}
+	return k.cmd.reply
+}
+
 // answerOnce words the results of a guard and of the ops that follow it.
 func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	switch results[0].Verdict() {

@@ -41,6 +41,7 @@ type call struct {
 	refusal string // if set, the answer
 	weight  int
 	query   *store.Query // of a listing, once its arguments are read
+	found   *foundKeys
 
 	increment int64 // its number in the trail, or that of a run's last
 

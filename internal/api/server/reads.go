@@ -11,7 +11,10 @@ import (
 	"atoll/internal/storage/store"
 )
 
-const errNoHistory = "STALE this node cannot read the key's history from its disk"
+const (
+	errNoHistory      = "STALE this node cannot read the key's history from its disk"
+	errNoRoomForReply = "STALE this node has too many unread replies for one so large"
+)
 
 // A source has the keys of a read: the node's store, or what was fetched.
 type source interface {
@@ -68,7 +71,8 @@ func onePage(args [][]byte) store.Part {
 }
 
 // readFrom keeps no hold on the source, so a copy that is given up can be freed.
-// It reports false, with no reply, if k is a scan of the node's own copy that has met an overdue key.
+// It reports false, with no reply, if k is a scan of the node's own copy that has met an overdue key,
+// or a listing that must fetch its next page.
 func (c *conn) readFrom(s source, k *call) (ok bool) {
 	if c.source, ok = s, true; k.query != nil {
 		ok = c.list(k)
@@ -155,7 +159,7 @@ func (c *conn) mget(args [][]byte) {
 			c.out.Error(errReplyTooLarge)
 			return
 		case !c.reserve(room):
-			c.out.Error("STALE this node has too many unread replies for one so large")
+			c.out.Error(errNoRoomForReply)
 			return
 		}
 	}

@@ -118,6 +118,8 @@ func (c *conn) list(k *call) bool {
 		return false
 	case k.query.Listing == store.Count:
 		c.out.Int(int64(page.Count))
+	case k.cmd.name == "keys" || k.query.Listing == store.Sample:
+		return c.takePage(k, page) || k.fetch == nil && c.list(k)
 	default:
 		c.answerScan(page, k.cmd.name != "scan", bytes.HasPrefix(k.args[1], portableMark))
 	}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"atoll/internal/data/glob"
-	"atoll/internal/data/record"
 )
 
 // This file holds what stock clients and tools send around their real work.
@@ -32,12 +31,9 @@ func (c *conn) ping(args [][]byte) {
 }
 
 func (c *conn) selectDB(args [][]byte) {
-	switch db, ok := record.ParseInt(args[1]); {
-	case !ok:
-		c.out.Error(errNotInteger)
-	case db != 0:
-		c.out.Error("ERR DB index is out of range")
-	default:
+	if refusal := checkDB(args[1]); refusal != "" {
+		c.out.Error(refusal)
+	} else {
 		c.out.Status("OK")
 	}
 }
@@ -140,7 +136,7 @@ func (c *conn) commandInfo(cmd *command) {
 		flag = "readonly"
 	}
 	lastKey, step := int64(cmd.lastKey), firstKey
-	if cmd.name == "mset" {
+	if cmd.name == "mset" || cmd.name == "msetnx" {
 		firstKey, lastKey, step = 1, -1, 2
 	}
 	c.out.Array(10)

@@ -78,6 +78,9 @@ func (c *conn) board(k *call, ops []record.Op) {
 		if own != nil && len(c.queue) > 1 {
 			old += own.Size(op.Key)
 		}
+		if op.Kind.Edits() || op.Kind == record.Copy { // its record may be as large as any value, and 16 of those fit a batch
+			old += requestOldBytes / 16
+		}
 		size += len(op.Key) + len(op.Value) + len(op.Match)
 		if op.WantOld { // its answer may be as large as any value
 			size += record.MaxValueBytes
@@ -178,6 +181,8 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	switch op, result := &ops[0], results[0]; {
 	case op.Kind == record.Guard:
 		c.answerOnce(k, ops, results)
+	case k.wording() != nil:
+		k.wording().write(c, results)
 	case result.Status == record.Unreadable:
 		c.refuse(k, "TRYAGAIN the host cannot read the key's history from its disk")
 	case result.Status == record.Outdated:

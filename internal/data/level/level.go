@@ -24,6 +24,7 @@ type Feature struct {
 var (
 	Expiry  = Feature{"expiry", 1}
 	Freeing = Feature{"freeing deleted keys", 1}
+	Groups  = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )
 
 // A Release is what one build of the program can speak and read.

@@ -46,14 +46,23 @@ const (
 	Uncount    // the increments that islands have run under one ID, but for one; see twins.go
 	Free       // a marker, if the Floor allows
 	RaiseFloor // by the Floor in Value
+
+	Append   // Value, to the key's. The result's Number is the new length
+	SetRange // likewise, from the offset Delta
+	AddFloat // Value, to the key's. The result's Old is the sum
+	Copy     // the value and deadline of the key Match, which a Require before it has found
+	Read     // the key. The result's Number is its deadline
+	Require  // that Cond holds. If not it is Outdated, and the Delta ops that start with it change nothing
 	kinds
 )
 
 // ChangesValue reports whether an Op of this kind can give its key another value.
-func (k Kind) ChangesValue() bool { return k <= Restore || k == Fill || k == Expire }
+func (k Kind) ChangesValue() bool {
+	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy
+}
 
 // Plain reports whether an Op of this kind needs nothing but its key's state.
-func (k Kind) Plain() bool { return k <= Incr || k == Expire || k == End }
+func (k Kind) Plain() bool { return k <= Incr || k == Expire || k == End || k >= Append }
 
 // Cond is what must be true of a key for an Op to take effect.
 type Cond uint8
@@ -65,6 +74,7 @@ const (
 	IfPresent
 	IfEqual
 	IfVersion
+	Derived // always holds, but the write rests on what its request has read
 )
 
 // An Op is one command on one key, before a host has ordered it.
@@ -118,11 +128,13 @@ const (
 	opUnknown       = 1 << 17
 )
 
-func (op *Op) hasValue() bool { return op.Kind == Set || !op.Kind.Plain() }
+func (op *Op) hasValue() bool { return op.Kind == Set || op.Kind.Edits() || !op.Kind.Plain() }
 func (op *Op) hasDelta() bool {
-	return op.Kind == Incr || !op.Kind.Plain() || op.Timing.Rule() >= After
+	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || !op.Kind.Plain() || op.Timing.Rule() >= After
 }
-func (op *Op) hasMatch() bool { return op.Cond >= IfEqual || !op.Kind.Plain() }
+func (op *Op) hasMatch() bool {
+	return op.Cond == IfEqual || op.Cond == IfVersion || op.Kind == Copy || !op.Kind.Plain()
+}
 
 // Append appends the encoding of op, without the fields that it does not use.
 func (op Op) Append(b []byte) []byte {
@@ -200,7 +212,7 @@ func (op *Op) Read(r *wire.Reader) {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfVersion || op.Timing.Rule() > AtMeshTime || op.Check() != nil {
+	if head >= opUnknown || op.Kind >= kinds || op.Cond > Derived || op.Timing.Rule() > AtMeshTime || op.Check() != nil {
 		r.Fail()
 	}
 }
@@ -219,6 +231,10 @@ const (
 	OutOfTurn         // as a request's only result: it came too late, and none of it ran
 	Unmerged          // likewise: it depends on its keys, and the host lacks records that may have changed them
 	NoRoom            // likewise: it would make a full store larger. Old says why
+	TooLong           // the value would pass MaxValueBytes
+	NotFloat          // AddFloat found, or was given, something else
+	NotFinite         // its sum would not be finite
+	statuses
 )
 
 // A Result is what the client learns from an Op.
@@ -264,7 +280,7 @@ func ReadResult(r *wire.Reader) Result {
 	if head&resultHasNumber != 0 {
 		res.Number = r.Int()
 	}
-	if res.Status > NoRoom {
+	if res.Status >= statuses {
 		r.Fail()
 	}
 	return res

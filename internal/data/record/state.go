@@ -184,7 +184,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	}
 	if !op.allowed(old, existed) || op.Kind == Expire && !op.retimes(winner.deadline()) {
 		// A plain delete still leaves its marker if none outranks a write in doubt, which another island may have saved.
-		if r.Status = Skipped; op.Kind != Del || op.Floor <= winner.base.stamp || op.Cond != Always {
+		if r.Status = Skipped; op.Kind != Del || op.Floor <= winner.base.stamp || op.Cond != Always && op.Cond != Derived {
 			return s, nil, r
 		}
 	}
@@ -214,6 +214,11 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	}
 	in.siblings[0].ties = s.tiesAfter(&op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
+}
+
+// Meets reports whether the condition of a Require holds.
+func (s State) Meets(op *Op) bool {
+	return op.allowed(s.Value(nil)) && (op.Cond != IfVersion || s.atVersion(op.Match))
 }
 
 func (op *Op) allowed(old []byte, existed bool) bool {

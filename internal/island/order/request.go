@@ -62,7 +62,7 @@ const (
 const (
 	TooLarge = "these keys hold too much data that is still being merged"
 	// Oversized is final for a request of one command.
-	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, or 2 MiB of values that ATOLL.REPLACE displaces"
+	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, and 512 KiB in its reply"
 	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
 	Unmerged  = "the host lacks records that this write may depend on, until a merge has ended"

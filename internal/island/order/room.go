@@ -19,6 +19,11 @@ func (s *sequencer) grows(st *step) bool {
 	op := st.op
 	switch op.Kind {
 	case record.Set, record.Incr:
+	case record.Copy:
+		return true
+	case record.Append, record.SetRange, record.AddFloat:
+		op.Value, _ = s.state(st).Edit(&op)
+		op.Kind = record.Set
 	case record.Fill:
 		op.Kind, op.Cond = record.Set, record.IfAbsent
 	default:

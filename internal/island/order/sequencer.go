@@ -31,6 +31,7 @@ type sequencer struct {
 
 	attempts []attempt // not yet in the store, oldest first
 	ticket   uint64    // of the request being run
+	unmet    int64     // so many of its next steps stand behind a Require that has failed
 
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
@@ -147,14 +148,15 @@ func (s *sequencer) open(u *bundle) {
 func (s *sequencer) runAll(steps []step) bool {
 	size := s.builder.Size()
 	clear(s.results)
-	s.results = s.results[:0]
-	for len(s.results) < len(steps) {
+	s.results, s.unmet = s.results[:0], 0
+	for told := 0; len(s.results) < len(steps); {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
 			s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))])
 		} else {
 			s.results = append(s.results, s.run(st))
 		}
-		if s.turns.late || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes || s.ahead.bytes > MaxOldBytes {
+		told += len(s.results[len(s.results)-1].Old)
+		if s.turns.late || told > maxToldBytes || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes || s.ahead.bytes > MaxOldBytes {
 			return false
 		}
 	}
@@ -183,8 +185,20 @@ func (s *sequencer) takeBack(m mark) {
 // run adds one operation's entry to the batch. An operation that changes nothing
 // gets an entry too, so that its client's node holds the state behind the answer.
 func (s *sequencer) run(st *step) record.Result {
+	if s.unmet > 0 {
+		s.unmet--
+		return record.Result{Status: record.Skipped}
+	}
 	switch st.op.Kind {
 	case record.Set, record.Del, record.Incr, record.Expire:
+	case record.Append, record.SetRange, record.AddFloat:
+		return s.edit(st)
+	case record.Copy:
+		return s.copy(st)
+	case record.Read:
+		return s.read(st)
+	case record.Require:
+		return s.require(st)
 	case record.End:
 		return s.end(st)
 	case record.Restore:

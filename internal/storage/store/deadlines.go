@@ -103,7 +103,7 @@ func (s *Store) Overdue(keys [][]byte, now int64) (overdue [][]byte) {
 
 // Overdue is the same for the entries of a scan. A page of changes only tells of what has been logged.
 func (p *Page) Overdue(listing Listing, now int64) (overdue [][]byte) {
-	for i := 0; i < len(p.Entries) && listing == Keys; i++ {
+	for i := 0; i < len(p.Entries) && (listing == Keys || listing == Sample); i++ {
 		if record.Due(p.Entries[i].Deadline, now) {
 			overdue = append(overdue, p.Entries[i].Key)
 		}

@@ -25,6 +25,7 @@ const (
 	Conflicted                // those of them that have conflicts
 	Changes                   // keys in the order of their changes
 	Written                   // as Keys, for a backup, which need not wait for overdue ones to end
+	Sample                    // any one key that has a value
 	listings
 )
 
@@ -40,7 +41,7 @@ type Query struct {
 	Match   glob.Set
 	Limit   int               // the most entries
 	From    []byte            // for a sorted listing, the least key
-	At      Position          // for Changes
+	At      Position          // for Changes and Sample
 	Since   frontier.Frontier // the asker knows every state within this
 	Bare    bool              // give no states
 }
@@ -73,6 +74,8 @@ func (s *Store) page(q Query) Page {
 	switch q.Listing {
 	case Count:
 		p.page.Count = s.Stats().Keys
+	case Sample:
+		s.sample(&p)
 	case Changes:
 		s.listChanges(&p)
 	default:

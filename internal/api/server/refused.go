@@ -1,0 +1,17 @@
+package server
+
+import "strings"
+
+var listCommands = strings.Fields(`lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop lmove blmove rpoplpush brpoplpush
+	llen lindex lrange lpos lset linsert lrem ltrim`)
+
+// refusedByDesign is the error for one of Redis's commands that is missing on purpose, or "".
+func refusedByDesign(name []byte) string {
+	switch {
+	case named(name, listCommands...):
+		return "ERR unknown command '" + string(name) + "': there are no lists or job queues, since both sides of a split could pop the same item"
+	case named(name, "flushdb", "flushall"):
+		return "NOPERM User default has no permissions to run the '" + strings.ToLower(string(name)) + "' command"
+	}
+	return ""
+}

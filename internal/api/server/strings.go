@@ -1,0 +1,117 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+
+	"atoll/internal/data/record"
+)
+
+var stringCommands = []*command{
+	{name: "setnx", arity: 3, lastKey: 1, kind: write, ops: oneOp(record.Op{Kind: record.Set, Cond: record.IfAbsent}), reply: tookEffect, summary: "Sets a key that has no value."},
+	{name: "getset", arity: 3, lastKey: 1, kind: write, ops: oneOp(record.Op{Kind: record.Set, WantOld: true}), summary: "Sets a key, and returns its previous value."},
+	{name: "getdel", arity: 2, lastKey: 1, kind: write, ops: oneOp(record.Op{Kind: record.Del, WantOld: true}), reply: oldValue, summary: "Deletes a key, and returns its value."},
+	{name: "delifeq", arity: 3, lastKey: 1, kind: write, ops: delIfEqualOps, summary: "Deletes a key if it has a given value."},
+	{name: "msetnx", arity: -3, kind: write, ops: msetNXOps, reply: tookEffect, summary: "Sets several keys if none of them has a value."},
+	{name: "append", arity: 3, lastKey: 1, kind: write, adds: true, ops: oneOp(record.Op{Kind: record.Append}), reply: newLength, summary: "Adds to the end of a value."},
+	{name: "setrange", arity: 4, lastKey: 1, kind: write, ops: setRangeOps, reply: newLength, summary: "Overwrites part of a value."},
+	{name: "incrbyfloat", arity: 3, lastKey: 1, kind: write, adds: true, ops: oneOp(record.Op{Kind: record.AddFloat}), reply: newFloat, summary: "Adds to a number that need not be whole."},
+	{name: "strlen", arity: 2, lastKey: 1, kind: read, run: (*conn).strlen, summary: "Returns the length of a value."},
+	{name: "getrange", arity: 4, lastKey: 1, kind: read, run: (*conn).getRange, summary: "Returns part of a value."},
+	{name: "substr", arity: 4, lastKey: 1, kind: read, run: (*conn).getRange, summary: "Is GETRANGE."},
+}
+
+var errValueTooLarge = fmt.Sprintf("ERR string exceeds maximum allowed size: the limit is %d bytes", record.MaxValueBytes)
+
+// A wording turns a write's results into its reply, where the kind of its first op does not say how.
+type wording struct {
+	first byte // see firstByte
+	write func(c *conn, results []record.Result)
+}
+
+var (
+	tookEffect = &wording{':', func(c *conn, results []record.Result) {
+		c.out.Int(int64(bit(results[len(results)-1].Status == record.Applied)))
+	}}
+	oldValue  = &wording{'-', func(c *conn, results []record.Result) { c.out.Value(results[0].Old, results[0].Existed) }}
+	newLength = &wording{':', func(c *conn, results []record.Result) {
+		if results[0].Status == record.TooLong {
+			c.out.Error(errValueTooLarge)
+		} else {
+			c.out.Int(results[0].Number)
+		}
+	}}
+	newFloat = &wording{'$', func(c *conn, results []record.Result) {
+		switch results[0].Status {
+		case record.NotFloat:
+			c.out.Error("ERR value is not a valid float")
+		case record.NotFinite:
+			c.out.Error("ERR increment would produce NaN or Infinity")
+		default:
+			c.out.Bulk(results[0].Old)
+		}
+	}}
+)
+
+// oneOp serves a command that takes a key, and perhaps a value.
+func oneOp(model record.Op) func([]record.Op, [][]byte) ([]record.Op, string) {
+	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
+		op := model
+		if op.Key = args[1]; len(args) > 2 {
+			op.Value = args[2]
+		}
+		return append(ops, op), ""
+	}
+}
+
+func delIfEqualOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	return append(ops, record.Op{Kind: record.Del, Key: args[1], Cond: record.IfEqual, Match: args[2]}), ""
+}
+
+func msetNXOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	for pair := range slices.Chunk(args[1:], 2) {
+		ops = append(ops, record.Op{Kind: record.Require, Key: pair[0], Cond: record.IfAbsent})
+	}
+	ops, refusal := pairOps("msetnx", setOp)(ops, args)
+	return record.Group(ops), refusal
+}
+
+func setRangeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	switch offset, ok := record.ParseInt(args[2]); {
+	case !ok:
+		return nil, errNotInteger
+	case offset < 0:
+		return nil, "ERR offset is out of range"
+	case len(args[3]) > 0 && offset > int64(record.MaxValueBytes-len(args[3])):
+		return nil, errValueTooLarge
+	default:
+		return append(ops, record.Op{Kind: record.SetRange, Key: args[1], Value: args[3], Delta: offset}), ""
+	}
+}
+
+func (c *conn) strlen(args [][]byte) {
+	value, _ := c.lookupKey(args[1])
+	c.out.Int(int64(len(value)))
+}
+
+func (c *conn) getRange(args [][]byte) {
+	first, okFirst := record.ParseInt(args[2])
+	last, okLast := record.ParseInt(args[3])
+	if !okFirst || !okLast {
+		c.out.Error(errNotInteger)
+		return
+	}
+	value, _ := c.lookupKey(args[1])
+	length := int64(len(value))
+	index := func(i int64) int64 {
+		if i < 0 {
+			return max(0, length+i)
+		}
+		return i
+	}
+	if from, to := index(first), min(index(last), length-1); from > to || last < first && first < 0 {
+		c.out.Text("")
+	} else {
+		c.out.Bulk(value[from : to+1])
+	}
+}

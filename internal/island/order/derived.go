@@ -1,0 +1,55 @@
+package order
+
+import "atoll/internal/data/record"
+
+// These ops read a key, or make a value from one. What they log is an ordinary state, so no other node runs them.
+
+// maxToldBytes bounds the values in one request's answer, which must fit a link's message beside their states.
+const maxToldBytes = 512 << 10
+
+// read runs a Read.
+func (s *sequencer) read(st *step) record.Result {
+	state := s.living(st).Clone()
+	s.add(st.op.Key, state, nil)
+	value, exists := state.Value(nil)
+	if !st.op.WantOld || !exists {
+		value = nil
+	}
+	return record.Result{Status: record.Skipped, Existed: exists, Old: value, Number: state.Deadline()}
+}
+
+// require runs a Require. Steps that depend on each other cannot be put before a later write, so then they do not run.
+func (s *sequencer) require(st *step) record.Result {
+	state := s.living(st).Clone()
+	s.add(st.op.Key, state, nil)
+	if state.Meets(&st.op) && !s.overwrittenSince(st, state) {
+		return record.Result{Status: record.Skipped}
+	}
+	s.unmet = st.op.Delta - 1
+	return record.Result{Status: record.Outdated}
+}
+
+// edit runs an op whose kind Edits.
+func (s *sequencer) edit(st *step) record.Result {
+	state := s.living(st)
+	value, result := state.Edit(&st.op)
+	if result.Status != record.Applied {
+		s.add(st.op.Key, state.Clone(), nil)
+		return result
+	}
+	set := *st
+	set.op.Kind, set.op.Cond, set.op.Value, set.op.Timing = record.Set, record.Derived, value, record.KeepDeadline
+	result.Status = s.run(&set).Status
+	return result
+}
+
+// copy runs a Copy. The Require before it has left its source among the pending states, with all that the request carried.
+func (s *sequencer) copy(st *step) record.Result {
+	source, set := s.pending.get(st.op.Match), *st
+	set.op.Kind = record.Set
+	set.op.Value, _ = source.Value(nil)
+	if set.op.Delta = source.Deadline(); set.op.Delta != 0 {
+		set.op.Timing = record.At
+	}
+	return s.run(&set)
+}

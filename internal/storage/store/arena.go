@@ -1,10 +1,14 @@
 package store
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 const (
 	pageBytes      = 128 << 10
 	smallPageBytes = 1 << 10 // not worth shrinking
+	holeBytes      = 4 << 10 // in a class, or groupSize holes
 	cellBits       = 12
 )
 
@@ -12,8 +16,8 @@ const (
 type place uint32
 
 // An arena hands out cells from pages that hold no pointers. Cells of one size
-// form a class, which never has holes: its last cell moves into any that is
-// freed. So memory follows the data at once, and there is no compaction pass.
+// form a class, which has only a few holes: once it has more, its last cells move
+// into them. So memory follows the data, and there is no compaction pass.
 type arena struct {
 	pages   []page
 	unused  []uint32 // numbers of released pages
@@ -28,7 +32,8 @@ type page struct {
 
 type class struct {
 	pages []uint32
-	cells int
+	cells int // with the holes
+	holes []place
 }
 
 // classFor rounds n up by less than 4 bytes, or, past 128, by less than a sixteenth.
@@ -54,7 +59,13 @@ func (a *arena) allocate(n int) place {
 	if number >= len(a.classes) {
 		a.classes = append(a.classes, make([]class, number+1-len(a.classes))...)
 	}
-	c, perPage := &a.classes[number], cellsPerPage(size)
+	c := &a.classes[number]
+	if n := len(c.holes) - 1; n >= 0 {
+		hole := c.holes[n]
+		c.holes = c.holes[:n]
+		return hole
+	}
+	perPage := cellsPerPage(size)
 	nth, position := c.cells/perPage, c.cells%perPage
 	if nth == len(c.pages) {
 		c.pages = append(c.pages, a.newPage(size))
@@ -90,15 +101,38 @@ func (a *arena) newPage(cellSize int) uint32 {
 	return uint32(len(a.pages) - 1)
 }
 
-// free gives up a cell. Unless movedFrom is hole, the cell that was at movedFrom
-// is now at hole, and the caller must repoint whatever names it.
-func (a *arena) free(hole place) (movedFrom place) {
+// A move is of a cell into a hole.
+type move struct{ from, to place }
+
+// free gives up a cell. If its class then has too many holes, it calls fill, which must
+// make up to groupSize moves, and repoint whatever names those cells.
+func (a *arena) free(hole place, fill func(moves [groupSize]move, n int)) {
 	number, size := classFor(a.pages[hole>>cellBits].cellSize)
-	c, perPage := &a.classes[number], cellsPerPage(size)
-	c.cells--
-	nth := c.cells / perPage
-	movedFrom = place(c.pages[nth]<<cellBits | uint32(c.cells%perPage))
-	copy(a.cell(hole), a.cell(movedFrom))
+	c := &a.classes[number]
+	if c.holes = append(c.holes, hole); len(c.holes) < min(groupSize, c.cells) && len(c.holes)*size < holeBytes {
+		return
+	}
+	var moves [groupSize]move
+	n, perPage := 0, cellsPerPage(size)
+	for range len(c.holes) {
+		c.cells--
+		last := place(c.pages[c.cells/perPage]<<cellBits | uint32(c.cells%perPage))
+		if i := slices.Index(c.holes, last); i >= 0 {
+			c.holes = slices.Delete(c.holes, i, i+1)
+		} else {
+			moves[n].from, n = last, n+1
+		}
+	}
+	for i, hole := range c.holes {
+		moves[i].to = hole
+	}
+	c.holes = c.holes[:0]
+	fill(moves, n)
+	a.shrink(c, size)
+}
+
+func (a *arena) shrink(c *class, size int) {
+	perPage := cellsPerPage(size)
 	// Memory goes back a little late, or a class that hovers at a boundary would
 	// allocate on every write.
 	last := len(c.pages) - 1
@@ -109,5 +143,4 @@ func (a *arena) free(hole place) (movedFrom place) {
 	case last == 0 && len(p.data) > max(4*c.cells*size, smallPageBytes):
 		a.resize(p, 2*c.cells)
 	}
-	return movedFrom
 }

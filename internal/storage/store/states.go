@@ -62,6 +62,9 @@ const rowBytes = 4
 
 func (c cell) row() int { return int(binary.LittleEndian.Uint32(c)) }
 
+// set clears the slack, or an image would carry the end of an old value.
+func (c cell) set(to cell) { clear(c[copy(c, to):]) }
+
 // key is the key of c, and what follows it.
 func (t *states) key(c cell) (key splitKey, rest []byte) { return t.stems.cutKey(c[rowBytes:]) }
 
@@ -263,7 +266,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 
 	// Some slack saves moving a key each time that its value's length wavers.
 	if slack := len(held) - len(next); slack >= 0 && slack <= max(len(held)/4, 8) {
-		clear(held[copy(held, next):]) // or an image would carry the end of the old value
+		held.set(next)
 		t.rows.at(next.row()).changed = now
 		return outlived
 	}
@@ -306,15 +309,30 @@ func (t *states) suspect(hash uint64, key []byte) {
 // put copies c to a new place, and points its row there.
 func (t *states) put(c cell, now generation) place {
 	at := t.arena.allocate(len(c))
-	copy(t.cell(at), c)
+	t.cell(at).set(c)
 	*t.rows.at(c.row()) = row{at, now}
 	return at
 }
 
-func (t *states) free(hole place) {
-	if from := t.arena.free(hole); from != hole {
-		t.rows.at(t.cell(hole).row()).at = hole
-		*t.index.find(t.hashAt(hole), func(at place) bool { return at == from }) = hole
+func (t *states) free(hole place) { t.arena.free(hole, t.fillHoles) }
+
+// fillHoles moves cells together, so that the waits for their buckets and rows overlap.
+func (t *states) fillHoles(moves [groupSize]move, n int) {
+	var hashes [groupSize]uint64
+	for _, m := range moves[:n] {
+		copy(t.cell(m.to), t.cell(m.from))
+	}
+	for i, m := range moves[:n] {
+		hashes[i] = t.hashAt(m.to)
+	}
+	var touched byte
+	for i, m := range moves[:n] {
+		touched += t.index.tableFor(hashes[i]).bucket(hashes[i], 0).used
+		t.rows.at(t.cell(m.to).row()).at = m.to
+	}
+	runtime.KeepAlive(touched)
+	for i, m := range moves[:n] {
+		*t.index.find(hashes[i], func(at place) bool { return at == m.from }) = m.to
 	}
 }
 

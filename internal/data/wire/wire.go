@@ -56,23 +56,24 @@ func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
 // A Reader takes values off the front of a byte slice. After the first bad
 // value it returns only zeros, so a decoder checks Err or Done once, at its end.
 type Reader struct {
-	rest   []byte
+	data   []byte
+	at     int // an offset moves more cheaply than a slice
 	failed bool
 	owned  bool // see Own
 }
 
 // NewReader reads from b. Slices that it returns point into b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+func NewReader(b []byte) *Reader { return &Reader{data: b} }
 
 // Own makes a copy of the unread bytes, unless it has. Slices that are read afterwards outlast the input.
 func (r *Reader) Own() {
 	if !r.owned {
-		r.rest, r.owned = append([]byte(nil), r.rest...), true
+		r.data, r.at, r.owned = append([]byte(nil), r.data[r.at:]...), 0, true
 	}
 }
 
 // Fail marks the input as malformed, for checks that only the caller can make.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.data, r.at, r.failed = nil, 0, true }
 
 // Err reports whether any read so far has failed.
 func (r *Reader) Err() error {
@@ -84,23 +85,27 @@ func (r *Reader) Err() error {
 
 // Done is Err, but also fails if bytes are left over.
 func (r *Reader) Done() error {
-	if len(r.rest) > 0 {
+	if r.Len() > 0 {
 		r.Fail()
 	}
 	return r.Err()
 }
 
 // Len is the number of unread bytes.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.data) - r.at }
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
-	v, n := binary.Uvarint(r.rest)
+	if at := r.at; uint(at) < uint(len(r.data)) && r.data[at] < 0x80 {
+		r.at++
+		return uint64(r.data[at])
+	}
+	v, n := binary.Uvarint(r.data[r.at:])
 	if n <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[n:]
+	r.at += n
 	return v
 }
 
@@ -114,7 +119,7 @@ func (r *Reader) Int() int64 {
 // length cannot cause a large allocation.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -123,17 +128,17 @@ func (r *Reader) Count() int {
 
 // Take reads the next n bytes.
 func (r *Reader) Take(n int) []byte {
-	if n < 0 || n > len(r.rest) {
+	if n < 0 || n > r.Len() {
 		r.Fail()
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
+	b := r.data[r.at : r.at+n : r.at+n]
+	r.at += n
 	return b
 }
 
 // Rest reads all that is left.
-func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+func (r *Reader) Rest() []byte { return r.Take(r.Len()) }
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {

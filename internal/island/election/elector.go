@@ -220,7 +220,9 @@ func (e *Elector) Step(now time.Duration) (next time.Duration) {
 		next = e.lead(now)
 	} else {
 		e.stepDown()
-		e.followElected(now)
+		if e.followElected(now); e.Open() { // it has no report to repeat
+			next = now + time.Second
+		}
 	}
 	e.post()
 	return next

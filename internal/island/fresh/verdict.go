@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -36,6 +37,11 @@ func (b *Barrier) Passes(now time.Duration, held frontier.Frontier) bool {
 
 // Passable reports whether any copy could pass.
 func (b *Barrier) Passable(now time.Duration) bool { return current(now, b.Best()) }
+
+// Counting reports whether the verdict depends on how long this node runs from now on.
+func (b *Barrier) Counting(now time.Duration) bool {
+	return b.wary || b.doubts.blindFrom != never || slices.ContainsFunc(b.missing, func(m dated) bool { return now-m.at < splitAfter })
+}
 
 // Best is AsOf for a copy that has all that is in reach.
 func (b *Barrier) Best() time.Duration {

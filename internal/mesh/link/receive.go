@@ -63,6 +63,7 @@ func (e *Endpoint) onData(now time.Duration, from netip.AddrPort, packet []byte)
 // receive acts on a fresh, authentic packet.
 func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, frames []byte) {
 	l.due = 0
+	idle, work := now-max(l.arrivals.largestAt, l.dataAt) > talkTime, l.workCome()
 	l.noteGapIn(now, number)
 	late := l.arrivals.record(now, number)
 	if number == l.arrivals.largest {
@@ -126,12 +127,18 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 	}
 	l.arrivals.tolerate(now, late, l.rtt.smooth)
 	if data {
+		if idle && l.workCome() == work { // no packet will come for the ack to ride on, and its timer would cost a wake-up
+			ackWithin = 0
+		}
 		l.arrivals.owe(now, now+ackWithin)
 		if from != l.paths.current.addr {
 			l.noteUse(now, from)
 		}
 	}
 }
+
+// workCome counts the bytes that have come in all classes but Control.
+func (l *link) workCome() uint64 { return l.in[Write].have + l.in[Feed].have + l.in[Backlog].have }
 
 // onPayload takes a stream frame, a symbol or a repair.
 func (l *link) onPayload(now time.Duration, number uint64, frame byte, r *wire.Reader) {

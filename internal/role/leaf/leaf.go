@@ -1,5 +1,5 @@
 // Package leaf decides when a node may act as a leaf: a cache that only serves its own apps through a keeper.
-// Most of a leaf's passes are for its apps' commands and their answers, and need none of the protocol's other parts.
+// Nearly all of a leaf's passes are for its apps' commands, their answers and proofs of freshness. They need none of the protocol's other parts.
 // docs/views.md#leaves has the role.
 package leaf
 
@@ -23,6 +23,7 @@ type Facts struct {
 	Stopping bool
 	Keeps    bool // see Keeping
 	Served   bool // it follows an open epoch, and sends its commands to a neighbour that has a whole copy
+	Counting bool // it is timing a break, or waiting for its disk or a proof
 	Outmost  bool // its view has it as a leaf, and no news or route need pass through it
 }
 
@@ -40,25 +41,41 @@ func (f Facts) state() State {
 	return Leaf
 }
 
-// restFor is how long after a whole pass the others may be for the apps alone. Some parts have slow timers, and name no deadline.
-const restFor = 25 * time.Millisecond
+// Some parts have slow timers, and name no deadline. Those begin with an event, so a rest
+// lasts as long as the node has had none, within these bounds.
+const shortestRest, longestRest = 25 * time.Millisecond, 175 * time.Millisecond
+
+// LongestSleep is a little longer than the time between two proofs, so an idle leaf needs no timer of its own.
+// It is half of the gap between passes that counts as a freeze.
+const LongestSleep = 150 * time.Millisecond
 
 // A Role is one node's state. The zero Role is Starting.
 type Role struct {
-	state State
-	until time.Duration // passes may be short
-	dueAt time.Duration // see Settle
+	state     State
+	calm      bool
+	stirred   bool
+	stirredAt time.Duration
+	until     time.Duration // passes may be short
+	dueAt     time.Duration // see Settle
 }
 
 // Settle ends a whole pass. The parts that a leaf leaves out have nothing to do before dueAt, unless they are stirred.
 func (r *Role) Settle(now time.Duration, f Facts, dueAt time.Duration) {
-	r.state, r.until, r.dueAt = f.state(), min(dueAt, now+restFor), dueAt
+	if r.stirred || r.state != Leaf || f.Counting {
+		r.stirred, r.stirredAt = false, now
+	}
+	rest := min(max(now-r.stirredAt, shortestRest), longestRest)
+	r.state, r.until, r.dueAt = f.state(), min(dueAt, now+rest), dueAt
+	r.calm = r.state == Leaf && rest == longestRest
 }
 
-// Stir makes the next pass a whole one. Call it for any event but an app's command or its answer.
-func (r *Role) Stir() { r.until = 0 }
+// Stir makes the next pass a whole one. Call it for any event but an app's command, its answer or one more proof.
+func (r *Role) Stir() { r.until, r.stirred, r.calm = 0, true, false }
 
 // Resting reports whether a pass may be for the apps alone, and when the other parts are next due.
 func (r *Role) Resting(now time.Duration) (dueAt time.Duration, ok bool) {
 	return r.dueAt, r.state == Leaf && now < r.until
 }
+
+// Calm reports whether the node may sleep for LongestSleep.
+func (r *Role) Calm() bool { return r.calm }

@@ -36,10 +36,35 @@ func TestARestEndsAtADeadlineAnEventOrSoonAnyway(t *testing.T) {
 	if r.Settle(now, leaf, now+3*ms); !rests(now+2*ms) || rests(now+3*ms) {
 		t.Error("the rest does not end at the deadline")
 	}
-	if r.Settle(now, leaf, now+time.Hour); !rests(now+restFor-1) || rests(now+restFor) {
+	if r.Settle(now, leaf, now+time.Hour); !rests(now+shortestRest-1) || rests(now+shortestRest) {
 		t.Error("the rest does not end by itself")
 	}
 	if r.Stir(); rests(now) {
 		t.Error("the rest outlasts an event")
+	}
+}
+
+func TestRestsGrowOnlyWhileNothingHappens(t *testing.T) {
+	var r Role
+	now, leaf := time.Second, Facts{Served: true, Outmost: true}
+	wholePasses := func(f Facts) (n int) {
+		for end := now + time.Second; now < end; now += time.Millisecond {
+			if _, rests := r.Resting(now); !rests {
+				r.Settle(now, f, now+time.Hour)
+				n++
+			}
+		}
+		return n
+	}
+	if wholePasses(leaf); wholePasses(leaf) > 6 || !r.Calm() {
+		t.Error("a leaf with no news does not calm down")
+	}
+	r.Stir()
+	r.Settle(now, leaf, now+time.Hour)
+	if _, rests := r.Resting(now + shortestRest); rests || r.Calm() {
+		t.Error("a long rest follows an event")
+	}
+	if leaf.Counting = true; wholePasses(leaf) < 39 || r.Calm() {
+		t.Error("a leaf that is timing a break takes long rests")
 	}
 }

@@ -50,7 +50,10 @@ type refusal struct {
 
 // Survey asks each site for the link and merge figures that Describe gives. It
 // calls done when all have answered, which may be never.
-func (n *Node) Survey(now time.Duration, done func()) { n.surveyor.Start(now, n.surveyRoutes, done) }
+func (n *Node) Survey(now time.Duration, done func()) {
+	n.role.Stir()
+	n.surveyor.Start(now, n.surveyRoutes, done)
+}
 
 func (n *Node) describeNodes(at func(time.Duration) time.Time) []status.Node {
 	census := n.mesh.Census()

@@ -94,7 +94,7 @@ func (n *Node) stepExpiry(now time.Duration) (next time.Duration) {
 	x, own := &n.expiry, n.replica.Store()
 	if _, hosting := n.duty.(*order.Host); !hosting || n.duty.Sealed() || n.retiring || own.Timed() == 0 ||
 		x.open >= maxOpenEnds || x.open > 0 && x.roundEnded { // the next round would find the same keys
-		return now + tick
+		return math.MaxInt64
 	}
 	if gap := now - x.sweptAt; gap >= expireGap {
 		x.allowed = min(x.allowed+int(gap/endGap)+x.sweep.Gained(own), mostAllowed)

@@ -68,10 +68,18 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 	p, news, err := n.relay.OnProof(now, peer, r)
 	// Routes often move as an epoch opens. Writes wait for its first proof, so that may come from a former parent too.
 	if news || err == nil && p.Epoch != n.relay.Latest().Epoch && n.elector.Expects(p.Epoch) && n.view.Member(peer) != nil {
+		proved, clock := n.barrier.Proved(), n.clock.Read(now)
 		n.barrier.Add(now, p)
 		n.tookProof(now, p)
-		if p.Epoch == n.elector.Following().Epoch.Tag() {
+		followed := p.Epoch == n.elector.Following().Epoch.Tag()
+		if followed {
 			n.followClock(now, p.MeshTime)
+		}
+		if _, resting := n.role.Resting(now); !proved || !followed || !clock.SameClock(n.clock.Read(now)) || n.barrier.Counting(now) {
+			n.role.Stir()
+		} else if resting { // a whole pass would make no more of it than this
+			n.elector.Proved(now, p, n.route.roundTrip)
+			n.noteService(now)
 		}
 	}
 	return err

@@ -65,7 +65,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return wire.ErrMalformed
 	}
 	kind, r := msg[0], wire.NewReader(msg[1:])
-	if kind != wire.KindResults {
+	if kind != wire.KindResults && kind != wire.KindProof {
 		n.role.Stir()
 	}
 	if kind < wire.FirstKind {

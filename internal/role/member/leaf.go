@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"atoll/internal/island/fresh"
 	"atoll/internal/role/leaf"
 )
 
@@ -12,6 +13,7 @@ func (n *Node) settleRole(now, dueAt time.Duration) {
 		Stopping: n.retiring,
 		Keeps:    n.keeping.inFeed || n.duty != nil || !n.requester.Idle(),
 		Served:   n.elector.Open() && n.front.Remote() && n.sentTo.Whole,
+		Counting: n.barrier.Counting(now) || !n.barrier.Passable(now+fresh.MaxAge/2) || !n.replica.MetaSaved(),
 		Outmost:  n.view.Outmost(),
 	}, dueAt)
 }
@@ -19,10 +21,18 @@ func (n *Node) settleRole(now, dueAt time.Duration) {
 // stepAsLeaf serves the apps, if nothing else is due. To the other parts the node then seems idle.
 func (n *Node) stepAsLeaf(now time.Duration) (next time.Duration, ok bool) {
 	next, ok = n.role.Resting(now)
-	if !ok || n.route.linksChanged || !n.replica.MetaSaved() {
+	if !ok || n.route.linksChanged {
 		return 0, false
 	}
 	next = min(next, n.front.Step(now, n.sentTo, n.hopeless.Load()), n.stepClerk(now))
 	n.desk.Flush()
 	return n.stepLinks(now, next), true
+}
+
+// longestSleep is how long the node may go with no pass, if it runs at all.
+func (n *Node) longestSleep() time.Duration {
+	if n.role.Calm() {
+		return leaf.LongestSleep
+	}
+	return tick
 }

@@ -228,6 +228,7 @@ func (n *Node) saveMeta(now time.Duration) {
 // to save that. MetaSaved says when it would outlast a crash.
 func (n *Node) Forget(now time.Duration, id string, lost bool) (bool, error) {
 	changed, err := n.mesh.Forget(id, lost)
+	n.role.Stir()
 	n.metaCheckAt = now
 	n.saveMeta(now)
 	return changed, err

@@ -118,6 +118,7 @@ type Node struct {
 
 	followedAt time.Duration
 	steppedAt  time.Duration
+	sleep      time.Duration // the longest that it may have planned then
 	wokeAt     time.Duration // from the last freeze
 	aloneSince time.Duration
 	lastAlone  time.Duration
@@ -146,7 +147,7 @@ type Node struct {
 
 // New opens a node's disk, which blocks while it replays.
 func New(cfg Config, env Env, now time.Duration) (*Node, error) {
-	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, aloneSince: now,
+	n := &Node{cfg: cfg, env: env, rand: rand.New(env.Rand), writer: record.WriterOf(cfg.ID), steppedAt: now, sleep: tick, aloneSince: now,
 		lease: fresh.NewLease(now), barrier: fresh.NewBarrier(now, cfg.ID)}
 	var err error
 	n.replica, err = replica.Open(replica.Config{FS: env.FS, Mesh: MeshID(cfg.Secret), Node: cmp.Or(cfg.CopyOf, cfg.ID), Runner: env.Runner, Pacer: env.Pacer,
@@ -234,10 +235,16 @@ func (n *Node) Write(now time.Duration, r *order.Request) {
 func (n *Node) Read(now time.Duration, r *cache.Read) { n.front.Read(now, r) }
 
 // SetAddresses replaces the addresses that the node advertises.
-func (n *Node) SetAddresses(addrs []netip.AddrPort) { n.mesh.SetAddresses(addrs) }
+func (n *Node) SetAddresses(addrs []netip.AddrPort) {
+	n.role.Stir()
+	n.mesh.SetAddresses(addrs)
+}
 
 // SetSeeds replaces the addresses at which the node looks for its mesh.
-func (n *Node) SetSeeds(seeds []netip.AddrPort) { n.mesh.SetSeeds(seeds) }
+func (n *Node) SetSeeds(seeds []netip.AddrPort) {
+	n.role.Stir()
+	n.mesh.SetSeeds(seeds)
+}
 
 // Err is not nil once the node must exit.
 func (n *Node) Err() error { return cmp.Or(n.err, n.mesh.Err(), n.replica.Err()) }

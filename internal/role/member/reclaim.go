@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	host, _ := n.duty.(*order.Host)
 	if host == nil || host.Sealed() || !n.whole() || n.retiring || !n.clock.Running() || n.Level().Mesh < level.Freeing.Level {
 		n.reclaimer = nil
-		return now + tick
+		return math.MaxInt64
 	}
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {
 		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}

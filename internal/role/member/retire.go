@@ -17,6 +17,7 @@ const (
 // Retire makes the node hand over its duty, its caches and its part of the tree.
 // It advertises itself as a cache that has not caught up, and all that follows from the view.
 func (n *Node) Retire(now time.Duration) {
+	n.role.Stir()
 	n.retiring, n.retiredAt, n.usedAt = true, now, now
 	n.role.Stir()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// tick is the longest that a node sleeps, so parts with slow timers name no deadline.
+	// tick is the longest that a node sleeps, unless it is a leaf, so parts with slow timers name no deadline.
 	tick = 50 * time.Millisecond
 	// frozenAfter is a gap between steps in which peers may have given up on this node.
 	frozenAfter = 300 * time.Millisecond
@@ -53,7 +53,8 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 
 // stepLinks ends a pass, and returns when the next is due.
 func (n *Node) stepLinks(now, next time.Duration) time.Duration {
-	if next = min(next, now+tick, n.links.Step(now)); n.route.linksChanged {
+	n.sleep = n.longestSleep()
+	if next = min(next, now+n.sleep, n.links.Step(now)); n.route.linksChanged {
 		return now // the view must hear of it at once
 	}
 	return next
@@ -75,11 +76,12 @@ func (n *Node) stepFeed(now time.Duration) {
 func (n *Node) noticeFreeze(now time.Duration) {
 	if now-n.steppedAt > frozenAfter {
 		n.wokeAt = now
+		n.role.Stir()
 		n.lease.Interrupt(now)
 		n.mesh.Woke(n.steppedAt, now)
 		n.elector.Woke(n.steppedAt, now)
 		n.barrier.Woke(n.steppedAt, now)
-	} else if now-n.steppedAt > 2*tick {
+	} else if now-n.steppedAt > n.sleep+tick {
 		n.barrier.Stalled(n.steppedAt, now)
 	}
 	n.steppedAt = now
@@ -125,9 +127,13 @@ func (n *Node) announce(now time.Duration) {
 	n.stepFitness(now, grace)
 	n.mesh.AnnounceBid(n.bid(now))
 	n.mesh.AnnounceState(n.folderState())
-	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now), StalledUntil: n.wokeAt})
+	n.noteService(now)
 	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || leaving)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
+}
+
+func (n *Node) noteService(now time.Duration) {
+	n.mesh.SetService(view.Service{Host: n.elector.OpenHost(), At: n.servedAt(now), StalledUntil: n.wokeAt})
 }
 
 // servedAt is when this node last had both writes and reads. A sound keeper's lease shows whether the feed keeps up.

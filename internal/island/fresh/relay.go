@@ -15,6 +15,8 @@ const (
 	// askLife ends the service of a child that has moved on, and bounds how long
 	// two clocks may drift apart between readings.
 	askLife = 1300 * time.Millisecond
+	// A proof may wait this long for a packet to a child that keeps reading, unless it is the first of its epoch.
+	proofLinger = 15 * time.Millisecond
 	// maxQueuedBytes skips proofs that would only wait in a long queue.
 	maxQueuedBytes = 256 << 10
 )
@@ -22,6 +24,7 @@ const (
 // Links is the part of the transport that a Relay uses.
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
+	SendBy(peer string, class link.Class, msg []byte, by time.Duration)
 	Queued(peer string, class link.Class) int
 	Peer(id string) (link.Info, bool)
 }
@@ -87,7 +90,7 @@ func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
 	}
 	y.askers = append(y.askers, a)
 	if y.latest.Serial > 0 && now-y.latest.AsOf < MaxAge {
-		y.send(a)
+		y.send(a, 0)
 	}
 	return nil
 }
@@ -103,17 +106,21 @@ func (y *Relay) OnProof(now time.Duration, peer string, r *wire.Reader) (p Proof
 func (y *Relay) Latest() Proof { return y.latest }
 
 // Spread sends p to the children. It goes ahead of the feed, so that a node which falls behind knows what it owes.
-func (y *Relay) Spread(p Proof) {
+func (y *Relay) Spread(now time.Duration, p Proof) {
+	var by time.Duration
+	if p.Epoch == y.latest.Epoch {
+		by = now + proofLinger
+	}
 	y.latest = p
 	for _, a := range y.askers {
-		y.send(a)
+		y.send(a, by)
 	}
 }
 
-func (y *Relay) send(a asker) {
+func (y *Relay) send(a asker, by time.Duration) {
 	if y.links.Queued(a.peer, link.Control) < maxQueuedBytes {
 		p := y.latest
 		p.AsOf += a.ahead
-		y.links.Send(a.peer, link.Control, p.encode())
+		y.links.SendBy(a.peer, link.Control, p.encode(), by)
 	}
 }

@@ -47,6 +47,10 @@ func (h *hop) Peer(id string) (link.Info, bool) {
 
 func (h *hop) Queued(string, link.Class) int { return 0 }
 
+func (h *hop) SendBy(peer string, class link.Class, msg []byte, _ time.Duration) {
+	h.Send(peer, class, msg)
+}
+
 func (h *hop) Send(peer string, _ link.Class, msg []byte) {
 	h.chain.later = append(h.chain.later, func() {
 		if err := h.chain.hops[peer].receive(h.id, msg); err != nil {
@@ -63,7 +67,7 @@ func (h *hop) receive(from string, msg []byte) error {
 	p, news, err := h.OnProof(h.clock(), from, r)
 	if news {
 		h.got = append(h.got, p)
-		h.Spread(p)
+		h.Spread(h.clock(), p)
 	}
 	return err
 }
@@ -86,8 +90,8 @@ func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
 	c.run(time.Second)
 	made := leaf.clock()
 	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1, [pastKept]uint16{4, 3}, -7}, Silence: 5 * ms, Sure: true, Split: true, Waived: upTo(3, 1)}
-	host.Spread(sent)
-	host.Spread(sent)
+	host.Spread(host.clock(), sent)
+	host.Spread(host.clock(), sent)
 	if c.run(time.Second); len(leaf.got) != 1 {
 		t.Fatalf("the leaf got %d proofs", len(leaf.got))
 	}
@@ -105,7 +109,7 @@ func TestProofsComeOnlyFromTheParent(t *testing.T) {
 	c.run(time.Second)
 	leaf.parent = ""
 	c.run(hopTime)
-	host.Spread(Proof{Serial: 1, AsOf: host.clock()})
+	host.Spread(host.clock(), Proof{Serial: 1, AsOf: host.clock()})
 	if c.run(time.Second); len(relay.got) != 1 || len(leaf.got) != 0 {
 		t.Fatalf("the relay got %d proofs, and the leaf %d", len(relay.got), len(leaf.got))
 	}

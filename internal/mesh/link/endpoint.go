@@ -38,7 +38,11 @@ type Endpoint struct {
 	keyring keyring
 	namer   *credential // hashes node IDs
 
-	links   []*link // oldest first, so that runs replay; Step sweeps out dropped ones
+	links []*link // oldest first, so that runs replay; Step sweeps out dropped ones
+	// dues has the next step of each, or 0 after any event. They lie apart, so that Step need not touch a link with no work.
+	dues []time.Duration
+	// notable lists the links that have backlog to send, or are far into a search.
+	notable []*link
 	byPeer  map[string]*link
 	byIndex map[uint32]*link
 	recent  *link // the last that was looked up: a leaf's is nearly always the same
@@ -131,21 +135,23 @@ func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte
 // Send queues msg for the next Step. It keeps msg and never changes it, so one
 // msg can go to many peers. It does nothing if the peer is not linked.
 func (e *Endpoint) Send(peer string, class Class, msg []byte) {
-	if l := e.linkTo(peer); l != nil && l.admits(class, msg) {
+	if l := e.linkTo(peer); l != nil && l.admits(class, msg, 0) {
 		l.out[class].push(e.now, msg, nil)
 	}
 }
 
-// SendCopy is Send for a caller that will use msg's memory again.
-func (e *Endpoint) SendCopy(peer string, class Class, msg []byte) {
-	if l := e.linkTo(peer); l != nil && l.admits(class, msg) {
+// SendBy is Send for a copy of msg. On a link with frequent questions, that waits until a time for a packet that is going anyway.
+func (e *Endpoint) SendBy(peer string, class Class, msg []byte, by time.Duration) {
+	if l := e.linkTo(peer); l != nil && l.admits(class, msg, min(by, l.talkUntil)) {
 		data, pool := e.copies.of(msg)
 		l.out[class].push(e.now, data, pool)
 	}
 }
 
-func (l *link) admits(class Class, msg []byte) bool {
-	l.due = 0
+func (l *link) admits(class Class, msg []byte, by time.Duration) bool {
+	if l.stir(); by == 0 || by < l.sendBy || l.out[Control].unsent()+l.out[Write].unsent()+l.out[Feed].unsent() == 0 {
+		l.sendBy = by
+	}
 	l.overflowed = l.overflowed || len(msg) > MaxMessage || l.out[class].unsent() > MaxQueued
 	return !l.overflowed
 }
@@ -178,7 +184,7 @@ func (e *Endpoint) Queued(peer string, class Class) int {
 func (e *Endpoint) SetAddresses(peer string, addrs []netip.AddrPort) {
 	if l := e.byPeer[peer]; l != nil {
 		l.paths.give(addrs)
-		l.due = 0
+		l.stir()
 	}
 }
 
@@ -193,7 +199,8 @@ func (e *Endpoint) SetFar(peer string, far bool) {
 // SetMinor says that a link matters little while it is idle, so that it beats slowly.
 func (e *Endpoint) SetMinor(peer string, minor bool) {
 	if l := e.byPeer[peer]; l != nil && l.watch.minor != minor {
-		l.watch.minor, l.due = minor, 0
+		l.watch.minor = minor
+		l.stir()
 	}
 }
 
@@ -232,11 +239,10 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 	e.wake(now)
 	// Drops come first, since the handler may answer them with more to send.
-	for _, l := range e.links {
-		if l.due > now || l.dropped {
+	for i, due := range e.dues {
+		if l := e.links[i]; due > now || l.dropped {
 			continue
-		}
-		if l.overflowed {
+		} else if l.overflowed {
 			e.drop(now, l, errOverflow)
 		} else if l.silent(now) {
 			e.noteSilence(now, l)
@@ -244,26 +250,46 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 		}
 	}
 	if len(e.links) > len(e.byPeer) {
-		e.links = slices.DeleteFunc(e.links, func(l *link) bool { return l.dropped })
+		e.sweep()
 	}
 	next = min(now+time.Second, e.stepHandshakes(now))
-	backlogs := e.backlogs
-	e.backlogs, e.quiet = 0, e.quiet[:0]
-	for _, l := range e.links {
-		if l.due <= now {
-			l.due = l.step(now)
+	for i, l := range e.links {
+		if e.dues[i] <= now {
+			l.control.backlogs, l.control.steadyFeed = e.backlogs, e.feed.steady
+			if e.dues[i] = l.step(now); l.notable() && !slices.Contains(e.notable, l) {
+				e.notable = append(e.notable, l)
+			}
 		}
-		l.control.backlogs, l.control.steadyFeed = backlogs, e.feed.steady
+		next = min(next, e.dues[i])
+	}
+	e.notable = slices.DeleteFunc(e.notable, func(l *link) bool { return !l.notable() })
+	e.backlogs, e.quiet = 0, e.quiet[:0]
+	for _, l := range e.notable {
 		if l.out[Backlog].unsent() > 0 {
 			e.backlogs++
 		}
 		if l.quiet(now) {
 			e.quiet = append(e.quiet, l.peer.id)
 		}
-		next = min(next, l.due)
 	}
 	e.due = next
 	return next
+}
+
+func (l *link) notable() bool {
+	return !l.dropped && (l.out[Backlog].unsent() > 0 || l.watch.far && l.watch.rounds >= failOverRounds)
+}
+
+// stir has the next Step visit the link.
+func (l *link) stir() { l.e.dues[l.place] = 0 }
+
+// sweep removes the dropped links.
+func (e *Endpoint) sweep() {
+	e.links = slices.DeleteFunc(e.links, func(l *link) bool { return l.dropped })
+	for i, l := range e.links {
+		e.dues[i], l.place = e.dues[l.place], i
+	}
+	e.dues = e.dues[:len(e.links)]
 }
 
 // wake notices time in which this node did not run, so that no peer is blamed for it.
@@ -295,7 +321,7 @@ func (e *Endpoint) raise(now time.Duration, l *link) {
 	e.endPending(l.peer.name)
 	e.noteReturn(now, l)
 	e.keepSequel(l)
-	e.links = append(e.links, l)
+	l.place, e.links, e.dues = len(e.links), append(e.links, l), append(e.dues, 0)
 	e.byPeer[l.peer.id], e.byIndex[l.session.local] = l, l
 	e.cfg.Log.Debug("link up", "peer", l.peer.id, "addr", l.paths.current.addr)
 	e.cfg.Handler.LinkUp(now, l.peer.id)

@@ -17,7 +17,8 @@ type feedMemory struct {
 	lasting   recentPeak
 	sample    float64
 	sampledAt time.Duration
-	saving    float64 // see Packs
+	toldAt    time.Duration // the links
+	saving    float64       // see Packs
 }
 
 // A recentPeak is about the highest rate within capacityMemory.
@@ -48,6 +49,10 @@ func (e *Endpoint) Expect(now time.Duration, feed float64) {
 		m.sample, m.sampledAt = feed, now
 	}
 	m.steady = min(m.peak.rate, max(feed, m.lasting.rate))
+	if !changed && now < m.toldAt+tick {
+		return
+	}
+	m.toldAt = now
 	for _, l := range e.links {
 		if rate := m.rateFor(&l.rtt); changed || l.rtt.long() && math.Abs(rate-l.control.feed) > rate/8 {
 			l.control.expect(now, rate, &l.rtt)

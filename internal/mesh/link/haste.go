@@ -65,6 +65,9 @@ func (l *link) resendOlder(now, age time.Duration) {
 
 // gatherUntil is when live data that fills no packet may go.
 func (l *link) gatherUntil() time.Duration {
+	if l.sendBy > 0 && l.out[Write].unsent() < maxSymbol/2 {
+		return l.sendBy
+	}
 	if l.asking || l.rtt.least() < shortPath || l.out[Control].unsent() > 0 || l.out[Write].unsent()+l.out[Feed].unsent() >= maxSymbol/2 {
 		return 0
 	}

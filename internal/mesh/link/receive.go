@@ -62,7 +62,7 @@ func (e *Endpoint) onData(now time.Duration, from netip.AddrPort, packet []byte)
 
 // receive acts on a fresh, authentic packet.
 func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, frames []byte) {
-	l.due = 0
+	l.stir()
 	idle, work := now-max(l.arrivals.largestAt, l.dataAt) > talkTime, l.workCome()
 	l.noteGapIn(now, number)
 	late := l.arrivals.record(now, number)

@@ -69,7 +69,7 @@ func (e *Endpoint) noteSilence(now time.Duration, dropped *link) {
 	for _, l := range e.links {
 		if l.watch.minor && now-l.watch.confirmedAt > dropped.timeout(now) {
 			l.suspect(now)
-			l.due = 0
+			l.stir()
 		}
 	}
 }
@@ -87,7 +87,8 @@ func (e *Endpoint) wronged(now time.Duration, peer identity) time.Duration {
 // once, and drops early unless the peer is heard.
 func (e *Endpoint) Doubt(now time.Duration, peer string) {
 	if l := e.byPeer[peer]; l != nil && !l.watch.doubted() {
-		l.watch.doubtedAt, l.watch.roundAt, l.due = now, now, 0
+		l.stir()
+		l.watch.doubtedAt, l.watch.roundAt = now, now
 		l.watch.verdictAt = max(l.watch.verdictAt, now+l.answerTime())
 	}
 }

@@ -17,6 +17,8 @@ const (
 	maxFragments = 1 << 16
 	// echoDelay parts the two copies of a resend, so that one fade misses one of them.
 	echoDelay = time.Millisecond
+	// A short path can soon try again, so it gets a second copy only if a loss has this chance of being followed by another.
+	echoPersistence = 0.15
 )
 
 // A span is a run of a stream's bytes, no longer than a packet.

@@ -45,7 +45,8 @@ type link struct {
 	dataAt     time.Duration // the last packet with live data
 	talkUntil  time.Duration // see talkTime
 	asking     bool          // the next live packet is a question
-	due        time.Duration // the next step; 0 after any event
+	sendBy     time.Duration // for all its unsent live data; see SendBy
+	place      int           // among the endpoint's links
 	feedsTurn  bool          // see turns
 	resumed    bool          // by this end, with no handshake
 	overflowed bool
@@ -83,6 +84,9 @@ func (l *link) step(now time.Duration) time.Duration {
 	l.probeTail(now)
 	l.stepGauge(now)
 	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.stepSize(now))
+	if now >= l.arrivals.ackAt { // a packet is going anyway
+		l.sendBy = 0
+	}
 	next = min(next, l.drain(now, false), l.insist(now), l.drain(now, true), l.stepTrial(now))
 	if now >= l.beatAt() {
 		// Now and then every floor is told, in case the acks that told it were all lost.
@@ -182,7 +186,7 @@ func wireSize(unsealed []byte) uint16 { return uint16(len(unsealed) + sealSize +
 // fill makes up to room bytes of stream frames, most urgent class first, and notes them in p.
 func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 	b := l.e.body[:0]
-	twice := !p.backlog && !l.crowded()
+	twice := !p.backlog && !l.crowded() && (l.rtt.least() >= shortPath || l.loss.persistence() > echoPersistence)
 	for turns := l.turns(p.backlog); len(turns) > 0 && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
 		class := turns[0]
 		s, echo := l.out[class].next(now, class, room-len(b)-streamHeader, twice)

@@ -147,7 +147,7 @@ func (l *link) excuse(now, gap time.Duration) {
 	if gap > l.busyBeat() {
 		l.suspect(now)
 	}
-	l.due = 0
+	l.stir()
 }
 
 // deadline is when the link drops. However late, the search must be complete.
@@ -250,6 +250,6 @@ func (l *link) outlives(now time.Duration, rival uint64) bool {
 		return true
 	}
 	l.ping(now, l.paths.current)
-	l.due = 0
+	l.stir()
 	return false
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
@@ -11,9 +12,11 @@ import (
 // A tray is a link that holds the last message.
 type tray struct{ msg []byte }
 
-func (t *tray) SendCopy(_ string, _ link.Class, msg []byte) { t.msg = append(t.msg[:0], msg...) }
-func (*tray) Queued(string, link.Class) int                 { return 0 }
-func (*tray) Hurry(string)                                  {}
+func (t *tray) SendBy(_ string, _ link.Class, msg []byte, _ time.Duration) {
+	t.msg = append(t.msg[:0], msg...)
+}
+func (*tray) Queued(string, link.Class) int { return 0 }
+func (*tray) Hurry(string)                  {}
 
 func TestAReadThroughAKeeperAllocatesNothing(t *testing.T) {
 	s, between := newSite(t, DefaultMemory), new(tray)

@@ -13,6 +13,10 @@ import (
 // maxReplyBytes is the most that may wait for one peer before its reads are refused.
 const maxReplyBytes = 8 << 20
 
+// A cache that has gone on reading during a write will soon read again. So the write's answer may wait for
+// that read's, which saves both ends a packet and the cache a wake-up: for a quarter of the time so far, up to longestLinger.
+const longestLinger = 10 * time.Millisecond
+
 // A Desk serves other nodes' jobs through this node's Front.
 type Desk struct {
 	front   *Front
@@ -29,6 +33,8 @@ type caller struct {
 	told      position
 	leads     store.Leads
 	results   []byte
+	sendBy    time.Duration // for those
+	readAt    time.Duration // when its last read came
 	under     *record.Floor // of those
 	watchlist watchlist
 }
@@ -54,14 +60,14 @@ func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead 
 			break
 		}
 		if j.ops == nil {
-			keysRead += len(j.keys)
+			keysRead, c.readAt = keysRead+len(j.keys), now
 		}
 		d.front.submit(now, j)
 	}
 	return keysRead, r.Err()
 }
 
-func (c *caller) reply(j *job, res *result) {
+func (c *caller) reply(now time.Duration, j *job, res *result) {
 	d, id := c.desk, j.id
 	if c.gone {
 		return
@@ -73,8 +79,12 @@ func (c *caller) reply(j *job, res *result) {
 		d.send(c)
 		c.under = j.under
 	}
-	if len(c.results) == 0 {
-		d.due = append(d.due, c)
+	var by time.Duration
+	if j.ops != nil && c.readAt > j.arrived {
+		by = now + min((now-j.arrived)/4, longestLinger)
+	}
+	if c.sendBy = min(c.sendBy, by); len(c.results) == 0 {
+		d.due, c.sendBy = append(d.due, c), by
 	}
 	before := len(c.results)
 	res.spared = j.spared
@@ -108,7 +118,7 @@ func (d *Desk) send(c *caller) {
 	}
 	msg = appendFloorChange(appendChange(msg, c.told.listed, now.listed), c.told.under, now.under)
 	msg = append(f.appendLeads(msg, &c.leads), c.results...)
-	f.Links.SendCopy(c.peer, link.Write, msg)
+	f.Links.SendBy(c.peer, link.Write, msg, c.sendBy)
 	c.told, c.results, d.msg = now, emptied(c.results, 2*messageBytes), emptied(msg, 2*messageBytes)
 }
 

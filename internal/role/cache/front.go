@@ -26,7 +26,7 @@ const (
 
 // Links is the part of the transport that this package uses.
 type Links interface {
-	SendCopy(peer string, class link.Class, msg []byte)
+	SendBy(peer string, class link.Class, msg []byte, by time.Duration)
 	Queued(peer string, class link.Class) int
 	Hurry(peer string)
 }

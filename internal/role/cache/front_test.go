@@ -79,7 +79,7 @@ func (s *site) Run(_ replica.Lane, job func(), done func(time.Duration)) {
 func (n *node) Queued(string, link.Class) int { return 0 }
 func (n *node) Hurry(string)                  {}
 
-func (n *node) SendCopy(peer string, _ link.Class, msg []byte) {
+func (n *node) SendBy(peer string, _ link.Class, msg []byte, _ time.Duration) {
 	s, msg := n.site, slices.Clone(msg)
 	s.later = append(s.later, func() {
 		defer clear(msg) // it is only lent

@@ -104,7 +104,7 @@ func (f *Front) newJob() *job {
 func (f *Front) end(now time.Duration, j *job, res result) {
 	switch {
 	case j.caller != nil:
-		j.caller.reply(j, &res)
+		j.caller.reply(now, j, &res)
 	case j.write != nil:
 		j.write.Done(res.Outcome)
 	default:

@@ -116,7 +116,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 
 func (f *Front) flush() {
 	if len(f.out) > 1 {
-		f.Links.SendCopy(f.source.Node, link.Write, f.out)
+		f.Links.SendBy(f.source.Node, link.Write, f.out, 0)
 		f.out = emptied(f.out, 2*messageBytes)
 	}
 }

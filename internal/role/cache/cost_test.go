@@ -10,10 +10,13 @@ import (
 )
 
 // A tray is a link that holds the last message.
-type tray struct{ msg []byte }
+type tray struct {
+	msg []byte
+	by  time.Duration
+}
 
-func (t *tray) SendBy(_ string, _ link.Class, msg []byte, _ time.Duration) {
-	t.msg = append(t.msg[:0], msg...)
+func (t *tray) SendBy(_ string, _ link.Class, msg []byte, by time.Duration) {
+	t.msg, t.by = append(t.msg[:0], msg...), by
 }
 func (*tray) Queued(string, link.Class) int { return 0 }
 func (*tray) Hurry(string)                  {}
@@ -82,4 +85,21 @@ func TestACacheRemembersWhatItHasShownAfterReusingItsMemory(t *testing.T) {
 	s.cache.want("k", "new")
 	s.cache.from.Node = "second"
 	s.cache.want("k", "new")
+}
+
+func TestAWritesAnswerWaitsOnlyIfItsCacheHasGoneOnReading(t *testing.T) {
+	for _, reads := range []bool{false, true} {
+		s := newSite(t, DefaultMemory)
+		s.cache.write(1)
+		if s.run(time.Second); reads {
+			s.cache.want("k", "old")
+		}
+		answers := new(tray)
+		for s.first.Links = answers; answers.msg == nil; {
+			s.run(stepTime)
+		}
+		if answers.by > s.now != reads || answers.by > s.now+longestLinger {
+			t.Errorf("with reads %v, the answer may wait for %v", reads, answers.by-s.now)
+		}
+	}
 }

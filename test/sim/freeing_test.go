@@ -143,6 +143,8 @@ func TestACacheShowsNoFreedKeyFromItsMemory(t *testing.T) {
 	unjudged(t, pairAndThree, freeing(cache.RoleAuto, cache.RoleAuto, cache.RoleAuto, cache.RoleAuto, cache.RoleCache), func(b bench) {
 		b.set("b-2", "gone", "40")
 		b.set("b-2", "counted", "40")
+		b.set("b-2", "joined", "40")
+		b.del("a-1", "joined")
 		before := b.Inspect(b.Machine("b-2"), []byte("gone")).Infos[0].Version
 		b.del("a-1", "counted")
 		b.del("a-1", "gone")
@@ -151,6 +153,11 @@ func TestACacheShowsNoFreedKeyFromItsMemory(t *testing.T) {
 		b.Machine("b-2").Read(&cache.Read{Keys: [][]byte{[]byte("gone")}, Done: func(a cache.Answer) { answer = a }})
 		if b.Run(time.Second); len(answer.Infos) != 1 || answer.Infos[0].Exists {
 			b.t.Fatalf("the cache shows %+v", answer)
+		}
+		// A plain answer from a keeper that has it all replaces what the cache remembers. One with a history is joined to that.
+		b.Inspect(b.Machine("b-2"), []byte("joined"))
+		if state, ok := b.Machine("b-2").Node.Shown([]byte("joined")); !ok || state.Written() {
+			b.t.Fatalf("the cache remembers %v, %v", state, ok)
 		}
 		b.add("b-2", "counted", 2)
 		b.awaitValues("counted", "2")

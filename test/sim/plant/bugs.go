@@ -60,7 +60,7 @@ var bugs = []bug{
 	{"ignore-a-silence", "island/fresh/barrier.go",
 		"max(b.sureAt, p.AsOf-p.Silence)", "max(b.sureAt, p.AsOf)"},
 	{"a-cache-trusts-any-keeper", "role/cache/upstream.go",
-		"f.Barrier.Passes(now, p.held.Union(p.listed))", "true"},
+		"f.Barrier.Passes(now, k.held.Union(k.listed))", "true"},
 	{"resend-what-may-be-ordered", "island/order/requester.go",
 		"marks[s.ticket]+1", "0*marks[s.ticket]"},
 	{"order-a-repeat", "island/order/sequencer.go",
@@ -78,5 +78,5 @@ var bugs = []bug{
 	{"cache-forgets-what-it-served", "role/cache/served.go",
 		"state = record.Join(state, s.under.Above(before, state))", "_ = before"},
 	{"no-such-key-from-a-partial-copy", "role/cache/local.go",
-		"if partial && !res.states[i].Touches(", "if false && !res.states[i].Touches("},
+		"if partial && res.readings.any(", "if false && res.readings.any("},
 }

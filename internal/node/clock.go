@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"syscall"
+	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -13,7 +14,38 @@ import (
 
 // bootTime reads CLOCK_BOOTTIME. Go's own monotonic clock stops while the
 // machine sleeps, which would let a proof of freshness outlive a closed lid.
-func bootTime() time.Duration { return readClock(unix.CLOCK_BOOTTIME) }
+//
+// Only Go's clocks can be read without a system call. A sleep moves its wall clock
+// away from its monotonic one, so the kernel is asked after any such move, and once a second.
+func bootTime() time.Duration {
+	now := time.Now()
+	return boot.at(now.Sub(processStart), time.Duration(now.UnixNano()))
+}
+
+var (
+	processStart = time.Now()
+	boot         = bootClock{measure: func() time.Duration { return readClock(unix.CLOCK_BOOTTIME) - time.Since(processStart) }}
+)
+
+// A bootClock gives the boot clock from the monotonic one.
+type bootClock struct {
+	measure func() time.Duration // how far the boot clock is ahead, or less if the thread is held up
+	mu      sync.Mutex           // for measuring
+
+	ahead, wallAhead, until atomic.Int64
+}
+
+func (c *bootClock) at(monotonic, wall time.Duration) time.Duration {
+	wallAhead := wall - monotonic
+	if (wallAhead-time.Duration(c.wallAhead.Load())).Abs() > time.Millisecond || int64(monotonic) >= c.until.Load() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.ahead.Store(max(c.ahead.Load(), int64(c.measure()), int64(c.measure())))
+		c.wallAhead.Store(int64(wallAhead))
+		c.until.Store(int64(monotonic + time.Second))
+	}
+	return monotonic + time.Duration(c.ahead.Load())
+}
 
 // bootID is empty where the kernel's is hidden. Each start then counts as a reboot.
 func bootID() string {
@@ -45,19 +77,19 @@ func wallClock(offsetFile string) func() time.Time {
 // An alarm rings at a time on the boot clock. It is a timerfd, because an idle
 // Go runtime rounds its own timers up to a whole millisecond.
 type alarm struct {
-	file *os.File
-	fd   uintptr
-	due  time.Duration
+	fd  uintptr
+	due time.Duration
 }
 
-func newAlarm(ring func()) (*alarm, error) {
+func newAlarm() (*alarm, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("make a timer: %w", err)
 	}
-	a := &alarm{file: os.NewFile(uintptr(fd), "timer"), fd: uintptr(fd)}
-	return a, ringOnInput(a.file, ring)
+	return &alarm{fd: uintptr(fd)}, nil
 }
+
+func (a *alarm) close() { unix.Close(int(a.fd)) }
 
 // alarmSlack is how early an alarm may ring. A needless wake-up costs far more
 // than the system call that puts it off, but not on a loop that is awake anyway.
@@ -69,19 +101,9 @@ func (a *alarm) set(now, next time.Duration) error {
 		return nil
 	}
 	a.due = min(next, now+time.Hour)
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(a.due))}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); errno != 0 {
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(1, a.due-bootTime())))}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); errno != 0 {
 		return fmt.Errorf("set the timer: %w", errno)
 	}
 	return nil
-}
-
-// ringOnInput calls ring after each new packet or expiry, until file is closed.
-// The poller is edge-triggered, so this needs no system call of its own.
-func ringOnInput(file syscall.Conn, ring func()) error {
-	raw, err := file.SyscallConn()
-	if err == nil {
-		go raw.Read(func(uintptr) bool { ring(); return false })
-	}
-	return err
 }

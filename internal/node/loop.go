@@ -1,14 +1,18 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/api/server"
+	"atoll/internal/api/wait"
 	"atoll/internal/role/member"
 	"atoll/internal/storage/replica"
 )
@@ -19,10 +23,11 @@ const MaxDrain = 1024
 // lastJobsWait is what is left of a stop's 5 s, after the handover and the last HTTP answers and log lines.
 const lastJobsWait = 200 * time.Millisecond
 
-// A loop is the one goroutine that drives the core. Everything that it waits
-// for goes through Go's poller and one channel, so it holds no thread while idle.
+// A loop is the one goroutine that drives the core. While the process has one thread, it drives the apps' connections too.
 type loop struct {
 	node  *member.Node
+	waits *wait.Loop
+	apps  *server.Poller // nil with no app port
 	udp   *udpSocket
 	alarm *alarm
 	rest  Rester
@@ -36,15 +41,24 @@ type loop struct {
 	seedErr          atomic.Pointer[error] // of the last lookup
 	closed           atomic.Bool
 	drained          bool // the app port has closed, and answered its last command
+
+	udpMuted, appsMuted bool
+	asleep              bool // since the last pass
 }
 
 func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 	l = &loop{inbox: newMailbox[func(time.Duration)]()}
 	reseed(&l.rand)
-	if l.udp, err = listenUDP(listen, l.inbox.ring, log); err != nil {
+	if l.waits, err = wait.NewLoop(); err != nil {
+		return nil, err
+	}
+	l.inbox.ring = l.waits.Ring
+	if l.udp, err = listenUDP(listen, log); err != nil {
+		l.waits.Close()
 		return nil, fmt.Errorf("open the mesh port: %w", err)
 	}
-	if l.alarm, err = newAlarm(l.inbox.ring); err != nil {
+	if l.alarm, err = newAlarm(); err != nil {
+		l.waits.Close()
 		l.udp.close()
 		return nil, err
 	}
@@ -52,81 +66,116 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 		l.lanes[i] = newMailbox[func()]()
 		l.work.Go(func() { l.runLane(l.lanes[i]) })
 	}
+	if err := errors.Join(l.waits.Add(l.udp.fd), l.waits.Add(l.alarm.fd)); err != nil {
+		l.close()
+		return nil, err
+	}
 	return l, nil
 }
 
-// run drives the core until it is stopped or fails. It calls stepped after each Step.
-func (l *loop) run(stepped func(now time.Duration)) error {
-	for {
-		reseed(&l.rand)
-		// Packets first: after a pause, peers must be heard before they are judged.
-		taken := 0
-		for {
-			packets := l.udp.receive()
-			if len(packets) == 0 {
-				break
-			}
-			now := bootTime()
-			for _, p := range packets {
-				l.node.Receive(now, p.waited, p.addr, p.data)
-			}
-			if taken += len(packets); len(packets) < batchPackets {
-				break
-			} else if taken >= MaxDrain {
-				l.inbox.ring()
-				break
-			}
-		}
-		l.pacer.Lock()
-		events := l.inbox.take()
-		now := bootTime()
-		for _, event := range events {
-			event(now)
-		}
-		next := l.node.Step(now)
-		l.pacer.Unlock()
-		l.udp.flush()
-		if err := l.node.Err(); err != nil {
-			return err
-		}
-		stepped(now)
-		if l.node.Relieved(now) && l.drained {
-			l.node.SayGoodbye(now)
-			l.udp.flush()
-			return nil
-		}
-		rest := l.rest.Step(now, taken, len(events))
-		if err := l.sleep(now, l.planRest(now, next, rest)); err != nil {
-			return err
-		}
-	}
+// serve lets the loop drive the apps' connections.
+func (l *loop) serve(apps *server.Poller) error {
+	l.apps = apps
+	return l.waits.Add(apps.File())
 }
 
-// planRest sets what may wake the loop, and returns when it will look by itself.
-func (l *loop) planRest(now, next, rest time.Duration) time.Duration {
+// run drives the core until it is stopped or fails. It calls stepped after each Step.
+func (l *loop) run(stepped func(now time.Duration)) (err error) {
+	l.waits.Run(func() (more bool) {
+		more, err = l.pass(stepped)
+		return more && err == nil
+	})
+	if l.apps != nil {
+		l.apps.GiveBack()
+	}
+	return err
+}
+
+// pass does all that is due, and plans the next. It reports false once the node has stopped.
+func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
+	now := bootTime()
+	if l.asleep {
+		l.rest.Woke(now, l.alarm.due)
+	}
+	reseed(&l.rand)
+	// Packets first: after a pause, peers must be heard before they are judged.
+	taken := l.receive()
+	// With more threads, a long pass need not hold up the reads of a keeper's own apps.
+	drivesApps := l.apps != nil && runtime.GOMAXPROCS(0) == 1
+	if drivesApps {
+		l.apps.Borrow(now, &l.inbox.ring)
+	} else if l.apps != nil {
+		l.apps.GiveBack()
+	}
+	l.pacer.Lock()
+	if taken < MaxDrain {
+		l.waits.Heard()
+	}
+	events := l.inbox.take()
+	now = bootTime()
+	for _, event := range events {
+		event(now)
+	}
+	next := l.node.Step(now)
+	l.pacer.Unlock()
+	l.udp.flush()
+	if err := l.node.Err(); err != nil {
+		return false, err
+	}
+	if stepped(now); drivesApps {
+		l.apps.Finish()
+	}
+	if l.node.Relieved(now) && l.drained {
+		l.node.SayGoodbye(now)
+		l.udp.flush()
+		return false, nil
+	}
+	resting := l.rest.Step(now, taken, len(events)) > 0
+	return true, l.planRest(now, next, resting, drivesApps)
+}
+
+// receive gives the waiting packets to the core, and counts them.
+func (l *loop) receive() (taken int) {
+	for taken < MaxDrain {
+		packets := l.udp.receive()
+		if len(packets) == 0 {
+			return taken
+		}
+		now := bootTime()
+		for _, p := range packets {
+			l.node.Receive(now, p.waited, p.addr, p.data)
+		}
+		if taken += len(packets); len(packets) < batchPackets && taken < MaxDrain {
+			return taken
+		}
+	}
+	l.waits.Ring()
+	return taken
+}
+
+// planRest sets what may wake the loop, and when it will look by itself.
+func (l *loop) planRest(now, next time.Duration, resting, drivesApps bool) error {
 	l.inbox.hush(l.rest.Dozing())
-	next = l.rest.Until(now, next)
-	// Out of files, the socket cannot be watched again, and so the rest goes on.
-	if l.udp.watch(rest == 0) != nil || rest > 0 {
-		next = min(next, now+max(rest, leastRest))
+	if l.mute(l.udp.fd, &l.udpMuted, resting); l.apps != nil {
+		l.mute(l.apps.File(), &l.appsMuted, resting || !drivesApps)
+	}
+	if resting {
 		l.pacer.NoteCrowded(now)
 	}
-	return next
+	if next = l.rest.Until(now, next); next <= now {
+		l.waits.Ring()
+	}
+	if l.asleep = !l.waits.Rung(); !l.asleep {
+		return nil
+	}
+	return l.alarm.set(now, next)
 }
 
-// sleep waits for the bell, or until next.
-func (l *loop) sleep(now, next time.Duration) error {
-	if next <= now {
-		l.inbox.ring()
-	} else if err := l.alarm.set(now, next); err != nil {
-		return err
+func (l *loop) mute(fd uintptr, muted *bool, want bool) {
+	if *muted != want {
+		*muted = want
+		l.waits.Mute(fd, want)
 	}
-	asleep := len(l.inbox.bell) == 0
-	<-l.inbox.bell
-	if asleep {
-		l.rest.Woke(bootTime(), l.alarm.due)
-	}
-	return nil
 }
 
 // post runs event on the loop, in order with the others.
@@ -172,7 +221,8 @@ func (l *loop) runLane(jobs *mailbox[func()]) {
 func (l *loop) close() {
 	l.closed.Store(true)
 	l.udp.close()
-	l.alarm.file.Close()
+	l.alarm.close()
+	l.waits.Close()
 	for _, lane := range l.lanes {
 		lane.ring()
 	}

@@ -8,15 +8,20 @@ import (
 // A mailbox passes items to one goroutine, and never blocks a sender. Senders
 // bound it: the app port limits reads and writes in flight, and the replica its jobs.
 type mailbox[T any] struct {
-	bell   chan struct{}
-	taken  []T // the receiver's
+	ring   func()        // wakes the receiver, or keeps it from its next sleep
+	bell   chan struct{} // what that rings, unless it has been replaced
+	taken  []T           // the receiver's
 	hushed atomic.Bool
 
 	mu    sync.Mutex
 	items []T
 }
 
-func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{bell: make(chan struct{}, 1)} }
+func newMailbox[T any]() *mailbox[T] {
+	m := &mailbox[T]{bell: make(chan struct{}, 1)}
+	m.ring = m.ringBell
+	return m
+}
 
 func (m *mailbox[T]) put(item T) {
 	m.add(item)
@@ -44,8 +49,7 @@ func (m *mailbox[T]) hush(on bool) {
 	}
 }
 
-// ring wakes the receiver, or keeps it from its next sleep.
-func (m *mailbox[T]) ring() {
+func (m *mailbox[T]) ringBell() {
 	select {
 	case m.bell <- struct{}{}:
 	default:

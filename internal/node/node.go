@@ -86,10 +86,17 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	}
 	ports := []any{"mesh", l.udp.local, "resp", apps.Addr()}
 	node := newObserver(backend{l.node, l}, cfg.Version)
-	srv := server.New(server.Config{
+	srv, err := server.New(server.Config{
 		Mesh: secret.MeshOf(cfg.Secret).Token(), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
 	}, node)
+	if err != nil {
+		return fmt.Errorf("open the app port: %w", err)
+	}
+	defer srv.Close()
+	if err := l.serve(srv.Poller()); err != nil {
+		return err
+	}
 	node.traffic = meter.NewHistory(srv.Meter(), time.Now())
 	door := &server.Door{Server: srv}
 	if httpAddr != nil {

@@ -25,11 +25,11 @@ func testLoop(t *testing.T, listen string) *loop {
 	return l
 }
 
-func awaitBell(t *testing.T, l *loop) {
+// untilDone calls look at once and after each wake-up of the loop, until it reports true.
+func untilDone(t *testing.T, l *loop, look func() bool) {
 	t.Helper()
-	select {
-	case <-l.inbox.bell:
-	case <-time.After(5 * time.Second):
+	late := time.AfterFunc(5*time.Second, l.waits.Close)
+	if l.waits.Run(func() bool { return !look() }); !late.Stop() {
 		t.Fatal("the loop was not woken")
 	}
 }
@@ -44,18 +44,20 @@ func TestPacketsCrossInBatches(t *testing.T) {
 				a.udp.send(b.udp.local, fmt.Append(nil, i))
 			}
 			a.udp.flush()
-			for got := 0; got < count; {
-				packets := b.udp.receive()
-				for _, p := range packets {
-					if p.addr != a.udp.local || string(p.data) != fmt.Sprint(got) {
-						t.Fatalf("packet %d is %q from %v", got, p.data, p.addr)
+			got := 0
+			untilDone(t, b, func() bool {
+				for full := true; full; {
+					packets := b.udp.receive()
+					for _, p := range packets {
+						if p.addr != a.udp.local || string(p.data) != fmt.Sprint(got) {
+							t.Fatalf("packet %d is %q from %v", got, p.data, p.addr)
+						}
+						got++
 					}
-					got++
+					full = len(packets) >= batchPackets
 				}
-				if got < count && len(packets) < batchPackets {
-					awaitBell(t, b)
-				}
-			}
+				return got == count
+			})
 		})
 	}
 }
@@ -65,12 +67,13 @@ func TestAlarmRingsEachTimeAndIsPrecise(t *testing.T) {
 	var late []time.Duration
 	for range 200 {
 		due := bootTime() + 200*time.Microsecond
-		for now := bootTime(); now < due; now = bootTime() {
+		untilDone(t, l, func() bool {
+			now := bootTime()
 			if err := errors.Join(l.alarm.set(now, now+time.Minute), l.alarm.set(now, due)); err != nil {
 				t.Fatal(err)
 			}
-			awaitBell(t, l)
-		}
+			return now >= due
+		})
 		late = append(late, bootTime()-due)
 	}
 	slices.Sort(late)
@@ -90,12 +93,12 @@ func TestLanesKeepOrderAndRunApart(t *testing.T) {
 	for i := range 100 {
 		l.Run(replica.LogLane, func() { ran = append(ran, i) }, func(time.Duration) { done = append(done, i) })
 	}
-	for len(done) < 100 {
-		awaitBell(t, l)
+	untilDone(t, l, func() bool {
 		for _, event := range l.inbox.take() {
 			event(0)
 		}
-	}
+		return len(done) == 100
+	})
 	if !slices.IsSorted(ran) || !slices.Equal(ran, done) {
 		t.Fatal(ran, done)
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"log/slog"
 	"runtime"
 	"testing"
 	"time"
@@ -135,30 +134,30 @@ func TestACheckpointGivesWayOnlyOnACrowdedMachine(t *testing.T) {
 	check("with room again", time.Second+crowdedFor, 0)
 }
 
-func TestAPacketThatCameDuringARestRings(t *testing.T) {
-	bell := newMailbox[struct{}]()
-	s, err := listenUDP("127.0.0.1:0", bell.ring, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.close()
+func TestAPacketThatCameDuringARestRingsAtItsEnd(t *testing.T) {
+	l := testLoop(t, "127.0.0.1:0")
 	for range 3 {
-		_ = s.watch(false)
-		select {
-		case <-bell.bell:
-		default:
-		}
-		s.send(s.local, []byte("x"))
-		s.flush()
-		if err := s.watch(true); err != nil {
-			t.Fatal(err)
-		}
-		select {
-		case <-bell.bell:
-		case <-time.After(5 * time.Second):
-			t.Fatal("no ring")
-		}
-		if got := len(s.receive()); got != 1 {
+		passes, end := 0, bootTime()+20*time.Millisecond
+		muted := false
+		untilDone(t, l, func() bool {
+			switch passes++; {
+			case passes == 1:
+				l.mute(l.udp.fd, &muted, true)
+				_ = l.alarm.set(bootTime(), end)
+				fallthrough
+			case bootTime() < end:
+				l.udp.send(l.udp.local, []byte("x"))
+				l.udp.flush()
+			case muted:
+				_ = l.alarm.set(end, end+time.Minute)
+				l.mute(l.udp.fd, &muted, false)
+			default:
+				return true
+			}
+			return false
+		})
+		// The poller may still have had news from before the rest.
+		if got := len(l.udp.receive()); got < 1 || got > 2 {
 			t.Fatalf("%d packets", got)
 		}
 	}

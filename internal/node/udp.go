@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 	"unsafe"
@@ -29,9 +28,7 @@ const (
 // Packets of one size for one address, and perhaps a shorter last one, pass through
 // the kernel as one message, a train (UDP_SEGMENT, UDP_GRO). On the wire they are apart.
 type udpSocket struct {
-	fd      uintptr  // unknown to Go's poller
-	watched *os.File // a copy of it that the poller has; nil while the loop rests
-	ring    func()
+	fd      uintptr // unknown to Go's poller
 	local   netip.AddrPort
 	six     bool // an IPv6 socket, which carries IPv4 too if it is a wildcard
 	in, out batch
@@ -73,8 +70,8 @@ func (b *batch) init(room int) {
 	}
 }
 
-// listenUDP opens the socket. It calls ring when packets come.
-func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error) {
+// listenUDP opens the socket.
+func listenUDP(address string, log *slog.Logger) (*udpSocket, error) {
 	addr, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
 		return nil, err
@@ -85,7 +82,7 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 	}
 	defer conn.Close()
 	local := conn.LocalAddr().(*net.UDPAddr).AddrPort()
-	s := &udpSocket{ring: ring, local: netip.AddrPortFrom(local.Addr().Unmap(), local.Port())}
+	s := &udpSocket{local: netip.AddrPortFrom(local.Addr().Unmap(), local.Port())}
 	s.in.init(maxTrain)
 	s.out.init(link.MaxPacket)
 	raw, err := conn.SyscallConn()
@@ -96,10 +93,6 @@ func listenUDP(address string, ring func(), log *slog.Logger) (*udpSocket, error
 		s.fd, err = duplicate(s.fd)
 	}
 	if err != nil {
-		return nil, err
-	}
-	if err := s.watch(true); err != nil {
-		s.close()
 		return nil, err
 	}
 	s.six = s.local.Addr().Is6()
@@ -117,28 +110,7 @@ func duplicate(fd uintptr) (uintptr, error) {
 	return uintptr(other), err
 }
 
-// watch starts or stops the ringing. While it is stopped, a packet wakes no thread.
-func (s *udpSocket) watch(on bool) error {
-	if on == (s.watched != nil) {
-		return nil
-	}
-	if !on {
-		s.watched.Close()
-		s.watched = nil
-		return nil
-	}
-	fd, err := duplicate(s.fd)
-	if err != nil {
-		return err
-	}
-	s.watched = os.NewFile(fd, "udp")
-	return ringOnInput(s.watched, s.ring)
-}
-
-func (s *udpSocket) close() {
-	_ = s.watch(false) // cannot fail
-	unix.Close(int(s.fd))
-}
+func (s *udpSocket) close() { unix.Close(int(s.fd)) }
 
 // receive returns waiting packets, which are valid until the next call. Fewer
 // than batchPackets means that no more were waiting.

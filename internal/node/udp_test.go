@@ -16,7 +16,7 @@ import (
 
 func openSockets(t *testing.T) (sockets [3]*udpSocket) {
 	for i := range sockets {
-		s, err := listenUDP("127.0.0.1:0", func() {}, slog.New(slog.DiscardHandler))
+		s, err := listenUDP("127.0.0.1:0", slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -137,13 +137,11 @@ func TestAnAppsNextWriteDoesNotOvertakeAConnectionThatItHasClosed(t *testing.T) 
 	app.script("PING", "+PONG")
 	for i := range 20 {
 		ours, theirs := connectedSockets(t)
-		sock, _ := newSocket(ours, time.Minute)
-		closed := newConn(f.server, sock, -connIDs.Add(1))
-		f.server.closers.watch(closed)
+		serve := f.accept(ours, 0)
 		sendWithClose(theirs, fmt.Sprint("SET k", i, " old"))
 		app.send(fmt.Sprint("SET k", i, " new"))
 		time.Sleep(time.Millisecond) // its goroutine is slow to run
-		closed.serve()
+		serve()
 		app.expect("+OK")
 		app.script(fmt.Sprint("GET k", i), "new")
 	}

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,7 +24,7 @@ const tlsData = 23
 // A caller is the socket of such a client.
 type caller struct {
 	net.Addr
-	sock     *socket
+	sock     endpoint
 	first    byte        // of any response
 	machine  uint64      // see conn
 	came     time.Time   // when the kernel had its first input, or else when it was accepted
@@ -70,7 +71,7 @@ func (l Callers) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	sock, _ := newSocket(conn, 0) // fails only for a nil connection
+	sock := newEndpoint(conn.(syscall.Conn))
 	c := &caller{Addr: conn.LocalAddr(), sock: sock, first: 'H', machine: machineOf(conn.RemoteAddr()), came: sock.born}
 	if l.TLS {
 		c.first = tlsData
@@ -105,6 +106,10 @@ func (c *caller) stays() (stays, sure bool) {
 	case c.replying:
 		return true, c.sock.queued(unix.SIOCOUTQ) == 0
 	}
-	c.replying, c.begun = true, len(c.sock.push([]byte{c.first})) == 0
+	c.replying = true
+	_ = c.sock.raw.Control(func(fd uintptr) {
+		n, _ := sendNow(fd, []byte{c.first})
+		c.begun = n == 1
+	})
 	return false, false
 }

@@ -170,9 +170,8 @@ func (l oneClient) Accept() (net.Conn, error) { return l.conn, nil }
 func TestAWriteThatTheNetworkHeldUntilItsClientLeftDoesNotStart(t *testing.T) {
 	f := start(t, Config{})
 	ours, theirs := connectedSockets(t)
-	sock, _ := newSocket(ours, time.Minute)
 	var serving sync.WaitGroup
-	serving.Go(newConn(f.server, sock, -1).serve)
+	serving.Go(f.accept(ours, 0))
 	app := redis.NewConn(theirs, 0, 0)
 	for range 20 { // from now on the kernel delays its acks
 		if _, err := app.Do("SET", "k", "first"); err != nil {

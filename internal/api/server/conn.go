@@ -10,7 +10,7 @@ import (
 	"atoll/internal/api/resp"
 )
 
-// A conn is one app connection, which is one session. Only its own goroutine
+// A conn is one app connection, which is one session. Only its own task
 // touches it, apart from stopping and the socket's wake.
 type conn struct {
 	server   *Server
@@ -58,7 +58,7 @@ type conn struct {
 func newConn(s *Server, sock *socket, id int64) *conn {
 	c := &conn{server: s, sock: sock, id: id, opened: s.backend.Now(), drained: true}
 	c.now, c.tally.Meter = c.opened, &s.meter
-	c.machine = machineOf(sock.tcp.RemoteAddr())
+	c.machine = sock.machine
 	sock.ending = c.endTrail
 	c.setAuthed(s.cfg.Password == "")
 	return c
@@ -75,7 +75,6 @@ func (c *conn) serve() {
 	defer c.account(0)
 	defer c.stopListening()
 	defer func() {
-		c.server.closers.release(c)
 		c.releaseRivals()
 		c.addBacklog(-c.waiting)
 		c.shallow()
@@ -88,11 +87,13 @@ func (c *conn) serve() {
 		c.advance()
 		c.parse()
 		c.advance()
+		if c.exhausted || c.ended || c.paused || len(c.pieces) > 0 {
+			c.sock.leaveLine(c.sock.inputs.Load())
+		} else if !c.sock.ended.Load() {
+			c.sock.leaveLine(c.sock.taken)
+		}
 		if c.watcher != nil {
 			c.stream()
-		}
-		if c.hungUp && (c.exhausted || c.ended || c.paused || len(c.pieces) > 0) {
-			c.server.closers.release(c)
 		}
 		c.flush()
 		if c.paused && !c.mustPause() {
@@ -123,7 +124,7 @@ func (c *conn) wait() {
 	}
 	hungry := !c.paused && !c.ended
 	if hungry && c.watcher != nil && c.look() { // a read gives way to a wake, and a busy listener always has one
-		c.sock.forgetWake()
+		c.sock.woken.Store(false)
 		timeout = time.Millisecond
 	}
 	switch {
@@ -144,6 +145,7 @@ func (c *conn) wait() {
 		c.look()
 	}
 	if hungry {
+		c.sock.moveApart()
 		c.feed()
 	}
 }

@@ -43,7 +43,7 @@ func (d *Door) Close() {
 	d.closed = true
 }
 
-// A pairEnd is one end of a socket pair, as a stream.
+// A pairEnd is one end of a socket pair, as a net.Conn.
 type pairEnd struct {
 	*os.File
 	caller *caller // nil if it stands in for nobody
@@ -53,6 +53,3 @@ func newPairEnd(fd int) pairEnd { return pairEnd{File: os.NewFile(uintptr(fd), "
 
 func (pairEnd) LocalAddr() net.Addr    { return &net.UnixAddr{Name: "local", Net: "unix"} }
 func (e pairEnd) RemoteAddr() net.Addr { return e.LocalAddr() }
-
-// CloseWrite declines: unread input cannot destroy replies here, so a plain close will do.
-func (pairEnd) CloseWrite() error { return errors.ErrUnsupported }

@@ -58,7 +58,11 @@ func start(t testing.TB, cfg Config) *fake {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.server, f.addr = New(cfg, f), l.Addr().String()
+	if f.server, err = New(cfg, f); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.server.Close)
+	f.addr = l.Addr().String()
 	var serving sync.WaitGroup
 	served := make(chan struct{})
 	serving.Go(func() { f.server.Serve(l); close(served) })

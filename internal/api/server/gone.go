@@ -32,7 +32,6 @@ type farewell struct {
 	came, readFirst time.Duration // when the kernel had the first input, if it says, and when that was read
 	awaitedAt       time.Duration // see awaitsClose
 	askedUntil      time.Duration // see noteDelay
-	closer          *closer       // nil once it has had its turn
 	parked          []*flight     // requests that wait for word of the client, in order
 }
 
@@ -58,28 +57,27 @@ func (c *conn) look() bool {
 	if events&(unix.POLLERR|unix.POLLHUP|unix.POLLRDHUP) != 0 {
 		c.hangUp()
 	}
-	return events&unix.POLLIN != 0 && !c.exhausted
+	c.sock.more = events&unix.POLLIN != 0
+	return c.sock.more && !c.exhausted
 }
 
 // caller is nil unless the connection stands in for one.
-func (c *conn) caller() *caller {
-	end, _ := c.sock.tcp.(pairEnd)
-	return end.caller
-}
+func (c *conn) caller() *caller { return c.sock.caller }
 
 // A sending is who sent a request, and between what times.
 type sending struct {
 	guard.Writer
-	sock           *socket // the app's own
+	sock           *endpoint // the app's own
+	first          bool      // it came first in its input
 	quietSince, by time.Duration
 }
 
 func (c *conn) sendingOf(k *call) sending {
-	s := sending{Writer: guard.Writer{Machine: c.machine, Conn: c.id}, sock: c.sock, by: k.arrived}
+	s := sending{Writer: guard.Writer{Machine: c.machine, Conn: c.id}, sock: &c.sock.endpoint, first: k.replayable, by: k.arrived}
 	fresh := c.quietSince == 0
 	if caller := c.caller(); caller != nil {
 		var silence time.Duration
-		s.Machine, s.sock = caller.machine, caller.sock
+		s.Machine, s.sock, s.first = caller.machine, &caller.sock, false
 		silence, fresh = caller.silence()
 		s.quietSince = c.server.backend.Now() - silence
 	} else if s.quietSince = min(c.quietSince, k.arrived); fresh {
@@ -115,15 +113,16 @@ func (c *conn) startParked() {
 // all connections. So, wherever this process stalls, no write undoes one that its client sent after closing.
 func (c *conn) handOver(f *flight) bool {
 	s := c.server
-	s.closers.await(f.sent.Machine, c.closer)
 	if f.increment != 0 {
 		s.starting.Lock()
 		settled := c.settle(f)
 		if s.starting.Unlock(); !settled {
 			return false
 		}
+		c.sock.moveApart()
 		c.trail.Start(f.increment, c.now)
 	}
+	c.sock.awaitTurn(f.sent.Machine, f.sent.first)
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	if c.now < f.request.Deadline && s.rivals.Held(f.sent.Writer, f.request.Ops) || !c.settle(f) || f.gone && !c.putInOrder(f) {
@@ -264,7 +263,7 @@ func (c *conn) sift(f *flight, keep func(*call, []record.Op) []record.Op) {
 
 // mayHaveLeft reports whether the app has closed its side, or may have done so unseen.
 func (c *conn) mayHaveLeft(f *flight) bool {
-	if c.look(); c.hungUp || f.sent.sock != c.sock {
+	if c.look(); c.hungUp || c.caller() != nil {
 		return c.hungUp || c.caller().hungUp()
 	}
 	now := c.server.backend.Now()
@@ -279,7 +278,7 @@ func (c *conn) mayHaveLeft(f *flight) bool {
 // and a close that waits behind it only once that is acked. A client that has asked for a ceiling needs no such care.
 func (c *conn) awaitsClose(f *flight) bool {
 	now := c.server.backend.Now()
-	if f.sent.by-max(f.sent.quietSince, c.awaitedAt) >= guard.LeastResend && (c.ceiling == 0 || f.sent.sock != c.sock) {
+	if f.sent.by-max(f.sent.quietSince, c.awaitedAt) >= guard.LeastResend && (c.ceiling == 0 || c.caller() != nil) {
 		c.awaitedAt = now + f.sent.sock.ackNow()
 	}
 	return now < c.awaitedAt

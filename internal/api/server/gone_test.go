@@ -37,6 +37,7 @@ func TestAReplysFirstByteGoesAheadOnlyOnce(t *testing.T) {
 	c.finishBegun()
 	sock.send(c.out.Buf)
 	accepted.Close()
+	sock.release()
 	if got, err := io.ReadAll(client); string(got) != "-TRYAGAIN\r\n" {
 		t.Errorf("the client reads %q, %v", got, err)
 	}

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"cmp"
+	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -55,11 +58,24 @@ func receiveStamped(fd uintptr, buf []byte, flags uintptr) (n int, came time.Tim
 	return int(read), came, 0
 }
 
-// readyNow gives the number of events that it has taken from an epoll set.
-func readyNow(epoll int, events []unix.EpollEvent) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno != 0 {
-		return 0
+// sendNow writes as much as the kernel takes at once.
+func sendNow(fd uintptr, b []byte) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	return max(0, int(n)), errno
+}
+
+// unpolledCopy gives another file for a socket. Go's poller leaves it alone, because it blocks while it is made.
+func unpolledCopy(conn syscall.Conn) (*os.File, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
 	}
-	return int(n)
+	var copied int
+	if closed := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); closed != nil || err != nil {
+		return nil, cmp.Or(closed, err)
+	}
+	_, _ = unix.FcntlInt(uintptr(copied), unix.F_SETFL, 0) // cannot fail
+	file := os.NewFile(uintptr(copied), "app")
+	_, _ = unix.FcntlInt(uintptr(copied), unix.F_SETFL, unix.O_NONBLOCK)
+	return file, nil
 }

@@ -62,6 +62,7 @@ func (p paced) readHistory(turn func() bool) (inTime bool) {
 }
 
 func (p paced) Inspect(key []byte) store.Info {
+	p.c.sock.leave()
 	part := p.part
 	part.Now = p.c.now
 	if part.Room = maxReplyBytes; part.Paged {
@@ -80,6 +81,7 @@ func (p paced) Inspect(key []byte) store.Info {
 }
 
 func (p paced) Query(q store.Query) (store.Page, error) {
+	p.c.sock.leave()
 	if !q.Listing.Sorted() {
 		return p.Store.Query(q)
 	}

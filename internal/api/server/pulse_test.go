@@ -6,7 +6,12 @@ import (
 )
 
 func TestOnlyALongGapInItsOwnersCallsIsAStall(t *testing.T) {
-	s, now := New(Config{}, &fake{born: time.Now()}), time.Hour
+	s, err := New(Config{}, &fake{born: time.Now()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	now := time.Hour
 	for range 20 {
 		now += pulseEvery
 		s.Changed(now)

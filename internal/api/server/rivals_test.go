@@ -18,10 +18,23 @@ var connIDs atomic.Int64
 
 // serveNow serves an accepted connection until it ends.
 func (f *fake) serveNow(ours *net.TCPConn, quiet time.Duration) {
-	sock, _ := newSocket(ours, time.Minute)
+	f.accept(ours, quiet)()
+	ours.Close()
+}
+
+// accept has the poller watch a connection. It gives the function that serves it until it ends.
+func (f *fake) accept(ours *net.TCPConn, quiet time.Duration) (serve func()) {
+	sock, err := newSocket(ours, time.Minute)
+	if err != nil || f.server.poller.add(sock) != nil {
+		f.t.Fatal("cannot watch the socket", err)
+	}
 	held := newConn(f.server, sock, -connIDs.Add(1))
 	held.opened -= quiet
-	held.serve()
+	return func() {
+		done := make(chan struct{})
+		sock.start(func() { held.serve(); close(done) })
+		<-done
+	}
 }
 
 func TestARivalCountsHoweverManyKeysWereWrittenSince(t *testing.T) {

@@ -91,7 +91,7 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// A Server serves app connections, each on one goroutine.
+// A Server serves app connections.
 type Server struct {
 	cfg     Config
 	backend Backend
@@ -119,7 +119,7 @@ type Server struct {
 	pulse      guard.Pulse
 	meter      meter.Meter
 
-	closers  closers
+	poller   *Poller
 	starting sync.Mutex   // see handOver
 	rivals   guard.Rivals // under that
 
@@ -130,28 +130,37 @@ type Server struct {
 }
 
 // New makes a server. Its owner must call Changed as the backend changes, and every 50 ms.
-func New(cfg Config, backend Backend) *Server {
+func New(cfg Config, backend Backend) (*Server, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.AuthWait, cfg.DeadWait = cmp.Or(cfg.AuthWait, defaultAuthWait), cmp.Or(cfg.DeadWait, defaultDeadWait)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	s := &Server{
-		process: rand.Uint64(), gates: newGates(),
+		process: rand.Uint64(), gates: newGates(), poller: poller,
 		cfg: cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
 	s.resends = guard.NewResends(&s.pulse)
-	return s
+	return s, nil
 }
+
+// Poller is what gives the connections their turns.
+func (s *Server) Poller() *Poller { return s.poller }
+
+// Close frees the poller, once Serve has returned and no loop borrows it.
+func (s *Server) Close() { s.poller.close() }
 
 // Serve accepts connections until l is closed. It then lets each connection
 // answer the commands that it has read, and returns within Timeout, or a few seconds if that is less.
 func (s *Server) Serve(l net.Listener) {
 	s.resends.Open(s.cfg.Folder, s.cfg.Boot, s.backend.Now())
 	defer s.resends.Close()
-	defer s.closers.open()()
 	// This socket is never used. It makes the kernel stamp input that comes before its connection is accepted.
 	if fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0); err == nil {
 		defer unix.Close(fd)
@@ -175,22 +184,27 @@ func (s *Server) Serve(l net.Listener) {
 }
 
 func (s *Server) admit(tcp net.Conn) error {
+	defer tcp.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) >= s.cfg.MaxConnections {
 		// A new socket has room for this, so the write does not block.
 		_, _ = io.WriteString(tcp, "-ERR "+phrase.TooManyClients+" reached\r\n")
-		return tcp.Close()
+		return nil
 	}
 	sock, err := newSocket(tcp, s.cfg.DeadWait)
 	if err != nil {
-		return errors.Join(err, tcp.Close())
+		return err
+	}
+	if err := s.poller.add(sock); err != nil {
+		return errors.Join(err, sock.file.Close())
 	}
 	s.lastID++
 	c := newConn(s, sock, s.lastID)
 	s.conns[c] = struct{}{}
-	s.closers.watch(c)
-	s.running.Go(func() {
+	s.running.Add(1)
+	sock.start(func() {
+		defer s.running.Done()
 		c.serve()
 		s.mu.Lock()
 		defer s.mu.Unlock()

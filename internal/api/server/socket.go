@@ -1,10 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,161 +19,153 @@ import (
 
 const (
 	longRun = 16
+	// longInput is enough work to be worth a goroutine.
+	longInput = 4 << 10
 	// closeWait is how long a closing socket waits for more input.
 	closeWait = 100 * time.Millisecond
 )
 
-// A socket lets one goroutine wait at once for input, a timeout and a wake-up
-// from elsewhere, and write without blocking. So a connection needs no second
-// goroutine and no lock, and a write costs one wake-up in and one out.
+// A socket lets a connection wait at once for input, a timeout and a wake-up from elsewhere, and write
+// without blocking. Only the Poller watches it, so its input wakes no thread while the node's loop rests.
 //
 // wake, abort and the background sender run on other goroutines.
 type socket struct {
-	tcp    stream
-	raw    syscall.RawConn
-	tunnel *tunnel // nil without TLS
+	task
+	standing
+	endpoint
+	file          *os.File
+	id            int32 // in the poller
+	local, remote net.Addr
+	caller        *caller // nil unless it stands in for one
+	tunnel        *tunnel // nil without TLS
 
-	woken  atomic.Bool
-	bell   chan struct{} // rung by wake, for a goroutine that is not reading
-	timed  bool          // a read deadline is set
-	deaf   atomic.Bool   // the client takes no more replies, though its input may yet be read
-	broken atomic.Bool   // the node has given up on it
+	taken    uint64    // the poller's count of inputs, as of the last read
+	more     bool      // input may be waiting though that count has not risen
+	deadline time.Time // of the current read; zero for none
+	patient  bool      // a wake does not end that read
+
+	deaf   atomic.Bool // the client takes no more replies, though its input may yet be read
+	broken atomic.Bool // the node has given up on it
 
 	trail  atomic.Pointer[guard.Trail]
 	ending func(*guard.Trail) // gets that while the socket is still open
 	came   time.Time          // when the kernel had the first input, if it says
 
-	sent      int64        // bytes given to send
-	pending   atomic.Int64 // bytes that the background sender has yet to write
-	progress  atomic.Int64 // when it last wrote, as time since born
-	born      time.Time
-	handshake time.Duration // see measureHandshake
-	deadWait  time.Duration // how long it waits for the client to take anything
+	sent     int64         // bytes given to send
+	pending  atomic.Int64  // bytes that the background sender has yet to write
+	progress atomic.Int64  // when it last wrote, as time since born
+	room     chan struct{} // tells it to try again
+	deadWait time.Duration // how long it waits for the client to take anything
 
 	// One system call's buffer and result, kept here to avoid allocation.
-	buf     []byte
-	n       int
-	errno   syscall.Errno
-	run     uint // calls since one would have blocked
-	readFn  func(fd uintptr) bool
-	writeFn func(fd uintptr) bool
+	buf             []byte
+	n               int
+	errno           syscall.Errno
+	run             uint // reads since one left no input
+	readFn, writeFn func(fd uintptr)
 }
 
-// A stream is a TCP connection, or one end of a socket pair.
-type stream interface {
-	net.Conn
-	syscall.Conn
-	CloseWrite() error
-}
-
+// newSocket makes a socket from a copy of conn's file. The caller closes conn, which takes it from Go's poller.
 func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
-	tcp := conn.(stream)
-	tunnel, _ := conn.(*tunnel)
-	if tunnel != nil {
-		tcp = tunnel.stream
+	s := &socket{local: conn.LocalAddr(), remote: conn.RemoteAddr(), room: make(chan struct{}, 1), deadWait: deadWait}
+	switch c := conn.(type) {
+	case *tunnel:
+		s.tunnel, c.sock, conn = c, s, c.Conn
+	case pairEnd:
+		s.caller = c.caller
 	}
-	raw, err := tcp.SyscallConn()
-	s := &socket{tcp: tcp, raw: raw, tunnel: tunnel, bell: make(chan struct{}, 1), born: time.Now(), deadWait: deadWait}
+	var err error
+	if s.file, err = unpolledCopy(conn.(syscall.Conn)); err != nil {
+		return nil, err
+	}
+	s.endpoint, s.machine = newEndpoint(s.file), machineOf(s.remote)
 	s.readFn = s.readFirst
-	s.writeFn = func(fd uintptr) bool { s.call(syscall.SYS_WRITE, fd); return true }
-	if err == nil {
-		s.handshake = s.measureHandshake()
-		_ = raw.Control(askForStamps)
-	}
-	return s, err
+	s.writeFn = func(fd uintptr) { s.n, s.errno = sendNow(fd, s.buf) }
+	return s, nil
 }
 
 // readFirst also learns when the input came. A script's write and close can wait for longer than it takes to run the next.
-func (s *socket) readFirst(fd uintptr) bool {
-	if s.n, s.came, s.errno = receiveStamped(fd, s.buf, 0); s.n > 0 {
-		s.readFn = func(fd uintptr) bool { return s.call(syscall.SYS_READ, fd) != syscall.EAGAIN }
+func (s *socket) readFirst(fd uintptr) {
+	if s.n, s.came, s.errno = receiveStamped(fd, s.buf, unix.MSG_DONTWAIT); s.n > 0 {
+		s.readFn = s.readLater
 	}
-	return s.errno != syscall.EAGAIN
 }
 
-// call reads or writes buf. The socket never blocks, so the runtime need not
-// be told; telling it would wake its monitor thread for each command. But only
-// that thread preempts a connection whose input never ends, so a long run tells it.
-func (s *socket) call(trap, fd uintptr) syscall.Errno {
+// readLater never blocks, so the runtime need not be told; telling it would wake its monitor thread for
+// each command. But only that thread preempts a connection whose input never ends, so a long run tells it.
+func (s *socket) readLater(fd uintptr) {
 	var n uintptr
-	var errno syscall.Errno
 	if s.run++; s.run%longRun == 0 {
-		n, _, errno = syscall.Syscall(trap, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)))
+		n, _, s.errno = syscall.Syscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)), unix.MSG_DONTWAIT, 0, 0)
 	} else {
-		n, _, errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)))
+		n, _, s.errno = syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&s.buf[0])), uintptr(len(s.buf)), unix.MSG_DONTWAIT, 0, 0)
 	}
-	if s.n, s.errno = int(n), errno; errno != 0 {
-		s.n, s.run = 0, 0
-	}
-	return errno
-}
-
-// wake ends the current or next read or sleep.
-func (s *socket) wake() {
-	if s.woken.CompareAndSwap(false, true) {
-		_ = s.tcp.SetReadDeadline(time.Unix(1, 0)) // fails only once closed
-		s.ring()
-	}
-}
-
-// ring ends only a sleep.
-func (s *socket) ring() {
-	select {
-	case s.bell <- struct{}{}:
-	default:
-	}
-}
-
-func (s *socket) forgetWake() {
-	s.setDeadline(time.Time{})
-	s.woken.Store(false)
+	s.n = max(0, int(n))
 }
 
 // read waits for input. It returns 0 and no error after a wake, or after
 // timeout unless that is zero.
-func (s *socket) read(buf []byte, timeout time.Duration) (int, error) {
-	if s.tunnel != nil && !s.tunnel.open {
-		return 0, s.tunnel.handshake()
-	}
-	if timeout > 0 {
-		s.setDeadline(time.Now().Add(timeout))
-	} else if s.timed {
-		s.setDeadline(time.Time{})
-	}
-	// Checked after setting the deadline, which may have replaced that of wake.
-	err := os.ErrDeadlineExceeded
-	if !s.woken.Load() {
-		err = s.receive(buf)
+func (s *socket) read(buf []byte, timeout time.Duration) (n int, err error) {
+	if s.deadline = (time.Time{}); timeout > 0 {
+		s.deadline = time.Now().Add(timeout)
 	}
 	switch {
-	case err == nil && s.errno != 0:
-		return 0, s.errno
-	case err == nil && s.n == 0:
-		return 0, io.EOF
-	case err == nil:
-		return s.n, nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		s.forgetWake()
+	case s.tunnel != nil && !s.tunnel.open:
+		return 0, s.tunnel.handshake()
+	case s.woken.Load():
+		err = os.ErrDeadlineExceeded
+	case s.tunnel == nil:
+		n, err = s.receive(buf)
+	default:
+		n, err = s.tunnel.tls.Read(buf)
+	}
+	if n > 0 {
+		return n, nil // the next read meets any error again
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		s.woken.Store(false)
 		return 0, nil
 	}
 	return 0, err
 }
 
-// receive leaves its count in n.
-func (s *socket) receive(buf []byte) (err error) {
-	if s.tunnel == nil {
-		s.buf = buf
-		return s.raw.Read(s.readFn)
+// receive is read beneath any TLS. It asks the kernel only if there may be input.
+func (s *socket) receive(buf []byte) (int, error) {
+	for {
+		if inputs := s.inputs.Load(); inputs != s.taken || s.more || s.ended.Load() || s.broken.Load() {
+			s.taken, s.wrote = inputs, false
+			if n, err := s.receiveNow(buf); err != syscall.EAGAIN {
+				return n, err
+			}
+		}
+		s.leaveLine(s.taken)
+		var left time.Duration
+		if !s.deadline.IsZero() {
+			left = cmp.Or(time.Until(s.deadline), -1)
+		}
+		if left < 0 || s.woken.Load() && !s.patient {
+			return 0, os.ErrDeadlineExceeded
+		}
+		s.run = 0
+		s.pause(left)
 	}
-	s.errno = 0
-	if s.n, err = s.tunnel.tls.Read(buf); s.n > 0 {
-		return nil // the next read meets any error again
-	}
-	return err
 }
 
-// unreadInput is how many bytes are waiting to be read.
-func (s *socket) unreadInput() int { return s.queued(unix.SIOCINQ) }
+func (s *socket) receiveNow(buf []byte) (int, error) {
+	s.buf = buf
+	err := s.raw.Control(s.readFn)
+	switch s.more = s.n == len(buf); {
+	case err != nil:
+		return 0, err
+	case s.errno != 0:
+		return 0, s.errno
+	case s.n == 0:
+		return 0, io.EOF
+	case s.n >= longInput || s.run >= longRun:
+		s.moveApart()
+	}
+	return s.n, nil
+}
 
 // sentInAll counts what TLS sent by itself too.
 func (s *socket) sentInAll() int64 {
@@ -184,80 +178,6 @@ func (s *socket) sentInAll() int64 {
 // delivered is how many bytes the client's kernel has surely taken.
 func (s *socket) delivered() int64 {
 	return s.sent - int64(s.unsent()) - int64(s.queued(unix.SIOCOUTQ))
-}
-
-func (s *socket) queued(which uint) (bytes int) { // zero after any error
-	_ = s.raw.Control(func(fd uintptr) { bytes = queuedBytes(fd, which) })
-	return bytes
-}
-
-// poll gives the socket's state as poll(2) does, without waiting.
-func (s *socket) poll() (events int16) {
-	_ = s.raw.Control(func(fd uintptr) { events = pollNow(fd, unix.POLLIN|unix.POLLRDHUP) })
-	return events
-}
-
-// ackNow sends any ack that the kernel has put off, and gives the time in which the client's answer to it will come.
-func (s *socket) ackNow() time.Duration {
-	const longest = 600 * time.Millisecond
-	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
-	trip := time.Duration(s.info().Min_rtt) * time.Microsecond // the mean counts delayed acks
-	return min(8*trip+time.Millisecond, 2*trip+briefBurst, longest)
-}
-
-// State is that of a guard.Socket.
-func (s *socket) State() guard.State {
-	info := s.info()
-	return guard.State{Acked: int64(info.Bytes_acked), Left: info.State != unix.BPF_TCP_ESTABLISHED, Retransmits: info.Retransmits > 0}
-}
-
-// resentSince reports whether the kernel has had to send again what it was last given, so long ago.
-func (s *socket) resentSince(age time.Duration) bool {
-	info := s.info()
-	return info.Total_retrans > 0 && time.Duration(info.Last_data_sent)*time.Millisecond < age-guard.LeastResend/2
-}
-
-// measureHandshake bounds the time by which a client connected before the kernel had the connection, if the network
-// held it up. Its first request can be held up for that long. It must come before anything is sent.
-func (s *socket) measureHandshake() time.Duration {
-	const mostTries = 6
-	info := s.info()
-	if info.Total_rto_time > 0 { // since Linux 6.7
-		return time.Duration(info.Total_rto_time) * time.Millisecond
-	}
-	if info.Total_retrans > 0 { // the kernel sends its part again after a second, and then doubles the wait
-		return 2 * time.Second << min(info.Total_retrans, mostTries)
-	}
-	if took := time.Duration(info.Rtt) * time.Microsecond; took >= guard.LeastResend {
-		return took
-	}
-	return 0
-}
-
-// info is all zeros for a socket pair, and after any error.
-func (s *socket) info() (info unix.TCPInfo) {
-	_ = s.raw.Control(func(fd uintptr) { info = infoOf(fd) })
-	return info
-}
-
-func (s *socket) setDeadline(t time.Time) {
-	s.timed = !t.IsZero()
-	_ = s.tcp.SetReadDeadline(t) // fails only once closed, which the read reports
-}
-
-// sleep waits for a wake, or for timeout unless that is zero. It may end early.
-func (s *socket) sleep(timeout time.Duration) {
-	var expired <-chan time.Time
-	if timeout > 0 {
-		expired = time.After(timeout)
-	}
-	if !s.woken.Load() {
-		select {
-		case <-s.bell:
-		case <-expired:
-		}
-	}
-	s.woken.Store(false)
 }
 
 // send writes b, or starts to, and returns the buffer to go on appending to.
@@ -291,7 +211,7 @@ func (s *socket) send(b []byte) []byte {
 // push writes what fits at once, and returns the rest.
 func (s *socket) push(b []byte) (rest []byte) {
 	s.buf, s.n = b, 0
-	_ = s.raw.Write(s.writeFn) // the background sender meets any error again
+	_ = s.raw.Control(s.writeFn) // the background sender meets any error again
 	s.buf = nil
 	return b[s.n:]
 }
@@ -305,21 +225,45 @@ func reuse(b []byte) []byte {
 }
 
 func (s *socket) sendSlowly(b []byte) {
-	for len(b) > 0 {
-		_ = s.tcp.SetWriteDeadline(time.Now().Add(s.deadWait))
-		n, err := s.tcp.Write(b[:min(len(b), smallShareBytes)])
-		if err != nil {
-			if s.deaf.Store(true); errors.Is(err, os.ErrDeadlineExceeded) {
-				s.abort()
-			}
-			break
-		}
-		b = b[n:]
-		s.progress.Store(int64(time.Since(s.born)))
+	if err := s.sendAll(b); errors.Is(err, os.ErrDeadlineExceeded) {
+		s.abort()
+	} else if err != nil {
+		s.deaf.Store(true)
 	}
-	_ = s.tcp.SetWriteDeadline(time.Time{})
 	s.pending.Store(0)
 	s.wake()
+}
+
+// sendAll blocks until the kernel has taken all of b, or nothing for deadWait.
+func (s *socket) sendAll(b []byte) error {
+	err := s.poller.watch(s, unix.EPOLL_CTL_MOD, inputEvents|unix.EPOLLOUT)
+	for err == nil && len(b) > 0 {
+		var n int
+		var errno syscall.Errno
+		err = s.raw.Control(func(fd uintptr) { n, errno = sendNow(fd, b[:min(len(b), smallShareBytes)]) })
+		switch errno {
+		case 0:
+			b = b[n:]
+			s.progress.Store(int64(time.Since(s.born)))
+			runtime.Gosched() // a quiet node has one thread
+		case syscall.EAGAIN:
+			select {
+			case <-s.room:
+			case <-time.After(s.deadWait):
+				err = os.ErrDeadlineExceeded
+			}
+		default:
+			err = errno
+		}
+	}
+	return cmp.Or(err, s.poller.watch(s, unix.EPOLL_CTL_MOD, inputEvents))
+}
+
+func (s *socket) noteRoom() {
+	select {
+	case s.room <- struct{}{}:
+	default:
+	}
 }
 
 // unsent is the size of the unfinished send, whose memory is held until its end.
@@ -331,10 +275,6 @@ func (s *socket) awaitProgress(patience time.Duration) bool {
 	left := patience - time.Since(s.born) + time.Duration(s.progress.Load())
 	if left <= 0 || s.deaf.Load() {
 		return false
-	}
-	select {
-	case <-s.bell:
-	default:
 	}
 	s.woken.Store(false)
 	if s.unsent() > 0 {
@@ -349,14 +289,16 @@ func (s *socket) abort() {
 	s.deaf.Store(true)
 	s.broken.Store(true)
 	s.release()
-	s.wake()
+	s.woken.Store(true)
+	s.ring()
 }
 
 func (s *socket) release() {
 	if trail := s.trail.Load(); trail != nil {
 		s.ending(trail)
 	}
-	_ = s.tcp.Close()
+	_ = s.file.Close()
+	s.noteRoom()
 }
 
 // close lets the last replies reach the client. Closing with input unread
@@ -365,10 +307,15 @@ func (s *socket) close() {
 	if s.tunnel != nil && s.unsent() == 0 && s.tunnel.tls.CloseWrite() == nil && len(s.tunnel.sealed) > 0 {
 		s.push(s.tunnel.sealed) // the alert that tells an end from a cut
 	}
-	if s.tcp.CloseWrite() == nil {
-		s.woken.Store(true) // no more wakes
-		s.setDeadline(time.Now().Add(closeWait))
-		_, _ = io.Copy(io.Discard, s.tcp)
+	if s.machine != 0 { // a socket pair loses no replies
+		err := net.ErrClosed
+		_ = s.raw.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
+		s.patient, s.deadline = true, time.Now().Add(closeWait)
+		for unread := make([]byte, 2*longInput); err == nil && time.Now().Before(s.deadline); {
+			s.leaveLine(s.inputs.Load())
+			_, err = s.receive(unread)
+		}
 	}
 	s.release()
+	s.poller.remove(s)
 }

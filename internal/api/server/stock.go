@@ -53,7 +53,7 @@ func (c *conn) client(args [][]byte) {
 		c.out.Status("OK")
 	case named(sub, "info") && len(args) == 2:
 		c.out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d\n",
-			c.id, c.sock.tcp.RemoteAddr(), c.sock.tcp.LocalAddr(), c.name, c.proto()))
+			c.id, c.sock.remote, c.sock.local, c.name, c.proto()))
 	default:
 		c.unknownSubcommand(sub)
 	}

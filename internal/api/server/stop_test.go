@@ -52,7 +52,11 @@ func TestNearTheLimitADeleteSharesNoRequestWithASet(t *testing.T) {
 
 // The HTTP port can be ahead of the app port.
 func TestAConnectionInsideTheProcessMayEndBeforeTheServerListens(t *testing.T) {
-	s := New(Config{}, &fake{born: time.Now()})
+	s, err := New(Config{}, &fake{born: time.Now()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
 	inner, err := (&Door{Server: s}).Connect(nil)
 	if err != nil {
 		t.Fatal(err)

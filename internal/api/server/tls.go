@@ -25,7 +25,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tunnel{stream: conn.(stream)}
+	t := &tunnel{Conn: conn}
 	t.tls = tls.Server(t, l.config)
 	return t, nil
 }
@@ -33,17 +33,27 @@ func (l tlsListener) Accept() (net.Conn, error) {
 // A tunnel lies between TLS and the network. After the handshake it keeps what
 // TLS writes, for the socket to send: a tls.Conn cannot write without blocking.
 type tunnel struct {
-	stream
+	net.Conn      // closed once sock has a copy
+	sock          *socket
 	tls           *tls.Conn
 	open, sealing bool
 	sealed        []byte
 	greeted       int64 // bytes sent in the handshake
 }
 
+func (t *tunnel) Read(b []byte) (int, error) {
+	n, err := t.sock.receive(b)
+	if !t.open {
+		t.sock.leave() // for the handshake's arithmetic
+	}
+	return n, err
+}
+
 func (t *tunnel) Write(b []byte) (int, error) {
 	if !t.open {
 		t.greeted += int64(len(b))
-		return t.stream.Write(b)
+		t.sock.leave()
+		return len(b), t.sock.sendAll(b)
 	}
 	if !t.sealing && len(t.sealed) > maxUnprompted {
 		return 0, net.ErrClosed
@@ -52,12 +62,11 @@ func (t *tunnel) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// handshake cannot be resumed, so it must not meet the deadlines of reads.
+// handshake cannot be resumed, so a wake must not end its reads.
 func (t *tunnel) handshake() error {
-	late := time.AfterFunc(handshakeWait, func() { t.Close() })
-	defer late.Stop()
+	t.sock.patient, t.sock.deadline = true, time.Now().Add(handshakeWait)
 	err := t.tls.Handshake()
-	t.open = true
+	t.open, t.sock.patient = true, false
 	return err
 }
 

@@ -43,8 +43,8 @@ func (c *conn) queueLittle() {
 	}
 }
 
-func (s *socket) setOption(level, option, value int) {
-	_ = s.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
+func (e *endpoint) setOption(level, option, value int) {
+	_ = e.raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), level, option, value) })
 }
 
 func (c *conn) unwatch([][]byte) {
@@ -80,6 +80,7 @@ func (c *conn) permitInStream(k *call) {
 // stream sends a listener its next updates. What the client is not ready for
 // stays with the watcher, which bounds it.
 func (c *conn) stream() {
+	c.sock.moveApart()
 	if c.subscriptions != nil {
 		c.renewInterest()
 	} else if c.stopping.Load() {

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// linePatience bounds the wait for a connection that is slow to take its turn.
+const linePatience = 100 * time.Millisecond
+
+// A place is one arrival of input, in the poller's line. An app may write a key on a second connection before the
+// first has answered, and turns on different goroutines run in any order. So a write first waits for the
+// connections of its machine whose input came earlier.
+type place struct {
+	sock  *socket
+	input uint64    // its number on that socket
+	until time.Time // set by the first that waits for it
+}
+
+// A standing is a socket's part in the line.
+type standing struct {
+	machine uint64        // see conn
+	inputs  atomic.Uint64 // arrivals that the poller has seen
+	served  atomic.Uint64 // those that have had their turn
+	ended   atomic.Bool   // the last of them was the end of the input
+	absent  atomic.Bool   // see leave
+	wrote   bool          // its last input had a write
+
+	moved atomic.Pointer[chan struct{}] // closed when those that wait for it should look again
+}
+
+func (p place) over() bool { return p.sock.served.Load() >= p.input }
+
+func (p *Poller) joinLine(s *socket, ended bool) {
+	if ended {
+		s.ended.Store(true)
+	}
+	if input := s.inputs.Add(1); ended || !s.absent.Load() {
+		p.line = append(p.line, place{sock: s, input: input})
+	}
+}
+
+func (p *Poller) shortenLine() { p.line = slices.DeleteFunc(p.line, place.over) }
+
+// leaveLine says that the arrivals up to a number have had their turn.
+func (s *standing) leaveLine(input uint64) {
+	if input > s.served.Load() {
+		s.served.Store(input)
+		s.signal()
+	}
+}
+
+func (s *standing) signal() {
+	if moved := s.moved.Swap(nil); moved != nil {
+		close(*moved)
+	}
+}
+
+// awaitTurn returns once a write of a machine may start. Only the first command of a pipeline surely came at its
+// connection's place. A later one may have been sent after the app closed another connection, so those go first.
+func (s *socket) awaitTurn(machine uint64, first bool) {
+	p := s.poller
+	if s.wrote = true; !first {
+		if p.poll(); p.queued.Load() {
+			p.ring()
+		}
+		p.advanceEnded(s, machine)
+	}
+	for {
+		ahead, moved := p.ahead(s, machine)
+		if moved == nil {
+			return
+		}
+		if s.moveApart(); !ahead.over() {
+			select {
+			case <-moved:
+			case <-time.After(time.Until(ahead.until)):
+			}
+		}
+	}
+}
+
+func (p *Poller) placeOf(s *socket) int {
+	return slices.IndexFunc(p.line, func(at place) bool { return at.sock == s && !at.over() })
+}
+
+// advanceEnded puts a machine's closed connections ahead of an open one.
+func (p *Poller) advanceEnded(s *socket, machine uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own := p.placeOf(s)
+	for i := own + 1; own >= 0 && i < len(p.line) && !s.ended.Load(); i++ {
+		if at := p.line[i]; at.sock.machine == machine && at.sock.ended.Load() {
+			for _, passed := range p.line[own:i] {
+				passed.sock.signal()
+			}
+			copy(p.line[own+1:], p.line[own:i])
+			p.line[own] = at
+			own++
+		}
+	}
+}
+
+// ahead finds the nearest place that s must wait for. With no place of its own, it waits only for closed connections.
+func (p *Poller) ahead(s *socket, machine uint64) (_ place, moved <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	before, own := p.line, p.placeOf(s)
+	if own >= 0 {
+		before = before[:own]
+	}
+	for i := range slices.Backward(before) {
+		at := &before[i]
+		if at.sock.machine != machine || at.over() || own < 0 && !at.sock.ended.Load() {
+			continue
+		}
+		if at.until.IsZero() {
+			at.until = time.Now().Add(linePatience)
+		}
+		if time.Until(at.until) > 0 {
+			signal := at.sock.moved.Load()
+			if signal == nil {
+				signal = new(make(chan struct{}))
+				at.sock.moved.Store(signal)
+			}
+			return *at, *signal
+		}
+	}
+	return place{}, nil
+}

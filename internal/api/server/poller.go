@@ -1,0 +1,223 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"atoll/internal/api/guard"
+	"atoll/internal/api/wait"
+)
+
+const (
+	inputEvents = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+	endEvents   = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	// longestRound is how long connections may keep the node's loop from its packets.
+	longestRound = 2 * time.Millisecond
+)
+
+// A Poller watches the sockets of all connections, and gives them turns in the order in which their input came.
+//
+// It has a goroutine of its own. But a node with one thread gains nothing from that, so its loop can borrow the
+// job. A command then goes from its socket to the mesh, and its answer back, without the Go scheduler.
+type Poller struct {
+	set wait.Epoll
+	own *wait.Loop
+
+	borrower atomic.Pointer[func()] // wakes the loop that has the job, if one has
+	reclaim  *time.Timer            // takes the job from a loop that is stuck
+	renewAt  time.Duration          // the borrower's
+	queued   atomic.Bool            // due may have entries
+	closed   atomic.Bool
+
+	mu      sync.Mutex
+	sockets map[int32]*socket
+	lastID  int32
+	due     []*socket // claimed for a turn, from next on
+	next    int
+	line    []place
+	events  [128]unix.EpollEvent
+}
+
+func newPoller() (*Poller, error) {
+	own, err := wait.NewLoop()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{own: own, sockets: map[int32]*socket{}}
+	p.reclaim = time.AfterFunc(guard.Stall, p.GiveBack)
+	if p.set, err = wait.NewEpoll(); err == nil {
+		err = own.Add(p.File())
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	go own.Run(func() bool {
+		if p.borrower.Load() == nil {
+			p.poll()
+			p.spread()
+		}
+		return !p.closed.Load()
+	})
+	return p, nil
+}
+
+// close comes after the last connection's end.
+func (p *Poller) close() {
+	p.mu.Lock()
+	p.closed.Store(true)
+	p.mu.Unlock()
+	p.own.Close()
+	unix.Close(int(p.set))
+}
+
+// File has input whenever a socket has.
+func (p *Poller) File() uintptr { return uintptr(p.set) }
+
+// Borrow gives a turn to each connection that has work, on the caller's goroutine. Until GiveBack, the caller
+// must call it again after input on File and after ring. If it fails to for long, the poller goes on by itself.
+func (p *Poller) Borrow(now time.Duration, ring *func()) {
+	if p.borrower.Load() == nil || now >= p.renewAt {
+		p.renewAt = now + guard.Stall/2
+		p.lend(ring)
+		p.reclaim.Reset(guard.Stall)
+	}
+	p.poll()
+	p.Finish()
+}
+
+// GiveBack ends a Borrow, if there is one.
+func (p *Poller) GiveBack() { p.lend(nil) }
+
+func (p *Poller) lend(ring *func()) {
+	if p.borrower.Load() == ring {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.borrower.Store(ring); !p.closed.Load() {
+		p.own.Mute(p.File(), ring != nil)
+		p.own.Ring()
+	}
+}
+
+// Finish is Borrow for only those connections that have been woken, as by an answer.
+func (p *Poller) Finish() {
+	var began time.Time
+	for turns := 1; p.queued.Load(); turns++ {
+		if s, _ := p.take(); s != nil {
+			s.resume(true)
+		}
+		if turns == 4 { // most rounds are shorter, and need no clock
+			began = time.Now()
+		} else if turns > 4 && time.Since(began) > longestRound {
+			for s, _ := p.take(); s != nil; s, _ = p.take() {
+				go s.resumeApart()
+			}
+		}
+	}
+}
+
+// spread lets readers run side by side. Writers would only wait for each other; see place.
+func (p *Poller) spread() {
+	for s, last := p.take(); s != nil; s, last = p.take() {
+		if last || s.wrote {
+			s.resume(true)
+		} else {
+			go s.resumeApart()
+		}
+	}
+}
+
+func (p *Poller) take() (s *socket, last bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.next < len(p.due) {
+		s, p.due[p.next] = p.due[p.next], nil
+		p.next++
+	}
+	if last = p.next == len(p.due); last {
+		p.due, p.next = p.due[:0], 0
+		p.queued.Store(false)
+	}
+	return s, last
+}
+
+// poll asks the kernel which sockets have news.
+func (p *Poller) poll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shortenLine()
+	for full := !p.closed.Load(); full; {
+		events := p.set.Ready(p.events[:])
+		full = len(events) == len(p.events)
+		for _, event := range events {
+			s := p.sockets[event.Fd]
+			if s == nil {
+				continue
+			}
+			if event.Events&(unix.EPOLLOUT|endEvents) != 0 {
+				s.noteRoom()
+			}
+			if event.Events&^unix.EPOLLOUT != 0 {
+				if p.joinLine(s, event.Events&endEvents != 0); s.claim() {
+					p.queueLocked(s)
+				}
+			}
+		}
+	}
+}
+
+func (p *Poller) queueLocked(s *socket) {
+	p.due = append(p.due, s)
+	p.queued.Store(true)
+}
+
+// schedule finds a goroutine for a socket that has been claimed.
+func (p *Poller) schedule(s *socket) {
+	if p.borrower.Load() == nil {
+		go s.resumeApart()
+		return
+	}
+	p.mu.Lock()
+	p.queueLocked(s)
+	p.mu.Unlock()
+	p.ring()
+}
+
+func (p *Poller) ring() {
+	if ring := p.borrower.Load(); ring != nil {
+		(*ring)()
+	} else {
+		p.own.Ring()
+	}
+}
+
+func (p *Poller) add(s *socket) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.lastID++; p.sockets[p.lastID] != nil; {
+		p.lastID++
+	}
+	s.poller, s.id = p, p.lastID
+	err := p.watch(s, unix.EPOLL_CTL_ADD, inputEvents)
+	if err == nil {
+		p.sockets[s.id] = s
+	}
+	return err
+}
+
+func (p *Poller) watch(s *socket, op int, events uint32) (err error) {
+	_ = s.raw.Control(func(fd uintptr) { err = p.set.Control(op, fd, events, s.id) }) // a closed one needs no watching
+	return err
+}
+
+func (p *Poller) remove(s *socket) {
+	p.mu.Lock()
+	delete(p.sockets, s.id)
+	p.mu.Unlock()
+	s.leaveLine(s.inputs.Load())
+}

@@ -66,12 +66,25 @@ func wallClock(offsetFile string) func() time.Time {
 	if offsetFile == "" {
 		return time.Now
 	}
+	path, _ := unix.BytePtrFromString(offsetFile)
 	return func() time.Time {
 		// A missing or garbled file means no offset.
-		text, _ := os.ReadFile(offsetFile)
-		offset, _ := time.ParseDuration(strings.TrimSpace(string(text)))
+		var room [64]byte
+		offset, _ := time.ParseDuration(strings.TrimSpace(string(readQuietly(path, room[:]))))
 		return time.Now().Add(offset)
 	}
+}
+
+// readQuietly reads a short file that the kernel has in memory. The runtime is not told, so its monitor thread sleeps on.
+func readQuietly(path *byte, room []byte) []byte {
+	here := unix.AT_FDCWD
+	fd, _, errno := unix.RawSyscall(unix.SYS_OPENAT, uintptr(here), uintptr(unsafe.Pointer(path)), unix.O_RDONLY|unix.O_CLOEXEC)
+	if errno != 0 {
+		return nil
+	}
+	n, _, _ := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)))
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
+	return room[:max(0, int(n))]
 }
 
 // An alarm rings at a time on the boot clock. It is a timerfd, because an idle

@@ -68,14 +68,6 @@ func (o *Opening) MarksOf(e Epoch) (marks Marks, sealed bool) {
 	return marks, sealed
 }
 
-func (m Marks) least(other Marks) Marks {
-	least := Marks{}
-	for ticket, last := range m {
-		least[ticket] = min(last, other[ticket])
-	}
-	return least
-}
-
 // Knows reports whether e is among o's parents or their ancestors.
 func (o *Opening) Knows(e Epoch) bool {
 	_, sealed := o.MarksOf(e)

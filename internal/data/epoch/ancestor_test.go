@@ -1,7 +1,7 @@
 package epoch
 
 import (
-	"maps"
+	"reflect"
 	"testing"
 )
 
@@ -9,10 +9,10 @@ import (
 func TestAHostsLateMarksDoNotReplaceItsStandbys(t *testing.T) {
 	old, missed := Epoch{1, "b", 1}, Epoch{2, "c", 2}
 	o := Opening{Parents: []Parent{
-		{Epoch: old, Sealed: true, Hosted: true, Marks: Marks{7: 5, 8: 1}},
-		{Epoch: missed, Sealed: true, Ancestors: []Ancestor{{Epoch: old, Marks: Marks{7: 3}}}},
+		{Epoch: old, Sealed: true, Hosted: true, Marks: Marks{7: {Last: 5, Gaps: []uint64{1, 4}}, 8: {Last: 1}}},
+		{Epoch: missed, Sealed: true, Ancestors: []Ancestor{{Epoch: old, Marks: Marks{7: {Last: 3, Gaps: []uint64{1, 2}}}}}},
 	}}
-	if marks, sealed := o.MarksOf(old); !sealed || !maps.Equal(marks, Marks{7: 3, 8: 0}) {
+	if marks, sealed := o.MarksOf(old); !sealed || !reflect.DeepEqual(marks, Marks{7: {Last: 3, Gaps: []uint64{1, 2}}, 8: {}}) {
 		t.Errorf("marks %v, sealed %v", marks, sealed)
 	}
 }

@@ -1,9 +1,7 @@
 package epoch
 
 import (
-	"maps"
 	"math"
-	"slices"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
@@ -72,10 +70,6 @@ type Parent struct {
 	Holders   []Holder
 	Ancestors []Ancestor
 }
-
-// Marks give, for each requester's ticket, the last request that an epoch may
-// have ordered. A later one will never take effect, and is safe to send again.
-type Marks map[uint64]uint64
 
 // Own is every record that the epoch's host has ordered or ever will.
 func (o *Opening) Own() frontier.Frontier {
@@ -148,21 +142,4 @@ func (p Parent) append(b []byte) []byte {
 
 func readParent(r *wire.Reader) Parent {
 	return Parent{Read(r), r.Bool(), r.Bool(), ReadMarks(r), wire.ReadList(r, ReadHolder), wire.ReadList(r, ReadAncestor)}
-}
-
-// Append appends the encoding of m.
-func (m Marks) Append(b []byte) []byte {
-	return wire.AppendList(b, slices.Sorted(maps.Keys(m)), func(ticket uint64, b []byte) []byte {
-		return wire.AppendUint(wire.AppendFixed(b, ticket), m[ticket])
-	})
-}
-
-// ReadMarks reads what Marks.Append wrote.
-func ReadMarks(r *wire.Reader) Marks {
-	m := Marks{}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		ticket := r.Fixed()
-		m[ticket] = r.Uint()
-	}
-	return m
 }

@@ -53,7 +53,7 @@ func FuzzNotice(f *testing.F) {
 	position := frontier.Of(frontier.Range{Origin: 5, First: 1, Last: 8})
 	f.Add(notice{duty: e, opening: &epoch.Opening{Epoch: e, Standby: "b", Start: frontier.Dot{Origin: 5, Seq: 9},
 		Partial: &epoch.Partial{Written: position},
-		Parents: []epoch.Parent{{Epoch: e, Sealed: true, Marks: epoch.Marks{1: 2}, Holders: []epoch.Holder{{Node: "b", Position: position}}}},
+		Parents: []epoch.Parent{{Epoch: e, Sealed: true, Marks: epoch.Marks{1: {Last: 5, Gaps: []uint64{2, 4}}}, Holders: []epoch.Holder{{Node: "b", Position: position}}}},
 	}}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		n, err := parseNotice(data)

@@ -163,7 +163,7 @@ func (n *node) Follow(_ time.Duration, o *epoch.Opening) {
 
 func (n *node) Seal() epoch.Marks {
 	n.onDuty = false
-	return epoch.Marks{1: n.advert.RAM}
+	return epoch.Marks{1: {Last: n.advert.RAM}}
 }
 
 func (n *node) NewOrigin() frontier.Origin {
@@ -230,7 +230,7 @@ func TestASuccessorSealsTheEpochAndContinuesItsLog(t *testing.T) {
 			c.fault(m)
 			m.run(2 * time.Second)
 			next := m.wantEpoch(c.host, c.standby)
-			if marks, sealed := next.MarksOf(first.Epoch); !sealed || marks[1] != m.node("b").advert.RAM {
+			if marks, sealed := next.MarksOf(first.Epoch); !sealed || marks[1].Last != m.node("b").advert.RAM {
 				t.Errorf("the epoch is sealed: %v, with the marks %v and not its standby's", sealed, marks)
 			}
 			if next.Start.Origin != first.Start.Origin || !next.Inherited().Has(first.Start) {

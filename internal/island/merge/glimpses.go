@@ -25,6 +25,9 @@ const (
 
 // glimpses is a Scout's part in finding the states of single keys.
 type glimpses struct {
+	// Learned hears of each key about which an answer has come.
+	Learned func(key []byte)
+
 	known      map[string]*glimpse
 	knownBytes int
 	usedAt     time.Duration
@@ -90,6 +93,11 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 		s.add(s.asks[i], wire.AppendBytes(nil, key))
 	}
 	return record.State{}, false
+}
+
+// MayChange reports whether those of the records that this node lacks may have changed a key.
+func (s *Scout) MayChange(key []byte, records frontier.Frontier) bool {
+	return len(s.Lists().Touching(key, records.Minus(s.Replica.Held()))) > 0
 }
 
 // LinkDown has the questions asked again that may have been lost with a link.
@@ -167,6 +175,7 @@ func (s *Scout) onStates(r *wire.Reader) {
 			g := s.glimpse(key)
 			g.state, g.records, g.askedUntil = record.Join(g.state, state.Clone()), records.Union(g.records), 0
 			s.knownBytes += before - r.Len()
+			s.Learned(key)
 		}
 	}
 }

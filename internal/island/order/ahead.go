@@ -33,6 +33,8 @@ const (
 	gathered
 )
 
+func (a *ahead) isFor(ticket, seq uint64) bool { return a.ticket == ticket && a.seq == seq }
+
 // strip gives what an entry of the request must still have.
 func (a *ahead) strip(dot frontier.Dot, key []byte, state record.State, hidden []record.Sibling) (record.State, []record.Sibling) {
 	if a.phase == notAhead {
@@ -69,7 +71,7 @@ func (a *ahead) add(e record.Entry, size int) {
 // logAhead logs one entry for the request that is next, if it has any left.
 func (s *sequencer) logAhead(ticket, seq uint64) bool {
 	a := &s.ahead
-	if a.phase != notAhead && (a.ticket != ticket || a.seq != seq) {
+	if a.phase != notAhead && !a.isFor(ticket, seq) {
 		*a = ahead{}
 	}
 	if len(a.entries) == 0 {

@@ -81,7 +81,7 @@ func TestAHostSealedAmidOldDataHasNotOrderedTheRequest(t *testing.T) {
 	f := newOffice(t, 1)
 	f.submit(f.requester, f.withLargeLosers(40, record.Op{Kind: record.Del})...)
 	f.turn()
-	if marks := f.host.Seal(); marks[f.requester.current.ticket] != 0 || f.host.next.Seq == 1 {
+	if marks := f.host.Seal(); marks[f.requester.current.ticket].Has(1) || f.host.next.Seq == 1 {
 		t.Errorf("marks %v at %v", marks, f.host.next)
 	}
 }

@@ -79,6 +79,9 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 		return
 	}
 	c := s.calls[a.Seq-s.first]
+	if c.answered {
+		return
+	}
 	// One more result says where the request's old data begins, if that went ahead. With a gap there, the write ends uncertain.
 	if len(a.Results) == len(c.Ops)+1 {
 		if !q.Replica.Held().HasRange(frontier.Range{Origin: batch.Origin, First: uint64(a.Results[len(c.Ops)].Number), Last: batch.Last}) {
@@ -86,27 +89,49 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 		}
 		a.Results = a.Results[:len(c.Ops)]
 	}
-	if len(a.Results) == 1 && len(c.Ops) > 1 && a.Results[0].Status == record.Overflow {
-		q.refuse(c, Oversized)
-	} else if len(a.Results) == 1 && a.Results[0].Status == record.OutOfTurn {
-		q.refuse(c, TooLate)
-	} else if len(a.Results) == 1 && a.Results[0].Status == record.Unmerged {
-		q.refuse(c, Unmerged)
-	} else if len(a.Results) == 1 && a.Results[0].Status == record.NoRoom {
-		q.refuse(c, string(a.Results[0].Old))
-	} else if len(a.Results) != len(c.Ops) {
-		q.refuse(c, s.refusal)
-	}
-	saved := s.saved
-	saved.Results = a.Results
-	q.answer(c, saved)
 	if s == q.current {
-		q.answerTime.add(now - c.sentAt)
+		if a.Seq > s.taken { // any other has waited for a key's state
+			s.taken = a.Seq
+			q.answerTime.add(now - c.sentAt)
+		}
 		q.note(now, c, s.bytes)
 		q.count(now)
 		q.drained()
 		q.asks = 0
 		q.postponeAsking(now)
 	}
+	s.release(c)
+	if reason := s.refusal(a.Results, len(c.Ops)); reason != "" {
+		q.refuse(c, reason)
+	} else {
+		saved := s.saved
+		saved.Results = a.Results
+		q.answer(c, saved)
+	}
+	c.Request, c.encoded = nil, nil // an older call may keep it in the series
 	s.trim()
+}
+
+var onItsWay = record.Result{Status: record.Unmerged, Number: 1}
+
+// refusal is why the host did not run a request of so many operations, or "".
+func (s *series) refusal(results []record.Result, ops int) string {
+	if len(results) == 1 {
+		switch res := &results[0]; {
+		case res.Status == record.Overflow && ops > 1:
+			return Oversized
+		case res.Status == record.OutOfTurn:
+			return TooLate
+		case res.Status == record.Unmerged && res.Number == onItsWay.Number:
+			return OnItsWay
+		case res.Status == record.Unmerged:
+			return Unmerged
+		case res.Status == record.NoRoom:
+			return string(res.Old)
+		}
+	}
+	if len(results) != ops {
+		return s.noResults
+	}
+	return ""
 }

@@ -32,7 +32,7 @@ func BenchmarkCommands(b *testing.B) {
 			for i := range 1000 {
 				ops = append(ops, set(fmt.Sprintf("key:%08d", first+i), value))
 			}
-			run(encodeBundle(in.marks[1]+1, ops))
+			run(encodeBundle(in.taken[1]+1, ops))
 		}
 		count := func() record.Op {
 			return record.Op{Kind: record.Incr, Key: fmt.Appendf(nil, "sum:%08d", rng.IntN(keys)), Delta: 1}
@@ -74,7 +74,7 @@ func BenchmarkCommands(b *testing.B) {
 							requests[i][0].Name = record.Name{Sender: uint64(1 + sender), Number: numbers[sender]}
 						}
 					}
-					msgs = append(msgs, encodeBundle(in.marks[1]+1+uint64(seq), requests...))
+					msgs = append(msgs, encodeBundle(in.taken[1]+1+uint64(seq), requests...))
 				}
 				before, _ := in.store.NoteBytes()
 				size := 0

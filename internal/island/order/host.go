@@ -90,7 +90,7 @@ func (h *Host) Seal() epoch.Marks {
 		h.dropped = h.dropped.Add(p.batch.Range)
 	}
 	h.sealed, h.inbox, h.unsynced, h.pending = true, nil, nil, nil
-	return h.marks
+	return h.marks()
 }
 
 // Dropped is the records that the host ordered, and that its seal dropped.
@@ -215,7 +215,9 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	if !h.Replica.Held().Covers(h.tails) {
 		return h.confirmAt
 	}
-	for before := len(h.unsynced); h.standbyKeepsUp(now) && h.nextBundle(now); {
+	h.now = now
+	h.stepWaiters()
+	for before := len(h.unsynced); h.standbyKeepsUp(now) && (h.waiterIsNext() || h.nextBundle(now)); {
 		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)
 		if len(h.unsynced) > 0 && h.inboxBytes+h.ahead.bytes < batchBytes && now < at {
 			return at
@@ -237,10 +239,22 @@ func (h *Host) standbyKeepsUp(now time.Duration) bool {
 	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()
 }
 
+// waiterIsNext lets a request that has waited go ahead of the inbox, but not of one whose old data is being logged.
+func (h *Host) waiterIsNext() bool {
+	return len(h.waiters.ready) > 0 && (len(h.inbox) == 0 || !h.ahead.isFor(h.inbox[0].ticket, h.inbox[0].first))
+}
+
 func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
 	h.clock = h.Clock(now)
-	for h.builder.Size() < batchBytes && h.nextBundle(now) {
+	for h.builder.Size() < batchBytes {
+		if h.waiterIsNext() {
+			h.orderReady()
+			continue
+		}
+		if !h.nextBundle(now) {
+			break
+		}
 		u := &h.inbox[0]
 		if u.steps == nil {
 			h.giveReceipt(u)
@@ -259,7 +273,7 @@ func (h *Host) orderBatch(now time.Duration) {
 // giveReceipt answers an empty bundle, or one that follows a gap, once in each round.
 func (h *Host) giveReceipt(u *bundle) {
 	p := receipt{ticket: u.ticket, round: u.round}
-	if next := max(h.marks[u.ticket]+1, u.floor); next < u.first {
+	if next := max(h.taken[u.ticket]+1, u.floor); next < u.first {
 		p.lacks = next
 	}
 	if (p.lacks > 0 || len(u.requests) == 0) && h.rounds[u.ticket] < u.round {

@@ -24,6 +24,7 @@ type office struct {
 	tail      *replica.Replica // the standby's
 	requester *Requester
 	applied   []record.Batch // by the host
+	proposed  []record.Batch // as far as the standby has got them
 	waiting   []func()
 }
 
@@ -68,6 +69,10 @@ func (f *office) deliver(peer string, msg []byte) {
 	handle := f.host.Message
 	if peer == "standby" {
 		handle = f.standby.Message
+	}
+	if r := wire.NewReader(msg[1:]); msg[0] == wire.KindPropose && epoch.ReadTag(r) != 0 {
+		b, _ := record.ParseBatch(r.Rest())
+		f.proposed = append(f.proposed, b)
 	}
 	if err := handle(f.now, msg[0], wire.NewReader(msg[1:])); err != nil {
 		f.t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -17,15 +18,36 @@ const maxEncodedBytes = 2 << 20
 type step struct {
 	op      record.Op
 	writer  record.Writer
+	session uint32            // of a request's first step
+	follows frontier.Frontier // likewise; the part of Request.Follows that is coming
 	carries bool
 	carried record.State
-	recall  *recall // at the host, if its key's history is needed
+
+	// At the host.
+	recall    *recall // if its key's history is needed
+	completed bool    // it carries all that it needs of the coming records
+	unasked   bool    // it goes without what the young ones may have made of its key, so a host that is Owing must not run it
 }
 
+const (
+	stepCarries = 1 << iota
+	stepFollows
+	sessionShift = iota
+)
+
 func (s step) append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendUint(s.op.Append(b), uint64(s.writer)), s.carries)
+	head := uint64(s.session) << sessionShift
 	if s.carries {
+		head |= stepCarries
+	}
+	if len(s.follows) > 0 {
+		head |= stepFollows
+	}
+	if b = wire.AppendUint(wire.AppendUint(s.op.Append(b), uint64(s.writer)), head); s.carries {
 		b = s.carried.Append(b)
+	}
+	if len(s.follows) > 0 {
+		b = s.follows.Append(b)
 	}
 	return b
 }
@@ -33,8 +55,13 @@ func (s step) append(b []byte) []byte {
 // read fills a zero step.
 func (s *step) read(r *wire.Reader) {
 	s.op.Read(r)
-	if s.writer, s.carries = record.Writer(r.Uint()), r.Bool(); s.carries {
+	s.writer = record.Writer(r.Uint())
+	head := r.Uint()
+	if s.session, s.carries = uint32(head>>sessionShift), head&stepCarries != 0; s.carries {
 		s.carried = record.ReadState(r)
+	}
+	if head&stepFollows != 0 {
+		s.follows = frontier.Read(r)
 	}
 }
 
@@ -48,6 +75,7 @@ type bundle struct {
 	first    uint64 // the number of requests[0]
 	requests []int  // how many steps each has
 	size     int
+	coming   *Coming // nil outside a merge
 
 	body  []byte // all the requests, which take far less room like this than decoded
 	steps []step // those of requests, once the first has had its turn
@@ -61,13 +89,13 @@ type bundle struct {
 // header starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) header() []byte {
 	b := wire.AppendUint(wire.AppendFixed(u.epoch.Message(wire.KindRequests), u.ticket), u.round)
-	return wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor)
+	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
 	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
-	u.body = r.Rest()
+	u.coming, u.body = readComing(r), r.Rest()
 	if err := r.Err(); err != nil {
 		return u, err
 	}

@@ -52,7 +52,7 @@ type attempt struct {
 func (s *sequencer) Unsaved(own epoch.Epoch, next *epoch.Opening) (keys [][]byte) {
 	marks, sealed := next.MarksOf(own)
 	for _, a := range s.attempts {
-		if !sealed || a.seq <= marks[a.ticket] {
+		if !sealed || marks[a.ticket].Has(a.seq) {
 			keys = append(keys, a.key)
 		}
 	}
@@ -115,7 +115,7 @@ func (s *sequencer) guard(g *step, steps []step) {
 			done.Count = new(s.pending.get(op.Key).CountOf(*op))
 		}
 		done = s.note(g.op.Key, done)
-		s.attempts = append(s.attempts, attempt{g.op.Key, s.ticket, s.marks[s.ticket], done.Dot.Seq})
+		s.attempts = append(s.attempts, attempt{g.op.Key, s.ticket, s.seq, done.Dot.Seq})
 	} else {
 		s.add(g.op.Key, record.State{}, nil)
 	}

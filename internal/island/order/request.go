@@ -65,6 +65,7 @@ const (
 	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, and 512 KiB in its reply"
 	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
+	OnItsWay  = "the key is still on its way from the other side of a merge"
 	Unmerged  = "the host lacks records that this write may depend on, until a merge has ended"
 )
 

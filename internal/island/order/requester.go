@@ -36,7 +36,6 @@ type Requester struct {
 	RequesterConfig
 
 	waiting []*call // not sent in any epoch, oldest first
-	aside   aside
 	current *series // sent in the epoch that the node follows
 	// earlier series may have been ordered by earlier epochs. Nothing newer is
 	// sent until they are settled, so pipelined writes keep their order.
@@ -56,14 +55,15 @@ type Requester struct {
 
 // A series is the requests sent in one epoch, numbered from 1 under one ticket.
 type series struct {
-	ticket  uint64
-	epoch   epoch.Epoch
-	own     frontier.Frontier // what that epoch writes
-	saved   Outcome           // the answer, but for its results
-	refusal string            // what an answer with no results means
-	first   uint64            // the number of calls[0]
-	calls   []*call           // from the oldest unanswered one
-	bytes   int
+	ticket      uint64
+	epoch       epoch.Epoch
+	own         frontier.Frontier // what that epoch writes
+	saved       Outcome           // the answer, but for its results
+	noResults   string            // what such an answer means
+	first       uint64            // the number of calls[0]
+	calls       []*call           // from the oldest unanswered one
+	taken       uint64            // the last that has been answered, so the host has all up to there
+	open, bytes int               // of the unanswered ones
 	// builtOn is, for an earlier series, what no later host is known to have begun without.
 	builtOn frontier.Frontier
 	held    []heldAnswer
@@ -75,10 +75,8 @@ type call struct {
 	encoded        []byte // while in a series
 	cameAt, sentAt time.Duration
 	answered       bool
-	hurried        bool          // see replay.hurry
-	released       bool          // its turn in the replay has come, so it holds up none when it is put back
-	asideAt        time.Duration // when it first waited for a Glimpse
-	glimpsed       []record.State
+	hurried        bool    // see replay.hurry
+	coming         *Coming // when it was encoded
 }
 
 // A Route is what the node knows of its way to the host.
@@ -100,8 +98,7 @@ type Route struct {
 	RoundTrip time.Duration
 	// HostHolds is what the host has at the least.
 	HostHolds frontier.Frontier
-	// Glimpse is nil unless a merge has yet to bring records to both this node and the host.
-	Glimpse Glimpse
+	Coming    Coming
 }
 
 // NewRequester returns a Requester with no epoch to send to.
@@ -141,12 +138,9 @@ func (q *Requester) refuse(c *call, reason string) {
 
 // Follow moves to a new epoch, and takes back what the last one never ordered.
 func (q *Requester) Follow(o *epoch.Opening) {
-	q.putBack()
 	s := q.current
 	if marks, sealed := o.MarksOf(s.epoch); sealed {
-		ordered := min(max(marks[s.ticket]+1, s.first)-s.first, uint64(len(s.calls)))
-		q.waiting = slices.Concat(s.calls[ordered:], q.waiting)
-		s.calls = s.calls[:ordered]
+		q.waiting = append(s.takeBack(marks[s.ticket]), q.waiting...)
 	}
 	if len(s.calls) > 0 {
 		s.builtOn, q.earlier = o.Inherited(), append(q.earlier, s)
@@ -155,18 +149,35 @@ func (q *Requester) Follow(o *epoch.Opening) {
 		s.builtOn = s.builtOn.Intersect(o.TakenOver(s.epoch))
 	}
 	q.begun = false
-	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, refusal: TooLarge,
+	q.current = &series{ticket: q.Rand.Uint64() &^ record.LateTicket, epoch: o.Epoch, own: o.Own(), first: 1, noResults: TooLarge,
 		saved: Outcome{Fate: Saved, Epoch: o.Epoch.String(), Host: o.Epoch.Host, Standby: o.Standby}}
 	if o.Partial != nil {
-		q.current.refusal = NoKeeper
+		q.current.noResults = NoKeeper
 	}
 	q.sender = sender{round: 1, window: window{share: q.share}}
 }
 
+// takeBack removes the calls that the series' epoch never ordered.
+func (s *series) takeBack(ordered epoch.Mark) (calls []*call) {
+	for i, c := range s.calls {
+		if !c.answered && !ordered.Has(s.first+uint64(i)) {
+			s.release(c)
+			calls, s.calls[i] = append(calls, c), takenBack
+		}
+	}
+	s.trim()
+	return calls
+}
+
+// takenBack keeps the place of a call in its series.
+var takenBack = &call{answered: true}
+
+// release comes before a call is answered.
+func (s *series) release(c *call) { s.open, s.bytes = s.open-1, s.bytes-len(c.encoded) }
+
 // trim drops the answered calls from the front.
 func (s *series) trim() {
 	for len(s.calls) > 0 && s.calls[0].answered {
-		s.bytes -= len(s.calls[0].encoded)
 		s.calls[0] = nil
 		s.calls, s.first = s.calls[1:], s.first+1
 	}
@@ -205,7 +216,6 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 }
 
 func (q *Requester) sweep(now time.Duration, hopeless bool) {
-	q.putBack()
 	q.waiting = slices.DeleteFunc(q.waiting, func(c *call) bool {
 		if hopeless {
 			q.refuse(c, Alone)
@@ -231,6 +241,7 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 func (q *Requester) giveUp(s *series, due time.Duration) {
 	for _, c := range s.calls {
 		if !c.answered && c.Deadline <= due {
+			s.release(c)
 			q.replay.timedOut(c)
 			q.answer(c, q.uncertain(c, s.epoch.Tag()))
 		}

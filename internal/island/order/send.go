@@ -28,7 +28,8 @@ type sender struct {
 	abandonedIn uint64 // the round in which a request was last given up
 	unsent      uint64 // the number of the next request to send
 	askAt       time.Duration
-	asks        int // since the last answer
+	asks        int     // since the last answer
+	coming      *Coming // the Route's, or nil if that has no records
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -70,18 +71,18 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.round++
 		q.asks++
 		q.postponeAsking(now)
-		q.SendUp(now, q.header())
+		q.SendUp(now, q.header(nil))
 	}
 	if !q.unheard(now) {
 		next = q.admit(now, route)
 	}
-	for q.unsent = max(q.unsent, s.first); q.unsent < s.first+uint64(len(s.calls)); {
-		msg, calls := q.header(), s.calls[q.unsent-s.first:]
+	for q.unsent = max(q.unsent, s.first, s.taken+1); q.unsent < s.first+uint64(len(s.calls)); {
+		calls := s.calls[q.unsent-s.first:]
 		count, size := 0, 0
-		for ; count < len(calls) && size < bundleBytes; count++ {
+		for ; count < len(calls) && size < bundleBytes && calls[count].coming == calls[0].coming; count++ {
 			size += len(calls[count].encoded)
 		}
-		msg = slices.Grow(msg, size)
+		msg := slices.Grow(q.header(calls[0].coming), size)
 		for _, c := range calls[:count] {
 			msg = append(msg, c.encoded...)
 		}
@@ -94,24 +95,22 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 // unheard reports that answers are overdue, so the host may be out of reach. A request held back then can go to the next host,
 // while one that was sent may end uncertain. A host whose proofs still come is more likely busy, as in a merge, so it gets longer.
 func (q *Requester) unheard(now time.Duration) bool {
-	if len(q.current.calls) == 0 {
-		return false
-	}
-	sentAt := q.current.calls[0].sentAt
+	sentAt := now - q.unanswered(now)
 	return now-max(sentAt, min(q.provedAt, sentAt+busyHostWait)) >= q.answerTime.overdue()
 }
 
-// unanswered is how long the oldest request has been on its way. Answers take at least so long, though none may have shown it yet.
+// unanswered is how long the oldest request has been on its way, of those that no answer has passed. Answers take at least so long, though none may have shown it yet.
 func (q *Requester) unanswered(now time.Duration) time.Duration {
-	if len(q.current.calls) == 0 {
-		return 0
+	s := q.current
+	if i := max(s.taken+1, s.first) - s.first; i < uint64(len(s.calls)) {
+		return now - s.calls[i].sentAt
 	}
-	return now - q.current.calls[0].sentAt
+	return 0
 }
 
-func (q *Requester) header() []byte {
+func (q *Requester) header(coming *Coming) []byte {
 	s := q.current
-	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first)}.header()
+	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first), coming: coming}.header()
 }
 
 // admit moves waiting calls into the current series, as far as the window and the replay allow.
@@ -121,22 +120,24 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	}
 	q.replay.resume()
 	s := q.current
-	merging := !route.HostHolds.Covers(q.Replica.Seen())
+	if len(route.Coming.All) == 0 {
+		q.coming = nil
+	} else if q.coming == nil || !q.coming.equal(route.Coming) {
+		q.coming = new(route.Coming)
+	}
+	hostHolds := route.HostHolds.Union(s.own)
+	merging := !hostHolds.Covers(q.Replica.Seen())
 	take := func(c *call) bool {
-		if !q.fits(len(s.calls), s.bytes) {
+		if !q.fits(s.open, s.bytes) {
 			return false
 		}
-		if c.released = true; !q.setAside(now, c, route.Glimpse) {
-			q.enter(now, c, merging, route.HostHolds)
-		}
+		q.enter(now, c, merging, hostHolds)
 		return true
 	}
 	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
-		if c := q.waiting[0]; !c.released {
-			if at := q.replay.due(now, c.cameAt); at > now && len(q.waiting) > fewWrites {
-				q.waiting = q.replay.hurry(q.waiting, take)
-				return min(at, q.sweepAt)
-			}
+		if at := q.replay.due(now, q.waiting[0].cameAt); at > now && len(q.waiting) > fewWrites {
+			q.waiting = q.replay.hurry(q.waiting, take)
+			return min(at, q.sweepAt)
 		}
 		if !take(q.waiting[0]) {
 			break
@@ -158,15 +159,13 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 		q.refuse(c, AfterDoubt)
 		return
 	}
-	if c.encoded = q.encode(c, merging, hostHolds); len(c.encoded) > maxEncodedBytes { // the host's own writes need not go back to it
-		c.encoded = q.encode(c, merging, hostHolds.Union(q.current.own))
-	}
-	if len(c.encoded) > maxEncodedBytes {
+	c.coming = q.coming
+	if c.encoded = q.encode(c, merging, hostHolds); len(c.encoded) > maxEncodedBytes {
 		q.refuse(c, TooLarge)
 		return
 	}
 	s := q.current
-	c.sentAt, s.calls, s.bytes = now, append(s.calls, c), s.bytes+len(c.encoded)
+	c.sentAt, s.calls, s.open, s.bytes = now, append(s.calls, c), s.open+1, s.bytes+len(c.encoded)
 }
 
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
@@ -176,8 +175,10 @@ func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) [
 		if c.Carried != nil {
 			st.carried = c.Carried[i]
 		}
-		if len(c.glimpsed) > 0 {
-			st.carried = record.Join(st.carried, c.glimpsed[i])
+		if i == 0 {
+			if st.session = c.Session; c.coming != nil {
+				st.follows = c.Follows.Intersect(c.coming.All)
+			}
 		}
 		if merging {
 			st.carried = record.Join(st.carried, q.Replica.Store().State(op.Key))

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -128,22 +127,6 @@ func (p *tap) write(kind record.Kind, route Route) {
 	op := record.Op{Kind: kind, Key: fmt.Append(nil, p.sessions)}
 	p.requester.Submit(p.now, &Request{Ops: []record.Op{op}, Session: p.sessions, Deadline: p.now + time.Minute, Done: func(Outcome) {}})
 	p.requester.Step(p.now, route)
-}
-
-func TestNewWritesThatWaitForTheirKeysHoldUpNoOlderOnes(t *testing.T) {
-	p := newTap(t)
-	for range 200 {
-		p.write(record.Set, Route{})
-	}
-	merging := Route{Confirmed: true, RoundTrip: time.Second, Glimpse: func(_ time.Duration, op *record.Op, _ frontier.Frontier) (record.State, bool) {
-		return record.State{}, Blind(*op)
-	}}
-	for range 50 {
-		p.write(record.Del, merging)
-	}
-	if p.sent < 95 || p.sent > 105 {
-		t.Errorf("%d of 200 held writes were sent in a quarter of the stall's time", p.sent)
-	}
 }
 
 func TestWritesGoOnForAWhileToAHostWhoseProofsCome(t *testing.T) {

@@ -2,6 +2,7 @@ package order
 
 import (
 	"slices"
+	"time"
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
@@ -14,10 +15,12 @@ import (
 type sequencer struct {
 	store       *store.Store
 	outOfIsland func(frontier.Frontier) frontier.Frontier
-	marks       epoch.Marks
+	taken       map[uint64]uint64 // for each ticket, the last request that has been answered or is among the waiters
+	waiters     waiters
 	next        frontier.Dot
 	partial     *epoch.Partial
 
+	now     time.Duration
 	builder *record.Builder
 	stamp   int64
 	clock   record.Clock
@@ -29,12 +32,14 @@ type sequencer struct {
 	turns   turns
 	ahead   ahead
 
-	attempts []attempt // not yet in the store, oldest first
-	ticket   uint64    // of the request being run
-	unmet    int64     // so many of its next steps stand behind a Require that has failed
+	attempts    []attempt // not yet in the store, oldest first
+	ticket, seq uint64    // of the request being run
+	unmet       int64     // so many of its next steps stand behind a Require that has failed
 
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
+	// Scout must be set before a request that names Coming records.
+	Scout Scout
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
@@ -54,7 +59,7 @@ type sequencer struct {
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
-	return sequencer{store: s, outOfIsland: outOfIsland, marks: epoch.Marks{}, next: o.Start, partial: o.Partial, pending: newPending(),
+	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
 		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
 }
 
@@ -87,49 +92,57 @@ func (s *sequencer) orderNext(u *bundle) {
 		s.open(u)
 	}
 	steps, seq := u.steps[:u.requests[0]], u.first
-	dropped := seq != max(s.marks[u.ticket]+1, u.floor)
-	if dropped || !s.logAhead(u.ticket, seq) && s.answer(steps, u.ticket, seq) {
-		u.steps, u.requests, u.first = u.steps[len(steps):], u.requests[1:], u.first+1
+	if seq == max(s.taken[u.ticket]+1, u.floor) {
+		if !s.setAside(u, steps) && !s.answer(steps, u.ticket, seq) {
+			return
+		}
+		s.taken[u.ticket] = seq
 	}
+	u.steps, u.requests, u.first = u.steps[len(steps):], u.requests[1:], u.first+1
 }
 
 // answer runs or refuses a request, unless it is put off.
 func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
-	before, end := s.marks[ticket], refused
-	s.marks[ticket], s.ticket = seq, ticket
+	if s.logAhead(ticket, seq) {
+		return false
+	}
+	end := refused
+	s.ticket, s.seq = ticket, seq
 	s.turns.take(steps[0].op.Turn)
 	name := steps[0].op.Name
-	unmerged := s.Owing && slices.ContainsFunc(steps, func(st step) bool { return needsHostsCopy(st.op) })
+	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy)
 	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
 	full := runnable && s.lacksRoom(steps)
 	if runnable && !full {
 		end = s.runWhole(steps, seq)
 	}
-	answer := record.Answer{Ticket: ticket, Seq: seq} // with no results, it is a refusal
 	switch {
 	case end == putOff:
-		s.marks[ticket] = before
 		return false
 	case end == ran:
-		s.turns.ran()
-		if answer.Results = s.results; !name.None() {
+		if s.turns.ran(); !name.None() {
 			s.book.add(name)
 		}
+		s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: s.results})
 	case s.turns.late:
-		answer.Results = outOfTurn
+		s.refuse(steps, ticket, seq, record.Result{Status: record.OutOfTurn})
 	case unmerged:
-		answer.Results = []record.Result{{Status: record.Unmerged}}
+		s.refuse(steps, ticket, seq, record.Result{Status: record.Unmerged})
 	case full:
-		answer.Results = []record.Result{{Status: record.NoRoom, Old: []byte(s.NoRoom)}}
+		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case end == oversized:
-		answer.Results = []record.Result{{Status: record.Overflow}}
+		s.refuse(steps, ticket, seq, record.Result{Status: record.Overflow})
+	default:
+		s.refuse(steps, ticket, seq)
 	}
-	if end != ran {
-		s.builder.Add(steps[0].op.Key, record.State{}, nil)
-	}
-	s.builder.Answer(answer)
 	s.ahead = ahead{}
 	return true
+}
+
+// refuse answers a request that has not run. See refusal for what the results mean.
+func (s *sequencer) refuse(steps []step, ticket, seq uint64, results ...record.Result) {
+	s.builder.Add(steps[0].op.Key, record.State{}, nil)
+	s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: results})
 }
 
 // open decodes a bundle when its turn comes, and fetches all its keys' memory at once.

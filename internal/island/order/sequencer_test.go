@@ -30,7 +30,7 @@ func encodeBundle(first uint64, requests ...[]record.Op) []byte {
 // order makes a batch of requests, as another node would parse it.
 func (s *sequencer) order(t *testing.T, requests ...[]record.Op) record.Batch {
 	t.Helper()
-	u, err := readBundle(wire.NewReader(encodeBundle(s.marks[1]+1, requests...)))
+	u, err := readBundle(wire.NewReader(encodeBundle(s.taken[1]+1, requests...)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -44,7 +44,7 @@ func NewStandby(o *epoch.Opening, links Links, r *replica.Replica) *Standby {
 	return &Standby{epoch: o.Epoch, next: o.Start, links: links, replica: r, marks: epoch.Marks{}}
 }
 
-// Seal stops the standby for good. No request past its marks can take effect.
+// Seal stops the standby for good. No request outside its marks can take effect.
 func (s *Standby) Seal() epoch.Marks {
 	if !s.sealed {
 		s.sealed = true
@@ -81,7 +81,9 @@ func (s *Standby) Message(now time.Duration, kind byte, r *wire.Reader) error {
 		return err
 	}
 	for a := range b.Answers {
-		s.marks[a.Ticket] = max(s.marks[a.Ticket], a.Seq)
+		if a.Ticket&record.LateTicket == 0 {
+			s.marks[a.Ticket] = s.marks[a.Ticket].With(a.Seq)
+		}
 	}
 	if b.Range.Origin == s.next.Origin {
 		s.next.Seq = max(s.next.Seq, b.Range.Last+1)

@@ -19,8 +19,6 @@ const (
 	anyone = 0 // in place of a session
 )
 
-var outOfTurn = []record.Result{{Status: record.OutOfTurn}}
-
 // turns keeps a session's earlier write from replacing its later one; see session.Turn.
 // It logs nothing. All that the next host needs is in the keys' stamps.
 type turns struct {

@@ -26,7 +26,7 @@ func setIn(turn session.Turn, key, value string) record.Op {
 // runsAt orders and applies one request, and reports whether it was in turn.
 func (s *sequencer) runsAt(t *testing.T, now int64, ops ...record.Op) bool {
 	t.Helper()
-	u, err := readBundle(wire.NewReader(encodeBundle(s.marks[1]+1, ops)))
+	u, err := readBundle(wire.NewReader(encodeBundle(s.taken[1]+1, ops)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,9 +1,13 @@
 package order
 
-import "time"
+import (
+	"time"
+
+	"atoll/internal/data/epoch"
+)
 
 const (
-	maxSentRequests = 4096
+	maxSentRequests = epoch.MaxGaps
 	maxSentBytes    = 512 << 10
 	// The least window is leastRate bytes a second, for a round trip and leastTime more.
 	leastRate, leastTime = 40 << 10, 100 * time.Millisecond
@@ -54,7 +58,11 @@ func (w *window) drained() { w.abandoned = 0 }
 
 // note takes in a call that has ended, with inFlight bytes sent.
 func (w *window) note(now time.Duration, c *call, inFlight int) {
-	switch queued := now - c.sentAt - 2*w.roundTrip; { // one for a resend
+	queued := now - c.sentAt - 2*w.roundTrip                          // one for a resend
+	if c.coming != nil && queued > maxQueueTime && !Blind(c.Ops[0]) { // it may have waited for a key's state, in no queue
+		queued = max(queued-stateWait, maxQueueTime)
+	}
+	switch {
 	case queued <= maxQueueTime/4:
 		w.withheld = max(0, w.withheld-2*len(c.encoded))
 	case queued <= maxQueueTime:

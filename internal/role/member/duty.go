@@ -47,10 +47,10 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	case o.Standby:
 		n.duty = order.NewStandby(o, n.links, n.replica)
 	case o.Epoch.Host:
-		n.duty = order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Clock: n.deadlineClock,
+		h := order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Clock: n.deadlineClock,
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
-		n.duty.(*order.Host).Roll = n.roll
+		h.Roll, h.Scout, n.duty = n.roll, n.scout, h
 	}
 }
 

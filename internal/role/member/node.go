@@ -209,6 +209,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 		SourceFor: n.feed.SourceFor})
 	n.scout = merge.NewScout(merge.ScoutConfig{Links: n.links, Replica: n.replica, Rand: n.rand, Towards: n.towards})
 	n.relay = fresh.NewRelay(n.links)
+	n.scout.Learned = n.learned
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock})

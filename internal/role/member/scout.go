@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/record"
 	"atoll/internal/island/merge"
-	"atoll/internal/island/order"
 )
 
 // stepScout has a whole copy find out which keys it is behind in.
@@ -20,33 +18,6 @@ func (n *Node) stepScout(now time.Duration) {
 		}
 	}
 	n.scout.Step(now, wanted)
-}
-
-// glimpse is nil unless the island has records that both this node and the host lack.
-func (n *Node) glimpse() order.Glimpse {
-	coming := n.barrier.Unmerged(n.replica.Held()).Minus(n.barrier.HostHolds())
-	if len(coming) == 0 || !n.whole() {
-		return nil
-	}
-	// What is due here may be exempt at the host, which then does not wait for it.
-	unexcused := coming.Intersect(n.barrier.Unexcused())
-	young, lists := coming.Minus(unexcused).Minus(n.barrier.Exempt()), n.scout.Lists()
-	return func(now time.Duration, op *record.Op, follows frontier.Frontier) (record.State, bool) {
-		switch op.Unasked = false; {
-		case order.Blind(*op):
-			return n.scout.State(now, op.Key, follows.Intersect(coming))
-		case op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Free, op.Kind == record.RaiseFloor,
-			op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
-			return record.State{}, true
-		// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
-		case !op.Kind.Plain() && op.Kind != record.Fill && len(lists.Touching(op.Key, unexcused)) > 0:
-			return record.State{}, false
-		case op.Kind == record.Guard:
-			op.Unasked = len(young) > 0 && len(lists.Touching(op.Key, young)) > 0
-			return n.scout.State(now, op.Key, unexcused)
-		}
-		return n.scout.State(now, op.Key, coming)
-	}
 }
 
 // towards finds the nearest holders of records along the tree.

@@ -184,7 +184,7 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 		Moved:     n.route.moved,
 		RoundTrip: n.route.roundTrip,
 		HostHolds: n.barrier.HostHolds(),
-		Glimpse:   n.glimpse(),
+		Coming:    n.coming(),
 	})
 	if n.route.moved {
 		n.route.moved, n.tailOffer = false, order.TailOffer{}

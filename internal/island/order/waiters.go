@@ -1,0 +1,224 @@
+package order
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/record"
+)
+
+const (
+	// stateWait is how long a request may wait for its keys' states, and so hold up its lanes. A retry finds the answer there.
+	stateWait = time.Second
+	// An answer wakes its requests at once. They are also looked at this often, for a parcel, a list of keys or a lost question.
+	recheckEvery = 50 * time.Millisecond
+	// maxWaitingSteps take about 40 MiB. Past that, a request that would have to wait is refused.
+	maxWaitingSteps = 1 << 16
+)
+
+// waiters has the requests that wait at the host for a key's state, and those behind them in their lanes. All others pass them.
+type waiters struct {
+	all       []*waiter // oldest first, and some that have ended
+	ready     []*waiter // to be run or refused
+	steps     int       // of those that have not ended
+	lanes     map[Lane]laneEnd
+	byKey     map[uint64][]*waiter // by the hash of a key whose state they lack
+	woken     []*waiter
+	recheckAt time.Duration
+}
+
+type waiter struct {
+	ticket, seq uint64
+	steps       []step // nil once it has ended
+	coming      *Coming
+	until       time.Duration
+	lacksState  bool
+	expired     bool // while it lacked one
+	woken       bool
+	waitsFor    int // its states count as one, and so does each waiter that has it among its followers
+	followers   []*waiter
+}
+
+// A laneEnd is what the next request of a lane must wait for. Increments of a key add up in any order.
+type laneEnd struct {
+	last       *waiter
+	increments []*waiter // since last
+	open       int
+}
+
+// lanesOf yields the lanes of a request, and whether it only adds to that lane's key.
+func lanesOf(steps []step, yield func(lane Lane, adds bool)) {
+	yield(Session{steps[0].writer, steps[0].session}.lane(), false)
+	for i := range steps {
+		st := &steps[i]
+		yield(keyLane(st.writer, st.op.Key), st.op.Kind == record.Incr)
+	}
+}
+
+// ahead yields the waiters that a new request must not pass.
+func (ws *waiters) ahead(steps []step, yield func(*waiter)) {
+	if ws.steps == 0 {
+		return
+	}
+	lanesOf(steps, func(lane Lane, adds bool) {
+		end := ws.lanes[lane]
+		if end.last != nil && !end.last.ended() {
+			yield(end.last)
+		}
+		for i := 0; !adds && i < len(end.increments); i++ {
+			if w := end.increments[i]; !w.ended() {
+				yield(w)
+			}
+		}
+	})
+}
+
+func (w *waiter) ended() bool { return w.steps == nil }
+
+func (ws *waiters) add(w *waiter) {
+	ws.ahead(w.steps, func(first *waiter) { first.followers, w.waitsFor = append(first.followers, w), w.waitsFor+1 })
+	if ws.lanes == nil {
+		ws.lanes, ws.byKey = map[Lane]laneEnd{}, map[uint64][]*waiter{}
+	}
+	lanesOf(w.steps, func(lane Lane, adds bool) {
+		end := ws.lanes[lane]
+		if end.open++; !adds {
+			end.last, end.increments = w, nil
+		} else if end.increments = append(end.increments, w); len(end.increments) > 2*end.open {
+			end.increments = slices.DeleteFunc(end.increments, (*waiter).ended)
+		}
+		ws.lanes[lane] = end
+	})
+	if ws.all, ws.steps = append(ws.all, w), ws.steps+len(w.steps); w.lacksState {
+		w.waitsFor++
+		ws.listen(w)
+	}
+}
+
+func (ws *waiters) listen(w *waiter) {
+	for i := range w.steps {
+		if st := &w.steps[i]; !st.completed {
+			hash := xxh3.Hash(st.op.Key)
+			ws.byKey[hash] = append(ws.byKey[hash], w)
+		}
+	}
+}
+
+func (ws *waiters) release(w *waiter) {
+	if w.waitsFor--; w.waitsFor == 0 {
+		ws.ready = append(ws.ready, w)
+	}
+}
+
+// endFirst takes out the first of the ready ones, which has had its answer.
+func (ws *waiters) endFirst() {
+	w := ws.ready[0]
+	if ws.steps -= len(w.steps); ws.steps == 0 {
+		*ws = waiters{recheckAt: ws.recheckAt}
+		return
+	}
+	lanesOf(w.steps, func(lane Lane, _ bool) {
+		if end := ws.lanes[lane]; end.open == 1 {
+			delete(ws.lanes, lane)
+		} else {
+			end.open--
+			ws.lanes[lane] = end
+		}
+	})
+	for _, next := range w.followers {
+		ws.release(next)
+	}
+	ws.ready, w.steps, w.followers = ws.ready[1:], nil, nil
+}
+
+// Learned says that the Scout has had an answer about a key.
+func (s *sequencer) Learned(key []byte) {
+	ws, hash := &s.waiters, xxh3.Hash(key)
+	for _, w := range ws.byKey[hash] {
+		if !w.woken {
+			w.woken, ws.woken = true, append(ws.woken, w)
+		}
+	}
+	delete(ws.byKey, hash)
+}
+
+// completeAll goes through all the steps, so that their keys are asked for together.
+func (s *sequencer) completeAll(steps []step, coming *Coming) bool {
+	all := true
+	for i := 0; coming != nil && i < len(steps); i++ {
+		all = steps[i].complete(s.now, s.Scout, coming, steps[0].follows) && all
+	}
+	return all
+}
+
+// setAside takes the next request of u if it cannot run now.
+func (s *sequencer) setAside(u *bundle, steps []step) bool {
+	lacksState, blocked := !s.completeAll(steps, u.coming), false
+	if !lacksState {
+		s.waiters.ahead(steps, func(*waiter) { blocked = true })
+	}
+	switch {
+	case !lacksState && !blocked:
+		return false
+	case s.waiters.steps+len(steps) > maxWaitingSteps:
+		s.refuse(steps, u.ticket, u.first, onItsWay)
+		return true
+	}
+	wait := stateWait
+	if turn := &steps[0].op.Turn; !turn.None() { // the refusal must be back before its node gives up
+		wait = min(wait, time.Duration(turn.At+turn.Span()-s.stamp)*time.Millisecond)
+	}
+	s.waiters.add(&waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait, lacksState: lacksState})
+	return true
+}
+
+// stepWaiters readies the requests whose states have come, or whose time is up.
+func (s *sequencer) stepWaiters() {
+	ws := &s.waiters
+	due, everyone := ws.woken, s.now >= ws.recheckAt
+	if everyone {
+		ws.all, ws.recheckAt = slices.DeleteFunc(ws.all, (*waiter).ended), s.now+recheckEvery
+		due = ws.all
+		clear(ws.byKey)
+	}
+	for _, w := range due {
+		if w.woken = false; !w.lacksState {
+			continue
+		}
+		if complete := s.completeAll(w.steps, w.coming); complete || s.now >= w.until {
+			w.lacksState, w.expired = false, !complete
+			ws.release(w)
+		} else if everyone {
+			ws.listen(w)
+		}
+	}
+	ws.woken = ws.woken[:0]
+}
+
+// orderReady answers the first of the ready waiters, or goes a step towards that.
+func (s *sequencer) orderReady() {
+	if w := s.waiters.ready[0]; w.expired {
+		s.refuse(w.steps, w.ticket, w.seq, onItsWay)
+	} else if !s.answer(w.steps, w.ticket, w.seq) {
+		return
+	}
+	s.waiters.endFirst()
+}
+
+// marks gives the requests that have been answered.
+func (s *sequencer) marks() epoch.Marks {
+	marks := epoch.Marks{}
+	for ticket, last := range s.taken {
+		marks[ticket] = epoch.Mark{Last: last}
+	}
+	for _, w := range s.waiters.all {
+		if m := marks[w.ticket]; !w.ended() {
+			m.Gaps = append(m.Gaps, w.seq)
+			marks[w.ticket] = m
+		}
+	}
+	return marks
+}

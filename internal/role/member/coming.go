@@ -1,0 +1,21 @@
+package member
+
+import "atoll/internal/island/order"
+
+// coming is the records of the island that both this node and the host lack.
+func (n *Node) coming() order.Coming {
+	all := n.barrier.Unmerged(n.replica.Held()).Minus(n.barrier.HostHolds())
+	if len(all) == 0 || !n.whole() {
+		return order.Coming{}
+	}
+	// What is due here may be exempt at the host, which then does not wait for it.
+	unexcused := all.Intersect(n.barrier.Unexcused())
+	return order.Coming{All: all, Unexcused: unexcused, Young: all.Minus(unexcused).Minus(n.barrier.Exempt())}
+}
+
+// learned wakes the requests that wait for a key's state.
+func (n *Node) learned(key []byte) {
+	if h, ok := n.duty.(*order.Host); ok {
+		h.Learned(key)
+	}
+}

@@ -67,12 +67,11 @@ type Front struct {
 	source   Source
 	hopeless bool
 
-	waiting     []*job // oldest first
-	spare       []*job
-	lanes       lanes
-	holdWrites  bool
-	floorBlocks bool // an earlier write in the queue waits for its floor, so none may pass it
-	detouring   bool // to another source, once its own requester has answered all writes
+	queue
+	spare      []*job
+	lanes      lanes
+	holdWrites bool
+	detouring  bool // to another source, once its own requester has answered all writes
 
 	upstream
 	parking
@@ -258,15 +257,8 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	f.unpark(now)
 	f.stepListing(now)
 	f.stepErrands(now)
-	if f.floorBlocks = false; len(f.waiting) > 0 {
-		f.waiting = slices.DeleteFunc(f.waiting, func(j *job) bool { return f.dispatch(now, j) || f.park(now, j) })
-		f.lanes.stopped = nil
-		f.flush()
-	}
-	if f.budget.short {
-		return now
-	}
-	switch next = f.listingDue(now); {
+	next = f.stepQueue(now)
+	switch next = min(next, f.listingDue(now)); {
 	case len(f.waiting)+len(f.parked)+len(f.away) > 0:
 		return min(next, f.sweepAt)
 	case f.sent.len() > 0:

@@ -7,7 +7,7 @@ import "atoll/internal/island/order"
 type lanes struct {
 	present []*job                    // at the source, since it became that
 	earlier map[order.Lane]openWrites // from before the source last changed
-	stopped map[order.Lane]bool       // in this Step, behind a write that waits for another source
+	stopped map[order.Lane]bool       // in the queue, behind a write that waits for another source
 }
 
 type openWrites struct {

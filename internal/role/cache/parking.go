@@ -34,7 +34,8 @@ func (f *Front) unpark(now time.Duration) {
 		return
 	}
 	f.unparkAt = now + scanPause(len(f.parked))
-	f.waiting, f.parked = append(f.parked, f.waiting...), nil
+	f.putFirst(f.parked)
+	f.parked = nil
 }
 
 // distrust takes back a read whose answer could not be used.

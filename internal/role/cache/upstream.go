@@ -175,7 +175,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 func (f *Front) recallReads() {
 	var reads []*job
 	f.sent.takeBack(func(s sentJob) bool { return s.ops == nil }, func(_ uint64, j *job) { reads = append(reads, j) })
-	f.waiting = append(reads, f.waiting...)
+	f.putFirst(reads)
 }
 
 // giveUp ends a sent job that will get no answer.

@@ -1,0 +1,46 @@
+package cache
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// queue has the jobs that no source has taken. In a stall it grows by thousands a second, and
+// trying them all at each step would take the time that the node needs to end the stall.
+type queue struct {
+	waiting []*job // oldest first
+	tried   int    // so many of the first are left alone until retryAt
+	retryAt time.Duration
+
+	writeWaits  bool // one of those is a write, which no new one may pass
+	floorBlocks bool // an earlier write waits for its floor, so none may pass it
+}
+
+func (q *queue) putFirst(jobs []*job) { q.waiting, q.tried = append(jobs, q.waiting...), 0 }
+
+// stepQueue hands jobs to the source, and returns when it must try those that it has left alone.
+func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
+	if next = f.retryAt; f.tried == 0 || now >= f.retryAt {
+		f.tried, f.writeWaits, f.floorBlocks, f.lanes.stopped, next = 0, false, false, nil, math.MaxInt64
+	}
+	if len(f.waiting) == f.tried {
+		return next
+	}
+	behindWrite := f.writeWaits
+	left := slices.DeleteFunc(f.waiting[f.tried:], func(j *job) bool {
+		write := j.ops != nil
+		gone := !(write && behindWrite) && (f.dispatch(now, j) || f.park(now, j))
+		f.writeWaits = f.writeWaits || write && !gone
+		return gone
+	})
+	if f.flush(); f.tried == 0 {
+		f.retryAt = now + scanPause(len(left))/5
+	}
+	f.tried += len(left)
+	if f.waiting = f.waiting[:f.tried]; f.budget.short {
+		f.tried = 0
+		return now
+	}
+	return next
+}

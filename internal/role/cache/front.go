@@ -383,7 +383,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		if j.part.Snapshot == 0 { // a snapshot's states are old on purpose
 			f.remember(j, &res)
 		}
-		if res.page != nil && !f.joinPage(now, j, res.page) {
+		if res.page != nil && !f.joinPage(now, j, res.page) || f.endServedFirst(now, j, &res) {
 			return
 		}
 		// An island with no keeper shows only its own few writes, and none is forgotten.

@@ -156,6 +156,7 @@ By the name of the file.
 - [Nodes that had been off set the clock of a running mesh](bugs/clock-lineage.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
+- [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
@@ -328,6 +329,7 @@ By the name of the file.
 - [A new Go client with short deadlines was never served a read](bugs/short-deadlines-never-passed-the-first-read.md)
 - [A settings file that was cut short stopped the next start](bugs/short-settings.md)
 - [`serve --show-settings` passed files that could not start](bugs/show-settings-passed-bad-files.md)
+- [A silence ended though nobody had heard the silent nodes](bugs/silence-ended-with-no-word.md)
 - [One stalling gateway stopped every read for 2.5 s](bugs/silence-went-round.md)
 - [Old keepers dropped their copies before larger new nodes had theirs](bugs/site-without-a-copy.md)
 - [One slow copy through a small gateway held up every other merge](bugs/slow-copy-blocked-a-gateway.md)

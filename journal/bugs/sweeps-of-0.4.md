@@ -7,13 +7,13 @@
 | 13,900 from 500000000 and 510000000 | Seven, from 6d076b4 to c0d1bd9 | None | Four waits of 5.0 to 5.5 s |
 | 3,000 from 500005800 and 510008100 | Six, from 1e749b0 to 8e4c3c5 | 500006754: [a stall made a parting](stall-made-a-parting.md) | A wait of 5.7 s; one slow merge |
 | 4,000 from 520000000 | 2a9c724 | None | Two slow merges |
-| 10,000 from 530000000 | 0b94c2d | 530002039 and 530006535, **open** | Six waits of 5 to 6 s; three that did not converge in time, and were not looked at |
+| 10,000 from 530000000 | 0b94c2d | 530002039 and 530006535, since mended | Six waits of 5 to 6 s; three that did not converge in time, and were not looked at |
 
 Smaller sweeps beside other changes found one more wrong answer: seed 781000140 at 856a668, where a lone node served for 2.16 s. That and 500006754 are mended. No seed lost a write.
 
 ## Left: two wrong answers
 
-They came too late to trace. `TestOpenSeedsWithWrongAnswers` has both, and they replay at 0b94c2d.
+They replay at 0b94c2d. Both were traced later: [the old read](silence-ended-with-no-word.md) and [the deadlines](cache-served-past-a-deadline.md). These were the first notes.
 
 - **530006535, a read 2.38 s old.** `f-2` calls epoch 5 at 80.7 s. A break cuts its site into pieces at 81.7 s, and the judge ends that break at 83.5 s, so it is no real split. `d-6` opens epoch 6 at 84.0 s with 23 members, behind a path that is marked thin, and saves a write.
   `f-2` opens epoch 5 at 85.1 s with 37 members, unaware of epoch 6, and its keepers serve. The first thing to check is why an opening did not wait for word of members whose adverts were that far behind.

@@ -43,10 +43,11 @@ type Relay struct {
 // An asker sent its clock reading. It was read before it arrived here, so the
 // asker's clock is ahead of this node's by at least ahead.
 type asker struct {
-	peer  string
-	ahead time.Duration
-	at    time.Duration
-	below unheard // as it has told
+	peer    string
+	ahead   time.Duration
+	at      time.Duration
+	below   unheard       // as it has told
+	vouched time.Duration // see silence
 }
 
 // NewRelay returns a Relay with no parent.
@@ -77,12 +78,17 @@ func (y *Relay) LinkDown(peer string) {
 
 // OnAsk handles a child's clock reading.
 func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
-	a := asker{peer, time.Duration(r.Int()) - now, now, readUnheard(r)}
+	a := asker{peer: peer, ahead: time.Duration(r.Int()) - now, at: now, below: readUnheard(r)}
 	if err := r.Done(); err != nil {
 		return err
 	}
-	if a.below = a.below.after(y.hear(now, a)); a.below != allHeard {
+	sentAt := y.hear(now, a)
+	if a.below = a.below.after(sentAt); a.below != allHeard {
 		y.listenAt = now
+	}
+	a.vouched = min(sentAt+wordLasts, a.below.two)
+	if _, relays := y.vouched[peer]; relays {
+		y.vouched[peer] = a.vouched
 	}
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 {
 		y.askers[i] = a

@@ -12,17 +12,22 @@ import (
 // puts off. The other side may be quicker. So each node watches its children in the
 // tree, and a proof counts only up to the time at which silent ones can have had a host.
 // That takes two, which may be under different parents, so word of one goes up the tree too.
+// A link's acks speak only for the child. Those below it are silent unless its asks keep saying otherwise.
 
 const (
 	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
 	leastElection = 500 * time.Millisecond
 	listenEvery   = 50 * time.Millisecond
+	// wordLasts is how long an ask speaks for the nodes below its sender.
+	wordLasts = askEvery + leastElection
 )
 
 type silence struct {
 	tree     *view.Tree
 	children []child
 	voices   map[string]*voice // of the peers that have asked on their present link
+	// vouched has, for each child that others depend on, the time from which those are silent unless it asks again.
+	vouched  map[string]time.Duration
 	listenAt time.Duration
 	own, all unheard // among its children and among all below it, at the last look
 	// A child that leaves the view in silence counts a little longer, since the advert that says so may be slower than a proof.
@@ -130,7 +135,7 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 	if y.own != allHeard {
 		y.lost = append(y.lost, lostChildren{y.own, now + leastElection})
 	}
-	y.tree, y.children, y.listenAt = t, y.children[:0], 0
+	children := y.children[:0]
 	for _, l := range v.Self.Links {
 		if t.Parent(l.Peer) != v.Self.ID {
 			continue
@@ -139,8 +144,33 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 		if slices.ContainsFunc(v.Member(c.id).Links, func(l view.Link) bool { return t.Parent(l.Peer) == c.id }) {
 			c.nodes++
 		}
-		y.children = append(y.children, c)
+		children = append(children, c)
 	}
+	y.tree = t
+	y.setChildren(now, children...)
+}
+
+func (y *Relay) setChildren(now time.Duration, children ...child) {
+	was := y.vouched
+	y.children, y.listenAt, y.vouched = children, 0, map[string]time.Duration{}
+	for _, c := range children {
+		if c.nodes == 1 {
+			continue
+		}
+		until, known := was[c.id]
+		if !known {
+			until = y.firstWord(now, c.id)
+		}
+		y.vouched[c.id] = until
+	}
+}
+
+// firstWord is vouched for a new child. The nodes that were silent may now be below it, so they stay so until it has asked.
+func (y *Relay) firstWord(now time.Duration, peer string) time.Duration {
+	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 && peer != y.parent {
+		return y.askers[i].vouched
+	}
+	return min(now+wordLasts, y.all.two)
 }
 
 // Silence is for how long nodes below this one can have had a host of their own, for all that it has heard.
@@ -175,6 +205,9 @@ func (y *Relay) childrenSilent(now time.Duration) unheard {
 		from := info.ReachedAt + info.RTT + leastElection
 		if v := y.voices[c.id]; v != nil && c.nodes > 1 {
 			from = v.outlast(now, from)
+		}
+		if until, relays := y.vouched[c.id]; relays {
+			from = min(from, until)
 		}
 		switch {
 		case from >= now:

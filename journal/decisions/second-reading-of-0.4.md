@@ -34,6 +34,9 @@ Another model read those two, and the tests that the spare `meta` changed. These
 | Limits on the number of files, each one higher | As strict. The limit on bytes and the search for a dropped value are the same |
 | The clones in `TestCopiedFoldersMeetTheirMesh` get the original files | As strict for a cloned machine, and a plain copy has a new test. The promise holds only where a copy changes the file's birth time. The unit test skips where there is none |
 
+The first two were tightened later, with tests that failed first (`test/audit/excuses_test.go`). A key with no marker covers a value only if a delete ended after its write was sent; one with no answer counts for 30 s more.
+An incumbent gets its 5 s only if the recorded writes can have made its feed. A real record of 648,597 commands passes both.
+
 ## What the record showed
 
 15 nodes under the audit, and 13 under an independent recorder, on four busy cores. The recorder checks the promises of 0.2.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -135,9 +136,30 @@ func bits(total string) int64 {
 type mark struct {
 	version string
 	bits    int64
+	setAt   time.Duration // when the write of its value was sent
+	// The version of a key with no marker rises by itself, so it covers only values that a delete can have followed.
+	freed     bool
+	deletedBy time.Duration
 }
 
-func (m mark) covers(n mark) bool { return m.version >= n.version && m.bits&n.bits == n.bits }
+func (m mark) covers(n mark) bool {
+	return m.version >= n.version && m.bits&n.bits == n.bits && (!m.freed || m.deletedBy > n.setAt)
+}
+
+// deletedBy is the latest that a delete can have run, of those sent before a time. It is 0 if there is none.
+// One with no answer gets as long as the mesh has to agree.
+func (k *key) deletedBy(before time.Duration) (latest time.Duration) {
+	for _, o := range k.ops {
+		switch {
+		case o.Cmd != "del" && o.Cmd != "delif" || o.Start > before:
+		case o.saved():
+			latest = max(latest, o.End)
+		case o.maybe():
+			latest = max(latest, o.End+convergence)
+		}
+	}
+	return latest
+}
 
 // mark gives what a read saw, or the least that a read of a saved write must see.
 func (k *key) mark(o *op) mark {
@@ -145,11 +167,19 @@ func (k *key) mark(o *op) mark {
 	case k.counter && o.write():
 		return mark{bits: bits(o.Arg)}
 	case k.counter:
-		return mark{written(o.Version), bits(o.Value)}
-	case o.Version != "" && written(o.Version) == "" && !slices.ContainsFunc(k.ops, func(w *op) bool { return w.live() && (w.Cmd == "del" || w.Cmd == "delif") }):
-		return mark{} // only a delete can have let the key be freed
-	case o.Version == "" && o.write():
-		return mark{version: "\x00"} // unknown, but above that of a key never written
+		return mark{version: written(o.Version), bits: bits(o.Value)}
+	case o.Version != "" && written(o.Version) == "":
+		if by := k.deletedBy(o.End); by > 0 {
+			return mark{version: o.Version, freed: true, deletedBy: by}
+		}
+		return mark{}
 	}
-	return mark{version: o.Version}
+	m, value := mark{version: o.Version}, o.Value
+	if o.write() {
+		m.version, value = cmp.Or(o.Version, "\x00"), o.Arg // if unknown, it is above that of a key never written
+	}
+	if w := k.writer[value]; w != nil {
+		m.setAt = w.Start
+	}
+	return m
 }

@@ -17,6 +17,7 @@ func (p *phase) island(n int) (all []int) {
 
 // elected checks that each node of a settled island names its top node as host, once that is ready.
 func (c *checker) elected() {
+	feed := c.feedBySecond()
 	for n, all := range c.Statuses {
 		for _, s := range all {
 			p := c.during(&op{Start: s.Start, End: s.End}, settle)
@@ -30,7 +31,7 @@ func (c *checker) elected() {
 				}
 			}
 			readyFrom, from := s.Start-settle, s.Start
-			if 2*p.size(n) > len(c.Nodes) && c.followedAnotherSite(n, top, readyFrom+findTime, s.End) {
+			if 2*p.size(n) > len(c.Nodes) && busy(feed, s.Start) && c.followedAnotherSite(n, top, readyFrom+findTime, s.End) {
 				if s.Start-p.From < settle+probation {
 					continue
 				}
@@ -45,6 +46,33 @@ func (c *checker) elected() {
 
 // probation is how long a busy host of most of the mesh waits for a better node of another site to keep up; see docs/views.md.
 const probation = 5 * time.Second
+
+const (
+	// An incumbent's feed has been over 0.5 Mbit/s, and has stayed over half of that. These are bytes a second, over feedSeconds.
+	leastFeed, feedSeconds = 32 << 10, 4
+	// recordBytes is more than the feed adds to a write's key and value.
+	recordBytes = 200
+)
+
+// feedBySecond bounds the bytes that hosts have ordered in each second.
+func (c *checker) feedBySecond() map[int]int {
+	feed := map[int]int{}
+	for _, o := range c.Ops {
+		if o.live() || o.Status == unmet {
+			feed[int(o.End/time.Second)] += len(o.Key) + len(o.Arg) + recordBytes
+		}
+	}
+	return feed
+}
+
+// busy reports whether a host can have had an incumbent's feed at a time.
+func busy(feed map[int]int, at time.Duration) bool {
+	sum := 0
+	for back := range feedSeconds + 1 {
+		sum += feed[int(at/time.Second)-back]
+	}
+	return sum >= leastFeed*feedSeconds
+}
 
 // followedAnotherSite reports whether n named a host in a span, and only ones outside the site of top.
 func (c *checker) followedAnotherSite(n, top int, from, to time.Duration) bool {

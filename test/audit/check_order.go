@@ -20,7 +20,7 @@ func (c *checker) sessions(k *key) {
 		if o.served() {
 			c.expect("session", now.covers(was), "the session had reached", was, "before", o)
 		}
-		floor[o.Session] = mark{max(was.version, now.version), was.bits | now.bits}
+		floor[o.Session] = mark{version: max(was.version, now.version), bits: was.bits | now.bits, setAt: max(was.setAt, now.setAt)}
 	}
 }
 

@@ -56,8 +56,7 @@ About 1,650 such storms ran to their end as the code changed, and 700 ordinary o
 ## Left
 
 - **Markers do not shrink while a node is away.** A hash in place of the name would save about half of a usual marker. But every miss would need a second lookup, the absent node would have to find its keys by their hashes, and watchers would lose the names. Not built.
-- A forgotten node's `SET` wins over a later delete that has been freed. Its increment brings back a counter that had never been set, since that looks like counting on the marker.
-- A forgotten node's writes to missing keys are older than the floor's time. So they lose to a later blank counter, and their versions are below the missing key's. A tester found both. Adding such increments regardless would also add those of a deleted counter, silently, where today's loser stays readable.
+- A forgotten node's `SET` won over a later delete that had been freed, and its increments of a missing key did not add up. Both were [mended later](../bugs/forgotten-site-undid-a-delete.md). Its new keys' versions are still below the missing key's.
 - No round ends unless all known nodes are in one island at once.
 - A record that is lost for good leaves a hole in its log. Keys that the log wrote after the hole are not freed, since the lost record may yet turn up.
 - A key with a dismissed conflict keeps its marker.

@@ -52,19 +52,3 @@ func TestOpenAForgottenSitesNewKeyLowersItsVersion(t *testing.T) {
 		return after < before, fmt.Sprintf("the version went from %q to %q", before, after)
 	})
 }
-
-func TestOpenAForgottenSitesIncrementsOfAMissingKeyDoNotAddUp(t *testing.T) {
-	forgottenWhileFreeing(t, func(b bench) { b.add("a-1", "new", 5) }, func(b bench) (bool, string) {
-		b.add("b-1", "new", 3)
-		total, _ := b.afterTheHeal("new")
-		return total != "8", "5 and 3 gave " + total
-	})
-}
-
-func TestOpenAForgottenSitesEarlierWritesUndoFreedDeletes(t *testing.T) {
-	forgottenWhileFreeing(t, func(b bench) { b.set("a-1", "set", "earlier"); b.add("a-1", "counted", 1) }, func(b bench) (bool, string) {
-		set, _ := b.afterTheHeal("set")
-		counted, _ := b.afterTheHeal("counted")
-		return set != "missing" || counted != "missing", fmt.Sprintf("the deleted value is %s, and the deleted counter %s", set, counted)
-	})
-}

@@ -51,3 +51,14 @@ func (s *Sibling) absorb(lesser *Sibling) {
 	s.fold(lesser)
 	s.base = own
 }
+
+// Since is f for an increment of a key with no sibling, and no freed delete later than freedAt.
+// Its blank base then also takes in what a forgotten node has counted since that time.
+func (f *Floor) Since(freedAt int64) *Floor {
+	if freedAt >= f.Times[missingSince] {
+		return f
+	}
+	wider := *f
+	wider.Times[missingSince] = freedAt
+	return &wider
+}

@@ -22,6 +22,8 @@ type Floor struct {
 	Era uint64
 	// Times has a mesh time from each of the last rounds, the latest first.
 	Times [rungs]int64
+	// Size counts the records of the whole floor, of which Records may be only a part.
+	Size uint64
 }
 
 // No version may fall when a marker goes, so a key with no sibling has one that is above every freed
@@ -41,6 +43,8 @@ var NoFloor = &Floor{}
 // Next is what one more round adds to f.
 func (f *Floor) Next(records frontier.Frontier, time int64) *Floor {
 	next := &Floor{Records: records.Minus(f.Records), Era: f.Era}
+	next.Records = next.Records[:min(len(next.Records), FloorRanges)]
+	next.Size = f.Records.Len() + next.Records.Len()
 	next.Times[0] = max(time, f.Times[0])
 	copy(next.Times[1:], f.Times[:])
 	return next
@@ -51,7 +55,7 @@ func (f *Floor) Join(g *Floor) *Floor {
 	if f.Era < g.Era {
 		f, g = g, f
 	}
-	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times}
+	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size)}
 	for i := 0; i < rungs && f.Era == g.Era; i++ {
 		joined.Times[i] = max(f.Times[i], g.Times[i])
 	}
@@ -64,7 +68,7 @@ func (f *Floor) FreesBefore() int64 { return f.Times[freesBefore] }
 
 // Append appends the encoding of f.
 func (f *Floor) Append(b []byte) []byte {
-	b = wire.AppendUint(f.Records.Append(b), f.Era)
+	b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), f.Era), f.Size)
 	var last int64
 	for _, t := range f.Times {
 		b, last = wire.AppendInt(b, last-t), t
@@ -74,7 +78,7 @@ func (f *Floor) Append(b []byte) []byte {
 
 // ReadFloor is the reverse of Append.
 func ReadFloor(r *wire.Reader) *Floor {
-	f := &Floor{Records: frontier.Read(r), Era: r.Uint()}
+	f := &Floor{Records: frontier.Read(r), Era: r.Uint(), Size: r.Uint()}
 	var last int64
 	for i := range f.Times {
 		if last -= r.Int(); last < 0 || last > lastStamp {

@@ -37,6 +37,7 @@ const (
 	OfHorizon   Topic = 'h' // which history has been removed by age
 	OfFloor     Topic = 'f' // the mesh's Floor
 	OfSurvivors Topic = 's' // which writes in the floor are still siblings; only in a parcel
+	OfFreed     Topic = 'g' // when the keys that have been freed were deleted, at the latest
 	OfDropped   Topic = 'd' // which notes and receipts a store no longer has
 )
 

@@ -6,15 +6,18 @@ import (
 	"atoll/internal/data/frontier"
 )
 
-// A node that was forgotten may have gone on counting on a value, or renewing it, that was deleted and freed
-// meanwhile. That loses to the delete, as it would have with the marker. A store that has no sibling for the key
+// A node that was forgotten may have written a key that was then deleted and freed, or
+// have gone on counting on its value. That loses to the delete, as it would have with the marker. A store that has no sibling for the key
 // can tell, and takes the write as a loser. The record that archives it ends it on the other nodes.
 
 // Outlived splits s, which has come to a holder of f that has no sibling for its key, into a state and such losers.
-func (f *Floor) Outlived(s, held State) (rest State, losers []Sibling) {
+// No freed delete of the key is later than freedAt.
+func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
-		if a.base.exists && a.exists() && f.Records.Has(a.base.dot) && !held.hasSeen(a.Dot) {
-			losers = append(losers, a.losing(&a.base, outranked))
+		// A holder of the whole floor has all that known nodes wrote so long ago. Any other may still be fetching that.
+		early := a.base.stamp < f.FreesBefore() && f.Records.Len() >= f.Size && a.base.stamp < freedAt()
+		if (early || a.base.exists && f.Records.Has(a.base.dot)) && a.exists() && !held.hasSeen(a.Dot) {
+			losers = append(losers, a.losing(&base{dot: a.base.dot, stamp: max(a.base.stamp, f.Latest())}, outranked))
 		}
 	}
 	return s.without(losers), losers
@@ -31,8 +34,8 @@ func (s State) without(losers []Sibling) State {
 func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sibling) {
 	hidden = []Sibling{loser}
 	for _, a := range s.siblings {
-		if loser.loss.dot == loser.base.dot && a.base.id() == loser.base.id() {
-			hidden = append(hidden, a.Clone().losing(&a.base, outranked))
+		if loser.loss.dot == loser.base.dot && a.base.compare(&loser.base) == 0 {
+			hidden = append(hidden, a.Clone().losing(&base{dot: a.base.dot, stamp: loser.loss.stamp}, outranked))
 		}
 	}
 	switch next = s.without(hidden[1:]); {

@@ -21,3 +21,11 @@ func (s *sequencer) rescue(st *step, orphan []record.Sibling) {
 	}
 	s.add(st.op.Key, next, orphan)
 }
+
+// floorFor is the floor that an op's blank base comes from.
+func (s *sequencer) floorFor(op *record.Op, state record.State) *record.Floor {
+	if op.Kind != record.Incr || state.Written() || s.turns.under == record.NoFloor {
+		return s.turns.under
+	}
+	return s.turns.under.Since(s.store.FreedAt(op.Key))
+}

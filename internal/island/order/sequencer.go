@@ -244,7 +244,7 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	s.claim(st)
 	st.op.Absent = s.absent(&st.op, state)
-	st.op.Under = s.turns.under
+	st.op.Under = s.floorFor(&st.op, state)
 	st.op.On(s.clock)
 	next, hidden, result := state.Apply(st.op, w)
 	hidden = s.unaged(state, hidden)

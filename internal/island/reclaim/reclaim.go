@@ -88,7 +88,6 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 		r.raise(now, &record.Floor{Era: floor.Era + 1})
 	case r.from != nil && r.Cleared(r.goal):
 		next := r.from.Next(r.cleared, time-leastAge.Milliseconds())
-		next.Records = next.Records[:min(len(next.Records), record.FloorRanges)]
 		r.cleared, r.from, r.owed = r.goal, nil, max(r.owed-1, 0)
 		r.pass.roundTook(now, now-r.beganAt)
 		r.raise(now, next)

@@ -158,6 +158,9 @@ func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, erro
 	if err == nil {
 		err = r.Store().ExportImage(emit)
 	}
+	if err == nil {
+		err = r.Store().ExportFreedTimes(emit)
+	}
 	for _, chunk := range r.Store().AllOrphans() { // after the states, which may have dropped some meanwhile
 		if err == nil {
 			err = emit(chunk)

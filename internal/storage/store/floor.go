@@ -17,6 +17,7 @@ type floors struct {
 	behind  atomic.Bool // they differ
 
 	expected frontier.Frontier // see Expect
+	freed    freedTimes
 }
 
 func (f *floors) get() *record.Floor {

@@ -45,7 +45,9 @@ func (n *twin) write(op record.Op, now int64) {
 	}
 	op.On(clock)
 	n.log(op.Key, func(s *Store) (record.State, []record.Sibling) {
-		op.Under = s.Floor()
+		if op.Under = s.Floor(); !s.State(op.Key).Written() {
+			op.Under = op.Under.Since(s.FreedAt(op.Key))
+		}
 		next, hidden, _ := s.State(op.Key).Apply(op, record.Write{Dot: n.next, Stamp: now})
 		return next, hidden
 	})

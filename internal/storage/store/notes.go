@@ -90,6 +90,8 @@ func (h *history) addNote(topic record.Topic, key []byte, note *record.Sibling, 
 		h.floors.add(note)
 	case record.OfSurvivors:
 		h.survivors.add(note)
+	case record.OfFreed:
+		h.floors.freed.add(note)
 	case record.OfDropped:
 		h.dropped.add(note)
 	}

@@ -224,7 +224,7 @@ func (t *states) prefetch(hashes []uint64) {
 
 // join merges s into the state of key, whose hash is given. It tells forked of a change to a forked state,
 // and returns the writes that have lost to a freed delete.
-func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Floor, now generation, forked func(before, after record.State)) (outlived []record.Sibling) {
+func (t *states) join(hash uint64, key []byte, s record.State, under *floors, now generation, forked func(before, after record.State)) (outlived []record.Sibling) {
 	if s.IsZero() {
 		return nil
 	}
@@ -237,8 +237,9 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 	if slot != nil {
 		old, existed = t.decode(&t.coder, rest)
 	}
+	floor := under.get()
 	if s = floor.Above(s, old); len(floor.Records) > 0 && !old.Written() {
-		s, outlived = floor.Outlived(s, old)
+		s, outlived = floor.Outlived(s, old, func() int64 { return under.freed.of(key) })
 	}
 	switch {
 	case s.IsZero():
@@ -257,6 +258,7 @@ func (t *states) join(hash uint64, key []byte, s record.State, floor *record.Flo
 
 	// Both states may point into the cell, so read them before it changes.
 	t.sum.replace(digest, old, s)
+	under.freed.note(key, old, s)
 	held := t.cell(*slot)
 	t.snapshots.save(held.row(), rest)
 	t.note(held.row(), old, s)

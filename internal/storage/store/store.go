@@ -123,7 +123,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)])
 	for i := range group {
 		e := &group[i]
-		outlived := s.states.join(hashes[i], e.Key, e.State, s.Floor(), s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
+		outlived := s.states.join(hashes[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
 		for _, loser := range outlived {
 			s.history.orphans.catch(e.Key, loser)
 			s.states.suspect(hashes[i], e.Key)

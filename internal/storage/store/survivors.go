@@ -29,6 +29,9 @@ func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) 
 	if have.Covers(floor) {
 		return nil
 	}
+	if err := s.ExportFreedTimes(emit); err != nil {
+		return err
+	}
 	x := export{store: s, emit: emit}
 	defer x.out.release()
 	seqs := map[frontier.Origin][]uint64{}

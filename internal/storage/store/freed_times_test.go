@@ -1,0 +1,56 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// freeMany deletes and frees so many keys, from a time on.
+func (n *twin) freeMany(keys int, now int64) {
+	for i := range keys {
+		key := fmt.Append(nil, "session:", i)
+		n.write(record.Op{Key: key}, now)
+		n.write(record.Op{Kind: record.Del, Key: key}, now+1)
+	}
+	var call rollCall
+	for round := range int64(9) {
+		call.ask(n, []*twin{n}, 0, now+2+round)
+	}
+	n.free()
+}
+
+func TestFewOfAForgottenNodesNewKeysAreTakenForFreedOnes(t *testing.T) {
+	for _, c := range []struct{ freed, most int }{{1000, 2}, {10_000, 80}} {
+		host, forgotten := newTwin(1), newTwin(2)
+		for i := range 1000 {
+			forgotten.write(record.Op{Key: fmt.Append(nil, "own:", i), Value: []byte("v")}, 1000)
+		}
+		host.freeMany(c.freed, 2000)
+		host.fetch(t, forgotten)
+		shown, losers := host.freeing.Stats().Keys, host.freeing.OrphanCount()
+		if t.Logf("%d freed keys make losers of %d in 1000", c.freed, losers); losers > c.most || shown+losers != 1000 {
+			t.Errorf("%d keys have a value", shown)
+		}
+	}
+}
+
+// A new copy follows the feed, and so can get the floor's times and see keys freed before the old values come.
+func TestACopyWithPartOfTheFloorTakesOldValues(t *testing.T) {
+	n, key := newTwin(1), []byte("k")
+	for slot := range freedSlots {
+		n.freeing.history.floors.freed.raise(slot, 2000)
+	}
+	floor := &record.Floor{Records: frontier.Of(frontier.Range{Origin: 2, First: 1, Last: 1})}
+	for round := range int64(9) {
+		next := floor.Next(n.held, 3000+round)
+		n.raise(next)
+		floor = floor.Join(next)
+	}
+	old, _, _ := record.State{}.Apply(record.Op{Key: key, Value: []byte("v")}, record.Write{Dot: frontier.Dot{Origin: 2, Seq: 1}, Stamp: 1000})
+	if n.freeing.Join([]record.Entry{{Key: key, State: old}}); !n.freeing.Inspect(key).Exists {
+		t.Error("the value has gone to the history")
+	}
+}

@@ -65,6 +65,12 @@ type Reader struct {
 // NewReader reads from b. Slices that it returns point into b.
 func NewReader(b []byte) *Reader { return &Reader{data: b} }
 
+// Reset makes r read from b, and returns it.
+func (r *Reader) Reset(b []byte) *Reader {
+	*r = *NewReader(b)
+	return r
+}
+
 // Own makes a copy of the unread bytes, unless it has. Slices that are read afterwards outlast the input.
 func (r *Reader) Own() {
 	if !r.owned {

@@ -133,6 +133,9 @@ func (e *Endpoint) ThinChanges() uint64 { return e.thinChanges }
 // stepTrial returns when it is next due. A link's beats are often enough to begin one.
 func (l *link) stepTrial(now time.Duration) time.Duration {
 	t := &l.trial
+	if l.e.thinChanges == 0 { // no path has ever been thin
+		return never
+	}
 	if t.path == nil {
 		p := find(l.paths.all, func(p *path) bool { return p.thin && now >= p.trialAt && p.answers > 0 })
 		if p == nil {

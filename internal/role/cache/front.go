@@ -127,7 +127,15 @@ func (f *Front) Held() frontier.Frontier {
 // Seen covers all that the node has shown.
 func (f *Front) Seen() frontier.Frontier {
 	own := f.Replica.Seen() // first, since Drop moves it to seen
-	return own.Union(*f.seen.Load())
+	return union(own, *f.seen.Load())
+}
+
+// union allocates only if neither covers the other.
+func union(a, b frontier.Frontier) frontier.Frontier {
+	if b.Covers(a) {
+		return b
+	}
+	return a.Union(b)
 }
 
 func (f *Front) addSeen(more frontier.Frontier) {
@@ -322,7 +330,7 @@ func (f *Front) raise(j *job) bar {
 		if j.hops == 0 && len(f.inherited.Records) > 0 {
 			b.floor, b.floorTime = b.floor.Union(f.inherited.Records), max(b.floorTime, f.inherited.Time)
 		}
-		b.floor, b.floorTime = b.floor.Union(f.served.floor), max(b.floorTime, f.served.floorTime)
+		b.floor, b.floorTime = union(b.floor, f.served.floor), max(b.floorTime, f.served.floorTime)
 	}
 	return b
 }

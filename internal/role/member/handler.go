@@ -64,8 +64,15 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	if len(msg) == 0 {
 		return wire.ErrMalformed
 	}
-	kind, r := msg[0], wire.NewReader(msg[1:])
-	if kind != wire.KindResults && kind != wire.KindProof {
+	kind := msg[0]
+	switch kind { // the most frequent, which share one reader
+	case wire.KindResults:
+		return n.front.OnResults(now, peer, n.reader.Reset(msg[1:]))
+	case wire.KindJobs:
+		return n.onJobs(now, peer, n.reader.Reset(msg[1:]))
+	}
+	r := wire.NewReader(msg[1:])
+	if kind != wire.KindProof {
 		n.role.Stir()
 	}
 	if kind < wire.FirstKind {
@@ -96,15 +103,6 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 			return n.onSynced(now, msg)
 		}
 		return n.duty.Message(now, kind, r)
-	case wire.KindJobs:
-		n.usedAt, n.askedAt = now, now
-		keys, err := n.desk.OnJobs(now, peer, r)
-		if n.elector.Elected() == n.cfg.ID {
-			n.hostReads.Add(uint64(keys))
-		}
-		return err
-	case wire.KindResults:
-		return n.front.OnResults(now, peer, r)
 	case wire.KindLevel:
 		return n.levels.Message(now, r)
 	case wire.KindSurvey:
@@ -129,4 +127,14 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.scout.Message(now, peer, kind, r)
 	}
 	return wire.ErrMalformed
+}
+
+func (n *Node) onJobs(now time.Duration, peer string, r *wire.Reader) error {
+	n.role.Stir()
+	n.usedAt, n.askedAt = now, now
+	keys, err := n.desk.OnJobs(now, peer, r)
+	if n.elector.Elected() == n.cfg.ID {
+		n.hostReads.Add(uint64(keys))
+	}
+	return err
 }

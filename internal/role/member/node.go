@@ -20,6 +20,7 @@ import (
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/status"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/election"
 	"atoll/internal/island/feed"
 	"atoll/internal/island/fresh"
@@ -114,7 +115,8 @@ type Node struct {
 	discards
 	recovery
 
-	heldSynced []byte // see wake.go
+	reader     wire.Reader // see dispatch
+	heldSynced []byte      // see wake.go
 
 	followedAt time.Duration
 	steppedAt  time.Duration

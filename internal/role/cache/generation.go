@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"iter"
-	"runtime"
 	"time"
 )
 
@@ -13,10 +12,14 @@ import (
 // is not there, which is the usual case, touches one cache line. Its entries lie end to end:
 //
 //	time (8 bytes), key length (4), room for the state (4), key, state and perhaps slack
+//
+// Most entries are never looked for. So add only appends one, and they are indexed in
+// thousands. One at a time, each would wait for memory that no processor has in its cache.
 type generation struct {
 	entries []byte
 	slots   []slot // a power of two of them, at most half in use
 	keys    int
+	added   int // bytes at the end of entries, not yet indexed
 }
 
 type slot struct{ hash, end uint32 } // end is where the entry's head ends; 0 if the slot is free
@@ -38,27 +41,32 @@ func (g *generation) emptied(limit int) generation {
 	return generation{entries: emptied(g.entries, limit*5/4), slots: g.slots}
 }
 
-// expect comes before puts of keys, whose states take size bytes. It loads their slots, so that the waits
-// for memory overlap. And it grows in large steps up to limit, since small ones leave much garbage.
-func (g *generation) expect(keys [][]byte, size, limit int) {
-	var hashes [32]uint32
-	for i, key := range keys {
-		if size += headBytes + len(key); i < len(hashes) {
-			hashes[i] = hashOf(key)
+// add is put, but for the index. Entries grow in large steps up to limit, since small ones leave much garbage.
+func (g *generation) add(key, state []byte, at time.Duration, limit int) {
+	size := headBytes + len(key) + len(state)
+	if need, room := len(g.entries)+size, limit*33/32; need > cap(g.entries) && need < room {
+		for room/8 > need {
+			room /= 8
 		}
+		g.entries = append(make([]byte, 0, room), g.entries...)
 	}
-	var touched uint32
-	for i := 0; g.keys > 0 && i < min(len(keys), len(hashes)); i++ {
-		touched += g.slots[hashes[i]&uint32(len(g.slots)-1)].end
-	}
-	runtime.KeepAlive(touched) // or the compiler would drop the loads
-	if size += len(g.entries); size > cap(g.entries) && size < limit {
-		for limit/8 > size {
-			limit /= 8
-		}
-		g.entries = append(make([]byte, 0, limit), g.entries...)
+	g.appendEntry(key, state, at, 0)
+	g.added += size
+}
+
+// index takes in what was added. Each entry moves down over those that repeated a key.
+func (g *generation) index() {
+	added := generation{entries: g.entries}
+	g.entries, g.added = g.entries[:len(g.entries)-g.added], 0
+	for next := len(g.entries); next < len(added.entries); {
+		head, key, state := added.entry(uint32(next + headBytes))
+		gap := next - len(g.entries)
+		next += headBytes + len(key) + len(state)
+		g.set(key, state, timeIn(head), gap)
 	}
 }
+
+func timeIn(head []byte) time.Duration { return time.Duration(binary.LittleEndian.Uint64(head)) }
 
 // entry splits the entry whose head ends at end.
 func (g *generation) entry(end uint32) (head, key, state []byte) {
@@ -82,9 +90,9 @@ func (g *generation) slot(hash uint32, key []byte) *slot {
 	}
 }
 
-// get returns a state that is valid until the next put, or nil.
+// get returns a state that is valid until the next change, or nil.
 func (g *generation) get(key []byte) (state []byte, at time.Duration) {
-	if g.keys == 0 {
+	if g.index(); g.keys == 0 {
 		return nil, 0
 	}
 	s := g.slot(hashOf(key), key)
@@ -92,10 +100,15 @@ func (g *generation) get(key []byte) (state []byte, at time.Duration) {
 		return nil, 0
 	}
 	head, _, state := g.entry(s.end)
-	return state, time.Duration(binary.LittleEndian.Uint64(head))
+	return state, timeIn(head)
 }
 
 func (g *generation) put(key, state []byte, at time.Duration) {
+	g.index()
+	g.set(key, state, at, len(state))
+}
+
+func (g *generation) set(key, state []byte, at time.Duration, mostSlack int) {
 	if 2*g.keys >= len(g.slots) {
 		g.grow()
 	}
@@ -108,11 +121,15 @@ func (g *generation) put(key, state []byte, at time.Duration) {
 		copy(room, state)
 		return
 	} else {
-		slack = len(state) / 4 // a state that keeps growing then leaves few copies behind
+		slack = min(len(state)/4, mostSlack) // a state that keeps growing then leaves few copies behind
 	}
+	*s = slot{hash, uint32(len(g.entries) + headBytes)}
+	g.appendEntry(key, state, at, slack)
+}
+
+func (g *generation) appendEntry(key, state []byte, at time.Duration, slack int) {
 	b := binary.LittleEndian.AppendUint64(g.entries, uint64(at))
 	b = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(b, uint32(len(key))), uint32(len(state)+slack))
-	*s = slot{hash, uint32(len(b))}
 	g.entries = append(append(append(b, key...), state...), make([]byte, slack)...)
 }
 
@@ -132,6 +149,7 @@ func (g *generation) grow() {
 // all yields each key once, in an order that owes nothing to the hash.
 func (g *generation) all() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		g.index()
 		for end := uint32(headBytes); int(end) <= len(g.entries); {
 			_, key, state := g.entry(end)
 			if g.slot(hashOf(key), key).end == end && !yield(key) {

@@ -21,8 +21,16 @@ func TestAGenerationActsLikeAMap(t *testing.T) {
 		keys := rapid.StringMatching(`[a-d]{0,3}`)
 		for at := range time.Duration(rapid.IntRange(0, 300).Draw(t, "puts")) {
 			key, state := keys.Draw(t, "key"), rapid.SliceOfN(rapid.Byte(), 1, 40).Draw(t, "state")
-			g.put([]byte(key), state, at)
 			model[key] = entry{state, at}
+			switch rapid.IntRange(0, 9).Draw(t, "how") {
+			case 0:
+				g.put([]byte(key), state, at)
+			case 1:
+				g.add([]byte(key), state, at, 1000)
+			default:
+				g.add([]byte(key), state, at, 1000)
+				continue
+			}
 
 			key = keys.Draw(t, "asked")
 			want, known := model[key]

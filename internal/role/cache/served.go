@@ -46,9 +46,11 @@ func (s *served) join(at time.Duration, key []byte, state record.State) (record.
 
 // putAll remembers readings that cover all that was shown of their keys.
 func (s *served) putAll(at time.Duration, keys [][]byte, rs readings) {
-	s.young.expect(keys, len(rs.bytes), s.limit)
 	for i, reading := range rs.all {
-		s.young.put(keys[i], reading, at)
+		s.young.add(keys[i], reading, at, s.limit)
+	}
+	if s.young.added >= s.limit/4 || s.young.bytes() >= s.limit {
+		s.young.index()
 	}
 }
 
@@ -61,12 +63,14 @@ func (s *served) outdoes(keys [][]byte, rs readings) bool {
 	})
 }
 
-func (s *served) full() bool { return s.young.bytes() >= s.limit }
+// full leaves a little room, or the last entries would be indexed a few at a time.
+func (s *served) full() bool { return s.young.bytes()-s.young.added >= s.limit*31/32 }
 
 // age forgets the old generation. Call it once the young one is full. held is what the
 // present source holds: the few states beyond it stay, or the floor would shut
 // that source out. seen covers all that was shown so far.
 func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
+	s.young.index()
 	old := s.old
 	s.old, s.young = s.young, generation{}
 	forgotten := s.oldSeen

@@ -158,6 +158,7 @@ By the name of the file.
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
 - [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
+- [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
 )
 
 // No read consults a clock. A value is there until a host logs its end, which is a write on
@@ -56,6 +57,9 @@ func (op *Op) On(c Clock) {
 	} else if rule != At {
 		return
 	}
+	if op.Cond == IfDeadline { // it must end like any value, since a delete would beat another island's renewal
+		op.Delta = max(op.Delta, c.Now+1)
+	}
 	if rule, op.setting = At, c.Setting; op.Delta <= c.Now {
 		rule = passed
 	}
@@ -85,7 +89,7 @@ func Due(deadline, now int64) bool { return deadline != 0 && deadline <= now }
 // retimes reports whether an Expire changes a key with this deadline.
 func (op *Op) retimes(deadline int64) bool {
 	switch t := op.Timing; {
-	case t.Rule() == KeepDeadline, t&IfUntimed != 0 && deadline != 0:
+	case t.Rule() == KeepDeadline, t&IfUntimed != 0 && deadline != 0, op.Cond == IfDeadline && wire.NewReader(op.Match).Int() != deadline:
 		return false
 	case t.Rule() == NoDeadline, t&IfTimed != 0 && deadline == 0:
 		return deadline != 0
@@ -164,4 +168,14 @@ func EndOps(keys [][]byte) (ops []Op) {
 		}
 	}
 	return ops
+}
+
+// TimedBy reports whether s has a deadline that was read from this setting of the clock.
+func (s State) TimedBy(setting uint16) bool {
+	return s.Deadline() != 0 && s.winner().life.longest().setting == setting
+}
+
+// HastenOp brings a key's deadline forward by some milliseconds, unless the key has got another.
+func HastenOp(key []byte, deadline, by int64) Op {
+	return Op{Kind: Expire, Key: key, Cond: IfDeadline, Match: wire.AppendInt(nil, deadline), Timing: At, Delta: deadline - by}
 }

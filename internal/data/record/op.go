@@ -74,7 +74,8 @@ const (
 	IfPresent
 	IfEqual
 	IfVersion
-	Derived // always holds, but the write rests on what its request has read
+	Derived    // always holds, but the write rests on what its request has read
+	IfDeadline // the key's is the one in Match; see HastenOp
 )
 
 // An Op is one command on one key, before a host has ordered it.
@@ -133,7 +134,7 @@ func (op *Op) hasDelta() bool {
 	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || !op.Kind.Plain() || op.Timing.Rule() >= After
 }
 func (op *Op) hasMatch() bool {
-	return op.Cond == IfEqual || op.Cond == IfVersion || op.Kind == Copy || !op.Kind.Plain()
+	return op.Cond == IfEqual || op.Cond == IfVersion || op.Cond == IfDeadline || op.Kind == Copy || !op.Kind.Plain()
 }
 
 // Append appends the encoding of op, without the fields that it does not use.
@@ -212,7 +213,7 @@ func (op *Op) Read(r *wire.Reader) {
 	if op.Kind == Guard {
 		op.Met = r.Fixed()
 	}
-	if head >= opUnknown || op.Kind >= kinds || op.Cond > Derived || op.Timing.Rule() > AtMeshTime || op.Check() != nil {
+	if head >= opUnknown || op.Kind >= kinds || op.Cond > IfDeadline || op.Timing.Rule() > AtMeshTime || op.Check() != nil {
 		r.Fail()
 	}
 }

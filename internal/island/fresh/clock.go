@@ -101,6 +101,16 @@ func (r Reading) mayComeFrom(other Reading) bool {
 	return r.Guesses > other.Guesses && (back >= pastKept || r.Past[back] == 0 || r.Past[back] == other.Setting())
 }
 
+// LeadOver is how far the deadlines of r are ahead of a clock that has replaced it, in milliseconds. It is 0 unless r was a guess
+// that the other did not go on from. So a wrong guess never moves the deadlines from before it.
+func (r Reading) LeadOver(next Reading) int64 {
+	lead := r.Time - r.Corrected - (next.Time - next.Corrected)
+	if lead <= inStep || r.Guesses == 0 || r.SameClock(next) || next.mayComeFrom(r) {
+		return 0
+	}
+	return lead
+}
+
 // after is the reading so much later. One that was never set stays so.
 func (r Reading) after(span time.Duration) Reading {
 	if r != (Reading{}) {

@@ -34,6 +34,7 @@ type expiry struct {
 	setAt, apartAt  time.Duration
 	shared          bool // every known node has had that setting
 	roundEnded      bool
+	droppedClock    droppedClock
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
 	ahead, wallAhead atomic.Int64

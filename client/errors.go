@@ -38,7 +38,7 @@ var (
 
 // A ServerError is a node's error reply.
 type ServerError struct {
-	Addr    string // the node that sent it
+	Addr    string // the node that sent it; empty for one command of a transaction
 	Code    string // the first word, such as STALE
 	Message string // the rest
 }
@@ -48,7 +48,9 @@ func newServerError(addr, reply string) *ServerError {
 	return &ServerError{addr, code, message}
 }
 
-func (e *ServerError) Error() string { return "atoll: " + e.Addr + ": " + e.Code + " " + e.Message }
+func (e *ServerError) Error() string {
+	return "atoll: " + strings.TrimPrefix(e.Addr+": ", ": ") + e.Code + " " + e.Message
+}
 
 // Is matches the package's error for the reply's code.
 func (e *ServerError) Is(target error) bool {

@@ -99,7 +99,9 @@ func lossOf(ifLost string, calls []*call) *loss {
 	l := &loss{ifLost: ifLost, keys: writtenKeys(calls)}
 	slices.SortFunc(l.keys, bytes.Compare)
 	for _, k := range calls {
-		if name, _ := k.command[0].(string); !slices.Contains(increments, strings.ToUpper(name)) {
+		if name, _ := k.command[0].(string); name == "ATOLL.EXEC" {
+			l.overwritten = append(l.overwritten, lossOf(ifLost, unpack(k.command[1:])).overwritten...)
+		} else if !slices.Contains(increments, strings.ToUpper(name)) {
 			l.overwritten = append(l.overwritten, writtenKeys([]*call{k})...)
 		}
 	}
@@ -141,9 +143,15 @@ func writtenKeys(calls []*call) (keys [][]byte) {
 		name, _ := k.command[0].(string)
 		args, step := k.command[1:], len(k.command)
 		switch strings.ToUpper(name) {
-		case "DEL":
+		case "DEL", "UNLINK", "RENAME", "RENAMENX", "COPY":
 			step = 1
-		case "MSET", "ATOLL.REPLACE":
+		case "ATOLL.EXEC":
+			inner := writtenKeys(unpack(args))
+			if inner == nil {
+				return nil
+			}
+			keys, args = append(keys, inner...), nil
+		case "MSET", "MSETNX", "ATOLL.REPLACE":
 			step = 2
 		}
 		for i := 0; i < len(args); i += step {

@@ -30,7 +30,7 @@ const (
 var promises = []string{
 	"saved", "refused", "once", "one-host", "rank", "order", "pipeline", "answers", "outage",
 	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
-	"serves", "mset", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
+	"serves", "mset", "transaction", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
 	"island", "rejoin", "replaced", "connected", "later", "names", "restore",
 }
 
@@ -106,6 +106,7 @@ func check(r *record) *checker {
 	c.outages()
 	c.lone()
 	c.clock()
+	c.transfers()
 	c.agreement()
 	return c
 }

@@ -24,6 +24,9 @@ func sound() (*record, map[string]*op) {
 		Examples: []int{1},
 		Hosts:    []string{"a", "a", "a"},
 		Final: map[string]entry{
+			"multi:1":   {Value: "m"},
+			debited:     {Value: "-1"},
+			credited:    {Value: "1"},
 			"swap:0":    {Value: "y", Version: "2"},
 			"count:0":   {Value: "5", Version: "2"},
 			"own:0":     {Value: "q", Version: "2"},
@@ -82,7 +85,7 @@ func sound() (*record, map[string]*op) {
 	add("read sure", 23, op{Session: 18, Node: 1, Cmd: "get", Key: "next:1", Value: "second"})
 	add("restore", 8, op{Session: 15, Cmd: "restore", Key: "duel:1", If: "2", Arg: "old"})
 	add("late losers", 12, op{Session: 16, Node: 1, Cmd: "losers", Key: "duel:1", List: []string{"1", "older"}})
-	add("multi", 9, op{Session: 19, Cmd: "multi", Key: "multi:1", Arg: "m", List: []string{ok, "-ERR", "-ERR", "-EXECABORT", "m"}})
+	add("multi", 9, op{Session: 19, Cmd: "multi", Key: "multi:1", Arg: "m", List: []string{ok, "-1", "1", "m", "-1", "1"}, Value: "m"})
 	add("split read", 29, op{Session: 17, Node: 1, Cmd: "get", Key: "swap:0", Value: "y", Version: "2"})
 	named["scan"] = &op{Node: 1, Cmd: "scan", Key: "once:", Start: 8 * sec, End: 9 * sec, Status: ok, List: []string{"once:1"}}
 	r.Scans = []*op{named["scan"]}
@@ -131,8 +134,16 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"saved", "lost increment", func(r *record, _ ops) { r.Final["count:0"] = entry{Value: "4", Version: "2"} }},
 		{"refused", "takes effect", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "z", Version: "3"} }},
 		{"refused", "increment counts", func(_ *record, o ops) { o["add 1"].Status = tryAgain }},
-		{"refused", "a transaction is refused at once", func(_ *record, o ops) { o["multi"].List[0] = "-ERR" }},
-		{"refused", "a transaction's write runs", func(r *record, _ ops) { r.Final["multi:1"] = entry{Value: "m"} }},
+		{"transaction", "replies out of step", func(_ *record, o ops) { o["multi"].Value = "QUEUED" }},
+		{"transaction", "misses its own write", func(_ *record, o ops) { o["multi"].List[3] = "" }},
+		{"transaction", "reads half a transfer", func(_ *record, o ops) { o["multi"].List[2], o["multi"].List[5] = "2", "2" }},
+		{"transaction", "half a transfer lasts", func(r *record, _ ops) { delete(r.Final, debited) }},
+		{"saved", "lost transaction", func(r *record, _ ops) { delete(r.Final, "multi:1") }},
+		{"refused", "a refused transaction runs", func(_ *record, o ops) { o["multi"].Status = tryAgain }},
+		{"outcome", "a transaction runs after NOT_SAVED", func(r *record, o ops) {
+			o["multi"].Status = uncertain
+			r.Ops = append(r.Ops, &op{Cmd: "outcome", Key: "multi:1", Start: 30 * sec, End: 30 * sec, Status: ok, Value: notSaved, ID: "w:m"})
+		}},
 		{"history", "a loser from the future", func(r *record, _ ops) {
 			r.Began = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 			r.Final["example:1"].History[0].Time = "2084-01-01T00:00:00Z"

@@ -44,7 +44,7 @@ func snapshot(n node, keys []string) (map[string]entry, error) {
 
 // converge compares the nodes until they agree. No comparison starts past the deadline.
 func (r *record) converge() {
-	set := map[string]bool{}
+	set := map[string]bool{debited: true, credited: true}
 	for _, o := range r.Ops {
 		set[o.Key] = true
 		if o.Cmd == "mset" {

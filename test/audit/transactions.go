@@ -1,43 +1,65 @@
 package main
 
-import (
-	"slices"
-	"strings"
-)
+import "slices"
 
-// transact sends what stock clients send for a transaction, and then an echo that shows whether the replies are in step.
+// Every transaction moves 1 between these counters.
+const debited, credited = "ledger:from", "ledger:to"
+
+// transact sends a transaction that also sets a key of its own, and then an echo that shows whether the replies are in step.
 func (w *worker) transact() {
 	if !w.connect() {
 		return
 	}
-	o := &op{Session: w.session, Node: w.node, Cmd: "multi", Key: "multi:" + w.value(), Arg: w.value(), Start: w.mesh.now(), Dialed: w.dialed, Status: ok}
-	commands := [][]string{{"MULTI"}, {"SET", o.Key, o.Arg}, {"GET", o.Key}, {"EXEC"}, {"ECHO", o.Arg}}
+	o := &op{Session: w.session, Node: w.node, Cmd: "multi", Key: "multi:" + w.value(), Arg: w.value(), Start: w.mesh.now(), Dialed: w.dialed}
+	commands := [][]string{{"MULTI"}, {"SET", o.Key, o.Arg}, {"DECR", debited}, {"INCR", credited},
+		{"GET", o.Key}, {"GET", debited}, {"GET", credited}, {"EXEC"}, {"ECHO", o.Arg}}
 	for _, args := range commands {
 		w.conn.queue(args...)
 	}
 	w.conn.flush()
-	for range commands {
+	for _, args := range commands {
 		r, err := w.conn.read()
 		if err != nil {
 			o.Status, o.Error = lost, err.Error()
 			w.close()
 			break
 		}
-		if r.failed {
-			r.text, _, _ = strings.Cut("-"+r.text, " ")
+		if o.Value = r.text; args[0] == "EXEC" {
+			o.take(r)
+			o.List = r.texts()
 		}
-		o.List = append(o.List, r.text)
 	}
 	o.End = w.mesh.now()
 	w.ops = append(w.ops, o)
+	w.mesh.doubts.note([]*op{o})
 }
 
-// transaction checks that a transaction is refused from inside, and that its write never runs.
+// transaction checks the one that wrote k, and what was said of its outcome.
 func (c *checker) transaction(k *key) {
+	ran := c.Final[k.name].Value != ""
 	for _, o := range k.ops {
-		if o.Status == ok {
-			c.expect("refused", slices.Equal(o.List, []string{ok, "-ERR", "-ERR", "-EXECABORT", o.Arg}), "a transaction was not refused in step:", o)
+		switch {
+		case o.Cmd == "outcome":
+			c.expect("outcome", c.Final == nil || (o.Value != wasSaved || ran) && (o.Value != notSaved || !ran), "a transaction ended otherwise:", o)
+		case o.Cmd != "multi", o.Status == lost, o.Status == uncertain:
+		case o.Status != ok:
+			c.expect("refused", !ran, "a refused transaction ran:", o)
+		default:
+			total := slices.Concat([]string{""}, o.List)[len(o.List)]
+			c.expect("transaction", o.Value == o.Arg && slices.Equal(o.List, []string{ok, "-" + total, total, o.Arg, "-" + total, total}), "wrong replies:", o)
+			c.expect("saved", c.Final == nil || ran, "a saved transaction is missing:", o)
 		}
 	}
-	c.expect("refused", c.Final[k.name].Value == "", "a transaction's write ran:", k.name, c.Final[k.name])
+}
+
+// transfers checks that the counters have moved once for each transaction that ran.
+func (c *checker) transfers() {
+	var ran int64
+	for name, e := range c.Final {
+		if family(name) == "multi" && e.Value != "" {
+			ran++
+		}
+	}
+	from, to := c.Final[debited], c.Final[credited]
+	c.expect("transaction", bits(from.Value) == -ran && bits(to.Value) == ran, ran, "transactions ran, and left", from, to)
 }

@@ -17,12 +17,12 @@ import (
 // These are testdata/goredis, built with each version.
 var oldGoRedis = []string{"go-redis-8.11", "go-redis-9.1", "go-redis-9.22"}
 
-func TestARefusedTransactionLeavesClientsInStep(t *testing.T) {
-	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+func TestTransactionsOfOldAndNewClients(t *testing.T) {
+	onEachServer(t, func(t *testing.T, addr, _ string) {
 		for _, version := range oldGoRedis {
 			t.Run(version, func(t *testing.T) {
 				got := output(t, command(t, installed(t, version), addr, "transaction", meshtest.Prefix(t)))
-				expect(t, "the error, whether the read failed, GET b, EXISTS n", got+"\n", strings.Repeat("EXECABORT true B 0\n", 20))
+				expect(t, "the error, the read, GET b, DEL n", got+"\n", strings.Repeat("<nil> A B 1\n", 20))
 			})
 		}
 		script := func(name string, interpreter func(*testing.T) string, script string) {

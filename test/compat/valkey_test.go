@@ -46,16 +46,19 @@ func dial(t *testing.T, addr string, protocol int) *wire {
 	return w
 }
 
+func encode(out *resp.Writer, command []string) {
+	out.Array(len(command))
+	for _, arg := range command {
+		out.Text(arg)
+	}
+}
+
 func (w *wire) pipeline(commands ...[]string) (replies []string) {
 	w.t.Helper()
 	var out resp.Writer
 	for _, command := range commands {
-		for _, args := range [][]string{command, {"PING", endMark}} {
-			out.Array(len(args))
-			for _, arg := range args {
-				out.Text(arg)
-			}
-		}
+		encode(&out, command)
+		encode(&out, []string{"PING", endMark})
 	}
 	_, err := w.conn.Write(out.Buf)
 	must(w.t, err)

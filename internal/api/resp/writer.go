@@ -41,6 +41,15 @@ func (w *Writer) Null() {
 	}
 }
 
+// NullArray is Null in the place of a list.
+func (w *Writer) NullArray() {
+	if w.RESP3 {
+		w.Null()
+	} else {
+		w.Array(-1)
+	}
+}
+
 // Verbatim writes text that a terminal client shows as it is.
 func (w *Writer) Verbatim(s string) {
 	if !w.RESP3 {

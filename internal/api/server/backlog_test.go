@@ -104,7 +104,7 @@ func TestLateCommandsKeepTheirOrderAndTheConnectionsState(t *testing.T) {
 	c.tally(2 * maxDeepQueued)
 	c.expect("-STALE out of time", "x", "-TRYAGAIN out of time", "-STALE out of time", "-ERR unknown...", "+OK")
 	f.resume()
-	c.script("INCR a", "-"+errInMulti, "DISCARD", "+OK", "INCR a", ":1")
+	c.script("INCR a", "+QUEUED", "DISCARD", "+OK", "INCR a", ":1")
 }
 
 func TestRefusalsThatAreNotReadTakeLittleMemory(t *testing.T) {

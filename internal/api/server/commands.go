@@ -33,6 +33,7 @@ type command struct {
 	adds    bool // an increment, which must not run twice
 	pubsub  bool // allowed while subscribed in RESP2
 	listens bool // subscribes, and so waits for its watcher
+	frames  bool // begins, ends or guards a transaction
 	summary string
 	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
 	history func(args [][]byte) store.Part                                // for a read that needs the version, and so much of the conflicts
@@ -72,14 +73,10 @@ func init() {
 		{name: "command", arity: -1, run: (*conn).describe, summary: "Describes commands."},
 		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings, or sets notify-keyspace-events."},
 		{name: "info", arity: -1, run: (*conn).info, summary: "Returns facts and figures about this node."},
-
-		{name: "multi", arity: 1, kind: barrier, run: (*conn).multi, summary: "Not supported: refuses every command until EXEC or DISCARD."},
-		{name: "exec", arity: 1, kind: barrier, run: (*conn).exec, summary: "Ends a refused transaction, with an error."},
-		{name: "discard", arity: 1, kind: barrier, run: (*conn).discard, summary: "Ends a refused transaction."},
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}
@@ -120,6 +117,9 @@ func lookup(args [][]byte) (cmd *command, refusal string) {
 	}
 	if cmd.name == neverSettled.name && string(args[1]) == resentID {
 		return neverSettled, ""
+	}
+	if cmd == packedCommand {
+		return unpack(args)
 	}
 	for _, key := range cmd.keysOf(args) {
 		if len(key) > record.MaxKeyBytes {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -83,24 +82,6 @@ func TestAtollCommands(t *testing.T) {
 	f.stale.Store(true)
 	f.hopeless.Store(true)
 	c.script("GET k", "-STALE ...", "ATOLL.GET k", "-STALE ...", "ATOLL.PEEK k", "{value new age_ms :7}")
-}
-
-func TestNothingInATransactionRuns(t *testing.T) {
-	const refused = "-" + errInMulti
-	for _, isCache := range []bool{false, true} {
-		f := start(t, Config{})
-		f.cache.Store(isCache)
-		f.keep(time.Millisecond)
-		f.dial().script(
-			"SET a 1", "+OK",
-			"MULTI", "+OK", "SET a 2", refused, "GET a", refused, "INCR b", refused, "DBSIZE", refused, "PING", refused,
-			"SUBSCRIBE x y", refused, "ATOLL.WATCH a", refused, "HELLO 3", refused, "NOPE", "-ERR unknown...",
-			"MULTI", "-ERR MULTI calls can not be nested", "EXEC", "-EXECABORT...",
-			"MGET a b", "[1 nil]", "EXEC", "-ERR EXEC without MULTI",
-			"MULTI", "+OK", "DEL a", refused, "DISCARD", "+OK", "INCR a", ":2", "DISCARD", "-ERR DISCARD without MULTI",
-			"MULTI", "+OK", "RESET", "+RESET", "GET a", "2",
-		)
-	}
 }
 
 func TestPassword(t *testing.T) {

@@ -213,6 +213,9 @@ func (c *conn) parse() {
 		} else {
 			next.refusal = c.parseError(err)
 		}
+		if c.tx != nil || next.cmd != nil && next.cmd.frames {
+			c.frame(&next)
+		}
 		if next.cmd == quitCommand {
 			c.ended = true
 		} else if next.is(write) {
@@ -257,5 +260,5 @@ func (c *conn) flush() {
 	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
 		c.trail.Sent(c.sock.sentInAll(), len(c.queue) > 0, c.now)
 	}
-	c.account(c.unread() + c.queuedBytes)
+	c.account(c.unread() + c.queuedBytes + c.tx.weight())
 }

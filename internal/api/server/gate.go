@@ -18,8 +18,13 @@ type judged struct {
 }
 
 func (j judged) GetMany(keys [][]byte, each func(value []byte, ok bool)) {
+	j.GetTimed(keys, func(value []byte, ok bool, _ int64) { each(value, ok) })
+}
+
+func (j judged) GetTimed(keys [][]byte, each func(value []byte, ok bool, deadline int64)) {
 	j.GetStates(keys, func(key []byte, state record.State) {
 		j.tear.Add(key, state)
-		each(state.Value(nil))
+		value, ok := state.Value(nil)
+		each(value, ok, state.Deadline())
 	})
 }

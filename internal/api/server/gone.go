@@ -205,7 +205,7 @@ func (c *conn) putInOrder(f *flight) bool {
 	if pending, changed := c.awaitsRivals(f); pending || !changed {
 		return !pending
 	}
-	c.sift(f, func(_ *call, ops []record.Op) (kept []record.Op) {
+	c.sift(f, func(k *call, ops []record.Op) (kept []record.Op) {
 		for _, op := range ops {
 			if may, _ := c.overtaken(f, &op); !may {
 				kept = append(kept, op)
@@ -214,6 +214,9 @@ func (c *conn) putInOrder(f *flight) bool {
 			} else if ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &op, f.sent.quietSince); certainty == guard.Sure {
 				kept = ahead.Beneath(kept, op)
 			}
+		}
+		if k.cmd.adds && len(kept) < len(ops) { // half of a transfer
+			return nil
 		}
 		return kept
 	})

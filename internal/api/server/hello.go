@@ -129,7 +129,7 @@ func (c *conn) reset([][]byte) {
 	if c.authed { // a stranger's time runs on
 		c.opened = c.now
 	}
-	c.inMulti, c.name, c.out.RESP3, c.ceiling = false, "", false, 0
+	c.name, c.out.RESP3, c.ceiling = "", false, 0
 	if !c.holdsToken() {
 		c.taken.There, c.taken.Elsewhere, c.brought = nil, nil, nil
 	}

@@ -54,7 +54,8 @@ func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 // wording is that of k's command, or of the one that ATOLL.ONCE runs.
 func (k *call) wording() *wording {
 	if k.cmd.name == "atoll.once" {
-		return find(k.args[2]).reply
+		cmd, _ := lookup(k.args[2:])
+		return cmd.reply
 	}
 	return k.cmd.reply
 }

@@ -42,6 +42,7 @@ type call struct {
 	weight  int
 	query   *store.Query // of a listing, once its arguments are read
 	found   *foundKeys
+	tx      *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
 
 	increment int64 // its number in the trail, or that of a run's last
 
@@ -58,9 +59,9 @@ type call struct {
 func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind }
 
 // fences reports whether later commands must not start before k is answered.
-// A listing reads keys that it does not name.
+// A listing reads keys that it does not name, and what is read after a WATCH must be no older.
 func (k *call) fences() bool {
-	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && k.cmd.query != nil
+	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && (k.cmd.query != nil || k.cmd.frames)
 }
 
 var keySeed = maphash.MakeSeed()
@@ -76,19 +77,25 @@ func (c *conn) full() bool {
 
 // enqueue copies the call out of the parser's buffer, to the end of the queue.
 func (c *conn) enqueue(k call) {
-	size := 0
-	for _, arg := range k.args {
-		size += len(arg)
-	}
-	buf, args := make([]byte, 0, size), c.argList(len(k.args))
-	for i, arg := range k.args {
-		buf = append(buf, arg...)
-		args[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
-	}
+	args := c.argList(len(k.args))
+	size := copyArgs(args, k.args)
 	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
 	k.queued, k.replayable = c.now, len(c.queue) == 0 && len(c.out.Buf) == 0
 	c.queue = append(c.queue, k)
 	c.queuedBytes += k.weight
+}
+
+// copyArgs makes one allocation, and gives its size.
+func copyArgs(to, from [][]byte) (size int) {
+	for _, arg := range from {
+		size += len(arg)
+	}
+	buf := make([]byte, 0, size)
+	for i, arg := range from {
+		buf = append(buf, arg...)
+		to[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
+	}
+	return size
 }
 
 // argList is room for a call's n arguments.
@@ -141,8 +148,8 @@ func (c *conn) advance() {
 func (c *conn) permit(k *call) {
 	switch {
 	case k.refusal != "" || k.flight != nil:
-	case c.inMulti:
-		permitInMulti(k)
+	case k.tx != nil:
+		c.permitQueued(k)
 	case c.watcher != nil:
 		c.permitInStream(k)
 	}
@@ -221,7 +228,7 @@ func (c *conn) reply(k *call) bool {
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()
 		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
-	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume:
+	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume && !k.cmd.frames && k.cmd != queuedReply:
 		c.out.Error("ERR too many unread replies")
 	case k.fetch != nil:
 		return c.answerFetched(k)

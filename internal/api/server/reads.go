@@ -20,7 +20,9 @@ const (
 type source interface {
 	Get(dst, key []byte) (value []byte, ok bool)
 	GetMany(keys [][]byte, each func(value []byte, ok bool))
+	GetTimed(keys [][]byte, each func(value []byte, ok bool, deadline int64))
 	Deadline(key []byte) (deadline int64, exists bool)
+	Versions(keys [][]byte) []string
 	Inspect(key []byte) store.Info
 	Query(store.Query) (store.Page, error)
 }
@@ -42,14 +44,27 @@ func (f *fetched) GetMany(_ [][]byte, each func([]byte, bool)) {
 	}
 }
 
+func (f *fetched) GetTimed(_ [][]byte, each func([]byte, bool, int64)) {
+	for _, info := range f.infos {
+		each(info.Value, info.Exists, info.Deadline)
+	}
+}
+
+func (f *fetched) Versions([][]byte) (versions []string) {
+	for _, info := range f.infos {
+		versions = append(versions, info.Version)
+	}
+	return versions
+}
+
 func (f *fetched) Deadline([]byte) (int64, bool) { return f.infos[0].Deadline, f.infos[0].Exists }
 
 func (f *fetched) Inspect([]byte) store.Info { return f.infos[0] }
 
 func (f *fetched) Query(store.Query) (store.Page, error) { return f.page.Page, nil }
 
-// atomic reports whether k is a read of several keys.
-func (k *call) atomic() bool { return k.cmd.whole || len(k.cmd.keysOf(k.args)) > 1 }
+// atomic reports whether k is a read of several keys. WATCH shows none.
+func (k *call) atomic() bool { return k.cmd.whole || len(k.cmd.keysOf(k.args)) > 1 && !k.cmd.frames }
 
 // part is what k reads of its key's history, if it reads any.
 func (k *call) part() store.Part {

@@ -82,7 +82,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 			old += requestOldBytes / 16
 		}
 		size += len(op.Key) + len(op.Value) + len(op.Match)
-		if op.WantOld { // its answer may be as large as any value
+		if op.WantOld && size < order.MaxToldBytes { // its answer may be as large as any value
 			size += record.MaxValueBytes
 			k.weight += record.MaxValueBytes
 			c.queuedBytes += record.MaxValueBytes

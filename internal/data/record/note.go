@@ -25,6 +25,9 @@ const InWindow = 1
 // maxNoteBytes leaves room for the old value that a Set has returned.
 const maxNoteBytes = MaxValueBytes + 2<<10
 
+// Fits reports whether a record can hold n.
+func (n Note) Fits() bool { return len(n.Append(nil)) <= maxNoteBytes }
+
 // A Topic is what the notes under a key are about.
 type Topic byte
 

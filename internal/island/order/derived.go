@@ -1,11 +1,17 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"atoll/internal/data/record"
+)
 
 // These ops read a key, or make a value from one. What they log is an ordinary state, so no other node runs them.
 
-// maxToldBytes bounds the values in one request's answer, which must fit a link's message beside their states.
-const maxToldBytes = 512 << 10
+// MaxToldBytes bounds the values in one request's answer, which must fit a link's message beside their states.
+const MaxToldBytes = 512 << 10
 
 // read runs a Read.
 func (s *sequencer) read(st *step) record.Result {
@@ -17,6 +23,31 @@ func (s *sequencer) read(st *step) record.Result {
 	}
 	return record.Result{Status: record.Skipped, Existed: exists, Old: value, Number: state.Deadline()}
 }
+
+// readsTorn reports whether a request would show some keys out of step, as an MGET of them on this node would.
+func (s *sequencer) readsTorn(steps []step) bool {
+	var reads []*step
+	for i := range steps {
+		if steps[i].op.Kind == record.Read {
+			reads = append(reads, &steps[i])
+		}
+	}
+	return len(reads) > 1 && s.torn(reads)
+}
+
+func (s *sequencer) torn(reads []*step) bool {
+	several := slices.ContainsFunc(reads, func(st *step) bool { return !bytes.Equal(st.op.Key, reads[0].op.Key) })
+	return several && s.Torn(func(yield func([]byte, record.State) bool) {
+		for _, st := range reads {
+			if !yield(st.op.Key, s.state(st)) {
+				return
+			}
+		}
+	})
+}
+
+// Torn judges the states of several keys; see fresh.Tear.
+type Torn func(iter.Seq2[[]byte, record.State]) bool
 
 // require runs a Require. Steps that depend on each other cannot be put before a later write, so then they do not run.
 func (s *sequencer) require(st *step) record.Result {

@@ -78,8 +78,8 @@ func (s *sequencer) noteFact(key []byte, fact record.Fact) record.Note {
 func verdict(v record.Verdict) record.Result { return record.Result{Number: int64(v)} }
 
 // guard runs the steps of an ID's first attempt, and answers for its later ones.
-// With no steps, it only takes note of doubts.
-func (s *sequencer) guard(g *step, steps []step) {
+// With no steps, it only takes note of doubts. It reports false if the results are too large to keep.
+func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	notes := s.learn(g.op)
 	at := len(s.results)
 	s.results = append(s.results, record.Result{})
@@ -114,11 +114,15 @@ func (s *sequencer) guard(g *step, steps []step) {
 		if op := &steps[0].op; len(steps) == 1 && op.Kind == record.Incr && done.Results[0].Status == record.Applied {
 			done.Count = new(s.pending.get(op.Key).CountOf(*op))
 		}
+		if len(steps) > 1 && !done.Fits() {
+			return false
+		}
 		done = s.note(g.op.Key, done)
 		s.attempts = append(s.attempts, attempt{g.op.Key, s.ticket, s.seq, done.Dot.Seq})
 	} else {
 		s.add(g.op.Key, record.State{}, nil)
 	}
+	return true
 }
 
 // uncount takes back what other islands have counted under the same IDs.

@@ -40,6 +40,8 @@ type sequencer struct {
 	Roll Roll
 	// Scout must be set before a request that names Coming records.
 	Scout Scout
+	// Torn must be set before a request that reads several keys.
+	Torn Torn
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
@@ -110,7 +112,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	s.ticket, s.seq = ticket, seq
 	s.turns.take(steps[0].op.Turn)
 	name := steps[0].op.Name
-	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy)
+	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || s.readsTorn(steps)
 	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
 	full := runnable && s.lacksRoom(steps)
 	if runnable && !full {
@@ -164,12 +166,14 @@ func (s *sequencer) runAll(steps []step) bool {
 	s.results, s.unmet = s.results[:0], 0
 	for told := 0; len(s.results) < len(steps); {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
-			s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))])
+			if !s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))]) {
+				return false
+			}
 		} else {
 			s.results = append(s.results, s.run(st))
 		}
 		told += len(s.results[len(s.results)-1].Old)
-		if s.turns.late || told > maxToldBytes || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes || s.ahead.bytes > MaxOldBytes {
+		if s.turns.late || told > MaxToldBytes || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes || s.ahead.bytes > MaxOldBytes {
 			return false
 		}
 	}

@@ -114,8 +114,8 @@ func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result
 		return refusal(TooLarge)
 	}
 	size := 0
-	f.Replica.Store().GetMany(j.keys, func(value []byte, ok bool) {
-		v := store.Info{Exists: ok}
+	f.Replica.Store().GetTimed(j.keys, func(value []byte, ok bool, deadline int64) {
+		v := store.Info{Exists: ok, Deadline: deadline}
 		if size += len(value); !j.presence && size <= MaxAnswerBytes {
 			v.Value = slices.Clone(value)
 		}

@@ -113,7 +113,9 @@ func appendResult(b []byte, id uint64, res *result) []byte {
 		b = res.held.Append(b)
 	}
 	if b = wire.AppendBool(b, res.bare); res.bare {
-		return wire.AppendList(b, res.values, func(v store.Info, b []byte) []byte { return wire.AppendBytes(wire.AppendBool(b, v.Exists), v.Value) })
+		return wire.AppendList(b, res.values, func(v store.Info, b []byte) []byte {
+			return wire.AppendInt(wire.AppendBytes(wire.AppendBool(b, v.Exists), v.Value), v.Deadline)
+		})
 	}
 	return wire.AppendList(res.readings.append(b), res.histories, appendHistory)
 }
@@ -147,7 +149,9 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 		res.held = frontier.Read(r)
 	}
 	if res.bare = r.Bool(); res.bare {
-		res.values = wire.ReadList(r, func(r *wire.Reader) store.Info { return store.Info{Exists: r.Bool(), Value: r.Bytes()} })
+		res.values = wire.ReadList(r, func(r *wire.Reader) store.Info {
+			return store.Info{Exists: r.Bool(), Value: r.Bytes(), Deadline: r.Int()}
+		})
 	} else {
 		res.readings, res.histories = readReadings(r), wire.ReadList(r, readHistory)
 	}

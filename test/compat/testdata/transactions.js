@@ -1,5 +1,5 @@
 // Sends transactions with each JavaScript client. Arguments: a loopback port, and a prefix for keys.
-import { deepStrictEqual as expect, rejects } from "node:assert";
+import { deepStrictEqual as expect } from "node:assert";
 import { promisify } from "node:util";
 import Redis6 from "ioredis";
 import Redis4 from "ioredis4";
@@ -14,11 +14,11 @@ const url = `redis://127.0.0.1:${port}`;
 async function check(transact, call) {
   await call("MSET", p + "a", "A", p + "b", "B");
   for (let i = 0; i < 5; i++) {
-    await rejects(transact, /transactions are not supported/);
-    expect([await call("GET", p + "b"), await call("EXISTS", p + "n")], ["B", 0]);
+    expect(await transact(), ["A", 1]);
+    expect([await call("GET", p + "b"), await call("DEL", p + "n")], ["B", 1]);
   }
   expect(await call("MULTI"), "OK");
-  await rejects(call("GET", p + "a"), /not run/);
+  expect(await call("GET", p + "a"), "QUEUED");
   expect(await call("DISCARD"), "OK");
   await call("QUIT");
 }
@@ -27,7 +27,7 @@ const fill = (tx) => tx.get(p + "a").incr(p + "n");
 
 for (const Redis of [Redis4, Redis6]) {
   const r = new Redis(url);
-  await check(() => fill(r.multi()).exec(), (...args) => r.call(...args));
+  await check(async () => (await fill(r.multi()).exec()).map(([error, value]) => error ?? value), (...args) => r.call(...args));
   r.disconnect();
 }
 for (const { createClient } of [redis4, redis6]) {
@@ -37,7 +37,7 @@ for (const { createClient } of [redis4, redis6]) {
 const r = redis3.createClient(url);
 const call = promisify(r.sendCommand).bind(r);
 await check(
-  () => new Promise((resolve, reject) => fill(r.multi()).exec((error) => (error ? reject(error) : resolve(null)))),
+  () => new Promise((resolve, reject) => fill(r.multi()).exec((error, values) => (error ? reject(error) : resolve(values)))),
   (name, ...args) => (name === "QUIT" ? Promise.resolve(r.quit()) : call(name, args)),
 );
 console.log("done");

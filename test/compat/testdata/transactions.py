@@ -6,13 +6,20 @@ import redis
 
 port, p = sys.argv[1:]
 r = redis.Redis("127.0.0.1", int(port))
-r.mset({p + "a": "A", p + "b": "B"})
-for _ in range(5):
-    try:
-        sys.exit(f"it ran: {r.pipeline().get(p + 'a').incr(p + 'n').execute()}")
-    except redis.ResponseError as error:
-        if "not run: transactions are not supported" not in str(error):
-            raise
-    if (after := (r.get(p + "b"), r.exists(p + "n"))) != (b"B", 0):
-        sys.exit(f"afterwards: {after}")
+r.set(p + "a", "A")
+assert r.pipeline().get(p + "a").incr(p + "n").expire(p + "n", 60).execute() == [b"A", 1, True]
+assert r.pipeline().get(p + "a").get(p + "n").execute() == [b"A", b"1"]
+failed, total = r.pipeline().incr(p + "a").incr(p + "n").execute(raise_on_error=False)
+assert isinstance(failed, redis.ResponseError) and total == 2
+
+
+def double(pipe):
+    if (n := int(pipe.get(p + "n"))) == 2:
+        r.incr(p + "n")  # on another connection, so this try fails
+    pipe.multi()
+    pipe.set(p + "n", 2 * n)
+
+
+r.transaction(double, p + "n")
+assert r.get(p + "n") == b"6"
 print("done")

@@ -52,6 +52,6 @@ func transaction(ctx context.Context, r *client, p string) {
 		tx.Get(ctx, p+"a")
 		tx.Incr(ctx, p+"n")
 		_, err := tx.Exec(ctx)
-		fmt.Println(strings.Fields(fmt.Sprint(err))[0], read.Err() != nil, r.Get(ctx, p+"b").Val(), r.Exists(ctx, p+"n").Val())
+		fmt.Println(err, read.Val(), r.Get(ctx, p+"b").Val(), r.Del(ctx, p+"n").Val())
 	}
 }

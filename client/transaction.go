@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+
+	"github.com/gomodule/redigo/redis"
+)
+
+// Transact runs commands as one write, which takes effect at most once, and returns a reply for each.
+// As in Redis, a command that fails, such as an increment of text, does not undo the others.
+func (c *Client) Transact(ctx context.Context, commands ...[]any) ([]Reply, error) {
+	if len(commands) == 0 {
+		return nil, nil
+	}
+	packed := []any{"ATOLL.EXEC"}
+	for _, command := range commands {
+		packed = append(append(packed, len(command)), command...)
+	}
+	values, err := as[[]any](c.Do(ctx, packed...))
+	var replies []Reply
+	for _, value := range values {
+		if failure, failed := value.(redis.Error); failed {
+			replies = append(replies, Reply{Err: newServerError("", string(failure))})
+		} else {
+			replies = append(replies, Reply{Value: value})
+		}
+	}
+	return replies, err
+}
+
+// unpack gives the calls in an ATOLL.EXEC, or nil unless Transact could have made it.
+func unpack(args []any) (calls []*call) {
+	for len(args) > 0 {
+		n, _ := args[0].(int)
+		if n < 1 || n >= len(args) {
+			return nil
+		}
+		k, err := newCall(args[1:1+n], nil)
+		if err != nil {
+			return nil
+		}
+		calls, args = append(calls, k), args[1+n:]
+	}
+	return calls
+}

@@ -1,0 +1,20 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"atoll/client"
+)
+
+func TestATransactionGivesEachCommandItsReply(t *testing.T) {
+	onEachRole(t, func(t *testing.T, c *client.Client, p string) {
+		ctx := t.Context()
+		replies, err := c.Transact(ctx, []any{"DECRBY", p + "a", 5}, []any{"INCRBY", p + "b", 5}, []any{"INCRBY", p + "b", "x"}, []any{"MGET", p + "a", p + "b"})
+		must(t, err)
+		failsWith(t, client.ErrRejected, replies[2].Err)
+		is(t, "-5 5 [-5 5]")(fmt.Sprint(replies[0].Value, replies[1].Value, replies[3].Value), nil)
+		failsWith(t, client.ErrRejected, errOf(c.Transact(ctx, []any{"DEL", p + "a"}, []any{"NOSUCH"})))
+		is(t, "-5")(c.Get(ctx, p+"a"))
+	})
+}

@@ -1,0 +1,192 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"atoll/internal/data/phrase"
+	"atoll/internal/data/record"
+	"atoll/internal/role/cache"
+	"atoll/internal/storage/store"
+)
+
+// A transaction is some commands that run as one. If it writes or watches, it is one request: a Require for
+// each watched key, and then each command's ops, with a Read for each key that is read. Otherwise it is one read, like MGET.
+// So a new command can be in one with no code here, if its ops are Plain or it reads only the keys that it names.
+type transaction struct {
+	watched  map[string]string // each key's version
+	commands []queued
+	ops      []record.Op // of the commands
+	size     int         // bytes of arguments and versions
+
+	writes, adds bool
+	open         bool // MULTI has come
+	spoilt       bool // a command could not join it
+	permitted    int  // see permitQueued
+}
+
+// A queued command has the transaction's ops from first to end.
+type queued struct {
+	cmd        *command
+	args       [][]byte
+	first, end int
+	refusal    string // for bad arguments, which Redis finds only as it runs a command. The others still run
+}
+
+const (
+	maxTransactionBytes = record.MaxRequestBytes * 3 / 4
+	errNotInTransaction = "ERR Command not allowed inside a transaction"
+)
+
+var errTransactionTooLarge = fmt.Sprintf("ERR transaction too large: the limit is %d commands, %[1]d keys and %d bytes", record.MaxOps, maxTransactionBytes)
+
+// weight is about the memory that tx takes. It may be nil.
+func (tx *transaction) weight() int {
+	if tx == nil {
+		return 0
+	}
+	return tx.size + opWeight*max(len(tx.ops), len(tx.commands))
+}
+
+// add copies a command to the end of tx, unless that would take it past room bytes.
+func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal string) {
+	if cmd.kind != plain && cmd.kind != read && cmd.kind != write || cmd.query != nil || cmd.history != nil || cmd.pubsub || cmd.listens {
+		return errNotInTransaction
+	}
+	q, size := queued{cmd: cmd, args: make([][]byte, len(args)), first: len(tx.ops)}, tx.size
+	size += copyArgs(q.args, args)
+	ops := tx.ops[q.first:] // empty, with the spare room
+	if cmd.kind == write {
+		if ops, q.refusal = cmd.ops(ops, q.args); q.refusal != "" {
+			ops = nil
+		}
+		refusal = checkKeys(ops)
+	} else {
+		for _, key := range cmd.keysOf(q.args) {
+			ops = append(ops, record.Op{Kind: record.Read, Key: key, WantOld: !cmd.counts})
+		}
+	}
+	switch q.end = q.first + len(ops); {
+	case slices.ContainsFunc(ops, func(op record.Op) bool { return !op.Kind.Plain() }):
+		return errNotInTransaction
+	case size > room || len(tx.watched)+q.end > record.MaxOps || len(tx.commands) == record.MaxOps:
+		return errTransactionTooLarge
+	case refusal == "":
+		tx.commands, tx.ops, tx.size = append(tx.commands, q), append(tx.ops, ops...), size
+		tx.writes, tx.adds = tx.writes || cmd.kind == write && len(ops) > 0, tx.adds || cmd.adds && len(ops) > 0
+	}
+	return refusal
+}
+
+// command gives the one command that runs tx, and its arguments: a read's keys, or all that a write's commands had.
+func (tx *transaction) command() (*command, [][]byte) {
+	cmd, args := &command{name: execCommand.name, run: tx.read}, [][]byte{nil}
+	if tx.writes || len(tx.watched) > 0 {
+		for _, q := range tx.commands {
+			args = append(args, q.args...)
+		}
+		return tx.asWrite(cmd), args
+	}
+	for i := range tx.ops {
+		cmd.kind, cmd.lastKey, args = read, -1, append(args, tx.ops[i].Key)
+	}
+	return cmd, args
+}
+
+func (tx *transaction) asWrite(cmd *command) *command {
+	cmd.kind, cmd.adds, cmd.ops, cmd.reply = write, tx.adds, tx.request, &wording{'*', tx.answerSaved}
+	if len(tx.watched) > 0 {
+		cmd.reply.first = '-'
+	}
+	return cmd
+}
+
+func (tx *transaction) request(ops []record.Op, _ [][]byte) ([]record.Op, string) {
+	if len(tx.watched) == 0 {
+		return record.Group(tx.ops), ""
+	}
+	for key, version := range tx.watched {
+		ops = append(ops, record.Op{Kind: record.Require, Key: []byte(key), Cond: record.IfVersion, Match: []byte(version)})
+	}
+	return record.Group(append(ops, tx.ops...)), ""
+}
+
+func (tx *transaction) answerSaved(c *conn, results []record.Result) {
+	watched := len(tx.watched)
+	if len(results) != watched+len(tx.ops) || // its client has gone; see putInOrder
+		slices.ContainsFunc(results[:watched], func(r record.Result) bool { return r.Status == record.Outdated }) {
+		c.out.NullArray()
+		return
+	}
+	results = results[watched:]
+	c.out.Array(len(tx.commands))
+	for _, q := range tx.commands {
+		if q.cmd.kind == write && q.refusal == "" {
+			c.answerSaved(&call{cmd: q.cmd, args: q.args}, tx.ops[q.first:q.end], results[q.first:q.end])
+			continue
+		}
+		var infos []store.Info
+		for _, r := range results[q.first:q.end] {
+			infos = append(infos, store.Info{Value: r.Old, Exists: r.Existed, Deadline: r.Number})
+		}
+		q.answer(c, infos)
+	}
+}
+
+// read answers a transaction that only reads.
+func (tx *transaction) read(c *conn, args [][]byte) {
+	infos, size := make([]store.Info, 0, len(tx.ops)), 0
+	if len(tx.ops) > 0 {
+		c.source.GetTimed(args[1:], func(value []byte, ok bool, deadline int64) {
+			if size += len(value); size <= cache.MaxAnswerBytes {
+				infos = append(infos, store.Info{Value: bytes.Clone(value), Exists: ok, Deadline: deadline})
+			}
+		})
+	}
+	if size > cache.MaxAnswerBytes {
+		c.out.Error(fmt.Sprintf("ERR %s: the limit for a transaction is %d bytes", phrase.ReplyTooLarge, cache.MaxAnswerBytes))
+		return
+	}
+	c.out.Array(len(tx.commands))
+	for _, q := range tx.commands {
+		q.answer(c, infos[q.first:q.end])
+	}
+}
+
+// answer runs a command that writes nothing, on what was read of its keys.
+func (q *queued) answer(c *conn, infos []store.Info) {
+	if q.refusal != "" {
+		c.out.Error(q.refusal)
+	} else {
+		c.readFrom(&fetched{infos: infos}, &call{cmd: q.cmd, args: q.args})
+	}
+}
+
+// packedCommand is a transaction in one command, which can therefore have an ID.
+var packedCommand = &command{name: "atoll.exec", arity: -3, kind: write, summary: "Runs commands as a transaction. Before each comes the number of its words."}
+
+// unpack gives the command that runs one ATOLL.EXEC.
+func unpack(args [][]byte) (*command, string) {
+	tx := new(transaction)
+	for rest := args[1:]; len(rest) > 0; {
+		n, ok := record.ParseInt(rest[0])
+		if !ok || n < 1 || n >= int64(len(rest)) {
+			return nil, errSyntax
+		}
+		if named(rest[1], "multi", "exec", "discard", "atoll.exec", "atoll.once") {
+			return nil, errNotInTransaction
+		}
+		cmd, refusal := lookup(rest[1 : 1+n])
+		if refusal == "" {
+			refusal = tx.add(cmd, rest[1:1+n], maxTransactionBytes)
+		}
+		if rest = rest[1+n:]; refusal != "" {
+			return nil, refusal
+		}
+	}
+	if len(tx.ops) == 0 {
+		return &command{name: packedCommand.name, run: tx.read}, ""
+	}
+	return tx.asWrite(new(*packedCommand)), ""
+}

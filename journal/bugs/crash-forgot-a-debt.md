@@ -15,4 +15,13 @@ Both save ahead of the debt, since no save after it can be quick enough. The sec
 
 **Given up, on paper.** Excusing nothing without the word of the other side's host, while any known node is a stranger. One dead node would then make restarted nodes refuse in every merge of three islands.
 
-**Left, by reading.** Both need a disk that can save `meta`. A node whose disk saved nothing since its epoch opened, and which then crashes, has only the rule for strangers.
+## A disk that saves nothing
+
+Both fixes need a disk that can save `meta`. With one that hung before the epoch opened, the second script gave a value 43 s old, at each of its three timings.
+
+Now the nodes that see a member leave with a failed disk note its epoch for it. Their accounts pass that on to every island that they meet, until the node has been in the view for 4 s or is forgotten (`fresh/reminders.go`).
+A mesh with sound disks pays one byte in a merge's adverts. The test is `TestAHungDiskAndACrashDoNotClearADebtThatAThirdSiteBrings`.
+
+**Given up, on paper.** Refusing reads until the epoch is saved would stop every node with a full disk.
+
+**Left.** A node keeps eight such notes, in memory. One is lost if a whole island restarts after it has taken the write, and before it meets the node. None is made if the node crashes before its advert says that its disk has failed.

@@ -31,7 +31,12 @@ func TestACrashDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
 
 // A node of site c is with site a until the write is due there, and crashes. Its next run meets site b,
 // which then takes the write from site a. That is away again when b and c merge.
-func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) {
+func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, false) }
+
+// The same, but the node has not even saved which epoch it follows.
+func TestAHungDiskAndACrashDoNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, true) }
+
+func crashWithADebt(t *testing.T, diskHangs bool) {
 	t.Parallel()
 	const mesh = `
 name: relay
@@ -51,6 +56,9 @@ links:
 		t.Run(phase.String(), func(t *testing.T) {
 			onSeeds(t, mesh, idle(), func(b bench) {
 				m := b.Machine(id)
+				if diskHangs {
+					b.After(5500*ms, func() { b.BreakDisk(m, DiskHangs, time.Minute) })
+				}
 				b.splitWithOld("[[a, " + id + "], [rest]]")
 				b.noteBulk()
 				b.Run(phase)

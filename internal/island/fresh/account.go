@@ -21,6 +21,8 @@ type Account struct {
 	Alibi  Alibi
 	Awaits frontier.Frontier // a keeper lacks these records of earlier epochs, or did when its merge began
 	Lost   frontier.Frontier // see losses
+
+	reminders []reminder
 }
 
 // Encode returns the Account as an advert carries it.
@@ -29,8 +31,9 @@ func (a Account) Encode() []byte {
 		return nil
 	}
 	b := a.Beyond.Append(a.Epoch.Append(nil))
-	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits)+len(a.Lost) > 0 { // only in a merge or after a loss, so other adverts are spared the bytes
+	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits)+len(a.Lost)+len(a.reminders) > 0 { // only in a merge or after a loss, so other adverts are spared the bytes
 		b = a.Lost.Append(a.Awaits.Append(a.Alibi.append(wire.AppendBool(b, a.Behind))))
+		b = wire.AppendList(b, a.reminders, reminder.append)
 	}
 	return b
 }
@@ -41,6 +44,7 @@ func readAccount(m *view.Advert) Account {
 	a := Account{Epoch: epoch.Read(r), Beyond: frontier.Read(r)}
 	if r.Len() > 0 {
 		a.Behind, a.Alibi, a.Awaits, a.Lost = r.Bool(), readAlibi(r), frontier.Read(r), frontier.Read(r)
+		a.reminders = wire.ReadList(r, readReminder)
 	}
 	if r.Done() == nil {
 		return a
@@ -135,7 +139,7 @@ func (b *Barrier) Account() Account { return b.accounts.own }
 func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind bool) bool {
 	was, next := b.accounts.own, Account{}
 	if must || len(held) > 0 {
-		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost()}
+		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost(), b.dueReminders(now)}
 	}
 	if b.Orphaned(now) {
 		next.Beyond = held
@@ -143,7 +147,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 	if next.Epoch == was.Epoch {
 		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
 		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) &&
-			slices.Equal(next.Lost, was.Lost) {
+			slices.Equal(next.Lost, was.Lost) && slices.EqualFunc(next.reminders, was.reminders, reminder.equal) {
 			return false
 		}
 	}

@@ -31,6 +31,8 @@ type Barrier struct {
 	losses   losses
 	wary     bool
 
+	reminders []reminder
+
 	opening, last *epoch.Opening
 	early         Proof             // the latest of another epoch, since proofs can overtake the opening
 	proof         Proof             // the latest of the followed epoch; its Serial is 0 until one has come
@@ -114,6 +116,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		b.age(dueAtBreak(now, 0, v), reach) // even a long path may show a break soon, and a few more due records cost little
 	}
 	b.accounts.setView(v)
+	b.reviewReminders(last, v)
 	b.entire = b.entire && v.Absent == 0
 	rivals := append(leaders, b.accounts.strangers(b.opening.Epoch)...)
 	if b.losesUnknown(now, v) {

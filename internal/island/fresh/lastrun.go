@@ -15,6 +15,10 @@ type lastEpoch struct {
 	records       frontier.Frontier // all that it took over, or may ever order
 }
 
+func lastEpochOf(o *epoch.Opening) lastEpoch {
+	return lastEpoch{o.Epoch.Host, o.Standby, o.Inherited().Union(o.Own())}
+}
+
 func (e lastEpoch) append(b []byte) []byte {
 	return e.records.Append(wire.AppendBytes(wire.AppendBytes(b, e.host), e.standby))
 }
@@ -26,7 +30,7 @@ func (x *excuses) lastEpochs(o *epoch.Opening) []lastEpoch {
 	if o.Epoch.None() {
 		return x.earlier
 	}
-	now := lastEpoch{o.Epoch.Host, o.Standby, o.Inherited().Union(o.Own())}
+	now := lastEpochOf(o)
 	var list []lastEpoch
 	for _, e := range x.earlier { // one entry for each pair of leaders, however often the node restarts
 		if e.host == now.host && e.standby == now.standby {

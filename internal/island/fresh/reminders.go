@@ -1,0 +1,71 @@
+package fresh
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/view"
+)
+
+// A reminder is the lastEpoch of a node that left the view with a failed disk, and so may not have saved it.
+// Keepers pass it on in their accounts, so it reaches the node's next run no later than the epoch's records do.
+type reminder struct {
+	node string
+	boot uint64
+	lastEpoch
+}
+
+// maxReminders keeps adverts small.
+const maxReminders = 8
+
+func (m reminder) append(b []byte) []byte {
+	return m.lastEpoch.append(wire.AppendFixed(wire.AppendBytes(b, m.node), m.boot))
+}
+
+func readReminder(r *wire.Reader) reminder { return reminder{r.Text(), r.Fixed(), readLastEpoch(r)} }
+
+func (m reminder) equal(other reminder) bool {
+	return m.node == other.node && m.boot == other.boot && slices.Equal(m.records, other.records)
+}
+
+// reviewReminders takes a changed view, once its accounts have been read.
+func (b *Barrier) reviewReminders(last, v *view.View) {
+	if v.Absent == 0 { // the others have been forgotten
+		b.reminders = slices.DeleteFunc(b.reminders, func(m reminder) bool { return v.Member(m.node) == nil })
+	}
+	for was := range last.NotIn(v) {
+		if !was.DiskOK && !b.opening.Epoch.None() {
+			b.keepReminder(v, reminder{was.ID, was.Boot, lastEpochOf(b.opening)})
+		}
+	}
+	for _, p := range b.accounts.others {
+		for _, m := range p.reminders {
+			if b.keepReminder(v, m); m.node == b.self && m.boot != v.Self.Boot {
+				b.heed(m.lastEpoch)
+			}
+		}
+	}
+}
+
+func (b *Barrier) keepReminder(v *view.View, m reminder) {
+	if v.Absent > 0 && v.Member(m.node) == nil && len(b.reminders) < maxReminders && !slices.ContainsFunc(b.reminders, m.equal) {
+		b.reminders = append(b.reminders, m)
+	}
+}
+
+// heed takes an epoch as if the last run had saved it.
+func (b *Barrier) heed(e lastEpoch) {
+	if x := &b.excuses; x.stranger(e.host) && x.stranger(e.standby) && !x.mayHaveOwed().Covers(e.records) {
+		x.earlier, x.unearned = append(x.earlier, e), x.unearned.Union(b.exempt.Intersect(e.records))
+	}
+}
+
+// dueReminders drops those that their nodes have had time to hear, and gives a copy of the rest.
+func (b *Barrier) dueReminders(now time.Duration) []reminder {
+	b.reminders = slices.DeleteFunc(b.reminders, func(m reminder) bool {
+		a := b.absent.byNode[m.node]
+		return a.back && now-a.backAt > alibiLife
+	})
+	return slices.Clone(b.reminders)
+}

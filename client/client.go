@@ -26,7 +26,9 @@ type Options struct {
 	// a node until that fails or refuses. The default is 127.0.0.1:6379.
 	Addrs []string
 
-	// Password is the nodes' password, if they have one.
+	// User is one of the mesh's users, or "" for the default one.
+	User string
+	// Password is that user's, if it has one.
 	Password string
 
 	// TLS turns encryption on. Its ServerName defaults to each address's host.

@@ -65,8 +65,12 @@ func (c *Client) greet(cn *conn) error {
 		stream = tls.Client(stream, config)
 	}
 	cn.resp = redis.NewConn(stream, c.opts.ReplyTimeout, c.opts.ReplyTimeout)
-	if c.opts.Password != "" {
-		cn.send("AUTH", c.opts.Password)
+	if c.opts.User != "" || c.opts.Password != "" {
+		if c.opts.User == "" {
+			cn.send("AUTH", c.opts.Password)
+		} else {
+			cn.send("AUTH", c.opts.User, c.opts.Password)
+		}
 		if _, err := cn.ask(); err != nil {
 			return err
 		}

@@ -27,6 +27,8 @@ var (
 	ErrUnreachable = errors.New("atoll: no answer")
 	// ErrAuth means that the password is wrong or missing.
 	ErrAuth = errors.New("atoll: wrong or missing password")
+	// ErrForbidden means that the user lacks the right to a command, key or channel. It is also ErrRejected.
+	ErrForbidden = errors.New("atoll: not permitted")
 	// ErrRejected means that the command is at fault, as with a key that is too
 	// large or an increment of a value that is no number.
 	ErrRejected = errors.New("atoll: command rejected")
@@ -63,6 +65,8 @@ func (e *ServerError) Is(target error) bool {
 		return target == ErrUncertain
 	case e.Code == "NOAUTH", e.Code == "WRONGPASS", strings.HasPrefix(e.Message, phrase.NeedlessAuth):
 		return target == ErrAuth
+	case e.Code == "NOPERM":
+		return target == ErrForbidden || target == ErrRejected
 	case strings.HasPrefix(e.Message, phrase.NoSnapshot):
 		return target == ErrNoSnapshot
 	case strings.HasPrefix(e.Message, phrase.TooManyClients):

@@ -20,6 +20,7 @@ import (
 // the same, so that one config file does for both.
 type connectFlags struct {
 	addresses    []string
+	user         string
 	passwordFile string
 	tlsFlags
 	retryFor time.Duration
@@ -28,6 +29,7 @@ type connectFlags struct {
 func (f *connectFlags) add(flags *pflag.FlagSet) {
 	addConfigFlag(flags)
 	flags.StringSliceVar(&f.addresses, "resp", []string{defaultRESP}, "the node's app port, as HOST:PORT; with several `addresses`, each stands in for the others")
+	flags.StringVar(&f.user, "user", "", "log in under this `name`, and not as the default user")
 	addPasswordFlag(flags, &f.passwordFile)
 	f.tlsFlags.add(flags)
 	flags.DurationVar(&f.retryFor, "retry-for", 10*time.Second, "how long to wait out an election or a restart")
@@ -37,7 +39,7 @@ func (f *connectFlags) options(cmd *cobra.Command) (client.Options, error) {
 	if _, err := loadSettings(cmd); err != nil {
 		return client.Options{}, err
 	}
-	opts := client.Options{Addrs: f.addresses, RetryFor: max(f.retryFor, 1), OnceForSets: true}
+	opts := client.Options{Addrs: f.addresses, User: f.user, RetryFor: max(f.retryFor, 1), OnceForSets: true}
 	password, err := settings.ReadSecret(f.passwordFile, passwordVariable, warnOfMode(cmd))
 	if err != nil {
 		return opts, fmt.Errorf("read the password: %w", err)
@@ -62,7 +64,7 @@ func (f *connectFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 	}
 	defer probe.Close()
 	for range opts.Addrs {
-		if _, err = probe.Do(cmd.Context(), "PING"); err == nil {
+		if _, err = probe.Do(cmd.Context(), "PING"); err == nil || errors.Is(err, client.ErrForbidden) {
 			return client.New(opts)
 		}
 	}

@@ -54,7 +54,7 @@ Fails if that node cannot serve its apps.`,
 			return err
 		}
 		info, err := c.Do(ctx, "INFO", "atoll")
-		if err != nil {
+		if err != nil && *wait > 0 { // only a wait needs it, and a user may lack that right
 			return err
 		}
 		var verdict error

@@ -89,6 +89,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	srv, err := server.New(server.Config{
 		Mesh: secret.MeshOf(cfg.Secret).Token(), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
+		Users: node, Secret: string(cfg.Secret),
 	}, node)
 	if err != nil {
 		return fmt.Errorf("open the app port: %w", err)
@@ -106,7 +107,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		}
 		ports = append(ports, "http", browsers.Addr())
 		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof,
-			Connect: door.Connect, Ceiling: srv.Ceiling, Password: cfg.Password, Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
+			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, WasUser: srv.WasUser, Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
 		defer serveHTTP(browsers, handler, secure, cfg)()
 	}
 	cfg.Log.Info("listening", ports...)

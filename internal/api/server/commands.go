@@ -28,6 +28,7 @@ type command struct {
 	lastKey int // keys are arguments 1 to this one; 0 for none, -1 for all
 	kind    kind
 	open    bool // allowed before AUTH
+	byName  bool // no category grants it
 	counts  bool // a read that needs no values
 	whole   bool // a read of all keys at one instant, which names none
 	adds    bool // an increment, which must not run twice
@@ -35,6 +36,7 @@ type command struct {
 	listens bool // subscribes, and so waits for its watcher
 	frames  bool // begins, ends or guards a transaction
 	summary string
+	parts   []queued                                                      // of an ATOLL.EXEC
 	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
 	history func(args [][]byte) store.Part                                // for a read that needs the version, and so much of the conflicts
 	run     func(c *conn, args [][]byte)
@@ -66,6 +68,7 @@ func init() {
 		{name: "auth", arity: -2, kind: barrier, open: true, run: (*conn).auth, summary: "Gives the password."},
 		{name: "reset", arity: 1, kind: barrier, open: true, run: (*conn).reset, summary: "Resets the connection's settings."},
 		quitCommand,
+		aclCommand,
 		{name: "ping", arity: -1, run: (*conn).ping, summary: "Answers PONG."},
 		{name: "echo", arity: 2, run: (*conn).echo, summary: "Returns its argument."},
 		{name: "select", arity: 2, run: (*conn).selectDB, summary: "Accepts database 0, the only one."},
@@ -76,7 +79,7 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

@@ -60,7 +60,7 @@ func newConn(s *Server, sock *socket, id int64) *conn {
 	c.now, c.tally.Meter = c.opened, &s.meter
 	c.machine = sock.machine
 	sock.ending = c.endTrail
-	c.setAuthed(s.cfg.Password == "")
+	c.logOut()
 	return c
 }
 
@@ -84,6 +84,7 @@ func (c *conn) serve() {
 	}()
 	for !c.sock.broken.Load() {
 		c.noteExpiry()
+		c.followRoster(false)
 		c.advance()
 		c.parse()
 		c.advance()

@@ -54,6 +54,7 @@ func (s *Server) wakeWhen(c *conn, w want) {
 func (s *Server) Changed(now time.Duration) {
 	s.pulse.Beat(now)
 	s.resends.Tick(now)
+	s.followUsers()
 	if !s.anyHeld.Load() {
 		return
 	}

@@ -1,55 +1,8 @@
 package server
 
-import (
-	"crypto/sha256"
-	"crypto/subtle"
+import "atoll/internal/data/record"
 
-	"atoll/internal/data/phrase"
-	"atoll/internal/data/record"
-)
-
-const (
-	errNoAuth     = "NOAUTH Authentication required."
-	errWrongPass  = "WRONGPASS invalid username-password pair or user is disabled."
-	errClientName = "ERR Client names cannot contain spaces, newlines or special characters."
-)
-
-func (c *conn) setAuthed(authed bool) {
-	c.authed, c.in.Limits = authed, strangerLimits
-	if authed {
-		c.in.Limits = clientLimits
-	}
-}
-
-// login checks a user and password, and replies only if they are wrong.
-func (c *conn) login(user, password []byte) bool {
-	// Comparing hashes hides the password's length too.
-	got, want := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
-	right := subtle.ConstantTimeCompare(got[:], want[:]) == 1 || c.server.cfg.Password == ""
-	if !right || string(user) != "default" {
-		c.out.Error(errWrongPass)
-		return false
-	}
-	c.setAuthed(true)
-	return true
-}
-
-func (c *conn) auth(args [][]byte) {
-	user := []byte("default")
-	switch {
-	case len(args) > 3:
-		c.out.Error(errSyntax)
-		return
-	case len(args) == 3:
-		user = args[1]
-	case c.server.cfg.Password == "":
-		c.out.Error("ERR " + phrase.NeedlessAuth + " called without any password configured for the default user. Are you sure your configuration is correct?")
-		return
-	}
-	if c.login(user, args[len(args)-1]) {
-		c.out.Status("OK")
-	}
-}
+const errClientName = "ERR Client names cannot contain spaces, newlines or special characters."
 
 func (c *conn) hello(args [][]byte) {
 	proto := c.proto()
@@ -94,7 +47,7 @@ func (c *conn) helloOptions(options [][]byte) bool {
 			return false
 		}
 	}
-	if credentials != nil && !c.login(credentials[0], credentials[1]) {
+	if credentials != nil && !c.logIn(credentials[0], credentials[1]) {
 		return false
 	}
 	if !c.authed {
@@ -133,7 +86,7 @@ func (c *conn) reset([][]byte) {
 	if !c.holdsToken() {
 		c.taken.There, c.taken.Elsewhere, c.brought = nil, nil, nil
 	}
-	c.setAuthed(c.server.cfg.Password == "")
+	c.logOut()
 	c.stopListening()
 	c.out.Status("RESET")
 }

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 
 	"atoll/internal/api/resp"
-	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
 )
@@ -95,8 +94,8 @@ func keysQuery(_ *conn, args [][]byte) (*store.Query, string) {
 	return q, scanOptions(q, [][]byte{[]byte("match"), args[1]})
 }
 
-func sampleQuery(*conn, [][]byte) (*store.Query, string) {
-	return &store.Query{Listing: store.Sample, Match: glob.NewSet("*"), At: store.Position{Next: uint64(rand.Uint32())}, Bare: true}, ""
+func sampleQuery(c *conn, _ [][]byte) (*store.Query, string) {
+	return &store.Query{Listing: store.Sample, Match: c.user.Readable, At: store.Position{Next: uint64(rand.Uint32())}, Bare: true}, ""
 }
 
 // foundKeys is the reply to KEYS, from the pages before its last.

@@ -89,6 +89,8 @@ func (c *conn) permitQueued(k *call) {
 	default:
 		if sent.cmd, sent.args = execCommand, k.args[:1]; tx.permitted <= len(tx.commands) {
 			sent.refusal = errExecAbort
+		} else if !c.user.Unlimited { // it may have lost a right since
+			sent.refusal = refusalOfAny(c.user, tx.commands)
 		}
 	}
 	c.permit(&sent)

@@ -43,6 +43,7 @@ type call struct {
 	query   *store.Query // of a listing, once its arguments are read
 	found   *foundKeys
 	tx      *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
+	window  *window      // of a scan, if its user may not see all
 
 	increment int64 // its number in the trail, or that of a run's last
 
@@ -150,8 +151,10 @@ func (c *conn) permit(k *call) {
 	case k.refusal != "" || k.flight != nil:
 	case k.tx != nil:
 		c.permitQueued(k)
-	case c.watcher != nil:
-		c.permitInStream(k)
+	default:
+		if c.checkRights(k); k.refusal == "" && c.watcher != nil {
+			c.permitInStream(k)
+		}
 	}
 }
 
@@ -223,7 +226,7 @@ func (c *conn) reply(k *call) bool {
 		c.refuse(k, k.refusal)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
-	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k)):
+	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k) || c.awaitsUsers(k)):
 		return false
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()

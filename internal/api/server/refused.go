@@ -7,11 +7,8 @@ var listCommands = strings.Fields(`lpush rpush lpushx rpushx lpop rpop lmpop blp
 
 // refusedByDesign is the error for one of Redis's commands that is missing on purpose, or "".
 func refusedByDesign(name []byte) string {
-	switch {
-	case named(name, listCommands...):
+	if named(name, listCommands...) {
 		return "ERR unknown command '" + string(name) + "': there are no lists or job queues, since both sides of a split could pop the same item"
-	case named(name, "flushdb", "flushall"):
-		return "NOPERM User default has no permissions to run the '" + strings.ToLower(string(name)) + "' command"
 	}
 	return ""
 }

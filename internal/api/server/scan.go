@@ -36,7 +36,9 @@ var errPatternTooLarge = fmt.Sprintf("ERR pattern too large: the limit is %d byt
 // readQuery reads the arguments of a listing once, and reports whether they are good.
 func (c *conn) readQuery(k *call) bool {
 	if k.query == nil {
-		k.query, k.refusal = k.cmd.query(c, k.args)
+		if k.query, k.refusal = k.cmd.query(c, k.args); k.refusal == "" && !k.listsAtOnce() {
+			k.window = c.narrow(k.query)
+		}
 	}
 	return k.refusal == ""
 }
@@ -108,6 +110,9 @@ func scanOptions(q *store.Query, options [][]byte) (refusal string) {
 	return ""
 }
 
+// listsAtOnce reports whether k goes through all its pages before it replies.
+func (k *call) listsAtOnce() bool { return k.cmd.name == "keys" || k.query.Listing == store.Sample }
+
 // list answers a listing from c.source, with the result of readFrom.
 func (c *conn) list(k *call) bool {
 	page, err := c.source.Query(*k.query)
@@ -118,9 +123,13 @@ func (c *conn) list(k *call) bool {
 		return false
 	case k.query.Listing == store.Count:
 		c.out.Int(int64(page.Count))
-	case k.cmd.name == "keys" || k.query.Listing == store.Sample:
+	case k.listsAtOnce():
+		page.Entries = slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return c.hides(e.Key) })
 		return c.takePage(k, page) || k.fetch == nil && c.list(k)
 	default:
+		if k.window != nil {
+			k.window.show(c, &page)
+		}
 		c.answerScan(page, k.cmd.name != "scan", bytes.HasPrefix(k.args[1], portableMark))
 	}
 	return true
@@ -128,7 +137,7 @@ func (c *conn) list(k *call) bool {
 
 func (c *conn) answerScan(page store.Page, withDeleted, portable bool) {
 	cursor := "0"
-	if page.More && portable {
+	if page.More && portable && !c.hides(page.Next) {
 		cursor = string(portableMark) + base64.RawURLEncoding.EncodeToString(page.Next)
 	} else if page.More {
 		cursor = strconv.FormatUint(c.server.cursors.give(string(page.Next)), 10)

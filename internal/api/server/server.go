@@ -87,6 +87,8 @@ type Config struct {
 	Tight          func() bool   // whether the store may be full; nil for never
 	// Lost reports whether a token names writes that the mesh was recovered without. It may be nil.
 	Lost    func(token frontier.Frontier) bool
+	Users   Users  // nil for a node that has only the default user
+	Secret  string // the mesh's, which is the rescuer's password
 	Version string
 	Log     *slog.Logger
 }
@@ -114,6 +116,7 @@ type Server struct {
 	subscribed atomic.Int64            // bytes of all subscriptions
 	classes    atomic.Pointer[classes] // nil until set
 	cursors    cursors
+	logins     logins
 	gates      gates
 	resends    *guard.Resends
 	pulse      guard.Pulse
@@ -146,6 +149,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
+	s.followUsers()
 	s.resends = guard.NewResends(&s.pulse)
 	return s, nil
 }

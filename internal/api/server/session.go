@@ -32,9 +32,9 @@ type memory struct {
 	repliedAt time.Duration
 	usedAt    time.Duration // of the last reply that its client has gone on from
 
-	authed bool
-	tx     *transaction // from WATCH or MULTI on, as far as the parser has got
-	name   string
+	login
+	tx   *transaction // from WATCH or MULTI on, as far as the parser has got
+	name string
 }
 
 // A receipt says who saved a write.

@@ -52,8 +52,8 @@ func (c *conn) client(args [][]byte) {
 		c.library = true
 		c.out.Status("OK")
 	case named(sub, "info") && len(args) == 2:
-		c.out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d\n",
-			c.id, c.sock.remote, c.sock.local, c.name, c.proto()))
+		c.out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
+			c.id, c.sock.remote, c.sock.local, c.name, c.user.Name, c.proto()))
 	default:
 		c.unknownSubcommand(sub)
 	}

@@ -186,7 +186,7 @@ func unpack(args [][]byte) (*command, string) {
 		}
 	}
 	if len(tx.ops) == 0 {
-		return &command{name: packedCommand.name, run: tx.read}, ""
+		return &command{name: packedCommand.name, parts: tx.commands, run: tx.read}, ""
 	}
-	return tx.asWrite(new(*packedCommand)), ""
+	return tx.asWrite(&command{name: packedCommand.name, parts: tx.commands}), ""
 }

@@ -94,6 +94,7 @@ func (c *conn) stream() {
 		switch u := c.watcher.Next(); {
 		case u == nil:
 			return
+		case u.Kind == watch.Changed && c.hides(u.Key):
 		case c.subscriptions != nil:
 			c.notify(u)
 		default:

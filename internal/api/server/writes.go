@@ -51,7 +51,7 @@ func (c *conn) start(k *call) bool {
 		k.refusal = errNoAuth
 	case refusal != "":
 		k.refusal = refusal
-	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k):
+	case c.awaitsToken() || c.awaitsRead(ops) || c.awaitsFloor(k) || c.awaitsUsers(k):
 		return false
 	case c.now >= deadline:
 		k.refusal = "TRYAGAIN the write ran out of time behind earlier commands"

@@ -1,20 +1,22 @@
 package web
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	"context"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"atoll/internal/data/users"
 )
 
 var (
 	errPassword = &problem{status: http.StatusUnauthorized, Code: "NOAUTH",
-		Message: "give the apps' password, as a Bearer token or with Basic authentication"}
+		Message: "give a user's name and password with Basic authentication, or the default user's password as a Bearer token"}
 	errHostName = &problem{status: http.StatusForbidden, Code: "FORBIDDEN",
-		Message: "a node with no password answers only to localhost or an IP address"}
-	errOrigin = &problem{status: http.StatusForbidden, Code: "FORBIDDEN", Message: "another site's page may not write here"}
+		Message: "a user with no password is served only at localhost or an IP address"}
+	errNoOperator = &problem{status: http.StatusForbidden, Code: "NOPERM", Message: "this needs the right to run atoll.mesh"}
+	errOrigin     = &problem{status: http.StatusForbidden, Code: "FORBIDDEN", Message: "another site's page may not write here"}
 )
 
 // No other site's page may frame, embed or sniff an answer, and the dashboard runs only its own scripts.
@@ -32,18 +34,28 @@ func (p *port) guard(next http.Handler) http.Handler {
 		for name, value := range safetyHeaders {
 			w.Header().Set(name, value)
 		}
-		switch {
+		switch who, ok := p.identify(r); {
 		case origins.Check(r) != nil:
 			fail(w, errOrigin)
-		case p.Password == "" && rebindable(r.Host):
-			fail(w, errHostName)
-		case p.Password != "" && !p.knowsPassword(r):
+		case !ok:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Atoll", charset="UTF-8"`)
 			fail(w, errPassword)
+		case who.user.NoPass && rebindable(r.Host):
+			fail(w, errHostName)
 		default:
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 		}
 	})
+}
+
+// forOperators keeps facts about the mesh to those who could ask the app port for them.
+func forOperators(handle handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !callerOf(r).user.MayRun("atoll.mesh") {
+			return errNoOperator
+		}
+		return handle(w, r)
+	}
 }
 
 // rebindable reports whether host is a name that a stranger's DNS could point at
@@ -54,12 +66,28 @@ func rebindable(host string) bool {
 	return err != nil && !strings.EqualFold(name, "localhost")
 }
 
-// knowsPassword takes any user name, since there is only one user.
-func (p *port) knowsPassword(r *http.Request) bool {
-	_, given, _ := r.BasicAuth()
+// A caller is who made a request.
+type caller struct {
+	user     *users.User
+	password string
+}
+
+type callerKey struct{}
+
+func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(caller) }
+
+// identify takes a Bearer token, or a name that is no user's, for the default user.
+func (p *port) identify(r *http.Request) (who caller, ok bool) {
+	name, password, _ := r.BasicAuth()
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		given = token
+		password = token
 	}
-	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(p.Password))
-	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
+	user := p.User(name)
+	if user == nil {
+		// Where the default user needs no password, a deleted user must not gain its rights.
+		if user = p.User(users.Default); user.NoPass && p.WasUser(name) {
+			return caller{}, false
+		}
+	}
+	return caller{user, password}, user.Admits(users.PassOf([]byte(password)))
 }

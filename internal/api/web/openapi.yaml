@@ -240,8 +240,8 @@ paths:
 
 components:
   securitySchemes:
-    bearer: {type: http, scheme: bearer, description: The apps' password.}
-    basic: {type: http, scheme: basic, description: "The apps' password, with any user name."}
+    bearer: {type: http, scheme: bearer, description: The default user's password.}
+    basic: {type: http, scheme: basic, description: "A user's name and password. Any other name stands for the default user."}
 
   parameters:
     key: {name: key, in: path, required: true, description: "Percent-encoded bytes, at most 1 KiB. Slashes need no encoding.", schema: {type: string}}
@@ -277,7 +277,7 @@ components:
               cursor: {type: string, description: For the next page. Absent on the last.}
     Problem:
       description: >-
-        400 or 413 ERR, 401 NOAUTH, 403 FORBIDDEN, 404 NOT_FOUND, 412 CONDITION_FAILED, and 503 TRYAGAIN, STALE
+        400 or 413 ERR, 401 NOAUTH, 403 FORBIDDEN or NOPERM, 404 NOT_FOUND, 412 CONDITION_FAILED, and 503 TRYAGAIN, STALE
         or UNAVAILABLE have changed nothing. After 504 UNCERTAIN the write takes effect once or not at all.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Problem"}}
@@ -287,7 +287,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [ERR, NOAUTH, FORBIDDEN, NOT_FOUND, CONDITION_FAILED, TRYAGAIN, STALE, UNAVAILABLE, UNCERTAIN]}
+        code: {type: string, enum: [ERR, NOAUTH, FORBIDDEN, NOPERM, NOT_FOUND, CONDITION_FAILED, TRYAGAIN, STALE, UNAVAILABLE, UNCERTAIN]}
         message: {type: string}
         id: {type: string, description: "Of an uncertain write, for /v1/outcomes."}
         version: {type: string, description: "Of a deleted key that was read, for If-Match."}

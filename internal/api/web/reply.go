@@ -47,6 +47,9 @@ func problemOf(err error) *problem {
 	if errors.Is(err, client.ErrRejected) {
 		p.status, p.Code = http.StatusBadRequest, "ERR"
 	}
+	if errors.Is(err, client.ErrForbidden) {
+		p.status, p.Code = http.StatusForbidden, "NOPERM"
+	}
 	return p
 }
 

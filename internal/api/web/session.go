@@ -29,9 +29,10 @@ type session struct {
 // connect makes a client that tries each command once: whether to retry is the HTTP client's choice.
 func (p *port) connect(r *http.Request) (*client.Client, error) {
 	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	who := callerOf(r)
 	return client.New(client.Options{
 		Addrs: []string{"this node"}, Dial: func(context.Context, string, string) (net.Conn, error) { return p.Connect(local) },
-		Password: p.Password, Token: r.Header.Get(sessionHeader), RetryFor: -1, ReplyTimeout: p.Timeout + time.Second, MaxConns: 1,
+		User: who.user.Name, Password: who.password, Token: r.Header.Get(sessionHeader), RetryFor: -1, ReplyTimeout: p.Timeout + time.Second, MaxConns: 1,
 	})
 }
 

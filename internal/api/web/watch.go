@@ -49,7 +49,7 @@ func (p *port) watch(w http.ResponseWriter, r *http.Request) error {
 
 	first, open := <-steps
 	// Only a fault of the request gets a status: after any but 200, a browser never tries again.
-	if !open || first.err != nil && problemOf(first.err).status == http.StatusBadRequest {
+	if !open || first.err != nil && problemOf(first.err).status < http.StatusInternalServerError {
 		return first.err
 	}
 	w.Header().Set("Content-Type", "text/event-stream")

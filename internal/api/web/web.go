@@ -16,6 +16,7 @@ import (
 	"atoll/internal/api/meter"
 	"atoll/internal/api/web/dashboard"
 	"atoll/internal/data/status"
+	"atoll/internal/data/users"
 )
 
 //go:embed openapi.yaml
@@ -40,10 +41,11 @@ type Config struct {
 	Profiles bool
 
 	// These are the app port's.
-	Connect  func(local net.Addr) (net.Conn, error)
-	Password string // empty for none
-	Timeout  time.Duration
-	Ceiling  func() int64
+	Connect func(local net.Addr) (net.Conn, error)
+	WasUser func(name string) bool
+	User    func(name string) *users.User
+	Timeout time.Duration
+	Ceiling func() int64
 }
 
 type port struct {
@@ -75,10 +77,10 @@ func (p *port) routes() []route {
 		{"DELETE /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(dismissConflict)},
 		{"POST /v1/outcomes/{id}", []string{"since"}, p.inSession(settleOutcome)},
 		{"GET /v1/watch", []string{"prefix"}, p.watch},
-		{"GET /v1/status", nil, p.lingering(p.status)},
-		{"GET /v1/traffic", nil, p.traffic},
+		{"GET /v1/status", nil, forOperators(p.lingering(p.status))},
+		{"GET /v1/traffic", nil, forOperators(p.traffic)},
 		{"GET /v1/openapi.yaml", nil, describeAPI},
-		{"GET /metrics", nil, p.metrics},
+		{"GET /metrics", nil, forOperators(p.metrics)},
 	}
 }
 

@@ -143,3 +143,19 @@ func Union(sets ...Set) Set {
 	}
 	return setOf(splits)
 }
+
+// A Range is the part of a Set whose matches start with one prefix.
+type Range struct {
+	Prefix string
+	Set    Set
+	Exact  bool // only the prefix itself matches
+	Whole  bool // all that starts with it does
+}
+
+// Ranges lists them in order.
+func (s Set) Ranges() (ranges []Range) {
+	for _, g := range s.groups {
+		ranges = append(ranges, Range{g[0].prefix, Set{[]group{g}, g.cost()}, g[0].rest == "", g[0].rest == "*"})
+	}
+	return ranges
+}

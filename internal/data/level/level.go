@@ -23,6 +23,7 @@ type Feature struct {
 // The features that wait for a level.
 var (
 	Expiry  = Feature{"expiry", 1}
+	Users   = Feature{"a change of users", 1}
 	Freeing = Feature{"freeing deleted keys", 1}
 	Groups  = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )

@@ -63,4 +63,6 @@ const (
 	KindCredit // package merge
 
 	KindLevel // package level
+
+	KindUsers // package users
 )

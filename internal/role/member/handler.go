@@ -14,6 +14,7 @@ import (
 type handler struct{ *Node }
 
 func (n handler) LinkUp(now time.Duration, peer string) {
+	n.users.LinkUp(peer)
 	n.levels.LinkUp(peer)
 	n.mesh.LinkUp(now, peer)
 	n.route.linksChanged = true
@@ -21,6 +22,7 @@ func (n handler) LinkUp(now time.Duration, peer string) {
 
 func (n handler) LinkDown(now time.Duration, peer string) {
 	n.mesh.LinkDown(now, peer)
+	n.users.LinkDown(peer)
 	n.feed.LinkDown(peer)
 	n.merger.LinkDown(now, peer)
 	n.scout.LinkDown(now, peer)
@@ -103,6 +105,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 			return n.onSynced(now, msg)
 		}
 		return n.duty.Message(now, kind, r)
+	case wire.KindUsers:
+		return n.users.Message(now, peer, r)
 	case wire.KindLevel:
 		return n.levels.Message(now, r)
 	case wire.KindSurvey:

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/secret"
+	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/election"
 	"atoll/internal/island/fresh"
@@ -23,7 +25,7 @@ import (
 const (
 	// Version 1 has only the mesh time and the wall time of the clock. Version 2 lacks its past, its boot and the bequest,
 	// version 3 the partial epoch, version 4 the discarded records, version 5 the returns, and version 6 the lost and dropped records.
-	// Up to version 7, an epoch is only its number, and there is no feature level.
+	// Up to version 7, an epoch is only its number, and there is no feature level or user.
 	metaVersion = 8
 	// lastOfFormat4 is the last version that went with a horizon by time.
 	lastOfFormat4 = 2
@@ -39,6 +41,7 @@ type meta struct {
 	clock     fresh.Saved
 	peers     []byte
 	level     level.Saved
+	users     *users.Table      // may be nil
 	debt      frontier.Frontier // what has been due, and has yet to come
 	bequest   cache.Bequest
 	partial   *epoch.Partial    // of the last epoch followed
@@ -64,7 +67,7 @@ func (m meta) encode() []byte {
 	b = wire.AppendList(wire.AppendUint(b, uint64(m.moves)), m.addresses, func(addr string, b []byte) []byte { return wire.AppendBytes(b, addr) })
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
-	b = wire.AppendBytes(b, []byte(m.level))
+	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
 	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
 		b = m.upgrade.Append(b)
 	}
@@ -114,7 +117,7 @@ func parseMeta(data []byte) (meta, error) {
 		})
 	}
 	if version > 7 {
-		m.level = r.Bytes()
+		m.level, m.users = r.Bytes(), users.ReadTable(r)
 	}
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
@@ -191,6 +194,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	// A newcomer may soon host an island, so a roll must count it even after all who met it have crashed.
 	changed = changed || (n.duty != nil || n.retiring || len(n.newcomers.waiting) > 0) && n.mesh.PeerChanges() != n.peerChanges
 	changed = changed || n.levels.presses()
+	m.users, changed = n.users.Table(), changed || n.users.Table() != n.meta.users
 	if !changed && now < n.metaCheckAt {
 		return
 	}

@@ -20,6 +20,7 @@ import (
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/status"
+	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/election"
 	"atoll/internal/island/feed"
@@ -135,6 +136,7 @@ type Node struct {
 	metaCheckAt time.Duration
 	peerChanges uint64
 	levels      levels
+	users       users.Spreader
 	newcomers   newcomers
 	returns     returns
 	timekeeping
@@ -186,6 +188,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	if err := n.wireLevel(now); err != nil {
 		return nil, err
 	}
+	n.wireUsers()
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
 		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})

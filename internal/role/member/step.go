@@ -45,6 +45,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.relay.Step(now, n.route.parent)
 
 	n.saveMeta(now)
+	n.stepUsers(now)
 	n.publishStatus()
 	dueAt = min(dueAt, n.replica.Step(now))
 	n.settleRole(now, dueAt)

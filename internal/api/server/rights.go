@@ -1,0 +1,172 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/users"
+)
+
+const (
+	errNoKey     = "NOPERM No permissions to access a key"
+	errNoChannel = "NOPERM No permissions to access a channel"
+)
+
+// groups lists the commands of each category, as Redis has them. A read or a write is also in @read or @write, and
+// any that is not @fast is @slow. A group with no @ is a command whose rules hold for Atoll's forms of it too.
+var groups = map[string]string{
+	"@string": `get mget set mset setex psetex getex setnx getset getdel append strlen getrange substr setrange msetnx lcs delifeq
+		incr decr incrby decrby incrbyfloat atoll.get atoll.peek atoll.setif`,
+	"@keyspace": `del unlink exists touch type scan keys randomkey dbsize rename renamenx copy flushdb flushall persist ttl pttl
+		expire pexpire expireat pexpireat expiretime pexpiretime atoll.delif atoll.conflicted atoll.written`,
+	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock",
+	"@write":       "flushdb flushall",
+	"@pubsub":      "subscribe psubscribe unsubscribe punsubscribe",
+	"@connection":  "hello auth reset quit ping echo select client command",
+	"@transaction": "multi exec discard watch unwatch atoll.exec",
+	"@admin":       adminCommands,
+	"@dangerous":   adminCommands + " keys flushdb flushall info",
+	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize persist ttl pttl
+		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select multi discard watch unwatch atoll.get atoll.peek`,
+	"get":  "atoll.get atoll.peek",
+	"set":  "atoll.setif",
+	"del":  "atoll.delif",
+	"exec": "atoll.exec",
+}
+
+const adminCommands = "config atoll.forget acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
+
+// subcommands have rights of their own.
+var subcommands = map[string][]string{
+	"acl":    {"setuser", "deluser", "getuser", "list", "users", "whoami", "cat", "genpass", "dryrun"},
+	"config": {"get", "set"},
+	"client": {"id", "getname", "setname", "setinfo", "info"},
+}
+
+// everyones commands touch only their own session. The write inside an ATOLL.ONCE needs its own right.
+var everyones = []string{"atoll.session", "atoll.receipt", "atoll.unwatch", "atoll.once"}
+
+// catalogue is set in init, since it reads the table of commands, and ACL in that table reads it.
+var catalogue func() users.Catalogue
+
+func init() {
+	catalogue = sync.OnceValue(func() users.Catalogue {
+		known := users.Catalogue{}
+		for _, cmd := range commands {
+			known[cmd.name] = cmd.groups()
+			for _, sub := range subcommands[cmd.name] {
+				full := cmd.name + "|" + sub
+				known[full] = slices.Concat(known[cmd.name], listedIn(full), []string{cmd.name})
+			}
+		}
+		return known
+	})
+}
+
+func (cmd *command) groups() []string {
+	in := listedIn(cmd.name)
+	switch {
+	case slices.Contains(in, "@transaction"):
+	case cmd.kind == read || cmd.kind == peek:
+		in = append(in, "@read")
+	case cmd.kind == write:
+		in = append(in, "@write")
+	}
+	if !slices.Contains(in, "@fast") {
+		in = append(in, "@slow")
+	}
+	return in
+}
+
+func listedIn(name string) (in []string) {
+	for group, names := range groups {
+		if slices.Contains(strings.Fields(names), name) {
+			in = append(in, group)
+		}
+	}
+	return in
+}
+
+// checkRights refuses k if the connection's user may not run it.
+func (c *conn) checkRights(k *call) {
+	if c.followRoster(false); c.authed && (!c.user.Unlimited || k.cmd.byName) {
+		k.refusal = refusalFor(c.user, k.cmd, k.args)
+	}
+}
+
+func refusalFor(u *users.User, cmd *command, args [][]byte) string {
+	if refusal := refusalOfAny(u, cmd.parts); refusal != "" {
+		return refusal
+	}
+	name := cmd.name
+	if subs := subcommands[name]; len(subs) > 0 && named(args[1], subs...) {
+		name += "|" + strings.ToLower(string(args[1]))
+	}
+	switch {
+	case name == "atoll.once":
+		if inner, refusal := lookup(args[2:]); refusal == "" && inner != cmd {
+			return refusalFor(u, inner, args[2:])
+		}
+	case cmd.open || slices.Contains(everyones, name):
+	case !u.MayRun(name):
+		return "NOPERM User " + u.Name + " has no permissions to run the '" + name + "' command"
+	case cmd.listens:
+		if slices.ContainsFunc(args[1:], func(channel []byte) bool { return !u.MayListen(channel, isPattern(args[0])) }) {
+			return errNoChannel
+		}
+	case cmd.kind == write && cmd.ops != nil:
+		// A command that has no ops is refused for that.
+		if ops, _ := cmd.ops(nil, args); slices.ContainsFunc(ops, func(op record.Op) bool { return !mayApply(u, op) }) {
+			return errNoKey
+		}
+	case name != "atoll.release" && !cmd.whole: // these name no key
+		if slices.ContainsFunc(cmd.keysOf(args), func(key []byte) bool { return !u.Readable.Match(key) }) {
+			return errNoKey
+		}
+	}
+	return ""
+}
+
+func refusalOfAny(u *users.User, commands []queued) string {
+	for _, q := range commands {
+		if refusal := refusalFor(u, q.cmd, q.args); refusal != "" {
+			return refusal
+		}
+	}
+	return ""
+}
+
+// mayApply follows Redis: a write whose answer tells of the old value needs the right to read too.
+func mayApply(u *users.User, op record.Op) bool {
+	switch {
+	case op.Kind == record.Ask: // its key is an ID
+		return true
+	case op.Kind == record.Read, op.Kind == record.Require && op.Cond != record.IfAbsent: // as for the source of a copy
+		return u.Readable.Match(op.Key)
+	case op.Kind == record.Copy:
+		return u.Readable.Match(op.Match) && u.Writable.Match(op.Key)
+	}
+	blind := slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require}, op.Kind) &&
+		!op.WantOld && op.Cond != record.IfEqual
+	return u.Writable.Match(op.Key) && (blind || u.Readable.Match(op.Key))
+}
+
+// mayGoOnListening reports whether u could begin the connection's watch or subscriptions.
+func (c *conn) mayGoOnListening(u *users.User) bool {
+	if c.subscriptions == nil { // a watch has sent the values of the keys that it could read at its start
+		return c.watcher == nil || u.MayRun("atoll.watch") && slices.Equal(u.Reads, c.user.Reads)
+	}
+	for _, command := range []string{"subscribe", "psubscribe"} {
+		for name := range c.subscriptions.of([]byte(command)) {
+			if refusalFor(u, byName[command], [][]byte{[]byte(command), []byte(name)}) != "" {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// hides reports whether the connection must not learn of a key.
+func (c *conn) hides(key []byte) bool { return !c.user.ReadsAll() && !c.user.Readable.Match(key) }

@@ -1,0 +1,134 @@
+package users
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/data/wire"
+)
+
+// patience is how long a change waits for stragglers. They still get it afterwards.
+const patience = time.Second
+
+// A Spreader keeps a node's table, and passes each change to its neighbours. A neighbour confirms a change once it
+// has saved it, and its own neighbours have confirmed. So when an edit is answered, its island has it.
+//
+// Send must use the stream of adverts. A node then learns of the users before it learns of its island.
+type Spreader struct {
+	Node uint32
+	Send func(peer string, msg []byte)
+
+	table   atomic.Pointer[Table]
+	peers   []string
+	passing []*passage
+	lastID  uint64
+}
+
+// A passage is one change on its way through this node.
+type passage struct {
+	id        uint64
+	awaited   []string
+	until     time.Duration
+	confirmed bool // by any neighbour
+
+	from   string // with fromID, who waits for it; "" for an edit made here
+	fromID uint64
+	done   func(saved bool)
+}
+
+// Start takes the table that the node had saved.
+func (s *Spreader) Start(saved *Table) { s.table.Store(saved) }
+
+// Table may be called from any goroutine.
+func (s *Spreader) Table() *Table { return s.table.Load() }
+
+// LinkUp must come before anything else is sent on the link.
+func (s *Spreader) LinkUp(peer string) {
+	if !slices.Contains(s.peers, peer) {
+		s.peers = append(s.peers, peer)
+	}
+	if t := s.Table(); !t.empty() {
+		s.Send(peer, t.Append(header(0)))
+	}
+}
+
+// LinkDown stops waiting for a peer, and forgets that it waits.
+func (s *Spreader) LinkDown(peer string) {
+	s.peers = without(s.peers, peer)
+	s.passing = slices.DeleteFunc(s.passing, func(p *passage) bool { return p.from == peer })
+	for _, p := range s.passing {
+		p.awaited = without(p.awaited, peer)
+	}
+}
+
+// Edit changes users at a time on the mesh clock, and counts those changed. done says whether another node has saved that too.
+func (s *Spreader) Edit(now time.Duration, meshTime int64, edits []Edit, done func(saved bool)) (int, error) {
+	changes, err := s.Table().edited(edits, s.Node, uint64(meshTime)*MaxRules)
+	if err != nil {
+		return 0, err
+	}
+	if changes.empty() {
+		done(true)
+	} else {
+		s.pass(now, changes, &passage{done: done})
+	}
+	return len(changes.byName), nil
+}
+
+// Message takes some users, or the confirmation of a passage. Number 0 needs none.
+func (s *Spreader) Message(now time.Duration, peer string, r *wire.Reader) error {
+	id := r.Uint()
+	if r.Len() == 0 {
+		for _, p := range s.passing {
+			if p.id == id {
+				p.awaited, p.confirmed = without(p.awaited, peer), true
+			}
+		}
+		return r.Done()
+	}
+	offered := ReadTable(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	s.pass(now, offered, &passage{from: peer, fromID: id})
+	return nil
+}
+
+func (s *Spreader) pass(now time.Duration, offered *Table, p *passage) {
+	joined, changes := s.Table().join(offered)
+	s.table.Store(joined)
+	s.lastID++
+	p.id, p.until = s.lastID, now+patience
+	s.passing = append(s.passing, p)
+	if !changes.empty() {
+		p.awaited = without(slices.Clone(s.peers), p.from)
+	}
+	for _, peer := range p.awaited {
+		s.Send(peer, changes.Append(header(p.id)))
+	}
+}
+
+// Busy reports whether Saved has work to come.
+func (s *Spreader) Busy() bool { return len(s.passing) > 0 }
+
+// Saved ends the passages that are complete. Call it often, while the present table is on disk.
+func (s *Spreader) Saved(now time.Duration) {
+	s.passing = slices.DeleteFunc(s.passing, func(p *passage) bool {
+		switch own := p.done != nil; {
+		case len(p.awaited) > 0 && (now < p.until || own && !p.confirmed):
+			return false
+		case own:
+			p.done(p.confirmed)
+		case p.fromID != 0:
+			s.Send(p.from, header(p.fromID))
+		}
+		return true
+	})
+}
+
+func header(id uint64) []byte { return wire.AppendUint([]byte{wire.KindUsers}, id) }
+
+func without(peers []string, peer string) []string {
+	return slices.DeleteFunc(peers, func(other string) bool { return other == peer })
+}

@@ -130,7 +130,7 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 		l.udp.flush()
 		return false, nil
 	}
-	resting := l.rest.Step(now, taken, len(events)) > 0
+	resting := l.rest.Step(now, taken+len(events), l.node.Store() != nil) > 0
 	return true, l.planRest(now, next, resting, drivesApps)
 }
 
@@ -155,7 +155,7 @@ func (l *loop) receive() (taken int) {
 
 // planRest sets what may wake the loop, and when it will look by itself.
 func (l *loop) planRest(now, next time.Duration, resting, drivesApps bool) error {
-	l.inbox.hush(l.rest.Dozing())
+	l.inbox.hush(resting)
 	if l.mute(l.udp.fd, &l.udpMuted, resting); l.apps != nil {
 		l.mute(l.apps.File(), &l.appsMuted, resting || !drivesApps)
 	}
@@ -181,7 +181,7 @@ func (l *loop) mute(fd uintptr, muted *bool, want bool) {
 // post runs event on the loop, in order with the others.
 func (l *loop) post(event func(now time.Duration)) { l.inbox.put(event) }
 
-// command is post for an app's read or write, which waits for the end of a doze.
+// command is post for an app's read or write, which waits for the end of a rest.
 func (l *loop) command(event func(now time.Duration)) { l.inbox.putQuietly(event) }
 
 // Run implements replica.Runner.

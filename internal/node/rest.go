@@ -3,49 +3,45 @@ package node
 import "time"
 
 const (
-	// A rest is restFactor times the usual lateness, within these bounds.
-	restFactor          = 8
-	leastRest, mostRest = time.Millisecond, 4 * time.Millisecond
-	restSample          = 100 * time.Millisecond
-	// Resting pays from this many packets a second, and while the loop wakes this late.
-	restPackets  = 700
-	restLateness = 200 * time.Microsecond
+	restSample = 100 * time.Millisecond
+	// The machine is crowded while it wakes the loop this late.
+	crowdedLateness = 200 * time.Microsecond
 
-	// A doze is dozeFactor times the lasting lateness, from mostRest up to longestDoze.
-	dozeFactor, longestDoze = 4, 32 * time.Millisecond
-	// It must gather this many packets and commands. A lone client, which
-	// waits for each answer, never causes one.
-	dozeEvents = 2
+	// A rest lasts until about restEvents packets and commands have come, within these bounds.
+	restEvents          = 3
+	leastRest, mostRest = time.Millisecond, 8 * time.Millisecond
+	// On a starved machine it grows to this many times the lateness. Other nodes wait for a keeper, so that has a low limit.
+	starvedFactor               = 4
+	keeperLongest, cacheLongest = 2 * time.Millisecond, 32 * time.Millisecond
+
+	// Rests must gather fewestEvents each. A lone client that waits for each answer gives one,
+	// however fast it was before, so the loop then does without them for a while.
+	fewestEvents = 1.5
+	restlessFor  = 2 * time.Second
 )
 
-// A Rester decides when the loop looks for packets once in each rest, in
-// place of waking for every one. That halves a busy node's wake-ups or better,
-// and is worth the delay only if the machine is so busy that they are late anyway.
-//
-// On a machine that is out of processor time, the rest grows into a doze, through which
-// apps' commands and the links' timers wait too. The node then sends fewer and fuller
-// packets, so the same load costs it and its peers less. The simulator's loops use it too.
+// A Rester puts a busy loop on a beat: packets, commands and timers wait for the end of each rest.
+// The node then wakes less often and sends fuller packets, so the same load costs it and its peers less.
+// That is worth the delay only on a crowded machine. The simulator's loops use it too.
 type Rester struct {
 	rest time.Duration // 0 while it wakes for each
-	// lasting follows the lateness slowly, so that one stall starts no more than the shortest doze.
-	lasting time.Duration
+	// lasting follows the lateness slowly, so that one stall changes little.
+	lasting       time.Duration
+	proven        bool // the rests of the sample before gathered enough
+	restlessUntil time.Duration
 
-	at                time.Duration // when the sample began
-	packets, commands int
-	alarms            int
-	late              time.Duration // of those alarms, in all
+	at             time.Duration // when the sample began
+	events, alarms int
+	late           time.Duration // of those alarms, in all
 }
 
-// Dozing reports whether commands and timers wait for the end of a rest too.
-func (r *Rester) Dozing() bool { return r.rest > mostRest }
+// Resting reports whether the loop is on a beat.
+func (r *Rester) Resting() bool { return r.rest > 0 }
 
 // Until is when the loop looks next, after a pass at now whose timers are due at next.
 func (r *Rester) Until(now, next time.Duration) time.Duration {
-	switch {
-	case r.Dozing() && next > now:
+	if r.Resting() && next > now {
 		return now + r.rest
-	case r.rest > 0:
-		return min(next, now+r.rest)
 	}
 	return next
 }
@@ -58,23 +54,30 @@ func (r *Rester) Woke(now, due time.Duration) {
 }
 
 // Step counts the packets and commands of one pass, and returns how long to rest, or 0.
-func (r *Rester) Step(now time.Duration, packets, commands int) time.Duration {
-	r.packets, r.commands = r.packets+packets, r.commands+commands
+func (r *Rester) Step(now time.Duration, events int, keeper bool) time.Duration {
+	r.events += events
 	span := now - r.at
 	if span < restSample {
 		return r.rest
 	}
-	rate, late := float64(r.packets)/span.Seconds(), r.late/time.Duration(max(r.alarms, 1))
-	events := float64(r.packets+r.commands) / span.Seconds()
-	lasting := r.lasting + (min(late, longestDoze/dozeFactor)-r.lasting)/8
-	if r.rest > 0 { // it takes less to go on, so that the choice is steady
-		rate, late = rate*1.5, late*3/2
+	late := min(r.late/time.Duration(max(r.alarms, 1)), cacheLongest/starvedFactor)
+	r.lasting += (late - r.lasting) / 8
+	gap := span / time.Duration(max(r.events, 1))
+	r.at, r.events, r.alarms, r.late = now, 0, 0, 0
+
+	gathers := func(rest time.Duration) bool { return float64(rest) >= fewestEvents*float64(gap) }
+	if r.Resting() && !r.proven && !gathers(r.rest) {
+		r.restlessUntil = now + restlessFor
 	}
-	*r = Rester{at: now, lasting: lasting}
-	if doze := dozeFactor * lasting; doze > mostRest && events*doze.Seconds() >= dozeEvents {
-		r.rest = doze
-	} else if rate > restPackets && late > restLateness {
-		r.rest = min(max(restFactor*late, leastRest), mostRest)
+	r.proven = gathers(r.rest)
+	rest := min(max(min(restEvents*gap, mostRest), leastRest, starvedFactor*r.lasting), cacheLongest)
+	if keeper {
+		rest = min(rest, keeperLongest)
+	}
+	// It takes less to go on, so that the choice is steady.
+	crowded := r.lasting > crowdedLateness || r.Resting() && r.lasting > crowdedLateness*2/3
+	if r.rest = 0; crowded && gathers(rest) && now >= r.restlessUntil {
+		r.rest = rest
 	}
 	return r.rest
 }

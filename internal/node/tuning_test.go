@@ -52,64 +52,12 @@ func TestADroppedCopyGoesBackToTheSystem(t *testing.T) {
 	}
 }
 
-func TestTheLoopRestsOnlyWhenBusyAndLate(t *testing.T) {
-	for _, c := range []struct {
-		gap, late, want time.Duration // gap is between packets
-	}{
-		{200 * time.Microsecond, time.Millisecond, mostRest},
-		{200 * time.Microsecond, 250 * time.Microsecond, 3 * time.Millisecond},
-		{200 * time.Microsecond, 80 * time.Microsecond, 0},
-		{2500 * time.Microsecond, time.Millisecond, 0},
-	} {
-		r, rest := Rester{}, time.Duration(0)
-		if c.want == 0 {
-			r.rest = leastRest
-		}
-		for now := time.Millisecond; now < time.Second; now += c.gap {
-			r.Woke(now, now-c.late)
-			rest = r.Step(now, 1, 0)
-		}
-		if rest != c.want {
-			t.Errorf("a packet every %v, %v late: the rest is %v, want %v", c.gap, c.late, rest, c.want)
-		}
-	}
-}
-
-func TestTheLoopDozesOnlyWhileItIsStarved(t *testing.T) {
-	var r Rester
-	now := time.Second
-	run := func(span, gap, late time.Duration) time.Duration {
-		for end := now + span; now < end; now += gap {
-			r.Woke(now, now-late)
-			r.Step(now, 1, 1)
-		}
-		return r.rest
-	}
-	const cache, slight, starved = 5 * time.Millisecond, 300 * time.Microsecond, 3 * time.Millisecond
-	r.Woke(now, 0)
-	if rest := r.Step(now, 1000, 1000); r.Dozing() {
-		t.Errorf("after one stall, the rest is %v", rest)
-	}
-	if rest := run(5*time.Second, cache, starved); rest.Round(time.Millisecond) != dozeFactor*starved {
-		t.Errorf("starved, the rest is %v", rest)
-	}
-	if rest := run(5*time.Second, cache, time.Second); rest > longestDoze || !r.Dozing() {
-		t.Errorf("far more starved, the rest is %v", rest)
-	}
-	if rest := run(5*time.Second, 2*dozeFactor*starved, starved); rest != 0 {
-		t.Errorf("with one client that waits for each answer, the rest is %v", rest)
-	}
-	if rest := run(3*time.Second, cache, slight); rest != 0 {
-		t.Errorf("with room again, the rest is %v", rest)
-	}
-}
-
-func TestACommandFromADozeRingsAtItsEnd(t *testing.T) {
+func TestACommandFromARestRingsAtItsEnd(t *testing.T) {
 	m := newMailbox[int]()
 	m.hush(true)
 	<-m.bell
 	if m.putQuietly(1); len(m.bell) != 0 {
-		t.Error("a command rang during the doze")
+		t.Error("a command rang during the rest")
 	}
 	if m.hush(false); len(m.bell) != 1 || len(m.take()) != 1 {
 		t.Error("the command was left waiting")

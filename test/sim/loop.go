@@ -132,14 +132,14 @@ func (l *loop) serveApps() {
 		}
 		read = read || s.read
 		if l.add(AppKey, float64(s.keys)); s.do != nil {
-			l.inbox, l.rung = append(l.inbox, s.do), l.rung || !l.rester.Dozing()
+			l.inbox, l.rung = append(l.inbox, s.do), l.rung || !l.rester.Resting()
 		}
 	}
 }
 
 func (l *loop) pass() {
 	m, w := l.m, l.m.w
-	now, dozed := m.Clock(), l.rester.Dozing()
+	now, rested := m.Clock(), l.rester.Resting()
 	if l.waited {
 		l.rester.Woke(now, l.due)
 	}
@@ -163,12 +163,12 @@ func (l *loop) pass() {
 	if joined := l.read(); joined > 0 && m.Node.Status().Host == m.ID {
 		l.add(Order, joined)
 	}
-	if l.resting = l.rester.Step(now, packets, len(events)) > 0; l.resting {
+	if l.resting = l.rester.Step(now, packets+len(events), m.Node.Store() != nil) > 0; l.resting {
 		l.pacer.NoteCrowded(now)
 	}
 	l.due = l.rester.Until(now, now+wait)
 	l.next = w.now + time.Duration(float64(l.due-now)/(1+m.drift)) + timerSlack
-	l.rung = l.rung || l.due <= now || len(l.socket) > 0 || dozed != l.rester.Dozing()
+	l.rung = l.rung || l.due <= now || len(l.socket) > 0 || rested != l.rester.Resting()
 }
 
 func (l *loop) notePacket(data []byte) {

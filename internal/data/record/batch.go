@@ -109,8 +109,13 @@ func (b Batch) HasAnswerTo(wants func(ticket uint64) bool) bool {
 
 // Unanswered is b without its answers.
 func (b Batch) Unanswered() Batch {
-	bare, _ := splitBatch(append(wire.AppendBytes(b.Range.Append(nil), ""), b.entries...)) // the range is a good one
+	bare, _ := splitBatch(b.AppendUnanswered(nil)) // the range is a good one
 	return bare
+}
+
+// AppendUnanswered appends the Data of Unanswered.
+func (b Batch) AppendUnanswered(data []byte) []byte {
+	return append(wire.AppendBytes(b.Range.Append(data), ""), b.entries...)
 }
 
 func (b Batch) walkAnswers(wants func(ticket uint64) bool, yield func(Answer) bool) error {

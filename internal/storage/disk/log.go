@@ -15,9 +15,9 @@ const (
 	// these limits. A sync into blocks that exist need not write the inode too.
 	minAheadBytes = 4 << 10
 	maxAheadBytes = 256 << 10
-	// Filling that room with zeros writes each block twice, which pays only
-	// while frames are small. For larger ones it is left as a hole.
-	smallFrameBytes = 32 << 10
+	// Filling that room with zeros writes each block twice, which pays only while
+	// frames are mostly smaller than the inode's block. Otherwise it is left as a hole.
+	smallFrameBytes = 3 << 10
 	// maxKeptBytes is the largest buffer that a log keeps between appends.
 	maxKeptBytes = 1 << 20
 )
@@ -39,9 +39,10 @@ type Note byte
 
 // The notes. Each stands where a batch has its tail flag.
 const (
-	Reminder Note = 2 + iota // a frontier of records in earlier frames
-	Orphans                  // a chunk of losers that joins have dropped
-	Joined                   // the first parcel that is not yet joined, and all that is held
+	Reminder  Note = 2 + iota // a frontier of records in earlier frames
+	Orphans                   // a chunk of losers that joins have dropped
+	Joined                    // the first parcel that is not yet joined, and all that is held
+	Committed                 // the range of a tail batch earlier in this log, which is now shown
 )
 
 func (e Entry) append(b []byte) []byte {
@@ -79,6 +80,7 @@ type LogWriter struct {
 	salt      uint32
 	end, size int64
 	frame     []byte
+	usual     int // a moving average of the frames' sizes
 	failed    error
 }
 
@@ -136,7 +138,8 @@ func (w *LogWriter) append(entries []Entry) error {
 	}
 	this := witnessOf(w.frame, w.end)
 	w.end += int64(len(w.frame))
-	if err := w.extend(len(w.frame) <= smallFrameBytes); err != nil {
+	w.usual += (min(len(w.frame), 8*smallFrameBytes) - w.usual) / 16
+	if err := w.extend(w.usual <= smallFrameBytes); err != nil {
 		return err
 	}
 	if err := w.file.Sync(); err != nil {

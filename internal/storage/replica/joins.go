@@ -46,8 +46,13 @@ func (p *replay) readNote(e disk.Entry) error {
 		p.reminded = p.reminded.Union(frontier.Read(in))
 		return in.Done()
 	case disk.Orphans:
-		p.pile.bytes += int64(len(e.Data))
 		return p.store.Reload(e.Data)
+	case disk.Committed:
+		records := frontier.ReadRange(in)
+		if err := in.Done(); err != nil {
+			return err
+		}
+		return p.readCommitted(records)
 	case disk.Joined:
 		unjoined, held := in.Uint(), frontier.Read(in)
 		if err := in.Done(); err != nil {

@@ -13,6 +13,8 @@ const (
 	// lazyWait is how long a batch that is not urgent waits for company. It
 	// leaves 5 ms of the promised 25 for the sync.
 	lazyWait = 20 * time.Millisecond
+	// syncsPerAnswer makes the wait for a sync about an eighth of a busy app's whole wait.
+	syncsPerAnswer = 4
 	// maxQueueBytes bounds the batches that wait for the log, each counted
 	// with itemBytes on top. An empty queue takes a batch of any size.
 	maxQueueBytes = 32 << 20
@@ -43,6 +45,24 @@ type logState struct {
 	// unlisted is the synced records that the saved ledger does not name. See remind.
 	unlisted frontier.Frontier
 	unnoted  unnoted
+
+	proposed  frontier.Frontier // the tail batches that are synced in the open file
+	encoded   []byte            // memory for the running job's entries
+	hurriedAt time.Duration     // see Hurry
+}
+
+// entryFor leaves out what no replay needs: answers, and a batch that the file has already.
+func (l *logState) entryFor(it item, t *tail) disk.Entry {
+	if it.tail {
+		return disk.Entry{Tail: true, Data: it.batch.Data}
+	}
+	start := len(l.encoded)
+	if l.proposed.HasRange(it.batch.Range) && t.has(it.batch.Range) {
+		l.encoded = it.batch.Range.Append(l.encoded)
+		return disk.Entry{Note: disk.Committed, Data: l.encoded[start:]}
+	}
+	l.encoded = it.batch.AppendUnanswered(l.encoded)
+	return disk.Entry{Data: l.encoded[start:]}
 }
 
 func (l *logState) hasRoom(b record.Batch) bool {
@@ -59,6 +79,17 @@ func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
 	r.accepted = r.accepted.Add(b.Range)
 	r.enqueue(now, item{batch: b}, urgent)
 	return true
+}
+
+// Hurry brings the next sync forward, since an app of this node is waiting for it. Busy apps get
+// syncsPerAnswer in the time that their answers take. One that writes alone needs fewer, so it never waits.
+func (r *Replica) Hurry(now, answerTime time.Duration) {
+	l := &r.log
+	gap := min(answerTime/syncsPerAnswer, lazyWait/2)
+	if turn := max(l.hurriedAt+gap, now-gap); l.syncAt != never && l.syncAt > max(turn, now) {
+		l.hurriedAt, l.syncAt = turn, max(turn, now)
+		r.stepLog(now)
+	}
 }
 
 // Hold syncs b at once as part of the tail, without showing it, and then calls
@@ -108,6 +139,9 @@ func (r *Replica) syncGroup(now time.Duration) {
 	l := &r.log
 	entries, noted := r.joinNotes()
 	rotate, reclaim, audit := r.checkpoint.phase == wanted, r.loss.awaitsLog(), now >= l.auditAt
+	if rotate || reclaim || l.file.writer == nil {
+		l.proposed = nil
+	}
 	if rotate || reclaim { // the logs that hold the tail will go, or may have gone
 		for _, b := range r.tail.batches {
 			entries = append(entries, disk.Entry{Tail: true, Data: b.Data})
@@ -115,9 +149,12 @@ func (r *Replica) syncGroup(now time.Duration) {
 	}
 	count, bytes := l.nextGroup(), 0
 	var records frontier.Frontier
+	if l.encoded = l.encoded[:0]; cap(l.encoded) > maxGroupBytes {
+		l.encoded = nil
+	}
 	for _, it := range l.queue[:count] {
 		records = records.Add(it.batch.Range)
-		entries = append(entries, disk.Entry{Tail: it.tail, Data: it.batch.Data})
+		entries = append(entries, l.entryFor(it, &r.tail))
 		bytes += weight(it.batch)
 	}
 	entries = remind(entries, l.unlisted.Minus(fromFirst(records)))
@@ -157,7 +194,9 @@ func (r *Replica) syncGroup(now time.Duration) {
 		if audit {
 			l.auditAt = now + auditEvery
 		}
-		r.checkpoint.pile.bytes += int64(bytes - count*itemBytes)
+		for _, e := range entries {
+			r.checkpoint.pile.bytes += int64(len(e.Data))
+		}
 		r.finishGroup(now, count, bytes)
 	})
 	r.lanes[LogLane].startClock(now, hungAfter)
@@ -183,10 +222,10 @@ func (l *logState) nextGroup() (count int) {
 func (r *Replica) finishGroup(now time.Duration, count, bytes int) {
 	l := &r.log
 	for i := range count {
-		switch it := l.queue[i]; { // callbacks may append to the queue
-		case !it.tail:
+		it := l.queue[i] // callbacks may append to the queue
+		if !it.tail {
 			r.apply(now, it.batch)
-		case it.synced != nil:
+		} else if l.proposed = l.proposed.Add(it.batch.Range); it.synced != nil {
 			it.synced(now)
 		}
 	}

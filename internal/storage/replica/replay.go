@@ -204,9 +204,22 @@ func (p *replay) readEntry(e disk.Entry) error {
 	if e.Opens {
 		p.openFrame()
 	}
-	if e.Note != 0 {
+	if p.pile.bytes += int64(len(e.Data)); e.Note != 0 {
 		return p.readNote(e)
 	}
+	return p.readBatch(e)
+}
+
+// readCommitted shows a batch of the tail. One that is not there is held already, or was in a bad frame.
+func (p *replay) readCommitted(records frontier.Range) error {
+	if i := p.tail.index(records); i >= 0 {
+		return p.readBatch(disk.Entry{Data: p.tail.batches[i].Data})
+	}
+	p.ledger.held = p.ledger.held.Add(records)
+	return nil
+}
+
+func (p *replay) readBatch(e disk.Entry) error {
 	if e.Tail { // the tail keeps it
 		e.Data = bytes.Clone(e.Data)
 	}
@@ -214,7 +227,6 @@ func (p *replay) readEntry(e disk.Entry) error {
 	if err != nil {
 		return err
 	}
-	p.pile.bytes += int64(len(e.Data))
 	if e.Tail {
 		p.tail.add(b, p.held)
 		return nil

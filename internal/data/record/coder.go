@@ -30,7 +30,7 @@ type Coder struct {
 	Stamp   int64        // stamps are written as distances from this one, and replace it
 	Known   []byte       // a value that need not be written
 	Columns *Columns     // if set, most fields go there
-	Writers *Table       // if set, writers are written as their numbers in it, and plain states in short
+	Short   bool         // plain states are written in short; see plain.go
 
 	hidden   bool         // what is being read may be a note
 	lastDot  *originGuess // in Columns
@@ -104,7 +104,7 @@ func (c *Coder) AppendState(b []byte, s State) []byte {
 	if masked {
 		count += withMasks
 	}
-	if c.Writers != nil {
+	if c.Short {
 		if c.isPlain(s) {
 			return c.appendPlain(b, &s.siblings[0])
 		}
@@ -130,7 +130,7 @@ func (c *Coder) ReadState(r *wire.Reader) State {
 	firstDot, firstSibling := len(c.dots), len(c.siblings)
 	var last frontier.Origin
 	n := r.Uint() // a false count fails at the input's end
-	if c.Writers != nil {
+	if c.Short {
 		if n&1 != 0 {
 			return c.readPlain(r, n>>1)
 		}

@@ -115,9 +115,6 @@ func readWriter(r *wire.Reader) Writer {
 }
 
 func (c *Coder) appendWriter(b []byte, w Writer) []byte {
-	if c.Writers != nil {
-		return wire.AppendUint(b, c.Writers.intern(uint64(w)))
-	}
 	if c.Columns == nil {
 		return w.append(b)
 	}
@@ -126,9 +123,6 @@ func (c *Coder) appendWriter(b []byte, w Writer) []byte {
 }
 
 func (c *Coder) readWriter(r *wire.Reader) Writer {
-	if c.Writers != nil {
-		return Writer(c.Writers.lookup(r, r.Uint()))
-	}
 	if c.Columns == nil {
 		return readWriter(r)
 	}

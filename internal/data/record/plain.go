@@ -8,17 +8,18 @@ import (
 )
 
 // Most states are plain: one origin has set the key to the Known value. A Coder
-// with Writers, which is for a store's cells, doubles other states' counts and writes these as
+// that is Short, which is for a store's cells, doubles other states' counts and writes these as
 //
-//	plain = (number in Writers of origin number, writer and marks) × 2 + 1, seq, stamp,
+//	plain = (origin number × 8 + marks) × 2 + 1, seq, stamp, writer,
 //	        and if plainRange: distance back to the last tie, and from there to the first,
 //	        and if plainAuthor: author
 
 // The marks of a plain state that has ties, or an author.
 const (
-	plainTied   = 1 << 63 // to its own write alone
-	plainRange  = 1 << 62 // to another range of its log
-	plainAuthor = 1 << 61
+	plainTied  = 1 << iota // to its own write alone
+	plainRange             // to another range of its log
+	plainAuthor
+	plainMarks
 )
 
 func (c *Coder) isPlain(s State) bool {
@@ -31,7 +32,7 @@ func (c *Coder) isPlain(s State) bool {
 }
 
 func (c *Coder) appendPlain(b []byte, w *Sibling) []byte {
-	source := c.number(w.Dot.Origin)<<32 | uint64(w.Writer)
+	source := c.number(w.Dot.Origin) * plainMarks
 	if len(w.ties) > 0 && w.ties[0] == only(w.Dot) {
 		source |= plainTied
 	} else if len(w.ties) > 0 {
@@ -40,7 +41,7 @@ func (c *Coder) appendPlain(b []byte, w *Sibling) []byte {
 	if w.base.author != 0 {
 		source |= plainAuthor
 	}
-	b = c.appendStamp(wire.AppendUint(wire.AppendUint(b, c.Writers.intern(source)<<1|1), w.Dot.Seq), w.Stamp)
+	b = w.Writer.append(c.appendStamp(wire.AppendUint(wire.AppendUint(b, source<<1|1), w.Dot.Seq), w.Stamp))
 	if c.Stamp = w.Stamp; source&plainRange != 0 {
 		b = wire.AppendUint(wire.AppendUint(b, w.Dot.Seq-w.ties[0].Last), w.ties[0].Len()-1)
 	}
@@ -50,13 +51,12 @@ func (c *Coder) appendPlain(b []byte, w *Sibling) []byte {
 	return b
 }
 
-func (c *Coder) readPlain(r *wire.Reader, number uint64) State {
-	source := c.Writers.lookup(r, number)
-	d := frontier.Dot{Origin: c.origin(r, source&^(plainTied|plainRange|plainAuthor)>>32), Seq: r.Uint()}
+func (c *Coder) readPlain(r *wire.Reader, source uint64) State {
+	d := frontier.Dot{Origin: c.origin(r, source/plainMarks), Seq: r.Uint()}
 	c.Stamp = c.readStamp(r)
 	c.dots, c.siblings = append(c.dots, d), append(c.siblings, Sibling{})
 	s := &c.siblings[len(c.siblings)-1]
-	s.Write = Write{d, c.Stamp, Writer(source)}
+	s.Write = Write{d, c.Stamp, readWriter(r)}
 	s.base.dot, s.base.stamp, s.base.value, s.base.exists = d, c.Stamp, c.Known, true
 	if source&plainTied != 0 {
 		c.addTie(r, s, d, 0)

@@ -2,7 +2,6 @@ package record
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"atoll/internal/data/wire"
 )
@@ -11,8 +10,7 @@ import (
 // out once. It only grows, so a copy may be read while the original is in use.
 type Table struct {
 	words []byte
-	// index is a hash table of numbers plus one, and empty while a scan is faster. A map takes several times the cache.
-	index []uint32
+	index map[uint64]uint64 // empty while a scan is faster
 }
 
 const longestScan = 8
@@ -29,7 +27,7 @@ func (t *Table) reset() { t.truncate(0) }
 // truncate is reset, but keeps the first n IDs.
 func (t *Table) truncate(n int) {
 	t.words = t.words[:8*n]
-	t.index = t.index[:0]
+	clear(t.index)
 }
 
 // intern is the number of id, which it adds if it is new.
@@ -42,33 +40,21 @@ func (t *Table) intern(id uint64) uint64 {
 			}
 		}
 	} else {
-		if uint64(len(t.index)) < 2*n {
-			t.reindex()
+		if len(t.index) == 0 {
+			if t.index == nil {
+				t.index = make(map[uint64]uint64)
+			}
+			for i := range n {
+				t.index[t.at(i)] = i
+			}
 		}
-		slot := t.slot(id)
-		if *slot != 0 {
-			return uint64(*slot - 1)
+		if i, ok := t.index[id]; ok {
+			return i
 		}
-		*slot = uint32(n + 1)
+		t.index[id] = n
 	}
 	t.words = wire.AppendFixed(t.words, id)
 	return n
-}
-
-// slot is the place in the index that has id, or would get it.
-func (t *Table) slot(id uint64) *uint32 {
-	for i := int(Digest(0).With(id) >> 33); ; i++ {
-		if slot := &t.index[i&(len(t.index)-1)]; *slot == 0 || t.at(uint64(*slot-1)) == id {
-			return slot
-		}
-	}
-}
-
-func (t *Table) reindex() {
-	t.index = append(t.index[:0], make([]uint32, 2<<bits.Len64(t.len()))...)
-	for i := range t.len() {
-		*t.slot(t.at(i)) = uint32(i + 1)
-	}
 }
 
 // lookup is the ID numbered i. It fails r if there is none.
@@ -91,7 +77,7 @@ func (t *Table) AppendFrom(b []byte, n int) []byte {
 // Extend gives the IDs of more the next numbers.
 func (t *Table) Extend(more Table) {
 	t.words = append(t.words, more.words...)
-	t.index = t.index[:0]
+	clear(t.index)
 }
 
 // ReadTable reads what Table.Append wrote.

@@ -162,7 +162,7 @@ func BenchmarkDeployedFollow(b *testing.B) {
 	for ops := range recordtest.Preload(random, 20) {
 		follower.Apply(h.order(ops))
 	}
-	others := make([]byte, 32<<20)
+	others := make([]byte, 16<<20)
 	for b.Loop() {
 		var feed [][]byte
 		for range batches {
@@ -170,7 +170,7 @@ func BenchmarkDeployedFollow(b *testing.B) {
 		}
 		var spent time.Duration
 		for group := range slices.Chunk(feed, perSync) {
-			for i := 0; i < len(others); i += 1024 + 64 {
+			for i := 0; i < len(others); i += 3 * 64 {
 				others[i]++
 			}
 			spent += follow(follower, group)

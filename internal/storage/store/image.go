@@ -12,7 +12,7 @@ import (
 // An image is a store's cells as they lie in memory, so writing one decodes nothing. It is for
 // the store's own disk, and no peer is sent it. Its chunks must be reloaded in order.
 //
-//	tables = baseline, number of keys, then the stems, origins and writers that are new since the last such chunk
+//	tables = baseline, number of keys, then the stems and origins that are new since the last such chunk
 //	cells  = for each key in the order of the rows, its cell without the row number (bytes)
 const (
 	tablesChunk = orphanChunk + 1 + iota
@@ -48,10 +48,10 @@ func (s *Store) ExportImage(emit func(chunk []byte) error) error {
 }
 
 type imageWriter struct {
-	states                  *states
-	stems, origins, writers int // that earlier chunks have
-	cells, packed           []byte
-	plainFor                int // chunks
+	states         *states
+	stems, origins int // that earlier chunks have
+	cells, packed  []byte
+	plainFor       int // chunks
 }
 
 // copyCells fills a chunk with the rows from one on, and gives the first that it left out.
@@ -82,13 +82,13 @@ func (t *states) prefetchFrom(first int) {
 // newTables is the chunk that must come before the cells copied so far, or nil.
 func (w *imageWriter) newTables() []byte {
 	t := w.states
-	if w.stems == len(t.stems.list) && w.origins == t.coder.Origins.Len() && w.writers == t.writers.Len() {
+	if w.stems == len(t.stems.list) && w.origins == t.coder.Origins.Len() {
 		return nil
 	}
 	b := wire.AppendUint(wire.AppendInt([]byte{tablesChunk}, t.baseline), uint64(t.rows.len-t.unusedRows))
 	b = wire.AppendList(b, t.stems.list[w.stems:], func(stem string, b []byte) []byte { return wire.AppendBytes(b, stem) })
-	b = t.writers.AppendFrom(t.coder.Origins.AppendFrom(b, w.origins), w.writers)
-	w.stems, w.origins, w.writers = len(t.stems.list), t.coder.Origins.Len(), t.writers.Len()
+	b = t.coder.Origins.AppendFrom(b, w.origins)
+	w.stems, w.origins = len(t.stems.list), t.coder.Origins.Len()
 	return b
 }
 
@@ -107,10 +107,9 @@ func (w *imageWriter) pack() []byte {
 }
 
 // An imageReader has the tables of the image that is being reloaded. The store numbers
-// its own afresh, so that each start drops the stems and writers that no key uses any more.
+// its own afresh, so that each start drops the stems and origins that no key uses any more.
 type imageReader struct {
 	stems    stems
-	writers  record.Table
 	baseline int64
 	coder    record.Coder
 	unpacked []byte
@@ -157,7 +156,6 @@ func (in *imageReader) readTables(r *wire.Reader) (keys uint64) {
 		}
 	}
 	in.coder.Origins.Extend(record.ReadTable(r))
-	in.writers.Extend(record.ReadTable(r))
 	return keys
 }
 
@@ -172,7 +170,7 @@ func (in *imageReader) readCell(e *record.Entry, b []byte) bool {
 		r.Byte()
 		r.Int()
 	}
-	c.Writers, c.Stamp = &in.writers, in.baseline
+	c.Short, c.Stamp = true, in.baseline
 	e.State = c.ReadState(r)
 	return r.Err() == nil && !e.State.IsZero()
 }

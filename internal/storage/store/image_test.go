@@ -89,3 +89,12 @@ func FuzzReloadImage(f *testing.F) {
 		}
 	})
 }
+
+func TestAnImageOfAStoreWhoseFirstPageIsEmpty(t *testing.T) {
+	h, reloaded := newHost(1), New()
+	h.write(record.Op{Key: keyOf(0), Value: make([]byte, 2*smallPageBytes)})
+	h.write(record.Op{Key: keyOf(0)})
+	if err := h.ExportImage(reloaded.Reload); err != nil || contents(reloaded) != contents(h.Store) {
+		t.Fatal(err, reloaded.Stats())
+	}
+}

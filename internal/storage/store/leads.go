@@ -30,6 +30,17 @@ func (l *Leads) Raise(group int, stamp int64) bool {
 	return true
 }
 
+// raiseAll is Raise with no branch on what it reads, so that the waits for memory overlap.
+func (l *Leads) raiseAll(keys []record.Digest, stamps []int64) {
+	if l.byGroup == nil {
+		l.byGroup = new([LeadGroups]int64)
+	}
+	for i, key := range keys {
+		lead := &l.byGroup[groupOf(key)]
+		*lead, l.top = max(*lead, stamps[i]), max(l.top, stamps[i])
+	}
+}
+
 // Of is at least the stamp of a key.
 func (l *Leads) Of(key []byte) int64 {
 	if l.byGroup == nil {

@@ -55,15 +55,20 @@ func (h *history) mayList(key []byte) bool {
 
 func (t *states) eachMarker(from, look int, visit func(row int, state record.State)) (next int) {
 	var coder record.Coder
-	for row := t.markers.next(from); row >= 0; row = t.markers.next(row + 1) {
-		if look--; look < 0 {
-			return row
+	for next = t.markers.next(from); next >= 0 && look > 0; {
+		rows := make([]uint32, 0, groupSize)
+		for ; next >= 0 && len(rows) < min(look, groupSize); next = t.markers.next(next + 1) {
+			rows = append(rows, uint32(next))
 		}
-		_, rest := t.key(t.cell(t.rows.at(row).at))
-		state, _ := t.decode(&coder, rest)
-		visit(row, state)
+		look -= len(rows)
+		t.prefetchRows(rows)
+		for _, row := range rows {
+			_, rest := t.key(t.cell(t.rows.at(int(row)).at))
+			state, _ := t.decode(&coder, rest)
+			visit(int(row), state)
+		}
 	}
-	return 0
+	return max(next, 0)
 }
 
 // A reaper drops the keys of which the floor says all.

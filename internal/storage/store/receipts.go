@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"time"
 
@@ -42,10 +43,30 @@ func (rs *receipts) add(note *record.Sibling) {
 	b := rs.open(frontier.Dot{Origin: note.Dot.Origin, Seq: note.Dot.Seq - back})
 	b.span.Last, b.stamp = max(b.span.Last, note.Dot.Seq), max(b.stamp, note.Stamp)
 	for r.Len() > 0 {
-		if run := record.ReadRun(r); r.Err() == nil {
+		runs := make([]record.Run, 0, groupSize)
+		for r.Len() > 0 && len(runs) < groupSize {
+			if run := record.ReadRun(r); r.Err() == nil {
+				runs = append(runs, run)
+			}
+		}
+		b.prefetch(runs)
+		for _, run := range runs {
 			b.add(run)
 		}
 	}
+}
+
+// prefetch lets the waits for the lines of several runs overlap.
+func (b *book) prefetch(runs []record.Run) {
+	var touched uint64
+	for _, run := range runs {
+		if run.Line < len(b.lines) {
+			if numbers := b.lines[run.Line].numbers; len(numbers) > 0 {
+				touched += numbers[len(numbers)-1].Last
+			}
+		}
+	}
+	runtime.KeepAlive(touched)
 }
 
 func (rs *receipts) open(first frontier.Dot) *book {

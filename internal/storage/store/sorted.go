@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -153,10 +152,10 @@ func (s *Store) copyKeys(rows run) []keyed {
 	for i, row := range rows {
 		places[i] = t.rows.at(int(row)).at
 	}
-	for i, at := range places[:len(rows)] {
+	for i, at := range places {
 		cells[i] = t.cell(at)
 	}
-	for i, c := range cells[:len(rows)] {
+	for i, c := range cells {
 		split[i], _ = t.key(c)
 		size += split[i].len()
 	}
@@ -218,19 +217,9 @@ func (t *states) inOrder(runs []run, suspectsOnly bool) iter.Seq[int] {
 
 // prefetchRows lets the waits for up to groupSize rows' cells overlap.
 func (t *states) prefetchRows(rows []uint32) {
-	var (
-		places  [groupSize]place
-		cells   [groupSize]cell
-		touched byte
-	)
+	var places [groupSize]place
 	for i, row := range rows {
 		places[i] = t.rows.at(int(row)).at
 	}
-	for i, at := range places {
-		cells[i] = t.cell(at)
-	}
-	for _, c := range cells {
-		touched += c[0] + c[len(c)/2] + c[len(c)-1]
-	}
-	runtime.KeepAlive(touched)
+	t.prefetchCells(make([]cell, groupSize), places[:len(rows)])
 }

@@ -27,7 +27,6 @@ type states struct {
 	stems stems
 
 	coder    record.Coder // its Origins serve every cell
-	writers  record.Table // so do these
 	baseline int64        // cells hold stamps as distances from this, the first one seen
 	encoded  []byte
 	number   [20]byte // room for a counter's text
@@ -101,12 +100,7 @@ func (t *states) hashAt(at place) uint64 {
 
 // hashAll touches the cells first, so that the waits for them overlap.
 func (t *states) hashAll(places []place) (hashes [bucketSlots]uint64) {
-	var touched byte
-	for _, at := range places {
-		c := t.cell(at)
-		touched += c[0] + c[len(c)/2]
-	}
-	runtime.KeepAlive(touched)
+	t.prefetchCells(make([]cell, bucketSlots), places)
 	for i, at := range places {
 		hashes[i] = t.hashAt(at)
 	}
@@ -160,7 +154,7 @@ func (t *states) appendState(dst, key []byte) []byte {
 	c := cellReaders.Get().(*record.Coder)
 	defer cellReaders.Put(c)
 	s, _ := t.decode(c, rest)
-	c.Writers = nil // or the pool would keep a dropped store alive
+	c.Known = nil // or the pool would keep a page alive
 	return s.Append(dst)
 }
 
@@ -169,7 +163,7 @@ func (t *states) decode(c *record.Coder, rest []byte) (s record.State, exists bo
 	c.Recycle()
 	c.Known, exists, rest = cutValue(rest)
 	_, rest = t.cutDeadline(rest)
-	c.Origins, c.Writers, c.Stamp = t.coder.Origins, &t.writers, t.baseline
+	c.Origins, c.Short, c.Stamp = t.coder.Origins, true, t.baseline
 	r := wire.NewReader(rest)
 	s = c.ReadState(r)
 	if r.Err() != nil {
@@ -186,7 +180,7 @@ func (t *states) encode(b []byte, s record.State) (c cell, exists bool) {
 	} else {
 		b = append(b, 0)
 	}
-	t.coder.Known, t.coder.Writers, t.coder.Stamp = value, &t.writers, t.baseline
+	t.coder.Known, t.coder.Short, t.coder.Stamp = value, true, t.baseline
 	t.encoded = t.coder.AppendState(t.appendDeadline(b, s.Deadline()), s)
 	return t.encoded, exists
 }
@@ -197,39 +191,50 @@ func (t *states) prefetch(hashes []uint64) {
 	if t.index.depth == 0 {
 		return // a single table's keys are in the cache already
 	}
+	// Each loop has one load that may miss, and no branch on it. A longer one would overlap only a few keys.
 	var (
 		buckets [groupSize]*bucket
+		places  [groupSize]place
 		cells   [groupSize]cell
 		found   int
 		touched byte
 	)
 	for i, hash := range hashes {
 		buckets[i] = t.index.tableFor(hash).bucket(hash, 0)
-		touched += buckets[i].used
+	}
+	for _, b := range buckets[:len(hashes)] {
+		touched += b.used
 	}
 	for i, hash := range hashes {
-		if m := buckets[i].matches(tagOf(hash)); m != 0 {
-			cells[found] = t.cell(buckets[i].places[bits.TrailingZeros(m)])
-			found++
-		}
+		m := buckets[i].matches(tagOf(hash))
+		places[found] = buckets[i].places[bits.TrailingZeros(m|1<<(bucketSlots-1))]
+		found += count(m != 0)
 	}
-	for _, c := range cells[:found] {
-		touched += c[0] + c[len(c)/2] + c[len(c)-1]
-	}
+	t.prefetchCells(cells[:found], places[:found])
 	for _, c := range cells[:found] {
 		touched += byte(t.rows.at(c.row()).changed)
 	}
 	runtime.KeepAlive(touched) // or the compiler would drop the loads
 }
 
-// join merges s into the state of key, whose hash is given. It tells forked of a change to a forked state,
+// prefetchCells brings the cells at some places into the cache, and puts them in cells.
+func (t *states) prefetchCells(cells []cell, places []place) {
+	var touched byte
+	for i, at := range places {
+		cells[i] = t.cell(at)
+	}
+	for _, c := range cells[:len(places)] {
+		touched += c[0] + c[len(c)/2] + c[len(c)-1]
+	}
+	runtime.KeepAlive(touched)
+}
+
+// join merges s into the state of key, whose hashes are given. It tells forked of a change to a forked state,
 // and returns the writes that have lost to a freed delete.
-func (t *states) join(hash uint64, key []byte, s record.State, under *floors, now generation, forked func(before, after record.State)) (outlived []record.Sibling) {
+func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.State, under *floors, now generation, forked func(before, after record.State)) (outlived []record.Sibling) {
 	if s.IsZero() {
 		return nil
 	}
-	digest := record.DigestOf(key)
-	t.leads.Raise(groupOf(digest), s.Stamp())
 	t.past.add(s)
 	slot, rest := t.find(hash, key)
 	var old record.State

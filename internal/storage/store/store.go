@@ -112,18 +112,22 @@ func (s *Store) Apply(b record.Batch) {
 }
 
 // groupSize is how many entries have their memory fetched together.
-const groupSize = 16
+const groupSize = 32
 
 func (s *Store) joinLocked(group []record.Entry) {
 	s.work.joined += uint64(len(group))
 	var hashes [groupSize]uint64
+	var digests [groupSize]record.Digest
+	var stamps [groupSize]int64
 	for i := range group {
-		hashes[i] = s.states.hash(group[i].Key)
+		e := &group[i]
+		hashes[i], digests[i], stamps[i] = s.states.hash(e.Key), record.DigestOf(e.Key), e.State.Stamp()
 	}
+	s.states.leads.raiseAll(digests[:len(group)], stamps[:])
 	s.states.prefetch(hashes[:len(group)])
 	for i := range group {
 		e := &group[i]
-		outlived := s.states.join(hashes[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
+		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
 		for _, loser := range outlived {
 			s.history.orphans.catch(e.Key, loser)
 			s.states.suspect(hashes[i], e.Key)

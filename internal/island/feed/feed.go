@@ -37,9 +37,8 @@ type Links interface {
 type Config struct {
 	Links   Links
 	Replica *replica.Replica
-	// Urgent reports whether a client of this node is waiting for b, and AnswerTime how long such waits are of late.
-	Urgent     func(b record.Batch) bool
-	AnswerTime func() time.Duration
+	// Urgent reports whether a client of this node is waiting for b.
+	Urgent func(b record.Batch) bool
 	// CanWait reports whether reads would go on for a while with no more batches.
 	CanWait func(now time.Duration) bool
 	// Owed is what reads from this node's copy are waiting for.
@@ -225,9 +224,7 @@ func (f *Feed) take(now time.Duration, from *edge, b record.Batch, msg []byte) {
 	if from != nil {
 		from.offers = from.offers.Add(b.Range)
 	}
-	if f.Replica.Add(now, b, late(msg)) && f.Urgent(b) {
-		f.Replica.Hurry(now, f.AnswerTime())
-	}
+	f.Replica.Add(now, b, late(msg) || f.Urgent(b))
 	f.spread(now, b, msg)
 }
 

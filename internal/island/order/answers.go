@@ -31,9 +31,6 @@ func (q *Requester) Expects(b record.Batch) bool {
 	return (len(q.current.calls) > 0 || len(q.earlier) > 0) && b.HasAnswerTo(q.holdsTicket)
 }
 
-// AnswerTime is how long an answer takes of late.
-func (q *Requester) AnswerTime() time.Duration { return time.Duration(q.answerTime) }
-
 func (q *Requester) holdsTicket(ticket uint64) bool {
 	return q.series(record.Answer{Ticket: ticket}) != nil
 }

@@ -208,8 +208,8 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 func (n *Node) wireDataPath(now time.Duration) {
 	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
 	n.requester.Floors.Own = n.writer
-	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, AnswerTime: n.requester.AnswerTime,
-		CanWait: n.lease.Ample, Owed: n.readsWaitFor, Synced: n.standbyHas})
+	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
+		Owed: n.readsWaitFor, Synced: n.standbyHas})
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
 		SourceFor: n.feed.SourceFor})
 	n.scout = merge.NewScout(merge.ScoutConfig{Links: n.links, Replica: n.replica, Rand: n.rand, Towards: n.towards})

@@ -13,8 +13,6 @@ const (
 	// lazyWait is how long a batch that is not urgent waits for company. It
 	// leaves 5 ms of the promised 25 for the sync.
 	lazyWait = 20 * time.Millisecond
-	// syncsPerAnswer makes the wait for a sync about an eighth of a busy app's whole wait.
-	syncsPerAnswer = 4
 	// maxQueueBytes bounds the batches that wait for the log, each counted
 	// with itemBytes on top. An empty queue takes a batch of any size.
 	maxQueueBytes = 32 << 20
@@ -46,9 +44,8 @@ type logState struct {
 	unlisted frontier.Frontier
 	unnoted  unnoted
 
-	proposed  frontier.Frontier // the tail batches that are synced in the open file
-	encoded   []byte            // memory for the running job's entries
-	hurriedAt time.Duration     // see Hurry
+	proposed frontier.Frontier // the tail batches that are synced in the open file
+	encoded  []byte            // memory for the running job's entries
 }
 
 // entryFor leaves out what no replay needs: answers, and a batch that the file has already.
@@ -79,17 +76,6 @@ func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
 	r.accepted = r.accepted.Add(b.Range)
 	r.enqueue(now, item{batch: b}, urgent)
 	return true
-}
-
-// Hurry brings the next sync forward, since an app of this node is waiting for it. Busy apps get
-// syncsPerAnswer in the time that their answers take. One that writes alone needs fewer, so it never waits.
-func (r *Replica) Hurry(now, answerTime time.Duration) {
-	l := &r.log
-	gap := min(answerTime/syncsPerAnswer, lazyWait/2)
-	if turn := max(l.hurriedAt+gap, now-gap); l.syncAt != never && l.syncAt > max(turn, now) {
-		l.hurriedAt, l.syncAt = turn, max(turn, now)
-		r.stepLog(now)
-	}
 }
 
 // Hold syncs b at once as part of the tail, without showing it, and then calls

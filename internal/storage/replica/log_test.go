@@ -2,10 +2,8 @@ package replica
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -81,35 +79,5 @@ func TestOnlyTheTailKeepsAnswersOnDisk(t *testing.T) {
 	g.addAll(history{batch(1, "committed")})
 	if _, log := logBytes(t, g.fs); !bytes.Contains(log, []byte("proposed")) || bytes.Contains(log, []byte("committed")) {
 		t.Errorf("the log is %q", bytes.TrimRight(log, "\x00"))
-	}
-}
-
-func TestBusyAppsShareSyncsAndALoneOneNeverWaits(t *testing.T) {
-	const answerTime = 32 * time.Millisecond
-	g, h := start(t, 420)
-	g.wait(time.Second)
-	syncs := 0
-	for _, b := range h[:400] {
-		before := g.Held().Len()
-		g.Add(g.now, b, false)
-		g.Hurry(g.now, answerTime)
-		if g.wait(time.Millisecond); g.Held().Len() > before {
-			syncs++
-		}
-		if waiting := len(g.log.queue); waiting > 8 {
-			t.Fatalf("a batch has waited for %d ms", waiting)
-		}
-	}
-	if syncs > 400/8+2 {
-		t.Errorf("%d syncs in 400 ms", syncs)
-	}
-	random := rand.New(rand.NewPCG(1, 1))
-	for _, b := range h[400:] {
-		g.wait(answerTime/2 + time.Duration(random.Int64N(int64(answerTime))))
-		g.Add(g.now, b, false)
-		g.Hurry(g.now, answerTime)
-		if g.wait(0); !g.Held().HasRange(b.Range) {
-			t.Fatal("a lone app's write waits")
-		}
 	}
 }

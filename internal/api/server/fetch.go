@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,7 @@ type fetcher struct {
 	asked     int               // calls at the front that need no further fetch
 	gathering *fetch            // the one being put together
 	airborne  []*fetch          // sent, and not yet collected
-	fetching  map[uint64]*fetch // the one of those that has a key, by its hash
+	fetching  map[uint64]*fetch // the one of those that has a key, by its hash; see awaitsFetch
 	reserved  int               // the most that unanswered fetches can bring
 }
 
@@ -32,12 +33,43 @@ type fetch struct {
 	read     cache.Read
 	calls    int  // those that still need it
 	closed   bool // no other call may join
+	listed   bool // its keys are in fetching
 	keyBytes int
 	reserved int
 	brought  int // bytes of values
 
 	landed atomic.Pointer[delivery]
 	result *delivery // once collected
+
+	// These are the backend's, until the fetch has landed.
+	conn     *conn
+	request  cache.Read
+	delivery delivery
+}
+
+// Fetches are used again, since a Read has the memory for its answer.
+var spareFetches = sync.Pool{New: func() any {
+	f := new(fetch)
+	f.request.Done = f.land
+	return f
+}}
+
+func (f *fetch) land(answer cache.Answer) {
+	c := f.conn
+	c.server.readBytes.Add(-int64(f.keyBytes + opWeight))
+	f.delivery = delivery{answer, c.server.backend.Seen()}
+	f.landed.Store(&f.delivery)
+	c.sock.wake()
+}
+
+// recycle takes a fetch that no call needs. A refused one may still be in use.
+func (f *fetch) recycle() {
+	if f.result == nil || f.result.Refusal != "" || f.closed || f.read.Conflicts {
+		return
+	}
+	clear(f.read.Keys)
+	*f = fetch{read: cache.Read{Keys: f.read.Keys[:0]}, request: f.request}
+	spareFetches.Put(f)
 }
 
 type delivery struct {
@@ -108,8 +140,9 @@ func (c *conn) gather(k *call) bool {
 		return false
 	}
 	if c.gathering == nil {
-		c.gathering = &fetch{closed: alone, read: cache.Read{
-			Query: k.query, Presence: true, Conflicts: k.cmd.history != nil, Part: k.part(), Peek: k.is(peek), Deadline: k.arrived + c.server.readHold}}
+		f := spareFetches.Get().(*fetch)
+		c.gathering, f.conn, f.closed, f.read = f, c, alone, cache.Read{Keys: f.read.Keys,
+			Query: k.query, Presence: true, Conflicts: k.cmd.history != nil, Part: k.part(), Peek: k.is(peek), Deadline: k.arrived + c.server.readHold}
 	}
 	f := c.gathering
 	k.fetch, k.first, k.end = f, len(f.read.Keys), len(f.read.Keys)+len(keys)
@@ -127,7 +160,20 @@ func sameButForCount(a, b store.Part) bool {
 	return a == b
 }
 
+// awaitsFetch reports whether one of the keys is in the air. Most fetches land before the next begins, and so are never listed.
 func (c *conn) awaitsFetch(keys [][]byte) bool {
+	first := len(c.airborne)
+	for first > 0 && !c.airborne[first-1].listed {
+		first--
+	}
+	for _, f := range c.airborne[first:] {
+		if f.listed = true; c.fetching == nil {
+			c.fetching = map[uint64]*fetch{}
+		}
+		for _, key := range f.read.Keys {
+			c.fetching[hashKey(key)] = f
+		}
+	}
 	return len(c.fetching) > 0 && slices.ContainsFunc(keys, func(key []byte) bool { return c.fetching[hashKey(key)] != nil })
 }
 
@@ -138,12 +184,6 @@ func (c *conn) dispatch() {
 		return
 	}
 	c.gathering, c.airborne = nil, append(c.airborne, f)
-	if c.fetching == nil {
-		c.fetching = map[uint64]*fetch{}
-	}
-	for _, key := range f.read.Keys {
-		c.fetching[hashKey(key)] = f
-	}
 	if f.reserved = min(len(f.read.Keys)*record.MaxValueBytes, maxAnswerBytes); f.read.Conflicts && !f.read.Part.Count {
 		f.reserved = maxAnswerBytes
 	}
@@ -151,15 +191,9 @@ func (c *conn) dispatch() {
 	if !f.read.Peek {
 		f.read.Need = c.brought
 	}
-	weight := int64(f.keyBytes + opWeight)
-	s.readBytes.Add(weight)
-	request := f.read // the backend's own copy
-	request.Done = func(answer cache.Answer) {
-		s.readBytes.Add(-weight)
-		f.landed.Store(&delivery{answer, s.backend.Seen()})
-		c.sock.wake()
-	}
-	s.backend.Read(&request)
+	s.readBytes.Add(int64(f.keyBytes + opWeight))
+	f.request.Renew(&f.read)
+	s.backend.Read(&f.request)
 }
 
 // collect takes in the fetches that have landed, and gives up on overdue ones.
@@ -171,8 +205,8 @@ func (c *conn) collect() {
 			}
 			f.result = &delivery{Answer: cache.Answer{Refusal: "this node is not keeping up"}}
 		}
-		for _, key := range f.read.Keys {
-			if hash := hashKey(key); c.fetching[hash] == f {
+		for i := 0; f.listed && i < len(f.read.Keys); i++ {
+			if hash := hashKey(f.read.Keys[i]); c.fetching[hash] == f {
 				delete(c.fetching, hash)
 			}
 		}
@@ -220,6 +254,7 @@ func (c *conn) release(k *call) {
 	if f.calls--; f.calls == 0 {
 		c.reserved -= f.reserved
 		c.queuedBytes -= f.brought
+		f.recycle()
 	}
 }
 

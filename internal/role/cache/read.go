@@ -41,6 +41,13 @@ type Read struct {
 	values []byte
 }
 
+// Renew makes r ask what next does. It keeps its Done and its memory.
+func (r *Read) Renew(next *Read) {
+	done, infos, values := r.Done, r.infos, r.values
+	*r = *next
+	r.Done, r.infos, r.values = done, infos, values
+}
+
 // An Answer has an Info for each key of a Read, or says why it was refused.
 type Answer struct {
 	Infos   []store.Info

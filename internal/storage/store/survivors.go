@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
@@ -35,7 +36,7 @@ func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) 
 	x := export{store: s, emit: emit}
 	defer x.out.release()
 	seqs := map[frontier.Origin][]uint64{}
-	s.eachState(false, func(_ int, state record.State) {
+	s.eachState(func(_ int, state record.State) {
 		for d := range state.Writes {
 			if floor.Has(d) {
 				seqs[d.Origin] = append(seqs[d.Origin], d.Seq)
@@ -67,27 +68,28 @@ func (s *Store) ExportSurvivors(have frontier.Frontier, emit func(chunk []byte) 
 	return emit(x.out.finish())
 }
 
-// eachState visits the rows in short turns with the lock, which is the write lock if they may be changed.
-func (s *Store) eachState(changes bool, visit func(row int, state record.State)) {
+// eachState visits the rows in short turns with a read lock.
+func (s *Store) eachState(visit func(row int, state record.State)) {
+	for row := 0; s.turnOfStates(row, visit); row += entriesPerTurn {
+	}
+}
+
+// turnOfStates is one such turn. It reports whether rows are left.
+func (s *Store) turnOfStates(first int, visit func(row int, state record.State)) (more bool) {
+	defer s.mu.read().RUnlock()
 	var coder record.Coder
 	t := &s.states
-	for row, more := 0, true; more; {
-		unlock := s.mu.unlock
-		if changes {
-			s.mu.lock()
-		} else {
-			unlock = s.mu.read().RUnlock
+	for row := first; row < min(first+entriesPerTurn, t.rows.len); row++ {
+		if row%groupSize == 0 {
+			t.prefetchFrom(row)
 		}
-		for end := min(row+entriesPerTurn, t.rows.len); row < end; row++ {
-			if !t.unused.has(row) {
-				_, rest := t.key(t.cell(t.rows.at(row).at))
-				state, _ := t.decode(&coder, rest)
-				visit(row, state)
-			}
+		if !t.unused.has(row) {
+			_, rest := t.key(t.cell(t.rows.at(row).at))
+			state, _ := t.decode(&coder, rest)
+			visit(row, state)
 		}
-		more = row < t.rows.len
-		unlock()
 	}
+	return first+entriesPerTurn < t.rows.len
 }
 
 func (v *survivors) add(note *record.Sibling) {
@@ -118,20 +120,34 @@ func (v *survivors) lack(d frontier.Dot) bool {
 	return !found
 }
 
-// keepOnlySurvivors acts on a whole list. The floor comes into force first, or a batch could bring a dropped write back.
-func (s *Store) keepOnlySurvivors() {
-	s.mu.lock()
+// keepOnlySurvivors acts once a list is whole. The floor comes into force first, or a batch could bring a dropped write back.
+// It reads every key, so it holds outer only for the turns that change some.
+func (s *Store) keepOnlySurvivors(outer sync.Locker) {
 	h := &s.history
+	stripe := s.mu.read()
+	whole := h.survivors.whole
+	if stripe.RUnlock(); !whole {
+		return
+	}
+	outer.Lock()
+	s.mu.lock()
 	list := h.survivors
 	h.survivors = survivors{}
 	h.floors.enforce(h.floors.expected)
 	s.states.reaper.noteLoss(list.of)
 	s.mu.unlock()
-	s.eachState(true, func(row int, state record.State) {
-		if kept := state.WithoutSiblings(list.lack); !state.Covers(kept) {
-			s.states.log.importing = true
-			s.joinLocked([]record.Entry{{Key: s.states.keyAt(nil, uint32(row)), State: kept.Clone()}})
-			s.states.log.importing = false
+	outer.Unlock()
+	for row, more := 0, true; more; row += entriesPerTurn {
+		var changes []record.Entry
+		more = s.turnOfStates(row, func(row int, state record.State) {
+			if kept := state.WithoutSiblings(list.lack); !state.Covers(kept) {
+				changes = append(changes, record.Entry{Key: s.states.keyAt(nil, uint32(row)), State: kept.Clone()})
+			}
+		})
+		if len(changes) > 0 {
+			outer.Lock()
+			s.Join(changes)
+			outer.Unlock()
 		}
-	})
+	}
 }

@@ -163,12 +163,13 @@ func Pack(batches []record.Batch) [][]byte {
 // Import joins a chunk from Export or Pack. A malformed chunk changes nothing.
 func (s *Store) Import(chunk []byte) error { return s.ImportUnder(new(sync.Mutex), chunk) }
 
-// ImportUnder is Import, holding outer once the chunk is decoded.
+// ImportUnder is Import, holding outer while it changes the store, and never for long.
 func (s *Store) ImportUnder(outer sync.Locker, chunk []byte) error {
 	return readChunk(chunk, func(entries []record.Entry) {
 		outer.Lock()
-		defer outer.Unlock()
 		s.Join(entries)
+		outer.Unlock()
+		s.keepOnlySurvivors(outer)
 	})
 }
 
@@ -181,10 +182,7 @@ func (s *Store) Join(entries []record.Entry) {
 			s.joinLocked(group)
 		}
 		s.states.log.importing = false
-		listed := s.history.survivors.whole
-		if s.mu.unlock(); listed {
-			s.keepOnlySurvivors()
-		}
+		s.mu.unlock()
 	}
 }
 

@@ -125,7 +125,7 @@ func (c *conn) wait() {
 	}
 	hungry := !c.paused && !c.ended
 	if hungry && c.watcher != nil && c.look() { // a read gives way to a wake, and a busy listener always has one
-		c.sock.woken.Store(false)
+		c.sock.forgetWake()
 		timeout = time.Millisecond
 	}
 	switch {

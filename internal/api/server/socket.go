@@ -123,7 +123,7 @@ func (s *socket) read(buf []byte, timeout time.Duration) (n int, err error) {
 		return n, nil // the next read meets any error again
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		s.woken.Store(false)
+		s.forgetWake()
 		return 0, nil
 	}
 	return 0, err

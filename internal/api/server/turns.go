@@ -111,5 +111,11 @@ func (s *socket) sleep(timeout time.Duration) {
 	if !s.woken.Load() {
 		s.pause(timeout)
 	}
-	s.woken.Store(false)
+	s.forgetWake()
+}
+
+// forgetWake comes before the connection looks for all its work, so no ring so far needs another turn.
+func (t *task) forgetWake() {
+	t.state.Store(claimed)
+	t.woken.Store(false)
 }

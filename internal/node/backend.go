@@ -16,23 +16,41 @@ type backend struct {
 	loop *loop
 }
 
+// An event is one of these three. Reads and writes are no functions, since each would be an allocation.
+type event struct {
+	read  *cache.Read
+	write *order.Request
+	do    func(now time.Duration)
+}
+
+func (e event) run(n *member.Node, now time.Duration) {
+	switch {
+	case e.read != nil:
+		n.Read(now, e.read)
+	case e.write != nil:
+		n.Write(now, e.write)
+	default:
+		e.do(now)
+	}
+}
+
 func (b backend) Now() time.Duration { return bootTime() }
 
 func (b backend) Write(r *order.Request) {
 	b.Name(r)
-	b.loop.command(func(now time.Duration) { b.Node.Write(now, r) })
+	b.loop.command(event{write: r})
 }
 
 func (b backend) GiveUp(r *order.Request) {
-	b.loop.command(func(now time.Duration) { b.Node.GiveUp(now, r) })
+	b.loop.command(event{do: func(now time.Duration) { b.Node.GiveUp(now, r) }})
 }
 
 func (b backend) Read(r *cache.Read) {
-	b.loop.command(func(now time.Duration) { b.Node.Read(now, r) })
+	b.loop.command(event{read: r})
 }
 
 func (b backend) CatchUp(at time.Duration, done func()) {
-	b.loop.command(func(time.Duration) { b.Node.CatchUp(at, done) })
+	b.loop.command(event{do: func(time.Duration) { b.Node.CatchUp(at, done) }})
 }
 
 var _ server.Operator = (*observer)(nil)

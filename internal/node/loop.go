@@ -31,7 +31,7 @@ type loop struct {
 	udp   *udpSocket
 	alarm *alarm
 	rest  Rester
-	inbox *mailbox[func(now time.Duration)]
+	inbox *mailbox[event]
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
 	pacer Pacer
@@ -47,7 +47,7 @@ type loop struct {
 }
 
 func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
-	l = &loop{inbox: newMailbox[func(time.Duration)]()}
+	l = &loop{inbox: newMailbox[event]()}
 	reseed(&l.rand)
 	if l.waits, err = wait.NewLoop(); err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 	events := l.inbox.take()
 	now = bootTime()
 	for _, event := range events {
-		event(now)
+		event.run(l.node, now)
 	}
 	next := l.node.Step(now)
 	l.pacer.Unlock()
@@ -178,11 +178,11 @@ func (l *loop) mute(fd uintptr, muted *bool, want bool) {
 	}
 }
 
-// post runs event on the loop, in order with the others.
-func (l *loop) post(event func(now time.Duration)) { l.inbox.put(event) }
+// post runs do on the loop, in order with the other events.
+func (l *loop) post(do func(now time.Duration)) { l.inbox.put(event{do: do}) }
 
 // command is post for an app's read or write, which waits for the end of a rest.
-func (l *loop) command(event func(now time.Duration)) { l.inbox.putQuietly(event) }
+func (l *loop) command(e event) { l.inbox.putQuietly(e) }
 
 // Run implements replica.Runner.
 func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) {

@@ -95,7 +95,7 @@ func TestLanesKeepOrderAndRunApart(t *testing.T) {
 	}
 	untilDone(t, l, func() bool {
 		for _, event := range l.inbox.take() {
-			event(0)
+			event.do(0)
 		}
 		return len(done) == 100
 	})

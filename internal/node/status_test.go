@@ -53,7 +53,7 @@ func TestTheStatusNamesASeedThatDoesNotResolve(t *testing.T) {
 func TestASiteThatIsSlowToReportLeavesTimeForTheStatus(t *testing.T) {
 	booted, o := observed(t)
 	synctest.Test(t, func(t *testing.T) {
-		l := &loop{inbox: newMailbox[func(time.Duration)]()} // whose bell no socket rings
+		l := &loop{inbox: newMailbox[event]()} // whose bell no socket rings
 		l.seedErr.Store(booted.seedErr.Load())
 		o.loop, o.turn = l, make(chan struct{}, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), surveyWait/2)
@@ -64,7 +64,7 @@ func TestASiteThatIsSlowToReportLeavesTimeForTheStatus(t *testing.T) {
 			<-o.turn
 			select {
 			case <-l.inbox.bell:
-				l.inbox.take()[0](bootTime())
+				l.inbox.take()[0].do(bootTime())
 			case <-ctx.Done():
 			}
 		}()

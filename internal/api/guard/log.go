@@ -44,6 +44,9 @@ type log struct {
 	due     chan struct{} // nil with no folder
 	stuck   bool
 	closing bool
+
+	// A record from a sweep that only ends a doubt waits until the next sweep, so that it can share an increment's write.
+	sweeping, relieved bool
 }
 
 // readLog reports whether the log is sure to be whole, since the machine has not started again.
@@ -115,7 +118,11 @@ func (r *Resends) note(t *Trail, added int) {
 		l.pending = t.appendRecord(l.pending, added)
 		l.room -= len(l.pending) - before
 	}
-	if was.inDoubt() || t.logged.inDoubt() {
+	switch e := t.logged; {
+	case !was.inDoubt() && !e.inDoubt():
+	case added == 0 && l.sweeping && e.owed <= was.owed:
+		l.relieved = true
+	default:
 		l.signal()
 	}
 }
@@ -180,7 +187,7 @@ func (r *Resends) write(due <-chan struct{}, logFile, peaksFile *lazyFile, boot 
 		<-due
 		r.mu.Lock()
 		l := &r.log
-		data, l.pending = l.pending, data[:0]
+		data, l.pending, l.relieved = l.pending, data[:0], false
 		if l.room <= 0 {
 			data, offset = wire.AppendBytes([]byte(logTag), []byte(boot)), 0
 			for t := range r.trails {

@@ -83,6 +83,11 @@ func (r *Resends) Tick(now time.Duration) {
 }
 
 func (r *Resends) sweep(now time.Duration) {
+	if r.log.relieved {
+		r.log.signal()
+	}
+	r.log.sweeping = true
+	defer func() { r.log.sweeping = false }()
 	_, woke := r.pulse.LastStall(now)
 	for t := range r.trails {
 		switch {
@@ -98,7 +103,7 @@ func (r *Resends) sweep(now time.Duration) {
 	if r.sweptAt = now; r.peaks.age(now) {
 		r.log.signal()
 	}
-	if r.sweepAt.Store(int64(now + sweepEvery)); len(r.trails) == 0 && r.peaks.doubtUntil == 0 {
+	if r.sweepAt.Store(int64(now + sweepEvery)); len(r.trails) == 0 && !r.log.relieved && r.peaks.doubtUntil == 0 {
 		r.sweepAt.Store(int64(now + peakSpan))
 	}
 }

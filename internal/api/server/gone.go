@@ -113,21 +113,16 @@ func (c *conn) startParked() {
 // all connections. So, wherever this process stalls, no write undoes one that its client sent after closing.
 func (c *conn) handOver(f *flight) bool {
 	s := c.server
-	if f.increment != 0 {
-		s.starting.Lock()
-		settled := c.settle(f)
-		if s.starting.Unlock(); !settled {
-			return false
-		}
-		c.sock.moveApart()
-		c.trail.Start(f.increment, c.now)
-	}
+	settled := f.increment == 0 || c.logIncrements(f)
 	c.sock.awaitTurn(f.sent.Machine, f.sent.first)
 	s.starting.Lock()
 	defer s.starting.Unlock()
-	if c.now < f.request.Deadline && s.rivals.Held(f.sent.Writer, f.request.Ops) || !c.settle(f) || f.gone && !c.putInOrder(f) {
+	held := c.now < f.request.Deadline && (s.parked.blocks(f, c.sock, c.now) || s.rivals.Held(f.sent.Writer, f.request.Ops))
+	if !settled || held || !c.settle(f) || f.gone && !c.putInOrder(f) {
+		s.parked.add(f, c.sock, c.now)
 		return false
 	}
+	s.parked.remove(f)
 	if s.rivals.Release(f.sent.Writer); len(f.request.Ops) > 0 {
 		c.takeOff(f, s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by))
 	}
@@ -232,6 +227,7 @@ func (c *conn) releaseRivals() {
 		c.server.starting.Lock()
 		defer c.server.starting.Unlock()
 		c.server.rivals.Release(c.parked[0].sent.Writer)
+		c.server.parked.remove(c.parked[0])
 	}
 }
 

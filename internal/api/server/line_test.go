@@ -3,6 +3,9 @@ package server
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"atoll/internal/api/guard"
 )
 
 // ioredis sends its close only a moment after disconnect() has returned, so nothing marks the first connection.
@@ -17,5 +20,20 @@ func TestAWriteDoesNotOvertakeOneThatCameOnAnotherConnection(t *testing.T) {
 		second.script("SET "+key+" 100", "+OK")
 		first.reply()
 		second.script("GET "+key, "100")
+	}
+}
+
+// After a silence and a rival, the first write waits a moment for a close that may be behind it.
+func TestAWriteDoesNotOvertakeOneThatWaitsForWordOfItsClient(t *testing.T) {
+	f := start(t, Config{})
+	first, second := f.dial(), f.dial()
+	for range 3 {
+		first.script("PING", "+PONG")
+		second.script("SET k rival", "+OK")
+		time.Sleep(guard.LeastResend + briefBurst)
+		first.send("SET k old")
+		second.script("SET k new", "+OK")
+		first.expect("+OK")
+		second.script("GET k", "new")
 	}
 }

@@ -24,11 +24,13 @@ type pipeline struct {
 	lateBytes   int            // the part of that which was taken in past the limits; see shed
 	lag         time.Duration  // how long the last write was in the queue
 	passed      int            // calls at the front that later writes need not wait for
+	counted     int            // those of them that a write has come behind
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
 	unstarted   bool           // the front call can start, and has not
 	firstRead   arrival
 	oneOp       [1]record.Op // scratch
+	argBytes    []byte       // room for the arguments of short reads
 	argLists    [][]byte     // the args of queued calls, used again once the queue is empty
 }
 
@@ -79,19 +81,32 @@ func (c *conn) full() bool {
 // enqueue copies the call out of the parser's buffer, to the end of the queue.
 func (c *conn) enqueue(k call) {
 	args := c.argList(len(k.args))
-	size := copyArgs(args, k.args)
+	var room *[]byte // a write's arguments may be kept for long, and so share no memory
+	if k.is(read) {
+		room = &c.argBytes
+	}
+	size := copyArgs(args, k.args, room)
 	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
 	k.queued, k.replayable = c.now, len(c.queue) == 0 && len(c.out.Buf) == 0
 	c.queue = append(c.queue, k)
 	c.queuedBytes += k.weight
 }
 
-// copyArgs makes one allocation, and gives its size.
-func copyArgs(to, from [][]byte) (size int) {
+// copyArgs makes one allocation at most, and gives the size. It takes short arguments from room, unless that is nil.
+func copyArgs(to, from [][]byte, room *[]byte) (size int) {
 	for _, arg := range from {
 		size += len(arg)
 	}
-	buf := make([]byte, 0, size)
+	const roomBytes = 1 << 10
+	var buf []byte
+	if room == nil || size > roomBytes/4 {
+		buf = make([]byte, 0, size)
+	} else {
+		if len(*room) < size {
+			*room = make([]byte, roomBytes)
+		}
+		buf, *room = (*room)[:0], (*room)[size:]
+	}
 	for i, arg := range from {
 		buf = append(buf, arg...)
 		to[i] = buf[len(buf)-len(arg) : len(buf) : len(buf)]
@@ -167,16 +182,15 @@ func (c *conn) pass(k *call) bool {
 	case k.fences():
 		return false
 	}
-	c.countReads(k, 1)
 	return true
 }
 
 func (c *conn) retire(k *call) {
-	if c.passed > 0 {
-		c.passed--
+	if c.counted > 0 {
+		c.counted--
 		c.countReads(k, -1)
 	}
-	c.asked = max(0, c.asked-1)
+	c.passed, c.asked = max(0, c.passed-1), max(0, c.asked-1)
 	c.retireScouted(k)
 	if k.increment != 0 {
 		c.trail.Answered(k.increment)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,11 +31,11 @@ type Poller struct {
 	reclaim  *time.Timer            // takes the job from a loop that is stuck
 	renewAt  time.Duration          // the borrower's
 	queued   atomic.Bool            // due may have entries
+	logging  atomic.Int32           // connections that wait for the log of increments
 	closed   atomic.Bool
 
 	mu      sync.Mutex
-	sockets map[int32]*socket
-	lastID  int32
+	sockets []*socket // by their files' numbers
 	due     []*socket // claimed for a turn, from next on
 	next    int
 	line    []place
@@ -46,7 +47,7 @@ func newPoller() (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Poller{own: own, sockets: map[int32]*socket{}}
+	p := &Poller{own: own}
 	p.reclaim = time.AfterFunc(guard.Stall, p.GiveBack)
 	if p.set, err = wait.NewEpoll(); err == nil {
 		err = own.Add(p.File())
@@ -87,6 +88,10 @@ func (p *Poller) Borrow(now time.Duration, ring *func()) {
 	}
 	p.poll()
 	p.Finish()
+	// That log takes microseconds, and an increment that missed this pass could wait for a whole rest.
+	for tries := 0; tries < 2 && p.logging.Load() > 0; tries++ {
+		runtime.Gosched()
+	}
 }
 
 // GiveBack ends a Borrow, if there is one.
@@ -199,10 +204,11 @@ func (p *Poller) ring() {
 func (p *Poller) add(s *socket) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.lastID++; p.sockets[p.lastID] != nil; {
-		p.lastID++
+	s.poller = p
+	_ = s.raw.Control(func(fd uintptr) { s.id = int32(fd) })
+	for int(s.id) >= len(p.sockets) {
+		p.sockets = append(p.sockets, nil)
 	}
-	s.poller, s.id = p, p.lastID
 	err := p.watch(s, unix.EPOLL_CTL_ADD, inputEvents)
 	if err == nil {
 		p.sockets[s.id] = s
@@ -217,7 +223,9 @@ func (p *Poller) watch(s *socket, op int, events uint32) (err error) {
 
 func (p *Poller) remove(s *socket) {
 	p.mu.Lock()
-	delete(p.sockets, s.id)
+	if p.sockets[s.id] == s { // its file is closed, so another may have the number
+		p.sockets[s.id] = nil
+	}
 	p.mu.Unlock()
 	s.leaveLine(s.inputs.Load())
 }

@@ -61,3 +61,17 @@ func (c *conn) awaitsJudgement(k *call) bool { return k.increment != 0 && c.trai
 
 // endTrail comes just before a socket is closed, on any goroutine.
 func (c *conn) endTrail(trail *guard.Trail) { trail.End(c.server.backend.Now(), c.stopping.Load()) }
+
+// logIncrements returns once a kill would leave a request's increments in doubt. It reports false while settle does.
+func (c *conn) logIncrements(f *flight) bool {
+	s := c.server
+	s.starting.Lock()
+	settled := c.settle(f)
+	if s.starting.Unlock(); settled {
+		s.poller.logging.Add(1)
+		c.sock.moveApart()
+		c.trail.Start(f.increment, c.now)
+		s.poller.logging.Add(-1)
+	}
+	return settled
+}

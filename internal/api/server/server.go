@@ -125,6 +125,7 @@ type Server struct {
 	poller   *Poller
 	starting sync.Mutex   // see handOver
 	rivals   guard.Rivals // under that
+	parked   parkedKeys   // and so is this
 
 	mu     sync.Mutex // guards the fields below
 	conns  map[*conn]struct{}
@@ -143,7 +144,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 	cfg.AuthWait, cfg.DeadWait = cmp.Or(cfg.AuthWait, defaultAuthWait), cmp.Or(cfg.DeadWait, defaultDeadWait)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	s := &Server{
-		process: rand.Uint64(), gates: newGates(), poller: poller,
+		process: rand.Uint64(), gates: newGates(), poller: poller, parked: parkedKeys{},
 		cfg: cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
@@ -188,16 +189,15 @@ func (s *Server) Serve(l net.Listener) {
 }
 
 func (s *Server) admit(tcp net.Conn) error {
-	defer tcp.Close()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) >= s.cfg.MaxConnections {
 		// A new socket has room for this, so the write does not block.
 		_, _ = io.WriteString(tcp, "-ERR "+phrase.TooManyClients+" reached\r\n")
-		return nil
+		return tcp.Close()
 	}
 	sock, err := newSocket(tcp, s.cfg.DeadWait)
-	if err != nil {
+	if tcp.Close(); err != nil {
 		return err
 	}
 	if err := s.poller.add(sock); err != nil {

@@ -19,8 +19,8 @@ import (
 
 const (
 	longRun = 16
-	// longInput is enough work to be worth a goroutine.
-	longInput = 4 << 10
+	// So much input is worth another thread, or takes too long for the node's loop.
+	sharedInput, longInput = 1 << 10, 4 << 10
 	// closeWait is how long a closing socket waits for more input.
 	closeWait = 100 * time.Millisecond
 )
@@ -161,7 +161,7 @@ func (s *socket) receiveNow(buf []byte) (int, error) {
 		return 0, s.errno
 	case s.n == 0:
 		return 0, io.EOF
-	case s.n >= longInput || s.run >= longRun:
+	case s.n >= longInput || s.n >= sharedInput && s.poller.borrower.Load() == nil || s.run >= longRun:
 		s.moveApart()
 	}
 	return s.n, nil

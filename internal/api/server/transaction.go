@@ -55,7 +55,7 @@ func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal strin
 		return errNotInTransaction
 	}
 	q, size := queued{cmd: cmd, args: make([][]byte, len(args)), first: len(tx.ops)}, tx.size
-	size += copyArgs(q.args, args)
+	size += copyArgs(q.args, args, nil)
 	ops := tx.ops[q.first:] // empty, with the spare room
 	if cmd.kind == write {
 		if ops, q.refusal = cmd.ops(ops, q.args); q.refusal != "" {

@@ -33,8 +33,9 @@ type flight struct {
 	givenUp bool
 
 	sent      sending
-	increment int64 // the number of its last, if it has any
-	gone      bool  // its client has
+	parking   *parking // nil unless it, or another, has had to wait
+	increment int64    // the number of its last, if it has any
+	gone      bool     // its client has
 	started   bool
 }
 
@@ -68,6 +69,9 @@ func (c *conn) start(k *call) bool {
 
 // readsKeyOf reports whether an earlier read has yet to look at a key of ops.
 func (c *conn) readsKeyOf(ops []record.Op) bool {
+	for ; c.counted < c.passed; c.counted++ {
+		c.countReads(&c.queue[c.counted], 1)
+	}
 	return len(c.reading) > 0 && slices.ContainsFunc(ops, func(op record.Op) bool { return c.reading[hashKey(op.Key)] > 0 })
 }
 

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"atoll/internal/api/guard"
 )
 
-// linePatience bounds the wait for a connection that is slow to take its turn.
-const linePatience = 100 * time.Millisecond
+// linePatience bounds the wait for a connection that is slow to take its turn. An increment's can last for guard.LogWait.
+const linePatience = 2 * guard.LogWait
 
 // A place is one arrival of input, in the poller's line. An app may write a key on a second connection before the
 // first has answered, and turns on different goroutines run in any order. So a write first waits for the

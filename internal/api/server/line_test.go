@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -15,6 +16,12 @@ func TestAWriteDoesNotOvertakeOneThatCameOnAnotherConnection(t *testing.T) {
 	first.script("PING", "+PONG")
 	second.script("PING", "+PONG")
 	for i := range 3000 {
+		// The kernel holds a packet back while another thread is in a call on its socket.
+		f.server.each(func(c *conn) {
+			for c.sock.state.Load() != waiting {
+				runtime.Gosched()
+			}
+		})
 		key := fmt.Sprint("k", i)
 		first.send([]string{"SET " + key + " old", "INCR " + key}[i%2])
 		second.script("SET "+key+" 100", "+OK")

@@ -81,6 +81,7 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 
 func parseWide(text []byte) (wide, bool) {
 	const mostDigits = 38
+	text, rest := cutFraction(text)
 	if len(text) > mostDigits {
 		return wide{}, false
 	}
@@ -89,7 +90,7 @@ func parseWide(text []byte) (wide, bool) {
 		return wide{}, false
 	}
 	low := int64(new(big.Int).And(n, new(big.Int).SetUint64(math.MaxUint64)).Uint64())
-	return wide{low, n.Rsh(n.Sub(n, big.NewInt(low)), 64).Int64()}, true
+	return wide{low: low, wraps: n.Rsh(n.Sub(n, big.NewInt(low)), 64).Int64()}.plus(rest), true
 }
 
 // Adopt runs an Op of that kind as the write w. A key that was never written gets a state with no sibling,

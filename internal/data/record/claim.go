@@ -58,7 +58,7 @@ const maxClaims, maxRoutineClaims = 64, 8
 // A share is all that one origin has added since it saw a claim. Of two, the greater count includes the other.
 type share struct {
 	Claim
-	start  int64 // the counter before the claim
+	start  wide // the counter before the claim
 	origin frontier.Origin
 	first  uint64 // the seq of its first increment
 	count  uint64
@@ -75,7 +75,7 @@ const (
 )
 
 func (a *base) isText() bool {
-	_, isNumber := ParseInt(a.value)
+	_, isNumber := a.number()
 	return a.exists && !isNumber
 }
 
@@ -95,7 +95,7 @@ func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
 		if room && c.Floor > s.base.stamp && !slices.ContainsFunc(firsts, func(sh share) bool {
 			return sh.Author == c.Author && sh.Node == c.Node && sh.Floor >= c.Enough
 		}) {
-			firsts = append(firsts, share{Claim: c.Claim, start: s.total().low})
+			firsts = append(firsts, share{Claim: c.Claim, start: s.total()})
 		}
 	}
 	for _, of := range firsts {
@@ -105,7 +105,7 @@ func (s *Sibling) claimed(op *Op, w frontier.Dot) (shares []share) {
 			shares = slices.Insert(shares, i, own)
 		}
 		shares[i].count++
-		shares[i].sum = shares[i].sum.plus(wide{low: op.Delta})
+		shares[i].sum = shares[i].sum.plus(op.amount())
 	}
 	return shares
 }
@@ -142,7 +142,7 @@ func (s *Sibling) gatherShares(siblings []Sibling) {
 			start.start, start.count = sh.start, count
 		}
 	}
-	s.tallies = []tally{{origin: startOrigin, count: 1, sum: wide{low: start.start}}}
+	s.tallies = []tally{{origin: startOrigin, count: 1, sum: start.start}}
 }
 
 // owes reports whether a share counts on s. Once a counter has taken the place of a text, all that has a floor above it does.
@@ -180,24 +180,24 @@ func (s *Sibling) countShares(siblings []Sibling) {
 
 // The encoding is
 //
-//	shares = count, then for each: author, node (4 bytes), floor, start, dot of the first increment, count, sum in two parts
+//	shares = count, then for each: author, node (4 bytes), floor, start, dot of the first increment, count, sum
 //
 // where a floor is a distance from the sibling's stamp.
 func (c *Coder) appendShares(b []byte, of *Sibling) []byte {
 	b = wire.AppendUint(b, uint64(len(of.shares)))
 	for _, sh := range of.shares {
-		b = wire.AppendInt(wire.AppendInt(sh.Node.append(sh.Author.append(b)), of.Stamp-sh.Floor), sh.start)
+		b = sh.start.appendRest(wire.AppendInt(wire.AppendInt(sh.Node.append(sh.Author.append(b)), of.Stamp-sh.Floor), sh.start.low))
 		b = wire.AppendUint(c.AppendDot(b, frontier.Dot{Origin: sh.origin, Seq: sh.first}), sh.count)
-		b = wire.AppendInt(wire.AppendInt(b, sh.sum.low), sh.sum.wraps)
+		b = sh.sum.appendRest(wire.AppendInt(b, sh.sum.low))
 	}
 	return b
 }
 
 func (c *Coder) readShares(r *wire.Reader, into *Sibling) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		sh := share{Claim: Claim{readAuthor(r), readWriter(r), into.Stamp - r.Int()}, start: r.Int()}
+		sh := share{Claim: Claim{readAuthor(r), readWriter(r), into.Stamp - r.Int()}, start: readWide(r.Int(), r)}
 		first := c.ReadDot(r)
-		sh.origin, sh.first, sh.count, sh.sum = first.Origin, first.Seq, r.Uint(), wide{r.Int(), r.Int()}
+		sh.origin, sh.first, sh.count, sh.sum = first.Origin, first.Seq, r.Uint(), readWide(r.Int(), r)
 		if last := len(into.shares) - 1; sh.count == 0 || last >= 0 && compareShares(sh, into.shares[last]) <= 0 {
 			r.Fail()
 		}
@@ -214,8 +214,8 @@ func readAuthor(r *wire.Reader) Author { return Author(r.Byte()) | Author(r.Byte
 
 func (d Digest) withShares(shares []share) Digest {
 	for _, sh := range shares {
-		d = d.With(uint64(sh.Node)<<16 | uint64(sh.Author)).With(uint64(sh.Floor)).With(uint64(sh.start))
-		d = d.With(uint64(sh.origin)).With(sh.first).With(sh.count).With(uint64(sh.sum.low)).With(uint64(sh.sum.wraps))
+		d = d.With(uint64(sh.Node)<<16 | uint64(sh.Author)).With(uint64(sh.Floor)).withWide(sh.start)
+		d = d.With(uint64(sh.origin)).With(sh.first).With(sh.count).withWide(sh.sum)
 	}
 	return d
 }

@@ -195,7 +195,7 @@ func (c *Coder) appendSibling(b []byte, s *Sibling) []byte {
 		if b = wire.AppendUint(b, c.number(t.origin)); t.floor != 0 {
 			b = wire.AppendInt(append(b, 0), s.Stamp-t.floor)
 		}
-		b = wire.AppendInt(c.appendSum(wire.AppendUint(b, t.count), t.sum.low), t.sum.wraps)
+		b = t.sum.appendRest(c.appendSum(wire.AppendUint(b, t.count), t.sum.low))
 	}
 	return b
 }
@@ -264,7 +264,7 @@ func (c *Coder) readTallies(r *wire.Reader, stamp int64) []tally {
 				r.Fail()
 			}
 		}
-		if t.sum = (wide{c.from(r, sums).Int(), r.Int()}); t.origin == 0 || compareTallies(t, last) <= 0 || t.count == 0 {
+		if t.sum = readWide(c.from(r, sums).Int(), r); t.origin == 0 || compareTallies(t, last) <= 0 || t.count == 0 {
 			r.Fail()
 		}
 		last = t

@@ -46,7 +46,7 @@ func (d Digest) WithSibling(s *Sibling) Digest {
 		if t.floor != 0 { // so that digests from before there were floors stand
 			d = d.With(uint64(t.floor))
 		}
-		d = d.With(uint64(t.origin)).With(t.count).With(uint64(t.sum.low)).With(uint64(t.sum.wraps))
+		d = d.With(uint64(t.origin)).With(t.count).withWide(t.sum)
 	}
 	if l := s.loss; l != (loss{}) {
 		d = d.With(uint64(l.dot.Origin)).With(l.dot.Seq).With(uint64(l.stamp)).With(uint64(l.cause))

@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// Edits reports whether an Op of this kind makes its key's next value from the last. To a merge it is a Set.
+// Edits reports whether an Op of this kind makes its key's next value from the last.
 func (k Kind) Edits() bool { return k == Append || k == SetRange || k == AddFloat }
+
+// Counts reports whether Ops of this kind add up, in any order.
+func (k Kind) Counts() bool { return k == Incr || k == AddFloat }
 
 // Edit gives the value that op makes of s, if the status is Applied. The value shares no memory with s.
 func (s State) Edit(op *Op) (value []byte, r Result) {

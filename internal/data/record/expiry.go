@@ -145,7 +145,7 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	marker.ties = s.TiesAt(dot, false)
 	own.origin = dot.Origin
 	marker.Dot, marker.Stamp, marker.life = dot, s.Stamp(), winner.life.changed(own, ended)
-	if _, isNumber := ParseInt(marker.base.value); isNumber { // see carry, which must take the same increments as before
+	if _, isNumber := marker.base.number(); isNumber { // see carry, which must take the same increments as before
 		marker.base.exists = false
 	}
 	marker.base.value = nil

@@ -34,27 +34,32 @@ func ParseInt(text []byte) (int64, bool) {
 	return int64(n), true
 }
 
-// A wide is the integer wraps×2⁶⁴ + low. Each island keeps a counter within 64
+// A wide is the number wraps×2⁶⁴ + low + fraction/fractionsInOne. Each island keeps a counter within 64
 // bits, but neither one origin's share nor a merged total need fit.
-type wide struct{ low, wraps int64 }
+type wide struct{ low, wraps, fraction int64 }
 
 func (a wide) plus(b wide) wide {
-	sum := wide{a.low + b.low, a.wraps + b.wraps}
+	sum := wide{a.low + b.low, a.wraps + b.wraps, a.fraction + b.fraction}
 	switch {
 	case b.low > 0 && sum.low < a.low:
 		sum.wraps++
 	case b.low < 0 && sum.low > a.low:
 		sum.wraps--
 	}
+	if sum.fraction >= fractionsInOne {
+		sum.fraction -= fractionsInOne
+		return sum.plus(wide{low: 1})
+	}
 	return sum
 }
 
-func (a wide) minus(b wide) wide { return a.plus(negative(b.low)).plus(wide{wraps: -b.wraps}) }
-
-// negative is -n, which need not fit 64 bits.
-func negative(n int64) wide { return wide{low: ^n}.plus(wide{low: 1}) }
+// minus adds the complement, since -b.low need not fit 64 bits.
+func (a wide) minus(b wide) wide { return a.plus(wide{^b.low, -b.wraps, fractionsInOne - b.fraction}) }
 
 func (a wide) appendText(b []byte) []byte {
+	if a.fraction != 0 {
+		return append(b, a.decimalText()...)
+	}
 	if a.wraps == 0 {
 		return strconv.AppendInt(b, a.low, 10)
 	}

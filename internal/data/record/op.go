@@ -90,6 +90,7 @@ type Op struct {
 	Key, Value []byte            // Value is for Set
 	Match      []byte            // for IfEqual and IfVersion
 	Delta      int64             // for Incr, or the time of a Timing
+	fraction   int64             // see CountTo
 	Author     Author            // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
 	Claiming   *Claiming         // the same, for Incr
 	Floor      int64             // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn

@@ -116,8 +116,7 @@ func (s *Sibling) value(buf []byte) ([]byte, bool) {
 
 // total is the value of a counter.
 func (s *Sibling) total() wide {
-	start, _ := ParseInt(s.base.value) // a deleted base counts from 0
-	total := wide{low: start}
+	total, _ := s.base.number() // a deleted base counts from 0
 	for _, t := range s.tallies {
 		total = total.plus(t.sum)
 	}
@@ -161,7 +160,7 @@ func (s *Sibling) fold(other *Sibling) {
 func mergeTallies(a, b []tally) []tally {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(a, b tally) int {
-		return cmp.Or(compareTallies(a, b), cmp.Compare(b.count, a.count), cmp.Compare(a.sum.low, b.sum.low)) // only starts can tie and differ
+		return cmp.Or(compareTallies(a, b), cmp.Compare(b.count, a.count), cmp.Compare(a.sum.low, b.sum.low), cmp.Compare(a.sum.fraction, b.sum.fraction)) // only starts can tie and differ
 	})
 	return slices.CompactFunc(all, func(a, b tally) bool { return compareTallies(a, b) == 0 })
 }

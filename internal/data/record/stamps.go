@@ -10,7 +10,7 @@ type Stamps struct {
 
 // StampsOf is the Stamps of one write.
 func StampsOf(kind Kind, stamp int64) Stamps {
-	if kind == Incr {
+	if kind.Counts() {
 		return Stamps{Any: stamp}
 	}
 	return Stamps{stamp, stamp}
@@ -19,7 +19,7 @@ func StampsOf(kind Kind, stamp int64) Stamps {
 // Against is the latest write that a write of this kind must not come after, if it
 // is the earlier one. Increments add up in any order.
 func (s Stamps) Against(kind Kind) int64 {
-	if kind == Incr {
+	if kind.Counts() {
 		return s.Set
 	}
 	return s.Any

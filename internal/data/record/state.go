@@ -193,7 +193,7 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 	}
 
 	w.Stamp = max(w.Stamp, s.Stamp())
-	if op.Kind == Incr {
+	if op.Kind == Incr && op.Cond != Derived { // CountTo has checked that one
 		if r.Number, r.Status = add(old, existed, op.Delta); r.Status != Applied {
 			return s, nil, r
 		}
@@ -252,7 +252,7 @@ func (s *Sibling) incremented(op *Op, w Write, tallies []tally) Sibling {
 		tallies = slices.Insert(tallies, i, own)
 	}
 	tallies[i].count++
-	tallies[i].sum = tallies[i].sum.plus(wide{low: op.Delta})
+	tallies[i].sum = tallies[i].sum.plus(op.amount())
 	w.Stamp = max(w.Stamp, own.floor)
 	var shares []share
 	if len(s.shares) > 0 || op.Claiming != nil && len(op.Claiming.New) > 0 {

@@ -86,7 +86,7 @@ func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
 		slices.SortFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(b.floor, a.floor), CompareDots(a.dot, b.dot)) })
 		twins = slices.CompactFunc(twins, func(a, b twin) bool { return a.dot == b.dot })
 		for _, t := range twins[min(1, len(twins)):] {
-			back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: negative(t.Delta)}
+			back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: wide{}.minus(wide{low: t.Delta})}
 			if t.floor > winner.base.stamp {
 				back.floor = t.floor
 			}

@@ -60,7 +60,7 @@ func (s *sequencer) require(st *step) record.Result {
 	return record.Result{Status: record.Outdated}
 }
 
-// edit runs an op whose kind Edits.
+// edit runs an op whose kind Edits, as an increment if it can, and else as a Set.
 func (s *sequencer) edit(st *step) record.Result {
 	state := s.living(st)
 	value, result := state.Edit(&st.op)
@@ -69,7 +69,9 @@ func (s *sequencer) edit(st *step) record.Result {
 		return result
 	}
 	set := *st
-	set.op.Kind, set.op.Cond, set.op.Value, set.op.Timing = record.Set, record.Derived, value, record.KeepDeadline
+	if !st.op.Kind.Counts() || !state.CountTo(&set.op, value) {
+		set.op.Kind, set.op.Cond, set.op.Value, set.op.Timing = record.Set, record.Derived, value, record.KeepDeadline
+	}
 	result.Status = s.run(&set).Status
 	return result
 }

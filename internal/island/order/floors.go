@@ -52,7 +52,7 @@ func (f *Floors) Lift(s Session, ops []record.Op) bool {
 }
 
 // takesFloor reports whether op, unlike a SET, may not outrank a write in doubt by its stamp alone.
-func takesFloor(op *record.Op) bool { return op.Kind == record.Incr || op.Kind == record.Del }
+func takesFloor(op *record.Op) bool { return op.Kind.Counts() || op.Kind == record.Del }
 
 // TurnOf is a session's part of a request's turn, with the floors of the request's own keys.
 func TurnOf(token session.Token, ops []record.Op) session.Turn {
@@ -70,7 +70,7 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 func Doubted(token session.Token, turn session.Turn, ops []record.Op) session.Token {
 	for i := range ops {
 		if op := &ops[i]; op.Kind.ChangesValue() && !turn.None() {
-			if token = token.Doubt(turn, op.Key); op.Kind != record.Incr {
+			if token = token.Doubt(turn, op.Key); !op.Kind.Counts() {
 				token = token.Overwrote(op.Key)
 			}
 		}

@@ -44,12 +44,12 @@ func (in *island) learn(key string, s record.State, saw Set) {
 
 // Draw makes a history of 1 to 64 steps. Islands change hosts, have unrelated clocks,
 // and learn from each other whole stores, or single records in any order.
-// In about half of the histories, keys have deadlines, and in about half, claims.
+// In about half of the histories, keys have deadlines, and in about half, claims and fractions.
 func Draw(t *rapid.T) []Step {
 	return draw(t, rapid.Bool().Draw(t, "deadlines"), rapid.Bool().Draw(t, "claims"))
 }
 
-// DrawWith is Draw with no claims, and with deadlines or without.
+// DrawWith is Draw with no claims or fractions, and with deadlines or without.
 func DrawWith(t *rapid.T, deadlines bool) []Step { return draw(t, deadlines, false) }
 
 func draw(t *rapid.T, deadlines, claims bool) []Step {
@@ -93,6 +93,7 @@ func (in *island) write(t *rapid.T, index int, deadlines, claims bool) Step {
 	s.Write = record.Write{Dot: in.next, Stamp: rapid.Int64Range(-1, 20).Draw(t, "stamp"), Writer: record.Writer(index)}
 	if claims {
 		s.drawClaims(t)
+		s.drawFraction(t)
 	}
 	if deadlines {
 		s.applyTimed(t)
@@ -118,6 +119,16 @@ func (s *Step) drawClaims(t *rapid.T) {
 			c.Floor = rapid.Int64Range(1, 25).Draw(t, "below")
 		}
 		s.Op.Claiming.New = append(s.Op.Claiming.New, record.NewClaim{Claim: c, Enough: c.Floor})
+	}
+}
+
+// drawFraction may give the step's value or amount a fraction.
+func (s *Step) drawFraction(t *rapid.T) {
+	number := []byte(rapid.SampledFrom([]string{"", "", "", "", "0.5", "-2.50"}).Draw(t, "fraction"))
+	if s.Op.Kind == record.Set && len(number) > 0 {
+		s.Op.Value = number
+	} else if sum, r := s.Before.Edit(&record.Op{Kind: record.AddFloat, Value: number}); s.Op.Kind == record.Incr && r.Status == record.Applied {
+		s.Before.CountTo(&s.Op, sum)
 	}
 }
 

@@ -31,9 +31,10 @@ type fake struct {
 	store           *store.Store
 	born            time.Time
 	stale, hopeless atomic.Bool
-	cache, stuck    atomic.Bool                 // stuck loses all that it is handed
-	reads           chan *cache.Read            // for the test to answer
-	tears           atomic.Uint64               // odd while the store has a gap
+	cache, stuck    atomic.Bool      // stuck loses all that it is handed
+	reads           chan *cache.Read // for the test to answer
+	tears           atomic.Uint64    // odd while the store has a gap
+	upgraded        atomic.Bool
 	tearsAt         atomic.Int64                // counts down the calls of Intact to the next gap
 	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
 	givenUp         atomic.Int32
@@ -113,8 +114,10 @@ func (f *fake) Times(now time.Duration) (deadline, unix int64, guessed bool) {
 
 func (f *fake) Corrected() int64 { return 0 }
 
-// Level is that of a mesh in the middle of an upgrade.
-func (f *fake) Level() *level.State { return &level.State{Older: []string{"n7"}} }
+// Level is that of a mesh in the middle of an upgrade, until upgraded is set.
+func (f *fake) Level() *level.State {
+	return &level.State{Mesh: level.Level(bit(f.upgraded.Load())), Older: []string{"n7"}}
+}
 
 func (f *fake) Gate() *fresh.Gate { return nil }
 

@@ -56,3 +56,31 @@ func TestNewOpsWaitForTheFeatureLevel(t *testing.T) {
 	const refusal = "-ERR a transaction, or a command that edits or copies a value, needs feature level 1..."
 	start(t, Config{}).dial().script("APPEND a x", refusal, "RENAME a b", refusal, "WATCH a", "+OK", "MULTI", "+OK", "EXEC", refusal)
 }
+
+func TestATransactionDoesNotRunIfItsWatchWasRefused(t *testing.T) {
+	f := start(t, Config{Timeout: briefTimeout})
+	f.upgraded.Store(true)
+	c := f.dial()
+	f.stale.Store(true)
+	c.script("WATCH a", "-STALE ...")
+	f.stale.Store(false)
+	c.script("MULTI", "+OK", "PING", "+QUEUED", "EXEC", "[]", "WATCH a", "+OK", "MULTI", "+OK", "PING", "+QUEUED", "EXEC", "[+PONG]")
+}
+
+func TestATransactionOfAClientThatHasGoneIsPutBeforeItsRivalOrLeftOut(t *testing.T) {
+	for _, c := range []struct{ first, second, rival, want string }{
+		{"DECR a", "INCR b", "INCRBY a 10", "[9 1]"},
+		{"DECR a", "INCR b", "SET a 10", "[10 nil]"},
+		{"SET a 1", "SET b 1", "SET a 10", "[10 1]"},
+	} {
+		f := start(t, Config{})
+		app := f.dial()
+		app.script(c.rival, "...")
+		ours, theirs := connectedSockets(t)
+		_, _ = theirs.Write(slices.Concat(encode("MULTI"), encode(c.first), encode(c.second)))
+		sendWithClose(theirs, "EXEC")
+		theirs.Close()
+		f.serveNow(ours, time.Minute)
+		app.script("MGET a b", c.want)
+	}
+}

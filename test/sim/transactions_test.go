@@ -141,3 +141,33 @@ func TestTransfersAcrossASplit(t *testing.T) {
 		b.awaitValues("pier", "5")
 	})
 }
+
+func TestATransactionReadsBothSidesTransfersWhileAMergeRuns(t *testing.T) {
+	onSeeds(t, thinTriangle, idle(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.noteBulk()
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(6 * time.Second)
+		accounts := accountsOf(0)
+		write := func(node string, ops ...record.Op) (outcome *order.Outcome) {
+			b.Machine(node).Write(&order.Request{Ops: ops, Done: func(o order.Outcome) { outcome = &o }})
+			b.RunUntil(3*time.Second, func() bool { return outcome != nil })
+			return outcome
+		}
+		for _, op := range b.bulk("backlog", 3<<20) {
+			write("b-0", op)
+		}
+		write("b-0", transferOps(accounts[0], accounts[1], 100)...)
+		b.Do("{do: heal}")
+		b.awaitHost(5*time.Second, "a-0")
+		b.Run(time.Second)
+		for n := 1; n <= 20; n++ {
+			o := write("a-1", append(transferOps(accounts[0], accounts[2], 1),
+				record.Op{Kind: record.Read, Key: accounts[0], WantOld: true}, record.Op{Kind: record.Read, Key: accounts[1], WantOld: true})...)
+			if o.Fate != order.Saved || string(o.Results[2].Old) != fmt.Sprint(-100-n) || string(o.Results[3].Old) != "100" {
+				b.t.Fatalf("transaction %d ended as %+v", n, o)
+			}
+			b.Run(500 * ms)
+		}
+	})
+}

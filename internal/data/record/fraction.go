@@ -58,8 +58,7 @@ func (a wide) decimalText() (b []byte) {
 		a, b = wide{}.minus(a), append(b, '-')
 	}
 	digits := bytes.TrimRight(fmt.Appendf(nil, ".%0*d", floatDecimals, a.fraction), "0")
-	a.fraction = 0
-	return append(a.appendText(b), digits...)
+	return append(a.appendInteger(b), digits...)
 }
 
 // fractionFollows stands in the place of a number's wraps, which never come near it.

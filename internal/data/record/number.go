@@ -39,16 +39,19 @@ func ParseInt(text []byte) (int64, bool) {
 type wide struct{ low, wraps, fraction int64 }
 
 func (a wide) plus(b wide) wide {
+	if a.fraction+b.fraction >= fractionsInOne {
+		a = a.plusParts(wide{low: 1, fraction: -fractionsInOne})
+	}
+	return a.plusParts(b)
+}
+
+func (a wide) plusParts(b wide) wide {
 	sum := wide{a.low + b.low, a.wraps + b.wraps, a.fraction + b.fraction}
 	switch {
 	case b.low > 0 && sum.low < a.low:
 		sum.wraps++
 	case b.low < 0 && sum.low > a.low:
 		sum.wraps--
-	}
-	if sum.fraction >= fractionsInOne {
-		sum.fraction -= fractionsInOne
-		return sum.plus(wide{low: 1})
 	}
 	return sum
 }
@@ -60,6 +63,10 @@ func (a wide) appendText(b []byte) []byte {
 	if a.fraction != 0 {
 		return append(b, a.decimalText()...)
 	}
+	return a.appendInteger(b)
+}
+
+func (a wide) appendInteger(b []byte) []byte {
 	if a.wraps == 0 {
 		return strconv.AppendInt(b, a.low, 10)
 	}

@@ -236,7 +236,7 @@ func add(old []byte, existed bool, delta int64) (int64, Status) {
 	if existed && !ok {
 		return 0, NotInteger
 	}
-	sum := wide{low: n}.plus(wide{low: delta})
+	sum := wide{low: n}.plusParts(wide{low: delta})
 	if sum.wraps != 0 {
 		return 0, Overflow
 	}

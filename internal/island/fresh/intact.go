@@ -88,3 +88,9 @@ func (l *Lease) Intact() (mark uint64, ok bool) {
 	mark = l.tears.Load()
 	return mark, mark%2 == 0
 }
+
+// IntactWith is Intact, for keys that also have all that some records have made of them.
+func (l *Lease) IntactWith(b *Barrier, held, carried frontier.Frontier) bool {
+	_, intact := l.Intact()
+	return intact || len(carried) > 0 && carried.Covers(l.joining.Minus(held)) && !b.torn(held, l.listedHoles().Union(carried))
+}

@@ -17,6 +17,9 @@ import (
 //
 // A split that cuts a merge short leaves only the first, or one increment would refuse its key until the heal.
 type Tear struct {
+	// Carried are records that the copy may lack, and that can add nothing to any of the states.
+	Carried frontier.Frontier
+
 	gate  *Gate
 	ahead frontier.Frontier
 	keys  []tornKey
@@ -59,7 +62,7 @@ func (t *Tear) Torn(seen frontier.Frontier) bool {
 	for _, k := range t.keys {
 		ahead, from = ahead.Union(t.gate.lacked(k.key, t.ties[from:k.tiesEnd], seen)), k.tiesEnd
 	}
-	from = 0
+	ahead, from = ahead.Minus(t.Carried), 0
 	return len(ahead) > 0 && slices.ContainsFunc(t.keys, func(k tornKey) bool {
 		past := record.PastOf(t.dots[from:k.dotsEnd])
 		from = k.dotsEnd

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -24,7 +25,7 @@ func (s *sequencer) read(st *step) record.Result {
 	return record.Result{Status: record.Skipped, Existed: exists, Old: value, Number: state.Deadline()}
 }
 
-// readsTorn reports whether a request would show some keys out of step, as an MGET of them on this node would.
+// readsTorn reports whether a request would show some keys out of step.
 func (s *sequencer) readsTorn(steps []step) bool {
 	var reads []*step
 	for i := range steps {
@@ -37,7 +38,11 @@ func (s *sequencer) readsTorn(steps []step) bool {
 
 func (s *sequencer) torn(reads []*step) bool {
 	several := slices.ContainsFunc(reads, func(st *step) bool { return !bytes.Equal(st.op.Key, reads[0].op.Key) })
-	return several && s.Torn(func(yield func([]byte, record.State) bool) {
+	var carried frontier.Frontier
+	if coming := reads[0].completed; coming != nil {
+		carried = coming.All
+	}
+	return several && s.Torn(carried, func(yield func([]byte, record.State) bool) {
 		for _, st := range reads {
 			if !yield(st.op.Key, s.state(st)) {
 				return
@@ -46,8 +51,8 @@ func (s *sequencer) torn(reads []*step) bool {
 	})
 }
 
-// Torn judges the states of several keys; see fresh.Tear.
-type Torn func(iter.Seq2[[]byte, record.State]) bool
+// Torn judges the states of several keys, which have all that some records have made of them; see fresh.Tear.
+type Torn func(carried frontier.Frontier, states iter.Seq2[[]byte, record.State]) bool
 
 // require runs a Require. Steps that depend on each other cannot be put before a later write, so then they do not run.
 func (s *sequencer) require(st *step) record.Result {

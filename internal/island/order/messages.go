@@ -25,7 +25,7 @@ type step struct {
 
 	// At the host.
 	recall    *recall // if its key's history is needed
-	completed bool    // it carries all that it needs of the coming records
+	completed *Coming // set once it carries all that it needs of those
 	unasked   bool    // it goes without what the young ones may have made of its key, so a host that is Owing must not run it
 }
 

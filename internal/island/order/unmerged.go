@@ -49,7 +49,7 @@ type Scout interface {
 func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows frontier.Frontier) bool {
 	op, records := &st.op, coming.All
 	switch {
-	case st.completed, op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Free, op.Kind == record.RaiseFloor,
+	case st.completed != nil, op.Kind == record.Ask, op.Kind == record.Prune, op.Kind == record.Free, op.Kind == record.RaiseFloor,
 		op.Kind == record.Guard && op.Delta == 0, op.Kind == record.Adopt && op.Rescued() != nil:
 		return true
 	case Blind(*op):
@@ -60,11 +60,14 @@ func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows
 	case op.Kind == record.Guard:
 		st.unasked, records = scout.MayChange(op.Key, coming.Young), coming.Unexcused
 	}
-	var state record.State
-	if state, st.completed = scout.State(now, op.Key, records); !state.IsZero() {
+	state, known := scout.State(now, op.Key, records)
+	if !state.IsZero() {
 		st.carries, st.carried = true, record.Join(st.carried, state)
 	}
-	return st.completed
+	if known {
+		st.completed = coming
+	}
+	return known
 }
 
 // needsHostsCopy reports whether st depends on more than it carries.

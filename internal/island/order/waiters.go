@@ -100,7 +100,7 @@ func (ws *waiters) add(w *waiter) {
 
 func (ws *waiters) listen(w *waiter) {
 	for i := range w.steps {
-		if st := &w.steps[i]; !st.completed {
+		if st := &w.steps[i]; st.completed == nil {
 			hash := xxh3.Hash(st.op.Key)
 			ws.byKey[hash] = append(ws.byKey[hash], w)
 		}

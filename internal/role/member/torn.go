@@ -3,16 +3,18 @@ package member
 import (
 	"iter"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
 // torn judges the reads of a transaction that this node runs as host.
-func (n *Node) torn(states iter.Seq2[[]byte, record.State]) bool {
-	_, intact := n.lease.Intact()
+func (n *Node) torn(carried frontier.Frontier, states iter.Seq2[[]byte, record.State]) bool {
+	intact := n.lease.IntactWith(n.barrier, n.replica.Held(), carried)
 	tear := n.lease.Gate().Tear(true)
 	if tear == nil || !intact {
 		return !intact
 	}
+	tear.Carried = carried
 	for key, state := range states {
 		tear.Add(key, state)
 	}

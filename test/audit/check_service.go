@@ -50,7 +50,7 @@ func (c *checker) answers() {
 	}
 	for _, o := range c.Ops {
 		known := []string{ok, stale}
-		if o.write() {
+		if o.write() || o.Cmd == "multi" {
 			known = []string{ok, unmet, tryAgain, uncertain}
 		}
 		if o.Cmd == "once" && strings.Contains(o.Error, "settled as NOT_SAVED") {

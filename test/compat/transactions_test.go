@@ -165,3 +165,18 @@ func TestRivalTransactionsLoseNothingAndShowNoHalf(t *testing.T) {
 
 func TestDjangosCacheAndSessions(t *testing.T) { testScript(t, python(t), "testdata/django_cache.py") }
 func TestConnectRedis(t *testing.T)            { testScript(t, node(t), "testdata/connect_redis.js") }
+
+func TestAUsersRightsHoldInsideATransaction(t *testing.T) {
+	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+		w, prefix := dial(t, addr, 2), meshtest.Prefix(t)
+		w.together(words("SET ~secret 1", prefix), []string{"ACL", "SETUSER", "clerk", "reset", "on", ">p", "~" + prefix + "own*", "+@all", "-del", "+flushdb"}, words("AUTH clerk p", ""))
+		for _, command := range []string{"GET ~secret", "COPY ~secret ~own2", "DEL ~own2", "FLUSHDB"} {
+			packed := fmt.Sprint("ATOLL.EXEC 2 INCR ~own ", len(words(command, "")), " ", command)
+			for _, line := range []string{"MULTI; INCR ~own;" + command + "; EXEC", packed, "ATOLL.ONCE id " + packed} {
+				if got := w.together(sentences(line+"; KEYS *", prefix)...); !strings.HasSuffix(got, "\r\n*0\r\n") {
+					t.Errorf("%s gave %q", line, got)
+				}
+			}
+		}
+	})
+}

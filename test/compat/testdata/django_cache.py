@@ -3,15 +3,18 @@
 import sys
 import time
 
+import redis
 from django.conf import settings
 from django.contrib.sessions.backends.cache import SessionStore
 from django.core.cache import cache
 
 port, prefix = sys.argv[1:]
+rules = ["reset", "on", ">test", f"~{prefix}*", "+@all", "+flushdb"]  # clear() needs the last
+redis.Redis("127.0.0.1", int(port)).execute_command("ACL", "SETUSER", "django", *rules)
 backend = "django.core.cache.backends.redis.RedisCache"
 settings.configure(
     SECRET_KEY="test",
-    CACHES={"default": {"BACKEND": backend, "LOCATION": f"redis://127.0.0.1:{port}", "KEY_PREFIX": prefix}},
+    CACHES={"default": {"BACKEND": backend, "LOCATION": f"redis://django:test@127.0.0.1:{port}", "KEY_PREFIX": prefix}},
 )
 
 cache.set("ward", {"beds": 12})
@@ -36,4 +39,6 @@ login.save()
 
 time.sleep(2.1)
 assert (cache.get_many(["a", "b"]), SessionStore(second).get("user")) == ({}, None)
+cache.set("last", 1)
+assert cache.clear() and not cache.has_key("last")
 print("done")

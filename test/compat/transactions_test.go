@@ -111,7 +111,7 @@ func TestATransactionPastALimitChangesNothing(t *testing.T) {
 		}{
 			{"INCR ~n", 1024, "-ERR transaction too large"}, {"PING", 1024, "-ERR transaction too large"}, {"SET ~k " + big, 3, "-ERR transaction too large"},
 			{"GET ~big", 9, "512 KiB in its reply"}, {"SETRANGE ~big 0 w", 40, "2 MiB of values that it edits"},
-			{"SCAN 0", 1, "not allowed"}, {"ATOLL.ONCE id INCR ~n", 1, "not allowed"}, {"FLUSHDB", 1, "-NOPERM"},
+			{"SCAN 0", 1, "not allowed"}, {"ATOLL.ONCE id INCR ~n", 1, "not allowed"}, {"FLUSHDB", 1, "not allowed"},
 		} {
 			got := w.together(sentences("MULTI; INCR ~n;"+strings.Repeat(c.command+";", c.times)+"EXEC; EXISTS ~n", prefix)...)
 			if !strings.Contains(got, c.want) || !strings.HasSuffix(got, "\r\n:0\r\n") {

@@ -212,7 +212,7 @@ func (t *states) prefetch(hashes []uint64) {
 	}
 	t.prefetchCells(cells[:found], places[:found])
 	for _, c := range cells[:found] {
-		touched += byte(t.rows.at(c.row()).changed)
+		touched += byte(t.rows.at(c.row()).changed) + byte(t.markers.word(c.row()))
 	}
 	runtime.KeepAlive(touched) // or the compiler would drop the loads
 }

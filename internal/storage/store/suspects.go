@@ -8,7 +8,15 @@ import (
 // A rowSet has a bit for each row, up to the last that is in it.
 type rowSet []uint64
 
-func (s rowSet) has(row int) bool { return row/64 < len(s) && s[row/64]>>(row%64)&1 != 0 }
+func (s rowSet) has(row int) bool { return s.word(row)>>(uint(row)%64)&1 != 0 }
+
+// word is the one that has a row's bit.
+func (s rowSet) word(row int) uint64 {
+	if i := uint(row) / 64; i < uint(len(s)) {
+		return s[i]
+	}
+	return 0
+}
 
 func (s *rowSet) add(row int) {
 	if missing := row/64 + 1 - len(*s); missing > 0 {

@@ -98,6 +98,12 @@ func (g *Gauge) WantsCheckpoint(size int64) bool {
 	return g.Unsealed > max(g.own.Memory/8, grain) || d.Total > 0 && guessed > max(g.own.Disk-(size-g.Notes), size/16, grain)
 }
 
+// SmallDisk reports whether checkpoints that are not compressed would soon limit a store of this size.
+func (g *Gauge) SmallDisk(size int64) bool {
+	d := g.machine.Disk
+	return d.Total > 0 && d.Usable()-diskMargin < 4*size
+}
+
 // LogRoom is how much logs and parcels may hold before they would crowd out the checkpoint that replaces them, and
 // how much should start it. There are no such limits once that is too late, since each try would fill the disk.
 func (g *Gauge) LogRoom(size int64) (soon, most int64) {

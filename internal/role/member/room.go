@@ -50,6 +50,7 @@ func (n *Node) stepRoom() {
 	n.mesh.AnnounceRoom(own)
 	n.replica.Decline(own.Outgrown && n.elector.Elected() != n.cfg.ID) // a host must catch up
 	n.merger.Room = own.Memory
+	n.replica.Compress(r.gauge.SmallDisk(size))
 	n.replica.LimitLogs(r.gauge.LogRoom(size))
 	if tight := r.gauge.Tight(size); tight != r.tight.Load() {
 		r.tight.Store(tight)

@@ -155,7 +155,9 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 func (r *Replica) export(emit func(chunk []byte) error) (frontier.Frontier, error) {
 	emit = r.lanes[CheckpointLane].noting(emit)
 	err := r.Store().ExportNotes(nil, emit)
-	if err == nil {
+	if err == nil && r.compresses.Load() {
+		err = r.Store().ExportUnsealed(emit)
+	} else if err == nil {
 		err = r.Store().ExportImage(emit)
 	}
 	if err == nil {

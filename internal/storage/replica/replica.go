@@ -94,6 +94,8 @@ type Replica struct {
 	history    historyState
 	loss       loss
 
+	compresses atomic.Bool // see Compress
+
 	declines       bool // see Decline
 	bypassed       bool // see Bypass
 	unmarked       bool // the store has changed since its last mark

@@ -27,6 +27,9 @@ func (r *Replica) LimitLogs(soon, most int64) {
 	r.checkpoint.limit, r.log.most = min(r.checkpoint.limit, soon), most
 }
 
+// Compress says whether the disk is so small that checkpoints must be compressed, whatever that costs.
+func (r *Replica) Compress(on bool) { r.compresses.Store(on) }
+
 // AskCheckpoint starts one soon, unless one is under way.
 func (r *Replica) AskCheckpoint() { r.checkpoint.asked = r.checkpoint.phase == resting }
 

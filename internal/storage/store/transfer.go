@@ -23,6 +23,11 @@ func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) er
 	return s.export(have, true, (*export).stateLocked, emit)
 }
 
+// ExportUnsealed gives what ExportImage does, in about half the bytes and ten times the time.
+func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
+	return s.export(nil, false, (*export).stateLocked, emit)
+}
+
 // export emits the history that have lacks, and then gives each row of states to visit, unless that is nil.
 func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *export, row int) bool, emit func([]byte) error) error {
 	stripe := s.mu.read()

@@ -25,6 +25,10 @@ func (w *World) workDuring(kind func(*Machine) string, script func()) map[string
 		m.work = work{view: m.work.view, tree: m.work.tree}
 	}
 	script()
+	return w.workSoFar(kind)
+}
+
+func (w *World) workSoFar(kind func(*Machine) string) map[string]workShare {
 	shares := map[string]workShare{}
 	for _, m := range w.machines {
 		s, k := shares[kind(m)], m.work
@@ -77,6 +81,9 @@ func TestWorkFigures(t *testing.T) {
 		}
 	}
 	t.Logf("%-26s %-26s %s", "", "a cache", "a keeper: passes, packets in, views, trees")
+	kindOf := func(m *Machine) string { return kinds[m] }
+	start := w.workSoFar(kindOf)
+	t.Logf("%-26s %v  %v", fmt.Sprintf("all start (%.1f s)", w.now.Seconds()), start["cache"], start["keeper"])
 	for _, event := range []struct {
 		name string
 		do   func()
@@ -96,8 +103,13 @@ func TestWorkFigures(t *testing.T) {
 		{"a split", func() { w.Do("{do: split, sides: [" + half + "], [rest]]}") }},
 		{"it heals", func() { w.Do("{do: heal}") }},
 		{"the host dies", func() { w.Do("{do: kill, node: host}") }},
+		{"a site's keepers die", func() {
+			for i := range 3 {
+				w.Do(fmt.Sprintf("{do: kill, node: %s-%d}", sc.Sites[2].Name, i))
+			}
+		}},
 	} {
-		shares := w.workDuring(func(m *Machine) string { return kinds[m] }, func() {
+		shares := w.workDuring(kindOf, func() {
 			event.do()
 			pprof.Do(t.Context(), pprof.Labels("event", event.name), func(context.Context) { w.Run(5 * time.Second) })
 		})

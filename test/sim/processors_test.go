@@ -25,9 +25,8 @@ load:
     - {prefix: team, keys: 20000, op: set, value_bytes: [28, 56], write_share: 1, read_share: 1, zipf: 0.8, local: 0.85}
 `
 
-// No node or link fails. All nodes are short of processor time, and some then look dead, which costs the others more time.
-// In the control the same load has enough cores.
-func TestOpenLoadThatAllNodesShareChangesViews(t *testing.T) {
+// No node or link fails. All nodes are short of processor time, and if some then looked dead, that would cost the others more.
+func TestLoadThatAllNodesShareChangesNoMemberHostOrRole(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
@@ -36,28 +35,22 @@ func TestOpenLoadThatAllNodesShareChangesViews(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	play := func(t *testing.T, cores int) (b bench, broken bool, text string) {
-		w, p := startCharged(t, sc, *firstSeed, Processors{Cores: cores, Shared: true, Factor: Slower(2.5)})
-		b = bench{w, t}
-		used := b.use(15 * time.Second)
-		if len(b.faults) > 0 {
-			t.Error(b.faults)
-		}
-		// Only members and roles count. A link's cost that settles late also makes a view or two, with any load.
-		changed := used.keepers.Changes+used.caches.Changes > 0
-		return b, changed || used.keeperCount != 6, fmt.Sprintf("%d writes saved; %v", p.Saved, used)
+	for _, factor := range []float64{2, 2.5, 3, 4, 6} {
+		t.Run(fmt.Sprint("slower=", factor), func(t *testing.T) {
+			t.Parallel()
+			w, p := startCharged(t, sc, *firstSeed, Processors{Cores: 1, Shared: true, Factor: Slower(factor)})
+			b, epoch := bench{w, t}, w.machines[0].follows
+			used := b.use(15 * time.Second)
+			if len(b.faults) > 0 {
+				t.Error(b.faults)
+			}
+			t.Logf("%d writes saved; %v", p.Saved, used)
+			// The host's bid and a link's cost that settles late also make a view or two, with any load.
+			if used.keepers.Changes+used.caches.Changes > 0 || used.keeperCount != 6 || w.machines[0].follows != epoch {
+				t.Error("a member, a role or the epoch has changed")
+			}
+		})
 	}
-	t.Run("trigger", func(t *testing.T) {
-		b, broken, text := play(t, 1)
-		b.expectFailure(broken, "%s", text)
-	})
-	t.Run("control", func(t *testing.T) {
-		if _, broken, text := play(t, 4); broken {
-			t.Error(text)
-		} else {
-			t.Log(text)
-		}
-	})
 }
 
 func TestThreadsShareCoresByTheirPriorities(t *testing.T) {

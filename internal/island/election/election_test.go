@@ -21,7 +21,7 @@ func TestTheViewElectsByStandingThenRank(t *testing.T) {
 		{"", []*view.Advert{{ID: "a", DiskOK: true}, {ID: "b", DiskOK: true}}},
 	} {
 		got := ""
-		if host := Host(&view.View{Members: c.members}); host != nil {
+		if host := Host(&view.View{Members: c.members, Core: c.members}); host != nil {
 			got = host.ID
 		}
 		if got != c.want {

@@ -14,6 +14,7 @@ package election
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"atoll/internal/data/epoch"
@@ -109,6 +110,8 @@ type Elector struct {
 	brought frontier.Frontier
 	highest uint64 // the greatest epoch number met
 
+	lastCall         epoch.Epoch // the latest that the view has shown
+	lastCallAt       time.Duration
 	answering, rival epoch.Epoch // the call last reported to, and the one before
 	reportedAt       time.Duration
 	toldAnother      bool // it has reported to another node since it last followed an epoch
@@ -173,7 +176,7 @@ func (e *Elector) SetView(now time.Duration, v *view.View) {
 	e.noteLosses(now, v)
 	previous := e.notices
 	e.view, e.notices = v, nil
-	for _, m := range v.Members {
+	for _, m := range v.Core {
 		if len(m.Notice) > 0 && m.ID != e.ID {
 			e.readNotice(m, previous)
 		}
@@ -252,7 +255,9 @@ func (e *Elector) followElected(now time.Duration) {
 		// The enlistment can overtake the advert that ends the call.
 		if n.calls != e.following.Epoch {
 			e.Node.Reporting(n.calls.Host, n.dropped)
-			e.answer(now, n.calls, n.after)
+			if !e.leavesToStandby(now, n.calls) {
+				e.answer(now, n.calls, n.after)
+			}
 		}
 	case o == nil || o.Epoch == e.following.Epoch:
 	case e.tooLow(o.Epoch):
@@ -260,6 +265,17 @@ func (e *Elector) followElected(now time.Duration) {
 	case o.Standby != e.ID && e.mayLeaveFor(o) && !e.mergeIsComing(o):
 		e.follow(now, o, follower)
 	}
+}
+
+// leavesToStandby reports whether this node is a leaf whose standby will answer a call. That is nearly always
+// enough, so hundreds of leaves need not report unless the call lasts.
+func (e *Elector) leavesToStandby(now time.Duration, call epoch.Epoch) bool {
+	if call != e.lastCall {
+		e.lastCall, e.lastCallAt = call, now
+	}
+	return e.view.Self.Leaf && now-e.lastCallAt < reportEvery && slices.ContainsFunc(e.notices, func(p posted) bool {
+		return p.duty == e.following.Epoch && p.by.ID == e.following.Standby
+	})
 }
 
 // RouteMoved says that the way to the elected node has changed, which may have lost a report.

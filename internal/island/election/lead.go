@@ -106,7 +106,7 @@ func (e *Elector) lead(now time.Duration) (next time.Duration) {
 	if e.call == nil || held {
 		return next
 	}
-	if until := max(e.leadersDue(), e.membersDue(now), e.splitDue(now)); now < until {
+	if until := max(e.leadersDue(), e.membersDue(now), e.splitDue(now), e.leafDue()); now < until {
 		return min(until, next)
 	}
 	e.open(now)
@@ -226,10 +226,16 @@ func (e *Elector) heardByPartner(p posted) bool {
 
 // membersDue is how long to wait for the other members. A sealed host or
 // standby has the whole end of its epoch; without one, any keeper may hold the
-// longest tail.
+// longest tail. Leaves know nothing that a standby does not.
 func (e *Elector) membersDue(now time.Duration) time.Duration {
+	awaited := e.view.Members
+	for _, p := range e.call.reports {
+		if p.role == standingBy {
+			awaited = e.view.Core
+		}
+	}
 	silent := func(least view.Standing) bool {
-		return slices.ContainsFunc(e.view.Members, func(m *view.Advert) bool {
+		return slices.ContainsFunc(awaited, func(m *view.Advert) bool {
 			_, ok := e.call.reports[m.ID]
 			return !ok && m.Standing >= least
 		})

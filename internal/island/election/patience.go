@@ -37,6 +37,7 @@ const (
 type patience struct {
 	servedAt     time.Duration // when writes last got through, or the node last had no side
 	leaderLeftAt time.Duration
+	leafUntil    time.Duration // LeafWait after the node was last a leaf
 	wokeAt       time.Duration // from a freeze in which others may have opened an epoch
 	overslept    bool          // it has not been served since, and its standby may have slept too
 	// The last series of long freezes, each of which came before service could be back.
@@ -88,6 +89,9 @@ func (e *Elector) noteLosses(now time.Duration, next *view.View) {
 	if e.view == nil || len(e.view.Members) == 1 {
 		e.servedAt = now
 	}
+	if e.view != nil && e.view.Self.Leaf {
+		e.leafUntil = now + fresh.LeafWait
+	}
 	if slices.ContainsFunc(e.notices, func(p posted) bool { return next.Member(p.by.ID) == nil }) {
 		e.leaderLeftAt = now
 	}
@@ -131,6 +135,14 @@ func (e *Elector) succeeds(now time.Duration) bool {
 	return e.role == standingBy || slices.ContainsFunc(e.notices, func(p posted) bool {
 		return p.opening != nil || !p.duty.None() && p.duty.Host != p.by.ID && !e.following.Epoch.After(p.duty)
 	})
+}
+
+// leafDue is how long a node that has just been a leaf waits, if enough are absent to have a host. Those count on it, and go on with their reads.
+func (e *Elector) leafDue() time.Duration {
+	if e.view.Absent < 2 {
+		return 0
+	}
+	return e.leafUntil
 }
 
 // splitDue is how long a call waits for nodes that may be an island with a host. A view can be

@@ -30,7 +30,7 @@ func claim(v *view.View, m *view.Advert, incumbents, sides bool) view.Standing {
 
 func elect(v *view.View, incumbents bool) *view.Advert {
 	// The wide side has most of the nodes, but a rooted host on the other has most of the writes.
-	sides := v.Divided() && !slices.ContainsFunc(v.Members, func(m *view.Advert) bool { return m.Bid&view.Rooted != 0 && !v.OnWideSide(m) })
+	sides := v.Divided() && !slices.ContainsFunc(v.Core, func(m *view.Advert) bool { return m.Bid&view.Rooted != 0 && !v.OnWideSide(m) })
 	standing := func(m *view.Advert) view.Standing { return claim(v, m, incumbents, sides) }
 	sound := func(l view.Link) bool {
 		peer := v.Member(l.Peer)
@@ -38,7 +38,7 @@ func elect(v *view.View, incumbents bool) *view.Advert {
 	}
 	var best *view.Advert
 	bestPaired := false
-	for _, m := range v.Members { // best rank first
+	for _, m := range v.Core { // best rank first
 		if !m.DiskOK || m.Standing == view.Empty || bestPaired && standing(m) <= standing(best) {
 			continue
 		}
@@ -73,7 +73,7 @@ func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
 	}
 	var best *view.Advert
 	for _, m := range v.Members {
-		if m.ID != v.Self.ID && m.DiskOK && (best == nil || fitness(m) > fitness(best)) && linked(m.ID) {
+		if m != v.Self && m.DiskOK && (best == nil || fitness(m) > fitness(best)) && linked(m.ID) {
 			best = m
 		}
 	}

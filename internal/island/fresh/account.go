@@ -84,7 +84,7 @@ type posted struct {
 func (c *accounts) setView(v *view.View) {
 	known := c.others
 	c.others = nil
-	for _, m := range v.Members {
+	for _, m := range v.Core {
 		if len(m.Account) == 0 || m == v.Self {
 			continue
 		}

@@ -128,7 +128,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 	// After so long with no proof, or with no word of them, the nodes that leave may have had a host of their own.
 	// So may those that have only just returned: the meeting began this node's count anew, and perhaps not theirs.
 	if b.knownAt < now-longFreeze || b.proof.Silence > MaxAge || again {
-		b.doubts.suspect(now, &b.absent, last)
+		b.doubts.suspect(now, &b.absent, last, b.proof.Silence > MaxAge || b.knownAt < now-MaxAge)
 	}
 	b.doubts.setRivals(now, &b.absent, rivals)
 	for _, r := range rivals {

@@ -28,6 +28,7 @@ type doubts struct {
 
 type wake struct {
 	at     time.Duration
+	after  time.Duration // the length of the freeze
 	sureAt time.Duration // the barrier's, before the freeze
 }
 
@@ -74,7 +75,19 @@ func (d *doubts) lostOnWaking(now time.Duration, s *absences) bool {
 		return false
 	}
 	wokeAt := d.wakes[len(d.wakes)-1].at
-	return now < wokeAt+2*MaxAge && s.missesIsland(now, wokeAt+MaxAge)
+	if now >= wokeAt+2*MaxAge {
+		return false
+	}
+	enough, quick := s.missesIsland(now, wokeAt+MaxAge)
+	return quick || enough && d.frozenFor() > longFreeze
+}
+
+// frozenFor adds up the recent freezes.
+func (d *doubts) frozenFor() (sum time.Duration) {
+	for _, w := range d.wakes {
+		sum += w.after
+	}
+	return sum
 }
 
 // sureBeforeWaking is how far proofs had come before the freezes that lostOnWaking is about.
@@ -91,9 +104,9 @@ func (d *doubts) setRivals(now time.Duration, s *absences, rivals []Rival) {
 	d.unsealed = append(slices.DeleteFunc(d.unsealed, func(r Rival) bool { return !s.missed(now, r.Node) }), rivals...)
 }
 
-// suspect takes the nodes that have just left a view for rivals, if they are enough to be an island.
-func (d *doubts) suspect(now time.Duration, s *absences, last *view.View) {
-	if !s.missesIsland(now, now+1) {
+// suspect takes the nodes that have just left a view for rivals, if they are enough to be an island. Leaves alone count only if they have long been silent.
+func (d *doubts) suspect(now time.Duration, s *absences, last *view.View, longSilent bool) {
+	if enough, quick := s.missesIsland(now, now+1); !enough || !quick && !longSilent {
 		return
 	}
 	for _, m := range last.Members {
@@ -121,5 +134,5 @@ func (d *doubts) woke(frozeAt, now, sureAt time.Duration) {
 	if now-frozeAt > longFreeze {
 		d.blindFrom = now
 	}
-	d.wakes = append(slices.DeleteFunc(d.wakes, func(w wake) bool { return now >= w.at+MaxAge }), wake{now, sureAt})
+	d.wakes = append(slices.DeleteFunc(d.wakes, func(w wake) bool { return now >= w.at+MaxAge }), wake{now, now - frozeAt, sureAt})
 }

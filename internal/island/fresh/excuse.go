@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"cmp"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -38,10 +39,10 @@ func (x *excuses) meet(v *view.View, whole bool) {
 	if x.metAll = x.metAll || whole; x.metAll || x.metIn == v {
 		return
 	}
-	x.metIn = v
-	for _, m := range v.Members {
+	for m := range v.NotIn(cmp.Or(x.metIn, &view.View{})) {
 		x.met[m.ID] = true
 	}
+	x.metIn = v
 }
 
 // review takes the exempt records that are in reach. The others keep their dates, since it may be only this node that has dropped out.

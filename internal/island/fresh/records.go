@@ -79,7 +79,7 @@ func (b *Barrier) age(before time.Duration, reach frontier.Frontier) {
 // review finds what is in reach. What has just gone out of it did so by missingSince.
 func (b *Barrier) review(now, missingSince time.Duration) {
 	b.changes, b.reviewedAt = b.changes+1, now
-	b.wary = b.absent.missesIsland(now, now+1)
+	b.wary, _ = b.absent.missesIsland(now, now+1)
 	b.reach = nil
 	for _, records := range b.Holders {
 		b.reach = b.reach.Union(records)

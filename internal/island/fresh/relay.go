@@ -86,7 +86,7 @@ func (y *Relay) OnAsk(now time.Duration, peer string, r *wire.Reader) error {
 	if a.below = a.below.after(sentAt); a.below != allHeard {
 		y.listenAt = now
 	}
-	a.vouched = min(sentAt+wordLasts, a.below.two)
+	a.vouched = min(sentAt+wordLasts, a.below.hostFrom())
 	if _, relays := y.vouched[peer]; relays {
 		y.vouched[peer] = a.vouched
 	}

@@ -1,6 +1,7 @@
 package fresh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 // tree, and a proof counts only up to the time at which silent ones can have had a host.
 // That takes two, which may be under different parents, so word of one goes up the tree too.
 // A link's acks speak only for the child. Those below it are silent unless its asks keep saying otherwise.
+// Leaves with no other node take much longer, so those that only miss their turns hold up no proof.
 
 const (
 	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
@@ -20,6 +22,8 @@ const (
 	listenEvery   = 50 * time.Millisecond
 	// wordLasts is how long an ask speaks for the nodes below its sender.
 	wordLasts = askEvery + leastElection
+	// LeafWait is the same for a side of leaves alone. The election sees to that.
+	LeafWait = MaxAge
 )
 
 type silence struct {
@@ -39,19 +43,27 @@ type lostChildren struct {
 	until time.Duration
 }
 
-// unheard is since when one member has been silent, and since when two have. Either may be forever.
+// unheard is since when one member has been silent, since when two have, and since when one that is no leaf. Each may be forever.
 type unheard struct {
-	node     string // that one. While the tree moves, two parents may tell of it
-	one, two time.Duration
+	node           string // that one. While the tree moves, two parents may tell of it
+	one, two, core time.Duration
 }
 
-var allHeard = unheard{one: forever, two: forever}
+var allHeard = unheard{one: forever, two: forever, core: forever}
+
+// hostFrom is since when the silent members can have had a host.
+func (u unheard) hostFrom() time.Duration {
+	if u.two == forever {
+		return forever
+	}
+	return min(max(u.two, u.core), u.two+LeafWait-leastElection)
+}
 
 func (u unheard) join(other unheard) unheard {
 	if other.one < u.one {
 		u, other = other, u
 	}
-	if u.two = min(u.two, other.two); other.node != u.node {
+	if u.two, u.core = min(u.two, other.two), min(u.core, other.core); other.node != u.node {
 		u.two = min(u.two, other.one)
 	}
 	return u
@@ -62,7 +74,10 @@ func (u unheard) append(b []byte, now time.Duration) []byte {
 	if u.one >= now {
 		return b
 	}
-	return wire.AppendBytes(wire.AppendUint(wire.AppendUint(b, uint64(now-u.one)), uint64(now-min(now, u.two))), u.node)
+	for _, at := range []time.Duration{u.one, u.two, u.core} {
+		b = wire.AppendUint(b, uint64(now-min(now, at)))
+	}
+	return wire.AppendBytes(b, u.node)
 }
 
 // readUnheard reads the rest of an ask, as times before 0.
@@ -70,17 +85,13 @@ func readUnheard(r *wire.Reader) unheard {
 	if r.Len() == 0 {
 		return allHeard
 	}
-	length := func() time.Duration { return time.Duration(min(r.Uint(), uint64(time.Hour))) }
-	u := unheard{one: -length(), two: -length(), node: r.Text()}
-	if u.two == 0 {
-		u.two = forever
-	}
-	return u
+	at := func() time.Duration { return cmp.Or(-time.Duration(min(r.Uint(), uint64(time.Hour))), forever) }
+	return unheard{one: at(), two: at(), core: at(), node: r.Text()}
 }
 
 // after moves the times on by d.
 func (u unheard) after(d time.Duration) unheard {
-	for _, at := range []*time.Duration{&u.one, &u.two} {
+	for _, at := range []*time.Duration{&u.one, &u.two, &u.core} {
 		if *at != forever {
 			*at += d
 		}
@@ -90,6 +101,7 @@ func (u unheard) after(d time.Duration) unheard {
 
 type child struct {
 	id    string
+	leaf  bool
 	nodes int // it and those below it, counted up to two
 }
 
@@ -140,7 +152,7 @@ func (y *Relay) SetTree(now time.Duration, v *view.View, t *view.Tree) {
 		if t.Parent(l.Peer) != v.Self.ID {
 			continue
 		}
-		c := child{l.Peer, 1}
+		c := child{l.Peer, v.Member(l.Peer).Leaf, 1}
 		if slices.ContainsFunc(v.Member(c.id).Links, func(l view.Link) bool { return t.Parent(l.Peer) == c.id }) {
 			c.nodes++
 		}
@@ -170,19 +182,23 @@ func (y *Relay) firstWord(now time.Duration, peer string) time.Duration {
 	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 && peer != y.parent {
 		return y.askers[i].vouched
 	}
-	return min(now+wordLasts, y.all.two)
+	return min(now+wordLasts, y.all.hostFrom())
 }
 
 // Silence is for how long nodes below this one can have had a host of their own, for all that it has heard.
 func (y *Relay) Silence(now time.Duration) time.Duration {
-	return now - min(now, y.below(now, y.childrenSilent(now)).two)
+	return now - min(now, y.below(now, y.childrenSilent(now)).hostFrom())
 }
 
 // below adds what it has been told to what its own links say.
 func (y *Relay) below(now time.Duration, u unheard) unheard {
 	for _, a := range y.askers {
 		// A child that has become the parent must not be told its own silence, or a tree that keeps moving would never let that end.
-		if a.peer != y.parent {
+		if a.peer == y.parent || a.below == allHeard {
+			continue
+		}
+		// One that has moved to another parent will never say that its silence has ended.
+		if now-a.at < askEvery+2*listenEvery || slices.ContainsFunc(y.children, func(c child) bool { return c.id == a.peer }) {
 			u = u.join(a.below)
 		}
 	}
@@ -212,9 +228,11 @@ func (y *Relay) childrenSilent(now time.Duration) unheard {
 		switch {
 		case from >= now:
 		case c.nodes > 1:
-			u = u.join(unheard{c.id, from, from})
+			u = u.join(unheard{c.id, from, from, from})
+		case c.leaf:
+			u = u.join(unheard{c.id, from, forever, forever})
 		default:
-			u = u.join(unheard{c.id, from, forever})
+			u = u.join(unheard{c.id, from, forever, from})
 		}
 	}
 	return u
@@ -229,5 +247,5 @@ func (y *Relay) listen(now time.Duration) bool {
 	y.lost = slices.DeleteFunc(y.lost, func(l lostChildren) bool { return now >= l.until })
 	y.own = y.childrenSilent(now)
 	y.all, y.listenAt = y.below(now, y.own), now+listenEvery
-	return y.all.node != was.node || (y.all.two == forever) != (was.two == forever)
+	return y.all.node != was.node || (y.all.two == forever) != (was.two == forever) || (y.all.core == forever) != (was.core == forever)
 }

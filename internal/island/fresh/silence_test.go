@@ -11,9 +11,9 @@ func TestTheHostLearnsOfASilenceThatCanHideAnIsland(t *testing.T) {
 		children []child
 		silent   bool
 	}{
-		"one leaf":             {[]child{{"x", 1}, {"heard", 2}}, false},
-		"two leaves":           {[]child{{"x", 1}, {"heard", 1}, {"y", 1}}, true},
-		"a node with children": {[]child{{"x", 2}}, true},
+		"one leaf":             {[]child{{id: "x", nodes: 1}, {id: "heard", nodes: 2}}, false},
+		"two leaves":           {[]child{{id: "x", nodes: 1}, {id: "heard", nodes: 1}, {id: "y", nodes: 1}}, true},
+		"a node with children": {[]child{{id: "x", nodes: 2}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			chain, host, _, leaf := newChain(t)
@@ -49,7 +49,7 @@ func TestAProofCountsOnlyUpToASilence(t *testing.T) {
 
 func TestASilenceOutlastsItsLinkUntilTheNewsCanHaveSpread(t *testing.T) {
 	chain, host, _, leaf := newChain(t)
-	leaf.children, leaf.unheard = []child{{"x", 2}}, map[string]time.Duration{"x": 2 * leastElection}
+	leaf.children, leaf.unheard = []child{{id: "x", nodes: 2}}, map[string]time.Duration{"x": 2 * leastElection}
 	chain.run(time.Second)
 	alone := viewOf([]string{"me"})
 	leaf.SetTree(leaf.clock(), alone, alone.Tree("me"))
@@ -64,7 +64,7 @@ func TestASilenceOutlastsItsLinkUntilTheNewsCanHaveSpread(t *testing.T) {
 // A link's acks say that a child is back, but only its own word says that those below it are.
 func TestASilenceLastsUntilTheChildHasSpokenOfThoseBelowIt(t *testing.T) {
 	chain, host, relay, _ := newChain(t)
-	host.children = []child{{"relay", 2}}
+	host.children = []child{{id: "relay", nodes: 2}}
 	chain.run(time.Second)
 	host.unheard, relay.parent = map[string]time.Duration{"relay": 2 * leastElection}, ""
 	chain.run(2 * listenEvery)
@@ -82,7 +82,7 @@ func TestWordOfASilenceLosesNoTimeOnItsWay(t *testing.T) {
 	const delay = 400 * ms
 	chain, host, relay, _ := newChain(t)
 	chain.run(time.Second)
-	relay.children, relay.unheard = []child{{"x", 2}}, map[string]time.Duration{"x": 2 * leastElection}
+	relay.children, relay.unheard = []child{{id: "x", nodes: 2}}, map[string]time.Duration{"x": 2 * leastElection}
 	relay.Step(relay.clock()+listenEvery, relay.parent)
 	chain.now += listenEvery + delay
 	if chain.run(hopTime); host.Silence(host.clock()) < leastElection+delay-hopTime {
@@ -92,7 +92,7 @@ func TestWordOfASilenceLosesNoTimeOnItsWay(t *testing.T) {
 
 func TestNodesThatExchangePlacesKeepNoSilenceUp(t *testing.T) {
 	chain, _, relay, leaf := newChain(t)
-	leaf.children, leaf.unheard = []child{{"x", 2}}, map[string]time.Duration{"x": 2 * leastElection}
+	leaf.children, leaf.unheard = []child{{id: "x", nodes: 2}}, map[string]time.Duration{"x": 2 * leastElection}
 	chain.run(time.Second)
 	clear(leaf.unheard)
 	leaf.parent, relay.parent = "host", "leaf"
@@ -105,8 +105,8 @@ func TestSilentNodesUnderDifferentParentsAddUpUnlessTheyAreOne(t *testing.T) {
 	for other, counts := range map[string]bool{"y": true, "x": false} {
 		chain, host, relay, leaf := newChain(t)
 		chain.run(time.Second)
-		leaf.children, leaf.unheard = []child{{"x", 1}}, map[string]time.Duration{"x": 2 * leastElection}
-		relay.children, relay.unheard = []child{{other, 1}}, map[string]time.Duration{other: 2 * leastElection}
+		leaf.children, leaf.unheard = []child{{id: "x", nodes: 1}}, map[string]time.Duration{"x": 2 * leastElection}
+		relay.children, relay.unheard = []child{{id: other, nodes: 1}}, map[string]time.Duration{other: 2 * leastElection}
 		if chain.run(2*listenEvery + 3*hopTime); (host.Silence(host.clock()) > 0) != counts {
 			t.Errorf("with x and %s silent, the host counts %v", other, host.Silence(host.clock()))
 		}

@@ -134,13 +134,33 @@ func limits(m *view.Advert) bool {
 // costs only its own node, so disks count only while fewer than two, a host's and a standby's, have more room.
 func (g *Gauge) SetView(v *view.View) {
 	g.limit, g.largest, g.holders = math.MaxInt64, 0, 0
-	diskRoom := func(m *view.Advert) int64 { return cmp.Or(m.Room.Disk, math.MaxInt64) }
-	var first, second *view.Advert
-	for _, m := range v.Members {
+	for _, m := range v.Core {
 		g.largest = max(g.largest, m.Room.Stored)
 		if r := m.Room; limits(m) && r.Memory < g.limit {
 			g.limit, g.node, g.resource = r.Memory, m.ID, "memory"
 		}
+	}
+	g.noteRoom = g.limit
+	second := secondDisk(v.Core)
+	if second == nil || diskRoom(second) < g.limit { // leaves may have more
+		second = secondDisk(v.Members)
+	}
+	if second != nil && diskRoom(second) < g.limit {
+		g.limit, g.node, g.resource = diskRoom(second), second.ID, "disk"
+	}
+	for _, m := range v.Core {
+		if m.ID != v.Self.ID && !m.Cache && m.DiskOK && m.Standing >= view.Owing && holds(m.Room, g.largest) {
+			g.holders++
+		}
+	}
+}
+
+func diskRoom(m *view.Advert) int64 { return cmp.Or(m.Room.Disk, math.MaxInt64) }
+
+// secondDisk is the one of some members whose disk has the second most room, or nil.
+func secondDisk(members []*view.Advert) (second *view.Advert) {
+	var first *view.Advert
+	for _, m := range members {
 		switch {
 		case !m.DiskOK || m.Room.Outgrown:
 		case first == nil || diskRoom(m) > diskRoom(first):
@@ -149,15 +169,7 @@ func (g *Gauge) SetView(v *view.View) {
 			second = m
 		}
 	}
-	g.noteRoom = g.limit
-	if second != nil && diskRoom(second) < g.limit {
-		g.limit, g.node, g.resource = diskRoom(second), second.ID, "disk"
-	}
-	for _, m := range v.Members {
-		if m.ID != v.Self.ID && !m.Cache && m.DiskOK && m.Standing >= view.Owing && holds(m.Room, g.largest) {
-			g.holders++
-		}
-	}
+	return second
 }
 
 // Own is what the node should advertise. One that has a whole copy gives way only to two that have room.

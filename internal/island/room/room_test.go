@@ -15,6 +15,7 @@ func island(rooms ...view.Room) *view.View {
 	v := &view.View{}
 	for i, r := range rooms {
 		v.Members = append(v.Members, &view.Advert{ID: string(rune('a' + i)), DiskOK: true, Standing: view.Ready, Room: r})
+		v.Core = v.Members
 	}
 	v.Self = v.Members[0]
 	return v

@@ -16,8 +16,10 @@ const (
 	lagFactor  = 4
 	maxGrace   = 1500 * time.Millisecond
 	longestLag = time.Second
-	// patientGrace needs no such sign; see SetPatient. With more, reads would wait too long for two lost leaves to count as a real split.
-	patientGrace = 350 * time.Millisecond
+	// patientGrace needs no such sign; see SetPatient. If such peers have been late manyLate times in peakMemory,
+	// they most likely share a load, and all get sharedGrace. With more, the silence of dead leaves would hold reads.
+	patientGrace, sharedGrace = 750 * time.Millisecond, 2500 * time.Millisecond
+	manyLate                  = 3
 	// oneWayGrace is how much longer a link lasts whose peer is heard, but acks nothing.
 	oneWayGrace = 2 * time.Second
 	// muteAfter is how long past a round trip a link sends messages that nothing acks.
@@ -42,15 +44,24 @@ type silenced struct {
 
 // grace is the time that recent delays add to the link's timeout.
 func (l *link) grace(now time.Duration) time.Duration {
-	most := maxGrace
-	if l.watch.doubted() { // the witness has given its own, and one slow node must not keep a dead host in view
-		most = doubtedGrace
+	grace := min(lagFactor*max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0), maxGrace)
+	switch first := l.e.lateAt[0]; {
+	case l.watch.doubted(): // the witness has given its own, and one slow node must not keep a dead host in view
+		return min(grace, doubtedGrace)
+	case !l.watch.patient:
+		return grace
+	case first > 0 && now-first < peakMemory:
+		return sharedGrace
 	}
-	earned := lagFactor * max(max(l.watch.lag.get(now), l.e.lag.get(now))-usualLag, 0)
-	if l.watch.patient {
-		earned = max(earned, patientGrace)
+	return max(grace, patientGrace)
+}
+
+// noteLate takes a link whose peer has left half a search unanswered.
+func (l *link) noteLate(now time.Duration) {
+	if at := &l.e.lateAt; l.watch.patient {
+		copy(at[:], at[1:])
+		at[manyLate-1] = now
 	}
-	return min(earned, most)
 }
 
 // muted reports whether messages wait until the search is answered. Grace keeps

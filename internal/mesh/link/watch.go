@@ -212,6 +212,8 @@ func (l *link) search(now time.Duration) {
 	}
 	if w.rounds++; w.rounds == searchRounds {
 		w.verdictAt = now + l.answerTime()
+	} else if w.rounds == failOverRounds {
+		l.noteLate(now)
 	}
 	w.roundAt = now + gap
 }

@@ -55,6 +55,7 @@ type Advert struct {
 	Standing  Standing
 	DiskOK    bool
 	Cache     bool   // it does not follow the feed, or is about to stop
+	Leaf      bool   // it is a cache through which no path leads; see leaves.go
 	Notice    []byte // the election's, and opaque here
 	Account   []byte // the read barrier's, and opaque here
 	Addresses []netip.AddrPort
@@ -81,9 +82,10 @@ type Advert struct {
 	NewLosers  bool          // it lists losers that other members may not, or its merge may yet make some
 
 	// Slots are this process's numbers for nodes, so graph walks need no map.
-	slot  int32
-	peers []int32 // the slot of each of Links
-	data  []byte  // the encoding
+	slot     int32
+	peers    []int32 // the slot of each of Links
+	data     []byte  // the encoding
+	linkData []byte  // the part of it that has Links, if it was decoded
 }
 
 // Outranks reports whether a ranks above b: by RAM, then by ID as text.
@@ -121,12 +123,20 @@ func (a *Advert) edge(i int, b *Advert) (l Link, ok bool) {
 // sameRoutes reports whether b gives the same trees as a.
 func (a *Advert) sameRoutes(b *Advert) bool {
 	return a.Site == b.Site && a.RAM == b.RAM && a.Standing == b.Standing && a.DiskOK == b.DiskOK && a.Cache == b.Cache &&
-		a.Room.Outgrown == b.Room.Outgrown && slices.Equal(a.Links, b.Links)
+		a.Room.Outgrown == b.Room.Outgrown && a.Leaf == b.Leaf && (a.sharesLinks(b) || slices.Equal(a.Links, b.Links))
+}
+
+// sharesLinks is a quick test that holds for most pairs of a node's adverts with the same links.
+func (a *Advert) sharesLinks(b *Advert) bool {
+	return len(a.Links) == len(b.Links) && (len(a.Links) == 0 || &a.Links[0] == &b.Links[0])
 }
 
 // urgentAfter reports whether a, following old, announces something or has lost a link.
 // The end of a search does not: it would overtake the island that the search has found.
 func (a *Advert) urgentAfter(old *Advert) bool {
+	if old.Leaf {
+		return !a.Leaf || a.folder != old.folder
+	}
 	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching && !old.searching ||
 		a.Fitness != old.Fitness || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
 		return true
@@ -142,7 +152,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBytes(b, a.Site)
 	b = wire.AppendUint(b, a.RAM)
 	b = append(b, byte(a.Standing))
-	b = wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache), a.Leaf)
 	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.silence/silenceUnit), byte(a.slowJoin/time.Second))
 	b = wire.AppendBytes(b, a.PartsFrom)
 	b = wire.AppendBool(append(b, byte(a.Fitness), byte(a.Bid)), a.Pinned)
@@ -160,13 +170,13 @@ func readVersion(r *wire.Reader) (id []byte, seq, boot uint64) {
 	return r.Bytes(), r.Uint(), r.Fixed()
 }
 
-// decodeAdvert keeps data.
-func decodeAdvert(data []byte) (*Advert, error) {
+// decodeAdvert keeps data. If the links are those of held, which may be nil, it shares them and their slots.
+func decodeAdvert(data []byte, held *Advert) (*Advert, error) {
 	r := wire.NewReader(data)
 	id, seq, boot := readVersion(r)
 	a := &Advert{ID: string(id), Seq: seq, Boot: boot, data: data}
 	a.Site, a.RAM, a.Standing, a.DiskOK, a.Cache = r.Text(), r.Uint(), Standing(r.Byte()), r.Bool(), r.Bool()
-	a.searching, a.failures = r.Bool(), r.Byte()
+	a.Leaf, a.searching, a.failures = r.Bool(), r.Bool(), r.Byte()
 	a.silence, a.slowJoin = time.Duration(r.Byte())*silenceUnit, time.Duration(r.Byte())*time.Second
 	a.PartsFrom = r.Text()
 	a.Fitness, a.Bid, a.Pinned = Fitness(r.Byte()), Bid(r.Byte()), r.Bool()
@@ -178,7 +188,13 @@ func decodeAdvert(data []byte) (*Advert, error) {
 		a.Account = account
 	}
 	a.Room, a.Addresses = readRoom(r), readAddresses(r)
-	a.DeadPaths, a.Links = wire.ReadList(r, (*wire.Reader).Text), wire.ReadList(r, readLink)
+	a.DeadPaths = wire.ReadList(r, (*wire.Reader).Text)
+	if rest := data[len(data)-r.Len():]; held != nil && held.linkData != nil && bytes.HasPrefix(rest, held.linkData) {
+		a.Links, a.peers, a.linkData = held.Links, held.peers, r.Take(len(held.linkData))
+	} else {
+		a.Links = wire.ReadList(r, readLink)
+		a.linkData = rest[:len(rest)-r.Len()]
+	}
 	a.NewLosers = r.Len() > 0 && r.Bool()
 	r.Rest() // the fields of later releases, which travel on in data
 	if !a.valid() {

@@ -69,6 +69,7 @@ type directory struct {
 	sites map[string]*site
 
 	met    []*node // those with a site; read through ranked
+	order  []int32 // their slots
 	sorted bool
 
 	changes  uint64
@@ -93,7 +94,7 @@ func (m *Mesh) node(id string) *node {
 		m.slots = maps.Clone(m.slots) // the view shares it
 	}
 	n := &node{id: id, hash: xxhash.Sum64String(id), slot: int32(len(m.nodes)), dialledAt: longAgo, soughtAt: longAgo, waitedAt: longAgo, failedAt: longAgo}
-	m.slots[id], m.nodes, m.adverts = n.slot, append(m.nodes, n), append(m.adverts, nil)
+	m.slots[id], m.nodes, m.adverts, m.relays = n.slot, append(m.nodes, n), append(m.adverts, nil), append(m.relays, nil)
 	return n
 }
 
@@ -155,9 +156,18 @@ func (d *directory) touch() { d.changes, d.saved, d.summed, d.networks = d.chang
 func (d *directory) ranked() []*node {
 	if !d.sorted {
 		slices.SortFunc(d.met, func(a, b *node) int { return compareRanks(a.ram, a.id, b.ram, b.id) })
-		d.sorted = true
+		d.sorted, d.order = true, make([]int32, len(d.met))
+		for i, n := range d.met {
+			d.order[i] = n.slot
+		}
 	}
 	return d.met
+}
+
+// rankedSlots is ranked for loops that need look at only a few of the nodes. The list is never changed.
+func (d *directory) rankedSlots() []int32 {
+	d.ranked()
+	return d.order
 }
 
 // savedMark begins the saved directory. That of disk format 4 begins with its count of peers, which is never 0.

@@ -23,8 +23,10 @@ func Of(self string, members ...Advert) *View {
 			}
 		}
 	}
-	v.Members = slices.SortedFunc(slices.Values(v.bySlot), func(a, b *Advert) int { return compareRanks(a.RAM, a.ID, b.RAM, b.ID) })
-	v.Self, v.graph = v.Member(self), newGraph(v)
-	v.listWhole()
+	v.Self, v.core = v.Member(self), v.bySlot
+	v.list(slices.SortedFunc(maps.Values(v.slots), func(i, j int32) int {
+		return compareRanks(members[i].RAM, members[i].ID, members[j].RAM, members[j].ID)
+	}))
+	v.graph = newGraph(v)
 	return v
 }

@@ -181,7 +181,7 @@ func TestAPartingConcernsOnlyTheNodesThatLeftWithIt(t *testing.T) {
 		m := &Mesh{directory: newDirectory()}
 		far := m.node("far")
 		far.member, m.flaps.history = c.member, map[*node]*history{far: {leftAt: at}}
-		v := &View{Members: []*Advert{{PartsFrom: "far"}}, Left: c.left}
+		v := &View{Core: []*Advert{{PartsFrom: "far"}}, Left: c.left}
 		if m.notePartings(at+time.Second, v); v.Parting != c.parting {
 			t.Errorf("%s: Parting is %v", name, v.Parting)
 		}

@@ -59,6 +59,8 @@ func (m *Mesh) forward(now time.Duration, old *View) {
 		}
 		if n.from = nil; unseat {
 			from = nil // it must reach whichever process it has unseated
+		} else if m.view.Self.Leaf && n != m.self {
+			continue
 		}
 		i := slices.IndexFunc(batches, func(b batch) bool { return b.from == from })
 		if i < 0 {
@@ -156,9 +158,13 @@ func (m *Mesh) push(now time.Duration, to []*neighbour, from *neighbour, adverts
 			}
 		}
 	}
-	if !skipped {
-		return
+	if skipped {
+		m.planOffer(now, adverts)
 	}
+}
+
+// planOffer adds adverts to the next offer, for the neighbours that are owed one.
+func (m *Mesh) planOffer(now time.Duration, adverts []*Advert) {
 	m.flood.offerAt = min(m.flood.offerAt, now+max(offerDelay, 4*m.urgentGap()))
 	for _, a := range adverts {
 		if n := m.nodes[a.slot]; !n.offered {

@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,8 +25,9 @@ type news struct {
 func (m *Mesh) accept(now time.Duration, from *neighbour, data []byte) error {
 	id, seq, boot := readVersion(wire.NewReader(data))
 	n := m.find(id)
+	var held *Advert
 	if n != nil {
-		if held := m.adverts[n.slot]; held != nil && !held.replacedBy(seq, boot) {
+		if held = m.adverts[n.slot]; held != nil && !held.replacedBy(seq, boot) {
 			if boot != held.Boot {
 				// The sender's may be from a later boot that has to number past this one.
 				m.sendAdverts(from, kindAdverts, []*Advert{held})
@@ -38,7 +40,7 @@ func (m *Mesh) accept(now time.Duration, from *neighbour, data []byte) error {
 		}
 	}
 	m.work.Adverts++
-	a, err := decodeAdvert(bytes.Clone(data)) // a copy, or one advert would pin its whole message
+	a, err := decodeAdvert(bytes.Clone(data), held) // a copy, or one advert would pin its whole message
 	if err != nil {
 		return err
 	}
@@ -51,13 +53,15 @@ func (m *Mesh) accept(now time.Duration, from *neighbour, data []byte) error {
 	if n = m.node(a.ID); n == nil {
 		return errFull
 	}
-	a.ID, a.slot, a.peers = n.id, n.slot, make([]int32, len(a.Links))
-	for i := range a.Links {
-		peer := m.node(a.Links[i].Peer)
-		if peer == nil {
-			return errFull
+	if a.ID, a.slot = n.id, n.slot; a.peers == nil {
+		a.peers = make([]int32, len(a.Links))
+		for i := range a.Links {
+			peer := m.node(a.Links[i].Peer)
+			if peer == nil {
+				return errFull
+			}
+			a.Links[i].Peer, a.peers[i] = peer.id, peer.slot
 		}
-		a.Links[i].Peer, a.peers[i] = peer.id, peer.slot
 	}
 	m.store(now, n, a, from)
 	return nil
@@ -65,7 +69,9 @@ func (m *Mesh) accept(now time.Duration, from *neighbour, data []byte) error {
 
 func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 	old := m.adverts[n.slot]
-	m.adverts[n.slot] = a
+	if m.adverts[n.slot], m.relays[n.slot] = a, a; a.Leaf && n != m.self {
+		m.relays[n.slot] = nil
+	}
 	m.noteFolder(n, a.folder)
 	n.from, n.strayedAt = from, now
 	m.news.any = true
@@ -121,24 +127,49 @@ func (w *news) add(n *node) {
 	}
 }
 
-// recompute finds this node's component, and publishes a view if it differs.
-func (m *Mesh) recompute(now time.Duration) {
+// component finds the nodes that this one reaches: first the core, and then the leaves that hang from it.
+// A leaf stays where it hung in the old view unless either end has new links, so most cost no look at their adverts.
+func (m *Mesh) component(old *View) *View {
 	self := m.adverts[m.self.slot]
-	bySlot := make([]*Advert, len(m.adverts))
-	bySlot[self.slot] = self
-	walk(m.adverts, self,
-		func(_, to *Advert) bool { return bySlot[to.slot] == nil },
-		func(_, to *Advert) { bySlot[to.slot] = to })
+	v := &View{Self: self, slots: m.slots, core: make([]*Advert, len(m.adverts)), stems: make([]int32, len(m.adverts))}
+	v.core[self.slot] = self
+	walk(m.relays, self,
+		func(_, to *Advert) bool { return v.core[to.slot] == nil },
+		func(_, to *Advert) { v.core[to.slot] = to; m.work.Walked++ })
 
-	size, routes, moved := 0, m.news.routes, false
-	for slot, n := range m.nodes {
-		member := bySlot[slot] != nil
-		if member {
-			size++
-		}
-		if member == n.member {
+	v.bySlot = slices.Clone(v.core)
+	for slot, a := range m.adverts {
+		if a == m.relays[slot] {
 			continue
 		}
+		if old.at(int32(slot)) == a {
+			if stem := old.stems[slot]; v.core[stem] != nil && v.core[stem].sharesLinks(old.core[stem]) {
+				v.bySlot[slot], v.stems[slot] = a, stem
+				continue
+			}
+		}
+		m.work.Walked++
+		for i, stem := range a.peers {
+			if _, ok := a.edge(i, v.core[stem]); ok {
+				v.bySlot[slot], v.stems[slot] = a, stem
+				break
+			}
+		}
+	}
+	return v
+}
+
+// recompute finds this node's component, and publishes a view if it differs.
+func (m *Mesh) recompute(now time.Duration) {
+	old := cmp.Or(m.view, &View{})
+	v := m.component(old)
+	routes, moved := m.news.routes, false
+	for slot, a := range v.bySlot {
+		member := a != nil
+		if member == (old.at(int32(slot)) != nil) {
+			continue
+		}
+		n := m.nodes[slot]
 		n.member, n.strayedAt, routes, moved = member, now, true, true
 		if member {
 			m.flood.joinedAt = now
@@ -147,10 +178,9 @@ func (m *Mesh) recompute(now time.Duration) {
 			m.own.hurry() // the link may be open and not yet advertised
 		}
 	}
-	m.work.Walked += uint64(size)
 	changed := routes
 	for _, n := range m.news.nodes {
-		if a := bySlot[n.slot]; a != nil {
+		if a := v.bySlot[n.slot]; a != nil {
 			changed = true
 			if m.remember(n, a.Site, a.RAM, a.Addresses) && n.neighbour != nil {
 				m.describe(n)
@@ -163,13 +193,7 @@ func (m *Mesh) recompute(now time.Duration) {
 	if m.work.Views++; moved {
 		m.work.Changes++
 	}
-	v := &View{Self: self, Members: make([]*Advert, 0, size), slots: m.slots, bySlot: bySlot}
-	for _, n := range m.ranked() {
-		if n.member {
-			v.Members = append(v.Members, bySlot[n.slot])
-		}
-	}
-	if v.listWhole(); routes {
+	if v.list(m.rankedSlots()); routes {
 		v.graph = newGraph(v)
 		v.graph.work = &m.work
 		m.plan.schedule()
@@ -189,9 +213,9 @@ func (m *Mesh) dropStrays(now time.Duration) {
 	if len(m.view.Members) == len(m.nodes) {
 		return
 	}
-	for slot, n := range m.nodes {
-		if !n.member && !n.unsent && now-n.strayedAt > strayLife {
-			m.adverts[slot], n.from = nil, nil
+	for slot, a := range m.adverts {
+		if n := m.nodes[slot]; a != nil && m.view.at(int32(slot)) == nil && !n.unsent && now-n.strayedAt > strayLife {
+			m.adverts[slot], m.relays[slot], n.from = nil, nil, nil
 		}
 	}
 }
@@ -203,7 +227,7 @@ func (m *Mesh) looseEnds() []*neighbour {
 	v := m.view
 	via := make([]*node, len(v.bySlot))
 	via[m.self.slot] = m.self
-	walk(v.bySlot, v.Self,
+	walk(v.core, v.Self,
 		func(_, to *Advert) bool { return via[to.slot] == nil },
 		func(from, to *Advert) {
 			if via[to.slot] = via[from.slot]; from == v.Self {
@@ -211,7 +235,7 @@ func (m *Mesh) looseEnds() []*neighbour {
 			}
 		})
 	var leads []*neighbour
-	for _, a := range v.Members {
+	for _, a := range v.Core {
 		for _, slot := range a.peers {
 			if v.bySlot[slot] != nil {
 				continue

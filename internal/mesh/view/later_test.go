@@ -7,7 +7,7 @@ import (
 
 func TestAnAdvertTravelsOnWithTheFieldsOfALaterRelease(t *testing.T) {
 	data := append((&Advert{ID: "a", NewLosers: true}).encode(), "a later field"...)
-	a, err := decodeAdvert(data)
+	a, err := decodeAdvert(data, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,28 +1,23 @@
 package view
 
 import (
-	"bytes"
 	"slices"
 	"time"
 )
 
-// Most nodes are leaves: they hold no records, have no duty, and link only inside their site. What becomes of one
-// changes no other's host, route or keeper. Yet if each were told at once, a leaf that missed its turn would cost
-// all the others a round, and more would miss theirs. So keepers hold back news that is only of leaves from their own leaves.
+// Most nodes are leaves: they hold no records, have no duty, and link only to their site's hubs. Such a node says so in its advert.
+// No path then leads through it, so views, trees and elections are worked out among the other members, the core, and a leaf
+// only hangs from those. One that is stalled or dead therefore keeps no lost hub in any view.
 //
-// Every other node still hears it at once. No read depends on a leaf's view alone, since it must also pass its keeper's barrier.
+// A leaf joins the core as soon as any of that ends, or it finds that two of its hubs reach each other only through it.
 
-const (
-	// leafGap is how long the top node of a site holds such news. Any other news takes it along.
-	leafGap = time.Second
-	// The other hubs offer it after backupGap, in case some has been lost.
-	backupGap = 4 * leafGap
-)
+// checkGap is how often a leaf looks for the answers of hubs that have lost each other.
+const checkGap = 5 * time.Millisecond
 
-// heldNews is the adverts that some leaves have yet to be told of.
-type heldNews struct {
-	nodes []*node
-	dueAt time.Duration
+type leafState struct {
+	judged  *View
+	could   bool          // couldBeLeaf of this node, in that view
+	apartAt time.Duration // since when its hubs have not all reached each other, or never
 }
 
 // bare reports whether a node has no whole copy and no duty. Cache is no guide: a node that is alone elects itself, and so follows the feed.
@@ -30,8 +25,24 @@ func (a *Advert) bare() bool {
 	return a.Standing <= Member && a.DiskOK && len(a.Notice) == 0
 }
 
-// isLeaf reports whether a slot has a bare member that is no hub, and links to no member of another site.
-func (v *View) isLeaf(slot int32) bool {
+// idle reports whether a node is bare, and has nothing to say that only the core is asked for.
+func (a *Advert) idle() bool {
+	return a.bare() && a.Cache && len(a.Account) == 0 && !a.searching && a.slowJoin == 0 && a.PartsFrom == ""
+}
+
+// at is nil for a node outside the view, which may be one that was first heard of since.
+func (v *View) at(slot int32) *Advert {
+	if int(slot) < len(v.bySlot) {
+		return v.bySlot[slot]
+	}
+	return nil
+}
+
+func (v *View) isLeaf(slot int32) bool { return v.at(slot) != nil && v.at(slot).Leaf }
+
+// couldBeLeaf reports whether a slot has a bare member that is no hub, and links to no member of another site.
+// That is a leaf, or most likely a node that has just come back and will soon be one again.
+func (v *View) couldBeLeaf(slot int32) bool {
 	a := v.at(slot)
 	if a == nil || !a.bare() {
 		return false
@@ -43,129 +54,97 @@ func (v *View) isLeaf(slot int32) bool {
 	})
 }
 
-// isIdleLeaf is isLeaf for one that does not follow the feed either.
-func (v *View) isIdleLeaf(slot int32) bool { return v.isLeaf(slot) && v.at(slot).Cache }
-
-// at is nil for a node outside the view, which may be one that was first heard of since.
-func (v *View) at(slot int32) *Advert {
-	if int(slot) < len(v.bySlot) {
-		return v.bySlot[slot]
-	}
-	return nil
-}
-
-// differsOnlyInLeaves reports whether two views have the same other members, and these say the same but for their leaves.
-func (m *Mesh) differsOnlyInLeaves(old, next *View) bool {
-	minor := make([]bool, len(m.nodes))
-	for slot := range int32(len(minor)) {
-		minor[slot] = (old.at(slot) == nil || old.isLeaf(slot)) && (next.at(slot) == nil || next.isLeaf(slot))
-	}
-	for slot := range int32(len(minor)) {
-		was, is := old.at(slot), next.at(slot)
-		switch {
-		case minor[slot]:
-		case was == nil || is == nil || old.isLeaf(slot) || next.isLeaf(slot):
-			return false
-		case was != is && !bytes.Equal(m.withoutLeaves(was, minor), m.withoutLeaves(is, minor)):
-			return false
-		}
-	}
-	return true
-}
-
-// withoutLeaves encodes an advert without its links to its site's minor nodes, and without what the loss of those changes.
-func (m *Mesh) withoutLeaves(a *Advert, minor []bool) []byte {
-	b := *a
-	b.Seq, b.Links, b.failures, b.silence, b.searching, b.slowJoin = 0, nil, 0, 0, false, 0
-	for i, slot := range a.peers {
-		if !minor[slot] || m.nodes[slot].site != m.nodes[a.slot].site {
-			b.Links = append(b.Links, a.Links[i])
-		}
-	}
-	return b.encode()
-}
-
-// canWait reports whether a neighbour is a leaf whose own links are as they were, and through which no news need travel.
-func (v *View) canWait(old *View, nb *neighbour) bool {
-	slot := nb.node.slot
-	if !v.isIdleLeaf(slot) || old.at(slot) != v.at(slot) || v.at(slot).Boot != nb.boot {
-		return false
-	}
-	return v.hasAllLinks(slot) && old.hasAllLinks(slot) && !slices.ContainsFunc(v.at(slot).peers, func(peer int32) bool {
-		return peer != v.Self.slot && (v.isLeaf(peer) || !v.graph.confirms(v.Self.slot, peer))
-	})
-}
-
 // hasAllLinks reports whether each link that a member names is confirmed by its other end.
 func (v *View) hasAllLinks(slot int32) bool {
 	return !slices.ContainsFunc(v.at(slot).peers, func(peer int32) bool { return v.at(peer) == nil || !v.graph.confirms(slot, peer) })
 }
 
-// holdBack returns the neighbours that must have this round's news now. It first gives those what they have missed.
-// Only a sound keeper holds news back, since no leaf that has a link to one can be elected.
-func (m *Mesh) holdBack(now time.Duration, old *View, news []*node) (prompt []*neighbour) {
-	v := m.view
-	var waiting []*neighbour
+// stepLeaf has a new advert made if this node should become a leaf, or must stop being one.
+func (m *Mesh) stepLeaf(now time.Duration) (next time.Duration) {
+	if m.leaf.judged == m.view && m.leaf.apartAt == never {
+		return never
+	}
+	m.leaf.judged, m.leaf.could = m.view, m.view.couldBeLeaf(m.self.slot)
+	switch leaf := m.judgeLeaf(now); {
+	case leaf == m.own.next.Leaf:
+	case leaf:
+		m.own.changed()
+	default:
+		m.own.changedUrgently()
+	}
+	if m.leaf.apartAt == never {
+		return never
+	}
+	return now + checkGap
+}
+
+// declareLeaf comes before each advert. A leaf has passed no news on, so one that joins the core offers all that it knows.
+func (m *Mesh) declareLeaf(now time.Duration) {
+	leaf := m.view != nil && m.judgeLeaf(now)
+	if m.own.next.Leaf && !leaf {
+		for _, nb := range m.neighbours {
+			nb.owedOffer = nb.open()
+		}
+		m.planOffer(now, m.view.Members)
+	}
+	m.own.next.Leaf = leaf
+}
+
+// judgeLeaf reports whether this node may be a leaf. It must have a link to a sound keeper, so that it would not be elected anyway.
+func (m *Mesh) judgeLeaf(now time.Duration) bool {
+	v, own, apartAt := m.view, &m.own.next, m.leaf.apartAt
+	if m.leaf.apartAt = never; !own.idle() || !v.couldBeLeaf(m.self.slot) {
+		return false
+	}
+	var stems []*neighbour
+	outranked := own.Standing == Empty
 	for _, nb := range m.neighbours {
-		if nb.open() && v.Self.Standing >= Owing && v.Self.DiskOK && v.canWait(old, nb) {
-			waiting = append(waiting, nb)
-		} else {
-			prompt = append(prompt, nb)
+		if !nb.open() {
+			continue
+		}
+		if m.stranger(nb) || nb.node.site != m.self.site || v.couldBeLeaf(nb.node.slot) {
+			return false
+		}
+		stems, outranked = append(stems, nb), outranked || v.at(nb.node.slot).soundKeeper()
+	}
+	if !outranked || len(stems) == 0 {
+		return false
+	}
+	if v.joins(stems, stems) {
+		return true
+	}
+	if !own.Leaf {
+		return false
+	}
+	// Most often one of them has died, and this node is only the last to know. So it asks them all, and only those that answer count.
+	if m.leaf.apartAt = min(apartAt, now); apartAt == never {
+		for _, nb := range stems {
+			m.send(nb, []byte{kindOffer})
 		}
 	}
-	if len(waiting) == 0 || !m.differsOnlyInLeaves(old, v) {
-		m.tellLeaves(now)
-		return m.neighbours
-	}
-	m.sendHeld(now, prompt)
-	for _, nb := range waiting {
-		nb.behind = true
-	}
-	for _, n := range news {
-		if !n.held {
-			n.held, m.held.nodes = true, append(m.held.nodes, n)
-		}
-	}
-	gap := backupGap
-	if m.plan.top == m.self || slices.ContainsFunc(waiting, func(nb *neighbour) bool { return !m.topReaches(nb) }) {
-		gap = leafGap
-	}
-	m.held.dueAt = min(m.held.dueAt, now+gap)
-	return prompt
+	return v.joins(stems, slices.DeleteFunc(slices.Clone(stems), func(nb *neighbour) bool {
+		info, _ := m.links.Peer(nb.node.id)
+		return info.ReachedAt < m.leaf.apartAt
+	}))
 }
 
-// tellLeaves ends the wait of all.
-func (m *Mesh) tellLeaves(now time.Duration) {
-	m.sendHeld(now, m.neighbours)
-	for _, n := range m.held.nodes {
-		n.held = false
-	}
-	m.held = heldNews{m.held.nodes[:0], never}
-}
+func (a *Advert) soundKeeper() bool { return a.Standing >= Owing && a.DiskOK }
 
-func (m *Mesh) sendHeld(now time.Duration, to []*neighbour) {
-	var behind []*neighbour
-	for _, nb := range to {
-		if nb.behind {
-			nb.behind, behind = false, append(behind, nb)
+// joins reports whether the edges among some members lead from each of ends to all the others.
+func (v *View) joins(among, ends []*neighbour) bool {
+	reached := slices.Clone(ends[:min(len(ends), 1)])
+	for i := 0; i < len(reached); i++ {
+		for _, nb := range among {
+			if !slices.Contains(reached, nb) && v.graph.confirms(reached[i].node.slot, nb.node.slot) {
+				reached = append(reached, nb)
+			}
 		}
 	}
-	if len(behind) == 0 {
-		return
-	}
-	var adverts []*Advert
-	for _, n := range m.held.nodes {
-		if a := m.view.at(n.slot); a != nil {
-			adverts = append(adverts, a)
-		}
-	}
-	if len(adverts) > 0 {
-		m.push(now, behind, nil, adverts, m.topReaches)
-	}
+	return !slices.ContainsFunc(ends, func(nb *neighbour) bool { return !slices.Contains(reached, nb) })
 }
 
-// sheltered reports whether this node is a leaf on a side that has a host. Nothing then waits for what it may find.
-func (m *Mesh) sheltered() bool { return m.flaps.Host != "" && m.view.isLeaf(m.self.slot) }
+// sheltered reports whether this node could be a leaf, on a side that has a host. Nothing then waits for what it may find.
+func (m *Mesh) sheltered() bool { return m.flaps.Host != "" && m.leaf.could }
 
 // repairDelay is longer on a leaf, since held news leaves loose ends.
 func (m *Mesh) repairDelay() time.Duration {
@@ -173,9 +152,4 @@ func (m *Mesh) repairDelay() time.Duration {
 		return repairGap + 2*leafGap
 	}
 	return repairGap
-}
-
-// Outmost reports whether this node is a leaf, and links only to members that are not.
-func (v *View) Outmost() bool {
-	return v.isLeaf(v.Self.slot) && !slices.ContainsFunc(v.Self.peers, func(peer int32) bool { return v.at(peer) == nil || v.isLeaf(peer) })
 }

@@ -9,7 +9,9 @@ import (
 )
 
 // randomIsland is the view of node a, in three sites whose nodes are mostly caches that link to their hubs.
-func randomIsland(t *testing.T, r *rand.Rand) *View {
+// With leaves, those say so that link only to hubs of their site, if these are sound and have links to each other.
+func randomIsland(t *testing.T, seed uint64, leaves bool) *View {
+	r := rand.New(rand.NewPCG(seed, 2))
 	const sites, size = 3, 8
 	name := func(n int) string { return fmt.Sprintf("n%02d", n) }
 	peers := map[int][]string{0: {"b"}}
@@ -32,6 +34,10 @@ func randomIsland(t *testing.T, r *rand.Rand) *View {
 		for i := range a.Links {
 			a.Links[i].Cost = time.Duration(1+r.IntN(20)) * ms
 		}
+		a.Leaf = leaves && n%size >= hubs && a.DiskOK && !slices.ContainsFunc(peers[n], func(peer string) bool {
+			i := slices.IndexFunc(adverts, func(hub *Advert) bool { return hub.ID == peer && hub.Site == a.Site && !hub.Cache && hub.DiskOK })
+			return i < 0 || slices.ContainsFunc(peers[n], func(other string) bool { return other != peer && !slices.Contains(peers[i-1], other) })
+		})
 		a.data = a.encode()
 		adverts = append(adverts, a)
 	}
@@ -40,23 +46,24 @@ func randomIsland(t *testing.T, r *rand.Rand) *View {
 	return m.View()
 }
 
-func TestSkippingCachesChangesNoTree(t *testing.T) {
-	r, skipped, fellBack := rand.New(rand.NewPCG(1, 2)), 0, 0
-	for range 300 {
-		v := randomIsland(t, r)
-		for _, root := range v.Members {
-			quick, ok := v.graph.growFrom(root.ID, true)
-			if !ok {
-				fellBack++
-				continue
-			}
-			skipped++
-			if whole, _ := v.graph.growFrom(root.ID, false); !slices.Equal(quick.branches, whole.branches) || !slices.Equal(quick.relays, whole.relays) || quick.radius != whole.radius {
-				t.Fatalf("the trees from %s differ", root.ID)
+func TestLeavingLeavesOutChangesNoMemberAndNoTree(t *testing.T) {
+	leaves := 0
+	for seed := range uint64(300) {
+		quick, whole := randomIsland(t, seed, true), randomIsland(t, seed, false)
+		leaves += len(quick.Members) - len(quick.Core)
+		if !slices.Equal(quick.order, whole.order) || !slices.Equal(quick.graph.places(), whole.graph.places()) {
+			t.Fatalf("seed %d: the members or their places differ", seed)
+		}
+		for _, root := range whole.Members {
+			a, b := quick.Tree(root.ID), whole.Tree(root.ID)
+			for _, m := range whole.Members {
+				if a.Parent(m.ID) != b.Parent(m.ID) || a.RoundTrip(m.ID) != b.RoundTrip(m.ID) || a.Relays(m.ID) != b.Relays(m.ID) {
+					t.Fatalf("seed %d: the ways from %s to %s differ", seed, m.ID, root.ID)
+				}
 			}
 		}
 	}
-	if skipped < 500 || fellBack < 500 {
-		t.Errorf("%d trees skipped the caches, and %d could not", skipped, fellBack)
+	if leaves < 1000 {
+		t.Errorf("there were only %d leaves", leaves)
 	}
 }

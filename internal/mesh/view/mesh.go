@@ -75,10 +75,12 @@ type Mesh struct {
 	view       *View
 
 	adverts []*Advert // by slot: the latest held, of members and of strays
+	relays  []*Advert // the same, without the other leaves'
 	twins   twins
 	news    news
 	flood   flood
 	held    heldNews
+	leaf    leafState
 	plan    plan
 	probes  probes
 	homing  homing
@@ -113,6 +115,7 @@ func New(cfg Config, now time.Duration) (*Mesh, error) {
 		own:       newOwnAdvert(cfg, now),
 		flood:     flood{offerAt: never, overdueAt: never, repairAt: never},
 		held:      heldNews{dueAt: never},
+		leaf:      leafState{apartAt: never},
 		plan:      plan{at: never, last: longAgo, dialAt: never},
 		probes:    newProbes(cfg.Seeds, now),
 		search:    search{beganAt: longAgo, until: longAgo, lostAt: longAgo, waveAt: now, dueAt: never},
@@ -195,7 +198,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.roundAt() {
 		m.round(now)
 	}
-	twinsAt := m.stepTwins(now)
+	next = min(m.stepLeaf(now), m.stepTwins(now))
 	if now >= m.plan.at {
 		m.replan(now)
 	}
@@ -214,7 +217,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.probes.at {
 		m.probe(now)
 	}
-	m.due = max(now, min(twinsAt, m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.held.dueAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
+	m.due = max(now, min(next, m.choresAt, m.roundAt(), m.plan.at, m.greetAt, m.held.dueAt, m.flood.dueAt(), m.plan.dialAt, m.probes.at, m.search.dueAt))
 	return m.due
 }
 

@@ -245,7 +245,7 @@ func FuzzMessage(f *testing.F) {
 					t.Fatalf("member %q is not in the tree", a.ID)
 				}
 			}
-			if _, err := decodeAdvert(v.Self.data); err != nil && m.Err() == nil {
+			if _, err := decodeAdvert(v.Self.data, nil); err != nil && m.Err() == nil {
 				t.Fatal("peers would refuse this node's advert")
 			}
 		}

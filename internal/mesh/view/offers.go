@@ -30,7 +30,7 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 	switch {
 	case n != nil && n.site != nil && !m.ownHub(now, n) && m.triesHubs(now): // it was asked before a freeze
 		return false
-	case n == nil || n.site == nil || n.wanted || n.site == m.self.site && (n.inSite < hubs || !m.view.isLeaf(m.self.slot)):
+	case n == nil || n.site == nil || n.wanted || n.site == m.self.site && (n.inSite < hubs || !m.view.couldBeLeaf(m.self.slot)):
 		return true
 	case n.member:
 		return m.seeks(n.site) || n.justLost(now)
@@ -59,7 +59,7 @@ func (m *Mesh) Accepts(now time.Duration, peer string, addr netip.AddrPort, rtt 
 func (m *Mesh) onlyWayBack(now time.Duration, n *node, rtt time.Duration) bool {
 	h := m.flaps.history[n]
 	return m.flaps.Host == "" && rtt > greetPatience && h != nil && now-h.leftAt < lostLength &&
-		!slices.ContainsFunc(m.view.Members, func(a *Advert) bool { return a.searching && a != m.view.Self && m.nodes[a.slot].hub })
+		!slices.ContainsFunc(m.view.Core, func(a *Advert) bool { return a.searching && a != m.view.Self && m.nodes[a.slot].hub })
 }
 
 // dialPutOff returns when it is next due.

@@ -89,6 +89,7 @@ func (m *Mesh) issue(now time.Duration) {
 	o.issueAt, o.lastIssued = never, now
 	o.next.Seq++
 
+	m.declareLeaf(now)
 	a := o.next
 	a.Addresses, a.silence = m.addresses.list(), min(now-m.search.workedAt, maxSilence)
 	for _, nb := range m.neighbours {

@@ -99,6 +99,9 @@ func (m *Mesh) flapping(now time.Duration, n *node) bool {
 		if !m.silent(now, nb) {
 			return false
 		}
+		if !lately(now, n.failedAt) { // no link of theirs has failed, so this one may be the way round the break that took the node away
+			failures = failures[:1]
+		}
 		info, _ := m.links.Peer(n.id)
 		if failures = slices.Concat(failures, info.Breaks[:]); now-info.HeardAt > oneFailure {
 			downAt = info.HeardAt
@@ -178,7 +181,7 @@ func (m *Mesh) shuns(now time.Duration, nb *neighbour) bool {
 
 // notePartings completes a new view. A parting has worked if its node has left with others, and none has left since for another cause.
 func (m *Mesh) notePartings(now time.Duration, v *View) {
-	for _, a := range v.Members {
+	for _, a := range v.Core {
 		if a.PartsFrom == "" {
 			continue
 		}

@@ -105,7 +105,7 @@ func (m *Mesh) replan(now time.Duration) {
 		// A leaf's link to a hub. If the hub dies, the other hubs will say so.
 		m.links.SetMinor(nb.node.id, nb.node.wanted && nb.node.site == m.self.site && nb.node.hub != m.self.hub)
 		// A leaf gets the patience of one hub, not of each in turn.
-		m.links.SetPatient(nb.node.id, m.self.hub && v.isIdleLeaf(nb.node.slot) && v.hasAllLinks(nb.node.slot))
+		m.links.SetPatient(nb.node.id, m.self.hub && v.isLeaf(nb.node.slot) && v.hasAllLinks(nb.node.slot))
 	}
 	m.listAbsent(now)
 }
@@ -114,7 +114,7 @@ func (m *Mesh) replan(now time.Duration) {
 func (m *Mesh) learnNearSites() {
 	m.markNear(m.self.site)
 	var longest time.Duration
-	for _, a := range m.view.Members {
+	for _, a := range m.view.Core {
 		if m.nodes[a.slot].site != m.self.site {
 			continue
 		}

@@ -35,6 +35,8 @@ const (
 	sweepPeriod = 1500 * time.Millisecond
 	// SweptAfter is how long after a loss that has been done at least once. The sweeps hurry until then, within their rates.
 	SweptAfter = 1300 * time.Millisecond
+	// A leaf with a host makes the dials of so long together, since each wake-up costs it more than a packet.
+	leafBatch = 150 * time.Millisecond
 	// Most breaks are short, so a peer is dialled often for this long after its link fails.
 	lostLength = 3 * time.Second
 
@@ -227,12 +229,15 @@ func (m *Mesh) probe(now time.Duration) {
 			s.turn = m.rand.IntN(len(s.nodes))
 			s.at = now + time.Duration(m.rand.Int64N(int64(period)))/time.Duration(len(s.nodes))
 		}
-		if now >= s.at {
-			s.turn = (s.turn + 1) % len(s.nodes)
-			n := s.nodes[s.turn]
-			s.at = now + m.jitter(max(period/time.Duration(len(s.nodes)), m.dialInTurn(now, i, n)))
+		var batch time.Duration
+		if s.period == sweepPeriod && m.sheltered() {
+			batch = leafBatch
 		}
-		p.at = min(p.at, s.at)
+		for s.at = max(s.at, now-batch); now >= s.at; {
+			s.turn = (s.turn + 1) % len(s.nodes)
+			s.at += m.jitter(max(period/time.Duration(len(s.nodes)), m.dialInTurn(now, i, s.nodes[s.turn])))
+		}
+		p.at = min(p.at, max(s.at, now+batch))
 	}
 }
 

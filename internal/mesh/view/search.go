@@ -67,7 +67,7 @@ func (m *Mesh) noteSearch(now time.Duration, v *View) {
 	if old == nil {
 		old = v
 	}
-	for _, a := range v.Members {
+	for _, a := range v.Core {
 		v.searchers, v.SlowJoin = v.searchers || a.searching, max(v.SlowJoin, a.slowJoin)
 	}
 	if len(old.Members) == 1 && now >= s.until {

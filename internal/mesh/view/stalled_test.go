@@ -17,3 +17,17 @@ func TestANodeDoesNotPartFromAPathForItsOwnStall(t *testing.T) {
 		t.Error("it stays, though the path has not answered since")
 	}
 }
+
+// The node left the view when a radio broke, and this first link to it is the way round. It has lost one beat.
+func TestANodeDoesNotPartFromTheWayRoundABreak(t *testing.T) {
+	r := newFlapRig()
+	brokeAt := r.now
+	r.now += 2800 * ms
+	nb := r.linkTo("far", &site{name: "camp"})
+	nb.upAt = r.now - listenGap
+	r.noteFailure(brokeAt+700*ms, nb.node, nb.boot)
+	r.pass(listenGap, nb)
+	if r.pass(oneFailure); r.starves(r.now, nb.node) {
+		t.Error("it parts from a path that has never failed")
+	}
+}

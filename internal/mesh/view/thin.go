@@ -62,7 +62,10 @@ type thinEdge struct {
 }
 
 func (g *graph) thinEdges() (edges []thinEdge) {
-	for _, a := range g.members {
+	for _, a := range g.core {
+		if a == nil {
+			continue
+		}
 		for i, l := range a.Links {
 			if l.HasThinPath() && g.bySlot[a.peers[i]] != nil {
 				both, _ := a.edge(i, g.bySlot[a.peers[i]]) // the other end may find it thin much later
@@ -128,7 +131,7 @@ func (g *graph) wideSide() []bool {
 		return edge.thin.spare || g.thinWeight(from, to, edge) == 0 // such a link is about to move
 	}
 	for _, first := range g.members {
-		if seen[first.slot] {
+		if seen[first.slot] || first.Leaf {
 			continue
 		}
 		side, size := make([]bool, len(g.bySlot)), 0

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -9,8 +10,9 @@ import (
 // A Tree is the routes between one root and every member of a view. It is
 // immutable and safe to share.
 type Tree struct {
-	slots    map[string]int32
-	branches []branch // by slot
+	graph    *graph
+	branches []branch // by slot; a leaf's is found when it is asked for
+	routed   int32
 	relays   []*Advert
 	radius   time.Duration
 }
@@ -18,13 +20,34 @@ type Tree struct {
 type branch struct {
 	parent    *Advert
 	roundTrip time.Duration
+	onward    time.Duration // the weight of a route up to here and through it
+	turn      int32         // in which it was settled, from 1
 }
 
 func (t *Tree) branch(id string) branch {
-	if slot, ok := t.slots[id]; ok {
-		return t.branches[slot]
+	slot, ok := t.graph.slots[id]
+	switch {
+	case !ok || t.graph.bySlot[slot] == nil:
+		return branch{}
+	case t.branches[slot].turn == 0:
+		return t.hang(t.graph.bySlot[slot])
 	}
-	return branch{}
+	return t.branches[slot]
+}
+
+// hang gives a leaf the parent that Dijkstra's algorithm would have.
+func (t *Tree) hang(leaf *Advert) (b branch) {
+	var best branch
+	for i, slot := range leaf.peers {
+		via := t.branches[slot]
+		if via.turn == 0 || best.turn != 0 && cmp.Or(cmp.Compare(via.onward, best.onward), cmp.Compare(via.turn, best.turn)) > 0 {
+			continue
+		}
+		if edge, ok := leaf.edge(i, t.graph.bySlot[slot]); ok {
+			best, b = via, branch{parent: t.graph.bySlot[slot], roundTrip: via.roundTrip + edge.Cost}
+		}
+	}
+	return b
 }
 
 // Parent is id's next hop to the root, or "" for the root and for a stranger.
@@ -63,30 +86,19 @@ const (
 	fullWeight = 100 * time.Millisecond
 )
 
-// grow first tries a tree in which the caches that link only inside their cell relay nothing. That is nearly always the best one.
-func (g *graph) grow(root string) *Tree {
-	if t, ok := g.growFrom(root, true); ok {
-		return t
-	}
-	t, _ := g.growFrom(root, false)
-	return t
-}
-
-// growFrom is Dijkstra's algorithm with three changes. The first node that it settles
+// grow is Dijkstra's algorithm with three changes. The first node that it settles
 // in a cell is that cell's only entry, so the tree crosses into each cell once.
 // Handicaps steer it among nearly equal routes to one gateway for each cell.
 // And a crossing weighs more as its sender is given others.
-//
-// With skipCaches those caches only hang from the others. It then reports false if one of them might have made a better relay.
-func (g *graph) growFrom(root string, skipCaches bool) (*Tree, bool) {
-	t := &Tree{slots: g.slots, branches: make([]branch, len(g.bySlot))}
+// It leaves the leaves out.
+func (g *graph) grow(root string) *Tree {
+	t := &Tree{graph: g, branches: make([]branch, len(g.bySlot))}
 	slot, ok := g.slots[root]
 	if !ok || g.bySlot[slot] == nil {
-		return t, true
+		return t
 	}
-	places, reached := g.places(), 0
+	places := g.places()
 	entered := make([]bool, len(g.members)+1) // by cell
-	settled := make([]bool, len(g.bySlot))
 	// The best offer so far from inside a node's cell. Offers from outside may
 	// yet be void, so they must not displace it.
 	inside := make([]time.Duration, len(g.bySlot))
@@ -97,7 +109,7 @@ func (g *graph) growFrom(root string, skipCaches bool) (*Tree, bool) {
 		from := o.to
 		cell := places[from.slot].cell
 		isEntry := o.parent == nil || places[o.parent.slot].cell != cell
-		if settled[from.slot] || isEntry && entered[cell] {
+		if t.branches[from.slot].turn != 0 || isEntry && entered[cell] {
 			continue
 		}
 		if isEntry && o.parent != nil {
@@ -109,50 +121,39 @@ func (g *graph) growFrom(root string, skipCaches bool) (*Tree, bool) {
 			fed.add(o.parent)
 			t.relays = append(t.relays, o.parent)
 		}
-		settled[from.slot], entered[cell] = true, true
-		t.branches[from.slot] = o.branch
-		reached++
-
-		base := o.weight
-		if o.parent != nil {
-			base += relayWeight(from)
-			if skipCaches && relayWeight(o.parent) >= cacheWeight && o.parent.slot != slot {
-				return nil, false
-			}
+		entered[cell] = true
+		if t.routed++; o.parent != nil {
+			o.weight += relayWeight(from)
 		}
+		t.branches[from.slot] = branch{o.parent, o.roundTrip, o.weight, t.routed}
+
 		for i, slot := range from.peers {
 			to, p := g.bySlot[slot], places[slot]
-			weight := base + hopWeight
+			weight := o.weight + hopWeight
 			local := p.cell == cell
-			if to == nil || settled[slot] || !local && entered[p.cell] || local && inside[slot] != 0 && inside[slot] <= weight {
+			if to == nil || t.branches[slot].turn != 0 || !local && entered[p.cell] || local && inside[slot] != 0 && inside[slot] <= weight {
+				continue
+			}
+			if g.core[slot] == nil { // only the radius needs it now
+				inside[slot], t.branches[slot].roundTrip = weight, o.roundTrip+from.Links[i].Cost
 				continue
 			}
 			edge, ok := from.edge(i, to)
 			if !ok {
 				continue
 			}
-			switch {
-			case !local:
-				weight = base + crossingWeight(edge, isEntry, to, p) + g.thinWeight(from, to, edge)
-			case skipCaches && to.Cache && !slices.ContainsFunc(to.peers, func(peer int32) bool { return places[peer].cell != cell }):
-				if base-o.weight >= cacheWeight {
-					return nil, false
-				}
-				if inside[slot] == 0 {
-					reached++
-				}
-				inside[slot], t.branches[slot] = weight, branch{from, o.roundTrip + edge.Cost}
-				continue
-			default:
+			if local {
 				inside[slot] = weight
+			} else {
+				weight = o.weight + crossingWeight(edge, isEntry, to, p) + g.thinWeight(from, to, edge)
 			}
-			heap.Push(&offers, offer{branch{from, o.roundTrip + edge.Cost}, to, weight, 0, p.rank, places[from.slot].rank})
+			heap.Push(&offers, offer{from, to, o.roundTrip + edge.Cost, weight, 0, p.rank, places[from.slot].rank})
 		}
 	}
 	for _, b := range t.branches {
 		t.radius = max(t.radius, b.roundTrip)
 	}
-	return t, reached == len(g.members)
+	return t
 }
 
 // relayWeight is the price of passing through a. A node that is still catching
@@ -216,8 +217,8 @@ func (c crossings) weight(from *Advert) time.Duration {
 
 // An offer is a way to reach a node. Ranks break ties, so the order is total.
 type offer struct {
-	branch
-	to               *Advert
+	parent, to       *Advert
+	roundTrip        time.Duration
 	weight           time.Duration
 	load             time.Duration // the part of weight that is for the parent's other crossings
 	rank, parentRank int32

@@ -12,6 +12,7 @@ import (
 type View struct {
 	Self    *Advert
 	Members []*Advert // best rank first
+	Core    []*Advert // those of them that are not leaves, and this node. No other has a notice or an account, or can be elected
 	Whole   []*Advert // those of them that have a whole copy
 	Absent  int       // how many known nodes are outside it, but for forgotten ones
 	// Left is when each of those left it, or this node started.
@@ -25,6 +26,9 @@ type View struct {
 
 	slots  map[string]int32
 	bySlot []*Advert // nil for a node outside the island
+	core   []*Advert // likewise, and nil outside Core
+	stems  []int32   // by slot: a node of Core that each other member has an edge with
+	order  []int32   // the slots of Members
 	graph  *graph
 
 	leaving   bool    // a member has given up a path, whether or not another is left
@@ -35,10 +39,32 @@ type View struct {
 	sweptAt   time.Duration
 }
 
-func (v *View) listWhole() {
-	for _, a := range v.Members {
-		if a.Standing >= Owing {
-			v.Whole = append(v.Whole, a)
+// list makes the lists of members, from all known slots in the order of rank.
+func (v *View) list(ranked []int32) {
+	v.Members, v.order = make([]*Advert, 0, len(ranked)), make([]int32, 0, len(ranked))
+	for _, slot := range ranked {
+		if a := v.bySlot[slot]; a != nil {
+			v.Members, v.order = append(v.Members, a), append(v.order, slot)
+		}
+		if a := v.core[slot]; a != nil {
+			if v.Core = append(v.Core, a); a.Standing >= Owing {
+				v.Whole = append(v.Whole, a)
+			}
+		}
+	}
+}
+
+// Mates lists the members of this node's site, itself included, best rank first.
+func (v *View) Mates() iter.Seq[*Advert] {
+	return func(yield func(*Advert) bool) {
+		for _, slot := range v.order {
+			sited := v.core[slot]
+			if sited == nil { // a leaf is of its stem's site
+				sited = v.core[v.stems[slot]]
+			}
+			if sited.Site == v.Self.Site && !yield(v.bySlot[slot]) {
+				return
+			}
 		}
 	}
 }
@@ -73,9 +99,11 @@ const maxTrees = 8
 // A graph is the part of a view that decides routes. Successive views share
 // one, and so its trees, while only notices and addresses change.
 type graph struct {
-	members []*Advert // best rank first
-	slots   map[string]int32
-	bySlot  []*Advert
+	members      []*Advert // best rank first
+	slots        map[string]int32
+	bySlot       []*Advert
+	core         []*Advert
+	stems, order []int32
 
 	places func() []place // by slot; computed on first use
 	thin   func() []thinEdge
@@ -87,7 +115,7 @@ type graph struct {
 }
 
 func newGraph(v *View) *graph {
-	g := &graph{members: v.Members, slots: v.slots, bySlot: v.bySlot}
+	g := &graph{members: v.Members, slots: v.slots, bySlot: v.bySlot, core: v.core, stems: v.stems, order: v.order}
 	g.places, g.thin, g.wide = sync.OnceValue(g.arrange), sync.OnceValue(g.thinEdges), sync.OnceValue(g.wideSide)
 	return g
 }
@@ -112,7 +140,7 @@ func (g *graph) tree(root string) *Tree {
 		}
 		t = g.grow(root)
 		if g.trees[root] = t; g.work != nil {
-			g.work.routed.Add(uint64(len(g.members)))
+			g.work.routed.Add(uint64(t.routed))
 		}
 	}
 	return t
@@ -129,32 +157,43 @@ type place struct {
 }
 
 func (g *graph) arrange() []place {
-	places := make([]place, len(g.bySlot))
-	var cellSizes []int32
-	hasSound, hasRoomy := map[int32]bool{}, map[int32]bool{}
-	siteSizes := map[string]int32{}
-	for rank, a := range g.members {
-		p := &places[a.slot]
+	type cell struct {
+		size               int32
+		siteSize           *int32
+		hasSound, hasRoomy bool
+	}
+	places, cells, siteSizes := make([]place, len(g.bySlot)), []cell{{}}, map[string]*int32{}
+	for _, slot := range g.order {
+		a, number := g.core[slot], int32(len(cells))
+		if a == nil || places[slot].cell != 0 {
+			continue
+		}
+		if siteSizes[a.Site] == nil {
+			siteSizes[a.Site] = new(int32)
+		}
+		places[slot].cell, cells = number, append(cells, cell{siteSize: siteSizes[a.Site]})
+		walk(g.core, a,
+			func(_, to *Advert) bool { return places[to.slot].cell == 0 && to.Site == a.Site },
+			func(_, to *Advert) { places[to.slot].cell = number })
+	}
+	for rank, slot := range g.order {
+		p := &places[slot]
 		if p.cell == 0 {
-			cellSizes = append(cellSizes, 0)
-			cell := int32(len(cellSizes))
-			p.cell = cell
-			walk(g.bySlot, a,
-				func(_, to *Advert) bool { return places[to.slot].cell == 0 && to.Site == a.Site },
-				func(_, to *Advert) { places[to.slot].cell = cell })
+			p.cell = places[g.stems[slot]].cell
 		}
-		p.rank, p.inCell, p.inSite = int32(rank), cellSizes[p.cell-1], siteSizes[a.Site]
-		if a.DiskOK && (!hasSound[p.cell] || !hasRoomy[p.cell] && !a.Room.Outgrown) {
-			p.sound, hasSound[p.cell], hasRoomy[p.cell] = true, true, !a.Room.Outgrown
+		c := &cells[p.cell]
+		p.rank, p.inCell, p.inSite = int32(rank), c.size, *c.siteSize
+		if a := g.bySlot[slot]; !c.hasRoomy && a.DiskOK && (!c.hasSound || !a.Room.Outgrown) {
+			p.sound, c.hasSound, c.hasRoomy = true, true, !a.Room.Outgrown
 		}
-		cellSizes[p.cell-1]++
-		siteSizes[a.Site]++
+		c.size++
+		*c.siteSize++
 	}
 	return places
 }
 
 // walk goes breadth first from start along the edges that follow allows, and
-// calls reach for each. After reach(_, to), follow must refuse that node, as it
+// calls reach for each. It goes through no leaf. After reach(_, to), follow must refuse that node, as it
 // must always refuse start. Only edges that follow allows are checked at both
 // ends, which makes a walk cost little more than one check a node.
 func walk(bySlot []*Advert, start *Advert, follow func(from, to *Advert) bool, reach func(from, to *Advert)) {
@@ -167,8 +206,9 @@ func walk(bySlot []*Advert, start *Advert, follow func(from, to *Advert) bool, r
 				continue
 			}
 			if _, ok := from.edge(i, to); ok {
-				reach(from, to)
-				queue = append(queue, to)
+				if reach(from, to); !to.Leaf {
+					queue = append(queue, to)
+				}
 			}
 		}
 	}

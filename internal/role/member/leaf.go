@@ -14,7 +14,7 @@ func (n *Node) settleRole(now, dueAt time.Duration) {
 		Keeps:    n.keeping.inFeed || n.duty != nil || !n.requester.Idle(),
 		Served:   n.elector.Open() && n.front.Remote() && n.sentTo.Whole,
 		Counting: n.barrier.Counting(now) || !n.barrier.Passable(now+fresh.MaxAge/2) || !n.replica.MetaSaved(),
-		Outmost:  n.view.Outmost(),
+		Outmost:  n.view.Self.Leaf,
 	}, dueAt)
 }
 

@@ -44,7 +44,7 @@ func (n *Node) noteReturns(now time.Duration, next *view.View) {
 			n.returns.left[was.ID] = departure{cache.Bequest{Records: shown, Time: n.clock.Now(now)}, was.Boot, false}
 		}
 	}
-	for _, m := range next.Members {
+	for m := range next.Mates() {
 		switch d, away := n.returns.left[m.ID]; {
 		case !away:
 		case m.Boot == d.boot || d.told && (m.Standing == view.Ready || m.Cache && next.Absent == 0) && n.view.Member(m.ID) != nil:

@@ -75,6 +75,10 @@ func (n *Node) stepFeed(now time.Duration) {
 }
 
 func (n *Node) noticeFreeze(now time.Duration) {
+	stalled := now-n.steppedAt > n.sleep+tick
+	if stalled {
+		n.keeping.policy.Stalled(now)
+	}
 	if now-n.steppedAt > frozenAfter {
 		n.wokeAt = now
 		n.role.Stir()
@@ -82,7 +86,7 @@ func (n *Node) noticeFreeze(now time.Duration) {
 		n.mesh.Woke(n.steppedAt, now)
 		n.elector.Woke(n.steppedAt, now)
 		n.barrier.Woke(n.steppedAt, now)
-	} else if now-n.steppedAt > n.sleep+tick {
+	} else if stalled {
 		n.barrier.Stalled(n.steppedAt, now)
 	}
 	n.steppedAt = now

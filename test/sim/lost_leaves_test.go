@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/island/fresh"
+	"atoll/test/drill/check"
+)
+
+// Dead leaves stay in the view for a while. They must not keep the host there too, nor count as an island that may have given it up.
+func TestAHostsStallAfterTwoLeavesDieHoldsNoReads(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{350 * ms, 1350 * ms} {
+		t.Run(gap.String(), func(t *testing.T) { stallAfterTwoLeavesDie(t, gap) })
+	}
+}
+
+func stallAfterTwoLeavesDie(t *testing.T, gap time.Duration) {
+	onSeeds(t, leafySites, Defaults(), func(b bench) {
+		b.Run(8 * time.Second)
+		b.Do("{do: kill, node: a-4}")
+		b.Do("{do: kill, node: b-4}")
+		b.Run(gap)
+		stalledAt := b.now
+		b.pauseAll(900*ms, "a-0")
+		b.Run(5 * time.Second)
+
+		longest, served, refused := time.Duration(0), 0, 0
+		for _, session := range b.record.Sessions {
+			for op := range session.All() {
+				if op.Kind != check.Get || op.Start < stalledAt || b.machines[op.Node].ID == "a-0" {
+					continue
+				}
+				if longest = max(longest, op.End-op.Start); op.Outcome == check.OK {
+					served++
+				} else {
+					refused++
+				}
+			}
+		}
+		if served == 0 {
+			b.t.Error("no read was served")
+		}
+		if longest > time.Second {
+			b.t.Errorf("the longest read took %v, and %d were refused", longest, refused)
+		}
+	})
+}
+
+func TestAStalledLeafKeepsNoDeadHostInTheView(t *testing.T) {
+	onLeaves(t, idle(), func(b bench) {
+		b.pauseAll(time.Second, "a-5", "a-6", "a-7")
+		b.Do("{do: kill, node: a-0}")
+		b.await(600*ms, "the standby has taken over", func(m *Machine) bool { return m.ID != "b-5" || m.Node.Status().Host == "a-1" })
+		b.Run(2 * time.Second)
+		b.Mend()
+	})
+}
+
+func TestLeavesJoinAHubThatHasLostAllOthers(t *testing.T) {
+	t.Parallel()
+	for _, hub := range []string{"a-0", "a-1", "b-0"} {
+		t.Run(hub, func(t *testing.T) {
+			onLeaves(t, Defaults(), func(b bench) {
+				for _, id := range []string{"a-0", "a-1", "a-2", "b-0", "b-1", "b-2"} {
+					if id != hub {
+						b.Cut(b.Machine(hub), b.Machine(id), true)
+						b.Cut(b.Machine(id), b.Machine(hub), true)
+					}
+				}
+				b.Run(1500 * ms)
+				b.awaitMembers(0, len(b.machines))
+				b.awaitHost(2*time.Second, "a-0")
+				b.set(hub, "k", "across")
+				b.awaitValues("k", "across")
+				b.Mend()
+				b.Run(7 * time.Second)
+			})
+		})
+	}
+}
+
+// The rest go on reading meanwhile, so a write of theirs would be missed if the break then ended.
+func TestLeavesThatStrayAfterALongElectionStillWait(t *testing.T) {
+	onLeaves(t, idle(), func(b bench) {
+		b.Do("{do: split, sides: [[a], [b]]}")
+		b.Run(2 * time.Second)
+		b.Do("{do: split, sides: [[a], [b-4, b-5], [rest]]}")
+		b.expectNoEpochOf(fresh.LeafWait, "b-4", "b-5")
+		b.Do("{do: heal}")
+		b.Run(7 * time.Second)
+	})
+}
+
+func TestNoCacheFetchesACopyWhileItsSiteIsStarved(t *testing.T) {
+	onLeaves(t, idle(), func(b bench) {
+		caches := slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return m.spec.Site == 0 || m.Node.Status().Role != "cache" })
+		for _, m := range caches {
+			b.Starve(m, 500*ms, 4*time.Second)
+		}
+		b.pauseAll(3*time.Second, "b-1", "b-2")
+		b.RunUntil(8*time.Second, func() bool {
+			if i := slices.IndexFunc(caches, func(m *Machine) bool { return m.Node.Status().Joined }); i >= 0 {
+				b.t.Fatalf("%s has fetched a copy", caches[i].ID)
+			}
+			return false
+		})
+	})
+}

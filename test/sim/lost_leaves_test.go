@@ -109,3 +109,25 @@ func TestNoCacheFetchesACopyWhileItsSiteIsStarved(t *testing.T) {
 		})
 	})
 }
+
+func TestLeavesThatLoseAllTheirKeepersLinkOnlyToTheNextHubs(t *testing.T) {
+	const leaves = 27
+	onSeeds(t, hqAndCamp(4, 3+leaves, 20), idle(), func(b bench) {
+		b.Run(8 * time.Second)
+		b.killHubs("camp")
+		links := map[[2]string]bool{}
+		b.RunUntil(3*time.Second, func() bool {
+			for _, m := range b.machines[len(b.machines)-leaves:] {
+				for _, peer := range m.Node.Neighbours() {
+					links[[2]string{min(m.ID, peer), max(m.ID, peer)}] = true
+				}
+			}
+			return false
+		})
+		if b.t.Logf("%d links", len(links)); len(links) > 8*leaves { // three each before, and three after
+			b.t.Error("that is too many")
+		}
+		b.awaitMembers(0, len(b.machines)-3)
+		b.Mend()
+	})
+}

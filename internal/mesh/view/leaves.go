@@ -102,7 +102,8 @@ func (m *Mesh) judgeLeaf(now time.Duration) bool {
 		if !nb.open() {
 			continue
 		}
-		if m.stranger(nb) || nb.node.site != m.self.site || v.couldBeLeaf(nb.node.slot) {
+		// Of two that could be leaves, the better joins the core. It may be a hub already, and that news on its way.
+		if m.stranger(nb) || nb.node.site != m.self.site || v.couldBeLeaf(nb.node.slot) && Outranks(v.Self, v.at(nb.node.slot)) {
 			return false
 		}
 		stems, outranked = append(stems, nb), outranked || v.at(nb.node.slot).soundKeeper()

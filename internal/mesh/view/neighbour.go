@@ -45,6 +45,9 @@ type neighbour struct {
 	thin       thinPath
 	thinAgesAt time.Duration
 
+	routedBy *Tree // in which it was last looked for
+	inTree   bool
+
 	failing bool // see Link
 	quiet   bool // the link is likely to drop
 	sought  bool // and so are all others to its site
@@ -129,7 +132,7 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 		n.failedAt, m.search.workedAt = now, max(m.search.workedAt, m.historyOf(n, nb.boot).lastAt)
 		m.probes.raiseAlarm(now)
 		if n.hub && n.site == m.self.site {
-			m.homing.lostHub(now)
+			m.lostHub(now)
 		}
 		m.searchAfter(now, nb)
 		m.doubtSite(now, n)

@@ -163,7 +163,10 @@ func (m *Mesh) stepParting(now time.Duration) {
 func (m *Mesh) listenToAll(now time.Duration) {
 	tree := m.view.Tree(m.flaps.lastHost)
 	for _, nb := range m.neighbours {
-		if c := m.listen(now, nb); tree.Parent(m.self.id) == nb.node.id || tree.Parent(nb.node.id) == m.self.id {
+		if nb.routedBy != tree {
+			nb.routedBy, nb.inTree = tree, tree.Parent(m.self.id) == nb.node.id || tree.Parent(nb.node.id) == m.self.id
+		}
+		if c := m.listen(now, nb); nb.inTree {
 			c.inTreeAt = now
 		}
 	}

@@ -80,7 +80,7 @@ func (m *Mesh) replan(now time.Duration) {
 			p.top = n
 		}
 		was := n.wanted
-		n.wanted = n.member && n != m.self && wants(v.Self, v.bySlot[n.slot], places)
+		n.wanted = n.member && n != m.self && (n.hub || n.site == m.self.site) && wants(v.Self, v.bySlot[n.slot], places)
 		if !n.wanted {
 			if was && n.neighbour != nil {
 				n.neighbour.neededAt = now

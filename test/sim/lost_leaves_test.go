@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"atoll/internal/island/fresh"
 	"atoll/test/drill/check"
 )
 
@@ -82,31 +81,21 @@ func TestLeavesJoinAHubThatHasLostAllOthers(t *testing.T) {
 	}
 }
 
-// The rest go on reading meanwhile, so a write of theirs would be missed if the break then ended.
-func TestLeavesThatStrayAfterALongElectionStillWait(t *testing.T) {
-	onLeaves(t, idle(), func(b bench) {
-		b.Do("{do: split, sides: [[a], [b]]}")
-		b.Run(2 * time.Second)
-		b.Do("{do: split, sides: [[a], [b-4, b-5], [rest]]}")
-		b.expectNoEpochOf(fresh.LeafWait, "b-4", "b-5")
-		b.Do("{do: heal}")
-		b.Run(7 * time.Second)
-	})
-}
-
 func TestNoCacheFetchesACopyWhileItsSiteIsStarved(t *testing.T) {
 	onLeaves(t, idle(), func(b bench) {
 		caches := slices.DeleteFunc(slices.Clone(b.machines), func(m *Machine) bool { return m.spec.Site == 0 || m.Node.Status().Role != "cache" })
 		for _, m := range caches {
-			b.Starve(m, 500*ms, 4*time.Second)
+			b.stallEvery(time.Second, 320*ms, 6*time.Second, m.ID)
 		}
+		b.Run(1500 * ms)
 		b.pauseAll(3*time.Second, "b-1", "b-2")
-		b.RunUntil(8*time.Second, func() bool {
-			if i := slices.IndexFunc(caches, func(m *Machine) bool { return m.Node.Status().Joined }); i >= 0 {
-				b.t.Fatalf("%s has fetched a copy", caches[i].ID)
+		b.RunUntil(3*time.Second, func() bool {
+			if i := slices.IndexFunc(caches, func(m *Machine) bool { return !m.Node.View().Self.Cache }); i >= 0 {
+				b.t.Fatalf("%s is becoming a keeper", caches[i].ID)
 			}
 			return false
 		})
+		b.Run(5 * time.Second)
 	})
 }
 

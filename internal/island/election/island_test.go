@@ -25,6 +25,7 @@ type mesh struct {
 	random  *rand.Rand
 	lag     float64 // the chance that a node misses a step's news
 	nodes   []*node // best rank first
+	absent  int     // in each view
 	mail    []func()
 	origins frontier.Origin
 	opened  map[epoch.Epoch]*epoch.Opening
@@ -106,7 +107,9 @@ func (n *node) look() {
 		return a.Boot == b.Boot && a.Standing == b.Standing && a.DiskOK == b.DiskOK && slices.Equal(a.Notice, b.Notice)
 	}) {
 		n.seen = members
-		n.SetView(n.mesh.now, view.Of(n.ID, members...))
+		v := view.Of(n.ID, members...)
+		v.Absent = n.mesh.absent
+		n.SetView(n.mesh.now, v)
 	}
 }
 

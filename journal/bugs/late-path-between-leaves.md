@@ -24,4 +24,23 @@ The first form kept the address on which a link came up. That misses a dish that
 **Still open.** A path between two leaves of larger sites, on which they have had no link since they started, is still left to the slow sweep. Naming each as the other's seed makes that link.
 In the simulator, 110 nodes a side did not form a mesh from a cold start over one 8 Mbit/s radio, before this change or after it. That was not traced.
 
-`TestOpenANewPathBetweenLeavesOfLargeSitesIsFoundLate` is the expected failure for that path: with 20 nodes a side, 4 of 8 seeds get a second host.
+## A path that has never been up
+
+With 20 nodes a side, 4 of 8 seeds still got a second host. The advice to name each end as the other's seed did not help: the simulator already did, and a dish that has never been up makes no link to remember.
+
+**Fix.** A node has two more signs of a way of its own: a seed that is no hub's, and an address on a network that few of its site are on. They share the four fast probes, so the rate is the same.
+
+| Second hosts, with 20 a side and 700 ms, up after 1.95 s | Without | With |
+|---|---|---|
+| Two leaves: as each other's seeds; with no seeds | 5; 7 of 8 | 0 of 12 |
+| A hub and a leaf | 2; 6 of 8 | 0 of 12 |
+
+That is `TestANewPathBetweenLeavesOfLargeSitesIsFoundInTime`.
+
+**Still open.** If only a firewall tells the pair from the rest, and neither is the other's seed, every pair must be tried. For 200 a side, that is 40,000 probes in 0.15 s. I did not try that.
+
+## Parting from the way round
+
+A sweep of `TestABreakThatASatelliteBridgesAtALeafMakesNoSecondHost` then gave a second host in 2 of 180 runs, and in 7 after [the change to leaves](../decisions/leaves-outside-the-graph.md).
+The dish was found in time. But its first link lost one beat, the node's loss from the view counted as that path's earlier failure, and the side parted from it.
+One such loss no longer counts against a pair whose own link has not failed. That gave 0 of 180, and `TestANodeDoesNotPartFromTheWayRoundABreak` has it.

@@ -88,8 +88,11 @@ func (c *accounts) setView(v *view.View) {
 		if len(m.Account) == 0 || m == v.Self {
 			continue
 		}
-		if i := slices.IndexFunc(known, func(p posted) bool { return p.by == m }); i >= 0 {
-			c.others = append(c.others, known[i])
+		for len(known) > 0 && known[0].by != m && view.Outranks(known[0].by, m) { // both lists go by rank
+			known = known[1:]
+		}
+		if len(known) > 0 && known[0].by == m {
+			c.others = append(c.others, known[0])
 		} else {
 			c.others = append(c.others, posted{readAccount(m), m})
 		}

@@ -84,7 +84,7 @@ type Op struct {
 	Cond       Cond
 	WantOld    bool
 	Several    bool              // its command writes other keys too
-	Unasked    bool              // it goes without what its own island's latest records have made of its key, so a host that lacks those must not run it
+	Retried    bool              // if this is a request's first Op: its node has just failed a write to the key
 	Timing     Timing            // for Set and Expire
 	setting    uint16            // see On
 	Key, Value []byte            // Value is for Set
@@ -123,7 +123,7 @@ const (
 	opWantsOld  = 1 << 8
 	opHasTurn   = 1 << 9
 	opSeveral   = 1 << 10
-	opUnasked   = 1 << 11
+	opRetried   = 1 << 11
 	opTimed     = 1 << 12
 	// From here come four more bits of the kind. A further flag goes above them.
 	opHighKindShift = 13
@@ -147,8 +147,8 @@ func (op Op) Append(b []byte) []byte {
 	if op.Several {
 		head |= opSeveral
 	}
-	if op.Unasked {
-		head |= opUnasked
+	if op.Retried {
+		head |= opRetried
 	}
 	if !op.Turn.None() {
 		head |= opHasTurn
@@ -192,7 +192,7 @@ func ReadOp(r *wire.Reader) (op Op) {
 func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
-	op.WantOld, op.Several, op.Unasked = head&opWantsOld != 0, head&opSeveral != 0, head&opUnasked != 0
+	op.WantOld, op.Several, op.Retried = head&opWantsOld != 0, head&opSeveral != 0, head&opRetried != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}

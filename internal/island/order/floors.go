@@ -9,16 +9,25 @@ import (
 // end a doubt, since the write may be in another island for as long as a split lasts.
 const floorsKept = 1 << 16
 
+// failuresKept is for how many milliseconds a node expects the retry of a write.
+const failuresKept = 1000
+
 // Floors lifts a node's writes to a key above those that this node has given up on. A session
 // does that itself once it has the answer. But by then a pipeline has more on their way, and
 // an app that stopped waiting has gone on with another connection.
 type Floors struct {
-	Own   record.Writer // this node
-	byKey keyStamps
+	Own    record.Writer // this node
+	byKey  keyStamps
+	failed recent[Lane, bool] // the keys of this node's own writes that were not saved
 }
 
 // Note takes in how a session's request has ended.
 func (f *Floors) Note(s Session, ops []record.Op, o Outcome) {
+	if o.Fate != Saved && s.Writer == f.Own {
+		f.failed.age(ops[0].Turn.Until(), failuresKept)
+		f.failed.bound(floorsKept)
+		f.failed.put(keyLane(f.Own, ops[0].Key), true)
+	}
 	if turn := ops[0].Turn; o.Fate == Uncertain && !turn.None() {
 		for i := range ops {
 			if op := &ops[i]; op.Kind.ChangesValue() {
@@ -29,9 +38,19 @@ func (f *Floors) Note(s Session, ops []record.Op, o Outcome) {
 	}
 }
 
+// markRetry tells a keeper that a write has probably waited once already; see backlog.
+func (f *Floors) markRetry(s Session, ops []record.Op) {
+	if f.failed.empty() || s.Writer != f.Own || ops[0].Retried {
+		return
+	}
+	f.failed.age(ops[0].Turn.At, failuresKept)
+	ops[0].Retried = f.failed.get(keyLane(f.Own, ops[0].Key))
+}
+
 // Lift comes before a request is sent on, and reports whether it may be. Only the app's node
 // may raise a request's top, since that node's floor must be above it if no answer comes.
 func (f *Floors) Lift(s Session, ops []record.Op) bool {
+	f.markRetry(s, ops)
 	turn := &ops[0].Turn
 	if f.byKey.empty() || turn.None() {
 		return true

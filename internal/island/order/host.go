@@ -18,6 +18,8 @@ const (
 	// that the standby takes, within these bounds.
 	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
+	usualBytes                  = 64       // of a request
+	maxBurst                    = 8        // batches in one Step
 	maxUnsyncedBytes            = 2 << 20  // proposed, and not yet synced by the standby
 	maxQueuedBytes              = 64 << 10 // waiting for the standby's link, ahead of confirmations
 	maxInboxBytes               = 32 << 20 // past this, requests are dropped and their requesters resend
@@ -62,6 +64,7 @@ type Host struct {
 	synced        uint64 // how many proposals the standby has synced
 	proposedAt    time.Duration
 	syncTime      smoothed // from a proposal to the standby's answer
+	burst         int      // how many batches the last Step made that made any
 	confirmAt     time.Duration
 	tails         frontier.Frontier // proposed before the first write, which must build on them
 	dropped       frontier.Frontier
@@ -217,13 +220,25 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	}
 	h.now = now
 	h.stepWaiters()
-	for before := len(h.unsynced); h.standbyKeepsUp(now) && (h.waiterIsNext() || h.nextBundle(now)); {
+	return h.orderBatches(now)
+}
+
+// orderBatches makes a Step's batches. Nothing is sent until the Step ends, so a long one leaves the standby idle, and a thin
+// link must not get much ahead of confirmations. But a busy node has few Steps. So they double while the link takes all.
+func (h *Host) orderBatches(now time.Duration) (next time.Duration) {
+	queued, most := h.Links.Queued(h.Opening.Standby, link.Write), 1
+	if queued > maxQueuedBytes {
+		return h.confirmAt
+	} else if queued < batchBytes/2 {
+		most = min(max(2*h.burst, 1), maxBurst)
+	}
+	for made := 0; h.standbyKeepsUp(now) && (h.waiterIsNext() || h.nextBundle(now)); h.burst = made {
 		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)
-		if len(h.unsynced) > 0 && h.inboxBytes+h.ahead.bytes < batchBytes && now < at {
+		if len(h.unsynced) > 0 && h.inboxBytes+h.ahead.bytes+len(h.waiters.ready)*usualBytes < batchBytes && now < at {
 			return at
 		}
-		if len(h.unsynced) > before {
-			return now // nothing is sent until a Step ends, so a long one leaves the standby idle
+		if made++; made > most {
+			return now
 		}
 		h.orderBatch(now)
 	}
@@ -233,9 +248,6 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 // standbyKeepsUp holds requests back from a standby that may be gone: one that
 // is not ordered yet can go to the next epoch, while a proposed one is uncertain.
 func (h *Host) standbyKeepsUp(now time.Duration) bool {
-	if h.Links.Queued(h.Opening.Standby, link.Write) > maxQueuedBytes {
-		return false
-	}
 	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()
 }
 

@@ -35,7 +35,7 @@ type RequesterConfig struct {
 type Requester struct {
 	RequesterConfig
 
-	waiting []*call // not sent in any epoch, oldest first
+	waiting backlog
 	current *series // sent in the epoch that the node follows
 	// earlier series may have been ordered by earlier epochs. Nothing newer is
 	// sent until they are settled, so pipelined writes keep their order.
@@ -43,11 +43,11 @@ type Requester struct {
 	begun   bool // the followed epoch has; see answers.go
 
 	open, openBytes int // unanswered requests
-	replay          replay
 	Floors          Floors
 
 	sender
 	sweepAt time.Duration
+	dueAt   time.Duration // no deadline is earlier
 
 	proof    uint64 // the last Route's
 	provedAt time.Duration
@@ -75,7 +75,8 @@ type call struct {
 	encoded        []byte // while in a series
 	cameAt, sentAt time.Duration
 	answered       bool
-	hurried        bool    // see replay.hurry
+	held, promoted bool    // it is in the backlog, and among its retries
+	after          []*call // there, those just ahead of it in its lanes
 	coming         *Coming // when it was encoded
 }
 
@@ -118,13 +119,14 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		q.refuse(c, "this node has too many writes waiting")
 		return
 	}
-	q.waiting = append(q.waiting, c)
-	q.replay.favour(c)
+	q.Floors.markRetry(c.session(), c.Ops)
+	q.waiting.add(c)
+	q.dueAt = min(q.dueAt, r.Deadline)
 }
 
 func (q *Requester) answer(c *call, o Outcome) {
 	if !c.answered {
-		c.answered = true
+		c.answered, c.held = true, false
 		q.open--
 		q.openBytes -= c.size
 		q.Floors.Note(c.session(), c.Ops, o)
@@ -140,7 +142,7 @@ func (q *Requester) refuse(c *call, reason string) {
 func (q *Requester) Follow(o *epoch.Opening) {
 	s := q.current
 	if marks, sealed := o.MarksOf(s.epoch); sealed {
-		q.waiting = append(s.takeBack(marks[s.ticket]), q.waiting...)
+		q.waiting.putFirst(s.takeBack(marks[s.ticket]))
 	}
 	if len(s.calls) > 0 {
 		s.builtOn, q.earlier = o.Inherited(), append(q.earlier, s)
@@ -185,7 +187,6 @@ func (s *series) trim() {
 
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
-	defer q.replay.endStep()
 	if !route.Confirmed || route.Moved {
 		q.brokeAt = now
 	}
@@ -196,12 +197,14 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 		q.begin(now, route.Skipped)
 	}
 	if q.open == 0 && len(q.earlier) == 0 {
-		q.waiting = nil
+		q.waiting = backlog{}
 		return math.MaxInt64
 	}
 	if now >= q.sweepAt {
 		q.sweepAt = now + sweepEvery
-		q.sweep(now, route.Hopeless)
+		if now >= q.dueAt || route.Hopeless {
+			q.sweep(now, route.Hopeless)
+		}
 	}
 	q.earlier = slices.DeleteFunc(q.earlier, func(s *series) bool {
 		if route.CaughtUp { // so an answer that has not come is not in this island
@@ -216,15 +219,19 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 }
 
 func (q *Requester) sweep(now time.Duration, hopeless bool) {
-	q.waiting = slices.DeleteFunc(q.waiting, func(c *call) bool {
-		if hopeless {
+	q.dueAt = math.MaxInt64
+	for _, c := range q.waiting.calls {
+		switch {
+		case !c.held:
+		case hopeless:
 			q.refuse(c, Alone)
-		} else if now >= c.Deadline {
-			q.replay.timedOut(c)
+		case now >= c.Deadline:
 			q.refuse(c, NoHost)
+		default:
+			q.dueAt = min(q.dueAt, c.Deadline)
 		}
-		return c.answered
-	})
+	}
+	q.waiting.oldest()
 	if s := q.current; len(s.calls) > 0 && s.calls[0].Deadline <= now {
 		q.note(now, s.calls[0], s.bytes)
 	}
@@ -240,10 +247,13 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 // giveUp answers the sent calls whose deadline is at or before due.
 func (q *Requester) giveUp(s *series, due time.Duration) {
 	for _, c := range s.calls {
-		if !c.answered && c.Deadline <= due {
+		switch {
+		case c.answered:
+		case c.Deadline <= due:
 			s.release(c)
-			q.replay.timedOut(c)
 			q.answer(c, q.uncertain(c, s.epoch.Tag()))
+		default:
+			q.dueAt = min(q.dueAt, c.Deadline)
 		}
 	}
 	s.trim()

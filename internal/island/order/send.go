@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +14,12 @@ const (
 	bundleBytes = 16 << 10
 	// After a route has changed, so much is sent again without asking. More might wait behind its own copies.
 	blindResendBytes = 64 << 10
-	// busyHostWait is bounded, since proofs also reach a node that the host cannot hear.
-	busyHostWait = time.Second
+	// leastPatience allows for a lost packet or a slow sync.
+	leastPatience = 50 * time.Millisecond
+	// leastFlight of a backlog keeps a new host busy until its first answers are back.
+	leastFlight = 300 * time.Millisecond
+	// So few writes fill no link, and go at once however long they were held.
+	fewWrites = 32
 )
 
 // Links are reliable, so a request is lost only when a route changes, and a late
@@ -57,7 +62,7 @@ func (q *Requester) OnReceipt(r *wire.Reader) error {
 }
 
 func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
-	s, next := q.current, q.sweepAt
+	s := q.current
 	// Or on a route that has become longer, every answer would seem overdue.
 	q.roundTrip, q.answerTime = route.RoundTrip, max(q.answerTime, smoothed(route.RoundTrip))
 	switch {
@@ -74,7 +79,7 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.SendUp(now, q.header(nil))
 	}
 	if !q.unheard(now) {
-		next = q.admit(now, route)
+		q.admit(now, route)
 	}
 	for q.unsent = max(q.unsent, s.first, s.taken+1); q.unsent < s.first+uint64(len(s.calls)); {
 		calls := s.calls[q.unsent-s.first:]
@@ -89,23 +94,44 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.unsent += uint64(count)
 		q.SendUp(now, msg)
 	}
-	return next
+	return q.sweepAt
 }
 
-// unheard reports that answers are overdue, so the host may be out of reach. A request held back then can go to the next host,
-// while one that was sent may end uncertain. A host whose proofs still come is more likely busy, as in a merge, so it gets longer.
+// patience is how long an answer may take before it is overdue.
+func (q *Requester) patience() time.Duration { return 2*time.Duration(q.answerTime) + leastPatience }
+
+// onTheirWay is the calls that no answer has passed. Earlier ones that are still open wait at the host for a key's state.
+func (s *series) onTheirWay() []*call { return s.calls[max(s.taken+1, s.first)-s.first:] }
+
+// unheard reports that answers are overdue, so the host may be out of reach.
+// A request held back then can go to the next host, while one that was sent may end uncertain.
 func (q *Requester) unheard(now time.Duration) bool {
-	sentAt := now - q.unanswered(now)
-	return now-max(sentAt, min(q.provedAt, sentAt+busyHostWait)) >= q.answerTime.overdue()
+	calls := q.current.onTheirWay()
+	if len(calls) == 0 {
+		return false
+	}
+	// While proofs come, it may only be waiting for a key's state, or behind other nodes' backlogs.
+	first, since := calls[0], calls[0].sentAt
+	if first.coming != nil || first.sentAt-first.cameAt > leastPatience {
+		since = max(since, min(q.provedAt+2*confirmEvery, since+stateWait))
+	}
+	return now-since >= q.patience()
 }
 
-// unanswered is how long the oldest request has been on its way, of those that no answer has passed. Answers take at least so long, though none may have shown it yet.
+// unanswered is how long the oldest request has been on its way. Answers take at least so long, though none may have shown it yet.
 func (q *Requester) unanswered(now time.Duration) time.Duration {
-	s := q.current
-	if i := max(s.taken+1, s.first) - s.first; i < uint64(len(s.calls)) {
-		return now - s.calls[i].sentAt
+	if calls := q.current.onTheirWay(); len(calls) > 0 {
+		return now - calls[0].sentAt
 	}
 	return 0
+}
+
+// tooLate reports whether a call has waited so long that its answer may miss its deadline.
+// The first quarter of its time is always early enough, or none would be sent.
+func (q *Requester) tooLate(now time.Duration, c *call) bool {
+	needs := q.patience() - q.roundTrip*3/4 // queues may grow, but not the path
+	needs = max(needs, q.unanswered(now)*5/4, leastFlight)
+	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 
 func (q *Requester) header(coming *Coming) []byte {
@@ -113,13 +139,18 @@ func (q *Requester) header(coming *Coming) []byte {
 	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first), coming: coming}.header()
 }
 
-// admit moves waiting calls into the current series, as far as the window and the replay allow.
-func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
-	if len(q.waiting) == 0 {
-		return q.sweepAt
+// admit moves waiting calls into the current series, as far as the window allows.
+//
+// Of a backlog, a node has only as many on their way as came in one patience. So answers set the pace, each node gets
+// through its stall equally fast, and the island's oldest writes go first. The rest wait where they can still be refused.
+func (q *Requester) admit(now time.Duration, route Route) {
+	oldest, s, most := q.waiting.oldest(), q.current, math.MaxInt
+	if oldest == nil {
+		return
 	}
-	q.replay.resume()
-	s := q.current
+	if now-oldest.cameAt > q.patience() && q.open-s.open > fewWrites {
+		most = max(fewWrites, q.waiting.within(max(q.patience(), 2*q.unanswered(now), leastFlight)))
+	}
 	if len(route.Coming.All) == 0 {
 		q.coming = nil
 	} else if q.coming == nil || !q.coming.equal(route.Coming) {
@@ -127,31 +158,14 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	}
 	hostHolds := route.HostHolds.Union(s.own)
 	merging := !hostHolds.Covers(q.Replica.Seen())
-	take := func(c *call) bool {
-		if !q.fits(s.open, s.bytes) {
-			return false
-		}
-		q.enter(now, c, merging, hostHolds)
-		return true
+	for len(s.onTheirWay()) < most && q.fits(s.open, s.bytes) && q.waiting.oldest() != nil {
+		q.enter(now, q.waiting.take(), merging, hostHolds)
 	}
-	for ; len(q.waiting) > 0; q.waiting[0], q.waiting = nil, q.waiting[1:] {
-		if at := q.replay.due(now, q.waiting[0].cameAt); at > now && len(q.waiting) > fewWrites {
-			q.waiting = q.replay.hurry(q.waiting, take)
-			return min(at, q.sweepAt)
-		}
-		if !take(q.waiting[0]) {
-			break
-		}
-	}
-	return q.sweepAt
 }
 
 // enter puts c in the current series, unless it is refused.
 func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds frontier.Frontier) {
-	if c.answered {
-		return
-	}
-	if q.tooLate(now, c, max(q.answerTime, smoothed(q.unanswered(now)))) {
+	if q.tooLate(now, c) {
 		q.refuse(c, "the island cannot save writes this fast")
 		return
 	}

@@ -129,14 +129,17 @@ func (p *tap) write(kind record.Kind, route Route) {
 	p.requester.Step(p.now, route)
 }
 
-func TestWritesGoOnForAWhileToAHostWhoseProofsCome(t *testing.T) {
-	for proofs, want := range map[uint64]int{0: 18, 3: 39, 100: 118} {
+func TestWritesStopOnceAnswersAreOverdue(t *testing.T) {
+	for _, c := range []struct {
+		coming       Coming
+		proofs, want int
+	}{{Coming{}, 0, 15}, {Coming{}, 100, 15}, {Coming{All: otherSide}, 0, 15}, {Coming{All: otherSide}, 3, 56}, {Coming{All: otherSide}, 100, 115}} {
 		p := newTap(t)
-		for i := range uint64(300) {
-			p.write(record.Set, Route{Confirmed: true, RoundTrip: 50 * time.Millisecond, Proof: min((i+9)/10, proofs)})
+		for i := range 300 {
+			p.write(record.Set, Route{Confirmed: true, RoundTrip: 50 * time.Millisecond, Coming: c.coming, Proof: uint64(min((i+9)/10, c.proofs))})
 		}
-		if p.sent != want {
-			t.Errorf("with %d proofs, %d writes were sent, want %d", proofs, p.sent, want)
+		if p.sent != c.want {
+			t.Errorf("%+v: %d writes were sent", c, p.sent)
 		}
 	}
 }
@@ -144,7 +147,7 @@ func TestWritesGoOnForAWhileToAHostWhoseProofsCome(t *testing.T) {
 // No answer has shown yet that the host is slow, but the oldest request's wait has.
 func TestAWriteWithLessTimeLeftThanTheOldestHasWaitedIsRefused(t *testing.T) {
 	p := newTap(t)
-	route := Route{Confirmed: true, RoundTrip: 20 * time.Millisecond}
+	route := Route{Confirmed: true, RoundTrip: 20 * time.Millisecond, Coming: Coming{All: otherSide}}
 	p.write(record.Set, route)
 	var outcome *Outcome
 	p.requester.Submit(p.now, &Request{Ops: []record.Op{set("k", "v")}, Deadline: p.now + time.Second, Done: func(o Outcome) { outcome = &o }})

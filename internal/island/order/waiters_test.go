@@ -127,7 +127,7 @@ func TestMarksNameTheRequestsThatWaitedAtALostHost(t *testing.T) {
 			}
 		}
 		m.requester.Follow(&epoch.Opening{Parents: []epoch.Parent{{Epoch: m.host.Opening.Epoch, Sealed: true, Marks: marks}}})
-		for _, c := range m.requester.waiting {
+		for _, c := range m.requester.waiting.calls {
 			ran = append(ran, c.Ops[0].Met)
 		}
 		if each := slices.Compact(slices.Sorted(slices.Values(ran))); len(each) != len(requests) || len(ran) != len(requests) {

@@ -15,8 +15,6 @@ const (
 	lightWindows = 4
 	// maxQueueTime is how long a request may spend in queues, there and back, before the window shrinks.
 	maxQueueTime = 500 * time.Millisecond
-	// For crowdedFor after that, a request is sent only if even a late answer can be back in time.
-	crowdedFor = 3 * time.Second
 )
 
 // A window bounds the bytes that a node has on their way to the host and back.
@@ -73,17 +71,6 @@ func (w *window) note(now time.Duration, c *call, inFlight int) {
 		size := max(min(w.size(), max(inFlight, 2*lightWindows*least))/2, least)
 		w.withheld, w.shrunkAt = max(maxSentBytes-size, 0), now
 	}
-}
-
-// tooLate reports whether a call has waited so long that its answer may miss its deadline. Only answers
-// in time widen the window, so a queue whose calls all went too late would never drain.
-// The first quarter of its time is always early enough, or none would be sent.
-func (w *window) tooLate(now time.Duration, c *call, answerTime smoothed) bool {
-	needs := time.Duration(answerTime) * 5 / 4
-	if w.shrunkAt > 0 && now-w.shrunkAt < crowdedFor {
-		needs = answerTime.overdue()
-	}
-	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 
 // smoothed is a moving average of how long an answer takes.

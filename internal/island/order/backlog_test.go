@@ -1,0 +1,91 @@
+package order
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+)
+
+// Apps write 5,000 times a second through a stall that outlasts their timeout, and retry at once.
+func TestABacklogDrainsAsFastAsAnswersComeAndRetriesGoFirst(t *testing.T) {
+	const stall, hold = 2600 * time.Millisecond, 2400 * time.Millisecond
+	f := newOffice(t, 1)
+	start, sessions, uncertain := f.now, uint32(0), 0
+	var longest, lastSlow time.Duration
+	var retries []func()
+	var write func(session uint32, due time.Duration)
+	write = func(session uint32, due time.Duration) {
+		f.requester.Submit(f.now, &Request{Ops: []record.Op{set(fmt.Sprint(session), "v")}, Session: session, Deadline: f.now + hold, Done: func(o Outcome) {
+			if o.Fate == Uncertain {
+				uncertain++
+			} else if o.Fate == Refused {
+				retries = append(retries, func() { write(session, due) })
+			} else if longest = max(longest, f.now-due); f.now-due > 200*time.Millisecond {
+				lastSlow = f.now
+			}
+		}})
+	}
+	for f.now < start+2*stall {
+		for _, retry := range retries {
+			retry()
+		}
+		retries = nil
+		for range 50 {
+			sessions++
+			write(sessions, f.now)
+		}
+		f.requester.Step(f.now, Route{Confirmed: f.now >= start+stall, CaughtUp: true, RoundTrip: 40 * time.Millisecond})
+		f.turn()
+	}
+	if drain := lastSlow - start - stall; uncertain > 0 || longest > stall+300*time.Millisecond || drain > stall/2 {
+		t.Errorf("the longest wait was %v, the backlog took %v, and %d answers were uncertain", longest, drain, uncertain)
+	}
+}
+
+func TestNoRetryPassesAWriteOfItsLanes(t *testing.T) {
+	passed := 0
+	for seed := range uint64(300) {
+		var b backlog
+		var sent []*call
+		rng, open := rand.New(rand.NewPCG(seed, 0)), 0
+		for now := time.Duration(1); now < 300 || b.oldest() != nil; now++ {
+			switch what := rng.IntN(20); {
+			case what < 10 && now < 300:
+				op := record.Op{Key: fmt.Append(nil, rng.IntN(40)), Retried: what < 2}
+				b.add(&call{Request: &Request{Ops: []record.Op{op}, Session: rng.Uint32N(40)}, cameAt: now})
+				open++
+			case b.oldest() == nil:
+			case what == 10:
+				kept := max(0, len(sent)-rng.IntN(5))
+				b.putFirst(slices.Clone(sent[kept:]))
+				sent = sent[:kept]
+			case what > 13:
+				sent = append(sent, b.take())
+			default:
+				if c := b.calls[rng.IntN(len(b.calls))]; c.held {
+					c.held, open = false, open-1
+				}
+			}
+		}
+		if len(sent) != open {
+			t.Fatalf("seed %d: %d calls left, of %d", seed, len(sent), open)
+		}
+		for i, first := range sent {
+			for _, c := range sent[i+1:] {
+				if c.cameAt > first.cameAt {
+					continue
+				}
+				if passed++; c.Session == first.Session || slices.Equal(c.Ops[0].Key, first.Ops[0].Key) {
+					t.Fatalf("seed %d: call %d passed %d", seed, first.cameAt, c.cameAt)
+				}
+			}
+		}
+	}
+	if passed == 0 {
+		t.Error("no retry passed anything")
+	}
+}

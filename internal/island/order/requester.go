@@ -202,7 +202,7 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	}
 	if now >= q.sweepAt {
 		q.sweepAt = now + sweepEvery
-		if now >= q.dueAt || route.Hopeless {
+		if now >= q.dueAt-q.backlogMargin() || route.Hopeless {
 			q.sweep(now, route.Hopeless)
 		}
 	}
@@ -220,12 +220,14 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 
 func (q *Requester) sweep(now time.Duration, hopeless bool) {
 	q.dueAt = math.MaxInt64
+	// Of a backlog, those that could no longer be sent are refused now. Their apps then hear of it in time, however busy the way back.
+	margin := q.backlogMargin()
 	for _, c := range q.waiting.calls {
 		switch {
 		case !c.held:
 		case hopeless:
 			q.refuse(c, Alone)
-		case now >= c.Deadline:
+		case now >= c.Deadline-min(margin, (c.Deadline-c.cameAt)/4):
 			q.refuse(c, NoHost)
 		default:
 			q.dueAt = min(q.dueAt, c.Deadline)

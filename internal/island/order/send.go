@@ -126,11 +126,19 @@ func (q *Requester) unanswered(now time.Duration) time.Duration {
 	return 0
 }
 
+// backlogMargin is how long answers may take when all nodes begin to send their backlogs.
+func (q *Requester) backlogMargin() time.Duration {
+	if q.open-q.current.open > fewWrites {
+		return leastFlight
+	}
+	return 0
+}
+
 // tooLate reports whether a call has waited so long that its answer may miss its deadline.
 // The first quarter of its time is always early enough, or none would be sent.
 func (q *Requester) tooLate(now time.Duration, c *call) bool {
 	needs := q.patience() - q.roundTrip*3/4 // queues may grow, but not the path
-	needs = max(needs, q.unanswered(now)*5/4, leastFlight)
+	needs = max(needs, q.unanswered(now)*5/4, q.backlogMargin())
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ func (t *tray) SendBy(_ string, _ link.Class, msg []byte, by time.Duration) {
 	t.msg, t.by = append(t.msg[:0], msg...), by
 }
 func (*tray) Queued(string, link.Class) int { return 0 }
+func (*tray) Peer(string) (link.Info, bool) { return link.Info{ReachedAt: math.MaxInt64}, true }
 func (*tray) Hurry(string)                  {}
 
 func TestAReadThroughAKeeperAllocatesNothing(t *testing.T) {

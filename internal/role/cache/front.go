@@ -29,6 +29,7 @@ type Links interface {
 	SendBy(peer string, class link.Class, msg []byte, by time.Duration)
 	Queued(peer string, class link.Class) int
 	Hurry(peer string)
+	Peer(id string) (link.Info, bool)
 }
 
 // Config is fixed for the life of a Front.

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,7 @@ type node struct {
 	unproved bool // it gets no proofs
 	unaware  bool // its proofs name only what it has
 	hopeless bool
+	diedAt   time.Duration
 	jobs     int // messages of them that it has got
 }
 
@@ -79,7 +81,14 @@ func (s *site) Run(_ replica.Lane, job func(), done func(time.Duration)) {
 func (n *node) Queued(string, link.Class) int { return 0 }
 func (n *node) Hurry(string)                  {}
 
+func (n *node) Peer(id string) (link.Info, bool) {
+	return link.Info{ReachedAt: cmp.Or(n.site.nodes[id].diedAt, n.site.now)}, true
+}
+
 func (n *node) SendBy(peer string, _ link.Class, msg []byte, _ time.Duration) {
+	if n.site.nodes[peer].diedAt != 0 {
+		return
+	}
 	s, msg := n.site, slices.Clone(msg)
 	s.later = append(s.later, func() {
 		defer clear(msg) // it is only lent

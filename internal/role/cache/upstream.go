@@ -15,6 +15,8 @@ import (
 const (
 	messageBytes   = 16 << 10
 	maxQueuedBytes = 1 << 20
+	// quietAfter allows for a late ack and a few lost packets.
+	quietAfter = 80 * time.Millisecond
 	// replyMargin is how long before a job's deadline its keeper must answer.
 	replyMargin = 60 * time.Millisecond
 	// Each hop takes its margin from the job's time. Past nearHops it takes less, so that some is left after maxHops.
@@ -37,6 +39,7 @@ type keeper struct {
 	position
 	watchlist watchlist
 	lastSaved order.Outcome
+	askedAt   time.Duration // when it was first sent a job that it may not have got, or 0
 }
 
 // A position is what a desk's node holds and has shown, as told on one link.
@@ -64,7 +67,7 @@ func (u *upstream) keeperNamed(id string) *keeper {
 // send adds j to the next message for the source, or reports that it must wait.
 func (f *Front) send(now time.Duration, j *job) bool {
 	peer := f.source.Node
-	if f.sent.len() >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes {
+	if f.sent.len() >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes || f.sourceIsQuiet(now) && j.ops != nil {
 		return false
 	}
 	var held frontier.Frontier
@@ -114,6 +117,22 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	return true
 }
 
+// sourceIsQuiet reports that the source has stopped acking, so it may be gone.
+// A write held back then can go to the next source, while one that was sent would end uncertain.
+func (f *Front) sourceIsQuiet(now time.Duration) bool {
+	k := f.keeper
+	if k.askedAt != 0 {
+		if now-k.askedAt < quietAfter {
+			return false
+		}
+		if info, _ := f.Links.Peer(k.id); info.ReachedAt < k.askedAt {
+			return now-k.askedAt >= quietAfter+2*info.RTT
+		}
+	}
+	k.askedAt = now
+	return false
+}
+
 func (f *Front) flush() {
 	if len(f.out) > 1 {
 		f.Links.SendBy(f.source.Node, link.Write, f.out, 0)
@@ -124,6 +143,7 @@ func (f *Front) flush() {
 // OnResults handles a desk's answers.
 func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
 	k := f.keeperNamed(peer)
+	k.askedAt = 0
 	// The keys were read after the last message was sent, but perhaps before this one's position was taken.
 	hadAll := k.lasting && k.held.Covers(*f.seen.Load())
 	partial := r.Bool()

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -33,8 +34,9 @@ type sender struct {
 	abandonedIn uint64 // the round in which a request was last given up
 	unsent      uint64 // the number of the next request to send
 	askAt       time.Duration
-	asks        int     // since the last answer
-	coming      *Coming // the Route's, or nil if that has no records
+	asks        int           // since the last answer
+	backlogFrom time.Duration // when the first call came of the backlog that is being sent, or 0
+	coming      *Coming       // the Route's, or nil if that has no records
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -147,18 +149,28 @@ func (q *Requester) header(coming *Coming) []byte {
 	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first), coming: coming}.header()
 }
 
-// admit moves waiting calls into the current series, as far as the window allows.
+// flight is how many calls may be on their way.
 //
-// Of a backlog, a node has only as many on their way as came in one patience. So answers set the pace, each node gets
-// through its stall equally fast, and the island's oldest writes go first. The rest wait where they can still be refused.
+// Of a backlog, that is at first as many as came in a short time. So answers set the pace, each node gets through its stall
+// equally fast, and the island's oldest writes go first. The time triples with each flight, so that the host soon works at
+// its full speed. It stays under what the oldest write has left, since a host that keeps up orders a flight within that time.
+func (q *Requester) flight(now time.Duration, oldest *call) int {
+	if now-oldest.cameAt <= q.patience() || q.backlogMargin() == 0 {
+		q.backlogFrom = 0
+		return math.MaxInt
+	}
+	q.backlogFrom = cmp.Or(q.backlogFrom, oldest.cameAt)
+	grown := min(leastFlight+(oldest.cameAt-q.backlogFrom-leastFlight)*2/3, oldest.Deadline-now)
+	return max(fewWrites, q.waiting.within(max(grown, leastFlight, q.patience(), 2*q.unanswered(now))))
+}
+
+// admit moves waiting calls into the current series, as far as the window allows. The rest wait where they can still be refused.
 func (q *Requester) admit(now time.Duration, route Route) {
-	oldest, s, most := q.waiting.oldest(), q.current, math.MaxInt
+	oldest := q.waiting.oldest()
 	if oldest == nil {
 		return
 	}
-	if now-oldest.cameAt > q.patience() && q.open-s.open > fewWrites {
-		most = max(fewWrites, q.waiting.within(max(q.patience(), 2*q.unanswered(now), leastFlight)))
-	}
+	s, most := q.current, q.flight(now, oldest)
 	if len(route.Coming.All) == 0 {
 		q.coming = nil
 	} else if q.coming == nil || !q.coming.equal(route.Coming) {

@@ -361,6 +361,7 @@ By the name of the file.
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
+- [Two partings at once closed a sound link (open)](bugs/two-partings-closed-a-sound-link.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
 - [A mesh that started unmerged served only plain `SET`s](bugs/unmerged-start-refused-conditions.md)

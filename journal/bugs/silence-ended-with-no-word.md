@@ -11,6 +11,6 @@ Its proofs first told of a silence, rightly. That fell from 2.4 s to 0 when a re
 
 **Given up, on paper.** Counting from the ask itself is exact. But asks are 0.5 s apart on each hop, so four hops would use up a lease. A child asks at once when a silence begins, so the second only matters if that ask is held up.
 
-**Tests.** `fresh/overdue_word_test.go`, a script of three relays. The simulator cannot hold back one kind of message, so it has no script for this.
+**Tests.** `fresh/overdue_word_test.go`, a script of three relays. The simulator cannot hold back one kind of message, so it has no script for this. The seed passes at its commit with the fix switched on at 84.5 s.
 
 **Cost.** If a relay's asks are held up for 3 s while its link works, the whole island refuses reads. Before, only the nodes below it did.

@@ -26,7 +26,7 @@ All were measured on real processes of the last release, on busy virtual machine
 | Pass; packet, each way; its bytes | 8; 7; 0.002 | Profiles of a follower and a relay at 30,000 writes a second, over their counts of passes and packets |
 | Step of the view, election and roles | 8 | A prototype that skipped them saved 9% of a cache's 54 ms, in 487 passes |
 | A pass after a sleep of 3 ms or more | 50 | **Fitted** to the row with a tenth of the load |
-| An app's send; each key | 70; 4 | The caches' profile in `tidewater`: 6.3 cores for 65,000 sends and 300,000 keys. The split between the two is a guess |
+| An app's send; each key | 60; 2.5 | The caches' profile in `tidewater`: 4.6 cores for 65,000 sends and 300,000 keys. It was 70; 4 before [one poller](one-poller.md), with all of Go's scheduler. The split between the two is a guess |
 | Record ordered; joined | 4.5; 2.2 | The host's profile less a follower's; the keepers' 1.9 cores of applying and 0.5 of the collector |
 | Row read; byte exported | 0.1; 0.019 | A list of keys took 0.2 s over 2 million rows; a checkpoint took 1.1 to 1.8 s for 67 MB |
 | Advert; member of a view; of a tree | 10; 1.35; 0.37 | A profile of a split and a heal on 400 simulated nodes, over the counts |

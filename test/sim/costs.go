@@ -49,8 +49,8 @@ var costs = [tasks]cost{
 	Upkeep:     {"upkeep", 8 * time.Microsecond},     // a step of the view, election and roles: what skipping them saved
 	Packet:     {"packets", 7 * time.Microsecond},    // each way: a relay's system calls and links
 	PacketByte: {"bytes", 2 * time.Nanosecond},       // its encryption and copies
-	AppSend:    {"app-sends", 70 * time.Microsecond}, // a write or a pipeline of reads, with its reply: the caches' profile
-	AppKey:     {"app-keys", 4 * time.Microsecond},   // each key in one
+	AppSend:    {"app-sends", 60 * time.Microsecond}, // a write or a pipeline of reads, with its reply: the caches' profile
+	AppKey:     {"app-keys", 2500 * time.Nanosecond}, // each key in one
 	Order:      {"ordering", 4500 * time.Nanosecond}, // each record: the host's profile less a follower's
 	Join:       {"joins", 2200 * time.Nanosecond},    // each record applied or imported, with the collector's share: the keepers' profile
 	Sync:       {"syncs", 155 * time.Microsecond},    // a bare program's

@@ -13,7 +13,7 @@ import (
 
 // noteDelay finds out whether a request that has waited has lost its client. It reports false for up to a round trip.
 func (c *conn) noteDelay(f *flight, now time.Duration) bool {
-	if now-f.sent.quietSince < briefBurst || !c.mayHaveLeft(f) || now-c.sentBy(f) < briefBurst || c.cannotBegin(f) {
+	if now-f.sent.quietSince < briefBurst || c.justSeenOpen(now) || !c.mayHaveLeft(f) || now-c.sentBy(f) < briefBurst || c.cannotBegin(f) {
 		return true
 	}
 	if c.askedUntil == 0 {
@@ -22,6 +22,11 @@ func (c *conn) noteDelay(f *flight, now time.Duration) bool {
 	stays, sure := c.stays(f, false)
 	f.gone = sure && !stays
 	return sure || now >= c.askedUntil
+}
+
+// justSeenOpen saves asking the kernel what the poller has just learnt.
+func (c *conn) justSeenOpen(now time.Duration) bool {
+	return now-time.Duration(c.server.poller.polledAt.Load()) < farewellPoll && !c.sock.ended.Load() && !c.hungUp && !c.unheard && c.caller() == nil
 }
 
 // sentBy asks the kernel, since the process may have stood still before it read the request.

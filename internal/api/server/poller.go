@@ -30,6 +30,7 @@ type Poller struct {
 	borrower atomic.Pointer[func()] // wakes the loop that has the job, if one has
 	reclaim  *time.Timer            // takes the job from a loop that is stuck
 	renewAt  time.Duration          // the borrower's
+	polledAt atomic.Int64           // a time before its last poll
 	queued   atomic.Bool            // due may have entries
 	logging  atomic.Int32           // connections that wait for the log of increments
 	closed   atomic.Bool
@@ -87,6 +88,7 @@ func (p *Poller) Borrow(now time.Duration, ring *func()) {
 		p.reclaim.Reset(guard.Stall)
 	}
 	p.poll()
+	p.polledAt.Store(int64(now))
 	p.Finish()
 	// That log takes microseconds, and an increment that missed this pass could wait for a whole rest.
 	for tries := 0; tries < 2 && p.logging.Load() > 0; tries++ {

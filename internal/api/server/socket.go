@@ -79,7 +79,9 @@ func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
 		return nil, err
 	}
 	s.endpoint, s.machine = newEndpoint(s.file), machineOf(s.remote)
-	s.readFn = s.readFirst
+	if s.readFn = s.readFirst; s.tunnel != nil { // whose first input is no command
+		s.readFn = s.readLater
+	}
 	s.writeFn = func(fd uintptr) { s.n, s.errno = sendNow(fd, s.buf) }
 	return s, nil
 }

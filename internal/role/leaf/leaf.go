@@ -69,6 +69,13 @@ func (r *Role) Settle(now time.Duration, f Facts, dueAt time.Duration) {
 	r.calm = r.state == Leaf && rest == longestRest
 }
 
+// Proved lets a calm leaf rest until its next deadline, for as long as proofs keep coming.
+func (r *Role) Proved(now time.Duration) {
+	if r.calm {
+		r.until = min(r.dueAt, now+longestRest)
+	}
+}
+
 // Stir makes the next pass a whole one. Call it for any event but an app's command, its answer or one more proof.
 func (r *Role) Stir() { r.until, r.stirred, r.calm = 0, true, false }
 

@@ -59,8 +59,15 @@ func TestRestsGrowOnlyWhileNothingHappens(t *testing.T) {
 	if wholePasses(leaf); wholePasses(leaf) > 6 || !r.Calm() {
 		t.Error("a leaf with no news does not calm down")
 	}
+	r.Settle(now, leaf, now+time.Hour)
+	r.Proved(now + longestRest/2)
+	_, rests := r.Resting(now + longestRest)
+	if _, later := r.Resting(now + 2*longestRest); !rests || later {
+		t.Error("a proof does not lengthen a rest, or does so for good")
+	}
 	r.Stir()
 	r.Settle(now, leaf, now+time.Hour)
+	r.Proved(now)
 	if _, rests := r.Resting(now + shortestRest); rests || r.Calm() {
 		t.Error("a long rest follows an event")
 	}

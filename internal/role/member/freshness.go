@@ -80,6 +80,8 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 		} else if resting { // a whole pass would make no more of it than this
 			n.elector.Proved(now, p, n.route.roundTrip)
 			n.noteService(now)
+			n.relay.Step(now, n.route.parent)
+			n.role.Proved(now)
 		}
 	}
 	return err

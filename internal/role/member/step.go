@@ -47,7 +47,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.saveMeta(now)
 	n.stepUsers(now)
 	n.publishStatus()
-	dueAt = min(dueAt, n.replica.Step(now))
+	dueAt = min(dueAt, n.replica.Step(now), n.metaCheckAt)
 	n.settleRole(now, dueAt)
 	return n.stepLinks(now, min(next, dueAt))
 }

@@ -99,6 +99,9 @@ func (n *Node) stepReturns(now time.Duration) {
 	if steady && !n.retiring {
 		n.front.Give(now)
 	}
+	if inherited := n.front.Inherited().Records; len(inherited) > 0 { // its site may have counted a tail that no host saved
+		n.front.Disclaim(inherited.Minus(n.barrier.Void()))
+	}
 	if len(n.front.Inherited().Records) == 0 || !steady || !n.barrier.Passable(now) {
 		return
 	}

@@ -27,8 +27,9 @@ func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
 	if len(f.waiting) == f.tried {
 		return next
 	}
-	behindWrite := f.writeWaits
-	left := slices.DeleteFunc(f.waiting[f.tried:], func(j *job) bool {
+	jobs, behindWrite := f.waiting, f.writeWaits
+	f.waiting = nil // the end of one job may start others
+	left := slices.DeleteFunc(jobs[f.tried:], func(j *job) bool {
 		write := j.ops != nil
 		gone := !(write && behindWrite) && (f.dispatch(now, j) || f.park(now, j))
 		f.writeWaits = f.writeWaits || write && !gone
@@ -38,8 +39,10 @@ func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
 		f.retryAt = now + scanPause(len(left))/5
 	}
 	f.tried += len(left)
-	if f.waiting = f.waiting[:f.tried]; f.budget.short {
+	if f.waiting = append(jobs[:f.tried], f.waiting...); f.budget.short {
 		f.tried = 0
+	}
+	if len(f.waiting) > f.tried {
 		return now
 	}
 	return next

@@ -37,3 +37,25 @@ func TestALongQueueIsTriedOnlyNowAndThenAndKeepsItsOrder(t *testing.T) {
 		t.Errorf("the writes went as %v", sent())
 	}
 }
+
+func TestJobsThatARefusalStartsEachEndOnce(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	c := s.cache
+	var answers []func() Answer
+	c.HoldWrites(true)
+	c.Read(s.now, &Read{Deadline: s.now, Done: func(Answer) {
+		for range 10 {
+			answers = append(answers, c.begin(get("k")))
+		}
+	}})
+	fates := c.write(1)
+	s.run(2 * patience)
+	for _, answer := range answers {
+		if valueOf(answer()) != "old" {
+			t.Errorf("a read gives %+v", answer())
+		}
+	}
+	if len(answers) != 10 || len(*fates) != 1 {
+		t.Errorf("%d reads began, and the write's fates are %v", len(answers), *fates)
+	}
+}

@@ -78,7 +78,7 @@ func (s *sequencer) noteFact(key []byte, fact record.Fact) record.Note {
 func verdict(v record.Verdict) record.Result { return record.Result{Number: int64(v)} }
 
 // guard runs the steps of an ID's first attempt, and answers for its later ones.
-// With no steps, it only takes note of doubts. It reports false if the results are too large to keep.
+// With no steps, it only takes note of doubts. It reports false if they or their results are too large.
 func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	notes := s.learn(g.op)
 	at := len(s.results)
@@ -102,11 +102,14 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	for i := range steps {
 		switch st := &steps[i]; v {
 		case record.Ran:
-			s.results = append(s.results, s.run(st))
+			s.tell(st)
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
 		default:
 			s.results = append(s.results, record.Result{Status: record.Skipped})
+		}
+		if s.overflows() {
+			return false
 		}
 	}
 	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {

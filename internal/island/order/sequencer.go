@@ -35,6 +35,8 @@ type sequencer struct {
 	attempts    []attempt // not yet in the store, oldest first
 	ticket, seq uint64    // of the request being run
 	unmet       int64     // so many of its next steps stand behind a Require that has failed
+	told        int       // see MaxToldBytes
+	sizeBefore  int       // of the batch
 
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
@@ -161,23 +163,34 @@ func (s *sequencer) open(u *bundle) {
 
 // runAll runs a request, and stops if it proves late or too large. The caller must then take it back.
 func (s *sequencer) runAll(steps []step) bool {
-	size := s.builder.Size()
 	clear(s.results)
-	s.results, s.unmet = s.results[:0], 0
-	for told := 0; len(s.results) < len(steps); {
+	s.results, s.unmet, s.told, s.sizeBefore = s.results[:0], 0, 0, s.builder.Size()
+	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
 			if !s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))]) {
 				return false
 			}
 		} else {
-			s.results = append(s.results, s.run(st))
+			s.tell(st)
 		}
-		told += len(s.results[len(s.results)-1].Old)
-		if s.turns.late || told > MaxToldBytes || len(steps) > 1 && s.builder.Size()-size > maxEncodedBytes || s.ahead.bytes > MaxOldBytes {
+		if s.turns.late || len(steps) > 1 && s.overflows() || s.ahead.bytes > MaxOldBytes {
 			return false
 		}
 	}
 	return true
+}
+
+// tell runs a step, and adds its result to the answer.
+func (s *sequencer) tell(st *step) {
+	result := s.run(st)
+	if s.results, s.told = append(s.results, result), s.told+len(result.Old); st.op.Kind == record.AddFloat {
+		s.told += 5 * len(result.Old) // so a request has 17 of the longest sums at most. Their digits take 0.2 ms each to find
+	}
+}
+
+// overflows reports whether the request being run has made too much for one batch.
+func (s *sequencer) overflows() bool {
+	return s.told > MaxToldBytes || s.builder.Size()-s.sizeBefore > maxEncodedBytes
 }
 
 // A mark is a place between the sequencer's entries.

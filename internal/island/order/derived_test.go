@@ -1,0 +1,41 @@
+package order
+
+import (
+	"slices"
+	"testing"
+
+	"atoll/internal/data/record"
+)
+
+func editOp(kind record.Kind, key, value string) record.Op {
+	return record.Op{Kind: kind, Key: []byte(key), Value: []byte(value)}
+}
+
+func TestAHostGivesUpEarlyOnARequestThatCostsTooMuch(t *testing.T) {
+	host := newIsland(t, 1)
+	host.do(set("big", string(make([]byte, 60_000))), set("huge", "1e4900"))
+	for _, op := range []record.Op{editOp(record.Append, "big", "x"), editOp(record.AddFloat, "huge", "1"), {Kind: record.Read, Key: []byte("big"), WantOld: true}} {
+		ops := slices.Repeat([]record.Op{op}, 1000)
+		for _, request := range [][]record.Op{ops, once("id", ops...)} {
+			if results := host.do(request...); len(results) != 1 || results[0].Status != record.Overflow || len(host.results) > 40 {
+				t.Errorf("%d ops of kind %d: %d results, after running %d", len(request), op.Kind, len(results), len(host.results))
+			}
+		}
+	}
+}
+
+func TestAFullStoreTakesOnlyEditsThatDoNotGrow(t *testing.T) {
+	host := newIsland(t, 1)
+	host.do(set("k", "1.5"))
+	host.NoRoom = "full"
+	for want, ops := range map[record.Status][]record.Op{
+		record.Applied: {editOp(record.SetRange, "k", "2"), editOp(record.AddFloat, "k", "1")},
+		record.NoRoom:  {editOp(record.Append, "k", "5"), editOp(record.AddFloat, "new", "1"), {Kind: record.Copy, Key: []byte("new"), Match: []byte("k")}},
+	} {
+		for _, op := range ops {
+			if got := host.do(op)[0].Status; got != want {
+				t.Errorf("kind %d on %s: status %d, want %d", op.Kind, op.Key, got, want)
+			}
+		}
+	}
+}

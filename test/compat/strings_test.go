@@ -20,6 +20,7 @@ func stringCommand(r *rand.Rand, prefix string) []string {
 	args := strings.Fields(pick(r, "SETNX k v", "GETSET k v", "GETDEL k", "DELIFEQ k v", "MSETNX k v", "MSETNX k v k v", "APPEND k v", "SETRANGE k i v",
 		"INCRBYFLOAT k f", "INCRBYFLOAT k f", "INCRBYFLOAT k v", "SET k f", "STRLEN k", "GETRANGE k i i", "SUBSTR k i i", "UNLINK k k", "TOUCH k k", "TYPE k",
 		"RENAME k k", "RENAMENX k k", "COPY k k", "COPY k k REPLACE", "COPY k k DB d", "COPY k k db d replace", "KEYS k",
+		"MSETEX 2 k v k v o", "MSETEX 2 k v k v o EX 100000", "MSETEX 1 k v PX 0", "MSETEX i k v", "LCS k k", "LCS k k l l", "LCS k k IDX l MINMATCHLEN i",
 		"GET k", "MGET k k k", "INCR k", "SET k v EX 100000", "TTL k"))
 	for i, arg := range args {
 		switch arg {
@@ -31,6 +32,10 @@ func stringCommand(r *rand.Rand, prefix string) []string {
 			args[i] = pick(r, pick(r, awkwardFloats...), fmt.Sprint(r.NormFloat64()*100))
 		case "i":
 			args[i] = pick(r, fmt.Sprint(r.IntN(5)), fmt.Sprint(r.IntN(20)-10), pick(r, "0", "-1", "x", "1000", "-1000", "-9223372036854775808"))
+		case "o":
+			args[i] = pick(r, "NX", "XX", "KEEPTTL", "GET")
+		case "l":
+			args[i] = pick(r, "LEN", "IDX", "WITHMATCHLEN")
 		case "d":
 			args[i] = pick(r, "0", "0", "1", "x")
 		}
@@ -92,7 +97,7 @@ func TestWhatRedisWouldRunIsRefusedWithItsReason(t *testing.T) {
 	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
 		w, prefix := dial(t, addr, 2), meshtest.Prefix(t)
 		for _, step := range [][2]string{{"RPUSH ~k 1", "both sides of a split"}, {"FLUSHDB", "-NOPERM"}, {"FLUSHALL ASYNC", "-NOPERM"},
-			{"SETRANGE ~k 65536 x", "limit is 65536"}, {"SETRANGE ~k 65535 x", ":65536"}, {"APPEND ~k x", "limit is 65536"}, {"STRLEN ~k", ":65536"}} {
+			{"SETRANGE ~k 65536 x", "limit is 65536"}, {"SETRANGE ~k 65535 x", ":65536"}, {"APPEND ~k x", "limit is 65536"}, {"STRLEN ~k", ":65536"}, {"LCS ~k ~k", "too large"}} {
 			if got := w.pipeline(words(step[0], prefix))[0]; !strings.Contains(got, step[1]) {
 				t.Errorf("%s gave %q, want %q in it", step[0], got, step[1])
 			}

@@ -17,7 +17,7 @@ const (
 // groups lists the commands of each category, as Redis has them. A read or a write is also in @read or @write, and
 // any that is not @fast is @slow. A group with no @ is a command whose rules hold for Atoll's forms of it too.
 var groups = map[string]string{
-	"@string": `get mget set mset setex psetex getex setnx getset getdel append strlen getrange substr setrange msetnx lcs delifeq
+	"@string": `get mget set mset setex psetex getex setnx getset getdel append strlen getrange substr setrange msetnx msetex lcs delifeq
 		incr decr incrby decrby incrbyfloat atoll.get atoll.peek atoll.setif`,
 	"@keyspace": `del unlink exists touch type scan keys randomkey dbsize rename renamenx copy flushdb flushall persist ttl pttl
 		expire pexpire expireat pexpireat expiretime pexpiretime atoll.delif atoll.conflicted atoll.written`,

@@ -2,7 +2,9 @@ package server
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 
 	"atoll/internal/data/record"
 )
@@ -13,11 +15,13 @@ var stringCommands = []*command{
 	{name: "getdel", arity: 2, lastKey: 1, kind: write, ops: oneOp(record.Op{Kind: record.Del, WantOld: true}), reply: oldValue, summary: "Deletes a key, and returns its value."},
 	{name: "delifeq", arity: 3, lastKey: 1, kind: write, ops: delIfEqualOps, summary: "Deletes a key if it has a given value."},
 	{name: "msetnx", arity: -3, kind: write, ops: msetNXOps, reply: tookEffect, summary: "Sets several keys if none of them has a value."},
+	{name: "msetex", arity: -4, kind: write, ops: msetExOps, reply: tookEffect, summary: "Sets a count of keys at once. Options: NX, XX, EX, PX, EXAT, PXAT, KEEPTTL."},
 	{name: "append", arity: 3, lastKey: 1, kind: write, adds: true, ops: oneOp(record.Op{Kind: record.Append}), reply: newLength, summary: "Adds to the end of a value."},
 	{name: "setrange", arity: 4, lastKey: 1, kind: write, ops: setRangeOps, reply: newLength, summary: "Overwrites part of a value."},
 	{name: "incrbyfloat", arity: 3, lastKey: 1, kind: write, adds: true, ops: oneOp(record.Op{Kind: record.AddFloat}), reply: newFloat, summary: "Adds to a number that need not be whole."},
 	{name: "strlen", arity: 2, lastKey: 1, kind: read, run: (*conn).strlen, summary: "Returns the length of a value."},
 	{name: "getrange", arity: 4, lastKey: 1, kind: read, run: (*conn).getRange, summary: "Returns part of a value."},
+	{name: "lcs", arity: -3, lastKey: 2, kind: read, run: (*conn).lcs, summary: "Returns the longest common subsequence of two values. Options: LEN, IDX, MINMATCHLEN, WITHMATCHLEN."},
 	{name: "substr", arity: 4, lastKey: 1, kind: read, run: (*conn).getRange, summary: "Is GETRANGE."},
 }
 
@@ -69,11 +73,40 @@ func delIfEqualOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 }
 
 func msetNXOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	for pair := range slices.Chunk(args[1:], 2) {
-		ops = append(ops, record.Op{Kind: record.Require, Key: pair[0], Cond: record.IfAbsent})
+	if len(args)%2 == 0 {
+		return nil, arityError("msetnx")
 	}
-	ops, refusal := pairOps("msetnx", setOp)(ops, args)
-	return record.Group(ops), refusal
+	return setAllIf(ops, record.IfAbsent, record.Op{Kind: record.Set}, args[1:]), ""
+}
+
+func msetExOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	n, ok := record.ParseInt(args[1])
+	if !ok || n < 1 || n > math.MaxInt32 {
+		return nil, "ERR invalid numkeys value or out of range"
+	} else if 2+2*n > int64(len(args)) {
+		return nil, errSyntax
+	}
+	options := args[2+2*n:]
+	if slices.ContainsFunc(options, func(option []byte) bool { return named(option, "get", "ifeq") }) {
+		return nil, errSyntax
+	}
+	set, refusal := setOps(nil, append(args[:3:3], options...))
+	if refusal != "" {
+		return nil, strings.Replace(refusal, "'set'", "'msetex'", 1)
+	}
+	return setAllIf(ops, set[0].Cond, set[0], args[2:2+2*n]), ""
+}
+
+// setAllIf runs set for each key and value, if all of the keys meet a condition.
+func setAllIf(ops []record.Op, cond record.Cond, set record.Op, pairs [][]byte) []record.Op {
+	for i := 0; cond != record.Always && i < len(pairs); i += 2 {
+		ops = append(ops, record.Op{Kind: record.Require, Key: pairs[i], Cond: cond})
+	}
+	for pair := range slices.Chunk(pairs, 2) {
+		set.Key, set.Value, set.Cond = pair[0], pair[1], record.Always
+		ops = append(ops, set)
+	}
+	return record.Group(ops)
 }
 
 func setRangeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {

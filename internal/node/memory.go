@@ -12,7 +12,9 @@ import (
 
 const (
 	leastHeadroom = 8 << 20
-	sweepPeriod   = 2 * time.Second
+	// leanHeadroom is for a cache with one thread, which makes little garbage.
+	leanHeadroom = 3 << 20
+	sweepPeriod  = 2 * time.Second
 	// restPeriod without a collection means that a burst is over, and its buffers have expired.
 	restPeriod = 12 * time.Second
 )
@@ -22,7 +24,10 @@ type heapUse struct {
 	live, scanned uint64 // scanned is the part with pointers
 	idle          uint64 // free, and not given back to the system
 	cycles        uint64 // collections that garbage has caused
+	lean          bool   // see leanHeadroom
 }
+
+var leanHeap atomic.Bool
 
 func readHeapUse() heapUse {
 	samples := []metrics.Sample{
@@ -30,12 +35,18 @@ func readHeapUse() heapUse {
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/cycles/automatic:gc-cycles"},
 	}
 	metrics.Read(samples)
-	return heapUse{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
+	return heapUse{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64(), leanHeap.Load()}
 }
 
 // headroom is the garbage to allow between collections. The store has no
 // pointers, so its size adds little to a collection's cost, and earns little.
-func (h heapUse) headroom() uint64 { return max(leastHeadroom, h.live/25, h.scanned/2) }
+func (h heapUse) headroom() uint64 {
+	least := uint64(leastHeadroom)
+	if h.lean {
+		least = leanHeadroom
+	}
+	return max(least, h.live/25, h.scanned/2)
+}
 
 // percent is headroom as GOGC, which counts a smaller heap as 4 MiB.
 func (h heapUse) percent() int { return int((100*h.headroom()-1)/max(h.live, 4<<20) + 1) }
@@ -81,6 +92,7 @@ func (s *sweeper) step(now time.Duration, longJob, keeper bool) {
 		return
 	}
 	s.due = now + sweepPeriod
+	leanHeap.Store(!keeper && runtime.GOMAXPROCS(0) == 1)
 	h := readHeapUse()
 	if h.cycles != s.cycles {
 		s.cycles, s.restAt = h.cycles, now+restPeriod

@@ -120,10 +120,10 @@ func TestGoRedis(t *testing.T) {
 		}
 		tx := rdb.TxPipeline()
 		tx.Incr(ctx, "n")
-		if _, err := tx.Exec(ctx); err == nil {
-			t.Fatal("a transaction succeeded")
+		if _, err := tx.Exec(ctx); err != nil {
+			t.Fatal(err)
 		}
-		if got := rdb.Get(ctx, "n"); got.Val() != "42" {
+		if got := rdb.Get(ctx, "n"); got.Val() != "43" {
 			t.Fatal(got)
 		}
 		if got := rdb.Command(ctx); !got.Val()["get"].ReadOnly {

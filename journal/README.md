@@ -92,6 +92,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
 - [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
+- [Lean leaves: what a cache and its keeper do for a read](decisions/lean-leaves.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
 - [A full link must cost time, not the island](decisions/overload.md)
@@ -231,6 +232,7 @@ By the name of the file.
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
 - [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
+- [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)

@@ -180,7 +180,7 @@ func (c *client) checkSaved(a *attempt, o order.Outcome) {
 func (m *Machine) hasSynced(r ordered, show bool) bool {
 	m.w.looks++
 	sampled := m.w.looks%replayEvery == 0 && m.Disk.Used() < smallDisk
-	if !sampled && m.Disk.Durable(r.in.Data) && (!show || m.Node.Held().Has(r.Dot)) {
+	if !sampled && m.Disk.Durable(r.in.Unanswered().Data, r.in.Data) && (!show || m.Node.Held().Has(r.Dot)) {
 		return true
 	}
 	return m.replays(m.Disk, r, show) || !show && slices.ContainsFunc(m.lostDisks, func(d lostDisk) bool {

@@ -112,13 +112,15 @@ func (m *Machine) files(kind string) []string {
 
 // Rot changes a byte of a batch wherever the logs of a node that is down have it.
 func (w *World) Rot(m *Machine, b record.Batch) {
-	bad := bytes.Clone(b.Data)
-	bad[len(bad)/2] ^= 0x5a
-	for _, name := range m.files("log") {
-		if data := m.Disk.Bytes(name); bytes.Contains(data, b.Data) {
-			w.logf("change a byte of %v in %s's %s", b.Range, m.ID, name)
-			m.Disk.Replace(name, bytes.ReplaceAll(data, b.Data, bad))
-			m.damaged = true
+	for _, good := range [][]byte{b.Data, b.Unanswered().Data} { // as a proposal, and as a committed batch
+		bad := bytes.Clone(good)
+		bad[len(bad)/2] ^= 0x5a
+		for _, name := range m.files("log") {
+			if data := m.Disk.Bytes(name); bytes.Contains(data, good) {
+				w.logf("change a byte of %v in %s's %s", b.Range, m.ID, name)
+				m.Disk.Replace(name, bytes.ReplaceAll(data, good, bad))
+				m.damaged = true
+			}
 		}
 	}
 }

@@ -143,8 +143,11 @@ func TestAPowerCutThatLeavesStrayBytesInEveryLogStopsNothing(t *testing.T) {
 		b.Run(time.Second)
 		for _, m := range b.machines {
 			b.Kill(m, false)
-			log, last := slices.Max(m.files("log")), b.records["beds"][0].in.Data
+			log, last := slices.Max(m.files("log")), b.records["beds"][0].in.Unanswered().Data
 			data := m.Disk.Bytes(log)
+			if !bytes.Contains(data, last) { // the standby's log ends with only the batch's range
+				last = b.records["beds"][0].in.Range.Append(nil)
+			}
 			copy(data[bytes.LastIndex(data, last)+len(last):], bytes.Repeat([]byte("stray"), 40))
 			m.Disk.Replace(log, data)
 			if m.damaged = m.replay(m.Disk).Damaged(); !m.damaged {

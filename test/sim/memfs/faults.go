@@ -153,15 +153,18 @@ func (f *FS) rot(name string, change func([]byte) []byte) error {
 }
 
 // Durable reports whether some file would hold data after any crash.
-func (f *FS) Durable(data []byte) bool {
+// Any one of several forms of it will do.
+func (f *FS) Durable(forms ...[]byte) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, n := range f.durable {
 		// From the end, where a long log has what was just written.
 		const window = 16 << 10
 		for end := len(n.durable); end > 0; end -= window {
-			if bytes.Contains(n.durable[max(0, end-window-len(data)):end], data) {
-				return true
+			for _, data := range forms {
+				if bytes.Contains(n.durable[max(0, end-window-len(data)):end], data) {
+					return true
+				}
 			}
 		}
 	}

@@ -75,6 +75,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 - [The store's layout](decisions/store-layout.md)
 - [How the log reaches the disk](decisions/disk-log.md)
+- [Cheaper checkpoints, applying and logs](decisions/cheap-keepers.md)
 - [History on disk](decisions/history-on-disk.md)
 - [Files taken from a running node](decisions/lost-files.md)
 - [A spare `meta`, several faults in a checkpoint, and copied folders](decisions/spare-meta-and-several-faults.md)
@@ -353,6 +354,7 @@ By the name of the file.
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
 - [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
+- [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
 - [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)

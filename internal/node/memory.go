@@ -45,7 +45,7 @@ func (h heapUse) headroom() uint64 {
 	if h.lean {
 		least = leanHeadroom
 	}
-	return max(least, h.live/25, h.scanned/2)
+	return max(least, h.live/25, h.scanned)
 }
 
 // percent is headroom as GOGC, which counts a smaller heap as 4 MiB.

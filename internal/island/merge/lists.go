@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// listAfter spares the many merges that are over at once the making of a list.
-	listAfter = time.Second
-	// A list goes with live traffic, since a full link carries no parcel. So it is fetched one piece, of about 20 KiB, at a time.
-	pieceHashes = 8192
-	maxLists    = 32
+	// listAfter spares the making of a list to merges of few records, most of which are over at once.
+	listAfter, fewRecords = time.Second, 10_000
+	// A list goes with live traffic, since a full link carries no parcel. So it is fetched one piece at a time.
+	// The first has about 20 KiB, and one that comes within quickPiece is followed by a larger one.
+	pieceHashes, mostHashes = 8192, 65536
+	quickPiece              = 150 * time.Millisecond
+	maxLists                = 32
 )
 
 // lists is a Scout's part in finding out which keys some records have changed.
@@ -40,16 +42,17 @@ type pull struct {
 	peer    string
 	list    *list // as far as it has come, or nil
 	askedAt time.Duration
+	size    uint64 // of the next piece
 }
 
 // An order is a peer's request for the next piece of a list. If this node has none of that name, any for some of the records will do.
 type order struct {
-	peer    string
-	class   link.Class
-	records frontier.Frontier
-	id      uint64
-	from    uint64
-	until   time.Duration
+	peer       string
+	class      link.Class
+	records    frontier.Frontier
+	id         uint64
+	from, size uint64
+	until      time.Duration
 }
 
 // Lists is what the node knows of the keys in records that it lacks, or lacked until lately.
@@ -66,7 +69,7 @@ func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier) {
 	} else if s.wantedSince == 0 {
 		s.wantedSince = now
 	}
-	if now-s.wantedSince < listAfter {
+	if now-s.wantedSince < listAfter && wanted.Len() < fewRecords {
 		wanted = nil
 	}
 	s.orders = slices.DeleteFunc(s.orders, func(o *order) bool { return s.fill(now, o) || now >= o.until })
@@ -103,7 +106,7 @@ func (s *Scout) pullFrom(peer string) int {
 func (s *Scout) pull(now time.Duration, leg Leg) {
 	i := s.pullFrom(leg.Peer)
 	if i < 0 {
-		i, s.pulls = len(s.pulls), append(s.pulls, &pull{peer: leg.Peer})
+		i, s.pulls = len(s.pulls), append(s.pulls, &pull{peer: leg.Peer, size: pieceHashes})
 	}
 	p := s.pulls[i]
 	if p.askedAt != 0 && now-p.askedAt < 2*askAgain {
@@ -114,11 +117,11 @@ func (s *Scout) pull(now time.Duration, leg Leg) {
 		id, from = p.list.id, uint64(len(p.list.Hashes))
 	}
 	msg := leg.Records.Append(leg.head(wire.KindWhichKeys))
-	s.Links.Send(leg.Peer, link.Control, wire.AppendUint(wire.AppendFixed(msg, id), from))
+	s.Links.Send(leg.Peer, link.Control, wire.AppendUint(wire.AppendUint(wire.AppendFixed(msg, id), from), p.size))
 }
 
 func (s *Scout) onWhichKeys(now time.Duration, peer string, r *wire.Reader) {
-	o := &order{peer, readClass(r), frontier.Read(r), r.Fixed(), r.Uint(), now + questionLife}
+	o := &order{peer, readClass(r), frontier.Read(r), r.Fixed(), r.Uint(), min(r.Uint(), mostHashes), now + questionLife}
 	s.orders = append(slices.DeleteFunc(s.orders, func(o *order) bool { return o.peer == peer }), o)
 }
 
@@ -135,7 +138,7 @@ func (s *Scout) fill(now time.Duration, o *order) bool {
 	}
 	l := s.shelf[i]
 	l.usedAt = now
-	piece := l.Hashes[from:min(from+pieceHashes, uint64(len(l.Hashes)))]
+	piece := l.Hashes[from:min(from+o.size, uint64(len(l.Hashes)))]
 	msg := l.Records.Append(wire.AppendFixed([]byte{wire.KindKeys}, l.id))
 	msg = wire.AppendUint(wire.AppendUint(msg, uint64(len(l.Hashes))), from)
 	var last uint32
@@ -175,6 +178,11 @@ func (s *Scout) onKeys(now time.Duration, peer string, r *wire.Reader) {
 	}
 	if p.list == nil || p.list.id != id || uint64(len(p.list.Hashes)) != from {
 		return // it was asked for twice
+	}
+	if now-p.askedAt < quickPiece {
+		p.size = min(2*p.size, mostHashes)
+	} else {
+		p.size = max(p.size/2, pieceHashes)
 	}
 	if p.list.Hashes, p.askedAt = append(p.list.Hashes, piece...), 0; uint64(len(p.list.Hashes)) < count {
 		return

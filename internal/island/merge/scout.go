@@ -62,8 +62,14 @@ type Scout struct {
 	glimpses
 	lists
 
-	routed frontier.Frontier // in this Step
-	legs   []Leg
+	routes   []route // found since routedAt
+	routedAt time.Duration
+}
+
+// A route is what Towards gave for some records.
+type route struct {
+	records frontier.Frontier
+	legs    []Leg
 }
 
 // NewScout returns a Scout that knows nothing.
@@ -86,14 +92,17 @@ func (s *Scout) Message(now time.Duration, peer string, kind byte, r *wire.Reade
 
 // Step asks and answers. The node lacks wanted, and would like to know its keys.
 func (s *Scout) Step(now time.Duration, wanted frontier.Frontier) {
+	if now-s.routedAt >= lookEvery {
+		s.routes, s.routedAt = nil, now
+	}
 	s.stepLists(now, wanted)
 	s.stepGlimpses(now)
-	s.routed = nil
 }
 
 func (s *Scout) towards(records frontier.Frontier) []Leg {
-	if !slices.Equal(records, s.routed) {
-		s.routed, s.legs = records, s.Towards(records)
+	i := slices.IndexFunc(s.routes, func(r route) bool { return slices.Equal(r.records, records) })
+	if i < 0 {
+		i, s.routes = len(s.routes), append(s.routes, route{records, s.Towards(records)})
 	}
-	return s.legs
+	return s.routes[i].legs
 }

@@ -26,7 +26,7 @@ const packRetry = 31
 // ExportImage emits all that is in memory, as chunks for Reload that are valid only during the call.
 // With the index from Seal, it gives the whole store. It runs beside Apply, as Export does.
 func (s *Store) ExportImage(emit func(chunk []byte) error) error {
-	err := s.export(nil, false, nil, emit)
+	err := s.export(nil, 0, false, nil, emit)
 	stripe := s.mu.read()
 	rows := s.states.rows.len
 	stripe.RUnlock()

@@ -13,9 +13,10 @@ const maxMarks = 48
 type generation uint32
 
 // A mark says that every change of a generation before next came from records in seen.
+// Their states had seen only writes in past, which may be more.
 type mark struct {
-	seen frontier.Frontier
-	next generation
+	seen, past frontier.Frontier
+	next       generation
 }
 
 // marks are dense in the recent past and sparse in the distant past.
@@ -24,13 +25,13 @@ type marks struct {
 	list []mark // oldest first
 }
 
-func (m *marks) add(seen frontier.Frontier) {
+func (m *marks) add(seen, past frontier.Frontier) {
 	m.now++
 	if n := len(m.list) - 1; n >= 0 && slices.Equal(m.list[n].seen, seen) {
-		m.list[n].next = m.now
+		m.list[n].past, m.list[n].next = past, m.now
 		return
 	}
-	m.list = append(m.list, mark{seen, m.now})
+	m.list = append(m.list, mark{seen, past, m.now})
 	if len(m.list) <= maxMarks {
 		return
 	}
@@ -47,8 +48,13 @@ func (m *marks) add(seen frontier.Frontier) {
 
 // firstUnseen is the first generation whose changes a holder of have may lack.
 func (m *marks) firstUnseen(have frontier.Frontier) generation {
+	return m.firstAfter(func(k mark) bool { return have.Covers(k.seen) })
+}
+
+// firstAfter is the generation after the last mark that suits.
+func (m *marks) firstAfter(suits func(mark) bool) generation {
 	for _, k := range slices.Backward(m.list) {
-		if have.Covers(k.seen) {
+		if suits(k) {
 			return k.next
 		}
 	}

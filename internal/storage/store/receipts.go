@@ -87,14 +87,17 @@ func (b *book) add(run record.Run) {
 	l := &b.lines[run.Line]
 	l.sender = max(l.sender, run.Sender)
 	numbers := frontier.Range{Origin: numberOrigin, First: run.First, Last: run.Last}
-	switch n := len(l.numbers); { // only the last case allocates each time
-	case n == 0 || run.First > l.numbers[n-1].Last+1:
-		l.numbers = append(l.numbers, numbers)
-	case run.First >= l.numbers[n-1].First:
-		l.numbers[n-1].Last = max(l.numbers[n-1].Last, run.Last)
-	default:
-		l.numbers = l.numbers.Add(numbers)
+	// Requests run nearly in order, so its place is near the end. Each refusal leaves a gap, so a line can be long.
+	end := len(l.numbers)
+	for end > 0 && l.numbers[end-1].First > run.Last+1 {
+		end--
 	}
+	first := end
+	for ; first > 0 && l.numbers[first-1].Last+1 >= run.First; first-- {
+		joined := l.numbers[first-1]
+		numbers.First, numbers.Last = min(numbers.First, joined.First), max(numbers.Last, joined.Last)
+	}
+	l.numbers = slices.Replace(l.numbers, first, end, numbers)
 }
 
 // expire follows notes.expire and notes.thin.

@@ -147,7 +147,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 func (s *Store) Mark(seen frontier.Frontier) {
 	s.mu.lock()
 	defer s.mu.unlock()
-	s.marks.add(seen)
+	s.marks.add(seen, record.PastOf(s.states.past.last))
 	s.states.log.closeIfUnread()
 	s.states.snapshots.mark(s.states.bytes())
 }

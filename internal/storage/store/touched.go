@@ -25,6 +25,9 @@ var errFreed = errors.New("keys that those records deleted may have been freed")
 func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Frontier, each func(key []byte, t Touch)) error {
 	stripe := s.mu.read()
 	lost := s.states.reaper.lost
+	// A row's age goes by what its state had seen, and not by the records that brought it. A later write of another log may
+	// have come first, with the key's whole state, so that the records changed nothing here. The node that asks may lack that write too.
+	since := s.marks.firstAfter(func(k mark) bool { return len(k.past.Intersect(records)) == 0 && seen().Covers(k.past) })
 	if stripe.RUnlock(); len(lost.Intersect(records)) > 0 {
 		return errFreed
 	}
@@ -48,12 +51,7 @@ func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Fr
 			}
 		})
 	}
-	// No row is skipped for its age. A later write of another log may have come first, with the key's whole state,
-	// so that the records changed nothing here. The node that asks may lack that write too.
-	judge := func(x *export, row int) bool {
-		if s.states.unused.has(row) {
-			return false
-		}
+	judge := func(x *export, row int) {
 		key, rest := s.states.key(s.states.cell(s.states.rows.at(row).at))
 		if state, _ := s.states.decode(&x.cells, rest); !state.Within(held) {
 			if t, ok := touch(state); ok {
@@ -61,9 +59,8 @@ func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Fr
 				each(x.key, t)
 			}
 		}
-		return true
 	}
-	return errors.Join(s.ExportNotes(held, sift), s.export(held, true, judge, sift))
+	return errors.Join(s.ExportNotes(held, sift), s.export(held, since, true, judge, sift))
 }
 
 // GetStates is GetMany for whole states. Each is valid only during its call.

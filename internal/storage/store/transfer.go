@@ -20,18 +20,21 @@ const entriesPerTurn, rowsPerTurn = 256, 16 << 10
 // and perhaps some of what was applied since. The same calls in the same order give
 // the same chunks.
 func (s *Store) Export(have frontier.Frontier, emit func(chunk []byte) error) error {
-	return s.export(have, true, (*export).stateLocked, emit)
+	stripe := s.mu.read()
+	since := s.marks.firstUnseen(have)
+	stripe.RUnlock()
+	return s.export(have, since, true, (*export).stateLocked, emit)
 }
 
 // ExportUnsealed gives what ExportImage does, in about half the bytes and ten times the time.
 func (s *Store) ExportUnsealed(emit func(chunk []byte) error) error {
-	return s.export(nil, false, (*export).stateLocked, emit)
+	return s.export(nil, 0, false, (*export).stateLocked, emit)
 }
 
-// export emits the history that have lacks, and then gives each row of states to visit, unless that is nil.
-func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *export, row int) bool, emit func([]byte) error) error {
+// export emits the history that have lacks, and then gives each row that has changed since a generation to visit, unless that is nil.
+func (s *Store) export(have frontier.Frontier, since generation, withSealed bool, visit func(x *export, row int), emit func([]byte) error) error {
 	stripe := s.mu.read()
-	x := export{store: s, have: have, since: s.marks.firstUnseen(have), emit: emit}
+	x := export{store: s, have: have, emit: emit}
 	archive, pools, rows := s.history.archive, s.history.pools, s.states.rows.len
 	if visit == nil {
 		rows = 0
@@ -54,7 +57,7 @@ func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *ex
 			return err
 		}
 	}
-	if err := x.pass(rows, func(i int) bool { return visit(&x, i) }); err != nil || x.out.empty() {
+	if err := x.changedRows(rows, since, visit); err != nil || x.out.empty() {
 		return err
 	}
 	return emit(x.out.finish())
@@ -63,7 +66,6 @@ func (s *Store) export(have frontier.Frontier, withSealed bool, visit func(x *ex
 type export struct {
 	store         *Store
 	have          frontier.Frontier
-	since         generation
 	emit          func([]byte) error
 	cells, losers record.Coder
 	key           []byte
@@ -84,6 +86,28 @@ func (x *export) pass(n int, visit func(i int) bool) error {
 		}
 	}
 	return nil
+}
+
+// changedRows is pass for the rows of states. It fetches the cells of a group together.
+func (x *export) changedRows(rows int, since generation, visit func(x *export, row int)) error {
+	t, fetchedTo := &x.store.states, 0
+	changed := func(row int) bool { return !t.unused.has(row) && t.rows.at(row).changed >= since }
+	return x.pass(rows, func(row int) bool {
+		if !changed(row) {
+			return false
+		}
+		if row >= fetchedTo {
+			group := make([]uint32, 0, groupSize)
+			for fetchedTo = row; fetchedTo < min(rows, row+rowsPerTurn) && len(group) < groupSize; fetchedTo++ {
+				if changed(fetchedTo) {
+					group = append(group, uint32(fetchedTo))
+				}
+			}
+			t.prefetchRows(group)
+		}
+		visit(x, row)
+		return true
+	})
 }
 
 func (x *export) emitIfFull() error {
@@ -126,17 +150,13 @@ func (x *export) loserLocked(p *pool, i int) bool {
 	return true
 }
 
-func (x *export) stateLocked(i int) bool {
+func (x *export) stateLocked(i int) {
 	t := &x.store.states
-	if t.unused.has(i) || t.rows.at(i).changed < x.since {
-		return false
-	}
 	key, rest := t.key(t.cell(t.rows.at(i).at))
 	if state, _ := t.decode(&x.cells, rest); !state.Within(x.have) {
 		x.key = key.append(x.key[:0])
 		x.out.add(record.Entry{Key: x.key, State: state})
 	}
-	return true
 }
 
 // Pack returns chunks whose Import has the same effect as applying batches.

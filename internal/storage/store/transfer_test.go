@@ -169,7 +169,7 @@ func TestMarksStayFewAndClose(t *testing.T) {
 	const day = 86400
 	var m marks
 	for n := 1; n <= day; n++ {
-		m.add(upTo(n))
+		m.add(upTo(n), nil)
 	}
 	for age := 0; age < day; age = 2*age + 1 {
 		reread := day - int(m.firstUnseen(upTo(day-age)))

@@ -171,6 +171,28 @@ func (s State) Stamp() int64 {
 // caller must archive with it. Unless the status is Applied, next is s.
 // The new state keeps op.Value, so the caller must not change it.
 func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
+	return s.apply(new(room), &op, w)
+}
+
+// A Place is memory for one state at a time.
+type Place struct{ room }
+
+// ApplyIn is Apply for a host, whose s is on loan. The new state shares nothing with s, and is valid until p is used again.
+func (s State) ApplyIn(p *Place, op *Op, w Write) (next State, hidden []Sibling, r Result) {
+	switch next, hidden, r = s.apply(&p.room, op, w); {
+	case r.Status != Applied, !next.HasSibling(w.Dot), op.Kind > Incr:
+		next = next.Clone()
+	case op.Kind == Incr:
+		own := &next.siblings[0]
+		tallies := own.tallies // these are new
+		own.tallies = nil
+		*own = own.Clone()
+		own.tallies = tallies
+	}
+	return next, hidden, r
+}
+
+func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r Result) {
 	winner := s.winner()
 	var text [20]byte
 	old, existed := winner.value(text[:0])
@@ -198,21 +220,16 @@ func (s State) Apply(op Op, w Write) (next State, hidden []Sibling, r Result) {
 			return s, nil, r
 		}
 	}
-	var in *setRoom
 	switch {
 	case op.Kind == Incr:
 		winner = op.Under.baseFor(winner)
-		whole := new(room)
-		in = &whole.setRoom
-		in.siblings[0] = winner.incremented(&op, w, whole.tallies[:0])
+		in.siblings[0] = winner.incremented(op, w, in.tallies[:0])
 	case op.Kind == Expire && op.Timing.Rule() != passed:
-		in = new(setRoom)
-		in.siblings[0] = winner.retimed(&op, w)
+		in.siblings[0] = winner.retimed(op, w)
 	default:
-		in = new(setRoom)
-		in.siblings[0] = winner.overwritten(&op, w)
+		in.siblings[0] = winner.overwritten(op, w)
 	}
-	in.siblings[0].ties = s.tiesAfter(&op, w.Dot, winner)
+	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
 }
 

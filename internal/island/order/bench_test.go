@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/internal/data/wire"
 	"atoll/internal/storage/store"
 )
@@ -18,7 +21,7 @@ func BenchmarkCommands(b *testing.B) {
 		in.Roll = wholeMesh{}
 		run := func(msg []byte) (size int) {
 			u, _ := readBundle(wire.NewReader(msg))
-			for in.begin(1); len(u.requests) > 0; {
+			for in.begin(1e12); len(u.requests) > 0; {
 				in.orderNext(&u)
 			}
 			batch, _ := in.finish()
@@ -87,5 +90,21 @@ func BenchmarkCommands(b *testing.B) {
 				b.ReportMetric(float64(after-before)/float64(b.N), "note-B/op")
 			})
 		}
+	}
+}
+
+// BenchmarkRequester times a keeper's part in its apps' writes, from Submit to Done, with three to a Step.
+func BenchmarkRequester(b *testing.B) {
+	f := newOffice(b, 1)
+	q, route := f.requester, Route{Confirmed: true, CaughtUp: true}
+	q.SendUp = func(time.Duration, []byte) {}
+	op := set("key:12345678", string(make([]byte, 35)))
+	op.Name, op.Turn = record.Name{Sender: 1 << 60, Number: 1 << 20}, session.Turn{At: 1e12, Ceiling: 1e12 + 1800, Life: 2400}
+	r, results := &Request{Ops: []record.Op{op}, Writer: 1 << 30, Deadline: 2 * f.now, Done: func(Outcome) {}}, make([]record.Result, 1)
+	for seq := uint64(1); b.Loop(); seq++ {
+		if q.Submit(f.now, r); seq%3 == 0 {
+			q.Step(f.now, route)
+		}
+		q.take(f.now, q.current, record.Answer{Seq: seq - 200, Results: results}, frontier.Range{})
 	}
 }

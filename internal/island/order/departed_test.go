@@ -29,7 +29,7 @@ func TestAWriteWhoseClientHasGoneGoesBeforeAnotherNodesLaterOverwrite(t *testing
 		t.Run(name, func(t *testing.T) {
 			s := newTestSequencer(1, store.New())
 			s.runsAt(t, 500, setIn(session.Turn{}, "k", "0"))
-			msg := wire.AppendList(bundle{ticket: 1, floor: 2, first: 2}.header(), []step{{op: c.rival, writer: c.writer}}, step.append)
+			msg := wire.AppendList(bundle{ticket: 1, floor: 2, first: 2}.appendHeader(nil), []step{{op: c.rival, writer: c.writer}}, step.append)
 			u, err := readBundle(wire.NewReader(msg[1:]))
 			if err != nil {
 				t.Fatal(err)

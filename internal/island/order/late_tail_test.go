@@ -17,7 +17,7 @@ import (
 // An office is one epoch's host and standby, with a client of its own.
 // Their messages and disk jobs wait until the script lets them go.
 type office struct {
-	t         *testing.T
+	t         testing.TB
 	now       time.Duration
 	host      *Host
 	standby   *Standby
@@ -28,7 +28,7 @@ type office struct {
 	waiting   []func()
 }
 
-func newOffice(t *testing.T, number uint64, parents ...epoch.Parent) *office {
+func newOffice(t testing.TB, number uint64, parents ...epoch.Parent) *office {
 	f := &office{t: t, now: time.Hour}
 	open := func(applied func(time.Duration, record.Batch)) *replica.Replica {
 		r, err := replica.Open(replica.Config{FS: memfs.New(1), Mesh: "mesh", Node: "node", Runner: f, Applied: applied})

@@ -86,9 +86,9 @@ type bundle struct {
 	waitsUntil time.Duration // for those
 }
 
-// header starts a bundle's message. The encoded requests follow, to its end.
-func (u bundle) header() []byte {
-	b := wire.AppendUint(wire.AppendFixed(u.epoch.Message(wire.KindRequests), u.ticket), u.round)
+// appendHeader starts a bundle's message. The encoded requests follow, to its end.
+func (u bundle) appendHeader(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendFixed(wire.AppendFixed(append(b, wire.KindRequests), uint64(u.epoch)), u.ticket), u.round)
 	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
 

@@ -33,10 +33,10 @@ func (wholeMesh) Doubts([]byte) []record.Note         { return nil }
 // An island is a host that applies each batch at once.
 type island struct {
 	*sequencer
-	t *testing.T
+	t testing.TB
 }
 
-func newIsland(t *testing.T, origin frontier.Origin) island {
+func newIsland(t testing.TB, origin frontier.Origin) island {
 	s := newTestSequencer(origin, store.New())
 	s.Roll, s.tag = wholeMesh{}, epoch.Tag(origin)
 	return island{s, t}

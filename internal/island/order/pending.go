@@ -22,11 +22,14 @@ type pending struct {
 	ring        []pendingState // a power of two of them
 	heads       []uint64       // as many: the newest position of each chain
 	first, next uint64         // positions, from 1
+	lent        *record.Place  // for the next state
+	spare       []*record.Place
 }
 
 type pendingState struct {
 	key      []byte
 	state    record.State
+	place    *record.Place // of state, or nil
 	seq      uint64
 	hash     uint64
 	previous uint64 // in its chain
@@ -40,7 +43,7 @@ func newPending() *pending {
 
 func (p *pending) at(position uint64) *pendingState { return &p.ring[position&uint64(len(p.ring)-1)] }
 
-// get is the newest state of key, or the zero state.
+// get lends the newest state of key, or the zero state.
 func (p *pending) get(key []byte) record.State {
 	hash := maphash.Bytes(p.seed, key)
 	for position := p.heads[hash&uint64(len(p.heads)-1)]; position >= p.first; {
@@ -53,12 +56,23 @@ func (p *pending) get(key []byte) record.State {
 	return record.State{}
 }
 
+// place is memory for the next state that is added. It is used again once that has left.
+func (p *pending) place() *record.Place {
+	if last := len(p.spare) - 1; p.lent == nil && last >= 0 {
+		p.lent, p.spare = p.spare[last], p.spare[:last]
+	} else if p.lent == nil {
+		p.lent = new(record.Place)
+	}
+	return p.lent
+}
+
 // add keeps key and state. Each seq must be greater than the last.
 func (p *pending) add(key []byte, state record.State, seq uint64) {
 	if int(p.next-p.first) == len(p.ring) {
 		p.rebuild(2 * len(p.ring))
 	}
-	p.link(pendingState{key: key, state: state, seq: seq, hash: maphash.Bytes(p.seed, key)})
+	p.link(pendingState{key: key, state: state, place: p.lent, seq: seq, hash: maphash.Bytes(p.seed, key)})
+	p.lent = nil
 }
 
 func (p *pending) link(e pendingState) {
@@ -82,7 +96,11 @@ func (p *pending) rebuild(size int) {
 // dropThrough lets go of the states up to seq.
 func (p *pending) dropThrough(seq uint64) {
 	for ; p.first < p.next && p.at(p.first).seq <= seq; p.first++ {
-		*p.at(p.first) = pendingState{}
+		e := p.at(p.first)
+		if e.place != nil && len(p.spare) < maxIdlePending {
+			*e.place, p.spare = record.Place{}, append(p.spare, e.place)
+		}
+		*e = pendingState{}
 	}
 	if p.first == p.next && len(p.ring) > maxIdlePending {
 		p.rebuild(leastPending)

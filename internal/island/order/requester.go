@@ -110,8 +110,8 @@ func NewRequester(cfg RequesterConfig) *Requester {
 // Submit queues a request behind its session's earlier ones.
 func (q *Requester) Submit(now time.Duration, r *Request) {
 	c := &call{Request: r, cameAt: now}
-	for _, op := range r.Ops {
-		c.size += len(op.Key) + len(op.Value) + len(op.Match)
+	for i := range r.Ops {
+		c.size += r.Ops[i].Size()
 	}
 	q.open++
 	q.openBytes += c.size

@@ -3,7 +3,6 @@ package order
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -13,6 +12,8 @@ import (
 
 const (
 	bundleBytes = 16 << 10
+	// headBytes is enough for the usual start of a bundle, or a request's name and turn.
+	headBytes = 32
 	// After a route has changed, so much is sent again without asking. More might wait behind its own copies.
 	blindResendBytes = 64 << 10
 	// leastPatience allows for a lost packet or a slow sync.
@@ -78,7 +79,7 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.round++
 		q.asks++
 		q.postponeAsking(now)
-		q.SendUp(now, q.header(nil))
+		q.SendUp(now, q.appendHeader(nil, nil))
 	}
 	if !q.unheard(now) {
 		q.admit(now, route)
@@ -89,7 +90,7 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		for ; count < len(calls) && size < bundleBytes && calls[count].coming == calls[0].coming; count++ {
 			size += len(calls[count].encoded)
 		}
-		msg := slices.Grow(q.header(calls[0].coming), size)
+		msg := q.appendHeader(make([]byte, 0, headBytes+size), calls[0].coming)
 		for _, c := range calls[:count] {
 			msg = append(msg, c.encoded...)
 		}
@@ -144,9 +145,9 @@ func (q *Requester) tooLate(now time.Duration, c *call) bool {
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 
-func (q *Requester) header(coming *Coming) []byte {
+func (q *Requester) appendHeader(b []byte, coming *Coming) []byte {
 	s := q.current
-	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first), coming: coming}.header()
+	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first), coming: coming}.appendHeader(b)
 }
 
 // flight is how many calls may be on their way.
@@ -203,9 +204,12 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 }
 
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
-	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)), uint64(len(c.Ops)))
-	for i, op := range c.Ops {
-		st := step{op: q.withNotes(op, merging), writer: c.Writer}
+	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)+headBytes), uint64(len(c.Ops)))
+	for i := range c.Ops {
+		st := step{op: c.Ops[i], writer: c.Writer}
+		if st.op.Kind == record.Guard {
+			q.addNotes(&st.op, merging)
+		}
 		if c.Carried != nil {
 			st.carried = c.Carried[i]
 		}
@@ -215,7 +219,7 @@ func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) [
 			}
 		}
 		if merging {
-			st.carried = record.Join(st.carried, q.Replica.Store().State(op.Key))
+			st.carried = record.Join(st.carried, q.Replica.Store().State(st.op.Key))
 		}
 		st.carries = !st.carried.Within(hostHolds)
 		b = st.append(b)

@@ -263,12 +263,8 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.Absent = s.absent(&st.op, state)
 	st.op.Under = s.floorFor(&st.op, state)
 	st.op.On(s.clock)
-	next, hidden, result := state.Apply(st.op, w)
-	hidden = s.unaged(state, hidden)
-	if result.Status != record.Applied || st.op.Kind >= record.Incr || !next.HasSibling(w.Dot) {
-		next = next.Clone() // these keep some of the old state, which is on loan
-	}
-	s.add(st.op.Key, next, hidden)
+	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
+	s.add(st.op.Key, next, s.unaged(state, hidden))
 	return result
 }
 

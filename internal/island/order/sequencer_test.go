@@ -20,7 +20,7 @@ func newTestSequencer(origin frontier.Origin, s *store.Store) *sequencer {
 }
 
 func encodeBundle(first uint64, requests ...[]record.Op) []byte {
-	msg := bundle{ticket: 1, floor: first, first: first}.header()
+	msg := bundle{ticket: 1, floor: first, first: first}.appendHeader(nil)
 	for _, ops := range requests {
 		msg = wire.AppendList(msg, ops, func(op record.Op, b []byte) []byte { return step{op: op}.append(b) })
 	}
@@ -28,7 +28,7 @@ func encodeBundle(first uint64, requests ...[]record.Op) []byte {
 }
 
 // order makes a batch of requests, as another node would parse it.
-func (s *sequencer) order(t *testing.T, requests ...[]record.Op) record.Batch {
+func (s *sequencer) order(t testing.TB, requests ...[]record.Op) record.Batch {
 	t.Helper()
 	u, err := readBundle(wire.NewReader(encodeBundle(s.taken[1]+1, requests...)))
 	if err != nil {

@@ -37,11 +37,8 @@ func EpochIn(id string) epoch.Tag {
 	return 0
 }
 
-// withNotes gives a guard what this node knows of its ID and the host may not.
-func (q *Requester) withNotes(op record.Op, merging bool) record.Op {
-	if op.Kind != record.Guard {
-		return op
-	}
+// addNotes gives a guard what this node knows of its ID and the host may not.
+func (q *Requester) addNotes(op *record.Op, merging bool) {
 	if op.Match = q.Doubts.AppendDoubts(slices.Clip(op.Match), op.Key); merging {
 		if done := record.First(q.Replica.Store().Notes(op.Key), record.Done); done != nil {
 			if !q.Replica.Held().Has(done.Dot) {
@@ -51,5 +48,4 @@ func (q *Requester) withNotes(op record.Op, merging bool) record.Op {
 			op.Match = done.Append(nil)
 		}
 	}
-	return op
 }

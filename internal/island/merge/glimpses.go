@@ -80,11 +80,16 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 	if len(unknown) == 0 {
 		return record.State{}, true
 	}
-	g = s.glimpse(key)
-	if unknown = unknown.Minus(g.records); len(unknown) == 0 || s.Replica.Store().State(key).Past().Covers(unknown) {
+	if g == nil {
+		g = s.glimpse(key)
+	} else if unknown = unknown.Minus(g.records); len(unknown) == 0 {
 		return g.state, true
 	}
-	for _, leg := range s.towards(unknown) {
+	legs := s.towards(unknown)
+	if len(legs) == 0 && s.Replica.Store().State(key).Past().Covers(unknown) {
+		return g.state, true
+	}
+	for _, leg := range legs {
 		g.askedUntil, s.askedOf[leg.Peer] = now+askAgain, true
 		i := slices.IndexFunc(s.asks, func(n *note) bool { return n.peer == leg.Peer && slices.Equal(n.records, leg.Records) })
 		if i < 0 {

@@ -19,7 +19,7 @@ const (
 	leastBatchGap, mostBatchGap = 1500 * time.Microsecond, 5 * time.Millisecond
 	batchBytes                  = 32 << 10
 	usualBytes                  = 64       // of a request
-	maxBurst                    = 8        // batches in one Step
+	maxBurst                    = 3        // batches in one Step
 	maxUnsyncedBytes            = 2 << 20  // proposed, and not yet synced by the standby
 	maxQueuedBytes              = 64 << 10 // waiting for the standby's link, ahead of confirmations
 	maxInboxBytes               = 32 << 20 // past this, requests are dropped and their requesters resend
@@ -259,7 +259,7 @@ func (h *Host) waiterIsNext() bool {
 func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
 	h.clock = h.Clock(now)
-	for h.builder.Size() < batchBytes {
+	for waiting := h.waiters.steps; h.builder.Size()+max(h.waiters.steps-waiting, 0)*usualBytes < batchBytes; {
 		if h.waiterIsNext() {
 			h.orderReady()
 			continue

@@ -77,8 +77,8 @@ type bundle struct {
 	size     int
 	coming   *Coming // nil outside a merge
 
-	body  []byte // all the requests, which take far less room like this than decoded
-	steps []step // those of requests, once the first has had its turn
+	body  []byte // the requests that have no steps yet. They take far less room like this than decoded
+	steps []step // those of the first few requests, once their turn has come
 
 	hasID      bool // one of its requests has
 	recalls    []*recall
@@ -115,9 +115,10 @@ func readBundle(r *wire.Reader) (bundle, error) {
 	return u, r.Err()
 }
 
-// appendSteps decodes the body, which readBundle has checked.
-func (u *bundle) appendSteps(steps []step) []step {
-	for r := wire.NewReader(u.body); r.Len() > 0; {
+// appendSteps takes whole requests off the body, which readBundle has checked, until it has enough steps.
+func (u *bundle) appendSteps(steps []step, enough int) []step {
+	r := wire.NewReader(u.body)
+	for r.Len() > 0 && len(steps) < enough {
 		for range r.Count() {
 			steps = append(steps, step{})
 			st := &steps[len(steps)-1]
@@ -125,6 +126,7 @@ func (u *bundle) appendSteps(steps []step) []step {
 			st.recall = u.recallOf[string(st.op.Key)]
 		}
 	}
+	u.body = r.Rest()
 	return steps
 }
 

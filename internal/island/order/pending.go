@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"hash/maphash"
+	"runtime"
 
 	"atoll/internal/data/record"
 )
@@ -54,6 +55,15 @@ func (p *pending) get(key []byte) record.State {
 		position = e.previous
 	}
 	return record.State{}
+}
+
+// prefetch lets the waits for the chains of several keys overlap.
+func (p *pending) prefetch(keys [][]byte) {
+	var touched uint64
+	for _, key := range keys {
+		touched += p.at(p.heads[maphash.Bytes(p.seed, key)&uint64(len(p.heads)-1)]).hash
+	}
+	runtime.KeepAlive(touched)
 }
 
 // place is memory for the next state that is added. It is used again once that has left.

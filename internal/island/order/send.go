@@ -140,8 +140,8 @@ func (q *Requester) backlogMargin() time.Duration {
 // tooLate reports whether a call has waited so long that its answer may miss its deadline.
 // The first quarter of its time is always early enough, or none would be sent.
 func (q *Requester) tooLate(now time.Duration, c *call) bool {
-	needs := q.patience() - q.roundTrip*3/4 // queues may grow, but not the path
-	needs = max(needs, q.unanswered(now)*5/4, q.backlogMargin())
+	answerTime := time.Duration(q.answerTime)
+	needs := max(max(answerTime, q.unanswered(now))*5/4, q.backlogMargin(), min(q.patience(), answerTime+q.backlogMargin()))
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 

@@ -92,7 +92,7 @@ func (s *sequencer) orderNext(u *bundle) {
 	if len(u.requests) == 0 {
 		return
 	}
-	if u.steps == nil {
+	if len(u.steps) == 0 {
 		s.open(u)
 	}
 	steps, seq := u.steps[:u.requests[0]], u.first
@@ -149,16 +149,24 @@ func (s *sequencer) refuse(steps []step, ticket, seq uint64, results ...record.R
 	s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: results})
 }
 
-// open decodes a bundle when its turn comes, and fetches all its keys' memory at once.
+// prefetchCount keys have their memory fetched at once. With their steps, they fit the processor's nearest cache.
+const prefetchCount = 32
+
+// open decodes the next few requests of a bundle, and fetches their keys' memory.
 func (s *sequencer) open(u *bundle) {
 	clear(s.steps)
 	clear(s.keys)
-	s.steps, s.keys = u.appendSteps(s.steps[:0]), s.keys[:0]
+	s.steps, s.keys = u.appendSteps(s.steps[:0], prefetchCount), s.keys[:0]
 	for i := range s.steps {
 		s.keys = append(s.keys, s.steps[i].op.Key)
 	}
-	s.store.Prefetch(s.keys)
+	s.prefetch()
 	u.steps = s.steps
+}
+
+func (s *sequencer) prefetch() {
+	s.store.Prefetch(s.keys)
+	s.pending.prefetch(s.keys)
 }
 
 // runAll runs a request, and stops if it proves late or too large. The caller must then take it back.

@@ -113,7 +113,7 @@ func FuzzBundle(f *testing.F) {
 		for _, count := range u.requests {
 			want += count
 		}
-		if got := len(u.appendSteps(nil)); got != want {
+		if got := len(u.appendSteps(nil, want+1)); got != want {
 			t.Errorf("%d steps for requests of %v", got, u.requests)
 		}
 	})

@@ -13,8 +13,8 @@ import (
 const (
 	// stateWait is how long a request may wait for its keys' states, and so hold up its lanes. A retry finds the answer there.
 	stateWait = time.Second
-	// An answer wakes its requests at once. They are also looked at this often, for a parcel, a list of keys or a lost question.
-	recheckEvery = 50 * time.Millisecond
+	// An answer wakes its requests at once. Each is also looked at this often, for a parcel, a list of keys or a lost question.
+	recheckEvery = 250 * time.Millisecond
 	// maxWaitingSteps take about 40 MiB. Past that, a request that would have to wait is refused.
 	maxWaitingSteps = 1 << 16
 )
@@ -26,20 +26,22 @@ type waiters struct {
 	steps     int       // of those that have not ended
 	lanes     map[Lane]laneEnd
 	byKey     map[uint64][]*waiter // by the hash of a key whose state they lack
+	listening int                  // how many that has
 	woken     []*waiter
-	recheckAt time.Duration
+	sweepAt   time.Duration
+	fetched   int // so many of ready
 }
 
 type waiter struct {
-	ticket, seq uint64
-	steps       []step // nil once it has ended
-	coming      *Coming
-	until       time.Duration
-	lacksState  bool
-	expired     bool // while it lacked one
-	woken       bool
-	waitsFor    int // its states count as one, and so does each waiter that has it among its followers
-	followers   []*waiter
+	ticket, seq    uint64
+	steps          []step // nil once it has ended
+	coming         *Coming
+	until, checkAt time.Duration
+	lacksState     bool
+	expired        bool // while it lacked one
+	woken          bool
+	waitsFor       int // its states count as one, and so does each waiter that has it among its followers
+	followers      []*waiter
 }
 
 // A laneEnd is what the next request of a lane must wait for. Increments of a key add up in any order.
@@ -100,9 +102,9 @@ func (ws *waiters) add(w *waiter) {
 
 func (ws *waiters) listen(w *waiter) {
 	for i := range w.steps {
-		if st := &w.steps[i]; st.completed == nil {
+		if st := &w.steps[i]; w.lacksState && st.completed == nil {
 			hash := xxh3.Hash(st.op.Key)
-			ws.byKey[hash] = append(ws.byKey[hash], w)
+			ws.byKey[hash], ws.listening = append(ws.byKey[hash], w), ws.listening+1
 		}
 	}
 }
@@ -117,7 +119,7 @@ func (ws *waiters) release(w *waiter) {
 func (ws *waiters) endFirst() {
 	w := ws.ready[0]
 	if ws.steps -= len(w.steps); ws.steps == 0 {
-		*ws = waiters{recheckAt: ws.recheckAt}
+		*ws = waiters{sweepAt: ws.sweepAt}
 		return
 	}
 	lanesOf(w.steps, func(lane Lane, _ bool) {
@@ -131,7 +133,7 @@ func (ws *waiters) endFirst() {
 	for _, next := range w.followers {
 		ws.release(next)
 	}
-	ws.ready, w.steps, w.followers = ws.ready[1:], nil, nil
+	ws.ready, ws.fetched, w.steps, w.followers = ws.ready[1:], ws.fetched-1, nil, nil
 }
 
 // Learned says that the Scout has had an answer about a key.
@@ -142,6 +144,7 @@ func (s *sequencer) Learned(key []byte) {
 			w.woken, ws.woken = true, append(ws.woken, w)
 		}
 	}
+	ws.listening -= len(ws.byKey[hash])
 	delete(ws.byKey, hash)
 }
 
@@ -171,35 +174,56 @@ func (s *sequencer) setAside(u *bundle, steps []step) bool {
 	if turn := &steps[0].op.Turn; !turn.None() { // the refusal must be back before its node gives up
 		wait = min(wait, time.Duration(turn.At+turn.Span()-s.stamp)*time.Millisecond)
 	}
-	s.waiters.add(&waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait, lacksState: lacksState})
+	s.waiters.add(&waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait,
+		checkAt: s.now + min(wait, recheckEvery), lacksState: lacksState})
 	return true
 }
 
 // stepWaiters readies the requests whose states have come, or whose time is up.
 func (s *sequencer) stepWaiters() {
 	ws := &s.waiters
-	due, everyone := ws.woken, s.now >= ws.recheckAt
-	if everyone {
-		ws.all, ws.recheckAt = slices.DeleteFunc(ws.all, (*waiter).ended), s.now+recheckEvery
-		due = ws.all
-		clear(ws.byKey)
+	for _, w := range ws.woken {
+		w.woken = false
+		s.recheck(w)
 	}
-	for _, w := range due {
-		if w.woken = false; !w.lacksState {
-			continue
+	if ws.woken = ws.woken[:0]; s.now < ws.sweepAt {
+		return
+	}
+	ws.all, ws.sweepAt = slices.DeleteFunc(ws.all, (*waiter).ended), s.now+recheckEvery/5
+	for _, w := range ws.all {
+		if s.now >= w.checkAt {
+			w.checkAt = min(s.now+recheckEvery, w.until)
+			s.recheck(w)
 		}
-		if complete := s.completeAll(w.steps, w.coming); complete || s.now >= w.until {
-			w.lacksState, w.expired = false, !complete
-			ws.release(w)
-		} else if everyone {
+	}
+	if ws.listening > 2*ws.steps { // most have had their states some other way
+		clear(ws.byKey)
+		ws.listening = 0
+		for _, w := range ws.all {
 			ws.listen(w)
 		}
 	}
-	ws.woken = ws.woken[:0]
+}
+
+func (s *sequencer) recheck(w *waiter) {
+	if !w.lacksState {
+		return
+	}
+	if complete := s.completeAll(w.steps, w.coming); complete || s.now >= w.until {
+		w.lacksState, w.expired = false, !complete
+		s.waiters.release(w)
+	}
 }
 
 // orderReady answers the first of the ready waiters, or goes a step towards that.
 func (s *sequencer) orderReady() {
+	if ws := &s.waiters; ws.fetched == 0 {
+		ws.fetched, s.keys = min(len(ws.ready), prefetchCount), s.keys[:0]
+		for _, w := range ws.ready[:ws.fetched] {
+			s.keys = append(s.keys, w.steps[0].op.Key)
+		}
+		s.prefetch()
+	}
 	if w := s.waiters.ready[0]; w.expired {
 		s.refuse(w.steps, w.ticket, w.seq, onItsWay)
 	} else if !s.answer(w.steps, w.ticket, w.seq) {

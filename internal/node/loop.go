@@ -94,8 +94,10 @@ func (l *loop) run(stepped func(now time.Duration)) (err error) {
 // pass does all that is due, and plans the next. It reports false once the node has stopped.
 func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 	now := bootTime()
+	due := now
 	if l.asleep {
 		l.rest.Woke(now, l.alarm.due)
+		due = min(now, l.alarm.due)
 	}
 	reseed(&l.rand)
 	// Packets first: after a pause, peers must be heard before they are judged.
@@ -130,6 +132,7 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 		l.udp.flush()
 		return false, nil
 	}
+	l.pacer.NotePass(now, bootTime()-due)
 	resting := l.rest.Step(now, taken+len(events), l.node.Store() != nil) > 0
 	return true, l.planRest(now, next, resting, drivesApps)
 }
@@ -159,9 +162,6 @@ func (l *loop) planRest(now, next time.Duration, resting, drivesApps bool) error
 	if l.mute(l.udp.fd, &l.udpMuted, resting); l.apps != nil {
 		l.mute(l.apps.File(), &l.appsMuted, resting || !drivesApps)
 	}
-	if resting {
-		l.pacer.NoteCrowded(now)
-	}
 	if next = l.rest.Until(now, next); next <= now {
 		l.waits.Ring()
 	}
@@ -190,6 +190,7 @@ func (l *loop) Run(lane replica.Lane, job func(), done func(now time.Duration)) 
 		l.pacer.LongJobs.Add(1)
 	}
 	l.lanes[lane].put(func() {
+		l.pacer.Began(bootTime(), lane)
 		job()
 		if lane == replica.BulkLane {
 			l.pacer.LongJobs.Add(-1)

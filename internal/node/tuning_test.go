@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"atoll/internal/storage/replica"
 )
 
 func TestThreadsFollowTheLoad(t *testing.T) {
@@ -64,22 +66,28 @@ func TestACommandFromARestRingsAtItsEnd(t *testing.T) {
 	}
 }
 
-func TestACheckpointGivesWayOnlyOnACrowdedMachine(t *testing.T) {
+func TestLongJobsTakeWhatTheLoopLeaves(t *testing.T) {
 	var p Pacer
-	check := func(when string, now, want time.Duration) {
-		t.Helper()
-		if got := p.SleepAt(now); got != want {
-			t.Errorf("%s: sleeps %v, want %v", when, got, want)
+	var now time.Duration
+	for _, c := range []struct {
+		lane               replica.Lane
+		pass, worked, want time.Duration
+	}{
+		{replica.BulkLane, easyPass, time.Second, 0},
+		{replica.BulkLane, 2 * easyPass, stint / 2, 0},
+		{replica.BulkLane, 2 * easyPass, stint, stint},
+		{replica.BulkLane, time.Second, stint, mergeSleeps * stint},
+		{replica.CheckpointLane, time.Second, stint, checkpointSleeps * stint},
+		{replica.CheckpointLane, time.Second, time.Second, longestSleep},
+		{replica.CheckpointLane, easyPass / 2, time.Second, 0},
+	} {
+		now += time.Minute
+		p.NotePass(now, c.pass)
+		p.Began(now, c.lane)
+		if got := p.SleepAt(now+c.worked, c.lane); got != c.want {
+			t.Errorf("%+v: sleeps %v", c, got)
 		}
 	}
-	check("with room", time.Second, 0)
-	p.NoteCrowded(time.Second)
-	check("within a stint", time.Second+stint/2, 0)
-	check("after a stint", time.Second+stint, crowdedSleeps*stint)
-	p.LongJobs.Add(1)
-	check("during a merge", time.Second+stint, mergingSleeps*stint)
-	check("after a long piece", 2*time.Second, longestSleep)
-	check("with room again", time.Second+crowdedFor, 0)
 }
 
 func TestAPacketThatCameDuringARestRingsAtItsEnd(t *testing.T) {

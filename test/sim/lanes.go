@@ -10,20 +10,22 @@ import (
 type piece struct {
 	cost     time.Duration
 	locked   bool // an import's, which takes turns with the loop
-	givesWay bool // a checkpoint's, which may sleep after it
+	givesWay bool // its job may sleep after it
+	lane     replica.Lane
 }
 
 // jobPacer is a process's replica.Pacer. It cuts the running job into pieces.
 type jobPacer struct{ p *process }
 
-func (j jobPacer) Lock()    { j.cut(piece{}) }
-func (j jobPacer) Unlock()  { j.cut(piece{locked: true}) }
-func (j jobPacer) GiveWay() { j.cut(piece{givesWay: true}) }
+func (j jobPacer) Lock()                     { j.cut(piece{}) }
+func (j jobPacer) Unlock()                   { j.cut(piece{locked: true}) }
+func (j jobPacer) GiveWay(lane replica.Lane) { j.cut(piece{givesWay: true, lane: lane}) }
+func (j jobPacer) Strained() bool            { return j.p.loop != nil && j.p.loop.pacer.Strained() }
 
 func (j jobPacer) cut(p piece) {
 	if l := j.p.loop; l != nil && l.m.process == j.p {
 		l.read()
-		if p.cost = l.take(); p.cost > 0 {
+		if p.cost = l.take(); p.cost > 0 || p.givesWay {
 			l.pieces = append(l.pieces, p)
 		}
 	}
@@ -31,11 +33,8 @@ func (j jobPacer) cut(p piece) {
 
 // runJob does a job on its lane's thread, and calls then once its time is spent.
 func (l *loop) runJob(lane replica.Lane, job, then func()) {
-	t, long := l.lanes[lane], int32(0)
-	if lane == replica.BulkLane {
-		long = 1
-	}
-	l.pacer.LongJobs.Add(long)
+	t := l.lanes[lane]
+	l.pacer.Began(l.m.Clock(), lane)
 	var pieces []piece
 	var next func()
 	next = func() {
@@ -47,7 +46,6 @@ func (l *loop) runJob(lane replica.Lane, job, then func()) {
 			pieces, job = l.cutJob(lane, job), nil
 			next()
 		case len(pieces) == 0:
-			l.pacer.LongJobs.Add(-long)
 			then()
 		case pieces[0].locked && l.passing:
 			l.afterPass = next
@@ -80,21 +78,21 @@ func (l *loop) spendPiece(t *thread, p piece, then func()) {
 			l.importing = false
 			then()
 		case p.givesWay:
-			l.giveWay(then)
+			l.giveWay(p.lane, then)
 		default:
 			then()
 		}
 	})
 }
 
-func (l *loop) giveWay(then func()) {
-	sleep := l.pacer.SleepAt(l.m.Clock())
+func (l *loop) giveWay(lane replica.Lane, then func()) {
+	sleep := l.pacer.SleepAt(l.m.Clock(), lane)
 	if sleep == 0 {
 		then()
 		return
 	}
 	l.m.w.After(sleep, func() {
-		l.pacer.Slept(l.m.Clock())
+		l.pacer.Began(l.m.Clock(), lane)
 		then()
 	})
 }

@@ -163,9 +163,7 @@ func (l *loop) pass() {
 	if joined := l.read(); joined > 0 && m.Node.Status().Host == m.ID {
 		l.add(Order, joined)
 	}
-	if l.resting = l.rester.Step(now, packets+len(events), m.Node.Store() != nil) > 0; l.resting {
-		l.pacer.NoteCrowded(now)
-	}
+	l.resting = l.rester.Step(now, packets+len(events), m.Node.Store() != nil) > 0
 	l.due = l.rester.Until(now, now+wait)
 	l.next = w.now + time.Duration(float64(l.due-now)/(1+m.drift)) + timerSlack
 	l.rung = l.rung || l.due <= now || len(l.socket) > 0 || rested != l.rester.Resting()
@@ -202,6 +200,7 @@ func (l *loop) endTurn() {
 
 func (l *loop) endPass() {
 	w := l.m.w
+	l.pacer.NotePass(l.m.Clock(), w.now-l.wokeAt)
 	l.rung = l.rung || !l.resting && len(l.socket) > 0
 	l.passing, l.waited, l.passedAt = false, !l.rung, w.now
 	if waiting := l.afterPass; waiting != nil {

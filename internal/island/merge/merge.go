@@ -44,6 +44,8 @@ type Config struct {
 	Recent func() frontier.Frontier
 	// InTree reports whether a peer is this node's parent or child.
 	InTree func(peer string) bool
+	// Parent is the next node towards the host.
+	Parent func() string
 	// SourceFor names the peer to which another's want must be passed on, if any.
 	SourceFor func(sought func(peer string) frontier.Frontier) string
 }

@@ -13,14 +13,17 @@ import (
 // which share the queue, wait for little.
 const sendAhead = 128 << 10
 
+// slowestUpload is how long a parcel takes from a node that is short of time. A merge must end even so.
+const slowestUpload = 6 * time.Second
+
 // An upload answers one peer's want.
 type upload struct {
 	lane
 	want
-	parcel *parcel // nil until one is chosen
-	next   int     // chunk to send
-	until  int     // the first that the peer has no room for
-	sentAt time.Duration
+	parcel          *parcel // nil until one is chosen
+	next            int     // chunk to send
+	until           int     // the first that the peer has no room for
+	askedAt, sentAt time.Duration
 
 	passedOn *fetch // see passOn
 }
@@ -32,7 +35,7 @@ func (m *Merger) onWant(now time.Duration, l lane, r *wire.Reader) error {
 	}
 	cut := m.cutUpload(now, l)
 	if len(w.lacks) > 0 {
-		m.uploads = append(m.uploads, &upload{lane: l, want: w})
+		m.uploads = append(m.uploads, &upload{lane: l, want: w, askedAt: now})
 	} else if cut {
 		m.Links.Send(l.peer, link.Backlog, l.message(wire.KindParcelEnd))
 	}
@@ -64,7 +67,7 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 		}
 	}
 	if p := u.parcel; p != nil && u.next >= p.spent { // a peer that the window has left behind asks again
-		for ; u.next < min(len(p.Chunks), u.until) && m.Links.Queued(u.peer, link.Backlog) < sendAhead; u.next++ {
+		for ; u.next < min(len(p.Chunks), u.until) && m.Links.Queued(u.peer, link.Backlog) < sendAhead && !m.yields(now, u); u.next++ {
 			m.Links.Send(u.peer, link.Backlog, append(u.message(wire.KindChunk), p.Chunks[u.next]...))
 			u.sentAt = now
 		}
@@ -76,6 +79,11 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 	}
 	m.Links.Send(u.peer, link.Backlog, u.message(wire.KindParcelEnd))
 	return true
+}
+
+// yields reports whether u's next chunk waits for live work. None does on the way to the host, which asks for keys until it has them.
+func (m *Merger) yields(now time.Duration, u *upload) bool {
+	return m.Replica.Strained() && u.peer != m.Parent() && now-u.askedAt < slowestUpload*time.Duration(u.next)/time.Duration(u.parcel.count)
 }
 
 // choose starts u on a parcel from the shelf: one that the peer has begun, or

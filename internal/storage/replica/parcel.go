@@ -97,6 +97,7 @@ func (r *Replica) joinParcel() {
 			if err := r.Store().ImportUnder(r.cfg.Pacer, chunk); err != nil {
 				return err
 			}
+			r.cfg.Pacer.GiveWay(BulkLane)
 		}
 		return nil
 	}, func(_ time.Duration, err error) {

@@ -94,6 +94,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
 - [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
 - [Lean leaves: what a cache and its keeper do for a read](decisions/lean-leaves.md)
+- [Leaves stay in the view, and leave its graph](decisions/leaves-outside-the-graph.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
 - [A full link must cost time, not the island](decisions/overload.md)
@@ -366,7 +367,7 @@ By the name of the file.
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
-- [Two partings at once closed a sound link (open)](bugs/two-partings-closed-a-sound-link.md)
+- [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
 - [Two silent nodes under different parents had a host unnoticed](bugs/two-silent-nodes-under-different-parents.md)
 - [`NOT_SAVED` for a saved write, after a new disk or `forget`](bugs/unaccounted-folders.md)
 - [A mesh that started unmerged served only plain `SET`s](bugs/unmerged-start-refused-conditions.md)

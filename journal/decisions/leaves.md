@@ -101,6 +101,8 @@ That is `TestOpenAHostsStallAfterTwoLeavesDieHoldsReads`. Dating a leaf's absenc
 
 ## What remains, largest first
 
+[A later entry](leaves-outside-the-graph.md) takes up items 2, 3, 5, 7 and 10.
+
 1. **The app port's one-thread loop.** That is most of a loaded cache's time.
 2. **A longer grace for leaves.** It gains most under shared load. First the barrier must date a leaf's absence from when its hubs last heard it, and not from the view's loss (`fresh/absences.go`, `election/patience.go`).
 3. **A merge, a split or a new host still costs each leaf 20 to 30 views,** most of them, I expect, for other sites' keepers' accounts and standings. A leaf needs only the host's notice and its own site. If its keeper's barrier alone judged its reads, apart from its own debt, the rest could wait too.

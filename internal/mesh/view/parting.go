@@ -193,7 +193,9 @@ func (m *Mesh) notePartings(now time.Duration, v *View) {
 		if n == nil {
 			continue
 		}
-		v.partsFrom = append(v.partsFrom, n.site)
+		if a.Site == m.own.next.Site { // another site's way there says nothing of this one's
+			v.partsFrom = append(v.partsFrom, n.site)
+		}
 		if h := m.flaps.history[n]; h != nil && !n.member && len(v.Left) > 1 {
 			left := slices.Sorted(slices.Values(v.Left))
 			v.Parting = v.Parting || left[len(left)-2] >= h.leftAt-oneFailure && left[len(left)-1] <= h.leftAt+oneFailure

@@ -32,7 +32,7 @@ type View struct {
 	graph  *graph
 
 	leaving   bool    // a member has given up a path, whether or not another is left
-	partsFrom []*site // of the nodes that members are leaving
+	partsFrom []*site // of the nodes that members of this site are leaving
 
 	// See Searching.
 	searchers bool

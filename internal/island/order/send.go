@@ -1,7 +1,6 @@
 package order
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -18,8 +17,8 @@ const (
 	blindResendBytes = 64 << 10
 	// leastPatience allows for a lost packet or a slow sync.
 	leastPatience = 50 * time.Millisecond
-	// leastFlight of a backlog keeps a new host busy until its first answers are back.
-	leastFlight = 300 * time.Millisecond
+	// So much of a backlog is on its way at once; see flight. Less leaves the host idle, and more only makes retries wait.
+	leastFlight, fullFlight = 300 * time.Millisecond, 600 * time.Millisecond
 	// So few writes fill no link, and go at once however long they were held.
 	fewWrites = 32
 )
@@ -35,9 +34,8 @@ type sender struct {
 	abandonedIn uint64 // the round in which a request was last given up
 	unsent      uint64 // the number of the next request to send
 	askAt       time.Duration
-	asks        int           // since the last answer
-	backlogFrom time.Duration // when the first call came of the backlog that is being sent, or 0
-	coming      *Coming       // the Route's, or nil if that has no records
+	asks        int     // since the last answer
+	coming      *Coming // the Route's, or nil if that has no records
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -121,12 +119,13 @@ func (q *Requester) unheard(now time.Duration) bool {
 	return now-since >= q.patience()
 }
 
-// unanswered is how long the oldest request has been on its way. Answers take at least so long, though none may have shown it yet.
-func (q *Requester) unanswered(now time.Duration) time.Duration {
+// answerBound is how long the next answer may take. The oldest request's wait counts too, since no answer may have shown it yet.
+func (q *Requester) answerBound(now time.Duration) time.Duration {
+	took := time.Duration(q.answerTime)
 	if calls := q.current.onTheirWay(); len(calls) > 0 {
-		return now - calls[0].sentAt
+		took = max(took, now-calls[0].sentAt)
 	}
-	return 0
+	return took * 5 / 4
 }
 
 // backlogMargin is how long answers may take when all nodes begin to send their backlogs.
@@ -140,8 +139,8 @@ func (q *Requester) backlogMargin() time.Duration {
 // tooLate reports whether a call has waited so long that its answer may miss its deadline.
 // The first quarter of its time is always early enough, or none would be sent.
 func (q *Requester) tooLate(now time.Duration, c *call) bool {
-	answerTime := time.Duration(q.answerTime)
-	needs := max(max(answerTime, q.unanswered(now))*5/4, q.backlogMargin(), min(q.patience(), answerTime+q.backlogMargin()))
+	needs := q.answerBound(now)
+	needs += max(q.backlogMargin()-needs, (needs-2*q.roundTrip)/2, 0) // queues may grow, but not the path
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 
@@ -152,17 +151,15 @@ func (q *Requester) appendHeader(b []byte, coming *Coming) []byte {
 
 // flight is how many calls may be on their way.
 //
-// Of a backlog, that is at first as many as came in a short time. So answers set the pace, each node gets through its stall
-// equally fast, and the island's oldest writes go first. The time triples with each flight, so that the host soon works at
-// its full speed. It stays under what the oldest write has left, since a host that keeps up orders a flight within that time.
+// Of a backlog, that is as many as came in a short time. So answers set the pace, each node gets through its stall equally
+// fast, and the island's oldest writes go first. A host that keeps up orders such a flight within that same time.
 func (q *Requester) flight(now time.Duration, oldest *call) int {
-	if now-oldest.cameAt <= q.patience() || q.backlogMargin() == 0 {
-		q.backlogFrom = 0
+	span := min(max(oldest.Deadline-now, leastFlight), fullFlight)
+	span = max(span, 2*q.roundTrip, q.answerBound(now))
+	if now-oldest.cameAt <= span || q.backlogMargin() == 0 {
 		return math.MaxInt
 	}
-	q.backlogFrom = cmp.Or(q.backlogFrom, oldest.cameAt)
-	grown := min(leastFlight+(oldest.cameAt-q.backlogFrom-leastFlight)*2/3, oldest.Deadline-now)
-	return max(fewWrites, q.waiting.within(max(grown, leastFlight, q.patience(), 2*q.unanswered(now))))
+	return max(fewWrites, q.waiting.within(span))
 }
 
 // admit moves waiting calls into the current series, as far as the window allows. The rest wait where they can still be refused.

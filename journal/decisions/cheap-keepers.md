@@ -22,14 +22,14 @@ Seconds for 2 million keys, in memory (`go test -bench Deployed ./internal/stora
 | Cells as they are, loaded as they are | 0.10 | 0.85 | 119 |
 | **Cells as they are, loaded by the usual join** | 0.10 | 1.05 | 119 |
 
-With the file, writing takes 0.38 processor seconds. Real keepers opened in 1.6 to 1.8 s in `site-restart`.
+With the file, writing takes 0.38 and 0.40 processor seconds, and loading 1.6 and 1.8. Both runs shared the machine with a full-size drill. Real keepers opened in 1.6 to 1.8 s in `site-restart`.
 
 - **Loading misses its floor of 0.2 s.** The index has a secret seed. The fingerprint, stamps and deadlines of a copy taken beside writes match no instant, so they cannot be saved. Each state is therefore decoded.
 - The faster load would have kept the tables of prefixes and origins for ever, and needed its own rule for a key that comes twice. The join needs neither.
 - A copy by pages would be sequential, but cells move between pages during it. Rows do not move.
 - S2 is tried on one chunk in 32, and kept while it saves a third.
 - A disk with under four times the store still gets the compressed kind. I missed that at first: it would have lowered such a store's limit.
-- Logs now grow to 1.5 to 2.25 times the checkpoint, so checkpoints add 0.53 bytes to each byte of log, from 0.8. **The price is the worst restart:** up to 4.3 million writes at 0.85 s a million, from 1.4 million.
+- Logs now grow to 1.5 to 2.25 times the checkpoint, so checkpoints add 0.53 bytes to each byte of log, from 0.8. **The price is the worst restart:** up to 4.8 million writes at 0.6 to 0.9 s a million, from 1.4 million.
 - The first version panicked if the store's first page was empty, since a prefetch of a short group touched cell 0. The simulator's storms found it (`TestAnImageOfAStoreWhoseFirstPageIsEmpty`).
 
 ## Applying
@@ -71,7 +71,7 @@ A bad frame with a proposal now costs the standby that batch, which it knows and
 
 At 30,000 writes a second, a feed of 1.8 MB/s, a follower's log takes 2.2 MB/s and the standby's 3.1. Checkpoints add about 1.0 (calculated).
 That is 1.8 and **2.3 disk bytes for each byte of feed, against a goal of 2.** The standby's excess is the block that each of its many syncs writes again.
-`BenchmarkFullSize` wrote 96 bytes for each write, from 165.
+`BenchmarkFullSize` wrote 96 and 98 bytes for each write, from 165.
 
 `bench/peers` on the host, three alternating runs on four cores of an overloaded machine. They show no change beyond their noise, which is large:
 
@@ -89,3 +89,7 @@ Not taken:
 - **Four syncs in the time of an answer,** at most 10 ms apart, is built in `a1e9281` and taken out in `caaea6f`. It never delays a lone client. It was not measured at full size, where the p99 of a write was already 40 ms over its goal.
 - **Showing before syncing** cut syncs from 174 to 8 a second in a prototype, but a key could go back after a power cut.
 - **A lazy sync of 100 ms** saved 17% on a keeper with no apps. At 100 writes a second of its own, it still synced 63 times a second.
+
+## The simulator's prices
+It charges 2 ns for each byte of a checkpoint. These profiles also give 1.8 µs for a join and 250 µs for a sync, but it still charges 2.2 and 155.
+With the new two, `TestLoadThatAllNodesShareChangesNoMemberHostOrRole` fails on seeds 1 to 6, and with the old on seeds 3 to 6: hubs drop a leaf that is only starved. That fault is open, and the prices should follow its fix.

@@ -1,0 +1,30 @@
+package merge
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/storage/replica"
+	"atoll/test/sim/memfs"
+)
+
+type strained struct{ sync.Mutex }
+
+func (*strained) GiveWay(replica.Lane) {}
+func (*strained) Strained() bool       { return true }
+
+func TestAStrainedNodeHoldsBackEveryParcelButTheHosts(t *testing.T) {
+	for peer, atOnce := range map[string]int{"parent": 2, "child": 1} {
+		m, out, p := relaying(t)
+		m.Parent = func() string { return "parent" }
+		m.Replica, _ = replica.Open(replica.Config{FS: memfs.New(1), Mesh: "m", Node: "n", Pacer: new(strained)})
+		deliver(t, m, peer, want{lacks: p.Gives}.encode(lane{}))
+		first := bytes.Count(*out, []byte{wire.KindChunk})
+		m.Step(slowestUpload / 5)
+		if all := bytes.Count(*out, []byte{wire.KindChunk}); first != atOnce || all != 2 {
+			t.Errorf("its %s got %d chunks at once, and %d in time", peer, first, all)
+		}
+	}
+}

@@ -42,6 +42,7 @@ func (w *window) count(now time.Duration) {
 		w.share = max(w.share*7/8, int(float64(w.answers)/(now-w.countedAt).Seconds()))
 		w.answers, w.countedAt = 0, now
 	}
+	w.share = max(w.share, w.answers) // at once, for a keeper that its site's caches have just chosen
 }
 
 func (w *window) size() int { return maxSentBytes - w.withheld }

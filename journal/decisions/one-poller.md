@@ -65,11 +65,12 @@ A keeper and a cache under `redis-benchmark`, with several threads. Medians and 
 | One client's read; write on a keeper, p50 in µs | 71; 487 | 71; 471 | 55; 391 | 55; 431 |
 | The same on a cache | 239; 815 | 215; 879 | 223; 863 | 207; 695 |
 
-A few clients with long pipelines lose about 14%. Busy writers may lose up to a tenth, though that is within the noise.
+A few clients with long pipelines lose 13 to 19%. Busy writers may lose up to a tenth, though that is within the noise.
 
 ## What failed, or was left
 
 - **Turns in batches of six for each goroutine,** with wake-ups queued for the poller: 2,392 and 1,506 in the first two rows of the second series, and no clear gain elsewhere.
+- **The loss with four clients,** over 15 more runs each: 1,597 before and 1,295 after. Giving no turn on the poller's goroutine made it 1,325. Handing the sockets' set straight to Go's poller made it 1,471, but that set cannot be muted. It would have to be added and removed as the threads change, which is the next thing to build.
 - **Sleeping in `epoll_wait` itself** would save two calls a pass. By the runtime's source, its monitor thread then never sleeps, and wakes 100 times a second or more. Not built.
 - **Writing the log of increments without telling the runtime** would let a hung disk stop the process. Not built.
 - **With a beat, an increment missed its pass** while another goroutine wrote that log, and so waited a whole rest. The loop now yields to it first.

@@ -17,6 +17,7 @@ Each would need a list of who is present, with its own flood and timing. The cos
    The default is the core, so a node in any doubt behaves as before. If two of its hubs lose each other, it sends each a packet, and joins the core if both answer. It must not do so on the loss alone, or it would bring a dead host back.
 2. **Leaves get batches from their top node, and forward nothing.** They report only to a call that lasts, and make their slow probes 150 ms' worth at a time.
 3. **A node that has just been a leaf opens no epoch for 2 s.** Such a side nearly always waited that long anyway. As a rule, it lets the rest discount the silence or loss of leaves alone, and so allows a long grace.
+   A leaf that still names a lost hub gets none, since it may be that one's standby.
 
 That replaced the tree's second attempt without caches, and the rule that news is either all urgent or all of leaves.
 
@@ -46,9 +47,12 @@ Writes saved in 15 s by 72 nodes on one core, of 27,000 offered, on one seed. A 
 |---|---|---|---|---|---|
 | A fixed grace of 1 s | 19,776 | 9,083* | 5,983* | 4,354 | 2,937 |
 | 0.75 s, and up to 2.5 s by the longest round trip of any leaf | 21,455 | 9,347* | 3,819* | 4,337 | 2,955 |
-| 0.75 s, and 2.5 s once three searches are half unanswered | 22,172 | **13,883** | **10,833** | **7,242** | 3,252 |
+| 0.75 s, and 2.5 s once three searches are half unanswered | 22,172 | 13,883 | 10,833 | 7,242 | 3,252 |
+| The same, and up to 8 s by their late answers | 25,774 | **17,025** | **13,275** | **9,237** | **4,638** |
 
-The first row is from an earlier build. In the last, each node has one new view, for the host's bid, as with enough cores. At × 4 one leaf was silent for 2.9 s and lost two of its links, which made three more.
+The third row held on that seed, but on a later build members changed in 13 of 40 runs on eight other seeds: some leaves ran only every 3 s.
+So late *answers*, which dead leaves do not give, now earn up to 8 s. Members then changed in 0 of 45 runs. On the first seed each node has at most one new view, for the host's bid, as with enough cores.
+The first and last rows are from other builds than the middle two. Just before the last step, that build saved 25,594, 14,658, 10,286, 7,011 and 3,192.
 
 With two dead leaves and a stall of the host, the longest read was 1.6 to 2.5 s on 8 seeds of 10. It then took at most 0.14 s on 15, and is under the test's 1 s on the last build.
 
@@ -60,7 +64,7 @@ With two dead leaves and a stall of the host, the longest read was 1.6 to 2.5 s 
 
 ## What it costs
 
-- Three or more leaves that die together stay in views for up to about 3.5 s. If the standby dies meanwhile, the host waits out a real split, as it does for two absent nodes.
+- Three or more leaves that die together stay in views for about 3.5 s, or 9 s while others are starved. If the standby dies meanwhile, the host waits out a real split, as it does for two absent nodes.
 - A hub that loses its links to all other hubs, but not to its leaves, is out of the view until a leaf has asked both. If it is the host, the standby may open an epoch meanwhile.
 - A path that only a leaf has is probed up to 0.5 s later if its keepers die at the same time.
 - Keepers have more views when a hub dies. I did not trace that.

@@ -52,8 +52,8 @@ var costs = [tasks]cost{
 	AppSend:    {"app-sends", 60 * time.Microsecond}, // a write or a pipeline of reads, with its reply: the caches' profile
 	AppKey:     {"app-keys", 2500 * time.Nanosecond}, // each key in one
 	Order:      {"ordering", 4500 * time.Nanosecond}, // each record: the host's profile less a follower's
-	Join:       {"joins", 2200 * time.Nanosecond},    // each record applied or imported, with the collector's share: the keepers' profile
-	Sync:       {"syncs", 155 * time.Microsecond},    // a bare program's
+	Join:       {"joins", 1800 * time.Nanosecond},    // each record applied or imported, with the collector's share: the keepers' profile
+	Sync:       {"syncs", 250 * time.Microsecond},    // a bare program's, into a hole
 	RowRead:    {"rows", 100 * time.Nanosecond},      // for a list of keys or a parcel: the list's benchmark
 	ExportByte: {"exports", 19 * time.Nanosecond},    // the rest of a parcel's time
 	ImageByte:  {"checkpoints", 2 * time.Nanosecond}, // copying and writing: the replica's benchmark

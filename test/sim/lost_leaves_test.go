@@ -120,3 +120,16 @@ func TestLeavesThatLoseAllTheirKeepersLinkOnlyToTheNextHubs(t *testing.T) {
 		b.Mend()
 	})
 }
+
+// The keeper alone could have no host, so the view must soon lose the leaves too.
+func TestLeavesThatMayBeWithALostKeeperGetNoGrace(t *testing.T) {
+	onLeaves(t, idle(), func(b bench) {
+		b.Do("{do: split, sides: [[a-2, a-3, a-4, a-5], [rest]]}")
+		b.Run(1800 * ms)
+		if host := b.Machine("a-0"); host.Node.Fresh(host.Clock() + time.Second) {
+			b.t.Error("the host's reads would outlast a freeze of a second")
+		}
+		b.Do("{do: heal}")
+		b.Run(5 * time.Second)
+	})
+}

@@ -72,6 +72,9 @@ func (e *Elector) ServedAt() time.Duration { return e.servedAt }
 // Woke notes that the node has not run since frozeAt. After a long freeze its view and its reports are out
 // of date, and a standby that slept too would confirm an epoch which the others have left. So it must be elected anew.
 func (e *Elector) Woke(frozeAt, now time.Duration) {
+	if frozeAt < e.leafUntil {
+		e.leafUntil += now - frozeAt
+	}
 	if now-frozeAt <= longFreeze {
 		return
 	}

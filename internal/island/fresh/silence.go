@@ -14,7 +14,7 @@ import (
 // tree, and a proof counts only up to the time at which silent ones can have had a host.
 // That takes two, which may be under different parents, so word of one goes up the tree too.
 // A link's acks speak only for the child. Those below it are silent unless its asks keep saying otherwise.
-// Leaves with no other node take much longer, so those that only miss their turns hold up no proof.
+// Leaves with no other node save nothing until their split is real, so their silence holds up no proof.
 
 const (
 	// leastElection is the least time, besides a link's round trip, from a break to a write on its far side.
@@ -22,7 +22,7 @@ const (
 	listenEvery   = 50 * time.Millisecond
 	// wordLasts is how long an ask speaks for the nodes below its sender.
 	wordLasts = askEvery + leastElection
-	// LeafWait is the same for a side of leaves alone. The election sees to that.
+	// LeafWait is the same for a side of leaves alone, in time that they run. The election sees to that.
 	LeafWait = MaxAge
 )
 
@@ -52,12 +52,7 @@ type unheard struct {
 var allHeard = unheard{one: forever, two: forever, core: forever}
 
 // hostFrom is since when the silent members can have had a host.
-func (u unheard) hostFrom() time.Duration {
-	if u.two == forever {
-		return forever
-	}
-	return min(max(u.two, u.core), u.two+LeafWait-leastElection)
-}
+func (u unheard) hostFrom() time.Duration { return max(u.two, u.core) }
 
 func (u unheard) join(other unheard) unheard {
 	if other.one < u.one {

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-func TestSilentLeavesCountLateUnlessAnotherNodeIsSilentToo(t *testing.T) {
+func TestSilentLeavesCountOnlyIfAnotherNodeIsSilentToo(t *testing.T) {
 	const unheard = LeafWait + time.Second
-	for otherIsLeaf, want := range map[bool]time.Duration{true: unheard - LeafWait, false: unheard - leastElection} {
+	for otherIsLeaf, want := range map[bool]time.Duration{true: 0, false: unheard - leastElection} {
 		chain, host, relay, last := newChain(t)
 		last.children, last.unheard = []child{{id: "x", leaf: true, nodes: 1}}, map[string]time.Duration{"x": unheard}
 		relay.children, relay.unheard = []child{{id: "y", leaf: otherIsLeaf, nodes: 1}}, map[string]time.Duration{"y": unheard}

@@ -68,13 +68,14 @@ type Endpoint struct {
 	reachedAt   time.Duration // see ReachedAt
 	thinChanges uint64        // see ThinChanges
 
-	started bool
-	lag     peak                    // how late this node's steps have been
-	lateAt  [manyLate]time.Duration // see noteLate
-	now     time.Duration           // the last time seen
-	born    time.Duration           // the first time seen
-	due     time.Duration           // when the last Step asked to be called again
-	phase   time.Duration           // of the tick grid, so that nodes do not beat together
+	started     bool
+	lag         peak                    // how late this node's steps have been
+	lateAt      [manyLate]time.Duration // see noteLate
+	lateAnswers peak                    // how long the searches of those links took
+	now         time.Duration           // the last time seen
+	born        time.Duration           // the first time seen
+	due         time.Duration           // when the last Step asked to be called again
+	phase       time.Duration           // of the tick grid, so that nodes do not beat together
 
 	// Scratch space, so that the steady path allocates nothing.
 	packet [MaxPacket]byte

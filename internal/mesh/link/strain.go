@@ -17,8 +17,9 @@ const (
 	maxGrace   = 1500 * time.Millisecond
 	longestLag = time.Second
 	// patientGrace needs no such sign; see SetPatient. If such peers have been late manyLate times in peakMemory,
-	// they most likely share a load, and all get sharedGrace. With more, the silence of dead leaves would hold reads.
+	// they most likely share a load, and all get sharedGrace. Late answers prove that, and earn more, up to longestGrace.
 	patientGrace, sharedGrace = 750 * time.Millisecond, 2500 * time.Millisecond
+	longestGrace              = 8 * time.Second
 	manyLate                  = 3
 	// oneWayGrace is how much longer a link lasts whose peer is heard, but acks nothing.
 	oneWayGrace = 2 * time.Second
@@ -51,7 +52,7 @@ func (l *link) grace(now time.Duration) time.Duration {
 	case !l.watch.patient:
 		return grace
 	case first > 0 && now-first < peakMemory:
-		return sharedGrace
+		return min(max(sharedGrace, lagFactor*l.e.lateAnswers.get(now)), longestGrace)
 	}
 	return max(grace, patientGrace)
 }

@@ -101,6 +101,9 @@ func (l *link) heard(now time.Duration, current bool) {
 	if silence := now - w.confirmedAt - (l.beat() - l.busyBeat()); silence > w.scare || now-w.scareAt > scareMemory {
 		w.scare, w.scareAt = silence, now
 	}
+	if w.patient && w.rounds > 0 {
+		l.e.lateAnswers.add(now, now-w.searchAt)
+	}
 	w.confirmedAt, w.doubtedAt = now, 0
 	if current {
 		w.rounds, w.roundAt = 0, now+l.quietAfter()

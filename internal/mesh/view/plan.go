@@ -104,7 +104,7 @@ func (m *Mesh) replan(now time.Duration) {
 	for _, nb := range m.neighbours {
 		// A leaf's link to a hub. If the hub dies, the other hubs will say so.
 		m.links.SetMinor(nb.node.id, nb.node.wanted && nb.node.site == m.self.site && nb.node.hub != m.self.hub)
-		// A leaf gets the patience of one hub, not of each in turn.
+		// A leaf gets the patience of one hub, not of each in turn. It gets none while it may be with a lost hub, as that one's standby.
 		m.links.SetPatient(nb.node.id, m.self.hub && v.isLeaf(nb.node.slot) && v.hasAllLinks(nb.node.slot))
 	}
 	m.listAbsent(now)

@@ -38,7 +38,7 @@ var bugs = []bug{
 	{"remember-a-freed-key", "role/cache/served.go",
 		"record.Join(state, s.under.Above(before, state))", "record.Join(state, before)"},
 	{"count-on-a-freed-value", "data/record/outlived.go",
-		"if a.base.exists && a.exists() &&", "if false &&"},
+		"&& a.exists() && !held.hasSeen", "&& false && !held.hasSeen"},
 	{"ignore-freshness", "island/fresh/lease.go",
 		"return current(now, time.Duration(min(max(l.asOf.Load(), l.stillAt.Load()), l.heardAt.Load())))", "return l.bestAt.Load() != never"},
 	{"fresh-without-the-records", "island/fresh/verdict.go",

@@ -59,7 +59,7 @@ func (s *Scout) classFor(peer string, usual link.Class) link.Class {
 // crosses a link once, however many nodes behind it want to know. Nothing that it learns enters the store.
 type Scout struct {
 	ScoutConfig
-	glimpses
+	states
 	lists
 
 	routes   []route // found since routedAt
@@ -96,7 +96,7 @@ func (s *Scout) Step(now time.Duration, wanted frontier.Frontier) {
 		s.routes, s.routedAt = nil, now
 	}
 	s.stepLists(now, wanted)
-	s.stepGlimpses(now)
+	s.stepStates(now)
 }
 
 func (s *Scout) towards(records frontier.Frontier) []Leg {

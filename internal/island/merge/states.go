@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// Past maxGlimpseBytes a node forgets all, and asks again for what it needs.
-	maxGlimpseBytes = 32 << 20
-	glimpseBytes    = 160
+	// Past maxKnownBytes a node forgets all, and asks again for what it needs.
+	maxKnownBytes = 32 << 20
+	knownKeyBytes = 160
 	// A message ends at noteBytes. Live writes share its queue, so a state that is larger than a packet
 	// waits until that is shorter than one message. Nothing is sent past maxQueuedBytes: it would come too late.
 	noteBytes      = 16 << 10
@@ -23,12 +23,12 @@ const (
 	lookEvery = 10 * time.Millisecond
 )
 
-// glimpses is a Scout's part in finding the states of single keys.
-type glimpses struct {
+// states is a Scout's part in finding the states of single keys.
+type states struct {
 	// Learned hears of each key about which an answer has come.
 	Learned func(key []byte)
 
-	known      map[string]*glimpse
+	known      map[string]*knownKey
 	knownBytes int
 	usedAt     time.Duration
 	askedOf    map[string]bool
@@ -40,8 +40,8 @@ type glimpses struct {
 	asks      []*note // to send in this Step
 }
 
-// A glimpse is a key's state with all that records have made of it.
-type glimpse struct {
+// A knownKey is a key's state with all that records have made of it.
+type knownKey struct {
 	state   record.State
 	records frontier.Frontier
 
@@ -82,7 +82,7 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 		return record.State{}, true
 	}
 	if g == nil {
-		g = s.glimpse(key)
+		g = s.knownOf(key)
 	} else if unknown = unknown.Minus(g.records); len(unknown) == 0 {
 		return g.state, true
 	}
@@ -102,7 +102,7 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 }
 
 // awaits reports whether the question about g may still be answered. While other answers come, it is probably in a queue that asking again would lengthen.
-func (s *Scout) awaits(now time.Duration, g *glimpse) bool {
+func (s *Scout) awaits(now time.Duration, g *knownKey) bool {
 	return g.askedUntil > s.lostAt+askAgain && now < max(g.askedUntil, min(s.answeredAt+askAgain, g.askedUntil+questionLife))
 }
 
@@ -118,14 +118,14 @@ func (s *Scout) LinkDown(now time.Duration, peer string) {
 	}
 }
 
-func (s *Scout) glimpse(key []byte) *glimpse {
+func (s *Scout) knownOf(key []byte) *knownKey {
 	g := s.known[string(key)]
 	if g == nil {
 		if s.known == nil {
-			s.known, s.askedOf = map[string]*glimpse{}, map[string]bool{}
+			s.known, s.askedOf = map[string]*knownKey{}, map[string]bool{}
 		}
-		g = &glimpse{}
-		s.known[string(key)], s.knownBytes = g, s.knownBytes+len(key)+glimpseBytes
+		g = &knownKey{}
+		s.known[string(key)], s.knownBytes = g, s.knownBytes+len(key)+knownKeyBytes
 	}
 	return g
 }
@@ -184,7 +184,7 @@ func (s *Scout) onStates(now time.Duration, r *wire.Reader) {
 	for records := frontier.Read(r); r.Len() > 0; {
 		before := r.Len()
 		if key, state := r.Bytes(), record.ReadState(r); r.Err() == nil {
-			g := s.glimpse(key)
+			g := s.knownOf(key)
 			g.state, g.records, g.askedUntil = record.Join(g.state, state.Clone()), records.Union(g.records), 0
 			s.knownBytes += before - r.Len()
 			s.Learned(key)
@@ -192,7 +192,7 @@ func (s *Scout) onStates(now time.Duration, r *wire.Reader) {
 	}
 }
 
-func (s *Scout) stepGlimpses(now time.Duration) {
+func (s *Scout) stepStates(now time.Duration) {
 	if len(s.questions) > 0 && now >= s.lookAt {
 		s.lookAt = now + lookEvery
 		s.questions = slices.DeleteFunc(s.questions, func(q *question) bool { return s.answer(now, q) || now >= q.until })
@@ -200,7 +200,7 @@ func (s *Scout) stepGlimpses(now time.Duration) {
 	for _, n := range s.asks {
 		s.send(n)
 	}
-	if s.asks = nil; s.knownBytes > maxGlimpseBytes || now-s.usedAt > keepCut {
+	if s.asks = nil; s.knownBytes > maxKnownBytes || now-s.usedAt > keepCut {
 		s.known, s.knownBytes = nil, 0
 	}
 }

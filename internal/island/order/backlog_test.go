@@ -41,7 +41,7 @@ func TestABacklogDrainsAsFastAsAnswersComeAndRetriesGoFirst(t *testing.T) {
 		f.requester.Step(f.now, Route{Confirmed: f.now >= start+stall, CaughtUp: true, RoundTrip: 40 * time.Millisecond})
 		f.turn()
 	}
-	if drain := lastSlow - start - stall; uncertain > 0 || longest > stall+300*time.Millisecond || drain > stall/2 {
+	if drain := lastSlow - start - stall; uncertain > 0 || longest > stall+150*time.Millisecond || drain > stall/2 {
 		t.Errorf("the longest wait was %v, the backlog took %v, and %d answers were uncertain", longest, drain, uncertain)
 	}
 }

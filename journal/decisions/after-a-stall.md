@@ -1,5 +1,7 @@
 # After a stall, whose writes go first
 
+The replay that this describes has been [replaced](draining-a-backlog.md).
+
 **Problem.** On `tidewater` every node followed the new host 0.62 s after a kill, yet the longest wait was 0.96 s; at the split of `base`, 0.87 and 1.34 s.
 The rest was the backlog. All sites let go of 20,000 held writes at once, the near ones' filled the feed, and the far ones' oldest queued behind them.
 

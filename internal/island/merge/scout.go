@@ -85,7 +85,7 @@ func (s *Scout) Message(now time.Duration, peer string, kind byte, r *wire.Reade
 	case wire.KindWhatStates:
 		s.onWhatStates(now, peer, r)
 	case wire.KindStates:
-		s.onStates(now, r)
+		s.onStates(r)
 	}
 	return r.Done()
 }

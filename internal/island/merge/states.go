@@ -33,7 +33,6 @@ type states struct {
 	usedAt     time.Duration
 	askedOf    map[string]bool
 	lostAt     time.Duration
-	answeredAt time.Duration
 
 	questions []*question // of neighbours
 	lookAt    time.Duration
@@ -74,7 +73,7 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 	g := s.known[string(key)]
 	if g != nil && g.records.Covers(records) {
 		return g.state, true
-	} else if g != nil && s.awaits(now, g) {
+	} else if g != nil && now < g.askedUntil && g.askedUntil > s.lostAt+askAgain {
 		return record.State{}, false
 	}
 	unknown := s.Lists().Touching(key, records.Minus(s.Replica.Held()))
@@ -99,11 +98,6 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 		s.add(s.asks[i], wire.AppendBytes(nil, key))
 	}
 	return record.State{}, false
-}
-
-// awaits reports whether the question about g may still be answered. While other answers come, it is probably in a queue that asking again would lengthen.
-func (s *Scout) awaits(now time.Duration, g *knownKey) bool {
-	return g.askedUntil > s.lostAt+askAgain && now < max(g.askedUntil, min(s.answeredAt+askAgain, g.askedUntil+questionLife))
 }
 
 // MayChange reports whether those of the records that this node lacks may have changed a key.
@@ -179,8 +173,7 @@ func (s *Scout) answer(now time.Duration, q *question) bool {
 	return len(q.keys) == 0
 }
 
-func (s *Scout) onStates(now time.Duration, r *wire.Reader) {
-	s.answeredAt = now
+func (s *Scout) onStates(r *wire.Reader) {
 	for records := frontier.Read(r); r.Len() > 0; {
 		before := r.Len()
 		if key, state := r.Bytes(), record.ReadState(r); r.Err() == nil {

@@ -31,6 +31,9 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A tail that turns up late gets no answers](decisions/late-tails.md)
 - [Batches: a short gap, no coalescing, light compression](decisions/batches.md)
 - [After a stall, whose writes go first](decisions/after-a-stall.md)
+- [A backlog goes at the pace of its answers](decisions/draining-a-backlog.md)
+- [Only the host asks for keys' states](decisions/host-asks.md)
+- [What ordering costs the host](decisions/cheap-host.md)
 - [What sets the tail of a write, and how the trade-offs were measured](decisions/write-tail.md)
 - [A host behind a thin link stopped the whole island](decisions/host-behind-a-thin-link.md)
 - [Waits that the guards added](decisions/short-waits.md)

@@ -34,8 +34,8 @@ The simulator's load has a connection for each write, where the replay worked. T
 ## Why it is not 3 s
 
 In a trace of the full-size run, the host's inbox held a write for 3 to 11 ms, so the host is not the limit. The sites that wait longest are behind a 50 Mbit/s tunnel, and the island's whole backlog, about 4.8 MB of feed, needs 1 s of it.
-A compare-and-set that timed out must read first, behind its connection's newest write, and then needs a round trip. That adds up to about 4.0 s.
-The uncertain answers that are left are about 0.2 s of writes. Half of that was on its way when the link broke.
+A compare-and-set that timed out must read first, behind its connection's newest write, and then needs a round trip. I reckon that at about 4.0 s.
+The uncertain answers that are left are about 0.2 s of writes. A write takes 0.1 s, so about half of them were on their way when the link broke.
 
 I gave the simulator's load the drill's pools of connections, in a throwaway patch, and tried other orders. One seed each:
 

@@ -35,7 +35,7 @@ At full size it waited 10.5 and 6.7 s, and 14.5 s once the host made up to eight
 
 **Wrong guesses:** the returning node's election, which takes 0.1 s and comes only after the merge; and the rate of the new link. In the simulator no link had over 64 KiB waiting.
 
-`base` is the hub, so three islands meet, and *every* keeper lacks something that the host lacks. A third of all writes then ask, where in a merge of two it is a sixth. The host of the largest island also relays for it.
+`base` is the hub, so three islands meet, and *every* keeper lacks something that the host lacks. Until the lists of keys come, every increment and condition then asks, where in a merge of two only the host's side does. The host of the largest island also relays for it.
 Its loop got 0.39 of a core and made 13 passes a second. A profile of that loop and its process:
 
 | Work | Share of the loop | Change |

@@ -11,7 +11,7 @@ import (
 )
 
 // Apps write 5,000 times a second through a stall that outlasts their timeout, and retry at once.
-func TestABacklogDrainsAsFastAsAnswersComeAndRetriesGoFirst(t *testing.T) {
+func TestABacklogDrainsAsFastAsAnswersCome(t *testing.T) {
 	const stall, hold = 2600 * time.Millisecond, 2400 * time.Millisecond
 	f := newOffice(t, 1)
 	start, sessions, uncertain := f.now, uint32(0), 0

@@ -21,7 +21,7 @@
 
 A keeper also no longer looks up each write's key to send the host a state that the host itself wrote in the last 0.1 s. That was not measured apart.
 
-**On real processes the two rows gave about 2%, which is within the noise.** Six keepers on four cores, 20,000 writes/s, of which each takes a sixth from its own apps. The whole process, in µs for each write of the island:
+**On real processes the two rows gave about 4%, and their ranges touch.** Six keepers on four cores, 20,000 writes/s, of which each takes a sixth from its own apps. The whole process, in µs for each write of the island:
 
 | | Host | Standby |
 |---|---|---|

@@ -19,8 +19,8 @@ The [replay](after-a-stall.md) let held writes go at twice their speed, but any 
 
 | Split | Before: longest wait, s; uncertain | After |
 |---|---|---|
-| `base` leaves | 4.7; 17,318 | 4.15; 5,945. 4.10; 5,593. 4.26; 5,184 |
-| Two halves | 4.4; 10,352. 4.2; 8,415. 3.9; 6,162. 4.2; 8,253 | 3.55; 2,980 |
+| `base` leaves | 4.7; 17,318 | 4.15; 5,945. 4.10; 5,593. 4.26; 5,184. 4.89; 8,364 |
+| Two halves | 4.4; 10,352. 4.2; 8,415. 3.9; 6,162. 4.2; 8,253 | 3.55; 2,980. 3.70; 3,621 |
 
 A first version of the rules for keepers, alone, on 48 processes and 4 saturated cores, alternately. The machine's speed swamped the waits:
 
@@ -34,7 +34,7 @@ The simulator's load has a connection for each write, where the replay worked. T
 ## Why it is not 3 s
 
 In a trace of the full-size run, the host's inbox held a write for 3 to 11 ms, so the host is not the limit. The sites that wait longest are behind a 50 Mbit/s tunnel, and the island's whole backlog, about 4.8 MB of feed, needs 1 s of it.
-A compare-and-set that timed out must read first, behind its connection's newest write, and then needs a round trip. I reckon that at about 4.0 s.
+A compare-and-set that timed out must read first, behind its connection's newest write, and then needs a round trip. I reckon that at about 4.0 s. The run with 4.89 s was not traced.
 The uncertain answers that are left are about 0.2 s of writes. A write takes 0.1 s, so about half of them were on their way when the link broke.
 
 I gave the simulator's load the drill's pools of connections, in a throwaway patch, and tried other orders. One seed each:

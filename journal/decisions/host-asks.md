@@ -46,7 +46,7 @@ Its loop got 0.39 of a core and made 13 passes a second. A profile of that loop 
 | Receipts | 2% | Out of order, each copied its sender's whole line, which refusals had made long. That was on every keeper, and was this design's own fault. They are now joined in place |
 | Making lists of keys, off the loop | Half as much as the whole loop | Lists became cheap, in other work |
 
-Cheap lists gave 4.5 s. With the other rows, [a cheaper host](cheap-host.md), three batches a pass and paced parcels it was 2.4 s, with no uncertain answer, and 1.6 s for two halves. Each is one run, with other changes in it.
+Cheap lists gave 4.5 s. With the other rows, [a cheaper host](cheap-host.md), three batches a pass and paced parcels it was 2.4 s, with no uncertain answer, and 1.6 s for two halves. Each is one run, with other changes in it. A later run of the whole scenario gave 2.7 and 2.8 s.
 
 ## Still open
 

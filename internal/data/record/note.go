@@ -92,11 +92,21 @@ const (
 	Closed                 // and no other host has run it
 )
 
-// doneCounting is how Done is encoded if a Count follows.
-const doneCounting = 0x80 | Done
+// Done is encoded as one of these if Counts follow.
+const (
+	doneCounting     = 0x80 | Done // see areShort
+	doneCountingList = 0xc0 | Done
+)
 
 // Counts reports whether s holds a note with a Count.
-func (s *Sibling) Counts() bool { return len(s.Held()) > 0 && Fact(s.Held()[0]) == doneCounting }
+func (s *Sibling) Counts() bool { return s.head() == doneCounting || s.head() == doneCountingList }
+
+func (s *Sibling) head() Fact {
+	if len(s.Held()) == 0 {
+		return 0
+	}
+	return Fact(s.Held()[0])
+}
 
 // A Note is one fact about an ID or a Name.
 type Note struct {
@@ -106,7 +116,7 @@ type Note struct {
 
 	Command []byte   // for Done: a digest of the command
 	Results []Result // for Done
-	Count   *Count   // for Done, if the command was an increment and took effect
+	Counts  []Count  // for Done: the increments that took effect
 
 	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to
 	Relayed bool   // for Doubt: a keeper had it, and may have sent it to a later epoch
@@ -118,9 +128,12 @@ func (n Note) Append(b []byte) []byte {
 	b = wire.AppendInt(append(b, byte(n.Fact)), n.Time)
 	switch n.Fact {
 	case Done:
-		if b = wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append); n.Count != nil {
+		if b = wire.AppendList(wire.AppendBytes(b, n.Command), n.Results, Result.Append); areShort(n.Counts) {
 			b[head] = byte(doneCounting)
-			b = n.Count.append(b)
+			b = n.Counts[0].appendShort(b)
+		} else if len(n.Counts) > 0 {
+			b[head] = byte(doneCountingList)
+			b = wire.AppendList(b, n.Counts, Count.append)
 		}
 	case Doubt:
 		b = wire.AppendBool(wire.AppendFixed(b, n.Epoch), n.Relayed)
@@ -133,10 +146,13 @@ func AppendNotes(notes []Note, data []byte, w Write) []Note {
 	for r := wire.NewReader(data); r.Len() > 0; {
 		n := Note{Fact: Fact(r.Byte()), Time: r.Int(), Write: w}
 		switch n.Fact {
-		case Done, doneCounting:
+		case Done, doneCounting, doneCountingList:
 			if n.Command, n.Results = r.Bytes(), wire.ReadList(r, ReadResult); n.Fact == doneCounting {
-				n.Fact, n.Count = Done, new(readCount(r))
+				n.Counts = []Count{readShortCount(r)}
+			} else if n.Fact == doneCountingList {
+				n.Counts = wire.ReadList(r, readCount)
 			}
+			n.Fact = Done
 		case Doubt:
 			n.Epoch, n.Relayed = r.Fixed(), r.Bool()
 		}

@@ -13,12 +13,13 @@ import (
 // has both notes takes all but one back. It does so in a tally that is named after the twin, so the
 // same correction by two hosts joins as one. A twin that went to the history with its base needs none.
 
-// A Count is what the note of an ID keeps of an increment.
+// A Count is what the note of an ID keeps of its increments of one key.
 type Count struct {
-	Key   []byte
-	Delta int64
-	base  uint32 // see base.digest
-	floor int64  // of its tally
+	Key    []byte
+	amount wide
+	base   uint32 // see base.digest
+	floor  int64  // of its tally
+	gap    uint64 // how many entries lie between the last increment and the note
 }
 
 // A twin is one run of an ID's increment.
@@ -32,23 +33,64 @@ func digestOfDot(d frontier.Dot) Digest { return Digest(d.Origin).With(0).With(d
 
 func (a *base) digest() uint32 { return uint32(digestOfDot(a.dot).With(uint64(a.era))) }
 
-// CountOf describes an increment, given the state that it has left. It leaves the key out of the feed; see nameCounter.
-func (s State) CountOf(op Op) Count {
-	w := s.winner()
-	return Count{nil, op.Delta, w.base.digest(), w.floorFor(0)}
+// Counting gathers the Counts of a command as it runs.
+type Counting struct {
+	counts []Count
+	seqs   []uint64 // of each one's last increment
+}
+
+// Add takes an increment, the state that it has left, and the seq of its entry.
+func (c *Counting) Add(op *Op, after State, seq uint64) {
+	w := after.winner()
+	count := Count{Key: op.Key, amount: op.amount(), base: w.base.digest(), floor: w.floorFor(0)}
+	i := slices.IndexFunc(c.counts, func(earlier Count) bool { return bytes.Equal(earlier.Key, op.Key) })
+	if i < 0 {
+		c.counts, c.seqs = append(c.counts, count), append(c.seqs, seq)
+		return
+	}
+	if c.counts[i].base == count.base { // else the command has replaced the earlier ones
+		count.amount = count.amount.plus(c.counts[i].amount)
+	}
+	c.counts[i], c.seqs[i] = count, seq
+}
+
+// For gives the Counts of the note at seq.
+func (c *Counting) For(seq uint64) []Count {
+	for i := range c.counts {
+		c.counts[i].gap = seq - 1 - c.seqs[i]
+	}
+	if areShort(c.counts) {
+		c.counts[0].Key = nil
+	}
+	return c.counts
+}
+
+// areShort reports whether counts is one whole increment, just before its note. That leaves its key out of the feed; see nameCounter.
+func areShort(counts []Count) bool {
+	return len(counts) == 1 && counts[0].gap == 0 && counts[0].amount == wide{low: counts[0].amount.low}
+}
+
+func (c Count) appendShort(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendInt(wire.AppendUint(wire.AppendInt(b, c.amount.low), uint64(c.base)), c.floor), c.Key)
+}
+
+func readShortCount(r *wire.Reader) Count {
+	return Count{amount: wide{low: r.Int()}, base: uint32(r.Uint()), floor: r.Int(), Key: r.Bytes()}
 }
 
 func (c Count) append(b []byte) []byte {
-	return wire.AppendBytes(wire.AppendInt(wire.AppendUint(wire.AppendInt(b, c.Delta), uint64(c.base)), c.floor), c.Key)
+	return wire.AppendUint(c.amount.appendRest(c.appendShort(b)), c.gap)
 }
 
 func readCount(r *wire.Reader) Count {
-	return Count{Delta: r.Int(), base: uint32(r.Uint()), floor: r.Int(), Key: r.Bytes()}
+	c := readShortCount(r)
+	c.amount, c.gap = readWide(c.amount.low, r), r.Uint()
+	return c
 }
 
 // nameCounter completes an entry of a batch if it is the note of an increment. previous is the key of the entry before it.
 func (e *Entry) nameCounter(previous []byte) {
-	if len(e.Hidden) == 1 && TopicOf(e.Key) == OfID && e.Hidden[0].Counts() {
+	if len(e.Hidden) == 1 && TopicOf(e.Key) == OfID && e.Hidden[0].head() == doneCounting {
 		note := &e.Hidden[0].base.value
 		*note = wire.AppendBytes(slices.Clip((*note)[:len(*note)-1]), previous) // in the place of its empty key
 	}
@@ -58,21 +100,29 @@ func (t twin) append(b []byte) []byte { return wire.AppendInt(t.dot.Append(t.Cou
 
 func readTwin(r *wire.Reader) twin { return twin{readCount(r), frontier.ReadDot(r), r.Int()} }
 
-// UncountOp returns the Op that takes back the twins among an ID's notes, if it has any.
+// UncountOps returns an Op for each key that has twins among an ID's notes, which takes them back.
 // Ops of one key can be made into one by appending their Match.
-func UncountOp(notes []Note) (op Op, ok bool) {
+func UncountOps(notes []Note) (ops []Op) {
 	first := First(notes, Done)
-	var twins []twin
+	twins := map[string][]twin{}
 	for _, n := range notes {
 		// After its window an ID may stand for a new increment.
-		if n.Count != nil && bytes.Equal(n.Command, first.Command) && n.Time-first.Time < KeepTime.Milliseconds() {
-			t := twin{*n.Count, frontier.Dot{Origin: n.Dot.Origin, Seq: n.Dot.Seq - 1}, n.Time} // a note follows its write
-			op.Key, t.Key = t.Key, nil
-			twins = append(twins, t)
+		if n.Fact != Done || !bytes.Equal(n.Command, first.Command) || n.Time-first.Time >= KeepTime.Milliseconds() {
+			continue
+		}
+		for _, c := range n.Counts {
+			key := string(c.Key)
+			if len(twins[key]) == 1 {
+				ops = append(ops, Op{Kind: Uncount, Key: c.Key})
+			}
+			c.Key = nil
+			twins[key] = append(twins[key], twin{c, frontier.Dot{Origin: n.Dot.Origin, Seq: n.Dot.Seq - 1 - c.gap}, n.Time})
 		}
 	}
-	op.Kind, op.Match = Uncount, wire.AppendList(nil, twins, twin.append)
-	return op, len(twins) > 1
+	for i := range ops {
+		ops[i].Match, ops[i].Several = wire.AppendList(nil, twins[string(ops[i].Key)], twin.append), len(ops) > 1
+	}
+	return ops
 }
 
 // corrections are the tallies that the winner of s needs for an Uncount, and lacks.
@@ -86,7 +136,7 @@ func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
 		slices.SortFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(b.floor, a.floor), CompareDots(a.dot, b.dot)) })
 		twins = slices.CompactFunc(twins, func(a, b twin) bool { return a.dot == b.dot })
 		for _, t := range twins[min(1, len(twins)):] {
-			back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: wide{}.minus(wide{low: t.Delta})}
+			back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: wide{}.minus(t.amount)}
 			if t.floor > winner.base.stamp {
 				back.floor = t.floor
 			}
@@ -125,7 +175,7 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 		return s, nil, Result{Status: Skipped}
 	}
 	w.Stamp = max(w.Stamp, s.Stamp())
-	nothing := Op{Kind: Incr}
+	nothing := Op{Kind: Incr, Several: op.Several}
 	corrected := winner.incremented(&nothing, w, nil)
 	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}

@@ -99,10 +99,11 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 			s.results[at].Old = n.Append(s.results[at].Old)
 		}
 	}
+	var counting record.Counting
 	for i := range steps {
 		switch st := &steps[i]; v {
 		case record.Ran:
-			s.tell(st)
+			s.tellCounting(st, &counting)
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
 		default:
@@ -114,9 +115,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	}
 	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {
 		done := record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]}
-		if op := &steps[0].op; len(steps) == 1 && op.Kind == record.Incr && done.Results[0].Status == record.Applied {
-			done.Count = new(s.pending.get(op.Key).CountOf(*op))
-		}
+		done.Counts = counting.For(s.builder.Next().Seq)
 		if len(steps) > 1 && !done.Fits() {
 			return false
 		}
@@ -126,6 +125,19 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		s.add(g.op.Key, record.State{}, nil)
 	}
 	return true
+}
+
+// tellCounting is tell, and notes what the step has added to a counter.
+func (s *sequencer) tellCounting(st *step, counting *record.Counting) {
+	var before record.State
+	if st.op.Kind == record.AddFloat {
+		before = s.living(st).Clone()
+	}
+	s.tell(st)
+	op, result := st.op, s.results[len(s.results)-1]
+	if result.Status == record.Applied && (op.Kind == record.Incr || op.Kind == record.AddFloat && before.CountTo(&op, result.Old)) {
+		counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
+	}
 }
 
 // uncount takes back what other islands have counted under the same IDs.

@@ -44,7 +44,7 @@ func (q *Requester) addNotes(op *record.Op, merging bool) {
 			if !q.Replica.Held().Has(done.Dot) {
 				done.Command = nil // see hasWriteOf
 			}
-			done.Count = nil
+			done.Counts = nil
 			op.Match = done.Append(nil)
 		}
 	}

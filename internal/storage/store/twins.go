@@ -14,7 +14,7 @@ const (
 	maxOverdueBytes = 16 << 20
 	// leastShelfBytes is charged for a small shelf, since each one slows the keeper that gets it.
 	leastShelfBytes = 8 << 10
-	// twinsAtOnce is how many IDs one call of Uncounts looks at. Their ops fit a request, but for long keys.
+	// twinsAtOnce is after how many IDs, or keys of theirs, a call of Uncounts stops.
 	twinsAtOnce = 512
 )
 
@@ -53,7 +53,7 @@ func (n notes) noteCount(s *shelf, key []byte, by frontier.Origin) {
 // It looks again for as long as it has the notes, since a merge can bring a twin into the total later.
 func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 	defer s.mu.read().RUnlock()
-	size, byKey := 0, map[string]int{}
+	size, looked, byKey := 0, 0, map[string]int{}
 	for _, on := range s.history.ids {
 		skipped := min(max(from-next, 0), len(on.twins))
 		next += skipped
@@ -62,15 +62,22 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 			for other := range s.history.ids.near(on) {
 				found = other.appendLosers(found, []byte(id), record.Horizon{})
 			}
-			if op, ok := record.UncountOp(record.NotesIn(found)); ok && s.states.state(op.Key).NeedsUncount(op) {
+			needed := slices.DeleteFunc(record.UncountOps(record.NotesIn(found)), func(op record.Op) bool {
+				looked++
+				return !s.states.state(op.Key).NeedsUncount(op)
+			})
+			if len(ops) > 0 && len(ops)+len(needed) > record.MaxOps { // one ID's go together, so that no read shows half of a transfer
+				return ops, next
+			}
+			for _, op := range needed {
 				if i, met := byKey[string(op.Key)]; met {
-					ops[i].Match = append(ops[i].Match, op.Match...)
+					ops[i].Match, ops[i].Several = append(ops[i].Match, op.Match...), ops[i].Several || op.Several
 				} else {
 					byKey[string(op.Key)], ops = len(ops), append(ops, op)
 				}
 				size += op.Size()
 			}
-			if next++; next-from >= twinsAtOnce || size > record.MaxValueBytes/2 {
+			if next++; max(next-from, looked) >= twinsAtOnce || size > record.MaxValueBytes/2 {
 				return ops, next
 			}
 		}

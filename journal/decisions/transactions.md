@@ -59,4 +59,9 @@ Transfers of two increments a second, on 1,000 keys with Zipf traffic. Three kee
 | 50 clients | 6,183–8,016 | 5,295–6,648 | 13,840–18,489 |
 | 50 clients, 16 in a pipeline | 34,929–38,648 | 34,436–36,860 | 97,584–123,465 |
 
-**Left.** A loser does not name its transaction. A transaction under one ID that runs in two islands counts in both. If its client has gone and a rival got ahead, a transaction with a condition is left out whole, and so is a transfer whose key the rival has set.
+## Two wrong answers, mended later
+
+- Under one ID in two islands, a transaction or a float counted twice. A note now has a count for each key, with its fraction and its distance from the note. One ID's [corrections](once-in-two-islands.md) are one write of several keys. A lone increment's note is as short as before.
+- A departed client's transfer was dropped if a rival had set one of its keys, since the guard gave one answer for "overwritten" and "cannot tell". Now an overwritten key is left alone and the rest runs. Where it cannot tell, as after a rival that read the old count, all the increments run. Conditions stay, and stand for the ops that are left. A lone `INCR` behind an `INCRBYFLOAT` was dropped too.
+
+**Left.** A loser does not name its transaction. A departed client's command is still left out if it has an ID, or a rival has changed a key that it tests: the old value is gone, and running it last would undo the rival. A rival `SET` that is still in flight is taken to succeed. If it alone is then refused, one increment of the transfer is missing.

@@ -44,6 +44,7 @@ type recounts struct {
 	last      *[lastFollowed]followedWrite
 	next      uint64
 	droppedAt time.Duration    // the latest among those that have been replaced
+	unsavedAt atomic.Int64     // see Unsaved
 	holds     map[uint64]int64 // the connection that waits for each key's writes to end
 }
 
@@ -59,6 +60,9 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) 
 	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
 	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
+	if op.Kind == record.AddFloat { // Sum cannot hold its amount
+		n.kind = tried
+	}
 	n.ended.Store(r.next<<certaintyBits | uint64(Pending))
 	r.next++
 }
@@ -89,8 +93,7 @@ func (r *Rivals) Ended(number uint64, ops []record.Op, results []record.Result, 
 func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ahead, certainty Certainty) {
 	key := w.keyOf(op)
 	writes, known := r.find(key)
-	replaced := func(kind int) bool { return writes[kind].conn != w.Conn && writes[kind].at > since }
-	if !known || replaced(set) || replaced(deleted) || r.last == nil || r.droppedAt > max(0, since) {
+	if !known || writes.replaced(w, since) || r.last == nil || r.droppedAt > max(0, since) {
 		return ahead, Unsure
 	}
 	for i := range r.last {
@@ -117,10 +120,25 @@ func (r *Rivals) Recount(w Writer, op *record.Op, since time.Duration) (ahead Ah
 	return ahead, certainty
 }
 
+func (l *lastWrites) replaced(w Writer, since time.Duration) bool {
+	return l[set].conn != w.Conn && l[set].at > since || l[deleted].conn != w.Conn && l[deleted].at > since
+}
+
+// Unsaved notes that some write has just been refused, or ended uncertain. Any goroutine may call it.
+func (r *Rivals) Unsaved(now time.Duration) { r.unsavedAt.Store(int64(now)) }
+
+// Hides reports whether another connection has sent a plain SET or DEL of op's key since some time, and no write has failed since then.
+func (r *Rivals) Hides(w Writer, op *record.Op, since time.Duration) bool {
+	writes, _ := r.find(w.keyOf(op))
+	since = max(0, since)
+	return writes.replaced(w, since) && time.Duration(r.unsavedAt.Load()) <= since
+}
+
 // Beneath appends the ops that leave a key as if op had come first. There may be none.
 func (a Ahead) Beneath(ops []record.Op, op record.Op) []record.Op {
 	_, integer := record.ParseInt(op.Value)
-	plainSet, plainDel := op.Kind == record.Set && op.Cond == record.Always, op.Kind == record.Del && op.Cond == record.Always
+	always := op.Cond == record.Always || op.Cond == record.Derived
+	plainSet, plainDel := op.Kind == record.Set && always, op.Kind == record.Del && always
 	switch {
 	case a == Ahead{} || op.Kind == record.Incr || op.Kind == record.Expire && !a.Timed || op.Kind == record.Del && !a.Counted:
 		return append(ops, op)

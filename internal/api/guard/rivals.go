@@ -45,7 +45,7 @@ func (w Writer) keyOf(op *record.Op) uint64 { return maphash.Bytes(keySeed, op.K
 
 func kindOf(op *record.Op) int {
 	switch op.Kind {
-	case record.Incr:
+	case record.Incr, record.AddFloat:
 		return counted
 	case record.Expire:
 		return timed
@@ -54,7 +54,7 @@ func kindOf(op *record.Op) int {
 			return tried
 		}
 		return deleted
-	case record.Append, record.SetRange, record.AddFloat, record.Copy, record.Read, record.Require:
+	case record.Append, record.SetRange, record.Copy, record.Read, record.Require:
 		return tried
 	}
 	if op.Kind == record.Set && op.Cond != record.Always {

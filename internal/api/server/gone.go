@@ -195,32 +195,6 @@ func (c *conn) awaitsRivals(f *flight) (pending, changed bool) {
 	return pending && c.now < f.request.Deadline-c.server.hold/2, changed
 }
 
-// putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
-func (c *conn) putInOrder(f *flight) bool {
-	if pending, changed := c.awaitsRivals(f); pending || !changed {
-		return !pending
-	}
-	c.sift(f, func(k *call, ops []record.Op) (kept []record.Op) {
-		for _, op := range ops {
-			if may, _ := c.overtaken(f, &op); !may {
-				kept = append(kept, op)
-			} else if slices.ContainsFunc(ops, standsForOthers) {
-				return nil
-			} else if ahead, certainty := c.server.rivals.Recount(f.sent.Writer, &op, f.sent.quietSince); certainty == guard.Sure {
-				kept = ahead.Beneath(kept, op)
-			}
-		}
-		if k.cmd.adds && len(kept) < len(ops) { // half of a transfer
-			return nil
-		}
-		return kept
-	})
-	return true
-}
-
-// standsForOthers reports whether op decides on the ops after it, so that none of them can be taken out.
-func standsForOthers(op record.Op) bool { return op.Kind == record.Guard || op.Kind == record.Require }
-
 // releaseRivals is for a connection that ends while they wait for it.
 func (c *conn) releaseRivals() {
 	if len(c.parked) > 0 {

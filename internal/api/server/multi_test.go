@@ -67,10 +67,10 @@ func TestATransactionDoesNotRunIfItsWatchWasRefused(t *testing.T) {
 	c.script("MULTI", "+OK", "PING", "+QUEUED", "EXEC", "[]", "WATCH a", "+OK", "MULTI", "+OK", "PING", "+QUEUED", "EXEC", "[+PONG]")
 }
 
-func TestATransactionOfAClientThatHasGoneIsPutBeforeItsRivalOrLeftOut(t *testing.T) {
+func TestATransactionOfAClientThatHasGoneIsPutBeforeItsRival(t *testing.T) {
 	for _, c := range []struct{ first, second, rival, want string }{
 		{"DECR a", "INCR b", "INCRBY a 10", "[9 1]"},
-		{"DECR a", "INCR b", "SET a 10", "[10 nil]"},
+		{"DECR a", "INCR b", "SET a 10", "[10 1]"},
 		{"SET a 1", "SET b 1", "SET a 10", "[10 1]"},
 	} {
 		f := start(t, Config{})

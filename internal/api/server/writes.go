@@ -132,6 +132,9 @@ func (c *conn) takeOff(f *flight, noted uint64) {
 	f.request.Done = func(outcome order.Outcome) {
 		c.server.writeBytes.Add(-weight)
 		c.server.rivals.Ended(noted, f.request.Ops, outcome.Results, outcome.Fate == order.Uncertain)
+		if outcome.Fate != order.Saved {
+			c.server.rivals.Unsaved(c.server.backend.Now())
+		}
 		f.outcome, f.seen = outcome, c.server.backend.Seen()
 		f.landed.Store(true)
 		c.sock.wake()

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/api/guard"
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+// handedOver gives the ops that are left of a departed client's command, once its rival has ended so.
+func handedOver(t *testing.T, command, rival string, fate order.Fate) (ops []record.Op) {
+	f := start(t, Config{})
+	f.upgraded.Store(true)
+	f.stall()
+	app := f.dial()
+	app.send(rival)
+	f.awaitOps(1)
+	outcome := order.Outcome{Fate: fate}
+	if fate == order.Saved {
+		outcome.Results = make([]record.Result, 1)
+	}
+	f.takeWaiting().Done(outcome)
+	served := make(chan string)
+	go func() { served <- f.closesAfterSilence(t, command, true) }()
+	for {
+		ended := false
+		select {
+		case <-served:
+			ended = true
+		case <-time.After(time.Millisecond):
+		}
+		f.mu.Lock()
+		for _, r := range f.waiting {
+			ops = append(ops, r.Ops...)
+			r.Done(order.Outcome{Results: make([]record.Result, len(r.Ops))})
+		}
+		f.waiting = nil
+		if f.mu.Unlock(); ended {
+			return ops
+		}
+	}
+}
+
+func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
+	const transfer = "ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5"
+	names := map[record.Kind]string{record.Set: "set", record.Del: "del", record.Incr: "add", record.Copy: "copy", record.Require: "if"}
+	for _, c := range []struct {
+		command, rival string
+		fate           order.Fate
+		want           string // a condition has a dot for each op that it stands for
+	}{
+		{transfer, "SET a 100", order.Saved, "add b"},
+		{transfer, "DEL b", order.Saved, "add a"},
+		{transfer, "SET a 100", order.Refused, "add a, add b"},
+		{transfer, "SET a 99 IFEQ 100", order.Saved, "add a, add b"},
+		{transfer, "INCRBYFLOAT a 0.5", order.Saved, "add a, add b"},
+		{"INCR a", "INCRBYFLOAT a 0.5", order.Saved, "add a"},
+		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET b later", order.Saved, "if a., del a, set c"},
+		{"MSETNX a 1 b 2", "SET b later", order.Saved, "if a.., if b., set a"},
+		{"MSETNX a 1 b 2", "INCR a", order.Saved, "if a...., if b..., set a, add a, set b"},
+		// The value that it would have moved is gone, or would be lost.
+		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET a later", order.Saved, ""},
+		{"RENAME a b", "EXPIRE b 100", order.Saved, ""},
+	} {
+		var got []string
+		for _, op := range handedOver(t, c.command, c.rival, c.fate) {
+			word := names[op.Kind] + " " + string(op.Key)
+			if op.Kind == record.Require {
+				word += strings.Repeat(".", int(op.Delta)-1)
+			}
+			got = append(got, word)
+		}
+		if got := strings.Join(got, ", "); got != c.want {
+			t.Errorf("%s, behind %s: got %q, want %q", c.command, c.rival, got, c.want)
+		}
+	}
+}
+
+func TestAWatchedSetGoesBeneathIncrementsThatGotAhead(t *testing.T) {
+	set := record.Op{Key: []byte("k"), Value: []byte("5"), Cond: record.Derived}
+	if ops := (guard.Ahead{Sum: 2, Counted: true}).Beneath(nil, set); len(ops) != 2 || ops[1].Delta != 2 {
+		t.Errorf("it becomes %+v", ops)
+	}
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"atoll/internal/api/guard"
+	"atoll/internal/data/record"
+)
+
+// putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
+func (c *conn) putInOrder(f *flight) bool {
+	if pending, changed := c.awaitsRivals(f); pending || !changed {
+		return !pending
+	}
+	c.sift(f, func(_ *call, ops []record.Op) []record.Op { return c.beneathRivals(f, ops) })
+	return true
+}
+
+// beneathRivals gives the ops that leave a command's keys as if it had come first. If none can, the whole command is left out.
+func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
+	rivals, since := &c.server.rivals, f.sent.quietSince
+	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
+	for _, op := range ops {
+		moved = append(moved, len(kept))
+		ahead, certainty := guard.Ahead{}, guard.Sure
+		if may, _ := c.overtaken(f, &op); may {
+			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since)
+		}
+		switch {
+		case certainty == guard.Sure && ahead == guard.Ahead{}:
+			kept = append(kept, op)
+		case ops[0].Kind == record.Guard: // its answer would be kept for a retry, which can run it instead
+			return nil
+		case op.Kind == record.Require: // what it would have found is gone
+			return nil
+		case rivals.Hides(f.sent.Writer, &op, since):
+		case op.Kind == record.Copy: // a RENAME without it would lose the value
+			return nil
+		case certainty == guard.Sure:
+			kept = ahead.Beneath(kept, op)
+		case op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count: half of a transfer would be lost
+			kept = append(kept, op)
+		}
+	}
+	moved = append(moved, len(kept))
+	for i, op := range ops {
+		if op.Kind == record.Require {
+			kept[moved[i]].Delta = int64(moved[i+int(op.Delta)] - moved[i])
+		}
+	}
+	return kept
+}

@@ -57,6 +57,7 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 			if len(parts) > 4 {
 				d.ExpiresAt = deadlineOf(parts[4])
 			}
+			d.Stock = len(parts) > 5 && parts[5] == "stock"
 			return d, nil
 		}
 		page = c.DoMany(ctx, append(slices.Clip(command), parts[2]))[0]
@@ -84,6 +85,7 @@ type Dump struct {
 	Key, Value string
 	Exists     bool
 	ExpiresAt  time.Time // by [Client.Clock]; zero if the value has no deadline
+	Stock      bool      // the value is a stock's total
 	Conflicts  []Conflict
 	// Partial is set by [Client.DumpManyAt] if the value rests on a write of several keys, such as
 	// an MSET, that the snapshot may have only in part. A split or a merge can keep the rest away.

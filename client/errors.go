@@ -32,6 +32,10 @@ var (
 	// ErrRejected means that the command is at fault, as with a key that is too
 	// large or an increment of a value that is no number.
 	ErrRejected = errors.New("atoll: command rejected")
+	// ErrNoStock means that a stock has too few units left. It is also ErrRejected.
+	ErrNoStock = errors.New("atoll: too few are left")
+	// ErrNoShare means that the rest of a stock is out of reach, as in a split. It is also ErrRejected.
+	ErrNoShare = errors.New("atoll: the rest is out of reach")
 	// ErrNoSnapshot means that a [Client.Snapshot] can no longer be read. Take another.
 	ErrNoSnapshot = errors.New("atoll: no such snapshot")
 	// ErrClosed means that the client has been closed.
@@ -65,6 +69,10 @@ func (e *ServerError) Is(target error) bool {
 		return target == ErrUncertain
 	case e.Code == "NOAUTH", e.Code == "WRONGPASS", strings.HasPrefix(e.Message, phrase.NeedlessAuth):
 		return target == ErrAuth
+	case e.Code == "NOSTOCK":
+		return target == ErrNoStock || target == ErrRejected
+	case e.Code == "NOSHARE":
+		return target == ErrNoShare || target == ErrRejected
 	case e.Code == "NOPERM":
 		return target == ErrForbidden || target == ErrRejected
 	case strings.HasPrefix(e.Message, phrase.NoSnapshot):

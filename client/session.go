@@ -85,7 +85,7 @@ func (m *memory) join(token string, shown bool) error {
 	return nil
 }
 
-var increments = []string{"INCR", "DECR", "INCRBY", "DECRBY", "INCRBYFLOAT"}
+var increments = []string{"INCR", "DECR", "INCRBY", "DECRBY", "INCRBYFLOAT", "ATOLL.STOCK", "ATOLL.TAKE", "ATOLL.PUT"}
 
 // A loss is the writes that a connection has left unanswered.
 type loss struct {

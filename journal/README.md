@@ -58,6 +58,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Expiry: an end is a write on the value's own base](decisions/expiry.md)
 - [Disk format 6: optional parts, and room for more types](decisions/format-6.md)
 - [Transactions, edits and floats](decisions/transactions.md)
+- [A stock that cannot go below zero](decisions/stock.md)
 - [Freeing deleted keys](decisions/freeing-deleted-keys.md)
 
 ### Sessions and retries

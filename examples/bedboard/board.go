@@ -18,8 +18,13 @@ import (
 	"atoll/client"
 )
 
-// Each shelter is one key, such as "beds:North school", that counts its free beds.
-const prefix = "beds:"
+// A shelter's free beds are a stock, such as "beds:North school", so no bed is given out twice.
+// A stock cannot be deleted, so another key marks a shelter as closed.
+const (
+	watched      = "beds"
+	prefix       = watched + ":"
+	closedPrefix = watched + "-closed:"
+)
 
 //go:embed page
 var files embed.FS
@@ -61,15 +66,16 @@ func (b board) events(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	})
-	for event, err := range b.store.Watch(ctx, prefix) {
-		shelter := strings.TrimPrefix(event.Key, prefix)
+	for event, err := range b.store.Watch(ctx, watched) {
+		shelter, isCount := strings.CutPrefix(event.Key, prefix)
+		closed, isMark := strings.CutPrefix(event.Key, closedPrefix)
 		switch {
 		case err != nil:
 			send("interrupted", err.Error())
-		case event.Kind == client.Changed:
+		case isCount && event.Kind == client.Changed:
 			send("count", []string{shelter, event.Value})
-		case event.Kind == client.Deleted:
-			send("closed", shelter)
+		case isMark:
+			send("closed", []any{closed, event.Kind == client.Changed})
 		case event.Kind == client.Synced:
 			send("synced", nil)
 		case event.Kind == client.Interrupted:
@@ -87,25 +93,30 @@ func (b board) change(w http.ResponseWriter, r *http.Request) {
 	}
 	var err error
 	switch key := prefix + shelter; r.FormValue("action") {
-	// Increments add up when islands merge. Of two counts, only the later would stand.
 	case "take":
-		err = b.add(r, key, -1)
+		err = b.once(r, "ATOLL.TAKE", key, 1)
 	case "free":
-		err = b.add(r, key, 1)
-	case "count":
+		err = b.once(r, "ATOLL.PUT", key, 1)
+	case "add":
 		beds, bad := strconv.ParseUint(r.FormValue("beds"), 10, 20)
 		if bad != nil {
-			http.Error(w, "Give the free beds as a whole number, up to a million.", http.StatusBadRequest)
+			http.Error(w, "Give the beds as a whole number, up to a million.", http.StatusBadRequest)
 			return
 		}
-		err = b.store.Set(ctx, key, strconv.FormatUint(beds, 10))
+		if _, err = b.store.Delete(ctx, closedPrefix+shelter); err == nil {
+			err = b.once(r, "ATOLL.STOCK", key, "", int(beds)) // to the share of the node's own site
+		}
 	case "close":
-		_, err = b.store.Delete(ctx, key)
+		err = b.store.Set(ctx, closedPrefix+shelter, "")
 	default:
-		http.Error(w, "The action must be take, free, count or close.", http.StatusBadRequest)
+		http.Error(w, "The action must be take, free, add or close.", http.StatusBadRequest)
 		return
 	}
 	switch {
+	case errors.Is(err, client.ErrNoStock):
+		http.Error(w, "No bed is left.", http.StatusConflict)
+	case errors.Is(err, client.ErrNoShare):
+		http.Error(w, "The other beds belong to a site that is out of reach.", http.StatusConflict)
 	case errors.Is(err, client.ErrUncertain):
 		http.Error(w, "This change may yet be saved. Check the count before you repeat it.", http.StatusGatewayTimeout)
 	case err != nil:
@@ -115,8 +126,9 @@ func (b board) change(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// add counts once for the page's ID, since a browser resends a request whose connection breaks.
-func (b board) add(r *http.Request, key string, beds int) error {
-	_, err := b.store.Do(r.Context(), "ATOLL.ONCE", "bedboard:"+cmp.Or(r.FormValue("id"), rand.Text()), "INCRBY", key, beds)
+// once runs a command once for the page's ID, since a browser resends a request whose connection breaks.
+func (b board) once(r *http.Request, command ...any) error {
+	id := "bedboard:" + cmp.Or(r.FormValue("id"), rand.Text())
+	_, err := b.store.Do(r.Context(), append([]any{"ATOLL.ONCE", id}, command...)...)
 	return err
 }

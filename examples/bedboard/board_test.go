@@ -39,27 +39,28 @@ func serve(t *testing.T, addr string) (url string, store *client.Client) {
 }
 
 func TestBadChangesWriteNothing(t *testing.T) {
-	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+	meshtest.OnEachRole(t, func(t *testing.T, role, addr string) {
 		url, store := serve(t, addr)
+		defer store.Set(t.Context(), closedPrefix+"Barn"+role, "")
 		for _, c := range []struct {
 			form, site string
 			status     int
 		}{
-			{"action=count&shelter=Hall&beds=3", "same-origin", http.StatusNoContent},
+			{"action=add&shelter=Hall&beds=3", "same-origin", http.StatusNoContent},
 			{"action=take&shelter=Hall", "cross-site", http.StatusForbidden},
-			{"action=count&shelter=Hall&beds=-1", "", http.StatusBadRequest},
-			{"action=count&shelter=Hall&beds=many", "", http.StatusBadRequest},
-			{"action=count&shelter=+&beds=1", "", http.StatusBadRequest},
+			{"action=add&shelter=Hall&beds=-1", "", http.StatusBadRequest},
+			{"action=add&shelter=Hall&beds=many", "", http.StatusBadRequest},
+			{"action=add&shelter=+&beds=1", "", http.StatusBadRequest},
 			{"action=burn&shelter=Hall", "", http.StatusBadRequest},
 			{"action=take&shelter=Hall&more=" + strings.Repeat("x", 5000), "", http.StatusBadRequest},
 		} {
-			request, err := http.NewRequest("POST", url+"/change", strings.NewReader(c.form))
+			request, err := http.NewRequest("POST", url+"/change", strings.NewReader(strings.Replace(c.form, "Hall", "Barn"+role, 1)))
 			must(t, err)
 			request.Header = http.Header{"Content-Type": {"application/x-www-form-urlencoded"}, "Sec-Fetch-Site": {c.site}}
 			reply, err := http.DefaultClient.Do(request)
 			must(t, err)
 			reply.Body.Close()
-			if beds, err := store.Get(t.Context(), prefix+"Hall"); reply.StatusCode != c.status || beds != "3" {
+			if beds, err := store.Get(t.Context(), prefix+"Barn"+role); reply.StatusCode != c.status || beds != "3" {
 				t.Errorf("%.40s gave %s, and left %q, %v", c.form, reply.Status, beds, err)
 			}
 		}
@@ -71,13 +72,15 @@ func TestAResentClickTakesOneBedAndAQuietBoardBeats(t *testing.T) {
 	must(t, err)
 	url, store := serve(t, m.Addr(meshtest.Keeper))
 	shelter, id := meshtest.Prefix(t), rand.Text()
-	defer store.Delete(t.Context(), prefix+shelter)
+	defer store.Set(t.Context(), closedPrefix+shelter, "")
+	_, err = store.Stock(t.Context(), prefix+shelter, "camp", 3)
+	must(t, err)
 	for range 2 {
 		reply, err := http.PostForm(url+"/change", map[string][]string{"action": {"take"}, "shelter": {shelter}, "id": {id}})
 		must(t, err)
 		reply.Body.Close()
 	}
-	if beds, err := store.Get(t.Context(), prefix+shelter); beds != "-1" {
+	if beds, err := store.Get(t.Context(), prefix+shelter); beds != "2" {
 		t.Errorf("one click left %q, %v", beds, err)
 	}
 	stream, err := (&http.Client{Timeout: meshtest.Patience}).Get(url + "/events")
@@ -145,14 +148,14 @@ func (b tab) shows(want string) {
 		}
 	}()
 	meshtest.Await(b.t, fmt.Sprintf("the page to show %q", want), func() bool {
-		got = run(b, chromedp.Evaluate[string](`[...document.querySelectorAll("#state, #problem:not(:empty), li h2, li p")].map(e => e.textContent).join("|")`))
+		got = run(b, chromedp.Evaluate[string](`[...document.querySelectorAll("#state, #problem:not(:empty), li:not([hidden]) :is(h2, p)")].map(e => e.textContent).join("|")`))
 		return got == want
 	})
 }
 
 func (b tab) press(action string) { run(b, chromedp.Click(chromedp.CSS("li [value="+action+"]"))) }
 
-func TestTwoSitesTakeTheLastBed(t *testing.T) {
+func TestTwoSitesCannotBothTakeTheLastBed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("needs a browser and a mesh of its own")
 	}
@@ -168,21 +171,26 @@ func TestTwoSitesTakeTheLastBed(t *testing.T) {
 	camp.shows("Live|" + name + "|2 free")
 	camp.press("take")
 	base.shows("Live|" + name + "|1 free")
+	camp.press("free")
+	base.shows("Live|" + name + "|2 free")
 
-	m.Split(t)
+	m.Split(t) // each site now has one bed in its share
+	for _, side := range []tab{base, camp} {
+		side.press("take")
+		side.shows("Live|" + name + "|1 free")
+	}
+	const refusal = "The other beds belong to a site that is out of reach.\n|"
 	base.press("take")
-	base.shows("Live|" + name + "|0 free")
-	camp.shows("Live|" + name + "|1 free")
-	camp.press("take")
-	camp.shows("Live|" + name + "|0 free")
+	base.shows("Live|" + refusal + name + "|1 free")
 	m.Fault(t, "{do: heal}")
-	base.shows("Live|" + name + "|1 overbooked")
-	camp.shows("Live|" + name + "|1 overbooked")
+	base.shows("Live|" + refusal + name + "|0 free")
+	camp.shows("Live|" + name + "|0 free")
 
 	m.Fault(t, "{do: split, sides: [[camp-1], [rest]]}")
-	camp.shows("Cut off: these counts may be old|" + name + "|1 overbooked")
-	_, err := store.Delete(t.Context(), prefix+name)
+	camp.shows("Cut off: these counts may be old|" + name + "|0 free")
+	reply, err := http.PostForm(baseURL+"/change", map[string][]string{"action": {"close"}, "shelter": {name}})
 	must(t, err)
+	reply.Body.Close()
 	must(t, store.Set(t.Context(), prefix+"Pier", "7"))
 	m.Fault(t, "{do: heal}")
 	camp.shows("Live|Pier|7 free")
@@ -194,9 +202,9 @@ func TestThePageFitsAPhone(t *testing.T) {
 	m, err := meshtest.Calm()
 	must(t, err)
 	url, store := serve(t, m.Addr(meshtest.Keeper))
-	must(t, store.MSet(t.Context(), map[string]string{prefix + "North school": "12", prefix + "Hall": "0", prefix + "Pier depot": "31", prefix + "Camp gym": "-1"}))
+	must(t, store.MSet(t.Context(), map[string]string{prefix + "North school": "12", prefix + "Hall": "0", prefix + "Pier depot": "31", prefix + "Camp gym": "1"}))
 	b := openTab(t, url)
-	b.shows("Live|Camp gym|1 overbooked|Hall|0 free|North school|12 free|Pier depot|31 free")
+	b.shows("Live|Camp gym|1 free|Hall|0 free|North school|12 free|Pier depot|31 free")
 	run(b, chromedp.EmulateViewport(320, 640))
 	if width := run(b, chromedp.Evaluate[int]("document.documentElement.scrollWidth")); width > 320 {
 		t.Errorf("the page is %d pixels wide", width)

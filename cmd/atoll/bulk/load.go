@@ -61,6 +61,8 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		switch {
 		case batch[0].Conflict != nil:
 			return addConflicts(ctx, c, batch)
+		case batch[0].Stock:
+			return addStocks(ctx, c, batch)
 		case opts.Existing == Archive:
 			return replace(ctx, c, batch)
 		case opts.Existing == Discard:
@@ -75,7 +77,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		return nil
 	}
 	// Values go first: a conflict of a key that was never written marks it as deleted.
-	for kind, some := range []bool{plainValues: true, timedValues: s.timed, conflicts: s.Conflicts > 0} {
+	for kind, some := range []bool{plainValues: true, timedValues: s.timed, stocks: s.stocked, conflicts: s.Conflicts > 0} {
 		if some && err == nil {
 			wanted := func(r backup.Record) bool {
 				if kind == timedValues && hasPassed(r.ExpiresAt, now) {
@@ -94,11 +96,12 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 const (
 	plainValues = iota
 	timedValues
+	stocks
 	conflicts
 )
 
 // mostOf bounds a batch. A value with a deadline takes three of a command's arguments.
-var mostOf = [...]int{plainValues: batchRecords, timedValues: batchRecords * 2 / 3, conflicts: batchRecords}
+var mostOf = [...]int{plainValues: batchRecords, timedValues: batchRecords * 2 / 3, stocks: batchRecords, conflicts: batchRecords}
 
 // hasPassed is false if either time is the zero Time.
 func hasPassed(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
@@ -107,6 +110,8 @@ func kindOf(r backup.Record) int {
 	switch {
 	case r.Conflict != nil:
 		return conflicts
+	case r.Stock:
+		return stocks
 	case r.ExpiresAt.IsZero():
 		return plainValues
 	}
@@ -245,6 +250,16 @@ func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (L
 		})
 	}
 	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, Unsure: unsure, done: len(batch)}, err
+}
+
+// addStocks replaces nothing, whatever the policy: an old total would bring back units that have been taken since.
+func addStocks(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
+	commands := make([][]any, len(batch))
+	for i, r := range batch {
+		commands[i] = []any{"ATOLL.FILLSTOCK", r.Key, r.Value}
+	}
+	added, unsure, err := sumOf(ctx, c, commands, 1)
+	return Loaded{Counts: Counts{Keys: added}, Kept: int64(len(batch)) - added, Unsure: unsure, done: len(batch)}, err
 }
 
 func addConflicts(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {

@@ -41,7 +41,7 @@ func save(ctx context.Context, c *client.Client, prefix string, withConflicts bo
 			}
 		}
 		if d.Exists && !hasPassed(d.ExpiresAt, now) { // the host may not have got to it yet
-			err = write(backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt})
+			err = write(backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt, Stock: d.Stock})
 		}
 		for i := 0; withConflicts && i < len(d.Conflicts) && err == nil; i++ {
 			err = write(backup.Record{Key: d.Key, Conflict: &d.Conflicts[i]})

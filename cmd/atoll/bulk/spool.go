@@ -20,8 +20,9 @@ import (
 // checked, even if the file is a pipe or changes meanwhile.
 type Spool struct {
 	Counts
-	timed bool // some value has a deadline
-	file  *os.File
+	timed   bool // some value has a deadline
+	stocked bool // some is a stock
+	file    *os.File
 }
 
 // scratchFile has no name, so it goes with the process.
@@ -46,7 +47,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	if err == nil {
 		err = fill(func(r backup.Record) error {
 			s.add(r)
-			s.timed = s.timed || !r.ExpiresAt.IsZero()
+			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Stock
 			return w.Write(r)
 		})
 	}

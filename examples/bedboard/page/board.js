@@ -2,8 +2,8 @@ const list = document.querySelector("#shelters");
 const problem = document.querySelector("#problem");
 /** @type {Map<string, HTMLElement>} */
 const cards = new Map();
-/** The shelters that this connection has named. @type {Set<string>} */
-const named = new Set();
+/** The shelters that this connection has called closed. @type {Set<string>} */
+const closed = new Set();
 
 /**
  * @param {Record<string, string>} fields
@@ -39,18 +39,14 @@ function addCard(shelter) {
 function showCount(shelter, count) {
   const card = cards.get(shelter) ?? addCard(shelter);
   const beds = Number(count);
-  // Two islands can both take the last bed, so a count can be negative.
-  card.querySelector("strong").textContent = count.replace(/^-/, "");
-  card.querySelector("span").textContent = beds < 0 ? "overbooked" : "free";
+  card.querySelector("strong").textContent = count;
   card.querySelector("[value=take]").disabled = !(beds > 0);
   card.classList.toggle("full", !(beds > 0));
-  named.add(shelter);
+  card.hidden = closed.has(shelter);
 }
 
-/** @param {string} shelter */
-function removeCard(shelter) {
-  cards.get(shelter)?.remove();
-  cards.delete(shelter);
+function hideClosed() {
+  for (const [shelter, card] of cards) card.hidden = closed.has(shelter);
 }
 
 /** @param {boolean} live @param {string} detail */
@@ -81,20 +77,24 @@ function listen() {
     });
   on("beat", () => {});
   on("count", ([shelter, count]) => showCount(shelter, count));
-  on("closed", removeCard);
+  on("closed", ([shelter, isClosed]) => {
+    if (isClosed) closed.add(shelter);
+    else closed.delete(shelter);
+    hideClosed();
+  });
   on("interrupted", (cause) => showState(false, cause));
   on("synced", () => {
-    for (const shelter of cards.keys()) if (!named.has(shelter)) removeCard(shelter);
+    hideClosed();
     showState(true);
   });
-  events.onopen = () => named.clear();
+  events.onopen = () => closed.clear();
   events.onerror = () => showState(false);
   heard();
 }
 listen();
 
-const form = document.querySelector("#count");
+const form = document.querySelector("#add");
 form.onsubmit = async (event) => {
   event.preventDefault();
-  if (await change({ action: "count", ...Object.fromEntries(new FormData(form)) })) form.reset();
+  if (await change({ action: "add", ...Object.fromEntries(new FormData(form)) })) form.reset();
 };

@@ -54,7 +54,8 @@ func kindOf(op *record.Op) int {
 			return tried
 		}
 		return deleted
-	case record.Append, record.SetRange, record.Copy, record.Read, record.Require:
+	case record.Append, record.SetRange, record.Copy, record.Read, record.Require,
+		record.Supply, record.Take, record.Reclaim, record.ListShares:
 		return tried
 	}
 	if op.Kind == record.Set && op.Cond != record.Always {
@@ -107,7 +108,8 @@ func (r *Rivals) age() {
 // Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
 // If the key has been forgotten, any write counts, and the time is a bound.
 func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
-	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read {
+	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read ||
+		op.Kind.MovesStock() || op.Kind == record.ListShares {
 		return 0
 	}
 	key := w.keyOf(op)

@@ -79,7 +79,7 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
-	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands)
+	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

@@ -152,6 +152,8 @@ func (c *conn) checkLevel(ops []record.Op) (refusal string) {
 	for i := range ops {
 		if ops[i].Kind == record.Expire || ops[i].Timing != record.NoDeadline {
 			return c.server.backend.Level().Refusal(level.Expiry)
+		} else if ops[i].Kind.MovesStock() {
+			return c.server.backend.Level().Refusal(level.Stock)
 		} else if ops[i].Kind >= record.Append {
 			return c.server.backend.Level().Refusal(level.Groups)
 		}

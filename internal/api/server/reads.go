@@ -249,7 +249,7 @@ func (c *conn) dump(args [][]byte) {
 	}
 }
 
-// dumpPage gives so many parts, or all five for a value with a deadline.
+// dumpPage gives so many parts, or five for a value with a deadline, or six for a stock.
 func (c *conn) dumpPage(key []byte, parts int) {
 	info, ok := c.history(key)
 	if !ok {
@@ -257,6 +257,8 @@ func (c *conn) dumpPage(key []byte, parts int) {
 	}
 	if info.Deadline != 0 {
 		parts = 5
+	} else if record.IsStock(info.Version) {
+		parts = 6
 	}
 	c.out.Array(parts)
 	c.out.Value(info.Value, info.Exists)
@@ -268,8 +270,11 @@ func (c *conn) dumpPage(key []byte, parts int) {
 	if parts > 3 {
 		c.out.Int(int64(bit(info.Partial)))
 	}
-	if parts > 4 {
+	if parts == 5 {
 		c.writeDeadline(info.Deadline, atMeshMilli)
+	} else if parts == 6 {
+		c.out.Null()
+		c.out.Text("stock")
 	}
 }
 

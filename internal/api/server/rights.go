@@ -36,7 +36,7 @@ var groups = map[string]string{
 	"exec": "atoll.exec",
 }
 
-const adminCommands = "config atoll.forget acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
+const adminCommands = "config atoll.forget atoll.reclaim acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
 
 // subcommands have rights of their own.
 var subcommands = map[string][]string{
@@ -69,7 +69,7 @@ func (cmd *command) groups() []string {
 	in := listedIn(cmd.name)
 	switch {
 	case slices.Contains(in, "@transaction"):
-	case cmd.kind == read || cmd.kind == peek:
+	case cmd.kind == read || cmd.kind == peek || cmd.reply == shareList:
 		in = append(in, "@read")
 	case cmd.kind == write:
 		in = append(in, "@write")
@@ -143,7 +143,7 @@ func mayApply(u *users.User, op record.Op) bool {
 	switch {
 	case op.Kind == record.Ask: // its key is an ID
 		return true
-	case op.Kind == record.Read, op.Kind == record.Require && op.Cond != record.IfAbsent: // as for the source of a copy
+	case op.Kind == record.Read, op.Kind == record.ListShares, op.Kind == record.Require && op.Cond != record.IfAbsent: // as for the source of a copy
 		return u.Readable.Match(op.Key)
 	case op.Kind == record.Copy:
 		return u.Readable.Match(op.Match) && u.Writable.Match(op.Key)

@@ -166,6 +166,10 @@ func (q *queued) answer(c *conn, infos []store.Info) {
 // packedCommand is a transaction in one command, which can therefore have an ID.
 var packedCommand = &command{name: "atoll.exec", arity: -3, kind: write, summary: "Runs commands as a transaction. Before each comes the number of its words."}
 
+func (k *call) isTransaction() bool {
+	return k.cmd.name == execCommand.name || k.cmd.name == packedCommand.name || k.cmd.name == "atoll.once" && named(k.args[2], packedCommand.name)
+}
+
 // unpack gives the command that runs one ATOLL.EXEC.
 func unpack(args [][]byte) (*command, string) {
 	tx := new(transaction)

@@ -174,6 +174,8 @@ func (c *conn) answerWrite(k *call) bool {
 		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
 	case outcome.Fate == order.Refused && (outcome.Reason == order.Oversized || strings.HasPrefix(outcome.Reason, phrase.StoreFull)) && len(ops) == len(f.request.Ops):
 		c.fail(k, "ERR "+outcome.Reason)
+	case outcome.Fate == order.Refused && outcome.Reason == order.OnStock && len(ops) == len(f.request.Ops):
+		c.fail(k, "WRONGTYPE "+outcome.Reason)
 	case outcome.Fate == order.Refused && ops[0].Kind != record.Ask:
 		c.fail(k, "TRYAGAIN "+outcome.Reason)
 	default:
@@ -188,6 +190,8 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	switch op, result := &ops[0], results[0]; {
 	case op.Kind == record.Guard:
 		c.answerOnce(k, ops, results)
+	case results[len(results)-1].Status == record.WrongType && !k.isTransaction():
+		c.out.Error(errWrongType)
 	case k.wording() != nil:
 		k.wording().write(c, results)
 	case result.Status == record.Unreadable:

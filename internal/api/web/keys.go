@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"maps"
 	"net/http"
+	"slices"
 
 	"atoll/internal/api/sheet"
 )
@@ -127,14 +129,31 @@ func incrementKey(s *session, key string) error {
 		return err
 	}
 	var request struct {
-		Increment *int64 `json:"increment"`
+		Increment *int64           `json:"increment"`
+		Take      *int64           `json:"take"`
+		Put       *int64           `json:"put"`
+		Stock     map[string]int64 `json:"stock"`
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	if !json.Valid(body) || decoder.Decode(&request) != nil || request.Increment == nil {
-		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits; to set a value, use PUT`)
+	sound := json.Valid(body) && decoder.Decode(&request) == nil
+	var commands [][]any
+	for name, n := range map[string]*int64{"INCRBY": request.Increment, "ATOLL.TAKE": request.Take, "ATOLL.PUT": request.Put} {
+		if n != nil {
+			commands = append(commands, []any{name, key, *n})
+		}
 	}
-	total, err := s.write("INCRBY", key, *request.Increment)
+	if len(request.Stock) > 0 {
+		command := []any{"ATOLL.STOCK", key}
+		for _, site := range slices.Sorted(maps.Keys(request.Stock)) { // a resend must be the same command
+			command = append(command, site, request.Stock[site])
+		}
+		commands = append(commands, command)
+	}
+	if !sound || len(commands) != 1 {
+		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits, or {"take": N}, {"put": N} or {"stock": {"SITE": N}}; to set a value, use PUT`)
+	}
+	total, err := s.write(commands[0]...)
 	if err != nil {
 		return err
 	}

@@ -72,14 +72,23 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: incrementKey
-      summary: Adds to a counter. What different islands add is summed when they merge.
+      summary: Adds to a counter, or changes a stock. What different islands add is summed when they merge.
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [increment], additionalProperties: false, properties: {increment: {type: integer, format: int64}}}
+            schema:
+              type: object
+              minProperties: 1
+              maxProperties: 1
+              additionalProperties: false
+              properties:
+                increment: {type: integer, format: int64}
+                take: {type: integer, description: Units to take from a stock.}
+                put: {type: integer, description: Units to return to a stock.}
+                stock: {type: object, additionalProperties: {type: integer}, description: Units to add to each site's share.}
       responses:
         "200":
           description: Saved.
@@ -277,7 +286,7 @@ components:
               cursor: {type: string, description: For the next page. Absent on the last.}
     Problem:
       description: >-
-        400 or 413 ERR, 401 NOAUTH, 403 FORBIDDEN or NOPERM, 404 NOT_FOUND, 412 CONDITION_FAILED, and 503 TRYAGAIN, STALE
+        400 or 413 ERR, 401 NOAUTH, 403 FORBIDDEN or NOPERM, 404 NOT_FOUND, 409 NOSTOCK or NOSHARE, 412 CONDITION_FAILED, and 503 TRYAGAIN, STALE
         or UNAVAILABLE have changed nothing. After 504 UNCERTAIN the write takes effect once or not at all.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Problem"}}
@@ -287,7 +296,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [ERR, NOAUTH, FORBIDDEN, NOPERM, NOT_FOUND, CONDITION_FAILED, TRYAGAIN, STALE, UNAVAILABLE, UNCERTAIN]}
+        code: {type: string, enum: [ERR, NOAUTH, FORBIDDEN, NOPERM, NOT_FOUND, NOSTOCK, NOSHARE, CONDITION_FAILED, TRYAGAIN, STALE, UNAVAILABLE, UNCERTAIN]}
         message: {type: string}
         id: {type: string, description: "Of an uncertain write, for /v1/outcomes."}
         version: {type: string, description: "Of a deleted key that was read, for If-Match."}

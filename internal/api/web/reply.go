@@ -44,7 +44,9 @@ func problemOf(err error) *problem {
 			p.Code = refusal.Code
 		}
 	}
-	if errors.Is(err, client.ErrRejected) {
+	if errors.Is(err, client.ErrNoStock) || errors.Is(err, client.ErrNoShare) {
+		p.status = http.StatusConflict
+	} else if errors.Is(err, client.ErrRejected) {
 		p.status, p.Code = http.StatusBadRequest, "ERR"
 	}
 	if errors.Is(err, client.ErrForbidden) {

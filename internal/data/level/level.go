@@ -25,6 +25,7 @@ var (
 	Expiry  = Feature{"expiry", 1}
 	Users   = Feature{"a change of users", 1}
 	Freeing = Feature{"freeing deleted keys", 1}
+	Stock   = Feature{"a stock", 1}
 	Groups  = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )
 

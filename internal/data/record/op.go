@@ -53,12 +53,17 @@ const (
 	Copy     // the value and deadline of the key Match, which a Require before it has found
 	Read     // the key. The result's Number is its deadline
 	Require  // that Cond holds. If not it is Outdated, and the Delta ops that start with it change nothing
+
+	Supply     // a stock with units; see SupplyOp
+	Take       // Delta units from a stock
+	Reclaim    // the shares of the node in Value. The result's Number is their units
+	ListShares // the result's Old is the stock's Ledger
 	kinds
 )
 
 // ChangesValue reports whether an Op of this kind can give its key another value.
 func (k Kind) ChangesValue() bool {
-	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy
+	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock()
 }
 
 // Plain reports whether an Op of this kind needs nothing but its key's state.
@@ -130,9 +135,11 @@ const (
 	opUnknown       = 1 << 17
 )
 
-func (op *Op) hasValue() bool { return op.Kind == Set || op.Kind.Edits() || !op.Kind.Plain() }
+func (op *Op) hasValue() bool {
+	return op.Kind == Set || op.Kind.Edits() || op.Kind == Supply || op.Kind == Reclaim || !op.Kind.Plain()
+}
 func (op *Op) hasDelta() bool {
-	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || !op.Kind.Plain() || op.Timing.Rule() >= After
+	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || op.Kind == Take || !op.Kind.Plain() || op.Timing.Rule() >= After
 }
 func (op *Op) hasMatch() bool {
 	return op.Cond == IfEqual || op.Cond == IfVersion || op.Cond == IfDeadline || op.Kind == Copy || !op.Kind.Plain()
@@ -236,6 +243,10 @@ const (
 	TooLong           // the value would pass MaxValueBytes
 	NotFloat          // AddFloat found, or was given, something else
 	NotFinite         // its sum would not be finite
+	WrongType         // the key is a stock and the Op is not for one, or the reverse
+	NoStock           // too few units are left
+	NoShare           // enough are left, but out of reach; or the stock has no share of that site, which is in Old, or node
+	Ungranted         // as a request's only result: a share's holder has not answered in time
 	statuses
 )
 

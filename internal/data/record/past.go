@@ -40,7 +40,13 @@ func upTo(d frontier.Dot) frontier.Range {
 }
 
 // SetAt is the stamp of the Set or Del under the value of s, or 0. Any earlier write would lose to it.
-func (s State) SetAt() int64 { return s.winner().base.stamp }
+// It is 0 for a stock, which is never set.
+func (s State) SetAt() int64 {
+	if winner := s.winner(); !winner.base.isStock() {
+		return winner.base.stamp
+	}
+	return 0
+}
 
 // SetBy is the Set or Del under the value of s, or the zero Dot.
 func (s State) SetBy() frontier.Dot { return s.winner().base.dot }

@@ -35,6 +35,9 @@ func (op Op) Replaces() bool { return op.Kind == Restore && op.Delta == fromBack
 // Resolve runs a Restore or a Dismiss as the write w, with results like Apply's.
 // A replacing op needs nothing in archived.
 func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden []Sibling, r Result) {
+	if op.Kind == Restore && s.winner().base.isStock() {
+		return s, nil, Result{Status: WrongType}
+	}
 	if op.Replaces() {
 		next, hidden = s.restore(Conflict{Value: op.Value}, op, false, outranked, w)
 		return next, hidden, Result{}

@@ -155,6 +155,9 @@ func group(siblings []Sibling) []Sibling {
 func (s *Sibling) fold(other *Sibling) {
 	s.tallies, s.ties = mergeTallies(s.tallies, other.tallies), s.ties.Union(other.ties)
 	s.foldLife(other)
+	if s.base.isStock() {
+		s.base.value = joinLedgers(s.base.value, other.base.value)
+	}
 }
 
 func mergeTallies(a, b []tally) []tally {

@@ -35,7 +35,7 @@ func (s State) Stamps(skip frontier.Frontier) (stamps Stamps) {
 		if skip == nil || !skip.Has(w.Dot) {
 			stamps.Any = max(stamps.Any, w.Stamp)
 		}
-		if skip == nil || !skip.Has(w.base.dot) {
+		if !w.base.isStock() && (skip == nil || !skip.Has(w.base.dot)) {
 			stamps.Set = max(stamps.Set, w.base.stamp)
 		}
 	}

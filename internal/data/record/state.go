@@ -210,6 +210,10 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 			return s, nil, r
 		}
 	}
+	if winner.base.isStock() {
+		r.Status = WrongType
+		return s, nil, r
+	}
 	if op.Timing == passed && !existed { // like a Del of no key, it beats nothing
 		return s, nil, r
 	}

@@ -65,4 +65,10 @@ const (
 	KindLevel // package level
 
 	KindUsers // package users
+
+	KindToHolder // package stock
+	KindShareAsk
+	KindShareGrant
+	KindSettle
+	KindSettled
 )

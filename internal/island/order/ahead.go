@@ -106,7 +106,7 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 		}
 		return ran
 	}
-	if s.takeBack(start); s.turns.late || a.phase == gathered {
+	if s.takeBack(start); s.turns.late || s.veto != record.Applied || a.phase == gathered {
 		return refused
 	}
 	*a = ahead{ticket: s.ticket, seq: seq, phase: gathering, written: s.from(start.seq), first: start.seq,

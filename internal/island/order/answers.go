@@ -126,6 +126,10 @@ func (s *series) refusal(results []record.Result, ops int) string {
 			return OnItsWay
 		case res.Status == record.Unmerged:
 			return Unmerged
+		case res.Status == record.Ungranted:
+			return Ungranted
+		case res.Status == record.WrongType && ops > 1:
+			return OnStock
 		case res.Status == record.NoRoom:
 			return string(res.Old)
 		}

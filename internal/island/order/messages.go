@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/stock"
 )
 
 // maxEncodedBytes bounds one request on its way to the host, and the records
@@ -24,9 +25,10 @@ type step struct {
 	carried record.State
 
 	// At the host.
-	recall    *recall // if its key's history is needed
-	completed *Coming // set once it carries all that it needs of those
-	unasked   bool    // it goes without what the young ones may have made of its key, so a host that is Owing must not run it
+	recall    *recall     // if its key's history is needed
+	want      *stock.Want // of a take
+	completed *Coming     // set once it carries all that it needs of those
+	unasked   bool        // it goes without what the young ones may have made of its key, so a host that is Owing must not run it
 }
 
 const (

@@ -66,7 +66,10 @@ const (
 	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
 	OnItsWay  = "the key is still on its way from the other side of a merge"
-	Unmerged  = "the host lacks records that this write may depend on, until a merge has ended"
+	Ungranted = "the holder of a share of this stock has yet to agree"
+	// OnStock is final for a request of one command.
+	OnStock  = "a write to several keys has met one of the wrong type: only ATOLL.STOCK, ATOLL.TAKE and ATOLL.PUT change a stock, and they change no other key"
+	Unmerged = "the host lacks records that this write may depend on, until a merge has ended"
 )
 
 // Reasons for a refusal that come from a node on the way.

@@ -19,6 +19,8 @@ func (s *sequencer) grows(st *step) bool {
 	op := st.op
 	switch op.Kind {
 	case record.Set, record.Incr:
+	case record.Supply:
+		return op.Cond != record.IfPresent && s.state(st).Ledger() == nil
 	case record.Copy:
 		return true
 	case record.Append, record.SetRange, record.AddFloat:

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/island/stock"
 	"atoll/internal/storage/store"
 )
 
@@ -32,11 +33,12 @@ type sequencer struct {
 	turns   turns
 	ahead   ahead
 
-	attempts    []attempt // not yet in the store, oldest first
-	ticket, seq uint64    // of the request being run
-	unmet       int64     // so many of its next steps stand behind a Require that has failed
-	told        int       // see MaxToldBytes
-	sizeBefore  int       // of the batch
+	attempts    []attempt     // not yet in the store, oldest first
+	ticket, seq uint64        // of the request being run
+	unmet       int64         // so many of its next steps stand behind a Require that has failed
+	told        int           // see MaxToldBytes
+	veto        record.Status // Applied, unless one of its steps vetoes it
+	sizeBefore  int           // of the batch
 
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
@@ -44,6 +46,8 @@ type sequencer struct {
 	Scout Scout
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
+	// Stocks must be set before a request for a stock.
+	Stocks *stock.Host
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
@@ -111,7 +115,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		return false
 	}
 	end := refused
-	s.ticket, s.seq = ticket, seq
+	s.ticket, s.seq, s.veto = ticket, seq, record.Applied
 	s.turns.take(steps[0].op.Turn)
 	name := steps[0].op.Name
 	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || s.readsTorn(steps)
@@ -124,12 +128,15 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	case end == putOff:
 		return false
 	case end == ran:
+		s.endWants(steps)
 		if s.turns.ran(); !name.None() {
 			s.book.add(name)
 		}
 		s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: s.results})
 	case s.turns.late:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.OutOfTurn})
+	case s.veto != record.Applied:
+		s.refuse(steps, ticket, seq, record.Result{Status: s.veto})
 	case unmerged:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.Unmerged})
 	case full:
@@ -145,6 +152,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 
 // refuse answers a request that has not run. See refusal for what the results mean.
 func (s *sequencer) refuse(steps []step, ticket, seq uint64, results ...record.Result) {
+	s.endWants(steps)
 	s.builder.Add(steps[0].op.Key, record.State{}, nil)
 	s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: results})
 }
@@ -181,7 +189,7 @@ func (s *sequencer) runAll(steps []step) bool {
 		} else {
 			s.tell(st)
 		}
-		if s.turns.late || len(steps) > 1 && s.overflows() || s.ahead.bytes > MaxOldBytes {
+		if s.turns.late || s.veto != record.Applied || len(steps) > 1 && s.overflows() || s.ahead.bytes > MaxOldBytes {
 			return false
 		}
 	}
@@ -191,6 +199,9 @@ func (s *sequencer) runAll(steps []step) bool {
 // tell runs a step, and adds its result to the answer.
 func (s *sequencer) tell(st *step) {
 	result := s.run(st)
+	if vetoes(st, result.Status) {
+		s.veto = result.Status
+	}
 	if s.results, s.told = append(s.results, result), s.told+len(result.Old); st.op.Kind == record.AddFloat {
 		s.told += 5 * len(result.Old) // so a request has 17 of the longest sums at most. Their digits take 0.2 ms each to find
 	}
@@ -237,6 +248,8 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.read(st)
 	case record.Require:
 		return s.require(st)
+	case record.Supply, record.Take, record.Reclaim, record.ListShares:
+		return s.runOnStock(st)
 	case record.End:
 		return s.end(st)
 	case record.Restore:

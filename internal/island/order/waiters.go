@@ -154,7 +154,7 @@ func (s *sequencer) completeAll(steps []step, coming *Coming) bool {
 	for i := 0; coming != nil && i < len(steps); i++ {
 		all = steps[i].complete(s.now, s.Scout, coming, steps[0].follows) && all
 	}
-	return all
+	return all && s.hasGrants(steps)
 }
 
 // setAside takes the next request of u if it cannot run now.

@@ -79,9 +79,10 @@ type calling struct {
 	callAt, callUntil time.Duration
 	rounds            []round // oldest first
 	// cleared is, for each node, what the host held at the last round for which it had nothing new.
-	cleared map[string]frontier.Frontier
-	ended   map[epoch.Tag]ending
-	floor   epoch.Epoch // the highest of the nodes that have answered
+	cleared   map[string]frontier.Frontier
+	clearedIn map[string]uint64 // the number of that round
+	ended     map[epoch.Tag]ending
+	floor     epoch.Epoch // the highest of the nodes that have answered
 }
 
 // NewRoll returns a Roll that follows no epoch.
@@ -100,7 +101,7 @@ func (r *Roll) StoodBy(next frontier.Dot, discarded frontier.Frontier) {
 func (r *Roll) Follow(o *epoch.Opening, inView func(id string) bool) {
 	last := r.opening
 	r.opening, r.heard, r.owed, r.retold = o, 0, nil, 0
-	r.calling = calling{cleared: map[string]frontier.Frontier{}, ended: map[epoch.Tag]ending{}}
+	r.calling = calling{cleared: map[string]frontier.Frontier{}, clearedIn: map[string]uint64{}, ended: map[epoch.Tag]ending{}}
 	r.early = !last.Epoch.None() && last.Epoch.Host != r.id && !inView(last.Standby) || slices.ContainsFunc(o.Parents, func(p epoch.Parent) bool {
 		_, sealed := o.MarksOf(p.Epoch)
 		return !sealed && !p.Epoch.None()
@@ -178,7 +179,7 @@ func (r *Roll) OnAnswer(in *wire.Reader) error {
 	// A node with another directory may know of one that this host has yet to hear of.
 	i := slices.IndexFunc(r.rounds, func(call round) bool { return call.number == number })
 	if i >= 0 && r.node.Held().Covers(beyond) && directory == r.node.Fingerprint() {
-		r.cleared[id] = r.rounds[i].holds
+		r.cleared[id], r.clearedIn[id] = r.rounds[i].holds, number
 	}
 	return nil
 }
@@ -193,6 +194,15 @@ func (r *Roll) Cleared(records frontier.Frontier) bool {
 		cleared, ok := r.cleared[id]
 		return !ok || !cleared.Covers(records)
 	})
+}
+
+// NextRound is the number of the first round that has yet to go out.
+func (r *Roll) NextRound() uint64 { return r.heard + 1 }
+
+// AllAnswered reports whether every known node has answered a round or a later one, with nothing that the host lacked.
+func (r *Roll) AllAnswered(round uint64) bool {
+	known, _, _ := r.node.Census()
+	return !slices.ContainsFunc(known, func(id string) bool { return r.clearedIn[id] < round })
 }
 
 // Call implements order.Roll, as do the methods below.

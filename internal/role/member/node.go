@@ -28,6 +28,7 @@ import (
 	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
 	"atoll/internal/island/reclaim"
+	"atoll/internal/island/stock"
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/cache"
@@ -102,6 +103,7 @@ type Node struct {
 	standstill fresh.Standstill
 	surveyor   survey.Surveyor
 	reclaimer  *reclaim.Reclaimer // nil unless it is a host
+	holder     stock.Holder
 	hostLog    hostLog
 	refusal    refusal // the last of a link
 
@@ -220,6 +222,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock})
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
+	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
 	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
 }

@@ -122,6 +122,8 @@ func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 		return n.elector.OnReport(now, r)
 	case wire.KindClock:
 		return n.onClock(now, r)
+	case wire.KindShareGrant, wire.KindSettle:
+		return n.fromHolder(kind, r)
 	case wire.KindPresent:
 		return n.roll.OnAnswer(r)
 	case wire.KindRequests, wire.KindTail:

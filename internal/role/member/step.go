@@ -38,7 +38,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	next = min(next, n.stepExpiry(now), n.stepDroppedClock(now))
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
-	next = min(next, n.stepRetries(now))
+	next = min(next, n.stepStock(now), n.stepRetries(now))
 	n.desk.Flush()
 	n.stepFeed(now)
 	n.stepScout(now)

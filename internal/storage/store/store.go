@@ -57,6 +57,12 @@ func (s *Store) State(key []byte) record.State {
 	return s.states.state(key)
 }
 
+// HasStock reports whether any key is a stock.
+func (s *Store) HasStock() bool {
+	defer s.mu.read().RUnlock()
+	return s.states.coder.Origins.NamesStock()
+}
+
 // A Loan is memory for one state at a time. Its zero value is ready.
 type Loan struct {
 	coder record.Coder

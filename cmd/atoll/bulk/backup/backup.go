@@ -5,6 +5,7 @@
 //	record = length[4] and one of
 //	         'v' key value
 //	         't' key deadline value, since version 2
+//	         's' key total, likewise
 //	         'c' key version time node exists value
 //	end    = a length of 0, then the SHA-256 of all before it in the stream
 package backup
@@ -34,6 +35,7 @@ const (
 
 	kindValue    = 'v'
 	kindTimed    = 't'
+	kindStock    = 's'
 	kindConflict = 'c'
 
 	maxRecordBytes = 1 << 17
@@ -47,6 +49,7 @@ var ErrDamaged = errors.New("the backup is damaged or cut short")
 type Record struct {
 	Key, Value string
 	ExpiresAt  time.Time        // of the value, if it has a deadline
+	Stock      bool             // the value is a stock's total
 	Conflict   *client.Conflict // if set, Value is unused
 }
 
@@ -74,6 +77,8 @@ func (w *Writer) Write(r Record) error {
 	if c := r.Conflict; c != nil {
 		b[4], value = kindConflict, c.Value
 		b = wire.AppendBool(wire.AppendBytes(wire.AppendInt(wire.AppendBytes(b, c.Version), c.Time.UnixMilli()), c.Node), c.Exists)
+	} else if r.Stock {
+		b[4] = kindStock
 	} else if !r.ExpiresAt.IsZero() {
 		b[4] = kindTimed
 		b = wire.AppendInt(b, r.ExpiresAt.UnixMilli())
@@ -163,8 +168,8 @@ func parseRecord(body []byte) (Record, error) {
 	r := wire.NewReader(body)
 	kind, record := r.Byte(), Record{Key: r.Text()}
 	switch kind {
-	case kindValue:
-		record.Value = r.Text()
+	case kindValue, kindStock:
+		record.Value, record.Stock = r.Text(), kind == kindStock
 	case kindTimed:
 		record.ExpiresAt, record.Value = time.UnixMilli(r.Int()).UTC(), r.Text()
 	case kindConflict:

@@ -1,0 +1,92 @@
+package record
+
+import (
+	"strings"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A stock is a counter on a base that every island makes alike, and that outranks any other. So stocks add up in
+// a merge, and no write replaces one. The value of that base is the Ledger. See journal/decisions/stock.md.
+const (
+	stockOrigin = blankOrigin - 1
+	stockStamp  = lastStamp + 1
+)
+
+func stockBase(ledger []byte) base {
+	return base{dot: frontier.Dot{Origin: stockOrigin, Seq: 1}, stamp: stockStamp, value: ledger, exists: true}
+}
+
+var stockRank = strings.TrimRight((&Sibling{base: stockBase(nil)}).rank(), "0")
+
+// IsStock reports whether a version is that of a stock.
+func IsStock(version string) bool { return strings.HasPrefix(version, stockRank) }
+
+// MaxUnits is the most that one command may add to a share, or take.
+const MaxUnits = 1_000_000_000
+
+// MovesStock reports whether an Op of this kind can change a stock.
+func (k Kind) MovesStock() bool { return k >= Supply && k <= Reclaim }
+
+// A Delivery is units for a site's share. With no site, they are for that of the app's node.
+type Delivery struct {
+	Site  string
+	Units int64
+}
+
+// SupplyOp adds to a stock, which it makes if the key is missing.
+func SupplyOp(key []byte, deliveries ...Delivery) Op {
+	return Op{Kind: Supply, Key: key, Value: wire.AppendList(nil, deliveries, func(d Delivery, b []byte) []byte {
+		return wire.AppendInt(wire.AppendBytes(b, d.Site), d.Units)
+	})}
+}
+
+// PutOp adds units to the share of the app's site, if the stock is present or absent.
+func PutOp(key []byte, units int64, cond Cond) Op {
+	op := SupplyOp(key, Delivery{Units: units})
+	op.Cond = cond
+	return op
+}
+
+// Deliveries are those of a Supply.
+func (op *Op) Deliveries() []Delivery {
+	return wire.ReadList(wire.NewReader(op.Value), func(r *wire.Reader) Delivery { return Delivery{r.Text(), r.Int()} })
+}
+
+func (a *base) isStock() bool { return a.dot.Origin == stockOrigin }
+
+// Ledger is nil unless s is a stock.
+func (s State) Ledger() Ledger {
+	if winner := s.winner(); winner.base.isStock() {
+		return ReadLedger(winner.base.value)
+	}
+	return nil
+}
+
+// WithLedger gives a stock, or a key with no value, its next ledger as the write w. Its results are like Apply's.
+func (s State) WithLedger(g Ledger, by *Op, w Write) (next State, hidden []Sibling, r Result) {
+	stock := Sibling{base: stockBase(g.Encode())}
+	if g.overflows() || len(stock.base.value) > MaxValueBytes {
+		return s, nil, Result{Status: Overflow}
+	}
+	winner := s.winner()
+	if r.Existed = winner.base.isStock(); r.Existed {
+		stock.tallies = winner.tallies
+	}
+	r.Number, w.Stamp = g.Total(), max(w.Stamp, s.Stamp())
+	change := Op{Kind: Incr, Delta: r.Number - stock.total().low, Several: by.Several, Absent: by.Absent}
+	stock = stock.incremented(&change, w, nil)
+	stock.ties = s.tiesAfter(&change, w.Dot, winner)
+	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{stock}}, s.Losing(), r
+}
+
+// NamesStock reports whether a stock has been encoded against t.
+func (t *Table) NamesStock() bool {
+	for i := range t.len() {
+		if t.at(i) == uint64(stockOrigin) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,72 @@
+package order
+
+import (
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// hasGrants announces a request's takes, and reports whether none has a holder to wait for.
+func (s *sequencer) hasGrants(steps []step) bool {
+	all := true
+	var supplies map[string][]record.Op // since each key's last take
+	for i := range steps {
+		switch st := &steps[i]; st.op.Kind {
+		case record.Supply:
+			if supplies == nil {
+				supplies = map[string][]record.Op{}
+			}
+			supplies[string(st.op.Key)] = append(supplies[string(st.op.Key)], st.op)
+		case record.Take:
+			if st.want == nil {
+				st.want = s.Stocks.Want(s.now, &st.op, st.writer, s.state(st), supplies[string(st.op.Key)])
+			}
+			delete(supplies, string(st.op.Key))
+			all = all && st.want.Ready()
+		}
+	}
+	return all
+}
+
+// endWants follows a request's answer.
+func (s *sequencer) endWants(steps []step) {
+	for i := 0; s.Stocks.Busy() && i < len(steps); i++ {
+		if w := steps[i].want; w != nil {
+			s.Stocks.Done(w)
+		}
+	}
+}
+
+// runOnStock runs an op whose key must be a stock.
+func (s *sequencer) runOnStock(st *step) record.Result {
+	state := s.living(st).Clone()
+	ledger, result := s.Stocks.Run(&st.op, st.writer, state, st.want)
+	if result.Status != record.Applied {
+		s.add(st.op.Key, state, nil)
+		return result
+	}
+	w := s.write(st.writer)
+	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
+		return record.Result{}
+	}
+	st.op.Absent = s.absent(&st.op, state)
+	next, hidden, written := state.WithLedger(ledger, &st.op, w)
+	if s.add(st.op.Key, next, s.unaged(state, hidden)); st.op.Kind == record.Reclaim {
+		written.Number = result.Number
+	}
+	return written
+}
+
+// vetoes reports whether a step's status refuses its whole request. Half of an MSET must not run, and an ID must not remember a passing failure.
+func vetoes(st *step, status record.Status) bool {
+	return status == record.Ungranted || status == record.WrongType && st.op.Several
+}
+
+// Latest is a key's state after all that the host has ordered.
+func (s *sequencer) Latest(key []byte) record.State {
+	return s.state(&step{op: record.Op{Key: key}}).Clone()
+}
+
+// Log is all the records of the host's origin so far.
+func (s *sequencer) Log() frontier.Frontier {
+	return frontier.Of(frontier.Range{Origin: s.next.Origin, First: 1, Last: s.next.Seq - 1})
+}

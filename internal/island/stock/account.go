@@ -1,0 +1,198 @@
+package stock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// An account is a host's dealings over one stock. It lasts while takes wait, or a holder has a limit that is too high.
+// It only decides what to ask for, and how long to wait. Whether a take may run is up to granted.
+type account struct {
+	key     string
+	state   record.State // with what requests have carried
+	wants   []*Want      // oldest first
+	deals   map[record.Holder]*deal
+	changed bool
+}
+
+// A deal is what a host has asked of one share's holder, and been granted.
+type deal struct {
+	asked     ask
+	askedAt   time.Duration
+	grant     grant
+	validFrom uint64 // the answers to earlier asks are out of date
+}
+
+// A Want is a take that waits for its holders.
+type Want struct {
+	account     *account
+	site        string
+	units       int64
+	supplies    []record.Op // that its request runs first
+	until       time.Duration
+	parts       map[record.Holder]int64 // the shares that it is to come from; empty if they have too little
+	ready, done bool
+}
+
+// Ready reports whether there is no more to wait for.
+func (w *Want) Ready() bool { return w.ready }
+
+// Want announces a take from a key in this state, which some supplies will add to first. Done must follow.
+func (h *Host) Want(now time.Duration, op *record.Op, from record.Writer, state record.State, supplies []record.Op) *Want {
+	a := h.accounts[string(op.Key)]
+	if a == nil {
+		a = &account{key: string(op.Key), deals: map[record.Holder]*deal{}}
+		h.accounts[a.key] = a
+	}
+	w := &Want{account: a, site: h.siteOf(from), units: op.Delta, supplies: supplies, until: now + grantWait}
+	a.state, a.wants = record.Join(a.state, state.Clone()), append(a.wants, w)
+	h.touch(a)
+	return w
+}
+
+// Done says that the request of w has been answered.
+func (h *Host) Done(w *Want) {
+	if !w.done {
+		w.done = true
+		h.touch(w.account)
+	}
+}
+
+// review shares the stock out among the wants, and asks for that. It reports whether any has become ready.
+func (h *Host) review(now time.Duration, a *account) (woke bool) {
+	ledger := record.Join(a.state, h.island.State([]byte(a.key))).Ledger()
+	a.wants = slices.DeleteFunc(a.wants, func(w *Want) bool { return w.done })
+	for _, w := range a.wants {
+		for _, op := range w.supplies {
+			h.supply(&ledger, &op, w.site)
+		}
+	}
+	free, granted, planned := make([]int64, len(ledger)), make([]int64, len(ledger)), make([]int64, len(ledger))
+	for i, share := range ledger {
+		free[i], granted[i] = h.usable(share, a.deals[share.Holder]), h.granted(share, a.deals[share.Holder])
+	}
+	covered := true // and so are all before it
+	for _, w := range a.wants {
+		if !w.fits(ledger, free) {
+			w.parts = w.divide(ledger, free)
+		}
+		for i, share := range ledger {
+			part := w.parts[share.Holder]
+			free[i], planned[i] = free[i]-part, planned[i]+part
+			covered = covered && planned[i] <= granted[i]
+		}
+		if !w.ready && (covered && (len(w.parts) > 0 || !h.awaitsSettlement(a, ledger)) || now >= w.until) {
+			w.ready, woke = true, true
+		}
+	}
+	open := len(a.wants) > 0
+	for i, share := range ledger {
+		open = h.ask(now, a, share, planned[i]) || open
+	}
+	if !open && !a.changed {
+		delete(h.accounts, a.key)
+	}
+	return woke
+}
+
+// fits reports whether w has parts, and each is still free.
+func (w *Want) fits(ledger record.Ledger, free []int64) bool {
+	var units int64
+	for i, share := range ledger {
+		units += min(w.parts[share.Holder], free[i])
+	}
+	return units == w.units
+}
+
+// divide takes from the shares that w already has, then its own site's, then the fullest. It gives nil if they have too little.
+func (w *Want) divide(ledger record.Ledger, free []int64) map[record.Holder]int64 {
+	parts, lacks := map[record.Holder]int64{}, w.units
+	take := func(i int, most int64) {
+		if units := min(most, lacks, free[i]-parts[ledger[i].Holder]); units > 0 {
+			parts[ledger[i].Holder] += units
+			lacks -= units
+		}
+	}
+	fullest := make([]int, len(ledger))
+	for i, share := range ledger {
+		fullest[i] = i
+		take(i, w.parts[share.Holder])
+	}
+	for i, share := range ledger {
+		if share.Site == w.site {
+			take(i, lacks)
+		}
+	}
+	slices.SortStableFunc(fullest, func(i, j int) int { return cmp.Compare(free[j], free[i]) })
+	for _, i := range fullest {
+		take(i, lacks)
+	}
+	if lacks > 0 {
+		return nil
+	}
+	return parts
+}
+
+// ask has a holder's limit leave room for so many more units. It reports whether an answer is due.
+func (h *Host) ask(now time.Duration, a *account, share record.Share, units int64) (due bool) {
+	d := a.deals[share.Holder]
+	if d == nil && units == 0 || h.island.View().Member(share.Node) == nil {
+		return false
+	} else if d == nil {
+		d = &deal{validFrom: h.serial + 1}
+		a.deals[share.Holder] = d
+	}
+	wanted := limit{h.origin, share.Taken(h.origin) + units}
+	unmet := d.grant.serial != d.asked.serial || len(a.wants) > 0 && (h.usable(share, d) < share.Left() || h.granted(share, d) < units)
+	if wanted != d.asked.limit || unmet && now-d.askedAt >= askAgain {
+		if h.serial++; wanted.units < d.asked.units {
+			d.grant.units, d.validFrom = min(d.grant.units, wanted.units), h.serial
+		}
+		d.asked, d.askedAt = ask{h.epoch, h.serial, shareID{a.key, share.Holder}, wanted}, now
+		h.island.Send(share.Node, d.asked.encode(wire.KindShareAsk))
+	}
+	return d.grant.limit != wanted
+}
+
+// answered reports whether d has a grant from the present run of the share's holder. d may be nil.
+func (h *Host) answered(share record.Share, d *deal) bool {
+	holder := h.island.View().Member(share.Node)
+	return holder != nil && d != nil && d.grant.serial != 0 && d.grant.boot == holder.Boot
+}
+
+// usable is the most of a share that the host can hope to be granted.
+func (h *Host) usable(share record.Share, d *deal) int64 {
+	units := share.Left()
+	switch {
+	case h.island.View().Member(share.Node) == nil:
+		return 0
+	case !h.answered(share, d):
+	case !d.grant.sure || !h.island.Held().Covers(d.grant.needs):
+		return 0
+	default:
+		for _, other := range d.grant.others {
+			units -= max(other.units-share.Taken(other.origin), 0)
+		}
+	}
+	return max(units, 0)
+}
+
+// granted is what the host may take from a share now.
+func (h *Host) granted(share record.Share, d *deal) int64 {
+	if !h.answered(share, d) {
+		return 0
+	}
+	return max(min(h.usable(share, d), d.grant.units-share.Taken(h.origin)), 0)
+}
+
+// awaitsSettlement reports whether a holder keeps units back that it is about to let go.
+func (h *Host) awaitsSettlement(a *account, ledger record.Ledger) bool {
+	return h.island.View().Absent == 0 && slices.ContainsFunc(ledger, func(share record.Share) bool {
+		d := a.deals[share.Holder]
+		return h.answered(share, d) && h.usable(share, d) < share.Left()
+	})
+}

@@ -1,0 +1,106 @@
+package stock
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+const settleEvery = 500 * time.Millisecond
+
+// A Holder is one run of a node, as the holder of any shares.
+type Holder struct {
+	Node string
+	Boot uint64
+	// SendUp sends a message to the host. It may be lost.
+	SendUp func(now time.Duration, msg []byte)
+	// HasStock reports whether the node's copy has any. A mesh with none sends nothing.
+	HasStock func() bool
+
+	limits map[shareID][]noted // one for each epoch
+	epochs map[epoch.Tag]int   // how many of those each has
+	heard  uint64
+
+	settled  bool
+	needs    frontier.Frontier
+	offered  *settlement
+	settleAt time.Duration
+}
+
+type noted struct {
+	epoch         epoch.Tag
+	serial, heard uint64
+	limit
+}
+
+// OnAsk notes a host's limit, and answers.
+func (h *Holder) OnAsk(now time.Duration, r *wire.Reader) error {
+	a := readAsk(r)
+	if r.Done() != nil || a.share.Node != h.Node {
+		return r.Err()
+	}
+	if h.heard++; h.limits == nil {
+		h.limits, h.epochs = map[shareID][]noted{}, map[epoch.Tag]int{}
+	}
+	all, latest := h.limits[a.share], noted{a.epoch, a.serial, h.heard, a.limit}
+	switch i := slices.IndexFunc(all, func(n noted) bool { return n.epoch == a.epoch }); {
+	case i < 0:
+		h.limits[a.share] = append(all, latest)
+		h.epochs[a.epoch]++
+	case all[i].serial > a.serial:
+		return nil
+	default:
+		all[i] = latest
+	}
+	g := grant{ask: a, boot: h.Boot, sure: h.settled || a.share.Boot == h.Boot, needs: h.needs}
+	for _, n := range all {
+		if i := slices.IndexFunc(g.others, func(l limit) bool { return l.origin == n.origin }); i >= 0 {
+			g.others[i].units = max(g.others[i].units, n.units)
+		} else if n.origin != a.origin { // a host has all of its own origin's log
+			g.others = append(g.others, n.limit)
+		}
+	}
+	h.SendUp(now, g.encode())
+	return nil
+}
+
+// Settle asks the host of the followed epoch for a settlement, if one is needed. It is no use while a node is absent.
+func (h *Holder) Settle(now time.Duration, followed epoch.Tag) {
+	otherEpochs := len(h.epochs) - min(h.epochs[followed], 1)
+	if now < h.settleAt || h.settled && otherEpochs == 0 {
+		return
+	}
+	if h.settleAt = now + settleEvery; h.heard > 0 || h.HasStock() {
+		h.SendUp(now, settlement{epoch: followed, node: h.Node, boot: h.Boot, heard: h.heard}.encode(wire.KindSettle))
+	}
+}
+
+// OnSettled takes the host's answer, for Adopt.
+func (h *Holder) OnSettled(r *wire.Reader) error {
+	if s := readSettlement(r); r.Done() == nil && s.boot == h.Boot && (h.offered == nil || h.offered.epoch != s.epoch) {
+		h.offered = &s
+	}
+	return r.Err()
+}
+
+// Adopt puts a settlement in the place of its limits, once the node has its records. Until then a split could leave its side without them.
+func (h *Holder) Adopt(has func(frontier.Frontier) bool) {
+	s := h.offered
+	if s == nil || !has(s.records) {
+		return
+	}
+	h.offered, h.settled, h.needs = nil, true, s.records
+	clear(h.epochs)
+	for id, all := range h.limits {
+		all = slices.DeleteFunc(all, func(n noted) bool { return n.epoch != s.epoch && n.heard <= s.heard })
+		if h.limits[id] = all; len(all) == 0 {
+			delete(h.limits, id)
+		}
+		for _, n := range all {
+			h.epochs[n.epoch]++
+		}
+	}
+}

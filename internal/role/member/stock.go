@@ -1,0 +1,92 @@
+package member
+
+import (
+	"math"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+	"atoll/internal/island/order"
+	"atoll/internal/island/stock"
+	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
+)
+
+// stepStock does the node's part as a holder of shares, and as a host.
+func (n *Node) stepStock(now time.Duration) (next time.Duration) {
+	if n.view.Absent == 0 && n.elector.Open() {
+		n.holder.Settle(now, n.elector.Following().Epoch.Tag())
+	}
+	n.holder.Adopt(func(records frontier.Frontier) bool { return !n.whole() || n.replica.Held().Covers(records) })
+	if host := n.stocks(); host != nil {
+		return host.Step(now)
+	}
+	return math.MaxInt64
+}
+
+// stocks is nil unless the node is a host in office.
+func (n *Node) stocks() *stock.Host {
+	if h, ok := n.duty.(*order.Host); ok && !h.Sealed() {
+		return h.Stocks
+	}
+	return nil
+}
+
+// fromHolder handles a message that has come up the tree.
+func (n *Node) fromHolder(kind byte, r *wire.Reader) error {
+	switch host := n.stocks(); {
+	case host == nil:
+		return nil
+	case kind == wire.KindShareGrant:
+		return host.OnGrant(r)
+	default:
+		return host.OnSettle(r)
+	}
+}
+
+// toHolder passes on a message from the host. hops lists the nodes that it has yet to reach, the last first.
+func (n *Node) toHolder(now time.Duration, hops []string, msg []byte) error {
+	switch last := len(hops) - 1; {
+	case len(msg) == 0:
+		return wire.ErrMalformed
+	case last >= 0:
+		if _, linked := n.links.Peer(hops[last]); linked && n.links.Queued(hops[last], link.Write) < maxUpBytes {
+			head := wire.AppendList([]byte{wire.KindToHolder}, hops[:last], func(id string, b []byte) []byte { return wire.AppendBytes(b, id) })
+			n.links.Send(hops[last], link.Write, append(head, msg...))
+		}
+	case msg[0] == wire.KindShareAsk:
+		return n.holder.OnAsk(now, wire.NewReader(msg[1:]))
+	case msg[0] == wire.KindSettled:
+		return n.holder.OnSettled(wire.NewReader(msg[1:]))
+	}
+	return nil
+}
+
+// stocking is a host, in one epoch, as its stock.Host sees it.
+type stocking struct {
+	n    *Node
+	host *order.Host
+}
+
+func (s stocking) View() *view.View              { return s.n.view }
+func (s stocking) Held() frontier.Frontier       { return s.n.replica.Held() }
+func (s stocking) Ordered() frontier.Frontier    { return s.host.Log() }
+func (s stocking) State(key []byte) record.State { return s.host.Latest(key) }
+func (s stocking) Wake(key []byte)               { s.host.Learned(key) }
+func (s stocking) CallRoll()                     { s.n.roll.CallOnce() }
+func (s stocking) NextRound() uint64             { return s.n.roll.NextRound() }
+func (s stocking) AllAnswered(round uint64) bool { return s.n.roll.AllAnswered(round) }
+
+func (s stocking) Send(node string, msg []byte) {
+	var hops []string
+	for tree := s.n.view.Tree(s.n.cfg.ID); node != s.n.cfg.ID; node = tree.Parent(node) {
+		if node == "" {
+			return
+		}
+		hops = append(hops, node)
+	}
+	if err := s.n.toHolder(s.n.steppedAt, hops, msg); err != nil {
+		s.n.env.Log.Error("this node could not read its own message", "kind", msg[0], "err", err)
+	}
+}

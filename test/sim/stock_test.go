@@ -64,6 +64,23 @@ func TestAnyNodeCanTakeTheLastUnitOfAStock(t *testing.T) {
 	})
 }
 
+func TestOverlappingTakesOfAStockWaitOnlyForTheirHolder(t *testing.T) {
+	withStock(t, func(b bench) {
+		const takes = 100
+		b.save("b-1", record.PutOp(stockKey, takes, record.IfPresent))
+		var waited time.Duration
+		for i := range uint32(takes) {
+			began := b.now
+			b.Machine("b-1").Write(&order.Request{Ops: []record.Op{takeOp(1)}, Session: i, Done: func(order.Outcome) { waited += b.now - began }})
+			b.Run(5 * ms)
+		}
+		if b.Run(2 * time.Second); waited/takes > 150*ms {
+			b.t.Errorf("a take waited %v on average, over a link of 14 ms", waited/takes)
+		}
+		b.awaitValues(string(stockKey), "10")
+	})
+}
+
 func TestEachSideOfASplitTakesItsShareOfAStock(t *testing.T) {
 	withStock(t, func(b bench) {
 		b.doAndSettle(splitOffB)

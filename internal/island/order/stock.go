@@ -1,6 +1,10 @@
 package order
 
 import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
@@ -25,6 +29,16 @@ func (s *sequencer) hasGrants(steps []step) bool {
 		}
 	}
 	return all
+}
+
+// Granted says that some takes of a key need wait no longer. The others go on listening for theirs.
+func (s *sequencer) Granted(key []byte) {
+	ws, hash := &s.waiters, xxh3.Hash(key)
+	waiting := ws.byKey[hash]
+	s.Learned(key)
+	if waiting = slices.DeleteFunc(waiting, func(w *waiter) bool { return !w.lacksState }); len(waiting) > 0 {
+		ws.byKey[hash], ws.listening = waiting, ws.listening+len(waiting)
+	}
 }
 
 // endWants follows a request's answer.

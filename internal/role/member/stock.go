@@ -73,7 +73,7 @@ func (s stocking) View() *view.View              { return s.n.view }
 func (s stocking) Held() frontier.Frontier       { return s.n.replica.Held() }
 func (s stocking) Ordered() frontier.Frontier    { return s.host.Log() }
 func (s stocking) State(key []byte) record.State { return s.host.Latest(key) }
-func (s stocking) Wake(key []byte)               { s.host.Learned(key) }
+func (s stocking) Wake(key []byte)               { s.host.Granted(key) }
 func (s stocking) CallRoll()                     { s.n.roll.CallOnce() }
 func (s stocking) NextRound() uint64             { return s.n.roll.NextRound() }
 func (s stocking) AllAnswered(round uint64) bool { return s.n.roll.AllAnswered(round) }

@@ -1,0 +1,58 @@
+# A stock that cannot go below zero
+
+**Problem.** Both sides of a split gave away the last bed, and the bed board's own test expected "1 overbooked". The remedy is to divide the units into shares (Balegas and others, arXiv 1503.09052). Their replicas spend their own shares. Here a host orders every write, so it can save a take just before a split, and the share's holder on the other side never hears of it.
+
+## Who agrees to a take
+
+Only the last of these was built.
+
+| Option | Verdict |
+|---|---|
+| The host takes from any share whose holder is in its view | That is the unheard take. |
+| A holder lends its whole share to the epoch | After a split it cannot know what was spent, so its side gets nothing. |
+| The holder syncs each take first | One more sync, and an old disk forgets it anyway. |
+| Asks and grants are writes to the key | No new messages, but three writes for each take, and a retry loop at the app's node. |
+| The holder notes a limit in memory | Chosen. |
+
+A limit is the most that one origin will ever have taken from a share. The holder answers an ask with the other origins' limits, and the host counts those as taken. Asks pass through the holder one by one, so the later of two hosts allows for all that the earlier can take. A host has all of its own origin's log, so it knows its own takes exactly. A limit is a total, so a repeated ask does no harm. A host lowers one that it has not used, as after a resent `ATOLL.ONCE`. No clock plays a part in safety.
+
+The take waits among the host's waiters, and then runs as one ordinary op. So IDs, transactions and caches needed no change.
+
+A *settlement* replaces limits. The holder asks for one, and the host calls the roll. Once every known node has answered a round that began after that, all other epochs are over and the host has their takes. A holder that has restarted grants nothing from an older share until then. A share names the boot in which it began, so new shares work while nodes are absent. A mesh with no stock sends none of these messages.
+
+## The state
+
+[Format 6](format-6.md) planned an optional part. It was not needed. A stock is a counter on a fixed base, whose stamp is past any clock's and whose value is the ledger. Totals, versions, watches and the encoding are a counter's. The only new merge code takes the greater of each ledger line. No struct of a key grew.
+
+## Measured
+
+Instructions by Valgrind, for encoding, ordering and applying one write: `SET` went from 15,600 to 15,667 (+0.4%), and `INCR` from 17,712 to 17,803 (+0.5%).
+
+Seven nodes and `redis-benchmark` shared two cores of a busy machine. The app and the holder were 6 ms from the host, and all clients used one key. These are the ranges of three alternating runs, in commands a second. The total was exact afterwards.
+
+| Load | `DECR` | `ATOLL.TAKE`, at first | `ATOLL.TAKE` |
+|---|---|---|---|
+| 1 client | 72–76 | 49–51 | 46–50 |
+| 50 clients | 2,904–3,628 | 241–284 | 1,969–2,280 |
+| 50 clients, 16 in a pipeline | 35,754–42,161 | 3,280–3,425 | 21,164–26,622 |
+
+At first a grant woke all of a key's waiters once, as a key's state does in a merge. Those that it did not cover then slept for 250 ms. No test of answers showed that.
+
+## Tests
+
+120 storms passed, with splits, one-way links, crashes, pauses and lost disks. No node ever had a share below zero, and a random node could take all that was left at the end.
+
+| Planted fault | Caught by |
+|---|---|
+| The host ignores other origins' limits | `TestAStocksHolderAllowsForATakeThatItNeverHeardOf`, and only 2 of 40 storms |
+| A holder trusts itself after a start | `TestAStocksHolderGrantsNothingAfterAStartUntilAllHaveAnswered`, and none of 8 storms |
+| Limits never fall | `TestAResentTakeHoldsNoStockBack` |
+
+## Left
+
+- A stock cannot be deleted. That needs every holder's agreement, and a way for a later value to outrank it. Its ledger has a line for each share and origin, and never shrinks.
+- A settlement waits for every known node, caches too. One absent node keeps a restarted holder's older shares shut.
+- It does not wait for a folder that has been replaced. If that had the only copy of an uncertain take and is put back later, the total can go below zero. The saved takes still never exceed the stock.
+- A take or a put that runs under one ID in two islands counts twice.
+- Shares are not evened out, and a backup keeps only the total.
+- The drill and its checker use no stock.

@@ -28,7 +28,6 @@ type pipeline struct {
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
 	unstarted   bool           // the front call can start, and has not
-	urgedAt     time.Duration
 	firstRead   arrival
 	oneOp       [1]record.Op // scratch
 	argBytes    []byte       // room for the arguments of short reads
@@ -182,8 +181,6 @@ func (c *conn) pass(k *call) bool {
 		return !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k)
 	case k.fences():
 		return false
-	case k.is(read):
-		c.urge(k)
 	}
 	return true
 }

@@ -15,9 +15,9 @@ const (
 	keeperLongest, cacheLongest = 2 * time.Millisecond, 32 * time.Millisecond
 
 	// Rests must gather fewestEvents each. A lone client that waits for each answer gives one,
-	// however fast it was before, so the loop then does without them for a while.
-	fewestEvents = 1.5
-	restlessFor  = 2 * time.Second
+	// however fast it was before, so the loop then does without them, for twice as long each time.
+	fewestEvents    = 1.5
+	longestRestless = 8 * time.Second
 )
 
 // A Rester puts a busy loop on a beat: packets, commands and timers wait for the end of each rest.
@@ -26,9 +26,8 @@ const (
 type Rester struct {
 	rest time.Duration // 0 while it wakes for each
 	// lasting follows the lateness slowly, so that one stall changes little.
-	lasting       time.Duration
-	proven        bool // the rests of the sample before gathered enough
-	restlessUntil time.Duration
+	lasting                    time.Duration
+	restlessFor, restlessUntil time.Duration
 
 	at             time.Duration // when the sample began
 	events, alarms int
@@ -66,10 +65,11 @@ func (r *Rester) Step(now time.Duration, events int, keeper bool) time.Duration 
 	r.at, r.events, r.alarms, r.late = now, 0, 0, 0
 
 	gathers := func(rest time.Duration) bool { return float64(rest) >= fewestEvents*float64(gap) }
-	if r.Resting() && !r.proven && !gathers(r.rest) {
-		r.restlessUntil = now + restlessFor
+	if gathers(r.rest) {
+		r.restlessFor = 0
+	} else if r.Resting() {
+		r.restlessUntil, r.restlessFor = now+r.restlessFor, min(2*r.restlessFor+restSample, longestRestless)
 	}
-	r.proven = gathers(r.rest)
 	rest := min(max(min(restEvents*gap, mostRest), leastRest, starvedFactor*r.lasting), cacheLongest)
 	if keeper {
 		rest = min(rest, keeperLongest)

@@ -60,7 +60,7 @@ func (c *conn) textList(items []string) {
 func (c *conn) setUser(name string, rules []string) {
 	if edit, err := users.Set(name, rules, catalogue()); err != nil {
 		c.out.Error("ERR " + err.Error())
-	} else if _, ok := c.editUsers([]users.Edit{edit}); ok {
+	} else if _, ok := c.editUsers("setuser", []users.Edit{edit}); ok {
 		c.out.Status("OK")
 	}
 }
@@ -75,13 +75,13 @@ func (c *conn) deleteUsers(names []string) {
 		}
 		edits = append(edits, edit)
 	}
-	if deleted, ok := c.editUsers(edits); ok {
+	if deleted, ok := c.editUsers("deluser", edits); ok {
 		c.out.Int(int64(deleted))
 	}
 }
 
 // editUsers replies only if it fails.
-func (c *conn) editUsers(edits []users.Edit) (changed int, ok bool) {
+func (c *conn) editUsers(subcommand string, edits []users.Edit) (changed int, ok bool) {
 	s := c.server
 	if refusal := s.backend.Level().Refusal(level.Users); refusal != "" {
 		c.out.Error(refusal)
@@ -89,6 +89,10 @@ func (c *conn) editUsers(edits []users.Edit) (changed int, ok bool) {
 	}
 	if s.backend.Status().Members < 2 {
 		c.out.Error("TRYAGAIN this node is alone")
+		return 0, false
+	}
+	if refusal := c.refusalNow([][]byte{[]byte("acl"), []byte(subcommand)}); refusal != "" {
+		c.out.Error(refusal)
 		return 0, false
 	}
 	c.sock.leave()

@@ -18,6 +18,7 @@ var flushCommands = []*command{
 }
 
 // flushKeys scans and deletes, so each key merges as after a DEL. It blocks its connection for up to a command's time.
+// It begins where the last one ran out of time, and goes round, since the markers of that one's keys may take as long to pass.
 func (c *conn) flushKeys(args [][]byte) {
 	if len(args) > 2 || len(args) == 2 && !named(args[1], "sync", "async") {
 		c.out.Error(errSyntax)
@@ -29,25 +30,35 @@ func (c *conn) flushKeys(args [][]byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.backstop)
 	defer cancel()
 	await(ctx, func(done func(bool)) { b.CatchUp(c.now, func() { done(true) }) })()
-	deleted := 0
-	for page := (store.Page{More: true}); page.More; {
-		query := &store.Query{Listing: store.Written, Match: c.user.Writable, From: page.Next, Limit: math.MaxInt32, Bare: true}
+	first, _ := c.server.flushedTo.Load().(string)
+	deleted, from, wrapped := 0, first, false
+	for !wrapped || from < first {
+		query := &store.Query{Listing: store.Written, Match: c.user.Writable, From: []byte(from), Limit: math.MaxInt32, Bare: true}
 		answer, ok := await(ctx, func(done func(cache.Answer)) {
 			b.Read(&cache.Read{Query: query, Need: c.brought, Deadline: c.now + c.server.hold, Done: done})
 		})()
-		if ok = ok && answer.Refusal == ""; !ok && deleted == 0 {
-			c.out.Error("TRYAGAIN this node cannot list the keys in time")
+		refusal := c.refusalNow(args)
+		if refusal == "" && (!ok || answer.Refusal != "") {
+			refusal = "TRYAGAIN this node cannot list the keys in time"
+		}
+		if refusal != "" && deleted == 0 {
+			c.out.Error(refusal)
 			return
 		}
-		if ok {
-			page = answer.Page.Page
-			ok = c.deleteAll(ctx, page.Entries, &deleted)
-		}
-		if !ok {
+		if refusal != "" || !c.deleteAll(ctx, answer.Page.Entries, &deleted) {
 			c.out.Error(fmt.Sprintf("UNCERTAIN flush it stopped after at least %d keys; send it again for the rest", deleted))
 			return
 		}
+		if answer.Page.More {
+			from = string(answer.Page.Next)
+		} else if wrapped {
+			break
+		} else {
+			from, wrapped = "", true
+		}
+		c.server.flushedTo.Store(from)
 	}
+	c.server.flushedTo.Store("")
 	c.see(b.Seen())
 	c.out.Status("OK")
 }
@@ -56,7 +67,7 @@ func (c *conn) flushKeys(args [][]byte) {
 func (c *conn) deleteAll(ctx context.Context, entries []store.Entry, deleted *int) (all bool) {
 	var ops []record.Op
 	for _, e := range entries {
-		if !e.Event.Removes() {
+		if !e.Event.Removes() && c.user.Writable.Match(e.Key) {
 			ops = append(ops, record.Op{Kind: record.Del, Key: e.Key})
 		}
 	}

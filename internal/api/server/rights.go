@@ -28,7 +28,7 @@ var groups = map[string]string{
 	"@transaction": "multi exec discard watch unwatch atoll.exec",
 	"@admin":       adminCommands,
 	"@dangerous":   adminCommands + " keys flushdb flushall info",
-	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize persist ttl pttl
+	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize renamenx persist ttl pttl
 		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select multi discard watch unwatch atoll.get atoll.peek`,
 	"get":  "atoll.get atoll.peek",
 	"set":  "atoll.setif",
@@ -94,6 +94,16 @@ func (c *conn) checkRights(k *call) {
 	if c.followRoster(false); c.authed && (!c.user.Unlimited || k.cmd.byName) {
 		k.refusal = refusalFor(c.user, k.cmd, k.args)
 	}
+}
+
+// refusalNow checks a command again once it has found other nodes. They may have just told this one of a revocation that its disk had missed.
+func (c *conn) refusalNow(args [][]byte) string {
+	c.server.followUsers()
+	if c.followRoster(false); !c.authed {
+		return errNoAuth
+	}
+	cmd, _ := lookup(args)
+	return refusalFor(c.user, cmd, args)
 }
 
 func refusalFor(u *users.User, cmd *command, args [][]byte) string {

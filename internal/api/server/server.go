@@ -131,6 +131,8 @@ type Server struct {
 	conns  map[*conn]struct{}
 	held   map[*conn]want
 	lastID int64
+
+	flushedTo atomic.Value // a string; see flushKeys
 }
 
 // New makes a server. Its owner must call Changed as the backend changes, and every 50 ms.

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"atoll/internal/data/users"
+	"atoll/internal/role/cache"
+	"atoll/internal/storage/store"
+)
+
+// loneUsers are those of a node that tells nobody.
+type loneUsers struct{ users.Spreader }
+
+func (l *loneUsers) Users() *users.Table { return l.Table() }
+
+func (l *loneUsers) EditUsers(_ context.Context, edits []users.Edit) (int, error) {
+	return l.Edit(0, 1, edits, func(bool) {})
+}
+
+func (l *loneUsers) setAna(t *testing.T, rules string) {
+	edit, err := users.Set("ana", strings.Fields(rules), catalogue())
+	if err == nil {
+		_, err = l.EditUsers(t.Context(), []users.Edit{edit})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startWithAna(t *testing.T) (*fake, *loneUsers, *client) {
+	mesh := new(loneUsers)
+	mesh.Start(new(users.Table))
+	mesh.setAna(t, "on nopass ~* +@all +flushdb")
+	f := start(t, Config{Users: mesh})
+	f.upgraded.Store(true)
+	ana := f.dial()
+	ana.script("AUTH ana any", "+OK", "MSET a 1 b 1", "+OK")
+	return f, mesh, ana
+}
+
+// A node that has just started hears of the revocation while the command waits for its keys.
+func TestAFlushGoesByTheRightsThatItsUserHasOnceTheKeysAreListed(t *testing.T) {
+	for rules, left := range map[string]string{"off": "[1 1]", "-flushdb": "[1 1]", "resetkeys ~a": "[nil 1]"} {
+		f, mesh, ana := startWithAna(t)
+		arrivals := make(chan func())
+		f.arrivals.Store(&arrivals)
+		ana.send("FLUSHDB")
+		goOn := <-arrivals
+		f.arrivals.Store(nil)
+		mesh.setAna(t, rules)
+		goOn()
+		_, _ = ana.r.ReadByte()
+		f.dial().script("MGET a b", left)
+	}
+}
+
+func TestARevocationThatHasOnlyJustComeStopsAGrant(t *testing.T) {
+	_, mesh, ana := startWithAna(t)
+	mesh.setAna(t, "-acl")
+	ana.script("ACL SETUSER ana +acl", "-NOPERM...")
+}
+
+// While a node is away, deleted keys stay listed. Going through them again could take all of a flush's time.
+func TestAFlushBeginsWhereTheLastOneStoppedAndGoesRound(t *testing.T) {
+	f, _, ana := startWithAna(t)
+	f.cache.Store(true)
+	list := func(from, key, next string) {
+		t.Helper()
+		r := <-f.reads
+		if string(r.Query.From) != from {
+			t.Fatalf("it lists from %q, not %q", r.Query.From, from)
+		}
+		r.Done(cache.Answer{Page: &cache.Page{Page: store.Page{Entries: []store.Entry{{Key: []byte(key)}}, More: next != "", Next: []byte(next)}}})
+	}
+	ana.send("FLUSHDB")
+	list("", "a", "b")
+	(<-f.reads).Done(cache.Answer{Refusal: "out of time"})
+	ana.expect("-UNCERTAIN...")
+	ana.send("FLUSHDB")
+	list("b", "b", "")
+	list("", "a", "b")
+	ana.expect("+OK")
+}

@@ -53,7 +53,9 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if err != nil && (strings.Contains(err.Error(), phrase.NoKeeper) || done.Keys+done.Kept == 0 && refused) {
 			err = advise(err, `If every keeper's disk is lost for good, see "atoll recover --help".`)
 		}
-		if err != nil {
+		if errors.Is(err, client.ErrForbidden) {
+			return advise(err, "The job may be done in part. Run the command again as a user with that right.")
+		} else if err != nil {
 			return advise(cmp.Or(context.Cause(ctx), err), fmt.Sprintf("At least %s of %d are done. Running the command again finishes the job.", console.Count(done.Keys+done.Kept, "key"), spool.Keys))
 		}
 		kept := ""

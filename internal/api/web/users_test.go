@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/gomodule/redigo/redis"
 
 	"atoll/test/drill/meshtest"
@@ -177,4 +178,12 @@ func TestANodeThatMissedARevocationSavesNoWriteForThatUser(t *testing.T) {
 	if got := appAt(t, m, "camp-0", "ana").ask("SET k 1"); !strings.HasPrefix(got, "NOPERM") && !strings.HasPrefix(got, "TRYAGAIN") {
 		t.Error(got)
 	}
+}
+
+func TestTheDashboardSaysWhichRightItsUserLacks(t *testing.T) {
+	m := meshtest.Start(t)
+	appAt(t, m, "base-0", "").expect("ACL SETUSER default -atoll.mesh", "OK")
+	b := openTab(t)
+	b.do(chromedp.Navigate(callerOf(t, m, "base-0").base))
+	b.shows("body:not(.outdated) #verdict", "You may not see the mesh")
 }

@@ -1,5 +1,5 @@
 // Polls the node, and chooses the page.
-import { call } from "./api.js";
+import { call, Problem } from "./api.js";
 import { noteMerges, openData } from "./data.js";
 import { byId } from "./dom.js";
 import { closeKey } from "./key.js";
@@ -34,10 +34,11 @@ async function poll() {
     draw();
   } catch (error) {
     // An old picture must never pass for a present one.
-    document.body.classList.add("outdated");
+    const forbidden = error instanceof Problem && error.code === "NOPERM";
+    document.body.classList.toggle("outdated", !forbidden || heardAt > 0);
     const reason = error instanceof Error ? error.message : error;
-    announce({ tone: "bad", headline: `No news from ${status?.node ?? "this node"}`,
-      detail: `${heardAt ? `What is below is from ${clock(heardAt)}: ` : ""}${reason}. Try another node's dashboard.` });
+    announce({ tone: forbidden ? "warn" : "bad", headline: forbidden ? "You may not see the mesh" : `No news from ${status?.node ?? "this node"}`,
+      detail: `${heardAt ? `What is below is from ${clock(heardAt)}: ` : ""}${reason}.${forbidden ? "" : " Try another node's dashboard."}` });
   }
   polling = false;
   timer = setTimeout(poll, document.hidden ? hiddenPollMs : pollMs);

@@ -17,7 +17,7 @@ const (
 	// Rests must gather fewestEvents each. A lone client that waits for each answer gives one,
 	// however fast it was before, so the loop then does without them, for twice as long each time.
 	fewestEvents    = 1.5
-	longestRestless = 8 * time.Second
+	longestRestless = 3 * time.Second
 )
 
 // A Rester puts a busy loop on a beat: packets, commands and timers wait for the end of each rest.
@@ -65,14 +65,14 @@ func (r *Rester) Step(now time.Duration, events int, keeper bool) time.Duration 
 	r.at, r.events, r.alarms, r.late = now, 0, 0, 0
 
 	gathers := func(rest time.Duration) bool { return float64(rest) >= fewestEvents*float64(gap) }
-	if gathers(r.rest) {
-		r.restlessFor = 0
-	} else if r.Resting() {
-		r.restlessUntil, r.restlessFor = now+r.restlessFor, min(2*r.restlessFor+restSample, longestRestless)
-	}
 	rest := min(max(min(restEvents*gap, mostRest), leastRest, starvedFactor*r.lasting), cacheLongest)
 	if keeper {
 		rest = min(rest, keeperLongest)
+	}
+	if r.Resting() && !gathers(r.rest) {
+		r.restlessUntil, r.restlessFor = now+r.restlessFor, min(2*r.restlessFor+restSample, longestRestless)
+	} else if r.Resting() || !gathers(rest) { // it has many clients, or none
+		r.restlessUntil, r.restlessFor = 0, 0
 	}
 	// It takes less to go on, so that the choice is steady.
 	crowded := r.lasting > crowdedLateness || r.Resting() && r.lasting > crowdedLateness*2/3

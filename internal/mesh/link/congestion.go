@@ -399,12 +399,7 @@ func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTr
 // apply derives the live window from its rate, and the backlog rate from a share of its window.
 func (c *congestion) apply(now time.Duration, rtt *roundTrip, share float64) {
 	loop := rtt.least()*9/8 + ackDelay(rtt.smooth)
-	// The rate may be far above the path's capacity, and on a tunnel that news comes too late to spare its queue.
-	shown := c.live.rate
-	if rtt.least() > liveQueue && !c.wary(now, rtt) {
-		shown = min(shown, max(1.25*c.start, (c.meters[0]+c.meters[1])/2))
-	}
-	c.live.window = max(shown*(loop+liveQueue).Seconds(), min(c.live.rate, c.owed(now))*(loop+longestWait).Seconds())
+	c.live.window = max(c.live.rate*(loop+liveQueue).Seconds(), min(c.live.rate, c.owed(now))*(loop+longestWait).Seconds())
 	// The window allows for a queue. A short path with none can send it in less time,
 	// and so take a load that starts at once, while a thin one still queues no more.
 	if c.live.rush = 0; !c.wary(now, rtt) {

@@ -238,6 +238,7 @@ By the name of the file.
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
 - [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
+- [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
 - [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)

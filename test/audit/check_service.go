@@ -126,8 +126,8 @@ func (c *checker) lone() {
 		case o.Repeat: // an earlier attempt may still be uncertain, or known to be saved
 		case o.write() && age > freshness:
 			c.expect("lone", o.Status == tryAgain, o)
-		case o.write():
-			c.expect("lone", !o.saved(), o)
+		case o.write(), o.Cmd == "multi":
+			c.expect("lone", o.Status != ok, o)
 		case (o.Cmd == "get" || o.Cmd == "mget" || o.Cmd == "losers") && age > freshness:
 			c.expect("lone", o.Status == stale, o)
 		}

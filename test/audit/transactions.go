@@ -38,6 +38,9 @@ func (w *worker) transact() {
 func (c *checker) transaction(k *key) {
 	ran := c.Final[k.name].Value != ""
 	for _, o := range k.ops {
+		if o.Cmd == "multi" && o.Status != lost {
+			c.expect("transaction", o.Value == o.Arg, "replies out of step:", o)
+		}
 		switch {
 		case o.Cmd == "outcome":
 			c.expect("outcome", c.Final == nil || (o.Value != wasSaved || ran) && (o.Value != notSaved || !ran), "a transaction ended otherwise:", o)
@@ -46,7 +49,7 @@ func (c *checker) transaction(k *key) {
 			c.expect("refused", !ran, "a refused transaction ran:", o)
 		default:
 			total := slices.Concat([]string{""}, o.List)[len(o.List)]
-			c.expect("transaction", o.Value == o.Arg && slices.Equal(o.List, []string{ok, "-" + total, total, o.Arg, "-" + total, total}), "wrong replies:", o)
+			c.expect("transaction", slices.Equal(o.List, []string{ok, "-" + total, total, o.Arg, "-" + total, total}), "wrong replies:", o)
 			c.expect("saved", c.Final == nil || ran, "a saved transaction is missing:", o)
 		}
 	}

@@ -22,4 +22,8 @@ def double(pipe):
 
 r.transaction(double, p + "n")
 assert r.get(p + "n") == b"6"
-print("done")
+try:
+    r.pipeline().incr(p + "n").execute_command("NOPE").get(p + "a").execute()
+except redis.ResponseError:
+    assert r.get(p + "n") == b"6"  # nothing ran, and the replies are in step
+    print("done")

@@ -47,6 +47,13 @@ func main() {
 func transaction(ctx context.Context, r *client, p string) {
 	for range 20 {
 		r.MSet(ctx, p+"a", "A", p+"b", "B")
+		spoilt := r.TxPipeline() // none of it may run, and the replies must stay in step
+		spoilt.Incr(ctx, p+"n")
+		spoilt.Do(ctx, "NOPE")
+		spoilt.Get(ctx, p+"a")
+		if _, err := spoilt.Exec(ctx); !strings.HasPrefix(fmt.Sprint(err), "EXECABORT") {
+			log.Fatal("a spoilt transaction gave ", err)
+		}
 		tx := r.TxPipeline()
 		read := tx.Get(ctx, p+"a")
 		tx.Get(ctx, p+"a")

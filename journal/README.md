@@ -124,6 +124,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A review by a model that did not write the code](decisions/design-review.md)
 - [The simulator charges for processor time](decisions/simulated-processors.md)
 - [A second reading of the judges, and an outside check, for 0.4](decisions/second-reading-of-0.4.md)
+- [A second reading of the tests that transactions changed](decisions/second-reading-of-data.md)
 
 ## Bugs
 
@@ -384,3 +385,4 @@ By the name of the file.
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
+- [A deleted user could flush the mesh](bugs/flush-after-a-revocation.md)

@@ -10,7 +10,7 @@ import (
 	"atoll/internal/island/order"
 )
 
-// handedOver gives the ops that are left of a departed client's command, once its rival has ended so.
+// handedOver gives the ops that are left of a departed client's command, if its rival is in flight and then meets this fate.
 func handedOver(t *testing.T, command, rival string, fate order.Fate) (ops []record.Op) {
 	f := start(t, Config{})
 	f.upgraded.Store(true)
@@ -22,7 +22,9 @@ func handedOver(t *testing.T, command, rival string, fate order.Fate) (ops []rec
 	if fate == order.Saved {
 		outcome.Results = make([]record.Result, 1)
 	}
-	f.takeWaiting().Done(outcome)
+	inFlight := f.takeWaiting()
+	time.AfterFunc(20*time.Millisecond, func() { inFlight.Done(outcome) })
+	defer app.reply()
 	served := make(chan string)
 	go func() { served <- f.closesAfterSilence(t, command, true) }()
 	for {

@@ -1,14 +1,48 @@
 package server
 
 import (
+	"slices"
+	"sync/atomic"
+
 	"atoll/internal/api/guard"
 	"atoll/internal/data/record"
 )
+
+// waves count the requests in flight, so that one can wait for those that started before it. The last takes new ones.
+type waves []*atomic.Int64
+
+// join counts a request. Its end must take 1 from the result.
+func (w *waves) join() *atomic.Int64 {
+	if len(*w) == 0 {
+		w.cut()
+	}
+	last := (*w)[len(*w)-1]
+	last.Add(1)
+	return last
+}
+
+// cut gives the requests in flight so far.
+func (w *waves) cut() waves {
+	flying := slices.DeleteFunc(append(waves{}, *w...), func(n *atomic.Int64) bool { return n.Load() == 0 })
+	*w = append(flying, new(atomic.Int64))
+	return flying
+}
+
+func (w waves) landed() bool {
+	return !slices.ContainsFunc(w, func(n *atomic.Int64) bool { return n.Load() > 0 })
+}
 
 // putInOrder puts the request of a client that has gone before its rivals. It reports false while it waits to learn how they end.
 func (c *conn) putInOrder(f *flight) bool {
 	if pending, changed := c.awaitsRivals(f); pending || !changed {
 		return !pending
+	}
+	// A transfer or a RENAME leaves a key to its rival only if that is saved.
+	if f.earlier == nil && slices.ContainsFunc(f.request.Ops, func(op record.Op) bool { return op.Several && (op.Kind.Counts() || op.Kind == record.Copy) }) {
+		f.earlier = c.server.flying.cut()
+	}
+	if !f.earlier.landed() && c.now < f.request.Deadline-c.server.hold/2 {
+		return false
 	}
 	c.sift(f, func(_ *call, ops []record.Op) []record.Op { return c.beneathRivals(f, ops) })
 	return true
@@ -31,7 +65,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 			return nil
 		case op.Kind == record.Require: // what it would have found is gone
 			return nil
-		case rivals.Hides(f.sent.Writer, &op, since):
+		case f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
 		case op.Kind == record.Copy: // a RENAME without it would lose the value
 			return nil
 		case certainty == guard.Sure:

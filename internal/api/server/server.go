@@ -132,6 +132,7 @@ type Server struct {
 	held   map[*conn]want
 	lastID int64
 
+	flying    waves        // under starting
 	flushedTo atomic.Value // a string; see flushKeys
 }
 

@@ -37,6 +37,7 @@ type flight struct {
 	increment int64    // the number of its last, if it has any
 	gone      bool     // its client has
 	started   bool
+	earlier   waves // see putInOrder
 }
 
 // start adds a write to a request, or refuses it. It reports false if the
@@ -129,12 +130,14 @@ func (c *conn) takeOff(f *flight, noted uint64) {
 	f.started, f.request.Ops[0].Turn = true, c.turnOf(f)
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
+	wave := c.server.flying.join()
 	f.request.Done = func(outcome order.Outcome) {
 		c.server.writeBytes.Add(-weight)
 		c.server.rivals.Ended(noted, f.request.Ops, outcome.Results, outcome.Fate == order.Uncertain)
 		if outcome.Fate != order.Saved {
 			c.server.rivals.Unsaved(c.server.backend.Now())
 		}
+		wave.Add(-1)
 		f.outcome, f.seen = outcome, c.server.backend.Seen()
 		f.landed.Store(true)
 		c.sock.wake()

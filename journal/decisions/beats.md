@@ -32,6 +32,6 @@ a node with a processor of its own has nothing to gain, and its clients would wa
 
 - A lone client that waits for each answer looks busy until the first beat shows that it is not. With a fixed pause of 2 s after such a beat, its read's p99 on a crowded machine rose from 7 ms to between 12 and 17.
   That pause also took caches off the beat just as a split's backlog arrived. It now starts at nothing, doubles up to 3 s, and ends once the node is idle.
-  A first form that went up to 8 s, and outlasted idleness, kept a quarter of the caches off the beat at the start of two runs, which then waited 7 and 11 s.
+  A first form that went up to 8 s, and outlasted idleness, kept a quarter of the caches off the beat at the start of two runs, which then waited 7 and 11 s. The shared disk was slow then too, with syncs of 200 to 400 ms.
 - As the machine gets room, keepers leave the beat and take about one core more. So their cores overstate what they need.
 - The emulator and the generator are unchanged. Of their 5.3 cores, 2.8 are the sends that are the load itself.

@@ -58,3 +58,20 @@ I gave the simulator's load the drill's pools of connections, in a throwaway pat
 
 The window that halves stays, since thin links need it. Its floor was a keeper's answers in the last whole second, so one that caches had just chosen had none: in a heal, two such keepers held writes for 1 s, for 3 s on end. The floor now rises with each answer.
 `TestTwiceWhatTheLinksCanCarry` fails on one seed of twelve, before and after.
+
+## Later attempts at the split in which `base` leaves
+
+That split is now the event nearest to the promised 5 s. These runs repeated it at full size, on a machine with other work at low priority. None of the three changes was kept.
+
+| Attempt | Longest waits, s | Why it failed |
+|---|---|---|
+| Unchanged | 4.53, 5.35, 5.48, 4.30 | |
+| A read that waits behind held writes hurries them (`f5df5f17`) | 4.66, 4.90 | The guess was that retried compare-and-sets are the slowest. Counted by kind, plain `SET`s are as slow. Each retry takes two or three writes of its connection along, and those are most of the backlog |
+| A tunnel's window goes by what it has delivered (`7e4c7375`) | 4.49, 4.42, 4.73 | The drain had put 1.2 MB in flight on the 50 Mbit/s tunnel, and its far end then got nothing for about 1 s. The waits did not clearly fall |
+| zstd for large batches | not run | It leaves 79% of a batch, and S2 85% |
+
+**Flights of 0.6 to 1.2 s, or twice an answer's time,** gave 4.38 s. At the next heal the mesh collapsed, and it did not recover in 165 s of further splits and heals, nor in the 28 s with the old flights.
+The first bad sign was the host's and standby's disks counting as hung, which all nodes share there. I did not find whether the flights began it. Apps that retry ten times a second then keep the machine full.
+So a collapse is now hard to start, but still feeds itself. That needs admission at the app's node, and refusals that cost almost nothing.
+
+The longest wait is about the time at which the drain ends. So it falls only with an earlier opening, fewer bytes of feed, or a faster tunnel.

@@ -32,3 +32,16 @@ A parcel then takes up to 6 s from each node, unless it is going towards the hos
 | Pacing too, and a host that allocates less | 2.4; 8.2 | 1.6; 13.8 |
 
 The three changes were not run apart. The first heals differ: the later one had a 50 Mbit/s tunnel in place of one radio, and 11% fewer keys.
+
+### Pacing by itself
+
+`storm` on an idle 32-core machine, alternately, `80e0d557` against `75b434a7`. The host of the first pair was disturbed, most of all in the run with no pacing.
+
+| | No pacing | Pacing |
+|---|---|---|
+| Longest wait at the heal, s | 12.4, 1.1, 2.0 | 3.1, 2.2, 1.5 |
+| Calm p99, which has the merge's tail, ms | 2,992, 1,040, 930 | 685, 304, 324 |
+| Readable everywhere, s | 20.3, 9.0, 10.2 | 17.5, 11.5, 13.1 |
+
+So it cuts the waits during the imports to a third, and makes the merge about 3 s longer. It does nothing for the longest wait, which comes in the first 2 s: two elections, and then a question for a third of all writes until the list has come.
+The goals of 1 s and 8 s are both missed. The next costs are the import, about 0.8 processor seconds on each of 36 keepers at once, and a host that also relays for its site.

@@ -71,4 +71,6 @@ const (
 	KindShareGrant
 	KindSettle
 	KindSettled
+
+	KindWoke // package member
 )

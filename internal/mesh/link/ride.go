@@ -33,3 +33,10 @@ func (l *link) ridesUntil() time.Duration {
 	}
 	return w.confirmedAt + rideSilence
 }
+
+// PeerFroze notes that the silence before a link was its peer's, and not the path's.
+func (e *Endpoint) PeerFroze(peer string) {
+	if l := e.linkTo(peer); l != nil {
+		l.watch.returnedAt = 0
+	}
+}

@@ -16,6 +16,7 @@ type handler struct{ *Node }
 func (n handler) LinkUp(now time.Duration, peer string) {
 	n.users.LinkUp(peer)
 	n.levels.LinkUp(peer)
+	n.explainSilence(now, peer)
 	n.mesh.LinkUp(now, peer)
 	n.route.linksChanged = true
 }
@@ -107,6 +108,9 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.duty.Message(now, kind, r)
 	case wire.KindUsers:
 		return n.users.Message(now, peer, r)
+	case wire.KindWoke:
+		n.links.PeerFroze(peer)
+		return r.Done()
 	case wire.KindLevel:
 		return n.levels.Message(now, r)
 	case wire.KindSurvey:

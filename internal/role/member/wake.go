@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
 )
 
 // A host that wakes from a freeze finds packets that may be as old as the freeze,
@@ -30,5 +31,12 @@ func (n *Node) onSynced(now time.Duration, msg []byte) error {
 func (n *Node) retrySynced(now time.Duration) {
 	if n.heldSynced != nil && n.duty != nil {
 		n.closeIfUnreadable(now, n.duty.Partner(), n.onSynced(now, n.heldSynced))
+	}
+}
+
+// explainSilence tells a new link's peer of a freeze that has just ended. It would take that for a flapping path, and be slow to see a crash.
+func (n *Node) explainSilence(now time.Duration, peer string) {
+	if n.wokeAt > 0 && now-n.wokeAt < time.Second {
+		n.links.Send(peer, link.Control, []byte{wire.KindWoke})
 	}
 }

@@ -109,6 +109,15 @@ func (f *Feed) edge(peer string) *edge {
 // InTree reports whether a peer is this node's parent or child.
 func (f *Feed) InTree(peer string) bool { return f.edge(peer) != nil }
 
+// Neighbours yields this node's parent and children.
+func (f *Feed) Neighbours(yield func(peer string) bool) {
+	for _, e := range f.edges {
+		if !yield(e.peer) {
+			return
+		}
+	}
+}
+
 // HasChildren reports whether any node gets the feed through this one.
 func (f *Feed) HasChildren() bool {
 	return slices.ContainsFunc(f.edges, func(e *edge) bool { return e.child })

@@ -113,11 +113,11 @@ func (m *Merger) ask(now time.Duration, peer string, w want) *fetch {
 	return f
 }
 
-// review cancels a transfer that has stalled, or a young one from a peer that has
-// left the tree. While links come up after a split, the tree may cross a thin link
+// review cancels a transfer that has stalled, or a young one that has become
+// a detour. While links come up after a split, the tree may cross a thin link
 // twice for a moment.
 func (m *Merger) review(now time.Duration, f *fetch) {
-	detour := !m.InTree(f.peer) && (f.parcel == nil || 4*(len(f.parcel.Chunks)-f.from) < f.parcel.count)
+	detour := !m.OnWay(f.peer) && (f.parcel == nil || 4*(len(f.parcel.Chunks)-f.from) < f.parcel.count)
 	stalled := now-f.heardAt > stallAfter
 	if !f.ended && !f.cancelled && (detour || stalled || m.untaken(f)) {
 		if stalled {

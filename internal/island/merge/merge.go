@@ -42,8 +42,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Recent is what this node can resend as batches.
 	Recent func() frontier.Frontier
-	// InTree reports whether a peer is this node's parent or child.
-	InTree func(peer string) bool
+	// OnWay reports whether a parcel from a peer makes no detour.
+	OnWay func(peer string) bool
 	// Parent is the next node towards the host.
 	Parent func() string
 	// SourceFor names the peer to which another's want must be passed on, if any.

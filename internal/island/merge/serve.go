@@ -127,6 +127,7 @@ func (m *Merger) start(u *upload, p *parcel, from int) {
 
 func (m *Merger) build(u *upload) {
 	m.building = true
+	m.Log.Info("building a parcel", "for", u.peer, "records", m.Replica.Held().Minus(u.has).Len())
 	m.Replica.BuildParcel(u.has, func(now time.Duration, built replica.Parcel) {
 		m.building = false
 		p := &parcel{Parcel: built, id: m.Rand.Uint64(), count: len(built.Chunks), keepUntil: now + keepFinished}

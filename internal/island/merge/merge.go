@@ -145,6 +145,11 @@ func (m *Merger) Step(now time.Duration) {
 		m.slide(f)
 	}
 	idle := slices.DeleteFunc(slices.Clone(m.shelf), m.inUse)
+	for _, p := range idle {
+		if m.awaited(now, p) {
+			p.keep(now + keepFinished)
+		}
+	}
 	slices.SortStableFunc(idle, func(a, b *parcel) int { return cmp.Compare(b.keepUntil, a.keepUntil) })
 	m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool {
 		i := slices.Index(idle, p)
@@ -159,6 +164,12 @@ func (m *Merger) Idle() bool {
 
 func (m *Merger) inUse(p *parcel) bool {
 	return m.arriving(p) || p.whole() && p.unapplied || m.uploading(p)
+}
+
+// awaited reports whether a peer is likely to ask for p next. It takes one parcel at a time, and three islands make two.
+func (m *Merger) awaited(now time.Duration, p *parcel) bool {
+	return m.Replica.FillsGaps() && p.whole() &&
+		slices.ContainsFunc(m.uploads, func(u *upload) bool { return now-u.askedAt < keepCut && !u.has.Covers(p.Gives) })
 }
 
 func (m *Merger) uploading(p *parcel) bool {

@@ -148,6 +148,7 @@ By the name of the file.
 - [A backup gave up on a merge that moved, and waited for one that had ended](bugs/backup-misjudged-a-merge.md)
 - [A backup mixed two moments of one key](bugs/backup-mixed-moments.md)
 - [One bad byte in a log cost a keeper its sound parcels](bugs/bad-log-cost-sound-parcels.md)
+- [A parcel was built twice](bugs/parcel-built-twice.md)
 - [The bed board took two beds for one click, and called an old count live](bugs/bed-board-lost-link.md)
 - [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
 - [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)

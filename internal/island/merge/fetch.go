@@ -117,7 +117,8 @@ func (m *Merger) ask(now time.Duration, peer string, w want) *fetch {
 // a detour. While links come up after a split, the tree may cross a thin link
 // twice for a moment.
 func (m *Merger) review(now time.Duration, f *fetch) {
-	detour := !m.OnWay(f.peer) && (f.parcel == nil || 4*(len(f.parcel.Chunks)-f.from) < f.parcel.count)
+	detour := !m.InTree(f.peer) && (!m.BesideTree(f.peer) || m.beginsAgain(f)) &&
+		(f.parcel == nil || 4*(len(f.parcel.Chunks)-f.from) < f.parcel.count)
 	stalled := now-f.heardAt > stallAfter
 	if !f.ended && !f.cancelled && (detour || stalled || m.untaken(f)) {
 		if stalled {
@@ -126,6 +127,13 @@ func (m *Merger) review(now time.Duration, f *fetch) {
 		f.cancelled = true
 		m.Links.Send(f.peer, link.Control, want{}.encode(f.lane))
 	}
+}
+
+// beginsAgain reports whether a cut transfer had come further than f. The tree's peer may be able to resume that one.
+func (m *Merger) beginsAgain(f *fetch) bool {
+	return slices.ContainsFunc(m.shelf, func(p *parcel) bool {
+		return !p.whole() && !m.arriving(p) && (f.parcel == nil || len(p.Chunks) > len(f.parcel.Chunks))
+	})
 }
 
 // header announces p, whose chunks follow from the given one on.

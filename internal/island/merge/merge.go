@@ -42,8 +42,10 @@ type Config struct {
 	Log     *slog.Logger
 	// Recent is what this node can resend as batches.
 	Recent func() frontier.Frontier
-	// OnWay reports whether a parcel from a peer makes no detour.
-	OnWay func(peer string) bool
+	// BesideTree reports whether the link to a peer is like the tree's link to that peer's site.
+	BesideTree func(peer string) bool
+	// InTree reports whether a peer is this node's parent or child.
+	InTree func(peer string) bool
 	// Parent is the next node towards the host.
 	Parent func() string
 	// SourceFor names the peer to which another's want must be passed on, if any.

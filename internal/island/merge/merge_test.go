@@ -25,7 +25,7 @@ func relaying(t *testing.T) (*Merger, *outbox, *parcel) {
 	}
 	out := &outbox{}
 	m := New(Config{Links: out, Replica: r, Log: slog.New(slog.DiscardHandler),
-		Recent: func() frontier.Frontier { return nil }, OnWay: func(string) bool { return true },
+		Recent: func() frontier.Frontier { return nil }, InTree: func(string) bool { return true },
 		SourceFor: func(func(string) frontier.Frontier) string { return "" }})
 	p := &parcel{id: 7, count: 5, Parcel: replica.Parcel{Gives: frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 9})}}
 	m.Fetch(0, "up", p.Gives)

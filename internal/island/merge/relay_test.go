@@ -40,7 +40,7 @@ func (s *star) add(t *testing.T, id, source string) *Merger {
 	}
 	r.Decline(true)
 	s.nodes[id] = New(Config{Links: port{s, id}, Replica: r, Log: slog.New(slog.DiscardHandler),
-		Recent: func() frontier.Frontier { return nil }, OnWay: func(string) bool { return true },
+		Recent: func() frontier.Frontier { return nil }, InTree: func(string) bool { return true },
 		SourceFor: func(func(string) frontier.Frontier) string { return source }})
 	return s.nodes[id]
 }

@@ -212,8 +212,9 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas})
-	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, OnWay: n.onParcelsWay,
-		SourceFor: n.feed.SourceFor, Parent: n.feedParent})
+	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
+		BesideTree: n.besideTree,
+		SourceFor:  n.feed.SourceFor, Parent: n.feedParent})
 	n.scout = merge.NewScout(merge.ScoutConfig{Links: n.links, Replica: n.replica, Rand: n.rand, Towards: n.towards})
 	n.relay = fresh.NewRelay(n.links)
 	n.scout.Learned = n.learned

@@ -1,13 +1,10 @@
 package member
 
-// onParcelsWay reports whether a parcel from a peer takes the tree's way, or as good a way from the same site.
+// besideTree reports whether the link to a peer of another site is like the tree's link to that site.
 //
 // After a heal the tree crosses by the first link that comes up, and soon moves to the best node of each site. That is often
 // the host. While this node stays at its own end of the crossing, to start again would only have the parcel built twice.
-func (n *Node) onParcelsWay(peer string) bool {
-	if n.feed.InTree(peer) {
-		return true
-	}
+func (n *Node) besideTree(peer string) bool {
 	source := n.view.Member(peer)
 	old, linked := n.links.Peer(peer)
 	if source == nil || source.Site == n.cfg.Site || !linked || old.Breaking {

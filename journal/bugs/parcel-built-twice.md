@@ -25,8 +25,8 @@ In the run of 26.7 s, the next split came 7 s after the heal, before one site ha
 **Wrong guesses.** The first fix at first kept any such transfer, and the runs above are of that form. `TestASiteFarBehindRejoinsOverAThinLinkThatDrops` then failed: a node went on with a new parcel, though the tree's peer could have resumed one that was two thirds across. Such a transfer is still cancelled.
 The second fix first applied only to nodes whose `Room` was 0. Its test passed, but every real node sets that field.
 
-## A list of keys waited for an import
+## Tried and taken back: lists beside an import
 
-Lists were made on the lane that builds and imports parcels. A paced import holds that lane for seconds, and a host with no list asks about every key.
-They are now made on the lane of history reads. Keys can so be freed while a list is made, which is checked again at its end. This was found by reading, and its gain was not measured.
-The tests are `TestAListOfKeysDoesNotWaitForAnImport` and `TestAListFailsIfItsKeysAreFreedWhileItIsMade`.
+Lists of keys are made on the lane that builds and imports parcels. A paced import holds that lane for seconds, and a host with no list asks about every key.
+I moved them to the lane of history reads, with a second check for freed keys at a list's end.
+One seed in six of `TestTheBestNodeTakesNoIslandOverAThinLink` then failed: a write behind a link of 1 Mbit/s waited 5.4 s. I did not trace why, and had not measured the gain.

@@ -9,14 +9,14 @@ import (
 )
 
 // Touched finds, off the loop, the sorted hashes of the keys that some records in Held may have changed.
-// It does nothing, and returns false, while its lane is busy. That is not the lane of parcels, where a paced import takes seconds.
+// It does nothing, and returns false, while a parcel is being built or joined.
 func (r *Replica) Touched(records frontier.Frontier, hash func([]byte, store.Touch) uint32, done func(now time.Duration, hashes []uint32, err error)) bool {
-	if r.lanes[ReadLane].busy {
+	if r.lanes[BulkLane].busy {
 		return false
 	}
 	var hashes []uint32
 	held, s := r.Held(), r.Store()
-	r.run(ReadLane, func() error {
+	r.run(BulkLane, func() error {
 		err := s.Touched(held, records, r.Seen, func(key []byte, t store.Touch) { hashes = append(hashes, hash(key, t)) })
 		slices.Sort(hashes)
 		hashes = slices.Compact(hashes)

@@ -23,14 +23,14 @@ var errFreed = errors.New("keys that those records deleted may have been freed")
 // The store must have all of held, and those records with it. A key may come twice, and is valid only during the call.
 // Neither seen nor each may use the store.
 func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Frontier, each func(key []byte, t Touch)) error {
-	if err := s.checkNotFreed(records); err != nil {
-		return err
-	}
 	stripe := s.mu.read()
+	lost := s.states.reaper.lost
 	// A row's age goes by what its state had seen, and not by the records that brought it. A later write of another log may
 	// have come first, with the key's whole state, so that the records changed nothing here. The node that asks may lack that write too.
 	since := s.marks.firstAfter(func(k mark) bool { return len(k.past.Intersect(records)) == 0 && seen().Covers(k.past) })
-	stripe.RUnlock()
+	if stripe.RUnlock(); len(lost.Intersect(records)) > 0 {
+		return errFreed
+	}
 	for _, r := range records { // a later write of the same log hides that an earlier one was there
 		held = held.Minus(frontier.Of(frontier.Range{Origin: r.Origin, First: r.First, Last: math.MaxInt64}))
 	}
@@ -60,16 +60,7 @@ func (s *Store) Touched(held, records frontier.Frontier, seen func() frontier.Fr
 			}
 		}
 	}
-	// Keys may be freed while the rows are read.
-	return errors.Join(s.ExportNotes(held, sift), s.export(held, since, true, judge, sift), s.checkNotFreed(records))
-}
-
-func (s *Store) checkNotFreed(records frontier.Frontier) error {
-	defer s.mu.read().RUnlock()
-	if len(s.states.reaper.lost.Intersect(records)) > 0 {
-		return errFreed
-	}
-	return nil
+	return errors.Join(s.ExportNotes(held, sift), s.export(held, since, true, judge, sift))
 }
 
 // GetStates is GetMany for whole states. Each is valid only during its call.

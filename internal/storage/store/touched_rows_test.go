@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -26,14 +25,5 @@ func TestAListReadsOnlyTheRowsChangedSinceItsRecordsBegan(t *testing.T) {
 	})
 	if read := h.Work().Read; err != nil || !slices.Equal(listed, []string{"cot:7"}) || read != 1 {
 		t.Errorf("the list is %q, from %d rows: %v", listed, read, err)
-	}
-}
-
-func TestAListFailsIfItsKeysAreFreedWhileItIsMade(t *testing.T) {
-	h := newHost(1)
-	h.write(record.Op{Key: []byte("cot:7"), Value: []byte("taken")})
-	err := h.Touched(h.held, h.held, func() frontier.Frontier { return h.held }, func([]byte, Touch) { h.states.reaper.noteLoss(h.held) })
-	if !errors.Is(err, errFreed) {
-		t.Errorf("the list ended with %v", err)
 	}
 }

@@ -98,7 +98,9 @@ func TestAFirstRequestThatWasHeldUpWithItsHandshakeDoesNotStart(t *testing.T) {
 				}
 				defer ours.Close()
 				if door {
-					f.throughDoor(t, ours, "SET k held")()
+					serve := f.throughDoor(t, ours, "SET k held")
+					_, _ = ours.Read(make([]byte, 1)) // as the HTTP port does: the handshake can end before the request comes
+					serve()
 				} else {
 					f.serveNow(ours, 0)
 				}

@@ -31,12 +31,10 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A tail that turns up late gets no answers](decisions/late-tails.md)
 - [Batches: a short gap, no coalescing, light compression](decisions/batches.md)
 - [After a stall, whose writes go first](decisions/after-a-stall.md)
-- [A backlog goes at the pace of its answers](decisions/draining-a-backlog.md)
-- [Only the host asks for keys' states](decisions/host-asks.md)
-- [What ordering costs the host](decisions/cheap-host.md)
 - [What sets the tail of a write, and how the trade-offs were measured](decisions/write-tail.md)
 - [A host behind a thin link stopped the whole island](decisions/host-behind-a-thin-link.md)
 - [Waits that the guards added](decisions/short-waits.md)
+- [A backlog goes at the pace of its answers](decisions/draining-a-backlog.md)
 
 ### Reads
 
@@ -57,9 +55,11 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Wrong wall clocks](decisions/wrong-clocks.md)
 - [Expiry: an end is a write on the value's own base](decisions/expiry.md)
 - [Disk format 6: optional parts, and room for more types](decisions/format-6.md)
+- [Freeing deleted keys](decisions/freeing-deleted-keys.md)
+- [Only the host asks for keys' states](decisions/host-asks.md)
+- [A merge takes what live work leaves](decisions/merges-beside-live-work.md)
 - [Transactions, edits and floats](decisions/transactions.md)
 - [A stock that cannot go below zero](decisions/stock.md)
-- [Freeing deleted keys](decisions/freeing-deleted-keys.md)
 
 ### Sessions and retries
 
@@ -79,7 +79,6 @@ An entry describes the code as it was when written, with the paths of that time.
 
 - [The store's layout](decisions/store-layout.md)
 - [How the log reaches the disk](decisions/disk-log.md)
-- [Cheaper checkpoints, applying and logs](decisions/cheap-keepers.md)
 - [History on disk](decisions/history-on-disk.md)
 - [Files taken from a running node](decisions/lost-files.md)
 - [A spare `meta`, several faults in a checkpoint, and copied folders](decisions/spare-meta-and-several-faults.md)
@@ -92,13 +91,13 @@ An entry describes the code as it was when written, with the paths of that time.
 - [HTTP through the app port, and TLS inside the socket](decisions/http-port.md)
 - [The Go client](decisions/go-client.md)
 - [The command line pins its own node's certificate](decisions/cli-trust.md)
+- [One poller for the app port](decisions/one-poller.md)
+- [Users live on every node, outside the store](decisions/users.md)
 
 ### Scale and speed
 
 - [Three keepers a site, and caches that do not cache](decisions/keepers-and-caches.md)
 - [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
-- [Lean leaves: what a cache and its keeper do for a read](decisions/lean-leaves.md)
-- [Leaves stay in the view, and leave its graph](decisions/leaves-outside-the-graph.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
 - [A full link must cost time, not the island](decisions/overload.md)
@@ -107,6 +106,11 @@ An entry describes the code as it was when written, with the paths of that time.
 - [The baseline](decisions/baseline.md)
 - [Speed beside Valkey](decisions/peers.md)
 - [Figures of 0.2.0, 0.1.0 and earlier builds](decisions/figures-of-older-releases.md)
+- [Leaves stay in the view, and leave its graph](decisions/leaves-outside-the-graph.md)
+- [Lean leaves: what a cache and its keeper do for a read](decisions/lean-leaves.md)
+- [Cheaper checkpoints, applying and logs](decisions/cheap-keepers.md)
+- [What ordering costs the host](decisions/cheap-host.md)
+- [One beat, sized by its events](decisions/beats.md)
 
 ### The test bench
 
@@ -148,8 +152,8 @@ By the name of the file.
 - [A backup gave up on a merge that moved, and waited for one that had ended](bugs/backup-misjudged-a-merge.md)
 - [A backup mixed two moments of one key](bugs/backup-mixed-moments.md)
 - [One bad byte in a log cost a keeper its sound parcels](bugs/bad-log-cost-sound-parcels.md)
-- [A parcel was built twice](bugs/parcel-built-twice.md)
 - [The bed board took two beds for one click, and called an old count live](bugs/bed-board-lost-link.md)
+- [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A short break in a merge granted locks that the other side held](bugs/blip-in-a-merge-granted-locks.md)
 - [A log that nobody read took its node out of the mesh](bugs/blocked-log.md)
 - [Bulk writes at the host's site sent the host to and fro](bugs/bulk-writes-unseated-the-host.md)
@@ -158,6 +162,7 @@ By the name of the file.
 - [A cache gave other values than its island until the heal](bugs/cache-differed-from-its-island.md)
 - [A cache's MGET showed half of an MSET](bugs/cache-mixed-two-states.md)
 - [No cache took over from keepers whose disks were full](bugs/cache-never-took-over.md)
+- [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
 - [In a merge, caches turned to the other side's keeper, and then refused every read](bugs/caches-crossed-a-merge.md)
 - [A cancelled or held-up write replaced its app's next](bugs/cancelled-write-ran-late.md)
 - [Chaos seeds that failed only the checker](bugs/checker-triage.md)
@@ -166,14 +171,12 @@ By the name of the file.
 - [Nodes that had been off set the clock of a running mesh](bugs/clock-lineage.md)
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
-- [A cache served a remembered value past its deadline](bugs/cache-served-past-a-deadline.md)
-- [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
-- [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
+- [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
 - [A lock that its app had freed came back at the merge](bugs/delete-after-doubt.md)
 - [A keeper that had served through another could not go back to its copy](bugs/detour-shut-out-own-copy.md)
 - [A dismissal hid increments that it had never seen](bugs/dismissal-hid-new-increments.md)
@@ -198,8 +201,10 @@ By the name of the file.
 - [A flapping or faded radio was never left for a sound path](bugs/flapping-beside-a-sound-path.md)
 - [The judges' excuses for flapping paths are too wide](bugs/flapping-excuses.md)
 - [A flapping radio stopped the healthy side](bugs/flapping-path.md)
+- [A deleted user could flush the mesh](bugs/flush-after-a-revocation.md)
 - [A keeper with less memory than its folder needed crashed at each start](bugs/folder-larger-than-memory.md)
 - [After `atoll forget`, `MGET` showed half an `MSET`](bugs/forget-showed-half-an-mset.md)
+- [A forgotten site's earlier write undid a freed delete](bugs/forgotten-site-undid-a-delete.md)
 - [An export left formulas live after a line break](bugs/formula-after-line-break.md)
 - [Reads miss a write whose holders are frozen (open)](bugs/frozen-holders.md)
 - [Full disks left sound nodes with no host](bugs/full-disk-no-host.md)
@@ -240,8 +245,6 @@ By the name of the file.
 - [Sweeps in the last round of fixes](bugs/last-sweeps.md)
 - [Which late effects of an uncertain write are wrong](bugs/late-effects.md)
 - [A late path between two leaves gave a second host](bugs/late-path-between-leaves.md)
-- [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
-- [A restarted keeper waited for writes that were never saved](bugs/bequest-of-a-dropped-tail.md)
 - [A standby's late tail granted a lock twice and undid saved decrements](bugs/late-tail-undid-saved-writes.md)
 - [Leaders that kept stalling stopped a far site's writes for as long as that lasted](bugs/leaders-that-keep-stalling.md)
 - [Leaders that woke together saved beside the new host](bugs/leaders-that-wake-together.md)
@@ -286,10 +289,12 @@ By the name of the file.
 - [Outgrown hubs took the standby, and stopped new keys](bugs/outgrown-hubs.md)
 - [An outgrown keeper with only caches for neighbours served nothing](bugs/outgrown-keeper-among-caches.md)
 - [Keepers that the store had outgrown dropped a loser with their copies](bugs/outgrown-keepers-dropped-a-loser.md)
+- [A parcel was built twice](bugs/parcel-built-twice.md)
 - [A node with no whole copy brought the end of a log, and `MGET` read across the gap](bugs/partial-log-tore-a-read.md)
 - [A parting closed links that worked](bugs/parting-closed-sound-links.md)
 - [A parting closed a sound link to a third site](bugs/parting-closed-the-way-round.md)
 - [A path that dropped large packets stopped most of the mesh](bugs/path-drops-large-packets.md)
+- [A peer's pause counted as a break, and put off a failover (open)](bugs/pause-counted-as-a-break.md)
 - [A cache's PEEK gave too low an age](bugs/peek-age-too-low.md)
 - [A node pinned as a cache took a keeper's place](bugs/pinned-cache-took-a-place.md)
 - [A polite stop failed writes when the duty crossed a long link](bugs/polite-stop-over-a-long-link.md)
@@ -362,10 +367,10 @@ By the name of the file.
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)
 - [A store that outgrew memory crash-looped its keepers](bugs/store-outgrew-memory.md)
-- [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)
 - [Two tests of long input failed under the race detector](bugs/stream-tests-under-the-race-detector.md)
 - [A pipeline of subscriptions was answered late](bugs/subscribe-pipeline-late.md)
 - [Subscribers missed events, and were not told](bugs/subscribers-not-told.md)
+- [A new keeper froze at the end of its first parcel](bugs/survivors-held-the-loop.md)
 - [Sweeps while the last fixes came in](bugs/sweeps-during-the-fixes.md)
 - [Sweeps during the fixes for release 0.4](bugs/sweeps-of-0.4.md)
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
@@ -384,6 +389,6 @@ By the name of the file.
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
+- [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
-- [A deleted user could flush the mesh](bugs/flush-after-a-revocation.md)

@@ -129,6 +129,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [The simulator charges for processor time](decisions/simulated-processors.md)
 - [A second reading of the judges, and an outside check, for 0.4](decisions/second-reading-of-0.4.md)
 - [A second reading of the tests that transactions changed](decisions/second-reading-of-data.md)
+- [A second reading of leaves and keepers, and an outside check](decisions/second-reading-of-leaves-and-keepers.md)
 
 ## Bugs
 

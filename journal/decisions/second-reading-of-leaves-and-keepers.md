@@ -61,3 +61,7 @@ All ran on eight busy cores, and many runs overlapped a full-size drill. The bui
 
 A long read of a history runs off the loop, with a key that lies in its job's reused buffer (`role/cache/errands.go`).
 If the job's deadline passes in the middle of a turn, the next job may overwrite that key. The turn's result is then thrown away, so no answer changes.
+
+## Afterwards
+
+`TestLeavesInStorms` has its first load again, and the two store tests use both kinds of checkpoint. Another model read the repair of `once-twice-after-pause`: it still needs an `UNCERTAIN` and one count, so it is as strict.

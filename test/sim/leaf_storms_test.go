@@ -11,7 +11,7 @@ import (
 // The sites of TestChaos are too small to have many leaves. Here breaks of any length run through the middle
 // of larger ones, while nodes freeze, starve and restart. The checker judges the answers.
 func TestLeavesInStorms(t *testing.T) {
-	onLeaves(t, light(), func(b bench) {
+	onLeaves(t, Defaults(), func(b bench) {
 		some := func(most int) (ids []string) {
 			for _, i := range b.rand.Perm(len(b.machines))[:1+b.rand.IntN(most)] {
 				if m := b.machines[i]; m.Running() {

@@ -55,7 +55,7 @@ func restart(t rapid.TB, s *Store, index []byte, file HistoryFile) *Store {
 			t.Fatal(err)
 		}
 	}
-	if err := s.ExportImage(next.Reload); err != nil {
+	if err := checkpointInto(next, s); err != nil {
 		t.Fatal(err)
 	}
 	return next
@@ -172,4 +172,12 @@ func FuzzRestore(f *testing.F) {
 			}
 		}
 	})
+}
+
+// checkpointInto uses the compressed kind of checkpoint for about half of all stores, and an image for the rest.
+func checkpointInto(next, s *Store) error {
+	if s.Stats().Fingerprint[0]%2 == 0 {
+		return s.ExportUnsealed(next.Reload)
+	}
+	return s.ExportImage(next.Reload)
 }

@@ -97,7 +97,7 @@ func TestConflictedListsJustTheKeysWithConflicts(t *testing.T) {
 		if index := must(whole.Seal(held, file)); index != nil {
 			must(0, restarted.Restore(index, file))
 		}
-		must(0, whole.ExportImage(restarted.Reload))
+		must(0, checkpointInto(restarted, whole))
 		check(restarted)
 	})
 }

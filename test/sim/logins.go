@@ -37,6 +37,7 @@ type login struct {
 	token     session.Token
 	notBefore time.Duration // it may not go sooner
 	notAfter  time.Duration // nor stay longer
+	unsure    int           // writes with no sure answer, which may have set any deadline
 	early     time.Duration // the most by which its owner has missed it too soon
 	gone      bool          // as a renewal has found
 	lastSeen  time.Duration // when the last read began that found it
@@ -105,11 +106,11 @@ func (w *World) nextLogin(m *Machine, l *login) {
 
 func (w *World) renew(m *Machine, l *login, op record.Op) {
 	sent, life, process, notBefore := w.now, time.Duration(op.Delta)*time.Millisecond, m.id, l.notBefore
-	before, mine := l.notAfter, forever-sent
-	op.Key, l.notAfter = l.key, mine
+	op.Key = l.key
+	l.unsure++
 	m.Write(&order.Request{Ops: []record.Op{op}, Need: l.token.Need(process), Done: func(o order.Outcome) {
-		if o.Fate != order.Uncertain && l.notAfter == mine {
-			l.notAfter = max(before, w.now+life)
+		if o.Fate != order.Uncertain {
+			l.unsure, l.notAfter = l.unsure-1, max(l.notAfter, w.now+life)
 		}
 		if o.Fate == order.Saved && op.Kind == record.Expire && !o.Results[0].Existed {
 			l.gone, l.early = true, max(l.early, notBefore-w.now)
@@ -177,7 +178,7 @@ func (w *World) timedKeys() (keys [][]byte) {
 func (w *World) judgeLogins(final *store.Store) {
 	wrong := w.logins.mostOff - w.logins.leastOff
 	for _, l := range w.logins.all {
-		if late := l.lastSeen - l.notAfter; late > wrong+deadlineSlack {
+		if late := l.lastSeen - l.notAfter; l.unsure == 0 && late > wrong+deadlineSlack {
 			w.failf("expiry: %s was read %v after its deadline", l.key, late)
 		}
 		if wrong > farLeap && len(final.Inspect(l.key).Conflicts) > 0 {

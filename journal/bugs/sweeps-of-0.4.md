@@ -75,7 +75,7 @@ Of those 8,650 storms, none panicked, lost a write, gave a wrong answer or faile
 
 **Leaves that change sides made writes wait for 5.1 to 5.9 s** on 3 of those 40 seeds, and on 2 of 14 before the round (5afd784). Two runs were traced.
 A leaf that has just been starved is slow to drop its old hubs. It links to the new side first, and its advert brings the lost host back into those views for up to 2.5 s. The wait for a real split begins only then.
-The new host then saved nothing for nearly 2 s more, most likely for records that it had heard of and could not get. This is not mended, and the script now excuses 3.5 s of each wait.
+The new host then saved nothing for nearly 2 s more, most likely for records that it had heard of and could not get. This is not mended. The script excuses none of that wait, so it fails on those seeds.
 Leaving out of an advert the links that have long been unanswered might end it.
 
 **Strays can have a host while the rest still list them as members.** `TestLeavesStrayAndReturnWithinTheirGrace` shows that on all 15 seeds. They saved their first write 2.4 to 3.1 s after the break, so the split was real, and the merge followed.

@@ -107,3 +107,17 @@ which was not timed, and a byte for an unshared key of 64 to 127 bytes. Keeping 
 ## A regression that did not repeat
 Three alternate runs on a slow machine had pipelined writes 17% lower at `2bedce8` than at `05a9c8a`, with 2 s samples. Two rounds of 4 s samples on the usual machine showed none: 288,000 to 305,000 before and 297,000 to 298,000 after.
 Rarer checkpoints (288,000 to 293,000) and no doze (282,000 to 309,000) changed nothing either.
+
+## After the one-thread app port and the cheaper log
+
+Alternately, on one machine with little else, with 1.5 s for each figure. Figures are at the host; at a third node. Valkey ran once, last.
+
+| | Before (`5afd784`) | After (`f3b3c0b7`) | Valkey; with 8 threads |
+|---|---|---|---|
+| Saved writes/s, thousands | 79; 67 and 67; 60 | **62; 64 and 61; 59** | 43; 65 |
+| The same, 32 deep | 290; 268 and 325; 368 | 374; 319 and 322; 286 | 295; 308 |
+| One writer's p50, ms | 0.95; 1.40 and 0.81; 1.18 | 0.75; 1.07 and 0.67; 1.07 | 0.70; 1.30 |
+| Reads/s, thousands | 410; 435 and 474; 374 | 459; 364 and 426; 428 | 100; 453 |
+| The same, 32 deep, millions | 7.8; 8.0 and 8.0; 7.2 | 7.4; 7.4 and 7.3; 7.4 | 1.1; 1.6 |
+
+Saved writes only match Valkey's here, and the goal is twice. Unpipelined writes at the host got slower. The suspects are the nested poller, and frames of 3 to 32 KiB that are now synced into a hole.

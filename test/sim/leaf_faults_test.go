@@ -100,10 +100,8 @@ func (b bench) returnToACall() {
 }
 
 // A leaf that has been starved is slow to drop its old hubs, and so brings their host into its new side's views.
-// Writes then wait up to 6 s in one run of 13 (journal/bugs/sweeps-of-0.4.md), so part of each wait is excused here.
 func (b bench) changeSides() {
 	for range 3 {
-		b.excuseWaits()
 		side := []string{"b-0", "b-1", "b-2", "b-8", "b-9", "b-10", "b-11", "b-12", "b-13"}
 		b.stray(append(side, b.someLeaves(5)...)...)
 	}

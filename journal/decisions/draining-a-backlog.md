@@ -72,6 +72,6 @@ That split is now the event nearest to the promised 5 s. These runs repeated it 
 
 **Flights of 0.6 to 1.2 s, or twice an answer's time,** gave 4.38 s. At the next heal the mesh collapsed, and it did not recover in 165 s of further splits and heals, nor in the 28 s with the old flights.
 The first bad sign was the host's and standby's disks counting as hung, which all nodes share there. I did not find whether the flights began it. Apps that retry ten times a second then keep the machine full.
-So a collapse is now hard to start, but still feeds itself. That needs admission at the app's node, and refusals that cost almost nothing.
+So a collapse [still feeds itself](main-job-at-full-size.md). That needs admission at the app's node, and refusals that cost almost nothing.
 
 The longest wait is about the time at which the drain ends. So it falls only with an earlier opening, fewer bytes of feed, or a faster tunnel.

@@ -1,0 +1,35 @@
+# The main job after cheaper leaves, keepers and merges
+
+**It still fails.** `tidewater` kept every promise in 0 of 3 runs of `fbf5563f`, alternately with `6aed5c2`, on a machine that did nothing else. The [figures](../../docs/figures.md) have both releases.
+
+| Run | Cores: caches; keepers; bench | Split; heal; kill; last split; last heal, s | Never saved |
+|---|---|---|---|
+| Idle machine, 1 | 10.4; 9.9; 6.0 | 4.8; 12.9; 1.9; 5.2; 13.1 | 0.13% |
+| 2 | 15.6; 9.9; 6.0 | Over 14 at every event | 59% |
+| 3 | 13.1; 10.2; 6.3 | 3.9, and then over 15 at every event | 34% |
+| The development machine, an earlier build, with no final comparison | 9.1; 8.3; 5.1 | 3.7; 2.8; 2.2; 4.9; 2.7 | 0.06% |
+| The same machine, `f3b3c0b7` on 24 of its cores | 8.7; 8.0; 4.7 | 3.8; 5.3; 1.9; 5.2; 9.3 | 0.07% |
+
+## The wrong guess
+
+I took the development machine's runs for the hard case, since other work shared it. It was the easy one. Each role cost about a fifth more on the idle machine, and `6aed5c2` also did worse there than ever before.
+Single runs had shown waits of 7 to 14 s, and one lasting collapse. I put each down to the change that was on trial, and measured on the idle machine too late to act.
+
+## The goals, by the fourth row
+
+| | Measured | Goal | Next bottleneck |
+|---|---|---|---|
+| Caches, cores | 9.1 | 7 | 4 are the kernel's. Then allocation on writes, and the log of increments with Go's monitor thread, at about 0.8 each |
+| Keepers | 8.3 | 6 | Applying 1.6, links and sends 2.4, syncs 0.8 |
+| Calm p99; p99.9, ms | 357; 655 | 116; 190 | A merge outlasts the 5 s after which time counts as calm. Between events the p99 is 150 to 200: a cache's beats, three syncs in a row, and waits for a core |
+| A cache's read, p50; p99, ms | 16; 128 | 13; 35 | Reads wait 1 s at each split, and for cores during imports |
+| Reads refused | 0.004% | 0.01% | |
+| Memory of a keeper; a cache, MiB | 331; 48 | 300; 40 | Not traced |
+
+## What to do next
+
+1. **End the lasting collapse.** Refused writes come back ten times a second, and each is carried to a keeper. Caches then take 15 cores, and the machine has none to recover with. Refuse at the app's node, cheaply.
+2. **Find what starts one.** In the one collapse whose logs I read, the host's and standby's disks counted as hung 3 s after a heal, and hosts then changed several times a second. All nodes share that disk.
+   Another run had syncs of 200 to 400 ms for 3 s. Two changes of this work are suspects: most log frames are now synced into a hole, and checkpoints are twice as large. The idle machine's logs were not kept.
+3. **A hang that all nodes share should move no duty,** as shared load on caches no longer does.
+4. The split in which `base` leaves waits 4.1 to 5.5 s [even with no collapse](draining-a-backlog.md).

@@ -74,8 +74,9 @@ const (
 
 // Reasons for a refusal that come from a node on the way.
 const (
-	Alone  = "this node is alone"
-	NoHost = "no confirmed host"
+	Alone   = "this node is alone"
+	NoHost  = "no confirmed host"
+	TooFast = "the island cannot save writes this fast"
 	// AfterDoubt is for what Floors cannot lift.
 	AfterDoubt = "an earlier write to this key has just ended uncertain"
 )

@@ -49,6 +49,8 @@ type Requester struct {
 	sweepAt time.Duration
 	dueAt   time.Duration // no deadline is earlier
 
+	overloadedUntil time.Duration
+
 	proof    uint64 // the last Route's
 	provedAt time.Duration
 }
@@ -109,10 +111,7 @@ func NewRequester(cfg RequesterConfig) *Requester {
 
 // Submit queues a request behind its session's earlier ones.
 func (q *Requester) Submit(now time.Duration, r *Request) {
-	c := &call{Request: r, cameAt: now}
-	for i := range r.Ops {
-		c.size += r.Ops[i].Size()
-	}
+	c := &call{Request: r, cameAt: now, size: Cost(r.Ops)}
 	q.open++
 	q.openBytes += c.size
 	if q.open > maxOpenRequests || q.openBytes > maxOpenBytes {

@@ -184,7 +184,10 @@ func (q *Requester) admit(now time.Duration, route Route) {
 // enter puts c in the current series, unless it is refused.
 func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds frontier.Frontier) {
 	if q.tooLate(now, c) {
-		q.refuse(c, "the island cannot save writes this fast")
+		if c.cameAt > q.brokeAt {
+			q.overloadedUntil = now + overloadLasts
+		}
+		q.refuse(c, TooFast)
 		return
 	}
 	if !q.Floors.Lift(c.session(), c.Ops) {
@@ -201,7 +204,7 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 }
 
 func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) []byte {
-	b := wire.AppendUint(make([]byte, 0, c.size+16*len(c.Ops)+headBytes), uint64(len(c.Ops)))
+	b := wire.AppendUint(make([]byte, 0, c.size), uint64(len(c.Ops)))
 	for i := range c.Ops {
 		st := step{op: c.Ops[i], writer: c.Writer}
 		if st.op.Kind == record.Guard {

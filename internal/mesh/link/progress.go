@@ -1,0 +1,27 @@
+package link
+
+import (
+	"sort"
+	"time"
+)
+
+// Progress describes a queue of bytes.
+type Progress struct {
+	Sent   uint64 // in all
+	Unsent int
+	Waited time.Duration // by the oldest of those
+}
+
+// Progress describes the queue of a class. A byte counts as sent once it has gone for the first time.
+func (e *Endpoint) Progress(now time.Duration, peer string, class Class) Progress {
+	l := e.linkTo(peer)
+	if l == nil {
+		return Progress{}
+	}
+	s := &l.out[class]
+	p := Progress{Sent: s.sent, Unsent: s.unsent()}
+	if i := sort.Search(s.messages.len(), func(i int) bool { return s.messages.at(i).end() > s.sent }); i < s.messages.len() {
+		p.Waited = now - s.messages.at(i).at
+	}
+	return p
+}

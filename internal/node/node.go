@@ -107,7 +107,8 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		}
 		ports = append(ports, "http", browsers.Addr())
 		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof,
-			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, WasUser: srv.WasUser, Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
+			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, WasUser: srv.WasUser, SeeksUsers: srv.SeeksUsers,
+			Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
 		defer serveHTTP(browsers, handler, secure, cfg)()
 	}
 	cfg.Log.Info("listening", ports...)

@@ -14,7 +14,7 @@ const (
 	errNoAuth    = "NOAUTH Authentication required."
 	errWrongPass = "WRONGPASS invalid username-password pair or user is disabled."
 
-	// meetPoll is how often a held write looks whether the node has met another.
+	// meetPoll is how often a held command looks whether the node has met another.
 	meetPoll = 10 * time.Millisecond
 )
 
@@ -28,7 +28,7 @@ type Users interface {
 // logins is who may use a server.
 type logins struct {
 	roster atomic.Pointer[roster]
-	met    atomic.Bool // another node, in this run
+	met    atomic.Bool // in this run, the nodes that could tell it of any users
 }
 
 // A roster is what one table comes to on this node.
@@ -136,18 +136,34 @@ func (c *conn) followRoster(ownChange bool) {
 	}
 }
 
-// awaitsUsers holds a write until the node has met another, which tells it of any users that its disk has missed.
-// Reads wait longer than that for their proof.
-func (c *conn) awaitsUsers(k *call) bool {
-	s := c.server
-	if s.logins.met.Load() || s.backend.Hopeless() || c.now >= k.arrived+s.hold {
+// SeeksUsers reports that the node has just started, and may be about to hear of a revocation that its disk has missed.
+func (s *Server) SeeksUsers() bool {
+	if s.logins.met.Load() {
 		return false
 	}
-	if s.cfg.Users == nil || s.backend.Status().Members > 1 {
-		if s.followUsers(); c.roster == s.logins.roster.Load() {
-			s.logins.met.Store(true)
-			return false
-		}
+	status := s.backend.Status()
+	s.followUsers()
+	if s.cfg.Users == nil || status.Members > 1 && !status.Blank && !status.Seeking {
+		s.logins.met.Store(true)
+	}
+	return status.Seeking
+}
+
+// awaitsUsers holds a command while the node seeks its users, and a write until it has met another node.
+// A read waits longer than that for its proof.
+func (c *conn) awaitsUsers(k *call) bool {
+	s := c.server
+	if s.logins.met.Load() && c.roster == s.logins.roster.Load() || k.cmd.kind == read || k.cmd.touchesOnlyItsConnection() {
+		return false
+	}
+	switch unsure := s.SeeksUsers() || k.cmd.kind == write && !s.logins.met.Load(); {
+	case c.roster != s.logins.roster.Load(): // its rights are checked again
+	case !unsure:
+		return false
+	case k.cmd.kind == write && s.backend.Hopeless():
+		k.refusal = "TRYAGAIN this node is alone"
+	case c.now >= k.arrived+s.hold-meetPoll:
+		k.refusal = "TRYAGAIN this node has just started, and has no host yet"
 	}
 	c.wakeBy(c.now + meetPoll)
 	return true

@@ -240,7 +240,7 @@ func (c *conn) reply(k *call) bool {
 		c.refuse(k, k.refusal)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
-	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k) || c.awaitsUsers(k)):
+	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k)), c.awaitsUsers(k):
 		return false
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()

@@ -48,6 +48,11 @@ var subcommands = map[string][]string{
 // everyones commands touch only their own session. The write inside an ATOLL.ONCE needs its own right.
 var everyones = []string{"atoll.session", "atoll.receipt", "atoll.unwatch", "atoll.once"}
 
+func (cmd *command) touchesOnlyItsConnection() bool {
+	return cmd.open || cmd.frames || cmd == queuedReply || slices.Contains(everyones, cmd.name) && cmd.kind != write ||
+		slices.Contains(listedIn(cmd.name), "@connection")
+}
+
 // catalogue is set in init, since it reads the table of commands, and ACL in that table reads it.
 var catalogue func() users.Catalogue
 

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"time"
 
 	"atoll/internal/data/users"
 )
@@ -15,6 +16,7 @@ var (
 		Message: "give a user's name and password with Basic authentication, or the default user's password as a Bearer token"}
 	errHostName = &problem{status: http.StatusForbidden, Code: "FORBIDDEN",
 		Message: "a user with no password is served only at localhost or an IP address"}
+	errStarting   = &problem{status: http.StatusServiceUnavailable, Code: "TRYAGAIN", Message: "this node has just started"}
 	errNoOperator = &problem{status: http.StatusForbidden, Code: "NOPERM", Message: "this needs the right to run atoll.mesh"}
 	errOrigin     = &problem{status: http.StatusForbidden, Code: "FORBIDDEN", Message: "another site's page may not write here"}
 )
@@ -33,6 +35,14 @@ func (p *port) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range safetyHeaders {
 			w.Header().Set(name, value)
+		}
+		for p.SeeksUsers() {
+			select {
+			case <-r.Context().Done():
+				fail(w, errStarting)
+				return
+			case <-time.After(10 * time.Millisecond):
+			}
 		}
 		switch who, ok := p.identify(r); {
 		case origins.Check(r) != nil:

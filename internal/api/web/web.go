@@ -41,11 +41,12 @@ type Config struct {
 	Profiles bool
 
 	// These are the app port's.
-	Connect func(local net.Addr) (net.Conn, error)
-	WasUser func(name string) bool
-	User    func(name string) *users.User
-	Timeout time.Duration
-	Ceiling func() int64
+	Connect    func(local net.Addr) (net.Conn, error)
+	SeeksUsers func() bool
+	WasUser    func(name string) bool
+	User       func(name string) *users.User
+	Timeout    time.Duration
+	Ceiling    func() int64
 }
 
 type port struct {

@@ -139,6 +139,8 @@ type Node struct {
 	peerChanges uint64
 	levels      levels
 	users       users.Spreader
+	seeking     bool // see stepUsers
+	firstStep   time.Duration
 	newcomers   newcomers
 	returns     returns
 	timekeeping

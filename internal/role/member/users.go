@@ -1,9 +1,11 @@
 package member
 
 import (
+	"cmp"
 	"time"
 
 	"atoll/internal/data/users"
+	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/link"
 )
 
@@ -14,10 +16,16 @@ func (n *Node) wireUsers() {
 		n.meta.users = new(users.Table)
 	}
 	n.users.Start(n.meta.users)
+	n.seeking = true
 }
 
-// stepUsers follows saveMeta.
+// stepUsers follows saveMeta. The disk may have missed a revocation, so the app port
+// trusts its users only once the node has a host, or is across a real split from those that it misses.
 func (n *Node) stepUsers(now time.Duration) {
+	if n.seeking {
+		n.firstStep = cmp.Or(n.firstStep, now)
+		n.seeking = !n.barrier.Proved() && now-n.firstStep < fresh.MaxAge
+	}
 	if n.users.Busy() && n.replica.MetaSaved() {
 		n.users.Saved(now)
 	}

@@ -1,0 +1,60 @@
+package web_test
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"atoll/test/drill/meshtest"
+)
+
+// missRevocation takes all of ana's rights while the camp is off.
+func missRevocation(t *testing.T) *meshtest.Mesh {
+	m := meshtest.Start(t)
+	appAt(t, m, "camp-0", "").expect("ACL SETUSER ana on >ana123 ~* +@all", "OK", "SET k private", "OK")
+	m.Fault(t, "{do: kill, node: camp}")
+	appAt(t, m, "base-0", "").expect("ACL SETUSER ana -@all", "OK")
+	return m
+}
+
+func TestANodeThatHasJustStartedServesNoUserWhoWasRevokedMeanwhile(t *testing.T) {
+	for name, c := range map[string]struct{ started, rtt string }{
+		"one node":              {"camp-0", "120ms"},
+		"one node by satellite": {"camp-0", "640ms"},
+		"a whole site":          {"camp", "400ms"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := missRevocation(t)
+			m.Fault(t, "{do: link, name: radio, rtt: "+c.rtt+"}")
+			m.Fault(t, "{do: start, node: "+c.started+"}")
+			var asking sync.WaitGroup
+			defer asking.Wait()
+			for _, command := range []string{"ATOLL.PEEK k", "ACL LIST", "ATOLL.STATUS", "ATOLL.MESH", "INFO", "ATOLL.EXEC 1 INFO", "ATOLL.FORGET base-1", "SET k 1"} {
+				ana := appAt(t, m, "camp-0", "ana")
+				asking.Go(func() {
+					if got := ana.ask(command); !strings.HasPrefix(got, "NOPERM") && !strings.HasPrefix(got, "TRYAGAIN") {
+						t.Errorf("%s: %.60q", command, got)
+					}
+				})
+			}
+			for _, path := range []string{"/v1/status", "/metrics", "/v1/keys/k?peek=true"} {
+				address := strings.Replace(callerOf(t, m, "camp-0").base, "//", "//ana:ana123@", 1) + path
+				asking.Go(func() {
+					if answer, err := http.Get(address); err != nil {
+						t.Error(err)
+					} else if answer.Body.Close(); answer.StatusCode != http.StatusForbidden {
+						t.Errorf("%s: %s", path, answer.Status)
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestANodeThatStartsCutOffGoesByTheUsersOnItsDisk(t *testing.T) {
+	m := missRevocation(t)
+	m.Fault(t, "{do: split, sides: [[camp], [rest]]}")
+	m.Fault(t, "{do: start, node: camp-0}")
+	appAt(t, m, "camp-0", "ana").expect("ATOLL.PEEK k", "[value private")
+}

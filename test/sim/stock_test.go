@@ -129,6 +129,9 @@ func TestAStocksHolderGrantsNothingAfterAStartUntilAllHaveAnswered(t *testing.T)
 				b.save("b-1", record.PutOp(stockKey, 1, record.IfPresent)) // it begins a new share
 				b.expectTake("b-1", 1, record.Applied)
 				b.doAndSettle("{do: heal}")
+				if disk == scenario.DiskEmpty {
+					b.mustForget("a-0", true, "b-0")
+				}
 				b.Run(4 * time.Second)
 				b.doAndSettle(splitOffB) // no take was needed to settle the share
 				b.expectTake("b-1", 2, record.Applied)
@@ -216,6 +219,8 @@ func TestNoStormTakesAStockBelowZero(t *testing.T) {
 				t.Fatal(err, s.err)
 			}
 			b := bench{w, t}
+			first := w.machines[0]
+			b.mustForget(first.ID, true, first.Node.Describe(first.Clock(), first.wall()).Unaccounted...)
 			for i := range s.added { // what is left adds up, and any node can take all of it
 				node := pick(w.rand, w.machines...).ID
 				left := record.ReadLedger(b.insist(node, record.Op{Kind: record.ListShares, Key: shelfKey(i)}).Old).Total()

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -30,6 +31,8 @@ type line struct {
 	added, taken int64
 }
 
+const maxLineBytes = 8 + 2*binary.MaxVarintLen64
+
 // Left is the units that the share has. Only an operator's reclaim can take it below zero.
 func (s Share) Left() (units int64) {
 	for _, l := range s.lines {
@@ -42,6 +45,13 @@ func (s Share) Left() (units int64) {
 func (s Share) Taken(by frontier.Origin) int64 {
 	if i, found := s.find(by); found {
 		return s.lines[i].taken
+	}
+	return 0
+}
+
+func (s Share) net(by frontier.Origin) int64 {
+	if i, found := s.find(by); found {
+		return s.lines[i].added - s.lines[i].taken
 	}
 	return 0
 }

@@ -66,6 +66,10 @@ func (s State) Ledger() Ledger {
 
 // WithLedger gives a stock, or a key with no value, its next ledger as the write w. Its results are like Apply's.
 func (s State) WithLedger(g Ledger, by *Op, w Write) (next State, hidden []Sibling, r Result) {
+	return s.withLedger(g, nil, by, w)
+}
+
+func (s State) withLedger(g Ledger, corrections []tally, by *Op, w Write) (next State, hidden []Sibling, r Result) {
 	stock := Sibling{base: stockBase(g.Encode())}
 	if g.overflows() || len(stock.base.value) > MaxValueBytes {
 		return s, nil, Result{Status: Overflow}
@@ -73,6 +77,9 @@ func (s State) WithLedger(g Ledger, by *Op, w Write) (next State, hidden []Sibli
 	winner := s.winner()
 	if r.Existed = winner.base.isStock(); r.Existed {
 		stock.tallies = winner.tallies
+	}
+	if corrections != nil {
+		stock.tallies = mergeTallies(stock.tallies, corrections)
 	}
 	r.Number, w.Stamp = g.Total(), max(w.Stamp, s.Stamp())
 	change := Op{Kind: Incr, Delta: r.Number - stock.total().low, Several: by.Several, Absent: by.Absent}

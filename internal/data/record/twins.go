@@ -20,6 +20,7 @@ type Count struct {
 	base   uint32 // see base.digest
 	floor  int64  // of its tally
 	gap    uint64 // how many entries lie between the last increment and the note
+	moves  []move // of a stock, in place of amount
 }
 
 // A twin is one run of an ID's increment.
@@ -67,7 +68,7 @@ func (c *Counting) For(seq uint64) []Count {
 
 // areShort reports whether counts is one whole increment, just before its note. That leaves its key out of the feed; see nameCounter.
 func areShort(counts []Count) bool {
-	return len(counts) == 1 && counts[0].gap == 0 && counts[0].amount == wide{low: counts[0].amount.low}
+	return len(counts) == 1 && counts[0].gap == 0 && counts[0].base != stockDigest && counts[0].amount == wide{low: counts[0].amount.low}
 }
 
 func (c Count) appendShort(b []byte) []byte {
@@ -79,12 +80,17 @@ func readShortCount(r *wire.Reader) Count {
 }
 
 func (c Count) append(b []byte) []byte {
-	return wire.AppendUint(c.amount.appendRest(c.appendShort(b)), c.gap)
+	if b = wire.AppendUint(c.amount.appendRest(c.appendShort(b)), c.gap); c.base == stockDigest {
+		b = wire.AppendList(b, c.moves, move.append)
+	}
+	return b
 }
 
 func readCount(r *wire.Reader) Count {
 	c := readShortCount(r)
-	c.amount, c.gap = readWide(c.amount.low, r), r.Uint()
+	if c.amount, c.gap = readWide(c.amount.low, r), r.Uint(); c.base == stockDigest {
+		c.moves = wire.ReadList(r, readMove)
+	}
 	return c
 }
 
@@ -125,8 +131,8 @@ func UncountOps(notes []Note) (ops []Op) {
 	return ops
 }
 
-// corrections are the tallies that the winner of s needs for an Uncount, and lacks.
-func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
+// surplus lists the twins of an Uncount that are in the value of s, but for one of each ID.
+func (s State) surplus(op *Op, winner *Sibling) (all []twin) {
 	for r := wire.NewReader(op.Match); r.Len() > 0; {
 		twins := slices.DeleteFunc(wire.ReadList(r, readTwin), func(t twin) bool { return !s.counts(t, winner) })
 		if r.Err() != nil {
@@ -135,14 +141,20 @@ func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
 		// Every host spares the same one. With the highest floor, it counts wherever a correction does.
 		slices.SortFunc(twins, func(a, b twin) int { return cmp.Or(cmp.Compare(b.floor, a.floor), CompareDots(a.dot, b.dot)) })
 		twins = slices.CompactFunc(twins, func(a, b twin) bool { return a.dot == b.dot })
-		for _, t := range twins[min(1, len(twins)):] {
-			back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: wide{}.minus(t.amount)}
-			if t.floor > winner.base.stamp {
-				back.floor = t.floor
-			}
-			if _, has := slices.BinarySearchFunc(winner.tallies, back, compareTallies); !has {
-				missing = append(missing, back)
-			}
+		all = append(all, twins[min(1, len(twins)):]...)
+	}
+	return all
+}
+
+// corrections are the tallies that the winner of s needs for an Uncount, and lacks.
+func (s State) corrections(op Op, winner *Sibling) (missing []tally) {
+	for _, t := range s.surplus(&op, winner) {
+		back := tally{origin: originNamed(digestOfDot(t.dot)), count: 1, sum: wide{}.minus(t.amount)}
+		if t.floor > winner.base.stamp {
+			back.floor = t.floor
+		}
+		if _, has := slices.BinarySearchFunc(winner.tallies, back, compareTallies); !has {
+			missing = append(missing, back)
 		}
 	}
 	return missing
@@ -165,7 +177,13 @@ func (a *base) hasAbsorbed(t twin) bool {
 }
 
 // NeedsUncount reports whether an Uncount would change s.
-func (s State) NeedsUncount(op Op) bool { return len(s.corrections(op, s.winner())) > 0 }
+func (s State) NeedsUncount(op Op) bool {
+	if ledger := s.Ledger(); ledger != nil {
+		left := ledger.Total()
+		return slices.ContainsFunc(s.Corrections(&op), func(c Correction) bool { return c.Units > 0 || left > 0 })
+	}
+	return len(s.corrections(op, s.winner())) > 0
+}
 
 // Uncount runs an Op of that kind as the write w, with results like Apply's. It is an increment of 0 that brings the corrections.
 func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) {

@@ -127,22 +127,27 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	return true
 }
 
-// tellCounting is tell, and notes what the step has added to a counter.
+// tellCounting is tell, and notes what the step has added to a counter or a stock.
 func (s *sequencer) tellCounting(st *step, counting *record.Counting) {
 	var before record.State
-	if st.op.Kind == record.AddFloat {
+	if st.op.Kind == record.AddFloat || st.op.Kind.MovesStock() {
 		before = s.living(st).Clone()
 	}
 	s.tell(st)
 	op, result := st.op, s.results[len(s.results)-1]
 	if result.Status == record.Applied && (op.Kind == record.Incr || op.Kind == record.AddFloat && before.CountTo(&op, result.Old)) {
 		counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
+	} else if result.Status == record.Applied && op.Kind.MovesStock() {
+		counting.AddMoves(op.Key, before.Ledger(), s.pending.get(op.Key).Ledger(), s.builder.Next().Seq-1)
 	}
 }
 
 // uncount takes back what other islands have counted under the same IDs.
 func (s *sequencer) uncount(st *step) record.Result {
 	state := s.living(st).Clone()
+	if state.Ledger() != nil {
+		return s.uncountStock(st, state)
+	}
 	next, hidden, result := state.Uncount(st.op, s.write(st.writer))
 	s.add(st.op.Key, next, s.unaged(state, hidden))
 	return result

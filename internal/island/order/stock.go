@@ -20,6 +20,11 @@ func (s *sequencer) hasGrants(steps []step) bool {
 				supplies = map[string][]record.Op{}
 			}
 			supplies[string(st.op.Key)] = append(supplies[string(st.op.Key)], st.op)
+		case record.Uncount:
+			if s.state(st).Ledger() == nil {
+				continue
+			}
+			fallthrough
 		case record.Take:
 			if st.want == nil {
 				st.want = s.Stocks.Want(s.now, &st.op, st.writer, s.state(st), supplies[string(st.op.Key)])
@@ -68,6 +73,17 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 		written.Number = result.Number
 	}
 	return written
+}
+
+func (s *sequencer) uncountStock(st *step, state record.State) record.Result {
+	ledger, made := s.Stocks.Uncount(&st.op, state, st.want)
+	if len(made) == 0 {
+		s.add(st.op.Key, state, nil)
+		return record.Result{Status: record.Skipped}
+	}
+	next, hidden, result := state.Corrected(ledger, made, &st.op, s.write(st.writer))
+	s.add(st.op.Key, next, s.unaged(state, hidden))
+	return result
 }
 
 // vetoes reports whether a step's status refuses its whole request. Half of an MSET must not run, and an ID must not remember a passing failure.

@@ -41,7 +41,7 @@ type Want struct {
 // Ready reports whether there is no more to wait for.
 func (w *Want) Ready() bool { return w.ready }
 
-// Want announces a take from a key in this state, which some supplies will add to first. Done must follow.
+// Want announces a take, or an Uncount, of a key in this state, which some supplies will add to first. Done must follow.
 func (h *Host) Want(now time.Duration, op *record.Op, from record.Writer, state record.State, supplies []record.Op) *Want {
 	a := h.accounts[string(op.Key)]
 	if a == nil {
@@ -49,6 +49,9 @@ func (h *Host) Want(now time.Duration, op *record.Op, from record.Writer, state 
 		h.accounts[a.key] = a
 	}
 	w := &Want{account: a, site: h.siteOf(from), units: op.Delta, supplies: supplies, until: now + grantWait}
+	if op.Kind == record.Uncount {
+		w.units, w.parts = h.toUndo(op, state)
+	}
 	a.state, a.wants = record.Join(a.state, state.Clone()), append(a.wants, w)
 	h.touch(a)
 	return w
@@ -85,7 +88,7 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 			free[i], planned[i] = free[i]-part, planned[i]+part
 			covered = covered && planned[i] <= granted[i]
 		}
-		if !w.ready && (covered && (len(w.parts) > 0 || !h.awaitsSettlement(a, ledger)) || now >= w.until) {
+		if !w.ready && (covered && (len(w.parts) > 0 || w.units == 0 || !h.awaitsSettlement(a, ledger)) || now >= w.until) {
 			w.ready, woke = true, true
 		}
 	}
@@ -101,11 +104,11 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 
 // fits reports whether w has parts, and each is still free.
 func (w *Want) fits(ledger record.Ledger, free []int64) bool {
-	var units int64
+	var units, planned int64
 	for i, share := range ledger {
-		units += min(w.parts[share.Holder], free[i])
+		units, planned = units+min(w.parts[share.Holder], free[i]), planned+w.parts[share.Holder]
 	}
-	return units == w.units
+	return units == w.units && planned == w.units
 }
 
 // divide takes from the shares that w already has, then its own site's, then the fullest. It gives nil if they have too little.
@@ -191,8 +194,8 @@ func (h *Host) granted(share record.Share, d *deal) int64 {
 
 // awaitsSettlement reports whether a holder keeps units back that it is about to let go.
 func (h *Host) awaitsSettlement(a *account, ledger record.Ledger) bool {
-	return h.island.View().Absent == 0 && slices.ContainsFunc(ledger, func(share record.Share) bool {
+	return slices.ContainsFunc(ledger, func(share record.Share) bool {
 		d := a.deals[share.Holder]
 		return h.answered(share, d) && h.usable(share, d) < share.Left()
-	})
+	}) && h.island.Complete()
 }

@@ -25,6 +25,8 @@ const (
 // An Island is what a Host needs from the rest of its node.
 type Island interface {
 	View() *view.View
+	// Complete reports that no node is absent, and that each replaced or forgotten folder is written off. One may have the only copy of a take.
+	Complete() bool
 	Held() frontier.Frontier
 	// Ordered is all that the host has put in its origin's log, saved or not.
 	Ordered() frontier.Frontier
@@ -133,7 +135,10 @@ func (h *Host) OnSettle(r *wire.Reader) error {
 }
 
 func (h *Host) settle(now time.Duration) {
-	for len(h.settling) > 0 && h.island.View().Absent == 0 {
+	if len(h.settling) > 0 && !h.island.Complete() {
+		h.settling = nil // their holders ask again
+	}
+	for len(h.settling) > 0 {
 		s, held := h.settling[0], h.island.Held()
 		if !held.Covers(s.records) || !h.island.AllAnswered(s.round) {
 			if now >= h.callAt {

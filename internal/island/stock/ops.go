@@ -76,7 +76,7 @@ func (h *Host) deliver(ledger *record.Ledger, d record.Delivery) record.Result {
 	ready := false
 	for _, share := range *ledger {
 		if m := v.Member(share.Node); share.Site == d.Site && !ready {
-			holder, ready = share.Holder, m != nil && (m.Boot == share.Boot || v.Absent == 0)
+			holder, ready = share.Holder, m != nil && (m.Boot == share.Boot || h.island.Complete())
 		}
 	}
 	if !ready && (holder.Node == "" || len(*ledger) < manyShares) {

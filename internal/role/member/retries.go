@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"atoll/internal/data/epoch"
@@ -92,7 +93,7 @@ func (n *Node) uncountTwins(now time.Duration) {
 	if ops, n.nextTwins = n.replica.Store().Uncounts(n.nextTwins); len(ops) > 0 {
 		n.uncountAt = now + expireEvery
 		n.front.Write(now, &order.Request{Ops: ops, Writer: n.writer, Deadline: n.uncountAt, Done: func(o order.Outcome) {
-			if o.Fate == order.Saved {
+			if slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Applied }) {
 				n.uncountAt = 0
 			}
 		}})

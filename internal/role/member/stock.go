@@ -70,6 +70,7 @@ type stocking struct {
 }
 
 func (s stocking) View() *view.View              { return s.n.view }
+func (s stocking) Complete() bool                { return s.n.view.Absent == 0 && len(s.n.mesh.Unaccounted()) == 0 }
 func (s stocking) Held() frontier.Frontier       { return s.n.replica.Held() }
 func (s stocking) Ordered() frontier.Frontier    { return s.host.Log() }
 func (s stocking) State(key []byte) record.State { return s.host.Latest(key) }

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/test/drill/scenario"
+)
+
+func putOp(units int64) record.Op { return record.PutOp(stockKey, units, record.IfPresent) }
+
+// runAtEach runs ops under one ID at nodes of different islands.
+func (b bench) runAtEach(ops []record.Op, nodes ...string) {
+	b.t.Helper()
+	for _, node := range nodes {
+		o := b.send(node, record.Once(nil, []byte("id"), ops)...)
+		if b.Run(time.Second); o.Fate != order.Saved || o.Results[0].Verdict() != record.Ran || o.Results[1].Status != record.Applied {
+			b.t.Fatalf("at %s: %+v", node, o)
+		}
+	}
+}
+
+// expectShares also checks the total on every keeper.
+func (b bench) expectShares(want string) {
+	b.t.Helper()
+	ledger, bySite := record.ReadLedger(b.insist("c-2", record.Op{Kind: record.ListShares, Key: stockKey}).Old), map[string]int64{}
+	for _, share := range ledger {
+		if share.Left() < 0 {
+			b.t.Errorf("a share is %+v", share)
+		}
+		bySite[share.Site] += share.Left()
+	}
+	if got := fmt.Sprint(ledger.Total()); got != want && fmt.Sprint(bySite) != want {
+		b.t.Fatalf("the stock has %s, as %v; want %s", got, bySite, want)
+	}
+	b.awaitValues(string(stockKey), fmt.Sprint(ledger.Total()))
+}
+
+func TestAStockCommandThatRunsInSeveralIslandsCountsOnce(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		ops  []record.Op
+		want string
+	}{
+		"a take":         {[]record.Op{takeOp(2)}, "11"},
+		"a put":          {[]record.Op{putOp(5)}, "18"},
+		"a put and take": {[]record.Op{putOp(5), takeOp(1)}, "17"},
+		"a supply of two sites": {[]record.Op{record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: 1}, record.Delivery{Site: "b", Units: 20})},
+			"map[a:7 b:24 c:3]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withStock(t, func(b bench) {
+				b.save("c-1", putOp(3))
+				b.Run(time.Second)
+				b.doAndSettle("{do: split, sides: [[a], [b], [c]]}")
+				b.runAtEach(c.ops, "a-2", "b-2", "c-1")
+				b.Do("{do: heal}")
+				b.doAndSettle("{do: split, sides: [[a], [b, c]]}")
+				b.doAndSettle("{do: heal}")
+				b.expectShares(c.want)
+			})
+		})
+	}
+}
+
+func TestAPutThatRanTwiceIsUndoneAsFarAsItsStockAllows(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.doAndSettle(splitOffB)
+		b.runAtEach([]record.Op{putOp(5)}, "a-2", "b-2")
+		b.expectTake("a-1", 10, record.Applied)
+		b.expectTake("b-1", 8, record.Applied)
+		b.doAndSettle("{do: heal}")
+		b.expectShares("0")
+		b.save("c-1", putOp(10))
+		b.Run(3 * time.Second)
+		b.expectShares("7")
+	})
+}
+
+// putBackTheOnlyCopy leaves the standby with the only copy of a take, and starts it on another folder.
+// Its own is put back once apps have taken all that they can.
+func (b bench) putBackTheOnlyCopy(other scenario.Disk) {
+	host, standby := b.Machine("a-0"), b.Machine("a-1")
+	standby.oldDisk = standby.Disk.Clone()
+	b.send("a-0", takeOp(8))
+	b.awaitTail(standby.ID)
+	b.Kill(host, true)
+	b.Run(50 * ms)
+	b.Kill(standby, true)
+	replaced := standby.Disk
+	b.Run(6 * time.Second)
+	b.Start(host, scenario.DiskKept)
+	b.Start(standby, other)
+	b.Run(15 * time.Second)
+	for range 10 {
+		b.insist("c-1", takeOp(1))
+	}
+	b.Run(time.Second)
+	b.Kill(standby, false)
+	standby.oldDisk = replaced
+	b.Start(standby, scenario.DiskOld)
+	b.Run(15 * time.Second)
+}
+
+func TestAReplacedFolderThatIsPutBackTakesNoStockBelowZero(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.putBackTheOnlyCopy(scenario.DiskEmpty)
+		b.expectShares("0")
+	})
+}
+
+// An old copy of a folder looks like the folder itself, after a crash that came before the take.
+func TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.putBackTheOnlyCopy(scenario.DiskOld)
+		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
+		b.expectFailure(total < 0, "the total is %d", total)
+	})
+}

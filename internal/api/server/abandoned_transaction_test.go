@@ -63,15 +63,21 @@ func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
 		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET b later", order.Saved, "if a., del a, set c"},
 		{"MSETNX a 1 b 2", "SET b later", order.Saved, "if a.., if b., set a"},
 		{"MSETNX a 1 b 2", "INCR a", order.Saved, "if a...., if b..., set a, add a, set b"},
-		// The value that it would have moved is gone, or would be lost.
-		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET a later", order.Saved, ""},
-		{"RENAME a b", "EXPIRE b 100", order.Saved, ""},
+		// The value that it would have moved is gone, or would be lost. So it comes last.
+		{"ATOLL.EXEC 3 RENAME a b 3 SET c 1", "SET a later", order.Saved, "if a.., copy b, del a, set c"},
+		{"RENAME a b", "EXPIRE b 100", order.Saved, "if a.., copy b, del a"},
+		{"ATOLL.ONCE id " + transfer, "SET a 100", order.Saved, "once., add b"},
+		{"ATOLL.ONCE id SET a 5", "INCR a", order.Saved, "once.., set a, add a"},
+		{"ATOLL.ONCE id SET a 5", "SET a 100", order.Saved, ""},
 	} {
 		var got []string
 		for _, op := range handedOver(t, c.command, c.rival, c.fate) {
 			word := names[op.Kind] + " " + string(op.Key)
 			if op.Kind == record.Require {
 				word += strings.Repeat(".", int(op.Delta)-1)
+			}
+			if op.Kind == record.Guard && op.Cond == record.Derived {
+				word = "once" + strings.Repeat(".", int(op.Delta))
 			}
 			got = append(got, word)
 		}

@@ -48,10 +48,11 @@ func (c *conn) putInOrder(f *flight) bool {
 	return true
 }
 
-// beneathRivals gives the ops that leave a command's keys as if it had come first. If none can, the whole command is left out.
+// beneathRivals gives the ops that leave a command's keys as if it had come first. If what it would have read is gone, it comes last, as in Redis.
 func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
+	reordered := false
 	for _, op := range ops {
 		moved = append(moved, len(kept))
 		ahead, certainty := guard.Ahead{}, guard.Sure
@@ -61,24 +62,30 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		switch {
 		case certainty == guard.Sure && ahead == guard.Ahead{}:
 			kept = append(kept, op)
-		case ops[0].Kind == record.Guard: // its answer would be kept for a retry, which can run it instead
-			return nil
-		case op.Kind == record.Require: // what it would have found is gone
-			return nil
+			continue
+		case op.Kind == record.Require:
+			return ops
 		case f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
 		case op.Kind == record.Copy: // a RENAME without it would lose the value
-			return nil
+			return ops
 		case certainty == guard.Sure:
 			kept = ahead.Beneath(kept, op)
 		case op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count: half of a transfer would be lost
 			kept = append(kept, op)
 		}
+		reordered = true
 	}
 	moved = append(moved, len(kept))
 	for i, op := range ops {
 		if op.Kind == record.Require {
 			kept[moved[i]].Delta = int64(moved[i+int(op.Delta)] - moved[i])
 		}
+	}
+	if ops[0].Kind == record.Guard && reordered {
+		if len(kept) == 1 { // its rivals hide all of it, so its ID stays free for a retry
+			return nil
+		}
+		kept[0].Delta, kept[0].Cond = int64(len(kept)-1), record.Derived
 	}
 	return kept
 }

@@ -65,6 +65,8 @@ func (c *conn) answerOnce(k *call, ops []record.Op, results []record.Result) {
 	switch results[0].Verdict() {
 	case record.Ran, record.Repeated:
 		c.answerSaved(k, ops[1:], results[1:])
+	case record.Unanswered:
+		c.fail(k, "UNCERTAIN "+string(k.args[1])+" it has run, but its client had gone and its answer was not kept: ask ATOLL.OUTCOME")
 	case record.OtherCommand:
 		c.out.Error("ERR this ID was used for another command")
 	case record.NotSaved:

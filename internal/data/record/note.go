@@ -197,7 +197,11 @@ const (
 	Unknown                         // an attempt may have run where the host cannot see
 	Soon                            // Unknown, but the host is finding out
 	StoreFull                       // it would make a full store larger; the Result's Old says why
+	Unanswered                      // it has run, but was put before a rival once its client had gone, and so has no results
 )
+
+// RanBefore reports whether a Guard has found its command saved.
+func (v Verdict) RanBefore() bool { return v == Repeated || v == Unanswered }
 
 // Verdict is for the Result of a Guard or an Ask.
 func (res Result) Verdict() Verdict { return Verdict(res.Number) }

@@ -38,7 +38,7 @@ const (
 	Adopt   // a conflict from a backup; see AdoptOp
 	Fill    // a Set if the key has no value, answered with a count
 	Prune   // the history that the horizon in Value removes
-	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it
+	Guard   // the next Delta ops, whose digest is Value, under an ID. Match has notes of it. If it is Derived, they only stand for the command's own
 	Ask     // for the outcome of an ID or a name. Delta is InWindow, the tag of a name's only epoch, or 0
 
 	Expire     // gives a value the deadline in Timing, or takes its own away

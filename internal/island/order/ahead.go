@@ -116,7 +116,7 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 	switch a.phase = gathered; {
 	case fits:
 		return putOff
-	case s.turns.late, steps[0].op.Kind == record.Guard && s.results[0].Verdict() == record.Repeated: // that has been saved
+	case s.turns.late, steps[0].op.Kind == record.Guard && s.results[0].Verdict().RanBefore(): // that has been saved
 		return refused
 	}
 	return oversized

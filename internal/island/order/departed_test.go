@@ -29,16 +29,7 @@ func TestAWriteWhoseClientHasGoneGoesBeforeAnotherNodesLaterOverwrite(t *testing
 		t.Run(name, func(t *testing.T) {
 			s := newTestSequencer(1, store.New())
 			s.runsAt(t, 500, setIn(session.Turn{}, "k", "0"))
-			msg := wire.AppendList(bundle{ticket: 1, floor: 2, first: 2}.appendHeader(nil), []step{{op: c.rival, writer: c.writer}}, step.append)
-			u, err := readBundle(wire.NewReader(msg[1:]))
-			if err != nil {
-				t.Fatal(err)
-			}
-			s.begin(c.at)
-			s.orderNext(&u)
-			b, _ := s.finish()
-			s.store.Apply(b)
-			s.Applied(b)
+			s.runFor(t, c.writer, c.at, c.rival)
 
 			turn := turnAt(0, 1400)
 			turn.Since = c.since
@@ -49,4 +40,36 @@ func TestAWriteWhoseClientHasGoneGoesBeforeAnotherNodesLaterOverwrite(t *testing
 			}
 		})
 	}
+}
+
+func TestADepartedClientsRenameRunsLastIfAnotherNodeHasSetItsSource(t *testing.T) {
+	s := newTestSequencer(1, store.New())
+	a, b := []byte("a"), []byte("b")
+	s.runFor(t, 1, 1150, setIn(session.Turn{}, "a", "rival"))
+	turn := turnAt(0, 1400)
+	turn.Since = 1000
+	s.runFor(t, 0, 1600, record.Group([]record.Op{{Kind: record.Require, Key: a, Cond: record.IfPresent, Turn: turn},
+		{Kind: record.Copy, Key: b, Match: a}, {Kind: record.Del, Key: a}})...)
+	moved, _ := s.store.Get(nil, b)
+	if _, stays := s.store.Get(nil, a); stays || string(moved) != "rival" {
+		t.Errorf("b is %q, and a exists: %v", moved, stays)
+	}
+}
+
+// runFor runs one request of a node.
+func (s *sequencer) runFor(t *testing.T, writer record.Writer, at int64, ops ...record.Op) {
+	var steps []step
+	for _, op := range ops {
+		steps = append(steps, step{op: op, writer: writer})
+	}
+	seq := s.taken[1] + 1
+	u, err := readBundle(wire.NewReader(wire.AppendList(bundle{ticket: 1, floor: seq, first: seq}.appendHeader(nil), steps, step.append)[1:]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.begin(at)
+	s.orderNext(&u)
+	b, _ := s.finish()
+	s.store.Apply(b)
+	s.Applied(b)
 }

@@ -54,11 +54,14 @@ func (s *sequencer) torn(reads []*step) bool {
 // Torn judges the states of several keys, which have all that some records have made of them; see fresh.Tear.
 type Torn func(carried frontier.Frontier, states iter.Seq2[[]byte, record.State]) bool
 
-// require runs a Require. Steps that depend on each other cannot be put before a later write, so then they do not run.
+// require runs a Require. The steps that rest on a key cannot be put before a later write of it, so then they come last.
 func (s *sequencer) require(st *step) record.Result {
 	state := s.living(st).Clone()
 	s.add(st.op.Key, state, nil)
-	if state.Meets(&st.op) && !s.overwrittenSince(st, state) {
+	if state.Meets(&st.op) {
+		if s.overwrittenSince(st, state) {
+			s.lastUntil = max(s.lastUntil, len(s.results)+int(st.op.Delta))
+		}
 		return record.Result{Status: record.Skipped}
 	}
 	s.unmet = st.op.Delta - 1

@@ -88,7 +88,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		v = s.admit(g.op, notes)
 	} else if !s.hasWriteOf(done) {
 		v = record.Unknown
-	} else if v = record.OtherCommand; bytes.Equal(done.Command, g.op.Value) && len(done.Results) == len(steps) {
+	} else if !bytes.Equal(done.Command, g.op.Value) {
+		v = record.OtherCommand
+	} else if v = record.Unanswered; len(done.Results) == len(steps) {
 		v, s.results = record.Repeated, append(s.results, done.Results...)
 	}
 	if s.results[at] = verdict(v); v == record.Ran && s.lacksRoom(steps) {
@@ -106,6 +108,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 			s.tellCounting(st, &counting)
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
+		case record.Unanswered:
+			s.add(st.op.Key, s.state(st).Clone(), nil)
+			fallthrough
 		default:
 			s.results = append(s.results, record.Result{Status: record.Skipped})
 		}
@@ -115,6 +120,9 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	}
 	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {
 		done := record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]}
+		if g.op.Cond == record.Derived {
+			done.Results = nil
+		}
 		done.Counts = counting.For(s.builder.Next().Seq)
 		if len(steps) > 1 && !done.Fits() {
 			return false

@@ -36,6 +36,7 @@ type sequencer struct {
 	attempts    []attempt     // not yet in the store, oldest first
 	ticket, seq uint64        // of the request being run
 	unmet       int64         // so many of its next steps stand behind a Require that has failed
+	lastUntil   int           // its steps before this one are put before no other write; see require
 	told        int           // see MaxToldBytes
 	veto        record.Status // Applied, unless one of its steps vetoes it
 	sizeBefore  int           // of the batch
@@ -180,7 +181,7 @@ func (s *sequencer) prefetch() {
 // runAll runs a request, and stops if it proves late or too large. The caller must then take it back.
 func (s *sequencer) runAll(steps []step) bool {
 	clear(s.results)
-	s.results, s.unmet, s.told, s.sizeBefore = s.results[:0], 0, 0, s.builder.Size()
+	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
 			if !s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))]) {

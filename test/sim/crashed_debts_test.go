@@ -31,12 +31,19 @@ func TestACrashDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
 
 // A node of site c is with site a until the write is due there, and crashes. Its next run meets site b,
 // which then takes the write from site a. That is away again when b and c merge.
-func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, false) }
+func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, false, false) }
 
 // The same, but the node has not even saved which epoch it follows.
-func TestAHungDiskAndACrashDoNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, true) }
+func TestAHungDiskAndACrashDoNotClearADebtThatAThirdSiteBrings(t *testing.T) {
+	crashWithADebt(t, true, false)
+}
 
-func crashWithADebt(t *testing.T, diskHangs bool) {
+// The same, and all who know of its failed disk restart too.
+func TestADebtOutlastsAHungDiskAndTheRestartOfItsWitnesses(t *testing.T) {
+	crashWithADebt(t, true, true)
+}
+
+func crashWithADebt(t *testing.T, diskHangs, witnessesRestart bool) {
 	t.Parallel()
 	const mesh = `
 name: relay
@@ -78,6 +85,11 @@ links:
 					b.Run(3 * time.Second)
 				}
 				b.Do("{do: split, sides: [[a], [b], [c]]}")
+				if witnessesRestart {
+					b.Run(3 * time.Second)
+					b.restartNow("b-0")
+					b.restartNow("b-1")
+				}
 				b.Run(5 * time.Second)
 				b.Do("{do: split, sides: [[a], [rest]]}")
 				b.await(5*time.Second, "the merge begins", func(o *Machine) bool { return o != m || m.follows.Host == "b-0" })

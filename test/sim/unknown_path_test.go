@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 )
 
 // The dish has never been up, and comes up at the last moment of a short break. No sweep of so many nodes comes to its ends in time.
@@ -25,4 +27,22 @@ func TestANewPathBetweenLeavesOfLargeSitesIsFoundInTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// All nodes have an address on the dish's network, but a firewall lets only one pair through. Nothing tells that pair from the other 399.
+func TestOpenANewPathThatOnlyAFirewallSetsApartIsFoundLate(t *testing.T) {
+	t.Parallel()
+	unjudged(t, hqAndCamp(20, 20, 40)+spare("hq", "camp", 700), idle(), func(b bench) {
+		b.runIn()
+		b.Do("{do: swap, from: radio, to: spare, gap: 1950ms}")
+		for _, hq := range b.machines[:20] {
+			for _, camp := range b.machines[20:] {
+				shut := hq.ID != "hq-17" || camp.ID != "camp-17"
+				b.network.cuts[[2]int{hq.index, camp.index}], b.network.cuts[[2]int{camp.index, hq.index}] = shut, shut
+			}
+		}
+		m := b.Machine("camp-1")
+		b.RunUntil(9*time.Second, func() bool { return strings.HasPrefix(m.follows.Host, "camp") })
+		b.expectFailure(strings.HasPrefix(m.follows.Host, "camp"), "after a break of under 2 s, the camp's host is %s", m.follows.Host)
+	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A reminder is the lastEpoch of a node that left the view with a failed disk, and so may not have saved it.
-// Keepers pass it on in their accounts, so it reaches the node's next run no later than the epoch's records do.
+// Keepers save it and pass it on in their accounts, so it reaches the node's next run no later than the epoch's records do.
 type reminder struct {
 	node string
 	boot uint64

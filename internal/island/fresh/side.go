@@ -18,14 +18,15 @@ type company struct {
 	unmerged frontier.Frontier // were exempt in an earlier run
 }
 
-// Company encodes that and the last epochs, for the node's next run. A keeper is always with itself, and needs no list.
+// Company encodes that, the last epochs and the reminders, for the node's next run. A keeper is always with itself, and needs no list.
 func (b *Barrier) Company() []byte {
 	c := b.side
 	if slices.Contains(c.keepers, b.self) {
 		c = company{}
 	}
 	saved := wire.AppendList(nil, c.keepers, func(id string, to []byte) []byte { return wire.AppendBytes(to, id) })
-	return wire.AppendList(b.unmerged().Append(c.shared.Append(saved)), b.excuses.lastEpochs(b.opening), lastEpoch.append)
+	saved = wire.AppendList(b.unmerged().Append(c.shared.Append(saved)), b.excuses.lastEpochs(b.opening), lastEpoch.append)
+	return wire.AppendList(saved, b.reminders, reminder.append)
 }
 
 // ResumeCompany goes with Resume.
@@ -36,8 +37,12 @@ func (b *Barrier) ResumeCompany(saved []byte) {
 	if r.Len() > 0 { // an earlier release saved none
 		earlier = wire.ReadList(r, readLastEpoch)
 	}
+	var reminders []reminder
+	if r.Len() > 0 {
+		reminders = wire.ReadList(r, readReminder)
+	}
 	if r.Done() == nil {
-		b.side, b.excuses.earlier = c, earlier
+		b.side, b.excuses.earlier, b.reminders = c, earlier, reminders
 	}
 }
 

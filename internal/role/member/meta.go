@@ -39,6 +39,7 @@ type meta struct {
 	election.Record
 	followed  epoch.Epoch // the last, which is the highest
 	clock     fresh.Saved
+	lead      savedLead
 	peers     []byte
 	level     level.Saved
 	users     *users.Table      // may be nil
@@ -68,8 +69,11 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 {
+	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || m.lead.lostTo != 0 {
 		b = m.upgrade.Append(b)
+	}
+	if m.lead.lostTo != 0 {
+		b = m.lead.append(b)
 	}
 	return b
 }
@@ -122,6 +126,9 @@ func parseMeta(data []byte) (meta, error) {
 	if m.peers = r.Bytes(); version > lastOfFormat4 && r.Len() > 0 {
 		m.upgrade = record.Upgrade{Held: frontier.Read(r), Stamp: r.Int()}
 	}
+	if version > 7 && r.Len() > 0 {
+		m.lead = readSavedLead(r)
+	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
@@ -146,6 +153,7 @@ type timekeeping struct {
 func (n *Node) resumeClock(now time.Duration) {
 	n.clock = fresh.NewClock(now, n.meta.clock, n.env.Wall)
 	n.clock.Resume(now, n.meta.clock, n.env.Boot)
+	n.expiry.droppedClock.resumed = n.meta.lead
 	n.meta.noteUpgrade(n.replica)
 	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
 }
@@ -212,10 +220,10 @@ func (n *Node) saveMeta(now time.Duration) {
 		debt = n.barrier.DueSoon()
 	}
 	m.debt = debt.Minus(n.replica.Held()).Minus(n.barrier.Void())
-	m.bequest, m.returns = n.bequest(now), n.encodeReturns()
+	m.bequest, m.returns, m.lead = n.bequest(now), n.encodeReturns(), n.expiry.droppedClock.save()
 	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
-	changed = changed || n.levels.Changes() != n.levels.saved
+	changed = changed || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo
 	if changed || n.mesh.PeerChanges() != n.peerChanges || m.ran-n.meta.ran >= fresh.SaveEvery || !nearby(m.clock.WallError, n.meta.clock.WallError, time.Second) {
 		m.milestones = slices.Clone(n.ageing.milestones)
 		m.peers, n.peerChanges = n.mesh.SavePeers()

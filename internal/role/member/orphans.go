@@ -60,7 +60,7 @@ func (n *Node) handOverLosers() bool {
 	if n.whole() && !n.replica.FillsGaps() && !n.barrier.CaughtUp(n.replica.Held()) {
 		k.nextRow, done = n.replica.Store().OrphanAll(k.nextRow)
 	}
-	return done && !n.owesRescue()
+	return done && !n.owesRescue() && n.expiry.droppedClock.save().lostTo == 0 // nor any deadline to bring forward
 }
 
 // announceLosers makes a backup on any member wait for the losers that only this keeper lists. Once

@@ -102,7 +102,7 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestTheProtocolDoesNoIO(t *testing.T) {
 	protocol := listedUnder(t, "The protocol")
 	for name, file := range productFiles(t) {
-		if !slices.Contains(protocol, path.Dir(name)) || name == "internal/storage/disk/os.go" {
+		if !slices.Contains(protocol, path.Dir(name)) || name == "internal/storage/disk/os.go" || name == "internal/storage/disk/os_aio.go" {
 			continue
 		}
 		for _, imported := range importsOf(file) {

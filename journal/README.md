@@ -174,6 +174,7 @@ By the name of the file.
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
+- [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)

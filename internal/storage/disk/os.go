@@ -167,7 +167,14 @@ func (o *osFS) Create(name string) (File, error) {
 	return file, err
 }
 
-func (o *osFS) Reopen(name string) (File, error) { return o.openFile(name, os.O_RDWR) }
+// Reopen is how a cache gets at the files that it syncs again and again.
+func (o *osFS) Reopen(name string) (File, error) {
+	f, err := o.openFile(name, os.O_RDWR)
+	if err != nil {
+		return nil, err
+	}
+	return aioFile{f.(osFile)}, nil
+}
 
 func (o *osFS) openFile(name string, flags int) (File, error) {
 	if err := o.attached(); err != nil {

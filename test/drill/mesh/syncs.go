@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A syncGate sees each fsync and fdatasync of the nodes, and may hold it. A seccomp
+// A syncGate sees each fsync, fdatasync and io_submit of the nodes, and may hold it. A seccomp
 // filter passes those calls to it, which needs no privilege and no help from the nodes.
 type syncGate struct {
 	listener int
@@ -31,6 +31,7 @@ type syncDelay struct {
 func InterceptSyncs() (uintptr, error) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_IO_SUBMIT, Jt: 3},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FDATASYNC, Jt: 2},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_FSYNC, Jt: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},

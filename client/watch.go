@@ -127,7 +127,7 @@ func (c *Client) listen(ctx context.Context, s *stay, in *inbox) error {
 	cn.send("ATOLL.WATCH", in.prefix)
 	urge := make(chan struct{}, 1)
 	defer close(urge)
-	go askForTokens(cn, urge, c.opts.ReplyTimeout/3)
+	go keepAsking(cn, sessionCommand, urge, c.opts.ReplyTimeout/3)
 	var held []Event
 	for {
 		reply, err := cn.receive()
@@ -190,9 +190,9 @@ func change(key, value string, exists bool, version string) Event {
 	return Event{Kind: Changed, Key: key, Value: value, Version: version}
 }
 
-// askForTokens asks when urged, and in quiet times as a heartbeat.
-func askForTokens(cn *conn, urge <-chan struct{}, heartbeat time.Duration) {
-	for open := true; open && cn.resp.Flush() == nil; cn.send(sessionCommand) {
+// keepAsking sends a command when urged, and in quiet times as a heartbeat.
+func keepAsking(cn *conn, command string, urge <-chan struct{}, heartbeat time.Duration) {
+	for open := true; open && cn.resp.Flush() == nil; cn.send(command) {
 		select {
 		case _, open = <-urge:
 		case <-time.After(heartbeat):

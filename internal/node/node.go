@@ -89,12 +89,13 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	srv, err := server.New(server.Config{
 		Mesh: secret.MeshOf(cfg.Secret).Token(), Node: record.WriterOf(cfg.ID), Password: cfg.Password, Timeout: cfg.Timeout,
 		MaxConnections: cfg.MaxConnections, Folder: cfg.FS, Boot: bootID(), Version: cfg.Version, Log: cfg.Log, Tight: l.node.Tight, Lost: l.node.Lost,
-		Users: node, Secret: string(cfg.Secret),
+		Users: node, Secret: string(cfg.Secret), WithBroker: l.withBroker,
 	}, node)
 	if err != nil {
 		return fmt.Errorf("open the app port: %w", err)
 	}
 	defer srv.Close()
+	l.node.Broker().Deliver = srv.Deliver
 	if err := l.serve(srv.Poller()); err != nil {
 		return err
 	}

@@ -35,10 +35,14 @@ func (c classes) allow(event record.Event, channel byte) bool {
 
 func (c classes) String() string { return strings.Replace(string(c), allTypes, "A", 1) }
 
-// configSet takes the one setting that apps can change.
+// configSet takes one of the settings that apps can change.
 func (c *conn) configSet(args [][]byte) {
+	if len(args) == 4 && named(args[2], slowSetting, slowLengthSetting) {
+		c.setSlowLog(args[2], args[3])
+		return
+	}
 	if len(args) != 4 || !named(args[2], eventsSetting) {
-		c.out.Error("ERR CONFIG SET can change only " + eventsSetting)
+		c.out.Error("ERR CONFIG SET can change only " + eventsSetting + ", " + slowSetting + " or " + slowLengthSetting + ", one at a time")
 		return
 	}
 	given := strings.ReplaceAll(string(args[3]), "A", allTypes)

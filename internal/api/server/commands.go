@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"atoll/internal/data/record"
+	"atoll/internal/island/pubsub"
 	"atoll/internal/storage/store"
 )
 
@@ -23,25 +24,27 @@ const (
 
 // A command is one row of the table. Arity and keys are as in Redis's COMMAND.
 type command struct {
-	name    string
-	arity   int // arguments with the name; -n means n or more
-	lastKey int // keys are arguments 1 to this one; 0 for none, -1 for all
-	kind    kind
-	open    bool // allowed before AUTH
-	byName  bool // no category grants it
-	counts  bool // a read that needs no values
-	whole   bool // a read of all keys at one instant, which names none
-	adds    bool // an increment, which must not run twice
-	pubsub  bool // allowed while subscribed in RESP2
-	listens bool // subscribes, and so waits for its watcher
-	frames  bool // begins, ends or guards a transaction
-	summary string
-	parts   []queued                                                      // of an ATOLL.EXEC
-	query   func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
-	history func(args [][]byte) store.Part                                // for a read that needs the version, and so much of the conflicts
-	run     func(c *conn, args [][]byte)
-	ops     func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
-	reply   *wording                                                             // for some of those
+	name       string
+	arity      int // arguments with the name; -n means n or more
+	lastKey    int // keys are arguments 1 to this one; 0 for none, -1 for all
+	kind       kind
+	open       bool // allowed before AUTH
+	byName     bool // no category grants it
+	counts     bool // a read that needs no values
+	whole      bool // a read of all keys at one instant, which names none
+	adds       bool // an increment, which must not run twice
+	pubsub     bool // allowed while subscribed in RESP2
+	listens    bool // subscribes, and so waits for its watcher
+	frames     bool // begins, ends or guards a transaction
+	asksInside bool // a transaction that publishes
+	summary    string
+	parts      []queued                                                      // of an ATOLL.EXEC
+	query      func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
+	history    func(args [][]byte) store.Part                                // for a read that needs the version, and so much of the conflicts
+	asks       func(args [][]byte) (_ pubsub.Question, refusal string)       // for one that the broker answers
+	run        func(c *conn, args [][]byte)
+	ops        func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
+	reply      *wording                                                             // for some of those
 }
 
 var (
@@ -72,13 +75,14 @@ func init() {
 		{name: "ping", arity: -1, run: (*conn).ping, summary: "Answers PONG."},
 		{name: "echo", arity: 2, run: (*conn).echo, summary: "Returns its argument."},
 		{name: "select", arity: 2, run: (*conn).selectDB, summary: "Accepts database 0, the only one."},
-		{name: "client", arity: -2, run: (*conn).client, summary: "Names or describes the connection."},
+		{name: "client", arity: -2, run: (*conn).client, summary: "Names the connection, or lists or ends this node's."},
+		{name: "slowlog", arity: -2, run: (*conn).slowlog, summary: "Lists this node's latest slow commands."},
 		{name: "command", arity: -1, run: (*conn).describe, summary: "Describes commands."},
-		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings, or sets notify-keyspace-events."},
+		{name: "config", arity: -2, run: (*conn).config, summary: "Returns settings, or changes one of a few."},
 		{name: "info", arity: -1, run: (*conn).info, summary: "Returns facts and figures about this node."},
 	}
 	commands = append(commands, writeCommands...)
-	commands = slices.Concat(commands, scanCommands, subscribeCommands, watchCommands)
+	commands = slices.Concat(commands, scanCommands, subscribeCommands, publishCommands, watchCommands)
 	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd

@@ -45,6 +45,9 @@ type conn struct {
 	trail      *guard.Trail // nil until the first increment
 	increments int64
 
+	card     card
+	loggedAt time.Duration // its last slow command
+
 	backlog
 	burst
 	sender
@@ -61,6 +64,8 @@ func newConn(s *Server, sock *socket, id int64) *conn {
 	c.machine = sock.machine
 	sock.ending = c.endTrail
 	c.logOut()
+	c.activeAt = c.opened
+	c.updateCard()
 	return c
 }
 
@@ -214,6 +219,7 @@ func (c *conn) parse() {
 		} else {
 			next.refusal = c.parseError(err)
 		}
+		c.lastCommand, c.activeAt = next.cmd, c.now
 		if c.tx != nil || next.cmd != nil && next.cmd.frames {
 			c.frame(&next)
 		}
@@ -256,6 +262,7 @@ func (c *conn) parseError(err error) string {
 func (c *conn) flush() {
 	if c.tally.Flush(); len(c.out.Buf) > 0 {
 		c.repliedAt = c.now
+		c.updateCard()
 	}
 	c.finishBegun()
 	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {

@@ -66,11 +66,9 @@ func (c *conn) proto() int64 {
 
 // setName replies only if the name is not allowed.
 func (c *conn) setName(name []byte) bool {
-	for _, char := range name {
-		if char < '!' || char > '~' {
-			c.out.Error(errClientName)
-			return false
-		}
+	if !isOneWord(name) {
+		c.out.Error(errClientName)
+		return false
 	}
 	c.name = string(name)
 	return true

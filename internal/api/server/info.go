@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"atoll/internal/api/meter"
+	"atoll/internal/island/pubsub"
 	"atoll/internal/storage/store"
 )
 
@@ -50,10 +52,14 @@ func (c *conn) info(args [][]byte) {
 	status := s.backend.Status()
 	section("Server", "redis_version", redisVersion, "redis_mode", "standalone", "server_name", "atoll",
 		"atoll_version", s.cfg.Version, "process_id", os.Getpid(), "uptime_in_seconds", int64((c.now - s.started).Seconds()))
-	section("Clients", "connected_clients", s.connections(), "maxclients", s.cfg.MaxConnections)
+	section("Clients", "connected_clients", s.connections(), "blocked_clients", 0, "maxclients", s.cfg.MaxConnections)
 	section("Memory", "used_memory", stats.Bytes)
 	section("Persistence", "loading", 0)
-	section("Replication", "role", "master") // every node takes writes
+	reads, writes := s.meter.Counts(meter.Read).Outcomes, s.meter.Counts(meter.Write).Outcomes
+	section("Stats", "total_connections_received", s.connectionsEver(), "total_commands_processed", sum(reads[:])+sum(writes[:]),
+		"atoll_reads_refused", reads[meter.Refused], "atoll_writes_refused", writes[meter.Refused], "atoll_writes_uncertain", writes[meter.Uncertain],
+		"evicted_keys", 0, "pubsub_channels", s.audience.count(pubsub.Channel), "pubsub_patterns", s.audience.count(pubsub.Pattern))
+	section("Replication", "role", "master", "connected_slaves", 0) // every node takes writes
 	section("Cluster", "cluster_enabled", 0)
 	section("Atoll", append([]any{"atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,
 		"atoll_host", status.Host, "atoll_standby", status.Standby, "atoll_epoch", status.Epoch,
@@ -63,6 +69,19 @@ func (c *conn) info(args [][]byte) {
 	}, fingerprint...)...)
 	section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", stats.Keys, stats.Timed))
 	c.out.Verbatim(text.String())
+}
+
+func (s *Server) connectionsEver() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lastID
+}
+
+func sum(counts []uint64) (total uint64) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
 }
 
 func bit(b bool) int {

@@ -25,6 +25,9 @@ func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	if cmd.kind != write || cmd.name == "atoll.once" || cmd.name == "atoll.outcome" {
 		return nil, "ERR ATOLL.ONCE takes a command that writes, and '" + cmd.name + "' is not one"
 	}
+	if cmd.asksInside {
+		return nil, "ERR ATOLL.ONCE cannot hold a PUBLISH, since a repeat would send it again"
+	}
 	inner, refusal := cmd.ops(nil, args[2:])
 	if refusal != "" {
 		return nil, refusal

@@ -24,6 +24,7 @@ type pipeline struct {
 	lateBytes   int            // the part of that which was taken in past the limits; see shed
 	lag         time.Duration  // how long the last write was in the queue
 	passed      int            // calls at the front that later writes need not wait for
+	questioned  int            // those of them that askAhead has looked at
 	counted     int            // those of them that a write has come behind
 	reading     map[uint64]int // how many of those read a key, by its hash
 	filling     *flight        // the request being put together
@@ -36,16 +37,17 @@ type pipeline struct {
 
 // A call is one command on its way to an answer.
 type call struct {
-	cmd     *command
-	args    [][]byte
-	arrived time.Duration
-	queued  time.Duration
-	refusal string // if set, the answer
-	weight  int
-	query   *store.Query // of a listing, once its arguments are read
-	found   *foundKeys
-	tx      *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
-	window  *window      // of a scan, if its user may not see all
+	cmd      *command
+	args     [][]byte
+	arrived  time.Duration
+	queued   time.Duration
+	refusal  string // if set, the answer
+	weight   int
+	query    *store.Query // of a listing, once its arguments are read
+	found    *foundKeys
+	question *question    // once it is put to the broker
+	tx       *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
+	window   *window      // of a scan, if its user may not see all
 
 	increment int64 // its number in the trail, or that of a run's last
 
@@ -142,6 +144,7 @@ func (c *conn) advance() {
 		c.launch()
 		c.collect()
 		c.ask()
+		c.askAhead()
 		answered := 0
 		c.unstarted = false
 		for answered < len(c.queue) && c.answer(&c.queue[answered]) {
@@ -163,7 +166,7 @@ func (c *conn) advance() {
 // that change that state are barriers, so none is left before k.
 func (c *conn) permit(k *call) {
 	switch {
-	case k.refusal != "" || k.flight != nil:
+	case k.refusal != "" || k.flight != nil || k.question != nil:
 	case k.tx != nil:
 		c.permitQueued(k)
 	default:
@@ -191,6 +194,7 @@ func (c *conn) retire(k *call) {
 		c.countReads(k, -1)
 	}
 	c.passed, c.asked = max(0, c.passed-1), max(0, c.asked-1)
+	c.questioned = max(0, c.questioned-1)
 	c.retireScouted(k)
 	if k.increment != 0 {
 		c.trail.Answered(k.increment)
@@ -245,6 +249,8 @@ func (c *conn) reply(k *call) bool {
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()
 		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
+	case k.cmd.asks != nil:
+		return c.answerQuestion(k)
 	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume && !k.cmd.frames && k.cmd != queuedReply:
 		c.out.Error("ERR too many unread replies")
 	case k.fetch != nil:
@@ -278,6 +284,7 @@ func (c *conn) answer(k *call) bool {
 	if k.refusal != "" {
 		c.tally.Fail(k.refusal)
 	}
+	c.noteIfSlow(k)
 	switch {
 	case k.cmd == nil:
 	case k.cmd.kind == write:

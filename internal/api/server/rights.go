@@ -23,26 +23,28 @@ var groups = map[string]string{
 		expire pexpire expireat pexpireat expiretime pexpiretime atoll.delif atoll.conflicted atoll.written`,
 	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock",
 	"@write":       "flushdb flushall",
-	"@pubsub":      "subscribe psubscribe unsubscribe punsubscribe",
+	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
 	"@connection":  "hello auth reset quit ping echo select client command",
 	"@transaction": "multi exec discard watch unwatch atoll.exec",
 	"@admin":       adminCommands,
 	"@dangerous":   adminCommands + " keys flushdb flushall info",
 	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize renamenx persist ttl pttl
-		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select multi discard watch unwatch atoll.get atoll.peek`,
+		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select publish spublish multi discard watch unwatch atoll.get atoll.peek`,
 	"get":  "atoll.get atoll.peek",
 	"set":  "atoll.setif",
 	"del":  "atoll.delif",
 	"exec": "atoll.exec",
 }
 
-const adminCommands = "config atoll.forget atoll.reclaim acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
+const adminCommands = "config slowlog client|list client|kill atoll.forget atoll.reclaim acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
 
 // subcommands have rights of their own.
 var subcommands = map[string][]string{
-	"acl":    {"setuser", "deluser", "getuser", "list", "users", "whoami", "cat", "genpass", "dryrun"},
-	"config": {"get", "set"},
-	"client": {"id", "getname", "setname", "setinfo", "info"},
+	"acl":     {"setuser", "deluser", "getuser", "list", "users", "whoami", "cat", "genpass", "dryrun"},
+	"config":  {"get", "set"},
+	"client":  {"id", "getname", "setname", "setinfo", "info", "list", "kill"},
+	"pubsub":  {"channels", "numsub", "numpat", "shardchannels", "shardnumsub"},
+	"slowlog": {"get", "len", "reset"},
 }
 
 // everyones commands touch only their own session. The write inside an ATOLL.ONCE needs its own right.
@@ -131,6 +133,10 @@ func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 		if slices.ContainsFunc(args[1:], func(channel []byte) bool { return !u.MayListen(channel, isPattern(args[0])) }) {
 			return errNoChannel
 		}
+	case name == "publish" || name == "spublish":
+		if !u.MayListen(args[1], false) {
+			return errNoChannel
+		}
 	case cmd.kind == write && cmd.ops != nil:
 		// A command that has no ops is refused for that.
 		if ops, _ := cmd.ops(nil, args); slices.ContainsFunc(ops, func(op record.Op) bool { return !mayApply(u, op) }) {
@@ -173,7 +179,7 @@ func (c *conn) mayGoOnListening(u *users.User) bool {
 	if c.subscriptions == nil { // a watch has sent the values of the keys that it could read at its start
 		return c.watcher == nil || u.MayRun("atoll.watch") && slices.Equal(u.Reads, c.user.Reads)
 	}
-	for _, command := range []string{"subscribe", "psubscribe"} {
+	for _, command := range []string{"subscribe", "psubscribe", "ssubscribe"} {
 		for name := range c.subscriptions.of([]byte(command)) {
 			if refusalFor(u, byName[command], [][]byte{[]byte(command), []byte(name)}) != "" {
 				return false

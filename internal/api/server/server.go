@@ -25,6 +25,7 @@ import (
 	"atoll/internal/data/status"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
+	"atoll/internal/island/pubsub"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/disk"
 	"atoll/internal/storage/store"
@@ -90,7 +91,9 @@ type Config struct {
 	Users   Users  // nil for a node that has only the default user
 	Secret  string // the mesh's, which is the rescuer's password
 	Version string
-	Log     *slog.Logger
+	// WithBroker runs a function on the node's loop, in call order. It is nil for a node that carries no messages.
+	WithBroker func(do func(*pubsub.Broker))
+	Log        *slog.Logger
 }
 
 // A Server serves app connections.
@@ -116,6 +119,8 @@ type Server struct {
 	subscribed atomic.Int64            // bytes of all subscriptions
 	classes    atomic.Pointer[classes] // nil until set
 	cursors    cursors
+	audience   audience
+	slow       slowLog
 	logins     logins
 	gates      gates
 	resends    *guard.Resends
@@ -154,6 +159,8 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		conns: map[*conn]struct{}{}, held: map[*conn]want{},
 	}
 	s.followUsers()
+	s.slow.micros.Store(defaultSlow.Microseconds())
+	s.slow.length.Store(defaultSlowLength)
 	s.resends = guard.NewResends(&s.pulse)
 	return s, nil
 }

@@ -33,8 +33,8 @@ type memory struct {
 	usedAt    time.Duration // of the last reply that its client has gone on from
 
 	login
-	tx   *transaction // from WATCH or MULTI on, as far as the parser has got
-	name string
+	tx *transaction // from WATCH or MULTI on, as far as the parser has got
+	labels
 }
 
 // A receipt says who saved a write.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,27 +37,6 @@ func (c *conn) selectDB(args [][]byte) {
 	}
 }
 
-func (c *conn) client(args [][]byte) {
-	switch sub := args[1]; {
-	case named(sub, "id") && len(args) == 2:
-		c.out.Int(c.id)
-	case named(sub, "getname") && len(args) == 2:
-		c.out.Value([]byte(c.name), c.name != "")
-	case named(sub, "setname") && len(args) == 3:
-		if c.setName(args[2]) {
-			c.out.Status("OK")
-		}
-	case named(sub, "setinfo") && len(args) == 4 && named(args[2], "lib-name", "lib-ver"):
-		c.library = true
-		c.out.Status("OK")
-	case named(sub, "info") && len(args) == 2:
-		c.out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			c.id, c.sock.remote, c.sock.local, c.name, c.user.Name, c.proto()))
-	default:
-		c.unknownSubcommand(sub)
-	}
-}
-
 func (c *conn) config(args [][]byte) {
 	if named(args[1], "set") {
 		c.configSet(args)
@@ -73,6 +51,7 @@ func (c *conn) config(args [][]byte) {
 		{"maxclients", strconv.Itoa(c.server.cfg.MaxConnections)},
 		{"maxmemory", "0"}, {"maxmemory-policy", "noeviction"}, {eventsSetting, c.server.eventClasses().String()},
 		{"proto-max-bulk-len", strconv.Itoa(clientLimits.ArgBytes)}, {"save", ""}, {"timeout", "0"},
+		{slowSetting, strconv.FormatInt(c.server.slow.micros.Load(), 10)}, {slowLengthSetting, strconv.FormatInt(c.server.slow.length.Load(), 10)},
 	}
 	settings = slices.DeleteFunc(settings, func(setting [2]string) bool {
 		return !slices.ContainsFunc(args[2:], func(pattern []byte) bool {
@@ -153,5 +132,9 @@ func (c *conn) commandInfo(cmd *command) {
 }
 
 func (c *conn) unknownSubcommand(name []byte) {
-	c.out.Error("ERR unknown subcommand or wrong number of arguments for '" + excerpt(name) + "'")
+	c.out.Error(subcommandError(name))
+}
+
+func subcommandError(name []byte) string {
+	return "ERR unknown subcommand or wrong number of arguments for '" + excerpt(name) + "'"
 }

@@ -9,11 +9,14 @@ import (
 	"atoll/internal/api/watch"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
+	"atoll/internal/island/pubsub"
 )
 
 var subscribeCommands = []*command{
-	{name: "subscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to keyspace notifications."},
-	{name: "psubscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to the keyspace notifications that match patterns."},
+	{name: "subscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to channels."},
+	{name: "psubscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to the channels that match patterns."},
+	{name: "ssubscribe", arity: -2, kind: barrier, pubsub: true, listens: true, run: (*conn).subscribe, summary: "Listens to shard channels."},
+	{name: "sunsubscribe", arity: -1, kind: barrier, pubsub: true, run: (*conn).unsubscribe, summary: "Stops listening to shard channels."},
 	{name: "unsubscribe", arity: -1, kind: barrier, pubsub: true, run: (*conn).unsubscribe, summary: "Stops listening to channels."},
 	{name: "punsubscribe", arity: -1, kind: barrier, pubsub: true, run: (*conn).unsubscribe, summary: "Stops listening to patterns."},
 }
@@ -23,44 +26,59 @@ const (
 	keyeventChannel = "__keyevent@0__:"
 	statusChannel   = "__atoll__:status"
 
-	maxSubscriptions     = 10000    // of a connection
-	maxSubscribedBytes   = 16 << 20 // of a node
-	subscriptionOverhead = 200
+	maxSubscriptions    = 10000    // of a connection
+	maxSubscribedBytes  = 16 << 20 // of a node
+	maxIslandTopicBytes = 64 << 20 // the host knows them all
 )
 
 var (
 	eventNames = [...]string{record.WasSet: "set", record.WasDeleted: "del", record.WasIncremented: "incrby",
 		record.WasExpired: "expired", record.WasTimed: "expire", record.WasPersisted: "persist"}
 
-	errSubscriptions = fmt.Sprintf("ERR too many subscriptions: the limits are %d for a connection and %d MiB for a node", maxSubscriptions, maxSubscribedBytes>>20)
+	errSubscriptions = fmt.Sprintf("ERR too many subscriptions: the limits are %d for a connection, %d MiB for a node and %d MiB for an island",
+		maxSubscriptions, maxSubscribedBytes>>20, maxIslandTopicBytes>>20)
 )
 
 type subscriptions struct {
-	channels, patterns map[string]bool
-	bytes              int64
-	asked              int  // queued commands whose keys the watcher has been asked for
-	narrowed           bool // since it was last asked
-	stale              bool // the last status that was sent
+	channels, patterns, shards map[string]bool
+
+	inbox    inbox
+	told     *question // ends once the island knows of the inbox's topics
+	bytes    int64
+	asked    int  // queued commands whose keys the watcher has been asked for
+	narrowed bool // since it was last asked
+	stale    bool // the last status that was sent
 }
 
 // of returns the subscriptions that a command is about.
 func (s *subscriptions) of(command []byte) map[string]bool {
 	if isPattern(command) {
 		return s.patterns
+	} else if isSharded(command) {
+		return s.shards
 	}
 	return s.channels
 }
 
 func isPattern(command []byte) bool { return named(command[:1], "p") }
 
-func (s *subscriptions) count() int { return len(s.channels) + len(s.patterns) }
+func isSharded(command []byte) bool { return named(command, "ssubscribe", "sunsubscribe") }
+
+func topicKind(command []byte) pubsub.Kind {
+	if isPattern(command) {
+		return pubsub.Pattern
+	}
+	return channelKind(isSharded(command))
+}
+
+func (s *subscriptions) count() int { return len(s.channels) + len(s.patterns) + len(s.shards) }
 
 // onlyListens reports whether replies share the connection with messages, and look like them.
 func (c *conn) onlyListens() bool {
 	return c.subscriptions != nil && c.subscriptions.count() > 0 && !c.out.RESP3
 }
 
-func subscriptionBytes(name string) int64 { return int64(4*len(name) + subscriptionOverhead) }
+func subscriptionBytes(name string) int64 { return int64(pubsub.Topic{Name: name}.Weight()) }
 
 // keyPatterns match the keys whose changes reach a channel or a pattern.
 func keyPatterns(name string, pattern bool) []string {
@@ -75,23 +93,37 @@ func keyPatterns(name string, pattern bool) []string {
 	return glob.After(name, keyspaceChannel)
 }
 
-// want asks the watcher for the keys of the subscriptions, and of those that calls are about to add.
+// want asks the watcher and the island for what the subscriptions need, and those that calls are about to add.
 func (c *conn) want(calls []call) {
-	s := c.subscriptions
-	var keys []string
-	for name := range s.channels {
-		keys = append(keys, keyPatterns(name, false)...)
-	}
-	for name := range s.patterns {
-		keys = append(keys, keyPatterns(name, true)...)
+	s, topics := c.subscriptions, map[pubsub.Topic]bool{}
+	for kind, names := range [...]map[string]bool{pubsub.Channel: s.channels, pubsub.Pattern: s.patterns, pubsub.Shard: s.shards} {
+		for name := range names {
+			topics[pubsub.Topic{Kind: pubsub.Kind(kind), Name: name}] = true
+		}
 	}
 	for _, k := range calls {
-		for _, name := range k.args[1:] {
-			keys = append(keys, keyPatterns(string(name), isPattern(k.args[0]))...)
+		for _, t := range topicsOf(topicKind(k.args[0]), k.args[1:]) {
+			if len(t.Name) <= maxPatternBytes {
+				topics[t] = true
+			}
 		}
+	}
+	var keys []string
+	for t := range topics {
+		if t.Kind != pubsub.Shard {
+			keys = append(keys, keyPatterns(t.Name, t.Kind == pubsub.Pattern)...)
+		}
+	}
+	if s.told = nil; slices.ContainsFunc(c.server.listen(&s.inbox, topics), isForApps) && len(calls) > 0 {
+		s.told = c.server.put(pubsub.Question{Verb: pubsub.Totals}, calls[0].arrived+c.server.hold, c.sock.wake)
 	}
 	s.asked, s.narrowed = len(calls), false
 	c.watcher.Want(glob.NewSet(keys...))
+}
+
+// isForApps is false for the topics of a node's own notices, which need not wait for the host.
+func isForApps(t pubsub.Topic) bool {
+	return !strings.HasPrefix(t.Name, "__key") && t.Name != statusChannel
 }
 
 func (c *conn) renewInterest() {
@@ -104,15 +136,17 @@ func (c *conn) renewInterest() {
 	}
 }
 
-// subscribed holds k until no change after its reply can be missed.
+// subscribed holds k until no change or message after its reply can be missed.
 func (c *conn) subscribed(k *call) bool {
 	if c.subscriptions == nil {
-		c.listener = listener{c.server.hub.Notices(c.sock.wake), &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}}}
+		c.listener = listener{c.server.hub.Notices(c.sock.wake), &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
+		c.subscriptions.inbox.sock = c.sock
 	}
 	if c.subscriptions.asked == 0 {
 		c.want(c.subscribing(k))
 	}
-	return c.watcher.InForce()
+	told := c.subscriptions.told
+	return c.watcher.InForce() && (told == nil || told.ended.Load())
 }
 
 // subscribing lists k and the like commands behind it, so that they wait together.
@@ -147,7 +181,7 @@ func (c *conn) subscribe(args [][]byte) {
 	for _, name := range args[1:] {
 		c.setSubscribed(args[0], string(name), true)
 	}
-	if s.stale {
+	if s.stale && !isSharded(args[0]) {
 		for _, name := range args[1:] {
 			c.sendStatus(string(name), isPattern(args[0]))
 		}
@@ -164,13 +198,15 @@ func (c *conn) checkSubscriptions(args [][]byte) (refusal string) {
 			count, size = count+1, size+subscriptionBytes(string(name))
 		}
 	}
-	if count > maxSubscriptions || size > maxSubscribedBytes {
+	if told := c.subscriptions.told; count > maxSubscriptions || size > maxSubscribedBytes || told != nil && told.answer != nil && told.answer.Counts[1] > maxIslandTopicBytes {
 		return errSubscriptions
 	}
 	return ""
 }
 
 func (c *conn) unsubscribe(args [][]byte) {
+	for c.subscriptions != nil && len(c.out.Buf) < maxReplyBytes && c.sendPublished() { // their publishers have counted this one
+	}
 	names := args[1:]
 	if s := c.subscriptions; s != nil && len(names) == 0 {
 		for _, name := range slices.Sorted(maps.Keys(s.of(args[0]))) {
@@ -206,11 +242,26 @@ func (c *conn) confirm(command []byte, name string, hasName bool) {
 	c.out.Push(3)
 	c.out.Text(strings.ToLower(string(command)))
 	c.out.Value([]byte(name), hasName)
-	if c.subscriptions == nil {
+	if s := c.subscriptions; s == nil {
 		c.out.Int(0)
+	} else if isSharded(command) {
+		c.out.Int(int64(len(s.shards)))
 	} else {
-		c.out.Int(int64(c.subscriptions.count()))
+		c.out.Int(int64(s.count() - len(s.shards)))
 	}
+}
+
+// sendPublished sends the next message of another app, and reports whether there was one.
+func (c *conn) sendPublished() bool {
+	switch m := c.server.audience.next(&c.subscriptions.inbox); {
+	case m == nil:
+		return false
+	case m.to.Kind == pubsub.Channel:
+		c.publish([]byte(m.to.Name), m.payload)
+	case c.subscriptions.shards[m.to.Name]:
+		c.message("smessage", []byte(m.to.Name), m.payload)
+	}
+	return true
 }
 
 // notify sends an update as the messages that the connection has subscribed to.
@@ -233,7 +284,7 @@ func (c *conn) notify(u *watch.Update) {
 
 func (c *conn) publish(channel, payload []byte) {
 	if c.subscriptions.channels[string(channel)] {
-		c.message(channel, payload)
+		c.message("message", channel, payload)
 	}
 	for pattern := range c.subscriptions.patterns {
 		if glob.Match(pattern, channel) {
@@ -263,13 +314,13 @@ func (c *conn) sendStatus(name string, pattern bool) {
 	case pattern && (len(keyPatterns(name, true)) > 0 || glob.Match(name, []byte(statusChannel))):
 		c.patternMessage(name, []byte(statusChannel), status)
 	case !pattern && (name == statusChannel || strings.HasPrefix(name, keyspaceChannel)):
-		c.message([]byte(name), status)
+		c.message("message", []byte(name), status)
 	}
 }
 
-func (c *conn) message(channel, payload []byte) {
+func (c *conn) message(kind string, channel, payload []byte) {
 	c.out.Push(3)
-	c.out.Text("message")
+	c.out.Text(kind)
 	c.out.Bulk(channel)
 	c.out.Bulk(payload)
 }

@@ -20,10 +20,10 @@ type transaction struct {
 	ops      []record.Op // of the commands
 	size     int         // bytes of arguments and versions
 
-	writes, adds bool
-	open         bool // MULTI has come
-	spoilt       bool // a command could not join it
-	permitted    int  // see permitQueued
+	writes, adds, asks bool
+	open               bool // MULTI has come
+	spoilt             bool // a command could not join it
+	permitted          int  // see permitQueued
 }
 
 // A queued command has the transaction's ops from first to end.
@@ -31,6 +31,7 @@ type queued struct {
 	cmd        *command
 	args       [][]byte
 	first, end int
+	question   *question
 	refusal    string // for bad arguments, which Redis finds only as it runs a command. The others still run
 }
 
@@ -74,6 +75,7 @@ func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal strin
 		return errTransactionTooLarge
 	case refusal == "":
 		tx.commands, tx.ops, tx.size = append(tx.commands, q), append(tx.ops, ops...), size
+		tx.asks = tx.asks || cmd.asks != nil
 		tx.writes, tx.adds = tx.writes || cmd.kind == write && len(ops) > 0, tx.adds || cmd.adds && len(ops) > 0
 	}
 	return refusal
@@ -81,7 +83,7 @@ func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal strin
 
 // command gives the one command that runs tx, and its arguments: a read's keys, or all that a write's commands had.
 func (tx *transaction) command() (*command, [][]byte) {
-	cmd, args := &command{name: execCommand.name, run: tx.read}, [][]byte{nil}
+	cmd, args := &command{name: execCommand.name, asksInside: tx.asks, run: tx.read}, [][]byte{nil}
 	if tx.writes || len(tx.watched) > 0 {
 		for _, q := range tx.commands {
 			args = append(args, q.args...)
@@ -120,6 +122,7 @@ func (tx *transaction) answerSaved(c *conn, results []record.Result) {
 		return
 	}
 	results = results[watched:]
+	c.askAndWait(tx)
 	c.out.Array(len(tx.commands))
 	for _, q := range tx.commands {
 		if q.cmd.kind == write && q.refusal == "" {
@@ -148,6 +151,7 @@ func (tx *transaction) read(c *conn, args [][]byte) {
 		c.out.Error(fmt.Sprintf("ERR %s: the limit for a transaction is %d bytes", phrase.ReplyTooLarge, cache.MaxAnswerBytes))
 		return
 	}
+	c.askAndWait(tx)
 	c.out.Array(len(tx.commands))
 	for _, q := range tx.commands {
 		q.answer(c, infos[q.first:q.end])
@@ -158,6 +162,8 @@ func (tx *transaction) read(c *conn, args [][]byte) {
 func (q *queued) answer(c *conn, infos []store.Info) {
 	if q.refusal != "" {
 		c.out.Error(q.refusal)
+	} else if q.question != nil {
+		c.wordAnswer(&call{question: q.question})
 	} else {
 		c.readFrom(&fetched{infos: infos}, &call{cmd: q.cmd, args: q.args})
 	}
@@ -190,7 +196,7 @@ func unpack(args [][]byte) (*command, string) {
 		}
 	}
 	if len(tx.ops) == 0 {
-		return &command{name: packedCommand.name, parts: tx.commands, run: tx.read}, ""
+		return &command{name: packedCommand.name, parts: tx.commands, asksInside: tx.asks, run: tx.read}, ""
 	}
-	return tx.asWrite(&command{name: packedCommand.name, parts: tx.commands}), ""
+	return tx.asWrite(&command{name: packedCommand.name, parts: tx.commands, asksInside: tx.asks}), ""
 }

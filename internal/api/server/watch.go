@@ -60,6 +60,7 @@ func (c *conn) stopListening() {
 	}
 	if c.subscriptions != nil {
 		c.server.subscribed.Add(-c.subscriptions.bytes)
+		c.server.listen(&c.subscriptions.inbox, nil)
 	}
 	c.listener = listener{}
 }
@@ -91,9 +92,11 @@ func (c *conn) stream() {
 			c.sock.wake()
 			return
 		}
+		sent := c.subscriptions != nil && c.sendPublished()
 		switch u := c.watcher.Next(); {
-		case u == nil:
+		case u == nil && !sent:
 			return
+		case u == nil:
 		case u.Kind == watch.Changed && c.hides(u.Key):
 		case c.subscriptions != nil:
 			c.notify(u)

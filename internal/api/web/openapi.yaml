@@ -192,6 +192,35 @@ paths:
             text/event-stream: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/messages:
+    get:
+      operationId: subscribe
+      summary: Streams the messages of the channels that match a pattern.
+      parameters:
+        - {name: pattern, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: >-
+            Server-sent events. "synced" says that the subscription is in force. "message" has an Entry,
+            whose key is the channel. "interrupted" has a Problem, and ends the stream.
+          content:
+            text/event-stream: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: publish
+      summary: Sends a message to a channel's subscribers in this island, at most once.
+      parameters:
+        - {name: channel, in: query, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          "*/*": {schema: {type: string, format: binary}}
+      responses:
+        "200":
+          description: How many subscriptions it is sent to.
+          content:
+            application/json: {schema: {type: object, properties: {receivers: {type: integer}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: getStatus

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"net/http"
 	"time"
 
@@ -30,6 +31,7 @@ var errWatches = fmt.Errorf("too many watches: the limit is %d", maxWatches)
 // news is one step of a watch, with a token that covers it.
 type news struct {
 	client.Event
+	name  string // of an event that has an entry
 	token string
 	err   error
 }
@@ -37,12 +39,27 @@ type news struct {
 // watch streams a prefix as server-sent events. An event's ID is a session
 // token, so a browser that reconnects never sees a key go back.
 func (p *port) watch(w http.ResponseWriter, r *http.Request) error {
+	return p.stream(w, r, func(ctx context.Context, c *client.Client) iter.Seq[news] {
+		return func(yield func(news) bool) {
+			for event, err := range c.Watch(ctx, r.URL.Query().Get("prefix")) {
+				if !yield(news{event, "value", c.Token(), err}) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// A source makes the steps of a stream.
+type source func(context.Context, *client.Client) iter.Seq[news]
+
+func (p *port) stream(w http.ResponseWriter, r *http.Request, from source) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	steps := make(chan news, eventsAhead)
 	go func() {
 		defer close(steps)
-		if err := p.follow(ctx, r, steps); err != nil {
+		if err := p.follow(ctx, r, from, steps); err != nil {
 			steps <- news{err: err} // it is the first, so there is room
 		}
 	}()
@@ -61,7 +78,7 @@ func (p *port) watch(w http.ResponseWriter, r *http.Request) error {
 }
 
 // follow gives an error only if the watch cannot begin.
-func (p *port) follow(ctx context.Context, r *http.Request, steps chan<- news) error {
+func (p *port) follow(ctx context.Context, r *http.Request, from source, steps chan<- news) error {
 	select {
 	case p.watches <- struct{}{}:
 		defer func() { <-p.watches }()
@@ -76,9 +93,9 @@ func (p *port) follow(ctx context.Context, r *http.Request, steps chan<- news) e
 	if err := c.Resume(r.Header.Get("Last-Event-ID")); err != nil {
 		return err
 	}
-	for event, err := range c.Watch(ctx, r.URL.Query().Get("prefix")) {
+	for step := range from(ctx, c) {
 		select {
-		case steps <- news{event, c.Token(), err}:
+		case steps <- step:
 		case <-ctx.Done():
 			return nil
 		}
@@ -129,7 +146,7 @@ func (s *stream) add(n news) {
 	case n.err != nil:
 		name, data = "interrupted", problemOf(n.err)
 	case n.Kind != client.Synced:
-		name, data = "value", entry{Pair: sheet.PairOf(n.Key, n.Value, n.Kind == client.Changed), Version: n.Version}
+		name, data = n.name, entry{Pair: sheet.PairOf(n.Key, n.Value, n.Kind == client.Changed), Version: n.Version}
 	}
 	if n.token != s.token {
 		s.token = n.token

@@ -78,6 +78,8 @@ func (p *port) routes() []route {
 		{"DELETE /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(dismissConflict)},
 		{"POST /v1/outcomes/{id}", []string{"since"}, p.inSession(settleOutcome)},
 		{"GET /v1/watch", []string{"prefix"}, p.watch},
+		{"GET /v1/messages", []string{"pattern"}, p.subscribe},
+		{"POST /v1/messages", []string{"channel"}, p.inSession(publish)},
 		{"GET /v1/status", nil, forOperators(p.lingering(p.status))},
 		{"GET /v1/traffic", nil, forOperators(p.traffic)},
 		{"GET /v1/openapi.yaml", nil, describeAPI},

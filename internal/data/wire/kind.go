@@ -66,6 +66,8 @@ const (
 
 	KindUsers // package users
 
+	KindPubSub // package pubsub
+
 	KindToHolder // package stock
 	KindShareAsk
 	KindShareGrant

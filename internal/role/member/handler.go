@@ -24,6 +24,7 @@ func (n handler) LinkUp(now time.Duration, peer string) {
 func (n handler) LinkDown(now time.Duration, peer string) {
 	n.mesh.LinkDown(now, peer)
 	n.users.LinkDown(peer)
+	n.broker.LinkDown(peer)
 	n.feed.LinkDown(peer)
 	n.merger.LinkDown(now, peer)
 	n.scout.LinkDown(now, peer)
@@ -68,11 +69,13 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return wire.ErrMalformed
 	}
 	kind := msg[0]
-	switch kind { // the most frequent, which share one reader
+	switch kind { // the most frequent, which do not stir a leaf
 	case wire.KindResults:
 		return n.front.OnResults(now, peer, n.reader.Reset(msg[1:]))
 	case wire.KindJobs:
 		return n.onJobs(now, peer, n.reader.Reset(msg[1:]))
+	case wire.KindPubSub:
+		return n.broker.Message(now, peer, msg)
 	}
 	r := wire.NewReader(msg[1:])
 	if kind != wire.KindProof {

@@ -27,6 +27,7 @@ import (
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
+	"atoll/internal/island/pubsub"
 	"atoll/internal/island/reclaim"
 	"atoll/internal/island/stock"
 	"atoll/internal/mesh/link"
@@ -141,6 +142,7 @@ type Node struct {
 	users       users.Spreader
 	seeking     bool // see stepUsers
 	firstStep   time.Duration
+	broker      pubsub.Broker
 	newcomers   newcomers
 	returns     returns
 	timekeeping
@@ -193,6 +195,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 		return nil, err
 	}
 	n.wireUsers()
+	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Log: env.Log}
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
 		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})

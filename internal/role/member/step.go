@@ -55,6 +55,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 // stepLinks ends a pass, and returns when the next is due.
 func (n *Node) stepLinks(now, next time.Duration) time.Duration {
 	n.sleep = n.longestSleep()
+	next = min(next, n.stepBroker(now))
 	if next = min(next, now+n.sleep, n.links.Step(now)); n.route.linksChanged {
 		return now // the view must hear of it at once
 	}

@@ -1,0 +1,156 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/island/pubsub"
+)
+
+var publishCommands = []*command{
+	{name: "publish", arity: 3, asks: publishQuestion, summary: "Sends a message to a channel's subscribers in this island."},
+	{name: "spublish", arity: 3, asks: publishQuestion, summary: "Is PUBLISH for a shard channel."},
+	{name: "pubsub", arity: -2, asks: pubsubQuestion, summary: "Lists or counts this island's subscriptions."},
+}
+
+var errLongList = fmt.Sprintf("ERR too many channels: the limit is %d bytes of names; give a narrower pattern", pubsub.MaxListBytes)
+
+// A question is one that the island's host has been asked about subscriptions.
+type question struct {
+	pubsub.Question
+	answer *pubsub.Answer // set before ended
+	ended  atomic.Bool
+}
+
+func publishQuestion(args [][]byte) (_ pubsub.Question, refusal string) {
+	if len(args[1]) > maxPatternBytes {
+		refusal = errPatternTooLarge
+	} else if string(args[1]) == statusChannel {
+		refusal = "ERR only the node itself sends to " + statusChannel
+	}
+	return pubsub.Question{Verb: pubsub.Publish, Topics: topicsOf(channelKind(named(args[0], "spublish")), args[1:2]), Payload: args[2]}, refusal
+}
+
+func pubsubQuestion(args [][]byte) (_ pubsub.Question, refusal string) {
+	sub, names := args[1], args[2:]
+	switch kind := channelKind(named(sub, "shardnumsub", "shardchannels")); {
+	case named(sub, "numsub", "shardnumsub"):
+		return pubsub.Question{Verb: pubsub.Count, Topics: topicsOf(kind, names)}, ""
+	case named(sub, "numpat") && len(names) == 0:
+		return pubsub.Question{Verb: pubsub.Totals}, ""
+	case !named(sub, "channels", "shardchannels") || len(names) > 1:
+		return pubsub.Question{}, subcommandError(sub)
+	case len(names) == 0:
+		return pubsub.Question{Verb: pubsub.List, Topics: []pubsub.Topic{{Kind: kind, Name: "*"}}}, ""
+	case len(names[0]) > maxPatternBytes:
+		return pubsub.Question{}, errPatternTooLarge
+	default:
+		return pubsub.Question{Verb: pubsub.List, Topics: topicsOf(kind, names)}, ""
+	}
+}
+
+func channelKind(shard bool) pubsub.Kind {
+	if shard {
+		return pubsub.Shard
+	}
+	return pubsub.Channel
+}
+
+func topicsOf(kind pubsub.Kind, names [][]byte) (topics []pubsub.Topic) {
+	for _, name := range names {
+		topics = append(topics, pubsub.Topic{Kind: kind, Name: string(name)})
+	}
+	return topics
+}
+
+// put hands a question to the broker, which calls wake by the deadline.
+func (s *Server) put(what pubsub.Question, deadline time.Duration, wake func()) *question {
+	q := &question{Question: what}
+	q.Deadline, q.Done = deadline, func(a *pubsub.Answer) {
+		q.answer = a
+		q.ended.Store(true)
+		wake()
+	}
+	if s.cfg.WithBroker == nil || s.backend.Hopeless() {
+		q.Done(nil)
+	} else {
+		s.cfg.WithBroker(func(b *pubsub.Broker) { b.Ask(&q.Question) })
+	}
+	return q
+}
+
+// askAhead starts the questions in the queue, so that a pipeline of them takes one round trip.
+// None passes a write that has not ended: a message often tells its readers to look at that key.
+func (c *conn) askAhead() {
+	for ; c.questioned < c.passed; c.questioned++ {
+		switch k := &c.queue[c.questioned]; {
+		case k.is(write) && (k.flight == nil || !k.flight.landed.Load()), k.refusal == "" && k.cmd.asksInside:
+			return
+		case k.is(plain) && k.cmd.asks != nil:
+			var what pubsub.Question
+			if what, k.refusal = k.cmd.asks(k.args); k.refusal == "" {
+				k.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
+			}
+		}
+	}
+}
+
+// answerQuestion reports false while the call at the front must wait.
+func (c *conn) answerQuestion(k *call) bool {
+	if k.question == nil || !k.question.ended.Load() {
+		return false
+	}
+	c.wordAnswer(k)
+	return true
+}
+
+// askAndWait is for the questions in a transaction, whose writes have just been saved.
+func (c *conn) askAndWait(tx *transaction) {
+	if !tx.asks {
+		return
+	}
+	c.sock.leave()
+	arrived := c.now
+	if i := slices.IndexFunc(c.queue, func(k call) bool { return k.cmd != nil }); i >= 0 {
+		arrived = c.queue[i].arrived
+	}
+	var open sync.WaitGroup
+	for i := range tx.commands {
+		if q := &tx.commands[i]; q.cmd.asks != nil {
+			var what pubsub.Question
+			if what, q.refusal = q.cmd.asks(q.args); q.refusal == "" {
+				open.Add(1)
+				q.question = c.server.put(what, arrived+c.server.hold, open.Done)
+			}
+		}
+	}
+	open.Wait()
+}
+
+func (c *conn) wordAnswer(k *call) {
+	switch q, a := k.question, k.question.answer; {
+	case a == nil:
+		c.refuse(k, "TRYAGAIN this node has no host, or its links are too busy")
+	case q.Verb == pubsub.Count:
+		c.out.Array(2 * len(a.Counts))
+		for i, count := range a.Counts {
+			c.intField(q.Topics[i].Name, int64(count))
+		}
+	case q.Verb != pubsub.List:
+		c.out.Int(int64(a.Counts[0]))
+	case len(a.Counts) > 0:
+		c.out.Error(errLongList)
+	default:
+		c.textList(slices.DeleteFunc(slices.Clone(a.Names), c.hidesChannel))
+	}
+}
+
+// hidesChannel reports whether the connection must not learn that a channel is in use. Its name may hold a key's.
+func (c *conn) hidesChannel(name string) bool {
+	key, ofKey := strings.CutPrefix(name, keyspaceChannel)
+	return !c.user.MayListen([]byte(name), false) || ofKey && c.hides([]byte(key))
+}

@@ -1,0 +1,175 @@
+// Package pubsub carries the messages of PUBLISH to the island's subscribers: at most once, and in each publisher's order.
+//
+// Each node tells its parent what it and the nodes below it subscribe to, so the host knows all.
+// A publisher first asks the host about the channel. The answer says how many listen, and how far up the tree the
+// message must go to reach them. So a message crosses only links that lead to a subscriber, and no node is sent the whole list.
+package pubsub
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+// The second byte of a message between brokers.
+const (
+	sayCounts byte = iota // of some topics, at and below the sender
+	sayLeft               // the sender has another parent
+	sayQuestion
+	sayAnswer
+	sayMessage
+	sayTaken // so many bytes of messages
+)
+
+// topicsPerMessage keeps a list of the longest names within a link's limit.
+const topicsPerMessage = 256
+
+// Links is what a Broker needs of a link.Endpoint.
+type Links interface {
+	Send(peer string, class link.Class, msg []byte)
+}
+
+// A Route is the node's way to its host.
+type Route struct {
+	Open      bool   // there is a host, and a way to it
+	Parent    string // "" at the host
+	RoundTrip time.Duration
+}
+
+// A Broker is one node's part. It does no I/O, and is not safe for concurrent use.
+type Broker struct {
+	Boot  uint64 // differs in each run of each node
+	Links Links
+	Log   *slog.Logger
+	// Deliver gives a message to this node's own subscribers, which may keep it.
+	Deliver func(to Topic, payload []byte)
+
+	route    Route
+	own, all interest
+	peers    []*peer
+	untold   map[Topic]bool // the parent has yet to hear their counts
+	asking
+	published uint64
+	seen      map[uint64]uint64 // the last message, by its publisher's boot
+}
+
+// A peer is a neighbour that has had to do with messages.
+type peer struct {
+	id    string
+	below interest
+	outbox
+}
+
+func (b *Broker) peer(id string) *peer {
+	if i := slices.IndexFunc(b.peers, func(p *peer) bool { return p.id == id }); i >= 0 {
+		return b.peers[i]
+	}
+	b.peers = append(b.peers, &peer{id: id})
+	return b.peers[len(b.peers)-1]
+}
+
+// Subscribe adds to the number of this node's subscriptions to a topic, or takes from it.
+func (b *Broker) Subscribe(t Topic, change int) { b.change(&b.own, t, change) }
+
+func (b *Broker) change(part *interest, t Topic, by int) {
+	if by != 0 {
+		part.add(t, by)
+		b.all.add(t, by)
+		b.mustTell(t)
+	}
+}
+
+func (b *Broker) mustTell(t Topic) {
+	if b.untold == nil {
+		b.untold = map[Topic]bool{}
+	}
+	b.untold[t] = true
+}
+
+func (b *Broker) forget(p *peer) {
+	for _, t := range p.below.topics() {
+		b.change(&p.below, t, -p.below.count(t))
+	}
+}
+
+// LinkDown drops a peer's subscriptions, and the messages that wait for it.
+func (b *Broker) LinkDown(id string) {
+	b.forget(b.peer(id))
+	b.peers = slices.DeleteFunc(b.peers, func(p *peer) bool { return p.id == id })
+	if b.route.Parent == id {
+		b.route = Route{}
+	}
+}
+
+// Step sends all that is due, and returns when it must next be called.
+func (b *Broker) Step(now time.Duration, route Route) (next time.Duration) {
+	if route.Parent != b.route.Parent {
+		if b.route.Parent != "" {
+			b.Links.Send(b.route.Parent, link.Write, begin(sayLeft))
+		}
+		for _, t := range b.all.topics() {
+			b.mustTell(t)
+		}
+	}
+	if route != b.route {
+		b.route, b.asked = route, 0
+	}
+	b.tellParent()
+	next = b.stepQuestions(now)
+	for _, p := range b.peers {
+		b.flush(p)
+	}
+	return next
+}
+
+// tellParent comes before each question that goes up, so its answer covers all subscriptions made before it.
+func (b *Broker) tellParent() {
+	if len(b.untold) > 0 && b.route.Parent != "" {
+		parent := b.peer(b.route.Parent) // while a tree turns round, it may still count as a child
+		for some := range slices.Chunk(slices.SortedFunc(maps.Keys(b.untold), compareTopics), topicsPerMessage) {
+			b.Links.Send(parent.id, link.Write, wire.AppendList(begin(sayCounts), some, func(t Topic, msg []byte) []byte {
+				return wire.AppendUint(t.append(msg), uint64(b.all.count(t)-parent.below.count(t)))
+			}))
+		}
+	}
+	b.untold = nil
+}
+
+func begin(what byte) []byte { return []byte{wire.KindPubSub, what} }
+
+// Message takes a whole message of KindPubSub, and keeps it.
+func (b *Broker) Message(now time.Duration, from string, msg []byte) error {
+	r, p := wire.NewReader(msg[1:]), b.peer(from)
+	switch r.Byte() {
+	case sayCounts:
+		for range r.Count() {
+			if t, count := readTopic(r), int(r.Uint()); r.Err() == nil {
+				b.change(&p.below, t, count-p.below.count(t))
+			}
+		}
+	case sayLeft:
+		b.forget(p)
+	case sayQuestion:
+		if q := readQuestion(r); r.Err() == nil {
+			b.passUp(now, q, p)
+		}
+	case sayAnswer:
+		if t, a := readTrip(r), readAnswer(r); r.Err() == nil {
+			b.passDown(now, t, a)
+		}
+	case sayMessage:
+		if m := readMessage(r); r.Err() == nil {
+			p.taken += len(msg)
+			b.spread(m, p)
+		}
+	case sayTaken:
+		p.flying -= int(r.Uint())
+	default:
+		r.Fail()
+	}
+	return r.Done()
+}

@@ -1,0 +1,190 @@
+package pubsub
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/mesh/link"
+)
+
+// An island's nodes are named by their index. Node 0 starts as the host.
+type island struct {
+	t       *testing.T
+	now     time.Duration
+	nodes   []*node
+	carried map[string]int // bytes of messages, by "from>to"
+}
+
+type node struct {
+	Broker
+	island *island
+	id     string
+	route  Route
+	out    []packet
+	got    []string
+	stuck  bool // its messages do not leave
+}
+
+type packet struct {
+	to    string
+	class link.Class
+	msg   []byte
+}
+
+func (n *node) Send(to string, class link.Class, msg []byte) {
+	n.out = append(n.out, packet{to, class, msg})
+}
+
+func newIsland(t *testing.T, parents ...string) *island {
+	is := &island{t: t, carried: map[string]int{}}
+	for i, parent := range parents {
+		n := &node{island: is, id: fmt.Sprint(i), route: Route{Open: true, Parent: parent}}
+		n.Broker = Broker{Boot: uint64(i + 1), Links: n, Log: slog.New(slog.DiscardHandler),
+			Deliver: func(_ Topic, payload []byte) { n.got = append(n.got, string(payload)) }}
+		is.nodes = append(is.nodes, n)
+	}
+	return is
+}
+
+func (n *node) step() {
+	n.Step(n.island.now, n.route)
+	out := n.out
+	n.out = nil
+	for _, p := range out {
+		if p.class == link.Backlog && n.stuck {
+			n.out = append(n.out, p)
+			continue
+		}
+		if p.class == link.Backlog {
+			n.island.carried[n.id+">"+p.to] += len(p.msg)
+		}
+		to, _ := strconv.Atoi(p.to)
+		if err := n.island.nodes[to].Message(n.island.now, n.id, p.msg); err != nil {
+			n.island.t.Fatal(err)
+		}
+	}
+}
+
+func (is *island) run(length time.Duration) {
+	for end := is.now + length; is.now < end; is.now += 5 * time.Millisecond {
+		for _, n := range is.nodes {
+			n.step()
+		}
+	}
+}
+
+// publish gives where the number of receivers will be: -1 if it is refused, and -2 until then.
+func (n *node) publish(channel, payload string) *int {
+	count := new(-2)
+	n.Ask(&Question{Topics: []Topic{{Name: channel}}, Payload: []byte(payload), Deadline: n.island.now + 2*time.Second, Done: func(a *Answer) {
+		if *count = -1; a != nil {
+			*count = int(a.Counts[0])
+		}
+	}})
+	return count
+}
+
+func expect(t *testing.T, what string, got any, want string) {
+	t.Helper()
+	if fmt.Sprint(got) != want {
+		t.Errorf("%s: got %v, want %s", what, got, want)
+	}
+}
+
+func TestAMessageCrossesOnlyLinksThatLeadToASubscriber(t *testing.T) {
+	is := newIsland(t, "", "0", "1", "1", "0", "4")
+	is.nodes[3].Subscribe(Topic{Channel, "near"}, 2)
+	is.nodes[5].Subscribe(Topic{Pattern, "f*"}, 1)
+	is.run(time.Second)
+	for channel, want := range map[string]string{"near": "2 map[1>3:19 2>1:19]", "far": "1 map[0>4:18 1>0:18 2>1:18 4>5:18]", "none": "0 map[]"} {
+		clear(is.carried)
+		count := is.nodes[2].publish(channel, "x")
+		is.run(time.Second)
+		expect(t, channel, fmt.Sprint(*count, is.carried), want)
+	}
+}
+
+func TestSubscriptionsFollowTheHostAndEndWithTheirLink(t *testing.T) {
+	is := newIsland(t, "", "0", "1", "2")
+	for _, n := range is.nodes {
+		n.Subscribe(Topic{Name: "c"}, 1)
+	}
+	is.run(time.Second)
+	for i, parent := range []string{"1", "2", "3", ""} {
+		is.nodes[i].route.Parent = parent
+	}
+	is.run(time.Second)
+	all := is.nodes[1].publish("c", "a")
+	is.run(time.Second)
+	is.nodes[0].route = Route{}
+	is.nodes[0].LinkDown("1")
+	is.nodes[1].LinkDown("0")
+	rest, cutOff := is.nodes[1].publish("c", "b"), is.nodes[0].publish("c", "c")
+	is.run(3 * time.Second)
+	expect(t, "receivers", []int{*all, *rest, *cutOff}, "[4 3 -1]")
+	expect(t, "messages", [][]string{is.nodes[0].got, is.nodes[3].got}, "[[a] [a b]]")
+}
+
+func TestAStuckLinkHoldsBoundedMemory(t *testing.T) {
+	for _, publisher := range []int{0, 1} {
+		is := newIsland(t, "", "0", "1")
+		is.nodes[2].Subscribe(Topic{Name: "c"}, 1)
+		is.nodes[1].stuck = true
+		is.run(time.Second)
+		var last *int
+		for range 500 {
+			last = is.nodes[publisher].publish("c", strings.Repeat("x", 60000))
+		}
+		is.run(3 * time.Second)
+		is.nodes[1].stuck = false
+		is.run(3 * time.Second)
+		// A publisher whose own link is stuck is refused. One further off cannot know.
+		expect(t, "the last answer, and the messages that came", []int{*last, len(is.nodes[2].got)}, []string{"[1 144]", "[-1 23]"}[publisher])
+	}
+}
+
+// Nodes take any parent at any time, so there are loops and several hosts.
+func TestChangingTreesNeverRepeatOrReorder(t *testing.T) {
+	for seed := range uint64(50) {
+		r, is := rand.New(rand.NewPCG(seed, 0)), newIsland(t, "", "0", "0", "1", "1", "2")
+		counts := map[string]*int{}
+		for _, n := range is.nodes {
+			n.Subscribe(Topic{Pattern, "*"}, 1)
+		}
+		for i := range 3000 {
+			n := is.nodes[r.IntN(len(is.nodes))]
+			switch is.now += time.Millisecond; r.IntN(10) {
+			case 0:
+				n.route.Parent = strings.Trim(fmt.Sprint(r.IntN(len(is.nodes))), n.id)
+			case 1, 2:
+				text := fmt.Sprintf("%s:%04d", n.id, i)
+				counts[text] = n.publish(fmt.Sprint(r.IntN(2)), text)
+			default:
+				n.step()
+			}
+		}
+		for _, n := range is.nodes {
+			n.route.Parent = strings.Trim("0", n.id)
+		}
+		is.run(3 * time.Second)
+		counts["3:last"] = is.nodes[3].publish("0", "3:last")
+		is.run(time.Second)
+		expect(t, "receivers in the end", *counts["3:last"], "6")
+		for _, n := range is.nodes {
+			expect(t, "the last message", slices.Contains(n.got, "3:last"), "true")
+			last := map[byte]string{}
+			for _, text := range n.got {
+				if text <= last[text[0]] || *counts[text] < 0 {
+					t.Fatalf("seed %d: %s got %s, whose answer was %d, after %s", seed, n.id, text, *counts[text], last[text[0]])
+				}
+				last[text[0]] = text
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package pubsub
+
+import (
+	"slices"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+const (
+	// flightBytes of messages may be on a link at once. A merge shares their class, and must get its turn.
+	flightBytes = 256 << 10
+	// A node's own publishers wait while one of its links has this much to send. They would otherwise only fill it.
+	crowdedBytes = 1 << 20
+	// Past maxWaitingBytes for one link, messages for it are dropped.
+	maxWaitingBytes = 8 << 20
+)
+
+type message struct {
+	boot, number uint64 // of its publisher
+	ups          uint64 // hops that it has yet to make towards the host
+	to           Topic
+	payload      []byte
+}
+
+func (m message) encode() []byte {
+	msg := slices.Grow(begin(sayMessage), 32+len(m.to.Name)+len(m.payload))
+	msg = wire.AppendUint(wire.AppendUint(wire.AppendFixed(msg, m.boot), m.number), m.ups)
+	return append(m.to.append(msg), m.payload...)
+}
+
+func readMessage(r *wire.Reader) message {
+	return message{r.Fixed(), r.Uint(), r.Uint(), readTopic(r), r.Rest()}
+}
+
+// An outbox holds the messages for one link.
+type outbox struct {
+	waiting       [][]byte
+	waitingBytes  int
+	flying, taken int // bytes sent, and bytes received, that are not yet confirmed
+	dropping      bool
+}
+
+// spread sends a message every way that leads to a subscriber, but the way that it came.
+func (b *Broker) spread(m message, from *peer) {
+	if m.number <= b.seen[m.boot] { // the tree has changed under it
+		return
+	}
+	if b.seen == nil {
+		b.seen = map[uint64]uint64{}
+	}
+	b.seen[m.boot] = m.number
+	if b.own.receivers(m.to) > 0 {
+		b.Deliver(m.to, m.payload)
+	}
+	if m.ups > 0 && b.route.Parent != "" {
+		m.ups--
+		b.enqueue(b.peer(b.route.Parent), m.encode())
+	}
+	m.ups = 0
+	var msg []byte
+	for _, p := range b.peers {
+		if p != from && p.below.receivers(m.to) > 0 {
+			if msg == nil {
+				msg = m.encode()
+			}
+			b.enqueue(p, msg)
+		}
+	}
+}
+
+func (b *Broker) enqueue(p *peer, msg []byte) {
+	if p.waitingBytes+len(msg) <= maxWaitingBytes {
+		p.waiting, p.waitingBytes = append(p.waiting, msg), p.waitingBytes+len(msg)
+	} else if !p.dropping {
+		p.dropping = true
+		b.Log.Warn("dropping published messages, since a link cannot carry them all", "peer", p.id)
+	}
+}
+
+func (b *Broker) flush(p *peer) {
+	for len(p.waiting) > 0 && p.flying < flightBytes {
+		msg := p.waiting[0]
+		p.waiting[0], p.waiting = nil, p.waiting[1:]
+		p.waitingBytes, p.flying = p.waitingBytes-len(msg), p.flying+len(msg)
+		p.dropping = p.dropping && len(p.waiting) > 0
+		b.Links.Send(p.id, link.Backlog, msg)
+	}
+	if p.taken >= flightBytes/4 {
+		b.Links.Send(p.id, link.Write, wire.AppendUint(begin(sayTaken), uint64(p.taken)))
+		p.taken = 0
+	}
+}
+
+// crowded reports whether a message of this node's own would join a long queue.
+func (b *Broker) crowded(to Topic, ups uint64) bool {
+	return slices.ContainsFunc(b.peers, func(p *peer) bool {
+		return p.waitingBytes > crowdedBytes && (ups > 0 && p.id == b.route.Parent || p.below.receivers(to) > 0)
+	})
+}

@@ -1,0 +1,227 @@
+package pubsub
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/data/glob"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+const (
+	// MaxListBytes bounds the names in one answer.
+	MaxListBytes = 1 << 20
+	// maxHops ends a question that circles while views differ.
+	maxHops = 64
+	// A question may be lost where the tree changes. It goes again after two round trips and this.
+	askAgain = 250 * time.Millisecond
+)
+
+// A Verb says what a Question asks of the host.
+type Verb uint8
+
+// The verbs, and their counts or names.
+const (
+	Publish Verb = iota // the receivers of the one topic, to which the payload then goes
+	Count               // the subscriptions to each topic
+	List                // the names of the one topic's kind that match it; no count, or 1 if they are too many
+	Totals              // the number of patterns, and the weight of all topics
+)
+
+// A Question is a PUBLISH, or asks who subscribes. Its answer also shows that this node's earlier subscriptions are in force.
+type Question struct {
+	Verb     Verb
+	Topics   []Topic
+	Payload  []byte
+	Deadline time.Duration
+	// Done is called once, by the deadline. If it is given nil, nothing was sent to anyone.
+	Done func(*Answer)
+
+	number uint64
+	answer *Answer
+	ups    uint64
+}
+
+// An Answer is the host's.
+type Answer struct {
+	Counts []uint64
+	Names  []string
+}
+
+// asking holds a node's own questions. They end in order, which keeps its messages in order.
+type asking struct {
+	questions []*Question
+	numbered  uint64
+	asked     int           // so many, at the front, are on their way
+	heardAt   time.Duration // the last answer, or the first question since
+	soonest   time.Duration // no deadline is earlier
+}
+
+// A trip is the way of some like questions, which share one answer.
+type trip struct {
+	boot, first, last uint64
+	path              []string // the nodes that it has left, the asker first
+	ups               uint64   // hops to the last node that had receivers off that path
+}
+
+type question struct {
+	trip
+	verb   Verb
+	topics []Topic
+}
+
+func appendText(text string, b []byte) []byte { return wire.AppendBytes(b, text) }
+
+func (t trip) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(wire.AppendFixed(b, t.boot), t.first), t.last)
+	return wire.AppendUint(wire.AppendList(b, t.path, appendText), t.ups)
+}
+
+func readTrip(r *wire.Reader) trip {
+	return trip{r.Fixed(), r.Uint(), r.Uint(), wire.ReadList(r, (*wire.Reader).Text), r.Uint()}
+}
+
+func readQuestion(r *wire.Reader) question {
+	q := question{readTrip(r), Verb(r.Byte()), wire.ReadList(r, readTopic)}
+	if (q.verb == Publish || q.verb == List) && len(q.topics) != 1 {
+		r.Fail()
+	}
+	return q
+}
+
+func readAnswer(r *wire.Reader) *Answer {
+	return &Answer{wire.ReadList(r, (*wire.Reader).Uint), wire.ReadList(r, (*wire.Reader).Text)}
+}
+
+// Ask takes a question, which goes at the next Step.
+func (b *Broker) Ask(q *Question) {
+	if len(b.questions) == 0 || q.Deadline < b.soonest {
+		b.soonest = q.Deadline
+	}
+	b.numbered++
+	q.number, b.questions = b.numbered, append(b.questions, q)
+}
+
+func (b *Broker) stepQuestions(now time.Duration) (next time.Duration) {
+	if len(b.questions) == 0 {
+		return math.MaxInt64
+	}
+	if now >= b.soonest {
+		b.dropLate(now)
+	}
+	patience := 2*b.route.RoundTrip + askAgain
+	if b.asked == 0 || now >= b.heardAt+patience {
+		b.asked, b.heardAt = 0, now
+	}
+	for b.route.Open && b.asked < len(b.questions) {
+		b.askNext(now)
+	}
+	b.endAnswered()
+	return min(b.soonest, b.heardAt+patience)
+}
+
+func (b *Broker) dropLate(now time.Duration) {
+	b.soonest = math.MaxInt64
+	asked, kept := b.asked, b.questions[:0]
+	for i, q := range b.questions {
+		if now < q.Deadline {
+			kept, b.soonest = append(kept, q), min(b.soonest, q.Deadline)
+			continue
+		}
+		if q.Done(nil); i < asked {
+			b.asked--
+		}
+	}
+	clear(b.questions[len(kept):])
+	b.questions = kept
+}
+
+// askNext sends the first question that has not gone, for itself and the like ones behind it.
+func (b *Broker) askNext(now time.Duration) {
+	q := b.questions[b.asked]
+	if b.asked++; q.answer != nil {
+		return
+	}
+	for b.asked < len(b.questions) && b.questions[b.asked].Verb == q.Verb && slices.Equal(b.questions[b.asked].Topics, q.Topics) {
+		b.asked++
+	}
+	b.passUp(now, question{trip{boot: b.Boot, first: q.number, last: b.questions[b.asked-1].number}, q.Verb, q.Topics}, nil)
+}
+
+func (b *Broker) endAnswered() {
+	for len(b.questions) > 0 {
+		q := b.questions[0]
+		if q.answer == nil || q.Verb == Publish && b.crowded(q.Topics[0], q.ups) {
+			return
+		}
+		b.questions[0], b.questions, b.asked = nil, b.questions[1:], max(0, b.asked-1)
+		if q.Verb == Publish {
+			b.published++
+			b.spread(message{b.Boot, b.published, q.ups, q.Topics[0], q.Payload}, nil)
+		}
+		q.Done(q.answer)
+	}
+}
+
+// passUp takes a question from a child, or with nil from this node.
+func (b *Broker) passUp(now time.Duration, q question, from *peer) {
+	if from != nil {
+		q.path = append(q.path, from.id)
+		if q.verb == Publish && b.all.receivers(q.topics[0]) > from.below.receivers(q.topics[0]) {
+			q.ups = uint64(len(q.path))
+		}
+	}
+	switch {
+	case len(q.path) > maxHops:
+	case b.route.Parent != "":
+		b.tellParent()
+		b.Links.Send(b.route.Parent, link.Write, wire.AppendList(append(q.append(begin(sayQuestion)), byte(q.verb)), q.topics, Topic.append))
+	case b.route.Open:
+		b.passDown(now, q.trip, b.all.answer(q.verb, q.topics))
+	}
+}
+
+func (b *Broker) passDown(now time.Duration, t trip, a *Answer) {
+	if last := len(t.path) - 1; last >= 0 {
+		next := t.path[last]
+		t.path = t.path[:last]
+		msg := wire.AppendList(t.append(begin(sayAnswer)), a.Counts, func(n uint64, b []byte) []byte { return wire.AppendUint(b, n) })
+		b.Links.Send(next, link.Write, wire.AppendList(msg, a.Names, appendText))
+		return
+	}
+	if t.boot != b.Boot {
+		return
+	}
+	i, _ := slices.BinarySearchFunc(b.questions, t.first, func(q *Question, number uint64) int { return int(q.number - number) })
+	for ; i < len(b.questions) && b.questions[i].number <= t.last; i++ {
+		b.questions[i].answer, b.questions[i].ups, b.heardAt = a, t.ups, now
+	}
+}
+
+func (in *interest) answer(verb Verb, topics []Topic) *Answer {
+	a := new(Answer)
+	switch verb {
+	case Publish:
+		a.Counts = []uint64{uint64(in.receivers(topics[0]))}
+	case Count:
+		for _, t := range topics {
+			a.Counts = append(a.Counts, uint64(in.count(t)))
+		}
+	case List:
+		size := 0
+		for name := range in.counts[topics[0].Kind] {
+			if !glob.Match(topics[0].Name, []byte(name)) {
+				continue
+			}
+			if a.Names, size = append(a.Names, name), size+len(name)+1; size > MaxListBytes {
+				return &Answer{Counts: []uint64{1}}
+			}
+		}
+		slices.Sort(a.Names)
+	case Totals:
+		a.Counts = []uint64{uint64(len(in.counts[Pattern])), uint64(in.weight)}
+	}
+	return a
+}

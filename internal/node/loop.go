@@ -42,6 +42,7 @@ type loop struct {
 	closed           atomic.Bool
 	drained          bool // the app port has closed, and answered its last command
 
+	wakeForApps         func()
 	udpMuted, appsMuted bool
 	asleep              bool // since the last pass
 }
@@ -75,7 +76,7 @@ func newLoop(listen string, log *slog.Logger) (l *loop, err error) {
 
 // serve lets the loop drive the apps' connections.
 func (l *loop) serve(apps *server.Poller) error {
-	l.apps = apps
+	l.apps, l.wakeForApps = apps, l.inbox.ringQuietly
 	return l.waits.Add(apps.File())
 }
 
@@ -105,7 +106,7 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 	// With more threads, a long pass need not hold up the reads of a keeper's own apps.
 	drivesApps := l.apps != nil && runtime.GOMAXPROCS(0) == 1
 	if drivesApps {
-		l.apps.Borrow(now, &l.inbox.ring)
+		l.apps.Borrow(now, &l.wakeForApps)
 	} else if l.apps != nil {
 		l.apps.GiveBack()
 	}
@@ -124,8 +125,8 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 	if err := l.node.Err(); err != nil {
 		return false, err
 	}
-	if stepped(now); drivesApps {
-		l.apps.Finish()
+	if stepped(now); drivesApps && l.apps.Finish() {
+		l.waits.Ring()
 	}
 	if l.node.Relieved(now) && l.drained {
 		l.node.SayGoodbye(now)

@@ -30,7 +30,12 @@ func (m *mailbox[T]) put(item T) {
 
 // putQuietly does not ring while the mailbox is hushed.
 func (m *mailbox[T]) putQuietly(item T) {
-	if m.add(item); !m.hushed.Load() {
+	m.add(item)
+	m.ringQuietly()
+}
+
+func (m *mailbox[T]) ringQuietly() {
+	if !m.hushed.Load() {
 		m.ring()
 	}
 }

@@ -41,6 +41,7 @@ type log struct {
 	pending []byte
 	room    int           // for more records; if there is none, the next write starts the log again
 	written chan struct{} // closed once all so far is in the files
+	wakes   []func()      // called then
 	due     chan struct{} // nil with no folder
 	stuck   bool
 	closing bool
@@ -139,24 +140,19 @@ func (l *log) rewrite() {
 	l.signal()
 }
 
-func (l *log) awaited() <-chan struct{} {
-	if l.stuck {
+// await has wake called once the result is closed. It gives nil if there is no use in waiting.
+func (l *log) await(wake func()) <-chan struct{} {
+	if l.stuck || l.written == nil {
 		return nil
 	}
+	l.wakes = append(l.wakes, wake)
 	return l.written
 }
 
-func (r *Resends) await(written <-chan struct{}) {
-	if written == nil {
-		return
-	}
-	select {
-	case <-written:
-	case <-time.After(LogWait):
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.log.stuck = r.log.written != nil
-	}
+func (r *Resends) noteStuck() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.log.stuck = true
 }
 
 // startLog makes the files only once there is something to put in them.
@@ -175,19 +171,26 @@ func (r *Resends) Close() {
 	r.log.signal()
 	written := r.log.written
 	r.mu.Unlock()
-	r.await(written)
+	if written != nil {
+		select {
+		case <-written:
+		case <-time.After(LogWait):
+		}
+	}
 }
 
 func (r *Resends) write(due <-chan struct{}, logFile, peaksFile *lazyFile, boot string) {
 	defer logFile.close()
 	defer peaksFile.close()
 	var data []byte
+	var wakes []func()
 	var offset int64
 	for closing := false; !closing; {
 		<-due
 		r.mu.Lock()
 		l := &r.log
 		data, l.pending, l.relieved = l.pending, data[:0], false
+		wakes, l.wakes = l.wakes, wakes[:0]
 		if l.room <= 0 {
 			data, offset = wire.AppendBytes([]byte(logTag), []byte(boot)), 0
 			for t := range r.trails {
@@ -215,6 +218,10 @@ func (r *Resends) write(due <-chan struct{}, logFile, peaksFile *lazyFile, boot 
 			peaksFile.sync()
 		}
 		close(written)
+		for _, wake := range wakes {
+			wake()
+		}
+		clear(wakes)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 const (
 	peaksName  = "unanswered-most"
 	groupBits  = 6
+	manyGroups = 8
 	peakSpan   = 10 * time.Minute // a peak is forgotten after one or two of these
 	largestBit = 24
 )
@@ -68,10 +69,24 @@ func (p *peaks) count(t *Trail) {
 		g := groupOf(digest)
 		p.owed[g]++
 		if p.most[g] = max(p.most[g], p.owed[g]); p.owed[g] > p.saved[g] {
-			p.saved[g], p.changed = roundUp(p.owed[g]), true
+			p.raise(g, roundUp(p.owed[g]))
 		}
 	}
 	t.counted, t.countedFrom = owed, from
+}
+
+// raise takes a new peak. Where increments spread over many groups, a stall would soon bring each to that peak, at a sync apiece.
+func (p *peaks) raise(group uint64, peak int) {
+	p.saved[group], p.changed = peak, true
+	near := 0
+	for _, saved := range p.saved {
+		if saved > peak/4 {
+			near++
+		}
+	}
+	for g := 0; near >= manyGroups && g < len(p.saved); g++ {
+		p.saved[g] = max(p.saved[g], peak)
+	}
 }
 
 // age reports whether the file must change.

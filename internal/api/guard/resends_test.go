@@ -57,7 +57,7 @@ func TestABusyHealthyConnectionKeepsLittleAndSeldomAsksTheKernel(t *testing.T) {
 		if doubted || trail.Holds(number) {
 			t.Fatal("an increment was doubted")
 		}
-		trail.Start(number, now)
+		trail.Start(number, now, nil)
 		trail.Answered(number)
 		sock.sent += 4
 		trail.Sent(sock.sent, false, now)

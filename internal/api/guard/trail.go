@@ -143,15 +143,28 @@ func (t *Trail) Judge(now time.Duration, unparsed, must bool) (doubtedTo int64) 
 }
 
 // doubt keeps increments in doubt until their refusals are acked, since this connection may break too.
-func (t *Trail) doubt(upTo int64, now time.Duration) { t.start(upTo, now, true) }
+func (t *Trail) doubt(upTo int64, now time.Duration) { t.start(upTo, now, true, nil) }
 
-// Start comes before the increments up to a number can take effect. It returns once a kill would leave them in doubt.
-func (t *Trail) Start(upTo int64, now time.Duration) {
-	t.start(upTo, now, t.all.pulse.HeldUp(now, now))
-	t.all.await(t.written)
+// Start comes before the increments up to a number can take effect. They must then wait while AwaitsLog, and wake says when to ask again.
+func (t *Trail) Start(upTo int64, now time.Duration, wake func()) {
+	t.start(upTo, now, t.all.pulse.HeldUp(now, now), wake)
 }
 
-func (t *Trail) start(upTo int64, now time.Duration, faulted bool) {
+// AwaitsLog reports whether a kill might not yet leave the started increments in doubt, unless they have waited for LogWait.
+func (t *Trail) AwaitsLog(waited time.Duration) bool {
+	select {
+	case <-t.written:
+	default:
+		if t.written == nil || waited < LogWait {
+			return t.written != nil
+		}
+		t.all.noteStuck()
+	}
+	t.written = nil
+	return false
+}
+
+func (t *Trail) start(upTo int64, now time.Duration, faulted bool, wake func()) {
 	n := len(t.unstarted) - int(t.parsed-upTo)
 	if n <= 0 {
 		return
@@ -174,8 +187,9 @@ func (t *Trail) start(upTo int64, now time.Duration, faulted bool) {
 	if due := int64(now + sweepEvery); r.sweepAt.Load() == 0 || r.sweepAt.Load() > due {
 		r.sweepAt.Store(due)
 	}
-	r.note(t, n)
-	t.written = r.log.awaited()
+	if r.note(t, n); wake != nil {
+		t.written = r.log.await(wake)
+	}
 }
 
 // Answered says that the increments up to a number have their replies in the connection's buffer.
@@ -227,7 +241,8 @@ func (t *Trail) End(now time.Duration, stopping bool) {
 // tidy drops the increments whose replies have surely been read.
 func (r *Resends) tidy(t *Trail, now time.Duration) {
 	_, suspect := r.suspects[t]
-	if last := len(t.replies) - 1; suspect || t.verified <= last && (t.replies[last].upTo > t.taken || now-t.replies[t.verified].at > LeastResend) {
+	// With no reply on its way, only the client's leaving is news, and suspected asks about that.
+	if last := len(t.replies) - 1; t.verified <= last && (suspect || t.replies[last].upTo > t.taken || now-t.replies[t.verified].at > LeastResend) {
 		r.check(t, now)
 	}
 	if _, suspect = r.suspects[t]; !suspect && t.verified > 0 {

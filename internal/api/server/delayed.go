@@ -24,9 +24,18 @@ func (c *conn) noteDelay(f *flight, now time.Duration) bool {
 	return sure || now >= c.askedUntil
 }
 
-// justSeenOpen saves asking the kernel what the poller has just learnt.
+// justSeenOpen has the poller ask about all connections at once, where each would otherwise ask about itself.
 func (c *conn) justSeenOpen(now time.Duration) bool {
-	return now-time.Duration(c.server.poller.polledAt.Load()) < farewellPoll && !c.sock.ended.Load() && !c.hungUp && !c.unheard && c.caller() == nil
+	if c.hungUp || c.unheard || c.caller() != nil {
+		return false
+	}
+	c.server.poller.pollAfter(now-farewellPoll, now)
+	return !c.sock.ended.Load()
+}
+
+// readAll reports that no close can be waiting behind input; see unheard.
+func (c *conn) readAll() bool {
+	return c.received < leastWindow && c.drained && c.sock.inputs.Load() == c.sock.taken
 }
 
 // sentBy asks the kernel, since the process may have stood still before it read the request.

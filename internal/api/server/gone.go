@@ -70,6 +70,7 @@ type sending struct {
 	sock           *endpoint // the app's own
 	first          bool      // it came first in its input
 	quietSince, by time.Duration
+	asked, lossy   bool // see lostPackets
 }
 
 func (c *conn) sendingOf(k *call) sending {
@@ -98,6 +99,14 @@ func (c *conn) sendingOf(k *call) sending {
 // silence is for how long the network may have held the request up.
 func (s *sending) silence() time.Duration { return s.by - s.quietSince }
 
+// lostPackets reports whether that silence had a loss in it. It is over, so the kernel is asked only once.
+func (c *conn) lostPackets(s *sending, now time.Duration) bool {
+	if !s.asked {
+		s.asked, s.lossy = true, c.quietSince != 0 && s.silence() >= guard.LeastResend && c.sock.resentSince(now-s.quietSince)
+	}
+	return s.lossy
+}
+
 // startParked starts the connection's requests in order, as far as it can.
 func (c *conn) startParked() {
 	started := 0
@@ -114,7 +123,7 @@ func (c *conn) startParked() {
 func (c *conn) handOver(f *flight) bool {
 	s := c.server
 	settled := f.increment == 0 || c.logIncrements(f)
-	c.sock.awaitTurn(f.sent.Machine, f.sent.first)
+	c.awaitTurn(&f.sent)
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	held := c.now < f.request.Deadline && (s.parked.blocks(f, c.sock, c.now) || s.rivals.Held(f.sent.Writer, f.request.Ops))
@@ -146,12 +155,12 @@ func (c *conn) settle(f *flight) bool {
 	}
 	now := c.server.backend.Now()
 	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now)
-	lossy := f.increment != 0 && c.quietSince != 0 && f.sent.silence() >= guard.LeastResend && c.sock.resentSince(now-f.sent.quietSince)
+	lossy := f.increment != 0 && c.lostPackets(&f.sent, now)
 	if !contested && !stalled && !lossy && !c.faulted {
 		return c.noteDelay(f, now)
 	}
 	late := c.now >= f.request.Deadline
-	if !c.mayHaveLeft(f) {
+	if !contested && c.justSeenOpen(now) && c.readAll() || !c.mayHaveLeft(f) {
 		return late || !c.awaitsClose(f)
 	}
 	if contested && !stalled && !lossy && !c.faulted && c.begun == 0 && (heldUp || c.cannotBegin(f)) {

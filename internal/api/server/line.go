@@ -29,7 +29,8 @@ type standing struct {
 	absent  atomic.Bool   // see leave
 	wrote   bool          // its last input had a write
 
-	moved atomic.Pointer[chan struct{}] // closed when those that wait for it should look again
+	followers []*socket // wait for it; under the poller's lock
+	followed  atomic.Bool
 }
 
 func (p place) over() bool { return p.sock.served.Load() >= p.input }
@@ -46,39 +47,45 @@ func (p *Poller) joinLine(s *socket, ended bool) {
 func (p *Poller) shortenLine() { p.line = slices.DeleteFunc(p.line, place.over) }
 
 // leaveLine says that the arrivals up to a number have had their turn.
-func (s *standing) leaveLine(input uint64) {
-	if input > s.served.Load() {
-		s.served.Store(input)
-		s.signal()
+func (s *socket) leaveLine(input uint64) {
+	if input <= s.served.Load() {
+		return
+	}
+	if s.served.Store(input); s.followed.Load() {
+		s.poller.mu.Lock()
+		s.poller.callFollowers(s)
+		s.poller.mu.Unlock()
+		s.poller.ring()
 	}
 }
 
-func (s *standing) signal() {
-	if moved := s.moved.Swap(nil); moved != nil {
-		close(*moved)
-	}
-}
-
-// awaitTurn returns once a write of a machine may start. Only the first command of a pipeline surely came at its
-// connection's place. A later one may have been sent after the app closed another connection, so those go first.
-func (s *socket) awaitTurn(machine uint64, first bool) {
-	p := s.poller
-	if s.wrote = true; !first {
-		if p.poll(); p.queued.Load() {
-			p.ring()
+// callFollowers has those that wait for s look again. The caller holds the lock, and rings afterwards.
+func (p *Poller) callFollowers(s *socket) {
+	for _, follower := range s.followers {
+		if follower.claim() {
+			p.queueLocked(follower)
 		}
-		p.advanceEnded(s, machine)
+	}
+	clear(s.followers)
+	s.followers = s.followers[:0]
+	s.followed.Store(false)
+}
+
+// awaitTurn returns once a write may start. Only the first command of a pipeline surely came at its
+// connection's place. A later one may have been sent after the app closed another connection, so those go first.
+func (c *conn) awaitTurn(sent *sending) {
+	s, p := c.sock, c.sock.poller
+	if s.wrote = true; !sent.first {
+		p.pollAfter(c.now, c.server.backend.Now())
+		p.advanceEnded(s, sent.Machine)
 	}
 	for {
-		ahead, moved := p.ahead(s, machine)
-		if moved == nil {
+		ahead, found := p.follow(s, sent.Machine)
+		if !found {
 			return
 		}
-		if s.moveApart(); !ahead.over() {
-			select {
-			case <-moved:
-			case <-time.After(time.Until(ahead.until)):
-			}
+		if !ahead.over() {
+			s.standAside(time.Until(ahead.until))
 		}
 	}
 }
@@ -90,22 +97,24 @@ func (p *Poller) placeOf(s *socket) int {
 // advanceEnded puts a machine's closed connections ahead of an open one.
 func (p *Poller) advanceEnded(s *socket, machine uint64) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	own := p.placeOf(s)
+	own, moved := p.placeOf(s), false
 	for i := own + 1; own >= 0 && i < len(p.line) && !s.ended.Load(); i++ {
 		if at := p.line[i]; at.sock.machine == machine && at.sock.ended.Load() {
 			for _, passed := range p.line[own:i] {
-				passed.sock.signal()
+				p.callFollowers(passed.sock)
 			}
 			copy(p.line[own+1:], p.line[own:i])
-			p.line[own] = at
+			p.line[own], moved = at, true
 			own++
 		}
 	}
+	if p.mu.Unlock(); moved {
+		p.ring()
+	}
 }
 
-// ahead finds the nearest place that s must wait for. With no place of its own, it waits only for closed connections.
-func (p *Poller) ahead(s *socket, machine uint64) (_ place, moved <-chan struct{}) {
+// follow finds the nearest place that s must wait for, and has that call it. With no place of its own, s waits only for closed connections.
+func (p *Poller) follow(s *socket, machine uint64) (_ place, found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	before, own := p.line, p.placeOf(s)
@@ -121,13 +130,10 @@ func (p *Poller) ahead(s *socket, machine uint64) (_ place, moved <-chan struct{
 			at.until = time.Now().Add(linePatience)
 		}
 		if time.Until(at.until) > 0 {
-			signal := at.sock.moved.Load()
-			if signal == nil {
-				signal = new(make(chan struct{}))
-				at.sock.moved.Store(signal)
-			}
-			return *at, *signal
+			at.sock.followers = append(at.sock.followers, s)
+			at.sock.followed.Store(true)
+			return *at, true
 		}
 	}
-	return place{}, nil
+	return place{}, false
 }

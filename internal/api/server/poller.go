@@ -17,6 +17,8 @@ const (
 	endEvents   = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	// longestRound is how long connections may keep the node's loop from its packets.
 	longestRound = 2 * time.Millisecond
+	// The clock is read after each so many turns. On a starved machine most of a round's time is other processes'.
+	turnsPerLook = 32
 )
 
 // A Poller watches the sockets of all connections, and gives them turns in the order in which their input came.
@@ -89,10 +91,11 @@ func (p *Poller) Borrow(now time.Duration, ring *func()) {
 	}
 	p.poll()
 	p.polledAt.Store(int64(now))
-	p.Finish()
+	more := p.Finish()
 	// That log takes microseconds, and an increment that missed this pass could wait for a whole rest.
-	for tries := 0; tries < 2 && p.logging.Load() > 0; tries++ {
+	for tries := 0; tries < 4 && !more && p.logging.Load() > 0; tries++ {
 		runtime.Gosched()
+		more = p.Finish()
 	}
 }
 
@@ -112,20 +115,20 @@ func (p *Poller) lend(ring *func()) {
 }
 
 // Finish is Borrow for only those connections that have been woken, as by an answer.
-func (p *Poller) Finish() {
+// It reports whether some must wait for the next round.
+func (p *Poller) Finish() (more bool) {
 	var began time.Time
 	for turns := 1; p.queued.Load(); turns++ {
 		if s, _ := p.take(); s != nil {
 			s.resume(true)
 		}
-		if turns == 4 { // most rounds are shorter, and need no clock
+		if turns == turnsPerLook { // most rounds are shorter, and need no clock
 			began = time.Now()
-		} else if turns > 4 && time.Since(began) > longestRound {
-			for s, _ := p.take(); s != nil; s, _ = p.take() {
-				go s.resumeApart()
-			}
+		} else if turns%turnsPerLook == 0 && time.Since(began) > longestRound {
+			return p.queued.Load()
 		}
 	}
+	return false
 }
 
 // spread lets readers run side by side. Writers would only wait for each other; see place.
@@ -151,6 +154,17 @@ func (p *Poller) take() (s *socket, last bool) {
 		p.queued.Store(false)
 	}
 	return s, last
+}
+
+// pollAfter makes sure that the poller has all news from before a time. One poll so serves a whole round of writes.
+func (p *Poller) pollAfter(since, now time.Duration) {
+	if time.Duration(p.polledAt.Load()) > since {
+		return
+	}
+	p.poll()
+	if p.polledAt.Store(int64(now)); p.queued.Load() {
+		p.ring()
+	}
 }
 
 // poll asks the kernel which sockets have news.

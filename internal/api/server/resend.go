@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -67,11 +68,14 @@ func (c *conn) logIncrements(f *flight) bool {
 	s := c.server
 	s.starting.Lock()
 	settled := c.settle(f)
-	if s.starting.Unlock(); settled {
-		s.poller.logging.Add(1)
-		c.sock.moveApart()
-		c.trail.Start(f.increment, c.now)
-		s.poller.logging.Add(-1)
+	if s.starting.Unlock(); !settled {
+		return false
 	}
-	return settled
+	s.poller.logging.Add(1)
+	defer s.poller.logging.Add(-1)
+	c.trail.Start(f.increment, c.now, c.sock.ringFn)
+	for began := time.Now(); c.trail.AwaitsLog(time.Since(began)); {
+		c.sock.standAside(guard.LogWait - time.Since(began))
+	}
+	return true
 }

@@ -10,10 +10,11 @@ import (
 // goroutine that resumed it. That may be the poller's or the node's loop, which all connections share. So before
 // anything that blocks in another way, or takes long, a connection must call leave.
 type task struct {
-	poller      *Poller
-	state       atomic.Int32
-	woken       atomic.Bool
-	resumeApart func() // kept to avoid allocation
+	poller *Poller
+	state  atomic.Int32
+	woken  atomic.Bool
+
+	resumeApart, ringFn func() // kept to avoid allocation
 
 	// These belong to whoever has claimed the task.
 	next   func() (moving, alive bool)
@@ -30,7 +31,7 @@ const (
 
 // start runs the connection's code.
 func (s *socket) start(serve func()) {
-	s.resumeApart = func() { s.resume(false) }
+	s.resumeApart, s.ringFn = func() { s.resume(false) }, s.ring
 	s.next, _ = iter.Pull(func(yield func(bool) bool) {
 		s.yield = yield
 		serve()
@@ -95,7 +96,7 @@ func (s *socket) ring() {
 func (s *socket) pause(timeout time.Duration) {
 	if timeout > 0 {
 		if s.timer == nil {
-			s.timer = time.AfterFunc(timeout, s.ring)
+			s.timer = time.AfterFunc(timeout, s.ringFn)
 		} else {
 			s.timer.Reset(timeout)
 		}
@@ -104,6 +105,14 @@ func (s *socket) pause(timeout time.Duration) {
 	s.absent.Store(false)
 	s.yield(false)
 	s.state.Store(claimed)
+}
+
+// standAside is a pause in the middle of a command, which keeps its place in the line. It may end early.
+func (s *socket) standAside(timeout time.Duration) {
+	apart := !s.shared
+	if s.pause(max(timeout, 1)); apart {
+		s.moveApart()
+	}
 }
 
 // sleep waits for a wake, or for timeout unless that is zero. It may end early.

@@ -75,4 +75,7 @@ const (
 	KindSettled
 
 	KindWoke // package member
+
+	KindHowLate // package health
+	KindLateness
 )

@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/island/fresh"
+	"atoll/internal/island/health"
 	"atoll/internal/mesh/view"
 )
 
@@ -68,6 +69,15 @@ func (e *Elector) Expects(t epoch.Tag) bool {
 
 // ServedAt is when writes last got through, as far as this node knows.
 func (e *Elector) ServedAt() time.Duration { return e.servedAt }
+
+// UsefulRun is how long a node must run between two freezes of some length to finish a write.
+// A series of long ones ends its epoch at each wake.
+func UsefulRun(freeze, electionTime time.Duration) time.Duration {
+	if freeze > longFreeze {
+		return health.Late/3 + electionTime
+	}
+	return health.Late / 3
+}
 
 // Woke notes that the node has not run since frozeAt. After a long freeze its view and its reports are out
 // of date, and a standby that slept too would confirm an epoch which the others have left. So it must be elected anew.

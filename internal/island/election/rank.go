@@ -39,7 +39,7 @@ func elect(v *view.View, incumbents bool) *view.Advert {
 	var best *view.Advert
 	bestPaired := false
 	for _, m := range v.Core { // best rank first
-		if !m.DiskOK || m.Standing == view.Empty || bestPaired && standing(m) <= standing(best) {
+		if !m.DiskOK || m.Standing == view.Empty || bestPaired && standing(m) <= standing(best) || relieved(v, m) {
 			continue
 		}
 		if paired := slices.ContainsFunc(m.Links, sound); paired || !bestPaired && (best == nil || standing(m) > standing(best)) {
@@ -49,25 +49,23 @@ func elect(v *view.View, incumbents bool) *view.Advert {
 	return best
 }
 
+// relieved reports whether a member is slow, and its site has as good a keeper that is not.
+// Otherwise it keeps its claim: it still saves writes, and a host at another site might be behind a thin link.
+func relieved(v *view.View, m *view.Advert) bool {
+	return m.Slow() && slices.ContainsFunc(v.Core, func(mate *view.Advert) bool {
+		return mate.Site == m.Site && mate.DiskOK && !mate.Slow() && !mate.Cache && mate.Standing >= m.Standing
+	})
+}
+
 // chooseStandby picks among the host's direct neighbours: one that will stay and has room, then a ready keeper before
-// others, then one in the host's site, then the best rank. A standby needs only
+// others, then one in the host's site, then one that is not slow, then the best rank. A standby needs only
 // a working disk, so an island of two can write while one of them catches up.
 func chooseStandby(v *view.View, linked func(peer string) bool) *view.Advert {
 	fitness := func(m *view.Advert) (n int) {
-		if !m.Stopping() {
-			n += 16
-		}
-		if !m.Room.Outgrown {
-			n += 8
-		}
-		if m.Standing == view.Ready && !m.Cache {
-			n += 4
-		}
-		if !m.Cache {
-			n += 2
-		}
-		if m.Site == v.Self.Site {
-			n++
+		for _, good := range []bool{!m.Stopping(), !m.Room.Outgrown, m.Standing == view.Ready && !m.Cache, !m.Cache, m.Site == v.Self.Site, !m.Slow()} {
+			if n *= 2; good {
+				n++
+			}
 		}
 		return n
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"atoll/internal/island/health"
 	"atoll/internal/mesh/view"
 )
 
@@ -11,12 +12,6 @@ const (
 	// lapseAfter is how old its last proof of freshness may be before a node stops
 	// being ready. Past that it would have to catch up while writes wait for it.
 	lapseAfter = 3500 * time.Millisecond
-	// longestStep is more than lies between two updates of a node that runs.
-	longestStep = 300 * time.Millisecond
-	// A node is starved once it has been frozen again and again for starvedAfter, with runs of under shortRun between.
-	// It may keep its links and yet finish no write. That ends when it has run for starvedAfter.
-	starvedAfter = 1500 * time.Millisecond
-	shortRun     = 100 * time.Millisecond
 	// returnBy is less, or a queue of late proofs would count as one flap each.
 	returnBy = lapseAfter - 500*time.Millisecond
 	// promotionDelay lets the host's own promotion spread first, so that no view
@@ -49,9 +44,7 @@ type Standing struct {
 
 	// hostless is for how long the island has had no host since the node's last proof.
 	hostless, provedAt, watchedAt time.Duration
-
-	wokeAt, frozenFrom time.Duration // the end of the last freeze, and the start of its series
-	starvedUntil       time.Duration
+	excused                       time.Duration // see Watch
 }
 
 // NewStanding starts a boot, in which the node has not caught up yet.
@@ -66,33 +59,17 @@ func NewStanding(r Record) *Standing {
 // Forget notes that the node has given up its copy.
 func (s *Standing) Forget() { s.Joined, s.keepingUp, s.now = false, false, view.Empty }
 
-// Watch comes before each Update. open says whether the island has a host, and electionTime is how long it needs for a new one.
+// Watch comes before each Update. open says whether the island has a host, and excused is a delay that its neighbours share.
 //
 // No node falls behind while there is none, so that time does not count towards a lapse, up to a limit.
 // Otherwise all would lapse in a slow election, one after another, and each of the last would call an epoch.
-func (s *Standing) Watch(now, age, electionTime time.Duration, open bool) {
+func (s *Standing) Watch(now, age, excused time.Duration, open bool) {
 	if now-age != s.provedAt {
 		s.provedAt, s.hostless = now-age, 0
-	} else if step := now - s.watchedAt; !open && s.keepingUp && step < longestStep {
+	} else if step := now - s.watchedAt; !open && s.keepingUp && step < health.Late {
 		s.hostless = min(s.hostless+step, lapseAfter)
 	}
-	if now-s.watchedAt >= longestStep {
-		s.noteFreeze(s.watchedAt, now, electionTime)
-	}
-	s.watchedAt = now
-}
-
-func (s *Standing) noteFreeze(frozeAt, now, electionTime time.Duration) {
-	needs := shortRun
-	if now-frozeAt > longFreeze { // a series of those ends its epoch at each wake
-		needs += electionTime
-	}
-	if frozeAt-s.wokeAt >= needs || s.frozenFrom == 0 {
-		s.frozenFrom = frozeAt
-	} else if now-s.frozenFrom > starvedAfter {
-		s.starvedUntil = now + starvedAfter
-	}
-	s.wokeAt = now
+	s.watchedAt, s.excused = now, excused
 }
 
 // Update returns the standing to announce. age is that of the last proof of
@@ -101,11 +78,7 @@ func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int
 	if s.Member {
 		s.now = max(s.now, view.Member)
 	}
-	if now < s.starvedUntil { // below lapsed, since the others may lapse for want of it
-		s.keepingUp, s.now = false, min(s.now, view.Joined)
-		return s.now
-	}
-	if !ok || age-s.hostless > lapseAfter || !s.keepingUp && age > returnBy {
+	if !ok || age-s.hostless-s.excused > lapseAfter || !s.keepingUp && age > returnBy {
 		s.keepingUp, s.now = false, min(s.now, view.Lapsed)
 		return s.now
 	}
@@ -123,6 +96,11 @@ func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int
 		s.now = view.Lapsed
 	}
 	return s.now
+}
+
+// HoldDown counts a spell of bad health as a flap, and gives the time for which the node must then be well.
+func (s *Standing) HoldDown(meshTime int64) time.Duration {
+	return max(s.flap(meshTime), firstHoldDown)
 }
 
 // flap counts a return to the island, and gives the hold-down that it earns.

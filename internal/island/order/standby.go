@@ -110,6 +110,8 @@ func (s *Standby) Step(now time.Duration) {
 		}
 		s.untold, s.told, s.waitsFrom = slices.Delete(s.untold, 0, int(count)), s.synced, now
 		s.tell(wire.KindSynced, s.synced, nil)
+	case s.synced == s.told && s.replica.Healthy(): // a slow disk loses the duty only if another would do better
+		s.waitsFrom = now
 	case now-s.waitsFrom >= stalledAfter:
 		s.Seal()
 	}

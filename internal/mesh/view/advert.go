@@ -62,9 +62,9 @@ type Advert struct {
 	Links     []Link // sorted by Peer
 	Room      Room
 
-	Fitness Fitness
-	Pinned  bool // as a cache, so it takes no place among its site's keepers
-	Bid     Bid
+	Health Health
+	Pinned bool // as a cache, so it takes no place among its site's keepers
+	Bid    Bid
 
 	folder    folder
 	searching bool          // see search.go
@@ -123,7 +123,7 @@ func (a *Advert) edge(i int, b *Advert) (l Link, ok bool) {
 // sameRoutes reports whether b gives the same trees as a.
 func (a *Advert) sameRoutes(b *Advert) bool {
 	return a.Site == b.Site && a.RAM == b.RAM && a.Standing == b.Standing && a.DiskOK == b.DiskOK && a.Cache == b.Cache &&
-		a.Room.Outgrown == b.Room.Outgrown && a.Leaf == b.Leaf && (a.sharesLinks(b) || slices.Equal(a.Links, b.Links))
+		a.Slow() == b.Slow() && a.Room.Outgrown == b.Room.Outgrown && a.Leaf == b.Leaf && (a.sharesLinks(b) || slices.Equal(a.Links, b.Links))
 }
 
 // sharesLinks is a quick test that holds for most pairs of a node's adverts with the same links.
@@ -138,7 +138,7 @@ func (a *Advert) urgentAfter(old *Advert) bool {
 		return !a.Leaf || a.folder != old.folder
 	}
 	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching && !old.searching ||
-		a.Fitness != old.Fitness || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
+		a.Health != old.Health || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
@@ -155,7 +155,7 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(b, a.DiskOK), a.Cache), a.Leaf)
 	b = append(wire.AppendBool(b, a.searching), a.failures, byte(a.silence/silenceUnit), byte(a.slowJoin/time.Second))
 	b = wire.AppendBytes(b, a.PartsFrom)
-	b = wire.AppendBool(append(b, byte(a.Fitness), byte(a.Bid)), a.Pinned)
+	b = wire.AppendBool(append(b, byte(a.Health), byte(a.Bid)), a.Pinned)
 	b = a.folder.append(wire.AppendInt(wire.AppendInt(b, a.ClockError), a.HistoryAge.Milliseconds()))
 	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
 	b = wire.AppendList(a.Room.append(b), a.Addresses, appendAddress)
@@ -179,7 +179,7 @@ func decodeAdvert(data []byte, held *Advert) (*Advert, error) {
 	a.Leaf, a.searching, a.failures = r.Bool(), r.Bool(), r.Byte()
 	a.silence, a.slowJoin = time.Duration(r.Byte())*silenceUnit, time.Duration(r.Byte())*time.Second
 	a.PartsFrom = r.Text()
-	a.Fitness, a.Bid, a.Pinned = Fitness(r.Byte()), Bid(r.Byte()), r.Bool()
+	a.Health, a.Bid, a.Pinned = Health(r.Byte()), Bid(r.Byte()), r.Bool()
 	a.ClockError, a.HistoryAge, a.folder = r.Int(), time.Duration(r.Int())*time.Millisecond, readFolder(r)
 	if notice := r.Bytes(); len(notice) > 0 {
 		a.Notice = notice
@@ -211,7 +211,7 @@ func (a *Advert) valid() bool {
 		}
 		last = l.Peer
 	}
-	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Fitness <= Lagging && a.Bid <= Incumbent|Adrift|Rooted &&
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging && a.Bid <= Incumbent|Adrift|Rooted &&
 		len(a.Notice) <= MaxNotice
 }
 

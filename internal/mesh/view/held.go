@@ -49,7 +49,7 @@ func (m *Mesh) leavesCanWait(old, next *View) time.Duration {
 // sameClaim reports whether an election makes the same of two adverts of one node.
 func (a *Advert) sameClaim(b *Advert) bool {
 	return a.Boot == b.Boot && a.Standing == b.Standing && a.DiskOK == b.DiskOK && a.Cache == b.Cache && a.Bid == b.Bid &&
-		a.PartsFrom == b.PartsFrom && bytes.Equal(a.Notice, b.Notice)
+		a.Slow() == b.Slow() && a.PartsFrom == b.PartsFrom && bytes.Equal(a.Notice, b.Notice)
 }
 
 // withoutLeaves encodes an advert without its links to its site's minor nodes, and without what the loss of those changes.

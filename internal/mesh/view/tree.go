@@ -156,7 +156,7 @@ func (g *graph) grow(root string) *Tree {
 	return t
 }
 
-// relayWeight is the price of passing through a. A node that is still catching
+// relayWeight is the price of passing through a. A node that is slow or still catching
 // up would hold back all that are below it.
 func relayWeight(a *Advert) time.Duration {
 	switch {
@@ -164,7 +164,7 @@ func relayWeight(a *Advert) time.Duration {
 		return diskWeight
 	case a.Cache:
 		return cacheWeight
-	case a.Standing != Ready:
+	case a.Standing != Ready || a.Slow():
 		return hopWeight
 	}
 	return 0
@@ -177,7 +177,7 @@ func crossingWeight(edge Link, fromEntry bool, to *Advert, p place) time.Duratio
 	if !fromEntry {
 		handicaps++
 	}
-	if to.Standing != Ready {
+	if to.Standing != Ready || to.Slow() {
 		handicaps += gateways + 1
 	}
 	weight := edge.Cost + handicaps*(edge.Cost/2+hopWeight) + relayWeight(to)

@@ -7,7 +7,7 @@ import (
 
 // Fit reports whether a member's own copy can serve reads and writes.
 func Fit(m *view.Advert) bool {
-	return m.DiskOK && m.Standing >= view.Lapsed && m.Fitness != view.Lagging && !fresh.Behind(m)
+	return m.DiskOK && m.Standing >= view.Lapsed && !m.Lagging() && !fresh.Behind(m)
 }
 
 // ChooseKeeper picks the neighbour with a whole copy that a cache should use, or nil.
@@ -19,7 +19,7 @@ func ChooseKeeper(v *view.View, neighbours []string, host, standby string) *view
 	tree := v.Tree(host)
 	score := func(m *view.Advert) (n int) {
 		for _, good := range []bool{m.DiskOK, m.Standing >= view.Lapsed, m.Site == v.Self.Site, Fit(m),
-			m.ID != host, m.Fitness == view.KeepingUp, m.ID != standby, m.Standing == view.Ready, !tree.Relays(m.ID)} {
+			m.ID != host, m.Health == 0, m.ID != standby, m.Standing == view.Ready, !tree.Relays(m.ID)} {
 			if n *= 2; good {
 				n++
 			}

@@ -8,6 +8,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
+	"atoll/internal/island/health"
 	"atoll/internal/mesh/view"
 )
 
@@ -19,7 +20,7 @@ func (n *Node) stepFreshness(now time.Duration) {
 	}
 	heard := n.links.ReachedAt()
 	if n.barrier.Wary() { // apps read without the loop, so the lease must run out in a freeze
-		heard = min(heard, now+frozenAfter-fresh.MaxAge)
+		heard = min(heard, now+health.Late-fresh.MaxAge)
 	}
 	n.lease.Heard(heard)
 	// A proof from a host with a partial copy says nothing about a whole one.

@@ -29,6 +29,7 @@ func (n handler) LinkDown(now time.Duration, peer string) {
 	n.merger.LinkDown(now, peer)
 	n.scout.LinkDown(now, peer)
 	n.relay.LinkDown(peer)
+	n.health.LinkDown(peer)
 	n.newcomers.linkDown(peer)
 	n.front.LinkDown(now, peer)
 	n.desk.LinkDown(peer)
@@ -114,6 +115,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	case wire.KindWoke:
 		n.links.PeerFroze(peer)
 		return r.Done()
+	case wire.KindHowLate, wire.KindLateness:
+		return n.health.Message(now, peer, kind, r)
 	case wire.KindLevel:
 		return n.levels.Message(now, r)
 	case wire.KindSurvey:

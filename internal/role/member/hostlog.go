@@ -50,6 +50,8 @@ func whyHostChanged(v *view.View, from epoch.Epoch, to *epoch.Opening) string {
 		return "the old host is unreachable"
 	case old.Boot != from.Boot:
 		return "the old host restarted"
+	case old.Slow():
+		return "the old host's disk or processor is slow"
 	case !old.DiskOK:
 		return "the old host's disk failed"
 	case old.Cache && old.Standing == view.Joined:

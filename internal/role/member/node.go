@@ -25,6 +25,7 @@ import (
 	"atoll/internal/island/election"
 	"atoll/internal/island/feed"
 	"atoll/internal/island/fresh"
+	"atoll/internal/island/health"
 	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
 	"atoll/internal/island/pubsub"
@@ -84,6 +85,7 @@ type Node struct {
 	replica   *replica.Replica
 	elector   *election.Elector
 	standing  *election.Standing
+	health    health.Monitor
 	requester *order.Requester
 	feed      *feed.Feed
 	merger    *merge.Merger
@@ -196,6 +198,7 @@ func New(cfg Config, env Env, now time.Duration) (*Node, error) {
 	}
 	n.wireUsers()
 	n.broker = pubsub.Broker{Boot: n.boot, Links: n.links, Log: env.Log}
+	n.wireHealth()
 	n.notePlace()
 	n.elector = election.New(election.Config{ID: cfg.ID, Boot: n.boot, Floor: n.meta.followed, Resumed: n.resumedPartial(), ResumedDropped: n.meta.dropped,
 		Node: member{n}, Clock: n.clock, Links: n.links, Log: env.Log})

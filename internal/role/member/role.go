@@ -21,11 +21,7 @@ const (
 
 // keeping is where a node stands between keeper and cache.
 type keeping struct {
-	policy  cache.Policy
-	judge   cache.Judge
-	fitness view.Fitness
-	// droppedAt is the end of the last freeze that cost it a link, and with that its caches' writes.
-	droppedAt time.Duration
+	policy cache.Policy
 	// inFeed says that the node follows the feed: it is wanted as a keeper, or
 	// still has records.
 	inFeed bool
@@ -112,25 +108,10 @@ func (n *Node) leave(now time.Duration) {
 	}
 }
 
-// stepFitness tells the node's caches whether its copy keeps up.
-func (n *Node) stepFitness(now, grace time.Duration) {
-	k := &n.keeping
-	if n.route.linksChanged && now-n.wokeAt < frozenAfter {
-		k.droppedAt = n.wokeAt
-	}
-	if lag, ok := n.lease.Lag(now, grace); n.whole() {
-		k.fitness = k.judge.Step(now, cache.Symptoms{Lag: lag, Cut: !ok || now-lag <= n.lastAlone,
-			Hosted: n.elector.Open() && now-n.followedAt > grace, Stumbling: n.replica.Slow() || now-k.droppedAt < frozenAfter})
-	} else {
-		k.judge, k.fitness = cache.Judge{}, view.KeepingUp
-	}
-	n.mesh.AnnounceFitness(k.fitness)
-}
-
 // lags reports whether the copy is too far behind for the node's own apps. Once they have left it, they wait for it to keep up.
 // With no recent proof no other copy would do, and after a freeze the links to them may be dead.
 func (n *Node) lags() bool {
-	return n.keeping.fitness == view.Lagging && (n.front.Remote() || !n.lease.Fresh(n.steppedAt) && n.barrier.Passable(n.steppedAt))
+	return n.whole() && n.health.Lagging() && (n.front.Remote() || !n.lease.Fresh(n.steppedAt) && n.barrier.Passable(n.steppedAt))
 }
 
 // source is where the node's commands go.

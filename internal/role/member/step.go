@@ -3,7 +3,9 @@ package member
 import (
 	"time"
 
+	"atoll/internal/island/election"
 	"atoll/internal/island/fresh"
+	"atoll/internal/island/health"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 )
@@ -11,8 +13,6 @@ import (
 const (
 	// tick is the longest that a node sleeps, unless it is a leaf, so parts with slow timers name no deadline.
 	tick = 50 * time.Millisecond
-	// frozenAfter is a gap between steps in which peers may have given up on this node.
-	frozenAfter = 300 * time.Millisecond
 	// hopelessAfter is how long a lone node holds commands, in case it is only a blip.
 	hopelessAfter = 700 * time.Millisecond
 	tailEvery     = 200 * time.Millisecond
@@ -79,8 +79,9 @@ func (n *Node) noticeFreeze(now time.Duration) {
 	stalled := now-n.steppedAt > n.sleep+tick
 	if stalled {
 		n.keeping.policy.Stalled(now)
+		n.health.Stalled(n.steppedAt, now, election.UsefulRun(now-n.steppedAt, fresh.Grace(n.route.radius)))
 	}
-	if now-n.steppedAt > frozenAfter {
+	if now-n.steppedAt > health.Late {
 		n.wokeAt = now
 		n.role.Stir()
 		n.lease.Interrupt(now)
@@ -117,20 +118,15 @@ func (n *Node) stepElection(now time.Duration) (next time.Duration) {
 func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 func (n *Node) announce(now time.Duration) {
-	_, hosting := n.duty.(*order.Host)
-	grace := fresh.Grace(n.route.radius)
-	age, ok := n.lease.Lag(now, grace)
-	n.standing.Watch(now, age, grace, n.elector.Open())
-	standing := n.standing.Update(now, age, ok && now-age > n.lastAlone && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
+	standing := n.stepHealth(now)
 	leaving := n.retiring && !n.draining(now)
 	if n.room.outgrown { // below every node that can catch up
 		leaving, standing = true, min(standing, view.Owing)
 	} else if leaving {
 		standing = min(standing, view.Joined)
-	} else if (standing == view.Joined || standing == view.Lapsed) && n.lease.Owing(now, grace) {
+	} else if (standing == view.Joined || standing == view.Lapsed) && n.lease.Owing(now, n.grace(view.Joined)) {
 		standing = view.Owing // when no node is ready, the host must still be one that can order writes
 	}
-	n.stepFitness(now, grace)
 	n.mesh.AnnounceBid(n.bid(now))
 	n.mesh.AnnounceState(n.folderState())
 	n.noteService(now)

@@ -148,7 +148,7 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 			r.loss = loss{}
 		}
 	})
-	on.startClock(now, longHungAfter)
+	on.startClock(now, bulkSlack)
 }
 
 // export runs off the loop. Seen is read last, so it bounds all that was exported.

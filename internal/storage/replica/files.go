@@ -18,6 +18,7 @@ type fileState struct {
 	metaVersion, metaSaved uint64  // count changes to either
 	guard                  uint64  // no checkpoint removes a file until this version is saved
 	sweep                  bool    // that copy's files are still there
+	probe                  bool    // see Probe
 	retry                  backoff // of the meta file
 }
 
@@ -61,7 +62,7 @@ func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 		r.writeMeta(now)
 	case unwritten >= 0 && now >= s.retry.until && (!metaDue || s.passedOver):
 		r.writeParcel(now, s.queue[unwritten])
-	case metaDue:
+	case metaDue || f.probe:
 		r.writeMeta(now)
 	case unwritten >= 0:
 		return s.retry.until
@@ -72,12 +73,15 @@ func (r *Replica) stepFiles(now time.Duration) (next time.Duration) {
 func (r *Replica) writeMeta(now time.Duration) {
 	f := &r.files
 	body, version := r.encodeMeta(), f.metaVersion
-	ledger, sweep, bad := f.ledger, f.sweep, r.checkpoint.bad
+	ledger, sweep, bad, probe := f.ledger, f.sweep, r.checkpoint.bad, f.probe
+	f.probe = false
 	r.parcels.passedOver = r.parcels.unwritten() >= 0
 	r.run(FileLane, func() error {
 		err := r.folder.WriteMeta(body)
 		if err == nil && sweep {
 			_ = r.folder.Sweep(ledger.firstLog, ledger.firstParcel, ledger.firstLog, bad) // failing that, the next one will
+		}
+		if err == nil && (sweep || probe) { // a log waits for the file system's journal, and a write in place does not
 			_ = r.folder.FS.SyncDir()
 		}
 		return err
@@ -87,7 +91,11 @@ func (r *Replica) writeMeta(now time.Duration) {
 			r.log.unlisted = r.log.unlisted.Minus(ledger.held)
 		}
 	})
-	r.lanes[FileLane].startClock(now, hungAfter)
+	var slack time.Duration
+	if probe && version == f.metaSaved { // or two slow disks would probe each other for ever
+		slack = bulkSlack
+	}
+	r.lanes[FileLane].startClock(now, slack)
 }
 
 var errMalformedChunk = errors.New("malformed chunk")
@@ -114,7 +122,7 @@ func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 		r.note(&r.parcels.retry, now, "parcel", err)
 		p.written = err == nil
 	})
-	on.startClock(now, longHungAfter)
+	on.startClock(now, bulkSlack)
 }
 
 func (p *arrival) stream(emit func([]byte) error) (frontier.Frontier, error) {

@@ -122,22 +122,22 @@ func TestMergesDoNotWaitForACheckpoint(t *testing.T) {
 	newRig(t, g.fs.Crash(), h, 0).wantKept(g)
 }
 
-func TestHungParcelOrCheckpointIsUnhealthy(t *testing.T) {
+func TestAParcelOrCheckpointStallsOnlyIfItStandsStill(t *testing.T) {
 	for _, on := range []Lane{FileLane, CheckpointLane} {
 		g, h := start(t, 10)
 		g.stuck[on] = true
 		g.AddParcel(g.now, h.parcel(0, 10))
 		g.checkpointNow()
 		for range 3 { // slow, but moving
-			g.wait(longHungAfter - time.Second)
-			g.wantHealthy(true)
+			g.wait(bulkSlack)
+			g.wantStall(0)
 			g.lanes[on].moved()
 		}
-		g.wait(longHungAfter + time.Second)
-		g.wantHealthy(false)
+		g.wait(bulkSlack + 2*time.Second)
+		g.wantStall(2 * time.Second)
 		g.stuck[on] = false
 		g.wait(0)
-		g.wantHealthy(true)
+		g.wantStall(0)
 	}
 }
 

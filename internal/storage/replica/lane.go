@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	hungAfter = time.Second
-	// longHungAfter is for one step of a parcel or checkpoint. No write waits for
-	// those, and a disk that is only busy should not move the host.
-	longHungAfter = 4 * time.Second
+	// bulkSlack is how long one step of a parcel or checkpoint may take before it counts as a stall.
+	// No write waits for those, and a disk that is only busy should not move the host.
+	bulkSlack = 3 * time.Second
 	// watchEvery is how often a running write is looked at. A longer gap means
 	// that the process was frozen, which is not counted against the disk.
 	watchEvery = 250 * time.Millisecond
@@ -45,14 +44,27 @@ type lane struct {
 	giveWay func() // nil unless its jobs can wait
 	busy    bool
 	// For a job that writes: how long it may stand still, and how long it had when last looked at.
-	patience, still, lookedAt time.Duration
-	progress                  atomic.Bool // set by the job, and cleared by watch
+	writes                 bool
+	slack, still, lookedAt time.Duration
+	progress               atomic.Bool // set by the job, and cleared by watch
 }
 
-func (l *lane) hung() bool { return l.still > l.patience }
+// Stall is for how long a write had stood still at the last Step.
+func (r *Replica) Stall() (longest time.Duration) {
+	for _, l := range r.lanes {
+		longest = max(longest, l.still-l.slack)
+	}
+	return longest
+}
 
-// Slow reports whether a write to the log is half way to counting as hung.
-func (r *Replica) Slow() bool { return r.lanes[LogLane].still >= hungAfter/2 }
+// SetHung says whether a Stall makes the disk count as failed. That depends on how other nodes' disks do.
+func (r *Replica) SetHung(hung bool) { r.hung = hung }
+
+// WroteAt is when a write last ended well.
+func (r *Replica) WroteAt() time.Duration { return r.wroteAt }
+
+// Probe makes a write at the next Step, unless one is under way.
+func (r *Replica) Probe() { r.files.probe = !r.lanes[LogLane].busy && !r.lanes[FileLane].busy }
 
 // moved is for a long job to call after each piece.
 func (l *lane) moved() {
@@ -70,10 +82,10 @@ func (l *lane) noting(emit func([]byte) error) func([]byte) error {
 }
 
 // startClock says how long the job just started may stand still.
-func (l *lane) startClock(now, patience time.Duration) { l.patience, l.lookedAt = patience, now }
+func (l *lane) startClock(now, slack time.Duration) { l.writes, l.slack, l.lookedAt = true, slack, now }
 
 func (l *lane) watch(now time.Duration) (next time.Duration) {
-	if l.patience == 0 {
+	if !l.writes {
 		return now + idleWait
 	}
 	l.still += min(now-l.lookedAt, watchEvery)
@@ -81,10 +93,7 @@ func (l *lane) watch(now time.Duration) (next time.Duration) {
 	if l.progress.Swap(false) {
 		l.still = 0
 	}
-	if l.hung() {
-		return now + watchEvery
-	}
-	return now + min(watchEvery, l.patience-l.still+time.Millisecond)
+	return now + watchEvery
 }
 
 // run starts a job on an idle lane. The lane stays busy until done returns, so
@@ -95,7 +104,10 @@ func (r *Replica) run(on Lane, job func() error, done func(now time.Duration, er
 	l.busy = true
 	r.cfg.Runner.Run(on, func() { err = job() }, func(now time.Duration) {
 		done(now, err)
-		l.busy, l.patience, l.still = false, 0, 0
+		if l.writes && err == nil {
+			r.wroteAt = now
+		}
+		l.busy, l.writes, l.still = false, false, 0
 		l.progress.Store(false)
 	})
 }

@@ -185,7 +185,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 		}
 		r.finishGroup(now, count, bytes)
 	})
-	r.lanes[LogLane].startClock(now, hungAfter)
+	r.lanes[LogLane].startClock(now, 0)
 }
 
 // nextGroup brings the items of the next sync to the front, and counts them.

@@ -10,7 +10,6 @@ package replica
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -96,6 +95,8 @@ type Replica struct {
 
 	compresses atomic.Bool // see Compress
 
+	hung           bool // see SetHung
+	wroteAt        time.Duration
 	declines       bool // see Decline
 	bypassed       bool // see Bypass
 	unmarked       bool // the store has changed since its last mark
@@ -130,7 +131,7 @@ func (r *Replica) Accepted() frontier.Frontier { return r.accepted }
 // A checkpoint that fails does not count: nothing waits for it.
 func (r *Replica) Healthy() bool {
 	return !r.log.retry.failing() && !r.files.retry.failing() && !r.parcels.retry.failing() &&
-		!r.loss.found && !r.files.ledger.rotten && !slices.ContainsFunc(r.lanes[:], (*lane).hung)
+		!r.loss.found && !r.files.ledger.rotten && !r.hung
 }
 
 // Step starts the work that is due. Call it after every burst of events, and

@@ -96,23 +96,30 @@ func TestOpenNeedsNoFreeSpace(t *testing.T) {
 	g.wantHealthy(false)
 }
 
-func TestHungWriteButNotAFrozenProcessIsUnhealthy(t *testing.T) {
+func (g *rig) wantStall(want time.Duration) {
+	g.t.Helper()
+	if got := g.Stall(); got != want {
+		g.t.Fatalf("the stall is %v at %v, want %v", got, g.now, want)
+	}
+}
+
+func TestAHungWriteButNotAFrozenProcessIsAStall(t *testing.T) {
 	g, h := start(t, 2)
 	g.Add(g.now, h[0], true)
 	g.now += time.Minute
 	g.Step(g.now)
-	g.wantHealthy(true)
+	g.wantStall(watchEvery)
 	g.wait(0)
 
 	g.stuck[LogLane] = true
 	g.Add(g.now, h[1], true)
-	g.wait(990 * time.Millisecond)
-	g.wantHealthy(true)
-	g.wait(20 * time.Millisecond)
+	g.wait(time.Second)
+	g.wantStall(time.Second)
+	g.SetHung(true)
 	g.wantHealthy(false)
 	g.stuck[LogLane] = false
 	g.wait(0)
-	g.wantHealthy(true)
+	g.wantStall(0)
 }
 
 // bulky is a batch of one record that takes up about 64 KiB.

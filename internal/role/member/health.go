@@ -1,0 +1,41 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/island/fresh"
+	"atoll/internal/island/health"
+	"atoll/internal/island/order"
+	"atoll/internal/mesh/view"
+)
+
+func (n *Node) wireHealth() {
+	n.health.Config = health.Config{Links: n.links, Disk: n.replica, Log: n.env.Log,
+		HoldDown: func(now time.Duration) time.Duration { return n.standing.HoldDown(n.clock.Now(now)) }}
+}
+
+// stepHealth announces the node's health, and gives the standing that its health and its copy earn.
+func (n *Node) stepHealth(now time.Duration) view.Standing {
+	grace := n.grace(view.Ready)
+	lag, ok := n.lease.Lag(now, grace)
+	ok = ok && now-lag > n.lastAlone
+	n.health.Step(now, n.view, health.Copy{Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace})
+	n.mesh.AnnounceHealth(n.whole() && n.health.Slow(), n.whole() && n.health.Lagging())
+
+	_, hosting := n.duty.(*order.Host)
+	n.standing.Watch(now, lag, n.health.Excuse(), n.elector.Open())
+	standing := n.standing.Update(now, lag, ok && n.elector.Following().Partial == nil, hosting, n.clock.Now(now))
+	if n.health.Stuck() { // below lapsed, since the others may lapse for want of it
+		return min(standing, view.Joined)
+	}
+	return standing
+}
+
+// grace is how long the node may lack what a new epoch has made due, and keep a standing. An excuse wins no lost standing back.
+func (n *Node) grace(keeps view.Standing) time.Duration {
+	grace := fresh.Grace(n.route.radius)
+	if n.view.Self.Standing >= keeps {
+		grace += n.health.Excuse()
+	}
+	return grace
+}

@@ -51,6 +51,7 @@ func (o *observer) Describe(ctx context.Context) (*status.Status, error) {
 	if err := *o.loop.seedErr.Load(); err != nil {
 		s.Obstacles = append(s.Obstacles, strings.Split(err.Error(), "\n")...)
 	}
+	s.AddWaiting(o.traffic.MeanWait(meter.Write))
 	s.Warnings = status.WarningsOf(s)
 	return s, nil
 }

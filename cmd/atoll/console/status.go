@@ -32,6 +32,9 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 		fmt.Fprintf(table, "Data\t%s in %.1f MiB\n", Count(s.Store.Keys, "key"), float64(s.Store.Bytes)/(1<<20))
 	}
 	fmt.Fprintf(table, "Its apps\t%.0f reads/s, %.0f writes/s\n", s.Traffic.Reads.PerS, s.Traffic.Writes.PerS)
+	if len(s.WriteTime) > 0 {
+		fmt.Fprintf(table, "A write takes\t%s\n", s.WriteSummary())
+	}
 	if n := len(s.HostChanges); n > 0 && s.HostChanges[n-1].From != "" {
 		last := s.HostChanges[n-1]
 		fmt.Fprintf(table, "Host changed\t%s ago: %s\n", s.Time.Sub(last.Time).Round(time.Second), last.Why)
@@ -78,6 +81,10 @@ func printSites(table io.Writer, s *status.Status) (inTouch map[string]bool) {
 			state = "CUT OFF " + since(s, site.UnreachableSince)
 		} else if site.Reachable < site.Nodes {
 			state = fmt.Sprintf("%d unreachable", site.Nodes-site.Reachable)
+		} else if site.Behind > 0 {
+			state = fmt.Sprintf("%d too far behind for reads", site.Behind)
+		} else if s.Host == "" {
+			state = "no host"
 		}
 		fmt.Fprintf(table, "%s\t%d of %d\t%d\t%s\n", site.Name, site.Reachable, site.Nodes, site.Keepers, state)
 	}
@@ -105,6 +112,8 @@ func nodeState(s *status.Status, n status.Node) string {
 		return "unreachable " + since(s, n.UnreachableSince)
 	case n.DiskFailed:
 		return n.Role + ", disk failed"
+	case n.Slow:
+		return n.Role + ", slow"
 	case n.ID == s.Host:
 		return "host"
 	case n.ID == s.Standby:
@@ -121,6 +130,9 @@ func catchingUp(n status.Node) bool {
 
 // lag says why a keeper is not ready. One that has lapsed may have all the data.
 func lag(n status.Node) string {
+	if n.Slow {
+		return "slow, or on trial for up to a minute after that"
+	}
 	if n.Standing == "lapsed" {
 		return "behind, or on trial for up to a minute after coming and going"
 	}

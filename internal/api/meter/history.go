@@ -75,6 +75,18 @@ func (h *History) Recent(now time.Time) status.Traffic {
 	return h.read(now).since(h.readings[0])
 }
 
+// MeanWait is that of the commands of one kind in the last few seconds, or 0.
+func (h *History) MeanWait(kind Kind) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	old, c := h.readings[max(0, len(h.readings)-2)].counts[kind], h.meter.Counts(kind)
+	var total uint64
+	for outcome, n := range c.Outcomes {
+		total += n - old.Outcomes[outcome]
+	}
+	return time.Duration((c.Waited - old.Waited) / float64(max(total, 1)) * float64(time.Second))
+}
+
 func (r reading) since(old reading) status.Traffic {
 	seconds := max(r.at.Sub(old.at), time.Millisecond).Seconds()
 	return status.Traffic{Time: r.at.UTC().Truncate(time.Millisecond),

@@ -40,11 +40,15 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m.commands("write", c.Meter.Counts(meter.Write))
 	m.gauge("ready", "1 if the node serves reads.", bit(c.Node.Unready() == ""))
 	s, err := c.Node.Describe(context.Background())
+	if err == nil && s.WritesAreSlow() { // only then is it worth a survey to learn why
+		s, err = c.Node.Report(context.Background())
+	}
 	m.gauge("responsive", "1 if the node's mesh side answered this scrape.", bit(err == nil))
 	if err == nil {
 		m.island(s)
 		m.links(s)
 		m.data(s)
+		m.delays(s)
 	}
 }
 
@@ -109,6 +113,20 @@ func (m series) links(s *status.Status) {
 			m.gauge("link_rtt_seconds", "The round trip of a link to another site.", l.RTTMS/1000, "peer", l.To, "peer_site", l.ToSite)
 			m.gauge("link_loss_ratio", "The share of its packets lost lately.", *l.Loss, "peer", l.To, "peer_site", l.ToSite)
 		}
+	}
+}
+
+func (m series) delays(s *status.Status) {
+	sums := map[string]float64{}
+	for _, d := range s.WriteTime {
+		sums[d.Kind] += d.MS
+	}
+	for _, kind := range status.DelayKinds {
+		m.gauge("write_part_seconds", "Where the time of a write through this node goes.", sums[kind]/1000, "part", kind)
+	}
+	if i := slices.IndexFunc(s.Nodes, func(n status.Node) bool { return n.ID == s.Node }); i >= 0 {
+		m.gauge("sync_seconds", "How long the node's disk takes for a sync.", s.Nodes[i].SyncMS/1000)
+		m.gauge("is_slow", "1 if the node has given up its duties to faster neighbours.", bit(s.Nodes[i].Slow))
 	}
 }
 

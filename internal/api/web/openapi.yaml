@@ -366,7 +366,7 @@ components:
         epoch: {type: string}
         partial: {type: boolean, description: The island has no keeper.}
         unmirrored: {type: boolean, description: "The host or its standby lacks a whole copy, or something that this node holds."}
-        store_full: {type: string, description: "Why writes that would grow the store are refused. Absent if they are not, and on a cache."}
+        store_full: {type: string, description: "Why writes that would grow the store are refused. Absent if they are not."}
         merging: {type: boolean, description: "Another island has joined this one, and this node cannot yet show all of its writes. A cache goes by its keeper's last answer."}
         route: {type: array, items: {type: string}, description: The hops from this node to the host.}
         members: {type: integer, description: How many nodes are reachable.}
@@ -385,6 +385,10 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}, description: "All ever met and not forgotten, best rank first."}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}, description: The main link of each pair of sites.}
         neighbours: {type: array, items: {$ref: "#/components/schemas/Link"}, description: This node's own links.}
+        write_time:
+          type: array
+          description: The parts of the time of a write through this node, from here to the standby. Empty with no host.
+          items: {$ref: "#/components/schemas/Delay"}
         merges: {type: array, items: {$ref: "#/components/schemas/Merge"}}
         host_changes: {type: array, items: {$ref: "#/components/schemas/HostChange"}, description: "The last 16, oldest first."}
         store:
@@ -397,10 +401,17 @@ components:
           type: object
           description: Since the node started.
           properties: {host_changes: {type: integer}, host_reads: {type: integer}}
+    Delay:
+      type: object
+      properties:
+        kind: {type: string, enum: [waiting, link, link_queue, processor, sync]}
+        node: {type: string, description: "For a link, the end at which the write enters it."}
+        what: {type: string, description: The same in words.}
+        ms: {type: number}
     Warning:
       type: object
       properties:
-        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, level_held, unmirrored]}
+        code: {type: string, enum: [alone, no_host, no_keeper, stale, store_full, outgrown, cannot_link, one_copy, sites_unreachable, held_off, nodes_unreachable, disk_failed, sites_behind, slow_disk, slow_processor, link_full, writes_queue, slow_nodes, wrong_clock, commands_failing, lossy_link, thin_path, dead_path, merging, far_host, level_held, unmirrored]}
         severity: {type: string, enum: [critical, warning, info]}
         message: {type: string}
         advice: {type: string}
@@ -413,6 +424,7 @@ components:
         keepers: {type: integer, description: Reachable ones.}
         unreachable_since:
           {type: string, format: date-time, nullable: true, description: "Null if a node is reachable, or if none has been since this node started."}
+        behind: {type: integer, description: How many of its nodes are behind.}
     Node:
       type: object
       properties:
@@ -424,6 +436,9 @@ components:
         role: {type: string, enum: [keeper, cache]}
         standing: {type: string, enum: [ready, lapsed, joined, member, empty]}
         disk_failed: {type: boolean}
+        slow: {type: boolean, description: "It is, or has lately been, much slower than its neighbours."}
+        behind: {type: boolean, description: "Its copy, or for a cache its keeper's, is too old for a read."}
+        sync_ms: {type: number, description: "How long its disk takes for a sync. Absent unless a survey asked it, and it has written lately."}
         clock_error_s: {type: integer, description: "How far its wall clock is ahead of the mesh clock. Absent if they are within a minute."}
     Link:
       type: object
@@ -434,6 +449,7 @@ components:
         to_site: {type: string}
         in_use: {type: boolean, description: It is on the way between the host and some node.}
         rtt_ms: {type: number}
+        queue_ms: {type: number, description: "What queues add to the least round trip, at the sender and on the way."}
         path: {type: string, description: The address in use at the far end. Empty until it is reported.}
         loss: {type: number, nullable: true, description: The share of packets lost lately. Null until it is reported.}
     Merge:

@@ -23,6 +23,9 @@ func (s *Site) add(n Node) {
 	if n.Role == "keeper" {
 		s.Keepers++
 	}
+	if n.Behind {
+		s.Behind++
+	}
 	if n.Reachable {
 		s.Reachable++
 	}

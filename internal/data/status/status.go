@@ -26,7 +26,7 @@ type Status struct {
 	// Merging says that another island has joined this one, and that this node cannot yet show all of its writes, or all the losers that others list.
 	// A cache goes by the last answer that its keeper gave it.
 	Merging bool `json:"merging"`
-	// StoreFull is why writes that would grow the store are refused. Only a keeper can tell.
+	// StoreFull is why writes that would grow the store are refused.
 	StoreFull string `json:"store_full,omitempty"`
 	// Outgrown says that this node should keep a copy and is too small to, with no two others that have room in its place. It shows in a warning.
 	Outgrown bool `json:"-"`
@@ -48,6 +48,7 @@ type Status struct {
 	Nodes       []Node       `json:"nodes"`    // all ever met, best rank first
 	Links       []Link       `json:"links"`    // the main one of each pair of sites
 	Neighbours  []Link       `json:"neighbours"`
+	WriteTime   []Delay      `json:"write_time"`   // from this node to the standby
 	Merges      []Merge      `json:"merges"`       // under way
 	HostChanges []HostChange `json:"host_changes"` // the last few, oldest first
 	Store       *Store       `json:"store"`        // null on a cache
@@ -75,6 +76,7 @@ type Site struct {
 	// UnreachableSince is when the last of its nodes was lost. It is null if one is
 	// reachable, or if none has been since this node started.
 	UnreachableSince *time.Time `json:"unreachable_since"`
+	Behind           int        `json:"behind"` // nodes that cannot answer reads from their own copy or their keeper's
 }
 
 // Node is one member of the mesh, in this island or not.
@@ -90,6 +92,13 @@ type Node struct {
 	Role       string `json:"role,omitempty"`
 	Standing   string `json:"standing,omitempty"` // ready, lapsed, joined, member or empty
 	DiskFailed bool   `json:"disk_failed,omitempty"`
+	// Slow says that it is, or has lately been, much slower than its neighbours.
+	Slow bool `json:"slow,omitempty"`
+	// Behind says that its copy, or for a cache its keeper's, is too old for a read.
+	Behind bool `json:"behind,omitempty"`
+	// SyncMS is how long its disk takes for a sync. It is known only of the nodes that a survey asks.
+	SyncMS    float64 `json:"sync_ms,omitempty"`
+	HostRTTMS float64 `json:"-"` // it shows in a warning
 	// ClockErrorS is how far its wall clock is ahead of the mesh clock, if they differ by over a minute.
 	ClockErrorS int64 `json:"clock_error_s,omitempty"`
 }
@@ -102,6 +111,9 @@ type Link struct {
 	ToSite   string  `json:"to_site"`
 	InUse    bool    `json:"in_use"` // it is on the way between the host and some node
 	RTTMS    float64 `json:"rtt_ms"`
+	// QueueMS is what queues add to the least round trip, at the sender and on the way.
+	QueueMS float64 `json:"queue_ms"`
+	Thin    bool    `json:"-"` // it cannot carry the feed
 	// Path is the address at which From reaches To, and Loss the share of its
 	// packets lost lately. They are "" and null until From has reported them.
 	Path string   `json:"path"`

@@ -14,7 +14,7 @@ func TestASiteIsLostWithItsLastNode(t *testing.T) {
 		{Site: "pier", UnreachableSince: early}, {Site: "pier", Reachable: true, Role: "keeper"}, {Site: "pier", UnreachableSince: late},
 		{Site: "camp", UnreachableSince: late}, {Site: "camp"}, {Site: "camp", UnreachableSince: early}, {Site: "mill"},
 	})
-	if want := []Site{{"camp", 3, 0, 0, late}, {"mill", 1, 0, 0, nil}, {"pier", 3, 1, 1, nil}}; !reflect.DeepEqual(got, want) {
+	if want := []Site{{"camp", 3, 0, 0, late, 0}, {"mill", 1, 0, 0, nil, 0}, {"pier", 3, 1, 1, nil, 0}}; !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v", got)
 	}
 }

@@ -19,7 +19,7 @@ type Warning struct {
 const (
 	Critical = "critical" // this node refuses commands
 	Degraded = "warning"  // it serves, but part of the mesh is in trouble
-	Notice   = "info"     // it will pass by itself
+	Notice   = "info"     // it will pass by itself, or may be as intended
 )
 
 const (
@@ -88,6 +88,15 @@ var rules = []rule{
 		func(s *Status) string {
 			return naming("Cannot write to disk: ", s.Nodes, func(n Node) string { return when(n.DiskFailed, n.ID) })
 		}},
+	{"sites_behind", Degraded, "Reads there are refused, or go to another keeper. It should pass. If it lasts, the link there is too slow for the writes: write less, or add a wider path.",
+		func(s *Status) string {
+			return naming("Copies that are too old for a read, at: ", s.Sites, func(site Site) string { return when(site.Behind > 0 && s.Serving, site.Name) })
+		}},
+	{"slow_disk", Degraded, "Stop whatever else uses that disk, or move the data folder to a faster one. A third keeper at its site would take over by itself.", slowBy(Sync)},
+	{"slow_processor", Degraded, "Stop whatever else runs on that machine, or give the node more cores.", slowBy(Processor)},
+	{"link_full", Degraded, "Write less or smaller values, stop other traffic on that link, or add a wider path.", fullLinks},
+	{"writes_queue", Degraded, "That is usual for a moment after an election. If it lasts, apps write more than the island can save: slow the heaviest writers.", slowBy(Waiting)},
+	{"slow_nodes", Degraded, "Check those machines' disks and load. Faster keepers take their duties, and give them back within a minute of a recovery.", slowNodes},
 	{"wrong_clock", Degraded, "Set those machines' clocks, and check their batteries and NTP. If they are right, the mesh clock follows once most have agreed for 6 hours.",
 		func(s *Status) string {
 			return naming("Wall clocks that differ from the mesh clock: ", s.Nodes, func(n Node) string {
@@ -100,10 +109,10 @@ var rules = []rule{
 			failing := reads.FailedPerS > failingAbove*reads.PerS || writes.FailedPerS > failingAbove*writes.PerS
 			return when(failing, fmt.Sprintf("Commands on this node are refused or uncertain: %.1f a second.", reads.FailedPerS+writes.FailedPerS))
 		}},
-	{"lossy_link", Degraded, "Writes that cross it are slower. Check the radio's aim and interference, or bring up another path.",
+	{"lossy_link", Degraded, "Writes that cross it are slower. If no other traffic fills it, check the radio's aim and interference, or bring up another path.",
 		func(s *Status) string {
 			return naming("Losing many packets: ", s.Links, func(l Link) string {
-				if !l.InUse || l.Loss == nil || *l.Loss <= lossyAbove {
+				if !l.lossy() || l.full() {
 					return ""
 				}
 				return fmt.Sprintf("%s to %s (%.0f%%)", l.FromSite, l.ToSite, 100**l.Loss)
@@ -122,6 +131,7 @@ var rules = []rule{
 			return cmp.Or(naming("Catching up: ", s.Merges, func(m Merge) string { return m.Node }),
 				when(s.Merging, "Another island has joined, and its writes are still coming."))
 		}},
+	{"far_host", Notice, "The node with the most RAM is host. To move it to the site that writes most, start a node there with a higher --ram-gib.", farHost},
 	{"level_held", Notice, "New kinds of data wait until those nodes are upgraded and in touch. If one is retired for good, run: atoll forget NODE",
 		func(s *Status) string {
 			id := func(id string) string { return id }

@@ -80,6 +80,23 @@ func (m *Monitor) Stuck() bool { return m.steppedAt < m.stuckUntil }
 // Lagging reports whether its copy is too old to answer a read. That is so whatever the neighbours' are.
 func (m *Monitor) Lagging() bool { return !m.keepsUp }
 
+// Health is what a keeper's advert should say.
+func (m *Monitor) Health() (h view.Health) {
+	if m.Slow() {
+		h |= view.Slow
+	}
+	if m.Lagging() {
+		h |= view.Lagging
+	}
+	if m.hung {
+		h |= view.Hung
+	}
+	return h
+}
+
+// LoopGap is how long the loop keeps standing still, or 0. One stall does not count.
+func (m *Monitor) LoopGap() time.Duration { return m.gauge.lastingGap }
+
 // Excuse is how much of a delay may be due to a disk that is no worse than the neighbours'. A record waits for the sync under way, and then for its own.
 func (m *Monitor) Excuse() time.Duration {
 	if m.hung || m.Slow() {

@@ -37,10 +37,12 @@ func readLateness(r *wire.Reader) (l lateness) {
 type gauge struct {
 	newer, older lateness
 	turnedAt     time.Duration
+	lastingGap   time.Duration // of the loop, in each of the last two whole spans
 }
 
 func (g *gauge) note(now time.Duration, p part, d time.Duration) {
 	if now-g.turnedAt >= stuckAfter {
+		g.lastingGap = min(g.newer[loop], g.older[loop])
 		g.newer, g.older, g.turnedAt = lateness{}, g.newer, now
 	}
 	g.newer[p] = max(g.newer[p], d)

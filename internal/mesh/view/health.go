@@ -7,6 +7,7 @@ type Health uint8
 const (
 	Slow    Health = 1 << iota // it is, or has lately been, much later than its neighbours
 	Lagging                    // its copy is too far behind to answer a read
+	Hung                       // its disk is not OK only because a write has yet to end
 )
 
 // Slow reports whether the node should leave its duties to others of its site.
@@ -16,14 +17,7 @@ func (a *Advert) Slow() bool { return a.Health&Slow != 0 }
 func (a *Advert) Lagging() bool { return a.Health&Lagging != 0 }
 
 // AnnounceHealth is Announce for the advert's Health.
-func (m *Mesh) AnnounceHealth(slow, lagging bool) {
-	var h Health
-	if slow {
-		h |= Slow
-	}
-	if lagging {
-		h |= Lagging
-	}
+func (m *Mesh) AnnounceHealth(h Health) {
 	if h != m.own.next.Health {
 		m.own.next.Health = h
 		m.own.changedUrgently()

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -8,8 +9,11 @@ import (
 	"time"
 
 	"atoll/internal/data/status"
+	"atoll/internal/island/fresh"
+	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/member/survey"
+	"atoll/internal/storage/replica"
 )
 
 // Describe gathers what the node knows of its mesh, for an operator. It changes
@@ -22,14 +26,15 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 		Time: at(now), Node: own.Node, Site: own.Site, Role: own.Role, Serving: n.Serving(now),
 		Host: own.Host, Standby: own.Standby, Epoch: own.Epoch, Partial: own.Host != "" && n.elector.Following().Partial != nil,
 		Route: append([]string{}, n.route.path...), Members: len(n.view.Members),
-		Nodes: n.describeNodes(at), Links: n.describeLinks(now), Neighbours: n.describeNeighbours(), Merges: n.describeMerges(now),
+		Nodes: n.describeNodes(now, at), Links: n.describeLinks(now), Neighbours: n.describeNeighbours(), Merges: n.describeMerges(now),
 		HostChanges: n.hostLog.describe(at), Totals: status.Totals{HostChanges: n.hostLog.count, HostReads: n.HostReads()},
 	}
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
 	s.Merging = n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
 	s.Level = n.describeLevel()
 	s.HeldOff = n.mesh.HeldOff(now)
-	s.StoreFull = n.room.refusal
+	host, _ := n.surveyor.Report(now, own.Host) // its store may be larger than this node's, and it decides
+	s.StoreFull, s.WriteTime = cmp.Or(host.StoreFull, n.room.refusal), n.describeWriteTime(now)
 	s.Outgrown = n.room.outgrown && !n.whole() && n.keeping.policy.Willing() && !n.room.gauge.Relieved()
 	s.DeadPaths, s.ThinPaths = n.view.BadPaths()
 	s.Sites = status.SitesOf(s.Nodes)
@@ -55,13 +60,14 @@ func (n *Node) Survey(now time.Duration, done func()) {
 	n.surveyor.Start(now, n.surveyRoutes, done)
 }
 
-func (n *Node) describeNodes(at func(time.Duration) time.Time) []status.Node {
+func (n *Node) describeNodes(now time.Duration, at func(time.Duration) time.Time) []status.Node {
 	census := n.mesh.Census()
 	nodes := make([]status.Node, len(census))
 	for i, peer := range census {
 		node := status.Node{ID: peer.ID, Site: peer.Site, RAMGiB: math.Round(float64(peer.RAM)/(1<<30)*100) / 100}
 		if a := n.view.Member(peer.ID); a != nil {
-			node.Reachable, node.Role, node.Standing, node.DiskFailed = true, "cache", a.Standing.String(), !a.DiskOK
+			node.Reachable, node.Role, node.Standing = true, "cache", a.Standing.String()
+			n.describeHealth(now, a, &node)
 			node.ClockErrorS = a.ClockError
 			if !a.Cache && a.Standing >= view.Owing {
 				node.Role = "keeper"
@@ -72,6 +78,17 @@ func (n *Node) describeNodes(at func(time.Duration) time.Time) []status.Node {
 		nodes[i] = node
 	}
 	return nodes
+}
+
+func (n *Node) describeHealth(now time.Duration, a *view.Advert, node *status.Node) {
+	report, _ := n.surveyor.Report(now, a.ID)
+	// Elections must take a disk for failed after 1 s. An operator is told so only once it is unlikely to be just slow.
+	node.DiskFailed = !a.DiskOK && (a.Health&view.Hung == 0 || report.Sync > replica.Dead)
+	node.Slow, node.SyncMS = !node.DiskFailed && (a.Slow() || !a.DiskOK), status.Milliseconds(report.Sync)
+	if host := n.elector.OpenHost(); host != "" {
+		node.Behind = a.Lagging() || fresh.Behind(a) || report.Refuses
+		node.HostRTTMS = status.Milliseconds(n.view.Tree(host).RoundTrip(a.ID))
+	}
 }
 
 // mainEdges picks one edge for each pair of sites: the one that carries the writes, or else the best nodes'.
@@ -96,12 +113,7 @@ func (n *Node) inTree(a, b string) bool {
 func (n *Node) describeLinks(now time.Duration) []status.Link {
 	links := []status.Link{}
 	for _, e := range n.mainEdges() {
-		measured := survey.Link{RTT: e.Cost}
-		report, _ := n.surveyor.Report(now, e.A.ID)
-		if i := slices.IndexFunc(report.Links, func(l survey.Link) bool { return l.Peer == e.B.ID }); i >= 0 {
-			measured = report.Links[i]
-		}
-		links = append(links, n.describeLink(e.A, e.B, measured))
+		links = append(links, n.describeLink(e.A, e.B, n.measuredLink(now, e.A.ID, e.B.ID)))
 	}
 	return links
 }
@@ -116,7 +128,7 @@ func (n *Node) describeNeighbours() []status.Link {
 
 func (n *Node) describeLink(from, to *view.Advert, measured survey.Link) status.Link {
 	l := status.Link{From: from.ID, To: to.ID, FromSite: from.Site, ToSite: to.Site, InUse: n.inTree(from.ID, to.ID),
-		RTTMS: float64(measured.RTT.Microseconds()) / 1000, Path: measured.Path}
+		RTTMS: status.Milliseconds(measured.RTT), QueueMS: status.Milliseconds(measured.Queue), Thin: measured.Thin, Path: measured.Path}
 	if measured.Path != "" {
 		l.Loss = new(math.Round(measured.Loss*1e4) / 1e4)
 	}
@@ -127,7 +139,9 @@ func (n *Node) describeLink(from, to *view.Advert, measured survey.Link) status.
 func (n *Node) measureLinks() (links []survey.Link) {
 	for _, peer := range n.mesh.Neighbours() {
 		if info, ok := n.links.Peer(peer); ok && n.view.Member(peer) != nil {
-			links = append(links, survey.Link{Peer: peer, Path: info.Addr.String(), RTT: info.RTT, Loss: info.Loss})
+			unsent := max(n.links.Progress(n.steppedAt, peer, link.Write).Waited, n.links.Progress(n.steppedAt, peer, link.Feed).Waited)
+			links = append(links, survey.Link{Peer: peer, Path: info.Addr.String(), RTT: info.RTT, Loss: info.Loss,
+				MinRTT: info.MinRTT, Queue: max(0, info.RTT-info.MinRTT) + unsent, Thin: info.Thin})
 		}
 	}
 	return links
@@ -146,22 +160,30 @@ func (n *Node) describeMerges(now time.Duration) []status.Merge {
 
 // ownReport is this node's answer to a survey.
 func (n *Node) ownReport() survey.Report {
-	local := func(l survey.Link) bool { return n.view.Member(l.Peer).Site == n.cfg.Site }
+	unused := func(l survey.Link) bool {
+		return n.view.Member(l.Peer).Site == n.cfg.Site && l.Peer != n.route.parent && l.Peer != n.sentTo.Node && l.Peer != n.elector.Following().Standby
+	}
 	lag, _ := n.lease.Age(n.steppedAt)
-	return survey.Report{Links: slices.DeleteFunc(n.measureLinks(), local), Merge: n.merger.Progress(), Lag: lag}
+	return survey.Report{Links: slices.DeleteFunc(n.measureLinks(), unused), Merge: n.merger.Progress(), Lag: lag,
+		Sync: n.replica.SyncTime(), Loop: n.health.LoopGap(), Refuses: !n.Serving(n.steppedAt), StoreFull: n.room.refusal}
 }
 
-// surveyRoutes leads to one end of each main edge, each site's best keeper, and the keepers that are not ready.
+// surveyRoutes leads to the ends of each main edge, the nodes that this one's writes pass, each site's best keeper or else its best node,
+// and the keepers that are in trouble.
 func (n *Node) surveyRoutes() (routes [][]string) {
-	wanted, sites := map[string]bool{}, map[string]bool{}
+	wanted, best := map[string]bool{}, map[string]*view.Advert{}
 	for _, e := range n.mainEdges() {
-		wanted[e.A.ID] = true
+		wanted[e.A.ID], wanted[e.B.ID] = true, true
+	}
+	path, _ := n.writePath()
+	for _, a := range n.view.Members {
+		if b := best[a.Site]; b == nil || b.Cache && !a.Cache {
+			best[a.Site] = a
+		}
 	}
 	tree := n.view.Tree(n.cfg.ID)
 	for _, a := range n.view.Members {
-		if !a.Cache && (!sites[a.Site] || a.Standing != view.Ready) {
-			wanted[a.ID], sites[a.Site] = true, true
-		}
+		wanted[a.ID] = wanted[a.ID] || best[a.Site] == a || slices.Contains(path, a.ID) || !a.Cache && (a.Standing != view.Ready || a.Health != 0)
 		var route []string
 		for hop := a.ID; wanted[a.ID] && hop != ""; hop = tree.Parent(hop) {
 			route = append(route, hop)

@@ -20,7 +20,11 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 	lag, ok := n.lease.Lag(now, grace)
 	ok = ok && now-lag > n.lastAlone
 	n.health.Step(now, n.view, health.Copy{Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace})
-	n.mesh.AnnounceHealth(n.whole() && n.health.Slow(), n.whole() && n.health.Lagging())
+	if n.whole() {
+		n.mesh.AnnounceHealth(n.health.Health())
+	} else {
+		n.mesh.AnnounceHealth(0)
+	}
 
 	_, hosting := n.duty.(*order.Host)
 	n.standing.Watch(now, lag, n.health.Excuse(), n.elector.Open())

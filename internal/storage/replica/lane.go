@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,19 @@ func (r *Replica) Stall() (longest time.Duration) {
 		longest = max(longest, l.still-l.slack)
 	}
 	return longest
+}
+
+// Dead is longer than any sync of a disk that works.
+const Dead = 10 * bulkSlack
+
+// SyncTime is how long the log's syncs take. One slow sync does not count once it has ended, nor does any after an idle minute.
+func (r *Replica) SyncTime() time.Duration {
+	if r.now-r.log.syncedAt > idleWait {
+		return r.Stall()
+	}
+	took := r.log.took
+	slices.Sort(took[:])
+	return max(r.Stall(), took[1])
 }
 
 // SetHung says whether a Stall makes the disk count as failed. That depends on how other nodes' disks do.

@@ -44,6 +44,9 @@ type logState struct {
 	unlisted frontier.Frontier
 	unnoted  unnoted
 
+	took     [3]time.Duration // the last syncs of batches
+	syncedAt time.Duration
+
 	proposed frontier.Frontier // the tail batches that are synced in the open file
 	encoded  []byte            // memory for the running job's entries
 }
@@ -147,7 +150,7 @@ func (r *Replica) syncGroup(now time.Duration) {
 	if count == len(l.queue) {
 		l.syncAt = never
 	}
-	before := l.file.next
+	before, began := l.file.next, now
 	r.run(LogLane, func() (err error) {
 		if reclaim {
 			err = l.file.reclaim(r.folder)
@@ -168,6 +171,9 @@ func (r *Replica) syncGroup(now time.Duration) {
 			return
 		}
 		noted()
+		if count > 0 {
+			l.took, l.syncedAt = [3]time.Duration{now - began, l.took[0], l.took[1]}, now
+		}
 		l.unlisted = l.unlisted.Union(records)
 		r.files.sawLog(l.file.number)
 		if rotate {

@@ -33,17 +33,24 @@ func readMessage(r *wire.Reader) (message, error) {
 func (p Report) encode() []byte {
 	b := wire.AppendList(nil, p.Links, func(l Link, b []byte) []byte {
 		b = wire.AppendBytes(wire.AppendBytes(b, l.Peer), l.Path)
-		return wire.AppendUint(wire.AppendInt(b, l.RTT.Microseconds()), uint64(l.Loss*lossUnits))
+		b = wire.AppendUint(appendDelay(b, l.RTT), uint64(l.Loss*lossUnits))
+		return wire.AppendBool(appendDelay(appendDelay(b, l.MinRTT), l.Queue), l.Thin)
 	})
 	b = wire.AppendUint(wire.AppendBool(wire.AppendInt(b, p.Lag.Milliseconds()), p.Merge.Running), p.Merge.Records)
-	return wire.AppendUint(wire.AppendUint(b, uint64(p.Merge.Chunks)), uint64(p.Merge.ChunksDone))
+	b = wire.AppendUint(wire.AppendUint(b, uint64(p.Merge.Chunks)), uint64(p.Merge.ChunksDone))
+	return wire.AppendBytes(wire.AppendBool(appendDelay(appendDelay(b, p.Sync), p.Loop), p.Refuses), p.StoreFull)
 }
+
+func appendDelay(b []byte, d time.Duration) []byte { return wire.AppendInt(b, d.Microseconds()) }
+
+func readDelay(r *wire.Reader) time.Duration { return time.Duration(r.Int()) * time.Microsecond }
 
 func readReport(r *wire.Reader) (p Report, err error) {
 	p.Links = wire.ReadList(r, func(r *wire.Reader) Link {
-		return Link{r.Text(), r.Text(), time.Duration(r.Int()) * time.Microsecond, float64(r.Uint()) / lossUnits}
+		return Link{r.Text(), r.Text(), readDelay(r), float64(r.Uint()) / lossUnits, readDelay(r), readDelay(r), r.Bool()}
 	})
 	p.Lag = time.Duration(r.Int()) * time.Millisecond
 	p.Merge = merge.Progress{Running: r.Bool(), Records: r.Uint(), Chunks: int(r.Uint()), ChunksDone: int(r.Uint())}
+	p.Sync, p.Loop, p.Refuses, p.StoreFull = readDelay(r), readDelay(r), r.Bool(), r.Text()
 	return p, r.Err() // a later release may add fields
 }

@@ -1,6 +1,6 @@
 // Package survey asks other nodes for what adverts leave out because it changes
-// too often to flood: the path and loss of their links, and how far their merges
-// and copies have come. It sends nothing unless an operator is looking or a node is
+// too often to flood: the path and loss of their links, their delays, and how far
+// their merges and copies have come. It sends nothing unless an operator is looking or a node is
 // pacing a rescue of losers, and does no I/O.
 //
 // A message carries its whole route, and an answer retraces its question's.
@@ -31,16 +31,22 @@ type Links interface {
 
 // A Report is one node's answer.
 type Report struct {
-	Links []Link // to other sites
+	Links []Link // to other sites, and those that its writes take
 	Merge merge.Progress
 	Lag   time.Duration // of its copy behind the host's; 0 if it has none
+
+	Sync, Loop time.Duration // how long its disk takes, and the lasting gaps in its loop
+	Refuses    bool          // reads
+	StoreFull  string        // why it would refuse to let the store grow
 }
 
 // A Link is one end's measure of a link.
 type Link struct {
-	Peer, Path string
-	RTT        time.Duration
-	Loss       float64
+	Peer, Path    string
+	RTT           time.Duration
+	Loss          float64
+	MinRTT, Queue time.Duration
+	Thin          bool
 }
 
 // A Surveyor is one node's part in surveys: it asks, relays and answers.

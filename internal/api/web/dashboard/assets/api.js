@@ -1,7 +1,7 @@
 // The node's HTTP API. openapi.yaml describes these types in full.
 
-/** @typedef {{name: string, nodes: number, reachable: number, keepers: number, unreachable_since: string | null}} Site */
-/** @typedef {{id: string, site: string, ram_gib: number, reachable: boolean, unreachable_since?: string, role?: string, standing?: string, disk_failed?: boolean}} Member */
+/** @typedef {{name: string, nodes: number, reachable: number, keepers: number, behind: number, unreachable_since: string | null}} Site */
+/** @typedef {{id: string, site: string, ram_gib: number, reachable: boolean, unreachable_since?: string, role?: string, standing?: string, disk_failed?: boolean, slow?: boolean, behind?: boolean}} Member */
 /** @typedef {{from: string, to: string, from_site: string, to_site: string, in_use: boolean, rtt_ms: number, path: string, loss: number | null}} Link */
 /** @typedef {{per_s: number, failed_per_s: number, wait_p50_ms: number | null, wait_p99_ms: number | null}} Rates */
 /** @typedef {{time: string, reads: Rates, writes: Rates}} Traffic */
@@ -14,6 +14,7 @@
  * @property {string} role
  * @property {string} host
  * @property {string} standby
+ * @property {{what: string, ms: number}[]} write_time
  * @property {string} epoch
  * @property {string[]} route
  * @property {number} members

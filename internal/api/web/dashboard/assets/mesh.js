@@ -2,7 +2,7 @@
 import { byId, html, show, table } from "./dom.js";
 import { drawMap } from "./map.js";
 import { plot } from "./plot.js";
-import { age, clock, counted, listed, quality, since, toneOf } from "./words.js";
+import { age, clock, counted, listed, milliseconds, quality, since, toneOf } from "./words.js";
 
 /** @typedef {import("./api.js").Status} Status */
 /** @typedef {import("./api.js").Member} Member */
@@ -21,6 +21,7 @@ export function showMesh(status, traffic) {
   drawMap(byId("map"), status);
   showMerges(status);
   showTraffic(status, traffic);
+  showWriteTime(status);
   showLinks(status);
   show(byId("changes"), table(["When", "Host", "Why"],
     status.host_changes.slice(-8).reverse().map((c) => [clock(c.time), c.from ? `${c.from} → ${c.to}` : c.to, c.why]), "No host yet."));
@@ -47,7 +48,7 @@ function showFacts(status) {
 
 /** @param {Member} node @returns {boolean} */
 function ailing(node) {
-  return node.disk_failed === true || (node.role === "keeper" && node.standing !== "ready");
+  return node.disk_failed || node.slow || node.behind || (node.role === "keeper" && node.standing !== "ready");
 }
 
 /** @param {Status} status @param {Member} node @returns {string} */
@@ -55,7 +56,7 @@ function stateOf(status, node) {
   if (!node.reachable) return `unreachable ${since(status, node.unreachable_since)}`;
   const duty = node.id === status.host ? ", host" : node.id === status.standby ? ", standby" : "";
   const lag = node.standing === "lapsed" ? ", behind or lately unsteady" : ", catching up";
-  return `${node.role}${duty}${node.disk_failed ? ", disk failed" : ailing(node) ? lag : ""}`;
+  return `${node.role}${duty}${node.disk_failed ? ", disk failed" : node.slow ? ", slow" : ailing(node) ? lag : ""}`;
 }
 
 /** The sites in trouble come first. @param {Status} status */
@@ -66,7 +67,8 @@ function showSites(status) {
     const nodes = status.nodes.filter((node) => node.site === site.name).sort((a, b) => byName(a.id, b.id));
     const lost = nodes.filter((node) => !node.reachable)
       .map((node) => `${node.id} (${node.unreachable_since ? age(status, node.unreachable_since) : "not seen"})`);
-    const trouble = site.reachable === 0 ? `cut off ${since(status, site.unreachable_since)}` : lost.length > 0 ? `lost ${listed(lost, 4)}` : "";
+    const trouble = site.reachable === 0 ? `cut off ${since(status, site.unreachable_since)}` : lost.length > 0 ? `lost ${listed(lost, 4)}`
+      : site.behind > 0 ? `${site.behind} too far behind for reads` : "";
     const dots = nodes.map((node) =>
       html("i", { class: `dot ${!node.reachable ? "lost" : ailing(node) ? "ailing" : node.role}`, title: `${node.id}: ${node.reachable ? stateOf(status, node) : "unreachable"}` }));
     return html("div", { class: `site ${toneOf(site)}` },
@@ -102,6 +104,14 @@ function showTraffic(status, traffic) {
     { name: "reads p99", style: "accent", values: traffic.map((t) => t.reads.wait_p99_ms) },
     { name: "reads p50", style: "accent thin", values: traffic.map((t) => t.reads.wait_p50_ms) },
   ] });
+}
+
+/** @param {Status} status */
+function showWriteTime(status) {
+  const total = status.write_time.reduce((sum, part) => sum + part.ms, 0);
+  const parts = [...status.write_time].sort((a, b) => b.ms - a.ms).slice(0, 5);
+  show(byId("write-time"), table(["Time", "Share", "Part"],
+    parts.map((part) => [milliseconds(part.ms), `${Math.round((100 * part.ms) / total)}%`, part.what]), "No host."));
 }
 
 /** @param {import("./api.js").Link} link @returns {(Node | string)[]} */

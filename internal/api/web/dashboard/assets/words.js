@@ -10,6 +10,11 @@ export function clock(time) {
   return new Date(time).toLocaleTimeString("en-GB");
 }
 
+/** @param {number} ms @returns {string} */
+export function milliseconds(ms) {
+  return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
+}
+
 /** @param {number} seconds @returns {string} */
 function span(seconds) {
   const minutes = Math.floor(seconds / 60), hours = Math.floor(minutes / 60);
@@ -39,7 +44,7 @@ export function listed(names, most) {
 /** @param {import("./api.js").Link} link @returns {{delay: string, loss: string, lossy: boolean}} */
 export function quality(link) {
   return {
-    delay: `${link.rtt_ms.toFixed(link.rtt_ms < 10 ? 1 : 0)} ms`,
+    delay: milliseconds(link.rtt_ms),
     loss: link.loss === null ? "?" : `${(100 * link.loss).toFixed(link.loss < 0.1 && link.loss > 0 ? 1 : 0)}%`,
     lossy: (link.loss ?? 0) > 0.1,
   };
@@ -47,5 +52,5 @@ export function quality(link) {
 
 /** @param {import("./api.js").Site} site @returns {string} a class of base.css */
 export function toneOf(site) {
-  return site.reachable === 0 ? "bad" : site.reachable < site.nodes ? "warn" : "good";
+  return site.reachable === 0 ? "bad" : site.reachable < site.nodes || site.behind > 0 ? "warn" : "good";
 }

@@ -108,6 +108,7 @@ func (d *drill) run(ctx context.Context, m bench) (*report.Report, error) {
 	d.say("Checking every answer")
 	d.judge(end, m.Changes())
 	d.judgeProtocol()
+	d.judgeSurges()
 	d.judgeCrashes(crashes)
 	return report.Build(&d.facts), nil
 }

@@ -57,6 +57,7 @@ func Judge(records []*Record, outside Outside) (*report.Report, error) {
 	end.quiet = d.quietSince(changes)
 	d.judge(end, changes)
 	d.judgeProtocol()
+	d.judgeSurges()
 	return report.Build(&d.facts), nil
 }
 

@@ -61,6 +61,9 @@ func changeRate(rate load.Rate, e scenario.Event) load.Rate {
 	if e.ReadsPerS != nil {
 		rate.Reads = *e.ReadsPerS
 	}
+	if e.SurgePerS != nil {
+		rate.Surge = *e.SurgePerS
+	}
 	return rate
 }
 

@@ -41,6 +41,7 @@ const (
 	forToken // ATOLL.SESSION, before a move
 	forAdopt // ATOLL.SESSION token, after one
 	forAuth
+	forName // CLIENT SETINFO
 )
 
 type command struct {

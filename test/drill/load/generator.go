@@ -31,7 +31,10 @@ type Node struct {
 }
 
 // Rate is the operations a second that are offered, over all nodes.
-type Rate struct{ Writes, Reads float64 }
+type Rate struct {
+	Writes, Reads float64
+	Surge         float64 // more writes, which are tried only once
+}
 
 // Config describes a load.
 type Config struct {

@@ -104,7 +104,7 @@ const promptRead = 100 * time.Millisecond
 type Log struct {
 	Sessions []*check.Session // every attempt
 
-	Writes                  Jobs
+	Writes, Surge           Jobs
 	PromptReads             []Waits // by site: reads served within 100 ms
 	KeeperReads, CacheReads Waits   // the same reads, by their nodes' roles
 	OtherReads              Jobs
@@ -126,6 +126,7 @@ type Log struct {
 func (l *Log) Merge(other *Log) {
 	l.Sessions = append(l.Sessions, other.Sessions...)
 	l.Writes.Chunks = append(l.Writes.Chunks, other.Writes.Chunks...)
+	l.Surge.Chunks = append(l.Surge.Chunks, other.Surge.Chunks...)
 	l.OtherReads.Chunks = append(l.OtherReads.Chunks, other.OtherReads.Chunks...)
 	for site := range other.PromptReads {
 		l.PromptReads[site].Merge(&other.PromptReads[site])

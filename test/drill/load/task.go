@@ -15,6 +15,7 @@ type task struct {
 	kind    check.Kind
 	roamer  *roamer // who has it, if not the node's own clients
 	retryAt time.Duration
+	surge   bool
 }
 
 func (w *worker) newTask(due time.Duration, node int, shares chooser) task {
@@ -52,6 +53,8 @@ func (w *worker) attempt(t *task) {
 	var c *conn
 	if t.roamer != nil {
 		c, t.LastNode = t.roamer.conn, uint16(t.roamer.node)
+	} else if t.surge {
+		c = w.surgerFor(int(t.Node))
 	} else {
 		c = w.writerFor(int(t.Node))
 	}
@@ -103,6 +106,7 @@ func (w *worker) answered(c *conn, cmd *command, r reply) {
 		if r.kind == kindArray { // anything else: the session has saved no write yet
 			c.session.AddReceipt(string(r.field("epoch").text), string(r.field("host").text), string(r.field("standby").text))
 		}
+	case forName:
 	case forToken:
 		w.move(c, r)
 	case forAuth:
@@ -199,7 +203,7 @@ func (w *worker) proceed(c *conn, cmd *command, r reply) {
 	case !answered:
 		w.retry(t, Uncertain)
 	default:
-		if t.roamer == nil && w.chance.IntN(4) == 0 {
+		if t.roamer == nil && !t.surge && w.chance.IntN(4) == 0 {
 			n.lastWriter, n.lastWritten = c, t.key
 		}
 		w.finishWrite(t, Done)
@@ -215,7 +219,7 @@ func (w *worker) retry(t *task, fate Fate) {
 		t.Doubts++
 	}
 	age := w.now - t.Due
-	if age >= w.g.GiveUp || fate == Uncertain && t.kind == check.Incr { // a second try could count twice
+	if age >= w.g.GiveUp || t.surge || fate == Uncertain && t.kind == check.Incr { // a second try could count twice
 		w.finishWrite(t, fate)
 		return
 	}
@@ -262,7 +266,11 @@ func (w *worker) finishWrite(t *task, fate Fate) {
 	if fate == Done {
 		w.saved.Add(1)
 	}
-	w.log.Writes.Add(t.Job)
+	if t.surge {
+		w.log.Surge.Add(t.Job)
+	} else {
+		w.log.Writes.Add(t.Job)
+	}
 }
 
 func (w *worker) finish(t *task, fate Fate) {

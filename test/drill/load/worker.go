@@ -23,9 +23,9 @@ type worker struct {
 	home         []int // the nodes whose load this is
 	// schedule decides what falls due, and chance all that depends on answers,
 	// so that a seed offers the same work however the nodes behave.
-	schedule, chance *rand.Rand
-	writeCredit      float64
-	valuesMade       int
+	schedule, chance         *rand.Rand
+	writeCredit, surgeCredit float64
+	valuesMade               int
 
 	poller   *poller
 	now      time.Duration
@@ -49,6 +49,7 @@ type nodeState struct {
 	// conns[0] carries only reads,
 	// so a read can always avoid waiting behind a write.
 	conns      []*conn
+	surgers    [surgersPerNode]*conn
 	readCredit float64
 	// lastWriter saved lastWritten, and reads it back if it is idle at the next burst.
 	lastWriter  *conn
@@ -138,6 +139,7 @@ func (w *worker) offer(due time.Duration) {
 		t.kind = keys.nextWrite(t.key)
 		w.attempt(&t)
 	}
+	w.offerSurge(due, rate.Surge*perNode*float64(len(w.home)))
 	for i := int(due / tick % ticksPerBurst); i < len(w.home); i += ticksPerBurst {
 		n := &w.nodes[w.home[i]]
 		var c *conn

@@ -79,7 +79,7 @@ func Build(f *Facts) *Report {
 	}
 	r.WriteWait, r.ReadWait = total.ofWrites(), total.ofReads()
 
-	r.Events = f.events(costs)
+	r.Events, r.Surges = f.events(costs), f.Surges()
 	return r
 }
 

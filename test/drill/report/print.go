@@ -16,7 +16,7 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "\nDrill %s (seed %d): %d nodes on %d sites, %s keys, %g s of load\n\n",
 		r.Scenario, r.Seed, r.Nodes, len(r.Sites), Count(int64(r.Keys)), r.DurationS)
 	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
-	for _, section := range []func(io.Writer){r.printEvents, r.printWaits, r.printTotals, r.printChecks} {
+	for _, section := range []func(io.Writer){r.printEvents, r.printSurges, r.printWaits, r.printTotals, r.printChecks} {
 		section(w)
 	}
 	w.Flush()

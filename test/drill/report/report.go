@@ -34,6 +34,7 @@ type Report struct {
 	CacheReadWait  ReadWait  `json:"cache_read_wait_ms"`
 	Sites          []Site    `json:"sites"`
 	Events         []Event   `json:"events"`
+	Surges         []Surge   `json:"surges,omitempty"`
 	Timeline       []Moment  `json:"-"` // for the HTML page
 
 	NeedlessHostChanges int          `json:"needless_host_changes"`

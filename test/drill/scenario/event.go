@@ -74,7 +74,8 @@ type Event struct {
 	Full   bool          // disk
 	Offset time.Duration // clock: from true time
 
-	WritesPerS, ReadsPerS *float64 // rate: nil leaves a rate as it is
+	WritesPerS, ReadsPerS, SurgePerS *float64 // rate: nil leaves a rate as it is
+	Capacity                         float64  // with a surge: the writes a second that the mesh can save
 }
 
 // Sequel is the event that completes a pause, or a swap with a gap. Its At is

@@ -19,7 +19,7 @@ var eventFields = map[string][]string{
 	string(DoSlow):      {"node", "cpu", "for"},
 	string(DoDisk):      {"node", "sync", "full", "for"},
 	string(DoClock):     {"node", "offset"},
-	string(DoRate):      {"writes_per_s", "reads_per_s"},
+	string(DoRate):      {"writes_per_s", "reads_per_s", "surge_per_s", "capacity"},
 }
 
 // ParseEvent reads one event, such as {do: heal}, in which at is optional.
@@ -71,8 +71,12 @@ func (s *Scenario) readEvent(v value) Event {
 		e.Offset = o.required("offset").duration(-maxOffset, maxOffset)
 	case DoRate:
 		e.WritesPerS, e.ReadsPerS = maybe(o, "writes_per_s", readRate), maybe(o, "reads_per_s", readRate)
-		if e.WritesPerS == nil && e.ReadsPerS == nil {
-			o.failf("a rate event needs writes_per_s or reads_per_s")
+		e.SurgePerS, e.Capacity = maybe(o, "surge_per_s", readRate), fieldOr(o, "capacity", 0, readRate)
+		if e.WritesPerS == nil && e.ReadsPerS == nil && e.SurgePerS == nil {
+			o.failf("a rate event needs writes_per_s or reads_per_s, or surge_per_s")
+		}
+		if e.Capacity > 0 && (e.SurgePerS == nil || *e.SurgePerS == 0) {
+			o.failf("capacity goes with a surge_per_s above 0")
 		}
 	}
 	return e

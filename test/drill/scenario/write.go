@@ -86,7 +86,9 @@ func (f fields) addEvent(e Event) fields {
 		addIf(e.Do == DoPause || e.Ails(), "for", e.For).
 		addIf(e.Do == DoClock, "offset", e.Offset).
 		addIf(e.WritesPerS != nil, "writes_per_s", e.WritesPerS).
-		addIf(e.ReadsPerS != nil, "reads_per_s", e.ReadsPerS)
+		addIf(e.ReadsPerS != nil, "reads_per_s", e.ReadsPerS).
+		addIf(e.SurgePerS != nil, "surge_per_s", e.SurgePerS).
+		addIf(e.Capacity != 0, "capacity", e.Capacity)
 }
 
 func format(v any) string {

@@ -38,9 +38,9 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 	// Finds a file's faults with no mesh; that gain was not measured. Off, since nothing is then written. Give it to try a
 	// file beforehand. No journal entry covers it.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file, and write nothing; needs no node")
-	// Keeps a site behind a slow link from falling behind and refusing reads; that gain was not measured. Off, since the
-	// right rate depends on the link. Give it on a mesh with slow links. No journal entry covers it.
-	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second, to spare slow links (default: no limit)")
+	// Leaves room on a link for traffic that is not the mesh's; that gain was not measured. Off, since the mesh paces a load
+	// itself. Give it where other programs share a thin link. See journal/decisions/credit.md.
+	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second (default: the pace of the slowest site)")
 	var spool *bulk.Spool
 	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		if err := awaitWholeIsland(ctx, cmd, c, "these values may replace another island's at the merge"); err != nil {

@@ -28,6 +28,7 @@ type Peak struct {
 	Rate               float64  // writes a second; it may be changed
 	Waits              []Wait   // of the writes that have ended
 	Spare              *Machine // gets no new writes
+	Connections        int      // the most to one node; with 0 each write has its own
 	Saved              int
 	Refused, Uncertain int // answers
 	GivenUp            int // writes, for want of patience or as increments in doubt
@@ -41,12 +42,13 @@ type Peak struct {
 	keys     *load.Keys
 	owed     float64
 	sessions uint32
+	pools    map[*process][]*connection
 }
 
 // StartPeak begins the load, which lasts until the World is quiet.
 func (w *World) StartPeak() (*Peak, error) {
 	keys, err := load.NewKeys(w.scenario.Load.Classes, len(w.scenario.Sites))
-	p := &Peak{Rate: w.scenario.Load.WritesPerS, w: w, keys: keys}
+	p := &Peak{Rate: w.scenario.Load.WritesPerS, w: w, keys: keys, pools: map[*process][]*connection{}}
 	if err == nil {
 		p.tick()
 	}
@@ -65,7 +67,7 @@ func (p *Peak) tick() {
 			continue
 		}
 		p.sessions++
-		(&offered{p, m, p.draw(m.spec.Site), w.now, p.sessions}).attempt()
+		(&offered{p, m, p.draw(m.spec.Site), w.now, &connection{session: p.sessions}}).attempt()
 	}
 }
 
@@ -150,53 +152,66 @@ func (p *Peak) Hurry(stretch time.Duration) {
 // An offered write is retried on its node until it is saved.
 type offered struct {
 	*Peak
-	at      *Machine
-	op      record.Op
-	due     time.Duration
-	session uint32 // its own
+	at   *Machine
+	op   record.Op
+	due  time.Duration
+	conn *connection
 }
 
 func (o *offered) attempt() {
+	if o.Connections > 0 {
+		o.conn = o.connection(o.at)
+	}
 	switch m := o.at; {
 	case !m.Running() || m.Node.Hopeless() && m.loop == nil || o.w.quiet: // left out, as in a drill
 	case o.w.now-o.due > patience:
 		o.GivenUp++
 		o.end()
 	case o.op.Cond == record.IfEqual:
-		m.Read(&cache.Read{Keys: [][]byte{o.op.Key}, Done: func(a cache.Answer) {
-			if a.Refusal != "" {
-				o.retry()
-				return
-			}
-			op := o.op
-			if op.Match = slices.Clone(a.Infos[0].Value); !a.Infos[0].Exists {
-				op.Cond = record.IfAbsent
-			}
-			o.w.After(0, func() { o.write(op) })
-		}})
+		turn, ready := o.conn.expect(), o.conn.expect()
+		turn(func() { o.compare(ready) })
 	default:
 		o.write(o.op)
 	}
 }
 
+func (o *offered) compare(ready func(func())) {
+	o.at.Read(&cache.Read{Keys: [][]byte{o.op.Key}, Done: func(a cache.Answer) {
+		if a.Refusal != "" {
+			ready(o.retry)
+			return
+		}
+		op := o.op
+		if op.Match = slices.Clone(a.Infos[0].Value); !a.Infos[0].Exists {
+			op.Cond = record.IfAbsent
+		}
+		ready(func() { o.w.After(0, func() { o.write(op) }) })
+	}})
+}
+
 func (o *offered) write(op record.Op) {
-	o.at.Write(&order.Request{Ops: []record.Op{op}, Session: o.session, Done: func(outcome order.Outcome) {
-		switch outcome.Fate {
-		case order.Saved:
-			o.Saved++
+	ready := o.conn.expect()
+	o.at.Write(&order.Request{Ops: []record.Op{op}, Session: o.conn.session, Done: func(outcome order.Outcome) {
+		ready(func() { o.answered(outcome.Fate) })
+	}})
+}
+
+func (o *offered) answered(fate order.Fate) {
+	switch fate {
+	case order.Saved:
+		o.Saved++
+		o.end()
+		return
+	case order.Refused:
+		o.Refused++
+	case order.Uncertain:
+		if o.Uncertain++; o.op.Kind == record.Incr {
+			o.GivenUp++
 			o.end()
 			return
-		case order.Refused:
-			o.Refused++
-		case order.Uncertain:
-			if o.Uncertain++; op.Kind == record.Incr {
-				o.GivenUp++
-				o.end()
-				return
-			}
 		}
-		o.retry()
-	}})
+	}
+	o.retry()
 }
 
 // retry waits as a drill's client does, where attempts cost processor time.

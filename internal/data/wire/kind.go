@@ -78,4 +78,6 @@ const (
 
 	KindHowLate // package health
 	KindLateness
+	KindGrant // package credit
+	KindFull
 )

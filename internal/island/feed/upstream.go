@@ -9,3 +9,12 @@ func (f *Feed) Upstream() frontier.Frontier {
 	}
 	return nil
 }
+
+// Fed yields the children that get the live feed.
+func (f *Feed) Fed(yield func(peer string) bool) {
+	for _, e := range f.edges {
+		if e.child && !e.behind && !yield(e.peer) {
+			return
+		}
+	}
+}

@@ -94,9 +94,6 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 			s.taken = a.Seq
 			q.answerTime.add(now - c.sentAt)
 		}
-		q.note(now, c, s.bytes)
-		q.count(now)
-		q.drained()
 		q.asks = 0
 		q.postponeAsking(now)
 	}

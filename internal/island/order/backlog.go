@@ -1,39 +1,109 @@
 package order
 
 import (
+	"cmp"
+	"container/heap"
 	"maps"
 	"slices"
-	"sort"
 	"time"
 )
 
-// A backlog has the calls that are in no series. They leave oldest first.
-// A retry is older than all of them, though it comes last, so retries have a queue of their own.
-type backlog struct {
-	calls   []*call // as they came, with some that have left
-	retries []*call // each behind the calls that are ahead of it in its lanes
-	// The two queues take turns, since an overloaded node always has retries.
-	retryNext bool
+// lightRate is the bytes a second beyond which a session's writes fall ever further behind those of lighter ones.
+const lightRate = OrdinaryRate / 4
 
-	// Lanes are traced only once a retry has come, and for each call only once.
+// A backlog has the calls that are in no series. While they can all leave, they do so as they came. Once some must wait, each gets
+// a rank: the time at which it came, or later if its session is heavy, or much earlier if it is a retry. None passes one of its lanes.
+type backlog struct {
+	calls  []*call // as they came, with some that have left
+	bytes  int     // of those that are held
+	added  uint64
+	ranked int // so many of calls
+	queue  byRank
+	paidTo map[Session]time.Duration // at the lightRate
+
+	// Lanes are traced only once a call is to pass another, and for each call only once.
 	traced  int // so many of calls
 	last    map[Lane]*call
 	pruneAt int
 }
 
+// A place is a call's in the backlog.
+type place struct {
+	held   bool
+	number uint64
+	rank   time.Duration
+	clear  bool    // all those ahead of it in its lanes have as good a rank
+	after  []*call // those just ahead of it in its lanes
+}
+
+// byRank is a heap. A call whose rank improves is put in again.
+type byRank []rankedCall
+
+type rankedCall struct {
+	rank time.Duration
+	*call
+}
+
+func (h byRank) Len() int      { return len(h) }
+func (h byRank) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h byRank) Less(i, j int) bool {
+	return h[i].rank < h[j].rank || h[i].rank == h[j].rank && h[i].number < h[j].number
+}
+func (h *byRank) Push(c any) { *h = append(*h, rankedCall{c.(*call).rank, c.(*call)}) }
+func (h *byRank) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
+
 func (b *backlog) add(c *call) {
-	if c.held, b.calls = true, append(b.calls, c); c.Ops[0].Retried {
-		b.trace()
-		b.promote(c)
+	b.added++
+	c.place, b.calls, b.bytes = place{held: true, number: b.added}, append(b.calls, c), b.bytes+c.size
+}
+
+func (b *backlog) remove(c *call) {
+	if c.held {
+		c.held, b.bytes = false, b.bytes-c.size
 	}
+}
+
+// rank ranks the new calls. In an overload nearly all are retries, so that counts for nothing.
+func (b *backlog) rank(overloaded bool) {
+	if b.paidTo == nil {
+		b.paidTo = map[Session]time.Duration{}
+	}
+	for ; b.ranked < len(b.calls); b.ranked++ {
+		c := b.calls[b.ranked]
+		if !c.held {
+			continue
+		}
+		c.rank = min(max(b.paidTo[c.session()], c.cameAt)+time.Duration(c.size)*time.Second/lightRate, c.Deadline)
+		if b.paidTo[c.session()] = c.rank; !c.ordinary {
+			c.rank += 4 * sweepEvery // so it is shed before any ordinary one
+		}
+		if c.Ops[0].Retried && !overloaded {
+			c.rank -= c.life()
+		}
+		heap.Push(&b.queue, c)
+	}
+	b.prune()
+}
+
+// prune is for a lasting overload, in which the backlog is never empty.
+func (b *backlog) prune() {
+	size := func() int { return len(b.queue) + len(b.paidTo) + len(b.last) }
+	if size() <= b.pruneAt || len(b.calls) == 0 {
+		return
+	}
+	b.queue = slices.DeleteFunc(b.queue, func(c rankedCall) bool { return !c.held })
+	heap.Init(&b.queue)
+	maps.DeleteFunc(b.paidTo, func(_ Session, to time.Duration) bool { return to < b.calls[len(b.calls)-1].cameAt })
+	maps.DeleteFunc(b.last, func(_ Lane, c *call) bool { return !c.held && c.after == nil })
+	b.pruneAt = 2 * size()
 }
 
 func (b *backlog) trace() {
 	if b.last == nil {
 		b.last = map[Lane]*call{}
-	} else if len(b.last) > b.pruneAt { // under a lasting overload the backlog is never empty
-		maps.DeleteFunc(b.last, func(_ Lane, c *call) bool { return !c.held && c.after == nil })
-		b.pruneAt = 2 * len(b.last)
 	}
 	for ; b.traced < len(b.calls); b.traced++ {
 		if c := b.calls[b.traced]; c.held {
@@ -47,35 +117,28 @@ func (b *backlog) trace() {
 	}
 }
 
-// promote also goes through calls that have been refused, since those ahead of them may still wait.
-func (b *backlog) promote(c *call) {
-	if c.promoted {
+// promote gives c and all ahead of it in its lanes a rank at least so good. It also goes through calls that have been refused.
+func (b *backlog) promote(c *call, rank time.Duration) {
+	if c.clear && c.rank <= rank {
 		return
 	}
-	c.promoted = true
-	for _, previous := range c.after {
-		b.promote(previous)
+	if c.clear = true; c.rank != rank {
+		if c.rank = rank; c.held {
+			heap.Push(&b.queue, c)
+		}
 	}
-	b.retries = append(b.retries, c)
+	for _, previous := range c.after {
+		b.promote(previous, rank)
+	}
 }
 
-// putFirst takes back calls that an epoch never ordered. No retry may pass those of its lanes.
+// putFirst takes back calls that an epoch never ordered.
 func (b *backlog) putFirst(calls []*call) {
+	calls = append(calls, slices.DeleteFunc(b.calls, func(c *call) bool { return !c.held })...)
+	slices.SortFunc(calls, func(c, d *call) int { return cmp.Compare(c.number, d.number) })
+	*b = backlog{added: b.added}
 	for _, c := range calls {
-		c.held = true
-	}
-	retries := b.retries
-	// One that left as a retry may still have its old place too.
-	places := map[*call]bool{}
-	b.calls = slices.DeleteFunc(append(calls, b.calls...), func(c *call) bool {
-		again := places[c]
-		places[c], c.promoted, c.after = true, false, nil
-		return again
-	})
-	b.retries, b.traced, b.last = nil, 0, nil
-	for _, c := range retries {
-		b.trace()
-		b.promote(c)
+		b.add(c)
 	}
 }
 
@@ -83,30 +146,36 @@ func (b *backlog) putFirst(calls []*call) {
 func (b *backlog) oldest() *call {
 	for len(b.calls) > 0 && !b.calls[0].held {
 		b.calls[0].after = nil
-		b.calls[0], b.calls, b.traced = nil, b.calls[1:], max(b.traced-1, 0)
-	}
-	for len(b.retries) > 0 && !b.retries[0].held {
-		b.retries[0], b.retries = nil, b.retries[1:]
+		b.calls[0], b.calls, b.traced, b.ranked = nil, b.calls[1:], max(b.traced-1, 0), max(b.ranked-1, 0)
 	}
 	if len(b.calls) == 0 {
-		b.last = nil
+		*b = backlog{calls: b.calls, added: b.added}
 		return nil
 	}
 	return b.calls[0]
 }
 
-// take removes the call whose turn it is. There must be one.
-func (b *backlog) take() *call {
-	c := b.oldest()
-	if b.retryNext = !b.retryNext; b.retryNext && len(b.retries) > 0 {
-		c = b.retries[0]
+// next is the call whose turn it is, or nil.
+func (b *backlog) next(overloaded bool) *call {
+	oldest := b.oldest()
+	if len(b.queue) == 0 {
+		return oldest
 	}
-	c.held = false
-	return c
+	for b.rank(overloaded); ; {
+		switch first := b.queue[0]; {
+		case !first.held:
+			heap.Pop(&b.queue)
+		case first.clear || first.call == oldest:
+			return first.call
+		default:
+			b.trace()
+			b.promote(first.call, first.rank)
+		}
+	}
 }
 
-// within counts the calls that came in the span of time that begins with the oldest.
-func (b *backlog) within(span time.Duration) int {
-	end := b.oldest().cameAt + span
-	return sort.Search(len(b.calls), func(i int) bool { return b.calls[i].cameAt > end })
+// take removes the next call. Nothing is ahead of it in its lanes.
+func (b *backlog) take(c *call) {
+	b.remove(c)
+	c.after = nil
 }

@@ -56,7 +56,10 @@ func TestNoRetryPassesAWriteOfItsLanes(t *testing.T) {
 			switch what := rng.IntN(20); {
 			case what < 10 && now < 300:
 				op := record.Op{Key: fmt.Append(nil, rng.IntN(40)), Retried: what < 2}
-				b.add(&call{Request: &Request{Ops: []record.Op{op}, Session: rng.Uint32N(40)}, cameAt: now})
+				b.add(&call{Request: &Request{Ops: []record.Op{op}, Session: rng.Uint32N(40), Deadline: now + time.Second}, cameAt: now, size: rng.IntN(2000)})
+				if rng.IntN(2) == 0 {
+					b.rank(false)
+				}
 				open++
 			case b.oldest() == nil:
 			case what == 10:
@@ -64,10 +67,13 @@ func TestNoRetryPassesAWriteOfItsLanes(t *testing.T) {
 				b.putFirst(slices.Clone(sent[kept:]))
 				sent = sent[:kept]
 			case what > 13:
-				sent = append(sent, b.take())
+				c := b.next(false)
+				b.take(c)
+				sent = append(sent, c)
 			default:
 				if c := b.calls[rng.IntN(len(b.calls))]; c.held {
-					c.held, open = false, open-1
+					b.remove(c)
+					open--
 				}
 			}
 		}

@@ -56,7 +56,9 @@ type Host struct {
 
 	inbox      []bundle
 	inboxBytes int
-	rounds     map[uint64]uint64 // of each ticket's last receipt
+	ordered    uint64                          // bytes that have left it
+	lately     struct{ requests, batches int } // see Yield
+	rounds     map[uint64]uint64               // of each ticket's last receipt
 	sequencer
 
 	unsynced      []proposal // oldest first
@@ -130,7 +132,7 @@ func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	}
 	switch kind {
 	case wire.KindRequests:
-		return h.onRequests(r)
+		return h.onRequests(now, r)
 	case wire.KindTail:
 		return h.onTail(now, r)
 	}
@@ -149,9 +151,9 @@ func (h *Host) Message(now time.Duration, kind byte, r *wire.Reader) error {
 	return nil
 }
 
-func (h *Host) onRequests(r *wire.Reader) error {
+func (h *Host) onRequests(now time.Duration, r *wire.Reader) error {
 	u, err := readBundle(r)
-	if err == nil && u.epoch == h.tag && h.inboxBytes < maxInboxBytes {
+	if u.cameAt = now; err == nil && u.epoch == h.tag && h.inboxBytes < maxInboxBytes {
 		h.inbox = append(h.inbox, u)
 		h.inboxBytes += u.size
 	}
@@ -272,14 +274,31 @@ func (h *Host) orderBatch(now time.Duration) {
 			h.giveReceipt(u)
 		}
 		if h.orderNext(u); len(u.requests) == 0 {
-			h.inboxBytes -= u.size
+			h.inboxBytes, h.ordered, h.lately.requests = h.inboxBytes-u.size, h.ordered+uint64(u.size), h.lately.requests+u.size
 			*u = bundle{}
 			h.inbox = h.inbox[1:]
 		}
 	}
 	if b, ok := h.finish(); ok {
+		h.lately.batches += len(b.Data)
 		h.propose(now, b)
 	}
+}
+
+// Inbox describes the requests that wait to be ordered.
+func (h *Host) Inbox(now time.Duration) link.Progress {
+	p := link.Progress{Sent: h.ordered, Unsent: h.inboxBytes}
+	if len(h.inbox) > 0 {
+		p.Waited = now - h.inbox[0].cameAt
+	}
+	return p
+}
+
+// Yield is how many bytes of batches a byte of requests has made, over about the last eight calls.
+func (h *Host) Yield() float64 {
+	l := &h.lately
+	l.requests, l.batches = l.requests*7/8, l.batches*7/8
+	return float64(l.batches+usualBytes) / float64(l.requests+usualBytes)
 }
 
 // giveReceipt answers an empty bundle, or one that follows a gap, once in each round.
@@ -293,3 +312,16 @@ func (h *Host) giveReceipt(u *bundle) {
 		h.SendDown(p.encode())
 	}
 }
+
+// smoothed is a moving average of how long an answer takes.
+type smoothed time.Duration
+
+func (s *smoothed) add(sample time.Duration) {
+	if *s == 0 {
+		*s = smoothed(sample)
+	}
+	*s += (smoothed(sample) - *s) / 8
+}
+
+// overdue is the wait after which an answer is probably not coming.
+func (s smoothed) overdue() time.Duration { return 3*time.Duration(s) + 30*time.Millisecond }

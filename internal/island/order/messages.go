@@ -72,11 +72,13 @@ type bundle struct {
 	epoch  epoch.Tag
 	ticket uint64
 	round  uint64 // see sender
+	bulk   int    // so many of its bytes went as bulk work
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
 	first    uint64 // the number of requests[0]
 	requests []int  // how many steps each has
 	size     int
+	cameAt   time.Duration
 	coming   *Coming // nil outside a merge
 
 	body  []byte // the requests that have no steps yet. They take far less room like this than decoded
@@ -90,12 +92,19 @@ type bundle struct {
 
 // appendHeader starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) appendHeader(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendFixed(wire.AppendFixed(append(b, wire.KindRequests), uint64(u.epoch)), u.ticket), u.round)
+	b = wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests), u.ticket), uint64(u.bulk))
+	b = wire.AppendUint(wire.AppendFixed(b, uint64(u.epoch)), u.round)
 	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
 
+// SenderOf reads from a bundle whose it is, and how many of its bytes went as bulk work.
+func SenderOf(bundle []byte) (ticket uint64, bulk int) {
+	r := wire.NewReader(bundle)
+	return r.Fixed(), int(min(r.Uint(), uint64(len(bundle))))
+}
+
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), epoch: epoch.ReadTag(r), ticket: r.Fixed(), round: r.Uint(), floor: r.Uint()}
+	u := bundle{size: r.Len(), ticket: r.Fixed(), bulk: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	u.coming, u.body = readComing(r), r.Rest()
 	if err := r.Err(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/island/credit"
 	"atoll/internal/storage/replica"
 )
 
@@ -49,7 +50,9 @@ type Requester struct {
 	sweepAt time.Duration
 	dueAt   time.Duration // no deadline is earlier
 
-	overloadedUntil time.Duration
+	Credit    credit.Account
+	demand    demand
+	enteredAt time.Duration // when a call last left the backlog for a series
 
 	proof    uint64 // the last Route's
 	provedAt time.Duration
@@ -77,10 +80,13 @@ type call struct {
 	encoded        []byte // while in a series
 	cameAt, sentAt time.Duration
 	answered       bool
-	held, promoted bool    // it is in the backlog, and among its retries
-	after          []*call // there, those just ahead of it in its lanes
-	coming         *Coming // when it was encoded
+	ordinary, bulk bool // as it came, and as it went
+	place
+	coming *Coming // when it was encoded
 }
+
+// life is how long it may wait in all.
+func (c *call) life() time.Duration { return c.Deadline - c.cameAt }
 
 // A Route is what the node knows of its way to the host.
 type Route struct {
@@ -119,13 +125,16 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		return
 	}
 	q.Floors.markRetry(c.session(), c.Ops)
+	c.ordinary = q.Credit.Came(now, r.Writer, c.size)
+	q.demand.came(c)
 	q.waiting.add(c)
 	q.dueAt = min(q.dueAt, r.Deadline)
 }
 
 func (q *Requester) answer(c *call, o Outcome) {
 	if !c.answered {
-		c.answered, c.held = true, false
+		c.answered = true
+		q.waiting.remove(c)
 		q.open--
 		q.openBytes -= c.size
 		q.Floors.Note(c.session(), c.Ops, o)
@@ -155,7 +164,7 @@ func (q *Requester) Follow(o *epoch.Opening) {
 	if o.Partial != nil {
 		q.current.noResults = NoKeeper
 	}
-	q.sender = sender{round: 1, window: window{share: q.share}}
+	q.sender = sender{round: 1}
 }
 
 // takeBack removes the calls that the series' epoch never ordered.
@@ -186,23 +195,24 @@ func (s *series) trim() {
 
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
-	if !route.Confirmed || route.Moved {
-		q.brokeAt = now
-	}
+	q.Credit.Fill(now)
+	defer q.Credit.Save()
 	if route.Proof != q.proof {
 		q.proof, q.provedAt = route.Proof, now
 	}
 	if route.Begun && !q.begun {
 		q.begin(now, route.Skipped)
 	}
-	if q.open == 0 && len(q.earlier) == 0 {
-		q.waiting = backlog{}
+	if q.weighDemand(now); q.open == 0 && len(q.earlier) == 0 {
 		return math.MaxInt64
 	}
 	if now >= q.sweepAt {
 		q.sweepAt = now + sweepEvery
 		if now >= q.dueAt-q.backlogMargin() || route.Hopeless {
 			q.sweep(now, route.Hopeless)
+		}
+		if route.Confirmed {
+			q.shed(now)
 		}
 	}
 	q.earlier = slices.DeleteFunc(q.earlier, func(s *series) bool {
@@ -214,6 +224,7 @@ func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	if route.Confirmed && len(q.earlier) == 0 {
 		return q.send(now, route)
 	}
+	q.waiting.rank(q.demand.overloaded)
 	return q.sweepAt
 }
 
@@ -233,13 +244,7 @@ func (q *Requester) sweep(now time.Duration, hopeless bool) {
 		}
 	}
 	q.waiting.oldest()
-	if s := q.current; len(s.calls) > 0 && s.calls[0].Deadline <= now {
-		q.note(now, s.calls[0], s.bytes)
-	}
-	sent := q.current.bytes
-	if q.giveUp(q.current, now); q.current.bytes < sent {
-		q.abandoned, q.abandonedIn = q.abandoned+sent-q.current.bytes, q.round
-	}
+	q.giveUp(q.current, now)
 	for _, s := range q.earlier {
 		q.giveUp(s, now)
 	}

@@ -1,9 +1,9 @@
 package order
 
 import (
-	"math"
 	"time"
 
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -17,10 +17,10 @@ const (
 	blindResendBytes = 64 << 10
 	// leastPatience allows for a lost packet or a slow sync.
 	leastPatience = 50 * time.Millisecond
-	// So much of a backlog is on its way at once; see flight. Less leaves the host idle, and more only makes retries wait.
-	leastFlight, fullFlight = 300 * time.Millisecond, 600 * time.Millisecond
-	// So few writes fill no link, and go at once however long they were held.
-	fewWrites = 32
+	// drainTime is how long answers may take when all nodes begin to send their backlogs. So few writes as fewWrites are no backlog.
+	drainTime, fewWrites = 300 * time.Millisecond, 32
+	// These bound what is on its way, whatever the credit.
+	maxSentRequests, maxSentBytes = epoch.MaxGaps, 512 << 10
 )
 
 // Links are reliable, so a request is lost only when a route changes, and a late
@@ -28,14 +28,13 @@ const (
 // therefore asks: it sends an empty bundle behind the rest. The host gives a
 // receipt for that, and for a bundle that has overtaken a lost one.
 type sender struct {
-	window
-	answerTime  smoothed
-	round       uint64 // rises with each question and receipt; only this one's receipt counts
-	abandonedIn uint64 // the round in which a request was last given up
-	unsent      uint64 // the number of the next request to send
-	askAt       time.Duration
-	asks        int     // since the last answer
-	coming      *Coming // the Route's, or nil if that has no records
+	roundTrip  time.Duration
+	answerTime smoothed
+	round      uint64 // rises with each question and receipt; only this one's receipt counts
+	unsent     uint64 // the number of the next request to send
+	askAt      time.Duration
+	asks       int     // since the last answer
+	coming     *Coming // the Route's, or nil if that has no records
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -48,13 +47,8 @@ func (q *Requester) OnReceipt(r *wire.Reader) error {
 	if r.Done() != nil || p.ticket != q.current.ticket {
 		return r.Err()
 	}
-	// Under a long delay every receipt is of an earlier round, and must still free the window.
-	if p.round > q.abandonedIn {
-		q.drained()
-	}
 	if p.round == q.round {
 		q.round++
-		q.drained()
 		if p.lacks > 0 {
 			q.unsent = min(q.unsent, p.lacks)
 		}
@@ -67,7 +61,7 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 	// Or on a route that has become longer, every answer would seem overdue.
 	q.roundTrip, q.answerTime = route.RoundTrip, max(q.answerTime, smoothed(route.RoundTrip))
 	switch {
-	case len(s.calls) == 0 && q.abandoned == 0:
+	case len(s.calls) == 0:
 		q.postponeAsking(now)
 	case route.Moved && s.bytes <= blindResendBytes:
 		q.round++
@@ -77,25 +71,30 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.round++
 		q.asks++
 		q.postponeAsking(now)
-		q.SendUp(now, q.appendHeader(nil, nil))
+		q.SendUp(now, q.appendHeader(nil, nil, 0))
 	}
-	if !q.unheard(now) {
-		q.admit(now, route)
+	if next = q.sweepAt; !q.unheard(now) {
+		next = min(next, q.admit(now, route))
+	}
+	if q.waiting.oldest() != nil {
+		q.waiting.rank(q.demand.overloaded)
 	}
 	for q.unsent = max(q.unsent, s.first, s.taken+1); q.unsent < s.first+uint64(len(s.calls)); {
 		calls := s.calls[q.unsent-s.first:]
-		count, size := 0, 0
+		count, size, bulk := 0, 0, 0
 		for ; count < len(calls) && size < bundleBytes && calls[count].coming == calls[0].coming; count++ {
-			size += len(calls[count].encoded)
+			if size += len(calls[count].encoded); calls[count].bulk {
+				bulk += len(calls[count].encoded)
+			}
 		}
-		msg := q.appendHeader(make([]byte, 0, headBytes+size), calls[0].coming)
+		msg := q.appendHeader(make([]byte, 0, headBytes+size), calls[0].coming, bulk)
 		for _, c := range calls[:count] {
 			msg = append(msg, c.encoded...)
 		}
 		q.unsent += uint64(count)
 		q.SendUp(now, msg)
 	}
-	return q.sweepAt
+	return next
 }
 
 // patience is how long an answer may take before it is overdue.
@@ -128,10 +127,10 @@ func (q *Requester) answerBound(now time.Duration) time.Duration {
 	return took * 5 / 4
 }
 
-// backlogMargin is how long answers may take when all nodes begin to send their backlogs.
+// backlogMargin is how long before its deadline a held write must leave.
 func (q *Requester) backlogMargin() time.Duration {
 	if q.open-q.current.open > fewWrites {
-		return leastFlight
+		return drainTime
 	}
 	return 0
 }
@@ -140,35 +139,22 @@ func (q *Requester) backlogMargin() time.Duration {
 // The first quarter of its time is always early enough, or none would be sent.
 func (q *Requester) tooLate(now time.Duration, c *call) bool {
 	needs := q.answerBound(now)
-	needs += max(q.backlogMargin()-needs, (needs-2*q.roundTrip)/2, 0) // queues may grow, but not the path
+	needs += max(q.backlogMargin(), (needs-2*q.roundTrip)/2) // queues may grow, but not the path
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 
-func (q *Requester) appendHeader(b []byte, coming *Coming) []byte {
+func (q *Requester) appendHeader(b []byte, coming *Coming, bulk int) []byte {
 	s := q.current
-	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first), coming: coming}.appendHeader(b)
+	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, bulk: bulk, floor: s.first, first: max(q.unsent, s.first), coming: coming}.appendHeader(b)
 }
 
-// flight is how many calls may be on their way.
-//
-// Of a backlog, that is as many as came in a short time. So answers set the pace, each node gets through its stall equally
-// fast, and the island's oldest writes go first. A host that keeps up orders such a flight within that same time.
-func (q *Requester) flight(now time.Duration, oldest *call) int {
-	span := min(max(oldest.Deadline-now, leastFlight), fullFlight)
-	span = max(span, 2*q.roundTrip, q.answerBound(now))
-	if now-oldest.cameAt <= span || q.backlogMargin() == 0 {
-		return math.MaxInt
+// admit moves waiting calls into the current series, as far as there is credit, and returns when there will be more.
+// The rest wait where they can still be refused.
+func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
+	s := q.current
+	if q.waiting.oldest() == nil {
+		return q.sweepAt
 	}
-	return max(fewWrites, q.waiting.within(span))
-}
-
-// admit moves waiting calls into the current series, as far as the window allows. The rest wait where they can still be refused.
-func (q *Requester) admit(now time.Duration, route Route) {
-	oldest := q.waiting.oldest()
-	if oldest == nil {
-		return
-	}
-	s, most := q.current, q.flight(now, oldest)
 	if len(route.Coming.All) == 0 {
 		q.coming = nil
 	} else if q.coming == nil || !q.coming.equal(route.Coming) {
@@ -176,17 +162,23 @@ func (q *Requester) admit(now time.Duration, route Route) {
 	}
 	hostHolds := route.HostHolds.Union(s.own)
 	merging := !hostHolds.Covers(q.Replica.Seen())
-	for len(s.onTheirWay()) < most && q.fits(s.open, s.bytes) && q.waiting.oldest() != nil {
-		q.enter(now, q.waiting.take(), merging, hostHolds)
+	for s.open < maxSentRequests && s.bytes < maxSentBytes {
+		c := q.waiting.next(q.demand.overloaded)
+		if c == nil {
+			break
+		}
+		if wait := q.Credit.Wait(c.size, c.ordinary); wait > 0 {
+			return now + max(wait, mostBatchGap)
+		}
+		q.waiting.take(c)
+		q.enter(now, c, merging, hostHolds)
 	}
+	return q.sweepAt
 }
 
 // enter puts c in the current series, unless it is refused.
 func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds frontier.Frontier) {
 	if q.tooLate(now, c) {
-		if c.cameAt > q.brokeAt {
-			q.overloadedUntil = now + overloadLasts
-		}
 		q.refuse(c, TooFast)
 		return
 	}
@@ -200,6 +192,7 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 		return
 	}
 	s := q.current
+	c.bulk, q.enteredAt, q.demand.sent = q.Credit.Spend(c.size, len(c.encoded), c.ordinary), now, q.demand.sent+c.size
 	c.sentAt, s.calls, s.open, s.bytes = now, append(s.calls, c), s.open+1, s.bytes+len(c.encoded)
 }
 

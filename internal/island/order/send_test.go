@@ -10,39 +10,6 @@ import (
 	"atoll/internal/data/wire"
 )
 
-func TestLateReceiptsFreeTheWindow(t *testing.T) {
-	const step, delay = 10 * time.Millisecond, 1500 * time.Millisecond
-	f := newOffice(t, 1)
-	q, sent := f.requester, 0
-	receipts := map[time.Duration][]byte{} // by when they arrive
-	q.SendUp = func(now time.Duration, msg []byte) {
-		u, _ := readBundle(wire.NewReader(msg[1:]))
-		if sent += len(u.requests); len(u.requests) == 0 {
-			receipts[now+delay] = receipt{ticket: u.ticket, round: u.round}.encode()[1:]
-		}
-	}
-	write := func(hold time.Duration) {
-		q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 60<<10)))}, Deadline: f.now + hold, Done: func(Outcome) {}})
-	}
-	run := func(span time.Duration) {
-		for end := f.now + span; f.now < end; f.now += step {
-			if msg := receipts[f.now]; msg != nil {
-				_ = q.OnReceipt(wire.NewReader(msg))
-			}
-			q.Step(f.now, Route{Confirmed: true, CaughtUp: true})
-		}
-	}
-	write(time.Second)
-	run(time.Second + 5*step)
-	write(time.Minute)
-	if run(time.Second); sent != 1 {
-		t.Fatalf("%d writes were sent, while one that was given up may still fill the queue", sent)
-	}
-	if run(2 * delay); sent != 2 {
-		t.Fatalf("%d writes were sent, after a receipt had shown the queue empty", sent)
-	}
-}
-
 func TestOnlyASmallWindowIsResentWhenTheRouteMoves(t *testing.T) {
 	for writes, want := range map[int]int{2: 2, 20: 0} {
 		f := newOffice(t, 1)
@@ -55,7 +22,10 @@ func TestOnlyASmallWindowIsResentWhenTheRouteMoves(t *testing.T) {
 		for range writes {
 			q.Submit(f.now, &Request{Ops: []record.Op{set("k", string(make([]byte, 8<<10)))}, Deadline: f.now + time.Minute})
 		}
-		q.Step(f.now, Route{Confirmed: true})
+		for sent < writes {
+			f.now += 10 * time.Millisecond
+			q.Step(f.now, Route{Confirmed: true, RoundTrip: time.Second})
+		}
 		sent = 0
 		if q.Step(f.now, Route{Confirmed: true, Moved: true}); sent != want {
 			t.Errorf("%d of %d writes were resent at the move, want %d", sent, writes, want)
@@ -85,7 +55,7 @@ func TestAFewHeldWritesGoAtOnce(t *testing.T) {
 	}
 }
 
-func TestABreakShrinksNoWindowAndAWriteThatCannotBeAnsweredIsRefused(t *testing.T) {
+func TestAWriteThatCannotBeAnsweredIsRefused(t *testing.T) {
 	f := newOffice(t, 1)
 	q := f.requester
 	q.SendUp = func(time.Duration, []byte) {}
@@ -99,8 +69,8 @@ func TestABreakShrinksNoWindowAndAWriteThatCannotBeAnsweredIsRefused(t *testing.
 	write()
 	f.now += 2100 * time.Millisecond
 	q.Step(f.now, Route{})
-	if q.Step(f.now, Route{Confirmed: true, RoundTrip: 700 * time.Millisecond}); q.size() != maxSentBytes || !slices.Equal(fates, []Fate{Uncertain, Refused}) {
-		t.Errorf("the window is %d, and the writes ended as %v", q.size(), fates)
+	if q.Step(f.now, Route{Confirmed: true, RoundTrip: 700 * time.Millisecond}); !slices.Equal(fates, []Fate{Uncertain, Refused}) {
+		t.Errorf("the writes ended as %v", fates)
 	}
 }
 

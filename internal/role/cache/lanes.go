@@ -1,6 +1,11 @@
 package cache
 
-import "atoll/internal/island/order"
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/island/order"
+)
 
 // lanes has the writes that sources have yet to answer. A lane's writes keep their order, so they go to a new source
 // only once the last has answered all of its own. While the source stays, no write's lanes need be known.
@@ -77,4 +82,12 @@ func (l *lanes) openElsewhere(source string) bool {
 		}
 	}
 	return false
+}
+
+// Holder is the source if that is another node, and has had a write for half of its time.
+func (f *Front) Holder(now time.Duration) string {
+	if f.Remote() && slices.ContainsFunc(f.lanes.present, func(j *job) bool { return now-j.arrived > j.deadline-now }) {
+		return f.source.Node
+	}
+	return ""
 }

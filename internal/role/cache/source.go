@@ -15,11 +15,12 @@ func Fit(m *view.Advert) bool {
 // and in a merge another site's have the other side's writes. Then comes fitness, and then sparing the host and the standby.
 // Among equals the best rank wins: that is the site's gateway, so writes take no detour.
 // But a gateway that other sites depend on is spared too.
-func ChooseKeeper(v *view.View, neighbours []string, host, standby string) *view.Advert {
+// It does not leave the holder of its backlog just to spare it: new writes, and so retries, would wait for all of that.
+func ChooseKeeper(v *view.View, neighbours []string, host, standby, holder string) *view.Advert {
 	tree := v.Tree(host)
 	score := func(m *view.Advert) (n int) {
 		for _, good := range []bool{m.DiskOK, m.Standing >= view.Lapsed, m.Site == v.Self.Site, Fit(m),
-			m.ID != host, m.Health == 0, m.ID != standby, m.Standing == view.Ready, !tree.Relays(m.ID)} {
+			m.ID != host, m.Health == 0, m.ID == holder, m.ID != standby, m.Standing == view.Ready, !tree.Relays(m.ID)} {
 			if n *= 2; good {
 				n++
 			}

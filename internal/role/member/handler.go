@@ -96,6 +96,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 			return nil
 		}
 		return n.forwardDown(msg)
+	case wire.KindGrant:
+		return n.granter.OnGrant(now, peer, r)
 	case wire.KindEnlist:
 		return n.elector.OnEnlist(now, peer, r)
 	case wire.KindDecline:

@@ -22,6 +22,7 @@ import (
 	"atoll/internal/data/status"
 	"atoll/internal/data/users"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/credit"
 	"atoll/internal/island/election"
 	"atoll/internal/island/feed"
 	"atoll/internal/island/fresh"
@@ -86,6 +87,7 @@ type Node struct {
 	elector   *election.Elector
 	standing  *election.Standing
 	health    health.Monitor
+	granter   *credit.Granter
 	requester *order.Requester
 	feed      *feed.Feed
 	merger    *merge.Merger
@@ -220,6 +222,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
 		Owed: n.readsWaitFor, Synced: n.standbyHas})
+	n.wireCredit()
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
 		BesideTree: n.besideTree,
 		SourceFor:  n.feed.SourceFor, Parent: n.feedParent})

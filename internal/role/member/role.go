@@ -34,6 +34,7 @@ type keeping struct {
 	nextRow    int // see handOverLosers
 
 	keeper      *view.Advert // the neighbour to use while this node has no whole copy
+	holder      string       // see cache.ChooseKeeper
 	keeperStale bool
 
 	recoveries frontier.Frontier // see noticeRecovery
@@ -121,9 +122,9 @@ func (n *Node) source() cache.Source {
 	if n.whole() && n.lease.CaughtUp() && !n.lease.Behind() && !n.lags() && n.replica.FillsGaps() {
 		return own
 	}
-	if k.keeperStale {
-		k.keeperStale = false
-		k.keeper = cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby)
+	if holder := n.front.Holder(n.steppedAt); k.keeperStale || holder != k.holder {
+		k.keeperStale, k.holder = false, holder
+		k.keeper = cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby, holder)
 	}
 	elected := n.view.Member(n.elector.Elected())
 	_, proved := n.lease.Age(n.steppedAt)

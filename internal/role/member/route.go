@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/wire"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
 )
 
@@ -51,6 +52,7 @@ func (n *Node) findRoute() {
 		n.elector.RouteMoved()
 	}
 	n.route, n.keeping.keeperStale = next, true
+	n.placeGranter()
 	if next.parent != "" {
 		n.sendUnrouted(n.steppedAt)
 	}
@@ -70,8 +72,12 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	}
 	// A caller waits for each host or standby whose advert reaches it, so reports must not queue behind writes.
 	class := link.Write
-	if msg[2] == wire.KindReport {
+	switch msg[2] {
+	case wire.KindReport, wire.KindFull:
 		class = link.Control
+	case wire.KindRequests:
+		keeper, bulk := order.SenderOf(msg[3:])
+		n.granter.Passed(keeper, len(msg), bulk)
 	}
 	switch {
 	case n.elector.Elected() == n.cfg.ID:
@@ -120,6 +126,8 @@ func (n *Node) arrived(now time.Duration, kind byte, r *wire.Reader) error {
 	switch kind {
 	case wire.KindReport:
 		return n.elector.OnReport(now, r)
+	case wire.KindFull:
+		return n.granter.OnFull(now, r)
 	case wire.KindClock:
 		return n.onClock(now, r)
 	case wire.KindShareGrant, wire.KindSettle:

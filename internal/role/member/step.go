@@ -49,7 +49,10 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.publishStatus()
 	dueAt = min(dueAt, n.replica.Step(now), n.metaCheckAt)
 	n.settleRole(now, dueAt)
-	return n.stepLinks(now, min(next, dueAt))
+	if next = n.stepLinks(now, min(next, dueAt)); n.stepCredit(now) {
+		return min(next, n.links.Step(now))
+	}
+	return next
 }
 
 // stepLinks ends a pass, and returns when the next is due.

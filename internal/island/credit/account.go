@@ -1,0 +1,110 @@
+package credit
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"atoll/internal/data/record"
+)
+
+const (
+	// A request that costs more than BulkBytes is bulk work, and so is what one node writes beyond OrdinaryRate bytes a second.
+	BulkBytes, OrdinaryRate = 4 << 10, 32 << 10
+	// Between sites, bulk work begins at firstRate. It doubles in the time that word of a queue takes to come.
+	firstRate = 256 << 10
+	// savedBytes is how much ordinary credit outlasts a stall. So few bytes fill no link.
+	savedBytes = 16 << 10
+)
+
+// An Account is a keeper's credit. It does not belong to an epoch. Its zero value is ready.
+type Account struct {
+	place   Place
+	granted grant
+
+	all, bulk bucket
+	tried     float64 // the rate that bulk work has worked up to
+	// ordinary is what ordinary writes have brought with them. It is more than they need, so that a backlog of them always shrinks.
+	ordinary int
+	paidTo   map[record.Writer]time.Duration // each node's writes, at the OrdinaryRate
+	filledAt time.Duration
+}
+
+// A bucket lets a request of any size go, and is then in debt for it.
+type bucket struct {
+	rate, tokens float64
+	owes         float64 // the size of that request. Smaller ones need not wait until it is paid for
+}
+
+func (b *bucket) fill(elapsed time.Duration) {
+	if b.rate == unlimited {
+		b.tokens = 1
+	} else {
+		b.tokens = min(b.tokens+b.rate*elapsed.Seconds(), b.rate*max(elapsed, linkQueue).Seconds())
+	}
+}
+
+// wait is the time until a request may go.
+func (b *bucket) wait(size int) time.Duration {
+	lacks := min(float64(size)-b.owes, 0) - b.tokens
+	return time.Duration(math.Ceil(max(lacks, 0) / b.rate * float64(time.Second)))
+}
+
+func (b *bucket) take(size int) {
+	if b.tokens >= 0 {
+		b.owes = float64(size)
+	}
+	b.tokens -= float64(size)
+}
+
+// Came takes in a new request of a node, and reports whether it is ordinary.
+func (a *Account) Came(now time.Duration, from record.Writer, size int) (ordinary bool) {
+	paidTo := max(a.paidTo[from], now-time.Second) + time.Duration(size)*time.Second/OrdinaryRate
+	if size > BulkBytes || paidTo > now {
+		return false
+	}
+	if a.paidTo == nil {
+		a.paidTo = map[record.Writer]time.Duration{}
+	}
+	a.paidTo[from], a.ordinary = paidTo, a.ordinary+size*5/4
+	return true
+}
+
+// Fill comes before a round of spending.
+func (a *Account) Fill(now time.Duration) {
+	elapsed := now - a.filledAt
+	switch doublings := elapsed.Seconds() / (2*tick + a.place.Radius).Seconds(); {
+	case a.place.OneSite:
+		a.tried = unlimited
+	case a.tried == 0 || a.tried == unlimited:
+		a.tried = firstRate
+	case a.bulk.tokens < 0 && a.bulk.rate == a.tried:
+		a.tried *= math.Exp2(min(doublings, 1))
+	case a.bulk.tokens >= 0 && a.tried > firstRate: // the links may have changed by the time that it is next needed
+		a.tried = max(a.tried*math.Exp2(-doublings/16), firstRate)
+	}
+	a.all.rate, a.bulk.rate, a.filledAt = cmp.Or(a.granted.all, unlimited), min(a.tried, cmp.Or(a.granted.bulk, unlimited)), now
+	a.all.fill(min(elapsed, 2*tick))
+	a.bulk.fill(min(elapsed, 2*tick))
+}
+
+// Save comes after it.
+func (a *Account) Save() { a.ordinary = min(a.ordinary, savedBytes) }
+
+// Wait is the time until there is credit for a request.
+func (a *Account) Wait(size int, ordinary bool) time.Duration {
+	if ordinary && size <= a.ordinary {
+		return a.all.wait(size)
+	}
+	return max(a.all.wait(size), a.bulk.wait(size))
+}
+
+// Spend pays for a request that has taken so many bytes in the end, and reports whether it went as bulk work.
+func (a *Account) Spend(size, bytes int, ordinary bool) (bulk bool) {
+	if a.all.take(bytes); ordinary && size <= a.ordinary {
+		a.ordinary -= size
+		return false
+	}
+	a.bulk.take(bytes)
+	return true
+}

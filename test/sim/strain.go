@@ -152,11 +152,21 @@ func (w *World) Starve(m *Machine, gap, d time.Duration) {
 	turn()
 }
 
-// Burst writes large values through a node, all at once. Nobody waits for the answers.
+// Burst writes large values through a node, all at once and with no need of credit, as when a link has just narrowed. Nobody waits for the answers.
 func (w *World) Burst(m *Machine, size int) {
 	w.logf("a burst of %d bytes through %s", size, m.ID)
 	w.noteBulk()
+	w.overdraw(size)
 	for _, op := range w.bulk("burst", size) {
 		m.Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
+	}
+}
+
+// overdraw lets each keeper send so many bytes of large values with no credit.
+func (w *World) overdraw(size int) {
+	for _, m := range w.machines {
+		if m.Node != nil {
+			m.Node.Overdraw(size * 9 / 8)
+		}
 	}
 }

@@ -158,9 +158,10 @@ func twoSitesWith(nodesA, nodesB int, links string) string {
 	return "name: two\nseed: 1\nduration: 1s\nsites:\n" + fmt.Sprintf(site, "a", nodesA, "[64, 32, 16]") + fmt.Sprintf(site, "b", nodesB, "[8, 4]") + "links:\n" + links
 }
 
-// writeBulk has a node write at this rate for d, and waits for no answer.
+// writeBulk has a node write at this rate for d, and waits for no credit or answer.
 func (b bench) writeBulk(node string, mbit float64, d time.Duration) {
 	const gap = 40 * time.Millisecond
+	b.overdraw(bytesIn(d, mbit))
 	for end := b.now + d; b.now < end; b.Run(gap) {
 		op := record.Op{Key: fmt.Append(nil, "bulk", b.now), Value: make([]byte, int(mbit*1e6/8*gap.Seconds()))}
 		for i := range op.Value {

@@ -19,6 +19,9 @@ const (
 
 // An Account is a keeper's credit. It does not belong to an epoch. Its zero value is ready.
 type Account struct {
+	// Overdraft is bytes of large requests that need no credit. Only the simulator sets it, to make the feed fall behind.
+	Overdraft int
+
 	place   Place
 	granted grant
 
@@ -93,6 +96,9 @@ func (a *Account) Save() { a.ordinary = min(a.ordinary, savedBytes) }
 
 // Wait is the time until there is credit for a request.
 func (a *Account) Wait(size int, ordinary bool) time.Duration {
+	if a.overdraws(size) {
+		return 0
+	}
 	if ordinary && size <= a.ordinary {
 		return a.all.wait(size)
 	}
@@ -101,6 +107,10 @@ func (a *Account) Wait(size int, ordinary bool) time.Duration {
 
 // Spend pays for a request that has taken so many bytes in the end, and reports whether it went as bulk work.
 func (a *Account) Spend(size, bytes int, ordinary bool) (bulk bool) {
+	if a.overdraws(size) {
+		a.Overdraft -= size
+		return true
+	}
 	if a.all.take(bytes); ordinary && size <= a.ordinary {
 		a.ordinary -= size
 		return false
@@ -108,3 +118,5 @@ func (a *Account) Spend(size, bytes int, ordinary bool) (bulk bool) {
 	a.bulk.take(bytes)
 	return true
 }
+
+func (a *Account) overdraws(size int) bool { return a.Overdraft > 0 && size > BulkBytes }

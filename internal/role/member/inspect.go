@@ -64,3 +64,6 @@ func (n *Node) Tree() *view.Tree {
 	}
 	return nil
 }
+
+// Overdraw sets the node's credit.Account.Overdraft.
+func (n *Node) Overdraw(bytes int) { n.requester.Credit.Overdraft = bytes }

@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
+	"atoll/internal/mesh/view"
 )
 
 // keepWriting sends increments through some nodes for d, and returns at once.
@@ -120,5 +121,20 @@ func TestASiteWhoseDisksAllHangLosesTheHost(t *testing.T) {
 		b.slowSyncs(12*time.Second, ms, b.machines[:5]...)
 		b.Run(11 * time.Second)
 		b.expectServed(p)
+	})
+}
+
+// Its island must know that, to remind its next run of the epoch.
+func TestALeafWithAHungDiskSaysThatItsEpochIsUnsaved(t *testing.T) {
+	onSeeds(t, hqAndCamp(7, 2, 40), idle(), func(b bench) {
+		b.runIn()
+		b.BreakDisk(b.Machine("hq-4"), DiskHangs, 40*time.Second)
+		b.restartNow("hq-1")
+		b.Run(4 * time.Second)
+		if leaf := b.Machine("hq-0").Node.Sees("hq-4"); leaf.Health != view.Unsaved || !leaf.Leaf {
+			b.t.Errorf("its health is %d, and it is a leaf: %v", leaf.Health, leaf.Leaf)
+		}
+		b.Run(30 * time.Second)
+		b.expectWarning("hq-0", "disk_failed", "hq-4")
 	})
 }

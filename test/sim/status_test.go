@@ -39,14 +39,17 @@ func TestThePartsOfAWriteAddUpToItsTime(t *testing.T) {
 		b.runIn()
 		for _, node := range []string{"hq-0", "hq-1", "hq-4", "camp-0", "camp-4"} {
 			var took []time.Duration
+			var said []float64
 			for range 13 {
 				began := b.now
 				b.Machine(node).Write(&order.Request{Ops: []record.Op{addOne}, Done: func(order.Outcome) { took = append(took, b.now-began) }})
 				b.Run(300 * ms)
+				said = append(said, b.statusAt(node).WriteMS())
 			}
 			slices.Sort(took)
-			if s, median := b.statusAt(node), status.Milliseconds(took[6]); s.WriteMS() < 0.7*median || s.WriteMS() > 1.3*median || len(s.Warnings) > 0 {
-				b.t.Errorf("a write at %s takes %.0f ms, and its status says %.0f: %+v %v", node, median, s.WriteMS(), s.WriteTime, s.Warnings)
+			slices.Sort(said)
+			if s, median := b.statusAt(node), status.Milliseconds(took[6]); said[6] < 0.7*median || said[6] > 1.3*median || len(s.Warnings) > 0 {
+				b.t.Errorf("a write at %s takes %.0f ms, and its status says %.0f: %+v %v", node, median, said[6], s.WriteTime, s.Warnings)
 			}
 		}
 	})

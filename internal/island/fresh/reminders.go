@@ -8,7 +8,7 @@ import (
 	"atoll/internal/mesh/view"
 )
 
-// A reminder is the lastEpoch of a node that left the view with a failed disk, and so may not have saved it.
+// A reminder is the lastEpoch of a node that left the view with a failed or stalled disk, and so may not have saved it.
 // Keepers save it and pass it on in their accounts, so it reaches the node's next run no later than the epoch's records do.
 type reminder struct {
 	node string
@@ -35,7 +35,7 @@ func (b *Barrier) reviewReminders(last, v *view.View) {
 		b.reminders = slices.DeleteFunc(b.reminders, func(m reminder) bool { return v.Member(m.node) == nil })
 	}
 	for was := range last.NotIn(v) {
-		if !was.DiskOK && !b.opening.Epoch.None() {
+		if (!was.DiskOK || was.Health&view.Unsaved != 0) && !b.opening.Epoch.None() {
 			b.keepReminder(v, reminder{was.ID, was.Boot, lastEpochOf(b.opening)})
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	stuckAfter = time.Second
 	// slowAfter is the time lost in late waits that makes a node slow. One wait adds at most stuckAfter, so it takes several.
 	slowAfter = stuckAfter * 3 / 2
+	// deadAfter is longer than any write to a disk that works.
+	deadAfter = 30 * time.Second
 	// Lost time is forgiven at 1/forgiveness of the rate at which it is lost.
 	forgiveness = 4
 )
@@ -80,7 +82,7 @@ func (m *Monitor) Stuck() bool { return m.steppedAt < m.stuckUntil }
 // Lagging reports whether its copy is too old to answer a read. That is so whatever the neighbours' are.
 func (m *Monitor) Lagging() bool { return !m.keepsUp }
 
-// Health is what a keeper's advert should say.
+// Health is what the node's advert should say.
 func (m *Monitor) Health() (h view.Health) {
 	if m.Slow() {
 		h |= view.Slow
@@ -88,11 +90,14 @@ func (m *Monitor) Health() (h view.Health) {
 	if m.Lagging() {
 		h |= view.Lagging
 	}
-	if m.hung {
+	if m.hung && m.stall <= deadAfter {
 		h |= view.Hung
 	}
 	return h
 }
+
+// DiskStalled reports whether a write has stood still for so long that the disk would be hung, if the neighbours' did better.
+func (m *Monitor) DiskStalled() bool { return m.stall > stuckAfter }
 
 // LoopGap is how long the loop keeps standing still, or 0. One stall does not count.
 func (m *Monitor) LoopGap() time.Duration { return m.gauge.lastingGap }
@@ -133,7 +138,7 @@ func (m *Monitor) Step(now time.Duration, v *view.View, c Copy) {
 		m.lost = max(0, m.lost-ran/forgiveness)
 	}
 	m.lost, m.steppedAt = min(m.lost, slowAfter+Late), now
-	if now < m.lateUntil && !v.Self.Leaf { // a leaf has no duty to lose
+	if now < m.lateUntil && (!v.Self.Leaf || m.stall > deadAfter) { // a leaf has no duty to lose, so only operators need to know
 		m.judge(now, v)
 	} else {
 		m.forgetAnswers()
@@ -177,7 +182,7 @@ func (m *Monitor) judge(now time.Duration, v *view.View) {
 	if site == unasked {
 		site = others
 	}
-	hangs := m.stall > stuckAfter
+	hangs := m.DiskStalled()
 	stuck := (hangs || m.starved && m.late == loop) && (site == better || others == better)
 	// A disk that is known to be very slow has no duty, and works. So it gets longer before it counts as failed.
 	m.hung = m.hung || hangs && (stuck || site == unasked) && (!m.Stuck() || m.stall > margin*stuckAfter)

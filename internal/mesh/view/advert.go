@@ -211,7 +211,7 @@ func (a *Advert) valid() bool {
 		}
 		last = l.Peer
 	}
-	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging|Hung && a.Bid <= Incumbent|Adrift|Rooted &&
+	return validID(a.ID) && len(a.Site) <= maxName && a.Seq < maxSeq && a.Standing <= Ready && a.Health <= Slow|Lagging|Hung|Unsaved && a.Bid <= Incumbent|Adrift|Rooted &&
 		len(a.Notice) <= MaxNotice
 }
 

@@ -20,7 +20,7 @@ func ChooseKeeper(v *view.View, neighbours []string, host, standby, holder strin
 	tree := v.Tree(host)
 	score := func(m *view.Advert) (n int) {
 		for _, good := range []bool{m.DiskOK, m.Standing >= view.Lapsed, m.Site == v.Self.Site, Fit(m),
-			m.ID != host, m.Health == 0, m.ID == holder, m.ID != standby, m.Standing == view.Ready, !tree.Relays(m.ID)} {
+			m.ID != host, m.Well(), m.ID == holder, m.ID != standby, m.Standing == view.Ready, !tree.Relays(m.ID)} {
 			if n *= 2; good {
 				n++
 			}

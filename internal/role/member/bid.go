@@ -93,7 +93,7 @@ func (n *Node) incumbent(now time.Duration) bool {
 		}
 		c.view, c.heir = v, heir
 	}
-	if c.heir == nil || c.heir.Health != 0 || n.barrier.Merging() {
+	if c.heir == nil || !c.heir.Well() || n.barrier.Merging() {
 		c.since = now
 	}
 	c.holds = now-c.since < probation && (c.heir == nil || c.heir.Site != n.cfg.Site)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/data/status"
+	"atoll/internal/island/health"
 	"atoll/internal/role/member/survey"
 )
 
@@ -52,6 +53,14 @@ func (n *Node) describeWriteTime(now time.Duration) []status.Delay {
 		}
 	}
 	return delays
+}
+
+// syncTime is how long the node's syncs take, or the one under way if that is late.
+func (n *Node) syncTime() time.Duration {
+	if stall := n.replica.Stall(); stall > health.Late {
+		return max(stall, n.replica.SyncTime())
+	}
+	return n.replica.SyncTime()
 }
 
 // measuredLink is one end's measure of a link, with the longer of both ends' queues. Until they report, it has only what adverts say.

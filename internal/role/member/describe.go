@@ -13,7 +13,6 @@ import (
 	"atoll/internal/mesh/link"
 	"atoll/internal/mesh/view"
 	"atoll/internal/role/member/survey"
-	"atoll/internal/storage/replica"
 )
 
 // Describe gathers what the node knows of its mesh, for an operator. It changes
@@ -83,7 +82,7 @@ func (n *Node) describeNodes(now time.Duration, at func(time.Duration) time.Time
 func (n *Node) describeHealth(now time.Duration, a *view.Advert, node *status.Node) {
 	report, _ := n.surveyor.Report(now, a.ID)
 	// Elections must take a disk for failed after 1 s. An operator is told so only once it is unlikely to be just slow.
-	node.DiskFailed = !a.DiskOK && (a.Health&view.Hung == 0 || report.Sync > replica.Dead)
+	node.DiskFailed = !a.DiskOK && a.Health&view.Hung == 0
 	node.Slow, node.SyncMS = !node.DiskFailed && (a.Slow() || !a.DiskOK), status.Milliseconds(report.Sync)
 	if host := n.elector.OpenHost(); host != "" {
 		node.Behind = a.Lagging() || fresh.Behind(a) || report.Refuses
@@ -165,7 +164,7 @@ func (n *Node) ownReport() survey.Report {
 	}
 	lag, _ := n.lease.Age(n.steppedAt)
 	return survey.Report{Links: slices.DeleteFunc(n.measureLinks(), unused), Merge: n.merger.Progress(), Lag: lag,
-		Sync: n.replica.SyncTime(), Loop: n.health.LoopGap(), Refuses: !n.Serving(n.steppedAt), StoreFull: n.room.refusal}
+		Sync: n.syncTime(), Loop: n.health.LoopGap(), Refuses: !n.Serving(n.steppedAt), StoreFull: n.room.refusal}
 }
 
 // surveyRoutes leads to the ends of each main edge, the nodes that this one's writes pass, each site's best keeper or else its best node,

@@ -20,11 +20,7 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 	lag, ok := n.lease.Lag(now, grace)
 	ok = ok && now-lag > n.lastAlone
 	n.health.Step(now, n.view, health.Copy{Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace})
-	if n.whole() {
-		n.mesh.AnnounceHealth(n.health.Health())
-	} else {
-		n.mesh.AnnounceHealth(0)
-	}
+	n.mesh.AnnounceHealth(n.ownHealth())
 
 	_, hosting := n.duty.(*order.Host)
 	n.standing.Watch(now, lag, n.health.Excuse(), n.elector.Open())
@@ -33,6 +29,17 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 		return min(standing, view.Joined)
 	}
 	return standing
+}
+
+func (n *Node) ownHealth() view.Health {
+	h := n.health.Health()
+	if !n.whole() {
+		h &^= view.Slow | view.Lagging
+	}
+	if n.health.DiskStalled() && !n.epochSaved() {
+		h |= view.Unsaved
+	}
+	return h
 }
 
 // grace is how long the node may lack what a new epoch has made due, and keep a standing. An excuse wins no lost standing back.

@@ -58,17 +58,14 @@ func (r *Replica) Stall() (longest time.Duration) {
 	return longest
 }
 
-// Dead is longer than any sync of a disk that works.
-const Dead = 10 * bulkSlack
-
-// SyncTime is how long the log's syncs take. One slow sync does not count once it has ended, nor does any after an idle minute.
+// SyncTime is how long the log's syncs take. One slow sync does not count, nor does any after an idle minute.
 func (r *Replica) SyncTime() time.Duration {
 	if r.now-r.log.syncedAt > idleWait {
-		return r.Stall()
+		return 0
 	}
 	took := r.log.took
 	slices.Sort(took[:])
-	return max(r.Stall(), took[1])
+	return took[1]
 }
 
 // SetHung says whether a Stall makes the disk count as failed. That depends on how other nodes' disks do.

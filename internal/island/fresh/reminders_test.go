@@ -1,0 +1,22 @@
+package fresh
+
+import (
+	"testing"
+
+	"atoll/internal/mesh/view"
+)
+
+func TestANodeThatLeavesWithItsEpochUnsavedGetsAReminder(t *testing.T) {
+	for health, want := range map[view.Health]int{0: 0, view.Unsaved: 1} {
+		g := newRig(t)
+		v := viewOf(siteB, []string{"c0"})
+		for _, m := range v.Members {
+			m.DiskOK = true
+		}
+		v.Member("c0").Health = health
+		g.SetView(g.now, v, nil)
+		if g.seeSplit(siteB); len(g.reminders) != want {
+			t.Errorf("with health %d the reminders are %v", health, g.reminders)
+		}
+	}
+}

@@ -29,6 +29,7 @@ const (
 // the kernel as one message, a train (UDP_SEGMENT, UDP_GRO). On the wire they are apart.
 type udpSocket struct {
 	fd      uintptr // unknown to Go's poller
+	outlet  uintptr // sends: fd, until its buffer has been full
 	local   netip.AddrPort
 	six     bool // an IPv6 socket, which carries IPv4 too if it is a wildcard
 	in, out batch
@@ -95,6 +96,7 @@ func listenUDP(address string, log *slog.Logger) (*udpSocket, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.outlet = s.fd
 	s.six = s.local.Addr().Is6()
 	s.trains = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil
 	_ = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)       // without it, packets come singly
@@ -110,7 +112,10 @@ func duplicate(fd uintptr) (uintptr, error) {
 	return uintptr(other), err
 }
 
-func (s *udpSocket) close() { unix.Close(int(s.fd)) }
+func (s *udpSocket) close() {
+	s.useOutlet(s.fd)
+	unix.Close(int(s.fd))
+}
 
 // receive returns waiting packets, which are valid until the next call. Fewer
 // than batchPackets means that no more were waiting.
@@ -166,7 +171,7 @@ func (s *udpSocket) send(to netip.AddrPort, data []byte) {
 // route or of room, is lost like any other, and the link deals with it.
 func (s *udpSocket) flush() {
 	// The kernel gives the same errors for a bad address, so trains are to blame only if a packet then goes alone.
-	retrying := false
+	retrying, renewed := false, false
 	for rest := s.queue; len(rest) > 0; {
 		var ends [batchPackets]int // in rest, of each message
 		messages := 0
@@ -174,10 +179,14 @@ func (s *udpSocket) flush() {
 			end += s.prepare(messages, rest[end:])
 			ends[messages] = end
 		}
-		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.fd, uintptr(unsafe.Pointer(&s.out.headers[0])), uintptr(messages), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, s.outlet, uintptr(unsafe.Pointer(&s.out.headers[0])), uintptr(messages), 0, 0, 0)
 		switch {
 		case errno == 0:
 			rest = rest[ends[n-1]:]
+		case errno == unix.EAGAIN && !renewed:
+			renewed = true
+			s.renewOutlet()
+			continue
 		case ends[0] > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
 			s.trains, retrying = false, true // perhaps some device or path cannot take them
 			continue

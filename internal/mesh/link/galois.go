@@ -1,11 +1,8 @@
 package link
 
-import (
-	"crypto/subtle"
-	"encoding/binary"
-)
+import "github.com/klauspost/reedsolomon"
 
-// Arithmetic in GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. Addition is XOR.
+// Arithmetic in GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1, as in package reedsolomon. Addition is XOR.
 const polynomial = 0x1d
 
 var powers, logarithms = func() (powers [510]byte, logarithms [256]int) {
@@ -32,31 +29,11 @@ type term struct {
 	vector []byte
 }
 
-// combine sets sum to the sum of terms, cut to its length. It goes through the
-// factors' bits by Horner's rule, so nearly all the work is wide XORs.
+// combine sets sum to the sum of terms, cut to its length.
 func combine(sum []byte, terms []term) {
 	clear(sum)
-	for bit := 7; bit >= 0; bit-- {
-		for _, t := range terms {
-			if t.factor>>bit&1 != 0 {
-				subtle.XORBytes(sum, sum, t.vector[:min(len(t.vector), len(sum))])
-			}
-		}
-		if bit > 0 {
-			double(sum)
-		}
-	}
-}
-
-// double multiplies each byte by x, eight at a time.
-func double(v []byte) {
-	const high = 0x8080808080808080
-	for ; len(v) >= 8; v = v[8:] {
-		w := binary.LittleEndian.Uint64(v)
-		binary.LittleEndian.PutUint64(v, (w&^high)<<1^(w&high)>>7*polynomial)
-	}
-	for i, b := range v {
-		v[i] = multiply(b, 2)
+	for _, t := range terms {
+		reedsolomon.LowLevel{}.GalMulSliceXor(t.factor, t.vector[:min(len(t.vector), len(sum))], sum)
 	}
 }
 

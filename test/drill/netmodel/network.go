@@ -65,6 +65,7 @@ func (n *Network) Set(state *topology.Topology) {
 		for end := range 2 {
 			n.links[i][end].medium = state.Link(i).Medium
 		}
+		n.links[i][1].medium.Crowd = 0 // it goes from the first site to the second
 	}
 }
 

@@ -1,6 +1,7 @@
 package netmodel
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -32,7 +33,8 @@ type pipe struct {
 	medium    scenario.Medium
 	random    *rand.Rand
 	busyUntil time.Duration // when the last packet in the queue has left
-	losing    bool          // the previous packet was lost
+	usedAt    time.Duration
+	losing    bool // the previous packet was lost
 	meter     meter
 }
 
@@ -44,10 +46,14 @@ func newPipe(medium scenario.Medium, seed, stream uint64) pipe {
 // takes until its last bit has left.
 func (p *pipe) enqueue(now time.Duration, size int) (time.Duration, Fate) {
 	size += headerBytes
+	if crowd := p.medium.Crowd; crowd > 0 && now > p.usedAt {
+		p.busyUntil = max(p.busyUntil, min(max(p.busyUntil, p.usedAt)+2*(now-p.usedAt), now+crowd))
+	}
+	p.usedAt = max(p.usedAt, now)
 	switch {
 	case p.medium.MTU > 0 && size > p.medium.MTU:
 		return 0, TooBig
-	case p.busyUntil-now >= queueLimit:
+	case p.busyUntil-now >= cmp.Or(p.medium.Queue, queueLimit):
 		return 0, QueueFull
 	}
 	p.busyUntil = max(p.busyUntil, now) + time.Duration(float64(size)*8e3/p.medium.Mbit)

@@ -60,6 +60,7 @@ type Event struct {
 	Loss, Burst *float64
 	Mbit        *float64
 	MTU         *int
+	Crowd       *time.Duration
 	OneWay      string // the site whose packets pass, or None
 
 	// swap: From goes down at once, and To comes up after Gap.

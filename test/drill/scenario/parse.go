@@ -105,7 +105,7 @@ func readBurst(v value) float64       { return v.number(1, 10000) }
 func readMbit(v value) float64        { return v.number(0.001, 1e6) }
 func readRate(v value) float64        { return v.number(0, 1e8) }
 
-var mediumFields = []string{"rtt", "jitter", "loss", "burst", "mbit", "mtu"}
+var mediumFields = []string{"rtt", "jitter", "loss", "burst", "mbit", "mtu", "queue"}
 
 func readMedium(o object) Medium {
 	return Medium{
@@ -115,6 +115,7 @@ func readMedium(o object) Medium {
 		Burst:  fieldOr(o, "burst", 0, readBurst),
 		Mbit:   readMbit(o.required("mbit")),
 		MTU:    fieldOr(o, "mtu", 0, func(v value) int { return v.integer(1280, 65535) }),
+		Queue:  fieldOr(o, "queue", 0, readDelay),
 	}
 }
 

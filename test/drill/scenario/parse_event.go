@@ -10,7 +10,7 @@ import (
 var eventFields = map[string][]string{
 	string(DoSplit):     {"sides"},
 	string(DoHeal):      {},
-	string(DoLink):      {"name", "up", "rtt", "jitter", "loss", "burst", "mbit", "mtu", "one_way"},
+	string(DoLink):      {"name", "up", "rtt", "jitter", "loss", "burst", "mbit", "mtu", "crowd", "one_way"},
 	string(DoSwap):      {"from", "to", "gap"},
 	string(DoReaddress): {"node"},
 	string(DoKill):      {"node"},
@@ -91,6 +91,7 @@ func (s *Scenario) readLinkChange(o object, e *Event) {
 	e.Loss, e.Burst = maybe(o, "loss", readShare), maybe(o, "burst", readBurst)
 	e.Mbit = maybe(o, "mbit", readMbit)
 	e.MTU = maybe(o, "mtu", func(v value) int { return v.integer(576, 65535) })
+	e.Crowd = maybe(o, "crowd", readDelay)
 	e.OneWay = fieldOr(o, "one_way", "", func(v value) string {
 		if s == nil || s.LinkIndex(e.Name) < 0 {
 			return v.text()

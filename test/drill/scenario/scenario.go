@@ -36,6 +36,9 @@ type Medium struct {
 	Burst  float64       // mean run of lost packets; 0 for independent losses
 	Mbit   float64       // a link has this much each way; a LAN, in all
 	MTU    int           // largest IP packet; 0 for no limit
+	Queue  time.Duration // how much waits before packets are dropped; 0 for the usual
+	// Crowd is the queue that other traffic keeps, by coming at twice the capacity whenever it is shorter.
+	Crowd time.Duration
 }
 
 // Link joins two sites.

@@ -60,7 +60,7 @@ func (f fields) addIf(present bool, name string, v any) fields {
 
 func (f fields) addMedium(m Medium) fields {
 	return f.add("rtt", m.RTT).add("jitter", m.Jitter).add("loss", m.Loss).addIf(m.Burst != 0, "burst", m.Burst).
-		add("mbit", m.Mbit).addIf(m.MTU != 0, "mtu", m.MTU)
+		add("mbit", m.Mbit).addIf(m.MTU != 0, "mtu", m.MTU).addIf(m.Queue != 0, "queue", m.Queue)
 }
 
 func (f fields) addEvent(e Event) fields {
@@ -74,6 +74,7 @@ func (f fields) addEvent(e Event) fields {
 		addIf(e.Burst != nil, "burst", e.Burst).
 		addIf(e.Mbit != nil, "mbit", e.Mbit).
 		addIf(e.MTU != nil, "mtu", e.MTU).
+		addIf(e.Crowd != nil, "crowd", e.Crowd).
 		addIf(e.OneWay != "", "one_way", e.OneWay).
 		addIf(e.Do == DoSwap, "from", e.From).
 		addIf(e.Do == DoSwap, "to", e.To).

@@ -151,6 +151,7 @@ func (t *Topology) changeLink(e scenario.Event) error {
 	update(&l.Burst, e.Burst)
 	update(&l.Mbit, e.Mbit)
 	update(&l.MTU, e.MTU)
+	update(&l.Crowd, e.Crowd)
 	return nil
 }
 

@@ -17,6 +17,8 @@ const (
 	askLife = 1300 * time.Millisecond
 	// A proof may wait this long for a packet to a child that keeps reading, unless it is the first of its epoch.
 	proofLinger = 15 * time.Millisecond
+	// A link that spares its path gets one proof in sparingShare.
+	sparingShare = 4
 	// maxQueuedBytes skips proofs that would only wait in a long queue.
 	maxQueuedBytes = 256 << 10
 )
@@ -27,6 +29,7 @@ type Links interface {
 	SendBy(peer string, class link.Class, msg []byte, by time.Duration)
 	Queued(peer string, class link.Class) int
 	Peer(id string) (link.Info, bool)
+	Spares(peer string) bool
 }
 
 // A Relay gets proofs from a node's parent and passes them to its children. The other
@@ -119,7 +122,9 @@ func (y *Relay) Spread(now time.Duration, p Proof) {
 	}
 	y.latest = p
 	for _, a := range y.askers {
-		y.send(a, by)
+		if by == 0 || p.Serial%sparingShare == 0 || !y.links.Spares(a.peer) {
+			y.send(a, by)
+		}
 	}
 }
 

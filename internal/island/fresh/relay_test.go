@@ -26,6 +26,8 @@ type chain struct {
 	later []func()
 }
 
+func (*hop) Spares(string) bool { return false }
+
 const hopTime = 30 * ms
 
 func newChain(t *testing.T) (c *chain, host, relay, leaf *hop) {

@@ -28,6 +28,7 @@ type ack struct {
 	largest uint64
 	delay   time.Duration // since largest arrived
 	waited  time.Duration // before that, in the socket
+	arrived stamp         // when the kernel got largest
 	settled uint64        // a packet before this that has not arrived is lost
 	gaps    byte          // see arrivals
 	bitmap  []byte        // bit i is packet largest-i
@@ -35,6 +36,7 @@ type ack struct {
 
 func readAck(r *wire.Reader) ack {
 	a := ack{largest: r.Uint(), delay: time.Duration(min(r.Uint(), 1<<40)) * time.Microsecond, waited: time.Duration(r.Byte()) * time.Millisecond}
+	a.arrived = stamp(r.Byte()) | stamp(r.Byte())<<8
 	a.settled = a.largest - min(r.Uint(), a.largest)
 	a.gaps, a.bitmap = r.Byte(), r.Bytes()
 	return a
@@ -174,7 +176,8 @@ func (a *arrivals) appendAck(b []byte, now time.Duration) []byte {
 	}
 	size := (min(bits, maxAckBits, a.largest) + 7) / 8
 	b = wire.AppendUint(wire.AppendUint(b, a.largest), uint64((now-a.largestAt)/time.Microsecond))
-	b = append(b, byte(min(a.waited/time.Millisecond, 255)))
+	arrived := stampOf(a.largestAt - a.waited)
+	b = append(b, byte(min(a.waited/time.Millisecond, 255)), byte(arrived), byte(arrived>>8))
 	b = wire.AppendUint(append(wire.AppendUint(b, a.largest-settled), a.gaps), size)
 	for i := range size {
 		var octet byte

@@ -1,179 +1,103 @@
 package link
 
 import (
-	"math"
+	"cmp"
 	"time"
 )
 
-// Rates are in bytes a second.
+// One rule sets the rate of both lanes. A lane that has more to send gets the rate at which the path has just
+// carried it, scaled so that the queue would be at the lane's target a round trip later:
+//
+//	rate = carried × (loop + target) / (loop + queue)
+//
+// So growth adds no more than the target to a full path's queue, and random loss changes nothing.
+// Backlog has the lower target, and so gives way to live traffic, also to that of another link on the same radio.
 const (
-	// A link between sites starts at feedMargin times the expected feed, within these
-	// bounds. Faster, its first burst could lose most of its packets on a thin path.
-	leastStartRate, startRate = 4e6 / 8, 32e6 / 8
-	feedMargin                = 1.6
-	// startFlight caps the first round trip's worth of that on a long path.
-	startFlight = 150 * time.Millisecond
-	// Such a path is often thin, and a loss on it is dear, so it starts lower and never rushes.
-	longStartRate = 2e6 / 8
-	minRate       = 64 << 10
-	// lightRate is a third of the thinnest expected path: a link that sends less fills no queue.
-	lightRate = 1e6 / 8
-	minWindow = 2 * MaxPacket
-	// liveQueue is the standing queue at which live traffic slows down.
-	liveQueue = 40 * time.Millisecond
-	// backlogQueue is the standing queue that backlog aims for, before allowing for jitter.
-	backlogQueue = 3 * time.Millisecond
-	// firstGain is backlog's least growth in a round until it first meets a queue, on a path that is not thin.
-	// A long path has few rounds in which to find its capacity. More than this overflows its queue for seconds.
-	firstGain = 0.16
-	// Below shareQueue, backlog may match the feed one and a half times. A
-	// busy processor looks like a short queue, and a merge must end all the same.
-	backlogShare = 1.5
-	shareQueue   = 25 * time.Millisecond
-	// A node's links share its network, so past this many with backlog they share that floor too.
-	mostShares  = 5
-	liveMemory  = 15 * time.Second
-	paceQuantum = time.Millisecond
-	meterPeriod = 50 * time.Millisecond
-	drainPeriod = 4 * time.Second
-	// For waryPeriod after a cut, the live rate stays near the delivery rate.
-	waryPeriod = 5 * time.Second
-	// longestWait is the most delay, beyond the path's own, through which the feed keeps its rate.
-	longestWait = 150 * time.Millisecond
-	// capacityMemory is how long an overflow is remembered.
+	// liveQueue is the target of live traffic. That of backlog falls from a half of it to backlogQueue as its rate rises.
+	liveQueue, backlogQueue = 40 * time.Millisecond, 3 * time.Millisecond
+	// A long path has few round trips in which to find its capacity, so with no queue in sight a rate grows by at least searchGain.
+	searchGain = 1.2
+
+	// A link is ready for feedMargin times the feed, up to startRate. A light feed has more overhead, and gets
+	// lightMargin, up to lightRate.
+	feedMargin, lightMargin = 1.6, 4
+	startRate, lightRate    = 32e6 / 8, 2e6 / 8
+	minRate                 = 1 << 10
+	// Delay may come from a busy router or processor. So the feed keeps its rate through
+	// longestWait of it, unless the path has been found full within capacityMemory.
+	longestWait    = 150 * time.Millisecond
 	capacityMemory = time.Minute
+	// waryPeriod is how long after a queue a link sends no repairs.
+	waryPeriod = 5 * time.Second
 )
 
-// A lane paces one kind of traffic and bounds how much of it is in flight.
-type lane struct {
-	rate     float64
-	rush     float64 // a pace above the rate, at which only the window holds the lane back
-	window   float64
-	burst    time.Duration // how much unused rate it saves up
-	tokens   float64
-	filledAt time.Duration
-	inFlight int
-	limited  bool // it held something back in this round
-	paused   bool // its last packet waits for the pace
-	probing  bool // a tail probe may ignore the limits
-	calm     int  // rounds in a row that found no queue
-}
-
-// refill adds the tokens that the time has earned, and returns the pace.
-func (n *lane) refill(now time.Duration) (pace float64) {
-	pace = max(n.rate, n.rush)
-	saved := n.burst
-	if n.paused { // a late step must not cost the lane its rate
-		saved = max(saved, min(now-n.filledAt, longestWait))
-	}
-	depth := max(pace*saved.Seconds(), 2*MaxPacket)
-	if n.paused = false; now == n.filledAt {
-		depth = max(depth, n.tokens)
-	}
-	n.tokens, n.filledAt = min(n.tokens+pace*(now-n.filledAt).Seconds(), depth), now
-	return pace
-}
-
-// openAt is when the lane can take a packet: never, if it needs an ack first.
-func (n *lane) openAt(now time.Duration) time.Duration {
-	switch pace := n.refill(now); {
-	case n.probing:
-		return now
-	case float64(n.inFlight) >= n.window:
-		n.limited = true
-		return never
-	case n.tokens <= 0:
-		n.limited, n.paused = true, true
-		return now + max(seconds(-n.tokens/pace), paceQuantum)
-	}
-	return now
-}
-
-func (n *lane) charge(p *sent) {
-	if n.tokens -= float64(p.size); !p.repeat {
-		n.inFlight += int(p.size)
-		n.probing = false
-	}
-}
-
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-
-// congestion sets both lanes from the standing queue: the least round trip of
-// a round, less the path's least. Random loss moves neither. Backlog yields at
-// a few milliseconds of queue, whoever caused it, and live traffic only at
-// liveQueue, so backlog gives way on a shared radio too.
 type congestion struct {
 	live, backlog lane
-	feed          float64 // see Expect
-	steadyFeed    float64 // see feedMemory
-	backlogs      int     // of all the node's links
-	thin          bool    // the path cannot carry the feed, so floors would only overflow it, and its queue is no longer path
-	start         float64 // the live rate of an idle link
+	meter         meter
+	last          reading
 
-	// A round ends once packets sent after its start have given enough samples.
-	began, firstSample time.Duration
-	samples            int
-	least              time.Duration
-	fates              // since they were last enough to judge by
-	round              fates
-	calmly             fates // in recent rounds with no long queue
-	queued             fates // in the present run of rounds with one
+	feed       float64 // see Expect
+	steadyFeed float64 // see feedMemory
+	usual      float64 // this link's live traffic
+	total      float64 // and all of its traffic
+	share      float64 // of the feed, which its backlog may count on
+	start      float64 // the live rate of an idle link
 
-	meterAt    time.Duration
-	meterBytes int
-	liveBytes  int        // of those
-	liveRate   float64    // its recent peak, which fades over liveMemory
-	meters     [2]float64 // the delivery rates of the last two periods
+	capacity    float64 // what the path carried when it was last full, or has carried since
+	knownUntil  time.Duration
+	knownBefore time.Duration // knownUntil, but for the present queue
+	queuedUntil time.Duration // waryPeriod after the last queue
+	crampedAt   time.Duration // when there was last a long one
+	emptyAt     time.Duration // when there was last none
 
-	congested     int           // rounds in a row with too much queue for the live lane
-	firstQueue    time.Duration // the queue in the first of those
-	waryUntil     time.Duration
-	queuedUntil   time.Duration // waryPeriod after the last round with more than a slight queue
-	capacity      float64       // the rate after the last overflow
-	overflowUntil time.Duration // see owed
-	knownUntil    time.Duration
-	window        float64       // backlog's, apart from drains
-	squeezedAt    time.Duration // since when backlog has been held at its least window
-	drainAt       time.Duration
-	filled        bool // the present backlog has met a queue
+	recent fates // since they were last enough to judge by
+	calmly fates // lately, with no long queue
+	queued fates // in the present long queue
 }
 
 func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
 	c := congestion{
-		live:    lane{burst: 5 * time.Millisecond, tokens: 2 * MaxPacket, filledAt: now, calm: 4},
-		backlog: lane{burst: 2 * time.Millisecond, filledAt: now, calm: 8},
-		began:   now, squeezedAt: now, meterAt: now, drainAt: now + drainPeriod,
-		window: startWindow(rtt),
+		live:    lane{burst: 5 * time.Millisecond, tokens: 2 * MaxPacket, filledAt: now},
+		backlog: lane{burst: 2 * time.Millisecond, tokens: 2 * MaxPacket, filledAt: now},
+		emptyAt: now,
 	}
 	c.expect(now, feed, rtt)
 	return c
 }
 
 func (c *congestion) expect(now time.Duration, feed float64, rtt *roundTrip) {
-	c.start = startRate * min(1, startFlight.Seconds()/max(rtt.least(), 1).Seconds())
+	c.start = startRate * min(1, longPath.Seconds()/max(rtt.least(), 1).Seconds())
 	if c.feed = feed; feed > 0 && rtt.least() >= shortPath {
-		least := leastStartRate
-		if rtt.long() {
-			least = min(least, max(longStartRate, c.repaired()))
-		}
-		c.start = min(c.start, max(feedMargin*feed, least))
+		c.start = min(c.start, max(feedMargin*feed, min(lightMargin*feed, lightRate)))
 	}
-	if now >= max(c.waryUntil, c.knownUntil) {
-		c.live.rate = max(c.live.rate, c.start)
-		c.apply(now, rtt, 1)
+	c.raise(c.within(now, c.start))
+	c.apply(now, rtt)
+}
+
+// raise takes a rate that the path is thought to have.
+func (c *congestion) raise(rate float64) {
+	if c.live.rate = max(c.live.rate, rate); c.backlog.fullAt == 0 {
+		c.backlog.rate = max(c.backlog.rate, (rate-c.last.carried)/3, minRate)
 	}
 }
 
-// repaired is a rate at which a light feed has room for its repairs.
-func (c *congestion) repaired() float64 { return 2 * (c.feed + repairAllowance) }
-
-// wary reports whether the live rate must stay near what the path has delivered.
-func (c *congestion) wary(now time.Duration, rtt *roundTrip) bool {
-	return rtt.long() || now < max(c.waryUntil, c.knownUntil)
+// within keeps a presumed rate safely under a capacity that is known.
+func (c *congestion) within(now time.Duration, rate float64) float64 {
+	if now < c.knownUntil {
+		return min(rate, c.capacity*3/4)
+	}
+	return rate
 }
 
-// startWindow is the window of a backlog transfer that has only begun.
-func startWindow(rtt *roundTrip) float64 { return max(4*MaxPacket, 2*minRate*rtt.least().Seconds()) }
+// owed is the rate that live traffic keeps through delay.
+func (c *congestion) owed(now time.Duration) float64 {
+	return c.within(now, min(max(feedMargin*c.feed, c.usual/2), c.start))
+}
+
+// nearlyFull reports that more bytes would most likely wait in a queue.
+func (c *congestion) nearlyFull(now time.Duration) bool {
+	return now < c.queuedUntil || c.usual > c.within(now, c.usual)
+}
 
 func (c *congestion) lane(backlog bool) *lane {
 	if backlog {
@@ -182,229 +106,208 @@ func (c *congestion) lane(backlog bool) *lane {
 	return &c.live
 }
 
-// delivery is the recent rate at which both lanes' packets were acked.
-func (c *congestion) delivery() float64 { return max(c.meters[0], c.meters[1]) }
-
 // resolved takes a packet out of flight.
-func (c *congestion) resolved(now time.Duration, p *sent, rtt *roundTrip) {
+func (c *congestion) resolved(p *sent) {
 	if !p.repeat {
 		c.lane(p.backlog).inFlight -= int(p.size)
 	}
-	switch {
-	case p.size == 0:
-	case p.fate == delivered:
-		if period := now - c.meterAt; period >= max(meterPeriod, rtt.least()/2) {
-			c.meters = [2]float64{float64(c.meterBytes) / period.Seconds(), c.meters[0]}
-			rate := float64(c.liveBytes) / period.Seconds()
-			c.liveRate += (rate - c.liveRate) * min(period.Seconds()/memory(rate > c.liveRate).Seconds(), 1)
-			c.meterAt, c.meterBytes, c.liveBytes = now, 0, 0
-		}
-		if c.meterBytes += int(p.size); !p.backlog {
-			c.liveBytes += int(p.size)
-		}
-		if c.round.acked++; p.at >= c.began {
-			c.acked++
-		}
-	case p.fate == missed:
-		if c.round.lost++; p.at >= c.began {
-			c.lost++
-		}
+	switch p.fate {
+	case delivered:
+		c.meter.acked++
+	case missed:
+		c.meter.lost++
 	}
 }
 
-// fates counts packets.
-type fates struct{ acked, lost int }
-
-func (f *fates) add(more fates) { f.acked, f.lost = f.acked+more.acked, f.lost+more.lost }
-
-func (f fates) loss() float64 { return float64(f.lost) / float64(max(f.acked+f.lost, 1)) }
-
-// spills reports that a long queue comes with more loss than the path has without one.
-// The delay of a busy processor brings none.
-func (c *congestion) spills() bool {
-	return c.queued.lost >= 2*longestBurst && c.queued.loss() > 1.5*c.calmly.loss()+0.04
+// sample takes the newest packet of an ack. If that ends a reading with no queue, it gives the fates of its packets.
+func (c *congestion) sample(now, sentAt, trip time.Duration, arrived stamp, rtt *roundTrip) (calm fates) {
+	if r, ok := c.meter.sample(now, sentAt, trip, arrived, rtt); ok {
+		if max(r.peak, c.last.peak) < liveQueue {
+			calm = r.fates
+		}
+		c.steer(now, r, rtt)
+		c.apply(now, rtt)
+	}
+	// A quiet mesh's links start low enough for the thinnest path, and their first few packets show whether it is one.
+	if rate := min(c.meter.proves(sentAt, rtt), startRate); rate > c.live.rate && now >= c.queuedUntil && c.last.queue < liveQueue/2 {
+		c.raise(rate)
+		c.apply(now, rtt)
+	}
+	return calm
 }
 
-// memory is how long liveRate takes to follow the live traffic.
-func memory(rising bool) time.Duration {
-	if rising {
-		return liveMemory / 32
+// loop is the time from a packet to its ack, with no queue.
+func loop(rtt *roundTrip) time.Duration { return rtt.least()*9/8 + ackDelay(rtt.smooth) }
+
+// packetSize is the most that a packet may have, so that it does not hold up those behind it for long.
+func (c *congestion) packetSize() int {
+	if c.live.rate*2*liveQueue.Seconds() < 2*MaxPacket {
+		return smallPacket
 	}
-	return liveMemory
+	return MaxPacket
 }
 
-// swamped reports more loss than noise explains: a full queue, or a policer.
-func (c *congestion) swamped() bool { return c.acked+c.lost >= 64 && 3*c.lost > 2*c.acked }
-
-func (c *congestion) sample(now, sentAt, sample time.Duration, rtt *roundTrip) {
-	if sentAt < c.began {
-		return
-	}
-	if c.samples++; c.samples == 1 {
-		c.firstSample, c.least = now, sample
-	}
-	c.least = min(c.least, sample)
-	if c.samples < 4 || now-c.firstSample < min(max(rtt.smooth/2, 10*time.Millisecond), 150*time.Millisecond) {
-		return
-	}
-	// The least of a few samples still holds some jitter.
-	jitter := min(seconds(3*rtt.spread.Seconds()/math.Sqrt(float64(c.samples))), rtt.least()/4)
-	queue := max(c.least-rtt.least()-jitter, 0)
+func (c *congestion) steer(now time.Duration, r reading, rtt *roundTrip) {
 	// A long path cannot be steered as finely, and a slow one takes time to send a packet.
-	noise := rtt.least()/24 + min(seconds(2*MaxPacket/max(c.delivery(), 1)), 8*time.Millisecond)
-	c.steerLive(now, queue, noise, rtt)
-	c.steerBacklog(now, queue, backlogQueue+noise, rtt)
-	share := 1.0
-	if now >= c.drainAt { // an empty queue now and then keeps the least round trip true
-		share, c.drainAt = 0.5, now+drainPeriod+8*rtt.smooth
+	noise := rtt.least()/64 + seconds(float64(c.packetSize())/max(c.live.rate, c.live.retreat.most))
+	target := liveQueue + noise
+	// One slow reading may be a pause on the way.
+	lasting := min(r.queue, c.last.queue)
+	queued := max(r.queue, c.last.queue) > target/2
+	// A node that steps late sends a burst, whose overflow says little of the rate.
+	if r.spills = c.spills(r, queued) && r.sentAt > rtt.trustFrom+longestWait; r.spills || queued { // what a full queue drops has not used the path
+		lately := r.fates
+		lately.add(c.last.fates)
+		share := min(max(1-lately.loss(), 0.1)/max(1-c.calmly.loss(), 0.6), 1)
+		r.carried, r.backlog = r.carried*share, r.backlog*share
 	}
-	c.apply(now, rtt, share)
-	c.began, c.samples, c.round, c.live.limited, c.backlog.limited = now, 0, fates{}, false, false
-	if c.acked+c.lost >= 64 {
-		c.acked, c.lost = 0, 0
+	// A link with nothing waiting keeps its rate for when the feed comes its way.
+	pushes := c.live.limited || c.backlog.limited
+	switch c.capacity = max(c.capacity, c.total); {
+	case r.spills || pushes && lasting > longestWait+noise:
+		c.capacity, c.knownUntil = max(r.carried, c.last.carried/2), now+capacityMemory
+		c.total, c.live.rate = c.capacity, min(c.live.rate, max(2*c.capacity, minRate))
+	case pushes && now < c.knownUntil && r.queue > target/2:
+		c.knownUntil = now + capacityMemory
 	}
-}
-
-func (c *congestion) steerLive(now, queue, noise time.Duration, rtt *roundTrip) {
-	n := &c.live
-	if queue > liveQueue/3+noise {
+	if r.queue > longestWait || r.spills && r.queue > target {
+		c.crampedAt = now
+	}
+	if r.spills || r.queue <= target {
+		c.knownBefore = c.knownUntil
+	}
+	if c.live.limited && r.queue > target || r.queue > liveQueue/3+noise && rtt.least() < 2*shortPath {
 		c.queuedUntil = now + waryPeriod
 	}
-	if queue > liveQueue+noise || c.swamped() {
-		c.queued.add(c.round)
-		c.slowLive(now, queue, rtt)
-		n.rate = max(n.rate, min(c.owed(now), c.start))
-		return
-	}
-	if c.congested = 0; queue <= liveQueue/3+noise {
-		c.queued = fates{}
-		if c.calmly.add(c.round); c.calmly.acked > 2*lossMemory {
-			c.calmly = fates{c.calmly.acked / 2, c.calmly.lost / 2}
+
+	// Like a feed, backlog may keep so many bytes in the queue. Links on one path so get equal shares.
+	c.total += (min(r.carried, r.offered) - c.total) / 16
+	c.usual += (r.carried - r.backlog - c.usual) / 16
+	feed := max(c.steadyFeed, c.usual) * c.share
+	kept := 4*MaxPacket + feed*liveQueue.Seconds()/2
+	lower := min(max(seconds(kept/c.backlog.rate), backlogQueue), liveQueue/2) + noise
+	aim := func(target time.Duration) time.Duration {
+		if now-c.emptyAt > leastPeriod/2 { // an empty queue now and then keeps the least delay true
+			return -target
 		}
+		return target
 	}
-	round, idle, ceiling := now-c.began, c.start, max(2*c.start, 1.5*c.delivery())
-	if now < c.knownUntil {
-		idle = min(idle, max(c.capacity, c.repaired())) // another link may have caused the overflow
+	if r.queue <= noise || now-c.emptyAt > leastPeriod/2+2*rtt.smooth {
+		c.emptyAt = now
 	}
-	if c.wary(now, rtt) {
-		ceiling = 1.25 * c.delivery()
+	foreign := false
+	if c.live.limited || r.spills {
+		foreign = c.live.follow(now, r, r.carried, aim(target), c.owed(now), rtt)
+	} else if c.live.retreat = (retreat{}); r.queue < target {
+		c.raise(c.within(now, c.start))
 	}
-	switch {
-	case queue > liveQueue/3+noise:
-		// Such a queue may be a busy processor's, so a rate that the path has carried is tried again.
-		if n.calm = 0; n.limited && n.rate < 1.25*c.liveRate {
-			n.rate *= 1 + gain(5*time.Millisecond, round, 0)
+	if c.backlog.limited {
+		// A merge must end, so backlog keeps the feed's rate too until the path is full, and always a little.
+		floor := r.carried / 16
+		if now >= c.knownUntil && !c.live.limited {
+			floor = max(floor, feed)
 		}
-	case !n.limited:
-		// With no queue and nothing waiting, the link is soon ready for a feed again.
-		n.rate = max(n.rate, min(n.rate*(1+4*round.Seconds()), idle))
-	case n.rate < idle && round > 100*time.Millisecond && queue <= noise:
-		n.rate = min(n.rate*1.3, idle) // a long path has few rounds in which to grow
-	case n.rate < ceiling:
-		n.rate = min(n.rate*(1+gain(5*time.Millisecond, round, n.calm)), ceiling)
-		n.calm++
+		if r.queue > lower { // the path has no more for live traffic either
+			c.live.rate = min(c.live.rate, max(2*c.total, c.within(now, c.start), minRate))
+		}
+		foreign = c.backlog.follow(now, r, r.backlog, aim(lower), floor, rtt) && !c.live.limited || foreign
+	} else if c.backlog.inFlight == 0 { // the next transfer must not start with a flood
+		c.backlog.rate, c.backlog.fullAt, c.backlog.retreat = c.backlog.rate/2, 0, retreat{}
+		c.raise(min(c.live.rate, c.within(now, startRate)))
 	}
+	if foreign {
+		c.accept(now, &r, rtt)
+	}
+	c.last, c.live.limited, c.backlog.limited = r, false, false
 }
 
-// owed is the rate that the feed needs. Links are meant to carry it, and delay may come from
-// a busy router or from others' traffic, so only an overflow takes a link below it.
-func (c *congestion) owed(now time.Duration) float64 {
-	if c.thin {
-		return 0
-	}
-	if now < c.knownUntil {
-		return min(feedMargin*c.feed, c.capacity*3/4)
-	}
-	return feedMargin * c.feed
-}
-
-// upholds reports that the feed, whose rate is owed, may itself be what keeps a queue standing.
-func (c *congestion) upholds(queue time.Duration) bool {
-	return c.feed > lightRate && c.delivery() > c.feed/2 && queue <= longestWait*3/2
-}
-
-// slowLive answers a congested round.
-func (c *congestion) slowLive(now, queue time.Duration, rtt *roundTrip) {
-	n, lossy := &c.live, 4*c.lost > c.acked && c.lost > longestBurst || c.spills()
-	n.calm = 0
-	if c.congested++; c.congested == 1 {
-		c.firstQueue = queue
-	} else if c.congested%6 == 0 && queue > c.firstQueue*7/8 && !lossy && !c.upholds(queue) && !c.thin {
-		rtt.rebase(now, max(c.least, rtt.least())) // a queue would have shrunk by now
-	}
-	// One slow round may be a pause of the peer. And a link that is nearly idle
-	// did not cause the queue: it keeps its rate for when the feed comes its way.
-	if c.congested == 1 && !lossy || !n.limited && c.delivery() < lightRate {
-		return
-	}
-	rate := min(n.rate, 0.85*c.delivery())
-	if !lossy { // the delivery rate may be only what the application offered
-		rate = max(rate, n.rate/2)
-	} else if n.limited { // or, on a new path or after a stall, not yet be measured
-		rate = max(rate, 0.75*n.rate*(1-c.loss()))
-	}
-	n.rate, c.waryUntil = max(rate, minRate), now+waryPeriod+16*rtt.least()
-	if lossy {
-		c.capacity, c.knownUntil, c.overflowUntil, c.queued = n.rate, now+capacityMemory, c.waryUntil, fates{}
-	}
-}
-
-// gain is the growth that would add about step to a full path's queue in one
-// round. It doubles with each round that finds the path not yet full, up to
-// about 25 ms of queue, since the news that it is full comes two rounds late.
-func gain(step, round time.Duration, calm int) float64 {
-	most := min(max(0.025/round.Seconds(), 0.08), 0.5)
-	return min((step<<min(calm, 8)).Seconds()/round.Seconds(), most)
-}
-
-func (c *congestion) steerBacklog(now, queue, target time.Duration, rtt *roundTrip) {
-	n := &c.backlog
-	loop := rtt.least() + ackDelay(rtt.smooth) + queue
-	if !n.limited || c.window > minWindow || queue <= target || now < c.overflowUntil || c.thin {
-		c.squeezedAt = now
-	} else if now-c.squeezedAt > 2*time.Second {
-		rtt.rebase(now, max(c.least, rtt.least())) // or a longer path would starve backlog
-	}
+// follow applies the rule to a lane that has more to send. It reports a queue that has outlasted the lane's own part in it.
+func (n *lane) follow(now time.Duration, r reading, carried float64, target time.Duration, floor float64, rtt *roundTrip) (foreign bool) {
+	turn := loop(rtt) + liveQueue // a reading takes time too
+	gain := max((turn+target).Seconds()/(turn+r.queue).Seconds(), 0.5)
+	sure := carried * min(r.offered/r.carried, 1) // packets that were held up arrive in a bunch
 	switch {
-	case !n.limited:
-		// An unused window lapses, so that the next transfer does not start with a flood.
-		c.window = max(c.window/2, min(c.window, max(startWindow(rtt), 2*c.delivery()*loop.Seconds())))
-		n.calm = 8
-	case c.swamped():
-		c.window, n.calm = c.window/2, 0
-	case queue > target:
-		c.window, n.calm = c.window*max(0.5, 1-(queue-target/2).Seconds()/loop.Seconds()), 0
-	case queue > target/2:
-		n.calm = 0
+	case r.spills:
+		n.rate, n.fullAt = max(min(gain, 1)*sure, n.rate/4, minRate), now
+	case r.queue <= target/3:
+		if n.fullAt == 0 || now-n.fullAt > 3*turn {
+			gain = max(gain, searchGain, (loop(rtt)+target*2/3).Seconds()/loop(rtt).Seconds())
+		}
+		n.rate = max(n.rate, gain*sure)
+	case r.queue > target || carried*r.offered/r.carried > n.rate/2: // or else it had less to send then
+		n.rate, n.fullAt = max(gain*carried, n.rate/2, min(n.rate, floor), minRate), now
+	}
+	if r.spills || r.queue <= cmp.Or(n.retreat.target, target.Abs()) {
+		n.retreat = retreat{}
+		return false
+	}
+	n.retreat.target = cmp.Or(n.retreat.target, target.Abs())
+	return n.retreat.inVain(now, r, sure) && (n.rate > floor*9/8 || r.queue > longestWait)
+}
+
+// A retreat is a lane's giving way to one queue.
+type retreat struct {
+	target time.Duration // when it began
+	most   float64       // that the path has carried meanwhile
+	all    float64       // the same, of both lanes
+	at     time.Duration // packets sent since then should have found the queue shrinking
+	queue  time.Duration // at that time
+}
+
+func (t *retreat) inVain(now time.Duration, r reading, carried float64) bool {
+	patience := longestWait
+	if r.queue < 2*liveQueue { // it may be live traffic's, on another link
+		patience *= 10
+	}
+	switch t.most, t.all = max(t.most, carried), max(t.all, min(r.carried, r.offered)); {
+	case t.at == 0:
+		t.at, t.queue = now, r.queue
+	case r.sentAt < t.at:
+		t.queue = r.queue
+	case r.sentAt < t.at+patience:
+	case r.queue > t.queue-liveQueue/2 && carried < t.most*3/4 && r.offered < min(t.all-t.most/5, r.carried*4/3):
+		return true
 	default:
-		growth := gain(target/4, loop, n.calm/2)
-		if !c.filled && c.delivery() > longStartRate {
-			growth = max(growth, firstGain)
-		}
-		c.window *= 1 + growth
-		n.calm++
+		t.at, t.queue = r.sentAt, r.queue
 	}
-	c.filled = n.limited && (c.filled || n.calm == 0)
-	share := min(1, mostShares/float64(max(c.backlogs, 1)))
-	switch {
-	case rtt.long() || c.thin || now < c.overflowUntil: // its queue is no processor's
-	case queue < shareQueue && !c.swamped():
-		c.window = max(c.window, share*backlogShare*max(c.liveRate, c.steadyFeed)*loop.Seconds())
-	case 8*c.lost < c.acked && !c.live.limited:
-		c.window = max(c.window, share*c.steadyFeed*(loop-queue+min(queue, longestWait)).Seconds())
-	}
-	c.window = min(max(c.window, minWindow), streamWindow)
+	return false
 }
 
-// apply derives the live window from its rate, and the backlog rate from a share of its window.
-func (c *congestion) apply(now time.Duration, rtt *roundTrip, share float64) {
-	loop := rtt.least()*9/8 + ackDelay(rtt.smooth)
-	c.live.window = max(c.live.rate*(loop+liveQueue).Seconds(), min(c.live.rate, c.owed(now))*(loop+longestWait).Seconds())
-	// The window allows for a queue. A short path with none can send it in less time,
-	// and so take a load that starts at once, while a thin one still queues no more.
-	if c.live.rush = 0; !c.wary(now, rtt) {
-		c.live.rush = min(c.live.rate*(loop+liveQueue).Seconds()/(rtt.smooth+ackDelay(rtt.smooth)).Seconds(), max(startRate, 3*c.feed))
+// accept takes a queue for part of the path. It is others' traffic, or the path has become longer.
+func (c *congestion) accept(now time.Duration, r *reading, rtt *roundTrip) {
+	rtt.rebase(now, max(rtt.standing, rtt.least()))
+	c.meter.least.reset(now, c.meter.least.get()+r.queue)
+	r.queue, r.back, c.knownUntil = 0, 0, c.knownBefore
+	c.raise(c.within(now, c.start))
+	for _, n := range [...]*lane{&c.live, &c.backlog} {
+		c.capacity = max(c.capacity, n.retreat.most)
+		n.rate, n.fullAt, n.retreat = max(n.rate, n.retreat.most), 0, retreat{}
 	}
-	c.backlog.window = max(c.window*share, minWindow)
-	c.backlog.rate = c.backlog.window / (rtt.smooth + ackDelay(rtt.smooth)/2).Seconds()
+}
+
+// spills reports more loss than noise explains. With a long queue, that is any more than
+// the path has without one: the delay of a busy processor brings none. A policer has no queue.
+func (c *congestion) spills(r reading, queued bool) (spills bool) {
+	if c.recent.add(r.fates); c.recent.acked+c.recent.lost >= 64 {
+		spills, c.recent = c.recent.loss() > 0.4, fates{}
+	}
+	if queued {
+		if c.queued.add(r.fates); c.queued.lost >= 2*longestBurst && c.queued.loss() > 1.5*c.calmly.loss()+0.04 {
+			spills, c.queued = true, fates{}
+		}
+		return spills
+	}
+	c.queued = fates{}
+	if c.calmly.add(r.fates); c.calmly.acked > 2*lossMemory {
+		c.calmly = fates{c.calmly.acked / 2, c.calmly.lost / 2}
+	}
+	return spills
+}
+
+// apply gives each lane a window for its rate, which stops it if acks do.
+func (c *congestion) apply(now time.Duration, rtt *roundTrip) {
+	flight, spare := loop(rtt)+c.last.back, float64(2*c.packetSize())
+	queued := min(c.live.rate, max(c.capacity, startRate)) * liveQueue.Seconds()
+	c.live.window = spare + max(c.live.rate*flight.Seconds()+queued, min(c.live.rate, c.owed(now))*(flight+longestWait).Seconds())
+	c.backlog.window = spare + c.backlog.rate*(flight+min(c.last.queue, longestWait)+backlogQueue).Seconds()
 }

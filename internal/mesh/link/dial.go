@@ -40,7 +40,9 @@ func (e *Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) 
 		name, paths = e.nameOf(peer), slices.Clone(addrs)
 	}
 	for _, addr := range addrs {
-		e.sendProbe(probe{now, peer, unmapped(addr), paths, e.sequelWith[peer]}, name)
+		if addr = unmapped(addr); e.mayDial(now, addr) {
+			e.sendProbe(probe{now, peer, addr, paths, e.sequelWith[peer]}, name)
+		}
 	}
 }
 
@@ -110,6 +112,9 @@ func (e *Endpoint) onOffer(now time.Duration, packet []byte) {
 		return
 	}
 	delete(e.probes, nonce)
+	if now-p.at > LongestTrip && !slices.ContainsFunc(e.links, func(l *link) bool { return l.peer.name == name }) {
+		e.dialSlowly(now, p.addr)
+	}
 	peer, seen := identity{name, claim.Boot}, sighting{claim, p, shared, now}
 	switch l := find(e.links, func(l *link) bool { return !l.dropped && l.peer.name == name }); {
 	case peer == e.self: // a node may be among its own seeds

@@ -30,6 +30,8 @@ const (
 	// repairAllowance, in bytes a second at 2% loss, lets light traffic have several repairs for each symbol.
 	repairAllowance = 48 << 10
 	repairSavings   = 8 * MaxPacket
+	// sparingAllowance is a copy of each proof.
+	sparingAllowance = 400
 	// repairHeader bounds a repair frame, apart from its sum.
 	repairHeader = 1 + 7 + 1 + 2
 )
@@ -105,10 +107,10 @@ func (c *encoder) appendRepair(b []byte, packet uint64) []byte {
 
 // redundant reports whether the link should spend bytes to save time: it loses
 // packets, and has room to spare.
-func (l *link) redundant() bool {
-	// A site's links share one medium, whose queue shows that it is full before any of them is crowded.
-	shared := !l.watch.far && l.rtt.least() < 2*shortPath
-	return l.loss.rate() > cleanLoss && !l.crowded() && !(shared && l.e.now < l.control.queuedUntil)
+func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && l.hasRoom() }
+
+func (l *link) hasRoom() bool {
+	return !l.control.nearlyFull(l.e.now) && (!l.watch.spares() || l.rtt.smooth > longPath) && !l.crowded()
 }
 
 // crowded reports whether live data is waiting for capacity. On a long path, a
@@ -131,12 +133,18 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 	if len(frames) < maxSymbol/2 && l.rtt.least() >= shortPath && now-c.newestAt < 2*maxGather {
 		share *= 3 // gathered messages make uneven symbols, and a repair is as long as the longest
 	}
+	if l.watch.spares() {
+		share = 0
+	}
 	c.budget += share * float64(len(frames))
 	if c.owed == 0 || c.first == c.end || c.repairAt < now {
 		c.repairAt = now + l.repairGap()
 	}
 	// Enough repairs that a burst outlasts them about three times in a thousand.
 	c.owed = int(min(max(math.Ceil(math.Log(0.003/loss)/math.Log(l.loss.persistence())), 1), 5))
+	if l.watch.spares() {
+		c.owed = 1
+	}
 	c.fresh, c.newestAt = c.fresh+1, now
 	if l.rtt.least() >= shortPath {
 		l.e.work.add(now, len(frames))
@@ -151,7 +159,11 @@ func (l *link) repairGap() time.Duration {
 // refillRepairs adds the allowance for the time gone by, and returns it in bytes a second.
 func (l *link) refillRepairs(now time.Duration) float64 {
 	c, allowance := &l.encoder, repairAllowance*min(l.loss.rate()/0.02, 1)
-	c.budget, c.filledAt = min(c.budget+allowance*(now-c.filledAt).Seconds(), repairSavings), now
+	savings := float64(repairSavings)
+	if l.watch.spares() {
+		allowance, savings = sparingAllowance, sparingAllowance
+	}
+	c.budget, c.filledAt = min(c.budget+allowance*(now-c.filledAt).Seconds(), savings), now
 	return allowance
 }
 

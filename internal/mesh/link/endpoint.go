@@ -18,6 +18,8 @@ const (
 	tick = 25 * time.Millisecond
 	// stall is how late a Step must be to mean that this node was not listening.
 	stall = 20 * time.Millisecond
+	// A node's links share its network, so past this many with backlog they share its floor too.
+	mostShares = 5
 )
 
 // Why a link dropped.
@@ -54,6 +56,7 @@ type Endpoint struct {
 	sequelAt   map[uint32]*sequel
 
 	probes     map[uint64]probe // unanswered, by nonce
+	slowDials  map[netip.AddrPort]slowDial
 	probeOrder queue[uint64]
 	attempts   []*attempt // handshakes begun here
 	pending    []*pending // handshakes answered here, not yet confirmed
@@ -64,6 +67,8 @@ type Endpoint struct {
 	waited     time.Duration // see Waited
 	backlogs   int           // links with backlog to send, at the last Step
 	work       workMeter
+
+	crampedAt, crampedFor time.Duration // see sparing.go
 
 	reachedAt   time.Duration // see ReachedAt
 	thinChanges uint64        // see ThinChanges
@@ -95,6 +100,7 @@ func New(cfg Config) *Endpoint {
 		lastAt:     map[string]netip.AddrPort{},
 		sequelWith: map[string]*sequel{},
 		sequelAt:   map[uint32]*sequel{},
+		slowDials:  map[netip.AddrPort]slowDial{},
 		probes:     map[uint64]probe{},
 		phase:      time.Duration(cfg.Rand.Uint64() % uint64(tick)),
 	}
@@ -230,7 +236,7 @@ func (e *Endpoint) Peer(id string) (Info, bool) {
 	return Info{
 		Session: l.session.id, Boot: l.peer.boot, Wire: wire, Addr: l.paths.current.addr,
 		RTT: l.rtt.smooth, MinRTT: l.rtt.least(), Loss: l.loss.rate(), Beat: l.beat(), Timeout: l.timeout(e.now), ReachedAt: l.watch.reachedAt,
-		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks, Breaking: l.breaking(e.now), Rides: l.ridesUntil() > 0,
+		HeardAt: max(l.arrivals.largestAt, l.watch.confirmedAt), Breaks: l.watch.breaks, Breaking: l.breaking(e.now), Sparing: l.watch.spares(), Rides: l.ridesUntil() > 0,
 		Longest: l.paths.longest, Thin: l.paths.current.thin, LeftThin: l.paths.best(func(p *path) bool { return p.thin }) != nil,
 		Spare: l.paths.best(func(p *path) bool { return p.answeredAt > 0 && p.misses < badStreak && !p.shunned() }) != nil, SpareSilence: l.paths.spareSilence(e.now),
 	}, true
@@ -257,7 +263,7 @@ func (e *Endpoint) Step(now time.Duration) (next time.Duration) {
 	next = min(now+time.Second, e.stepHandshakes(now))
 	for i, l := range e.links {
 		if e.dues[i] <= now {
-			l.control.backlogs, l.control.steadyFeed = e.backlogs, e.feed.steady
+			l.control.steadyFeed, l.control.share = e.feed.steady, min(1, mostShares/float64(max(e.backlogs, 1)))
 			if e.dues[i] = l.step(now); l.notable() && !slices.Contains(e.notable, l) {
 				e.notable = append(e.notable, l)
 			}
@@ -322,6 +328,7 @@ func (e *Endpoint) raise(now time.Duration, l *link) {
 	e.endAttempt(l.peer.name)
 	e.endPending(l.peer.name)
 	e.noteReturn(now, l)
+	delete(e.slowDials, l.paths.current.addr)
 	e.keepSequel(l)
 	l.place, e.links, e.dues = len(e.links), append(e.links, l), append(e.dues, 0)
 	e.byPeer[l.peer.id], e.byIndex[l.session.local] = l, l
@@ -350,6 +357,9 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 		l.sayGoodbye(now)
 	}
 	e.noteBreak(now, l)
+	if l.cramped(now) {
+		e.dialSlowly(now, l.paths.current.addr)
+	}
 	e.lastAt[l.peer.id] = l.paths.current.addr
 	e.cfg.Handler.LinkDown(now, l.peer.id)
 }

@@ -8,11 +8,33 @@ const leastPeriod = 30 * time.Second
 // longestQueue is the most delay that queues are taken to add to a round trip.
 const longestQueue = 300 * time.Millisecond
 
+// longPath is the round trip beyond which a path is often thin, and a loss on it is dear.
+const longPath = 150 * time.Millisecond
+
+// A low is the least of the values in this leastPeriod and the last.
+type low struct {
+	values   [2]time.Duration
+	rotateAt time.Duration
+}
+
+func (l *low) get() time.Duration { return min(l.values[0], l.values[1]) }
+
+func (l *low) reset(now, value time.Duration) {
+	l.values, l.rotateAt = [2]time.Duration{value, value}, now+leastPeriod
+}
+
+func (l *low) add(now, value time.Duration) {
+	if now >= l.rotateAt {
+		l.values, l.rotateAt = [2]time.Duration{value, l.values[0]}, now+leastPeriod
+	}
+	l.values[0] = min(l.values[0], value)
+}
+
 // roundTrip estimates the current path's round-trip time.
 type roundTrip struct {
 	smooth, spread time.Duration
-	lows           [2]time.Duration // of this period and the last
-	rotateAt       time.Duration
+	low            low
+	standing       time.Duration // the least of the last reading
 	trustFrom      time.Duration // packets sent before this give no sample
 }
 
@@ -23,27 +45,22 @@ func newRoundTrip(now, first time.Duration) roundTrip {
 }
 
 // least is the round trip with no queue.
-func (r *roundTrip) least() time.Duration { return min(r.lows[0], r.lows[1]) }
+func (r *roundTrip) least() time.Duration { return r.low.get() }
 
-func (r *roundTrip) long() bool { return r.least() > startFlight }
+func (r *roundTrip) long() bool { return r.least() > longPath }
 
 // rebase accepts that the path itself has become longer.
-func (r *roundTrip) rebase(now, least time.Duration) {
-	r.lows, r.rotateAt = [2]time.Duration{least, least}, now+leastPeriod
-}
+func (r *roundTrip) rebase(now, least time.Duration) { r.low.reset(now, least) }
 
 func (r *roundTrip) add(now, sample time.Duration) {
-	if now >= r.rotateAt {
-		r.lows, r.rotateAt = [2]time.Duration{sample, r.lows[0]}, now+leastPeriod
-	}
-	r.lows[0] = min(r.lows[0], sample)
+	r.low.add(now, sample)
 	// One pause of the peer must not slow every timer for long.
 	sample = min(sample, 2*r.smooth+20*time.Millisecond)
 	r.spread += ((sample - r.smooth).Abs() - r.spread) / 8
 	r.smooth += (sample - r.smooth) / 8
 	// A peer that wakes acks dozens of held pings in a row, and a first sample may span
 	// a pause. No queue explains such delays, and they would hide the peer's next failure.
-	r.smooth = min(r.smooth, 2*r.least()+longestQueue)
+	r.smooth = min(r.smooth, 2*max(r.least(), r.standing)+longestQueue)
 	r.spread = min(r.spread, r.least()/2+longestQueue/2)
 }
 

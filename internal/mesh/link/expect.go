@@ -8,6 +8,9 @@ import (
 // burstLength is longer than one burst of writes shows in the feed's rate.
 const burstLength = 5 * time.Second
 
+// A link is ready for leastFeed in a mesh with no writes, and for more on a long path, where it would take seconds to grow.
+const leastFeed, leastLongFeed = 6 << 10, 32 << 10
+
 // A feedMemory is what the feed has needed lately. One that falls in a split or a stall will soon be back.
 type feedMemory struct {
 	peak    recentPeak
@@ -18,6 +21,7 @@ type feedMemory struct {
 	sample    float64
 	sampledAt time.Duration
 	toldAt    time.Duration // the links
+	busyAt    time.Duration // see idleFeed
 	saving    float64       // see Packs
 }
 
@@ -41,9 +45,10 @@ func (p *recentPeak) note(now time.Duration, rate float64) (changed bool) {
 // Until it is called, links are ready for a large one.
 func (e *Endpoint) Expect(now time.Duration, feed float64) {
 	m := &e.feed
-	feed = max(feed, minRate/8)
-	m.present = feed
-	changed := m.peak.note(now, feed)
+	if m.present = feed; feed > idleFeed {
+		m.busyAt = now
+	}
+	changed := m.peak.note(now, max(feed, leastFeed))
 	if now-m.sampledAt >= burstLength {
 		m.lasting.note(now, min(feed, m.sample))
 		m.sample, m.sampledAt = feed, now
@@ -72,8 +77,8 @@ func (m *feedMemory) usual() float64 { return m.lasting.rate * (1 - m.saving) }
 // rateFor is the feed that a link must be ready for. A long path is often thin and slow to tell so, and
 // one that started at the rate of a past burst would lose a third of its packets for seconds.
 func (m *feedMemory) rateFor(rtt *roundTrip) float64 {
-	if rtt.long() {
-		return m.present
+	if rtt.long() && m.toldAt > 0 {
+		return max(m.present, leastLongFeed)
 	}
 	return m.peak.rate
 }

@@ -38,6 +38,7 @@ type flight struct {
 	packets   queue[sent]
 	first     uint64 // the number of packets.at(0)
 	lastAcked uint64 // the greatest acked on the current path
+	passed    uint64 // the greatest that an ack has reached
 	doubts    int    // tail probes since the last ack
 	doubtedAt time.Duration
 }
@@ -59,24 +60,30 @@ func (l *link) onAck(now time.Duration, a ack) {
 	f := &l.flight
 	if a.waited+l.e.waited > busyEnd {
 		l.settle(now)
+		l.gauge.calm = fates{}
 	}
 	progress, newestAt := false, time.Duration(0)
 	for n := f.first; n <= a.largest; n++ {
-		switch p := f.packets.at(int(n - f.first)); {
+		p := f.packets.at(int(n - f.first))
+		if p.fate == flying && n > f.passed {
+			f.passed = n
+			l.control.meter.pass(p, a.has(n))
+		}
+		switch {
 		case p.fate != flying:
 		case a.has(n):
-			l.resolve(now, p, delivered)
+			l.resolve(p, delivered)
 			progress, newestAt, f.lastAcked = true, p.at, max(f.lastAcked, n)
 			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
 				l.rtt.add(now, sample)
 				l.watch.lag.add(now, sample-l.rtt.least()*5/4)
-				l.control.sample(now, p.at, sample-a.waited-l.e.waited, &l.rtt)
+				l.gauge.calm.add(l.control.sample(now, p.at, sample-a.waited-l.e.waited, a.arrived, &l.rtt))
 			}
 		case n >= a.settled:
 		case a.covers(n):
-			l.resolve(now, p, missed)
+			l.resolve(p, missed)
 		default:
-			l.resolve(now, p, untold)
+			l.resolve(p, untold)
 		}
 	}
 	l.sweepFlight()
@@ -91,13 +98,13 @@ func (l *link) onAck(now time.Duration, a ack) {
 	}
 }
 
-func (l *link) resolve(now time.Duration, p *sent, fate fate) {
+func (l *link) resolve(p *sent, fate fate) {
 	// A loss in a break says nothing of the path's capacity or noise.
 	if p.fate = fate; fate == missed && (p.filler || p.at < l.watch.breaks[2]) {
 		p.fate = untold
 	}
 	l.sizing.note(p)
-	l.control.resolved(now, p, &l.rtt)
+	l.control.resolved(p)
 	l.encoder.forget(p.symbol)
 	if fate == delivered {
 		l.gauge.delivered += int(p.size)
@@ -124,10 +131,10 @@ func (l *link) sweepFlight() {
 }
 
 // abandonFlight resends everything that was on its way over a path now left.
-func (l *link) abandonFlight(now time.Duration) {
+func (l *link) abandonFlight() {
 	for i := range l.flight.packets.len() {
 		if p := l.flight.packets.at(i); p.fate == flying {
-			l.resolve(now, p, untold)
+			l.resolve(p, untold)
 		}
 	}
 	l.sweepFlight()

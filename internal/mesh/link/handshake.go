@@ -190,7 +190,7 @@ func (e *Endpoint) stepHandshakes(now time.Duration) (next time.Duration) {
 	for _, a := range e.attempts {
 		if now >= a.retryAt {
 			e.cfg.Send(a.probe.addr, a.hello)
-			a.retryAt = now + min(a.rtt*5/4+10*time.Millisecond+(now-a.began)/8, 250*time.Millisecond)
+			a.retryAt = now + min(a.rtt*5/4+10*time.Millisecond+(now-a.began)/8, 250*time.Millisecond+(now-a.began)/2)
 		}
 		next = min(next, a.retryAt)
 	}

@@ -187,7 +187,7 @@ func TestKeysChangeWithThePacketNumber(t *testing.T) {
 	w.media[0].cut(true)
 	w.run(30 * ms)
 	l := a.links[0]
-	l.abandonFlight(w.now)
+	l.abandonFlight()
 	l.flight.first = keyPackets - 50
 	w.media[0].cut(false)
 	f := feed(a, b, 10)

@@ -46,6 +46,9 @@ func (l *link) appendHaste(b []byte, now time.Duration, p *sent) []byte {
 
 // ackTimeout is how long a packet's ack may take before the packet is doubted.
 func (l *link) ackTimeout(p *sent) time.Duration {
+	if l.cramped(l.e.now) {
+		return l.rtt.latest() + slowBeat // the next beat shows a loss
+	}
 	switch p.haste {
 	case question:
 		return l.rtt.latest()
@@ -58,7 +61,7 @@ func (l *link) ackTimeout(p *sent) time.Duration {
 // resendOlder answers a peer that is waiting, and whose ack has just left out a
 // live packet of this age. That is most likely the answer that it waits for.
 func (l *link) resendOlder(now, age time.Duration) {
-	if p, _ := l.doubted(); p != nil && !p.backlog && now-p.at > age {
+	if p, _ := l.doubted(); p != nil && !p.backlog && now-p.at > age && !l.cramped(now) {
 		l.resend(p)
 	}
 }

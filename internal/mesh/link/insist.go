@@ -29,7 +29,7 @@ type insistence struct {
 func (l *link) breaking(now time.Duration) bool {
 	w := &l.watch
 	last := max(w.breaks[2], w.returnedAt)
-	return last > 0 && now-last < insistFor || w.far && w.rounds > 2 && w.lastHeard() < w.searchAt
+	return (last > 0 && now-last < insistFor || w.far && w.rounds > 2 && w.lastHeard() < w.searchAt) && !l.cramped(now)
 }
 
 // insist returns when it is next due.
@@ -79,7 +79,7 @@ func (l *link) repeat(now time.Duration) bool {
 			b, n.from[class] = l.out[class].appendFrame(b, part), part.end()
 		}
 	}
-	l.feedsTurn = !l.feedsTurn
+	l.turn++
 	l.emit(now, l.paths.current.addr, b, sent{size: wireSize(b), repeat: true})
 	return true
 }

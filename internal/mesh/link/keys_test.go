@@ -47,7 +47,7 @@ func TestTwoCopiesOfASessionShareNoKeystream(t *testing.T) {
 	w.tap = func(_ *node, _ netip.AddrPort, packet []byte) { packets = append(packets, slices.Clone(packet)) }
 	l := a.links[0]
 	for range 2 {
-		l.abandonFlight(w.now)
+		l.abandonFlight()
 		l.flight.first = 5000
 		l.emit(w.now, l.paths.current.addr, append(l.begin(), make([]byte, 32)...), sent{})
 	}

@@ -111,6 +111,8 @@ type Info struct {
 	HeardAt time.Duration
 	// Breaking says that the path seems to be down, or has been lately.
 	Breaking bool
+	// Sparing says that the path is very thin, or the mesh idle, so that what repeats should go less often.
+	Sparing bool
 	// Rides says that the link expects short breaks, and outlives them.
 	Rides bool
 	// Breaks is when the last three breaks that the link outlived ended, or 0.

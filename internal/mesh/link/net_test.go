@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
@@ -20,10 +21,11 @@ const (
 	udpOverhead = 28
 )
 
-// A medium is one emulated network. Each direction has its own 100 ms
+// A medium is one emulated network. Each direction has its own
 // drop-tail queue and its own loss, which moves on packet by packet.
 type medium struct {
 	rtt, jitter       time.Duration
+	queue             time.Duration // 100 ms if 0
 	loss, burst, mbit float64
 	duplicate         float64
 	mtu               int
@@ -247,7 +249,7 @@ func (n *node) transmit(to netip.AddrPort, packet []byte) {
 	if y.cut || m.mtu > 0 && len(packet)+udpOverhead > m.mtu {
 		return
 	}
-	if y.freeAt-w.now > 100*ms {
+	if y.freeAt-w.now > cmp.Or(m.queue, 100*ms) {
 		y.overflows++
 		return
 	}

@@ -60,7 +60,7 @@ func (p *path) cost() time.Duration {
 }
 
 // mayBeLong reports whether a path's answer may take longer than a search.
-func (p *path) mayBeLong() bool { return p.answers == 0 || p.rtt > startFlight }
+func (p *path) mayBeLong() bool { return p.answers == 0 || p.rtt > longPath }
 
 type paths struct {
 	all     []*path
@@ -179,7 +179,9 @@ func (l *link) probePath(now time.Duration, p *path) {
 		}
 	}
 	wait := min(eagerPing<<min(p.misses/2, 8), steadyPing)
-	if p.answeredAt == 0 {
+	if p == l.paths.current && l.watch.spares() {
+		wait = steadyPing + l.rtt.smooth
+	} else if p.answeredAt == 0 {
 		wait = min(time.Second<<min(p.misses, 8), rarePing)
 		if l.watch.minor && p.given && p != l.paths.current { // a search tries it anyway
 			wait = 3 * rarePing
@@ -240,7 +242,7 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 		p.rtt += (min(sample, 2*p.rtt+20*time.Millisecond) - p.rtt) / 8
 	}
 	if p == l.paths.current && sentAt >= l.rtt.trustFrom {
-		l.rtt.lows[0] = min(l.rtt.lows[0], now-sentAt) // an idle link has few other samples
+		l.rtt.low.add(now, now-sentAt) // an idle link has few other samples
 		l.watch.lag.add(now, now-sentAt-l.rtt.least()*5/4)
 	}
 	p.answeredAt, p.misses, p.replaced = now, 0, false
@@ -250,7 +252,7 @@ func (l *link) onPong(now time.Duration, r *wire.Reader) {
 	if p.awaited {
 		p.awaited, p.answers, p.loss = false, p.answers+1, p.loss*15/16
 		p.pingAt = l.e.onGrid(now + steadyPing)
-		if p == l.paths.current && l.watch.minor && p.answers >= goodStreak {
+		if p == l.paths.current && (l.watch.minor || l.watch.spares()) && p.answers >= goodStreak {
 			p.pingAt = l.e.onGrid(now + rarePing)
 		} else if p != l.paths.current && p.answers < goodStreak<<min(p.failures, 3) {
 			p.pingAt = l.e.onGrid(now + eagerPing<<min(p.failures, 3))
@@ -284,7 +286,8 @@ func (l *link) move(now time.Duration, to *path) {
 
 // relearn starts the search for the path's capacity anew.
 func (l *link) relearn(now time.Duration) {
-	l.abandonFlight(now)
+	l.abandonFlight()
+	l.gauge.calm = fates{}
 	l.control = newCongestion(now, l.e.feed.rateFor(&l.rtt), &l.rtt)
 	l.settle(now)
 }

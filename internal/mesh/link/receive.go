@@ -12,7 +12,7 @@ import (
 // or length-prefixed bytes.
 const (
 	framePadding byte = iota // ends a packet or a rebuilt symbol
-	frameAck                 // largest, delay in microseconds, largest less settled, gaps, bitmap
+	frameAck                 // largest, delay in microseconds, time in the socket, arrival, largest less settled, gaps, bitmap
 	frameHurry               // marks a tail probe, and asks for an ack at once
 	framePing                // path, time, whether it is thin, the feed in KiB/s
 	framePong                // the ping's path and time, the address that it came from
@@ -23,11 +23,12 @@ const (
 	frameStream byte = 8  // plus the class: offset, data
 	frameHave   byte = 12 // plus the class: the offset up to which the stream is whole
 
-	frameQuestion byte = 16 // asks for an ack at once, and another question may follow
-	frameLazy     byte = 17 // lets the ack wait
-	frameTrip     byte = 18 // the round trip in microseconds; see sequel.go
-	frameTrial    byte = 19 // its start, whether it asks, and if so the time; see thin.go
-	frameTried    byte = 20 // that start and time, the count of the trial's packets
+	frameQuestion   byte = 16 // asks for an ack at once, and another question may follow
+	frameLazy       byte = 17 // lets the ack wait
+	frameTrip       byte = 18 // the round trip in microseconds; see sequel.go
+	frameTrial      byte = 19 // its start, whether it asks, and if so the time; see thin.go
+	frameTried      byte = 20 // that start and time, the count of the trial's packets
+	frameSparingAck byte = 21 // an ack; see sparing.go
 
 	classMask = byte(classes - 1)
 	// maxSymbolNumber keeps sums of symbol numbers from wrapping.
@@ -81,7 +82,8 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 		switch frame := r.Byte(); {
 		case frame == framePadding:
 			r.Rest()
-		case frame == frameAck:
+		case frame == frameAck || frame == frameSparingAck:
+			l.watch.peerAsks = frame == frameSparingAck
 			if a := readAck(r); r.Err() == nil && a.largest < l.flight.next() {
 				l.noteGapOut(now, a.gaps)
 				l.onAck(now, a)

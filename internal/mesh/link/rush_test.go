@@ -10,7 +10,7 @@ func TestALinkThatExpectsLittleTakesASuddenFeed(t *testing.T) {
 		w := newWorld(t, seed, radio())
 		a, b := w.pair()
 		for _, l := range a.links { // as if it had come up while the mesh was idle
-			l.control = newCongestion(w.now, minRate/8, &l.rtt)
+			l.control = newCongestion(w.now, leastFeed, &l.rtt)
 		}
 		w.run(5 * time.Second)
 		f := feed(a, b, 13)
@@ -26,7 +26,7 @@ func TestANewLinkPacesItsFirstPackets(t *testing.T) {
 	w := newWorld(t, 1, radio())
 	a, b := w.pair()
 	for _, l := range a.links {
-		l.control = newCongestion(w.now, minRate/8, &l.rtt)
+		l.control = newCongestion(w.now, leastFeed, &l.rtt)
 	}
 	a.Send(b.id, Feed, make([]byte, 1<<20))
 	a.step()

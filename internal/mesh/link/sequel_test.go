@@ -97,7 +97,7 @@ func TestALongLinkStartsAtThePresentFeed(t *testing.T) {
 	}
 	a.dial(b)
 	w.within(2*time.Second, "link up", func() bool { return linked(a, b) })
-	if rate := a.byPeer[b.id].control.live.rate; rate > longStartRate {
+	if rate := a.byPeer[b.id].control.live.rate; rate > lightRate {
 		t.Errorf("it starts at %.0f bytes a second", rate)
 	}
 }

@@ -27,7 +27,7 @@ func (l *link) packetSize() int {
 	if l.sizing.small {
 		return smallPacket
 	}
-	return MaxPacket
+	return l.control.packetSize()
 }
 
 // frameRoom is where a packet's frames must end.

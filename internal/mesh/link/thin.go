@@ -20,6 +20,8 @@ const (
 	// nor for settleTime after an outage or a move, while the link finds its rate.
 	busyEnd    = 100 * time.Millisecond
 	settleTime = 500 * time.Millisecond
+	// A path that loses over heavyLoss is thin as soon as that has held up a write or a batch for half a span.
+	heavyLoss = 0.2
 
 	// A trial sends trialMargin times the feed for trialLength. It passes if trialShare arrives, and no queue builds up.
 	trialLength, trialTick  = 500 * time.Millisecond, 10 * time.Millisecond
@@ -57,7 +59,12 @@ type gauge struct {
 	behind     int           // spans in a row
 	blindUntil time.Duration
 	peerFeed   float64
+
+	calm   fates // lately, while no queue or busy node could explain a loss
+	fadeAt time.Duration
 }
+
+func (g *gauge) lossy() bool { return g.calm.lost > 8*longestBurst && g.calm.loss() > heavyLoss }
 
 // A trial is the sending end of one. It is named by its start.
 type trial struct {
@@ -85,8 +92,13 @@ func (l *link) late(now, span time.Duration) bool {
 func (l *link) stepGauge(now time.Duration) {
 	g, span := &l.gauge, lateAfter+2*l.rtt.least()
 	waiting := l.out[Write].unsent() + l.out[Feed].unsent()
-	l.control.thin = l.paths.current.shunned()
+	if now >= g.fadeAt {
+		g.calm, g.fadeAt = fates{g.calm.acked / 2, g.calm.lost / 2}, now+2*span
+	}
 	switch {
+	case l.watch.far && g.lossy() && !l.paths.current.thin && l.late(now, span/2):
+		l.markThin(now, l.control.total*(1-g.calm.loss()))
+		return
 	case !l.watch.far || now < g.blindUntil || !l.late(now, span):
 		g.blind(0)
 		return
@@ -143,6 +155,13 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 		}
 		*t = trial{path: p, began: now, tickAt: now - trialTick, least: never}
 	}
+	rate := trialMargin * max(l.e.feed.packed(), l.gauge.peerFeed)
+	if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
+		rate = max(rate, trialMargin*l.paths.current.width())
+	} else if l.crowded() || l.out[Backlog].unsent() > 0 { // its own traffic shows what it carries
+		l.endTrial(now, l.control.total > rate*trialMargin && !l.gauge.lossy())
+		return never
+	}
 	if end := t.began + trialLength; now >= end {
 		if end += t.path.rtt*5/4 + 2*trialQueue; now < end {
 			return end
@@ -151,15 +170,13 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 		return never
 	}
 	if now >= t.tickAt+trialTick {
-		rate := max(l.e.feed.packed(), l.gauge.peerFeed)
-		if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
-			rate = max(rate, l.paths.current.width())
-		}
-		t.credit += trialMargin * rate * (now - t.tickAt).Seconds()
+		t.credit += rate * (now - t.tickAt).Seconds()
 		for t.tickAt = now; t.credit > float64(l.packetSize()); {
 			l.sendTrial(now, false)
 		}
-		l.sendTrial(now, true)
+		if t.credit > 0 {
+			l.sendTrial(now, true)
+		}
 	}
 	return t.tickAt + trialTick
 }
@@ -182,7 +199,7 @@ func (l *link) endTrial(now time.Duration, passed bool) {
 	l.trial.path, p.trialAt = nil, now+trialGap+8*p.rtt
 	if passed {
 		l.e.cfg.Log.Info("a path can carry the feed again", "peer", l.peer.id, "addr", p.addr)
-		if l.setThin(now, p, 0); p == l.paths.current { // its overflows are out of date
+		if l.setThin(now, p, 0); p == l.paths.current && l.trial.sent > 0 { // its overflows are out of date
 			l.relearn(now)
 		}
 	}

@@ -11,6 +11,7 @@ const (
 	// symbolMargin leaves room in a packet for a repair of its symbol, under the longest header.
 	symbolMargin = sealSize + (prefixSize + 4 + 7) + repairHeader
 	maxSymbol    = MaxPacket - symbolMargin
+	ipHeaders    = 20 + 8 // IPv4 and UDP
 	// streamHeader bounds a stream frame, apart from its data.
 	streamHeader = 1 + 8 + 2
 	// A handshake that took longer than a satellite hop most likely spanned a pause.
@@ -47,7 +48,7 @@ type link struct {
 	asking     bool          // the next live packet is a question
 	sendBy     time.Duration // for all its unsent live data; see SendBy
 	place      int           // among the endpoint's links
-	feedsTurn  bool          // see turns
+	turn       uint8         // see turns
 	resumed    bool          // by this end, with no handshake
 	overflowed bool
 	dropped    bool
@@ -61,7 +62,7 @@ func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.A
 		flight:   flight{first: 1},
 		rtt:      newRoundTrip(now, rtt),
 		encoder:  encoder{first: 1, end: 1},
-		watch:    watch{confirmedAt: now, heardAt: now},
+		watch:    watch{confirmedAt: now, heardAt: now, upAt: now},
 	}
 	if l.rtt.long() {
 		l.loss = presumedLoss
@@ -83,6 +84,7 @@ func (l *link) step(now time.Duration) time.Duration {
 	}
 	l.probeTail(now)
 	l.stepGauge(now)
+	l.stepSparing(now)
 	next := min(l.arrivals.settle(now), l.stepWatch(now), l.stepPaths(now), l.stepSize(now))
 	if now >= l.arrivals.ackAt { // a packet is going anyway
 		l.sendBy = 0
@@ -106,15 +108,17 @@ func (l *link) step(now time.Duration) time.Duration {
 	return min(next, overdue, l.arrivals.ackAt, l.beatAt())
 }
 
+const feedsTurn = 4
+
 var writesFirst, feedFirst, backlogOnly = []Class{Control, Write, Feed}, []Class{Control, Feed, Write}, []Class{Backlog}
 
 // turns gives the classes of a lane, in the order in which they fill its next
-// packet. Writes and the feed take turns: the feed carries the writes' answers.
+// packet. The feed leads in one of feedsTurn, since it carries the writes' answers.
 func (l *link) turns(backlog bool) []Class {
 	switch {
 	case backlog:
 		return backlogOnly
-	case l.feedsTurn:
+	case l.turn%feedsTurn == 0:
 		return feedFirst
 	}
 	return writesFirst
@@ -167,7 +171,7 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 	room := l.frameRoom() - len(b) - repairHeader
 	frames := l.fill(now, &p, min(room, l.packetSize()-symbolMargin))
 	if !backlog {
-		l.dataAt, l.feedsTurn = now, !l.feedsTurn
+		l.dataAt, l.turn = now, l.turn+1
 		if l.repairRides(now, room-len(frames)) {
 			b = l.appendRepair(b, now)
 		}
@@ -181,12 +185,12 @@ func (l *link) sendData(now time.Duration, backlog bool) {
 }
 
 // wireSize counts the IPv4 and UDP headers too: they are a sixth of a small packet.
-func wireSize(unsealed []byte) uint16 { return uint16(len(unsealed) + sealSize + 20 + 8) }
+func wireSize(unsealed []byte) uint16 { return uint16(len(unsealed) + sealSize + ipHeaders) }
 
 // fill makes up to room bytes of stream frames, most urgent class first, and notes them in p.
 func (l *link) fill(now time.Duration, p *sent, room int) []byte {
 	b := l.e.body[:0]
-	twice := !p.backlog && !l.crowded() && (l.rtt.least() >= shortPath || l.loss.persistence() > echoPersistence)
+	twice := !p.backlog && l.hasRoom() && !l.watch.spares() && (l.rtt.least() >= shortPath || l.loss.persistence() > echoPersistence)
 	for turns := l.turns(p.backlog); len(turns) > 0 && int(p.count) < len(p.spans) && room-len(b) > 2*streamHeader; {
 		class := turns[0]
 		s, echo := l.out[class].next(now, class, room-len(b)-streamHeader, twice)
@@ -211,6 +215,9 @@ func (l *link) appendAck(b []byte, now time.Duration) []byte {
 			in.reports = max(in.reports-1, 0)
 			b = wire.AppendUint(append(b, frameHave+byte(class)), in.have)
 		}
+	}
+	if l.watch.asks {
+		return l.arrivals.appendAck(append(b, frameSparingAck), now)
 	}
 	return l.arrivals.appendAck(append(b, frameAck), now)
 }

@@ -29,16 +29,18 @@ const (
 )
 
 type watch struct {
-	far, minor  bool
-	patient     bool
-	heardAt     time.Duration // the last packet on the current path, which may work only one way
-	elsewhereAt time.Duration // the last on another, whose answer may still be on its way
-	confirmedAt time.Duration // the last proof that some path works both ways
-	reachedAt   time.Duration // when the newest packet that the peer has acked or answered was sent
-	rounds      int           // of the search; 0 if there is none
-	roundAt     time.Duration // the next round
-	searchAt    time.Duration // when the search began
-	verdictAt   time.Duration // when the last needed round has had time to be answered
+	far, minor     bool
+	patient        bool
+	asks, peerAsks bool // see sparing.go
+	upAt           time.Duration
+	heardAt        time.Duration // the last packet on the current path, which may work only one way
+	elsewhereAt    time.Duration // the last on another, whose answer may still be on its way
+	confirmedAt    time.Duration // the last proof that some path works both ways
+	reachedAt      time.Duration // when the newest packet that the peer has acked or answered was sent
+	rounds         int           // of the search; 0 if there is none
+	roundAt        time.Duration // the next round
+	searchAt       time.Duration // when the search began
+	verdictAt      time.Duration // when the last needed round has had time to be answered
 
 	// This node's last stall ended at wokeAt, and the last packet before it came at heardBeforeStall.
 	wokeAt, heardBeforeStall time.Duration
@@ -61,7 +63,12 @@ type watch struct {
 
 func (w *watch) lastHeard() time.Duration { return max(w.heardAt, w.elsewhereAt) }
 
-func (l *link) busyBeat() time.Duration { return min(max(l.rtt.least()/2, fastBeat), slowBeat) }
+func (l *link) busyBeat() time.Duration {
+	if l.watch.spares() {
+		return slowBeat
+	}
+	return min(max(l.rtt.least()/2, fastBeat), slowBeat)
+}
 
 func (l *link) beat() time.Duration {
 	if l.watch.minor {
@@ -87,6 +94,8 @@ func (l *link) answerTime() time.Duration { return l.rtt.smooth + 2*l.rtt.spread
 func (l *link) timeout(now time.Duration) time.Duration {
 	t := l.busyBeat()*9/8 + 2*l.rtt.spread + l.searchSpan() + l.answerTime()
 	switch {
+	case l.watch.spares():
+		t = max(t, farTimeout+slowBeat-fastBeat)
 	case t < farTimeout && l.watch.far && l.paths.best((*path).mayBeLong) != nil:
 		t = farTimeout
 	case t < swapTimeout && (l.watch.far || l.paths.best(func(p *path) bool { return p.answeredAt > 0 }) != nil):
@@ -146,6 +155,7 @@ func (l *link) excuse(now, gap time.Duration) {
 	l.rtt.trustFrom, l.flight.doubtedAt = now, now
 	if gap > busyEnd {
 		l.settle(now)
+		l.gauge.calm = fates{}
 	}
 	if gap > l.busyBeat() {
 		l.suspect(now)
@@ -200,6 +210,17 @@ func (l *link) search(now time.Duration) {
 	}
 	if w.heardAt > w.searchAt && now-w.heardAt < l.busyBeat() {
 		current = 1 // more would only lengthen its queue
+	}
+	if w.spares() {
+		if current = min(current, 2); w.rounds == 0 && !w.doubted() {
+			gap = min(l.answerTime(), searchTime)
+		}
+	}
+	if l.cramped(now) {
+		current, gap = 1, max(gap, fastBeat)
+		if now-w.heardAt < slowBeat && w.rounds%4 != 0 {
+			current = 0
+		}
 	}
 	turns := 1 + len(l.paths.all)/searchWidth
 	for i, p := range l.paths.all {

@@ -129,7 +129,8 @@ func (m *Mesh) LinkDown(now time.Duration, peer string) {
 	default:
 		m.own.next.failures++
 		m.own.changedUrgently()
-		n.failedAt, m.search.workedAt = now, max(m.search.workedAt, m.historyOf(n, nb.boot).lastAt)
+		h := m.historyOf(n, nb.boot)
+		n.failedAt, m.search.workedAt = now, max(m.search.workedAt, min(h.lastAt+h.unsure, now))
 		m.probes.raiseAlarm(now)
 		if n.hub && n.site == m.self.site {
 			m.lostHub(now)

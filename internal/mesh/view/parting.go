@@ -41,6 +41,7 @@ type contact struct {
 	lastAt   time.Duration
 	silences []silence     // of the last flapMemory
 	closed   bool          // their last link ended while it worked
+	unsure   time.Duration // how much longer than usual it may have worked unheard
 	inTreeAt time.Duration // when their link was last in the tree
 }
 
@@ -63,7 +64,7 @@ func (m *Mesh) contactAt(now time.Duration, nb *neighbour) (heardAt, at, patienc
 	if info.HeardAt <= nb.upAt { // a new link hears nothing for its first round trip
 		return nb.upAt, nb.upAt, max(patience, info.RTT+lateBeat)
 	}
-	if h := m.historyOf(nb.node, nb.boot); h.inTreeAt > now-oneFailure { // proofs come more often than a long link beats
+	if h := m.historyOf(nb.node, nb.boot); h.inTreeAt > now-oneFailure && !info.Sparing { // proofs come more often than a long link beats
 		patience = min(patience, 2*lateBeat)
 	}
 	return info.HeardAt, min(info.HeardAt, max(info.ReachedAt, nb.upAt)+info.RTT+info.Beat), patience
@@ -86,6 +87,10 @@ func (m *Mesh) listen(now time.Duration, nb *neighbour) *history {
 	}
 	if at-c.lastAt > patience {
 		c.silences = append(slices.DeleteFunc(c.silences, func(s silence) bool { return !lately(now, s.to) }), gap)
+	}
+	c.unsure = 0
+	if info, _ := m.links.Peer(nb.node.id); info.Sparing {
+		c.unsure = 2 * lateBeat
 	}
 	c.lastAt, c.closed = max(c.lastAt, at), false
 	return c

@@ -1,0 +1,61 @@
+package link
+
+import "time"
+
+const paceQuantum = time.Millisecond
+
+// A lane paces one kind of traffic and bounds how much of it is in flight. Rates are in bytes a second.
+type lane struct {
+	rate     float64
+	window   float64
+	burst    time.Duration // how much unused rate it saves up
+	tokens   float64
+	filledAt time.Duration
+	inFlight int
+	limited  bool // it has held something back since the last reading
+	paused   bool // its last packet waits for the pace
+	probing  bool // a tail probe may ignore the limits
+
+	fullAt  time.Duration // when it last met a queue
+	retreat retreat
+}
+
+// refill adds the tokens that the time has earned.
+func (n *lane) refill(now time.Duration) {
+	saved := n.burst
+	if n.paused { // a late step must not cost the lane its rate
+		saved = max(saved, min(now-n.filledAt, longestWait))
+	}
+	depth := max(n.rate*saved.Seconds(), 2*MaxPacket)
+	if n.paused = false; now == n.filledAt {
+		depth = max(depth, n.tokens)
+	}
+	n.tokens, n.filledAt = min(n.tokens+n.rate*(now-n.filledAt).Seconds(), depth), now
+}
+
+// openAt is when the lane can take a packet: never, if it needs an ack first.
+func (n *lane) openAt(now time.Duration) time.Duration {
+	switch n.refill(now); {
+	case n.probing:
+		return now
+	case float64(n.inFlight) >= n.window:
+		n.limited = true
+		return never
+	case n.tokens <= 0:
+		n.limited, n.paused = true, true
+		if n.fullAt == 0 && n.rate < lightRate/2 { // a train may show that the path has more
+			return now + seconds((MaxPacket*9/8-n.tokens)/n.rate)
+		}
+		return now + max(seconds(-n.tokens/n.rate), paceQuantum)
+	}
+	return now
+}
+
+func (n *lane) charge(p *sent) {
+	if n.tokens -= float64(p.size); !p.repeat {
+		n.inFlight += int(p.size)
+		n.probing = false
+	}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

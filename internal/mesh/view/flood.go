@@ -45,10 +45,6 @@ func (f *flood) dueAt() time.Duration { return min(f.offerAt, f.overdueAt, f.rep
 // forward pushes the round's news on. Only members' adverts travel, so another
 // island is passed on in one piece, when the last advert that joins it arrives.
 func (m *Mesh) forward(now time.Duration, old *View) {
-	type batch struct {
-		from    *neighbour
-		adverts []*Advert
-	}
 	var batches []batch
 	var told []*node
 	for _, n := range m.news.nodes {
@@ -75,9 +71,35 @@ func (m *Mesh) forward(now time.Duration, old *View) {
 		return
 	}
 	prompt := m.holdBack(now, old, told)
-	for _, b := range batches {
+	for _, b := range inOnePiece(batches, old) {
 		m.push(now, prompt, b.from, b.adverts, func(to *neighbour) bool { return m.covered(b.from, to, urgent) })
 	}
+}
+
+// A batch is the news that came from one neighbour.
+type batch struct {
+	from    *neighbour
+	adverts []*Advert
+}
+
+// inOnePiece puts all new members in the first batch, though some came from other neighbours. A later batch may be a lost packet behind.
+func inOnePiece(batches []batch, old *View) []batch {
+	joined := func(b batch) []*Advert {
+		return slices.DeleteFunc(slices.Clone(b.adverts), func(a *Advert) bool { return old.at(a.slot) != nil })
+	}
+	if len(batches) == 1 {
+		return batches
+	}
+	most := 0
+	for i, b := range batches {
+		if n := len(joined(b)); n > most {
+			most, batches[0], batches[i] = n, b, batches[0]
+		}
+	}
+	for i := 1; i < len(batches) && most > 0; i++ {
+		batches[0].adverts = append(batches[0].adverts, joined(batches[i])...)
+	}
+	return batches
 }
 
 // covered reports whether another node is to push the news that came from one

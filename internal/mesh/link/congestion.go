@@ -128,6 +128,11 @@ func (c *congestion) sample(now, sentAt, trip time.Duration, arrived stamp, rtt 
 		c.steer(now, r, rtt)
 		c.apply(now, rtt)
 	}
+	for _, n := range [...]*lane{&c.live, &c.backlog} {
+		if at := n.retreat.emptiedAt; at > 0 && sentAt >= at {
+			c.endRetreat(now, trip, n, rtt)
+		}
+	}
 	// A quiet mesh's links start low enough for the thinnest path, and their first few packets show whether it is one.
 	if rate := min(c.meter.proves(sentAt, rtt), startRate); rate > c.live.rate && now >= c.queuedUntil && c.last.queue < liveQueue/2 {
 		c.raise(rate)
@@ -195,9 +200,8 @@ func (c *congestion) steer(now time.Duration, r reading, rtt *roundTrip) {
 	if r.queue <= noise || now-c.emptyAt > leastPeriod/2+2*rtt.smooth {
 		c.emptyAt = now
 	}
-	foreign := false
 	if c.live.limited || r.spills {
-		foreign = c.live.follow(now, r, r.carried, aim(target), c.owed(now), rtt)
+		c.live.follow(now, r, r.carried, aim(target), c.owed(now), rtt)
 	} else if c.live.retreat = (retreat{}); r.queue < target {
 		c.raise(c.within(now, c.start))
 	}
@@ -210,19 +214,16 @@ func (c *congestion) steer(now time.Duration, r reading, rtt *roundTrip) {
 		if r.queue > lower { // the path has no more for live traffic either
 			c.live.rate = min(c.live.rate, max(2*c.total, c.within(now, c.start), minRate))
 		}
-		foreign = c.backlog.follow(now, r, r.backlog, aim(lower), floor, rtt) && !c.live.limited || foreign
+		c.backlog.follow(now, r, r.backlog, aim(lower), floor, rtt)
 	} else if c.backlog.inFlight == 0 { // the next transfer must not start with a flood
 		c.backlog.rate, c.backlog.fullAt, c.backlog.retreat = c.backlog.rate/2, 0, retreat{}
 		c.raise(min(c.live.rate, c.within(now, startRate)))
 	}
-	if foreign {
-		c.accept(now, &r, rtt)
-	}
 	c.last, c.live.limited, c.backlog.limited = r, false, false
 }
 
-// follow applies the rule to a lane that has more to send. It reports a queue that has outlasted the lane's own part in it.
-func (n *lane) follow(now time.Duration, r reading, carried float64, target time.Duration, floor float64, rtt *roundTrip) (foreign bool) {
+// follow applies the rule to a lane that has more to send.
+func (n *lane) follow(now time.Duration, r reading, carried float64, target time.Duration, floor float64, rtt *roundTrip) {
 	turn := loop(rtt) + liveQueue // a reading takes time too
 	gain := max((turn+target).Seconds()/(turn+r.queue).Seconds(), 0.5)
 	sure := carried * min(r.offered/r.carried, 1) // packets that were held up arrive in a bunch
@@ -239,49 +240,11 @@ func (n *lane) follow(now time.Duration, r reading, carried float64, target time
 	}
 	if r.spills || r.queue <= cmp.Or(n.retreat.target, target.Abs()) {
 		n.retreat = retreat{}
-		return false
+		return
 	}
 	n.retreat.target = cmp.Or(n.retreat.target, target.Abs())
-	return n.retreat.inVain(now, r, sure) && (n.rate > floor*9/8 || r.queue > longestWait)
-}
-
-// A retreat is a lane's giving way to one queue.
-type retreat struct {
-	target time.Duration // when it began
-	most   float64       // that the path has carried meanwhile
-	all    float64       // the same, of both lanes
-	at     time.Duration // packets sent since then should have found the queue shrinking
-	queue  time.Duration // at that time
-}
-
-func (t *retreat) inVain(now time.Duration, r reading, carried float64) bool {
-	patience := longestWait
-	if r.queue < 2*liveQueue { // it may be live traffic's, on another link
-		patience *= 10
-	}
-	switch t.most, t.all = max(t.most, carried), max(t.all, min(r.carried, r.offered)); {
-	case t.at == 0:
-		t.at, t.queue = now, r.queue
-	case r.sentAt < t.at:
-		t.queue = r.queue
-	case r.sentAt < t.at+patience:
-	case r.queue > t.queue-liveQueue/2 && carried < t.most*3/4 && r.offered < min(t.all-t.most/5, r.carried*4/3):
-		return true
-	default:
-		t.at, t.queue = r.sentAt, r.queue
-	}
-	return false
-}
-
-// accept takes a queue for part of the path. It is others' traffic, or the path has become longer.
-func (c *congestion) accept(now time.Duration, r *reading, rtt *roundTrip) {
-	rtt.rebase(now, max(rtt.standing, rtt.least()))
-	c.meter.least.reset(now, c.meter.least.get()+r.queue)
-	r.queue, r.back, c.knownUntil = 0, 0, c.knownBefore
-	c.raise(c.within(now, c.start))
-	for _, n := range [...]*lane{&c.live, &c.backlog} {
-		c.capacity = max(c.capacity, n.retreat.most)
-		n.rate, n.fullAt, n.retreat = max(n.rate, n.retreat.most), 0, retreat{}
+	if n.retreat.note(now, r, sure) && n.retreat.emptiedAt == 0 && (n.rate > floor*9/8 || r.queue > longestWait) {
+		n.retreat.empties = true
 	}
 }
 

@@ -68,6 +68,9 @@ func (l *link) resendOlder(now, age time.Duration) {
 
 // gatherUntil is when live data that fills no packet may go.
 func (l *link) gatherUntil() time.Duration {
+	if gap := l.crampedGap(); gap > 0 && l.out[Write].unsent()+l.out[Feed].unsent() < smallPacket {
+		return l.dataAt + gap
+	}
 	if l.sendBy > 0 && l.out[Write].unsent() < maxSymbol/2 {
 		return l.sendBy
 	}

@@ -38,7 +38,7 @@ func (n *lane) openAt(now time.Duration) time.Duration {
 	switch n.refill(now); {
 	case n.probing:
 		return now
-	case float64(n.inFlight) >= n.window:
+	case float64(n.inFlight) >= n.window || n.retreat.waits(now, n.inFlight):
 		n.limited = true
 		return never
 	case n.tokens <= 0:

@@ -214,7 +214,7 @@ func (l *link) onPing(now time.Duration, from netip.AddrPort, r *wire.Reader) {
 	if p := l.paths.at(from); p != nil && p.peerCarried != carried {
 		p.peerCarried, l.paths.due = carried, 0
 	}
-	if from == l.paths.current.addr && !l.watch.mayPong(now) {
+	if from == l.paths.current.addr && !l.mayPong(now) {
 		return
 	}
 	var scratch [18]byte

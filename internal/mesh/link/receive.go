@@ -132,7 +132,7 @@ func (l *link) receive(now time.Duration, from netip.AddrPort, number uint64, fr
 		if idle && l.workCome() == work { // no packet will come for the ack to ride on, and its timer would cost a wake-up
 			ackWithin = 0
 		}
-		l.arrivals.owe(now, now+ackWithin)
+		l.arrivals.owe(now, now+max(ackWithin, l.crampedGap()))
 		if from != l.paths.current.addr {
 			l.noteUse(now, from)
 		}

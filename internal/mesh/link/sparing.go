@@ -18,7 +18,8 @@ const (
 
 // cramped reports that the link's own upkeep may be what fills its path.
 func (l *link) cramped(now time.Duration) bool {
-	return l.watch.far && now < l.e.crampedAt+l.e.crampedFor && l.e.feed.toldAt > 0 && l.e.feed.peak.rate < sparingFeed
+	signs := now < l.e.crampedAt+l.e.crampedFor || l.watch.peerAsks && now-l.watch.upAt < capacityMemory/2 // too new to be idle
+	return signs && l.watch.far && l.e.feed.toldAt > 0 && l.e.feed.peak.rate < sparingFeed
 }
 
 func (l *link) idle(now time.Duration) bool {
@@ -40,6 +41,14 @@ func (l *link) stepSparing(now time.Duration) {
 		e.crampedAt = at
 	}
 	l.watch.asks = l.cramped(now) || l.idle(now)
+}
+
+// crampedGap is how long small messages and acks wait to share a packet. Headers are most of what they cost.
+func (l *link) crampedGap() time.Duration {
+	if !l.watch.asks {
+		return 0
+	}
+	return min(l.control.last.queue/4, slowBeat/2)
 }
 
 func (w *watch) spares() bool { return w.asks || w.peerAsks }

@@ -107,8 +107,12 @@ func (e *Endpoint) Doubt(now time.Duration, peer string) {
 
 func (w *watch) doubted() bool { return w.doubtedAt > w.lastHeard() }
 
-func (w *watch) mayPong(now time.Duration) bool {
-	if now-w.pongsAt >= pongPeriod {
+func (l *link) mayPong(now time.Duration) bool {
+	w, period := &l.watch, pongPeriod
+	if n := &l.control.live; float64(n.inFlight) > n.window/2 { // the peer's acks may only be queued behind that, so pongs get a tenth of the rate
+		period = max(period, seconds(10*pongBurst*100/n.rate))
+	}
+	if now-w.pongsAt >= min(period, slowBeat) {
 		w.pongs, w.pongsAt = 0, now
 	}
 	w.pongs++

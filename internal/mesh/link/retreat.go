@@ -1,0 +1,60 @@
+package link
+
+import "time"
+
+// A queue may be others' traffic, or the path may have become longer. A lane would give way to that for ever.
+// So if giving way seems to be in vain, it lets all its packets land. The delay that the next one meets is none of its doing,
+// and counts as part of the path from then on.
+
+// A retreat is a lane's giving way to one queue.
+type retreat struct {
+	target    time.Duration // when it began
+	most, all float64       // that the path has carried meanwhile: of this lane, and of both
+	at        time.Duration // packets sent since then should have found the queue shrinking
+	queue     time.Duration // at that time
+	empties   bool
+	emptiedAt time.Duration
+}
+
+// note takes a reading, and the lane's part of what was carried.
+func (t *retreat) note(now time.Duration, r reading, carried float64) (inVain bool) {
+	var patience time.Duration
+	if r.queue < longestWait { // it may be live traffic's, on another link
+		patience = 10 * longestWait
+	}
+	switch t.most, t.all = max(t.most, carried), max(t.all, min(r.carried, r.offered)); {
+	case t.at == 0:
+		t.at, t.queue = now, r.queue
+	case r.sentAt < t.at:
+		t.queue = r.queue
+	case r.sentAt < t.at+patience:
+	case r.queue > t.queue-liveQueue/2 && carried < t.most*3/4 && r.offered < min(t.all-t.most/5, r.carried*4/3):
+		return true
+	default:
+		t.at, t.queue = r.sentAt, r.queue
+	}
+	return false
+}
+
+// waits reports that the lane must send nothing until its packets have landed.
+func (t *retreat) waits(now time.Duration, inFlight int) bool {
+	if t.empties && inFlight == 0 {
+		t.empties, t.emptiedAt = false, now
+	}
+	return t.empties
+}
+
+// endRetreat takes the first sample of a packet that was sent after a lane had emptied.
+func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip) {
+	t := n.retreat
+	n.retreat = retreat{}
+	if queue := min(c.meter.way-c.meter.least.get(), c.last.queue); queue > t.target {
+		rtt.rebase(now, max(trip, rtt.least()))
+		c.meter.least.reset(now, c.meter.least.get()+queue)
+		// A path carries less while others fill its queue.
+		c.last.queue, c.last.back, c.capacity = 0, 0, max(c.capacity, 3*t.all)
+		n.rate, n.fullAt = max(n.rate, t.most), 0
+		c.raise(c.within(now, c.start))
+		c.apply(now, rtt)
+	}
+}

@@ -21,12 +21,14 @@ const (
 )
 
 // GetMany reads any number of keys in pipelines, each at an instant of its own.
-// The map leaves out the keys that have no value.
+// The map leaves out the keys that have no value, or are no strings.
 func (c *Client) GetMany(ctx context.Context, keys ...string) (map[string]string, error) {
 	values := make(map[string]string, len(keys))
 	err := c.readEach(ctx, "GET", keys, func(key string, reply Reply) error {
 		if value, ok := reply.Value.(string); ok {
 			values[key] = value
+		} else if errors.Is(reply.Err, ErrWrongType) {
+			return nil
 		}
 		return reply.Err
 	})

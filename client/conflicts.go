@@ -18,6 +18,8 @@ type Conflict struct {
 	Version string
 	Time    time.Time // when it was written, by the mesh's clock
 	Node    string    // where it was written
+	// Type is hash, set or zset if the write was to one Member of the key. Value is then a field's, or a score.
+	Type, Member string
 }
 
 // Conflicts lists the writes to a key that lost a merge.
@@ -57,7 +59,9 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 			if len(parts) > 4 {
 				d.ExpiresAt = deadlineOf(parts[4])
 			}
-			d.Stock = len(parts) > 5 && parts[5] == "stock"
+			if d.Stock = len(parts) > 5 && parts[5] == "stock"; len(parts) > 5 && !d.Stock {
+				d.Type, d.Exists = parts[5].(string)
+			}
 			return d, nil
 		}
 		page = c.DoMany(ctx, append(slices.Clip(command), parts[2]))[0]
@@ -86,6 +90,7 @@ type Dump struct {
 	Exists     bool
 	ExpiresAt  time.Time // by [Client.Clock]; zero if the value has no deadline
 	Stock      bool      // the value is a stock's total
+	Type       string    // as in an [Entry]; see [Client.EachWithMembers]
 	Conflicts  []Conflict
 	// Partial is set by [Client.DumpManyAt] if the value rests on a write of several keys, such as
 	// an MSET, that the snapshot may have only in part. A split or a merge can keep the rest away.
@@ -146,7 +151,7 @@ func asConflicts(reply any, err error) ([]Conflict, error) {
 			return nil, errUnexpected(item)
 		}
 		value, exists := field[string](f, "value")
-		losers[i] = Conflict{value, exists, fields(f).text("version"), at, fields(f).text("node")}
+		losers[i] = Conflict{value, exists, fields(f).text("version"), at, fields(f).text("node"), fields(f).text("type"), fields(f).text("member")}
 	}
 	return losers, nil
 }

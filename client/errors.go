@@ -32,6 +32,8 @@ var (
 	// ErrRejected means that the command is at fault, as with a key that is too
 	// large or an increment of a value that is no number.
 	ErrRejected = errors.New("atoll: command rejected")
+	// ErrWrongType means that the key holds another type than the command is for. It is also ErrRejected.
+	ErrWrongType = errors.New("atoll: the key has another type")
 	// ErrNoStock means that a stock has too few units left. It is also ErrRejected.
 	ErrNoStock = errors.New("atoll: too few are left")
 	// ErrNoShare means that the rest of a stock is out of reach, as in a split. It is also ErrRejected.
@@ -69,6 +71,8 @@ func (e *ServerError) Is(target error) bool {
 		return target == ErrUncertain
 	case e.Code == "NOAUTH", e.Code == "WRONGPASS", strings.HasPrefix(e.Message, phrase.NeedlessAuth):
 		return target == ErrAuth
+	case e.Code == "WRONGTYPE":
+		return target == ErrWrongType || target == ErrRejected
 	case e.Code == "NOSTOCK":
 		return target == ErrNoStock || target == ErrRejected
 	case e.Code == "NOSHARE":

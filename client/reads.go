@@ -7,7 +7,10 @@ import (
 
 // Get returns a key's value, or ErrNotFound.
 func (c *Client) Get(ctx context.Context, key string) (string, error) {
-	reply, err := c.Do(ctx, "GET", key)
+	return found(c.Do(ctx, "GET", key))
+}
+
+func found(reply any, err error) (string, error) {
 	if reply == nil && err == nil {
 		return "", ErrNotFound
 	}
@@ -43,14 +46,14 @@ type Entry struct {
 	Version   string    // sorts in the order in which the key may move
 	Conflicts int       // values that lost a merge, or -1 if no node in reach has the history; see [Client.Conflicts]
 	ExpiresAt time.Time // by the node's wall clock; zero if the value has no deadline
+	Type      string    // hash, set or zset, which have no Value; empty for any other key
 }
 
 // Inspect returns a key's value with its version. A missing key is no error.
 func (c *Client) Inspect(ctx context.Context, key string) (Entry, error) {
 	f, err := asFields(c.Do(ctx, "ATOLL.GET", key))
-	value, exists := field[string](f, "value")
 	deadline, _ := field[any](f, "expires_at_ms")
-	e := Entry{value, exists, f.text("version"), f.number("conflicts"), deadlineOf(deadline)}
+	e := Entry{f.text("value"), f.exists(), f.text("version"), f.number("conflicts"), deadlineOf(deadline), f.text("type")}
 	if _, known := field[int64](f, "conflicts"); !known && err == nil {
 		e.Conflicts = -1
 	}
@@ -62,6 +65,7 @@ type Glimpse struct {
 	Value  string
 	Exists bool
 	Age    time.Duration // since the node was last known to be fresh; negative if never
+	Type   string        // as in an [Entry]
 }
 
 // Peek returns the last value that a node knows, however old, for when reads
@@ -69,12 +73,11 @@ type Glimpse struct {
 // than one that the session has seen.
 func (c *Client) Peek(ctx context.Context, key string) (Glimpse, error) {
 	f, err := asFields(c.Do(ctx, "ATOLL.PEEK", key))
-	value, exists := field[string](f, "value")
 	age, known := field[int64](f, "age_ms")
 	if !known {
 		age = -1
 	}
-	return Glimpse{value, exists, time.Duration(age) * time.Millisecond}, err
+	return Glimpse{f.text("value"), f.exists(), time.Duration(age) * time.Millisecond, f.text("type")}, err
 }
 
 // Status describes a node and its island.

@@ -36,6 +36,21 @@ func (f fields) number(name string) int {
 	return int(number)
 }
 
+// exists reports whether the key that f describes has a value, or members.
+func (f fields) exists() bool {
+	_, valued := field[string](f, "value")
+	return valued || f.text("type") != ""
+}
+
+func asStrings(reply any, err error) ([]string, error) {
+	list, err := as[[]any](reply, err)
+	texts := make([]string, len(list))
+	for i, item := range list {
+		texts[i], err = as[string](item, err)
+	}
+	return texts, err
+}
+
 func withArgs(name string, args []string) []any {
 	command := append(make([]any, 0, 1+len(args)), name)
 	for _, arg := range args {

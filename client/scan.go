@@ -46,12 +46,17 @@ func (c *Client) scan(ctx context.Context, name, pattern string) iter.Seq2[strin
 	}
 }
 
-// page takes a step of a scan. The cursor "." asks a node for cursors that work on any other.
-func (c *Client) page(ctx context.Context, name, cursor, pattern string, count int) (keys []string, next string, err error) {
+// portable has the first page of a scan ask a node for cursors that work on any other.
+func portable(cursor string) string {
 	if cursor == "0" {
-		cursor = "."
+		return "."
 	}
-	if keys, next, err = parsePage(c.Do(ctx, name, cursor, "MATCH", pattern, "COUNT", count)); err != nil {
+	return cursor
+}
+
+// page takes a step of a scan.
+func (c *Client) page(ctx context.Context, name, cursor, pattern string, count int) (keys []string, next string, err error) {
+	if keys, next, err = parsePage(c.Do(ctx, name, portable(cursor), "MATCH", pattern, "COUNT", count)); err != nil {
 		return nil, "", err
 	}
 	return keys, next, nil
@@ -66,10 +71,6 @@ func parsePage(value any, err error) (keys []string, next string, _ error) {
 		return nil, "", errUnexpected(reply)
 	}
 	next, err = as[string](reply[0], nil)
-	list, err := as[[]any](reply[1], err)
-	keys = make([]string, len(list))
-	for i, item := range list {
-		keys[i], err = as[string](item, err)
-	}
+	keys, err = asStrings(reply[1], err)
 	return keys, next, err
 }

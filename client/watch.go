@@ -33,6 +33,7 @@ type Event struct {
 	Key, Value string
 	Version    string // empty for a delete that happened during an interruption
 	Cause      error  // of an interruption
+	Type       string // as in an [Entry]. The app reads such a key's members itself
 }
 
 // Watch yields the values of all keys that start with prefix, then Synced, then
@@ -177,8 +178,9 @@ func (c *Client) reread(ctx context.Context, in *inbox) error {
 		if err != nil {
 			return fmt.Errorf("%w: a watched key could not be read (%v)", ErrStale, err)
 		}
-		value, exists := field[string](f, "value")
-		in.correct(change(key, value, exists, f.text("version")))
+		event := change(key, f.text("value"), f.exists(), f.text("version"))
+		event.Type = f.text("type")
+		in.correct(event)
 	}
 	return nil
 }
@@ -204,11 +206,13 @@ func eventOf(reply any) (event Event, ok bool) {
 	switch list, _ := reply.([]any); {
 	case len(list) == 1 && list[0] == "synced":
 		event.Kind = Synced
-	case len(list) == 4 && list[0] == "value":
+	case len(list) == 4 && (list[0] == "value" || list[0] == "collection"):
 		key, _ := list[1].(string)
 		value, exists := list[2].(string)
 		version, _ := list[3].(string)
-		event = change(key, value, exists, version)
+		if event = change(key, value, exists, version); list[0] == "collection" {
+			event.Type, event.Value = value, ""
+		}
 	}
 	return event, event.Kind != 0
 }

@@ -50,10 +50,13 @@ func (c *Client) Add(ctx context.Context, key string, delta int64) (int64, error
 
 // MSet saves all of the values or none, within the limits of one command.
 func (c *Client) MSet(ctx context.Context, values map[string]string) error {
+	return c.setPairs(ctx, []any{"MSET"}, values)
+}
+
+func (c *Client) setPairs(ctx context.Context, command []any, values map[string]string) error {
 	if len(values) == 0 {
 		return nil
 	}
-	command := []any{"MSET"}
 	for key, value := range values {
 		command = append(command, key, value)
 	}

@@ -74,10 +74,10 @@ func newConflictListCommand(use, short string) *cobra.Command {
 			if found = true; *asJSON {
 				return printLosersJSON(cmd, h)
 			}
-			text := console.Text(h.Key) + " = " + console.Value(h.Value, h.Exists)
+			text := console.Text(h.Key) + " = " + describeValue(h.Type, h.Value, h.Exists)
 			for _, loser := range h.Conflicts {
 				text += fmt.Sprintf("\n  lost: %s\n    written on %s at %s\n    version %s",
-					console.Value(loser.Value, loser.Exists), loser.Node, loser.Time.Format(time.RFC3339), loser.Version)
+					describeLoser(loser), loser.Node, loser.Time.Format(time.RFC3339), loser.Version)
 			}
 			return printLine(cmd, "%s", text)
 		})
@@ -93,15 +93,35 @@ func newConflictListCommand(use, short string) *cobra.Command {
 	return cmd
 }
 
+// describeValue gives the type of a collection in the place of its value.
+func describeValue(kind, value string, exists bool) string {
+	if kind != "" {
+		return "(a " + kind + ")"
+	}
+	return console.Value(value, exists)
+}
+
+func describeLoser(c client.Conflict) string {
+	text := console.Value(c.Value, c.Exists)
+	if c.Type == "set" && c.Exists {
+		text = "(added)"
+	}
+	if c.Type != "" {
+		text += fmt.Sprintf(" for %s in the %s", console.Text(c.Member), c.Type)
+	}
+	return text
+}
+
 func printLosersJSON(cmd *cobra.Command, h client.Dump) error {
 	for _, loser := range h.Conflicts {
 		err := printJSON(cmd, struct {
 			sheet.Pair
+			sheet.JSONMember
 			Deleted bool      `json:"deleted"`
 			Version string    `json:"version"`
 			Time    time.Time `json:"time"`
 			Node    string    `json:"node"`
-		}{sheet.PairOf(h.Key, loser.Value, loser.Exists), !loser.Exists, loser.Version, loser.Time, loser.Node})
+		}{sheet.PairOf(h.Key, loser.Value, loser.Exists), sheet.Member{Type: loser.Type, Name: loser.Member}.JSON(), !loser.Exists, loser.Version, loser.Time, loser.Node})
 		if err != nil {
 			return err
 		}

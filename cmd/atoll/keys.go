@@ -46,12 +46,15 @@ func newGetCommand() *cobra.Command {
 			return printJSON(cmd, struct {
 				sheet.Pair
 				Exists    bool   `json:"exists"`
+				Type      string `json:"type,omitempty"`
 				Version   string `json:"version"`
 				Conflicts int    `json:"conflicts"`
 				ExpiresAt string `json:"expires_at,omitempty"`
-			}{sheet.PairOf(args[0], entry.Value, entry.Exists), entry.Exists, entry.Version, entry.Conflicts, sheet.DeadlineText(entry.ExpiresAt)})
+			}{sheet.PairOf(args[0], entry.Value, entry.Exists && entry.Type == ""), entry.Exists, entry.Type, entry.Version, entry.Conflicts, sheet.DeadlineText(entry.ExpiresAt)})
 		case !entry.Exists:
 			return fmt.Errorf("no such key: %s", console.Text(args[0]))
+		case entry.Type != "":
+			return fmt.Errorf(`%s is a %s; "atoll export" lists its members`, console.Text(args[0]), entry.Type)
 		case *raw:
 			_, err = io.WriteString(cmd.OutOrStdout(), entry.Value)
 			return err
@@ -70,7 +73,7 @@ func peekAt(ctx context.Context, cmd *cobra.Command, c *client.Client, key strin
 	} else if err == nil {
 		cmd.PrintErrf("This was fresh %s ago.\n", glimpse.Age)
 	}
-	return client.Entry{Value: glimpse.Value, Exists: glimpse.Exists}, err
+	return client.Entry{Value: glimpse.Value, Exists: glimpse.Exists, Type: glimpse.Type}, err
 }
 
 func newSetCommand() *cobra.Command {

@@ -42,9 +42,10 @@ func printEvent(cmd *cobra.Command, e client.Event, asJSON bool) error {
 	line := struct {
 		Event string `json:"event"`
 		sheet.Pair
+		Type    string `json:"type,omitempty"`
 		Version string `json:"version,omitempty"`
 		Cause   string `json:"cause,omitempty"`
-	}{Version: e.Version}
+	}{Type: e.Type, Version: e.Version}
 	switch e.Kind {
 	case client.Synced:
 		if line.Event = "synced"; !asJSON {
@@ -57,9 +58,9 @@ func printEvent(cmd *cobra.Command, e client.Event, asJSON bool) error {
 	default:
 		exists := e.Kind == client.Changed
 		if !asJSON {
-			return printLine(cmd, "%s\t%s", console.Text(e.Key), console.Value(e.Value, exists))
+			return printLine(cmd, "%s\t%s", console.Text(e.Key), describeValue(e.Type, e.Value, exists))
 		}
-		if line.Event, line.Pair = "deleted", sheet.PairOf(e.Key, e.Value, exists); exists {
+		if line.Event, line.Pair = "deleted", sheet.PairOf(e.Key, e.Value, exists && e.Type == ""); exists {
 			line.Event = "value"
 		}
 	}

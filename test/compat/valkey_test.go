@@ -17,7 +17,7 @@ func startValkey(t *testing.T) (addr string) {
 	program := installed(t, "valkey-server")
 	addr = meshtest.FreeAddr(t)
 	cmd := command(t, program, "--bind", "127.0.0.1", "--port", portOf(addr), "--dir", t.TempDir(),
-		"--save", "", "--databases", "1", "--notify-keyspace-events", "K$gx")
+		"--save", "", "--databases", "1", "--notify-keyspace-events", "K$gxhsz")
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // killed as the test ends
 	meshtest.Await(t, "Valkey to listen", func() bool {
@@ -102,7 +102,7 @@ func (p pair) agree(commands ...[]string) bool {
 	got, want := p.atoll.pipeline(commands...), p.valkey.pipeline(commands...)
 	same := true
 	for i, command := range commands {
-		if got[i] != want[i] && !sameTime(command[0], got[i], want[i]) {
+		if inOrder(command, got[i]) != inOrder(command, want[i]) && !sameTime(command[0], got[i], want[i]) {
 			same = false
 			t.Errorf("%q\n Atoll: %q\nValkey: %q", command, got[i], want[i])
 		}

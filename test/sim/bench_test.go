@@ -49,13 +49,13 @@ func onSeeds(t *testing.T, mesh string, o Options, script func(b bench), seeds .
 func scriptSeeds() uint64 { return max(1, *seedCount/20) }
 
 // save writes through a node until the write is saved.
-func (b bench) save(node string, op record.Op) {
+func (b bench) save(node string, ops ...record.Op) {
 	b.t.Helper()
 	saved, busy := false, false
 	if !b.RunUntil(5*time.Second, func() bool {
 		if !saved && !busy {
 			busy = true
-			b.Machine(node).Write(&order.Request{Ops: []record.Op{op}, Done: func(o order.Outcome) { saved, busy = o.Fate == order.Saved, false }})
+			b.Machine(node).Write(&order.Request{Ops: slices.Clone(ops), Done: func(o order.Outcome) { saved, busy = o.Fate == order.Saved, false }})
 		}
 		return saved
 	}) {

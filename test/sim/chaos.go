@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -60,6 +61,9 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...ch
 	if more != nil && seed%2 == 1 {
 		w.startLogins()
 	}
+	if o.Collections {
+		w.startCollections()
+	}
 	s := storm{World: w}
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
 	var kinds []func()
@@ -80,10 +84,16 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...ch
 	}
 	s.over = true
 	w.stopLogins()
+	w.collections.stopped = true
 	w.Run(s.busyUntil - w.now)
 	w.Mend()
 	w.Run(7 * time.Second) // long enough to see that writes come back
+	var failed error
+	if o.Collections {
+		failed = w.judgeCollections()
+	}
 	result, err := w.Finish()
+	err = errors.Join(err, failed)
 	if err == nil && o.Shift > 0 {
 		err = w.awaitFreeing()
 	}

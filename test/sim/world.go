@@ -20,6 +20,9 @@ import (
 
 // Options are what a scenario does not say about a run.
 type Options struct {
+	// Collections adds hashes, sets and sorted sets to the load of a storm.
+	Collections bool
+
 	// Keys is how many keys the clients share. Few keys make many conflicts.
 	Keys int
 	// ValueBytes is the size of the largest value.
@@ -89,12 +92,13 @@ type World struct {
 	breaks
 	logWatch
 	capacity
-	logins    logins
-	untouched map[string]bool // see checkGate
-	record    check.Run
-	detours   []time.Duration // see noteDetour
-	trace     uint32          // a checksum of every packet sent, and when
-	faults    []string        // what went wrong that the checker cannot see
+	logins      logins
+	collections collections
+	untouched   map[string]bool // see checkGate
+	record      check.Run
+	detours     []time.Duration // see noteDetour
+	trace       uint32          // a checksum of every packet sent, and when
+	faults      []string        // what went wrong that the checker cannot see
 }
 
 // New boots a mesh, loads its keys and starts its clients.

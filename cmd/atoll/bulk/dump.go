@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 
 // atOneMoment calls each for every key with the prefix that was ever written, in byte order, as it was at one moment.
 // If it gives client.ErrNoSnapshot, what each got is of no use; see Persist.
-func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func(client.Dump) error) error {
+func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func(client.Dump, iter.Seq2[client.Member, error]) error) error {
 	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -33,7 +34,9 @@ func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func
 		return c.DumpManyAt(ctx, snapshot, keys...)
 	}
 	// No key leaves that list, so it has all of the snapshot's.
-	return inOrder(ctx, pages(c.WrittenPage, prefix), read, forEach(each))
+	return inOrder(ctx, pages(c.WrittenPage, prefix), read, func(dumps []client.Dump) error {
+		return c.EachWithMembers(ctx, snapshot, dumps, each)
+	})
 }
 
 // Histories calls each for every key with the prefix that has conflicts, deleted ones too.

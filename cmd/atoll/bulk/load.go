@@ -61,6 +61,8 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		switch {
 		case batch[0].Conflict != nil:
 			return addConflicts(ctx, c, batch)
+		case batch[0].Member.Type != "":
+			return addMembers(ctx, c, batch, opts.Existing)
 		case batch[0].Stock:
 			return addStocks(ctx, c, batch)
 		case opts.Existing == Archive:
@@ -77,10 +79,10 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		return nil
 	}
 	// Values go first: a conflict of a key that was never written marks it as deleted.
-	for kind, some := range []bool{plainValues: true, timedValues: s.timed, stocks: s.stocked, conflicts: s.Conflicts > 0} {
+	for kind, some := range []bool{plainValues: true, timedValues: s.timed, stocks: s.stocked, members: s.collected, conflicts: s.Conflicts > 0} {
 		if some && err == nil {
 			wanted := func(r backup.Record) bool {
-				if kind == timedValues && hasPassed(r.ExpiresAt, now) {
+				if kindOf(r) == kind && hasPassed(r.ExpiresAt, now) {
 					total.Expired++
 					return false
 				}
@@ -97,11 +99,12 @@ const (
 	plainValues = iota
 	timedValues
 	stocks
+	members
 	conflicts
 )
 
 // mostOf bounds a batch. A value with a deadline takes three of a command's arguments.
-var mostOf = [...]int{plainValues: batchRecords, timedValues: batchRecords * 2 / 3, stocks: batchRecords, conflicts: batchRecords}
+var mostOf = [...]int{plainValues: batchRecords, timedValues: batchRecords * 2 / 3, stocks: batchRecords, members: batchRecords, conflicts: batchRecords}
 
 // hasPassed is false if either time is the zero Time.
 func hasPassed(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
@@ -110,6 +113,8 @@ func kindOf(r backup.Record) int {
 	switch {
 	case r.Conflict != nil:
 		return conflicts
+	case r.Member.Type != "":
+		return members
 	case r.Stock:
 		return stocks
 	case r.ExpiresAt.IsZero():
@@ -161,7 +166,7 @@ func (s *Spool) batches(wanted func(backup.Record) bool, most, perSecond int, wi
 // sizeOf is about what records take on a link.
 func sizeOf(records ...backup.Record) (size int) {
 	for _, r := range records {
-		if size += 16 + len(r.Key) + len(r.Value); r.Conflict != nil {
+		if size += 16 + len(r.Key) + len(r.Member.Name) + len(r.Value); r.Conflict != nil {
 			size += len(r.Conflict.Version) + len(r.Conflict.Value)
 		}
 	}

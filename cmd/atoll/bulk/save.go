@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync"
@@ -28,7 +29,7 @@ type Saved struct {
 func save(ctx context.Context, c *client.Client, prefix string, withConflicts bool, progress func(records int), write func(backup.Record) error) (n Saved, err error) {
 	write = n.counting(progress, write)
 	clock := sync.OnceValues(func() (time.Time, error) { return c.Clock(ctx) })
-	err = atOneMoment(ctx, c, prefix, func(d client.Dump) (err error) {
+	err = atOneMoment(ctx, c, prefix, func(d client.Dump, members iter.Seq2[client.Member, error]) (err error) {
 		if d.Partial {
 			if n.Partial++; n.Partial <= 10 {
 				n.FirstPartial = append(n.FirstPartial, d.Key)
@@ -41,7 +42,7 @@ func save(ctx context.Context, c *client.Client, prefix string, withConflicts bo
 			}
 		}
 		if d.Exists && !hasPassed(d.ExpiresAt, now) { // the host may not have got to it yet
-			err = write(backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt, Stock: d.Stock})
+			err = saveValue(d, members, write)
 		}
 		for i := 0; withConflicts && i < len(d.Conflicts) && err == nil; i++ {
 			err = write(backup.Record{Key: d.Key, Conflict: &d.Conflicts[i]})
@@ -49,6 +50,22 @@ func save(ctx context.Context, c *client.Client, prefix string, withConflicts bo
 		return err
 	})
 	return n, err
+}
+
+func saveValue(d client.Dump, members iter.Seq2[client.Member, error], write func(backup.Record) error) error {
+	r := backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt, Stock: d.Stock}
+	if d.Type == "" {
+		return write(r)
+	}
+	for m, err := range members {
+		if r.Member, r.Value = (sheet.Member{Type: d.Type, Name: m.Name}), m.Value; err == nil {
+			err = write(r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment.
@@ -93,7 +110,9 @@ func WriteWhole(out io.Writer, fill func(io.Writer) error) error {
 
 // Export writes the values of the keys with the prefix, all as they were at one moment.
 func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer, progress func(records int)) (n Saved, err error) {
-	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error { return w.Write(r.Key, r.Value, r.ExpiresAt) }); err != nil {
+	if n, err = save(ctx, c, prefix, false, progress, func(r backup.Record) error {
+		return w.Write(sheet.Row{Key: r.Key, Value: r.Value, Member: r.Member, ExpiresAt: r.ExpiresAt})
+	}); err != nil {
 		return n, err
 	}
 	return n, w.Flush()

@@ -20,9 +20,10 @@ import (
 // checked, even if the file is a pipe or changes meanwhile.
 type Spool struct {
 	Counts
-	timed   bool // some value has a deadline
-	stocked bool // some is a stock
-	file    *os.File
+	timed     bool // some value has a deadline
+	stocked   bool // some is a stock
+	collected bool // some is a member's
+	file      *os.File
 }
 
 // scratchFile has no name, so it goes with the process.
@@ -48,6 +49,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 		err = fill(func(r backup.Record) error {
 			s.add(r)
 			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Stock
+			s.collected = s.collected || r.Member.Type != ""
 			return w.Write(r)
 		})
 	}
@@ -100,10 +102,10 @@ func SpoolSheet(file io.Reader, opts sheet.Options, prefix string) (*Spool, erro
 					fmt.Fprintf(&named, "\n  line %d: %s", row.Line, row.Problem)
 				}
 			} else if !repeat && bad == 0 {
-				empty.count(row, row.Value == "")
+				empty.count(row, row.Value == "" && row.Member.Type == "")
 				padded.count(row, strings.Trim(row.Value, " \u00a0") != row.Value)
 				formatted.count(row, isFormattedInteger(row.Value))
-				return add(backup.Record{Key: row.Key, Value: row.Value, ExpiresAt: row.ExpiresAt})
+				return add(backup.Record{Key: row.Key, Value: row.Value, Member: row.Member, ExpiresAt: row.ExpiresAt})
 			}
 			return nil
 		})
@@ -161,6 +163,13 @@ type sighting struct {
 // judge gives a row its problem, if it has one, and reports whether it repeats an earlier row.
 func (s sightings) judge(row *sheet.Row) (repeat bool) {
 	key, value := xxh3.HashString128(row.Key), xxh3.HashStringSeed(row.Value, uint64(row.ExpiresAt.UnixMilli()))
+	if row.Member != (sheet.Member{}) {
+		// To other rows, its key has a value that no string has: its type.
+		whole := sheet.Row{Line: row.Line, Key: row.Key, Value: "\xff\x00" + row.Member.Type, ExpiresAt: row.ExpiresAt}
+		s.judge(&whole)
+		row.Problem = cmp.Or(row.Problem, row.Member.Problem(row.Value), whole.Problem)
+		key = xxh3.HashString128Seed(row.Member.Name, key.Lo)
+	}
 	switch first, seen := s[key]; {
 	case row.Problem != "":
 	case len(row.Key) > record.MaxKeyBytes:

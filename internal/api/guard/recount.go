@@ -60,7 +60,7 @@ func (r *recounts) add(key uint64, conn int64, at time.Duration, op *record.Op) 
 	n := &r.last[r.next%lastFollowed]
 	r.droppedAt = max(r.droppedAt, n.at)
 	n.key, n.conn, n.at, n.kind, n.delta = key, conn, at, kindOf(op), op.Delta
-	if op.Kind == record.AddFloat { // Sum cannot hold its amount
+	if op.Kind.AddsFloat() { // Sum cannot hold its amount
 		n.kind = tried
 	}
 	n.ended.Store(r.next<<certaintyBits | uint64(Pending))

@@ -45,7 +45,7 @@ func (w Writer) keyOf(op *record.Op) uint64 { return maphash.Bytes(keySeed, op.K
 
 func kindOf(op *record.Op) int {
 	switch op.Kind {
-	case record.Incr, record.AddFloat:
+	case record.Incr, record.AddFloat, record.AddScore:
 		return counted
 	case record.Expire:
 		return timed
@@ -55,10 +55,10 @@ func kindOf(op *record.Op) int {
 		}
 		return deleted
 	case record.Append, record.SetRange, record.Copy, record.Read, record.Require,
-		record.Supply, record.Take, record.Reclaim, record.ListShares:
+		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Gather:
 		return tried
 	}
-	if op.Kind == record.Set && op.Cond != record.Always {
+	if op.Kind == record.Set && op.Cond != record.Always || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
 		return tried
 	}
 	return set
@@ -108,7 +108,7 @@ func (r *Rivals) age() {
 // Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
 // If the key has been forgotten, any write counts, and the time is a bound.
 func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
-	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read ||
+	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read || op.Kind == record.Select ||
 		op.Kind.MovesStock() || op.Kind == record.ListShares {
 		return 0
 	}
@@ -119,7 +119,7 @@ func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
-			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && op.Kind.Edits())
+			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && (op.Kind.Edits() || op.Kind == record.Open))
 		if last.conn != w.Conn && !harmless {
 			at = max(at, last.at)
 		}

@@ -81,6 +81,24 @@ func (w *Writer) Map(n int) {
 	}
 }
 
+// Set starts n members in no order. RESP2 gets them as a list.
+func (w *Writer) Set(n int) {
+	if w.RESP3 {
+		w.number('~', int64(n))
+	} else {
+		w.Array(n)
+	}
+}
+
+// Double writes the text of a number that need not be whole. RESP2 gets it as a string.
+func (w *Writer) Double(text string) {
+	if w.RESP3 {
+		w.line(',', text)
+	} else {
+		w.Text(text)
+	}
+}
+
 func bulk[T []byte | string](w *Writer, v T) {
 	w.number('$', int64(len(v)))
 	w.Buf = append(append(w.Buf, v...), '\r', '\n')

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 	"sync/atomic"
 
@@ -53,8 +54,12 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
 	reordered := false
+	var hidden []byte // a collection that a rival has replaced
 	for _, op := range ops {
 		moved = append(moved, len(kept))
+		if op.Row && hidden != nil && bytes.Equal(record.Owner(op.Key), hidden) {
+			continue
+		}
 		ahead, certainty := guard.Ahead{}, guard.Sure
 		if may, _ := c.overtaken(f, &op); may {
 			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since)
@@ -63,10 +68,12 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		case certainty == guard.Sure && ahead == guard.Ahead{}:
 			kept = append(kept, op)
 			continue
-		case op.Kind == record.Require:
+		case op.Kind == record.Open && f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
+			hidden, kept = op.Key, append(kept, op)
+		case op.Kind == record.Require, op.Kind == record.Open, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
 			return ops
 		case f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
-		case op.Kind == record.Copy: // a RENAME without it would lose the value
+		case op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather: // a RENAME without it would lose the value
 			return ops
 		case certainty == guard.Sure:
 			kept = ahead.Beneath(kept, op)
@@ -77,7 +84,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	}
 	moved = append(moved, len(kept))
 	for i, op := range ops {
-		if op.Kind == record.Require {
+		if op.Kind == record.Require || op.Kind == record.Open {
 			kept[moved[i]].Delta = int64(moved[i+int(op.Delta)] - moved[i])
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 const (
 	eventsSetting = "notify-keyspace-events"
-	// allTypes is what A stands for. Only g, $ and x ever occur here.
+	// allTypes is what A stands for. Only g, $, h, s, z and x ever occur here.
 	allTypes = "g$lshzxetd"
 )
 
@@ -23,7 +23,7 @@ func (s *Server) eventClasses() classes {
 }
 
 func (c classes) allow(event record.Event, channel byte) bool {
-	class := byte('g')
+	class := "ghsz"[event.Type()]
 	switch event {
 	case record.WasSet, record.WasIncremented:
 		class = '$'

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
 	"atoll/internal/island/pubsub"
 	"atoll/internal/storage/store"
@@ -37,6 +38,7 @@ type command struct {
 	listens    bool // subscribes, and so waits for its watcher
 	frames     bool // begins, ends or guards a transaction
 	asksInside bool // a transaction that publishes
+	numbered   bool // its first argument is the number of keys that follow
 	summary    string
 	parts      []queued                                                      // of an ATOLL.EXEC
 	query      func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
@@ -45,6 +47,10 @@ type command struct {
 	run        func(c *conn, args [][]byte)
 	ops        func(ops []record.Op, args [][]byte) (_ []record.Op, refusal string) // for writes
 	reply      *wording                                                             // for some of those
+
+	pick    func(c *conn, args [][]byte) (_ *collection.Query, refusal string) // for a read of members
+	replyTo func(args [][]byte) *wording                                       // in the place of reply
+	variant func(args [][]byte) *command                                       // if its options decide what kind of command it is
 }
 
 var (
@@ -84,6 +90,7 @@ func init() {
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, publishCommands, watchCommands)
 	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
+	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}
@@ -128,9 +135,14 @@ func lookup(args [][]byte) (cmd *command, refusal string) {
 	if cmd == packedCommand {
 		return unpack(args)
 	}
+	if cmd.variant != nil {
+		cmd = cmd.variant(args)
+	}
 	for _, key := range cmd.keysOf(args) {
 		if len(key) > record.MaxKeyBytes {
 			return nil, errKeyTooLarge
+		} else if record.IsRow(key) {
+			return nil, errReservedKey
 		}
 	}
 	return cmd, ""
@@ -139,6 +151,10 @@ func lookup(args [][]byte) (cmd *command, refusal string) {
 func (cmd *command) keysOf(args [][]byte) [][]byte {
 	if cmd.whole {
 		return [][]byte{{}} // a fetch needs one
+	}
+	if cmd.numbered {
+		keys, _ := countedKeys(args[1:])
+		return keys
 	}
 	if cmd.lastKey < 0 {
 		return args[1:]

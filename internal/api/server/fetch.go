@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
@@ -122,6 +123,7 @@ func (c *conn) askFor(k *call) bool {
 	case k.is(read) && c.awaitsProof(k):
 		return false
 	case k.cmd.query != nil && (c.asked > 0 || !c.readQuery(k)): // a listing may have any key, so it goes alone
+	case k.cmd.pick != nil && !c.picked(k):
 	case !c.gather(k):
 		return false
 	}
@@ -147,6 +149,9 @@ func (c *conn) gather(k *call) bool {
 	f := c.gathering
 	k.fetch, k.first, k.end = f, len(f.read.Keys), len(f.read.Keys)+len(keys)
 	f.read.Keys, f.read.Atomic = append(f.read.Keys, keys...), f.read.Atomic || k.atomic()
+	if k.picks != nil {
+		f.read.Queries = append(append(f.read.Queries, make([]*collection.Query, k.first-len(f.read.Queries))...), k.picks.own()...)
+	}
 	f.read.Presence, f.read.Part.Count = f.read.Presence && k.cmd.counts, f.read.Part.Count && k.part().Count
 	f.keyBytes += k.weight
 	f.calls++
@@ -184,7 +189,7 @@ func (c *conn) dispatch() {
 		return
 	}
 	c.gathering, c.airborne = nil, append(c.airborne, f)
-	if f.reserved = min(len(f.read.Keys)*record.MaxValueBytes, maxAnswerBytes); f.read.Conflicts && !f.read.Part.Count {
+	if f.reserved = min(len(f.read.Keys)*record.MaxValueBytes, maxAnswerBytes); f.read.Conflicts && !f.read.Part.Count || f.read.Atomic && f.read.Queries != nil {
 		f.reserved = maxAnswerBytes
 	}
 	c.reserved += f.reserved
@@ -226,7 +231,7 @@ func (c *conn) overdue(f *fetch) time.Duration {
 
 func (c *conn) weigh(f *fetch) {
 	for _, info := range f.result.Infos {
-		f.brought += len(info.Value) + info.Size()
+		f.brought += len(info.Value) + info.Size() + info.Found.Size()
 	}
 	c.queuedBytes += f.brought
 }
@@ -264,6 +269,8 @@ func (c *conn) answerFetched(k *call) bool {
 	case result == nil:
 		c.wakeBy(c.overdue(k.fetch))
 		return false
+	case result.Refusal == cache.TooLarge && k.end-k.first == len(k.fetch.read.Keys) && k.picks != nil:
+		c.fail(k, errTooManyMembers)
 	case result.Refusal == cache.TooLarge && k.end-k.first == len(k.fetch.read.Keys):
 		c.fail(k, fmt.Sprintf("ERR %s: the limit on a cache is %d bytes", phrase.ReplyTooLarge, cache.MaxAnswerBytes))
 	case result.Refusal != "" && c.server.backend.Status().Blank:

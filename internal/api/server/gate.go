@@ -18,13 +18,13 @@ type judged struct {
 }
 
 func (j judged) GetMany(keys [][]byte, each func(value []byte, ok bool)) {
-	j.GetTimed(keys, func(value []byte, ok bool, _ int64) { each(value, ok) })
+	j.GetInfos(keys, func(info store.Info) { each(info.Text()) })
 }
 
-func (j judged) GetTimed(keys [][]byte, each func(value []byte, ok bool, deadline int64)) {
+func (j judged) GetInfos(keys [][]byte, each func(store.Info)) {
 	j.GetStates(keys, func(key []byte, state record.State) {
 		j.tear.Add(key, state)
 		value, ok := state.Value(nil)
-		each(value, ok, state.Deadline())
+		each(store.Info{Value: value, Exists: ok, Type: state.Type(), Deadline: state.Deadline()})
 	})
 }

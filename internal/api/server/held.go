@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/island/fresh"
 	"atoll/internal/role/cache"
 )
 
@@ -77,8 +76,8 @@ func (s *Server) settled(w want, now time.Duration) bool {
 }
 
 // refuseOrHoldTorn is refuseOrHold for keys that are out of step at a mark.
-func (c *conn) refuseOrHoldTorn(k *call, tear *fresh.Tear, mark uint64) bool {
-	if until := k.arrived + c.server.hold; tear.Mending() && c.now < until && !c.server.backend.Hopeless() {
+func (c *conn) refuseOrHoldTorn(k *call, mending bool, mark uint64) bool {
+	if until := k.arrived + c.server.hold; mending && c.now < until && !c.server.backend.Hopeless() {
 		c.timer = until
 		c.server.wakeWhen(c, want{intact: true, tornAt: &mark})
 		return false

@@ -82,8 +82,8 @@ func checkDB(arg []byte) (refusal string) {
 }
 
 func (c *conn) typeOf(args [][]byte) {
-	if _, exists := c.source.Deadline(args[1]); exists {
-		c.out.Status("string")
+	if info := c.infoOf(args[1]); info.Exists {
+		c.out.Status(info.Type.String())
 	} else {
 		c.out.Status("none")
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 // maxLCSCells bounds the product of two values' lengths, to a few milliseconds of work.
@@ -15,6 +16,16 @@ const maxLCSCells = 1 << 20
 type sharedRun struct{ inA, inB, length int }
 
 func (c *conn) lcs(args [][]byte) {
+	var values [][]byte
+	c.source.GetInfos(args[1:3], func(info store.Info) {
+		if info.Type == record.TypeString {
+			values = append(values, bytes.Clone(info.Value))
+		}
+	})
+	if len(values) < 2 {
+		c.out.Error("ERR The specified keys must contain string values")
+		return
+	}
 	var wantLength, wantRuns, withLengths bool
 	var shortest int64
 	for rest := args[3:]; len(rest) > 0; rest = rest[1:] {
@@ -36,8 +47,7 @@ func (c *conn) lcs(args [][]byte) {
 			return
 		}
 	}
-	var values [][]byte
-	c.source.GetMany(args[1:3], func(value []byte, _ bool) { values = append(values, bytes.Clone(value)) })
+
 	switch cells := len(values[0]) * len(values[1]); {
 	case wantLength && wantRuns:
 		c.out.Error("ERR If you want both the length and indexes, please just use IDX.")

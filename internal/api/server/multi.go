@@ -66,11 +66,11 @@ func (c *conn) frameInside(k *call) {
 		if c.tx = nil; tx.spoilt {
 			k.refusal = errExecAbort
 		} else {
-			k.cmd, k.args = tx.command()
+			k.cmd, k.args, k.picks = tx.command()
 			k.tx = tx
 		}
 	default:
-		if k.refusal = tx.add(k.cmd, k.args, min(maxTransactionBytes, c.share(maxQueuedBytes))); k.refusal != "" {
+		if k.refusal = tx.add(c, k.cmd, k.args, min(maxTransactionBytes, c.share(maxQueuedBytes))); k.refusal != "" {
 			tx.spoilt = true
 		} else {
 			k.cmd, k.args, k.tx, k.first = queuedReply, k.args[:1], tx, len(tx.commands)

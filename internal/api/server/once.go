@@ -56,11 +56,15 @@ func outcomeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 
 // wording is that of k's command, or of the one that ATOLL.ONCE runs.
 func (k *call) wording() *wording {
-	if k.cmd.name == "atoll.once" {
-		cmd, _ := lookup(k.args[2:])
-		return cmd.reply
+	cmd, args := k.cmd, k.args
+	if cmd.name == "atoll.once" {
+		args = args[2:]
+		cmd, _ = lookup(args)
 	}
-	return k.cmd.reply
+	if cmd.replyTo != nil {
+		return cmd.replyTo(args)
+	}
+	return cmd.reply
 }
 
 // answerOnce words the results of a guard and of the ops that follow it.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
@@ -86,7 +87,7 @@ func ifVersionOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, st
 
 func conflictOps(kind record.Kind) func([]record.Op, [][]byte) ([]record.Op, string) {
 	return func(ops []record.Op, args [][]byte) ([]record.Op, string) {
-		return append(ops, record.Op{Kind: kind, Key: args[1], Match: args[2]}), ""
+		return onConflict(ops, args[1], args[2], func(key, version []byte) record.Op { return record.Op{Kind: kind, Key: key, Match: version} })
 	}
 }
 
@@ -114,12 +115,18 @@ func incrOps(sign int64) func([]record.Op, [][]byte) ([]record.Op, string) {
 	}
 }
 
+const errReservedKey = "ERR keys that start with the bytes ff 00 fe a7 01 are reserved"
+
 func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {
-		if op := &ops[i]; len(op.Key) > record.MaxKeyBytes {
+		if op := &ops[i]; op.Row {
+			continue // an op before it has its collection's key
+		} else if op.Kind > record.Open && len(op.Value) > record.MaxValueBytes {
+			return fmt.Sprintf("ERR command too large: the limit for one that the host runs on many members is %d bytes", record.MaxValueBytes)
+		} else if len(op.Key) > record.MaxKeyBytes {
 			return errKeyTooLarge
 		} else if (op.Kind < record.Prune || op.Kind.Plain()) && record.TopicOf(op.Key) != record.NoTopic {
-			return "ERR keys that start with the bytes ff 00 fe a7 01 are reserved"
+			return errReservedKey
 		}
 	}
 	return ""

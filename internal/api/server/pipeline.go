@@ -44,6 +44,7 @@ type call struct {
 	refusal  string // if set, the answer
 	weight   int
 	query    *store.Query // of a listing, once its arguments are read
+	picks    *picks       // of a read of members, likewise
 	found    *foundKeys
 	question *question    // once it is put to the broker
 	tx       *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
@@ -88,6 +89,9 @@ func (c *conn) enqueue(k call) {
 		room = &c.argBytes
 	}
 	size := copyArgs(args, k.args, room)
+	if k.picks != nil && k.cmd.pick != nil { // they point into the parser's buffer
+		k.picks = nil
+	}
 	k.args, k.weight = args, size+len(k.refusal)+64*(1+len(args))
 	k.queued, k.replayable = c.now, len(c.queue) == 0 && len(c.out.Buf) == 0
 	c.queue = append(c.queue, k)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -20,7 +21,7 @@ const (
 type source interface {
 	Get(dst, key []byte) (value []byte, ok bool)
 	GetMany(keys [][]byte, each func(value []byte, ok bool))
-	GetTimed(keys [][]byte, each func(value []byte, ok bool, deadline int64))
+	GetInfos(keys [][]byte, each func(store.Info))
 	Deadline(key []byte) (deadline int64, exists bool)
 	Versions(keys [][]byte) []string
 	Inspect(key []byte) store.Info
@@ -35,18 +36,21 @@ type fetched struct {
 }
 
 func (f *fetched) Get(dst, _ []byte) ([]byte, bool) {
+	if f.infos[0].Type != record.TypeString {
+		return append(dst, record.AnyHead...), true
+	}
 	return append(dst, f.infos[0].Value...), f.infos[0].Exists
 }
 
 func (f *fetched) GetMany(_ [][]byte, each func([]byte, bool)) {
 	for _, info := range f.infos {
-		each(info.Value, info.Exists)
+		each(info.Text())
 	}
 }
 
-func (f *fetched) GetTimed(_ [][]byte, each func([]byte, bool, int64)) {
+func (f *fetched) GetInfos(_ [][]byte, each func(store.Info)) {
 	for _, info := range f.infos {
-		each(info.Value, info.Exists, info.Deadline)
+		each(info)
 	}
 }
 
@@ -63,8 +67,10 @@ func (f *fetched) Inspect([]byte) store.Info { return f.infos[0] }
 
 func (f *fetched) Query(store.Query) (store.Page, error) { return f.page.Page, nil }
 
-// atomic reports whether k is a read of several keys. WATCH shows none.
-func (k *call) atomic() bool { return k.cmd.whole || len(k.cmd.keysOf(k.args)) > 1 && !k.cmd.frames }
+// atomic reports whether k is a read of several keys or members. WATCH shows none.
+func (k *call) atomic() bool {
+	return k.cmd.whole || len(k.cmd.keysOf(k.args)) > 1 && !k.cmd.frames || k.picks != nil && !k.picks.queries[0].Single()
+}
 
 // part is what k reads of its key's history, if it reads any.
 func (k *call) part() store.Part {
@@ -101,21 +107,29 @@ func (c *conn) readFrom(s source, k *call) (ok bool) {
 // answerFromStore replies from the node's own copy, or reports false if k must
 // wait, or be fetched.
 func (c *conn) answerFromStore(k *call) bool {
-	b := c.server.backend
+	if k.cmd.pick != nil && !c.picked(k) {
+		c.out.Error(k.refusal)
+		return true
+	}
+	b, atomic := c.server.backend, k.atomic()
 	mark, intact := b.Intact()
-	servable := k.is(peek) || c.holdsToken() && b.Fresh(c.now) && (intact || !k.atomic())
+	servable := k.is(peek) || c.holdsToken() && b.Fresh(c.now) && (intact || !atomic)
 	if s := b.Store(); s != nil {
 		if !servable {
 			return c.refuseOrHold(k, "STALE ")
 		}
 		start, gate := len(c.out.Buf), b.Gate()
-		tear := gate.Tear(k.atomic() && !k.cmd.whole) // a snapshot is judged as its keys are read
+		tear := gate.Tear(atomic && !k.cmd.whole || k.picks != nil) // a snapshot is judged as its keys are read
 		switch {
 		case k.barred(gate, s):
 			c.fail(k, "STALE "+cache.OnItsWay)
 			return true
 		case c.readsOverdue(k, s):
 			return c.fetchFirst(k)
+		case k.picks != nil:
+			if !c.selectFrom(s, k, tear) {
+				return c.refuseOrHoldTorn(k, true, mark)
+			}
 		case tear != nil:
 			c.readFrom(judged{s, tear}, k)
 		case k.query == nil && k.cmd.history == nil:
@@ -125,9 +139,9 @@ func (c *conn) answerFromStore(k *call) bool {
 		}
 		if tear != nil && tear.Torn(b.Seen()) {
 			c.out.Buf = c.out.Buf[:start]
-			return c.refuseOrHoldTorn(k, tear, mark)
+			return c.refuseOrHoldTorn(k, tear.Mending(), mark)
 		}
-		if after, _ := b.Intact(); after != mark && k.atomic() {
+		if after, _ := b.Intact(); after != mark && (atomic || k.picks != nil) {
 			c.out.Buf = c.out.Buf[:start]
 			return c.refuseOrHold(k, "STALE ")
 		}
@@ -143,16 +157,42 @@ func (c *conn) answerFromStore(k *call) bool {
 	return false
 }
 
-// lookupKey returns a key's value, which is valid until the next call.
-func (c *conn) lookupKey(key []byte) (value []byte, ok bool) {
+// lookupKey returns a key's value, which is valid until the next call. If the key is a collection, it replies instead.
+func (c *conn) lookupKey(key []byte) (value []byte, ok, isString bool) {
 	value, ok = c.source.Get(c.scratch[:0], key)
 	if cap(value) > cap(c.scratch) && cap(value) <= 4<<10 {
 		c.scratch = value
 	}
-	return value, ok
+	if !record.MayBeHead(value) {
+		return value, ok, true
+	}
+	info := c.infoOf(key)
+	if info.Type != record.TypeString {
+		c.out.Error(errOtherType)
+	}
+	return info.Value, info.Exists, info.Type == record.TypeString
 }
 
-func (c *conn) get(args [][]byte) { c.out.Value(c.lookupKey(args[1])) }
+// infoOf reads a key's value, type and deadline.
+func (c *conn) infoOf(key []byte) (info store.Info) {
+	c.source.GetInfos([][]byte{key}, func(found store.Info) { info, info.Value = found, bytes.Clone(found.Value) })
+	return info
+}
+
+func (c *conn) get(args [][]byte) {
+	if value, ok, isString := c.lookupKey(args[1]); isString {
+		c.out.Value(value, ok)
+	}
+}
+
+// valueFields starts a map with so many fields beside the value. A collection's is nil, and it has a type.
+func (c *conn) valueFields(info *store.Info, others int) {
+	c.out.Map(1 + others + bit(info.Type != record.TypeString))
+	c.out.Text("value")
+	if c.out.Value(info.Text()); info.Type != record.TypeString {
+		c.textField("type", info.Type.String())
+	}
+}
 
 // mget builds a large reply only once it has room for it, so that the store is not locked while memory is found.
 func (c *conn) mget(args [][]byte) {
@@ -182,8 +222,8 @@ func (c *conn) mget(args [][]byte) {
 
 func (c *conn) exists(args [][]byte) {
 	var n int64
-	c.source.GetMany(args[1:], func(_ []byte, ok bool) {
-		if ok {
+	c.source.GetInfos(args[1:], func(info store.Info) {
+		if info.Exists {
 			n++
 		}
 	})
@@ -196,9 +236,7 @@ func (c *conn) inspect(args [][]byte) {
 		c.refuseRead(info.Err)
 		return
 	}
-	c.out.Map(3 + bit(info.Deadline != 0))
-	c.out.Text("value")
-	c.out.Value(info.Value, info.Exists)
+	c.valueFields(&info, 2+bit(info.Deadline != 0))
 	c.textField("version", info.Version)
 	if c.out.Text("conflicts"); info.Err == nil {
 		c.out.Int(int64(info.Count + len(info.Conflicts))) // a fetch may have brought the list instead
@@ -249,19 +287,22 @@ func (c *conn) dump(args [][]byte) {
 	}
 }
 
-// dumpPage gives so many parts, or five for a value with a deadline, or six for a stock.
+// dumpPage gives so many parts, or five for a value with a deadline, or six for a stock or a collection.
 func (c *conn) dumpPage(key []byte, parts int) {
 	info, ok := c.history(key)
 	if !ok {
 		return
 	}
-	if info.Deadline != 0 {
-		parts = 5
-	} else if record.IsStock(info.Version) {
+	kind := info.Type.String()
+	if record.IsStock(info.Version) {
+		parts, kind = 6, "stock"
+	} else if info.Type != record.TypeString {
 		parts = 6
+	} else if info.Deadline != 0 {
+		parts = 5
 	}
 	c.out.Array(parts)
-	c.out.Value(info.Value, info.Exists)
+	c.out.Value(info.Text())
 	if c.listConflicts(info); info.More {
 		c.out.Text(info.Conflicts[0].Version)
 	} else {
@@ -270,18 +311,26 @@ func (c *conn) dumpPage(key []byte, parts int) {
 	if parts > 3 {
 		c.out.Int(int64(bit(info.Partial)))
 	}
-	if parts == 5 {
+	if info.Deadline != 0 {
 		c.writeDeadline(info.Deadline, atMeshMilli)
 	} else if parts == 6 {
 		c.out.Null()
-		c.out.Text("stock")
+	}
+	if parts == 6 {
+		c.out.Text(kind)
 	}
 }
 
 func (c *conn) listConflicts(info store.Info) {
 	c.out.Array(len(info.Conflicts))
 	for _, loser := range info.Conflicts {
-		c.out.Map(4)
+		if _, t, member := record.SplitMemberVersion(loser.Version); t == record.TypeString {
+			c.out.Map(4)
+		} else {
+			c.out.Map(6)
+			c.textField("type", t.String())
+			c.textField("member", string(member))
+		}
 		c.out.Text("value")
 		c.out.Value(loser.Value, !loser.Deleted)
 		c.textField("version", loser.Version)
@@ -303,9 +352,7 @@ func (c *conn) peek(args [][]byte) {
 			known = false
 		}
 	}
-	c.out.Map(2)
-	c.out.Text("value")
-	c.get(args)
+	c.valueFields(new(c.infoOf(args[1])), 1)
 	c.out.Text("age_ms")
 	if known {
 		c.out.Int(max(0, age.Milliseconds()))

@@ -27,11 +27,11 @@ var restoreCommands = []*command{
 }
 
 func restoreIfOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	return append(ops, record.RestoreIfOp(args[1], args[2], args[3])), ""
+	return onConflict(ops, args[1], args[3], func(key, version []byte) record.Op { return record.RestoreIfOp(key, args[2], version) })
 }
 
 func restoreLoserOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	return append(ops, record.RestoreLoserOp(args[1], args[2])), ""
+	return onConflict(ops, args[1], args[2], record.RestoreLoserOp)
 }
 
 var (
@@ -67,15 +67,23 @@ func adoptOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		return nil, arityError("atoll.addconflict")
 	}
 	at, err := time.Parse(time.RFC3339, string(args[3]))
-	loser := record.Conflict{Version: string(args[2]), Stamp: at.UnixMilli(), Writer: writerNamed(string(args[4])), Deleted: len(args) == 5}
+	loser := record.Conflict{Stamp: at.UnixMilli(), Writer: writerNamed(string(args[4])), Deleted: len(args) == 5}
 	if !loser.Deleted {
 		loser.Value = args[5]
 	}
-	op, ok := record.AdoptOp(args[1], loser)
+	var ok bool
+	ops, _ = onConflict(ops, args[1], args[2], func(key, version []byte) (op record.Op) {
+		loser.Version = string(version)
+		op, ok = record.AdoptOp(key, loser)
+		return op
+	})
+	if _, t, _ := record.SplitMemberVersion(string(args[2])); ok && t == record.TypeSortedSet && !loser.Deleted {
+		_, ok = record.ParseScore(loser.Value)
+	}
 	if err != nil || !ok {
 		return nil, "ERR the version, time and value are not those of an entry from ATOLL.CONFLICTS"
 	}
-	return append(ops, op), ""
+	return ops, ""
 }
 
 // writerNamed is the reverse of Backend.WriterName.

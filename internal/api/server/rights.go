@@ -21,19 +21,32 @@ var groups = map[string]string{
 		incr decr incrby decrby incrbyfloat atoll.get atoll.peek atoll.setif`,
 	"@keyspace": `del unlink exists touch type scan keys randomkey dbsize rename renamenx copy flushdb flushall persist ttl pttl
 		expire pexpire expireat pexpireat expiretime pexpiretime atoll.delif atoll.conflicted atoll.written`,
+	"@hash":        namesOf(hashCommands),
+	"@set":         namesOf(setCommands),
+	"@sortedset":   namesOf(sortedSetCommands),
+	"@geo":         namesOf(geoCommands),
 	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock",
-	"@write":       "flushdb flushall",
+	"@write":       "flushdb flushall georadius georadiusbymember",
 	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
 	"@connection":  "hello auth reset quit ping echo select client command",
 	"@transaction": "multi exec discard watch unwatch atoll.exec",
 	"@admin":       adminCommands,
 	"@dangerous":   adminCommands + " keys flushdb flushall info",
 	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize renamenx persist ttl pttl
-		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select publish spublish multi discard watch unwatch atoll.get atoll.peek`,
+		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select publish spublish multi discard watch unwatch atoll.get atoll.peek
+		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat hget hmget hexists hstrlen hlen sadd srem smove spop scard sismember smismember
+		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount`,
 	"get":  "atoll.get atoll.peek",
 	"set":  "atoll.setif",
 	"del":  "atoll.delif",
 	"exec": "atoll.exec",
+}
+
+func namesOf(commands []*command) (names string) {
+	for _, cmd := range commands {
+		names += cmd.name + " "
+	}
+	return names
 }
 
 const adminCommands = "config slowlog client|list client|kill atoll.forget atoll.reclaim acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
@@ -75,7 +88,7 @@ func init() {
 func (cmd *command) groups() []string {
 	in := listedIn(cmd.name)
 	switch {
-	case slices.Contains(in, "@transaction"):
+	case slices.Contains(in, "@transaction"), slices.Contains(in, "@write"):
 	case cmd.kind == read || cmd.kind == peek || cmd.reply == shareList:
 		in = append(in, "@read")
 	case cmd.kind == write:
@@ -161,15 +174,15 @@ func refusalOfAny(u *users.User, commands []queued) string {
 
 // mayApply follows Redis: a write whose answer tells of the old value needs the right to read too.
 func mayApply(u *users.User, op record.Op) bool {
-	switch {
+	switch op.Key = record.Owner(op.Key); {
 	case op.Kind == record.Ask: // its key is an ID
 		return true
-	case op.Kind == record.Read, op.Kind == record.ListShares, op.Kind == record.Require && op.Cond != record.IfAbsent: // as for the source of a copy
+	case op.Kind == record.Read, op.Kind == record.Select, op.Kind == record.ListShares, op.Kind == record.Require && op.Cond != record.IfAbsent: // as for the source of a copy
 		return u.Readable.Match(op.Key)
 	case op.Kind == record.Copy:
 		return u.Readable.Match(op.Match) && u.Writable.Match(op.Key)
 	}
-	blind := slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require}, op.Kind) &&
+	blind := slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather}, op.Kind) &&
 		!op.WantOld && op.Cond != record.IfEqual
 	return u.Writable.Match(op.Key) && (blind || u.Readable.Match(op.Key))
 }

@@ -49,33 +49,60 @@ func countQuery(*conn, [][]byte) (*store.Query, string) {
 
 func scanQuery(listing store.Listing) func(*conn, [][]byte) (*store.Query, string) {
 	return func(c *conn, args [][]byte) (*store.Query, string) {
-		cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
-		var from []byte
-		if text, portable := bytes.CutPrefix(args[1], portableMark); portable {
-			from, err = base64.RawURLEncoding.AppendDecode(nil, text)
-		}
-		if err != nil || len(from) > record.MaxKeyBytes {
-			return nil, errCursor
-		}
 		q := &store.Query{Listing: listing, Limit: defaultScanCount, Bare: true}
-		if refusal := scanOptions(q, args[2:]); refusal != "" {
+		from, refusal := c.readCursor(args[1], record.MaxKeyBytes, scanOptions(q, args[2:]))
+		if refusal != "" {
 			return nil, refusal
-		}
-		if len(from) > 0 {
+		} else if len(from) > 0 {
 			q.From = from
-		} else if cursor != 0 {
-			from, ok := c.server.cursors.take(cursor)
-			if !ok {
-				return nil, errCursor + ": it is from another node or an earlier run, or too old; scan again from 0"
-			}
-			q.From = []byte(from)
 		}
 		return q, ""
 	}
 }
 
+// readCursor gives the name that a cursor stands for. Its form is judged before the command's other arguments,
+// which may have a refusal, and its meaning after them. With no connection, it knows no numbered cursor.
+func (c *conn) readCursor(text []byte, longest int, others string) (from []byte, refusal string) {
+	cursor, err := strconv.ParseUint(string(text), 10, 64)
+	if text, portable := bytes.CutPrefix(text, portableMark); portable {
+		from, err = base64.RawURLEncoding.AppendDecode(nil, text)
+	}
+	if err != nil || len(from) > longest {
+		return nil, errCursor
+	} else if others != "" || cursor == 0 {
+		return from, others
+	}
+	if c != nil {
+		if from, ok := c.server.cursors.take(cursor); ok {
+			return []byte(from), ""
+		}
+	}
+	return nil, errCursor + ": it is from another node or an earlier run, or too old; scan again from 0"
+}
+
+// cursorFor is the reverse of readCursor.
+func (c *conn) cursorFor(next []byte, more, portable bool) string {
+	switch {
+	case !more:
+		return "0"
+	case portable:
+		return string(portableMark) + base64.RawURLEncoding.EncodeToString(next)
+	}
+	return strconv.FormatUint(c.server.cursors.give(string(next)), 10)
+}
+
+func scanCount(text []byte) (count int64, refusal string) {
+	count, ok := record.ParseInt(text)
+	if !ok {
+		return 0, errNotInteger
+	} else if count < 1 {
+		return 0, errSyntax
+	}
+	return min(count, math.MaxInt32), ""
+}
+
 func scanOptions(q *store.Query, options [][]byte) (refusal string) {
-	pattern, strings := "*", true
+	pattern := "*"
 	for pair := range slices.Chunk(options, 2) {
 		switch name, value := pair[0], pair[len(pair)-1]; {
 		case len(pair) < 2:
@@ -83,20 +110,16 @@ func scanOptions(q *store.Query, options [][]byte) (refusal string) {
 		case named(name, "match"):
 			pattern = string(value)
 		case named(name, "type"):
-			if strings = named(value, "string"); !strings && !named(value, "list", "set", "zset", "hash", "stream") {
+			if !named(value, "string", "list", "set", "zset", "hash", "stream") {
 				return "ERR unknown type name '" + excerpt(value) + "'"
 			}
 		case named(name, "after"):
 			q.From = append(slices.Clone(value), 0)
 		case named(name, "count"):
-			count, ok := record.ParseInt(value)
-			if !ok {
-				return errNotInteger
+			count, refusal := scanCount(value)
+			if q.Limit = int(count); refusal != "" {
+				return refusal
 			}
-			if count < 1 {
-				return errSyntax
-			}
-			q.Limit = int(min(count, math.MaxInt32))
 		default:
 			return errSyntax
 		}
@@ -104,9 +127,7 @@ func scanOptions(q *store.Query, options [][]byte) (refusal string) {
 	if len(pattern) > maxPatternBytes {
 		return errPatternTooLarge
 	}
-	if q.Match = glob.NewSet(pattern); !strings {
-		q.Match = glob.Set{}
-	}
+	q.Match = glob.NewSet(pattern)
 	return ""
 }
 
@@ -130,18 +151,24 @@ func (c *conn) list(k *call) bool {
 		if k.window != nil {
 			k.window.show(c, &page)
 		}
+		page.Entries = ofType(page.Entries, k.args[2:])
 		c.answerScan(page, k.cmd.name != "scan", bytes.HasPrefix(k.args[1], portableMark))
 	}
 	return true
 }
 
-func (c *conn) answerScan(page store.Page, withDeleted, portable bool) {
-	cursor := "0"
-	if page.More && portable && !c.hides(page.Next) {
-		cursor = string(portableMark) + base64.RawURLEncoding.EncodeToString(page.Next)
-	} else if page.More {
-		cursor = strconv.FormatUint(c.server.cursors.give(string(page.Next)), 10)
+// ofType keeps the entries that have the type which the options of a scan name last, if they name any.
+func ofType(entries []store.Entry, options [][]byte) []store.Entry {
+	for i := len(options) - 2; i >= 0; i -= 2 {
+		if named(options[i], "type") {
+			return slices.DeleteFunc(entries, func(e store.Entry) bool { return !named(options[i+1], e.Type.String()) })
+		}
 	}
+	return entries
+}
+
+func (c *conn) answerScan(page store.Page, withDeleted, portable bool) {
+	cursor := c.cursorFor(page.Next, page.More, portable && !c.hides(page.Next))
 	found := slices.DeleteFunc(page.Entries, func(e store.Entry) bool { return !withDeleted && e.Event.Removes() })
 	c.out.Array(2)
 	c.out.Text(cursor)

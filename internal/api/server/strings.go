@@ -48,7 +48,7 @@ var (
 	newFloat = &wording{'$', func(c *conn, results []record.Result) {
 		switch results[0].Status {
 		case record.NotFloat:
-			c.out.Error("ERR value is not a valid float")
+			c.out.Error(errNotFloat)
 		case record.NotFinite:
 			c.out.Error("ERR increment would produce NaN or Infinity")
 		default:
@@ -123,8 +123,9 @@ func setRangeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 }
 
 func (c *conn) strlen(args [][]byte) {
-	value, _ := c.lookupKey(args[1])
-	c.out.Int(int64(len(value)))
+	if value, _, isString := c.lookupKey(args[1]); isString {
+		c.out.Int(int64(len(value)))
+	}
 }
 
 func (c *conn) getRange(args [][]byte) {
@@ -134,7 +135,10 @@ func (c *conn) getRange(args [][]byte) {
 		c.out.Error(errNotInteger)
 		return
 	}
-	value, _ := c.lookupKey(args[1])
+	value, _, isString := c.lookupKey(args[1])
+	if !isString {
+		return
+	}
 	length := int64(len(value))
 	index := func(i int64) int64 {
 		if i < 0 {

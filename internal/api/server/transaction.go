@@ -2,9 +2,11 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/role/cache"
@@ -32,7 +34,8 @@ type queued struct {
 	args       [][]byte
 	first, end int
 	question   *question
-	refusal    string // for bad arguments, which Redis finds only as it runs a command. The others still run
+	query      *collection.Query // of a read of members, whose last op is a Select
+	refusal    string            // for bad arguments, which Redis finds only as it runs a command. The others still run
 }
 
 const (
@@ -50,8 +53,8 @@ func (tx *transaction) weight() int {
 	return tx.size + opWeight*max(len(tx.ops), len(tx.commands))
 }
 
-// add copies a command to the end of tx, unless that would take it past room bytes.
-func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal string) {
+// add copies a command to the end of tx, unless that would take it past room bytes. c may be nil.
+func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refusal string) {
 	if cmd.kind != plain && cmd.kind != read && cmd.kind != write || cmd.query != nil || cmd.history != nil || cmd.pubsub || cmd.listens {
 		return errNotInTransaction
 	}
@@ -63,6 +66,12 @@ func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal strin
 			ops = nil
 		}
 		refusal = checkKeys(ops)
+	} else if cmd.pick != nil {
+		if q.query, q.refusal = cmd.pick(c, q.args); q.refusal == "" && q.query.Snapshot != 0 {
+			return errNotInTransaction
+		} else if q.refusal == "" {
+			ops = queryOps(ops, record.Select, q.query.Keys[0], q.query)
+		}
 	} else {
 		for _, key := range cmd.keysOf(q.args) {
 			ops = append(ops, record.Op{Kind: record.Read, Key: key, WantOld: !cmd.counts})
@@ -82,18 +91,25 @@ func (tx *transaction) add(cmd *command, args [][]byte, room int) (refusal strin
 }
 
 // command gives the one command that runs tx, and its arguments: a read's keys, or all that a write's commands had.
-func (tx *transaction) command() (*command, [][]byte) {
+func (tx *transaction) command() (*command, [][]byte, *picks) {
 	cmd, args := &command{name: execCommand.name, asksInside: tx.asks, run: tx.read}, [][]byte{nil}
 	if tx.writes || len(tx.watched) > 0 {
 		for _, q := range tx.commands {
 			args = append(args, q.args...)
 		}
-		return tx.asWrite(cmd), args
+		return tx.asWrite(cmd), args, nil
 	}
 	for i := range tx.ops {
 		cmd.kind, cmd.lastKey, args = read, -1, append(args, tx.ops[i].Key)
 	}
-	return cmd, args
+	var picked *picks
+	for _, q := range tx.commands {
+		if q.query != nil && q.refusal == "" {
+			picked = cmp.Or(picked, &picks{queries: make([]*collection.Query, len(tx.ops))})
+			picked.queries[q.first] = q.query
+		}
+	}
+	return cmd, args, picked
 }
 
 func (tx *transaction) asWrite(cmd *command) *command {
@@ -131,7 +147,14 @@ func (tx *transaction) answerSaved(c *conn, results []record.Result) {
 		}
 		var infos []store.Info
 		for _, r := range results[q.first:q.end] {
-			infos = append(infos, store.Info{Value: r.Old, Exists: r.Existed, Deadline: r.Number})
+			info := store.Info{Value: r.Old, Exists: r.Existed, Deadline: r.Number}
+			if r.Status == record.OtherType && len(r.Old) > 0 {
+				info.Type = record.Type(r.Old[0]) % record.Types
+			}
+			infos = append(infos, info)
+		}
+		if q.query != nil && q.refusal == "" {
+			infos[0].Found = foundIn(results[q.end-1])
 		}
 		q.answer(c, infos)
 	}
@@ -141,9 +164,10 @@ func (tx *transaction) answerSaved(c *conn, results []record.Result) {
 func (tx *transaction) read(c *conn, args [][]byte) {
 	infos, size := make([]store.Info, 0, len(tx.ops)), 0
 	if len(tx.ops) > 0 {
-		c.source.GetTimed(args[1:], func(value []byte, ok bool, deadline int64) {
-			if size += len(value); size <= cache.MaxAnswerBytes {
-				infos = append(infos, store.Info{Value: bytes.Clone(value), Exists: ok, Deadline: deadline})
+		c.source.GetInfos(args[1:], func(info store.Info) {
+			if size += len(info.Value) + info.Found.Size(); size <= cache.MaxAnswerBytes {
+				info.Value = bytes.Clone(info.Value)
+				infos = append(infos, info)
 			}
 		})
 	}
@@ -189,7 +213,7 @@ func unpack(args [][]byte) (*command, string) {
 		}
 		cmd, refusal := lookup(rest[1 : 1+n])
 		if refusal == "" {
-			refusal = tx.add(cmd, rest[1:1+n], maxTransactionBytes)
+			refusal = tx.add(nil, cmd, rest[1:1+n], maxTransactionBytes)
 		}
 		if rest = rest[1+n:]; refusal != "" {
 			return nil, refusal

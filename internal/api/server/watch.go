@@ -110,9 +110,13 @@ func (c *conn) sendValue(u *watch.Update) {
 	switch u.Kind {
 	case watch.Changed:
 		c.out.Push(4)
-		c.out.Text("value")
+		kind, value := "value", u.Value
+		if u.Type != record.TypeString {
+			kind, value = "collection", []byte(u.Type.String())
+		}
+		c.out.Text(kind)
 		c.out.Bulk(u.Key)
-		c.out.Value(u.Value, !u.Event.Removes())
+		c.out.Value(value, !u.Event.Removes())
 		c.out.Text(u.Version)
 		c.see(c.server.backend.Seen())
 	case watch.Synced:

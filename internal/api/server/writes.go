@@ -16,6 +16,8 @@ import (
 const (
 	errSyntax     = "ERR syntax error"
 	errNotInteger = "ERR value is not an integer or out of range"
+	errNotFloat   = "ERR value is not a valid float"
+	errOverflow   = "ERR increment or decrement would overflow"
 	mayOrMayNot   = " the write may or may not take effect"
 )
 
@@ -79,6 +81,7 @@ func (c *conn) readsKeyOf(ops []record.Op) bool {
 // board puts k's ops in the request being filled, or in a new one.
 func (c *conn) board(k *call, ops []record.Op) {
 	size, old, own := 0, 0, c.server.backend.Store()
+	queries := false // one may use up a request's limits
 	for _, op := range ops {
 		if own != nil && len(c.queue) > 1 {
 			old += own.Size(op.Key)
@@ -86,6 +89,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 		if op.Kind.Edits() || op.Kind == record.Copy { // its record may be as large as any value, and 16 of those fit a batch
 			old += requestOldBytes / 16
 		}
+		queries = queries || op.Kind >= record.Select || op.Kind == record.Copy && own != nil && own.HasCollections()
 		size += len(op.Key) + len(op.Value) + len(op.Match)
 		if op.WantOld && size < order.MaxToldBytes { // its answer may be as large as any value
 			size += record.MaxValueBytes
@@ -96,7 +100,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 	deadline := k.arrived + c.server.hold
 	// With no keeper, one write that needs its key's past refuses its whole request. So does one that makes a full store larger.
 	// A question may be put to the host more than once.
-	alone := own == nil || ops[0].Kind == record.Ask || c.server.cfg.Tight != nil && c.server.cfg.Tight()
+	alone := own == nil || queries || ops[0].Kind == record.Ask || c.server.cfg.Tight != nil && c.server.cfg.Tight()
 	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
 		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > requestBytes || f.old+old > requestOldBytes) {
 		c.launch()
@@ -195,12 +199,16 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 		c.answerOnce(k, ops, results)
 	case results[len(results)-1].Status == record.WrongType && !k.isTransaction():
 		c.out.Error(errWrongType)
+	case metOtherType(ops, results) && !k.isTransaction():
+		c.out.Error(errOtherType)
 	case k.wording() != nil:
 		k.wording().write(c, results)
 	case result.Status == record.Unreadable:
 		c.refuse(k, "TRYAGAIN the host cannot read the key's history from its disk")
 	case result.Status == record.Outdated:
 		c.out.Null()
+	case op.Kind == record.Require: // see onConflict
+		c.answerSaved(k, ops[1:], results[1:])
 	case op.Kind == record.Del, op.Kind == record.Restore, op.Kind == record.Dismiss, op.Kind == record.Adopt, op.Kind == record.Fill,
 		op.Kind == record.Expire && !op.WantOld:
 		var applied int64
@@ -213,7 +221,7 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	case result.Status == record.NotInteger:
 		c.out.Error(errNotInteger)
 	case result.Status == record.Overflow:
-		c.out.Error("ERR increment or decrement would overflow")
+		c.out.Error(errOverflow)
 	case op.Kind == record.Incr:
 		c.out.Int(result.Number)
 	case op.WantOld:
@@ -223,6 +231,16 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	default:
 		c.out.Null()
 	}
+}
+
+// metOtherType leaves out a Read, which only finds a key for the op after it.
+func metOtherType(ops []record.Op, results []record.Result) bool {
+	for i := range results {
+		if results[i].Status == record.OtherType && ops[i].Kind != record.Read {
+			return true
+		}
+	}
+	return false
 }
 
 // answerUncertain gives the ID under which ATOLL.OUTCOME knows k.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 )
 
@@ -85,9 +84,7 @@ func newCSVWriter(out io.Writer) csvWriter {
 	return w
 }
 
-func (w csvWriter) Write(key, value string, expiresAt time.Time) error {
-	return w.out.Write(escape(key, value, expiresAt))
-}
+func (w csvWriter) Write(row Row) error { return w.out.Write(escape(row)) }
 
 func (w csvWriter) Flush() error {
 	w.out.Flush()

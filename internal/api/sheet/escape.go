@@ -4,8 +4,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
-	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -32,9 +32,13 @@ var (
 )
 
 // escape returns the cells of a row.
-func escape(key, value string, expiresAt time.Time) []string {
+func escape(row Row) []string {
+	key, value, expiresAt := row.Key, row.Value, row.ExpiresAt
 	cells := []string{key, value, ""}
 	var marks []string
+	if row.Member.Type != "" {
+		marks = append(marks, row.Member.mark())
+	}
 	if needsBase64(key) || strings.TrimSpace(key) != key {
 		cells[0], marks = base64.StdEncoding.EncodeToString([]byte(key)), append(marks, base64Key)
 	}
@@ -81,7 +85,7 @@ func needsApostrophe(cell string) bool {
 }
 
 func (row *Row) unescape(marks string) {
-	marks = strings.ToLower(marks)
+	marks = strings.ToLower(strings.Join(slices.DeleteFunc(strings.Fields(marks), row.Member.takeMark), " "))
 	if strings.Contains(marks, apostrophe) {
 		row.Key, row.Value = strings.TrimPrefix(row.Key, "'"), strings.TrimPrefix(row.Value, "'")
 	}

@@ -10,7 +10,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 )
 
@@ -80,7 +79,11 @@ func (r *objectReader) row(data []byte) (row Row) {
 	r.fields = fieldsOf(data)
 	r.take(&row, &row.Key, r.opts.KeyColumn)
 	r.take(&row, &row.Value, r.opts.ValueColumn)
-	if slices.ContainsFunc(r.fields, func(f field) bool { return sameName(f.name, expiresField) }) {
+	if r.has(typeField) {
+		r.take(&row, &row.Member.Type, typeField)
+		r.take(&row, &row.Member.Name, memberField)
+	}
+	if r.has(expiresField) {
 		var deadline string
 		r.take(&row, &deadline, expiresField)
 		row.takeDeadline(deadline)
@@ -92,6 +95,10 @@ func (r *objectReader) row(data []byte) (row Row) {
 		}
 	}
 	return row
+}
+
+func (r *objectReader) has(name string) bool {
+	return slices.ContainsFunc(r.fields, func(f field) bool { return sameName(f.name, name) })
 }
 
 // take moves a field to one of a row's cells.
@@ -149,9 +156,10 @@ func newJSONLWriter(out io.Writer) jsonlWriter {
 	return jsonlWriter{buffer, lines}
 }
 
-func (w jsonlWriter) Write(key, value string, expiresAt time.Time) error {
+func (w jsonlWriter) Write(row Row) error {
 	return w.lines.Encode(struct {
 		Pair
+		fileMember
 		Expires string `json:"atoll_expires,omitempty"`
-	}{PairOf(key, value, true), DeadlineText(expiresAt)})
+	}{PairOf(row.Key, row.Value, true), fileMember(row.Member.JSON()), DeadlineText(row.ExpiresAt)})
 }

@@ -22,6 +22,17 @@ type (
 	}
 )
 
+// Text is the key, from either field.
+func (k JSONKey) Text() string {
+	if k.Key != nil {
+		return *k.Key
+	}
+	return string(k.KeyBase64)
+}
+
+// Exists reports whether v has either field.
+func (v JSONValue) Exists() bool { return v.Value != nil || v.ValueBase64 != nil }
+
 // PairOf leaves the value out unless it exists.
 func PairOf(key, value string, exists bool) (p Pair) {
 	p.Key, p.KeyBase64 = textOrBytes(key)

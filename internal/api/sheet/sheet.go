@@ -53,6 +53,7 @@ func FormatToWrite(name, path string) (Format, error) {
 type Row struct {
 	Line       int
 	Key, Value string
+	Member     Member
 	ExpiresAt  time.Time // zero for no deadline
 	Problem    string    // if set, why the row is bad
 }
@@ -133,7 +134,7 @@ func refusingUndecoded(each func(Row) error) func(Row) error {
 
 // A Writer writes the rows of a file.
 type Writer interface {
-	Write(key, value string, expiresAt time.Time) error
+	Write(Row) error
 	Flush() error
 }
 

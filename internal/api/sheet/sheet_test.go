@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
@@ -114,7 +113,7 @@ func write(format Format, cells []string) string {
 	var file bytes.Buffer
 	w := NewWriter(&file, format)
 	for pair := range slices.Chunk(cells, 2) {
-		_ = w.Write(pair[0], pair[1], time.Time{}) // a buffer cannot fail
+		_ = w.Write(Row{Key: pair[0], Value: pair[1]}) // a buffer cannot fail
 	}
 	_ = w.Flush()
 	return file.String()

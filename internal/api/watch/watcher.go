@@ -36,6 +36,7 @@ type Update struct {
 	Reason  string
 	Kind    Kind
 	Event   record.Event
+	Type    record.Type // like Value. A collection has none of that
 }
 
 func updateOf(e *store.Entry, under *record.Floor, withValue bool) *Update {
@@ -43,6 +44,9 @@ func updateOf(e *store.Entry, under *record.Floor, withValue bool) *Update {
 	if withValue {
 		value, _ := e.State.Value(nil)
 		u.Value, u.Version, u.Event = bytes.Clone(value), under.Version(e.State), e.State.Event()
+		if u.Type = e.State.Type(); u.Type != record.TypeString {
+			u.Value = nil
+		}
 	}
 	return u
 }

@@ -11,6 +11,7 @@ var errNoConflict = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Mes
 
 // A loser is a write that lost a merge.
 type loser struct {
+	sheet.JSONMember
 	sheet.JSONValue
 	Version string    `json:"version"`
 	Time    time.Time `json:"time"`
@@ -24,7 +25,7 @@ func getConflicts(s *session, key string) error {
 	}
 	losers := make([]loser, len(conflicts))
 	for i, c := range conflicts {
-		losers[i] = loser{sheet.ValueOf(c.Value, c.Exists), c.Version, c.Time, c.Node}
+		losers[i] = loser{sheet.Member{Type: c.Type, Name: c.Member}.JSON(), sheet.ValueOf(c.Value, c.Exists), c.Version, c.Time, c.Node}
 	}
 	return s.reply(map[string][]loser{"conflicts": losers})
 }

@@ -18,6 +18,11 @@ type entry struct {
 	ExpiresAt string `json:"expires_at,omitempty"`
 	Conflicts *int   `json:"conflicts,omitempty"`
 	AgeMS     *int64 `json:"age_ms,omitempty"`
+
+	// A hash, set or sorted set has no value.
+	Type    string   `json:"type,omitempty"`
+	Members []member `json:"members,omitempty"`
+	Cursor  string   `json:"cursor,omitempty"` // for the next page of those
 }
 
 func getKey(s *session, key string) error {
@@ -47,13 +52,20 @@ func getKey(s *session, key string) error {
 		return errCondition
 	case lists(s.r.Header.Values("If-None-Match"), etag):
 		return s.replyEmpty(http.StatusNotModified)
+	case raw && e.Type != "":
+		return invalid("the key is a %s, which has no raw value", e.Type)
 	case raw:
 		s.giveToken()
 		return replyRaw(s.w, "application/octet-stream", e.Value)
 	}
-	reply := entry{Pair: sheet.PairOf(key, e.Value, true), Version: e.Version, ExpiresAt: sheet.DeadlineText(e.ExpiresAt)}
+	reply := entry{Pair: sheet.PairOf(key, e.Value, e.Type == ""), Type: e.Type, Version: e.Version, ExpiresAt: sheet.DeadlineText(e.ExpiresAt)}
 	if e.Conflicts >= 0 {
 		reply.Conflicts = &e.Conflicts
+	}
+	if e.Type != "" {
+		if err := listMembers(s, key, &reply); err != nil {
+			return err
+		}
 	}
 	return s.reply(reply)
 }
@@ -64,7 +76,7 @@ func peekKey(s *session, key string) error {
 		return err
 	}
 	// Not 404 for a missing key: that too is old news, and needs its age.
-	e := entry{Pair: sheet.PairOf(key, glimpse.Value, glimpse.Exists)}
+	e := entry{Pair: sheet.PairOf(key, glimpse.Value, glimpse.Exists && glimpse.Type == ""), Type: glimpse.Type}
 	if glimpse.Age >= 0 {
 		e.AgeMS = new(glimpse.Age.Milliseconds())
 	}
@@ -120,12 +132,16 @@ func deleteKey(s *session, key string) error {
 	return s.apply(errNoKey, "DEL", key)
 }
 
+// decode reports whether the request's body is JSON that fits a struct.
+func (s *session) decode(into any) (sound bool, err error) {
+	body, err := bodyOf(s.w, s.r)
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	return json.Valid(body) && decoder.Decode(into) == nil, err
+}
+
 func incrementKey(s *session, key string) error {
 	if err := unconditional(s.r); err != nil {
-		return err
-	}
-	body, err := bodyOf(s.w, s.r)
-	if err != nil {
 		return err
 	}
 	var request struct {
@@ -134,9 +150,10 @@ func incrementKey(s *session, key string) error {
 		Put       *int64           `json:"put"`
 		Stock     map[string]int64 `json:"stock"`
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	sound := json.Valid(body) && decoder.Decode(&request) == nil
+	sound, err := s.decode(&request)
+	if err != nil {
+		return err
+	}
 	var commands [][]any
 	for name, n := range map[string]*int64{"INCRBY": request.Increment, "ATOLL.TAKE": request.Take, "ATOLL.PUT": request.Put} {
 		if n != nil {

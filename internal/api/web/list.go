@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strconv"
 
 	"atoll/client"
@@ -40,8 +39,11 @@ func listKeys(s *session) error {
 	if err != nil {
 		return err
 	}
-	deleted := func(key string) bool { _, ok := values[key]; return !ok }
-	return s.reply(pageOf(slices.DeleteFunc(keys, deleted), values, next))
+	p := pageOf(keys, values, next)
+	if p.Keys, err = withTypes(s, p.Keys); err != nil {
+		return err
+	}
+	return s.reply(p)
 }
 
 func listConflicted(s *session) error { return listBare(s, s.ConflictedPage) }

@@ -29,8 +29,11 @@ paths:
       - $ref: "#/components/parameters/session"
     get:
       operationId: getKey
-      summary: Reads a key.
+      summary: Reads a key, with a page of its members if it has any, or else one member.
       parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/member"
+        - $ref: "#/components/parameters/cursor"
         - {name: raw, in: query, description: Gives the value's bytes alone., schema: {type: boolean}}
         - {name: peek, in: query, description: "Gives the last value known here, however old, with its age.", schema: {type: boolean}}
         - $ref: "#/components/parameters/ifMatch"
@@ -42,14 +45,16 @@ paths:
             ETag: {description: "The version, in quotes.", schema: {type: string}}
             Atoll-Session: {$ref: "#/components/headers/session"}
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Entry"}}
+            application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Entry"}, {$ref: "#/components/schemas/Member"}]}}
             application/octet-stream: {schema: {type: string, format: binary}}
         "304": {description: The key still has that version.}
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: putKey
-      summary: Sets a key to the request's body.
+      summary: Sets a key, or one of its members, to the request's body.
       parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/member"
         - $ref: "#/components/parameters/ifMatch"
         - {name: If-None-Match, in: header, description: Sets the key only if it has no value., schema: {type: string, enum: ["*"]}}
         - {name: ttl, in: query, description: "Seconds until the value expires, or keep for the key's present deadline. With none, the value stays.", schema: {type: string}}
@@ -74,6 +79,8 @@ paths:
       operationId: incrementKey
       summary: Adds to a counter, or changes a stock. What different islands add is summed when they merge.
       parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/member"
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
@@ -96,12 +103,17 @@ paths:
             Atoll-Session: {$ref: "#/components/headers/session"}
           content:
             application/json:
-              schema: {type: object, required: [total], properties: {total: {type: integer, format: int64}}}
+              schema:
+                oneOf:
+                  - {type: object, required: [total], properties: {total: {type: integer, format: int64}}}
+                  - $ref: "#/components/schemas/Member"
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: deleteKey
-      summary: Deletes a key. One with no value gets 404.
+      summary: Deletes a key, or one of its members. One with no value gets 404.
       parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/member"
         - $ref: "#/components/parameters/ifMatch"
         - $ref: "#/components/parameters/idempotencyKey"
       responses:
@@ -186,7 +198,7 @@ paths:
       responses:
         "200":
           description: >-
-            Server-sent events. "value" has an Entry, with no value for a delete. "synced" follows the
+            Server-sent events. "value" has an Entry, with no value or type for a delete. "synced" follows the
             current values. "interrupted" has a Problem, and ends the stream. Each stream starts with all the values.
           content:
             text/event-stream: {schema: {type: string}}
@@ -284,6 +296,8 @@ components:
   parameters:
     key: {name: key, in: path, required: true, description: "Percent-encoded bytes, at most 1 KiB. Slashes need no encoding.", schema: {type: string}}
     keyInQuery: {name: key, in: query, description: "The key, if the path leaves it empty.", allowEmptyValue: true, schema: {type: string}}
+    type: {name: type, in: query, description: "The key's, for a request on one member.", schema: {type: string, enum: [hash, set, zset]}}
+    member: {name: member, in: query, description: "A field or member. It needs type, and takes no other parameter or condition.", allowEmptyValue: true, schema: {type: string}}
     prefix: {name: prefix, in: query, description: "Plain bytes, not a pattern.", allowEmptyValue: true, schema: {type: string}}
     cursor: {name: cursor, in: query, description: From the page before. It works on any node., allowEmptyValue: true, schema: {type: string}}
     limit: {name: limit, in: query, description: The most keys in the page., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -341,6 +355,19 @@ components:
         expires_at: {type: string, format: date-time, description: "When the value expires, by the node's wall clock. Absent if it has no deadline."}
         conflicts: {type: integer, description: How many values lost a merge. Absent if no node in reach has the history.}
         age_ms: {type: integer, description: Of a peeked value. Absent if the node has never been fresh since it started.}
+        type: {type: string, enum: [hash, set, zset], description: Such a key has members in the place of a value.}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}, description: A page of them. They may be newer than the version.}
+        cursor: {type: string, description: For the next page of members. Absent on the last.}
+    Member:
+      type: object
+      description: The value is a field's, or a score. A member of a set has none.
+      required: [type]
+      properties:
+        type: {type: string}
+        member: {type: string}
+        member_base64: {type: string, format: byte}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
     Loser:
       type: object
       description: With neither value nor value_base64, it was a delete.
@@ -351,6 +378,9 @@ components:
         version: {type: string}
         time: {type: string, format: date-time}
         node: {type: string, description: Where it was written.}
+        type: {type: string, description: Present if the write was to one member.}
+        member: {type: string}
+        member_base64: {type: string, format: byte}
     Status:
       type: object
       properties:

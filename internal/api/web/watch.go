@@ -146,7 +146,7 @@ func (s *stream) add(n news) {
 	case n.err != nil:
 		name, data = "interrupted", problemOf(n.err)
 	case n.Kind != client.Synced:
-		name, data = n.name, entry{Pair: sheet.PairOf(n.Key, n.Value, n.Kind == client.Changed), Version: n.Version}
+		name, data = n.name, entry{Pair: sheet.PairOf(n.Key, n.Value, n.Kind == client.Changed && n.Type == ""), Type: n.Type, Version: n.Version}
 	}
 	if n.token != s.token {
 		s.token = n.token

@@ -67,11 +67,11 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (p *port) routes() []route {
 	return []route{
 		{"GET /v1/keys", []string{"prefix", "cursor", "limit", "values"}, p.inSession(listKeys)},
-		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek"}, p.onKey(getKey)},
-		{"PUT /v1/keys/{key...}", []string{"key", "ttl"}, p.onKey(putKey)},
+		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek", "cursor", "type", "member"}, p.onKey(orMember(getKey, getMember))},
+		{"PUT /v1/keys/{key...}", []string{"key", "ttl", "type", "member"}, p.onKey(orMember(putKey, putMember))},
 		{"PATCH /v1/keys/{key...}", []string{"key", "ttl"}, p.onKey(retimeKey)},
-		{"POST /v1/keys/{key...}", []string{"key"}, p.onKey(incrementKey)},
-		{"DELETE /v1/keys/{key...}", []string{"key"}, p.onKey(deleteKey)},
+		{"POST /v1/keys/{key...}", []string{"key", "type", "member"}, p.onKey(orMember(incrementKey, incrementMember))},
+		{"DELETE /v1/keys/{key...}", []string{"key", "type", "member"}, p.onKey(orMember(deleteKey, deleteMember))},
 		{"GET /v1/conflicts", []string{"prefix", "cursor", "limit"}, p.inSession(listConflicted)},
 		{"GET /v1/conflicts/{key...}", []string{"key"}, p.onKey(getConflicts)},
 		{"POST /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(restoreConflict)},

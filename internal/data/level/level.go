@@ -22,11 +22,12 @@ type Feature struct {
 
 // The features that wait for a level.
 var (
-	Expiry  = Feature{"expiry", 1}
-	Users   = Feature{"a change of users", 1}
-	Freeing = Feature{"freeing deleted keys", 1}
-	Stock   = Feature{"a stock", 1}
-	Groups  = Feature{"a transaction, or a command that edits or copies a value,", 1}
+	Expiry      = Feature{"expiry", 1}
+	Users       = Feature{"a change of users", 1}
+	Freeing     = Feature{"freeing deleted keys", 1}
+	Stock       = Feature{"a stock", 1}
+	Collections = Feature{"a hash, set or sorted set", 1}
+	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )
 
 // A Release is what one build of the program can speak and read.

@@ -164,10 +164,13 @@ func (b Batch) walk(c *Coder, yield func(Entry) bool) error {
 	for seq := b.Range.First; seq <= b.Range.Last; seq++ {
 		c.Own = frontier.Dot{Origin: b.Range.Origin, Seq: seq}
 		head := r.Uint()
-		if head>>1 > MaxKeyBytes {
+		if head>>1 > uint64(maxRowKeyBytes) {
 			r.Fail()
 		}
 		e := Entry{Dot: c.Own, Key: r.Take(int(head >> 1)), State: c.ReadState(r)}
+		if !keyFits(e.Key) {
+			r.Fail()
+		}
 		if head&1 != 0 {
 			e.Hidden = c.ReadSiblings(r, r.Count())
 			e.nameCounter(previous)

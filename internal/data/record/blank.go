@@ -15,6 +15,9 @@ func (f *Floor) baseFor(s *Sibling) *Sibling {
 	if s.exists() {
 		return s
 	}
+	if s.base.kind != TypeString {
+		return s.reborn()
+	}
 	if f == nil {
 		f = NoFloor
 	}

@@ -111,11 +111,13 @@ func (c *Columns) PutKey(key []byte) {
 // TakeKey is the next key, which is valid until Reset. It fails r if there is none.
 func (c *Columns) TakeKey(r *wire.Reader) []byte {
 	shared, more := c.in[keyLengths].Uint(), c.in[keyLengths].Uint()
-	if shared > uint64(len(c.lastKey)) || more > MaxKeyBytes-shared || len(c.keys) > maxColumnKeyBytes {
+	if shared > uint64(len(c.lastKey)) || more > uint64(maxRowKeyBytes)-shared || len(c.keys) > maxColumnKeyBytes {
 		r.Fail()
 		return nil
 	}
-	c.keep(c.lastKey[:shared], c.in[keyText].Take(int(more)))
+	if c.keep(c.lastKey[:shared], c.in[keyText].Take(int(more))); !keyFits(c.lastKey) {
+		r.Fail()
+	}
 	return c.lastKey
 }
 

@@ -65,6 +65,9 @@ func (s State) losers(archived []Sibling) []Sibling {
 	over := winner.life.did(ended)
 	winner.life = nil
 	all := slices.DeleteFunc(slices.Concat(s.Losing(), archived), func(a Sibling) bool {
+		if a.base.kind != TypeString { // its rows are listed in its place
+			return true
+		}
 		if a.loss.cause == adopted { // its stamp is another clock's, and may be later than the key's
 			return !over && a.sameVersion(&winner)
 		}

@@ -7,14 +7,22 @@ import (
 )
 
 // Edits reports whether an Op of this kind makes its key's next value from the last.
-func (k Kind) Edits() bool { return k == Append || k == SetRange || k == AddFloat }
+func (k Kind) Edits() bool { return k == Append || k == SetRange || k.AddsFloat() }
+
+// AddsFloat reports whether an Op of this kind adds a number that need not be whole. Its result's Old is the sum.
+func (k Kind) AddsFloat() bool { return k == AddFloat || k == AddScore }
 
 // Counts reports whether Ops of this kind add up, in any order.
-func (k Kind) Counts() bool { return k == Incr || k == AddFloat }
+func (k Kind) Counts() bool { return k == Incr || k.AddsFloat() || k == Open }
 
 // Edit gives the value that op makes of s, if the status is Applied. The value shares no memory with s.
 func (s State) Edit(op *Op) (value []byte, r Result) {
 	old, existed := s.Value(nil)
+	if op.Kind == SetScore || op.Kind == AddScore {
+		return op.rescore(old, existed)
+	} else if s.Type() != TypeString {
+		return nil, Result{Status: OtherType}
+	}
 	r.Existed = existed
 	if op.Kind == AddFloat {
 		if !existed {

@@ -11,8 +11,30 @@ const (
 	WasExpired
 	WasTimed // it got a deadline
 	WasPersisted
+	FieldSet
+	FieldRemoved
+	FieldIncremented
+	MemberAdded
+	MemberRemoved
+	ScoreSet
+	ScoreRemoved
+	ScoreIncremented
 	Events // their number
 )
+
+// firstEvents has the event that adds to each type. Those that remove and increment follow it.
+var firstEvents = [Types]Event{WasSet, FieldSet, MemberAdded, ScoreSet}
+
+// In is the event of a collection in which a row has had e.
+func (e Event) In(t Type) Event { return firstEvents[t] + e }
+
+// Type is the reverse of In.
+func (e Event) Type() (t Type) {
+	for t+1 < Types && e >= firstEvents[t+1] {
+		t++
+	}
+	return t
+}
 
 // Removes reports whether e leaves its key with no value.
 func (e Event) Removes() bool { return e == WasDeleted || e == WasExpired }
@@ -25,10 +47,14 @@ func (s State) Event() Event {
 	switch winner := s.winner(); {
 	case winner.life.did(ended):
 		return WasExpired
+	case winner.base.empty:
+		return WasDeleted
 	case winner.life.did(retimed) && winner.deadline() != 0:
 		return WasTimed
 	case winner.life.did(retimed):
 		return WasPersisted
+	case winner.base.kind != TypeString:
+		return winner.base.extent().event
 	case len(winner.tallies) > 0:
 		return WasIncremented
 	case winner.base.exists:

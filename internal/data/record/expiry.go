@@ -77,7 +77,7 @@ func (s State) Deadline() int64 {
 }
 
 func (s *Sibling) deadline() int64 {
-	if s.life.did(ended) {
+	if s.life.did(ended) || s.base.empty {
 		return 0
 	}
 	return s.life.longest().deadline
@@ -138,18 +138,33 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	winner := s.winner()
 	own := winner.life.longest()
 	leaptOver := own.setting != c.Setting && own.deadline < c.Sure
-	if hidden = s.Losing(); leaptOver || s.countedPast(winner, own.deadline+c.Corrected) {
+	early := leaptOver || s.countedPast(winner, own.deadline+c.Corrected)
+	if hidden = s.Losing(); early {
 		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.Now + c.Corrected}, lapsed))
 	}
-	marker := *winner
-	marker.ties = s.TiesAt(dot, false)
 	own.origin = dot.Origin
-	marker.Dot, marker.Stamp, marker.life = dot, s.Stamp(), winner.life.changed(own, ended)
+	marker := winner.ending(own)
+	marker.Dot, marker.Stamp, marker.ties = dot, s.Stamp(), s.TiesAt(dot, false)
+	if early && marker.base.kind != TypeString { // rows that a head does not name go to their histories
+		e := marker.base.extent()
+		e.live, e.expired = nil, e.expired.Minus(e.live)
+		marker.base.value, marker.base.era = e.encode(), marker.base.era+1
+	}
+	s.touch(&marker)
+	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{marker.Clone()}}, hidden
+}
+
+// ending is s once its value has ended.
+func (s *Sibling) ending(own timer) Sibling {
+	marker := *s
+	marker.life = s.life.changed(own, ended)
 	if _, isNumber := marker.base.number(); isNumber { // see carry, which must take the same increments as before
 		marker.base.exists = false
 	}
-	marker.base.value = nil
-	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{marker.Clone()}}, hidden
+	if marker.base.kind == TypeString {
+		marker.base.value = nil
+	}
+	return marker
 }
 
 // countedPast reports whether an island that knew nothing of the winner's deadline wrote the value after it.

@@ -130,7 +130,9 @@ func (f *Floor) LeastStamp(s State) int64 {
 	return f.Latest() + 1
 }
 
-func (s *Sibling) exists() bool { return !s.life.did(ended) && (s.base.exists || len(s.tallies) > 0) }
+func (s *Sibling) exists() bool {
+	return !s.life.did(ended) && (s.base.exists && !s.base.empty || len(s.tallies) > 0)
+}
 
 // Shows reports whether s has a value or a loser.
 func (s State) Shows() bool { return s.winner().exists() || len(s.Losing()) > 0 }

@@ -45,7 +45,8 @@ func (s State) Losing() (losers []Sibling) {
 	}
 	winner := s.winner()
 	for _, sibling := range s.siblings {
-		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) && !winner.base.absorbs(&sibling.base) {
+		if sibling.base.compare(&winner.base) != 0 && !sibling.life.did(ended) && !winner.base.absorbs(&sibling.base) &&
+			(sibling.base.kind == TypeString || s.losesAsHead(&sibling)) {
 			losers = append(losers, sibling.losing(winner.victor(), outranked))
 		}
 	}

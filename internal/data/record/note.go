@@ -34,6 +34,7 @@ type Topic byte
 // The topics.
 const (
 	NoTopic     Topic = 0   // an app's key
+	OfRow       Topic = 'm' // no note, but a member of a collection; see row.go
 	OfID        Topic = 'i' // an ID that an app chose
 	OfName      Topic = 'n' // a request whose outcome was asked for
 	OfReceipts  Topic = 'r' // the requests that a batch ran

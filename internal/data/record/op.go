@@ -58,12 +58,20 @@ const (
 	Take       // Delta units from a stock
 	Reclaim    // the shares of the node in Value. The result's Number is their units
 	ListShares // the result's Old is the stock's Ledger
+
+	Open     // a collection, for ops on its rows; see OpenOp. If the key has another type, the Delta ops that start with it change nothing
+	SetScore // of a row, to Value. The result's Number is 1 if that is news
+	AddScore // Value, to that of a row
+	Select   // by the query in Value, whose keys the Reads before it have found. The result's Old is what it gives
+	Remove   // what a Select would give. If that is anything, the next Delta ops change nothing
+	Gather   // what a Select would give, in the place of the key's value. The result's Number is the count
+	Tidy     // a row that its head hides, or a head that has no row left
 	kinds
 )
 
 // ChangesValue reports whether an Op of this kind can give its key another value.
 func (k Kind) ChangesValue() bool {
-	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock()
+	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock() || k >= Open && k <= Gather && k != Select
 }
 
 // Plain reports whether an Op of this kind needs nothing but its key's state.
@@ -97,7 +105,8 @@ type Op struct {
 	Delta      int64             // for Incr, or the time of a Timing
 	fraction   int64             // see CountTo
 	Author     Author            // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
-	Claiming   *Claiming         // the same, for Incr
+	Row        bool              // its node has made its key from a collection's and a member. It does not travel
+	Claiming   *Claiming         // like Author, for Incr
 	Floor      int64             // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
 	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
 	Under      *Floor            // for Incr; the mesh's. It does not travel
@@ -112,7 +121,7 @@ func (op Op) Size() int { return len(op.Key) + len(op.Value) + len(op.Match) }
 // Check reports a key or value that is too long. ReadOp refuses such an Op.
 func (op *Op) Check() error {
 	switch {
-	case len(op.Key) > MaxKeyBytes:
+	case !keyFits(op.Key):
 		return ErrKeyTooLong
 	case len(op.Value) > MaxValueBytes, len(op.Match) > MaxValueBytes && op.Kind != Guard:
 		return ErrValueTooLong
@@ -136,10 +145,10 @@ const (
 )
 
 func (op *Op) hasValue() bool {
-	return op.Kind == Set || op.Kind.Edits() || op.Kind == Supply || op.Kind == Reclaim || !op.Kind.Plain()
+	return op.Kind == Set || op.Kind.Edits() || op.Kind == Supply || op.Kind == Reclaim || op.Kind >= Open || !op.Kind.Plain()
 }
 func (op *Op) hasDelta() bool {
-	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || op.Kind == Take || !op.Kind.Plain() || op.Timing.Rule() >= After
+	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || op.Kind == Take || op.Kind >= Open || !op.Kind.Plain() || op.Timing.Rule() >= After
 }
 func (op *Op) hasMatch() bool {
 	return op.Cond == IfEqual || op.Cond == IfVersion || op.Cond == IfDeadline || op.Kind == Copy || !op.Kind.Plain()
@@ -247,6 +256,7 @@ const (
 	NoStock           // too few units are left
 	NoShare           // enough are left, but out of reach; or the stock has no share of that site, which is in Old, or node
 	Ungranted         // as a request's only result: a share's holder has not answered in time
+	OtherType         // the key is a collection and the Op is not for one of its type, or the reverse. For a Read, Old has the type
 	statuses
 )
 

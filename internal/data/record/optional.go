@@ -21,6 +21,7 @@ const (
 	hasEra                     // a number
 	hasAuthor                  // 2 bytes
 	hasShares                  // see claim.go
+	hasType                    // 1 byte: type × 2 + (1 if it is empty); see head.go
 	unknownParts
 )
 
@@ -43,6 +44,9 @@ func (s *Sibling) mask() mask {
 	}
 	if len(s.shares) > 0 {
 		m |= hasShares
+	}
+	if s.base.kind != TypeString {
+		m |= hasType
 	}
 	return m
 }
@@ -71,6 +75,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	if m&hasShares != 0 {
 		b = c.appendShares(b, s)
 	}
+	if m&hasType != 0 {
+		b = append(b, s.base.typeByte())
+	}
 	return b
 }
 
@@ -97,6 +104,19 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	if m&hasShares != 0 {
 		c.readShares(r, s)
 	}
+	if m&hasType != 0 {
+		b := r.Byte()
+		if s.base.kind, s.base.empty = Type(b>>1), b&1 != 0; s.base.kind == TypeString || s.base.kind >= Types {
+			r.Fail()
+		}
+	}
+}
+
+func (a *base) typeByte() byte {
+	if a.empty {
+		return byte(a.kind)<<1 | 1
+	}
+	return byte(a.kind) << 1
 }
 
 // withOptional adds nothing for a part that is absent, so that digests from before it existed stand.
@@ -114,6 +134,9 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	}
 	if s.base.author != 0 {
 		d = d.With(uint64(s.base.author))
+	}
+	if s.base.kind != TypeString {
+		d = d.With(uint64(s.base.typeByte()))
 	}
 	return d.withShares(s.shares)
 }

@@ -49,6 +49,14 @@ func readShown(r *wire.Reader) (value []byte, exists bool, deadline int64) {
 	return value, exists, r.Int()
 }
 
+// Type is that of the state, which has this value.
+func (g Reading) Type(value []byte) Type {
+	if !MayBeHead(value) {
+		return TypeString
+	}
+	return g.State().Type()
+}
+
 // State shares no memory with g.
 func (g Reading) State() State {
 	r := wire.NewReader(bytes.Clone(g))

@@ -49,7 +49,7 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 	case op.Cond == IfVersion && !s.atVersion(op.Value):
 		return s, nil, Result{Status: Outdated}
 	case op.Kind == Restore:
-		next, hidden = s.restore(loser, op, op.Cond == IfVersion, displaced, w)
+		next, hidden = s.restore(loser, op, op.Cond != Always, displaced, w)
 	}
 	return next, append(hidden, dismissal.losing(&base{dot: w.Dot, stamp: w.Stamp}, outranked)), Result{} // or it would pass for an old entry
 }

@@ -43,6 +43,8 @@ type base struct {
 	value  []byte
 	exists bool
 	author Author // see claim.go; a history does not keep it
+	kind   Type   // if it is no string, value is an extent; see head.go
+	empty  bool   // it is a head with no member
 }
 
 // A tally is all the increments that one origin has made on one base, or with one floor. An origin
@@ -105,7 +107,7 @@ func (s *Sibling) Size() int {
 
 // value is what a read of s gives. A counter's text is appended to buf.
 func (s *Sibling) value(buf []byte) ([]byte, bool) {
-	if s.life.did(ended) {
+	if s.life.did(ended) || s.base.empty {
 		return nil, false
 	}
 	if len(s.tallies) == 0 {
@@ -153,6 +155,10 @@ func group(siblings []Sibling) []Sibling {
 
 // fold adds another write on the same base to s.
 func (s *Sibling) fold(other *Sibling) {
+	if s.base.kind != TypeString {
+		s.foldHead(other)
+		return
+	}
 	s.tallies, s.ties = mergeTallies(s.tallies, other.tallies), s.ties.Union(other.ties)
 	s.foldLife(other)
 	if s.base.isStock() {

@@ -141,6 +141,10 @@ func (s State) winner() *Sibling {
 	if !s.Forked() {
 		return &groups[0]
 	}
+	if groups[0].base.kind != TypeString {
+		unite(groups)
+		return &groups[0]
+	}
 	groups[0].gatherShares(s.siblings)
 	for i := 1; i < len(groups); i++ {
 		if groups[0].base.absorbs(&groups[i].base) {
@@ -197,6 +201,10 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	var text [20]byte
 	old, existed := winner.value(text[:0])
 	r.Existed = existed
+	if existed && winner.base.kind != TypeString && (op.WantOld || op.Kind == Incr || op.Cond == IfEqual) {
+		r.Status = OtherType
+		return s, nil, r
+	}
 	if op.WantOld && existed {
 		r.Old = append([]byte{}, old...)
 	}
@@ -230,8 +238,11 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		in.siblings[0] = winner.incremented(op, w, in.tallies[:0])
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in.siblings[0] = winner.retimed(op, w)
+		s.touch(&in.siblings[0])
 	default:
-		in.siblings[0] = winner.overwritten(op, w)
+		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && op.Kind != Set && !winner.base.worn() {
+			s.clear(winner, &in.siblings[0])
+		}
 	}
 	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r

@@ -45,13 +45,18 @@ func (s State) tiesAfter(op *Op, dot frontier.Dot, winner *Sibling) frontier.Fro
 	if op.Several {
 		ties = ties.Add(only(dot))
 	}
-	for i := len(ties) - 1 - maxTiesInLog; i >= 0; i-- {
-		if ties[i].Origin == ties[i+maxTiesInLog].Origin { // joining the oldest can refuse a read, but never tear one
-			ties[i].Last = ties[i+1].Last
-			ties = slices.Delete(ties, i+1, i+2)
+	return coarsened(ties) // that can refuse a read, but never tear one
+}
+
+// coarsened joins the oldest ranges of each log that has too many, in place.
+func coarsened(f frontier.Frontier) frontier.Frontier {
+	for i := len(f) - 1 - maxTiesInLog; i >= 0; i-- {
+		if f[i].Origin == f[i+maxTiesInLog].Origin {
+			f[i].Last = f[i+1].Last
+			f = slices.Delete(f, i+1, i+2)
 		}
 	}
-	return ties
+	return f
 }
 
 func only(d frontier.Dot) frontier.Range {

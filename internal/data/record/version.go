@@ -14,14 +14,23 @@ func (s State) Version() string {
 	if !s.Written() {
 		return ""
 	}
-	return s.winner().version()
+	if winner := s.winner(); winner.base.kind == TypeString {
+		return winner.version()
+	}
+	return s.headVersion()
 }
 
 // Written is false for the zero State, and for a key that only has conflicts from a backup.
 func (s State) Written() bool { return len(s.siblings) > 0 }
 
-// SameVersion compares the versions of s and t without making their text.
-func (s State) SameVersion(t State) bool { return s.winner().sameVersion(t.winner()) }
+// SameVersion compares the versions of s and t, as a rule without making their text.
+func (s State) SameVersion(t State) bool {
+	winner := s.winner()
+	if winner.base.kind != TypeString && (s.Forked() || t.Forked()) {
+		return s.Version() == t.Version()
+	}
+	return winner.sameVersion(t.winner())
+}
 
 func (s *Sibling) sameVersion(t *Sibling) bool {
 	switch {
@@ -35,7 +44,12 @@ func (s *Sibling) sameVersion(t *Sibling) bool {
 	return s.total() == t.total()
 }
 
-func (s *Sibling) steps() uint64 { return s.increments() + s.life.changes() }
+func (s *Sibling) steps() uint64 {
+	if s.base.kind != TypeString {
+		return s.base.extent().steps()
+	}
+	return s.increments() + s.life.changes()
+}
 
 func (s *Sibling) version() string {
 	if s.life.did(ended) {

@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 // A Tear judges a read of several keys, from their states at one instant. The read is torn if one key
@@ -54,6 +55,14 @@ func (t *Tear) Add(key []byte, state record.State) {
 	}
 	t.dots, t.ties = state.AppendContext(t.dots), append(t.ties, state.Ties()...)
 	t.keys = append(t.keys, tornKey{key, len(t.dots), len(t.ties)})
+}
+
+// Witness is Add, or nil if t is.
+func (t *Tear) Witness() store.Witness {
+	if t == nil {
+		return nil
+	}
+	return t.Add
 }
 
 // Torn reports whether the keys may show a write without an earlier one, or half of an MSET. seen covers the copy that they are from.

@@ -109,13 +109,17 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 	s.trim()
 }
 
-var onItsWay = record.Result{Status: record.Unmerged, Number: 1}
+// No op has either of these as its own result.
+var (
+onItsWay = record.Result{Status: record.Unmerged, Number: 1}
+tooMuch = record.Result{Status: record.Overflow, Number: -1}
+)
 
 // refusal is why the host did not run a request of so many operations, or "".
 func (s *series) refusal(results []record.Result, ops int) string {
 	if len(results) == 1 {
 		switch res := &results[0]; {
-		case res.Status == record.Overflow && ops > 1:
+		case res.Status == record.Overflow && res.Number == tooMuch.Number:
 			return Oversized
 		case res.Status == record.OutOfTurn:
 			return TooLate

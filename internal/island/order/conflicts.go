@@ -26,7 +26,7 @@ func (s *sequencer) editHistory(st *step, run edit) record.Result {
 	}
 	st.op.Absent = s.absent(&st.op, state)
 	next, hidden, result := run(state.Without(horizon), st.op, archived, s.write(st.writer))
-	if !state.IsZero() && next.SameVersion(state) {
+	if !state.IsZero() && next.SameVersion(state.Without(horizon)) {
 		next = state // with its aged losers, since only a write may change a state
 	}
 	s.add(key, next, hidden)

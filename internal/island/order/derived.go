@@ -18,6 +18,9 @@ const MaxToldBytes = 512 << 10
 func (s *sequencer) read(st *step) record.Result {
 	state := s.living(st).Clone()
 	s.add(st.op.Key, state, nil)
+	if t := state.Type(); t != record.TypeString {
+		return record.Result{Status: record.OtherType, Existed: true, Old: []byte{byte(t)}, Number: state.Deadline()}
+	}
 	value, exists := state.Value(nil)
 	if !st.op.WantOld || !exists {
 		value = nil
@@ -29,7 +32,7 @@ func (s *sequencer) read(st *step) record.Result {
 func (s *sequencer) readsTorn(steps []step) bool {
 	var reads []*step
 	for i := range steps {
-		if steps[i].op.Kind == record.Read {
+		if kind := steps[i].op.Kind; kind == record.Read || kind == record.Select {
 			reads = append(reads, &steps[i])
 		}
 	}
@@ -76,17 +79,20 @@ func (s *sequencer) edit(st *step) record.Result {
 		s.add(st.op.Key, state.Clone(), nil)
 		return result
 	}
-	set := *st
-	if !st.op.Kind.Counts() || !state.CountTo(&set.op, value) {
+	set := &s.edited
+	if *set = *st; !st.op.Kind.Counts() || !state.CountTo(&set.op, value) {
 		set.op.Kind, set.op.Cond, set.op.Value, set.op.Timing = record.Set, record.Derived, value, record.KeepDeadline
 	}
-	result.Status = s.run(&set).Status
+	result.Status = s.run(set).Status
 	return result
 }
 
 // copy runs a Copy. The Require before it has left its source among the pending states, with all that the request carried.
 func (s *sequencer) copy(st *step) record.Result {
 	source, set := s.pending.get(st.op.Match), *st
+	if source.Type() != record.TypeString {
+		return s.copyMembers(st, source)
+	}
 	set.op.Kind = record.Set
 	set.op.Value, _ = source.Value(nil)
 	if set.op.Delta = source.Deadline(); set.op.Delta != 0 {

@@ -106,6 +106,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 		switch st := &steps[i]; v {
 		case record.Ran:
 			s.tellCounting(st, &counting)
+			s.closeBefore(steps[i+1:])
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
 		case record.Unanswered:
@@ -118,7 +119,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 			return false
 		}
 	}
-	if v == record.Ran && len(steps) > 0 && s.results[at+1].Status != record.Unreadable {
+	if v == record.Ran && len(steps) > 0 && s.results[at+len(steps)].Status != record.Unreadable {
 		done := record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]}
 		if g.op.Cond == record.Derived {
 			done.Results = nil
@@ -138,12 +139,15 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 // tellCounting is tell, and notes what the step has added to a counter or a stock.
 func (s *sequencer) tellCounting(st *step, counting *record.Counting) {
 	var before record.State
-	if st.op.Kind == record.AddFloat || st.op.Kind.MovesStock() {
+	if st.op.Kind.MovesStock() {
 		before = s.living(st).Clone()
 	}
 	s.tell(st)
 	op, result := st.op, s.results[len(s.results)-1]
-	if result.Status == record.Applied && (op.Kind == record.Incr || op.Kind == record.AddFloat && before.CountTo(&op, result.Old)) {
+	if op.Kind.AddsFloat() {
+		op = s.edited.op
+	}
+	if result.Status == record.Applied && op.Kind == record.Incr {
 		counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
 	} else if result.Status == record.Applied && op.Kind.MovesStock() {
 		counting.AddMoves(op.Key, before.Ledger(), s.pending.get(op.Key).Ledger(), s.builder.Next().Seq-1)

@@ -42,7 +42,7 @@ func (r *Request) session() Session { return Session{r.Writer, r.Session} }
 
 // Blind reports whether op has the same effect and answer whatever its key holds.
 func Blind(op record.Op) bool {
-	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld && op.Timing != record.KeepDeadline
+	return op.Kind == record.Set && op.Cond == record.Always && !op.WantOld && op.Timing != record.KeepDeadline && !record.IsRow(op.Key)
 }
 
 // Fate is what became of a request.
@@ -62,7 +62,7 @@ const (
 const (
 	TooLarge = "these keys hold too much data that is still being merged"
 	// Oversized is final for a request of one command.
-	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, and 512 KiB in its reply (64 KiB under an ID)"
+	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, 10,000 members (1 MiB) that it removes or copies, 100,000 that it looks at, and 512 KiB in its reply (64 KiB under an ID)"
 	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
 	OnItsWay  = "the key is still on its way from the other side of a merge"

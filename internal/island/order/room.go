@@ -21,8 +21,11 @@ func (s *sequencer) grows(st *step) bool {
 	case record.Set, record.Incr:
 	case record.Supply:
 		return op.Cond != record.IfPresent && s.state(st).Ledger() == nil
-	case record.Copy:
+	case record.Copy, record.Gather:
 		return true
+	case record.SetScore, record.AddScore:
+		_, exists := s.state(st).Value(nil)
+		return !exists && op.Cond != record.IfPresent
 	case record.Append, record.SetRange, record.AddFloat:
 		op.Value, _ = s.state(st).Edit(&op)
 		op.Kind = record.Set

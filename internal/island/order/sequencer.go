@@ -32,6 +32,8 @@ type sequencer struct {
 	book    book
 	turns   turns
 	ahead   ahead
+	opened  opened
+	indexes map[string]*draftIndex
 
 	attempts    []attempt     // not yet in the store, oldest first
 	ticket, seq uint64        // of the request being run
@@ -65,6 +67,7 @@ type sequencer struct {
 	results  []record.Result
 	loan     store.Loan
 	claiming record.Claiming
+	edited   step // what the last edit has become
 }
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
@@ -74,6 +77,7 @@ func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Fr
 
 func (s *sequencer) begin(stamp int64) {
 	s.builder, s.stamp = record.NewBuilder(s.next), stamp
+	s.indexes = nil
 	s.book.turn(s.next.Seq, stamp)
 	s.turns.begin(stamp)
 	s.turns.under = s.store.Floor()
@@ -143,7 +147,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	case full:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case end == oversized:
-		s.refuse(steps, ticket, seq, record.Result{Status: record.Overflow})
+		s.refuse(steps, ticket, seq, tooMuch)
 	default:
 		s.refuse(steps, ticket, seq)
 	}
@@ -181,6 +185,7 @@ func (s *sequencer) prefetch() {
 // runAll runs a request, and stops if it proves late or too large. The caller must then take it back.
 func (s *sequencer) runAll(steps []step) bool {
 	clear(s.results)
+	s.opened.is = false
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
@@ -189,8 +194,9 @@ func (s *sequencer) runAll(steps []step) bool {
 			}
 		} else {
 			s.tell(st)
+			s.closeBefore(rest)
 		}
-		if s.turns.late || s.veto != record.Applied || len(steps) > 1 && s.overflows() || s.ahead.bytes > MaxOldBytes {
+		if s.turns.late || s.veto != record.Applied || (len(steps) > 1 || steps[0].op.Kind > record.Open) && s.overflows() || s.ahead.bytes > MaxOldBytes {
 			return false
 		}
 	}
@@ -199,7 +205,7 @@ func (s *sequencer) runAll(steps []step) bool {
 
 // tell runs a step, and adds its result to the answer.
 func (s *sequencer) tell(st *step) {
-	result := s.run(st)
+	result := s.runStep(st)
 	if vetoes(st, result.Status) {
 		s.veto = result.Status
 	}
@@ -227,6 +233,7 @@ func (s *sequencer) takeBack(m mark) {
 		return
 	}
 	s.builder.Rewind(m.Position)
+	s.indexes = nil
 	s.pending.takeBack(m.seq)
 	s.drafts.takeBack(m.seq)
 	s.attempts = slices.DeleteFunc(s.attempts, func(a attempt) bool { return a.record >= m.seq })
@@ -241,7 +248,13 @@ func (s *sequencer) run(st *step) record.Result {
 	}
 	switch st.op.Kind {
 	case record.Set, record.Del, record.Incr, record.Expire:
-	case record.Append, record.SetRange, record.AddFloat:
+	case record.Open:
+		return s.openRows(st)
+	case record.Select, record.Remove, record.Gather:
+		return s.runQuery(st)
+	case record.Tidy:
+		return s.tidyHead(st)
+	case record.Append, record.SetRange, record.AddFloat, record.SetScore, record.AddScore:
 		return s.edit(st)
 	case record.Copy:
 		return s.copy(st)

@@ -168,7 +168,7 @@ func (f *Front) Read(now time.Duration, r *Read) {
 		return
 	}
 	j := f.newJob()
-	j.read, j.keys, j.token, j.deadline = r, r.Keys, r.Need, r.Deadline
+	j.read, j.keys, j.queries, j.token, j.deadline = r, r.Keys, r.Queries, r.Need, r.Deadline
 	j.atomic, j.presence, j.conflicts, j.part, j.query, j.wait = r.Atomic, r.Presence, r.Conflicts, r.Part, r.Query, r.Wait
 	f.submit(now, j)
 }
@@ -382,7 +382,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		if !f.brought.Covers(j.token) {
 			f.brought, f.broughtTime = f.brought.Union(j.token), max(f.broughtTime, f.MeshTime(now))
 		}
-		if j.atomic && f.outdoes(j, &res) {
+		if j.unmendable() && f.outdoes(j, &res) {
 			f.awaitShown(now, j, partial)
 			return
 		}

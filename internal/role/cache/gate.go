@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
@@ -18,8 +19,11 @@ const (
 // readThroughGate answers a read from a fresh copy, or reports that it must wait.
 func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontier, partial bool) bool {
 	gate, own := f.Lease.Gate(), f.Replica.Store()
-	tear := gate.Tear(j.atomic)
-	if tear != nil {
+	tear := gate.Tear(j.unmendable())
+	var found []*collection.Found
+	if j.queries != nil {
+		found = f.selectLocally(now, j, tear)
+	} else if tear != nil {
 		own.GetStates(j.keys, tear.Add)
 	}
 	if j.spared = nil; j.query == nil && !j.part.Take { // a listing or a snapshot may have any key
@@ -33,12 +37,16 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 		return false
 	case torn:
 		f.end(now, j, refusal(OutOfStep))
+	case len(found) < len(j.queries):
+		return false
 	case len(overdue) > 0:
 		return f.endFirst(now, j, overdue)
 	case j.query != nil:
 		return f.listLocally(now, j, held)
 	case j.conflicts && !partial:
 		f.inspectLocally(now, j, held)
+	case found != nil:
+		f.finish(now, j, withFound(f.readLocally(j, held, partial), found), f.Replica.Seen(), partial)
 	default:
 		f.finish(now, j, f.readLocally(j, held, partial), f.Replica.Seen(), partial)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
@@ -30,6 +31,7 @@ type job struct {
 	arrived, deadline time.Duration
 
 	keys      [][]byte
+	queries   []*collection.Query
 	atomic    bool
 	presence  bool
 	conflicts bool
@@ -56,6 +58,9 @@ type job struct {
 	keyRoom  [][]byte
 	byteRoom []byte
 }
+
+// unmendable reports whether the keys of j must all be from its source.
+func (j *job) unmendable() bool { return j.atomic || j.queries != nil }
 
 func (j *job) readsHistory() bool {
 	return j.conflicts || j.query != nil && j.query.Listing == store.Conflicted

@@ -113,6 +113,7 @@ func (f *Front) joinPage(now time.Duration, j *job, page *Page) bool {
 		if e.State, _ = f.served.join(f.freshAt(j), e.Key, given); !e.State.SameVersion(given) {
 			e.Event = e.State.Event()
 		}
+		e.Type = e.State.Type()
 	}
 	return true
 }

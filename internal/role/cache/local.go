@@ -85,7 +85,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		f.writeLocally(now, j, j.follows.Union(b.floor), partial)
 	case !f.Lease.Fresh(now) || j.atomic && !intact:
 		return false
-	case j.query != nil && partial:
+	case (j.query != nil || j.queries != nil) && partial:
 		f.end(now, j, refusal(noKeeper))
 	case j.errand != nil && j.errand.stands(f, b):
 		f.endErrand(now, j)
@@ -114,9 +114,9 @@ func (f *Front) readLocally(j *job, held frontier.Frontier, partial bool) result
 		return refusal(TooLarge)
 	}
 	size := 0
-	f.Replica.Store().GetTimed(j.keys, func(value []byte, ok bool, deadline int64) {
-		v := store.Info{Exists: ok, Deadline: deadline}
-		if size += len(value); !j.presence && size <= MaxAnswerBytes {
+	f.Replica.Store().GetInfos(j.keys, func(v store.Info) {
+		value := v.Value
+		if size, v.Value = size+len(value), nil; !j.presence && size <= MaxAnswerBytes {
 			v.Value = slices.Clone(value)
 		}
 		res.values = append(res.values, v)

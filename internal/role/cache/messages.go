@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -14,7 +15,7 @@ import (
 )
 
 // The flags of a read of keys.
-const asksConflicts, asksAtomic, asksPresence = 1, 2, 4
+const asksConflicts, asksAtomic, asksPresence, asksMembers = 1, 2, 4, 8
 
 // asksWrite stands in their place for a write, and givesReadings where a result has its fate, if it has nothing but readings.
 const asksWrite, givesReadings = 0x40, 0x40
@@ -52,7 +53,12 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	if j.presence {
 		asks |= asksPresence
 	}
-	if b = append(b, asks); j.conflicts {
+	if j.queries != nil {
+		b = wire.AppendList(append(b, asks|asksMembers), j.queries, (*collection.Query).Append)
+	} else {
+		b = append(b, asks)
+	}
+	if j.conflicts {
 		b = wire.AppendBytes(wire.AppendBool(wire.AppendBool(b, j.part.Count), j.part.Paged), j.part.After)
 		var does byte
 		if j.part.Take {
@@ -79,6 +85,10 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 		r.Own()
 		readQuery(r, j)
 	default:
+		if asks&asksMembers != 0 {
+			r.Own()
+			j.queries = wire.ReadList(r, collection.ReadQuery)
+		}
 		if j.conflicts, j.atomic, j.presence = asks&asksConflicts != 0, asks&asksAtomic != 0, asks&asksPresence != 0; j.conflicts {
 			j.part = store.Part{Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint()}
 			does := r.Byte()
@@ -97,7 +107,7 @@ func appendResult(b []byte, id uint64, res *result) []byte {
 	if res.page != nil {
 		return appendPage(wire.AppendBool(append(wire.AppendUint(b, id), givesPage), res.dated), res.page)
 	}
-	if res.Fate == order.Saved && len(res.Results)+len(res.histories)+len(res.spared) == 0 && !res.dated && !res.bare {
+	if res.Fate == order.Saved && len(res.Results)+len(res.histories)+len(res.spared)+len(res.found) == 0 && !res.dated && !res.bare {
 		return res.readings.append(append(wire.AppendUint(b, id), givesReadings))
 	}
 	b = append(wire.AppendUint(b, id), byte(res.Fate))
@@ -107,14 +117,14 @@ func appendResult(b []byte, id uint64, res *result) []byte {
 	if b = wire.AppendList(b, res.Results, record.Result.Append); res.Results != nil {
 		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, res.Epoch), res.Host), res.Standby)
 	} else {
-		b = res.spared.Append(b)
+		b = wire.AppendList(res.spared.Append(b), res.found, (*collection.Found).Append)
 	}
 	if b = wire.AppendBool(b, res.dated); res.dated {
 		b = res.held.Append(b)
 	}
 	if b = wire.AppendBool(b, res.bare); res.bare {
 		return wire.AppendList(b, res.values, func(v store.Info, b []byte) []byte {
-			return wire.AppendInt(wire.AppendBytes(wire.AppendBool(b, v.Exists), v.Value), v.Deadline)
+			return wire.AppendInt(wire.AppendBytes(wire.AppendBool(append(b, byte(v.Type)), v.Exists), v.Value), v.Deadline)
 		})
 	}
 	return wire.AppendList(res.readings.append(b), res.histories, appendHistory)
@@ -143,14 +153,14 @@ func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 	if res.Results = wire.ReadList(r, record.ReadResult); res.Results != nil {
 		res.Epoch, res.Host, res.Standby = readName(r, &last.Epoch), readName(r, &last.Host), readName(r, &last.Standby)
 	} else {
-		res.spared = frontier.Read(r)
+		res.spared, res.found = frontier.Read(r), wire.ReadList(r, collection.ReadFound)
 	}
 	if res.dated = r.Bool(); res.dated {
 		res.held = frontier.Read(r)
 	}
 	if res.bare = r.Bool(); res.bare {
 		res.values = wire.ReadList(r, func(r *wire.Reader) store.Info {
-			return store.Info{Exists: r.Bool(), Value: r.Bytes(), Deadline: r.Int()}
+			return store.Info{Type: record.Type(r.Byte()) % record.Types, Exists: r.Bool(), Value: r.Bytes(), Deadline: r.Int()}
 		})
 	} else {
 		res.readings, res.histories = readReadings(r), wire.ReadList(r, readHistory)

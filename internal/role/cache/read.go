@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/phrase"
 	"atoll/internal/island/order"
@@ -26,16 +27,17 @@ var ErrHistoryUnknown = errors.New(phrase.NoKeeper + " in reach has this key's h
 // so one that is used again allocates nothing, and overwrites its last Answer.
 type Read struct {
 	Keys      [][]byte
-	Atomic    bool              // the keys must be from one state of the store
-	Query     *store.Query      // instead of Keys
-	Wait      time.Duration     // how long a query for changes may wait for one
-	Presence  bool              // it is enough to know which of the keys have a value
-	Conflicts bool              // also get each key's version and history
-	Part      store.Part        // of that history; the source sets its Room
-	Peek      bool              // answer at once from what is known here, however old
-	Need      frontier.Frontier // what the session has seen on other nodes
-	Deadline  time.Duration     // on the boot clock
-	Done      func(Answer)      // called once, on the node's loop; it must not block
+	Atomic    bool                // the keys must be from one state of the store
+	Queries   []*collection.Query // for the first so many keys; each may be nil. The other keys of a query follow its first
+	Query     *store.Query        // instead of Keys
+	Wait      time.Duration       // how long a query for changes may wait for one
+	Presence  bool                // it is enough to know which of the keys have a value
+	Conflicts bool                // also get each key's version and history
+	Part      store.Part          // of that history; the source sets its Room
+	Peek      bool                // answer at once from what is known here, however old
+	Need      frontier.Frontier   // what the session has seen on other nodes
+	Deadline  time.Duration       // on the boot clock
+	Done      func(Answer)        // called once, on the node's loop; it must not block
 
 	infos  []store.Info
 	values []byte
@@ -62,7 +64,7 @@ func (r *Read) answer(res *result) Answer {
 		return Answer{Refusal: res.Reason}
 	}
 	if res.bare {
-		return Answer{Infos: res.values}
+		return Answer{Infos: res.complete(res.values)}
 	}
 	infos, values := slices.Grow(r.infos, res.readings.count), slices.Grow(r.values, len(res.readings.bytes))
 	r.infos, r.values = emptied(infos, spareKeys), emptied(values, 2*spareBytes)
@@ -73,10 +75,10 @@ func (r *Read) answer(res *result) Answer {
 			info.Version = res.under.Version(reading.State())
 		}
 		if info.Value, info.Exists, info.Deadline = reading.Value(); info.Exists {
-			values = append(values, info.Value...)
+			info.Type, values = reading.Type(info.Value), append(values, info.Value...)
 			info.Value = slices.Clip(values[len(values)-len(info.Value):])
 		}
 		infos = append(infos, info)
 	}
-	return Answer{Infos: infos, Page: res.page}
+	return Answer{Infos: res.complete(infos), Page: res.page}
 }

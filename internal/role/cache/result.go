@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -11,8 +12,9 @@ import (
 // A result ends a job. A read that was served has the fate Saved.
 type result struct {
 	order.Outcome
-	readings  readings     // of each key, if Saved and not bare
-	histories []store.Info // without their values and versions
+	readings  readings            // of each key, if Saved and not bare
+	histories []store.Info        // without their values and versions
+	found     []*collection.Found // for each of the job's queries
 	page      *Page
 	under     *record.Floor // for the states' versions. It does not travel
 	// newest says that the source had all that this node has shown, so no reading can be older. Nor does this travel.
@@ -35,8 +37,16 @@ func (r *result) fits(j *job) bool {
 	if r.bare {
 		keys = len(r.values)
 	}
-	return (keys == len(j.keys) || r.bare && j.ops != nil) && (r.page == nil) == (j.query == nil) && len(r.Results) == len(j.ops) &&
+	return (keys == len(j.keys) || r.bare && j.ops != nil) && (r.page == nil) == (j.query == nil) && len(r.Results) == len(j.ops) && len(r.found) == len(j.queries) &&
 		(!j.conflicts || !r.bare && len(r.histories) == len(j.keys))
+}
+
+// complete gives each key what its query has found.
+func (r *result) complete(infos []store.Info) []store.Info {
+	for i, found := range r.found {
+		infos[i].Found = found
+	}
+	return infos
 }
 
 func refusal(reason string) result {

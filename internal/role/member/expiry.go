@@ -35,6 +35,7 @@ type expiry struct {
 	shared          bool // every known node has had that setting
 	roundEnded      bool
 	droppedClock    droppedClock
+	tidying         tidying
 
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
 	ahead, wallAhead atomic.Int64

@@ -13,7 +13,7 @@ const (
 	logEntries = 1 << 19
 	// logMarks is how many marks, which come each second, a log outlives its last reader.
 	logMarks  = 20
-	eventBits = 3
+	eventBits = 4
 	// someWrites is in the log, in place of an event, for writes that it cannot list one by one.
 	someWrites = record.Events
 	// lostWrites is for writes that have lost a merge, and so changed no value.

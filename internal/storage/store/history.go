@@ -30,7 +30,7 @@ type history struct {
 
 // add copies what it keeps.
 func (h *history) add(key []byte, loser *record.Sibling, by frontier.Dot) {
-	if topic := record.TopicOf(key); topic != record.NoTopic {
+	if topic := record.TopicOf(key); topic != record.NoTopic && topic != record.OfRow {
 		h.addNote(topic, key, loser, by)
 		return
 	}

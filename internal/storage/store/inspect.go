@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
@@ -35,6 +36,8 @@ type Part struct {
 type Info struct {
 	Value     []byte // nil unless Exists
 	Exists    bool
+	Type      record.Type       // unless it is a string, Value means nothing to an app
+	Found     *collection.Found // by the key's query, if it had one
 	Deadline  int64             // see record.State.Deadline
 	Version   string            // see record.Floor.Version
 	Conflicts []record.Conflict // the greatest version first
@@ -46,13 +49,20 @@ type Info struct {
 	Err error
 }
 
+// Text is the value, if the key is a string.
+func (i *Info) Text() (value []byte, ok bool) {
+	return i.Value, i.Exists && i.Type == record.TypeString
+}
+
 // Size is what the conflicts take of a Part's Room.
 func (i *Info) Size() (size int) {
 	for _, c := range i.Conflicts {
-		size += len(c.Value) + len(c.Version) + conflictOverhead
+		size += sizeOfConflict(c)
 	}
 	return size
 }
+
+func sizeOfConflict(c record.Conflict) int { return len(c.Value) + len(c.Version) + conflictOverhead }
 
 // Size is about the bytes in the state of key.
 func (s *Store) Size(key []byte) int {
@@ -74,6 +84,9 @@ type Inspection struct {
 	listed  []candidate    // so far
 	size    int            // of those
 	lacking map[string]int // the conflicts whose values are still on disk, by version
+
+	ownDone bool             // with the key's own history
+	members *memberConflicts // nil unless rows are left to read
 }
 
 type candidate struct {
@@ -96,10 +109,10 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		s.releaseSnapshot(part.Snapshot)
 	}
 	defer s.mu.read().RUnlock()
-	h := &s.history
+	h, n := &s.history, -1
 	if part.Snapshot == 0 {
 		i.State, i.walk = s.states.state(key), s.beginWalk(key, nil)
-	} else if n := s.states.snapshots.use(part.Snapshot); n >= 0 {
+	} else if n = s.states.snapshots.use(part.Snapshot); n >= 0 {
 		v := s.states.snapshots.list[n]
 		v.usedAt.Store(int64(part.Now))
 		h, i.State, i.walk = v.history, s.states.stateIn(n, key), s.beginWalkIn(v.history, v.poolSizes, key, nil)
@@ -111,7 +124,13 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 	for _, orphan := range h.appendOrphans(nil, key) {
 		i.found = append(i.found, &outlined{loser: orphan})
 	}
+	if record.IsRow(key) {
+		i.underHead(key, n)
+	} else if s.membersIn(n, key).suspected() {
+		i.members = new(memberConflicts)
+	}
 	s.history.orphans.noteListed(i.State)
+	i.Type = i.State.Type()
 	i.Version, i.Deadline = s.Floor().Version(i.State), i.State.Deadline()
 	i.Value, i.Exists = i.State.Value(nil)
 	return i
@@ -127,14 +146,14 @@ func (s *Store) Inspect(key []byte) Info {
 
 // Short reports whether one Turn will do, with little work and no disk.
 func (i *Inspection) Short() bool {
-	return i.gathered() && i.head == 0 && len(i.found) <= 2*shortEntries
+	return i.members == nil && i.gathered() && i.head == 0 && len(i.found) <= 2*shortEntries
 }
 
 // Work is about the microseconds that the turns have taken, without the disk's waits.
 func (i *Inspection) Work() int { return i.work }
 
-// Turn does some of the work, and reports whether none is left. It may read the disk.
-func (i *Inspection) Turn() (done bool) {
+// ownTurn is Turn for the key's own history.
+func (i *Inspection) ownTurn() (done bool) {
 	if i.Err != nil {
 		return true
 	}

@@ -18,7 +18,7 @@ const (
 // Markers counts the keys that have no value, and those that have ever come to have none.
 func (s *Store) Markers() (now int, ever uint64) {
 	defer s.mu.read().RUnlock()
-	return s.states.markerCount(), s.states.markersMade
+	return s.states.markerCount() + s.collections.hidden, s.states.markersMade
 }
 
 func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }
@@ -28,13 +28,14 @@ func (t *states) markerCount() int { return t.rows.len - t.unusedRows - t.live }
 func (s *Store) Freeable(from, look int) (keys [][]byte, next int, waiting bool) {
 	defer s.mu.read().RUnlock()
 	floor := s.Floor()
+	waiting = s.collections.hidden > 0
 	next = s.states.eachMarker(from, look, func(row int, state record.State) {
 		state = state.Without(s.history.horizon.Horizon)
 		frees := floor.Frees(state)
 		if !frees && (waiting || state.Shows() || floor.Replaces(state)) {
 			return
 		}
-		if key := s.states.keyAt([]byte{}, uint32(row)); !s.history.mayList(key) {
+		if key := s.states.keyAt([]byte{}, uint32(row)); !s.pinned(key) {
 			if waiting = true; frees {
 				keys = append(keys, key)
 			}
@@ -145,8 +146,10 @@ func (s *Store) dropRows(rows run, floor *record.Floor) {
 		s.mu.lock()
 		for _, row := range turn {
 			// A key with history stays, since a listing of conflicts goes by rows.
-			if key = t.keyAt(key, row); floor.Replaces(t.lend(loan, key)) && !s.history.mayList(key) && !t.snapshots.have(int(row)) {
-				t.drop(int(row), key)
+			if key = t.keyAt(key, row); floor.Replaces(t.lend(loan, key)) && !s.pinned(key) && !t.snapshots.have(int(row)) {
+				if t.drop(int(row), key); record.IsRow(key) && s.collections.byKey[string(record.Owner(key))].suspected() {
+					s.change(record.Owner(key), func(m *members) { m.suspects.Remove(key) })
+				}
 				dropped.add(int(row))
 			}
 		}
@@ -163,6 +166,7 @@ func (t *states) drop(row int, key []byte) {
 	t.free(at)
 	t.markers.remove(row)
 	t.suspects.remove(row)
+	t.members.remove(row)
 	t.reused.remove(row)
 	t.unused.add(row)
 	t.unusedRows, t.firstUnused = t.unusedRows+1, min(t.firstUnused, row)

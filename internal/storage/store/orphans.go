@@ -99,7 +99,7 @@ func (s *Store) OrphanAll(row int) (next int, done bool) {
 		}
 		work++
 		key := t.keyAt(nil, uint32(row))
-		for _, loser := range t.lend(&loan, key).Without(h.horizon.Horizon).Losing() {
+		for _, loser := range s.shown(key, t.lend(&loan, key)).Without(h.horizon.Horizon).Losing() {
 			if !slices.ContainsFunc(h.inMemory(key), loser.Is) {
 				h.orphans.catch(key, loser)
 			}

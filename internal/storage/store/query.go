@@ -64,6 +64,7 @@ type Entry struct {
 	Key   []byte
 	Event record.Event // in Changes, State may already be that of a later one
 	State record.State
+	Type  record.Type // of the state
 	// Deadline is that of the state, even if the query is Bare. It does not cross a link.
 	Deadline int64
 }
@@ -124,7 +125,7 @@ func (p *pager) full() bool {
 }
 
 func (p *pager) mayBeNews(row int) bool {
-	return !p.states.unused.has(row) && p.states.rows.at(row).changed >= p.unseen
+	return !p.states.unused.has(row) && !p.states.members.has(row) && p.states.rows.at(row).changed >= p.unseen
 }
 
 // offer adds a row to the page and returns its entry, if the query wants it.
@@ -142,7 +143,7 @@ func (p *pager) offer(number int) *Entry {
 	if state.Within(p.Since) {
 		return nil
 	}
-	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Deadline: state.Deadline()}
+	e := Entry{Key: split.append(make([]byte, 0, len(key))), Event: state.Event(), Type: state.Type(), Deadline: state.Deadline()}
 	if p.size += len(key) + entryOverhead; !p.Bare {
 		e.State, p.size = state.Clone(), p.size+len(rest)
 	}

@@ -6,7 +6,9 @@ func (s *Store) sample(p *pager) {
 	defer s.mu.read().RUnlock()
 	at, rows := p.At, s.states.rows.len
 	for ; at.Rows < rows && p.work < pageWork; at.Next, at.Rows = at.Next+1, at.Rows+1 {
-		if e := p.offer(int(at.Next % uint64(rows))); e != nil && !e.Event.Removes() {
+		if row := int(at.Next % uint64(rows)); s.states.members.has(row) && row%64 != 0 { // these cost little to pass
+			continue
+		} else if e := p.offer(row); e != nil && !e.Event.Removes() {
 			return
 		}
 		p.page.Entries = p.page.Entries[:0]

@@ -34,10 +34,11 @@ var ErrTooManySnapshots = fmt.Errorf("this keeper is serving %d backups or expor
 // A snapshot is the store at one instant. A write saves the state that it replaces, and only in the newest
 // snapshot. So a row's state is the first that this snapshot or a later one has saved, or else the present one.
 type snapshot struct {
-	id    uint64
-	rows  int
-	saved map[int][]byte // what followed the key in a row's cell; empty if the row was unused
-	bytes int64
+	id      uint64
+	rows    int
+	saved   map[int][]byte      // what followed the key in a row's cell; empty if the row was unused
+	members map[string]*members // likewise, for each collection
+	bytes   int64
 
 	partial func(key []byte, s record.State) bool // see JudgeSnapshot
 
@@ -107,6 +108,9 @@ func (t *snapshots) trim(room int64) {
 // drop leaves what the i'th snapshot has saved to the one before it.
 func (t *snapshots) drop(i int) {
 	if i > 0 {
+		for key, m := range t.list[i].members {
+			t.list[i-1].members[key] = cmp.Or(t.list[i-1].members[key], m)
+		}
 		for row, rest := range t.list[i].saved {
 			if t.list[i-1].lacks(row) {
 				t.list[i-1].keep(row, rest)
@@ -138,7 +142,7 @@ func (s *Store) takeSnapshot(now time.Duration) (uint64, error) {
 	if t.full(now) {
 		return 0, ErrTooManySnapshots
 	}
-	v := &snapshot{id: maphash.Comparable(s.states.seed, t.clock.Add(1)) | 1, rows: s.states.rows.len, saved: map[int][]byte{},
+	v := &snapshot{id: maphash.Comparable(s.states.seed, t.clock.Add(1)) | 1, rows: s.states.rows.len, saved: map[int][]byte{}, members: map[string]*members{},
 		history: &history{archive: h.archive, pools: h.pools, horizon: h.horizon}}
 	for _, p := range h.pools {
 		v.poolSizes = append(v.poolSizes, p.entries.len)

@@ -77,6 +77,7 @@ func (s *Store) planSort() bool {
 	stripe.RUnlock()
 	later := len(j.undealt)
 	if later == 0 {
+		o.rows = j.end
 		return false
 	}
 	for _, r := range o.runs {
@@ -102,11 +103,13 @@ func (s *Store) planSort() bool {
 func (t *states) unsorted(sorted int) run {
 	rows := make(run, 0, t.rows.len-sorted)
 	for row := t.reused.next(0); row >= 0 && row < sorted; row = t.reused.next(row + 1) {
-		rows = append(rows, uint32(row))
+		if !t.members.has(row) {
+			rows = append(rows, uint32(row))
+		}
 	}
 	t.reused = t.reused[:0]
 	for row := sorted; row < t.rows.len; row++ {
-		if !t.unused.has(row) {
+		if !t.unused.has(row) && !t.members.has(row) {
 			rows = append(rows, uint32(row))
 		}
 	}

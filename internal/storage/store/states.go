@@ -38,6 +38,9 @@ type states struct {
 
 	deadlines deadlines
 
+	members     rowSet // the rows that are members of collections. No listing has them
+	liveMembers int    // their part of live
+
 	markers, unused         rowSet // rows whose keys have no value; rows with no key
 	reused                  rowSet // have got another key since Sort last looked; it clears this under a read lock and its own
 	markersMade             uint64
@@ -269,6 +272,9 @@ func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.St
 	t.note(held.row(), old, s)
 	next, exists := t.encode(append(t.encoded[:0], held[:len(held)-len(rest)]...), s)
 	t.live += count(exists) - count(existed)
+	if exists != existed && record.IsRow(key) {
+		t.liveMembers += count(exists) - count(existed)
+	}
 	t.noteMarker(next.row(), existed, exists)
 
 	// Some slack saves moving a key each time that its value's length wavers.
@@ -291,6 +297,10 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 	c, exists := t.encode(t.stems.appendKey(number, key), s)
 	t.index.insert(hash, t.put(c, now), t.hashAll)
 	t.live += count(exists)
+	if record.IsRow(key) {
+		t.members.add(c.row())
+		t.liveMembers += count(exists)
+	}
 	t.noteMarker(c.row(), !exists, exists)
 	t.note(c.row(), record.State{}, s)
 }
@@ -301,7 +311,7 @@ func (t *states) note(row int, before, after record.State) {
 	if after.Forked() {
 		t.suspects.add(row)
 	}
-	if t.log.ring != nil {
+	if t.log.ring != nil && !t.members.has(row) {
 		t.log.note(row, before, after)
 	}
 }

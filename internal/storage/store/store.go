@@ -19,13 +19,14 @@ import (
 type Store struct {
 	sorted sorted
 
-	mu      stripedLock // guards all below
-	states  states
-	history history
-	marks   marks
-	batches record.Coder // memory for the entries that Apply is reading
-	image   imageReader
-	work    workCounts
+	mu          stripedLock // guards all below
+	states      states
+	history     history
+	marks       marks
+	collections collections
+	batches     record.Coder // memory for the entries that Apply is reading
+	image       imageReader
+	work        workCounts
 }
 
 // New returns an empty store.
@@ -42,12 +43,13 @@ func (s *Store) Get(dst, key []byte) (value []byte, ok bool) {
 	return dst, ok
 }
 
-// GetMany reads keys in order, and sees a batch whole or not at all. It calls
+// GetMany reads strings in order, and sees a batch whole or not at all. It calls
 // each under the lock: each must copy what it keeps, and must not block or use the store.
 func (s *Store) GetMany(keys [][]byte, each func(value []byte, ok bool)) {
 	defer s.mu.read().RUnlock()
 	for _, key := range keys {
-		each(s.states.value(key))
+		value, ok := s.states.value(key)
+		each(value, ok && s.states.typeOf(key, value) == record.TypeString)
 	}
 }
 
@@ -133,7 +135,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)])
 	for i := range group {
 		e := &group[i]
-		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, before, after) })
+		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, s.shown(e.Key, before), after) })
 		for _, loser := range outlived {
 			s.history.orphans.catch(e.Key, loser)
 			s.states.suspect(hashes[i], e.Key)
@@ -144,6 +146,9 @@ func (s *Store) joinLocked(group []record.Entry) {
 		}
 		if s.history.entries > losers {
 			s.states.suspect(hashes[i], e.Key)
+		}
+		if len(s.collections.byKey) > 0 || record.IsRow(e.Key) || e.State.HasHead() {
+			s.follow(hashes[i], e)
 		}
 	}
 }
@@ -173,12 +178,12 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	defer s.mu.read().RUnlock()
 	return Stats{
-		Keys:        s.states.live,
+		Keys:        s.states.live - s.states.liveMembers,
 		Timed:       s.Timed(),
 		Tombstones:  s.states.markerCount(),
 		History:     s.history.entries,
 		Unsealed:    s.history.poolBytes(),
-		Bytes:       s.states.bytes() + s.history.poolBytes() + s.history.archive.bytes(),
+		Bytes:       s.states.bytes() + s.collections.bytes + s.history.poolBytes() + s.history.archive.bytes(),
 		Fingerprint: s.states.sum.with(s.history.sum, s.history.orphans.sum),
 	}
 }

@@ -6,6 +6,7 @@
 //	         'v' key value
 //	         't' key deadline value, since version 2
 //	         's' key total, likewise
+//	         'm' key type member deadline value, likewise; the deadline is its key's, or 0
 //	         'c' key version time node exists value
 //	end    = a length of 0, then the SHA-256 of all before it in the stream
 package backup
@@ -26,6 +27,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"atoll/client"
+	"atoll/internal/api/sheet"
 	"atoll/internal/data/wire"
 )
 
@@ -36,6 +38,7 @@ const (
 	kindValue    = 'v'
 	kindTimed    = 't'
 	kindStock    = 's'
+	kindMember   = 'm'
 	kindConflict = 'c'
 
 	maxRecordBytes = 1 << 17
@@ -45,11 +48,12 @@ const (
 // ErrDamaged is what Read returns for a backup that is not whole.
 var ErrDamaged = errors.New("the backup is damaged or cut short")
 
-// A Record is a key's value, or one entry of its conflict history.
+// A Record is a key's value, one of its members, or one entry of its conflict history.
 type Record struct {
 	Key, Value string
-	ExpiresAt  time.Time        // of the value, if it has a deadline
-	Stock      bool             // the value is a stock's total
+	ExpiresAt  time.Time // of the value, if it has a deadline
+	Stock      bool      // the value is a stock's total
+	Member     sheet.Member
 	Conflict   *client.Conflict // if set, Value is unused
 }
 
@@ -77,6 +81,9 @@ func (w *Writer) Write(r Record) error {
 	if c := r.Conflict; c != nil {
 		b[4], value = kindConflict, c.Value
 		b = wire.AppendBool(wire.AppendBytes(wire.AppendInt(wire.AppendBytes(b, c.Version), c.Time.UnixMilli()), c.Node), c.Exists)
+	} else if r.Member.Type != "" {
+		b[4] = kindMember
+		b = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(b, r.Member.Type), r.Member.Name), max(r.ExpiresAt.UnixMilli(), 0))
 	} else if r.Stock {
 		b[4] = kindStock
 	} else if !r.ExpiresAt.IsZero() {
@@ -172,6 +179,12 @@ func parseRecord(body []byte) (Record, error) {
 		record.Value, record.Stock = r.Text(), kind == kindStock
 	case kindTimed:
 		record.ExpiresAt, record.Value = time.UnixMilli(r.Int()).UTC(), r.Text()
+	case kindMember:
+		record.Member = sheet.Member{Type: r.Text(), Name: r.Text()}
+		if deadline := r.Int(); deadline != 0 {
+			record.ExpiresAt = time.UnixMilli(deadline).UTC()
+		}
+		record.Value = r.Text()
 	case kindConflict:
 		record.Conflict = &client.Conflict{Version: r.Text(), Time: time.UnixMilli(r.Int()).UTC(), Node: r.Text(), Exists: r.Bool(), Value: r.Text()}
 	default:

@@ -86,7 +86,7 @@ async function list(from) {
 function rowOf(entry) {
   /** @type {HTMLElement} */
   const row = html("li", {}, button(() => openKey(entry, () => conflictsOnly && !firstPage && row.remove()),
-    html("span", { class: "key" }, keyText(entry)), html("span", { class: "faint" }, preview(valueText(entry) ?? ""))));
+    html("span", { class: "key" }, keyText(entry)), html("span", { class: "faint" }, entry.type ? `(a ${entry.type})` : preview(valueText(entry) ?? ""))));
   return row;
 }
 

@@ -2,7 +2,7 @@
 // height, a conflict that has gone keeps its row, and a new one goes at the end.
 import { call, keyQuery } from "./api.js";
 import { button, byId, html, show } from "./dom.js";
-import { complaint, keyText, valueBox } from "./text.js";
+import { complaint, entryBox, keyText, loserBox } from "./text.js";
 
 /** @typedef {import("./api.js").Key} Key */
 /** @typedef {import("./api.js").Value} Value */
@@ -54,7 +54,7 @@ async function read(key) {
     call(`conflicts/${keyQuery(key)}`),
   ]);
   return {
-    parts: [valueBox(entry, "The key has no value."), html("p", { class: "legend" }, legend(entry))],
+    parts: [entryBox(entry, "The key has no value."), html("p", { class: "legend" }, legend(entry))],
     losers: conflicts,
   };
 }
@@ -71,7 +71,7 @@ async function lastKnown(key, refusal) {
   const known = await call(`keys/${keyQuery(key)}&peek`).catch(() => null);
   if (!known) return { parts: [complaint(refusal)] };
   const age = known.age_ms === undefined ? "of unknown age" : `${Math.round(known.age_ms / 1000)} s old`;
-  return { parts: [complaint(refusal), html("p", {}, `The last value known here, ${age}:`), valueBox(known, "No value.")] };
+  return { parts: [complaint(refusal), html("p", {}, `The last value known here, ${age}:`), entryBox(known, "No value.")] };
 }
 
 /** @param {Opened} view @param {Loser[]} losers */
@@ -115,7 +115,7 @@ function addRow(view, loser) {
     button(() => confirm("Dismiss this value for good?") && settle("DELETE", "Dismissed."), "Dismiss")));
   const note = html("p", { role: "status" });
   const element = html("div", { class: "loser" }, `Lost: written on ${loser.node}, ${new Date(loser.time).toLocaleString()}`,
-    valueBox(loser, "A delete."), html("div", { class: "actions" }, buttons, note));
+    loserBox(loser), html("div", { class: "actions" }, buttons, note));
   const row = { element, buttons, note, listed: true, acting: false, done: false };
   view.rows.set(loser.version, row);
   byId("detail").append(element);

@@ -27,6 +27,25 @@ export function valueBox(value, ifNone) {
   return html("pre", {}, text.replace(/\\\\|\\u\{a\}/g, (escape) => (escape === "\\\\" ? escape : `${escape}\n`)));
 }
 
+/** One member of a hash, set or sorted set, with any value or score. @param {Value} entry @returns {string} */
+export function memberText(entry) {
+  const name = valueText({ value: entry.member, value_base64: entry.member_base64 }) || "(the empty name)", value = valueText(entry);
+  return value === undefined || entry.type === "set" ? name : `${name}\t${value}`;
+}
+
+/** @param {Value & {members?: Value[], cursor?: string}} entry @param {string} ifNone @returns {HTMLElement} */
+export function entryBox(entry, ifNone) {
+  if (!entry.type) return valueBox(entry, ifNone);
+  const lines = (entry.members ?? []).map(memberText);
+  return html("pre", {}, [`A ${entry.type}`, ...lines, ...(entry.cursor ? ["… and more"] : [])].join("\n"));
+}
+
+/** @param {Value} loser @returns {HTMLElement} */
+export function loserBox(loser) {
+  if (!loser.type) return valueBox(loser, "A delete.");
+  return html("pre", {}, `${valueText(loser) === undefined ? "Removed from" : "Put in"} the ${loser.type}\n${memberText(loser)}`);
+}
+
 /** @param {unknown} error @returns {HTMLElement} */
 export function complaint(error) {
   return html("span", { class: "bad" }, error instanceof Problem ? `${error.code}: ${error.message}. ` : String(error));

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"cmp"
+	"math"
+	"strings"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+)
+
+// memberCommands save the members of any collection, and bring them back.
+var memberCommands = []*command{
+	reading("atoll.membersat", 5, pickSaved, showSaved, "Returns a page of a collection of some type, as it was in a snapshot, from a name on."),
+	writing("atoll.load", -7, loadOps, appliedRows, "Is ATOLL.FILL, ATOLL.REPLACE or MSET for members of a collection."),
+}
+
+// pickSaved reads: key type snapshot from.
+func pickSaved(args [][]byte) (*collection.Query, string) {
+	t, refusal := collectionType(args[2])
+	return &collection.Query{Type: t, Keys: args[1:2], By: collection.Scan, Names: [][]byte{args[4], []byte("*")},
+		Limit: math.MaxInt32, Gives: collection.Values, Snapshot: snapshotID(args[3])}, refusal
+}
+
+func showSaved(c *conn, args [][]byte, found *collection.Found) {
+	t, _ := collectionType(args[2])
+	c.out.Array(2)
+	c.out.Value(found.Next, found.Next != nil)
+	c.listPage(t, found.Members, true)
+}
+
+func collectionType(name []byte) (t record.Type, refusal string) {
+	if t, _ = record.TypeNamed(string(name)); t == record.TypeString {
+		refusal = "ERR the type must be hash, set or zset"
+	}
+	return t, refusal
+}
+
+var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "set": setOp}
+
+// loadOps reads: key type FILL|REPLACE|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0. It is for a key that had no value.
+func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	t, bad := collectionType(args[2])
+	load := loaders[strings.ToLower(string(args[3]))]
+	if load == nil || len(args)%2 == 0 {
+		return nil, errSyntax
+	}
+	first := len(ops)
+	ops, refusal := rowOps(ops, t, args[1], args[5:], 2, func(pair [][]byte) record.Op {
+		value := pair[1]
+		if score, ok := record.ParseScore(value); t == record.TypeSortedSet && ok {
+			value = record.AppendScore(nil, score)
+		} else if t == record.TypeSortedSet {
+			bad = errNotFloat
+		} else if t == record.TypeSet {
+			value = nil
+		}
+		return load(pair[0], value)
+	})
+	if refusal = cmp.Or(bad, refusal); refusal == "" && string(args[4]) != "0" {
+		var timed record.Op
+		refusal = atMeshMilli.give(&timed, args[4], 1, "atoll.load")
+		ops[first].Until(timed.Timing, timed.Delta)
+	}
+	return ops, refusal
+}
+
+// onConflict appends op, which names a conflict of its key by this version. If that is a member's, it is aimed at the member's row.
+func onConflict(ops []record.Op, key, version []byte, opOf func(key, version []byte) record.Op) ([]record.Op, string) {
+	own, t, member := record.SplitMemberVersion(string(version))
+	if t == record.TypeString {
+		return append(ops, opOf(key, version)), ""
+	} else if len(member) > record.MaxMemberBytes {
+		return nil, errMemberTooLarge
+	}
+	op, head := onRow(opOf(member, []byte(own)), t, key), record.Op{Kind: record.Require, Key: key, Delta: 2}
+	if op.Cond == record.IfVersion { // an app knows only the key's
+		head.Cond, head.Match, op.Cond = op.Cond, op.Value, record.Derived
+	}
+	return append(ops, head, op), ""
+}

@@ -1,0 +1,138 @@
+// Package collection answers questions about hashes, sets and sorted sets. A keeper runs a Query for a read,
+// and a host for a transaction or for a write that depends on many members. How rows merge is up to package record.
+package collection
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/tidwall/btree"
+
+	"atoll/internal/data/record"
+)
+
+// An Index has the names of a collection's members in order, and for a sorted set also by score. Its zero value is empty.
+type Index struct {
+	byName  btree.Map[string, float64]
+	byScore *btree.BTreeG[scored] // nil unless it is a sorted set's
+	bytes   int64
+}
+
+type scored struct {
+	score float64
+	name  string
+}
+
+func (a scored) before(b scored) bool {
+	return a.score < b.score || a.score == b.score && a.name < b.name
+}
+
+// entryBytes is about what a member takes in one tree, without its name.
+const entryBytes = 48
+
+// Len is the number of members.
+func (x *Index) Len() int { return x.byName.Len() }
+
+// Bytes is about the memory that x takes.
+func (x *Index) Bytes() int64 {
+	if x.byScore != nil {
+		return x.bytes + entryBytes*int64(x.Len())
+	}
+	return x.bytes
+}
+
+// Follow adds, moves or removes a member, by the value of its row.
+func (x *Index) Follow(t record.Type, name, value []byte, exists bool) {
+	if !exists {
+		x.Remove(name)
+	} else if t == record.TypeSortedSet {
+		score, _ := record.ParseScore(value)
+		x.place(string(name), score)
+	} else {
+		x.Add(name)
+	}
+}
+
+// Add adds a member that has no score.
+func (x *Index) Add(name []byte) {
+	if _, had := x.byName.Set(string(name), 1); !had { // where a set stands for a sorted one, that is each score
+		x.bytes += int64(entryBytes + len(name))
+	}
+}
+
+func (x *Index) place(name string, score float64) {
+	if x.byScore == nil {
+		x.byScore = btree.NewBTreeGOptions(scored.before, btree.Options{NoLocks: true})
+	}
+	if old, had := x.byName.Set(name, score); had {
+		x.byScore.Delete(scored{old, name})
+	} else {
+		x.bytes += int64(entryBytes + len(name))
+	}
+	x.byScore.Set(scored{score, name})
+}
+
+// Remove takes a member out, if it is there.
+func (x *Index) Remove(name []byte) {
+	if x.Len() == 0 {
+		return
+	}
+	if score, had := x.byName.Delete(string(name)); had {
+		if x.bytes -= int64(entryBytes + len(name)); x.byScore != nil {
+			x.byScore.Delete(scored{score, string(name)})
+		}
+	}
+}
+
+// Take moves the names of other to x, which must have no scores. It takes time for the smaller of the two.
+func (x *Index) Take(other *Index) {
+	if other.byScore = nil; other.Len() > x.Len() {
+		*x, *other = *other, *x
+	}
+	for name := range other.From("") {
+		x.Add([]byte(name))
+	}
+	*other = Index{}
+}
+
+// Clone takes constant time. It may run beside readers of x, but not beside another Clone.
+func (x *Index) Clone() *Index {
+	clone := &Index{byName: *x.byName.Copy(), bytes: x.bytes}
+	if x.byScore != nil {
+		clone.byScore = x.byScore.Copy()
+	}
+	return clone
+}
+
+// From yields the members in the order of their names, from one on.
+func (x *Index) From(name string) iter.Seq2[string, float64] {
+	return func(yield func(string, float64) bool) { x.byName.Ascend(name, yield) }
+}
+
+// at is the member of a rank, which goes by score if there are scores.
+func (x *Index) at(rank int) (m scored) {
+	if x.byScore != nil {
+		m, _ = x.byScore.GetAt(rank)
+	} else {
+		m.name, m.score, _ = x.byName.GetAt(rank)
+	}
+	return m
+}
+
+// search is the first rank whose member is past some point, or Len.
+func (x *Index) search(past func(scored) bool) int {
+	return sort.Search(x.Len(), func(rank int) bool { return past(x.at(rank)) })
+}
+
+// ranks yields the members from one rank up to another.
+func (x *Index) ranks(first, end int) iter.Seq[scored] {
+	return func(yield func(scored) bool) {
+		left := end - first
+		next := func(m scored) bool { left--; return yield(m) && left > 0 }
+		if left > 0 && x.byScore != nil {
+			x.byScore.Ascend(x.at(first), next)
+		} else if left > 0 {
+			x.byName.Ascend(x.at(first).name, func(name string, score float64) bool { return next(scored{score, name}) })
+		}
+	}
+}

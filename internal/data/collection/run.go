@@ -1,0 +1,221 @@
+package collection
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"atoll/internal/data/glob"
+	"atoll/internal/data/record"
+)
+
+// MaxWork is the most members that one command may look at. No write is applied meanwhile.
+const MaxWork = 100_000
+
+// A Budget is what some queries may yet take between them.
+type Budget struct {
+	Work, Bytes int
+	Seed        uint64 // for Random
+}
+
+// A View is a key as a Query sees it.
+type View struct {
+	Status Status
+	Exists bool
+	Type   record.Type
+	Index  *Index // may be nil for a Query by Name
+	// Value is that of a member's row, and is valid until the next call.
+	Value func(name string) (_ []byte, ok bool)
+}
+
+type run struct {
+	*Query
+	*Budget
+	view  View
+	found Found
+}
+
+// Run answers q. It calls open for each key.
+func (q *Query) Run(b *Budget, open func(key []byte) View) *Found {
+	r := &run{Query: q, Budget: b}
+	var parts []*Index
+	for _, key := range q.Keys {
+		v := open(key)
+		switch {
+		case v.Status != OK:
+			return &Found{Status: v.Status}
+		case !v.Exists:
+			v.Index = new(Index)
+		case v.Type != q.Type && (q.Combine == 0 || v.Type != record.TypeSet):
+			return &Found{Status: WrongType}
+		}
+		if r.view = v; q.Combine != 0 {
+			parts = append(parts, v.Index)
+		}
+	}
+	if q.Combine != 0 {
+		r.combine(parts)
+	} else {
+		r.found.Exists = r.view.Exists
+		r.pick(r.view.Index)
+	}
+	if !r.spend(0) {
+		return &Found{Status: TooLarge}
+	}
+	return &r.found
+}
+
+// spend reports whether the budget still holds.
+func (r *run) spend(work int) bool {
+	r.Work -= work
+	return r.Work >= 0 && r.Bytes >= 0
+}
+
+func (r *run) pick(x *Index) {
+	switch r.By {
+	case Name:
+		r.byName()
+	case RankOf:
+		if score, ok := x.byName.Get(string(r.Names[0])); ok {
+			own := scored{score, string(r.Names[0])}
+			r.give(own)
+			if r.found.Count = int64(x.search(own.before)) - 1; r.Reverse {
+				r.found.Count = int64(x.Len()) - 1 - r.found.Count
+			}
+		}
+	case Rank:
+		size := int64(x.Len())
+		place := func(rank int64) int {
+			if rank < 0 {
+				rank += size
+			}
+			return int(min(max(rank, -1), size))
+		}
+		first, end := max(place(r.Start), 0), min(place(r.Stop)+1, x.Len())
+		if r.Reverse {
+			first, end = x.Len()-end, x.Len()-first
+		}
+		r.giveRanks(x, first, end)
+	case Score, Text:
+		r.giveRanks(x, r.cut(x, r.Min, r.Min.Open), r.cut(x, r.Max, !r.Max.Open))
+	case Random:
+		r.draw(x)
+	case Scan:
+		r.scan(x)
+	case Near:
+		r.near(x)
+	}
+}
+
+// cut is the rank of the first member that is not below a bound, or else of the first that is above it.
+func (r *run) cut(x *Index, b Bound, above bool) int {
+	return x.search(func(m scored) bool {
+		order := cmp.Compare(m.score, b.Score)
+		if r.By == Text {
+			order = cmp.Or(cmp.Compare(0, b.Score), strings.Compare(m.name, b.Name))
+		}
+		return order > 0 || order == 0 && !above
+	})
+}
+
+func (r *run) giveRanks(x *Index, first, end int) {
+	count := int64(max(end-first, 0))
+	skipped := min(r.Offset, count)
+	if count -= skipped; r.Offset < 0 {
+		return
+	} else if r.Limit >= 0 {
+		count = min(count, r.Limit)
+	}
+	if r.Gives == OnlyCount {
+		r.found.Count = count
+		return
+	}
+	if first += int(skipped); r.Reverse {
+		first = end - int(skipped+count)
+	}
+	if !r.spend(int(count)) {
+		return
+	}
+	r.found.Members = make([]Member, 0, count)
+	x.ranks(first, first+int(count))(r.give)
+	if r.Reverse {
+		slices.Reverse(r.found.Members)
+	}
+}
+
+// give adds a member of the index to the answer, and reports whether there is room for more.
+func (r *run) give(m scored) bool {
+	member := Member{Name: m.name, Score: m.score}
+	if r.Gives == Values && r.Type == record.TypeHash {
+		value, _ := r.view.Value(m.name)
+		member.Value = bytes.Clone(value)
+	}
+	return r.add(member)
+}
+
+func (r *run) add(m Member) bool {
+	if r.found.Count++; r.Gives != OnlyCount {
+		r.found.Members, r.Bytes = append(r.found.Members, m), r.Bytes-m.size()
+	}
+	return r.spend(0)
+}
+
+// byName gives members in the order of the names, which it does not repeat.
+func (r *run) byName() {
+	for _, name := range r.Names {
+		m := Member{Missing: true}
+		if r.view.Exists {
+			value, ok := r.view.Value(string(name))
+			if m.Missing = !ok; ok && r.Type == record.TypeSortedSet {
+				m.Score, _ = record.ParseScore(value)
+			} else if r.Gives == Values {
+				m.Value = bytes.Clone(value)
+			}
+		}
+		if !r.spend(1) || !r.add(m) {
+			return
+		}
+	}
+}
+
+func (r *run) draw(x *Index) {
+	r.Seed++
+	random, size := rand.New(rand.NewPCG(r.Seed, 0)), x.Len()
+	if r.Limit < 0 {
+		for n := int(-max(r.Limit, -MaxWork-1)); size > 0 && n > 0 && r.spend(1) && r.give(x.at(random.IntN(size))); n-- {
+		}
+		return
+	}
+	// A shuffle that stops early, and notes only the ranks that it has moved.
+	count, moved := int(min(r.Limit, int64(size))), map[int]int{}
+	for i, fits := 0, r.spend(count); i < count && fits; i++ {
+		j := i + random.IntN(size-i)
+		fits = r.give(x.at(j + moved[j]))
+		moved[j] = i + moved[i] - j
+	}
+}
+
+// These bound a page of a scan, in names looked at and in bytes given.
+const pageWork, pageBytes = 2048, 128 << 10
+
+// wholePage is the size up to which a collection comes in one page whatever the Limit, as in Redis.
+const wholePage = 128
+
+func (r *run) scan(x *Index) {
+	left, full, match := int(min(r.Limit, pageWork)), r.Bytes-pageBytes, glob.NewSet(string(r.Names[1]))
+	if x.Len() <= wholePage {
+		left = pageWork
+	}
+	for name, score := range x.From(string(r.Names[0])) {
+		if left <= 0 || r.Bytes < full {
+			r.found.Next = []byte(name)
+			return
+		}
+		work := 1 + len(name)*match.Cost()/256
+		if left -= work; r.spend(min(work, pageWork)) && match.Match([]byte(name)) {
+			r.give(scored{score, name})
+		}
+	}
+}

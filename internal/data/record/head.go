@@ -1,0 +1,260 @@
+package record
+
+import (
+	"slices"
+	"strings"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// A collection's key has a head. Every command that changes a row also writes the head, so the key's version,
+// deadline and ties stand for the whole collection. The head names the records whose rows count.
+// So a DEL, an expiry or a SET takes one write, however many rows it hides. See journal/decisions/collections.md.
+
+// An extent is the value of a head's base. Those of two heads join.
+//
+//	extent = headMark, event, live, deleted, expired, endedAt
+type extent struct {
+	event                  Event
+	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
+	endedAt                int64             // the last deadline at which the key has ended
+}
+
+// headMark makes a text of an extent, so that no increment counts on one.
+const headMark = "\xff\x00"
+
+// AnyHead stands for the value of a head whose extent is not at hand.
+const AnyHead = headMark + "\x00"
+
+// MayBeHead is false for nearly every value that is a string's. It saves a look at the state.
+func MayBeHead(value []byte) bool {
+	return len(value) > len(headMark) && string(value[:len(headMark)]) == headMark
+}
+
+func (e *extent) encode() []byte {
+	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
+	return wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt)
+}
+
+// extent is empty for a string.
+func (a *base) extent() extent {
+	if a.kind == TypeString {
+		return extent{}
+	}
+	r := wire.NewReader(a.value)
+	r.Take(len(headMark))
+	return extent{Event(r.Byte()) % Events, frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Int()}
+}
+
+// extent is that of the base, with no live record if s has ended. The base keeps them, since another island may have renewed it.
+func (s *Sibling) extent() extent {
+	e := s.base.extent()
+	if s.base.kind != TypeString && s.life.did(ended) {
+		e.expire(s.life.longest().deadline)
+	}
+	return e
+}
+
+func (e *extent) expire(at int64) {
+	e.live, e.expired, e.endedAt = nil, e.expired.Union(e.live), max(e.endedAt, at)
+}
+
+func (e *extent) join(other extent) {
+	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
+	e.live = e.live.Union(other.live).Minus(e.deleted)
+}
+
+// steps rises with every write on one base.
+func (e extent) steps() uint64 { return e.live.Union(e.deleted).Union(e.expired).Len() }
+
+// headVersion is the ranks of all siblings, the greatest first, since any may add members or hide some.
+// A write outranks all that it replaces, so this never falls.
+func (s State) headVersion() string {
+	ranks := make([]string, len(s.siblings))
+	for i := range ranks {
+		ranks[i] = s.siblings[i].rank()
+	}
+	slices.Sort(ranks)
+	slices.Reverse(ranks)
+	return strings.Join(ranks, "_")
+}
+
+// foldHead is fold for two writes of one head.
+func (s *Sibling) foldHead(other *Sibling) {
+	e, empty := s.base.extent(), s.base.empty && other.base.empty
+	e.join(other.base.extent())
+	s.foldLife(other)
+	s.base.value, s.base.empty, s.ties = e.encode(), empty, s.ties.Union(other.ties)
+}
+
+// unite makes one collection of the first of some groups, which is a head, and the others of its type.
+// It returns the heads that have lost: those of another type, and edits of a hash that has been deleted or of anything that has expired.
+func unite(groups []Sibling) (beaten []baseID) {
+	s := &groups[0]
+	e, clashed := s.extent(), false // what has lost to another type stays lost, since a host may have archived its rows
+	for i := 1; i < len(groups); i++ {
+		other := &groups[i]
+		own, deadline := other.extent(), other.deadline()
+		clashed = clashed || other.base.kind != s.base.kind
+		if clashed || s.base.kind == TypeHash && e.deleted.Has(other.base.dot) || Due(deadline, e.endedAt) {
+			beaten = append(beaten, other.base.id())
+			continue
+		}
+		if other.exists() && (!s.exists() || s.deadline() != 0 && (deadline == 0 || deadline > s.deadline())) {
+			s.life, s.base.empty, e.event = other.life, false, own.event
+		}
+		e.join(own)
+		s.restOn(other)
+	}
+	s.base.value = e.encode()
+	return beaten
+}
+
+// losesAsHead reports whether a head among the siblings of s is a loser.
+func (s State) losesAsHead(a *Sibling) bool {
+	groups := group(s.siblings)
+	return a.exists() && (groups[0].base.kind == TypeString || slices.Contains(unite(groups), a.base.id()))
+}
+
+// Type is TypeString for a key with no value.
+func (s State) Type() Type {
+	if s.HasHead() {
+		if winner := s.winner(); winner.exists() {
+			return winner.base.kind
+		}
+	}
+	return TypeString
+}
+
+// HasHead reports whether any sibling is a head, even an empty one.
+func (s State) HasHead() bool {
+	for i := range s.siblings {
+		if s.siblings[i].base.kind != TypeString {
+			return true
+		}
+	}
+	return false
+}
+
+// A Head judges the rows under a key. It shares no memory with the key's state.
+type Head struct {
+	Type   Type
+	Exists bool              // the key is a collection that has members
+	Live   frontier.Frontier // the records whose rows it shows
+	// Contested says that a head of the key has lost a merge. The caller must also set it if the key may have a history.
+	Contested bool
+
+	seen, deleted, expired frontier.Frontier
+}
+
+// Head is that of any key. A string's shows no row.
+func (s State) Head() Head {
+	winner := s.winner()
+	e := winner.extent()
+	return Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired,
+		Contested: slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })}
+}
+
+// Revives reports whether h may show rows that an earlier head hid.
+func (h *Head) Revives(earlier *Head) bool {
+	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0
+}
+
+// Within reports whether f has all the writes that made h.
+func (h *Head) Within(f frontier.Frontier) bool { return f.Covers(h.seen) }
+
+// extended is e with the records of a log that follow its last write of s, up to dot.
+func (s State) extended(e extent, dot frontier.Dot) extent {
+	since := upTo(dot)
+	for _, d := range s.context {
+		if d.Origin == dot.Origin {
+			since.First = d.Seq + 1
+		}
+	}
+	e.live = e.live.Add(since)
+	return e
+}
+
+// touch puts the write of next, which only moves or reaches the deadline of a head, in its extent.
+func (s State) touch(next *Sibling) {
+	if next.base.kind != TypeString {
+		e := s.extended(next.base.extent(), next.Dot)
+		next.base.value = e.encode()
+	}
+}
+
+// begin makes a head of a new base.
+func (a *base) begin(t Type, e extent, empty bool) {
+	e.deleted, e.expired = coarsened(slices.Clone(e.deleted)), coarsened(slices.Clone(e.expired))
+	a.kind, a.value, a.exists, a.empty, a.author = t, e.encode(), true, empty, 0
+}
+
+// clear makes next, which deletes a collection, name the records that it has seen.
+func (s State) clear(winner, next *Sibling) {
+	e := s.extended(winner.extent(), next.Dot)
+	e.deleted, e.live, next.life = e.deleted.Union(e.live), nil, nil
+	next.base.begin(winner.base.kind, e, true)
+}
+
+// maxExtentBytes leaves room for a merge to add as much again. It takes some 2,000 islands' writes to fill.
+const maxExtentBytes = MaxValueBytes / 2
+
+// Worn reports whether s is a head that can name no more origins. A DEL then leaves a plain marker, and so starts afresh.
+func (s State) Worn() bool { return s.HasHead() && s.winner().base.worn() }
+
+func (a *base) worn() bool { return a.kind != TypeString && len(a.value) > maxExtentBytes }
+
+// WithRows is the write w of a head, after a command has changed its rows. op is the command's Open. The key must
+// have the event's type, or no value. The result shares no memory with s.
+func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, hidden []Sibling) {
+	winner, t := s.winner(), event.Type()
+	e := winner.extent()
+	if winner.base.worn() && !winner.exists() {
+		e = extent{}
+	} else if winner.base.kind != t {
+		e.live = nil
+	}
+	e = s.extended(e, w.Dot)
+	e.event, w.Stamp = event, max(w.Stamp, s.Stamp())
+
+	in := new(setRoom)
+	head, by := &in.siblings[0], Op{Several: true, Absent: op.Absent, Timing: op.Timing, Delta: op.Delta, setting: op.setting}
+	if winner.exists() {
+		by.Cond, by.Timing = Derived, KeepDeadline
+	}
+	// A new base also outranks a SET or DEL of the session that has ended uncertain.
+	if !winner.exists() || op.Floor > winner.base.stamp {
+		*head = winner.overwritten(&by, w)
+		head.base.begin(t, e, empty)
+	} else {
+		*head = Sibling{Write: w, base: winner.base, life: winner.life.after(wrote)}
+		head.base.value, head.base.empty = e.encode(), empty
+	}
+	head.ties = s.tiesAfter(&by, w.Dot, winner)
+	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing()
+}
+
+// OpenOp comes before so many ops on the rows of a key.
+func OpenOp(t Type, key []byte, rows int) Op {
+	return Op{Kind: Open, Key: key, Value: typeBytes[t : t+1], Delta: int64(rows) + 1}
+}
+
+var typeBytes = []byte{0, 1, 2, 3}
+
+// Until has an Open give a deadline to its key, if that has no value.
+func (op *Op) Until(rule Timing, time int64) {
+	op.Value = wire.AppendInt([]byte{op.Value[0], byte(rule)}, time)
+}
+
+// Timed is op with that deadline in its own fields, for a host whose clock reads c.
+func (op Op) Timed(c Clock) Op {
+	r := wire.NewReader(op.Value)
+	r.Byte()
+	op.Timing, op.Delta = Timing(r.Byte()), r.Int()
+	op.On(c)
+	return op
+}
+
+// Opens is the type of an Open.
+func (op *Op) Opens() Type { return max(Type(wire.NewReader(op.Value).Byte())%Types, TypeHash) }

@@ -1,0 +1,179 @@
+package record
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// Each member of a collection is a row: an ordinary state under a reserved key. So it is logged, merged,
+// freed and given a history as any key is. The collection's own key has its head; see head.go.
+//
+//	row key = the prefix of OfRow, type, length of the key, key, member
+
+// A Type is what a key holds. A counter and a stock are strings.
+type Type uint8
+
+// The types.
+const (
+	TypeString Type = iota
+	TypeHash
+	TypeSet
+	TypeSortedSet
+	Types // their number
+)
+
+var typeNames = [Types]string{"string", "hash", "set", "zset"}
+
+// String is the name that Redis gives t.
+func (t Type) String() string { return typeNames[t] }
+
+// TypeNamed is the reverse of String, in any case.
+func TypeNamed(name string) (_ Type, ok bool) {
+	i := slices.Index(typeNames[:], strings.ToLower(name))
+	return Type(max(i, 0)), i >= 0
+}
+
+const (
+	// MaxMemberBytes bounds the name of a field or member.
+	MaxMemberBytes = 4096
+	maxRowKeyBytes = len(notePrefix) + 4 + MaxKeyBytes + MaxMemberBytes
+)
+
+// AppendRowKey appends the key of a member's row.
+func AppendRowKey[T []byte | string](b []byte, t Type, key []byte, member T) []byte {
+	b = slices.Grow(b, len(notePrefix)+4+len(key)+len(member))
+	return append(wire.AppendBytes(append(append(b, notePrefix...), byte(OfRow), byte(t)), key), member...)
+}
+
+// IsRow reports whether a key is from AppendRowKey.
+func IsRow(key []byte) bool { return TopicOf(key) == OfRow }
+
+func keyFits(key []byte) bool {
+	return len(key) <= MaxKeyBytes || len(key) <= maxRowKeyBytes && IsRow(key)
+}
+
+// SplitRowKey is the reverse of AppendRowKey.
+func SplitRowKey(row []byte) (t Type, key, member []byte) {
+	r := wire.NewReader(row[len(notePrefix)+1:])
+	return Type(r.Byte()) % Types, r.Bytes(), r.Rest()
+}
+
+// Owner is the app's key that a key belongs to: a row's collection, or else the key itself.
+func Owner(key []byte) []byte {
+	if IsRow(key) {
+		_, key, _ = SplitRowKey(key)
+	}
+	return key
+}
+
+// MemberVersion names a conflict of a row among those of its whole collection.
+func MemberVersion(version string, t Type, member []byte) string {
+	return fmt.Sprintf("%s@%s:%x", version, t, member)
+}
+
+// SplitMemberVersion is the reverse of MemberVersion. It gives any other version as it is, with TypeString.
+func SplitMemberVersion(text string) (version string, t Type, member []byte) {
+	version, rest, _ := strings.Cut(text, "@")
+	name, digits, _ := strings.Cut(rest, ":")
+	t, _ = TypeNamed(name)
+	member, err := hex.DecodeString(digits)
+	if t == TypeString || err != nil {
+		return text, TypeString, nil
+	}
+	return version, t, member
+}
+
+// Shown is a row without the writes that are no part of the collection. Nor does it have
+// a loser that says the same as its winner, unless the row is a field.
+func (h *Head) Shown(t Type, row State) State {
+	row = row.only(func(a *Sibling) bool { return h.shows(t, a) })
+	if t == TypeHash {
+		return row
+	}
+	return row.withoutEquals()
+}
+
+// A write that is ahead of the head counts as shown: the head that follows it will have it.
+func (h *Head) shows(t Type, a *Sibling) bool {
+	return !a.life.did(ended) && (t == h.Type && h.Live.Has(a.Dot) || !h.seen.Has(a.Dot))
+}
+
+// Lacks reports whether a row has a write that h has yet to hear of.
+func (h *Head) Lacks(row State) bool {
+	return row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.seen.Has(a.Dot) }).Written()
+}
+
+// only is s with just some of its siblings.
+func (s State) only(keep func(*Sibling) bool) State {
+	if !s.Forked() {
+		if s.Written() && !keep(&s.siblings[0]) {
+			s.siblings = nil
+		}
+		return s
+	}
+	kept := State{context: s.context}
+	for i := range s.siblings {
+		if keep(&s.siblings[i]) {
+			kept.siblings = append(kept.siblings, s.siblings[i])
+		}
+	}
+	return kept
+}
+
+func (s State) withoutEquals() State {
+	if !s.Forked() {
+		return s
+	}
+	winner := s.winner()
+	value, exists := winner.value(nil)
+	return s.only(func(a *Sibling) bool {
+		return a.base.compare(&winner.base) == 0 || len(a.tallies) > 0 || a.base.exists != exists || !bytes.Equal(a.base.value, value)
+	})
+}
+
+// Hides reports whether a row takes room for writes that h does not show.
+func (h *Head) Hides(t Type, row State) bool {
+	return row.Shows() && len(h.Shown(t, row).siblings) < len(row.siblings)
+}
+
+// Lost lists the hidden writes of a row that belong in its history: those that have lost
+// with their head, and those that were conflicts already when their collection went.
+func (h *Head) Lost(t Type, row State) (lost []Sibling) {
+	hidden := row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.shows(t, a) })
+	beaten := func(a *Sibling) bool { return h.Contested && !h.deleted.Has(a.Dot) && !h.expired.Has(a.Dot) }
+	lost = hidden.only(func(a *Sibling) bool { return !beaten(a) }).withoutEquals().Losing()
+	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)
+	for i, a := range lost {
+		lost[i] = a.losing(&base{dot: a.Dot, stamp: a.Stamp}, lapsed)
+	}
+	return lost
+}
+
+// Awaits reports whether another island may yet bring a hidden write of a row back, or make a conflict of it.
+func (h *Head) Awaits(t Type, row State) bool {
+	return row.only(func(a *Sibling) bool {
+		return a.exists() && !h.shows(t, a) && !h.deleted.Has(a.Dot) && (h.expired.Has(a.Dot) || !h.Contested)
+	}).Written()
+}
+
+// Tidy is the write w that rids a row of what h hides. If nothing is left it ends the row, which beats no other island's write.
+// The result shares no memory with the row.
+func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
+	shown := h.Shown(t, row)
+	hidden = shown.Losing()
+	for _, a := range h.Lost(t, row) {
+		hidden = append(hidden, a.losing(&base{dot: w.Dot, stamp: w.Stamp}, lapsed))
+	}
+	kept := *shown.winner()
+	if !shown.Written() {
+		kept = row.winner().ending(timer{origin: w.Dot.Origin, deadline: forever})
+	}
+	kept.Dot, kept.Stamp = w.Dot, row.Stamp()
+	return State{mergeContexts(nil, row.context, []frontier.Dot{w.Dot}), []Sibling{kept.Clone()}}, hidden
+}

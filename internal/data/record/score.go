@@ -1,0 +1,58 @@
+package record
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strconv"
+)
+
+// A sorted set's row has its score as text. So a score is a counter wherever a number with its digits can be one.
+
+// The Delta of a SetScore or an AddScore may limit how it moves a score that is there.
+const (
+	OnlyUp = 1 + iota
+	OnlyDown
+)
+
+// ParseScore reads a score by Redis's rule.
+func ParseScore(text []byte) (float64, bool) {
+	score, err := strconv.ParseFloat(string(text), 64)
+	if err != nil && bytes.ContainsAny(text, "xX") { // C needs no exponent there
+		score, err = strconv.ParseFloat(string(text)+"p0", 64)
+	}
+	digits, _, _ := bytes.Cut(text, []byte("e"))
+	underflows := score == 0 && bytes.ContainsAny(digits, "123456789")
+	return score, err == nil && !math.IsNaN(score) && !underflows && !slices.Contains(text, '_')
+}
+
+// AppendScore appends the shortest text that reads as a score.
+func AppendScore(b []byte, score float64) []byte {
+	if size := math.Abs(score); size == 0 {
+		return append(b, '0')
+	} else if size < 1e-17 || size >= 1<<63 {
+		return strconv.AppendFloat(b, score, 'g', -1, 64)
+	}
+	return strconv.AppendFloat(b, score, 'f', -1, 64)
+}
+
+// rescore is Edit for a SetScore or an AddScore.
+func (op *Op) rescore(old []byte, existed bool) (value []byte, r Result) {
+	before, _ := ParseScore(old)
+	score, _ := ParseScore(op.Value)
+	if r.Existed = existed; op.Kind == AddScore {
+		score += before
+	}
+	switch {
+	case !op.allowed(old, existed), existed && (op.Delta == OnlyUp && score <= before || op.Delta == OnlyDown && score >= before):
+		r.Status = Skipped
+	case math.IsNaN(score):
+		r.Status = NotFinite
+	case !existed || score != before:
+		r.Number = 1
+	}
+	if value = AppendScore(nil, score); op.Kind == AddScore {
+		r.Old = value
+	}
+	return value, r
+}

@@ -1,0 +1,176 @@
+package order
+
+import (
+	"bytes"
+	"slices"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// A host runs a query for a transaction that reads a collection, and for a write that picks its own members.
+
+// These bound the members that one op removes or copies, so that their rows fit a batch.
+const (
+	MaxMovedMembers = 10_000
+	maxMovedBytes   = 1 << 20
+	// toldPerWork makes one request's queries share collection.MaxWork, as they do the room in its answer.
+	toldPerWork = MaxToldBytes / collection.MaxWork
+)
+
+// A draftIndex is a copy of a store's index, with the pending rows in it. It serves until the batch ends.
+type draftIndex struct {
+	*collection.Index
+	live frontier.Frontier // of the head that it goes by
+	next uint64            // the first pending position that it has yet to look at
+}
+
+// indexOf gives the members of a collection after all that has been ordered, or nil if a merge has yet to bring some.
+func (s *sequencer) indexOf(key []byte, head *record.Head) *collection.Index {
+	d := s.indexes[string(key)]
+	if d == nil {
+		index, stored := s.store.Members(key)
+		if d = (&draftIndex{index, stored.Live, s.pending.first}); s.indexes == nil {
+			s.indexes = map[string]*draftIndex{}
+		}
+		s.indexes[string(key)] = d
+	}
+	if len(head.Live.Intersect(d.live)) == 0 {
+		d.Index, d.live = new(collection.Index), nil
+	}
+	if d.Index == nil || !head.Live.Covers(d.live) || !s.from(1).Covers(head.Live.Minus(d.live)) {
+		return nil
+	}
+	prefix := record.AppendRowKey(nil, head.Type, key, "")
+	for d.live = head.Live; d.next < s.pending.next; d.next++ {
+		if row := s.pending.at(d.next).key; bytes.HasPrefix(row, prefix) {
+			value, exists := s.shownValue(head, row)
+			d.Follow(head.Type, row[len(prefix):], value, exists)
+		}
+	}
+	return d.Index
+}
+
+// shownValue is valid until the next call of state.
+func (s *sequencer) shownValue(head *record.Head, row []byte) ([]byte, bool) {
+	return head.Shown(head.Type, s.state(&step{op: record.Op{Key: row}})).Value(nil)
+}
+
+// hasAllRows reports whether the host has every row of some keys that a request's app may have seen, and has them in step.
+// Unlike a key's state, the rows cannot be asked for ahead of a merge.
+func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.State) bool {
+	var spared frontier.Frontier
+	if st.completed != nil {
+		spared = st.completed.All
+	}
+	return !slices.ContainsFunc(keys, func(key []byte) bool { return len(spared) > 0 && s.Scout.MayChange(key, spared) }) &&
+		!s.Torn(spared, func(yield func([]byte, record.State) bool) {
+			for i, key := range keys {
+				if !yield(key, heads[i]) || !yield(key, record.State{}) {
+					return
+				}
+			}
+		})
+}
+
+// query answers q, or else has the request refused and gives nil.
+func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.Found {
+	var heads []record.State
+	whole := true
+	budget := collection.Budget{Work: collection.MaxWork, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
+	found := q.Run(&budget, func(key []byte) (v collection.View) {
+		state := s.Latest(key)
+		head := state.Head()
+		heads = append(heads, state)
+		if _, v.Exists = state.Value(nil); head.Exists {
+			v.Type, v.Value = head.Type, func(name string) ([]byte, bool) {
+				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
+			}
+			if v.Index = s.indexOf(key, &head); v.Index == nil {
+				v.Status, whole = collection.Unsettled, false
+			}
+		}
+		return v
+	})
+	switch s.told += (collection.MaxWork - budget.Work) * toldPerWork; {
+	case !whole || !s.hasAllRows(st, q.Keys[:len(heads)], heads...):
+		s.veto = record.Unmerged
+	case found.Status == collection.TooLarge, st.op.Kind != record.Select && len(found.Members) > MaxMovedMembers:
+		s.tooLarge()
+	default:
+		return found
+	}
+	return nil
+}
+
+// runQuery runs a Select, a Remove or a Gather.
+func (s *sequencer) runQuery(st *step) record.Result {
+	r := wire.NewReader(st.op.Value)
+	q, room := collection.ReadQuery(r), maxMovedBytes
+	if s.add(st.op.Key, s.living(st).Clone(), nil); q == nil || r.Done() != nil {
+		return record.Result{Status: record.OtherType}
+	}
+	tells := st.op.Kind == record.Select || st.op.WantOld
+	if tells {
+		room = MaxToldBytes
+	}
+	found := s.query(st, q, room)
+	if found == nil || found.Status == collection.WrongType {
+		s.unmet = st.op.Delta
+		return record.Result{Status: record.OtherType}
+	}
+	result := record.Result{Status: record.Skipped, Existed: found.Exists, Number: found.Count}
+	if tells || found.Status != collection.OK {
+		result.Old = found.Append(nil)
+	}
+	switch {
+	case st.op.Kind == record.Gather && found.Status == collection.OK:
+		result.Status = s.replaceMembers(st, q.Type, found.Members, 0).Status
+	case st.op.Kind == record.Remove && len(found.Members) > 0:
+		s.writeMembers(st, record.OpenOp(q.Type, st.op.Key, 0), record.Del, found.Members)
+		result.Status, s.unmet = record.Applied, st.op.Delta
+	}
+	return result
+}
+
+// copyMembers is copy for a collection.
+func (s *sequencer) copyMembers(st *step, source record.State) record.Result {
+	q := collection.All(source.Type(), st.op.Match)
+	q.Gives = collection.Values
+	if found := s.query(st, q, maxMovedBytes); found != nil {
+		return s.replaceMembers(st, q.Type, found.Members, source.Deadline())
+	}
+	return record.Result{Status: record.Skipped}
+}
+
+// replaceMembers deletes a step's key if its condition holds, and makes a collection there.
+func (s *sequencer) replaceMembers(st *step, t record.Type, members []collection.Member, deadline int64) record.Result {
+	del, open := *st, record.OpenOp(t, st.op.Key, 0)
+	del.op.Kind = record.Del
+	if result := s.run(&del); result.Existed && result.Status != record.Applied || s.overwrittenSince(st, s.state(st)) {
+		return result
+	}
+	if deadline != 0 {
+		open.Until(record.At, deadline)
+	}
+	s.writeMembers(st, open, record.Set, members)
+	return record.Result{}
+}
+
+// writeMembers sets or deletes some rows of a step's key.
+func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, members []collection.Member) {
+	if s.turns.late {
+		return
+	}
+	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
+	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
+		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].Value}
+		if open.Opens() == record.TypeSortedSet {
+			op.Value = record.AppendScore(nil, members[i].Score)
+		}
+		s.runOnRow(&step{op: op, writer: st.writer})
+	}
+	s.closeRows()
+}

@@ -1,0 +1,161 @@
+package order
+
+import (
+	"bytes"
+
+	"atoll/internal/data/record"
+)
+
+// A command on a collection is an Open, and then ordinary ops on its rows. The host logs the head after the last of them.
+
+// opened is the collection whose rows the host is working on.
+type opened struct {
+	step  step // its Open
+	is    bool
+	kind  record.Type
+	state record.State // of the head, which has yet to be logged
+	head  record.Head
+	stamp int64
+
+	changed, added bool
+	event          record.Event // of the last row that has changed
+}
+
+// runStep is run for an op that may be on a row.
+func (s *sequencer) runStep(st *step) record.Result {
+	if s.unmet == 0 && record.IsRow(st.op.Key) {
+		return s.runOnRow(st)
+	}
+	return s.run(st)
+}
+
+// openRows runs an Open.
+func (s *sequencer) openRows(st *step) record.Result {
+	o := s.lookAt(st)
+	_, exists := o.state.Value(nil)
+	if !o.fits() {
+		s.unmet = st.op.Delta - 1
+		return record.Result{Status: record.OtherType}
+	}
+	o.stamp = s.turns.admit(&st.op, o.state)
+	return record.Result{Existed: exists}
+}
+
+func (o *opened) fits() bool {
+	_, exists := o.state.Value(nil)
+	return !exists || o.head.Type == o.kind
+}
+
+// lookAt opens a key of any type.
+func (s *sequencer) lookAt(st *step) *opened {
+	s.closeRows()
+	state := s.living(st).Clone()
+	s.opened = opened{step: *st, is: true, kind: st.op.Opens(), state: state, head: state.Head(), stamp: s.turns.under.LeastStamp(state)}
+	return &s.opened
+}
+
+// closeBefore ends the work on a collection unless the next of some steps may belong to it.
+func (s *sequencer) closeBefore(rest []step) {
+	if s.opened.is && (len(rest) == 0 || !record.IsRow(rest[0].op.Key)) {
+		s.closeRows()
+	}
+}
+
+// closeRows logs the head of the open collection, if there is one.
+func (s *sequencer) closeRows() {
+	o := &s.opened
+	if !o.is {
+		return
+	}
+	op := &o.step.op
+	if o.is = false; !o.changed {
+		s.add(op.Key, o.state, nil)
+		return
+	}
+	if o.head.Exists && o.state.Worn() {
+		s.tooLarge()
+	}
+	op.Several, op.Floor = true, s.turns.turn.Overwrites.Of(op.Key)
+	op.Absent = s.absent(op, o.state)
+	*op = op.Timed(s.clock)
+	next, hidden := o.state.WithRows(op, o.event.In(o.kind), !o.added && s.emptied(o), record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
+	s.add(op.Key, next, s.unaged(o.state, hidden))
+}
+
+// emptied reports whether the open collection is sure to have no member. If the host cannot tell yet, a Tidy finds out later.
+func (s *sequencer) emptied(o *opened) bool {
+	if !o.head.Exists {
+		return true
+	}
+	index := s.indexOf(o.step.op.Key, &o.head)
+	return index != nil && index.Len() == 0 && s.hasAllRows(&o.step, [][]byte{o.step.op.Key}, o.state)
+}
+
+func (s *sequencer) runOnRow(st *step) record.Result {
+	t, key, _ := record.SplitRowKey(st.op.Key)
+	o := &s.opened
+	if st.op.Kind == record.Free {
+		return s.free(st)
+	}
+	if !o.is || o.kind != t || !bytes.Equal(o.step.op.Key, key) {
+		s.lookAt(&step{op: record.OpenOp(t, key, 1), writer: st.writer})
+	}
+	switch {
+	case st.op.Kind == record.Adopt:
+		if o.state.IsZero() { // a listing of conflicts needs a key to list
+			o.state = o.state.Freed(s.builder.Next())
+			s.add(key, o.state, nil)
+		}
+		return s.adopt(st)
+	case st.op.Kind == record.Restore && !o.fits():
+		return record.Result{Status: record.OtherType}
+	}
+	if s.tidyRow(st, o); st.op.Kind == record.Tidy {
+		return record.Result{}
+	}
+	st.op.Several = false // the head has the ties
+	dot := s.builder.Next()
+	result := s.run(st)
+	if row := s.pending.get(st.op.Key); row.HasSibling(dot) {
+		o.note(row)
+	}
+	return result
+}
+
+// note takes in a write of a row.
+func (o *opened) note(row record.State) {
+	o.changed, o.event, o.stamp = true, row.Event(), max(o.stamp, row.Stamp())
+	o.added = o.added || !o.event.Removes()
+}
+
+// tidyRow logs the end of all in a row that its head hides. So no write builds on that.
+func (s *sequencer) tidyRow(st *step, o *opened) {
+	row := s.state(st).Without(s.store.Horizon())
+	if !o.head.Hides(o.kind, row) {
+		return
+	}
+	key := o.step.op.Key
+	o.head.Contested = o.head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
+	next, hidden := o.head.Tidy(o.kind, row, s.write(st.writer))
+	if next.Event() != record.WasExpired {
+		if !o.fits() { // a write is ahead of its head, which will come
+			return
+		}
+		o.note(next)
+	}
+	s.add(st.op.Key, next, hidden)
+}
+
+// tidyHead marks a head as empty if a merge has left it with no member.
+func (s *sequencer) tidyHead(st *step) record.Result {
+	open := *st
+	open.op = record.OpenOp(s.state(st).Type(), st.op.Key, 0)
+	o := s.lookAt(&open)
+	if o.changed, o.event = o.head.Exists && s.emptied(o), record.WasDeleted; o.head.Exists && !o.changed {
+		return record.Result{Status: record.Skipped}
+	}
+	return record.Result{}
+}
+
+// tooLarge has the request refused for good.
+func (s *sequencer) tooLarge() { s.told = MaxToldBytes + 1 }

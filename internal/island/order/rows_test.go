@@ -1,0 +1,185 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/epoch"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+var histories = flag.Uint64("histories", 1500, "how many random histories of a collection to merge")
+
+// A site is a host with its store, which merges with others when told to.
+type site struct {
+	sequencer
+	held  frontier.Frontier
+	stamp *int64
+
+	version, shown string // of the key, after the last step
+}
+
+func newSite(origin frontier.Origin, stamp *int64) *site {
+	s := &site{stamp: stamp, sequencer: newSequencer(&epoch.Opening{Start: frontier.Dot{Origin: origin, Seq: 1}}, store.New(), func(frontier.Frontier) frontier.Frontier { return nil })}
+	s.Torn = func(frontier.Frontier, iter.Seq2[[]byte, record.State]) bool { return false }
+	return s
+}
+
+func (s *site) do(ops ...record.Op) record.Batch {
+	*s.stamp += 2
+	s.clock.Now = *s.stamp
+	s.begin(*s.stamp)
+	steps := make([]step, len(ops))
+	for i, op := range ops {
+		steps[i].op = op
+	}
+	s.answer(steps, 1, 1)
+	b, _ := s.finish()
+	s.store.Apply(b)
+	s.Applied(b)
+	s.held = s.held.Add(b.Range)
+	return b
+}
+
+func (s *site) merge(from *site) {
+	_ = from.store.Export(s.held, s.store.Import) // nothing is on a disk
+	s.held = s.held.Union(from.held)
+}
+
+var mergedKey = []byte("k")
+
+// contents lists the members of mergedKey, by a query of the whole key and by one for each name.
+func contents(t *testing.T, s *store.Store) map[string]string {
+	whole := collection.All(max(s.State(mergedKey).Type(), record.TypeHash), mergedKey)
+	named := &collection.Query{Type: whole.Type, Keys: whole.Keys, By: collection.Name, Names: bytes.Fields([]byte("a b c"))}
+	whole.Gives, named.Gives = collection.Values, collection.Values
+	infos := s.Select([][]byte{mergedKey, mergedKey}, []*collection.Query{whole, named}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)
+	found := [2]map[string]string{{}, {}}
+	for way, info := range infos {
+		for i, m := range info.Found.Members {
+			if !m.Missing {
+				found[way][cmp.Or(m.Name, string(named.Names[i]))] = string(m.Value)
+			}
+			if !m.Missing && whole.Type == record.TypeSortedSet {
+				found[way][cmp.Or(m.Name, string(named.Names[i]))] = fmt.Sprint(m.Score)
+			}
+		}
+	}
+	if !maps.Equal(found[0], found[1]) || store.Unsettled(infos) {
+		t.Fatalf("the index has %v, and the rows %v; unsettled: %v", found[0], found[1], store.Unsettled(infos))
+	}
+	return found[0]
+}
+
+func describe(t *testing.T, s *store.Store) string {
+	return fmt.Sprint(contents(t, s), s.Inspect(mergedKey), s.Stats().Keys)
+}
+
+func randomWrite(r *rand.Rand, types []record.Type, value string) []record.Op {
+	t := types[r.IntN(len(types))]
+	row := record.Op{Key: record.AppendRowKey(nil, t, mergedKey, string(rune('a'+r.IntN(3)))), Value: []byte(value)}
+	switch n := r.IntN(12); {
+	case n == 0:
+		return []record.Op{{Kind: record.Del, Key: mergedKey}}
+	case n == 1:
+		return []record.Op{{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1 + r.Int64N(40)}}
+	case t == record.TypeString:
+		return []record.Op{{Kind: []record.Kind{record.Set, record.Incr}[n%2], Key: mergedKey, Value: row.Value, Delta: 1}}
+	case n < 5:
+		row.Kind = record.Del
+	case t == record.TypeSet:
+		row.Value = nil
+	case n < 8:
+		row.Kind, row.Delta = record.Incr, 1
+	}
+	return []record.Op{record.OpenOp(t, mergedKey, 1), row}
+}
+
+// Three sites write one key, and merge in pairs. Then their batches must give one result in any order, and however often each comes.
+func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range *histories {
+		r, stamp := rand.New(rand.NewPCG(seed, 0)), int64(1000)
+		types := []record.Type{record.TypeHash, record.TypeSet, record.TypeSortedSet, record.TypeString}
+		if seed%4 < 3 {
+			types = types[seed%4:][:1]
+		}
+		sites := []*site{newSite(1, &stamp), newSite(2, &stamp), newSite(3, &stamp)}
+		var batches []record.Batch
+		for n := range 60 {
+			s := sites[r.IntN(3)]
+			before, members := s.store.State(mergedKey), contents(t, s.store)
+			switch r.IntN(6) {
+			case 0, 1:
+				s.merge(sites[r.IntN(3)])
+				members = contents(t, s.store)
+			case 2:
+				if ops := new(store.Tidier).Next(s.store, 100, true); ops != nil {
+					batches = append(batches, s.do(ops...))
+				}
+			default:
+				ops := randomWrite(r, types, fmt.Sprint(100*n))
+				batches = append(batches, s.do(ops...))
+				members = modelled(members, ops, s.results, record.Due(before.Deadline(), stamp))
+				before = record.State{}
+			}
+			after := s.store.State(mergedKey)
+			if got := contents(t, s.store); !maps.Equal(got, members) && !record.Due(before.Deadline(), stamp) {
+				t.Fatalf("seed %d, step %d: the members are %v, want %v", seed, n, got, members)
+			}
+			if s.version > after.Version() {
+				t.Fatalf("seed %d, step %d: the version fell from %s to %s", seed, n, s.version, after.Version())
+			}
+			// After two changes of type, a third site may have archived a member that has come back here.
+if now := fmt.Sprint(contents(t, s.store)); len(types) == 1 && s.version == after.Version() && now != cmp.Or(s.shown, now) {
+				t.Fatalf("seed %d, step %d: one version has %s and %s", seed, n, s.shown, now)
+			}
+			s.version, s.shown = after.Version(), fmt.Sprint(contents(t, s.store))
+		}
+		sites[0].merge(sites[1])
+		sites[0].merge(sites[2])
+		want, batches := describe(t, sites[0].store), append(batches, batches[:len(batches)/2]...)
+		r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+		shuffled, reloaded := store.New(), store.New()
+		for _, b := range batches {
+			shuffled.Apply(b)
+		}
+		_ = shuffled.ExportImage(reloaded.Reload)
+		for _, s := range []*store.Store{shuffled, reloaded} {
+			if got := describe(t, s); got != want {
+				t.Fatalf("seed %d: another order gives\n%s, want\n%s", seed, got, want)
+			}
+		}
+	}
+}
+
+// modelled is what Redis would make of some members, whatever merges have brought them together.
+func modelled(members map[string]string, ops []record.Op, results []record.Result, overdue bool) map[string]string {
+	op := ops[len(ops)-1]
+	if overdue || len(ops) == 1 && (op.Kind == record.Set || op.Kind == record.Del) {
+		clear(members)
+	}
+	if len(ops) == 1 || results[0].Status == record.OtherType {
+		return members
+	}
+	_, _, name := record.SplitRowKey(op.Key)
+	switch n, _ := strconv.Atoi(members[string(name)]); op.Kind {
+	case record.Del:
+		delete(members, string(name))
+	case record.Incr:
+		members[string(name)] = strconv.Itoa(n + 1)
+	default:
+		members[string(name)] = string(op.Value)
+	}
+	return members
+}

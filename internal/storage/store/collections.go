@@ -1,0 +1,275 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+)
+
+// collections has an index of each key that has rows under it. All of it follows from the states, so none is on disk.
+type collections struct {
+	byKey  map[string]*members
+	hidden int // rows that wait to be tidied
+	bytes  int64
+
+	untidy    btree.Set[string] // the keys that have work for a Tidier
+	untidied  uint64            // counts the changes to those
+	anyUntidy atomic.Bool
+
+	coder record.Coder
+	key   []byte
+}
+
+// members is what is known of the rows under one key.
+type members struct {
+	key   string
+	head  record.Head
+	shown collection.Index
+	ahead []uint32 // rows that have come before their head. They are judged when it changes
+	*extras
+}
+
+// extras is what few collections need.
+type extras struct {
+	hidden   [record.Types]collection.Index
+	suspects collection.Index // the keys of the rows that may have conflicts
+	tidying
+}
+
+// membersBytes is about what a collection takes with no member.
+const membersBytes = 400
+
+func (m *members) more() *extras {
+	if m.extras == nil {
+		m.extras = new(extras)
+	}
+	return m.extras
+}
+
+func (m *members) hiddenCount() (n int) {
+	for t := 0; m.extras != nil && t < len(m.hidden); t++ {
+		n += m.hidden[t].Len()
+	}
+	return n
+}
+
+func (m *members) suspected() bool { return m != nil && m.extras != nil && m.suspects.Len() > 0 }
+
+// hollow reports whether the head claims members that it lacks, as when each of two islands has removed some.
+func (m *members) hollow() bool { return m.head.Exists && m.shown.Len() == 0 }
+
+func (m *members) bytes() int64 {
+	size := membersBytes + int64(len(m.key)) + m.shown.Bytes()
+	if m.extras != nil {
+		size += membersBytes + m.suspects.Bytes()
+		for t := range m.hidden {
+			size += m.hidden[t].Bytes()
+		}
+	}
+	return size
+}
+
+// change runs edit on the members of a key, and keeps the totals.
+func (s *Store) change(key []byte, edit func(m *members)) {
+	c := &s.collections
+	m := c.byKey[string(key)]
+	if m != nil {
+		c.bytes -= m.bytes()
+	} else if m = (&members{key: string(key), head: s.states.state(key).Head()}); c.byKey == nil {
+		c.byKey = map[string]*members{m.key: m}
+	} else {
+		c.byKey[m.key] = m
+	}
+	s.states.snapshots.saveMembers(m)
+	before, wasHollow := m.hiddenCount(), m.hollow()
+	edit(m)
+	hidden := m.hiddenCount()
+	c.hidden += hidden - before
+	s.states.markersMade += uint64(max(hidden-before, 0)) // some wait for the floor to rise
+
+	if hidden > 0 || m.hollow() {
+		c.untidy.Insert(m.key)
+		if m.more(); m.hollow() && !wasHollow {
+			m.reopen()
+		}
+		if !m.done {
+			c.untidied++
+		}
+	} else if m.extras != nil {
+		if c.untidy.Delete(m.key); !m.suspected() {
+			m.extras = nil
+		}
+	}
+	c.anyUntidy.Store(c.untidy.Len() > 0)
+	if m.extras == nil && m.shown.Len()+len(m.ahead) == 0 {
+		delete(c.byKey, m.key)
+	} else {
+		c.bytes += m.bytes()
+	}
+}
+
+// follow comes after the join of an entry, if the store has any collection or the entry is part of one.
+func (s *Store) follow(hash uint64, e *record.Entry) {
+	isRow := record.IsRow(e.Key)
+	if !isRow && !e.State.HasHead() && s.collections.byKey[string(e.Key)] == nil {
+		return
+	}
+	slot, rest := s.states.find(hash, e.Key)
+	if slot == nil {
+		return
+	}
+	row := s.states.cell(*slot).row()
+	state, _ := s.states.decode(&s.collections.coder, rest)
+	s.change(record.Owner(e.Key), func(m *members) {
+		if isRow {
+			s.followRow(m, row, e.Key, state)
+		} else if s.followHead(m, state.Head()); m.suspected() {
+			s.states.suspects.add(row)
+		}
+	})
+}
+
+func (s *Store) followRow(m *members, row int, key []byte, state record.State) {
+	if state.Forked() || s.history.mayList(key) {
+		m.more().suspects.Add(key)
+		owner := record.Owner(key)
+		s.states.suspect(s.states.hash(owner), owner)
+	} else if m.extras != nil {
+		m.suspects.Remove(key)
+	}
+	m.judge(row, key, state)
+}
+
+// judge puts a row in the indexes where it belongs.
+func (m *members) judge(row int, key []byte, state record.State) {
+	if state.Shows() && m.head.Lacks(state) {
+		m.ahead = append(m.ahead, uint32(row))
+		return
+	}
+	t, _, name := record.SplitRowKey(key)
+	if t == m.head.Type {
+		value, exists := m.head.Shown(t, state).Value(nil)
+		m.shown.Follow(t, name, value, exists)
+	}
+	if m.head.Hides(t, state) {
+		m.more().hidden[t].Add(name)
+		m.reopen()
+	} else if m.extras != nil {
+		m.hidden[t].Remove(name)
+	}
+}
+
+// followHead takes time for each member only if a merge has hidden some of them, or brought some back.
+func (s *Store) followHead(m *members, head record.Head) {
+	old := m.head
+	m.head = head
+	shrunk := old.Type != head.Type || !head.Live.Covers(old.Live)
+	if shrunk && m.shown.Len() > 0 {
+		m.more().hidden[old.Type].Take(&m.shown)
+	} else if shrunk {
+		m.shown = collection.Index{}
+	}
+	if m.extras != nil {
+		returned := head.Revives(&old) || shrunk && len(head.Live.Intersect(old.Live)) > 0
+		if returned {
+			for name := range m.hidden[head.Type].Clone().From("") {
+				s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], head.Type, []byte(m.key), name))
+			}
+		}
+		if returned || shrunk {
+			for key := range m.suspects.From("") {
+				s.judgeAgain(m, []byte(key))
+			}
+		}
+		if shrunk || head.Contested || m.hollow() {
+			m.reopen()
+		}
+	}
+	ahead := m.ahead
+	m.ahead = ahead[:0]
+	for _, row := range ahead {
+		if key := s.rowUnder(m, s.collections.key, row); key != nil {
+			s.judgeAgain(m, key)
+		}
+	}
+	if len(m.ahead) == 0 && cap(m.ahead) > 4 {
+		m.ahead = nil
+	}
+}
+
+// rowUnder is a row's key, in the memory of room, or nil if the row has been freed since it was one of m's.
+func (s *Store) rowUnder(m *members, room []byte, row uint32) []byte {
+	if !s.states.members.has(int(row)) {
+		return nil
+	} else if key := s.states.keyAt(room, row); string(record.Owner(key)) == m.key {
+		return key
+	}
+	return nil
+}
+
+func (s *Store) judgeAgain(m *members, key []byte) {
+	s.collections.key = key
+	if slot, rest := s.states.find(s.states.hash(key), key); slot != nil {
+		state, _ := s.states.decode(&s.collections.coder, rest)
+		m.judge(s.states.cell(*slot).row(), key, state)
+	}
+}
+
+// headOf is that of a key, with what its history may hold.
+func (s *Store) headOf(key []byte, state record.State) record.Head {
+	head := state.Head()
+	head.Contested = head.Contested || s.history.mayList(key)
+	return head
+}
+
+// shown is a state without what its head hides, if it is a row's.
+func (s *Store) shown(key []byte, state record.State) record.State {
+	if !record.IsRow(key) {
+		return state
+	}
+	t, owner, _ := record.SplitRowKey(key)
+	head := s.states.state(owner).Head()
+	return head.Shown(t, state)
+}
+
+// pinned reports whether a key must stay, though it has no value: for its history, or for the rows under it.
+func (s *Store) pinned(key []byte) bool {
+	return s.history.mayList(key) || s.collections.byKey[string(key)] != nil
+}
+
+// HasCollections reports whether any key has rows under it.
+func (s *Store) HasCollections() bool {
+	defer s.mu.read().RUnlock()
+	return len(s.collections.byKey) > 0
+}
+
+// Pinned is false only if the key's marker may be freed. It reads no disk.
+func (s *Store) Pinned(key []byte) bool {
+	defer s.mu.read().RUnlock()
+	return s.pinned(key)
+}
+
+// Members is a copy of the index of a key, and the head that it goes by. It is nil while a row is ahead
+// of that head. It takes constant time. Calls must not overlap.
+func (s *Store) Members(key []byte) (*collection.Index, record.Head) {
+	defer s.mu.read().RUnlock()
+	switch m := s.collections.byKey[string(key)]; {
+	case m == nil:
+		return new(collection.Index), s.states.state(key).Head()
+	case s.unsettled(m):
+		return nil, m.head
+	default:
+		return m.shown.Clone(), m.head
+	}
+}
+
+func (s *Store) unsettled(m *members) bool {
+	return slices.ContainsFunc(m.ahead, func(row uint32) bool {
+		key := s.rowUnder(m, nil, row)
+		return key != nil && m.head.Lacks(s.states.state(key))
+	})
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"atoll/internal/data/record"
+)
+
+// A collection's conflicts are those of its own key, and those of its rows. An Inspection reads the rows' one after another.
+type memberConflicts struct {
+	next    string // the least key of a row that it has yet to read
+	row     []byte
+	current *Inspection // of that row
+	ceiling string      // if set, greater versions are for a later page
+	size    int
+}
+
+// Turn does some of the work, and reports whether none is left. It may read the disk.
+func (i *Inspection) Turn() (done bool) {
+	m := i.members
+	if !i.ownDone {
+		if i.ownDone = i.ownTurn(); !i.ownDone || m == nil {
+			return i.ownDone
+		}
+		if m.size = i.Size(); i.More {
+			m.ceiling = i.Conflicts[0].Version
+		}
+	}
+	for until := i.work + turnBlocks*blockWork; i.members != nil && i.Err == nil; m.current = nil {
+		if m.current == nil && !i.beginMember() {
+			i.trimMembers()
+			i.members = nil
+			break
+		}
+		if i.work >= until || !m.current.Turn() {
+			return false
+		}
+		i.addMember(m.current)
+	}
+	if i.Err != nil {
+		i.Conflicts = nil
+	}
+	return true
+}
+
+// beginMember starts on the next row that may have conflicts, if there is one.
+func (i *Inspection) beginMember() bool {
+	m, s, snapshot := i.members, i.store, -1
+	stripe := s.mu.read()
+	if i.part.Snapshot != 0 {
+		if snapshot = s.states.snapshots.use(i.part.Snapshot); snapshot < 0 {
+			i.Err = ErrNoSnapshot
+		}
+	}
+	m.row = nil
+	if all := s.membersIn(snapshot, i.key); all.suspected() {
+		for key := range all.suspects.From(m.next) {
+			m.row, m.next = []byte(key), key+"\x00"
+			break
+		}
+	}
+	if stripe.RUnlock(); m.row != nil {
+		m.current = s.BeginInspection(m.row, Part{Count: i.part.Count, Snapshot: i.part.Snapshot, Now: i.part.Now})
+	}
+	return m.row != nil
+}
+
+func (i *Inspection) addMember(row *Inspection) {
+	m := i.members
+	i.Err, i.Count, i.work = row.Err, i.Count+row.Count, i.work+row.work+1
+	t, _, name := record.SplitRowKey(m.row)
+	for _, c := range row.Conflicts {
+		if c.Version = record.MemberVersion(c.Version, t, name); c.Version > i.part.After && (m.ceiling == "" || c.Version < m.ceiling) {
+			i.Conflicts, m.size = append(i.Conflicts, c), m.size+sizeOfConflict(c)
+		}
+	}
+	if i.part.Room > 0 && m.size > 2*i.part.Room {
+		i.trimMembers()
+	}
+}
+
+// trimMembers sorts the conflicts, and keeps the least versions that fit.
+func (i *Inspection) trimMembers() {
+	m := i.members
+	slices.SortFunc(i.Conflicts, func(a, b record.Conflict) int { return strings.Compare(b.Version, a.Version) })
+	for i.part.Room > 0 && m.size > i.part.Room && len(i.Conflicts) > 1 {
+		m.size -= sizeOfConflict(i.Conflicts[0])
+		i.Conflicts, i.More, m.ceiling = i.Conflicts[1:], true, i.Conflicts[1].Version
+	}
+	if i.More && !i.part.Paged {
+		i.Err, i.More = ErrTooLong, false
+	}
+}
+
+// underHead readies the inspection of a row. What its head hides is listed just as it will be once a host has archived it.
+func (i *Inspection) underHead(row []byte, snapshot int) {
+	t, key, _ := record.SplitRowKey(row)
+	state := i.store.states.state(key)
+	if snapshot >= 0 {
+		state = i.store.states.stateIn(snapshot, key)
+	}
+	head := i.store.headOf(key, state)
+	for _, loser := range head.Lost(t, i.State) {
+		i.found = append(i.found, &outlined{loser: loser})
+	}
+	i.State = head.Shown(t, i.State)
+}

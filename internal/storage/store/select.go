@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+)
+
+// GetInfos is GetMany with each key's type and deadline.
+func (s *Store) GetInfos(keys [][]byte, each func(Info)) {
+	defer s.mu.read().RUnlock()
+	for _, key := range keys {
+		each(s.states.info(key))
+	}
+}
+
+// info points into the arena.
+func (t *states) info(key []byte) (info Info) {
+	if _, rest := t.find(t.hash(key), key); rest != nil {
+		info.Value, info.Exists, _ = cutValue(rest)
+		info.Type, info.Deadline = t.typeOf(key, info.Value), t.deadlineIn(rest)
+	}
+	return info
+}
+
+func (t *states) typeOf(key, value []byte) record.Type {
+	if !record.MayBeHead(value) {
+		return record.TypeString
+	}
+	return t.state(key).Type()
+}
+
+// A Witness is shown the states that a read rests on, so that it can tell whether they are in step; see fresh.Tear.
+type Witness func(key []byte, state record.State)
+
+// Select reads keys at one instant, and runs the query that each may have. witness may be nil.
+func (s *Store) Select(keys [][]byte, queries []*collection.Query, budget *collection.Budget, witness Witness) []Info {
+	sel := selections.Get().(*selection)
+	defer selections.Put(sel)
+	defer s.mu.read().RUnlock()
+	infos := make([]Info, len(keys))
+	for i, key := range keys {
+		if witness != nil {
+			witness(key, s.states.lend(&sel.loan, key))
+		}
+		if info := &infos[i]; i < len(queries) && queries[i] != nil {
+			sel.store, sel.query, sel.budget, sel.witness = s, queries[i], budget, witness
+			info.Found = sel.run()
+		} else if *info = s.states.info(key); budget.Bytes >= len(info.Value) {
+			info.Value, budget.Bytes = bytes.Clone(info.Value), budget.Bytes-len(info.Value)
+		} else {
+			info.Value, budget.Bytes = nil, -1
+		}
+	}
+	sel.store, sel.query, sel.witness, sel.head = nil, nil, nil, nil
+	return infos
+}
+
+// A selection runs a query under the store's lock.
+type selection struct {
+	store   *Store
+	query   *collection.Query
+	budget  *collection.Budget
+	witness Witness
+
+	snapshot  int          // the query's place in the list, or -1
+	head      *record.Head // of the key that was opened last
+	unsettled bool
+	loan      Loan
+	row       []byte
+}
+
+var selections = sync.Pool{New: func() any { return new(selection) }}
+
+func (sel *selection) run() *collection.Found {
+	if sel.snapshot, sel.unsettled = -1, false; sel.query.Snapshot != 0 {
+		if sel.snapshot = sel.store.states.snapshots.use(sel.query.Snapshot); sel.snapshot < 0 {
+			return &collection.Found{Status: collection.NoSnapshot}
+		}
+	}
+	found := sel.query.Run(sel.budget, sel.open)
+	if sel.unsettled {
+		return &collection.Found{Status: collection.Unsettled}
+	}
+	return found
+}
+
+func (sel *selection) open(key []byte) collection.View {
+	s := sel.store
+	m := s.membersIn(sel.snapshot, key)
+	if m == nil || !m.head.Exists {
+		_, exists := sel.state(key).Value(nil)
+		return collection.View{Exists: exists}
+	}
+	if sel.head = &m.head; sel.query.By != collection.Name && sel.snapshot < 0 {
+		if sel.unsettled = sel.unsettled || s.unsettled(m); sel.witness != nil {
+			sel.witness(key, record.State{}) // stands for the rows, which any record of the key may have changed
+		}
+	}
+	return collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value}
+}
+
+func (sel *selection) state(key []byte) record.State {
+	if sel.snapshot >= 0 {
+		return sel.store.states.stateIn(sel.snapshot, key)
+	}
+	return sel.store.states.lend(&sel.loan, key)
+}
+
+func (sel *selection) value(name string) ([]byte, bool) {
+	q := sel.query
+	sel.row = record.AppendRowKey(sel.row[:0], q.Type, q.Keys[0], name)
+	state := sel.state(sel.row)
+	if q.By == collection.Name {
+		if sel.unsettled = sel.unsettled || state.Shows() && sel.head.Lacks(state); sel.witness != nil {
+			sel.witness(bytes.Clone(sel.row), state)
+		}
+	}
+	return sel.head.Shown(q.Type, state).Value(nil)
+}
+
+// Unsettled reports whether a query has met a collection in the middle of a change, and so must run again.
+func Unsettled(infos []Info) bool {
+	return slices.ContainsFunc(infos, func(i Info) bool { return i.Found != nil && i.Found.Status == collection.Unsettled })
+}
+
+// saveMembers must come before m changes.
+func (t *snapshots) saveMembers(m *members) {
+	if len(t.list) == 0 || t.list[len(t.list)-1].members[m.key] != nil {
+		return
+	}
+	newest, saved := t.list[len(t.list)-1], &members{head: m.head, shown: *m.shown.Clone()}
+	if m.suspected() {
+		saved.more().suspects = *m.suspects.Clone()
+	}
+	newest.members[m.key], newest.bytes = saved, newest.bytes+membersBytes
+}
+
+// membersIn gives those of a key in the i'th snapshot, or the present ones if i is -1. They may be nil.
+func (s *Store) membersIn(i int, key []byte) *members {
+	for list := s.states.snapshots.list; i >= 0 && i < len(list); i++ {
+		if m := list[i].members[string(key)]; m != nil {
+			return m
+		}
+	}
+	return s.collections.byKey[string(key)]
+}
+
+// Versions gives that of each key, and reads no history.
+func (s *Store) Versions(keys [][]byte) (versions []string) {
+	s.GetStates(keys, func(_ []byte, state record.State) { versions = append(versions, s.Floor().Version(state)) })
+	return versions
+}

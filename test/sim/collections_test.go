@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/role/cache"
+	"atoll/test/drill/scenario"
+)
+
+func withCollections(_ *rand.Rand, _ *scenario.Scenario, o *Options) { o.Collections = true }
+
+func TestCollectionsUnderChaos(t *testing.T) {
+	sweep(t, max(1, *seedCount/4), (*storm).strains, withCollections)
+}
+
+func TestCollectionsWhileKeysAreFreed(t *testing.T) {
+	sweep(t, max(1, *seedCount/8), (*storm).freeingFaults, restingKeys, withCollections)
+}
+
+func TestCollectionsShowNoHalfOfAWriteThroughCutMerges(t *testing.T) {
+	o := idle()
+	o.NoteBadLinkWaits, o.FreesEagerly, o.Roles = true, true, slices.Repeat([]cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache}, 3)
+	onSeeds(t, thinTriangle, o, func(b bench) {
+		s := &cutMerges{bench: b}
+		b.Run(5 * time.Second)
+		b.noteBulk()
+		b.startCollections()
+		for end := b.now + 45*time.Second; b.now < end; {
+			s.splitAndMeet()
+		}
+		s.over, b.collections.stopped = true, true
+		b.Mend()
+		if err := b.judgeCollections(); err != nil {
+			b.t.Error(err)
+		}
+		if c := &b.collections; min(c.saved, c.reads) < 50 {
+			b.t.Errorf("only %d transfers and %d reads were served", c.saved, c.reads)
+		}
+	})
+}
+
+// commandOps reads a command whose key is left out.
+func commandOps(key, command string) []record.Op {
+	args := strings.Fields(command)
+	t := map[byte]record.Type{'H': record.TypeHash, 'S': record.TypeSet, 'Z': record.TypeSortedSet}[command[0]]
+	switch n, _ := strconv.Atoi(args[len(args)-1]); args[0] {
+	case "DEL":
+		return []record.Op{{Kind: record.Del, Key: []byte(key)}}
+	case "SET":
+		return []record.Op{plainSet(key, args[1])}
+	case "EXPIRE":
+		return []record.Op{expireIn(key, time.Duration(n)*time.Second)}
+	case "HSET":
+		return memberOps(t, key, record.Op{}, args[1:]...)
+	case "SADD":
+		return memberOps(t, key, record.Op{}, args[1], "")
+	case "HINCRBY":
+		return memberOps(t, key, record.Op{Kind: record.Incr, Delta: int64(n)}, args[1])
+	case "ZADD":
+		return memberOps(t, key, record.Op{Kind: record.SetScore}, args[2], args[1])
+	case "ZINCRBY":
+		return memberOps(t, key, record.Op{Kind: record.AddScore}, args[2], args[1])
+	}
+	return memberOps(t, key, record.Op{Kind: record.Del}, args[1:]...)
+}
+
+// command runs commands that are parted by semicolons.
+func (b bench) command(node, key, commands string) {
+	for command := range strings.FieldsFuncSeq(commands, func(r rune) bool { return r == ';' }) {
+		b.save(node, commandOps(key, strings.TrimSpace(command))...)
+	}
+}
+
+// contents is a key's members or value on a node, and then its conflicts.
+func (b bench) contents(m *Machine, key string) (text string) {
+	answer := b.Inspect(m, []byte(key))
+	if answer.Refusal != "" {
+		return answer.Refusal
+	}
+	info := answer.Infos[0]
+	if text = "missing"; info.Type != record.TypeString {
+		m.query(allOf(info.Type, key), func(found *collection.Found) { text = describeMembers(withScores(info.Type, found)) })
+		b.RunUntil(time.Second, func() bool { return text != "missing" })
+	} else if info.Exists {
+		text = string(info.Value)
+	}
+	var losers []string
+	for _, c := range info.Conflicts {
+		_, _, name := record.SplitMemberVersion(c.Version)
+		if c.Deleted {
+			c.Value = []byte("-")
+		}
+		losers = append(losers, strings.Trim(string(name)+"="+string(c.Value), "="))
+	}
+	slices.Sort(losers)
+	return strings.TrimSuffix(text+" | "+strings.Join(losers, " "), " | ")
+}
+
+// North writes first. South writes once a deadline of 20 s from before the split has passed.
+var splitExamples = []struct{ before, north, south, want string }{
+	{"", "HSET lead Ana", "HSET radio 7", "lead=Ana radio=7"},
+	{"", "HSET lead Ana", "HSET lead Bo", "lead=Bo | lead=Ana"},
+	{"HSET lead Ana", "DEL", "HSET radio 7", "missing | radio=7"},
+	{"HSET lead Ana", "DEL; HSET radio 1", "HSET radio 7", "radio=1 | radio=7"},
+	{"HSET lead Ana", "HSET radio 7", "DEL", "missing | radio=7"},
+	{"HSET lead Ana", "HDEL lead", "HSET radio 7", "radio=7"},
+	{"HSET a 1 b 2", "HDEL a", "HDEL b", "missing"},
+	{"HSET beds 10", "HINCRBY beds 2", "HINCRBY beds -5", "beds=7"},
+	{"", "HINCRBY beds 2", "HINCRBY beds 3", "beds=5"},
+	{"HSET beds 10; DEL", "HINCRBY beds 2", "HINCRBY beds 3", "beds=5"},
+	{"HSET beds 10; EXPIRE 4", "HINCRBY beds 2", "HINCRBY beds 3", "beds=5"},
+	{"SADD x; SADD k", "SADD x", "SREM x", "k | x"},
+	{"SADD x", "DEL", "SADD y", "y"},
+	{"SADD x", "SADD y", "DEL", "y"},
+	{"SADD x; SADD k", "SADD y; SREM x", "SADD y; SREM x", "k y"},
+	{"ZADD 4.1 t", "ZREM t", "ZINCRBY 2 t", "missing | t=6.1"},
+	{"ZADD 4.1 t", "ZINCRBY 0.5 t", "ZINCRBY 2 t", "t=6.6"},
+	{"", "ZADD 1 team", "ZADD 2 team", "team=2 | team=1"},
+	{"", "HSET a 1 b 2", "SADD x", "x | a=1 b=2"},
+	{"", "SET text", "HSET a 1", "a=1 | text"},
+	{"HSET a 1", "SET text", "HSET b 2", "text | a=1 b=2"},
+	{"HSET a 1", "SET text", "", "text"},
+	{"HSET a 1; EXPIRE 20", "", "", "missing"},
+	{"HSET a 1; EXPIRE 20", "EXPIRE 7200", "", "a=1"},
+	{"HSET a 1; EXPIRE 20", "EXPIRE 7200", "HSET b 2", "a=1 b=2"},
+	{"HSET a 1; EXPIRE 20", "HSET c 3", "HSET b 2", "b=2"},
+}
+
+func TestCollectionsAcrossASplit(t *testing.T) {
+	t.Parallel()
+	for _, through := range []string{"-1", "-2"} { // a keeper, and a cache
+		t.Run(through, func(t *testing.T) {
+			o := withTrioCaches()
+			o.FreesEagerly, o.CheckpointBytes = true, 2<<10
+			onSeeds(t, twoTrios, o, func(b bench) {
+				b.Run(6 * time.Second)
+				for i, e := range splitExamples {
+					b.command("a"+through, fmt.Sprint("example ", i), e.before)
+				}
+				b.Run(time.Second)
+				b.cutOffB()
+				for i, e := range splitExamples {
+					b.command("a"+through, fmt.Sprint("example ", i), e.north)
+				}
+				b.Run(16 * time.Second)
+				for i, e := range splitExamples {
+					b.command("b"+through, fmt.Sprint("example ", i), e.south)
+				}
+				b.Do("{do: heal}")
+				for _, when := range []string{"merged", "freed", "restarted"} {
+					if when == "restarted" {
+						b.Do("{do: kill, node: b}")
+						b.Do("{do: start, node: b, disk: kept}")
+					}
+					b.Run(12 * time.Second)
+					for i, e := range splitExamples {
+						for _, m := range b.machines {
+							if got := b.contents(m, fmt.Sprint("example ", i)); got != e.want {
+								b.t.Errorf("once %s, %s has %q for %q", when, m.ID, got, e)
+								break
+							}
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestCollectionsThatComeAndGoLeaveNothing(t *testing.T) {
+	onSeeds(t, twoTrios, withTrioCaches(), func(b bench) {
+		b.Run(6 * time.Second)
+		keys, fields := b.Machine("a-0").Node.Store().Stats().Keys, "HSET"
+		for i := range 400 {
+			fields += fmt.Sprint(" ", i, " x")
+		}
+		for i, end := range []string{"DEL", "EXPIRE 1", "SET text; DEL", "EXPIRE 1"} {
+			b.command("b-2", fmt.Sprint("gone ", i), fields+";"+end)
+		}
+		b.await(time.Minute, "all rows are freed", func(m *Machine) bool {
+			s := m.Node.Store()
+			return s == nil || s.Stats().Keys+s.Stats().Tombstones+s.Stats().History == keys && !s.Untidy()
+		})
+	})
+}

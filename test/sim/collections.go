@@ -127,11 +127,11 @@ func (w *World) useCollection(m *Machine) {
 			write(ignore, ops)
 		}
 	case 3:
-		if tray := []byte(trayKey + t.String()); w.oneIn(5) {
+		if tray := trayKey + t.String(); w.oneIn(5) {
 			c.shelves = append(c.shelves, "shelf:"+name)
-			write(ignore, []record.Op{{Kind: record.Require, Key: tray, Cond: record.IfPresent}, {Kind: record.Copy, Key: []byte("shelf:" + name), Match: tray}, {Kind: record.Del, Key: tray}})
+			write(ignore, renameOps(tray, "shelf:"+name))
 		} else {
-			add(t, string(tray))
+			add(t, tray)
 		}
 	case 4, 5, 6:
 		write(ignore, w.anyWrite(t, fmt.Sprint(mixedKey, w.rand.IntN(mixedKeys)), name))
@@ -148,6 +148,11 @@ func (w *World) useCollection(m *Machine) {
 	default:
 		w.readRoster(m)
 	}
+}
+
+func renameOps(from, to string) []record.Op {
+	source := []byte(from)
+	return record.Group([]record.Op{{Kind: record.Require, Key: source, Cond: record.IfPresent}, {Kind: record.Copy, Key: []byte(to), Match: source}, {Kind: record.Del, Key: source}})
 }
 
 func valueFor(t record.Type, number string) string {

@@ -11,6 +11,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/test/drill/scenario"
 )
@@ -189,5 +190,63 @@ func TestCollectionsThatComeAndGoLeaveNothing(t *testing.T) {
 			s := m.Node.Store()
 			return s == nil || s.Stats().Keys+s.Stats().Tombstones+s.Stats().History == keys && !s.Untidy()
 		})
+	})
+}
+
+// Each write moves one member, so there is no half of a command to wait for.
+func TestPositionsAreReadAndWrittenWhileAMergeRuns(t *testing.T) {
+	o := idle()
+	o.Roles = slices.Repeat([]cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache}, 3)
+	onSeeds(t, thinTriangle, o, func(b bench) {
+		b.Run(5 * time.Second)
+		b.noteBulk()
+		b.command("a-2", "crews", "ZADD 1 ana; ZADD 1 bo; ZADD 1 cy")
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(6 * time.Second)
+		for _, op := range b.bulk("backlog", 3<<20) {
+			b.save("b-0", op)
+		}
+		b.command("b-2", "crews", "ZINCRBY 100 bo; ZADD 500 cy")
+		b.Do("{do: heal}")
+		b.awaitHost(5*time.Second, "a-0")
+		b.Run(time.Second)
+		for n := 1; n <= 5; n++ {
+			b.command("a-2", "crews", "ZINCRBY 1 bo")
+			if got, want := b.contents(b.Machine("a-2"), "crews"), fmt.Sprint("ana=1 cy=1 bo=", 101+n); got != want {
+				b.t.Fatalf("in the merge a cache has %q, want %q", got, want)
+			}
+		}
+		// The host has heard of cy's move, and has yet to get it.
+		b.Machine("a-2").Write(&order.Request{Ops: renameOps("crews", "old"), Done: func(o order.Outcome) {
+			if o.Fate != order.Refused {
+				b.t.Errorf("a rename in the merge ended as %+v", o)
+			}
+		}})
+		b.await(time.Minute, "the merge has ended", func(m *Machine) bool { return b.contents(m, "crews") == "ana=1 bo=106 cy=500" })
+	})
+}
+
+// The cache gives its new island the head, and has no row to give.
+func TestACacheShowsNoMemberGoingBackOnAKeeperThatHasOnlyItsHead(t *testing.T) {
+	onSeeds(t, twoTrios, withTrioCaches(), func(b bench) {
+		b.Run(6 * time.Second)
+		b.command("a-1", rosterKey, "SADD 1")
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[b], [rest]]}")
+		b.command("a-1", rosterKey, "SADD 2")
+		b.collections.shown = map[uint64][]string{}
+		leaf := b.Machine("a-2")
+		b.readRoster(leaf)
+		if b.Run(100 * ms); len(b.collections.shown[leaf.id]) != 2 {
+			b.t.Fatal("the cache has not shown both members")
+		}
+		b.Do("{do: split, sides: [[b, a-2], [rest]]}")
+		for range 100 {
+			b.readRoster(leaf)
+			b.Run(200 * ms)
+		}
+		b.Do("{do: heal}")
+		b.await(20*time.Second, "all have both", func(m *Machine) bool { return b.contents(m, rosterKey) == "1 2" })
 	})
 }

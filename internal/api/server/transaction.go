@@ -106,7 +106,7 @@ func (tx *transaction) command() (*command, [][]byte, *picks) {
 	for _, q := range tx.commands {
 		if q.query != nil && q.refusal == "" {
 			picked = cmp.Or(picked, &picks{queries: make([]*collection.Query, len(tx.ops))})
-			picked.queries[q.first] = q.query
+			picked.queries[q.first], q.query.InStep = q.query, true
 		}
 	}
 	return cmd, args, picked

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"atoll/test/drill/meshtest"
 )
 
@@ -100,4 +102,17 @@ func TestLimitsOfCollections(t *testing.T) {
 		}
 		a.expect(script...)
 	}
+}
+
+func TestTheDashboardShowsAndRestoresAField(t *testing.T) {
+	t.Parallel()
+	b, m, key := openTab(t), calm(t), meshtest.Prefix(t)
+	appAt(t, m, meshtest.Keeper, "").expect("HSET "+key+" lead Ana <b> 7", "2", "ATOLL.LOAD "+key+" hash REPLACE 0 lead Bo", "1")
+	b.do(chromedp.Navigate(callerOf(t, m, meshtest.Keeper).base+"/#keys"), chromedp.SendKeys("#prefix", key+"\n"))
+	meshtest.Await(t, "the key alone", func() bool { return b.value(`document.querySelector("#found").textContent`) == key+"(a hash)" })
+	b.value(`(document.querySelector("#found button").click(), "")`)
+	b.shows("#current", "<b>\t7\nlead\tBo")
+	b.shows(".loser pre", "Put in the hash\nlead\tAna")
+	b.press("Restore")
+	b.shows("#current", "lead\tAna")
 }

@@ -27,6 +27,7 @@ type Query struct {
 	Offset, Limit int64
 
 	Gives    Detail
+	InStep   bool   // with the other keys of its read, as in a transaction. Those of a combination always are
 	Snapshot uint64 // if set, the key is read as it was in that one
 }
 
@@ -88,7 +89,7 @@ func All(t record.Type, key []byte) *Query {
 }
 
 // Single reports whether q reads one member alone, and so cannot show half of a command.
-func (q *Query) Single() bool { return q.By == Name && len(q.Names) == 1 }
+func (q *Query) Single() bool { return q.By == Name && len(q.Names) == 1 && !q.InStep }
 
 // Found is the answer to a Query. It shares no memory with a store.
 type Found struct {
@@ -125,7 +126,7 @@ func (q *Query) Append(b []byte) []byte {
 	if q == nil {
 		return append(b, byte(record.TypeString))
 	}
-	b = append(b, byte(q.Type), byte(q.By), byte(q.Gives))
+	b = wire.AppendBool(append(b, byte(q.Type), byte(q.By), byte(q.Gives)), q.InStep)
 	if b = wire.AppendList(wire.AppendList(b, q.Keys, appendName), q.Names, appendName); q.By == Name {
 		return b
 	}
@@ -145,7 +146,7 @@ func ReadQuery(r *wire.Reader) *Query {
 	if t == record.TypeString {
 		return nil
 	}
-	q := &Query{Type: t, By: Way(r.Byte()), Gives: Detail(r.Byte()), Keys: wire.ReadList(r, (*wire.Reader).Bytes), Names: wire.ReadList(r, (*wire.Reader).Bytes)}
+	q := &Query{Type: t, By: Way(r.Byte()), Gives: Detail(r.Byte()), InStep: r.Bool(), Keys: wire.ReadList(r, (*wire.Reader).Bytes), Names: wire.ReadList(r, (*wire.Reader).Bytes)}
 	if q.By != Name {
 		q.Combine, q.Aggregate, q.Weights = Combination(r.Byte()), Aggregate(r.Byte()), wire.ReadList(r, readFloat)
 		q.Start, q.Stop, q.Offset, q.Limit = r.Int(), r.Int(), r.Int(), r.Int()

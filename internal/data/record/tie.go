@@ -20,6 +20,9 @@ const maxTiesInLog = 8
 // Ties covers the writes of several keys that the value of s rests on. It points into s.
 func (s State) Ties() frontier.Frontier { return s.winner().ties }
 
+// TiedTo has nothing but ties. It stands for the rows under a head, which any of those records may have changed.
+func TiedTo(records frontier.Frontier) State { return State{siblings: []Sibling{{ties: records}}} }
+
 // TiesAt is the most that a write at dot can be tied to, besides itself. It is empty for most keys.
 func (s State) TiesAt(dot frontier.Dot, several bool) (ties frontier.Frontier) {
 	for i := range s.siblings {

@@ -111,8 +111,8 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 
 // No op has either of these as its own result.
 var (
-onItsWay = record.Result{Status: record.Unmerged, Number: 1}
-tooMuch = record.Result{Status: record.Overflow, Number: -1}
+	onItsWay = record.Result{Status: record.Unmerged, Number: 1}
+	tooMuch  = record.Result{Status: record.Overflow, Number: -1}
 )
 
 // refusal is why the host did not run a request of so many operations, or "".

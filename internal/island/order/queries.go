@@ -60,7 +60,7 @@ func (s *sequencer) shownValue(head *record.Head, row []byte) ([]byte, bool) {
 
 // hasAllRows reports whether the host has every row of some keys that a request's app may have seen, and has them in step.
 // Unlike a key's state, the rows cannot be asked for ahead of a merge.
-func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.State) bool {
+func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.Head) bool {
 	var spared frontier.Frontier
 	if st.completed != nil {
 		spared = st.completed.All
@@ -68,7 +68,7 @@ func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.State) b
 	return !slices.ContainsFunc(keys, func(key []byte) bool { return len(spared) > 0 && s.Scout.MayChange(key, spared) }) &&
 		!s.Torn(spared, func(yield func([]byte, record.State) bool) {
 			for i, key := range keys {
-				if !yield(key, heads[i]) || !yield(key, record.State{}) {
+				if !yield(key, s.Latest(key)) || !yield(key, record.TiedTo(heads[i].Live)) {
 					return
 				}
 			}
@@ -77,13 +77,13 @@ func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.State) b
 
 // query answers q, or else has the request refused and gives nil.
 func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.Found {
-	var heads []record.State
+	var heads []record.Head
 	whole := true
 	budget := collection.Budget{Work: collection.MaxWork, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.Latest(key)
 		head := state.Head()
-		heads = append(heads, state)
+		heads = append(heads, head)
 		if _, v.Exists = state.Value(nil); head.Exists {
 			v.Type, v.Value = head.Type, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
@@ -164,6 +164,7 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 	if s.turns.late {
 		return
 	}
+	open.Several = st.op.Several || kind == record.Set
 	s.openRows(&step{op: open, writer: st.writer, completed: st.completed})
 	for i := 0; i < len(members) && !s.turns.late && !s.overflows(); i++ {
 		op := record.Op{Kind: kind, Key: record.AppendRowKey(nil, open.Opens(), open.Key, members[i].Name), Value: members[i].Value}

@@ -75,7 +75,7 @@ func (s *sequencer) closeRows() {
 	if o.head.Exists && o.state.Worn() {
 		s.tooLarge()
 	}
-	op.Several, op.Floor = true, s.turns.turn.Overwrites.Of(op.Key)
+	op.Floor = s.turns.turn.Overwrites.Of(op.Key)
 	op.Absent = s.absent(op, o.state)
 	*op = op.Timed(s.clock)
 	next, hidden := o.state.WithRows(op, o.event.In(o.kind), !o.added && s.emptied(o), record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
@@ -88,7 +88,7 @@ func (s *sequencer) emptied(o *opened) bool {
 		return true
 	}
 	index := s.indexOf(o.step.op.Key, &o.head)
-	return index != nil && index.Len() == 0 && s.hasAllRows(&o.step, [][]byte{o.step.op.Key}, o.state)
+	return index != nil && index.Len() == 0 && s.hasAllRows(&o.step, [][]byte{o.step.op.Key}, o.head)
 }
 
 func (s *sequencer) runOnRow(st *step) record.Result {
@@ -113,17 +113,19 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	if s.tidyRow(st, o); st.op.Kind == record.Tidy {
 		return record.Result{}
 	}
+	dot, several := s.builder.Next(), st.op.Several
 	st.op.Several = false // the head has the ties
-	dot := s.builder.Next()
 	result := s.run(st)
-	if row := s.pending.get(st.op.Key); row.HasSibling(dot) {
-		o.note(row)
+	if st.op.Several = several; s.pending.get(st.op.Key).HasSibling(dot) {
+		o.step.op.Several = o.step.op.Several || several
+		o.note(s.pending.get(st.op.Key))
 	}
 	return result
 }
 
 // note takes in a write of a row.
 func (o *opened) note(row record.State) {
+	o.step.op.Several = o.step.op.Several || o.changed
 	o.changed, o.event, o.stamp = true, row.Event(), max(o.stamp, row.Stamp())
 	o.added = o.added || !o.event.Removes()
 }

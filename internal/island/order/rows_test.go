@@ -141,7 +141,7 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 				t.Fatalf("seed %d, step %d: the version fell from %s to %s", seed, n, s.version, after.Version())
 			}
 			// After two changes of type, a third site may have archived a member that has come back here.
-if now := fmt.Sprint(contents(t, s.store)); len(types) == 1 && s.version == after.Version() && now != cmp.Or(s.shown, now) {
+			if now := fmt.Sprint(contents(t, s.store)); len(types) == 1 && s.version == after.Version() && now != cmp.Or(s.shown, now) {
 				t.Fatalf("seed %d, step %d: one version has %s and %s", seed, n, s.shown, now)
 			}
 			s.version, s.shown = after.Version(), fmt.Sprint(contents(t, s.store))

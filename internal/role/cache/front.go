@@ -382,7 +382,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		if !f.brought.Covers(j.token) {
 			f.brought, f.broughtTime = f.brought.Union(j.token), max(f.broughtTime, f.MeshTime(now))
 		}
-		if j.unmendable() && f.outdoes(j, &res) {
+		if j.unmendable() && f.outdoes(j, &res) || j.queries != nil && f.mayLackRows(j, &res) {
 			f.awaitShown(now, j, partial)
 			return
 		}

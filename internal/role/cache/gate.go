@@ -46,7 +46,7 @@ func (f *Front) readThroughGate(now time.Duration, j *job, held frontier.Frontie
 	case j.conflicts && !partial:
 		f.inspectLocally(now, j, held)
 	case found != nil:
-		f.finish(now, j, withFound(f.readLocally(j, held, partial), found), f.Replica.Seen(), partial)
+		f.finish(now, j, f.withFound(j, held, found), f.Replica.Seen(), partial)
 	default:
 		f.finish(now, j, f.readLocally(j, held, partial), f.Replica.Seen(), partial)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/island/fresh"
 	"atoll/internal/storage/store"
 )
@@ -25,11 +26,27 @@ func (f *Front) selectLocally(now time.Duration, j *job, tear *fresh.Tear) (foun
 	return found
 }
 
-// withFound adds the answers of its queries to the result of a read.
-func withFound(res result, found []*collection.Found) result {
+// mayLackRows reports whether a source has a head without the rows of some record that this node may have shown.
+func (f *Front) mayLackRows(j *job, res *result) bool {
+	if !res.dated {
+		return false
+	}
+	missed := f.seen.Load().Minus(res.held).Minus(j.spared)
+	return len(missed) > 0 && slices.ContainsFunc(j.keys, func(key []byte) bool {
+		shown, _, _ := f.served.get(key)
+		return len(shown.Past().Intersect(missed)) > 0
+	})
+}
+
+// withFound adds the answers of its queries to the result of a read, from a copy that holds some records.
+func (f *Front) withFound(j *job, held frontier.Frontier, found []*collection.Found) result {
 	if slices.ContainsFunc(found, func(f *collection.Found) bool { return f != nil && f.Status == collection.TooLarge }) {
 		return refusal(TooLarge)
 	}
-	res.found = found
+	res := f.readLocally(j, held, false)
+	res.found, res.held = found, held
+	for _, key := range j.keys { // a write can bring a head ahead of its rows
+		res.dated = res.dated || !held.Covers(f.Replica.Store().Lend(&f.lookup.loan, key).Past())
+	}
 	return res
 }

@@ -43,10 +43,11 @@ func (s *Store) Select(keys [][]byte, queries []*collection.Query, budget *colle
 	defer s.mu.read().RUnlock()
 	infos := make([]Info, len(keys))
 	for i, key := range keys {
-		if witness != nil {
+		queried := i < len(queries) && queries[i] != nil
+		if witness != nil && (!queried || queries[i].InStep || queries[i].Combine != 0) {
 			witness(key, s.states.lend(&sel.loan, key))
 		}
-		if info := &infos[i]; i < len(queries) && queries[i] != nil {
+		if info := &infos[i]; queried {
 			sel.store, sel.query, sel.budget, sel.witness = s, queries[i], budget, witness
 			info.Found = sel.run()
 		} else if *info = s.states.info(key); budget.Bytes >= len(info.Value) {
@@ -96,11 +97,19 @@ func (sel *selection) open(key []byte) collection.View {
 		return collection.View{Exists: exists}
 	}
 	if sel.head = &m.head; sel.query.By != collection.Name && sel.snapshot < 0 {
-		if sel.unsettled = sel.unsettled || s.unsettled(m); sel.witness != nil {
-			sel.witness(key, record.State{}) // stands for the rows, which any record of the key may have changed
-		}
+		sel.unsettled = sel.unsettled || s.unsettled(m)
+	}
+	if !sel.query.Single() && sel.snapshot < 0 {
+		sel.needWhole(key)
 	}
 	return collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value}
+}
+
+// needWhole has the read refused if the copy may have only part of a command that wrote several rows of a key.
+func (sel *selection) needWhole(key []byte) {
+	if sel.witness != nil {
+		sel.witness(key, record.TiedTo(sel.store.states.state(key).Ties()))
+	}
 }
 
 func (sel *selection) state(key []byte) record.State {
@@ -115,8 +124,8 @@ func (sel *selection) value(name string) ([]byte, bool) {
 	sel.row = record.AppendRowKey(sel.row[:0], q.Type, q.Keys[0], name)
 	state := sel.state(sel.row)
 	if q.By == collection.Name {
-		if sel.unsettled = sel.unsettled || state.Shows() && sel.head.Lacks(state); sel.witness != nil {
-			sel.witness(bytes.Clone(sel.row), state)
+		if sel.unsettled = sel.unsettled || state.Shows() && sel.head.Lacks(state); q.Single() && state.Written() && !sel.head.Shown(q.Type, state).Written() {
+			sel.needWhole(q.Keys[0]) // a transaction may have deleted the key and set the member again
 		}
 	}
 	return sel.head.Shown(q.Type, state).Value(nil)

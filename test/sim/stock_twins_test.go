@@ -120,3 +120,20 @@ func TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero(t *testing.T) {
 		b.expectFailure(total < 0, "the total is %d", total)
 	})
 }
+
+func TestARetryGetsTheAnswerOfTheIslandInWhichItsTakeRan(t *testing.T) {
+	withStock(t, func(b bench) {
+		take := []record.Op{takeOp(5)}
+		b.doAndSettle(splitOffB)
+		b.answerTo(b.send("b-1", record.Once(nil, []byte("id"), take)...)) // its share has only 4
+		b.runAtEach(take, "a-2")
+		b.doAndSettle("{do: heal}")
+		for _, node := range []string{"a-2", "b-1"} {
+			retry := b.send(node, record.Once(nil, []byte("id"), take)...)
+			if b.Run(time.Second); retry.Fate != order.Saved || retry.Results[1].Status != record.Applied {
+				b.t.Errorf("at %s: %+v", node, retry)
+			}
+		}
+		b.expectShares("5")
+	})
+}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -172,15 +173,24 @@ func NotesIn(siblings []Sibling) (notes []Note) {
 	return notes
 }
 
-// First is the earliest note of a fact, or nil.
+// First is the earliest note of a fact, or nil. If several islands have run an ID, it is the one that did most, since that is in the data.
 func First(notes []Note, fact Fact) (first *Note) {
 	for i := range notes {
 		n := &notes[i]
-		if n.Fact == fact && (first == nil || n.Time < first.Time || n.Time == first.Time && CompareDots(n.Dot, first.Dot) < 0) {
+		if n.Fact == fact && (first == nil || cmp.Or(first.applied()-n.applied(), cmp.Compare(n.Time, first.Time), CompareDots(n.Dot, first.Dot)) < 0) {
 			first = n
 		}
 	}
 	return first
+}
+
+func (n *Note) applied() (ops int) {
+	for _, r := range n.Results {
+		if r.Status == Applied {
+			ops++
+		}
+	}
+	return ops
 }
 
 // A Verdict is the Number in the Result of a Guard or an Ask.

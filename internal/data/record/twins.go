@@ -113,7 +113,7 @@ func UncountOps(notes []Note) (ops []Op) {
 	twins := map[string][]twin{}
 	for _, n := range notes {
 		// After its window an ID may stand for a new increment.
-		if n.Fact != Done || !bytes.Equal(n.Command, first.Command) || n.Time-first.Time >= KeepTime.Milliseconds() {
+		if n.Fact != Done || !bytes.Equal(n.Command, first.Command) || max(n.Time-first.Time, first.Time-n.Time) >= KeepTime.Milliseconds() {
 			continue
 		}
 		for _, c := range n.Counts {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,26 +32,36 @@ func TestACrashDoesNotClearTheDebtOfACacheThatChangesSides(t *testing.T) {
 
 // A node of site c is with site a until the write is due there, and crashes. Its next run meets site b,
 // which then takes the write from site a. That is away again when b and c merge.
-func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, false, false) }
+func TestACrashDoesNotClearADebtThatAThirdSiteBrings(t *testing.T) { crashWithADebt(t, debtFaults{}) }
 
 // The same, but the node has not even saved which epoch it follows.
 func TestAHungDiskAndACrashDoNotClearADebtThatAThirdSiteBrings(t *testing.T) {
-	crashWithADebt(t, true, false)
+	crashWithADebt(t, debtFaults{diskHangs: true})
 }
 
 // The same, and all who know of its failed disk restart too.
 func TestADebtOutlastsAHungDiskAndTheRestartOfItsWitnesses(t *testing.T) {
-	crashWithADebt(t, true, true)
+	crashWithADebt(t, debtFaults{diskHangs: true, witnessesRestart: true})
 }
 
-func crashWithADebt(t *testing.T, diskHangs, witnessesRestart bool) {
+// Eight other nodes have left with failed disks before it, and a keeper notes no more than that.
+func TestOpenTheNinthHungDiskClearsADebt(t *testing.T) {
+	crashWithADebt(t, debtFaults{diskHangs: true, earlierHung: 8})
+}
+
+type debtFaults struct {
+	diskHangs, witnessesRestart bool
+	earlierHung                 int
+}
+
+func crashWithADebt(t *testing.T, faults debtFaults) {
 	t.Parallel()
-	const mesh = `
+	mesh := `
 name: relay
 seed: 1
 duration: 1s
 sites:
-  - {name: a, nodes: 2, ram_gib: [16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: a, nodes: ` + fmt.Sprint(2+faults.earlierHung) + `, ram_gib: [16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
   - {name: b, nodes: 2, ram_gib: [64, 32], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
   - {name: c, nodes: 4, ram_gib: [12, 8, 6, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
 links:
@@ -63,7 +74,11 @@ links:
 		t.Run(phase.String(), func(t *testing.T) {
 			onSeeds(t, mesh, idle(), func(b bench) {
 				m := b.Machine(id)
-				if diskHangs {
+				for _, other := range b.machines[2 : 2+faults.earlierHung] {
+					b.BreakDisk(other, DiskHangs, time.Minute)
+					b.After(9*time.Second, func() { b.Kill(other, true) })
+				}
+				if faults.diskHangs {
 					b.After(5500*ms, func() { b.BreakDisk(m, DiskHangs, time.Minute) })
 				}
 				b.splitWithOld("[[a, " + id + "], [rest]]")
@@ -85,7 +100,7 @@ links:
 					b.Run(3 * time.Second)
 				}
 				b.Do("{do: split, sides: [[a], [b], [c]]}")
-				if witnessesRestart {
+				if faults.witnessesRestart {
 					b.Run(3 * time.Second)
 					b.restartNow("b-0")
 					b.restartNow("b-1")
@@ -93,7 +108,12 @@ links:
 				b.Run(5 * time.Second)
 				b.Do("{do: split, sides: [[a], [rest]]}")
 				b.await(5*time.Second, "the merge begins", func(o *Machine) bool { return o != m || m.follows.Host == "b-0" })
-				b.neverStale(saved, 8*time.Second, id)
+				if faults.earlierHung > 0 {
+					stale := b.firstStale(saved, 8*time.Second, id)
+					b.expectFailure(stale != "", "%s", stale)
+				} else {
+					b.neverStale(saved, 8*time.Second, id)
+				}
 				b.Mend()
 			})
 		})

@@ -62,7 +62,12 @@ func (b bench) readNow(m *Machine, key string, served func(value string)) {
 // neverStale lets d pass, and fails if a reader gives "old" once the write that replaced it is due.
 func (b bench) neverStale(savedAt, d time.Duration, readers ...string) {
 	b.t.Helper()
-	stale := ""
+	if stale := b.firstStale(savedAt, d, readers...); stale != "" {
+		b.t.Fatal(stale, b.Describe())
+	}
+}
+
+func (b bench) firstStale(savedAt, d time.Duration, readers ...string) (stale string) {
 	for end := b.now + d; b.now < end && stale == ""; b.Run(10 * time.Millisecond) {
 		for _, id := range readers {
 			m, age := b.Machine(id), b.now-savedAt
@@ -75,9 +80,7 @@ func (b bench) neverStale(savedAt, d time.Duration, readers ...string) {
 			}
 		}
 	}
-	if stale != "" {
-		b.t.Fatal(stale, b.Describe())
-	}
+	return stale
 }
 
 // waivesOnlyInARealSplit follows a split that takes every holder of a value from a node.

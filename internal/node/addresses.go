@@ -18,6 +18,7 @@ const DefaultMeshPort = 7379
 
 const (
 	addressRecheck = 5 * time.Second
+	// resolveTimeout is how long a start waits for names. Later lookups take as long as the resolver needs to try all its servers.
 	resolveTimeout = 3 * time.Second
 )
 
@@ -41,8 +42,6 @@ var lookUp = net.DefaultResolver.LookupNetIP
 // resolve looks addresses up, all at once, so that a slow name cannot use up the
 // others' time. With an error, it still returns those that it found.
 func resolve(ctx context.Context, addresses []string) ([]netip.AddrPort, error) {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
 	found, errs := make([][]netip.AddrPort, len(addresses)), make([]error, len(addresses))
 	var lookups sync.WaitGroup
 	for i, address := range addresses {

@@ -147,10 +147,12 @@ func (l *loop) boot(ctx context.Context, cfg Config) (err error) {
 		}
 	}
 	// Names are often out of reach during a split, and known peers may do.
-	if l.addresses, err = advertised(ctx, cfg.Advertise, l.udp.local); err != nil {
+	brief, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	if l.addresses, err = advertised(brief, cfg.Advertise, l.udp.local); err != nil {
 		cfg.Log.Warn("cannot find all of this node's addresses", "error", err)
 	}
-	if l.seeds, err = l.resolveSeeds(ctx, cfg.Seeds); err != nil {
+	if l.seeds, err = l.resolveSeeds(brief, cfg.Seeds); err != nil {
 		cfg.Log.Warn("cannot resolve a seed", "error", err)
 	}
 	cfg.Log.Info("starting", "node", cfg.ID, "site", cfg.Site, "ram_mib", cfg.RAM>>20, "addresses", l.addresses, "version", cfg.Version)

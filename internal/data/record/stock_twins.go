@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -68,21 +69,45 @@ type Correction struct {
 // maxCorrectedBytes is the size of ledger at which corrections end, so that they leave room for takes and puts.
 const maxCorrectedBytes = MaxValueBytes * 3 / 4
 
+// uncorrected lists what is due of an Uncount's moves, with no share yet. The tallies tell that, and spare decoding the ledger.
+func (s State) uncorrected(op *Op, winner *Sibling) iter.Seq2[move, Correction] {
+	return func(yield func(move, Correction) bool) {
+		room := (maxCorrectedBytes - len(winner.base.value)) / maxLineBytes
+		listed := map[frontier.Origin]bool{}
+		for _, t := range s.surplus(op, winner) {
+			for _, m := range t.moves {
+				c := Correction{Units: -m.units, Origin: originNamed(digestOfDot(t.dot).With(uint64(m.share)))}
+				if i, begun := slices.BinarySearchFunc(winner.tallies, tally{origin: c.Origin}, compareTallies); begun {
+					c.Units -= winner.tallies[i].sum.low
+				}
+				if c.Units == 0 || listed[c.Origin] {
+					continue
+				}
+				if listed[c.Origin] = true; len(listed) > room || !yield(m, c) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// needsCorrection is false while an empty stock has only puts to undo.
+func (s State) needsCorrection(op *Op, winner *Sibling) bool {
+	for _, c := range s.uncorrected(op, winner) {
+		if c.Units > 0 || winner.total().low > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Corrections lists those that an Uncount finds due on a stock.
 func (s State) Corrections(op *Op) (due []Correction) {
-	winner, ledger := s.winner(), s.Ledger()
-	room := (maxCorrectedBytes - len(winner.base.value)) / maxLineBytes
-	listed := map[frontier.Origin]bool{}
-	for _, t := range s.surplus(op, winner) {
-		for _, m := range t.moves {
-			share, origin := ledger.share(m.share), originNamed(digestOfDot(t.dot).With(uint64(m.share)))
-			if share == nil || listed[origin] || len(due) >= room {
-				continue
-			}
-			listed[origin] = true
-			if units := -m.units - share.net(origin); units != 0 {
-				due = append(due, Correction{*share, units, origin})
-			}
+	ledger := s.Ledger()
+	for m, c := range s.uncorrected(op, s.winner()) {
+		if share := ledger.share(m.share); share != nil {
+			c.Share = *share
+			due = append(due, c)
 		}
 	}
 	return due

@@ -178,11 +178,11 @@ func (a *base) hasAbsorbed(t twin) bool {
 
 // NeedsUncount reports whether an Uncount would change s.
 func (s State) NeedsUncount(op Op) bool {
-	if ledger := s.Ledger(); ledger != nil {
-		left := ledger.Total()
-		return slices.ContainsFunc(s.Corrections(&op), func(c Correction) bool { return c.Units > 0 || left > 0 })
+	winner := s.winner()
+	if winner.base.isStock() {
+		return s.needsCorrection(&op, winner)
 	}
-	return len(s.corrections(op, s.winner())) > 0
+	return len(s.corrections(op, winner)) > 0
 }
 
 // Uncount runs an Op of that kind as the write w, with results like Apply's. It is an increment of 0 that brings the corrections.

@@ -54,6 +54,7 @@ func (n notes) noteCount(s *shelf, key []byte, by frontier.Origin) {
 func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 	defer s.mu.read().RUnlock()
 	size, looked, byKey := 0, 0, map[string]int{}
+	states := map[string]record.State{} // a key with many corrections is slow to decode
 	for _, on := range s.history.ids {
 		skipped := min(max(from-next, 0), len(on.twins))
 		next += skipped
@@ -63,8 +64,10 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 				found = other.appendLosers(found, []byte(id), record.Horizon{})
 			}
 			needed := slices.DeleteFunc(record.UncountOps(record.NotesIn(found)), func(op record.Op) bool {
-				looked++
-				return !s.states.state(op.Key).NeedsUncount(op)
+				if looked++; states[string(op.Key)].IsZero() {
+					states[string(op.Key)] = s.states.state(op.Key)
+				}
+				return !states[string(op.Key)].NeedsUncount(op)
 			})
 			if len(ops) > 0 && len(ops)+len(needed) > record.MaxOps { // one ID's go together, so that no read shows half of a transfer
 				return ops, next

@@ -3,6 +3,7 @@ package member
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
@@ -40,12 +41,19 @@ func Recover(fs disk.FS, id string, secret []byte, nonce uint32, log *slog.Logge
 type recovery struct {
 	noticed frontier.Frontier // all marks that this run has dealt with; a later recovery may have lost the earlier ones
 	strays  frontier.Frontier // shown in an island with no keeper, and not since seen on a whole host
+	// everything is the mesh's records as all its nodes last came together. It is nil while they are apart.
+	everything atomic.Pointer[frontier.Frontier]
 }
 
 // noticeRecovery writes off what the node has shown of lost copies, once for each recovery that its host holds.
 // No recovery loses what is only on the disks of caches, so it waits while the node has shown some of that.
 func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 	k := &n.keeping
+	if n.view.Absent > 0 || n.barrier.Merging() || n.barrier.Following().Partial != nil || len(hostHolds) == 0 {
+		n.everything.Store(nil)
+	} else if n.everything.Load() == nil {
+		n.everything.Store(new(n.inReach()))
+	}
 	if partial := n.barrier.Following().Partial; partial != nil {
 		n.strays = n.strays.Union(partial.Written)
 	} else if len(n.strays) > 0 {
@@ -72,10 +80,14 @@ func (n *Node) noticeRecovery(hostHolds frontier.Frontier) {
 // recovered is the records that recoveries have left, and all that the island has.
 type recovered struct{ marks, inReach frontier.Frontier }
 
-// Lost reports whether a token is from before a recovery, and names writes that the island lacks. Any goroutine may call it.
+// Lost reports whether a token is from before a recovery, and names writes that the island lacks. So does one that has no
+// record in common with the whole mesh, which must have been founded anew with the old secret. Any goroutine may call it.
 // An island with no keeper gives tokens that name no recovery at any time.
 func (n *Node) Lost(token frontier.Frontier) bool {
+	ofKeepers := func(span frontier.Range) bool { return !epoch.IsPartial(span.Origin) }
+	if all := n.everything.Load(); all != nil && len(token.Intersect(*all)) == 0 {
+		return slices.ContainsFunc(token, ofKeepers)
+	}
 	r := n.keeping.recovered.Load()
-	return r != nil && !token.Covers(r.marks) &&
-		slices.ContainsFunc(token.Minus(r.inReach), func(missing frontier.Range) bool { return !epoch.IsPartial(missing.Origin) })
+	return r != nil && !token.Covers(r.marks) && slices.ContainsFunc(token.Minus(r.inReach), ofKeepers)
 }

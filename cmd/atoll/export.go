@@ -89,8 +89,8 @@ func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save every value and conflict of a running mesh to a file",
-		Long: `Saves the values, counters and conflict history that one node's island has. Writes
-go on meanwhile, and the file has all keys as they were at one moment.
+		Long: `Saves the values, counters, conflict history and users that one node's island has.
+Writes go on meanwhile, and the file has all keys as they were at one moment.
 FILE appears only once it is whole. - is standard output.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -102,6 +102,9 @@ FILE appears only once it is whole. - is standard output.`,
 		saved, err := flags.save(ctx, cmd, c, args[0], func(out io.Writer, progress func(int)) (bulk.Saved, error) {
 			return bulk.Backup(ctx, c, flags.prefix, out, progress)
 		})
+		if err == nil && saved.LacksUsers {
+			cmd.PrintErrln("warning: the backup has no users, since this one may not run ACL LIST")
+		}
 		if err == nil {
 			cmd.PrintErrf("Backed up %s and %s.\n", console.Count(saved.Keys, "key"), console.Count(saved.Conflicts, "conflict"))
 		}

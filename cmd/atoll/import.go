@@ -74,6 +74,14 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if done.Unsure > 0 {
 			kept += fmt.Sprintf(" Up to %d of those may be this run's own: a fault took the answer to an earlier attempt.", done.Unsure)
 		}
+		if wanted, _ := cmd.Flags().GetBool("users"); wanted {
+			if err := spool.LoadUsers(ctx, c); err != nil {
+				return advise(err, "The keys are done, and perhaps some users.")
+			}
+			kept += fmt.Sprintf(" Restored %s.", console.Count(spool.Users(), "user"))
+		} else if spool.Users() > 1 {
+			kept += fmt.Sprintf(" Left out %s: give --users to restore them.", console.Count(spool.Users(), "user"))
+		}
 		return printLine(cmd, "Wrote %s.%s", describeCounts(done.Counts), kept)
 	})
 	write := cmd.RunE
@@ -129,6 +137,9 @@ are added to each key's history. - is standard input.`,
 		}
 		return bulk.Keep
 	}
+	// Spares setting the users up again. Off, since it undoes each revocation since the backup. Give it for a new mesh.
+	// See journal/decisions/users.md.
+	cmd.Flags().Bool("users", false, "also give the backup's users their passwords and rights back")
 	prefix := cmd.Flags().String("prefix", "", "restore only the keys that start with this `text`")
 	loadCommand(cmd, existing, func(in io.Reader, _ string) (*bulk.Spool, error) { return bulk.SpoolBackup(in, *prefix) })
 	return cmd

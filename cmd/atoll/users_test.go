@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/gomodule/redigo/redis"
@@ -16,4 +19,33 @@ func TestAnImportThatLacksARightSaysWhoCanFinishIt(t *testing.T) {
 	_, err = admin.Do("ACL", "SETUSER", "display", "on", "nopass", "~*", "+@read")
 	meshtest.Must(t, err)
 	user{t, addr}.expectFailure("as a user with that right", "import", fileWith(t, "beds.csv", "key,value\nbeds,1\n"), "--user", "display")
+}
+
+func TestABackupsUsersComeBackOnlyIfAskedFor(t *testing.T) {
+	addr := meshtest.Start(t).Addr("base-0")
+	admin, err := redis.Dial("tcp", addr)
+	meshtest.Must(t, err)
+	defer admin.Close()
+	acl := func(words string) string {
+		reply, err := admin.Do("ACL", redis.Args{}.AddFlat(strings.Fields(words))...)
+		meshtest.Must(t, err)
+		return fmt.Sprintf("%s", reply)
+	}
+	acl("SETUSER display on >secret %R~beds:* &news +@read -keys")
+	acl("SETUSER reader on nopass ~* +@all -acl")
+	acl("SETUSER default -acl|setuser")
+	u, file, before := user{t, addr}, filepath.Join(t.TempDir(), "backup.atoll"), acl("LIST")
+	u.run("backup", file, "--user", "reader")
+	u.run("backup", file, "--force")
+
+	u.addr = meshtest.Start(t).Addr("base-0")
+	admin, err = redis.Dial("tcp", u.addr)
+	meshtest.Must(t, err)
+	defer admin.Close()
+	if out := u.run("restore", file); !strings.Contains(out, "--users") || acl("USERS") != "[default]" {
+		t.Errorf("a plain restore said %q, and left %s", out, acl("USERS"))
+	}
+	if u.run("restore", file, "--users"); acl("LIST") != before {
+		t.Errorf("got %s, want %s", acl("LIST"), before)
+	}
 }

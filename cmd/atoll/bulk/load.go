@@ -261,6 +261,9 @@ func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (L
 func addStocks(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
 	commands := make([][]any, len(batch))
 	for i, r := range batch {
+		if strings.HasPrefix(r.Value, "-") { // after a reclaim
+			r.Value = "0"
+		}
 		commands[i] = []any{"ATOLL.FILLSTOCK", r.Key, r.Value}
 	}
 	added, unsure, err := sumOf(ctx, c, commands, 1)

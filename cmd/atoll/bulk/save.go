@@ -23,6 +23,7 @@ type Saved struct {
 	// Partial counts the keys that rest on a write of several keys which the file may have only in part.
 	Partial      int64
 	FirstPartial []string // the first ten of them
+	LacksUsers   bool     // the client may not list them
 }
 
 // save gives write the values of the keys with the prefix, and perhaps their conflicts.
@@ -68,7 +69,7 @@ func saveValue(d client.Dump, members iter.Seq2[client.Member, error], write fun
 	return nil
 }
 
-// Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment.
+// Backup writes the values and the conflicts of the keys with the prefix, all as they were at one moment. With no prefix it adds the users.
 func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer, progress func(records int)) (n Saved, err error) {
 	w, err := backup.NewWriter(out)
 	if err != nil {
@@ -76,6 +77,12 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 	}
 	if n, err = save(ctx, c, prefix, true, progress, w.Write); err != nil {
 		return n, err
+	}
+	if prefix == "" {
+		allowed, err := saveUsers(ctx, c, w.Write)
+		if n.LacksUsers = !allowed; err != nil {
+			return n, err
+		}
 	}
 	return n, w.Close()
 }

@@ -23,6 +23,7 @@ type Spool struct {
 	timed     bool // some value has a deadline
 	stocked   bool // some is a stock
 	collected bool // some is a member's
+	users     []backup.Record
 	file      *os.File
 }
 
@@ -47,6 +48,10 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	w, err := backup.NewWriter(file)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
+			if r.User {
+				s.users = append(s.users, r)
+				return nil
+			}
 			s.add(r)
 			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Stock
 			s.collected = s.collected || r.Member.Type != ""
@@ -77,7 +82,7 @@ func (s *Spool) read(each func(backup.Record) error) error {
 func SpoolBackup(file io.Reader, prefix string) (*Spool, error) {
 	return newSpool(func(add func(backup.Record) error) error {
 		return backup.Read(file, func(r backup.Record) error {
-			if !strings.HasPrefix(r.Key, prefix) {
+			if !r.User && !strings.HasPrefix(r.Key, prefix) {
 				return nil
 			}
 			return add(r)

@@ -7,6 +7,7 @@
 //	         't' key deadline value, since version 2
 //	         's' key total, likewise
 //	         'm' key type member deadline value, likewise; the deadline is its key's, or 0
+//	         'u' name rules, likewise
 //	         'c' key version time node exists value
 //	end    = a length of 0, then the SHA-256 of all before it in the stream
 package backup
@@ -39,6 +40,7 @@ const (
 	kindTimed    = 't'
 	kindStock    = 's'
 	kindMember   = 'm'
+	kindUser     = 'u'
 	kindConflict = 'c'
 
 	maxRecordBytes = 1 << 17
@@ -48,12 +50,13 @@ const (
 // ErrDamaged is what Read returns for a backup that is not whole.
 var ErrDamaged = errors.New("the backup is damaged or cut short")
 
-// A Record is a key's value, one of its members, or one entry of its conflict history.
+// A Record is a key's value, one of its members, one entry of its conflict history, or a user.
 type Record struct {
 	Key, Value string
 	ExpiresAt  time.Time // of the value, if it has a deadline
 	Stock      bool      // the value is a stock's total
 	Member     sheet.Member
+	User       bool             // the key is a user's name, and the value its rules
 	Conflict   *client.Conflict // if set, Value is unused
 }
 
@@ -84,6 +87,8 @@ func (w *Writer) Write(r Record) error {
 	} else if r.Member.Type != "" {
 		b[4] = kindMember
 		b = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(b, r.Member.Type), r.Member.Name), max(r.ExpiresAt.UnixMilli(), 0))
+	} else if r.User {
+		b[4] = kindUser
 	} else if r.Stock {
 		b[4] = kindStock
 	} else if !r.ExpiresAt.IsZero() {
@@ -177,6 +182,8 @@ func parseRecord(body []byte) (Record, error) {
 	switch kind {
 	case kindValue, kindStock:
 		record.Value, record.Stock = r.Text(), kind == kindStock
+	case kindUser:
+		record.Value, record.User = r.Text(), true
 	case kindTimed:
 		record.ExpiresAt, record.Value = time.UnixMilli(r.Int()).UTC(), r.Text()
 	case kindMember:

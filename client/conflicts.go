@@ -61,6 +61,8 @@ func (c *Client) wholeDump(ctx context.Context, key string, page Reply, command 
 			}
 			if d.Stock = len(parts) > 5 && parts[5] == "stock"; len(parts) > 5 && !d.Stock {
 				d.Type, d.Exists = parts[5].(string)
+			} else if len(parts) > 6 {
+				d.Shares = sharesOf(parts[6])
 			}
 			return d, nil
 		}
@@ -88,9 +90,10 @@ func (c *Client) ConflictsMany(ctx context.Context, keys ...string) ([][]Conflic
 type Dump struct {
 	Key, Value string
 	Exists     bool
-	ExpiresAt  time.Time // by [Client.Clock]; zero if the value has no deadline
-	Stock      bool      // the value is a stock's total
-	Type       string    // as in an [Entry]; see [Client.EachWithMembers]
+	ExpiresAt  time.Time        // by [Client.Clock]; zero if the value has no deadline
+	Stock      bool             // the value is a stock's total
+	Shares     map[string]int64 // each site's units of it
+	Type       string           // as in an [Entry]; see [Client.EachWithMembers]
 	Conflicts  []Conflict
 	// Partial is set by [Client.DumpManyAt] if the value rests on a write of several keys, such as
 	// an MSET, that the snapshot may have only in part. A split or a merge can keep the rest away.

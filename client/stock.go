@@ -18,3 +18,13 @@ func (c *Client) Take(ctx context.Context, key string, units int64) (total int64
 func (c *Client) Put(ctx context.Context, key string, units int64) (total int64, err error) {
 	return as[int64](c.Do(ctx, "ATOLL.PUT", key, units))
 }
+
+// sharesOf reads a list of sites and their units.
+func sharesOf(reply any) map[string]int64 {
+	shares := map[string]int64{}
+	for list, _ := reply.([]any); len(list) >= 2; list = list[2:] {
+		site, _ := list[0].(string)
+		shares[site], _ = list[1].(int64)
+	}
+	return shares
+}

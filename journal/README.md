@@ -379,6 +379,7 @@ By the name of the file.
 - [A path too thin for the feed was never left](bugs/thin-path-never-left.md)
 - [Four seconds alone gave a keeper 25 s more of old reads](bugs/time-alone-renewed-an-excuse.md)
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
+- [A dead name server, and a mesh that was founded anew](bugs/slow-names-and-a-new-founding.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)

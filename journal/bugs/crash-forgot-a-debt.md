@@ -24,4 +24,7 @@ A mesh with sound disks pays one byte in a merge's adverts. The test is `TestAHu
 
 **Given up, on paper.** Refusing reads until the epoch is saved would stop every node with a full disk.
 
-**Left.** A node keeps eight such notes, in memory. One is lost if a whole island restarts after it has taken the write, and before it meets the node. None is made if the node crashes before its advert says that its disk has failed.
+Those notes were only in memory, so a read was 46 s old once all who had them had restarted. They are now in `meta` (`TestADebtOutlastsAHungDiskAndTheRestartOfItsWitnesses`).
+
+**Left.** A node keeps eight, since all travel in its advert, and none is made of a node that did not advertise its failure. Either gives the old read of `TestOpenTheNinthHungDiskClearsADebt`.
+One note for all further nodes would have no end, and make every restarted node refuse in merges. That was rejected on paper.

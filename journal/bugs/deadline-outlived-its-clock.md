@@ -13,9 +13,11 @@ Only a guess that the new clock did not go on from is corrected, so a clock that
 
 **Test.** `TestADeadlineKeepsItsLengthWhenItsClockIsDropped`, seen to fail without the fix.
 
+Keys still stayed an hour late if the island's keepers crashed in those 5 s, or if it had only caches, which dropped their copies first. The error is now saved in `meta`, and a copy stays until its walk ends. `TestADeadlineKeepsItsLengthThoughNoKeeperOfItsClockRunsThroughTheMerge` failed in both ways before.
+
 **Left.**
 
 - A key that is due in the first seconds after the merge ends only when the walk reaches it. That looks at up to 100,000 keys a second.
-- The error is not saved. Keys stay late if all of that island's keepers restart during the walk, if it had none, or if they are from an earlier guess than its last.
+- A keeper that is off at the merge counts no time for that, since a wrong guess would end keys early. So its keys gain that time (`TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff`). Those from an earlier guess than its island's last keep their whole error.
 - A mesh clock that is set back still lowers missing keys' versions (`TestOpenAClockThatIsSetBackLowersAMissingKeysVersion`). Keeping them would give all new keys one stamp for as long as the error, so the later write would not win.
   The fix is to put the floor's era ahead of the stamp in every version and every write. That changes the merge rule and the form of a version, and was not tried.

@@ -44,3 +44,5 @@ That is `TestANewPathBetweenLeavesOfLargeSitesIsFoundInTime`.
 A sweep of `TestABreakThatASatelliteBridgesAtALeafMakesNoSecondHost` then gave a second host in 2 of 180 runs, and in 7 after [the change to leaves](../decisions/leaves-outside-the-graph.md).
 The dish was found in time. But its first link lost one beat, the node's loss from the view counted as that path's earlier failure, and the side parted from it.
 One such loss no longer counts against a pair whose own link has not failed. That gave 0 of 180, and `TestANodeDoesNotPartFromTheWayRoundABreak` has it.
+
+`TestOpenANewPathThatOnlyAFirewallSetsApartIsFoundLate` scripts what is still open.

@@ -12,3 +12,5 @@ That left a second way. A write that follows a silence and a rival waits a momen
 - **The kernel holds a packet back while another thread is in a call on its socket.** The first test failed once, with several threads, and then passed 270 runs of 3,000 pairs. I could not trace that failure. A thread that calls on the socket without pause gives 120 in 30,000, so this is the likely cause. The test now waits for the node's last call to end.
 - **A socket has one place for all its unread input.** So a write behind other unread commands counts as having come with the first of them. It still waits for connections that have closed.
 - A connection that has not been accepted has no place, and a write that waits for its own pipeline's reads has left its place.
+
+`TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection` scripts that. To close it, each write would wait for all earlier input of its machine, so one import would hold up every other app there. That was not built.

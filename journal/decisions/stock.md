@@ -48,11 +48,40 @@ At first a grant woke all of a key's waiters once, as a key's state does in a me
 | A holder trusts itself after a start | `TestAStocksHolderGrantsNothingAfterAStartUntilAllHaveAnswered`, and none of 8 storms |
 | Limits never fall | `TestAResentTakeHoldsNoStockBack` |
 
+## One ID in two islands
+
+A take or a put counted in each. [Counters](once-in-two-islands.md) take the surplus run back in a tally that is named after it. A stock's note now lists what the run moved in each share, and the correction is a named line of the ledger too (`record/stock_twins.go`).
+
+Giving a take back is safe. Undoing a put lowers a share, so it needs a grant, and the units may be gone.
+
+| Option for a put | Verdict |
+|---|---|
+| Subtract with no grant | Another island can take the same units. |
+| An ordinary take by the host | Two hosts both do it after a cut merge. |
+| A named line in any share that has units | Two hosts can choose two shares, and the lines then add up. |
+| The host moves granted units into the put's own share, and a named line takes them from there | Chosen, and the only one built. A second host's move changes no total, and its line joins with the first. |
+
+If too few are left, the line takes those, and grows with later puts for as long as the notes last. Corrections end at 48 KiB of ledger, so that they never shut a stock.
+The first form took the units from another site when the holder was out of reach, which shifted shares in a merge of two islands of three. It now waits for that holder.
+
+## A replaced folder
+
+A settlement did not wait for it. With the only copy of a take on the standby, a restart on an empty disk and the old folder put back, the total was -8.
+Settlements now wait until each replaced or forgotten folder is written off. So after a lost disk, a holder that restarts keeps its older shares shut until `atoll forget --lost`.
+Waiting only for former standbys would be kinder, but no disk lists them. Discarding the returning tail could lose a saved write, if the host's disk is gone too.
+
+## Testing it as a user
+
+About 80 odd commands went to real processes. Then apps sent every take and put to two nodes through splits, kills and old disks (`client/stock_faults_test.go`). Two more faults came of it.
+
+- A take got `NOSHARE` in one island and ran in another. After the merge a retry got the earlier answer, though the units were gone. The run that did most now answers.
+- A total below zero, which a reclaim can cause, stopped a restore.
+
 ## Left
 
 - A stock cannot be deleted. That needs every holder's agreement, and a way for a later value to outrank it. Its ledger has a line for each share and origin, and never shrinks.
 - A settlement waits for every known node, caches too. One absent node keeps a restarted holder's older shares shut.
-- It does not wait for a folder that has been replaced. If that had the only copy of an uncertain take and is put back later, the total can go below zero. The saved takes still never exceed the stock.
-- A take or a put that runs under one ID in two islands counts twice.
-- Shares are not evened out, and a backup keeps only the total.
+- An old copy of a folder looks like the folder after a crash. If the newer one had the only copy of an uncertain take, and is put back later, the total can go below zero (`TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero`). The saved takes still never exceed the stock.
+- Until the merge, both islands can take the units of a put that ran in both.
+- Shares are not evened out.
 - The drill and its checker use no stock.

@@ -64,6 +64,11 @@ Transfers of two increments a second, on 1,000 keys with Zipf traffic. Three kee
 - Under one ID in two islands, a transaction or a float counted twice. A note now has a count for each key, with its fraction and its distance from the note. One ID's [corrections](once-in-two-islands.md) are one write of several keys. A lone increment's note is as short as before.
 - A departed client's transfer was dropped if a rival had set one of its keys, since the guard gave one answer for "overwritten" and "cannot tell". Now an overwritten key is left alone and the rest runs. Where it cannot tell, as after a rival that read the old count, all the increments run. The first mend trusted a `SET` that was still in flight, and lost half the transfer if that was refused. It now waits for the writes before it. Conditions stay, and stand for the ops that are left. A lone `INCR` behind an `INCRBYFLOAT` was dropped too.
 
-**Left.** A loser does not name its transaction. A departed client's command is still left out if it has an ID, or a rival has changed a key that it tests: the old value is gone, and running it last would undo the rival.
+**A departed client's command** used to be left out if it had an ID, or if a rival had changed a key that it tests. The rival may be another app's, so that lost honest writes with no fault.
+
+- The old value is gone, so such a command cannot go first. Running it on the new value while sparing the rival's key gives a state that no order has: a `RENAME` would leave both keys. So it runs last and whole, which is the order of arrival and what Redis does. If the rival was its own app's next write, it can undo that.
+- One with an ID goes first like any other. Its ops are then not those that a retry has, so its note keeps no answer. A retry gets `UNCERTAIN`, and the outcome is `SAVED`. If its rivals hide all of it, the data is the same either way, and the ID stays unused.
+
+**Left.** A loser does not name its transaction.
 
 The limit of 1,024 commands stays. It also bounds requests on the wire, the host runs a request without a pause, and the guard searches 4,096 entries for each contested op. The limit on bytes would stop a pipeline at a few thousand anyway. A higher one was not measured.

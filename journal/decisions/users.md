@@ -15,6 +15,24 @@ A link starts with the whole table, on the stream of adverts and ahead of them. 
 An exchange of digests would be smaller, but would lose that order. The price is the limit of 64 KiB.
 That left one hole: a write that a node took while it was still alone, and held for a host. It now waits in the app port until the node has met another. Without that, `TestANodeThatMissedARevocationSavesNoWriteForThatUser` gets `OK`.
 
+### A node that has just started
+
+It still served `ATOLL.PEEK`, the status and `ACL LIST` at once. The script for that found worse: when a whole site started together, its nodes met each other first, and the revoked user's `SET` was saved.
+
+| Option | Verdict |
+|---|---|
+| Wait until it has met any node, or has been alone for 0.7 s | The old rule for writes. The site defeats it, and a satellite's handshake takes longer. |
+| Refuse until it has met a node that kept running | A node that starts cut off would give no status, when that is needed most. It gains little: one that runs on through the split cannot know either. Rejected on paper. |
+| **Wait for a host's first proof, or for the 2 s after which a split is real** | Chosen. It adds no duration. A node that misses nobody does not wait. |
+
+It also holds for a mesh with no users, since the missed change may be `default off`. The price is that the status of a node that starts alone comes 2 s late.
+`TestANodeThatHasJustStartedServesNoUserWhoWasRevokedMeanwhile` had 31 leaks in 33 requests, and has none.
+A node that wakes from a freeze is not held, since that would lengthen the waits of writes after every stall. Like one that was cut off, it goes by its old users until its first packets are in.
+
+### Backups
+
+A backup has the lines of `ACL LIST`, and a restore replays them only with `--users`. It is a new grant, which has seen every revocation, so a restore of keys must not do it unasked.
+
 ## How they merge
 
 These were tried on paper, against examples.

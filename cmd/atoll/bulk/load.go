@@ -3,6 +3,8 @@ package bulk
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,7 +65,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 			return addConflicts(ctx, c, batch)
 		case batch[0].Member.Type != "":
 			return addMembers(ctx, c, batch, opts.Existing)
-		case batch[0].Stock:
+		case batch[0].Shares != nil:
 			return addStocks(ctx, c, batch)
 		case opts.Existing == Archive:
 			return replace(ctx, c, batch)
@@ -115,7 +117,7 @@ func kindOf(r backup.Record) int {
 		return conflicts
 	case r.Member.Type != "":
 		return members
-	case r.Stock:
+	case r.Shares != nil:
 		return stocks
 	case r.ExpiresAt.IsZero():
 		return plainValues
@@ -261,10 +263,15 @@ func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (L
 func addStocks(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
 	commands := make([][]any, len(batch))
 	for i, r := range batch {
-		if strings.HasPrefix(r.Value, "-") { // after a reclaim
-			r.Value = "0"
+		var left int64 // after a reclaim a share can be below zero, and the others then pay for it
+		for _, units := range r.Shares {
+			left += units
 		}
-		commands[i] = []any{"ATOLL.FILLSTOCK", r.Key, r.Value}
+		commands[i] = []any{"ATOLL.FILLSTOCK", r.Key}
+		for _, site := range slices.Sorted(maps.Keys(r.Shares)) {
+			units := max(min(r.Shares[site], left), 0)
+			commands[i], left = append(commands[i], site, units), left-units
+		}
 	}
 	added, unsure, err := sumOf(ctx, c, commands, 1)
 	return Loaded{Counts: Counts{Keys: added}, Kept: int64(len(batch)) - added, Unsure: unsure, done: len(batch)}, err

@@ -54,7 +54,7 @@ func save(ctx context.Context, c *client.Client, prefix string, withConflicts bo
 }
 
 func saveValue(d client.Dump, members iter.Seq2[client.Member, error], write func(backup.Record) error) error {
-	r := backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt, Stock: d.Stock}
+	r := backup.Record{Key: d.Key, Value: d.Value, ExpiresAt: d.ExpiresAt, Shares: d.Shares}
 	if d.Type == "" {
 		return write(r)
 	}

@@ -53,7 +53,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 				return nil
 			}
 			s.add(r)
-			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Stock
+			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Shares != nil
 			s.collected = s.collected || r.Member.Type != ""
 			return w.Write(r)
 		})

@@ -3,10 +3,12 @@ package bulk_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk"
+	"atoll/cmd/atoll/bulk/backup"
 	"atoll/test/drill/meshtest"
 )
 
@@ -40,11 +42,40 @@ func TestAStockIsRestoredAsOneAndNeverOverwritten(t *testing.T) {
 	for c, units := range map[*client.Client]int64{old: 2, fresh: 5} {
 		_, err = spool.Load(ctx, c, bulk.LoadOptions{Existing: bulk.Archive, Progress: func(int) {}})
 		meshtest.Must(t, err)
+		if shares, _ := c.Do(ctx, "ATOLL.SHARES", key); fmt.Sprint(shares) != fmt.Sprintf("[[camp camp-0 %d]]", units) {
+			t.Errorf("the shares of %d units are %v", units, shares)
+		}
 		if _, err := c.Take(ctx, key, units+1); !errors.Is(err, client.ErrNoStock) {
 			t.Errorf("a take of more than %d: %v", units, err)
 		}
 		if left, err := c.Take(ctx, key, units); left != 0 || err != nil {
 			t.Errorf("a take of %d left %d, %v", units, left, err)
+		}
+	}
+}
+
+func TestARestoreMendsSharesOfUnknownSitesAndBelowZero(t *testing.T) {
+	m, err := meshtest.Calm()
+	meshtest.Must(t, err)
+	c, err := client.New(client.Options{Addrs: m.Addrs(meshtest.Keeper)})
+	meshtest.Must(t, err)
+	defer c.Close()
+	for want, shares := range map[string]map[string]int64{
+		"map[base:3 camp:2]": {"pier": 3, "camp": 2},
+		"map[base:0 camp:1]": {"base": -4, "camp": 5},
+		"map[camp:0]":        {"camp": -1},
+	} {
+		var file bytes.Buffer
+		key := meshtest.Prefix(t)
+		w, err := backup.NewWriter(&file)
+		meshtest.Must(t, errors.Join(err, w.Write(backup.Record{Key: key, Shares: shares}), w.Close()))
+		spool, err := bulk.SpoolBackup(&file, "")
+		meshtest.Must(t, err)
+		_, err = spool.Load(t.Context(), c, bulk.LoadOptions{Progress: func(int) {}})
+		meshtest.Must(t, errors.Join(err, spool.Close()))
+		dumps, err := c.DumpMany(t.Context(), key)
+		if meshtest.Must(t, err); fmt.Sprint(dumps[0].Shares) != want {
+			t.Errorf("%v came back as %v", shares, dumps[0].Shares)
 		}
 	}
 }

@@ -287,7 +287,7 @@ func (c *conn) dump(args [][]byte) {
 	}
 }
 
-// dumpPage gives so many parts, or five for a value with a deadline, or six for a stock or a collection.
+// dumpPage gives so many parts, five for a value with a deadline, six for a collection, or seven for a stock.
 func (c *conn) dumpPage(key []byte, parts int) {
 	info, ok := c.history(key)
 	if !ok {
@@ -295,7 +295,7 @@ func (c *conn) dumpPage(key []byte, parts int) {
 	}
 	kind := info.Type.String()
 	if record.IsStock(info.Version) {
-		parts, kind = 6, "stock"
+		parts, kind = 7, "stock"
 	} else if info.Type != record.TypeString {
 		parts = 6
 	} else if info.Deadline != 0 {
@@ -313,11 +313,14 @@ func (c *conn) dumpPage(key []byte, parts int) {
 	}
 	if info.Deadline != 0 {
 		c.writeDeadline(info.Deadline, atMeshMilli)
-	} else if parts == 6 {
+	} else if parts == 7 {
 		c.out.Null()
 	}
-	if parts == 6 {
+	if parts >= 6 {
 		c.out.Text(kind)
+	}
+	if parts == 7 {
+		c.listUnits(info.Shares)
 	}
 }
 

@@ -2,6 +2,9 @@ package server
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"atoll/internal/data/record"
 )
@@ -10,7 +13,7 @@ var shareCommands = []*command{
 	{name: "atoll.stock", arity: -4, lastKey: 1, kind: write, adds: true, ops: supplyOps, reply: newTotal, summary: "Adds units to sites' shares of a stock, which cannot go below zero."},
 	{name: "atoll.take", arity: 3, lastKey: 1, kind: write, adds: true, ops: takeOps, reply: newTotal, summary: "Takes units from a stock."},
 	{name: "atoll.put", arity: 3, lastKey: 1, kind: write, adds: true, ops: putOps, reply: newTotal, summary: "Returns units to a stock."},
-	{name: "atoll.fillstock", arity: 3, lastKey: 1, kind: write, ops: fillStockOps, reply: tookEffect, summary: "Makes a key that has no value a stock, all in this site's share."},
+	{name: "atoll.fillstock", arity: -4, lastKey: 1, kind: write, ops: fillStockOps, reply: tookEffect, summary: "Makes a key that has no value a stock."},
 	{name: "atoll.shares", arity: 2, lastKey: 1, kind: write, ops: oneOp(record.Op{Kind: record.ListShares}), reply: shareList, summary: "Lists a stock's shares: site, holder and units."},
 	{name: "atoll.reclaim", arity: 3, lastKey: 1, kind: write, ops: oneOp(record.Op{Kind: record.Reclaim}), reply: reclaimed, summary: "Moves a lost node's shares of a stock to this site."},
 }
@@ -62,6 +65,15 @@ func (c *conn) answerUnits(r record.Result) {
 	}
 }
 
+// listUnits gives each site and its units in turn, as ATOLL.FILLSTOCK takes them.
+func (c *conn) listUnits(bySite map[string]int64) {
+	c.out.Array(2 * len(bySite))
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		c.out.Text(site)
+		c.out.Int(bySite[site])
+	}
+}
+
 func parseUnits(arg []byte, least, most int64) (units int64, refusal string) {
 	units, ok := record.ParseInt(arg)
 	if !ok || units < least || units > most {
@@ -71,18 +83,29 @@ func parseUnits(arg []byte, least, most int64) (units int64, refusal string) {
 }
 
 func supplyOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	return deliveryOps(ops, args, record.Always, record.MaxUnits)
+}
+
+func fillStockOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	return deliveryOps(ops, args, record.IfAbsent, record.MaxStock)
+}
+
+func deliveryOps(ops []record.Op, args [][]byte, cond record.Cond, most int64) ([]record.Op, string) {
 	if len(args)%2 != 0 {
-		return nil, arityError("atoll.stock")
+		return nil, arityError(strings.ToLower(string(args[0])))
 	}
 	var deliveries []record.Delivery
+	room := int64(record.MaxStock)
 	for rest := args[2:]; len(rest) > 0; rest = rest[2:] {
-		units, refusal := parseUnits(rest[1], 0, record.MaxUnits)
+		units, refusal := parseUnits(rest[1], 0, min(most, room))
 		if refusal != "" {
 			return nil, refusal
 		}
-		deliveries = append(deliveries, record.Delivery{Site: string(rest[0]), Units: units})
+		deliveries, room = append(deliveries, record.Delivery{Site: string(rest[0]), Units: units}), room-units
 	}
-	return append(ops, record.SupplyOp(args[1], deliveries...)), ""
+	op := record.SupplyOp(args[1], deliveries...)
+	op.Cond = cond
+	return append(ops, op), ""
 }
 
 func takeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
@@ -93,9 +116,4 @@ func takeOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 func putOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	units, refusal := parseUnits(args[2], 1, record.MaxUnits)
 	return append(ops, record.PutOp(args[1], units, record.IfPresent)), refusal
-}
-
-func fillStockOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	units, refusal := parseUnits(args[2], 0, record.MaxStock)
-	return append(ops, record.PutOp(args[1], units, record.IfAbsent)), refusal
 }

@@ -64,6 +64,17 @@ func (s State) Ledger() Ledger {
 	return nil
 }
 
+// UnitsBySite is nil unless s is a stock.
+func (s State) UnitsBySite() (units map[string]int64) {
+	for _, share := range s.Ledger() {
+		if units == nil {
+			units = map[string]int64{}
+		}
+		units[share.Site] += share.Left()
+	}
+	return units
+}
+
 // WithLedger gives a stock, or a key with no value, its next ledger as the write w. Its results are like Apply's.
 func (s State) WithLedger(g Ledger, by *Op, w Write) (next State, hidden []Sibling, r Result) {
 	return s.withLedger(g, nil, by, w)

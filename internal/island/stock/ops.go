@@ -59,7 +59,7 @@ func (h *Host) take(ledger *record.Ledger, w *Want) record.Status {
 
 func (h *Host) supply(ledger *record.Ledger, op *record.Op, ownSite string) record.Result {
 	for _, d := range op.Deliveries() {
-		if d.Site == "" {
+		if d.Site == "" || op.Cond == record.IfAbsent && bestOf(h.island.View(), d.Site) == nil { // a restore may be into another mesh
 			d.Site = ownSite
 		}
 		if r := h.deliver(ledger, d); r.Status != record.Applied {

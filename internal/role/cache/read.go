@@ -72,6 +72,7 @@ func (r *Read) answer(res *result) Answer {
 		var info store.Info
 		if i < len(res.histories) {
 			info = res.histories[i]
+			info.Shares = reading.State().UnitsBySite()
 			info.Version = res.under.Version(reading.State())
 		}
 		if info.Value, info.Exists, info.Deadline = reading.Value(); info.Exists {

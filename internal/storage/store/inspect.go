@@ -45,6 +45,7 @@ type Info struct {
 	More      bool              // there are greater versions than this page has
 	Snapshot  uint64            // the one that Part.Take took
 	Partial   bool              // the value rests on a write of several keys that Part.Snapshot may have only in part
+	Shares    map[string]int64  // see record.State.UnitsBySite
 	// Err is set if the key's conflicts cannot be given. The other fields are right.
 	Err error
 }
@@ -129,6 +130,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 	} else if s.membersIn(n, key).suspected() {
 		i.members = new(memberConflicts)
 	}
+	i.Shares = i.State.UnitsBySite()
 	s.history.orphans.noteListed(i.State)
 	i.Type = i.State.Type()
 	i.Version, i.Deadline = s.Floor().Version(i.State), i.State.Deadline()

@@ -5,7 +5,7 @@
 //	record = length[4] and one of
 //	         'v' key value
 //	         't' key deadline value, since version 2
-//	         's' key total, likewise
+//	         's' key count (site units)…, likewise
 //	         'm' key type member deadline value, likewise; the deadline is its key's, or 0
 //	         'u' name rules, likewise
 //	         'c' key version time node exists value
@@ -21,6 +21,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,8 +55,8 @@ var ErrDamaged = errors.New("the backup is damaged or cut short")
 // A Record is a key's value, one of its members, one entry of its conflict history, or a user.
 type Record struct {
 	Key, Value string
-	ExpiresAt  time.Time // of the value, if it has a deadline
-	Stock      bool      // the value is a stock's total
+	ExpiresAt  time.Time        // of the value, if it has a deadline
+	Shares     map[string]int64 // each site's units, if the key is a stock; Value is then unused
 	Member     sheet.Member
 	User       bool             // the key is a user's name, and the value its rules
 	Conflict   *client.Conflict // if set, Value is unused
@@ -89,13 +91,19 @@ func (w *Writer) Write(r Record) error {
 		b = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(b, r.Member.Type), r.Member.Name), max(r.ExpiresAt.UnixMilli(), 0))
 	} else if r.User {
 		b[4] = kindUser
-	} else if r.Stock {
+	} else if r.Shares != nil {
 		b[4] = kindStock
 	} else if !r.ExpiresAt.IsZero() {
 		b[4] = kindTimed
 		b = wire.AppendInt(b, r.ExpiresAt.UnixMilli())
 	}
-	w.buf = wire.AppendBytes(b, value)
+	if b[4] == kindStock {
+		w.buf = wire.AppendList(b, slices.Sorted(maps.Keys(r.Shares)), func(site string, b []byte) []byte {
+			return wire.AppendInt(wire.AppendBytes(b, site), r.Shares[site])
+		})
+	} else {
+		w.buf = wire.AppendBytes(b, value)
+	}
 	binary.LittleEndian.PutUint32(w.buf, uint32(len(w.buf)-4))
 	_, err := w.out.Write(w.buf)
 	return err
@@ -180,8 +188,14 @@ func parseRecord(body []byte) (Record, error) {
 	r := wire.NewReader(body)
 	kind, record := r.Byte(), Record{Key: r.Text()}
 	switch kind {
-	case kindValue, kindStock:
-		record.Value, record.Stock = r.Text(), kind == kindStock
+	case kindValue:
+		record.Value = r.Text()
+	case kindStock:
+		record.Shares = map[string]int64{}
+		for range r.Count() {
+			site := r.Text()
+			record.Shares[site] = r.Int()
+		}
 	case kindUser:
 		record.Value, record.User = r.Text(), true
 	case kindTimed:

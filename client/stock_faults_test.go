@@ -28,6 +28,12 @@ func TestAStockCountsEachIDOnceThroughSplitsCrashesAndOldDisks(t *testing.T) {
 	addrs := m.Addrs("base-0", "base-1", "base-2", "base-4", "camp-0", "camp-1")
 	_, err := askOnce(addrs[0], "ATOLL.STOCK", "beds", "base", 20, "camp", 20)
 	meshtest.Must(t, err)
+	for _, addr := range addrs { // a side that has not heard of the stock would refuse puts
+		meshtest.Await(t, "the stock", func() bool {
+			total, _ := redis.Int64(askOnce(addr, "GET", "beds"))
+			return total == 40
+		})
+	}
 	var over atomic.Bool
 	var want atomic.Int64
 	var unanswered sync.Map // each ID's units

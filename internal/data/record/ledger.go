@@ -49,13 +49,6 @@ func (s Share) Taken(by frontier.Origin) int64 {
 	return 0
 }
 
-func (s Share) net(by frontier.Origin) int64 {
-	if i, found := s.find(by); found {
-		return s.lines[i].added - s.lines[i].taken
-	}
-	return 0
-}
-
 func (s Share) find(o frontier.Origin) (int, bool) {
 	return slices.BinarySearchFunc(s.lines, o, func(l line, o frontier.Origin) int { return cmp.Compare(l.origin, o) })
 }

@@ -313,7 +313,7 @@ func (c *conn) dumpPage(key []byte, parts int) {
 	}
 	if info.Deadline != 0 {
 		c.writeDeadline(info.Deadline, atMeshMilli)
-	} else if parts == 7 {
+	} else if parts >= 6 {
 		c.out.Null()
 	}
 	if parts >= 6 {

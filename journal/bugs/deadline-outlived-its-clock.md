@@ -18,6 +18,6 @@ Keys still stayed an hour late if the island's keepers crashed in those 5 s, or 
 **Left.**
 
 - A key that is due in the first seconds after the merge ends only when the walk reaches it. That looks at up to 100,000 keys a second.
-- A keeper that is off at the merge counts no time for that, since a wrong guess would end keys early. So its keys gain that time (`TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff`). Those from an earlier guess than its island's last keep their whole error.
+- A keeper that is off at the merge counts no time for that, since a wrong guess would end keys early. So its keys gain that time (`TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff`). Those from an earlier guess than its island's last keep their whole error, since a node knows only the sum of its guesses' errors (`TestOpenADeadlineFromAnIslandsEarlierGuessKeepsItsError`).
 - A mesh clock that is set back still lowers missing keys' versions (`TestOpenAClockThatIsSetBackLowersAMissingKeysVersion`). Keeping them would give all new keys one stamp for as long as the error, so the later write would not win.
   The fix is to put the floor's era ahead of the stamp in every version and every write. That changes the merge rule and the form of a version, and was not tried.

@@ -27,7 +27,7 @@ It still served `ATOLL.PEEK`, the status and `ACL LIST` at once. The script for 
 
 It also holds for a mesh with no users, since the missed change may be `default off`. The price is that the status of a node that starts alone comes 2 s late.
 `TestANodeThatHasJustStartedServesNoUserWhoWasRevokedMeanwhile` had 31 leaks in 33 requests, and has none.
-A node that wakes from a freeze is not held, since that would lengthen the waits of writes after every stall. Like one that was cut off, it goes by its old users until its first packets are in.
+A node that woke from a freeze leaked in the same way, and now waits likewise (`TestANodeThatWakesServesNoUserWhoWasRevokedMeanwhile`). One that knows of no user does not, since that would lengthen the waits of every mesh after a stall. So a mesh's very first change reaches it as it would a node that was cut off.
 
 ### Backups
 

@@ -79,6 +79,18 @@ func TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff(t *testing.T) 
 	})
 }
 
+func TestOpenADeadlineFromAnIslandsEarlierGuessKeepsItsError(t *testing.T) {
+	unjudged(t, twoPairs, idle(), func(b bench) {
+		b.setByAClockThatIsAhead()
+		b.switchOff("b")
+		b.switchOn("b", time.Hour)
+		b.Do("{do: heal}")
+		b.Run(20 * time.Second)
+		left := b.lifeLeft("a-0", "login")
+		b.expectFailure(left > 10*time.Minute, "%v are left, of 10 minutes", left)
+	})
+}
+
 func (b bench) setByAClockThatIsAhead() {
 	b.Run(5 * time.Second)
 	b.cutOffB()

@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/users"
+	"atoll/internal/island/fresh"
 )
 
 const (
@@ -136,24 +137,30 @@ func (c *conn) followRoster(ownChange bool) {
 	}
 }
 
-// SeeksUsers reports that the node has just started, and may be about to hear of a revocation that its disk has missed.
+// SeeksUsers reports that the node has just started or woken, and may be about to hear of a revocation that it has missed.
 func (s *Server) SeeksUsers() bool {
-	if s.logins.met.Load() {
-		return false
-	}
-	status := s.backend.Status()
+	status, woke := s.backend.Status(), s.justWoke(s.backend.Now())
 	s.followUsers()
 	if s.cfg.Users == nil || status.Members > 1 && !status.Blank && !status.Seeking {
 		s.logins.met.Store(true)
 	}
-	return status.Seeking
+	return status.Seeking && !s.logins.met.Load() || woke
+}
+
+// justWoke reports that the node has had no proof since a long freeze. A mesh that has no users is spared that wait.
+func (s *Server) justWoke(now time.Duration) bool {
+	if s.logins.roster.Load().table.Empty() {
+		return false
+	}
+	stopped, woke := s.pulse.LastStall(now)
+	return woke-stopped > fresh.MaxAge && now-woke < fresh.MaxAge && !s.backend.Fresh(now)
 }
 
 // awaitsUsers holds a command while the node seeks its users, and a write until it has met another node.
 // A read waits longer than that for its proof.
 func (c *conn) awaitsUsers(k *call) bool {
 	s := c.server
-	if s.logins.met.Load() && c.roster == s.logins.roster.Load() || k.cmd.kind == read || k.cmd.touchesOnlyItsConnection() {
+	if s.logins.met.Load() && c.roster == s.logins.roster.Load() && !s.justWoke(c.now) || k.cmd.kind == read || k.cmd.touchesOnlyItsConnection() {
 		return false
 	}
 	switch unsure := s.SeeksUsers() || k.cmd.kind == write && !s.logins.met.Load(); {
@@ -163,7 +170,7 @@ func (c *conn) awaitsUsers(k *call) bool {
 	case k.cmd.kind == write && s.backend.Hopeless():
 		k.refusal = "TRYAGAIN this node is alone"
 	case c.now >= k.arrived+s.hold-meetPoll:
-		k.refusal = "TRYAGAIN this node has just started, and has no host yet"
+		k.refusal = "TRYAGAIN this node has just started or woken, and has no host yet"
 	}
 	c.wakeBy(c.now + meetPoll)
 	return true

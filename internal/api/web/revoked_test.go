@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"atoll/test/drill/meshtest"
 )
@@ -32,11 +33,7 @@ func TestANodeThatHasJustStartedServesNoUserWhoWasRevokedMeanwhile(t *testing.T)
 			defer asking.Wait()
 			for _, command := range []string{"ATOLL.PEEK k", "ACL LIST", "ATOLL.STATUS", "ATOLL.MESH", "INFO", "ATOLL.EXEC 1 INFO", "ATOLL.FORGET base-1", "SET k 1"} {
 				ana := appAt(t, m, "camp-0", "ana")
-				asking.Go(func() {
-					if got := ana.ask(command); !strings.HasPrefix(got, "NOPERM") && !strings.HasPrefix(got, "TRYAGAIN") {
-						t.Errorf("%s: %.60q", command, got)
-					}
-				})
+				asking.Go(func() { ana.expectRefused(command) })
 			}
 			for _, path := range []string{"/v1/status", "/metrics", "/v1/keys/k?peek=true"} {
 				address := strings.Replace(callerOf(t, m, "camp-0").base, "//", "//ana:ana123@", 1) + path
@@ -57,4 +54,32 @@ func TestANodeThatStartsCutOffGoesByTheUsersOnItsDisk(t *testing.T) {
 	m.Fault(t, "{do: split, sides: [[camp], [rest]]}")
 	m.Fault(t, "{do: start, node: camp-0}")
 	appAt(t, m, "camp-0", "ana").expect("ATOLL.PEEK k", "[value private")
+}
+
+func TestANodeThatWakesServesNoUserWhoWasRevokedMeanwhile(t *testing.T) {
+	m := meshtest.Start(t)
+	admin := appAt(t, m, "base-0", "")
+	m.Fault(t, "{do: link, name: radio, rtt: 200ms}")
+	admin.expect("ACL SETUSER ana on >ana123 ~* +@all", "OK")
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	apps := map[string]app{}
+	for _, command := range []string{"ATOLL.PEEK k", "ACL LIST", "ATOLL.STATUS", "SET k 1"} {
+		apps[command] = appAt(t, m, "camp-0", "ana")
+	}
+	m.Pause(t, "camp-0", 5*time.Second)
+	m.Pause(t, "camp-1", 5*time.Second)
+	admin.expect("ACL SETUSER ana -@all", "OK")
+	for command, ana := range apps {
+		asking.Go(func() {
+			ana.ask("AUTH ana ana123") // until it wakes
+			ana.expectRefused(command)
+		})
+	}
+}
+
+func (a app) expectRefused(command string) {
+	if got := a.ask(command); !strings.HasPrefix(got, "NOPERM") && !strings.HasPrefix(got, "TRYAGAIN") {
+		a.t.Errorf("%s: %.60q", command, got)
+	}
 }

@@ -48,7 +48,7 @@ func (s *Spreader) LinkUp(peer string) {
 	if !slices.Contains(s.peers, peer) {
 		s.peers = append(s.peers, peer)
 	}
-	if t := s.Table(); !t.empty() {
+	if t := s.Table(); !t.Empty() {
 		s.Send(peer, t.Append(header(0)))
 	}
 }
@@ -68,7 +68,7 @@ func (s *Spreader) Edit(now time.Duration, meshTime int64, edits []Edit, done fu
 	if err != nil {
 		return 0, err
 	}
-	if changes.empty() {
+	if changes.Empty() {
 		done(true)
 	} else {
 		s.pass(now, changes, &passage{done: done})
@@ -101,7 +101,7 @@ func (s *Spreader) pass(now time.Duration, offered *Table, p *passage) {
 	s.lastID++
 	p.id, p.until = s.lastID, now+patience
 	s.passing = append(s.passing, p)
-	if !changes.empty() {
+	if !changes.Empty() {
 		p.awaited = without(slices.Clone(s.peers), p.from)
 	}
 	for _, peer := range p.awaited {

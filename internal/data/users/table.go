@@ -69,7 +69,7 @@ func (t *Table) join(other *Table) (joined, changes *Table) {
 			changes.byName[name] = both
 		}
 	}
-	if changes.empty() {
+	if changes.Empty() {
 		return t, changes
 	}
 	joined = &Table{map[string]history{}}
@@ -81,7 +81,8 @@ func (t *Table) join(other *Table) (joined, changes *Table) {
 // Has counts deleted users too.
 func (t *Table) Has(name string) bool { return t.byName[name] != nil }
 
-func (t *Table) empty() bool { return len(t.byName) == 0 }
+// Empty reports that no user has ever been changed.
+func (t *Table) Empty() bool { return len(t.byName) == 0 }
 
 func (h history) append(b []byte) []byte { return wire.AppendList(b, h, entry.append) }
 

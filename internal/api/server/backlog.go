@@ -30,13 +30,11 @@ type burst struct {
 	blocked   bool  // it is waiting now
 	endless   bool  // input has kept coming while the backlog grew
 	readingAt int64 // the bytes it had offered when it was first seen to take replies, or zero
-	deep      bool  // see deepen
 }
 
 // hear notes n bytes of input that came straight to the parser. caughtUp says that all before them were parsed.
 func (c *conn) hear(n int, caughtUp bool) {
 	if caughtUp && len(c.queue) == 0 && c.unread() == 0 {
-		c.shallow()
 		c.burst, c.spare = burst{began: c.now, sentThen: c.sock.sent}, nil
 	}
 	c.received += int64(n)
@@ -138,24 +136,4 @@ func (c *conn) feed() {
 func (c *conn) addBacklog(bytes int) {
 	c.waiting += bytes
 	c.server.backlogged.Add(int64(bytes))
-}
-
-// deepen lets a long pipeline have many more writes in flight, so that it needs few
-// round trips. A stream has time for them, and on a cache each write is a request.
-func (c *conn) deepen() bool {
-	s := c.server
-	if c.streams || c.mayBeLoading() || s.backend.Store() == nil || s.writeBytes.Load() > maxWriteBytes/4 {
-		return false
-	}
-	if c.deep = s.deepened.Add(1) <= maxDeepened; !c.deep {
-		s.deepened.Add(-1)
-	}
-	return c.deep
-}
-
-func (c *conn) shallow() {
-	if c.deep {
-		c.deep = false
-		c.server.deepened.Add(-1)
-	}
 }

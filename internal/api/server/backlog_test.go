@@ -98,10 +98,10 @@ func TestLateCommandsKeepTheirOrderAndTheConnectionsState(t *testing.T) {
 	f.early = briefTimeout / 50
 	f.stall()
 	c := f.dial()
-	c.send(slices.Concat([]string{"HELLO 2"}, slices.Repeat([]string{"INCR a"}, 2*maxDeepQueued),
+	c.send(slices.Concat([]string{"HELLO 2"}, slices.Repeat([]string{"INCR a"}, 2*maxQueuedWrites),
 		[]string{"GET a", "ECHO x", "DEL a", "GET a", "NOPE", "MULTI"})...)
 	c.expect("[server...")
-	c.tally(2 * maxDeepQueued)
+	c.tally(2 * maxQueuedWrites)
 	c.expect("-STALE out of time", "x", "-TRYAGAIN out of time", "-STALE out of time", "-ERR unknown...", "+OK")
 	f.resume()
 	c.script("INCR a", "+QUEUED", "DISCARD", "+OK", "INCR a", ":1")

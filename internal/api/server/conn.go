@@ -45,6 +45,7 @@ type conn struct {
 	trail      *guard.Trail // nil until the first increment
 	increments int64
 
+	portion  portion
 	card     card
 	loggedAt time.Duration // its last slow command
 
@@ -82,7 +83,8 @@ func (c *conn) serve() {
 	defer func() {
 		c.releaseRivals()
 		c.addBacklog(-c.waiting)
-		c.shallow()
+		c.portion.open = 0
+		c.tellOpen()
 		if c.alarm != nil {
 			c.alarm.Stop()
 		}
@@ -205,6 +207,7 @@ func (c *conn) wakeBy(due time.Duration) {
 // parse takes in commands while the queue has room. It answers at once those
 // that wait for nothing, which needs no copy and no allocation.
 func (c *conn) parse() {
+	c.findShare()
 	for c.paused, c.parsed = false, 0; !c.ended; c.parsed++ {
 		if c.paused = c.mustPause(); c.paused {
 			return
@@ -227,6 +230,7 @@ func (c *conn) parse() {
 			c.ended = true
 		} else if next.is(write) {
 			c.noteWrite(&next)
+			next.cost = c.cost(&next)
 		}
 		next.arrived = c.arrival()
 		if next.is(write) && next.cmd.adds && c.repeats(&next) {
@@ -234,7 +238,9 @@ func (c *conn) parse() {
 			c.addToRun(&next, lateResent)
 		} else if c.late() {
 			c.shed(&next)
-		} else if len(c.queue) > 0 || next.is(write) || !c.answer(&next) {
+		} else if next.is(write) {
+			c.takeWrite(&next)
+		} else if len(c.queue) > 0 || !c.answer(&next) {
 			c.enqueue(next)
 		}
 		if !c.authed {
@@ -264,6 +270,7 @@ func (c *conn) flush() {
 		c.repliedAt = c.now
 		c.updateCard()
 	}
+	c.tellOpen()
 	c.finishBegun()
 	if c.out.Buf = c.sock.send(c.out.Buf); c.trail != nil && len(c.out.Buf) == 0 && !c.sock.deaf.Load() {
 		c.trail.Sent(c.sock.sentInAll(), len(c.queue) > 0, c.now)

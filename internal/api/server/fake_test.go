@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
@@ -38,6 +39,7 @@ type fake struct {
 	tearsAt         atomic.Int64                // counts down the calls of Intact to the next gap
 	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
 	givenUp         atomic.Int32
+	allowance       atomic.Pointer[order.Allowance]
 	held            atomic.Pointer[frontier.Frontier]
 
 	mu      sync.Mutex
@@ -81,7 +83,7 @@ func start(t testing.TB, cfg Config) *fake {
 	t.Cleanup(func() {
 		l.Close()
 		serving.Wait()
-		if n := f.server.buffered.Load() + f.server.backlogged.Load() + int64(f.server.deepened.Load()); n != 0 {
+		if n := f.server.buffered.Load() + f.server.backlogged.Load() + f.server.admission.open.Load() + f.server.admission.heavy.Load(); n != 0 {
 			t.Errorf("%d bytes still count as buffered", n)
 		}
 	})
@@ -111,6 +113,12 @@ func (f *fake) CatchUp(_ time.Duration, done func()) {
 func (f *fake) Times(now time.Duration) (deadline, unix int64, guessed bool) {
 	return f.MeshTime(now), f.MeshTime(now), false
 }
+
+func (f *fake) Allowance() order.Allowance {
+	return *cmp.Or(f.allowance.Load(), &ample)
+}
+
+var ample = order.Allowance{Bytes: 4 << 20}
 
 func (f *fake) Corrected() int64 { return 0 }
 

@@ -4,14 +4,16 @@ import (
 	"time"
 
 	"atoll/internal/api/meter"
+	"atoll/internal/island/order"
 )
 
 // A lateRun stands in the queue for any number of commands that were refused
 // because they had waited too long. It takes a byte a command at most, so the node
 // can take in all of a pipeline from a client that reads nothing until it has sent it.
 type lateRun struct {
-	// Each byte has a class in its top two bits, and a count in the rest.
+	// Each byte has a class in its top three bits, and a count in the rest.
 	counts []byte
+	due    time.Duration // its replies wait until then
 }
 
 const (
@@ -19,8 +21,9 @@ const (
 	lateRead
 	lateOther
 	lateResent // not late, but as cheap to refuse; see resend.go
+	lateExcess // the same; see admission.go
 
-	countBits = 6
+	countBits = 5
 	maxCount  = 1<<countBits - 1
 )
 
@@ -30,6 +33,7 @@ var lateRefusals = [...]string{
 	lateRead:   "STALE out of time",
 	lateOther:  "ERR out of time",
 	lateResent: errResent,
+	lateExcess: "TRYAGAIN " + order.TooFast,
 }
 
 // cutoff is when it becomes too late to take up the next command.
@@ -57,6 +61,7 @@ func (c *conn) shed(k *call) {
 	switch {
 	case k.is(write):
 		class = lateWrite
+		c.noteLateWrite()
 		c.countRefused(meter.Write, class, k)
 	case k.is(read) || k.is(peek):
 		class = lateRead
@@ -100,6 +105,10 @@ func (c *conn) reweigh(k *call, delta int) {
 
 // answerLate writes out a run as fast as the client takes it, and reports whether that is all.
 func (c *conn) answerLate(k *call) bool {
+	if c.now < k.run.due {
+		c.wakeBy(k.run.due)
+		return false
+	}
 	for r := k.run; len(r.counts) > 0; r.counts = r.counts[1:] {
 		if len(c.out.Buf) >= smallShareBytes {
 			if c.flush(); c.unread() > 0 || c.sock.broken.Load() {
@@ -108,7 +117,7 @@ func (c *conn) answerLate(k *call) bool {
 		}
 		class := r.counts[0] >> countBits
 		for range r.counts[0] & maxCount {
-			if k.replayable && class == lateWrite {
+			if k.replayable && (class == lateWrite || class == lateExcess) {
 				c.out.Error(refusedInPart)
 			} else {
 				c.out.Error(lateRefusals[class])

@@ -27,11 +27,10 @@ const (
 	tokenWait  = 250 * time.Millisecond // for the node to catch up with a session
 	clogWait   = time.Second            // for a client at its limit of unread replies to take some
 
-	// Past either of these, a connection's input waits in its backlog.
-	maxQueued      = 4096
-	maxQueuedBytes = 16 << 20
-	// A few connections at a time may queue more, about what a node can have on its way to the host.
-	maxDeepQueued, maxDeepened = 32 << 10, 2
+	// Past any of these, a connection's input waits in its backlog. Its share of the allowance may bound its writes sooner.
+	maxQueued       = 4096 // commands but writes
+	maxQueuedWrites = 32 << 10
+	maxQueuedBytes  = 16 << 20
 
 	maxBacklogBytes  = 32 << 20 // past this, a connection is not read
 	maxBacklogsBytes = 64 << 20 // of all connections

@@ -19,20 +19,21 @@ import (
 //
 // Reads too can start ahead of their turn; see fetcher and earlyReads.
 type pipeline struct {
-	queue       []call
-	queuedBytes int
-	lateBytes   int            // the part of that which was taken in past the limits; see shed
-	lag         time.Duration  // how long the last write was in the queue
-	passed      int            // calls at the front that later writes need not wait for
-	questioned  int            // those of them that askAhead has looked at
-	counted     int            // those of them that a write has come behind
-	reading     map[uint64]int // how many of those read a key, by its hash
-	filling     *flight        // the request being put together
-	unstarted   bool           // the front call can start, and has not
-	firstRead   arrival
-	oneOp       [1]record.Op // scratch
-	argBytes    []byte       // room for the arguments of short reads
-	argLists    [][]byte     // the args of queued calls, used again once the queue is empty
+	queue        []call
+	queuedWrites int
+	queuedBytes  int
+	lateBytes    int            // the part of that which was taken in past the limits; see shed
+	lag          time.Duration  // how long the last write was in the queue
+	passed       int            // calls at the front that later writes need not wait for
+	questioned   int            // those of them that askAhead has looked at
+	counted      int            // those of them that a write has come behind
+	reading      map[uint64]int // how many of those read a key, by its hash
+	filling      *flight        // the request being put together
+	unstarted    bool           // the front call can start, and has not
+	firstRead    arrival
+	oneOp        [1]record.Op // scratch
+	argBytes     []byte       // room for the arguments of short reads
+	argLists     [][]byte     // the args of queued calls, used again once the queue is empty
 }
 
 // A call is one command on its way to an answer.
@@ -43,6 +44,7 @@ type call struct {
 	queued   time.Duration
 	refusal  string // if set, the answer
 	weight   int
+	cost     int          // of a write that has been admitted
 	query    *store.Query // of a listing, once its arguments are read
 	picks    *picks       // of a read of members, likewise
 	found    *foundKeys
@@ -75,7 +77,7 @@ var keySeed = maphash.MakeSeed()
 func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
 func (c *conn) full() bool {
-	if len(c.queue) >= maxQueued && (len(c.queue) >= maxDeepQueued || c.queuedBytes > maxQueuedBytes/2 || c.streams || !c.deep && !c.deepen()) {
+	if len(c.queue)-c.queuedWrites >= maxQueued || c.queuedWrites >= maxQueuedWrites || c.awaitsShare() {
 		return true
 	}
 	return c.queuedBytes > smallShareBytes && c.queuedBytes > c.share(maxQueuedBytes)
@@ -210,6 +212,9 @@ func (c *conn) retire(k *call) {
 		c.lag = c.now - k.queued
 	} else if k.late {
 		c.lateBytes -= k.weight
+	}
+	if k.cost > 0 {
+		c.portion.open, c.queuedWrites = c.portion.open-k.cost, c.queuedWrites-1
 	}
 	c.queuedBytes -= k.weight
 	clear(k.args)

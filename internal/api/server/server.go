@@ -44,6 +44,8 @@ type Backend interface {
 	Corrected() int64
 	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
 	Write(r *order.Request)
+	// Allowance is what the node's connections may have unanswered, in all.
+	Allowance() order.Allowance
 	// GiveUp says that the app of an earlier Write has been told UNCERTAIN, whatever its outcome.
 	GiveUp(r *order.Request)
 	// Read calls r.Done once, by r.Deadline. It checks freshness and r.Need itself.
@@ -112,12 +114,12 @@ type Server struct {
 	readBytes  atomic.Int64 // and of the fetches
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	backlogged atomic.Int64 // input that they have read and not parsed
-	deepened   atomic.Int32 // connections with a deep queue
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
 	hub        *watch.Hub
 	subscribed atomic.Int64            // bytes of all subscriptions
 	classes    atomic.Pointer[classes] // nil until set
+	admission  admission
 	cursors    cursors
 	audience   audience
 	slow       slowLog

@@ -61,9 +61,12 @@ func (s *sender) noteWrite(k *call) {
 // mayBeLoading reports that the client has been like a bulk load so far, which is harmless to repeat.
 func (c *conn) mayBeLoading() bool { return !c.library && !c.counts }
 
+// slowable reports whether the client would rather wait for any time than be refused.
+func (c *conn) slowable() bool { return c.streams || c.endless && c.mayBeLoading() }
+
 // arrival is when the next command's time began to run.
 func (c *conn) arrival() time.Duration {
-	if c.streams || c.endless && c.mayBeLoading() {
+	if c.slowable() {
 		return c.now
 	}
 	return c.arrived

@@ -18,7 +18,7 @@ func TestTheHeaviestShareWhatTheLighterLeave(t *testing.T) {
 		{[]float64{19e3, 21e3}, 90e3, 20e3, 45e3},
 		{[]float64{10e3, 500e3}, -5e3, 20e3, leastRate},
 	} {
-		if got := fairShare(c.rates, c.room, c.last); got != c.want {
+		if got := FairShare(c.rates, c.room, c.last); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

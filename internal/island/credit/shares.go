@@ -45,12 +45,12 @@ func (ss senders) divide(up, feed float64, last grant) grant {
 	for _, s := range ss {
 		all, bulk, feed = append(all, s.rate), append(bulk, s.bulkRate), feed-(s.rate-s.bulkRate)
 	}
-	return grant{fairShare(all, up, last.all), fairShare(bulk, feed, last.bulk)}
+	return grant{FairShare(all, up, last.all), FairShare(bulk, feed, last.bulk)}
 }
 
-// fairShare is the rate for each at which all together fill the room. What the lighter ones leave goes to the others.
+// FairShare is the rate for each at which all together fill the room. What the lighter ones leave goes to the others.
 // One that sends about as much as the last share, or as the heaviest, may want any amount.
-func fairShare(rates []float64, room, last float64) float64 {
+func FairShare(rates []float64, room, last float64) float64 {
 	slices.Sort(rates)
 	for len(rates) > 1 && rates[0] < min(min(last, rates[len(rates)-1])*2/3, room/float64(len(rates))) {
 		room, rates = room-rates[0], rates[1:]

@@ -50,9 +50,10 @@ type Requester struct {
 	sweepAt time.Duration
 	dueAt   time.Duration // no deadline is earlier
 
-	Credit    credit.Account
-	demand    demand
-	enteredAt time.Duration // when a call last left the backlog for a series
+	Credit     credit.Account
+	demand     demand
+	allowances allowances
+	enteredAt  time.Duration // when a call last left the backlog for a series
 
 	proof    uint64 // the last Route's
 	provedAt time.Duration
@@ -120,6 +121,7 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 	c := &call{Request: r, cameAt: now, size: Cost(r.Ops)}
 	q.open++
 	q.openBytes += c.size
+	q.allowances.add(r.Writer, c.size)
 	if q.open > maxOpenRequests || q.openBytes > maxOpenBytes {
 		q.refuse(c, "this node has too many writes waiting")
 		return
@@ -137,6 +139,9 @@ func (q *Requester) answer(c *call, o Outcome) {
 		q.waiting.remove(c)
 		q.open--
 		q.openBytes -= c.size
+		if q.allowances.add(c.Writer, -c.size); o.Fate == Saved {
+			q.allowances.saved += c.size
+		}
 		q.Floors.Note(c.session(), c.Ops, o)
 		c.Done(o)
 	}
@@ -197,6 +202,7 @@ func (s *series) trim() {
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
 	q.Credit.Fill(now)
 	defer q.Credit.Save()
+	defer q.allot(now, route.RoundTrip)
 	if route.Proof != q.proof {
 		q.proof, q.provedAt = route.Proof, now
 	}

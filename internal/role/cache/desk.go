@@ -98,6 +98,7 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 
 // Flush sends the results so far.
 func (d *Desk) Flush() {
+	d.front.stepAllowance(d.front.now)
 	for _, c := range d.due {
 		d.send(c)
 	}
@@ -117,7 +118,7 @@ func (d *Desk) send(c *caller) {
 		msg = appendChange(msg, c.told.seen, now.seen)
 	}
 	msg = appendFloorChange(appendChange(msg, c.told.listed, now.listed), c.told.under, now.under)
-	msg = append(f.appendLeads(msg, &c.leads), c.results...)
+	msg = append(f.appendLeads(f.allowance.append(msg), &c.leads), c.results...)
 	f.Links.SendBy(c.peer, link.Write, msg, c.sendBy)
 	c.told, c.results, d.msg = now, emptied(c.results, 2*messageBytes), emptied(msg, 2*messageBytes)
 }

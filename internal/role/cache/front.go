@@ -79,12 +79,13 @@ type Front struct {
 	arrivals
 	listing
 	errands
-	gifts   gifts
-	served  served
-	sweepAt time.Duration
-	now     time.Duration // of the last Step
-	budget  budget
-	lookup  lookup
+	gifts     gifts
+	served    served
+	sweepAt   time.Duration
+	now       time.Duration // of the last Step
+	budget    budget
+	allowance allowance
+	lookup    lookup
 
 	// brought covers the tokens of the sessions that sources have served for this
 	// node. All of it is from before broughtTime, on the mesh clock.

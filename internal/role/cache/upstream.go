@@ -154,6 +154,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	}
 	k.listed = readChange(r, k.listed)
 	k.under = readFloorChange(r, k.under)
+	f.readAllowance(now, k, r)
 	if f.ReadLeads(r); k != f.keeper {
 		f.aheadKnown = false
 	} else if !slices.Equal(k.held, *f.held.Load()) {

@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/status"
 	"atoll/internal/island/fresh"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 	"atoll/internal/storage/store"
 )
@@ -54,6 +55,9 @@ func (n *Node) HostReads() uint64 { return n.hostReads.Load() }
 
 // Age is the time since the last proof of freshness, if this boot has had one.
 func (n *Node) Age(now time.Duration) (time.Duration, bool) { return n.lease.Age(now) }
+
+// Allowance says how much the node's apps may have unanswered.
+func (n *Node) Allowance() order.Allowance { return n.front.Allowance() }
 
 // Hopeless reports that the node is alone, so holding a command is no use.
 func (n *Node) Hopeless() bool { return n.hopeless.Load() }

@@ -1,0 +1,125 @@
+package server
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/api/meter"
+	"atoll/internal/island/order"
+)
+
+// refusalPause holds back an overloaded node's refusals. An app that retries at once then comes less often, and refusals share a send.
+const refusalPause = 50 * time.Millisecond
+
+// admission divides the node's allowance among its connections, so that writes past the island's capacity stay here.
+//
+// A connection with up to order.BulkBytes of writes unanswered is light, and never waits. The heavy ones get equal shares
+// of what the light ones leave. One that has its share is not parsed further, which slows a stream. A write is refused
+// at once only where waiting has proved to be no use: see excess.
+type admission struct {
+	open, heavyOpen atomic.Int64 // bytes of unanswered writes
+	heavy           atomic.Int64 // connections
+
+	overloadedUntil atomic.Int64
+	usualOffer      atomic.Int64 // the mean of portion.offered, over the latest writes
+}
+
+// A portion is one connection's part of that.
+type portion struct {
+	open, told int // the second is what admission has of the first
+	limit      int
+	heavy      bool
+
+	outrunsUntil time.Duration // it sends faster than its share is answered, and does not wait
+	offered      float64       // bytes of writes in an overload, halved each second
+	offeredAt    time.Duration
+}
+
+// cost is about the order.Cost of a write. On a cache each is a request.
+func (c *conn) cost(k *call) int {
+	cost := 8 * len(k.args)
+	for _, arg := range k.args[1:] {
+		cost += len(arg)
+	}
+	if c.server.backend.Store() == nil {
+		cost += order.Cost(nil)
+	}
+	return cost
+}
+
+// tellOpen brings the node's totals up to date.
+func (c *conn) tellOpen() {
+	a, p := &c.server.admission, &c.portion
+	heavy := p.open > order.BulkBytes || p.heavy && c.paused || p.open > 0 && c.now < p.outrunsUntil
+	if p.open == p.told && heavy == p.heavy {
+		return
+	}
+	a.open.Add(int64(p.open - p.told))
+	if heavy || p.heavy {
+		a.heavy.Add(int64(bit(heavy) - bit(p.heavy)))
+		a.heavyOpen.Add(int64(bit(heavy)*p.open - bit(p.heavy)*p.told))
+	}
+	p.told, p.heavy = p.open, heavy
+}
+
+// findShare comes before commands are parsed.
+func (c *conn) findShare() {
+	c.tellOpen()
+	a, p := &c.server.admission, &c.portion
+	light, heavy := a.open.Load()-a.heavyOpen.Load(), a.heavy.Load()
+	if !p.heavy {
+		light, heavy = light-int64(p.open), heavy+1
+	}
+	p.limit = max(int((int64(c.server.backend.Allowance().Bytes)-light)/heavy), 0)
+}
+
+// awaitsShare reports whether further commands must wait for answers to the connection's writes.
+func (c *conn) awaitsShare() bool {
+	p := &c.portion
+	return p.open > max(p.limit, order.BulkBytes) && c.now >= p.outrunsUntil
+}
+
+// noteLateWrite tells a client that outruns its share from one with a long pipeline, which ends and is then worth the wait.
+func (c *conn) noteLateWrite() {
+	if c.awaitsShare() && c.blockedAt == 0 && c.heard-c.arrived > c.server.hold/4 {
+		c.portion.outrunsUntil = c.now + c.server.hold/4
+	}
+}
+
+// excess reports whether a write is to be refused without a wait, and when. That goes on for as long as there are such writes.
+func (c *conn) excess(k *call) (refused bool, at time.Duration) {
+	a, p, until := &c.server.admission, &c.portion, c.now+c.server.hold/4
+	if c.now < p.outrunsUntil {
+		if refused = p.open > p.limit; refused {
+			p.outrunsUntil = until
+		}
+		return refused, 0
+	}
+	// Light connections can overload an island too, if they are many. Then only those far below the usual one are spared.
+	allowed := c.server.backend.Allowance()
+	if !allowed.Overloaded && c.now >= time.Duration(a.overloadedUntil.Load()) || c.slowable() {
+		return false, 0
+	}
+	p.offered, p.offeredAt = p.offered*math.Exp2((p.offeredAt-c.now).Seconds())+float64(k.cost), c.now
+	usual := a.usualOffer.Add((int64(p.offered) - a.usualOffer.Load()) / 16)
+	if refused = int(a.open.Load())+p.open-p.told > allowed.Bytes && int64(p.offered) > usual/4; refused {
+		a.overloadedUntil.Store(int64(until))
+	}
+	return refused, c.now + refusalPause
+}
+
+// takeWrite puts a write in the queue, or its refusal.
+func (c *conn) takeWrite(k *call) {
+	refused, at := c.excess(k)
+	if !refused {
+		c.portion.open, c.queuedWrites = c.portion.open+k.cost, c.queuedWrites+1
+		c.enqueue(*k)
+		return
+	}
+	c.countRefused(meter.Write, lateExcess, k)
+	c.addToRun(k, lateExcess)
+	run := c.queue[len(c.queue)-1].run
+	run.due = cmp.Or(run.due, at)
+}

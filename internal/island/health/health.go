@@ -122,15 +122,16 @@ func (m *Monitor) Stalled(from, now, needs time.Duration) {
 	m.lose(now, loop, min(now-from, stuckAfter))
 }
 
-// Copy is how a whole copy follows its island.
+// Copy is how a node's copy follows its island.
 type Copy struct {
-	Lag time.Duration // since it last had all that its island had
-	Cut bool          // it may lack anything, whatever Lag says
+	Whole bool
+	Lag   time.Duration // since it last had all that its island had
+	Cut   bool          // it may lack anything, whatever Lag says
 	// Hosted says that the island has a working host. With none no keeper could do better, so none begins to lag with time alone.
 	Hosted bool
 }
 
-// Step comes in each whole pass. Call it with a Cut copy if the node has none.
+// Step comes in each whole pass.
 func (m *Monitor) Step(now time.Duration, v *view.View, c Copy) {
 	ran, lost := now-max(m.steppedAt, m.wokeAt), m.lost
 	m.watchFeed(now, ran, c)
@@ -138,7 +139,9 @@ func (m *Monitor) Step(now time.Duration, v *view.View, c Copy) {
 		m.lost = max(0, m.lost-ran/forgiveness)
 	}
 	m.lost, m.steppedAt = min(m.lost, slowAfter+Late), now
-	if now < m.lateUntil && (!v.Self.Leaf || m.stall > deadAfter) { // a leaf has no duty to lose, so only operators need to know
+	// A node with no copy can at most stand by, for which only its disk is needed. Of a leaf's, only operators need to know.
+	matters := c.Whole || m.late == disk && !v.Self.Leaf || m.stall > deadAfter
+	if now < m.lateUntil && matters {
 		m.judge(now, v)
 	} else {
 		m.forgetAnswers()

@@ -15,12 +15,12 @@ const ms, holdDown = time.Millisecond, 8 * time.Second
 // A rig is a Monitor with its disk and one neighbour, which answers at once unless it is silent.
 type rig struct {
 	Monitor
-	now, stall time.Duration
-	hung       bool
-	theirs     lateness
-	silent     bool
-	unanswered bool
-	sent       int
+	now, stall  time.Duration
+	hung, cache bool
+	theirs      lateness
+	silent      bool
+	unanswered  bool
+	sent        int
 }
 
 func newRig() *rig {
@@ -45,7 +45,7 @@ func (g *rig) run(d, sync, lag time.Duration) {
 			g.unanswered = false
 			_ = g.Message(g.now, "mate", wire.KindLateness, wire.NewReader(g.theirs.append(nil)))
 		}
-		g.Step(g.now, v, Copy{Lag: lag, Hosted: true})
+		g.Step(g.now, v, Copy{Whole: !g.cache, Lag: lag, Hosted: true})
 	}
 }
 
@@ -105,6 +105,15 @@ func TestASharedStallLeavesNothingAgainstANode(t *testing.T) {
 func TestAWellNodeAsksNothing(t *testing.T) {
 	g := newRig()
 	if g.run(time.Minute, 200*ms, time.Second); g.sent > 0 || g.Health() != 0 {
+		t.Errorf("it sent %d questions, and its health is %v", g.sent, g.Health())
+	}
+}
+
+// Hundreds may be short of processor time at once, and their keepers have more to do than answer them.
+func TestAStarvedCacheAsksNothing(t *testing.T) {
+	g := newRig()
+	g.cache = true
+	if g.freezes(10, 400*ms, 20*ms); g.sent > 0 || g.Slow() {
 		t.Errorf("it sent %d questions, and its health is %v", g.sent, g.Health())
 	}
 }

@@ -19,7 +19,7 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 	grace := n.grace(view.Ready)
 	lag, ok := n.lease.Lag(now, grace)
 	ok = ok && now-lag > n.lastAlone
-	n.health.Step(now, n.view, health.Copy{Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace})
+	n.health.Step(now, n.view, health.Copy{Whole: n.whole(), Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace})
 	n.mesh.AnnounceHealth(n.ownHealth())
 
 	_, hosting := n.duty.(*order.Host)
@@ -34,7 +34,7 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 func (n *Node) ownHealth() view.Health {
 	h := n.health.Health()
 	if !n.whole() {
-		h &^= view.Slow | view.Lagging
+		h &^= view.Lagging
 	}
 	if n.health.DiskStalled() && !n.epochSaved() {
 		h |= view.Unsaved

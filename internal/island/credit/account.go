@@ -2,7 +2,6 @@ package credit
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"time"
 
@@ -14,8 +13,6 @@ const (
 	BulkBytes, OrdinaryRate = 4 << 10, 32 << 10
 	// Between sites, bulk work begins at firstRate. It doubles in the time that word of a queue takes to come.
 	firstRate = 256 << 10
-	// writerMemory is longer than a write is held.
-	writerMemory = 4 * time.Second
 	// savedBytes is how much ordinary credit outlasts a stall. So few bytes fill no link.
 	savedBytes = 16 << 10
 )
@@ -76,9 +73,6 @@ func (a *Account) Came(now time.Duration, from record.Writer, size int) (ordinar
 	return true
 }
 
-// Nodes is how many have lately made ordinary writes through the keeper, or 1.
-func (a *Account) Nodes() int { return max(len(a.paidTo), 1) }
-
 // Fill comes before a round of spending.
 func (a *Account) Fill(now time.Duration) {
 	elapsed := now - a.filledAt
@@ -92,11 +86,7 @@ func (a *Account) Fill(now time.Duration) {
 	case a.bulk.tokens >= 0 && a.tried > firstRate: // the links may have changed by the time that it is next needed
 		a.tried = max(a.tried*math.Exp2(-doublings/16), firstRate)
 	}
-	if now/time.Second != a.filledAt/time.Second {
-		maps.DeleteFunc(a.paidTo, func(_ record.Writer, to time.Duration) bool { return now-to > writerMemory })
-	}
-	nodes := float64(a.Nodes())
-	a.all.rate, a.bulk.rate, a.filledAt = nodes*cmp.Or(a.granted.all, unlimited), min(a.tried, nodes*cmp.Or(a.granted.bulk, unlimited)), now
+	a.all.rate, a.bulk.rate, a.filledAt = cmp.Or(a.granted.all, unlimited), min(a.tried, cmp.Or(a.granted.bulk, unlimited)), now
 	a.all.fill(min(elapsed, 2*tick))
 	a.bulk.fill(min(elapsed, 2*tick))
 }

@@ -73,7 +73,7 @@ type Granter struct {
 	reports  []report // at the host
 }
 
-// A grant is in bytes a second, for each node that writes. A keeper pools those of the nodes that it serves.
+// A grant is in bytes a second, for each keeper.
 type grant struct {
 	all  float64
 	bulk float64 // beside its ordinary writes
@@ -99,8 +99,8 @@ func (g *Granter) SetPlace(p Place) {
 	g.place, g.Account.place = p, p
 }
 
-// Passed notes requests on their way up.
-func (g *Granter) Passed(s Sending) { g.senders.note(s) }
+// Passed notes a keeper's requests on their way up, and how many of their bytes were not ordinary.
+func (g *Granter) Passed(keeper uint64, bytes, bulk int) { g.senders.note(keeper, bytes, bulk) }
 
 // Due reports whether it is time to Step.
 func (g *Granter) Due(now time.Duration) bool { return now-g.tickAt >= tick }

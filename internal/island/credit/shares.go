@@ -6,38 +6,32 @@ import (
 )
 
 // leastRate lets a keeper find out that a queue has gone.
-const leastRate = 256
+const leastRate = 1 << 10
 
 // senders has the recent rates of the keepers whose requests pass through a node.
 type senders []sender
 
-// A Sending is some of a keeper's requests.
-type Sending struct {
-	Keeper      uint64
-	Nodes       int // that write through it
-	Bytes, Bulk int // in all, and as bulk work
-}
-
 type sender struct {
-	Sending        // in this tick
+	keeper         uint64
+	bytes, bulk    int // in this tick
 	rate, bulkRate float64
 }
 
-func (ss *senders) note(more Sending) {
-	i := slices.IndexFunc(*ss, func(s sender) bool { return s.Keeper == more.Keeper })
+func (ss *senders) note(keeper uint64, bytes, bulk int) {
+	i := slices.IndexFunc(*ss, func(s sender) bool { return s.keeper == keeper })
 	if i < 0 {
-		i, *ss = len(*ss), append(*ss, sender{})
+		i, *ss = len(*ss), append(*ss, sender{keeper: keeper})
 	}
 	s := &(*ss)[i]
-	s.Sending = Sending{more.Keeper, max(more.Nodes, 1), s.Bytes + more.Bytes, s.Bulk + more.Bulk}
+	s.bytes, s.bulk = s.bytes+bytes, s.bulk+bulk
 }
 
 func (ss *senders) step(elapsed time.Duration) {
 	for i := range *ss {
 		s := &(*ss)[i]
-		s.rate += (float64(s.Bytes)/elapsed.Seconds() - s.rate) / 4
-		s.bulkRate += (float64(s.Bulk)/elapsed.Seconds() - s.bulkRate) / 4
-		s.Bytes, s.Bulk = 0, 0
+		s.rate += (float64(s.bytes)/elapsed.Seconds() - s.rate) / 4
+		s.bulkRate += (float64(s.bulk)/elapsed.Seconds() - s.bulkRate) / 4
+		s.bytes, s.bulk = 0, 0
 	}
 	*ss = slices.DeleteFunc(*ss, func(s sender) bool { return s.rate < 1 })
 }
@@ -49,10 +43,7 @@ func (ss senders) divide(up, feed float64, last grant) grant {
 	}
 	var all, bulk []float64
 	for _, s := range ss {
-		feed -= s.rate - s.bulkRate
-		for range s.Nodes {
-			all, bulk = append(all, s.rate/float64(s.Nodes)), append(bulk, s.bulkRate/float64(s.Nodes))
-		}
+		all, bulk, feed = append(all, s.rate), append(bulk, s.bulkRate), feed-(s.rate-s.bulkRate)
 	}
 	return grant{FairShare(all, up, last.all), FairShare(bulk, feed, last.bulk)}
 }

@@ -1,14 +1,12 @@
 package order
 
 import (
-	"math"
 	"time"
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
-	"atoll/internal/island/credit"
 	"atoll/internal/island/stock"
 )
 
@@ -74,7 +72,6 @@ type bundle struct {
 	epoch  epoch.Tag
 	ticket uint64
 	round  uint64 // see sender
-	nodes  int    // that write through the requester
 	bulk   int    // so many of its bytes went as bulk work
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
@@ -95,19 +92,19 @@ type bundle struct {
 
 // appendHeader starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) appendHeader(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests, byte(min(u.nodes, math.MaxUint8))), u.ticket), uint64(u.bulk))
+	b = wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests), u.ticket), uint64(u.bulk))
 	b = wire.AppendUint(wire.AppendFixed(b, uint64(u.epoch)), u.round)
 	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
 
-// SendingOf reads only the start of a bundle.
-func SendingOf(bundle []byte) credit.Sending {
+// SenderOf reads from a bundle whose it is, and how many of its bytes went as bulk work.
+func SenderOf(bundle []byte) (ticket uint64, bulk int) {
 	r := wire.NewReader(bundle)
-	return credit.Sending{Bytes: len(bundle), Nodes: int(r.Byte()), Keeper: r.Fixed(), Bulk: int(min(r.Uint(), uint64(len(bundle))))}
+	return r.Fixed(), int(min(r.Uint(), uint64(len(bundle))))
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), nodes: int(r.Byte()), ticket: r.Fixed(), bulk: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
+	u := bundle{size: r.Len(), ticket: r.Fixed(), bulk: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	u.coming, u.body = readComing(r), r.Rest()
 	if err := r.Err(); err != nil {

@@ -3,6 +3,7 @@ package order
 import (
 	"time"
 
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -18,8 +19,8 @@ const (
 	leastPatience = 50 * time.Millisecond
 	// drainTime is how long answers may take when all nodes begin to send their backlogs. So few writes as fewWrites are no backlog.
 	drainTime, fewWrites = 300 * time.Millisecond, 32
-	// maxSentBytes bounds what is on its way, whatever the credit. A keeper of many nodes may have a second of the OrdinaryRate for each.
-	maxSentBytes = 512 << 10
+	// These bound what is on its way, whatever the credit.
+	maxSentRequests, maxSentBytes = epoch.MaxGaps, 512 << 10
 )
 
 // Links are reliable, so a request is lost only when a route changes, and a late
@@ -144,8 +145,7 @@ func (q *Requester) tooLate(now time.Duration, c *call) bool {
 
 func (q *Requester) appendHeader(b []byte, coming *Coming, bulk int) []byte {
 	s := q.current
-	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, nodes: q.Credit.Nodes(), bulk: bulk,
-		floor: s.first, first: max(q.unsent, s.first), coming: coming}.appendHeader(b)
+	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, bulk: bulk, floor: s.first, first: max(q.unsent, s.first), coming: coming}.appendHeader(b)
 }
 
 // admit moves waiting calls into the current series, as far as there is credit, and returns when there will be more.
@@ -162,7 +162,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	}
 	hostHolds := route.HostHolds.Union(s.own)
 	merging := !hostHolds.Covers(q.Replica.Seen())
-	for s.bytes < max(maxSentBytes, q.Credit.Nodes()*OrdinaryRate) {
+	for s.open < maxSentRequests && s.bytes < maxSentBytes {
 		c := q.waiting.next(q.demand.overloaded)
 		if c == nil {
 			break

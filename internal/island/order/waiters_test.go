@@ -76,12 +76,12 @@ func TestASlowAnswerHoldsUpOnlyItsOwnLanes(t *testing.T) {
 func TestARequestThatWaitsDoesNotCloseTheWindow(t *testing.T) {
 	m := newMergingOffice(t)
 	slow, saved := m.write(0, addOne("slow")), 0
-	for i := range 3 * epoch.MaxGaps {
+	for i := range 3 * maxSentRequests {
 		if m.submit(1, set("k", "v"), func(Outcome) { saved++ }); i%256 == 0 {
 			m.turn()
 		}
 	}
-	if m.settle(); saved != 3*epoch.MaxGaps || slow.Fate != Uncertain {
+	if m.settle(); saved != 3*maxSentRequests || slow.Fate != Uncertain {
 		t.Errorf("%d writes passed one that ended as %+v", saved, slow)
 	}
 }

@@ -76,7 +76,8 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	case wire.KindReport, wire.KindFull:
 		class = link.Control
 	case wire.KindRequests:
-		n.granter.Passed(order.SendingOf(msg[3:]))
+		keeper, bulk := order.SenderOf(msg[3:])
+		n.granter.Passed(keeper, len(msg), bulk)
 	}
 	switch {
 	case n.elector.Elected() == n.cfg.ID:

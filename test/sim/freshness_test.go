@@ -30,6 +30,7 @@ var farReaders = []string{"b-1", "b-4"}
 
 // burst saves n values through a node. Six of them take a second of thinPair's link.
 func (b bench) burst(node string, n int) {
+	b.overdraw(n * 60 << 10)
 	for i := range n {
 		b.set(node, fmt.Sprint("big", i), string(check.AppendValue(nil, uint32(i), check.FirstID, 60<<10)))
 	}

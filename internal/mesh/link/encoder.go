@@ -120,7 +120,7 @@ func (l *link) crowded() bool {
 	for class := range Backlog {
 		waiting += l.out[class].unsent() + l.out[class].lost.len()*MaxPacket
 	}
-	return float64(waiting) > l.control.live.rate*max(0.02, l.rtt.least().Seconds()/2)
+	return float64(waiting) > l.control.live.rate*max(0.02, l.rtt.least().Seconds()/16)
 }
 
 // protect makes a packet's live frames a symbol, if repairs may follow. It returns 0 if not.
@@ -164,7 +164,7 @@ func (l *link) refillRepairs(now time.Duration) float64 {
 	savings := float64(repairSavings)
 	if l.watch.spares() {
 		allowance, savings = sparingAllowance, sparingAllowance
-	} else if l.rtt.long() && !l.hasRoom() {
+	} else if l.rtt.long() && (!l.hasRoom() || l.out[Write].end+l.out[Feed].end == 0) { // several links that carry only adverts share the path
 		allowance /= 8
 	}
 	c.budget, c.filledAt = min(c.budget+allowance*(now-c.filledAt).Seconds(), savings), now

@@ -78,7 +78,7 @@ func (m *feedMemory) usual() float64 { return m.lasting.rate * (1 - m.saving) }
 // one that started at the rate of a past burst would lose a third of its packets for seconds.
 func (m *feedMemory) rateFor(rtt *roundTrip) float64 {
 	if rtt.long() && m.toldAt > 0 {
-		return max(m.present, leastLongFeed)
+		return max(m.present, min(m.peak.rate, lightRate/lightMargin), leastLongFeed)
 	}
 	return m.peak.rate
 }

@@ -165,6 +165,9 @@ func (m *Mesh) greet(now time.Duration) {
 		case stranger && !nb.heard && now < nb.patientUntil && !nb.found && !m.likelyWanted(now, n) && !m.onlyWayBack(now, n, nb.cost.value):
 			m.greetAt = min(m.greetAt, nb.patientUntil, now+searchGap)
 			continue
+		case stranger && !nb.heard && now < m.turnOf(now, nb):
+			m.greetAt = min(m.greetAt, m.turnOf(now, nb))
+			continue
 		case stranger && busy >= maxGreetings:
 			m.greetAt = min(m.greetAt, now+greetWindow/2)
 			continue
@@ -182,6 +185,16 @@ func (m *Mesh) greet(now time.Duration) {
 			m.opened(nb)
 		}
 	}
+}
+
+// turnOf is when a link that is back from a break may open. On a long path the one that was in the tree goes first.
+// Or the route would take each as it opens, and every change sends all held writes and missed batches again.
+func (m *Mesh) turnOf(now time.Duration, nb *neighbour) time.Duration {
+	h := m.historyOf(nb.node, nb.boot)
+	if nb.cost.value > greetPatience && lately(now, h.leftAt) && h.inTreeAt < h.leftAt-realSilence && m.self.hub && nb.node.inSite < hubs {
+		return nb.upAt + greetPatience
+	}
+	return nb.upAt
 }
 
 // likelyWanted guesses whether the plan will want a link to a stranger.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -45,14 +46,14 @@ type congestion struct {
 
 	capacity    float64 // what the path carried when it was last full, or has carried since
 	knownUntil  time.Duration
-	knownBefore time.Duration // knownUntil, but for the present queue
 	queuedUntil time.Duration // waryPeriod after the last queue
 	crampedAt   time.Duration // when there was last a long one
 	emptyAt     time.Duration // when there was last none
 
-	recent fates // since they were last enough to judge by
-	calmly fates // lately, with no long queue
-	queued fates // in the present long queue
+	plateau plateau
+	recent  fates // since they were last enough to judge by
+	calmly  fates // lately, with no long queue
+	queued  fates // in the present long queue
 }
 
 func newCongestion(now time.Duration, feed float64, rtt *roundTrip) congestion {
@@ -155,66 +156,17 @@ func (c *congestion) packetSize() int {
 func (c *congestion) steer(now time.Duration, r reading, rtt *roundTrip) {
 	// A long path cannot be steered as finely, and a slow one takes time to send a packet.
 	noise := rtt.least()/64 + seconds(float64(c.packetSize())/max(c.live.rate, c.live.retreat.most))
-	target := liveQueue + noise
-	// One slow reading may be a pause on the way.
-	lasting := min(r.queue, c.last.queue)
-	queued := max(r.queue, c.last.queue) > target/2
-	// A node that steps late sends a burst, whose overflow says little of the rate.
-	if r.spills = c.spills(r, queued) && r.sentAt > rtt.trustFrom+longestWait; r.spills || queued { // what a full queue drops has not used the path
-		lately := r.fates
-		lately.add(c.last.fates)
-		share := min(max(1-lately.loss(), 0.1)/max(1-c.calmly.loss(), 0.6), 1)
-		r.carried, r.backlog = r.carried*share, r.backlog*share
-	}
-	// A link with nothing waiting keeps its rate for when the feed comes its way.
-	pushes := c.live.limited || c.backlog.limited
-	switch c.capacity = max(c.capacity, c.total); {
-	case r.spills || pushes && lasting > longestWait+noise:
-		c.capacity, c.knownUntil = max(r.carried, c.last.carried/2), now+capacityMemory
-		c.total, c.live.rate = c.capacity, min(c.live.rate, max(2*c.capacity, minRate))
-	case pushes && now < c.knownUntil && r.queue > target/2:
-		c.knownUntil = now + capacityMemory
-	}
-	if r.queue > longestWait || r.spills && r.queue > target {
-		c.crampedAt = now
-	}
-	if r.spills || r.queue <= target {
-		c.knownBefore = c.knownUntil
-	}
-	if c.live.limited && r.queue > target || r.queue > liveQueue/3+noise && rtt.least() < 2*shortPath {
-		c.queuedUntil = now + waryPeriod
-	}
-
-	// Like a feed, backlog may keep so many bytes in the queue. Links on one path so get equal shares.
-	c.total += (min(r.carried, r.offered) - c.total) / 16
-	c.usual += (r.carried - r.backlog - c.usual) / 16
-	feed := max(c.steadyFeed, c.usual) * c.share
-	kept := 4*MaxPacket + feed*liveQueue.Seconds()/2
-	lower := min(max(seconds(kept/c.backlog.rate), backlogQueue), liveQueue/2) + noise
-	aim := func(target time.Duration) time.Duration {
-		if now-c.emptyAt > leastPeriod/2 { // an empty queue now and then keeps the least delay true
-			return -target
-		}
-		return target
-	}
+	c.learn(now, &r, noise, rtt)
 	if r.queue <= noise || now-c.emptyAt > leastPeriod/2+2*rtt.smooth {
 		c.emptyAt = now
 	}
-	if c.live.limited || r.spills {
-		c.live.follow(now, r, r.carried, aim(target), c.owed(now), rtt)
+	if target := liveQueue + noise; c.live.limited || r.spills {
+		c.live.follow(now, r, r.carried, c.aim(now, target), c.owed(now), rtt)
 	} else if c.live.retreat = (retreat{}); r.queue < target {
 		c.raise(c.within(now, c.start))
 	}
 	if c.backlog.limited {
-		// A merge must end, so backlog keeps the feed's rate too until the path is full, and always a little.
-		floor := r.carried / 16
-		if now >= c.knownUntil && !c.live.limited {
-			floor = max(floor, feed)
-		}
-		if r.queue > lower { // the path has no more for live traffic either
-			c.live.rate = min(c.live.rate, max(2*c.total, c.within(now, c.start), minRate))
-		}
-		c.backlog.follow(now, r, r.backlog, aim(lower), floor, rtt)
+		c.steerBacklog(now, r, noise, rtt)
 	} else if c.backlog.inFlight == 0 { // the next transfer must not start with a flood
 		c.backlog.rate, c.backlog.fullAt, c.backlog.retreat = c.backlog.rate/2, 0, retreat{}
 		c.raise(min(c.live.rate, c.within(now, startRate)))
@@ -222,21 +174,103 @@ func (c *congestion) steer(now time.Duration, r reading, rtt *roundTrip) {
 	c.last, c.live.limited, c.backlog.limited = r, false, false
 }
 
+// learn corrects a reading for overflow, and notes what it says of the path.
+func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, rtt *roundTrip) {
+	target := liveQueue + noise
+	queued := max(r.queue, c.last.queue) > target/2
+	// A node that steps late sends a burst, whose overflow says little of the rate.
+	if r.spills = c.spills(*r, queued) && r.sentAt > rtt.trustFrom+longestWait; r.spills || queued {
+		lately := r.fates
+		lately.add(c.last.fates)
+		passed := min(max(1-lately.loss(), 0.1)/max(1-c.calmly.loss(), 0.6), 1)
+		r.carried, r.backlog = r.carried*passed, r.backlog*passed
+	}
+	if r.queue > longestWait || r.spills && r.queue > target {
+		c.crampedAt = now
+	}
+	if c.live.limited && r.queue > target || r.queue > liveQueue/3+noise && rtt.least() < 2*shortPath {
+		c.queuedUntil = now + waryPeriod
+	}
+	// A link with little to send did not fill the path. It keeps its rate for when the feed comes its way.
+	pushes := c.live.limited || c.backlog.limited
+	r.spills = r.spills && (pushes || r.offered > c.live.rate/4)
+	flat := c.plateau.note(*r, c.last, queued) && r.queue > target && now >= c.knownUntil
+	switch c.capacity = max(c.capacity, c.total); {
+	case r.spills || pushes && (flat || min(r.queue, c.last.queue) > longestWait+noise): // one slow reading may be a pause on the way
+		c.capacity, c.knownUntil = max(r.carried, c.last.carried/2), now+capacityMemory
+		c.total, c.usual, c.live.rate = c.capacity, min(c.usual, c.capacity), min(c.live.rate, max(2*c.capacity, minRate))
+	case pushes && now < c.knownUntil && queued:
+		c.knownUntil = now + capacityMemory
+	}
+	c.total += (min(r.carried, r.offered) - c.total) / 16
+	c.usual += ((r.carried-r.backlog)*min(r.offered/r.carried, 1) - c.usual) / 16
+}
+
+// A plateau tells a full path from a busy processor before either overflows: the path carries the same, whatever is offered.
+type plateau struct {
+	readings     int
+	moved, apart float64 // how far carried has been from its last value, and from offered
+}
+
+func (p *plateau) note(r, last reading, queued bool) (flat bool) {
+	if !queued {
+		*p = plateau{}
+		return false
+	}
+	p.readings++
+	p.moved, p.apart = p.moved+math.Abs(r.carried-last.carried), p.apart+math.Abs(r.carried-min(r.offered, 2*r.carried))
+	return p.readings >= 6 && p.moved < p.apart/2
+}
+
+// aim empties the queue now and then, which keeps the least delay true.
+func (c *congestion) aim(now, target time.Duration) time.Duration {
+	if now-c.emptyAt > leastPeriod/2 {
+		return -target
+	}
+	return target
+}
+
+func (c *congestion) steerBacklog(now time.Duration, r reading, noise time.Duration, rtt *roundTrip) {
+	// Backlog may keep about as many bytes in the queue as a feed does. Links on one path so get equal shares.
+	feed := max(c.steadyFeed, c.usual) * c.share
+	kept := 4*MaxPacket + feed*liveQueue.Seconds()/2
+	target := min(max(seconds(kept/c.backlog.rate), backlogQueue), liveQueue/2) + noise
+	// A merge must end, so it keeps the feed's rate too until the path is full, and always a little.
+	floor := r.carried / 16
+	if now >= c.knownUntil && !c.live.limited {
+		floor = max(floor, feed)
+	}
+	if r.queue > target { // the path has no more for live traffic either
+		c.live.rate = min(c.live.rate, max(searchGain*c.total, c.within(now, c.start), minRate))
+	}
+	c.backlog.follow(now, r, max(r.carried-c.usual, r.carried/32), c.aim(now, target), floor, rtt)
+}
+
+// charge takes a paced packet. Backlog fills the lulls of its link's live traffic, and pauses for its bursts.
+func (c *congestion) charge(p *sent) {
+	c.lane(p.backlog).charge(p)
+	if n := &c.backlog; !p.backlog && n.inFlight > 0 {
+		n.tokens = max(n.tokens-float64(p.size), -n.pace()*longestWait.Seconds())
+	}
+}
+
 // follow applies the rule to a lane that has more to send.
 func (n *lane) follow(now time.Duration, r reading, carried float64, target time.Duration, floor float64, rtt *roundTrip) {
-	turn := loop(rtt) + liveQueue // a reading takes time too
+	turn := loop(rtt) + r.back + max(r.span, liveQueue)
 	gain := max((turn+target).Seconds()/(turn+r.queue).Seconds(), 0.5)
 	sure := carried * min(r.offered/r.carried, 1) // packets that were held up arrive in a bunch
 	switch {
 	case r.spills:
 		n.rate, n.fullAt = max(min(gain, 1)*sure, n.rate/4, minRate), now
 	case r.queue <= target/3:
-		if n.fullAt == 0 || now-n.fullAt > 3*turn {
-			gain = max(gain, searchGain, (loop(rtt)+target*2/3).Seconds()/loop(rtt).Seconds())
+		if n.fullAt == 0 || now-n.fullAt > 2*turn+slowBeat {
+			gain = max(gain, searchGain, 1+target.Seconds()/(turn-liveQueue).Seconds()*2/3)
+		} else {
+			gain = min(gain, searchGain)
 		}
 		n.rate = max(n.rate, gain*sure)
 	case r.queue > target || carried*r.offered/r.carried > n.rate/2: // or else it had less to send then
-		n.rate, n.fullAt = max(gain*carried, n.rate/2, min(n.rate, floor), minRate), now
+		n.rate, n.fullAt = max(min(gain, searchGain)*carried, n.rate/2, min(n.rate, floor), minRate), now
 	}
 	if r.spills || r.queue <= cmp.Or(n.retreat.target, target.Abs()) {
 		n.retreat = retreat{}
@@ -272,5 +306,6 @@ func (c *congestion) apply(now time.Duration, rtt *roundTrip) {
 	flight, spare := loop(rtt)+c.last.back, float64(2*c.packetSize())
 	queued := min(c.live.rate, max(c.capacity, startRate)) * liveQueue.Seconds()
 	c.live.window = spare + max(c.live.rate*flight.Seconds()+queued, min(c.live.rate, c.owed(now))*(flight+longestWait).Seconds())
-	c.backlog.window = spare + c.backlog.rate*(flight+min(c.last.queue, longestWait)+backlogQueue).Seconds()
+	c.backlog.lent = c.usual
+	c.backlog.window = spare + c.backlog.pace()*(flight+min(c.last.queue, longestWait)+backlogQueue).Seconds()
 }

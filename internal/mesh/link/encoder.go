@@ -107,7 +107,9 @@ func (c *encoder) appendRepair(b []byte, packet uint64) []byte {
 
 // redundant reports whether the link should spend bytes to save time: it loses
 // packets, and has room to spare. On a long path a few repairs take less time than resends even with no room.
-func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && (l.rtt.long() || l.hasRoom()) }
+func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && (l.resendsLate() || l.hasRoom()) }
+
+func (l *link) resendsLate() bool { return l.rtt.least()+l.control.last.back > longPath }
 
 func (l *link) hasRoom() bool {
 	return !l.control.nearlyFull(l.e.now) && (!l.watch.spares() || l.rtt.smooth > longPath) && !l.crowded()
@@ -135,7 +137,7 @@ func (l *link) protect(now time.Duration, frames []byte) (symbol uint64) {
 	}
 	if l.watch.spares() {
 		share = 0
-	} else if l.rtt.long() && !l.hasRoom() {
+	} else if l.resendsLate() && !l.hasRoom() {
 		share = min(0.06+2*loss, 0.2)
 	}
 	c.budget += share * float64(len(frames))
@@ -164,7 +166,7 @@ func (l *link) refillRepairs(now time.Duration) float64 {
 	savings := float64(repairSavings)
 	if l.watch.spares() {
 		allowance, savings = sparingAllowance, sparingAllowance
-	} else if l.rtt.long() && (!l.hasRoom() || l.out[Write].end+l.out[Feed].end == 0) { // several links that carry only adverts share the path
+	} else if l.resendsLate() && (!l.hasRoom() || l.out[Write].end+l.out[Feed].end == 0) { // several links that carry only adverts share the path
 		allowance /= 8
 	}
 	c.budget, c.filledAt = min(c.budget+allowance*(now-c.filledAt).Seconds(), savings), now

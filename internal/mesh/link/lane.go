@@ -7,6 +7,7 @@ const paceQuantum = time.Millisecond
 // A lane paces one kind of traffic and bounds how much of it is in flight. Rates are in bytes a second.
 type lane struct {
 	rate     float64
+	lent     float64 // more, for which the other lane's packets are charged too
 	window   float64
 	burst    time.Duration // how much unused rate it saves up
 	tokens   float64
@@ -20,17 +21,19 @@ type lane struct {
 	retreat retreat
 }
 
+func (n *lane) pace() float64 { return n.rate + n.lent }
+
 // refill adds the tokens that the time has earned.
 func (n *lane) refill(now time.Duration) {
 	saved := n.burst
 	if n.paused { // a late step must not cost the lane its rate
 		saved = max(saved, min(now-n.filledAt, longestWait))
 	}
-	depth := max(n.rate*saved.Seconds(), 2*MaxPacket)
+	depth := max(n.pace()*saved.Seconds(), 2*MaxPacket)
 	if n.paused = false; now == n.filledAt {
 		depth = max(depth, n.tokens)
 	}
-	n.tokens, n.filledAt = min(n.tokens+n.rate*(now-n.filledAt).Seconds(), depth), now
+	n.tokens, n.filledAt = min(n.tokens+n.pace()*(now-n.filledAt).Seconds(), depth), now
 }
 
 // openAt is when the lane can take a packet: never, if it needs an ack first.
@@ -44,9 +47,9 @@ func (n *lane) openAt(now time.Duration) time.Duration {
 	case n.tokens <= 0:
 		n.limited, n.paused = true, true
 		if n.fullAt == 0 && n.rate < lightRate/2 { // a train may show that the path has more
-			return now + seconds((MaxPacket*9/8-n.tokens)/n.rate)
+			return now + seconds((MaxPacket*9/8-n.tokens)/n.pace())
 		}
-		return now + max(seconds(-n.tokens/n.rate), paceQuantum)
+		return now + max(seconds(-n.tokens/n.pace()), paceQuantum)
 	}
 	return now
 }

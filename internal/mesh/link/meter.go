@@ -18,6 +18,7 @@ func stampOf(t time.Duration) stamp { return stamp(t / stampUnit) }
 // A reading is what became of a run of packets that were sent in a row.
 type reading struct {
 	sentAt           time.Duration // the first of them
+	span             time.Duration // of their acks
 	offered, carried float64       // the rates at which they left, and crossed the path
 	backlog          float64       // its part of carried
 	queue, back      time.Duration // standing on the way out, and on the way back
@@ -92,7 +93,7 @@ func (m *meter) sample(now, sentAt, trip time.Duration, arrived stamp, rtt *roun
 	sending := max(sentAt-m.fromAt, paceQuantum).Seconds()
 	crossing := max(sending+(m.way-m.fromWay).Seconds(), sending/2)
 	r = reading{
-		sentAt: m.fromAt, offered: float64(m.bytes) / sending, carried: float64(m.bytes) / crossing, backlog: float64(m.backlogBytes) / crossing,
+		sentAt: m.fromAt, span: min(now-m.firstAt, longestWait), offered: float64(m.bytes) / sending, carried: float64(m.bytes) / crossing, backlog: float64(m.backlogBytes) / crossing,
 		queue: max(out-jitter, 0), peak: m.mostWay - m.leastWay + out, back: both - max(out, 0), fates: m.fates,
 	}
 	rtt.standing = m.leastTrip

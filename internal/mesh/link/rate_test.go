@@ -123,3 +123,22 @@ func TestAFloodKeepsADeepQueueShort(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeBothWaysSettlesOnAThinRadio(t *testing.T) {
+	for seed := range uint64(6) {
+		m := &medium{rtt: 15 * ms, jitter: 4 * ms, loss: 0.02, burst: 2, mbit: 1.5}
+		w, a, b := farPair(t, seed, 2.5, m)
+		c, d := w.pair()
+		up, down := steady(a, b, Write, 100, 100, 1000), steady(b, a, Write, 20, 100, 9000)
+		there, back := flood(a, b, Backlog), flood(b, a, Backlog)
+		w.run(time.Second)
+		first := m.ways[0].overflows + m.ways[1].overflows
+		w.run(19 * time.Second)
+		later := m.ways[0].overflows + m.ways[1].overflows - first
+		goodput := mbit(up.bytes+down.bytes+there.bytes+back.bytes, 2*20*time.Second)
+		t.Logf("%d overflows and then %d; %.2f Mbit/s; p99 %v and %v", first, later, goodput, up.quantile(0.99), down.quantile(0.99))
+		atMost(t, "overflows after the first second", later, 40)
+		atLeast(t, "Mbit/s", goodput, 0.7*m.mbit)
+		atLeast(t, "an idle neighbour's rate", c.byPeer[d.id].control.live.rate, m.mbit*1e6/8)
+	}
+}

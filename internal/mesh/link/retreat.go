@@ -48,7 +48,11 @@ func (t *retreat) waits(now time.Duration, inFlight int) bool {
 func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip) {
 	t := n.retreat
 	n.retreat = retreat{}
-	if queue := min(c.meter.way-c.meter.least.get(), c.last.queue); queue > t.target {
+	queue := min(c.meter.way-c.meter.least.get(), c.last.queue)
+	if n == &c.backlog { // the link's live traffic has gone on
+		queue -= seconds(float64(c.live.inFlight) / t.all)
+	}
+	if queue > t.target {
 		rtt.rebase(now, max(trip, rtt.least()))
 		c.meter.least.reset(now, c.meter.least.get()+queue)
 		// A path carries less while others fill its queue.

@@ -235,7 +235,7 @@ func (l *link) emit(now time.Duration, to netip.AddrPort, packet []byte, p sent)
 		p.fate = untold
 	}
 	if p.size > 0 {
-		l.control.lane(p.backlog).charge(&p)
+		l.control.charge(&p)
 	}
 	packet, p.salt = l.session.seal(now, packet, l.flight.next(), uint32(l.e.cfg.Rand.Uint64()))
 	p.length = uint16(len(packet))

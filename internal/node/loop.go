@@ -35,6 +35,7 @@ type loop struct {
 	lanes [replica.Lanes]*mailbox[func()]
 	work  sync.WaitGroup
 	pacer Pacer
+	idle  idleMeter
 	rand  rand.ChaCha8
 
 	addresses, seeds []netip.AddrPort      // at boot
@@ -133,7 +134,10 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 		l.udp.flush()
 		return false, nil
 	}
-	l.pacer.NotePass(now, bootTime()-due)
+	took := bootTime() - due
+	if l.pacer.NotePass(now, took); l.node.Store() != nil {
+		l.idle.step(now, took, &l.pacer)
+	}
 	resting := l.rest.Step(now, taken+len(events), l.node.Store() != nil) > 0
 	return true, l.planRest(now, next, resting, drivesApps)
 }

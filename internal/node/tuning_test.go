@@ -70,21 +70,21 @@ func TestLongJobsTakeWhatTheLoopLeaves(t *testing.T) {
 	var p Pacer
 	var now time.Duration
 	for _, c := range []struct {
-		lane               replica.Lane
-		pass, worked, want time.Duration
+		pass, worked, dueIn, want time.Duration
 	}{
-		{replica.BulkLane, easyPass, time.Second, 0},
-		{replica.BulkLane, 2 * easyPass, stint / 2, 0},
-		{replica.BulkLane, 2 * easyPass, stint, stint},
-		{replica.BulkLane, time.Second, stint, mergeSleeps * stint},
-		{replica.CheckpointLane, time.Second, stint, checkpointSleeps * stint},
-		{replica.CheckpointLane, time.Second, time.Second, longestSleep},
-		{replica.CheckpointLane, easyPass / 2, time.Second, 0},
+		{easyPass, time.Second, 0, 0},
+		{2 * easyPass, stint / 2, 0, 0},
+		{2 * easyPass, stint, 0, stint},
+		{time.Second, stint, 0, overdueSleeps * stint},
+		{time.Second, stint, 7 * stint, 7 * stint},
+		{time.Second, stint, time.Hour, mostSleeps * stint},
+		{time.Second, time.Second, time.Hour, longestSleep},
+		{easyPass / 2, time.Second, time.Hour, 0},
 	} {
 		now += time.Minute
 		p.NotePass(now, c.pass)
-		p.Began(now, c.lane)
-		if got := p.SleepAt(now+c.worked, c.lane); got != c.want {
+		p.Began(now, replica.BulkLane)
+		if got := p.SleepAt(now+c.worked, replica.BulkLane, now+c.worked+c.dueIn); got != c.want {
 			t.Errorf("%+v: sleeps %v", c, got)
 		}
 	}

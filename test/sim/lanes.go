@@ -12,15 +12,18 @@ type piece struct {
 	locked   bool // an import's, which takes turns with the loop
 	givesWay bool // its job may sleep after it
 	lane     replica.Lane
+	due      time.Duration // of the next
 }
 
 // jobPacer is a process's replica.Pacer. It cuts the running job into pieces.
 type jobPacer struct{ p *process }
 
-func (j jobPacer) Lock()                     { j.cut(piece{}) }
-func (j jobPacer) Unlock()                   { j.cut(piece{locked: true}) }
-func (j jobPacer) GiveWay(lane replica.Lane) { j.cut(piece{givesWay: true, lane: lane}) }
-func (j jobPacer) Strained() bool            { return j.p.loop != nil && j.p.loop.pacer.Strained() }
+func (j jobPacer) Lock()   { j.cut(piece{}) }
+func (j jobPacer) Unlock() { j.cut(piece{locked: true}) }
+func (j jobPacer) GiveWay(lane replica.Lane, due time.Duration) {
+	j.cut(piece{givesWay: true, lane: lane, due: due})
+}
+func (j jobPacer) Strained() bool { return j.p.loop != nil && j.p.loop.pacer.Strained() }
 
 func (j jobPacer) cut(p piece) {
 	if l := j.p.loop; l != nil && l.m.process == j.p {
@@ -78,21 +81,21 @@ func (l *loop) spendPiece(t *thread, p piece, then func()) {
 			l.importing = false
 			then()
 		case p.givesWay:
-			l.giveWay(p.lane, then)
+			l.giveWay(p, then)
 		default:
 			then()
 		}
 	})
 }
 
-func (l *loop) giveWay(lane replica.Lane, then func()) {
-	sleep := l.pacer.SleepAt(l.m.Clock(), lane)
+func (l *loop) giveWay(p piece, then func()) {
+	sleep := l.pacer.SleepAt(l.m.Clock(), p.lane, p.due)
 	if sleep == 0 {
 		then()
 		return
 	}
 	l.m.w.After(sleep, func() {
-		l.pacer.Began(l.m.Clock(), lane)
+		l.pacer.Began(l.m.Clock(), p.lane)
 		then()
 	})
 }

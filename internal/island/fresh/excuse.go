@@ -82,6 +82,19 @@ func (x *excuses) ended() frontier.Frontier { return x.late.Union(x.unearned.Min
 // Unexcused is the records that no read may miss while they are in reach.
 func (b *Barrier) Unexcused() frontier.Frontier { return b.due.Union(b.excuses.ended()) }
 
+// ExcusedUntil is how long reads may go on missing some records, or 0 if any has no excuse.
+func (b *Barrier) ExcusedUntil(records frontier.Frontier) time.Duration {
+	if len(records) == 0 || len(records.Intersect(b.Unexcused())) > 0 {
+		return 0
+	}
+	for _, r := range b.excuses.running { // oldest first
+		if len(r.records.Intersect(records)) > 0 {
+			return r.at + MergeLimit
+		}
+	}
+	return 0
+}
+
 // lacks reports whether a copy is without some of the records, waived ones apart.
 func (b *Barrier) lacks(held, records frontier.Frontier) bool {
 	return !held.Covers(records) && !held.Union(b.waived).Covers(records)

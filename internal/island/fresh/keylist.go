@@ -18,8 +18,19 @@ type KeyList struct {
 // HashKey is what a KeyList has for a key and one Touch of it.
 func HashKey(key []byte, t store.Touch) uint32 { return uint32(xxh3.Hash(key)) + uint32(t)<<30 }
 
+// has guesses the place twice, since hashes are spread evenly. A search by halves alone would wait for memory ten times.
 func (l *KeyList) has(hash uint32) bool {
-	_, listed := slices.BinarySearch(l.Hashes, hash)
+	const near = 48 // the second guess is seldom further out
+	among, count := l.Hashes, int64(len(l.Hashes))
+	if count > 2*near {
+		guess := int64(hash) * count >> 32
+		guess += (int64(hash) - int64(among[guess])) * count >> 32
+		guess = min(max(guess, near), count-near)
+		if around := among[guess-near : guess+near]; around[0] <= hash && hash <= around[len(around)-1] {
+			among = around
+		}
+	}
+	_, listed := slices.BinarySearch(among, hash)
 	return listed
 }
 

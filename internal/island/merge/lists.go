@@ -12,12 +12,13 @@ import (
 
 const (
 	// listAfter spares the making of a list to merges of few records, most of which are over at once.
+	// Only the host asks sooner for a large one. The others would also ask for each batch that was on its way as the epoch changed.
 	listAfter, fewRecords = time.Second, 10_000
 	// A list goes with live traffic, since a full link carries no parcel. So it is fetched one piece at a time.
-	// The first has about 20 KiB, and one that comes within quickPiece is followed by a larger one.
-	pieceHashes, mostHashes = 8192, 65536
-	quickPiece              = 150 * time.Millisecond
-	maxLists                = 32
+	// Each is what the link has lately carried in pieceTime, within these bounds.
+	leastPieceBytes, mostPieceBytes = 20 << 10, 320 << 10
+	pieceTime                       = 250 * time.Millisecond
+	maxLists                        = 32
 )
 
 // lists is a Scout's part in finding out which keys some records have changed.
@@ -27,8 +28,15 @@ type lists struct {
 	pulls  []*pull        // at most one for each peer
 	orders []*order       // likewise
 	making bool
+	pieces map[string]piece // the last that each peer was sent
 
 	wantedSince time.Duration // or 0
+}
+
+// A piece notes how much live traffic a link had carried when it went.
+type piece struct {
+	at      time.Duration
+	carried uint64
 }
 
 type list struct {
@@ -42,25 +50,23 @@ type pull struct {
 	peer    string
 	list    *list // as far as it has come, or nil
 	askedAt time.Duration
-	size    uint64 // of the next piece
 }
 
 // An order is a peer's request for the next piece of a list. If this node has none of that name, any for some of the records will do.
 type order struct {
-	peer       string
-	class      link.Class
-	records    frontier.Frontier
-	id         uint64
-	from, size uint64
-	until      time.Duration
+	peer     string
+	class    link.Class
+	records  frontier.Frontier
+	id, from uint64
+	until    time.Duration
 }
 
 // Lists is what the node knows of the keys in records that it lacks, or lacked until lately.
 func (s *Scout) Lists() fresh.KeyLists { return s.shared }
 
-func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier) {
+func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier, hosting bool) {
 	if len(wanted)+len(s.shelf)+len(s.pulls)+len(s.orders) == 0 {
-		s.wantedSince = 0
+		s.wantedSince, s.pieces = 0, nil
 		return
 	}
 	held := s.Replica.Held()
@@ -69,7 +75,7 @@ func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier) {
 	} else if s.wantedSince == 0 {
 		s.wantedSince = now
 	}
-	if now-s.wantedSince < listAfter && wanted.Len() < fewRecords {
+	if now-s.wantedSince < listAfter && (!hosting || wanted.Len() < fewRecords) {
 		wanted = nil
 	}
 	s.orders = slices.DeleteFunc(s.orders, func(o *order) bool { return s.fill(now, o) || now >= o.until })
@@ -106,7 +112,7 @@ func (s *Scout) pullFrom(peer string) int {
 func (s *Scout) pull(now time.Duration, leg Leg) {
 	i := s.pullFrom(leg.Peer)
 	if i < 0 {
-		i, s.pulls = len(s.pulls), append(s.pulls, &pull{peer: leg.Peer, size: pieceHashes})
+		i, s.pulls = len(s.pulls), append(s.pulls, &pull{peer: leg.Peer})
 	}
 	p := s.pulls[i]
 	if p.askedAt != 0 && now-p.askedAt < 2*askAgain {
@@ -117,11 +123,11 @@ func (s *Scout) pull(now time.Duration, leg Leg) {
 		id, from = p.list.id, uint64(len(p.list.Hashes))
 	}
 	msg := leg.Records.Append(leg.head(wire.KindWhichKeys))
-	s.Links.Send(leg.Peer, link.Control, wire.AppendUint(wire.AppendUint(wire.AppendFixed(msg, id), from), p.size))
+	s.Links.Send(leg.Peer, link.Control, wire.AppendUint(wire.AppendFixed(msg, id), from))
 }
 
 func (s *Scout) onWhichKeys(now time.Duration, peer string, r *wire.Reader) {
-	o := &order{peer, readClass(r), frontier.Read(r), r.Fixed(), r.Uint(), min(r.Uint(), mostHashes), now + questionLife}
+	o := &order{peer, readClass(r), frontier.Read(r), r.Fixed(), r.Uint(), now + questionLife}
 	s.orders = append(slices.DeleteFunc(s.orders, func(o *order) bool { return o.peer == peer }), o)
 }
 
@@ -138,15 +144,34 @@ func (s *Scout) fill(now time.Duration, o *order) bool {
 	}
 	l := s.shelf[i]
 	l.usedAt = now
-	piece := l.Hashes[from:min(from+o.size, uint64(len(l.Hashes)))]
 	msg := l.Records.Append(wire.AppendFixed([]byte{wire.KindKeys}, l.id))
 	msg = wire.AppendUint(wire.AppendUint(msg, uint64(len(l.Hashes))), from)
 	var last uint32
-	for _, hash := range piece {
-		msg, last = wire.AppendUint(msg, uint64(hash-last)), hash
+	size := len(msg) + s.pieceBytes(now, o.peer)
+	for _, hash := range l.Hashes[from:] {
+		if msg, last = wire.AppendUint(msg, uint64(hash-last)), hash; len(msg) >= size {
+			break
+		}
 	}
 	s.Links.Send(o.peer, s.classFor(o.peer, o.class), msg)
 	return true
+}
+
+// pieceBytes goes by the link's traffic, and not by how soon the peer asks again. On a busy node that says nothing of the link.
+func (s *Scout) pieceBytes(now time.Duration, peer string) int {
+	next := piece{at: now}
+	for _, class := range []link.Class{link.Control, link.Write, link.Feed} {
+		next.carried += s.Progress(now, peer, class).Sent
+	}
+	if s.pieces == nil {
+		s.pieces = map[string]piece{}
+	}
+	last, ok := s.pieces[peer]
+	if s.pieces[peer] = next; !ok || next.carried < last.carried {
+		return leastPieceBytes
+	}
+	size := float64(next.carried-last.carried) * float64(pieceTime) / float64(max(now-last.at, 1))
+	return int(min(max(size, leastPieceBytes), mostPieceBytes))
 }
 
 func (s *Scout) makeList(records frontier.Frontier) {
@@ -164,8 +189,8 @@ func (s *Scout) makeList(records frontier.Frontier) {
 
 func (s *Scout) onKeys(now time.Duration, peer string, r *wire.Reader) {
 	id, records, count, from := r.Fixed(), frontier.Read(r), r.Uint(), r.Uint()
-	var piece []uint32
-	for hash := uint32(0); r.Len() > 0; piece = append(piece, hash) {
+	var hashes []uint32
+	for hash := uint32(0); r.Len() > 0; hashes = append(hashes, hash) {
 		hash += uint32(r.Uint())
 	}
 	i := s.pullFrom(peer)
@@ -179,12 +204,7 @@ func (s *Scout) onKeys(now time.Duration, peer string, r *wire.Reader) {
 	if p.list == nil || p.list.id != id || uint64(len(p.list.Hashes)) != from {
 		return // it was asked for twice
 	}
-	if now-p.askedAt < quickPiece {
-		p.size = min(2*p.size, mostHashes)
-	} else {
-		p.size = max(p.size/2, pieceHashes)
-	}
-	if p.list.Hashes, p.askedAt = append(p.list.Hashes, piece...), 0; uint64(len(p.list.Hashes)) < count {
+	if p.list.Hashes, p.askedAt = append(p.list.Hashes, hashes...), 0; uint64(len(p.list.Hashes)) < count {
 		return
 	}
 	if p.list.usedAt = now; !s.shared.Records().Covers(records) {

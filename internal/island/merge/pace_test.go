@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 	"testing"
+	"time"
 
 	"atoll/internal/data/wire"
 	"atoll/internal/storage/replica"
@@ -12,8 +13,8 @@ import (
 
 type strained struct{ sync.Mutex }
 
-func (*strained) GiveWay(replica.Lane) {}
-func (*strained) Strained() bool       { return true }
+func (*strained) GiveWay(replica.Lane, time.Duration) {}
+func (*strained) Strained() bool                      { return true }
 
 func TestAStrainedNodeHoldsBackEveryParcelButTheHosts(t *testing.T) {
 	for peer, atOnce := range map[string]int{"parent": 2, "child": 1} {

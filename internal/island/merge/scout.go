@@ -23,6 +23,8 @@ type ScoutConfig struct {
 	Links   Links
 	Replica *replica.Replica
 	Rand    *rand.Rand
+	// Progress is that of the links.
+	Progress func(now time.Duration, peer string, class link.Class) link.Progress
 	// Towards shares out records among the neighbours that lead to a holder. It leaves out those that have none.
 	Towards func(records frontier.Frontier) []Leg
 }
@@ -91,11 +93,11 @@ func (s *Scout) Message(now time.Duration, peer string, kind byte, r *wire.Reade
 }
 
 // Step asks and answers. The node lacks wanted, and would like to know its keys.
-func (s *Scout) Step(now time.Duration, wanted frontier.Frontier) {
+func (s *Scout) Step(now time.Duration, wanted frontier.Frontier, hosting bool) {
 	if now-s.routedAt >= lookEvery {
 		s.routes, s.routedAt = nil, now
 	}
-	s.stepLists(now, wanted)
+	s.stepLists(now, wanted, hosting)
 	s.stepStates(now)
 }
 

@@ -14,7 +14,7 @@ import (
 const sendAhead = 128 << 10
 
 // slowestUpload is how long a parcel takes from a node that is short of time. A merge must end even so.
-const slowestUpload = 6 * time.Second
+const slowestUpload = 4 * time.Second
 
 // An upload answers one peer's want.
 type upload struct {

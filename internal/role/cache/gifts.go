@@ -61,7 +61,7 @@ func (f *Front) Give(now time.Duration) {
 	g.lookAt = now + giftPause
 	o := f.Barrier.Following()
 	has := f.Barrier.Reach().Union(o.Own())
-	lost := f.seen.Load().Minus(has)
+	lost := f.seen.Load().Minus(has).Minus(*f.held.Load()) // in a merge, its keeper may follow the new epoch first
 	// A key is read only if it was set after the debt, or in the island with no keeper. That wins over an older state.
 	since, b := f.debt.before(), f.raise(&job{})
 	barred := !has.Covers(b.floor)

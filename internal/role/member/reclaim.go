@@ -21,6 +21,9 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 		n.reclaimer = nil
 		return math.MaxInt64
 	}
+	if len(n.barrier.Backlog(n.replica.Held())) > 0 { // no round can end before the merge does
+		return math.MaxInt64
+	}
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {
 		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}
 	}

@@ -6,18 +6,25 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/island/merge"
+	"atoll/internal/island/order"
 )
 
-// stepScout has a whole copy find out which keys it is behind in.
+// joinAhead is how long before their excuse ends a keeper means to have a merge's records.
+const joinAhead = 6 * time.Second
+
+// stepScout has a whole copy find out which keys it is behind in, and how soon it must catch up.
 func (n *Node) stepScout(now time.Duration) {
 	var wanted frontier.Frontier
+	_, hosting := n.duty.(*order.Host)
 	if n.whole() {
 		held := n.replica.Held()
 		if wanted = n.barrier.Backlog(held); !n.lease.CaughtUp() { // its site shows those through another, and may be cut off first
 			wanted = wanted.Union(n.barrier.Missed(held))
 		}
 	}
-	n.scout.Step(now, wanted)
+	n.replica.SetHosting(hosting)
+	n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-joinAhead)
+	n.scout.Step(now, wanted, hosting)
 }
 
 // towards finds the nearest holders of records along the tree.

@@ -302,9 +302,7 @@ func TestALostParcelThatNoLedgerNamesIsNotForgotten(t *testing.T) {
 	for _, noted := range []bool{false, true} {
 		g := newRig(t, memfs.New(1), h, 0)
 		g.addAll(h[:10])
-		g.stuck[BulkLane] = true
-		g.AddParcel(g.now, h.parcel(10, 20))
-		g.wait(0)
+		g.addUnjoined(h.parcel(10, 20))
 		g.stuck = [Lanes]bool{FileLane: true, LogLane: !noted}
 		g.wait(0)
 		g.wantHeld(h.records())

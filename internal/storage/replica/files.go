@@ -2,13 +2,11 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/storage/disk"
-	"atoll/internal/storage/store"
 )
 
 // fileState is the file lane's.
@@ -98,10 +96,7 @@ func (r *Replica) writeMeta(now time.Duration) {
 	r.lanes[FileLane].startClock(now, slack)
 }
 
-var errMalformedChunk = errors.New("malformed chunk")
-
-// writeParcel checks each chunk on its way to the file, so that no join can
-// stop half way. A parcel that cannot be written is kept and tried again: the node
+// writeParcel keeps a parcel that cannot be written, and tries again: the node
 // may have named it in a report, and no smaller write shows that the disk has room.
 func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 	r.parcels.passedOver = false
@@ -113,12 +108,6 @@ func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 		})
 		return err
 	}, func(now time.Duration, err error) {
-		if errors.Is(err, errMalformedChunk) {
-			r.cfg.Log.Error("dropped a parcel", "err", err)
-			r.parcels.retry = backoff{}
-			r.dropParcel(p)
-			return
-		}
 		r.note(&r.parcels.retry, now, "parcel", err)
 		p.written = err == nil
 	})
@@ -127,9 +116,6 @@ func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 
 func (p *arrival) stream(emit func([]byte) error) (frontier.Frontier, error) {
 	for _, chunk := range p.Chunks {
-		if err := store.CheckChunk(chunk); err != nil {
-			return nil, errors.Join(errMalformedChunk, err)
-		}
 		if err := emit(chunk); err != nil {
 			return nil, err
 		}

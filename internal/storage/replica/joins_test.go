@@ -90,9 +90,7 @@ func TestALoserOutlastsAPowerCutInTheParcelThatMadeItLose(t *testing.T) {
 	h := history{loser, winner, replacement}
 	g := newKeeper(t, memfs.New(1), h, 0, 0)
 	g.addAll(h[:1])
-	g.stuck[BulkLane] = true
-	g.AddParcel(g.now, h.parcel(1, 2))
-	g.wait(0)
+	g.addUnjoined(h.parcel(1, 2))
 	g.stuck[BulkLane] = false
 	g.advance(BulkLane) // joined, but not yet reported
 	listed := g.list(map[string]bool{})

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,25 +20,6 @@ const (
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = time.Second
 )
-
-// A Pacer keeps long jobs out of the loop's way. Its methods are called off the loop.
-type Pacer interface {
-	// An import holds the lock while it changes the store. On the store's own lock alone,
-	// the loop would get in one read for each of the import's turns, and fall behind the feed.
-	sync.Locker
-	// GiveWay is called after each piece of a checkpoint or import, and may sleep for under a second.
-	GiveWay(Lane)
-	// Strained reports whether the loop is short of time. The loop may call it too.
-	Strained() bool
-}
-
-type unpaced struct{ sync.Mutex }
-
-func (*unpaced) GiveWay(Lane)   {}
-func (*unpaced) Strained() bool { return false }
-
-// Strained is that of the Pacer.
-func (r *Replica) Strained() bool { return r.cfg.Pacer.Strained() }
 
 type lane struct {
 	giveWay func() // nil unless its jobs can wait

@@ -42,7 +42,7 @@ func Open(cfg Config) (*Replica, error) {
 	for i := range r.lanes {
 		r.lanes[i] = new(lane)
 	}
-	r.lanes[CheckpointLane].giveWay = func() { cfg.Pacer.GiveWay(CheckpointLane) }
+	r.lanes[CheckpointLane].giveWay = func() { cfg.Pacer.GiveWay(CheckpointLane, never) }
 	if err := r.open(); err != nil {
 		return nil, fmt.Errorf("open the data folder: %w", err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 const (
@@ -28,6 +29,7 @@ type arrival struct {
 	Parcel
 	number  uint64 // of its file
 	bytes   int
+	checked bool
 	written bool
 }
 
@@ -43,9 +45,14 @@ type parcelState struct {
 	unpacked  *build
 }
 
-// unwritten is the index of the first parcel that has no file yet, or -1.
+// unchecked is the index of the first parcel that may yet be malformed, or -1.
+func (s *parcelState) unchecked() int {
+	return slices.IndexFunc(s.queue, func(p *arrival) bool { return !p.checked })
+}
+
+// unwritten is the index of the first parcel that is ready for its file, or -1.
 func (s *parcelState) unwritten() int {
-	return slices.IndexFunc(s.queue, func(p *arrival) bool { return !p.written })
+	return slices.IndexFunc(s.queue, func(p *arrival) bool { return p.checked && !p.written })
 }
 
 // firstUnjoined is a file number below which every parcel is joined or given up.
@@ -83,6 +90,16 @@ func (r *Replica) AddParcel(_ time.Duration, p Parcel) bool {
 	return true
 }
 
+// checkParcel comes before the file, so that no join can stop half way. It is about a quarter of the work.
+func (r *Replica) checkParcel(p *arrival) {
+	r.runPaced(p.Chunks, r.timeFor(p)/4, store.CheckChunk, func(_ time.Duration, err error) {
+		if p.checked = true; err != nil {
+			r.cfg.Log.Error("dropped a parcel", "err", err)
+			r.dropParcel(p)
+		}
+	})
+}
+
 func (r *Replica) canJoin() bool {
 	queue := r.parcels.queue
 	return len(queue) > 0 && queue[0].written && r.Held().Covers(queue[0].Requires)
@@ -92,15 +109,7 @@ func (r *Replica) joinParcel() {
 	p := r.parcels.queue[0]
 	r.willShow(p.Gives, false)
 	r.Store().Expect(r.Held().Union(p.Gives))
-	r.run(BulkLane, func() error {
-		for _, chunk := range p.Chunks {
-			if err := r.Store().ImportUnder(r.cfg.Pacer, chunk); err != nil {
-				return err
-			}
-			r.cfg.Pacer.GiveWay(BulkLane)
-		}
-		return nil
-	}, func(_ time.Duration, err error) {
+	r.runPaced(p.Chunks, r.timeFor(p), func(chunk []byte) error { return r.Store().ImportUnder(r.cfg.Pacer, chunk) }, func(_ time.Duration, err error) {
 		if err != nil {
 			panic(fmt.Sprintf("replica: a chunk that was checked did not import: %v", err))
 		}

@@ -27,7 +27,7 @@ const (
 	LogLane Lane = iota
 	// FileLane writes the meta file and parcels.
 	FileLane
-	// BulkLane builds and joins parcels.
+	// BulkLane builds, checks and joins parcels.
 	BulkLane
 	// CheckpointLane writes checkpoints and history, so no merge waits for them.
 	CheckpointLane
@@ -89,6 +89,7 @@ type Replica struct {
 	tail       tail
 	files      fileState
 	parcels    parcelState
+	schedule   schedule
 	checkpoint checkpointState
 	history    historyState
 	loss       loss
@@ -170,6 +171,8 @@ func (r *Replica) stepBulk(now time.Duration) {
 	case r.lanes[BulkLane].busy:
 	case r.parcels.unpacked != nil:
 		r.finishParcel()
+	case r.parcels.unchecked() >= 0:
+		r.checkParcel(r.parcels.queue[r.parcels.unchecked()])
 	case r.canJoin():
 		r.joinParcel()
 	case len(r.parcels.orders) > 0:

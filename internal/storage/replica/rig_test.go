@@ -221,3 +221,12 @@ func exhaustive(t *testing.T) {
 	}
 	t.Parallel()
 }
+
+// addUnjoined has a parcel checked and written, and leaves the bulk lane stuck.
+func (g *rig) addUnjoined(p Parcel) {
+	g.stuck[FileLane] = true
+	g.AddParcel(g.now, p)
+	g.wait(0)
+	g.stuck[FileLane], g.stuck[BulkLane] = false, true
+	g.wait(0)
+}

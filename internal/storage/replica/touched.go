@@ -9,9 +9,10 @@ import (
 )
 
 // Touched finds, off the loop, the sorted hashes of the keys that some records in Held may have changed.
-// It does nothing, and returns false, while a parcel is being built or joined.
+// It does nothing, and returns false, while a parcel is being built or joined. That job then stops giving way.
 func (r *Replica) Touched(records frontier.Frontier, hash func([]byte, store.Touch) uint32, done func(now time.Duration, hashes []uint32, err error)) bool {
 	if r.lanes[BulkLane].busy {
+		r.schedule.awaited.Store(true)
 		return false
 	}
 	var hashes []uint32

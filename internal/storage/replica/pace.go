@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"atoll/internal/data/frontier"
+)
+
+// A Pacer keeps long jobs out of the way of live work. Its methods are called off the loop.
+type Pacer interface {
+	// An import holds the lock while it changes the store. On the store's own lock alone,
+	// the loop would get in one read for each of the import's turns, and fall behind the feed.
+	sync.Locker
+	// GiveWay is called after each piece of a long job, and may sleep for under a second.
+	// It sleeps less if the next piece is due.
+	GiveWay(lane Lane, due time.Duration)
+	// Strained reports whether live work is short of time. The loop may call it too.
+	Strained() bool
+}
+
+type unpaced struct{ sync.Mutex }
+
+func (*unpaced) GiveWay(Lane, time.Duration) {}
+func (*unpaced) Strained() bool              { return false }
+
+// Strained is that of the Pacer.
+func (r *Replica) Strained() bool { return r.cfg.Pacer.Strained() }
+
+// A schedule says how long a merge may take on a busy machine.
+type schedule struct {
+	records frontier.Frontier
+	by      time.Duration
+	hosting bool
+	awaited atomic.Bool // a peer's list or parcel needs the bulk lane
+}
+
+// JoinBy says that nothing waits for some records until a time. Their parcels may take that long.
+func (r *Replica) JoinBy(records frontier.Frontier, by time.Duration) {
+	r.schedule.records, r.schedule.by = records, by
+}
+
+// SetHosting says whether every write of the island waits for this node. Only then does the building of a parcel give way.
+func (r *Replica) SetHosting(hosting bool) { r.schedule.hosting = hosting }
+
+// timeFor is a parcel's share of the time that is left. A host takes none, since it must ask for keys until it has them.
+func (r *Replica) timeFor(p *arrival) time.Duration {
+	if r.schedule.hosting {
+		return 0
+	}
+	lacked := r.schedule.records.Minus(r.Held())
+	share := float64(lacked.Intersect(p.Gives).Len()) / float64(max(lacked.Len(), 1))
+	return time.Duration(share * float64(max(r.schedule.by-r.now, 0)))
+}
+
+// runPaced has the bulk lane work through chunks, within about a span of time.
+func (r *Replica) runPaced(chunks [][]byte, span time.Duration, each func(chunk []byte) error, done func(now time.Duration, err error)) {
+	start := r.now
+	r.schedule.awaited.Store(len(r.parcels.orders) > 0)
+	r.run(BulkLane, func() error {
+		for i, chunk := range chunks {
+			if err := each(chunk); err != nil {
+				return err
+			}
+			r.giveWay(start + span*time.Duration(i+1)/time.Duration(len(chunks)))
+		}
+		return nil
+	}, done)
+}
+
+// giveWay follows each piece of the bulk lane's job.
+func (r *Replica) giveWay(due time.Duration) {
+	if !r.schedule.awaited.Load() {
+		r.cfg.Pacer.GiveWay(BulkLane, due)
+	}
+}

@@ -27,6 +27,7 @@ type fetch struct {
 	from      int     // the chunk at which it resumed
 	window    int     // of its want
 	until     int     // the peer sends no chunk from this one on, if there is a window
+	own       bool    // the parcel is for this node's copy
 	ended     bool
 	cancelled bool
 	heardAt   time.Duration
@@ -93,7 +94,7 @@ func (m *Merger) Fetch(now time.Duration, peer string, lacks frontier.Frontier) 
 	if slices.ContainsFunc(m.fetches, func(f *fetch) bool { return f.peer == peer || !f.ended && f.parcel == nil }) {
 		return
 	}
-	m.ask(now, peer, want{lacks: lacks, has: m.Replica.Accepted().Union(m.Incoming())})
+	m.ask(now, peer, want{lacks: lacks, has: m.Replica.Accepted().Union(m.Incoming()), window: m.Replica.SpoolsPast()}).own = true
 }
 
 // ask sends a want, with the parcels of which this node has the start.
@@ -152,9 +153,12 @@ func (m *Merger) onParcel(f *fetch, r *wire.Reader) error {
 	switch known := m.shelved(p.id); {
 	case known == nil && from == 0:
 		m.shelf, f.parcel = append(m.shelf, p), p
+		if f.own && f.window > 0 && p.count > f.window {
+			p.Spool, p.spools = m.Replica.NewSpool(), true
+		}
 	case known != nil && !m.arriving(known) && uint64(len(known.Chunks)) == from:
 		f.parcel, f.from = known, len(known.Chunks)
-	case f.window > 0 && from < uint64(p.count): // a window of its own, for a neighbour
+	case f.slides() && from < uint64(p.count): // a window of its own, for a neighbour
 		m.shelf = slices.DeleteFunc(m.shelf, func(p *parcel) bool { return p == known && !m.inUse(p) })
 		p.Chunks, p.spent, p.unapplied = make([][]byte, from), int(from), false
 		m.shelf, f.parcel, f.from = append(m.shelf, p), p, int(from)

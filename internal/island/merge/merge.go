@@ -84,6 +84,7 @@ type parcel struct {
 	unapplied bool
 	applyBy   time.Duration
 	keepUntil time.Duration
+	spooling
 }
 
 func (p *parcel) whole() bool { return len(p.Chunks) == p.count }
@@ -137,6 +138,7 @@ func (m *Merger) Step(now time.Duration) {
 		return
 	}
 	for _, p := range m.shelf {
+		m.spool(p)
 		m.apply(now, p)
 	}
 	m.fetches = slices.DeleteFunc(m.fetches, func(f *fetch) bool { return f.ended && now >= f.retryAt })
@@ -144,7 +146,13 @@ func (m *Merger) Step(now time.Duration) {
 	m.uploads = slices.DeleteFunc(m.uploads, func(u *upload) bool { return m.serve(now, u) })
 	for _, f := range m.fetches {
 		m.review(now, f)
-		m.slide(f)
+		switch {
+		case f.window == 0 || f.parcel == nil || f.ended || f.parcel.whole(): // the replica may have taken a whole one
+		case f.own:
+			m.makeRoom(f)
+		default:
+			m.slide(f)
+		}
 	}
 	idle := slices.DeleteFunc(slices.Clone(m.shelf), m.inUse)
 	for _, p := range idle {

@@ -50,9 +50,12 @@ func (m *Merger) sought(u *upload, peer string) frontier.Frontier {
 	return sought
 }
 
+// slides reports whether the node keeps only a window of the parcel, which is for a neighbour.
+func (f *fetch) slides() bool { return f.window > 0 && !f.own }
+
 // paced reports whether the transfer needs more credit to end.
 func (f *fetch) paced() bool {
-	return f.window > 0 && !f.ended && f.parcel != nil && f.until < f.parcel.count
+	return f.slides() && !f.ended && f.parcel != nil && f.until < f.parcel.count
 }
 
 // freeWindow gives all the room to one large parcel at a time.
@@ -67,9 +70,6 @@ func (m *Merger) freeWindow() int {
 // A taker that falls half a window behind the fastest is not waited for.
 func (m *Merger) slide(f *fetch) {
 	p := f.parcel
-	if f.window == 0 || p == nil || f.ended || p.whole() { // the replica may have taken a whole one
-		return
-	}
 	for ; p.spent < len(p.Chunks)-f.window; p.spent++ {
 		p.Chunks[p.spent], p.unapplied = nil, false
 	}
@@ -79,7 +79,14 @@ func (m *Merger) slide(f *fetch) {
 			slowest, fastest = min(slowest, u.next), max(fastest, u.next)
 		}
 	}
-	if until := max(slowest, fastest-f.window/2) + f.window; m.uploading(p) && f.until < min(until, p.count) {
+	if m.uploading(p) {
+		m.credit(f, max(slowest, fastest-f.window/2)+f.window)
+	}
+}
+
+// credit lets the peer send the chunks before until.
+func (m *Merger) credit(f *fetch, until int) {
+	if f.until < min(until, f.parcel.count) {
 		f.until = until
 		m.Links.Send(f.peer, link.Control, wire.AppendUint(f.message(wire.KindCredit), uint64(until)))
 	}
@@ -88,7 +95,7 @@ func (m *Merger) slide(f *fetch) {
 // untaken reports whether a transfer has filled its window, and will get no credit since nobody takes it.
 func (m *Merger) untaken(f *fetch) bool {
 	p := f.parcel
-	return f.window > 0 && f.until > 0 && (p == nil || !p.whole() && len(p.Chunks) >= f.until && !m.uploading(p))
+	return f.window > 0 && f.until > 0 && (p == nil || f.slides() && !p.whole() && len(p.Chunks) >= f.until && !m.uploading(p))
 }
 
 func (m *Merger) onCredit(l lane, r *wire.Reader) error {

@@ -26,6 +26,7 @@ type upload struct {
 	askedAt, sentAt time.Duration
 
 	passedOn *fetch // see passOn
+	reading  *move  // its next chunks
 }
 
 func (m *Merger) onWant(now time.Duration, l lane, r *wire.Reader) error {
@@ -68,7 +69,11 @@ func (m *Merger) serve(now time.Duration, u *upload) (ended bool) {
 	}
 	if p := u.parcel; p != nil && u.next >= p.spent { // a peer that the window has left behind asks again
 		for ; u.next < min(len(p.Chunks), u.until) && m.Links.Queued(u.peer, link.Backlog) < sendAhead && !m.yields(now, u); u.next++ {
-			m.Links.Send(u.peer, link.Backlog, append(u.message(wire.KindChunk), p.Chunks[u.next]...))
+			chunk, ok := m.nextChunk(u)
+			if !ok {
+				break
+			}
+			m.Links.Send(u.peer, link.Backlog, append(u.message(wire.KindChunk), chunk...))
 			u.sentAt = now
 		}
 		if u.next < len(p.Chunks) || !p.whole() && m.arriving(p) {

@@ -104,6 +104,9 @@ func (g *Gauge) SmallDisk(size int64) bool {
 	return d.Total > 0 && d.Usable()-diskMargin < 4*size
 }
 
+// RoomToSpool reports whether the disk could take a merge with the largest member's store, and a second copy of its parcels.
+func (g *Gauge) RoomToSpool(size int64) bool { return !g.SmallDisk(size + g.largest) }
+
 // LogRoom is how much logs and parcels may hold before they would crowd out the checkpoint that replaces them, and
 // how much should start it. There are no such limits once that is too late, since each try would fill the disk.
 func (g *Gauge) LogRoom(size int64) (soon, most int64) {

@@ -3,6 +3,7 @@ package member
 import (
 	"sync/atomic"
 
+	"atoll/internal/island/merge"
 	"atoll/internal/island/order"
 	"atoll/internal/island/room"
 	"atoll/internal/mesh/view"
@@ -50,6 +51,11 @@ func (n *Node) stepRoom() {
 	n.mesh.AnnounceRoom(own)
 	n.replica.Decline(own.Outgrown && n.elector.Elected() != n.cfg.ID) // a host must catch up
 	n.merger.Room = own.Memory
+	if r.gauge.RoomToSpool(size) {
+		n.replica.SpoolPast(merge.InMemory(own.Memory))
+	} else {
+		n.replica.SpoolPast(0)
+	}
 	n.replica.Compress(r.gauge.SmallDisk(size))
 	n.replica.LimitLogs(r.gauge.LogRoom(size))
 	if tight := r.gauge.Tight(size); tight != r.tight.Load() {

@@ -54,8 +54,9 @@ func (r *Replica) buildParcel() {
 	common := have.Intersect(r.Held())
 	s.exporting = true
 	r.schedule.awaited.Store(!r.schedule.hosting)
+	add := r.adder(&p)
 	keep := func(chunk []byte) error {
-		p.Chunks = append(p.Chunks, chunk)
+		add(chunk)
 		r.giveWay(0)
 		return nil
 	}

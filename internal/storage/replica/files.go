@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -103,28 +104,25 @@ func (r *Replica) writeParcel(now time.Duration, p *arrival) {
 	name, claim := disk.Name{Kind: disk.Parcel, Number: p.number}, disk.Claim{Requires: p.Requires, Gives: p.Gives}
 	on := r.lanes[FileLane]
 	r.run(FileLane, func() (err error) {
-		_, err = r.folder.WriteParcel(name, claim, func(emit func([]byte) error) (frontier.Frontier, error) {
-			return p.stream(on.noting(emit))
+		p.size, err = r.folder.WriteParcel(name, claim, func(emit func([]byte) error) (frontier.Frontier, error) {
+			return p.Gives, p.eachChunk(on.noting(emit))
 		})
 		return err
 	}, func(now time.Duration, err error) {
+		if errors.Is(err, errSpool) {
+			r.parcels.retry = backoff{}
+			r.dropParcel(p, err)
+			return
+		}
 		r.note(&r.parcels.retry, now, "parcel", err)
 		p.written = err == nil
 	})
 	on.startClock(now, bulkSlack)
 }
 
-func (p *arrival) stream(emit func([]byte) error) (frontier.Frontier, error) {
-	for _, chunk := range p.Chunks {
-		if err := emit(chunk); err != nil {
-			return nil, err
-		}
-	}
-	return p.Gives, nil
-}
-
 // dropParcel takes bad out of Accepted, with the parcels that needed it.
-func (r *Replica) dropParcel(bad *arrival) {
+func (r *Replica) dropParcel(bad *arrival, why error) {
+	r.cfg.Log.Error("dropped a parcel", "err", why)
 	r.accepted = r.Held()
 	for _, it := range r.log.queue {
 		if !it.tail {

@@ -54,18 +54,17 @@ func (r *Replica) timeFor(p *arrival) time.Duration {
 	return time.Duration(share * float64(max(r.schedule.by-r.now, 0)))
 }
 
-// runPaced has the bulk lane work through chunks, within about a span of time.
-func (r *Replica) runPaced(chunks [][]byte, span time.Duration, each func(chunk []byte) error, done func(now time.Duration, err error)) {
-	start := r.now
+// runPaced has the bulk lane work through a parcel, within about a span of time.
+func (r *Replica) runPaced(p Parcel, span time.Duration, each func(chunk []byte) error, done func(now time.Duration, err error)) {
+	due := r.now
 	r.schedule.awaited.Store(len(r.parcels.orders) > 0)
 	r.run(BulkLane, func() error {
-		for i, chunk := range chunks {
-			if err := each(chunk); err != nil {
-				return err
-			}
-			r.giveWay(start + span*time.Duration(i+1)/time.Duration(len(chunks)))
-		}
-		return nil
+		return p.eachChunk(func(chunk []byte) error {
+			err := each(chunk)
+			due += span / time.Duration(len(p.Chunks))
+			r.giveWay(due)
+			return err
+		})
 	}, done)
 }
 

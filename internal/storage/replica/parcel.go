@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/disk"
 	"atoll/internal/storage/store"
 )
 
@@ -21,14 +23,16 @@ const (
 // add exactly Gives.
 type Parcel struct {
 	Requires, Gives frontier.Frontier
-	Chunks          [][]byte
+	Chunks          [][]byte // nil for those in Spool
+	Spool           *disk.Spool
 }
 
 // An arrival is a parcel on its way to the store.
 type arrival struct {
 	Parcel
 	number  uint64 // of its file
-	bytes   int
+	bytes   int    // in memory
+	size    int64  // of its file
 	checked bool
 	written bool
 }
@@ -92,10 +96,9 @@ func (r *Replica) AddParcel(_ time.Duration, p Parcel) bool {
 
 // checkParcel comes before the file, so that no join can stop half way. It is about a quarter of the work.
 func (r *Replica) checkParcel(p *arrival) {
-	r.runPaced(p.Chunks, r.timeFor(p)/4, store.CheckChunk, func(_ time.Duration, err error) {
+	r.runPaced(p.Parcel, r.timeFor(p)/4, store.CheckChunk, func(_ time.Duration, err error) {
 		if p.checked = true; err != nil {
-			r.cfg.Log.Error("dropped a parcel", "err", err)
-			r.dropParcel(p)
+			r.dropParcel(p, err)
 		}
 	})
 }
@@ -109,13 +112,16 @@ func (r *Replica) joinParcel() {
 	p := r.parcels.queue[0]
 	r.willShow(p.Gives, false)
 	r.Store().Expect(r.Held().Union(p.Gives))
-	r.runPaced(p.Chunks, r.timeFor(p), func(chunk []byte) error { return r.Store().ImportUnder(r.cfg.Pacer, chunk) }, func(_ time.Duration, err error) {
-		if err != nil {
+	r.runPaced(p.Parcel, r.timeFor(p), func(chunk []byte) error { return r.Store().ImportUnder(r.cfg.Pacer, chunk) }, func(_ time.Duration, err error) {
+		if errors.Is(err, errSpool) { // the store stays as it is half way through any join, until the records come again
+			r.dropParcel(p, err)
+			return
+		} else if err != nil {
 			panic(fmt.Sprintf("replica: a chunk that was checked did not import: %v", err))
 		}
 		r.parcels.queue = slices.Delete(r.parcels.queue, 0, 1)
 		r.didShow(p.Gives)
-		r.checkpoint.pile.bytes += int64(p.bytes)
+		r.checkpoint.pile.bytes += p.size
 		r.checkpoint.pile.files++
 		r.files.metaVersion++ // only the ledger or a note can tell if the file goes missing
 		r.log.unnoted.joins++

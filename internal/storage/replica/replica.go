@@ -90,6 +90,7 @@ type Replica struct {
 	files      fileState
 	parcels    parcelState
 	schedule   schedule
+	spoolPast  int
 	checkpoint checkpointState
 	history    historyState
 	loss       loss

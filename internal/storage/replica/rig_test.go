@@ -63,7 +63,7 @@ func (h history) join(f frontier.Frontier) *store.Store {
 
 // parcel gives h[from:to] to a holder of the batches before them.
 func (h history) parcel(from, to int) Parcel {
-	return Parcel{h[:from].records(), h[from:to].records(), store.Pack(h[from:to])}
+	return Parcel{Requires: h[:from].records(), Gives: h[from:to].records(), Chunks: store.Pack(h[from:to])}
 }
 
 type task struct {

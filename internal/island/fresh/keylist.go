@@ -3,8 +3,6 @@ package fresh
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"atoll/internal/data/frontier"
 	"atoll/internal/storage/store"
 )
@@ -12,11 +10,8 @@ import (
 // A KeyList names every key that some records have changed, and perhaps a few more. It is never changed, so goroutines may share one.
 type KeyList struct {
 	Records frontier.Frontier
-	Hashes  []uint32 // sorted
+	Hashes  []uint32 // sorted; see store.Touch.Hash
 }
-
-// HashKey is what a KeyList has for a key and one Touch of it.
-func HashKey(key []byte, t store.Touch) uint32 { return uint32(xxh3.Hash(key)) + uint32(t)<<30 }
 
 // has guesses the place twice, since hashes are spread evenly. A search by halves alone would wait for memory ten times.
 func (l *KeyList) has(hash uint32) bool {
@@ -47,7 +42,7 @@ func (lists KeyLists) Records() (records frontier.Frontier) {
 
 // Touching is the part of records that may have changed a key.
 func (lists KeyLists) Touching(key []byte, records frontier.Frontier) frontier.Frontier {
-	hash := HashKey(key, store.Changed)
+	hash := store.Changed.Hash(key)
 	for _, l := range lists {
 		if !l.has(hash) {
 			records = records.Minus(l.Records)
@@ -58,5 +53,5 @@ func (lists KeyLists) Touching(key []byte, records frontier.Frontier) frontier.F
 
 // Name reports whether a list of any of records has a key with this Touch.
 func (lists KeyLists) Name(key []byte, t store.Touch, records frontier.Frontier) bool {
-	return slices.ContainsFunc(lists, func(l *KeyList) bool { return l.has(HashKey(key, t)) && len(l.Records.Intersect(records)) > 0 })
+	return slices.ContainsFunc(lists, func(l *KeyList) bool { return l.has(t.Hash(key)) && len(l.Records.Intersect(records)) > 0 })
 }

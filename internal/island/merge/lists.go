@@ -59,6 +59,7 @@ type order struct {
 	records  frontier.Frontier
 	id, from uint64
 	until    time.Duration
+	filled   bool
 }
 
 // Lists is what the node knows of the keys in records that it lacks, or lacked until lately.
@@ -78,8 +79,11 @@ func (s *Scout) stepLists(now time.Duration, wanted frontier.Frontier, hosting b
 	if now-s.wantedSince < listAfter && (!hosting || wanted.Len() < fewRecords) {
 		wanted = nil
 	}
-	s.orders = slices.DeleteFunc(s.orders, func(o *order) bool { return s.fill(now, o) || now >= o.until })
-	for _, o := range s.orders {
+	s.orders = slices.DeleteFunc(s.orders, func(o *order) bool {
+		o.filled = o.filled || s.fill(now, o)
+		return now >= o.until
+	})
+	for _, o := range s.orders { // a filled one too, so that its next list is here when the peer has this one
 		wanted = wanted.Union(o.records)
 	}
 	var legs []Leg
@@ -127,7 +131,7 @@ func (s *Scout) pull(now time.Duration, leg Leg) {
 }
 
 func (s *Scout) onWhichKeys(now time.Duration, peer string, r *wire.Reader) {
-	o := &order{peer, readClass(r), frontier.Read(r), r.Fixed(), r.Uint(), now + questionLife}
+	o := &order{peer, readClass(r), frontier.Read(r), r.Fixed(), r.Uint(), now + questionLife, false}
 	s.orders = append(slices.DeleteFunc(s.orders, func(o *order) bool { return o.peer == peer }), o)
 }
 
@@ -178,7 +182,7 @@ func (s *Scout) makeList(records frontier.Frontier) {
 	if s.making || len(records) == 0 {
 		return
 	}
-	s.making = s.Replica.Touched(records, fresh.HashKey, func(now time.Duration, hashes []uint32, err error) {
+	s.making = s.Replica.Touched(records, func(now time.Duration, hashes []uint32, err error) {
 		if s.making = false; err != nil {
 			s.orders = nil // they come again, but not at once
 			return

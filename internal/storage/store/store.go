@@ -18,6 +18,7 @@ import (
 // A Store is the join of all that was applied to it or imported.
 type Store struct {
 	sorted sorted
+	recent recentKeys // under mu
 
 	mu          stripedLock // guards all below
 	states      states
@@ -109,6 +110,7 @@ func (s *Store) Apply(b record.Batch) {
 	n := 0
 	b.Walk(&s.batches, func(e record.Entry) bool {
 		group[n] = e
+		s.recent.note(&group[n], s.states.rows.len/2+keysPerRun)
 		if n++; n == groupSize {
 			s.joinLocked(group[:])
 			s.batches.Recycle()

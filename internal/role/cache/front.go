@@ -141,6 +141,7 @@ func union(a, b frontier.Frontier) frontier.Frontier {
 }
 
 func (f *Front) addSeen(more frontier.Frontier) {
+	f.hasAllShown = nil
 	switch seen, held := *f.seen.Load(), f.held.Load(); {
 	case seen.Covers(more):
 	case more.Covers(seen) && slices.Equal(more, *held):

@@ -26,6 +26,8 @@ const (
 
 // upstream is a Front's side of its links to other nodes' desks.
 type upstream struct {
+	hasAllShown *keeper // as of its last message, unless anything else has been shown since
+
 	sent    sentJobs
 	out     []byte // the message being filled, for the source
 	keepers map[string]*keeper
@@ -145,7 +147,8 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	k := f.keeperNamed(peer)
 	k.askedAt = 0
 	// The keys were read after the last message was sent, but perhaps before this one's position was taken.
-	hadAll := k.lasting && k.held.Covers(*f.seen.Load())
+	// A copy in the middle of an import has shown more than it holds, but it never goes back on that.
+	hadAll := k.lasting && (k.held.Covers(*f.seen.Load()) || f.hasAllShown == k)
 	partial := r.Bool()
 	if k.lasting, k.held = r.Bool(), readChange(r, k.held); r.Bool() {
 		k.seen = readChange(r, k.seen)
@@ -188,6 +191,9 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 		}
 		j.under, res.newest = k.under, hadAll && k.lasting && !res.dated
 		f.finish(now, j, res, k.seen, partial)
+	}
+	if f.hasAllShown = nil; hadAll && k.lasting && k == f.keeper {
+		f.hasAllShown = k
 	}
 	return r.Err()
 }

@@ -14,13 +14,13 @@ from lib.stress import Mesh, SetUp, main
 LIMIT = ["prlimit", "--data=350000000"]
 
 
-def fill(node) -> None:
+def fill(node) -> int:
     end, app = time.monotonic() + 25, None
     while time.monotonic() < end:
         try:
             app = app or node.client()
             if "store is full" in app("SET", os.urandom(8).hex(), os.urandom(64000)):
-                return
+                return app("DBSIZE")
         except OSError:
             time.sleep(0.1)
     raise SetUp("the store did not fill")
@@ -32,11 +32,12 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         time.sleep(2)
         for node in nodes:
             node.kill()
+        keys = 0
         for first in range(0, 4 if control else 8, 2):
             pair = nodes[first : first + 2]
             for node in pair:
                 node.start(LIMIT)
-            fill(pair[0])
+            keys += fill(pair[0])
             for node in pair:
                 node.kill()
         for node in nodes:
@@ -45,7 +46,8 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         while time.monotonic() < end and all(node.process.poll() is None for node in nodes):
             time.sleep(0.2)
         crashed = [node.name for node in nodes if "fatal error" in Path(node.log).read_text(errors="replace")]
-        return bool(crashed), f"in the merge {crashed or 'none'} crashed"
+        counts = [node.client()("DBSIZE") for node in nodes if node.process.poll() is None]
+        return counts != [keys] * len(nodes), f"in the merge {crashed or 'none'} crashed; of {keys} keys, the rest count {counts}"
 
 
 main(test)

@@ -3,8 +3,13 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -39,7 +44,8 @@ func (l *loop) watchRoom(ctx context.Context, cfg Config) {
 
 // measure gives the memory even with an error, which is the disk's.
 func measure(cfg Config, machine uint64) (room.Machine, error) {
-	m := room.Machine{Memory: usableMemory(machine), Store: cfg.MaxStore}
+	m := room.Machine{Store: cfg.MaxStore}
+	m.Memory, m.Stacks = usableMemory(machine)
 	if cfg.Dir == "" {
 		return m, nil
 	}
@@ -62,8 +68,9 @@ func machineMemory() uint64 {
 }
 
 // usableMemory is as much of the machine's as the process's own limits leave to Go.
-func usableMemory(machine uint64) int64 {
-	least := machine
+// stacks is the part of that which more threads may take.
+func usableMemory(machine uint64) (usable, stacks int64) {
+	least := uint64(math.MaxInt64)
 	// These limits count mappings that hold nothing, such as most of a thread's stack.
 	var all, data, other uint64
 	statm, _ := os.ReadFile("/proc/self/statm") // without it they are taken whole
@@ -77,5 +84,22 @@ func usableMemory(machine uint64) int64 {
 		taken -= min(taken, mapped[0].Value.Uint64())
 		least = min(least, limit.Cur-min(taken, limit.Cur))
 	}
-	return int64(max(least, 1<<20))
+	usable = int64(max(min(least, machine), 1<<20))
+	return usable, max(usable-(int64(least)-comingStacks()), 0)
 }
+
+// comingStacks is what the threads that a merge starts will map. In a build with cgo, each has a whole stack of the C library's.
+func comingStacks() int64 {
+	const busyThreads, largest = 16, 8 << 20
+	var stack unix.Rlimit
+	if !usesCgo() || unix.Getrlimit(unix.RLIMIT_STACK, &stack) != nil {
+		return 0
+	}
+	threads, _ := runtime.ThreadCreateProfile(nil)
+	return int64(max(busyThreads-threads, 0)) * int64(min(stack.Cur, largest))
+}
+
+var usesCgo = sync.OnceValue(func() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"})
+})

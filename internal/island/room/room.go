@@ -26,20 +26,21 @@ const (
 type Machine struct {
 	Memory int64 // that the process may use
 	Store  int64 // the operator's limit, in place of one from Memory
+	Stacks int64 // the part of Memory that more threads may take
 	Disk   disk.Space
 }
 
 // memoryLimit leaves room for the merge of two islands that have each reached it. The store then
 // doubles, and a node holds the parcels that it sends and takes beside it.
 func (m Machine) memoryLimit() int64 {
-	return cmp.Or(m.Store, m.spareMemory()*2/9)
+	return cmp.Or(m.Store, spare(m.Memory-min(m.Stacks, m.Memory/2))*2/9)
 }
 
 // Capacity is the largest store that a node can load at all. An operator's limit can only raise it.
 // An idle node needs little of the working memory, and a folder that has served must not be refused.
-func (m Machine) Capacity() int64 { return max(m.Store, m.spareMemory()/16*15+workingMemory/2) }
+func (m Machine) Capacity() int64 { return max(m.Store, spare(m.Memory)/16*15+workingMemory/2) }
 
-func (m Machine) spareMemory() int64 { return max(m.Memory-workingMemory, m.Memory/4) }
+func spare(memory int64) int64 { return max(memory-workingMemory, memory/4) }
 
 // holds reports whether a node could take a whole copy of this size, with its parcel.
 func holds(r view.Room, size int64) bool { return r.Memory == 0 || size <= r.Memory*9/4 }

@@ -22,8 +22,11 @@ func (n *Node) stepScout(now time.Duration) {
 			wanted = wanted.Union(n.barrier.Missed(held))
 		}
 	}
-	n.replica.SetHosting(hosting)
-	n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-joinAhead)
+	if hosting { // until then, writes wait for its questions
+		n.replica.JoinBy(wanted, now)
+	} else {
+		n.replica.JoinBy(wanted, n.barrier.ExcusedUntil(wanted)-joinAhead)
+	}
 	n.scout.Step(now, wanted, hosting)
 }
 

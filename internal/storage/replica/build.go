@@ -31,9 +31,7 @@ func (r *Replica) BuildParcel(have frontier.Frontier, built func(now time.Durati
 		return
 	}
 	r.parcels.orders = append(r.parcels.orders, order{have, built})
-	if !r.parcels.exporting { // an import may have the lane
-		r.schedule.awaited.Store(true)
-	}
+	r.schedule.awaited.Store(true)
 }
 
 // buildParcel exports beside live writes. The export shows some of the batches
@@ -53,11 +51,9 @@ func (r *Replica) buildParcel() {
 	var survivors [][]byte
 	common := have.Intersect(r.Held())
 	s.exporting = true
-	r.schedule.awaited.Store(!r.schedule.hosting)
 	add := r.adder(&p)
 	keep := func(chunk []byte) error {
 		add(chunk)
-		r.giveWay(0)
 		return nil
 	}
 	r.run(BulkLane, func() error {

@@ -32,7 +32,6 @@ func (r *Replica) Strained() bool { return r.cfg.Pacer.Strained() }
 type schedule struct {
 	records frontier.Frontier
 	by      time.Duration
-	hosting bool
 	awaited atomic.Bool // a peer's list or parcel needs the bulk lane
 }
 
@@ -41,14 +40,8 @@ func (r *Replica) JoinBy(records frontier.Frontier, by time.Duration) {
 	r.schedule.records, r.schedule.by = records, by
 }
 
-// SetHosting says whether every write of the island waits for this node. Only then does the building of a parcel give way.
-func (r *Replica) SetHosting(hosting bool) { r.schedule.hosting = hosting }
-
-// timeFor is a parcel's share of the time that is left. A host takes none, since it must ask for keys until it has them.
+// timeFor is a parcel's share of the time that is left.
 func (r *Replica) timeFor(p *arrival) time.Duration {
-	if r.schedule.hosting {
-		return 0
-	}
 	lacked := r.schedule.records.Minus(r.Held())
 	share := float64(lacked.Intersect(p.Gives).Len()) / float64(max(lacked.Len(), 1))
 	return time.Duration(share * float64(max(r.schedule.by-r.now, 0)))
@@ -61,16 +54,10 @@ func (r *Replica) runPaced(p Parcel, span time.Duration, each func(chunk []byte)
 	r.run(BulkLane, func() error {
 		return p.eachChunk(func(chunk []byte) error {
 			err := each(chunk)
-			due += span / time.Duration(len(p.Chunks))
-			r.giveWay(due)
+			if due += span / time.Duration(len(p.Chunks)); !r.schedule.awaited.Load() {
+				r.cfg.Pacer.GiveWay(BulkLane, due)
+			}
 			return err
 		})
 	}, done)
-}
-
-// giveWay follows each piece of the bulk lane's job.
-func (r *Replica) giveWay(due time.Duration) {
-	if !r.schedule.awaited.Load() {
-		r.cfg.Pacer.GiveWay(BulkLane, due)
-	}
 }

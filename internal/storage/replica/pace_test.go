@@ -28,7 +28,6 @@ func TestAParcelTakesItsShareOfTheTimeThatAMergeHas(t *testing.T) {
 		want    []time.Duration // two for the check, and two for the join
 	}{
 		"a keeper":                    {func(*rig) {}, []time.Duration{span / 8, span / 4, span / 2, span}},
-		"the host":                    {func(g *rig) { g.SetHosting(true) }, []time.Duration{0, 0, 0, 0}},
 		"reads wait for it":           {func(g *rig) { g.JoinBy(h.records(), -time.Second) }, []time.Duration{0, 0, 0, 0}},
 		"a build waits for the check": {func(g *rig) { g.BuildParcel(nil, func(time.Duration, Parcel) {}) }, []time.Duration{span / 2, span}},
 	} {

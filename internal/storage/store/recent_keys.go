@@ -26,10 +26,10 @@ type keyRun struct {
 	hashes []uint32
 }
 
-// note keeps about so many of the latest.
-func (k *recentKeys) note(e *record.Entry, most int) {
+// note takes an entry of a batch, and keeps about so many of the latest.
+func (k *recentKeys) note(e *record.Entry, batch frontier.Range, most int) {
 	own, hash := frontier.Range{Origin: e.Dot.Origin, First: e.Dot.Seq, Last: e.Dot.Seq}, untouched
-	if len(e.Hidden) > 0 || e.State.Touches(frontier.Frontier{own}) {
+	if len(e.Hidden) > 0 || e.State.Touches(frontier.Frontier{batch}) {
 		hash = Changed.Hash(e.Key)
 	} else if !e.State.IsZero() {
 		hash = Carried.Hash(e.Key)

@@ -110,7 +110,7 @@ func (s *Store) Apply(b record.Batch) {
 	n := 0
 	b.Walk(&s.batches, func(e record.Entry) bool {
 		group[n] = e
-		s.recent.note(&group[n], s.states.rows.len/2+keysPerRun)
+		s.recent.note(&group[n], b.Range, s.states.rows.len/2+keysPerRun)
 		if n++; n == groupSize {
 			s.joinLocked(group[:])
 			s.batches.Recycle()

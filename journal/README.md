@@ -20,6 +20,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A later secret carries the mesh's name](decisions/changing-the-secret.md)
 - [Upgrades with no stop: wire versions and the feature level](decisions/feature-level.md)
 - [Surveying links instead of flooding their figures](decisions/status-survey.md)
+- [The status adds a write's time up from its parts](decisions/where-a-writes-time-goes.md)
 
 ### Election and the write path
 
@@ -100,6 +101,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Leaves: a cache that misses its turn is its keepers' business](decisions/leaves.md)
 - [400 processes on one machine: why the mesh collapsed](decisions/scale.md)
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
+- [A node loses its duties only if its neighbours do better](decisions/one-measure-of-health.md)
 - [A full link must cost time, not the island](decisions/overload.md)
 - [The node's loop: timers and wake-ups](decisions/node-loop.md)
 - [Why overload, bad links and health wait on the branch `next`](decisions/branch-next.md)

@@ -17,13 +17,15 @@ let refreshTimer = 0, firstPage = "";
 // A list is whole only if no merge ran from before it was read until now. Until the first status, one may be running.
 let merging = true, mergedSinceListing = true;
 
-/** @param {import("./api.js").Status} status */
-export function noteMerges(status) {
+/** At the end of a merge it waits for the list, which may have gained conflicts. @param {import("./api.js").Status} status */
+export async function noteMerges(status) {
   const was = merging;
   merging = status.merging || status.merges.length > 0;
   mergedSinceListing ||= merging;
   byId("merge-note").textContent = merging ? "A merge is under way, so more may come." : "";
-  if (was !== merging && firstPage) list("");
+  if (was === merging || !firstPage) return;
+  const listed = list("");
+  if (!merging) await listed;
 }
 
 /** @param {boolean} onlyConflicts */

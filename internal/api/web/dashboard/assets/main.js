@@ -28,8 +28,8 @@ async function poll() {
     heardAt = Date.now();
     document.body.classList.remove("outdated");
     byId("whoami").textContent = `seen from ${latest.node}, a ${latest.role} in ${latest.site}`;
+    await noteMerges(latest);
     announce(judge(latest));
-    noteMerges(latest);
     if (!document.hidden && Math.abs(heardAt - trafficAt) >= trafficMs) [traffic, trafficAt] = [await call("traffic"), heardAt];
     draw();
   } catch (error) {

@@ -26,7 +26,7 @@ func (m *ReadingMaker) Of(s State) Reading {
 	value, exists := s.Value(m.number[:0])
 	b := append(m.reading[:0], 0)
 	if exists {
-		b = append(wire.AppendUint(b[:0], uint64(len(value))+1), value...)
+		b = appendShown(b[:0], value)
 	}
 	c := &m.coder
 	c.Origins.reset()
@@ -35,6 +35,13 @@ func (m *ReadingMaker) Of(s State) Reading {
 	c.Known = nil
 	m.reading = append(c.Origins.Append(wire.AppendInt(b, s.Deadline())), m.state...)
 	return m.reading
+}
+
+// ReadingStart is how the Reading of a state with this value begins.
+func ReadingStart(value []byte) []byte { return appendShown(nil, value) }
+
+func appendShown(b, value []byte) []byte {
+	return append(wire.AppendUint(b, uint64(len(value))+1), value...)
 }
 
 // Value is that of the state, with its Deadline. It points into g.

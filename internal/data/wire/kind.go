@@ -49,6 +49,9 @@ const (
 
 	KindJobs // package cache
 	KindResults
+	KindPackedJobs
+	KindPackedResults
+	KindSaved
 
 	KindSurvey // package survey
 

@@ -19,17 +19,15 @@ import (
 	"atoll/internal/storage/replica"
 )
 
-const (
-	// A neighbour is behind once a batch has waited a whole lagPeriod to be sent and
-	// the queue has grown for two more, or once maxQueuedBytes are waiting.
-	lagPeriod      = time.Second
-	maxQueuedBytes = 8 << 20
-)
+// maxQueuedBytes is the most that waits for one neighbour. Batches past that are left out, and it asks for them later.
+const maxQueuedBytes = 8 << 20
 
 // Links is the part of the transport that the feed uses.
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
+	Discard(peer string, class link.Class, unwanted func(msg []byte) bool)
+	SetPaused(peer string, paused bool)
 	Peer(id string) (link.Info, bool)
 }
 
@@ -59,8 +57,12 @@ type Feed struct {
 	Config
 	parent string
 	edges  []*edge
+	former []*edge // each since it left the tree
 	recent recent
 	saving float64 // see Saving
+
+	reach  reach
+	paused bool // see Pause
 
 	source     source // see resume.go
 	resumption resumption
@@ -84,14 +86,11 @@ type edge struct {
 	toldWants frontier.Frontier
 	toldAt    time.Duration
 
-	asked      frontier.Frontier // in an unanswered request to resend
-	askAfter   time.Duration
-	sentLate   frontier.Frontier // queued for the peer since its last such request
-	behind     bool              // the link could not carry the feed, so it is off
-	lagAt      time.Duration     // when the present lagPeriod ends
-	lagPending int               // bytes queued within it
-	lagQueued  int               // bytes waiting at its start
-	lags       int               // periods in a row that fell further behind
+	asked    frontier.Frontier // in an unanswered request to resend
+	askAfter time.Duration
+	sentLate frontier.Frontier // queued for the peer since its last such request
+	paused   bool              // the peer wants no live batches
+	rate     uint64            // its Rate
 }
 
 // New returns a Feed with no neighbours.
@@ -143,8 +142,30 @@ func (f *Feed) addEdge(now time.Duration, peer string) *edge {
 	return e
 }
 
-func (f *Feed) pruneEdges() {
-	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool { return !e.child && e.peer != f.parent })
+func (f *Feed) pruneEdges(now time.Duration) {
+	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool {
+		gone := !e.child && e.peer != f.parent
+		if gone {
+			e.since, f.former = now, append(f.former, e)
+			f.Links.SetPaused(e.peer, false)
+		}
+		return gone
+	})
+}
+
+// clearFormer drops the batches that wait for former neighbours, whose new links may share a radio with the old.
+// One that is back within settleTime has only turned round with the tree, and needs them.
+func (f *Feed) clearFormer(now time.Duration) {
+	for ; len(f.former) > 0 && now-f.former[0].since >= settleTime; f.former = f.former[1:] {
+		if peer := f.former[0].peer; !f.InTree(peer) {
+			f.Links.Discard(peer, link.Feed, isBatch)
+			f.Links.Discard(peer, link.Backlog, isBatch)
+		}
+	}
+}
+
+func isBatch(msg []byte) bool {
+	return msg[0] == wire.KindBatch || msg[0] == wire.KindPackedBatch || msg[0] == wire.KindLateBatch
 }
 
 // SetParent names the next hop towards the host: a linked peer, or "".
@@ -162,7 +183,7 @@ func (f *Feed) subscribe(now time.Duration, parent string, missed frontier.Front
 		f.Links.Send(parent, link.Feed, missed.Append([]byte{wire.KindSubscribe}))
 		f.addEdge(now, parent)
 	}
-	f.pruneEdges()
+	f.pruneEdges(now)
 }
 
 // LinkDown forgets a peer.
@@ -191,7 +212,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		return f.onResend(now, peer, r)
 	case e == nil && len(f.edges) == 0: // this node has left the feed
 		return nil
-	case kind == wire.KindBatch || kind == wire.KindPackedBatch || kind == wire.KindLateBatch:
+	case isBatch(msg):
 		return f.onBatch(now, e, msg)
 	case kind == wire.KindCommitted:
 		f.onCommitted(now, e, frontier.ReadRange(r))
@@ -199,9 +220,10 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		return nil
 	case kind == wire.KindUnsubscribe:
 		e.child = false
-		f.pruneEdges()
+		f.pruneEdges(now)
 	case kind == wire.KindOffer:
 		e.offers, e.recent, e.wants = frontier.Read(r), frontier.Read(r), frontier.Read(r)
+		e.paused, e.rate = r.Bool(), r.Uint()
 		f.changed = true
 	case kind == wire.KindResent:
 		f.onResent(now, e)
@@ -255,6 +277,7 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 	}
 	f.recent.add(recentBatch{span, b.Data, now})
 	if !late(msg) {
+		f.reach.brought += len(b.Data)
 		f.source = source{peer: f.parent, last: span, at: now}
 	}
 	for _, e := range f.edges {
@@ -263,13 +286,13 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 			continue
 		case f.Synced(e.peer, span):
 			f.Links.Send(e.peer, link.Feed, span.Append([]byte{wire.KindCommitted}))
-		case e.behind:
+		case !f.live(e), f.reach.lost && e.peer == f.parent && msg != nil: // its offers are as late as the feed
 			continue
 		case !late(msg):
 			if msg == nil {
 				msg = pack(b.Data)
 			}
-			f.sendLive(e, msg)
+			f.Links.Send(e.peer, link.Feed, msg)
 		case f.Links.Queued(e.peer, link.Backlog) < resendBytes:
 			f.Links.Send(e.peer, link.Backlog, msg)
 			e.sentLate = e.sentLate.Add(span)
@@ -283,22 +306,7 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 	}
 }
 
-func (f *Feed) sendLive(e *edge, msg []byte) {
-	f.Links.Send(e.peer, link.Feed, msg)
-	e.lagPending += len(msg)
-}
-
-// checkLag stops the live feed to a neighbour whose link cannot carry it, which
-// leaves the link to changed keys. The feed starts again in onResend.
-func (f *Feed) checkLag(now time.Duration, e *edge) {
-	queued := f.Links.Queued(e.peer, link.Feed)
-	if now >= e.lagAt {
-		// The allowance is for offers and proofs, which share the queue.
-		if e.lags++; queued <= e.lagPending+16<<10 || queued < e.lagQueued {
-			e.lags = 0
-		}
-		e.behind = e.behind || e.lags > 2
-		e.lagAt, e.lagPending, e.lagQueued = now+lagPeriod, 0, queued
-	}
-	e.behind = e.behind || queued > maxQueuedBytes
+// live reports whether a neighbour is sent each batch as it comes.
+func (f *Feed) live(e *edge) bool {
+	return !e.paused && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes
 }

@@ -29,16 +29,17 @@ type tree struct {
 
 type node struct {
 	*Feed
-	tree      *tree
-	id        string
-	stalled   bool // its links carry nothing away
-	queue     []message
-	sent      map[byte]int      // bytes, by kind
-	owed      frontier.Frontier // by its reads
-	foreign   frontier.Frontier
-	standby   string
-	roundTrip time.Duration     // of its links
-	gaps      frontier.Frontier // left for a parcel
+	tree       *tree
+	id         string
+	stalled    bool // its links carry nothing away
+	linkPaused bool
+	queue      []message
+	sent       map[byte]int      // bytes, by kind
+	owed       frontier.Frontier // by its reads
+	foreign    frontier.Frontier
+	standby    string
+	roundTrip  time.Duration     // of its links
+	gaps       frontier.Frontier // left for a parcel
 }
 
 type message struct {
@@ -84,6 +85,12 @@ func (n *node) Queued(peer string, class link.Class) (size int) {
 	}
 	return size
 }
+
+func (n *node) Discard(peer string, class link.Class, unwanted func([]byte) bool) {
+	n.queue = slices.DeleteFunc(n.queue, func(m message) bool { return m.to == peer && m.class == class && unwanted(m.data) })
+}
+
+func (n *node) SetPaused(_ string, paused bool) { n.linkPaused = paused }
 
 func (n *node) Peer(string) (link.Info, bool) { return link.Info{MinRTT: n.roundTrip}, true }
 

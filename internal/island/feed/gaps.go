@@ -40,12 +40,13 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	}
 	f.changed, f.checkAt = false, now+checkEvery
 	f.recent.expire(now)
+	f.clearFormer(now)
 	// Not all that is accepted: a host's batch is no one else's until its sync ends.
 	offers := f.Replica.Held().Union(f.recent.covers).Union(incoming)
 	expected := f.Replica.Accepted()
 	f.noteOwed(now)
 	for _, e := range f.edges {
-		f.checkLag(now, e)
+		f.Links.SetPaused(e.peer, e.paused && !f.reach.lost) // or the fault may lie further up
 		f.offer(now, e, offers.Union(f.passable(e)))
 		expected = expected.Union(e.asked)
 	}
@@ -158,18 +159,16 @@ func (f *Feed) Rate() float64 { return float64(f.recent.bytes) / recentAge.Secon
 
 func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
 	news := !e.told.Covers(offers) && !e.told.Union(e.offers).Covers(offers)
-	if e.behind && !news && e.offers.Covers(offers) {
-		e.behind = false // it has caught up by changed keys alone
-	}
 	wait, wants := offerEvery, f.wantsFor(e)
-	if news = news || !e.toldWants.Covers(wants); news && e.behind {
+	if news = news || !e.toldWants.Covers(wants); news && e.paused {
 		wait = askBackoff
 	} else if news {
 		wait = 0
 	}
 	if now-e.toldAt >= wait && !f.resumption.awaits(e.peer) && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes {
 		e.told, e.toldWants, e.toldAt = offers, wants, now
-		f.Links.Send(e.peer, link.Feed, wants.Append(f.recent.covers.Append(offers.Append([]byte{wire.KindOffer}))))
+		msg := wants.Append(f.recent.covers.Append(offers.Append([]byte{wire.KindOffer})))
+		f.Links.Send(e.peer, link.Feed, wire.AppendUint(wire.AppendBool(msg, f.paused && e.peer == f.parent), uint64(f.Rate())))
 	}
 }
 
@@ -184,14 +183,14 @@ func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
 	}
 	// What is queued already arrives before the end of this answer. But it may be
 	// behind a parcel, so a short gap goes again.
-	if e.behind || !f.short(wanted) {
+	if e.paused || !f.short(wanted) {
 		wanted = wanted.Minus(e.sentLate)
 	}
 	e.sentLate = nil
 	sent, class := 0, link.Feed
 	for _, b := range f.recent.batches {
 		if sent < resendBytes && wanted.HasRange(b.span) {
-			if e.behind || sent+len(b.data) > liveResendBytes {
+			if e.paused || sent+len(b.data) > liveResendBytes {
 				class = link.Backlog
 			}
 			f.Links.Send(peer, class, append([]byte{wire.KindLateBatch}, b.data...))
@@ -202,9 +201,6 @@ func (f *Feed) onResend(now time.Duration, peer string, r *wire.Reader) error {
 		class = link.Backlog
 	}
 	f.Links.Send(peer, class, []byte{wire.KindResent})
-	if e.behind && sent < resendBytes { // the peer is close to the live end again
-		e.behind, e.lagAt, e.lagPending = false, now+lagPeriod, f.Links.Queued(peer, link.Feed)
-	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/mesh/link"
 )
 
 // After a short break the views take a round trip to join, and a gap takes two more to be offered and asked for.
@@ -64,7 +65,7 @@ func (f *Feed) onSubscribe(now time.Duration, peer string, missed frontier.Front
 	}
 	for _, b := range f.recent.batches {
 		if missed.HasRange(b.span) {
-			f.sendLive(e, pack(b.data))
+			f.Links.Send(peer, link.Feed, pack(b.data))
 		}
 	}
 }

@@ -13,7 +13,7 @@ func (f *Feed) Upstream() frontier.Frontier {
 // Fed yields the children that get the live feed.
 func (f *Feed) Fed(yield func(peer string) bool) {
 	for _, e := range f.edges {
-		if e.child && !e.behind && !yield(e.peer) {
+		if e.child && !e.paused && !yield(e.peer) {
 			return
 		}
 	}

@@ -58,6 +58,7 @@ type gauge struct {
 	delivered  int           // bytes since, in any order
 	behind     int           // spans in a row
 	blindUntil time.Duration
+	paused     bool // see SetPaused
 	peerFeed   float64
 
 	calm   fates // lately, while no queue or busy node could explain a loss
@@ -83,10 +84,17 @@ func (g *gauge) blind(until time.Duration) {
 
 func (l *link) settle(now time.Duration) { l.gauge.blind(now + settleTime + 4*l.rtt.least()) }
 
+// SetPaused says that a peer has fallen behind the feed on this link, and takes it as backlog.
+func (e *Endpoint) SetPaused(peer string, paused bool) {
+	if l := e.linkTo(peer); l != nil {
+		l.gauge.paused = paused
+	}
+}
+
 // late reports whether a write or a batch has been on its way for a span.
 func (l *link) late(now, span time.Duration) bool {
 	old := func(s *outStream) bool { return s.messages.len() > 0 && now-s.messages.at(0).at >= span }
-	return old(&l.out[Write]) || old(&l.out[Feed])
+	return old(&l.out[Write]) || old(&l.out[Feed]) || l.gauge.paused && old(&l.out[Backlog])
 }
 
 func (l *link) stepGauge(now time.Duration) {

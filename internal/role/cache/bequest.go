@@ -26,7 +26,7 @@ func (f *Front) Inherit(now time.Duration, b Bequest) {
 		return
 	}
 	f.inherited = Bequest{f.inherited.Records.Union(b.Records), max(f.inherited.Time, b.Time)}
-	f.Drop(now, func() bool { return true })
+	f.endDirect(now)
 }
 
 // Inherited is what the node is still bound by.
@@ -42,5 +42,8 @@ func (f *Front) Shown() frontier.Frontier {
 	if f.Direct() {
 		return nil
 	}
-	return f.seen.Load().Union(f.inherited.Records).Minus(f.Replica.Held())
+	if g := &f.gifts; len(g.given.Intersect(f.Barrier.Reach())) > 0 { // so it may show more of them
+		g.given = nil
+	}
+	return f.seen.Load().Minus(f.gifts.given).Union(f.inherited.Records).Minus(f.Replica.Held())
 }

@@ -36,7 +36,7 @@ func TestAReadThroughAKeeperAllocatesNothing(t *testing.T) {
 		s.cache.Step(s.now, s.cache.from, false)
 		_, asked := s.first.desk.OnJobs(s.now, "cache", in.Reset(between.msg[1:]))
 		s.first.Step(s.now, s.first.from, false)
-		s.first.desk.Flush()
+		s.first.desk.Flush(s.now)
 		err := s.cache.OnResults(s.now, "first", in.Reset(between.msg[1:]))
 		if clear(between.msg); asked != nil || err != nil || string(answer.Infos[0].Value) != "old" || answer.Infos[1].Exists {
 			t.Fatalf("the answer is %+v: %v, %v", answer, asked, err)

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +38,11 @@ type caller struct {
 	readAt    time.Duration // when its last read came
 	under     *record.Floor // of those
 	watchlist watchlist
+
+	thin     bool          // its last jobs were packed, so its results are
+	flushAt  time.Duration // none go over a thin link before then
+	packer   packer
+	unpacker unpacker
 }
 
 // NewDesk returns a Desk that serves through f.
@@ -44,10 +50,21 @@ func NewDesk(f *Front) *Desk { return &Desk{front: f, callers: map[string]*calle
 
 // OnJobs takes a peer's jobs, and counts the keys that they read.
 func (d *Desk) OnJobs(now time.Duration, peer string, r *wire.Reader) (keysRead int, err error) {
+	return d.onJobs(now, peer, r, false)
+}
+
+func (d *Desk) onJobs(now time.Duration, peer string, r *wire.Reader, packed bool) (keysRead int, err error) {
 	c := d.callers[peer]
 	if c == nil {
 		c = &caller{desk: d, peer: peer}
 		d.callers[peer] = c
+	}
+	if r, err = c.unpacker.open(r, packed); err != nil {
+		return 0, err
+	}
+	if c.thin != packed {
+		d.send(c)
+		c.thin = packed
 	}
 	for r.Len() > 0 {
 		j := d.front.newJob()
@@ -73,7 +90,7 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 		return
 	}
 	if j.ops == nil && d.front.Links.Queued(c.peer, link.Write) > maxReplyBytes {
-		*res = refusal("the link to the keeper is full")
+		*res = refusal(LinkFull)
 	}
 	if j.under != nil && j.under != c.under { // a message has one
 		d.send(c)
@@ -87,7 +104,9 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 		d.due, c.sendBy = append(d.due, c), by
 	}
 	before := len(c.results)
-	res.spared = j.spared
+	if res.spared = j.spared; c.thin && j.ops != nil {
+		res.readings = res.readings.withoutValues(j.ops)
+	}
 	if c.results = appendResult(c.results, id, res); len(c.results)-before > link.MaxMessage*3/4 {
 		c.results = appendResult(c.results[:before], id, new(tooLargeToTell(id, j)))
 	}
@@ -96,13 +115,20 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 	}
 }
 
-// Flush sends the results so far.
-func (d *Desk) Flush() {
-	d.front.stepAllowance(d.front.now)
-	for _, c := range d.due {
+// Flush sends the results so far, and returns when it must send those that it has kept back.
+func (d *Desk) Flush(now time.Duration) (next time.Duration) {
+	d.front.stepAllowance(now)
+	next = math.MaxInt64
+	d.due = slices.DeleteFunc(d.due, func(c *caller) bool {
+		if c.thin && now < c.flushAt && len(c.results) > 0 {
+			next = min(next, c.flushAt)
+			return false
+		}
+		c.flushAt = now + thinGather
 		d.send(c)
-	}
-	d.due = d.due[:0]
+		return true
+	})
+	return next
 }
 
 func (d *Desk) send(c *caller) {
@@ -110,16 +136,20 @@ func (d *Desk) send(c *caller) {
 		return
 	}
 	f := d.front
-	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct(), c.under}
+	now := position{f.Held(), f.Seen(), f.Listed(), f.Direct(), c.told.fallback, c.under}
 	msg := wire.AppendBool(append(d.msg, wire.KindResults), f.Barrier.Following().Partial != nil)
 	msg = appendChange(wire.AppendBool(msg, now.lasting), c.told.held, now.held)
 	differs := !slices.Equal(now.held, now.seen)
 	if msg = wire.AppendBool(msg, differs); differs {
 		msg = appendChange(msg, c.told.seen, now.seen)
 	}
+	if !now.lasting {
+		now.fallback = f.fallback().Union(f.gifts.given)
+		msg = appendChange(msg, c.told.fallback, now.fallback)
+	}
 	msg = appendFloorChange(appendChange(msg, c.told.listed, now.listed), c.told.under, now.under)
 	msg = append(f.appendLeads(f.allowance.append(msg), &c.leads), c.results...)
-	f.Links.SendBy(c.peer, link.Write, msg, c.sendBy)
+	f.Links.SendBy(c.peer, link.Write, c.packer.seal(msg, wire.KindPackedResults, c.thin), c.sendBy)
 	c.told, c.results, d.msg = now, emptied(c.results, 2*messageBytes), emptied(msg, 2*messageBytes)
 }
 

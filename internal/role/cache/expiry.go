@@ -22,7 +22,7 @@ func (f *Front) overdueKeys(now time.Duration, j *job) [][]byte {
 
 // endFirst has a read tried again once the host has looked at its overdue keys. It reports false if j must stay in the queue.
 func (f *Front) endFirst(now time.Duration, j *job, keys [][]byte) bool {
-	if f.holdWrites || f.detouring {
+	if f.holdWrites {
 		return false
 	}
 	f.Requester.Submit(now, &order.Request{Ops: record.EndOps(keys), Deadline: j.deadline, Done: func(o order.Outcome) {

@@ -43,6 +43,7 @@ type Config struct {
 	Requester *order.Requester
 	MeshTime  func(now time.Duration) int64
 	Clock     func(now time.Duration) record.Clock // for deadlines
+	TellBelow func(msg []byte)                     // the keepers that get the feed through this node
 }
 
 // A Source is where a Front sends its jobs.
@@ -50,6 +51,7 @@ type Source struct {
 	Node  string // this node's ID for its own copy; "" if there is none
 	Whole bool   // that node has a whole copy, so it will not pass them on
 	Keeps bool   // this node has one too, and will fall back on it
+	Thin  bool   // the link to that node cannot carry the feed
 }
 
 // A Front orders a node's commands to its source. It guarantees, whichever sources it uses:
@@ -72,7 +74,6 @@ type Front struct {
 	spare      []*job
 	lanes      lanes
 	holdWrites bool
-	detouring  bool // to another source, once its own requester has answered all writes
 
 	upstream
 	parking
@@ -158,10 +159,14 @@ func (f *Front) Vouch(now time.Duration, records frontier.Frontier) bool {
 		return false
 	}
 	if !f.Direct() {
-		f.addSeen(records)
-		f.served.raiseFloor(records, f.MeshTime(now))
+		f.mayHaveShown(now, records)
 	}
 	return true
+}
+
+func (f *Front) mayHaveShown(now time.Duration, records frontier.Frontier) {
+	f.addSeen(records)
+	f.served.raiseFloor(records, f.MeshTime(now))
 }
 
 // Read takes an app's read.
@@ -208,7 +213,7 @@ func (f *Front) peek(now time.Duration, r *Read) bool {
 
 // Write takes an app's write.
 func (f *Front) Write(now time.Duration, r *order.Request) {
-	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && !f.detouring && held.Covers(r.Need) {
+	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && held.Covers(r.Need) {
 		f.Requester.Submit(now, r)
 		return
 	}
@@ -249,13 +254,10 @@ func (f *Front) submit(now time.Duration, j *job) {
 // Step hands waiting jobs to the source, and refuses those that cannot wait.
 func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time.Duration) {
 	f.stepDebt(now)
-	// What apps have read or written through its own copy becomes the floor of the next source.
-	if f.detouring = f.Direct() && source.Node != f.ID; f.detouring && f.Requester.Idle() {
-		f.detouring = !f.Drop(now, func() bool { return true })
+	if source.Node != f.ID {
+		f.endDirect(now)
 	}
-	if !f.detouring {
-		f.setSource(source)
-	}
+	f.setSource(source)
 	f.hopeless, f.now, f.budget = hopeless, now, budget{}
 	if now >= f.sweepAt {
 		f.sweepAt = now + sweepEvery
@@ -268,7 +270,7 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	f.unpark(now)
 	f.stepListing(now)
 	f.stepErrands(now)
-	next = f.stepQueue(now)
+	next = min(f.stepQueue(now), f.flushIfDue(now))
 	switch next = min(next, f.listingDue(now)); {
 	case len(f.waiting)+len(f.parked)+len(f.away) > 0:
 		return min(next, f.sweepAt)
@@ -278,8 +280,28 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	return next
 }
 
+// endDirect makes what apps have read or written through the node's own copy the floor of the next source.
+func (f *Front) endDirect(now time.Duration) {
+	if f.Direct() {
+		f.Drop(now, func() bool { return true })
+		f.Requester.Watch(f.enlist)
+	}
+}
+
+// enlist puts a write that went straight to the requester in its lanes, until end.
+func (f *Front) enlist(r *order.Request) (end func()) {
+	j := &job{ops: r.Ops, from: order.Session{Writer: r.Writer, Number: r.Session}}
+	f.lanes.begin(j)
+	return func() {
+		if f.lanes.end(j); !f.Direct() {
+			f.mayHaveShown(f.now, f.Replica.Seen())
+		}
+	}
+}
+
 func (f *Front) setSource(source Source) {
 	if source.Node != f.source.Node {
+		f.flush()
 		f.lanes.leave(f.source.Node)
 		f.keeper = f.keeperNamed(source.Node)
 		f.held.Store(new(f.keeper.held))
@@ -303,7 +325,7 @@ func (f *Front) setSource(source Source) {
 
 // dispatch reports whether j has left the queue.
 func (f *Front) dispatch(now time.Duration, j *job) bool {
-	blocked := j.ops != nil && (f.holdWrites || f.detouring || f.lanes.hold(j, f.source.Node))
+	blocked := j.ops != nil && (f.holdWrites || f.lanes.hold(j, f.source.Node))
 	switch {
 	case f.hopeless:
 		f.end(now, j, refusal(order.Alone))
@@ -317,8 +339,10 @@ func (f *Front) dispatch(now time.Duration, j *job) bool {
 		return false
 	case f.source.Node == f.ID:
 		return f.serveLocally(now, j)
+	case f.source.Thin:
+		return f.sendIfRoom(now, j)
 	default:
-		return f.send(now, j)
+		return f.send(now, j, 0)
 	}
 	return true
 }
@@ -340,22 +364,25 @@ func (f *Front) raise(j *job) bar {
 
 // carry gives, for each key of a write, what was shown here that held lacks.
 // A keeper that writes through another adds what its own copy has: in a merge that one may be of the other side.
-func (f *Front) carry(j *job, held frontier.Frontier) []record.State {
+func (f *Front) carry(j *job, held frontier.Frontier) (carried []record.State) {
 	ahead := f.source.Keeps && f.Remote() && !held.Covers(f.Replica.Seen())
-	if !ahead && held.Covers(*f.seen.Load()) {
-		return j.carried
+	shown := !held.Covers(*f.seen.Load())
+	add := func(i int, state record.State) {
+		if state.Within(held) {
+			return
+		}
+		if carried == nil {
+			carried = make([]record.State, len(j.keys))
+		}
+		carried[i] = record.Join(carried[i], state)
 	}
-	carried := make([]record.State, len(j.keys))
-	copy(carried, j.carried)
-	for i, key := range j.keys {
-		if state, _, ok := f.served.get(key); ok && !state.Within(held) {
-			carried[i] = record.Join(carried[i], state)
-		}
-		if !ahead {
-			continue
-		}
-		if state := f.Replica.Store().State(key); !state.Within(held) {
-			carried[i] = record.Join(carried[i], state)
+	for i, state := range j.carried {
+		add(i, state)
+	}
+	for i := 0; (shown || ahead) && i < len(j.keys); i++ {
+		state, _, _ := f.served.get(j.keys[i])
+		if add(i, state); ahead {
+			add(i, f.Replica.Store().State(j.keys[i]))
 		}
 	}
 	return carried
@@ -398,15 +425,30 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 			return
 		}
 		// An island with no keeper shows only its own few writes, and none is forgotten.
-		if !partial && f.served.full() {
-			held := *f.held.Load()
-			if f.source.Keeps { // or the floor would shut its own copy out
-				held = held.Intersect(f.Replica.Held())
-			}
-			f.served.age(held, *f.seen.Load(), f.MeshTime(now))
+		if !partial {
+			f.forgetOldest(now)
 		}
 	}
 	f.end(now, j, res)
+}
+
+func (f *Front) forgetOldest(now time.Duration) {
+	if f.served.full() {
+		f.served.age(f.fallback(), *f.seen.Load(), f.MeshTime(now))
+	}
+}
+
+// fallback is the part of what the source holds that this node would not lose with a link to another site.
+// A floor above that would shut out the site's own copies.
+func (f *Front) fallback() frontier.Frontier {
+	held := *f.held.Load()
+	if f.Remote() && !f.keeper.lasting {
+		held = held.Intersect(f.keeper.fallback)
+	}
+	if f.source.Keeps {
+		held = f.held.Load().Intersect(f.Replica.Held())
+	}
+	return held
 }
 
 // remember notes what a result shows, and mends any key that it has in an older state than was shown before.

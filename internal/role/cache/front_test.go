@@ -131,7 +131,7 @@ func (n *node) step() {
 	n.Lease.Step(s.now, n.Barrier, fresh.Copy{Held: n.Replica.Held(), Whole: true, DiskOK: true})
 	n.Step(s.now, n.from, n.hopeless)
 	n.Requester.Step(s.now, order.Route{})
-	n.desk.Flush()
+	n.desk.Flush(s.now)
 	if n.Replica.Step(s.now); !n.Seen().Covers(seen) {
 		s.t.Fatalf("%s had seen %v, and now %v", n.ID, seen, n.Seen())
 	}

@@ -1,12 +1,10 @@
 package cache
 
 import (
-	"slices"
 	"time"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
 
@@ -58,14 +56,13 @@ func (f *Front) unshown(j *job, held frontier.Frontier) frontier.Frontier {
 	if j.query != nil || j.part.Take {
 		return nil
 	}
-	history := j.conflicts || slices.ContainsFunc(j.ops, func(op record.Op) bool { return !op.Kind.Plain() })
-	return f.Lease.Gate().Unshown(f.Replica.Store(), j.keys, history, f.Barrier.Due().Union(f.Barrier.Exempt()).Minus(held))
+	return f.Lease.Gate().Unshown(f.Replica.Store(), j.keys, j.needsHistory(), f.Barrier.Due().Union(f.Barrier.Exempt()).Minus(held))
 }
 
 // Listed is the records that the source lacks, and whose keys it knows.
 func (f *Front) Listed() frontier.Frontier {
 	if f.Remote() {
-		return f.keeper.listed
+		return f.keeper.listed.Union(f.ownSide(f.keeper.held))
 	}
 	return f.Lease.Gate().Listed()
 }

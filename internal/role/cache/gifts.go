@@ -46,6 +46,9 @@ type gifts struct {
 
 	dueAt time.Duration // of the keys that it has yet to give, or 0 if there are none
 	stuck bool          // a state is too large to give
+
+	entire bool              // the keys are all that was shown of lost
+	given  frontier.Frontier // lost records of which the island now has all that this node has shown
 }
 
 // overdue reports whether the node has differed from its island for as long as it may.
@@ -73,14 +76,20 @@ func (f *Front) Give(now time.Duration) {
 		return
 	}
 	if g.epoch != o.Epoch || !g.lost.Covers(lost) || since < g.since {
-		g.epoch, g.lost, g.since, g.stuck = o.Epoch, lost, since, false
+		g.epoch, g.lost, g.since, g.stuck, g.entire = o.Epoch, lost, since, false, since == 0
 		g.keys = slices.DeleteFunc(f.served.keys(), func(key string) bool {
 			state, _, _ := f.served.get([]byte(key))
+			g.entire = g.entire && (state.Within(has) || !state.HasHead()) // it has no rows to give
 			return state.Within(has) || state.Stamp() < since
 		})
 	}
 	if len(g.keys) == 0 && !g.stuck {
-		g.dueAt = 0
+		if g.dueAt = 0; g.entire {
+			g.given = lost.Minus(f.resolved)
+		}
+		if f.Remote() && !f.keeper.lasting { // it may yet show what only that node remembers
+			g.given = g.given.Intersect(f.keeper.fallback)
+		}
 		return
 	}
 	g.dueAt, g.least = cmp.Or(g.dueAt, now+giftLimit), min(cmp.Or(g.least, g.took), g.took)

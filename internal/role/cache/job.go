@@ -29,6 +29,7 @@ type job struct {
 	bar
 	hops              byte // nodes that it has passed through
 	arrived, deadline time.Duration
+	sentAt            time.Duration // to the source
 
 	keys      [][]byte
 	queries   []*collection.Query
@@ -48,6 +49,7 @@ type job struct {
 
 	under  *record.Floor     // the source's, from before it read the keys
 	spared frontier.Frontier // records that the source lacks, and that would change nothing in its answer
+	own    frontier.Frontier // see ownSide
 
 	ops     []record.Op // nil for a read
 	carried []record.State

@@ -35,7 +35,7 @@ func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
 		f.writeWaits = f.writeWaits || write && !gone
 		return gone
 	})
-	if f.flush(); f.tried == 0 {
+	if f.tried == 0 {
 		f.retryAt = now + scanPause(len(left))/5
 	}
 	f.tried += len(left)

@@ -8,9 +8,10 @@ import (
 // sentJobs has the jobs that other nodes have yet to answer. A job's ID is
 // its number in order of sending, times maxJobs, plus its slot.
 type sentJobs struct {
-	slots []sentJob
-	free  []uint16
-	count uint64 // ever sent
+	slots    []sentJob
+	free     []uint16
+	count    uint64 // ever sent
+	rationed int    // of those in the slots
 }
 
 type sentJob struct {
@@ -32,7 +33,7 @@ func (s *sentJobs) nextID() uint64 {
 func (s *sentJobs) add(j *job, to *keeper) {
 	id := s.nextID()
 	s.slots[pop(&s.free)] = sentJob{j, id, to}
-	s.count++
+	s.count, s.rationed = s.count+1, s.rationed+j.rationed()
 }
 
 // find returns nil unless the job is waiting for an answer from k.
@@ -44,6 +45,7 @@ func (s *sentJobs) find(id uint64, k *keeper) *job {
 }
 
 func (s *sentJobs) remove(id uint64) {
+	s.rationed -= s.slots[id%maxJobs].rationed()
 	s.slots[id%maxJobs], s.free = sentJob{}, append(s.free, uint16(id%maxJobs))
 	if s.len() == 0 {
 		s.slots, s.free = emptied(s.slots, spareJobs), emptied(s.free, spareJobs)

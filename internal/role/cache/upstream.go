@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +30,9 @@ type upstream struct {
 	hasAllShown *keeper // as of its last message, unless anything else has been shown since
 
 	sent    sentJobs
-	out     []byte // the message being filled, for the source
+	out     []byte        // the message being filled, for the source
+	saved   []byte        // see noteSaved
+	flushAt time.Duration // no message goes over a thin link before then
 	keepers map[string]*keeper
 	keeper  *keeper       // the source's
 	soonest time.Duration // no sent job has an earlier deadline
@@ -42,6 +45,10 @@ type keeper struct {
 	watchlist watchlist
 	lastSaved order.Outcome
 	askedAt   time.Duration // when it was first sent a job that it may not have got, or 0
+
+	ration   ration
+	packer   packer
+	unpacker unpacker
 }
 
 // A position is what a desk's node holds and has shown, as told on one link.
@@ -50,8 +57,9 @@ type position struct {
 	listed     frontier.Frontier // it lacks these, but can tell which reads they would change
 	// lasting says that held is the node's own copy, so that it will never serve from less.
 	// A node that passes jobs on tells what its source holds, and may lose that source.
-	lasting bool
-	under   *record.Floor // nil until one is told
+	lasting  bool
+	fallback frontier.Frontier // unless lasting: its Front.fallback, and what it has given
+	under    *record.Floor     // nil until one is told
 }
 
 func newUpstream() upstream { return upstream{keepers: map[string]*keeper{}, keeper: &keeper{}} }
@@ -61,26 +69,30 @@ func (u *upstream) keeperNamed(id string) *keeper {
 		return u.keeper
 	}
 	if u.keepers[id] == nil {
-		u.keepers[id] = &keeper{id: id}
+		u.keepers[id] = &keeper{id: id, ration: firstRation}
 	}
 	return u.keepers[id]
 }
 
-// send adds j to the next message for the source, or reports that it must wait.
-func (f *Front) send(now time.Duration, j *job) bool {
+// send adds j to the next message for the source, or reports that it must wait. way is the time to allow for a slow link.
+func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 	peer := f.source.Node
 	if f.sent.len() >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes || f.sourceIsQuiet(now) && j.ops != nil {
 		return false
 	}
 	var held frontier.Frontier
 	out := *j
-	out.bar, out.deadline = f.raise(j), j.deadline-replyMargin
+	out.bar, out.deadline = f.raise(j), j.deadline-way-replyMargin
 	if j.hops >= nearHops {
-		out.deadline = j.deadline - farMargin
+		out.deadline = j.deadline - way - farMargin
 	}
 	if f.keeper.lasting && f.source.Whole {
 		held = f.keeper.held
 		out.token, out.floor = out.token.Minus(held), out.floor.Minus(held)
+	}
+	if j.own = nil; f.source.Thin && j.byKey() {
+		j.own = f.ownSide(held)
+		out.token, out.floor = out.token.Minus(j.own), out.floor.Minus(j.own)
 	}
 	if j.ops != nil {
 		if !f.Requester.Floors.Lift(j.from, j.ops) {
@@ -88,7 +100,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 			return true
 		}
 		f.outrank(j)
-		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt()))
+		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt())).Minus(j.own)
 	}
 	watched := f.keeper.watchlist
 	out.sameMatch = j.watches() && watched.repeats(j)
@@ -97,7 +109,7 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	}
 	msg := appendJob(f.out, f.sent.nextID(), &out, now)
 	if len(msg)-len(f.out) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry
-		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()), f.MeshTime(now)
+		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()).Union(j.own), f.MeshTime(now)
 		msg = appendJob(f.out, f.sent.nextID(), &out, now)
 	}
 	if len(msg)-len(f.out) > MaxAnswerBytes {
@@ -106,12 +118,14 @@ func (f *Front) send(now time.Duration, j *job) bool {
 	}
 	if j.ops != nil {
 		f.lanes.begin(j)
+		f.keeper.ration.noteWrite(len(msg) - len(f.out))
 	} else if j.wait == 0 {
 		f.Links.Hurry(peer)
 	}
 	if j.watches() {
 		f.keeper.watchlist = watched
 	}
+	j.sentAt = now
 	f.sent.add(j, f.keeper)
 	if f.out, f.soonest = msg, min(f.soonest, j.deadline); len(f.out) >= messageBytes {
 		f.flush()
@@ -135,16 +149,41 @@ func (f *Front) sourceIsQuiet(now time.Duration) bool {
 	return false
 }
 
+// flushIfDue sends the message so far, or returns when it will.
+func (f *Front) flushIfDue(now time.Duration) (next time.Duration) {
+	if f.source.Thin && len(f.out) > 1 {
+		if now < f.flushAt {
+			return f.flushAt
+		}
+		f.flushAt = now + thinGather
+	}
+	f.flush()
+	return math.MaxInt64
+}
+
 func (f *Front) flush() {
 	if len(f.out) > 1 {
-		f.Links.SendBy(f.source.Node, link.Write, f.out, 0)
+		f.Links.SendBy(f.source.Node, link.Write, f.keeper.packer.seal(f.out, wire.KindPackedJobs, f.source.Thin), 0)
 		f.out = emptied(f.out, 2*messageBytes)
 	}
 }
 
 // OnResults handles a desk's answers.
 func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error {
+	return f.onResults(now, peer, r, false)
+}
+
+func (f *Front) onResults(now time.Duration, peer string, r *wire.Reader, packed bool) error {
 	k := f.keeperNamed(peer)
+	r, err := k.unpacker.open(r, packed)
+	if err != nil {
+		return err
+	}
+	var roundTrip time.Duration
+	if packed {
+		info, _ := f.Links.Peer(peer)
+		roundTrip = info.MinRTT
+	}
 	k.askedAt = 0
 	// The keys were read after the last message was sent, but perhaps before this one's position was taken.
 	// A copy in the middle of an import has shown more than it holds, but it never goes back on that.
@@ -155,6 +194,9 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	} else {
 		k.seen = k.held
 	}
+	if !k.lasting {
+		k.fallback = readChange(r, k.fallback)
+	}
 	k.listed = readChange(r, k.listed)
 	k.under = readFloorChange(r, k.under)
 	f.readAllowance(now, k, r)
@@ -163,12 +205,14 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	} else if !slices.Equal(k.held, *f.held.Load()) {
 		f.held.Store(new(k.held))
 	}
-	f.answeredAsOf = f.Barrier.AsOf(k.held.Union(k.listed))
-	trusted := f.Barrier.Passes(now, k.held.Union(k.listed))
+	listed := k.listed.Union(f.ownSide(k.held))
+	f.answeredAsOf = f.Barrier.AsOf(k.held.Union(listed))
+	trusted := f.Barrier.Passes(now, k.held.Union(listed))
 	if trusted && k == f.keeper {
 		f.distrusted = false
 	}
 	for r.Len() > 0 {
+		left := r.Len()
 		id, res := readResult(r, &k.lastSaved)
 		j := f.sent.find(id, k)
 		if j == nil || r.Err() != nil {
@@ -177,12 +221,25 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 		if res.Fate == order.Saved && !res.fits(j) {
 			return wire.ErrMalformed
 		}
-		f.sent.remove(id)
+		if f.sent.remove(id); packed && j.rationed() > 0 {
+			k.ration.noteRead(j.rationed(), left-r.Len(), now-j.sentAt-roundTrip, f.sent.rationed)
+		} else if packed && j.ops != nil {
+			res.readings = res.readings.withValues(j.ops)
+			f.noteSaved(j, &res)
+		}
 		if j.ops == nil && res.Fate == order.Saved && !trusted {
 			f.distrust(now, j)
 			continue
 		}
-		if j.spared = res.spared; j.ops == nil && res.Fate == order.Saved && !j.spared.Covers(k.listed) && !f.Barrier.Passes(now, k.held.Union(j.spared)) {
+		if len(j.own) > 0 && j.ops == nil && res.Fate == order.Saved {
+			if !f.Replica.Held().Covers(j.own) { // the copy has been given up
+				f.parked = append(f.parked, j)
+				continue
+			}
+			f.joinOwn(j, &res, k.under)
+			hadAll = false
+		}
+		if j.spared = res.spared; j.ops == nil && res.Fate == order.Saved && !j.spared.Covers(listed) && !f.Barrier.Passes(now, k.held.Union(j.spared)) {
 			res = refusal(OnItsWay)
 		}
 		if res.dated && !f.Barrier.Passes(now, res.held.Union(j.spared)) {
@@ -195,6 +252,7 @@ func (f *Front) OnResults(now time.Duration, peer string, r *wire.Reader) error 
 	if f.hasAllShown = nil; hadAll && k.lasting && k == f.keeper {
 		f.hasAllShown = k
 	}
+	f.shareSaved(k.seen)
 	return r.Err()
 }
 
@@ -234,6 +292,7 @@ func (f *Front) LinkDown(now time.Duration, peer string) {
 	delete(f.keepers, peer)
 	f.sent.takeBack(func(s sentJob) bool { return s.to == k && s.ops != nil }, func(id uint64, j *job) { f.giveUp(now, id, j) })
 	if f.source.Node == peer {
+		f.out = nil
 		f.setSource(Source{})
 	}
 }

@@ -40,6 +40,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 	n.keeping.keeperStale = true
 	n.barrier.Follow(now, o, n.elector.Rivals())
 	n.lease.Follow()
+	n.feed.Follow()
 	n.giveAccount(now)
 	n.requester.Follow(o)
 	n.duty, n.epochText, n.followedAt = nil, o.Epoch.String(), now

@@ -8,6 +8,7 @@ import (
 
 	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
+	"atoll/internal/role/cache"
 )
 
 // handler is the node as its links see it.
@@ -74,7 +75,11 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	case wire.KindResults:
 		return n.front.OnResults(now, peer, n.reader.Reset(msg[1:]))
 	case wire.KindJobs:
-		return n.onJobs(now, peer, n.reader.Reset(msg[1:]))
+		return n.onJobs(now, peer, n.reader.Reset(msg[1:]), (*cache.Desk).OnJobs)
+	case wire.KindPackedResults:
+		return n.front.OnPackedResults(now, peer, n.reader.Reset(msg[1:]))
+	case wire.KindPackedJobs:
+		return n.onJobs(now, peer, n.reader.Reset(msg[1:]), (*cache.Desk).OnPackedJobs)
 	case wire.KindPubSub:
 		return n.broker.Message(now, peer, msg)
 	}
@@ -129,6 +134,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.roll.OnCall(peer, r)
 	case wire.KindAsk:
 		return n.relay.OnAsk(now, peer, r)
+	case wire.KindSaved:
+		return n.onSaved(now, peer, msg)
 	case wire.KindBequest:
 		return n.onBequest(now, r)
 	case wire.KindCount:
@@ -147,10 +154,10 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	return wire.ErrMalformed
 }
 
-func (n *Node) onJobs(now time.Duration, peer string, r *wire.Reader) error {
+func (n *Node) onJobs(now time.Duration, peer string, r *wire.Reader, take func(*cache.Desk, time.Duration, string, *wire.Reader) (int, error)) error {
 	n.role.Stir()
 	n.usedAt, n.askedAt = now, now
-	keys, err := n.desk.OnJobs(now, peer, r)
+	keys, err := take(n.desk, now, peer, r)
 	if n.elector.Elected() == n.cfg.ID {
 		n.hostReads.Add(uint64(keys))
 	}

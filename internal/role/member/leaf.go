@@ -25,8 +25,7 @@ func (n *Node) stepAsLeaf(now time.Duration) (next time.Duration, ok bool) {
 		return 0, false
 	}
 	next = min(next, n.front.Step(now, n.sentTo, n.hopeless.Load()), n.stepClerk(now))
-	n.desk.Flush()
-	return n.stepLinks(now, next), true
+	return n.stepLinks(now, min(next, n.desk.Flush(now))), true
 }
 
 // longestSleep is how long the node may go with no pass, if it runs at all.

@@ -119,6 +119,9 @@ func (n *Node) lags() bool {
 func (n *Node) source() cache.Source {
 	k := &n.keeping
 	own := cache.Source{Node: n.cfg.ID, Whole: true, Keeps: n.whole()}
+	if up := n.upstream(); up.Node != "" {
+		return up
+	}
 	if n.whole() && n.lease.CaughtUp() && !n.lease.Behind() && !n.lags() && n.replica.FillsGaps() {
 		return own
 	}

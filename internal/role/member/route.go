@@ -23,6 +23,8 @@ type route struct {
 	usable    bool
 	parent    string // "" at the root, or with no live link to the next hop
 	crosses   bool   // the parent is of another site
+	thin      bool   // some link on the way is known to be too thin for the feed
+	forMost   bool   // it crosses, and most members are below this node
 	path      []string
 	roundTrip time.Duration
 	radius    time.Duration // the longest round trip of any member
@@ -37,14 +39,15 @@ func (n *Node) findRoute() {
 		tree := n.view.Tree(root)
 		next.radius = tree.Radius()
 		n.relay.SetTree(n.steppedAt, n.view, tree)
-		for hop := tree.Parent(n.cfg.ID); hop != ""; hop = tree.Parent(hop) {
-			next.path = append(next.path, hop)
+		for last, hop := n.cfg.ID, tree.Parent(n.cfg.ID); hop != ""; last, hop = hop, tree.Parent(hop) {
+			next.path, next.thin = append(next.path, hop), next.thin || n.view.Thin(last, hop)
 		}
 		if len(next.path) == 0 {
 			next.usable = true
 		} else if _, linked := n.links.Peer(next.path[0]); linked {
 			next.usable, next.parent, next.roundTrip = true, next.path[0], tree.RoundTrip(n.cfg.ID)
 			next.crosses = n.view.Member(next.parent).Site != n.cfg.Site
+			next.forMost = next.crosses && 2*tree.Below(n.cfg.ID) > len(n.view.Members)
 		}
 	}
 	if next.parent != n.route.parent || !slices.Equal(next.path, n.route.path) {

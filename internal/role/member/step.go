@@ -39,7 +39,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	next = min(next, n.stepExpiry(now), n.stepTidying(now), n.stepDroppedClock(now))
 	next = min(next, n.stepReclaim(now), n.stepWrites(now))
 	next = min(next, n.stepStock(now), n.stepRetries(now))
-	n.desk.Flush()
+	next = min(next, n.desk.Flush(now))
 	n.stepFeed(now)
 	n.stepScout(now)
 	n.relay.Step(now, n.route.parent)
@@ -67,6 +67,7 @@ func (n *Node) stepLinks(now, next time.Duration) time.Duration {
 
 func (n *Node) stepFeed(now time.Duration) {
 	n.feed.SetParent(now, n.feedParent())
+	n.feed.Pause(now, n.sentTo.Thin)
 	fetching := n.whole() || n.keeping.policy.Fetching(now) || n.elector.Following().Partial != nil
 	for _, gap := range n.feed.Step(now, n.merger.Incoming(), n.barrier.Exempt()) {
 		if fetching {
@@ -180,7 +181,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 
 func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	next = n.requester.Step(now, order.Route{
-		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable,
+		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable && n.upstream().Node == "",
 		Proof:     n.relay.Latest().Serial,
 		Begun:     n.barrier.Proved(),
 		Skipped:   n.barrier.Skipped(),

@@ -1,0 +1,115 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/island/fresh"
+)
+
+// Proofs and batches come down the same links, and proofs go first. A node that is short of processor time gets both late.
+// So if proofs keep coming and the batches that they name do not, a link on the way cannot carry the feed.
+
+// outOfReachAfter leaves half of a lease in which to turn to another keeper.
+const outOfReachAfter = fresh.MaxAge / 2
+
+// reach follows how far the feed is behind the proofs.
+type reach struct {
+	// clock runs only while proofs come steadily, so neither a break nor a stall counts.
+	clock, provedAt time.Duration
+	brought         int     // bytes of live batches, ever
+	proofs          []proof // oldest first
+	lost            bool
+	behindAt        time.Duration // by the clock
+}
+
+// A proof is what the host held, and when this node heard that by the reach's clock.
+type proof struct {
+	at      time.Duration
+	brought int // by then
+	holds   frontier.Frontier
+	latest  frontier.Frontier // the last record of its epoch, and all that will follow it
+}
+
+// OutOfReach reports whether the feed has fallen behind on its way to this node. That lasts until the copy has caught up.
+func (f *Feed) OutOfReach() bool { return f.reach.lost }
+
+// A Route is what a node knows of the feed's way to it.
+type Route struct {
+	RoundTrip time.Duration
+	// Thin says that a link on the way is known to be too thin, so the feed must show that it keeps up.
+	Thin bool
+	// ForMost says that most of the island gets the feed through this node. The host is then about to move to this side.
+	ForMost bool
+}
+
+// Proved takes a proof that the host holds some records. live is all that its epoch may write.
+func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Route) {
+	r := &f.reach
+	r.clock, r.provedAt = r.clock+min(now-r.provedAt, outOfReachAfter/5), now
+	p := proof{at: r.clock, brought: r.brought, holds: holds}
+	if written := holds.Intersect(live); len(written) > 0 {
+		last := written[len(written)-1]
+		last.First = last.Last
+		p.latest = live.Minus(written).Add(last)
+	}
+	r.proofs = append(r.proofs, p)
+
+	resend := 2 * route.RoundTrip // a lost packet takes that to come again
+	recent, oldest := r.before(outOfReachAfter/3+resend), r.before(outOfReachAfter+resend)
+	if route.ForMost {
+		oldest = r.before(fresh.MaxAge + resend)
+	}
+	var behind bool
+	switch {
+	case recent < 0:
+		behind = r.lost || route.Thin
+	case r.lost:
+		behind = !f.caughtUp(r.proofs[recent])
+	case route.Thin || !route.ForMost && f.slow(r.proofs[recent]):
+		behind = !f.arrived(r.proofs[recent])
+	default:
+		behind = oldest >= 0 && !f.arrived(r.proofs[oldest])
+	}
+	if behind {
+		r.behindAt = r.clock
+	}
+	r.lost = behind || r.lost && r.clock-r.behindAt < outOfReachAfter // it may only be a lull
+	r.proofs = slices.Delete(r.proofs, 0, max(oldest, 0))
+}
+
+// Follow notes a new epoch, whose feed need not bring what the last one's proofs named.
+func (f *Feed) Follow() { f.reach.proofs = nil }
+
+// before finds the last proof that is at least so old, or gives -1.
+func (r *reach) before(age time.Duration) int {
+	return slices.IndexFunc(r.proofs, func(p proof) bool { return r.clock-p.at < age }) - 1
+}
+
+// arrived reports whether the feed has come as far as p. Older gaps, as in a merge, do not count, and nor does the disk.
+func (f *Feed) arrived(p proof) bool {
+	return len(p.latest) == 0 || len(p.latest.Intersect(f.recent.covers)) > 0 || len(p.latest.Intersect(f.Replica.Accepted())) > 0
+}
+
+// slow reports that the feed has come at under its usual rate since p. If it comes faster, it is only working off a burst.
+func (f *Feed) slow(p proof) bool {
+	usual := f.Rate()
+	if e := f.edge(f.parent); e != nil {
+		usual = max(usual, float64(e.rate))
+	}
+	return float64(f.reach.brought-p.brought) < usual*(f.reach.clock-p.at).Seconds()
+}
+
+func (f *Feed) caughtUp(p proof) bool {
+	return f.Replica.Held().Covers(p.holds) || !f.Replica.FillsGaps() && f.arrived(p)
+}
+
+// Pause has the parent send no live batches, or send them again. The node meanwhile asks for
+// what it lacks, and that takes only what the link has left.
+func (f *Feed) Pause(now time.Duration, paused bool) {
+	if paused != f.paused && f.parent != "" {
+		f.addEdge(now, f.parent)
+	}
+	f.paused = paused
+}

@@ -1,0 +1,106 @@
+package feed
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+var epochsOwn = frontier.Of(frontier.Range{Origin: 1, First: 1, Last: math.MaxInt64})
+
+// host has a save so many batches between proofs for d, while its link to b carries so many messages. Proofs pass them.
+func host(a, b *node, d time.Duration, saved, carried int) {
+	w := a.tree
+	a.stalled = true
+	for end := w.now + d; w.now < end; {
+		for range saved {
+			a.Replica.Add(w.now, w.batch(1, 100), true)
+		}
+		w.run(5 * stepTime)
+		all := a.queue
+		a.queue = all[:min(carried, len(all))]
+		a.transmit()
+		a.queue = all[min(carried, len(all)):]
+		w.run(5 * stepTime)
+		b.Proved(w.now, a.Replica.Held(), epochsOwn, Route{})
+		b.Pause(w.now, b.OutOfReach())
+	}
+}
+
+func steadyPair(t *testing.T) (a, b *node) {
+	_, nodes := newChain(t, 2)
+	host(nodes[0], nodes[1], 5*time.Second, 10, 100)
+	return nodes[0], nodes[1]
+}
+
+func TestAFeedThatALinkCannotCarryPausesUntilTheNodeHasCaughtUp(t *testing.T) {
+	a, b := steadyPair(t)
+	if host(a, b, time.Second, 10, 4); !b.OutOfReach() {
+		t.Fatal("the feed counts as in reach")
+	}
+	if host(a, b, 2*time.Second, 10, 4); !b.OutOfReach() || a.Queued("b", link.Feed) > 1000 {
+		t.Errorf("%d bytes of the live feed wait for the link", a.Queued("b", link.Feed))
+	}
+	if !a.linkPaused {
+		t.Error("the link is not told that its backlog is the feed")
+	}
+	host(a, b, 3*time.Second, 10, 1000)
+	late := a.sent[wire.KindLateBatch]
+	if host(a, b, time.Second, 10, 100); b.OutOfReach() || a.sent[wire.KindLateBatch] > late {
+		t.Error("the live feed did not start again")
+	}
+}
+
+func TestABurstThatALinkWorksOffLeavesTheFeedInReach(t *testing.T) {
+	a, b := steadyPair(t)
+	host(a, b, 2*time.Second, 0, 30)
+	host(a, b, 10*stepTime, 200, 30)
+	for range 20 {
+		if host(a, b, 10*stepTime, 10, 30); b.OutOfReach() {
+			t.Fatal("the feed counts as out of reach")
+		}
+	}
+}
+
+func TestProofsThatHaveWaitedOutAStallLeaveTheFeedInReach(t *testing.T) {
+	a, b := steadyPair(t)
+	var held []frontier.Frontier
+	for range 30 {
+		a.save(1, 10, 100)
+		held = append(held, a.Replica.Held())
+	}
+	for _, holds := range held {
+		if b.Proved(b.tree.now, holds, epochsOwn, Route{}); b.OutOfReach() {
+			t.Fatal("the feed counts as out of reach")
+		}
+	}
+}
+
+func TestAMergeLeavesTheFeedInReach(t *testing.T) {
+	w, nodes := newChain(t, 2)
+	others := frontier.Of(frontier.Range{Origin: 2, First: 1, Last: 1e6})
+	for range 30 {
+		nodes[0].save(1, 10, 100)
+		if nodes[1].Proved(w.now, nodes[0].Replica.Held().Union(others), epochsOwn, Route{}); nodes[1].OutOfReach() {
+			t.Fatal("the feed counts as out of reach")
+		}
+	}
+}
+
+func TestBatchesWaitForAFormerChildOnlyIfTheTreeHasTurned(t *testing.T) {
+	for _, parent := range []string{"", "b"} {
+		a, b := steadyPair(t)
+		a.save(1, 20, 1000)
+		b.SetParent(b.tree.now, "")
+		a.tree.run(5 * stepTime)
+		a.SetParent(a.tree.now, parent)
+		a.tree.run(time.Second)
+		if queued := a.Queued("b", link.Feed); queued > 10_000 != (parent == "b") {
+			t.Errorf("with the parent %q, %d bytes wait", parent, queued)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package cache
+
+import (
+	"bytes"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+	"atoll/internal/mesh/link"
+)
+
+// A keeper that the feed cannot reach sends its site's commands over the link that is too thin for the feed.
+// If they fill it, reads give way until they take no more of it than writes.
+
+const (
+	// thinGather is how long jobs and results wait for others to share their packet.
+	thinGather = longestLinger
+	// thinQueue is how long reads may make the link's queue. One waits half as long for its turn.
+	thinQueue = 500 * time.Millisecond
+)
+
+// LinkFull is the refusal of a command that a link has no room for.
+const LinkFull = "the link to the keeper is full"
+
+// A ration bounds the bytes that the reads on their way over a thin link are likely to bring.
+type ration struct {
+	bytes, perKey int
+	ahead         int // how many more bytes reads have lately taken than writes
+}
+
+var firstRation = ration{bytes: messageBytes, perKey: 128}
+
+// allows reports whether one more read may go, while so many keys are on their way.
+func (r *ration) allows(open int) bool { return open*r.perKey < r.bytes }
+
+func (r *ration) noteWrite(bytes int) { r.ahead = max(r.ahead-bytes, -messageBytes) }
+
+// noteRead takes an answer that has spent some time in queues.
+// A queue that writes have made costs no reads, since a condition must read before it can write.
+func (r *ration) noteRead(keys, bytes int, queued time.Duration, open int) {
+	r.perKey += (bytes/keys - r.perKey) / 8
+	if r.ahead = min(r.ahead+bytes, messageBytes); queued > thinQueue && r.ahead > 0 {
+		r.bytes = max(r.bytes-bytes/2, link.MaxPacket)
+	} else if !r.allows(2 * (open + keys)) {
+		r.bytes += bytes / 2
+	}
+}
+
+// rationed is the keys of a read that gets its answer at once, and at least 1. It is 0 for any other job.
+func (j *job) rationed() int {
+	if j.ops != nil || j.wait > 0 {
+		return 0
+	}
+	return max(len(j.keys), 1)
+}
+
+// sendIfRoom is send for a thin link. A job waits here, where it can still be refused, and not in the link's queue.
+func (f *Front) sendIfRoom(now time.Duration, j *job) bool {
+	info, _ := f.Links.Peer(f.source.Node)
+	way := info.RTT + thinQueue
+	room := f.Links.Queued(f.source.Node, link.Write) <= 2*link.MaxPacket
+	if j.rationed() > 0 {
+		room = f.keeper.ration.allows(f.sent.rationed)
+	}
+	switch tooLate := now+way+replyMargin >= j.deadline; {
+	case now > j.arrived+thinQueue/2 && (tooLate || !room && j.ops == nil):
+		f.end(now, j, refusal(LinkFull))
+		return true
+	case !room:
+		return false
+	}
+	return f.send(now, j, min(way, (j.deadline-now)/2))
+}
+
+// withoutValues leaves out of the readings of a write's keys the values that the write itself brought.
+func (rs readings) withoutValues(ops []record.Op) (short readings) {
+	for i, reading := range rs.all {
+		rest, cut := bytes.CutPrefix(reading, record.ReadingStart(ops[i].Value))
+		short.add(append(wire.AppendBool(nil, cut), rest...))
+	}
+	return short
+}
+
+// withValues is the reverse.
+func (rs readings) withValues(ops []record.Op) (whole readings) {
+	for i, reading := range rs.all {
+		if reading[0] == 0 {
+			whole.add(reading[1:])
+		} else {
+			whole.add(append(record.ReadingStart(ops[i].Value), reading[1:]...))
+		}
+	}
+	return whole
+}

@@ -1,0 +1,56 @@
+package member
+
+import (
+	"time"
+
+	"atoll/internal/data/wire"
+	"atoll/internal/island/feed"
+	"atoll/internal/island/fresh"
+	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
+	"atoll/internal/role/cache"
+)
+
+// noteReach follows each proof.
+func (n *Node) noteReach(now time.Duration, p fresh.Proof) {
+	o, was := n.barrier.Following(), n.feed.OutOfReach()
+	if p.Epoch != o.Epoch.Tag() {
+		return
+	}
+	if !n.keeping.inFeed {
+		p.Holds = nil // it expects none of them
+	}
+	n.feed.Proved(now, p.Holds, o.Own(), feed.Route{RoundTrip: n.route.roundTrip, Thin: n.route.thin, ForMost: n.route.forMost})
+	if is := n.feed.OutOfReach(); is && !was {
+		n.env.Log.Warn("the feed does not reach this node in time, so it serves through another", "through", n.route.parent)
+		n.requester.RefuseUnsent(cache.LinkFull) // their answers would come by the feed
+	} else if was && !is {
+		n.env.Log.Info("this node has caught up with the feed")
+	}
+}
+
+// upstream is the source of a node that the feed cannot reach, or else the zero Source. The keepers around it are as far
+// behind, so its commands go up the tree until they come to one that the feed does reach.
+func (n *Node) upstream() cache.Source {
+	if !n.feed.OutOfReach() || !n.keeping.inFeed || n.route.parent == "" {
+		return cache.Source{}
+	}
+	parent := n.view.Member(n.route.parent)
+	return cache.Source{Node: parent.ID, Whole: !parent.Cache && parent.Standing >= view.Owing, Keeps: n.whole(), Thin: n.route.crosses}
+}
+
+// tellBelow sends msg to this node's children in the feed, but for one that a second thin link leaves no room for it.
+func (n *Node) tellBelow(msg []byte) {
+	for peer := range n.feed.Neighbours {
+		if peer != n.route.parent && n.links.Progress(n.steppedAt, peer, link.Feed).Waited < fresh.MaxAge {
+			n.links.Send(peer, link.Feed, msg)
+		}
+	}
+}
+
+func (n *Node) onSaved(now time.Duration, peer string, msg []byte) error {
+	if peer == n.route.parent {
+		n.tellBelow(msg)
+	}
+	return n.front.OnSaved(now, wire.NewReader(msg[1:]))
+}

@@ -59,6 +59,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Freeing deleted keys](decisions/freeing-deleted-keys.md)
 - [Only the host asks for keys' states](decisions/host-asks.md)
 - [A merge takes what live work leaves](decisions/merges-beside-live-work.md)
+- [Heals on a machine with nothing to spare](decisions/heals-on-a-full-machine.md)
 - [Transactions, edits and floats](decisions/transactions.md)
 - [A stock that cannot go below zero](decisions/stock.md)
 
@@ -177,6 +178,7 @@ By the name of the file.
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
 - [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
+- [Full islands ran a keeper out of memory](bugs/full-islands-ran-out-of-memory.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)
 - [A site that was cut off while its keepers caught up served only plain `SET`s](bugs/cut-off-while-catching-up.md)
 - [The dashboard's lists misled](bugs/dashboard-lists.md)

@@ -14,5 +14,5 @@
 
 **On the way.** With every taker cut off, the transfer got no credit and stalled for 10 s. It is now cancelled once its window is full.
 
-**Still open.** Keepers hold whole parcels beside their stores, so several full islands can run one out of memory (`test/cases/limits/full-islands-merge-out-of-memory`).
+**Left open, and [since fixed](full-islands-ran-out-of-memory.md).** Keepers hold whole parcels beside their stores, so several full islands can run one out of memory (`test/cases/limits/full-islands-merge-out-of-memory`).
 Declining such a parcel would leave the merge unfinished for good, with deletes refused too. A fix needs parcels that are built and joined from disk.

@@ -12,5 +12,5 @@
 
 **Cost.** An island whose limit is under 96 MiB remembers fewer IDs, and answers `TRYAGAIN` for new ones sooner.
 
-**Still open.** A model-run tester of this fix merged two islands that had each filled both limits, on keepers of 350 MB, and they ran out of memory (`test/cases/limits/two-islands-with-ids-out-of-memory.py`). They did before the fix too.
+**Left open, and [since fixed](full-islands-ran-out-of-memory.md).** A model-run tester of this fix merged two islands that had each filled both limits, on keepers of 350 MB, and they ran out of memory (`test/cases/limits/two-islands-with-ids-out-of-memory.py`). They did before the fix too.
 The room for merges does not count the IDs. Taking it from them would leave such a mesh about 120 IDs a second, so that was not tried.

@@ -31,20 +31,23 @@ func (r *Replica) Strained() bool { return r.cfg.Pacer.Strained() }
 // A schedule says how long a merge may take on a busy machine.
 type schedule struct {
 	records frontier.Frontier
-	by      time.Duration
-	awaited atomic.Bool // a peer's list or parcel needs the bulk lane
+	by      atomic.Int64 // it may be brought forward during a job
+	awaited atomic.Bool  // a peer's list or parcel needs the bulk lane
 }
+
+func (s *schedule) end() time.Duration { return time.Duration(s.by.Load()) }
 
 // JoinBy says that nothing waits for some records until a time. Their parcels may take that long.
 func (r *Replica) JoinBy(records frontier.Frontier, by time.Duration) {
-	r.schedule.records, r.schedule.by = records, by
+	r.schedule.records = records
+	r.schedule.by.Store(int64(max(by, 0)))
 }
 
 // timeFor is a parcel's share of the time that is left.
 func (r *Replica) timeFor(p *arrival) time.Duration {
 	lacked := r.schedule.records.Minus(r.Held())
 	share := float64(lacked.Intersect(p.Gives).Len()) / float64(max(lacked.Len(), 1))
-	return time.Duration(share * float64(max(r.schedule.by-r.now, 0)))
+	return time.Duration(share * float64(max(r.schedule.end()-r.now, 0)))
 }
 
 // runPaced has the bulk lane work through a parcel, within about a span of time.
@@ -55,7 +58,7 @@ func (r *Replica) runPaced(p Parcel, span time.Duration, each func(chunk []byte)
 		return p.eachChunk(func(chunk []byte) error {
 			err := each(chunk)
 			if due += span / time.Duration(len(p.Chunks)); !r.schedule.awaited.Load() {
-				r.cfg.Pacer.GiveWay(BulkLane, due)
+				r.cfg.Pacer.GiveWay(BulkLane, min(due, r.schedule.end()))
 			}
 			return err
 		})

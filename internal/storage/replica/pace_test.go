@@ -43,3 +43,15 @@ func TestAParcelTakesItsShareOfTheTimeThatAMergeHas(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportHurriesOnceItsTimeIsTakenAway(t *testing.T) {
+	h := newHistory(1, 8)
+	g, pacer := newRig(t, memfs.New(1), h, 0), new(duesNoter)
+	g.JoinBy(h.records(), time.Minute)
+	g.addUnjoined(h.parcel(0, 8))
+	g.JoinBy(h.records(), g.now) // as when it becomes the host
+	g.cfg.Pacer, g.stuck[BulkLane] = pacer, false
+	if g.wait(0); !slices.Equal(pacer.dues, []time.Duration{0}) {
+		t.Errorf("its chunks were due at %v", pacer.dues)
+	}
+}

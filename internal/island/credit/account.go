@@ -25,8 +25,8 @@ type Account struct {
 	place   Place
 	granted grant
 
-	all, bulk bucket
-	tried     float64 // the rate that bulk work has worked up to
+	all, bulk, large bucket
+	tried            float64 // the rate that bulk work has worked up to
 	// ordinary is what ordinary writes have brought with them. It is more than they need, so that a backlog of them always shrinks.
 	ordinary int
 	paidTo   map[record.Writer]time.Duration // each node's writes, at the OrdinaryRate
@@ -87,20 +87,25 @@ func (a *Account) Fill(now time.Duration) {
 		a.tried = max(a.tried*math.Exp2(-doublings/16), firstRate)
 	}
 	a.all.rate, a.bulk.rate, a.filledAt = cmp.Or(a.granted.all, unlimited), min(a.tried, cmp.Or(a.granted.bulk, unlimited)), now
-	a.all.fill(min(elapsed, 2*tick))
-	a.bulk.fill(min(elapsed, 2*tick))
+	a.large.rate = cmp.Or(a.granted.large, unlimited)
+	for _, b := range [...]*bucket{&a.all, &a.bulk, &a.large} {
+		b.fill(min(elapsed, 2*tick))
+	}
 }
 
 // Save comes after it.
 func (a *Account) Save() { a.ordinary = min(a.ordinary, savedBytes) }
 
-// Wait is the time until there is credit for a request.
-func (a *Account) Wait(size int, ordinary bool) time.Duration {
+// Wait is the time until there is credit for a request. One that is pressed for time may go though it makes a short queue.
+func (a *Account) Wait(size int, ordinary, pressed bool) time.Duration {
 	if a.overdraws(size) {
 		return 0
 	}
 	if ordinary && size <= a.ordinary {
 		return a.all.wait(size)
+	}
+	if size > BulkBytes && !pressed {
+		return max(a.all.wait(size), a.bulk.wait(size), a.large.wait(size))
 	}
 	return max(a.all.wait(size), a.bulk.wait(size))
 }
@@ -115,7 +120,9 @@ func (a *Account) Spend(size, bytes int, ordinary bool) (bulk bool) {
 		a.ordinary -= size
 		return false
 	}
-	a.bulk.take(bytes)
+	if a.bulk.take(bytes); size > BulkBytes && a.large.wait(size) == 0 {
+		a.large.take(bytes)
+	}
 	return true
 }
 

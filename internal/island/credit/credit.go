@@ -2,7 +2,8 @@
 // put in order or refused, and not in the queues on their way.
 //
 // A queue on the way to the host limits all the writes that pass through it. A queue of feed
-// limits only bulk work and backlogs, but those of the whole island. With no queue, nothing is sent.
+// limits only bulk work and backlogs, but those of the whole island. Large requests are also paced
+// so that no queue forms at all. With no queue and no large requests, nothing is sent.
 package credit
 
 import (
@@ -19,6 +20,8 @@ const (
 	tick = 50 * time.Millisecond
 	// These are the waits that a full queue is held at. The host's is longer, since a sync adds to it.
 	linkQueue, hostQueue = tick / 2, 2 * tick
+	// largeQueue is the wait that large requests may add to a link.
+	largeQueue = tick / 4
 )
 
 var unlimited = math.Inf(1)
@@ -64,8 +67,9 @@ type Granter struct {
 	place  Place
 	tickAt time.Duration
 
-	up       gauge // of the link to the parent, or at the host of its inbox
-	children map[string]gauge
+	inbox    gauge // at the host
+	up       watch // the link to the parent
+	children map[string]watch
 	senders  senders
 	own      grant
 	above    grant // the parent's
@@ -75,32 +79,35 @@ type Granter struct {
 
 // A grant is in bytes a second, for each keeper.
 type grant struct {
-	all  float64
-	bulk float64 // beside its ordinary writes
+	all    float64
+	bulk   float64 // beside its ordinary writes
+	large  float64 // the part of that for requests over BulkBytes
+	pacing bool    // the host is getting such requests
 }
 
-// A report gives the rate of feed that a full link has room for.
+var noLimit = grant{all: unlimited, bulk: unlimited, large: unlimited}
+
+// A report gives the rates of feed that a node's links have room for.
 type report struct {
-	rate float64
-	at   time.Duration
+	rooms
+	at time.Duration
 }
 
 // NewGranter returns a Granter that has met no queue.
 func NewGranter(cfg Config) *Granter {
-	none := grant{unlimited, unlimited}
-	return &Granter{Config: cfg, own: none, above: none}
+	return &Granter{Config: cfg, own: noLimit, above: noLimit}
 }
 
 // SetPlace follows each change of the tree.
 func (g *Granter) SetPlace(p Place) {
 	if p.Parent != g.place.Parent {
-		g.up = gauge{}
+		g.up = watch{}
 	}
 	g.place, g.Account.place = p, p
 }
 
-// Passed notes a keeper's requests on their way up, and how many of their bytes were not ordinary.
-func (g *Granter) Passed(keeper uint64, bytes, bulk int) { g.senders.note(keeper, bytes, bulk) }
+// Passed notes requests on their way up.
+func (g *Granter) Passed(s Sending) { g.senders.note(s) }
 
 // Due reports whether it is time to Step.
 func (g *Granter) Due(now time.Duration) bool { return now-g.tickAt >= tick }
@@ -110,36 +117,37 @@ func (g *Granter) Step(now time.Duration, host *Host) (sent bool) {
 	elapsed, p := now-g.tickAt, g.place
 	g.tickAt = now
 	g.senders.step(elapsed)
-	room := g.feedRoom(now, elapsed)
-	if room < unlimited {
-		g.SendUp(now, appendRate([]byte{wire.KindFull}, room))
-	}
-	queue, target, bulk := g.Links.Progress(now, p.Parent, link.Write), linkQueue, unlimited
-	if host != nil {
-		queue, target, bulk = host.Inbox, hostQueue, g.reported(now)/host.Feed
-	}
-	g.own = g.senders.divide(g.up.room(queue, elapsed, target, settling(p.Radius-p.RoundTrip)), bulk, g.own)
 	if now-g.aboveAt > settling(p.RoundTrip) {
-		g.above = grant{unlimited, unlimited}
+		g.above = noLimit
 	}
-	limits := min(g.own.all, g.own.bulk) < unlimited
-	g.spread(limits, maxHops)
-	return limits || room < unlimited
+	feed := g.feedRoom(now, elapsed)
+	if feed != anyRoom {
+		g.SendUp(now, appendRates([]byte{wire.KindFull}, feed.full, feed.calm))
+	}
+	if host == nil {
+		up := g.up.rooms(g.Links.Progress(now, p.Parent, link.Write), elapsed, settling(p.Radius-p.RoundTrip), g.above.pacing && g.Far(p.Parent))
+		g.own = g.senders.divide(grant{all: up.full, bulk: unlimited, large: up.calm}, g.own)
+	} else {
+		all, down := g.inbox.room(host.Inbox, elapsed, hostQueue, settling(p.Radius)), g.reported(now)
+		g.own = g.senders.divide(grant{all, down.full / host.Feed, down.calm / host.Feed, !p.OneSite && g.senders.sendLarge()}, g.own)
+	}
+	g.spread(g.own != noLimit, maxHops)
+	return g.own != noLimit || feed != anyRoom
 }
 
-// feedRoom is the rate of feed that all of this node's links to other sites have room for.
-func (g *Granter) feedRoom(now, elapsed time.Duration) float64 {
-	room, last := unlimited, g.children
+// feedRoom is what all of this node's links to other sites have room for.
+func (g *Granter) feedRoom(now, elapsed time.Duration) rooms {
+	room, last := anyRoom, g.children
 	g.children = nil
 	for peer := range g.Children {
 		if !g.Far(peer) {
 			continue
 		}
 		if g.children == nil {
-			g.children = map[string]gauge{}
+			g.children = map[string]watch{}
 		}
 		child := last[peer]
-		room = min(room, child.room(g.Links.Progress(now, peer, link.Feed), elapsed, linkQueue, settling(g.place.Radius)))
+		room = room.least(child.rooms(g.Links.Progress(now, peer, link.Feed), elapsed, settling(g.place.Radius), g.own.pacing || g.above.pacing))
 		g.children[peer] = child
 	}
 	return room
@@ -148,18 +156,18 @@ func (g *Granter) feedRoom(now, elapsed time.Duration) float64 {
 // OnFull takes a report at the host.
 func (g *Granter) OnFull(now time.Duration, r *wire.Reader) error {
 	g.reported(now)
-	g.reports = append(g.reports, report{readRate(r), now})
+	g.reports = append(g.reports, report{rooms{readRate(r), readRate(r)}, now})
 	return r.Done()
 }
 
 // reported is the least of the latest reports.
-func (g *Granter) reported(now time.Duration) float64 {
+func (g *Granter) reported(now time.Duration) rooms {
 	for len(g.reports) > 0 && (g.reports[len(g.reports)-1].at-g.reports[0].at > 3*tick/2 || now-g.reports[0].at > settling(g.place.Radius)) {
 		g.reports = g.reports[1:]
 	}
-	room := unlimited
+	room := anyRoom
 	for _, r := range g.reports {
-		room = min(room, r.rate)
+		room = room.least(r.rooms)
 	}
 	return room
 }
@@ -169,7 +177,7 @@ const maxHops = 64
 
 // OnGrant takes a grant from a peer.
 func (g *Granter) OnGrant(now time.Duration, peer string, r *wire.Reader) error {
-	hops, given := r.Byte(), grant{readRate(r), readRate(r)}
+	hops, given := r.Byte(), grant{readRate(r), readRate(r), readRate(r), r.Bool()}
 	if r.Done() == nil && peer == g.place.Parent {
 		g.above, g.aboveAt = given, now
 		g.spread(hops > 0, hops-1)
@@ -178,21 +186,24 @@ func (g *Granter) OnGrant(now time.Duration, peer string, r *wire.Reader) error 
 }
 
 func (g *Granter) spread(toChildren bool, hops byte) {
-	least := grant{min(g.own.all, g.above.all), min(g.own.bulk, g.above.bulk)}
+	least := grant{min(g.own.all, g.above.all), min(g.own.bulk, g.above.bulk), min(g.own.large, g.above.large), g.own.pacing || g.above.pacing}
 	if g.Account.granted = least; toChildren {
-		msg := appendRate(appendRate([]byte{wire.KindGrant, hops}, least.all), least.bulk)
+		msg := wire.AppendBool(appendRates([]byte{wire.KindGrant, hops}, least.all, least.bulk, least.large), least.pacing)
 		for peer := range g.Children {
 			g.Links.Send(peer, link.Control, msg)
 		}
 	}
 }
 
-// appendRate writes 0 for no limit.
-func appendRate(b []byte, rate float64) []byte {
-	if rate >= math.MaxInt32 {
-		return append(b, 0)
+// appendRates writes 0 for no limit.
+func appendRates(b []byte, rates ...float64) []byte {
+	for _, rate := range rates {
+		if rate = max(rate, 1); rate >= math.MaxInt32 {
+			rate = 0
+		}
+		b = wire.AppendUint(b, uint64(rate))
 	}
-	return wire.AppendUint(b, uint64(max(rate, 1)))
+	return b
 }
 
 func readRate(r *wire.Reader) float64 {

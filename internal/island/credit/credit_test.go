@@ -39,7 +39,7 @@ func spend(a *Account, size, backlog int) int {
 		now := a.filledAt + 10*time.Millisecond
 		ordinary := a.Came(now, 1, size)
 		a.Fill(now)
-		for backlog++; backlog > 0 && a.Wait(size, ordinary) == 0; backlog-- {
+		for backlog++; backlog > 0 && a.Wait(size, ordinary, false) == 0; backlog-- {
 			a.Spend(size, size, ordinary)
 		}
 		a.Save()
@@ -48,7 +48,7 @@ func spend(a *Account, size, backlog int) int {
 }
 
 func TestAFullFeedSlowsOnlyBulkWorkAndOnlyWhileItLasts(t *testing.T) {
-	a := &Account{granted: grant{unlimited, leastRate}, filledAt: time.Hour}
+	a := &Account{granted: grant{bulk: leastRate}, filledAt: time.Hour}
 	if left := spend(a, 200, 20); left > 0 {
 		t.Errorf("%d ordinary writes are still held", left)
 	}

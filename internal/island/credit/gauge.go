@@ -44,3 +44,47 @@ func (g *gauge) room(q link.Progress, elapsed, target, settle time.Duration) flo
 	}
 	return max(g.capacity+(g.capacity*target.Seconds()-float64(q.Unsent))/settle.Seconds(), g.capacity/8)
 }
+
+// A pacer finds the room for large requests on a link. It counts the queues on the link's path too, and keeps all short.
+type pacer struct {
+	gauge
+	most    float64       // the rate at which it was served when that path was last clear, or since
+	foreign time.Duration // so much of the path's queue has outlasted a cut, and is others'
+}
+
+func (p *pacer) room(q link.Progress, elapsed, settle time.Duration) float64 {
+	if p.foreign = min(p.foreign, q.OnPath); q.OnPath-p.foreign <= largeQueue {
+		p.most = 0
+	} else if p.most = max(p.most, p.lately); p.lately < p.most*2/3 {
+		p.foreign = q.OnPath
+	}
+	onPath := q.OnPath - p.foreign
+	if p.capacity == 0 && onPath <= largeQueue { // the link is only gathering speed
+		q.Waited = 0
+	}
+	q.Waited, q.Unsent = q.Waited+onPath, q.Unsent+int(onPath.Seconds()*p.lately)
+	return p.gauge.room(q, elapsed, largeQueue, settle)
+}
+
+// A watch is on one queue.
+type watch struct {
+	full gauge
+	calm pacer
+}
+
+// rooms are the rates that a queue has room for: in all, and if it is to stay short.
+type rooms struct{ full, calm float64 }
+
+var anyRoom = rooms{unlimited, unlimited}
+
+func (r rooms) least(other rooms) rooms {
+	return rooms{min(r.full, other.full), min(r.calm, other.calm)}
+}
+
+func (w *watch) rooms(q link.Progress, elapsed, settle time.Duration, pacing bool) rooms {
+	r := rooms{w.full.room(q, elapsed, linkQueue, settle), w.calm.room(q, elapsed, settle)}
+	if !pacing {
+		r.calm, w.calm.capacity = unlimited, 0
+	}
+	return r
+}

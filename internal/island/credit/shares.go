@@ -11,41 +11,52 @@ const leastRate = 1 << 10
 // senders has the recent rates of the keepers whose requests pass through a node.
 type senders []sender
 
-type sender struct {
-	keeper         uint64
-	bytes, bulk    int // in this tick
-	rate, bulkRate float64
+// A Sending is some of a keeper's requests.
+type Sending struct {
+	Keeper             uint64
+	Bytes, Bulk, Large int // in all, as bulk work, and in requests over BulkBytes
 }
 
-func (ss *senders) note(keeper uint64, bytes, bulk int) {
-	i := slices.IndexFunc(*ss, func(s sender) bool { return s.keeper == keeper })
+type sender struct {
+	Sending          // in this tick
+	all, bulk, large float64
+}
+
+func (ss *senders) note(more Sending) {
+	i := slices.IndexFunc(*ss, func(s sender) bool { return s.Keeper == more.Keeper })
 	if i < 0 {
-		i, *ss = len(*ss), append(*ss, sender{keeper: keeper})
+		i, *ss = len(*ss), append(*ss, sender{})
 	}
 	s := &(*ss)[i]
-	s.bytes, s.bulk = s.bytes+bytes, s.bulk+bulk
+	s.Sending = Sending{more.Keeper, s.Bytes + more.Bytes, s.Bulk + more.Bulk, s.Large + more.Large}
 }
 
 func (ss *senders) step(elapsed time.Duration) {
-	for i := range *ss {
-		s := &(*ss)[i]
-		s.rate += (float64(s.bytes)/elapsed.Seconds() - s.rate) / 4
-		s.bulkRate += (float64(s.bulk)/elapsed.Seconds() - s.bulkRate) / 4
-		s.bytes, s.bulk = 0, 0
+	follow := func(rate float64, bytes int) float64 { return rate + (float64(bytes)/elapsed.Seconds()-rate)/4 }
+	for i, s := range *ss {
+		(*ss)[i] = sender{Sending{Keeper: s.Keeper}, follow(s.all, s.Bytes), follow(s.bulk, s.Bulk), follow(s.large, s.Large)}
 	}
-	*ss = slices.DeleteFunc(*ss, func(s sender) bool { return s.rate < 1 })
+	*ss = slices.DeleteFunc(*ss, func(s sender) bool { return s.all < 1 })
 }
 
-// divide shares out the room on the way up, and what ordinary writes leave of the room in the feed.
-func (ss senders) divide(up, feed float64, last grant) grant {
-	if min(up, feed) == unlimited {
-		return grant{up, feed}
+func (ss senders) sendLarge() bool {
+	return slices.ContainsFunc(ss, func(s sender) bool { return s.large > OrdinaryRate/2 })
+}
+
+// divide shares out each kind of room, less what the more urgent writes take of it.
+func (ss senders) divide(room, last grant) grant {
+	share := func(room, last float64, of func(sender) float64) float64 {
+		if room == unlimited {
+			return room
+		}
+		var rates []float64
+		for _, s := range ss {
+			rates, room = append(rates, of(s)), room-(s.all-of(s))
+		}
+		return FairShare(rates, room, last)
 	}
-	var all, bulk []float64
-	for _, s := range ss {
-		all, bulk, feed = append(all, s.rate), append(bulk, s.bulkRate), feed-(s.rate-s.bulkRate)
-	}
-	return grant{FairShare(all, up, last.all), FairShare(bulk, feed, last.bulk)}
+	return grant{share(room.all, last.all, func(s sender) float64 { return s.all }), share(room.bulk, last.bulk, func(s sender) float64 { return s.bulk }),
+		share(room.large, last.large, func(s sender) float64 { return s.large }), room.pacing}
 }
 
 // FairShare is the rate for each at which all together fill the room. What the lighter ones leave goes to the others.

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/credit"
 	"atoll/internal/island/stock"
 )
 
@@ -69,10 +70,10 @@ func (s *step) read(r *wire.Reader) {
 
 // A bundle is consecutive requests of one requester.
 type bundle struct {
-	epoch  epoch.Tag
-	ticket uint64
-	round  uint64 // see sender
-	bulk   int    // so many of its bytes went as bulk work
+	epoch       epoch.Tag
+	ticket      uint64
+	round       uint64 // see sender
+	bulk, large int    // of its bytes; see credit.Sending
 	// floor is the requester's oldest open request. It has given up on any earlier one.
 	floor    uint64
 	first    uint64 // the number of requests[0]
@@ -92,19 +93,19 @@ type bundle struct {
 
 // appendHeader starts a bundle's message. The encoded requests follow, to its end.
 func (u bundle) appendHeader(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests), u.ticket), uint64(u.bulk))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendFixed(append(b, wire.KindRequests), u.ticket), uint64(u.bulk)), uint64(u.large))
 	b = wire.AppendUint(wire.AppendFixed(b, uint64(u.epoch)), u.round)
 	return u.coming.append(wire.AppendUint(wire.AppendUint(b, u.floor), u.first-u.floor))
 }
 
-// SenderOf reads from a bundle whose it is, and how many of its bytes went as bulk work.
-func SenderOf(bundle []byte) (ticket uint64, bulk int) {
-	r := wire.NewReader(bundle)
-	return r.Fixed(), int(min(r.Uint(), uint64(len(bundle))))
+// SendingOf reads only the start of a bundle.
+func SendingOf(bundle []byte) credit.Sending {
+	r, size := wire.NewReader(bundle), uint64(len(bundle))
+	return credit.Sending{Bytes: len(bundle), Keeper: r.Fixed(), Bulk: int(min(r.Uint(), size)), Large: int(min(r.Uint(), size))}
 }
 
 func readBundle(r *wire.Reader) (bundle, error) {
-	u := bundle{size: r.Len(), ticket: r.Fixed(), bulk: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
+	u := bundle{size: r.Len(), ticket: r.Fixed(), bulk: int(r.Uint()), large: int(r.Uint()), epoch: epoch.ReadTag(r), round: r.Uint(), floor: r.Uint()}
 	u.first = u.floor + r.Uint()
 	u.coming, u.body = readComing(r), r.Rest()
 	if err := r.Err(); err != nil {

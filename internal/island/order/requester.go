@@ -89,6 +89,11 @@ type call struct {
 // life is how long it may wait in all.
 func (c *call) life() time.Duration { return c.Deadline - c.cameAt }
 
+// pressed reports that a third of its time has gone, here or at its app's node.
+func (c *call) pressed(now time.Duration) bool {
+	return c.Deadline-now < max(c.life(), time.Duration(c.Ops[0].Turn.Life)*time.Millisecond)*2/3
+}
+
 // A Route is what the node knows of its way to the host.
 type Route struct {
 	// Confirmed says that the view elects the followed epoch's host, and that a

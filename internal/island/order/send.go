@@ -71,7 +71,7 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 		q.round++
 		q.asks++
 		q.postponeAsking(now)
-		q.SendUp(now, q.appendHeader(nil, nil, 0))
+		q.SendUp(now, q.appendHeader(nil, nil))
 	}
 	if next = q.sweepAt; !q.unheard(now) {
 		next = min(next, q.admit(now, route))
@@ -81,13 +81,11 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 	}
 	for q.unsent = max(q.unsent, s.first, s.taken+1); q.unsent < s.first+uint64(len(s.calls)); {
 		calls := s.calls[q.unsent-s.first:]
-		count, size, bulk := 0, 0, 0
+		count, size := 0, 0
 		for ; count < len(calls) && size < bundleBytes && calls[count].coming == calls[0].coming; count++ {
-			if size += len(calls[count].encoded); calls[count].bulk {
-				bulk += len(calls[count].encoded)
-			}
+			size += len(calls[count].encoded)
 		}
-		msg := q.appendHeader(make([]byte, 0, headBytes+size), calls[0].coming, bulk)
+		msg := q.appendHeader(make([]byte, 0, headBytes+size), calls[:count])
 		for _, c := range calls[:count] {
 			msg = append(msg, c.encoded...)
 		}
@@ -143,9 +141,18 @@ func (q *Requester) tooLate(now time.Duration, c *call) bool {
 	return c.Deadline-now < min(needs, (c.Deadline-c.cameAt)*3/4)
 }
 
-func (q *Requester) appendHeader(b []byte, coming *Coming, bulk int) []byte {
+func (q *Requester) appendHeader(b []byte, calls []*call) []byte {
 	s := q.current
-	return bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, bulk: bulk, floor: s.first, first: max(q.unsent, s.first), coming: coming}.appendHeader(b)
+	u := bundle{epoch: s.epoch.Tag(), ticket: s.ticket, round: q.round, floor: s.first, first: max(q.unsent, s.first)}
+	for _, c := range calls {
+		if u.coming = c.coming; c.bulk {
+			u.bulk += len(c.encoded)
+		}
+		if c.size > BulkBytes {
+			u.large += len(c.encoded)
+		}
+	}
+	return u.appendHeader(b)
 }
 
 // admit moves waiting calls into the current series, as far as there is credit, and returns when there will be more.
@@ -167,7 +174,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 		if c == nil {
 			break
 		}
-		if wait := q.Credit.Wait(c.size, c.ordinary); wait > 0 {
+		if wait := q.Credit.Wait(c.size, c.ordinary, q.demand.overloaded || c.pressed(now)); wait > 0 {
 			return now + max(wait, mostBatchGap)
 		}
 		q.waiting.take(c)

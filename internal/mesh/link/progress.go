@@ -10,6 +10,8 @@ type Progress struct {
 	Sent   uint64 // in all
 	Unsent int
 	Waited time.Duration // by the oldest of those
+	// OnPath is how long packets have lately waited in queues on their way out.
+	OnPath time.Duration
 }
 
 // Progress describes the queue of a class. A byte counts as sent once it has gone for the first time.
@@ -19,7 +21,7 @@ func (e *Endpoint) Progress(now time.Duration, peer string, class Class) Progres
 		return Progress{}
 	}
 	s := &l.out[class]
-	p := Progress{Sent: s.sent, Unsent: s.unsent()}
+	p := Progress{Sent: s.sent, Unsent: s.unsent(), OnPath: l.control.last.queue}
 	if i := sort.Search(s.messages.len(), func(i int) bool { return s.messages.at(i).end() > s.sent }); i < s.messages.len() {
 		p.Waited = now - s.messages.at(i).at
 	}

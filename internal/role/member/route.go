@@ -79,8 +79,7 @@ func (n *Node) forwardUp(now time.Duration, msg []byte) error {
 	case wire.KindReport, wire.KindFull:
 		class = link.Control
 	case wire.KindRequests:
-		keeper, bulk := order.SenderOf(msg[3:])
-		n.granter.Passed(keeper, len(msg), bulk)
+		n.granter.Passed(order.SendingOf(msg[3:]))
 	}
 	switch {
 	case n.elector.Elected() == n.cfg.ID:

@@ -168,6 +168,9 @@ func (o *offered) attempt() {
 		o.GivenUp++
 		o.end()
 	case o.op.Cond == record.IfEqual:
+		if len(o.conn.open) > 0 { // as the app server does
+			m.Write(order.Hurry(o.op.Key, o.conn.session))
+		}
 		turn, ready := o.conn.expect(), o.conn.expect()
 		turn(func() { o.compare(ready) })
 	default:

@@ -30,6 +30,7 @@ type pipeline struct {
 	reading      map[uint64]int // how many of those read a key, by its hash
 	filling      *flight        // the request being put together
 	unstarted    bool           // the front call can start, and has not
+	hurriedAt    time.Duration
 	firstRead    arrival
 	oneOp        [1]record.Op // scratch
 	argBytes     []byte       // room for the arguments of short reads
@@ -190,6 +191,8 @@ func (c *conn) pass(k *call) bool {
 		return !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k)
 	case k.fences():
 		return false
+	case k.is(read):
+		c.hurry(k)
 	}
 	return true
 }

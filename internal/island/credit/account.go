@@ -11,8 +11,9 @@ import (
 const (
 	// A request that costs more than BulkBytes is bulk work, and so is what one node writes beyond OrdinaryRate bytes a second.
 	BulkBytes, OrdinaryRate = 4 << 10, 32 << 10
-	// Between sites, bulk work begins at firstRate. It doubles in the time that word of a queue takes to come.
-	firstRate = 256 << 10
+	// Between sites, bulk work begins at firstRate, or at the rate of the keeper's ordinary writes, so that all backlogs drain abreast.
+	// It doubles in the time that word of a queue takes to come.
+	firstRate = 128 << 10
 	// savedBytes is how much ordinary credit outlasts a stall. So few bytes fill no link.
 	savedBytes = 16 << 10
 )
@@ -30,6 +31,7 @@ type Account struct {
 	// ordinary is what ordinary writes have brought with them. It is more than they need, so that a backlog of them always shrinks.
 	ordinary int
 	paidTo   map[record.Writer]time.Duration // each node's writes, at the OrdinaryRate
+	came     float64                         // about the last second's ordinary bytes
 	filledAt time.Duration
 }
 
@@ -61,30 +63,36 @@ func (b *bucket) take(size int) {
 }
 
 // Came takes in a new request of a node, and reports whether it is ordinary.
-func (a *Account) Came(now time.Duration, from record.Writer, size int) (ordinary bool) {
+func (a *Account) Came(now time.Duration, from record.Writer, size int, retry bool) (ordinary bool) {
 	paidTo := max(a.paidTo[from], now-time.Second) + time.Duration(size)*time.Second/OrdinaryRate
 	if size > BulkBytes || paidTo > now {
 		return false
 	}
+	if retry { // it has brought its credit before
+		return true
+	}
 	if a.paidTo == nil {
 		a.paidTo = map[record.Writer]time.Duration{}
 	}
-	a.paidTo[from], a.ordinary = paidTo, a.ordinary+size*5/4
+	a.paidTo[from], a.ordinary, a.came = paidTo, a.ordinary+size*5/4, a.came+float64(size)
 	return true
 }
 
 // Fill comes before a round of spending.
 func (a *Account) Fill(now time.Duration) {
 	elapsed := now - a.filledAt
-	switch doublings := elapsed.Seconds() / (2*tick + a.place.Radius).Seconds(); {
+	a.came *= max(1-elapsed.Seconds(), 0)
+	first := max(a.came, firstRate)
+	// Many keepers have a backlog at once, so one whose first rate is high tries more by smaller steps.
+	switch doublings := elapsed.Seconds() / (2*tick + a.place.Radius).Seconds() * firstRate / first; {
 	case a.place.OneSite:
 		a.tried = unlimited
-	case a.tried == 0 || a.tried == unlimited:
-		a.tried = firstRate
+	case a.tried < first || a.tried == unlimited:
+		a.tried = first
 	case a.bulk.tokens < 0 && a.bulk.rate == a.tried:
 		a.tried *= math.Exp2(min(doublings, 1))
-	case a.bulk.tokens >= 0 && a.tried > firstRate: // the links may have changed by the time that it is next needed
-		a.tried = max(a.tried*math.Exp2(-doublings/16), firstRate)
+	case a.bulk.tokens >= 0 && a.tried > first: // the links may have changed by the time that it is next needed
+		a.tried = max(a.tried*math.Exp2(-doublings/16), first)
 	}
 	a.all.rate, a.bulk.rate, a.filledAt = cmp.Or(a.granted.all, unlimited), min(a.tried, cmp.Or(a.granted.bulk, unlimited)), now
 	a.large.rate = cmp.Or(a.granted.large, unlimited)

@@ -37,7 +37,7 @@ func TestAQueueThatStandsStillLimitsNobody(t *testing.T) {
 func spend(a *Account, size, backlog int) int {
 	for range 100 {
 		now := a.filledAt + 10*time.Millisecond
-		ordinary := a.Came(now, 1, size)
+		ordinary := a.Came(now, 1, size, false)
 		a.Fill(now)
 		for backlog++; backlog > 0 && a.Wait(size, ordinary, false) == 0; backlog-- {
 			a.Spend(size, size, ordinary)

@@ -82,6 +82,9 @@ func (r rooms) least(other rooms) rooms {
 }
 
 func (w *watch) rooms(q link.Progress, elapsed, settle time.Duration, pacing bool) rooms {
+	if q.Unsent < link.MaxPacket { // it may only be waiting for company
+		q.Waited = 0
+	}
 	r := rooms{w.full.room(q, elapsed, linkQueue, settle), w.calm.room(q, elapsed, settle)}
 	if !pacing {
 		r.calm, w.calm.capacity = unlimited, 0

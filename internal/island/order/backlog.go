@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"atoll/internal/data/record"
 )
 
 // lightRate is the bytes a second beyond which a session's writes fall ever further behind those of lighter ones.
@@ -82,6 +84,9 @@ func (b *backlog) rank(overloaded bool) {
 		}
 		if c.Ops[0].Retried && !overloaded {
 			c.rank -= c.life()
+			if c.hurries() { // its app has yet to make its write
+				c.rank -= c.life()
+			}
 		}
 		heap.Push(&b.queue, c)
 	}
@@ -178,4 +183,15 @@ func (b *backlog) next(overloaded bool) *call {
 func (b *backlog) take(c *call) {
 	b.remove(c)
 	c.after = nil
+}
+
+// Hurry is a request that goes no further than the keeper, where it takes its session's held writes to the front. It is for a read that
+// waits behind them. Its app may be trying a compare-and-set again, and would otherwise begin only when the backlog has gone.
+func Hurry(key []byte, session uint32) *Request {
+	return &Request{Ops: []record.Op{{Kind: record.Read, Cond: record.IfAbsent, Key: key, Retried: true}}, Session: session, Done: func(Outcome) {}}
+}
+
+// hurries tells such a request by its condition, which no other read has.
+func (r *Request) hurries() bool {
+	return r.Ops[0].Kind == record.Read && r.Ops[0].Cond == record.IfAbsent
 }

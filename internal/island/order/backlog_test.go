@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
 )
 
 // Apps write 5,000 times a second through a stall that outlasts their timeout, and retry at once.
@@ -93,5 +94,34 @@ func TestNoRetryPassesAWriteOfItsLanes(t *testing.T) {
 	}
 	if passed == 0 {
 		t.Error("no retry passed anything")
+	}
+}
+
+func TestHeldWritesLeaveByRank(t *testing.T) {
+	f := newOffice(t, 1)
+	var sent []string
+	f.requester.SendUp = func(_ time.Duration, msg []byte) {
+		u, _ := readBundle(wire.NewReader(msg[1:]))
+		for _, st := range u.appendSteps(nil, 100) {
+			sent = append(sent, string(st.op.Key))
+		}
+	}
+	for _, r := range []*Request{
+		{Session: 1, Ops: []record.Op{set("heavy", string(make([]byte, 2*BulkBytes)))}},
+		{Session: 2, Ops: []record.Op{set("old", "v")}},
+		{Session: 3, Ops: []record.Op{set("before a retry", "v")}},
+		{Session: 4, Ops: []record.Op{set("before a read", "v")}},
+		{Session: 5, Ops: []record.Op{set("young", "v")}},
+		{Session: 3, Ops: []record.Op{{Key: []byte("retry"), Retried: true}}},
+		Hurry([]byte("read"), 4),
+	} {
+		f.now += 10 * time.Millisecond
+		r.Deadline = f.now + 2500*time.Millisecond
+		f.requester.Submit(f.now, r)
+		f.requester.Step(f.now, Route{})
+	}
+	f.requester.Step(f.now, Route{Confirmed: true})
+	if want := []string{"before a read", "before a retry", "retry", "old", "young", "heavy"}; !slices.Equal(sent, want) {
+		t.Errorf("they left as %q", sent)
 	}
 }

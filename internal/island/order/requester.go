@@ -132,7 +132,7 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		return
 	}
 	q.Floors.markRetry(c.session(), c.Ops)
-	c.ordinary = q.Credit.Came(now, r.Writer, c.size)
+	c.ordinary = q.Credit.Came(now, r.Writer, c.size, c.Ops[0].Retried)
 	q.demand.came(c)
 	q.waiting.add(c)
 	q.dueAt = min(q.dueAt, r.Deadline)

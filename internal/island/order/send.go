@@ -185,6 +185,10 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 
 // enter puts c in the current series, unless it is refused.
 func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds frontier.Frontier) {
+	if c.hurries() { // the refusal also makes a retry of the next write to its key
+		q.refuse(c, NoHost)
+		return
+	}
 	if q.tooLate(now, c) {
 		q.refuse(c, TooFast)
 		return

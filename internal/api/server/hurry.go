@@ -15,7 +15,7 @@ func (c *conn) hurry(k *call) {
 	if ahead == nil || !ahead.started || ahead.landed.Load() {
 		return
 	}
-	if r := order.Hurry(bytes.Clone(k.args[1]), uint32(c.id)); checkKeys(r.Ops)+c.checkLevel(r.Ops) == "" {
+	if r := order.Hurry(bytes.Clone(k.args[1]), uint32(c.id)); checkKeys(r.Ops) == "" {
 		c.hurriedAt, r.Deadline = c.now, c.now+c.server.hold
 		c.server.backend.Write(r)
 	}

@@ -70,12 +70,12 @@ func (q *Requester) weighDemand(now time.Duration) {
 	}
 }
 
-// shed refuses, in an overload, what has waited for a few sweeps. An ordinary write must also have been passed over.
+// shed refuses, in an overload, what has waited for a few sweeps. A light session's write must also have been passed over.
 func (q *Requester) shed(now time.Duration) {
 	for i := 0; q.demand.overloaded && i < len(q.waiting.calls); i++ {
 		if c := q.waiting.calls[i]; now-c.cameAt < 2*sweepEvery {
 			break
-		} else if c.held && (!c.ordinary || q.enteredAt > c.cameAt) {
+		} else if c.held && (c.heavy() || q.enteredAt > c.cameAt) {
 			q.refuse(c, TooFast)
 		}
 	}

@@ -93,6 +93,9 @@ func (b *backlog) rank(overloaded bool) {
 	b.prune()
 }
 
+// heavy reports whether a call is ranked further back than a small one of a quiet session can be.
+func (c *call) heavy() bool { return c.rank-c.cameAt > 5*sweepEvery }
+
 // prune is for a lasting overload, in which the backlog is never empty.
 func (b *backlog) prune() {
 	size := func() int { return len(b.queue) + len(b.paidTo) + len(b.last) }

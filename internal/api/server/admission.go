@@ -83,17 +83,25 @@ func (c *conn) awaitsShare() bool {
 
 // noteLateWrite tells a client that outruns its share from one with a long pipeline, which ends and is then worth the wait.
 func (c *conn) noteLateWrite() {
-	if c.awaitsShare() && c.blockedAt == 0 && c.heard-c.arrived > c.server.hold/4 {
-		c.portion.outrunsUntil = c.now + c.server.hold/4
+	if c.blockedAt == 0 && c.heard-c.arrived > c.server.hold/4 {
+		c.portion.outrunsUntil = c.now + c.server.hold
 	}
+}
+
+// unstartedFor is how far the connection is behind with starting its writes, of which k is the next. It shows a node that is short of processor time.
+func (c *conn) unstartedFor(k *call) time.Duration {
+	if c.passed < len(c.queue) {
+		k = &c.queue[c.passed]
+	}
+	return c.now - k.arrived
 }
 
 // excess reports whether a write is to be refused without a wait, and when. That goes on for as long as there are such writes.
 func (c *conn) excess(k *call) (refused bool, at time.Duration) {
-	a, p, until := &c.server.admission, &c.portion, c.now+c.server.hold/4
+	a, p := &c.server.admission, &c.portion
 	if c.now < p.outrunsUntil {
-		if refused = p.open > p.limit; refused {
-			p.outrunsUntil = until
+		if refused = p.open > p.limit || p.open > 0 && c.unstartedFor(k) > refusalPause; refused {
+			p.outrunsUntil = c.now + c.server.hold
 		}
 		return refused, 0
 	}
@@ -105,7 +113,7 @@ func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	p.offered, p.offeredAt = p.offered*math.Exp2((p.offeredAt-c.now).Seconds())+float64(k.cost), c.now
 	usual := a.usualOffer.Add((int64(p.offered) - a.usualOffer.Load()) / 16)
 	if refused = int(a.open.Load())+p.open-p.told > allowed.Bytes && int64(p.offered) > usual/4; refused {
-		a.overloadedUntil.Store(int64(until))
+		a.overloadedUntil.Store(int64(c.now + c.server.hold/4))
 	}
 	return refused, c.now + refusalPause
 }

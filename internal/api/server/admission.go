@@ -100,7 +100,7 @@ func (c *conn) unstartedFor(k *call) time.Duration {
 func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	a, p := &c.server.admission, &c.portion
 	if c.now < p.outrunsUntil {
-		if refused = p.open > p.limit || p.open > 0 && c.unstartedFor(k) > refusalPause; refused {
+		if refused = p.open > 0 && (p.open+k.cost > p.limit || c.unstartedFor(k) > refusalPause); refused {
 			p.outrunsUntil = c.now + c.server.hold
 		}
 		return refused, 0

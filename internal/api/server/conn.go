@@ -44,6 +44,7 @@ type conn struct {
 	machine    uint64       // a hash of the client's address; 0 inside the process, where nothing resends
 	trail      *guard.Trail // nil until the first increment
 	increments int64
+	logged     int64 // so many of those
 
 	portion  portion
 	card     card

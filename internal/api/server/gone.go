@@ -122,7 +122,7 @@ func (c *conn) startParked() {
 // all connections. So, wherever this process stalls, no write undoes one that its client sent after closing.
 func (c *conn) handOver(f *flight) bool {
 	s := c.server
-	settled := f.increment == 0 || c.logIncrements(f)
+	settled := f.increment <= c.logged || c.logIncrements(f)
 	c.awaitTurn(&f.sent)
 	s.starting.Lock()
 	defer s.starting.Unlock()

@@ -68,12 +68,16 @@ func (c *conn) logIncrements(f *flight) bool {
 	s := c.server
 	s.starting.Lock()
 	settled := c.settle(f)
-	if s.starting.Unlock(); !settled {
-		return false
+	if s.starting.Unlock(); !settled || f.increment == 0 { // settle may have refused them
+		return settled
 	}
 	s.poller.logging.Add(1)
 	defer s.poller.logging.Add(-1)
-	c.trail.Start(f.increment, c.now, c.sock.ringFn)
+	// On a cache each write is a request, and a pipeline would wait for the log at every increment.
+	if c.logged = min(c.increments, f.increment+requestOps); s.backend.Store() != nil || c.trail.Holds(c.logged) {
+		c.logged = f.increment
+	}
+	c.trail.Start(c.logged, c.now, c.sock.ringFn)
 	for began := time.Now(); c.trail.AwaitsLog(time.Since(began)); {
 		c.sock.standAside(guard.LogWait - time.Since(began))
 	}

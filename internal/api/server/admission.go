@@ -112,7 +112,7 @@ func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	}
 	p.offered, p.offeredAt = p.offered*math.Exp2((p.offeredAt-c.now).Seconds())+float64(k.cost), c.now
 	usual := a.usualOffer.Add((int64(p.offered) - a.usualOffer.Load()) / 16)
-	if refused = int(a.open.Load())+p.open-p.told > allowed.Bytes && int64(p.offered) > usual/4; refused {
+	if refused = int(a.open.Load())+p.open-p.told > allowed.Bytes && (p.open > 0 || int64(p.offered) > usual/4); refused {
 		a.overloadedUntil.Store(int64(c.now + c.server.hold/4))
 	}
 	return refused, c.now + refusalPause

@@ -13,6 +13,9 @@ import (
 // refusalPause holds back an overloaded node's refusals. An app that retries at once then comes less often, and refusals share a send.
 const refusalPause = 50 * time.Millisecond
 
+// firstGuess is how far a burst of input may start from its share; see findShare.
+const firstGuess = 4
+
 // admission divides the node's allowance among its connections, so that writes past the island's capacity stay here.
 //
 // A connection with up to order.BulkBytes of writes unanswered is light, and never waits. The heavy ones get equal shares
@@ -73,6 +76,12 @@ func (c *conn) findShare() {
 		light, heavy = light-int64(p.open), heavy+1
 	}
 	p.limit = max(int((int64(c.server.backend.Allowance().Bytes)-light)/heavy), 0)
+	// The allowance may be only a guess. A stream has time to find out, and a pipeline has none.
+	if c.streams || c.mayBeLoading() {
+		p.limit = min(p.limit, p.limit/firstGuess+c.written)
+	} else if c.now-c.began < c.server.hold/2 && c.now >= p.outrunsUntil {
+		p.limit *= firstGuess
+	}
 }
 
 // awaitsShare reports whether further commands must wait for answers to the connection's writes.

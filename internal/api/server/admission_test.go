@@ -27,7 +27,7 @@ func (f *fake) waitingOps() map[uint32]int {
 
 func TestALightWriterNeverWaitsBehindAHeavyOne(t *testing.T) {
 	f := start(t, Config{Timeout: time.Minute})
-	f.allowance.Store(&order.Allowance{Bytes: 20_000})
+	f.allowance.Store(&order.Allowance{Bytes: firstGuess * 20_000})
 	f.stall()
 	bulk, light := f.dial(), f.dial()
 	bulk.send(slices.Repeat([]string{"SET photo " + kilobyte}, 60)...)
@@ -50,18 +50,23 @@ func TestHeavyWritersShareTheAllowance(t *testing.T) {
 	f.stall()
 	first, second := f.dial(), f.dial()
 	go first.Write(bytes.Repeat(encode("SET first "+kilobyte), 200))
-	f.awaitOps(39)
+	f.awaitOps(40 / firstGuess)
 	go second.Write(bytes.Repeat(encode("SET other "+kilobyte), 200))
-	f.awaitOps(39 + 20)
-	f.mu.Lock()
-	for _, r := range f.waiting {
-		f.saveLocked(r)
+	f.awaitOps(60 / firstGuess)
+	for range 3 {
+		f.mu.Lock()
+		for _, r := range f.waiting {
+			f.saveLocked(r)
+		}
+		f.waiting = nil
+		f.mu.Unlock()
+		for len(f.waitingOps()) < 2 {
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
-	f.waiting = nil
-	f.mu.Unlock()
 	f.awaitOps(40)
 	if got := f.waitingOps(); got[1] != 20 || got[2] != 20 {
-		t.Errorf("after a round trip the backend has %v", got)
+		t.Errorf("after three round trips the backend has %v", got)
 	}
 	f.resume()
 	first.tally(200)

@@ -218,6 +218,7 @@ func (c *conn) retire(k *call) {
 	}
 	if k.cost > 0 {
 		c.portion.open, c.queuedWrites = c.portion.open-k.cost, c.queuedWrites-1
+		c.written += k.cost
 	}
 	c.queuedBytes -= k.weight
 	clear(k.args)

@@ -27,7 +27,8 @@ type Allowance struct {
 type allowances struct {
 	open          map[record.Writer]int
 	budget, share float64
-	saved         int // since countedAt
+	saved         int     // since countedAt
+	counted       float64 // the budget then
 
 	countedAt, heldAt time.Duration
 }
@@ -55,6 +56,7 @@ func (q *Requester) allot(now, roundTrip time.Duration) {
 	elapsed := now - a.countedAt
 	used := float64(q.openBytes-q.waiting.bytes) + float64(a.saved)*heldTarget.Seconds()/max(elapsed, heldTarget).Seconds()
 	grown := used * min((now-a.heldAt).Seconds()/(smoothing*heldTarget).Seconds(), 2)
+	grown = min(grown, a.counted+float64(a.saved)) // writes that are only on their way may be in a queue
 	switch {
 	case elapsed < heldTarget && grown < a.budget*5/4:
 		return
@@ -65,7 +67,7 @@ func (q *Requester) allot(now, roundTrip time.Duration) {
 		a.budget += (used - a.budget) / smoothing
 	}
 	if elapsed >= heldTarget {
-		a.saved, a.countedAt = 0, now
+		a.saved, a.counted, a.countedAt = 0, a.budget, now
 	}
 	open := make([]float64, 0, 64)
 	for _, bytes := range a.open {

@@ -51,7 +51,7 @@ func (b bench) kbitEachWay(d time.Duration) float64 {
 	return float64(b.network.model.LinkUsage(0).Bytes) * 8 / 2 / 1000 / d.Seconds()
 }
 
-// expectTrickle also wants the epoch to stay, and the host's site to notice little.
+// expectTrickle also wants one epoch throughout, and the host's site to notice little.
 func (b bench) expectTrickle(d time.Duration, limit outage) {
 	b.t.Helper()
 	epoch := b.Machine("b-1").Node.Status().Epoch
@@ -59,7 +59,7 @@ func (b bench) expectTrickle(d time.Duration, limit outage) {
 	if near.reads > 0 || near.writes > time.Second || far.reads > limit.reads || far.writes > limit.writes {
 		b.t.Error("that is too long")
 	}
-	if now := b.Machine("b-1").Node.Status().Epoch; now != epoch {
+	if now := b.Machine("b-1").Node.Status().Epoch; now != epoch || now != b.Machine("a-1").Node.Status().Epoch {
 		b.t.Errorf("the far site's epoch went from %s to %s", epoch, now)
 	}
 }
@@ -133,6 +133,22 @@ func TestTheFeedGoesRoundALinkThatLosesInBursts(t *testing.T) {
 					b.Do("{do: link, name: hill-road, " + fade + "}")
 					b.expectWaits(p, 5*time.Second, 3*time.Second)
 					b.expectWaits(p, 7*time.Second, time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestALinkOfAThinChainGivesWayToASatellite(t *testing.T) {
+	t.Parallel()
+	for _, sites := range [][2]string{{"hill", "road"}, {"road", "yard"}, {"yard", "isle"}} {
+		for _, gap := range []time.Duration{0, 1400 * time.Millisecond} {
+			t.Run(fmt.Sprint(sites, gap), func(t *testing.T) {
+				mesh := strings.NewReplacer("mbit: 20}", "mbit: 2}", "600\n", "200\n").Replace(busyChain(spare(sites[0], sites[1], 640)))
+				underPeak(t, mesh, func(b bench, p *Peak) {
+					b.Do(fmt.Sprintf("{do: swap, from: %s-%s, to: spare, gap: %s}", sites[0], sites[1], gap))
+					b.expectWaits(p, 8*time.Second, electionLimit+gap/2) // none can be saved in the gap
+					b.expectWaits(p, 3*time.Second, 2*time.Second)
 				})
 			})
 		}

@@ -121,6 +121,7 @@ func (l *loop) pass(stepped func(now time.Duration)) (more bool, _ error) {
 		event.run(l.node, now)
 	}
 	next := l.node.Step(now)
+	l.node.Left(bootTime())
 	l.pacer.Unlock()
 	l.udp.flush()
 	if err := l.node.Err(); err != nil {

@@ -23,7 +23,9 @@ const (
 	// lightMargin, up to lightRate.
 	feedMargin, lightMargin = 1.6, 4
 	startRate, lightRate    = 32e6 / 8, 2e6 / 8
-	minRate                 = 1 << 10
+	// firstWindow holds on a new path until its first reading, unless that takes long. The path may have a tenth of the rate.
+	firstWindow = 32 * MaxPacket
+	minRate     = 1 << 10
 	// Delay may come from a busy router or processor. So the feed keeps its rate through
 	// longestWait of it, unless the path has been found full within capacityMemory.
 	longestWait    = 150 * time.Millisecond
@@ -36,6 +38,7 @@ type congestion struct {
 	live, backlog lane
 	meter         meter
 	last          reading
+	inNode        time.Duration // that a packet and its ack spend in this node
 
 	feed       float64 // see Expect
 	steadyFeed float64 // see feedMemory
@@ -121,8 +124,8 @@ func (c *congestion) resolved(p *sent) {
 }
 
 // sample takes the newest packet of an ack. If that ends a reading with no queue, it gives the fates of its packets.
-func (c *congestion) sample(now, sentAt, trip time.Duration, arrived stamp, rtt *roundTrip) (calm fates) {
-	if r, ok := c.meter.sample(now, sentAt, trip, arrived, rtt); ok {
+func (c *congestion) sample(now time.Duration, p *sent, trip time.Duration, arrived stamp, rtt *roundTrip) (calm fates) {
+	if r, ok := c.meter.sample(now, p, trip, arrived, rtt); ok {
 		if max(r.peak, c.last.peak) < liveQueue {
 			calm = r.fates
 		}
@@ -130,12 +133,12 @@ func (c *congestion) sample(now, sentAt, trip time.Duration, arrived stamp, rtt 
 		c.apply(now, rtt)
 	}
 	for _, n := range [...]*lane{&c.live, &c.backlog} {
-		if at := n.retreat.emptiedAt; at > 0 && sentAt >= at {
+		if at := n.retreat.emptiedAt; at > 0 && p.at >= at {
 			c.endRetreat(now, trip, n, rtt)
 		}
 	}
 	// A quiet mesh's links start low enough for the thinnest path, and their first few packets show whether it is one.
-	if rate := min(c.meter.proves(sentAt, rtt), startRate); rate > c.live.rate && now >= c.queuedUntil && c.last.queue < liveQueue/2 {
+	if rate := min(c.meter.proves(p.leftAt(), rtt), startRate); rate > c.live.rate && now >= c.queuedUntil && c.last.queue < liveQueue/2 {
 		c.raise(rate)
 		c.apply(now, rtt)
 	}
@@ -179,7 +182,7 @@ func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, r
 	target := liveQueue + noise
 	queued := max(r.queue, c.last.queue) > target/2
 	// A node that steps late sends a burst, whose overflow says little of the rate.
-	if r.spills = c.spills(*r, queued) && r.sentAt > rtt.trustFrom+longestWait; r.spills || queued {
+	if r.spills = c.spills(*r, queued) && r.sentAt > rtt.frozeAt+longestWait; r.spills || queued {
 		lately := r.fates
 		lately.add(c.last.fates)
 		passed := min(max(1-lately.loss(), 0.1)/max(1-c.calmly.loss(), 0.6), 1)
@@ -217,9 +220,12 @@ func (p *plateau) note(r, last reading, queued bool) (flat bool) {
 		*p = plateau{}
 		return false
 	}
-	p.readings++
-	p.moved, p.apart = p.moved+math.Abs(r.carried-last.carried), p.apart+math.Abs(r.carried-min(r.offered, 2*r.carried))
-	return p.readings >= 6 && p.moved < p.apart/2
+	if p.readings++; p.readings > 1 {
+		p.moved += math.Abs(r.carried - last.carried)
+	}
+	p.apart += math.Abs(r.carried - min(r.offered, 3*r.carried))
+	swamped := p.readings > 1 && r.offered > 2*r.carried && last.offered > 2*last.carried
+	return swamped || p.readings >= 6 && p.moved < p.apart/2
 }
 
 // aim empties the queue now and then, which keeps the least delay true.
@@ -303,9 +309,12 @@ func (c *congestion) spills(r reading, queued bool) (spills bool) {
 
 // apply gives each lane a window for its rate, which stops it if acks do.
 func (c *congestion) apply(now time.Duration, rtt *roundTrip) {
-	flight, spare := loop(rtt)+c.last.back, float64(2*c.packetSize())
+	flight, spare := loop(rtt)+c.last.back+c.inNode, float64(2*c.packetSize())
 	queued := min(c.live.rate, max(c.capacity, startRate)) * liveQueue.Seconds()
 	c.live.window = spare + max(c.live.rate*flight.Seconds()+queued, min(c.live.rate, c.owed(now))*(flight+longestWait).Seconds())
+	if c.last.sentAt == 0 && rtt.least() >= 2*shortPath && !rtt.long() {
+		c.live.window = min(c.live.window, firstWindow)
+	}
 	c.backlog.lent = c.usual
 	c.backlog.window = spare + c.backlog.pace()*(flight+min(c.last.queue, longestWait)+backlogQueue).Seconds()
 }

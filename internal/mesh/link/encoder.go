@@ -109,7 +109,11 @@ func (c *encoder) appendRepair(b []byte, packet uint64) []byte {
 // packets, and has room to spare. On a long path a few repairs take less time than resends even with no room.
 func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && (l.resendsLate() || l.hasRoom()) }
 
-func (l *link) resendsLate() bool { return l.rtt.least()+l.control.last.back > longPath }
+// resendsLate reports that a resend would hold a stream up for long, or in most round trips.
+func (l *link) resendsLate() bool {
+	trip := l.rtt.least()
+	return trip+l.control.last.back > longPath || trip > liveQueue && l.control.live.rate*trip.Seconds()*l.loss.rate() > MaxPacket/2
+}
 
 func (l *link) hasRoom() bool {
 	return !l.control.nearlyFull(l.e.now) && (!l.watch.spares() || l.rtt.smooth > longPath) && !l.crowded()

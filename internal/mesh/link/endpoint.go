@@ -112,6 +112,19 @@ func New(cfg Config) *Endpoint {
 // that out of the queue that they pace by, since it is no fault of the path.
 func (e *Endpoint) Waited(d time.Duration) { e.waited = max(d, 0) }
 
+// Left tells when the packets of the last Step went to the kernel. The time until then is no fault of the path either.
+func (e *Endpoint) Left(at time.Duration) {
+	held := min(at-e.now, longestLag)
+	if held < 2*paceQuantum {
+		return
+	}
+	for _, l := range e.links {
+		for i := l.flight.packets.len() - 1; i >= 0 && l.flight.packets.at(i).at == e.now; i-- {
+			l.flight.packets.at(i).held = stampOf(held)
+		}
+	}
+}
+
 // Receive takes one UDP payload. It may overwrite packet, and does not keep it.
 func (e *Endpoint) Receive(now time.Duration, from netip.AddrPort, packet []byte) {
 	if len(packet) < prefixSize || len(packet) > MaxPacket {

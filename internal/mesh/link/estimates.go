@@ -36,10 +36,11 @@ type roundTrip struct {
 	low            low
 	standing       time.Duration // the least of the last reading
 	trustFrom      time.Duration // packets sent before this give no sample
+	frozeAt        time.Duration // the same, for pacing: the end of the last stall of over busyEnd
 }
 
 func newRoundTrip(now, first time.Duration) roundTrip {
-	r := roundTrip{smooth: first, spread: first / 4, trustFrom: now}
+	r := roundTrip{smooth: first, spread: first / 4, trustFrom: now, frozeAt: now}
 	r.rebase(now, first)
 	return r
 }

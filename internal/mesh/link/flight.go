@@ -26,12 +26,15 @@ type sent struct {
 	count   uint8  // of spans, which are resent if the packet is lost
 	size    uint16 // as charged to its lane; 0 if it was not paced
 	length  uint16 // sealed
+	held    stamp  // from at until it left
 	filler  bool   // it tries the path, so its loss is none of the link's
 	repeat  bool   // see insist.go; it takes no room in the window
 	backlog bool
 	haste   haste
 	fate    fate
 }
+
+func (p *sent) leftAt() time.Duration { return p.at + time.Duration(p.held)*stampUnit }
 
 // flight holds the packets from the oldest of unknown fate to the newest.
 type flight struct {
@@ -74,10 +77,8 @@ func (l *link) onAck(now time.Duration, a ack) {
 		case a.has(n):
 			l.resolve(p, delivered)
 			progress, newestAt, f.lastAcked = true, p.at, max(f.lastAcked, n)
-			if sample := now - p.at - a.delay; n == a.largest && p.at >= l.rtt.trustFrom && sample >= 0 {
-				l.rtt.add(now, sample)
-				l.watch.lag.add(now, sample-l.rtt.least()*5/4)
-				l.gauge.calm.add(l.control.sample(now, p.at, sample-a.waited-l.e.waited, a.arrived, &l.rtt))
+			if n == a.largest {
+				l.measure(now, p, a)
 			}
 		case n >= a.settled:
 		case a.covers(n):
@@ -95,6 +96,22 @@ func (l *link) onAck(now time.Duration, a ack) {
 	if progress || a.largest == f.lastAcked && a.delay < l.quietAfter() {
 		// A late ack that came by another path must not end a search of this one.
 		l.heard(now, l.watch.rounds == 0 || newestAt >= l.watch.searchAt)
+	}
+}
+
+// measure takes the newest packet of an ack. Pacing leaves out the time that it spent in either node, so a short stall spoils nothing.
+func (l *link) measure(now time.Duration, p *sent, a ack) {
+	trip := now - p.at - a.delay
+	if trip < 0 {
+		return
+	}
+	if p.at >= l.rtt.trustFrom {
+		l.rtt.add(now, trip)
+		l.watch.lag.add(now, trip-l.rtt.least()*5/4)
+	}
+	if p.at >= l.rtt.frozeAt {
+		l.gauge.calm.add(l.control.sample(now, p, trip-(p.leftAt()-p.at)-a.waited-l.e.waited, a.arrived, &l.rtt))
+		l.control.inNode += (min(p.leftAt()-p.at+l.e.waited, busyEnd) - l.control.inNode) / 4
 	}
 }
 

@@ -60,21 +60,23 @@ func (m *meter) pass(p *sent, arrived bool) {
 	if m.bytes += size; p.backlog {
 		m.backlogBytes += size
 	}
-	if p.at > m.trainAt+2*paceQuantum {
-		m.trainAt, m.train = p.at, 0
+	if p.leftAt() > m.trainAt+2*paceQuantum {
+		m.trainAt, m.train = p.leftAt(), 0
 	} else if arrived {
 		m.train += size
 	}
 }
 
 // sample takes the newest packet of an ack, and gives a reading if that ends a run.
-func (m *meter) sample(now, sentAt, trip time.Duration, arrived stamp, rtt *roundTrip) (r reading, ok bool) {
+func (m *meter) sample(now time.Duration, p *sent, trip time.Duration, arrived stamp, rtt *roundTrip) (r reading, ok bool) {
+	sentAt := p.leftAt()
 	m.way += time.Duration(int16(arrived-stampOf(sentAt)-stampOf(m.way))) * stampUnit
 	if !m.timed {
-		m.least.reset(now, m.way)
+		m.least.reset(now, m.way-max(trip-rtt.least()*9/8, 0)) // even the first may have met a queue
+	} else if p.held == 0 { // some of a long pass's packets leave before its end
+		m.least.add(now, m.way)
 	}
-	m.least.add(now, m.way)
-	if !m.timed || m.fromAt+busyEnd < rtt.trustFrom { // this node has stalled since
+	if !m.timed || m.fromAt < rtt.frozeAt { // this node has stalled since
 		m.begin(sentAt)
 		return r, false
 	}

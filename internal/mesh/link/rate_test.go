@@ -2,6 +2,8 @@ package link
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -140,5 +142,33 @@ func TestAMergeBothWaysSettlesOnAThinRadio(t *testing.T) {
 		atMost(t, "overflows after the first second", later, 40)
 		atLeast(t, "Mbit/s", goodput, 0.7*m.mbit)
 		atLeast(t, "an idle neighbour's rate", c.byPeer[d.id].control.live.rate, m.mbit*1e6/8)
+	}
+}
+
+// Each pass of a busy relay starts late, and its packets leave only at its end.
+func TestABusyRelayFillsItsTunnel(t *testing.T) {
+	for seed := range uint64(6) {
+		w, a, b := farPair(t, seed, 15, tunnel())
+		f := newFlow(a, b, Feed)
+		for range 1200 {
+			f.send(4000)
+		}
+		start := w.now
+		for f.unseen.len() > 0 && w.now-start < 10*time.Second {
+			pass := time.Duration(15+w.rand.IntN(25)) * ms
+			a.cfg.Send = func(to netip.AddrPort, packet []byte) {
+				packet = slices.Clone(packet)
+				w.after(pass, func() { a.transmit(to, packet) })
+			}
+			a.frozen, a.stepAt = false, 0
+			for _, receive := range a.held {
+				receive()
+			}
+			a.Step(w.now)
+			a.Left(w.now + pass)
+			a.frozen, a.held = true, nil
+			w.run(pass)
+		}
+		atMost(t, "the time for 4.8 MB", w.now-start, 1500*ms)
 	}
 }

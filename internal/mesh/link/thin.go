@@ -110,7 +110,7 @@ func (l *link) stepGauge(now time.Duration) {
 	case !l.watch.far || now < g.blindUntil || !l.late(now, span):
 		g.blind(0)
 		return
-	case now-l.watch.confirmedAt > 2*l.quietAfter():
+	case now-l.watch.confirmedAt > min(2*l.quietAfter(), span*2/3):
 		l.settle(now)
 		return
 	case g.from == 0:

@@ -155,7 +155,7 @@ func (l *link) excuse(now, gap time.Duration) {
 	l.rtt.trustFrom, l.flight.doubtedAt = now, now
 	if gap > busyEnd {
 		l.settle(now)
-		l.gauge.calm = fates{}
+		l.gauge.calm, l.rtt.frozeAt = fates{}, now
 	}
 	if gap > l.busyBeat() {
 		l.suspect(now)

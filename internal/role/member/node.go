@@ -247,6 +247,9 @@ func (n *Node) Receive(now, waited time.Duration, from netip.AddrPort, packet []
 	n.links.Receive(now, from, packet)
 }
 
+// Left tells when the packets of the last Step leave.
+func (n *Node) Left(at time.Duration) { n.links.Left(at) }
+
 // Write queues a request. A session's requests take effect in the order of these calls.
 func (n *Node) Write(now time.Duration, r *order.Request) {
 	r.Writer = n.writer

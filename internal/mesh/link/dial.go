@@ -31,8 +31,8 @@ func (e *Endpoint) Dial(now time.Duration, peer string, addrs []netip.AddrPort) 
 		return
 	}
 	e.wake(now)
-	if last, ok := e.lastAt[peer]; ok && !slices.Contains(addrs, last) {
-		addrs = append(slices.Clip(addrs), last)
+	if last, ok := e.lastAt[peer]; ok && !slices.Contains(addrs, last.Addr) {
+		addrs = append(slices.Clip(addrs), last.Addr)
 	}
 	var name uint64
 	var paths []netip.AddrPort

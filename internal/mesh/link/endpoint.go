@@ -32,6 +32,11 @@ var (
 	errOverflow = errors.New("a message or a queue is over its limit")
 )
 
+type lastPath struct {
+	Path
+	leftAt time.Duration
+}
+
 // An Endpoint is one node's end of all its links.
 type Endpoint struct {
 	cfg     Config
@@ -50,7 +55,7 @@ type Endpoint struct {
 	recent  *link // the last that was looked up: a leaf's is nearly always the same
 	copies  copies
 	// lastAt is where each peer was when its link dropped. That may be newer than any advert.
-	lastAt map[string]netip.AddrPort
+	lastAt map[string]lastPath
 	// The sequel of each peer's latest link, by its ID and by the sequel's local index.
 	sequelWith map[string]*sequel
 	sequelAt   map[uint32]*sequel
@@ -97,7 +102,7 @@ func New(cfg Config) *Endpoint {
 		namer:      newCredential([]byte(cfg.Mesh)),
 		byPeer:     map[string]*link{},
 		byIndex:    map[uint32]*link{},
-		lastAt:     map[string]netip.AddrPort{},
+		lastAt:     map[string]lastPath{},
 		sequelWith: map[string]*sequel{},
 		sequelAt:   map[uint32]*sequel{},
 		slowDials:  map[netip.AddrPort]slowDial{},
@@ -373,7 +378,7 @@ func (e *Endpoint) drop(now time.Duration, l *link, cause error) {
 	if l.cramped(now) {
 		e.dialSlowly(now, l.paths.current.addr)
 	}
-	e.lastAt[l.peer.id] = l.paths.current.addr
+	e.lastAt[l.peer.id] = lastPath{Path{l.paths.current.addr, l.rtt.least()}, now}
 	e.cfg.Handler.LinkDown(now, l.peer.id)
 }
 

@@ -72,7 +72,8 @@ func (m *meter) sample(now time.Duration, p *sent, trip time.Duration, arrived s
 	sentAt := p.leftAt()
 	m.way += time.Duration(int16(arrived-stampOf(sentAt)-stampOf(m.way))) * stampUnit
 	if !m.timed {
-		m.least.reset(now, m.way-max(trip-rtt.least()*9/8, 0)) // even the first may have met a queue
+		// Even the first may have met a queue.
+		m.least.reset(now, m.way-max(trip-max(rtt.least(), rtt.standing)*9/8-liveQueue/2, 0))
 	} else if p.held == 0 { // some of a long pass's packets leave before its end
 		m.least.add(now, m.way)
 	}

@@ -98,7 +98,7 @@ func (l *link) late(now, span time.Duration) bool {
 }
 
 func (l *link) stepGauge(now time.Duration) {
-	g, span := &l.gauge, lateAfter+2*l.rtt.least()
+	g, span := &l.gauge, lateAfter+2*(l.rtt.least()+l.control.last.back)
 	waiting := l.out[Write].unsent() + l.out[Feed].unsent()
 	if now >= g.fadeAt {
 		g.calm, g.fadeAt = fates{g.calm.acked / 2, g.calm.lost / 2}, now+2*span

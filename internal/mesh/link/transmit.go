@@ -64,6 +64,10 @@ func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.A
 		encoder:  encoder{first: 1, end: 1},
 		watch:    watch{confirmedAt: now, heardAt: now, upAt: now},
 	}
+	// A link that returns to a full path would take its queue for part of the path, and so crowd out the others.
+	if last := e.lastAt[peer.id]; last.Addr == addr && now-last.leftAt < leastPeriod && rtt < last.RTT+longestQueue {
+		l.rtt.low.add(now, last.RTT)
+	}
 	if l.rtt.long() {
 		l.loss = presumedLoss
 	}

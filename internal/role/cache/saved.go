@@ -34,7 +34,6 @@ func (f *Front) OnSaved(now time.Duration, r *wire.Reader) error {
 	}
 	f.endDirect(now)
 	f.addSeen(seen)
-	f.hasAllShown = nil
 	f.served.under = nil // they may be from before that floor
 	for r.Len() > 0 {
 		if key, reading := r.Bytes(), record.Reading(r.Bytes()); r.Err() == nil {

@@ -60,7 +60,7 @@ var bugs = []bug{
 	{"ignore-a-silence", "island/fresh/barrier.go",
 		"max(b.sureAt, p.AsOf-p.Silence)", "max(b.sureAt, p.AsOf)"},
 	{"a-cache-trusts-any-keeper", "role/cache/upstream.go",
-		"f.Barrier.Passes(now, k.held.Union(k.listed))", "true"},
+		"f.Barrier.Passes(now, k.held.Union(listed))", "true"},
 	{"resend-what-may-be-ordered", "island/order/requester.go",
 		"s.takeBack(marks[s.ticket])", "s.takeBack(marks[0])"},
 	{"order-a-repeat", "island/order/sequencer.go",

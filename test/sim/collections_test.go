@@ -217,12 +217,17 @@ func TestPositionsAreReadAndWrittenWhileAMergeRuns(t *testing.T) {
 				b.t.Fatalf("in the merge a cache has %q, want %q", got, want)
 			}
 		}
-		// The host has heard of cy's move, and has yet to get it.
-		b.Machine("a-2").Write(&order.Request{Ops: renameOps("crews", "old"), Done: func(o order.Outcome) {
-			if o.Fate != order.Refused {
-				b.t.Errorf("a rename in the merge ended as %+v", o)
-			}
-		}})
+		// The host has heard of cy's move, and has yet to get it. That still holds once a split has cut the merge short.
+		for _, next := range []string{"{do: split, sides: [[a], [rest]]}", "{do: heal}"} {
+			b.Machine("a-2").Write(&order.Request{Ops: renameOps("crews", "old"), Done: func(o order.Outcome) {
+				if o.Fate != order.Refused {
+					b.t.Errorf("a rename before %s ended as %+v", next, o)
+				}
+			}})
+			b.Run(500 * ms)
+			b.Do(next)
+			b.Run(8 * time.Second)
+		}
 		b.await(time.Minute, "the merge has ended", func(m *Machine) bool { return b.contents(m, "crews") == "ana=1 bo=106 cy=500" })
 	})
 }

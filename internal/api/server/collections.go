@@ -102,7 +102,9 @@ func (c *conn) selectFrom(s *store.Store, k *call, tear *fresh.Tear) bool {
 	if budget.Bytes < 0 {
 		return !c.sound(&collection.Found{Status: collection.TooLarge})
 	}
-	return !store.Unsettled(infos) && c.readFrom(&fetched{infos: infos}, k)
+	c.fetched.infos = infos
+	defer func() { c.fetched.infos = nil }()
+	return !store.Unsettled(infos) && c.readFrom(&c.fetched, k)
 }
 
 // sound reports whether a query has been answered, and else replies with the reason.

@@ -175,7 +175,10 @@ func (f Frontier) Append(b []byte) []byte { return wire.AppendList(b, f, Range.A
 
 // Read reads what Frontier.Append wrote.
 func Read(r *wire.Reader) Frontier {
-	f := Frontier(wire.ReadList(r, ReadRange))
+	var f Frontier
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- { // wire.ReadList would move r to the heap
+		f = append(f, ReadRange(r))
+	}
 	for i := 1; i < len(f); i++ {
 		widened := f[i-1]
 		widened.Last++

@@ -87,6 +87,9 @@ func (s *sequencer) emptied(o *opened) bool {
 	if !o.head.Exists {
 		return true
 	}
+	if s.store.MemberCount(o.step.op.Key, o.head.Live) > int(s.pending.next-s.pending.first) {
+		return false
+	}
 	index := s.indexOf(o.step.op.Key, &o.head)
 	return index != nil && index.Len() == 0 && s.hasAllRows(&o.step, [][]byte{o.step.op.Key}, o.head)
 }

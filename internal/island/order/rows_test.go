@@ -39,11 +39,11 @@ func (s *site) do(ops ...record.Op) record.Batch {
 	*s.stamp += 2
 	s.clock.Now = *s.stamp
 	s.begin(*s.stamp)
-	steps := make([]step, len(ops))
-	for i, op := range ops {
-		steps[i].op = op
+	s.steps = s.steps[:0]
+	for _, op := range ops {
+		s.steps = append(s.steps, step{op: op})
 	}
-	s.answer(steps, 1, 1)
+	s.answer(s.steps, 1, 1)
 	b, _ := s.finish()
 	s.store.Apply(b)
 	s.Applied(b)
@@ -182,4 +182,37 @@ func modelled(members map[string]string, ops []record.Op, results []record.Resul
 		members[string(name)] = string(op.Value)
 	}
 	return members
+}
+
+// BenchmarkMembers times a host's whole work on one member of a million, beside that on one key of as many.
+func BenchmarkMembers(b *testing.B) {
+	const size = 1_000_000
+	r, value := rand.New(rand.NewPCG(1, 1)), []byte("1234567890")
+	member := func(t record.Type, kind record.Kind) func([]byte) []record.Op {
+		return func(name []byte) []record.Op {
+			return []record.Op{record.OpenOp(t, mergedKey, 1), {Kind: kind, Key: record.AppendRowKey(nil, t, mergedKey, name), Value: fmt.Append(nil, r.IntN(1e10))}}
+		}
+	}
+	plain := func(name []byte) []record.Op { return []record.Op{{Key: name, Value: value}} }
+	field, score := member(record.TypeHash, record.Set), member(record.TypeSortedSet, record.SetScore)
+	for name, ops := range map[string][2]func([]byte) []record.Op{"SET": {plain, plain}, "HSET": {field, field}, "HDEL": {field, member(record.TypeHash, record.Del)}, "ZADD": {score, score}} {
+		b.Run(name, func(b *testing.B) {
+			s := newSite(1, new(int64(1e12)))
+			var request []record.Op
+			run := func(ops []record.Op) {
+				if request = append(request, ops...); len(request) >= 32 {
+					s.do(request...)
+					request = request[:0]
+				}
+			}
+			for _, i := range r.Perm(size) {
+				run(ops[0](fmt.Append(nil, "f", i)))
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				run(ops[1](fmt.Append(nil, "f", r.IntN(size))))
+			}
+			b.ReportMetric(float64(s.store.Stats().Bytes)/size, "B/member")
+		})
+	}
 }

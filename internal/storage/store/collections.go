@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -15,6 +16,8 @@ type collections struct {
 	byKey  map[string]*members
 	hidden int // rows that wait to be tidied
 	bytes  int64
+	// listed has the rows that were last put among the shown. It spares a write of a field the search of a large index.
+	listed rowSet
 
 	untidy    btree.Set[string] // the keys that have work for a Tidier
 	untidied  uint64            // counts the changes to those
@@ -141,19 +144,25 @@ func (s *Store) followRow(m *members, row int, key []byte, state record.State) {
 	} else if m.extras != nil {
 		m.suspects.Remove(key)
 	}
-	m.judge(row, key, state)
+	s.collections.judge(m, row, key, state)
 }
 
 // judge puts a row in the indexes where it belongs.
-func (m *members) judge(row int, key []byte, state record.State) {
+func (c *collections) judge(m *members, row int, key []byte, state record.State) {
 	if state.Shows() && m.head.Lacks(state) {
 		m.ahead = append(m.ahead, uint32(row))
 		return
 	}
 	t, _, name := record.SplitRowKey(key)
-	if t == m.head.Type {
+	listed := c.listed.has(row) && t != record.TypeSortedSet && m.hiddenCount() == 0
+	if c.listed.remove(row); t == m.head.Type {
 		value, exists := m.head.Shown(t, state).Value(nil)
-		m.shown.Follow(t, name, value, exists)
+		if exists {
+			c.listed.add(row)
+		}
+		if !exists || !listed {
+			m.shown.Follow(t, name, value, exists)
+		}
 	}
 	if m.head.Hides(t, state) {
 		m.more().hidden[t].Add(name)
@@ -215,7 +224,7 @@ func (s *Store) judgeAgain(m *members, key []byte) {
 	s.collections.key = key
 	if slot, rest := s.states.find(s.states.hash(key), key); slot != nil {
 		state, _ := s.states.decode(&s.collections.coder, rest)
-		m.judge(s.states.cell(*slot).row(), key, state)
+		s.collections.judge(m, s.states.cell(*slot).row(), key, state)
 	}
 }
 
@@ -265,6 +274,16 @@ func (s *Store) Members(key []byte) (*collection.Index, record.Head) {
 	default:
 		return m.shown.Clone(), m.head
 	}
+}
+
+// MemberCount is how many of the members that a key has here are among the live records of a later head.
+// It is 0 unless that is all of them.
+func (s *Store) MemberCount(key []byte, live frontier.Frontier) int {
+	defer s.mu.read().RUnlock()
+	if m := s.collections.byKey[string(key)]; m != nil && live.Covers(m.head.Live) {
+		return m.shown.Len()
+	}
+	return 0
 }
 
 func (s *Store) unsettled(m *members) bool {

@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"atoll/internal/api/resp"
+	"atoll/test/drill/meshtest"
 )
 
 // In these shapes h, s, z, l and g are keys that mostly hold a hash, a set, a sorted set, one of equal scores, and positions. k is any of those.
@@ -195,4 +197,19 @@ func TestNotificationsOfCollectionsAreValkeysBytes(t *testing.T) {
 			expect(t, step[0], listener.atoll.readThrough(end), listener.valkey.readThrough(end))
 		}
 	})
+}
+
+func TestAClientThatLeavesEarlyLosesNoFieldToItsRival(t *testing.T) {
+	m, err := meshtest.Calm()
+	must(t, err)
+	waits, prefix := dial(t, m.Addr(farKeeper), 2), meshtest.Prefix(t)
+	for round := range 30 {
+		leaves := dial(t, m.Addr(farKeeper), 2)
+		_, err := fmt.Fprintf(leaves.conn, "HINCRBY %sk count 1\r\nHSET %[1]sk shared left %d own\r\n", prefix, round)
+		must(t, errors.Join(err, leaves.conn.Close()))
+		waits.pipeline(words("HINCRBY ~k count 1", prefix), words("HSET ~k shared stayed", prefix))
+		meshtest.Await(t, "the first client's field", func() bool { return waits.pipeline(words(fmt.Sprint("HEXISTS ~k ", round), prefix))[0] == ":1\r\n" })
+		expect(t, "the shared field", waits.pipeline(words("HGET ~k shared", prefix))[0], "$6\r\nstayed\r\n")
+	}
+	expect(t, "the count", waits.pipeline(words("HGET ~k count", prefix))[0], "$2\r\n60\r\n")
 }

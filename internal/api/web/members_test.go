@@ -104,7 +104,7 @@ func TestLimitsOfCollections(t *testing.T) {
 	}
 }
 
-func TestTheDashboardShowsAndRestoresAField(t *testing.T) {
+func TestTheDashboardShowsAFieldAndBringsItsLoserBack(t *testing.T) {
 	t.Parallel()
 	b, m, key := openTab(t), calm(t), meshtest.Prefix(t)
 	appAt(t, m, meshtest.Keeper, "").expect("HSET "+key+" lead Ana <b> 7", "2", "ATOLL.LOAD "+key+" hash REPLACE 0 lead Bo", "1")

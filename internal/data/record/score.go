@@ -3,7 +3,6 @@ package record
 import (
 	"bytes"
 	"math"
-	"slices"
 	"strconv"
 )
 
@@ -18,12 +17,9 @@ const (
 // ParseScore reads a score by Redis's rule.
 func ParseScore(text []byte) (float64, bool) {
 	score, err := strconv.ParseFloat(string(text), 64)
-	if err != nil && bytes.ContainsAny(text, "xX") { // C needs no exponent there
-		score, err = strconv.ParseFloat(string(text)+"p0", 64)
-	}
-	digits, _, _ := bytes.Cut(text, []byte("e"))
+	digits, _, _ := bytes.Cut(bytes.ToLower(text), []byte("e"))
 	underflows := score == 0 && bytes.ContainsAny(digits, "123456789")
-	return score, err == nil && !math.IsNaN(score) && !underflows && !slices.Contains(text, '_')
+	return score, err == nil && !math.IsNaN(score) && !underflows && !bytes.ContainsAny(digits, "x_")
 }
 
 // AppendScore appends the shortest text that reads as a score.

@@ -19,7 +19,7 @@ Only expiry is built. This is the plan that the format was checked against.
 |---|---|
 | Freed markers | A floor for each origin is a note under a topic of its own, as the history's horizon is. |
 | More string commands, transactions, scripts | Only new kinds of `Op`, which now has room for 256. A loser's transaction would be one optional dot. |
-| Hashes, sets, sorted sets | The key's own base has a type, as an optional part. Each field is an ordinary state under a reserved prefix, the key, the base's name and the field, so a new base hides the old rows. The readers' limit on a key's length has to rise for those. |
+| Hashes, sets, sorted sets | The key's own base has a type, as an optional part. Each field is an ordinary state under a reserved prefix, the key, the base's name and the field, so a new base hides the old rows. The readers' limit on a key's length has to rise for those. They were [built otherwise](collections.md). |
 | Stock | A part with one line for each holder: given, received and spent. Each only grows, so they merge as tallies do. |
 | Streams | A row for each entry, and a frontier for each group's progress. |
 

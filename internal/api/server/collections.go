@@ -55,7 +55,15 @@ func writing(name string, arity int, ops opsMaker, reply *wording, summary strin
 func (cmd *command) withKeysTo(last int) *command { cmd.lastKey = last; return cmd }
 
 // withCountedKeys is for a command whose keys follow their number.
-func (cmd *command) withCountedKeys() *command { cmd.lastKey, cmd.numbered = 0, true; return cmd }
+func (cmd *command) withCountedKeys() *command {
+	cmd.lastKey, cmd.variant = 0, func(args [][]byte) *command {
+		keys, _ := countedKeys(args[1:])
+		own := *cmd
+		own.beforeKeys, own.lastKey = 1, 1+len(keys)
+		return &own
+	}
+	return cmd
+}
 
 // unrepeatable is for a write that would do more if it ran twice.
 func (cmd *command) unrepeatable() *command { cmd.adds = true; return cmd }

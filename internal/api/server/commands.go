@@ -38,7 +38,7 @@ type command struct {
 	listens    bool // subscribes, and so waits for its watcher
 	frames     bool // begins, ends or guards a transaction
 	asksInside bool // a transaction that publishes
-	numbered   bool // its first argument is the number of keys that follow
+	beforeKeys int  // so many of the arguments up to lastKey are no keys
 	summary    string
 	parts      []queued                                                      // of an ATOLL.EXEC
 	query      func(c *conn, args [][]byte) (_ *store.Query, refusal string) // for a read of a listing
@@ -152,14 +152,10 @@ func (cmd *command) keysOf(args [][]byte) [][]byte {
 	if cmd.whole {
 		return [][]byte{{}} // a fetch needs one
 	}
-	if cmd.numbered {
-		keys, _ := countedKeys(args[1:])
-		return keys
-	}
 	if cmd.lastKey < 0 {
 		return args[1:]
 	}
-	return args[1 : 1+cmd.lastKey]
+	return args[1+cmd.beforeKeys : 1+cmd.lastKey]
 }
 
 func arityError(name string) string {

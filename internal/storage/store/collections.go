@@ -16,6 +16,7 @@ type collections struct {
 	byKey  map[string]*members
 	hidden int // rows that wait to be tidied
 	bytes  int64
+	owners rowSet // the rows whose keys may be in byKey, so that a write of a string need not look
 	// listed has the rows that were last put among the shown. It spares a write of a field the search of a large index.
 	listed rowSet
 
@@ -76,16 +77,26 @@ func (m *members) bytes() int64 {
 	return size
 }
 
+func (s *Store) addMembers(key []byte) *members {
+	c, m := &s.collections, &members{key: string(key), head: s.states.state(key).Head()}
+	if slot, _ := s.states.find(s.states.hash(key), key); slot != nil {
+		c.owners.add(s.states.cell(*slot).row())
+	}
+	if c.byKey == nil {
+		c.byKey = map[string]*members{}
+	}
+	c.byKey[m.key] = m
+	return m
+}
+
 // change runs edit on the members of a key, and keeps the totals.
 func (s *Store) change(key []byte, edit func(m *members)) {
 	c := &s.collections
 	m := c.byKey[string(key)]
 	if m != nil {
 		c.bytes -= m.bytes()
-	} else if m = (&members{key: string(key), head: s.states.state(key).Head()}); c.byKey == nil {
-		c.byKey = map[string]*members{m.key: m}
 	} else {
-		c.byKey[m.key] = m
+		m = s.addMembers(key)
 	}
 	s.states.snapshots.saveMembers(m)
 	before, wasHollow := m.hiddenCount(), m.hollow()
@@ -118,7 +129,7 @@ func (s *Store) change(key []byte, edit func(m *members)) {
 // follow comes after the join of an entry, if the store has any collection or the entry is part of one.
 func (s *Store) follow(hash uint64, e *record.Entry) {
 	isRow := record.IsRow(e.Key)
-	if !isRow && !e.State.HasHead() && s.collections.byKey[string(e.Key)] == nil {
+	if !isRow && !e.State.HasHead() && (s.states.changedRow >= 0 && !s.collections.owners.has(s.states.changedRow) || s.collections.byKey[string(e.Key)] == nil) {
 		return
 	}
 	slot, rest := s.states.find(hash, e.Key)
@@ -130,7 +141,10 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	s.change(record.Owner(e.Key), func(m *members) {
 		if isRow {
 			s.followRow(m, row, e.Key, state)
-		} else if s.followHead(m, state.Head()); m.suspected() {
+			return
+		}
+		s.collections.owners.add(row)
+		if s.followHead(m, state.Head()); m.suspected() {
 			s.states.suspects.add(row)
 		}
 	})

@@ -40,6 +40,7 @@ type states struct {
 
 	members     rowSet // the rows that are members of collections. No listing has them
 	liveMembers int    // their part of live
+	changedRow  int    // by the last join that changed any, or -1 if its key was new
 
 	markers, unused         rowSet // rows whose keys have no value; rows with no key
 	reused                  rowSet // have got another key since Sort last looked; it clears this under a read lock and its own
@@ -307,6 +308,9 @@ func (t *states) insert(hash uint64, key []byte, s record.State, now generation)
 
 // note keeps what queries need to know of a change.
 func (t *states) note(row int, before, after record.State) {
+	if t.changedRow = row; before.IsZero() {
+		t.changedRow = -1
+	}
 	t.deadlines.note(row, before.Deadline(), after.Deadline())
 	if after.Forked() {
 		t.suspects.add(row)

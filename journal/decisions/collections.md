@@ -21,6 +21,7 @@ A read is a query, which a keeper runs on a B-tree of the members. The host runs
 
 - **The version.** It was first the number of records that the united head names. The property test saw it fall at seed 84, when a third island's `DEL` took back a sibling that had been united. Carrying the lost records along moved that to seed 199, where a string replaces the sibling. It is now the siblings' ranks in descending order. A write outranks all that it replaces, so that cannot fall.
 - **Reads in a merge.** At first any head that was ahead of its rows refused reads. Positions are written on both sides of every split, so they would have been unreadable in every merge. Now only commands of several rows tie the head. That needed two more rules, each with a script that fails without it: a cache waits for a keeper that has the records behind the head that it has shown, and a host renames only if it has every live record.
+- **A head is not its key.** With those reads let through, a cache still lost a member that it had shown. A keeper counted records as unable to change a key if the key's state had seen them, and a head can come ahead of its rows. That would also have let a read pass a late merge. 450 storms had missed it, and a run of cut merges found it once other changes had moved its timing.
 - **An oversized request of one op** got the same result as an overflowing `INCR`, so `SPOP` of 10,001 members answered with an empty list.
 
 ## Checks

@@ -68,7 +68,9 @@ func (g *Gate) spared(s *store.Store, keys [][]byte, history bool, records front
 	for i := 0; i < len(keys) && len(records) > 0; i++ {
 		missed := g.lists.Touching(keys[i], records)
 		if len(missed) > 0 && !history { // a later write brings the whole state, but not the losers
-			missed = missed.Minus(s.State(keys[i]).Past())
+			if state := s.State(keys[i]); !state.HasHead() { // nor a collection's rows
+				missed = missed.Minus(state.Past())
+			}
 		}
 		records = records.Minus(missed)
 	}

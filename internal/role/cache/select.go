@@ -26,15 +26,11 @@ func (f *Front) selectLocally(now time.Duration, j *job, tear *fresh.Tear) (foun
 	return found
 }
 
-// mayLackRows reports whether a source has a head without the rows of some record that this node may have shown.
+// mayLackRows reports whether a source has a head without all its rows, and lacks a record that may have brought one here.
 func (f *Front) mayLackRows(j *job, res *result) bool {
-	if !res.dated {
-		return false
-	}
-	missed := f.seen.Load().Minus(res.held).Minus(j.spared)
-	return len(missed) > 0 && slices.ContainsFunc(j.keys, func(key []byte) bool {
+	return res.dated && !res.held.Covers(*f.seen.Load()) && slices.ContainsFunc(j.keys, func(key []byte) bool {
 		shown, _, _ := f.served.get(key)
-		return len(shown.Past().Intersect(missed)) > 0
+		return !res.held.Covers(shown.Past())
 	})
 }
 

@@ -55,7 +55,7 @@ func (c *conn) cost(k *call) int {
 // tellOpen brings the node's totals up to date.
 func (c *conn) tellOpen() {
 	a, p := &c.server.admission, &c.portion
-	heavy := p.open > order.BulkBytes || p.heavy && c.paused || p.open > 0 && c.now < p.outrunsUntil
+	heavy := p.open > order.BulkBytes || p.heavy && (c.paused || len(c.pieces) > 0) || p.open > 0 && c.now < p.outrunsUntil
 	if p.open == p.told && heavy == p.heavy {
 		return
 	}

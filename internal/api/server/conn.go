@@ -84,7 +84,7 @@ func (c *conn) serve() {
 	defer func() {
 		c.releaseRivals()
 		c.addBacklog(-c.waiting)
-		c.portion.open = 0
+		c.portion.open, c.paused, c.pieces = 0, false, nil
 		c.tellOpen()
 		if c.alarm != nil {
 			c.alarm.Stop()

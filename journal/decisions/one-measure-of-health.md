@@ -35,6 +35,7 @@ On nine real processes, a standby with syncs of 400 ms was replaced after about 
 ## What went wrong
 
 - **Starved caches were judged too.** At a site's restart on a full machine, they found themselves slower than their keepers 31 times, and earned hold-downs. A node with no copy is now judged by its disk alone.
+- **A slow keeper's own apps still waited for its disk,** for over 1.5 s with syncs of 1.1 s. They now go through another keeper of the site.
 - **A failed disk had a second job.** It made an island [remind a crashed node of its epoch](../bugs/crash-forgot-a-debt.md). A model's reading found that shared stalls and leaves had lost that guard; no script showed an old read.
   Adverts now have `Unsaved` for it. So a stall during an election still costs each node two adverts, though no tree or role changes.
 

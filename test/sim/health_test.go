@@ -138,3 +138,13 @@ func TestALeafWithAHungDiskSaysThatItsEpochIsUnsaved(t *testing.T) {
 		b.expectWarning("hq-0", "disk_failed", "hq-4")
 	})
 }
+
+func TestAKeeperWithASlowDiskServesItsAppsThroughAnother(t *testing.T) {
+	onSeeds(t, oneSiteOf(5, 200), Defaults(), func(b bench) {
+		b.Run(3 * time.Second)
+		b.slowSyncs(1100*ms, 20*time.Second, b.Machine("a-2"))
+		b.Run(5 * time.Second)
+		b.servedThroughout(10*time.Second, "a-2")
+		b.await(20*time.Second, "a-2 uses its own copy", func(m *Machine) bool { return !m.Node.Detouring() })
+	})
+}

@@ -99,6 +99,9 @@ func (m *Monitor) Health() (h view.Health) {
 // DiskStalled reports whether a write has stood still for so long that the disk would be hung, if the neighbours' did better.
 func (m *Monitor) DiskStalled() bool { return m.stall > stuckAfter }
 
+// Calm reports whether the loop has lately missed no turn.
+func (m *Monitor) Calm() bool { return m.gauge.worst()[loop] == 0 }
+
 // LoopGap is how long the loop keeps standing still, or 0. One stall does not count.
 func (m *Monitor) LoopGap() time.Duration { return m.gauge.lastingGap }
 

@@ -397,7 +397,7 @@ func TestTheBestOfASiteKeepACopy(t *testing.T) {
 		role, err := ParseRole(c.role)
 		p := Policy{Role: role}
 		p.SetView(time.Second, view.Of(fmt.Sprint(c.better), members...))
-		p.Step(time.Minute, c.needed, false)
+		p.Step(time.Minute, c.needed, false, true)
 		if err != nil || p.Wanted() != c.want || p.Fetching(time.Hour) != c.want || p.Leaving(time.Hour, 1000) == c.want || p.Leaving(time.Minute, 0) {
 			t.Errorf("%+v: the policy is %+v, %v", c, p, err)
 		}

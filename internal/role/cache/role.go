@@ -37,9 +37,6 @@ const (
 	// While a site has two keepers, the place of a third is held for this long:
 	// a restart is quicker than a new copy.
 	replaceDelay = 20 * time.Second
-	// So is any place until the node has run for calmFor with no stall. A load that it shares with
-	// the keepers may be all that is wrong with them, and a new copy would add to that.
-	calmFor = 2 * time.Second
 	// fetchDelay keeps a node that was only needed for a moment from fetching the store.
 	fetchDelay = 700 * time.Millisecond
 	// A copy that is no longer wanted stays for leaveDelay, and a second more for
@@ -60,8 +57,6 @@ type Policy struct {
 	awaitedAt  time.Duration // when that was last so
 	chosenAt   time.Duration
 	passedOver bool // it has been a cache in a settled view, so it would be a replacement
-
-	calmAt time.Duration
 
 	wanted    bool
 	changedAt time.Duration
@@ -97,14 +92,13 @@ func (p *Policy) SetView(now time.Duration, v *view.View) {
 	p.others = keepers
 }
 
-// Stalled notes that the node has missed a turn.
-func (p *Policy) Stalled(now time.Duration) { p.calmAt = now + calmFor }
-
 // Step decides whether the node should keep. needed says that it has a duty, or
 // carries the feed for others; whole, that it has a whole copy already.
-func (p *Policy) Step(now time.Duration, needed, whole bool) {
+// One that is not calm, having just missed a turn, is slow to replace a keeper. A load that it shares
+// with the keepers may be all that is wrong with them, and a new copy would add to that.
+func (p *Policy) Step(now time.Duration, needed, whole, calm bool) {
 	delay := joinDelay
-	if p.passedOver && (p.others >= keepersPerSite-1 || now < p.calmAt) {
+	if p.passedOver && (p.others >= keepersPerSite-1 || !calm) {
 		delay = replaceDelay
 	}
 	wanted := p.Role == RoleKeeper || p.chosen && (whole || p.wanted || now-p.chosenAt >= delay) || whole && p.chosenAt == 0

@@ -42,6 +42,11 @@ func (n *Node) ownHealth() view.Health {
 	return h
 }
 
+// holdsUpWrites reports whether the node's apps would do better with another keeper's disk. With a duty, they would wait for this one's anyway.
+func (n *Node) holdsUpWrites() bool {
+	return n.health.Slow() && !n.hasDuty() && (n.front.Remote() || n.replica.SyncTime() > health.Late)
+}
+
 // grace is how long the node may lack what a new epoch has made due, and keep a standing. An excuse wins no lost standing back.
 func (n *Node) grace(keeps view.Standing) time.Duration {
 	grace := fresh.Grace(n.route.radius)

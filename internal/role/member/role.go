@@ -51,7 +51,7 @@ func (n *Node) hasDuty() bool { return n.elector.Elected() == n.cfg.ID || !(memb
 func (n *Node) stepRole(now time.Duration) {
 	k := &n.keeping
 	conduit := n.room.outgrown && n.feed.HasChildren() && !n.hasDuty()
-	k.policy.Step(now, n.hasDuty() || n.feed.HasChildren() && !conduit, n.whole())
+	k.policy.Step(now, n.hasDuty() || n.feed.HasChildren() && !conduit, n.whole(), n.health.Calm())
 	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.TailLoad() > 0
 	k.inFeed, k.leaving, k.conduit = k.policy.Wanted() || hasCopy || conduit, false, conduit && !hasCopy
 	n.replica.Bypass(n.room.outgrown && !n.hasDuty() && n.front.Remote() && n.requester.Idle())
@@ -109,10 +109,10 @@ func (n *Node) leave(now time.Duration) {
 	}
 }
 
-// lags reports whether the copy is too far behind for the node's own apps. Once they have left it, they wait for it to keep up.
+// lags reports whether the copy is too far behind or too slow for the node's own apps. Once they have left it, they wait for it to keep up.
 // With no recent proof no other copy would do, and after a freeze the links to them may be dead.
 func (n *Node) lags() bool {
-	return n.whole() && n.health.Lagging() && (n.front.Remote() || !n.lease.Fresh(n.steppedAt) && n.barrier.Passable(n.steppedAt))
+	return n.whole() && n.health.Lagging() && (n.front.Remote() || !n.lease.Fresh(n.steppedAt) && n.barrier.Passable(n.steppedAt)) || n.holdsUpWrites()
 }
 
 // source is where the node's commands go.

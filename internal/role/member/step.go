@@ -82,7 +82,6 @@ func (n *Node) stepFeed(now time.Duration) {
 func (n *Node) noticeFreeze(now time.Duration) {
 	stalled := now-n.steppedAt > n.sleep+tick
 	if stalled {
-		n.keeping.policy.Stalled(now)
 		n.health.Stalled(n.steppedAt, now, election.UsefulRun(now-n.steppedAt, fresh.Grace(n.route.radius)))
 	}
 	if now-n.steppedAt > health.Late {

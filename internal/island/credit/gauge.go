@@ -25,8 +25,8 @@ func (g *gauge) room(q link.Progress, elapsed, target, settle time.Duration) flo
 	g.lately += (served - g.lately) / 4
 	switch {
 	case g.capacity == 0:
-		if q.Waited > 2*target && last.Waited > target/2 {
-			g.capacity, g.idle = served, 0
+		if q.Waited > 2*target && last.Waited > target/2 && served > 0 {
+			g.capacity, g.idle = max(served, g.lately), 0
 		}
 	case q.Waited < target/4:
 		// The rate is tried higher ever faster, and the more boldly the longer a queue may be.
@@ -48,6 +48,7 @@ func (g *gauge) room(q link.Progress, elapsed, target, settle time.Duration) flo
 // A pacer finds the room for large requests on a link. It counts the queues on the link's path too, and keeps all short.
 type pacer struct {
 	gauge
+	waited  time.Duration // in the last tick
 	most    float64       // the rate at which it was served when that path was last clear, or since
 	foreign time.Duration // so much of the path's queue has outlasted a cut, and is others'
 }
@@ -63,6 +64,10 @@ func (p *pacer) room(q link.Progress, elapsed, settle time.Duration) float64 {
 		q.Waited = 0
 	}
 	q.Waited, q.Unsent = q.Waited+onPath, q.Unsent+int(onPath.Seconds()*p.lately)
+	lasting := min(q.Waited, p.waited) > largeQueue/2
+	if p.waited = q.Waited; p.capacity > 0 && !lasting { // one batch makes such a queue on a link with room
+		q.Waited = 0
+	}
 	return p.gauge.room(q, elapsed, largeQueue, settle)
 }
 

@@ -30,7 +30,7 @@ A read is a query, which a keeper runs on a B-tree of the members. The host runs
 |---|---|
 | Random commands beside Valkey 9.1, on a keeper and a cache, in RESP2 and RESP3 | The same replies, but for order. It found `EXISTS` missing collections, scores of `ZSCAN` as doubles, and a lost `-0` |
 | 1,500 histories of three hosts, replayed in any order and from an image | The same members, conflicts and version |
-| 450 storms with collections, 150 of them while keys are freed | No failure |
+| After the last fix: 180 storms with collections, and 192 runs of cut merges | No failure |
 | Cut merges, without the check of ties | Half of a transfer within 15 s |
 
 Valkey can look at a key between two bad arguments, and Atoll reads all arguments first. For a polygon that spans the date line, Valkey left out a member that Atoll gave. The comparison avoids both.

@@ -193,6 +193,8 @@ func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, r
 	}
 	if c.live.limited && r.queue > target || r.queue > liveQueue/3+noise && rtt.least() < 2*shortPath {
 		c.queuedUntil = now + waryPeriod
+	} else if r.queue > target || r.lost > 0 && r.peak > 2*target {
+		c.queuedUntil = max(c.queuedUntil, now+waryPeriod/4)
 	}
 	// A link with little to send did not fill the path. It keeps its rate for when the feed comes its way.
 	pushes := c.live.limited || c.backlog.limited

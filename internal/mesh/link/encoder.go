@@ -112,7 +112,7 @@ func (l *link) redundant() bool { return l.loss.rate() > cleanLoss && (l.resends
 // resendsLate reports that a resend would hold a stream up for long, or in most round trips.
 func (l *link) resendsLate() bool {
 	trip := l.rtt.least()
-	return trip+l.control.last.back > longPath || trip > liveQueue && l.control.live.rate*trip.Seconds()*l.loss.rate() > MaxPacket/2
+	return trip+max(l.control.last.queue, l.control.last.back) > longPath || trip > liveQueue && l.control.live.rate*trip.Seconds()*l.loss.rate() > MaxPacket/2
 }
 
 func (l *link) hasRoom() bool {
@@ -170,7 +170,7 @@ func (l *link) refillRepairs(now time.Duration) float64 {
 	savings := float64(repairSavings)
 	if l.watch.spares() {
 		allowance, savings = sparingAllowance, sparingAllowance
-	} else if l.resendsLate() && (!l.hasRoom() || l.out[Write].end+l.out[Feed].end == 0) { // several links that carry only adverts share the path
+	} else if l.resendsLate() && !l.hasRoom() || l.watch.far && now-max(l.out[Write].pushedAt, l.out[Feed].pushedAt) > time.Second { // several links that carry only adverts share the path
 		allowance /= 8
 	}
 	c.budget, c.filledAt = min(c.budget+allowance*(now-c.filledAt).Seconds(), savings), now

@@ -75,6 +75,7 @@ type outStream struct {
 	floor    uint64         // the peer has all before this
 	sent     uint64         // all before this has gone once
 	end      uint64
+	pushedAt time.Duration
 	lost     queue[resend]
 	echoes   queue[resend] // second copies of resends
 }
@@ -82,7 +83,7 @@ type outStream struct {
 func (s *outStream) push(now time.Duration, data []byte, pool *copies) {
 	m := message{s.end, data, now, pool}
 	s.messages.push(m)
-	s.end = m.end()
+	s.end, s.pushedAt = m.end(), now
 }
 
 func (s *outStream) unsent() int { return int(s.end - s.sent) }

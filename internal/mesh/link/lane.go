@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const paceQuantum = time.Millisecond
 
@@ -58,6 +61,34 @@ func (n *lane) charge(p *sent) {
 	if n.tokens -= float64(p.size); !p.repeat {
 		n.inFlight += int(p.size)
 		n.probing = false
+	}
+}
+
+// follow applies the rule to a lane that has more to send.
+func (n *lane) follow(now time.Duration, r reading, carried float64, target time.Duration, floor float64, rtt *roundTrip) {
+	turn := loop(rtt) + r.back + max(r.span, liveQueue)
+	gain := max((turn+target).Seconds()/(turn+r.queue).Seconds(), 0.5)
+	sure := carried * min(r.offered/r.carried, 1) // packets that were held up arrive in a bunch
+	switch {
+	case r.spills:
+		n.rate, n.fullAt = max(min(gain, 1)*sure, n.rate/4, minRate), now
+	case r.queue <= target/3:
+		if n.fullAt == 0 || now-n.fullAt > 2*turn+slowBeat {
+			gain = max(gain, searchGain, 1+target.Seconds()/(turn-liveQueue).Seconds()*2/3)
+		} else {
+			gain = min(gain, searchGain)
+		}
+		n.rate = max(n.rate, gain*sure)
+	case r.queue > target || carried*r.offered/r.carried > n.rate/2: // or else it had less to send then
+		n.rate, n.fullAt = max(min(gain, searchGain)*carried, n.rate/2, min(n.rate, floor), minRate), now
+	}
+	if r.spills || r.queue <= cmp.Or(n.retreat.target, target.Abs()) {
+		n.retreat = retreat{}
+		return
+	}
+	n.retreat.target = cmp.Or(n.retreat.target, target.Abs())
+	if n.retreat.note(now, r, sure) && n.retreat.emptiedAt == 0 && (n.rate > floor*9/8 || r.queue > longestWait) {
+		n.retreat.empties = true
 	}
 }
 

@@ -10,6 +10,9 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Why links have their own transport](decisions/transport.md)
 - [Repairs: sliding-window error correction, not repetition](decisions/loss-recovery.md)
 - [Thin links: the floors that kept a queue standing](decisions/thin-links.md)
+- [One rule for a link's rate](decisions/one-rate-rule.md)
+- [Sparing a very thin or idle path](decisions/sparing-a-path.md)
+- [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)
 - [Views: flooding, neighbours and probing](decisions/views.md)
 - [Search before a second host leads](decisions/searching.md)
 - [A site feeds at most six others](decisions/fan-out.md)

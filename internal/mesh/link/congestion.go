@@ -45,7 +45,7 @@ type congestion struct {
 
 	capacity    float64 // what the path carried when it was last full, or has carried since
 	knownUntil  time.Duration
-	queuedUntil time.Duration // waryPeriod after the last queue
+	queuedUntil time.Duration // see waryPeriod
 	crampedAt   time.Duration // when there was last a long one
 	emptyAt     time.Duration // when there was last none
 
@@ -200,7 +200,8 @@ func (c *congestion) steerBacklog(now time.Duration, r reading, noise time.Durat
 // charge takes a paced packet. Backlog fills the lulls of its link's live traffic, and pauses for its bursts.
 func (c *congestion) charge(p *sent) {
 	c.lane(p.backlog).charge(p)
-	if n := &c.backlog; !p.backlog && n.inFlight > 0 {
+	if n := &c.backlog; !p.backlog && (n.inFlight > 0 || n.limited) {
+		n.retreat.beside = max(n.retreat.beside, c.live.inFlight)
 		n.tokens = max(n.tokens-float64(p.size), -n.pace()*longestWait.Seconds())
 	}
 }

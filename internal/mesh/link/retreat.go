@@ -12,6 +12,7 @@ type retreat struct {
 	most, all float64       // that the path has carried meanwhile: of this lane, and of both
 	at        time.Duration // packets sent since then should have found the queue shrinking
 	queue     time.Duration // at that time
+	beside    int           // the most live bytes in flight meanwhile, for backlog
 	empties   bool
 	emptiedAt time.Duration
 }
@@ -48,10 +49,7 @@ func (t *retreat) waits(now time.Duration, inFlight int) bool {
 func (c *congestion) endRetreat(now, trip time.Duration, n *lane, rtt *roundTrip) {
 	t := n.retreat
 	n.retreat = retreat{}
-	queue := min(c.meter.way-c.meter.least.get(), c.last.queue)
-	if n == &c.backlog { // the link's live traffic has gone on
-		queue -= seconds(float64(c.live.inFlight) / t.all)
-	}
+	queue := min(c.meter.way-c.meter.least.get(), c.last.queue) - seconds(float64(t.beside)/t.all)
 	if queue > t.target {
 		rtt.rebase(now, max(trip, rtt.least()))
 		c.meter.least.reset(now, c.meter.least.get()+queue)

@@ -7,7 +7,7 @@ import (
 )
 
 // Beats, pings and proofs take about 40 kbit/s between two small sites. That is too much for the thinnest paths, and
-// a waste while nothing is written. A link between sites then spares its path: it beats slowly and sends no repairs, and so finds a break later.
+// a waste while nothing is written. A link between sites then spares its path: it beats slowly and sends few repairs, and so finds a break later.
 // Either end can ask for that, in each of its acks.
 const (
 	// A mesh is idle once its feed has stayed under idleFeed for capacityMemory.

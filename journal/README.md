@@ -24,6 +24,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Upgrades with no stop: wire versions and the feature level](decisions/feature-level.md)
 - [Surveying links instead of flooding their figures](decisions/status-survey.md)
 - [The status adds a write's time up from its parts](decisions/where-a-writes-time-goes.md)
+- [A node, not the page, follows a merge](decisions/story-of-a-merge.md)
 
 ### Election and the write path
 

@@ -39,6 +39,9 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 		last := s.HostChanges[n-1]
 		fmt.Fprintf(table, "Host changed\t%s ago: %s\n", s.Time.Sub(last.Time).Round(time.Second), last.Why)
 	}
+	if s.LastMerge != nil {
+		fmt.Fprintf(table, "Last merge\t%s\n", mergeState(s, s.LastMerge))
+	}
 	fmt.Fprintf(table, "Release\t%s, at feature level %s\n", s.Version, featureLevel(s.Level))
 	if len(s.Unaccounted) > 0 {
 		fmt.Fprintf(table, "Unaccounted\t%s\n", Unaccounted(s.Unaccounted))
@@ -53,6 +56,16 @@ func PrintStatus(out io.Writer, s *status.Status, all bool) error {
 		}
 	}
 	return table.Flush()
+}
+
+func mergeState(s *status.Status, m *status.LastMerge) string {
+	switch {
+	case m.Ended == nil:
+		return fmt.Sprintf("under way, at %d%%", m.Percent)
+	case m.CutShort:
+		return fmt.Sprintf("cut short %s ago", s.Time.Sub(*m.Ended).Round(time.Second))
+	}
+	return fmt.Sprintf("ended %s ago", s.Time.Sub(*m.Ended).Round(time.Second))
 }
 
 func featureLevel(l status.Level) string {

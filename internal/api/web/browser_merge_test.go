@@ -3,6 +3,8 @@ package web_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -12,12 +14,14 @@ import (
 	"atoll/test/drill/meshtest"
 )
 
-func TestTheDashboardDeniesNoConflictThatAMergeIsBringing(t *testing.T) {
+func TestTheDashboardTellsOfAMergeAndDeniesNoConflictThatItIsBringing(t *testing.T) {
 	t.Parallel()
 	b, m := openTab(t), meshtest.Start(t)
 	base, camp := callerOf(t, m, meshtest.Cache), callerOf(t, m, "camp-1")
 	b.do(chromedp.Navigate(base.base + "/#conflicts"))
 	b.shows("#list-note", "No conflicts.")
+	story := openTab(t)
+	story.do(chromedp.Navigate(base.base))
 
 	m.Split(t)
 	camp.await(204, "", "PUT /v1/keys/beds", "12")
@@ -33,13 +37,37 @@ func TestTheDashboardDeniesNoConflictThatAMergeIsBringing(t *testing.T) {
 
 	b.shows("#merge-note", "A merge is under way")
 	b.shows("#list-note", "None so far.")
+	story.shows("#story", "Still catching up: base-")
+	var percents []int
 	meshtest.Await(t, "the conflict", func() bool {
+		if percent, err := strconv.Atoi(story.value(`document.querySelector("#story progress")?.value`)); err == nil {
+			percents = append(percents, percent)
+		}
+		if text := story.value(`document.querySelector("#story").innerText`); strings.Contains(text, "No conflicts wait") {
+			t.Fatalf("in a merge the page says:\n%s", text)
+		}
 		page := b.value(`document.querySelector("main").innerText`)
 		if strings.Contains(page, "No conflicts.") || strings.Contains(page, "No warnings.") && !strings.Contains(page, "beds") {
 			t.Fatalf("in a merge the page says:\n%s", page)
 		}
 		return strings.Contains(page, "beds")
 	})
+	if percents = slices.Compact(percents); !slices.IsSorted(percents) || len(percents) < 3 {
+		t.Errorf("the progress went %v", percents)
+	}
+	story.shows("#story", "The last merge ended at ")
+
+	// So does a page that is opened only now, on the other side.
+	story.do(chromedp.Navigate(camp.base))
+	story.shows("#story", "The last merge ended at ")
+	story.shows("#story a", "Conflicts wait on 1 key")
+	story.press("Conflicts wait")
+	story.press("beds")
+	story.shows(".loser", "Lost")
+	story.value(`(window.confirm = () => true, document.querySelector(".loser button:last-child").click(), "")`)
+	story.shows(".loser", "Dismissed.")
+	story.press("Mesh")
+	story.shows("#story", "No conflicts wait.")
 }
 
 func TestTheDashboardShowsNoTwoValuesAlike(t *testing.T) {

@@ -420,6 +420,16 @@ components:
           description: The parts of the time of a write through this node, from here to the standby. Empty with no host.
           items: {$ref: "#/components/schemas/Delay"}
         merges: {type: array, items: {$ref: "#/components/schemas/Merge"}}
+        last_merge:
+          type: object
+          nullable: true
+          description: The island's latest merge. Null if there has been none since this node started.
+          properties:
+            began: {type: string, format: date-time}
+            ended: {type: string, format: date-time, nullable: true, description: Null while it runs.}
+            percent: {type: integer, description: "It only rises, and is 100 once every keeper in reach has everything."}
+            cut_short: {type: boolean, description: Nodes left before it was done.}
+            waiting: {type: array, items: {type: string}, description: The keepers that are still catching up.}
         host_changes: {type: array, items: {$ref: "#/components/schemas/HostChange"}, description: "The last 16, oldest first."}
         store:
           type: object

@@ -50,6 +50,7 @@ type Status struct {
 	Neighbours  []Link       `json:"neighbours"`
 	WriteTime   []Delay      `json:"write_time"`   // from this node to the standby
 	Merges      []Merge      `json:"merges"`       // under way
+	LastMerge   *LastMerge   `json:"last_merge"`   // null if there has been none since this node started
 	HostChanges []HostChange `json:"host_changes"` // the last few, oldest first
 	Store       *Store       `json:"store"`        // null on a cache
 	Traffic     Traffic      `json:"traffic"`      // in the last 10 s
@@ -127,6 +128,15 @@ type Merge struct {
 	Records    uint64 `json:"records"` // writes that it stands for
 	Chunks     int    `json:"chunks"`  // 0 while the sender is packing them
 	ChunksDone int    `json:"chunks_done"`
+}
+
+// LastMerge is the island's latest merge, taken over all its keepers.
+type LastMerge struct {
+	Began    time.Time  `json:"began"`
+	Ended    *time.Time `json:"ended"`     // null while it runs
+	Percent  int        `json:"percent"`   // only rises
+	CutShort bool       `json:"cut_short"` // nodes left before it was done
+	Waiting  []string   `json:"waiting"`   // the keepers that are still catching up
 }
 
 // HostChange is one step from a host to another, as this node followed it.

@@ -133,6 +133,15 @@ func (c *accounts) beyond() frontier.Frontier {
 	return all
 }
 
+// Awaiting gives the keepers that lack records of earlier epochs, with those that each lacked when its merge began.
+func (b *Barrier) Awaiting(yield func(node string, records frontier.Frontier) bool) {
+	more := len(b.accounts.own.Awaits) == 0 || yield(b.self, b.accounts.own.Awaits)
+	for i := range b.accounts.others {
+		p := &b.accounts.others[i]
+		more = more && (len(p.Awaits) == 0 || yield(p.by.ID, p.Awaits))
+	}
+}
+
 // Account is this node's own.
 func (b *Barrier) Account() Account { return b.accounts.own }
 

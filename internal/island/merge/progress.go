@@ -5,6 +5,12 @@ type Progress struct {
 	Running            bool
 	Records            uint64 // that they give, and the store does not show yet
 	Chunks, ChunksDone int
+	ChunksJoined       int
+}
+
+// Share is how much is done, from 0 to 1. The link and the join count alike, since either may be the slower.
+func (p Progress) Share() float64 {
+	return min(1, float64(p.ChunksDone+p.ChunksJoined)/float64(2*max(p.Chunks, 1)))
 }
 
 // Progress covers a parcel from the request for it until the store shows it.
@@ -15,7 +21,7 @@ func (m *Merger) Progress() (p Progress) {
 			p.Chunks, p.ChunksDone = p.Chunks+parcel.count, p.ChunksDone+len(parcel.Chunks)
 		}
 	}
-	p.Records = m.Incoming().Minus(held).Len()
+	p.Records, p.ChunksJoined = m.Incoming().Minus(held).Len(), m.Replica.Joined()
 	p.Running = p.Records > 0 || len(m.fetches) > 0
 	return p
 }

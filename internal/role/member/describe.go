@@ -15,8 +15,8 @@ import (
 	"atoll/internal/role/member/survey"
 )
 
-// Describe gathers what the node knows of its mesh, for an operator. It changes
-// nothing, and runs on the loop. wall is the time of day at now. The caller adds
+// Describe gathers what the node knows of its mesh, for an operator.
+// It runs on the loop. wall is the time of day at now. The caller adds
 // what only the process knows, and then the warnings.
 func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 	own := n.Status()
@@ -29,7 +29,7 @@ func (n *Node) Describe(now time.Duration, wall time.Time) *status.Status {
 		HostChanges: n.hostLog.describe(at), Totals: status.Totals{HostChanges: n.hostLog.count, HostReads: n.HostReads()},
 	}
 	s.Unmirrored, s.Unaccounted = !n.mirrored(), n.mesh.Unaccounted()
-	s.Merging = n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+	s.Merging, s.LastMerge = n.merging(), n.describeLastMerge(now, at)
 	s.Level = n.describeLevel()
 	s.HeldOff = n.mesh.HeldOff(now)
 	host, _ := n.surveyor.Report(now, own.Host) // its store may be larger than this node's, and it decides
@@ -182,7 +182,8 @@ func (n *Node) surveyRoutes() (routes [][]string) {
 	}
 	tree := n.view.Tree(n.cfg.ID)
 	for _, a := range n.view.Members {
-		wanted[a.ID] = wanted[a.ID] || best[a.Site] == a || slices.Contains(path, a.ID) || !a.Cache && (a.Standing != view.Ready || a.Health != 0)
+		wanted[a.ID] = wanted[a.ID] || best[a.Site] == a || slices.Contains(path, a.ID) || slices.Contains(n.mergeLog.waiting, a.ID) ||
+			!a.Cache && (a.Standing != view.Ready || a.Health != 0)
 		var route []string
 		for hop := a.ID; wanted[a.ID] && hop != ""; hop = tree.Parent(hop) {
 			route = append(route, hop)

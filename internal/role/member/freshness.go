@@ -91,6 +91,7 @@ func (n *Node) onProof(now time.Duration, peer string, r *wire.Reader) error {
 func (n *Node) tookProof(now time.Duration, p fresh.Proof) {
 	n.relay.Spread(now, p)
 	n.noteReach(now, p)
+	n.noteMerge(now)
 	// Not by p, which may be of an epoch that the node does not follow yet.
 	n.noticeRecovery(n.barrier.HostHolds())
 	if n.whole() { // what another keeper has for it must not fall due here, or it would lose its standing

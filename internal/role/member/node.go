@@ -110,6 +110,7 @@ type Node struct {
 	reclaimer  *reclaim.Reclaimer // nil unless it is a host
 	holder     stock.Holder
 	hostLog    hostLog
+	mergeLog   mergeLog
 	refusal    refusal // the last of a link
 
 	duty      duty // nil unless host or standby of the followed epoch

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -38,10 +39,11 @@ type arrival struct {
 }
 
 type parcelState struct {
-	queue      []*arrival // written and joined in this order
-	next       uint64     // the next file's number
-	passedOver bool       // the meta file went first; it may not again
-	retry      backoff    // of the first that is unwritten
+	queue      []*arrival   // written and joined in this order
+	next       uint64       // the next file's number
+	passedOver bool         // the meta file went first; it may not again
+	retry      backoff      // of the first that is unwritten
+	joined     atomic.Int64 // see Joined
 
 	orders    []order
 	exporting bool
@@ -108,11 +110,19 @@ func (r *Replica) canJoin() bool {
 	return len(queue) > 0 && queue[0].written && r.Held().Covers(queue[0].Requires)
 }
 
+// Joined is how many chunks the store has taken in, of the parcel that is being joined.
+func (r *Replica) Joined() int { return int(r.parcels.joined.Load()) }
+
 func (r *Replica) joinParcel() {
 	p := r.parcels.queue[0]
 	r.willShow(p.Gives, false)
 	r.Store().Expect(r.Held().Union(p.Gives))
-	r.runPaced(p.Parcel, r.timeFor(p), func(chunk []byte) error { return r.Store().ImportUnder(r.cfg.Pacer, chunk) }, func(_ time.Duration, err error) {
+	join := func(chunk []byte) error {
+		defer r.parcels.joined.Add(1)
+		return r.Store().ImportUnder(r.cfg.Pacer, chunk)
+	}
+	r.runPaced(p.Parcel, r.timeFor(p), join, func(_ time.Duration, err error) {
+		r.parcels.joined.Store(0)
 		if errors.Is(err, errSpool) { // the store stays as it is half way through any join, until the records come again
 			r.dropParcel(p, err)
 			return

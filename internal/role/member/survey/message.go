@@ -38,7 +38,8 @@ func (p Report) encode() []byte {
 	})
 	b = wire.AppendUint(wire.AppendBool(wire.AppendInt(b, p.Lag.Milliseconds()), p.Merge.Running), p.Merge.Records)
 	b = wire.AppendUint(wire.AppendUint(b, uint64(p.Merge.Chunks)), uint64(p.Merge.ChunksDone))
-	return wire.AppendBytes(wire.AppendBool(appendDelay(appendDelay(b, p.Sync), p.Loop), p.Refuses), p.StoreFull)
+	b = wire.AppendBytes(wire.AppendBool(appendDelay(appendDelay(b, p.Sync), p.Loop), p.Refuses), p.StoreFull)
+	return wire.AppendUint(b, uint64(p.Merge.ChunksJoined))
 }
 
 func appendDelay(b []byte, d time.Duration) []byte { return wire.AppendInt(b, d.Microseconds()) }
@@ -52,5 +53,6 @@ func readReport(r *wire.Reader) (p Report, err error) {
 	p.Lag = time.Duration(r.Int()) * time.Millisecond
 	p.Merge = merge.Progress{Running: r.Bool(), Records: r.Uint(), Chunks: int(r.Uint()), ChunksDone: int(r.Uint())}
 	p.Sync, p.Loop, p.Refuses, p.StoreFull = readDelay(r), readDelay(r), r.Bool(), r.Text()
+	p.Merge.ChunksJoined = int(r.Uint())
 	return p, r.Err() // a later release may add fields
 }

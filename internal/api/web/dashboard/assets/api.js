@@ -5,6 +5,7 @@
 /** @typedef {{from: string, to: string, from_site: string, to_site: string, in_use: boolean, rtt_ms: number, path: string, loss: number | null}} Link */
 /** @typedef {{per_s: number, failed_per_s: number, wait_p50_ms: number | null, wait_p99_ms: number | null}} Rates */
 /** @typedef {{time: string, reads: Rates, writes: Rates}} Traffic */
+/** @typedef {{began: string, ended: string | null, percent: number, cut_short: boolean, waiting: string[]}} LastMerge */
 /**
  * @typedef {object} Status
  * @property {string} time
@@ -25,6 +26,7 @@
  * @property {Link[]} links
  * @property {Link[]} neighbours
  * @property {{node: string, site: string, records: number, chunks: number, chunks_done: number}[]} merges
+ * @property {LastMerge | null} last_merge
  * @property {{time: string, from: string, to: string, why: string}[]} host_changes
  * @property {{keys: number} | null} store
  */

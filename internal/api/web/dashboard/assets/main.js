@@ -4,6 +4,7 @@ import { noteMerges, openData } from "./data.js";
 import { byId } from "./dom.js";
 import { closeKey } from "./key.js";
 import { showMesh } from "./mesh.js";
+import { recount, showStory } from "./story.js";
 import { announce, judge } from "./verdict.js";
 import { clock } from "./words.js";
 
@@ -16,7 +17,9 @@ let traffic = [];
 let heardAt = 0, trafficAt = 0, timer = 0, polling = false;
 
 function draw() {
-  if (status && !byId("island").hidden) showMesh(status, traffic);
+  if (!status || byId("island").hidden) return;
+  showStory(status, draw);
+  showMesh(status, traffic);
 }
 
 async function poll() {
@@ -50,6 +53,7 @@ function turnPage() {
   byId("island").hidden = page !== "#mesh";
   byId("data").hidden = page === "#mesh";
   closeKey();
+  recount();
   if (page !== "#mesh") openData(page === "#conflicts");
   draw();
 }

@@ -2,7 +2,7 @@
 import { byId, html, show, table } from "./dom.js";
 import { drawMap } from "./map.js";
 import { plot } from "./plot.js";
-import { age, clock, counted, listed, milliseconds, quality, since, toneOf } from "./words.js";
+import { age, clock, listed, milliseconds, quality, since, toneOf } from "./words.js";
 
 /** @typedef {import("./api.js").Status} Status */
 /** @typedef {import("./api.js").Member} Member */
@@ -14,12 +14,12 @@ const severityTones = { critical: "bad", warning: "warn", info: "accent" };
 
 /** @param {Status} status @param {Traffic[]} traffic */
 export function showMesh(status, traffic) {
-  show(byId("warnings"), ...status.warnings.map((w) =>
+  const told = status.last_merge?.ended === null ? "merging" : ""; // by story.js
+  show(byId("warnings"), ...status.warnings.filter((w) => w.code !== told).map((w) =>
     html("p", { class: `warning ${severityTones[w.severity]}` }, html("b", {}, w.message), ` ${w.advice}`)));
   showFacts(status);
   showSites(status);
   drawMap(byId("map"), status);
-  showMerges(status);
   showTraffic(status, traffic);
   showWriteTime(status);
   showLinks(status);
@@ -75,15 +75,6 @@ function showSites(status) {
       html("div", {}, html("b", {}, site.name), " ", html("small", { class: "faint" }, `${site.reachable}/${site.nodes}`)),
       html("div", {}, html("span", { class: toneOf(site) }, trouble), html("div", { class: "dots" }, ...dots)));
   }));
-}
-
-/** @param {Status} status */
-function showMerges(status) {
-  byId("merging").hidden = status.merges.length === 0;
-  show(byId("merges"), table(["Node", "Backlog", "Step", "Progress"], status.merges.map((m) => {
-    const step = m.chunks === 0 ? "being packed" : m.chunks_done < m.chunks ? `arriving, ${Math.floor((100 * m.chunks_done) / m.chunks)}%` : "saving";
-    return [m.node, m.records > 0 ? counted(m.records, "write") : "", step, html("progress", m.chunks > 0 ? { value: m.chunks_done, max: m.chunks } : {})];
-  }), ""));
 }
 
 /** @param {Status} status @param {Traffic[]} traffic */

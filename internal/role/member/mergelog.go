@@ -1,0 +1,75 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/status"
+	"atoll/internal/mesh/view"
+)
+
+// mergeLog follows the island's latest merge, for operators. Its start and end come from adverts, so they are known even if nobody looks.
+type mergeLog struct {
+	began, ended      time.Duration
+	running, cutShort bool
+	records           frontier.Frontier // all that it brings to any keeper
+	backlogs          map[string]uint64 // in records, of each keeper that has had one in it
+	waiting           []string          // the keepers that still have one, or left with one
+	percent           int               // the most that a status has given
+}
+
+// noteMerge follows each proof.
+func (n *Node) noteMerge(now time.Duration) {
+	m, coming := &n.mergeLog, n.barrier.Exempt().Intersect(n.barrier.Reach())
+	for _, awaited := range n.barrier.Awaiting {
+		coming = coming.Union(awaited)
+	}
+	if !m.running {
+		if len(coming) == 0 {
+			return
+		}
+		if !m.cutShort && m.records.Covers(coming) { // a keeper's word came late
+			m.running = true
+		} else {
+			*m = mergeLog{began: now, running: true, backlogs: map[string]uint64{}}
+		}
+	}
+	m.records, m.waiting = m.records.Union(coming), slices.DeleteFunc(m.waiting, func(id string) bool { return n.view.Member(id) != nil })
+	for id, awaited := range n.barrier.Awaiting {
+		m.backlogs[id], m.waiting = max(m.backlogs[id], awaited.Len()), append(m.waiting, id)
+	}
+	if len(coming) == 0 && !n.merging() {
+		m.running, m.ended, m.cutShort = false, now, len(m.waiting) > 0 || !n.barrier.Reach().Covers(m.records)
+	}
+}
+
+// merging is Status.Merging.
+func (n *Node) merging() bool {
+	return n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
+}
+
+// describeLastMerge weighs each keeper's progress by its backlog. The figure stands still while a transfer begins again, or more islands join.
+func (n *Node) describeLastMerge(now time.Duration, at func(time.Duration) time.Time) *status.LastMerge {
+	m := &n.mergeLog
+	if m.backlogs == nil {
+		return nil
+	}
+	last := &status.LastMerge{Began: at(m.began), Percent: m.percent, CutShort: m.cutShort, Waiting: append([]string{}, m.waiting...)}
+	if !m.running {
+		if last.Ended = new(at(m.ended)); !m.cutShort {
+			last.Percent = 100
+		}
+		return last
+	}
+	var all, left float64
+	for id, records := range m.backlogs {
+		if all += float64(records); slices.Contains(m.waiting, id) {
+			report, _ := n.surveyor.Report(now, id)
+			left += float64(records) - report.Merge.Share()*float64(min(report.Merge.Records, records))
+		}
+	}
+	m.percent = max(m.percent, int(99*(all-left)/max(all, 1)))
+	last.Percent = m.percent
+	return last
+}

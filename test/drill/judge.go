@@ -42,6 +42,9 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 		run.Nodes = append(run.Nodes, node.ID)
 	}
 	run.Detours = detours(run)
+	for node, spans := range run.Detours {
+		run.Detours[node] = append(spans, f.Detours(node, 2*statusInterval)...)
+	}
 	run.Slowed = make([][]check.Span, len(d.nodes))
 	for _, a := range f.Ailments() {
 		if a.Do == scenario.DoSlow {
@@ -84,7 +87,7 @@ func (d *drill) judge(end ending, changes []mesh.Change) {
 }
 
 // detours gives the times in which a restarted keeper may have served through another.
-// A drill cannot see that, so it allows as long as a merge may take.
+// That can be too short for a drill to see, so it allows as long as a merge may take.
 func detours(run *check.Run) [][]check.Span {
 	spans := make([][]check.Span, len(run.Keepers))
 	for node, keeps := range run.Keepers {

@@ -55,7 +55,7 @@ func (w *watcher) note(node int, s report.Sighting, hostReads int64) {
 	w.hostReadsPeak = max(w.hostReadsPeak, hostReads)
 	s.Members = 0 // it changes often, and no figure uses it
 	if w.onlyRoles {
-		s.Status = load.Status{Role: s.Role}
+		s.Status = load.Status{Role: s.Role, HasCopy: s.HasCopy}
 	}
 	if seen := w.sightings[node]; len(seen) == 0 || seen[len(seen)-1].Status != s.Status {
 		w.sightings[node] = append(seen, s)

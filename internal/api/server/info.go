@@ -17,7 +17,7 @@ const redisVersion = "7.2.0"
 
 func (c *conn) status([][]byte) {
 	status := c.server.backend.Status()
-	c.out.Map(7)
+	c.out.Map(8)
 	c.textField("node", status.Node)
 	c.textField("site", status.Site)
 	c.textField("role", status.Role)
@@ -25,6 +25,7 @@ func (c *conn) status([][]byte) {
 	c.textField("standby", status.Standby)
 	c.textField("epoch", status.Epoch)
 	c.intField("members", int64(status.Members))
+	c.intField("has_copy", int64(bit(status.Joined)))
 }
 
 func (c *conn) info(args [][]byte) {
@@ -63,7 +64,7 @@ func (c *conn) info(args [][]byte) {
 	section("Cluster", "cluster_enabled", 0)
 	section("Atoll", append([]any{"atoll_node", status.Node, "atoll_site", status.Site, "atoll_role", status.Role,
 		"atoll_host", status.Host, "atoll_standby", status.Standby, "atoll_epoch", status.Epoch,
-		"atoll_members", status.Members, "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Serving(c.now)),
+		"atoll_members", status.Members, "atoll_has_copy", bit(status.Joined), "atoll_ready", bit(status.Ready), "atoll_fresh", bit(s.backend.Serving(c.now)),
 		"atoll_settled", bit(status.Settled), "atoll_host_reads", s.backend.HostReads(),
 		"atoll_keys", stats.Keys, "atoll_tombstones", stats.Tombstones, "atoll_history", stats.History,
 	}, fingerprint...)...)

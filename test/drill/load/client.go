@@ -146,6 +146,7 @@ const (
 type Status struct {
 	Role, Host, Standby, Epoch string
 	Members                    int
+	HasCopy                    bool // a whole one, though its role is Cache while it serves through another
 }
 
 // Status asks the node how it sees its island.
@@ -153,7 +154,8 @@ func (c *Client) Status() (Status, error) {
 	r, err := c.do("ATOLL.STATUS")
 	text := func(name string) string { return string(r.field(name).text) }
 	members, _ := strconv.Atoi(text("members"))
-	return Status{Role: text("role"), Host: text("host"), Standby: text("standby"), Epoch: text("epoch"), Members: members}, err
+	return Status{Role: text("role"), Host: text("host"), Standby: text("standby"), Epoch: text("epoch"), Members: members,
+		HasCopy: text("has_copy") == "1"}, err
 }
 
 // Info is one field of INFO, or "" if the node has no such field.

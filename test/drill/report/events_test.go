@@ -64,6 +64,18 @@ func TestRolesFollowSightingsAndLostDisks(t *testing.T) {
 	}
 }
 
+func TestANodeThatServesThroughAnotherIsStillAKeeper(t *testing.T) {
+	through := load.Status{Role: load.Cache, HasCopy: true}
+	f := Facts{Sightings: [][]Sighting{{{0, load.Status{Role: load.Keeper, HasCopy: true}}, {5 * s, through}, {At: 6 * s}, {7 * s, through},
+		{9 * s, load.Status{Role: load.Keeper, HasCopy: true}}, {20 * s, load.Status{Role: load.Cache}}}}}
+	if got := f.Keepers()[0]; !reflect.DeepEqual(got, []check.Span{{To: 20 * s}}) {
+		t.Errorf("it keeps a copy in %v", got)
+	}
+	if got := f.Detours(0, s); !reflect.DeepEqual(got, []check.Span{{From: 4 * s, To: 9 * s}}) {
+		t.Errorf("it serves through another in %v", got)
+	}
+}
+
 func TestOnlyATrueLackOfKeepersIsCountedApart(t *testing.T) {
 	f := demoFacts(t)
 	f.Verdict.Keeperless = make([][]check.Span, 9)

@@ -9,7 +9,7 @@ import (
 )
 
 // Keepers gives, by node, when it held a whole copy: from saying that it is a
-// keeper until it says that it is a cache, or loses its disk.
+// keeper until it says that it has no copy, or loses its disk.
 func (f *Facts) Keepers() [][]check.Span {
 	keepers := make([][]check.Span, len(f.Sightings))
 	for node, sightings := range f.Sightings {
@@ -28,7 +28,7 @@ func (f *Facts) Keepers() [][]check.Span {
 				spans, keeps = append(spans, check.Span{To: never}), true
 			case s.Role == load.Keeper && !keeps:
 				spans, keeps = append(spans, check.Span{From: s.At, To: never}), true
-			case s.Role == load.Cache && keeps:
+			case s.Role == load.Cache && !s.HasCopy && keeps:
 				spans[len(spans)-1].To, keeps = s.At, false
 			}
 			known = known || s.Role != ""
@@ -36,6 +36,20 @@ func (f *Facts) Keepers() [][]check.Span {
 		keepers[node] = spans
 	}
 	return keepers
+}
+
+// Detours gives when a node said that it served through another, though it had a whole copy. Each began up to lag before it said so.
+func (f *Facts) Detours(node int, lag time.Duration) (spans []check.Span) {
+	was := false
+	for _, s := range f.Sightings[node] {
+		switch is := s.Role == load.Cache && s.HasCopy; {
+		case is && !was:
+			spans, was = append(spans, check.Span{From: s.At - lag, To: never}), true
+		case !is && was && s.Role != "":
+			spans[len(spans)-1].To, was = s.At, false
+		}
+	}
+	return spans
 }
 
 // countRoles counts a node as a keeper if it was one at any time.

@@ -2,6 +2,7 @@ package election
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,5 +92,21 @@ func TestAQueueOfLateProofsIsOneFlap(t *testing.T) {
 	}
 	if got := s.Update(now, 0, true, true, now.Milliseconds()); got != view.Ready {
 		t.Errorf("once it has caught up it is %v, after %.1f flaps", got, s.Flaps)
+	}
+}
+
+func TestANodeThatKeepsFallingIllIsHeldDownForLonger(t *testing.T) {
+	s, now := NewStanding(Record{Joined: true}), time.Hour
+	var holds []time.Duration
+	fallIll := func() {
+		d := s.HoldDown(now.Milliseconds())
+		holds, now = append(holds, d.Round(time.Second)/time.Second), now+d
+	}
+	for range 7 {
+		fallIll()
+	}
+	now += 2 * time.Minute
+	if fallIll(); !slices.Equal(holds, []time.Duration{8, 8, 9, 17, 34, 60, 60, 8}) {
+		t.Errorf("it is held down for %d s", holds)
 	}
 }

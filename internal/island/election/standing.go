@@ -100,7 +100,9 @@ func (s *Standing) Update(now, age time.Duration, ok, hosting bool, meshTime int
 
 // HoldDown counts a spell of bad health as a flap, and gives the time for which the node must then be well.
 func (s *Standing) HoldDown(meshTime int64) time.Duration {
-	return max(s.flap(meshTime), firstHoldDown)
+	d := max(s.flap(meshTime), firstHoldDown)
+	s.FlapsAt += d.Milliseconds() // time with no duty does not show that it is well
+	return d
 }
 
 // flap counts a return to the island, and gives the hold-down that it earns.

@@ -126,3 +126,38 @@ func TestAWriteWithLessTimeLeftThanTheOldestHasWaitedIsRefused(t *testing.T) {
 		t.Errorf("%d writes were sent, and the second ended as %+v", p.sent, outcome)
 	}
 }
+
+// Its first write is never answered, and receipts take 1.5 s.
+func TestWritesGoAtFullSpeedAfterAStall(t *testing.T) {
+	for _, breaks := range []bool{false, true} {
+		p, receipts := newTap(t), map[time.Duration][]byte{} // by when they arrive
+		q, count, route := p.requester, p.requester.SendUp, Route{Confirmed: true, CaughtUp: true, RoundTrip: 20 * time.Millisecond}
+		q.SendUp = func(now time.Duration, msg []byte) {
+			if u, _ := readBundle(wire.NewReader(msg[1:])); len(u.requests) == 0 {
+				receipts[now+1500*time.Millisecond] = receipt{ticket: u.ticket, round: u.round}.encode()[1:]
+			}
+			count(now, msg)
+		}
+		write := func(session uint32, size int) {
+			q.Submit(p.now, &Request{Ops: []record.Op{set(fmt.Sprint(session), string(make([]byte, size)))}, Session: session,
+				Writer: record.Writer(session % 20), Deadline: p.now + time.Second, Done: func(Outcome) {}})
+		}
+		write(0, 60<<10)
+		for range 300 {
+			if msg := receipts[p.now]; msg != nil {
+				_ = q.OnReceipt(wire.NewReader(msg))
+			}
+			q.Step(p.now, route)
+			p.now += 10 * time.Millisecond
+		}
+		if breaks {
+			q.Step(p.now, Route{})
+		}
+		for session := range uint32(2000) {
+			write(1+session, 100)
+		}
+		if q.Step(p.now, route); p.sent != 2001 {
+			t.Errorf("%d writes were sent (with a break: %v)", p.sent, breaks)
+		}
+	}
+}

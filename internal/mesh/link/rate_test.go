@@ -118,7 +118,7 @@ func TestAFloodKeepsADeepQueueShort(t *testing.T) {
 				f.bytes = 0
 				w.run(80 * time.Second)
 				t.Logf("%.3f Mbit/s, and a p99 of %v beside it", mbit(f.bytes, 80*time.Second), urgent.quantile(0.99))
-				atLeast(t, "Mbit/s", mbit(f.bytes, 80*time.Second), 0.65*rate)
+				atLeast(t, "Mbit/s", mbit(f.bytes, 80*time.Second), 0.7*rate)
 				atMost(t, "p90 beside it", urgent.quantile(0.9), 250*ms+seconds(2*MaxPacket*8/rate/1e6))
 				expectEvents(t, 1, 0, a, b)
 			})

@@ -120,6 +120,8 @@ func TestAHungWriteButNotAFrozenProcessIsAStall(t *testing.T) {
 	g.stuck[LogLane] = false
 	g.wait(0)
 	g.wantStall(0)
+	g.SetHung(false)
+	g.wantHealthy(true)
 }
 
 // bulky is a batch of one record that takes up about 64 KiB.

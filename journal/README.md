@@ -14,6 +14,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Sparing a very thin or idle path](decisions/sparing-a-path.md)
 - [A stuck modem, a lossy radio and a rejoin by satellite](bugs/real-links.md)
 - [Views: flooding, neighbours and probing](decisions/views.md)
+- [Beacons: one node speaks for its island](decisions/beacons.md)
 - [Search before a second host leads](decisions/searching.md)
 - [A site feeds at most six others](decisions/fan-out.md)
 - [Trust a peer only while it hears this node](decisions/unheard.md)

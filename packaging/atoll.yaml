@@ -3,7 +3,7 @@
 
 dir: /var/lib/atoll
 
-# The nodes of one local network share a site. Seeds are any members of the mesh.
+# The nodes of one local network share a site. They find each other, and need seeds only to reach another site: any members of the mesh.
 #site: hq
 #seed: [192.0.2.1, 192.0.2.2]
 

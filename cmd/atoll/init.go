@@ -21,7 +21,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Found a new mesh on this machine",
 		Long: `Founds a mesh in an empty folder, and makes its secret unless given one.
 
-Run it once, on one machine. Every other node joins with "atoll serve --seed".`,
+Run it once, on one machine. Every other node joins with "atoll serve --secret-file".`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runInit(cmd, &flags) },
 	}
@@ -71,7 +71,8 @@ Start this node:
   atoll serve --dir %[1]s
 
 Copy %[3]s to each other machine, keep it private, and join:
-  atoll serve --secret-file FILE --seed ADDRESS_OF_THIS_MACHINE
+  atoll serve --secret-file FILE
+On another network, add: --site NAME --seed ADDRESS_OF_THIS_MACHINE
 
 Reads and writes begin once two nodes are up.
 `, flags.dir, flags.id, where)

@@ -47,8 +47,8 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Runs one node, until SIGINT or SIGTERM.
 
-A new node needs the mesh's secret and the address of any member. The folder
-remembers the flags, so later runs need only --dir.
+A new node needs the mesh's secret. If no member is on its local network, it also
+needs the address of one. The folder remembers the flags, so later runs need only --dir.
 
 A setting comes from the first of these that has it: a flag (--ram-gib), the
 environment (ATOLL_RAM_GIB), the config file (ram-gib: 8), a remembered flag.`,
@@ -78,8 +78,9 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	// (journal/decisions/figures-of-older-releases.md). Turn it on where the LAN and disks have that room. See journal/decisions/keepers-and-caches.md.
 	flags.StringVar(&f.role, "role", "auto", "`role`: keeper holds all the data, cache asks a keeper, and auto lets the site choose")
 	// Lets a new node find the mesh; that gain was not measured. Empty, since only the operator knows an address. Give it
-	// to every node that joins. journal/decisions/views.md covers how seeds are dialled.
+	// to the first nodes of each network. journal/decisions/views.md covers how seeds are dialled.
 	flags.StringSliceVar(&f.node.Seeds, "seed", nil, "`addresses` of members to join, as HOST or HOST:PORT")
+	flags.BoolVar(&f.node.Beacons, "beacons", true, "find the mesh's nodes on the local networks, by encrypted broadcasts")
 	flags.StringVar(&f.node.Listen, "listen", ":"+strconv.Itoa(node.DefaultMeshPort), "UDP `address` for the mesh")
 	// Lets peers dial an address that no interface has; that gain was not measured. Empty, since the interfaces' addresses
 	// usually serve. Give it behind a forwarded port. No journal entry covers it.
@@ -191,7 +192,7 @@ func (f *serveFlags) config(log *slog.Logger) (cfg node.Config, err error) {
 	}
 	warn := func(path string) { log.Warn("other users can read a secret: set its mode to 600", "file", path) }
 	if cfg.Secret, err = f.secret(warn); errors.Is(err, errNoSecret) {
-		return cfg, fmt.Errorf(`%w in %s: to join a mesh, give --secret-file and --seed; to found one, run "atoll init"`, err, f.dir)
+		return cfg, fmt.Errorf(`%w in %s: to join a mesh, give --secret-file; to found one, run "atoll init"`, err, f.dir)
 	} else if err != nil {
 		return cfg, err
 	}

@@ -87,6 +87,7 @@ func advertised(ctx context.Context, given []string, local netip.AddrPort) ([]ne
 func (l *loop) watchAddresses(ctx context.Context, cfg Config) {
 	addresses, seeds := l.addresses, l.seeds
 	for tick := time.Tick(addressRecheck); ; {
+		l.setLANs(ctx, cfg, addresses)
 		select {
 		case <-ctx.Done():
 			return

@@ -36,6 +36,7 @@ type Config struct {
 	Listen    string   // the mesh's UDP socket
 	Advertise []string // where peers can reach it; by default, on every interface
 	Seeds     []string // peers to try first
+	Beacons   bool     // find peers on the local networks too
 
 	RESP           string
 	Password       string

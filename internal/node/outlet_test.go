@@ -3,41 +3,18 @@ package node
 import (
 	"log/slog"
 	"net/netip"
-	"os/exec"
-	"runtime"
-	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"atoll/internal/mesh/link"
+	"atoll/test/drill/netns"
 )
-
-// ownNetwork moves the test's thread, which ends with it, to a new network. Packets for 192.0.2.0/24 wait there for neighbours that never answer.
-func ownNetwork(t *testing.T) {
-	runtime.LockOSThread()
-	if _, err := exec.LookPath("ip"); err != nil {
-		t.Skip(err)
-	}
-	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		t.Skip("needs a network namespace: ", err)
-	}
-	ip := exec.Command("ip", "-batch", "-")
-	ip.Stdin = strings.NewReader(`link set lo up
-link add modem type veth peer name wire
-address add 192.0.2.1/24 dev modem
-link set modem up
-link set wire up
-`)
-	if out, err := ip.CombinedOutput(); err != nil {
-		t.Skipf("needs a virtual interface: %v: %s", err, out)
-	}
-}
 
 func TestAStuckPathHoldsUpNoOther(t *testing.T) {
 	for _, address := range []string{":0", "192.0.2.1:0"} {
 		t.Run(address, func(t *testing.T) {
-			ownNetwork(t)
+			netns.Enter(t)
 			peer := openSockets(t)[0]
 			s, err := listenUDP(address, slog.New(slog.DiscardHandler))
 			if err != nil {

@@ -6,7 +6,7 @@ type Summary struct {
 	Node, Site, Role string
 	// Host, Standby and Epoch are "" unless the node has confirmed an open epoch.
 	Host, Standby, Epoch string
-	Members              int
+	Members, Absent      int // the known nodes in its island, and outside it
 	Ready, Joined        bool
 	Settled              bool // no change of role or standby is due or under way
 	Blank                bool // it has an island, in which no node remembers a host

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -270,6 +271,20 @@ func (n *Node) SetAddresses(addrs []netip.AddrPort) {
 func (n *Node) SetSeeds(seeds []netip.AddrPort) {
 	n.role.Stir()
 	n.mesh.SetSeeds(seeds)
+}
+
+// Boot names this run of the node. Any goroutine may call it.
+func (n *Node) Boot() uint64 { return n.boot }
+
+// InIsland reports whether a member has that Boot.
+func (n *Node) InIsland(boot uint64) bool {
+	return slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.Boot == boot })
+}
+
+// Dial tries once for a link to whichever node has an address.
+func (n *Node) Dial(now time.Duration, addr netip.AddrPort) {
+	n.role.Stir()
+	n.links.Dial(now, "", []netip.AddrPort{addr})
 }
 
 // Err is not nil once the node must exit.

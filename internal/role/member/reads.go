@@ -82,7 +82,7 @@ func (n *Node) WriterName(w record.Writer) string {
 }
 
 func (n *Node) publishStatus() {
-	s := status.Summary{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members),
+	s := status.Summary{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members), Absent: n.view.Absent,
 		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined, Seeking: n.seeking && n.view.Absent > 0}
 	s.Blank = s.Members > 1 && !slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.Standing != view.Empty })
 	k := &n.keeping

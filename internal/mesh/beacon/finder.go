@@ -1,0 +1,124 @@
+package beacon
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// period is the least time between a node's beacons on one network.
+	period = 2 * time.Second
+	// spread is the span in which each node draws its moment, so that the first to speak can silence the others.
+	spread = time.Second
+)
+
+// Config is fixed for the life of a Finder.
+type Config struct {
+	Secret, OldSecret []byte
+	Boot              uint64
+	Port              uint16 // of the mesh
+	Rand              *rand.ChaCha8
+	// InIsland reports whether a run of a node is in this one's view.
+	InIsland func(boot uint64) bool
+	// Send gives a packet to all on the network of one of this node's addresses.
+	Send func(from netip.Addr, packet []byte)
+	// Dial tries for a link.
+	Dial func(to netip.AddrPort)
+}
+
+// A Finder speaks for its island, as in Trickle (RFC 6206): a node that has heard one of its own island keeps quiet.
+// So an island of any size sends about one beacon a period on each network, and dials at most one stranger with it.
+// One that misses nobody sends none, until it hears a stranger.
+type Finder struct {
+	Config
+	keys     []key
+	networks []*network
+}
+
+type network struct {
+	own     netip.Prefix // with this node's address
+	planned bool
+	dueAt   time.Duration
+	heard   strangers // since the island last spoke
+}
+
+// strangers keeps one of its callers, drawn at random, so that those which cannot link do not hide the rest.
+type strangers struct {
+	count  uint64
+	chosen netip.AddrPort
+}
+
+// New returns a Finder that is on no network.
+func New(cfg Config) *Finder {
+	f := &Finder{Config: cfg, keys: []key{newKey(cfg.Secret)}}
+	if len(cfg.OldSecret) > 0 {
+		f.keys = append(f.keys, newKey(cfg.OldSecret))
+	}
+	return f
+}
+
+// SetNetworks takes this node's addresses, each with the length of its network's prefix.
+func (f *Finder) SetNetworks(addresses []netip.Prefix) {
+	f.networks = slices.DeleteFunc(f.networks, func(n *network) bool { return !slices.Contains(addresses, n.own) })
+	for _, own := range addresses {
+		if f.networkOf(own.Addr()) == nil {
+			f.networks = append(f.networks, &network{own: own})
+		}
+	}
+}
+
+func (f *Finder) networkOf(addr netip.Addr) *network {
+	for _, n := range f.networks {
+		if n.own.Contains(addr) {
+			return n
+		}
+	}
+	return nil
+}
+
+// Receive takes a packet that came to Port.
+func (f *Finder) Receive(now time.Duration, from netip.Addr, packet []byte) {
+	n := f.networkOf(from)
+	for _, k := range f.keys {
+		switch c, ok := k.open(from, packet); {
+		case !ok || n == nil || c.Boot == f.Boot:
+		case f.InIsland(c.Boot): // that node has a spread's start next time, so it goes on as the only speaker
+			n.planned, n.dueAt, n.heard = false, now+period+spread, strangers{}
+		default:
+			if n.heard.count++; f.Rand.Uint64()%n.heard.count == 0 {
+				n.heard.chosen = c.Addr
+			}
+		}
+	}
+}
+
+// Step sends what is due. seeking says that the island may lack a node.
+func (f *Finder) Step(now time.Duration, seeking bool) (next time.Duration) {
+	next = now + period
+	for _, n := range f.networks {
+		if !seeking && n.heard.count == 0 {
+			n.planned = false
+			continue
+		}
+		if !n.planned {
+			n.planned, n.dueAt = true, max(n.dueAt, now)+time.Duration(f.Rand.Uint64()%uint64(spread))
+		}
+		if now >= n.dueAt {
+			f.speak(n)
+			n.dueAt, n.heard = now+period, strangers{}
+		}
+		next = min(next, n.dueAt)
+	}
+	return next
+}
+
+func (f *Finder) speak(n *network) {
+	for _, k := range f.keys {
+		f.Send(n.own.Addr(), k.seal(Caller{f.Boot, netip.AddrPortFrom(n.own.Addr(), f.Port)}, f.Rand))
+	}
+	if n.heard.count > 0 {
+		f.Dial(n.heard.chosen)
+	}
+}

@@ -18,3 +18,14 @@ func TestATransactionGivesEachCommandItsReply(t *testing.T) {
 		is(t, "-5")(c.Get(ctx, p+"a"))
 	})
 }
+
+func TestAScriptGivesItsReplyOrItsError(t *testing.T) {
+	onEachRole(t, func(t *testing.T, c *client.Client, p string) {
+		ctx, keys := t.Context(), []string{p + "a"}
+		reply, err := c.Eval(ctx, "return {redis.call('INCRBY', KEYS[1], ARGV[1]), 'x'}", keys, 5)
+		is(t, "[5 x]")(fmt.Sprint(reply), err)
+		failsWith(t, client.ErrRejected, errOf(c.Eval(ctx, "redis.call('INCR', KEYS[1]) return {err='TRYAGAIN later'}", keys)))
+		failsWith(t, client.ErrRejected, errOf(c.Eval(ctx, "redis.call('INCR', KEYS[1]) while true do end", keys)))
+		is(t, "6")(c.Get(ctx, p+"a"))
+	})
+}

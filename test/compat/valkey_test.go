@@ -102,10 +102,14 @@ func (p pair) agree(commands ...[]string) bool {
 	got, want := p.atoll.pipeline(commands...), p.valkey.pipeline(commands...)
 	same := true
 	for i, command := range commands {
-		if inOrder(command, got[i]) != inOrder(command, want[i]) && !sameTime(command[0], got[i], want[i]) {
+		if !sameReply(command, got[i], want[i]) {
 			same = false
 			t.Errorf("%q\n Atoll: %q\nValkey: %q", command, got[i], want[i])
 		}
 	}
 	return same
+}
+
+func sameReply(command []string, got, want string) bool {
+	return inOrder(command, got) == inOrder(command, want) || sameTime(command[0], got, want)
 }

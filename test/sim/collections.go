@@ -81,6 +81,7 @@ func (w *World) startCollections() {
 				return
 			} else if m.Running() {
 				w.useCollection(m)
+				w.useScript(m)
 			}
 			w.After(w.around(100*time.Millisecond), next)
 		}
@@ -101,7 +102,7 @@ func (w *World) useCollection(m *Machine) {
 			if o.Fate == order.Saved {
 				c.added[key] = append(c.added[key], name)
 			}
-		}, memberOps(t, key, record.Op{}, name, valueFor(t, name)))
+		}, w.orScript(memberOps(t, key, record.Op{}, name, valueFor(t, name)), addScripts[t], key, name))
 	}
 	switch w.rand.IntN(12) {
 	case 0:
@@ -109,6 +110,7 @@ func (w *World) useCollection(m *Machine) {
 		count := func(field string, n int64) []record.Op {
 			return memberOps(record.TypeHash, ledgerKey, record.Op{Kind: record.Incr, Delta: n}, field)
 		}
+		to, from := pick(w.rand, "a", "b", "c", "d"), pick(w.rand, "a", "b", "c", "d")
 		c.uncertain++ // a node that dies gives no answer
 		write(func(o order.Outcome) {
 			if o.Fate != order.Uncertain {
@@ -117,7 +119,7 @@ func (w *World) useCollection(m *Machine) {
 			if o.Fate == order.Saved {
 				c.saved++
 			}
-		}, count(pick(w.rand, "a", "b", "c", "d"), amount), count(pick(w.rand, "a", "b", "c", "d"), -amount), count("transfers", 1))
+		}, w.orScript(slices.Concat(count(to, amount), count(from, -amount), count("transfers", 1)), transferScript, ledgerKey, from, to, fmt.Sprint(amount)))
 	case 1:
 		add(record.TypeSet, rosterKey)
 	case 2:

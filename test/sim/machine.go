@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"atoll/internal/api/server"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
 	"atoll/internal/island/order"
@@ -180,7 +181,7 @@ func (m *Machine) boot() {
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
 		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: m.release, FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
-		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Log: slog.New(logHandler{m}),
+		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Scripts: server.NewScripts(), Log: slog.New(logHandler{m}),
 		Send: func(to netip.AddrPort, packet []byte) {
 			if p.loop != nil && p.loop.passing {
 				p.loop.send(to, packet)

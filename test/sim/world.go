@@ -22,6 +22,8 @@ import (
 type Options struct {
 	// Collections adds hashes, sets and sorted sets to the load of a storm.
 	Collections bool
+	// Scripts makes half of the transfers and additions among those by scripts, and adds some of their own.
+	Scripts bool
 
 	// Keys is how many keys the clients share. Few keys make many conflicts.
 	Keys int

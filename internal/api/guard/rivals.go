@@ -55,7 +55,7 @@ func kindOf(op *record.Op) int {
 		}
 		return deleted
 	case record.Append, record.SetRange, record.Copy, record.Read, record.Require,
-		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Gather:
+		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Gather, record.Declare, record.Script:
 		return tried
 	}
 	if op.Kind == record.Set && op.Cond != record.Always || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
@@ -109,7 +109,7 @@ func (r *Rivals) age() {
 // If the key has been forgotten, any write counts, and the time is a bound.
 func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
 	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read || op.Kind == record.Select ||
-		op.Kind.MovesStock() || op.Kind == record.ListShares {
+		op.Kind.MovesStock() || op.Kind == record.ListShares || op.Kind == record.Script {
 		return 0
 	}
 	key := w.keyOf(op)

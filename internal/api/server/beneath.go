@@ -70,7 +70,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 			continue
 		case op.Kind == record.Open && f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
 			hidden, kept = op.Key, append(kept, op)
-		case op.Kind == record.Require, op.Kind == record.Open, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
+		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Open, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
 			return ops
 		case f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
 		case op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather: // a RENAME without it would lose the value

@@ -80,6 +80,7 @@ func init() {
 		aclCommand,
 		{name: "ping", arity: -1, run: (*conn).ping, summary: "Answers PONG."},
 		{name: "echo", arity: 2, run: (*conn).echo, summary: "Returns its argument."},
+		{name: "time", arity: 1, run: (*conn).tellTime, summary: "Returns the Unix time."},
 		{name: "select", arity: 2, run: (*conn).selectDB, summary: "Accepts database 0, the only one."},
 		{name: "client", arity: -2, run: (*conn).client, summary: "Names the connection, or lists or ends this node's."},
 		{name: "slowlog", arity: -2, run: (*conn).slowlog, summary: "Lists this node's latest slow commands."},
@@ -90,7 +91,7 @@ func init() {
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, publishCommands, watchCommands)
 	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
-	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands)
+	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands, scriptCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}
@@ -126,7 +127,7 @@ func lookup(args [][]byte) (cmd *command, refusal string) {
 		}
 		return nil, "ERR unknown command '" + excerpt(args[0]) + "', with args beginning with: " + start.String()
 	}
-	if cmd.arity > 0 && len(args) != cmd.arity || len(args) < -cmd.arity {
+	if !cmd.takes(args) {
 		return nil, arityError(cmd.name)
 	}
 	if cmd.name == neverSettled.name && string(args[1]) == resentID {
@@ -146,6 +147,10 @@ func lookup(args [][]byte) (cmd *command, refusal string) {
 		}
 	}
 	return cmd, ""
+}
+
+func (cmd *command) takes(args [][]byte) bool {
+	return len(args) == cmd.arity || cmd.arity <= 0 && len(args) >= -cmd.arity
 }
 
 func (cmd *command) keysOf(args [][]byte) [][]byte {

@@ -19,12 +19,12 @@ const (
 type cursors struct {
 	mu sync.Mutex
 	// Used ones are kept apart, for retries, so a fast scan cannot push out a slow one's.
-	unused, used shelf
+	unused, used shelf[uint64]
 }
 
 // A shelf forgets its older half when it is full.
-type shelf struct {
-	young, old map[uint64]string
+type shelf[K comparable] struct {
+	young, old map[K]string
 	bytes      int // of young
 }
 
@@ -48,20 +48,31 @@ func (c *cursors) take(cursor uint64) (key string, ok bool) {
 	return key, ok
 }
 
-func (s *shelf) put(cursor uint64, key string) {
+func (s *shelf[K]) put(name K, text string) {
 	if s.young == nil || s.bytes >= shelfBytes {
-		s.old, s.young, s.bytes = s.young, map[uint64]string{}, 0
+		s.old, s.young, s.bytes = s.young, map[K]string{}, 0
 	}
-	s.young[cursor] = key
-	s.bytes += len(key) + cursorOverhead
+	s.young[name] = text
+	s.bytes += len(text) + cursorOverhead
 }
 
-func (s *shelf) remove(cursor uint64) (key string, ok bool) {
-	if key, ok = s.young[cursor]; ok {
-		delete(s.young, cursor)
-		s.bytes -= len(key) + cursorOverhead
-	} else if key, ok = s.old[cursor]; ok {
-		delete(s.old, cursor)
+func (s *shelf[K]) remove(name K) (text string, ok bool) {
+	if text, ok = s.young[name]; ok {
+		delete(s.young, name)
+		s.bytes -= len(text) + cursorOverhead
+	} else if text, ok = s.old[name]; ok {
+		delete(s.old, name)
 	}
-	return key, ok
+	return text, ok
+}
+
+// renew gives a text, which is then among the young.
+func (s *shelf[K]) renew(name K) (text string, ok bool) {
+	if text, ok = s.young[name]; ok {
+		return text, true
+	}
+	if text, ok = s.remove(name); ok {
+		s.put(name, text)
+	}
+	return text, ok
 }

@@ -154,6 +154,8 @@ func (c *conn) checkLevel(ops []record.Op) (refusal string) {
 			return c.server.backend.Level().Refusal(level.Expiry)
 		} else if ops[i].Kind.MovesStock() {
 			return c.server.backend.Level().Refusal(level.Stock)
+		} else if ops[len(ops)-1].Kind == record.Script {
+			return c.server.backend.Level().Refusal(level.Scripts)
 		} else if ops[len(ops)-1].Row || ops[len(ops)-1].Kind > record.Open {
 			return c.server.backend.Level().Refusal(level.Collections)
 		} else if ops[i].Kind >= record.Append {

@@ -92,6 +92,9 @@ func (c *conn) account(bytes int) {
 
 // reserve makes room for a reply, if the server's total allows. It counts until the next flush.
 func (c *conn) reserve(bytes int) bool {
+	if c.sock == nil { // a script's replies have smaller limits of their own
+		return true
+	}
 	before := c.accounted
 	if c.account(c.unread() + c.queuedBytes + bytes); c.server.buffered.Load() > maxBufferedBytes {
 		c.account(before)

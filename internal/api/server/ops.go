@@ -121,7 +121,7 @@ func checkKeys(ops []record.Op) (refusal string) {
 	for i := range ops {
 		if op := &ops[i]; op.Row {
 			continue // an op before it has its collection's key
-		} else if op.Kind > record.Open && len(op.Value) > record.MaxValueBytes {
+		} else if op.Kind > record.Open && op.Kind != record.Script && len(op.Value) > record.MaxValueBytes {
 			return fmt.Sprintf("ERR command too large: the limit for one that the host runs on many members is %d bytes", record.MaxValueBytes)
 		} else if len(op.Key) > record.MaxKeyBytes {
 			return errKeyTooLarge

@@ -30,10 +30,11 @@ var groups = map[string]string{
 	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
 	"@connection":  "hello auth reset quit ping echo select client command",
 	"@transaction": "multi exec discard watch unwatch atoll.exec",
+	"@scripting":   namesOf(scriptCommands),
 	"@admin":       adminCommands,
 	"@dangerous":   adminCommands + " keys flushdb flushall info",
 	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize renamenx persist ttl pttl
-		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo select publish spublish multi discard watch unwatch atoll.get atoll.peek
+		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo time select publish spublish multi discard watch unwatch atoll.get atoll.peek
 		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat hget hmget hexists hstrlen hlen sadd srem smove spop scard sismember smismember
 		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount`,
 	"get":  "atoll.get atoll.peek",
@@ -57,6 +58,7 @@ var subcommands = map[string][]string{
 	"config":  {"get", "set"},
 	"client":  {"id", "getname", "setname", "setinfo", "info", "list", "kill"},
 	"pubsub":  {"channels", "numsub", "numpat", "shardchannels", "shardnumsub"},
+	"script":  {"load", "exists", "show", "flush", "kill"},
 	"slowlog": {"get", "len", "reset"},
 }
 
@@ -88,7 +90,7 @@ func init() {
 func (cmd *command) groups() []string {
 	in := listedIn(cmd.name)
 	switch {
-	case slices.Contains(in, "@transaction"), slices.Contains(in, "@write"):
+	case slices.Contains(in, "@transaction"), slices.Contains(in, "@scripting"), slices.Contains(in, "@write"):
 	case cmd.kind == read || cmd.kind == peek || cmd.reply == shareList:
 		in = append(in, "@read")
 	case cmd.kind == write:
@@ -175,7 +177,7 @@ func refusalOfAny(u *users.User, commands []queued) string {
 // mayApply follows Redis: a write whose answer tells of the old value needs the right to read too.
 func mayApply(u *users.User, op record.Op) bool {
 	switch op.Key = record.Owner(op.Key); {
-	case op.Kind == record.Ask: // its key is an ID
+	case op.Kind == record.Ask, op.Kind == record.Script: // its key is an ID, or has an op of its own
 		return true
 	case op.Kind == record.Read, op.Kind == record.Select, op.Kind == record.ListShares, op.Kind == record.Require && op.Cond != record.IfAbsent: // as for the source of a copy
 		return u.Readable.Match(op.Key)

@@ -121,6 +121,7 @@ type Server struct {
 	classes    atomic.Pointer[classes] // nil until set
 	admission  admission
 	cursors    cursors
+	scripts    scripts
 	audience   audience
 	slow       slowLog
 	logins     logins

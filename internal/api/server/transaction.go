@@ -141,23 +141,28 @@ func (tx *transaction) answerSaved(c *conn, results []record.Result) {
 	c.askAndWait(tx)
 	c.out.Array(len(tx.commands))
 	for _, q := range tx.commands {
-		if q.cmd.kind == write && q.refusal == "" {
-			c.answerSaved(&call{cmd: q.cmd, args: q.args}, tx.ops[q.first:q.end], results[q.first:q.end])
-			continue
-		}
-		var infos []store.Info
-		for _, r := range results[q.first:q.end] {
-			info := store.Info{Value: r.Old, Exists: r.Existed, Deadline: r.Number}
-			if r.Status == record.OtherType && len(r.Old) > 0 {
-				info.Type = record.Type(r.Old[0]) % record.Types
-			}
-			infos = append(infos, info)
-		}
-		if q.query != nil && q.refusal == "" {
-			infos[0].Found = foundIn(results[q.end-1])
-		}
-		q.answer(c, infos)
+		q.answerSaved(c, tx.ops[q.first:q.end], results[q.first:q.end])
 	}
+}
+
+// answerSaved words the results of a command's own ops.
+func (q *queued) answerSaved(c *conn, ops []record.Op, results []record.Result) {
+	if q.cmd.kind == write && q.refusal == "" {
+		c.answerSaved(&call{cmd: q.cmd, args: q.args}, ops, results)
+		return
+	}
+	var infos []store.Info
+	for _, r := range results {
+		info := store.Info{Value: r.Old, Exists: r.Existed, Deadline: r.Number}
+		if r.Status == record.OtherType && len(r.Old) > 0 {
+			info.Type = record.Type(r.Old[0]) % record.Types
+		}
+		infos = append(infos, info)
+	}
+	if q.query != nil && q.refusal == "" {
+		infos[0].Found = foundIn(results[len(results)-1])
+	}
+	q.answer(c, infos)
 }
 
 // read answers a transaction that only reads.

@@ -64,8 +64,10 @@ func (c *conn) start(k *call) bool {
 	case c.server.writeBytes.Load() > maxWriteBytes:
 		k.refusal = "TRYAGAIN this node has too many writes in flight"
 	default:
-		c.fromUnix(ops)
-		c.board(k, ops)
+		if k.refusal = c.bindScripts(k, ops); k.refusal == "" {
+			c.fromUnix(ops)
+			c.board(k, ops)
+		}
 	}
 	return true
 }
@@ -179,7 +181,7 @@ func (c *conn) answerWrite(k *call) bool {
 			c.receipt = receipt{outcome.Epoch, outcome.Host, outcome.Standby}
 		}
 		c.answerSaved(k, ops, outcome.Results[k.first:k.end])
-	case outcome.Fate == order.Refused && (outcome.Reason == order.Oversized || strings.HasPrefix(outcome.Reason, phrase.StoreFull)) && len(ops) == len(f.request.Ops):
+	case outcome.Fate == order.Refused && (outcome.Reason == order.Oversized || outcome.Reason == order.Overran || strings.HasPrefix(outcome.Reason, phrase.StoreFull)) && len(ops) == len(f.request.Ops):
 		c.fail(k, "ERR "+outcome.Reason)
 	case outcome.Fate == order.Refused && outcome.Reason == order.OnStock && len(ops) == len(f.request.Ops):
 		c.fail(k, "WRONGTYPE "+outcome.Reason)
@@ -233,10 +235,10 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	}
 }
 
-// metOtherType leaves out a Read, which only finds a key for the op after it.
+// metOtherType leaves out a Read or a Declare, which only finds a key for the op after it.
 func metOtherType(ops []record.Op, results []record.Result) bool {
 	for i := range results {
-		if results[i].Status == record.OtherType && ops[i].Kind != record.Read {
+		if results[i].Status == record.OtherType && ops[i].Kind != record.Read && ops[i].Kind != record.Declare {
 			return true
 		}
 	}

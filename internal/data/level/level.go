@@ -27,6 +27,7 @@ var (
 	Freeing     = Feature{"freeing deleted keys", 1}
 	Stock       = Feature{"a stock", 1}
 	Collections = Feature{"a hash, set or sorted set", 1}
+	Scripts     = Feature{"a script", 1}
 	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )
 

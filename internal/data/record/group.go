@@ -22,10 +22,17 @@ func Group(ops []Op) []Op {
 			}
 			required = max(required, i+int(op.Delta)-1)
 		}
-		if i <= required && op.Cond == Always && (op.Kind == Set || op.Kind == Del || op.Kind == Copy) {
-			op.Cond = Derived
+		if i <= required {
+			op.Derive()
 		}
 		op.Several = several && op.Kind.ChangesValue()
 	}
 	return ops
+}
+
+// Derive says that op rests on what its request has read.
+func (op *Op) Derive() {
+	if op.Cond == Always && (op.Kind == Set || op.Kind == Del || op.Kind == Copy) {
+		op.Cond = Derived
+	}
 }

@@ -222,6 +222,9 @@ func Once(to []Op, id []byte, ops []Op) []Op {
 	var command []byte
 	for _, op := range ops {
 		op.Several = false // an ID from before an upgrade still names its command
+		if op.Kind == Script {
+			op.Match = nil // EVALSHA and EVAL are one command
+		}
 		command = op.Append(command)
 	}
 	sum := sha256.Sum256(command)

@@ -66,12 +66,15 @@ const (
 	Remove   // what a Select would give. If that is anything, the next Delta ops change nothing
 	Gather   // what a Select would give, in the place of the key's value. The result's Number is the count
 	Tidy     // a row that its head hides, or a head that has no row left
+
+	Declare // a key that the next Script may read and write
+	Script  // on the keys of the Delta ops before it; see script.go. It only reads unless it is Derived. The result's Old is its reply
 	kinds
 )
 
 // ChangesValue reports whether an Op of this kind can give its key another value.
 func (k Kind) ChangesValue() bool {
-	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock() || k >= Open && k <= Gather && k != Select
+	return k <= Restore || k == Fill || k == Expire || k.Edits() || k == Copy || k.MovesStock() || k >= Open && k <= Gather && k != Select || k == Declare
 }
 
 // Plain reports whether an Op of this kind needs nothing but its key's state.
@@ -123,7 +126,7 @@ func (op *Op) Check() error {
 	switch {
 	case !keyFits(op.Key):
 		return ErrKeyTooLong
-	case len(op.Value) > MaxValueBytes, len(op.Match) > MaxValueBytes && op.Kind != Guard:
+	case (len(op.Value) > MaxValueBytes || len(op.Match) > MaxValueBytes && op.Kind != Guard) && op.Kind != Script:
 		return ErrValueTooLong
 	}
 	return nil
@@ -151,7 +154,7 @@ func (op *Op) hasDelta() bool {
 	return op.Kind == Incr || op.Kind == SetRange || op.Kind == Require || op.Kind == Take || op.Kind >= Open || !op.Kind.Plain() || op.Timing.Rule() >= After
 }
 func (op *Op) hasMatch() bool {
-	return op.Cond == IfEqual || op.Cond == IfVersion || op.Cond == IfDeadline || op.Kind == Copy || !op.Kind.Plain()
+	return op.Cond == IfEqual || op.Cond == IfVersion || op.Cond == IfDeadline || op.Kind == Copy || op.Kind == Script || !op.Kind.Plain()
 }
 
 // Append appends the encoding of op, without the fields that it does not use.
@@ -257,6 +260,7 @@ const (
 	NoShare           // enough are left, but out of reach; or the stock has no share of that site, which is in Old, or node
 	Ungranted         // as a request's only result: a share's holder has not answered in time
 	OtherType         // the key is a collection and the Op is not for one of its type, or the reverse. For a Read, Old has the type
+	Overran           // as a request's only result: its scripts took too many steps
 	statuses
 )
 

@@ -29,6 +29,7 @@ type User struct {
 
 	history  history
 	commands map[string]bool
+	allBut   bool // commands has those that it may not run; see ReadRights
 }
 
 // userOf returns nil for a user that does not exist. password is the node's own.
@@ -85,7 +86,7 @@ func isAll(patterns []string) bool { return len(patterns) == 1 && patterns[0] ==
 func (u *User) ReadsAll() bool { return isAll(u.Reads) }
 
 // MayRun takes a name from the Catalogue.
-func (u *User) MayRun(command string) bool { return u.commands[command] }
+func (u *User) MayRun(command string) bool { return u.commands[command] != u.allBut }
 
 // MayListen reports whether u may subscribe to a channel, or to a pattern, which must be one of its own.
 func (u *User) MayListen(name []byte, isPattern bool) bool {

@@ -97,6 +97,7 @@ const (
 // runWhole runs a request, or none of it.
 func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 	a, start := &s.ahead, s.mark()
+	s.scripting.onlyShort = a.phase == notAhead && s.scripting.restUntil > s.now
 	if a.phase == gathered {
 		a.written = s.from(start.seq)
 	}

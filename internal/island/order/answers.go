@@ -109,9 +109,10 @@ func (q *Requester) take(now time.Duration, s *series, a record.Answer, batch fr
 	s.trim()
 }
 
-// No op has either of these as its own result.
+// No op has any of these as its own result.
 var (
 	onItsWay = record.Result{Status: record.Unmerged, Number: 1}
+	tooBusy  = record.Result{Status: record.Overran, Number: 1}
 	tooMuch  = record.Result{Status: record.Overflow, Number: -1}
 )
 
@@ -121,6 +122,10 @@ func (s *series) refusal(results []record.Result, ops int) string {
 		switch res := &results[0]; {
 		case res.Status == record.Overflow && res.Number == tooMuch.Number:
 			return Oversized
+		case res.Status == record.Overran && res.Number == tooBusy.Number:
+			return Busy
+		case res.Status == record.Overran:
+			return Overran
 		case res.Status == record.OutOfTurn:
 			return TooLate
 		case res.Status == record.Unmerged && res.Number == onItsWay.Number:

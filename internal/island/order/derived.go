@@ -14,10 +14,12 @@ import (
 // MaxToldBytes bounds the values in one request's answer, which must fit a link's message beside their states.
 const MaxToldBytes = 512 << 10
 
-// read runs a Read.
+// read runs a Read or a Declare.
 func (s *sequencer) read(st *step) record.Result {
 	state := s.living(st).Clone()
-	s.add(st.op.Key, state, nil)
+	if !s.scripting.running { // whose keys have their entries
+		s.add(st.op.Key, state, nil)
+	}
 	if t := state.Type(); t != record.TypeString {
 		return record.Result{Status: record.OtherType, Existed: true, Old: []byte{byte(t)}, Number: state.Deadline()}
 	}
@@ -32,7 +34,7 @@ func (s *sequencer) read(st *step) record.Result {
 func (s *sequencer) readsTorn(steps []step) bool {
 	var reads []*step
 	for i := range steps {
-		if kind := steps[i].op.Kind; kind == record.Read || kind == record.Select {
+		if kind := steps[i].op.Kind; kind == record.Read || kind == record.Select || kind == record.Declare {
 			reads = append(reads, &steps[i])
 		}
 	}

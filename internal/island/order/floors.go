@@ -71,7 +71,9 @@ func (f *Floors) Lift(s Session, ops []record.Op) bool {
 }
 
 // takesFloor reports whether op, unlike a SET, may not outrank a write in doubt by its stamp alone.
-func takesFloor(op *record.Op) bool { return op.Kind.Counts() || op.Kind == record.Del }
+func takesFloor(op *record.Op) bool {
+	return op.Kind.Counts() || op.Kind == record.Del || op.Kind == record.Declare
+}
 
 // TurnOf is a session's part of a request's turn, with the floors of the request's own keys.
 func TurnOf(token session.Token, ops []record.Op) session.Turn {

@@ -222,7 +222,10 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	}
 	h.now = now
 	h.stepWaiters()
-	return h.orderBatches(now)
+	if next = h.orderBatches(now); h.scripting.wakeAt() > now {
+		next = min(next, h.scripting.wakeAt())
+	}
+	return next
 }
 
 // orderBatches makes a Step's batches. Nothing is sent until the Step ends, so a long one leaves the standby idle, and a thin
@@ -255,13 +258,14 @@ func (h *Host) standbyKeepsUp(now time.Duration) bool {
 
 // waiterIsNext lets a request that has waited go ahead of the inbox, but not of one whose old data is being logged.
 func (h *Host) waiterIsNext() bool {
+	h.wakeScript()
 	return len(h.waiters.ready) > 0 && (len(h.inbox) == 0 || !h.ahead.isFor(h.inbox[0].ticket, h.inbox[0].first))
 }
 
 func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
-	h.clock = h.Clock(now)
-	for waiting := h.waiters.steps; h.builder.Size()+max(h.waiters.steps-waiting, 0)*usualBytes < batchBytes; {
+	h.clock, h.scripting.inBatch = h.Clock(now), 0
+	for waiting := h.waiters.steps; h.builder.Size()+max(h.waiters.steps-waiting, 0)*usualBytes+h.scripting.inBatch/stepsPerByte < batchBytes; {
 		if h.waiterIsNext() {
 			h.orderReady()
 			continue

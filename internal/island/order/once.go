@@ -101,11 +101,13 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 			s.results[at].Old = n.Append(s.results[at].Old)
 		}
 	}
-	var counting record.Counting
+	counting := new(record.Counting)
 	for i := range steps {
 		switch st := &steps[i]; v {
 		case record.Ran:
-			s.tellCounting(st, &counting)
+			s.counting = counting
+			s.tellCounting(st)
+			s.counting = nil
 			s.closeBefore(steps[i+1:])
 		case record.Repeated: // so that the app's node holds the write behind the answer
 			s.add(st.op.Key, s.state(st).Clone(), nil)
@@ -136,21 +138,23 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 	return true
 }
 
-// tellCounting is tell, and notes what the step has added to a counter or a stock.
-func (s *sequencer) tellCounting(st *step, counting *record.Counting) {
+// tellCounting is tell, and notes what a step under an ID has added to a counter or a stock.
+func (s *sequencer) tellCounting(st *step) {
 	var before record.State
 	if st.op.Kind.MovesStock() {
 		before = s.living(st).Clone()
 	}
-	s.tell(st)
+	if s.tell(st); s.counting == nil {
+		return
+	}
 	op, result := st.op, s.results[len(s.results)-1]
 	if op.Kind.AddsFloat() {
 		op = s.edited.op
 	}
 	if result.Status == record.Applied && op.Kind == record.Incr {
-		counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
+		s.counting.Add(&op, s.pending.get(op.Key), s.builder.Next().Seq-1)
 	} else if result.Status == record.Applied && op.Kind.MovesStock() {
-		counting.AddMoves(op.Key, before.Ledger(), s.pending.get(op.Key).Ledger(), s.builder.Next().Seq-1)
+		s.counting.AddMoves(op.Key, before.Ledger(), s.pending.get(op.Key).Ledger(), s.builder.Next().Seq-1)
 	}
 }
 

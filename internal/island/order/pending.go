@@ -34,6 +34,7 @@ type pendingState struct {
 	seq      uint64
 	hash     uint64
 	previous uint64 // in its chain
+	oldHead  uint64 // of that
 }
 
 func newPending() *pending {
@@ -87,7 +88,7 @@ func (p *pending) add(key []byte, state record.State, seq uint64) {
 
 func (p *pending) link(e pendingState) {
 	head := &p.heads[e.hash&uint64(len(p.heads)-1)]
-	e.previous = *head
+	e.previous, e.oldHead = *head, *head
 	if last := p.at(*head); *head >= p.first && last.hash == e.hash && bytes.Equal(last.key, e.key) {
 		e.previous = last.previous // or a hot key would make its chain long
 	}
@@ -121,6 +122,7 @@ func (p *pending) dropThrough(seq uint64) {
 func (p *pending) takeBack(seq uint64) {
 	for p.first < p.next && p.at(p.next-1).seq >= seq {
 		p.next--
+		e := p.at(p.next)
+		p.heads[e.hash&uint64(len(p.heads)-1)], *e = e.oldHead, pendingState{}
 	}
-	p.rebuild(len(p.ring))
 }

@@ -35,13 +35,17 @@ type sequencer struct {
 	opened  opened
 	indexes map[string]*draftIndex
 
-	attempts    []attempt     // not yet in the store, oldest first
-	ticket, seq uint64        // of the request being run
-	unmet       int64         // so many of its next steps stand behind a Require that has failed
-	lastUntil   int           // its steps before this one are put before no other write; see require
-	told        int           // see MaxToldBytes
-	veto        record.Status // Applied, unless one of its steps vetoes it
-	sizeBefore  int           // of the batch
+	scripting scripting
+
+	attempts    []attempt        // not yet in the store, oldest first
+	ticket, seq uint64           // of the request being run
+	request     []step           // its steps
+	counting    *record.Counting // what they have added, while those under an ID run
+	unmet       int64            // so many of its next steps stand behind a Require that has failed
+	lastUntil   int              // its steps before this one are put before no other write; see require
+	told        int              // see MaxToldBytes
+	veto        record.Status    // Applied, unless one of its steps vetoes it
+	sizeBefore  int              // of the batch
 
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
@@ -51,6 +55,8 @@ type sequencer struct {
 	Torn Torn
 	// Stocks must be set before a request for a stock.
 	Stocks *stock.Host
+	// Scripts must be set before a request with one.
+	Scripts Scripts
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
@@ -107,20 +113,23 @@ func (s *sequencer) orderNext(u *bundle) {
 	steps, seq := u.steps[:u.requests[0]], u.first
 	if seq == max(s.taken[u.ticket]+1, u.floor) {
 		if !s.setAside(u, steps) && !s.answer(steps, u.ticket, seq) {
-			return
+			if s.veto != busy {
+				return
+			}
+			s.wait(u, steps, false)
 		}
 		s.taken[u.ticket] = seq
 	}
 	u.steps, u.requests, u.first = u.steps[len(steps):], u.requests[1:], u.first+1
 }
 
-// answer runs or refuses a request, unless it is put off.
+// answer runs or refuses a request, unless it is put off, or its veto is busy.
 func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
-	if s.logAhead(ticket, seq) {
+	if s.veto = record.Applied; s.logAhead(ticket, seq) {
 		return false
 	}
 	end := refused
-	s.ticket, s.seq, s.veto = ticket, seq, record.Applied
+	s.ticket, s.seq, s.request = ticket, seq, steps
 	s.turns.take(steps[0].op.Turn)
 	name := steps[0].op.Name
 	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || s.readsTorn(steps)
@@ -132,6 +141,9 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	switch {
 	case end == putOff:
 		return false
+	case s.veto == busy:
+		s.ahead = ahead{}
+		return false
 	case end == ran:
 		s.endWants(steps)
 		if s.turns.ran(); !name.None() {
@@ -140,12 +152,12 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: s.results})
 	case s.turns.late:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.OutOfTurn})
+	case full, s.veto == record.NoRoom:
+		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case s.veto != record.Applied:
 		s.refuse(steps, ticket, seq, record.Result{Status: s.veto})
 	case unmerged:
 		s.refuse(steps, ticket, seq, record.Result{Status: record.Unmerged})
-	case full:
-		s.refuse(steps, ticket, seq, record.Result{Status: record.NoRoom, Old: []byte(s.NoRoom)})
 	case end == oversized:
 		s.refuse(steps, ticket, seq, tooMuch)
 	default:
@@ -184,6 +196,7 @@ func (s *sequencer) prefetch() {
 
 // runAll runs a request, and stops if it proves late or too large. The caller must then take it back.
 func (s *sequencer) runAll(steps []step) bool {
+	defer s.payForScripts()
 	clear(s.results)
 	s.opened.is = false
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
@@ -258,8 +271,10 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.edit(st)
 	case record.Copy:
 		return s.copy(st)
-	case record.Read:
+	case record.Read, record.Declare:
 		return s.read(st)
+	case record.Script:
+		return s.script(st)
 	case record.Require:
 		return s.require(st)
 	case record.Supply, record.Take, record.Reclaim, record.ListShares:

@@ -19,7 +19,7 @@ const (
 	maxWaitingSteps = 1 << 16
 )
 
-// waiters has the requests that wait at the host for a key's state, and those behind them in their lanes. All others pass them.
+// waiters has the requests that wait at the host for a key's state or a long script's turn, and those behind them in their lanes. All others pass them.
 type waiters struct {
 	all       []*waiter // oldest first, and some that have ended
 	ready     []*waiter // to be run or refused
@@ -38,7 +38,7 @@ type waiter struct {
 	coming         *Coming
 	until, checkAt time.Duration
 	lacksState     bool
-	expired        bool // while it lacked one
+	refusal        *record.Result // once it has waited too long
 	woken          bool
 	waitsFor       int // its states count as one, and so does each waiter that has it among its followers
 	followers      []*waiter
@@ -163,20 +163,31 @@ func (s *sequencer) setAside(u *bundle, steps []step) bool {
 	if !lacksState {
 		s.waiters.ahead(steps, func(*waiter) { blocked = true })
 	}
-	switch {
-	case !lacksState && !blocked:
-		return false
-	case s.waiters.steps+len(steps) > maxWaitingSteps:
-		s.refuse(steps, u.ticket, u.first, onItsWay)
-		return true
+	if lacksState || blocked {
+		s.wait(u, steps, lacksState)
+	}
+	return lacksState || blocked
+}
+
+// wait makes a waiter of the next request of u. If it lacks no state and follows no other, it is a long script.
+func (s *sequencer) wait(u *bundle, steps []step, lacksState bool) {
+	if s.waiters.steps+len(steps) > maxWaitingSteps {
+		if lacksState || len(s.scripting.resting) == 0 {
+			s.refuse(steps, u.ticket, u.first, onItsWay)
+		} else {
+			s.refuse(steps, u.ticket, u.first, tooBusy)
+		}
+		return
 	}
 	wait := stateWait
 	if turn := &steps[0].op.Turn; !turn.None() { // the refusal must be back before its node gives up
 		wait = min(wait, time.Duration(turn.At+turn.Span()-s.stamp)*time.Millisecond)
 	}
-	s.waiters.add(&waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait,
-		checkAt: s.now + min(wait, recheckEvery), lacksState: lacksState})
-	return true
+	w := &waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait,
+		checkAt: s.now + min(wait, recheckEvery), lacksState: lacksState}
+	if s.waiters.add(w); w.waitsFor == 0 {
+		s.scripting.resting = append(s.scripting.resting, w)
+	}
 }
 
 // stepWaiters readies the requests whose states have come, or whose time is up.
@@ -210,7 +221,9 @@ func (s *sequencer) recheck(w *waiter) {
 		return
 	}
 	if complete := s.completeAll(w.steps, w.coming); complete || s.now >= w.until {
-		w.lacksState, w.expired = false, !complete
+		if w.lacksState = false; !complete {
+			w.refusal = &onItsWay
+		}
 		s.waiters.release(w)
 	}
 }
@@ -224,9 +237,12 @@ func (s *sequencer) orderReady() {
 		}
 		s.prefetch()
 	}
-	if w := s.waiters.ready[0]; w.expired {
-		s.refuse(w.steps, w.ticket, w.seq, onItsWay)
+	if w := s.waiters.ready[0]; w.refusal != nil {
+		s.refuse(w.steps, w.ticket, w.seq, *w.refusal)
 	} else if !s.answer(w.steps, w.ticket, w.seq) {
+		if ws := &s.waiters; s.veto == busy {
+			ws.ready, ws.fetched, s.scripting.resting = ws.ready[1:], ws.fetched-1, append(s.scripting.resting, w)
+		}
 		return
 	}
 	s.waiters.endFirst()

@@ -72,6 +72,8 @@ type Env struct {
 	// Boot names this boot of the machine, in which the times given to the node never start anew. It may be empty.
 	Boot string
 	Log  *slog.Logger
+	// Scripts runs them while the node is the host.
+	Scripts order.Scripts
 }
 
 // A Node is one member of a mesh.

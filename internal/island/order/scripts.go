@@ -1,0 +1,152 @@
+package order
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/data/record"
+)
+
+// A host runs a script in the middle of its request, and logs what the script's commands do, as for a transaction.
+// Scripts are measured in steps, not time, so that a simulated run can be replayed.
+const (
+	// MaxScriptSteps is for all the scripts of one request.
+	MaxScriptSteps = 500_000
+	// A request of up to shortSteps costs about what an MSET of a hundred keys does, and takes its turn like one.
+	shortSteps = 5_000
+	// Longer ones rest the host for about four times as long as they take, once they have used up restCredit.
+	restPerStep, restCredit = 80 * time.Nanosecond, 20 * time.Millisecond
+	// stepsPerByte makes scripts fill a batch, so that a Step stays short.
+	stepsPerByte = 4
+	// opSteps is the cost of one op of a script's command.
+	opSteps = 100
+)
+
+// Scripts runs one, given the Value and Match of its op, and has apply run each command's ops. That gives their
+// results and cost, or no results to end the script. The reply is nil then, or if the script would take more steps than the limit.
+type Scripts func(call ScriptCall, apply func([]record.Op) (_ []record.Result, steps int)) (reply []byte, steps int)
+
+// A ScriptCall is one run of a script.
+type ScriptCall struct {
+	Value, Match []byte
+	Keys         [][]byte
+	ReadOnly     bool
+	Now          int64 // as a deadline has it
+	Seed         uint64
+	Limit        int
+}
+
+// scripting is what a sequencer knows of its scripts.
+type scripting struct {
+	running            bool
+	onlyShort          bool // the request being run began while the host rested
+	inRequest, inBatch int  // steps
+	restUntil          time.Duration
+	resting            []*waiter // long ones that wait for that, oldest first
+}
+
+// busy, as a veto, has a request wait among the resting ones.
+const busy = record.Skipped
+
+// script runs a Script. The steps before it have left its keys among the pending states, with all that the request carried.
+func (s *sequencer) script(st *step) record.Result {
+	at := len(s.results)
+	declared := s.request[at-int(min(uint64(st.op.Delta), uint64(at))) : at]
+	call := ScriptCall{Value: st.op.Value, ReadOnly: st.op.Cond != record.Derived, Now: s.clock.Now, Seed: uint64(s.next.Origin) + s.builder.Next().Seq, Limit: MaxScriptSteps}
+	for i := 0; i <= at && len(call.Match) == 0; i++ {
+		if other := &s.request[i].op; other.SameScript(&st.op) {
+			call.Match = other.Match
+		}
+	}
+	for i := range declared {
+		call.Keys = append(call.Keys, declared[i].op.Key)
+	}
+	if len(declared) == 0 { // a request needs an entry
+		s.add(st.op.Key, record.State{}, nil)
+	}
+	ifOverrun := record.Overran
+	if s.scripting.onlyShort {
+		call.Limit, ifOverrun = shortSteps, busy
+	}
+	call.Limit -= s.scripting.inRequest
+
+	result, ofOps := record.Result{Status: record.Skipped}, 0
+	s.scripting.running = true
+	reply, steps := s.Scripts(call, func(ops []record.Op) ([]record.Result, int) {
+		told, entries := s.told, s.builder.Next().Seq
+		results := s.runInScript(st, declared, ops)
+		for i := range results {
+			if results[i].Status == record.Applied && ops[i].Kind != record.Open {
+				result.Status = record.Applied
+			}
+		}
+		cost := opSteps*max(len(ops), int(s.builder.Next().Seq-entries)) + (s.told-told)/2
+		ofOps += cost
+		return results, cost
+	})
+	s.scripting.inRequest += max(steps, ofOps) // its last command may have gone past the limit
+	if s.scripting.running, result.Old = false, reply; reply == nil && !s.stopped() {
+		s.veto = ifOverrun
+	}
+	return result
+}
+
+// stopped reports whether the request being run must be taken back.
+func (s *sequencer) stopped() bool { return s.turns.late || s.veto != record.Applied || s.overflows() }
+
+// runInScript runs the ops of one command. It gives nil if the request has stopped.
+func (s *sequencer) runInScript(script *step, declared []step, ops []record.Op) (results []record.Result) {
+	steps := make([]step, len(ops))
+	for i, op := range ops {
+		op.Derive()
+		op.Several = op.Several || op.Kind.ChangesValue() && declared[0].op.Several
+		steps[i] = step{op: op, writer: script.writer, completed: script.completed}
+	}
+	if !s.knows(steps) || slices.ContainsFunc(steps, s.lacksRows) {
+		s.veto = record.Unmerged
+	} else if s.lacksRoom(steps) {
+		s.veto = record.NoRoom
+	}
+	at := len(s.results)
+	for i := 0; i < len(steps) && !s.stopped(); i++ {
+		s.tellCounting(&steps[i])
+		s.closeBefore(steps[i+1:])
+	}
+	if results, s.results = slices.Clone(s.results[at:]), s.results[:at]; s.stopped() {
+		return nil
+	}
+	return results
+}
+
+// lacksRows is for an Open in a script, whose request could not name the rows, and so has not brought their states.
+func (s *sequencer) lacksRows(st step) bool {
+	return st.op.Kind == record.Open && !s.hasAllRows(&st, [][]byte{st.op.Key}, s.Latest(st.op.Key).Head())
+}
+
+// payForScripts ends a run of a request.
+func (s *sequencer) payForScripts() {
+	sc := &s.scripting
+	if sc.inRequest > shortSteps {
+		sc.restUntil = max(sc.restUntil, s.now-restCredit) + time.Duration(sc.inRequest)*restPerStep
+	}
+	sc.inRequest, sc.inBatch = 0, sc.inBatch+sc.inRequest
+}
+
+// wakeAt is when the first resting request can run, or must be refused.
+func (sc *scripting) wakeAt() time.Duration {
+	if len(sc.resting) == 0 {
+		return math.MaxInt64
+	}
+	return min(sc.restUntil, sc.resting[0].until)
+}
+
+// wakeScript readies that request, if its time has come.
+func (s *sequencer) wakeScript() {
+	if sc := &s.scripting; len(s.waiters.ready) == 0 && s.now >= sc.wakeAt() {
+		w := sc.resting[0]
+		if sc.resting, s.waiters.ready = sc.resting[1:], append(s.waiters.ready, w); sc.restUntil > s.now {
+			w.refusal = &tooBusy
+		}
+	}
+}

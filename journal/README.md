@@ -67,6 +67,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Heals on a machine with nothing to spare](decisions/heals-on-a-full-machine.md)
 - [Transactions, edits and floats](decisions/transactions.md)
 - [A stock that cannot go below zero](decisions/stock.md)
+- [Lua scripts: counted steps at the host](decisions/scripts.md)
 - [Hashes, sets and sorted sets: rows under a head](decisions/collections.md)
 
 ### Sessions and retries

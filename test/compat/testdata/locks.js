@@ -11,7 +11,7 @@ const [r, nodeRedis] = [new Redis(url), await createClient({ url }).connect()];
 
 const locks = new Redlock([r]);
 const lock = await locks.lock([p + "a", p + "b"], 60_000);
-await rejects(locks.lock(p + "b", 60_000), Redlock.LockError);
+await rejects(new Redlock([r], { retryCount: 0 }).lock(p + "b", 60_000), Redlock.LockError);
 await lock.extend(120_000);
 expect((await r.ttl(p + "b")) > 100, true);
 await lock.unlock();

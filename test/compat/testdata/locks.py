@@ -19,7 +19,7 @@ except redis.exceptions.LockNotOwnedError:
     assert r.delete(p + "lock") == 1
 
 
-def add_one(_):
+def add_one(_: int) -> None:
     with r.lock(p + "lock"):
         r.set(p + "n", r.incrby(p + "n", 0) + 1)
 

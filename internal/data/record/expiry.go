@@ -151,6 +151,7 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 		marker.base.value, marker.base.era = e.encode(), marker.base.era+1
 	}
 	s.touch(&marker)
+	s.passOn(&marker, nil)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{marker.Clone()}}, hidden
 }
 

@@ -56,6 +56,14 @@ func (s *Sibling) extent() extent {
 	return e
 }
 
+// extentOf is that of the winner of s. A string's has only deleted records.
+func (s State) extentOf(winner *Sibling) extent {
+	if winner.base.kind == TypeString {
+		return extent{deleted: deletedRows(s.siblings)}
+	}
+	return winner.extent()
+}
+
 func (e *extent) expire(at int64) {
 	e.live, e.expired, e.endedAt = nil, e.expired.Union(e.live), max(e.endedAt, at)
 }
@@ -90,31 +98,32 @@ func (s *Sibling) foldHead(other *Sibling) {
 
 // unite makes one collection of the first of some groups, which is a head, and the others of its type.
 // It returns the heads that have lost: those of another type, and edits of a hash that has been deleted or of anything that has expired.
-func unite(groups []Sibling) (beaten []baseID) {
-	s := &groups[0]
-	e, clashed := s.extent(), false // what has lost to another type stays lost, since a host may have archived its rows
+func (s State) unite(groups []Sibling) (beaten []baseID) {
+	first := &groups[0]
+	e, clashed := first.extent(), false // what has lost to another type stays lost
+	e.join(extent{deleted: deletedRows(s.siblings)})
 	for i := 1; i < len(groups); i++ {
 		other := &groups[i]
 		own, deadline := other.extent(), other.deadline()
-		clashed = clashed || other.base.kind != s.base.kind
-		if clashed || s.base.kind == TypeHash && e.deleted.Has(other.base.dot) || Due(deadline, e.endedAt) {
+		clashed = clashed || other.base.kind != first.base.kind
+		if clashed || first.base.kind == TypeHash && e.deleted.Has(other.base.dot) || Due(deadline, e.endedAt) {
 			beaten = append(beaten, other.base.id())
 			continue
 		}
-		if other.exists() && (!s.exists() || s.deadline() != 0 && (deadline == 0 || deadline > s.deadline())) {
-			s.life, s.base.empty, e.event = other.life, false, own.event
+		if other.exists() && (!first.exists() || first.deadline() != 0 && (deadline == 0 || deadline > first.deadline())) {
+			first.life, first.base.empty, e.event = other.life, false, own.event
 		}
 		e.join(own)
-		s.restOn(other)
+		first.restOn(other)
 	}
-	s.base.value = e.encode()
+	first.base.value = e.encode()
 	return beaten
 }
 
 // losesAsHead reports whether a head among the siblings of s is a loser.
 func (s State) losesAsHead(a *Sibling) bool {
 	groups := group(s.siblings)
-	return a.exists() && (groups[0].base.kind == TypeString || slices.Contains(unite(groups), a.base.id()))
+	return a.exists() && (groups[0].base.kind == TypeString || slices.Contains(s.unite(groups), a.base.id()))
 }
 
 // Type is TypeString for a key with no value.
@@ -151,9 +160,15 @@ type Head struct {
 // Head is that of any key. A string's shows no row.
 func (s State) Head() Head {
 	winner := s.winner()
-	e := winner.extent()
+	e := s.extentOf(winner)
 	return Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired,
 		Contested: slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })}
+}
+
+// WithoutStrays is for an empty head, and has all its rows lose. It shows some if a merge has hidden the removals that beat them.
+func (h Head) WithoutStrays() *Head {
+	h.Live, h.Contested = nil, true
+	return &h
 }
 
 // Revives reports whether h may show rows that an earlier head hid.
@@ -184,17 +199,35 @@ func (s State) touch(next *Sibling) {
 	}
 }
 
+// Rewritten is the record at dot that changes nothing of s but its version. It goes with the end of rows that
+// have lost, since a third island may still show them. The result shares no memory with s.
+func (s State) Rewritten(dot frontier.Dot) (next State, hidden []Sibling) {
+	same := s.winner().Clone()
+	if !s.Written() || same.base.isStock() {
+		return s.Clone(), nil
+	}
+	if same.Dot, same.Stamp, same.ties = dot, s.Stamp(), slices.Clone(s.TiesAt(dot, false)); same.base.kind == TypeString {
+		same.life = same.life.stepped(dot.Origin)
+	}
+	s.touch(&same)
+	s.passOn(&same, nil)
+	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{same}}, s.Losing()
+}
+
 // begin makes a head of a new base.
 func (a *base) begin(t Type, e extent, empty bool) {
 	e.deleted, e.expired = coarsened(slices.Clone(e.deleted)), coarsened(slices.Clone(e.expired))
 	a.kind, a.value, a.exists, a.empty, a.author = t, e.encode(), true, empty, 0
 }
 
-// clear makes next, which deletes a collection, name the records that it has seen.
-func (s State) clear(winner, next *Sibling) {
+// clear gives the records whose rows op deletes, by replacing a collection with next. A Del leaves a head that names them.
+func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	e := s.extended(winner.extent(), next.Dot)
-	e.deleted, e.live, next.life = e.deleted.Union(e.live), nil, nil
-	next.base.begin(winner.base.kind, e, true)
+	if e.deleted, e.live = e.deleted.Union(e.live), nil; op.Kind != Set {
+		next.life = nil
+		next.base.begin(winner.base.kind, e, true)
+	}
+	return e.deleted.Union(e.expired)
 }
 
 // maxExtentBytes leaves room for a merge to add as much again. It takes some 2,000 islands' writes to fill.
@@ -209,7 +242,7 @@ func (a *base) worn() bool { return a.kind != TypeString && len(a.value) > maxEx
 // have the event's type, or no value. The result shares no memory with s.
 func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, hidden []Sibling) {
 	winner, t := s.winner(), event.Type()
-	e := winner.extent()
+	e := s.extentOf(winner)
 	if winner.base.worn() && !winner.exists() {
 		e = extent{}
 	} else if winner.base.kind != t {

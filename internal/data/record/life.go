@@ -110,6 +110,17 @@ func (l *life) changed(own timer, last deed) *life {
 	return next
 }
 
+// stepped is l with one more change, and the same deadline.
+func (l *life) stepped(by frontier.Origin) *life {
+	next := cmp.Or(l.clone(), newLife(wrote))
+	i, found := slices.BinarySearchFunc(next.timers, timer{origin: by}, compareTimers)
+	if !found {
+		next.timers = slices.Insert(next.timers, i, timer{origin: by})
+	}
+	next.timers[i].changes++
+	return next
+}
+
 func compareTimers(a, b timer) int { return cmp.Compare(a.origin, b.origin) }
 
 // foldLife adds the life of other, which has the same base, to that of s. The

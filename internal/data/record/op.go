@@ -103,6 +103,7 @@ type Op struct {
 	Retried    bool              // if this is a request's first Op: its node has just failed a write to the key
 	Timing     Timing            // for Set and Expire
 	setting    uint16            // see On
+	keepsRows  bool              // the members that it replaces go to their histories
 	Key, Value []byte            // Value is for Set
 	Match      []byte            // for IfEqual and IfVersion
 	Delta      int64             // for Incr, or the time of a Timing

@@ -1,6 +1,9 @@
 package record
 
-import "atoll/internal/data/wire"
+import (
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
 
 // Most siblings are a plain value or counter, and pay nothing for what others need. Any other
 // part is optional: a mask after the sibling says which it has, and they follow in the order of their bits.
@@ -16,12 +19,13 @@ import "atoll/internal/data/wire"
 type mask uint64
 
 const (
-	tieForms  mask = 3         // these two bits are a number; see tie.go
-	hasLife   mask = 2 << iota // see life.go
-	hasEra                     // a number
-	hasAuthor                  // 2 bytes
-	hasShares                  // see claim.go
-	hasType                    // 1 byte: type × 2 + (1 if it is empty); see head.go
+	tieForms       mask = 3         // these two bits are a number; see tie.go
+	hasLife        mask = 2 << iota // see life.go
+	hasEra                          // a number
+	hasAuthor                       // 2 bytes
+	hasShares                       // see claim.go
+	hasType                         // 1 byte: type × 2 + (1 if it is empty); see head.go
+	hasDeletedRows                  // a frontier
 	unknownParts
 )
 
@@ -47,6 +51,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.base.kind != TypeString {
 		m |= hasType
+	}
+	if s.deletedRows != nil {
+		m |= hasDeletedRows
 	}
 	return m
 }
@@ -77,6 +84,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	}
 	if m&hasType != 0 {
 		b = append(b, s.base.typeByte())
+	}
+	if m&hasDeletedRows != 0 {
+		b = s.deletedRows.Append(b)
 	}
 	return b
 }
@@ -110,6 +120,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 			r.Fail()
 		}
 	}
+	if m&hasDeletedRows != 0 {
+		s.deletedRows = new(frontier.Read(r))
+	}
 }
 
 func (a *base) typeByte() byte {
@@ -137,6 +150,9 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	}
 	if s.base.kind != TypeString {
 		d = d.With(uint64(s.base.typeByte()))
+	}
+	if s.deletedRows != nil {
+		d = d.With(s.deletedRows.Len())
 	}
 	return d.withShares(s.shares)
 }

@@ -33,6 +33,8 @@ type Sibling struct {
 	shares  []share           // see claim.go; sorted, and a history does not keep them
 	life    *life             // nil unless the base has had a deadline; a history does not keep it
 	loss    loss              // only in a history
+
+	deletedRows *frontier.Frontier // see deleted_rows.go; it is never changed in place, and a history does not keep it
 }
 
 // A base is the last Set or Del under a sibling. The zero base is "never set".

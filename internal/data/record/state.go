@@ -142,7 +142,7 @@ func (s State) winner() *Sibling {
 		return &groups[0]
 	}
 	if groups[0].base.kind != TypeString {
-		unite(groups)
+		s.unite(groups)
 		return &groups[0]
 	}
 	groups[0].gatherShares(s.siblings)
@@ -232,6 +232,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 			return s, nil, r
 		}
 	}
+	var replacedRows frontier.Frontier
 	switch {
 	case op.Kind == Incr:
 		winner = op.Under.baseFor(winner)
@@ -240,10 +241,11 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		in.siblings[0] = winner.retimed(op, w)
 		s.touch(&in.siblings[0])
 	default:
-		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && op.Kind != Set && !winner.base.worn() {
-			s.clear(winner, &in.siblings[0])
+		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && !op.keepsRows && !winner.base.worn() {
+			replacedRows = s.clear(op, winner, &in.siblings[0])
 		}
 	}
+	s.passOn(&in.siblings[0], replacedRows)
 	in.siblings[0].ties = s.tiesAfter(op, w.Dot, winner)
 	return State{mergeContexts(in.dots[:0], s.context, []frontier.Dot{w.Dot}), in.siblings[:]}, s.Losing(), r
 }

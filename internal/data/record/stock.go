@@ -96,6 +96,7 @@ func (s State) withLedger(g Ledger, corrections []tally, by *Op, w Write) (next 
 	change := Op{Kind: Incr, Delta: r.Number - stock.total().low, Several: by.Several, Absent: by.Absent}
 	stock = stock.incremented(&change, w, nil)
 	stock.ties = s.tiesAfter(&change, w.Dot, winner)
+	s.passOn(&stock, nil)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{stock}}, s.Losing(), r
 }
 

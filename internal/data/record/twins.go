@@ -196,5 +196,6 @@ func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) 
 	nothing := Op{Kind: Incr, Several: op.Several}
 	corrected := winner.incremented(&nothing, w, nil)
 	corrected.tallies, corrected.ties = mergeTallies(corrected.tallies, missing), s.tiesAfter(&nothing, w.Dot, winner)
+	s.passOn(&corrected, nil)
 	return State{mergeContexts(nil, s.context, []frontier.Dot{w.Dot}), []Sibling{corrected}}, s.Losing(), Result{}
 }

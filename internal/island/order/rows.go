@@ -18,6 +18,7 @@ type opened struct {
 	stamp int64
 
 	changed, added bool
+	archived       bool         // rows that have lost with their head
 	event          record.Event // of the last row that has changed
 }
 
@@ -38,7 +39,25 @@ func (s *sequencer) openRows(st *step) record.Result {
 		return record.Result{Status: record.OtherType}
 	}
 	o.stamp = s.turns.admit(&st.op, o.state)
+	if !exists && !s.turns.late && s.store.MemberCount(st.op.Key, o.head.Live) > 0 {
+		s.archiveStrays(st, o)
+	}
 	return record.Result{Existed: exists}
+}
+
+// archiveStrays keeps a new collection from starting with old members.
+func (s *sequencer) archiveStrays(st *step, o *opened) {
+	index := s.indexOf(st.op.Key, &o.head)
+	if index == nil || index.Len() == 0 || !s.hasAllRows(st, [][]byte{st.op.Key}, o.head) {
+		return
+	}
+	none := o.head.WithoutStrays()
+	for name := range index.From("") {
+		row := record.AppendRowKey(nil, none.Type, st.op.Key, name)
+		next, hidden := none.Tidy(none.Type, s.state(&step{op: record.Op{Key: row}}), s.write(st.writer))
+		s.add(row, next, hidden)
+	}
+	o.archived = true
 }
 
 func (o *opened) fits() bool {
@@ -68,7 +87,11 @@ func (s *sequencer) closeRows() {
 		return
 	}
 	op := &o.step.op
-	if o.is = false; !o.changed {
+	if o.is = false; !o.changed && o.archived {
+		next, hidden := o.state.Rewritten(s.builder.Next())
+		s.add(op.Key, next, s.unaged(o.state, hidden))
+		return
+	} else if !o.changed {
 		s.add(op.Key, o.state, nil)
 		return
 	}
@@ -113,7 +136,14 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	case st.op.Kind == record.Restore && !o.fits():
 		return record.Result{Status: record.OtherType}
 	}
-	if s.tidyRow(st, o); st.op.Kind == record.Tidy {
+	if row := s.state(st).Without(s.store.Horizon()); o.head.Hides(o.kind, row) {
+		o.head.Contested = o.head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
+		if result, done := s.leaveRow(st, o, row); done {
+			return result
+		}
+		s.tidyRow(st, o, row)
+	}
+	if st.op.Kind == record.Tidy {
 		return record.Result{}
 	}
 	dot, several := s.builder.Next(), st.op.Several
@@ -133,21 +163,35 @@ func (o *opened) note(row record.State) {
 	o.added = o.added || !o.event.Removes()
 }
 
-// tidyRow logs the end of all in a row that its head hides. So no write builds on that.
-func (s *sequencer) tidyRow(st *step, o *opened) {
-	row := s.state(st).Without(s.store.Horizon())
-	if !o.head.Hides(o.kind, row) {
-		return
+// leaveRow answers an op that writes nothing to a hidden row. The row must stay, since another island may yet show it.
+func (s *sequencer) leaveRow(st *step, o *opened, row record.State) (_ record.Result, done bool) {
+	shown, op := o.head.Shown(o.kind, row), &st.op
+	_, exists := shown.Value(nil)
+	switch {
+	case exists:
+	case op.Kind == record.Require && !shown.Meets(op):
+		s.unmet = op.Delta - 1
+		return record.Result{Status: record.Outdated}, true
+	case op.Kind == record.Del && op.Floor == 0, op.Cond == record.IfPresent:
+		return record.Result{Status: record.Skipped}, true
 	}
-	key := o.step.op.Key
-	o.head.Contested = o.head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
-	next, hidden := o.head.Tidy(o.kind, row, s.write(st.writer))
+	return record.Result{}, false
+}
+
+// tidyRow logs the end of all in a row that its head hides. So no write builds on that.
+func (s *sequencer) tidyRow(st *step, o *opened, row record.State) {
+	head := &o.head
+	if _, shows := head.Shown(o.kind, row).Value(nil); shows && !head.Exists {
+		head = head.WithoutStrays()
+	}
+	next, hidden := head.Tidy(o.kind, row, s.write(st.writer))
 	if next.Event() != record.WasExpired {
 		if !o.fits() { // a write is ahead of its head, which will come
 			return
 		}
 		o.note(next)
 	}
+	o.archived = o.archived || head.Contested && len(hidden) > 0
 	s.add(st.op.Key, next, hidden)
 }
 

@@ -108,7 +108,11 @@ func randomWrite(r *rand.Rand, types []record.Type, value string) []record.Op {
 // Three sites write one key, and merge in pairs. Then their batches must give one result in any order, and however often each comes.
 func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{2227, 9288, 20409} // a replaced member came back and went again; a new hash had an old field; an empty set came back
 	for seed := range *histories {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		r, stamp := rand.New(rand.NewPCG(seed, 0)), int64(1000)
 		types := []record.Type{record.TypeHash, record.TypeSet, record.TypeSortedSet, record.TypeString}
 		if seed%4 < 3 {
@@ -140,8 +144,7 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 			if s.version > after.Version() {
 				t.Fatalf("seed %d, step %d: the version fell from %s to %s", seed, n, s.version, after.Version())
 			}
-			// After two changes of type, a third site may have archived a member that has come back here.
-			if now := fmt.Sprint(contents(t, s.store)); len(types) == 1 && s.version == after.Version() && now != cmp.Or(s.shown, now) {
+			if now := fmt.Sprint(contents(t, s.store)); s.version == after.Version() && now != cmp.Or(s.shown, now) {
 				t.Fatalf("seed %d, step %d: one version has %s and %s", seed, n, s.shown, now)
 			}
 			s.version, s.shown = after.Version(), fmt.Sprint(contents(t, s.store))

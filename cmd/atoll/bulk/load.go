@@ -192,10 +192,11 @@ func withPairs(name string, batch []backup.Record) []any {
 	return command
 }
 
-// inParts writes a batch, and halves one whose keys hold too much for one command.
+// inParts writes a batch, and halves one whose keys hold too much for one command, or that meets a stock.
 func inParts(batch []backup.Record, write func([]backup.Record) error) error {
 	err := write(batch)
-	if len(batch) < 2 || !errors.Is(err, client.ErrRejected) || !strings.Contains(err.Error(), phrase.TooMuchOldData) {
+	tooMuch := errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), phrase.TooMuchOldData)
+	if len(batch) < 2 || !tooMuch && !errors.Is(err, client.ErrWrongType) {
 		return err
 	}
 	if err := inParts(batch[:len(batch)/2], write); err != nil {
@@ -204,12 +205,17 @@ func inParts(batch []backup.Record, write func([]backup.Record) error) error {
 	return inParts(batch[len(batch)/2:], write)
 }
 
+// overwrite leaves stocks alone. An export has their totals, which must not stop its import.
 func overwrite(ctx context.Context, c *client.Client, command string, batch []backup.Record) (Loaded, error) {
+	var kept int64
 	err := inParts(batch, func(part []backup.Record) error {
 		_, err := c.Do(ctx, withPairs(command, part)...)
+		if len(part) == 1 && errors.Is(err, client.ErrWrongType) {
+			kept, err = kept+1, nil
+		}
 		return err
 	})
-	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
+	return Loaded{Counts: Counts{Keys: int64(len(batch)) - kept}, Kept: kept, done: len(batch)}, err
 }
 
 // presentSizes gives the size of each key's value in the mesh, or -1 if it has none.

@@ -3,7 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
-	"fmt"
+	"sync"
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk/backup"
@@ -11,7 +11,7 @@ import (
 
 var loadModes = [...]string{Keep: "FILL", Archive: "REPLACE", Discard: "SET"}
 
-// addMembers treats each member as the policy does a key. A key of another type is kept, or else is an error.
+// addMembers treats each member as the policy does a key. A key of another type is kept or replaced whole.
 func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy) (Loaded, error) {
 	var commands [][]any
 	for i, r := range batch {
@@ -24,8 +24,9 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 	loaded := Loaded{done: len(batch)}
 	for i, reply := range c.DoMany(ctx, commands...) {
 		if errors.Is(reply.Err, client.ErrWrongType) && existing != Keep {
-			return loaded, fmt.Errorf("the key %.80q is no %s in the mesh; delete it first", commands[i][1], commands[i][2])
-		} else if reply.Err != nil && !errors.Is(reply.Err, client.ErrWrongType) {
+			reply.Value, reply.Err = retype(ctx, c, commands[i], existing)
+		}
+		if reply.Err != nil && !errors.Is(reply.Err, client.ErrWrongType) {
 			return loaded, reply.Err
 		}
 		n, _ := reply.Value.(int64)
@@ -33,4 +34,26 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 	}
 	loaded.Kept = int64(len(batch)) - loaded.Keys
 	return loaded, nil
+}
+
+// retyping keeps one batch from clearing a key that another has begun to fill.
+var retyping sync.Mutex
+
+// retype clears a key of another type, and runs its ATOLL.LOAD again. A stock stays, and refuses that.
+func retype(ctx context.Context, c *client.Client, load []any, existing Policy) (reply any, err error) {
+	retyping.Lock()
+	defer retyping.Unlock()
+	if reply, err = c.Do(ctx, load...); !errors.Is(err, client.ErrWrongType) {
+		return reply, err
+	}
+	if err = nil; existing == Archive {
+		_, err = c.Do(ctx, "ATOLL.REPLACE", load[1], "(being restored)")
+	}
+	if err == nil {
+		_, err = c.Do(ctx, "DEL", load[1])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.Do(ctx, load...)
 }

@@ -2,6 +2,7 @@ package bulk_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -91,5 +92,28 @@ func TestBadMembersInAFileAreNamed(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), fmt.Sprint("line ", line, ":")) {
 			t.Errorf("line %d is not in %v", line, err)
 		}
+	}
+}
+
+func TestACollectionIsRestoredOverAKeyOfAnotherType(t *testing.T) {
+	m, err := meshtest.Calm()
+	meshtest.Must(t, err)
+	c, err := client.New(client.Options{Addrs: m.Addrs(meshtest.Keeper)})
+	meshtest.Must(t, err)
+	defer c.Close()
+	var file bytes.Buffer
+	ctx, key := t.Context(), meshtest.Prefix(t)
+	_, err = c.Do(ctx, "HSET", key, "lead", "Ana")
+	meshtest.Must(t, err)
+	_, err = bulk.Backup(ctx, c, key, &file, func(int) {})
+	meshtest.Must(t, errors.Join(err, c.Set(ctx, key, "text")))
+	spool, err := bulk.SpoolBackup(&file, "")
+	meshtest.Must(t, err)
+	defer spool.Close()
+	_, err = spool.Load(ctx, c, bulk.LoadOptions{Existing: bulk.Archive, Progress: func(int) {}})
+	meshtest.Must(t, err)
+	lead, _ := c.Do(ctx, "HGET", key, "lead")
+	if losers, _ := c.Conflicts(ctx, key); lead != "Ana" || len(losers) != 1 || losers[0].Value != "text" {
+		t.Errorf("the field is %v, and the conflicts are %v", lead, losers)
 	}
 }

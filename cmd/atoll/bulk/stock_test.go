@@ -79,3 +79,23 @@ func TestARestoreMendsSharesOfUnknownSitesAndBelowZero(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatMeetsAStockDoesNotStopTheOthers(t *testing.T) {
+	m, err := meshtest.Calm()
+	meshtest.Must(t, err)
+	c, err := client.New(client.Options{Addrs: m.Addrs(meshtest.Keeper)})
+	meshtest.Must(t, err)
+	defer c.Close()
+	var file bytes.Buffer
+	key := meshtest.Prefix(t)
+	_, err = c.Stock(t.Context(), key, "", 5)
+	meshtest.Must(t, err)
+	w, err := backup.NewWriter(&file)
+	meshtest.Must(t, errors.Join(err, w.Write(backup.Record{Key: key, Value: "9"}), w.Write(backup.Record{Key: key + "text", Value: "v"}), w.Close()))
+	spool, err := bulk.SpoolBackup(&file, "")
+	meshtest.Must(t, err)
+	defer spool.Close()
+	if done, err := spool.Load(t.Context(), c, bulk.LoadOptions{Existing: bulk.Discard, Progress: func(int) {}}); err != nil || done.Keys != 1 || done.Kept != 1 {
+		t.Errorf("loaded %+v, %v", done, err)
+	}
+}

@@ -3,7 +3,9 @@ package compat
 import (
 	"bufio"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -64,5 +66,26 @@ func TestRedisBenchmark(t *testing.T) {
 			expect(t, report, strings.Join(tests, " "), "test PING_INLINE PING_MBULK SET GET INCR MSET (10 keys)")
 		}
 		expect(t, "the counter", output(t, command(t, cli, "-p", port, "get", "counter:__rand_int__")), "1600")
+	})
+}
+
+func TestRedisCliFindsLargeKeys(t *testing.T) {
+	program := redisTool(t, "redis-cli")
+	onEachServer(t, func(t *testing.T, addr, p string) {
+		cli := func(args ...string) string {
+			t.Helper()
+			return output(t, command(t, program, append([]string{"-p", portOf(addr)}, args...)...))
+		}
+		cli("set", p+"text", strings.Repeat("x", 5000))
+		cli("hset", p+"heavy", "a", strings.Repeat("x", 60000), "b", strings.Repeat("x", 60000))
+		cli("hset", p+"light", "a", "1")
+		for key, least := range map[string]int{"text": 5000, "heavy": 120000, "light": 10} {
+			size, _ := strconv.Atoi(cli("memory", "usage", p+key, "samples", "0"))
+			expect(t, fmt.Sprint(key, " takes ", size), size >= least && size < least*3/2+1000, true)
+		}
+		expect(t, "a missing key", cli("memory", "usage", p+"none"), "")
+		expect(t, "--memkeys", strings.Contains(cli("--memkeys"), "hash found"), true)
+		expect(t, "--bigkeys", strings.Contains(cli("--bigkeys"), "hash found"), true)
+		expect(t, "INFO counts keys", regexp.MustCompile("db0:keys=[1-9]").MatchString(cli("info")), true)
 	})
 }

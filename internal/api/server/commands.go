@@ -78,6 +78,7 @@ func init() {
 		{name: "reset", arity: 1, kind: barrier, open: true, run: (*conn).reset, summary: "Resets the connection's settings."},
 		quitCommand,
 		aclCommand,
+		memoryCommand,
 		{name: "ping", arity: -1, run: (*conn).ping, summary: "Answers PONG."},
 		{name: "echo", arity: 2, run: (*conn).echo, summary: "Returns its argument."},
 		{name: "time", arity: 1, run: (*conn).tellTime, summary: "Returns the Unix time."},

@@ -57,7 +57,7 @@ func TestHandshakes(t *testing.T) {
 		"CLIENT SETINFO LIB-NAME x", "+OK", "CLIENT MAINT_NOTIFICATIONS on", "-ERR unknown subcommand...",
 		"CLIENT GETNAME", "nil", "CLIENT SETNAME a\nb", "-"+errClientName,
 		"CONFIG GET save", "[save ]", "CONFIG GET append*", "[appendfsync always appendonly yes]", "CONFIG SET save x", "-ERR...",
-		"COMMAND INFO get nope", "[[get :2 [+readonly] :1 :1 :1 [] [] [] []] nil]",
+		"COMMAND INFO get nope", "[[get :2 [+readonly] :1 :1 :1 [+@fast +@read +@string] [] [] []] nil]",
 		"COMMAND DOCS del nope", "[del [summary Deletes keys. group generic]]",
 		"AUTH x", "-ERR AUTH <password> called without...",
 		"HELLO 4", "-NOPROTO...", "HELLO 3 BAD", "-ERR Syntax...", "HELLO", "[server atoll version 7.2.0 proto :2...",

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"atoll/internal/api/meter"
 	"atoll/internal/island/pubsub"
+	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
 
@@ -30,9 +32,11 @@ func (c *conn) status([][]byte) {
 
 func (c *conn) info(args [][]byte) {
 	var text strings.Builder
+	wanted := func(title string) bool {
+		return len(args) == 1 || slices.ContainsFunc(args[1:], func(arg []byte) bool { return named(arg, title, "all", "default", "everything") })
+	}
 	section := func(title string, namesAndValues ...any) {
-		wanted := func(arg []byte) bool { return named(arg, title, "all", "default", "everything") }
-		if len(args) > 1 && !slices.ContainsFunc(args[1:], wanted) {
+		if !wanted(title) {
 			return
 		}
 		if text.Len() > 0 {
@@ -68,8 +72,34 @@ func (c *conn) info(args [][]byte) {
 		"atoll_settled", bit(status.Settled), "atoll_host_reads", s.backend.HostReads(),
 		"atoll_keys", stats.Keys, "atoll_tombstones", stats.Tombstones, "atoll_history", stats.History,
 	}, fingerprint...)...)
-	section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", stats.Keys, stats.Timed))
+	counts, known := store.Page{Count: stats.Keys, Timed: stats.Timed}, fingerprint != nil
+	if !known && wanted("Keyspace") {
+		counts, known = c.countAtKeeper()
+	}
+	if known {
+		section("Keyspace", "db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", counts.Count, counts.Timed))
+	} else {
+		section("Keyspace")
+	}
 	c.out.Verbatim(text.String())
+}
+
+// countAtKeeper waits only briefly, since some clients send INFO as they connect.
+func (c *conn) countAtKeeper() (_ store.Page, ok bool) {
+	b := c.server.backend
+	if !b.Serving(c.now) {
+		return store.Page{}, false
+	}
+	c.sock.leave()
+	ctx, cancel := context.WithTimeout(context.Background(), tokenWait)
+	defer cancel()
+	answer, ok := await(ctx, func(done func(cache.Answer)) {
+		b.Read(&cache.Read{Query: &store.Query{Listing: store.Count}, Deadline: b.Now() + tokenWait, Done: done})
+	})()
+	if !ok || answer.Refusal != "" {
+		return store.Page{}, false
+	}
+	return answer.Page.Page, true
 }
 
 func (s *Server) connectionsEver() int64 {

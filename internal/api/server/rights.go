@@ -59,6 +59,7 @@ var subcommands = map[string][]string{
 	"client":  {"id", "getname", "setname", "setinfo", "info", "list", "kill"},
 	"pubsub":  {"channels", "numsub", "numpat", "shardchannels", "shardnumsub"},
 	"script":  {"load", "exists", "show", "flush", "kill"},
+	"memory":  {"usage"},
 	"slowlog": {"get", "len", "reset"},
 }
 

@@ -121,13 +121,18 @@ func (c *conn) commandInfo(cmd *command) {
 	c.out.Array(10)
 	c.out.Text(cmd.name)
 	c.out.Int(int64(cmd.arity))
-	c.out.Array(1)
+	c.out.Set(1)
 	c.out.Status(flag)
 	c.out.Int(firstKey)
 	c.out.Int(lastKey)
 	c.out.Int(step)
-	for range 4 { // ACL categories, tips, key specifications, subcommands
-		c.out.Array(0)
+	categories := slices.DeleteFunc(slices.Sorted(slices.Values(catalogue()[cmd.name])), func(group string) bool { return group[0] != '@' })
+	c.out.Set(len(categories))
+	for _, category := range categories {
+		c.out.Status(category)
+	}
+	for range 3 { // tips, key specifications, subcommands
+		c.out.Set(0)
 	}
 }
 

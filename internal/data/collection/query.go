@@ -44,6 +44,7 @@ const (
 	Random
 	Scan // looks at Limit names
 	Near
+	Size // Found.Count is about the bytes of a key of any type. Query.Type must be that of a hash
 )
 
 // A Combination makes one collection of several.
@@ -155,7 +156,7 @@ func ReadQuery(r *wire.Reader) *Query {
 	if q.By == Near {
 		q.Area = readArea(r)
 	}
-	if t >= record.Types || q.By > Near || len(q.Keys) == 0 || q.Weights != nil && len(q.Weights) != len(q.Keys) ||
+	if t >= record.Types || q.By > Size || len(q.Keys) == 0 || q.Weights != nil && len(q.Weights) != len(q.Keys) ||
 		q.By == RankOf && len(q.Names) != 1 || q.By == Scan && len(q.Names) != 2 {
 		r.Fail()
 	}

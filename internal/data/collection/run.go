@@ -26,6 +26,8 @@ type View struct {
 	Exists bool
 	Type   record.Type
 	Index  *Index // may be nil for a Query by Name
+	// ValueBytes is the length of a string.
+	ValueBytes int
 	// Value is that of a member's row, and is valid until the next call.
 	Value func(name string) (_ []byte, ok bool)
 }
@@ -46,9 +48,9 @@ func (q *Query) Run(b *Budget, open func(key []byte) View) *Found {
 		switch {
 		case v.Status != OK:
 			return &Found{Status: v.Status}
-		case !v.Exists:
+		case !v.Exists, q.By == Size && v.Index == nil:
 			v.Index = new(Index)
-		case v.Type != q.Type && (q.Combine == 0 || v.Type != record.TypeSet):
+		case v.Type != q.Type && q.By != Size && (q.Combine == 0 || v.Type != record.TypeSet):
 			return &Found{Status: WrongType}
 		}
 		if r.view = v; q.Combine != 0 {
@@ -106,6 +108,8 @@ func (r *run) pick(x *Index) {
 		r.scan(x)
 	case Near:
 		r.near(x)
+	case Size:
+		r.size(x)
 	}
 }
 

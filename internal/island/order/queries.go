@@ -84,7 +84,10 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		state := s.Latest(key)
 		head := state.Head()
 		heads = append(heads, head)
-		if _, v.Exists = state.Value(nil); head.Exists {
+		value, exists := state.Value(nil)
+		if v.Exists = exists; !head.Exists {
+			v.ValueBytes = len(value)
+		} else {
 			v.Type, v.Value = head.Type, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}

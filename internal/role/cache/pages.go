@@ -65,7 +65,7 @@ func appendPage(b []byte, p *Page) []byte {
 		return e.State.Append(append(wire.AppendBytes(b, e.Key), byte(e.Event)))
 	})
 	b = appendPosition(wire.AppendBytes(wire.AppendBool(wire.AppendBool(b, p.Gone), p.More), p.Next), p.At)
-	return p.Held.Append(wire.AppendUint(b, uint64(p.Count)))
+	return p.Held.Append(wire.AppendUint(wire.AppendUint(b, uint64(p.Count)), uint64(p.Timed)))
 }
 
 func readPage(r *wire.Reader) *Page {
@@ -76,7 +76,7 @@ func readPage(r *wire.Reader) *Page {
 		}
 		return e
 	})
-	return &Page{store.Page{Entries: entries, Gone: r.Bool(), More: r.Bool(), Next: r.Bytes(), At: readPosition(r), Count: readSize(r)}, frontier.Read(r)}
+	return &Page{store.Page{Entries: entries, Gone: r.Bool(), More: r.Bool(), Next: r.Bytes(), At: readPosition(r), Count: readSize(r), Timed: readSize(r)}, frontier.Read(r)}
 }
 
 func appendPosition(b []byte, at store.Position) []byte {

@@ -44,8 +44,7 @@ type extras struct {
 	tidying
 }
 
-// membersBytes is about what a collection takes with no member.
-const membersBytes = 400
+const membersBytes = collection.IndexBytes
 
 func (m *members) more() *extras {
 	if m.extras == nil {

@@ -53,6 +53,7 @@ type Page struct {
 	Next    []byte   // the next page's From
 	At      Position // the next page's At; in a sorted listing, only the Log
 	Count   int      // of all keys that have a value; in Changes, of those past At
+	Timed   int      // for Count, how many of those have a deadline
 	// Gone says that a key which was deleted after the query's Since may have been freed, and so left out.
 	Gone  bool
 	Floor *record.Floor // for the entries' versions. It does not travel
@@ -74,7 +75,8 @@ func (s *Store) page(q Query) Page {
 	p := pager{Query: q, states: &s.states}
 	switch q.Listing {
 	case Count:
-		p.page.Count = s.Stats().Keys
+		stats := s.Stats()
+		p.page.Count, p.page.Timed = stats.Keys, stats.Timed
 	case Sample:
 		s.sample(&p)
 	case Changes:

@@ -93,8 +93,8 @@ func (sel *selection) open(key []byte) collection.View {
 	s := sel.store
 	m := s.membersIn(sel.snapshot, key)
 	if m == nil || !m.head.Exists {
-		_, exists := sel.state(key).Value(nil)
-		return collection.View{Exists: exists}
+		value, exists := sel.state(key).Value(nil)
+		return collection.View{Exists: exists, ValueBytes: len(value)}
 	}
 	if sel.head = &m.head; sel.query.By != collection.Name && sel.snapshot < 0 {
 		sel.unsettled = sel.unsettled || s.unsettled(m)

@@ -172,6 +172,9 @@ func Unsettled(s *status.Status, hasItsRole bool) string {
 	if len(s.Merges) > 0 {
 		return s.Merges[0].Node + " is catching up."
 	}
+	if s.Merging {
+		return "Another island's writes are still coming."
+	}
 	for _, n := range s.Nodes {
 		if catchingUp(n) && !n.DiskFailed {
 			return n.ID + " is " + lag(n) + "."

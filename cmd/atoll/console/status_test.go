@@ -15,3 +15,10 @@ func TestAKeeperThatIsNotReadyIsExplained(t *testing.T) {
 		}
 	}
 }
+
+// No node need be fetching anything yet.
+func TestAnIslandIsUnsettledFromTheStartOfAMerge(t *testing.T) {
+	if Unsettled(&status.Status{Merging: true}, true) == "" {
+		t.Error("it is settled")
+	}
+}

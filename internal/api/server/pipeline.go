@@ -2,6 +2,7 @@ package server
 
 import (
 	"hash/maphash"
+	"strings"
 	"time"
 
 	"atoll/internal/api/meter"
@@ -253,6 +254,8 @@ func (c *conn) reply(k *call) bool {
 	switch {
 	case c.swamped():
 		return false
+	case k.cmd != nil && strings.HasPrefix(k.refusal, "TRYAGAIN") && k.cmd.name == neverSettled.name: // a question is not refused
+		c.answerOutcome(record.Unknown)
 	case k.refusal != "":
 		c.refuse(k, k.refusal)
 	case !c.authed && !k.cmd.open:

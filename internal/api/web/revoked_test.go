@@ -83,3 +83,13 @@ func (a app) expectRefused(command string) {
 		a.t.Errorf("%s: %.60q", command, got)
 	}
 }
+
+func TestANodeThatStartsAloneCallsAnOutcomeUnknown(t *testing.T) {
+	m := meshtest.Start(t)
+	m.Fault(t, "{do: kill, node: camp}")
+	m.Fault(t, "{do: split, sides: [[camp], [rest]]}")
+	m.Fault(t, "{do: start, node: camp-0}")
+	if got := appAt(t, m, "camp-0", "").ask("ATOLL.OUTCOME some-id"); got != "UNKNOWN" {
+		t.Error(got)
+	}
+}

@@ -17,6 +17,7 @@ const (
 	convergence = 30 * time.Second
 	stopTime    = 5 * time.Second
 	watchLag    = 5 * time.Second
+	resendTime  = 15 * time.Second
 
 	// The documents bound a merge only once writes stop. This is the audit's own bound under load.
 	mergeTime = 6 * time.Second
@@ -31,7 +32,7 @@ var promises = []string{
 	"saved", "refused", "once", "one-host", "rank", "order", "pipeline", "answers", "outage",
 	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
 	"serves", "mset", "transaction", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
-	"island", "rejoin", "replaced", "connected", "later", "names", "restore",
+	"island", "rejoin", "replaced", "connected", "later", "names", "restore", "expiry", "stock", "members", "overload",
 }
 
 // A checker counts how often each promise was put to the test, and keeps what broke it.
@@ -70,7 +71,8 @@ func check(r *record) *checker {
 	c.openLedger()
 	c.findRejoins()
 	keys := map[string]*key{}
-	for _, o := range r.Ops {
+	for i, o := range r.Ops {
+		o.place = i
 		if keys[o.Key] == nil {
 			keys[o.Key] = &key{name: o.Key, counter: family(o.Key) == "count"}
 		}
@@ -114,7 +116,8 @@ func check(r *record) *checker {
 // The families of keys that have checks of their own in place of the common ones.
 var families = map[string]func(*checker, *key){
 	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel, "next": (*checker).next,
-	"multi": (*checker).transaction,
+	"multi": (*checker).transaction, "mortal": (*checker).mortal, "stock": (*checker).stock, "flood": (*checker).flooded,
+	"hash": (*checker).collection, "set": (*checker).collection, "zset": (*checker).collection,
 }
 
 // A key is one key's part of the record.
@@ -126,6 +129,15 @@ type key struct {
 	reads    []*op
 	writer   map[string]*op    // by the value or increment that it wrote
 	versions map[string]string // by value
+}
+
+// withFinal gives the reads of k that were served, and the final copy as one more, which never ends.
+func (c *checker) withFinal(k *key, cmd string) []*op {
+	reads := slices.DeleteFunc(slices.Clone(k.ops), func(o *op) bool { return o.Cmd != cmd || o.Status != ok })
+	if end := c.Final[k.name]; c.Final != nil {
+		reads = append(reads, &op{Cmd: cmd, Key: k.name, Status: ok, Value: end.Value, List: end.Trios, Start: c.Stopped + freshness, End: never})
+	}
+	return reads
 }
 
 func bits(total string) int64 {

@@ -19,7 +19,7 @@ func (p *phase) island(n int) (all []int) {
 func (c *checker) elected() {
 	feed := c.feedBySecond()
 	for n, all := range c.Statuses {
-		for _, s := range all {
+		for i, s := range all {
 			p := c.during(&op{Start: s.Start, End: s.End}, settle)
 			if p == nil || p.size(n) < 2 {
 				continue
@@ -36,6 +36,9 @@ func (c *checker) elected() {
 					continue
 				}
 				readyFrom, from = readyFrom-probation, readyFrom-probation
+			}
+			if s.Host == "" && i > 0 && i+1 < len(all) && all[i-1].Host == all[i+1].Host && all[i-1].Standby != all[i+1].Standby {
+				s.Host = all[i+1].Host // the poll fell in a change of standby
 			}
 			if c.always(top, readyFrom, s.End, isReady) {
 				c.timely("rank", n, from, s.End, s.Host == c.Nodes[top].ID, c.Nodes[n].ID, "does not follow", c.Nodes[top].ID, s)

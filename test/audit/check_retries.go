@@ -43,8 +43,11 @@ func (c *checker) outcomes(keys map[string]*key) {
 				}
 			}
 		}
-		// A write sent before a restarted node has heard from a host can stay unknown.
+		// A write sent before a restarted node has heard from a host can stay unknown. So does one that it took for a resend.
 		last := all[len(all)-1]
+		if w.Cmd == "take" && w.ID == "w:resent" && !c.ran(w.Node, w.Start-resendTime, w.End) { // only takes are ever alike
+			continue
+		}
 		if p := c.during(last, mergeTime); p != nil && p.To == never && (w.Cmd == "once" || c.ran(w.Node, w.Start-settle, w.End)) {
 			c.expect("settles", last.Value == wasSaved || last.Value == notSaved, "still open in a mended mesh:", w, last)
 		}
@@ -54,7 +57,7 @@ func (c *checker) outcomes(keys map[string]*key) {
 // shows says whether o's answer holds what w wrote.
 func (k *key) shows(o, w *op) bool {
 	switch {
-	case o.Cmd == "outcome", w.Cmd == "restore":
+	case o.Cmd == "outcome", w.Cmd == "restore", w.Cmd == "remove":
 		return false
 	case w.Cmd == "once":
 		return o.Value != ""
@@ -70,7 +73,7 @@ func (c *checker) lasts(k *key, w *op) bool {
 	if w.Cmd == "mset" {
 		e = c.Final[members(w.Key)[0]]
 	}
-	end := &op{Value: e.Value}
+	end := &op{Value: e.Value, List: slices.Clone(e.Trios)}
 	for _, l := range e.History {
 		end.List = append(end.List, l.Value)
 	}

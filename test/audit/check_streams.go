@@ -14,6 +14,7 @@ func (s *stream) String() string {
 // streams checks the watches and subscriptions. It needs the versions that values has found.
 func (c *checker) streams(keys map[string]*key) {
 	for _, s := range c.Streams {
+		s.warnings = slices.DeleteFunc(slices.Clone(s.Items), func(it item) bool { return it.Kind != "stale" && it.Kind != "fresh" })
 		promise := "watch"
 		if s.Kind == "subscription" {
 			promise = "notify"
@@ -87,7 +88,7 @@ func (c *checker) items(promise string, s *stream, keys map[string]*key) (given 
 
 // told gives "stale" if a subscriber had been warned at any time between from and to.
 func (s *stream) told(from, to time.Duration) (state string) {
-	for _, it := range s.Items {
+	for _, it := range s.warnings {
 		if it.Kind == "stale" && it.At <= to {
 			state = it.Kind
 		} else if it.Kind == "fresh" && it.At <= from {
@@ -124,11 +125,11 @@ func (c *checker) gap(promise string, s *stream, synced time.Duration, up []span
 	}
 	// A subscriber that has been warned is owed nothing until it is told that its node is fresh.
 	for deadline < s.End && s.told(deadline, deadline) != "" {
-		i := slices.IndexFunc(s.Items, func(it item) bool { return it.Kind == "fresh" && it.At > deadline })
+		i := slices.IndexFunc(s.warnings, func(it item) bool { return it.Kind == "fresh" && it.At > deadline })
 		if i < 0 {
 			return
 		}
-		deadline = after(s.Items[i].At)
+		deadline = after(s.warnings[i].At)
 	}
 	if s.Ending == "" && deadline != never {
 		deadline = min(deadline, s.End)

@@ -87,6 +87,7 @@ func sound() (*record, map[string]*op) {
 	add("late losers", 12, op{Session: 16, Node: 1, Cmd: "losers", Key: "duel:1", List: []string{"1", "older"}})
 	add("multi", 9, op{Session: 19, Cmd: "multi", Key: "multi:1", Arg: "m", List: []string{ok, "-1", "1", "m", "-1", "1"}, Value: "m"})
 	add("split read", 29, op{Session: 17, Node: 1, Cmd: "get", Key: "swap:0", Value: "y", Version: "2"})
+	addTypes(r, add)
 	named["scan"] = &op{Node: 1, Cmd: "scan", Key: "once:", Start: 8 * sec, End: 9 * sec, Status: ok, List: []string{"once:1"}}
 	r.Scans = []*op{named["scan"]}
 	r.Stops = []stop{{Node: 2, Sent: 3 * sec, Gone: 4 * sec, Back: 5 * sec}}
@@ -245,14 +246,16 @@ func TestBrokenRecordsFail(t *testing.T) {
 			*o["lone read"] = op{Node: 2, Cmd: "get", Key: "swap:0", Start: 31 * sec, End: 31 * sec, Status: ok, Value: "x", Version: "1"}
 		}},
 		{"fresh", "forgets on the other side", func(r *record, o ops) { o["lone read"].Status = ok; readX(o["lone read"]) }},
-		{"replaced", "needless conflict", func(r *record, _ ops) { r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "x", Version: "1"}}} }},
-		{"replaced", "conflict with itself", func(r *record, _ ops) { r.Final["own:0"] = entry{"q", "2", []loser{{Value: "p", Version: "1"}}} }},
+		{"replaced", "needless conflict", func(r *record, _ ops) {
+			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "1"}}}
+		}},
+		{"replaced", "conflict with itself", func(r *record, _ ops) { r.Final["own:0"] = entry{Value: "q", Version: "2", History: []loser{{Value: "p", Version: "1"}}} }},
 		{"replaced", "needless conflict across a split", func(r *record, o ops) {
 			o["y"].Start, o["y"].End = 24*sec, 25*sec
-			r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "x", Version: "1"}}}
+			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "1"}}}
 		}},
-		{"history", "winner listed as a loser", func(r *record, _ ops) { r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "y", Version: "1"}}} }},
-		{"history", "loser under another version", func(r *record, _ ops) { r.Final["swap:0"] = entry{"y", "2", []loser{{Value: "x", Version: "0"}}} }},
+		{"history", "winner listed as a loser", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "y", Version: "1"}}} }},
+		{"history", "loser under another version", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "0"}}} }},
 		{"history", "SAVED write vanishes", func(_ *record, o ops) {
 			o["doubt"].Cmd, o["doubt"].Key, o["doubt"].Arg, o["ask doubt"].Value = "swap", "swap:0", "u", wasSaved
 		}},
@@ -266,9 +269,9 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"names", "two reads", func(_ *record, o ops) { o["read x"].Version = "2" }},
 		{"names", "a read and the end", func(r *record, _ ops) { r.Final["cond:1"] = entry{Value: "d", Version: "1"} }},
 		{"names", "a loser", func(_ *record, o ops) { o["see"].Version = "2" }},
-		{"restore", "drops the value", func(r *record, _ ops) { r.Final["duel:1"] = entry{"old", "4", []loser{{Value: "older", Version: "1"}}} }},
+		{"restore", "drops the value", func(r *record, _ ops) { r.Final["duel:1"] = entry{Value: "old", Version: "4", History: []loser{{Value: "older", Version: "1"}}} }},
 		{"restore", "drops a value other than the one named", func(r *record, o ops) {
-			o["restore"].Prev, r.Final["duel:1"] = "1", entry{"old", "4", []loser{{Value: "older", Version: "1"}}}
+			o["restore"].Prev, r.Final["duel:1"] = "1", entry{Value: "old", Version: "4", History: []loser{{Value: "older", Version: "1"}}}
 		}},
 		{"fresh", "an increment of an old total", func(_ *record, o ops) { o["add 4"].Start, o["add 4"].End, o["add 4"].Value = 21*sec, 21*sec, "4" }},
 		{"sigterm", "fails a write", func(_ *record, o ops) { o["probe"].Status = uncertain }},
@@ -276,6 +279,22 @@ func TestBrokenRecordsFail(t *testing.T) {
 			r.Stops[0].Back = 8 * sec
 			o["first"].Status, o["ask first"].Value = uncertain, notSaved
 		}},
+		{"expiry", "shown too long", func(_ *record, o ops) { o["expired"].Value = "l" }},
+		{"expiry", "gone too soon", func(_ *record, o ops) { o["alive"].Value = "" }},
+		{"expiry", "stays for good", func(r *record, _ ops) { r.Stopped, r.Final["mortal:1"] = 30*sec, entry{Value: "l"} }},
+		{"expiry", "beats a renewal", func(r *record, _ ops) { delete(r.Final, "mortal:2") }},
+		{"stock", "too much is taken", func(r *record, o ops) { o["take too many"].Status, r.Final = ok, nil }},
+		{"stock", "below zero", func(_ *record, o ops) { o["read stock"].Value = "-1" }},
+		{"stock", "a unit is lost", func(r *record, _ ops) { r.Final["stock:1"] = entry{Value: "1"} }},
+		{"stock", "a take is lost", func(r *record, _ ops) { r.Final["stock:1"] = entry{Value: "5"} }},
+		{"stock", "refused with no cause", func(_ *record, o ops) { o["take too many"].Units = 2 }},
+		{"members", "half of a command", func(_ *record, o ops) { o["late members"].List = []string{"t:a", "u"} }},
+		{"members", "a session misses its removal", func(_ *record, o ops) { o["own members"].List = []string{"t", "u"} }},
+		{"members", "an old read", func(_ *record, o ops) { o["late members"].List = nil }},
+		{"members", "lost at the end", func(r *record, _ ops) { delete(r.Final, "hash:1") }},
+		{"refused", "a refused add shows", func(_ *record, o ops) { o["add u"].Status = tryAgain }},
+		{"overload", "a refused increment counts", func(_ *record, o ops) { o["flood on"].Value = "16" }},
+		{"overload", "an increment is lost", func(r *record, _ ops) { r.Final["flood:1"] = entry{Value: "14"} }},
 		{"sigterm", "slow", func(r *record, _ ops) { r.Stops[0].Gone = 9 * sec }},
 	}
 	untried := map[string]bool{}

@@ -27,7 +27,7 @@ func (c *checker) values(k *key) {
 		}
 		c.genuine(k, o.Value, o)
 		c.genuine(k, o.Prev, o)
-		if !o.served() {
+		if _, _, isField := fieldOf(k.name); !o.served() || isField { // a field shows no version
 			continue
 		}
 		if first := byVersion[o.Version]; first == nil {

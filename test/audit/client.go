@@ -54,7 +54,26 @@ func (c *client) connect() bool {
 }
 
 func (o *op) args() []string {
+	if key, field, is := fieldOf(o.Key); is && o.Cmd == "get" {
+		return []string{"HGET", key, field}
+	} else if is && o.Cmd == "incr" {
+		return []string{"HINCRBY", key, field, o.Arg}
+	}
 	switch o.Cmd {
+	case "add", "remove", "members":
+		return o.collectionArgs()
+	case "setpx":
+		return []string{"SET", o.Key, o.Arg, "PX", strconv.FormatInt(o.Life.Milliseconds(), 10)}
+	case "persist":
+		return []string{"PERSIST", o.Key}
+	case "supply":
+		return []string{"ATOLL.STOCK", o.Key, "", strconv.FormatInt(o.Units, 10)}
+	case "take":
+		args := []string{"ATOLL.TAKE", o.Key, strconv.FormatInt(o.Units, 10)}
+		if o.named() {
+			return append([]string{"ATOLL.ONCE", o.ID}, args...)
+		}
+		return args
 	case "get":
 		return []string{"ATOLL.GET", o.Key}
 	case "peek":
@@ -100,7 +119,10 @@ func (o *op) args() []string {
 
 func (o *op) take(r reply) {
 	o.Status = ok
+	_, _, isField := fieldOf(o.Key)
 	switch {
+	case r.failed && (strings.HasPrefix(r.text, "NOSTOCK") || strings.HasPrefix(r.text, "NOSHARE")):
+		o.Status, o.Error = unmet, r.text
 	case r.failed:
 		o.Status, o.Error, _ = strings.Cut(r.text, " ")
 		if o.Status == uncertain && o.ID == "" {
@@ -108,11 +130,13 @@ func (o *op) take(r reply) {
 		}
 	case o.Cmd == "mget":
 		o.List = r.texts()
+	case o.Cmd == "members":
+		o.List = trios(r.texts())
 	case o.Cmd == "losers":
 		for _, l := range r.list {
 			o.List = append(o.List, l.field("version"), l.field("value"))
 		}
-	case o.Cmd == "incr", o.Cmd == "once", o.Cmd == "outcome":
+	case o.Cmd == "incr", o.Cmd == "once", o.Cmd == "outcome", o.Cmd == "take", o.Cmd == "supply", isField:
 		o.Value = r.text
 	case !o.write():
 		o.Value, o.Version = r.field("value"), r.field("version")
@@ -126,7 +150,7 @@ func (o *op) take(r reply) {
 // send runs ops as one pipeline, with a receipt after each write. A roaming client also
 // asks for its token, so that it can move on even if the node dies.
 func (c *client) send(roams bool, ops ...*op) {
-	if c.conn == nil {
+	if c.conn == nil || len(ops) == 0 {
 		return
 	}
 	defer c.mesh.doubts.note(ops)

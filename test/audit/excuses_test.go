@@ -63,3 +63,14 @@ func TestOnlyABusyHostOfAnotherSiteMayKeepItsDutyForLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAChangeOfStandbyExcusesAPollWithNoHost(t *testing.T) {
+	for standby, broken := range map[string]int{"b": 1, "c": 0} {
+		r, _ := sound()
+		r.Statuses[1] = []status{{Start: 8 * sec, End: 8 * sec, Host: "a", Standby: standby}, {Start: 9 * sec, End: 9 * sec},
+			{Start: 10 * sec, End: 10 * sec, Host: "a", Standby: "b"}}
+		if got := check(r).broken["rank"]; len(got) != broken {
+			t.Errorf("after standby %s: %v", standby, got)
+		}
+	}
+}

@@ -9,6 +9,13 @@ import (
 	"time"
 )
 
+func readOf(key string) *op {
+	if collectionCommands[family(key)] != nil {
+		return &op{Cmd: "members", Key: key}
+	}
+	return get(key)
+}
+
 // snapshot reads every key and its history from one node.
 func snapshot(n node, keys []string) (map[string]entry, error) {
 	c, err := n.dial(n.Resp)
@@ -19,21 +26,30 @@ func snapshot(n node, keys []string) (map[string]entry, error) {
 	all := map[string]entry{}
 	for batch := range slices.Chunk(keys, 500) {
 		for _, key := range batch {
-			c.queue("ATOLL.GET", key)
-			c.queue("ATOLL.CONFLICTS", key)
+			c.queue(readOf(key).args()...)
+		}
+		for _, key := range batch {
+			whole, _, _ := fieldOf(key)
+			c.queue("ATOLL.CONFLICTS", whole)
 		}
 		c.flush()
-		for _, key := range batch {
-			value, _ := c.read()
+		values := make([]reply, len(batch))
+		for i := range values {
+			values[i], _ = c.read() // a failure shows in the next
+		}
+		for i, key := range batch {
+			value := values[i]
 			history, err := c.read()
 			if err != nil || value.failed || history.failed {
 				return nil, fmt.Errorf("%s: %s %s %v", key, value.text, history.text, err)
 			}
-			e := entry{Value: value.field("value"), Version: value.field("version")}
+			read := readOf(key)
+			read.take(value)
+			e := entry{Value: read.Value, Version: read.Version, Trios: read.List}
 			for _, l := range history.list {
 				e.History = append(e.History, loser{l.field("value"), l.field("version"), l.field("time"), l.field("node")})
 			}
-			if value.field("conflicts") != fmt.Sprint(len(e.History)) {
+			if read.args()[0] == "ATOLL.GET" && value.field("conflicts") != fmt.Sprint(len(e.History)) {
 				return nil, fmt.Errorf("%s: conflicts is %s, but %d are listed", key, value.field("conflicts"), len(e.History))
 			}
 			all[key] = e

@@ -27,6 +27,8 @@ type stream struct {
 	Start, End   time.Duration
 	Ending       string // the error's first word, or LOST; empty if it outlasted the run
 	Items        []item
+
+	warnings []item // the stale and fresh ones
 }
 
 // listeners keep four streams open on each node.

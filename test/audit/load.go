@@ -17,7 +17,9 @@ const digits = 30
 // A load runs the clients. Every value that it writes is unique.
 type load struct {
 	mesh    *mesh
-	lanes   [32]atomic.Int64 // increments so far; each lane works through a row of counters
+	lanes   [32]atomic.Int64            // increments so far; each lane works through a row of counters
+	fields  [8]atomic.Int64             // the same, for the fields of one hash
+	mortal  [256]atomic.Pointer[string] // recent keys with deadlines
 	probes  atomic.Int64
 	group   atomic.Pointer[string] // the latest group of keys that got an MSET
 	clients []*client
@@ -56,6 +58,10 @@ func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
 	}
 	for n := range m.nodes {
 		run(n, 500*time.Millisecond, (*worker).transact)
+		run(n, 100*time.Millisecond, (*worker).expire)
+		run(n, 200*time.Millisecond, (*worker).trade)
+		run(n, 200*time.Millisecond, (*worker).collect)
+		run(n, 200*time.Millisecond, (*worker).countInHash)
 	}
 	return l
 }
@@ -166,16 +172,31 @@ func (w *worker) work() {
 	case 3:
 		var ops []*op
 		for range 1 + w.rand.IntN(3) {
-			lane := w.pick(len(w.load.lanes))
-			n := w.load.lanes[lane].Add(1) - 1
-			key := fmt.Sprint("count:", lane, ":", n/digits)
-			ops = append(ops, &op{Cmd: "incr", Key: key, Arg: strconv.FormatInt(1<<(2*(n%digits)), 10)}, get(key))
+			ops = append(ops, w.increment(w.load.lanes[:], "count:%d:%d")...)
 		}
 		w.send(w.roams, ops...)
 	case 4:
 		w.pipeline()
 	case 5:
 		w.send(w.roams, w.reads()...)
+	}
+}
+
+// increment gives the next increment of some lane, and a read of its counter.
+func (w *worker) increment(lanes []atomic.Int64, nameFormat string) []*op {
+	lane := w.pick(len(lanes))
+	n := lanes[lane].Add(1) - 1
+	key := fmt.Sprintf(nameFormat, lane, n/digits)
+	return []*op{{Cmd: "incr", Key: key, Arg: strconv.FormatInt(1<<(2*(n%digits)), 10)}, get(key)}
+}
+
+// countInHash uses fields as counters, so that all the checks of counters apply to them.
+func (w *worker) countInHash() {
+	const name = "count:hash:%d#%d"
+	if w.connect() {
+		lane := w.pick(len(w.load.fields))
+		w.send(false, get(fmt.Sprintf(name, lane, max(0, w.load.fields[lane].Load()/digits-w.rand.Int64N(4)))))
+		w.send(false, w.increment(w.load.fields[:], name)...)
 	}
 }
 

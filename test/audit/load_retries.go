@@ -33,7 +33,7 @@ func (d *doubts) add(o *op) {
 // note takes the plain writes that were answered UNCERTAIN.
 func (d *doubts) note(ops []*op) {
 	for _, o := range ops {
-		if o.Status == uncertain && o.Cmd != "once" {
+		if o.Status == uncertain && o.Cmd != "once" && !o.named() {
 			d.add(o)
 		}
 	}
@@ -71,7 +71,7 @@ func (w *worker) settle() {
 	}
 	if write := w.mesh.doubts.pick(w.rand); write != nil && w.connect() {
 		ask := outcomeOf(write)
-		if w.send(false, ask); ask.Value == wasSaved && write.Cmd != "mset" {
+		if w.send(false, ask); ask.Value == wasSaved && write.Cmd != "mset" && collectionCommands[family(write.Key)] == nil {
 			if w.rand.IntN(2) == 0 {
 				w.told = append(w.told, ask)
 			} else {

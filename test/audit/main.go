@@ -18,11 +18,13 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+var allPlays = []string{"episodes", "stalls", "mishaps", "jams"}
+
 func main() {
 	binary := flag.String("atoll", "", "the binary to test (default: build ./cmd/atoll)")
 	seeds := flag.String("seeds", "1,2,3", "seeds, separated by commas")
 	roles := flag.String("roles", "auto,keeper", "values for --role, separated by commas")
-	plays := flag.String("plays", "episodes,stalls,mishaps", "which sets of faults to play, separated by commas")
+	plays := flag.String("plays", strings.Join(allPlays, ","), "which sets of faults to play, separated by commas")
 	dir := flag.String("dir", "", "where to keep records and logs (default: a new temporary folder)")
 	atOnce := flag.Int("parallel", 6, "how many meshes to run at once; each needs about three cores")
 	nodes := flag.String("nodes", "", "only record, from the running mesh in this nodes.json; its password is $ATOLL_PASSWORD")
@@ -76,8 +78,8 @@ func checkFile(path, faults string, skew time.Duration) (bool, error) {
 }
 
 func runAll(binary, dir string, plays, seeds, roles []string, atOnce int) (held bool, err error) {
-	if slices.ContainsFunc(plays, func(play string) bool { return play != "episodes" && play != "stalls" && play != "mishaps" }) {
-		return false, errors.New("-plays takes episodes, stalls and mishaps")
+	if slices.ContainsFunc(plays, func(play string) bool { return !slices.Contains(allPlays, play) }) {
+		return false, fmt.Errorf("-plays takes %s", strings.Join(allPlays, ", "))
 	}
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "audit"); err != nil {
@@ -141,6 +143,9 @@ func run(binary, dir, role, play string, seed uint64) (*record, error) {
 			r.Lacking = s.runStalls(seed)
 		case "mishaps":
 			r.Lacking = s.runMishaps()
+		case "jams":
+			r.Jams = true
+			s.runJams(seed)
 		default:
 			r.Examples = s.playExamples()
 			s.run(seed)

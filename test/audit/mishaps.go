@@ -40,13 +40,15 @@ func (s storm) bootInThePast() {
 	s.wait(2 * freshness)
 	for _, offset := range []time.Duration{-50 * 365 * 24 * time.Hour, 0} {
 		s.faultAll(func(p *phase) { p.stop(south, true) }, south, "kill", "")
-		s.faultAll(sameIslands, south, "clock", "offset: "+offset.String())
+		s.faultAll(func(p *phase) { p.Guessing = south }, south, "clock", "offset: "+offset.String())
 		for _, n := range south {
 			s.start(n, "kept")
 		}
 		s.wait(s.long())
 	}
 	s.heal()
+	s.wait(mergeTime + time.Second)
+	s.mark(s.now(), "the clocks agree", func(p *phase) { p.Guessing = nil })
 }
 
 // deleteHostsLog cuts off both leaders and deletes the host's log under it. The standby then loses

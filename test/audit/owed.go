@@ -282,6 +282,11 @@ func (c *checker) owes(r, w *op) bool {
 	return r.Start > w.End+freshness && running(c.owed(w, r.Node), r)
 }
 
+// mustSee adds two cases to owes: r follows w in one session, or is the final copy.
+func (c *checker) mustSee(r, w *op) bool {
+	return w.saved() && (r.End == never || r.Session == w.Session && r.place > w.place || c.owes(r, w))
+}
+
 // fresh checks each read, and each write that acts on the key's value, against all that it owes.
 func (c *checker) fresh(k *key) {
 	marks := make([]mark, len(k.saved))

@@ -38,13 +38,20 @@ type op struct {
 	List   []string      `json:",omitempty"` // the values, keys or versions that a read listed
 	Heard  time.Duration `json:",omitempty"` // when the notification came that led to this read
 	Dialed time.Duration `json:",omitempty"` // when its connection was opened
+	Life   time.Duration `json:",omitempty"` // of a value that expires
+	Units  int64         `json:",omitempty"` // of a stock's command, or how many increments of a flood it stands for
 	Web    bool          `json:",omitempty"` // sent over HTTP
 	Roams  bool          `json:",omitempty"` // the session may have brought a token
 	Repeat bool          `json:",omitempty"` // not the first attempt under its ID
+
+	place int // in the record
 }
 
+// named says whether o is a take that the client sent under an ID.
+func (o *op) named() bool { return o.Cmd == "take" && family(o.ID) == "take" }
+
 func (o *op) write() bool {
-	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi"}, o.Cmd)
+	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi", "members"}, o.Cmd)
 }
 
 func (o *op) live() bool   { return o.saved() || o.maybe() }
@@ -72,15 +79,17 @@ type phase struct {
 	Disk     []int  // rises when the node's disk is emptied or rolled back
 	Strained bool   `json:",omitempty"` // a node is slow, a disk bad or a link too thin, or the mesh is recovering from that
 	Ailing   []int  `json:",omitempty"` // if there are any, the strain is only on these nodes and their islands
+	Behind   []int  `json:",omitempty"` // if there are any, the strain is only on these nodes
+	Guessing []int  `json:",omitempty"` // nodes whose island has started by wrong wall clocks, and has yet to merge
 }
 
 func firstPhase(nodes int) phase {
-	return phase{0, never, "up", make([]int, nodes), make([]bool, nodes), make([]int, nodes), false, nil}
+	return phase{To: never, Event: "up", Side: make([]int, nodes), Off: make([]bool, nodes), Disk: make([]int, nodes)}
 }
 
 // next gives a copy of p that begins at the given time and has no end yet.
 func (p *phase) next(from time.Duration, event string) phase {
-	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk), p.Strained, p.Ailing}
+	return phase{from, never, event, slices.Clone(p.Side), slices.Clone(p.Off), slices.Clone(p.Disk), p.Strained, p.Ailing, p.Behind, p.Guessing}
 }
 
 func (p *phase) stop(nodes []int, off bool) {
@@ -92,6 +101,9 @@ func (p *phase) stop(nodes []int, off bool) {
 func (p *phase) together(a, b int) bool { return !p.Off[a] && !p.Off[b] && p.Side[a] == p.Side[b] }
 
 func (p *phase) strains(n int) bool {
+	if len(p.Behind) > 0 {
+		return slices.Contains(p.Behind, n)
+	}
 	return p.Strained && (len(p.Ailing) == 0 || slices.ContainsFunc(p.Ailing, func(other int) bool { return other == n || p.together(n, other) }))
 }
 
@@ -122,13 +134,15 @@ type loser struct{ Value, Version, Time, Node string }
 type entry struct {
 	Value, Version string
 	History        []loser
+	Trios          []string `json:",omitempty"` // of a collection
 }
 
 // A record is all that the checks see. Each session's ops are in the order sent.
 type record struct {
 	Nodes    []node
 	Remote   bool          // made with -nodes, so the phases come from a faults file
-	Stalls   bool          // it played stalls or mishaps, and not the episodes
+	Stalls   bool          // it played stalls, mishaps or jams, and not the episodes
+	Jams     bool          // it played the jams
 	Lacking  []string      // events that the binary did not know, so that stalls were left out
 	Began    time.Time     // time 0, by the wall clock
 	Drift    time.Duration // the most that the wall clock strayed from the record's times

@@ -13,7 +13,7 @@ const pollEvery = 250 * time.Millisecond
 // A status is what a node said of itself at some time between Start and End.
 type status struct {
 	Start, End    time.Duration
-	Host          string
+	Host, Standby string
 	Keeper, Ready bool
 }
 
@@ -42,7 +42,7 @@ func (m *mesh) poll(ctx context.Context, n int) (all []status) {
 		}
 		start := m.now()
 		if f, err := c.conn.info(); err == nil {
-			all = append(all, status{start, m.now(), f["host"], f["role"] == "keeper", f["ready"] == "1"})
+			all = append(all, status{start, m.now(), f["host"], f["standby"], f["role"] == "keeper", f["ready"] == "1"})
 		} else {
 			c.close()
 		}

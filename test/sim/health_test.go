@@ -148,3 +148,19 @@ func TestAKeeperWithASlowDiskServesItsAppsThroughAnother(t *testing.T) {
 		b.await(20*time.Second, "a-2 uses its own copy", func(m *Machine) bool { return !m.Node.Detouring() })
 	})
 }
+
+// Its hold-down can last a minute, and is only for its duties.
+func TestAKeeperWhoseDiskHasRecoveredSoonServesItsOwnApps(t *testing.T) {
+	onSeeds(t, oneSiteOf(5, 200), Defaults(), func(b bench) {
+		m := b.Machine("a-2")
+		b.Run(3 * time.Second)
+		b.slowSyncs(1100*ms, 5*time.Second, m)
+		b.awaitInstant("it serves through another", m.Node.Detouring)
+		if !b.RunUntil(20*time.Second, func() bool { return !m.Node.Detouring() }) || b.now < 8*time.Second {
+			b.t.Errorf("at %v, it serves through another: %v", b.now, m.Node.Detouring())
+		}
+		if b.Run(time.Second); !m.Node.View().Self.Slow() {
+			b.t.Error("its apps waited for its hold-down")
+		}
+	})
+}

@@ -99,6 +99,9 @@ func (m *Monitor) Health() (h view.Health) {
 // DiskStalled reports whether a write has stood still for so long that the disk would be hung, if the neighbours' did better.
 func (m *Monitor) DiskStalled() bool { return m.stall > stuckAfter }
 
+// DiskWasLate reports whether a recent write was late.
+func (m *Monitor) DiskWasLate() bool { return m.gauge.worst()[disk] > Late }
+
 // Calm reports whether the loop has lately missed no turn.
 func (m *Monitor) Calm() bool { return m.gauge.worst()[loop] == 0 }
 

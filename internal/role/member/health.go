@@ -44,7 +44,7 @@ func (n *Node) ownHealth() view.Health {
 
 // holdsUpWrites reports whether the node's apps would do better with another keeper's disk. With a duty, they would wait for this one's anyway.
 func (n *Node) holdsUpWrites() bool {
-	return n.health.Slow() && !n.hasDuty() && (n.front.Remote() || n.replica.SyncTime() > health.Late)
+	return n.health.Slow() && !n.hasDuty() && (n.front.Remote() && n.health.DiskWasLate() || n.replica.SyncTime() > health.Late)
 }
 
 // grace is how long the node may lack what a new epoch has made due, and keep a standing. An excuse wins no lost standing back.

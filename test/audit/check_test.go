@@ -249,13 +249,19 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"replaced", "needless conflict", func(r *record, _ ops) {
 			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "1"}}}
 		}},
-		{"replaced", "conflict with itself", func(r *record, _ ops) { r.Final["own:0"] = entry{Value: "q", Version: "2", History: []loser{{Value: "p", Version: "1"}}} }},
+		{"replaced", "conflict with itself", func(r *record, _ ops) {
+			r.Final["own:0"] = entry{Value: "q", Version: "2", History: []loser{{Value: "p", Version: "1"}}}
+		}},
 		{"replaced", "needless conflict across a split", func(r *record, o ops) {
 			o["y"].Start, o["y"].End = 24*sec, 25*sec
 			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "1"}}}
 		}},
-		{"history", "winner listed as a loser", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "y", Version: "1"}}} }},
-		{"history", "loser under another version", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "0"}}} }},
+		{"history", "winner listed as a loser", func(r *record, _ ops) {
+			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "y", Version: "1"}}}
+		}},
+		{"history", "loser under another version", func(r *record, _ ops) {
+			r.Final["swap:0"] = entry{Value: "y", Version: "2", History: []loser{{Value: "x", Version: "0"}}}
+		}},
 		{"history", "SAVED write vanishes", func(_ *record, o ops) {
 			o["doubt"].Cmd, o["doubt"].Key, o["doubt"].Arg, o["ask doubt"].Value = "swap", "swap:0", "u", wasSaved
 		}},
@@ -269,7 +275,9 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"names", "two reads", func(_ *record, o ops) { o["read x"].Version = "2" }},
 		{"names", "a read and the end", func(r *record, _ ops) { r.Final["cond:1"] = entry{Value: "d", Version: "1"} }},
 		{"names", "a loser", func(_ *record, o ops) { o["see"].Version = "2" }},
-		{"restore", "drops the value", func(r *record, _ ops) { r.Final["duel:1"] = entry{Value: "old", Version: "4", History: []loser{{Value: "older", Version: "1"}}} }},
+		{"restore", "drops the value", func(r *record, _ ops) {
+			r.Final["duel:1"] = entry{Value: "old", Version: "4", History: []loser{{Value: "older", Version: "1"}}}
+		}},
 		{"restore", "drops a value other than the one named", func(r *record, o ops) {
 			o["restore"].Prev, r.Final["duel:1"] = "1", entry{Value: "old", Version: "4", History: []loser{{Value: "older", Version: "1"}}}
 		}},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -8,6 +9,11 @@ import (
 
 // The links of mesh.yaml that are up at the start.
 var links = []string{"radio", "wifi", "ridge"}
+
+// withDeepQueue lets seconds of packets wait for the radio. The other links drop them after 100 ms.
+func withDeepQueue(scenario []byte) []byte {
+	return bytes.Replace(scenario, []byte("name: radio,"), []byte("name: radio, queue: 3s,"), 1)
+}
 
 // narrow leaves the sites in a row, over two links of the given Mbit/s, while play runs.
 // If any nodes are given, the strain is on those alone, and the others owe their usual service.

@@ -130,7 +130,11 @@ func run(binary, dir, role, play string, seed uint64) (*record, error) {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
-	m, err := startMesh(binary, dir, role)
+	scenario := meshFile
+	if play == "jams" {
+		scenario = withDeepQueue(scenario)
+	}
+	m, err := startMesh(binary, dir, role, scenario)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 //go:embed mesh.yaml
-var scenario []byte
+var meshFile []byte
 
 // A mesh is a running "atoll up", with the faults applied to it so far. A remote one has no binary and takes no faults.
 type mesh struct {
@@ -37,7 +37,7 @@ type mesh struct {
 	lastOwn [64]atomic.Pointer[string]
 }
 
-func startMesh(binary, dir, role string) (*mesh, error) {
+func startMesh(binary, dir, role string, scenario []byte) (*mesh, error) {
 	file := filepath.Join(dir, "mesh.yaml")
 	if err := os.WriteFile(file, scenario, 0o644); err != nil {
 		return nil, err

@@ -87,7 +87,7 @@ func TestWhatOnlyAtollDoesWithScripts(t *testing.T) {
 			{"EVAL RELAY 0 PUBLISH a b", "-ERR This command is not allowed"},
 			{"EVAL RELAY 0 EVAL x 0", "-ERR This command is not allowed"},
 			{"EVAL return( 0", "-ERR Error compiling script"},
-			{"EVAL redis.call('DEL',KEYS[1])string.rep('x',1e9) 1 ~n", "-ERR the script took too much time or memory"},
+			{"EVAL redis.call('DEL',KEYS[1])string.rep('x',1e9) 1 ~n", overran},
 			{"EVAL redis.call('SET',KEYS[1],('x'):rep(70000)) 1 ~n", "-ERR value too large"},
 			{"EVAL redis.call('DEL',KEYS[1])return('x'):rep(600000) 1 ~n", "-ERR "},
 			{"GET ~n", "$1\r\n1\r"},
@@ -107,6 +107,22 @@ func TestAUsersRightsHoldInsideAScript(t *testing.T) {
 			connect().agreeTogether(sentences(withRelay("AUTH scripter x; EVAL RELAY 1 ~own SET ~own 1; EVAL RELAY 1 ~own DEL ~own; EVAL RELAY 1 ~other GET ~other;"+
 				"EVAL RELAY 0 GET ~other; EVAL RELAY 1 ~read SET ~read 1; EVAL_RO RELAY 1 ~read GET ~read; EVAL RELAY 1 ~write GET ~write; GET ~own"), prefix)...)
 			admin.agree(strings.Fields("ACL DELUSER scripter"))
+		}
+	})
+}
+
+const overran = "-ERR the script took too much time or memory"
+
+func TestAScriptPaysForWhatItsCommandsCostTheHost(t *testing.T) {
+	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+		for _, script := range []string{
+			"redis.call('SET', KEYS[1], ('x'):rep(60000)) for i = 1, 300 do redis.call('SETNX', KEYS[1], 1) end",
+			"for i = 1, 300 do redis.call('ZCOUNT', KEYS[1], '3e-320', 1) end",
+			"for i = 1, 300 do redis.call('SADD', KEYS[1], i) redis.call('SINTERCARD', 1, KEYS[1]) end",
+		} {
+			if got := dial(t, addr, 2).pipeline([]string{"EVAL", script, "1", meshtest.Prefix(t)})[0]; !strings.HasPrefix(got, overran) {
+				t.Errorf("%s gave %q", script, got)
+			}
 		}
 	})
 }

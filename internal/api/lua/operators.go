@@ -55,17 +55,24 @@ func truncated(n float64) int64 {
 
 func (m *machine) toNumber(v value) (float64, bool) {
 	if s, ok := v.(string); ok {
-		if m.spend(4 + len(s)/2); len(s) > easyDigits {
-			m.spend(numberSteps)
-		}
-		n, ok := parseNumber(s)
-		if ok && (len(s) > 24 || n != 0 && math.Abs(n) < 1e-300 || math.Abs(n) > 1e300 || n == 0 && strings.ContainsAny(s, "eE")) {
-			m.spend(hardNumberSteps)
-		}
-		return n, ok
+		m.spend(4 + len(s)/2 + readingSteps(s))
+		return parseNumber(s)
 	}
 	n, ok := v.(float64)
 	return n, ok
+}
+
+// readingSteps is what a text may cost beyond its length, if it is read as a number.
+func readingSteps(text string) int {
+	if strings.TrimLeft(text, "0123456789.eE+-( \t\n\v\f\r") != "" {
+		return 0
+	}
+	if e := strings.IndexAny(text, "eE"); len(text) > 24 || e > 0 && len(strings.TrimLeft(text[e+1:], "+-")) > 2 {
+		return hardNumberSteps
+	} else if len(text) > easyDigits {
+		return numberSteps
+	}
+	return 0
 }
 
 func parseNumber(s string) (float64, bool) {

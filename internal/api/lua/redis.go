@@ -124,7 +124,7 @@ func command(a arguments) value {
 		} else if !ok {
 			return a.tableWith("err", "ERR Command arguments must be strings or integers")
 		}
-		a.spendBytes(2*len(text) + 8*BytesPerStep)
+		a.spend(8 + 2*len(text)/BytesPerStep + readingSteps(text))
 		args[i] = []byte(text)
 	}
 	reply, steps := a.Command(args, a.resp3)

@@ -112,7 +112,7 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 	}
 	*a = ahead{ticket: s.ticket, seq: seq, phase: gathering, written: s.from(start.seq), first: start.seq,
 		losers: map[frontier.Dot]bool{}, states: map[string]record.State{}}
-	fits := s.runAll(steps)
+	fits := s.told <= MaxToldBytes && s.runAll(steps) // its answer would be no shorter
 	s.takeBack(start)
 	switch a.phase = gathered; {
 	case fits:

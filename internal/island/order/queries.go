@@ -97,6 +97,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		}
 		return v
 	})
+	s.scripting.work += collection.MaxWork - budget.Work
 	switch s.told += (collection.MaxWork - budget.Work) * toldPerWork; {
 	case !whole || !s.hasAllRows(st, q.Keys[:len(heads)], heads...):
 		s.veto = record.Unmerged

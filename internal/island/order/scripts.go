@@ -19,8 +19,8 @@ const (
 	restPerStep, restCredit = 80 * time.Nanosecond, 20 * time.Millisecond
 	// stepsPerByte makes scripts fill a batch, so that a Step stays short.
 	stepsPerByte = 4
-	// opSteps is the cost of one op of a script's command.
-	opSteps = 100
+	// A script's command pays for its ops, for each member that it looks at, and for copies of its keys' states.
+	opSteps, workSteps, stateBytesPerStep = 100, 12, 8
 )
 
 // Scripts runs one, given the Value and Match of its op, and has apply run each command's ops. That gives their
@@ -42,6 +42,7 @@ type scripting struct {
 	running            bool
 	onlyShort          bool // the request being run began while the host rested
 	inRequest, inBatch int  // steps
+	work               int  // of the queries of one command
 	restUntil          time.Duration
 	resting            []*waiter // long ones that wait for that, oldest first
 }
@@ -75,13 +76,15 @@ func (s *sequencer) script(st *step) record.Result {
 	s.scripting.running = true
 	reply, steps := s.Scripts(call, func(ops []record.Op) ([]record.Result, int) {
 		told, entries := s.told, s.builder.Next().Seq
+		s.scripting.work = 0
 		results := s.runInScript(st, declared, ops)
+		cost := opSteps*max(len(ops), int(s.builder.Next().Seq-entries)) + (s.told-told)/2 + workSteps*s.scripting.work
 		for i := range results {
+			cost += s.pending.get(ops[i].Key).Size() / stateBytesPerStep
 			if results[i].Status == record.Applied && ops[i].Kind != record.Open {
 				result.Status = record.Applied
 			}
 		}
-		cost := opSteps*max(len(ops), int(s.builder.Next().Seq-entries)) + (s.told-told)/2
 		ofOps += cost
 		return results, cost
 	})

@@ -5,6 +5,10 @@ import "slices"
 // Every transaction moves 1 between these counters.
 const debited, credited = "ledger:from", "ledger:to"
 
+// Half of them are this script, which does the same.
+const transferScript = `local call = redis.call
+return {call('SET', KEYS[1], ARGV[1]), call('DECR', KEYS[2]), call('INCR', KEYS[3]), call('GET', KEYS[1]), call('GET', KEYS[2]), call('GET', KEYS[3])}`
+
 // transact sends a transaction that also sets a key of its own, and then an echo that shows whether the replies are in step.
 func (w *worker) transact() {
 	if !w.connect() {
@@ -13,6 +17,9 @@ func (w *worker) transact() {
 	o := &op{Session: w.session, Node: w.node, Cmd: "multi", Key: "multi:" + w.value(), Arg: w.value(), Start: w.mesh.now(), Dialed: w.dialed}
 	commands := [][]string{{"MULTI"}, {"SET", o.Key, o.Arg}, {"DECR", debited}, {"INCR", credited},
 		{"GET", o.Key}, {"GET", debited}, {"GET", credited}, {"EXEC"}, {"ECHO", o.Arg}}
+	if len(w.ops)%2 == 0 {
+		commands = [][]string{{"EVAL", transferScript, "3", o.Key, debited, credited, o.Arg}, {"ECHO", o.Arg}}
+	}
 	for _, args := range commands {
 		w.conn.queue(args...)
 	}
@@ -24,7 +31,7 @@ func (w *worker) transact() {
 			w.close()
 			break
 		}
-		if o.Value = r.text; args[0] == "EXEC" {
+		if o.Value = r.text; args[0] == "EXEC" || args[0] == "EVAL" {
 			o.take(r)
 			o.List = r.texts()
 		}

@@ -73,3 +73,5 @@ return {cjson.encode({1, 'a/"\n\1é', true, {}, {a = {1.5}}, cjson.null}), cjson
 local v = cjson.decode('{"a": [1, 2.5e1, null, false], "b\\u00e9": "é\255\\n\\ud83d\\ude00"}') return {v.a[2], #v.a, v.a[3] == cjson.null, type(cjson.null), v['bé'], (pcall(cjson.decode, '{')), (pcall(cjson.decode, '1 2'))}
 return cjson.encode({[100] = 1})
 local t = {} t[1] = t return cjson.encode(t)
+for i = 1, 2000 do redis.call('incr', KEYS[1]) end return redis.call('get', KEYS[1])
+local n = 0 for i = 1, 50000 do n = n + i end return n

@@ -1,4 +1,4 @@
-// Package atoll holds only the tests that keep the code in the shape that docs/architecture.md gives.
+// Package atoll holds only the tests that keep the code and the manual in step.
 package atoll
 
 import (
@@ -27,7 +27,7 @@ var (
 
 // listedUnder gives the folders of the packages in the table under a heading, in order.
 func listedUnder(t *testing.T, heading string) (dirs []string) {
-	doc, err := os.ReadFile("docs/architecture.md")
+	doc, err := os.ReadFile("docs/internals/architecture.md")
 	_, section, found := strings.Cut(string(doc), "\n### "+heading+"\n")
 	if !found {
 		t.Fatalf("no heading %q: %v", heading, err)
@@ -78,7 +78,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		dir := path.Dir(name)
 		place := slices.Index(order, dir)
 		if found[dir] = true; place < 0 {
-			t.Fatalf("docs/architecture.md does not list %s", dir)
+			t.Fatalf("docs/internals/architecture.md does not list %s", dir)
 		}
 		for _, imported := range importsOf(file) {
 			switch other, ours := strings.CutPrefix(imported, "atoll/"); {
@@ -88,13 +88,13 @@ func TestImportsPointOneWay(t *testing.T) {
 					t.Errorf("%s imports %s, of the test bench", name, other)
 				}
 			case slices.Index(order, other) < place:
-				t.Errorf("%s imports %s, which docs/architecture.md does not list after it", name, other)
+				t.Errorf("%s imports %s, which docs/internals/architecture.md does not list after it", name, other)
 			}
 		}
 	}
 	for _, dir := range order {
 		if !found[dir] {
-			t.Errorf("docs/architecture.md lists %s, which has no code", dir)
+			t.Errorf("docs/internals/architecture.md lists %s, which has no code", dir)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func TestTheProtocolDoesNoIO(t *testing.T) {
 }
 
 func TestTheFilesThatThePageNamesExist(t *testing.T) {
-	doc, err := os.ReadFile("docs/architecture.md")
+	doc, err := os.ReadFile("docs/internals/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,7 @@
 # Chaos seeds that failed only the checker
 
 **Problem.** With the strict checker, about one seed in a thousand failed it while the simulator's exact oracle saw nothing. Each was read in its log and
-judged against the rule of `docs/checker.md`. Seeds shift with the product, so the numbers are only labels.
+judged against the rule of `docs/internals/checker.md`. Seeds shift with the product, so the numbers are only labels.
 
 ## Faults of the product
 

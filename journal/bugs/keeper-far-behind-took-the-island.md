@@ -3,7 +3,7 @@
 **Found by** `TestASiteThatIsCutOffWhileCatchingUpServesTheKeysThatItHas`, on 1 seed of 48 (13, at 1596c0a), which reported an old read.
 
 **The old read was allowed.** The script reads a key's new value through the other site, splits the sites, and expects that the old value never returns. In this seed those first reads
-got no value. So no node of the site had shown the new one, and after a real split the site [waives](../../docs/architecture.md) records that nobody in view has.
+got no value. So no node of the site had shown the new one, and after a real split the site [waives](../../docs/internals/architecture.md) records that nobody in view has.
 The fault was the reason that they got none: the whole mesh had no working host from 17.1 s until the split at 20.7 s.
 
 **Cause.** When a thin link divides an island, the keepers of the larger side come first in the election, unless their copies are over 10 s old. That age was the lease's.

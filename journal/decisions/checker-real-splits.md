@@ -31,4 +31,4 @@ simulator's client load, it found a wrong answer in 1 of the 12 faulty runs.
 **Result.** The same 12 runs all fail, 11 on `fresh-reads` and all on `one-order`. The 12 control runs show no wrong answer. The model mesh, which now applies
 the rule tick by tick with full knowledge, raised no alarm in 3,000 seeds.
 
-**Cost.** See `docs/checker.md`. It is greatest with caches and many splits, because stays double: with 12 splits and 10 million operations, 15 s and 2.3 GB against 9.8 s and 1.4 GB on 4 cores.
+**Cost.** See `docs/internals/checker.md`. It is greatest with caches and many splits, because stays double: with 12 splits and 10 million operations, 15 s and 2.3 GB against 9.8 s and 1.4 GB on 4 cores.

@@ -16,7 +16,7 @@ They came before the last fixes to freshness, one of which may shorten the resta
 | At the host's restart | 0.20 s | 0.86 s |
 | Read p99.9 | 40 ms | 765 ms |
 
-A split costs more for two reasons. A node [searches](../../docs/views.md#searching) for another path before it leads. And the side that loses its host holds reads for about 0.9 s, until the split is real.
+A split costs more for two reasons. A node [searches](../../docs/internals/views.md#searching) for another path before it leads. And the side that loses its host holds reads for about 0.9 s, until the split is real.
 
 One run of `tidewater`, on a machine that kept up, held every promise in 69.5 million operations.
 
@@ -64,7 +64,7 @@ Every promise held in each, in 69.5 million operations. The machine's speed vari
 | Memory of a keeper, and of a cache | at most 246 and 49 MiB | 400 and 64 MiB |
 | Busiest link between sites, in calm | 25.4, 27.1, 43.6 Mbit/s | 25 Mbit/s: **missed** |
 
-The 400 processes share the machine, which adds to every wait: with processors that cost nothing, the calm p99 is [much nearer the floor](../../docs/links.md#figures).
+The 400 processes share the machine, which adds to every wait: with processors that cost nothing, the calm p99 is [much nearer the floor](../../docs/internals/links.md#figures).
 A split takes 0.55 s to notice, so that a swap does not count as one. The third run's merge outlasted the 5 s after which the time counts as calm.
 
 ### On a slow day
@@ -174,7 +174,7 @@ Each column is one run, and the machines' speed differed between runs, except in
 
 The first column is at `8bc57f0`. The second and fourth are `4b38190` with the changes of `c3f375e` and `8bc57f0`.
 
-With a [bounded fan-out](../../docs/views.md#trees), the host saves 100,000 writes a second in calm. Its loop is then 93% busy: 45% ordering and applying, and 34% on its links. Three things break:
+With a [bounded fan-out](../../docs/internals/views.md#trees), the host saves 100,000 writes a second in calm. Its loop is then 93% busy: 45% ordering and applying, and 34% on its links. Three things break:
 
 - **The keeper that serves a site's caches, in a merge.** Their reads take most of a core in calm. On a machine that is 80 to 90% busy it falls out of the feed,
   and its site waits for parcels. At 60,000 writes a second, two sites of thirty stayed behind for 15 s or more. In these runs that keeper also relayed for other sites, which it no longer does.
@@ -186,7 +186,7 @@ At half the rate its longest wait was 2.91 s. Both failed the check that nodes a
 
 ## Age
 
-One simulated run at `9ee4eef` (see [testing](../../docs/testing.md)): 11 nodes, 5,000 splits and merges, 500 host restarts, 13,657 epochs.
+One simulated run at `9ee4eef` (see [testing](../../docs/internals/testing.md)): 11 nodes, 5,000 splits and merges, 500 host restarts, 13,657 epochs.
 
 | | |
 |---|---|

@@ -4,7 +4,7 @@
 With resends alone, one lost packet holds up its stream for more than a round trip. On a 60 ms tunnel at 2% loss, the *median* message of a 17 Mbit/s feed took 81 ms, where the path takes 34. The busiest link may spend 25 Mbit/s on that feed, so sending everything twice is out.
 
 ## Options
-All four ran in the virtual-time harness (`go test ./internal/link -run FiguresForWaits -figures -v`, one seed), as patches on one commit. The paths are those of docs/links.md. Repetition had the same byte budget and timers as error correction, and sent the newest, least repeated frames that fitted a packet. It was not tuned further.
+All four ran in the virtual-time harness (`go test ./internal/link -run FiguresForWaits -figures -v`, one seed), as patches on one commit. The paths are those of docs/internals/links.md. Repetition had the same byte budget and timers as error correction, and sent the newest, least repeated frames that fitted a packet. It was not tuned further.
 
 Each cell is p99 / p99.9 of the one-way wait in ms, then Mbit/s on the wire.
 

@@ -23,7 +23,7 @@ What became of them:
 - The three stricter forms that the product passed are on main (`134d436`, `cfd174f`, `f81c52d`).
 - The debt that a restart cleared was a fault of the product. A keeper now saves it in its meta file (`46c5a91`), and the reader's test is on main. The next reading, below, narrows the excuse.
 - The two stricter forms for thin and long links are **not** on main, since the product fails them. They are `6a02b12` and `02d2acd`, on the branch `reader`. The branch `next` has them.
-- Of the two that were not written, the pause is done below. The full link is still open, and `docs/testing.md` lists it.
+- Of the two that were not written, the pause is done below. The full link is still open, and `docs/internals/testing.md` lists it.
 
 ## Sound
 
@@ -109,7 +109,7 @@ A helper who wrote none of them read `6be11d0`, `c8e683a` and `e441453`.
 |---|---|---|
 | A value that a keeper may remember proves nothing (`mayRemember`) | Yes. A node must go on showing what it has shown, whatever its copy holds, so that answer named no holder. The node's own reads are judged as before | **No.** That memory dies with the process, but an answer from before a restart still counted. Now it does not. Any answered write of the key through another still counts, since a record does not show the state in its reply |
 | An island's word needs a stop in the same break (`takesWord`) | Yes, it was too loose | **No.** The break from a dead saver never ends. So after a host's death, a pause of 10 ms earned a new waiver, seconds after a holder had come back. The witness must now have run with no holder, since the node last had one. `TestADeadHostDoesNotLetALaterPauseTakeAnIslandsWord` fails without that |
-| A keeper keeps its debt; each node stops its own count; holders are lost while the write is young; a standby's return | Yes, they were too loose | They only take excuses away. A restarted cache's old debt still counts as a merge's, which is wider than the design. `docs/testing.md` lists that |
+| A keeper keeps its debt; each node stops its own count; holders are lost while the write is young; a standby's return | Yes, they were too loose | They only take excuses away. A restarted cache's old debt still counts as a merge's, which is wider than the design. `docs/internals/testing.md` lists that |
 | `e441453` | It adds a test, and changes no rule | |
 
 ### Seed 6084126 at `dfa00b9`: the checker is wrong

@@ -47,7 +47,7 @@ func (c *checker) elected() {
 	}
 }
 
-// probation is how long a busy host of most of the mesh waits for a better node of another site to keep up; see docs/views.md.
+// probation is how long a busy host of most of the mesh waits for a better node of another site to keep up; see docs/internals/views.md.
 const probation = 5 * time.Second
 
 const (

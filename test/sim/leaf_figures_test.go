@@ -42,7 +42,7 @@ func (s workShare) String() string {
 	return fmt.Sprintf("%6.0f %6.0f %5.1f %5.1f", float64(s.passes)/n, float64(s.packets)/n, float64(s.views)/n, float64(s.trees)/n)
 }
 
-// TestWorkFigures prints the figures of docs/views.md#leaves. Each is for one node, in five seconds.
+// TestWorkFigures prints the figures of docs/internals/views.md#leaves. Each is for one node, in five seconds.
 func TestWorkFigures(t *testing.T) {
 	if *leafFigures == "" {
 		t.Skip("needs -work")

@@ -15,7 +15,7 @@ import (
 	"atoll/test/drill/scenario"
 )
 
-// Each test here shows one of the README's known issues, and is expected to fail. All else in its run must hold.
+// Each test here shows a bug in docs/known-issues.md, and is expected to fail. All else in its run must hold.
 
 // -open is off so that CI passes. Turn it on to work on a known issue.
 var failOpen = flag.Bool("open", false, "let the expected failures fail their tests")

@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// -figures prints the tables of docs/links.md. It is off because it is a measurement, with no gain of its own to
+// -figures prints the tables of docs/internals/links.md. It is off because it is a measurement, with no gain of its own to
 // measure. Turn it on to renew them after a change to links. See journal/decisions/loss-recovery.md.
-var figures = flag.Bool("figures", false, "print the tables in docs/links.md")
+var figures = flag.Bool("figures", false, "print the tables in docs/internals/links.md")
 
 type namedMedium struct {
 	name string

@@ -2,7 +2,7 @@
 // over lossy UDP paths. It does no I/O: packets and the time go in, and
 // packets and events come out, so one seed replays a run exactly.
 //
-// An Endpoint is not safe for concurrent use. docs/links.md has the protocol.
+// An Endpoint is not safe for concurrent use. docs/internals/links.md has the protocol.
 package link
 
 import (

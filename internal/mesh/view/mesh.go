@@ -3,7 +3,7 @@
 // it. The package also chooses the node's neighbours, and probes for the peers
 // that it has lost, so that the graph's islands are the network's islands.
 //
-// It does no I/O, and a Mesh is not safe for concurrent use. docs/views.md has
+// It does no I/O, and a Mesh is not safe for concurrent use. docs/internals/views.md has
 // the protocol.
 package view
 

@@ -1,6 +1,6 @@
 // Package leaf decides when a node may act as a leaf: a cache that only serves its own apps through a keeper.
 // Nearly all of a leaf's passes are for its apps' commands, their answers and proofs of freshness. They need none of the protocol's other parts.
-// docs/views.md#leaves has the role.
+// docs/internals/views.md#leaves has the role.
 package leaf
 
 import "time"

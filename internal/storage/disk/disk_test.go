@@ -176,7 +176,7 @@ func put(t testing.TB, name string, data []byte) disk.FS {
 	return fs
 }
 
-// firstFrame is the opening of a file, built from docs/storage.md alone.
+// firstFrame is the opening of a file, built from docs/internals/storage.md alone.
 func firstFrame(payload []byte) []byte {
 	le, table := binary.LittleEndian, crc32.MakeTable(crc32.Castagnoli)
 	head := le.AppendUint32(nil, uint32(len(payload)))

@@ -1,5 +1,5 @@
 // Package disk keeps a node's files: logs of batches, parcels, a checkpoint,
-// the conflict history and a small meta file. Every call blocks. docs/storage.md has the formats.
+// the conflict history and a small meta file. Every call blocks. docs/internals/storage.md has the formats.
 package disk
 
 import "io"

@@ -1,5 +1,5 @@
 // Command peers measures Atoll, Valkey and etcd one after another on loopback,
-// with one load generator and the same durability. docs/peers.md explains it.
+// with one load generator and the same durability. docs/internals/peers.md explains it.
 package main
 
 import (

@@ -6,7 +6,7 @@
 // stopped, read a Dump from each running node. Then call Check.
 //
 // All times are on one monotonic clock, from any origin. Nodes and keys are
-// indexes. docs/checker.md describes each check.
+// indexes. docs/internals/checker.md describes each check.
 package check
 
 import "time"

@@ -65,7 +65,7 @@ func TestAnotherFormatVersion(t *testing.T) {
 	amidTraffic(t, func(m mesh) {
 		newer := newNode(t, "newer", secret, m[0].ip+meshPort)
 		must(t, newer.command("init").Run())
-		// The first frame is the same in all versions; see docs/storage.md.
+		// The first frame is the same in all versions; see docs/internals/storage.md.
 		path, table := filepath.Join(newer.dir, "meta"), crc32.MakeTable(crc32.Castagnoli)
 		file, err := os.ReadFile(path)
 		must(t, err)

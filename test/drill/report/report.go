@@ -1,5 +1,5 @@
 // Package report turns the facts of a drill into figures, for people and for
-// scripts. It does no I/O but printing. docs/drills.md defines each figure.
+// scripts. It does no I/O but printing. docs/internals/drills.md defines each figure.
 package report
 
 import (

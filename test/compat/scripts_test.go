@@ -102,10 +102,10 @@ func TestWhatOnlyAtollDoesWithScripts(t *testing.T) {
 func TestAUsersRightsHoldInsideAScript(t *testing.T) {
 	compareOnEach(t, func(t *testing.T, connect func() pair, prefix string) {
 		admin := connect()
-		for _, rights := range []string{"+@all -del", "+@scripting +get +set +ping"} {
+		for _, rights := range []string{"+@all -del -memory|usage", "+@scripting +get +set +ping"} {
 			admin.agree(strings.Fields("ACL SETUSER scripter on nopass ~" + prefix + "own %R~" + prefix + "read %W~" + prefix + "write " + rights))
 			connect().agreeTogether(sentences(withRelay("AUTH scripter x; EVAL RELAY 1 ~own SET ~own 1; EVAL RELAY 1 ~own DEL ~own; EVAL RELAY 1 ~other GET ~other;"+
-				"EVAL RELAY 0 GET ~other; EVAL RELAY 1 ~read SET ~read 1; EVAL_RO RELAY 1 ~read GET ~read; EVAL RELAY 1 ~write GET ~write; GET ~own"), prefix)...)
+				"EVAL RELAY 1 ~own MEMORY USAGE ~own; EVAL RELAY 0 GET ~other; EVAL RELAY 1 ~read SET ~read 1; EVAL_RO RELAY 1 ~read GET ~read; EVAL RELAY 1 ~write GET ~write; GET ~own"), prefix)...)
 			admin.agree(strings.Fields("ACL DELUSER scripter"))
 		}
 	})

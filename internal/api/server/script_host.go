@@ -193,6 +193,9 @@ var scriptable = sync.OnceValue(func() (names []string) {
 	for _, cmd := range commands {
 		if cmd.runsInScripts() {
 			names = append(names, cmd.name)
+			for _, sub := range subcommands[cmd.name] {
+				names = append(names, cmd.name+"|"+sub)
+			}
 		}
 	}
 	return names

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,7 +54,11 @@ func (c *conn) noteIfSlow(k *call) {
 
 // loggedArgs shortens a command as Redis does. Those that can carry a password keep only their names.
 func loggedArgs(k *call) (words []string) {
-	if k.cmd.open || k.cmd.name == "acl" || k.cmd.name == "exec" {
+	cmd := k.cmd
+	if cmd.name == "atoll.once" {
+		cmd = cmp.Or(find(k.args[2]), cmd)
+	}
+	if cmd.open || cmd.name == "acl" || cmd.name == "exec" {
 		return []string{k.cmd.name}
 	}
 	for i, arg := range k.args {

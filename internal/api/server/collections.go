@@ -103,10 +103,24 @@ func (p *picks) own() []*collection.Query {
 	return p.queries
 }
 
+// A read of more members than shortWork takes its turn with the other long ones, away from the node's loop.
+const shortWork = 2048
+
 // selectFrom replies from the node's own copy, or reports false if a collection is in the middle of a change.
 func (c *conn) selectFrom(s *store.Store, k *call, tear *fresh.Tear) bool {
-	budget := collection.Budget{Work: collection.MaxWork, Bytes: c.share(maxReplyBytes) + record.MaxValueBytes, Seed: rand.Uint64()}
-	infos := s.Select(k.cmd.keysOf(k.args), k.picks.queries, &budget, tear.Witness())
+	var budget collection.Budget
+	var infos []store.Info
+	within := func(work int) bool {
+		budget = collection.Budget{Work: work, Bytes: c.share(maxReplyBytes) + record.MaxValueBytes, Seed: rand.Uint64()}
+		infos = s.Select(k.cmd.keysOf(k.args), k.picks.queries, &budget, tear.Witness())
+		return budget.Work >= 0 || work == collection.MaxWork
+	}
+	if !within(shortWork) {
+		if c.sock.leave(); !(paced{c: c, deadline: k.arrived + c.server.hold}).through(c.server.gates.long, func() bool { return within(collection.MaxWork) }) {
+			c.refuseRead(errBusy)
+			return true
+		}
+	}
 	if budget.Bytes < 0 {
 		return !c.sound(&collection.Found{Status: collection.TooLarge})
 	}

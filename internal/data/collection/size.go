@@ -11,6 +11,7 @@ const (
 	IndexBytes = 400
 	// stateBytes is about what a key or a row takes in a store, without its name and value.
 	stateBytes = 40
+	maxSamples = 10_000
 )
 
 // size estimates the bytes of the key. It looks at Limit values of a hash, evenly spread, or if that is 0 at as many as it may.
@@ -19,7 +20,7 @@ func (r *run) size(x *Index) {
 	if members > 0 {
 		size += IndexBytes + x.Bytes() + x.bytes + members*(stateBytes-entryBytes) // a row has its name again
 	}
-	if samples := min(cmp.Or(r.Limit, members), members, MaxWork/2); samples > 0 && r.view.Type == record.TypeHash && r.spend(int(samples)) {
+	if samples := min(cmp.Or(r.Limit, members), members, maxSamples); samples > 0 && r.view.Type == record.TypeHash && r.spend(int(samples)) {
 		var values int64
 		for i := range samples {
 			value, _ := r.view.Value(x.at(int(i * members / samples)).name)

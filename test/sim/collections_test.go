@@ -258,3 +258,28 @@ func TestACacheShowsNoMemberGoingBackOnAKeeperThatHasOnlyItsHead(t *testing.T) {
 		b.await(20*time.Second, "all have both", func(m *Machine) bool { return b.contents(m, rosterKey) == "1 2" })
 	})
 }
+
+func TestLargeQueriesGetOnlyAShareOfTheHost(t *testing.T) {
+	onSeeds(t, sixInASite, idle(), func(b bench) {
+		for first := 0; first < 20_000; first += 1000 {
+			var members []string
+			for i := range 1000 {
+				members = append(members, strconv.Itoa(first+i), "")
+			}
+			b.save("a-3", memberOps(record.TypeSet, "all", record.Op{}, members...)...)
+		}
+		q := &collection.Query{Type: record.TypeSet, Keys: [][]byte{[]byte("all"), []byte("all")}, Combine: collection.Difference, Limit: -1}
+		reasons := map[string]int{}
+		for i := range 200 {
+			b.Machine("a-3").Write(&order.Request{Ops: []record.Op{{Kind: record.Gather, Key: fmt.Append(nil, "none", i), Value: q.Append(nil), Cond: record.Derived}},
+				Session: uint32(i + 1), Done: func(o order.Outcome) { reasons[o.Reason]++ }})
+		}
+		b.Run(100 * ms)
+		if b.set("a-3", "plain", "1"); reasons[""] > 20 || reasons[order.Busy] > 0 {
+			b.t.Errorf("a plain write waited for these queries: %v", reasons)
+		}
+		if b.Run(3 * time.Second); reasons[""] < 30 || reasons[""]+reasons[order.Busy] != 200 {
+			b.t.Errorf("they got %v", reasons)
+		}
+	})
+}

@@ -75,11 +75,12 @@ func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.Head) bo
 		})
 }
 
-// query answers q, or else has the request refused and gives nil.
+// query answers q, or else has the request refused or put off, and gives nil. A large one takes its turn with the long scripts.
 func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.Found {
 	var heads []record.Head
 	whole := true
-	budget := collection.Budget{Work: collection.MaxWork, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
+	most := min(collection.MaxWork, s.scripting.spare()/workSteps)
+	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.Latest(key)
 		head := state.Head()
@@ -97,8 +98,19 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		}
 		return v
 	})
-	s.scripting.work += collection.MaxWork - budget.Work
-	switch s.told += (collection.MaxWork - budget.Work) * toldPerWork; {
+	work := most - budget.Work
+	steps := workSteps * min(work, most)
+	if st.op.Kind != record.Select && len(found.Members) <= MaxMovedMembers {
+		steps += opSteps * max(len(found.Members)-1, 0)
+	}
+	if work > most && most < collection.MaxWork || steps > s.scripting.spare() {
+		s.veto = busy
+		return nil
+	} else if !s.scripting.running { // a script pays for its own commands
+		s.scripting.inRequest += steps
+	}
+	s.scripting.work += work
+	switch s.told += work * toldPerWork; {
 	case !whole || !s.hasAllRows(st, q.Keys[:len(heads)], heads...):
 		s.veto = record.Unmerged
 	case found.Status == collection.TooLarge, st.op.Kind != record.Select && len(found.Members) > MaxMovedMembers:

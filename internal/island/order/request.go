@@ -67,7 +67,7 @@ const (
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
 	OnItsWay  = "the key is still on its way from the other side of a merge"
 	Ungranted = "the holder of a share of this stock has yet to agree"
-	Busy      = "the host has too many long scripts to run"
+	Busy      = "the host has too many long scripts or queries to run"
 	// Overran is final.
 	Overran = "the script took too much time or memory, and none of it took effect: the limit is 500,000 steps, and 16 bytes count as one"
 	// OnStock is final for a request of one command.

@@ -127,6 +127,14 @@ func (s *sequencer) lacksRows(st step) bool {
 	return st.op.Kind == record.Open && !s.hasAllRows(&st, [][]byte{st.op.Key}, s.Latest(st.op.Key).Head())
 }
 
+// spare is how many more steps the request being run may take before it must wait its turn.
+func (sc *scripting) spare() int {
+	if sc.onlyShort {
+		return max(shortSteps-sc.inRequest, 0)
+	}
+	return math.MaxInt
+}
+
 // payForScripts ends a run of a request.
 func (s *sequencer) payForScripts() {
 	sc := &s.scripting

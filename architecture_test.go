@@ -129,7 +129,7 @@ func TestTheFilesThatThePageNamesExist(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range regexp.MustCompile(`[\w/]+/\w+\.go`).FindAllString(string(doc), -1) {
-		if _, err := os.Stat("internal/" + name); err != nil {
+		if _, err := os.Stat("internal/" + strings.TrimPrefix(name, "/internal/")); err != nil {
 			t.Error(err)
 		}
 	}

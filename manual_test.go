@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -90,5 +91,25 @@ func TestDeadLinksAreFound(t *testing.T) {
 	})
 	if want := []string{"docs/a.md: #comment", "docs/a.md: b.md", "main.go: docs/a.md#gone", "main.go: docs/b.md"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestTheInternalsNameOnlyFilesThatExist(t *testing.T) {
+	var files []string
+	for _, dir := range []string{".", "*", "*/*", "*/*/*", "*/*/*/*"} {
+		found, _ := filepath.Glob(dir + "/*.go")
+		files = append(files, found...)
+	}
+	pages, _ := filepath.Glob("docs/internals/*.md")
+	for _, page := range pages {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range regexp.MustCompile("`([\\w/]+\\.go)`").FindAllStringSubmatch(string(text), -1) {
+			if !slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix("/"+file, "/"+name[1]) }) {
+				t.Errorf("%s names %s, which does not exist", page, name[1])
+			}
+		}
 	}
 }

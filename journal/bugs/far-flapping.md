@@ -14,7 +14,7 @@ In storm 210200904, two swaps passed for two breaks, and a side left a link that
 
 **Cost.** Up to 120 KiB/s of repeats for each late stream, for 5 s after two breaks.
 
-**Still open.** See the [known failures](../../docs/figures.md#known-failures). After a parting, reads wait 2 s more for the split to be real. To part sooner would make more second hosts.
+**Still open.** See the [known failures](../../docs/known-issues.md). After a parting, reads wait 2 s more for the split to be real. To part sooner would make more second hosts.
 The case itself, with breaks of 1.5 s in every 2.5 on a 500 ms path, is now a race: 3 runs of 4 held, and one went 7.7 s with no write. Proofs get through in each meeting, so the side counts as served,
 while the write of an app that waits for its answer runs into each break. Counting a node's timed-out writes as lack of service was tried and dropped: 2 runs of 8 still took 5.2 and 5.4 s,
 and the simulator showed no gain. The node whose writes time out is often not the one whose link shows the breaks.

@@ -207,3 +207,116 @@ Four drills of faults in the field ran alternately with 0.2.0, each on 8 cores. 
 | The host is behind a thin link | Wrong answers in 2 of 3; 238,000 to 249,000 attempts over 5 s | No wrong answer; 239,000 to 317,000 over 5 s |
 
 **A gap of 1.4 s before a satellite is at the edge of the 5 s promise.** On 8 cores of a busy machine, this release passed 3 of 5 runs. In the others, one or two of 45,000 writes waited 5.1 s from the end of the gap. 0.2.0, in which that site elects a second host, passed 2 of 3 on an idle one.
+
+## Moved from the manual when it was rewritten
+
+Each was measured on the release that it names.
+
+### Faults in the field, on 0.3.0
+
+Each ran once on 0.3.0, and had not run on 0.4.0. They ran on 8 cores of a busy machine. None lost a write or gave a wrong answer. The figures of 0.2.0 are from earlier runs on idle machines.
+
+| Fault | Longest wait | Writes never saved | 0.2.0 |
+|---|---|---|---|
+| A radio fades | 2.3 s | 0 | 0.5 to 1.0 s |
+| A relaying site loses its keepers | 2.0 s | 0.04% | 1.5 to 3.0 s |
+| A radio is swapped for a satellite | 2.7 s | 0 | 3.3 to 4.5 s |
+| The same after a gap of 1.4 s | 5.0 s | 0.1% | 4.0 s, with a second host |
+| A radio drops large packets | 0.3 s | 0 | 12.5 s |
+| A radio gets too thin, and there is a way round | 1.5 s | 0 | 12.5 s |
+| A site's only link gets too thin | **12.6 s** | 9% | 12.5 s |
+| The best node rejoins behind a thin link | **12.6 s** | 15% | 15 s, with wrong answers |
+
+The last two break the 5 s promise. The gap before a satellite is at its edge: 2 of 5 earlier runs waited 5.1 s.
+
+### The Go client
+
+One run before 0.1.0 of `go test ./client -run '^$' -bench Client -benchtime 500ms -keys 2000000`: seven nodes on loopback, with 2 million keys
+of 24 + 64 bytes, on an idle 32-core AMD EPYC. Each call is timed for only half a second, so single figures can be off by a factor of two.
+Figures in brackets are go-redis's, which carries no token and no ID. `Add` is an `INCR` under `ATOLL.ONCE`.
+
+| | On a keeper | On a cache |
+|---|---|---|
+| `SetMany`, keys/s | 420,000 | 281,000 |
+| `GetMany`, keys/s | 786,000 | 258,000 |
+| `Get`, one caller, µs | 63 (68) | 190 (184) |
+| `Set`, one caller, ms | 0.8 (0.8) | 1.1 (0.9) |
+| `MSet` of 10 keys, one caller, ms | 1.0 | 1.0 |
+| `Add`, one caller, ms | 2.0 (0.9) | 1.0 (0.8) |
+| `Get`, 32 callers, calls/s | 129,000 (127,000) | 70,000 (74,000) |
+| `Set`, 32 callers, calls/s | 21,000 (20,200) | 20,800 (20,300) |
+| `MSet` of 10 keys, 32 callers, calls/s | 8,800 | 10,000 |
+| `Add`, 32 callers, calls/s | 20,000 (23,800) | 19,200 (21,800) |
+
+### HTTP
+
+One run before 0.1.0 on an idle 32-core AMD EPYC, with five nodes on loopback and 2 million keys of 24 + 64 bytes:
+`go test ./cmd/atoll -run '^$' -bench FullSize/http`. The Redis protocol is faster, since it pipelines.
+
+| | Keeper | Cache |
+|---|---|---|
+| `GET`: one caller; 32 callers | 0.38 ms; 17,300 a second | 0.52 ms; 15,100 a second |
+| `PUT`: the same | 1.7 ms; 10,400 a second | 1.7 ms; 9,200 a second |
+| A page of 100 keys with values: the same | 0.83 ms; 7,200 a second | 2.4 ms; 1,300 a second |
+| A watch of every key, until `synced` | 5.1 s | 8.9 s |
+
+### Scans and watches
+
+A cache asks its keeper for the keys that its listeners want, with their values, and gets each change once. A keyevent channel or a pattern
+that starts with `*` therefore costs the site's network as much as another keeper does. Past 128 KiB of patterns, a node asks for shorter prefixes.
+
+One run before 0.1.0, on an idle 32-core AMD EPYC, with five nodes on loopback and 2 million keys of 24 + 64 bytes:
+`go test ./internal/api/watch -run '^$' -bench Reads -benchtime 1x`. Times in ms are medians.
+
+| | Keeper | Cache |
+|---|---|---|
+| `SCAN`: a prefix with 100 keys; all keys | 0.15 ms; 1.2 s | 1.3 ms; 6.8 s |
+| `DBSIZE` | 0.08 ms | 0.24 ms |
+| `ATOLL.WATCH` until `synced`: 100 keys; all keys | 2.3 ms; 2.6 s | 2.0 ms; 8.9 s |
+| A `SET` alone; until its notification; until its value in a watch | 1.0 ms; 1.4 ms; 1.4 ms | 1.5 ms; 1.8 ms; 1.6 ms |
+
+These are from one run of `-bench FullSize` before 0.1.0, on the same machine while it was busy.
+
+| | Keeper | Cache |
+|---|---|---|
+| Resident MiB at rest: never scanned; after those scans and watches | 259; 270 | 20; 41 |
+| Pipelined writes/s beside a subscriber of all keys; about 200,000 with none | 183,000 | 146,000 |
+
+In two runs of `-bench Merge` before 0.1.0, a watcher had another site's 200,000 keys 1.7 and 1.8 s after the heal on a keeper, and 3.3 and 5.8 s
+on a cache. In the slowest, its watch fell 2 s behind and was started again.
+
+### Safe retries
+
+An ID takes about 107 bytes on each keeper for 11 to 12 minutes, and 49 in the feed. That of an increment takes 8 bytes more, and on a keeper its key too. These were measured before 0.1.0, with `redis-benchmark -r 2000000` on the third node of three under `atoll up --direct`, on a busy 32-core AMD EPYC.
+
+| Command | `-P 16`, three runs | `-c 1`, median |
+|---|---|---|
+| `INCR` | 116,000 to 119,000 a second | 1.7 ms |
+| `ATOLL.ONCE id INCR` | 75,000 to 92,000 a second, until the limit on IDs | 1.8 ms |
+| `ATOLL.OUTCOME`: `SAVED`; an unused ID | | 1.7 ms; 200 ms |
+
+### The command line
+
+`import` and `restore` keep a compressed copy of the data in `$TMPDIR` while they run. They go at the pace of the slowest site that is connected, and give way to small writes. `--rate 5000` caps the keys a second.
+
+A cache fetches every page from its keeper, so give large jobs to a keeper. These are single runs before 0.1.0 on an idle 32-core AMD EPYC,
+with five nodes on loopback and 2 million keys of 24 + 64 bytes: `go test ./cmd/atoll -run '^$' -bench FullSize`.
+
+| | On a keeper | On a cache | The command's memory |
+|---|---|---|---|
+| `status` | 13 ms | 12 ms | 26 MiB |
+| `restore --discard` | 9.2 s | 12 s | 53 MiB |
+| `import`, CSV of 180 MB, into an empty mesh; three runs | 6.4 to 9.1 s | | 343 MiB |
+| `conflicts`, with one on each of 200,000 keys | 1.8 s | 2.8 s | |
+
+`backup` and `export` read each key with its history. With the same five nodes on four cores, a backup took 8.7 s on a keeper and 30 s on a cache, in 49 MiB.
+
+`restore --overwrite` also reads each key first. With 1 million keys on two shared cores, it took 14% and 23% longer than `--discard` in two runs.
+
+### Conflicts
+
+Storage gives the cost of an entry. Histories are read beside a node's other work, and a keeper remembers about 32 MiB of the long ones that it read last. For a restore or a dismissal the host reads the key's history, and writes that came through the same keeper wait up to 250 ms for that. Past that time the command gets `TRYAGAIN`, and the host reads on for the next try. A list that is too large for one reply comes in pages from `ATOLL.DUMP`; the Go client and the HTTP API do that by themselves. Copying 2 million entries after a step took 1.9 s without the disk (before 0.1.0 on a busy AMD EPYC, from `go test ./internal/storage/store -run '^$' -bench Prune`).
+
+### Metrics and the status
+
+Before 0.1.0, with `curl` on a shared 32-core EPYC, a cache among 400 nodes gave `/metrics` (7 kB) in 2 ms. It gave `/v1/status` (42 kB) in 1 ms, or 75 ms with a survey. Being scraped added 3.5 MiB to its memory.

@@ -12,7 +12,7 @@ import (
 
 // onceOps reads ATOLL.ONCE, which makes a resent write count once. Writes have no ID unless the app gives one, since
 // each takes about 107 bytes on every keeper, and pipelined increments fell from over 116,000 a second to at most
-// 92,000 (docs/retries.md). Use it for any write that may be resent and is not safe to repeat. See
+// 92,000. Use it for any write that may be resent and is not safe to repeat. See
 // journal/decisions/safe-retries.md.
 func onceOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	if err := retry.CheckID(args[1]); err != nil {

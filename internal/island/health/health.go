@@ -1,7 +1,7 @@
 // Package health measures how late a node's loop, disk and feed are, beside its neighbours'.
 // Only a node that is much later than they are gives up its duties. If all are late, none
 // would do better, and each change of host, tree or keeper would add to their load.
-// docs/slow-writes.md has the rules.
+// docs/internals/architecture.md#slow-nodes has the rules.
 package health
 
 import (

@@ -67,7 +67,7 @@ type Env struct {
 	// Send sends one packet, which is valid only during the call.
 	Send func(to netip.AddrPort, packet []byte)
 	Rand *rand.ChaCha8
-	// Wall is the wall clock. It sets the mesh clock only as docs/clocks.md describes.
+	// Wall is the wall clock. It sets the mesh clock only as docs/internals/data.md describes.
 	Wall func() time.Time
 	// Boot names this boot of the machine, in which the times given to the node never start anew. It may be empty.
 	Boot string

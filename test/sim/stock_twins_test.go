@@ -137,3 +137,20 @@ func TestARetryGetsTheAnswerOfTheIslandInWhichItsTakeRan(t *testing.T) {
 		b.expectShares("5")
 	})
 }
+
+// The repeat is given the last units, and does not use them.
+func TestATakeBehindARepeatIsNotRefused(t *testing.T) {
+	withStock(t, func(b bench) {
+		take := []record.Op{takeOp(5)}
+		b.runAtEach(take, "a-2")
+		b.save("a-2", takeOp(1))
+		b.save("c-2", putOp(3))
+		b.Run(time.Second)
+		b.send("a-1", record.Once(nil, []byte("id"), take)...)
+		b.Run(3 * ms)
+		next := b.send("a-0", takeOp(7))
+		if b.Run(500 * ms); next.Fate != order.Saved || next.Results[0].Status != record.Applied {
+			b.t.Errorf("it ended as %+v", next)
+		}
+	})
+}

@@ -7,11 +7,13 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/island/stock"
 )
 
 // hasGrants announces a request's takes, and reports whether none has a holder to wait for.
 func (s *sequencer) hasGrants(steps []step) bool {
 	all := true
+	var last *stock.Want
 	var supplies map[string][]record.Op // since each key's last take
 	for i := range steps {
 		switch st := &steps[i]; st.op.Kind {
@@ -27,10 +29,10 @@ func (s *sequencer) hasGrants(steps []step) bool {
 			fallthrough
 		case record.Take:
 			if st.want == nil {
-				st.want = s.Stocks.Want(s.now, &st.op, st.writer, s.state(st), supplies[string(st.op.Key)])
+				st.want = s.Stocks.Want(s.now, &st.op, st.writer, s.state(st), supplies[string(st.op.Key)], last)
 			}
 			delete(supplies, string(st.op.Key))
-			all = all && st.want.Ready()
+			all, last = all && st.want.Ready(), st.want
 		}
 	}
 	return all

@@ -30,6 +30,7 @@ type deal struct {
 // A Want is a take that waits for its holders.
 type Want struct {
 	account     *account
+	first       *Want // of its request
 	site        string
 	units       int64
 	supplies    []record.Op // that its request runs first
@@ -42,13 +43,17 @@ type Want struct {
 func (w *Want) Ready() bool { return w.ready }
 
 // Want announces a take, or an Uncount, of a key in this state, which some supplies will add to first. Done must follow.
-func (h *Host) Want(now time.Duration, op *record.Op, from record.Writer, state record.State, supplies []record.Op) *Want {
+// before is the last Want of the same request, or nil.
+func (h *Host) Want(now time.Duration, op *record.Op, from record.Writer, state record.State, supplies []record.Op, before *Want) *Want {
 	a := h.accounts[string(op.Key)]
 	if a == nil {
 		a = &account{key: string(op.Key), deals: map[record.Holder]*deal{}}
 		h.accounts[a.key] = a
 	}
 	w := &Want{account: a, site: h.siteOf(from), units: op.Delta, supplies: supplies, until: now + grantWait}
+	if w.first = w; before != nil {
+		w.first = before.first
+	}
 	if op.Kind == record.Uncount {
 		w.units, w.parts = h.toUndo(op, state)
 	}
@@ -78,7 +83,8 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 	for i, share := range ledger {
 		free[i], granted[i] = h.usable(share, a.deals[share.Holder]), h.granted(share, a.deals[share.Holder])
 	}
-	covered := true // and so are all before it
+	covered := true   // and so are all before it
+	var holding *Want // the first that has parts. A repeat leaves its own unused, so only its end shows that later ones get none
 	for _, w := range a.wants {
 		if !w.fits(ledger, free) {
 			w.parts = w.divide(ledger, free)
@@ -88,7 +94,11 @@ func (h *Host) review(now time.Duration, a *account) (woke bool) {
 			free[i], planned[i] = free[i]-part, planned[i]+part
 			covered = covered && planned[i] <= granted[i]
 		}
-		if !w.ready && (covered && (len(w.parts) > 0 || w.units == 0 || !h.awaitsSettlement(a, ledger)) || now >= w.until) {
+		if holding == nil && len(w.parts) > 0 {
+			holding = w
+		}
+		hopeless := func() bool { return (holding == nil || holding.first == w.first) && !h.awaitsSettlement(a, ledger) }
+		if !w.ready && (covered && (len(w.parts) > 0 || w.units == 0 || hopeless()) || now >= w.until) {
 			w.ready, woke = true, true
 		}
 	}

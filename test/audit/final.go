@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -29,8 +30,7 @@ func snapshot(n node, keys []string) (map[string]entry, error) {
 			c.queue(readOf(key).args()...)
 		}
 		for _, key := range batch {
-			whole, _, _ := fieldOf(key)
-			c.queue("ATOLL.CONFLICTS", whole)
+			c.queue("ATOLL.CONFLICTS", strings.TrimSuffix(key, "#0")) // its first field stands for a whole hash
 		}
 		c.flush()
 		values := make([]reply, len(batch))

@@ -53,6 +53,9 @@ func (c *checker) answers() {
 		if o.write() || o.Cmd == "multi" {
 			known = []string{ok, unmet, tryAgain, uncertain}
 		}
+		if o.Cmd == "outcome" && c.Jams && c.phaseAt(o.Start).strains(o.Node) {
+			known = append(known, tryAgain)
+		}
 		if o.Cmd == "once" && strings.Contains(o.Error, "settled as NOT_SAVED") {
 			known = []string{"ERR"}
 		}

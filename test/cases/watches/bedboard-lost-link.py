@@ -67,7 +67,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
     with Mesh(binary, dict(sites=[dict(name="a", nodes=3, ram_gib=[64, 32, 16], lan=dict(rtt="2ms", mbit=300))])) as m:
         program, port = Path(m.dir, "board"), free_port()
         subprocess.run(["go", "build", "-buildvcs=false", "-o", program, "./examples/bedboard"], cwd=os.environ.get("ATOLL_SRC", "."), check=True, timeout=90)
-        until(lambda: m.ask("a-2", "SET", "beds:North", 12) == "OK", 10, "no write")
+        until(lambda: str(m.ask("a-2", "ATOLL.ONCE", "first", "ATOLL.STOCK", "beds:North", "a", 12)) == "12", 10, "no write")
         quiet = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
         started = [subprocess.Popen([program, "-nodes", m.nodes["a-2"]["resp"], "-listen", f"127.0.0.1:{port}"], **quiet)]
         try:
@@ -79,7 +79,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
             time.sleep(3)
             left = m.ask("a-2", "GET", "beds:North")
             relay.silent = not control
-            m.ask("a-2", "SET", "beds:North", 0)
+            m.ask("a-2", "ATOLL.TAKE", "beds:North", left)
             time.sleep(30)
         finally:
             for process in started:

@@ -11,11 +11,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import asyncio
 import os
 import signal
+import time
 
 from lib.fresh import Mesh, SetupFailed, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8), "c": ("hq", 4, "--role", "cache")}
-KEY = os.urandom(400).hex()  # long, so that its packet can be told by its size
+KEY = os.urandom(400).hex()  # long, so that its packets can be told by their size
 COUNT = ("ATOLL.ONCE", "count-7f3a", "INCR", KEY)
 
 
@@ -27,10 +28,13 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
         raise SetupFailed("other roles than planned")
     app, other = await mesh.connect("c"), await mesh.connect("n0")
     proposed, give = asyncio.Event(), mesh.give
+    burst: list[tuple[float, int]] = []  # an idle link cuts the proposal in two
 
     def watch(sender: str, to: str, packet: bytes) -> None:
-        if (sender, to) == ("n0", "n2") and len(KEY) < len(packet) < len(KEY) + 350:
-            proposed.set()
+        if (sender, to) == ("n0", "n2") and len(packet) > len(KEY) / 2:
+            burst[:] = [(at, size) for at, size in burst[-1:] if at > time.monotonic() - 0.01] + [(time.monotonic(), len(packet))]
+            if len(KEY) < sum(size for _, size in burst) < len(KEY) + 350:
+                proposed.set()
         give(sender, to, packet)
 
     mesh.procs["n1"].send_signal(signal.SIGSTOP)

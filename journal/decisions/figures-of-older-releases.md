@@ -320,3 +320,66 @@ Storage gives the cost of an entry. Histories are read beside a node's other wor
 ### Metrics and the status
 
 Before 0.1.0, with `curl` on a shared 32-core EPYC, a cache among 400 nodes gave `/metrics` (7 kB) in 2 ms. It gave `/v1/status` (42 kB) in 1 ms, or 75 ms with a survey. Being scraped added 3.5 MiB to its memory.
+
+### A site feeds at most six others
+
+In virtual time, with 30 sites of 4 nodes, 24 ms apart, and 10,000 writes a second:
+
+| | The host feeds all 29 | It feeds 6 |
+|---|---|---|
+| The host sends | 225 Mbit/s | 61 Mbit/s |
+| The next busiest node | 18 Mbit/s | 49 Mbit/s |
+| A write waits: p50; p99 | 34; 42 ms | 59; 68 ms |
+| Longest wait when the host is killed | 470 ms | 562 ms |
+
+### Planted bugs
+
+`go run ./test/sim/plant` builds the simulator with one bug at a time, and counts the seeds that
+catch it. Of seeds 1 to 400, in release 0.1.0:
+
+| Bug | Caught by | Bug | Caught by |
+|---|---|---|---|
+| Answer before the standby's sync | 243 | Resend what may be ordered | 230 |
+| Skip the seal | 236 | Order a repeat | 102 |
+| Open without reports | 282 | Carry no state along in a merge | 22 |
+| Order before catching up | 0, but a script does | Never offer the tail | 290 |
+| Reuse an origin | 92 | Lead from an empty disk | 2 |
+| Drop a loser | 46 | Ignore the token | 122 |
+| A tail skips the new standby | 167 | A cache forgets what it served | 15 |
+| "No such key" from a partial copy | 3 | | |
+
+Each bug in the read barrier fails some test that CI runs:
+
+| Bug | Of CI's 40 seeds | Tests of `fresh` and `cache` |
+|---|---|---|
+| Ignore freshness | 17 | 2 |
+| Fresh without the records | 5 | 21 |
+| Any break is a split | 2 | 20 |
+| Trust a woken host | 0 | 3 |
+| Waive at once | 0 | 4 |
+| Exempt a debt | 0 | 4 |
+| Forget a wake | 0 | 3 |
+| Bar every key in a late merge | 4 | 0 |
+| Ignore accounts | 0 | 7 |
+| Ignore a silence | 0, but a script does | 1 |
+| A cache trusts any keeper | 0 | 1 |
+
+### The audit on real machines
+
+Before 0.1.0 it ran on six real machines, with partitions, power loss and a wiped machine. Three of the last four records, of about 800,000 commands each, passed.
+The fourth found a cache that listed a conflict which it had just dismissed. That is fixed, and is a script in `caches_test.go`; the fix has not run on real machines.
+
+### The emulator
+
+Before 0.1.0, on a shared 32-core AMD EPYC, it took 1.3 cores for 100,000 packets a second and 4.4 for 500,000, and was late by 0.16 ms at p99
+(`go test ./test/drill/emulator -run - -bench Forwarding -benchtime 1x`). With no core free, that was 5 to 7 ms.
+
+### Beside Valkey, on a slower machine
+
+Three runs before 0.1.0 on a machine half as fast, without etcd, gave lower ratios: 0.9 to 1.3 for writes, 1.1 to 1.3 for writes 32 deep, 0.8 to 0.95 for reads, 5.5 to 6.2 for reads 32 deep,
+and 0.97 for peak memory. So only pipelined reads are twice Valkey's.
+
+### The checker's own cost
+
+With `-run '^$' -bench BigRun -benchtime 1x`, on 4 cores of a shared AMD EPYC, 70 million operations take 27 s and 4.8 GB to check,
+record included. With `-keepers 10`, which makes nine nodes in ten caches, they take 33 s and 5.3 GB. Many faults or one very hot key cost more.

@@ -38,6 +38,7 @@ func (f fates) loss() float64 { return float64(f.lost) / float64(max(f.acked+f.l
 type meter struct {
 	way   time.Duration // of the latest sample
 	least low           // of ways
+	guess time.Duration // of the first sample's queue, which may have been on the way back
 	timed bool          // there has been a sample
 
 	// A train is packets that left together. Its first one's bytes do not count.
@@ -73,7 +74,8 @@ func (m *meter) sample(now time.Duration, p *sent, trip time.Duration, arrived s
 	m.way += time.Duration(int16(arrived-stampOf(sentAt)-stampOf(m.way))) * stampUnit
 	if !m.timed {
 		// Even the first may have met a queue.
-		m.least.reset(now, m.way-max(trip-max(rtt.least(), rtt.standing)*9/8-liveQueue/2, 0))
+		m.guess = max(trip-max(rtt.least(), rtt.standing)*9/8-liveQueue/2, 0)
+		m.least.reset(now, m.way-m.guess)
 	} else if p.held == 0 { // some of a long pass's packets leave before its end
 		m.least.add(now, m.way)
 	}
@@ -92,6 +94,10 @@ func (m *meter) sample(now time.Duration, p *sent, trip time.Duration, arrived s
 	// The least of a few samples still holds some jitter. And the clocks drift, which the round trip does not show.
 	jitter := min(seconds(rtt.spread.Seconds()/math.Sqrt(float64(m.samples))), rtt.least()/16)
 	both := max(m.leastTrip-rtt.least(), 0)
+	if wrong := min(m.leastWay-m.least.get()-both, m.guess); wrong > 0 { // or every later queue on the way back would count as one on the way out
+		m.guess -= wrong
+		m.least.reset(now, m.least.get()+wrong)
+	}
 	out := min(m.leastWay-m.least.get(), both)
 	sending := max(sentAt-m.fromAt, paceQuantum).Seconds()
 	crossing := max(sending+(m.way-m.fromWay).Seconds(), sending/2)
@@ -105,7 +111,7 @@ func (m *meter) sample(now time.Duration, p *sent, trip time.Duration, arrived s
 }
 
 func (m *meter) begin(sentAt time.Duration) {
-	*m = meter{way: m.way, least: m.least, timed: true, trainAt: m.trainAt, train: m.train, fromAt: sentAt, fromWay: m.way, mostWay: m.way, leastWay: never, leastTrip: never}
+	*m = meter{way: m.way, least: m.least, guess: m.guess, timed: true, trainAt: m.trainAt, train: m.train, fromAt: sentAt, fromWay: m.way, mostWay: m.way, leastWay: never, leastTrip: never}
 }
 
 // proves is a rate that the path must have, since the train that ends with the latest sample took no longer.

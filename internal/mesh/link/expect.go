@@ -82,3 +82,8 @@ func (m *feedMemory) rateFor(rtt *roundTrip) float64 {
 	}
 	return m.peak.rate
 }
+
+// firstRate is rateFor on a new link. Nothing says that its path is the one that carried a past burst.
+func (m *feedMemory) firstRate(rtt *roundTrip) float64 {
+	return min(m.rateFor(rtt), max(m.steady, lightRate/lightMargin))
+}

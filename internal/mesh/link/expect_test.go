@@ -23,3 +23,15 @@ func TestOnlyAFeedThatLastedStaysBacklogsFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLinkDoesNotStartAtThePaceOfAPastBurst(t *testing.T) {
+	const burst, feed = 2e6, 2e5
+	w := newWorld(t, 1, thin())
+	a, b := w.add("a"), w.add("b")
+	a.Expect(w.now, burst)
+	a.Expect(w.now, feed)
+	w.connect(a, b)
+	if rate := a.linkTo("b").control.live.rate; rate > 2*feed {
+		t.Errorf("it starts at %.0f bytes a second", rate)
+	}
+}

@@ -71,7 +71,7 @@ func newLink(e *Endpoint, now time.Duration, peer peer, s *session, addr netip.A
 	if l.rtt.long() {
 		l.loss = presumedLoss
 	}
-	l.control = newCongestion(now, e.feed.rateFor(&l.rtt), &l.rtt)
+	l.control = newCongestion(now, e.feed.firstRate(&l.rtt), &l.rtt)
 	l.settle(now)
 	l.watch.lag.add(now, e.wronged(now, peer.identity))
 	l.paths.current = l.paths.add(addr)

@@ -32,6 +32,7 @@ const (
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Queued(peer string, class link.Class) int
+	Discard(peer string, class link.Class, unwanted func(msg []byte) bool)
 }
 
 // Config is fixed for the life of a Merger.

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 
 	"atoll/internal/data/frontier"
@@ -16,6 +17,10 @@ type outbox []byte
 
 func (o *outbox) Send(_ string, _ link.Class, msg []byte) { *o = append(*o, msg[0]) }
 func (o *outbox) Queued(string, link.Class) int           { return 0 }
+
+func (o *outbox) Discard(_ string, _ link.Class, unwanted func([]byte) bool) {
+	*o = slices.DeleteFunc(*o, func(kind byte) bool { return unwanted(lane{}.message(kind)) })
+}
 
 // relaying returns a Merger that has two of a parcel's five chunks from "up", and is getting the rest.
 func relaying(t *testing.T) (*Merger, *outbox, *parcel) {
@@ -54,6 +59,15 @@ func TestAParcelResumesOnlyFromANodeThatIsAhead(t *testing.T) {
 		if string(*out) != sends {
 			t.Errorf("a peer with %d chunks was sent kinds %v", chunks, *out)
 		}
+	}
+}
+
+func TestNoChunkWaitsForAPeerThatHasCancelled(t *testing.T) {
+	m, out, p := relaying(t)
+	deliver(t, m, "down", want{lacks: p.Gives}.encode(lane{}))
+	deliver(t, m, "down", want{}.encode(lane{}))
+	if string(*out) != string([]byte{wire.KindParcel, wire.KindParcelEnd}) {
+		t.Errorf("kinds %v wait", *out)
 	}
 }
 

@@ -33,6 +33,10 @@ func (p port) Queued(peer string, _ link.Class) int {
 	return len(p.queues[[2]string{p.id, peer}]) * 32 << 10
 }
 
+func (p port) Discard(peer string, _ link.Class, unwanted func([]byte) bool) {
+	p.queues[[2]string{p.id, peer}] = slices.DeleteFunc(p.queues[[2]string{p.id, peer}], unwanted)
+}
+
 func (s *star) add(t *testing.T, id, source string) *Merger {
 	r, err := replica.Open(replica.Config{FS: memfs.New(1), Mesh: "m", Node: id})
 	if err != nil {

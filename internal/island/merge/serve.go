@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -37,7 +38,9 @@ func (m *Merger) onWant(now time.Duration, l lane, r *wire.Reader) error {
 	cut := m.cutUpload(now, l)
 	if len(w.lacks) > 0 {
 		m.uploads = append(m.uploads, &upload{lane: l, want: w, askedAt: now})
-	} else if cut {
+	} else if cut { // the peer now gets the chunks by another link, which may share a radio with this one
+		chunk := l.message(wire.KindChunk)
+		m.Links.Discard(l.peer, link.Backlog, func(msg []byte) bool { return bytes.HasPrefix(msg, chunk) })
 		m.Links.Send(l.peer, link.Backlog, l.message(wire.KindParcelEnd))
 	}
 	return nil

@@ -26,3 +26,23 @@ func (t *Tree) Below(id string) (count int) {
 	}
 	return count
 }
+
+// NeedsPath reports whether this node or a peer lags, and the tree crosses between their sites by the path that their own link must be on.
+func (v *View) NeedsPath(t *Tree, peer string) bool {
+	other := v.Member(peer)
+	if other == nil || other.Site == v.Self.Site {
+		return false
+	}
+	for _, ends := range [][2]*Advert{{v.Self, other}, {other, v.Self}} {
+		entry, above := ends[0], ends[0]
+		for above != nil && above.Site == entry.Site {
+			entry, above = above, t.branch(above.ID).parent
+		}
+		if above == nil || above.Site != ends[1].Site || !entry.Lagging() {
+			continue
+		}
+		edge, _ := entry.edge(slices.Index(entry.peers, above.slot), above)
+		return ends == [2]*Advert{entry, above} || !edge.thin.spare && v.graph.joinedWhole(entry.Site, above.Site)
+	}
+	return false
+}

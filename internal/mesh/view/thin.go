@@ -58,7 +58,8 @@ func (m *Mesh) stepThin(now time.Duration) {
 // A thinEdge has a thin path, and that path's cost.
 type thinEdge struct {
 	Edge
-	old bool
+	old   bool
+	whole bool // see joinedWhole
 }
 
 func (g *graph) thinEdges() (edges []thinEdge) {
@@ -68,8 +69,9 @@ func (g *graph) thinEdges() (edges []thinEdge) {
 		}
 		for i, l := range a.Links {
 			if l.HasThinPath() && g.bySlot[a.peers[i]] != nil {
-				both, _ := a.edge(i, g.bySlot[a.peers[i]]) // the other end may find it thin much later
-				edges = append(edges, thinEdge{Edge{a, g.bySlot[a.peers[i]], l.thin.cost}, both.thin.old})
+				b := g.bySlot[a.peers[i]]
+				both, _ := a.edge(i, b) // the other end may find it thin much later
+				edges = append(edges, thinEdge{Edge{a, b, l.thin.cost}, both.thin.old, g.joinedWhole(a.Site, b.Site)})
 			}
 		}
 	}
@@ -78,12 +80,12 @@ func (g *graph) thinEdges() (edges []thinEdge) {
 
 // thinWeight is what a thin path adds to an edge.
 func (g *graph) thinWeight(from, to *Advert, edge Link) (weight time.Duration) {
-	if edge.thin.inUse {
+	if edge.thin.inUse || g.onlyPath(from, to, edge) > 0 {
 		return thinWeight
 	}
 	for _, thin := range g.thin() {
 		switch {
-		case edge.HasThinPath() || !g.shares(from, to, edge, thin.Edge):
+		case edge.HasThinPath() || !thin.shares(from, to, edge):
 		case thin.old:
 			weight = thinWeight - untriedWeight
 		default:
@@ -94,18 +96,39 @@ func (g *graph) thinWeight(from, to *Advert, edge Link) (weight time.Duration) {
 }
 
 // shares guesses whether an edge uses the same path as a thin one. Routes would otherwise try each link of a radio in turn.
-func (g *graph) shares(a, b *Advert, edge Link, thin Edge) bool {
+func (thin thinEdge) shares(a, b *Advert, edge Link) bool {
 	if a.Site != thin.A.Site {
 		a, b = b, a
 	}
 	if a.Site != thin.A.Site || b.Site != thin.B.Site || !slices.Contains(a.peers, thin.B.slot) && !slices.Contains(b.peers, thin.A.slot) {
 		return false
 	}
-	longest := thin.Cost*3/2 + costSlack
-	if !edge.thin.spare && g.linksTo(thin.A, b.Site) > 1 && g.linksTo(thin.B, a.Site) > 1 { // the thin path joins whole sites
-		longest += longestQueue
+	slack := costSlack
+	if thin.whole && !edge.thin.spare {
+		slack += longestQueue
 	}
-	return edge.Cost <= longest && thin.Cost <= edge.Cost*3/2+costSlack
+	return edge.Cost <= thin.Cost*3/2+slack && thin.Cost <= edge.Cost*3/2+slack
+}
+
+// onlyPath is the cost of the thin path that an edge must be on, or 0. All such edges weigh the same, whichever of them
+// have been found thin and whatever queues have added to their costs. A move from one to another would only send everything twice.
+func (g *graph) onlyPath(from, to *Advert, edge Link) time.Duration {
+	for _, thin := range g.thin() {
+		if thin.whole && !edge.thin.spare && (edge.thin.inUse || !edge.HasThinPath()) && thin.shares(from, to, edge) {
+			return thin.Cost
+		}
+	}
+	return 0
+}
+
+// joinedWhole reports whether a path joins two sites, and not just two of their nodes: both ends of some link have other such links.
+func (g *graph) joinedWhole(site, other string) bool {
+	return slices.ContainsFunc(g.core, func(a *Advert) bool {
+		return a != nil && a.Site == site && g.linksTo(a, other) > 1 && slices.ContainsFunc(a.peers, func(slot int32) bool {
+			b := g.bySlot[slot]
+			return b != nil && b.Site == other && g.linksTo(b, site) > 1
+		})
+	})
 }
 
 func (g *graph) linksTo(from *Advert, site string) (count int) {

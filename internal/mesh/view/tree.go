@@ -145,7 +145,9 @@ func (g *graph) grow(root string) *Tree {
 			if local {
 				inside[slot] = weight
 			} else {
-				weight = o.weight + crossingWeight(edge, isEntry, to, p) + g.thinWeight(from, to, edge)
+				thin := g.thinWeight(from, to, edge)
+				edge.Cost = cmp.Or(g.onlyPath(from, to, edge), edge.Cost)
+				weight = o.weight + crossingWeight(edge, isEntry, to, p, thin)
 			}
 			heap.Push(&offers, offer{from, to, o.roundTrip + edge.Cost, weight, 0, p.rank, places[from.slot].rank})
 		}
@@ -172,15 +174,15 @@ func relayWeight(a *Advert) time.Duration {
 
 // crossingWeight is a link's cost plus half as much again for each handicap.
 // Half is what hysteresis lets the costs of two like links differ by.
-func crossingWeight(edge Link, fromEntry bool, to *Advert, p place) time.Duration {
+func crossingWeight(edge Link, fromEntry bool, to *Advert, p place, thin time.Duration) time.Duration {
 	handicaps := time.Duration(min(p.inCell, gateways))
 	if !fromEntry {
 		handicaps++
 	}
-	if to.Standing != Ready || to.Slow() {
+	if to.Standing != Ready && thin == 0 || to.Slow() { // behind a thin link all lapse, one after another
 		handicaps += gateways + 1
 	}
-	weight := edge.Cost + handicaps*(edge.Cost/2+hopWeight) + relayWeight(to)
+	weight := edge.Cost + handicaps*(edge.Cost/2+hopWeight) + relayWeight(to) + thin
 	if edge.Failing {
 		weight += failingWeight
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // plannedView has sites of four, with the links that the plan wants wherever cost is not zero.
-func plannedView(t *testing.T, sites int, cost func(a, b int) time.Duration) *View {
+func plannedView(t *testing.T, sites int, cost func(a, b int) time.Duration, changes ...func(from string, l *Link)) *View {
 	const size = 4
 	name := func(n int) string { return fmt.Sprintf("s%d-%d", n/size, n%size) }
 	m, _ := linkedMesh(t, 1, nil)
@@ -23,6 +23,9 @@ func plannedView(t *testing.T, sites int, cost func(a, b int) time.Duration) *Vi
 		link := func(peer string, cost time.Duration) {
 			l := advert("", 1, peer).Links[0]
 			l.Cost = cost
+			for _, change := range changes {
+				change(a.ID, &l)
+			}
 			a.Links = append(a.Links, l)
 		}
 		for other := range sites * size {
@@ -44,6 +47,25 @@ func plannedView(t *testing.T, sites int, cost func(a, b int) time.Duration) *Vi
 		t.Fatalf("%d members", len(m.View().Members))
 	}
 	return m.View()
+}
+
+func TestTheTreeStaysOnOneLinkOfAThinRadio(t *testing.T) {
+	radio := func(a, b int) time.Duration { return 16 * ms }
+	for _, found := range []string{"s0-0 s1-0", "s0-0 s1-1", "s0-1 s1-0", "s0-0 s1-2"} {
+		for _, queue := range []time.Duration{0, 96 * ms} {
+			v := plannedView(t, 2, radio, func(from string, l *Link) {
+				if from+" "+l.Peer == found {
+					l.thin = thinPath{cost: l.Cost, inUse: true}
+				}
+				if from == "s0-0" && l.Peer == "s1-0" {
+					l.Cost += queue
+				}
+			})
+			if parent := v.Tree("s0-0").Parent("s1-0"); parent != "s0-0" {
+				t.Errorf("with %s found thin and a queue of %v, the gateway's parent is %s", found, queue, parent)
+			}
+		}
+	}
 }
 
 func TestTreeBoundsFanOut(t *testing.T) {

@@ -318,7 +318,7 @@ func (f *Front) setSource(source Source) {
 	}
 	if source.Whole && held.Covers(*f.seen.Load()) && held.Covers(f.inherited.Records) && len(f.debt) == 0 && !f.lanes.openElsewhere(f.ID) {
 		f.served, f.inherited = served{limit: f.served.limit}, Bequest{}
-		f.ahead = nil
+		f.ahead, f.gifts = nil, gifts{open: f.gifts.open}
 		f.direct.Store(true)
 	}
 }

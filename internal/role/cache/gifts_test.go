@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 func TestACacheGivesNothingBackToAKeeperThatIsFirstInANewEpoch(t *testing.T) {
@@ -18,5 +20,16 @@ func TestACacheGivesNothingBackToAKeeperThatIsFirstInANewEpoch(t *testing.T) {
 	s.cache.want("beds", "38")
 	if s.cache.Give(s.now); s.cache.gifts.open > 0 {
 		t.Error("it sent a write")
+	}
+}
+
+func TestANodeWhoseCopyHasAllThatItShowedOwesNoGifts(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	s.second.from.Node = "first"
+	s.run(stepTime)
+	s.second.gifts.dueAt = s.now
+	s.second.from.Node = "second"
+	if a := s.second.begin(Read{Query: &store.Query{Listing: store.Keys, Match: glob.NewSet("*"), Limit: 10}})(); a.Refusal != "" {
+		t.Error("a scan was refused:", a.Refusal)
 	}
 }

@@ -118,7 +118,7 @@ var rules = []rule{
 				return fmt.Sprintf("%s to %s (%.0f%%)", l.FromSite, l.ToSite, 100**l.Loss)
 			})
 		}},
-	{"thin_path", Degraded, "Writes go another way if there is one. If not, mend the link or take it down, so that each side serves by itself.",
+	{"thin_path", Degraded, "Writes go another way if there is one. If not, the site behind it serves across that link, as far as it has room, and its copies fall behind. Mend the link.",
 		func(s *Status) string {
 			return naming("Too slow for the writes: a path from ", s.ThinPaths, func(sites string) string { return sites })
 		}},

@@ -59,6 +59,7 @@ const (
 	KindPresent
 
 	KindPackedBatch // package feed
+	KindNarrow
 
 	KindCount // package fresh
 	KindTally

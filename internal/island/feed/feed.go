@@ -28,6 +28,7 @@ type Links interface {
 	Queued(peer string, class link.Class) int
 	Discard(peer string, class link.Class, unwanted func(msg []byte) bool)
 	SetPaused(peer string, paused bool)
+	Narrow(peer string) bool
 	Peer(id string) (link.Info, bool)
 }
 
@@ -43,6 +44,8 @@ type Config struct {
 	Owed func() frontier.Frontier
 	// Synced reports whether peer, as this node's standby, has a batch in its tail.
 	Synced func(peer string, span frontier.Range) bool
+	// Above reports whether the parent is of another site, and gets a batch from the host.
+	Above func(span frontier.Range) bool
 }
 
 // A Feed is one node's part of the tree. It guarantees:
@@ -61,8 +64,8 @@ type Feed struct {
 	recent recent
 	saving float64 // see Saving
 
-	reach  reach
-	paused bool // see Pause
+	reach reach
+	pause pause // as asked of the parent
 
 	source     source // see resume.go
 	resumption resumption
@@ -89,12 +92,16 @@ type edge struct {
 	asked    frontier.Frontier // in an unanswered request to resend
 	askAfter time.Duration
 	sentLate frontier.Frontier // queued for the peer since its last such request
-	paused   bool              // the peer wants no live batches
+	pause                      // as the peer has asked
 	rate     uint64            // its Rate
+
+	narrowAt, toldNarrowAt time.Duration // see tellNarrow
 }
 
 // New returns a Feed with no neighbours.
-func New(cfg Config) *Feed { return &Feed{Config: cfg} }
+func New(cfg Config) *Feed {
+	return &Feed{Config: cfg, recent: recent{answers: map[uint64]*answers{}}}
+}
 
 func (f *Feed) edge(peer string) *edge {
 	for _, e := range f.edges {
@@ -179,9 +186,12 @@ func (f *Feed) subscribe(now time.Duration, parent string, missed frontier.Front
 	if f.parent != "" {
 		f.Links.Send(f.parent, link.Feed, []byte{wire.KindUnsubscribe})
 	}
+	f.pause.serial++
 	if f.parent = parent; parent != "" {
-		f.Links.Send(parent, link.Feed, missed.Append([]byte{wire.KindSubscribe}))
+		f.Links.Send(parent, link.Feed, f.pause.append(missed.Append([]byte{wire.KindSubscribe})))
 		f.addEdge(now, parent)
+	} else { // no link is to blame for what it now misses
+		f.reach.proofs = nil
 	}
 	f.pruneEdges(now)
 }
@@ -208,6 +218,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		return nil
 	case kind == wire.KindSubscribe:
 		f.onSubscribe(now, peer, frontier.Read(r))
+		f.readPause(f.edge(peer), r)
 	case kind == wire.KindResend:
 		return f.onResend(now, peer, r)
 	case e == nil && len(f.edges) == 0: // this node has left the feed
@@ -223,8 +234,10 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		f.pruneEdges(now)
 	case kind == wire.KindOffer:
 		e.offers, e.recent, e.wants = frontier.Read(r), frontier.Read(r), frontier.Read(r)
-		e.paused, e.rate = r.Bool(), r.Uint()
-		f.changed = true
+		f.readPause(e, r)
+		e.rate, f.changed = r.Uint(), true
+	case kind == wire.KindNarrow:
+		e.narrowAt, f.changed = now, true
 	case kind == wire.KindResent:
 		f.onResent(now, e)
 	}
@@ -286,7 +299,7 @@ func (f *Feed) spread(now time.Duration, b record.Batch, msg []byte) {
 			continue
 		case f.Synced(e.peer, span):
 			f.Links.Send(e.peer, link.Feed, span.Append([]byte{wire.KindCommitted}))
-		case !f.live(e), f.reach.lost && e.peer == f.parent && msg != nil: // its offers are as late as the feed
+		case !f.live(e), e.peer == f.parent && f.Above(span): // its offers may be as late as the feed
 			continue
 		case !late(msg):
 			if msg == nil {

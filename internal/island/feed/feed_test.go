@@ -32,11 +32,13 @@ type node struct {
 	tree       *tree
 	id         string
 	stalled    bool // its links carry nothing away
+	starved    bool // that is no fault of theirs
 	linkPaused bool
 	queue      []message
 	sent       map[byte]int      // bytes, by kind
 	owed       frontier.Frontier // by its reads
 	foreign    frontier.Frontier
+	above      frontier.Frontier
 	standby    string
 	roundTrip  time.Duration     // of its links
 	gaps       frontier.Frontier // left for a parcel
@@ -59,7 +61,8 @@ func newChain(t *testing.T, size int) (*tree, []*node) {
 			t.Fatal(err)
 		}
 		n.Feed = New(Config{Links: n, Replica: r, Urgent: func(record.Batch) bool { return false }, CanWait: func(time.Duration) bool { return len(n.owed) == 0 },
-			Owed: func() frontier.Frontier { return n.owed }, Synced: func(peer string, _ frontier.Range) bool { return peer == n.standby }})
+			Owed: func() frontier.Frontier { return n.owed }, Synced: func(peer string, _ frontier.Range) bool { return peer == n.standby },
+			Above: func(span frontier.Range) bool { return n.above.HasRange(span) }})
 		if w.nodes = append(w.nodes, n); i > 0 {
 			n.SetParent(w.now, w.nodes[i-1].id)
 		}
@@ -88,6 +91,10 @@ func (n *node) Queued(peer string, class link.Class) (size int) {
 
 func (n *node) Discard(peer string, class link.Class, unwanted func([]byte) bool) {
 	n.queue = slices.DeleteFunc(n.queue, func(m message) bool { return m.to == peer && m.class == class && unwanted(m.data) })
+}
+
+func (n *node) Narrow(peer string) bool {
+	return n.stalled && !n.starved && n.Queued(peer, link.Feed) > 0
 }
 
 func (n *node) SetPaused(_ string, paused bool) { n.linkPaused = paused }

@@ -47,6 +47,7 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	f.noteOwed(now)
 	for _, e := range f.edges {
 		f.Links.SetPaused(e.peer, e.paused && !f.reach.lost) // or the fault may lie further up
+		f.tellNarrow(now, e)
 		f.offer(now, e, offers.Union(f.passable(e)))
 		expected = expected.Union(e.asked)
 	}
@@ -168,7 +169,11 @@ func (f *Feed) offer(now time.Duration, e *edge, offers frontier.Frontier) {
 	if now-e.toldAt >= wait && !f.resumption.awaits(e.peer) && f.Links.Queued(e.peer, link.Feed) < maxQueuedBytes {
 		e.told, e.toldWants, e.toldAt = offers, wants, now
 		msg := wants.Append(f.recent.covers.Append(offers.Append([]byte{wire.KindOffer})))
-		f.Links.Send(e.peer, link.Feed, wire.AppendUint(wire.AppendBool(msg, f.paused && e.peer == f.parent), uint64(f.Rate())))
+		class, paused := link.Feed, f.pause.paused && e.peer == f.parent
+		if paused {
+			class = link.Control
+		}
+		f.Links.Send(e.peer, class, wire.AppendUint(pause{paused, f.pause.serial}.append(msg), uint64(f.Rate())))
 	}
 }
 

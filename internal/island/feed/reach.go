@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
+	"atoll/internal/mesh/link"
 )
 
-// Proofs and batches come down the same links, and proofs go first. A node that is short of processor time gets both late.
-// So if proofs keep coming and the batches that they name do not, a link on the way cannot carry the feed.
+// Proofs and batches come down the same links, and proofs go first. So they show a node how far behind the feed is.
+// That may be for want of processor time, which another keeper would only add to. So the sender on some link must have found that one full, too.
 
 // outOfReachAfter leaves half of a lease in which to turn to another keeper.
 const outOfReachAfter = fresh.MaxAge / 2
@@ -57,18 +59,21 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 	r.proofs = append(r.proofs, p)
 
 	resend := 2 * route.RoundTrip // a lost packet takes that to come again
-	recent, oldest := r.before(outOfReachAfter/3+resend), r.before(outOfReachAfter+resend)
+	newest, recent, oldest := r.before(outOfReachAfter/10+route.RoundTrip), r.before(outOfReachAfter/3+resend), r.before(outOfReachAfter+resend)
 	if route.ForMost {
 		oldest = r.before(fresh.MaxAge + resend)
 	}
 	var behind bool
 	switch {
-	case recent < 0:
-		behind = r.lost || route.Thin
+	case recent < 0 && (r.lost || route.Thin):
+		behind = true
 	case r.lost:
 		behind = !f.caughtUp(r.proofs[recent])
-	case route.Thin || !route.ForMost && f.slow(r.proofs[recent]):
-		behind = !f.arrived(r.proofs[recent])
+	case route.Thin && f.Replica.FillsGaps():
+		behind = !f.Replica.Accepted().Covers(r.proofs[recent].holds.Intersect(live))
+	case newest < 0, !route.Thin && !f.narrowAbove(now):
+	case !route.ForMost && f.slow(r.proofs[newest]):
+		behind = !f.arrived(r.proofs[newest])
 	default:
 		behind = oldest >= 0 && !f.arrived(r.proofs[oldest])
 	}
@@ -77,6 +82,19 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 	}
 	r.lost = behind || r.lost && r.clock-r.behindAt < outOfReachAfter // it may only be a lull
 	r.proofs = slices.Delete(r.proofs, 0, max(oldest, 0))
+}
+
+// tellNarrow keeps telling a child that the feed waits for a full link on its way.
+func (f *Feed) tellNarrow(now time.Duration, e *edge) {
+	if e.child && !e.paused && now-e.toldNarrowAt >= askBackoff && (f.reach.lost || f.narrowAbove(now) || f.Links.Narrow(e.peer)) {
+		e.toldNarrowAt = now
+		f.Links.Send(e.peer, link.Control, []byte{wire.KindNarrow})
+	}
+}
+
+func (f *Feed) narrowAbove(now time.Duration) bool {
+	e := f.edge(f.parent)
+	return e != nil && e.narrowAt != 0 && now-e.narrowAt < outOfReachAfter/2
 }
 
 // Follow notes a new epoch, whose feed need not bring what the last one's proofs named.
@@ -103,13 +121,4 @@ func (f *Feed) slow(p proof) bool {
 
 func (f *Feed) caughtUp(p proof) bool {
 	return f.Replica.Held().Covers(p.holds) || !f.Replica.FillsGaps() && f.arrived(p)
-}
-
-// Pause has the parent send no live batches, or send them again. The node meanwhile asks for
-// what it lacks, and that takes only what the link has left.
-func (f *Feed) Pause(now time.Duration, paused bool) {
-	if paused != f.paused && f.parent != "" {
-		f.addEdge(now, f.parent)
-	}
-	f.paused = paused
 }

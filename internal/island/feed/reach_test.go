@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ func host(a, b *node, d time.Duration, saved, carried int) {
 		}
 		w.run(5 * stepTime)
 		all := a.queue
+		slices.SortStableFunc(all, func(a, b message) int { return int(a.class) - int(b.class) })
 		a.queue = all[:min(carried, len(all))]
 		a.transmit()
 		a.queue = all[min(carried, len(all)):]
@@ -52,6 +54,15 @@ func TestAFeedThatALinkCannotCarryPausesUntilTheNodeHasCaughtUp(t *testing.T) {
 	late := a.sent[wire.KindLateBatch]
 	if host(a, b, time.Second, 10, 100); b.OutOfReach() || a.sent[wire.KindLateBatch] > late {
 		t.Error("the live feed did not start again")
+	}
+}
+
+func TestAFeedThatABusyNodeHoldsUpStaysInReach(t *testing.T) {
+	a, b := steadyPair(t)
+	a.starved = true
+	host(a, b, time.Second, 10, 100)
+	if host(a, b, 3*time.Second, 10, 4); b.OutOfReach() {
+		t.Fatal("the feed counts as out of reach")
 	}
 }
 
@@ -102,5 +113,30 @@ func TestBatchesWaitForAFormerChildOnlyIfTheTreeHasTurned(t *testing.T) {
 		if queued := a.Queued("b", link.Feed); queued > 10_000 != (parent == "b") {
 			t.Errorf("with the parent %q, %d bytes wait", parent, queued)
 		}
+	}
+}
+
+func TestAPauseDropsTheWaitingBatchesAndOutlastsAnOfferThatItPassed(t *testing.T) {
+	a, b := steadyPair(t)
+	b.stalled = true
+	a.save(1, 20, 1000)
+	a.tree.run(offerEvery)
+	passed := b.queue
+	b.queue, b.stalled = nil, false
+	b.Pause(b.tree.now, true)
+	a.tree.run(5 * stepTime)
+	b.queue = passed
+	a.save(1, 5, 1000)
+	if queued := a.Queued("b", link.Feed); len(passed) == 0 || queued > 1000 {
+		t.Errorf("after %d late messages, %d bytes of the live feed wait", len(passed), queued)
+	}
+}
+
+func TestNoBatchGoesBackUpToTheHostsSide(t *testing.T) {
+	_, nodes := newChain(t, 2)
+	b := nodes[1]
+	b.above = epochsOwn
+	if b.save(1, 5, 1000); b.sent[wire.KindBatch]+b.sent[wire.KindPackedBatch] > 0 {
+		t.Error("it was sent as live feed")
 	}
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"maps"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -18,6 +19,8 @@ type recent struct {
 	batches []recentBatch
 	bytes   int
 	covers  frontier.Frontier
+	expired int                 // batches, ever
+	answers map[uint64]*answers // by the tickets that have been asked for
 }
 
 type recentBatch struct {
@@ -47,6 +50,7 @@ func (r *recent) expire(now time.Duration) {
 		r.bytes -= len(r.batches[0].data)
 		r.covers = r.covers.Minus(frontier.Of(r.batches[0].span))
 		r.batches[0] = recentBatch{}
-		r.batches = r.batches[1:]
+		r.batches, r.expired = r.batches[1:], r.expired+1
 	}
+	maps.DeleteFunc(r.answers, func(_ uint64, a *answers) bool { return a.read <= r.expired })
 }

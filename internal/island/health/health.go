@@ -135,6 +135,8 @@ type Copy struct {
 	Cut   bool          // it may lack anything, whatever Lag says
 	// Hosted says that the island has a working host. With none no keeper could do better, so none begins to lag with time alone.
 	Hosted bool
+	// OutOfReach says that a link between sites cannot carry the feed, which is no fault of this node.
+	OutOfReach bool
 }
 
 // Step comes in each whole pass.
@@ -166,7 +168,7 @@ func (m *Monitor) watchFeed(now, ran time.Duration, c Copy) {
 	} else {
 		m.keepsUp = !c.Cut && c.Lag < fresh.MaxAge*3/4
 	}
-	if c.Cut || !c.Hosted {
+	if c.Cut || !c.Hosted || c.OutOfReach {
 		return
 	}
 	if m.gauge.note(now, feed, c.Lag); !m.keepsUp {

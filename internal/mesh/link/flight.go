@@ -63,7 +63,7 @@ func (l *link) onAck(now time.Duration, a ack) {
 	f := &l.flight
 	if a.waited+l.e.waited > busyEnd {
 		l.settle(now)
-		l.gauge.calm = fates{}
+		l.gauge.calm, l.gauge.busyAt = fates{}, now
 	}
 	progress, newestAt := false, time.Duration(0)
 	for n := f.first; n <= a.largest; n++ {

@@ -58,7 +58,9 @@ type gauge struct {
 	delivered  int           // bytes since, in any order
 	behind     int           // spans in a row
 	blindUntil time.Duration
-	paused     bool // see SetPaused
+	busyAt     time.Duration // see busyEnd
+	paused     bool          // see SetPaused
+	shared     bool          // see SetShared
 	peerFeed   float64
 
 	calm   fates // lately, while no queue or busy node could explain a loss
@@ -89,6 +91,21 @@ func (e *Endpoint) SetPaused(peer string, paused bool) {
 	if l := e.linkTo(peer); l != nil {
 		l.gauge.paused = paused
 	}
+}
+
+// SetShared says that a site needs all of the path that a link is on, perhaps through another link. No trial then fills it.
+func (e *Endpoint) SetShared(peer string, shared bool) {
+	if l := e.linkTo(peer); l != nil {
+		l.gauge.shared = shared
+	}
+}
+
+// Narrow reports that batches wait for a path which was found full at about the feed's rate, or less. That is known
+// a second before the path is judged thin. A queue that is only due to a busy node at either end does not count.
+func (e *Endpoint) Narrow(peer string) bool {
+	l := e.linkTo(peer)
+	return l != nil && l.out[Feed].unsent() > 0 && e.now < l.control.knownUntil && e.now >= l.gauge.busyAt+settleTime &&
+		l.control.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
 }
 
 // late reports whether a write or a batch has been on its way for a span.
@@ -166,7 +183,7 @@ func (l *link) stepTrial(now time.Duration) time.Duration {
 	rate := trialMargin * max(l.e.feed.packed(), l.gauge.peerFeed)
 	if t.path != l.paths.current { // the feed may be low only because the path in use is thin too
 		rate = max(rate, trialMargin*l.paths.current.width())
-	} else if l.crowded() || l.out[Backlog].unsent() > 0 { // its own traffic shows what it carries
+	} else if l.gauge.shared || l.crowded() || l.out[Backlog].unsent() > 0 { // its own traffic shows what it carries
 		l.endTrial(now, l.control.total > rate*trialMargin && !l.gauge.lossy())
 		return never
 	}

@@ -104,7 +104,7 @@ func (c *caller) reply(now time.Duration, j *job, res *result) {
 		d.due, c.sendBy = append(d.due, c), by
 	}
 	before := len(c.results)
-	if res.spared = j.spared; c.thin && j.ops != nil {
+	if res.spared, res.answer = j.spared, j.answer; c.thin && j.ops != nil {
 		res.readings = res.readings.withoutValues(j.ops)
 	}
 	if c.results = appendResult(c.results, id, res); len(c.results)-before > link.MaxMessage*3/4 {

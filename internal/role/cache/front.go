@@ -42,8 +42,9 @@ type Config struct {
 	Lease     *fresh.Lease
 	Requester *order.Requester
 	MeshTime  func(now time.Duration) int64
-	Clock     func(now time.Duration) record.Clock // for deadlines
-	TellBelow func(msg []byte)                     // the keepers that get the feed through this node
+	Clock     func(now time.Duration) record.Clock             // for deadlines
+	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
+	TellBelow func(msg []byte)                                 // the keepers that get the feed through this node
 }
 
 // A Source is where a Front sends its jobs.
@@ -51,6 +52,7 @@ type Source struct {
 	Node  string // this node's ID for its own copy; "" if there is none
 	Whole bool   // that node has a whole copy, so it will not pass them on
 	Keeps bool   // this node has one too, and will fall back on it
+	Ahead bool   // the feed does not reach this node in time, and that node is nearer to the host
 	Thin  bool   // the link to that node cannot carry the feed
 }
 
@@ -256,6 +258,9 @@ func (f *Front) Step(now time.Duration, source Source, hopeless bool) (next time
 	f.stepDebt(now)
 	if source.Node != f.ID {
 		f.endDirect(now)
+	}
+	if source.Ahead && !f.source.Ahead {
+		f.claimAnswers(now)
 	}
 	f.setSource(source)
 	f.hopeless, f.now, f.budget = hopeless, now, budget{}

@@ -57,6 +57,9 @@ type job struct {
 	from    order.Session
 	place   int // in lanes.present, or -1 once its source is a former one
 
+	claim  order.Claim // whose answer a read is to bring
+	answer []byte      // its results
+
 	keyRoom  [][]byte
 	byteRoom []byte
 }
@@ -114,6 +117,8 @@ func (f *Front) end(now time.Duration, j *job, res result) {
 		j.caller.reply(now, j, &res)
 	case j.write != nil:
 		j.write.Done(res.Outcome)
+	case j.claim.Seq > 0:
+		f.endClaim(now, j, &res)
 	default:
 		a := j.read.answer(&res)
 		if j.read.Peek {

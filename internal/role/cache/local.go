@@ -83,7 +83,7 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		f.end(now, j, refusal(BelowFloor))
 	case j.ops != nil:
 		f.writeLocally(now, j, j.follows.Union(b.floor), partial)
-	case !f.Lease.Fresh(now) || j.atomic && !intact:
+	case !f.Lease.Fresh(now) || j.atomic && !intact || j.claim.Seq > 0 && !f.findAnswer(j):
 		return false
 	case (j.query != nil || j.queries != nil) && partial:
 		f.end(now, j, refusal(noKeeper))

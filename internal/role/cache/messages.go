@@ -15,10 +15,13 @@ import (
 )
 
 // The flags of a read of keys.
-const asksConflicts, asksAtomic, asksPresence, asksMembers = 1, 2, 4, 8
+const asksConflicts, asksAtomic, asksPresence, asksMembers, asksAnswer = 1, 2, 4, 8, 16
 
 // asksWrite stands in their place for a write, and givesReadings where a result has its fate, if it has nothing but readings.
 const asksWrite, givesReadings = 0x40, 0x40
+
+// givesAnswer and a claimed answer come ahead of the fate.
+const givesAnswer = 0x20
 
 // What a read of histories may do besides.
 const takesSnapshot, releasesSnapshot = 1, 2
@@ -53,10 +56,16 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	if j.presence {
 		asks |= asksPresence
 	}
+	if j.claim.Seq > 0 {
+		asks |= asksAnswer
+	}
 	if j.queries != nil {
 		b = wire.AppendList(append(b, asks|asksMembers), j.queries, (*collection.Query).Append)
 	} else {
 		b = append(b, asks)
+	}
+	if j.claim.Seq > 0 {
+		b = wire.AppendUint(wire.AppendFixed(b, j.claim.Ticket), j.claim.Seq)
 	}
 	if j.conflicts {
 		b = wire.AppendBytes(wire.AppendBool(wire.AppendBool(b, j.part.Count), j.part.Paged), j.part.After)
@@ -89,6 +98,9 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 			r.Own()
 			j.queries = wire.ReadList(r, collection.ReadQuery)
 		}
+		if asks&asksAnswer != 0 {
+			j.claim = order.Claim{Ticket: r.Fixed(), Seq: r.Uint()}
+		}
 		if j.conflicts, j.atomic, j.presence = asks&asksConflicts != 0, asks&asksAtomic != 0, asks&asksPresence != 0; j.conflicts {
 			j.part = store.Part{Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint()}
 			does := r.Byte()
@@ -104,13 +116,16 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 }
 
 func appendResult(b []byte, id uint64, res *result) []byte {
+	if b = wire.AppendUint(b, id); res.answer != nil {
+		b = wire.AppendBytes(append(b, givesAnswer), res.answer)
+	}
 	if res.page != nil {
-		return appendPage(wire.AppendBool(append(wire.AppendUint(b, id), givesPage), res.dated), res.page)
+		return appendPage(wire.AppendBool(append(b, givesPage), res.dated), res.page)
 	}
 	if res.Fate == order.Saved && len(res.Results)+len(res.histories)+len(res.spared)+len(res.found) == 0 && !res.dated && !res.bare {
-		return res.readings.append(append(wire.AppendUint(b, id), givesReadings))
+		return res.readings.append(append(b, givesReadings))
 	}
-	b = append(wire.AppendUint(b, id), byte(res.Fate))
+	b = append(b, byte(res.Fate))
 	if res.Fate != order.Saved {
 		return wire.AppendBytes(wire.AppendBytes(b, res.Reason), res.ID)
 	}
@@ -133,6 +148,9 @@ func appendResult(b []byte, id uint64, res *result) []byte {
 // readResult reuses the names in last, which is the sender's last saved write.
 func readResult(r *wire.Reader, last *order.Outcome) (id uint64, res result) {
 	id, res.Fate = r.Uint(), order.Fate(r.Byte())
+	if byte(res.Fate) == givesAnswer {
+		res.answer, res.Fate = slices.Clone(r.Bytes()), order.Fate(r.Byte())
+	}
 	if byte(res.Fate) == givesReadings {
 		res.Fate, res.readings = order.Saved, readReadings(r)
 		return id, res

@@ -29,6 +29,7 @@ type result struct {
 	held  frontier.Frontier
 
 	spared frontier.Frontier // on a link: the job's
+	answer []byte            // likewise
 }
 
 // fits reports whether a saved result has the parts that j asked for.

@@ -225,6 +225,8 @@ func (f *Front) onResults(now time.Duration, peer string, r *wire.Reader, packed
 			k.ration.noteRead(j.rationed(), left-r.Len(), now-j.sentAt-roundTrip, f.sent.rationed)
 		} else if packed && j.ops != nil {
 			res.readings = res.readings.withValues(j.ops)
+		}
+		if j.answer = res.answer; packed && (j.ops != nil || j.answer != nil) {
 			f.noteSaved(j, &res)
 		}
 		if j.ops == nil && res.Fate == order.Saved && !trusted {

@@ -144,7 +144,7 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.standstill.OnTally(peer, r)
 	case wire.KindProof:
 		return n.onProof(now, peer, r)
-	case wire.KindSubscribe, wire.KindUnsubscribe, wire.KindOffer, wire.KindBatch, wire.KindPackedBatch, wire.KindLateBatch, wire.KindResend, wire.KindResent, wire.KindCommitted:
+	case wire.KindSubscribe, wire.KindUnsubscribe, wire.KindOffer, wire.KindBatch, wire.KindPackedBatch, wire.KindNarrow, wire.KindLateBatch, wire.KindResend, wire.KindResent, wire.KindCommitted:
 		return n.feed.Message(now, peer, msg)
 	case wire.KindWant, wire.KindParcel, wire.KindChunk, wire.KindParcelEnd, wire.KindCredit:
 		return n.merger.Message(now, peer, kind, r)

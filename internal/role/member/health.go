@@ -19,7 +19,8 @@ func (n *Node) stepHealth(now time.Duration) view.Standing {
 	grace := n.grace(view.Ready)
 	lag, ok := n.lease.Lag(now, grace)
 	ok = ok && now-lag > n.lastAlone
-	n.health.Step(now, n.view, health.Copy{Whole: n.whole(), Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace})
+	n.health.Step(now, n.view, health.Copy{Whole: n.whole(), Lag: lag, Cut: !ok || !n.whole(), Hosted: n.elector.Open() && now-n.followedAt > grace,
+		OutOfReach: n.feed.OutOfReach() && n.route.thin})
 	n.mesh.AnnounceHealth(n.ownHealth())
 
 	_, hosting := n.duty.(*order.Host)

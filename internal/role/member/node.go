@@ -225,7 +225,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.requester = order.NewRequester(order.RequesterConfig{Replica: n.replica, Rand: n.rand, SendUp: n.sendUp})
 	n.requester.Floors.Own = n.writer
 	n.feed = feed.New(feed.Config{Links: n.links, Replica: n.replica, Urgent: n.requester.Expects, CanWait: n.lease.Ample,
-		Owed: n.readsWaitFor, Synced: n.standbyHas})
+		Owed: n.readsWaitFor, Synced: n.standbyHas, Above: n.comesFromAbove})
 	n.wireCredit()
 	n.merger = merge.New(merge.Config{Links: n.links, Replica: n.replica, Rand: n.rand, Log: n.env.Log, Recent: n.feed.Recent, InTree: n.feed.InTree,
 		BesideTree: n.besideTree,
@@ -236,7 +236,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.standstill = fresh.Standstill{Links: n.links, Barrier: n.barrier}
 	n.front = cache.NewFront(cache.Config{ID: n.cfg.ID, Memory: cmp.Or(n.cfg.CacheBytes, cache.DefaultMemory), Links: n.links,
 		Replica: n.replica, Barrier: n.barrier, Lease: n.lease, Requester: n.requester, MeshTime: n.clock.Now, Clock: n.deadlineClock,
-		TellBelow: n.tellBelow})
+		Answer: n.feed.Answer, TellBelow: n.tellBelow})
 	n.desk = cache.NewDesk(n.front)
 	n.wireRetries()
 	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}

@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/feed"
 	"atoll/internal/island/fresh"
@@ -23,7 +24,6 @@ func (n *Node) noteReach(now time.Duration, p fresh.Proof) {
 	n.feed.Proved(now, p.Holds, o.Own(), feed.Route{RoundTrip: n.route.roundTrip, Thin: n.route.thin, ForMost: n.route.forMost})
 	if is := n.feed.OutOfReach(); is && !was {
 		n.env.Log.Warn("the feed does not reach this node in time, so it serves through another", "through", n.route.parent)
-		n.requester.RefuseUnsent(cache.LinkFull) // their answers would come by the feed
 	} else if was && !is {
 		n.env.Log.Info("this node has caught up with the feed")
 	}
@@ -36,7 +36,12 @@ func (n *Node) upstream() cache.Source {
 		return cache.Source{}
 	}
 	parent := n.view.Member(n.route.parent)
-	return cache.Source{Node: parent.ID, Whole: !parent.Cache && parent.Standing >= view.Owing, Keeps: n.whole(), Thin: n.route.crosses}
+	return cache.Source{Node: parent.ID, Whole: !parent.Cache && parent.Standing >= view.Owing, Keeps: n.whole(), Ahead: true, Thin: n.route.crosses}
+}
+
+func (n *Node) comesFromAbove(span frontier.Range) bool {
+	o := n.barrier.Following()
+	return n.route.crosses && o.Epoch.Host == n.elector.Elected() && (o.Own().HasRange(span) || n.barrier.HostHolds().HasRange(span))
 }
 
 // tellBelow sends msg to this node's children in the feed, but for one that a second thin link leaves no room for it.

@@ -88,6 +88,8 @@ func (n *Node) publishStatus() {
 	k := &n.keeping
 	if n.front.Direct() {
 		s.Role, s.Settled = "keeper", k.policy.Wanted() && n.elector.Steady() && n.replica.Store().OrphanCount() == 0
+	} else if n.sentTo.Ahead && n.sentTo.Keeps {
+		s.Role = "keeper"
 	} else {
 		s.Settled = (!k.inFeed || k.conduit) && !k.policy.Due()
 	}

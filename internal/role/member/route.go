@@ -39,6 +39,9 @@ func (n *Node) findRoute() {
 		tree := n.view.Tree(root)
 		next.radius = tree.Radius()
 		n.relay.SetTree(n.steppedAt, n.view, tree)
+		for _, peer := range n.mesh.Neighbours() {
+			n.links.SetShared(peer, n.view.NeedsPath(tree, peer))
+		}
 		for last, hop := n.cfg.ID, tree.Parent(n.cfg.ID); hop != ""; last, hop = hop, tree.Parent(hop) {
 			next.path, next.thin = append(next.path, hop), next.thin || n.view.Thin(last, hop)
 		}
@@ -54,12 +57,17 @@ func (n *Node) findRoute() {
 		next.moved = true
 		n.elector.RouteMoved()
 	}
+	if next.parent != n.route.parent && n.route.crosses { // they go again by the new route, which may share a radio with this one
+		n.links.Discard(n.route.parent, link.Write, isRequests)
+	}
 	n.route, n.keeping.keeperStale = next, true
 	n.placeGranter()
 	if next.parent != "" {
 		n.sendUnrouted(n.steppedAt)
 	}
 }
+
+func isRequests(msg []byte) bool { return msg[0] == wire.KindUp && msg[2] == wire.KindRequests }
 
 // sendUp sends msg towards the elected node. It may be lost if the route changes.
 func (n *Node) sendUp(now time.Duration, msg []byte) {

@@ -180,7 +180,7 @@ func (n *Node) noticeAlone(now time.Duration) {
 
 func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	next = n.requester.Step(now, order.Route{
-		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable && n.upstream().Node == "",
+		Confirmed: (n.barrier.Proved() || n.handover.orderly) && n.elector.Open() && n.route.usable,
 		Proof:     n.relay.Latest().Serial,
 		Begun:     n.barrier.Proved(),
 		Skipped:   n.barrier.Skipped(),

@@ -38,8 +38,8 @@ func (f *Floors) Note(s Session, ops []record.Op, o Outcome) {
 	}
 }
 
-// markRetry tells a keeper that a write has probably waited once already; see backlog.
-func (f *Floors) markRetry(s Session, ops []record.Op) {
+// MarkRetry tells a keeper that a write has probably waited once already; see backlog.
+func (f *Floors) MarkRetry(s Session, ops []record.Op) {
 	if f.failed.empty() || s.Writer != f.Own || ops[0].Retried {
 		return
 	}
@@ -50,7 +50,7 @@ func (f *Floors) markRetry(s Session, ops []record.Op) {
 // Lift comes before a request is sent on, and reports whether it may be. Only the app's node
 // may raise a request's top, since that node's floor must be above it if no answer comes.
 func (f *Floors) Lift(s Session, ops []record.Op) bool {
-	f.markRetry(s, ops)
+	f.MarkRetry(s, ops)
 	turn := &ops[0].Turn
 	if f.byKey.empty() || turn.None() {
 		return true

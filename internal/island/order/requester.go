@@ -131,7 +131,7 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		q.refuse(c, "this node has too many writes waiting")
 		return
 	}
-	q.Floors.markRetry(c.session(), c.Ops)
+	q.Floors.MarkRetry(c.session(), c.Ops)
 	c.ordinary = q.Credit.Came(now, r.Writer, c.size, c.Ops[0].Retried)
 	q.demand.came(c)
 	q.waiting.add(c)

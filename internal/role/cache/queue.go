@@ -23,6 +23,9 @@ func (q *queue) putFirst(jobs []*job) { q.waiting, q.tried = append(jobs, q.wait
 func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
 	if next = f.retryAt; f.tried == 0 || now >= f.retryAt {
 		f.tried, f.writeWaits, f.floorBlocks, f.lanes.stopped, next = 0, false, false, nil, math.MaxInt64
+		if f.source.Thin {
+			f.putRetriesFirst()
+		}
 	}
 	if len(f.waiting) == f.tried {
 		return next

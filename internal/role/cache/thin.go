@@ -2,10 +2,12 @@ package cache
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
 )
 
@@ -48,7 +50,7 @@ func (r *ration) noteRead(keys, bytes int, queued time.Duration, open int) {
 
 // rationed is the keys of a read that gets its answer at once, and at least 1. It is 0 for any other job.
 func (j *job) rationed() int {
-	if j.ops != nil || j.wait > 0 {
+	if j.ops != nil || j.wait > 0 || j.claim.Seq > 0 {
 		return 0
 	}
 	return max(len(j.keys), 1)
@@ -57,19 +59,73 @@ func (j *job) rationed() int {
 // sendIfRoom is send for a thin link. A job waits here, where it can still be refused, and not in the link's queue.
 func (f *Front) sendIfRoom(now time.Duration, j *job) bool {
 	info, _ := f.Links.Peer(f.source.Node)
-	way := info.RTT + thinQueue
-	room := f.Links.Queued(f.source.Node, link.Write) <= 2*link.MaxPacket
-	if j.rationed() > 0 {
-		room = f.keeper.ration.allows(f.sent.rationed)
-	}
-	switch tooLate := now+way+replyMargin >= j.deadline; {
-	case now > j.arrived+thinQueue/2 && (tooLate || !room && j.ops == nil):
+	switch room := f.hasRoom(j); {
+	case j.claim.Seq > 0: // its write would end uncertain
+	case j.tooLateToCross(now, info.RTT), j.ops == nil && !room && j.queued(now):
 		f.end(now, j, refusal(LinkFull))
 		return true
 	case !room:
 		return false
 	}
-	return f.send(now, j, min(way, (j.deadline-now)/2))
+	return f.send(now, j, min(info.RTT+thinQueue, (j.deadline-now)/2))
+}
+
+func (f *Front) hasRoom(j *job) bool {
+	switch j.rationed() {
+	case 0:
+		return f.Links.Queued(f.source.Node, link.Write) <= 2*link.MaxPacket
+	case 1: // long pipelines must not shut out the read that a conditional write begins with
+		return f.keeper.ration.allows(f.sent.rationed / 2)
+	}
+	return !f.writeWaits && f.keeper.ration.allows(f.sent.rationed)
+}
+
+func (j *job) queued(now time.Duration) bool { return now > j.arrived+thinQueue/2 }
+
+// tooLateToCross reports that j would take its part of the link, and probably get no answer in time.
+func (j *job) tooLateToCross(now, roundTrip time.Duration) bool {
+	needs := roundTrip + 3*replyMargin
+	if j.ops != nil {
+		needs = roundTrip + thinQueue + replyMargin
+		if j.queued(now) && !j.ops[0].Retried { // or out of a standing queue, all would go at the last moment
+			needs = roundTrip + 2*thinQueue
+		}
+		if life := time.Duration(j.ops[0].Turn.Life) * time.Millisecond; life > 0 && !j.queued(now) {
+			needs = min(needs, life/2)
+		}
+	}
+	return j.deadline-now < needs
+}
+
+// putRetriesFirst moves them ahead with the earlier writes of their lanes. A queue refuses its oldest writes, which would otherwise wait in it again and again.
+func (f *Front) putRetriesFirst() {
+	var urgent []*job
+	pulled, rest := map[order.Lane]bool{}, len(f.waiting)
+	for _, j := range slices.Backward(f.waiting) {
+		if j.ops != nil && f.pulls(j, pulled) {
+			urgent = append(urgent, j)
+		} else {
+			rest--
+			f.waiting[rest] = j
+		}
+	}
+	slices.Reverse(urgent)
+	copy(f.waiting, urgent)
+}
+
+// pulls reports whether a write is a retry or in a pulled lane. All its lanes are then pulled.
+func (f *Front) pulls(j *job, pulled map[order.Lane]bool) bool {
+	f.Requester.Floors.MarkRetry(j.from, j.ops)
+	urgent := j.ops[0].Retried
+	for lane := range order.Lanes(j.from, j.ops) {
+		urgent = urgent || pulled[lane]
+	}
+	if urgent {
+		for lane := range order.Lanes(j.from, j.ops) {
+			pulled[lane] = true
+		}
+	}
+	return urgent
 }
 
 // withoutValues leaves out of the readings of a write's keys the values that the write itself brought.

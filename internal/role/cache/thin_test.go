@@ -1,0 +1,38 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+)
+
+func TestARetryGoesFirstWithTheWritesThatItMustFollow(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	for _, w := range []struct {
+		name, key string
+		session   uint32
+	}{{"1", "a", 1}, {"2", "b", 2}, {"3", "c", 2}, {"4", "d", 3}, {"5", "e", 1}, {"retry", "c", 3}, {"6", "f", 3}} {
+		op := record.Op{Key: []byte(w.key), Value: []byte(w.name), Retried: w.name == "retry"}
+		s.cache.Write(s.now, &order.Request{Ops: []record.Op{op}, Session: w.session})
+	}
+	s.cache.putRetriesFirst()
+	got := ""
+	for _, j := range s.cache.waiting {
+		got += " " + string(j.ops[0].Value)
+	}
+	if got != " 2 3 4 retry 1 5 6" {
+		t.Error("the order is", got)
+	}
+}
+
+func TestAWriteWithNoTimeToCrossAThinLinkIsRefused(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	s.cache.from.Thin = true
+	var got order.Outcome
+	s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: []byte("k")}}, Deadline: s.now + 300*time.Millisecond, Done: func(o order.Outcome) { got = o }})
+	if s.run(stepTime); got.Fate != order.Refused || got.Reason != LinkFull {
+		t.Errorf("it ended as %+v", got)
+	}
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -181,4 +182,30 @@ func TestThinLinksThatComeAndGoAmongOtherFaults(t *testing.T) {
 			b.Run(b.upTo(3 * time.Second))
 		}
 	})
+}
+
+// Proofs pass the batches that wait for a starved sender too, but no link is then to blame.
+func TestTooFewProcessorsLeaveEveryKeeperOnTheFeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	sc, err := scenario.Parse([]byte(deadEnd(4)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, factor := range []float64{2, 3, 5, 12} {
+		t.Run(fmt.Sprint("slower=", factor), func(t *testing.T) {
+			t.Parallel()
+			w, p := startCharged(t, sc, *firstSeed, Processors{Cores: 1, Shared: true, Factor: Slower(factor)})
+			b := bench{w, t}
+			for _, event := range []string{"{do: heal}", "{do: split, sides: [[hill, road], [yard, isle]]}", "{do: heal}", "{do: kill, node: hill-0}"} {
+				b.Do(event)
+				if b.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(b.machines, servesThroughAnother) }) {
+					t.Fatal("a keeper left the feed after", event)
+				}
+			}
+			t.Logf("%d writes saved, and %d refused", p.Saved, p.Refused)
+		})
+	}
 }

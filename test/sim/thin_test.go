@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -102,11 +101,10 @@ func TestANewAddressIsNoDeadPath(t *testing.T) {
 	})
 }
 
-// expectRestServed lets d pass, and mends the link. The host must have left the site behind it, and
-// every write of the others must be saved within 5 s, even one that ends only after the mend.
-func (b bench) expectRestServed(p *Peak, d time.Duration, behind, host string) {
+// expectAllServed lets d pass, and mends the link. The host must have left the site behind it, and
+// every write must be saved within 5 s, even one that ends only after the mend.
+func (b bench) expectAllServed(p *Peak, d time.Duration, host string) {
 	b.t.Helper()
-	b.NoteBadLinkWaits = true // for that site's own writes; the others' are judged here
 	p.Waits = nil
 	b.Run(d)
 	if got := b.Machine("road-0").Node.Status().Host; got != host {
@@ -116,28 +114,17 @@ func (b bench) expectRestServed(p *Peak, d time.Duration, behind, host string) {
 	b.Do("{do: link, name: hill-road, mbit: 20}")
 	b.awaitHost(30*time.Second, "hill-0")
 	b.Run(electionLimit)
-	late, inTime, unanswered := 0, 0, 0
-	for i, w := range p.Waits {
-		switch isBehind, isLate := strings.HasPrefix(w.Node, behind), w.Saved-w.Due > electionLimit; {
-		case isBehind && isLate:
-			unanswered++
-		case isLate:
-			late++
-		case !isBehind && i < whileThin:
-			inTime++
-		}
+	late := slices.DeleteFunc(p.Waits, func(w Wait) bool { return w.Saved-w.Due <= electionLimit })
+	if offered := p.Rate * d.Seconds(); len(late) > 0 || float64(whileThin) < offered*0.95 {
+		b.t.Errorf("%d of %.0f writes were saved before the mend, and %d late", whileThin, offered, len(late))
 	}
-	if offered := p.Rate * d.Seconds() * 3 / 4; late > 0 || float64(inTime) < offered*0.95 {
-		b.t.Errorf("%d of the other sites' %.0f writes were saved in time, and %d late", inTime, offered, late)
-	}
-	b.expectFailure(unanswered > 0, "%d of that site's own writes waited over 5 s", unanswered)
 }
 
 func TestTheHostLeavesASiteWhoseOnlyLinkIsThin(t *testing.T) {
 	underPeak(t, busyChain(), func(b bench, p *Peak) {
 		b.Run(7 * time.Second)
 		b.Do("{do: link, name: hill-road, mbit: 1}")
-		b.expectRestServed(p, 15*time.Second, "hill", "isle-0")
+		b.expectAllServed(p, 15*time.Second, "isle-0")
 	})
 }
 
@@ -149,7 +136,7 @@ func TestTheBestNodeTakesNoIslandOverAThinLink(t *testing.T) {
 		if changes := b.hostChanges("road-0", time.Second); changes > 0 {
 			b.t.Error("the host has changed at the merge")
 		}
-		b.expectRestServed(p, 12*time.Second, "hill", "isle-0")
+		b.expectAllServed(p, 12*time.Second, "isle-0")
 	})
 }
 
@@ -158,15 +145,21 @@ func twoSitesWith(nodesA, nodesB int, links string) string {
 	return "name: two\nseed: 1\nduration: 1s\nsites:\n" + fmt.Sprintf(site, "a", nodesA, "[64, 32, 16]") + fmt.Sprintf(site, "b", nodesB, "[8, 4]") + "links:\n" + links
 }
 
+// noise is a value that does not compress.
+func (w *World) noise(size int) []byte {
+	value := make([]byte, size)
+	for i := range value {
+		value[i] = byte(w.rand.Uint32())
+	}
+	return value
+}
+
 // writeBulk has a node write at this rate for d, and waits for no credit or answer.
 func (b bench) writeBulk(node string, mbit float64, d time.Duration) {
 	const gap = 40 * time.Millisecond
 	b.overdraw(bytesIn(d, mbit))
 	for end := b.now + d; b.now < end; b.Run(gap) {
-		op := record.Op{Key: fmt.Append(nil, "bulk", b.now), Value: make([]byte, int(mbit*1e6/8*gap.Seconds()))}
-		for i := range op.Value {
-			op.Value[i] = byte(b.rand.Uint32())
-		}
+		op := record.Op{Key: fmt.Append(nil, "bulk", b.now), Value: b.noise(bytesIn(gap, mbit))}
 		b.Machine(node).Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
 	}
 }

@@ -52,17 +52,24 @@ func TestTransfersAddUpInEveryReadThroughCutMerges(t *testing.T) {
 			for ledger := range ledgerCount {
 				s.readTogether(m, accountsOf(ledger), func(values []string) { s.addUp("last", m, values) })
 			}
-			if store := m.Node.Store(); store != nil {
-				if n, _ := strconv.Atoi(valueOf(store.State([]byte("transfers")))); n < s.saved || n > s.saved+s.uncertain {
-					b.t.Errorf("%s counts %d transfers, of %d saved and %d uncertain", m.ID, n, s.saved, s.uncertain)
-				}
-			}
 		}
+		s.countAll()
 		b.Run(time.Second)
 		if b.t.Log(s.saved, "transfers; reads:", s.reads); min(s.saved, s.reads["MGET"], s.reads["transaction"]) < 200 || s.reads["last"] != ledgerCount*len(b.machines) {
 			b.t.Error("too few were served")
 		}
 	})
+}
+
+// countAll checks each copy's count of the transfers.
+func (s *transfers) countAll() {
+	for _, m := range s.machines {
+		if store := m.Node.Store(); store != nil {
+			if n, _ := strconv.Atoi(valueOf(store.State([]byte("transfers")))); n < s.saved || n > s.saved+s.uncertain {
+				s.t.Errorf("%s counts %d transfers, of %d saved and %d uncertain", m.ID, n, s.saved, s.uncertain)
+			}
+		}
+	}
 }
 
 func (s *transfers) act() {
@@ -75,11 +82,13 @@ func (s *transfers) act() {
 	}
 	switch two := s.rand.Perm(3); s.rand.IntN(5) {
 	case 0:
+		s.uncertain++ // its node may die before it answers
 		write(func(o order.Outcome) {
 			if o.Fate == order.Saved {
 				s.saved++
-			} else if o.Fate == order.Uncertain {
-				s.uncertain++
+			}
+			if o.Fate != order.Uncertain {
+				s.uncertain--
 			}
 		}, append(transferOps(accounts[two[0]], accounts[two[1]], 1+s.rand.Int64N(1e9)), record.Op{Kind: record.Incr, Key: []byte("transfers"), Delta: 1})...)
 	case 1: // in a merge, this brings one account ahead of the others

@@ -117,6 +117,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Speed beside Valkey](decisions/peers.md)
 - [Figures of 0.2.0, 0.1.0 and earlier builds](decisions/figures-of-older-releases.md)
 - [The main job after cheaper leaves, keepers and merges](decisions/main-job-at-full-size.md)
+- [Real machines, after the redesign](decisions/real-machines.md)
 - [Leaves stay in the view, and leave its graph](decisions/leaves-outside-the-graph.md)
 - [Lean leaves: what a cache and its keeper do for a read](decisions/lean-leaves.md)
 - [Cheaper checkpoints, applying and logs](decisions/cheap-keepers.md)

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"slices"
 	"time"
 
 	"atoll/internal/island/order"
@@ -13,6 +12,9 @@ type lanes struct {
 	present []*job                    // at the source, since it became that
 	earlier map[order.Lane]openWrites // from before the source last changed
 	stopped map[order.Lane]bool       // in the queue, behind a write that waits for another source
+
+	holder    string // see Holder
+	heldUntil time.Duration
 }
 
 type openWrites struct {
@@ -84,10 +86,19 @@ func (l *lanes) openElsewhere(source string) bool {
 	return false
 }
 
-// Holder is the source if that is another node, and has had a write for half of its time.
-func (f *Front) Holder(now time.Duration) string {
-	if f.Remote() && slices.ContainsFunc(f.lanes.present, func(j *job) bool { return now-j.arrived > j.deadline-now }) {
-		return f.source.Node
+// Holder is the other node at which this one's writes have stalled, given the round trip to the host. It stays so for half a write's time,
+// even if it is no longer the source. Retries come while the backlog is still there, and keepers that lag together say so a moment apart.
+func (f *Front) Holder(now, roundTrip time.Duration) string {
+	l := &f.lanes
+	if now >= l.heldUntil {
+		l.holder = ""
 	}
-	return ""
+	for i := 0; f.Remote() && i < len(l.present); i++ {
+		j := l.present[i]
+		if life := j.deadline - j.arrived; now-j.arrived > min(life/8+2*roundTrip, life/2) {
+			l.holder, l.heldUntil = f.source.Node, now+life/2
+			break
+		}
+	}
+	return l.holder
 }

@@ -100,7 +100,7 @@ type Op struct {
 	Cond       Cond
 	WantOld    bool
 	Several    bool              // its command writes other keys too
-	Retried    bool              // if this is a request's first Op: its node has just failed a write to the key
+	Waited     uint16            // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
 	Timing     Timing            // for Set and Expire
 	setting    uint16            // see On
 	keepsRows  bool              // the members that it replaces go to their histories
@@ -167,7 +167,7 @@ func (op Op) Append(b []byte) []byte {
 	if op.Several {
 		head |= opSeveral
 	}
-	if op.Retried {
+	if op.Waited > 0 {
 		head |= opRetried
 	}
 	if !op.Turn.None() {
@@ -183,6 +183,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if !op.Turn.None() {
 		b = op.Turn.Append(b)
+	}
+	if op.Waited > 0 {
+		b = wire.AppendUint(b, uint64(op.Waited))
 	}
 	if op.Timing != 0 {
 		b = append(b, byte(op.Timing))
@@ -212,12 +215,15 @@ func ReadOp(r *wire.Reader) (op Op) {
 func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
-	op.WantOld, op.Several, op.Retried = head&opWantsOld != 0, head&opSeveral != 0, head&opRetried != 0
+	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}
 	if head&opHasTurn != 0 {
 		op.Turn = session.ReadTurn(r)
+	}
+	if head&opRetried != 0 {
+		op.Waited = uint16(r.Uint())
 	}
 	if head&opTimed != 0 {
 		op.Timing = Timing(r.Byte())

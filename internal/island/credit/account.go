@@ -11,7 +11,7 @@ import (
 const (
 	// A request that costs more than BulkBytes is bulk work, and so is what one node writes beyond OrdinaryRate bytes a second.
 	BulkBytes, OrdinaryRate = 4 << 10, 32 << 10
-	// Between sites, bulk work begins at firstRate, or at the rate of the keeper's ordinary writes, so that all backlogs drain abreast.
+	// Between sites, bulk work begins at firstRate, or at twice the rate of the keeper's ordinary writes, so that all backlogs drain abreast.
 	// It doubles in the time that word of a queue takes to come.
 	firstRate = 128 << 10
 	// savedBytes is how much ordinary credit outlasts a stall. So few bytes fill no link.
@@ -82,7 +82,7 @@ func (a *Account) Came(now time.Duration, from record.Writer, size int, retry bo
 func (a *Account) Fill(now time.Duration) {
 	elapsed := now - a.filledAt
 	a.came *= max(1-elapsed.Seconds(), 0)
-	first := max(a.came, firstRate)
+	first := max(2*a.came, firstRate)
 	// Many keepers have a backlog at once, so one whose first rate is high tries more by smaller steps.
 	switch doublings := elapsed.Seconds() / (2*tick + a.place.Radius).Seconds() * firstRate / first; {
 	case a.place.OneSite:
@@ -100,6 +100,9 @@ func (a *Account) Fill(now time.Duration) {
 		b.fill(min(elapsed, 2*tick))
 	}
 }
+
+// Usual is the keeper's ordinary bytes a second, or what any link is presumed to carry if that is more.
+func (a *Account) Usual() float64 { return max(a.came, firstRate) }
 
 // Save comes after it.
 func (a *Account) Save() { a.ordinary = min(a.ordinary, savedBytes) }

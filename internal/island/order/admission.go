@@ -33,7 +33,7 @@ type demand struct {
 }
 
 func (d *demand) came(c *call) {
-	if c.Ops[0].Retried {
+	if c.retried() {
 		d.retried += c.size
 	} else {
 		d.fresh += c.size

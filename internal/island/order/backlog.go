@@ -14,7 +14,7 @@ import (
 const lightRate = OrdinaryRate / 4
 
 // A backlog has the calls that are in no series. While they can all leave, they do so as they came. Once some must wait, each gets
-// a rank: the time at which it came, or later if its session is heavy, or much earlier if it is a retry. None passes one of its lanes.
+// a rank: the time of its first try, or later if its session is heavy. None passes one of its lanes.
 type backlog struct {
 	calls  []*call // as they came, with some that have left
 	bytes  int     // of those that are held
@@ -82,10 +82,9 @@ func (b *backlog) rank(overloaded bool) {
 		if b.paidTo[c.session()] = c.rank; !c.ordinary {
 			c.rank += 4 * sweepEvery // so it is shed before any ordinary one
 		}
-		if c.Ops[0].Retried && !overloaded {
-			c.rank -= c.life()
-			if c.hurries() { // its app has yet to make its write
-				c.rank -= c.life()
+		if c.retried() && !overloaded {
+			if c.rank -= c.age(); c.hurries() { // its app has yet to make its write
+				c.rank -= c.life() / 4
 			}
 		}
 		heap.Push(&b.queue, c)
@@ -191,7 +190,7 @@ func (b *backlog) take(c *call) {
 // Hurry is a request that goes no further than the keeper, where it takes its session's held writes to the front. It is for a read that
 // waits behind them. Its app may be trying a compare-and-set again, and would otherwise begin only when the backlog has gone.
 func Hurry(key []byte, session uint32) *Request {
-	return &Request{Ops: []record.Op{{Kind: record.Read, Cond: record.IfAbsent, Key: key, Retried: true}}, Session: session, Done: func(Outcome) {}}
+	return &Request{Ops: []record.Op{{Kind: record.Read, Cond: record.IfAbsent, Key: key, Waited: 1}}, Session: session, Done: func(Outcome) {}}
 }
 
 // hurries tells such a request by its condition, which no other read has.

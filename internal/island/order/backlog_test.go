@@ -56,7 +56,7 @@ func TestNoRetryPassesAWriteOfItsLanes(t *testing.T) {
 		for now := time.Duration(1); now < 300 || b.oldest() != nil; now++ {
 			switch what := rng.IntN(20); {
 			case what < 10 && now < 300:
-				op := record.Op{Key: fmt.Append(nil, rng.IntN(40)), Retried: what < 2}
+				op := record.Op{Key: fmt.Append(nil, rng.IntN(40)), Waited: uint16(max(2-what, 0) * 500)}
 				b.add(&call{Request: &Request{Ops: []record.Op{op}, Session: rng.Uint32N(40), Deadline: now + time.Second}, cameAt: now, size: rng.IntN(2000)})
 				if rng.IntN(2) == 0 {
 					b.rank(false)
@@ -112,7 +112,8 @@ func TestHeldWritesLeaveByRank(t *testing.T) {
 		{Session: 3, Ops: []record.Op{set("before a retry", "v")}},
 		{Session: 4, Ops: []record.Op{set("before a read", "v")}},
 		{Session: 5, Ops: []record.Op{set("young", "v")}},
-		{Session: 3, Ops: []record.Op{{Key: []byte("retry"), Retried: true}}},
+		{Session: 3, Ops: []record.Op{{Key: []byte("retry"), Waited: 300}}},
+		{Session: 6, Ops: []record.Op{{Key: []byte("older retry"), Waited: 400}}},
 		Hurry([]byte("read"), 4),
 	} {
 		f.now += 10 * time.Millisecond
@@ -121,7 +122,24 @@ func TestHeldWritesLeaveByRank(t *testing.T) {
 		f.requester.Step(f.now, Route{})
 	}
 	f.requester.Step(f.now, Route{Confirmed: true})
-	if want := []string{"before a read", "before a retry", "retry", "old", "young", "heavy"}; !slices.Equal(sent, want) {
+	if want := []string{"before a read", "older retry", "before a retry", "retry", "old", "young", "heavy"}; !slices.Equal(sent, want) {
 		t.Errorf("they left as %q", sent)
+	}
+}
+
+// No queue on the way limits the credit, and no answer comes.
+func TestMostOfABacklogStaysWhereARetryCanPassIt(t *testing.T) {
+	f := newOffice(t, 1)
+	f.requester.SendUp = func(time.Duration, []byte) {}
+	f.requester.answerTime = smoothed(200 * time.Millisecond)
+	for step := range 230 {
+		for node := range 30 {
+			f.requester.Submit(f.now, &Request{Ops: []record.Op{set(fmt.Sprint(step), "v")}, Writer: record.Writer(node), Deadline: f.now + 3*time.Second})
+		}
+		f.requester.Step(f.now, Route{Confirmed: step >= 200})
+		f.now += 10 * time.Millisecond
+	}
+	if sent, all := f.requester.current.open, f.requester.open; sent < all/4 || sent > all/2 {
+		t.Errorf("%d of %d writes are on their way", sent, all)
 	}
 }

@@ -1,6 +1,9 @@
 package order
 
 import (
+	"math"
+	"time"
+
 	"atoll/internal/data/record"
 	"atoll/internal/data/session"
 )
@@ -18,15 +21,15 @@ const failuresKept = 1000
 type Floors struct {
 	Own    record.Writer // this node
 	byKey  keyStamps
-	failed recent[Lane, bool] // the keys of this node's own writes that were not saved
+	failed recent[Lane, time.Duration] // the keys of this node's own writes that were not saved, and when each was first tried
 }
 
 // Note takes in how a session's request has ended.
-func (f *Floors) Note(s Session, ops []record.Op, o Outcome) {
+func (f *Floors) Note(cameAt, now time.Duration, s Session, ops []record.Op, o Outcome) {
 	if o.Fate != Saved && s.Writer == f.Own {
-		f.failed.age(ops[0].Turn.Until(), failuresKept)
+		f.failed.age(now.Milliseconds(), failuresKept)
 		f.failed.bound(floorsKept)
-		f.failed.put(keyLane(f.Own, ops[0].Key), true)
+		f.failed.put(keyLane(f.Own, ops[0].Key), cameAt-time.Duration(ops[0].Waited)*time.Millisecond)
 	}
 	if turn := ops[0].Turn; o.Fate == Uncertain && !turn.None() {
 		for i := range ops {
@@ -38,19 +41,21 @@ func (f *Floors) Note(s Session, ops []record.Op, o Outcome) {
 	}
 }
 
-// MarkRetry tells a keeper that a write has probably waited once already; see backlog.
-func (f *Floors) MarkRetry(s Session, ops []record.Op) {
-	if f.failed.empty() || s.Writer != f.Own || ops[0].Retried {
+// MarkRetry tells a keeper how long a write has probably waited already; see backlog.
+func (f *Floors) MarkRetry(cameAt time.Duration, s Session, ops []record.Op) {
+	if f.failed.empty() || s.Writer != f.Own {
 		return
 	}
-	f.failed.age(ops[0].Turn.At, failuresKept)
-	ops[0].Retried = f.failed.get(keyLane(f.Own, ops[0].Key))
+	f.failed.age(cameAt.Milliseconds(), failuresKept)
+	if first := f.failed.get(keyLane(f.Own, ops[0].Key)); first != 0 {
+		ops[0].Waited = uint16(min(max((cameAt-first).Milliseconds(), 1), math.MaxUint16))
+	}
 }
 
 // Lift comes before a request is sent on, and reports whether it may be. Only the app's node
 // may raise a request's top, since that node's floor must be above it if no answer comes.
-func (f *Floors) Lift(s Session, ops []record.Op) bool {
-	f.MarkRetry(s, ops)
+func (f *Floors) Lift(cameAt time.Duration, s Session, ops []record.Op) bool {
+	f.MarkRetry(cameAt, s, ops)
 	turn := &ops[0].Turn
 	if f.byKey.empty() || turn.None() {
 		return true

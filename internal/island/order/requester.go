@@ -47,6 +47,7 @@ type Requester struct {
 	Floors          Floors
 
 	sender
+	now     time.Duration // of the last Step
 	sweepAt time.Duration
 	dueAt   time.Duration // no deadline is earlier
 
@@ -82,6 +83,7 @@ type call struct {
 	cameAt, sentAt time.Duration
 	answered       bool
 	ordinary, bulk bool // as it came, and as it went
+	behind         int  // so many ordinaryBytes
 	place
 	coming *Coming // when it was encoded
 }
@@ -89,9 +91,19 @@ type call struct {
 // life is how long it may wait in all.
 func (c *call) life() time.Duration { return c.Deadline - c.cameAt }
 
-// pressed reports that a third of its time has gone, here or at its app's node.
-func (c *call) pressed(now time.Duration) bool {
-	return c.Deadline-now < max(c.life(), time.Duration(c.Ops[0].Turn.Life)*time.Millisecond)*2/3
+// wholeLife includes its time at its app's node.
+func (c *call) wholeLife() time.Duration {
+	return max(c.life(), time.Duration(c.Ops[0].Turn.Life)*time.Millisecond)
+}
+
+// pressed reports that a third of that has gone.
+func (c *call) pressed(now time.Duration) bool { return c.Deadline-now < c.wholeLife()*2/3 }
+
+func (c *call) retried() bool { return c.Ops[0].Waited > 0 }
+
+// age is how long its app had probably waited when it came here, earlier tries included.
+func (c *call) age() time.Duration {
+	return c.wholeLife() - c.life() + time.Duration(c.Ops[0].Waited)*time.Millisecond
 }
 
 // A Route is what the node knows of its way to the host.
@@ -131,8 +143,8 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		q.refuse(c, "this node has too many writes waiting")
 		return
 	}
-	q.Floors.MarkRetry(c.session(), c.Ops)
-	c.ordinary = q.Credit.Came(now, r.Writer, c.size, c.Ops[0].Retried)
+	q.Floors.MarkRetry(now, c.session(), c.Ops)
+	c.ordinary = q.Credit.Came(now, r.Writer, c.size, c.retried())
 	q.demand.came(c)
 	q.waiting.add(c)
 	q.dueAt = min(q.dueAt, r.Deadline)
@@ -147,7 +159,7 @@ func (q *Requester) answer(c *call, o Outcome) {
 		if q.allowances.add(c.Writer, -c.size); o.Fate == Saved {
 			q.allowances.saved += c.size
 		}
-		q.Floors.Note(c.session(), c.Ops, o)
+		q.Floors.Note(c.cameAt, q.now, c.session(), c.Ops, o)
 		c.Done(o)
 	}
 }
@@ -205,6 +217,7 @@ func (s *series) trim() {
 
 // Step sends what it can, and answers what has waited too long.
 func (q *Requester) Step(now time.Duration, route Route) (next time.Duration) {
+	q.now = now
 	q.Credit.Fill(now)
 	defer q.Credit.Save()
 	defer q.allot(now, route.RoundTrip)

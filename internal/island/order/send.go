@@ -19,6 +19,8 @@ const (
 	leastPatience = 50 * time.Millisecond
 	// drainTime is how long answers may take when all nodes begin to send their backlogs. So few writes as fewWrites are no backlog.
 	drainTime, fewWrites = 300 * time.Millisecond, 32
+	// A backlog has as many writes on their way as came in flightSpan, and enough more to cross its path at drainSpeed times their rate.
+	flightSpan, drainSpeed = 750 * time.Millisecond, 4
 	// These bound what is on its way, whatever the credit.
 	maxSentRequests, maxSentBytes = epoch.MaxGaps, 512 << 10
 )
@@ -35,6 +37,8 @@ type sender struct {
 	askAt      time.Duration
 	asks       int     // since the last answer
 	coming     *Coming // the Route's, or nil if that has no records
+
+	ordinaryBytes int // sent so far, by Cost
 }
 
 func (q *Requester) postponeAsking(now time.Duration) {
@@ -171,7 +175,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 	merging := !hostHolds.Covers(q.Replica.Seen())
 	for s.open < maxSentRequests && s.bytes < maxSentBytes {
 		c := q.waiting.next(q.demand.overloaded)
-		if c == nil {
+		if c == nil || c.ordinary && q.flightIsFull(now) {
 			break
 		}
 		if wait := q.Credit.Wait(c.size, c.ordinary, q.demand.overloaded || c.pressed(now)); wait > 0 {
@@ -181,6 +185,16 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 		q.enter(now, c, merging, hostHolds)
 	}
 	return q.sweepAt
+}
+
+// flightIsFull keeps a stall's backlog here, where its oldest writes can go first. No gauge sees the queues in busy nodes, so they would take all of it.
+// There is always room for the writes of more than one answer's time, so the backlog shrinks.
+func (q *Requester) flightIsFull(now time.Duration) bool {
+	if !q.waiting.oldest().pressed(now) {
+		return false
+	}
+	calls, span := q.current.onTheirWay(), max(flightSpan+drainSpeed*q.roundTrip, q.answerBound(now)*5/4)
+	return len(calls) > 0 && float64(q.ordinaryBytes-calls[0].behind) > q.Credit.Usual()*span.Seconds()
 }
 
 // enter puts c in the current series, unless it is refused.
@@ -193,7 +207,7 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 		q.refuse(c, TooFast)
 		return
 	}
-	if !q.Floors.Lift(c.session(), c.Ops) {
+	if !q.Floors.Lift(c.cameAt, c.session(), c.Ops) {
 		q.refuse(c, AfterDoubt)
 		return
 	}
@@ -204,6 +218,9 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 	}
 	s := q.current
 	c.bulk, q.enteredAt, q.demand.sent = q.Credit.Spend(c.size, len(c.encoded), c.ordinary), now, q.demand.sent+c.size
+	if c.behind = q.ordinaryBytes; c.ordinary {
+		q.ordinaryBytes += c.size
+	}
 	c.sentAt, s.calls, s.open, s.bytes = now, append(s.calls, c), s.open+1, s.bytes+len(c.encoded)
 }
 

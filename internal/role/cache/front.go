@@ -397,7 +397,7 @@ func (f *Front) carry(j *job, held frontier.Frontier) (carried []record.State) {
 func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Frontier, partial bool) {
 	if j.ops != nil {
 		f.lanes.end(j)
-		f.Requester.Floors.Note(j.from, j.ops, res.Outcome)
+		f.Requester.Floors.Note(j.arrived, now, j.from, j.ops, res.Outcome)
 	}
 	if res.Fate == order.Saved && f.debt.bars(j, &res) {
 		res = refusal(BelowFloor)

@@ -3,6 +3,7 @@ package cache
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
@@ -28,4 +29,20 @@ func TestACacheHoldsWritesBackFromAKeeperThatAcksNothing(t *testing.T) {
 			t.Errorf("the keeper died: %v; %d writes were sent to it, want %d; the next got none: %v", dies, uncertain, want, s.second.Requester.Idle())
 		}
 	}
+}
+
+func TestTheKeeperOfAStalledWriteStaysItsHolderForTheRetry(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: []byte("k")}}, Deadline: s.now + 2400*time.Millisecond, Done: func(order.Outcome) {}})
+	expect := func(after, roundTrip time.Duration, want string) {
+		t.Helper()
+		if s.run(after); s.cache.Holder(s.now, roundTrip) != want {
+			t.Errorf("the holder is not %q", want)
+		}
+	}
+	expect(500*time.Millisecond, 400*time.Millisecond, "") // it is only on its way
+	expect(0, 50*time.Millisecond, "first")
+	s.cache.from.Node = "second"
+	expect(time.Second, 0, "first")
+	expect(time.Second, 0, "")
 }

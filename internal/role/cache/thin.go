@@ -87,7 +87,7 @@ func (j *job) tooLateToCross(now, roundTrip time.Duration) bool {
 	needs := roundTrip + 3*replyMargin
 	if j.ops != nil {
 		needs = roundTrip + thinQueue + replyMargin
-		if j.queued(now) && !j.ops[0].Retried { // or out of a standing queue, all would go at the last moment
+		if j.queued(now) && j.ops[0].Waited == 0 { // or out of a standing queue, all would go at the last moment
 			needs = roundTrip + 2*thinQueue
 		}
 		if life := time.Duration(j.ops[0].Turn.Life) * time.Millisecond; life > 0 && !j.queued(now) {
@@ -115,8 +115,8 @@ func (f *Front) putRetriesFirst() {
 
 // pulls reports whether a write is a retry or in a pulled lane. All its lanes are then pulled.
 func (f *Front) pulls(j *job, pulled map[order.Lane]bool) bool {
-	f.Requester.Floors.MarkRetry(j.from, j.ops)
-	urgent := j.ops[0].Retried
+	f.Requester.Floors.MarkRetry(j.arrived, j.from, j.ops)
+	urgent := j.ops[0].Waited > 0
 	for lane := range order.Lanes(j.from, j.ops) {
 		urgent = urgent || pulled[lane]
 	}

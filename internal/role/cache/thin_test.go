@@ -14,7 +14,10 @@ func TestARetryGoesFirstWithTheWritesThatItMustFollow(t *testing.T) {
 		name, key string
 		session   uint32
 	}{{"1", "a", 1}, {"2", "b", 2}, {"3", "c", 2}, {"4", "d", 3}, {"5", "e", 1}, {"retry", "c", 3}, {"6", "f", 3}} {
-		op := record.Op{Key: []byte(w.key), Value: []byte(w.name), Retried: w.name == "retry"}
+		op := record.Op{Key: []byte(w.key), Value: []byte(w.name)}
+		if w.name == "retry" {
+			op.Waited = 1
+		}
 		s.cache.Write(s.now, &order.Request{Ops: []record.Op{op}, Session: w.session})
 	}
 	s.cache.putRetriesFirst()

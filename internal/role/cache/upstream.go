@@ -95,7 +95,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		out.token, out.floor = out.token.Minus(j.own), out.floor.Minus(j.own)
 	}
 	if j.ops != nil {
-		if !f.Requester.Floors.Lift(j.from, j.ops) {
+		if !f.Requester.Floors.Lift(j.arrived, j.from, j.ops) {
 			f.end(now, j, refusal(order.AfterDoubt))
 			return true
 		}

@@ -33,9 +33,6 @@ type capacity struct {
 	missed   float64        // bytes that were ordered since the mesh was last whole
 	bulkSize map[string]int // by the keys' prefix
 	full     []check.Span
-
-	bad         []check.Span // in which a link was thin, or was long and had no better one beside it
-	badLinkWait bool
 }
 
 // bulk makes sets of about size bytes in all, which do not compress.
@@ -86,22 +83,6 @@ func (w *World) lastFull(since time.Duration) time.Duration {
 		return max(since, min(w.full[n-1].To, w.now))
 	}
 	return since
-}
-
-// noteBadLinks follows each change of the links.
-func (w *World) noteBadLinks() {
-	const thinMbit, longTrip = 2, 500 * time.Millisecond
-	bad, short := false, map[[2]int]bool{}
-	for i := range w.scenario.Links {
-		if l := w.topology.Link(i); l.Up && l.OneWay < 0 && l.RTT < longTrip {
-			short[l.Sites] = true
-		}
-	}
-	for i := range w.scenario.Links {
-		l := w.topology.Link(i)
-		bad = bad || l.Up && (l.Mbit <= thinMbit || l.RTT >= longTrip && !short[l.Sites])
-	}
-	w.noteSpan(&w.bad, bad)
 }
 
 // noteBulk starts the model.

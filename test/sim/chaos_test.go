@@ -26,15 +26,15 @@ func logWriter() io.Writer {
 }
 
 // runSeed turns a panic into an error, so that a long run names every seed that fails.
-func runSeed(seed uint64, more func(*storm) []func(), changes ...change) (badLinkWait bool, err error) {
+func runSeed(seed uint64, more func(*storm) []func(), changes ...change) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			stack := make([]byte, 4<<10)
 			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
 		}
 	}()
-	w, _, err := chaos(seed, logWriter(), more, changes...)
-	return err == nil && w.WaitedOnABadLink(), err
+	_, _, err = chaos(seed, logWriter(), more, changes...)
+	return err
 }
 
 // TestMain leaves one seed to -short.
@@ -52,24 +52,20 @@ func TestChaos(t *testing.T) { sweep(t, *seedCount, (*storm).strains) }
 func TestDiskChaos(t *testing.T) { sweep(t, max(1, *seedCount/4), (*storm).diskFaults) }
 
 func sweep(t *testing.T, count uint64, more func(*storm) []func(), changes ...change) {
-	var next, failed, slow atomic.Uint64
+	var next, failed atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= count; n = next.Add(1) {
 				seed := *firstSeed + n - 1
-				if badLinkWait, err := runSeed(seed, more, changes...); err != nil {
+				if err := runSeed(seed, more, changes...); err != nil {
 					failed.Add(1)
 					t.Errorf("seed %d: %v", seed, err)
-				} else if badLinkWait {
-					slow.Add(1)
-					t.Logf("seed %d: a write waited over 5 s on a thin or long link", seed)
 				}
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds had long waits on bad links", slow.Load())
 	t.Logf("%d of %d seeds failed", failed.Load(), count)
 }
 
@@ -78,7 +74,7 @@ func TestTheSeedOfAStarvedSide(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	if _, err := runSeed(85000138, (*storm).strains); err != nil {
+	if err := runSeed(85000138, (*storm).strains); err != nil {
 		t.Error(err)
 	}
 }
@@ -88,7 +84,7 @@ func TestTheSeedOfARepeatedEpochNumber(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow")
 	}
-	if _, err := runSeed(412200820, (*storm).strains); err != nil {
+	if err := runSeed(412200820, (*storm).strains); err != nil {
 		t.Error(err)
 	}
 }
@@ -105,7 +101,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		5034436, 5074485, 5082211, 7101563, 20005862, 20040750, 20071238, 30032540, 30044077, 30016503, 30079924} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if _, err := runSeed(seed, nil); err != nil {
+			if err := runSeed(seed, nil); err != nil {
 				t.Error(err)
 			}
 		})

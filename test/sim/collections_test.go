@@ -28,7 +28,7 @@ func TestCollectionsWhileKeysAreFreed(t *testing.T) {
 
 func TestCollectionsShowNoHalfOfAWriteThroughCutMerges(t *testing.T) {
 	o := idle()
-	o.NoteBadLinkWaits, o.FreesEagerly, o.Roles = true, true, slices.Repeat([]cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache}, 3)
+	o.FreesEagerly, o.Roles = true, slices.Repeat([]cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache}, 3)
 	onSeeds(t, thinTriangle, o, func(b bench) {
 		s := &cutMerges{bench: b}
 		b.Run(5 * time.Second)

@@ -75,7 +75,6 @@ func (w *World) change(e scenario.Event) {
 		panic(err)
 	}
 	w.network.model.Set(w.topology)
-	w.noteBadLinks()
 	w.noteIslands()
 	if e.Do == scenario.DoLink || e.Do == scenario.DoSwap {
 		w.noteDetour()

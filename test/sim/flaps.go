@@ -121,7 +121,7 @@ func (s *storm) flapForLong() {
 			probers = append(probers, s.probe(pick(s.rand, keepers...)))
 		}
 	}
-	side, calm, began := [][]string{{s.scenario.Sites[s.victim().spec.Site].Name}}, true, s.now
+	side, calm := [][]string{{s.scenario.Sites[s.victim().spec.Site].Name}}, true
 	draw := func() time.Duration {
 		return 200*time.Millisecond + s.upTo(pick(s.rand, 800*time.Millisecond, 3800*time.Millisecond))
 	}
@@ -131,13 +131,8 @@ func (s *storm) flapForLong() {
 		s.heal()
 		calm = calm && !slices.Contains(s.network.islands(), -1) // an earlier fault may strike late
 	}
-	badLink := slices.ContainsFunc(s.bad, func(bad check.Span) bool { return bad.To > began })
 	for _, p := range probers {
-		switch reads, writes := p.stop(); {
-		case max(reads, writes) <= electionLimit || !calm:
-		case badLink:
-			s.badLinkWait = true
-		default:
+		if reads, writes := p.stop(); calm && max(reads, writes) > electionLimit {
 			s.failf("flapping: %s went %v with no read, and %v with no write", p.at.ID, reads, writes)
 		}
 	}

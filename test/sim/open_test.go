@@ -277,7 +277,7 @@ links:
   - {name: bc, between: [b, c], kind: radio, rtt: 20ms, jitter: 5ms, loss: 0.05, mbit: 1}
 `
 	o := light()
-	o.Roles, o.NoteBadLinkWaits = []cache.Role{cache.RoleKeeper}, true
+	o.Roles = []cache.Role{cache.RoleKeeper}
 	withControl(t, mesh, o, func(b bench, thin bool) (bool, string) {
 		if !thin {
 			b.Do("{do: link, name: ab, mbit: 8}")

@@ -19,7 +19,6 @@ func strainMesh(r *rand.Rand, sc *scenario.Scenario, o *Options) {
 	if len(sc.Links) == 0 {
 		return
 	}
-	o.NoteBadLinkWaits = true
 	if r.IntN(4) == 0 {
 		mbit := pick(r, 1.0, 2)
 		for i := range sc.Links {

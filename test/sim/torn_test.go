@@ -53,7 +53,6 @@ type cutMerges struct {
 // Merges are cut short again and again, while keepers restart and caches change sides.
 func TestNoReadShowsHalfOfACommandInCutMerges(t *testing.T) {
 	o := idle()
-	o.NoteBadLinkWaits = true
 	for range 3 {
 		o.Roles = append(o.Roles, cache.RoleAuto, cache.RoleAuto, cache.RoleCache)
 	}

@@ -33,7 +33,6 @@ type transfers struct {
 
 func TestTransfersAddUpInEveryReadThroughCutMerges(t *testing.T) {
 	o := idle()
-	o.NoteBadLinkWaits = true
 	for range 3 {
 		o.Roles = append(o.Roles, cache.RoleAuto, cache.RoleAuto, cache.RoleCache)
 	}

@@ -100,24 +100,11 @@ func (w *World) Finish() (check.Result, error) {
 	return result, errors.Join(errs...)
 }
 
-// judge runs the checker. If long waits on bad links are its only finding, they may be noted instead.
-func (w *World) judge() check.Result {
-	result := w.check(w.full)
-	if w.NoteBadLinkWaits && !result.OK() && len(w.bad) > 0 {
-		result = w.check(slices.Concat(w.full, w.bad))
-		w.badLinkWait = w.badLinkWait || result.OK()
-	}
-	return result
-}
-
-// WaitedOnABadLink reports that a write waited over 5 s while a link was thin or long, and not full.
-func (w *World) WaitedOnABadLink() bool { return w.badLinkWait }
-
-// check runs the checker. A detour leaves the islands undefined while it lasts, but
+// judge runs the checker. A detour leaves the islands undefined while it lasts, but
 // gives writes no more time than any fault, so a second pass counts waits from its start.
-func (w *World) check(hindered []check.Span) check.Result {
+func (w *World) judge() check.Result {
 	run, detours := w.record, w.excusedDetours()
-	run.Hindered, run.Changes = slices.Concat(run.Hindered, hindered), slices.Clone(run.Changes)
+	run.Hindered, run.Changes = slices.Concat(run.Hindered, w.full), slices.Clone(run.Changes)
 	for i := range run.Changes {
 		run.Changes[i].Found = w.foundAfter(run.Changes[i].At)
 	}

@@ -45,10 +45,6 @@ type Options struct {
 	Roles []cache.Role
 	// CacheBytes is how much a cache remembers; 0 for the default.
 	CacheBytes int
-	// NoteBadLinkWaits lets a run pass in which writes wait over 5 s on a thin or long link. See WaitedOnABadLink.
-	// That keeps a sweep's failures to other faults: it spared 6 of 1,500 seeds, and 3 of 900. It is off because the 5 s
-	// promise has no such exception. Only storms turn it on. See journal/decisions/simulator-excuses.md.
-	NoteBadLinkWaits bool
 	// HistoryAge is every node's setting; 0 keeps all history.
 	HistoryAge time.Duration
 	// FreesEagerly has hosts free a single deleted key, where they would wait for more than a run has.
@@ -141,7 +137,6 @@ func New(sc *scenario.Scenario, seed uint64, o Options) (*World, error) {
 	}
 	w.noteLoaded()
 	w.noteIslands()
-	w.noteBadLinks()
 	if o.Ballast > 0 {
 		w.noteBulk()
 	}

@@ -104,6 +104,9 @@ func (a *Account) Fill(now time.Duration) {
 // Usual is the keeper's ordinary bytes a second, or what any link is presumed to carry if that is more.
 func (a *Account) Usual() float64 { return max(a.came, firstRate) }
 
+// Queued reports that a queue on the way to the host limits all writes.
+func (a *Account) Queued() bool { return a.all.rate != unlimited }
+
 // Save comes after it.
 func (a *Account) Save() { a.ordinary = min(a.ordinary, savedBytes) }
 

@@ -26,6 +26,13 @@ type TailOffer struct {
 	pause    time.Duration
 }
 
+// Postpone is for a time at which there is a queue on the way to the host. The last offer is probably in it.
+func (o *TailOffer) Postpone(now time.Duration) {
+	if o.pause > 0 {
+		o.repeatAt = now + o.pause
+	}
+}
+
 // Step sends what is due, and may reorder tail. What the feed has upstream goes last: a node
 // that cannot write never takes that out of its tail, and must still hand over the rest.
 func (o *TailOffer) Step(now time.Duration, to epoch.Tag, tail []record.Batch, hostHolds, upstream frontier.Frontier, sendUp func(msg []byte)) {

@@ -40,3 +40,19 @@ func TestALongTailGoesOnAsItsFrontIsTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestATailIsNotRepeatedIntoAQueue(t *testing.T) {
+	const ms = time.Millisecond
+	tail := []record.Batch{{Range: frontier.Range{Origin: 1, First: 1, Last: 1}, Data: make([]byte, 100)}}
+	var o TailOffer
+	var got []time.Duration
+	for now := time.Duration(0); now < 1500*ms; now += 200 * ms {
+		if now <= time.Second {
+			o.Postpone(now)
+		}
+		o.Step(now, 1, tail, nil, nil, func([]byte) { got = append(got, now) })
+	}
+	if !slices.Equal(got, []time.Duration{0, 1200 * ms}) {
+		t.Errorf("it was offered at %v", got)
+	}
+}

@@ -220,7 +220,9 @@ func (n *Node) offerTail(now time.Duration) {
 	if now < n.tailAt || !n.elector.Open() {
 		return
 	}
-	n.tailAt = now + tailEvery
+	if n.tailAt = now + tailEvery; n.requester.Credit.Queued() {
+		n.tailOffer.Postpone(now)
+	}
 	n.tailOffer.Step(now, n.elector.Following().Epoch.Tag(), n.replica.Tail(), n.barrier.HostHolds(), n.feed.Upstream(),
 		func(msg []byte) { n.sendUp(now, msg) })
 }

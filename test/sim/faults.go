@@ -78,6 +78,7 @@ func (w *World) change(e scenario.Event) {
 	w.noteIslands()
 	if e.Do == scenario.DoLink || e.Do == scenario.DoSwap {
 		w.noteDetour()
+		w.noteLongSwap(e)
 	}
 	sequel, ok := e.Sequel()
 	if !ok {
@@ -229,6 +230,14 @@ func (w *World) noteDetour() {
 				return
 			}
 		}
+	}
+}
+
+// noteLongSwap starts the count of a wait anew, as any other fault does. A swap to or from a satellite stops writes for a second or two.
+func (w *World) noteLongSwap(e scenario.Event) {
+	const longTrip = 500 * time.Millisecond
+	if slices.ContainsFunc(w.scenario.Links, func(l scenario.Link) bool { return l.RTT >= longTrip && (l.Name == e.From || l.Name == e.To) }) {
+		w.record.Hindered = append(w.record.Hindered, check.Span{From: w.now, To: w.now + time.Nanosecond})
 	}
 }
 

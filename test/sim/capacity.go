@@ -17,6 +17,7 @@ import (
 // keep a write's wait short. A fluid model tells when, from the sizes of the records and the links' rates alone.
 // Each record crosses once, and again for each merge that follows a break in which it was made.
 // The bulk data crosses again for each copy that is made in a site that has none.
+// A burst needs no credit, so its requests fill the way up even if they are refused in the end.
 
 const (
 	bulkValue    = 24 << 10
@@ -30,6 +31,7 @@ const (
 type capacity struct {
 	watching bool
 	backlog  float64        // bytes that have yet to cross the thinnest link
+	requests float64        // the same, on the way up
 	missed   float64        // bytes that were ordered since the mesh was last whole
 	bulkSize map[string]int // by the keys' prefix
 	full     []check.Span
@@ -134,12 +136,13 @@ func (w *World) drain() {
 		}
 	}
 	rate := usableShare * mbit * 1e6 / 8
-	full := w.backlog > rate*backlogWorthNoting.Seconds()
+	full := max(w.backlog, w.requests) > rate*backlogWorthNoting.Seconds()
 	if was := len(w.full) > 0 && w.full[len(w.full)-1].To == forever; was != full {
 		w.logf("a link is full: %v", full)
 	}
 	w.noteSpan(&w.full, full)
 	w.backlog = max(w.backlog-rate*capacityTick.Seconds(), 0)
+	w.requests = max(w.requests-rate*capacityTick.Seconds(), 0)
 	if w.whole() {
 		w.missed = w.backlog
 	}

@@ -156,6 +156,7 @@ func (w *World) Burst(m *Machine, size int) {
 	w.logf("a burst of %d bytes through %s", size, m.ID)
 	w.noteBulk()
 	w.overdraw(size)
+	w.requests += float64(size)
 	for _, op := range w.bulk("burst", size) {
 		m.Write(&order.Request{Ops: []record.Op{op}, Done: func(order.Outcome) {}})
 	}

@@ -92,6 +92,11 @@ func All(t record.Type, key []byte) *Query {
 // Single reports whether q reads one member alone, and so cannot show half of a command.
 func (q *Query) Single() bool { return q.By == Name && len(q.Names) == 1 && !q.InStep }
 
+// MayBeLong reports whether the work of q grows with its collections. It may be nil.
+func (q *Query) MayBeLong() bool {
+	return q != nil && (q.Combine != 0 || q.By != Name && q.By != RankOf && q.Gives != OnlyCount)
+}
+
 // Found is the answer to a Query. It shares no memory with a store.
 type Found struct {
 	Status  Status

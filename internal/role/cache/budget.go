@@ -1,6 +1,11 @@
 package cache
 
-import "atoll/internal/storage/store"
+import (
+	"slices"
+
+	"atoll/internal/data/collection"
+	"atoll/internal/storage/store"
+)
 
 const (
 	// stepWork is a few milliseconds of reading, in keys looked at.
@@ -8,15 +13,17 @@ const (
 	bytesPerWork = 512
 )
 
-// A budget bounds the reading in one Step. Reads of keys, watches and scans each have
+// A budget bounds the reading in one Step. Reads of keys, of many members, watches and scans each have
 // their own share, so that a flood of one kind does not starve the others.
 type budget struct {
-	spent [3]int
+	spent [4]int
 	short bool // a job has been put off to the next Step
 }
 
 func shareOf(j *job) int {
 	switch {
+	case slices.ContainsFunc(j.queries, (*collection.Query).MayBeLong):
+		return 3
 	case j.query == nil || j.query.Listing == store.Count:
 		return 0
 	case j.watches():

@@ -283,3 +283,39 @@ func TestLargeQueriesGetOnlyAShareOfTheHost(t *testing.T) {
 		}
 	})
 }
+
+// triosLedByA has both host and standby at that site.
+var triosLedByA = strings.Replace(twoTrios, "[24, 8, 2]", "[8, 4, 2]", 1)
+
+// afterADoubtedAdd is a key's contents once a node has had no answer to an add, and has then deleted the key and made it again.
+func (b bench) afterADoubtedAdd(add, again string) string {
+	b.Run(6 * time.Second)
+	sent := b.send("b-1", commandOps("k", add)...)
+	b.Run(5 * ms)
+	b.Do("{do: split, sides: [[a], [b]]}")
+	b.expectUncertain(sent)
+	b.Run(6 * time.Second)
+	if !b.Machine("a-0").Node.Store().HasCollections() {
+		b.t.Skip("the link lost the add")
+	}
+	b.command("b-1", "k", "DEL;"+again)
+	b.Run(5 * time.Second) // so that both come in one parcel
+	b.Do("{do: heal}")
+	b.Run(10 * time.Second)
+	return b.contents(b.Machine("b-1"), "k")
+}
+
+func TestADelOfAHashBeatsItsNodesUncertainWrite(t *testing.T) {
+	onSeeds(t, triosLedByA, idle(), func(b bench) {
+		if got := b.afterADoubtedAdd("HSET x 1", "HSET y 2"); got != "y=2 | x=1" {
+			b.t.Errorf("the hash has %q", got)
+		}
+	})
+}
+
+func TestOpenADelOfASetSparesItsNodesUncertainAdd(t *testing.T) {
+	onSeeds(t, triosLedByA, idle(), func(b bench) {
+		got := b.afterADoubtedAdd("SADD x", "SADD y")
+		b.expectFailure(got == "x y", "the set has %q", got)
+	})
+}

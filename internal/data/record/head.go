@@ -14,11 +14,12 @@ import (
 
 // An extent is the value of a head's base. Those of two heads join.
 //
-//	extent = headMark, event, live, deleted, expired, endedAt
+//	extent = headMark, event, live, deleted, expired, endedAt, deletedAt
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	endedAt                int64             // the last deadline at which the key has ended
+	deletedAt              int64             // a hash's earlier bases have lost to a delete: a string's, or one that followed an uncertain write
 }
 
 // headMark makes a text of an extent, so that no increment counts on one.
@@ -34,7 +35,7 @@ func MayBeHead(value []byte) bool {
 
 func (e *extent) encode() []byte {
 	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
-	return wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt)
+	return wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt)
 }
 
 // extent is empty for a string.
@@ -44,7 +45,7 @@ func (a *base) extent() extent {
 	}
 	r := wire.NewReader(a.value)
 	r.Take(len(headMark))
-	return extent{Event(r.Byte()) % Events, frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Int()}
+	return extent{Event(r.Byte()) % Events, frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Int(), r.Int()}
 }
 
 // extent is that of the base, with no live record if s has ended. The base keeps them, since another island may have renewed it.
@@ -56,10 +57,14 @@ func (s *Sibling) extent() extent {
 	return e
 }
 
-// extentOf is that of the winner of s. A string's has only deleted records.
+// extentOf is that of the winner of s. A string's has no live record.
 func (s State) extentOf(winner *Sibling) extent {
 	if winner.base.kind == TypeString {
-		return extent{deleted: deletedRows(s.siblings)}
+		e := extent{deleted: deletedRows(s.siblings)}
+		if !winner.life.did(ended) {
+			e.deletedAt = winner.base.stamp
+		}
+		return e
 	}
 	return winner.extent()
 }
@@ -70,7 +75,7 @@ func (e *extent) expire(at int64) {
 
 func (e *extent) join(other extent) {
 	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
-	e.live = e.live.Union(other.live).Minus(e.deleted)
+	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 }
 
 // steps rises with every write on one base.
@@ -106,7 +111,7 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		other := &groups[i]
 		own, deadline := other.extent(), other.deadline()
 		clashed = clashed || other.base.kind != first.base.kind
-		if clashed || first.base.kind == TypeHash && e.deleted.Has(other.base.dot) || Due(deadline, e.endedAt) {
+		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.stamp < e.deletedAt) || Due(deadline, e.endedAt) {
 			beaten = append(beaten, other.base.id())
 			continue
 		}
@@ -224,7 +229,7 @@ func (a *base) begin(t Type, e extent, empty bool) {
 func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	e := s.extended(winner.extent(), next.Dot)
 	if e.deleted, e.live = e.deleted.Union(e.live), nil; op.Kind != Set {
-		next.life = nil
+		next.life, e.deletedAt = nil, max(e.deletedAt, min(op.Floor, next.base.stamp))
 		next.base.begin(winner.base.kind, e, true)
 	}
 	return e.deleted.Union(e.expired)

@@ -110,8 +110,9 @@ func (l *life) changed(own timer, last deed) *life {
 	return next
 }
 
-// stepped is l with one more change, and the same deadline.
-func (l *life) stepped(by frontier.Origin) *life {
+// stepped is l with one more change, and the same deadline. It leaves the log's own timer alone, so it undoes no other island's change.
+func (l *life) stepped(log frontier.Origin) *life {
+	by := originNamed(Digest(1).With(uint64(log)))
 	next := cmp.Or(l.clone(), newLife(wrote))
 	i, found := slices.BinarySearchFunc(next.timers, timer{origin: by}, compareTimers)
 	if !found {

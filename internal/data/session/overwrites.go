@@ -28,7 +28,22 @@ func (o Overwrites) join(more ...KeyFloor) Overwrites {
 }
 
 // Overwrote follows Doubt or Lost, if the write to the key was no increment.
-func (t Token) Overwrote(key []byte) Token {
-	t.Overwrites = t.Overwrites.join(Overwrites(nil).With(key, max(t.Floor, t.Keys.Of(key)))...)
+func (t Token) Overwrote(key []byte) Token { return t.overwrote(key, key) }
+
+// ChangedMembers follows Doubt, if the write was to a collection. Only a DEL of the key must outrank that.
+func (t Token) ChangedMembers(key []byte) Token { return t.overwrote(membersOf(key), key) }
+
+// ForDel is Of, with the floor from ChangedMembers.
+func (o Overwrites) ForDel(key []byte) int64 {
+	if len(o) == 0 {
+		return 0
+	}
+	return max(o.Of(key), o.Of(membersOf(key)))
+}
+
+func membersOf(key []byte) []byte { return append([]byte("ÿmembers "), key...) }
+
+func (t Token) overwrote(name, key []byte) Token {
+	t.Overwrites = t.Overwrites.join(Overwrites(nil).With(name, max(t.Floor, t.Keys.Of(key)))...)
 	return t
 }

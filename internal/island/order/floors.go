@@ -88,6 +88,9 @@ func TurnOf(token session.Token, ops []record.Op) session.Turn {
 		if turn.RaiseKey(key, token.Keys.Of(key)); takesFloor(&ops[i]) {
 			turn.Overwrites, turn.Left = turn.Overwrites.With(key, token.Overwrites.Of(key)), token.Left
 		}
+		if ops[i].Kind == record.Del {
+			turn.Overwrites = turn.Overwrites.With(key, token.Overwrites.ForDel(key))
+		}
 	}
 	return turn
 }
@@ -98,6 +101,8 @@ func Doubted(token session.Token, turn session.Turn, ops []record.Op) session.To
 		if op := &ops[i]; op.Kind.ChangesValue() && !turn.None() {
 			if token = token.Doubt(turn, op.Key); !op.Kind.Counts() {
 				token = token.Overwrote(op.Key)
+			} else if op.Kind == record.Open {
+				token = token.ChangedMembers(op.Key)
 			}
 		}
 	}

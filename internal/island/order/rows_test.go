@@ -15,6 +15,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/internal/storage/store"
 )
 
@@ -162,6 +163,34 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 			if got := describe(t, s); got != want {
 				t.Fatalf("seed %d: another order gives\n%s, want\n%s", seed, got, want)
 			}
+		}
+	}
+}
+
+// delAfterDoubt is from a session whose last write of a member, by that stamp, has ended uncertain.
+func delAfterDoubt(stamp int64) record.Op {
+	del := record.Op{Kind: record.Del, Key: mergedKey}
+	token := Doubted(session.Token{}, session.Turn{At: stamp, Ceiling: stamp}, []record.Op{record.OpenOp(record.TypeHash, mergedKey, 1)})
+	del.Turn = TurnOf(token, []record.Op{del})
+	return del
+}
+
+// The write of b ends uncertain, and turns up from the island that the session has left.
+func TestADelOfAHashBeatsItsSessionsUncertainWrite(t *testing.T) {
+	add := func(s *site, names string) {
+		for _, name := range names {
+			s.do(record.OpenOp(record.TypeHash, mergedKey, 1), record.Op{Key: record.AppendRowKey(nil, record.TypeHash, mergedKey, string(name))})
+		}
+	}
+	for _, after := range []string{"", "c"} {
+		stamp := int64(1000)
+		left, joined := newSite(1, &stamp), newSite(2, &stamp)
+		add(left, "b")
+		joined.do(delAfterDoubt(stamp))
+		add(joined, after)
+		joined.merge(left)
+		if got := contents(t, joined.store); len(got) != len(after) {
+			t.Errorf("the hash has %v, want %q", got, after)
 		}
 	}
 }

@@ -26,10 +26,10 @@ const inFlight = 8
 
 // inOrder runs work on each batch that produce submits, several at a time, and
 // gives the results to consume in the order of the batches.
-func inOrder[B, R any](ctx context.Context, produce func(ctx context.Context, submit func(B) error) error,
+func inOrder[B, R any](ctx context.Context, atOnce int, produce func(ctx context.Context, submit func(B) error) error,
 	work func(context.Context, B) (R, error), consume func(R) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	results := make(chan chan R, inFlight-1)
+	results := make(chan chan R, atOnce-1)
 	group.Go(func() error {
 		defer close(results)
 		return produce(ctx, func(batch B) error {

@@ -34,7 +34,7 @@ func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func
 		return c.DumpManyAt(ctx, snapshot, keys...)
 	}
 	// No key leaves that list, so it has all of the snapshot's.
-	return inOrder(ctx, pages(c.WrittenPage, prefix), read, func(dumps []client.Dump) error {
+	return inOrder(ctx, inFlight, pages(c.WrittenPage, prefix), read, func(dumps []client.Dump) error {
 		return c.EachWithMembers(ctx, snapshot, dumps, each)
 	})
 }
@@ -42,7 +42,7 @@ func atOneMoment(ctx context.Context, c *client.Client, prefix string, each func
 // Histories calls each for every key with the prefix that has conflicts, deleted ones too.
 func Histories(ctx context.Context, c *client.Client, prefix string, each func(client.Dump) error) error {
 	read := func(ctx context.Context, keys []string) ([]client.Dump, error) { return c.DumpMany(ctx, keys...) }
-	return inOrder(ctx, pages(c.ConflictedPage, prefix), read, forEach(func(d client.Dump) error {
+	return inOrder(ctx, inFlight, pages(c.ConflictedPage, prefix), read, forEach(func(d client.Dump) error {
 		if len(d.Conflicts) == 0 { // they have just been dismissed
 			return nil
 		}

@@ -90,7 +90,7 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 				}
 				return kindOf(r) == kind
 			}
-			err = inOrder(ctx, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
+			err = inOrder(ctx, loadsInFlight, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
 		}
 	}
 	return total, err

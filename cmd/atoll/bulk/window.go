@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"atoll/internal/island/order"
 )
 
 // A window bounds the bytes that a load has on their way. A thin link would otherwise
@@ -17,6 +19,8 @@ type window struct {
 }
 
 const (
+	loadsInFlight = 32 // batches
+
 	firstWindow, leastWindow, mostWindow = 16 << 10, 2 << 10, inFlight * batchBytes
 
 	growWithin, shrinkAfter = 250 * time.Millisecond, 500 * time.Millisecond
@@ -24,11 +28,11 @@ const (
 
 func newWindow() *window { return &window{size: firstWindow, freed: make(chan struct{}, 1)} }
 
-// batchBytes is the size at which a batch is full.
+// batchBytes is the size at which a batch is full. A small one holds up others' writes only briefly, but it must be large enough to count as bulk work.
 func (w *window) batchBytes() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.size / inFlight
+	return max(w.size/loadsInFlight, min(w.size/2, order.BulkBytes))
 }
 
 // enter waits for room. A batch that is larger than the window goes alone. One goroutine may call it.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/api/meter"
+	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
 
@@ -15,6 +16,9 @@ const refusalPause = 50 * time.Millisecond
 
 // firstGuess is how far a burst of input may start from its share; see findShare.
 const firstGuess = 4
+
+// A pipeline of up to shortPipeline bytes has time to yield.
+const shortPipeline = 256 << 10
 
 // admission divides the node's allowance among its connections, so that writes past the island's capacity stay here.
 //
@@ -27,17 +31,20 @@ type admission struct {
 
 	overloadedUntil atomic.Int64
 	usualOffer      atomic.Int64 // the mean of portion.offered, over the latest writes
+
+	rota
 }
 
 // A portion is one connection's part of that.
 type portion struct {
 	open, told int // the second is what admission has of the first
 	limit      int
+	allowed    int // to the whole node
 	heavy      bool
+	last       int // the cost of its latest write
 
-	outrunsUntil time.Duration // it sends faster than its share is answered, and does not wait
-	offered      float64       // bytes of writes in an overload, halved each second
-	offeredAt    time.Duration
+	offered   float64 // bytes of writes in an overload, halved each second
+	offeredAt time.Duration
 }
 
 // cost is about the order.Cost of a write. On a cache each is a request.
@@ -55,7 +62,7 @@ func (c *conn) cost(k *call) int {
 // tellOpen brings the node's totals up to date.
 func (c *conn) tellOpen() {
 	a, p := &c.server.admission, &c.portion
-	heavy := p.open > order.BulkBytes || p.heavy && (c.paused || len(c.pieces) > 0) || p.open > 0 && c.now < p.outrunsUntil
+	heavy := p.open > order.BulkBytes || p.heavy && (c.paused || len(c.pieces) > 0) || p.open > 0 && c.outruns()
 	if p.open == p.told && heavy == p.heavy {
 		return
 	}
@@ -75,11 +82,12 @@ func (c *conn) findShare() {
 	if !p.heavy {
 		light, heavy = light-int64(p.open), heavy+1
 	}
-	p.limit = max(int((int64(c.server.backend.Allowance().Bytes)-light)/heavy), 0)
+	p.allowed = c.server.backend.Allowance().Bytes
+	p.limit = max(int((int64(p.allowed)-light)/heavy), 0)
 	// The allowance may be only a guess. A stream has time to find out, and a pipeline has none.
 	if c.streams || c.mayBeLoading() {
 		p.limit = min(p.limit, p.limit/firstGuess+c.written)
-	} else if c.now-c.began < c.server.hold/2 && c.now >= p.outrunsUntil {
+	} else if c.now-c.began < c.server.hold/2 && !c.outruns() {
 		p.limit *= firstGuess
 	}
 }
@@ -87,32 +95,41 @@ func (c *conn) findShare() {
 // awaitsShare reports whether further commands must wait for answers to the connection's writes.
 func (c *conn) awaitsShare() bool {
 	p := &c.portion
-	return p.open > max(p.limit, order.BulkBytes) && c.now >= p.outrunsUntil
+	return p.open > max(p.limit, order.BulkBytes) && !c.outruns()
 }
 
-// noteLateWrite tells a client that outruns its share from one with a long pipeline, which ends and is then worth the wait.
-func (c *conn) noteLateWrite() {
-	if c.blockedAt == 0 && c.heard-c.arrived > c.server.hold/4 {
-		c.portion.outrunsUntil = c.now + c.server.hold
+// settleWrite follows the answer to an admitted write.
+func (c *conn) settleWrite(k *call) {
+	c.portion.open, c.queuedWrites, c.written = c.portion.open-k.cost, c.queuedWrites-1, c.written+k.cost
+	if f := k.flight; f != nil && f.landed.Load() {
+		c.noteFate(k, &f.outcome)
 	}
 }
 
-// unstartedFor is how far the connection is behind with starting its writes, of which k is the next. It shows a node that is short of processor time.
-func (c *conn) unstartedFor(k *call) time.Duration {
-	if c.passed < len(c.queue) {
-		k = &c.queue[c.passed]
+// pace is that of its next request.
+func (c *conn) pace() record.Pace {
+	switch p := &c.portion; {
+	case c.outruns():
+		return record.Pressing
+	case !p.heavy && p.open <= order.BulkBytes:
+		return record.BySize
+	case c.slowable():
+		return record.Yielding
+	case c.received > shortPipeline && c.waiting+p.open > p.allowed: // it may need all its time
+	case p.last > order.BulkBytes || c.heard-c.began < refusalPause: // a large value, or a pipeline
+		return record.Yielding
 	}
-	return c.now - k.arrived
+	return record.Steady
 }
+
+// requestLimit keeps a request from holding up others' writes on each link that it crosses.
+func (c *conn) requestLimit() int { return min(max(c.portion.allowed/32, 1<<10), requestBytes) }
 
 // excess reports whether a write is to be refused without a wait, and when. That goes on for as long as there are such writes.
 func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	a, p := &c.server.admission, &c.portion
-	if c.now < p.outrunsUntil {
-		if refused = p.open > 0 && (p.open+k.cost > p.limit || c.unstartedFor(k) > refusalPause); refused {
-			p.outrunsUntil = c.now + c.server.hold
-		}
-		return refused, 0
+	if c.outruns() {
+		return c.shedsExcess(k), 0
 	}
 	// Light connections can overload an island too, if they are many. Then only those far below the usual one are spared.
 	allowed := c.server.backend.Allowance()
@@ -121,7 +138,7 @@ func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 	}
 	p.offered, p.offeredAt = p.offered*math.Exp2((p.offeredAt-c.now).Seconds())+float64(k.cost), c.now
 	usual := a.usualOffer.Add((int64(p.offered) - a.usualOffer.Load()) / 16)
-	if refused = int(a.open.Load())+p.open-p.told > allowed.Bytes && (p.open > 0 || int64(p.offered) > usual/4); refused {
+	if refused = int(a.open.Load()-int64(bit(!p.heavy))*a.heavyOpen.Load())+p.open-p.told > allowed.Bytes && (p.open > 0 || int64(p.offered) > usual/4); refused {
 		a.overloadedUntil.Store(int64(c.now + c.server.hold/4))
 	}
 	return refused, c.now + refusalPause
@@ -130,8 +147,8 @@ func (c *conn) excess(k *call) (refused bool, at time.Duration) {
 // takeWrite puts a write in the queue, or its refusal.
 func (c *conn) takeWrite(k *call) {
 	refused, at := c.excess(k)
-	if !refused {
-		c.portion.open, c.queuedWrites = c.portion.open+k.cost, c.queuedWrites+1
+	if p := &c.portion; !refused {
+		p.open, p.last, c.queuedWrites = p.open+k.cost, k.cost, c.queuedWrites+1
 		c.enqueue(*k)
 		return
 	}

@@ -47,6 +47,7 @@ type conn struct {
 	logged     int64 // so many of those
 
 	portion  portion
+	runner   runner
 	card     card
 	loggedAt time.Duration // its last slow command
 

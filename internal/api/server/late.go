@@ -61,7 +61,6 @@ func (c *conn) shed(k *call) {
 	switch {
 	case k.is(write):
 		class = lateWrite
-		c.noteLateWrite()
 		c.countRefused(meter.Write, class, k)
 	case k.is(read) || k.is(peek):
 		class = lateRead

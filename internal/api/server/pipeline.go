@@ -218,8 +218,7 @@ func (c *conn) retire(k *call) {
 		c.lateBytes -= k.weight
 	}
 	if k.cost > 0 {
-		c.portion.open, c.queuedWrites = c.portion.open-k.cost, c.queuedWrites-1
-		c.written += k.cost
+		c.settleWrite(k)
 	}
 	c.queuedBytes -= k.weight
 	clear(k.args)

@@ -104,7 +104,7 @@ func (c *conn) board(k *call, ops []record.Op) {
 	// A question may be put to the host more than once.
 	alone := own == nil || queries || ops[0].Kind == record.Ask || c.server.cfg.Tight != nil && c.server.cfg.Tight()
 	if f := c.filling; f != nil && (alone || f.request.Deadline != deadline ||
-		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > requestBytes || f.old+old > requestOldBytes) {
+		len(f.request.Ops)+len(ops) > requestOps || f.weight+size > c.requestLimit() || f.old+old > requestOldBytes) {
 		c.launch()
 	}
 	if c.filling == nil {
@@ -133,7 +133,7 @@ func (c *conn) launch() {
 
 // takeOff hands a request to the backend.
 func (c *conn) takeOff(f *flight, noted uint64) {
-	f.started, f.request.Ops[0].Turn = true, c.turnOf(f)
+	f.started, f.request.Ops[0].Turn, f.request.Ops[0].Pace = true, c.turnOf(f), c.pace()
 	weight := int64(f.weight + opWeight*len(f.request.Ops))
 	c.server.writeBytes.Add(weight)
 	wave := c.server.flying.join()

@@ -94,12 +94,24 @@ const (
 	IfDeadline // the key's is the one in Match; see HastenOp
 )
 
+// A Pace is what an app's node knows of a request's haste.
+type Pace uint8
+
+// The paces.
+const (
+	BySize   Pace = iota // it yields if it is large
+	Yielding             // it is part of a bulk load, and must leave links room to spare
+	Steady               // its app keeps sending or has sent much more, so by yielding it would run out of time
+	Pressing             // the same, and that app is being refused: it takes all that ordinary writes leave
+)
+
 // An Op is one command on one key, before a host has ordered it.
 type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
 	Several    bool              // its command writes other keys too
+	Pace       Pace              // of the request, if this is its first Op. It travels only to a keeper
 	Waited     uint16            // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
 	Timing     Timing            // for Set and Expire
 	setting    uint16            // see On
@@ -143,9 +155,10 @@ const (
 	opSeveral   = 1 << 10
 	opRetried   = 1 << 11
 	opTimed     = 1 << 12
-	// From here come four more bits of the kind. A further flag goes above them.
+	// From here come four more bits of the kind, and two of the pace. A further flag goes above them.
 	opHighKindShift = 13
-	opUnknown       = 1 << 17
+	opPaceShift     = 17
+	opUnknown       = 1 << 19
 )
 
 func (op *Op) hasValue() bool {
@@ -160,7 +173,7 @@ func (op *Op) hasMatch() bool {
 
 // Append appends the encoding of op, without the fields that it does not use.
 func (op Op) Append(b []byte) []byte {
-	head := uint64(op.Kind&15)<<opKindShift | uint64(op.Kind>>4)<<opHighKindShift | uint64(op.Cond)<<opCondShift
+	head := uint64(op.Kind&15)<<opKindShift | uint64(op.Kind>>4)<<opHighKindShift | uint64(op.Cond)<<opCondShift | uint64(op.Pace)<<opPaceShift
 	if op.WantOld {
 		head |= opWantsOld
 	}
@@ -216,6 +229,7 @@ func (op *Op) Read(r *wire.Reader) {
 	head := r.Uint()
 	op.Kind, op.Cond = Kind(head>>opKindShift&15|head>>opHighKindShift&15<<4), Cond(head>>opCondShift&7)
 	op.WantOld, op.Several = head&opWantsOld != 0, head&opSeveral != 0
+	op.Pace = Pace(head >> opPaceShift)
 	if head&opNamed != 0 {
 		op.Name = ReadName(r)
 	}

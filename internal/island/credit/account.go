@@ -107,25 +107,30 @@ func (a *Account) Usual() float64 { return max(a.came, firstRate) }
 // Queued reports that a queue on the way to the host limits all writes.
 func (a *Account) Queued() bool { return a.all.rate != unlimited }
 
-// Save comes after it.
+// Granted is the rate that the island's queues leave to this keeper, in bytes a second. It is infinite while none is full.
+func (a *Account) Granted() float64 {
+	return min(a.all.rate, a.came+min(cmp.Or(a.granted.bulk, unlimited), a.large.rate))
+}
+
+// Save comes after a round of spending.
 func (a *Account) Save() { a.ordinary = min(a.ordinary, savedBytes) }
 
-// Wait is the time until there is credit for a request. One that is pressed for time may go though it makes a short queue.
-func (a *Account) Wait(size int, ordinary, pressed bool) time.Duration {
+// Wait is the time until there is credit for a request. One that yields must not make even a short queue.
+func (a *Account) Wait(size int, ordinary, yields bool) time.Duration {
 	if a.overdraws(size) {
 		return 0
 	}
 	if ordinary && size <= a.ordinary {
 		return a.all.wait(size)
 	}
-	if size > BulkBytes && !pressed {
+	if yields {
 		return max(a.all.wait(size), a.bulk.wait(size), a.large.wait(size))
 	}
 	return max(a.all.wait(size), a.bulk.wait(size))
 }
 
 // Spend pays for a request that has taken so many bytes in the end, and reports whether it went as bulk work.
-func (a *Account) Spend(size, bytes int, ordinary bool) (bulk bool) {
+func (a *Account) Spend(size, bytes int, ordinary, large bool) (bulk bool) {
 	if a.overdraws(size) {
 		a.Overdraft -= size
 		return true
@@ -134,7 +139,7 @@ func (a *Account) Spend(size, bytes int, ordinary bool) (bulk bool) {
 		a.ordinary -= size
 		return false
 	}
-	if a.bulk.take(bytes); size > BulkBytes && a.large.wait(size) == 0 {
+	if a.bulk.take(bytes); large && a.large.wait(size) == 0 {
 		a.large.take(bytes)
 	}
 	return true

@@ -125,7 +125,7 @@ func (g *Granter) Step(now time.Duration, host *Host) (sent bool) {
 		g.SendUp(now, appendRates([]byte{wire.KindFull}, feed.full, feed.calm))
 	}
 	if host == nil {
-		up := g.up.rooms(g.Links.Progress(now, p.Parent, link.Write), elapsed, settling(p.Radius-p.RoundTrip), g.above.pacing && g.Far(p.Parent))
+		up := g.up.rooms(g.Links.Progress(now, p.Parent, link.Write), elapsed, settling(p.Radius-p.RoundTrip), p.Radius, g.above.pacing && g.Far(p.Parent))
 		g.own = g.senders.divide(grant{all: up.full, bulk: unlimited, large: up.calm}, g.own)
 	} else {
 		all, down := g.inbox.room(host.Inbox, elapsed, hostQueue, settling(p.Radius)), g.reported(now)
@@ -147,7 +147,7 @@ func (g *Granter) feedRoom(now, elapsed time.Duration) rooms {
 			g.children = map[string]watch{}
 		}
 		child := last[peer]
-		room = room.least(child.rooms(g.Links.Progress(now, peer, link.Feed), elapsed, settling(g.place.Radius), g.own.pacing || g.above.pacing))
+		room = room.least(child.rooms(g.Links.Progress(now, peer, link.Feed), elapsed, settling(g.place.Radius), g.place.Radius, g.own.pacing || g.above.pacing))
 		g.children[peer] = child
 	}
 	return room

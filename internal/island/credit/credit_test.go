@@ -40,7 +40,7 @@ func spend(a *Account, size, backlog int) int {
 		ordinary := a.Came(now, 1, size, false)
 		a.Fill(now)
 		for backlog++; backlog > 0 && a.Wait(size, ordinary, false) == 0; backlog-- {
-			a.Spend(size, size, ordinary)
+			a.Spend(size, size, ordinary, false)
 		}
 		a.Save()
 	}

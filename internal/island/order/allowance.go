@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math"
 	"time"
 
 	"atoll/internal/data/record"
@@ -9,9 +10,11 @@ import (
 
 const (
 	// heldTarget is how long a keeper would have writes wait for credit. That keeps the way to the host full until more come from their nodes.
-	heldTarget = 40 * time.Millisecond
-	// Credit comes unevenly, so the budget follows it over so many such times.
-	smoothing = 8
+	heldTarget = 20 * time.Millisecond
+	// busyTarget is how long it would have them wait for processors and disks, whose queues give no credit. Less makes for small batches.
+	busyTarget = 60 * time.Millisecond
+	// Credit comes unevenly, so the budget follows it over this time.
+	smoothing = 8 * heldTarget
 	// With no sign of a limit, the budget returns within about forgetLimit to what is on its way at usualRate bytes a second.
 	usualRate, forgetLimit = 512 << 10, 10 * time.Second
 )
@@ -27,10 +30,10 @@ type Allowance struct {
 type allowances struct {
 	open          map[record.Writer]int
 	budget, share float64
-	saved         int     // since countedAt
-	counted       float64 // the budget then
-
-	countedAt, heldAt time.Duration
+	saved         int // since countedAt
+	countedAt     time.Duration
+	rate          float64       // at which bytes are being saved
+	quickest      time.Duration // how long answers take with no queue
 }
 
 func (a *allowances) add(from record.Writer, bytes int) {
@@ -47,28 +50,33 @@ func (q *Requester) Allowance(now time.Duration) Allowance {
 	return Allowance{int(q.allowances.share), q.Overloaded(now)}
 }
 
-// allot fits the budget to what is being saved while writes wait for credit, and lets it grow while none does. A stall leaves it as it is.
+// allot fits the budget to what is on its way and can soon follow.
 func (q *Requester) allot(now, roundTrip time.Duration) {
 	a, oldest := &q.allowances, q.waiting.oldest()
-	if oldest != nil && now-oldest.cameAt > heldTarget/2 {
-		a.heldAt = now
-	}
 	elapsed := now - a.countedAt
-	used := float64(q.openBytes-q.waiting.bytes) + float64(a.saved)*heldTarget.Seconds()/max(elapsed, heldTarget).Seconds()
-	grown := used * min((now-a.heldAt).Seconds()/(smoothing*heldTarget).Seconds(), 2)
-	grown = min(grown, a.counted+float64(a.saved)) // writes that are only on their way may be in a queue
-	switch {
-	case elapsed < heldTarget && grown < a.budget*5/4:
+	if elapsed < heldTarget {
 		return
-	case a.heldAt < now:
-		usual := usualRate * (max(roundTrip, time.Duration(q.answerTime)) + 2*heldTarget).Seconds()
-		a.budget = max(a.budget+(usual-a.budget)*min(elapsed.Seconds()/forgetLimit.Seconds(), 1), grown)
-	case a.saved > 0:
-		a.budget += (used - a.budget) / smoothing
 	}
-	if elapsed >= heldTarget {
-		a.saved, a.counted, a.countedAt = 0, a.budget, now
+	towards := func(from, to float64, within time.Duration) float64 {
+		return from + (to-from)*min(elapsed.Seconds()/within.Seconds(), 1)
 	}
+	a.rate = towards(a.rate, float64(a.saved)/elapsed.Seconds(), smoothing)
+	took := max(roundTrip, time.Duration(q.answerTime))
+	if a.rate < usualRate || took < a.quickest {
+		a.quickest = took
+	}
+	granted := q.Credit.Granted()
+	needed := float64(q.openBytes-q.waiting.bytes) + a.rate*heldTarget.Seconds()
+	usual := min(usualRate, 2*granted) * (took + heldTarget + busyTarget).Seconds()
+	switch {
+	case math.IsInf(granted, 1):
+		a.budget = max(towards(a.budget, usual, forgetLimit), a.rate*(2*a.quickest+busyTarget).Seconds())
+	case oldest == nil || now-oldest.cameAt < heldTarget/2: // credit is going spare
+		a.budget = max(towards(a.budget, usual, forgetLimit), min(a.budget+float64(a.saved)/4, 2*needed))
+	case a.saved > 0: // a stall says nothing
+		a.budget = towards(a.budget, needed, smoothing)
+	}
+	a.saved, a.countedAt = 0, now
 	open := make([]float64, 0, 64)
 	for _, bytes := range a.open {
 		open = append(open, float64(bytes))

@@ -91,6 +91,12 @@ type call struct {
 // life is how long it may wait in all.
 func (c *call) life() time.Duration { return c.Deadline - c.cameAt }
 
+// large reports whether it is paced as a large request. So is each piece of what an app has sent at once.
+func (c *call) large() bool {
+	pace := c.Ops[0].Pace
+	return pace == record.Yielding || pace == record.BySize && c.size > BulkBytes
+}
+
 // wholeLife includes its time at its app's node.
 func (c *call) wholeLife() time.Duration {
 	return max(c.life(), time.Duration(c.Ops[0].Turn.Life)*time.Millisecond)
@@ -144,7 +150,7 @@ func (q *Requester) Submit(now time.Duration, r *Request) {
 		return
 	}
 	q.Floors.MarkRetry(now, c.session(), c.Ops)
-	c.ordinary = q.Credit.Came(now, r.Writer, c.size, c.retried())
+	c.ordinary = !c.large() && c.Ops[0].Pace != record.Pressing && q.Credit.Came(now, r.Writer, c.size, c.retried())
 	q.demand.came(c)
 	q.waiting.add(c)
 	q.dueAt = min(q.dueAt, r.Deadline)

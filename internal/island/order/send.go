@@ -152,7 +152,7 @@ func (q *Requester) appendHeader(b []byte, calls []*call) []byte {
 		if u.coming = c.coming; c.bulk {
 			u.bulk += len(c.encoded)
 		}
-		if c.size > BulkBytes {
+		if c.large() {
 			u.large += len(c.encoded)
 		}
 	}
@@ -178,7 +178,7 @@ func (q *Requester) admit(now time.Duration, route Route) (next time.Duration) {
 		if c == nil || c.ordinary && q.flightIsFull(now) {
 			break
 		}
-		if wait := q.Credit.Wait(c.size, c.ordinary, q.demand.overloaded || c.pressed(now)); wait > 0 {
+		if wait := q.Credit.Wait(c.size, c.ordinary, c.large() && !q.demand.overloaded && !c.pressed(now)); wait > 0 {
 			return now + max(wait, mostBatchGap)
 		}
 		q.waiting.take(c)
@@ -217,7 +217,7 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 		return
 	}
 	s := q.current
-	c.bulk, q.enteredAt, q.demand.sent = q.Credit.Spend(c.size, len(c.encoded), c.ordinary), now, q.demand.sent+c.size
+	c.bulk, q.enteredAt, q.demand.sent = q.Credit.Spend(c.size, len(c.encoded), c.ordinary, c.large()), now, q.demand.sent+c.size
 	if c.behind = q.ordinaryBytes; c.ordinary {
 		q.ordinaryBytes += c.size
 	}
@@ -228,7 +228,7 @@ func (q *Requester) encode(c *call, merging bool, hostHolds frontier.Frontier) [
 	b := wire.AppendUint(make([]byte, 0, c.size), uint64(len(c.Ops)))
 	for i := range c.Ops {
 		st := step{op: c.Ops[i], writer: c.Writer}
-		if st.op.Kind == record.Guard {
+		if st.op.Pace = record.BySize; st.op.Kind == record.Guard {
 			q.addNotes(&st.op, merging)
 		}
 		if c.Carried != nil {

@@ -41,7 +41,9 @@ type portion struct {
 	limit      int
 	allowed    int // to the whole node
 	heavy      bool
-	last       int // the cost of its latest write
+	awaited    bool // it has waited for all its answers before, so it sends pipelines
+	last       int  // the cost of its latest write
+	written    int  // and of all that have been answered
 
 	offered   float64 // bytes of writes in an overload, halved each second
 	offeredAt time.Duration
@@ -85,10 +87,12 @@ func (c *conn) findShare() {
 	p.allowed = c.server.backend.Allowance().Bytes
 	p.limit = max(int((int64(p.allowed)-light)/heavy), 0)
 	// The allowance may be only a guess. A stream has time to find out, and a pipeline has none.
-	if c.streams || c.mayBeLoading() {
-		p.limit = min(p.limit, p.limit/firstGuess+c.written)
-	} else if c.now-c.began < c.server.hold/2 && !c.outruns() {
+	share := p.limit
+	if c.now-c.began < c.server.hold/2 && !c.outruns() && !c.streams && (p.awaited || !c.mayBeLoading()) {
 		p.limit *= firstGuess
+	}
+	if c.streams || c.mayBeLoading() {
+		p.limit = min(p.limit, share/firstGuess+p.written)
 	}
 }
 
@@ -100,7 +104,9 @@ func (c *conn) awaitsShare() bool {
 
 // settleWrite follows the answer to an admitted write.
 func (c *conn) settleWrite(k *call) {
-	c.portion.open, c.queuedWrites, c.written = c.portion.open-k.cost, c.queuedWrites-1, c.written+k.cost
+	p := &c.portion
+	p.open, p.written, c.queuedWrites = p.open-k.cost, min(p.written+k.cost, maxQueuedBytes), c.queuedWrites-1
+	p.awaited = p.awaited || p.open == 0 && !c.paused && len(c.pieces) == 0
 	if f := k.flight; f != nil && f.landed.Load() {
 		c.noteFate(k, &f.outcome)
 	}

@@ -22,7 +22,6 @@ type piece struct {
 type burst struct {
 	began    time.Duration
 	received int64
-	written  int   // the cost of its writes that have been answered
 	sentThen int64 // reply bytes before it
 
 	// blockedAt is when the client first had to wait to send more, or zero. What

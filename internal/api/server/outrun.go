@@ -29,7 +29,7 @@ type runner struct {
 	changedAt time.Duration // from rest to work, or back
 }
 
-func (c *conn) outruns() bool { return c.now < c.runner.until }
+func (c *conn) outruns() bool { return c.now < c.runner.until && !c.slowable() }
 
 // noteFate tells a client that outruns its share from a long pipeline, or the backlog of a stall. Those end, and are then worth the wait.
 // So input must have kept piling up behind a write for half its time, beyond any recent stall. A keeper's word of an overload spares that wait.
@@ -41,7 +41,7 @@ func (c *conn) noteFate(k *call, o *order.Outcome) {
 	}
 	sending := c.heard - k.arrived
 	piles := len(c.pieces) > 0 && sending > hold/2+max(r.stall, gap)
-	if (piles || o.Reason == order.TooFast && sending > briefBurst && c.server.backend.Allowance().Overloaded) && c.blockedAt == 0 && !c.slowable() {
+	if (piles || o.Reason == order.TooFast && sending > briefBurst && c.server.backend.Allowance().Overloaded) && c.blockedAt == 0 {
 		r.until = c.now + hold
 	}
 }

@@ -72,7 +72,7 @@ func (q *Requester) allot(now, roundTrip time.Duration) {
 	case math.IsInf(granted, 1):
 		a.budget = max(towards(a.budget, usual, forgetLimit), a.rate*(2*a.quickest+busyTarget).Seconds())
 	case oldest == nil || now-oldest.cameAt < heldTarget/2: // credit is going spare
-		a.budget = max(towards(a.budget, usual, forgetLimit), min(a.budget+float64(a.saved)/4, 2*needed))
+		a.budget = max(towards(a.budget, usual, forgetLimit), min(a.budget+float64(a.saved)/4, needed*5/4))
 	case a.saved > 0: // a stall says nothing
 		a.budget = towards(a.budget, needed, smoothing)
 	}

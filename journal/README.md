@@ -112,6 +112,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A node that is short of processor time must slow down, not fall off](decisions/starved-nodes.md)
 - [A node loses its duties only if its neighbours do better](decisions/one-measure-of-health.md)
 - [A full link must cost time, not the island](decisions/overload.md)
+- [Admission at the app's node: shares, shifts, and bulk work that yields](decisions/admission.md)
 - [The node's loop: timers and wake-ups](decisions/node-loop.md)
 - [Why overload, bad links and health wait on the branch `next`](decisions/branch-next.md)
 - [The baseline](decisions/baseline.md)

@@ -53,6 +53,7 @@ An entry describes the code as it was when written, with the paths of that time.
 
 ### Data and merges
 
+- [A carried file is a merge that was cut short](decisions/carrying.md)
 - [A key's state](decisions/key-state.md)
 - [Backlog moves as named parcels, relayed before they are whole](decisions/parcels.md)
 - [Uncertain answers and stalls with no node lost](decisions/quick-merges.md)

@@ -24,12 +24,16 @@ type saveFlags struct {
 
 func (f *saveFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.prefix, "prefix", "", "take only the keys that start with this `text`")
-	// Saves removing the old file first; that gain was not measured. Off, since that file may be the only backup. Give it
-	// in a job that reuses one name. No journal entry covers it.
-	cmd.Flags().BoolVar(&f.force, "force", false, "replace FILE if it exists")
+	addForceFlag(cmd, &f.force)
 	// Gives a site a backup in a split that has cut a merge short. Off, since the file then has a state that never existed.
 	// Give it where such a backup is better than none, as in a scheduled job. See journal/bugs/backup-in-a-cut-merge.md.
 	cmd.Flags().BoolVar(&f.asIs, "as-is", false, "save the keys even if a split has left only part of an MSET here")
+}
+
+func addForceFlag(cmd *cobra.Command, force *bool) {
+	// Saves removing the old file first; that gain was not measured. Off, since that file may be the only backup. Give it
+	// in a job that reuses one name. No journal entry covers it.
+	cmd.Flags().BoolVar(force, "force", false, "replace FILE if it exists")
 }
 
 // A filler reads the mesh's keys into a file.

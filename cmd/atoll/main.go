@@ -34,7 +34,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addGroup(root, "Run a node", newInitCommand(), newServeCommand(), newSecretCommand(), newRecoverCommand())
 	addGroup(root, "Use a mesh", newStatusCommand(), newGetCommand(), newSetCommand(), newDelCommand(), newWatchCommand(), newConflictsCommand(),
-		newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newForgetCommand())
+		newImportCommand(), newExportCommand(), newBackupCommand(), newRestoreCommand(), newCarryCommand(), newForgetCommand())
 	addGroup(root, "Try it out", newUpCommand(), newFaultCommand(), newDrillCommand())
 	addGroup(root, "Drill on real machines", newLayoutCommand(), newPreloadCommand(), newLoadCommand(), newCheckCommand())
 	completeFlags(root)

@@ -29,6 +29,7 @@ type observer struct {
 	traffic  *meter.History
 	turn     chan struct{} // held while a question is in the loop's inbox, which has no bound of its own
 	stopping atomic.Bool   // it takes no more commands
+	transfer transfer
 }
 
 func newObserver(b backend, version string) *observer {

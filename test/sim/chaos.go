@@ -136,6 +136,7 @@ func randomMesh(r *rand.Rand, seed uint64) *scenario.Scenario {
 type storm struct {
 	*World
 	lostDisk     bool
+	carries      bool // files go between its islands
 	over         bool
 	busyUntil    time.Duration // when the last pause or disk fault ends
 	laggingUntil time.Duration

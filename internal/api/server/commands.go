@@ -91,7 +91,7 @@ func init() {
 	}
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, publishCommands, watchCommands)
-	commands = slices.Concat(commands, operatorCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
+	commands = slices.Concat(commands, operatorCommands, carryCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
 	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands, scriptCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd

@@ -50,7 +50,7 @@ func namesOf(commands []*command) (names string) {
 	return names
 }
 
-const adminCommands = "config slowlog client|list client|kill atoll.forget atoll.reclaim acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
+const adminCommands = "config slowlog client|list client|kill atoll.forget atoll.carryout atoll.carryin atoll.reclaim acl|setuser acl|deluser acl|getuser acl|list acl|users acl|dryrun"
 
 // subcommands have rights of their own.
 var subcommands = map[string][]string{
@@ -145,6 +145,8 @@ func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 	case cmd.open || slices.Contains(everyones, name):
 	case !u.MayRun(name):
 		return "NOPERM User " + u.Name + " has no permissions to run the '" + name + "' command"
+	case name == "atoll.carryout" && !u.ReadsAll(), name == "atoll.carryin" && !u.WritesAll():
+		return errNoKey
 	case cmd.listens:
 		if slices.ContainsFunc(args[1:], func(channel []byte) bool { return !u.MayListen(channel, isPattern(args[0])) }) {
 			return errNoChannel

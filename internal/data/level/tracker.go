@@ -86,6 +86,9 @@ func (t *Tracker) Durable(s Saved) {
 // LinkUp tells a new neighbour all. It must come before any other message on the link.
 func (t *Tracker) LinkUp(peer string) { t.cfg.Send(peer, t.message(t.claims)) }
 
+// Export is what LinkUp tells, for Message.
+func (t *Tracker) Export() []byte { return t.message(t.claims)[1:] }
+
 func (t *Tracker) message(claims map[string]claim) []byte {
 	return appendClaims([]byte{wire.KindLevel, byte(t.mesh)}, claims)
 }

@@ -76,6 +76,11 @@ func (s *Spreader) Edit(now time.Duration, meshTime int64, edits []Edit, done fu
 	return len(changes.byName), nil
 }
 
+// Take joins a table that has come by no link. done follows as for an Edit.
+func (s *Spreader) Take(now time.Duration, offered *Table, done func()) {
+	s.pass(now, offered, &passage{done: func(bool) { done() }})
+}
+
 // Message takes some users, or the confirmation of a passage. Number 0 needs none.
 func (s *Spreader) Message(now time.Duration, peer string, r *wire.Reader) error {
 	id := r.Uint()

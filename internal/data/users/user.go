@@ -85,6 +85,9 @@ func isAll(patterns []string) bool { return len(patterns) == 1 && patterns[0] ==
 // ReadsAll reports whether no key is hidden from u.
 func (u *User) ReadsAll() bool { return isAll(u.Reads) }
 
+// WritesAll is ReadsAll for writes.
+func (u *User) WritesAll() bool { return isAll(u.Writes) }
+
 // MayRun takes a name from the Catalogue.
 func (u *User) MayRun(command string) bool { return u.commands[command] != u.allBut }
 

@@ -15,12 +15,13 @@ import (
 // has, and Beyond. It is part of the node's advert, so no node enters a view without it.
 // Most caches give the zero Account.
 type Account struct {
-	Epoch  epoch.Epoch // none until it has followed one
-	Beyond frontier.Frontier
-	Behind bool // its copy answers no read until a merge has brought more
-	Alibi  Alibi
-	Awaits frontier.Frontier // a keeper lacks these records of earlier epochs, or did when its merge began
-	Lost   frontier.Frontier // see losses
+	Epoch   epoch.Epoch // none until it has followed one
+	Beyond  frontier.Frontier
+	Behind  bool // its copy answers no read until a merge has brought more
+	Alibi   Alibi
+	Awaits  frontier.Frontier // a keeper lacks these records of earlier epochs, or did when its merge began
+	Lost    frontier.Frontier // see losses
+	Carried frontier.Frontier // see Carry
 
 	reminders []reminder
 }
@@ -31,9 +32,9 @@ func (a Account) Encode() []byte {
 		return nil
 	}
 	b := a.Beyond.Append(a.Epoch.Append(nil))
-	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits)+len(a.Lost)+len(a.reminders) > 0 { // only in a merge or after a loss, so other adverts are spared the bytes
+	if a.Behind || len(a.Alibi.Boots)+len(a.Awaits)+len(a.Lost)+len(a.Carried)+len(a.reminders) > 0 { // only in a merge or after a loss, so other adverts are spared the bytes
 		b = a.Lost.Append(a.Awaits.Append(a.Alibi.append(wire.AppendBool(b, a.Behind))))
-		b = wire.AppendList(b, a.reminders, reminder.append)
+		b = a.Carried.Append(wire.AppendList(b, a.reminders, reminder.append))
 	}
 	return b
 }
@@ -44,7 +45,7 @@ func readAccount(m *view.Advert) Account {
 	a := Account{Epoch: epoch.Read(r), Beyond: frontier.Read(r)}
 	if r.Len() > 0 {
 		a.Behind, a.Alibi, a.Awaits, a.Lost = r.Bool(), readAlibi(r), frontier.Read(r), frontier.Read(r)
-		a.reminders = wire.ReadList(r, readReminder)
+		a.reminders, a.Carried = wire.ReadList(r, readReminder), frontier.Read(r)
 	}
 	if r.Done() == nil {
 		return a
@@ -151,7 +152,7 @@ func (b *Barrier) Account() Account { return b.accounts.own }
 func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind bool) bool {
 	was, next := b.accounts.own, Account{}
 	if must || len(held) > 0 {
-		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost(), b.dueReminders(now)}
+		next = Account{b.opening.Epoch, held.Minus(b.proof.Holds).Minus(b.hostHad), behind, b.witness.current(now), b.awaited(held), b.Lost(), b.carrying, b.dueReminders(now)}
 	}
 	if b.Orphaned(now) {
 		next.Beyond = held
@@ -159,7 +160,7 @@ func (b *Barrier) Hold(now time.Duration, held frontier.Frontier, must, behind b
 	if next.Epoch == was.Epoch {
 		next.Beyond = next.Beyond.Union(was.Beyond.Intersect(held))
 		if slices.Equal(next.Beyond, was.Beyond) && next.Behind == was.Behind && slices.Equal(next.Alibi.Boots, was.Alibi.Boots) && slices.Equal(next.Awaits, was.Awaits) &&
-			slices.Equal(next.Lost, was.Lost) && slices.EqualFunc(next.reminders, was.reminders, reminder.equal) {
+			slices.Equal(next.Lost, was.Lost) && slices.Equal(next.Carried, was.Carried) && slices.EqualFunc(next.reminders, was.reminders, reminder.equal) {
 			return false
 		}
 	}
@@ -202,7 +203,9 @@ func (b *Barrier) hear(now time.Duration) {
 		}
 	}
 	add(b.self, b.accounts.own.kept(b.opening))
+	b.expectCarried(now, b.accounts.own.Carried)
 	for _, p := range b.accounts.others {
+		b.expectCarried(now, p.Carried)
 		if slices.Contains(p.Alibi.Boots, b.absent.view.Self.Boot) {
 			b.excuses.cleared = b.excuses.cleared.Union(p.Alibi.Records)
 		}

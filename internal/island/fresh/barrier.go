@@ -32,6 +32,7 @@ type Barrier struct {
 	wary     bool
 
 	reminders []reminder
+	carrying  frontier.Frontier // see Carry
 
 	opening, last *epoch.Opening
 	early         Proof             // the latest of another epoch, since proofs can overtake the opening

@@ -209,5 +209,13 @@ func (g *Gauge) Refusal(size int64) string {
 	return refusal
 }
 
+// MayTakeIn refuses a file that would grow a store past what the smallest keeper can hold. A link's merge cannot be refused.
+func (g *Gauge) MayTakeIn(size, growth int64) error {
+	if growth == 0 || g.noteRoom == math.MaxInt64 || holds(view.Room{Memory: g.noteRoom}, size+growth) {
+		return nil
+	}
+	return fmt.Errorf("the store could grow to %d MiB, and this island's smallest keeper has room for %d MiB", (size+growth)>>20, g.noteRoom>>20)
+}
+
 // Tight reports whether the host may be refusing writes, as far as a node with a store of this size can tell.
 func (g *Gauge) Tight(size int64) bool { return max(size, g.largest) >= g.limit-g.limit/4-16<<20 }

@@ -177,12 +177,7 @@ const savedMark = 0
 // and a count that moves whenever they change. The caller must not change data.
 func (m *Mesh) SavePeers() (data []byte, changes uint64) {
 	if m.saved == nil {
-		m.saved = m.own.next.folder.append(wire.AppendBytes([]byte{savedMark}, m.self.id))
-		for _, n := range m.nodes {
-			if n.listed() {
-				m.saved = n.appendEntry(m.saved, true)
-			}
-		}
+		m.saved = m.appendEntries(m.own.next.folder.append(wire.AppendBytes([]byte{savedMark}, m.self.id)))
 	}
 	return m.saved, m.changes
 }

@@ -86,6 +86,23 @@ func (m *Mesh) hearEntries(from *neighbour, r *wire.Reader) error {
 	return nil
 }
 
+// ExportDirectory gives every entry, for an island that has no link to this one.
+func (m *Mesh) ExportDirectory() []byte {
+	return m.appendEntries(wire.AppendBytes(nil, m.own.next.Site))
+}
+
+// ImportDirectory joins a result of ExportDirectory, and passes its news on.
+func (m *Mesh) ImportDirectory(data []byte) error { return m.hearEntries(nil, wire.NewReader(data)) }
+
+func (d *directory) appendEntries(b []byte) []byte {
+	for _, n := range d.nodes {
+		if n.listed() {
+			b = n.appendEntry(b, true)
+		}
+	}
+	return b
+}
+
 // spreadEntries passes news on, and has the next view and plan count it.
 func (m *Mesh) spreadEntries(from *neighbour, news []*node) {
 	if len(news) == 0 {

@@ -49,19 +49,23 @@ func (n *Node) merging() bool {
 	return n.barrier.Merging() || len(n.front.Listed().Intersect(n.barrier.Reach())) > 0 || slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.NewLosers })
 }
 
-// describeLastMerge weighs each keeper's progress by its backlog. The figure stands still while a transfer begins again, or more islands join.
 func (n *Node) describeLastMerge(now time.Duration, at func(time.Duration) time.Time) *status.LastMerge {
 	m := &n.mergeLog
 	if m.backlogs == nil {
 		return nil
 	}
 	last := &status.LastMerge{Began: at(m.began), Percent: m.percent, CutShort: m.cutShort, Waiting: append([]string{}, m.waiting...)}
-	if !m.running {
-		if last.Ended = new(at(m.ended)); !m.cutShort {
-			last.Percent = 100
-		}
-		return last
+	if m.running {
+		last.Percent = n.mergePercent(now)
+	} else if last.Ended = new(at(m.ended)); !m.cutShort {
+		last.Percent = 100
 	}
+	return last
+}
+
+// mergePercent weighs each keeper's progress by its backlog. It stands still while a transfer begins again, or more islands join.
+func (n *Node) mergePercent(now time.Duration) int {
+	m := &n.mergeLog
 	var all, left float64
 	for id, records := range m.backlogs {
 		if all += float64(records); slices.Contains(m.waiting, id) {
@@ -70,6 +74,5 @@ func (n *Node) describeLastMerge(now time.Duration, at func(time.Duration) time.
 		}
 	}
 	m.percent = max(m.percent, int(99*(all-left)/max(all, 1)))
-	last.Percent = m.percent
-	return last
+	return m.percent
 }

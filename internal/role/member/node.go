@@ -114,6 +114,7 @@ type Node struct {
 	holder     stock.Holder
 	hostLog    hostLog
 	mergeLog   mergeLog
+	carries    []*Carry
 	refusal    refusal // the last of a link
 
 	duty      duty // nil unless host or standby of the followed epoch

@@ -51,7 +51,7 @@ func (n *Node) hasDuty() bool { return n.elector.Elected() == n.cfg.ID || !(memb
 func (n *Node) stepRole(now time.Duration) {
 	k := &n.keeping
 	conduit := n.room.outgrown && n.feed.HasChildren() && !n.hasDuty()
-	k.policy.Step(now, n.hasDuty() || n.feed.HasChildren() && !conduit, n.whole(), n.health.Calm())
+	k.policy.Step(now, n.hasDuty() || len(n.carries) > 0 && !n.room.outgrown || n.feed.HasChildren() && !conduit, n.whole(), n.health.Calm())
 	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.TailLoad() > 0
 	k.inFeed, k.leaving, k.conduit = k.policy.Wanted() || hasCopy || conduit, false, conduit && !hasCopy
 	n.replica.Bypass(n.room.outgrown && !n.hasDuty() && n.front.Remote() && n.requester.Idle())

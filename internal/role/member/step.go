@@ -34,6 +34,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepStandstill(now)
 	n.stepFreshness(now)
 	n.stepReturns(now)
+	n.stepCarries(now)
 	n.sentTo = n.sourceAt(now)
 	next = n.front.Step(now, n.sentTo, n.hopeless.Load())
 	next = min(next, n.stepExpiry(now), n.stepTidying(now), n.stepDroppedClock(now))

@@ -51,7 +51,7 @@ func (r *Replica) buildParcel() {
 	var survivors [][]byte
 	common := have.Intersect(r.Held())
 	s.exporting = true
-	add := r.adder(&p)
+	add := r.Adder(&p)
 	keep := func(chunk []byte) error {
 		add(chunk)
 		return nil

@@ -43,8 +43,8 @@ func (p Parcel) eachChunk(each func(chunk []byte) error) error {
 	return nil
 }
 
-// adder returns what adds a chunk to p, off the loop. Those that the disk will not take stay in memory.
-func (r *Replica) adder(p *Parcel) func(chunk []byte) {
+// Adder returns what adds a chunk to p, off the loop. Those that the disk will not take stay in memory.
+func (r *Replica) Adder(p *Parcel) func(chunk []byte) {
 	most, spooled := r.spoolPast, 0
 	return func(chunk []byte) {
 		if p.Chunks = append(p.Chunks, chunk); most == 0 || len(p.Chunks) <= most {

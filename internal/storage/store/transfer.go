@@ -211,6 +211,34 @@ func (s *Store) Join(entries []record.Entry) {
 	}
 }
 
+// Sift returns the part of a chunk that Export would give a holder of have, or nil for none.
+func Sift(chunk []byte, have frontier.Frontier) (news []byte, err error) {
+	known := func(e record.Entry) bool {
+		switch record.TopicOf(e.Key) {
+		case record.NoTopic, record.OfRow, record.OfID, record.OfName:
+			return e.State.Within(have) && (len(e.Hidden) == 0 || have.Has(e.Dot))
+		}
+		return false // the other notes stand for many records
+	}
+	err = readChunk(chunk, func(entries []record.Entry) {
+		if !slices.ContainsFunc(entries, known) {
+			news = chunk
+			return
+		}
+		var out chunkWriter
+		defer out.release()
+		for _, e := range entries {
+			if !known(e) {
+				out.add(e)
+			}
+		}
+		if !out.empty() {
+			news = out.finish()
+		}
+	})
+	return news, err
+}
+
 // CheckChunk returns the error that Import would, and changes no store.
 func CheckChunk(chunk []byte) error { return readChunk(chunk, func([]record.Entry) {}) }
 

@@ -70,6 +70,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A stock that cannot go below zero](decisions/stock.md)
 - [Lua scripts: counted steps at the host](decisions/scripts.md)
 - [Hashes, sets and sorted sets: rows under a head](decisions/collections.md)
+- [Streams: an ID that stands for a set](decisions/streams.md)
 - [What a second reader found in collections and scripts](decisions/testing-the-types.md)
 
 ### Sessions and retries

@@ -63,6 +63,8 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...ch
 	}
 	if o.Collections {
 		w.startCollections()
+	} else if o.Streams {
+		w.startStreams()
 	}
 	s := storm{World: w}
 	// Each run uses only some kinds of fault, so that rare mixes are not drowned out.
@@ -91,6 +93,8 @@ func chaos(seed uint64, log io.Writer, more func(*storm) []func(), changes ...ch
 	var failed error
 	if o.Collections {
 		failed = w.judgeCollections()
+	} else if o.Streams {
+		failed = w.judgeStreams()
 	}
 	result, err := w.Finish()
 	err = errors.Join(err, failed)

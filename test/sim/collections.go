@@ -75,18 +75,25 @@ func namesIn(found *collection.Found) (names []string) {
 func (w *World) startCollections() {
 	w.collections = collections{added: map[string][]string{}, shown: map[uint64][]string{}}
 	for _, m := range w.machines {
-		var next func()
-		next = func() {
-			if w.collections.stopped {
-				return
-			} else if m.Running() {
-				w.useCollection(m)
-				w.useScript(m)
-			}
-			w.After(w.around(100*time.Millisecond), next)
-		}
-		w.After(w.upTo(time.Second), next)
+		w.untilCollectionsStop(m, 100*time.Millisecond, func() {
+			w.useCollection(m)
+			w.useScript(m)
+		})
 	}
+}
+
+// untilCollectionsStop calls use about so often, while a machine runs.
+func (w *World) untilCollectionsStop(m *Machine, gap time.Duration, use func()) {
+	var next func()
+	next = func() {
+		if w.collections.stopped {
+			return
+		} else if m.Running() {
+			use()
+		}
+		w.After(w.around(gap), next)
+	}
+	w.After(w.upTo(time.Second), next)
 }
 
 func (w *World) useCollection(m *Machine) {

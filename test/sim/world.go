@@ -24,6 +24,8 @@ type Options struct {
 	Collections bool
 	// Scripts makes half of the transfers and additions among those by scripts, and adds some of their own.
 	Scripts bool
+	// Streams adds those to the load, in the place of Collections.
+	Streams bool
 
 	// Keys is how many keys the clients share. Few keys make many conflicts.
 	Keys int
@@ -92,6 +94,7 @@ type World struct {
 	capacity
 	logins      logins
 	collections collections
+	streams     streams
 	untouched   map[string]bool // see checkGate
 	record      check.Run
 	detours     []time.Duration // see noteDetour

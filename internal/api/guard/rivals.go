@@ -55,7 +55,8 @@ func kindOf(op *record.Op) int {
 		}
 		return deleted
 	case record.Append, record.SetRange, record.Copy, record.Read, record.Require,
-		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Gather, record.Declare, record.Script:
+		record.Supply, record.Take, record.Reclaim, record.ListShares, record.Open, record.Select, record.Remove, record.Gather, record.Declare, record.Script,
+		record.AddEntry, record.OnStream:
 		return tried
 	}
 	if op.Kind == record.Set && op.Cond != record.Always || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
@@ -119,7 +120,7 @@ func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
-			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && (op.Kind.Edits() || op.Kind == record.Open))
+			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && (op.Kind.Edits() || op.Kind == record.Open || op.Kind.ForStream()))
 		if last.conn != w.Conn && !harmless {
 			at = max(at, last.at)
 		}

@@ -73,7 +73,7 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Open, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
 			return ops
 		case f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
-		case op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather: // a RENAME without it would lose the value
+		case op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
 			return ops
 		case certainty == guard.Sure:
 			kept = ahead.Beneath(kept, op)

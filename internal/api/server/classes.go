@@ -8,7 +8,7 @@ import (
 
 const (
 	eventsSetting = "notify-keyspace-events"
-	// allTypes is what A stands for. Only g, $, h, s, z and x ever occur here.
+	// allTypes is what A stands for. Only g, $, h, s, z, t and x ever occur here.
 	allTypes = "g$lshzxetd"
 )
 
@@ -23,12 +23,14 @@ func (s *Server) eventClasses() classes {
 }
 
 func (c classes) allow(event record.Event, channel byte) bool {
-	class := "ghsz"[event.Type()]
+	class := "ghszt"[event.Type()]
 	switch event {
 	case record.WasSet, record.WasIncremented:
 		class = '$'
 	case record.WasExpired:
 		class = 'x'
+	case record.StreamTended, record.GroupUsed:
+		return false
 	}
 	return strings.IndexByte(string(c), class) >= 0 && strings.IndexByte(string(c), channel) >= 0
 }

@@ -107,11 +107,11 @@ func (p *picks) own() []*collection.Query {
 const shortWork = 2048
 
 // selectFrom replies from the node's own copy, or reports false if a collection is in the middle of a change.
-func (c *conn) selectFrom(s *store.Store, k *call, tear *fresh.Tear) bool {
+func (c *conn) selectFrom(s *store.Store, k *call, gate *fresh.Gate, tear *fresh.Tear) bool {
 	var budget collection.Budget
 	var infos []store.Info
 	within := func(work int) bool {
-		budget = collection.Budget{Work: work, Bytes: c.share(maxReplyBytes) + record.MaxValueBytes, Seed: rand.Uint64()}
+		budget = collection.Budget{Work: work, Bytes: c.share(maxReplyBytes) + record.MaxValueBytes, Seed: rand.Uint64(), Parted: gate.Parts(c.server.backend.Seen())}
 		infos = s.Select(k.cmd.keysOf(k.args), k.picks.queries, &budget, tear.Witness())
 		return budget.Work >= 0 || work == collection.MaxWork
 	}

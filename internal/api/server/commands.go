@@ -36,6 +36,7 @@ type command struct {
 	adds       bool // an increment, which must not run twice
 	pubsub     bool // allowed while subscribed in RESP2
 	listens    bool // subscribes, and so waits for its watcher
+	blocks     bool // waits until it has something to give; see blocking
 	frames     bool // begins, ends or guards a transaction
 	asksInside bool // a transaction that publishes
 	beforeKeys int  // so many of the arguments up to lastKey are no keys
@@ -92,7 +93,7 @@ func init() {
 	commands = append(commands, writeCommands...)
 	commands = slices.Concat(commands, scanCommands, subscribeCommands, publishCommands, watchCommands)
 	commands = slices.Concat(commands, operatorCommands, carryCommands, restoreCommands, expiryCommands, stringCommands, keyCommands, multiCommands, flushCommands, shareCommands)
-	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands, scriptCommands)
+	commands = slices.Concat(commands, hashCommands, setCommands, sortedSetCommands, geoCommands, memberCommands, streamCommands, scriptCommands)
 	for _, cmd := range commands {
 		byName[cmd.name] = cmd
 	}

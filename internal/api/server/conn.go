@@ -49,6 +49,8 @@ type conn struct {
 	portion  portion
 	runner   runner
 	card     card
+	attempt  attempt
+	blocking *blocking     // nil unless it has lately waited for a stream
 	loggedAt time.Duration // its last slow command
 
 	backlog
@@ -82,6 +84,7 @@ func (c *conn) serve() {
 	defer c.sock.close()
 	defer c.account(0)
 	defer c.stopListening()
+	defer c.stopBlocking()
 	defer func() {
 		c.releaseRivals()
 		c.addBacklog(-c.waiting)
@@ -104,6 +107,9 @@ func (c *conn) serve() {
 		}
 		if c.watcher != nil {
 			c.stream()
+		}
+		if c.blocking != nil {
+			c.noteChanges()
 		}
 		c.flush()
 		if c.paused && !c.mustPause() {

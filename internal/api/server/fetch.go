@@ -107,10 +107,10 @@ func (c *conn) askFor(k *call) bool {
 	switch {
 	case c.hurried && c.asked > 0 && c.asked >= c.scouted:
 		return false
-	case k.is(write):
-		return c.asked < c.scouted || k.flight != nil && k.flight.landed.Load()
 	case k.fences() && !k.is(read):
 		return false
+	case k.is(write):
+		return c.asked < c.scouted || k.flight != nil && k.flight.landed.Load()
 	case !k.is(read) && !k.is(peek):
 		return true
 	case k.fetch != nil:

@@ -31,7 +31,7 @@ func showSaved(c *conn, args [][]byte, found *collection.Found) {
 
 func collectionType(name []byte) (t record.Type, refusal string) {
 	if t, _ = record.TypeNamed(string(name)); t == record.TypeString {
-		refusal = "ERR the type must be hash, set or zset"
+		refusal = "ERR the type must be hash, set, zset or stream"
 	}
 	return t, refusal
 }
@@ -54,6 +54,10 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 			bad = errNotFloat
 		} else if t == record.TypeSet {
 			value = nil
+		} else if t == record.TypeStream {
+			op, problem := loadIntoStream(load, pair[0], value)
+			bad = cmp.Or(bad, problem)
+			return op
 		}
 		return load(pair[0], value)
 	})

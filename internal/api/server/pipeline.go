@@ -71,7 +71,7 @@ func (k *call) is(kind kind) bool { return k.refusal == "" && k.cmd.kind == kind
 // fences reports whether later commands must not start before k is answered.
 // A listing reads keys that it does not name, and what is read after a WATCH must be no older.
 func (k *call) fences() bool {
-	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && (k.cmd.query != nil || k.cmd.frames)
+	return k.is(barrier) || k.is(resume) && len(k.args) > 1 || k.is(read) && (k.cmd.query != nil || k.cmd.frames) || k.blocks()
 }
 
 var keySeed = maphash.MakeSeed()
@@ -189,7 +189,7 @@ func (c *conn) pass(k *call) bool {
 	c.permit(k)
 	switch {
 	case k.is(write):
-		return !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k)
+		return k.flight == nil && !c.awaitsJudgement(k) && len(c.parked) == 0 && c.start(k) && !k.blocks()
 	case k.fences():
 		return false
 	case k.is(read):
@@ -293,7 +293,11 @@ func (c *conn) fail(k *call, message string) {
 
 // answer is reply, and counts the reads and writes that it answers.
 func (c *conn) answer(k *call) bool {
-	if k.unworded = false; !c.reply(k) || k.unworded {
+	if k.unworded = false; k.blocks() || c.blocking != nil {
+		if !c.replyOrBlock(k) {
+			return false
+		}
+	} else if !c.reply(k) || k.unworded {
 		return false
 	}
 	if k.refusal != "" {

@@ -127,7 +127,7 @@ func (c *conn) answerFromStore(k *call) bool {
 		case c.readsOverdue(k, s):
 			return c.fetchFirst(k)
 		case k.picks != nil:
-			if !c.selectFrom(s, k, tear) {
+			if !c.selectFrom(s, k, gate, tear) {
 				return c.refuseOrHoldTorn(k, true, mark)
 			}
 		case tear != nil:

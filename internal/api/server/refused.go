@@ -15,5 +15,8 @@ func refusedByDesign(name []byte) string {
 	if named(name, fieldExpiryCommands...) {
 		return "ERR unknown command '" + string(name) + "': a field has no deadline of its own; EXPIRE gives one to the whole hash"
 	}
+	if named(name, "xsetid") {
+		return "ERR unknown command '" + string(name) + "': a stream has a last ID on each side of a split, so none can be set"
+	}
 	return ""
 }

@@ -25,6 +25,8 @@ var groups = map[string]string{
 	"@set":         namesOf(setCommands),
 	"@sortedset":   namesOf(sortedSetCommands),
 	"@geo":         namesOf(geoCommands),
+	"@stream":      namesOf(streamCommands),
+	"@blocking":    "xread xreadgroup",
 	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock",
 	"@write":       "flushdb flushall georadius georadiusbymember",
 	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
@@ -36,7 +38,7 @@ var groups = map[string]string{
 	"@fast": `get mget getex setnx getset getdel append strlen incr decr incrby decrby incrbyfloat delifeq unlink exists touch type dbsize renamenx persist ttl pttl
 		expire pexpire expireat pexpireat expiretime pexpiretime hello auth reset quit ping echo time select publish spublish multi discard watch unwatch atoll.get atoll.peek
 		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat hget hmget hexists hstrlen hlen sadd srem smove spop scard sismember smismember
-		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount`,
+		zadd zincrby zrem zpopmin zpopmax zcard zscore zmscore zrank zrevrank zcount zlexcount xadd xlen xdel xack xclaim xautoclaim`,
 	"get":  "atoll.get atoll.peek",
 	"set":  "atoll.setif",
 	"del":  "atoll.delif",
@@ -61,6 +63,8 @@ var subcommands = map[string][]string{
 	"script":  {"load", "exists", "show", "flush", "kill"},
 	"memory":  {"usage"},
 	"slowlog": {"get", "len", "reset"},
+	"xgroup":  {"create", "setid", "destroy", "createconsumer", "delconsumer", "help"},
+	"xinfo":   {"stream", "groups", "consumers", "help"},
 }
 
 // everyones commands touch only their own session. The write inside an ATOLL.ONCE needs its own right.
@@ -187,7 +191,7 @@ func mayApply(u *users.User, op record.Op) bool {
 	case op.Kind == record.Copy:
 		return u.Readable.Match(op.Match) && u.Writable.Match(op.Key)
 	}
-	blind := slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather}, op.Kind) &&
+	blind := slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather, record.AddEntry}, op.Kind) &&
 		!op.WantOld && op.Cond != record.IfEqual
 	return u.Writable.Match(op.Key) && (blind || u.Readable.Match(op.Key))
 }

@@ -6,9 +6,10 @@ import (
 	"strings"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
-// A hash, set or sorted set takes a row for each member. The value is a field's, a score, or empty.
+// A collection takes a row for each member. The value is a field's, a score, an entry's packed fields, or empty.
 
 // A Member says which member of its key a value is. The zero Member is for a string.
 type Member struct{ Type, Name string }
@@ -58,13 +59,16 @@ func (m Member) Problem(value string) string {
 	_, isScore := record.ParseScore([]byte(value))
 	switch {
 	case t == record.TypeString:
-		return fmt.Sprintf("the type %.80q is not hash, set or zset", m.Type)
+		return fmt.Sprintf("the type %.80q is not hash, set, zset or stream", m.Type)
 	case len(m.Name) > record.MaxMemberBytes:
 		return fmt.Sprintf("the member is longer than %d bytes", record.MaxMemberBytes)
 	case t == record.TypeSortedSet && !isScore:
 		return fmt.Sprintf("the score %.80q is not a number", value)
 	case t == record.TypeSet && value != "":
 		return "a member of a set can have no value"
+	case t == record.TypeStream:
+		_, problem := stream.Loaded(m.Name, []byte(value))
+		return problem
 	}
 	return ""
 }

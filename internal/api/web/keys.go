@@ -19,7 +19,7 @@ type entry struct {
 	Conflicts *int   `json:"conflicts,omitempty"`
 	AgeMS     *int64 `json:"age_ms,omitempty"`
 
-	// A hash, set or sorted set has no value.
+	// A collection has no value.
 	Type    string   `json:"type,omitempty"`
 	Members []member `json:"members,omitempty"`
 	Cursor  string   `json:"cursor,omitempty"` // for the next page of those
@@ -31,6 +31,8 @@ func getKey(s *session, key string) error {
 	switch {
 	case rawErr != nil || peekErr != nil:
 		return cmp.Or(rawErr, peekErr)
+	case s.r.URL.Query().Has("after"):
+		return followStream(s, key)
 	case raw && peek:
 		return invalid("give raw or peek, not both: a peeked value needs its age beside it")
 	case peek:
@@ -145,10 +147,11 @@ func incrementKey(s *session, key string) error {
 		return err
 	}
 	var request struct {
-		Increment *int64           `json:"increment"`
-		Take      *int64           `json:"take"`
-		Put       *int64           `json:"put"`
-		Stock     map[string]int64 `json:"stock"`
+		Increment *int64            `json:"increment"`
+		Take      *int64            `json:"take"`
+		Put       *int64            `json:"put"`
+		Stock     map[string]int64  `json:"stock"`
+		Append    map[string]string `json:"append"`
 	}
 	sound, err := s.decode(&request)
 	if err != nil {
@@ -161,18 +164,26 @@ func incrementKey(s *session, key string) error {
 		}
 	}
 	if len(request.Stock) > 0 {
-		command := []any{"ATOLL.STOCK", key}
-		for _, site := range slices.Sorted(maps.Keys(request.Stock)) { // a resend must be the same command
-			command = append(command, site, request.Stock[site])
-		}
-		commands = append(commands, command)
+		commands = append(commands, withPairs(request.Stock, "ATOLL.STOCK", key))
+	}
+	answer := "total"
+	if len(request.Append) > 0 {
+		commands, answer = append(commands, withPairs(request.Append, "XADD", key, "*")), "id"
 	}
 	if !sound || len(commands) != 1 {
-		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits, or {"take": N}, {"put": N} or {"stock": {"SITE": N}}; to set a value, use PUT`)
+		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits, or {"take": N}, {"put": N}, {"stock": {"SITE": N}} or {"append": {"FIELD": "VALUE"}}; to set a value, use PUT`)
 	}
 	total, err := s.write(commands[0]...)
 	if err != nil {
 		return err
 	}
-	return s.reply(map[string]any{"total": total})
+	return s.reply(map[string]any{answer: total})
+}
+
+// withPairs sorts them, since a resend must be the same command.
+func withPairs[V any](pairs map[string]V, command ...any) []any {
+	for _, name := range slices.Sorted(maps.Keys(pairs)) {
+		command = append(command, name, pairs[name])
+	}
+	return command
 }

@@ -11,21 +11,23 @@ import (
 
 // memberCommands has, for each type of collection, the commands that act on one member.
 var memberCommands = map[string]struct{ get, put, remove, add string }{
-	"hash": {"HGET", "HSET", "HDEL", "HINCRBY"},
-	"set":  {"SISMEMBER", "SADD", "SREM", ""},
-	"zset": {"ZSCORE", "ZADD", "ZREM", "ZINCRBY"},
+	"hash":   {"HGET", "HSET", "HDEL", "HINCRBY"},
+	"set":    {"SISMEMBER", "SADD", "SREM", ""},
+	"zset":   {"ZSCORE", "ZADD", "ZREM", "ZINCRBY"},
+	"stream": {"XRANGE", "", "XDEL", ""},
 }
 
 var errNoMember = &problem{status: http.StatusNotFound, Code: "NOT_FOUND", Message: "the key has no such member"}
 
-// A member is one of a hash, set or sorted set, with its value or score.
+// A member is one of a hash, set or sorted set, with its value or score, or an entry of a stream.
 type member struct {
 	sheet.JSONMember
 	sheet.JSONValue
+	Fields []member `json:"fields,omitempty"`
 }
 
 func memberOf(m sheet.Member, value string) member {
-	return member{m.JSON(), sheet.ValueOf(value, m.Type != "set")}
+	return member{m.JSON(), sheet.ValueOf(value, m.Type != "set"), nil}
 }
 
 // orMember has a request that names a member act on that, and any other on its whole key.
@@ -37,8 +39,8 @@ func orMember(onKey func(*session, string) error, onMember func(*session, string
 		case !query.Has("type") && !query.Has("member"):
 			return onKey(s, key)
 		case !known || !query.Has("member"):
-			return invalid("give ?member= together with ?type=, which is hash, set or zset")
-		case slices.ContainsFunc([]string{"ttl", "raw", "peek", "cursor"}, query.Has), unconditional(s.r) != nil:
+			return invalid("give ?member= together with ?type=, which is hash, set, zset or stream")
+		case slices.ContainsFunc([]string{"ttl", "raw", "peek", "cursor", "after"}, query.Has), unconditional(s.r) != nil:
 			return invalid("a request for one member takes no other parameter, and no condition")
 		}
 		return onMember(s, key, m)
@@ -46,6 +48,9 @@ func orMember(onKey func(*session, string) error, onMember func(*session, string
 }
 
 func getMember(s *session, key string, m sheet.Member) error {
+	if m.Type == "stream" {
+		return getEntry(s, key, m.Name)
+	}
 	reply, err := s.Do(s.r.Context(), memberCommands[m.Type].get, key, m.Name)
 	if err != nil {
 		return err
@@ -68,6 +73,8 @@ func putMember(s *session, key string, m sheet.Member) error {
 	value, err := bodyOf(s.w, s.r)
 	if err != nil {
 		return err
+	} else if m.Type == "stream" {
+		return invalid(`an entry never changes; POST {"append": {...}} to its key for a new one`)
 	} else if problem := m.Problem(string(value)); problem != "" {
 		return invalid("%s", problem)
 	}
@@ -89,7 +96,7 @@ func incrementMember(s *session, key string, m sheet.Member) error {
 	}
 	if sound, err := s.decode(&request); err != nil {
 		return err
-	} else if !sound || request.Increment == nil || m.Type == "set" {
+	} else if !sound || request.Increment == nil || memberCommands[m.Type].add == "" {
 		return invalid(`the body must be {"increment": N}, with a whole number of 64 bits, and the type hash or zset`)
 	}
 	total, err := s.write(withValue(memberCommands[m.Type].add, key, m, *request.Increment)...)
@@ -101,6 +108,9 @@ func incrementMember(s *session, key string, m sheet.Member) error {
 
 // listMembers gives the entry of a collection the page that the query asks for.
 func listMembers(s *session, key string, e *entry) error {
+	if e.Type == "stream" {
+		return listEntries(s, key, e)
+	}
 	members, next, err := s.MembersPage(s.r.Context(), key, e.Type, cmp.Or(s.r.URL.Query().Get("cursor"), "0"), maxValues)
 	for _, m := range members {
 		e.Members = append(e.Members, memberOf(sheet.Member{Type: e.Type, Name: m.Name}, m.Value))

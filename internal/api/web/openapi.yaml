@@ -34,6 +34,7 @@ paths:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/member"
         - $ref: "#/components/parameters/cursor"
+        - {name: after, in: query, description: "Follows a stream: the entries that come after an ID, or after 0, as XREAD gives them. The cursor is the next ID to ask with.", schema: {type: string}}
         - {name: raw, in: query, description: Gives the value's bytes alone., schema: {type: boolean}}
         - {name: peek, in: query, description: "Gives the last value known here, however old, with its age.", schema: {type: boolean}}
         - $ref: "#/components/parameters/ifMatch"
@@ -77,7 +78,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: incrementKey
-      summary: Adds to a counter, or changes a stock. What different islands add is summed when they merge.
+      summary: Adds to a counter or a stream, or changes a stock. What different islands add is summed when they merge.
       parameters:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/member"
@@ -96,6 +97,7 @@ paths:
                 take: {type: integer, description: Units to take from a stock.}
                 put: {type: integer, description: Units to return to a stock.}
                 stock: {type: object, additionalProperties: {type: integer}, description: Units to add to each site's share.}
+                append: {type: object, minProperties: 1, additionalProperties: {type: string}, description: The fields of a new entry of a stream.}
       responses:
         "200":
           description: Saved.
@@ -106,6 +108,7 @@ paths:
               schema:
                 oneOf:
                   - {type: object, required: [total], properties: {total: {type: integer, format: int64}}}
+                  - {type: object, required: [id], properties: {id: {type: string}}}
                   - $ref: "#/components/schemas/Member"
         default: {$ref: "#/components/responses/Problem"}
     delete:
@@ -296,7 +299,7 @@ components:
   parameters:
     key: {name: key, in: path, required: true, description: "Percent-encoded bytes, at most 1 KiB. Slashes need no encoding.", schema: {type: string}}
     keyInQuery: {name: key, in: query, description: "The key, if the path leaves it empty.", allowEmptyValue: true, schema: {type: string}}
-    type: {name: type, in: query, description: "The key's, for a request on one member.", schema: {type: string, enum: [hash, set, zset]}}
+    type: {name: type, in: query, description: "The key's, for a request on one member.", schema: {type: string, enum: [hash, set, zset, stream]}}
     member: {name: member, in: query, description: "A field or member. It needs type, and takes no other parameter or condition.", allowEmptyValue: true, schema: {type: string}}
     prefix: {name: prefix, in: query, description: "Plain bytes, not a pattern.", allowEmptyValue: true, schema: {type: string}}
     cursor: {name: cursor, in: query, description: From the page before. It works on any node., allowEmptyValue: true, schema: {type: string}}
@@ -355,14 +358,19 @@ components:
         expires_at: {type: string, format: date-time, description: "When the value expires, by the node's wall clock. Absent if it has no deadline."}
         conflicts: {type: integer, description: How many values lost a merge. Absent if no node in reach has the history.}
         age_ms: {type: integer, description: Of a peeked value. Absent if the node has never been fresh since it started.}
-        type: {type: string, enum: [hash, set, zset], description: Such a key has members in the place of a value.}
+        type: {type: string, enum: [hash, set, zset, stream], description: Such a key has members in the place of a value.}
         members: {type: array, items: {$ref: "#/components/schemas/Member"}, description: A page of them. They may be newer than the version.}
         cursor: {type: string, description: For the next page of members. Absent on the last.}
     Member:
       type: object
-      description: The value is a field's, or a score. A member of a set has none.
+      description: The value is a field's, or a score. A member of a set has none. An entry of a stream has its ID for a name, and fields.
       required: [type]
       properties:
+        fields:
+          type: array
+          items:
+            type: object
+            properties: {member: {type: string}, member_base64: {type: string, format: byte}, value: {type: string}, value_base64: {type: string, format: byte}}
         type: {type: string}
         member: {type: string}
         member_base64: {type: string, format: byte}

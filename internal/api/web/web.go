@@ -67,7 +67,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (p *port) routes() []route {
 	return []route{
 		{"GET /v1/keys", []string{"prefix", "cursor", "limit", "values"}, p.inSession(listKeys)},
-		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek", "cursor", "type", "member"}, p.onKey(orMember(getKey, getMember))},
+		{"GET /v1/keys/{key...}", []string{"key", "raw", "peek", "cursor", "after", "type", "member"}, p.onKey(orMember(getKey, getMember))},
 		{"PUT /v1/keys/{key...}", []string{"key", "ttl", "type", "member"}, p.onKey(orMember(putKey, putMember))},
 		{"PATCH /v1/keys/{key...}", []string{"key", "ttl"}, p.onKey(retimeKey)},
 		{"POST /v1/keys/{key...}", []string{"key", "type", "member"}, p.onKey(orMember(incrementKey, incrementMember))},

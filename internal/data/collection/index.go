@@ -1,20 +1,22 @@
-// Package collection answers questions about hashes, sets and sorted sets. A keeper runs a Query for a read,
+// Package collection answers questions about hashes, sets, sorted sets and streams. A keeper runs a Query for a read,
 // and a host for a transaction or for a write that depends on many members. How rows merge is up to package record.
 package collection
 
 import (
 	"iter"
+	"math"
 	"sort"
 
 	"github.com/tidwall/btree"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 // An Index has the names of a collection's members in order, and for a sorted set also by score. Its zero value is empty.
 type Index struct {
 	byName  btree.Map[string, float64]
-	byScore *btree.BTreeG[scored] // nil unless it is a sorted set's
+	byScore *btree.BTreeG[scored] // nil unless it is a sorted set's, or has a stream's entries
 	bytes   int64
 }
 
@@ -47,6 +49,8 @@ func (x *Index) Follow(t record.Type, name, value []byte, exists bool) {
 		x.Remove(name)
 	} else if t == record.TypeSortedSet {
 		score, _ := record.ParseScore(value)
+		x.place(string(name), score)
+	} else if score, isEntry := stream.RunOf(t, name); isEntry {
 		x.place(string(name), score)
 	} else {
 		x.Add(name)
@@ -107,6 +111,50 @@ func (x *Index) Clone() *Index {
 // From yields the members in the order of their names, from one on.
 func (x *Index) From(name string) iter.Seq2[string, float64] {
 	return func(yield func(string, float64) bool) { x.byName.Ascend(name, yield) }
+}
+
+// DownFrom is From in reverse.
+func (x *Index) DownFrom(name string) iter.Seq2[string, float64] {
+	return func(yield func(string, float64) bool) { x.byName.Descend(name, yield) }
+}
+
+// CountBefore is how many names are less than one.
+func (x *Index) CountBefore(name string) int {
+	return sort.Search(x.Len(), func(rank int) bool {
+		other, _, _ := x.byName.GetAt(rank)
+		return other >= name
+	})
+}
+
+// Scored is how many members have a score.
+func (x *Index) Scored() int {
+	if x.byScore == nil {
+		return 0
+	}
+	return x.byScore.Len()
+}
+
+// ScoredAt is the name of one of those.
+func (x *Index) ScoredAt(rank int) string { return x.at(rank).name }
+
+// FromScore yields them in order, from a score and a name on.
+func (x *Index) FromScore(score float64, name string) iter.Seq2[string, float64] {
+	return func(yield func(string, float64) bool) {
+		if x.byScore != nil {
+			x.byScore.Ascend(scored{score, name}, func(m scored) bool { return yield(m.name, m.score) })
+		}
+	}
+}
+
+// LastWith is the greatest name that has a score.
+func (x *Index) LastWith(score float64) (name string, ok bool) {
+	if x.byScore != nil {
+		x.byScore.Descend(scored{score: math.Nextafter(score, math.Inf(1))}, func(m scored) bool {
+			name, ok = m.name, m.score == score
+			return m.score > score
+		})
+	}
+	return name, ok
 }
 
 // at is the member of a rank, which goes by score if there are scores.

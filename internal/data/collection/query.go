@@ -18,8 +18,8 @@ type Query struct {
 	Aggregate Aggregate
 
 	By          Way
-	Names       [][]byte // for Name and RankOf. For Scan: the least name, and a pattern
-	Start, Stop int64    // for Rank. Both are included, and negative ones count from the end
+	Names       [][]byte // for Name and RankOf. For Scan: the least name, and a pattern. For Stream: the commands
+	Start, Stop int64    // for Rank. Both are included, and negative ones count from the end. For Stream, Start is the time
 	Min, Max    Bound    // for Score and Text
 	Area        *Area    // for Near. With a name, its centre is that member
 	Reverse     bool
@@ -44,7 +44,8 @@ const (
 	Random
 	Scan // looks at Limit names
 	Near
-	Size // Found.Count is about the bytes of a key of any type. Query.Type must be that of a hash
+	Size   // Found.Count is about the bytes of a key of any type. Query.Type must be that of a hash
+	Stream // runs a packed command on each key, and gives each reply as a member's value
 )
 
 // A Combination makes one collection of several.
@@ -161,8 +162,8 @@ func ReadQuery(r *wire.Reader) *Query {
 	if q.By == Near {
 		q.Area = readArea(r)
 	}
-	if t >= record.Types || q.By > Size || len(q.Keys) == 0 || q.Weights != nil && len(q.Weights) != len(q.Keys) ||
-		q.By == RankOf && len(q.Names) != 1 || q.By == Scan && len(q.Names) != 2 {
+	if t >= record.Types || q.By > Stream || len(q.Keys) == 0 || q.Weights != nil && len(q.Weights) != len(q.Keys) ||
+		q.By == RankOf && len(q.Names) != 1 || q.By == Scan && len(q.Names) != 2 || q.By == Stream && len(q.Names) != len(q.Keys) {
 		r.Fail()
 	}
 	return q

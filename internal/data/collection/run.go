@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 )
@@ -18,6 +19,8 @@ const MaxWork = 100_000
 type Budget struct {
 	Work, Bytes int
 	Seed        uint64 // for Random
+	// Parted may be nil. It reports whether a keeper's copy may lack one of the ties of a key's state.
+	Parted func(key []byte, state record.State) bool
 }
 
 // A View is a key as a Query sees it.
@@ -30,6 +33,10 @@ type View struct {
 	ValueBytes int
 	// Value is that of a member's row, and is valid until the next call.
 	Value func(name string) (_ []byte, ok bool)
+	// These are for a stream: its head, a row's state, and whether the copy may lack what some records have made of the key.
+	Head  *record.Head
+	Row   func(name string) record.State
+	Lacks func(frontier.Frontier) bool // may be nil if it cannot
 }
 
 type run struct {
@@ -43,7 +50,7 @@ type run struct {
 func (q *Query) Run(b *Budget, open func(key []byte) View) *Found {
 	r := &run{Query: q, Budget: b}
 	var parts []*Index
-	for _, key := range q.Keys {
+	for i, key := range q.Keys {
 		v := open(key)
 		switch {
 		case v.Status != OK:
@@ -55,6 +62,8 @@ func (q *Query) Run(b *Budget, open func(key []byte) View) *Found {
 		}
 		if r.view = v; q.Combine != 0 {
 			parts = append(parts, v.Index)
+		} else if q.By == Stream {
+			r.runOnStream(i)
 		}
 	}
 	if q.Combine != 0 {
@@ -88,6 +97,10 @@ func (r *run) pick(x *Index) {
 			}
 		}
 	case Rank:
+		if r.Type == record.TypeStream { // only a copy asks, and wants every row
+			x.From("")(func(name string, _ float64) bool { return r.spend(1) && r.give(scored{name: name}) })
+			return
+		}
 		size := int64(x.Len())
 		place := func(rank int64) int {
 			if rank < 0 {
@@ -152,7 +165,7 @@ func (r *run) giveRanks(x *Index, first, end int) {
 // give adds a member of the index to the answer, and reports whether there is room for more.
 func (r *run) give(m scored) bool {
 	member := Member{Name: m.name, Score: m.score}
-	if r.Gives == Values && r.Type == record.TypeHash {
+	if r.Gives == Values && r.Type.HasValues() {
 		value, _ := r.view.Value(m.name)
 		member.Value = bytes.Clone(value)
 	}

@@ -1,10 +1,6 @@
 package collection
 
-import (
-	"cmp"
-
-	"atoll/internal/data/record"
-)
+import "cmp"
 
 const (
 	// IndexBytes is about what a collection takes with no member.
@@ -14,16 +10,17 @@ const (
 	maxSamples = 10_000
 )
 
-// size estimates the bytes of the key. It looks at Limit values of a hash, evenly spread, or if that is 0 at as many as it may.
+// size estimates the bytes of the key. It looks at Limit values of a hash or a stream, evenly spread, or if that is 0 at as many as it may.
 func (r *run) size(x *Index) {
 	size, members := int64(stateBytes+len(r.Keys[0])+r.view.ValueBytes), int64(x.Len())
 	if members > 0 {
 		size += IndexBytes + x.Bytes() + x.bytes + members*(stateBytes-entryBytes) // a row has its name again
 	}
-	if samples := min(cmp.Or(r.Limit, members), members, maxSamples); samples > 0 && r.view.Type == record.TypeHash && r.spend(int(samples)) {
+	if samples := min(cmp.Or(r.Limit, members), members, maxSamples); samples > 0 && r.view.Type.HasValues() && r.spend(int(samples)) {
 		var values int64
 		for i := range samples {
-			value, _ := r.view.Value(x.at(int(i * members / samples)).name)
+			name, _, _ := x.byName.GetAt(int(i * members / samples))
+			value, _ := r.view.Value(name)
 			values += int64(len(value))
 		}
 		size += values * members / samples

@@ -26,7 +26,7 @@ var (
 	Users       = Feature{"a change of users", 1}
 	Freeing     = Feature{"freeing deleted keys", 1}
 	Stock       = Feature{"a stock", 1}
-	Collections = Feature{"a hash, set or sorted set", 1}
+	Collections = Feature{"a hash, set, sorted set or stream", 1}
 	Scripts     = Feature{"a script", 1}
 	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )

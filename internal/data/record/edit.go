@@ -13,7 +13,10 @@ func (k Kind) Edits() bool { return k == Append || k == SetRange || k.AddsFloat(
 func (k Kind) AddsFloat() bool { return k == AddFloat || k == AddScore }
 
 // Counts reports whether Ops of this kind add up, in any order.
-func (k Kind) Counts() bool { return k == Incr || k.AddsFloat() || k == Open }
+func (k Kind) Counts() bool { return k == Incr || k.AddsFloat() || k == Open || k.ForStream() }
+
+// ForStream reports whether an Op of this kind is a whole command on a stream.
+func (k Kind) ForStream() bool { return k == AddEntry || k == OnStream }
 
 // Edit gives the value that op makes of s, if the status is Applied. The value shares no memory with s.
 func (s State) Edit(op *Op) (value []byte, r Result) {

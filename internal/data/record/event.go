@@ -19,11 +19,21 @@ const (
 	ScoreSet
 	ScoreRemoved
 	ScoreIncremented
+	EntryAdded
+	EntryRemoved
+	StreamTended // by the host, after a merge. Apps get no notice of this or the next
+	GroupUsed    // which gives no reader anything new
+	StreamTrimmed
+	GroupAdded
+	GroupMoved
+	GroupRemoved
+	ConsumerAdded
+	ConsumerRemoved
 	Events // their number
 )
 
 // firstEvents has the event that adds to each type. Those that remove and increment follow it.
-var firstEvents = [Types]Event{WasSet, FieldSet, MemberAdded, ScoreSet}
+var firstEvents = [Types]Event{WasSet, FieldSet, MemberAdded, ScoreSet, EntryAdded}
 
 // In is the event of a collection in which a row has had e.
 func (e Event) In(t Type) Event { return firstEvents[t] + e }

@@ -181,6 +181,9 @@ func (h *Head) Revives(earlier *Head) bool {
 	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0
 }
 
+// Cleared reports whether the key is known to have been deleted, or to have expired.
+func (h *Head) Cleared() bool { return len(h.deleted)+len(h.expired) > 0 }
+
 // Within reports whether f has all the writes that made h.
 func (h *Head) Within(f frontier.Frontier) bool { return f.Covers(h.seen) }
 
@@ -278,7 +281,7 @@ func OpenOp(t Type, key []byte, rows int) Op {
 	return Op{Kind: Open, Key: key, Value: typeBytes[t : t+1], Delta: int64(rows) + 1}
 }
 
-var typeBytes = []byte{0, 1, 2, 3}
+var typeBytes = []byte{0, 1, 2, 3, 4}
 
 // Until has an Open give a deadline to its key, if that has no value.
 func (op *Op) Until(rule Timing, time int64) {

@@ -62,10 +62,12 @@ const (
 	Open     // a collection, for ops on its rows; see OpenOp. If the key has another type, the Delta ops that start with it change nothing
 	SetScore // of a row, to Value. The result's Number is 1 if that is news
 	AddScore // Value, to that of a row
+	AddEntry // to a stream, by the packed XADD in Value. The result's Old is its reply
 	Select   // by the query in Value, whose keys the Reads before it have found. The result's Old is what it gives
 	Remove   // what a Select would give. If that is anything, the next Delta ops change nothing
+	OnStream // like AddEntry, for any other command. If that is refused, the next Delta ops change nothing
 	Gather   // what a Select would give, in the place of the key's value. The result's Number is the count
-	Tidy     // a row that its head hides, or a head that has no row left
+	Tidy     // a row that its head hides, or a head that has no row left, or a stream that has forked
 
 	Declare // a key that the next Script may read and write
 	Script  // on the keys of the Delta ops before it; see script.go. It only reads unless it is Derived. The result's Old is its reply

@@ -25,13 +25,17 @@ const (
 	TypeHash
 	TypeSet
 	TypeSortedSet
+	TypeStream
 	Types // their number
 )
 
-var typeNames = [Types]string{"string", "hash", "set", "zset"}
+var typeNames = [Types]string{"string", "hash", "set", "zset", "stream"}
 
 // String is the name that Redis gives t.
 func (t Type) String() string { return typeNames[t] }
+
+// HasValues reports whether the members of a collection have more than a name and a score.
+func (t Type) HasValues() bool { return t == TypeHash || t == TypeStream }
 
 // TypeNamed is the reverse of String, in any case.
 func TypeNamed(name string) (_ Type, ok bool) {
@@ -90,14 +94,32 @@ func SplitMemberVersion(text string) (version string, t Type, member []byte) {
 }
 
 // Shown is a row without the writes that are no part of the collection. Nor does it have
-// a loser that says the same as its winner, unless the row is a field.
+// a loser that says the same as its winner, unless the row is a field. A stream's has no loser at all.
 func (h *Head) Shown(t Type, row State) State {
 	row = row.only(func(a *Sibling) bool { return h.shows(t, a) })
 	if t == TypeHash {
 		return row
 	}
-	return row.withoutEquals()
+	return row.withoutNeedless(t)
 }
+
+func (s State) withoutNeedless(t Type) State {
+	if t != TypeStream || !s.Forked() {
+		return s.withoutEquals()
+	}
+	weight := func(a *Sibling) []byte {
+		if !a.base.exists {
+			return []byte(Lasting)
+		}
+		return a.base.value
+	}
+	best := slices.MaxFunc(s.siblings, func(a, b Sibling) int { return bytes.Compare(weight(&a), weight(&b)) })
+	return s.only(func(a *Sibling) bool { return a.Dot == best.Dot })
+}
+
+// Of two islands' writes to a row of a stream, the greater value wins. A delete counts as Lasting,
+// so it beats a value that starts with a digit, and loses to one that starts with this.
+const Lasting = ">"
 
 // A write that is ahead of the head counts as shown: the head that follows it will have it.
 func (h *Head) shows(t Type, a *Sibling) bool {
@@ -147,7 +169,7 @@ func (h *Head) Hides(t Type, row State) bool {
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	hidden := row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.shows(t, a) })
 	beaten := func(a *Sibling) bool { return h.Contested && !h.deleted.Has(a.Dot) && !h.expired.Has(a.Dot) }
-	lost = hidden.only(func(a *Sibling) bool { return !beaten(a) }).withoutEquals().Losing()
+	lost = hidden.only(func(a *Sibling) bool { return !beaten(a) }).withoutNeedless(t).Losing()
 	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)
 	for i, a := range lost {
 		lost[i] = a.losing(&base{dot: a.Dot, stamp: a.Stamp}, lapsed)

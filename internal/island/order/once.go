@@ -127,7 +127,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 			done.Results = nil
 		}
 		done.Counts = counting.For(s.builder.Next().Seq)
-		if len(steps) > 1 && !done.Fits() {
+		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false
 		}
 		done = s.note(g.op.Key, done)

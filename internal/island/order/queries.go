@@ -25,24 +25,32 @@ type draftIndex struct {
 	*collection.Index
 	live frontier.Frontier // of the head that it goes by
 	next uint64            // the first pending position that it has yet to look at
+
+	stored  frontier.Frontier // live, as the store had it
+	partial bool              // a merge has yet to bring some of the members, or to hide some
 }
 
 // indexOf gives the members of a collection after all that has been ordered, or nil if a merge has yet to bring some.
 func (s *sequencer) indexOf(key []byte, head *record.Head) *collection.Index {
+	if d := s.draftOf(key, head); !d.partial {
+		return d.Index
+	}
+	return nil
+}
+
+func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d := s.indexes[string(key)]
 	if d == nil {
-		index, stored := s.store.Members(key)
-		if d = (&draftIndex{index, stored.Live, s.pending.first}); s.indexes == nil {
+		index, stored, settled := s.store.Members(key)
+		if d = (&draftIndex{index, stored.Live, s.pending.first, stored.Live, !settled}); s.indexes == nil {
 			s.indexes = map[string]*draftIndex{}
 		}
 		s.indexes[string(key)] = d
 	}
 	if len(head.Live.Intersect(d.live)) == 0 {
-		d.Index, d.live = new(collection.Index), nil
+		d.Index, d.live, d.partial = new(collection.Index), nil, false
 	}
-	if d.Index == nil || !head.Live.Covers(d.live) || !s.from(1).Covers(head.Live.Minus(d.live)) {
-		return nil
-	}
+	d.partial = d.partial || !head.Live.Covers(d.live) || !s.from(1).Covers(head.Live.Minus(d.live))
 	prefix := record.AppendRowKey(nil, head.Type, key, "")
 	for d.live = head.Live; d.next < s.pending.next; d.next++ {
 		if row := s.pending.at(d.next).key; bytes.HasPrefix(row, prefix) {
@@ -50,7 +58,7 @@ func (s *sequencer) indexOf(key []byte, head *record.Head) *collection.Index {
 			d.Follow(head.Type, row[len(prefix):], value, exists)
 		}
 	}
-	return d.Index
+	return d
 }
 
 // shownValue is valid until the next call of state.
@@ -79,7 +87,10 @@ func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.Head) bo
 func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.Found {
 	var heads []record.Head
 	whole := true
-	most := min(collection.MaxWork, s.scripting.spare()/workSteps)
+	if q.By == collection.Stream {
+		q.Start = s.clock.Now
+	}
+	most := s.spareWork()
 	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.Latest(key)
@@ -89,7 +100,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		if v.Exists = exists; !head.Exists {
 			v.ValueBytes = len(value)
 		} else {
-			v.Type, v.Value = head.Type, func(name string) ([]byte, bool) {
+			v.Type, v.Head, v.Value = head.Type, &head, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
 			if v.Index = s.indexOf(key, &head); v.Index == nil {
@@ -98,18 +109,13 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		}
 		return v
 	})
-	work := most - budget.Work
-	steps := workSteps * min(work, most)
+	work, moved := most-budget.Work, 0
 	if st.op.Kind != record.Select && len(found.Members) <= MaxMovedMembers {
-		steps += opSteps * max(len(found.Members)-1, 0)
+		moved = len(found.Members)
 	}
-	if work > most && most < collection.MaxWork || steps > s.scripting.spare() {
-		s.veto = busy
+	if !s.payFor(work, moved) {
 		return nil
-	} else if !s.scripting.running { // a script pays for its own commands
-		s.scripting.inRequest += steps
 	}
-	s.scripting.work += work
 	switch s.told += work * toldPerWork; {
 	case !whole || !s.hasAllRows(st, q.Keys[:len(heads)], heads...):
 		s.veto = record.Unmerged
@@ -119,6 +125,23 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		return found
 	}
 	return nil
+}
+
+// spareWork is how many members an op may look at now.
+func (s *sequencer) spareWork() int { return min(collection.MaxWork, s.scripting.spare()/workSteps) }
+
+// payFor charges for the members that an op has looked at and written, or has its request put off and reports false.
+func (s *sequencer) payFor(work, written int) bool {
+	most := s.spareWork()
+	steps := workSteps*min(work, most) + opSteps*max(written-1, 0)
+	if work > most && most < collection.MaxWork || steps > s.scripting.spare() {
+		s.veto = busy
+		return false
+	} else if !s.scripting.running { // a script pays for its own commands
+		s.scripting.inRequest += steps
+	}
+	s.scripting.work += work
+	return true
 }
 
 // runQuery runs a Select, a Remove or a Gather.

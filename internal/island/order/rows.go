@@ -189,7 +189,9 @@ func (s *sequencer) tidyRow(st *step, o *opened, row record.State) {
 		if !o.fits() { // a write is ahead of its head, which will come
 			return
 		}
-		o.note(next)
+		if o.note(next); o.kind == record.TypeStream {
+			o.event = record.StreamTended - record.EntryAdded
+		}
 	}
 	o.archived = o.archived || head.Contested && len(hidden) > 0
 	s.add(st.op.Key, next, hidden)
@@ -197,6 +199,9 @@ func (s *sequencer) tidyRow(st *step, o *opened, row record.State) {
 
 // tidyHead marks a head as empty if a merge has left it with no member.
 func (s *sequencer) tidyHead(st *step) record.Result {
+	if s.state(st).Type() == record.TypeStream && s.tendStream(st).Status == record.Applied {
+		return record.Result{}
+	}
 	open := *st
 	open.op = record.OpenOp(s.state(st).Type(), st.op.Key, 0)
 	o := s.lookAt(&open)

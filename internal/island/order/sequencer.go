@@ -35,6 +35,8 @@ type sequencer struct {
 	opened  opened
 	indexes map[string]*draftIndex
 
+	streamEnds map[string]*streamEnd
+
 	scripting scripting
 
 	attempts    []attempt        // not yet in the store, oldest first
@@ -246,7 +248,7 @@ func (s *sequencer) takeBack(m mark) {
 		return
 	}
 	s.builder.Rewind(m.Position)
-	s.indexes = nil
+	s.indexes, s.streamEnds = nil, nil
 	s.pending.takeBack(m.seq)
 	s.drafts.takeBack(m.seq)
 	s.attempts = slices.DeleteFunc(s.attempts, func(a attempt) bool { return a.record >= m.seq })
@@ -265,6 +267,8 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.openRows(st)
 	case record.Select, record.Remove, record.Gather:
 		return s.runQuery(st)
+	case record.AddEntry, record.OnStream:
+		return s.runOnStream(st)
 	case record.Tidy:
 		return s.tidyHead(st)
 	case record.Append, record.SetRange, record.AddFloat, record.SetScore, record.AddScore:

@@ -18,11 +18,41 @@ type tidying struct {
 	store.Tidier
 	open   int // requests
 	lookAt time.Duration
+	tendAt time.Duration // likewise, for streams
+}
+
+// stepTending has the host join the streams that a merge has left forked. Their readers wait for that, so it has its own turn.
+func (n *Node) stepTending(now time.Duration) (next time.Duration) {
+	x, own := &n.expiry.tidying, n.replica.Store()
+	if !own.HasLooseStreams() || !n.tidies() {
+		return math.MaxInt64
+	}
+	if now >= x.tendAt {
+		ops, atEnd := x.NextStreams(own, tidyRows)
+		if x.tendAt = now + expireGap; atEnd {
+			x.tendAt = now + tick
+		}
+		if len(ops) > 0 {
+			soon := x.tendAt
+			x.tendAt = now + expireEvery // unless one changes: the others lack rows that a merge has yet to bring
+			n.front.Write(now, &order.Request{Ops: ops, Deadline: x.tendAt, Done: func(o order.Outcome) {
+				if !atEnd || slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Applied }) {
+					x.tendAt = soon
+				}
+			}})
+		}
+	}
+	return min(x.tendAt, now+tick)
+}
+
+func (n *Node) tidies() bool {
+	_, hosting := n.duty.(*order.Host)
+	return hosting && !n.duty.Sealed() && !n.retiring && n.whole()
 }
 
 func (n *Node) stepTidying(now time.Duration) (next time.Duration) {
 	x, own := &n.expiry.tidying, n.replica.Store()
-	if _, hosting := n.duty.(*order.Host); !hosting || !own.Untidy() || n.duty.Sealed() || n.retiring || !n.whole() || x.open >= maxOpenEnds {
+	if !own.Untidy() || !n.tidies() || x.open >= maxOpenEnds {
 		return math.MaxInt64
 	}
 	if now < x.lookAt {

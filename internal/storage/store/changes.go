@@ -9,11 +9,10 @@ import (
 )
 
 const (
-	// logEntries is 17 s of 30,000 writes a second, or a large merge, in 2 MiB.
+	// logEntries is 17 s of 30,000 writes a second, or a large merge, in 2.5 MiB.
 	logEntries = 1 << 19
 	// logMarks is how many marks, which come each second, a log outlives its last reader.
-	logMarks  = 20
-	eventBits = 4
+	logMarks = 20
 	// someWrites is in the log, in place of an event, for writes that it cannot list one by one.
 	someWrites = record.Events
 	// lostWrites is for writes that have lost a merge, and so changed no value.
@@ -45,15 +44,18 @@ var Nowhere = Position{Log: 1}
 
 // A changeLog notes which rows get a new state, while anyone reads it.
 type changeLog struct {
-	id     uint64   // 0 while there is none
-	ring   []uint32 // a row, then its event
-	first  uint64   // the rows of earlier changes may have been freed
+	id     uint64 // 0 while there is none
+	ring   []change
+	first  uint64 // the rows of earlier changes may have been freed
 	next   atomic.Uint64
 	unread atomic.Int32 // marks since the last read
 
 	importing bool // so a state stands for any number of writes
 	missing   atomic.Pointer[frontier.Frontier]
 }
+
+// A change is a row, as a cell has it, and then its event.
+type change [rowBytes + 1]byte
 
 // Missing names the records that later ones may overtake. It must come before those are applied.
 func (s *Store) Missing(records frontier.Frontier) {
@@ -95,7 +97,7 @@ func (l *changeLog) noteLate(row int, held, late record.State) {
 }
 
 func (l *changeLog) add(row int, event record.Event) {
-	l.ring[l.next.Load()%logEntries] = uint32(row)<<eventBits | uint32(event)
+	l.ring[l.next.Load()%logEntries] = change{byte(row), byte(row >> 8), byte(row >> 16), byte(row >> 24), byte(event)}
 	l.next.Add(1)
 }
 
@@ -118,7 +120,7 @@ func (s *Store) openLog() (unlock func()) {
 			return stripe.RUnlock
 		}
 		stripe.RUnlock()
-		ring := make([]uint32, logEntries)
+		ring := make([]change, logEntries)
 		s.mu.lock()
 		if l.ring == nil {
 			l.id, l.ring = maphash.Comparable(s.states.seed, s.marks.now)&^gapBit|2, ring
@@ -148,7 +150,7 @@ func (s *Store) listChanges(p *pager) {
 	default:
 		for p.Since = nil; at.Next < end && !p.full(); at.Next++ {
 			change := t.log.ring[at.Next%logEntries]
-			switch e, event := p.offer(int(change>>eventBits)), record.Event(change&(1<<eventBits-1)); {
+			switch e, event := p.offer(cell(change[:]).row()), record.Event(change[rowBytes]); {
 			case e == nil:
 			case event == lostWrites:
 				p.page.Entries, at.Log = p.page.Entries[:len(p.page.Entries)-1], afterGap

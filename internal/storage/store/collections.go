@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 )
 
 // collections has an index of each key that has rows under it. All of it follows from the states, so none is on disk.
@@ -23,6 +24,8 @@ type collections struct {
 	untidy    btree.Set[string] // the keys that have work for a Tidier
 	untidied  uint64            // counts the changes to those
 	anyUntidy atomic.Bool
+	loose     btree.Set[string] // the streams that may have work for one; see streams.go
+	anyLoose  atomic.Bool
 
 	coder record.Coder
 	key   []byte
@@ -34,6 +37,8 @@ type members struct {
 	head  record.Head
 	shown collection.Index
 	ahead []uint32 // rows that have come before their head. They are judged when it changes
+	tip   uint64   // of a stream, when a Tidier last found no work in it
+	loose bool
 	*extras
 }
 
@@ -120,6 +125,7 @@ func (s *Store) change(key []byte, edit func(m *members)) {
 	c.anyUntidy.Store(c.untidy.Len() > 0)
 	if m.extras == nil && m.shown.Len()+len(m.ahead) == 0 {
 		delete(c.byKey, m.key)
+		c.setLoose(m, false)
 	} else {
 		c.bytes += m.bytes()
 	}
@@ -175,6 +181,9 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 		}
 		if !exists || !listed {
 			m.shown.Follow(t, name, value, exists)
+		}
+		if t == record.TypeStream && !m.loose {
+			c.setLoose(m, stream.Loosens(string(name), exists, m.tip))
 		}
 	}
 	if m.head.Hides(t, state) {
@@ -275,18 +284,14 @@ func (s *Store) Pinned(key []byte) bool {
 	return s.pinned(key)
 }
 
-// Members is a copy of the index of a key, and the head that it goes by. It is nil while a row is ahead
+// Members is a copy of the index of a key, and the head that it goes by. It is not settled while a row is ahead
 // of that head. It takes constant time. Calls must not overlap.
-func (s *Store) Members(key []byte) (*collection.Index, record.Head) {
+func (s *Store) Members(key []byte) (_ *collection.Index, _ record.Head, settled bool) {
 	defer s.mu.read().RUnlock()
-	switch m := s.collections.byKey[string(key)]; {
-	case m == nil:
-		return new(collection.Index), s.states.state(key).Head()
-	case s.unsettled(m):
-		return nil, m.head
-	default:
-		return m.shown.Clone(), m.head
+	if m := s.collections.byKey[string(key)]; m != nil {
+		return m.shown.Clone(), m.head, !s.unsettled(m)
 	}
+	return new(collection.Index), s.states.state(key).Head(), true
 }
 
 // MemberCount is how many of the members that a key has here are among the live records of a later head.

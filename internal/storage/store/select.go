@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -68,7 +69,8 @@ type selection struct {
 	witness Witness
 
 	snapshot  int          // the query's place in the list, or -1
-	head      *record.Head // of the key that was opened last
+	key       []byte       // the last that was opened
+	head      *record.Head // of that
 	unsettled bool
 	loan      Loan
 	row       []byte
@@ -96,13 +98,17 @@ func (sel *selection) open(key []byte) collection.View {
 		value, exists := sel.state(key).Value(nil)
 		return collection.View{Exists: exists, ValueBytes: len(value)}
 	}
-	if sel.head = &m.head; sel.query.By != collection.Name && sel.snapshot < 0 {
+	if sel.key, sel.head = key, &m.head; sel.query.By != collection.Name && sel.snapshot < 0 {
 		sel.unsettled = sel.unsettled || s.unsettled(m)
 	}
 	if !sel.query.Single() && sel.snapshot < 0 {
 		sel.needWhole(key)
 	}
-	return collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value}
+	v := collection.View{Exists: true, Type: m.head.Type, Index: &m.shown, Value: sel.value, Head: sel.head}
+	if parted := sel.budget.Parted; parted != nil {
+		v.Row, v.Lacks = sel.rowState, func(records frontier.Frontier) bool { return parted(key, record.TiedTo(records)) }
+	}
+	return v
 }
 
 // needWhole has the read refused if the copy may have only part of a command that wrote several rows of a key.
@@ -119,10 +125,13 @@ func (sel *selection) state(key []byte) record.State {
 	return sel.store.states.lend(&sel.loan, key)
 }
 
+func (sel *selection) rowState(name string) record.State {
+	sel.row = record.AppendRowKey(sel.row[:0], sel.query.Type, sel.key, name)
+	return sel.state(sel.row)
+}
+
 func (sel *selection) value(name string) ([]byte, bool) {
-	q := sel.query
-	sel.row = record.AppendRowKey(sel.row[:0], q.Type, q.Keys[0], name)
-	state := sel.state(sel.row)
+	q, state := sel.query, sel.rowState(name)
 	if q.By == collection.Name {
 		if sel.unsettled = sel.unsettled || state.Shows() && sel.head.Lacks(state); q.Single() && state.Written() && !sel.head.Shown(q.Type, state).Written() {
 			sel.needWhole(q.Keys[0]) // a transaction may have deleted the key and set the member again

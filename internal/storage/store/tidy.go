@@ -33,6 +33,8 @@ type Tidier struct {
 	kind    record.Type
 	name    string
 	settled *record.Head // the key's awaited head, if that is in the floor
+
+	stream string // where NextStreams goes on
 }
 
 // Next gives the next ops that a host should run. It takes a bounded time, so there may be more even if it gives none.
@@ -49,7 +51,7 @@ func (w *Tidier) Next(s *Store, most int, mayBegin bool) (ops []record.Op) {
 		if !mayBegin || w.attempt != nil && w.untidied == c.untidied && w.under == floor {
 			return nil
 		}
-		*w = Tidier{attempt: cmp.Or(w.attempt, new(attempt)), untidied: c.untidied, under: floor}
+		*w = Tidier{attempt: cmp.Or(w.attempt, new(attempt)), untidied: c.untidied, under: floor, stream: w.stream}
 	}
 	turn := tidyTurn{store: s, left: most}
 	w.inRound = false

@@ -31,7 +31,7 @@
  * @property {{keys: number} | null} store
  */
 /** @typedef {{key?: string, key_base64?: string}} Key */
-/** @typedef {{value?: string, value_base64?: string, type?: string, member?: string, member_base64?: string}} Value */
+/** @typedef {{value?: string, value_base64?: string, type?: string, member?: string, member_base64?: string, fields?: Value[]}} Value */
 
 const patienceMs = 6000;
 

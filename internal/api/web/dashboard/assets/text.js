@@ -27,9 +27,10 @@ export function valueBox(value, ifNone) {
   return html("pre", {}, text.replace(/\\\\|\\u\{a\}/g, (escape) => (escape === "\\\\" ? escape : `${escape}\n`)));
 }
 
-/** One member of a hash, set or sorted set, with any value or score. @param {Value} entry @returns {string} */
+/** One member of a collection, with any value, score or fields. @param {Value} entry @returns {string} */
 export function memberText(entry) {
   const name = valueText({ value: entry.member, value_base64: entry.member_base64 }) || "(the empty name)", value = valueText(entry);
+  if (entry.fields) return [name, ...entry.fields.map(memberText)].join("\t");
   return value === undefined || entry.type === "set" ? name : `${name}\t${value}`;
 }
 

@@ -1,0 +1,164 @@
+package server
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"atoll/internal/api/watch"
+	"atoll/internal/data/glob"
+	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
+)
+
+// A command with BLOCK that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
+// Each try is an ordinary read or write. Between them the connection only has a watcher, and so takes no time.
+type blocking struct {
+	watcher *watch.Watcher
+	keys    []string
+	heard   bool // the watcher was in force before the last try
+	changed bool // since that began
+	stale   bool // a notice may stand for several writes
+	usedAt  time.Duration
+
+	cmd            *command // of the call, or nil if none waits
+	until, retryAt time.Duration
+}
+
+// An attempt is the reply that a connection is making.
+type attempt struct {
+	blocks, missed bool
+	start          int // in the output
+	arrived        time.Duration
+}
+
+const (
+	// A reader that comes straight back keeps its watcher, since the hub takes time for all of them at each new one.
+	watcherKept = time.Second
+	// lagRetry is for a stream whose backlog is on its way. That may come with no change of the key.
+	lagRetry = 100 * time.Millisecond
+)
+
+// waitingCommand stands in a call between its tries.
+var waitingCommand = &command{kind: barrier, open: true, blocks: true, run: func(c *conn, _ [][]byte) { c.out.NullArray() }}
+
+func (k *call) blocks() bool { return k.refusal == "" && k.cmd.blocks }
+
+// replyOrBlock is reply for a call that may block, or that comes after one.
+func (c *conn) replyOrBlock(k *call) bool {
+	c.attempt = attempt{blocks: k.blocks(), start: len(c.out.Buf), arrived: k.arrived}
+	defer func() { c.attempt = attempt{} }()
+	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.reply(k) || k.unworded {
+		return false
+	}
+	// A reader waits out a merge. It is told only if the node can serve no read at all.
+	if c.attempt.blocks && k.is(read) && bytes.HasPrefix(c.out.Buf[c.attempt.start:], []byte("-STALE")) && c.server.backend.Serving(c.now) && c.holdsToken() {
+		r, _ := stream.ParseReading(k.args)
+		c.out.Buf = c.out.Buf[:c.attempt.start]
+		c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
+	}
+	return c.blocking == nil || !c.goesOnWaiting(k)
+}
+
+// foundNothing replies, unless the command is one that may block. One in a transaction or a script may not.
+func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {
+	if !c.attempt.blocks {
+		c.out.NullArray()
+		return
+	}
+	patterns, retryAt := make([]string, len(r.Keys)), time.Duration(math.MaxInt64)
+	for i, reply := range replies {
+		if patterns[i] = glob.Quote(string(r.Keys[i])); reply.Resume != "" {
+			r.IDs[i] = []byte(reply.Resume)
+		}
+		if reply.Lagging {
+			retryAt = c.now + lagRetry
+		}
+	}
+	if c.blocking == nil {
+		c.blocking = &blocking{watcher: c.server.hub.Notices(c.sock.wake)}
+	}
+	b := c.blocking
+	if !slices.Equal(b.keys, patterns) {
+		b.keys, b.heard = patterns, false
+		b.watcher.Want(glob.NewSet(patterns...))
+	}
+	if c.attempt.missed, b.retryAt = true, retryAt; b.cmd == nil {
+		if b.until = c.attempt.arrived + r.Timeout; r.Timeout == 0 {
+			b.until = math.MaxInt64
+		}
+	}
+}
+
+// goesOnWaiting comes after each reply, and reports whether that was a try that found nothing.
+func (c *conn) goesOnWaiting(k *call) bool {
+	b := c.blocking
+	if c.attempt.missed && len(c.out.Buf) == c.attempt.start { // it may have been refused after all
+		if k.fetch != nil {
+			c.release(k)
+		}
+		if k.cost > 0 { // one that waits takes nothing from other writers
+			c.settleWrite(k)
+			k.cost = 0
+		}
+		b.cmd, k.cmd, k.flight, k.picks = k.cmd, waitingCommand, nil, nil
+		c.unstarted = true
+		return true
+	}
+	if b.cmd != nil { // the commands behind it have their whole time
+		b.cmd, b.usedAt, c.arrived = nil, c.now, c.now
+		for i := range c.queue {
+			c.queue[i].arrived = c.now
+		}
+		for i := range c.pieces {
+			c.pieces[i].arrived = c.now
+		}
+	}
+	return false
+}
+
+// waitIsOver reports whether a waiting call must reply that it has found nothing. Otherwise it may have it run again.
+func (c *conn) waitIsOver(k *call) bool {
+	b := c.blocking
+	c.noteChanges()
+	k.arrived = c.now
+	if c.now >= b.until || c.hungUp || c.stopping.Load() {
+		return true
+	}
+	if b.changed || c.now >= b.retryAt {
+		b.changed, k.cmd, k.queued, c.unstarted = false, b.cmd, c.now, true
+	} else if due := min(b.until, b.retryAt); due < math.MaxInt64 {
+		c.timer = due
+	}
+	return false
+}
+
+// noteChanges empties the watcher, and closes one that is no longer in use.
+func (c *conn) noteChanges() {
+	b := c.blocking
+	if b.cmd == nil && c.now > b.usedAt+watcherKept {
+		c.stopBlocking()
+		return
+	}
+	for u := b.watcher.Next(); u != nil; u = b.watcher.Next() {
+		b.changed = b.changed || b.stale || u.Event != record.GroupUsed // or idle consumers would keep waking each other
+		if b.stale = u.Kind == watch.Stale || b.stale && u.Kind == watch.Changed; u.Kind == watch.Ended {
+			b.watcher, b.keys = c.server.hub.Notices(c.sock.wake), nil
+		}
+	}
+	if !b.heard && b.watcher.InForce() {
+		b.heard, b.changed = true, true
+	}
+	if b.cmd == nil {
+		b.changed = b.changed && len(c.queue) > 0 // a first try may be under way
+		c.wakeBy(b.usedAt + 2*watcherKept)
+	}
+}
+
+func (c *conn) stopBlocking() {
+	if c.blocking != nil {
+		c.blocking.watcher.Close()
+		c.blocking = nil
+	}
+}

@@ -1,0 +1,31 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+func TestABlockedReaderWaitsOutAGapButNotAStaleNode(t *testing.T) {
+	f := start(t, Config{Timeout: 300 * time.Millisecond})
+	c := f.dial()
+	f.tears.Add(1)
+	c.script("XREAD STREAMS log 0", "-STALE...")
+	c.send("XREAD BLOCK 700 STREAMS log 0", "SET behind 1", "GET behind")
+	c.expect("[]", "+OK", "1")
+	f.stale.Store(true)
+	c.script("XREAD BLOCK 0 STREAMS log 0", "-STALE...")
+}
+
+func TestABlockedReaderThatLeavesIsForgotten(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	c.script("PING", "+PONG")
+	c.send("XREAD BLOCK 0 STREAMS log $", "QUIT")
+	c.Close()
+	for open, end := 1, time.Now().Add(10*time.Second); open > 0; time.Sleep(time.Millisecond) {
+		open = 0
+		if f.server.each(func(*conn) { open++ }); time.Now().After(end) {
+			t.Fatal("its connection is still open")
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package collection
+
+import (
+	"math"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
+)
+
+// Stream is the key as a command on a stream sees it.
+func (v *View) Stream(key []byte, b *Budget, now int64) *stream.Rows {
+	rows := &stream.Rows{Index: v.Index, Key: key, Exists: v.Exists, Value: v.Value, Now: now, Work: b.Work, Bytes: b.Bytes}
+	if rows.Cleared = v.Exists && v.Head.Cleared(); v.Exists && v.Lacks != nil && v.Lacks(v.Head.Live) {
+		rows.Holds = v.holds
+	}
+	return rows
+}
+
+// Tend is stream.Tend, under the mesh's floor.
+func (v *View) Tend(rows *stream.Rows, floor *record.Floor) (*stream.Outcome, uint64) {
+	rows.Everywhere = func(name string) bool { return v.Row(name).Within(floor.Records) }
+	return stream.Tend(rows)
+}
+
+func (v *View) holds(name string, onward bool) bool {
+	var logs frontier.Frontier
+	for _, r := range v.Row(name).Past() {
+		if onward {
+			r.Last = math.MaxInt64
+		}
+		logs = logs.Add(r)
+	}
+	return !v.Lacks(v.Head.Live.Intersect(logs))
+}
+
+func (r *run) runOnStream(i int) {
+	rows := r.view.Stream(r.Keys[i], r.Budget, r.Start)
+	rows.Others = len(r.Keys) - 1 - i
+	outcome := stream.Run(r.Names[i], rows)
+	r.Work = rows.Work
+	r.add(Member{Value: outcome.Encode()})
+}

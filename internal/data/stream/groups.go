@@ -1,0 +1,278 @@
+package stream
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"atoll/internal/data/record"
+)
+
+const errOneNumber = " is refused, since a group has a place on each side of a split, and no one number stands for it"
+
+// A group has a place in each run, so it gets a late entry like any other.
+type group struct {
+	name, rows string // the prefix of its other rows
+	last       ID     // the greatest that it has delivered, or was set to
+	floor      ID     // what it was set to, if no entry had got so far
+	started    bool   // it has delivered since
+}
+
+func rowsOf(group string) string { return ofGroup + string(Pack(group)) }
+
+// group is nil if there is none of that name.
+func (s *stream) group(name string) *group {
+	fields, ok := s.fields(groupRow+name, 3)
+	if !ok {
+		s.relyOnAbsence()
+		return nil
+	}
+	id := func(i int) ID { return ID{number(fields[i][:len(fields[i])/2]), number(fields[i][len(fields[i])/2:])} }
+	return &group{name, rowsOf(name), id(0), id(1), fields[2] != ""}
+}
+
+func (s *stream) putGroup(g *group) {
+	wide := func(n uint64) string { return strings.Repeat("0", 20-len(decimal(n))) + decimal(n) } // an app may set any ID
+	fields := []string{wide(g.last.ms) + wide(g.last.seq), wide(g.floor.ms) + wide(g.floor.seq), ""}
+	if g.started {
+		fields[2] = "started"
+	}
+	s.put(groupRow+g.name, fields...)
+}
+
+// neededGroup refuses the command if it gives nil.
+func (s *stream) neededGroup(name, during string) *group {
+	g := s.group(name)
+	if g == nil {
+		s.Refusal = "NOGROUP No such key '" + string(s.Key) + "' or consumer group '" + name + "'" + during
+	}
+	return g
+}
+
+// namedGroup is neededGroup for XGROUP and XINFO.
+func (s *stream) namedGroup(name string) *group {
+	g := s.group(name)
+	if g == nil {
+		s.Refusal = "NOGROUP No such consumer group '" + name + "' for key name '" + string(s.Key) + "'"
+	}
+	return g
+}
+
+// placeIn is the last ID of a run that a group has had.
+func (s *stream) placeIn(g *group, tag uint64) ID {
+	at, _ := s.mark(g.rows + readRow + decimal(tag))
+	if at = later(at, beforeRun(tag)); g.floor.after(at) {
+		return later(at, s.lastUpTo(tag, g.floor))
+	}
+	return at
+}
+
+// lastUpTo is a run's last entry that is not after any ID, or beforeRun.
+func (s *stream) lastUpTo(tag uint64, bound ID) ID {
+	return s.before(tag, s.search(tag, func(id ID, _ int) bool { return id.after(bound) }))
+}
+
+// move has a group take for read the entries up to an ID that are here now.
+func (s *stream) move(g *group, to ID) {
+	if g.last, g.floor, g.started = to, (ID{}), false; to.after(s.lastGiven()) {
+		g.floor = to
+	}
+	s.putGroup(g)
+	s.removeUnder(g.rows + readRow)
+	for _, id := range slices.Collect(s.firsts) {
+		if at := s.lastUpTo(id.tag(), to); at.number() > 0 {
+			s.raise(g.rows+readRow+decimal(id.tag()), at)
+		}
+	}
+}
+
+// undelivered yields a group's new entries, in order, twice each as giveSome wants them.
+func (s *stream) undelivered(g *group) iter.Seq2[ID, ID] {
+	return func(yield func(ID, ID) bool) {
+		var next []ID // of each run, the least last
+		goOn := func(at ID) {
+			if id, ok := first(s.heldAfter(at)); ok {
+				i, _ := slices.BinarySearchFunc(next, id, func(a, b ID) int { return b.compare(a) })
+				next = slices.Insert(next, i, id)
+			}
+		}
+		for id := range s.firsts {
+			goOn(s.placeIn(g, id.tag()))
+		}
+		for len(next) > 0 {
+			id := next[len(next)-1]
+			if next = next[:len(next)-1]; !yield(id, id) {
+				return
+			}
+			goOn(id)
+		}
+	}
+}
+
+const inReading = " in XREADGROUP with GROUP option"
+
+func (r *Reading) deliverNew(s *stream) {
+	g := s.neededGroup(r.group, inReading)
+	if g == nil {
+		return
+	}
+	given := s.giveSome(s.undelivered(g), r.count, r.costOfEach(s))
+	if s.see(g, r.consumer, len(given) > 0 && !r.noAck); len(given) == 0 {
+		return
+	}
+	marked := map[uint64]bool{}
+	for _, id := range slices.Backward(given) {
+		if !marked[id.tag()] {
+			marked[id.tag()] = true
+			s.raise(g.rows+readRow+decimal(id.tag()), id)
+		}
+		if !r.noAck {
+			s.putDelivery(g, delivery{id, s.now(), 1, r.consumer})
+		}
+	}
+	g.last, g.started = later(g.last, given[len(given)-1]), true
+	s.putGroup(g)
+}
+
+// costOfEach keeps the rows of a reply's deliveries within a batch.
+func (r *Reading) costOfEach(s *stream) int { return (len(s.Key) + len(r.group) + len(r.consumer)) / 2 }
+
+// A consumer has the times at which it last asked, and last got an entry. The second may be 0.
+type consumer struct{ seen, active uint64 }
+
+func (s *stream) consumer(g *group, name string) (_ consumer, ok bool) {
+	fields, ok := s.fields(g.rows+consumerRow+name, 2)
+	return consumer{number(fields[0]), number(fields[1])}, ok
+}
+
+// see notes that a consumer has asked, and reports whether it is new.
+func (s *stream) see(g *group, name string, active bool) bool {
+	c, known := s.consumer(g, name)
+	if active {
+		c.active = s.now()
+	}
+	if s.Event, s.Grows = record.GroupUsed, !known; !known {
+		s.Event = record.ConsumerAdded
+	}
+	s.put(g.rows+consumerRow+name, timeText(s.now()), timeText(c.active))
+	return !known
+}
+
+func (s *stream) since(ms uint64) uint64 { return s.now() - min(ms, s.now()) }
+
+// sweepGroups removes some rows that a destroyed group has left: too many for one command, or another island's.
+func (s *stream) sweepGroups() {
+	for rest, more := first(s.under(ofGroup, "")); more; {
+		digits, tail, _ := strings.Cut(rest, ":")
+		name := tail[:min(number(digits), uint64(len(tail)))]
+		if !s.has(groupRow+name) || !strings.HasPrefix(ofGroup+rest, rowsOf(name)) {
+			s.removeUnder(rowsOf(name))
+			return
+		}
+		rest, more = first(s.under(ofGroup, pastPrefix(string(Pack(name)))))
+	}
+}
+
+func parseGroup(a *arguments) Command {
+	sub, unknown, badOption := a.subcommand()
+	switch sub {
+	case "create", "setid":
+		a.arity(3, math.MaxInt)
+	case "createconsumer", "delconsumer":
+		a.arity(3, 3)
+	case "destroy":
+		a.arity(2, 2)
+	default:
+		a.refuse(unknown)
+	}
+	a.next() // the key
+	name, creates := a.label(), false
+	var act Command
+	switch sub {
+	case "create", "setid":
+		place := &arguments{rest: [][]byte{a.next()}}
+		for sub == "create" && a.option("mkstream", 0) {
+			creates = true
+		}
+		a.require(!a.option("entriesread", 1), "ERR ENTRIESREAD"+errOneNumber)
+		a.require(len(a.rest) == 0, badOption)
+		act = placeGroup(place, name, sub == "create")
+		a.require(place.refusal == "", place.refusal)
+	case "destroy":
+		act = func(s *stream) {
+			g := s.group(name)
+			if s.bool(g != nil); g != nil {
+				s.Event = record.GroupRemoved
+				s.Put(groupRow+name, nil)
+				s.removeUnder(g.rows)
+			}
+		}
+	default:
+		consumer := a.label()
+		act = func(s *stream) {
+			if g := s.namedGroup(name); g != nil && sub == "delconsumer" {
+				s.dismiss(g, consumer)
+			} else if g != nil {
+				s.bool(!s.has(g.rows+consumerRow+consumer) && s.see(g, consumer, false))
+			}
+		}
+	}
+	return func(s *stream) {
+		if s.Exists || creates {
+			act(s)
+		} else {
+			s.Refusal = "ERR The XGROUP subcommand requires the key to exist. Note that for CREATE you may want to use the MKSTREAM option to create an empty stream automatically."
+		}
+	}
+}
+
+func placeGroup(a *arguments, name string, isNew bool) Command {
+	atEnd, to := a.option("$", 0), ID{}
+	if !isNew && a.option("+", 0) {
+		to = lastID
+	} else if !atEnd && (isNew || !a.option("-", 0)) {
+		to = a.id()
+	}
+	return func(s *stream) {
+		g := &group{name: name, rows: rowsOf(name)}
+		switch {
+		case !isNew:
+			g, s.Event = s.namedGroup(name), record.GroupMoved
+		case s.has(groupRow + name):
+			s.Refusal = "BUSYGROUP Consumer Group name already exists"
+		case !s.removeUnder(g.rows):
+			s.Refusal = "TRYAGAIN an earlier group of that name is still being removed"
+		default:
+			s.Event, s.Grows = record.GroupAdded, true
+		}
+		if s.Refusal != "" {
+			return
+		}
+		if s.relyOnAbsence(); !s.Exists {
+			s.put(tailRow)
+		}
+		if atEnd {
+			to = s.lastGiven()
+		}
+		s.move(g, to)
+		s.item(okItem)
+	}
+}
+
+// dismiss removes a consumer, and counts the deliveries that go with it.
+func (s *stream) dismiss(g *group, name string) {
+	s.relyOnAbsence()
+	own := slices.Collect(ownedBy(name, s.deliveries(g, ID{}, lastID)))
+	if s.TooLarge = len(own) > maxMoved; s.TooLarge {
+		return
+	}
+	for _, d := range own {
+		s.Put(g.pendingRow(d.id), nil)
+	}
+	if s.has(g.rows + consumerRow + name) {
+		s.Put(g.rows+consumerRow+name, nil)
+	}
+	s.Event = record.ConsumerRemoved
+	s.int(len(own))
+}

@@ -1,0 +1,296 @@
+package stream
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"atoll/internal/data/record"
+)
+
+// A delivery is an entry that a group has handed out, and that nobody has acknowledged. Its row starts with the time, so the later wins a merge.
+type delivery struct {
+	id        ID
+	at, count uint64
+	consumer  string
+}
+
+func (g *group) pendingRow(id ID) string { return g.rows + pendingRow + id.name() }
+
+func (s *stream) delivery(g *group, id ID) (_ delivery, ok bool) {
+	fields, ok := s.fields(g.pendingRow(id), 3)
+	return delivery{id, number(fields[0]), number(fields[1]), strings.Join(fields[2:], " ")}, ok
+}
+
+func (s *stream) putDelivery(g *group, d delivery) {
+	s.put(g.pendingRow(d.id), timeText(d.at), decimal(d.count), d.consumer)
+}
+
+func (s *stream) deliveries(g *group, from, to ID) iter.Seq[delivery] {
+	return func(yield func(delivery) bool) {
+		for name := range s.under(g.rows+pendingRow, from.name()) {
+			if d, ok := s.delivery(g, named(name)); d.id.after(to) || ok && !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+func only(keep func(delivery) bool, all iter.Seq[delivery]) iter.Seq[delivery] {
+	return func(yield func(delivery) bool) { all(func(d delivery) bool { return !keep(d) || yield(d) }) }
+}
+
+func ownedBy(consumer string, all iter.Seq[delivery]) iter.Seq[delivery] {
+	return only(func(d delivery) bool { return d.consumer == consumer }, all)
+}
+
+// countByConsumer looks at every delivery of a group.
+func (s *stream) countByConsumer(g *group) (counts map[string]int, least, greatest ID) {
+	counts, least = map[string]int{}, lastID
+	for d := range s.deliveries(g, ID{}, lastID) {
+		counts[d.consumer]++
+		least, greatest = earlier(least, d.id), d.id
+	}
+	return counts, least, greatest
+}
+
+// deliverAgain gives a consumer its own pending entries after an ID.
+func (r *Reading) deliverAgain(s *stream, cursor ID) {
+	g := s.neededGroup(r.group, inReading)
+	if s.relyOnAbsence(); g == nil {
+		return
+	}
+	var again []delivery
+	s.listOf(func() (n int) {
+		for d := range ownedBy(r.consumer, s.deliveries(g, later(cursor, cursor.next()), lastID)) {
+			fields, exists := s.get(d.id.name())
+			if !s.hasRoom(n, fields) {
+				break
+			} else if exists {
+				s.entry(d.id, fields)
+				again, s.charged = append(again, delivery{d.id, s.now(), d.count + 1, d.consumer}), s.charged+r.costOfEach(s)
+			} else {
+				s.list(2)
+				s.id(d.id)
+				s.item(noListItem)
+			}
+			if n++; n == r.count {
+				break
+			}
+		}
+		return n
+	})
+	s.see(g, r.consumer, false)
+	for _, d := range again {
+		s.putDelivery(g, d)
+	}
+}
+
+func parseAck(a *arguments) Command {
+	name, ids := a.label(), a.ids()
+	return func(s *stream) {
+		g, acked := s.group(name), 0
+		for _, id := range ids {
+			if g != nil && s.has(g.pendingRow(id)) {
+				s.Put(g.pendingRow(id), nil)
+				acked++
+			} else {
+				s.relyOnAbsence()
+			}
+		}
+		s.Event = record.GroupUsed
+		s.int(acked)
+	}
+}
+
+func parsePending(a *arguments) Command {
+	name := a.label()
+	if len(a.rest) == 0 {
+		return func(s *stream) { s.sumUpPending(s.neededGroup(name, "")) }
+	}
+	a.require(len(a.rest) >= 3 && len(a.rest) <= 6, errSyntax)
+	var idle int64
+	if a.option("idle", 0) {
+		idle = a.integer(errNotInteger)
+		a.require(len(a.rest) >= 3, errSyntax)
+	}
+	if len(a.rest) >= 3 { // Redis reads the count first
+		a.rest = slices.Concat(a.rest[2:3], a.rest[:2], a.rest[3:])
+	}
+	count, from, to, consumers := a.count(), a.start(), a.end(), a.rest
+	a.rest = nil
+	return func(s *stream) {
+		g := s.neededGroup(name, "")
+		if g == nil {
+			return
+		}
+		found := take(only(func(d delivery) bool {
+			return int64(s.since(d.at)) >= idle && (len(consumers) == 0 || d.consumer == string(consumers[0]))
+		}, s.deliveries(g, from, to)), count)
+		s.list(len(found))
+		for _, d := range found {
+			s.list(4)
+			s.id(d.id)
+			s.text(d.consumer)
+			s.uint(s.since(d.at))
+			s.uint(d.count)
+		}
+	}
+}
+
+func (s *stream) sumUpPending(g *group) {
+	if g == nil {
+		return
+	}
+	counts, least, greatest := s.countByConsumer(g)
+	s.list(4)
+	if s.int(s.countUnder(g.rows + pendingRow)); len(counts) == 0 {
+		s.body = append(s.body, nullItem, nullItem, noListItem)
+		return
+	}
+	s.id(least)
+	s.id(greatest)
+	s.list(len(counts))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		s.list(2)
+		s.text(name)
+		s.text(decimal(uint64(counts[name])))
+	}
+}
+
+// A claim moves deliveries to a consumer.
+type claim struct {
+	group, consumer string
+	idle            int64 // the least that they have been
+	justID          bool
+	at, count       int64 // what they get, unless negative
+}
+
+func readClaim(a *arguments) *claim {
+	return &claim{group: a.label(), consumer: a.label(), idle: a.integer("ERR Invalid min-idle-time argument for " + strings.ToUpper(a.name)), at: -1, count: -1}
+}
+
+// isGone reports whether an entry has been removed. One that is only missing may yet come.
+func (s *stream) isGone(id ID) bool { return !s.has(id.name()) && s.holdsUpTo(id) }
+
+// take replies with a delivery, and reports true, if it is one that c moves.
+func (c *claim) take(s *stream, g *group, d delivery) bool {
+	if !s.has(d.id.name()) || int64(s.since(d.at)) < c.idle && d.at != 0 {
+		return false
+	}
+	if d.consumer, d.at = c.consumer, min(uint64(c.at), s.now()); c.count >= 0 {
+		d.count = uint64(c.count)
+	} else if !c.justID {
+		d.count++
+	}
+	if s.putDelivery(g, d); c.justID {
+		s.id(d.id)
+	} else {
+		s.give(d.id)
+	}
+	return true
+}
+
+func parseClaim(a *arguments) Command {
+	c, forces, ago := readClaim(a), false, false
+	var ids []ID
+	for ; len(a.rest) > 0; a.next() {
+		id, ok := parseID(string(a.rest[0]), 0)
+		if !ok {
+			break
+		}
+		ids = append(ids, id)
+	}
+	for len(a.rest) > 0 {
+		switch {
+		case a.option("force", 0):
+			forces = true
+		case a.option("justid", 0):
+			c.justID = true
+		case a.option("idle", 1):
+			c.at, ago = a.integer("ERR Invalid IDLE option argument for XCLAIM"), true
+		case a.option("time", 1):
+			c.at, ago = a.integer("ERR Invalid TIME option argument for XCLAIM"), false
+		case a.option("retrycount", 1):
+			c.count = a.integer("ERR Invalid RETRYCOUNT option argument for XCLAIM")
+		case a.option("lastid", 1):
+			a.refuse("ERR LASTID" + errOneNumber)
+		default:
+			a.refuse("ERR Unrecognized XCLAIM option '" + a.label() + "'")
+		}
+	}
+	return func(s *stream) {
+		g := s.neededGroup(c.group, "")
+		if g == nil {
+			return
+		} else if ago {
+			c.at = int64(s.now()) - c.at
+		}
+		s.listOf(func() (n int) {
+			for _, id := range ids {
+				d, pending := s.delivery(g, id)
+				if !pending {
+					s.relyOnAbsence()
+					d.count = 1
+				}
+				if pending && s.isGone(id) {
+					s.Put(g.pendingRow(id), nil)
+				} else if (pending || forces) && c.take(s, g, d) {
+					n++
+				}
+			}
+			s.see(g, c.consumer, n > 0)
+			return n
+		})
+	}
+}
+
+// triesEach is how many deliveries XAUTOCLAIM looks at for each that it may take, as in Redis.
+const triesEach = 10
+
+func parseAutoClaim(a *arguments) Command {
+	c, from, count := readClaim(a), a.start(), int64(100)
+	for more := true; more; {
+		if a.option("count", 1) {
+			const positive = "ERR COUNT must be > 0"
+			count = a.integer(positive)
+			a.require(count > 0 && count <= math.MaxInt64/16, positive)
+		} else if more = a.option("justid", 0); more {
+			c.justID = true
+		}
+	}
+	return func(s *stream) {
+		g := s.neededGroup(c.group, "")
+		if g == nil {
+			return
+		}
+		most := int(min(count, maxMoved/triesEach))
+		left, tries := take(s.deliveries(g, from, lastID), most*triesEach+1), most*triesEach
+		var gone []ID
+		s.listOf(func() (n int) {
+			for ; len(left) > 0 && tries > 0 && n+len(gone) < most; left, tries = left[1:], tries-1 {
+				if fields, _ := s.get(left[0].id.name()); !s.hasRoom(n, fields) {
+					break
+				} else if s.isGone(left[0].id) {
+					s.Put(g.pendingRow(left[0].id), nil)
+					gone = append(gone, left[0].id)
+				} else if c.take(s, g, left[0]) {
+					n++
+				}
+			}
+			s.see(g, c.consumer, n > 0)
+			return n
+		})
+		claimed := s.body
+		s.body = nil
+		s.list(3)
+		s.id(append(left, delivery{})[0].id)
+		s.body = append(s.body, claimed...)
+		s.list(len(gone))
+		for _, id := range gone {
+			s.id(id)
+		}
+	}
+}

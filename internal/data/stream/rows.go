@@ -1,0 +1,219 @@
+// Package stream runs Redis's stream commands on the rows of a collection. An app's node only checks a command's
+// arguments. A keeper then runs a read, and the host a write. How rows merge is up to package record:
+// of two islands' writes to one row, a delete wins, or else the greater value. See journal/decisions/streams.md.
+package stream
+
+import (
+	"iter"
+	"strconv"
+	"strings"
+
+	"atoll/internal/data/record"
+)
+
+// An entry's row has its ID for a name, and its packed fields for a value. The other rows start with these.
+const (
+	runRow     = "run "    // and its start; see run
+	lateRow    = "late "   // and its start; see replay
+	endRow     = "end "    // and a tag: a mark at the run's last entry, once that has been removed
+	tailRow    = "tail"    // the start of the newest run, and who may add to it. Every stream has one
+	deletedRow = "deleted" // a mark at the greatest ID that XDEL has removed
+	groupRow   = "group "  // and its name; see group
+	ofGroup    = "of "     // and a group's packed name, and then one of these:
+
+	readRow     = "read "     // and a tag: a mark at the last entry of that run which the group has had
+	pendingRow  = "pending "  // and an entry's name; see delivery
+	consumerRow = "consumer " // and its name: when it was last seen, and when it last got an entry
+)
+
+// The limits of one command.
+const (
+	// MaxEntryBytes bounds an entry's packed fields, so that a reply with one fits the note of an ATOLL.ONCE.
+	MaxEntryBytes = 60 << 10
+	maxNameBytes  = 1024 // of a group or a consumer
+	maxMoved      = 10_000
+)
+
+// An Index has the names of a stream's rows in order. It also has the entries by their scores, which RunOf gives.
+type Index interface {
+	From(name string) iter.Seq2[string, float64]
+	DownFrom(name string) iter.Seq2[string, float64]
+	CountBefore(name string) int
+
+	Scored() int
+	ScoredAt(rank int) string
+	FromScore(score float64, name string) iter.Seq2[string, float64]
+	LastWith(score float64) (name string, ok bool)
+}
+
+// RunOf is the score of an entry's row: its tag.
+func RunOf(t record.Type, name []byte) (score float64, isEntry bool) {
+	if t != record.TypeStream || !isEntryName(name) {
+		return 0, false
+	}
+	return float64(named(string(name)).tag()), true
+}
+
+func isEntryName[T []byte | string](name T) bool { return len(name) == nameBytes && name[0] <= '9' }
+
+// Rows is one stream, as a keeper or a host has it.
+type Rows struct {
+	Index
+	Key    []byte
+	Exists bool
+	// Value is that of a row, and is valid until the next call.
+	Value func(name string) (_ []byte, ok bool)
+	// Holds is nil if the copy has all the rows that its head names. Otherwise it reports whether the copy has
+	// those from the log that wrote one row: up to that row, or onward too.
+	Holds   func(name string, onward bool) bool
+	Cleared bool // the key has been deleted before, or has expired
+	Now     int64
+
+	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
+	Work, Bytes, Others int
+
+	// The rest is for a write.
+	Put        func(name string, value []byte) // with nil, it deletes. The Index and Value then show that
+	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
+	Log        uint64                          // names the host's
+	Seed       uint64                          // differs for each command in the mesh
+	Behind     bool                            // the app may have seen rows that a merge has yet to bring here
+}
+
+// A stream is some Rows during one command.
+type stream struct {
+	*Rows
+	Outcome
+	runs    *graph // see graph
+	charged int    // bytes of rows that count as the reply's
+}
+
+// An Outcome is what a command has done.
+type Outcome struct {
+	Reply
+	Event     record.Event // if it has written anything
+	Added     ID           // by an XADD
+	Looked    int          // at so many rows
+	Grows     bool         // a full store must refuse it
+	TooLarge  bool         // it must be taken back
+	Unsettled bool         // likewise, until a merge has ended
+}
+
+func (s *stream) whole() bool { return s.Holds == nil }
+
+// relyOnAbsence is for an answer that a row which is on its way could change.
+func (s *stream) relyOnAbsence() { s.Unsettled = s.Unsettled || s.Behind }
+
+func (s *stream) overspent() bool { return s.Work < 0 || len(s.body) > s.Bytes }
+
+// hasRoom reports whether a reply that may stop short can take another entry.
+func (s *stream) hasRoom(entries int, value []byte) bool {
+	return entries == 0 || s.Work >= 0 && entries < min(maxMoved, 4*maxMoved/(1+s.Others)) && len(s.body)+s.charged+len(value) < s.Bytes*3/4/(1+s.Others)
+}
+
+func (s *stream) now() uint64 { return uint64(min(max(s.Now, 1), maxTime)) }
+
+func (s *stream) get(name string) ([]byte, bool) {
+	if s.Work--; !s.Exists {
+		return nil, false
+	}
+	return s.Value(name)
+}
+
+func (s *stream) has(name string) bool {
+	_, ok := s.get(name)
+	return ok
+}
+
+// fields gives at least so many, since a file may have brought any value.
+func (s *stream) fields(name string, least int) (fields []string, ok bool) {
+	value, ok := s.get(name)
+	fields = strings.Split(string(value), " ")
+	return append(fields, make([]string, max(least-len(fields), 0))...), ok
+}
+
+func (s *stream) put(name string, fields ...string) {
+	s.Exists = true
+	s.Put(name, append([]byte{}, strings.Join(fields, " ")...))
+}
+
+// A mark is an ID that only rises, and so outlasts another island's delete.
+func (s *stream) mark(name string) (_ ID, ok bool) {
+	value, ok := s.get(name)
+	if len(value) <= nameBytes {
+		return ID{}, false
+	}
+	return named(string(value[1:][:nameBytes])), ok
+}
+
+func (s *stream) raise(name string, to ID) {
+	if old, _ := s.mark(name); to.after(old) {
+		s.put(name, record.Lasting+to.name())
+	}
+}
+
+// under yields the rest of the names that have a prefix, from one on.
+func (s *stream) under(prefix, from string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for name := range s.From(prefix + from) {
+			if rest, ok := strings.CutPrefix(name, prefix); !ok || s.overspent() || !yield(rest) {
+				return
+			}
+		}
+	}
+}
+
+// countUnder takes a prefix that ends with a space.
+func (s *stream) countUnder(prefix string) int {
+	return s.CountBefore(pastPrefix(prefix)) - s.CountBefore(prefix)
+}
+
+func pastPrefix(prefix string) string { return prefix[:len(prefix)-1] + "!" }
+
+// removeUnder reports whether that was all of them.
+func (s *stream) removeUnder(prefix string) bool {
+	names := take(s.under(prefix, ""), maxMoved+1)
+	for _, name := range names[:min(len(names), maxMoved)] {
+		s.Put(prefix+name, nil)
+	}
+	return len(names) <= maxMoved
+}
+
+func take[T any](all iter.Seq[T], most int) (some []T) {
+	if most > 0 {
+		all(func(one T) bool { some = append(some, one); return len(some) < most })
+	}
+	return some
+}
+
+func first[T any](all iter.Seq[T]) (one T, ok bool) {
+	for one = range all {
+		return one, true
+	}
+	return one, false
+}
+
+func decimal(n uint64) string { return strconv.FormatUint(n, 10) }
+
+func number(text string) uint64 {
+	n, _ := strconv.ParseUint(text, 10, 64)
+	return n
+}
+
+// timeText has a fixed width, so that the later of two times wins a merge.
+func timeText(ms uint64) string { return ID{ms: ms}.name()[:timeDigits] }
+
+// Loaded gives the value with which a row from a backup or an export is saved, or else what is wrong with it.
+func Loaded(name string, value []byte) (_ []byte, problem string) {
+	kind, _, _ := strings.Cut(name, " ")
+	switch fields := Unpack(value); {
+	case name == tailRow: // no host may add to a run that has gone on since
+		return []byte{}, ""
+	case name == deletedRow, kind+" " == runRow, kind+" " == lateRow, kind+" " == endRow, kind+" " == groupRow, kind+" " == ofGroup:
+	case !named(name).minted() || named(name).name() != name || named(name).ms > maxTime:
+		return nil, "a stream takes only the IDs that Atoll has given"
+	case len(fields) == 0 || len(fields)%2 != 0 || len(value) > MaxEntryBytes:
+		return nil, `an entry must have up to 60 KiB of fields and values, as in "4:what 4:fire"`
+	}
+	return value, ""
+}

@@ -1,0 +1,369 @@
+package stream
+
+import (
+	"iter"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"atoll/internal/data/record"
+)
+
+// A run is some entries that one log has added to a stream, one after another. Each run begins after the ends of
+// up to two others, so the runs make a graph, which forks at a split and is joined again after the merge.
+// An ID thus stands for a set: its own run so far, and all that came before that in the graph.
+type run struct {
+	start  ID     // beforeRun, if its row is missing
+	listed bool   // it has its row. Another island's DEL can leave entries without one
+	before uint64 // how many entries were added before it
+	after  []link
+
+	// These are set in a graph.
+	last  ID   // the last that it is known to have given
+	spent bool // neither it nor any before it has an entry left
+	ready bool // the copy has all that came before it
+}
+
+// A link leads a reader from the end of a run to a later one: to its start, or to the first replay on the way.
+type link struct{ end, via ID }
+
+// A replay gives the entries of part of a run, which its readers have missed, second IDs:
+// each entry's number, under the replay's own time and tag.
+type replay struct {
+	start    ID
+	from, to ID // the first is not included
+	next     ID // another replay, or a run
+}
+
+const (
+	spentMark    = " spent"
+	maxForgotten = 200 // runs at once, so that their rows fit a batch
+)
+
+func (s *stream) run(start ID) *run {
+	fields, ok := s.fields(runRow+start.name(), 1)
+	r := &run{start: start, listed: ok, before: number(fields[0])}
+	for fields = fields[1:]; len(fields) > 1; fields = fields[2:] {
+		r.after = append(r.after, link{named(fields[0]), named(fields[1])})
+	}
+	return r
+}
+
+// runsFrom yields those that have a row, by their starts. Each comes after those that it follows.
+func (s *stream) runsFrom(from ID) iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for name := range s.under(runRow, from.name()) {
+			if r := s.run(named(name)); r.listed && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+func (s *stream) replay(start ID) (_ replay, ok bool) {
+	fields, ok := s.fields(lateRow+start.name(), 3)
+	return replay{start, named(fields[0]), named(fields[1]), named(fields[2])}, ok
+}
+
+// inRun yields the entries of a run that come after one of its IDs.
+func (s *stream) inRun(at ID) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for name, tag := range s.FromScore(float64(at.tag()), at.name()+"+") {
+			if tag != float64(at.tag()) || !yield(named(name)) {
+				return
+			}
+		}
+	}
+}
+
+// firsts yields the first entry of each run that has any.
+func (s *stream) firsts(yield func(ID) bool) {
+	for from, more := 0.0, true; more; {
+		more = false
+		for name, tag := range s.FromScore(from, "") {
+			from, more = tag+1, yield(named(name))
+			break
+		}
+	}
+}
+
+// search gives the rank, by score, of the first entry of a run that is past some point, or of the place after the run.
+func (s *stream) search(tag uint64, past func(id ID, rank int) bool) int {
+	s.Work -= bits.Len(uint(s.Scored())) / 4
+	return sort.Search(s.Scored(), func(rank int) bool {
+		id := named(s.ScoredAt(rank))
+		return id.tag() > tag || id.tag() == tag && past(id, rank)
+	})
+}
+
+// before is the entry of a run that comes before a rank, or else beforeRun.
+func (s *stream) before(tag uint64, rank int) ID {
+	if rank > 0 {
+		if id := named(s.ScoredAt(rank - 1)); id.tag() == tag {
+			return id
+		}
+	}
+	return beforeRun(tag)
+}
+
+// lastOf is the last ID that a run is known to have given to an entry.
+func (s *stream) lastOf(tag uint64) (last ID, known bool) {
+	if end, ok := s.mark(endRow + decimal(tag)); ok && end.tag() == tag {
+		last, known = end, true
+	}
+	if name, ok := s.LastWith(float64(tag)); ok {
+		return later(last, named(name)), true
+	}
+	return last, known
+}
+
+// isSpent reports whether no entry is left of all that an ID stands for.
+func (s *stream) isSpent(at ID) bool {
+	name := endRow + decimal(at.tag())
+	end, _ := s.mark(name)
+	value, _ := s.get(name)
+	return !at.after(end) && strings.HasSuffix(string(value), spentMark)
+}
+
+// A graph has every run of which the copy has any trace.
+type graph struct {
+	all   []*run // each after those that it follows
+	byTag map[uint64]*run
+	top   ID // no ID is greater
+}
+
+// graph takes time for each run, so the usual commands do without.
+func (s *stream) graph() *graph {
+	if s.runs != nil {
+		return s.runs
+	}
+	g := &graph{byTag: map[uint64]*run{}}
+	s.runs = g
+	listed := slices.Collect(s.runsFrom(ID{}))
+	for _, r := range listed {
+		g.byTag[r.start.tag()] = r
+	}
+	trace := func(tag uint64) {
+		if g.byTag[tag] == nil {
+			s.addRun(&run{start: beforeRun(tag)})
+		}
+	}
+	for id := range s.firsts {
+		trace(id.tag())
+	}
+	for tag := range s.under(endRow, "") {
+		trace(number(tag))
+	}
+	for _, r := range listed {
+		s.addRun(r)
+	}
+	return g
+}
+
+func (s *stream) addRun(r *run) {
+	g, tag := s.runs, r.start.tag()
+	last, _ := s.lastOf(tag)
+	r.last = later(last, r.start)
+	g.all, g.byTag[tag], g.top = append(g.all, r), r, later(g.top, r.last)
+	if r.spent = s.isSpent(r.last); r.spent || s.whole() {
+		r.ready = true
+	} else if r.listed {
+		r.ready = !slices.ContainsFunc(r.after, func(l link) bool { return !s.holdsUpTo(l.end) })
+	} else if id, ok := first(s.inRun(r.start)); ok {
+		r.ready = s.Holds(id.name(), false)
+	}
+}
+
+// holdsUpTo reports whether the copy has all that an ID stands for. In a merge, new entries come ahead of the backlog.
+func (s *stream) holdsUpTo(at ID) bool {
+	if s.whole() {
+		return true
+	}
+	r := s.graph().byTag[at.tag()]
+	return r != nil && r.ready && (s.holdsAll(r) || !at.after(s.reach(r)))
+}
+
+func (s *stream) holdsAll(r *run) bool {
+	return s.whole() || r.listed && s.Holds(runRow+r.start.name(), true)
+}
+
+// reach is how far the copy has a run with no gap.
+func (s *stream) reach(r *run) ID {
+	if r.spent || s.holdsAll(r) {
+		return r.last
+	}
+	tag := r.start.tag()
+	unheld := s.search(tag, func(id ID, _ int) bool { return !s.Holds(id.name(), false) })
+	held := s.before(tag, unheld)
+	gap := s.search(tag, func(id ID, rank int) bool {
+		return rank >= unheld && id.number()-held.number() != uint64(rank-unheld+1)
+	})
+	return later(s.before(tag, gap), r.start)
+}
+
+// tips gives the ends of the ready runs that no ready run follows.
+func (s *stream) tips() (tips []ID) {
+	followed := map[uint64]ID{}
+	for _, r := range slices.Backward(s.graph().all) {
+		if !r.ready {
+			continue
+		}
+		if end := s.reach(r); !r.spent && end.after(followed[end.tag()]) {
+			tips = append(tips, end)
+		}
+		for _, l := range r.after {
+			followed[l.end.tag()] = later(followed[l.end.tag()], l.end)
+		}
+	}
+	return tips
+}
+
+// missed gives, in order, the parts of what an ID stands for that are not in seen. It adds them there.
+func (g *graph) missed(at ID, seen map[uint64]ID, parts []replay) []replay {
+	from, met := seen[at.tag()]
+	if seen[at.tag()] = later(from, at); !met {
+		from = beforeRun(at.tag())
+		for i, r := 0, g.byTag[at.tag()]; r != nil && i < len(r.after); i++ {
+			parts = g.missed(r.after[i].end, seen, parts)
+		}
+	}
+	if at.number() > from.number() {
+		parts = append(parts, replay{from: from, to: at})
+	}
+	return parts
+}
+
+// mint gives a start that is above all IDs, with a tag of its own.
+func (s *stream) mint() ID {
+	g := s.graph()
+	for random := rand.New(rand.NewPCG(s.Seed, g.top.seq)); ; {
+		if tag := newTag(random.Uint64(), s.Key); g.byTag[tag] == nil {
+			g.top = beforeRun(tag).above(g.top.numbered(maxNumber))
+			return g.top
+		}
+	}
+}
+
+// begin starts a run of this host's, after up to two tips. The readers of each get what only the other has on the way.
+func (s *stream) begin(tips ...ID) ID {
+	g, r := s.graph(), &run{listed: true}
+	ways := make([][]replay, len(tips))
+	for i := 0; i < len(tips) && len(tips) == 2; i++ {
+		seen := map[uint64]ID{}
+		g.missed(tips[i], seen, nil)
+		ways[i] = g.missed(tips[1-i], seen, nil)
+		for j := range ways[i] {
+			ways[i][j].start = s.mint()
+		}
+	}
+	r.start = s.mint()
+	var fields []string
+	for i, tip := range tips {
+		next := r.start
+		r.before = g.byTag[tip.tag()].before + tip.number()
+		for _, part := range slices.Backward(ways[i]) {
+			s.put(lateRow+part.start.name(), part.from.name(), part.to.name(), next.name())
+			next, r.before = part.start, r.before+part.to.number()-part.from.number()
+		}
+		r.after, fields = append(r.after, link{tip, next}), append(fields, tip.name(), next.name())
+	}
+	s.put(runRow+r.start.name(), append([]string{decimal(r.before)}, fields...)...)
+	s.put(tailRow, r.start.name(), s.owner())
+	s.addRun(r)
+	return r.start
+}
+
+// owner differs for another log, and for a copy of the stream under another key.
+func (s *stream) owner() string { return decimal(xxh3.HashSeed(s.Key, s.Log)) }
+
+// unite joins the tips, and gives the one that is left, if any.
+func (s *stream) unite() []ID {
+	tips := s.tips()
+	for len(tips) > 1 {
+		tips = append(tips[2:], s.begin(tips[0], tips[1]))
+	}
+	return tips
+}
+
+// ownEnd is the end of a run that this host may add to. Another island's DEL ends a run, since it may hide the last number.
+func (s *stream) ownEnd() ID {
+	if tail, _ := s.fields(tailRow, 2); tail[1] == s.owner() {
+		start := named(tail[0])
+		if last, _ := s.lastOf(start.tag()); last.number() < maxNumber && s.has(runRow+tail[0]) {
+			return later(last, start)
+		}
+	}
+	return s.begin(s.unite()...)
+}
+
+// forget marks the runs that have become spent. It removes their rows only once every copy has the mark, and so the trims
+// before it: an entry that outlived its run would look new. A run that is kept keeps the ends of those that it follows.
+func (s *stream) forget(tip ID) {
+	g, needed := s.graph(), map[uint64]bool{}
+	var gone []*run
+	for _, r := range g.all {
+		_, hasEntries := s.LastWith(float64(r.start.tag()))
+		r.spent = !hasEntries && r.last != tip && !slices.ContainsFunc(r.after, func(l link) bool {
+			return g.byTag[l.end.tag()] != nil && !g.byTag[l.end.tag()].spent
+		})
+		if end := endRow + decimal(r.start.tag()); r.spent && !s.isSpent(r.last) {
+			s.put(end, record.Lasting+r.last.name()+spentMark)
+		} else if r.spent && len(gone) < maxForgotten && s.Everywhere(end) {
+			gone = append(gone, r)
+			continue
+		}
+		for _, l := range r.after {
+			needed[l.end.tag()] = true
+		}
+	}
+	groups := slices.Collect(s.under(groupRow, ""))
+	drop := func(name string) {
+		if s.has(name) {
+			s.Put(name, nil)
+		}
+	}
+	for _, r := range gone {
+		for _, l := range r.after {
+			for part, ok := s.replay(l.via); ok && part.next.after(part.start); part, ok = s.replay(part.next) {
+				drop(lateRow + part.start.name())
+			}
+		}
+		tag := decimal(r.start.tag())
+		for _, name := range groups {
+			drop(rowsOf(name) + readRow + tag)
+		}
+		if drop(runRow + r.start.name()); !needed[r.start.tag()] {
+			drop(endRow + tag)
+		}
+	}
+}
+
+// Tend is a host's chore after a merge. It joins the runs, so that readers can go on, and removes rows that nothing needs.
+// It gives the tag of the run at the end, for Loosens.
+func Tend(rows *Rows) (_ *Outcome, tip uint64) {
+	outcome := Command(func(s *stream) {
+		for _, end := range s.unite() {
+			if tip = end.tag(); s.whole() {
+				s.forget(end)
+			}
+		}
+		if s.whole() {
+			s.sweepGroups()
+		}
+	}).on(rows)
+	return outcome, tip
+}
+
+// Loosens reports whether a change of a row may give Tend work.
+func Loosens(name string, exists bool, tip uint64) bool {
+	if isEntryName(name) {
+		return named(name).tag() != tip
+	} else if tag, ok := strings.CutPrefix(name, endRow); ok {
+		return number(tag) != tip
+	}
+	return strings.HasPrefix(name, runRow) || !exists && strings.HasPrefix(name, groupRow)
+}

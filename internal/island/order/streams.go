@@ -1,0 +1,130 @@
+package order
+
+import (
+	"atoll/internal/data/collection"
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
+)
+
+// A streamEnd is the last entry that the host has added to a stream, and the record of the head that followed.
+// While that is the head's only write, the next entry needs no index. Each batch would copy a path of that.
+type streamEnd struct {
+	id   stream.ID
+	head frontier.Dot
+}
+
+const maxStreamEnds = 1 << 12
+
+// runOnStream runs an AddEntry or an OnStream.
+func (s *sequencer) runOnStream(st *step) record.Result {
+	end, whole := s.streamEnds[string(st.op.Key)], true
+	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
+		if st.op.Kind == record.AddEntry && end != nil && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
+			put := func(name string, value []byte) { s.putRow(st, name, value) }
+			if outcome := stream.AddNext(st.op.Value, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
+				return outcome
+			}
+		}
+		_, rows := s.rowsOf(st, o.head)
+		whole = rows.Holds == nil
+		return stream.Run(st.op.Value, rows)
+	})
+	if whole && outcome != nil && outcome.Added != (stream.ID{}) {
+		if end == nil {
+			if end = new(streamEnd); s.streamEnds == nil || len(s.streamEnds) >= maxStreamEnds {
+				s.streamEnds = map[string]*streamEnd{}
+			}
+			s.streamEnds[string(st.op.Key)] = end
+		}
+		*end = streamEnd{outcome.Added, frontier.Dot{Origin: s.next.Origin, Seq: s.builder.Next().Seq - 1}}
+	}
+	if outcome != nil {
+		result.Old = outcome.Encode()
+	}
+	if outcome == nil || outcome.Refusal != "" {
+		s.unmet = st.op.Delta
+	}
+	return result
+}
+
+func (s *sequencer) tendStream(st *step) record.Result {
+	result, _ := s.inStream(st, func(o *opened) *stream.Outcome {
+		v, rows := s.rowsOf(st, o.head)
+		outcome, _ := v.Tend(rows, s.turns.under)
+		return outcome
+	})
+	return result
+}
+
+// inStream lets a command read and write the rows of a step's key. The outcome is nil if that has another type.
+// Unlike a query, it runs while a merge has yet to bring some rows.
+func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (record.Result, *stream.Outcome) {
+	open := *st
+	open.op = record.OpenOp(record.TypeStream, st.op.Key, 0)
+	result, o := s.openRows(&open), &s.opened
+	defer s.closeRows()
+	if result.Status != record.Applied || s.turns.late {
+		return result, nil
+	}
+	s.lastUntil = max(s.lastUntil, len(s.results)+1) // it has read the rows that it writes
+	first := s.builder.Next().Seq
+	outcome := command(o)
+	// An empty stream stays. And the head is tied only by other keys: a reader copes with any part of a stream.
+	o.added, o.event, o.step.op.Several = true, outcome.Event-record.EntryAdded, st.op.Several
+	switch s.told += outcome.Looked; {
+	case !s.payFor(outcome.Looked, int(s.builder.Next().Seq-first)):
+	case outcome.Unsettled:
+		s.veto = record.Unmerged
+	case outcome.TooLarge:
+		s.tooLarge()
+	case outcome.Grows && s.NoRoom != "":
+		s.veto = record.NoRoom
+	case !o.changed:
+		result.Status = record.Skipped
+	}
+	return result, outcome
+}
+
+// rowsOf gives those of the open stream, after all that has been ordered.
+func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *stream.Rows) {
+	key, draft := st.op.Key, &draftIndex{Index: new(collection.Index)}
+	if head.Exists {
+		draft = s.draftOf(key, &head)
+	}
+	v := s.viewOfStream(key, &head, draft)
+	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(), Bytes: MaxToldBytes - s.told}, s.clock.Now)
+	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
+	rows.Behind = draft.partial || st.completed != nil && s.Scout.MayChange(key, st.completed.All)
+	rows.Put = func(name string, value []byte) {
+		s.putRow(st, name, value)
+		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
+		draft.next = s.pending.next
+	}
+	return v, rows
+}
+
+func (s *sequencer) putRow(st *step, name string, value []byte) {
+	row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, st.op.Key, name), Value: value}, writer: st.writer}
+	if value == nil {
+		row.op.Kind = record.Del
+	}
+	if !s.overflows() {
+		s.runOnRow(row)
+	}
+}
+
+func (s *sequencer) viewOfStream(key []byte, head *record.Head, draft *draftIndex) *collection.View {
+	var row step
+	v := &collection.View{Exists: head.Exists, Index: draft.Index, Head: head}
+	v.Row = func(name string) record.State {
+		row.op.Key = record.AppendRowKey(row.op.Key[:0], record.TypeStream, key, name)
+		return s.state(&row)
+	}
+	v.Value = func(name string) ([]byte, bool) { return head.Shown(record.TypeStream, v.Row(name)).Value(nil) }
+	v.Lacks = func(records frontier.Frontier) bool {
+		return draft.partial && !s.from(1).Covers(records.Minus(draft.stored)) ||
+			s.Torn(nil, func(yield func([]byte, record.State) bool) { yield(key, record.TiedTo(records)) })
+	}
+	return v
+}

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"atoll/internal/api/resp"
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
+	"atoll/internal/island/order"
+)
+
+// All nodes add to two streams, follow them, and consume them in one group. One is never trimmed, so everyone must get all of it.
+const wholeLog, cappedLog = "log", "capped"
+
+type streams struct {
+	next      int
+	saved     map[string]string // the values in wholeLog, by ID
+	followers []*follower       // two for each machine
+	delivered map[string]bool   // IDs, by the group
+	late      int               // entries that have come under a second ID
+}
+
+// A follower is an app that keeps only the last ID, and outlives its node's process.
+type follower struct {
+	m           *Machine
+	key, cursor string
+	got         map[string]bool
+	reads       int
+	process     uint64 // that gave it the cursor
+	unsure      bool   // its node has been without what the cursor stands for, so entries may come again
+}
+
+var entryInReply = regexp.MustCompile(`(\d+-\d+)\r\n(?:\*2\r\n\$1\r\nn\r\n\$\d+\r\n(\d+))?`)
+
+// entriesIn gives each ID in a reply as item 1, and any value as item 2.
+func entriesIn(encoded []byte) [][]string {
+	var out resp.Writer
+	reply := stream.ReadReply(encoded)
+	reply.Word(&out)
+	return entryInReply.FindAllStringSubmatch(string(out.Buf), -1)
+}
+
+func packed(key, command string) []byte {
+	return stream.Pack(strings.Fields(strings.Replace(command, "KEY", key, 1))...)
+}
+
+// onStream calls done if the command is saved.
+func (m *Machine) onStream(session uint32, key, command string, done func(entries [][]string)) {
+	kind := record.OnStream
+	if strings.HasPrefix(command, "XADD") {
+		kind = record.AddEntry
+	}
+	m.Write(&order.Request{Ops: []record.Op{{Kind: kind, Key: []byte(key), Value: packed(key, command)}}, Session: session, Done: func(o order.Outcome) {
+		if o.Fate == order.Saved && done != nil {
+			done(entriesIn(o.Results[0].Old))
+		}
+	}})
+}
+
+func (m *Machine) readStream(key, command string, done func(entries [][]string)) {
+	q := &collection.Query{Type: record.TypeStream, By: collection.Stream, Keys: [][]byte{[]byte(key)}, Names: [][]byte{packed(key, command)}}
+	m.query(q, func(found *collection.Found) { done(entriesIn(found.Members[0].Value)) })
+}
+
+// startStreams adds them to the load, until the collections stop.
+func (w *World) startStreams() {
+	s := &w.streams
+	*s = streams{saved: map[string]string{}, delivered: map[string]bool{}}
+	for _, m := range w.machines {
+		for _, key := range []string{wholeLog, cappedLog} {
+			f := &follower{m: m, key: key, got: map[string]bool{}}
+			s.followers = append(s.followers, f)
+			w.untilCollectionsStop(m, 200*time.Millisecond, func() { w.useStream(f) })
+		}
+	}
+}
+
+func (w *World) useStream(f *follower) {
+	switch s := &w.streams; w.rand.IntN(4) {
+	case 0:
+		s.next++
+		value := strconv.Itoa(s.next)
+		if f.key == cappedLog {
+			f.m.onStream(w.rand.Uint32(), f.key, "XADD KEY MAXLEN 20 * n "+value, nil)
+			return
+		}
+		f.m.onStream(w.rand.Uint32(), f.key, "XADD KEY * n "+value, func(added [][]string) {
+			if id := added[0][1]; s.saved[id] != "" {
+				w.failf("streams: two entries have the ID %s", id)
+			} else {
+				s.saved[id] = value
+			}
+		})
+	case 1:
+		w.consume(f.m, f.key, "COUNT 5 STREAMS KEY >")
+	default:
+		w.follow(f, 1+w.rand.IntN(20))
+	}
+}
+
+func (w *World) consume(m *Machine, key, options string) {
+	session := w.rand.Uint32()
+	m.onStream(session, key, "XGROUP CREATE KEY g 0 MKSTREAM", nil)
+	m.onStream(session, key, "XREADGROUP GROUP g c "+options, func(entries [][]string) {
+		ack := "XACK KEY g"
+		for _, e := range entries {
+			w.streams.delivered[e[1]], ack = true, ack+" "+e[1]
+		}
+		w.After(time.Millisecond, func() {
+			if m.Running() && len(entries) > 0 {
+				m.onStream(session, key, ack, nil)
+			}
+		})
+	})
+}
+
+func (w *World) follow(f *follower, count int) {
+	f.reads++
+	read, process := f.reads, f.m.id
+	f.unsure = f.unsure || f.process != 0 && f.process != process
+	f.m.readStream(f.key, fmt.Sprint("XREAD COUNT ", count, " STREAMS KEY ", cmp.Or(f.cursor, "0")), func(entries [][]string) {
+		for i := 0; i < len(entries) && read == f.reads; i++ {
+			id, value := entries[i][1], entries[i][2]
+			if !f.unsure && (f.got[value] || id <= f.cursor && f.key == wholeLog) {
+				w.failf("streams: after %s, the reader of %s on %s got %s as %s; it had that already: %v", f.cursor, f.key, f.m.ID, value, id, f.got[value])
+			}
+			if f.cursor, f.got[value], f.process = id, true, process; f.key == wholeLog && w.streams.saved[id] == "" {
+				w.streams.late++
+			}
+		}
+	})
+}
+
+// judgeStreams is for a mesh that is whole, and no longer written.
+func (w *World) judgeStreams() (err error) {
+	s, left := &w.streams, map[string]map[string]string{}
+	for range 20 {
+		err = nil
+		for _, f := range s.followers {
+			if !f.m.Running() {
+				continue
+			}
+			w.follow(f, 0)
+			w.consume(f.m, f.key, pick(w.rand, "COUNT 500 STREAMS KEY >", "COUNT 500 STREAMS KEY 0"))
+			if left[f.key] == nil {
+				err = fmt.Errorf("streams: %s cannot be read", f.key)
+				f.m.readStream(f.key, "XRANGE KEY - +", func(entries [][]string) {
+					left[f.key] = map[string]string{}
+					for _, e := range entries {
+						left[f.key][e[1]] = e[2]
+					}
+				})
+			}
+			for id, value := range left[f.key] {
+				if !f.got[value] || !s.delivered[id] {
+					err = fmt.Errorf("streams: entry %s of %s: the reader on %s, at %s, has it: %v; the group: %v", id, f.key, f.m.ID, f.cursor, f.got[value], s.delivered[id])
+				}
+			}
+		}
+		if w.Run(time.Second); err == nil {
+			break
+		}
+	}
+	for id, value := range s.saved {
+		if left[wholeLog][id] != value {
+			err = cmp.Or(err, fmt.Errorf("streams: the saved entry %s is lost", id))
+		}
+	}
+	return err
+}

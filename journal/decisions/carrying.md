@@ -67,3 +67,5 @@ That is not mended.
 ## A wrong guess about the checker
 
 With files carried at random through storms, 76 of 225 seeds failed. The drill's checker knows only links, so it found values that "cannot have reached" their nodes. The test now tells it that the islands were in touch while a file brought news. The simulator's own checks go by records, and had found nothing. All 225 then passed, with 668 files that brought news.
+
+Of 300 further seeds, with 1,129 such files, one failed. In seed 5037 writes waited 5.1 s, since a side's best node was starved just as the split began. They waited 5.2 s with carrying turned off.

@@ -56,7 +56,7 @@ The machine's load was near 100 on 32 cores, so only ratios mean much. A host's 
 | `MAXLEN ~`, which trimmed every 64th time (now every 32nd) | 10.9 | 9.9 | 18.5 | 14.3 |
 | Exact `MAXLEN`, which still clones | 41.9 | 15.5 | 58.0 | 22.0 |
 
-An entry of 14 bytes takes 228 in memory.
+An entry of 14 bytes takes 228 in memory. At the app port, by Valgrind, a plain `GET` went from 2,777 to 2,785 instructions, and a `SET` from 17,824 to 17,861.
 
 Thousands of commands a second, from 50 clients with 16 in a pipeline, in three alternating runs. Three keepers, a cache, Valkey and the client shared three cores. Valkey synced each write to one disk, and Atoll to three.
 

@@ -60,3 +60,6 @@ The harness had two changes. It ignored a refusal of `FUNCTION FLUSH` or of a se
 - 48 commands on keys and channels that a user may not use were refused, on a keeper and a cache.
 - A hash of a million fields took 117 MB, which was all but 2 MB free 60 s after its `DEL`.
 - Messages came in order and at most once, through a host's death and a split.
+- Through kills, pauses and splits, three blocking readers each got all 4,468 saved entries of a stream once. A group got all, and 10 twice.
+
+Debian's `redis-cli --bigkeys` worked, but Valkey 9's did not: it sends `READONLY` first.

@@ -79,13 +79,15 @@ func TestRedisCliFindsLargeKeys(t *testing.T) {
 		cli("set", p+"text", strings.Repeat("x", 5000))
 		cli("hset", p+"heavy", "a", strings.Repeat("x", 60000), "b", strings.Repeat("x", 60000))
 		cli("hset", p+"light", "a", "1")
-		for key, least := range map[string]int{"text": 5000, "heavy": 120000, "light": 10} {
+		cli("xadd", p+"log", "*", "a", strings.Repeat("x", 50000))
+		for key, least := range map[string]int{"log": 50000, "text": 5000, "heavy": 120000, "light": 10} {
 			size, _ := strconv.Atoi(cli("memory", "usage", p+key, "samples", "0"))
 			expect(t, fmt.Sprint(key, " takes ", size), size >= least && size < least*3/2+1000, true)
 		}
 		expect(t, "a missing key", cli("memory", "usage", p+"none"), "")
 		expect(t, "--memkeys", strings.Contains(cli("--memkeys"), "hash found"), true)
 		expect(t, "--bigkeys", strings.Contains(cli("--bigkeys"), "hash found"), true)
+		output(t, command(t, installed(t, "valkey-cli"), "-p", portOf(addr), "--memkeys"))
 		expect(t, "INFO counts keys", regexp.MustCompile("db0:keys=[1-9]").MatchString(cli("info")), true)
 	})
 }

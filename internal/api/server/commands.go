@@ -84,6 +84,8 @@ func init() {
 		{name: "echo", arity: 2, run: (*conn).echo, summary: "Returns its argument."},
 		{name: "time", arity: 1, run: (*conn).tellTime, summary: "Returns the Unix time."},
 		{name: "select", arity: 2, run: (*conn).selectDB, summary: "Accepts database 0, the only one."},
+		{name: "readonly", arity: 1, run: (*conn).ok, summary: "Changes nothing, since every node serves reads."},
+		{name: "readwrite", arity: 1, run: (*conn).ok, summary: "Changes nothing, since every node takes writes."},
 		{name: "client", arity: -2, run: (*conn).client, summary: "Names the connection, or lists or ends this node's."},
 		{name: "slowlog", arity: -2, run: (*conn).slowlog, summary: "Lists this node's latest slow commands."},
 		{name: "command", arity: -1, run: (*conn).describe, summary: "Describes commands."},

@@ -30,7 +30,7 @@ var groups = map[string]string{
 	"@read":        "atoll.watch atoll.status atoll.mesh atoll.clock",
 	"@write":       "flushdb flushall georadius georadiusbymember",
 	"@pubsub":      "subscribe psubscribe ssubscribe unsubscribe punsubscribe sunsubscribe publish spublish pubsub",
-	"@connection":  "hello auth reset quit ping echo select client command",
+	"@connection":  "hello auth reset quit ping echo select client command readonly readwrite",
 	"@transaction": "multi exec discard watch unwatch atoll.exec",
 	"@scripting":   namesOf(scriptCommands),
 	"@admin":       adminCommands,

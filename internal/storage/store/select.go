@@ -126,7 +126,7 @@ func (sel *selection) state(key []byte) record.State {
 }
 
 func (sel *selection) rowState(name string) record.State {
-	sel.row = record.AppendRowKey(sel.row[:0], sel.query.Type, sel.key, name)
+	sel.row = record.AppendRowKey(sel.row[:0], sel.head.Type, sel.key, name)
 	return sel.state(sel.row)
 }
 
@@ -137,7 +137,7 @@ func (sel *selection) value(name string) ([]byte, bool) {
 			sel.needWhole(q.Keys[0]) // a transaction may have deleted the key and set the member again
 		}
 	}
-	return sel.head.Shown(q.Type, state).Value(nil)
+	return sel.head.Shown(sel.head.Type, state).Value(nil)
 }
 
 // Unsettled reports whether a query has met a collection in the middle of a change, and so must run again.

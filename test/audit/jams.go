@@ -50,7 +50,7 @@ var jams = []func(storm){
 		s.narrow(map[string]float64{"radio": 1, "ridge": 50}, func() { s.cut(s.hold(), south) })
 	},
 	func(s storm) {
-		s.narrow(map[string]float64{"radio": 50, "wifi": 1}, func() { s.cut(s.long(), south); s.restart("kept", south...) })
+		s.narrow(map[string]float64{"radio": 50, "wifi": 1}, func() { s.cut(s.long(), south); s.wait(3 * time.Second); s.restart("kept", south...) })
 	},
 	func(s storm) { s.overload(func() { s.restart("kept", s.leaders()[0]); s.pause(north[0], s.hold()) }) },
 
@@ -58,7 +58,7 @@ var jams = []func(storm){
 		s.narrow(map[string]float64{"radio": 1.5, "ridge": 0.25}, func() { s.pause(north[0], s.hold()); s.restart("empty", south[0]) })
 	},
 	func(s storm) {
-		s.narrow(map[string]float64{"radio": 1, "wifi": 50}, func() { s.cut(s.long(), north); s.cut(s.hold(), north[2:]) })
+		s.narrow(map[string]float64{"radio": 1, "wifi": 50}, func() { s.cut(s.long(), north); s.wait(3 * time.Second); s.cut(s.hold(), north[2:]) })
 	},
 	func(s storm) {
 		s.overload(func() {

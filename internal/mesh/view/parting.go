@@ -126,6 +126,9 @@ func (m *Mesh) starves(now time.Duration, n *node) bool {
 	// A link that has shared those silences, and is heard now, shows that the path is back. One that has not is on this side of it.
 	return !slices.ContainsFunc(m.neighbours, func(nb *neighbour) bool {
 		info, _ := m.links.Peer(nb.node.id)
+		if nb.node.site == n.site && n.site != m.self.site && nb.queued(info) && now-info.HeardAt < realSilence/2 {
+			return true // a path that overflows silences its links in turn, but is not down
+		}
 		return nb.node != n && nb.node.site == n.site && now-info.HeardAt <= lateBeat+min(info.Beat, lateBeat)+m.historyOf(nb.node, nb.boot).unsure &&
 			m.listen(now, nb).silentFor(now, since) > realSilence/2
 	})

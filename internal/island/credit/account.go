@@ -133,7 +133,7 @@ func (a *Account) Wait(size int, ordinary, yields bool) time.Duration {
 func (a *Account) Spend(size, bytes int, ordinary, large bool) (bulk bool) {
 	if a.overdraws(size) {
 		a.Overdraft -= size
-		return true
+		return false
 	}
 	if a.all.take(bytes); ordinary && size <= a.ordinary {
 		a.ordinary -= size

@@ -33,6 +33,7 @@ func settling(roundTrip time.Duration) time.Duration { return 4*tick + 3*roundTr
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
 	Progress(now time.Duration, peer string, class link.Class) link.Progress
+	Excuse(now time.Duration, peer string)
 }
 
 // Config is fixed for the life of a Granter.
@@ -83,9 +84,11 @@ type grant struct {
 	bulk   float64 // beside its ordinary writes
 	large  float64 // the part of that for requests over BulkBytes
 	pacing bool    // the host is getting such requests
+	// ordinary is the rate of the feed that no credit slows, if the host has said.
+	ordinary float64
 }
 
-var noLimit = grant{all: unlimited, bulk: unlimited, large: unlimited}
+var noLimit = grant{all: unlimited, bulk: unlimited, large: unlimited, ordinary: unlimited}
 
 // A report gives the rates of feed that a node's links have room for.
 type report struct {
@@ -126,10 +129,13 @@ func (g *Granter) Step(now time.Duration, host *Host) (sent bool) {
 	}
 	if host == nil {
 		up := g.up.rooms(g.Links.Progress(now, p.Parent, link.Write), elapsed, settling(p.Radius-p.RoundTrip), p.Radius, g.above.pacing && g.Far(p.Parent))
-		g.own = g.senders.divide(grant{all: up.full, bulk: unlimited, large: up.calm}, g.own)
+		g.own = g.senders.divide(grant{all: up.full, bulk: unlimited, large: up.calm, ordinary: unlimited}, g.own)
 	} else {
 		all, down := g.inbox.room(host.Inbox, elapsed, hostQueue, settling(p.Radius)), g.reported(now)
-		g.own = g.senders.divide(grant{all, down.full / host.Feed, down.calm / host.Feed, !p.OneSite && g.senders.sendLarge()}, g.own)
+		g.own = g.senders.divide(grant{all, down.full / host.Feed, down.calm / host.Feed, !p.OneSite && g.senders.sendLarge(), unlimited}, g.own)
+		if down.full != unlimited {
+			g.own.ordinary = g.senders.ordinary() * host.Feed
+		}
 	}
 	g.spread(g.own != noLimit, maxHops)
 	return g.own != noLimit || feed != anyRoom
@@ -148,7 +154,10 @@ func (g *Granter) feedRoom(now, elapsed time.Duration) rooms {
 		}
 		child := last[peer]
 		room = room.least(child.rooms(g.Links.Progress(now, peer, link.Feed), elapsed, settling(g.place.Radius), g.place.Radius, g.own.pacing || g.above.pacing))
-		g.children[peer] = child
+		// A site that left the feed would no longer slow the bulk work that drove it out, and so could never return.
+		if g.children[peer] = child; child.full.capacity > 2*min(g.own.ordinary, g.above.ordinary) {
+			g.Links.Excuse(now, peer)
+		}
 	}
 	return room
 }
@@ -177,7 +186,7 @@ const maxHops = 64
 
 // OnGrant takes a grant from a peer.
 func (g *Granter) OnGrant(now time.Duration, peer string, r *wire.Reader) error {
-	hops, given := r.Byte(), grant{readRate(r), readRate(r), readRate(r), r.Bool()}
+	hops, given := r.Byte(), grant{readRate(r), readRate(r), readRate(r), r.Bool(), readRate(r)}
 	if r.Done() == nil && peer == g.place.Parent {
 		g.above, g.aboveAt = given, now
 		g.spread(hops > 0, hops-1)
@@ -186,9 +195,11 @@ func (g *Granter) OnGrant(now time.Duration, peer string, r *wire.Reader) error 
 }
 
 func (g *Granter) spread(toChildren bool, hops byte) {
-	least := grant{min(g.own.all, g.above.all), min(g.own.bulk, g.above.bulk), min(g.own.large, g.above.large), g.own.pacing || g.above.pacing}
+	least := grant{min(g.own.all, g.above.all), min(g.own.bulk, g.above.bulk), min(g.own.large, g.above.large), g.own.pacing || g.above.pacing,
+		min(g.own.ordinary, g.above.ordinary)}
 	if g.Account.granted = least; toChildren {
 		msg := wire.AppendBool(appendRates([]byte{wire.KindGrant, hops}, least.all, least.bulk, least.large), least.pacing)
+		msg = appendRates(msg, least.ordinary)
 		for peer := range g.Children {
 			g.Links.Send(peer, link.Control, msg)
 		}

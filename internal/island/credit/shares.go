@@ -43,6 +43,13 @@ func (ss senders) sendLarge() bool {
 	return slices.ContainsFunc(ss, func(s sender) bool { return s.large > OrdinaryRate/2 })
 }
 
+func (ss senders) ordinary() (rate float64) {
+	for _, s := range ss {
+		rate += s.all - s.bulk
+	}
+	return rate
+}
+
 // divide shares out each kind of room, less what the more urgent writes take of it.
 func (ss senders) divide(room, last grant) grant {
 	share := func(room, last float64, of func(sender) float64) float64 {
@@ -56,7 +63,7 @@ func (ss senders) divide(room, last grant) grant {
 		return FairShare(rates, room, last)
 	}
 	return grant{share(room.all, last.all, func(s sender) float64 { return s.all }), share(room.bulk, last.bulk, func(s sender) float64 { return s.bulk }),
-		share(room.large, last.large, func(s sender) float64 { return s.large }), room.pacing}
+		share(room.large, last.large, func(s sender) float64 { return s.large }), room.pacing, room.ordinary}
 }
 
 // FairShare is the rate for each at which all together fill the room. What the lighter ones leave goes to the others.

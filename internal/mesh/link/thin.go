@@ -100,6 +100,14 @@ func (e *Endpoint) SetShared(peer string, shared bool) {
 	}
 }
 
+// Excuse says that a link's queue is bulk work, which is being slowed. As with a busy node, that says nothing against its path.
+func (e *Endpoint) Excuse(now time.Duration, peer string) {
+	if l := e.linkTo(peer); l != nil {
+		l.gauge.busyAt = now
+		l.settle(now)
+	}
+}
+
 // Narrow reports that batches wait for a path which was found full at about the feed's rate, or less. That is known
 // a second before the path is judged thin. A queue that is only due to a busy node at either end does not count.
 func (e *Endpoint) Narrow(peer string) bool {

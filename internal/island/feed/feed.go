@@ -95,7 +95,7 @@ type edge struct {
 	pause                      // as the peer has asked
 	rate     uint64            // its Rate
 
-	narrowAt, toldNarrowAt time.Duration // see tellNarrow
+	toldNarrowAt time.Duration // see tellNarrow
 }
 
 // New returns a Feed with no neighbours.
@@ -237,7 +237,7 @@ func (f *Feed) Message(now time.Duration, peer string, msg []byte) error {
 		f.readPause(e, r)
 		e.rate, f.changed = r.Uint(), true
 	case kind == wire.KindNarrow:
-		e.narrowAt, f.changed = now, true
+		f.onNarrow(now, peer)
 	case kind == wire.KindResent:
 		f.onResent(now, e)
 	}

@@ -24,6 +24,7 @@ type reach struct {
 	proofs          []proof // oldest first
 	lost            bool
 	behindAt        time.Duration // by the clock
+	narrowUntil     time.Duration
 }
 
 // A proof is what the host held, and when this node heard that by the reach's clock.
@@ -65,7 +66,7 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 	}
 	var behind bool
 	switch {
-	case recent < 0 && (r.lost || route.Thin):
+	case recent < 0 && (r.lost || route.Thin || f.narrowAbove(now) && !route.ForMost): // before a new epoch's backlog of writes goes by the feed
 		behind = true
 	case r.lost:
 		behind = !f.caughtUp(r.proofs[recent])
@@ -92,9 +93,15 @@ func (f *Feed) tellNarrow(now time.Duration, e *edge) {
 	}
 }
 
+// onNarrow's word outlasts a change of parent, since the next link most often shares the path.
+func (f *Feed) onNarrow(now time.Duration, peer string) {
+	if peer == f.parent {
+		f.reach.narrowUntil, f.changed = now+outOfReachAfter/2, true
+	}
+}
+
 func (f *Feed) narrowAbove(now time.Duration) bool {
-	e := f.edge(f.parent)
-	return e != nil && e.narrowAt != 0 && now-e.narrowAt < outOfReachAfter/2
+	return now < f.reach.narrowUntil
 }
 
 // Follow notes a new epoch, whose feed need not bring what the last one's proofs named.

@@ -66,6 +66,14 @@ func TestAFeedThatABusyNodeHoldsUpStaysInReach(t *testing.T) {
 	}
 }
 
+func TestANewEpochBeginsOutOfReachBehindALinkThatIsKnownToBeFull(t *testing.T) {
+	a, b := steadyPair(t)
+	b.Follow()
+	if host(a, b, 10*stepTime, 10, 4); !b.OutOfReach() {
+		t.Fatal("the feed counts as in reach")
+	}
+}
+
 func TestABurstThatALinkWorksOffLeavesTheFeedInReach(t *testing.T) {
 	a, b := steadyPair(t)
 	host(a, b, 2*time.Second, 0, 30)

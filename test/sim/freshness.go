@@ -46,12 +46,13 @@ type keyDues struct {
 
 // debts is what a keeper's process has been found to lack.
 type debts struct {
-	held    frontier.Frontier // at the last look
-	checked int               // this many writes of the ledger are in held or in lacks
-	lacks   []*savedWrite
-	barred  map[*savedWrite]time.Duration // when it first served other keys without one of those
-	siftAt  time.Duration                 // when to look for merges among them
-	failed  bool                          // one report is enough
+	waivedIn map[*savedWrite]int // see waived
+	held     frontier.Frontier   // at the last look
+	checked  int                 // this many writes of the ledger are in held or in lacks
+	lacks    []*savedWrite
+	barred   map[*savedWrite]time.Duration // when it first served other keys without one of those
+	siftAt   time.Duration                 // when to look for merges among them
+	failed   bool                          // one report is enough
 }
 
 // noteSaved enters the records of a request that began at start, and has just been answered.
@@ -109,7 +110,7 @@ func (m *Machine) checkCopy() {
 	w.noteDue()
 	held := m.Node.Held()
 	if d.barred == nil || !held.Covers(d.held) {
-		*d = debts{barred: map[*savedWrite]time.Duration{}}
+		*d = debts{barred: map[*savedWrite]time.Duration{}, waivedIn: map[*savedWrite]int{}}
 	}
 	d.held, d.lacks, d.checked = held, append(d.lacks, w.saved[d.checked:w.due]...), w.due
 	// A long waiver would otherwise search the whole past for a merge, for each write at each step.
@@ -123,7 +124,7 @@ func (m *Machine) checkCopy() {
 	})
 	var gated []string
 	for _, s := range d.lacks {
-		if s.mergingAt(m) || w.waived(m, s, w.now) || w.merging(m, s) {
+		if s.mergingAt(m) || m.waived(s, sift) || w.merging(m, s) {
 			continue
 		}
 		if m.Serves(s.Key) {
@@ -135,6 +136,19 @@ func (m *Machine) checkCopy() {
 		}
 	}
 	m.noteGated(gated)
+}
+
+// waived is the World's, for now. A waiver with no holder near lasts for its phase, so only a sift works it out again.
+func (m *Machine) waived(s *savedWrite, sift bool) bool {
+	w, known := m.w, m.debts.waivedIn
+	if !sift && known[s] == len(w.phases) {
+		return true
+	}
+	waived := w.waived(m, s, w.now)
+	if delete(known, s); waived && !w.holderNear(len(w.phases)-1, m, s) {
+		known[s] = len(w.phases)
+	}
+	return waived
 }
 
 // checkBuildsOn requires that an increment, a delete or a condition builds on the writes for which its keeper had barred the key. Its answer is a read.

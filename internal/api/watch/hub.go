@@ -71,22 +71,25 @@ type Hub struct {
 	stale    []*Watcher // have been told so
 	sweeper
 
-	at       store.Position
-	have     frontier.Frontier // every state within it has been handed out
-	goals    []goal            // oldest first; none once the hub has caught up
-	doneTo   time.Duration     // so has every change from before this
-	poll     *poll             // in flight
-	refused  bool              // the last poll was
-	servedAt time.Duration     // the last that was not
-	pollAt   time.Duration
-	gapAt    time.Duration // of the last page that may have left out a write
-	alarms   struct{ poll, sweep, backstop, lag time.Duration }
+	at        store.Position
+	have      frontier.Frontier // every state within it has been handed out
+	goals     []goal            // oldest first; none once the hub has caught up
+	doneTo    time.Duration     // so has every change from before this
+	poll      *poll             // in flight
+	refused   bool              // the last poll was
+	servedAt  time.Duration     // the last that was not; see noteServed
+	abreastAt time.Duration     // when the last poll began that had all which the node had shown
+	ahead     frontier.Frontier // shown before its present keeper's first page, which made up for that
+	pollAt    time.Duration
+	gapAt     time.Duration // of the last page that may have left out a write
+	alarms    struct{ poll, sweep, backstop, lag time.Duration }
 }
 
 // A poll is a read of the next changes.
 type poll struct {
-	deadline time.Duration
-	joins    []join // wishes that come into force at its end
+	began, deadline time.Duration
+	seen            frontier.Frontier // by the node, as it began
+	joins           []join            // wishes that come into force at its end
 }
 
 // A goal is the end of a keeper's changes, as a hub that was behind once saw it.
@@ -167,7 +170,7 @@ func (h *Hub) startPoll(now time.Duration) {
 		h.at, h.have, h.goals, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil, nil
 		return
 	}
-	p := &poll{deadline: now + pollLimit}
+	p := &poll{began: now, deadline: now + pollLimit, seen: h.node.Seen()}
 	// A hub that has been idle has no watcher to keep waiting.
 	if staleAt := h.servedAt + lagLimit; now < staleAt && h.at != (store.Position{}) {
 		p.deadline = min(p.deadline, staleAt)
@@ -206,8 +209,9 @@ func (h *Hub) reindex() {
 func (h *Hub) polled(now time.Duration, a cache.Answer) {
 	// A keeper refuses a little before the deadline. Any sooner, and waiting is no use.
 	joins, held := h.poll.joins, now >= h.poll.deadline-heartbeat && now < h.servedAt+lagLimit-heartbeat
+	p := h.poll
 	if h.poll, h.refused = nil, a.Refusal != ""; !h.refused {
-		if h.servedAt = now; a.Page.At.Log != h.at.Log && h.at != (store.Position{}) {
+		if h.noteServed(now, p, a.Page); a.Page.At.Log != h.at.Log && h.at != (store.Position{}) {
 			h.gapAt = now
 			for _, w := range h.watchers {
 				w.tellOfGap()
@@ -229,6 +233,17 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 		h.tellStale(a.Refusal)
 	} else if !h.refused && len(h.goals) == 0 && now >= h.gapAt+heartbeat { // gaps come in runs
 		h.stale = slices.DeleteFunc(h.stale, (*Watcher).tellFresh)
+	}
+}
+
+// noteServed starts the time for which later polls may be held. A keeper may lack what another has just saved
+// for this node, and watchers have then been waiting since before this page.
+func (h *Hub) noteServed(now time.Duration, p *poll, page *cache.Page) {
+	if page.At.Log != h.at.Log {
+		h.ahead = p.seen
+	}
+	if h.servedAt = h.abreastAt; page.Held.Covers(p.seen) || page.Held.Union(h.ahead).Covers(p.seen) {
+		h.servedAt, h.abreastAt = now, p.began
 	}
 }
 

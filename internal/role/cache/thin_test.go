@@ -39,3 +39,11 @@ func TestAWriteWithNoTimeToCrossAThinLinkIsRefused(t *testing.T) {
 		t.Errorf("it ended as %+v", got)
 	}
 }
+
+func TestReadsThatTimeOutOnAThinLinkShrinkTheRation(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	s.cache.from.Thin, s.first.diedAt = true, s.now
+	if s.cache.want("k", refused); s.cache.keeper.ration.bytes >= firstRation.bytes {
+		t.Errorf("it is %+v", s.cache.keeper.ration)
+	}
+}

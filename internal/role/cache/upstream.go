@@ -270,6 +270,8 @@ func (f *Front) giveUp(now time.Duration, id uint64, j *job) {
 	res := refusal("no answer from a keeper")
 	if j.ops != nil {
 		res.Outcome = order.Outcome{Fate: order.Uncertain, ID: fmt.Sprintf("%s-%x-%d", f.ID, f.MeshTime(now), id)}
+	} else if keys := j.rationed(); keys > 0 && f.source.Thin { // its answer takes the link all the same
+		f.keeper.ration.noteRead(keys, keys*f.keeper.ration.perKey, now-j.sentAt, 0)
 	}
 	f.finish(now, j, res, nil, false)
 }

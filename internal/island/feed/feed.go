@@ -191,7 +191,7 @@ func (f *Feed) subscribe(now time.Duration, parent string, missed frontier.Front
 		f.Links.Send(parent, link.Feed, f.pause.append(missed.Append([]byte{wire.KindSubscribe})))
 		f.addEdge(now, parent)
 	} else { // no link is to blame for what it now misses
-		f.reach.proofs = nil
+		f.reach.proofs, f.reach.narrowUntil = nil, 0
 	}
 	f.pruneEdges(now)
 }

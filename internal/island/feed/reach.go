@@ -87,7 +87,7 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 
 // tellNarrow keeps telling a child that the feed waits for a full link on its way.
 func (f *Feed) tellNarrow(now time.Duration, e *edge) {
-	if e.child && !e.paused && now-e.toldNarrowAt >= askBackoff && (f.reach.lost || f.narrowAbove(now) || f.Links.Narrow(e.peer)) {
+	if e.child && !e.paused && now-e.toldNarrowAt >= askBackoff && (f.reach.lost && f.parent != "" || f.narrowAbove(now) || f.Links.Narrow(e.peer)) {
 		e.toldNarrowAt = now
 		f.Links.Send(e.peer, link.Control, []byte{wire.KindNarrow})
 	}

@@ -21,6 +21,7 @@ import (
 type keeper struct {
 	store *store.Store
 	held  frontier.Frontier
+	shown frontier.Frontier // by other means
 	now   time.Duration
 	plans map[time.Duration][]func()
 	delay time.Duration // of a read
@@ -36,7 +37,7 @@ func newKeeper(room int64) (*keeper, *Hub) {
 }
 
 func (k *keeper) Now() time.Duration      { return k.now }
-func (k *keeper) Seen() frontier.Frontier { return k.held }
+func (k *keeper) Seen() frontier.Frontier { return k.held.Union(k.shown) }
 
 func (k *keeper) Read(r *cache.Read) {
 	k.mostAsked = max(k.mostAsked, len(strings.Join(r.Query.Match.Patterns(), "")))
@@ -418,5 +419,21 @@ func TestAWatcherOfAnIdleHubOwesNothingToTheLast(t *testing.T) {
 			}
 			w.Close()
 		}
+	}
+}
+
+func TestAWatcherHearsInTimeThatItLacksWhatItsNodeHasShown(t *testing.T) {
+	k, hub := newKeeper(128 << 10)
+	w := hub.Values("k", nil, func() {})
+	k.run(time.Second)
+	if u := w.Next(); u == nil || u.Kind != Synced {
+		t.Fatalf("it began with %+v", u)
+	}
+	k.shown = frontier.Of(frontier.Range{Origin: 1, First: 1, Last: 1})
+	k.run(lagLimit / 2)
+	k.delay = time.Hour
+	k.run(lagLimit/2 + backstop)
+	if u := w.Next(); u == nil || u.Kind != Stale {
+		t.Errorf("it has heard %+v", u)
 	}
 }

@@ -30,6 +30,9 @@ func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, r
 	pushes := c.live.limited || c.backlog.limited
 	r.spills = r.spills && (pushes || r.offered > c.live.rate/4)
 	flat := c.plateau.note(*r, c.last, queued) && r.queue > target && now >= c.knownUntil
+	if r.spills || pushes && flat {
+		c.filledAt = now
+	}
 	switch c.capacity = max(c.capacity, c.total); {
 	case r.spills || pushes && (flat || min(r.queue, c.last.queue) > longestWait+noise): // one slow reading may be a pause on the way
 		c.capacity, c.knownUntil = max(r.carried, c.last.carried/2), now+capacityMemory

@@ -108,12 +108,15 @@ func (e *Endpoint) Excuse(now time.Duration, peer string) {
 	}
 }
 
-// Narrow reports that batches wait for a path which was found full at about the feed's rate, or less. That is known
-// a second before the path is judged thin. A queue that is only due to a busy node at either end does not count.
+// Narrow reports that batches wait for a path between sites, which has just been found full at about the feed's rate or less.
+// That is known a second before the path is judged thin. Delay alone does not count, since a busy router or node makes that too.
 func (e *Endpoint) Narrow(peer string) bool {
 	l := e.linkTo(peer)
-	return l != nil && l.out[Feed].unsent() > 0 && e.now < l.control.knownUntil && e.now >= l.gauge.busyAt+settleTime &&
-		l.control.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
+	if l == nil || !l.watch.far || l.out[Feed].unsent() == 0 || e.now < l.gauge.busyAt+settleTime {
+		return false
+	}
+	c := &l.control
+	return c.filledAt != 0 && e.now < c.filledAt+waryPeriod && c.capacity < trialMargin*max(e.feed.packed(), e.feed.usual())
 }
 
 // late reports whether a write or a batch has been on its way for a span.

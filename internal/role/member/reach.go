@@ -15,7 +15,7 @@ import (
 // noteReach follows each proof.
 func (n *Node) noteReach(now time.Duration, p fresh.Proof) {
 	o, was := n.barrier.Following(), n.feed.OutOfReach()
-	if p.Epoch != o.Epoch.Tag() {
+	if p.Epoch != o.Epoch.Tag() || !n.keeping.inFeed && !was {
 		return
 	}
 	if !n.keeping.inFeed {

@@ -31,6 +31,7 @@ const topicsPerMessage = 256
 // Links is what a Broker needs of a link.Endpoint.
 type Links interface {
 	Send(peer string, class link.Class, msg []byte)
+	Queued(peer string, class link.Class) int
 }
 
 // A Route is the node's way to its host.

@@ -28,6 +28,7 @@ type node struct {
 	route  Route
 	out    []packet
 	got    []string
+	parcel int  // bytes that wait ahead of its messages
 	stuck  bool // its messages do not leave
 }
 
@@ -40,6 +41,8 @@ type packet struct {
 func (n *node) Send(to string, class link.Class, msg []byte) {
 	n.out = append(n.out, packet{to, class, msg})
 }
+
+func (n *node) Queued(string, link.Class) int { return n.parcel }
 
 func newIsland(t *testing.T, parents ...string) *island {
 	is := &island{t: t, carried: map[string]int{}}
@@ -129,6 +132,23 @@ func TestSubscriptionsFollowTheHostAndEndWithTheirLink(t *testing.T) {
 	is.run(3 * time.Second)
 	expect(t, "receivers", []int{*all, *rest, *cutOff}, "[4 3 -1]")
 	expect(t, "messages", [][]string{is.nodes[0].got, is.nodes[3].got}, "[[a] [a b]]")
+}
+
+func TestAFewMessagesPassAParcelAndKeepTheirOrder(t *testing.T) {
+	is := newIsland(t, "", "0")
+	host, far := is.nodes[0], is.nodes[1]
+	far.Subscribe(Topic{Channel, "c"}, 1)
+	is.run(time.Second)
+	host.stuck, host.parcel = true, 1<<20
+	long := strings.Repeat("x", liveBytes)
+	for _, payload := range []string{"first", long, "last"} {
+		host.publish("c", payload)
+		is.run(time.Second)
+	}
+	expect(t, "behind the parcel", far.got, "[first]")
+	host.stuck, host.parcel = false, 0
+	is.run(time.Second)
+	expect(t, "after it", far.got, "[first "+long+" last]")
 }
 
 func TestAStuckLinkHoldsBoundedMemory(t *testing.T) {

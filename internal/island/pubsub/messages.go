@@ -10,6 +10,8 @@ import (
 const (
 	// flightBytes of messages may be on a link at once. A merge shares their class, and must get its turn.
 	flightBytes = 256 << 10
+	// So few go with the feed while a merge has that class. Behind a thin link they could wait for minutes.
+	liveBytes = 8 << 10
 	// A node's own publishers wait while one of its links has this much to send. They would otherwise only fill it.
 	crowdedBytes = 1 << 20
 	// Past maxWaitingBytes for one link, messages for it are dropped.
@@ -37,7 +39,8 @@ func readMessage(r *wire.Reader) message {
 type outbox struct {
 	waiting       [][]byte
 	waitingBytes  int
-	flying, taken int // bytes sent, and bytes received, that are not yet confirmed
+	flying, taken int  // bytes sent, and bytes received, that are not yet confirmed
+	live          bool // those that are flying went with the feed
 	dropping      bool
 }
 
@@ -80,16 +83,32 @@ func (b *Broker) enqueue(p *peer, msg []byte) {
 
 func (b *Broker) flush(p *peer) {
 	for len(p.waiting) > 0 && p.flying < flightBytes {
+		class, ok := b.classFor(p)
+		if !ok {
+			break
+		}
 		msg := p.waiting[0]
 		p.waiting[0], p.waiting = nil, p.waiting[1:]
 		p.waitingBytes, p.flying = p.waitingBytes-len(msg), p.flying+len(msg)
 		p.dropping = p.dropping && len(p.waiting) > 0
-		b.Links.Send(p.id, link.Backlog, msg)
+		b.Links.Send(p.id, class, msg)
 	}
-	if p.taken >= flightBytes/4 {
+	if p.taken > 0 {
 		b.Links.Send(p.id, link.Write, wire.AppendUint(begin(sayTaken), uint64(p.taken)))
 		p.taken = 0
 	}
+}
+
+// classFor gives that of a peer's next message, or false if it must wait. To keep their order, all that fly have one class.
+func (b *Broker) classFor(p *peer) (class link.Class, ok bool) {
+	live := p.flying+p.waitingBytes <= liveBytes && b.Links.Queued(p.id, link.Backlog) > 0
+	if p.flying == 0 {
+		p.live = live
+	}
+	if p.live {
+		return link.Feed, live
+	}
+	return link.Backlog, true
 }
 
 // crowded reports whether a message of this node's own would join a long queue.

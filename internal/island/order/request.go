@@ -26,6 +26,8 @@ type Request struct {
 	Carried []record.State
 	// Follows is what the app's side of a merge has written, and this node may lack. Even a plain SET must come after that.
 	Follows frontier.Frontier
+	// Brings is records whose whole effect on its keys is in Carried, so the host need not ask for that.
+	Brings frontier.Frontier
 	// Session tells the Writer's sessions apart. Requests keep their order within each Lane.
 	Session  uint32
 	Deadline time.Duration // on the boot clock

@@ -213,7 +213,9 @@ func (q *Requester) enter(now time.Duration, c *call, merging bool, hostHolds fr
 		q.refuse(c, AfterDoubt)
 		return
 	}
-	c.coming = q.coming
+	if c.coming = q.coming; c.coming != nil && c.Brings.Covers(c.coming.All) {
+		c.coming = nil
+	}
 	if c.encoded = q.encode(c, merging, hostHolds); len(c.encoded) > maxEncodedBytes {
 		q.refuse(c, TooLarge)
 		return

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -52,6 +53,22 @@ func TestAFewHeldWritesGoAtOnce(t *testing.T) {
 	}
 	if q.Step(f.now, Route{Confirmed: true}); sent != 3 {
 		t.Errorf("%d of 3 writes were sent", sent)
+	}
+}
+
+func TestAHostNeedNotAskAboutAWriteThatBringsAllThatIsComing(t *testing.T) {
+	upTo := func(last uint64) frontier.Frontier {
+		return frontier.Of(frontier.Range{Origin: 7, First: 1, Last: last})
+	}
+	for brings, asks := range map[uint64]bool{8: true, 9: false} {
+		f := newOffice(t, 1)
+		var sent bundle
+		f.requester.SendUp = func(_ time.Duration, msg []byte) { sent, _ = readBundle(wire.NewReader(msg[1:])) }
+		f.requester.Submit(f.now, &Request{Ops: []record.Op{set("k", "v")}, Brings: upTo(brings), Deadline: f.now + time.Minute})
+		f.requester.Step(f.now, Route{Confirmed: true, Coming: Coming{All: upTo(9)}})
+		if len(sent.requests) != 1 || (sent.coming != nil) != asks {
+			t.Errorf("with %d of 9 records it sent %+v", brings, sent)
+		}
 	}
 }
 

@@ -159,7 +159,7 @@ func (f *Front) writeLocally(now time.Duration, j *job, follows frontier.Frontie
 	f.outrank(j)
 	f.lanes.begin(j)
 	f.Requester.Submit(now, &order.Request{Ops: j.ops, Writer: j.from.Writer, Session: j.from.Number, Carried: f.carry(j, f.Replica.Held()),
-		Follows: follows, Deadline: j.deadline,
+		Follows: follows, Brings: j.brings, Deadline: j.deadline,
 		Done: func(o order.Outcome) {
 			var res result
 			j.under = f.Replica.Store().Floor()

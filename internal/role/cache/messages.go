@@ -20,6 +20,9 @@ const asksConflicts, asksAtomic, asksPresence, asksMembers, asksAnswer = 1, 2, 4
 // asksWrite stands in their place for a write, and givesReadings where a result has its fate, if it has nothing but readings.
 const asksWrite, givesReadings = 0x40, 0x40
 
+// asksWriteWith stands for asksWrite if what the write brings comes first.
+const asksWriteWith = asksWrite | 1
+
 // givesAnswer and a claimed answer come ahead of the fate.
 const givesAnswer = 0x20
 
@@ -39,7 +42,7 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	b = wire.AppendInt(b, (j.deadline - now).Milliseconds())
 	b = wire.AppendInt(j.floor.Append(j.token.Append(b)), j.floorTime)
 	if j.ops != nil {
-		b = wire.AppendList(append(b, asksWrite), j.ops, record.Op.Append)
+		b = wire.AppendList(j.appendWriteTag(b), j.ops, record.Op.Append)
 		b = wire.AppendUint(wire.AppendUint(b, uint64(j.from.Writer)), uint64(j.from.Number))
 		return j.follows.Append(wire.AppendList(b, j.carried, record.State.Append))
 	}
@@ -80,11 +83,21 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	return wire.AppendList(b, j.keys, func(key, b []byte) []byte { return wire.AppendBytes(b, key) })
 }
 
+func (j *job) appendWriteTag(b []byte) []byte {
+	if len(j.brings) == 0 {
+		return append(b, asksWrite)
+	}
+	return j.brings.Append(append(b, asksWriteWith))
+}
+
 func readJob(r *wire.Reader, j *job, now time.Duration) {
 	j.id, j.hops = r.Uint(), r.Byte()
 	j.deadline = now + min(time.Duration(r.Int()), 3_600_000)*time.Millisecond
 	j.token, j.floor, j.floorTime = frontier.Read(r), frontier.Read(r), r.Int()
 	switch asks := r.Byte(); asks {
+	case asksWriteWith:
+		j.brings = frontier.Read(r)
+		fallthrough
 	case asksWrite:
 		r.Own()
 		j.setOps(wire.ReadList(r, record.ReadOp))

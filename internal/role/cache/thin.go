@@ -43,7 +43,7 @@ func (r *ration) noteRead(keys, bytes int, queued time.Duration, open int) {
 	r.perKey += (bytes/keys - r.perKey) / 8
 	if r.ahead = min(r.ahead+bytes, messageBytes); queued > thinQueue && r.ahead > 0 {
 		r.bytes = max(r.bytes-bytes/2, link.MaxPacket)
-	} else if queued <= thinQueue && !r.allows(2 * (open + keys)) {
+	} else if queued <= thinQueue && !r.allows(2*(open+keys)) {
 		r.bytes += bytes / 2
 	}
 }

@@ -101,6 +101,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 		}
 		f.outrank(j)
 		out.carried, out.follows = f.carry(j, held), j.follows.Union(f.Barrier.Unmerged(held).Minus(f.Barrier.Exempt())).Minus(j.own)
+		out.brings = union(j.brings, j.own)
 	}
 	watched := f.keeper.watchlist
 	out.sameMatch = j.watches() && watched.repeats(j)
@@ -110,6 +111,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 	msg := appendJob(f.out, f.sent.nextID(), &out, now)
 	if len(msg)-len(f.out) > MaxAnswerBytes && j.ops != nil { // the source must then hold what the write cannot carry
 		out.carried, out.floor, out.floorTime = j.carried, out.floor.Union(*f.seen.Load()).Union(j.own), f.MeshTime(now)
+		out.brings = j.brings
 		msg = appendJob(f.out, f.sent.nextID(), &out, now)
 	}
 	if len(msg)-len(f.out) > MaxAnswerBytes {

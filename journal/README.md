@@ -146,6 +146,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A second reading of the judges, and an outside check, for 0.4](decisions/second-reading-of-0.4.md)
 - [A second reading of the tests that transactions changed](decisions/second-reading-of-data.md)
 - [A second reading of leaves and keepers, and an outside check](decisions/second-reading-of-leaves-and-keepers.md)
+- [A second reading of the tests that credit, health and thin links changed](decisions/second-reading-of-credit-and-health.md)
+- [An outside check of thin links, overload and the new types](decisions/audit-of-jams.md)
 
 ## Bugs
 

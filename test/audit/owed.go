@@ -20,7 +20,7 @@ const (
 // A parting is a real split between a holder and a reader.
 type parting struct {
 	from, real, to time.Duration // it began, had lasted long enough to count, and was mended
-	merged         time.Duration
+	met, merged    time.Duration
 }
 
 // A holding is a time in which a node is known to have a write.
@@ -87,7 +87,7 @@ func (c *checker) findPartings(holder, reader int) (all []parting) {
 		if !apart(&c.Phases[i]) {
 			continue
 		}
-		s := parting{from: c.Phases[i-1].To, real: never, to: never, merged: never}
+		s := parting{from: c.Phases[i-1].To, real: never, to: never, met: never, merged: never}
 		var missed time.Duration
 		for ; i < len(c.Phases) && apart(&c.Phases[i]); i++ {
 			from, to := c.Phases[i-1].To, never
@@ -112,7 +112,7 @@ func (c *checker) findPartings(holder, reader int) (all []parting) {
 		if s.to == never {
 			continue
 		}
-		s.merged = s.to + mergeTime
+		s.met, s.merged = c.meeting(holder, reader, s.to), s.to+mergeTime
 		for _, p := range c.Phases {
 			if p.Strained && p.From < s.merged && p.To > s.to {
 				s.merged = min(p.To, never-mergeTime) + mergeTime
@@ -123,6 +123,24 @@ func (c *checker) findPartings(holder, reader int) (all []parting) {
 		}
 	}
 	return all
+}
+
+// meeting gives the time by which two nodes had met after a heal. A flapping or thin path delays that, so
+// it lasts while they are seen to name different hosts, for at most the time that connected allows for two.
+func (c *checker) meeting(a, b int, healed time.Duration) time.Duration {
+	hostAt := func(n int, at time.Duration) (host string) {
+		for _, s := range c.Statuses[n] {
+			if s.End <= at {
+				host = cmp.Or(s.Host, host)
+			}
+		}
+		return host
+	}
+	at := healed + findTime
+	for at < healed+freshness && min(hostAt(a, at), hostAt(b, at)) != "" && hostAt(a, at) != hostAt(b, at) {
+		at += pollEvery / 5
+	}
+	return at
 }
 
 func (p *phase) runsOn(side int) bool {
@@ -217,7 +235,7 @@ func (c *checker) exempt(w *op, n int, at time.Duration) bool {
 }
 
 // covers says whether w was saved during the split, or in the 2 s before it.
-func (s parting) covers(w *op) bool { return w.End > s.from-freshness && w.Start-findTime < s.to }
+func (s parting) covers(w *op) bool { return w.End > s.from-freshness && w.Start < s.met }
 
 // owedFrom gives the times at which a reader owes w because of the given holders.
 func (c *checker) owedFrom(holders []holding, w *op, reader int) (all []span) {

@@ -1,0 +1,37 @@
+# An outside check of thin links, overload and the new types
+
+A model that wrote none of that code extended the [audit](../../test/audit/README.md), and then mended what it found. So those fixes have had no outside check of their own.
+
+**Problem.** The audit had no deadline, stock or collection, never filled a link for long, and never overloaded an island. Admission, credit and serving through another keeper were all new.
+
+**Chosen.** Four more clients on each node, in every run, and a fourth set of faults, the jams. A hash's fields are counters, so every check of counters applies to them unchanged. Members go in threes, so half a command shows in any read.
+Replaying a collection against one writer's states was rejected on paper: it would not test merges.
+
+## Findings
+
+Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five cores, which other work also used. RUNS
+
+| Finding | What it was |
+|---|---|
+| Behind 0.25 Mbit/s, after a relay's pause and a gateway's kill, two nodes had their own host for 0.6 s | **A wrong answer, in one run.** The link dropped so much that it seemed to flap, and the side parted from it. No side now parts from a site that it has heard in the last second, over a link with a queue. The simulator showed such a parting in 1 seed of 13 (`TestAJammedLinkIsNotLeft`), but not the second host, so the fix is proved only for the parting. |
+| `ATOLL.OUTCOME` got `TRYAGAIN` on a node that had just started alone | Fixed: it is `UNKNOWN`. An overloaded node can still refuse the question, which the manual now says. The Go client asks again. |
+| A take of a stock's last units got `TRYAGAIN` with no fault | Fixed. A repeat ahead of it had been given units that it then left unused (`TestATakeBehindARepeatIsNotRefused`). |
+| A keeper served through another for up to a minute after its disk had recovered | Fixed. That one came from storm 1424. |
+| A node that was cut off alone answered `UNCERTAIN` for 4 s, after seconds of queue on its links | Open. The promise is 2 s. |
+| With 2 s of other traffic's queue, the host moved to another site and back, and its own site saved nothing for 7 to 8 s | Open. |
+| A site whose commands overfill its thin link saved almost nothing for up to 24 s after a further fault | Open. Many of its answers are `UNCERTAIN`. |
+
+## Where the audit was wrong
+
+| It reported | Cause | Now |
+|---|---|---|
+| Two hosts and old reads under `crowd: 2s` | The link's queue held 100 ms, so that traffic cut it | The radio's queue holds 3 s in jams |
+| Old reads just after a heal | The next split came 40 ms later, before the sides had met | 3 s lie between them |
+| Caches that refused the final comparison | It read one hash and its conflicts in turn, 500 times, and a cache takes a round trip for each | It reads all values first |
+| A take that stayed `UNKNOWN` | It looked like one that a kill had cut off. That is documented | Excused for takes, for 15 s after their node was down |
+| No host, in one poll of each node | A change of standby, which took 26 ms | Excused if the polls on both sides show that change |
+| Reads that were old or refused 6.1 to 6.9 s after a heal | With no idle processor a merge gives way, for up to 19 s. The promise is 25 | Unchanged, so run it with cores to spare |
+| Reads 2.0 to 2.6 s old, and a late return of the best host | The sides met 1.2 to 1.7 s after the heal, after flapping or over a thin link, and the audit allows 1 s | Unchanged |
+| A missing event, 0.2 s after `fresh` | The write was saved while that subscriber had been told `stale` | Unchanged |
+
+The two new excuses, and that for a refused question in a jam, need a second reader.

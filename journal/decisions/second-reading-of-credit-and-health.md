@@ -1,0 +1,44 @@
+# A second reading of the tests that credit, health and thin links changed
+
+These verdicts are model-read, by a reader who wrote none of the changes. It covers every test, checker and scenario that was changed or deleted after 1fd3c06. Changes that only follow a new signature, or only add checks, are left out.
+
+| Change | As strict? |
+|---|---|
+| `TestAKeeperThatKeepsLaggingRestsForLonger` was deleted | **No, and that hid a fault.** Nothing tested that the hold-down grows. A node that relapsed at once got 8, 8, 8, 12, 18, 21 and 22 s, since its failures aged while it had no duty. They no longer do, and it gets 8, 8, 9, 17, 34 and 60 (`TestANodeThatKeepsFallingIllIsHeldDownForLonger`). |
+| The replica's two tests of a hung disk now measure a stall | Nearly. The health tests have the limit of 1 s. Nothing checked that the disk is healthy again afterwards, which is put back. |
+| `TestACacheTakesAKeeperThatLagsForALostOne` moved | Yes. It has the same five rows. |
+| Two tests of the keeper's window were deleted, and a third lost its check of it | No. The window is gone, but writes must still go at full speed after late receipts or a break (`TestWritesGoAtFullSpeedAfterAStall`). That a write which was given up holds the next back is no longer so by design: credit measures the queue itself. |
+| `TestAFloodKeepsADeepQueueShort` went from 70 to 65% of the link | No. It is 70 again, and the worst row has 80. |
+| The simulator's bursts need no credit | Yes for the scripts, which need a feed that lags. But no storm has a paced burst any more. I ran 1,500 with paced bursts once, from seed 720000. None gave a wrong answer. In 720672 all copies agreed, but roles were still changing 30 s after the quiet. |
+| f5ba4090: two tests of stocks write off a lost disk before they take every unit | They ask less of waiting, and the manual says so. That is the price of never going below zero, which has a new test. Kept and old disks need no write-off, as before. |
+| fac4db3a: a departed client's `RENAME` runs last, and was dropped | Yes. Both rows are still exact, and three are new. |
+| 6c319617: the stock's test waits until each node has it | Yes. The wait is before the first fault. |
+| `TestLongJobsTakeWhatTheLoopLeaves` goes by a due time, and not a lane | Yes. Each limit has its row. |
+| `TestOnlyASmallWindowIsResentWhenTheRouteMoves` first waits for credit | Yes. The same bytes are under way at the move. |
+| The filters of syncs catch `io_submit` | Stricter. Without that, a slow disk would have spared `meta`. |
+| `full-islands-merge-out-of-memory` counts keys; four cases left `open.txt` | Stricter. |
+| Valkey's replies are compared in any order for some commands | Yes. All of those are new. |
+| The drill took a keeper that serves through another for a cache | No. That excused refusals which the simulator does not. `ATOLL.STATUS` now has `has_copy`, and the drill reads it. |
+| `NoteBadLinkWaits` is gone, and `expectRestServed` covers every site | Stricter. |
+| A swap to or from a satellite starts a wait's count anew; a burst's requests count towards a full link | Both are far narrower than the excuse that they replace in storms. Scripts gain them too, which is a little looser, and within the promise: 5 s for each fault, on a link with room. |
+| A transfer whose node died with no answer counts as uncertain | Sound. The new storm kills nodes, and an answered transfer counts as before. |
+| One version of a collection has one content for all types; a hash that a `SET` had seen is no longer its conflict | Stricter, and the row is still exact. |
+
+## Flaky tests
+
+| Test | Cause |
+|---|---|
+| `TestStatusConflictsForgetAndBackup`, 3 runs of 20 | `status --wait` passed at the start of a merge, before any node was fetching. It now waits, and the test passed 20 of 20. |
+| The dashboard's test of a field | Its key held the test's name, with `Restore` in it, and the test clicks the first button that has that word. That is from reading. It had been renamed, and passed 5 of 5. |
+| The dashboard's test of conflicts in a merge | 605f7ff9 had mended the page. It passed 10 of 10 on busy cores. |
+| `TestLoadThatAllNodesShare…` at `slower=6`, seeds 47, 57 and 69 of 70 | A hub is patient while three leaves have fallen late in the last 4 s. Their answers took 3.5 to 4.4 s, so it forgot, and dropped one. The other hubs then follow. It now waits as long as the slowest recent answer. **Seed 47 still fails:** there the very first late leaf gets no core for over 1 s, which no hub can tell from a crash. |
+
+## The fixed cases
+
+Of 323, with six at once on three cores, 320 held.
+
+- `bedboard-lost-link` still gave the board a counter, which has needed a stock since before these changes. It now makes one.
+- `once-twice-on-cache-after-new-epoch` looked for one large packet, and an idle link now sends two small ones. It takes either, and still breaks on cec2211.
+- `outgrown-keeper-refuses-until-it-drops` ran out of its 115 s. With less company it held, in 85.
+
+The changes to these two cases need a reader of their own.

@@ -9,7 +9,7 @@ Replaying a collection against one writer's states was rejected on paper: it wou
 
 ## Findings
 
-Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five cores, which other work also used. RUNS
+Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five cores, which other work also used.
 
 | Finding | What it was |
 |---|---|
@@ -18,7 +18,7 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | A take of a stock's last units got `TRYAGAIN` with no fault | Fixed. A repeat ahead of it had been given units that it then left unused (`TestATakeBehindARepeatIsNotRefused`). |
 | A keeper served through another for up to a minute after its disk had recovered | Fixed. That one came from storm 1424. |
 | A node that was cut off alone answered `UNCERTAIN` for 4 s, after seconds of queue on its links | Open. The promise is 2 s. |
-| With 2 s of other traffic's queue, the host moved to another site and back, and its own site saved nothing for 7 to 8 s | Open. |
+| With 2 s of other traffic's queue, the host moved to another site and back, and its own site saved nothing for 7 to 17 s | Open. |
 | A site whose commands overfill its thin link saved almost nothing for up to 24 s after a further fault | Open. Many of its answers are `UNCERTAIN`. |
 
 ## Where the audit was wrong
@@ -31,7 +31,10 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | A take that stayed `UNKNOWN` | It looked like one that a kill had cut off. That is documented | Excused for takes, for 15 s after their node was down |
 | No host, in one poll of each node | A change of standby, which took 26 ms | Excused if the polls on both sides show that change |
 | Reads that were old or refused 6.1 to 6.9 s after a heal | With no idle processor a merge gives way, for up to 19 s. The promise is 25 | Unchanged, so run it with cores to spare |
-| Reads 2.0 to 2.6 s old, and a late return of the best host | The sides met 1.2 to 1.7 s after the heal, after flapping or over a thin link, and the audit allows 1 s | Unchanged |
+| Reads 2 to 4 s old, in four runs | The logs show that the sides met 1.5 to 2 s after the heal, after flapping or over a thin link. The audit allowed 1 s | Up to 2 s, while they name different hosts |
+| A late return of the best host, in two polls | The same: its 5 s of probation began 1.2 s after the heal | Unchanged |
+| A cut-off site missed a write from 4 s before its split | It had been behind a thin link. The audit took its keepers to hold all that they had served, by inference | A keeper counts only while it serves from its own copy |
+| Subscribers of an emptied node were disconnected in a jam | From reading, that is the documented end of one that has missed a freed delete. It was not confirmed | Unchanged, so jams of seeds 2 and 5 can fail `notify` |
 | A missing event, 0.2 s after `fresh` | The write was saved while that subscriber had been told `stale` | Unchanged |
 
-The two new excuses, and that for a refused question in a jam, need a second reader.
+The new excuses, with that for a refused question in a jam, need a second reader.

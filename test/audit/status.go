@@ -42,7 +42,8 @@ func (m *mesh) poll(ctx context.Context, n int) (all []status) {
 		}
 		start := m.now()
 		if f, err := c.conn.info(); err == nil {
-			all = append(all, status{start, m.now(), f["host"], f["standby"], f["role"] == "keeper", f["ready"] == "1"})
+			keeper := f["role"] == "keeper" && f["fingerprint"] != "" // one that serves through another need not hold what it shows
+			all = append(all, status{start, m.now(), f["host"], f["standby"], keeper, f["ready"] == "1"})
 		} else {
 			c.close()
 		}

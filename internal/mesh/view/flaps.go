@@ -122,6 +122,11 @@ func (m *Mesh) noteAbsences(now time.Duration, v *View) {
 			leftAt = max(leftAt, h.leftAt)
 		}
 		v.Left = append(v.Left, leftAt)
+		if leftAt == m.own.started && n.site == m.self.site {
+			if v.Unmet++; compareRanks(n.ram, n.id, m.self.ram, m.self.id) < 0 {
+				v.UnmetAbove++
+			}
+		}
 	}
 	v.Absent = len(v.Left)
 	m.notePartings(now, v)

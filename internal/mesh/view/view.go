@@ -17,6 +17,8 @@ type View struct {
 	Absent  int       // how many known nodes are outside it, but for forgotten ones
 	// Left is when each of those left it, or this node started.
 	Left []time.Duration
+	// Unmet is how many of them are of this node's site, and have not been seen since it started. UnmetAbove of those outrank it.
+	Unmet, UnmetAbove int
 	// BrokeAt is the last time that any link worked which a member has since lost. It dates a break.
 	BrokeAt time.Duration
 	// SlowJoin is how long a join takes over a very long path that a member's search has found, or 0.

@@ -35,10 +35,12 @@ const (
 	// joinDelay lets a view that is still growing settle.
 	joinDelay = 300 * time.Millisecond
 	// While a site has two keepers, the place of a third is held for this long:
-	// a restart is quicker than a new copy.
+	// a restart is quicker than a new copy. So is that of each node which may be starting with this one.
 	replaceDelay = 20 * time.Second
 	// fetchDelay keeps a node that was only needed for a moment from fetching the store.
 	fetchDelay = 700 * time.Millisecond
+	// relayDelay is how long a node with no copy only passes the feed on. New links soon take most such detours away.
+	relayDelay = 5 * time.Second
 	// A copy that is no longer wanted stays for leaveDelay, and a second more for
 	// each keysPerSecond of it: the larger it is, the dearer to get again.
 	leaveDelay    = 2 * time.Second
@@ -50,6 +52,8 @@ type Policy struct {
 	Role Role
 	// Outgrown says that the store is too large for the node, whatever its role.
 	Outgrown bool
+	// StartedAt is when the node's process did.
+	StartedAt time.Duration
 
 	chosen     bool          // by rank, in the last view
 	others     int           // keepers of the site in that view
@@ -57,6 +61,10 @@ type Policy struct {
 	awaitedAt  time.Duration // when that was last so
 	chosenAt   time.Duration
 	passedOver bool // it has been a cache in a settled view, so it would be a replacement
+	early      bool // it is chosen only for want of nodes that may still be opening their folders
+
+	relays     bool
+	relaysFrom time.Duration
 
 	wanted    bool
 	changedAt time.Duration
@@ -85,6 +93,7 @@ func (p *Policy) SetView(now time.Duration, v *view.View) {
 		return
 	}
 	chosen := p.Role == RoleAuto && (place < keepersPerSite || size <= smallSite)
+	p.early = place+v.UnmetAbove >= keepersPerSite && size+v.Unmet > smallSite
 	if chosen != p.chosen || p.chosenAt == 0 {
 		p.passedOver = chosen && p.chosenAt != 0 && now-p.chosenAt > leaveDelay
 		p.chosen, p.chosenAt = chosen, now
@@ -101,11 +110,20 @@ func (p *Policy) Step(now time.Duration, needed, whole, calm bool) {
 	if p.passedOver && (p.others >= keepersPerSite-1 || !calm) {
 		delay = replaceDelay
 	}
-	wanted := p.Role == RoleKeeper || p.chosen && (whole || p.wanted || now-p.chosenAt >= delay) || whole && p.chosenAt == 0
+	due := (p.wanted || now-p.chosenAt >= delay) && (!p.early || now-p.StartedAt >= replaceDelay)
+	wanted := p.Role == RoleKeeper || p.chosen && (whole || due) || whole && p.chosenAt == 0
 	wanted = needed || wanted && !p.Outgrown
 	if wanted != p.wanted || p.changedAt == 0 {
 		p.wanted, p.changedAt = wanted, now
 	}
+}
+
+// Relays notes whether others get the feed through the node, and reports that this is so, but too new to be worth a copy.
+func (p *Policy) Relays(now time.Duration, relays bool) (briefly bool) {
+	if relays != p.relays {
+		p.relays, p.relaysFrom = relays, now
+	}
+	return relays && now-p.relaysFrom < relayDelay
 }
 
 // Willing reports whether the node's role or rank would have it keep a copy, if it had the room.

@@ -242,7 +242,7 @@ func (n *Node) wireDataPath(now time.Duration) {
 	n.wireRetries()
 	n.holder = stock.Holder{Node: n.cfg.ID, Boot: n.boot, SendUp: n.sendUp, HasStock: func() bool { return n.replica.Store().HasStock() }}
 	n.surveyor = survey.Surveyor{ID: n.cfg.ID, Links: n.links, Own: n.ownReport}
-	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
+	n.keeping = keeping{policy: cache.Policy{Role: n.cfg.Role, StartedAt: now}, inFeed: n.whole() || n.cfg.Role == cache.RoleKeeper}
 }
 
 // Receive takes a packet, which has waited in the socket, and may overwrite it.

@@ -48,13 +48,22 @@ func (n *Node) whole() bool { return n.standing.Joined }
 
 func (n *Node) hasDuty() bool { return n.elector.Elected() == n.cfg.ID || !(member{n}).Sealed() }
 
+// hostLacksCopy reports that the island has only what it writes. Each node in the feed then serves its own apps.
+func (n *Node) hostLacksCopy() bool {
+	elected := n.view.Member(n.elector.Elected())
+	return elected != nil && elected.Standing < view.Owing
+}
+
 func (n *Node) stepRole(now time.Duration) {
 	k := &n.keeping
-	conduit := n.room.outgrown && n.feed.HasChildren() && !n.hasDuty()
-	k.policy.Step(now, n.hasDuty() || len(n.carries) > 0 && !n.room.outgrown || n.feed.HasChildren() && !conduit, n.whole(), n.health.Calm())
 	hasCopy := n.whole() || len(n.replica.Accepted()) > 0 || n.replica.TailLoad() > 0
-	k.inFeed, k.leaving, k.conduit = k.policy.Wanted() || hasCopy || conduit, false, conduit && !hasCopy
-	n.replica.Bypass(n.room.outgrown && !n.hasDuty() && n.front.Remote() && n.requester.Idle())
+	briefly := k.policy.Relays(now, n.feed.HasChildren()) && !hasCopy && !n.hostLacksCopy()
+	conduit := (n.room.outgrown && n.feed.HasChildren() || briefly) && !n.hasDuty()
+	k.policy.Step(now, n.hasDuty() || len(n.carries) > 0 && !n.room.outgrown || n.feed.HasChildren() && !conduit, n.whole(), n.health.Calm())
+	keeps := k.policy.Wanted() || hasCopy
+	k.inFeed, k.leaving, k.conduit = keeps || conduit, false, conduit && !keeps
+	n.replica.Decline(!keeps || n.room.outgrown && n.elector.Elected() != n.cfg.ID) // a host must catch up
+	n.replica.Bypass((n.room.outgrown && n.front.Remote() || briefly && k.conduit) && !n.hasDuty() && n.requester.Idle())
 	if hasCopy && !k.policy.Wanted() {
 		stats := n.replica.Store().Stats()
 		if k.leaving = k.policy.Leaving(now, stats.Keys+stats.Tombstones); k.leaving {
@@ -145,7 +154,7 @@ func (n *Node) source() cache.Source {
 		return own
 	case k.keeper != nil:
 		return cache.Source{Node: k.keeper.ID, Whole: true, Keeps: n.whole()}
-	case elected != nil && elected.Standing < view.Owing && k.inFeed:
+	case k.inFeed && n.hostLacksCopy():
 		return cache.Source{Node: n.cfg.ID}
 	}
 	return cache.Source{Node: n.route.parent}

@@ -49,7 +49,6 @@ func (n *Node) stepRoom() {
 	}
 	r.outgrown, n.keeping.policy.Outgrown = own.Outgrown, own.Outgrown
 	n.mesh.AnnounceRoom(own)
-	n.replica.Decline(own.Outgrown && n.elector.Elected() != n.cfg.ID) // a host must catch up
 	n.merger.Room = own.Memory
 	if r.gauge.RoomToSpool(size) {
 		n.replica.SpoolPast(merge.InMemory(own.Memory))

@@ -134,7 +134,7 @@ func (n *Node) announce(now time.Duration) {
 	n.mesh.AnnounceBid(n.bid(now))
 	n.mesh.AnnounceState(n.folderState())
 	n.noteService(now)
-	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.leaving || leaving)
+	n.mesh.AnnounceCache(!n.keeping.inFeed || n.keeping.conduit || n.keeping.leaving || leaving)
 	n.mesh.Announce(standing, n.replica.Healthy(), n.elector.Notice())
 }
 

@@ -79,9 +79,15 @@ func (p *replay) joinParcelsBefore(end uint64) error {
 	return nil
 }
 
+// A replay marks the store as the feed does. After a power cut, peers lack this node's last few
+// records, and their writes wait while it looks for those among its keys.
+const framesPerMark = 16
+
 // openFrame drops the guesses so far, since this frame's notes have the truth.
 func (p *replay) openFrame() {
-	p.frames++
+	if p.frames++; p.frames%framesPerMark == 1 {
+		p.store.Mark(p.held.Union(p.seen))
+	}
 	p.lastHasBatches = false
 	p.store.DiscardOrphans()
 }

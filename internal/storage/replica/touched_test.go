@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
 	"atoll/test/sim/memfs"
 )
@@ -29,6 +32,35 @@ func TestAListOfRecentKeysWaitsForNoImportAndMissesNoKey(t *testing.T) {
 		})
 		if err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestARestartedCopyFindsItsLastRecordsWithoutReadingEveryKey(t *testing.T) {
+	var h history
+	for i := range uint64(1000) {
+		builder := record.NewBuilder(frontier.Dot{Origin: 1, Seq: i + 1})
+		op := record.Op{Kind: record.Set, Key: fmt.Append(nil, "key", i)}
+		state, hidden, _ := record.State{}.Apply(op, record.Write{Dot: builder.Next(), Stamp: 1})
+		builder.Add(op.Key, state, hidden)
+		h = append(h, builder.Finish())
+	}
+	g := newRig(t, memfs.New(1), h, 0)
+	g.addAll(h[:500])
+	g.checkpointNow()
+	g.addAll(h[500:])
+	g = newRig(t, g.fs.Crash(), h, 0)
+	for _, lacked := range []int{3, 100, 500} {
+		have, before := h[:len(h)-lacked].records(), g.Store().Work().Read
+		peer := h.join(have)
+		for _, chunk := range g.build(have).Chunks {
+			if err := peer.Import(chunk); err != nil {
+				t.Fatal(err)
+			}
+		}
+		g.wantStore(peer, h.records())
+		if read := int(g.Store().Work().Read - before); read > lacked+framesPerMark {
+			t.Errorf("a parcel of %d records took the reading of %d keys", lacked, read)
 		}
 	}
 }

@@ -17,6 +17,7 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | `ATOLL.OUTCOME` got `TRYAGAIN` on a node that had just started alone | Fixed: it is `UNKNOWN`. An overloaded node can still refuse the question, which the manual now says. The Go client asks again. |
 | A take of a stock's last units got `TRYAGAIN` with no fault | Fixed. A repeat ahead of it had been given units that it then left unused (`TestATakeBehindARepeatIsNotRefused`). |
 | A keeper served through another for up to a minute after its disk had recovered | Fixed. That one came from storm 1424. |
+| One value was listed as a conflict, though its own island had replaced it 80 ms later | Open, in one run, with no script. A site behind 1 Mbit/s met a third one. From reading, its old copy had that value as a loser for so long that it kept it as an orphan. |
 | A node that was cut off alone answered `UNCERTAIN` for 4 s, after seconds of queue on its links | Open. The promise is 2 s. |
 | With 2 s of other traffic's queue, the host moved to another site and back, and its own site saved nothing for 7 to 17 s | Open. |
 | A site whose commands overfill its thin link saved almost nothing for up to 24 s after a further fault | Open. Many of its answers are `UNCERTAIN`. |

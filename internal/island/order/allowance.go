@@ -62,8 +62,8 @@ func (q *Requester) allot(now, roundTrip time.Duration) {
 	}
 	a.rate = towards(a.rate, float64(a.saved)/elapsed.Seconds(), smoothing)
 	took := max(roundTrip, time.Duration(q.answerTime))
-	if a.rate < usualRate || took < a.quickest {
-		a.quickest = took
+	if a.quickest = min(a.quickest, took); a.rate < usualRate { // so a slow disk counts, but not a flood's first moments
+		a.quickest = time.Duration(towards(float64(a.quickest), float64(took), forgetLimit))
 	}
 	granted := q.Credit.Granted()
 	needed := float64(q.openBytes-q.waiting.bytes) + a.rate*heldTarget.Seconds()

@@ -33,9 +33,10 @@ nodes had not converged 30 s after quiet. Now 92,000 to 119,000 are saved, and 6
 A host's new address behind the satellite (`backcountry`) had taken 4.3 to 6.0 s. A link now follows a peer that is sending from an address
 which answers, without a whole search: 1.9 to 3.7 s in 16 simulated runs with every node a keeper.
 
-## Still true
+## Since then
 Later floors undid some of this; [thin-links.md](thin-links.md) has the repair.
-Far sites lose out under overload, since near ones fill the feed that their answers wait in.
+The window that halved is gone. Each keeper sized it alone, so far sites lost out to near ones, which filled the feed that their answers waited in.
+Credit from the queues and [admission at the app's node](admission.md) replaced it. At five times capacity, each node of a chain of three sites now saves 441 to 448 writes a second.
 
 ## The standby's tail
 On two cores, proposals once starved the feed to the standby, its tail reached 64 MiB, and it reported a bad disk. It still withholds its

@@ -10,3 +10,50 @@ One machine of 32 cores leaves three open.
 3. Does `ocean` hold? `ocean-light` collapses on one machine, whose cores its 1,000 processes fill, so it says nothing of the design.
 
 The first two need twelve machines, a site each, and one for the clients of the site that loses power. The third needs thirty.
+
+## Method
+
+Virtual machines of 8 cores, a site each, with a 1500-byte MTU. Between machines there was a round trip of 24 ms and 2% loss, and inside a site neither.
+Each site's clients ran on its own machine, but for the first site's. Traffic goes through tunnels that use up to a core of each machine.
+Some machines lost a third to a half of their time to other tenants, so these waits are no benchmark.
+
+## Power cuts
+
+`district`'s 60 nodes on six machines took 10,000 writes and 20,000 reads a second. All six lost power three times, within 1.5 s of each other, and unsynced writes were dropped: in calm, in a split, and under a second into the merge.
+The first site was 10 ms from the rest, with no loss. **Every promise held,** in 2.5 million checked operations, and no folder was damaged. That is one run, at `2870311f`.
+
+## `tidewater`
+
+| Longest wait, s | `2870311f` |
+|---|---|
+| A split in halves; its heal | 3.48; 0.70 |
+| The site of host and standby loses power | 4.00 |
+| Its 46 nodes start together | **6.18** |
+| That site is cut off, 0.6 s after it took the duty back; it returns | 4.61; 0.67 |
+| The host is killed | 1.39 |
+| Writes over 5 s, of 4.5 million | 6 |
+
+Nothing was lost, and no answer was wrong. With processors to spare, heals meet their goal of 1 s. Splits do not, so I was wrong to put their waits down to the one machine alone.
+
+At the start, the site's keepers took 9 to 12 s to open their folders. Meanwhile ten caches made themselves keepers, and fetched whole copies.
+
+## `ocean`
+
+One run at `514fc4a7`, on thirty machines: 65 s at 60,000 writes a second, and then 65 s at 100,000, with ten reads for each. **It misses at both rates.**
+**Its answers were not checked:** the checker ran out of 32 GiB on the 5.5 GB of records, most of which are the final copies of 91 keepers. These figures are the generators' counts.
+
+| Time, s | What happens | Writes saved a second, thousands | Reads served |
+|---|---|---|---|
+| 0 to 26 | Calm, and a split | 58 | All but about 0.3% |
+| 26 to 52 | The merge | 20 to 27 | Nearly all |
+| 52 to 61 | The host is killed, in that merge | 0 | None |
+| 78 to 95 | Two islands, at the full rate, with a backlog | 84, then 129 | 94% |
+| 95 to 113 | Their merge | 16, then 48 | 43 to 65% |
+
+- The host's machine was 81 to 90% busy in the first merge, and over a third of its time was stolen. I did not trace whether the host's loop, its questions or credit then set the rate.
+- The dead host stayed in the view for 5 s. Of its neighbours all but two had dropped it after 3 s. Those two were on a machine that had 46% of its time stolen. [Failover still waits for the slowest hub](fan-out.md).
+- "A path cannot carry the feed" was logged about 45 times, mostly of starved machines and not of thin paths, and 21 keepers left the feed.
+- Loading 10 million keys took 333 s. The loader waits for the slowest keeper in each round. A keeper then takes 0.9 to 1.1 GB.
+- My first attempt gave the generators a start that had passed, so its faults hit an idle mesh. Each split and kill had a new epoch called in 1.2 to 1.3 s.
+
+`ocean-light` on one machine of 32 cores collapsed in one run: its 909 caches took 18 cores at only 5,000 writes a second. Two more runs ended early, as the generator ran out of file descriptors.

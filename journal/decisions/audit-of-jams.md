@@ -9,7 +9,7 @@ Replaying a collection against one writer's states was rejected on paper: it wou
 
 ## Findings
 
-Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five cores, which other work also used.
+Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five cores, which other work also used. After four trials, 27 runs on changing builds sent 20.6 million commands. None lost a saved write, counted one twice, took a session back or overdrew a stock. Eleven broke no check, and the rest are below.
 
 | Finding | What it was |
 |---|---|
@@ -31,11 +31,12 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | Caches that refused the final comparison | It read one hash and its conflicts in turn, 500 times, and a cache takes a round trip for each | It reads all values first |
 | A take that stayed `UNKNOWN` | It looked like one that a kill had cut off. That is documented | Excused for takes, for 15 s after their node was down |
 | No host, in one poll of each node | A change of standby, which took 26 ms | Excused if the polls on both sides show that change |
-| Reads that were old or refused 6.1 to 6.9 s after a heal | With no idle processor a merge gives way, for up to 19 s. The promise is 25 | Unchanged, so run it with cores to spare |
+| Reads that were old or refused about 6 to 7 s after a heal | With no idle processor a merge gives way, for up to 19 s. The promise is 25 | Unchanged, so run it with cores to spare |
 | Reads 2 to 4 s old, in four runs | The logs show that the sides met 1.5 to 2 s after the heal, after flapping or over a thin link. The audit allowed 1 s | Up to 2 s, while they name different hosts |
 | A late return of the best host, in two polls | The same: its 5 s of probation began 1.2 s after the heal | Unchanged |
 | A cut-off site missed a write from 4 s before its split | It had been behind a thin link. The audit took its keepers to hold all that they had served, by inference | A keeper counts only while it serves from its own copy |
-| Subscribers of an emptied node were disconnected in a jam | From reading, that is the documented end of one that has missed a freed delete. It was not confirmed | Unchanged, so jams of seeds 2 and 5 can fail `notify` |
+| Subscribers of a node with an old or empty disk were disconnected in a jam | In the one record that I read, each got `stale` and then the end, as after a missed delete that has been freed. That is documented. It began with the later builds, and I did not find why | Unchanged, so jams can fail `notify` |
+| One cache refused one read of the last comparison, in one later run | Probably the busy cores. It was not traced | Unchanged |
 | A missing event, 0.2 s after `fresh` | The write was saved while that subscriber had been told `stale` | Unchanged |
 
 The new excuses, with that for a refused question in a jam, need a second reader.

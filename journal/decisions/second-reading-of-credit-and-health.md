@@ -23,6 +23,7 @@ These verdicts are model-read, by a reader who wrote none of the changes. It cov
 | A swap to or from a satellite starts a wait's count anew; a burst's requests count towards a full link | Both are far narrower than the excuse that they replace in storms. Scripts gain them too, which is a little looser, and within the promise: 5 s for each fault, on a link with room. |
 | A transfer whose node died with no answer counts as uncertain | Sound. The new storm kills nodes, and an answered transfer counts as before. |
 | One version of a collection has one content for all types; a hash that a `SET` had seen is no longer its conflict | Stricter, and the row is still exact. |
+| `thin-dead-end-answers-no-write` takes its load from a library | Yes. The load and the limits are the same. |
 
 ## Flaky tests
 

@@ -127,6 +127,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Cheaper checkpoints, applying and logs](decisions/cheap-keepers.md)
 - [What ordering costs the host](decisions/cheap-host.md)
 - [One beat, sized by its events](decisions/beats.md)
+- [Cold passes: huge pages for a crowded cache, and what else is left](decisions/cold-passes.md)
 
 ### The test bench
 

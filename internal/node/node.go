@@ -128,9 +128,11 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	helpers.Go(func() { node.traffic.Run(ctx) })
 	helpers.Go(func() { l.watchAddresses(ctx, cfg) })
 	go l.watchRoom(ctx, cfg) // a hung disk must not hold up a stop
+	var pages enlarger
 	err = l.run(func(now time.Duration) {
 		srv.Changed(now)
 		tuner.step(now, l.pacer.LongJobs.Load() > 0, l.node.Store() != nil)
+		pages.step(now, l.rest.Resting())
 	})
 	if err != nil {
 		return err

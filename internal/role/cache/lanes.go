@@ -86,16 +86,17 @@ func (l *lanes) openElsewhere(source string) bool {
 	return false
 }
 
-// Holder is the other node at which this one's writes have stalled, given the round trip to the host. It stays so for half a write's time,
-// even if it is no longer the source. Retries come while the backlog is still there, and keepers that lag together say so a moment apart.
-func (f *Front) Holder(now, roundTrip time.Duration) string {
+// Holder is the other node at which this one's writes have stalled, given the round trip to the host. In an election all have.
+// It stays so for half a write's time, even if it is no longer the source.
+// Retries come while the backlog is still there, and keepers that lag together say so a moment apart.
+func (f *Front) Holder(now, roundTrip time.Duration, electing bool) string {
 	l := &f.lanes
 	if now >= l.heldUntil {
 		l.holder = ""
 	}
 	for i := 0; f.Remote() && i < len(l.present); i++ {
 		j := l.present[i]
-		if life := j.deadline - j.arrived; now-j.arrived > min(life/8+2*roundTrip, life/2) {
+		if life := j.deadline - j.arrived; electing || now-j.arrived > min(life/8+2*roundTrip, life/2) {
 			l.holder, l.heldUntil = f.source.Node, now+life/2
 			break
 		}

@@ -36,11 +36,15 @@ func TestTheKeeperOfAStalledWriteStaysItsHolderForTheRetry(t *testing.T) {
 	s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: []byte("k")}}, Deadline: s.now + 2400*time.Millisecond, Done: func(order.Outcome) {}})
 	expect := func(after, roundTrip time.Duration, want string) {
 		t.Helper()
-		if s.run(after); s.cache.Holder(s.now, roundTrip) != want {
+		if s.run(after); s.cache.Holder(s.now, roundTrip, false) != want {
 			t.Errorf("the holder is not %q", want)
 		}
 	}
 	expect(500*time.Millisecond, 400*time.Millisecond, "") // it is only on its way
+	if s.cache.Holder(s.now, 400*time.Millisecond, true) == "" {
+		t.Error("there is no holder in an election")
+	}
+	s.cache.lanes.heldUntil = 0
 	expect(0, 50*time.Millisecond, "first")
 	s.cache.from.Node = "second"
 	expect(time.Second, 0, "first")

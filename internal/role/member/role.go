@@ -134,7 +134,7 @@ func (n *Node) source() cache.Source {
 	if n.whole() && n.lease.CaughtUp() && !n.lease.Behind() && !n.lags() && n.replica.FillsGaps() {
 		return own
 	}
-	if holder := n.front.Holder(n.steppedAt, n.route.roundTrip); k.keeperStale || holder != k.holder {
+	if holder := n.front.Holder(n.steppedAt, n.route.roundTrip, !n.elector.Open()); k.keeperStale || holder != k.holder {
 		k.keeperStale, k.holder = false, holder
 		k.keeper = cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby, holder)
 	}

@@ -41,6 +41,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A host behind a thin link stopped the whole island](decisions/host-behind-a-thin-link.md)
 - [Waits that the guards added](decisions/short-waits.md)
 - [A backlog goes at the pace of its answers](decisions/draining-a-backlog.md)
+- [Writes go against credit from the queues on their way](decisions/credit.md)
 
 ### Reads
 

@@ -39,7 +39,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 	// file beforehand. No journal entry covers it.
 	dryRun := cmd.Flags().Bool("dry-run", false, "check the file, and write nothing; needs no node")
 	// Leaves room on a link for traffic that is not the mesh's; that gain was not measured. Off, since the mesh paces a load
-	// itself. Give it where other programs share a thin link. See the journal's entry on credit.
+	// itself. Give it where other programs share a thin link. See journal/decisions/credit.md.
 	rate := cmd.Flags().Uint("rate", 0, "write at most this many `keys` a second (default: the pace of the slowest site)")
 	var spool *bulk.Spool
 	clientCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {

@@ -1,5 +1,7 @@
 # A backlog goes at the pace of its answers
 
+[Credit](credit.md) has since replaced most of these rules.
+
 **Problem.** A split holds writes for 2.55 s, yet `tidewater`'s longest wait there was 4.2 to 6.4 s, with up to 36,000 uncertain answers.
 The [replay](after-a-stall.md) let held writes go at twice their speed, but any session with a new write skipped it, by a walk of all that waited. With pooled connections that was nearly every session, so everything left at once and in no order.
 

@@ -310,3 +310,10 @@ links:
 		return took > mergeLimit, fmt.Sprint("the nodes agreed after ", took)
 	})
 }
+
+// A storm has a fault beside a link of 1 Mbit/s that is not full.
+func TestOpenAWriteWaitsBesideAThinLinkWithRoom(t *testing.T) {
+	t.Parallel()
+	err := runSeed(284, (*storm).strains)
+	bench{t: t}.expectFailure(err != nil, "%v", err)
+}

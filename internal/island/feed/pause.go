@@ -28,6 +28,11 @@ func (f *Feed) Pause(now time.Duration, paused bool) {
 	}
 }
 
+// Paused reports whether the live feed to or from a neighbour is paused.
+func (f *Feed) Paused(peer string) bool {
+	return f.pause.paused && peer == f.parent || f.InTree(peer) && f.edge(peer).paused
+}
+
 // readPause takes a neighbour's word. The batches that wait for it would hold up the answers to its commands.
 func (f *Feed) readPause(e *edge, r *wire.Reader) {
 	p := pause{r.Bool(), r.Uint()}

@@ -13,8 +13,8 @@ func (n *Node) besideTree(peer string) bool {
 	for id := range n.feed.Neighbours {
 		if m := n.view.Member(id); m != nil && m.Site == source.Site {
 			next, _ := n.links.Peer(id)
-			// Links with like round trips most likely share one radio.
-			return old.Thin == next.Thin && 2*max(old.MinRTT, next.MinRTT) <= 3*min(old.MinRTT, next.MinRTT)
+			// Links with like round trips most likely share one radio. If a site serves across that, only the tree's link knows to give way.
+			return !n.feed.Paused(id) && old.Thin == next.Thin && 2*max(old.MinRTT, next.MinRTT) <= 3*min(old.MinRTT, next.MinRTT)
 		}
 	}
 	return false

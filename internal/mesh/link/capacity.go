@@ -30,7 +30,7 @@ func (c *congestion) learn(now time.Duration, r *reading, noise time.Duration, r
 	pushes := c.live.limited || c.backlog.limited
 	r.spills = r.spills && (pushes || r.offered > c.live.rate/4)
 	flat := c.plateau.note(*r, c.last, queued) && r.queue > target && now >= c.knownUntil
-	if r.spills || pushes && flat {
+	if r.spills && queued || pushes && flat {
 		c.filledAt = now
 	}
 	switch c.capacity = max(c.capacity, c.total); {

@@ -45,7 +45,7 @@ type congestion struct {
 
 	capacity    float64 // what the path carried when it was last full, or has carried since
 	knownUntil  time.Duration
-	filledAt    time.Duration // when more than delay last showed it full
+	filledAt    time.Duration // when more than delay or loss alone last showed it full
 	queuedUntil time.Duration // see waryPeriod
 	crampedAt   time.Duration // when there was last a long one
 	emptyAt     time.Duration // when there was last none

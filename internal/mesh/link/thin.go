@@ -110,6 +110,7 @@ func (e *Endpoint) Excuse(now time.Duration, peer string) {
 
 // Narrow reports that batches wait for a path between sites, which has just been found full at about the feed's rate or less.
 // That is known a second before the path is judged thin. Delay alone does not count, since a busy router or node makes that too.
+// Nor does loss alone: commands would fare no better in a fade, and the tree may soon go round it.
 func (e *Endpoint) Narrow(peer string) bool {
 	l := e.linkTo(peer)
 	if l == nil || !l.watch.far || l.out[Feed].unsent() == 0 || e.now < l.gauge.busyAt+settleTime {

@@ -24,6 +24,7 @@ type reach struct {
 	proofs          []proof // oldest first
 	lost            bool
 	behindAt        time.Duration // by the clock
+	forMost         bool          // so it stays on the feed, and its children would gain nothing by turning to it
 	narrowUntil     time.Duration
 }
 
@@ -51,6 +52,7 @@ type Route struct {
 func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Route) {
 	r := &f.reach
 	r.clock, r.provedAt = r.clock+min(now-r.provedAt, outOfReachAfter/5), now
+	r.forMost = route.ForMost
 	p := proof{at: r.clock, brought: r.brought, holds: holds}
 	if written := holds.Intersect(live); len(written) > 0 {
 		last := written[len(written)-1]
@@ -87,7 +89,7 @@ func (f *Feed) Proved(now time.Duration, holds, live frontier.Frontier, route Ro
 
 // tellNarrow keeps telling a child that the feed waits for a full link on its way.
 func (f *Feed) tellNarrow(now time.Duration, e *edge) {
-	if e.child && !e.paused && now-e.toldNarrowAt >= askBackoff && (f.reach.lost && f.parent != "" || f.narrowAbove(now) || f.Links.Narrow(e.peer)) {
+	if e.child && !e.paused && now-e.toldNarrowAt >= askBackoff && (f.reach.lost && f.parent != "" || f.narrowAbove(now) && !f.reach.forMost || f.Links.Narrow(e.peer)) {
 		e.toldNarrowAt = now
 		f.Links.Send(e.peer, link.Control, []byte{wire.KindNarrow})
 	}

@@ -493,7 +493,7 @@ func (f *Front) awaitShown(now time.Duration, j *job, partial bool) {
 		f.end(now, j, refusal(BelowFloor))
 		return
 	}
-	j.floor, f.parked = j.floor.Union(*f.seen.Load()), append(f.parked, j)
+	j.floor, f.parked, f.outdone = j.floor.Union(*f.seen.Load()), append(f.parked, j), true
 }
 
 // HoldWrites makes new writes wait, or lets them go again.

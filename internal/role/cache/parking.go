@@ -8,6 +8,7 @@ type parking struct {
 	parked     []*job
 	unparkAt   time.Duration
 	distrusted bool          // the source's last answer to a read was not fresh for this node
+	outdone    bool          // some have been read once already; see awaitShown
 	passable   bool          // some copy could pass the barrier, as of this Step
 	probeAt    time.Duration // when one more read may try a distrusted source
 }
@@ -30,12 +31,12 @@ func (f *Front) park(now time.Duration, j *job) bool {
 
 // unpark returns the reads to the queue when the stall ends, and now and then to refuse the overdue.
 func (f *Front) unpark(now time.Duration) {
-	if len(f.parked) == 0 || now < f.unparkAt && f.readsStalled(now) && !f.hopeless {
+	if len(f.parked) == 0 || now < f.unparkAt && (f.outdone || f.readsStalled(now)) && !f.hopeless {
 		return
 	}
 	f.unparkAt = now + scanPause(len(f.parked))
 	f.putFirst(f.parked)
-	f.parked = nil
+	f.parked, f.outdone = nil, false
 }
 
 // distrust takes back a read whose answer could not be used.

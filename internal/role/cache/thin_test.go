@@ -47,3 +47,18 @@ func TestReadsThatTimeOutOnAThinLinkShrinkTheRation(t *testing.T) {
 		t.Errorf("it is %+v", s.cache.keeper.ration)
 	}
 }
+
+func TestReadsThatAwaitWhatWasShownAreNotTriedInEveryStep(t *testing.T) {
+	s := newSite(t, DefaultMemory)
+	f := s.first
+	for range 2 {
+		f.waiting = nil
+		for range 100 {
+			f.awaitShown(s.now, &job{}, false)
+		}
+		f.unpark(s.now)
+	}
+	if len(f.parked) != 100 {
+		t.Error("they were tried again at once")
+	}
+}

@@ -39,6 +39,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [After a stall, whose writes go first](decisions/after-a-stall.md)
 - [What sets the tail of a write, and how the trade-offs were measured](decisions/write-tail.md)
 - [A host behind a thin link stopped the whole island](decisions/host-behind-a-thin-link.md)
+- [A site beyond the feed serves through the keeper above it](decisions/beyond-the-feed.md)
 - [Waits that the guards added](decisions/short-waits.md)
 - [A backlog goes at the pace of its answers](decisions/draining-a-backlog.md)
 - [Writes go against credit from the queues on their way](decisions/credit.md)

@@ -19,7 +19,9 @@
 - Moving the host back after the merge, with no incumbent. Its backlog had to cross the link first, and the island swung between two hosts.
 - Sending answers about keys in the idle class of the link changed nothing. Those waited since the route hopped between links of one radio: one that came up in the queue had looked like another, longer path.
 
-## Still open: the site's own writes
+## Left open then: the site's own writes
+
+[Beyond the feed](beyond-the-feed.md) has since closed this.
 
 They are ordered and saved, but only the feed carries answers, so apps get `UNCERTAIN` or `TRYAGAIN` (`test/cases/short-outage/thin-dead-end-answers-no-write`).
 

@@ -71,21 +71,28 @@ func machineMemory() uint64 {
 // stacks is the part of that which more threads may take.
 func usableMemory(machine uint64) (usable, stacks int64) {
 	least := uint64(math.MaxInt64)
-	// These limits count mappings that hold nothing, such as most of a thread's stack.
-	var all, data, other uint64
-	statm, _ := os.ReadFile("/proc/self/statm") // without it they are taken whole
-	_, _ = fmt.Sscan(string(statm), &all, &other, &other, &other, &other, &data)
-	mapped := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	metrics.Read(mapped)
-	for resource, pages := range map[int]uint64{unix.RLIMIT_AS: all, unix.RLIMIT_DATA: data} {
+	for _, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // it fails only for an unknown resource
-		taken := pages * uint64(os.Getpagesize())
-		taken -= min(taken, mapped[0].Value.Uint64())
-		least = min(least, limit.Cur-min(taken, limit.Cur))
+		if limit.Cur != unix.RLIM_INFINITY {
+			least = min(least, limit.Cur-min(takenBesideGo(resource), limit.Cur))
+		}
 	}
 	usable = int64(max(min(least, machine), 1<<20))
 	return usable, max(usable-(int64(least)-comingStacks()), 0)
+}
+
+// takenBesideGo is how much of a limit is gone. These limits count mappings that hold nothing, such as most of a thread's stack.
+func takenBesideGo(resource int) uint64 {
+	var pages, data, other uint64
+	statm, _ := os.ReadFile("/proc/self/statm") // without it they are taken whole
+	if _, _ = fmt.Sscan(string(statm), &pages, &other, &other, &other, &other, &data); resource == unix.RLIMIT_DATA {
+		pages = data
+	}
+	mapped := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
+	metrics.Read(mapped)
+	taken := pages * uint64(os.Getpagesize())
+	return taken - min(taken, mapped[0].Value.Uint64())
 }
 
 // comingStacks is what the threads that a merge starts will map. In a build with cgo, each has a whole stack of the C library's.

@@ -12,6 +12,7 @@ Two runs differ by a fifth. So the variants ran *in one run*, on six caches each
 ## What the profiles showed
 
 They are flat, and about as flat as before collections, credit, scripts and the rest. No part's share has grown by more than 2 points on a cache. On a keeper, applying batches went from 22 to 24%.
+The older build's totals were 16 to 19% lower in two pairs of runs for caches, and in one of two for keepers. That is what runs differ by, so an even rise is not ruled out.
 A cache's six seconds of a split cost about what six calm ones do. A pass takes some 230 µs, and much of that falls on the first touch of each function and structure.
 
 ## Each change by itself
@@ -25,6 +26,7 @@ A cache's milliseconds a second in calm, beside the unchanged caches of the same
 | The code and the whole heap, once, for 4 MiB more | 28.6 | 25.6 | |
 | **Code, constants, and the heap's pages that are half in use** | 24.8 | 23.2 | Yes |
 | The same, from an eighth in use, for 5 MiB more than that | 24.8 | 22.9 | |
+| A few keys in flight are compared, not listed; no look at `/proc` for limits that are not set. They were at most 1.2 and 0.4% of a profile, and were not measured apart | 30.1 | 29.9 | Yes, though that is within the noise |
 | A beat of 12 ms, not 8 | 27.8 | 25.2 | No: reads are already over their goal |
 | No write to the log of increments, as a bound | about 38.3 | 36.9 | No: it guards against a kill |
 | No long timers on connections, as a bound | about 38.3 | 37.7 | No: too little for a timer wheel |
@@ -41,6 +43,11 @@ Nine keepers with 2 million keys took 160 to 175 ms a second. With their heaps i
 One spent a second on 249 such pages, and had only 8 to 17 at any look, since Go gives back parts of them. The store would have to leave Go's heap first. The run could not show what the code's pages gain, since the control had them too.
 
 A keeper that serves caches spends 21% on applying, 12% on its log and other jobs, 11% in UDP calls, 7% on its caches' jobs, and 8% in Go's scheduler and monitor.
+
+## Caches on cores of their own
+
+One run moved all 30 caches to two of the six cores, and everything else to the other four, twice for 9 s. Caches went from 25.0 and 26.0 ms a second to 22.4 and 22.1. The host went from 355 and 393 to 336 and 350.
+That is the drill's placement, and no gain of the product. A fixed share could also starve one kind of node in a merge. The drill is unchanged.
 
 ## A wrong lead
 

@@ -165,13 +165,25 @@ func sameButForCount(a, b store.Part) bool {
 	return a == b
 }
 
-// awaitsFetch reports whether one of the keys is in the air. Most fetches land before the next begins, and so are never listed.
+func (f *fetch) asksFor(key []byte) bool {
+	return slices.ContainsFunc(f.read.Keys, func(asked []byte) bool { return string(asked) == string(key) })
+}
+
+// awaitsFetch reports whether one of the keys is in the air. Comparing a few costs less than listing them.
 func (c *conn) awaitsFetch(keys [][]byte) bool {
-	first := len(c.airborne)
+	const fewPairs = 32
+	first, unlisted := len(c.airborne), 0
 	for first > 0 && !c.airborne[first-1].listed {
 		first--
+		unlisted += len(c.airborne[first].read.Keys)
 	}
 	for _, f := range c.airborne[first:] {
+		if unlisted*len(keys) <= fewPairs {
+			if slices.ContainsFunc(keys, f.asksFor) {
+				return true
+			}
+			continue
+		}
 		if f.listed = true; c.fetching == nil {
 			c.fetching = map[uint64]*fetch{}
 		}

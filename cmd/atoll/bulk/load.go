@@ -130,6 +130,8 @@ func (s *Spool) batches(wanted func(backup.Record) bool, most, perSecond int, wi
 	return func(ctx context.Context, submit func([]backup.Record) error) error {
 		var batch []backup.Record
 		var size int
+		var last backup.Record
+		var follows bool // the batch goes on with a stream
 		due := time.Now()
 		if perSecond > 0 {
 			most = min(most, max(1, perSecond/10))
@@ -142,7 +144,7 @@ func (s *Spool) batches(wanted func(backup.Record) bool, most, perSecond int, wi
 				time.Sleep(time.Until(due))
 				due = time.Now().Add(time.Duration(len(batch)) * time.Second / time.Duration(perSecond))
 			}
-			if err := window.enter(ctx, size); err != nil {
+			if err := window.enter(ctx, size, follows); err != nil {
 				return err
 			}
 			full := batch
@@ -153,7 +155,10 @@ func (s *Spool) batches(wanted func(backup.Record) bool, most, perSecond int, wi
 			if !wanted(r) {
 				return nil
 			}
-			if batch, size = append(batch, r), size+sizeOf(r); len(batch) < most && size < window.batchBytes() {
+			if len(batch) == 0 {
+				follows = ofStream(r) && r.Key == last.Key
+			}
+			if batch, size, last = append(batch, r), size+sizeOf(r), r; len(batch) < most && size < window.batchBytes(follows) {
 				return nil
 			}
 			return flush()

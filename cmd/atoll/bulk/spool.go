@@ -24,6 +24,7 @@ type Spool struct {
 	stocked   bool // some is a stock
 	collected bool // some is a member's
 	users     []backup.Record
+	graphs    graphs
 	file      *os.File
 }
 
@@ -44,7 +45,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{file: file}
+	s := &Spool{file: file, graphs: graphs{}}
 	w, err := backup.NewWriter(file)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
@@ -53,6 +54,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 				return nil
 			}
 			s.add(r)
+			s.graphs.note(r)
 			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Shares != nil
 			s.collected = s.collected || r.Member.Type != ""
 			return w.Write(r)
@@ -75,7 +77,7 @@ func (s *Spool) read(each func(backup.Record) error) error {
 	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return backup.Read(s.file, each)
+	return backup.Read(s.file, s.graphs.weave(each))
 }
 
 // SpoolBackup checks a backup, and keeps its keys that have the prefix.

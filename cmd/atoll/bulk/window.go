@@ -29,15 +29,18 @@ const (
 func newWindow() *window { return &window{size: firstWindow, freed: make(chan struct{}, 1)} }
 
 // batchBytes is the size at which a batch is full. A small one holds up others' writes only briefly, but it must be large enough to count as bulk work.
-func (w *window) batchBytes() int {
+func (w *window) batchBytes(alone bool) int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if alone {
+		return min(w.size/2, batchBytes)
+	}
 	return max(w.size/loadsInFlight, min(w.size/2, order.BulkBytes))
 }
 
-// enter waits for room. A batch that is larger than the window goes alone. One goroutine may call it.
-func (w *window) enter(ctx context.Context, bytes int) error {
-	for !w.take(bytes) {
+// enter waits for room, or if the batch goes alone for all others to end. So does one that is larger than the window. One goroutine may call it.
+func (w *window) enter(ctx context.Context, bytes int, alone bool) error {
+	for !w.take(bytes, alone) {
 		select {
 		case <-w.freed:
 		case <-ctx.Done():
@@ -47,10 +50,10 @@ func (w *window) enter(ctx context.Context, bytes int) error {
 	return nil
 }
 
-func (w *window) take(bytes int) bool {
+func (w *window) take(bytes int, alone bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.inUse > 0 && w.inUse+bytes > w.size {
+	if w.inUse > 0 && (alone || w.inUse+bytes > w.size) {
 		return false
 	}
 	w.inUse += bytes

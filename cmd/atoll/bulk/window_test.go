@@ -19,7 +19,7 @@ func TestAWindowFitsItsLink(t *testing.T) {
 		var now, idleAt time.Duration
 		w, total := newWindow(), 0
 		for now < time.Minute {
-			for size := w.batchBytes(); len(open) < loadsInFlight && w.take(size); {
+			for size := w.batchBytes(false); len(open) < loadsInFlight && w.take(size, false); {
 				idleAt = max(idleAt, now) + time.Duration(size)*time.Second/time.Duration(link.bytesPerSecond)
 				open = append(open, batch{size, now, idleAt + link.roundTrip})
 			}

@@ -203,6 +203,14 @@ func number(text string) uint64 {
 // timeText has a fixed width, so that the later of two times wins a merge.
 func timeText(ms uint64) string { return ID{ms: ms}.name()[:timeDigits] }
 
+// StartOf gives the place of a row of the graph among the names of entries. It is "" for any other row.
+func StartOf(name string) string {
+	if kind, start, _ := strings.Cut(name, " "); kind+" " == runRow || kind+" " == lateRow {
+		return named(start).name()
+	}
+	return ""
+}
+
 // Loaded gives the value with which a row from a backup or an export is saved, or else what is wrong with it.
 func Loaded(name string, value []byte) (_ []byte, problem string) {
 	kind, _, _ := strings.Cut(name, " ")

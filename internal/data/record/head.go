@@ -219,7 +219,26 @@ func (s State) Rewritten(dot frontier.Dot) (next State, hidden []Sibling) {
 	}
 	s.touch(&same)
 	s.passOn(&same, nil)
-	return State{mergeContexts(nil, s.context, []frontier.Dot{dot}), []Sibling{same}}, s.Losing()
+	kept := s.only(func(a *Sibling) bool { return a.base.compare(&same.base) == 0 && !a.life.did(ended) })
+	if same.base.kind != TypeString || !kept.outlasts(dot) || kept.winner().increments() != same.increments() {
+		return s.leaving(dot, same), s.Losing()
+	}
+	step := same.ending(timer{}) // it has no value, and so none to lose
+	step.life = same.life.after(ended)
+	return s.leaving(dot, append([]Sibling{step}, kept.siblings...)...), s.Losing()
+}
+
+// outlasts reports whether the record at dot can leave all the siblings of s as they are: it must replace those of its own log.
+// A chore does so if it can. A copy would be a conflict of any write that has replaced the original, and is still on its way.
+func (s State) outlasts(dot frontier.Dot) bool {
+	return s.Written() && !slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin })
+}
+
+// leaving is the record at dot that replaces all of s but some siblings. It shares no memory with them.
+func (s State) leaving(dot frontier.Dot, siblings ...Sibling) State {
+	next := State{mergeContexts(nil, s.context, []frontier.Dot{dot}), siblings}.Clone()
+	slices.SortFunc(next.siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
+	return next
 }
 
 // begin makes a head of a new base.

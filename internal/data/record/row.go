@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
 
@@ -188,14 +187,16 @@ func (h *Head) Awaits(t Type, row State) bool {
 // The result shares no memory with the row.
 func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	shown := h.Shown(t, row)
-	hidden = shown.Losing()
 	for _, a := range h.Lost(t, row) {
 		hidden = append(hidden, a.losing(&base{dot: w.Dot, stamp: w.Stamp}, lapsed))
+	}
+	if shown.outlasts(w.Dot) {
+		return row.leaving(w.Dot, shown.siblings...), hidden
 	}
 	kept := *shown.winner()
 	if !shown.Written() {
 		kept = row.winner().ending(timer{origin: w.Dot.Origin, deadline: forever})
 	}
 	kept.Dot, kept.Stamp = w.Dot, row.Stamp()
-	return State{mergeContexts(nil, row.context, []frontier.Dot{w.Dot}), []Sibling{kept.Clone()}}, hidden
+	return row.leaving(w.Dot, kept), append(shown.Losing(), hidden...)
 }

@@ -130,7 +130,10 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 				members = contents(t, s.store)
 			case 2:
 				if ops := new(store.Tidier).Next(s.store, 100, true); ops != nil {
-					batches = append(batches, s.do(ops...))
+					listed := s.losers(0)
+					if batches = append(batches, s.do(ops...)); s.losers(0) != listed && !record.Due(before.Deadline(), stamp) {
+						t.Fatalf("seed %d, step %d: archiving has changed the conflicts from %q to %q", seed, n, listed, s.losers(0))
+					}
 				}
 			default:
 				ops := randomWrite(r, types, fmt.Sprint(100*n))

@@ -127,7 +127,7 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 	}
 	if record.IsRow(key) {
 		i.underHead(key, n)
-	} else if s.membersIn(n, key).suspected() {
+	} else if s.suspectFrom(n, key, "") != nil {
 		i.members = new(memberConflicts)
 	}
 	i.Shares = i.State.UnitsBySite()

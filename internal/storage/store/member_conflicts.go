@@ -53,17 +53,41 @@ func (i *Inspection) beginMember() bool {
 			i.Err = ErrNoSnapshot
 		}
 	}
-	m.row = nil
-	if all := s.membersIn(snapshot, i.key); all.suspected() {
-		for key := range all.suspects.From(m.next) {
-			m.row, m.next = []byte(key), key+"\x00"
-			break
-		}
-	}
+	m.row = s.suspectFrom(snapshot, i.key, m.next)
 	if stripe.RUnlock(); m.row != nil {
+		m.next = string(m.row) + "\x00"
 		m.current = s.BeginInspection(m.row, Part{Count: i.part.Count, Snapshot: i.part.Snapshot, Now: i.part.Now})
 	}
 	return m.row != nil
+}
+
+// suspectFrom is the least row of a key that may have conflicts, from one on, or else nil.
+func (s *Store) suspectFrom(snapshot int, key []byte, from string) (least []byte) {
+	m := s.membersIn(snapshot, key)
+	if m == nil || m.extras == nil {
+		return nil
+	}
+	for row := range m.suspects.From(from) {
+		least = []byte(row)
+		break
+	}
+	if !m.head.Contested && !s.history.mayList(key) {
+		return least
+	}
+	// Its hidden rows may have lost with their head, and wait to be archived.
+	t, name := record.TypeString, []byte(nil)
+	if from != "" {
+		t, _, name = record.SplitRowKey([]byte(from))
+	}
+	for ; t < record.Types; t, name = t+1, nil {
+		for name := range m.hidden[t].From(string(name)) {
+			if row := record.AppendRowKey(nil, t, key, name); least == nil || string(row) < string(least) {
+				return row
+			}
+			return least
+		}
+	}
+	return least
 }
 
 func (i *Inspection) addMember(row *Inspection) {

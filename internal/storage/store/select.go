@@ -151,8 +151,11 @@ func (t *snapshots) saveMembers(m *members) {
 		return
 	}
 	newest, saved := t.list[len(t.list)-1], &members{head: m.head, shown: *m.shown.Clone()}
-	if m.suspected() {
+	if m.extras != nil {
 		saved.more().suspects = *m.suspects.Clone()
+		for t := range m.hidden {
+			saved.hidden[t] = *m.hidden[t].Clone()
+		}
 	}
 	newest.members[m.key], newest.bytes = saved, newest.bytes+membersBytes
 }

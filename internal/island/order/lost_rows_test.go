@@ -1,0 +1,84 @@
+package order
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
+)
+
+// play runs steps such as "b HSET f 1", "a meets b" and "a tidies" on three sites, and gives site a.
+func play(story string) *site {
+	stamp := int64(1000)
+	sites := map[string]*site{"a": newSite(1, &stamp), "b": newSite(2, &stamp), "c": newSite(3, &stamp)}
+	for step := range strings.SplitSeq(story, ";") {
+		words := strings.Fields(step)
+		switch s, last := sites[words[0]], words[len(words)-1]; words[1] {
+		case "meets":
+			s.merge(sites[last])
+		case "tidies":
+			s.tidyRows()
+		case "HSET":
+			s.do(record.OpenOp(record.TypeHash, mergedKey, 1), record.Op{Key: record.AppendRowKey(nil, record.TypeHash, mergedKey, words[2]), Value: []byte(last)})
+		case "SET":
+			s.do(record.Op{Key: mergedKey, Value: []byte(last)})
+		case "INCR":
+			s.do(record.Op{Kind: record.Incr, Key: mergedKey, Delta: 1})
+		case "DEL":
+			s.do(record.Op{Kind: record.Del, Key: mergedKey})
+		}
+	}
+	return sites["a"]
+}
+
+func (s *site) tidyRows() { s.do(new(store.Tidier).Next(s.store, 100, true)...) }
+
+func (s *site) losers(snapshot uint64) string {
+	i := s.store.BeginInspection(mergedKey, store.Part{Snapshot: snapshot})
+	for !i.Turn() {
+	}
+	var values []string
+	for _, c := range i.Conflicts {
+		values = append(values, string(c.Value))
+	}
+	slices.Sort(values)
+	return strings.Join(values, " ")
+}
+
+func TestALostCollectionIsListedBeforeItIsArchived(t *testing.T) {
+	for _, story := range []string{
+		"a HSET f 1; a HSET g 2; b SET text; a meets b",
+		"a HSET f 1; a HSET g 2; b SET text; a meets b; a SET later",
+		"a HSET e 0; b meets a; a DEL; b HSET f 1; b HSET g 2; a meets b",
+	} {
+		s := play(story)
+		before, backup := s.losers(0), s.store.BeginInspection(mergedKey, store.Part{Take: true}).Snapshot
+		if s.tidyRows(); before != "1 2" || s.losers(backup) != before || s.losers(0) != before {
+			t.Errorf("%s: the conflicts are %q, in a backup %q, and once archived %q", story, before, s.losers(backup), s.losers(0))
+		}
+	}
+}
+
+func TestArchivingBetweenThePiecesOfAMergeChangesNoConflict(t *testing.T) {
+	for story, want := range map[string]string{
+		"a HSET f 1; b SET 2; a meets b; a tidies; b SET 3; a meets b":                                     "1",
+		"a HSET f 1; b SET 2; b INCR; a meets b; a tidies; c meets b; c DEL; a meets c":                    "1",
+		"a HSET f 1; b SET 2; b INCR; a meets b; a tidies; c SET 9; a meets c":                             "1 3",
+		"a HSET f 0; b meets a; a HSET f 1; b DEL; b HSET f 2; a meets b; a tidies; b HSET f 3; a meets b": "1",
+		"a HSET f 0; b meets a; a HSET f 1; b DEL; b HSET f 2; a meets b; a tidies; b DEL; a meets b":      "1",
+		"a HSET f 0; b meets a; a HSET f 1; b DEL; b HSET f 2; a meets b; a tidies; c HSET f 9; a meets c": "1 2",
+	} {
+		if got := play(story).losers(0); got != want {
+			t.Errorf("%s: the conflicts are %q, want %q", story, got, want)
+		}
+	}
+}
+
+// Site b has replaced the 2 that it got from a. Before a hears of that, it archives what c has lost to the 2.
+func TestOpenAReplacedValueIsListedAfterItsOwnIslandHasArchivedARival(t *testing.T) {
+	if got := play("c HSET f 1; a SET 2; b meets a; b SET 3; a meets c; a tidies; a meets b").losers(0); got != "1 2" {
+		t.Errorf(`the conflicts are %q: if they are "1", this bug is mended, so take it off the known issues`, got)
+	}
+}

@@ -57,7 +57,7 @@ func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
 		run(n, 200*time.Millisecond, (*worker).persistImpatiently)
 	}
 	for n := range m.nodes {
-		run(n, 500*time.Millisecond, (*worker).transact)
+		run(n, 250*time.Millisecond, (*worker).transact)
 		run(n, 100*time.Millisecond, (*worker).expire)
 		run(n, 200*time.Millisecond, (*worker).trade)
 		run(n, 200*time.Millisecond, (*worker).collect)

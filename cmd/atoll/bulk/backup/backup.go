@@ -162,7 +162,7 @@ func readVersion(in *bufio.Reader) error {
 	number, ok := strings.CutPrefix(string(line), magic)
 	switch got, err := strconv.Atoi(strings.TrimSuffix(number, "\n")); {
 	case !ok:
-		return errors.New(`this is not a file from "atoll backup"; for CSV or JSON Lines, use "atoll import"`)
+		return errors.New(`this is not a file from "atoll backup"; for CSV or JSON Lines, use "atoll import", and for a carried file "atoll carry in"`)
 	case err != nil:
 		return ErrDamaged
 	case got < oldestVersion || got > version:

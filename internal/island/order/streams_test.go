@@ -231,8 +231,41 @@ func TestEveryReaderGetsEveryEntryOfAStream(t *testing.T) {
 				t.Fatalf("seed %d: %s was not delivered, or is acknowledged and still pending: %v", seed, id, pending)
 			}
 		}
+		sameOnceRestored(t, seed, sites[0])
 		if !forgets { // a floor promises an order
 			sameInAnyOrder(t, seed, sites[0])
+		}
+	}
+}
+
+// sameOnceRestored loads a stream row by row, in the order of a restore, while the host tends it, an app adds to it and another reads.
+func sameOnceRestored(t *testing.T, seed uint64, from logSite) {
+	r, s := rand.New(rand.NewPCG(seed, 2)), newLogSites(4)[3]
+	index, head, _ := from.store.Members(mergedKey)
+	during, after := follower{got: map[string]int{}}, follower{got: map[string]int{}}
+	*s.stamp = *from.stamp + 1000
+	place := func(name string) string { return cmp.Or(stream.StartOf(name), name) }
+	for n, name := range slices.SortedFunc(maps.Keys(maps.Collect(index.From(""))), func(a, b string) int { return strings.Compare(place(a), place(b)) }) {
+		row := record.AppendRowKey(nil, record.TypeStream, mergedKey, name)
+		value, _ := head.Shown(record.TypeStream, from.store.State(row)).Value(nil)
+		value, _ = stream.Loaded(name, value)
+		s.do(record.OpenOp(record.TypeStream, mergedKey, 1), record.Op{Kind: record.Fill, Key: row, Value: value})
+		switch r.IntN(12) {
+		case 0, 1:
+			s.tidy()
+		case 2, 3:
+			during.read(s, 0)
+		case 4:
+			s.write("XADD k * n new%d", n)
+		}
+	}
+	s.tidy()
+	for _, f := range []*follower{&during, &after} {
+		f.read(s, 0)
+		for id, value := range s.entries() {
+			if f.got[value] != 1 {
+				t.Fatalf("seed %d: a reader of the restored stream got %s %d times", seed, id, f.got[value])
+			}
 		}
 	}
 }

@@ -74,6 +74,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Hashes, sets and sorted sets: rows under a head](decisions/collections.md)
 - [Streams: an ID that stands for a set](decisions/streams.md)
 - [What a second reader found in collections and scripts](decisions/testing-the-types.md)
+- [What a new tester found in streams, carrying and lost collections](decisions/testing-streams-and-carrying.md)
 
 ### Sessions and retries
 

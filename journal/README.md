@@ -98,6 +98,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Files taken from a running node](decisions/lost-files.md)
 - [A spare `meta`, several faults in a checkpoint, and copied folders](decisions/spare-meta-and-several-faults.md)
 - [A keeper's start](decisions/start-time.md)
+- [A site that starts after a power cut](decisions/site-start.md)
 - [A backup is made and restored by a client](decisions/backups.md)
 
 ### Ports and clients

@@ -40,12 +40,12 @@ So I used the full load on 144 simulated nodes with pooled connections and 15 co
 | Rules 1 and 2 | 4.66, 4.58 | 6,373, 7,338 |
 | Rule 3 | 4.56, 4.47 | 6,322, 7,301 |
 | A backlog starts at twice its rate, not once | 4.63, 4.32, 4.49, 4.52 | 6,193 to 7,537 |
-| Rule 4 | 4.55, 4.54, 4.34, 4.36 | 5,090 to 5,571 |
+| Rule 4, which was taken back | 4.55, 4.54, 4.34, 4.36 | 5,090 to 5,571 |
 
 1. **A cache stays with the keeper that has its stalled writes.** After a move, a connection's next write waited for all of those, and only then began its own trip. Alone, on a less busy machine, the split went from 4.04–4.22 to 3.89–4.01 s.
 2. **A retry keeps the age of its first try.** The table of failures was aged by deadlines, so one refusal of a young write emptied it, and the oldest writes of all went last. Alone this gained only 0.05 s, since compare-and-sets stayed slow.
 3. **Most of a stall's backlog stays at the keeper.** No gauge sees a busy node's queues, so they took all of it, and nothing could pass there.
-4. **A keeper stops one round trip after an answer is due,** and not after a second answer's time. Calm waits did not change.
+4. **A keeper stops one round trip after an answer is due,** and not after a second answer's time. Calm waits did not change (`0667b2ea`). But plain writes then waited for a host's long scripts, and a gap before a satellite in a thin chain cost 6.0 s. Three tests caught that, and I reverted it.
 
 With free processors the wait is now 3.10 s. **The goal of 3 s is missed.** Reads come back only 2.9 s after the split, so a compare-and-set cannot begin sooner. On a full machine its read and its write then take 0.3 to 0.6 s each, behind its connection's other commands.
 

@@ -99,10 +99,8 @@ func (q *Requester) send(now time.Duration, route Route) (next time.Duration) {
 	return next
 }
 
-// patience is how long an answer may take before it is overdue. A lost packet costs one more round trip, however slow the nodes are.
-func (q *Requester) patience() time.Duration {
-	return time.Duration(q.answerTime) + q.roundTrip + leastPatience
-}
+// patience is how long an answer may take before it is overdue.
+func (q *Requester) patience() time.Duration { return 2*time.Duration(q.answerTime) + leastPatience }
 
 // onTheirWay is the calls that no answer has passed. Earlier ones that are still open wait at the host for a key's state.
 func (s *series) onTheirWay() []*call { return s.calls[max(s.taken+1, s.first)-s.first:] }

@@ -26,7 +26,9 @@ Real processes on 4 cores of a busy machine, which the drill called the limit in
 | Best node rejoins | 12.5 s, 25,221, 14.4% | 2.9, 2.6, 3.1 s; its split took 3.3 to 3.5 | 74, 75, 86, with the split's | 0.03, 0.06, 0.2% |
 | Way round | Kept every promise | 1.8, 3.2, 2.6 s | 0, 1, 0 | under 0.01% |
 
-All nine kept every promise. Other shapes, each on the build of its moment:
+All nine kept every promise. So did nine more after the last changes to when a keeper leaves the feed: 2.3, 1.6 and 2.3 s; 2.7, 4.8 and 3.1 s; and 2.9, 3.0 and 4.5 s.
+
+Other shapes, each on the build of its moment:
 
 | Shape | Longest wait |
 |---|---|

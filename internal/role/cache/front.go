@@ -330,11 +330,12 @@ func (f *Front) setSource(source Source) {
 
 // dispatch reports whether j has left the queue.
 func (f *Front) dispatch(now time.Duration, j *job) bool {
-	blocked := j.ops != nil && (f.holdWrites || f.lanes.hold(j, f.source.Node))
+	circled := j.ops != nil && f.lanes.circled(j, f.source.Node)
+	blocked := j.ops != nil && !circled && (f.holdWrites || f.lanes.hold(j, f.source.Node))
 	switch {
 	case f.hopeless:
 		f.end(now, j, refusal(order.Alone))
-	case now >= j.deadline && j.ops != nil:
+	case circled, now >= j.deadline && j.ops != nil:
 		f.end(now, j, refusal(order.NoHost))
 	case now >= j.deadline && (j.errand != nil || j.putOff):
 		f.end(now, j, refusal(Busy))

@@ -20,6 +20,7 @@ type lanes struct {
 type openWrites struct {
 	at    string
 	count int
+	hops  byte // the fewest that any had made
 }
 
 func (l *lanes) begin(j *job) { j.place, l.present = len(l.present), append(l.present, j) }
@@ -33,7 +34,7 @@ func (l *lanes) end(j *job) {
 	}
 	for lane := range order.Lanes(j.from, j.ops) {
 		if open := l.earlier[lane]; open.count > 1 {
-			l.earlier[lane] = openWrites{open.at, open.count - 1}
+			l.earlier[lane] = openWrites{open.at, open.count - 1, open.hops}
 		} else {
 			delete(l.earlier, lane)
 		}
@@ -50,10 +51,27 @@ func (l *lanes) leave(source string) {
 			l.earlier = map[order.Lane]openWrites{}
 		}
 		for lane := range order.Lanes(j.from, j.ops) {
-			l.earlier[lane] = openWrites{source, l.earlier[lane].count + 1}
+			open, ok := l.earlier[lane]
+			if !ok {
+				open.hops = j.hops
+			}
+			l.earlier[lane] = openWrites{source, open.count + 1, min(open.hops, j.hops)}
 		}
 	}
 	l.present = nil
+}
+
+// circled reports whether j has come back by way of a former source, as it can while views differ. It would wait for its own answer.
+func (l *lanes) circled(j *job, source string) bool {
+	if l.earlier == nil {
+		return false
+	}
+	for lane := range order.Lanes(j.from, j.ops) {
+		if open, ok := l.earlier[lane]; !ok || open.at == source || j.hops < open.hops+2 {
+			return false
+		}
+	}
+	return true
 }
 
 // hold reports whether j must wait for another node than source. The rest of its lanes then wait for j.

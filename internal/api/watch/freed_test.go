@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,5 +53,75 @@ func TestOnlyAWatcherThatHasMissedAFreedDeleteIsEnded(t *testing.T) {
 	}
 	if got := last(quick); got == Ended {
 		t.Error("a watcher that had kept up was ended")
+	}
+}
+
+// onAnOldDisk is a node that cannot read yet, and has seen nothing of a delete that its keeper has freed.
+func onAnOldDisk() (*keeper, *Hub) {
+	k, hub := newKeeper(128 << 10)
+	k.write(record.Op{Key: []byte("k")})
+	k.write(record.Op{Kind: record.Del, Key: []byte("k")})
+	k.free("k")
+	k.lacks, k.due, k.delay = frontier.Of(frontier.Range{Origin: 1, First: 2, Last: 1000}), k.held, time.Hour
+	return k, hub
+}
+
+func subscribeToAll(hub *Hub) *Watcher {
+	w := hub.Notices(func() {})
+	w.Want(glob.NewSet("*"))
+	return w
+}
+
+// heardBy gives the keys of a subscriber's notices, and the kind of its last update.
+func heardBy(w *Watcher) (keys []string, last Kind) {
+	for u := w.Next(); u != nil; u = w.Next() {
+		if last = u.Kind; last == Changed {
+			keys = append(keys, string(u.Key))
+		}
+	}
+	return keys, last
+}
+
+func TestADeleteFromBeforeASubscriptionDoesNotEndIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(k *keeper)
+		want      Kind
+	}{
+		"nothing else":        {func(*keeper) {}, Fresh},
+		"reads could miss it": {func(k *keeper) { k.due = nil }, Ended},
+		"a later one": {func(k *keeper) {
+			k.write(record.Op{Kind: record.Del, Key: []byte("new")})
+			k.free("new")
+		}, Ended},
+	} {
+		k, hub := onAnOldDisk()
+		w := subscribeToAll(hub)
+		k.run(2 * time.Second)
+		k.write(record.Op{Key: []byte("new")})
+		c.meanwhile(k)
+		k.run(2 * time.Second)
+		k.due, k.delay = k.held, 0
+		k.run(2 * time.Second)
+		if keys, last := heardBy(w); last != c.want || last == Fresh && !slices.Equal(keys, []string{"new"}) {
+			t.Errorf("%s: it heard of %q, and its last update is of kind %d", name, keys, last)
+		}
+	}
+}
+
+func TestASubscriberIsNotEndedForWhatAnEarlierOneMissed(t *testing.T) {
+	k, hub := onAnOldDisk()
+	k.due = nil
+	first := subscribeToAll(hub)
+	k.run(2 * time.Second)
+	k.delay = 100 * time.Millisecond
+	second := subscribeToAll(hub)
+	k.run(2 * time.Second)
+	k.write(record.Op{Key: []byte("new")})
+	k.run(time.Second)
+	if _, last := heardBy(first); last != Ended {
+		t.Errorf("the first one's last update is of kind %d", last)
+	}
+	if keys, last := heardBy(second); last == Ended || !slices.Equal(keys, []string{"new"}) {
+		t.Errorf("the second heard of %q, and its last update is of kind %d", keys, last)
 	}
 }

@@ -73,6 +73,7 @@ type Hub struct {
 
 	at        store.Position
 	have      frontier.Frontier // every state within it has been handed out
+	past      frontier.Frontier // until it first catches up: what every read since its start had to reflect
 	goals     []goal            // oldest first; none once the hub has caught up
 	doneTo    time.Duration     // so has every change from before this
 	poll      *poll             // in flight
@@ -167,7 +168,7 @@ func (h *Hub) startPoll(now time.Duration) {
 		h.reindex()
 	}
 	if len(h.watchers) == 0 {
-		h.at, h.have, h.goals, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil, nil
+		h.at, h.have, h.past, h.goals, h.poll, h.joining, h.stale = store.Position{}, nil, nil, nil, nil, nil, nil
 		return
 	}
 	p := &poll{began: now, deadline: now + pollLimit, seen: h.node.Seen()}
@@ -210,6 +211,10 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 	// A keeper refuses a little before the deadline. Any sooner, and waiting is no use.
 	joins, held := h.poll.joins, now >= h.poll.deadline-heartbeat && now < h.servedAt+lagLimit-heartbeat
 	p := h.poll
+	// A node on an old disk has seen little. What was deleted before its watchers came is no loss to them.
+	if a.Refusal == "" && a.Page.Gone && !h.have.Covers(h.past) {
+		h.have, a, held = h.have.Union(h.past), cache.Answer{Refusal: "this node is catching up"}, false
+	}
 	if h.poll, h.refused = nil, a.Refusal != ""; !h.refused {
 		if h.noteServed(now, p, a.Page); a.Page.At.Log != h.at.Log && h.at != (store.Position{}) {
 			h.gapAt = now
@@ -217,13 +222,18 @@ func (h *Hub) polled(now time.Duration, a cache.Answer) {
 				w.tellOfGap()
 			}
 		}
-		for i := 0; a.Page.Gone && i < len(h.watchers); i++ {
-			h.watchers[i].lose()
+		if a.Page.Gone {
+			for _, w := range h.watchers {
+				w.lose()
+			}
+			h.have = a.Page.Held // those that are left begin here
 		}
 		h.handOut(a.Page)
 		h.advance(now, a.Page)
 	} else if h.pollAt = now + retryPause; h.at == (store.Position{}) {
-		h.at, h.have, h.doneTo = store.Nowhere, h.node.Seen(), now // so that nothing from now on is missed
+		h.at, h.have, h.past, h.doneTo = store.Nowhere, h.node.Seen(), a.Due, now // so that nothing from now on is missed
+	} else {
+		h.past = h.past.Intersect(a.Due)
 	}
 	// What a poll brings is from before its joins, and all later polls cover them.
 	for _, j := range joins {
@@ -256,6 +266,7 @@ func (h *Hub) tellStale(reason string) {
 func (h *Hub) advance(now time.Duration, page *cache.Page) {
 	if !page.More {
 		h.at, h.have, h.doneTo, h.goals, h.pollAt = page.At, page.Held, now, nil, max(h.pollAt, now+pollPause)
+		h.past = nil
 		return
 	}
 	if !page.At.SameLog(h.at) { // the goals were places in another log

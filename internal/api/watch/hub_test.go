@@ -22,6 +22,8 @@ type keeper struct {
 	store *store.Store
 	held  frontier.Frontier
 	shown frontier.Frontier // by other means
+	lacks frontier.Frontier // the node itself, which has started on an old disk
+	due   frontier.Frontier
 	now   time.Duration
 	plans map[time.Duration][]func()
 	delay time.Duration // of a read
@@ -37,7 +39,7 @@ func newKeeper(room int64) (*keeper, *Hub) {
 }
 
 func (k *keeper) Now() time.Duration      { return k.now }
-func (k *keeper) Seen() frontier.Frontier { return k.held.Union(k.shown) }
+func (k *keeper) Seen() frontier.Frontier { return k.held.Union(k.shown).Minus(k.lacks) }
 
 func (k *keeper) Read(r *cache.Read) {
 	k.mostAsked = max(k.mostAsked, len(strings.Join(r.Query.Match.Patterns(), "")))
@@ -46,7 +48,7 @@ func (k *keeper) Read(r *cache.Read) {
 		delay += k.pageDelay
 	}
 	if k.now+delay > r.Deadline {
-		k.after(r.Deadline-k.now, func() { r.Done(cache.Answer{Refusal: "out of time"}) })
+		k.after(r.Deadline-k.now, func() { r.Done(cache.Answer{Refusal: "out of time", Due: k.due}) })
 		return
 	}
 	k.after(delay, func() {

@@ -20,6 +20,9 @@ func (b *Barrier) Step(now time.Duration) {
 // Due is what may have been saved over MaxAge ago. What a keeper lacks of that is a debt, which it keeps across a restart.
 func (b *Barrier) Due() frontier.Frontier { return b.due }
 
+// Required is the part of Due that every read must reflect now.
+func (b *Barrier) Required() frontier.Frontier { return b.due.Minus(b.waived) }
+
 // DueSoon is Due, with the young records that are in reach.
 func (b *Barrier) DueSoon() frontier.Frontier { return b.due.Union(b.Owed(nil)) }
 

@@ -125,6 +125,9 @@ func (f *Front) end(now time.Duration, j *job, res result) {
 		if j.read.Peek {
 			a.Age = now - f.freshAt(j)
 		}
+		if j.query != nil && a.Refusal != "" {
+			a.Due = f.Barrier.Required()
+		}
 		j.read.Done(a)
 	}
 	if len(f.spare) < spareJobs {

@@ -56,6 +56,7 @@ type Answer struct {
 	Page    *Page         // for a Query
 	Age     time.Duration // for Peek: how long ago the oldest of them was known to be fresh, or -1 if it never was
 	Refusal string
+	Due     frontier.Frontier // for a refused Query: the records that any read here would have to reflect
 }
 
 // answer copies the values, since a result only borrows its readings.

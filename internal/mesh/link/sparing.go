@@ -16,9 +16,12 @@ const (
 	sparingFeed = 64 << 10
 )
 
-// cramped reports that the link's own upkeep may be what fills its path.
-func (l *link) cramped(now time.Duration) bool {
-	signs := now < l.e.crampedAt+l.e.crampedFor || l.watch.peerAsks && now-l.watch.upAt < capacityMemory/2 // too new to be idle
+// cramped reports that the link's own upkeep may be what fills its path. That outlasts sparing, whose end is the test of
+// the path: a late beat would start a search, and its pings and repeats would fill the path for many seconds.
+func (l *link) cramped(now time.Duration) bool { return l.crampedWithin(now, waryPeriod) }
+
+func (l *link) crampedWithin(now, margin time.Duration) bool {
+	signs := l.e.crampedAt > 0 && now < l.e.crampedAt+l.e.crampedFor+margin || l.watch.peerAsks && now-l.watch.upAt < capacityMemory/2 // too new to be idle
 	return signs && l.watch.far && l.e.feed.toldAt > 0 && l.e.feed.peak.rate < sparingFeed
 }
 
@@ -40,7 +43,10 @@ func (l *link) stepSparing(now time.Duration) {
 		}
 		e.crampedAt = at
 	}
-	l.watch.asks = l.cramped(now) || l.idle(now)
+	if c := &l.control; l.e.crampedAt > 0 && now < c.knownUntil && l.cramped(now) { // nor may its capacity be forgotten in that test
+		c.knownUntil = max(c.knownUntil, now+waryPeriod)
+	}
+	l.watch.asks = l.crampedWithin(now, 0) || l.idle(now)
 }
 
 // crampedGap is how long small messages and acks wait to share a packet. Headers are most of what they cost.

@@ -389,6 +389,7 @@ By the name of the file.
 - [A starved host kept its office](bugs/starved-host.md)
 - [The status gave no cause for a link that could not be made](bugs/status-gave-no-cause.md)
 - [With a short timeout, the status called a sound node stuck](bugs/status-outlasted-short-timeout.md)
+- [A split just after a handover was waited out twice](bugs/split-waited-out-twice.md)
 - [A steady counter was refused for as long as it had been running](bugs/steady-counter-refused.md)
 - [A polite stop cut a pipeline, and its resend counted twice](bugs/stop-cut-a-pipeline.md)
 - [A polite stop left HTTP writes uncertain, with no ID](bugs/stop-left-http-in-doubt.md)

@@ -24,18 +24,20 @@ The first site was 10 ms from the rest, with no loss. **Every promise held,** in
 
 ## `tidewater`
 
-| Longest wait, s | `2870311f` |
-|---|---|
-| A split in halves; its heal | 3.48; 0.70 |
-| The site of host and standby loses power | 4.00 |
-| Its 46 nodes start together | **6.18** |
-| That site is cut off, 0.6 s after it took the duty back; it returns | 4.61; 0.67 |
-| The host is killed | 1.39 |
-| Writes over 5 s, of 4.5 million | 6 |
+| Longest wait, s; one run each, on different machines | `2870311f` | `dc6907a8` |
+|---|---|---|
+| A split in halves; its heal | 3.48; 0.70 | 3.22; 1.44 |
+| The site of host and standby loses power | 4.00 | 3.77 |
+| Its 46 nodes start together | **6.18** | **5.78** |
+| That site is cut off, under a second after it took the duty back; it returns | 4.61; 0.67 | 3.74; 1.39 |
+| The host is killed | 1.39 | 1.06 |
+| Breaches of the 5 s, in 4.5 million writes | 6 | 6 |
+| Reads refused | 0.19% | 0.025% |
 
-Nothing was lost, and no answer was wrong. With processors to spare, heals meet their goal of 1 s. Splits do not, so I was wrong to put their waits down to the one machine alone.
+**Both runs broke the 5 s promise at the start.** Nothing was lost, and no answer was wrong. With processors to spare, heals come near their goal of 1 s. Splits still miss their 3 s, so I was wrong to put those waits down to the one machine alone.
 
-At the start, the site's keepers took 9 to 12 s to open their folders. Meanwhile ten caches made themselves keepers, and fetched whole copies.
+In the first run the site's keepers took 9 to 12 s to open their folders. Meanwhile ten caches made themselves keepers, and fetched whole copies. After [that was mended](site-start.md), none did.
+Opening still took 12 s. All six breaches were then at one cache, which was using other sites' keepers: it lost its link to one and searched for another, 3 s after it started. I did not trace why.
 
 ## `ocean`
 

@@ -117,3 +117,16 @@ func TestAHostDoesNotWaitForWhatALateJoinerBroughtAlong(t *testing.T) {
 		b.Run(10 * time.Second)
 	})
 }
+
+// The new host lacks its predecessor's last batches, so it needs another epoch. That one must not wait out the split again.
+func TestASplitJustAfterAHandoverIsWaitedOutOnce(t *testing.T) {
+	onSeeds(t, threeClearSites, busy(), func(b bench) {
+		b.awaitHandover()
+		b.awaitInstant("a-0 is the host", func() bool { return b.Machine("a-0").follows.Host == "a-0" })
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.Run(3500 * time.Millisecond)
+		if _, write := b.longestWaits(time.Second, "a-1"); write > 500*time.Millisecond {
+			b.t.Errorf("a write waited %v more", write)
+		}
+	})
+}

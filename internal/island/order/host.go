@@ -201,11 +201,18 @@ func (h *Host) commit(now time.Duration, synced uint64) {
 	}
 }
 
+// ExpectNoMore says that the host has all that its island can give it.
+func (h *Host) ExpectNoMore() {
+	if !h.Replica.Held().HasRange(h.Opening.Before()) {
+		h.Seal() // the end of its origin has left the island, so the next epoch takes another
+	}
+}
+
 // Step proposes what has arrived. Until the host has caught up with the epochs
 // that it took over, it orders nothing and proves nothing.
 func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
-	if caughtUp && !h.Replica.Held().HasRange(h.Opening.Before()) {
-		h.Seal() // the end of its origin has left the island, so the next epoch takes another
+	if caughtUp {
+		h.ExpectNoMore()
 	}
 	if h.sealed || !caughtUp {
 		return now + confirmEvery

@@ -202,6 +202,9 @@ func (n *Node) stepWrites(now time.Duration) (next time.Duration) {
 	case *order.Host:
 		d.Forgetful = !n.epochSaved()
 		caughtUp := n.mayOrder()
+		if !caughtUp && len(n.barrier.Owed(n.replica.Held())) == 0 {
+			d.ExpectNoMore() // before it waits out the break, or the next epoch would wait again
+		}
 		if d.Owing = !caughtUp && n.allOwe(now); d.Owing {
 			caughtUp = true // enough for plain sets
 		}

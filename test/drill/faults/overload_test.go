@@ -8,16 +8,23 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
 
 // Not parallel: it takes all the processor that there is.
 func TestLoadPastTheWriteCapacity(t *testing.T) {
+	t.Run("a library is refused", func(t *testing.T) { overload(t, true) })
+	t.Run("a bulk load is slowed", func(t *testing.T) { overload(t, false) })
+}
+
+func overload(t *testing.T, library bool) {
 	const mostMiB, length = 512, 4 * time.Second
 	m := startKeepers(t, 3)
 	undisturbed := m.expectUndisturbed()
 	var clients sync.WaitGroup
+	var sent atomic.Int64
 	var mu sync.Mutex
 	replies := map[string]int{}
 	for i := range 16 {
@@ -25,11 +32,18 @@ func TestLoadPastTheWriteCapacity(t *testing.T) {
 		must(t, err)
 		defer conn.Close()
 		must(t, conn.SetDeadline(time.Now().Add(length+patience)))
+		if library {
+			fmt.Fprint(conn, "CLIENT SETINFO LIB-NAME test\r\n")
+			if reply, err := bufio.NewReader(conn).ReadString('\n'); reply != "+OK\r\n" {
+				t.Fatal(reply, err)
+			}
+		}
 		clients.Go(func() {
 			value := strings.Repeat(strconv.Itoa(i%10), 8<<10)
 			command := fmt.Appendf(nil, "*3\r\n$3\r\nSET\r\n$2\r\n%02d\r\n$%d\r\n%s\r\n", i, len(value), value)
 			for end := time.Now().Add(length); time.Now().Before(end); {
 				conn.Write(command)
+				sent.Add(1)
 			}
 			conn.(*net.TCPConn).CloseWrite()
 		})
@@ -48,7 +62,10 @@ func TestLoadPastTheWriteCapacity(t *testing.T) {
 	}
 	clients.Wait()
 	t.Log(replies)
-	if replies["-TRYAGAIN"] == 0 || replies["+OK"] == 0 || replies["-UNCERTAIN"] > replies["-TRYAGAIN"] {
+	if answered := replies["+OK"] + replies["-TRYAGAIN"] + replies["-UNCERTAIN"]; answered != int(sent.Load()) {
+		t.Errorf("%d of %d writes were answered", answered, sent.Load())
+	}
+	if library && replies["-TRYAGAIN"] == 0 || replies["+OK"] == 0 || replies["-UNCERTAIN"] > replies["-TRYAGAIN"] {
 		t.Errorf("want saves, and TRYAGAIN for the excess: %v", replies)
 	}
 	for _, n := range m {

@@ -299,8 +299,7 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 func TestAnEpochThatNeverBeganRestartsNoWaiver(t *testing.T) {
 	g := newRig(t)
 	mine, all := g.holds, upTo(1, 12)
-	parent := sealed(g.Following(), "a1", all)
-	g.follow(opening(2, "b0", parent), mine)
+	g.follow(opening(2, "b0", sealed(g.Following(), "a1", all)), mine)
 	g.see(siteB)
 	if !g.Unwaived(mine) {
 		t.Fatal("the records are waived at the break")
@@ -308,7 +307,7 @@ func TestAnEpochThatNeverBeganRestartsNoWaiver(t *testing.T) {
 	g.now += 2 * realSplit
 	g.Step(g.now)
 	g.see(siteB)
-	if g.follow(opening(3, "b0", sealed(g.Following(), "b0", mine), parent), mine); g.Unwaived(mine) {
+	if g.follow(opening(3, "b0", sealed(g.Following(), "a1", all)), mine); g.Unwaived(mine) {
 		t.Error("the next epoch waits for the same records again")
 	}
 }

@@ -33,3 +33,26 @@ Single runs had shown waits of 7 to 14 s, and one lasting collapse. I put each d
    Another run had syncs of 200 to 400 ms for 3 s. Two changes of this work are suspects: most log frames are now synced into a hole, and checkpoints are twice as large. The idle machine's logs were not kept.
 3. **A hang that all nodes share should move no duty,** as shared load on caches no longer does.
 4. The split in which `base` leaves waits 4.1 to 5.5 s [even with no collapse](draining-a-backlog.md).
+
+## After admission, credit and the disk's fix
+
+The trigger of the collapse was [the caches' syncs](../bugs/starved-caches-hung-the-disk.md). All rows ran on the idle machine. "Stolen" is the time for which its virtual processors waited for real ones.
+
+| Build | Stolen, s | Split; heal; kill; last split; last heal, s | Never saved | Every promise |
+|---|---|---|---|---|
+| `fcf1d8ce` | 114 | 3.8; 3.8; 2.6; **5.3; 14.7** | 0.73% | No |
+| | 3 | 3.8; 2.2; 1.6; **5.07**; 2.9 | 0.06% | No, by one write |
+| | 4 | 3.9; 2.7; 2.0; 4.4; 2.4 | 0.06% | Yes |
+| `ec52f550`, in which retries keep their place and a starved keeper stays in the feed | 58 | 4.2; **7.6**; 2.5; 4.96; **7.2** | 0.06% | No |
+| | 3 | 4.0; 4.0; 2.4; 4.2; 2.4 | 0.04% | Yes |
+| | 4 | 3.8; 2.3; 2.1; 4.8; 2.5 | 0.04% | Yes |
+
+No run collapsed for long. But the drill takes 27 of the 32 cores, so losing one part in a hundred or two to another tenant went with a broken promise each time. In the first row, keepers left the feed 24 times with no thin link; in the fourth, once.
+
+What did not help:
+
+| Attempt | Result |
+|---|---|
+| Profile-guided optimisation, on a 70 s cut of the drill, alternately | No clear gain. Five of the six runs had 211 to 645 s stolen, and waited 12 to 15 s with either build |
+| A cache's longer beat for keepers that no node waits for. Half of the sites had it, in one run on 18 cores | Those keepers took 12.2% of a core, against 13.0%. That is a tenth of a core in all |
+| The same cut on 16 cores, with tests running on the others | It collapsed, and 35% of its writes were never saved. The host got a quarter of a core, and its threads waited for one all the time. Over a million answers were `UNCERTAIN`, so admission does not yet protect a mesh whose every node is starved |

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"atoll/internal/data/record"
 )
 
 // forgottenWhileFreeing cuts site a off and lets it write. The others then delete a key. With the
@@ -50,6 +52,32 @@ func TestOpenAForgottenSitesNewKeyLowersItsVersion(t *testing.T) {
 		before := b.Inspect(b.Machine("b-1"), []byte("new")).Infos[0].Version
 		_, after := b.afterTheHeal("new")
 		return after < before, fmt.Sprintf("the version went from %q to %q", before, after)
+	})
+}
+
+// Freed keys share the places that have the times of their deletes.
+func TestOpenAForgottenSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
+	keys := func(kind record.Kind, prefix string) (ops []record.Op) {
+		for i := range 500 {
+			ops = append(ops, record.Op{Kind: kind, Key: fmt.Append(nil, prefix, i)})
+		}
+		return ops
+	}
+	forgottenWhileFreeing(t, func(b bench) { b.save("a-1", keys(record.Set, "new")...) }, func(b bench) (bool, string) {
+		for n := range 16 {
+			b.save("b-1", keys(record.Set, fmt.Sprint(n, "brief"))...)
+			b.save("b-1", keys(record.Del, fmt.Sprint(n, "brief"))...)
+		}
+		b.Run(20 * time.Second)
+		b.Do("{do: heal}")
+		b.Run(15 * time.Second)
+		missing := 0
+		for _, op := range keys(record.Set, "new") {
+			if !b.Inspect(b.Machine("b-1"), op.Key).Infos[0].Exists {
+				missing++
+			}
+		}
+		return missing > 0, fmt.Sprint(missing, " keys that nobody deleted have no value")
 	})
 }
 

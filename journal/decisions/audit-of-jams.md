@@ -17,7 +17,7 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | `ATOLL.OUTCOME` got `TRYAGAIN` on a node that had just started alone | Fixed: it is `UNKNOWN`. An overloaded node can still refuse the question, which the manual now says. The Go client asks again. |
 | A take of a stock's last units got `TRYAGAIN` with no fault | Fixed. A repeat ahead of it had been given units that it then left unused (`TestATakeBehindARepeatIsNotRefused`). |
 | A keeper served through another for up to a minute after its disk had recovered | Fixed. That one came from storm 1424. |
-| One value was listed as a conflict, though its own island had replaced it 80 ms later | Open, in one run, with no script. A site behind 1 Mbit/s met a third one. From reading, its old copy had that value as a loser for so long that it kept it as an orphan. |
+| One value was listed as a conflict, though its own island had replaced it 80 ms later | Open; see [below](#the-needless-conflict). |
 | A node that was cut off alone answered `UNCERTAIN` for 4 s, after seconds of queue on its links | Open. The promise is 2 s. |
 | With 2 s of other traffic's queue, the host moved to another site and back, and its own site saved nothing for 7 to 17 s | Open. |
 | A site whose commands overfill its thin link saved almost nothing for up to 24 s after a further fault | Open. Many of its answers are `UNCERTAIN`. |
@@ -35,8 +35,28 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | Reads 2 to 4 s old, in four runs | The logs show that the sides met 1.5 to 2 s after the heal, after flapping or over a thin link. The audit allowed 1 s | Up to 2 s, while they name different hosts |
 | A late return of the best host, in two polls | The same: its 5 s of probation began 1.2 s after the heal | Unchanged |
 | A cut-off site missed a write from 4 s before its split | It had been behind a thin link. The audit took its keepers to hold all that they had served, by inference | A keeper counts only while it serves from its own copy |
-| Subscribers of a node with an old or empty disk were disconnected in a jam | In the one record that I read, each got `stale` and then the end, as after a missed delete that has been freed. That is documented. It began with the later builds, and I did not find why | Unchanged, so jams can fail `notify` |
+| Subscribers of a node with an old or empty disk were disconnected in a jam | In the one record that I read, each got `stale` and then the end, as after a missed delete that has been freed. That is documented. It began with the later builds, and I did not find why | Unchanged. The audit was right, and [the product is mended](#subscribers-on-an-old-disk) |
 | One cache refused one read of the last comparison, in one later run | Probably the busy cores. It was not traced | Unchanged |
 | A missing event, 0.2 s after `fresh` | The write was saved while that subscriber had been told `stale` | Unchanged |
 
 The new excuses, with that for a refused question in a jam, need a second reader.
+
+## Subscribers on an old disk
+
+If a hub's first poll is refused, it starts from what its node has seen. On an old disk that is little, so deletes from long before the subscription counted as missed. The hub then kept that place, and ended its next subscribers too.
+
+| Option | Verdict |
+|---|---|
+| Start from all that the host holds | Not built. A read may still miss the last 2 s of that, and no event would follow. |
+| Always start from what is due | Not built. A split can waive those records, and a read then misses them. |
+| If a page says that deletes may be gone, ask again from what every read since the first poll had to reflect | Chosen |
+
+The audit played the jam with an old disk twice, and that with an empty one once. Without the fix, one such run ended two subscriptions. With it, two runs ended none. A node that has had no proof by its first refusal still ends them, since it cannot date the deletes. Why the earlier builds passed is still unknown.
+
+## The needless conflict
+
+The first guess was wrong: that a lagging copy had the value as a loser for so long that it kept it. In eight simulated merges behind 1 Mbit/s, none did.
+
+The record shows an `ATOLL.GET` of that key on the third site 0.3 s after the heal, at about the time that the lagging feed had reached the value. That command counts conflicts, and a conflict that an app has seen stays. The record lacks the count, so this is an inference. But the simulator gives the same result with such reads, and not without (`TestOpenAReplacedValueStaysListedIfReadInAMergeBehindAThinLink`).
+
+The rule is older than thin links, which only lengthen the moment. It is left open: dropping the value would take back a conflict that an app has been shown.

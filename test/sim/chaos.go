@@ -222,7 +222,7 @@ func (s *storm) linkFault() {
 func (s *storm) swap() {
 	if links := s.scenario.Links; len(links) > 1 {
 		pair := s.rand.Perm(len(links))
-		s.Apply(scenario.Event{Do: scenario.DoSwap, From: links[pair[0]].Name, To: links[pair[1]].Name, Gap: s.upTo(400 * time.Millisecond)})
+		s.swapAmongFaults(links[pair[0]].Name, links[pair[1]].Name, s.upTo(400*time.Millisecond))
 	}
 }
 

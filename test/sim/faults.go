@@ -78,7 +78,6 @@ func (w *World) change(e scenario.Event) {
 	w.noteIslands()
 	if e.Do == scenario.DoLink || e.Do == scenario.DoSwap {
 		w.noteDetour()
-		w.noteLongSwap(e)
 	}
 	sequel, ok := e.Sequel()
 	if !ok {
@@ -233,10 +232,11 @@ func (w *World) noteDetour() {
 	}
 }
 
-// noteLongSwap starts the count of a wait anew, as any other fault does. A swap to or from a satellite stops writes for a second or two.
-func (w *World) noteLongSwap(e scenario.Event) {
+// swapAmongFaults is for storms. A swap to or from a satellite stops writes for a second or two, so it starts the count of a wait anew.
+func (w *World) swapAmongFaults(from, to string, gap time.Duration) {
 	const longTrip = 500 * time.Millisecond
-	if slices.ContainsFunc(w.scenario.Links, func(l scenario.Link) bool { return l.RTT >= longTrip && (l.Name == e.From || l.Name == e.To) }) {
+	w.Apply(scenario.Event{Do: scenario.DoSwap, From: from, To: to, Gap: gap})
+	if slices.ContainsFunc(w.scenario.Links, func(l scenario.Link) bool { return l.RTT >= longTrip && (l.Name == from || l.Name == to) }) {
 		w.record.Hindered = append(w.record.Hindered, check.Span{From: w.now, To: w.now + time.Nanosecond})
 	}
 }

@@ -118,9 +118,9 @@ func (s *storm) shortBreak() {
 func (s *storm) longPath() {
 	spare := s.scenario.Links[s.scenario.LinkIndex(satellite)]
 	from := s.scenario.Links[slices.IndexFunc(s.scenario.Links, func(l scenario.Link) bool { return l.Between == spare.Between })]
-	s.Apply(scenario.Event{Do: scenario.DoSwap, From: from.Name, To: satellite})
+	s.swapAmongFaults(from.Name, satellite, 0)
 	s.After(2*time.Second, func() {
-		s.then(func() { s.Apply(scenario.Event{Do: scenario.DoSwap, From: satellite, To: from.Name}) })
+		s.then(func() { s.swapAmongFaults(satellite, from.Name, 0) })
 	})
 }
 

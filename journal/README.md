@@ -415,6 +415,7 @@ By the name of the file.
 - [A file with a broken inode stopped every start](bugs/unopenable-file.md)
 - [A busy ioredis app counted twice after its node was killed](bugs/unread-reply-at-a-kill.md)
 - [A node waited for good for records that had been discarded](bugs/void-records-barred-reads.md)
+- [Four waits behind red tests](bugs/waits-behind-red-tests.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)

@@ -39,7 +39,7 @@ Runs had 15 nodes and 0.5 to 1.2 million commands each. Two went at once on five
 | One cache refused one read of the last comparison, in one later run | Probably the busy cores. It was not traced | Unchanged |
 | A missing event, 0.2 s after `fresh` | The write was saved while that subscriber had been told `stale` | Unchanged |
 
-The new excuses, with that for a refused question in a jam, need a second reader.
+The new excuses, with that for a refused question in a jam, have had a [second reading](second-reading-of-credit-and-health.md#a-later-reading).
 
 ## Subscribers on an old disk
 

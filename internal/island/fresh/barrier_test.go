@@ -295,19 +295,3 @@ func TestACopyHasNoLagToShowWhileItsDebtIsBack(t *testing.T) {
 		t.Error("in the merge it must keep up only once it has paid")
 	}
 }
-
-func TestAnEpochThatNeverBeganRestartsNoWaiver(t *testing.T) {
-	g := newRig(t)
-	mine, all := g.holds, upTo(1, 12)
-	g.follow(opening(2, "b0", sealed(g.Following(), "a1", all)), mine)
-	g.see(siteB)
-	if !g.Unwaived(mine) {
-		t.Fatal("the records are waived at the break")
-	}
-	g.now += 2 * realSplit
-	g.Step(g.now)
-	g.see(siteB)
-	if g.follow(opening(3, "b0", sealed(g.Following(), "a1", all)), mine); g.Unwaived(mine) {
-		t.Error("the next epoch waits for the same records again")
-	}
-}

@@ -69,15 +69,11 @@ func (b *Barrier) excuse(now time.Duration, foreign, ofStrangers frontier.Fronti
 // age makes the young records from before a time due. One that is out of reach stays young, and is forgotten
 // once waived: it was not due when the split began, so it counts as the other side's.
 func (b *Barrier) age(before time.Duration, reach frontier.Frontier) {
-	forgotten := b.waived
-	if !b.Proved() && len(forgotten) > 0 { // if the epoch never begins, the next names these again, and the wait for them would start anew
-		forgotten = forgotten.Minus(b.opening.Inherited())
-	}
 	for i, y := range b.young {
 		if y.at < before {
 			b.due = b.due.Union(y.records.Intersect(reach).Minus(b.exempt))
-			b.named = b.named.Minus(y.records.Intersect(forgotten).Minus(b.due).Minus(b.exempt))
-			b.young[i].records = y.records.Minus(reach).Minus(forgotten).Minus(b.due).Minus(b.exempt)
+			b.named = b.named.Minus(y.records.Intersect(b.waived).Minus(b.due).Minus(b.exempt))
+			b.young[i].records = y.records.Minus(reach).Minus(b.waived).Minus(b.due).Minus(b.exempt)
 		}
 	}
 	b.young = slices.DeleteFunc(b.young, func(y dated) bool { return len(y.records) == 0 })

@@ -60,5 +60,19 @@ Another model read the changes below, and had written none of them. It did not r
 | Audit: a keeper counts only while it serves from its own copy | **Looser** in five places, and not only for what it holds. One that serves through another may refuse in a split, as a cache may. Kept, since it then works as one. |
 | `bedboard-lost-link`; `once-twice-on-cache-after-new-epoch` | As strict. Only the set-up and the trigger changed. |
 
-That reader changed `TestLoadPastTheWriteCapacity`, which **has had no second reader**. Its clients named no library and sent only plain `SET`s, which the manual says are slowed. Since admission, none is refused.
+That reader changed `TestLoadPastTheWriteCapacity`, which [the last reading](#the-last-reading) covers. Its clients named no library and sent only plain `SET`s, which the manual says are slowed. Since admission, none is refused.
 It now runs twice. Clients that name a library must pass the old checks. The old clients must pass all but the demand for a refusal. In both, every write must be answered.
+
+## The last reading
+
+A third model read the last changes, and had written none of them. It found no loss or wrong answer. These verdicts are from reading alone.
+
+| Change | Verdict |
+|---|---|
+| 8bfda5d5: `TestLoadPastTheWriteCapacity` runs twice | As strict. The manual of 1fd3c06 already said that the old clients are slowed. With no refusal they may have no `UNCERTAIN` either, and the count of answers is new. But "a bulk load is slowed" would also pass if it were refused. |
+| c00bd7a1: only storms count a satellite's swap as a fault | Stricter. Storms draw the same numbers in the same order. |
+| 9cc97022: the watch hub forgives old deletes | Sound. It skips only records that were due at every refusal since before its first watcher was in force. A refusal by the hub's own backstop names none, so a node that is stuck for a poll still ends its subscribers. |
+| b257c4e4: a host seals early | Safe: it has ordered nothing by then. If the missing batches return within 2 s, it costs an epoch that was not needed. |
+| b117df4e: a write that has circled is refused | Safe: it gets the refusal that its deadline would have brought, and is not sent on. It goes by lanes and hops, so a later write of the same keys that came by a longer way is refused too. |
+| 8ba1574a: the pacer waits for its last cut to show | Affects only speed. It compares the whole link's rate, so it also makes no cut while traffic that it does not pace keeps the link above its rate. |
+| 604bc631: a cramped path stays so through its test | Affects only speed. The capacity is forgotten about 10 s after sparing ends. |

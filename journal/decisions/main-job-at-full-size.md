@@ -1,6 +1,8 @@
 # The main job after cheaper leaves, keepers and merges
 
-**It still fails.** `tidewater` kept every promise in 0 of 3 runs of `fbf5563f`, alternately with `6aed5c2`, on a machine that did nothing else. The [figures](../../docs/figures.md) have both releases.
+[The last section](#it-passes) has the present state.
+
+**At first it still failed.** `tidewater` kept every promise in 0 of 3 runs of `fbf5563f`, alternately with `6aed5c2`, on a machine that did nothing else. Its longest waits were 13.1, 20.6 and 19.6 s, against 16.1, 15.5 and 15.7.
 
 | Run | Cores: caches; keepers; bench | Split; heal; kill; last split; last heal, s | Never saved |
 |---|---|---|---|
@@ -56,3 +58,23 @@ What did not help:
 | Profile-guided optimisation, on a 70 s cut of the drill, alternately | No clear gain. Five of the six runs had 211 to 645 s stolen, and waited 12 to 15 s with either build |
 | A cache's longer beat for keepers that no node waits for. Half of the sites had it, in one run on 18 cores | Those keepers took 12.2% of a core, against 13.0%. That is a tenth of a core in all |
 | The same cut on 16 cores, with tests running on the others | It collapsed, and 35% of its writes were never saved. The host got a quarter of a core, and its threads waited for one all the time. Over a million answers were `UNCERTAIN`, so admission does not yet protect a mesh whose every node is starved |
+
+## It passes
+
+`708cc4f5` kept every promise in three runs of three, alternately with `6aed5c2`. The [figures](../../docs/figures.md) have them. Those runs had 20, 9 and 6 s stolen, and no keeper left the feed.
+The split in which `base` leaves is still the longest wait, at 4.6 to 4.9 s, which is no better than at `ec52f550`. So the third pass may owe as much to a quiet machine as to the code.
+Caches took 3% less time than there, which I put down to [huge pages](cold-passes.md). Keepers took 2% more.
+
+| | Measured | Goal | Next bottleneck |
+|---|---|---|---|
+| Caches; keepers, cores | 10.4 to 10.5; 10.3 to 10.4 | 7; 6 | Flat profiles, and [cold passes](cold-passes.md) |
+| Calm p99; p99.9, ms | 434 to 525; 655 to 751 | 116; 190 | Merges run on into the time that counts as calm |
+| A cache's read, p50; p99, ms | 17 to 19; 202 to 214 | 13; 35 | The beat, and waits at splits |
+| Memory of a keeper; a cache, MiB | 349; 58 | 300; 40 | Not traced. Each run with a 37th keeper had about 350, and each without had about 285 |
+| Wait at a split; a merge; the host's kill, s | 4.9; 3.0; 2.1 | 3; 1; 1 | [The drain](credit.md), and the host's share of a core |
+| The largest merge is readable after, s | 20 to 23 | 8 | Imports give way on a full machine |
+
+It was not run on 24 cores, or at a higher load. `storm` and `storm-conflicts` were not run on this build.
+
+The field drills passed 24 runs of 27 on it. `thin-host` waited 5.27 s once. `site-restart` waited 5.25, 6.01 and 4.88 s, on 16 cores beside another drill; both failures came at the kill of its three keepers.
+At `2f5dc860`, alone on the idle machine, it had passed three runs at 4.1 to 4.2 s. I do not know whether the code or the machine made that difference.

@@ -60,3 +60,18 @@ The first guess was wrong: that a lagging copy had the value as a loser for so l
 The record shows an `ATOLL.GET` of that key on the third site 0.3 s after the heal, at about the time that the lagging feed had reached the value. That command counts conflicts, and a conflict that an app has seen stays. The record lacks the count, so this is an inference. But the simulator gives the same result with such reads, and not without (`TestOpenAReplacedValueStaysListedIfReadInAMergeBehindAThinLink`).
 
 The rule is older than thin links, which only lengthen the moment. It is left open: dropping the value would take back a conflict that an app has been shown.
+
+## After the last fixes
+
+A model that wrote none of the code read these runs of 708cc4f5. The audit shared 32 cores with the fixed cases, and **neither had ended** when this was written.
+
+Of 11 runs of the audit, with 9.9 million commands, 5 broke no check. One of those was the jam with an old disk, which ended no subscriber. Under its strain a node saved nothing for 15.4 s.
+Of the first 195 fixed cases, 195 held. Of 31 drills, 28 kept every promise. Nothing lost a saved write or counted one twice.
+
+| Run | Finding | What it was |
+|---|---|---|
+| Episodes, seed 1, with both roles | `connected`: 700 and 867 writes were saved beside a second host, until 2.5 and 2.6 s after a heal | **Two hosts on a whole network, and the audit is right.** In the last of four quick splits, `south-0` left "a path that keeps failing", and then stayed apart for 2.85 s. That is [the price of leaving a flapping path](../bugs/flapping-path.md), and the audit allows 2 s. Both runs did the same, so it is not load. Open. |
+| `site-restart`, two runs of three | 6 and 723 breaches of the 5 s, by waits of up to 5.25 and 6.01 s. The third run waited 4.88 s | A wait, when the host's site lost its three keepers; its start took under 3 s. The next epoch came after about 2.5 s, so the rest is the backlog, with 6,700 uncertain answers. The machine kept up in the first run. The simulator had given 3.7 s. Open. |
+| `thin-host`, one run of three | Six writes at the thin site waited up to 5.27 s as it rejoined | A wait. All six were compare-and-sets. Its four cores were the limit, as they were in the two runs that passed. Open. |
+
+None of these was run again.

@@ -65,12 +65,17 @@ The rule is older than thin links, which only lengthen the moment. It is left op
 
 A model that wrote none of the code read these runs of 708cc4f5. The audit shared 32 cores with the fixed cases, and **neither had ended** when this was written.
 
-Of 11 runs of the audit, with 9.9 million commands, 5 broke no check. One of those was the jam with an old disk, which ended no subscriber. Under its strain a node saved nothing for 15.4 s.
-Of the first 195 fixed cases, 195 held. Of 31 drills, 28 kept every promise. Nothing lost a saved write or counted one twice.
+Of 15 runs of the audit, with 13.6 million commands, 9 broke no check. One of those was the jam with an old disk, which ended no subscriber. Under its strain a node saved nothing for 15.4 s.
+Of the first 258 fixed cases, 258 held. Of 31 drills, 28 kept every promise. Nothing lost a saved write.
 
 | Run | Finding | What it was |
 |---|---|---|
 | Episodes, seed 1, with both roles | `connected`: 700 and 867 writes were saved beside a second host, until 2.5 and 2.6 s after a heal | **Two hosts on a whole network, and the audit is right.** In the last of four quick splits, `south-0` left "a path that keeps failing", and then stayed apart for 2.85 s. That is [the price of leaving a flapping path](../bugs/flapping-path.md), and the audit allows 2 s. Both runs did the same, so it is not load. Open. |
+| Jams, seed 1, `auto` | `watch`: on three nodes of one site, a watch gave a value and, 1 s later, one of a lower version | **A wrong answer. It is new, and its cause is not known.** |
+| The same run | `retry`: an increment under an ID got 1, and its repeat on another node 3.4 s later got 2 | **Unexplained.** The manual allows that only if the second island could not know of the first run. The check of final totals held. |
+| Jams, seed 1, `keeper` | `replaced`: one value stayed a conflict, though its own island had replaced it 160 ms later | **A wrong answer.** It looks like [the needless conflict](#the-needless-conflict), but was not traced. |
+| Episodes, seed 2, with both roles | `answers`: four HTTP requests took 2.95 to 3.75 s | A wait. From reading, a node that has just started holds a request for its users before the command's time begins. Open. |
+| The same two runs | `rank`: the best host had not returned, in two polls of each | It matches the false alarm above, but the logs were not read. |
 | `site-restart`, two runs of three | 6 and 723 breaches of the 5 s, by waits of up to 5.25 and 6.01 s. The third run waited 4.88 s | A wait, when the host's site lost its three keepers; its start took under 3 s. The next epoch came after about 2.5 s, so the rest is the backlog, with 6,700 uncertain answers. The machine kept up in the first run. The simulator had given 3.7 s. Open. |
 | `thin-host`, one run of three | Six writes at the thin site waited up to 5.27 s as it rejoined | A wait. All six were compare-and-sets. Its four cores were the limit, as they were in the two runs that passed. Open. |
 

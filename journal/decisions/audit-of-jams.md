@@ -63,10 +63,10 @@ The rule is older than thin links, which only lengthen the moment. It is left op
 
 ## After the last fixes
 
-A model that wrote none of the code read these runs of 708cc4f5. The audit shared 32 cores with the fixed cases, and **neither had ended** when this was written.
+A model that wrote none of the code read these runs of 708cc4f5. The audit shared 32 cores with the fixed cases.
 
-Of 15 runs of the audit, with 13.6 million commands, 9 broke no check. One of those was the jam with an old disk, which ended no subscriber. Under its strain a node saved nothing for 15.4 s.
-Of the first 258 fixed cases, 258 held. Of 31 drills, 28 kept every promise. Nothing lost a saved write.
+Of 17 runs of the audit, 11 broke no check. One of those was the jam with an old disk, which ended no subscriber. Under its strain a node saved nothing for 15.4 s.
+All 326 fixed cases held; their controls were not run. Of 31 drills, 28 kept every promise. Nothing lost a saved write.
 
 | Run | Finding | What it was |
 |---|---|---|

@@ -86,7 +86,7 @@ func Build(f *Facts) *Report {
 // countWrites also returns each step's cost. A write that was never saved
 // waited until its client gave up, or was told that it is uncertain.
 func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []waits, line *timeline) []cost {
-	costs := make([]cost, len(f.Steps))
+	costs, slow := make([]cost, len(f.Steps)), slowest{}
 	nodes, floors, disturbances := f.Scenario.Nodes(), f.floors(), f.disturbances()
 	for job := range f.Log.Writes.All() {
 		r.Writes.Offered++
@@ -118,7 +118,9 @@ func (r *Report) countWrites(f *Facts, absences Absences, total *waits, sites []
 		}
 		f.charge(costs, job)
 		line.addWrite(job)
+		slow.add(job)
 	}
+	r.SlowestWrites = slow.tell(f)
 	return costs
 }
 

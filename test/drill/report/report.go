@@ -29,6 +29,7 @@ type Report struct {
 	Reads          Reads     `json:"reads"`
 	Roaming        Roaming   `json:"roaming"`
 	WriteWait      WriteWait `json:"write_wait_ms"`
+	SlowestWrites  []string  `json:"slowest_writes"`
 	ReadWait       ReadWait  `json:"read_wait_ms"`
 	KeeperReadWait ReadWait  `json:"keeper_read_wait_ms"`
 	CacheReadWait  ReadWait  `json:"cache_read_wait_ms"`

@@ -1,0 +1,48 @@
+package auditor
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// addTypes gives a sound record a deadline, a renewal, a stock, a hash and a flood.
+func addTypes(r *record, add func(string, time.Duration, op)) {
+	r.Final["mortal:2"], r.Final["stock:1"], r.Final["flood:1"] = entry{Value: "k"}, entry{Value: "2"}, entry{Value: "15"}
+	r.Final["hash:1"] = entry{Trios: []string{"u"}}
+	add("setpx", 7, op{Session: 20, Cmd: "setpx", Key: "mortal:1", Arg: "l", Life: 5 * sec})
+	add("alive", 10, op{Session: 21, Node: 1, Cmd: "get", Key: "mortal:1", Value: "l"})
+	add("expired", 13, op{Session: 21, Node: 1, Cmd: "get", Key: "mortal:1"})
+	add("setpx 2", 7, op{Session: 20, Cmd: "setpx", Key: "mortal:2", Arg: "k", Life: 5 * sec})
+	add("persist", 8, op{Session: 21, Node: 1, Cmd: "persist", Key: "mortal:2"})
+	add("supply", 7, op{Session: 22, Cmd: "supply", Key: "stock:1", Units: 5})
+	add("take", 10, op{Session: 22, Cmd: "take", Key: "stock:1", Units: 3, ID: "take:1"})
+	add("take again", 11, op{Session: 23, Node: 1, Cmd: "take", Key: "stock:1", Units: 3, ID: "take:1", Repeat: true})
+	add("take too many", 12, op{Session: 22, Cmd: "take", Key: "stock:1", Units: 3, Status: unmet})
+	add("read stock", 13, op{Session: 22, Cmd: "get", Key: "stock:1", Value: "2"})
+	add("add t", 7, op{Session: 24, Cmd: "add", Key: "hash:1", Arg: "t"})
+	add("add u", 8, op{Session: 24, Cmd: "add", Key: "hash:1", Arg: "u"})
+	add("remove t", 9, op{Session: 24, Cmd: "remove", Key: "hash:1", Arg: "t"})
+	add("own members", 9, op{Session: 24, Cmd: "members", Key: "hash:1", List: []string{"u"}})
+	add("late members", 12, op{Session: 25, Node: 1, Cmd: "members", Key: "hash:1", List: []string{"u"}})
+	add("flood", 1, op{Session: 26, Cmd: "incr", Key: "flood:1", Units: 10, Value: "10"})
+	add("excess", 2, op{Session: 26, Cmd: "incr", Key: "flood:1", Units: 10, Status: tryAgain})
+	add("flood on", 3, op{Session: 26, Cmd: "incr", Key: "flood:1", Units: 5, Value: "15"})
+}
+
+func TestOnlyAWholeTrioHasAName(t *testing.T) {
+	got := trios([]string{"v2:z", "v1:z", "v10:a", "v1:a", "v2:a", "v1:m"})
+	if want := []string{"v10:a", "v1", "v2:a", "v2:z"}; !slices.Equal(got, want) {
+		t.Error(got)
+	}
+}
+
+func TestAThinLinkExcusesOnlyTheNodesBehindIt(t *testing.T) {
+	for behind, broken := range map[int]int{1: 0, 2: 1} {
+		r, o := sound()
+		r.Phases[0].Strained, r.Phases[0].Behind, o["late read"].Status = true, []int{behind}, stale
+		if got := check(r).broken["serves"]; len(got) != broken {
+			t.Errorf("with node %d behind it: %v", behind, got)
+		}
+	}
+}

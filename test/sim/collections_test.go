@@ -313,9 +313,10 @@ func TestADelOfAHashBeatsItsNodesUncertainWrite(t *testing.T) {
 	})
 }
 
-func TestOpenADelOfASetSparesItsNodesUncertainAdd(t *testing.T) {
+func TestADelOfASetBeatsItsNodesUncertainAdd(t *testing.T) {
 	onSeeds(t, triosLedByA, idle(), func(b bench) {
-		got := b.afterADoubtedAdd("SADD x", "SADD y")
-		b.expectFailure(got == "x y", "the set has %q", got)
+		if got := b.afterADoubtedAdd("SADD x", "SADD y"); got != "y | x" {
+			b.t.Errorf("the set has %q", got)
+		}
 	})
 }

@@ -19,7 +19,7 @@ type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	endedAt                int64             // the last deadline at which the key has ended
-	deletedAt              int64             // a hash's earlier bases have lost to a delete: a string's, or one that followed an uncertain write
+	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
 }
 
 // headMark makes a text of an extent, so that no increment counts on one.
@@ -156,18 +156,33 @@ type Head struct {
 	Type   Type
 	Exists bool              // the key is a collection that has members
 	Live   frontier.Frontier // the records whose rows it shows
-	// Contested says that a head of the key has lost a merge. The caller must also set it if the key may have a history.
+	// Contested says that a head or a row of the key may have lost a merge. The caller must also set it if the key may have a history.
 	Contested bool
 
 	seen, deleted, expired frontier.Frontier
+	deletedAt              int64
 }
 
 // Head is that of any key. A string's shows no row.
 func (s State) Head() Head {
 	winner := s.winner()
 	e := s.extentOf(winner)
-	return Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired,
-		Contested: slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })}
+	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
+	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
+	return h
+}
+
+// LeastStamp is the earliest of a row that h shows. A delete cannot name the record of an uncertain add, so it beats all that are as early.
+func (h *Head) LeastStamp(t Type) int64 {
+	if t == TypeSet || t == TypeSortedSet {
+		return h.deletedAt
+	}
+	return 0
+}
+
+// Keeps reports whether h shows all the rows that an earlier head of its type did.
+func (h *Head) Keeps(earlier *Head) bool {
+	return h.Live.Covers(earlier.Live) && h.LeastStamp(h.Type) <= earlier.LeastStamp(h.Type)
 }
 
 // WithoutStrays is for an empty head, and has all its rows lose. It shows some if a merge has hidden the removals that beat them.
@@ -178,7 +193,7 @@ func (h Head) WithoutStrays() *Head {
 
 // Revives reports whether h may show rows that an earlier head hid.
 func (h *Head) Revives(earlier *Head) bool {
-	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0
+	return len(h.Live.Minus(earlier.Live).Intersect(earlier.seen)) > 0 || h.LeastStamp(h.Type) < earlier.LeastStamp(h.Type)
 }
 
 // Cleared reports whether the key is known to have been deleted, or to have expired.

@@ -122,7 +122,7 @@ const Lasting = ">"
 
 // A write that is ahead of the head counts as shown: the head that follows it will have it.
 func (h *Head) shows(t Type, a *Sibling) bool {
-	return !a.life.did(ended) && (t == h.Type && h.Live.Has(a.Dot) || !h.seen.Has(a.Dot))
+	return !a.life.did(ended) && (t == h.Type && h.Live.Has(a.Dot) && a.Stamp >= h.LeastStamp(t) || !h.seen.Has(a.Dot))
 }
 
 // Lacks reports whether a row has a write that h has yet to hear of.

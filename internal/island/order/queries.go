@@ -26,8 +26,8 @@ type draftIndex struct {
 	live frontier.Frontier // of the head that it goes by
 	next uint64            // the first pending position that it has yet to look at
 
-	stored  frontier.Frontier // live, as the store had it
-	partial bool              // a merge has yet to bring some of the members, or to hide some
+	stored  record.Head // as the store had it
+	partial bool        // a merge has yet to bring some of the members, or to hide some
 }
 
 // indexOf gives the members of a collection after all that has been ordered, or nil if a merge has yet to bring some.
@@ -42,7 +42,7 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d := s.indexes[string(key)]
 	if d == nil {
 		index, stored, settled := s.store.Members(key)
-		if d = (&draftIndex{index, stored.Live, s.pending.first, stored.Live, !settled}); s.indexes == nil {
+		if d = (&draftIndex{index, stored.Live, s.pending.first, stored, !settled}); s.indexes == nil {
 			s.indexes = map[string]*draftIndex{}
 		}
 		s.indexes[string(key)] = d
@@ -50,6 +50,7 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	if len(head.Live.Intersect(d.live)) == 0 {
 		d.Index, d.live, d.partial = new(collection.Index), nil, false
 	}
+	d.partial = d.partial || head.LeastStamp(head.Type) != d.stored.LeastStamp(head.Type) && len(head.Live.Intersect(d.stored.Live)) > 0
 	d.partial = d.partial || !head.Live.Covers(d.live) || !s.from(1).Covers(head.Live.Minus(d.live))
 	prefix := record.AppendRowKey(nil, head.Type, key, "")
 	for d.live = head.Live; d.next < s.pending.next; d.next++ {

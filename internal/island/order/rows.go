@@ -39,7 +39,7 @@ func (s *sequencer) openRows(st *step) record.Result {
 		return record.Result{Status: record.OtherType}
 	}
 	o.stamp = s.turns.admit(&st.op, o.state)
-	if !exists && !s.turns.late && s.store.MemberCount(st.op.Key, o.head.Live) > 0 {
+	if !exists && !s.turns.late && s.store.MemberCount(st.op.Key, &o.head) > 0 {
 		s.archiveStrays(st, o)
 	}
 	return record.Result{Existed: exists}
@@ -110,7 +110,7 @@ func (s *sequencer) emptied(o *opened) bool {
 	if !o.head.Exists {
 		return true
 	}
-	if s.store.MemberCount(o.step.op.Key, o.head.Live) > int(s.pending.next-s.pending.first) {
+	if s.store.MemberCount(o.step.op.Key, &o.head) > int(s.pending.next-s.pending.first) {
 		return false
 	}
 	index := s.indexOf(o.step.op.Key, &o.head)
@@ -146,10 +146,11 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	if st.op.Kind == record.Tidy {
 		return record.Result{}
 	}
-	dot, several := s.builder.Next(), st.op.Several
+	dot, several, stamp := s.builder.Next(), st.op.Several, s.turns.stamp
 	st.op.Several = false // the head has the ties
+	s.turns.stamp = max(stamp, o.head.LeastStamp(o.kind))
 	result := s.run(st)
-	if st.op.Several = several; s.pending.get(st.op.Key).HasSibling(dot) {
+	if st.op.Several, s.turns.stamp = several, stamp; s.pending.get(st.op.Key).HasSibling(dot) {
 		o.step.op.Several = o.step.op.Several || several
 		o.note(s.pending.get(st.op.Key))
 	}

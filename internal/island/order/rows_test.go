@@ -8,7 +8,9 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"atoll/internal/data/collection"
@@ -110,8 +112,11 @@ func randomWrite(r *rand.Rand, types []record.Type, value string) []record.Op {
 func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{2227, 9288, 20409} // a replaced member came back and went again; a new hash had an old field; an empty set came back
+	const doubting = 1 << 32             // from this seed on, each DEL follows an uncertain write
 	for seed := range *histories {
-		seeds = append(seeds, seed)
+		if seeds = append(seeds, seed); seed < *histories/3 {
+			seeds = append(seeds, doubting+seed)
+		}
 	}
 	for _, seed := range seeds {
 		r, stamp := rand.New(rand.NewPCG(seed, 0)), int64(1000)
@@ -137,6 +142,9 @@ func TestCollectionsMergeTheSameInAnyOrder(t *testing.T) {
 				}
 			default:
 				ops := randomWrite(r, types, fmt.Sprint(100*n))
+				if len(ops) == 1 && ops[0].Kind == record.Del && seed >= doubting {
+					ops[0] = delAfterDoubt(stamp + 10 - r.Int64N(30))
+				}
 				batches = append(batches, s.do(ops...))
 				members = modelled(members, ops, s.results, record.Due(before.Deadline(), stamp))
 				before = record.State{}
@@ -194,6 +202,36 @@ func TestADelOfAHashBeatsItsSessionsUncertainWrite(t *testing.T) {
 		joined.merge(left)
 		if got := contents(t, joined.store); len(got) != len(after) {
 			t.Errorf("the hash has %v, want %q", got, after)
+		}
+	}
+}
+
+func TestADelOfASetBeatsOnlyTheAddsThatAreAsEarlyAsItsSessionsUncertainOne(t *testing.T) {
+	for kind, value := range map[record.Type][]byte{record.TypeSet: nil, record.TypeSortedSet: []byte("1")} {
+		add := func(s *site, names string) {
+			for _, name := range names {
+				s.do(record.OpenOp(kind, mergedKey, 1), record.Op{Key: record.AppendRowKey(nil, kind, mergedKey, string(name)), Value: value})
+			}
+		}
+		for _, c := range []struct{ before, again, elsewhere string }{{}, {"", "c", ""}, {"a", "", ""}, {"a", "", "c"}, {"", "a", "c"}, {"a", "b", "c"}} {
+			stamp := int64(1000)
+			left, joined := newSite(1, &stamp), newSite(2, &stamp)
+			add(left, c.before)
+			joined.merge(left)
+			add(left, "b")
+			joined.do(delAfterDoubt(stamp + 100))
+			add(joined, c.again)
+			stamp += 1000
+			add(left, c.elsewhere)
+			joined.merge(left)
+			left.merge(joined)
+			joined.tidyRows()
+			for _, s := range []*site{left, joined} {
+				lost := s.store.Inspect(mergedKey).Conflicts
+				if got := strings.Join(slices.Sorted(maps.Keys(contents(t, s.store))), ""); got != c.again+c.elsewhere || len(lost) != 1 {
+					t.Errorf("%+v: the %v has %q, and the conflicts %v", c, kind, got, lost)
+				}
+			}
 		}
 	}
 }

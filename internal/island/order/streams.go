@@ -123,7 +123,7 @@ func (s *sequencer) viewOfStream(key []byte, head *record.Head, draft *draftInde
 	}
 	v.Value = func(name string) ([]byte, bool) { return head.Shown(record.TypeStream, v.Row(name)).Value(nil) }
 	v.Lacks = func(records frontier.Frontier) bool {
-		return draft.partial && !s.from(1).Covers(records.Minus(draft.stored)) ||
+		return draft.partial && !s.from(1).Covers(records.Minus(draft.stored.Live)) ||
 			s.Torn(nil, func(yield func([]byte, record.State) bool) { yield(key, record.TiedTo(records)) })
 	}
 	return v

@@ -7,7 +7,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"atoll/internal/data/collection"
-	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -198,7 +197,7 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 func (s *Store) followHead(m *members, head record.Head) {
 	old := m.head
 	m.head = head
-	shrunk := old.Type != head.Type || !head.Live.Covers(old.Live)
+	shrunk := old.Type != head.Type || !head.Keeps(&old)
 	if shrunk && m.shown.Len() > 0 {
 		m.more().hidden[old.Type].Take(&m.shown)
 	} else if shrunk {
@@ -294,11 +293,11 @@ func (s *Store) Members(key []byte) (_ *collection.Index, _ record.Head, settled
 	return new(collection.Index), s.states.state(key).Head(), true
 }
 
-// MemberCount is how many of the members that a key has here are among the live records of a later head.
+// MemberCount is how many of the members that a key has here are shown by a later head.
 // It is 0 unless that is all of them.
-func (s *Store) MemberCount(key []byte, live frontier.Frontier) int {
+func (s *Store) MemberCount(key []byte, head *record.Head) int {
 	defer s.mu.read().RUnlock()
-	if m := s.collections.byKey[string(key)]; m != nil && live.Covers(m.head.Live) {
+	if m := s.collections.byKey[string(key)]; m != nil && head.Keeps(&m.head) {
 		return m.shown.Len()
 	}
 	return 0

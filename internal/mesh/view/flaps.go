@@ -11,8 +11,8 @@ import (
 // A path that keeps failing must not be worse than none. Three rules see to that.
 //
 //   - A node that it starves says that its link is failing, so that routes go round it if they can.
-//   - Two sides that each have a host do not meet again before their split is real, nor over a flapping path
-//     until it has stayed up. They would owe each other's writes at once, and could not fetch them.
+//   - Two sides that each have a host do not meet before their split is real, or over a flapping path, until
+//     that path has stayed up for as long as a merge takes. They would owe each other's writes at once, and could not fetch them.
 //   - A side that such a path has starved of writes or reads parts from it, and so gets a host of its own; see parting.go.
 //
 // Otherwise a side with no host is never kept waiting, so that no rule here makes a second host.
@@ -23,7 +23,7 @@ const (
 	// A path is flapping if it has failed twice in flapMemory. It must then stay up for steadyFor.
 	flapMemory = 10 * time.Second
 	steadyFor  = 2 * time.Second
-	// Sides that have been apart for flapMemory try a path that has stayed up for the round trips of a merge.
+	// But sides that are apart try any path that has stayed up for oneFailure and the round trips of a merge.
 	meetingTrips = 4
 	// One failure can take a node out of the view more than once in this time, as adverts cross.
 	oneFailure = 500 * time.Millisecond
@@ -212,12 +212,12 @@ func (m *Mesh) heldUntil(now time.Duration, nb *neighbour) time.Duration {
 	default:
 		return until
 	}
+	backAt := max(last, h.shunnedAt)
 	if lately(now, before) || lately(now, h.shunnedAt) {
-		steady := steadyFor
-		if !n.member && now-h.leftAt > flapMemory { // or brief drop-outs, which an island outlives, would keep two hosts for good
-			steady = min(steady, oneFailure+meetingTrips*nb.cost.value)
-		}
-		until = max(until, max(last, h.shunnedAt)+steady)
+		until = max(until, backAt+steadyFor)
+	}
+	if !n.member { // two hosts over a path that works are worse than a merge that is cut short
+		until = min(until, max(backAt, h.leftAt)+oneFailure+meetingTrips*nb.cost.value)
 	}
 	return until - nb.cost.value // the greetings take that long
 }

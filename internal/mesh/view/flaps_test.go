@@ -63,13 +63,15 @@ func (r *flapRig) flap(nb *neighbour, times ...time.Duration) {
 }
 
 func TestBriefDropOutsKeepTwoHostsApartOnlyForAWhile(t *testing.T) {
-	for apart, held := range map[time.Duration]bool{flapMemory / 2: true, flapMemory + time.Second: false} {
-		r := newFlapRig()
-		nb := r.linkTo("far", &site{name: "camp"})
-		r.flap(nb, 400*ms, time.Second, 400*ms, time.Second, 400*ms, 900*ms)
-		nb.node.member, r.flaps.history[nb.node].leftAt = false, r.now-apart
-		if got := r.now < r.heldUntil(r.now, nb); got != held {
-			t.Errorf("after %v apart, the link is held: %v", apart, got)
+	for _, apart := range []time.Duration{time.Second, flapMemory / 2, flapMemory + time.Second} {
+		for up, held := range map[time.Duration]bool{500 * ms: true, 900 * ms: false} {
+			r := newFlapRig()
+			nb := r.linkTo("far", &site{name: "camp"})
+			r.flap(nb, 400*ms, time.Second, 400*ms, time.Second, 400*ms, up)
+			nb.node.member, r.flaps.history[nb.node].leftAt = false, r.now-apart
+			if got := r.now < r.heldUntil(r.now, nb); got != held {
+				t.Errorf("after %v apart and %v up, the link is held: %v", apart, up, got)
+			}
 		}
 	}
 }

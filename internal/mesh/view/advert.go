@@ -71,6 +71,7 @@ type Advert struct {
 	slowJoin  time.Duration // see View
 	failures  byte          // counts the links that it has lost and not closed on purpose
 	silence   time.Duration // since any of those last worked, up to maxSilence
+	verdict   verdict       // on the last host that it has given up
 
 	// PartsFrom is the node to which it has given up a flapping path, or empty; see parting.go.
 	PartsFrom string
@@ -138,7 +139,8 @@ func (a *Advert) urgentAfter(old *Advert) bool {
 		return !a.Leaf || a.folder != old.folder
 	}
 	if a.Standing != old.Standing && !a.Cache || a.DiskOK != old.DiskOK || a.Cache != old.Cache || a.searching && !old.searching ||
-		a.Health != old.Health || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom || !bytes.Equal(a.Notice, old.Notice) {
+		a.Health != old.Health || a.Bid != old.Bid || a.folder != old.folder || a.slowJoin > old.slowJoin || a.PartsFrom != old.PartsFrom ||
+		a.verdict != old.verdict && a.verdict.id != "" || !bytes.Equal(a.Notice, old.Notice) {
 		return true
 	}
 	return slices.ContainsFunc(old.peers, func(slot int32) bool { return !slices.Contains(a.peers, slot) })
@@ -160,8 +162,8 @@ func (a *Advert) encode() []byte {
 	b = wire.AppendBytes(wire.AppendBytes(b, a.Notice), a.Account)
 	b = wire.AppendList(a.Room.append(b), a.Addresses, appendAddress)
 	b = wire.AppendList(b, a.DeadPaths, func(site string, b []byte) []byte { return wire.AppendBytes(b, site) })
-	if b = wire.AppendList(b, a.Links, appendLink); a.NewLosers { // which is rare, so other adverts are spared the byte
-		b = wire.AppendBool(b, true)
+	if b = wire.AppendList(b, a.Links, appendLink); a.NewLosers || a.verdict.id != "" { // both are rare, so other adverts are spared the bytes
+		b = a.verdict.append(wire.AppendBool(b, a.NewLosers))
 	}
 	return b
 }
@@ -195,7 +197,9 @@ func decodeAdvert(data []byte, held *Advert) (*Advert, error) {
 		a.Links = wire.ReadList(r, readLink)
 		a.linkData = rest[:len(rest)-r.Len()]
 	}
-	a.NewLosers = r.Len() > 0 && r.Bool()
+	if a.NewLosers = r.Len() > 0 && r.Bool(); r.Len() > 0 {
+		a.verdict = readVerdict(r)
+	}
 	r.Rest() // the fields of later releases, which travel on in data
 	if !a.valid() {
 		r.Fail()

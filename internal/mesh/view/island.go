@@ -85,6 +85,7 @@ func (m *Mesh) store(now time.Duration, n *node, a *Advert, from *neighbour) {
 		}
 		m.news.routes = m.news.routes || !a.sameRoutes(old)
 	}
+	m.replyTo(old, a)
 	m.news.add(n)
 }
 
@@ -130,13 +131,7 @@ func (w *news) add(n *node) {
 // component finds the nodes that this one reaches: first the core, and then the leaves that hang from it.
 // A leaf stays where it hung in the old view unless either end has new links, so most cost no look at their adverts.
 func (m *Mesh) component(old *View) *View {
-	self := m.adverts[m.self.slot]
-	v := &View{Self: self, slots: m.slots, core: make([]*Advert, len(m.adverts)), stems: make([]int32, len(m.adverts))}
-	v.core[self.slot] = self
-	walk(m.relays, self,
-		func(_, to *Advert) bool { return v.core[to.slot] == nil },
-		func(_, to *Advert) { v.core[to.slot] = to; m.work.Walked++ })
-
+	v := &View{Self: m.adverts[m.self.slot], slots: m.slots, core: m.reachCore(), stems: make([]int32, len(m.adverts))}
 	v.bySlot = slices.Clone(v.core)
 	for slot, a := range m.adverts {
 		if a == m.relays[slot] {

@@ -198,7 +198,7 @@ func (m *Mesh) Step(now time.Duration) (next time.Duration) {
 	if now >= m.roundAt() {
 		m.round(now)
 	}
-	next = min(m.stepLeaf(now), m.stepTwins(now))
+	next = min(m.stepVerdict(now), m.stepLeaf(now), m.stepTwins(now))
 	if now >= m.plan.at {
 		m.replan(now)
 	}

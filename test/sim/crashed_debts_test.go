@@ -44,8 +44,8 @@ func TestADebtOutlastsAHungDiskAndTheRestartOfItsWitnesses(t *testing.T) {
 	crashWithADebt(t, debtFaults{diskHangs: true, witnessesRestart: true})
 }
 
-// Eight other nodes have left with failed disks before it, and a keeper notes no more than that.
-func TestOpenTheNinthHungDiskClearsADebt(t *testing.T) {
+// Eight other nodes have left with failed disks before it, and a keeper notes the epochs of no more than that.
+func TestTheNinthHungDiskClearsNoDebt(t *testing.T) {
 	crashWithADebt(t, debtFaults{diskHangs: true, earlierHung: 8})
 }
 
@@ -108,12 +108,7 @@ links:
 				b.Run(5 * time.Second)
 				b.Do("{do: split, sides: [[a], [rest]]}")
 				b.await(5*time.Second, "the merge begins", func(o *Machine) bool { return o != m || m.follows.Host == "b-0" })
-				if faults.earlierHung > 0 {
-					stale := b.firstStale(saved, 8*time.Second, id)
-					b.expectFailure(stale != "", "%s", stale)
-				} else {
-					b.neverStale(saved, 8*time.Second, id)
-				}
+				b.neverStale(saved, 8*time.Second, id)
 				b.Mend()
 			})
 		})

@@ -10,6 +10,7 @@ import (
 
 // A lastEpoch is the one that a run of this node ended in. A node saves it as the epoch opens, so it covers
 // the debts that came too late to be saved. Its records have no excuse in a later run, whoever brings them.
+// The zero lastEpoch is an unknown one, which may have had any record.
 type lastEpoch struct {
 	host, standby string
 	records       frontier.Frontier // all that it took over, or may ever order
@@ -17,6 +18,20 @@ type lastEpoch struct {
 
 func lastEpochOf(o *epoch.Opening) lastEpoch {
 	return lastEpoch{o.Epoch.Host, o.Standby, o.Inherited().Union(o.Own())}
+}
+
+func (e lastEpoch) unknown() bool { return e.host == "" }
+
+// among picks the records that e may have had.
+func (e lastEpoch) among(records frontier.Frontier) frontier.Frontier {
+	if e.unknown() {
+		return records
+	}
+	return records.Intersect(e.records)
+}
+
+func (e lastEpoch) within(other lastEpoch) bool {
+	return other.unknown() || !e.unknown() && other.records.Covers(e.records)
 }
 
 func (e lastEpoch) append(b []byte) []byte {
@@ -47,10 +62,10 @@ func (x *excuses) forgetMet() {
 	x.earlier = slices.DeleteFunc(x.earlier, func(e lastEpoch) bool { return !x.stranger(e.host) || !x.stranger(e.standby) })
 }
 
-// mayHaveOwed is the records of the epochs that are left.
-func (x *excuses) mayHaveOwed() (records frontier.Frontier) {
+// mayHaveOwed picks the records of the epochs that are left.
+func (x *excuses) mayHaveOwed(records frontier.Frontier) (owed frontier.Frontier) {
 	for _, e := range x.earlier {
-		records = records.Union(e.records)
+		owed = owed.Union(e.among(records))
 	}
-	return records
+	return owed
 }

@@ -62,7 +62,7 @@ func (b *Barrier) excuse(now time.Duration, foreign, ofStrangers frontier.Fronti
 		b.name(never, foreign)
 		return
 	}
-	b.excuses.unearned = b.excuses.unearned.Union(foreign.Intersect(ofStrangers.Union(b.excuses.mayHaveOwed())).Minus(b.due).Minus(b.exempt))
+	b.excuses.unearned = b.excuses.unearned.Union(foreign.Intersect(ofStrangers.Union(b.excuses.mayHaveOwed(foreign))).Minus(b.due).Minus(b.exempt))
 	b.exempt, b.named = b.exempt.Union(foreign.Minus(b.due)), b.named.Union(foreign)
 }
 

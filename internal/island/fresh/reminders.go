@@ -16,8 +16,8 @@ type reminder struct {
 	lastEpoch
 }
 
-// maxReminders keeps adverts small.
-const maxReminders = 8
+// maxEpochs keeps adverts small. Further reminders name only their node, which then excuses nothing without an alibi.
+const maxEpochs = 8
 
 func (m reminder) append(b []byte) []byte {
 	return m.lastEpoch.append(wire.AppendFixed(wire.AppendBytes(b, m.node), m.boot))
@@ -49,15 +49,24 @@ func (b *Barrier) reviewReminders(last, v *view.View) {
 }
 
 func (b *Barrier) keepReminder(v *view.View, m reminder) {
-	if v.Absent > 0 && v.Member(m.node) == nil && len(b.reminders) < maxReminders && !slices.ContainsFunc(b.reminders, m.equal) {
+	if v.Absent == 0 || v.Member(m.node) != nil || slices.ContainsFunc(b.reminders, m.equal) {
+		return
+	}
+	if len(b.reminders) >= maxEpochs {
+		m.lastEpoch = lastEpoch{}
+	}
+	i := slices.IndexFunc(b.reminders, func(old reminder) bool { return old.node == m.node && old.unknown() })
+	if i < 0 {
 		b.reminders = append(b.reminders, m)
+	} else if b.reminders[i].boot != m.boot { // one serves for all of a node's runs
+		b.reminders[i].boot = 0
 	}
 }
 
 // heed takes an epoch as if the last run had saved it.
 func (b *Barrier) heed(e lastEpoch) {
-	if x := &b.excuses; x.stranger(e.host) && x.stranger(e.standby) && !x.mayHaveOwed().Covers(e.records) {
-		x.earlier, x.unearned = append(x.earlier, e), x.unearned.Union(b.exempt.Intersect(e.records))
+	if x := &b.excuses; x.stranger(e.host) && x.stranger(e.standby) && !slices.ContainsFunc(x.earlier, e.within) {
+		x.earlier, x.unearned = append(x.earlier, e), x.unearned.Union(e.among(b.exempt))
 	}
 }
 

@@ -20,3 +20,15 @@ func TestANodeThatLeavesWithItsEpochUnsavedGetsAReminder(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatKeepsCrashingLeavesFewReminders(t *testing.T) {
+	g := newRig(t)
+	v := viewOf(siteB, nil)
+	v.Absent = 1
+	for boot := range uint64(100) {
+		g.keepReminder(v, reminder{"c0", boot + 1, lastEpoch{host: "a0", standby: "a1"}})
+	}
+	if last := g.reminders[len(g.reminders)-1]; len(g.reminders) != maxEpochs+1 || !last.unknown() || last.boot != 0 {
+		t.Errorf("the reminders are %v", g.reminders)
+	}
+}

@@ -17,6 +17,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Beacons: one node speaks for its island](decisions/beacons.md)
 - [Search before a second host leads](decisions/searching.md)
 - [A site feeds at most six others](decisions/fan-out.md)
+- [A failover does not wait for the slowest neighbour](decisions/verdict-on-a-silent-host.md)
 - [Trust a peer only while it hears this node](decisions/unheard.md)
 - [A side parted from a path that was serving it](decisions/parting-as-a-last-resort.md)
 - [Copied folders](decisions/twins.md)

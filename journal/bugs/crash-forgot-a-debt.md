@@ -26,5 +26,7 @@ A mesh with sound disks pays one byte in a merge's adverts. The test is `TestAHu
 
 Those notes were only in memory, so a read was 46 s old once all who had them had restarted. They are now in `meta` (`TestADebtOutlastsAHungDiskAndTheRestartOfItsWitnesses`).
 
-**Left.** A node keeps eight, since all travel in its advert, and none is made of a node that did not advertise its failure. Either gives the old read of `TestOpenTheNinthHungDiskClearsADebt`.
-One note for all further nodes would have no end, and make every restarted node refuse in merges. That was rejected on paper.
+A node kept only eight, since all travel in its advert, and the ninth node read a value 43 s old. One note for all further nodes would have no end, and make every restarted node refuse in merges. That was rejected on paper.
+Further notes now name just the node, in about 20 bytes. It then excuses nothing without an alibi until it has seen the whole mesh. `TestTheNinthHungDiskClearsNoDebt` had old reads in 6 runs of 6, and has none.
+
+**Left.** No note is made of a node that crashes before it has advertised its failure, which takes about 1 s.

@@ -54,3 +54,21 @@ Its site followed it 2 s later, and closed a working link to their host.
 **Test.** `TestNoSidePartsFromAPathThatAnswers`. The lone node has no test of its own. The three seeds pass with only the view's changes, which leave the messages as they were.
 
 One of 500 more seeds, 85000138, still had old reads; see [the next entry](parting-closed-sound-links.md).
+
+## Two hosts for 3 s after the path had mended
+
+**Found by** [the audit](../decisions/audit-of-jams.md#after-the-last-fixes), after four quick splits.
+
+**Cause.** The parting was blamed, but the hold-down did it. Its 3 s ran from when the view lost a node, and a link that rode out the break had put that off by 2 s. The 2 s of steadiness alone would have been too long as well.
+
+**Fix.** Sides that are apart meet once their path has been up for 0.5 s and four round trips. That rule had begun only after 10 s apart. A meeting that long can fetch what each side then owes.
+
+| From the heal to one host, in virtual time | Before | After |
+|---|---|---|
+| The audit's four splits, six runs | 1.1 to 2.9 s | 0.6 s |
+| A camp has just parted from a 20 ms radio | 3.1 s | 0.7 s |
+
+**Cost.** None showed. Of the grid's 1,024 runs, 39 leave a side unserved for over 5 s, before and after. All have a round trip of 700 ms, where this rule gains nothing.
+A first form counted from the path's return even if the view lost the node later. One read then waited 7.5 s, against 5.6.
+
+**Tests.** `sim/quick_splits_test.go`.

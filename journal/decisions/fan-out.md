@@ -49,7 +49,7 @@ the calm p99 was 96 ms in both, and each outage within 55 ms of the other, eithe
 
 ## Still open
 - A top gateway serves all its site's caches, at 70 to 95% of a core, and then has nothing left for a parcel. Sites that relayed for nobody fell behind too. The second gateway idles at a third of a core, and might carry the transit.
-- A dead host stays in the view until the last of its 89 hub neighbours drops it. At 60,000 writes/s, 88 had after 1.5 s, and a starved one after 3.1 s.
+- A dead host stayed in the view until the last of its 89 hub neighbours dropped it. At 60,000 writes/s, 88 had after 1.5 s, and a starved one after 3.1 s. That has [since been mended](verdict-on-a-silent-host.md).
 - At a heal, each machine sent about 100 Mbit/s for two seconds, and some dropped packets. The simulator shows such a burst too, on hubs that feed nobody, so it is most likely adverts and handshakes.
 
 ## The hubs' traffic in calm

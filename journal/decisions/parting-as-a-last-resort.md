@@ -37,4 +37,4 @@ So the invariant is: a side has a second host only after 2 s out of contact, in 
 
 **Cost.** A real split within 3 s of a short break shows after 2.1 s, not 0.6 s, and the host's side may hold reads for 1.5 s of that. Each node looks at its links 20 times a second.
 
-**Still open.** Meetings too short to serve a side give it a host. On 300 ms that is under about 1 s after a break of 1.5 s. The sides then stay apart for 3 s, even if that break was the last.
+**Still open.** Meetings too short to serve a side give it a host. On 300 ms that is under about 1 s after a break of 1.5 s. The sides then stayed apart for 3 s, even if that break was the last; that is [shorter now](../bugs/flapping-path.md#two-hosts-for-3-s-after-the-path-had-mended).

@@ -32,7 +32,7 @@ func (f *saveFlags) add(cmd *cobra.Command) {
 
 func addForceFlag(cmd *cobra.Command, force *bool) {
 	// Saves removing the old file first; that gain was not measured. Off, since that file may be the only backup. Give it
-	// in a job that reuses one name. No journal entry covers it.
+	// in a job that reuses one name. See journal/decisions/backups.md.
 	cmd.Flags().BoolVar(force, "force", false, "replace FILE if it exists")
 }
 

@@ -22,3 +22,5 @@ machine, so not all of the gain is the pipeline's.
 **Spreadsheets.** The usual guard, an apostrophe before `=`, cannot be undone safely: another program's file may really
 start a cell with one. A third column says which rows were guarded. 32 awkward values went through LibreOffice to a
 workbook and back to a semicolon CSV unchanged, with no formula in the workbook. Excel was not tried.
+
+**Replacing a file.** A backup, an export or a carried file replaces an existing one only with `--force`, since that one may be the only copy. Nothing was measured.

@@ -26,19 +26,26 @@ func TestCollectionsWhileKeysAreFreed(t *testing.T) {
 	sweep(t, max(1, *seedCount/8), (*storm).freeingFaults, restingKeys, withCollections)
 }
 
-func TestCollectionsShowNoHalfOfAWriteThroughCutMerges(t *testing.T) {
+// throughCutMerges starts a workload, cuts its merges short for 45 s, and judges it once all is mended.
+func throughCutMerges(t *testing.T, start, judge func(bench)) {
 	o := idle()
 	o.FreesEagerly, o.Roles = true, slices.Repeat([]cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache}, 3)
 	onSeeds(t, thinTriangle, o, func(b bench) {
 		s := &cutMerges{bench: b}
 		b.Run(5 * time.Second)
 		b.noteBulk()
-		b.startCollections()
+		start(b)
 		for end := b.now + 45*time.Second; b.now < end; {
 			s.splitAndMeet()
 		}
 		s.over, b.collections.stopped = true, true
 		b.Mend()
+		judge(b)
+	})
+}
+
+func TestCollectionsShowNoHalfOfAWriteThroughCutMerges(t *testing.T) {
+	throughCutMerges(t, bench.startCollections, func(b bench) {
 		if err := b.judgeCollections(); err != nil {
 			b.t.Error(err)
 		}

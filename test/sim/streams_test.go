@@ -2,11 +2,8 @@ package sim
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
-	"time"
 
-	"atoll/internal/role/cache"
 	"atoll/test/drill/scenario"
 )
 
@@ -21,18 +18,7 @@ func TestStreamsWhileKeysAreFreed(t *testing.T) {
 }
 
 func TestStreamsLoseNoReaderThroughCutMerges(t *testing.T) {
-	o := idle()
-	o.FreesEagerly, o.Roles = true, slices.Repeat([]cache.Role{cache.RoleAuto, cache.RoleAuto, cache.RoleCache}, 3)
-	onSeeds(t, thinTriangle, o, func(b bench) {
-		s := &cutMerges{bench: b}
-		b.Run(5 * time.Second)
-		b.noteBulk()
-		b.startStreams()
-		for end := b.now + 45*time.Second; b.now < end; {
-			s.splitAndMeet()
-		}
-		s.over, b.collections.stopped = true, true
-		b.Mend()
+	throughCutMerges(t, bench.startStreams, func(b bench) {
 		b.RunUntil(4*mergeLimit, b.identical)
 		if err := b.judgeStreams(); err != nil {
 			b.t.Error(err)

@@ -14,12 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib.clients import Err, Mesh, run
+from lib.firewall import nft
 
 NODE, POOL, DROPOUTS = "a-2", 10, 6
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -14,12 +14,9 @@ import threading
 import time
 
 from lib.clients import Err, Mesh, encode, run
+from lib.firewall import nft
 
 NODE, ROUNDS = "a-2", 5
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -13,10 +13,7 @@ import sys
 import time
 
 from lib.clients import Mesh, SetupError, run, until
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+from lib.firewall import nft
 
 
 def still_open(port: int) -> bool:

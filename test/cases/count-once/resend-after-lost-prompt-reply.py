@@ -12,10 +12,7 @@ import sys
 import time
 
 from lib.clients import Mesh, SetupError, run
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+from lib.firewall import nft
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

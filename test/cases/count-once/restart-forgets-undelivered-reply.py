@@ -13,10 +13,7 @@ import sys
 import time
 
 from lib.disk import Conn, Mesh, SetUp, main, need
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+from lib.firewall import nft
 
 
 def test(mesh: Mesh, control: bool) -> tuple[bool, str]:

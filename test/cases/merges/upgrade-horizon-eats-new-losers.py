@@ -8,20 +8,11 @@ They are put right before the upgrade. The control leaves them right throughout.
 import os
 import time
 
-from lib.admin import Node, World, judge, settle, split
+from lib.admin import World, judge, settle, split
+from lib.twosites import losers, part
 
 OLD = os.environ.get("OLD_ATOLL", "atoll-0.1.0")
 SITES = {"a": ["--site", "hq"], "b": ["--site", "hq"], "c": ["--site", "pier"], "d": ["--site", "pier"]}
-
-
-def losers(node: Node, key: str) -> list[str]:
-    return [entry[1] for entry in node.ask("ATOLL.CONFLICTS", key)]
-
-
-def part(hq: list[Node], pier: list[Node]) -> None:
-    split(hq, pier)
-    settle(hq)
-    settle(pier)
 
 
 

@@ -13,12 +13,9 @@ import sys
 import time
 
 from lib.clients import Mesh, SetupError, encode, run
+from lib.firewall import nft
 
 NODE = "a-2"
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
 def drop(match: str) -> None:

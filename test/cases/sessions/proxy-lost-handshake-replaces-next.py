@@ -14,10 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from lib.abandoned import NODE, PLAN, hold_in_proxy, pass_on, save_next, verdict
 from lib.clients import Mesh, run
-
-
-def nft(rules: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+from lib.firewall import nft
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"atoll/internal/island/fresh"
 	"atoll/internal/role/cache"
 )
 
@@ -79,16 +81,35 @@ func TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff(t *testing.T) 
 	})
 }
 
-func TestOpenADeadlineFromAnIslandsEarlierGuessKeepsItsError(t *testing.T) {
-	unjudged(t, twoPairs, idle(), func(b bench) {
-		b.setByAClockThatIsAhead()
-		b.switchOff("b")
-		b.switchOn("b", time.Hour)
-		b.Do("{do: heal}")
-		b.Run(20 * time.Second)
-		left := b.lifeLeft("a-0", "login")
-		b.expectFailure(left > 10*time.Minute, "%v are left, of 10 minutes", left)
-	})
+func TestADeadlineFromAnIslandsEarlierGuessKeepsItsLength(t *testing.T) {
+	t.Parallel()
+	for name, errors := range map[string][]time.Duration{
+		"the first guess is wrong": {time.Hour, time.Hour},
+		"the second is":            {0, time.Hour},
+		"each adds to the error":   {time.Hour, 2 * time.Hour, 3 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			unjudged(t, twoPairs, idle(), func(b bench) {
+				b.Run(5 * time.Second)
+				b.cutOffB()
+				var due []time.Duration
+				for i, ahead := range errors {
+					b.switchOff("b")
+					b.switchOn("b", ahead)
+					b.save("b-1", lasting(plainSet(fmt.Sprint(i), "0"), day))
+					due = append(due, b.now+day)
+				}
+				b.Do("{do: heal}")
+				b.Run(20 * time.Second)
+				for i := range due {
+					// A guess goes on from the last saved time, and so also makes up for what had not been saved.
+					if left, want := b.lifeLeft("a-0", fmt.Sprint(i)), due[i]-b.now; left < want-time.Second || left > want+fresh.SaveEvery {
+						b.t.Errorf("key %d has %v left, of %v", i, left, want)
+					}
+				}
+			})
+		})
+	}
 }
 
 func (b bench) setByAClockThatIsAhead() {

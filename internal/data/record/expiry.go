@@ -186,9 +186,12 @@ func EndOps(keys [][]byte) (ops []Op) {
 	return ops
 }
 
-// TimedBy reports whether s has a deadline that was read from this setting of the clock.
-func (s State) TimedBy(setting uint16) bool {
-	return s.Deadline() != 0 && s.winner().life.longest().setting == setting
+// TimedBy is the setting of the clock that the deadline of s was read from, or 0 if it has none.
+func (s State) TimedBy() (setting uint16) {
+	if s.Deadline() == 0 {
+		return 0
+	}
+	return s.winner().life.longest().setting
 }
 
 // HastenOp brings a key's deadline forward by some milliseconds, unless the key has got another.

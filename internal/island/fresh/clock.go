@@ -2,6 +2,7 @@ package fresh
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"atoll/internal/data/wire"
@@ -109,6 +110,30 @@ func (r Reading) LeadOver(next Reading) int64 {
 		return 0
 	}
 	return lead
+}
+
+// Leads is LeadOver by setting, for r and for those of some earlier readings that it went on from. It has no zeros.
+// The guesses since may have made all of the error that they added to the time, so that much is left out. No deadline then comes early.
+func (r Reading) Leads(next Reading, earlier []Reading) map[uint16]int64 {
+	leads := map[uint16]int64{}
+	for _, e := range append([]Reading{r}, earlier...) {
+		back := r.Guesses - e.Guesses - 1
+		if e.SameClock(r) || back < pastKept && r.Past[back] == e.Setting() && e.Corrected == r.Corrected {
+			e.Time += r.ran() - e.ran()
+			if lead := e.LeadOver(next); lead > 0 {
+				leads[e.Setting()] = lead
+			}
+		}
+	}
+	return leads
+}
+
+// AddTo gives a list with one reading of each of the last settings, once r is among them. It does not change the old list.
+func (r Reading) AddTo(settings []Reading) []Reading {
+	if r.Guesses == 0 || slices.ContainsFunc(settings, r.SameClock) {
+		return settings
+	}
+	return append([]Reading{r}, settings[:min(len(settings), pastKept)]...)
 }
 
 // after is the reading so much later. One that was never set stays so.

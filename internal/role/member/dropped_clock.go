@@ -14,7 +14,8 @@ import (
 // clock, its keepers know by how much, and have those keys. So they bring the deadlines forward, by ordinary writes.
 
 type droppedClock struct {
-	followed, dropped fresh.Reading // at boot time zero. dropped is zero once the work is done
+	followed, dropped fresh.Reading   // at boot time zero. dropped is zero once the work is done
+	settings          []fresh.Reading // the last that the node has followed
 	dueAt             time.Duration
 	row               int
 	open              bool      // a request
@@ -58,6 +59,9 @@ func (n *Node) stepDroppedClock(now time.Duration) (next time.Duration) {
 	if d.resumed.lostTo != 0 && n.clock.Running() {
 		d.resume(now, clock)
 	}
+	if !d.followed.SameClock(clock) {
+		d.settings = clock.AddTo(d.settings)
+	}
 	if d.followed.LeadOver(clock) > 0 {
 		d.dropped, d.dueAt, d.row = d.followed, now+clocksMeet, 0 // the host may yet take the dropped one
 	}
@@ -67,13 +71,13 @@ func (n *Node) stepDroppedClock(now time.Duration) (next time.Duration) {
 	if now < d.dueAt {
 		return d.dueAt
 	}
-	own, lead := n.replica.Store(), d.dropped.LeadOver(clock)
-	if lead == 0 || own.Timed() == 0 {
+	own, leads := n.replica.Store(), d.dropped.Leads(clock, d.settings)
+	if len(leads) == 0 || own.Timed() == 0 {
 		d.dropped = fresh.Reading{}
 		return math.MaxInt64
 	}
 	dropped := d.dropped
-	ops, row := own.Hasten(d.row, dropped.Setting(), lead)
+	ops, row := own.Hasten(d.row, leads)
 	advance := func() {
 		if d.row = row; row == 0 {
 			d.dropped = fresh.Reading{}

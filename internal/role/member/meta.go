@@ -40,6 +40,7 @@ type meta struct {
 	followed  epoch.Epoch // the last, which is the highest
 	clock     fresh.Saved
 	lead      savedLead
+	settings  []fresh.Reading // see droppedClock
 	peers     []byte
 	level     level.Saved
 	users     *users.Table      // may be nil
@@ -69,11 +70,12 @@ func (m meta) encode() []byte {
 	b = m.lost.Append(wire.AppendBytes(m.discarded.Append(m.partial.Append(m.debt.Append(b))), m.returns))
 	b = wire.AppendList(b, m.dropped, epoch.Dropped.Append)
 	b = cmp.Or(m.users, new(users.Table)).Append(wire.AppendBytes(b, []byte(m.level)))
-	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || m.lead.lostTo != 0 {
+	clocks := m.lead.lostTo != 0 || len(m.settings) > 0
+	if b = wire.AppendBytes(b, m.peers); m.upgrade.Stamp != 0 || clocks {
 		b = m.upgrade.Append(b)
 	}
-	if m.lead.lostTo != 0 {
-		b = m.lead.append(b)
+	if clocks {
+		b = wire.AppendList(m.lead.append(b), m.settings, fresh.Reading.Append)
 	}
 	return b
 }
@@ -129,6 +131,9 @@ func parseMeta(data []byte) (meta, error) {
 	if version > 7 && r.Len() > 0 {
 		m.lead = readSavedLead(r)
 	}
+	if version > 7 && r.Len() > 0 {
+		m.settings = wire.ReadList(r, fresh.ReadReading)
+	}
 	if err := r.Done(); err != nil {
 		return meta{}, fmt.Errorf("the node's saved state: %w", err)
 	}
@@ -153,7 +158,7 @@ type timekeeping struct {
 func (n *Node) resumeClock(now time.Duration) {
 	n.clock = fresh.NewClock(now, n.meta.clock, n.env.Wall)
 	n.clock.Resume(now, n.meta.clock, n.env.Boot)
-	n.expiry.droppedClock.resumed = n.meta.lead
+	n.expiry.droppedClock = droppedClock{resumed: n.meta.lead, settings: n.meta.clock.AddTo(n.meta.settings)}
 	n.meta.noteUpgrade(n.replica)
 	n.ageing = ageing{startedAt: now - n.meta.ran, milestones: slices.Clone(n.meta.milestones), seen: map[string]bool{}}
 }
@@ -221,6 +226,7 @@ func (n *Node) saveMeta(now time.Duration) {
 	}
 	m.debt = debt.Minus(n.replica.Held()).Minus(n.barrier.Void())
 	m.bequest, m.returns, m.lead = n.bequest(now), n.encodeReturns(), n.expiry.droppedClock.save()
+	m.settings = n.expiry.droppedClock.settings
 	changed = changed || (m.Joined || ahead) && !slices.Equal(m.debt, n.meta.debt) ||
 		!slices.Equal(m.bequest.Records, n.meta.bequest.Records) || !slices.Equal(m.returns, n.meta.returns)
 	changed = changed || n.levels.Changes() != n.levels.saved || m.lead.lostTo != n.meta.lead.lostTo

@@ -46,3 +46,17 @@ The dish was found in time. But its first link lost one beat, the node's loss fr
 One such loss no longer counts against a pair whose own link has not failed. That gave 0 of 180, and `TestANodeDoesNotPartFromTheWayRoundABreak` has it.
 
 `TestOpenANewPathThatOnlyAFirewallSetsApartIsFoundLate` scripts what is still open.
+
+## One sweep at the last moment
+
+The sweeps tried to probe every pair in any 0.15 s. But a path that has come up in time is still up when the split becomes real, so one probe of each pair at that moment is enough.
+Each side now sends up to 1,500 then (`lastCall`).
+
+| Second hosts, with one pair let through after 1.95 s | Without | With |
+|---|---|---|
+| 20 a side | 8 of 10 | 0 of 60 |
+| 36 a side | Not run | 1 of 5 |
+
+**Cost.** I expected the burst to delay the usual case, in which the hubs meet over a thin dish. It did not: over 3 Mbit/s and 700 ms, the camp waited 4.2 to 4.35 s with and without it, in 16 runs each.
+
+**Still open,** for larger sides. With no sign to go by, every pair must be tried, and 200 a side need 40,000 packets. That is about ten seconds of such a dish, in the usual case that it lets them all through.

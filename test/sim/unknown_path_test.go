@@ -29,20 +29,37 @@ func TestANewPathBetweenLeavesOfLargeSitesIsFoundInTime(t *testing.T) {
 	}
 }
 
-// All nodes have an address on the dish's network, but a firewall lets only one pair through. Nothing tells that pair from the other 399.
-func TestOpenANewPathThatOnlyAFirewallSetsApartIsFoundLate(t *testing.T) {
+// swapBehindAFirewall ends a short break on a dish. All nodes have an address on its network, but only one pair is let through.
+// It returns the host that the camp then has.
+func (b bench) swapBehindAFirewall() string {
+	b.runIn()
+	b.Do("{do: swap, from: radio, to: spare, gap: 1950ms}")
+	side := len(b.machines) / 2
+	for _, hq := range b.machines[:side] {
+		for _, camp := range b.machines[side:] {
+			shut := hq.ID != "hq-17" || camp.ID != "camp-17"
+			b.network.cuts[[2]int{hq.index, camp.index}], b.network.cuts[[2]int{camp.index, hq.index}] = shut, shut
+		}
+	}
+	m := b.Machine("camp-1")
+	b.RunUntil(9*time.Second, func() bool { return strings.HasPrefix(m.follows.Host, "camp") })
+	return m.follows.Host
+}
+
+func TestANewPathThatOnlyAFirewallSetsApartIsFoundInTime(t *testing.T) {
 	t.Parallel()
 	unjudged(t, hqAndCamp(20, 20, 40)+spare("hq", "camp", 700), idle(), func(b bench) {
-		b.runIn()
-		b.Do("{do: swap, from: radio, to: spare, gap: 1950ms}")
-		for _, hq := range b.machines[:20] {
-			for _, camp := range b.machines[20:] {
-				shut := hq.ID != "hq-17" || camp.ID != "camp-17"
-				b.network.cuts[[2]int{hq.index, camp.index}], b.network.cuts[[2]int{camp.index, hq.index}] = shut, shut
-			}
+		if host := b.swapBehindAFirewall(); host != "hq-0" {
+			b.t.Errorf("after a break of under 2 s, the camp's host is %s", host)
 		}
-		m := b.Machine("camp-1")
-		b.RunUntil(9*time.Second, func() bool { return strings.HasPrefix(m.follows.Host, "camp") })
-		b.expectFailure(strings.HasPrefix(m.follows.Host, "camp"), "after a break of under 2 s, the camp's host is %s", m.follows.Host)
+	})
+}
+
+// There are more pairs than a side may probe at one moment.
+func TestOpenANewPathThatOnlyAFirewallSetsApartIsFoundLate(t *testing.T) {
+	t.Parallel()
+	unjudged(t, hqAndCamp(36, 36, 40)+spare("hq", "camp", 700), idle(), func(b bench) {
+		host := b.swapBehindAFirewall()
+		b.expectFailure(strings.HasPrefix(host, "camp"), "after a break of under 2 s, the camp's host is %s", host)
 	})
 }

@@ -43,6 +43,8 @@ const (
 	// Together, the members of a view dial the nodes that have just left at most once in islandGap. So a small side
 	// finds even a new path at once, and a large one does not fill a thin path just as it comes up.
 	islandGap = time.Second / 1500
+	// lastCallPackets is what they may send at one moment.
+	lastCallPackets = 1500
 
 	// After a link fails, absent nodes are dialled in waves that double in size.
 	// Best ranks come first, so if the first wave finds the new hubs, the rest of
@@ -76,6 +78,7 @@ type probes struct {
 	waveSize   int
 
 	lostAt   time.Duration // when a node last left the view
+	calledAt time.Duration // see lastCall
 	hushedAt time.Duration
 	putOff   []putOff // at most one for each site
 
@@ -207,7 +210,7 @@ func (m *Mesh) probe(now time.Duration) {
 	if now >= m.seedAt() {
 		m.dialSeed(now)
 	}
-	p.at = min(p.waveAt, m.seedAt(), m.dialPutOff(now))
+	p.at = min(p.waveAt, m.seedAt(), m.dialPutOff(now), m.lastCall(now))
 	for i := range p.sweeps {
 		s := &p.sweeps[i]
 		switch i {
@@ -263,6 +266,27 @@ func (m *Mesh) dialInTurn(now time.Duration, i int, n *node) time.Duration {
 		gap = max(gap, islandGap*time.Duration(len(m.view.Members)))
 	}
 	return gap * time.Duration(len(n.addresses))
+}
+
+// lastCall dials all who have just left, once, as their split becomes real. Any path that has come up in time is up then,
+// so one packet to each address is enough. It returns when it is due.
+func (m *Mesh) lastCall(now time.Duration) time.Duration {
+	p := &m.probes
+	left, due := p.sweeps[justLeft].nodes, max(m.search.brokeAt, m.search.workedAt)+realSilence
+	switch {
+	case len(left) == 0 || p.calledAt > p.lostAt:
+		return never
+	case now < due:
+		return due
+	}
+	p.calledAt = now
+	share := lastCallPackets / len(m.view.Members)
+	for _, i := range m.rand.Perm(len(left)) {
+		if share -= len(left[i].addresses); share >= 0 && !p.hushed(now, justLeft) {
+			m.dial(now, left[i])
+		}
+	}
+	return never
 }
 
 // wave dials no node twice in one alarmLength, which bounds a flapping link's cost.

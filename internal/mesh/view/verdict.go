@@ -78,8 +78,8 @@ func (v *View) hearing(a *Advert) (witnesses int, roundTrip time.Duration) {
 // replyTo shows that this node is alive, if another's new advert may lead to a verdict on it, or has one.
 func (m *Mesh) replyTo(old, a *Advert) {
 	own := m.adverts[m.self.slot]
-	lost := old != nil && len(own.Notice) > 0 && a.failures != old.failures &&
-		slices.Contains(own.peers, a.slot) && !slices.Contains(a.peers, own.slot)
+	lost := old != nil && len(own.Notice) > 0 && slices.Contains(own.peers, a.slot) &&
+		a.failures != old.failures && slices.Contains(old.peers, own.slot) && !slices.Contains(a.peers, own.slot)
 	if lost || a.verdict.covers(own) {
 		m.own.changedUrgently()
 	}

@@ -114,6 +114,7 @@ type Server struct {
 	readBytes  atomic.Int64 // and of the fetches
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	backlogged atomic.Int64 // input that they have read and not parsed
+	hurryUntil atomic.Int64 // see noteUnsaved
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
 	hub        *watch.Hub

@@ -141,7 +141,7 @@ func (c *conn) takeOff(f *flight, noted uint64) {
 		c.server.writeBytes.Add(-weight)
 		c.server.rivals.Ended(noted, f.request.Ops, outcome.Results, outcome.Fate == order.Uncertain)
 		if outcome.Fate != order.Saved {
-			c.server.rivals.Unsaved(c.server.backend.Now())
+			c.server.noteUnsaved(c.server.backend.Now(), f.request.Deadline)
 		}
 		wave.Add(-1)
 		f.outcome, f.seen = outcome, c.server.backend.Seen()

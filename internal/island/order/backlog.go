@@ -82,14 +82,24 @@ func (b *backlog) rank(overloaded bool) {
 		if b.paidTo[c.session()] = c.rank; !c.ordinary {
 			c.rank += 4 * sweepEvery // so it is shed before any ordinary one
 		}
-		if c.retried() && !overloaded {
-			if c.rank -= c.age(); c.hurries() { // its app has yet to make its write
-				c.rank -= c.life() / 4
-			}
+		if !overloaded {
+			c.rank -= c.lead()
 		}
 		heap.Push(&b.queue, c)
 	}
 	b.prune()
+}
+
+// lead is how far a call goes ahead of others that came with it. A compare-and-set takes two trips in a row,
+// one for the writes ahead of its read and one of its own, so it must not wait out the backlog for each.
+func (c *call) lead() (lead time.Duration) {
+	if c.retried() {
+		lead = c.age()
+	}
+	if c.hurries() || c.ordinary && c.Ops[0].Cond != record.Always {
+		lead += c.life()
+	}
+	return lead
 }
 
 // heavy reports whether a call is ranked further back than a small one of a quiet session can be.

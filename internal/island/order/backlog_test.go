@@ -115,6 +115,7 @@ func TestHeldWritesLeaveByRank(t *testing.T) {
 		{Session: 3, Ops: []record.Op{{Key: []byte("retry"), Waited: 300}}},
 		{Session: 6, Ops: []record.Op{{Key: []byte("older retry"), Waited: 400}}},
 		Hurry([]byte("read"), 4),
+		{Session: 7, Ops: []record.Op{{Key: []byte("after a read"), Cond: record.IfEqual}}},
 	} {
 		f.now += 10 * time.Millisecond
 		r.Deadline = f.now + 2500*time.Millisecond
@@ -122,7 +123,7 @@ func TestHeldWritesLeaveByRank(t *testing.T) {
 		f.requester.Step(f.now, Route{})
 	}
 	f.requester.Step(f.now, Route{Confirmed: true})
-	if want := []string{"before a read", "older retry", "before a retry", "retry", "old", "young", "heavy"}; !slices.Equal(sent, want) {
+	if want := []string{"before a read", "after a read", "older retry", "before a retry", "retry", "old", "young", "heavy"}; !slices.Equal(sent, want) {
 		t.Errorf("they left as %q", sent)
 	}
 }
@@ -139,7 +140,7 @@ func TestMostOfABacklogStaysWhereARetryCanPassIt(t *testing.T) {
 		f.requester.Step(f.now, Route{Confirmed: step >= 200})
 		f.now += 10 * time.Millisecond
 	}
-	if sent, all := f.requester.current.open, f.requester.open; sent < all/4 || sent > all/2 {
+	if sent, all := f.requester.current.open, f.requester.open; sent < all/8 || sent > all/4 {
 		t.Errorf("%d of %d writes are on their way", sent, all)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// drainTime is how long answers may take when all nodes begin to send their backlogs. So few writes as fewWrites are no backlog.
 	drainTime, fewWrites = 300 * time.Millisecond, 32
 	// A backlog has as many writes on their way as came in flightSpan, and enough more to cross its path at drainSpeed times their rate.
-	flightSpan, drainSpeed = 750 * time.Millisecond, 4
+	flightSpan, drainSpeed = 400 * time.Millisecond, 4
 	// These bound what is on its way, whatever the credit.
 	maxSentRequests, maxSentBytes = epoch.MaxGaps, 512 << 10
 )

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"unicode/utf8"
 
 	"atoll/internal/api/sheet"
 )
@@ -139,7 +140,7 @@ func (s *session) decode(into any) (sound bool, err error) {
 	body, err := bodyOf(s.w, s.r)
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	return json.Valid(body) && decoder.Decode(into) == nil, err
+	return json.Valid(body) && utf8.Valid(body) && decoder.Decode(into) == nil, err
 }
 
 func incrementKey(s *session, key string) error {

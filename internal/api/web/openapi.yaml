@@ -174,6 +174,42 @@ paths:
         "204": {$ref: "#/components/responses/Saved"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/scripts:
+    post:
+      operationId: runScript
+      summary: Runs a Lua script as one transaction, as EVAL does.
+      description: If the script itself fails, the answer is an error, but the script's earlier writes stay. The body has at most 64 KiB.
+      parameters:
+        - $ref: "#/components/parameters/session"
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [script]
+              additionalProperties: false
+              properties:
+                script: {type: string, minLength: 1}
+                keys: {type: array, items: {type: string}, description: KEYS. The script may use no other key.}
+                args: {type: array, items: {type: string}, description: ARGV.}
+      responses:
+        "200":
+          description: Saved.
+          headers:
+            Atoll-Session: {$ref: "#/components/headers/session"}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result]
+                properties:
+                  result:
+                    nullable: true
+                    description: 'Null, an integer, a string or a list. Bytes that are not UTF-8 come as {"base64": …}, and an error in a list as {"error": …}.'
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/outcomes/{id}:
     post:
       operationId: settleOutcome

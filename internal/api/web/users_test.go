@@ -117,6 +117,7 @@ func TestRightsHoldOnEveryPort(t *testing.T) {
 		web := callerOf(t, m, node)
 		web.expect(200, `"4"`, "GET /v1/keys/beds:1", "", basic("sign")...)
 		web.expect(403, "NOPERM", "GET /v1/keys/pay:secret", "", basic("sign")...)
+		web.expect(403, "NOPERM", "POST /v1/scripts", `{"script": "return redis.call('GET', KEYS[1])", "keys": ["pay:secret"]}`, basic("sign")...)
 		web.expect(403, "NOPERM", "PUT /v1/keys/beds:1", "0", basic("sign")...)
 		web.expect(200, "", "GET /v1/status", "", basic("sign")...)
 		if list := web.expect(200, "team:b:pos", "GET /v1/keys?prefix=team", "", basic("sign")...); strings.Contains(list.body, "secret") {

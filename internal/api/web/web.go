@@ -76,6 +76,7 @@ func (p *port) routes() []route {
 		{"GET /v1/conflicts/{key...}", []string{"key"}, p.onKey(getConflicts)},
 		{"POST /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(restoreConflict)},
 		{"DELETE /v1/conflicts/{key...}", []string{"key", "version"}, p.onKey(dismissConflict)},
+		{"POST /v1/scripts", nil, p.inSession(runScript)},
 		{"POST /v1/outcomes/{id}", []string{"since"}, p.inSession(settleOutcome)},
 		{"GET /v1/watch", []string{"prefix"}, p.watch},
 		{"GET /v1/messages", []string{"pattern"}, p.subscribe},

@@ -19,9 +19,17 @@ var shareCommands = []*command{
 }
 
 const (
-	errWrongType = "WRONGTYPE Operation against a key holding the wrong kind of value"
-	errNoStock   = "ERR no such stock: make it with ATOLL.STOCK"
+	errIsStock = "WRONGTYPE a stock cannot be set, deleted, renamed or given a deadline, since a site that is cut off could still take its units: use ATOLL.TAKE to empty it"
+	errNoStock = "ERR no such stock: make it with ATOLL.STOCK"
 )
+
+// wrongTypeFor words a record.WrongType.
+func wrongTypeFor(kind record.Kind) string {
+	if kind.MovesStock() || kind == record.ListShares {
+		return errOtherType
+	}
+	return errIsStock
+}
 
 // Each of these can be an error, so none promises its first byte.
 var (

@@ -200,7 +200,7 @@ func (c *conn) answerSaved(k *call, ops []record.Op, results []record.Result) {
 	case op.Kind == record.Guard:
 		c.answerOnce(k, ops, results)
 	case results[len(results)-1].Status == record.WrongType && !k.isTransaction():
-		c.out.Error(errWrongType)
+		c.out.Error(wrongTypeFor(op.Kind))
 	case metOtherType(ops, results) && !k.isTransaction():
 		c.out.Error(errOtherType)
 	case k.wording() != nil:

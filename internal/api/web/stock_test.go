@@ -18,10 +18,10 @@ func TestAStocksCommands(t *testing.T) {
 			"ATOLL.STOCK $ base 6 camp 4", "10", "ATOLL.TAKE $ 0", "ERR value", "ATOLL.PUT $ 9223372036854775807", "ERR value",
 			"ATOLL.TAKE $ 11", "NOSTOCK", "ATOLL.TAKE $ 7", "3", "ATOLL.PUT $ 2", "5", "ATOLL.SHARES $", "[[base base-0 2] [camp camp-0 3]]",
 			"ATOLL.ONCE $ ATOLL.TAKE $ 1", "4", "ATOLL.ONCE $ ATOLL.TAKE $ 1", "4",
-			"SET $ 9", "WRONGTYPE", "DEL $", "WRONGTYPE", "DECR $", "WRONGTYPE", "EXPIRE $ 1", "WRONGTYPE", "APPEND $ 0", "WRONGTYPE",
+			"SET $ 9", "WRONGTYPE", "DEL $", "WRONGTYPE a stock cannot be set, deleted", "DECR $", "WRONGTYPE", "EXPIRE $ 1", "WRONGTYPE", "APPEND $ 0", "WRONGTYPE",
 			"INCRBYFLOAT $ 0.5", "WRONGTYPE", "GETDEL $", "WRONGTYPE", "ATOLL.REPLACE $ 9", "WRONGTYPE", "SETNX $ 9", "0",
 			"MSET $2 1 $ 9", "WRONGTYPE", "RENAME $ $2", "WRONGTYPE", "EXISTS $2", "0",
-			"COPY $ $2", "1", "ATOLL.TAKE $2 1", "WRONGTYPE", "ATOLL.STOCK $2 base 1", "WRONGTYPE", "RENAME $2 $", "WRONGTYPE", "MGET $ $2", "[4 4]",
+			"COPY $ $2", "1", "ATOLL.TAKE $2 1", "WRONGTYPE Operation", "ATOLL.STOCK $2 base 1", "WRONGTYPE", "RENAME $2 $", "WRONGTYPE", "MGET $ $2", "[4 4]",
 			"ATOLL.EXEC 3 ATOLL.PUT $ 2 3 ATOLL.TAKE $ 6 3 ATOLL.TAKE $ 1 2 DEL $", "[6 0 NOSTOCK too few are left WRONGTYPE",
 			"ATOLL.RECLAIM $ camp-0", "ERR that node is in this island", "ATOLL.RECLAIM $ camp-1", "ERR that node holds no share", "GET $", "0",
 		}

@@ -16,7 +16,7 @@ import (
 func newConflictsCommand() *cobra.Command {
 	cmd := newConflictListCommand("conflicts [PREFIX]", "List, restore or dismiss the values that lost a merge")
 	cmd.AddCommand(newConflictListCommand("list [PREFIX]", "List the values that lost a merge"),
-		newRestoreConflictCommand(), newVerdictCommand("dismiss", "Take a value that lost out of the key's history", dismiss))
+		newRestoreConflictCommand(), newRestoreStreamCommand(), newVerdictCommand("dismiss", "Take a value that lost out of the key's history", dismiss))
 	return cmd
 }
 
@@ -60,6 +60,17 @@ func newRestoreConflictCommand() *cobra.Command {
 	// replaced value is then dropped, not kept as a conflict. Give it after reading the key. See
 	// journal/decisions/versions-and-restores.md.
 	cmd.Flags().StringVar(&seen, "if-version", "", "fail unless the key still has this `version`, from \"atoll get --json\", and drop that value")
+	return cmd
+}
+
+func newRestoreStreamCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "restore-stream KEY", Short: "Bring back all of a stream that lost, with its groups", Args: cobra.ExactArgs(1)}
+	cmd.ValidArgsFunction = clientCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if err := bulk.RestoreStream(ctx, c, args[0]); err != nil {
+			return err
+		}
+		return printLine(cmd, "Restored. If the key had another type, its value is now a conflict.")
+	}).completeKeys(1)
 	return cmd
 }
 

@@ -46,7 +46,7 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if err := awaitWholeIsland(ctx, cmd, c, "these values may replace another island's at the merge"); err != nil {
 			return err
 		}
-		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Keys+spool.Conflicts, false)
+		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Records, false)
 		done, err := spool.Load(ctx, c, bulk.LoadOptions{Existing: existing(), PerSecond: int(*rate), Progress: bar.Add})
 		bar.Close()
 		refused := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrStale)

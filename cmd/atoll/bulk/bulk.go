@@ -5,20 +5,34 @@ package bulk
 import (
 	"context"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"atoll/cmd/atoll/bulk/backup"
 )
 
-// Counts are of records.
+// Counts take a collection for one key.
 type Counts struct{ Keys, Conflicts int64 }
 
-func (c *Counts) add(r backup.Record) {
+func (c *Counts) add(r backup.Record, met collections) {
 	if r.Conflict != nil {
 		c.Conflicts++
-	} else {
+	} else if met.note(r) {
 		c.Keys++
 	}
+}
+
+// collections has the hashes of the keys whose members have been met. A sheet may have those in any order.
+type collections map[uint64]bool
+
+// note takes in a record, and reports false if it is a further member of a collection.
+func (met collections) note(r backup.Record) bool {
+	if r.Member.Type == "" {
+		return true
+	}
+	before := len(met)
+	met[xxh3.HashString(r.Key)] = true
+	return len(met) > before
 }
 
 // inFlight is how many batches are under way at once.

@@ -39,13 +39,14 @@ type LoadOptions struct {
 	Progress  func(records int)
 }
 
-// Loaded says what became of the records that are done.
+// Loaded says what became of the keys that are done. A collection counts as written if any member was.
 type Loaded struct {
-	Counts        // that were written
-	Kept    int64 // keys that had a value, and were left alone
-	Expired int64 // keys that were left out, since their deadlines had passed
-	Unsure  int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
-	done    int
+	Counts                // that were written
+	Kept            int64 // keys that had a value, and were left alone
+	Expired         int64 // keys that were left out, since their deadlines had passed
+	Unsure          int64 // of those and the skipped conflicts, how many an uncertain attempt may have written
+	done            int
+	changed, spared []backup.Record // one of each collection in a batch, which the counts leave out
 }
 
 // Load writes a spool to the mesh. After an error, records that it does not
@@ -74,7 +75,13 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		}
 		return addMissing(ctx, c, batch)
 	}
+	met, changed, expired := collections{}, collections{}, collections{}
 	count := func(l Loaded) error {
+		for i, r := range append(l.changed, l.spared...) {
+			if met.note(r); i < len(l.changed) {
+				changed.note(r)
+			}
+		}
 		total.Keys, total.Conflicts, total.Kept = total.Keys+l.Keys, total.Conflicts+l.Conflicts, total.Kept+l.Kept
 		total.Unsure += l.Unsure
 		opts.Progress(l.done)
@@ -85,13 +92,18 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 		if some && err == nil {
 			wanted := func(r backup.Record) bool {
 				if kindOf(r) == kind && hasPassed(r.ExpiresAt, now) {
-					total.Expired++
+					if expired.note(r) {
+						total.Expired++
+					}
 					return false
 				}
 				return kindOf(r) == kind
 			}
 			err = inOrder(ctx, loadsInFlight, s.batches(wanted, mostOf[kind], opts.PerSecond, window), write, count)
 		}
+	}
+	if err == nil { // or else any of them may be unfinished
+		total.Keys, total.Kept = total.Keys+int64(len(changed)), total.Kept+int64(len(met)-len(changed))
 	}
 	return total, err
 }

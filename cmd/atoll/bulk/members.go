@@ -14,9 +14,11 @@ var loadModes = [...]string{Keep: "FILL", Archive: "REPLACE", Discard: "SET"}
 // addMembers treats each member as the policy does a key. A key of another type is kept or replaced whole.
 func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy) (Loaded, error) {
 	var commands [][]any
+	var firsts []backup.Record // of each command
 	for i, r := range batch {
 		if i == 0 || r.Key != batch[i-1].Key || r.Member.Type != batch[i-1].Member.Type {
 			commands = append(commands, []any{"ATOLL.LOAD", r.Key, r.Member.Type, loadModes[existing], max(r.ExpiresAt.UnixMilli(), 0)})
+			firsts = append(firsts, r)
 		}
 		last := &commands[len(commands)-1]
 		*last = append(*last, r.Member.Name, r.Value)
@@ -29,10 +31,12 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 		if reply.Err != nil && !errors.Is(reply.Err, client.ErrWrongType) {
 			return loaded, reply.Err
 		}
-		n, _ := reply.Value.(int64)
-		loaded.Keys += n
+		if n, _ := reply.Value.(int64); n > 0 {
+			loaded.changed = append(loaded.changed, firsts[i])
+		} else {
+			loaded.spared = append(loaded.spared, firsts[i])
+		}
 	}
-	loaded.Kept = int64(len(batch)) - loaded.Keys
 	return loaded, nil
 }
 

@@ -71,7 +71,8 @@ func TestCollectionsComeBackFromABackupAndFromExports(t *testing.T) {
 		meshtest.Must(t, err)
 		defer spool.Close()
 		loaded, err := spool.Load(ctx, c, bulk.LoadOptions{Progress: quiet})
-		if got := export(p, sheet.JSONL, quiet); err != nil || got != want || loaded.Kept != 4 || saved.Conflicts != 1 {
+		if got := export(p, sheet.JSONL, quiet); err != nil || got != want || loaded.Keys != 4 || loaded.Kept != 1 ||
+			saved.Counts != (bulk.Counts{Keys: 5, Conflicts: 1}) || spool.Counts != saved.Counts {
 			t.Errorf("saved %+v, and loaded %+v, %v: %.900s", saved, loaded, err, got)
 		}
 

@@ -126,8 +126,9 @@ func Export(ctx context.Context, c *client.Client, prefix string, w sheet.Writer
 }
 
 func (c *Counts) counting(progress func(int), write func(backup.Record) error) func(backup.Record) error {
+	met := collections{}
 	return func(r backup.Record) error {
-		c.add(r)
+		c.add(r, met)
 		progress(1)
 		return write(r)
 	}

@@ -20,9 +20,10 @@ import (
 // checked, even if the file is a pipe or changes meanwhile.
 type Spool struct {
 	Counts
-	timed     bool // some value has a deadline
-	stocked   bool // some is a stock
-	collected bool // some is a member's
+	Records   int64 // values, members and conflicts
+	timed     bool  // some value has a deadline
+	stocked   bool  // some is a stock
+	collected bool  // some is a member's
 	users     []backup.Record
 	graphs    graphs
 	file      *os.File
@@ -45,7 +46,7 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{file: file, graphs: graphs{}}
+	s, met := &Spool{file: file, graphs: graphs{}}, collections{}
 	w, err := backup.NewWriter(file)
 	if err == nil {
 		err = fill(func(r backup.Record) error {
@@ -53,7 +54,8 @@ func newSpool(fill func(add func(backup.Record) error) error) (*Spool, error) {
 				s.users = append(s.users, r)
 				return nil
 			}
-			s.add(r)
+			s.add(r, met)
+			s.Records++
 			s.graphs.note(r)
 			s.timed, s.stocked = s.timed || !r.ExpiresAt.IsZero(), s.stocked || r.Shares != nil
 			s.collected = s.collected || r.Member.Type != ""

@@ -15,9 +15,26 @@ Only a guess that the new clock did not go on from is corrected, so a clock that
 
 Keys still stayed an hour late if the island's keepers crashed in those 5 s, or if it had only caches, which dropped their copies first. The error is now saved in `meta`, and a copy stays until its walk ends. `TestADeadlineKeepsItsLengthThoughNoKeeperOfItsClockRunsThroughTheMerge` failed in both ways before.
 
-**Left.**
+## An island's earlier guesses
+
+A key from the guess before the last kept its whole error, since a node knows only the sum of its guesses' errors. But a guess can have added no more error than the time that it added. So the sum, less the later guesses' steps, is a safe part of an earlier one's.
+A node now keeps a reading of its last 17 settings in `meta`, and each gets its own lead (`Reading.Leads`). `TestADeadlineFromAnIslandsEarlierGuessKeepsItsLength` puts the error in the first guess, the second, and all of three. Giving every setting the whole sum would end the second case's key an hour early.
+
+## A clock that is set back
+
+The host's correction of a mesh clock that was a day ahead lowered missing keys' versions.
+
+| Option | Verdict |
+|---|---|
+| Keep the floor's times | All new keys would have one stamp for a day, so the later write would not win. On paper. |
+| An era ahead of the stamp, in every version and write | A new merge rule, and a larger string for good. On paper. |
+| Let stamps run slowly until they are right | A ceiling of 1.8 s would last longer than that. On paper. |
+| Stamps never step back. Only the times that apps see do | Chosen (`fresh.SetBack`). Two places show such a time: `ATOLL.CLOCK`, and a conflict. |
+
+`TestAClockThatIsSetBackLowersNoVersion` also reboots the mesh, and checks a deadline and a later merge. It needs 6 hours, so it has run only in the simulator.
+`ATOLL.ADDCONFLICT` now takes a time that is before its version's stamp, and saves the stamp. So another mesh lists that conflict with the uncorrected time, and a restored counter can get the time of its last `SET`. After two steps back, the conflicts from between them have it too.
+
+## Left
 
 - A key that is due in the first seconds after the merge ends only when the walk reaches it. That looks at up to 100,000 keys a second.
-- A keeper that is off at the merge counts no time for that, since a wrong guess would end keys early. So its keys gain that time (`TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff`). Those from an earlier guess than its island's last keep their whole error, since a node knows only the sum of its guesses' errors (`TestOpenADeadlineFromAnIslandsEarlierGuessKeepsItsError`).
-- A mesh clock that is set back still lowers missing keys' versions (`TestOpenAClockThatIsSetBackLowersAMissingKeysVersion`). Keeping them would give all new keys one stamp for as long as the error, so the later write would not win.
-  The fix is to put the floor's era ahead of the stamp in every version and every write. That changes the merge rule and the form of a version, and was not tried.
+- A key still gains the time for which its island was off, up to the clock's error (`TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff`). No field would help. An island that was 60 minutes ahead and then off for 5 has the same disks as one that was off for 5 first, and 55 ahead. In the second, the key's time is right, and a lock must not end early.

@@ -18,3 +18,17 @@ The drill's checker and the audit now allow such a delete to be a write, after a
 **Left.** A failed condition still beats nothing, so a conditional delete does not free such a lock.
 
 That [breaks no promise](late-effects.md).
+
+## A member of a set
+
+An uncertain `SADD` survived the app's `DEL`, since a head names the records that it deletes, and nobody on that side knows the add's.
+
+| Option | Verdict |
+|---|---|
+| The other island's whole head loses, as a hash's does | Hours of its later adds would go to the history. On paper. |
+| The node adds a removal of each member in doubt | A token has only hashes, so it would fail on another node. On paper. |
+| The head's time of deletion hides the rows that are stamped before it | Chosen. Hashes had that field already. A host stamps new rows no lower. |
+
+Hidden rows become conflicts, since some may be other apps' saved adds. One that a later `DEL` meets before it is archived is just deleted. A stream keeps its rule: a `DEL` removes only what its side had.
+
+`TestADelOfASetBeatsItsNodesUncertainAdd` was the open test. The property test of collections now also has histories in which each `DEL` follows a doubt, and 3,000 of those passed.

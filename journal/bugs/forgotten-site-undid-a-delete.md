@@ -37,3 +37,11 @@ A missing key's version is the floor's time, and the site's new key has an earli
 
 - **Take a missing key's version from the table.** No version would then fall. But all nodes must show the same one, so hosts would have to log the table, every parcel would carry it, and each cache would need its own for a change of keeper.
 - **Hide the write, and have the host stamp it anew.** A session that brings the site's token would miss its own write until then, which is worse.
+
+## A second look
+
+Three more were weighed for that and for `TestOpenAForgottenSitesNewKeyLosesToTheDeletesOfOthers`. None was built.
+
+- **Mark a write that creates its key, and let no freed delete beat it.** New keys would survive any number of deletes. But a lock that both sides had made, and one had later deleted, would come back with no conflict listed. The version would still fall.
+- **Free nothing for a forgotten node that is not written off, until the store is nearly full.** That is exact until then, and no better afterwards. Every mesh with one dead node would run at its limit.
+- **Keep each freed key's hash and stamp on disk, until the node is written off.** That is exact for values, at about 16 bytes a delete. An import would have to read the disk, and every new copy to fetch that file. It is the likeliest way, and needs a new format.

@@ -14,3 +14,15 @@ That left a second way. A write that follows a silence and a rival waits a momen
 - A connection that has not been accepted has no place, and a write that waits for its own pipeline's reads has left its place.
 
 `TestOpenAWriteBehindALongPipelineIsOvertakenOnAnotherConnection` scripts that. To close it, each write would wait for all earlier input of its machine, so one import would hold up every other app there. That was not built.
+
+## A second look: search the unread input
+
+The idea was to have a write wait only if its key is in the unread input of its machine's other connections. That needs the first write to have arrived, so this was measured first. A Python client sent the open test's bytes to Valkey on loopback, 100 times for each length, on two cores.
+
+| Reads ahead of the first write | It came last | Its end was still in the sender's socket once the second was sent |
+|---|---|---|
+| 100 | 12 | 0 |
+| 2,000 | 80 | 0 |
+| 20,000 | 99 | 99 |
+
+So Valkey gives the same order, and at the test's length there was nothing to find yet. The search would only move the limit, at a cost to every write beside an import. It was not built, and the test stays open.

@@ -77,6 +77,5 @@ So a hash's size hardly matters, but a field costs about 1.4 strings to write an
 ## Left
 
 - A merge that hides part of a collection, or brings one back, judges every member at once. For a set of a million, that held writes for 0.83 s.
-- A set's `DEL` spares an add that it has not seen, even its own session's uncertain one.
 - The drill's load has no collections.
 - A position has no age, and a field no deadline.

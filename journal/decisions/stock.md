@@ -77,6 +77,18 @@ About 80 odd commands went to real processes. Then apps sent every take and put 
 - A take got `NOSHARE` in one island and ran in another. After the merge a retry got the earlier answer, though the units were gone. The run that did most now answers.
 - A total below zero, which a reclaim can cause, stopped a restore.
 
+## A second look at an old copy, and at deleting
+
+Nothing here was built.
+
+| For the take that comes back with its folder | Why not |
+|---|---|
+| The holder syncs its limits, and keeps those of a standby that has restarted | After a power cut nothing would ever say that such a take had not run, so its units would stay shut. Each take would also need one more sync. |
+| A settlement ends the old log, and a later tail is discarded | If the host's folder was an old copy too, that tail is the only copy of saved writes. |
+| The ledger ignores the late take | Its ID would still answer that it ran. The total would hide a bed that has two guests. |
+
+A delete could be a take of all that is left, which is safe. But a cut-off site can still put units and take them, holders' limits are totals that outlast the ledger, and no stamp outranks a stock's base. Each needs a generation for the stock. The refusal now says why, and how to empty one.
+
 ## Left
 
 - A stock cannot be deleted. That needs every holder's agreement, and a way for a later value to outrank it. Its ledger has a line for each share and origin, and never shrinks.

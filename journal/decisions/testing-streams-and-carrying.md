@@ -55,3 +55,9 @@ One misdiagnosis is left. Seven seconds after a link's round trip rose to 500 ms
 - **The carrying storm calls a carry turmoil.** Accepted, for values only. Turmoil also waives progress and the lone node's refusal, on every node, and covered 28 of 200 s in eight seeds. So this storm says nothing of waits during a carry; `TestAFileHoldsUpNoSiteThatItHasYetToReach` does. With a receiver that dropped the keys whose last byte divides by four, 3 of 12 seeds failed, and none without.
 - **Half of the audit's transactions became scripts.** Both forms meet the same checks, but `MULTI` was tried half as often. The client now runs twice as often, which restores that.
 - **`SET` over a hash lists no field that it saw.** Right. A write replaces what its island had seen, and `DEL` already did so. The unseen field is still required.
+
+## Later: a stream that lost to another type
+
+Its rows could only be restored one by one, those of its graph and groups too. That gave the right stream in the test, but nobody would do it for a thousand entries. `atoll conflicts restore-stream` feeds them to the loader of backups, and dismisses them afterwards. One op at the host was the other way, and would have stopped at 10,000 rows.
+
+The new HTTP route for scripts found one more fault. A script that wrote, and then returned an error that starts with `NOAUTH`, got 503, which says that nothing has happened. It now gets the prefix `ERR`, as `TRYAGAIN` did.

@@ -119,3 +119,54 @@ func (b bench) setByAClockThatIsAhead() {
 	b.switchOn("b", time.Hour)
 	b.save("b-1", lasting(plainSet("login", "0"), 10*time.Minute))
 }
+
+// The mesh starts a day ahead, frees a key, and then takes the time of its mended wall clocks.
+func TestAClockThatIsSetBackLowersNoVersion(t *testing.T) {
+	unjudged(t, twoPairs, freeing(), func(b bench) {
+		b.switchOff("a")
+		b.switchOff("b")
+		b.switchOn("a", day)
+		b.switchOn("b", day)
+		b.set("a-1", "k", "v")
+		b.set("a-1", "shared", "old")
+		b.save("a-1", lasting(plainSet("timed", "v"), 7*time.Hour))
+		b.del("a-1", "k")
+		b.awaitDropped("k", "a-0", "b-1")
+		version := func() string { return b.Inspect(b.Machine("a-0"), []byte("k")).Infos[0].Version }
+		before := version()
+		for _, m := range b.machines {
+			m.wallOffset = 0
+		}
+		b.Run(5 * time.Second)
+		b.pauseAll(6*time.Hour, "a-0", "a-1", "b-0", "b-1") // boot clocks count a sleep
+		b.Run(6*time.Hour + 15*time.Second)
+		for _, restart := range []bool{false, true} {
+			if restart {
+				b.switchOff("a")
+				b.switchOff("b")
+				b.switchOn("a", 0)
+				b.switchOn("b", 0)
+				b.set("a-1", "k", "again")
+			}
+			if version() < before {
+				b.t.Errorf("the version went from %q to %q", before, version())
+			}
+			before = version()
+			m := b.Machine("b-1")
+			_, wall, _ := m.Node.Times(m.Clock())
+			if shown := m.Node.TimeOf(m.Node.MeshTime(m.Clock())); b.clockWarning("b-1") != "" || max(shown-wall, wall-shown) > 2000 {
+				b.t.Errorf("the clock is %d ms ahead: %s", shown-wall, b.clockWarning("b-1"))
+			}
+			if left := b.lifeLeft("b-1", "timed"); left < 57*time.Minute || left > time.Hour {
+				b.t.Errorf("a key has %v left, of nearly an hour", left)
+			}
+		}
+		b.cutOffB()
+		for range 3 {
+			b.set("a-1", "shared", "earlier")
+		}
+		b.set("b-1", "shared", "later")
+		b.Do("{do: heal}")
+		b.awaitValues("shared", "later", "earlier")
+	})
+}

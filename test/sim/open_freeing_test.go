@@ -80,25 +80,3 @@ func TestOpenAForgottenSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
 		return missing > 0, fmt.Sprint(missing, " keys that nobody deleted have no value")
 	})
 }
-
-// The mesh starts a day ahead, frees a key, and then takes the time of its mended wall clocks.
-func TestOpenAClockThatIsSetBackLowersAMissingKeysVersion(t *testing.T) {
-	unjudged(t, twoPairs, freeing(), func(b bench) {
-		b.switchOff("a")
-		b.switchOff("b")
-		b.switchOn("a", day)
-		b.switchOn("b", day)
-		b.set("a-1", "k", "v")
-		b.del("a-1", "k")
-		b.awaitDropped("k", "a-0", "b-1")
-		version := func() string { return b.Inspect(b.Machine("a-0"), []byte("k")).Infos[0].Version }
-		before := version()
-		for _, m := range b.machines {
-			m.wallOffset = 0
-		}
-		b.Run(5 * time.Second)
-		b.pauseAll(6*time.Hour, "a-0", "a-1", "b-0", "b-1") // boot clocks count a sleep
-		b.Run(6*time.Hour + 15*time.Second)
-		b.expectFailure(version() < before, "the version went from %q to %q", before, version())
-	})
-}

@@ -202,7 +202,7 @@ func tellDeadline(form timeForm) func(*conn, [][]byte) {
 
 func (c *conn) tellMeshTime([][]byte) {
 	if now := c.server.backend.MeshTime(c.now); now != 0 {
-		c.out.Int(now)
+		c.out.Int(c.server.backend.TimeOf(now))
 	} else {
 		c.out.Null()
 	}

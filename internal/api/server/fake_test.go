@@ -122,6 +122,8 @@ var ample = order.Allowance{Bytes: 4 << 20}
 
 func (f *fake) Corrected() int64 { return 0 }
 
+func (f *fake) TimeOf(stamp int64) int64 { return stamp }
+
 // Level is that of a mesh in the middle of an upgrade, until upgraded is set.
 func (f *fake) Level() *level.State {
 	return &level.State{Mesh: level.Level(bit(f.upgraded.Load())), Older: []string{"n7"}}

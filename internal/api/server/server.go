@@ -42,6 +42,8 @@ type Backend interface {
 	Times(now time.Duration) (deadline, unix int64, guessed bool)
 	// Corrected is how far the mesh clock is ahead of the deadlines'.
 	Corrected() int64
+	// TimeOf is the time that apps see for a stamp, or for MeshTime.
+	TimeOf(stamp int64) int64
 	// Write calls r.Done once, by r.Deadline. Requests take effect in call order.
 	Write(r *order.Request)
 	// Allowance is what the node's connections may have unanswered, in all.

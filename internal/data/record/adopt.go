@@ -66,6 +66,7 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	if _, err := fmt.Sscanf(version, "%x-%x-%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &count); err != nil {
 		_, _ = fmt.Sscanf(version, "%x-%x-%x.%x-%x", &b.stamp, &b.dot.Origin, &b.dot.Seq, &b.era, &count) // it is compared below
 	}
+	s.Stamp = max(s.Stamp, b.stamp) // a listed time is earlier if its mesh's clock has been set back
 	ok = b.dot.Origin != 0 && b.dot.Seq > 0 && b.dot.Seq <= math.MaxInt64
 	if count == 0 {
 		s.Dot, b.value, b.exists = b.dot, op.Value, !deleted
@@ -76,7 +77,7 @@ func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 		ok = (ok || b.compare(&base{era: b.era}) == 0) && b.era >= 0 && isNumber && count < math.MaxInt64
 	}
 	// Older backups give a counter's rank as its version.
-	return s, ok && r.Done() == nil && b.stamp >= 0 && s.Stamp >= b.stamp && s.Stamp <= lastStamp && (version == s.version() || version == s.rank())
+	return s, ok && r.Done() == nil && b.stamp >= 0 && op.Delta >= 0 && s.Stamp <= lastStamp && (version == s.version() || version == s.rank())
 }
 
 func parseWide(text []byte) (wide, bool) {

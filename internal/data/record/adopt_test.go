@@ -174,3 +174,11 @@ func TestACounterThatHasGrownSinceItsBackupIsNotListedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAConflictIsAdoptedFromAMeshWhoseClockWasSetBack(t *testing.T) {
+	const version = "0000000000000009-0000000000000001-0000000000000001-0000000000000000"
+	op, ok := AdoptOp(nil, Conflict{Stamp: 4, Version: version, Value: []byte("v")})
+	if loser, _ := op.loser(frontier.Dot{}); !ok || loser.version() != version || loser.Stamp != 9 {
+		t.Errorf("it gave %v, %v", loser, ok)
+	}
+}

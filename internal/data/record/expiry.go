@@ -15,10 +15,13 @@ import (
 type Clock struct {
 	Now       int64  // in milliseconds. It is the mesh time, less Corrected
 	Corrected int64  // the sum of the steps by which the mesh clock has been put right
+	SetBack   int64  // how far stamps are ahead of the mesh time
 	Setting   uint16 // differs between two clocks unless only boot clocks have moved one to the other
 	// A deadline before Sure that was read from another setting may not really have passed.
 	Sure int64
 }
+
+func (c Clock) stampOf(deadline int64) int64 { return deadline + c.Corrected + c.SetBack }
 
 // Timing is what a Set or an Expire does to its key's deadline.
 type Timing uint8
@@ -138,9 +141,9 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	winner := s.winner()
 	own := winner.life.longest()
 	leaptOver := own.setting != c.Setting && own.deadline < c.Sure
-	early := leaptOver || s.countedPast(winner, own.deadline+c.Corrected)
+	early := leaptOver || s.countedPast(winner, c.stampOf(own.deadline))
 	if hidden = s.Losing(); early {
-		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.Now + c.Corrected}, lapsed))
+		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.stampOf(c.Now)}, lapsed))
 	}
 	own.origin = dot.Origin
 	marker := winner.ending(own)

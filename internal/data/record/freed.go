@@ -18,7 +18,7 @@ type Floor struct {
 	// Records are held by every known node, with all that was written without knowledge of them.
 	// So a sibling among them that a holder's state lacks has been replaced.
 	Records frontier.Frontier
-	// Era rises when the mesh clock is set back, which voids the times.
+	// Era rises when the mesh takes a clock that is behind its own, which voids the times.
 	Era uint64
 	// Times has a mesh time from each of the last rounds, the latest first.
 	Times [rungs]int64

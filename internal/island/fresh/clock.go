@@ -37,24 +37,40 @@ type Reading struct {
 	Past [pastKept]uint16
 	// Corrected is the sum of the steps of Correct. Deadlines leave those out, so a correction ends no value and prolongs none.
 	Corrected int64
+	SetBack   SetBack
+}
+
+// A SetBack is the backward steps of Correct. Stamps leave those out, or versions would fall and later writes lose.
+type SetBack struct {
+	By   int64 // their sum
+	From int64 // the stamp at the last
+}
+
+// TimeOf is the time that users see for a stamp.
+func (s SetBack) TimeOf(stamp int64) int64 {
+	if stamp < s.From {
+		return stamp
+	}
+	return stamp - s.By
 }
 
 const pastKept = 16
 
-// hasCorrected is added to Blind in an encoding that ends with Corrected. Disk format 5 had none.
+// hasCorrected is added to Blind in an encoding that ends with Corrected and SetBack. Disk format 5 had none.
 const hasCorrected = 1 << 32
 
 // Append appends the encoding of r.
 func (r Reading) Append(b []byte) []byte {
-	if r.Corrected != 0 {
+	corrected := r.Corrected != 0 || r.SetBack.By != 0
+	if corrected {
 		r.Blind += hasCorrected
 	}
 	b = wire.AppendUint(wire.AppendUint(wire.AppendInt(wire.AppendInt(b, r.Time), r.Since), r.Guesses), r.Blind)
 	for _, setting := range r.Past[:min(r.Guesses, pastKept)] {
 		b = wire.AppendUint(b, uint64(setting))
 	}
-	if r.Corrected != 0 {
-		b = wire.AppendInt(b, r.Corrected)
+	if corrected {
+		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, r.Corrected), r.SetBack.By), r.SetBack.From)
 	}
 	return b
 }
@@ -67,6 +83,7 @@ func ReadReading(r *wire.Reader) Reading {
 	}
 	if reading.Blind >= hasCorrected {
 		reading.Blind, reading.Corrected = reading.Blind-hasCorrected, r.Int()
+		reading.SetBack = SetBack{r.Int(), r.Int()}
 	}
 	return reading
 }
@@ -91,7 +108,7 @@ func (r Reading) Setting() uint16 { return uint16(uint64(r.Since)%math.MaxUint16
 
 // setAnew is the clock that goes on from r.
 func (r Reading) setAnew(time, since int64) Reading {
-	next := Reading{Time: time, Since: since, Guesses: r.Guesses + 1, Blind: r.Blind, Past: [pastKept]uint16{r.Setting()}, Corrected: r.Corrected}
+	next := Reading{Time: time, Since: since, Guesses: r.Guesses + 1, Blind: r.Blind, Past: [pastKept]uint16{r.Setting()}, Corrected: r.Corrected, SetBack: r.SetBack}
 	copy(next.Past[1:], r.Past[:])
 	return next
 }
@@ -180,12 +197,14 @@ func NewClock(now time.Duration, saved Saved, wall func() time.Time) *Clock {
 	if saved.Time != 0 {
 		c.reading.Time -= now.Milliseconds()
 	}
-	c.guess = restart([]Offer{c.Offer(now)}).Time - c.Now(now)
+	c.guess = restart([]Offer{c.Offer(now)}).Time - c.time(now)
 	return c
 }
 
-// Now is the mesh time.
-func (c *Clock) Now(now time.Duration) int64 { return c.reading.Time + now.Milliseconds() + c.guess }
+// Now is the mesh time, as stamps have it.
+func (c *Clock) Now(now time.Duration) int64 { return c.time(now) + c.reading.SetBack.By }
+
+func (c *Clock) time(now time.Duration) int64 { return c.reading.Time + now.Milliseconds() + c.guess }
 
 // Running reports whether the clock is more than this node's own guess.
 func (c *Clock) Running() bool { return c.running }
@@ -202,7 +221,7 @@ func (c *Clock) best(now time.Duration) (r Reading, running bool) {
 }
 
 // WallError is how far the wall clock is ahead of the mesh clock, in milliseconds.
-func (c *Clock) WallError(now time.Duration) int64 { return c.wall().UnixMilli() - c.Now(now) }
+func (c *Clock) WallError(now time.Duration) int64 { return c.wall().UnixMilli() - c.time(now) }
 
 func (c *Clock) set(now time.Duration, r Reading) {
 	r.Time -= now.Milliseconds()
@@ -234,6 +253,8 @@ func (c *Clock) Consider(now time.Duration, r Reading) {
 // Correct moves the clock by some milliseconds, as one that all others must yield to.
 func (c *Clock) Correct(now time.Duration, by int64) {
 	r := c.Read(now)
-	r.Corrected += by
+	if r.Corrected += by; by < 0 {
+		r.SetBack = SetBack{r.SetBack.By - by, c.Now(now)}
+	}
 	c.set(now, r.setAnew(r.Time+by, r.Since+by-guessCost))
 }

@@ -91,7 +91,7 @@ func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
 	c, host, _, leaf := newChain(t)
 	c.run(time.Second)
 	made := leaf.clock()
-	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1, [pastKept]uint16{4, 3}, -7}, Silence: 5 * ms, Sure: true, Split: true, Waived: upTo(3, 1)}
+	sent := Proof{Epoch: 7, Serial: 1, AsOf: host.clock(), Holds: upTo(1, 5), Mirrored: true, MeshTime: Reading{99, 98, 2, 1, [pastKept]uint16{4, 3}, -7, SetBack{3, 4}}, Silence: 5 * ms, Sure: true, Split: true, Waived: upTo(3, 1)}
 	host.Spread(host.clock(), sent)
 	host.Spread(host.clock(), sent)
 	if c.run(time.Second); len(leaf.got) != 1 {

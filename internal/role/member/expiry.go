@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
 	"atoll/internal/storage/store"
 )
@@ -40,13 +41,14 @@ type expiry struct {
 	// For other goroutines: how far the deadlines' clock is ahead of the boot clock, and the wall clock of that.
 	ahead, wallAhead atomic.Int64
 	corrected        atomic.Int64
+	setBack          atomic.Pointer[fresh.SetBack] // nil if there has been none
 	running          atomic.Bool
 }
 
 // deadlineClock is the time that deadlines go by.
 func (n *Node) deadlineClock(now time.Duration) record.Clock {
 	r := n.clock.Read(now)
-	c := record.Clock{Now: n.clock.Now(now) - r.Corrected, Corrected: r.Corrected, Setting: r.Setting(), Sure: math.MaxInt64}
+	c := record.Clock{Now: n.clock.Now(now) - r.SetBack.By - r.Corrected, Corrected: r.Corrected, SetBack: r.SetBack.By, Setting: r.Setting(), Sure: math.MaxInt64}
 	x := &n.expiry
 	if c.Setting != x.setting {
 		x.setting, x.setAt, x.shared = c.Setting, now, false
@@ -73,6 +75,14 @@ func (n *Node) Times(now time.Duration) (deadline, unix int64, guessed bool) {
 // Corrected is that of record.Clock. Any goroutine may call it.
 func (n *Node) Corrected() int64 { return n.expiry.corrected.Load() }
 
+// TimeOf is that of fresh.SetBack. Any goroutine may call it.
+func (n *Node) TimeOf(stamp int64) int64 {
+	if s := n.expiry.setBack.Load(); s != nil {
+		return s.TimeOf(stamp)
+	}
+	return stamp
+}
+
 func (n *Node) publishTimes(now time.Duration) {
 	x, clock := &n.expiry, n.deadlineClock(now).Now
 	ahead := clock - now.Milliseconds()
@@ -86,7 +96,10 @@ func (n *Node) publishTimes(now time.Duration) {
 		x.wallAhead.Store(wallAhead)
 	}
 	x.ahead.Store(ahead)
-	x.corrected.Store(n.clock.Read(now).Corrected)
+	r := n.clock.Read(now)
+	if x.corrected.Store(r.Corrected); r.SetBack.By != 0 || x.setBack.Load() != nil {
+		x.setBack.Store(new(r.SetBack))
+	}
 	x.running.Store(n.clock.Running())
 }
 

@@ -44,7 +44,7 @@ func (n *Node) watchWall(now time.Duration) {
 		}
 	}
 	known := len(n.mesh.Known())
-	if len(n.view.Members) == known && 2*agreeing > known && n.clock.Now(now)+wallError > fresh.Earliest {
+	if len(n.view.Members) == known && 2*agreeing > known && n.env.Wall().UnixMilli() > fresh.Earliest {
 		n.env.Log.Warn("setting the mesh clock to the time that most wall clocks agree on", "by_seconds", wallError/1000)
 		n.clock.Correct(now, wallError)
 	}

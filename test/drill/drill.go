@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"atoll/test/audit/auditor"
 	"atoll/test/drill/check"
 	"atoll/test/drill/load"
 	"atoll/test/drill/mesh"
@@ -48,6 +49,7 @@ type drill struct {
 	blurred  []check.Span // in which their faults were taking hold
 	nodes    []load.Node
 	keys     *load.Keys
+	types    *auditor.Types // nil unless the scenario asks for them
 	zero     time.Time
 	facts    report.Facts
 	rests    rests
@@ -82,6 +84,11 @@ func checkHasLoad(sc *scenario.Scenario) error {
 	if len(sc.Load.Classes) == 0 {
 		return fmt.Errorf("scenario %s has no load to drill with", sc.Name)
 	}
+	for _, class := range sc.Load.Classes {
+		if sc.Load.Types && auditor.TypesUse(class.Prefix) {
+			return fmt.Errorf("scenario %s has types, whose clients use the prefix %q; give that class another", sc.Name, class.Prefix)
+		}
+	}
 	return nil
 }
 
@@ -109,6 +116,7 @@ func (d *drill) run(ctx context.Context, m bench) (*report.Report, error) {
 	d.judge(end, m.Changes())
 	d.judgeProtocol()
 	d.judgeSurges()
+	d.judgeTypes()
 	d.judgeCrashes(crashes)
 	return report.Build(&d.facts), nil
 }
@@ -130,6 +138,8 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	}
 	defer generator.Abort()
 	d.zero = generator.Zero()
+	stopTypes := d.startTypes()
+	defer stopTypes()
 
 	watcher := d.watch(ctx, generator, d.allNodes())
 	defer watcher.stop()
@@ -143,6 +153,7 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	if d.facts.Log, err = generator.Stop(); err != nil {
 		return end, err
 	}
+	stopTypes()
 	// Reading every key is not part of the load, so the measurements end here.
 	d.facts.HostReadsPeak = watcher.hostReads()
 	stats := d.mesh.Stats()
@@ -154,6 +165,7 @@ func (d *drill) exercise(ctx context.Context) (end ending, err error) {
 	for step, visible := range merges.stop() {
 		d.facts.Steps[step].Visible = &visible
 	}
+	d.compareTypes(ctx)
 	return end, ctx.Err()
 }
 

@@ -33,6 +33,7 @@ var promises = []string{
 	"fresh", "session", "node", "tokens", "lone", "identical", "history", "examples",
 	"serves", "mset", "transaction", "retry", "outcome", "settles", "version", "resolve", "scan", "watch", "notify", "sigterm",
 	"island", "rejoin", "replaced", "connected", "later", "names", "restore", "expiry", "stock", "members", "overload",
+	"log", "follow", "group", "publish", "revoke", "rights", "carry",
 }
 
 // A checker counts how often each promise was put to the test, and keeps what broke it.
@@ -65,7 +66,7 @@ func (c *checker) timely(promise string, n int, from, to time.Duration, held boo
 	c.expect(promise, held, evidence...)
 }
 
-func check(r *record) *checker {
+func newChecker(r *record) (*checker, map[string]*key) {
 	c := &checker{record: r, tested: map[string]int{}, broken: map[string][]string{}, waits: map[string][]string{}, fates: map[*op]string{}}
 	c.findTakeovers()
 	c.openLedger()
@@ -78,23 +79,35 @@ func check(r *record) *checker {
 		}
 		keys[o.Key].ops = append(keys[o.Key].ops, o)
 	}
-	c.outcomes(keys)
-	for _, k := range keys {
-		if special := families[family(k.name)]; special != nil {
-			special(c, k)
-			continue
-		}
-		c.versioned(k)
-		c.values(k)
-		c.sessions(k)
+	return c, keys
+}
+
+func (c *checker) key(k *key) {
+	if special := families[family(k.name)]; special != nil {
+		special(c, k)
+		return
+	}
+	c.versioned(k)
+	c.values(k)
+	c.sessions(k)
+	if !c.Blind {
 		c.perNode(k)
 		c.fresh(k)
 		c.rejoined(k)
+		c.carried(k)
 		c.order(k)
-		c.ownKey(k)
-		if r.Final != nil {
-			c.ending(k)
-		}
+	}
+	c.ownKey(k)
+	if c.Final != nil {
+		c.ending(k)
+	}
+}
+
+func check(r *record) *checker {
+	c, keys := newChecker(r)
+	c.outcomes(keys)
+	for _, k := range keys {
+		c.key(k)
 	}
 	c.scans(keys)
 	c.streams(keys)
@@ -109,6 +122,8 @@ func check(r *record) *checker {
 	c.lone()
 	c.clock()
 	c.transfers()
+	c.users()
+	c.errands()
 	c.agreement()
 	return c
 }
@@ -116,8 +131,9 @@ func check(r *record) *checker {
 // The families of keys that have checks of their own in place of the common ones.
 var families = map[string]func(*checker, *key){
 	"group": (*checker).group, "intent": (*checker).intent, "duel": (*checker).duel, "next": (*checker).next,
-	"multi": (*checker).transaction, "mortal": (*checker).mortal, "stock": (*checker).stock, "flood": (*checker).flooded,
+	"multi": (*checker).transaction, "mortal": (*checker).mortal, "units": (*checker).stock, "flood": (*checker).flooded,
 	"hash": (*checker).collection, "set": (*checker).collection, "zset": (*checker).collection,
+	"log": (*checker).log, channel: (*checker).messages, "ledger": (*checker).balanced,
 }
 
 // A key is one key's part of the record.

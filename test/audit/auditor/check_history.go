@@ -11,7 +11,7 @@ func (c *checker) replaced(k *key, end entry) {
 	for _, w := range k.saved {
 		if old := k.writer[w.Prev]; old != nil {
 			listed := slices.ContainsFunc(end.History, func(l loser) bool { return l.Value == w.Prev })
-			apart := c.during(&op{Start: old.Start, End: w.End + freshness}, 0) == nil || c.merging(old.Start, w, true)
+			apart := c.during(&op{Start: old.Start, End: w.End + freshness}, 0) == nil || c.merging(old.Start, w, true) || c.filedBetween(old, w)
 			c.expect("replaced", end.Value != w.Prev && (!listed || apart && (c.sealed(k, old, w) || c.listedApart(k, old, w))), "the end still has", old, "though replaced by", w)
 		}
 	}

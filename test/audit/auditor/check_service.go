@@ -53,6 +53,14 @@ func (c *checker) answers() {
 		if o.write() || o.Cmd == "multi" {
 			known = []string{ok, unmet, tryAgain, uncertain}
 		}
+		switch {
+		case o.Cmd == "publish":
+			known = []string{ok, tryAgain}
+		case o.Cmd == "balance" && o.Via == "script": // the host runs every script
+			known = append(known, tryAgain, uncertain)
+		case o.Cmd == "runaway":
+			known = []string{"ERR", tryAgain, uncertain}
+		}
 		if o.Cmd == "outcome" && c.Jams && c.phaseAt(o.Start).strains(o.Node) {
 			known = append(known, tryAgain)
 		}
@@ -129,9 +137,9 @@ func (c *checker) lone() {
 		case o.Repeat: // an earlier attempt may still be uncertain, or known to be saved
 		case o.write() && age > freshness:
 			c.expect("lone", o.Status == tryAgain, o)
-		case o.write(), o.Cmd == "multi":
+		case o.write(), o.Cmd == "multi", o.Via == "script":
 			c.expect("lone", o.Status != ok, o)
-		case (o.Cmd == "get" || o.Cmd == "mget" || o.Cmd == "losers") && age > freshness:
+		case (o.Cmd == "get" || o.Cmd == "mget" || o.Cmd == "losers" || o.Cmd == "xread" || o.Cmd == "balance") && age > freshness:
 			c.expect("lone", o.Status == stale, o)
 		}
 	}
@@ -142,7 +150,7 @@ func (p *phase) whole() bool { return p.size(0) == len(p.Side) }
 
 // failed says whether the node refused o or left it in doubt. It leaves out what the client brought on itself.
 func (o *op) failed() bool {
-	return o.Status != ok && o.Status != unmet && o.Error != abandoned && o.Cmd != "peek" && !o.Repeat && !o.Roams
+	return o.Status != ok && o.Status != unmet && o.Error != abandoned && o.Cmd != "peek" && (o.Cmd != "runaway" || o.Status != "ERR") && !o.Repeat && !o.Roams
 }
 
 // serves checks that a whole mesh at rest refuses nothing.

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 )
@@ -88,6 +89,8 @@ func sound() (*record, map[string]*op) {
 	add("multi", 9, op{Session: 19, Cmd: "multi", Key: "multi:1", Arg: "m", List: []string{ok, "-1", "1", "m", "-1", "1"}, Value: "m"})
 	add("split read", 29, op{Session: 17, Node: 1, Cmd: "get", Key: "swap:0", Value: "y", Version: "2"})
 	addTypes(r, add)
+	addLog(r, add)
+	addUser(r, named)
 	named["scan"] = &op{Node: 1, Cmd: "scan", Key: "once:", Start: 8 * sec, End: 9 * sec, Status: ok, List: []string{"once:1"}}
 	r.Scans = []*op{named["scan"]}
 	r.Stops = []stop{{Node: 2, Sent: 3 * sec, Gone: 4 * sec, Back: 5 * sec}}
@@ -124,13 +127,17 @@ func answer(o *op, status int, etag, body string) {
 	o.takeWeb(&http.Response{StatusCode: status, Header: http.Header{"Etag": {etag}, "Atoll-Session": {"token"}}}, []byte(body))
 }
 
+type ops = map[string]*op
+
+// A damage makes the sound record break a promise.
+type damage struct {
+	promise, name string
+	damage        func(*record, ops)
+}
+
 func TestBrokenRecordsFail(t *testing.T) {
-	type ops = map[string]*op
 	readX := func(o *op) { o.Value, o.Version = "x", "1" }
-	cases := []struct {
-		promise, name string
-		damage        func(*record, ops)
-	}{
+	cases := []damage{
 		{"saved", "lost set", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "x", Version: "1"} }},
 		{"saved", "lost increment", func(r *record, _ ops) { r.Final["count:0"] = entry{Value: "4", Version: "2"} }},
 		{"refused", "takes effect", func(r *record, _ ops) { r.Final["swap:0"] = entry{Value: "z", Version: "3"} }},
@@ -293,8 +300,8 @@ func TestBrokenRecordsFail(t *testing.T) {
 		{"expiry", "beats a renewal", func(r *record, _ ops) { delete(r.Final, "mortal:2") }},
 		{"stock", "too much is taken", func(r *record, o ops) { o["take too many"].Status, r.Final = ok, nil }},
 		{"stock", "below zero", func(_ *record, o ops) { o["read stock"].Value = "-1" }},
-		{"stock", "a unit is lost", func(r *record, _ ops) { r.Final["stock:1"] = entry{Value: "1"} }},
-		{"stock", "a take is lost", func(r *record, _ ops) { r.Final["stock:1"] = entry{Value: "5"} }},
+		{"stock", "a unit is lost", func(r *record, _ ops) { r.Final["units:1"] = entry{Value: "1"} }},
+		{"stock", "a take is lost", func(r *record, _ ops) { r.Final["units:1"] = entry{Value: "5"} }},
 		{"stock", "refused with no cause", func(_ *record, o ops) { o["take too many"].Units = 2 }},
 		{"members", "half of a command", func(_ *record, o ops) { o["late members"].List = []string{"t:a", "u"} }},
 		{"members", "a session misses its removal", func(_ *record, o ops) { o["own members"].List = []string{"t", "u"} }},
@@ -309,7 +316,7 @@ func TestBrokenRecordsFail(t *testing.T) {
 	for _, promise := range promises {
 		untried[promise] = true
 	}
-	for _, c := range cases {
+	for _, c := range slices.Concat(cases, logDamage, userDamage) {
 		delete(untried, c.promise)
 		r, named := sound()
 		c.damage(r, named)

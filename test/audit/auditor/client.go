@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,6 +19,7 @@ type client struct {
 	token         string
 	web           bool
 	ops, scans    []*op
+	accounts      []*account
 }
 
 func (c *client) newSession() { c.session, c.token = int(c.mesh.serial.Add(1)), "" }
@@ -62,6 +64,10 @@ func (o *op) args() []string {
 	switch o.Cmd {
 	case "add", "remove", "members":
 		return o.collectionArgs()
+	case "xadd", "xread", "xrange", "xgroup", "xreadgroup", "xack":
+		return o.logArgs()
+	case "publish":
+		return []string{"PUBLISH", o.Key, o.Arg}
 	case "setpx":
 		return []string{"SET", o.Key, o.Arg, "PX", strconv.FormatInt(o.Life.Milliseconds(), 10)}
 	case "persist":
@@ -119,16 +125,19 @@ func (o *op) args() []string {
 
 func (o *op) take(r reply) {
 	o.Status = ok
+	code, _, _ := strings.Cut(r.text, " ")
 	_, _, isField := fieldOf(o.Key)
 	switch {
-	case r.failed && (strings.HasPrefix(r.text, "NOSTOCK") || strings.HasPrefix(r.text, "NOSHARE")):
+	case r.failed && slices.Contains([]string{"NOSTOCK", "NOSHARE", "NOGROUP", "BUSYGROUP"}, code):
 		o.Status, o.Error = unmet, r.text
 	case r.failed:
 		o.Status, o.Error, _ = strings.Cut(r.text, " ")
 		if o.Status == uncertain && o.ID == "" {
 			o.ID, _, _ = strings.Cut(o.Error, " ")
 		}
-	case o.Cmd == "mget":
+	case o.Cmd[0] == 'x':
+		o.takeLog(r)
+	case o.Cmd == "mget", o.Cmd == "balance":
 		o.List = r.texts()
 	case o.Cmd == "members":
 		o.List = trios(r.texts())
@@ -142,7 +151,7 @@ func (o *op) take(r reply) {
 		o.Value, o.Version = r.field("value"), r.field("version")
 	case o.Cmd == "swap":
 		o.Prev = r.text
-	case r.text == "", r.text == "0":
+	case r.text == "" && r.list == nil, r.text == "0":
 		o.Status = unmet
 	}
 }
@@ -164,7 +173,9 @@ func (c *client) send(roams bool, ops ...*op) {
 	start := c.mesh.now()
 	for _, o := range ops {
 		o.Session, o.Node, o.Start, o.Roams = c.session, c.node, start, roams
-		c.conn.queue(o.args()...)
+		for _, args := range o.commands() {
+			c.conn.queue(args...)
+		}
 		if o.write() {
 			c.conn.queue("ATOLL.RECEIPT")
 		}
@@ -178,8 +189,10 @@ func (c *client) send(roams bool, ops ...*op) {
 	var r reply
 	var err error
 	for _, o := range ops {
-		if err == nil {
-			r, err = c.conn.read()
+		for range o.commands() {
+			if err == nil {
+				r, err = c.conn.read()
+			}
 		}
 		o.End = c.mesh.now()
 		if err != nil {

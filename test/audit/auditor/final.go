@@ -14,6 +14,9 @@ func readOf(key string) *op {
 	if collectionCommands[family(key)] != nil {
 		return &op{Cmd: "members", Key: key}
 	}
+	if family(key) == "log" {
+		return &op{Cmd: "xrange", Key: key}
+	}
 	return get(key)
 }
 
@@ -45,7 +48,7 @@ func snapshot(n node, keys []string) (map[string]entry, error) {
 			}
 			read := readOf(key)
 			read.take(value)
-			e := entry{Value: read.Value, Version: read.Version, Trios: read.List}
+			e := entry{Value: read.Value, Version: read.Version, Trios: read.List, IDs: read.IDs}
 			for _, l := range history.list {
 				e.History = append(e.History, loser{l.field("value"), l.field("version"), l.field("time"), l.field("node")})
 			}

@@ -13,7 +13,7 @@ import (
 // The wait before a stream that has ended is opened again.
 const redial = 300 * time.Millisecond
 
-// An item is one thing that a stream gave. Kind is value, synced, set, stale or fresh.
+// An item is one thing that a stream gave. Kind is value, synced, set, stale, fresh or message.
 type item struct {
 	At                  time.Duration
 	Kind                string
@@ -23,7 +23,7 @@ type item struct {
 // A stream is one watch or subscription, from its request to its end.
 type stream struct {
 	Node         int
-	Kind, Prefix string // Kind is watch, events (over HTTP) or subscription
+	Kind, Prefix string // Kind is watch, events (over HTTP), subscription or messages
 	Start, End   time.Duration
 	Ending       string // the error's first word, or LOST; empty if it outlasted the run
 	Items        []item
@@ -31,22 +31,31 @@ type stream struct {
 	warnings []item // the stale and fresh ones
 }
 
-// listeners keep four streams open on each node.
+// listeners keep five streams open on each node.
 type listeners struct {
 	mesh   *mesh
 	ctx    context.Context
 	cancel func()
 	done   sync.WaitGroup
 
-	mu      sync.Mutex
-	streams []*stream
-	reads   []*op
+	mu                   sync.Mutex
+	streams, subscribers []*stream
+	reads                []*op
 }
 
-func startListeners(m *mesh) *listeners {
+// startSubscribers opens only the subscriptions to messages.
+func startSubscribers(m *mesh) *listeners {
 	l := &listeners{mesh: m}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	for n, node := range m.nodes {
+		l.done.Go(func() { l.keep(stream{Node: n, Kind: "messages", Prefix: channel}, node.Resp, l.hear) })
+	}
+	return l
+}
+
+// watchKeys opens the others.
+func (l *listeners) watchKeys() {
+	for n, node := range l.mesh.nodes {
 		heard := make(chan item)
 		l.done.Go(func() { l.keep(stream{Node: n, Kind: "watch", Prefix: "once:"}, node.Resp, l.watch) })
 		l.done.Go(func() { l.keep(stream{Node: n, Kind: "watch", Prefix: "reg:"}, node.Resp, l.watch) })
@@ -57,7 +66,6 @@ func startListeners(m *mesh) *listeners {
 		})
 		l.done.Go(func() { l.readBack(n, heard) })
 	}
-	return l
 }
 
 func (l *listeners) stop() {
@@ -81,7 +89,11 @@ func (l *listeners) keep(model stream, addr string, follow func(*conn, *stream))
 		}
 		c.Close()
 		l.mu.Lock()
-		l.streams = append(l.streams, &s)
+		if s.Kind == "messages" {
+			l.subscribers = append(l.subscribers, &s)
+		} else {
+			l.streams = append(l.streams, &s)
+		}
 		l.mu.Unlock()
 	}
 }

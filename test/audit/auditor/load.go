@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ const digits = 30
 
 // A load runs the clients. Every value that it writes is unique.
 type load struct {
+	ctx     context.Context
+	seed    uint64
 	mesh    *mesh
 	lanes   [32]atomic.Int64            // increments so far; each lane works through a row of counters
 	fields  [8]atomic.Int64             // the same, for the fields of one hash
@@ -23,22 +26,57 @@ type load struct {
 	probes  atomic.Int64
 	group   atomic.Pointer[string] // the latest group of keys that got an MSET
 	clients []*client
+	drains  []func()
 	done    sync.WaitGroup
 }
 
-func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
-	l := &load{mesh: m}
-	run := func(n int, every time.Duration, step func(*worker)) {
-		w := &worker{client: &client{mesh: m, node: n}, load: l}
-		w.rand = rand.New(rand.NewPCG(seed, uint64(len(l.clients)+1)))
-		l.clients = append(l.clients, w.client)
-		l.done.Go(func() {
-			defer w.close()
-			for tick := time.Tick(every); ctx.Err() == nil; <-tick {
-				step(w)
-			}
-		})
+// run starts a client of node n.
+func (l *load) run(n int, every time.Duration, step func(*worker)) *worker {
+	w := &worker{client: &client{mesh: l.mesh, node: n}, load: l, number: len(l.clients) + 1}
+	w.rand = rand.New(rand.NewPCG(l.seed, uint64(w.number)))
+	l.clients = append(l.clients, w.client)
+	l.done.Go(func() {
+		defer w.close()
+		for tick := time.Tick(every); l.ctx.Err() == nil; <-tick {
+			step(w)
+		}
+	})
+	return w
+}
+
+// runToEnd starts a client that finish will run again, until it is done.
+func (l *load) runToEnd(n int, every time.Duration, step func(*worker) (done bool)) {
+	w := l.run(n, every, func(w *worker) { step(w) })
+	l.drains = append(l.drains, func() {
+		defer w.close()
+		for deadline := time.Now().Add(patience); w.connect() && !step(w) && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+	})
+}
+
+// finish waits until the nodes agree, and then lets the logs' readers reach the end.
+func (l *load) finish(r *record) {
+	l.gather(r)
+	r.converge()
+	for _, drain := range l.drains {
+		l.done.Go(drain)
 	}
+	l.done.Wait()
+	l.gather(r)
+}
+
+// gather puts all that the clients have sent so far in the record.
+func (l *load) gather(r *record) {
+	r.Ops, r.Scans, r.Accounts = slices.Clone(l.mesh.scripted), nil, nil
+	for _, c := range l.clients {
+		r.Ops, r.Scans, r.Accounts = append(r.Ops, c.ops...), append(r.Scans, c.scans...), append(r.Accounts, c.accounts...)
+	}
+}
+
+func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
+	l := &load{ctx: ctx, mesh: m, seed: seed}
+	run := l.run
 	for n := range m.nodes {
 		run(n, 150*time.Millisecond, (*worker).probe)
 		run(n, 100*time.Millisecond, (*worker).watch)
@@ -56,19 +94,39 @@ func startLoad(ctx context.Context, m *mesh, seed uint64) *load {
 		run(n, 200*time.Millisecond, (*worker).persistElsewhere)
 		run(n, 200*time.Millisecond, (*worker).persistImpatiently)
 	}
+	l.runTypes()
 	for n := range m.nodes {
-		run(n, 250*time.Millisecond, (*worker).transact)
-		run(n, 100*time.Millisecond, (*worker).expire)
-		run(n, 200*time.Millisecond, (*worker).trade)
-		run(n, 200*time.Millisecond, (*worker).collect)
-		run(n, 200*time.Millisecond, (*worker).countInHash)
+		run(n, 300*time.Millisecond, (*worker).guard)
+		if n%2 == 0 {
+			run(n, time.Second, (*worker).administer)
+		}
 	}
 	return l
+}
+
+// runTypes starts the clients of all but plain strings and counters.
+func (l *load) runTypes() {
+	for n := range l.mesh.nodes {
+		l.run(n, 250*time.Millisecond, (*worker).transact)
+		l.run(n, 100*time.Millisecond, (*worker).expire)
+		l.run(n, 200*time.Millisecond, (*worker).trade)
+		l.run(n, 200*time.Millisecond, (*worker).collect)
+		l.run(n, 200*time.Millisecond, (*worker).countInHash)
+	}
+	for n := range l.mesh.nodes {
+		l.run(n, 200*time.Millisecond, (*worker).balance)
+		l.run(n, 500*time.Millisecond, (*worker).publish)
+		l.run(n, 300*time.Millisecond, (*worker).addEntry)
+		l.runToEnd(n, 200*time.Millisecond, (*worker).follow)
+		l.runToEnd(n, 200*time.Millisecond, (*worker).followAnywhere)
+		l.runToEnd(n, 700*time.Millisecond, (*worker).consume)
+	}
 }
 
 type worker struct {
 	*client
 	load    *load
+	number  int
 	rand    *rand.Rand
 	roams   bool
 	own     string // a key that only this session writes

@@ -71,7 +71,7 @@ func (w *worker) settle() {
 	}
 	if write := w.mesh.doubts.pick(w.rand); write != nil && w.connect() {
 		ask := outcomeOf(write)
-		if w.send(false, ask); ask.Value == wasSaved && write.Cmd != "mset" && collectionCommands[family(write.Key)] == nil {
+		if w.send(false, ask); ask.Value == wasSaved && write.Cmd != "mset" && readOf(write.Key).Cmd == "get" {
 			if w.rand.IntN(2) == 0 {
 				w.told = append(w.told, ask)
 			} else {

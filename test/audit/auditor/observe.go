@@ -21,7 +21,8 @@ func (m *mesh) observe(seed uint64, play func(*record)) (*record, error) {
 	for n := range m.nodes {
 		l.done.Go(func() { r.Statuses[n] = m.poll(ctx, n) })
 	}
-	ears := startListeners(m)
+	ears := startSubscribers(m)
+	ears.watchKeys()
 	defer ears.stop()
 	play(r)
 	stop()
@@ -30,16 +31,18 @@ func (m *mesh) observe(seed uint64, play func(*record)) (*record, error) {
 	if m.err != nil {
 		return nil, m.err
 	}
-	r.Phases, r.Stops, r.Ops = m.phases, m.stops, m.scripted
-	for _, c := range l.clients {
-		r.Ops, r.Scans = append(r.Ops, c.ops...), append(r.Scans, c.scans...)
+	r.Phases, r.Stops = m.phases, m.stops
+	l.finish(r)
+	for _, a := range r.Accounts {
+		for n := range m.nodes {
+			a.call(m, n)
+		}
 	}
-	r.converge()
 	m.writeOffLostDisks(r)
 	m.wait(settle) // the last node to start may still be taking over
 	r.Ops = append(r.Ops, m.askAll()...)
 	ears.stop()
-	r.Streams, r.Ops = ears.streams, append(r.Ops, ears.reads...)
+	r.Streams, r.Subscribers, r.Ops = ears.streams, ears.subscribers, append(r.Ops, ears.reads...)
 	r.askNodes(l.clients)
 	return r, nil
 }

@@ -297,7 +297,7 @@ func (c *checker) owed(w *op, reader int) []span {
 
 // owes says whether r, on its node, had to reflect w. It had to throughout, since a read may be held.
 func (c *checker) owes(r, w *op) bool {
-	return r.Start > w.End+freshness && running(c.owed(w, r.Node), r)
+	return !c.Blind && r.Start > w.End+freshness && running(c.owed(w, r.Node), r)
 }
 
 // mustSee adds two cases to owes: r follows w in one session, or is the final copy.

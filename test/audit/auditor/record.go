@@ -36,6 +36,9 @@ type op struct {
 	If     string        `json:",omitempty"` // the version that a condition, restore or dismissal names
 	ID     string        `json:",omitempty"` // of ATOLL.ONCE, ATOLL.OUTCOME or UNCERTAIN
 	List   []string      `json:",omitempty"` // the values, keys or versions that a read listed
+	IDs    []string      `json:",omitempty"` // of a log's entries
+	Reader int           `json:",omitempty"` // of a log, across its sessions
+	Via    string        `json:",omitempty"` // see commands
 	Heard  time.Duration `json:",omitempty"` // when the notification came that led to this read
 	Dialed time.Duration `json:",omitempty"` // when its connection was opened
 	Life   time.Duration `json:",omitempty"` // of a value that expires
@@ -51,7 +54,8 @@ type op struct {
 func (o *op) named() bool { return o.Cmd == "take" && family(o.ID) == "take" }
 
 func (o *op) write() bool {
-	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi", "members"}, o.Cmd)
+	return !slices.Contains([]string{"get", "peek", "mget", "outcome", "losers", "scan", "multi", "members",
+		"xread", "xrange", "publish", "balance", "visit", "forbidden", "filtered"}, o.Cmd)
 }
 
 func (o *op) live() bool   { return o.saved() || o.maybe() }
@@ -134,32 +138,37 @@ type loser struct{ Value, Version, Time, Node string }
 type entry struct {
 	Value, Version string
 	History        []loser
-	Trios          []string `json:",omitempty"` // of a collection
+	Trios          []string `json:",omitempty"` // of a collection, or a log's values
+	IDs            []string `json:",omitempty"` // of a log
 }
 
 // A record is all that the checks see. Each session's ops are in the order sent.
 type record struct {
-	Nodes    []node
-	Remote   bool          // made with -nodes, so the phases come from a faults file
-	Stalls   bool          // it played stalls, mishaps or jams, and not the episodes
-	Jams     bool          // it played the jams
-	Lacking  []string      // events that the binary did not know, so that stalls were left out
-	Began    time.Time     // time 0, by the wall clock
-	Drift    time.Duration // the most that the wall clock strayed from the record's times
-	Stopped  time.Duration // when the load ended
-	Phases   []phase
-	Statuses [][]status // by node
-	Ops      []*op
-	Scans    []*op // whole scans, from the first page to the last
-	Streams  []*stream
-	Stops    []stop
-	Examples []int            // the rows of examples whose writes were all saved
-	Final    map[string]entry // the first node's copy, after the writes stopped
-	Differ   []string         // how the nodes still differed at the deadline
-	Stuck    []string         // tokens that were still refused then
-	Hosts    []string         // the host that each node named then
-	Agreed   time.Duration    // from the last write until the nodes were seen to agree
-	Late     time.Duration    // the worst delay of this process's own timer
+	Nodes       []node
+	Remote      bool          // made with -nodes, so the phases come from a faults file
+	Stalls      bool          // it played stalls, mishaps or jams, and not the episodes
+	Jams        bool          // it played the jams
+	Blind       bool          // the faults are not known, so a read owes only its own session's writes
+	Lacking     []string      // events that the binary did not know, so that stalls were left out
+	Began       time.Time     // time 0, by the wall clock
+	Drift       time.Duration // the most that the wall clock strayed from the record's times
+	Stopped     time.Duration // when the load ended
+	Phases      []phase
+	Statuses    [][]status // by node
+	Ops         []*op
+	Scans       []*op // whole scans, from the first page to the last
+	Streams     []*stream
+	Subscribers []*stream // to messages
+	Accounts    []*account
+	Errands     []errand
+	Stops       []stop
+	Examples    []int            // the rows of examples whose writes were all saved
+	Final       map[string]entry // the first node's copy, after the writes stopped
+	Differ      []string         // how the nodes still differed at the deadline
+	Stuck       []string         // tokens that were still refused then
+	Hosts       []string         // the host that each node named then
+	Agreed      time.Duration    // from the last write until the nodes were seen to agree
+	Late        time.Duration    // the worst delay of this process's own timer
 }
 
 func (r *record) write(dir string) error {

@@ -12,7 +12,7 @@ var optional = []string{"examples", "sigterm", "lone", "rejoin", "island", "reso
 // untested lists the promises that the run should have tested and did not.
 func (c *checker) untested() []string {
 	return slices.DeleteFunc(slices.Clone(promises), func(promise string) bool {
-		return c.tested[promise] > 0 || promise == "overload" && !c.Jams || (c.Remote || c.Stalls) && slices.Contains(optional, promise)
+		return c.tested[promise] > 0 || promise == "overload" && !c.Jams || promise == "carry" && c.Errands == nil || (c.Remote || c.Stalls) && slices.Contains(optional, promise)
 	})
 }
 

@@ -40,6 +40,14 @@ func (r reply) field(name string) string {
 	return ""
 }
 
+// at gives an item of a list, or nil's reply if there is none.
+func (r reply) at(i int) reply {
+	if i < len(r.list) {
+		return r.list[i]
+	}
+	return reply{}
+}
+
 func (r reply) texts() (all []string) {
 	for _, item := range r.list {
 		all = append(all, item.text)

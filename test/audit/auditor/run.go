@@ -18,7 +18,7 @@ import (
 )
 
 // Plays names the sets of faults.
-var Plays = []string{"episodes", "stalls", "mishaps", "jams"}
+var Plays = []string{"episodes", "stalls", "mishaps", "jams", "errands"}
 
 // CheckFile prints the verdict on a record, and says whether it passed.
 func CheckFile(path, faults string, skew time.Duration) (bool, error) {
@@ -115,6 +115,8 @@ func run(binary, dir, role, play string, seed uint64) (*record, error) {
 		case "jams":
 			r.Jams = true
 			s.runJams(seed)
+		case "errands":
+			r.Errands = s.runErrands()
 		default:
 			r.Examples = s.playExamples()
 			s.run(seed)

@@ -15,7 +15,7 @@ func (w *worker) trade() {
 	if !w.connect() {
 		return
 	}
-	key := fmt.Sprint("stock:", int(w.mesh.now()/stockEvery)+w.rand.IntN(3))
+	key := fmt.Sprint("units:", int(w.mesh.now()/stockEvery)+w.rand.IntN(3))
 	write := &op{Cmd: "take", Key: key, Units: 1 + w.rand.Int64N(3)}
 	switch w.rand.IntN(8) {
 	case 0:

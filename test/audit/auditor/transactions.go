@@ -1,6 +1,9 @@
 package auditor
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // Every transaction moves 1 between these counters.
 const debited, credited = "ledger:from", "ledger:to"
@@ -72,4 +75,70 @@ func (c *checker) transfers() {
 	}
 	from, to := c.Final[debited], c.Final[credited]
 	c.expect("transaction", bits(from.Value) == -ran && bits(to.Value) == ran, ran, "transactions ran, and left", from, to)
+}
+
+const (
+	balanceScript = `return redis.call('MGET', KEYS[1], KEYS[2])`
+	casScript     = `if (redis.call('GET', KEYS[1]) or '') == ARGV[1] then return redis.call('SET', KEYS[1], ARGV[2]) end`
+	// It passes the limit of a script's work, which must undo its writes.
+	runawayScript = `redis.call('SET', KEYS[1], 'ran') redis.call('DECR', KEYS[2]) while true do end`
+)
+
+// commands gives what to send for o. The last one's reply is o's answer.
+func (o *op) commands() [][]string {
+	switch o.Cmd + " " + o.Via {
+	case "cas multi":
+		return [][]string{{"MULTI"}, {"SET", o.Key, o.Arg}, {"EXEC"}}
+	case "cas script":
+		return [][]string{{"EVAL", casScript, "1", o.Key, o.Prev, o.Arg}}
+	case "balance multi":
+		return [][]string{{"MULTI"}, {"GET", debited}, {"GET", credited}, {"EXEC"}}
+	case "balance script":
+		return [][]string{{"EVAL_RO", balanceScript, "2", debited, credited}}
+	case "balance mget":
+		return [][]string{{"MGET", debited, credited}}
+	case "runaway script":
+		return [][]string{{"EVAL", runawayScript, "2", o.Key, debited}}
+	}
+	return [][]string{o.args()}
+}
+
+// guard sets a key if it is unchanged, by WATCH or by a script. Its keys get all the checks of conditions.
+func (w *worker) guard() {
+	read, via := get(fmt.Sprint("cas:guarded:", w.pick(24))), []string{"multi", "script"}[w.rand.IntN(2)]
+	w.connect()
+	if w.send(false, read); !read.served() {
+		return
+	}
+	if via == "multi" { // one version before and after it shows which the WATCH saw
+		watch, _ := w.ask("peek", "WATCH", read.Key)
+		again := get(read.Key)
+		if w.send(false, again); watch.Status != ok || !again.served() || again.Version != read.Version {
+			w.close()
+			return
+		}
+	}
+	w.send(false, &op{Cmd: "cas", Via: via, Key: read.Key, Prev: read.Value, Arg: w.value()}, get(read.Key))
+}
+
+// balance reads both counters at once. Now and then it sends a script that never ends.
+func (w *worker) balance() {
+	o := &op{Cmd: "balance", Key: "ledger", Via: []string{"multi", "script", "mget"}[w.rand.IntN(3)]}
+	if w.rand.IntN(100) == 0 {
+		o = &op{Cmd: "runaway", Key: "ledger:" + w.value(), Via: "script"}
+	}
+	if w.connect() {
+		w.send(false, o)
+	}
+}
+
+// balanced checks that no read shows half of a transfer, and that a script which was stopped left nothing.
+func (c *checker) balanced(k *key) {
+	for _, o := range k.ops {
+		if o.Cmd == "runaway" {
+			c.expect("transaction", o.Status != ok && c.Final[k.name].Value == "", "a script kept its writes past its limit:", o)
+		} else if o.Cmd == "balance" && o.Status == ok {
+			c.expect("transaction", len(o.List) == 2 && bits(o.List[0]) == -bits(o.List[1]), "half of a transfer shows in", o)
+		}
+	}
 }

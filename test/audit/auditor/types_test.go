@@ -8,18 +8,18 @@ import (
 
 // addTypes gives a sound record a deadline, a renewal, a stock, a hash and a flood.
 func addTypes(r *record, add func(string, time.Duration, op)) {
-	r.Final["mortal:2"], r.Final["stock:1"], r.Final["flood:1"] = entry{Value: "k"}, entry{Value: "2"}, entry{Value: "15"}
+	r.Final["mortal:2"], r.Final["units:1"], r.Final["flood:1"] = entry{Value: "k"}, entry{Value: "2"}, entry{Value: "15"}
 	r.Final["hash:1"] = entry{Trios: []string{"u"}}
 	add("setpx", 7, op{Session: 20, Cmd: "setpx", Key: "mortal:1", Arg: "l", Life: 5 * sec})
 	add("alive", 10, op{Session: 21, Node: 1, Cmd: "get", Key: "mortal:1", Value: "l"})
 	add("expired", 13, op{Session: 21, Node: 1, Cmd: "get", Key: "mortal:1"})
 	add("setpx 2", 7, op{Session: 20, Cmd: "setpx", Key: "mortal:2", Arg: "k", Life: 5 * sec})
 	add("persist", 8, op{Session: 21, Node: 1, Cmd: "persist", Key: "mortal:2"})
-	add("supply", 7, op{Session: 22, Cmd: "supply", Key: "stock:1", Units: 5})
-	add("take", 10, op{Session: 22, Cmd: "take", Key: "stock:1", Units: 3, ID: "take:1"})
-	add("take again", 11, op{Session: 23, Node: 1, Cmd: "take", Key: "stock:1", Units: 3, ID: "take:1", Repeat: true})
-	add("take too many", 12, op{Session: 22, Cmd: "take", Key: "stock:1", Units: 3, Status: unmet})
-	add("read stock", 13, op{Session: 22, Cmd: "get", Key: "stock:1", Value: "2"})
+	add("supply", 7, op{Session: 22, Cmd: "supply", Key: "units:1", Units: 5})
+	add("take", 10, op{Session: 22, Cmd: "take", Key: "units:1", Units: 3, ID: "take:1"})
+	add("take again", 11, op{Session: 23, Node: 1, Cmd: "take", Key: "units:1", Units: 3, ID: "take:1", Repeat: true})
+	add("take too many", 12, op{Session: 22, Cmd: "take", Key: "units:1", Units: 3, Status: unmet})
+	add("read stock", 13, op{Session: 22, Cmd: "get", Key: "units:1", Value: "2"})
 	add("add t", 7, op{Session: 24, Cmd: "add", Key: "hash:1", Arg: "t"})
 	add("add u", 8, op{Session: 24, Cmd: "add", Key: "hash:1", Arg: "u"})
 	add("remove t", 9, op{Session: 24, Cmd: "remove", Key: "hash:1", Arg: "t"})
@@ -43,6 +43,26 @@ func TestAThinLinkExcusesOnlyTheNodesBehindIt(t *testing.T) {
 		r.Phases[0].Strained, r.Phases[0].Behind, o["late read"].Status = true, []int{behind}, stale
 		if got := check(r).broken["serves"]; len(got) != broken {
 			t.Errorf("with node %d behind it: %v", behind, got)
+		}
+	}
+}
+
+func TestADrillBlamesTheTypeThatBroke(t *testing.T) {
+	for want, damage := range map[string]func(*record, ops){
+		"":             func(_ *record, o ops) { o["late members"].List = nil }, // a split may explain that
+		"collections":  func(r *record, _ ops) { delete(r.Final, "hash:1") },
+		"expiry":       func(_ *record, o ops) { o["expired"].Value = "l" },
+		"messages":     func(r *record, _ ops) { hears(r, "q") },
+		"stocks":       func(_ *record, o ops) { o["take too many"].Status = ok },
+		"streams":      func(_ *record, o ops) { gives(o["follow"], "f", "10-1") },
+		"transactions": func(r *record, _ ops) { delete(r.Final, debited) },
+	} {
+		r, o := sound()
+		damage(r, o)
+		for _, v := range checkTypes(r) {
+			if v.Tested == 0 || (len(v.Broken) > 0) != (v.Type == want) {
+				t.Errorf("with %q damaged: %v", want, v)
+			}
 		}
 	}
 }

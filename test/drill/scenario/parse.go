@@ -174,11 +174,12 @@ func (s *Scenario) addLink(v value) {
 }
 
 func (s *Scenario) readLoad(v value) LoadSpec {
-	o := v.object("the load").only("writes_per_s", "reads_per_s", "roaming", "classes")
+	o := v.object("the load").only("writes_per_s", "reads_per_s", "roaming", "types", "classes")
 	load := LoadSpec{
 		WritesPerS: fieldOr(o, "writes_per_s", 0, readRate),
 		ReadsPerS:  fieldOr(o, "reads_per_s", 0, readRate),
 		Roaming:    fieldOr(o, "roaming", 0, readShare),
+		Types:      fieldOr(o, "types", false, value.boolean),
 	}
 	classes := o.required("classes")
 	var writeShares, readShares float64

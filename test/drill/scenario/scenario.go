@@ -56,6 +56,7 @@ type LoadSpec struct {
 	WritesPerS float64
 	ReadsPerS  float64
 	Roaming    float64 // share of clients that move between nodes with their token
+	Types      bool    // clients of the other data types run too
 	Classes    []Class
 }
 

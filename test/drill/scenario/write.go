@@ -23,6 +23,9 @@ func (s *Scenario) YAML() []byte {
 	if load := s.Load; len(load.Classes) > 0 {
 		fmt.Fprintf(&b, "load:\n  writes_per_s: %s\n  reads_per_s: %s\n  roaming: %s\n",
 			format(load.WritesPerS), format(load.ReadsPerS), format(load.Roaming))
+		if load.Types {
+			b.WriteString("  types: true\n")
+		}
 		writeList(&b, "  ", "classes", load.Classes, func(c Class) fields {
 			return fields{}.add("prefix", c.Prefix).add("keys", c.Keys).add("op", c.Op).
 				add("value_bytes", c.ValueBytes[:]).add("write_share", c.WriteShare).

@@ -51,7 +51,7 @@ func TestParseReadsEveryField(t *testing.T) {
 			{"radio", ends, [2]string{}, "radio", Medium{RTT: 20 * ms, Jitter: 5 * ms, Loss: 0.02, Burst: 3, Mbit: 50}, true},
 			{"tunnel", ends, [2]string{"hq-7", "north-3"}, "tunnel", Medium{RTT: 3 * ms / 2, Mbit: 0.5, MTU: 1400}, false},
 		},
-		Load: LoadSpec{30000, 300000, 0.02, []Class{{"pos", 400, OpSet, [2]int{32, 64}, 0.7, 0.5, 0.99, 0.9}}},
+		Load: LoadSpec{30000, 300000, 0.02, false, []Class{{"pos", 400, OpSet, [2]int{32, 64}, 0.7, 0.5, 0.99, 0.9}}},
 		Events: []Event{
 			{At: 10 * s, Do: DoSplit, Sides: [][]string{{"hq", "north-3"}, {Rest}}},
 			{At: 30 * s, Do: DoHeal},

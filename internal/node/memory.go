@@ -95,7 +95,9 @@ func (s *sweeper) step(now time.Duration, longJob, keeper bool) {
 	leanHeap.Store(!keeper && runtime.GOMAXPROCS(0) == 1)
 	h := readHeapUse()
 	if h.cycles != s.cycles {
-		s.cycles, s.restAt = h.cycles, now+restPeriod
+		if s.cycles, s.restAt = h.cycles, now+restPeriod; keeper {
+			s.owed = 0 // a busy one would only take the same pages again
+		}
 	} else if keeper && s.restAt > 0 && now >= s.restAt {
 		s.owed, s.restAt = max(s.owed, 1), 0
 	}

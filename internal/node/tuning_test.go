@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -115,6 +116,20 @@ func TestAPacketThatCameDuringARestRingsAtItsEnd(t *testing.T) {
 		// The poller may still have had news from before the rest.
 		if got := len(l.udp.receive()); got < 1 || got > 2 {
 			t.Fatalf("%d packets", got)
+		}
+	}
+}
+
+func TestOnlyAQuietKeeperIsSweptAfterEachLongJob(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for _, collects := range []bool{true, false} {
+		debug.FreeOSMemory()
+		s := sweeper{keeper: true, cycles: readHeapUse().cycles, owed: 2}
+		if collects {
+			s.cycles--
+		}
+		if s.step(time.Second, false, true); (s.owed == 0) != collects {
+			t.Errorf("collects by itself: %v; sweeps still owed: %d", collects, s.owed)
 		}
 	}
 }

@@ -117,8 +117,27 @@ func find(name []byte) *command {
 }
 
 // lookup returns the command that args call for, or the error to answer with.
-func lookup(args [][]byte) (cmd *command, refusal string) {
-	cmd = find(args[0])
+func lookup(args [][]byte) (*command, string) { return resolve(find(args[0]), args) }
+
+// A finder is find for one connection, which mostly repeats its last command.
+type finder struct {
+	cmd    *command
+	name   [15]byte
+	length uint8
+}
+
+func (f *finder) find(name []byte) *command {
+	if len(name) > len(f.name) {
+		return find(name)
+	}
+	if string(name) != string(f.name[:f.length]) {
+		f.cmd, f.length = find(name), uint8(copy(f.name[:], name))
+	}
+	return f.cmd
+}
+
+// resolve is lookup, given what find makes of the name.
+func resolve(cmd *command, args [][]byte) (_ *command, refusal string) {
 	if cmd == nil {
 		if refusal = refusedByDesign(args[0]); refusal != "" {
 			return nil, refusal

@@ -24,6 +24,7 @@ type conn struct {
 	out     resp.Writer
 	tally   meter.Tally
 	scratch []byte
+	finder  finder
 	source  source  // of the read being answered
 	fetched fetched // one such
 
@@ -226,7 +227,7 @@ func (c *conn) parse() {
 		}
 		next := call{args: args}
 		if err == nil {
-			next.cmd, next.refusal = lookup(args)
+			next.cmd, next.refusal = resolve(c.finder.find(args[0]), args)
 		} else {
 			next.refusal = c.parseError(err)
 		}

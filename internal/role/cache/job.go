@@ -61,8 +61,9 @@ type job struct {
 	claim  order.Claim // whose answer a read is to bring
 	answer []byte      // its results
 
-	keyRoom  [][]byte
-	byteRoom []byte
+	prefetched bool
+	keyRoom    [][]byte
+	byteRoom   []byte
 }
 
 // unmendable reports whether the keys of j must all be from its source.

@@ -135,10 +135,32 @@ type lookup struct {
 	found []byte
 }
 
+// prefetch lets the waits for memory of the newest few reads overlap. One read has too few keys for that.
+func (f *Front) prefetch(jobs []*job) {
+	const mostKeys = 128
+	if f.source.Node != f.ID || !f.source.Whole || len(jobs) < 2 {
+		return
+	}
+	keys := make([][]byte, 0, mostKeys)
+	for _, j := range slices.Backward(jobs) {
+		if j.prefetched || len(keys)+len(j.keys) > mostKeys {
+			break
+		}
+		if j.prefetched = true; j.ops == nil {
+			keys = append(keys, j.keys...)
+		}
+	}
+	if len(keys) > 0 {
+		f.Replica.Store().PrefetchReads(keys)
+	}
+}
+
 // statesOf gives a result with the states of j's keys, or a bare one. It is valid until the next call.
 func (f *Front) statesOf(j *job) (res result) {
 	l, size, own := &f.lookup, 0, f.Replica.Store()
-	own.Prefetch(j.keys)
+	if len(j.keys) > 1 && !j.prefetched {
+		own.PrefetchReads(j.keys)
+	}
 	res.readings.bytes = l.found[:0]
 	for _, key := range j.keys {
 		state := own.Lend(&l.loan, key)

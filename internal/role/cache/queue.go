@@ -30,6 +30,7 @@ func (f *Front) stepQueue(now time.Duration) (next time.Duration) {
 	if len(f.waiting) == f.tried {
 		return next
 	}
+	f.prefetch(f.waiting[f.tried:])
 	jobs, behindWrite := f.waiting, f.writeWaits
 	f.waiting = nil // the end of one job may start others
 	left := slices.DeleteFunc(jobs[f.tried:], func(j *job) bool {

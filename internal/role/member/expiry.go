@@ -89,11 +89,13 @@ func (n *Node) publishTimes(now time.Duration) {
 	if ahead == x.ahead.Load() && n.clock.Running() == x.running.Load() && now < x.wallAt {
 		return
 	}
-	x.wallAt = now + tick
-	if wallAhead := n.env.Wall().UnixMilli() - clock; nearby(wallAhead, 0, wallSlack/2) {
-		x.wallAhead.Store(0)
-	} else if !nearby(wallAhead, x.wallAhead.Load(), wallSlack) {
-		x.wallAhead.Store(wallAhead)
+	if now >= x.wallAt || !nearby(ahead, x.ahead.Load(), 2*time.Millisecond) { // rounding alone moves it by one
+		x.wallAt = now + tick
+		if wallAhead := n.env.Wall().UnixMilli() - clock; nearby(wallAhead, 0, wallSlack/2) {
+			x.wallAhead.Store(0)
+		} else if !nearby(wallAhead, x.wallAhead.Load(), wallSlack) {
+			x.wallAhead.Store(wallAhead)
+		}
 	}
 	x.ahead.Store(ahead)
 	r := n.clock.Read(now)

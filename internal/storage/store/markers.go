@@ -144,7 +144,10 @@ func (s *Store) dropRows(rows run, floor *record.Floor) {
 	var key []byte
 	for turn := range slices.Chunk(rows, entriesPerTurn) {
 		s.mu.lock()
-		for _, row := range turn {
+		for i, row := range turn {
+			if i%groupSize == 0 {
+				t.prefetchRows(turn[i:min(i+groupSize, len(turn))])
+			}
 			// A key with history stays, since a listing of conflicts goes by rows.
 			if key = t.keyAt(key, row); floor.Replaces(t.lend(loan, key)) && !s.pinned(key) && !t.snapshots.have(int(row)) {
 				if t.drop(int(row), key); record.IsRow(key) && s.collections.byKey[string(record.Owner(key))].suspected() {

@@ -35,11 +35,15 @@ func (k *recentKeys) note(e *record.Entry, batch frontier.Range, most int) {
 		hash = Carried.Hash(e.Key)
 	}
 	if n := len(k.runs) - 1; n < 0 || k.runs[n].Origin != own.Origin || k.runs[n].Last+1 != own.First || len(k.runs[n].hashes) == keysPerRun {
+		var room []uint32
+		if n >= 0 && len(k.runs[n].hashes) == keysPerRun { // so this one will most likely fill too
+			room = make([]uint32, 0, keysPerRun)
+		}
 		for k.weight > most {
 			k.weight -= len(k.runs[0].hashes) + runOverhead
 			k.runs[0], k.runs = keyRun{}, k.runs[1:]
 		}
-		k.runs, k.weight = append(k.runs, keyRun{Range: own}), k.weight+runOverhead
+		k.runs, k.weight = append(k.runs, keyRun{own, room}), k.weight+runOverhead
 	}
 	run := &k.runs[len(k.runs)-1]
 	run.Last, run.hashes, k.weight = own.Last, append(run.hashes, hash), k.weight+1

@@ -189,9 +189,9 @@ func (t *states) encode(b []byte, s record.State) (c cell, exists bool) {
 	return t.encoded, exists
 }
 
-// prefetch brings the buckets, cells and rows of up to groupSize keys into the cache.
+// prefetch brings the buckets, cells and perhaps rows of up to groupSize keys into the cache.
 // A join waits for those three in turn; here the waits of all the keys overlap.
-func (t *states) prefetch(hashes []uint64) {
+func (t *states) prefetch(hashes []uint64, rows bool) {
 	if t.index.depth == 0 {
 		return // a single table's keys are in the cache already
 	}
@@ -215,8 +215,10 @@ func (t *states) prefetch(hashes []uint64) {
 		found += count(m != 0)
 	}
 	t.prefetchCells(cells[:found], places[:found])
-	for _, c := range cells[:found] {
-		touched += byte(t.rows.at(c.row()).changed) + byte(t.markers.word(c.row()))
+	if rows {
+		for _, c := range cells[:found] {
+			touched += byte(t.rows.at(c.row()).changed) + byte(t.markers.word(c.row()))
+		}
 	}
 	runtime.KeepAlive(touched) // or the compiler would drop the loads
 }

@@ -86,19 +86,20 @@ func (s *Store) AppendState(dst, key []byte) []byte {
 
 // Prefetch brings keys that are about to be used into the processor's cache. In a
 // large store, most of State's time is a wait for memory; here those waits overlap.
-func (s *Store) Prefetch(keys [][]byte) {
-	defer s.mu.read().RUnlock()
-	for group := range slices.Chunk(keys, groupSize) {
-		s.prefetchLocked(group)
-	}
-}
+func (s *Store) Prefetch(keys [][]byte) { s.prefetch(keys, true) }
 
-func (s *Store) prefetchLocked(group [][]byte) {
+// PrefetchReads leaves out what only a write needs.
+func (s *Store) PrefetchReads(keys [][]byte) { s.prefetch(keys, false) }
+
+func (s *Store) prefetch(keys [][]byte, rows bool) {
+	defer s.mu.read().RUnlock()
 	var hashes [groupSize]uint64
-	for i, key := range group {
-		hashes[i] = s.states.hash(key)
+	for group := range slices.Chunk(keys, groupSize) {
+		for i, key := range group {
+			hashes[i] = s.states.hash(key)
+		}
+		s.states.prefetch(hashes[:len(group)], rows)
 	}
-	s.states.prefetch(hashes[:len(group)])
 }
 
 // Apply joins the entries of b. Readers see all of them or none, so it holds
@@ -134,7 +135,7 @@ func (s *Store) joinLocked(group []record.Entry) {
 		hashes[i], digests[i], stamps[i] = s.states.hash(e.Key), record.DigestOf(e.Key), e.State.Stamp()
 	}
 	s.states.leads.raiseAll(digests[:len(group)], stamps[:])
-	s.states.prefetch(hashes[:len(group)])
+	s.states.prefetch(hashes[:len(group)], true)
 	for i := range group {
 		e := &group[i]
 		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, s.shown(e.Key, before), after) })

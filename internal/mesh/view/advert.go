@@ -228,7 +228,7 @@ func appendLink(l Link, b []byte) []byte {
 	thin := l.thin != thinPath{}
 	if b = wire.AppendBool(b, thin); thin {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, uint64(l.thin.cost/costUnit)), l.thin.inUse), l.thin.spare)
-		b = wire.AppendBool(wire.AppendBool(b, l.thin.old), l.thin.clogged)
+		b = wire.AppendBool(b, l.thin.old)
 	}
 	return b
 }
@@ -236,7 +236,7 @@ func appendLink(l Link, b []byte) []byte {
 func readLink(r *wire.Reader) Link {
 	l := Link{Peer: r.Text(), Session: uint32(r.Uint()), Cost: readCost(r), Failing: r.Bool()}
 	if r.Bool() {
-		l.thin = thinPath{readCost(r), r.Bool(), r.Bool(), r.Bool(), r.Bool()}
+		l.thin = thinPath{readCost(r), r.Bool(), r.Bool(), r.Bool()}
 	}
 	return l
 }

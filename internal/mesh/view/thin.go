@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"atoll/internal/mesh/link"
 )
 
 // A link advertises a path that cannot carry the feed; see link/thin.go. It stays in the graph, so the island stays whole
@@ -23,11 +21,10 @@ const (
 
 // A thinPath is a link's account of such a path. It is zero while the view has none.
 type thinPath struct {
-	cost    time.Duration // of the link when it found that, or 0 if it has found none
-	inUse   bool          // it has no better one
-	spare   bool          // it has a second path that answers, and is not known to be thin
-	old     bool          // it was found over guessFor ago
-	clogged bool          // it has had a long queue ever since
+	cost  time.Duration // of the link when it found that, or 0 if it has found none
+	inUse bool          // it has no better one
+	spare bool          // it has a second path that answers, and is not known to be thin
+	old   bool          // it was found over guessFor ago
 }
 
 // stepThin advertises what the links have measured.
@@ -47,9 +44,6 @@ func (m *Mesh) stepThin(now time.Duration) {
 			if thin.cost = cmp.Or(nb.thin.cost, nb.cost.value); nb.thin.cost == 0 {
 				nb.thinAgesAt = now + guessFor
 			}
-			if thin.clogged = (nb.thin.cost == 0 || nb.thin.clogged) && info.RTT > min(nb.cost.value, link.LongestTrip)+longestQueue; thin.clogged {
-				m.thinAgesAt = min(m.thinAgesAt, now+listenGap)
-			}
 			if thin.old = now >= nb.thinAgesAt; !thin.old {
 				m.thinAgesAt = min(m.thinAgesAt, nb.thinAgesAt)
 			}
@@ -64,8 +58,8 @@ func (m *Mesh) stepThin(now time.Duration) {
 // A thinEdge has a thin path, and that path's cost.
 type thinEdge struct {
 	Edge
-	old, clogged bool
-	whole        bool // see joinedWhole
+	old   bool
+	whole bool // see joinedWhole
 }
 
 func (g *graph) thinEdges() (edges []thinEdge) {
@@ -77,7 +71,7 @@ func (g *graph) thinEdges() (edges []thinEdge) {
 			if l.HasThinPath() && g.bySlot[a.peers[i]] != nil {
 				b := g.bySlot[a.peers[i]]
 				both, _ := a.edge(i, b) // the other end may find it thin much later
-				edges = append(edges, thinEdge{Edge{a, b, l.thin.cost}, both.thin.old, l.thin.clogged, g.joinedWhole(a.Site, b.Site)})
+				edges = append(edges, thinEdge{Edge{a, b, l.thin.cost}, both.thin.old, g.joinedWhole(a.Site, b.Site)})
 			}
 		}
 	}
@@ -148,7 +142,7 @@ func (g *graph) linksTo(from *Advert, site string) (count int) {
 
 // wideSide marks, by slot, the members that reach over half of the island with no thin edge. It is nil if all or none do.
 func (g *graph) wideSide() []bool {
-	if !slices.ContainsFunc(g.thin(), func(e thinEdge) bool { return !e.clogged }) {
+	if len(g.thin()) == 0 {
 		return nil
 	}
 	seen := make([]bool, len(g.bySlot))

@@ -72,3 +72,5 @@ One of 500 more seeds, 85000138, still had old reads; see [the next entry](parti
 A first form counted from the path's return even if the view lost the node later. One read then waited 7.5 s, against 5.6.
 
 **Tests.** `sim/quick_splits_test.go`.
+
+**Still open.** In storm 7300019, on one build, a gateway parted just as its radio came back. The site's other gateway kept its links, so the parting failed, and writes waited 8.9 s. Why that one stayed was not traced.

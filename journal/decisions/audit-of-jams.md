@@ -70,7 +70,7 @@ All 326 fixed cases held; their controls were not run. Of 31 drills, 28 kept eve
 
 | Run | Finding | What it was |
 |---|---|---|
-| Episodes, seed 1, with both roles | `connected`: 700 and 867 writes were saved beside a second host, until 2.5 and 2.6 s after a heal | **Two hosts on a whole network, and the audit is right.** In the last of four quick splits, `south-0` left "a path that keeps failing", and then stayed apart for 2.85 s. That is [the price of leaving a flapping path](../bugs/flapping-path.md), and the audit allows 2 s. Both runs did the same, so it is not load. Open. |
+| Episodes, seed 1, with both roles | `connected`: 700 and 867 writes were saved beside a second host, until 2.5 and 2.6 s after a heal | **Two hosts on a whole network, and the audit is right.** In the last of four quick splits, `south-0` left "a path that keeps failing", and then stayed apart for 2.85 s. That is [the price of leaving a flapping path](../bugs/flapping-path.md), and the audit allows 2 s. Both runs did the same, so it is not load. [Fixed since](../bugs/flapping-path.md#two-hosts-for-3-s-after-the-path-had-mended). |
 | Jams, seed 1, `auto` | `watch`: on three nodes of one site, a watch gave a value and, 1 s later, one of a lower version | **A wrong answer. It is new, and its cause is not known.** |
 | The same run | `retry`: an increment under an ID got 1, and its repeat on another node 3.4 s later got 2 | **Unexplained.** The manual allows that only if the second island could not know of the first run. The check of final totals held. |
 | Jams, seed 1, `keeper` | `replaced`: one value stayed a conflict, though its own island had replaced it 160 ms later | **A wrong answer.** It looks like [the needless conflict](#the-needless-conflict), but was not traced. |

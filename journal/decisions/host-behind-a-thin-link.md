@@ -58,3 +58,22 @@ The wait had [other causes](../bugs/held-writes-after-a-heal.md), and the rule s
 | **And a state of up to one packet is not held back** | 0 of 60. One of over 256 bytes had waited for a short queue, which a thin link never has |
 
 **Still open.** A larger state still waits. At such a merge the route tries several links of one radio before any is found thin, and each keeps its least rate. `TestTheHostLeavesASiteWhoseOnlyLinkIsThin` had a late write on 1 seed of 120 before, and on none of 100 with the stricter count; no cause was mended there.
+
+## A queue that other traffic fills
+
+With 2 s of such a queue, the host's only link passes for thin. If most nodes are beyond it, the host moves there, and each step of that election waits in the queue.
+
+**Built, and taken out.** A thin link divided the island only once its queue had fallen under 0.3 s. The code is in the commit "Try keeping the host where it is while a thin link has a long queue".
+These are 30 s of virtual time, with 7 nodes at the host's site, 8 beyond and 600 writes a second. Each cell has three seeds for each direction of the queue.
+
+| | As it is | With that rule |
+|---|---|---|
+| A queue for 10 s: longest time with no write at the host's site | 6.4 to 10.7 s | 0 to 0.6 s |
+| Beyond the link | 2.1 to 10.1 s | 6.4 to 11.0 s |
+| A queue that stays: at the host's site | 6.4 to 17.2 s | Under 0.1 s |
+| Beyond the link | 2.1 to 16.2 s | 6.4 to 16.0 s |
+| Writes saved by the end, of 18,000 | 16,500 to 17,300 | 14,600 to 15,600 |
+
+It spares the smaller side, but the larger one still waits over 5 s, and a lasting queue leaves it behind for good. A small site with the best node could so hold up a large mesh.
+After a short queue the host also still moved away and back, in 4 runs of 6, since the link stays thin until a trial clears it.
+Ending the rule after 20 s might keep the gain and bound the loss; that was not tried. `TestOpenOtherTrafficsQueueMovesTheHost` has the script.

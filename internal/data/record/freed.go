@@ -135,7 +135,10 @@ func (s *Sibling) exists() bool {
 }
 
 // Shows reports whether s has a value or a loser.
-func (s State) Shows() bool { return s.winner().exists() || len(s.Losing()) > 0 }
+func (s State) Shows() bool {
+	top := s.simpleTop()
+	return top != nil && top.exists() || s.winner().exists() || len(s.Losing()) > 0
+}
 
 // Frees reports whether s is a marker that no write can meet any more, and that has no loser.
 func (f *Floor) Frees(s State) bool {

@@ -99,19 +99,38 @@ func Join(a, b State) State {
 	if b.Covers(a) {
 		return b
 	}
-	siblings := make([]Sibling, 0, len(a.siblings)+len(b.siblings))
-	for _, s := range a.siblings {
-		if !b.hasReplaced(s.Dot) {
-			siblings = append(siblings, s)
+	return State{siblings: make([]Sibling, 0, len(a.siblings)+len(b.siblings))}.refilled(a, b)
+}
+
+// A Joiner is memory for one join at a time. Its zero value is ready.
+type Joiner struct{ last State }
+
+// Join is Join with no allocation. The result is valid until j is used again.
+func (j *Joiner) Join(a, b State) State {
+	if a.Covers(b) {
+		return a
+	}
+	j.last = j.last.refilled(a, b)
+	return j.last
+}
+
+// refilled is the join of a and b, in the memory of s.
+func (s State) refilled(a, b State) State {
+	siblings := s.siblings[:0]
+	for x, y := a.siblings, b.siblings; len(x)+len(y) > 0; {
+		if len(y) == 0 || len(x) > 0 && x[0].Dot.Origin <= y[0].Dot.Origin {
+			if !b.hasReplaced(x[0].Dot) {
+				siblings = append(siblings, x[0])
+			}
+			x = x[1:]
+		} else {
+			if !a.hasSeen(y[0].Dot) {
+				siblings = append(siblings, y[0])
+			}
+			y = y[1:]
 		}
 	}
-	for _, s := range b.siblings {
-		if !a.hasSeen(s.Dot) {
-			siblings = append(siblings, s)
-		}
-	}
-	slices.SortFunc(siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
-	return State{mergeContexts(nil, a.context, b.context), siblings}
+	return State{mergeContexts(s.context[:0], a.context, b.context), siblings}
 }
 
 // mergeContexts appends each origin's later dot to an empty slice.
@@ -159,7 +178,12 @@ func (s State) winner() *Sibling {
 
 // Value is what a read gives. It points into s, or, for a counter, is text
 // appended to buf, which must be empty and may be nil.
-func (s State) Value(buf []byte) (value []byte, ok bool) { return s.winner().value(buf) }
+func (s State) Value(buf []byte) (value []byte, ok bool) {
+	if top := s.simpleTop(); top != nil {
+		return s.simpleValue(top, buf)
+	}
+	return s.winner().value(buf)
+}
 
 // Stamp is the latest stamp in s.
 func (s State) Stamp() int64 {

@@ -186,3 +186,44 @@ func follow(s *Store, feed [][]byte) time.Duration {
 	}
 	return time.Since(start)
 }
+
+// BenchmarkMerge times each stage of a merge in which both sides of 2 million keys have made 525,000 writes.
+func BenchmarkMerge(b *testing.B) {
+	var build, check, join time.Duration
+	var keys, bytes int
+	for b.Loop() {
+		var sides [2]*host
+		var common frontier.Frontier
+		for i, origin := range []frontier.Origin{0x9e3779b97f4a7c15, 0xd6e8feb86659fd93} {
+			h := newHost(0x9e3779b97f4a7c15)
+			for ops := range recordtest.Preload(rand.New(rand.NewPCG(1, 1)), 20) {
+				h.order(ops)
+			}
+			if sides[i], common = h, h.held; origin != h.next.Origin {
+				h.next = frontier.Dot{Origin: origin, Seq: 1}
+			}
+			h.Mark(common)
+			random := rand.New(rand.NewPCG(2, uint64(origin)))
+			for range 525_000 / 25 {
+				h.order(recordtest.Writes(random, 25))
+			}
+		}
+		runtime.GC()
+		began := time.Now()
+		chunks := exportOf(b, sides[1].Store, common)
+		build, began = build+time.Since(began), time.Now()
+		for _, chunk := range chunks {
+			if err := readChunk(chunk, func(entries []record.Entry) { keys, bytes = keys+len(entries), bytes+len(chunk) }); err != nil {
+				b.Fatal(err)
+			}
+		}
+		check, began = check+time.Since(began), time.Now()
+		importAll(b, sides[0].Store, chunks)
+		join += time.Since(began)
+	}
+	for stage, took := range map[string]time.Duration{"build": build, "check": check, "join": join} {
+		b.ReportMetric(float64(took)/float64(keys), stage+"-ns/key")
+	}
+	b.ReportMetric(float64(bytes)/float64(keys), "B/key")
+	b.ReportMetric(float64(keys)/float64(b.N), "keys")
+}

@@ -29,6 +29,7 @@ type states struct {
 	coder    record.Coder // its Origins serve every cell
 	baseline int64        // cells hold stamps as distances from this, the first one seen
 	encoded  []byte
+	joiner   record.Joiner
 	number   [20]byte // room for a counter's text
 
 	live  int         // keys that have a value
@@ -263,7 +264,7 @@ func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.St
 		t.log.noteLate(t.cell(*slot).row(), old, s)
 		return nil
 	}
-	if s = record.Join(s, old); old.Forked() {
+	if s = t.joiner.Join(s, old); old.Forked() {
 		forked(old, s)
 	}
 

@@ -69,6 +69,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [Only the host asks for keys' states](decisions/host-asks.md)
 - [A merge takes what live work leaves](decisions/merges-beside-live-work.md)
 - [Heals on a machine with nothing to spare](decisions/heals-on-a-full-machine.md)
+- [What a merged key costs](decisions/cost-of-a-merged-key.md)
 - [Transactions, edits and floats](decisions/transactions.md)
 - [A stock that cannot go below zero](decisions/stock.md)
 - [Lua scripts: counted steps at the host](decisions/scripts.md)

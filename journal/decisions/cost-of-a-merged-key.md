@@ -39,3 +39,20 @@ Two drills of the code before had `tidewater`'s keys and writes, four sites, and
 - **Imports did not start the fall.** It began before any keeper had its parcel. A heal also doubles each keeper's feed, and no calm run showed that these cores carry the whole of it.
 - **Questions were a small part** of the host's work: setting requests aside took 6 to 8% of its process, with 16 keepers.
 - With 8 keepers, the host's side kept a p99 of 0.8 s. The other side's keepers left the feed within 4 s of the heal, while the parcels crossed, and that side's p99 was 11 to 12 s. Its link of 100 Mbit/s was later judged to carry 8.
+
+## What caps the writes
+
+Five more runs of the 8 keepers logged the host's passes and queues each second. They have the cheaper join, and were stopped before their answers were checked.
+On five cores the first saved 29,000 to 31,000 a second throughout. The machine's speed varies too much to credit the join with that. The others had three cores, in this order:
+
+| Batches in one pass | Saved a second, from 3 s after the heal | What held them |
+|---|---|---|
+| At most 3 | 23,500 to 25,900 | The host's inbox |
+| One for each 5 ms since the last pass, from 3 to 8 | 24,200 to 26,800 | The host's inbox |
+| At most 3 | 12,700 to 19,300 | The inbox, and half the reads stopped too |
+| Up to 8 | 16,300 to 20,900 | Half the reads stopped; the inbox was mostly empty |
+
+There are two caps, and neither is lifted.
+
+- **The host's share of a processor.** Its loop falls to 17 to 45 passes a second, of up to about 1,000 writes each, and requests wait up to 0.6 s in its inbox. **Wrong guess:** that the three batches a pass were the limit. With eight, passes fell to as few as 7 a second, and the rate hardly moved. So that is not in the product.
+- **A side that leaves the feed,** as above. Its keepers then serve through others, and about half the load is refused while the host has room. Why a link with spare capacity fell behind was not traced. It may be what halved `ocean`'s writes, where 21 keepers left the feed.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"atoll/internal/api/watch"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
+	"atoll/internal/role/cache"
 )
 
 // A command with BLOCK that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
@@ -24,6 +26,7 @@ type blocking struct {
 
 	cmd            *command // of the call, or nil if none waits
 	until, retryAt time.Duration
+	refusal        string // of the last try, unless a merge caused it
 }
 
 // An attempt is the reply that a connection is making.
@@ -41,7 +44,13 @@ const (
 )
 
 // waitingCommand stands in a call between its tries.
-var waitingCommand = &command{kind: barrier, open: true, blocks: true, run: func(c *conn, _ [][]byte) { c.out.NullArray() }}
+var waitingCommand = &command{kind: barrier, open: true, blocks: true, run: func(c *conn, _ [][]byte) {
+	if refusal := c.blocking.refusal; refusal != "" { // nil would say that there are no entries
+		c.out.Error(refusal)
+	} else {
+		c.out.NullArray()
+	}
+}}
 
 func (k *call) blocks() bool { return k.refusal == "" && k.cmd.blocks }
 
@@ -52,13 +61,22 @@ func (c *conn) replyOrBlock(k *call) bool {
 	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.reply(k) || k.unworded {
 		return false
 	}
-	// A reader waits out a merge. It is told only if the node can serve no read at all.
+	// A reader waits out a merge. It is told before its time only if the node can serve no read at all.
 	if c.attempt.blocks && k.is(read) && bytes.HasPrefix(c.out.Buf[c.attempt.start:], []byte("-STALE")) && c.server.backend.Serving(c.now) && c.holdsToken() {
 		r, _ := stream.ParseReading(k.args)
+		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
 		c.out.Buf = c.out.Buf[:c.attempt.start]
 		c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
+		if !c.mergeCaused(refusal) {
+			c.blocking.refusal = refusal
+		}
 	}
 	return c.blocking == nil || !c.goesOnWaiting(k)
+}
+
+func (c *conn) mergeCaused(refusal string) bool {
+	_, intact := c.server.backend.Intact()
+	return !intact && c.server.backend.Store() != nil || strings.Contains(refusal, cache.OnItsWay) || strings.Contains(refusal, cache.OutOfStep)
 }
 
 // foundNothing replies, unless the command is one that may block. One in a transaction or a script may not.
@@ -84,7 +102,7 @@ func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {
 		b.keys, b.heard = patterns, false
 		b.watcher.Want(glob.NewSet(patterns...))
 	}
-	if c.attempt.missed, b.retryAt = true, retryAt; b.cmd == nil {
+	if c.attempt.missed, b.retryAt, b.refusal = true, retryAt, ""; b.cmd == nil {
 		if b.until = c.attempt.arrived + r.Timeout; r.Timeout == 0 {
 			b.until = math.MaxInt64
 		}

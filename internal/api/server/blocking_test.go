@@ -29,3 +29,12 @@ func TestABlockedReaderThatLeavesIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockedReaderThatCouldNotLookIsNotToldThatNothingCame(t *testing.T) {
+	f := start(t, Config{Timeout: 300 * time.Millisecond})
+	f.cache.Store(true)
+	f.stuck.Store(true)
+	c := f.dial()
+	c.script("XREAD BLOCK 50 STREAMS log 0", "-STALE...")
+	c.script("PING", "+PONG")
+}

@@ -94,7 +94,7 @@ func (c *checker) trio(k *key, add *op, reads []*op) {
 	for _, o := range k.ops {
 		seen := o.Cmd == "remove" && o.Arg == add.Arg || o.Cmd == "del" && slices.Contains(o.List, add.Arg)
 		mayFollow := seen || o.Cmd == "del" && (o.maybe() || o.End > add.Start)
-		if o.live() && (mayFollow || o.Cmd == "del" && family(k.name) == "hash" && !c.mustSee(add, o)) {
+		if o.live() && (mayFollow || o.Cmd == "del" && k.beatsUnseen(o) && !c.mustSee(add, o)) {
 			goneFrom, beaten = min(goneFrom, o.Start), beaten && !mayFollow
 		}
 		if seen && o.saved() {
@@ -114,6 +114,13 @@ func (c *checker) trio(k *key, add *op, reads []*op) {
 			c.expect("history", c.lasts(k, add), "lost to an earlier DEL, and is no conflict:", add)
 		}
 	}
+}
+
+// beatsUnseen says whether a DEL beats adds that it has not seen: that of a hash does, and one after an uncertain add on its node.
+func (k *key) beatsUnseen(del *op) bool {
+	return family(k.name) == "hash" || slices.ContainsFunc(k.ops, func(o *op) bool {
+		return o.Cmd == "add" && o.maybe() && o.Node == del.Node && o.Start < del.Start
+	})
 }
 
 // fieldOf splits the name of a counter that is a field of a hash.

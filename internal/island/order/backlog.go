@@ -92,12 +92,13 @@ func (b *backlog) rank(overloaded bool) {
 
 // lead is how far a call goes ahead of others that came with it. A compare-and-set takes two trips in a row,
 // one for the writes ahead of its read and one of its own, so it must not wait out the backlog for each.
+// It passes plain retries too, since nothing marks it as a retry if only its read was refused.
 func (c *call) lead() (lead time.Duration) {
 	if c.retried() {
 		lead = c.age()
 	}
 	if c.hurries() || c.ordinary && c.Ops[0].Cond != record.Always {
-		lead += c.life()
+		lead += c.life() * 3 / 2
 	}
 	return lead
 }

@@ -308,7 +308,7 @@ func (f *Front) setSource(source Source) {
 	if source.Node != f.source.Node {
 		f.flush()
 		f.lanes.leave(f.source.Node)
-		f.keeper = f.keeperNamed(source.Node)
+		f.turnTo(source)
 		f.held.Store(new(f.keeper.held))
 		f.recallReads()
 		f.distrusted, f.unparkAt, f.listenUntil, f.aheadKnown = false, 0, 0, false

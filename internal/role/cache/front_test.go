@@ -82,6 +82,9 @@ func (n *node) Queued(string, link.Class) int { return 0 }
 func (n *node) Hurry(string)                  {}
 
 func (n *node) Peer(id string) (link.Info, bool) {
+	if n.site.nodes[id] == nil {
+		return link.Info{}, false
+	}
 	return link.Info{ReachedAt: cmp.Or(n.site.nodes[id].diedAt, n.site.now)}, true
 }
 

@@ -31,6 +31,21 @@ func TestACacheHoldsWritesBackFromAKeeperThatAcksNothing(t *testing.T) {
 	}
 }
 
+func TestACacheSendsNoWriteToTheNextKeeperIfThatDiedToo(t *testing.T) {
+	s, uncertain := newSite(t, DefaultMemory), 0
+	s.first.diedAt, s.second.diedAt = s.now, s.now
+	for i := range uint32(50) {
+		s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: fmt.Append(nil, i)}}, Session: i, Deadline: s.now + patience, Done: func(order.Outcome) { uncertain++ }})
+		s.run(stepTime)
+	}
+	s.cache.LinkDown(s.now, "first")
+	s.cache.from.Node, uncertain = "second", 0
+	s.run(5 * stepTime)
+	if s.cache.LinkDown(s.now, "second"); uncertain > 0 {
+		t.Errorf("%d more writes ended uncertain", uncertain)
+	}
+}
+
 func TestTheKeeperOfAStalledWriteStaysItsHolderForTheRetry(t *testing.T) {
 	s := newSite(t, DefaultMemory)
 	s.cache.Write(s.now, &order.Request{Ops: []record.Op{{Key: []byte("k")}}, Deadline: s.now + 2400*time.Millisecond, Done: func(order.Outcome) {}})

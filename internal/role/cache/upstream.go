@@ -151,6 +151,19 @@ func (f *Front) sourceIsQuiet(now time.Duration) bool {
 	return false
 }
 
+// turnTo takes a new source. Keepers often fail together, so after one that went quiet, a near one is quiet too until it acks.
+func (f *Front) turnTo(source Source) {
+	askedAt := f.keeper.askedAt
+	if f.keeper = f.keeperNamed(source.Node); askedAt == 0 || f.now-askedAt < quietAfter || source.Node == f.ID || source.Thin {
+		return
+	}
+	if info, linked := f.Links.Peer(source.Node); info.ReachedAt < askedAt && info.RTT < quietAfter {
+		if f.keeper.askedAt = askedAt; linked {
+			f.Links.SendBy(source.Node, link.Write, f.keeper.packer.seal([]byte{wire.KindJobs}, wire.KindPackedJobs, false), 0)
+		}
+	}
+}
+
 // flushIfDue sends the message so far, or returns when it will.
 func (f *Front) flushIfDue(now time.Duration) (next time.Duration) {
 	if f.source.Thin && len(f.out) > 1 {

@@ -32,3 +32,5 @@ An uncertain `SADD` survived the app's `DEL`, since a head names the records tha
 Hidden rows become conflicts, since some may be other apps' saved adds. One that a later `DEL` meets before it is archived is just deleted. A stream keeps its rule: a `DEL` removes only what its side had.
 
 `TestADelOfASetBeatsItsNodesUncertainAdd` was the open test. The property test of collections now also has histories in which each `DEL` follows a doubt, and 3,000 of those passed.
+
+About 1.5% of storms then failed, since their judge took a listed member of a set for a lost one. It now accepts one that is stamped below the floor of an uncertain write to its key, and no other.

@@ -13,6 +13,7 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
+	"atoll/internal/data/session"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
@@ -42,6 +43,7 @@ type collections struct {
 	shelves          []string            // the keys that trays have moved to
 	shown            map[uint64][]string // of the roster, by process
 	reads            int
+	doubted          map[string]int64 // by key: above the stamp of each write that has ended uncertain
 }
 
 // memberOps is one command on some members. A value follows each name for a Set or a score.
@@ -73,7 +75,7 @@ func namesIn(found *collection.Found) (names []string) {
 
 // startCollections adds hashes, sets and sorted sets to the load.
 func (w *World) startCollections() {
-	w.collections = collections{added: map[string][]string{}, shown: map[uint64][]string{}}
+	w.collections = collections{added: map[string][]string{}, shown: map[uint64][]string{}, doubted: map[string]int64{}}
 	for _, m := range w.machines {
 		w.untilCollectionsStop(m, 100*time.Millisecond, func() {
 			w.useCollection(m)
@@ -101,7 +103,14 @@ func (w *World) useCollection(m *Machine) {
 	c.next++
 	name, t := strconv.Itoa(c.next), pick(w.rand, record.TypeHash, record.TypeSet, record.TypeSortedSet)
 	write := func(done func(order.Outcome), ops ...[]record.Op) {
-		m.Write(&order.Request{Ops: record.Group(slices.Concat(ops...)), Session: w.rand.Uint32(), Done: done})
+		r := &order.Request{Ops: record.Group(slices.Concat(ops...)), Session: w.rand.Uint32()}
+		r.Done = func(o order.Outcome) {
+			if o.Fate == order.Uncertain {
+				c.noteDoubt(r.Ops)
+			}
+			done(o)
+		}
+		m.Write(r)
 	}
 	ignore := func(order.Outcome) {}
 	add := func(t record.Type, key string) {
@@ -156,6 +165,13 @@ func (w *World) useCollection(m *Machine) {
 		m.query(allOf(record.TypeHash, key), func(found *collection.Found) { w.checkMembers(m.ID, key, found) })
 	default:
 		w.readRoster(m)
+	}
+}
+
+func (c *collections) noteDoubt(ops []record.Op) {
+	token := order.Doubted(session.Token{}, ops[0].Turn, ops)
+	for _, op := range ops {
+		c.doubted[string(op.Key)] = max(c.doubted[string(op.Key)], token.Keys.Of(op.Key))
 	}
 }
 
@@ -302,7 +318,8 @@ func (w *World) judgeCollections() error {
 		}
 		for _, loser := range stores[0].Inspect([]byte(key)).Conflicts {
 			_, t, name := record.SplitMemberVersion(loser.Version)
-			kept[string(name)] = kept[string(name)] || t == record.TypeHash // only there does a DEL beat what it has not seen
+			// A set's DEL beats an add that it has not seen only if that is as early as a write in doubt.
+			kept[string(name)] = kept[string(name)] || t == record.TypeHash || loser.Stamp < c.doubted[key]
 		}
 	}
 	for key, names := range c.added {

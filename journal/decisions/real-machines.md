@@ -59,3 +59,10 @@ One run at `514fc4a7`, on thirty machines: 65 s at 60,000 writes a second, and t
 - My first attempt gave the generators a start that had passed, so its faults hit an idle mesh. Each split and kill had a new epoch called in 1.2 to 1.3 s.
 
 `ocean-light` on one machine of 32 cores collapsed in one run: its 909 caches took 18 cores at only 5,000 writes a second. Two more runs ended early, as the generator ran out of file descriptors.
+
+## The second visit: its questions
+
+Written before the machines were borrowed. One machine cannot run `ocean`, and cannot cut power.
+
+1. What is the highest rate at which `ocean` keeps every promise, with its answers checked, and what limits it in a merge? Thirty machines, a site each.
+2. On the release's code, does the host's site return from a power cut within the 5 s, and does every saved write survive a cut of the whole mesh? Thirteen machines a run.

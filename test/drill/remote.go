@@ -145,7 +145,20 @@ func (d *drill) readHome(ctx context.Context, home []int) reading {
 			for i := range islands {
 				islands[i] = slices.DeleteFunc(islands[i], func(node int) bool { return !slices.Contains(home, node) })
 			}
-			return d.read(ctx, islands, now, since)
+			final := d.read(ctx, islands, now, since)
+			final.keepOneCopy(func(node int) bool { return now[node].Host == d.nodes[node].ID })
+			return final
+		}
+	}
+}
+
+// keepOneCopy leaves each island's entries to the generator of its host, so that the checker
+// holds them once. The other keepers are compared with those by the hash of all their answers.
+func (r *reading) keepOneCopy(isHost func(node int) bool) {
+	for _, nodes := range r.islands {
+		whole := slices.IndexFunc(nodes, func(node int) bool { return r.dumps[node].Fingerprint != "" })
+		if whole >= 0 && !slices.ContainsFunc(nodes, isHost) {
+			r.dumps[nodes[whole]].Entries = nil
 		}
 	}
 }

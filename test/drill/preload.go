@@ -71,7 +71,7 @@ func (d *drill) preload(ctx context.Context) error {
 
 // preloadRound is about as many keys as the thinnest link carries in half a second.
 func (d *drill) preloadRound() int {
-	const bitsPerKey, least, most = 8 * 100, 2048, 65536
+	const bitsPerKey, least, most = 8 * 100, 2048, 1 << 18
 	keys := float64(most)
 	for _, link := range d.sc.Links {
 		if link.Up {

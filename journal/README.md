@@ -157,6 +157,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A second reading of leaves and keepers, and an outside check](decisions/second-reading-of-leaves-and-keepers.md)
 - [A second reading of the tests that credit, health and thin links changed](decisions/second-reading-of-credit-and-health.md)
 - [An outside check of thin links, overload and the new types](decisions/audit-of-jams.md)
+- [An outside check of users, messages, streams and carrying](decisions/audit-of-users-streams-and-carrying.md)
 
 ## Bugs
 

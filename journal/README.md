@@ -426,3 +426,4 @@ By the name of the file.
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
+- [Second reading before the release](decisions/second-reading-before-the-release.md): which changed tests are as strict, and what was not tested.

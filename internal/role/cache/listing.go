@@ -34,8 +34,8 @@ type listing struct {
 	listenAt    time.Duration // not again before
 	changeCount uint64        // the store's, before the first of them looked
 
-	// ahead lists, in order, the keys that this node has shown in states that its
-	// source may lack. Only a change of source adds to them.
+	// ahead lists the keys that this node has shown in states that its
+	// source may lack. Only a change of source and OnSaved add to them.
 	ahead      []string
 	aheadKnown bool
 }

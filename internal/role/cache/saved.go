@@ -37,9 +37,22 @@ func (f *Front) OnSaved(now time.Duration, r *wire.Reader) error {
 	f.served.under = nil // they may be from before that floor
 	for r.Len() > 0 {
 		if key, reading := r.Bytes(), record.Reading(r.Bytes()); r.Err() == nil {
-			f.served.join(now, key, reading.State())
+			f.rememberSaved(now, key, reading.State())
 		}
 	}
 	f.forgetOldest(now)
 	return r.Err()
+}
+
+// rememberSaved adds what the copy has of the key. Apps may have read that, and in a merge it may be the winner.
+// Peeks and pages show a served state by itself.
+func (f *Front) rememberSaved(now time.Duration, key []byte, state record.State) {
+	if own := f.Replica.Store().State(key); !state.Covers(own) {
+		state = record.Join(state, own)
+		f.addSeen(f.Replica.Seen())
+	}
+	f.served.join(now, key, state)
+	if f.aheadKnown = f.aheadKnown && len(f.ahead) < maxJobs; f.aheadKnown { // only a page shortens the list
+		f.ahead = append(f.ahead, string(key))
+	}
 }

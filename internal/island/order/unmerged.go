@@ -57,6 +57,9 @@ func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows
 	// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
 	case !op.Kind.Plain() && op.Kind != record.Fill && scout.MayChange(op.Key, coming.Unexcused):
 		return false
+	// Behind a thin link the requester may be of the other side, where the records of the app's own side are excused.
+	case op.Kind == record.Guard && scout.MayChange(op.Key, follows):
+		return false
 	case op.Kind == record.Guard:
 		st.unasked, records = scout.MayChange(op.Key, coming.Young), coming.Unexcused
 	}

@@ -423,6 +423,7 @@ By the name of the file.
 - [Four waits behind red tests](bugs/waits-behind-red-tests.md)
 - [A weak secret was accepted, and tokens let guesses of it be tested](bugs/weak-secrets.md)
 - [Healthy caches answered "this node is alone" when a keeper came back](bugs/woken-keeper-said-alone.md)
+- [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)

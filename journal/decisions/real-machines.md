@@ -66,3 +66,56 @@ Written before the machines were borrowed. One machine cannot run `ocean`, and c
 
 1. What is the highest rate at which `ocean` keeps every promise, with its answers checked, and what limits it in a merge? Thirty machines, a site each.
 2. On the release's code, does the host's site return from a power cut within the 5 s, and does every saved write survive a cut of the whole mesh? Thirteen machines a run.
+
+The method was as before, but each site's top three nodes had four threads, and the keys were loaded before delay and loss were set.
+
+### Checking `ocean`
+
+Each of thirty generators recorded the final state of all 10 million keys. Now only the host's does. Every keeper is still read whole, and compared by a 64-bit hash of all its answers.
+The price: if two sites differ, the report names the nodes but not the key. Records took 0.5 GB at 60,000 writes a second and 1.0 GB at 100,000, and the checker 5.6 and 10.3 GiB, for 25 and 51 s.
+Its memory still grows with the operations.
+
+Loading took 62 and 66 s, against 333 s. Its rounds are now four times as large where links are fat. I did not measure that apart from loading with no delay or loss.
+
+### `ocean`, checked
+
+One run at each rate, at `0c8630b9`, before the release's last changes. A split at 10 s, its heal at 25 s, and the host's kill at 45 s.
+
+| Writes a second, with ten reads for each | 60,000 | 100,000 |
+|---|---|---|
+| Longest wait at the split, the heal and the kill, s | 3.79, 4.40, 2.31 | 4.66, **14.67, 14.63** |
+| Writes unsaved | 0.12% | 21% |
+| Reads refused | 0.001% | 17% |
+| Identical after, s | 8.2 | 9.8 |
+| Checked operations, millions | 39.8 | 82.5 |
+| Promises | **All held** | `short-outage` broke. Nothing was lost or wrong |
+| The host's loop, share of a core: calm; in the merge | 65%; 71% | 77%; 75% |
+
+**The goal of 100,000 is missed.** That rate was carried in calm and through the split. The merge saved 47,000 to 79,000 a second, and retries then kept the mesh behind.
+The host's one loop is the likely limit, though the profile does not prove it: its share did not rise as its work fell behind, on a machine that was 70 to 80% busy or stolen.
+Ordering was 44% of that loop, applying batches 22%, and sending on links 15%. No rate between the two was tried. The generator did not time either merge.
+I cannot say how much of the gain at 60,000 is from quieter machines: the host's lost 1 to 8% of its time, against over a third before. The splits also differed.
+
+### Power cuts
+
+Three `tidewater` meshes ran side by side at `9c2e7f3a`, on their own machines. A split at 27 s, a heal at 62 s, a power cut at the host's site at 81 s, and its start at 97 s.
+Faults were timed to 0.8 to 1.6 s, and the checker excuses such a window, so go by the waits.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Time stolen from the host's machine, in the first 40 s | 26% | 19% | 49% |
+| Longest wait at the split, heal, cut and start, s | 3.92, 1.42, 4.20, 3.15 | Not checked | **14.97, 14.71, 13.55, 14.01** |
+| Keepers open their folders, s | 7.8 to 8.7 | 10.2 to 10.9 | Not in the logs |
+| Result | Every promise held | **Failed, by the generators' counts** | `short-outage` broke, and one connection timed out. Nothing was lost or wrong |
+
+- **The second** kept up until the heal. From 75 to 83 s, mostly before the cut, no site served a read. `camp` served almost nothing from then until the load ended. I have not found the cause.
+  Its record came after my script's time limit, and went with the machines, so this run says nothing about losses.
+- **The third** was behind from its fifth second, before any fault. It saved 60% of its writes and changed host three times for nothing.
+- **A whole mesh:** `district` on six machines of four cores lost power twice, once in a split. Nothing was lost or wrong in 12.9 million operations.
+  Writes waited 1.8 and 1.6 s at the starts, but **10.6 s at the heal** between them, worst at a site whose machine lost 60% of its time.
+  I did not cut all of `tidewater`, whose generators share its machines.
+
+### Not done
+
+Opening a folder is no faster. The generator's lack of file descriptors on `ocean-light` is not mended. `ocean` did not run on the final code.
+The visit took 251 core-hours. About 155 of those were idle, as my session stalled twice while it held thirty machines. Start, run, fetch and give back in one unattended sequence.

@@ -109,7 +109,8 @@ Faults were timed to 0.8 to 1.6 s, and the checker excuses such a window, so go 
 | Result | Every promise held | **Failed, by the generators' counts** | `short-outage` broke, and one connection timed out. Nothing was lost or wrong |
 
 - **The second** kept up until the heal. From 75 to 83 s, mostly before the cut, no site served a read. `camp` served almost nothing from then until the load ended. I have not found the cause.
-  Its record came after my script's time limit, and went with the machines, so this run says nothing about losses.
+  `camp`'s machine lost 52 to 68% of its time from the split on. After the cut, the dead site stayed in the view for 9.5 s and was elected meanwhile, so the next epoch opened after 13.6 s.
+  `camp`'s record came after my script's time limit, and went with the machines, so this run says nothing about losses.
 - **The third** was behind from its fifth second, before any fault. It saved 60% of its writes and changed host three times for nothing.
 - **A whole mesh:** `district` on six machines of four cores lost power twice, once in a split. Nothing was lost or wrong in 12.9 million operations.
   Writes waited 1.8 and 1.6 s at the starts, but **10.6 s at the heal** between them, worst at a site whose machine lost 60% of its time.

@@ -94,7 +94,7 @@ func (c *checker) trio(k *key, add *op, reads []*op) {
 	for _, o := range k.ops {
 		seen := o.Cmd == "remove" && o.Arg == add.Arg || o.Cmd == "del" && slices.Contains(o.List, add.Arg)
 		mayFollow := seen || o.Cmd == "del" && (o.maybe() || o.End > add.Start)
-		if o.live() && (mayFollow || o.Cmd == "del" && k.beatsUnseen(o) && !c.mustSee(add, o)) {
+		if o.live() && (mayFollow || o.Cmd == "del" && k.beatsUnseen(o, add) && !c.mustSee(add, o)) {
 			goneFrom, beaten = min(goneFrom, o.Start), beaten && !mayFollow
 		}
 		if seen && o.saved() {
@@ -116,10 +116,12 @@ func (c *checker) trio(k *key, add *op, reads []*op) {
 	}
 }
 
-// beatsUnseen says whether a DEL beats adds that it has not seen: that of a hash does, and one after an uncertain add on its node.
-func (k *key) beatsUnseen(del *op) bool {
+// beatsUnseen says whether a DEL may beat an add that it has not seen. That of a hash may. That of a set must
+// follow an uncertain add on its node, and beats only the adds that are as early as that one.
+func (k *key) beatsUnseen(del, add *op) bool {
+	const lead = 1800 * time.Millisecond // the guarantees let an uncertain write count as this much later
 	return family(k.name) == "hash" || slices.ContainsFunc(k.ops, func(o *op) bool {
-		return o.Cmd == "add" && o.maybe() && o.Node == del.Node && o.Start < del.Start
+		return o.Cmd == "add" && o.maybe() && o.Node == del.Node && o.Start < del.Start && add.Start <= o.End+lead
 	})
 }
 

@@ -37,6 +37,19 @@ func TestOnlyAWholeTrioHasAName(t *testing.T) {
 	}
 }
 
+func TestADelAfterAnUncertainAddExcusesNoLaterAdd(t *testing.T) {
+	for at, broken := range map[time.Duration]bool{21 * sec: false, 23 * sec: false, 24 * sec: true} {
+		r, _ := sound()
+		r.Ops = append(r.Ops,
+			&op{Session: 90, Node: 2, Cmd: "add", Key: "set:1", Arg: "doubt", Start: 22 * sec, End: 22 * sec, Status: uncertain},
+			&op{Session: 91, Cmd: "add", Key: "set:1", Arg: "unseen", Start: at, End: at, Status: ok},
+			&op{Session: 90, Node: 2, Cmd: "del", Key: "set:1", Start: 22*sec + 1, End: 22*sec + 2, Status: ok})
+		if got := check(r).broken["members"]; (len(got) > 0) != broken {
+			t.Errorf("with the add at %v: %v", at, got)
+		}
+	}
+}
+
 func TestAThinLinkExcusesOnlyTheNodesBehindIt(t *testing.T) {
 	for behind, broken := range map[int]int{1: 0, 2: 1} {
 		r, o := sound()

@@ -23,7 +23,8 @@ writes merge as usual. To keep it out, change the secret.
 
 A node that is off looks like one that runs on out of reach. So its folder stays
 unaccounted for, and ATOLL.OUTCOME may stay UNKNOWN, until you give --lost. That
-also goes for the old folder of a node that is running on a new one.`,
+also goes for the old folder of a node that is running on a new one. Deleted keys
+keep their room until each forgotten node has had --lost.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	// Lets ATOLL.OUTCOME say NOT_SAVED again after a node has died or retired; that gain was not measured. Off, since the answer

@@ -45,3 +45,23 @@ Three more were weighed for that and for `TestOpenAForgottenSitesNewKeyLosesToTh
 - **Mark a write that creates its key, and let no freed delete beat it.** New keys would survive any number of deletes. But a lock that both sides had made, and one had later deleted, would come back with no conflict listed. The version would still fall.
 - **Free nothing for a forgotten node that is not written off, until the store is nearly full.** That is exact until then, and no better afterwards. Every mesh with one dead node would run at its limit.
 - **Keep each freed key's hash and stamp on disk, until the node is written off.** That is exact for values, at about 16 bytes a delete. An import would have to read the disk, and every new copy to fetch that file. It is the likeliest way, and needs a new format.
+
+## Freeing now waits for the write-off
+
+The first table rejected this because "one dead node would fill the store". That overlooked that `forget` has two strengths. The plain one promises that a returning node's writes merge as usual.
+`--lost` is the operator's word that it never will, and the manual's steps for retiring a node already end with it. Outcomes, stocks and ties all wait for that word. Freeing alone did not.
+
+No round now begins or ends while a forgotten node has a folder that is not written off (`Mesh.MayReturn`). A full store's refusal names those nodes.
+
+| The site is | Version falls | Of its 500 new keys, missing after 8,000 deletes |
+|---|---|---|
+| Forgotten, before | Yes | 20 |
+| Forgotten, now | No | 0 |
+| Written off, and returns even so | Yes | 20 |
+
+**Tests.** The `forgotten` case of the two tests, which are now `TestOpenAWrittenOffSites…`. Their trigger, and three tests of the table of freed keys, now write the site off.
+
+**Cost.** An operator who forgets a dead node, and ignores the status's request for `--lost`, gets no deleted key freed.
+
+**Left.** After a false write-off, a store of bounded size cannot tell each freed key from one that was never written, so the table must err to one side.
+Freeing does not wait for the old folder of a node that runs on a new one, which has the same effect if it is put back with writes of its own. Waiting would let any cache that starts empty stop the freeing, with no operator at hand.

@@ -226,7 +226,7 @@ func TestFilesOfAForgottenSiteKeepTheDeletesThatWereFreed(t *testing.T) {
 		b.set("a-0", "gone", "40")
 		b.set("a-0", "kept", "40")
 		b.cutOffA()
-		b.mustForget("b-0", false, "a-0", "a-1")
+		b.mustForget("b-0", true, "a-0", "a-1")
 		b.del("b-0", "gone")
 		b.awaitDropped("gone", siteB...)
 		b.add("a-0", "kept", 2)

@@ -45,7 +45,7 @@ func TestAForgottenSitesWritesMergeAsIfNothingWereFreed(t *testing.T) {
 				b.add("a-1", "counted anew", 1)
 				b.add("a-1", "new", 5)
 				b.Run(time.Second)
-				b.mustForget("b-1", false, "a-0", "a-1")
+				b.mustForget("b-1", true, "a-0", "a-1")
 				b.set("b-1", "made twice", "later")
 				deleted := []string{"set", "set later", "made twice", "counted", "counted anew"}
 				for _, key := range deleted {

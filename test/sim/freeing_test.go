@@ -129,7 +129,7 @@ func TestAForgottenSiteBringsNoFreedKeyBackAndKeepsItsOwnWrites(t *testing.T) {
 		b.del("b-1", "counted")
 		b.del("b-1", "gone")
 		b.expectMarker("b-1", "gone")
-		b.mustForget("b-1", false, "a-0", "a-1")
+		b.mustForget("b-1", true, "a-0", "a-1")
 		b.awaitDropped("gone", siteB...)
 		b.Do("{do: heal}")
 		b.expectMissing("gone", 0)
@@ -230,8 +230,14 @@ func TestAFullStoreNamesTheNodeThatItsMarkersWaitFor(t *testing.T) {
 			b.del("a-0", key)
 		}
 		b.limitStores(256<<10, "a-0", "a-1", "b-0", "b-1")
-		if _, refusal := b.fillStore("a-0", "more"); !strings.HasSuffix(refusal, "400 deleted keys keep their room until these nodes are back, or forgotten: b-2") {
-			b.t.Fatalf("the refusal is %q", refusal)
+		for _, lost := range []bool{false, true} {
+			if _, refusal := b.fillStore("a-0", "more"); !strings.HasSuffix(refusal, "400 deleted keys keep their room until these nodes are back, or forgotten with --lost: b-2") {
+				b.t.Fatalf("the refusal is %q", refusal)
+			}
+			b.mustForget("a-1", lost, "b-2")
+		}
+		if _, refusal := b.fillStore("a-0", "more"); strings.Contains(refusal, "b-2") {
+			b.t.Fatalf("once it is written off, the refusal is %q", refusal)
 		}
 	})
 }

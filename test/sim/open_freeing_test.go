@@ -9,10 +9,11 @@ import (
 )
 
 // forgottenWhileFreeing cuts site a off and lets it write. The others then delete a key. With the
-// trigger they forget the site first, and so free that key. In the control they wait for the site.
+// trigger they write the site off first, and so free that key. The script must hold if they only forget the site, or do neither.
 func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) (broken bool, text string)) {
 	t.Parallel()
-	for name, trigger := range map[string]bool{"trigger": true, "control": false} {
+	for _, name := range []string{"trigger", "forgotten", "control"} {
+		trigger := name == "trigger"
 		t.Run(name, func(t *testing.T) {
 			unjudged(t, pairAndThree, freeing(), func(b bench) {
 				b.add("a-0", "counted", 40)
@@ -20,8 +21,8 @@ func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) 
 				b.cutOffA()
 				atA(b)
 				b.Run(time.Second)
-				if trigger {
-					b.mustForget("b-1", false, "a-0", "a-1")
+				if name != "control" {
+					b.mustForget("b-1", trigger, "a-0", "a-1")
 				}
 				b.del("b-1", "set")
 				b.del("b-1", "counted")
@@ -47,7 +48,7 @@ func (b bench) afterTheHeal(key string) (value, version string) {
 	return string(info.Value), info.Version
 }
 
-func TestOpenAForgottenSitesNewKeyLowersItsVersion(t *testing.T) {
+func TestOpenAWrittenOffSitesNewKeyLowersItsVersion(t *testing.T) {
 	forgottenWhileFreeing(t, func(b bench) { b.set("a-1", "new", "1") }, func(b bench) (bool, string) {
 		before := b.Inspect(b.Machine("b-1"), []byte("new")).Infos[0].Version
 		_, after := b.afterTheHeal("new")
@@ -56,7 +57,7 @@ func TestOpenAForgottenSitesNewKeyLowersItsVersion(t *testing.T) {
 }
 
 // Freed keys share the places that have the times of their deletes.
-func TestOpenAForgottenSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
+func TestOpenAWrittenOffSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
 	keys := func(kind record.Kind, prefix string) (ops []record.Op) {
 		for i := range 500 {
 			ops = append(ops, record.Op{Kind: kind, Key: fmt.Append(nil, prefix, i)})

@@ -82,7 +82,7 @@ func featureLevel(l status.Level) string {
 
 // Unaccounted says what follows from folders that have not been written off, and what to do.
 func Unaccounted(ids []string) string {
-	return "An old folder may be running elsewhere, so ATOLL.OUTCOME may stay UNKNOWN. If it is gone for good, run: atoll forget --lost " + strings.Join(ids, " ")
+	return "An old folder may be running elsewhere, so ATOLL.OUTCOME may stay UNKNOWN, and deleted keys may keep their room. If it is gone for good, run: atoll forget --lost " + strings.Join(ids, " ")
 }
 
 func printSites(table io.Writer, s *status.Status) (inTouch map[string]bool) {

@@ -110,3 +110,9 @@ func (m *Mesh) doubtful(n *node) (folders []folder) {
 func (m *Mesh) Unaccounted() []string {
 	return m.ids(func(n *node) bool { return (n.member || n.forgotten()) && len(m.doubtful(n)) > 0 })
 }
+
+// MayReturn returns the sorted IDs of the forgotten nodes that have not been written off.
+func (m *Mesh) MayReturn() []string {
+	exists := func(f folder) bool { return !f.accounted() }
+	return m.ids(func(n *node) bool { return n.forgotten() && slices.ContainsFunc(n.folders, exists) })
+}

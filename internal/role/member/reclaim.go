@@ -33,13 +33,17 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 // whyMarkersWait ends a full store's refusal, if many of its keys are deleted ones that cannot be freed. Deleting more would not help.
 func (n *Node) whyMarkersWait() string {
 	stats, r := n.replica.Store().Stats(), &n.room
-	if stats.Tombstones <= stats.Keys/4 || n.view.Absent == 0 {
+	if stats.Tombstones <= stats.Keys/4 {
 		return ""
 	}
-	if r.absentFrom != n.view {
-		r.absentFrom, r.absent = n.view, level.Some(slices.DeleteFunc(n.mesh.Known(), func(id string) bool { return n.view.Member(id) != nil }))
+	if r.absentFrom != n.view || r.absentAt != n.mesh.PeerChanges() {
+		r.absentFrom, r.absentAt = n.view, n.mesh.PeerChanges()
+		r.absent = slices.DeleteFunc(append(n.mesh.Known(), n.mesh.MayReturn()...), func(id string) bool { return n.view.Member(id) != nil })
 	}
-	return fmt.Sprintf("; %d deleted keys keep their room until these nodes are back, or forgotten: %s", stats.Tombstones, r.absent)
+	if len(r.absent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d deleted keys keep their room until these nodes are back, or forgotten with --lost: %s", stats.Tombstones, level.Some(r.absent))
 }
 
 // reclaiming is a host, in one epoch, as its Reclaimer sees it.
@@ -53,10 +57,13 @@ func (r reclaiming) Held() frontier.Frontier          { return r.n.replica.Held(
 func (r reclaiming) MeshTime(now time.Duration) int64 { return r.n.clock.Now(now) }
 func (r reclaiming) Call()                            { r.n.roll.CallOnce() }
 
-func (r reclaiming) Cleared(records frontier.Frontier) bool { return r.n.roll.Cleared(records) }
+// Cleared also waits for a forgotten node until it is written off. It may be saving writes, which only a marker merges rightly.
+func (r reclaiming) Cleared(records frontier.Frontier) bool {
+	return r.n.roll.Cleared(records) && len(r.n.mesh.MayReturn()) == 0
+}
 
 func (r reclaiming) Nodes() (known int, all bool) {
-	return len(r.n.view.Members) + r.n.view.Absent, r.n.view.Absent == 0
+	return len(r.n.view.Members) + r.n.view.Absent, r.n.view.Absent == 0 && len(r.n.mesh.MayReturn()) == 0
 }
 
 func (r reclaiming) Write(deadline time.Duration, ops []record.Op, done func()) {

@@ -16,8 +16,9 @@ type roominess struct {
 	refusal  string // why the store may not grow
 	tight    atomic.Bool
 
-	absent     string // see whyMarkersWait
+	absent     []string // see whyMarkersWait
 	absentFrom *view.View
+	absentAt   uint64 // the mesh's PeerChanges
 }
 
 // Measured tells the node how much memory and disk it has. Until then it assumes that they are enough.

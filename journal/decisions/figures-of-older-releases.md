@@ -111,6 +111,18 @@ Neither lost a write or gave a wrong answer.
 
 The baseline's slowest run was short of processor time.
 
+Again before the last fixes of 0.4.0, alternately. All six passed. Each commit ran its own drill and checker.
+
+| | Baseline, `1cb0751` | `4564cd3a` |
+|---|---|---|
+| Calm p99, ms | 123; 115; 124 | 103; 104; 108 |
+| Calm p99.9, ms | 176; 151; 162 | **189; 181; 215** |
+| Longest wait at the split, s | 0.83; 0.83; 0.87 | **3.00; 3.00; 2.95**, of which 2.5 are deliberate since 0.3.0 |
+| At the host's kill | 0.90; 0.96; 0.92 | 0.57; 0.68; 0.63 |
+| At its freeze | 1.06; 1.04; 1.13 | 0.85; 0.81; 0.78 |
+| The merge is readable everywhere after, s | 3.82; 3.78; 3.79 | 1.43; 1.94; not kept |
+| Processor time of the whole drill, s | 2,491; 2,501; 2,500 | 1,312; 1,430; not kept |
+
 ## Small meshes and thin links
 
 Three runs of each at `f22b4fe`, each alone on a machine of 8 cores. All passed, as did `atoll drill --random` 1 to 30, whose longest wait was 4.2 s.

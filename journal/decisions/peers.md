@@ -121,3 +121,20 @@ Alternately, on one machine with little else, with 1.5 s for each figure. Figure
 | The same, 32 deep, millions | 7.8; 8.0 and 8.0; 7.2 | 7.4; 7.4 and 7.3; 7.4 | 1.1; 1.6 |
 
 Saved writes only match Valkey's here, and the goal is twice. Unpipelined writes at the host got slower. The suspects are the nested poller, and frames of 3 to 32 KiB that are now synced into a hole.
+
+## Before release 0.4.0
+
+One run at `4564cd3a`, on an idle machine that was about half as fast as the one before. The manual has the table. Saved writes are 1.0 and 1.1 times Valkey's, so **the goal of 2 is missed**.
+The manual's run of an earlier release had 1.5 and 1.3, one writer at 0.52 ms, and a peak of 278 MiB against 312 now.
+
+One writer waited **4.1 ms** at the host, which is two rests of a keeper. I built the node with `crowdedLateness` at an hour and at 1 µs, and ran each twice, alternately, with 100,000 keys on six busy cores.
+
+| At the host | As released | Never rests | Always crowded | `6aed5c2` |
+|---|---|---|---|---|
+| One writer's p50, ms | 2.03; 1.14 | 1.13; 1.24 | 4.14; 4.18 | 1.04; 2.23 |
+| Saved writes/s, 256 connections, thousands | 27; 30 | 41; 39 | 34; 29 | 47; 38 |
+
+So the [beat](beats.md) is the cause, and it probably also explains the slower unpipelined writes above. **It does slow a quiet mesh.** The rule assumes that a lone client gives one event for each rest.
+A lone write also brings packets from the other keepers, which is probably how it passes the bar of 1.5.
+
+Not mended. Counting a keeper's records instead of its events would also take keepers off the beat in the 2.5 s after a split, just before the backlog comes. That needs runs at full size, which went to wrong answers instead.

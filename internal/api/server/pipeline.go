@@ -257,6 +257,8 @@ func (c *conn) reply(k *call) bool {
 		c.answerOutcome(record.Unknown)
 	case k.refusal != "":
 		c.refuse(k, k.refusal)
+	case k.cmd.asks != nil:
+		return c.answerQuestion(k)
 	case !c.authed && !k.cmd.open:
 		c.out.Error(errNoAuth)
 	case k.cmd.kind == write && (c.awaitsJudgement(k) || len(c.parked) > 0 || c.awaitsFloor(k)), c.awaitsUsers(k):
@@ -264,8 +266,6 @@ func (c *conn) reply(k *call) bool {
 	case k.cmd.kind == write:
 		c.unstarted = !c.awaitsToken()
 		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
-	case k.cmd.asks != nil:
-		return c.answerQuestion(k)
 	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume && !k.cmd.frames && k.cmd != queuedReply:
 		c.out.Error("ERR too many unread replies")
 	case k.fetch != nil:

@@ -90,13 +90,25 @@ func (c *conn) askAhead() {
 		switch k := &c.queue[c.questioned]; {
 		case k.is(write) && (k.flight == nil || !k.flight.landed.Load()), k.refusal == "" && k.cmd.asksInside:
 			return
-		case k.is(plain) && k.cmd.asks != nil:
-			var what pubsub.Question
-			if what, k.refusal = k.cmd.asks(k.args); k.refusal == "" {
-				k.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
-			}
+		case k.is(plain) && k.cmd.asks != nil && !c.startQuestion(k):
+			return
 		}
 	}
+}
+
+// startQuestion puts k to the broker, or refuses it, or reports false if it must wait. Once it is put, only the broker may refuse it.
+func (c *conn) startQuestion(k *call) bool {
+	if c.permit(k); !c.authed {
+		k.refusal = errNoAuth
+	}
+	if k.refusal != "" || c.awaitsUsers(k) {
+		return k.refusal != ""
+	}
+	var what pubsub.Question
+	if what, k.refusal = k.cmd.asks(k.args); k.refusal == "" {
+		k.question = c.server.put(what, k.arrived+c.server.hold, c.sock.wake)
+	}
+	return true
 }
 
 // answerQuestion reports false while the call at the front must wait.

@@ -37,12 +37,12 @@ func (c *conn) refuse(k *call, message string) {
 	c.out.Error(message)
 }
 
-// writeMayFollow reports whether a write behind the front call may take effect, read or not.
+// writeMayFollow reports whether a write or a message behind the front call may take effect, read or not.
 // Of a long pipeline of writes, more may always be on its way.
 func (c *conn) writeMayFollow() bool {
 	return !c.in.Idle() || len(c.pieces) > 0 || c.sock.unreadInput() > 0 || slices.ContainsFunc(c.queue[1:], func(k call) bool {
 		if k.cmd == nil || k.cmd.kind != write {
-			return k.run != nil
+			return k.run != nil || k.is(plain) && (k.cmd.asks != nil || k.cmd.asksInside)
 		}
 		return c.received >= wholeBytes || k.refusal == errResent || k.refusal == "" && (k.flight == nil || !k.flight.refused())
 	})

@@ -13,7 +13,7 @@ import (
 	"atoll/internal/storage/store"
 )
 
-// A transaction is some commands that run as one. If it writes or watches, it is one request: a Require for
+// A transaction is some commands that run as one. If it writes, watches or publishes, it is one request: a Require for
 // each watched key, and then each command's ops, with a Read for each key that is read. Otherwise it is one read, like MGET.
 // So a new command can be in one with no code here, if its ops are Plain or it reads only the keys that it names.
 type transaction struct {
@@ -93,7 +93,8 @@ func (tx *transaction) add(c *conn, cmd *command, args [][]byte, room int) (refu
 // command gives the one command that runs tx, and its arguments: a read's keys, or all that a write's commands had.
 func (tx *transaction) command() (*command, [][]byte, *picks) {
 	cmd, args := &command{name: execCommand.name, asksInside: tx.asks, run: tx.read}, [][]byte{nil}
-	if tx.writes || len(tx.watched) > 0 {
+	// A read can be refused or repeated after it has run, and its messages could not be taken back.
+	if tx.writes || len(tx.watched) > 0 || tx.asks && len(tx.ops) > 0 {
 		for _, q := range tx.commands {
 			args = append(args, q.args...)
 		}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"atoll/internal/data/users"
+	"atoll/internal/island/pubsub"
+)
+
+// A heldBroker is a host's, and runs only when the test says.
+type heldBroker struct {
+	pubsub.Broker
+	calls     chan func(*pubsub.Broker)
+	delivered int
+}
+
+type emptyUsers struct{}
+
+func (emptyUsers) Users() *users.Table                                  { return &noUsers }
+func (emptyUsers) EditUsers(context.Context, []users.Edit) (int, error) { return 0, nil }
+
+func startWithBroker(t *testing.T) (*fake, *heldBroker) {
+	b := &heldBroker{calls: make(chan func(*pubsub.Broker), 8)}
+	b.Deliver = func(pubsub.Topic, []byte) { b.delivered++ }
+	b.Subscribe(pubsub.Topic{Name: "alerts"}, 1)
+	return start(t, Config{Timeout: 300 * time.Millisecond, Users: emptyUsers{}, WithBroker: func(do func(*pubsub.Broker)) { b.calls <- do }}), b
+}
+
+// run serves the calls that have come. Its clock stands still, so it refuses none.
+func (b *heldBroker) run() {
+	for len(b.calls) > 0 {
+		(<-b.calls)(&b.Broker)
+	}
+	b.Step(0, pubsub.Route{Open: true})
+}
+
+func (b *heldBroker) awaitCall() { (<-b.calls)(&b.Broker) }
+
+func (b *heldBroker) expectDelivered(t *testing.T, want int) {
+	t.Helper()
+	if got := b.delivered; got != want {
+		t.Errorf("%d messages were delivered, want %d", got, want)
+	}
+}
+
+// doubtUsers has the node seek its users, as it does after a start or a long pause.
+func (f *fake) doubtUsers() {
+	f.seeking.Store(true)
+	f.server.logins.met.Store(false)
+}
+
+func TestAMessageThatIsRefusedForWantOfTheUsersIsNotDelivered(t *testing.T) {
+	f, b := startWithBroker(t)
+	f.doubtUsers()
+	f.dial().script("PUBLISH alerts a", "-TRYAGAIN...", "PUBLISH alerts b", "-TRYAGAIN...")
+	b.run()
+	b.expectDelivered(t, 0)
+}
+
+func TestAMessageThatTheBrokerHasIsNotRefusedAfterAPause(t *testing.T) {
+	f, b := startWithBroker(t)
+	c := f.dial()
+	c.send("PUBLISH alerts a")
+	b.awaitCall()
+	f.doubtUsers()
+	f.server.each(func(c *conn) { c.sock.wake() })
+	time.Sleep(2 * f.server.hold)
+	b.run()
+	c.expect(":1")
+	b.expectDelivered(t, 1)
+}
+
+func TestATransactionThatReadsAsAGapOpensIsNotRefusedOnceItHasPublished(t *testing.T) {
+	f, b := startWithBroker(t)
+	f.upgraded.Store(true)
+	c := f.dial()
+	c.send("MULTI", "MGET a b", "PUBLISH alerts a", "EXEC")
+	b.awaitCall()
+	f.tears.Add(1)
+	b.run()
+	c.expect("+OK", "+QUEUED", "+QUEUED", "[[nil nil] :1]")
+	b.expectDelivered(t, 1)
+}
+
+func TestARefusalInvitesNoResendOfAPipelineThatPublishes(t *testing.T) {
+	f, b := startWithBroker(t)
+	f.stall()
+	c := f.dial()
+	c.send("SET k 1", "PUBLISH alerts a")
+	b.awaitCall()
+	b.run()
+	c.expect("-"+refusedInPart, ":1")
+}

@@ -121,16 +121,21 @@ func (f *Front) joinPage(now time.Duration, j *job, page *Page) bool {
 // addAhead adds the keys that the source may have left out, from one key up to
 // but not including another. An empty end is no end.
 func (f *Front) addAhead(page *Page, q *store.Query, ahead []string, from, end []byte) {
-	byKey := func(e store.Entry, key []byte) int { return bytes.Compare(e.Key, key) }
+	listed := make(map[string]bool, len(page.Entries))
+	for _, e := range page.Entries {
+		listed[string(e.Key)] = true
+	}
 	for _, text := range ahead {
 		key := []byte(text)
 		if text < string(from) || len(end) > 0 && text >= string(end) || !q.Match.Match(key) {
 			continue
 		}
-		state, _, _ := f.served.get(key)
-		if i, found := slices.BinarySearchFunc(page.Entries, key, byKey); !found && !state.Within(q.Since) {
-			page.Entries = slices.Insert(page.Entries, i, store.Entry{Key: key, Event: state.Event(), State: state})
+		if state, _, _ := f.served.get(key); !listed[text] && !state.Within(q.Since) {
+			page.Entries = append(page.Entries, store.Entry{Key: key, Event: state.Event(), State: state})
 		}
+	}
+	if q.Listing.Sorted() {
+		slices.SortFunc(page.Entries, func(a, b store.Entry) int { return bytes.Compare(a.Key, b.Key) })
 	}
 }
 

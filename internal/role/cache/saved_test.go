@@ -68,3 +68,22 @@ func TestAScanListsAKeyThatIsKnownOnlyByWord(t *testing.T) {
 		}
 	}
 }
+
+func TestAPageOfChangesGainsOnlyTheKeysThatItLacks(t *testing.T) {
+	n, keys := newSite(t, DefaultMemory).first, []string{"a", "b", "c", "d"}
+	for i, key := range keys {
+		n.tellSaved(key, uint64(i+1))
+	}
+	var page Page
+	for _, key := range []string{"d", "c", "a"} {
+		page.Entries = append(page.Entries, store.Entry{Key: []byte(key)})
+	}
+	n.addAhead(&page, &store.Query{Listing: store.Changes, Match: glob.NewSet("*")}, keys, nil, nil)
+	got := ""
+	for _, e := range page.Entries {
+		got += string(e.Key)
+	}
+	if got != "dcab" {
+		t.Errorf("the page has the keys %s", got)
+	}
+}

@@ -29,7 +29,6 @@ type step struct {
 	recall    *recall     // if its key's history is needed
 	want      *stock.Want // of a take
 	completed *Coming     // set once it carries all that it needs of those
-	unasked   bool        // it goes without what the young ones may have made of its key, so a host that is Owing must not run it
 }
 
 const (

@@ -57,11 +57,11 @@ func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows
 	// An ID's notes and a key's history come only with the parcel, so they are excused for as long as a read is.
 	case !op.Kind.Plain() && op.Kind != record.Fill && scout.MayChange(op.Key, coming.Unexcused):
 		return false
-	// Behind a thin link the requester may be of the other side, where the records of the app's own side are excused.
-	case op.Kind == record.Guard && scout.MayChange(op.Key, follows):
+	// An ID may miss nothing of its app's own side, however young. Behind a thin link the requester may be of the other.
+	case op.Kind == record.Guard && scout.MayChange(op.Key, coming.Young.Union(follows)):
 		return false
 	case op.Kind == record.Guard:
-		st.unasked, records = scout.MayChange(op.Key, coming.Young), coming.Unexcused
+		records = coming.Unexcused
 	}
 	state, known := scout.State(now, op.Key, records)
 	if !state.IsZero() {
@@ -75,5 +75,5 @@ func (st *step) complete(now time.Duration, scout Scout, coming *Coming, follows
 
 // needsHostsCopy reports whether st depends on more than it carries.
 func (st step) needsHostsCopy() bool {
-	return st.unasked || !st.op.Kind.Plain() && st.op.Kind != record.Fill && st.op.Kind != record.Guard
+	return !st.op.Kind.Plain() && st.op.Kind != record.Fill && st.op.Kind != record.Guard
 }

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"atoll/internal/api/watch"
 	"atoll/internal/data/glob"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
-	"atoll/internal/role/cache"
 )
 
 // A command with BLOCK that finds nothing stays at the front of its queue, and runs again each time that one of its keys changes.
@@ -26,7 +24,7 @@ type blocking struct {
 
 	cmd            *command // of the call, or nil if none waits
 	until, retryAt time.Duration
-	refusal        string // of the last try, unless a merge caused it
+	refusal        string // of the last try
 }
 
 // An attempt is the reply that a connection is making.
@@ -67,16 +65,9 @@ func (c *conn) replyOrBlock(k *call) bool {
 		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
 		c.out.Buf = c.out.Buf[:c.attempt.start]
 		c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
-		if !c.mergeCaused(refusal) {
-			c.blocking.refusal = refusal
-		}
+		c.blocking.refusal = refusal
 	}
 	return c.blocking == nil || !c.goesOnWaiting(k)
-}
-
-func (c *conn) mergeCaused(refusal string) bool {
-	_, intact := c.server.backend.Intact()
-	return !intact && c.server.backend.Store() != nil || strings.Contains(refusal, cache.OnItsWay) || strings.Contains(refusal, cache.OutOfStep)
 }
 
 // foundNothing replies, unless the command is one that may block. One in a transaction or a script may not.

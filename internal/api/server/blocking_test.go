@@ -10,8 +10,11 @@ func TestABlockedReaderWaitsOutAGapButNotAStaleNode(t *testing.T) {
 	c := f.dial()
 	f.tears.Add(1)
 	c.script("XREAD STREAMS log 0", "-STALE...")
-	c.send("XREAD BLOCK 700 STREAMS log 0", "SET behind 1", "GET behind")
-	c.expect("[]", "+OK", "1")
+	within(t, 700*time.Millisecond, 10*time.Second, func() {
+		c.script("XREAD BLOCK 700 STREAMS log 0", "-STALE...", "SET behind 1", "+OK", "GET behind", "1")
+	})
+	time.AfterFunc(400*time.Millisecond, func() { f.tears.Add(1) })
+	c.script("XREAD BLOCK 1500 STREAMS log 0", "[]")
 	f.stale.Store(true)
 	c.script("XREAD BLOCK 0 STREAMS log 0", "-STALE...")
 }

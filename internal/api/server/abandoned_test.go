@@ -113,7 +113,7 @@ func TestAnHTTPSClientThatWaitsIsToldFromOneThatHasGone(t *testing.T) {
 		}
 		app := f.dial()
 		app.script("SET k rival", "+OK")
-		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr())
+		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr(), 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -48,8 +48,8 @@ func (c *conn) setArrived(at time.Duration) {
 	if c.blockedAt > 0 && c.now-c.began > 2*c.server.cfg.Timeout && !c.hungUp {
 		c.began, c.blockedAt = c.now, 0
 	}
-	if c.arrived = at; c.blockedAt > 0 {
-		c.arrived = min(at, c.blockedAt)
+	if c.arrived = at - c.sock.waited; c.blockedAt > 0 {
+		c.arrived = min(c.arrived, c.blockedAt)
 	}
 }
 

@@ -131,7 +131,7 @@ func TestAClosedTLSCallersWriteDoesNotReplaceItsAppsNext(t *testing.T) {
 	outer, _ := Callers{Listener: oneClient{conn: ours}, TLS: true}.Accept()
 	theirs.Close()
 	f.dial().script("SET k new", "+OK")
-	inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr())
+	inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -149,7 +149,7 @@ func TestAClosedTLSCallersWriteDoesNotReplaceItsAppsNext(t *testing.T) {
 func (f *fake) throughDoor(t *testing.T, accepted *net.TCPConn, command string) func() (reply []byte) {
 	outer, _ := Callers{Listener: oneClient{conn: accepted}}.Accept()
 	return func() []byte {
-		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr())
+		inner, err := (&Door{Server: f.server}).Connect(outer.LocalAddr(), 0)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -232,7 +232,7 @@ func connectedSockets(t *testing.T) (accepted, dialled *net.TCPConn) {
 
 func TestAStopLetsAClientInsideTheProcessFinish(t *testing.T) {
 	f := start(t, Config{})
-	inner, err := (&Door{Server: f.server}).Connect(nil)
+	inner, err := (&Door{Server: f.server}).Connect(nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // A Door admits connections from inside the process. Close it before the listener of Serve.
@@ -18,7 +19,8 @@ type Door struct {
 
 // Connect returns a connection that is served like one to the app port, but without TLS.
 // If it stands in for a client of a Callers listener, local is that connection's LocalAddr.
-func (d *Door) Connect(local net.Addr) (net.Conn, error) {
+// Its commands have less time by what that client has already waited.
+func (d *Door) Connect(local net.Addr, waited time.Duration) (net.Conn, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.closed {
@@ -30,6 +32,7 @@ func (d *Door) Connect(local net.Addr) (net.Conn, error) {
 	}
 	inner, outer := newPairEnd(fds[0]), newPairEnd(fds[1])
 	inner.caller, _ = local.(*caller)
+	inner.waited = waited
 	if err := d.Server.admit(inner); err != nil {
 		return nil, errors.Join(err, outer.Close())
 	}
@@ -47,6 +50,7 @@ func (d *Door) Close() {
 type pairEnd struct {
 	*os.File
 	caller *caller // nil if it stands in for nobody
+	waited time.Duration
 }
 
 func newPairEnd(fd int) pairEnd { return pairEnd{File: os.NewFile(uintptr(fd), "local")} }

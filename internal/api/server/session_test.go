@@ -166,7 +166,7 @@ func TestOnlyARequestFromInsideThatBringsATokenHasASession(t *testing.T) {
 	f := start(t, Config{})
 	f.stall()
 	for _, resume := range []string{"ATOLL.SESSION", "ATOLL.SESSION " + tokenOf(t, 0)} {
-		conn, err := (&Door{Server: f.server}).Connect(nil)
+		conn, err := (&Door{Server: f.server}).Connect(nil, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

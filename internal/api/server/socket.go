@@ -36,8 +36,9 @@ type socket struct {
 	file          *os.File
 	id            int32 // in the poller
 	local, remote net.Addr
-	caller        *caller // nil unless it stands in for one
-	tunnel        *tunnel // nil without TLS
+	caller        *caller       // nil unless it stands in for one
+	waited        time.Duration // see Door.Connect
+	tunnel        *tunnel       // nil without TLS
 
 	taken    uint64    // the poller's count of inputs, as of the last read
 	more     bool      // input may be waiting though that count has not risen
@@ -72,7 +73,7 @@ func newSocket(conn net.Conn, deadWait time.Duration) (*socket, error) {
 	case *tunnel:
 		s.tunnel, c.sock, conn = c, s, c.Conn
 	case pairEnd:
-		s.caller = c.caller
+		s.caller, s.waited = c.caller, c.waited
 	}
 	var err error
 	if s.file, err = unpolledCopy(conn.(syscall.Conn)); err != nil {

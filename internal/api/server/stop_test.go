@@ -57,7 +57,7 @@ func TestAConnectionInsideTheProcessMayEndBeforeTheServerListens(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	inner, err := (&Door{Server: s}).Connect(nil)
+	inner, err := (&Door{Server: s}).Connect(nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -36,7 +36,8 @@ func (p *port) guard(next http.Handler) http.Handler {
 		for name, value := range safetyHeaders {
 			w.Header().Set(name, value)
 		}
-		for p.SeeksUsers() {
+		var waited time.Duration
+		for came := time.Now(); p.SeeksUsers(); waited = time.Since(came) {
 			select {
 			case <-r.Context().Done():
 				fail(w, errStarting)
@@ -53,6 +54,7 @@ func (p *port) guard(next http.Handler) http.Handler {
 		case who.user.NoPass && rebindable(r.Host):
 			fail(w, errHostName)
 		default:
+			who.waited = waited
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 		}
 	})
@@ -80,6 +82,7 @@ func rebindable(host string) bool {
 type caller struct {
 	user     *users.User
 	password string
+	waited   time.Duration // for the node to learn its users
 }
 
 type callerKey struct{}
@@ -99,5 +102,5 @@ func (p *port) identify(r *http.Request) (who caller, ok bool) {
 			return caller{}, false
 		}
 	}
-	return caller{user, password}, user.Admits(users.PassOf([]byte(password)))
+	return caller{user: user, password: password}, user.Admits(users.PassOf([]byte(password)))
 }

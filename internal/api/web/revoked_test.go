@@ -93,3 +93,21 @@ func TestANodeThatStartsAloneCallsAnOutcomeUnknown(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestTheWaitForTheUsersIsPartOfARequestsTime(t *testing.T) {
+	m := meshtest.Start(t)
+	m.Fault(t, "{do: kill, node: camp}")
+	m.Fault(t, "{do: link, name: radio, rtt: 1200ms}")
+	m.Fault(t, "{do: start, node: camp}")
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, line := range []string{"GET /v1/keys/k", "PUT /v1/keys/k"} {
+		c := callerOf(t, m, "camp-0")
+		asking.Go(func() {
+			began := time.Now()
+			if a, took := c.do(line, ""), time.Since(began); took > 3*time.Second {
+				t.Errorf("%s took %v: %s", line, took, a.body)
+			}
+		})
+	}
+}

@@ -27,11 +27,11 @@ type session struct {
 }
 
 // connect makes a client that tries each command once: whether to retry is the HTTP client's choice.
-func (p *port) connect(r *http.Request) (*client.Client, error) {
+func (p *port) connect(r *http.Request, waited time.Duration) (*client.Client, error) {
 	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
 	who := callerOf(r)
 	return client.New(client.Options{
-		Addrs: []string{"this node"}, Dial: func(context.Context, string, string) (net.Conn, error) { return p.Connect(local) },
+		Addrs: []string{"this node"}, Dial: func(context.Context, string, string) (net.Conn, error) { return p.Connect(local, waited) },
 		User: who.user.Name, Password: who.password, Token: r.Header.Get(sessionHeader), RetryFor: -1, ReplyTimeout: p.Timeout + time.Second, MaxConns: 1,
 	})
 }
@@ -49,7 +49,7 @@ func (p *port) lingering(handle handler) handler {
 
 func (p *port) inSession(handle func(*session) error) handler {
 	return p.lingering(func(w http.ResponseWriter, r *http.Request) error {
-		c, err := p.connect(r)
+		c, err := p.connect(r, callerOf(r).waited)
 		if err != nil {
 			return err
 		}

@@ -85,7 +85,7 @@ func (p *port) follow(ctx context.Context, r *http.Request, from source, steps c
 	default:
 		return errWatches
 	}
-	c, err := p.connect(r)
+	c, err := p.connect(r, 0)
 	if err != nil {
 		return err
 	}

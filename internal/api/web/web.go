@@ -41,7 +41,7 @@ type Config struct {
 	Profiles bool
 
 	// These are the app port's.
-	Connect    func(local net.Addr) (net.Conn, error)
+	Connect    func(local net.Addr, waited time.Duration) (net.Conn, error)
 	SeeksUsers func() bool
 	WasUser    func(name string) bool
 	User       func(name string) *users.User

@@ -201,6 +201,9 @@ By the name of the file.
 - [A closed connection's write ran after a stall, and replaced the app's next](bugs/closed-write-runs-late.md)
 - [A cache ran out of time on a pipeline of counts and lists](bugs/count-and-list-took-turns.md)
 - [A crash forgot a debt that had yet to be saved](bugs/crash-forgot-a-debt.md)
+- [`ATOLL.ONCE` ran twice on one side of a merge](bugs/once-twice-at-a-lagging-keeper.md)
+- [A refused `PUBLISH` was delivered](bugs/refused-message-was-delivered.md)
+- [Five smaller findings of the last audit](bugs/small-findings-of-the-last-audit.md)
 - [Starved caches hung the disk that all nodes share](bugs/starved-caches-hung-the-disk.md)
 - [Full islands ran a keeper out of memory](bugs/full-islands-ran-out-of-memory.md)
 - [A cut merge begins again if the next link ends at another keeper (open)](bugs/cut-merge-began-again-from-another-node.md)

@@ -19,4 +19,4 @@
 
 **Fix.** It waits for those too (`TestAnIDWaitsForWhatItsAppsSideMayHaveRun`). That test is of the rule alone; no simulated mesh has shown the fault.
 
-**Left,** from reading only. An ID does not wait for records under 2 s old that its own keeper lacks, if the host does not owe them. And `addAhead` searches a page of changes as if it were sorted.
+**Left,** from reading only. An ID does not wait for records under 2 s old that its own keeper lacks, if the host does not owe them. And `addAhead` searches a page of changes as if it were sorted. [The first](once-twice-at-a-lagging-keeper.md) and [the second](small-findings-of-the-last-audit.md) were real, and are mended.

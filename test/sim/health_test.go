@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/data/status"
 	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 )
@@ -112,6 +113,30 @@ func TestASlowNodeLosesItsDutyOnce(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASpareKeeperIsSettledWhileABetterOneIsHeldDown(t *testing.T) {
+	onSeeds(t, sixInASite, idle(), func(b bench) {
+		count := func(is func(status.Summary) bool) (n int) {
+			for _, m := range b.machines {
+				if is(m.Node.Status()) {
+					n++
+				}
+			}
+			return n
+		}
+		keeps, unsettled := func(s status.Summary) bool { return s.Joined }, func(s status.Summary) bool { return !s.Settled }
+		b.runIn()
+		stuck := b.Machine(b.machines[0].Node.Status().Host)
+		b.keepWriting(26*time.Second, "a-3")
+		b.BreakDisk(stuck, DiskHangs, 25*time.Second)
+		if b.Run(31 * time.Second); count(keeps) != 4 || count(unsettled) != 0 {
+			b.t.Errorf("during the hold-down:%s", b.Describe())
+		}
+		if b.Run(12 * time.Second); count(keeps) != 3 || count(unsettled) != 0 {
+			b.t.Errorf("after the hold-down:%s", b.Describe())
+		}
+	})
 }
 
 func TestASiteWhoseDisksAllHangLosesTheHost(t *testing.T) {

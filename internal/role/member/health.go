@@ -48,6 +48,16 @@ func (n *Node) holdsUpWrites() bool {
 	return n.health.Slow() && !n.hasDuty() && (n.front.Remote() && n.health.DiskWasLate() || n.replica.SyncTime() > health.Late)
 }
 
+// coversForStuck reports whether a better keeper of the site is held down as stuck. A spare copy stays for all that time.
+func (n *Node) coversForStuck() bool {
+	for m := range n.view.Mates() {
+		if m.Slow() && m.Standing == view.Joined && !m.Cache && m.DiskOK && view.Outranks(m, n.view.Self) {
+			return true
+		}
+	}
+	return false
+}
+
 // grace is how long the node may lack what a new epoch has made due, and keep a standing. An excuse wins no lost standing back.
 func (n *Node) grace(keeps view.Standing) time.Duration {
 	grace := fresh.Grace(n.route.radius)

@@ -87,11 +87,11 @@ func (n *Node) publishStatus() {
 	s.Blank = s.Members > 1 && !slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.Standing != view.Empty })
 	k := &n.keeping
 	if n.front.Direct() {
-		s.Role, s.Settled = "keeper", k.policy.Wanted() && n.elector.Steady() && n.replica.Store().OrphanCount() == 0
+		s.Role, s.Settled = "keeper", (k.policy.Wanted() || n.coversForStuck()) && n.elector.Steady() && n.replica.Store().OrphanCount() == 0
 	} else if n.sentTo.Ahead && n.sentTo.Keeps {
 		s.Role = "keeper"
 	} else {
-		s.Settled = (!k.inFeed || k.conduit && n.room.outgrown) && !k.policy.Due()
+		s.Settled = (!k.inFeed || k.conduit && n.room.outgrown || !k.conduit && !k.policy.Wanted() && !n.whole() && n.coversForStuck()) && !k.policy.Due()
 	}
 	if o := n.elector.Following(); n.elector.Open() && n.barrier.Proved() {
 		s.Host, s.Standby, s.Epoch = o.Epoch.Host, o.Standby, n.epochText

@@ -43,8 +43,14 @@ type collections struct {
 	shelves          []string            // the keys that trays have moved to
 	shown            map[uint64][]string // of the roster, by process
 	reads            int
-	doubted          map[string]int64 // by key: above the stamp of each write that has ended uncertain
+	doubted          map[nodesKey]int64 // above the stamp of each write that has ended uncertain
+	beats            map[renaming]int64 // for each that may have run, what its node had doubted of its tray
 }
+
+type (
+	nodesKey struct{ node, key string }
+	renaming struct{ tray, shelf string }
+)
 
 // memberOps is one command on some members. A value follows each name for a Set or a score.
 func memberOps(t record.Type, key string, model record.Op, args ...string) []record.Op {
@@ -75,7 +81,7 @@ func namesIn(found *collection.Found) (names []string) {
 
 // startCollections adds hashes, sets and sorted sets to the load.
 func (w *World) startCollections() {
-	w.collections = collections{added: map[string][]string{}, shown: map[uint64][]string{}, doubted: map[string]int64{}}
+	w.collections = collections{added: map[string][]string{}, shown: map[uint64][]string{}, doubted: map[nodesKey]int64{}, beats: map[renaming]int64{}}
 	for _, m := range w.machines {
 		w.untilCollectionsStop(m, 100*time.Millisecond, func() {
 			w.useCollection(m)
@@ -105,10 +111,9 @@ func (w *World) useCollection(m *Machine) {
 	write := func(done func(order.Outcome), ops ...[]record.Op) {
 		r := &order.Request{Ops: record.Group(slices.Concat(ops...)), Session: w.rand.Uint32()}
 		r.Done = func(o order.Outcome) {
-			if o.Fate == order.Uncertain {
-				c.noteDoubt(r.Ops)
+			if done(o); o.Fate == order.Uncertain {
+				c.noteDoubt(m, r.Ops)
 			}
-			done(o)
 		}
 		m.Write(r)
 	}
@@ -146,8 +151,13 @@ func (w *World) useCollection(m *Machine) {
 		}
 	case 3:
 		if tray := trayKey + t.String(); w.oneIn(5) {
-			c.shelves = append(c.shelves, "shelf:"+name)
-			write(ignore, renameOps(tray, "shelf:"+name))
+			to, own := renaming{tray, "shelf:" + name}, nodesKey{m.ID, tray}
+			c.shelves, c.beats[to] = append(c.shelves, to.shelf), c.doubted[own]
+			write(func(o order.Outcome) {
+				if c.beats[to] = c.doubted[own]; o.Fate != order.Uncertain && (o.Fate != order.Saved || o.Results[0].Status == record.Outdated) {
+					delete(c.beats, to)
+				}
+			}, renameOps(tray, to.shelf))
 		} else {
 			add(t, tray)
 		}
@@ -168,11 +178,22 @@ func (w *World) useCollection(m *Machine) {
 	}
 }
 
-func (c *collections) noteDoubt(ops []record.Op) {
+func (c *collections) noteDoubt(m *Machine, ops []record.Op) {
 	token := order.Doubted(session.Token{}, ops[0].Turn, ops)
 	for _, op := range ops {
-		c.doubted[string(op.Key)] = max(c.doubted[string(op.Key)], token.Keys.Of(op.Key))
+		own := nodesKey{m.ID, string(op.Key)}
+		c.doubted[own] = max(c.doubted[own], token.Keys.Of(op.Key))
 	}
+}
+
+// mayLose reports whether an add to a set is as early as a write that some node had doubted before it renamed that set.
+func (c *collections) mayLose(key string, stamp int64) bool {
+	for to, floor := range c.beats {
+		if to.tray == key && stamp < floor {
+			return true
+		}
+	}
+	return false
 }
 
 func renameOps(from, to string) []record.Op {
@@ -318,13 +339,13 @@ func (w *World) judgeCollections() error {
 		}
 		for _, loser := range stores[0].Inspect([]byte(key)).Conflicts {
 			_, t, name := record.SplitMemberVersion(loser.Version)
-			// A set's DEL beats an add that it has not seen only if that is as early as a write in doubt.
-			kept[string(name)] = kept[string(name)] || t == record.TypeHash || loser.Stamp < c.doubted[key]
+			kept[string(name)] = kept[string(name)] || t == record.TypeHash || c.mayLose(key, loser.Stamp)
 		}
 	}
 	for key, names := range c.added {
 		if i := slices.IndexFunc(names, func(name string) bool { return !kept[name] }); i >= 0 {
-			return fmt.Errorf("collections: the saved member %s of %s is lost", names[i], key)
+			_, listed := kept[names[i]]
+			return fmt.Errorf("collections: the saved member %s of %s is lost; listed as a conflict: %v", names[i], key, listed)
 		}
 	}
 	_, count, _ := strings.Cut(describeMembers(membersIn(stores[0], ledgerKey)), "transfers=")

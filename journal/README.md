@@ -212,6 +212,8 @@ By the name of the file.
 - [The status said that all was well while a spare path was dead](bugs/dead-spare-path.md)
 - [A deadline from a wrong guess outlived its clock](bugs/deadline-outlived-its-clock.md)
 - [A lock that its app had freed came back at the merge](bugs/delete-after-doubt.md)
+- [A `RENAME` lost a saved member of a set](bugs/rename-after-doubt.md)
+- [Storms that "did not converge" with equal data](bugs/unsettled-spare-keeper.md)
 - [A keeper that had served through another could not go back to its copy](bugs/detour-shut-out-own-copy.md)
 - [A dismissal hid increments that it had never seen](bugs/dismissal-hid-new-increments.md)
 - [A parcel that did not fit was dropped](bugs/dropped-parcel.md)

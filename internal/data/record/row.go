@@ -125,6 +125,11 @@ func (h *Head) shows(t Type, a *Sibling) bool {
 	return !a.life.did(ended) && (t == h.Type && h.Live.Has(a.Dot) && a.Stamp >= h.LeastStamp(t) || !h.seen.Has(a.Dot))
 }
 
+// Beats reports whether h hides a write of a row for its stamp alone. The next delete would name that write as one that it had seen.
+func (h *Head) Beats(t Type, row State) bool {
+	return t == h.Type && row.only(func(a *Sibling) bool { return a.Stamp < h.LeastStamp(t) && a.exists() && h.Live.Has(a.Dot) }).Written()
+}
+
 // Lacks reports whether a row has a write that h has yet to hear of.
 func (h *Head) Lacks(row State) bool {
 	return row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.seen.Has(a.Dot) }).Written()

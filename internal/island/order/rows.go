@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"slices"
 
 	"atoll/internal/data/record"
 )
@@ -58,6 +59,23 @@ func (s *sequencer) archiveStrays(st *step, o *opened) {
 		s.add(row, next, hidden)
 	}
 	o.archived = true
+}
+
+// maxBeatenBytes bounds the keys of the rows that one write archives. A Tidier does the rest.
+const maxBeatenBytes = 8 << 10
+
+// archiveBeaten comes before a write that may replace a set, since that would also delete the adds which have lost to an earlier delete.
+// A request that reads or moves the members has not seen those, so it may not run until all are in the history.
+func (s *sequencer) archiveBeaten(st *step) {
+	rows, all := s.store.Beaten(st.op.Key, maxBeatenBytes)
+	if !all && slices.ContainsFunc(s.request, func(st step) bool { return st.op.Kind == record.Copy || st.op.Kind >= record.Select }) {
+		s.veto = record.Unmerged
+		return
+	}
+	for _, row := range rows {
+		s.runOnRow(&step{op: record.Op{Kind: record.Tidy, Key: row}, writer: st.writer})
+	}
+	s.closeRows()
 }
 
 func (o *opened) fits() bool {

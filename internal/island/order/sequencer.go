@@ -305,6 +305,10 @@ func (s *sequencer) run(st *step) record.Result {
 		return s.ask(st)
 	}
 	state := s.living(st)
+	if state.HasHead() {
+		s.archiveBeaten(st)
+		state = s.living(st)
+	}
 	w := s.write(st.writer)
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}

@@ -45,6 +45,7 @@ type members struct {
 type extras struct {
 	hidden   [record.Types]collection.Index
 	suspects collection.Index // the keys of the rows that may have conflicts
+	beaten   collection.Index // those of the hidden that the head Beats
 	tidying
 }
 
@@ -72,7 +73,7 @@ func (m *members) hollow() bool { return m.head.Exists && m.shown.Len() == 0 }
 func (m *members) bytes() int64 {
 	size := membersBytes + int64(len(m.key)) + m.shown.Bytes()
 	if m.extras != nil {
-		size += membersBytes + m.suspects.Bytes()
+		size += membersBytes + m.suspects.Bytes() + m.beaten.Bytes()
 		for t := range m.hidden {
 			size += m.hidden[t].Bytes()
 		}
@@ -191,6 +192,11 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 	} else if m.extras != nil {
 		m.hidden[t].Remove(name)
 	}
+	if m.extras != nil && m.head.Beats(t, state) {
+		m.beaten.Add(name)
+	} else if m.extras != nil && t == m.head.Type {
+		m.beaten.Remove(name)
+	}
 }
 
 // followHead takes time for each member only if a merge has hidden some of them, or brought some back.
@@ -204,6 +210,9 @@ func (s *Store) followHead(m *members, head record.Head) {
 		m.shown = collection.Index{}
 	}
 	if m.extras != nil {
+		if shrunk {
+			m.beaten = collection.Index{}
+		}
 		returned := head.Revives(&old) || shrunk && len(head.Live.Intersect(old.Live)) > 0
 		if returned {
 			for name := range m.hidden[head.Type].Clone().From("") {
@@ -301,6 +310,21 @@ func (s *Store) MemberCount(key []byte, head *record.Head) int {
 		return m.shown.Len()
 	}
 	return 0
+}
+
+// Beaten lists the rows that a key's head Beats, as far as their keys fit in size.
+func (s *Store) Beaten(key []byte, size int) (rows [][]byte, all bool) {
+	defer s.mu.read().RUnlock()
+	if m := s.collections.byKey[string(key)]; m != nil && m.extras != nil {
+		for name := range m.beaten.From("") {
+			row := record.AppendRowKey(nil, m.head.Type, key, name)
+			if size -= len(row); size < 0 {
+				return rows, false
+			}
+			rows = append(rows, row)
+		}
+	}
+	return rows, true
 }
 
 func (s *Store) unsettled(m *members) bool {

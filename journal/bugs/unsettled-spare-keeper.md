@@ -13,3 +13,9 @@
 | A node that covers for a stuck keeper is settled | Chosen. A host that covers for one already was. |
 
 **Test.** `TestASpareKeeperIsSettledWhileABetterOneIsHeldDown` fails without the fix. It also requires that the copy goes afterwards, since a storm no longer waits for that. All six seeds pass with the fix on their own commits.
+
+## A stream's entries that were not lost
+
+`TestStreamsUnderChaos` reported a lost entry with seed 751000002 on 90d13d17. Its judge read the stream once, 6.7 s after the last heal, and kept the answer of a node that had 79 of the 118 entries. The rest were another island's. One second later all eight nodes had them all.
+
+The judge now reads again while an entry is missing, within the 20 rounds that it had before. Those end 27 s after the heal, and a merge may take 30. An entry that we planted among the saved ones is still reported.

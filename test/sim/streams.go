@@ -3,7 +3,9 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -163,14 +165,25 @@ func (w *World) judgeStreams() (err error) {
 				}
 			}
 		}
-		if w.Run(time.Second); err == nil {
+		if w.Run(time.Second); left[wholeLog] != nil {
+			if id := s.firstMissing(left[wholeLog]); id != "" {
+				err = fmt.Errorf("streams: the saved entry %s is lost", id)
+				clear(left) // the node that answered may still be merging
+			}
+		}
+		if err == nil {
 			break
 		}
 	}
-	for id, value := range s.saved {
-		if left[wholeLog][id] != value {
-			err = cmp.Or(err, fmt.Errorf("streams: the saved entry %s is lost", id))
+	return err
+}
+
+// firstMissing is the ID of a saved entry that is not among those given, or "".
+func (s *streams) firstMissing(entries map[string]string) string {
+	for _, id := range slices.Sorted(maps.Keys(s.saved)) {
+		if entries[id] != s.saved[id] {
+			return id
 		}
 	}
-	return err
+	return ""
 }

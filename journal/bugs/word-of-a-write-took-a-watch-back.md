@@ -17,6 +17,6 @@
 
 **Cause,** inferred from those logs and the code. An ID waited only for the records that were due at its requester. There, hq's were excused as the other side's. The request named them as its app's side, but the ID ignored that.
 
-**Fix.** It waits for those too (`TestAnIDWaitsForWhatItsAppsSideMayHaveRun`). That test is of the rule alone; no simulated mesh has shown the fault.
+**Fix.** It waits for those too (`TestAnIDWaitsForWhatItsAppsSideMayHaveRun`). The simulator has since shown the fault with caches: `TestARepeatThroughAKeeperOfTheOtherSideWaitsForItsOwn` fails on 10 of 10 seeds without the fix.
 
 **Left,** from reading only. An ID does not wait for records under 2 s old that its own keeper lacks, if the host does not owe them. And `addAhead` searches a page of changes as if it were sorted. [The first](once-twice-at-a-lagging-keeper.md) and [the second](small-findings-of-the-last-audit.md) were real, and are mended.

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
 )
 
 const bestAtOneEnd = `
@@ -22,32 +24,52 @@ links:
   - {name: bc, between: [b, c], kind: radio, rtt: 20ms, jitter: 0s, loss: 0, mbit: 8}
 `
 
-// The host moves to the other side, while c lags behind the last writes of its own.
+// beginSlowMerge brings a back after a split. The host then moves there, and lacks b's records for seconds.
+func (b bench) beginSlowMerge() {
+	b.Run(6 * time.Second)
+	b.Do("{do: link, name: ab, up: false}")
+	b.Run(5 * time.Second)
+	b.Burst(b.Machine("b-0"), 5<<20)
+	b.set("a-0", "k", "v")
+	b.Run(26 * time.Second)
+	b.Do("{do: link, name: ab, up: true}")
+}
+
+// expectNoSecondRun sends IDs through b, and repeats each through c some time after it has run.
+func (b bench) expectNoSecondRun(after time.Duration) {
+	ifItRuns := func(node string, id []byte, then func()) {
+		b.Machine(node).Write(&order.Request{Ops: record.Once(nil, id, []record.Op{addOne}), Done: func(o order.Outcome) {
+			if o.Fate == order.Saved && o.Results[0].Verdict() == record.Ran {
+				b.After(after, then)
+			}
+		}})
+	}
+	for i := range 100 {
+		id := fmt.Append(nil, "x", i)
+		ifItRuns("b-0", id, func() { ifItRuns(fmt.Sprint("c-", i%4), id, func() { b.t.Errorf("%s ran twice", id) }) })
+		b.Run(5 * ms)
+	}
+	b.Run(10 * time.Second)
+	b.expectOnce("c-0", "x0", record.Repeated, 1)
+}
+
 func TestARepeatWaitsForAFirstAttemptThatItsKeeperHasYetToGet(t *testing.T) {
 	onSeeds(t, bestAtOneEnd, idle(), func(b bench) {
-		b.Run(6 * time.Second)
-		b.Do("{do: link, name: ab, up: false}")
-		b.Run(5 * time.Second)
-		b.Burst(b.Machine("b-0"), 5<<20) // so that the merge takes seconds
-		b.set("a-0", "k", "v")
-		b.Run(26 * time.Second)
-		b.Do("{do: link, name: ab, up: true}")
+		b.beginSlowMerge()
 		b.Do("{do: link, name: bc, mbit: 1}")
 		b.Burst(b.Machine("b-0"), 130<<10)
-		ifItRuns := func(node string, id []byte, then func()) {
-			b.Machine(node).Write(&order.Request{Ops: record.Once(nil, id, []record.Op{addOne}), Done: func(o order.Outcome) {
-				if o.Fate == order.Saved && o.Results[0].Verdict() == record.Ran {
-					b.After(ms, then)
-				}
-			}})
-		}
-		for i := range 100 {
-			id := fmt.Append(nil, "x", i)
-			ifItRuns("b-0", id, func() { ifItRuns(fmt.Sprint("c-", i%4), id, func() { b.t.Errorf("%s ran twice", id) }) })
-			b.Run(5 * ms)
-		}
-		b.Run(10 * time.Second)
-		b.Do("{do: link, name: bc, mbit: 8}")
-		b.expectOnce("c-0", "x0", record.Repeated, 1)
+		b.expectNoSecondRun(ms)
+	})
+}
+
+func TestARepeatThroughAKeeperOfTheOtherSideWaitsForItsOwn(t *testing.T) {
+	o := idle()
+	o.Roles = append(slices.Repeat([]cache.Role{cache.RoleKeeper}, 5), cache.RoleCache)
+	shortcut := "  - {name: ac, between: [a, c], kind: radio, rtt: 4ms, jitter: 0s, loss: 0, mbit: 20, up: false}\n"
+	onSeeds(t, bestAtOneEnd+shortcut, o, func(b bench) {
+		b.beginSlowMerge()
+		b.Do("{do: link, name: ac, up: true}")
+		b.After(200*ms, func() { b.Do("{do: link, name: bc, up: false}") })
+		b.expectNoSecondRun(1200 * ms)
 	})
 }

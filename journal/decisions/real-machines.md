@@ -120,3 +120,10 @@ Faults were timed to 0.8 to 1.6 s, and the checker excuses such a window, so go 
 
 Opening a folder is no faster. The generator's lack of file descriptors on `ocean-light` is not mended. `ocean` did not run on the final code.
 The visit took 251 core-hours. About 155 of those were idle, as my session stalled twice while it held thirty machines. Start, run, fetch and give back in one unattended sequence.
+
+## The third visit: its questions
+
+Written before the machines were borrowed. The second visit ran before the release's last fixes, and two of its three `tidewater` runs failed. One machine can neither cut power nor run `ocean`.
+
+1. On the final code, does every saved write survive a power cut of the whole mesh, and does the host's site return from one within the 5 s at peak load? Three runs, on 13 machines for `tidewater` and four for `district`. One more runs before the last fixes, so that a finding can still be mended.
+2. Does `ocean` still keep every promise at 60,000 writes a second? One checked run, on thirty machines.

@@ -74,3 +74,14 @@ func TestOnlyAChangeOfStandbyExcusesAPollWithNoHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAnElectionExcusesOnlyTheMessagesOfThatMoment(t *testing.T) {
+	for at, broken := range map[time.Duration]bool{7 * sec: true, 8 * sec: false, 9 * sec: true} {
+		r, _ := sound()
+		r.Subscribers[0].Items = r.Subscribers[0].Items[:2] // the message of 8 s is lost
+		r.Statuses[0] = []status{{Start: at - pollEvery, End: at - pollEvery, Host: "b"}, {Start: at, End: at, Host: "a"}}
+		if got := check(r).broken["publish"]; (len(got) > 0) != broken {
+			t.Errorf("with an election at %v: %v", at, got)
+		}
+	}
+}

@@ -60,8 +60,19 @@ func (c *checker) messages(k *key) {
 		for _, o := range sent {
 			by := o.End + 2*time.Second
 			if p := c.during(&op{Start: o.Start, End: by}, mergeTime); p != nil && p.whole() && !p.Strained && o.Status == ok && o.Start-freshness > synced && by < s.End {
-				c.expect("publish", heard[o], s, "missed, with no fault,", o)
+				c.expect("publish", heard[o] || c.metElection(o), s, "missed, with no fault,", o)
 			}
 		}
 	}
+}
+
+// metElection says whether o's node changed its host within a poll of o. The best host returns with no fault, and that may lose messages.
+func (c *checker) metElection(o *op) bool {
+	hosts := map[string]bool{}
+	for _, s := range c.Statuses[o.Node] {
+		if s.End >= o.Start-pollEvery && s.Start <= o.End+pollEvery {
+			hosts[s.Host] = true
+		}
+	}
+	return len(hosts) > 1
 }

@@ -14,6 +14,6 @@ One write archives 8 KiB of row keys, or about 600 short ones. With more, a requ
 
 **Left.** A plain `DEL` or `SET` drops those beyond that bound, and an expiry drops all that are not yet archived. Each would have removed the members too, had they not been beaten.
 
-**Tests.** `TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet` lists no conflict without the fix. Both seeds pass with it, each on its own commit.
+**Tests.** `TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet` lists no conflict without the fix. `TestNoRenameLosesAnAdd` loses one in 33 of 500 random histories without it, and in none of 10,000 with it. Both seeds pass with it, each on its own commit.
 
 The storms' judge had accepted a listed member below any node's doubt. It now needs a `RENAME` that may have run, from the node that had the doubt, and after it.

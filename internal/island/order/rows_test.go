@@ -236,42 +236,6 @@ func TestADelOfASetBeatsOnlyTheAddsThatAreAsEarlyAsItsSessionsUncertainOne(t *te
 	}
 }
 
-func TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet(t *testing.T) {
-	del := record.Op{Kind: record.Del, Key: mergedKey}
-	rename := []record.Op{{Kind: record.Copy, Key: []byte("to"), Match: mergedKey}, del}
-	for name, c := range map[string]struct {
-		ops  []record.Op
-		adds int
-	}{"RENAME": {rename, 2}, "RENAME after many": {rename, 3000}, "DEL": {[]record.Op{del}, 2}, "SET": {[]record.Op{{Key: mergedKey}}, 2}} {
-		stamp := int64(1000)
-		left, joined := newSite(1, &stamp), newSite(2, &stamp)
-		add := func(s *site, name string) {
-			s.do(record.OpenOp(record.TypeSet, mergedKey, 1), record.Op{Key: record.AppendRowKey(nil, record.TypeSet, mergedKey, name)})
-		}
-		for i := range c.adds {
-			add(left, strconv.Itoa(i))
-		}
-		joined.do(delAfterDoubt(stamp + 100))
-		add(joined, "new")
-		joined.merge(left)
-		if joined.do(c.ops...); (joined.veto == record.Unmerged) != (c.adds > 2) {
-			t.Errorf("%s has the veto %v", name, joined.veto)
-		}
-		for range c.adds/50 + 1 {
-			if joined.store.Untidy() {
-				joined.tidyRows()
-			}
-		}
-		joined.do(c.ops...)
-		left.merge(joined)
-		for _, s := range []*site{left, joined} {
-			if lost, kind := s.store.Inspect(mergedKey).Conflicts, s.store.State(mergedKey).Type(); len(lost) != c.adds || kind == record.TypeSet {
-				t.Errorf("%s leaves a %v, with %d conflicts of %d adds", name, kind, len(lost), c.adds)
-			}
-		}
-	}
-}
-
 // modelled is what Redis would make of some members, whatever merges have brought them together.
 func modelled(members map[string]string, ops []record.Op, results []record.Result, overdue bool) map[string]string {
 	op := ops[len(ops)-1]

@@ -304,9 +304,11 @@ func (e *Elector) mayLeaveFor(o *epoch.Opening) bool {
 
 // mergeIsComing reports whether o is another island's epoch, whose host is about to call again.
 // This node's host and standby may have moved on to an epoch that it has missed, and that call will settle its writes.
+// That o has this node's epoch for a parent says nothing, unless it sealed it: so has the epoch of a side that split off.
 func (e *Elector) mergeIsComing(o *epoch.Opening) bool {
 	mine := e.following.Epoch
-	return !mine.None() && !o.Knows(mine) && e.seesRivalOf(o)
+	_, sealed := o.MarksOf(mine)
+	return !mine.None() && !sealed && e.seesRivalOf(o)
 }
 
 // seesRivalOf reports whether a member has a duty in an epoch that o has not sealed.

@@ -261,6 +261,26 @@ func TestAMergeSealsTheEpochOfEachIsland(t *testing.T) {
 	}
 }
 
+// It would take that side's writes for its own island's, and refuse their keys until the merge had brought them.
+func TestAMemberThatMissesAnEpochDoesNotFollowTheSideThatSplitOff(t *testing.T) {
+	m := newMesh(t, 7)
+	m.split(0, 0, 1, 1, 2, 2, 0)
+	m.run(2 * time.Second)
+	late, theirs := m.node("g"), m.wantEpoch("c", "d")
+	late.paused = true
+	m.split(0, 0, 1, 1, 0, 0, 0)
+	m.run(2 * time.Second)
+	m.node("a").advert.Standing, m.node("b").advert.Standing = view.Lapsed, view.Lapsed
+	m.node("c").paused, late.paused = true, false
+	m.split(0, 0, 0, 0, 0, 0, 0)
+	if m.run(5 * stepTime); late.Following().Epoch == theirs.Epoch {
+		t.Error("it follows the other side's epoch from before the merge")
+	}
+	m.node("c").paused = false
+	m.run(2 * time.Second)
+	m.wantEpoch("c", "d")
+}
+
 func TestACallerWaitsForAnUnsealedEpochInItsView(t *testing.T) {
 	m := newMesh(t, 4)
 	m.split(0, 0, 1, 1)

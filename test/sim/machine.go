@@ -52,6 +52,7 @@ type Machine struct {
 	damaged   bool
 	hungUntil time.Duration // disk jobs wait for this
 	filesLag  time.Duration // how much longer it takes to write a file than to add to a log
+	bulkLag   time.Duration // added to each job on a parcel, as when that gives way to live work
 
 	lag time.Duration // added to its packets to and from other sites
 
@@ -353,6 +354,8 @@ func (r runner) Run(lane replica.Lane, job func(), done func(now time.Duration))
 	before := w.upTo(takes)
 	if lane == replica.FileLane {
 		before, takes = before+m.filesLag, takes+m.filesLag
+	} else if lane == replica.BulkLane {
+		before, takes = before+m.bulkLag, takes+m.bulkLag
 	}
 	var start func()
 	start = func() {

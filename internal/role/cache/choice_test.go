@@ -24,7 +24,7 @@ func TestACacheTakesAKeeperThatLagsForALostOne(t *testing.T) {
 			members = append(members, view.Advert{ID: id, Standing: view.Ready, DiskOK: true, Health: c.health[i]})
 		}
 		members[4].Site = "other"
-		if got := ChooseKeeper(view.Of("me", members...), ids, "host", "standby", ""); got.ID != c.want {
+		if got := ChooseKeeper(view.Of("me", members...), ids, "host", "standby", "", nil); got.ID != c.want {
 			t.Errorf("of %v it chose %s, not %s", c.health, got.ID, c.want)
 		}
 	}

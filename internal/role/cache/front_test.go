@@ -378,7 +378,7 @@ func TestACacheChoosesAFitKeeperAndSparesTheLeaders(t *testing.T) {
 			members = append(members, view.Advert{ID: id, Standing: view.Ready, DiskOK: true})
 		}
 		change(members)
-		if got := ChooseKeeper(view.Of("me", members...), ids, "host", "standby", ""); got == nil || got.ID != want {
+		if got := ChooseKeeper(view.Of("me", members...), ids, "host", "standby", "", nil); got == nil || got.ID != want {
 			t.Errorf("it chose %+v, not %s", got, want)
 		}
 	}

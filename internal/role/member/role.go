@@ -99,6 +99,10 @@ func (n *Node) leave(now time.Duration) {
 	if !n.view.Self.Cache || !working || !n.barrier.Mirrored(member{n}.Position()) || !n.merger.Idle() || !n.handOverLosers() {
 		return
 	}
+	// The host and the standby may be of another site, and have ended a merge before the keeper that would serve this node.
+	if next := n.chooseKeeper(); next != nil && cache.Merging(next) && !n.room.outgrown {
+		return
+	}
 	if now >= k.closeUntil+4*closeLimit {
 		k.closeUntil = now + closeLimit
 	}
@@ -136,7 +140,7 @@ func (n *Node) source() cache.Source {
 	}
 	if holder := n.front.Holder(n.steppedAt, n.route.roundTrip, !n.elector.Open()); k.keeperStale || holder != k.holder {
 		k.keeperStale, k.holder = false, holder
-		k.keeper = cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby, holder)
+		k.keeper = n.chooseKeeper()
 	}
 	elected := n.view.Member(n.elector.Elected())
 	_, proved := n.lease.Age(n.steppedAt)
@@ -158,6 +162,14 @@ func (n *Node) source() cache.Source {
 		return cache.Source{Node: n.cfg.ID}
 	}
 	return cache.Source{Node: n.route.parent}
+}
+
+func (n *Node) chooseKeeper() *view.Advert {
+	last := n.keeping.keeper
+	if n.sentTo.Node == n.cfg.ID {
+		last = n.view.Self
+	}
+	return cache.ChooseKeeper(n.view, n.mesh.Neighbours(), n.elector.Elected(), n.elector.Following().Standby, n.keeping.holder, last)
 }
 
 // standsIn reports whether a keeper should serve for this one, which lags, is behind in a merge, cannot write its disk or is outgrown.

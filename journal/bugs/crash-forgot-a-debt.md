@@ -29,4 +29,23 @@ Those notes were only in memory, so a read was 46 s old once all who had them ha
 A node kept only eight, since all travel in its advert, and the ninth node read a value 43 s old. One note for all further nodes would have no end, and make every restarted node refuse in merges. That was rejected on paper.
 Further notes now name just the node, in about 20 bytes. It then excuses nothing without an alibi until it has seen the whole mesh. `TestTheNinthHungDiskClearsNoDebt` had old reads in 6 runs of 6, and has none.
 
-**Left.** No note is made of a node that crashes before it has advertised its failure, which takes about 1 s.
+## A crash before the node has reported its disk
+
+A node advertises a stalled save after 1 s. That gap was listed as a bug, with no test. My first script, with a write just as the epoch opened, held: no write is due for 2 s, so the report is in time.
+It is late only if the node has slept for most of those 2 s. Such a node leaves the view, returns, and leaves again as it crashes.
+
+Keepers now also note the epoch for a node that has at no time been in it for 2 s on end, and leaves within 2 s of its return (`leftUnsaved`). Nothing new is stored or sent for any other node.
+
+| The node sleeps for 1.9 or 4 s, and crashes 0.5 s after it wakes | Runs with a read 43 s old |
+|---|---|
+| Without the fix | 12 of 12 |
+| With it (`TestADebtOutlastsAHungDiskThatItsNodeHadNoTimeToReport`) | 0 of 12 |
+| With it, and 20 others that sleep and crash too | 4 of 6 |
+
+**Left.** No such note is made if over eight leave at once (`TestOpenOneOfManyThatWakeAndCrashTogetherForgetsADebtIfItsDiskHangs`). I tried it with no limit, and with 12 others the old reads went from 1 of 6 to 0 of 6.
+But a link that flaps after a merge looks the same. With 200 nodes behind it, every keeper's advert would grow by 4 kB, by calculation, just as that link struggles.
+
+- One note for the whole group has no end while any node is dead, so every restarted node would refuse in merges. On paper.
+- A node could advertise each epoch as unsaved until it is saved. That is two more adverts from every cache at each election. On paper.
+
+A leaf that its hubs keep in the view while it sleeps gets no note either. That is from reading: my scripts for it gave no old read, with or without the fix.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,9 +50,34 @@ func TestTheNinthHungDiskClearsNoDebt(t *testing.T) {
 	crashWithADebt(t, debtFaults{diskHangs: true, earlierHung: 8})
 }
 
+// The node sleeps through most of the new epoch, and so crashes before it knows that its disk hangs.
+func TestADebtOutlastsAHungDiskThatItsNodeHadNoTimeToReport(t *testing.T) {
+	t.Parallel()
+	for _, sleep := range []time.Duration{1900 * ms, 4 * time.Second} {
+		t.Run(sleep.String(), func(t *testing.T) { crashWithADebt(t, debtFaults{sleep: sleep}) })
+	}
+}
+
+// To the others that looks like a link that flaps, and so they note nothing.
+func TestOpenOneOfManyThatWakeAndCrashTogetherForgetsADebtIfItsDiskHangs(t *testing.T) {
+	crashWithADebt(t, debtFaults{sleep: 1900 * ms, alongside: 20})
+}
+
 type debtFaults struct {
 	diskHangs, witnessesRestart bool
 	earlierHung                 int
+	sleep                       time.Duration // until half a second before the crash, with a disk that hangs as the epoch opens
+	alongside                   int           // so many others sleep and crash with it
+}
+
+// splitAsTheySleep returns as site a opens its epoch. The sleepers wake about 2 s later.
+func (b bench) splitAsTheySleep(sides string, sleep time.Duration, sleepers []string) {
+	b.Run(6 * time.Second)
+	b.set("a-0", "k", "old")
+	b.awaitValues("k", "old")
+	b.Do("{do: split, sides: " + sides + "}")
+	b.After(4400*ms-sleep, func() { b.pauseAll(sleep, sleepers...) })
+	b.RunUntil(5*time.Second, func() bool { return b.Machine("a-0").follows.Host == "a-0" })
 }
 
 func crashWithADebt(t *testing.T, faults debtFaults) {
@@ -63,16 +89,25 @@ duration: 1s
 sites:
   - {name: a, nodes: ` + fmt.Sprint(2+faults.earlierHung) + `, ram_gib: [16, 8], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
   - {name: b, nodes: 2, ram_gib: [64, 32], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
-  - {name: c, nodes: 4, ram_gib: [12, 8, 6, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
+  - {name: c, nodes: ` + fmt.Sprint(4+faults.alongside) + `, ram_gib: [12, 8, 6, 2], lan: {rtt: 2ms, jitter: 0s, loss: 0, mbit: 200}}
 links:
   - {name: ab, between: [a, b], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 100}
   - {name: ac, between: [a, c], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 3}
   - {name: bc, between: [b, c], kind: radio, rtt: 10ms, jitter: 0s, loss: 0, mbit: 3}
 `
 	const id = "c-2"
+	crashing := []string{id}
+	for i := range faults.alongside {
+		crashing = append(crashing, fmt.Sprint("c-", 4+i))
+	}
+	sides := "[[a, " + strings.Join(crashing, ", ") + "], [rest]]"
+	run := func(t *testing.T, mesh string, o Options, script func(bench)) { onSeeds(t, mesh, o, script) }
+	if faults.alongside > 0 {
+		run = unjudged
+	}
 	for _, phase := range []time.Duration{0, 330 * ms, 660 * ms} { // of the node's saves
 		t.Run(phase.String(), func(t *testing.T) {
-			onSeeds(t, mesh, idle(), func(b bench) {
+			run(t, mesh, idle(), func(b bench) {
 				m := b.Machine(id)
 				for _, other := range b.machines[2 : 2+faults.earlierHung] {
 					b.BreakDisk(other, DiskHangs, time.Minute)
@@ -81,14 +116,23 @@ links:
 				if faults.diskHangs {
 					b.After(5500*ms, func() { b.BreakDisk(m, DiskHangs, time.Minute) })
 				}
-				b.splitWithOld("[[a, " + id + "], [rest]]")
-				b.noteBulk()
-				b.Run(phase)
+				if faults.sleep == 0 {
+					b.splitWithOld(sides)
+					b.noteBulk()
+					b.Run(phase)
+				} else {
+					b.Run(phase)
+					b.splitAsTheySleep(sides, faults.sleep, crashing)
+					b.noteBulk()
+					b.BreakDisk(m, DiskHangs, 3*time.Second)
+				}
 				b.burst("a-0", 40)
 				b.set("a-0", "k", "new")
 				saved := b.now
 				b.Run(2050 * ms)
-				b.Kill(m, true)
+				for _, id := range crashing {
+					b.Kill(b.Machine(id), true)
+				}
 				b.Do("{do: split, sides: [[a], [rest]]}")
 				b.Run(time.Second)
 				b.Start(m, scenario.DiskKept)
@@ -108,7 +152,12 @@ links:
 				b.Run(5 * time.Second)
 				b.Do("{do: split, sides: [[a], [rest]]}")
 				b.await(5*time.Second, "the merge begins", func(o *Machine) bool { return o != m || m.follows.Host == "b-0" })
-				b.neverStale(saved, 8*time.Second, id)
+				if faults.alongside == 0 {
+					b.neverStale(saved, 8*time.Second, id)
+				} else {
+					stale := b.firstStale(saved, 8*time.Second, id)
+					b.expectFailure(stale != "", "%s", stale)
+				}
 				b.Mend()
 			})
 		})

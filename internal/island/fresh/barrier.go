@@ -38,6 +38,7 @@ type Barrier struct {
 	early         Proof             // the latest of another epoch, since proofs can overtake the opening
 	proof         Proof             // the latest of the followed epoch; its Serial is 0 until one has come
 	hostHad       frontier.Frontier // when it opened the followed epoch
+	followedAt    time.Duration
 	firstProof    time.Duration
 	firstHolds    frontier.Frontier // that proof's
 	started       time.Duration
@@ -117,7 +118,7 @@ func (b *Barrier) SetView(now time.Duration, v *view.View, leaders []Rival) {
 		b.age(dueAtBreak(now, 0, v), reach) // even a long path may show a break soon, and a few more due records cost little
 	}
 	b.accounts.setView(v)
-	b.reviewReminders(last, v)
+	b.reviewReminders(now, last, v)
 	b.entire = b.entire && v.Absent == 0
 	rivals := append(leaders, b.accounts.strangers(b.opening.Epoch)...)
 	if b.losesUnknown(now, v) {
@@ -211,6 +212,7 @@ func (b *Barrier) Stalled(frozeAt, now time.Duration) {
 // Follow moves to a new epoch. leaders are as for SetView.
 func (b *Barrier) Follow(now time.Duration, o *epoch.Opening, leaders []Rival) {
 	last := b.opening
+	b.followedAt = now
 	b.last, b.opening, b.proof, b.hostHad = last, o, Proof{Holds: o.Own()}, o.Inherited().Minus(o.HostLacks)
 	b.accounts.follow(o, last.Epoch)
 	b.witness.ordered = b.witness.ordered.Intersect(b.named).Union(o.Own())

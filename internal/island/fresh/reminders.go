@@ -8,7 +8,7 @@ import (
 	"atoll/internal/mesh/view"
 )
 
-// A reminder is the lastEpoch of a node that left the view with a failed or stalled disk, and so may not have saved it.
+// A reminder is the lastEpoch of a node that left the view with a failed or stalled disk, or too soon to say, and so may not have saved it.
 // Keepers save it and pass it on in their accounts, so it reaches the node's next run no later than the epoch's records do.
 type reminder struct {
 	node string
@@ -30,14 +30,12 @@ func (m reminder) equal(other reminder) bool {
 }
 
 // reviewReminders takes a changed view, once its accounts have been read.
-func (b *Barrier) reviewReminders(last, v *view.View) {
+func (b *Barrier) reviewReminders(now time.Duration, last, v *view.View) {
 	if v.Absent == 0 { // the others have been forgotten
 		b.reminders = slices.DeleteFunc(b.reminders, func(m reminder) bool { return v.Member(m.node) == nil })
 	}
-	for was := range last.NotIn(v) {
-		if (!was.DiskOK || was.Health&view.Unsaved != 0) && !b.opening.Epoch.None() {
-			b.keepReminder(v, reminder{was.ID, was.Boot, lastEpochOf(b.opening)})
-		}
+	for _, was := range b.leftUnsaved(now, last, v) {
+		b.keepReminder(v, reminder{was.ID, was.Boot, lastEpochOf(b.opening)})
 	}
 	for _, p := range b.accounts.others {
 		for _, m := range p.reminders {
@@ -46,6 +44,25 @@ func (b *Barrier) reviewReminders(last, v *view.View) {
 			}
 		}
 	}
+}
+
+// leftUnsaved picks the nodes that v has lost, and whose disks may not name the followed epoch.
+func (b *Barrier) leftUnsaved(now time.Duration, last, v *view.View) (unsaved []*view.Advert) {
+	var hasty []*view.Advert // have at no time been in the epoch for long enough to report a stall
+	for was := range last.NotIn(v) {
+		if b.opening.Epoch.None() || v.Member(was.ID) != nil {
+			continue
+		}
+		if a := b.absent.byNode[was.ID]; !was.DiskOK || was.Health&view.Unsaved != 0 {
+			unsaved = append(unsaved, was)
+		} else if dueAt := b.followedAt + MaxAge; a.leftAt < dueAt && now >= dueAt && a.backAt > max(b.followedAt, now-MaxAge) {
+			hasty = append(hasty, was)
+		}
+	}
+	if len(hasty) > maxEpochs { // a link flaps, and has no room for a reminder of each node behind it
+		return unsaved
+	}
+	return append(unsaved, hasty...)
 }
 
 func (b *Barrier) keepReminder(v *view.View, m reminder) {

@@ -2,21 +2,27 @@ package fresh
 
 import (
 	"testing"
+	"time"
 
 	"atoll/internal/mesh/view"
 )
 
 func TestANodeThatLeavesWithItsEpochUnsavedGetsAReminder(t *testing.T) {
-	for health, want := range map[view.Health]int{0: 0, view.Unsaved: 1} {
+	for _, c := range []struct {
+		health view.Health
+		stays  time.Duration
+		want   int
+	}{{0, MaxAge, 0}, {view.Unsaved, MaxAge, 1}, {0, MaxAge / 4, 1}} {
 		g := newRig(t)
 		v := viewOf(siteB, []string{"c0"})
 		for _, m := range v.Members {
 			m.DiskOK = true
 		}
-		v.Member("c0").Health = health
+		v.Member("c0").Health = c.health
 		g.SetView(g.now, v, nil)
-		if g.seeSplit(siteB); len(g.reminders) != want {
-			t.Errorf("with health %d the reminders are %v", health, g.reminders)
+		g.run(c.stays)
+		if g.seeSplit(siteB); len(g.reminders) != c.want {
+			t.Errorf("%+v: the reminders are %v", c, g.reminders)
 		}
 	}
 }

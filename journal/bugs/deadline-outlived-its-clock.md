@@ -38,3 +38,4 @@ The host's correction of a mesh clock that was a day ahead lowered missing keys'
 
 - A key that is due in the first seconds after the merge ends only when the walk reaches it. That looks at up to 100,000 keys a second.
 - A key still gains the time for which its island was off, up to the clock's error (`TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff`). No field would help. An island that was 60 minutes ahead and then off for 5 has the same disks as one that was off for 5 first, and 55 ahead. In the second, the key's time is right, and a lock must not end early.
+- I tried it all the same, by adding to the lead the time that the winning clock had measured and the dropped one had not. The open test then held, with 4m35s left of 5 minutes. The second history, now `TestADeadlineLosesNoTimeThatItsIslandWasOffBeforeIt`, also got 4m35s, of its 10 minutes. So a rule can only choose between late and early, and it stays late.

@@ -79,13 +79,16 @@ About 80 odd commands went to real processes. Then apps sent every take and put 
 
 ## A second look at an old copy, and at deleting
 
-Nothing here was built.
+Only the second was tried.
 
 | For the take that comes back with its folder | Why not |
 |---|---|
 | The holder syncs its limits, and keeps those of a standby that has restarted | After a power cut nothing would ever say that such a take had not run, so its units would stay shut. Each take would also need one more sync. |
 | A settlement ends the old log, and a later tail is discarded | If the host's folder was an old copy too, that tail is the only copy of saved writes. |
 | The ledger ignores the late take | Its ID would still answer that it ran. The total would hide a bed that has two guests. |
+
+In that trial a variable that all simulated nodes shared stood for the settlement's message. The open test's total went from -8 to 0. But the same rule discarded a take that had been answered as saved (`TestASavedTakeCountsWhenItsOnlyFolderIsPutBack`).
+In both scripts every running node has a folder that a power cut before the take would have left, so the stock must open. The returning folder then has the same take in both, and only the replaced folder of the host said whether it was saved. A total below zero is better than a lost write.
 
 A delete could be a take of all that is left, which is safe. But a cut-off site can still put units and take them, holders' limits are totals that outlast the ledger, and no stamp outranks a stock's base. Each needs a generation for the stock. The refusal now says why, and how to empty one.
 

@@ -37,6 +37,15 @@ The host wrote the winner again under its own record: a string to raise its vers
 
 A record must replace its own log's writes. So the copy remains if the archiving host's log wrote the winner, and an island that is still away has replaced it. That has an expected failure.
 
+Two ways to mend that were built later, and neither was kept. Each mended the expected failure, and passed the random histories.
+
+| Trial | Why not |
+|---|---|
+| Write no head if that would need a copy | A third island that still showed a member lost it with no change of version, which `WATCH` would miss. `TestAMemberThatAnotherIslandHasArchivedGoesWithANewVersion` now catches that. |
+| The join takes the value out of a copy whose original the other state has replaced | A counter stayed listed, since its copy does not name the write that it copies. A store also drops an original for the list of survivors, and by my reading could then lose a live value. A record would no longer decide its own content. |
+
+Archiving only while no node is away was weighed on paper. It would keep a lost collection in memory for as long as one cache is off, and a split in that moment would still give the conflict.
+
 ## What held
 
 | Check | Result |

@@ -73,12 +73,32 @@ func TestOpenADeadlineFromAClockThatIsAheadGainsItsIslandsTimeOff(t *testing.T) 
 		b.setByAClockThatIsAhead()
 		b.switchOff("b")
 		b.Run(5 * time.Minute)
-		b.Do("{do: heal}")
-		b.switchOn("b", 0)
-		b.Run(20 * time.Second)
-		left := b.lifeLeft("a-0", "login")
+		left := b.lifeOnceBReturns()
 		b.expectFailure(left > 5*time.Minute, "%v are left, of 5 minutes", left)
 	})
+}
+
+// Site b is off for five minutes before it sets the key, and is then 55 minutes ahead. At the merge, all clocks read as in the test above.
+func TestADeadlineLosesNoTimeThatItsIslandWasOffBeforeIt(t *testing.T) {
+	unjudged(t, twoPairs, idle(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.cutOffB()
+		b.switchOff("b")
+		b.Run(5 * time.Minute)
+		b.switchOn("b", 55*time.Minute)
+		b.save("b-1", lasting(plainSet("login", "0"), 10*time.Minute))
+		b.switchOff("b")
+		if left := b.lifeOnceBReturns(); left < 9*time.Minute {
+			b.t.Errorf("%v are left, of 10 minutes", left)
+		}
+	})
+}
+
+func (b bench) lifeOnceBReturns() time.Duration {
+	b.Do("{do: heal}")
+	b.switchOn("b", 0)
+	b.Run(20 * time.Second)
+	return b.lifeLeft("a-0", "login")
 }
 
 func TestADeadlineFromAnIslandsEarlierGuessKeepsItsLength(t *testing.T) {

@@ -121,6 +121,32 @@ func TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero(t *testing.T) {
 	})
 }
 
+// As above, but the take was saved, and the whole site starts on old copies. That looks like a power cut, so the stock opens again.
+func TestASavedTakeCountsWhenItsOnlyFolderIsPutBack(t *testing.T) {
+	t.Parallel()
+	unjudged(t, threeSites, idle(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.save("a-0", record.SupplyOp(stockKey, record.Delivery{Site: "a", Units: 10}))
+		b.Run(time.Second)
+		site, standby := b.machines[:3], b.Machine("a-1")
+		for _, m := range site {
+			m.oldDisk = m.Disk.Clone()
+		}
+		b.Do("{do: split, sides: [[a], [rest]]}")
+		b.expectTake("a-0", 8, record.Applied)
+		b.killAll(site...)
+		replaced := standby.Disk
+		b.doAndSettle("{do: heal}")
+		b.startAll(scenario.DiskOld, site...)
+		b.Run(15 * time.Second)
+		b.expectTake("c-1", 10, record.Applied)
+		b.Kill(standby, false)
+		standby.oldDisk = replaced
+		b.Start(standby, scenario.DiskOld)
+		b.awaitValues(string(stockKey), "-8")
+	})
+}
+
 func TestARetryGetsTheAnswerOfTheIslandInWhichItsTakeRan(t *testing.T) {
 	withStock(t, func(b bench) {
 		take := []record.Op{takeOp(5)}

@@ -82,3 +82,12 @@ func TestOpenAReplacedValueIsListedAfterItsOwnIslandHasArchivedARival(t *testing
 		t.Errorf(`the conflicts are %q: if they are "1", this bug is mended, so take it off the known issues`, got)
 	}
 }
+
+// Site a goes on showing its field, since b has replaced the string that beat it. Meanwhile c has archived the field.
+func TestAMemberThatAnotherIslandHasArchivedGoesWithANewVersion(t *testing.T) {
+	const story = "a HSET a 1; c SET 2; b HSET b 3; b meets c; b HSET b 4; c meets a; c tidies; a meets b"
+	before, after := play(story).store, play(story+"; a meets c").store
+	if was, is := contents(t, before), contents(t, after); len(was) != 2 || len(is) != 1 || after.State(mergedKey).Version() <= before.State(mergedKey).Version() {
+		t.Errorf("%v at %s became %v at %s", was, before.State(mergedKey).Version(), is, after.State(mergedKey).Version())
+	}
+}

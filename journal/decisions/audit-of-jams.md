@@ -61,6 +61,15 @@ The record shows an `ATOLL.GET` of that key on the third site 0.3 s after the he
 
 The rule is older than thin links, which only lengthen the moment. It is left open: dropping the value would take back a conflict that an app has been shown.
 
+Two changes were tried later.
+
+| Trial | Result |
+|---|---|
+| No read keeps a passing value | The open test held. But `TestALoserStaysUntilItIsResolvedOrAged` failed at its eighth history: a value that an app had listed left the list. |
+| A read that only counts keeps none | Kept. `ATOLL.GET` and `ATOLL.CONFLICTED` show no loser, so nothing is taken back. Needless conflicts went from 5 of 6 runs to 0 of 6 (`TestCountingConflictsInAMergeKeepsNoReplacedValue`). A count can now fall during a merge. |
+
+It stays open for `ATOLL.CONFLICTS`. The keeper cannot know that a successor is on its way, so it would have to refuse that command for the whole merge.
+
 ## After the last fixes
 
 A model that wrote none of the code read these runs of 708cc4f5. The audit shared 32 cores with the fixed cases.

@@ -131,7 +131,9 @@ func (s *Store) BeginInspection(key []byte, part Part) *Inspection {
 		i.members = new(memberConflicts)
 	}
 	i.Shares = i.State.UnitsBySite()
-	s.history.orphans.noteListed(i.State)
+	if !part.Count { // a count shows no value, so one that only passes by in a merge need not stay
+		s.history.orphans.noteListed(i.State)
+	}
 	i.Type = i.State.Type()
 	i.Version, i.Deadline = s.Floor().Version(i.State), i.State.Deadline()
 	i.Value, i.Exists = i.State.Value(nil)

@@ -60,3 +60,15 @@ Each side now sends up to 1,500 then (`lastCall`).
 **Cost.** I expected the burst to delay the usual case, in which the hubs meet over a thin dish. It did not: over 3 Mbit/s and 700 ms, the camp waited 4.2 to 4.35 s with and without it, in 16 runs each.
 
 **Still open,** for larger sides. With no sign to go by, every pair must be tried, and 200 a side need 40,000 packets. That is about ten seconds of such a dish, in the usual case that it lets them all through.
+
+## With no limit on that sweep
+
+That was tried later, in five simulated runs of each case, over 3 Mbit/s with 2% loss.
+
+| Nodes a side | Second hosts behind a firewall: with the limit, without | The camp's wait with no firewall: with the limit, without |
+|---|---|---|
+| 36 | 1, 1 | 4.3 to 5.15 s, 4.3 to 4.6 s |
+| 60 | 4, 0 | 4.6 to 5.65 s, 4.6 to 5.5 s |
+
+So it helps at 60, at no cost that I could see there. The failure at 36 stays, probably because the one probe that could pass is lost.
+It was not kept. Every real split sends the whole burst just before its election, and with 400 nodes the longest waits are already 4.6 to 4.9 s. That cost was not measured. A limit of several thousand is worth a trial at full size, though any limit only moves the size at which this begins.

@@ -87,7 +87,7 @@ Only the second was tried.
 | A settlement ends the old log, and a later tail is discarded | If the host's folder was an old copy too, that tail is the only copy of saved writes. |
 | The ledger ignores the late take | Its ID would still answer that it ran. The total would hide a bed that has two guests. |
 
-In that trial a variable that all simulated nodes shared stood for the settlement's message. The open test's total went from -8 to 0. But the same rule discarded a take that had been answered as saved (`TestASavedTakeCountsWhenItsOnlyFolderIsPutBack`).
+In that trial a variable that all simulated nodes shared stood for the settlement's message. The open test's total went from -8 to 0. But the same rule discarded a take that had been answered as saved (`TestOpenASavedTakeThatOldCopiesHadHiddenTakesAStockBelowZero`).
 In both scripts every running node has a folder that a power cut before the take would have left, so the stock must open. The returning folder then has the same take in both, and only the replaced folder of the host said whether it was saved. A total below zero is better than a lost write.
 
 A delete could be a take of all that is left, which is safe. But a cut-off site can still put units and take them, holders' limits are totals that outlast the ledger, and no stamp outranks a stock's base. Each needs a generation for the stock. The refusal now says why, and how to empty one.
@@ -96,7 +96,7 @@ A delete could be a take of all that is left, which is safe. But a cut-off site 
 
 - A stock cannot be deleted. That needs every holder's agreement, and a way for a later value to outrank it. Its ledger has a line for each share and origin, and never shrinks.
 - A settlement waits for every known node, caches too. One absent node keeps a restarted holder's older shares shut.
-- An old copy of a folder looks like the folder after a crash. If the newer one had the only copy of an uncertain take, and is put back later, the total can go below zero (`TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero`). The saved takes still never exceed the stock.
+- An old copy of a folder looks like the folder after a crash. If the newer one had the only copy of an uncertain take, and is put back later, the total can go below zero (`TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero`). Saved takes exceed the stock only if every folder that had one was replaced so.
 - Until the merge, both islands can take the units of a put that ran in both.
 - Shares are not evened out.
 - The drill and its checker use no stock.

@@ -122,7 +122,7 @@ func TestOpenAFolderThatAnOldCopyHadReplacedTakesAStockBelowZero(t *testing.T) {
 }
 
 // As above, but the take was saved, and the whole site starts on old copies. That looks like a power cut, so the stock opens again.
-func TestASavedTakeCountsWhenItsOnlyFolderIsPutBack(t *testing.T) {
+func TestOpenASavedTakeThatOldCopiesHadHiddenTakesAStockBelowZero(t *testing.T) {
 	t.Parallel()
 	unjudged(t, threeSites, idle(), func(b bench) {
 		b.Run(5 * time.Second)
@@ -134,6 +134,7 @@ func TestASavedTakeCountsWhenItsOnlyFolderIsPutBack(t *testing.T) {
 		}
 		b.Do("{do: split, sides: [[a], [rest]]}")
 		b.expectTake("a-0", 8, record.Applied)
+		saved := site[0].Node.Held()
 		b.killAll(site...)
 		replaced := standby.Disk
 		b.doAndSettle("{do: heal}")
@@ -143,7 +144,9 @@ func TestASavedTakeCountsWhenItsOnlyFolderIsPutBack(t *testing.T) {
 		b.Kill(standby, false)
 		standby.oldDisk = replaced
 		b.Start(standby, scenario.DiskOld)
-		b.awaitValues(string(stockKey), "-8")
+		b.await(10*time.Second, "the saved take is back", func(m *Machine) bool { return m.Node.Held().Covers(saved) })
+		total := b.Machine("a-0").Node.Store().State(stockKey).Ledger().Total()
+		b.expectFailure(total < 0, "the total is %d", total)
 	})
 }
 

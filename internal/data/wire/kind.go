@@ -84,4 +84,6 @@ const (
 	KindLateness
 	KindGrant // package credit
 	KindFull
+
+	KindEarlyAsk // package fresh
 )

@@ -57,6 +57,14 @@ func (f *Feed) Resume(now time.Duration, inView func(peer string) bool) (parent 
 	return ""
 }
 
+// Awaited is the source from which the feed has resumed, until that is back in the view. Otherwise it is "".
+func (f *Feed) Awaited() string {
+	if f.resumption.stranger {
+		return f.resumption.peer
+	}
+	return ""
+}
+
 // onSubscribe starts a child's feed, with the recent batches that it has missed if they are few enough.
 func (f *Feed) onSubscribe(now time.Duration, peer string, missed frontier.Frontier) {
 	e := f.addEdge(now, peer)

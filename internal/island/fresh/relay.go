@@ -37,6 +37,7 @@ type Links interface {
 type Relay struct {
 	links  Links
 	parent string
+	likely string // see Expect
 	askAt  time.Duration
 	askers []asker
 	latest Proof
@@ -51,6 +52,7 @@ type asker struct {
 	at      time.Duration
 	below   unheard       // as it has told
 	vouched time.Duration // see silence
+	early   bool          // it has told only its clock
 }
 
 // NewRelay returns a Relay with no parent.
@@ -69,6 +71,24 @@ func (y *Relay) Step(now time.Duration, parent string) {
 		}
 		y.links.Send(parent, link.Control, y.below(now, y.childrenSilent(now)).append(wire.AppendInt([]byte{wire.KindAsk}, int64(now)), now))
 	}
+}
+
+// Expect asks a peer that is about to become the parent, so that its proofs are already on a long path by then.
+// Those that come sooner are dropped. peer may be "".
+func (y *Relay) Expect(now time.Duration, peer string) {
+	if peer != y.likely && peer != "" {
+		y.links.Send(peer, link.Control, wire.AppendInt([]byte{wire.KindEarlyAsk}, int64(now)))
+	}
+	y.likely = peer
+}
+
+// OnEarlyAsk handles the clock reading of a peer that is no child yet, and so speaks for no other node.
+func (y *Relay) OnEarlyAsk(now time.Duration, peer string, r *wire.Reader) error {
+	a := asker{peer: peer, ahead: time.Duration(r.Int()) - now, at: now, below: allHeard, early: true}
+	if r.Done() == nil && !slices.ContainsFunc(y.askers, func(a asker) bool { return a.peer == peer }) {
+		y.askers = append(y.askers, a)
+	}
+	return r.Err()
 }
 
 // LinkDown forgets a peer: after a restart its clock reads differently.

@@ -66,6 +66,9 @@ func (h *hop) receive(from string, msg []byte) error {
 	if msg[0] == wire.KindAsk {
 		return h.OnAsk(h.clock(), from, r)
 	}
+	if msg[0] == wire.KindEarlyAsk {
+		return h.OnEarlyAsk(h.clock(), from, r)
+	}
 	p, news, err := h.OnProof(h.clock(), from, r)
 	if news {
 		h.got = append(h.got, p)
@@ -103,6 +106,32 @@ func TestAProofArrivesOnceAndNeverLaterThanItWasMade(t *testing.T) {
 	}
 	if got.AsOf = sent.AsOf; !reflect.DeepEqual(got, sent) {
 		t.Errorf("%+v came as %+v", sent, got)
+	}
+}
+
+func TestAnExpectedParentsProofsAreOnTheirWayButCountOnlyOnceItIsTheParent(t *testing.T) {
+	c, host, _, leaf := newChain(t)
+	leaf.parent = ""
+	leaf.Expect(leaf.clock(), "host")
+	c.run(hopTime)
+	host.Spread(host.clock(), Proof{Epoch: 7, Serial: 1, AsOf: host.clock()})
+	c.run(hopTime)
+
+	made := leaf.clock()
+	host.Spread(host.clock(), Proof{Epoch: 7, Serial: 2, AsOf: host.clock()})
+	leaf.parent = "host"
+	leaf.Step(leaf.clock(), leaf.parent)
+	if c.run(hopTime); len(leaf.got) != 1 || leaf.got[0].Serial != 2 || leaf.got[0].AsOf > made {
+		t.Errorf("the leaf got %+v", leaf.got)
+	}
+}
+
+func TestAnEarlyAskSaysNothingOfSilence(t *testing.T) {
+	c, host, _, leaf := newChain(t)
+	leaf.Expect(leaf.clock(), "host")
+	c.run(hopTime)
+	if got, want := host.firstWord(host.clock(), "leaf"), host.firstWord(host.clock(), "unheard"); got != want {
+		t.Errorf("it vouches until %v, and not %v", got, want)
 	}
 }
 

@@ -174,7 +174,7 @@ func (y *Relay) setChildren(now time.Duration, children ...child) {
 
 // firstWord is vouched for a new child. The nodes that were silent may now be below it, so they stay so until it has asked.
 func (y *Relay) firstWord(now time.Duration, peer string) time.Duration {
-	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer }); i >= 0 && peer != y.parent {
+	if i := slices.IndexFunc(y.askers, func(a asker) bool { return a.peer == peer && !a.early }); i >= 0 && peer != y.parent {
 		return y.askers[i].vouched
 	}
 	return min(now+wordLasts, y.all.hostFrom())

@@ -134,6 +134,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.roll.OnCall(peer, r)
 	case wire.KindAsk:
 		return n.relay.OnAsk(now, peer, r)
+	case wire.KindEarlyAsk:
+		return n.relay.OnEarlyAsk(now, peer, r)
 	case wire.KindSaved:
 		return n.onSaved(now, peer, msg)
 	case wire.KindBequest:

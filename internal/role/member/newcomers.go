@@ -47,7 +47,7 @@ func (n *Node) admits(peer string) bool {
 
 // delay reports whether msg must wait, and keeps the peer's latest of its kind.
 func (n *Node) delay(peer string, msg []byte) bool {
-	if msg[0] != wire.KindAsk && msg[0] != wire.KindConfirmed {
+	if msg[0] != wire.KindAsk && msg[0] != wire.KindEarlyAsk && msg[0] != wire.KindConfirmed {
 		return false
 	}
 	c := &n.newcomers

@@ -44,6 +44,7 @@ func (n *Node) Step(now time.Duration) (next time.Duration) {
 	n.stepFeed(now)
 	n.stepScout(now)
 	n.relay.Step(now, n.route.parent)
+	n.relay.Expect(now, n.feed.Awaited())
 
 	n.saveMeta(now)
 	n.stepUsers(now)

@@ -86,4 +86,6 @@ const (
 	KindFull
 
 	KindEarlyAsk // package fresh
+
+	KindEarlyBatch // package feed
 )

@@ -86,6 +86,4 @@ const (
 	KindFull
 
 	KindEarlyAsk // package fresh
-
-	KindEarlyBatch // package feed
 )

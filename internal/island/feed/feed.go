@@ -69,7 +69,6 @@ type Feed struct {
 
 	source     source // see resume.go
 	resumption resumption
-	lost       map[string]lostChild
 
 	checkAt     time.Duration
 	owed, stuck frontier.Frontier // see noteOwed
@@ -97,12 +96,11 @@ type edge struct {
 	rate     uint64            // its Rate
 
 	toldNarrowAt time.Duration // see tellNarrow
-	reachedAt    time.Duration // its link's, at the last check
 }
 
 // New returns a Feed with no neighbours.
 func New(cfg Config) *Feed {
-	return &Feed{Config: cfg, lost: map[string]lostChild{}, recent: recent{answers: map[uint64]*answers{}}}
+	return &Feed{Config: cfg, recent: recent{answers: map[uint64]*answers{}}}
 }
 
 func (f *Feed) edge(peer string) *edge {
@@ -206,13 +204,7 @@ func (f *Feed) LinkDown(peer string) {
 	if f.resumption.peer == peer {
 		f.resumption = resumption{}
 	}
-	if f.source.peer == peer {
-		f.source.lost, f.source.early = true, nil
-	}
-	delete(f.lost, peer)
-	if e := f.edge(peer); e != nil && e.child && !e.paused {
-		f.lost[peer] = lostChild{reachedAt: e.reachedAt}
-	}
+	f.source.lost = f.source.lost || f.source.peer == peer
 	f.edges = slices.DeleteFunc(f.edges, func(e *edge) bool { return e.peer == peer })
 }
 

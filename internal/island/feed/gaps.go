@@ -48,9 +48,6 @@ func (f *Feed) Step(now time.Duration, incoming, foreign frontier.Frontier) (gap
 	for _, e := range f.edges {
 		f.Links.SetPaused(e.peer, e.paused && !f.reach.lost) // or the fault may lie further up
 		f.tellNarrow(now, e)
-		if info, linked := f.Links.Peer(e.peer); linked {
-			e.reachedAt = info.ReachedAt
-		}
 		f.offer(now, e, offers.Union(f.passable(e)))
 		expected = expected.Union(e.asked)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
-	"atoll/internal/data/wire"
 	"atoll/internal/mesh/link"
 )
 
@@ -18,17 +17,10 @@ const longPath = 150 * time.Millisecond
 
 // A source is the parent that brought the last live batch.
 type source struct {
-	peer  string
-	last  frontier.Range
-	at    time.Duration
-	lost  bool     // its link has dropped since
-	early [][]byte // what a new link has brought before Resume has looked at it
-}
-
-// A lostChild had the live feed until its link dropped.
-type lostChild struct {
-	reachedAt time.Duration
-	sent      frontier.Frontier // on its new link, before it has subscribed
+	peer string
+	last frontier.Range
+	at   time.Duration
+	lost bool // its link has dropped since
 }
 
 // A resumption holds on to a source until the tree has settled.
@@ -48,8 +40,7 @@ func (f *Feed) Resume(now time.Duration, inView func(peer string) bool) (parent 
 	s, r := &f.source, &f.resumption
 	if s.lost && now-s.at < recentAge && !r.stranger {
 		if info, linked := f.Links.Peer(s.peer); linked && info.MinRTT >= longPath {
-			*r = resumption{peer: s.peer, until: now + 2*info.MinRTT + settleTime, stranger: true, parked: s.early}
-			s.lost, s.early = false, nil
+			s.lost, *r = false, resumption{peer: s.peer, until: now + 2*info.MinRTT + settleTime, stranger: true}
 			f.subscribe(now, s.peer, frontier.Of(frontier.Range{Origin: s.last.Origin, First: s.last.Last + 1, Last: math.MaxInt64}))
 		}
 	}
@@ -74,41 +65,9 @@ func (f *Feed) Awaited() string {
 	return ""
 }
 
-// LinkUp sends a lost child the first of what it has likely missed: about as much as the link carries until the child can say.
-func (f *Feed) LinkUp(now time.Duration, peer string) {
-	c, lost := f.lost[peer]
-	info, _ := f.Links.Peer(peer)
-	if delete(f.lost, peer); !lost || now-c.reachedAt >= recentAge || info.MinRTT < longPath {
-		return
-	}
-	bytes := 0
-	for _, b := range f.recent.batches {
-		if b.at >= c.reachedAt && b.at < c.reachedAt+info.MinRTT*3/2 && bytes+len(b.data) <= resendBytes {
-			f.Links.Send(peer, link.Feed, append([]byte{wire.KindEarlyBatch}, pack(b.data)...))
-			c.sent, bytes = c.sent.Add(b.span), bytes+len(b.data)
-		}
-	}
-	f.lost[peer] = c
-}
-
-// OnEarlyBatch takes a batch that LinkUp has sent, unless this node has moved on.
-func (f *Feed) OnEarlyBatch(now time.Duration, peer string, msg []byte) error {
-	switch s := &f.source; {
-	case len(msg) == 0 || !isBatch(msg):
-		return wire.ErrMalformed
-	case f.resumption.peer == peer:
-		return f.Message(now, peer, msg)
-	case s.lost && s.peer == peer:
-		s.early = append(s.early, msg)
-	}
-	return nil
-}
-
 // onSubscribe starts a child's feed, with the recent batches that it has missed if they are few enough.
 func (f *Feed) onSubscribe(now time.Duration, peer string, missed frontier.Frontier) {
 	e := f.addEdge(now, peer)
-	missed = missed.Minus(f.lost[peer].sent)
-	delete(f.lost, peer)
 	if e.child = true; len(missed) == 0 || f.recent.size(missed) > resendBytes {
 		return
 	}

@@ -19,7 +19,6 @@ func (n handler) LinkUp(now time.Duration, peer string) {
 	n.levels.LinkUp(peer)
 	n.explainSilence(now, peer)
 	n.mesh.LinkUp(now, peer)
-	n.feed.LinkUp(now, peer)
 	n.route.linksChanged = true
 }
 
@@ -137,8 +136,6 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.relay.OnAsk(now, peer, r)
 	case wire.KindEarlyAsk:
 		return n.relay.OnEarlyAsk(now, peer, r)
-	case wire.KindEarlyBatch:
-		return n.feed.OnEarlyBatch(now, peer, msg[1:])
 	case wire.KindSaved:
 		return n.onSaved(now, peer, msg)
 	case wire.KindBequest:

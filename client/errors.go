@@ -111,6 +111,13 @@ func passing(err error) bool {
 		errors.Is(err, ErrUnreachable) || errors.Is(err, ErrUncertain))
 }
 
+// awaitsMerge reports a read that is refused only until a merge has ended.
+func awaitsMerge(err error) bool {
+	return errors.Is(err, ErrStale) && slices.ContainsFunc([]string{phrase.OnItsWay, phrase.OutOfStep, phrase.FillingGap}, func(reason string) bool {
+		return strings.Contains(err.Error(), reason)
+	})
+}
+
 // A BulkError has the error of each key that [Client.SetMany] could not save.
 type BulkError map[string]error
 

@@ -68,12 +68,12 @@ func (c *Client) nextEntries(ctx context.Context, key, after string, options ...
 const followPage = 500
 
 // Follow yields what [Client.NextEntries] would, and waits for more, until ctx ends or a read fails. That error comes last.
-// To go on later, on any node, give it the last ID.
+// It waits out a merge, however long. To go on later, on any node, give it the last ID.
 func (c *Client) Follow(ctx context.Context, key, after string) iter.Seq2[StreamEntry, error] {
 	return func(yield func(StreamEntry, error) bool) {
 		for {
 			entries, err := c.nextEntries(ctx, key, after, "COUNT", followPage, "BLOCK", 1+c.opts.ReplyTimeout.Milliseconds()/4)
-			if err != nil {
+			if err != nil && (!awaitsMerge(err) || c.stopped(ctx) != nil) {
 				yield(StreamEntry{}, err)
 				return
 			}

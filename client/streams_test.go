@@ -1,11 +1,15 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"net"
 	"testing"
+	"time"
 
 	"atoll/client"
+	"atoll/internal/role/cache"
 	"atoll/test/drill/meshtest"
 )
 
@@ -37,6 +41,45 @@ func TestFollowGetsEachEntryAndEndsWithItsContext(t *testing.T) {
 		}
 		if rest, err := c.Entries(t.Context(), key, got[0].ID, 1); err != nil || len(rest) != 1 || rest[0].ID != got[1].ID {
 			t.Errorf("the page after the first entry is %v, %v", rest, err)
+		}
+	})
+}
+
+// A refusingConn turns each reply that found no entries into a refusal.
+type refusingConn struct {
+	net.Conn
+	reason string
+}
+
+func (c refusingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:len(p)/2])
+	reply := p[:n]
+	for _, null := range []string{"*-1\r\n", "_\r\n"} {
+		if rest, found := bytes.CutPrefix(reply, []byte(null)); found {
+			reply = append([]byte("-STALE "+c.reason+"\r\n"), rest...)
+		}
+	}
+	return copy(p, reply), err
+}
+
+func TestFollowWaitsOutAMergeButNotANodeThatIsCutOff(t *testing.T) {
+	meshtest.OnEachRole(t, func(t *testing.T, _, addr string) {
+		for reason, waits := range map[string]bool{cache.OnItsWay: true, "this node is alone": false} {
+			c := open(t, client.Options{Addrs: []string{addr}, RetryFor: 500 * time.Millisecond, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+				return refusingConn{conn, reason}, err
+			}})
+			patience := meshtest.Patience
+			if waits {
+				patience = 2 * time.Second
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			for _, err := range c.Follow(ctx, meshtest.Prefix(t), "") {
+				if errors.Is(err, context.DeadlineExceeded) != waits {
+					t.Errorf("with %q, it ended in %v", reason, err)
+				}
+			}
 		}
 	})
 }

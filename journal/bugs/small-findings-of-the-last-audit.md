@@ -4,7 +4,7 @@ They come from [the audit](../decisions/audit-of-users-streams-and-carrying.md) 
 
 ## Mended
 
-- **A blocked `XREAD` gave nil when a merge had refused its last try.** Nil says that there are no entries. It now gives that refusal, and the exception for merges is gone. It still waits through a merge for as long as its time lasts. `TestABlockedReaderWaitsOutAGapButNotAStaleNode` expected the nil, and now checks both endings.
+- **A blocked `XREAD` gave nil when a merge had refused its last try.** Nil says that there are no entries. It now gives that refusal, and the exception for merges is gone. It still waits through a merge for as long as its time lasts. `TestABlockedReaderWaitsOutAGapButNotAStaleNode` expected the nil, and now checks both endings. That change made the Go client's `Follow` end once a merge had refused its stream for longer than `RetryFor`. Behind 1 Mbit/s, 2 of 10 followers with 5 s ended so, and none of 10 with 15 s. `Follow` now asks again after a merge's refusals. Going on after every `STALE` would hide a node that is cut off.
 - **`addAhead` searched a page of changes as if it were sorted.** A search can miss a key there, but never find a false one. So a watcher could hear of a change twice, and nothing was left out. Scans were right, since their pages are sorted (`TestAPageOfChangesGainsOnlyTheKeysThatItLacks`).
 - **An HTTP request waited for the users before its own time began.** Behind a round trip of 1.2 s, a starting node refused after 4.4 s. The wait now counts against the command's time, which gives 2.4 s (`TestTheWaitForTheUsersIsPartOfARequestsTime`). Dropping the wait would serve the status to a revoked user. A deadline in the HTTP layer would turn clean refusals into `UNCERTAIN`.
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/phrase"
 	"atoll/internal/role/cache"
 )
 
@@ -20,7 +21,7 @@ func (c *conn) refuseOrHold(k *call, code string) bool {
 	patience, reason := c.server.hold, "this node has no recent proof that its data is fresh"
 	atomic := k.is(read) && k.atomic()
 	if atomic && c.server.backend.Fresh(c.now) {
-		reason = "this node is filling a gap in its data, so it can only read one key at a time"
+		reason = "this node is " + phrase.FillingGap + " in its data, so it can only read one key at a time"
 	}
 	if !c.holdsToken() {
 		patience, reason = min(patience, tokenWait), "this session has seen more than this node holds"

@@ -10,6 +10,13 @@ const (
 	TooManyIDs = "too many IDs"
 )
 
+// After STALE. The node is in touch with its island, and will serve the read once a merge has ended.
+const (
+	OnItsWay   = "still on its way" // also after TRYAGAIN
+	OutOfStep  = "may lack an earlier one"
+	FillingGap = "filling a gap"
+)
+
 // After ERR. Those that Redis has are in its words.
 const (
 	NoSnapshot     = "no such snapshot"

@@ -67,7 +67,7 @@ const (
 	Oversized = phrase.TooMuchOldData + ": the limit for one command is 16 MiB, 2 MiB of values that it edits or displaces, 10,000 members (1 MiB) that it removes or copies, 100,000 that it looks at, and 512 KiB in its reply (64 KiB under an ID)"
 	NoKeeper  = phrase.NoKeeper + " is in reach, and this key was not written since"
 	TooLate   = "the write reached the host too late, and might have replaced a later one"
-	OnItsWay  = "the key is still on its way from the other side of a merge"
+	OnItsWay  = "the key is " + phrase.OnItsWay + " from the other side of a merge"
 	Ungranted = "the holder of a share of this stock has yet to agree"
 	Busy      = "the host has too many long scripts or queries to run"
 	// Overran is final.

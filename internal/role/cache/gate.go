@@ -5,13 +5,14 @@ import (
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/phrase"
 	"atoll/internal/island/order"
 )
 
 // Refusals by a copy that is fresh in its other keys.
 const (
 	OnItsWay  = order.OnItsWay
-	OutOfStep = "this node has a write to one of these keys, and may lack an earlier one to another: read them one at a time"
+	OutOfStep = "this node has a write to one of these keys, and " + phrase.OutOfStep + " to another: read them one at a time"
 )
 
 // readThroughGate answers a read from a fresh copy, or reports that it must wait.

@@ -431,5 +431,6 @@ By the name of the file.
 - [A watch went back, and an ID ran twice, in a merge behind a thin link](bugs/word-of-a-write-took-a-watch-back.md)
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
+- [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
 - [Second reading before the release](decisions/second-reading-before-the-release.md): which changed tests are as strict, and what was not tested.

@@ -112,8 +112,29 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(4) {
 		first, _, _ := Chaos(seed, nil)
 		second, _, _ := Chaos(seed, nil)
-		if first.Trace() != second.Trace() || first.Now() != second.Now() {
-			t.Errorf("seed %d: traces %x at %v and %x at %v", seed, first.Trace(), first.Now(), second.Trace(), second.Now())
+		expectOneTrace(t, seed, first, second)
+	}
+}
+
+func TestAStormWithCarriedFilesReplaysExactly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow")
+	}
+	t.Parallel()
+	for n := range scriptSeeds() {
+		var runs [2]*World
+		var both sync.WaitGroup // as in a sweep
+		for i := range runs {
+			both.Go(func() { runs[i], _, _ = chaos(*firstSeed+n, nil, carrying(new(atomic.Int64)), withCollections) })
 		}
+		both.Wait()
+		expectOneTrace(t, *firstSeed+n, runs[0], runs[1])
+	}
+}
+
+func expectOneTrace(t *testing.T, seed uint64, first, second *World) {
+	t.Helper()
+	if first.Trace() != second.Trace() || first.Now() != second.Now() {
+		t.Errorf("seed %d: traces %x at %v and %x at %v", seed, first.Trace(), first.Now(), second.Trace(), second.Now())
 	}
 }

@@ -18,8 +18,9 @@ func (b *Barrier) Carry(records frontier.Frontier) bool {
 
 // expectCarried takes such records for those of a merge that a split has cut short: exempt, and waived until
 // a member has them. A node that has just started takes no such word, since its last run may have shown them.
+// Nor does one that has just woken, whose own side may have saved them meanwhile.
 func (b *Barrier) expectCarried(now time.Duration, records frontier.Frontier) {
-	if len(records) == 0 || !b.vouched {
+	if len(records) == 0 || !b.vouched || b.doubts.blindFrom != never {
 		return
 	}
 	if news := records.Minus(b.named).Minus(b.opening.Own()); len(news) > 0 {

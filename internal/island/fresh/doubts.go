@@ -40,9 +40,11 @@ type Rival struct {
 }
 
 // lift reports whether there is no doubt left at a proof. A node that does not know its island yet takes the word of a host that does.
-// But it may have been with the absent nodes a moment ago, so it times a split for itself.
+// But it may have been with the absent nodes a moment ago, so it times a split for itself. After a start, one absent
+// node is enough: the two may have been an island, whose writes an old or empty disk no longer has.
 func (d *doubts) lift(now time.Duration, s *absences, p Proof) bool {
-	if p.Sure && p.AsOf > d.blindFrom && (!p.Split || now >= d.blindFrom+splitAfter) {
+	split := p.Split || s.view.Absent > 0 && now < s.startedAt+splitAfter
+	if p.Sure && p.AsOf > d.blindFrom && (!split || now >= d.blindFrom+splitAfter) {
 		d.blindFrom = never
 	}
 	return d.blindFrom == never && !d.lostOnWaking(now, s) && !d.ofRivals(now, s)

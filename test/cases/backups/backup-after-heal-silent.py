@@ -8,7 +8,8 @@ import os
 import subprocess
 import time
 
-from lib.reports import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run_threaded
 
 NODES = {"a": ["hq", 16], "b": ["hq", 15], "c": ["north", 8], "d": ["north", 7]}
 
@@ -31,12 +32,12 @@ def test(mesh, control):
         if done.returncode == 0 and "warning" not in done.stderr:
             break
     else:
-        raise SetupFailed("no backup without a warning: " + done.stderr)
+        raise SetupError("no backup without a warning: " + done.stderr)
     holds = subprocess.run([mesh.binary, "restore", path, "--dry-run"], capture_output=True, text=True).stdout.strip()
     time.sleep(5)
     if mesh.must("b", "DBSIZE") != 5001:
-        raise SetupFailed("the mesh does not have the 5001 keys")
+        raise SetupError("the mesh does not have the 5001 keys")
     return "5001 keys" not in holds, "5001 keys were saved over 6 s before; the backup exits with 0 and says only %r" % done.stderr.strip()
 
 
-run(NODES, test)
+run_threaded(NODES, test)

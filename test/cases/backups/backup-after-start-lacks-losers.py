@@ -10,13 +10,15 @@ import os
 import re
 import time
 
-from lib.admin import Conn, Node, Refusal, SetupError, World, judge, settle, split
+from lib.byhand import Node, World, judge, settle, split
+from lib.case import SetupError
+from lib.resp import Conn, Refusal
 
 KEYS = [f"k{i}" for i in range(4000)]
 
 
 def many(node: Node, commands: list[tuple[str, ...]]) -> list[object]:
-    conn, replies = Conn(node.resp), []
+    conn, replies = Conn(node.resp, 15), []
     for i in range(0, len(commands), 200):
         part = commands[i : i + 200]
         conn.send(*part)

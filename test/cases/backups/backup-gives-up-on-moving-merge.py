@@ -9,12 +9,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import json
 import subprocess
 
-from lib.record import CONTROL, Mesh, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
     sites = [site("a", 64, 32), site("b", 8, 8), site("c", 8, 8), site("d", 8, 8)]
-    with Mesh(sites, [radio("ab", mbit=0.8), radio("ac", mbit=20), radio("ad", mbit=20)]) as mesh:
+    with Sites(sites, [radio("ab", mbit=0.8), radio("ac", mbit=20), radio("ad", mbit=20)]) as mesh:
         mesh.fault("split", sides=[["b"], ["rest"]] if CONTROL else [["a"], ["b"], ["c"], ["d"]])
         sleep(4)
         mesh.bulk("a-0", 6000)
@@ -27,7 +28,7 @@ def test() -> tuple[bool, str]:
             while backup.poll() is None:
                 if now() - began > 105:
                     backup.kill()
-                    raise Setup("the merge is too slow")
+                    raise SetupError("the merge is too slow")
                 done += [m["chunks_done"] for m in json.loads(mesh.client("b-0")("ATOLL.MESH"))["merges"] if m["node"] == "b-0"]
                 sleep(5)
             said = backup.communicate()[1].strip()
@@ -35,4 +36,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

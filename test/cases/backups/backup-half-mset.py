@@ -5,11 +5,10 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control saves the MSET before 
 """
 
 import os
-import signal
 import subprocess
-import sys
 
-from lib.ops import ENV, SetupError, World
+from lib.byhand import judge
+from lib.case import ENV, SetupError
 
 
 def main(world, control):
@@ -31,13 +30,4 @@ def main(world, control):
     return free != used, "the two keys were always equal, and the backup has %s and %s" % (free, used)
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -7,10 +7,11 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control settles the conflicts 
 import os
 import signal
 import subprocess
-import sys
 import time
 
-from lib.ops import ENV, Conn, SetupError, World
+from lib.byhand import judge, settle
+from lib.case import ENV, SetupError
+from lib.resp import Conn
 
 
 def main(world, control):
@@ -28,7 +29,7 @@ def main(world, control):
     a.stop(), b.stop(), c.start(), d.start()
     c.ask("SET", "beds:1", "38"), c.ask("DEL", "beds:2")
     a.start(), b.start()
-    world.settle(nodes)
+    settle(nodes)
     time.sleep(3)
 
     def state(node, key):
@@ -74,13 +75,4 @@ def main(world, control):
     return bool(bad), "saved values that the mesh had throughout, and the backup has neither as value nor as conflict: %s" % (bad or "none")
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -11,20 +11,21 @@ import re
 import subprocess
 from contextlib import suppress
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 MSETS, KEYS = 25, 41  # so that a count shows a part of one
 A, CACHE = [f"a-{i}" for i in range(5)], "a-4"
 
 
-def has_met(mesh: Mesh) -> bool:
+def has_met(mesh: Sites) -> bool:
     with suppress(OSError, ValueError):
         return bool(json.loads(mesh.client(CACHE)("ATOLL.MESH"))["members"] == len(mesh.nodes))
     return False
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 24, 2, 1), site("b", 16, 8)], [radio("ab", rtt=300, mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32, 24, 2, 1), site("b", 16, 8)], [radio("ab", rtt=300, mbit=4)]) as mesh:
         until("cache", lambda: mesh.status(CACHE)["role"] == "cache")
         mesh.split("b")
         mesh.agree("b-0", "b-1")
@@ -48,4 +49,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,11 +9,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import json
 import subprocess
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=1)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=1)]) as mesh:
         mesh.client("a-0").insist("SET", "beds", "12")
         mesh.split("b")
         sleep(4)
@@ -36,4 +37,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -6,11 +6,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control puts the same text aft
 
 import csv
 import os
-import signal
-import subprocess
-import sys
 
-from lib.ops import SetupError, World
+from lib.byhand import judge
+from lib.case import SetupError
 
 
 def main(world, control):
@@ -27,13 +25,4 @@ def main(world, control):
     return bool(live), "cells that start as a formula, by separator: %s" % (live or "none")
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -8,7 +8,8 @@ import csv
 import os
 import subprocess
 
-from lib.admin import ENV, SetupError, World, judge
+from lib.byhand import World, judge
+from lib.case import ENV, SetupError
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:

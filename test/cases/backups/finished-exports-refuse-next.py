@@ -8,7 +8,7 @@ Usage: FILE ATOLL [--control].
 
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.admin import World, judge
+from lib.byhand import World, judge
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:

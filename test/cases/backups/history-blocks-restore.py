@@ -8,12 +8,14 @@ a history of 18 MiB, which is on disk. All disks are lost, and the backup is res
 import os
 import time
 
-from lib.admin import Conn, Refusal, SetupError, World, judge, settle
+from lib.byhand import World, judge, settle
+from lib.case import SetupError
+from lib.resp import Conn, Refusal
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
     a, *_ = nodes = world.mesh("abc", "--max-store-mib", "28")
-    app = Conn(a.resp)
+    app = Conn(a.resp, 15)
     # ATOLL.REPLACE is what restore --overwrite sends. It makes conflicts sooner than splits would.
     replace = "SET" if control else "ATOLL.REPLACE"
     for command, keys in [("SET", 1000)] + [(replace, 400), ("SET", 1000), ("SET", 1000), ("SET", 1000), ("SET", 1000)] * 3:
@@ -27,7 +29,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     for node in nodes:
         node.stop()
         node.wipe()
-    world.run(world.binary, "recover", "--dir", a.dir, "--id", a.name)
+    world.run("recover", "--dir", a.dir, "--id", a.name)
     for node in nodes:
         node.start()
     settle(nodes)

@@ -6,11 +6,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control gives the same rows in
 
 import json
 import os
-import signal
-import subprocess
-import sys
 
-from lib.ops import SetupError, World
+from lib.byhand import judge
 
 
 def main(world, control):
@@ -40,13 +37,4 @@ def main(world, control):
     return misread > 0, "%d of %d files were saved with wrong keys or values" % (misread, len(files))
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

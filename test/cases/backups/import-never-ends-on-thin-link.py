@@ -7,15 +7,15 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control gives --rate 300.
 import os
 import time
 
-from lib import reports
+from lib import relayed
 from lib.lanes import Measured, thin
 
 NODES = {"a": ["hq", 16], "b": ["hq", 15], "c": ["north", 8], "d": ["north", 7]}
 KEYS, MBIT = 6000, 0.5
 
 
-plain_bound = reports.bound
-reports.bound = lambda kind: Measured(fileno=plain_bound(kind).detach())
+plain_bound = relayed.bound
+relayed.bound = lambda kind: Measured(fileno=plain_bound(kind).detach())
 
 
 def test(mesh, control):
@@ -35,4 +35,4 @@ def test(mesh, control):
     return done.returncode != 0, "the last of up to three runs exits with %d; the host has %d keys of %d" % (done.returncode, mesh.must("a", "DBSIZE"), KEYS)
 
 
-reports.run(NODES, test)
+relayed.run_threaded(NODES, test)

@@ -5,12 +5,10 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control lets only one island w
 """
 
 import os
-import signal
-import subprocess
-import sys
 import time
 
-from lib.ops import SetupError, World
+from lib.byhand import judge, settle
+from lib.case import SetupError
 
 KEYS, VALUE_BYTES = 500, 5000
 
@@ -34,7 +32,7 @@ def main(world, control):
     for key in keys if not control else ["other"]:
         c.ask("SET", key, os.urandom(VALUE_BYTES // 2).hex())
     a.start(), b.start()
-    world.settle(nodes)
+    settle(nodes)
     time.sleep(6)
     if not control and len(a.ask("ATOLL.CONFLICTS", keys[-1])) != 1:
         raise SetupError("the merge left no conflict")
@@ -49,13 +47,4 @@ def main(world, control):
     return bool(failed or left), "%d of 3 commands failed in a whole mesh at rest, and %d of %d keys were not written" % (len(failed), left, KEYS)
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

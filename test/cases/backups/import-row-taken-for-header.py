@@ -10,8 +10,8 @@ import json
 import sys
 from pathlib import Path
 
-from lib.ops import SetupError, World
-from lib.record import CONTROL, Setup, run
+from lib.byhand import World
+from lib.case import CONTROL, conclude
 
 EXPORT = "\ufeffkey,value,atoll_escape\n"
 
@@ -24,11 +24,8 @@ def test():
         "an export and a sheet with an empty column": (f"{EXPORT}north,12,\nvalue,key{extra}\n13,south{extra}\n", dict(north="12", south="13")),
         "two files with titles": (f"Ward report,May\nkey,value\nnorth,12\n{title}key,value\nsouth,13\n", dict(north="12", south="13")),
     }
-    with World(sys.argv[1]) as world:
-        try:
-            a, _ = world.mesh("ab")
-        except SetupError as error:
-            raise Setup(error)
+    with World(sys.argv[1], http=True) as world:
+        a, _ = world.mesh("ab")
         wrong = 0
         for i, (name, (text, want)) in enumerate(files.items()):
             Path(world.dir, "in.csv").write_text(text, "utf-8")
@@ -41,4 +38,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -6,7 +6,7 @@ Usage: FILE ATOLL [--control]. The control imports sound files.
 
 import os
 
-from lib.admin import World, judge
+from lib.byhand import World, judge
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:

@@ -8,7 +8,8 @@ Usage: FILE ATOLL [--control]. In the control those have 1,200 each.
 import os
 import time
 
-from lib.stress import Mesh, SetUp, main
+from lib.case import SetupError, run
+from lib.stress import Mesh
 
 
 def microseconds_each(binary: str, keys: int, length: int) -> float:
@@ -22,7 +23,7 @@ def microseconds_each(binary: str, keys: int, length: int) -> float:
         start = time.monotonic()
         done = mesh.run("backup", os.path.join(mesh.dir, "backup"), "--resp", f"127.0.0.1:{node.resp}", timeout=60)
         if done.returncode or int(done.stderr.split()[-2]) < keys * length * 0.9:
-            raise SetUp(done.stderr)
+            raise SetupError(done.stderr)
         return (time.monotonic() - start) * 1e6 / (keys * length)
 
 
@@ -31,4 +32,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
     return long > 3 * short, f"a backup took {short:.0f} µs for each conflict with short histories, and {long:.0f} µs with longer ones"
 
 
-main(test)
+run(test)

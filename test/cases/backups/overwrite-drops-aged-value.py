@@ -4,12 +4,10 @@
 Usage: python3 FILE ATOLL_BINARY [--control]. The control sets no --history-age.
 """
 
-import signal
-import subprocess
-import sys
 import time
 
-from lib.ops import SetupError, World
+from lib.byhand import judge
+from lib.case import SetupError
 
 
 def main(world, control):
@@ -25,13 +23,4 @@ def main(world, control):
     return "35" not in [value, *losers], "just after the restore, beds is %s with the conflicts %s" % (value, losers)
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -11,7 +11,8 @@ import shutil
 import signal
 import subprocess
 
-from lib.disk import SetUp, main, need, within
+from lib.case import SetupError, need, within
+from lib.disk import main
 
 
 def test(mesh, control):
@@ -32,7 +33,7 @@ def test(mesh, control):
     need(20, "no first write", lambda: caches[0].do("MSET", *[x for pair in values.items() for x in pair]) == "OK")
     need(30, "the roles did not settle", lambda: [n.status().get("role") for n in nodes] == ["keeper"] * 3 + ["cache"] * 3)
     if through_a_cache("backup", backup).returncode:
-        raise SetUp("no backup")
+        raise SetupError("no backup")
     need(10, "no later write", lambda: caches[1].do("SET", "key0", "later") == "OK" and caches[1].do("GET", "key0") == "later")
     for node in keepers:
         node.stop()

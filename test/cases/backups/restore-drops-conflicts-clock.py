@@ -6,11 +6,10 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control leaves the new machine
 
 import os
 import signal
-import subprocess
-import sys
 import time
 
-from lib.ops import SetupError, World
+from lib.byhand import judge, settle
+from lib.case import SetupError
 
 
 def main(world, control):
@@ -22,7 +21,7 @@ def main(world, control):
     a.stop(), b.stop(), c.start(), d.start()
     c.ask("SET", "beds:1", "38"), c.ask("DEL", "beds:2")
     a.start(), b.start()
-    world.settle(nodes)
+    settle(nodes)
     time.sleep(3)
 
     def state(node):
@@ -46,13 +45,4 @@ def main(world, control):
     return done.returncode == 0 and after != before, "the backup has %s, and the new mesh %s" % (before, after)
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -7,7 +7,8 @@ Usage: FILE ATOLL [--control]. In the control the restore comes after the heal.
 
 import time
 
-from lib.admin import Node, SetupError, World, judge, settle, split
+from lib.byhand import Node, World, judge, settle, split
+from lib.case import SetupError
 
 
 def regroup(*sides: list[Node]) -> None:

@@ -6,7 +6,8 @@ Usage: FILE ATOLL [--control]. The counter was never SET. The control sets it to
 
 import time
 
-from lib.admin import Node, SetupError, World, judge, settle, split
+from lib.byhand import Node, World, judge, settle, split
+from lib.case import SetupError
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:

@@ -7,7 +7,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]. In the control the new mesh's app 
 import os
 import time
 
-from lib.reports import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run_threaded
 
 NODES = {"a": ["hq", 16], "b": ["hq", 15], "c": ["north", 8], "d": ["north", 7]}
 
@@ -35,7 +36,7 @@ def test(mesh, control):
     heal()
     path = os.path.join(mesh.dir, "all.bak")
     if losers("meals") != ["700"] or losers("water") != ["700"] or mesh.cli("a", "backup", path).returncode:
-        raise SetupFailed("no backup with the two losers")
+        raise SetupError("no backup with the two losers")
 
     # All disks are lost, and a new mesh is founded.
     for n in NODES:
@@ -49,7 +50,7 @@ def test(mesh, control):
     time.sleep(0.1)
     done = mesh.cli("a", "restore", path, "--overwrite")
     if done.returncode:
-        raise SetupFailed("the restore failed: " + done.stderr)
+        raise SetupError("the restore failed: " + done.stderr)
     print(done.stdout.strip())
     restored = losers("water")
     heal()
@@ -58,4 +59,4 @@ def test(mesh, control):
     return "700" not in meals or "700" not in water, line
 
 
-run(NODES, test)
+run_threaded(NODES, test)

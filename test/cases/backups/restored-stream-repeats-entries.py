@@ -8,7 +8,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.reports import Connection, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Connection, run_threaded
 
 NODES = {"a": ["hq", 16], "b": ["hq", 15], "c": ["north", 8], "d": ["north", 7]}
 
@@ -24,7 +25,7 @@ def test(mesh, control):
 
     def cli(*words):
         if (done := mesh.cli("b", *words, os.path.join(mesh.dir, "all.bak"))).returncode:
-            raise SetupFailed(done.stderr)
+            raise SetupError(done.stderr)
         time.sleep(2)  # the host joins what is forked
 
     def read(waits=lambda: False):
@@ -61,4 +62,4 @@ def test(mesh, control):
     return any(sorted(got) != want for got in readers), line
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -6,7 +6,7 @@ Usage: FILE ATOLL [--control]. The control runs twelve.
 
 import subprocess
 
-from lib.admin import World, judge
+from lib.byhand import World, judge
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:

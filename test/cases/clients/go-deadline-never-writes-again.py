@@ -13,7 +13,8 @@ import subprocess
 import time
 from pathlib import Path
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -12,7 +12,8 @@ import signal
 import subprocess
 import time
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 
 def main(binary, control):

@@ -9,7 +9,8 @@ It needs Go, and Atoll's source: run it inside a checkout, or set ATOLL_SRC.
 import os
 import subprocess
 
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary, control):

@@ -10,7 +10,9 @@ import time
 import urllib.parse
 import urllib.request
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -18,7 +20,7 @@ def main(binary, control):
     with Mesh(binary, plan, "--direct") as m:
         c, keys = m.conn("a-0"), [f"job:{i:05}" for i in range(3010)]
         replies = c.pipeline([("SET", k, "x") for k in keys]) + c.pipeline([("DEL", k) for k in keys[:3000]])
-        if any(isinstance(r, Err) for r in replies):
+        if any(isinstance(r, Refusal) for r in replies):
             raise SetupError("a write was refused")
         time.sleep(2.5)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

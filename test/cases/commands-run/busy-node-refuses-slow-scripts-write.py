@@ -10,7 +10,9 @@ import os
 import socket
 import subprocess
 
-from lib.clients import Err, Mesh, encode, run
+from lib.case import run
+from lib.resp import Refusal, encode
+from lib.up import Mesh
 
 NODE, SCRIPTS, KEYS = "a-2", 20, 100_000
 
@@ -27,7 +29,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
             c.sock.sendall(encode("SET", f"report:{i}", "done"))
             c.sock.shutdown(socket.SHUT_WR)
             replies.append(c.reply())
-        refused = [reply for reply in replies if isinstance(reply, Err)]
+        refused = [reply for reply in replies if isinstance(reply, Refusal)]
         return bool(refused), f"{len(refused)} of {SCRIPTS} writes of new keys were refused {set(refused) or ''}"
 
 

@@ -9,7 +9,8 @@ import signal
 import subprocess
 import time
 
-from lib.disk import Conn, Mesh, SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import Conn, Mesh, main
 
 
 def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
@@ -19,7 +20,7 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
 
     def wait_for(port: int) -> None:
         if subprocess.run([mesh.binary, "status", "--wait", "20s", "--resp", f"127.0.0.1:{port}"], capture_output=True, env=mesh.env).returncode:
-            raise SetUp("a keeper did not settle")
+            raise SetupError("a keeper did not settle")
 
     for node in mesh.nodes:
         node.start()

@@ -13,8 +13,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.clients import Err, Mesh, run
+from lib.case import run
 from lib.firewall import nft
+from lib.resp import Refusal
+from lib.up import Mesh
 
 NODE, POOL, DROPOUTS = "a-2", 10, 6
 
@@ -43,7 +45,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         finally:
             done.set()
         replies = [reply for counter in counters for reply in counter.result()]
-        refused = [reply for reply in replies if isinstance(reply, Err) and "w:resent" in reply]
+        refused = [reply for reply in replies if isinstance(reply, Refusal) and "w:resent" in reply]
         total = sum(int(m.ask(NODE, "GET", key)) for key in set(keys))
         return bool(refused), f"{len(refused)} of {len(replies)} increments were taken for resends in {DROPOUTS} dropouts; {total} were counted"
 

@@ -7,13 +7,14 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control asks a keeper)
 
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
+from lib.up import Mesh
 
 
 def main(binary, control):
     plan = dict(sites=[dict(name="a", nodes=5, ram_gib=[64, 32, 16, 4], lan=dict(rtt="1ms", mbit=300))])
     with Mesh(binary, plan, "--direct") as m:
-        until(lambda: m.info("a-4")["atoll_role"] == "cache", 30, "a-4 is not a cache")
+        need(30, "a-4 is not a cache", lambda: m.info("a-4")["atoll_role"] == "cache")
         keys = [f"form:{i}" for i in range(1000)]
         if set(m.conn("a-0").pipeline([("SET", k, "x" * 2200) for k in keys])) != {"OK"}:
             raise SetupError("a write was refused")

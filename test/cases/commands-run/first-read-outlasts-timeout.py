@@ -10,7 +10,7 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import asyncio
 import time
 
-from lib.fresh import Mesh, run
+from lib.relayed import Mesh, run
 
 NODES = {"a0": ("a", 64), "a1": ("a", 32), "b0": ("b", 8, "--timeout", "500ms"), "b1": ("b", 8, "--timeout", "500ms")}
 

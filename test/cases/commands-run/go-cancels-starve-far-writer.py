@@ -13,11 +13,12 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from lib.record import CONTROL, Mesh, radio, run, site
+from lib.case import CONTROL, conclude
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 16, 8)], [radio("ab", 400)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 16, 8)], [radio("ab", 400)]) as mesh:
         source, program = Path(__file__).resolve().with_suffix("") / "main.go", mesh.dir / "app"
         subprocess.run(["go", "build", "-buildvcs=false", "-o", program, source], cwd=os.environ.get("ATOLL_SRC", "."), check=True, timeout=90)
         far = mesh.client("b-0")
@@ -35,4 +36,4 @@ def test() -> tuple[bool, str]:
         return answers["OK"] < 3, f"in 15 s the far client got {dict(answers)}"
 
 
-run(test)
+conclude(test)

@@ -10,7 +10,8 @@ import os
 import socket
 import threading
 
-from lib.disk import Mesh, main, need
+from lib.case import need
+from lib.disk import Mesh, main
 
 
 def relay(source: socket.socket, sink: socket.socket) -> None:

@@ -10,7 +10,8 @@ import threading
 import time
 from collections import Counter
 
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -8,7 +8,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control it starts with n
 import http.client
 import threading
 
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -8,7 +8,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control leaves the sending 
 import socket
 from collections import Counter
 
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary, control):

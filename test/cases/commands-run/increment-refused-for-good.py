@@ -9,12 +9,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 import signal
 
-from lib.clients import encode
-from lib.record import CONTROL, Mesh, Refusal, Setup, now, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.resp import Refusal, encode
+from lib.up import Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16, 4, 4, 2)]) as mesh:
+    with Sites([site("a", 64, 32, 16, 4, 4, 2)]) as mesh:
         apps = [mesh.client(node) for node in ("a-3", "a-4")]
         apps[0].insist("SET", "beds", "40")
         sleep(3)
@@ -25,21 +26,21 @@ def test():
         for _ in range(8):
             os.kill(keeper, signal.SIGSTOP)
             for app in apps:
-                app.send("SET", "beds", "100")
+                app.send(["SET", "beds", "100"])
             doubters = [app for app in apps if app.reply().startswith("UNCERTAIN")]
             if doubters:
                 break
             os.kill(keeper, signal.SIGCONT)
             sleep(3)
         else:
-            raise Setup("no write was uncertain")
+            raise SetupError("no write was uncertain")
         app = doubters[0]
         mesh.fault("kill", node="a-2")
         sleep(3)
         app.insist("INCR", "cots")
         start = now()
         while now() < start + 20:
-            app.socket.sendall(encode("INCR", "beds") + encode("SET", "team:7", "north") + encode("INCR", "cots"))
+            app.sock.sendall(encode("INCR", "beds") + encode("SET", "team:7", "north") + encode("INCR", "cots"))
             replies = [app.reply() for _ in range(3)]
             if not any(isinstance(r, Refusal) for r in replies):
                 break
@@ -49,4 +50,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

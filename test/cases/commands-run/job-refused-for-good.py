@@ -10,7 +10,9 @@ import socket
 import struct
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -23,7 +25,7 @@ def main(binary, control):
                 c.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             replies = c.pipeline([("INCR", f"meals:ward{i}") for i in range(30)])
             print(f"run {n + 1}: first reply {replies[0]!r}")
-            failed += isinstance(replies[0], Err) and "w:resent" in replies[0]
+            failed += isinstance(replies[0], Refusal) and "w:resent" in replies[0]
             time.sleep(1)
             if c("SET", "job:done", n) != "OK":
                 raise SetupError("the SET failed")

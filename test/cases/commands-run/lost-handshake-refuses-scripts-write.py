@@ -13,8 +13,10 @@ import sys
 import threading
 import time
 
-from lib.clients import Err, Mesh, encode, run
+from lib.case import run
 from lib.firewall import nft
+from lib.resp import Refusal, encode
+from lib.up import Mesh
 
 NODE, ROUNDS = "a-2", 5
 
@@ -41,7 +43,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
                 nft(f"table ip fade {{ chain in {{ type filter hook input priority 0; tcp sport {port} drop; }}; }}")
                 threading.Timer(0.3, nft, ["delete table ip fade"]).start()
             replies.append(script(*words))
-        refused = [reply for reply in replies if isinstance(reply, Err)]
+        refused = [reply for reply in replies if isinstance(reply, Refusal)]
         return bool(refused), f"{len(refused)} of {len(commands)} writes were refused {set(refused) or ''}"
 
 

@@ -6,11 +6,13 @@ The node is 100 ms from its host. Each round sets a key and reads it. In the con
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=100)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=100)]) as mesh:
         client = mesh.client("b-0")
         client.insist("SET", "beds", "0")
         sleep(2)
@@ -18,10 +20,10 @@ def test():
         if CONTROL:
             commands.sort(key=lambda command: command[0] == "GET")
         for command in commands:
-            client.send(*command)
+            client.send([*command])
         refused = [reply for _ in commands if isinstance(reply := client.reply(), Refusal)]
         return refused, f"{len(refused)} of {len(commands)} commands were refused {refused[:1]}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

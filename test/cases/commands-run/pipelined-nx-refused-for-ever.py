@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control sends the same comm
 import os
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -22,7 +24,7 @@ def main(binary, control):
         tries, deadline = 0, time.monotonic() + 8
         while commands and time.monotonic() < deadline:
             replies = [c(*k) for k in commands] if control else c.pipeline(commands)
-            commands, tries = [k for k, r in zip(commands, replies) if isinstance(r, Err)], tries + 1
+            commands, tries = [k for k, r in zip(commands, replies) if isinstance(r, Refusal)], tries + 1
             time.sleep(0.2)
         return bool(commands), f"{len(commands)} writes are still refused after {tries} tries; last reply {replies[-1]!r}; beds is {c('GET', 'beds')}"
 

@@ -6,11 +6,13 @@ Four connections each take the token once, and are used in turn, one write at a 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.resp import Refusal
+from lib.up import Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 8)]) as mesh:
+    with Sites([site("a", 64, 32, 8)]) as mesh:
         before = mesh.client("a-1")
         before.insist("SET", "beds", "0")
         token, pool, refused = before.insist("ATOLL.SESSION"), [mesh.client("a-2") for _ in range(4)], []
@@ -25,4 +27,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

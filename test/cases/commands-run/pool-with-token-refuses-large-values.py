@@ -9,7 +9,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control's values have 60 by
 import itertools
 import time
 
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

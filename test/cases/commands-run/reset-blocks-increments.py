@@ -10,7 +10,9 @@ import socket
 import struct
 import time
 
-from lib.clients import Err, Mesh, run
+from lib.case import run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -22,7 +24,7 @@ def main(binary, control):
             if not control:
                 c.sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             replies = c.pipeline([("INCR", f"meals:ward{i}") for i in range(30)])
-            errors = [r for r in replies if isinstance(r, Err)]
+            errors = [r for r in replies if isinstance(r, Refusal)]
             print(f"run {n + 1}: {len(errors)} errors, first reply {replies[0]!r}")
             failed += errors[:1]
             if n == 0:

@@ -8,11 +8,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the first borrow
 
 import time
 
-from lib.record import CONTROL, Mesh, radio, run, site
+from lib.case import CONTROL, conclude
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 16, 8)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 16, 8)], [radio("ab")]) as mesh:
         mesh.split("b")
         mesh.agree("b-0", "b-1")
         far = mesh.client("b-0")
@@ -28,4 +29,4 @@ def test() -> tuple[bool, str]:
         return any(said != {"OK"} for said in answers.values()), f"the next borrowers got {answers}"
 
 
-run(test)
+conclude(test)

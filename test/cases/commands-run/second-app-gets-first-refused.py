@@ -9,7 +9,8 @@ import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

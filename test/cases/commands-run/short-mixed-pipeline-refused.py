@@ -5,7 +5,9 @@ A keeper is 40 ms from the host. One pipeline reads and then sets each of 100 di
 Usage: python3 FILE ATOLL_BINARY [--control]    (the control sends all the reads first)
 """
 
-from lib.clients import Err, Mesh, run
+from lib.case import run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -18,7 +20,7 @@ def main(binary, control):
         commands = [k for i in range(100) for k in (("GET", f"bed:{i}"), ("SET", f"bed:{i}", "free"))]
         if control:
             commands.sort()
-        errors = [r.split()[0] for r in m.conn("far-0").pipeline(commands) if isinstance(r, Err)]
+        errors = [r.split()[0] for r in m.conn("far-0").pipeline(commands) if isinstance(r, Refusal)]
         return bool(errors), f"{len(errors)} of 100 writes failed: {errors.count('TRYAGAIN')} TRYAGAIN, {errors.count('UNCERTAIN')} UNCERTAIN"
 
 

@@ -11,7 +11,9 @@ import threading
 import time
 from contextlib import suppress
 
-from lib.disk import Conn, Mesh, Node, Refused, SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import Conn, Mesh, Node, main
+from lib.resp import Refusal
 
 EACH, TICK, LIFE = 20, 0.05, 12
 
@@ -28,7 +30,7 @@ def count(conn: Conn, name: str, seconds: float) -> list[tuple[float, object]]:
     def read() -> None:
         with suppress(OSError):
             for _ in range(ticks * EACH):
-                reply = conn.read()
+                reply = conn.reply()
                 replies.append((time.monotonic() - began, reply))
 
     reader = threading.Thread(target=read)
@@ -43,8 +45,8 @@ def count(conn: Conn, name: str, seconds: float) -> list[tuple[float, object]]:
 
 def outage(node: Node, name: str, control: bool) -> tuple[float, int]:
     conn = Conn(node.port)
-    if any(isinstance(reply, Refused) for _, reply in count(conn, name, LIFE)):
-        raise SetUp("increments were refused before the restart")
+    if any(isinstance(reply, Refusal) for _, reply in count(conn, name, LIFE)):
+        raise SetupError("increments were refused before the restart")
     time.sleep(3 * control)
     if name == "app":
         conn.sock.sendall(batch(name))

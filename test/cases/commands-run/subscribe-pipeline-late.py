@@ -8,13 +8,14 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control sends all the SUBSC
 
 import time
 
-from lib.clients import Mesh, run, until
+from lib.case import need, run
+from lib.up import Mesh
 
 
 def main(binary, control):
     plan = dict(sites=[dict(name="a", nodes=5, ram_gib=[64, 32, 16, 4], lan=dict(rtt="4ms", mbit=300))])
     with Mesh(binary, plan) as m:
-        until(lambda: m.info("a-4")["atoll_role"] == "cache", 30, "a-4 is not a cache")
+        need(30, "a-4 is not a cache", lambda: m.info("a-4")["atoll_role"] == "cache")
         commands = [k for i in range(1000) for k in (("SUBSCRIBE", f"__keyspace@0__:team:{i + 1}"), ("UNSUBSCRIBE", f"__keyspace@0__:team:{i}"))]
         if control:
             commands.sort()

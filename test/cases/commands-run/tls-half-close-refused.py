@@ -11,20 +11,17 @@ import ssl
 import subprocess
 import sys
 
-from lib.clients import encode
-from lib.ops import SetupError, World
-from lib.record import CONTROL, Setup, run, sleep
+from lib.byhand import World
+from lib.case import CONTROL, conclude, sleep
+from lib.resp import encode
 
 
 def test():
-    with World(sys.argv[1]) as world:
+    with World(sys.argv[1], http=True) as world:
         cert, key = world.dir + "/cert.pem", world.dir + "/key.pem"
         make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost".split()
         subprocess.run([*make, "-keyout", key, "-out", cert], capture_output=True)
-        try:
-            *_, node = world.mesh("abc")
-        except SetupError as error:
-            raise Setup(error)
+        *_, node = world.mesh("abc")
         node.stop()
         node.start("--tls-cert", cert, "--tls-key", key)
         sleep(6)
@@ -41,4 +38,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

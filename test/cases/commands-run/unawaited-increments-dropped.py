@@ -7,7 +7,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control each run stays f
 
 import time
 
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 RUNS = 20
 

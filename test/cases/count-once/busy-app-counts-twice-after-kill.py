@@ -12,7 +12,8 @@ import random
 import subprocess
 import time
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 KILLS = 10
 APP = """

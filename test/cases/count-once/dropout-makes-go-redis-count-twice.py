@@ -11,8 +11,9 @@ import subprocess
 import sys
 import time
 
-from lib.clients import Mesh, run
+from lib.case import run
 from lib.firewall import nft
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -9,7 +9,9 @@ import signal
 import threading
 import time
 
-from lib.admin import Conn, Refusal, SetupError, World, judge
+from lib.byhand import World, judge
+from lib.case import SetupError
+from lib.resp import Conn, Refusal
 
 CALLERS = 8
 
@@ -19,7 +21,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     calls, resends, done = [0] * CALLERS, [0] * CALLERS, threading.Event()
 
     def caller(i: int) -> None:
-        conn = Conn(node.resp)
+        conn = Conn(node.resp, 15)
         while not done.is_set():
             calls[i] += 1
             while True:
@@ -29,7 +31,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
                         break
                 except TimeoutError:
                     conn.close()
-                    conn, resends[i] = Conn(node.resp), resends[i] + 1
+                    conn, resends[i] = Conn(node.resp, 15), resends[i] + 1
 
     threads = [threading.Thread(target=caller, args=(i,), daemon=True) for i in range(CALLERS)]
     for thread in threads:

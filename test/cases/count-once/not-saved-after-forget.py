@@ -8,7 +8,8 @@ a new ID, as the manual says. Then the camp returns. --control forgets nothing.
 
 import time
 
-from lib.reports import Connection, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Connection, run_threaded
 
 NODES = {"hq0": ["hq", 8], "hq1": ["hq", 6], "camp0": ["camp", 4], "camp1": ["camp", 2]}
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1"]
@@ -26,7 +27,7 @@ def test(mesh, control):
     time.sleep(1)
     app.close()
     if mesh.must("camp0", "GET", "beds") != "39":
-        raise SetupFailed("the camp did not save the write")
+        raise SetupError("the camp did not save the write")
     if not control:
         mesh.cli("hq0", "forget", *CAMP)  # a refusal would keep the promise
     time.sleep(2)
@@ -40,4 +41,4 @@ def test(mesh, control):
     return beds != "39", f"the outcome was {first}, and {later} after the heal. One admission took 40 beds to {beds}."
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -9,7 +9,8 @@ Then the camp returns. No node is forgotten. --control keeps the old node's fold
 
 import time
 
-from lib.reports import Connection, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Connection, run_threaded
 
 NODES = {"hq0": ["hq", 8], "hq1": ["hq", 6], "old": ["camp", 4], "new0": ["camp", 3], "new1": ["camp", 2]}
 NEW = ["new0", "new1"]
@@ -37,7 +38,7 @@ def test(mesh, control):
     time.sleep(1)
     app.close()
     if mesh.must("new0", "GET", "beds") != "39":
-        raise SetupFailed("the camp did not save the write")
+        raise SetupError("the camp did not save the write")
     first = mesh.must("hq0", "ATOLL.OUTCOME", "admit-1", "SINCE", 60)
     if first == "NOT_SAVED":
         mesh.must("hq0", "ATOLL.ONCE", "admit-2", "DECR", "beds")
@@ -48,4 +49,4 @@ def test(mesh, control):
     return beds != "39", f"the outcome was {first}, and {later} after the heal. One admission took 40 beds to {beds}."
 
 
-run(NODES, test)
+run_threaded(NODES, test)

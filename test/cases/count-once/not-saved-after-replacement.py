@@ -10,7 +10,8 @@ With --control the new nodes join before the camp is cut off.
 import signal
 import time
 
-from lib.reports import Connection, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Connection, run_threaded
 
 NODES = {"old0": ["hq", 8], "old1": ["hq", 6], "camp0": ["camp", 4], "camp1": ["camp", 2], "new0": ["hq", 16], "new1": ["hq", 12]}
 OLD, CAMP, NEW = ["old0", "old1"], ["camp0", "camp1"], ["new0", "new1"]
@@ -31,14 +32,14 @@ def test(mesh, control):
         mesh.stop(n, signal.SIGTERM)
         time.sleep(3)
         if mesh.cli("new0", "forget", n).returncode:
-            raise SetupFailed("atoll forget failed")
+            raise SetupError("atoll forget failed")
     mesh.settle(NEW), mesh.settle(CAMP)
     app = Connection(mesh.resp["camp0"])
     app.send(["ATOLL.ONCE", "admit-1", "DECR", "beds"])
     time.sleep(1)
     app.close()
     if mesh.must("camp0", "GET", "beds") != "39":
-        raise SetupFailed("the camp did not save the write")
+        raise SetupError("the camp did not save the write")
     status = mesh.cli("new0", "status").stdout.split("\n")[0]
     first = mesh.must("new0", "ATOLL.OUTCOME", "admit-1", "SINCE", 60)
     if first == "NOT_SAVED":
@@ -53,4 +54,4 @@ def test(mesh, control):
     )
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -13,7 +13,8 @@ import os
 import signal
 import time
 
-from lib.fresh import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8), "c": ("hq", 4, "--role", "cache")}
 KEY = os.urandom(400).hex()  # long, so that its packets can be told by their size
@@ -25,7 +26,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await asyncio.sleep(3)
     infos = await mesh.settle()
     if (infos["n0"]["host"], infos["n0"]["standby"], infos["c"]["role"]) != ("n0", "n1", "cache"):
-        raise SetupFailed("other roles than planned")
+        raise SetupError("other roles than planned")
     app, other = await mesh.connect("c"), await mesh.connect("n0")
     proposed, give = asyncio.Event(), mesh.give
     burst: list[tuple[float, int]] = []  # an idle link cuts the proposal in two
@@ -49,7 +50,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await asyncio.sleep(0.05)
     await mesh.stop("n2")
     if not str(first := await app.reply()).startswith("UNCERTAIN"):
-        raise SetupFailed(f"the kills missed the write: {first}")
+        raise SetupError(f"the kills missed the write: {first}")
     mesh.procs["n1"].send_signal(signal.SIGCONT)
     mesh.start("n0")
     await mesh.settle()

@@ -6,11 +6,13 @@ The cache dies before the write is sent. The control leaves it running.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8, 8, 4, 4)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8, 8, 4, 4)], [radio("ab")]) as mesh:
         if not CONTROL:
             mesh.fault("kill", node="b-4")
         sleep(6)
@@ -19,7 +21,7 @@ def test():
         mesh.split("a-2")
         sent, answer = now(), client("ATOLL.ONCE", "admit-1", "DECR", "beds")
         if not isinstance(answer, Refusal):
-            raise Setup("the write was saved")
+            raise SetupError("the write was saved")
         sleep(3)
         mesh.fault("heal")
         mesh.agree("a-0", "a-1", "a-2", "b-0")
@@ -30,4 +32,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -10,7 +10,8 @@ import signal
 import threading
 import time
 
-from lib.disk import Conn, Mesh, main, need
+from lib.case import need
+from lib.disk import Conn, Mesh, main
 
 
 def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
@@ -27,7 +28,7 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
         while not done.is_set():
             try:
                 conn = conn or Conn(node.port)
-                replies = conn.pipe([("INCR", f"{name}:{call}:{i}") for i in range(2000)])
+                replies = conn.pipeline([("INCR", f"{name}:{call}:{i}") for i in range(2000)])
             except OSError:
                 conn = None
                 time.sleep(0.05)

@@ -6,19 +6,20 @@ The cut is a kill that also empties the file `unanswered`, which a node never sy
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Setup, radio, run, site, sleep, until
+from lib.case import CONTROL, SetupError, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8, 8)], [radio("ab", rtt=500)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8, 8)], [radio("ab", rtt=500)]) as mesh:
         client = mesh.client("b-1")
         client.insist("SET", "beds", "0")
         sleep(1)
-        client.send("INCR", "beds")
+        client.send(["INCR", "beds"])
         until("increment at the host", lambda: mesh.client("a-0")("GET", "beds") == "1", 3)
         mesh.fault("kill", node="b-1")
         if not (files := list(mesh.dir.glob("mesh/**/b-1/**/unanswered"))):
-            raise Setup("the node has no such file")
+            raise SetupError("the node has no such file")
         if not CONTROL:
             files[0].write_bytes(b"")
         mesh.fault("start", node="b-1")
@@ -31,4 +32,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -11,7 +11,9 @@ import socket
 import struct
 import time
 
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -7,7 +7,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control's refused write has
 
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -19,7 +21,7 @@ def main(binary, control):
         m.fault(do="kill", node="a-0")
         time.sleep(4)
         refused = c("SET", "beds", 1, "BOGUS") if control else c("ATOLL.ONCE", "id-1", "DEL", "beds")
-        if saved != 1 or not isinstance(refused, Err):
+        if saved != 1 or not isinstance(refused, Refusal):
             raise SetupError(f"{saved}, {refused}")
         after = c("ATOLL.RECEIPT")
         return after != before, f"the only saved write has the receipt {before[1::2]}; after '{refused}' it has {after[1::2]}"

@@ -12,8 +12,9 @@ import subprocess
 import sys
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
 from lib.firewall import nft
+from lib.up import Mesh
 
 
 def still_open(port: int) -> bool:
@@ -34,7 +35,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
             c.close()
         time.sleep(0.5)
         nft("delete table ip fade")
-        until(lambda: not still_open(port), 12, "the node did not see the connection end")
+        need(12, "the node did not see the connection end", lambda: not still_open(port))
         time.sleep(0.5)
         answer, total = m.ask("a-2", "INCR", "beds"), m.ask("a-2", "GET", "beds")
         return total == "2", f"the resend got {answer!r}, and the counter is {total}"

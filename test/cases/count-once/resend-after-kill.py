@@ -6,15 +6,16 @@ The control has no crash.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8, 8)], [radio("ab", rtt=500)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8, 8)], [radio("ab", rtt=500)]) as mesh:
         client = mesh.client("b-1")
         client.insist("SET", "beds", "0")
         sleep(1)
-        client.send("INCR", "beds")
+        client.send(["INCR", "beds"])
         if not CONTROL:
             until("increment at the host", lambda: mesh.client("a-0")("GET", "beds") == "1", 3)
             mesh.fault("kill", node="b-1")
@@ -31,4 +32,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

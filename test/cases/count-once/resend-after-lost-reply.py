@@ -13,7 +13,8 @@ import subprocess
 import sys
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
+from lib.up import Mesh
 
 
 def nft(rules):
@@ -43,7 +44,7 @@ def main(binary, control):
                 c.close()
                 time.sleep(0.5)
                 nft("delete table ip fade")
-                until(lambda: not still_open(port), 10, "the node did not see the connection end")
+                need(10, "the node did not see the connection end", lambda: not still_open(port))
                 time.sleep(0.5)
                 c = m.conn("a-2", 3)
                 replies = c.pipeline(commands)

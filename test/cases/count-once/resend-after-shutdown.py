@@ -11,7 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

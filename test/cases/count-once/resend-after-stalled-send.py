@@ -7,7 +7,8 @@ for 0.9 s, again and again. After 3 s the app closes and resends, and the link i
 
 import time
 
-from lib.disk import Conn, SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import Conn, main
 
 
 def test(mesh, control):
@@ -28,8 +29,8 @@ def test(mesh, control):
     conn.close()
     time.sleep(0.1)
     if at >= len(data) or nodes[2].do("GET", keys[0]) != "1":
-        raise SetUp("the first attempt did not go as planned")
-    replies = Conn(nodes[2].port).pipe([("INCR", k) for k in keys])
+        raise SetupError("the first attempt did not go as planned")
+    replies = Conn(nodes[2].port).pipeline([("INCR", k) for k in keys])
     twice = nodes[2].do("MGET", *keys[:1000]).count("2")
     return twice > 0, "%d increments counted twice; the resend's first reply was %r" % (twice, replies[0])
 

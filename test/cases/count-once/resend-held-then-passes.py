@@ -10,7 +10,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control, each pipeline s
 import threading
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -33,7 +35,7 @@ def main(binary, control):
                         if c is None:
                             c = m.conn("far-0", 0.7)
                             c("HELLO", 3)
-                        refused[i] += any(isinstance(r, Err) and "w:resent" in r for r in c.pipeline(commands))
+                        refused[i] += any(isinstance(r, Refusal) and "w:resent" in r for r in c.pipeline(commands))
                         break
                     except OSError:
                         if c:
@@ -54,7 +56,7 @@ def main(binary, control):
             t.join(20)
         time.sleep(4)
         totals = m.ask("far-0", "MGET", *[f"n:{i}:0" for i in range(8)])
-        if isinstance(totals, Err) or None in totals:
+        if isinstance(totals, Refusal) or None in totals:
             raise SetupError(f"no totals: {totals}")
         extra = sum(max(0, int(t) - n) for t, n in zip(totals, calls))
         return extra > 0, f"{sum(resends)} resends, {sum(refused)} recognised, and {extra} more increments than calls"

@@ -11,7 +11,9 @@ import os
 import signal
 import time
 
-from lib.clients import Mesh, SetupError, encode, run
+from lib.case import SetupError, run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary, control):

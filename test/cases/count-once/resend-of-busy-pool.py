@@ -10,7 +10,9 @@ import os
 import signal
 import time
 
-from lib.clients import Err, Mesh, SetupError, encode, run
+from lib.case import SetupError, run
+from lib.resp import Refusal, encode
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -43,7 +45,7 @@ def main(binary, control):
             raise SetupError("the first attempt was not saved")
         pool = [m.conn("a-2") for _ in range(size)]
         send("last")
-        known = sum(isinstance(r, Err) and "w:resent" in r for r in replies())
+        known = sum(isinstance(r, Refusal) and "w:resent" in r for r in replies())
         totals = m.ask("a-0", "MGET", *[f"n:{i}:last" for i in range(size)])
         return "2" in totals, f"of {size} resends {known} were recognised, and {totals.count('2')} counted twice"
 

@@ -9,11 +9,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import select
 
-from lib.record import CONTROL, Mesh, Setup, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=1000)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=1000)]) as mesh:
         mesh.client("b-0").insist("SET", "warm", "up")
         sleep(3)
         keys = []
@@ -21,14 +22,14 @@ def test():
             keys.append(key := f"stock:{attempt}")
             pipeline = f"*2\r\n$4\r\nINCR\r\n${len(key)}\r\n{key}\r\n".encode() * 30
             first, second = mesh.client("b-0"), mesh.client("b-0")  # The second is the next in its pool.
-            first.socket.sendall(pipeline)
-            if select.select([first.socket], [], [], 0.8)[0]:
-                raise Setup("the answer came before the timeout")
+            first.sock.sendall(pipeline)
+            if select.select([first.sock], [], [], 0.8)[0]:
+                raise SetupError("the answer came before the timeout")
             first.file.close()
-            first.socket.close()
+            first.sock.close()
             if CONTROL:
                 sleep(0.1)
-            second.socket.sendall(pipeline)
+            second.sock.sendall(pipeline)
             second.reply()
         sleep(3)
         totals = [int(total or 0) for total in mesh.client("a-0").insist("MGET", *keys)]
@@ -39,4 +40,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control it comes after t
 
 import time
 
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary, control):

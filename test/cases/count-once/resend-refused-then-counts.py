@@ -13,7 +13,9 @@ import signal
 import threading
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -38,7 +40,7 @@ def main(binary, control):
                             c = m.conn("far-1", 3)
                             c("HELLO", 3)
                         story.append(c.pipeline(commands))
-                        if not (isinstance(first := story[-1][0], Err) and first.startswith("TRYAGAIN ")):
+                        if not (isinstance(first := story[-1][0], Refusal) and first.startswith("TRYAGAIN ")):
                             break
                     except OSError:
                         story.append("timeout")
@@ -63,7 +65,7 @@ def main(binary, control):
         for t in threads:
             t.join(10)
         totals = m.ask("hq-0", "MGET", *resent)
-        if isinstance(totals, Err):
+        if isinstance(totals, Refusal):
             raise SetupError(f"no totals: {totals}")
         twice = [key for key, total in zip(resent, totals) if int(total or 0) > 1]
         for key in twice[:2]:

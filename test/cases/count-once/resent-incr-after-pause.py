@@ -10,7 +10,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control pauses it for 3 s, 
 import threading
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -34,8 +36,8 @@ def main(binary, control):
                             c.close()
                         c, resends[i] = None, resends[i] + 1
                         continue
-                    if not (isinstance(reply, Err) and reply.startswith("TRYAGAIN")):
-                        refused[i] += isinstance(reply, Err)
+                    if not (isinstance(reply, Refusal) and reply.startswith("TRYAGAIN")):
+                        refused[i] += isinstance(reply, Refusal)
                         break
                     time.sleep(0.05)
 
@@ -51,7 +53,7 @@ def main(binary, control):
             t.join(20)
         time.sleep(3)
         totals = m.ask("a-0", "MGET", *[f"n:{i}" for i in range(8)])
-        if isinstance(totals, Err) or None in totals:
+        if isinstance(totals, Refusal) or None in totals:
             raise SetupError(f"no totals: {totals}")
         extra = sum(max(0, int(t) - n) for t, n in zip(totals, calls))
         return extra > 0, f"{sum(resends)} resends, {sum(refused)} errors, and {extra} more increments than calls"

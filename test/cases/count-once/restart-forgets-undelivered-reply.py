@@ -12,7 +12,8 @@ import subprocess
 import sys
 import time
 
-from lib.disk import Conn, Mesh, SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import Conn, Mesh, main
 from lib.firewall import nft
 
 
@@ -30,7 +31,7 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
         app.do("PING")
         nft(f"table ip fade {{ chain in {{ type filter hook input priority 0; tcp dport {app.sock.getsockname()[1]} tcp flags psh drop; }}; }}")
         try:
-            raise SetUp(f"the reply came: {app.do('INCR', key)}")
+            raise SetupError(f"the reply came: {app.do('INCR', key)}")
         except TimeoutError:
             pass
         if not control:

@@ -9,20 +9,21 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 import signal
 
-from lib.clients import encode
-from lib.record import CONTROL, Mesh, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.resp import encode
+from lib.up import Sites, site
 
 EACH = 40 if CONTROL else 1
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16)]) as mesh:
+    with Sites([site("a", 64, 32, 16)]) as mesh:
         keys = [f"beds:{i}" for i in range(3 * EACH)]
         parts = [b"".join(encode("INCR", key) for key in keys[i : i + EACH]) for i in range(0, len(keys), EACH)]
         mesh.client("a-2").insist("INCR", "cots")
         client, host, pid = mesh.client("a-2"), mesh.client("a-0"), mesh.pids()["a-2"]
         for part in parts[:2]:
-            client.socket.sendall(part)
+            client.sock.sendall(part)
             sleep(0.1)
         os.kill(pid, signal.SIGSTOP)  # the kill takes a moment to come
         mesh.fault("kill", node="a-2")
@@ -31,7 +32,7 @@ def test() -> tuple[bool, str]:
         mesh.agree()
         mesh.client("a-2").insist("INCR", "cots")
         again = mesh.client("a-2")
-        again.socket.sendall(b"".join(parts))
+        again.sock.sendall(b"".join(parts))
         for _ in keys:
             again.reply()
         sleep(2)
@@ -40,4 +41,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

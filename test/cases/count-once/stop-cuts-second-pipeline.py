@@ -12,7 +12,8 @@ import socket
 import threading
 import time
 
-from lib.disk import Mesh, SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import Mesh, main
 
 PARTS, EACH = 10, 200
 SIGNAL = signal.SIGKILL if os.environ.get("KILL") else signal.SIGTERM
@@ -50,7 +51,7 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
         stop = threading.Thread(target=node.stop, args=(SIGNAL,))
         try:
             pipeline(sock, f"second{turn}", stop)
-            raise SetUp("the stop did not cut the pipeline")
+            raise SetupError("the stop did not cut the pipeline")
         except OSError:
             sock.close()
         stop.join()

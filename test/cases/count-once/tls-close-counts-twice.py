@@ -12,12 +12,13 @@ import ssl
 import subprocess
 import time
 
-from lib.clients import encode, run
-from lib.ops import World
+from lib.byhand import World
+from lib.case import run
+from lib.resp import encode
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:
-    with World(binary) as world:
+    with World(binary, http=True) as world:
         cert, key = world.dir + "/cert.pem", world.dir + "/key.pem"
         make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost".split()
         subprocess.run([*make, "-keyout", key, "-out", cert], capture_output=True, check=True)

@@ -6,20 +6,21 @@ The host is 200 ms away, and the connection ends 0.1 s after the pipeline. The c
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.clients import encode
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.resp import encode
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8)], [radio("ab", rtt=200)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8)], [radio("ab", rtt=200)]) as mesh:
         mesh.client("b-0").insist("SET", "beds", "0")
         sleep(1)
         first, again = mesh.client("b-0"), mesh.client("b-0")
         first("CLIENT", "SETINFO", "LIB-NAME", "go-redis")
-        first.socket.sendall(encode("SET", "guest", "seen") + encode("INCR", "beds"))
+        first.sock.sendall(encode("SET", "guest", "seen") + encode("INCR", "beds"))
         sleep(0.1)
         first.file.close()
-        first.socket.close()
+        first.sock.close()
         until("increment at the host", lambda: mesh.client("a-0")("GET", "beds") == "1", 3)
         sleep(0.5)
         if CONTROL:
@@ -30,4 +31,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

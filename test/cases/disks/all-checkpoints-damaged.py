@@ -9,7 +9,8 @@ The control damages only two of the three.
 import os
 import time
 
-from lib.disk import Conn, SetUp, main, need, within
+from lib.case import SetupError, need, within
+from lib.disk import Conn, main
 
 
 def overwrite(path, share, data):
@@ -26,14 +27,16 @@ def test(mesh, control):
     need(20, "not all are keepers", lambda: all(n.status().get("role") == "keeper" and n.do("SET", "beds", 12) == "OK" for n in nodes))
     values = {"key%d" % i: os.urandom(1000).hex() for i in range(300)}
     conn, end = Conn(nodes[0].port), time.monotonic() + 60
-    if set(conn.pipe([("SET", *pair) for pair in values.items()])) != {"OK"}:
-        raise SetUp("a write failed")
+    if set(conn.pipeline([("SET", *pair) for pair in values.items()])) != {"OK"}:
+        raise SetupError("a write failed")
     conn.do("ATOLL.REPLACE", "beds", 13)
     conflicts = conn.do("ATOLL.CONFLICTS", "beds")
+    if not isinstance(conflicts, list):
+        raise SetupError(conflicts)
     while not all(n.files("checkpoint") and n.files("history") for n in nodes):
-        conn.pipe([("SET", "filler", os.urandom(60000))] * 4)
+        conn.pipeline([("SET", "filler", os.urandom(60000))] * 4)
         if time.monotonic() > end:
-            raise SetUp("no checkpoint")
+            raise SetupError("no checkpoint")
     time.sleep(1)
     for node in nodes:
         node.stop()

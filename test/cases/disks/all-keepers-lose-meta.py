@@ -9,11 +9,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 from pathlib import Path
 
-from lib.record import CONTROL, Mesh, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16)]) as mesh:
+    with Sites([site("a", 64, 32, 16)]) as mesh:
         mesh.client("a-0").insist("SET", "beds", "12")
         sleep(3)
         mesh.fault("kill", node="a")
@@ -26,4 +27,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

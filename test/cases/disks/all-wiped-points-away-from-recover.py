@@ -7,7 +7,8 @@ Usage: FILE ATOLL [--control]. The mesh is the guide's: three nodes, all keepers
 import signal
 import time
 
-from lib.admin import SetupError, World, judge
+from lib.byhand import World, judge
+from lib.case import SetupError
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:

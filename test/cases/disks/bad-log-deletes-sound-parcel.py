@@ -12,7 +12,8 @@ import signal
 import subprocess
 import time
 
-from lib.disk import Conn, SetUp, main, need, within
+from lib.case import SetupError, need, within
+from lib.disk import Conn, main
 
 
 def test(mesh, control):
@@ -22,7 +23,7 @@ def test(mesh, control):
     def atoll(*args):
         done = subprocess.run([mesh.binary, *args], capture_output=True, text=True, timeout=60, env=mesh.env)
         if done.returncode:
-            raise SetUp("%s: %s" % (args[0], done.stderr.strip()))
+            raise SetupError("%s: %s" % (args[0], done.stderr.strip()))
         return done.stdout
 
     def at(node, *args):
@@ -42,8 +43,8 @@ def test(mesh, control):
         node.stop()
     need(20, "d and e do not serve", lambda: retired[0].do("SET", "probe", 1) == "OK")
     late = {"late%d" % i: os.urandom(100).hex() for i in range(900)}
-    if set(Conn(retired[0].port).pipe([("SET", *pair) for pair in late.items()])) != {"OK"}:
-        raise SetUp("a late write failed")
+    if set(Conn(retired[0].port).pipeline([("SET", *pair) for pair in late.items()])) != {"OK"}:
+        raise SetupError("a late write failed")
     time.sleep(1)
     for node in retired:  # or they would still have these writes in memory, and send them as batches
         node.stop()
@@ -63,7 +64,7 @@ def test(mesh, control):
         node.stop()
     before = [n.files("parcel") for n in kept]
     if not all(before):
-        raise SetUp("a keeper has no parcel")
+        raise SetupError("a keeper has no parcel")
     for i, node in enumerate(kept[:2] if control else kept):
         value, hits = early["early%d" % (5 + 8 * i)].encode(), 0
         for path in node.files("log"):
@@ -73,7 +74,7 @@ def test(mesh, control):
                     file.seek(data.rindex(value))
                     hits += file.write(b"!")
         if not hits:
-            raise SetUp("the write is not in the log")
+            raise SetupError("the write is not in the log")
     for node in kept:
         node.start()
     values = {**early, **late}

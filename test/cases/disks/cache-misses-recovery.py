@@ -10,7 +10,9 @@ import shutil
 import subprocess
 import time
 
-from lib.disk import SetUp, main, need, within
+from lib.case import SetupError, need, within
+from lib.disk import main
+from lib.resp import Refusal
 
 
 def attempt(mesh, control, number):
@@ -30,7 +32,7 @@ def attempt(mesh, control, number):
         at(node, "status", "--wait", "20s")
     need(20, "no first write", lambda: cache.do("MSET", "beds", 12, "cots", 5) == "OK")
     if at(cache, "backup", backup).returncode:
-        raise SetUp("no backup")
+        raise SetupError("no backup")
     need(10, "no later write", lambda: cache.do("SET", "beds", 9) == "OK" and cache.do("GET", "beds") == "9")
     time.sleep(3)
     for node in keepers:
@@ -40,17 +42,17 @@ def attempt(mesh, control, number):
         shutil.rmtree(node.dir)
     time.sleep(5.5)
     if atoll("recover", "--dir", keepers[0].dir, "--id", keepers[0].name, "--secret-file", mesh.secret).returncode:
-        raise SetUp("recover failed")
+        raise SetupError("recover failed")
     for node in keepers:
         node.start()
     if at(keepers[0], "status", "--wait", "20s").returncode:
-        raise SetUp("the keepers did not settle")
+        raise SetupError("the keepers did not settle")
     if control:
         cache.stop()
         cache.start()
     if not within(3, lambda: cache.do("GET", "beds") is None):
         done = at(cache, "restore", backup, "--retry-for", "5s")
-        if not within(25, lambda: cache.do("GET", "beds") == keepers[0].do("GET", "beds")):
+        if not within(25, lambda: (got := cache.do("GET", "beds")) == keepers[0].do("GET", "beds") and not isinstance(got, Refusal)):
             return "over 30 s after the recovery beds is %r on the keepers and %r on the cache; a restore there exits with %d: %s" % (
                 keepers[0].do("GET", "beds"), cache.do("GET", "beds"), done.returncode, done.stderr.partition("\n")[0])
     for node in mesh.nodes:

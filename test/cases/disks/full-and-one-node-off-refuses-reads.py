@@ -6,11 +6,12 @@ In the control no node is off.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16, 8)]) as mesh:
+    with Sites([site("a", 64, 32, 16, 8)]) as mesh:
         client = mesh.client("a-0")
         client.insist("SET", "beds", "12")
         if not CONTROL:
@@ -25,4 +26,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

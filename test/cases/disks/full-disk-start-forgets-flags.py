@@ -11,7 +11,8 @@ import subprocess
 import sys
 import time
 
-from lib.admin import SetupError, World, judge
+from lib.byhand import World, judge
+from lib.case import SetupError
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
@@ -26,7 +27,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "disk", c.dir], check=True)
     try:
         shutil.copytree(c.dir + ".copy", c.dir, dirs_exist_ok=True)
-        world.run("dd", "if=/dev/zero", f"of={filler}", "bs=4k", f"count={1 if control else 5000}")
+        world.run("if=/dev/zero", f"of={filler}", "bs=4k", f"count={1 if control else 5000}", binary="dd")
         c.start("--password-file", password)
         time.sleep(3)
         os.remove(filler)

@@ -8,7 +8,8 @@ one write: the last of another old epoch. Two sound copies of each write remain.
 import os
 import time
 
-from lib.disk import SetUp, main, need, within
+from lib.case import SetupError, need, within
+from lib.disk import main
 
 
 def test(mesh, control):
@@ -38,7 +39,7 @@ def test(mesh, control):
                 with open(path, "r+b") as file:
                     hits += bool(file.write(data.replace(value, b"!" + value[1:])))
         if not hits:
-            raise SetUp("the write is not in the log")
+            raise SetupError("the write is not in the log")
     for node in nodes:
         node.start()
     if within(20, lambda: all(n.do("MGET", *values) == list(values.values()) for n in nodes)):

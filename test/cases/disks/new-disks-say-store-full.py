@@ -12,7 +12,9 @@ import subprocess
 import sys
 import time
 
-from lib.admin import Conn, Node, SetupError, World, judge, settle
+from lib.byhand import Node, World, judge, settle
+from lib.case import SetupError
+from lib.resp import Conn
 
 
 def new_disk(node: Node, mib: int, keep: bool = False) -> None:
@@ -29,7 +31,7 @@ def test(world: World, mib: int) -> tuple[bool, str]:
         new_disk(node, 100, keep=True)
         node.start()
         settle(nodes)
-    app, end = Conn(a.resp), time.time() + 60
+    app, end = Conn(a.resp, 15), time.time() + 60
     for i in range(2250):
         while True:  # The app also rewrites older keys, so checkpoints come.
             replies = [app("SET", f"report:{k}", os.urandom(4000).hex() + " " * 12000) for k in (i, i // 2, i // 3)]
@@ -52,7 +54,7 @@ def test(world: World, mib: int) -> tuple[bool, str]:
     for node in nodes:
         node.stop()
         new_disk(node, mib)
-    world.run(world.binary, "recover", "--dir", a.dir, "--id", a.name)
+    world.run("recover", "--dir", a.dir, "--id", a.name)
     for node in nodes:
         node.start()
     settle(nodes)

@@ -8,7 +8,8 @@ Three keepers save 300 keys, and then enough for a checkpoint. They are killed. 
 import os
 import time
 
-from lib.disk import Conn, SetUp, main, need, within
+from lib.case import SetupError, need, within
+from lib.disk import Conn, main
 
 
 def test(mesh, control):
@@ -19,12 +20,12 @@ def test(mesh, control):
     need(20, "not all are keepers", lambda: all(n.status().get("role") == "keeper" and n.do("SET", "beds", 12) == "OK" for n in nodes))
     values = {"key%d" % i: os.urandom(50).hex() for i in range(300)}
     conn, end = Conn(nodes[0].port), time.monotonic() + 40
-    if set(conn.pipe([("SET", *pair) for pair in values.items()])) != {"OK"}:
-        raise SetUp("a write failed")
+    if set(conn.pipeline([("SET", *pair) for pair in values.items()])) != {"OK"}:
+        raise SetupError("a write failed")
     while not all(n.files("checkpoint") for n in nodes):
-        conn.pipe([("SET", "filler", os.urandom(15000))] * 16)
+        conn.pipeline([("SET", "filler", os.urandom(15000))] * 16)
         if time.monotonic() > end:
-            raise SetUp("no checkpoint")
+            raise SetupError("no checkpoint")
     time.sleep(1)
     for node in nodes:
         node.stop()

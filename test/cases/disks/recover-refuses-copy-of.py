@@ -7,7 +7,8 @@ Usage: FILE ATOLL [--control]. The control recovers the keeper that has its firs
 import os
 import time
 
-from lib.admin import SetupError, World, judge, settle
+from lib.byhand import World, judge, settle
+from lib.case import SetupError
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
@@ -28,7 +29,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
         raise SetupError(f"the mesh needs no recovery: {answer}")
     node = a if control else b
     node.stop()
-    done = world.run(world.binary, "recover", "--dir", node.dir)
+    done = world.run("recover", "--dir", node.dir)
     if done.returncode:
         return True, f"recover on {node.name} exits with {done.returncode}: {done.stderr.strip().splitlines()[-1]}"
     node.start()

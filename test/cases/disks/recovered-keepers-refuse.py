@@ -10,7 +10,8 @@ import signal
 import subprocess
 import time
 
-from lib.disk import SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import main
 
 
 def test(mesh, control):
@@ -38,7 +39,7 @@ def test(mesh, control):
     time.sleep(3)
     keepers[0].stop(signal.SIGTERM)
     if atoll("recover", "--dir", keepers[0].dir, "--secret-file", mesh.secret).returncode:
-        raise SetUp("recover failed")
+        raise SetupError("recover failed")
     keepers[0].start()
     done = atoll("status", "--wait", "25s", "--resp", "127.0.0.1:%d" % keepers[0].port)
     time.sleep(3)

@@ -9,7 +9,9 @@ With --control that keeper is cut off only at the same moment as the cache.
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {f"n{i}": ("hq", 32 - i) for i in range(6)}
 
@@ -18,13 +20,13 @@ async def test(mesh, control):
     await mesh.up()
     await asyncio.sleep(4)
     if (await mesh.settle())["n5"]["role"] != "cache" or await mesh.ask("n0", "SET", "beds", 12) != "OK":
-        raise SetupFailed("n5 is not a cache, or the first write failed")
+        raise SetupError("n5 is not a cache, or the first write failed")
     await asyncio.sleep(1)
     if not control:
         mesh.split(["n2"])
     await asyncio.sleep(3)
     if await mesh.ask("n0", "SET", "beds", 5) != "OK":
-        raise SetupFailed("the second write failed")
+        raise SetupError("the second write failed")
     await asyncio.sleep(15)
     mesh.split(["n2", "n5"])
     replies, end = set(), time.monotonic() + 10

@@ -9,11 +9,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 import signal
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, now, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         writer, reader, pids = mesh.client("a-0"), mesh.client("b-0"), mesh.pids()
         writer.insist("SET", "beds", "12")
         sleep(3)
@@ -31,4 +32,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -6,11 +6,12 @@ The disk of b-2 is full while a write falls due in its island. It then moves to 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 16, 16, 8)], [radio("ab", mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 16, 16, 8)], [radio("ab", mbit=4)]) as mesh:
         writer = mesh.client("a-1")
         writer.insist("SET", "beds", "12")
         sleep(3)
@@ -35,10 +36,10 @@ def test():
             asked, value = now(), reader("GET", "beds")
             old = asked - healed if value == "12" else old
             if asked > healed + 60:
-                raise Setup("no merge")
+                raise SetupError("no merge")
             sleep(0.02)
         return old > 3, f"b-2 served the old value until {old:.1f} s after the heal; the write was saved {healed - saved:.0f} s before the heal"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import asyncio
 
-from lib.relayed import Mesh, Refusal, now, run
+from lib.case import now
+from lib.relayed import Mesh, run
+from lib.resp import Refusal
 
 NODES = {f"n{i}": ("hq", 32 - i) for i in range(7)}
 

@@ -8,7 +8,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control asks a keeper)
 
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:
@@ -18,7 +19,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         links=[dict(name="radio", between=["hq", "far"], kind="radio", rtt="20ms", mbit=100)],
     )
     with Mesh(binary, plan) as m:
-        until(lambda: m.info("far-4")["atoll_role"] == "cache", 40, "far-4 is no cache")
+        need(40, "far-4 is no cache", lambda: m.info("far-4")["atoll_role"] == "cache")
         hq, far = m.conn("hq-0"), m.conn("far-1" if control else "far-4")
         hq("SET", "beds", "old")
         time.sleep(1)

@@ -7,11 +7,12 @@ so the app peeks, as the manual advises. In the control b has little to send, an
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh:
         a = mesh.client("a-1")
         a.insist("SET", "beds", "12")
         sleep(1)
@@ -28,4 +29,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -10,7 +10,9 @@ import asyncio
 import os
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 CAMP = [f"camp{i}" for i in range(5)]
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32)} | {n: ("camp", 16 - i) for i, n in enumerate(CAMP)}
@@ -20,19 +22,19 @@ async def test(mesh, control):
     await mesh.up()
     await asyncio.sleep(4)
     if (await mesh.settle())["camp3"]["role"] != "cache":
-        raise SetupFailed("camp3 is not a cache")
+        raise SetupError("camp3 is not a cache")
     if not control:
         mesh.split(CAMP)
     await asyncio.sleep(5)
     c = await mesh.connect("hq0")
     for first in range(0, 20000, 500):
         if await c("MSET", *[w for i in range(first, first + 500) for w in (f"stock:{i}", os.urandom(100).hex())]) != "OK":
-            raise SetupFailed("the load failed")
+            raise SetupError("the load failed")
     saved = time.monotonic()
     mesh.split()
     await asyncio.sleep(35)
     if any(i["keys"] != "20000" for i in (await mesh.settle()).values() if i["role"] == "keeper"):
-        raise SetupFailed("the merge did not end")
+        raise SetupError("the merge did not end")
     await mesh.stop("camp0")
     await mesh.stop("camp1")
     for _ in range(3000):
@@ -40,7 +42,7 @@ async def test(mesh, control):
             break
         await asyncio.sleep(0.01)
     else:
-        raise SetupFailed("camp3 did not become a keeper")
+        raise SetupError("camp3 did not become a keeper")
     c, wrong, right, end = await mesh.connect("camp3"), [], 0, time.monotonic() + 4
     while time.monotonic() < end:
         value, count = await c("GET", "stock:7"), await c("DBSIZE")

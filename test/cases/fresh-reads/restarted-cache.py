@@ -7,12 +7,13 @@ The control does not restart it.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Setup, now, radio, run, site, sleep, until
+from lib.case import CONTROL, SetupError, conclude, now, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
     sites = [site("a", 16, 16, 16, 4, 4), site("b", 8, 8, 8), site("c", 64, 32)]
-    with Mesh(sites, [radio("ab"), radio("ac"), radio("bc", mbit=4)]) as mesh:
+    with Sites(sites, [radio("ab"), radio("ac"), radio("bc", mbit=4)]) as mesh:
         writer = mesh.client("a-2")
         writer.insist("SET", "beds", "12")
         until("cache", lambda: mesh.status("a-4")["role"] == "cache")
@@ -37,10 +38,10 @@ def test():
             asked, value = now(), reader("GET", "beds")
             old = asked - healed if value == "12" else old
             if asked > healed + 60:
-                raise Setup("no merge")
+                raise SetupError("no merge")
             sleep(0.02)
         return old > 3, f"a-4 served the old value until {old:.1f} s after the heal; the write was saved {healed - saved:.0f} s before the heal"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,7 +9,9 @@ before, or be refused. With --control the radio itself comes back after the same
 import threading
 import time
 
-from lib.reports import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run_threaded
+from lib.resp import Refusal
 
 NODES = {"hq0": ["hq", 16], "hq1": ["hq", 14], "camp0": ["camp", 8], "camp1": ["camp", 6]}
 BREAK, ROUND_TRIP = 1, 0.6
@@ -62,7 +64,7 @@ def one_break(mesh, round_trip, name):
     for app in apps:
         app.join()
     if late or not served:
-        raise SetupFailed("the break was too long, or no read was served")
+        raise SetupError("the break was too long, or no read was served")
     return missed, len(served)
 
 
@@ -76,4 +78,4 @@ def test(mesh, control):
     )
 
 
-run(NODES, test)
+run_threaded(NODES, test)

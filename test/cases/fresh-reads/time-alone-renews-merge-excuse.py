@@ -7,11 +7,12 @@ The sites stay joined. No node may give 12 from 30 s after the heal. With --cont
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         mesh.client("a-0").insist("SET", "beds", "12")
         sleep(1)
         mesh.split("b")
@@ -31,9 +32,9 @@ def test() -> tuple[bool, str]:
             last |= {node: round(since, 1) for node, client in clients.items() if client("GET", "beds") == "12"}
             sleep(0.2)
         if not last:
-            raise Setup("the merge was over too soon")
+            raise SetupError("the merge was over too soon")
         return max(last.values()) > 30, f"the old value was last served so many seconds after the heal (limit 30): {last}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

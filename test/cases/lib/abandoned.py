@@ -3,7 +3,9 @@
 import socket
 import time
 
-from lib.clients import Conn, Mesh, SetupError, encode
+from lib.case import SetupError
+from lib.resp import Conn, encode
+from lib.up import Mesh
 
 NODE = "a-2"
 PLAN = dict(sites=[dict(name="a", nodes=3, ram_gib=[64, 32, 8], lan=dict(rtt="1ms", mbit=300))])

@@ -1,4 +1,4 @@
-"""Links of limited capacity, for a mesh of reports.py."""
+"""Links of limited capacity, for a mesh of relayed.py."""
 
 import socket
 import time

@@ -3,7 +3,7 @@
 import socket
 import threading
 
-from lib.disk import free_port
+from lib.case import free_port
 
 
 class Network:

@@ -3,11 +3,13 @@
 import shutil
 from pathlib import Path
 
-from lib.record import CONTROL, Mesh, Refusal, now, site, sleep
+from lib.case import CONTROL, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, site
 
 
 def test_old_copy(cache_saw_it: bool) -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16, 4, 4)]) as mesh:
+    with Sites([site("a", 64, 32, 16, 4, 4)]) as mesh:
         data, client = Path(mesh.nodes["a-2"]["dir"]), mesh.client("a-2")
         client.insist("SET", "beds", "12")
         sleep(3)

@@ -3,7 +3,7 @@
 import threading
 import time
 
-from lib.stress import Err
+from lib.resp import Refusal
 
 
 class Probe(threading.Thread):
@@ -22,7 +22,7 @@ class Probe(threading.Thread):
                 reply = self.client("SET", "probe", "x")
                 now = time.monotonic()
                 self.slowest = max(self.slowest, now - sent)
-                if isinstance(reply, Err):
+                if isinstance(reply, Refusal):
                     self.errors.append(reply)
                 else:
                     self.gap, self.last = max(self.gap, now - self.last), now

@@ -5,11 +5,11 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from lib.record import Mesh
+from lib.up import Sites
 
 
 @contextmanager
-def wide_feed(mesh: Mesh, node: str) -> Iterator[None]:
+def wide_feed(mesh: Sites, node: str) -> Iterator[None]:
     """Writes about 2 Mbit/s through a node, to keys that do not repeat."""
     done = threading.Event()
 

@@ -4,7 +4,9 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
-from lib.fresh import Mesh, Refusal, SetupFailed
+from lib.case import SetupError
+from lib.relayed import Mesh
+from lib.resp import Refusal
 
 
 async def try_for_two_hosts(mesh: Mesh, fault: Callable[[], Awaitable[str]]) -> tuple[bool, str]:
@@ -41,7 +43,7 @@ async def try_for_two_hosts(mesh: Mesh, fault: Callable[[], Awaitable[str]]) -> 
     for _ in range(3):
         what = await fault()
         if any(a.done() for a in apps) or not reads:
-            raise SetupFailed("an app stopped")
+            raise SetupError("an app stopped")
         twice = sum(len(nodes) > 1 for nodes in winners.values())
         stale = max(began - saved[n + 1] for began, n in reads if n + 1 < len(saved))
         if twice or stale > 2:

@@ -1,6 +1,6 @@
-"""Splits between two sites of a mesh of admin.py, and the conflicts that they leave."""
+"""Splits between two sites of a mesh of byhand.py, and the conflicts that they leave."""
 
-from lib.admin import Node, settle, split
+from lib.byhand import Node, settle, split
 
 
 def losers(node: Node, key: str) -> list[str]:

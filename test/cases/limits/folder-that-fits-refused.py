@@ -11,7 +11,8 @@ import shutil
 import time
 from pathlib import Path
 
-from lib.stress import Mesh, SetUp, main
+from lib.case import SetupError, run
+from lib.stress import Mesh
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -23,7 +24,7 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         app = nodes[0].client()
         for i in range(0, len(keys), 100):
             if set(app.pipeline([("SET", k, values[k]) for k in keys[i : i + 100]])) != {"OK"}:
-                raise SetUp("the store did not fill")
+                raise SetupError("the store did not fill")
         for node in nodes:
             node.kill()
             shutil.copytree(node.dir, node.dir + ".first")
@@ -49,7 +50,7 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
                     app.save("SET", keys[0], values[keys[0]])
                     time.sleep(0.05)
                 return all(app.pipeline([("GET", k) for k in keys[i : i + 100]]) == [values[k] for k in keys[i : i + 100]] for i in range(0, len(keys), 100))
-            except (OSError, SetUp):
+            except (OSError, SetupError):
                 return False
 
         for limit in [1000] if control else range(260, 170, -10):
@@ -62,4 +63,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         return False, "no folder that fits was refused"
 
 
-main(test)
+run(test)

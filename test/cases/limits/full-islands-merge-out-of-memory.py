@@ -9,7 +9,8 @@ import os
 import time
 from pathlib import Path
 
-from lib.stress import Mesh, SetUp, main
+from lib.case import SetupError, run
+from lib.stress import Mesh
 
 LIMIT = ["prlimit", "--data=350000000"]
 
@@ -23,7 +24,7 @@ def fill(node) -> int:
                 return app("DBSIZE")
         except OSError:
             time.sleep(0.1)
-    raise SetUp("the store did not fill")
+    raise SetupError("the store did not fill")
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -50,4 +51,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         return counts != [keys] * len(nodes), f"in the merge {crashed or 'none'} crashed; of {keys} keys, the rest count {counts}"
 
 
-main(test)
+run(test)

@@ -8,7 +8,8 @@ is within the 900,000 IDs that an island remembers. --control sends them with no
 import os
 import time
 
-from lib.stress import Mesh, SetUp, main
+from lib.case import SetupError, run
+from lib.stress import Mesh
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -18,7 +19,7 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         end = time.monotonic() + 90
         for sent in range(1000, 801_000, 1000):
             if time.monotonic() > end:
-                raise SetUp("too slow")
+                raise SetupError("too slow")
             app.pipeline([(*(() if control else ("ATOLL.ONCE", os.urandom(16).hex())), "INCR", "visits") for _ in range(1000)])
             reply = app("MSET", "probe", 1)
             if "store is full" in reply:
@@ -29,4 +30,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         return False, "new keys were taken throughout"
 
 
-main(test)
+run(test)

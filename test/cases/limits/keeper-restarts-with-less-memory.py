@@ -10,7 +10,8 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from lib.stress import Mesh, main
+from lib.case import run
+from lib.stress import Mesh
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -32,4 +33,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         return crashes > 0, f"the keeper crashed in {crashes} of 3 starts {lines[:1]}"
 
 
-main(test)
+run(test)

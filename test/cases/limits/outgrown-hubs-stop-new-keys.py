@@ -9,7 +9,9 @@ import os
 import shutil
 import time
 
-from lib.admin import Conn, Node, SetupError, World, judge
+from lib.byhand import Node, World, judge
+from lib.case import SetupError
+from lib.resp import Conn
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
@@ -27,7 +29,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     time.sleep(10)
     wait = keepers[0].cli("status", "--wait", "20s")
     standby = keepers[0].status()["standby"]
-    app = Conn(keepers[0].resp)
+    app = Conn(keepers[0].resp, 15)
     for i in range(60):
         app("SET", f"more:{i}", "x" * 60000)
         time.sleep(0.05)

@@ -6,7 +6,8 @@ A camp of four holds 1 million keys. In a split, hq grows the store past what th
 
 import asyncio
 
-from lib.relayed import Mesh, now, run
+from lib.case import now
+from lib.relayed import Mesh, run
 
 HQ = ["n0", "n1"]
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31)} | {f"c{i}": ("camp", 4 - i, "--max-store-mib", "60") for i in range(4)}

@@ -7,7 +7,8 @@ The camp reaches hq only through the relay. --control adds nothing to the store.
 
 import asyncio
 
-from lib.fresh import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31), "relay": ("hill", 2, "--max-store-mib", "1"), "far0": ("camp", 16), "far1": ("camp", 15)}
 APART = {pair for a in ("n0", "n1") for b in ("far0", "far1") for pair in ((a, b), (b, a))}
@@ -17,14 +18,14 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     mesh.cut = set(APART)
     await mesh.up()
     if await mesh.ask("n0", "SET", "beds", 1) != "OK":
-        raise SetupFailed("nothing was saved")
+        raise SetupError("nothing was saved")
     await asyncio.sleep(1)
     mesh.split(["relay"])
     mesh.cut |= APART
     await asyncio.sleep(5)
     for key, value in [("beds", "2")] + [(f"photo:{i}", "x" * 60000) for i in range(0 if control else 55)]:
         if await mesh.ask("n0", "SET", key, value) != "OK":
-            raise SetupFailed("hq saved nothing")
+            raise SetupError("hq saved nothing")
     mesh.cut = set(APART)
     await asyncio.sleep(35)
     first = {n: await mesh.ask(n, "GET", "beds") for n in NODES}

@@ -7,7 +7,8 @@ The camp's three nodes have room for 1 MiB. While they are cut off, hq changes a
 
 import asyncio
 
-from lib.fresh import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31)} | {f"c{i}": ("camp", 4 - i, "--max-store-mib", "1") for i in range(3)}
 
@@ -15,15 +16,15 @@ NODES = {"n0": ("hq", 32), "n1": ("hq", 31)} | {f"c{i}": ("camp", 4 - i, "--max-
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await mesh.up()
     if await mesh.ask("n0", "SET", "beds", 1) != "OK":
-        raise SetupFailed("nothing was saved")
+        raise SetupError("nothing was saved")
     await asyncio.sleep(1)
     mesh.split(["n0", "n1"])
     await asyncio.sleep(5)
     for key, value in [("beds", "2")] + [(f"photo:{i}", "x" * 60000) for i in range(0 if control else 55)]:
         if await mesh.ask("n0", "SET", key, value) != "OK":
-            raise SetupFailed("hq saved nothing")
+            raise SetupError("hq saved nothing")
     if await mesh.ask("c1", "SET", "tents", 1) != "OK":
-        raise SetupFailed("the camp saved nothing")
+        raise SetupError("the camp saved nothing")
     mesh.split()
     await asyncio.sleep(60)
     reads = {n: await mesh.ask(n, "GET", "beds") for n in NODES}

@@ -10,7 +10,8 @@ import resource
 import socket
 import time
 
-from lib.disk import Mesh, main, need
+from lib.case import need
+from lib.disk import Mesh, main
 
 CLIENTS = int(os.environ.get("CLIENTS", "5000"))
 

@@ -10,7 +10,8 @@ import asyncio
 import base64
 import os
 
-from lib.relayed import Mesh, now, run
+from lib.case import now
+from lib.relayed import Mesh, run
 
 CAMP = ["c0", "c1"]
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31), "c0": ("camp", 16), "c1": ("camp", 15), "far": ("outpost", 8)}

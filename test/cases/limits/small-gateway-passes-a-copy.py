@@ -10,7 +10,8 @@ import os
 import resource
 from pathlib import Path
 
-from lib.fresh import LOST, Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import LOST, Mesh, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31), "gateway": ("hill", 1, "--role", "cache"), "far": ("camp", 16)}
 
@@ -21,7 +22,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     app = await mesh.connect("n0")
     for i in range(16 if control else 2000):
         if (reply := await app("SET", f"photo:{i}", base64.b85encode(os.urandom(52000)).decode())) != "OK":
-            raise SetupFailed(reply)
+            raise SetupError(reply)
     mesh.start("gateway")
     await mesh.settle()
     gateway = mesh.procs["gateway"]

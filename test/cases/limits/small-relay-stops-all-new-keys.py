@@ -7,7 +7,8 @@ The camp's keeper can reach hq only through the relay. --control lets it reach h
 
 import asyncio
 
-from lib.fresh import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31), "relay": ("hill", 1, "--role", "cache", "--max-store-mib", "4"), "far": ("camp", 16)}
 
@@ -16,7 +17,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await mesh.up(["n0", "n1"])
     for i in range(260):
         if await mesh.ask("n0", "SET", f"photo:{i}", "x" * 60000) != "OK":
-            raise SetupFailed("the store did not fill")
+            raise SetupError("the store did not fill")
     if not control:
         mesh.cut = {pair for n in ("n0", "n1") for pair in ((n, "far"), ("far", n))}
     mesh.start("relay")

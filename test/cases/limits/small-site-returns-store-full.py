@@ -9,7 +9,8 @@ import asyncio
 import sys
 import time
 
-from lib.fresh import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
 
 SMALL = ("--role", "cache") + (() if "--control" in sys.argv else ("--max-store-mib", "4"))
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31), "n2": ("hq", 30), "c0": ("camp", 2, *SMALL), "c1": ("camp", 1, *SMALL)}
@@ -20,13 +21,13 @@ async def test(mesh: Mesh, _control: bool) -> tuple[bool, str]:
     app = await mesh.connect("n0")
     for i in range(260):
         if await app("SET", f"photo:{i}", "x" * 60000) != "OK":
-            raise SetupFailed("the store did not fill")
+            raise SetupError("the store did not fill")
     spans, reason = [], ""
     for turn in range(3):
         mesh.split(["c0", "c1"])
         await asyncio.sleep(5)
         if await mesh.ask("c1", "SET", "beds", turn) != "OK":
-            raise SetupFailed("the camp saved nothing")
+            raise SetupError("the camp saved nothing")
         mesh.split()
         end, refused = time.monotonic() + 12, []
         while (now := time.monotonic()) < end:

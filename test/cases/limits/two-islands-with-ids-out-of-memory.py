@@ -9,7 +9,9 @@ import os
 import time
 from pathlib import Path
 
-from lib.stress import Err, Mesh, Node, SetUp, main
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.stress import Mesh, Node
 
 LIMIT = ["prlimit", "--data=350000000"]
 
@@ -20,12 +22,12 @@ def fill(node: Node, with_ids: bool) -> str:
     app.save("SET", node.name, 0)
     while with_ids and time.monotonic() < end:
         replies = app.pipeline([("ATOLL.ONCE", os.urandom(16).hex(), "INCR", node.name) for _ in range(1000)])
-        if all(isinstance(reply, Err) for reply in replies):
+        if all(isinstance(reply, Refusal) for reply in replies):
             break
     while time.monotonic() < end:
         if "store is full" in app("SET", os.urandom(8).hex(), os.urandom(64000)):
             return f"{app('GET', node.name).decode()} increments, {app('DBSIZE')} keys, {app('INFO', 'memory').decode().split()[-1]}"
-    raise SetUp("the store did not fill")
+    raise SetupError("the store did not fill")
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -51,4 +53,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         return bool(crashed), f"the sides had {sides}; in the merge {crashed or 'none'} ran out of memory; the rest count {answers} keys"
 
 
-main(test)
+run(test)

@@ -9,7 +9,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import time
 from collections.abc import Callable
 
-from lib.reports import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import ThreadedMesh, run_threaded
 
 NODES = {n: [n[:-1], 16 - i, "--history-age", "4s"] for i, n in enumerate(["hq0", "hq1", "camp0", "camp1", "hq2", "hq3", "hq4"])}
 
@@ -18,11 +19,11 @@ def wait(what: str, done: Callable[[], object]) -> None:
     end = time.monotonic() + 20
     while not done():
         if time.monotonic() > end:
-            raise SetupFailed("the loser was never " + what)
+            raise SetupError("the loser was never " + what)
         time.sleep(0.1)
 
 
-def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
+def test(mesh: ThreadedMesh, control: bool) -> tuple[bool, str]:
     def listed() -> list[str]:
         return [c["value"] for c in mesh.losers("hq0", "beds")]
 
@@ -46,4 +47,4 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(NODES, test)
+    run_threaded(NODES, test)

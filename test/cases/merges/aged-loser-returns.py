@@ -8,7 +8,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import time
 
-from lib.reports import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run_threaded
 
 NODES = {n: [n[:-1], 16 - i, "--history-age", "4s"] for i, n in enumerate(["hq0", "hq1", "camp0", "camp1", "hq2", "hq3", "hq4"])}
 
@@ -21,7 +22,7 @@ def test(mesh, control):
         end = time.monotonic() + 20
         while not done():
             if time.monotonic() > end:
-                raise SetupFailed("the loser was never " + what)
+                raise SetupError("the loser was never " + what)
             time.sleep(0.1)
 
     mesh.up()
@@ -43,4 +44,4 @@ def test(mesh, control):
     return "35" in listed(), f"35 was removed after {lived:.1f} s; after the next merge the history is {listed()}"
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -4,12 +4,10 @@
 Usage: python3 FILE ATOLL_BINARY [--control]. The control names the conflict's version.
 """
 
-import signal
-import subprocess
-import sys
 import time
 
-from lib.ops import SetupError, World
+from lib.byhand import judge, settle
+from lib.case import SetupError
 
 
 def main(world, control):
@@ -21,7 +19,7 @@ def main(world, control):
     a.stop(), b.stop(), c.start(), d.start()
     c.ask("SET", "beds", "38")
     a.start(), b.start()
-    world.settle(nodes)
+    settle(nodes)
     time.sleep(3)
     losers = a.ask("ATOLL.CONFLICTS", "beds")
     if [entry[1] for entry in losers] != ["35"]:
@@ -34,13 +32,4 @@ def main(world, control):
     return values[0] != values[1], "beds is %s after the command, and %s after its repeat" % tuple(values)
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -8,7 +8,8 @@ south takes 2 and returns. Its 38 is seconds old, and nobody has seen it. --cont
 
 import time
 
-from lib.reports import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run_threaded
 
 SITES = {site: [site + "0", site + "1"] for site in ("hq", "north", "south")}
 NODES = {n: [n[:-1], 16 - i, "--history-age", "20s"] for i, n in enumerate(sum(SITES.values(), []))}
@@ -38,9 +39,9 @@ def test(mesh, control):
     time.sleep(2)
     listed = mesh.losers("hq0", "stock")
     if [c["value"] for c in listed] != ["35"]:
-        raise SetupFailed(f"the first loser is not listed: {listed}")
+        raise SetupError(f"the first loser is not listed: {listed}")
     if not control and mesh.must("hq0", "ATOLL.DISMISS", "stock", listed[0]["version"]) != 1:
-        raise SetupFailed("the dismissal failed")
+        raise SetupError("the dismissal failed")
     time.sleep(27)
     saved = [mesh.must("south0", "DECR", "stock") for _ in range(2)]
     mesh.split()
@@ -54,4 +55,4 @@ def test(mesh, control):
     )
 
 
-run(NODES, test)
+run_threaded(NODES, test)

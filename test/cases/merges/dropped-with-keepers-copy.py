@@ -6,7 +6,9 @@ One site of seven splits twice and heals. In the control every node has --role k
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, site
 
 KEYS = [f"report:{i}" for i in range(20)]
 
@@ -19,7 +21,7 @@ def put(client, value):
 def listed(client):
     """How many keys list the first value."""
     for key in KEYS:
-        client.send("ATOLL.CONFLICTS", key)
+        client.send(["ATOLL.CONFLICTS", key])
     replies = [client.reply() for _ in KEYS]
     return -1 if any(isinstance(r, Refusal) for r in replies) else sum(any(e[1].startswith("x") for e in r) for r in replies)
 
@@ -29,7 +31,7 @@ def nodes(*numbers):
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16, 8, 6, 4, 2)], role="keeper" if CONTROL else "auto") as mesh:
+    with Sites([site("a", 64, 32, 16, 8, 6, 4, 2)], role="keeper" if CONTROL else "auto") as mesh:
         mesh.fault("split", sides=[nodes(0, 1), nodes(2, 3, 4), nodes(5, 6)])
         sleep(5)
         put(mesh.client("a-2"), "x")
@@ -47,4 +49,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

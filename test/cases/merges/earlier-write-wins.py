@@ -7,11 +7,12 @@ The control has no uncertain write and right clocks.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab")]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         b.insist("SET", "other", "1")
         sleep(2)
@@ -39,4 +40,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -8,7 +8,7 @@ the losers of a split stay for the whole age after it ends. --control forgets no
 
 import time
 
-from lib.reports import run
+from lib.relayed import run_threaded
 
 NODES = {n: [n[:-1], 8 - i, "--history-age", "10s"] for i, n in enumerate(["hq0", "hq1", "camp0", "camp1"])}
 CAMP = ["camp0", "camp1"]
@@ -35,4 +35,4 @@ def test(mesh, control):
     )
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import subprocess
 
-from lib.record import CONTROL, Mesh, Refusal, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 KEYS = [f"report:{i}" for i in range(1500)]
 
@@ -22,14 +24,14 @@ def put(client, value):
 def listed(client):
     """How many keys list b's value."""
     for key in KEYS:
-        client.send("ATOLL.CONFLICTS", key)
+        client.send(["ATOLL.CONFLICTS", key])
     replies = [client.reply() for _ in KEYS]
     return sum(any(entry[1].startswith("b") for entry in reply) for reply in replies if not isinstance(reply, Refusal))
 
 
 def test():
     sites = [site("a", 64, 32), site("b", 16, 16), site("c", 8, 8)]
-    with Mesh(sites, [radio(name, mbit=200) for name in ("ab", "bc", "ac")]) as mesh:
+    with Sites(sites, [radio(name, mbit=200) for name in ("ab", "bc", "ac")]) as mesh:
         a, b, c = (mesh.client(name + "-1") for name in "abc")
         mesh.split("a")
         sleep(4)
@@ -53,4 +55,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -10,7 +10,9 @@ import os
 import sys
 from typing import Any
 
-from lib.relayed import Mesh, Refusal, now, run
+from lib.case import now
+from lib.relayed import Mesh, run
+from lib.resp import Refusal
 
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1"]
 NODES: dict[str, tuple[Any, ...]] = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}

@@ -6,12 +6,13 @@ Site c had only that value, and overwrote it while it was cut off. In the contro
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
     sites = [site("a", 64, 32), site("b", 16, 16), site("c", 8, 8)]
-    with Mesh(sites, [radio("ab"), radio("bc"), radio("ac")]) as mesh:
+    with Sites(sites, [radio("ab"), radio("bc"), radio("ac")]) as mesh:
         a, b, c = (mesh.client(name + "-1") for name in "abc")
 
         def losers():
@@ -36,4 +37,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,12 +9,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 import signal
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
     sites = [site("a", 64, 32), site("b", 16, 16), site("c", 8, 8)]
-    with Mesh(sites, [radio("ab"), radio("bc"), radio("ac")]) as mesh:
+    with Sites(sites, [radio("ab"), radio("bc"), radio("ac")]) as mesh:
         a, b, c = (mesh.client(name + "-1") for name in "abc")
 
         def losers():
@@ -48,4 +49,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -10,21 +10,23 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import asyncio
 from typing import Any
 
-from lib.fresh import Connection, Mesh, Refusal, SetupFailed, as_map, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
+from lib.resp import AsyncConn, Refusal, as_map
 
 A, B, C = ["a0", "a1"], ["b0", "b1"], ["c0", "c1"]
 NODES = {n: (n[0], 32 - i) for i, n in enumerate(A + B + C)} | {"van": ("a", 4, "--role", "cache")}
 
 
-async def insist(app: Connection, *words: Any) -> Any:
+async def insist(app: AsyncConn, *words: Any) -> Any:
     for _ in range(100):
         if not isinstance(reply := await app(*words), Refusal):
             return reply
         await asyncio.sleep(0.1)
-    raise SetupFailed(f"{words}: {reply}")
+    raise SetupError(f"{words}: {reply}")
 
 
-async def losers(app: Connection) -> Any:
+async def losers(app: AsyncConn) -> Any:
     reply = await app("ATOLL.CONFLICTS", "beds")
     return reply if isinstance(reply, Refusal) else [as_map(entry)["value"] for entry in reply]
 
@@ -42,7 +44,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await insist(app, "SET", "beds", 37)
     await asyncio.sleep(3)
     if (before := await losers(app)) != ["35"]:
-        raise SetupFailed(f"no conflict: {before}")
+        raise SetupError(f"no conflict: {before}")
     mesh.split(A, C if control else B)
     await asyncio.sleep(8)
     moved = await losers(app)

@@ -8,7 +8,7 @@ No node is forgotten, and no disk is lost. With --control the new node has littl
 
 import time
 
-from lib.reports import run
+from lib.relayed import run_threaded
 
 NODES = {n: [n[:-1], 8 - i, "--history-age", "10s"] for i, n in enumerate(["hq0", "hq1", "camp0", "camp1", "hq2"])}
 OLD, CAMP = list(NODES)[:4], ["camp0", "camp1"]
@@ -36,4 +36,4 @@ def test(mesh, control):
     )
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -7,7 +7,9 @@ The camp lists 35. hq had only that value, replaces it, and grows the store to 3
 
 import asyncio
 
-from lib.fresh import Mesh, Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
+from lib.resp import Refusal
 
 HQ, CAMP = ["n0", "n1"], ["c0", "c1"]
 NODES = {"n0": ("hq", 32), "n1": ("hq", 31)} | {n: ("camp", 4 - i, "--max-store-mib", "1") for i, n in enumerate([*CAMP, "c2", "c3"])}
@@ -16,7 +18,7 @@ NODES = {"n0": ("hq", 32), "n1": ("hq", 31)} | {n: ("camp", 4 - i, "--max-store-
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     async def save(node: str, key: str, value: str) -> None:
         if (reply := await mesh.ask(node, "SET", key, value)) != "OK":
-            raise SetupFailed(f"{node} gave {reply}")
+            raise SetupError(f"{node} gave {reply}")
 
     async def losers(node: str) -> list[str] | str:
         reply = await mesh.ask(node, "ATOLL.CONFLICTS", "beds")
@@ -31,7 +33,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     mesh.split(HQ)
     await asyncio.sleep(10)
     if (listed := await losers("c0")) != ["35"]:
-        raise SetupFailed(f"the camp lists {listed}")
+        raise SetupError(f"the camp lists {listed}")
     await save("n0", "beds", "30")
     for i in range(0 if control else 55):
         await save("n0", f"photo:{i}", "x" * 60000)

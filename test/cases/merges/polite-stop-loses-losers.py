@@ -9,7 +9,9 @@ import asyncio
 import os
 import signal
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {f"a{i}": ("a", ram, "--role", "keeper") for i, ram in enumerate((64, 32, 16, 8, 6, 4, 2))}
 KEYS = [f"report:{i}" for i in range(200)]
@@ -24,7 +26,7 @@ async def until(what, test):
         if await test():
             return
         await asyncio.sleep(0.01)
-    raise SetupFailed(what)
+    raise SetupError(what)
 
 
 async def gives(mesh, node, want, *words):

@@ -12,7 +12,8 @@ import subprocess
 import sys
 import uuid
 
-from lib.record import CONTROL, Mesh, Setup, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.up import Sites, radio, site
 
 APART = "--apart"
 
@@ -20,7 +21,7 @@ APART = "--apart"
 def test():
     if APART not in sys.argv:
         os.execvp("unshare", ["unshare", "--mount", "--propagation", "private", sys.executable, "-B", *sys.argv, APART])
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab")]) as mesh:
         a = mesh.client("a-1")
         a.insist("SET", "beds", "first")
         sleep(2)
@@ -29,7 +30,7 @@ def test():
         mesh.fault("kill", node="b")
         (mesh.dir / "boot").write_text(f"{uuid.uuid4()}\n")
         if subprocess.run(["mount", "--bind", mesh.dir / "boot", "/proc/sys/kernel/random/boot_id"], check=False).returncode:
-            raise Setup("the boot ID cannot be changed")
+            raise SetupError("the boot ID cannot be changed")
         mesh.fault("clock", node="b", offset="0s" if CONTROL else "1h")
         mesh.fault("start", node="b")
         mesh.client("b-0").insist("SET", "beds", "earlier")
@@ -43,4 +44,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

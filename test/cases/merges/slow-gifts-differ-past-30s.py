@@ -8,14 +8,15 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import time
 
-from lib.reports import Connection, Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Connection, ThreadedMesh, run_threaded
 
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1"]
 NODES = {"hq0": ["hq", 32], "hq1": ["hq", 16], "camp0": ["camp", 6], "camp1": ["camp", 6], "rover": ["hq", 2, "--role", "cache"]}
 VALUE = "v" * 8200
 
 
-def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
+def test(mesh: ThreadedMesh, control: bool) -> tuple[bool, str]:
     keys = [f"photo:{i}" for i in range(24 if control else 240)]
     mesh.up()
     mesh.split(CAMP)
@@ -27,11 +28,11 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     mesh.settle([*CAMP, "rover"])
     time.sleep(31)
     if mesh.ask("rover", "GET", keys[0]) != VALUE:
-        raise SetupFailed("the writes took so long that the cache has a debt")
+        raise SetupError("the writes took so long that the cache has a debt")
     keeper, cache = Connection(mesh.resp["camp0"]), Connection(mesh.resp["rover"])
     differ = [key for key in keys if keeper("GET", key) is None and cache("GET", key) == VALUE]
     return bool(differ), f"31 s after the island settled, the cache gives {len(differ)} of {len(keys)} keys that its keeper says are missing"
 
 
 if __name__ == "__main__":
-    run(NODES, test)
+    run_threaded(NODES, test)

@@ -8,7 +8,7 @@ They are put right before the upgrade. The control leaves them right throughout.
 import os
 import time
 
-from lib.admin import World, judge, settle, split
+from lib.byhand import World, judge, settle, split
 from lib.twosites import losers, part
 
 OLD = os.environ.get("OLD_ATOLL", "atoll-0.1.0")

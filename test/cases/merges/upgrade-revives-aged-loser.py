@@ -7,7 +7,8 @@ Usage: FILE ATOLL [--control]. OLD_ATOLL names release 0.1.0. The control restar
 import os
 import time
 
-from lib.admin import SetupError, World, judge, settle, split
+from lib.byhand import World, judge, settle, split
+from lib.case import SetupError
 from lib.twosites import losers, part
 
 OLD = os.environ.get("OLD_ATOLL", "atoll-0.1.0")

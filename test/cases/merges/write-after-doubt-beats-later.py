@@ -9,11 +9,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 import signal
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep, until
+from lib.case import CONTROL, SetupError, conclude, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 16, 12, 8, 2, 2)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 16, 12, 8, 2, 2)], [radio("ab")]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-3")
         a.insist("SET", "beds", "first")
         until("cache", lambda: mesh.status("b-3")["role"] == "cache" and mesh.status("b-2")["role"] == "keeper", 30)
@@ -23,7 +25,7 @@ def test():
         sleep(3)
         os.kill(mesh.pids()["b-2"], signal.SIGKILL)
         if not isinstance(doubt := b("SET", "beds", "doubted"), Refusal) or not doubt.startswith("UNCERTAIN"):
-            raise Setup(f"the first write got {doubt}")
+            raise SetupError(f"the first write got {doubt}")
         sleep(2 * CONTROL)
         b.insist("SET", "beds", "earlier")
         sleep(0.1)
@@ -36,4 +38,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

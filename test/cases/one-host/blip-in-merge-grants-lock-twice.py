@@ -9,11 +9,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 from threading import Thread
 
-from lib.record import CONTROL, Mesh, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         mesh.split("b")
         sleep(4)
@@ -24,7 +25,7 @@ def test() -> tuple[bool, str]:
         mesh.agree()
         sleep(6)
         if a.insist("SET", "lock:0", "a", "NX") is not None or a.insist("GET", "lock:199") is not None:
-            raise Setup("a lock was granted before the break, or the merge is over")
+            raise SetupError("a lock was granted before the break, or the merge is over")
         epoch, lasted = mesh.status("a-0")["epoch"], [0.0]
 
         def blip() -> None:
@@ -42,10 +43,10 @@ def test() -> tuple[bool, str]:
                 sleep(0.03)
         fault.join()
         if lasted[0] > 1.8:
-            raise Setup("the break was too long")
+            raise SetupError("the break was too long")
         same = all(mesh.status(node)["epoch"] == epoch for node in mesh.nodes)
         return granted > 0, f"with a break of {lasted[0]:.1f} s, {granted} locks that b holds were granted at a (one epoch throughout: {same})"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

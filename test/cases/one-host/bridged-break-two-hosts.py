@@ -9,7 +9,9 @@ With --control the path that is left has one site's gateway at its end.
 import asyncio
 import time
 
-from lib.fresh import SetupFailed, as_map, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import as_map
 
 HQ, CAMP = [f"hq{i}" for i in range(10)], [f"camp{i}" for i in range(10)]
 NODES = {n: ("hq", 64 - i) for i, n in enumerate(HQ)} | {n: ("camp", 32 - i) for i, n in enumerate(CAMP)}
@@ -44,7 +46,7 @@ async def test(mesh, control):
         mesh.split()
         await asyncio.sleep(0 if twice else 6)
     if any(a.done() for a in apps) or len(winners) < 50:
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
     return bool(
         twice
     ), f"{len(twice)} of {len(winners)} locks were given to both apps, in {breaks} bridged breaks; writes were saved by {sorted(hosts)}"

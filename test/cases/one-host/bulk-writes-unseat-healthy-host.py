@@ -9,12 +9,13 @@ import base64
 import os
 import threading
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
     ram = (64, 32, 16, 16) if CONTROL else (64, 32)
-    with Mesh([site("a", *ram), site("b", 8, 8, 8)], [radio("ab", rtt=30, mbit=3)]) as mesh:
+    with Sites([site("a", *ram), site("b", 8, 8, 8)], [radio("ab", rtt=30, mbit=3)]) as mesh:
         sleep(3)
         end, bulk = now() + 50, []
 
@@ -43,4 +44,4 @@ def test() -> tuple[bool, str]:
         return longest > 5 or len(hosts) > 2, text
 
 
-run(test)
+conclude(test)

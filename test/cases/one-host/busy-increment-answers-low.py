@@ -5,11 +5,12 @@ Site b adds 5 to each of 100 counters in a split. Just after the heal, 100 conne
 Usage: FILE ATOLL [--control]. In the control they take turns.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=60, mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=60, mbit=2)]) as mesh:
         mesh.split("b")
         sleep(4)
         mesh.bulk("b-0", 4096)
@@ -23,9 +24,9 @@ def test() -> tuple[bool, str]:
             sums = [app.insist("INCR", key) for key, app in apps.items()]
         else:
             for key, app in apps.items():
-                app.send("INCR", key)
+                app.send(["INCR", key])
             sums = [app.reply() for app in apps.values()]
         return 1 in sums, f"{sums.count(6)} increments gave 6, and {sums.count(1)} gave 1"
 
 
-run(test)
+conclude(test)

@@ -10,7 +10,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import asyncio
 import time
 
-from lib.fresh import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
 from lib.twohosts import try_for_two_hosts
 
 HQ, CAMP = ["hq0", "hq1", "hq2"], ["camp0", "camp1", "camp2"]
@@ -38,7 +39,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
         await asyncio.sleep(11)
         await mesh.settle()
         if (lasted := await fault(mesh, control)) >= 2:
-            raise SetupFailed("the break was too long")
+            raise SetupError("the break was too long")
         await asyncio.sleep(7)
         return f"after a break of {lasted:.2f} s"
 

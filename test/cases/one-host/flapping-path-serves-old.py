@@ -8,8 +8,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control it breaks once, 
 
 import asyncio
 
-from lib.fresh import Mesh, run
 from lib.locks import Apps
+from lib.relayed import Mesh, run
 
 NODES = {f"{site}-{i}": (site, ram - i) for site, ram in (("a", 64), ("b", 32)) for i in range(3)}
 

@@ -7,11 +7,12 @@ One order gives 40. With --control the app waits until the merge is done.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         a.insist("SET", "beds", "20")
         sleep(1)
@@ -35,4 +36,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

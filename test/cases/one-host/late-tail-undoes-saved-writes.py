@@ -12,13 +12,14 @@ import asyncio
 import signal
 from typing import Any
 
-from lib.relayed import Connection, Mesh, Refusal, run
+from lib.relayed import Mesh, run
+from lib.resp import AsyncConn, Refusal
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8)}
 TAKE = ("ATOLL.ONCE", "take-7f3a", "SET", "lock", "A", "NX")
 
 
-async def insist(app: Connection, *words: Any) -> Any:
+async def insist(app: AsyncConn, *words: Any) -> Any:
     """Only for commands that are safe to repeat."""
     for _ in range(100):
         if not isinstance(reply := await app(*words), Refusal):

@@ -6,11 +6,12 @@ The control waits until the merge is done.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, now, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         a.insist("MSET", "left", "old", "right", "old")
         sleep(1)
@@ -38,4 +39,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

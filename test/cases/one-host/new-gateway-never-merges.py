@@ -8,7 +8,7 @@ The islands must merge. With --control the new node joins before the split.
 
 import time
 
-from lib.reports import run
+from lib.relayed import run_threaded
 
 NODES = {"hq0": ["hq", 8], "hq1": ["hq", 6], "camp0": ["camp", 4], "camp1": ["camp", 2], "radio": ["hq", 16]}
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1"]
@@ -41,4 +41,4 @@ def test(mesh, control):
     return beds != "35", f"{time.monotonic() - began:.1f} s after the path came up, hq reads {beds}, and the hosts are {hosts}."
 
 
-run(NODES, test)
+run_threaded(NODES, test)

@@ -8,8 +8,8 @@ With --control camp0's radio is down for good.
 
 import asyncio
 
-from lib.fresh import run
 from lib.locks import Apps
+from lib.relayed import run
 
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1", "camp2"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}

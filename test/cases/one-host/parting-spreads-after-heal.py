@@ -8,8 +8,8 @@ An app on hq1 and one on camp2 try SET lock:i NX. hq1 also saves a count, which 
 import asyncio
 import time
 
-from lib.fresh import run
 from lib.locks import Apps
+from lib.relayed import run
 
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1", "camp2", "camp3"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}

@@ -10,7 +10,7 @@ An app elsewhere takes a lock with SET NX. Seconds later, an app on the old host
 import asyncio
 import signal
 
-from lib.fresh import run
+from lib.relayed import run
 
 NODES = {f"n{i}": ("hq", 32 - i) for i in range(4)}
 

@@ -7,12 +7,14 @@ and 5 s later the radio drops for 1.2 s. 40 s after the heal an app on a-1 takes
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
     once = ("ATOLL.ONCE", "admit-7f3a", "INCR", "admitted")
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         mesh.split("b")
         sleep(4)
         mesh.bulk("b-0", 14000)
@@ -32,11 +34,11 @@ def test() -> tuple[bool, str]:
         sleep(healed + 40 - now())
         app = mesh.client("a-1")
         if not isinstance(app("GET", "ticket"), Refusal):
-            raise Setup("the merge is over")
+            raise SetupError("the merge is over")
         ticket, repeat = app.insist("INCR", "ticket"), app(*once)
         admitted = mesh.client("b-0").insist("GET", "admitted")
         return ticket != 101 or admitted != "1", f"40 s after the heal, INCR after 100 gave {ticket}; b's ID, repeated, got {str(repeat)[:40]}, and has counted {admitted}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -11,7 +11,7 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import asyncio
 import sys
 
-from lib.fresh import Mesh, run
+from lib.relayed import Mesh, run
 from lib.twohosts import try_for_two_hosts
 
 HQ, CAMP = [f"hq{i}" for i in range(6)], [f"camp{i}" for i in range(6)]

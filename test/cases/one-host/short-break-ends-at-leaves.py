@@ -9,7 +9,7 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import asyncio
 
-from lib.fresh import Mesh, run
+from lib.relayed import Mesh, run
 from lib.twohosts import try_for_two_hosts
 
 NODES = {f"{site}{i}": (site, ram - i) for site, ram in (("hq", 64), ("camp", 32)) for i in range(6)}

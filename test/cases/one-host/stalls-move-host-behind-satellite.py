@@ -10,8 +10,8 @@ import os
 import signal
 from time import monotonic as now
 
-from lib.fresh import Mesh, run
 from lib.locks import Apps
+from lib.relayed import Mesh, run
 
 HQ = ["hq0", "hq1", "hq2"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate([*HQ, "camp0", "camp1"])}

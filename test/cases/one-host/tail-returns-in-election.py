@@ -12,26 +12,28 @@ import asyncio
 import signal
 from typing import Any
 
-from lib.fresh import Connection, Mesh, Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
+from lib.resp import AsyncConn, Refusal
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8)}
 TAKE = ("ATOLL.ONCE", "take-7f3a", "SET", "lock", "A", "NX")
 
 
-async def insist(app: Connection, *words: Any) -> Any:
+async def insist(app: AsyncConn, *words: Any) -> Any:
     """Only for commands that are safe to repeat."""
     for _ in range(100):
         if not isinstance(reply := await app(*words), Refusal):
             return reply
         await asyncio.sleep(0.1)
-    raise SetupFailed(f"{words}: {reply}")
+    raise SetupError(f"{words}: {reply}")
 
 
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await mesh.up()
     await asyncio.sleep(3)
     if ((roles := (await mesh.settle())["n0"])["host"], roles["standby"]) != ("n0", "n1"):
-        raise SetupFailed("other leaders than planned")
+        raise SetupError("other leaders than planned")
     a, b = await mesh.connect("n0"), await mesh.connect("n0")
     await insist(a, "SET", "beds", 40)
     mesh.cut = {("n1", "n0"), ("n1", "n2")}  # it dies between its sync and its answer
@@ -41,7 +43,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     mesh.split()
     first = [await a.reply(), await a.reply()]
     if not all(str(reply).startswith("UNCERTAIN") for reply in first):
-        raise SetupFailed(f"the crash missed the writes: {first}")
+        raise SetupError(f"the crash missed the writes: {first}")
     await mesh.settle()
     await asyncio.sleep(6)
     lock_b = await insist(b, "ATOLL.ONCE", "take-91c2", "SET", "lock", "B", "NX")

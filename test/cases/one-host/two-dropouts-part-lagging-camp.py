@@ -9,8 +9,8 @@ import asyncio
 import os
 from time import monotonic as now
 
-from lib.fresh import Mesh, run
 from lib.locks import Apps
+from lib.relayed import Mesh, run
 
 HQ = ["hq0", "hq1"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate([*HQ, "camp0", "camp1"])}

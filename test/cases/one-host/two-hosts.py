@@ -8,12 +8,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import threading
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 
 def test():
     links = [radio("ab"), radio("ab2", rtt=100 if CONTROL else 1600, up=False)]
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8, 8)], links) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8, 8)], links) as mesh:
         sleep(6)
         won, hosts, end = {"a-2": set(), "b-0": set()}, set(), now() + 12
 
@@ -23,7 +24,7 @@ def test():
             while now() < end:
                 locks = [f"lock:{int(now() * 10) - back}" for back in range(3)]
                 for lock in locks:
-                    client.send("SET", lock, node, "NX")
+                    client.send(["SET", lock, node, "NX"])
                 won[node].update(lock for lock in locks if client.reply() == "OK")
                 if isinstance(receipt := client("ATOLL.RECEIPT"), list):
                     hosts.add(receipt[3])
@@ -42,4 +43,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

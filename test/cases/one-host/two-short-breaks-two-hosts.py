@@ -8,7 +8,9 @@ An app at each site tries SET lock:i NX. hq also saves the time, which the camp 
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 HQ, CAMP = ["hq0", "hq1", "hq2"], ["camp0", "camp1", "camp2"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}
@@ -53,7 +55,7 @@ async def test(mesh, control):
     healed = time.monotonic()
     await asyncio.sleep(7)
     if any(a.done() for a in apps) or not reads:
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
     twice = [at - healed for at, nodes in winners.items() if len(nodes) > 1 and at > healed + 1]
     stale = max((began - saved[n + 1] for began, n in reads if began > healed + 1 and n + 1 < len(saved)), default=0)
     return bool(twice) or stale > 2, (

@@ -9,7 +9,9 @@ An app at each site tries SET lock:i NX. From 31 s after the last real break, on
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "camp0": ("camp", 4), "camp1": ("camp", 2)}
 CAMP = ["camp0", "camp1"]
@@ -46,7 +48,7 @@ async def test(mesh, control):
         await asyncio.sleep(1)
     late = [nodes for tick, nodes in winners.items() if tick / 10 > healed + 31]
     if any(a.done() for a in apps) or len(late) < 10:
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
     twice = sum(len(nodes) > 1 for nodes in late)
     hosts = sorted({(await mesh.info(n))["host"] for n in NODES})
     gap = max(b - a for a, b in zip(saved, saved[1:]) if a > healed + 5)

@@ -9,7 +9,8 @@ import json
 import os
 import subprocess
 
-from lib.disk import Mesh, SetUp, free_port, main, need
+from lib.case import SetupError, free_port, need
+from lib.disk import Mesh, main
 
 STEPS = """(async () => {
   const pause = () => new Promise((go) => setTimeout(go, 1000)), more = document.getElementById("more");
@@ -36,7 +37,7 @@ def browse(url: str, steps: str, folder: str) -> list[str] | None:
             text = b""
             while (byte := out.read(1)) != b"\0":
                 if not byte:
-                    raise SetUp("the browser has ended")
+                    raise SetupError("the browser has ended")
                 text += byte
             if (message := json.loads(text)).get(field) == value:
                 return message.get("result", {})
@@ -68,7 +69,7 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     need(20, "the node serves no reads", lambda: nodes[0].do("GET", keys[0]) == "new")
     shown = browse(f"http://127.0.0.1:{port}/#conflicts", STEPS.replace("ROW", str(row)), f"{mesh.root}/browser")
     if not shown or nodes[0].do("ATOLL.CONFLICTS", keys[row]) != []:
-        raise SetUp("the conflict was not dismissed")
+        raise SetupError("the conflict was not dismissed")
     twice, stays = len(shown) - len(set(shown)), keys[row] in shown
     return twice > 0 or stays, f"{len(shown)} rows for 119 keys: {twice} twice, and the settled key is {'still' if stays else 'not'} listed"
 

@@ -7,12 +7,13 @@ Usage: FILE ATOLL [--control]. In the control both paths die, which the status d
 import subprocess
 import time
 
-from lib.record import CONTROL, Mesh, radio, run, site, until
+from lib.case import CONTROL, conclude, until
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
     links = [radio("ab-main", ends=["a-0", "b-0"]), radio("ab-spare", rtt=200, ends=["a-1", "b-1"])]
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], links) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], links) as mesh:
 
         def content() -> list[str]:
             """The nodes whose status says that all is well."""
@@ -29,4 +30,4 @@ def test() -> tuple[bool, str]:
         return len(nodes) == len(mesh.nodes), f"20 s after the fault, all is well according to {nodes}"
 
 
-run(test)
+conclude(test)

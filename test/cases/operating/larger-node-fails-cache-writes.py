@@ -10,12 +10,14 @@ import shutil
 import threading
 import time
 
-from lib.admin import Conn, Node, Refusal, SetupError, World, judge
+from lib.byhand import Node, World, judge
+from lib.case import SetupError
+from lib.resp import Conn, Refusal
 
 
 def main(world: World, control: bool) -> tuple[bool, str]:
     nodes = world.mesh("abcde")
-    loader = Conn(nodes[0].resp)
+    loader = Conn(nodes[0].resp, 15)
     for batch in range(1250):
         pairs = [word for i in range(400) for word in (f"key:{batch}:{i}", os.urandom(24).hex())]
         if loader("MSET", *pairs) != "OK":
@@ -25,7 +27,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     done = threading.Event()
 
     def count(node: Node) -> None:
-        app = Conn(node.resp)
+        app = Conn(node.resp, 15)
         while not done.is_set():
             if isinstance(reply := app("INCR", node.name), Refusal):
                 failed.append(f"{node.name}: {reply}")

@@ -7,11 +7,12 @@ Usage: FILE ATOLL [--control]. In the control no address changes.
 import json
 import subprocess
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 9, 8)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 9, 8)], [radio("ab")]) as mesh:
         sleep(5)
         if not CONTROL:
             mesh.fault("readdress", node="b-1")
@@ -21,4 +22,4 @@ def test() -> tuple[bool, str]:
         return "dead_path" in warnings, f"60 s later, with the only radio working, the warnings are {warnings}"
 
 
-run(test)
+conclude(test)

@@ -9,7 +9,8 @@ import os
 import signal
 import time
 
-from lib.reports import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run_threaded
 
 NODES = {"hq0": ["hq", 8], "hq1": ["hq", 6], "camp0": ["camp", 4], "camp1": ["camp", 2]}
 
@@ -31,9 +32,9 @@ def test(mesh, control):
         warns[n] = "warning" in (backup.stdout + backup.stderr).lower()
         names[n] = "camp" in mesh.cli(n, "status").stdout
     if not (warns["hq0"] and names["hq0"]):
-        raise SetupFailed("the neighbour does not report the split either")
+        raise SetupError("the neighbour does not report the split either")
     said = mesh.cli("hq1", "status").stdout.split("\n")[0]
     return not (warns["hq1"] and names["hq1"]), f"on hq1 the backup {'warns' if warns['hq1'] else 'gives no warning'}, and the status says: {said}"
 
 
-run(NODES, test)
+run_threaded(NODES, test)

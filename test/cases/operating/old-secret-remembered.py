@@ -6,11 +6,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control gives the old secret i
 
 import os
 import shutil
-import signal
-import subprocess
-import sys
 
-from lib.ops import ENV, SetupError, World
+from lib.byhand import judge, settle
+from lib.case import ENV, SetupError
 
 
 def main(world, control):
@@ -25,7 +23,7 @@ def main(world, control):
         for node in (a, b, c):
             node.stop()
             node.start(*flags)
-            world.settle([a, b, c])
+            settle([a, b, c])
 
     # "1. Restart each node in turn with the new secret in --secret-file, and the present one in --old-secret-file."
     if control:
@@ -48,13 +46,4 @@ def main(world, control):
     return True, "after both steps, a node with only the old secret joined, read %r and got %s for a write" % (value, lost.ask("SET", "x", "1"))
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

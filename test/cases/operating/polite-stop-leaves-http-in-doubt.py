@@ -13,7 +13,8 @@ import threading
 import time
 from contextlib import closing, suppress
 
-from lib.clients import Mesh, run, until
+from lib.case import need, run
+from lib.up import Mesh
 
 
 def call(address: str, stop: threading.Event, doubts: list[dict[str, str]]) -> None:
@@ -41,7 +42,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
                 stop.set()
                 time.sleep(0.3)
             os.kill(pid, signal.SIGTERM)
-            until(lambda: "a-2" not in m.pids(), 10, "the node did not stop")
+            need(10, "the node did not stop", lambda: "a-2" not in m.pids())
             stop.set()
             for caller in callers:
                 caller.join()
@@ -49,7 +50,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
                 break
             time.sleep(0.2)
             m.fault(do="start", node="a-2")
-            until(m.settled, 20, "the mesh did not settle")
+            need(20, "the mesh did not settle", m.settled)
         return bool(doubts), f"in {stops} polite stops, {len(doubts)} writes got 504 with no id to settle"
 
 

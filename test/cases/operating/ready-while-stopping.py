@@ -4,13 +4,12 @@
 Usage: python3 FILE ATOLL_BINARY [--control]. The control sends no SIGTERM.
 """
 
-import signal
-import subprocess
-import sys
 import time
 import urllib.request
 
-from lib.ops import Conn, SetupError, World
+from lib.byhand import judge
+from lib.case import SetupError
+from lib.resp import Conn
 
 
 def main(world, control):
@@ -53,13 +52,4 @@ def main(world, control):
     )
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

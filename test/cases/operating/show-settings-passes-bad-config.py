@@ -6,11 +6,10 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control checks a good file.
 
 import json
 import os
-import signal
 import subprocess
-import sys
 
-from lib.ops import SetupError, World, free_port
+from lib.byhand import judge
+from lib.case import SetupError, free_port
 
 
 def main(world, control):
@@ -41,13 +40,4 @@ def main(world, control):
     return missed > 0, "%d files passed the check, and serve then refused them" % missed
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -8,11 +8,12 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import threading
 import time
 
-from lib.ops import ENV, Conn, Node, Refusal, SetupError, World
+from lib.byhand import Node, judge, settle
+from lib.case import ENV, SetupError
+from lib.resp import Conn, Refusal
 
 
 class Up:
@@ -34,7 +35,7 @@ class Up:
         self.nodes = {}
         for entry in json.load(open(listing)):
             node = self.nodes[entry["id"]] = Node.__new__(Node)
-            node.world, node.name, node.addr, node.dir = world, entry["id"], entry["resp"], entry["dir"]
+            node.world, node.name, node.binary, node.dir = world, entry["id"], world.binary, entry["dir"]
             node.resp, node.http = int(entry["resp"].split(":")[1]), int(entry["http"].rsplit(":", 1)[1].strip("/"))
 
     def fault(self, **event):
@@ -62,7 +63,7 @@ def main(world, control):
             links=[dict(name="satellite", between=["hq", "far"], kind="tunnel", rtt="600ms", mbit=40)],
         ),
     )
-    world.settle(list(up.nodes.values()))
+    settle(list(up.nodes.values()))
     time.sleep(5)
     victim = up.nodes["hq-0"].status()["standby"]
     answers, running = [], [True]
@@ -89,13 +90,4 @@ def main(world, control):
     return bool(failed), "%d of %d writes on other nodes failed %s" % (len(failed), len(answers), sorted({answer.split()[0] for answer in failed}))
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

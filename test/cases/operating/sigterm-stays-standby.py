@@ -4,22 +4,21 @@
 Usage: python3 FILE ATOLL_BINARY [--control]. The control has a third keeper in place of one cache.
 """
 
-import signal
-import subprocess
-import sys
 import threading
 import time
 
-from lib.ops import Conn, Refusal, SetupError, World
+from lib.byhand import judge, settle
+from lib.case import SetupError
+from lib.resp import Conn, Refusal
 
 
 def main(world, control):
     a, b, c, d = nodes = world.mesh("abcd", start=False)
     for node in nodes:
         node.start(*(["--role", "cache"] if node is d or node is c and not control else []))
-    world.settle(nodes)
+    settle(nodes)
     time.sleep(8)
-    world.settle(nodes)
+    settle(nodes)
     failures, running = [], [True]
 
     def write(node, i):
@@ -55,13 +54,4 @@ def main(world, control):
     )
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

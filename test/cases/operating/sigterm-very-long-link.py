@@ -10,14 +10,16 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, now, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 16, 8)], [radio("ab", rtt=900)]) as mesh, ThreadPoolExecutor(30) as pool:
+    with Sites([site("a", 64, 32), site("b", 16, 8)], [radio("ab", rtt=900)]) as mesh, ThreadPoolExecutor(30) as pool:
         sleep(8)
         if mesh.status("a-0")["standby"] != "a-1":
-            raise Setup("a-1 is not the standby")
+            raise SetupError("a-1 is not the standby")
         stop = now() + 5
 
         def write(node, i):
@@ -34,9 +36,9 @@ def test():
         answers = [answer for writer in writers for answer in writer.result()]
         failed = [(answer.split()[0], at) for answer, at in answers if isinstance(answer, Refusal)]
         if any(at < stop for _, at in failed):
-            raise Setup("writes fail with no fault")
+            raise SetupError("writes fail with no fault")
         return failed, f"{len(failed)} of {len(answers)} writes on other nodes failed {sorted({code for code, _ in failed})}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -8,15 +8,16 @@ import os
 import sys
 import time
 
-from lib import reports
+from lib import relayed
 from lib.lanes import Measured, thin
+from lib.resp import Refusal
 
 RAM = 4 if "--control" in sys.argv else 16
 NODES = {"a": ["hq", 64], "b": ["hq", 63], **{n: ["north", 8] for n in "cde"}, **{n: ["north", RAM] for n in "xyz"}}
 
 
-plain_bound = reports.bound
-reports.bound = lambda kind: Measured(fileno=plain_bound(kind).detach())
+plain_bound = relayed.bound
+relayed.bound = lambda kind: Measured(fileno=plain_bound(kind).detach())
 
 
 def test(mesh, control):
@@ -41,8 +42,8 @@ def test(mesh, control):
         mesh.stop(n)
     time.sleep(15)
     reads = {n: mesh.ask(n, "GET", "map:7") for n in mesh.procs if n not in "ab"}
-    refused = {n: str(r) for n, r in reads.items() if isinstance(r, reports.Refusal)}
+    refused = {n: str(r) for n, r in reads.items() if isinstance(r, Refusal)}
     return bool(refused), "north had %d whole copies; 15 s after a split and one crash, %d of its 5 nodes refuse reads: %s" % (len(keepers), len(refused), set(refused.values()) or "")
 
 
-reports.run(NODES, test)
+relayed.run_threaded(NODES, test)

@@ -11,7 +11,9 @@ import os
 import sys
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NEW = 1 if "--control" in sys.argv else 16
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), **{f"old{i}": ("camp", 4) for i in range(3)}, **{f"new{i}": ("camp", NEW) for i in range(3)}}
@@ -37,11 +39,11 @@ async def test(mesh, control):
     c = await mesh.connect("hq0")
     for i in range(0, 24_000, 100):
         if await c("MSET", *[w for k in range(i, i + 100) for w in (f"k{k}", base64.b64encode(os.urandom(750)).decode())]) != "OK":
-            raise SetupFailed("the load was refused")
+            raise SetupError("the load was refused")
     await c("SET", "beds", 12)
     await asyncio.sleep(2)
     if {(await mesh.info(n))["keys"] for n in mesh.procs} != {"24001"}:
-        raise SetupFailed("the keepers lack the keys")
+        raise SetupError("the keepers lack the keys")
     limit_links(mesh)
     for n in CAMP[3:]:
         mesh.start(n)

@@ -7,14 +7,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. The control adds "atoll status --w
 import heapq
 import os
 import selectors
-import signal
 import socket
-import subprocess
-import sys
 import threading
 import time
 
-from lib.ops import SetupError, World, free_port
+from lib.byhand import judge, settle
+from lib.case import SetupError, free_port
 
 KEYS, MBIT = 100000, 10
 
@@ -68,10 +66,10 @@ def main(world, control):
     for node in nodes:
         node.flags = [f for f in node.flags if f != "--seed" and "," not in f] + ["--seed", seeds]
         node.start()
-    world.settle(nodes)
+    settle(nodes)
     for first in range(0, KEYS, 400):
         nodes[0].ask("MSET", *[w for i in range(first, first + 400) for w in ("stock:%06d" % i, os.urandom(100).hex())])
-    world.settle(nodes)
+    settle(nodes)
     relay.slow, last = True, nodes[-1]
 
     for node in nodes[:3]:
@@ -94,13 +92,4 @@ def main(world, control):
     return keys != KEYS, "the mesh has %d of %d keys" % (keys, KEYS)
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

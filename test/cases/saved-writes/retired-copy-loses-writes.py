@@ -10,12 +10,11 @@ import selectors
 import shutil
 import signal
 import socket
-import subprocess
-import sys
 import threading
 import time
 
-from lib.ops import Node, SetupError, World, free_port
+from lib.byhand import Node, judge, settle
+from lib.case import SetupError, free_port
 
 KEYS, MBIT = 40000, 10
 
@@ -71,7 +70,7 @@ def main(world, control):
         node.flags = [f for f in node.flags if f != "--seed" and "," not in f] + ["--seed", seeds]
     for node in nodes:
         node.start()
-    world.settle(nodes)
+    settle(nodes)
     a.ask("SET", "first", "1")
     time.sleep(1)
     for node in nodes:
@@ -88,7 +87,7 @@ def main(world, control):
         copy.process.send_signal(signal.SIGSTOP)
     for node in nodes:
         node.start()
-    world.settle(nodes)
+    settle(nodes)
     time.sleep(3)
     for copy in copies:
         copy.process.send_signal(signal.SIGCONT)
@@ -117,13 +116,4 @@ def main(world, control):
     return missing > 0, "%d saved keys are missing from the mesh; its status: %s" % (missing, a.cli("status").stdout.splitlines()[0])
 
 
-if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with World(sys.argv[1]) as world:
-            broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print("SET-UP FAILED: %s" % error)
-        sys.exit(2)
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+judge(main, http=True)

@@ -9,7 +9,9 @@ import signal
 import time
 
 from lib.abandoned import NODE, PLAN, save_next, verdict
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control it waits 30 ms b
 import http.client
 import time
 
-from lib.clients import Mesh, SetupError, encode, run
+from lib.case import SetupError, run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

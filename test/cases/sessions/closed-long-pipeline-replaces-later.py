@@ -9,12 +9,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import os
 import signal
 
-from lib.clients import encode
-from lib.record import CONTROL, Mesh, Setup, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.resp import encode
+from lib.up import Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 8)]) as mesh:
+    with Sites([site("a", 64, 32, 8)]) as mesh:
         pid, ends = mesh.pids()["a-2"], []
         rest = b"".join(encode("SET", f"team:{i}", "x" * 100) for i in range(200 if CONTROL else 2000))
         for n in range(5):
@@ -22,10 +23,10 @@ def test():
             first("PING"), second.insist("SET", key, "first")
             os.kill(pid, signal.SIGSTOP)
             sleep(0.02)
-            first.socket.sendall(encode("SET", key, "old") + rest)
+            first.sock.sendall(encode("SET", key, "old") + rest)
             sleep(0.5)  # The client's timeout.
-            first.file.close(), first.socket.close()
-            second.send("SET", key, "new")
+            first.file.close(), first.sock.close()
+            second.send(["SET", key, "new"])
             sleep(0.02)
             os.kill(pid, signal.SIGCONT)
             saved = second.reply() == "OK"
@@ -33,9 +34,9 @@ def test():
             if saved:
                 ends.append((second.insist("GET", key), second.insist("ATOLL.CONFLICTS", key)))
         if not ends:
-            raise Setup("no write was saved")
+            raise SetupError("no write was saved")
         return any(value != "new" for value, _ in ends), f"after SET new got OK, the values and histories are {ends}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -8,7 +8,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control it waits for the
 import time
 
 from lib.abandoned import NODE, PLAN, save_next, verdict
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

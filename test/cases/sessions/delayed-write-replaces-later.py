@@ -14,8 +14,10 @@ import subprocess
 import sys
 import time
 
-from lib.clients import Mesh, SetupError, encode, run
+from lib.case import SetupError, run
 from lib.firewall import nft
+from lib.resp import encode
+from lib.up import Mesh
 
 NODE = "a-2"
 

@@ -8,21 +8,23 @@ and must take the connection's increments of another key throughout.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep, until
+from lib.case import CONTROL, SetupError, conclude, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=500)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=500)]) as mesh:
         client = mesh.client("b-0")
         client.insist("SET", "beds", "40")
         sleep(1)
-        client.send("SET", "beds", "100")
+        client.send(["SET", "beds", "100"])
         until("write at the host", lambda: mesh.client("a-0")("GET", "beds") == "100", 3)
         sleep(1 if CONTROL else 0)
         mesh.split("b")
         first = client.reply()
         if not CONTROL and not isinstance(first, Refusal):
-            raise Setup("the split came too late")
+            raise SetupError("the split came too late")
         mesh.agree("b-0", "b-1")
         client.insist("INCRBY", "cots", "1")
         total = client("INCRBY", "beds", "5")
@@ -41,4 +43,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

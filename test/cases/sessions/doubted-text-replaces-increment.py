@@ -6,19 +6,21 @@ The link fails while the SET's answer is on its way. In the control the SET is o
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep, until
+from lib.case import CONTROL, SetupError, conclude, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=500)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=500)]) as mesh:
         client, value = mesh.client("b-0"), "100" if CONTROL else "closed"
         client.insist("SET", "beds", "40")
         sleep(1)
-        client.send("SET", "beds", value)
+        client.send(["SET", "beds", value])
         until("write at the host", lambda: mesh.client("a-0")("GET", "beds") == value, 3)
         mesh.split("b")
         if not isinstance(client.reply(), Refusal):
-            raise Setup("the split came too late")
+            raise SetupError("the split came too late")
         mesh.agree("b-0", "b-1")
         total = client.insist("INCRBY", "beds", "5")
         mesh.fault("heal")
@@ -29,4 +31,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

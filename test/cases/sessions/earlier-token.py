@@ -10,11 +10,12 @@ import socket
 import threading
 from contextlib import suppress
 
-from lib.record import CONTROL, Client, Mesh, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Client, Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16, 8)]) as mesh:
+    with Sites([site("a", 64, 32, 16, 8)]) as mesh:
         listener, slow = socket.create_server(("127.0.0.1", 0)), threading.Event()
 
         def pump(source, sink, delays):
@@ -24,15 +25,15 @@ def test():
                     sink.sendall(data)
 
         first = Client(f"127.0.0.1:{listener.getsockname()[1]}")
-        app, node = listener.accept()[0], mesh.client("a-2").socket
+        app, node = listener.accept()[0], mesh.client("a-2").sock
         for way in (app, node, not CONTROL), (node, app, CONTROL):
             threading.Thread(target=pump, args=way, daemon=True).start()
         first.insist("SET", "beds", "13")
         token = first.insist("ATOLL.SESSION")
         slow.set()
-        first.send("SET", "beds", "12")
+        first.send(["SET", "beds", "12"])
         sleep(0.3)  # The client's timeout.
-        first.socket.shutdown(socket.SHUT_RDWR)
+        first.sock.shutdown(socket.SHUT_RDWR)
         second = mesh.client("a-3")
         second.insist("ATOLL.SESSION", token)
         second.insist("SET", "beds", "11")
@@ -43,4 +44,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

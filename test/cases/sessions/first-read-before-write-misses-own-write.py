@@ -5,8 +5,8 @@ There is no fault. A client sets a key at one site, connects to a keeper at anot
 Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the DEL is of another key)
 """
 
-from lib.clients import Mesh, SetupError, run
-from lib.record import radio, site
+from lib.case import SetupError, run
+from lib.up import Mesh, radio, site
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:

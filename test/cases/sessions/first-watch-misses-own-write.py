@@ -9,7 +9,8 @@ import json
 import time
 import urllib.request
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 TRIES = 10
 

@@ -11,7 +11,8 @@ import os
 import subprocess
 import time
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 
 def main(binary, control):

@@ -12,7 +12,8 @@ import subprocess
 import threading
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -32,15 +33,15 @@ def main(binary, control):
 
                 before = len(answers())
                 print(file=app.stdin, flush=True)
-                until(lambda: len(answers()) > before, 20, "the app is silent")
+                need(20, "the app is silent", lambda: len(answers()) > before)
                 return answers()[-1]
 
-            until(lambda: "synced" in lines, 20, "the watch did not start")
+            need(20, "the watch did not start", lambda: "synced" in lines)
             if not control:
                 m.fault(do="kill", node="a-1")
-                until(lambda: lines.count("synced") > 1, 20, "the watch did not move")
+                need(20, "the watch did not move", lambda: lines.count("synced") > 1)
                 m.fault(do="start", node="a-1")
-                until(m.settled, 30, "the mesh did not settle")
+                need(30, "the mesh did not settle", m.settled)
             time.sleep(3)
             m.fault(do="split", sides=[["a-0", "a-1"], ["rest"]])
             time.sleep(6)

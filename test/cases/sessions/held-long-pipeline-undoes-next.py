@@ -7,7 +7,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control the proxy passes
 
 import time
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

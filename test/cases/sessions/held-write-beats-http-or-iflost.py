@@ -12,7 +12,9 @@ import time
 import urllib.request
 from contextlib import suppress
 
-from lib.clients import Conn, Mesh, SetupError, encode, run
+from lib.case import SetupError, run
+from lib.resp import Conn, encode
+from lib.up import Mesh
 
 
 def pump(source: socket.socket, sink: socket.socket, slow: threading.Event) -> None:

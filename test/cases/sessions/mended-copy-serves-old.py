@@ -9,7 +9,8 @@ import asyncio
 import glob
 import os
 
-from lib.fresh import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
 
 NODES = {"hq0": ("hq", 8), "hq1": ("hq", 4), **{f"c{i}": ("camp", 16 - i) for i in range(5)}}
 CAMP = [n for n in NODES if NODES[n][0] == "camp"]
@@ -20,7 +21,7 @@ async def insist(mesh, node, want, *words):
         if await mesh.ask(node, *words) == want:
             return
         await asyncio.sleep(0.1)
-    raise SetupFailed(f"{node}: {words} did not give {want}")
+    raise SetupError(f"{node}: {words} did not give {want}")
 
 
 async def attempt(mesh, control):

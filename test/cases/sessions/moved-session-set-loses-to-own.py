@@ -7,7 +7,9 @@ The two caches are cut off, and the session sets "second". --control has the oth
 """
 import asyncio
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"k0": ("s", 64), "k1": ("s", 32), "k2": ("s", 16), "c0": ("s", 2), "c1": ("s", 1)}
 
@@ -25,14 +27,14 @@ async def test(mesh, control):
         await asyncio.sleep(0.02)
     steps += [await there("SET", "team", "second")]
     if any(isinstance(s, Refusal) for s in steps):
-        raise SetupFailed(steps)
+        raise SetupError(steps)
     await asyncio.sleep(4)
     during = await there("GET", "team")
     mesh.split()
     await mesh.settle()
     after, losers = await there("GET", "team"), [c[1] for c in await there("ATOLL.CONFLICTS", "team")]
     if isinstance(after, Refusal):
-        raise SetupFailed(after)
+        raise SetupError(after)
     return after != "second", f'the session saved "first" and then "second". It read {during!r} in the split and {after!r} after it; losers {losers}'
 
 

@@ -6,8 +6,8 @@ It returns with one cache, which saw it leave and was then switched off too. The
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
+from lib.case import conclude
 from lib.oldcopy import test_old_copy
-from lib.record import run
 
 if __name__ == "__main__":
-    run(lambda: test_old_copy(cache_saw_it=True))
+    conclude(lambda: test_old_copy(cache_saw_it=True))

@@ -9,11 +9,12 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import shutil
 from pathlib import Path
 
-from lib.record import CONTROL, Mesh, now, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.up import Sites, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16, 4, 4)]) as mesh:
+    with Sites([site("a", 64, 32, 16, 4, 4)]) as mesh:
         data, client = Path(mesh.nodes["a-2"]["dir"]), mesh.client("a-2")
         client.insist("SET", "beds", "12")
         sleep(2)
@@ -37,4 +38,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

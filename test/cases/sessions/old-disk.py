@@ -9,20 +9,22 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import shutil
 from pathlib import Path
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, now, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, site
 
 
 def test():
     shown = {}
     for harm in "old copy", "old log", "zeros at the log's end":
-        with Mesh([site("a", 64, 32, 16, 4, 4)]) as mesh:
+        with Sites([site("a", 64, 32, 16, 4, 4)]) as mesh:
             data, client = Path(mesh.nodes["a-2"]["dir"]), mesh.client("a-2")
             client.insist("SET", "beds", "12")
             sleep(3)
             shutil.copytree(data, mesh.dir / "copy")
             client.insist("SET", "beds", "9")
             if client.insist("GET", "beds") != "9":
-                raise Setup("no write")
+                raise SetupError("no write")
             mesh.fault("kill", node="a-2")
             log = max(data.glob("log-*"), key=lambda path: path.stat().st_mtime)
             if CONTROL:
@@ -46,4 +48,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -4,11 +4,12 @@
 There is no fault. Usage: FILE ATOLL [--control]. The control carries the session's token along.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site
+from lib.case import CONTROL, conclude
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", rtt=100)]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", rtt=100)]) as mesh:
         near, far, missed = mesh.client("a-2"), mesh.client("b-0"), 0
         far.insist("GET", "count")  # only a connection's first read waits to catch up
         for n in range(1, 21):
@@ -19,4 +20,4 @@ def test() -> tuple[bool, str]:
         return missed > 0, f"{missed} of 20 reads on the other connection missed the client's write"
 
 
-run(test)
+conclude(test)

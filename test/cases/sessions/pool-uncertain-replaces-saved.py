@@ -11,7 +11,8 @@ import signal
 import threading
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -43,7 +44,7 @@ def main(binary, control):
             for a in apps:
                 a.join()
             time.sleep(2.5)
-            until(m.settled, 20, "the mesh did not settle")
+            need(20, "the mesh did not settle", m.settled)
         if not tries:
             raise SetupError("no write was uncertain")
         lost = 0

@@ -13,7 +13,9 @@ import sys
 import time
 
 from lib.abandoned import NODE, PLAN, hold_in_proxy, pass_on, save_next, verdict
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

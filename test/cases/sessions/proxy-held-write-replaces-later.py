@@ -9,30 +9,31 @@ import os
 import socket
 import time
 
-from lib.record import CONTROL, Client, Mesh, Setup, run, site
+from lib.case import CONTROL, SetupError, conclude
+from lib.up import Client, Sites, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 8)]) as mesh, socket.create_server(("127.0.0.1", 0)) as proxy:
+    with Sites([site("a", 64, 32, 8)]) as mesh, socket.create_server(("127.0.0.1", 0)) as proxy:
         onward = mesh.client("a-2")
         onward.insist("SET", "beds", "13")
         app = Client(f"127.0.0.1:{proxy.getsockname()[1]}")
-        app.send("SET", "beds", "12")
+        app.send(["SET", "beds", "12"])
         held = proxy.accept()[0].recv(4096)
         if CONTROL:
-            onward.socket.sendall(held)
+            onward.sock.sendall(held)
         time.sleep(3)
-        app.socket.shutdown(socket.SHUT_RDWR)
+        app.sock.shutdown(socket.SHUT_RDWR)
 
         app = mesh.client(os.environ.get("NEXT_NODE", "a-2"))
         app.insist("SET", "beds", "11")
         if app.insist("GET", "beds") != "11":
-            raise Setup("the second write was not saved")
+            raise SetupError("the second write was not saved")
         if not CONTROL:
-            onward.socket.sendall(held)
+            onward.sock.sendall(held)
         time.sleep(2)
         value, history = app.insist("GET", "beds"), app.insist("ATOLL.CONFLICTS", "beds")
         return value != "11", f"the app saved 11 last; the key then holds {value}, with the history {history}"
 
 
-run(test)
+conclude(test)

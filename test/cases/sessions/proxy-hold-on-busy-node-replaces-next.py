@@ -7,7 +7,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control writes no other key
 import time
 
 from lib.abandoned import NODE, PLAN, hold_in_proxy, pass_on, save_next, verdict
-from lib.clients import Mesh, run
+from lib.case import run
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

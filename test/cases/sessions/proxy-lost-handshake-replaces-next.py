@@ -13,8 +13,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from lib.abandoned import NODE, PLAN, hold_in_proxy, pass_on, save_next, verdict
-from lib.clients import Mesh, run
+from lib.case import run
 from lib.firewall import nft
+from lib.up import Mesh
 
 
 def main(binary: str, control: bool) -> tuple[bool, str]:

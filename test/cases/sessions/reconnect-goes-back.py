@@ -6,11 +6,12 @@ There is no fault. The control carries the session's token along.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site
+from lib.case import CONTROL, conclude
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32, 16, 4, 4), site("b", 8, 8, 8)], [radio("ab", rtt=100)]) as mesh:
+    with Sites([site("a", 64, 32, 16, 4, 4), site("b", 8, 8, 8)], [radio("ab", rtt=100)]) as mesh:
 
         def reconnect(node, token):
             client = mesh.client(node)
@@ -26,4 +27,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -10,7 +10,9 @@ Usage: FILE ATOLL [--control].
 import signal
 import time
 
-from lib.admin import Conn, SetupError, World, judge, settle, split
+from lib.byhand import World, judge, settle, split
+from lib.case import SetupError
+from lib.resp import Conn
 
 ROLES = {name: ["--role", "keeper" if name in "ab" else "cache", "--site", "hq" if name in "ab" else "camp"] for name in "abcde"}
 
@@ -22,7 +24,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
             node.stop(signal.SIGKILL)
         for node in (a, b):
             node.wipe()
-        if (done := world.run(world.binary, "recover", "--dir", a.dir, "--id", a.name)).returncode:
+        if (done := world.run("recover", "--dir", a.dir, "--id", a.name)).returncode:
             raise SetupError(f"recover failed: {done.stderr}")
         for node in (a, b):
             node.start()
@@ -35,7 +37,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     e.wipe()
     e.start()
     e.ask("SET", "first", 1)
-    app = Conn(e.resp)
+    app = Conn(e.resp, 15)
     if (got := [app("SET", "beds", 9), app("GET", "beds")]) != ["OK", "9"]:
         raise SetupError(f"the app got {got}")
     time.sleep(3)

@@ -9,7 +9,8 @@ The control begins with `atoll init`.
 import subprocess
 import time
 
-from lib.disk import SetUp, main, need
+from lib.case import SetupError, need
+from lib.disk import main
 
 
 def test(mesh, control):
@@ -19,7 +20,7 @@ def test(mesh, control):
     def atoll(*args):
         done = subprocess.run([mesh.binary, *args], capture_output=True, text=True, timeout=60, env=mesh.env)
         if done.returncode:
-            raise SetUp("%s: %s" % (args[0], done.stderr.strip()))
+            raise SetupError("%s: %s" % (args[0], done.stderr.strip()))
 
     mesh.found(a)
     if not control:

@@ -10,7 +10,9 @@ Usage: FILE ATOLL [--control].
 import signal
 import time
 
-from lib.admin import Conn, SetupError, World, judge, settle, split
+from lib.byhand import World, judge, settle, split
+from lib.case import SetupError
+from lib.resp import Conn
 
 ROLES = {name: ["--role", "keeper" if name in "ab" else "cache", "--site", "hq" if name in "ab" else "camp"] for name in "abcd"}
 
@@ -22,7 +24,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
             node.stop(signal.SIGKILL)
         for node in (a, b):
             node.wipe()
-        if (done := world.run(world.binary, "recover", "--dir", a.dir, "--id", a.name)).returncode:
+        if (done := world.run("recover", "--dir", a.dir, "--id", a.name)).returncode:
             raise SetupError(f"recover failed: {done.stderr}")
         for node in (a, b):
             node.start()
@@ -36,11 +38,11 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     for node in (c, d):
         node.start()
     c.ask("SET", "first", 1)
-    app = Conn(c.resp)
+    app = Conn(c.resp, 15)
     if (reply := app("SET", "beds", 9)) != "OK":
         raise SetupError(f"SET got {reply}")
     token = app("ATOLL.SESSION")
-    moved = Conn(a.resp)
+    moved = Conn(a.resp, 15)
     moved("ATOLL.SESSION", token)
     during = moved("GET", "beds")
     split()

@@ -10,7 +10,9 @@ Usage: FILE ATOLL [--control].
 import signal
 import time
 
-from lib.admin import Conn, SetupError, World, judge, settle, split
+from lib.byhand import World, judge, settle, split
+from lib.case import SetupError
+from lib.resp import Conn
 
 ROLES = {name: ["--role", "keeper" if name in "ab" else "cache"] for name in "abcd"}
 
@@ -22,7 +24,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
             node.stop(signal.SIGKILL)
         for node in (a, b):
             node.wipe()
-        if (done := world.run(world.binary, "recover", "--dir", a.dir, "--id", a.name)).returncode:
+        if (done := world.run("recover", "--dir", a.dir, "--id", a.name)).returncode:
             raise SetupError(f"recover failed: {done.stderr}")
         for node in (a, b):
             node.start()
@@ -32,10 +34,10 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     split([a, b], [c, d])
     time.sleep(4)
     a.ask("SET", "first", 1)
-    app = Conn(a.resp)
+    app = Conn(a.resp, 15)
     if (reply := app("SET", "beds", 9)) != "OK":
         raise SetupError(f"SET got {reply}")
-    moved = Conn(d.resp)
+    moved = Conn(d.resp, 15)
     moved("ATOLL.SESSION", app("ATOLL.SESSION"))
     during = moved("GET", "beds")
     split()

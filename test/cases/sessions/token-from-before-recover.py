@@ -6,11 +6,13 @@ Usage: FILE ATOLL [--control]. The control takes its token after the recovery.
 
 import time
 
-from lib.admin import Conn, Node, Refusal, SetupError, World, judge, settle
+from lib.byhand import Node, World, judge, settle
+from lib.case import SetupError
+from lib.resp import Conn, Refusal
 
 
 def token_of_write(node: Node) -> str:
-    app = Conn(node.resp)
+    app = Conn(node.resp, 15)
     if (reply := app("SET", "beds", 12)) != "OK":
         raise SetupError(f"SET got {reply}")
     return app("ATOLL.SESSION")
@@ -23,7 +25,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
         node.stop()
     for node in nodes:
         node.wipe()
-    if (done := world.run(world.binary, "recover", "--dir", a.dir, "--id", a.name)).returncode:
+    if (done := world.run("recover", "--dir", a.dir, "--id", a.name)).returncode:
         raise SetupError(f"recover failed: {done.stderr}")
     for node in nodes:
         node.start()
@@ -31,7 +33,7 @@ def main(world: World, control: bool) -> tuple[bool, str]:
     b.ask("GET", "beds")  # a session with no token is served
     if control:
         token = token_of_write(a)
-    app, end = Conn(b.resp), time.monotonic() + 15
+    app, end = Conn(b.resp, 15), time.monotonic() + 15
     if isinstance(reply := app("ATOLL.SESSION", token), Refusal):
         raise SetupError(f"the token got {reply}")
     while (waiting := str(reply := app("GET", "beds")).startswith(("STALE", "TRYAGAIN"))) and time.monotonic() < end:

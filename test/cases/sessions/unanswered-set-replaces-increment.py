@@ -6,18 +6,19 @@ In the control the app sets the key again before it counts.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab")]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab")]) as mesh:
         left, moved = mesh.client("a-1"), mesh.client("b-0")
         left.insist("SET", "beds", "40")
         token = left.insist("ATOLL.SESSION")
         sleep(1)
         mesh.split("b")
         mesh.agree("b-0", "b-1")
-        left.send("SET", "beds", "100")
+        left.send(["SET", "beds", "100"])
         until("write at the host", lambda: mesh.client("a-0")("GET", "beds") == "100", 5)
         moved.insist("ATOLL.SESSION", token)
         if CONTROL:
@@ -31,4 +32,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -11,7 +11,9 @@ import base64
 import os
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8), "n3": ("hq", 4), "n4": ("hq", 2)}
 BYTES_A_SECOND = 40e6 / 8
@@ -37,7 +39,7 @@ async def test(mesh, control):
     thin(mesh, "n2")
     infos = await mesh.up()
     if infos["n4"]["role"] != "cache" or await mesh.ask("n0", "SET", "beds", 12) != "OK":
-        raise SetupFailed("n4 is not a cache, or the first write failed")
+        raise SetupError("n4 is not a cache, or the first write failed")
     served, refusals = {"n0": [], "n4": []}, []
 
     async def read(node):
@@ -64,7 +66,7 @@ async def test(mesh, control):
     await mesh.settle(patience=70)
     await asyncio.sleep(3)
     if any(a.done() for a in apps):
-        raise SetupFailed("a reader stopped")
+        raise SetupError("a reader stopped")
     gap = {n: max(b - a for a, b in zip(t, t[1:] + [time.monotonic()])) for n, t in served.items()}
     return gap["n4"] > 5, (
         f"the cache served no read for {gap['n4']:.1f} s, and the host for {gap['n0']:.1f} s; {len(refusals)} refusals. {''.join(refusals[:1])}"

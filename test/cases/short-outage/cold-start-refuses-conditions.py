@@ -7,13 +7,15 @@ Usage: FILE ATOLL [--control]. In the control the nodes keep running, and the sp
 
 import time
 
-from lib.record import CONTROL, Mesh, Refusal, radio, run, site
+from lib.case import CONTROL, conclude
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 COMMANDS = [("SET", "new", "1"), ("GET", "old"), ("INCR", "count"), ("SET", "lock", "1", "NX")]
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=1)]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=1)]) as mesh:
         mesh.client("a-0").insist("SET", "old", "1")
         time.sleep(1)
         mesh.split("b")
@@ -34,4 +36,4 @@ def test() -> tuple[bool, str]:
         return bool(refused), f"6 s after all had one host, it refused {refused}"
 
 
-run(test)
+conclude(test)

@@ -6,13 +6,15 @@ Meanwhile each has read more than it can remember: here with one EXISTS of large
 Usage: FILE ATOLL [--control]. In the control they catch up first.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 COMMANDS = [("SET", "new", "1"), ("GET", "old"), ("INCR", "count"), ("SET", "lock", "1", "NX")]
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8, 4)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8, 4)], [radio("ab", mbit=2)]) as mesh:
         camp = [node for node in mesh.nodes if node.startswith("b")]
         mesh.client("a-0").insist("SET", "old", "1")
         sleep(1)
@@ -34,4 +36,4 @@ def test() -> tuple[bool, str]:
         return bool(refused), f"8 s into the split, it refused {refused}"
 
 
-run(test)
+conclude(test)

@@ -12,7 +12,9 @@ import asyncio
 import signal
 from pathlib import Path
 
-from lib.fresh import Mesh, Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
+from lib.resp import Refusal
 
 NODES = {"h": ("hq", 64), "c": ("camp", 48), "d": ("camp", 40), "s": ("hq", 32), "x": ("hq", 16)}
 HQ, CAMP = ["h", "x"], ["c", "d"]
@@ -38,7 +40,7 @@ async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     await asyncio.sleep(5)
     await mesh.settle(CAMP)
     if (await mesh.settle([*HQ, "s"]))["h"]["standby"] != "s" or await mesh.ask("x", "SET", "beds", 40) != "OK":
-        raise SetupFailed("another standby than planned")
+        raise SetupError("another standby than planned")
     app = await mesh.connect("x")
     mesh.procs["s"].send_signal(signal.SIGSTOP)
     if control:

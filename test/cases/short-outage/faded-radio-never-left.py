@@ -10,7 +10,9 @@ import os
 import random
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 32), "hq1": ("hq", 16), "camp0": ("camp", 4), "camp1": ("camp", 2), "depot0": ("depot", 4), "depot1": ("depot", 2)}
 
@@ -43,7 +45,7 @@ async def test(mesh, control):
     await asyncio.sleep(25)
     ended = time.monotonic()
     if any(a.done() for a in apps):
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
 
     def gap(*key):
         times = [began] + [t for t in done[key] if t > began] + [ended]

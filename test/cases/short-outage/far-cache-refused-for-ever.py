@@ -8,7 +8,9 @@ The three with the most RAM are at one end. --control lets every node reach ever
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NAMES = [f"n{i}" for i in range(13)]
 NODES = {n: ("road", 40 - i) for i, n in enumerate(NAMES)}
@@ -17,12 +19,12 @@ NODES = {n: ("road", 40 - i) for i, n in enumerate(NAMES)}
 async def test(mesh, control):
     await mesh.up()
     if await mesh.ask("n0", "SET", "beds", 12) != "OK":
-        raise SetupFailed("the first write failed")
+        raise SetupError("the first write failed")
     if not control:
         mesh.cut = {(a, b) for i, a in enumerate(NAMES) for j, b in enumerate(NAMES) if abs(i - j) > 1}
     await asyncio.sleep(25)
     if (await mesh.info("n12"))["members"] != "13":
-        raise SetupFailed("the nodes are not one island")
+        raise SetupError("the nodes are not one island")
     end, replies = time.monotonic() + 8, []
     while time.monotonic() < end:
         replies += [await mesh.ask("n12", "GET", "beds"), await mesh.ask("n12", "SET", "seen", 1)]

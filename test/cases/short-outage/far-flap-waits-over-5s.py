@@ -9,7 +9,9 @@ import asyncio
 import sys
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "camp0": ("camp", 4), "camp1": ("camp", 2)}
 ONE_WAY = 0.05 if "--control" in sys.argv else 0.25
@@ -41,7 +43,7 @@ async def test(mesh, _):
     apps += [asyncio.create_task(other(n, kind)) for n in NODES for kind in ("seen", "stock")]
     await asyncio.sleep(2)
     if not all(done.values()):
-        raise SetupFailed("the camp does not serve")
+        raise SetupError("the camp does not serve")
     for bout, up in enumerate((1.0, 1.1, 0.9)):
         await asyncio.sleep(12 if bout else 0)
         for _ in range(4):
@@ -52,7 +54,7 @@ async def test(mesh, _):
         if gap("SET") > 5:
             break
     if any(a.done() for a in apps):
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
     return gap("SET") > 5, f"in {bout + 1} bouts, the camp went {gap('SET'):.1f} s with no write saved and {gap('GET'):.1f} s with no read served"
 
 

@@ -8,8 +8,8 @@ The other two never lose a packet. With --control hq0's radio is down for good.
 import asyncio
 import time
 
-from lib.fresh import run
 from lib.locks import Apps
+from lib.relayed import run
 
 HQ, CAMP = ["hq0", "hq1", "hq2"], ["camp0", "camp1"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}

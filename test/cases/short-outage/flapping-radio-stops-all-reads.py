@@ -8,7 +8,9 @@ hq has the host, the standby and a third keeper, and no fault. The radio to a ca
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 DOWN, UP, ONE_WAY, JUDGED = 1.5, 0.5, 0.05, "GET"
 
@@ -42,7 +44,7 @@ async def test(mesh, control):
         await asyncio.sleep(UP)
     ended = time.monotonic()
     if any(a.done() for a in apps):
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
 
     def gap(node, command):
         times = [began] + [t for t in done[node, command] if t > began] + [ended]

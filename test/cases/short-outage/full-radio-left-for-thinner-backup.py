@@ -10,7 +10,8 @@ import os
 import threading
 from collections import Counter
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.up import Sites, radio, site
 
 APPS = 200
 
@@ -18,7 +19,7 @@ APPS = 200
 def test() -> tuple[bool, str]:
     ends = ["a-0", "b-0"]
     links = [radio("ab-radio", mbit=5, ends=ends), radio("ab-tunnel", rtt=100, mbit=0.3, ends=ends)]
-    with Mesh([site("a", 64, 32, 16), site("b", 9, 8)], links[:1] if CONTROL else links) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 9, 8)], links[:1] if CONTROL else links) as mesh:
         sleep(3)
         end, replies = now() + 50, []
 
@@ -45,4 +46,4 @@ def test() -> tuple[bool, str]:
         return longest > 5 or counts["UNCERTAIN"] > 50, f"b-0 went {longest:.1f} s with no saved write; the apps got {dict(counts)}"
 
 
-run(test)
+conclude(test)

@@ -12,7 +12,9 @@ from base64 import b64encode
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from lib.record import CONTROL, Client, Mesh, Refusal, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Client, Sites, radio, site
 
 REPORTS = [f"report:{i}" for i in range(150)]
 
@@ -30,7 +32,7 @@ def longest_gap(client: Client, end: float) -> tuple[float, dict[str, int]]:
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh, ThreadPoolExecutor() as pool:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh, ThreadPoolExecutor() as pool:
         hq, far = mesh.client("a-1"), mesh.client("b-1")
         mesh.split("b")
         sleep(4)
@@ -52,4 +54,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

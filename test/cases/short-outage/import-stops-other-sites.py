@@ -14,7 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 ROWS = 60_000
 
@@ -33,7 +35,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
         def longest_gap(node: str, *command: str) -> float:
             c, served = m.conn(node), [time.monotonic()]
             while not done.wait(0.1):
-                if not isinstance(c(*command), Err):
+                if not isinstance(c(*command), Refusal):
                     served.append(time.monotonic())
             return max(b - a for a, b in pairwise([*served, time.monotonic()]))
 

@@ -9,18 +9,19 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import signal
 import time
 
-from lib.reports import Mesh, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import ThreadedMesh, run_threaded
 
 NODES = {f"n{i}": ["hq", 16 - i] for i in range(6)}
 CACHES = ["n3", "n4", "n5"]
 
 
-def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
+def test(mesh: ThreadedMesh, control: bool) -> tuple[bool, str]:
     mesh.up()
     mesh.must("n0", "SET", "other", 0)
     time.sleep(3)
     if any(mesh.info(n)["role"] != "cache" for n in CACHES):
-        raise SetupFailed("not caches")
+        raise SetupError("not caches")
     if not control:
         mesh.stop("n5", signal.SIGTERM)
     mesh.must("n0", "SET", "other", 1)
@@ -40,4 +41,4 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(NODES, test)
+    run_threaded(NODES, test)

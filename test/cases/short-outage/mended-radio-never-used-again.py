@@ -8,12 +8,14 @@ Usage: FILE ATOLL [--control]. In the control the tunnel is down too for those 1
 import os
 import threading
 
-from lib.record import CONTROL, Mesh, Refusal, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
     links = [radio("ab-radio", ends=["a-0", "b-1"]), radio("ab-tunnel", rtt=100, mbit=1, ends=["a-0", "b-0"])]
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], links) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], links) as mesh:
         done = threading.Event()
 
         def load() -> None:
@@ -45,4 +47,4 @@ def test() -> tuple[bool, str]:
         return saved < tries / 2, f"from 15 to 40 s after the radio was back, b-1 saved {saved} of {tries} writes and served {served} reads"
 
 
-run(test)
+conclude(test)

@@ -9,7 +9,9 @@ import asyncio
 import signal
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "depot0": ("depot", 16), "depot1": ("depot", 8), "camp0": ("camp", 4), "camp1": ("camp", 2)}
 
@@ -18,7 +20,7 @@ async def test(mesh, control):
     await mesh.up()
     await asyncio.sleep(4)
     if (await mesh.settle())["depot0"]["host"] != "hq0":
-        raise SetupFailed("hq0 is not the host")
+        raise SetupError("hq0 is not the host")
     for node in () if control else ("camp0", "camp1"):
         await mesh.stop(node)
     await asyncio.sleep(6)
@@ -34,13 +36,13 @@ async def test(mesh, control):
     task = asyncio.create_task(app())
     await asyncio.sleep(2)
     if not saved:
-        raise SetupFailed("the depot does not save")
+        raise SetupError("the depot does not save")
     for how, seconds in (signal.SIGSTOP, 2.9), (signal.SIGCONT, 8):
         for node in "hq0", "hq1":
             mesh.procs[node].send_signal(how)
         await asyncio.sleep(seconds)
     if task.done():
-        raise SetupFailed("the app stopped")
+        raise SetupError("the app stopped")
     gap = max(b - a for a, b in zip(saved, saved[1:] + [time.monotonic()]))
     return gap > 5, f"after one pause of 2.9 s, the depot went {gap:.1f} s with no write saved"
 

@@ -11,13 +11,15 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
-from lib.record import CONTROL, Mesh, Refusal, now, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, now, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 PAUSES = 2.7, 2.9, 3.1, 3.3
 
 
 def test():
-    with Mesh([site("a", 64, 32), site("b", 16, 8)], [radio("ab", rtt=20 if CONTROL else 640)]) as mesh, ThreadPoolExecutor(10) as pool:
+    with Sites([site("a", 64, 32), site("b", 16, 8)], [radio("ab", rtt=20 if CONTROL else 640)]) as mesh, ThreadPoolExecutor(10) as pool:
         leaders, saved, waits = [pid for node, pid in mesh.pids().items() if node.startswith("a")], [], []
 
         def write(i, end):
@@ -45,4 +47,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,7 +9,8 @@ import asyncio
 import sys
 import time
 
-from lib.fresh import SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
 
 NODES = {f"n{i}": ("hq", 32 - i) for i in range(7)}
 if "--control" not in sys.argv:
@@ -23,7 +24,7 @@ async def test(mesh, control):
     await mesh.up()
     await asyncio.sleep(6)
     if await mesh.ask("n0", "SET", "beds", 12) != "OK" or await keepers() != ["n0", "n1", "n2"]:
-        raise SetupFailed("the site does not have its three keepers")
+        raise SetupError("the site does not have its three keepers")
     await mesh.stop("n2")
     began = time.monotonic()
     while len(now := await keepers()) < 3 and time.monotonic() < began + 50:

@@ -9,12 +9,14 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 from contextlib import suppress
 
-from lib.record import CONTROL, Mesh, Refusal, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
     hq = site("a", 64, 32, 16) if CONTROL else site("a", 64, 32)
-    with Mesh([hq, site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh:
+    with Sites([hq, site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh:
         mesh.client("a-1").insist("SET", "hq:beds", "7")
         sleep(1)
         mesh.split("b")
@@ -41,4 +43,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

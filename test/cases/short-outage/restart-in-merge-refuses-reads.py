@@ -10,15 +10,17 @@ import signal
 import threading
 import time
 
-from lib import reports
+from lib import relayed
+from lib.case import SetupError
 from lib.lanes import Measured, thin
+from lib.resp import Refusal
 
 NODES = {"a": ["hq", 16], "b": ["hq", 15], "c": ["hq", 14], "d": ["north", 8], "e": ["north", 7]}
 KEYS, MBIT = 4000, 2
 
 
-plain_bound = reports.bound
-reports.bound = lambda kind: Measured(fileno=plain_bound(kind).detach())
+plain_bound = relayed.bound
+relayed.bound = lambda kind: Measured(fileno=plain_bound(kind).detach())
 
 
 def diverge(mesh):
@@ -45,9 +47,9 @@ def longest_gaps(mesh, command, seconds):
             try:
                 reply = mesh.ask(n, *command)
             except OSError as error:
-                reply = reports.Refusal(type(error).__name__)
+                reply = Refusal(type(error).__name__)
             gaps[n] = max(gaps[n], round(time.monotonic() - last, 1))
-            if isinstance(reply, reports.Refusal):
+            if isinstance(reply, Refusal):
                 refusals.add(str(reply)[:70])
             else:
                 last = time.monotonic()
@@ -56,7 +58,7 @@ def longest_gaps(mesh, command, seconds):
     threads = [threading.Thread(target=probe, args=(n,)) for n in NODES]
     [t.start() for t in threads], [t.join() for t in threads]
     if any(mesh.info(n)["members"] != str(len(NODES)) for n in NODES):
-        raise reports.SetupFailed("the nodes are not one island")
+        raise SetupError("the nodes are not one island")
     print("refusals:", sorted(refusals))
     return gaps
 
@@ -78,4 +80,4 @@ def test(mesh, control):
     return max(gaps.values()) > 5, "the longest time with no read served, on each node: %s" % gaps
 
 
-reports.run(NODES, test)
+relayed.run_threaded(NODES, test)

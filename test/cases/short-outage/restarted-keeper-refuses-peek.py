@@ -9,7 +9,9 @@ import base64
 import os
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {n: (n[:-1], ram, "--role", "keeper") for n, ram in {"hq0": 64, "hq1": 32, "camp0": 8, "camp1": 4}.items()}
 CAMP = ["camp0", "camp1"]
@@ -32,7 +34,7 @@ def thin_radio(mesh, bytes_a_second=2_000_000):
 async def load(c, prefix, keys):
     for i in range(0, keys, 100):
         if await c("MSET", *[w for k in range(i, i + 100) for w in (f"{prefix}{k}", base64.b64encode(os.urandom(750)).decode())]) != "OK":
-            raise SetupFailed("the load was refused")
+            raise SetupError("the load was refused")
 
 
 async def test(mesh, control):
@@ -51,11 +53,11 @@ async def test(mesh, control):
     await asyncio.sleep(3)
     app = await mesh.connect("camp1")
     if not control and await app("GET", "old0") is None:
-        raise SetupFailed("the read before the cut failed")
+        raise SetupError("the read before the cut failed")
     mesh.split(["camp1"])
     await asyncio.sleep(4)
     if (await mesh.info("camp1"))["members"] != "1":
-        raise SetupFailed("the node is not alone")
+        raise SetupError("the node is not alone")
     answer = await mesh.ask("camp1", "ATOLL.PEEK", "beds")
     return isinstance(answer, Refusal), f"ATOLL.PEEK of a key that the lone keeper has on its disk gave {answer!r}"
 

@@ -10,7 +10,9 @@ import base64
 import os
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {n: (n[:-1], ram, "--role", "keeper") for n, ram in {"hq0": 64, "hq1": 32, "camp0": 8, "camp1": 4}.items()}
 CAMP = ["camp0", "camp1"]
@@ -33,7 +35,7 @@ def thin_radio(mesh, bytes_a_second=2_000_000):
 async def load(c, prefix, keys):
     for i in range(0, keys, 100):
         if await c("MSET", *[w for k in range(i, i + 100) for w in (f"{prefix}{k}", base64.b64encode(os.urandom(750)).decode())]) != "OK":
-            raise SetupFailed("the load was refused")
+            raise SetupError("the load was refused")
 
 
 async def test(mesh, control):
@@ -53,12 +55,12 @@ async def test(mesh, control):
     app = await mesh.connect("camp1")
     for i in range(0, 1000 if control else 10_000, 200):
         if isinstance(answer := await app("MGET", *[f"old{k}" for k in range(i, i + 200)]), Refusal):
-            raise SetupFailed(f"a read before the split got {answer}")
+            raise SetupError(f"a read before the split got {answer}")
     mesh.split(CAMP)
     await asyncio.sleep(8)
     info = await mesh.info("camp1")
     if info["members"] != "2" or (await mesh.info("camp0"))["keys"] not in ("0", "10001"):
-        raise SetupFailed("camp had caught up before the split")
+        raise SetupError("camp had caught up before the split")
     answers = {" ".join(w): await mesh.ask("camp1", *w) for w in (("GET", "beds"), ("DECR", "beds"), ("SET", "own", "1"), ("GET", "own"))}
     return any(isinstance(a, Refusal) for a in answers.values()), f"8 s into the split, camp1 (--role keeper) says role {info['role']} and answers {answers}"
 

@@ -7,11 +7,13 @@ for a key that nobody has touched since before the first split. With --control o
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep, until
+from lib.case import CONTROL, SetupError, conclude, sleep, until
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         mesh.client("a-0").insist("SET", "calm", "1")
         sleep(1)
         mesh.split("b")
@@ -29,7 +31,7 @@ def test() -> tuple[bool, str]:
             until("restart", lambda node=node: mesh.client(node)("GET", "calm") == "1" or node == "a-2", 10)
             sleep(4)
         if mesh.client("a-0")("GET", "far") == "1":
-            raise Setup("the merge is over")
+            raise SetupError("the merge is over")
         mesh.split("b")
         sleep(20)
         got = {node: (mesh.client(node)("GET", "calm"), mesh.client(node)("INCR", "count")) for node in ("a-0", "a-1", "a-2")}
@@ -37,4 +39,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

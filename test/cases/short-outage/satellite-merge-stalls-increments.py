@@ -14,7 +14,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from lib.record import CONTROL, Setup, radio, run, site
+from lib.case import CONTROL, SetupError, conclude
+from lib.up import radio, site
 
 
 def test() -> tuple[bool, str]:
@@ -34,9 +35,9 @@ def test() -> tuple[bool, str]:
         done = subprocess.run(command, capture_output=True, text=True, timeout=115, check=False)
     lines = re.findall(r"^(?:a +\d|Writes |Peak traffic|Machine|short-outage).*", done.stdout, re.MULTILINE)
     if len(lines) != 5:
-        raise Setup(done.stderr[-300:])
+        raise SetupError(done.stderr[-300:])
     longest = int(lines[0].split()[7])
     return longest > 5000, f"a write at the host's site waited {longest} ms\n" + "\n".join(lines[1:])
 
 
-run(test)
+conclude(test)

@@ -10,7 +10,8 @@ import asyncio
 import os
 from typing import Any
 
-from lib.relayed import Mesh, now, run
+from lib.case import now
+from lib.relayed import Mesh, run
 
 HQ, CAMP = ["hq0", "hq1", "hq2"], ["camp0", "camp1"]
 NODES: dict[str, tuple[Any, ...]] = {n: (n[:-1], 64 - i) for i, n in enumerate(HQ + CAMP)}

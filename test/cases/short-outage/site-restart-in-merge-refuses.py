@@ -9,11 +9,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 from contextlib import suppress
 
-from lib.record import CONTROL, Mesh, Refusal, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", rtt=40, mbit=1)]) as mesh:
         mesh.client("a-1").insist("SET", "hq:beds", "7")
         sleep(1)
         mesh.split("b")
@@ -40,4 +42,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -12,12 +12,14 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from lib.record import CONTROL, Mesh, Refusal, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test():
     os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
-    with Mesh([site("a", 64, 32, 16, *[4] * 21), site("b", 8, 8, 8)], [radio("ab", rtt=100)]) as mesh, ThreadPoolExecutor(27) as pool:
+    with Sites([site("a", 64, 32, 16, *[4] * 21), site("b", 8, 8, 8)], [radio("ab", rtt=100)]) as mesh, ThreadPoolExecutor(27) as pool:
         loader = mesh.client("a-0")
         for i in range(1000):
             loader.insist("MSET", *[word for j in range(200) for word in (f"k{i}.{j}", "v" * 32)])
@@ -48,4 +50,4 @@ def test():
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -8,7 +8,9 @@ import asyncio
 import signal
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate(["hq0", "hq1", "hq2", "camp0", "camp1", "camp2"])}
 
@@ -17,7 +19,7 @@ async def test(mesh, control):
     await mesh.up()
     await asyncio.sleep(4)
     if (await mesh.settle())["hq2"]["host"] != "hq0":
-        raise SetupFailed("hq0 is not the host")
+        raise SetupError("hq0 is not the host")
     saved = {n: [] for n in NODES if n != "hq0"}
 
     async def app(node):
@@ -37,7 +39,7 @@ async def test(mesh, control):
             mesh.procs["hq0"].send_signal(signal.SIGCONT)
             await asyncio.sleep(0.01)
     if any(a.done() for a in apps) or not all(saved.values()):
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
     gap, node = max((b - a, n) for n, times in saved.items() for a, b in zip(times, times[1:] + [time.monotonic()]))
     return gap > 5, f"{node} went {gap:.1f} s with no write saved"
 

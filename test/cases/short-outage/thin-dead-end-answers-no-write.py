@@ -4,12 +4,13 @@
 Usage: FILE ATOLL [--control]. In the control the link is dead, and the site saves them by itself.
 """
 
-from lib.record import CONTROL, Mesh, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
 from lib.thin import wide_feed
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab")]) as mesh, wide_feed(mesh, "a-2"):
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab")]) as mesh, wide_feed(mesh, "a-2"):
         sleep(2)
         mesh.fault("link", name="ab", **(dict(up=False) if CONTROL else dict(mbit=0.5)))
         client, began = mesh.client("b-0"), now()
@@ -23,4 +24,4 @@ def test() -> tuple[bool, str]:
         return longest > 5, f"the site went {longest:.1f} s with no saved write"
 
 
-run(test)
+conclude(test)

@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (in the control they save 0.5 MB
 import os
 import time
 
-from lib.clients import Err, Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -30,7 +32,7 @@ def main(binary, control):
         healed = served = time.monotonic()
         gap, said = 0, set()
         while time.monotonic() < healed + 40:
-            errors = [r for r in (app("INCR", "hq:meals"), app("GET", "hq:beds")) if isinstance(r, Err)]
+            errors = [r for r in (app("INCR", "hq:meals"), app("GET", "hq:beds")) if isinstance(r, Refusal)]
             gap, said = max(gap, time.monotonic() - served), said | set(errors)
             if not errors:
                 served = time.monotonic()

@@ -4,12 +4,13 @@
 Usage: FILE ATOLL [--control]. In the control the link stays wide.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
 from lib.thin import wide_feed
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab")]) as mesh, wide_feed(mesh, "a-2"):
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab")]) as mesh, wide_feed(mesh, "a-2"):
         sleep(2)
         if not CONTROL:
             mesh.fault("link", name="ab", mbit=0.5)
@@ -41,4 +42,4 @@ def test() -> tuple[bool, str]:
         return bool(wrong), f"{len(wrong)} wrong answers {wrong}"
 
 
-run(test)
+conclude(test)

@@ -9,8 +9,8 @@ import asyncio
 import sys
 from time import monotonic as now
 
-from lib.fresh import Mesh, run
 from lib.locks import Apps
+from lib.relayed import Mesh, run
 
 HQ = ["hq0", "hq1"]
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 63), "van": ("camp" if "--control" in sys.argv else "hq", 62), "camp0": ("camp", 61), "camp1": ("camp", 60)}

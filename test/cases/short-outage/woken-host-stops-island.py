@@ -10,7 +10,9 @@ import asyncio
 import signal
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {f"hq{i}": ("hq", 64 - i) for i in range(4)} | {"camp0": ("camp", 4), "camp1": ("camp", 2)}
 STALL, RUN, ROUNDS = 1.1, 1.5, 9
@@ -20,7 +22,7 @@ async def test(mesh, control):
     await mesh.up()
     await asyncio.sleep(4)
     if (await mesh.settle())["hq2"]["host"] != "hq0":
-        raise SetupFailed("hq0 is not the host")
+        raise SetupError("hq0 is not the host")
     if not control:
         mesh.split(["camp0", "camp1"])
     await asyncio.sleep(6)
@@ -38,7 +40,7 @@ async def test(mesh, control):
     apps = [asyncio.create_task(app("SET", "beds", "1")), asyncio.create_task(app("GET", "beds"))]
     await asyncio.sleep(1)
     if not all(done.values()):
-        raise SetupFailed("hq does not serve")
+        raise SetupError("hq does not serve")
     began = time.monotonic()
     for _ in range(ROUNDS):
         for how, seconds in (signal.SIGSTOP, STALL), (signal.SIGCONT, RUN):
@@ -47,7 +49,7 @@ async def test(mesh, control):
             await asyncio.sleep(seconds)
     ended = time.monotonic()
     if any(a.done() for a in apps):
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
 
     def gap(command):
         times = [began] + [t for t in done[command] if t > began] + [ended]

@@ -9,7 +9,9 @@ on the caches. Only refusals from after the wake count. It is a race, so a run c
 import asyncio
 import signal
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {f"n{i}": ("hq", 32 - i) for i in range(7)}
 
@@ -19,7 +21,7 @@ async def test(mesh, control):
     await asyncio.sleep(4)
     infos = await mesh.settle()
     if infos["n4"]["role"] != "cache":
-        raise SetupFailed("n4 is not a cache")
+        raise SetupError("n4 is not a cache")
     refusals, counting, wakes = [], False, 0
 
     async def app(node, *command):
@@ -38,7 +40,7 @@ async def test(mesh, control):
         await asyncio.sleep(1.3)
         counting = False
     if any(a.done() for a in apps):
-        raise SetupFailed("an app stopped")
+        raise SetupError("an app stopped")
     same = (await mesh.info("n4"))["epoch"] == infos["n4"]["epoch"]
     return bool(refusals), (
         f"the caches refused {len(refusals)} commands in {wakes} returns of a keeper; "

@@ -17,8 +17,8 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import unquote
 
-from lib.clients import Mesh, run, until
-from lib.disk import free_port
+from lib.case import free_port, need, run
+from lib.up import Mesh
 
 # It clicks once, and keeps reporting what the board's own page shows.
 DRIVER = b"""<iframe src="/"></iframe><script>
@@ -67,7 +67,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
     with Mesh(binary, dict(sites=[dict(name="a", nodes=3, ram_gib=[64, 32, 16], lan=dict(rtt="2ms", mbit=300))])) as m:
         program, port = Path(m.dir, "board"), free_port()
         subprocess.run(["go", "build", "-buildvcs=false", "-o", program, "./examples/bedboard"], cwd=os.environ.get("ATOLL_SRC", "."), check=True, timeout=90)
-        until(lambda: str(m.ask("a-2", "ATOLL.ONCE", "first", "ATOLL.STOCK", "beds:North", "a", 12)) == "12", 10, "no write")
+        need(10, "no write", lambda: str(m.ask("a-2", "ATOLL.ONCE", "first", "ATOLL.STOCK", "beds:North", "a", 12)) == "12")
         quiet = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
         started = [subprocess.Popen([program, "-nodes", m.nodes["a-2"]["resp"], "-listen", f"127.0.0.1:{port}"], **quiet)]
         try:
@@ -75,7 +75,7 @@ def main(binary: str, control: bool) -> tuple[bool, str]:
             relay = Relay(port, not control)
             flags = ["--headless", "--no-sandbox", "--disable-background-networking", "--remote-debugging-port=0", f"--user-data-dir={m.dir}/browser"]
             started.append(subprocess.Popen(["chromium", *flags, f"http://127.0.0.1:{relay.listener.getsockname()[1]}/driver"], **quiet))
-            until(lambda: relay.shown.startswith("Live"), 30, "the page did not load")
+            need(30, "the page did not load", lambda: relay.shown.startswith("Live"))
             time.sleep(3)
             left = m.ask("a-2", "GET", "beds:North")
             relay.silent = not control

@@ -9,13 +9,14 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control kills nothing)
 import threading
 import time
 
-from lib.clients import Mesh, SetupError, run, until
+from lib.case import SetupError, need, run
+from lib.up import Mesh
 
 
 def main(binary, control):
     plan = dict(sites=[dict(name="a", nodes=5, ram_gib=[64, 32, 16, 4], lan=dict(rtt="2ms", mbit=300))])
     with Mesh(binary, plan) as m:
-        until(lambda: m.info("a-4")["atoll_role"] == "cache", 30, "a-4 is not a cache")
+        need(30, "a-4 is not a cache", lambda: m.info("a-4")["atoll_role"] == "cache")
         listener, heard, deleted = m.conn("a-4", 60), [], []
         for channel in ("__keyevent@0__:del", "__atoll__:status"):
             listener("SUBSCRIBE", channel)

@@ -9,7 +9,8 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control has no swap)
 import threading
 import time
 
-from lib.clients import Mesh, SetupError, run
+from lib.case import SetupError, run
+from lib.up import Mesh
 
 
 def main(binary, control):

@@ -8,11 +8,12 @@ Usage: FILE ATOLL [--control]. The control sets the key after the merge.
 import time
 from contextlib import suppress
 
-from lib.record import CONTROL, Mesh, radio, run, site
+from lib.case import CONTROL, conclude
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32, 16), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
         far = mesh.client("b-0")
         far.insist("SET", "ward", "open")
         time.sleep(1)
@@ -27,7 +28,7 @@ def test() -> tuple[bool, str]:
         if CONTROL:
             time.sleep(12)
         mesh.client("b-0").insist("SET", "ward", "open again")
-        subscriber.socket.settimeout(15)
+        subscriber.sock.settimeout(15)
         events = []
         with suppress(TimeoutError):
             while True:
@@ -36,4 +37,4 @@ def test() -> tuple[bool, str]:
         return not {"del", "stale"} & set(events), f"the key was deleted and then set to {value!r}, and its subscriber got {events}"
 
 
-run(test)
+conclude(test)

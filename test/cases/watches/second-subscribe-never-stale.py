@@ -8,7 +8,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control subscribes before t
 
 import time
 
-from lib.clients import Mesh, encode, run
+from lib.case import run
+from lib.resp import encode
+from lib.up import Mesh
 
 
 def drain(conn):

@@ -8,7 +8,9 @@ Usage: FILE ATOLL [--control]. In the control it takes no time.
 import threading
 import time
 
-from lib.stress import Err, Mesh, main
+from lib.case import run
+from lib.resp import Refusal
+from lib.stress import Mesh
 
 
 def test(binary: str, control: bool) -> tuple[bool, str]:
@@ -25,10 +27,10 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
 
         writer, watcher = threading.Thread(target=write), node.client()
         writer.start()
-        watcher.send("ATOLL.WATCH", "pos")
+        watcher.send(["ATOLL.WATCH", "pos"])
         end, oldest = time.monotonic() + 6, 0.0
         try:
-            while time.monotonic() < end and not isinstance(event := watcher.reply(), Err):
+            while time.monotonic() < end and not isinstance(event := watcher.reply(), Refusal):
                 if event[0] == b"value" and int(event[2]) + 1 < len(saved_at):
                     oldest = max(oldest, time.monotonic() - saved_at[int(event[2]) + 1])
                 time.sleep(0 if control else 0.1)
@@ -38,4 +40,4 @@ def test(binary: str, control: bool) -> tuple[bool, str]:
         return oldest > 2, f"the watch gave a value that had been replaced {oldest:.1f} s before"
 
 
-main(test)
+run(test)

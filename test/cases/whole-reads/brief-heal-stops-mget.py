@@ -8,11 +8,13 @@ In the control a saves little, so the merge is over before the second split.
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, now, radio, run, site, sleep
+from lib.case import CONTROL, conclude, now, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=40, mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", rtt=40, mbit=4)]) as mesh:
         app = mesh.client("b-1")
         app.insist("SET", "b:beds", "40")
         sleep(1)
@@ -36,4 +38,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -8,7 +8,9 @@ of a pair and then both. The cache's keeper is restarted politely. --control res
 import asyncio
 import signal
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8), "n3": ("hq", 4), "n4": ("hq", 2)}
 
@@ -16,7 +18,7 @@ NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8), "n3": ("hq", 4), "
 async def test(mesh, control):
     infos = await mesh.up()
     if infos["n4"]["role"] != "cache":
-        raise SetupFailed("n4 is not a cache")
+        raise SetupError("n4 is not a cache")
     halves, reads = [], 0
 
     async def app(number):
@@ -47,7 +49,7 @@ async def test(mesh, control):
         if halves:
             break
     if any(a.done() for a in apps) or reads < 100:
-        raise SetupFailed("the load stopped")
+        raise SetupError("the load stopped")
     return bool(halves), f"{len(halves)} of {reads} MGETs showed half an MSET, after {restarts} restarts of a keeper. {''.join(halves[:1])}"
 
 

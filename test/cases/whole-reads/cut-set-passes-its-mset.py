@@ -5,11 +5,12 @@ Site a runs MSET left new right new in a split. Site b rejoins over a thin radio
 Usage: FILE ATOLL [--control]. In the control the merge ends first.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         a, b = mesh.client("a-0"), mesh.client("b-1")
         a.insist("MSET", "left", "old", "right", "old")
         sleep(1)
@@ -28,4 +29,4 @@ def test() -> tuple[bool, str]:
         return pair == ["old", "newer"], f"6 s into the second split, MGET left right gave {pair!r}"
 
 
-run(test)
+conclude(test)

@@ -7,11 +7,12 @@ and b drops off again. The operator then forgets b's nodes. The control forgets 
 
 import subprocess
 
-from lib.record import CONTROL, Mesh, Setup, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=1)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=1)]) as mesh:
         mesh.client("b-0").insist("MSET", "left", "old", "right", "old")
         sleep(1)
         mesh.split("b")
@@ -27,11 +28,11 @@ def test() -> tuple[bool, str]:
         sleep(8)
         command = [mesh.binary, "forget", "b-0", "b-1", "--resp", mesh.nodes["a-1"]["resp"]]
         if not CONTROL and subprocess.run(command, capture_output=True, timeout=30, check=False).returncode:
-            raise Setup("forget was refused")
+            raise SetupError("forget was refused")
         sleep(6)
         pair = mesh.client("a-1")("MGET", "left", "right")
         return pair == ["new", "old"], f"MGET left right gave {pair!r}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

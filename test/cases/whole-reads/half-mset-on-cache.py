@@ -9,7 +9,9 @@ Usage: python3 FILE ATOLL_BINARY [--control]    (the control polls with MGET fro
 import threading
 import time
 
-from lib.clients import Err, Mesh, run, until
+from lib.case import need, run
+from lib.resp import Refusal
+from lib.up import Mesh
 
 
 def main(binary, control):
@@ -20,7 +22,7 @@ def main(binary, control):
     )
     with Mesh(binary, plan) as m:
         cache, stop, halves, reads = "hq-4", threading.Event(), [], 0
-        until(lambda: m.info(cache)["atoll_role"] == "cache", 30, "hq-4 is not a cache")
+        need(30, "hq-4 is not a cache", lambda: m.info(cache)["atoll_role"] == "cache")
 
         def loop(node, command):
             try:
@@ -38,8 +40,8 @@ def main(binary, control):
         stop.set()
         for _ in range(10):
             pair = m.ask(cache, "MGET", "from", "to")
-            reads += not isinstance(pair, Err)
-            if not isinstance(pair, Err) and pair[0] != pair[1]:
+            reads += not isinstance(pair, Refusal)
+            if not isinstance(pair, Refusal) and pair[0] != pair[1]:
                 halves.append(pair)
             time.sleep(0.3)
         print("on the cache:", pair, " on its keeper:", m.ask("far-0", "MGET", "from", "to"))

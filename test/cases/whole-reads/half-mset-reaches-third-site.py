@@ -7,11 +7,12 @@ Before b's parcel has come, b drops off again, and c joins a. An app at c reads 
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8), site("c", 16, 16)], [radio("ab", mbit=2), radio("ac")]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8), site("c", 16, 16)], [radio("ab", mbit=2), radio("ac")]) as mesh:
         a, b, c = (mesh.client(n) for n in ("a-1", "b-0", "c-1"))
         a.insist("MSET", "left", "old", "right", "old")
         sleep(1)
@@ -35,4 +36,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

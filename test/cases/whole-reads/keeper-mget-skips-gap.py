@@ -9,7 +9,9 @@ The camp's gateway, which has neither app, is killed and started again. --contro
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "hq2": ("hq", 16), "camp0": ("camp", 8), "camp1": ("camp", 4), "camp2": ("camp", 2)}
 LEGAL = [[None, None], ["1", "1"], ["1", "2"]]
@@ -59,7 +61,7 @@ async def test(mesh, control):
             mesh.start("camp0")
         await asyncio.sleep(4)
     if any(a.done() for a in apps) or reads < 100:
-        raise SetupFailed("the load stopped")
+        raise SetupError("the load stopped")
     same = (await mesh.info("camp2"))["epoch"] == epoch
     return bool(wrong), (
         f"{len(wrong)} of {reads} MGETs showed a state that never existed, after {kills} kills; "

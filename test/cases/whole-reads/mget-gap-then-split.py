@@ -11,7 +11,9 @@ With --control the link breaks 2 s later.
 import asyncio
 import time
 
-from lib.fresh import Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import run
+from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "hq2": ("hq", 16), "camp0": ("camp", 8), "camp1": ("camp", 4), "camp2": ("camp", 2)}
 LEGAL = [[None, None], ["1", "1"], ["1", "2"]]
@@ -59,7 +61,7 @@ async def test(mesh, control):
         await asyncio.sleep(5)
         values = await c("MGET", *[k for i in pairs for k in (f"a:{i}", f"b:{i}")])
         if app.done() or control and isinstance(values, Refusal):
-            raise SetupFailed(f"no answer: {values}")
+            raise SetupError(f"no answer: {values}")
         alone = {i: [await c("GET", f"a:{i}"), await c("GET", f"b:{i}")] for i in range(1, pairs.stop)}
         if any(isinstance(value, Refusal) for pair in alone.values() for value in pair):
             return True, f"at attempt {attempt}, a key was refused by itself"
@@ -81,7 +83,7 @@ async def test(mesh, control):
         mesh.start("camp0")
         await mesh.settle()
     if not (control or torn):
-        raise SetupFailed("no split left half of an MSET at the camp")
+        raise SetupError("no split left half of an MSET at the camp")
     return False, f"every pair was in a state that it had had, and {torn} torn ones were refused"
 
 

@@ -7,11 +7,12 @@ then MGET left right. No order of those writes gives (newer, old). The control w
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep, until
+from lib.case import CONTROL, conclude, sleep, until
+from lib.up import Sites, radio, site
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=4)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         a.insist("MSET", "left", "old", "right", "old")
         sleep(1)
@@ -31,4 +32,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -12,13 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from threading import Event
 
-from lib.record import CONTROL, Mesh, radio, run, site, sleep
+from lib.case import CONTROL, conclude, sleep
+from lib.up import Sites, radio, site
 
 KEEPERS, PAIRS = ("a-0", "a-1"), 600
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 8, 8), site("b", 64, 32)], [radio("ab", rtt=40, mbit=1)]) as mesh, ThreadPoolExecutor(100) as pool:
+    with Sites([site("a", 8, 8), site("b", 64, 32)], [radio("ab", rtt=40, mbit=1)]) as mesh, ThreadPoolExecutor(100) as pool:
         a, numbers, stop = mesh.client("a-1"), count(), Event()
         saved: list[int] = []
 
@@ -63,4 +64,4 @@ def test() -> tuple[bool, str]:
         return halves > 0, f"of {len(got)} pairs, site b shows {halves} as x = 2 and y = 0"
 
 
-run(test)
+conclude(test)

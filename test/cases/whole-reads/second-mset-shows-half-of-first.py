@@ -10,13 +10,15 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import subprocess
 import sys
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 WARDS = ["ward1", "ward2", "ward3"]
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 64, 32), site("b", 8, 8)], [radio("ab", mbit=2)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         a.insist("MSET", "ward1", "100", "ward2", "100", "ward3", "100")
         sleep(1)
@@ -37,7 +39,7 @@ def test() -> tuple[bool, str]:
         mesh.split("b")
         sleep(7)
         if (alone := [b.insist("GET", key) for key in WARDS]) != ["80", "100", "110"]:
-            raise Setup(f"the merge was not cut short: {alone}")
+            raise SetupError(f"the merge was not cut short: {alone}")
         got = b("MGET", *WARDS)
         words = [sys.argv[1], "export", "--format", "csv", "--prefix", "ward", "--resp", mesh.nodes["b-0"]["resp"]]
         export = subprocess.run(words, capture_output=True, text=True, timeout=20, check=False)
@@ -46,4 +48,4 @@ def test() -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

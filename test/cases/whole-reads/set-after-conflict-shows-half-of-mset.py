@@ -7,13 +7,15 @@ In the merge site a moves 10 from ward1 to ward3. The radio drops again before t
 Usage: FILE ATOLL [--control]. In the control site b writes nothing.
 """
 
-from lib.record import CONTROL, Mesh, Refusal, Setup, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.resp import Refusal
+from lib.up import Sites, radio, site
 
 WARDS = ["ward1", "ward2", "ward3"]
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 8, 8), site("b", 64, 32)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 8, 8), site("b", 64, 32)], [radio("ab", mbit=2)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         a.insist("MSET", "ward1", "100", "ward2", "100", "ward3", "100")
         sleep(1)
@@ -34,9 +36,9 @@ def test() -> tuple[bool, str]:
         mesh.split("b")
         sleep(7)
         if (alone := [b.insist("GET", key) for key in WARDS]) != ["80", "100", "110"]:
-            raise Setup(f"the merge was not cut short: {alone}")
+            raise SetupError(f"the merge was not cut short: {alone}")
         got = b("MGET", *WARDS)
         return not isinstance(got, Refusal), f"site a had 80, 110, 110, and site b had 100 in each; MGET at b gives {got}"
 
 
-run(test)
+conclude(test)

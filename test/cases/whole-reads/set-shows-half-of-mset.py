@@ -7,13 +7,14 @@ The radio drops again before the first move has reached site b. With --control t
 Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 0 if it held, 2 if the set-up failed.
 """
 
-from lib.record import CONTROL, Mesh, Setup, radio, run, site, sleep
+from lib.case import CONTROL, SetupError, conclude, sleep
+from lib.up import Sites, radio, site
 
 WARDS = ["ward1", "ward2", "ward3"]
 
 
 def test() -> tuple[bool, str]:
-    with Mesh([site("a", 8, 8), site("b", 64, 32)], [radio("ab", mbit=2)]) as mesh:
+    with Sites([site("a", 8, 8), site("b", 64, 32)], [radio("ab", mbit=2)]) as mesh:
         a, b = mesh.client("a-1"), mesh.client("b-0")
         a.insist("MSET", "ward1", "100", "ward2", "100", "ward3", "100")
         sleep(1)
@@ -35,10 +36,10 @@ def test() -> tuple[bool, str]:
         mesh.split("b")
         sleep(7)
         if (alone := [b.insist("GET", key) for key in WARDS]) != ["80", "100", "110"]:
-            raise Setup(f"the merge was not cut short: {alone}")
+            raise SetupError(f"the merge was not cut short: {alone}")
         got = b("MGET", *WARDS)
         return got == alone, f"the wards always had 300 beds, and MGET at b gives {got}"
 
 
 if __name__ == "__main__":
-    run(test)
+    conclude(test)

@@ -9,7 +9,9 @@ import asyncio
 import signal
 import sys
 
-from lib.fresh import Mesh, Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import Mesh, run
+from lib.resp import Refusal
 
 ROOM = "500" if "--control" in sys.argv else "1"
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), "hill0": ("hill", 16), "hill1": ("hill", 8), "van": ("van", 2, "--max-store-mib", ROOM)}
@@ -20,7 +22,7 @@ async def save(mesh: Mesh, node: str, *command: str) -> None:
         if await mesh.ask(node, *command) == "OK":
             return
         await asyncio.sleep(0.3)
-    raise SetupFailed(f"{node} saved nothing")
+    raise SetupError(f"{node} saved nothing")
 
 
 async def test(mesh: Mesh, _control: bool) -> tuple[bool, str]:

@@ -10,13 +10,15 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 import signal
 import time
 
-from lib.reports import Mesh, Refusal, SetupFailed, run
+from lib.case import SetupError
+from lib.relayed import ThreadedMesh, run_threaded
+from lib.resp import Refusal
 
 HQ, CAMP = ["hq0", "hq1"], ["camp0", "camp1"]
 NODES = {"hq0": ["hq", 32], "hq1": ["hq", 16], "camp0": ["camp", 6], "camp1": ["camp", 6], "rover": ["hq", 2, "--role", "cache"]}
 
 
-def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
+def test(mesh: ThreadedMesh, control: bool) -> tuple[bool, str]:
     mesh.up()
     mesh.must("hq0", "MSET", "beds", 1, "cots", 1, "other", 1)
     time.sleep(1)
@@ -30,12 +32,12 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
     for n in HQ:
         mesh.stop(n)
     if mesh.cli("camp0", "forget", "--lost", *HQ).returncode:
-        raise SetupFailed("forget failed")
+        raise SetupError("forget failed")
     time.sleep(4)
     mesh.must("camp0", "INCR", "beds")
     before = mesh.must("camp0", "MGET", "beds", "other")
     if mesh.cli("camp0", "backup", f"{mesh.dir}/first").returncode:
-        raise SetupFailed("the first backup failed")
+        raise SetupError("the first backup failed")
     mesh.stop("rover", signal.SIGTERM)
     time.sleep(10)
     after, backup = mesh.ask("camp0", "MGET", "beds", "other"), mesh.cli("camp0", "backup", f"{mesh.dir}/second")
@@ -44,4 +46,4 @@ def test(mesh: Mesh, control: bool) -> tuple[bool, str]:
 
 
 if __name__ == "__main__":
-    run(NODES, test)
+    run_threaded(NODES, test)

@@ -1,4 +1,4 @@
-"""Meshes that are run by hand, as an operator does."""
+"""A mesh that is run by hand, as an operator does."""
 
 import json
 import os
@@ -12,84 +12,29 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-ENV = {k: v for k, v in os.environ.items() if not k.startswith("ATOLL_")}
-
-
-class SetupError(Exception):
-    pass
-
-
-class Refusal(str):
-    """An error reply."""
-
-
-class Conn:
-    """RESP2, never resending."""
-
-    def __init__(self, port: int) -> None:
-        self.sock = socket.create_connection(("127.0.0.1", port), 15)
-        self.file = self.sock.makefile("rb")
-
-    def send(self, *commands: Any) -> None:
-        out = []
-        for command in commands:
-            words = [w if isinstance(w, bytes) else str(w).encode("utf-8", "surrogateescape") for w in command]
-            out += [b"*%d\r\n" % len(words)] + [b"$%d\r\n%s\r\n" % (len(w), w) for w in words]
-        self.sock.sendall(b"".join(out))
-
-    def reply(self) -> Any:
-        line = self.file.readline()
-        if not line.endswith(b"\r\n"):
-            raise ConnectionError("closed")
-        kind, rest = line[:1], line[1:-2].decode("utf-8", "surrogateescape")
-        if kind in b"+-:":
-            return {b"+": str, b"-": Refusal, b":": int}[kind](rest)
-        if rest == "-1":
-            return None
-        if kind == b"$":
-            return self.file.read(int(rest) + 2)[:-2].decode("utf-8", "surrogateescape")
-        return [self.reply() for _ in range(int(rest))]
-
-    def __call__(self, *words: Any) -> Any:
-        self.send(words)
-        return self.reply()
-
-    def close(self) -> None:
-        self.file.close()
-        self.sock.close()
-
-
-def free_port(taken: set[int] = set()) -> int:
-    for port in range(21000 + os.getpid() % 90 * 100, 32000):
-        try:
-            with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
-                tcp.bind(("127.0.0.1", port))
-                udp.bind(("127.0.0.1", port))
-        except OSError:
-            continue
-        if port not in taken:
-            taken.add(port)
-            return port
-    raise SetupError("no free port")
+from lib.case import CONTROL, ENV, SetupError, conclude, free_port
+from lib.resp import Conn, Refusal
 
 
 class Node:
-    def __init__(self, world: "World", name: str, flags: list[str]) -> None:
-        self.world, self.name, self.flags, self.binary = world, name, flags, world.binary
-        self.dir, self.mesh, self.resp = os.path.join(world.dir, name), free_port(), free_port()
+    def __init__(self, world: "World", name: str, flags: list[str], folder: str = "") -> None:
+        self.world, self.name, self.flags, self.binary = world, name, list(flags), world.binary
+        self.dir, self.mesh, self.resp = os.path.join(world.dir, folder or name), free_port(), free_port()
+        self.addr, self.http = f"127.0.0.1:{self.resp}", free_port() if world.http else 0
         self.process: subprocess.Popen[bytes] | None = None
         world.nodes.append(self)
 
     def start(self, *more: str) -> None:
-        ports = ["--listen", f"127.0.0.1:{self.mesh}", "--resp", f"127.0.0.1:{self.resp}", "--http="]
+        ports = ["--listen", f"127.0.0.1:{self.mesh}", "--resp", f"127.0.0.1:{self.resp}", f"--http=127.0.0.1:{self.http}" if self.http else "--http="]
         with open(self.dir + ".log", "ab") as log:
             command = [self.binary, "serve", "--dir", self.dir, "--id", self.name, *ports, *self.flags, *more]
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=ENV)
 
-    def stop(self, sig: int = signal.SIGTERM) -> None:
+    def stop(self, sig: int = signal.SIGTERM) -> int | None:
         if self.process and self.process.poll() is None:
             self.process.send_signal(sig)
-            self.process.wait(30)
+            return self.process.wait(30)
+        return None
 
     def wipe(self) -> None:
         """Empties the folder, and puts the secret back."""
@@ -98,7 +43,7 @@ class Node:
 
     def once(self, *words: Any) -> Any:
         try:
-            conn = Conn(self.resp)
+            conn = Conn(self.resp, 15)
             try:
                 return conn(*words)
             finally:
@@ -119,28 +64,35 @@ class Node:
         return json.loads(self.ask("ATOLL.MESH"))
 
     def cli(self, *args: str) -> subprocess.CompletedProcess[str]:
-        return self.world.run(self.binary, *args, "--resp", f"127.0.0.1:{self.resp}")
+        return self.world.run(*args, "--resp", f"127.0.0.1:{self.resp}", binary=self.binary)
 
 
 class World:
     """A temporary folder, and the processes that run in it."""
 
-    def __init__(self, binary: str) -> None:
+    def __init__(self, binary: str, http: bool = False) -> None:
         self.binary, self.dir = os.path.abspath(binary), tempfile.mkdtemp(prefix="atoll-")
+        self.http = http
         self.nodes: list[Node] = []
+        self.others: list[subprocess.Popen[bytes]] = []
 
-    def close(self) -> None:
-        for node in self.nodes:
-            node.stop(signal.SIGKILL)
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in [n.process for n in self.nodes] + self.others:
+            if process and process.poll() is None:
+                process.kill()
+                process.wait()
         shutil.rmtree(self.dir, ignore_errors=True)
 
-    def run(self, *command: str) -> subprocess.CompletedProcess[str]:
-        return subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=100, env=ENV, cwd=self.dir, check=False)
+    def run(self, *args: str, timeout: float = 90, binary: str = "") -> subprocess.CompletedProcess[str]:
+        return subprocess.run([binary or self.binary, *args], capture_output=True, text=True, errors="replace", timeout=timeout, env=ENV, cwd=self.dir)
 
-    def mesh(self, names: str, *flags: str, binary: str = "", each: dict[str, list[str]] | None = None) -> list[Node]:
+    def mesh(self, names: str, *flags: str, binary: str = "", each: dict[str, list[str]] | None = None, start: bool = True) -> list[Node]:
         """Founds and starts a mesh. The first name ranks highest."""
         nodes = [Node(self, name, ["--ram-gib", str(64 - i), *flags, *(each or {}).get(name, [])]) for i, name in enumerate(names)]
-        if self.run(binary or self.binary, "init", "--dir", nodes[0].dir, "--id", names[0]).returncode:
+        if self.run("init", "--dir", nodes[0].dir, "--id", names[0], binary=binary).returncode:
             raise SetupError("init failed")
         for node in nodes:
             node.binary = binary or self.binary
@@ -148,8 +100,10 @@ class World:
             if node is not nodes[0]:
                 os.mkdir(node.dir, 0o700)
                 shutil.copy(os.path.join(nodes[0].dir, "secret"), node.dir)
-            node.start()
-        settle(nodes)
+        if start:
+            for node in nodes:
+                node.start()
+            settle(nodes)
         return nodes
 
 
@@ -175,15 +129,6 @@ def split(*sides: list[Node]) -> None:
     subprocess.run(["nft", "-f", "-"], input=text, text=True, check=True)
 
 
-def judge(main: Callable[[World, bool], tuple[bool, str]]) -> None:
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    world = World(sys.argv[1])
-    try:
-        broken, line = main(world, "--control" in sys.argv[2:])
-    except (SetupError, OSError, subprocess.SubprocessError) as error:
-        print(f"SET-UP FAILED: {error}")
-        sys.exit(2)
-    finally:
-        world.close()
-    print(("BROKEN: " if broken else "HELD: ") + line)
-    sys.exit(1 if broken else 0)
+def judge(test: Callable[[World, bool], tuple[bool, str]], http: bool = False) -> None:
+    with World(sys.argv[1], http) as world:
+        conclude(lambda: test(world, CONTROL))

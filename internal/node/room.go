@@ -56,9 +56,9 @@ func measure(cfg Config, machine uint64) (room.Machine, error) {
 	return m, err
 }
 
-// machineMemory is the lesser of the machine's RAM and the cgroup's limit.
+// machineMemory is the least of the machine's RAM and the cgroup's limits.
 func machineMemory() uint64 {
-	least := uint64(1 << 60)
+	least := min(1<<60, memoryHigh(os.DirFS("/")))
 	for _, provider := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if bytes, err := provider(); err == nil && bytes > 0 {
 			least = min(least, bytes)

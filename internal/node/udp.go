@@ -101,10 +101,18 @@ func listenUDP(address string, log *slog.Logger) (*udpSocket, error) {
 	s.trains = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT, 0) == nil
 	_ = unix.SetsockoptInt(int(s.fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)       // without it, packets come singly
 	_ = unix.SetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // without it, none seems to wait
-	if size, err := unix.GetsockoptInt(int(s.fd), unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil && size < socketBuffer/4 {
-		log.Warn("the UDP receive buffer is small, so bursts may be lost: raise net.core.rmem_max", "bytes", size, "wanted", socketBuffer)
-	}
+	s.warnOfSmallBuffers(log)
 	return s, nil
+}
+
+func (s *udpSocket) warnOfSmallBuffers(log *slog.Logger) {
+	check := func(option int, warning string) {
+		if size, err := unix.GetsockoptInt(int(s.fd), unix.SOL_SOCKET, option); err == nil && size < socketBuffer/4 {
+			log.Warn(warning, "bytes", size, "wanted", socketBuffer)
+		}
+	}
+	check(unix.SO_RCVBUF, "the UDP receive buffer is small, so bursts may be lost: raise net.core.rmem_max")
+	check(unix.SO_SNDBUF, "the UDP send buffer is small, so bursts may be lost: raise net.core.wmem_max")
 }
 
 func duplicate(fd uintptr) (uintptr, error) {

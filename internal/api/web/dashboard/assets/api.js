@@ -67,5 +67,10 @@ export function hexBytes(base64, lead) {
 
 /** @param {Key} key @returns {string} */
 export function keyQuery(key) {
-  return `?key=${key.key_base64 ? hexBytes(key.key_base64, "%") : encodeURIComponent(key.key ?? "")}`;
+  return `?key=${keyInURL(key)}`;
+}
+
+/** @param {Key} key @returns {string} */
+export function keyInURL(key) {
+  return key.key_base64 ? hexBytes(key.key_base64, "%") : encodeURIComponent(key.key ?? "");
 }

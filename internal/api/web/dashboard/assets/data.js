@@ -1,8 +1,8 @@
 // The key browser, and the same list for the keys that have conflicts.
-import { call } from "./api.js";
+import { call, keyInURL } from "./api.js";
 import { button, byId, html } from "./dom.js";
 import { openKey } from "./key.js";
-import { complaint, keyText, valueText } from "./text.js";
+import { complaint, keyOfText, keyText, valueText } from "./text.js";
 
 /** @typedef {import("./api.js").Key} Key */
 /** @typedef {import("./api.js").Value} Value */
@@ -48,7 +48,7 @@ async function nextKeys(from, listing) {
   /** @type {{keys: (Key & Value)[], cursor?: string}} */
   let page = { keys: [], cursor: from };
   do {
-    const query = new URLSearchParams({ prefix, cursor: page.cursor ?? "", limit: String(pageKeys) });
+    const query = `prefix=${keyInURL(keyOfText(prefix))}&${new URLSearchParams({ cursor: page.cursor ?? "", limit: String(pageKeys) })}`;
     page = await call(conflictsOnly ? `conflicts?${query}` : `keys?${query}&values`);
   } while (page.keys.length === 0 && page.cursor && listing === listings);
   return page;
@@ -79,7 +79,7 @@ async function list(from) {
     if (listing !== listings) return;
     found.classList.add("unconfirmed");
     note.replaceChildren(complaint(error), button(() => list(from), "Try again"));
-    if (prefix) note.append(" ", button(() => openKey({ key: prefix }), "Look up this exact key"));
+    if (prefix) note.append(" ", button(() => openKey(keyOfText(prefix)), "Look up this exact key"));
   }
   if (!from) refreshLater();
 }

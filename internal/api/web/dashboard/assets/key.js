@@ -23,6 +23,7 @@ export function closeKey() {
 /** @param {Key} key @param {() => void} settled is called whenever the key is seen with no conflict */
 export function openKey(key, settled = () => {}) {
   opened = { key, current: html("div", { id: "current" }, html("p", { class: "faint" }, "Looking…")), rows: new Map(), readings: 0, timer: 0, settled };
+  history.replaceState({ key: key.key, key_base64: key.key_base64 }, ""); // outlasts a reload
   const detail = byId("detail");
   detail.replaceChildren(html("h2", {}, keyText(key)), opened.current);
   detail.hidden = false;

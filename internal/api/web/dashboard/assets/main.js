@@ -2,7 +2,7 @@
 import { call, Problem } from "./api.js";
 import { noteMerges, openData } from "./data.js";
 import { byId } from "./dom.js";
-import { closeKey } from "./key.js";
+import { closeKey, openKey } from "./key.js";
 import { showMesh } from "./mesh.js";
 import { recount, showStory } from "./story.js";
 import { announce, judge } from "./verdict.js";
@@ -55,6 +55,7 @@ function turnPage() {
   closeKey();
   recount();
   if (page !== "#mesh") openData(page === "#conflicts");
+  if (history.state) openKey(history.state);
   draw();
 }
 

@@ -87,17 +87,26 @@ function label(links, boxes) {
   });
 }
 
+/** @param {string} name @returns {string} */
+function shortened(name) {
+  const half = (longestName - 1) / 2;
+  return name.length > longestName ? `${name.slice(0, half)}…${name.slice(-half)}` : name;
+}
+
 /** @param {Status} status @param {import("./api.js").Site} site @param {Point} at @returns {SVGElement} */
 function box(status, site, at) {
   const hosting = status.nodes.some((node) => node.id === status.host && node.site === site.name);
   const roles = [hosting && "host", site.name === status.site && "here"].filter(Boolean);
   const note = site.reachable > 0 ? [`${site.reachable}/${site.nodes}`, ...roles].join(" · ")
     : `cut off ${site.unreachable_since ? age(status, site.unreachable_since) : ""}`;
-  const name = site.name.length > longestName ? `${site.name.slice(0, longestName - 1)}…` : site.name;
+  // Names that would be cut to the same text are squeezed in whole.
+  const alike = status.sites.some((other) => other !== site && shortened(other.name) === shortened(site.name));
+  const name = alike ? svg("text", { class: "name", y: -2, textLength: boxWidth - 8, lengthAdjust: "spacingAndGlyphs" }, site.name)
+    : svg("text", { class: "name", y: -2 }, shortened(site.name));
   return svg("g", { class: `${toneOf(site)} ${hosting ? "hosting" : ""}`, transform: `translate(${at.x} ${at.y})` },
     svg("title", {}, site.name),
     svg("rect", { x: -boxWidth / 2, y: -boxHeight / 2, width: boxWidth, height: boxHeight, rx: 8 }),
-    svg("text", { class: "name", y: -2 }, name), svg("text", { y: 12 }, note));
+    name, svg("text", { y: 12 }, note));
 }
 
 /** @param {HTMLElement} parent @param {Status} status */

@@ -15,6 +15,12 @@ export function keyText({ key = "", key_base64 }) {
   return key_base64 ? hexBytes(key_base64, "\\x") : spelled(key) || "(the empty key)";
 }
 
+/** Undoes keyText. A backslash that starts no escape stands for itself. @param {string} text @returns {import("./api.js").Key} */
+export function keyOfText(text) {
+  if (/^(\\x[\da-f]{2})+$/.test(text)) return { key_base64: btoa(text.replace(/\\x(..)/g, (_, hex) => String.fromCharCode(parseInt(hex, 16)))) };
+  return { key: text.replace(/\\\\|\\u\{(10[\da-f]{4}|[\da-f]{1,5})\}/g, (_, hex) => (hex ? String.fromCodePoint(parseInt(hex, 16)) : "\\")) };
+}
+
 /** @param {Value} value @returns {string | undefined} nothing for a delete */
 export function valueText({ value, value_base64 }) {
   return value_base64 ? hexBytes(value_base64, "\\x") : value && spelled(value);

@@ -79,3 +79,26 @@ func TestASideThatHasJustPartedRejoinsOverAMendedPath(t *testing.T) {
 		})
 	}
 }
+
+// hq-2 loses its host only once, and for under 2 s. Its new side has nodes that have been away for longer, so that
+// side gets a host at once. When the path is back, hq-2 must not be kept out until its own split seems real.
+func TestAShortBreakBesideALongerSplitMakesNoReadOld(t *testing.T) {
+	t.Parallel()
+	for _, first := range []time.Duration{2300 * ms, 2700 * ms} {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			onSeeds(t, triangleOfSites, light(), func(b bench) {
+				b.set("hq-0", "k", "old")
+				b.Run(10*time.Second + b.upTo(time.Second))
+				b.Do("{do: split, sides: [[hq-6, hq-4, south-2, north-0], [rest]]}")
+				b.Run(first)
+				b.Do("{do: split, sides: [[north-1, hq-6, south-1, north-3, hq-4], [rest]]}")
+				b.Run(100*ms + b.upTo(400*ms))
+				b.Do("{do: split, sides: [[hq-3, hq-2, hq-5, north-4, north-2, south-2, hq-4], [rest]]}")
+				b.After(1000*ms+b.upTo(700*ms), func() { b.Do("{do: heal}") })
+				b.set("hq-0", "k", "new")
+				b.Run(lease)
+				b.servesOnly("hq-2", "k", "new", 5*time.Second)
+			})
+		})
+	}
+}

@@ -10,23 +10,13 @@ Usage: python3 FILE ATOLL_BINARY [--control]. Exits 1 if the promise is broken, 
 
 import asyncio
 import signal
-from typing import Any
 
 from lib.case import SetupError
 from lib.relayed import Mesh, run
-from lib.resp import AsyncConn, Refusal
+from lib.tails import insist
 
 NODES = {"n0": ("hq", 32), "n1": ("hq", 16), "n2": ("hq", 8)}
 TAKE = ("ATOLL.ONCE", "take-7f3a", "SET", "lock", "A", "NX")
-
-
-async def insist(app: AsyncConn, *words: Any) -> Any:
-    """Only for commands that are safe to repeat."""
-    for _ in range(100):
-        if not isinstance(reply := await app(*words), Refusal):
-            return reply
-        await asyncio.sleep(0.1)
-    raise SetupError(f"{words}: {reply}")
 
 
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:

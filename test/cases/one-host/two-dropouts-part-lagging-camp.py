@@ -6,39 +6,13 @@ The satellite drops out for 0.8 s, and again 3 s later. With --control it does s
 """
 
 import asyncio
-import os
-from time import monotonic as now
 
+from lib.lagging import load, make_thin
 from lib.locks import Apps
 from lib.relayed import Mesh, run
 
 HQ = ["hq0", "hq1"]
 NODES = {n: (n[:-1], 64 - i) for i, n in enumerate([*HQ, "camp0", "camp1"])}
-THIN_BITS, QUEUE = 2e6, 0.1
-
-
-def make_thin(mesh: Mesh) -> None:
-    """Gives each way between the sites a rate and a drop-tail queue."""
-    give = mesh.give
-    free_at: dict[str, float] = {}
-
-    def paced(a: str, b: str, packet: bytes) -> None:
-        if a[:-1] == b[:-1]:
-            give(a, b, packet)
-            return
-        done = max(free_at.get(a[:-1], 0), now()) + (len(packet) + 28) * 8 / THIN_BITS
-        if done - now() < QUEUE:
-            free_at[a[:-1]] = done
-            asyncio.get_running_loop().call_later(done - now(), give, a, b, packet)
-
-    mesh.give = paced
-
-
-async def load(mesh: Mesh) -> None:
-    c = await mesh.connect("hq1")
-    for i in range(10**6):
-        await c("SET", f"scan:{i % 5000}", os.urandom(4000).hex())
-        await asyncio.sleep(0.01)
 
 
 async def test(mesh: Mesh, control: bool) -> tuple[bool, str]:

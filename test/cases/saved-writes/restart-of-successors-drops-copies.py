@@ -8,28 +8,14 @@ import asyncio
 import base64
 import os
 import signal
-import time
 
 from lib.case import SetupError
+from lib.paced import limit_links
 from lib.relayed import run
 from lib.resp import Refusal
 
 NODES = {"hq0": ("hq", 64), "hq1": ("hq", 32), **{f"old{i}": ("camp", 4) for i in range(3)}, **{f"new{i}": ("camp", 16) for i in range(3)}}
 CAMP = [n for n in NODES if NODES[n][0] == "camp"]
-
-
-def limit_links(mesh, radio=1_000_000, wifi=4_000_000):
-    """In bytes a second: each way of the radio, and each site's Wi-Fi."""
-    give, free = mesh.give, {}
-
-    def paced(a, b, packet):
-        now, way = time.monotonic(), (NODES[a][0], NODES[b][0])
-        rate, delay = (wifi, 0) if way[0] == way[1] else (radio, 0.01)
-        if (start := max(now, free.get(way, 0))) - now < 0.1:
-            free[way] = start + len(packet) / rate
-            asyncio.get_running_loop().call_later(free[way] - now + delay, give, a, b, packet)
-
-    mesh.give = paced
 
 
 async def test(mesh, control):

@@ -8,28 +8,14 @@ loads 24 MB. It starts again, an app there reads 10 MB of old keys while it catc
 import asyncio
 import base64
 import os
-import time
 
 from lib.case import SetupError
+from lib.paced import thin_radio
 from lib.relayed import run
 from lib.resp import Refusal
 
 NODES = {n: (n[:-1], ram, "--role", "keeper") for n, ram in {"hq0": 64, "hq1": 32, "camp0": 8, "camp1": 4}.items()}
 CAMP = ["camp0", "camp1"]
-
-
-def thin_radio(mesh, bytes_a_second=2_000_000):
-    give, free = mesh.give, {}
-
-    def paced(a, b, packet):
-        if NODES[a][0] == NODES[b][0]:
-            return give(a, b, packet)
-        now, way = time.monotonic(), NODES[a][0]
-        if (start := max(now, free.get(way, 0))) - now < 0.1:
-            free[way] = start + len(packet) / bytes_a_second
-            asyncio.get_running_loop().call_later(free[way] - now + 0.01, give, a, b, packet)
-
-    mesh.give = paced
 
 
 async def load(c, prefix, keys):

@@ -156,6 +156,8 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A second reading of the tests that transactions changed](decisions/second-reading-of-data.md)
 - [A second reading of leaves and keepers, and an outside check](decisions/second-reading-of-leaves-and-keepers.md)
 - [A second reading of the tests that credit, health and thin links changed](decisions/second-reading-of-credit-and-health.md)
+- [A second reading before the release](decisions/second-reading-before-the-release.md)
+- [One library for the cases](decisions/one-library-for-cases.md)
 - [An outside check of thin links, overload and the new types](decisions/audit-of-jams.md)
 - [An outside check of users, messages, streams and carrying](decisions/audit-of-users-streams-and-carrying.md)
 
@@ -415,6 +417,7 @@ By the name of the file.
 - [A token from before a recovery was told to try again for ever](bugs/token-from-before-a-recovery.md)
 - [A dead name server, and a mesh that was founded anew](bugs/slow-names-and-a-new-founding.md)
 - [Past 50 backups at one keeper, they pushed each other out](bugs/too-many-backups.md)
+- [Five misleading tools that a new operator still found](bugs/tools-that-still-misled.md)
 - [A tunnel listed after 26 container bridges was never used](bugs/tunnel-behind-container-bridges.md)
 - [Two more cases of nodes that refused](bugs/two-more-cache-cases.md)
 - [Two partings at once closed a sound link](bugs/two-partings-closed-a-sound-link.md)
@@ -433,4 +436,3 @@ By the name of the file.
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)
-- [Second reading before the release](decisions/second-reading-before-the-release.md): which changed tests are as strict, and what was not tested.

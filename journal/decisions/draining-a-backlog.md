@@ -55,7 +55,7 @@ I gave the simulator's load the drill's pools of connections, in a throwaway pat
 - **A flight of two answers' time.** A new host's first answer took 0.4 s, and 1,500 writes at one keeper ran out of time behind a flight of 150.
 - **A flight that triples.** On a simulated host with little to spare, retries queued behind it: 3,516 increments were left in doubt against 2,730, and the heal waited 2.8 s against 1.7.
 - **Retries known only to the keeper, or one for each failure.** A cache may change its keeper, and another write to a busy key used up the mark. The longest wait was 3.6 and 3.8 s, against 3.2.
-- **Eight batches a pass.** A starved host's passes grew to over 100 ms, and each write needs several.
+- **Eight batches a pass.** A starved host's passes grew to over 100 ms, and each write needs several. [draining-a-backlog.patch](draining-a-backlog.patch) has the code.
 - **A margin of only a quarter of the answer's time.** At twice a link's capacity, 11% of answers were uncertain.
 
 The window that halves stays, since thin links need it. Its floor was a keeper's answers in the last whole second, so one that caches had just chosen had none: in a heal, two such keepers held writes for 1 s, for 3 s on end. The floor now rises with each answer.

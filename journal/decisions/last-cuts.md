@@ -30,6 +30,8 @@ The small changes were not measured apart, since each is below the noise:
 
 The huge pages' prototype never freed a page. Doing so safely needs a second allocator for cells, tables and rows, for about 0.4 cores at full size. It is the next thing to build.
 
+[last-cuts.patch](last-cuts.patch) has the trials of loaded lines and of huge pages. The profile-guided build changed no code: it put a CPU profile at `cmd/atoll/default.pgo`, which is not kept.
+
 **Wrong guess:** that a cold pass is mostly a chain of misses in its own data, which could overlap. Loading those lines together took about 6 ns each on a quiet machine and 33 on a busy one, and saved no more than it cost.
 
 ## Each role at full size

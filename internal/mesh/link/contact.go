@@ -61,7 +61,7 @@ func (e *Endpoint) ProbedAt(peer string) time.Duration {
 func (e *Endpoint) Shaking(now time.Duration, counts func(peer string) bool) (roundTrip time.Duration, ok bool) {
 	for _, a := range e.attempts {
 		if counts(a.probe.peer) {
-			roundTrip, ok = max(roundTrip, a.rtt), true
+			roundTrip, ok = max(roundTrip, min(a.rtt, a.awake)), true
 		}
 	}
 	for _, w := range e.pending {

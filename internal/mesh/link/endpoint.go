@@ -90,6 +90,8 @@ type Endpoint struct {
 	// Scratch space, so that the steady path allocates nothing.
 	packet [MaxPacket]byte
 	body   [MaxPacket]byte
+
+	stalledFrom, stalledUntil time.Duration // the last time in which this node did not run
 }
 
 // New makes an Endpoint with no links.
@@ -331,7 +333,7 @@ func (e *Endpoint) wake(now time.Duration) {
 		for _, l := range e.links {
 			l.excuse(now, gap)
 		}
-		e.due = now
+		e.due, e.stalledFrom, e.stalledUntil = now, e.due, now
 	}
 }
 

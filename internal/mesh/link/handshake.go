@@ -38,6 +38,7 @@ type attempt struct {
 	probe   probe
 	shared  *credential
 	rtt     time.Duration
+	awake   time.Duration // its first round trip, less a stall in which the offer may have lain in this node's socket
 	index   uint32
 	state   *noise.HandshakeState
 	hello   []byte
@@ -104,6 +105,7 @@ func (e *Endpoint) greet(now time.Duration, p probe, target identity, ticket tim
 		return
 	}
 	a := &attempt{target: target, probe: p, shared: shared, rtt: now - p.at, index: e.newIndex(), state: e.newNoise(true, target, shared), began: now}
+	a.awake = a.rtt - max(0, e.stalledUntil-max(e.stalledFrom, p.at))
 	greeting := wire.AppendUint(wire.AppendUint(e.appendSelf(nil), uint64(ticket)), uint64(a.rtt))
 	greeting = append(greeting, make([]byte, max(0, greetingSize-len(greeting)))...)
 	hello, _, _, err := a.state.WriteMessage(wire.AppendFixed([]byte{version, kindHello}, uint64(a.index)), greeting)

@@ -89,6 +89,21 @@ func TestAHandshakeThatASequelOvertookIsNotWaitedFor(t *testing.T) {
 	}
 }
 
+// An island would wait for such a path before it elected a host.
+func TestANodesOwnStallMakesNoHandshakeLookLong(t *testing.T) {
+	w, a, b := afterABreak(t)
+	a.endSequel(b.cfg.ID)
+	a.dial(b)
+	a.due = w.now // as for a node with other links
+	a.freeze(1500 * ms)
+	w.run(time.Second)
+	b.freeze(time.Minute)
+	w.run(time.Second)
+	if trip, shaking := a.Shaking(w.now, func(string) bool { return true }); !shaking || trip > LongestTrip {
+		t.Errorf("shaking: %v, with a round trip of %v", shaking, trip)
+	}
+}
+
 func TestALongLinkStartsAtThePresentFeed(t *testing.T) {
 	w, a, b := afterABreak(t)
 	for _, feed := range []float64{1e6, 1e6, 1e6, 70e3} {

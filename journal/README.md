@@ -45,6 +45,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [A backlog goes at the pace of its answers](decisions/draining-a-backlog.md)
 - [Writes go against credit from the queues on their way](decisions/credit.md)
 - [A few compare-and-sets set the longest wait](decisions/last-of-the-backlog.md)
+- [The field drills before release 0.4, and a count of timers](decisions/field-drills-before-the-release.md)
 
 ### Reads
 

@@ -4,7 +4,7 @@
 
 **It did not come back on four cores of their own.** A drill of 50 nodes uses three, and most reports still called the machine the limit. So the cause was probably the crowding. I did not repeat those conditions.
 
-These are all the runs, and each kept every promise. `site-restart` needs a larger machine, and was not run.
+Every run kept every promise. `site-restart` needs a larger machine, and was not run.
 
 | Longest wait, s | `4564cd3a` | With the early ask (below) |
 |---|---|---|
@@ -19,6 +19,7 @@ These are all the runs, and each kept every promise. `site-restart` needs a larg
 | `surge` | 2.80, 2.87, 2.73 | 2.93 |
 
 The change acts only on a long link that has dropped, so the other rows differ by chance. In 14 simulated runs, the rejoin in `thin-host` waited 1.2 to 3.5 s. I did not find what sets that spread.
+With both changes, `satellite-gap` waited 4.65 s and `thin-host` 3.06 s. The cases `import-stops-other-sites` and `bulk-writer-starves-its-node` held in one run each, with stops of 0.2 and 0.4 s.
 
 ## A gap before a satellite has the least slack
 

@@ -14,3 +14,9 @@ Reading for other refusals after that point gave two more cases. `publish_test.g
 | A pipeline whose first write was refused invited a resend of all of it, with a message that was delivered. | That refusal is the bare word, as it is before a write. | None |
 
 **Rejected.** Answering `UNCERTAIN` after a pause. The broker always knows.
+
+## What the fix costs
+
+A transaction that reads and publishes now runs at the host, so what it reads crosses the links. Twelve nodes behind 2 Mbit/s each sent up to ten a second, through five quick splits. In one pair of runs, other clients sent 1,889 IDs when the key was missing, and 1,406 when it had 8 KB. With 8 KB, two builds from before the fix gave 1,954 and 2,105.
+
+With the large key, 23 repeats of a saved `ATOLL.ONCE INCR` answered 2. In the 11 that were traced in another run, the first attempt's host and standby were across a new split, where the manual lets a write run again. No total ended above 1. The first guess was that a fix had broken `ATOLL.ONCE`, but no repeat answered 2 in three runs with the missing key.

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"math"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -94,20 +95,27 @@ func (o *Opening) TakenOver(e Epoch) frontier.Frontier {
 // An epoch that succeeded e is the same island moving on. If o knows nothing of
 // e, nothing is foreign.
 func (o *Opening) Foreign(e Epoch) frontier.Frontier {
-	var own frontier.Frontier
-	known := false
-	for _, p := range o.Parents {
-		position := p.Position()
-		if a := p.ancestor(e); a != nil {
-			own, known = own.Union(position.Minus(a.Foreign)), true
-		} else if p.Epoch == e {
-			own, known = own.Union(position), true
-		}
-	}
-	if !known {
+	if !o.Knows(e) {
 		return nil
 	}
-	return o.Inherited().Minus(own)
+	records := o.Inherited()
+	for _, p := range o.Parents {
+		if a := p.ancestor(e); a != nil {
+			records = records.Minus(p.Position().Minus(a.Foreign))
+		}
+	}
+	p := o.Parent(e)
+	if p == nil {
+		return records
+	}
+	// Its holders may have fetched the end of another island's log before they reported. That is as foreign as the part before it.
+	foreign, others := records.Minus(p.Position()), records.Intersect(o.Others(e))
+	var ends frontier.Frontier
+	for _, r := range foreign {
+		r.Last = math.MaxInt64
+		ends = ends.Add(r)
+	}
+	return foreign.Union(ends.Intersect(others))
 }
 
 // Others is all that the parents had which are neither e nor its successors. If o knows nothing of e, there are none.

@@ -436,4 +436,5 @@ By the name of the file.
 - [A write was overtaken by the app's next, on another connection](bugs/write-overtaken-on-another-connection.md)
 - [A lost `MSET` failed backups whenever any node was off](bugs/written-off-tie-comes-back.md)
 - [Two stale reads in storms with carried files](bugs/stale-reads-in-carrying-storms.md)
+- [One cache refused reads through a merge](bugs/one-cache-refuses-through-a-merge.md)
 - [Five wrong answers of the last sweep](bugs/wrong-answers-of-the-last-sweep.md)

@@ -91,3 +91,43 @@ func TestAMemberThatAnotherIslandHasArchivedGoesWithANewVersion(t *testing.T) {
 		t.Errorf("%v at %s became %v at %s", was, before.State(mergedKey).Version(), is, after.State(mergedKey).Version())
 	}
 }
+
+// A DEL after an uncertain write has beaten the other site's add. In the control the host archives that add before the set expires.
+func TestOpenAnExpiryDropsABeatenAddThatIsNotYetArchived(t *testing.T) {
+	afterExpiry := func(archived bool) (conflicts int) {
+		stamp := int64(1000)
+		left, joined := newSite(1, &stamp), newSite(2, &stamp)
+		add := func(s *site, name string) {
+			s.do(record.OpenOp(record.TypeSet, mergedKey, 1), record.Op{Key: record.AppendRowKey(nil, record.TypeSet, mergedKey, name)})
+		}
+		add(left, "beaten")
+		joined.do(delAfterDoubt(stamp + 100))
+		add(joined, "new")
+		for _, s := range []*site{left, joined} {
+			s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 500})
+		}
+		joined.merge(left)
+		if archived {
+			joined.tidyRows()
+		}
+		if info := joined.store.Inspect(mergedKey); !info.Exists || len(info.Conflicts) != 1 {
+			t.Fatalf("before its deadline the set is %+v", info)
+		}
+		stamp += 1000
+		joined.do(record.Op{Kind: record.End, Key: mergedKey})
+		if ops := new(store.Tidier).Next(joined.store, 100, true); len(ops) > 0 {
+			joined.do(ops...)
+		}
+		info := joined.store.Inspect(mergedKey)
+		if info.Exists {
+			t.Fatalf("after its deadline the set is %+v", info)
+		}
+		return len(info.Conflicts)
+	}
+	if got := afterExpiry(true); got != 1 {
+		t.Errorf("the control has %d conflicts, want 1", got)
+	}
+	if got := afterExpiry(false); got != 0 {
+		t.Errorf("there are %d conflicts: if that is 1, this bug is mended, so take it off the known issues", got)
+	}
+}

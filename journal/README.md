@@ -161,6 +161,7 @@ An entry describes the code as it was when written, with the paths of that time.
 - [One library for the cases](decisions/one-library-for-cases.md)
 - [An outside check of thin links, overload and the new types](decisions/audit-of-jams.md)
 - [An outside check of users, messages, streams and carrying](decisions/audit-of-users-streams-and-carrying.md)
+- [The last outside check, and second reading, of 0.4.0](decisions/last-outside-check.md)
 
 ## Bugs
 

@@ -127,3 +127,44 @@ Written before the machines were borrowed. The second visit ran before the relea
 
 1. On the final code, does every saved write survive a power cut of the whole mesh, and does the host's site return from one within the 5 s at peak load? Three runs, on 13 machines for `tidewater` and four for `district`. One more runs before the last fixes, so that a finding can still be mended.
 2. Does `ocean` still keep every promise at 60,000 writes a second? One checked run, on thirty machines.
+
+The method was as before. `district` had three machines of eight cores, with two sites each, and its full load. Probes between the machines timed each fault, mostly to within 0.3 s.
+
+### Power cuts, again
+
+The early run was at `90d13d17`. The other three were at `98eb50bc`, one fix before the final code, in turn on the same machines.
+
+| Longest wait, s | Early | First | Second | Third |
+|---|---|---|---|---|
+| `tidewater`: the split; its heal | 3.05; 0.39 | 3.13; 0.72 | 3.07; 0.79 | 3.66; **9.07** |
+| The host's site loses power | 3.18 | 3.45 | 3.70 | 3.80 |
+| It starts again | 3.67 | 4.42 | 3.91 | 3.66 |
+| All of `district` starts after a cut in calm | 1.52 | 2.15 | 1.84 | 1.67 |
+| After one in a split | 0.56 | 1.02 | **10.15** | 1.73 |
+| After one 1.5 s into a merge | 2.69 | 1.33 | 0.63 | 2.85 |
+
+**No run lost a write or gave a wrong answer.** Each checked about 42.6 million operations of `tidewater`, and 13.5 million of `district`.
+
+- **The site's return kept the 5 s in all four runs.** Its keepers still took 6.6 to 10.0 s to open their folders. A node's clients are left out while it is down, so the 5 s is met by the site's caches.
+- **The third `tidewater` run broke the 5 s** 82 times, at the heal, and only `camp` waited that long. Its machine had 58 to 69% of its time stolen around then.
+- **The checker passed the second `district` run,** so it excused the wait of 10.15 s. Under one in a thousand of one site's writes waited over 0.4 s. I did not trace the wait or the excuse. That side had a host 2.5 s after its start. Just before, its views changed their choice every 2 ms, for 0.3 s.
+
+### `ocean`, on the final code
+
+One run at `29ca2a87`, at 60,000 writes a second. **It failed,** where `0c8630b9` had passed its one run.
+
+| | `0c8630b9` | `29ca2a87` |
+|---|---|---|
+| Longest wait at the split, the heal and the kill, s | 3.79, 4.40, 2.31 | **11.46, 14.77, 14.66** |
+| Writes unsaved | 0.12% | 4.3% |
+| Reads refused | 0.001% | 13% |
+| Checked operations, millions | 39.8 | 41.0 |
+| Broken | Nothing | `short-outage` 603,050 times, and `identical` 72 times |
+
+- No saved write was lost, and no read was too old.
+- In the split, the machine of the smaller side's host had 49% of its time stolen. The machine that built that side's parcel, `westb`, lost 26 to 54% in the merge. The main host's lost under 6%.
+- Of the four sites whose generators I read, `north`, `west` and `westb` served almost no reads in the last 20 s. `north` began to merge its parcel 62 s after the heal, and caught up after 74 s, which was 30 s after the writes stopped.
+- The checker dates `north`'s final state 94 s after they stopped. Its generator waits for all 1,000 nodes to answer unchanged, while the others are already reading theirs, so that may be too late. The report keeps ten of the 72 findings, and all ten are of lateness. I cannot say that the rest are.
+- Stolen time is the likely cause, but **a regression is not ruled out**. That needs both builds in turn on the same machines. The run was not repeated.
+
+So no rate of `ocean` is proved on the final code. The visit took 78 core-hours.

@@ -74,3 +74,7 @@ This covers the product fixes and changed tests from `d1653c50` to `29ca2a87`, i
 
 I passed the change to `XREAD BLOCK`, and missed that it ended the Go client's `Follow` in a long merge. A tester found that, and it is mended.
 The audit's new excuse for messages has had no second reader.
+
+## The excuse for messages
+
+Another model read `afbbbf8e`. It is looser, but it excuses only a message within one poll of a change of its own node's host, which the manual already allowed. Its test fails a loss one second to either side.

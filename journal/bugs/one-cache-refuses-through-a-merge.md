@@ -2,7 +2,7 @@
 
 **Problem.** At `1b760035`, two of three runs of `tidewater` had a write wait 10 s at the last heal, with only 23 and 8 breaches. Both had promoted a cache to keeper.
 
-**Status.** Four ways to such a wait were found in the simulator, and mended. **None is proven to be the one in the real runs,** and no run at full size has yet passed with all four fixes.
+**Status.** Four ways to such a wait were found in the simulator, and mended. **None is proven to be the one in the real runs,** but with all four, `tidewater` then passed three runs of three on a quiet machine, two of them with a promotion. Three of the four runs before had shown the fault.
 
 **How I knew where to look.** The checker counts no `GET`, and a node makes three compare-and-sets a second. So that many breaches are one node refusing reads. A drill's client gives up after 10 s, which explains the length.
 The last heal joins three islands, so two epochs open within 0.2 s. In real runs up to 3 of a site's 46 nodes missed the first. Keepers then take 20 s to import, and a node that owes any of those records refuses the changed keys for that long.

@@ -78,3 +78,8 @@ The audit's new excuse for messages has had no second reader.
 ## The excuse for messages
 
 Another model read `afbbbf8e`. It is looser, but it excuses only a message within one poll of a change of its own node's host, which the manual already allowed. Its test fails a loss one second to either side.
+
+## On the final code
+
+On `29ca2a87`, with four cores for each run, nine runs of ten passed, and none lost a saved write. In `jams` with caches, one `ATOLL.ONCE` was saved at 72.2 s, and its repeat through another site answered 2 at 76.6 s.
+The final count was 1. That is not traced, and has no expected failure.

@@ -78,3 +78,24 @@ It was not run on 24 cores, or at a higher load. `storm` and `storm-conflicts` w
 
 The field drills passed 24 runs of 27 on it. `thin-host` waited 5.27 s once. `site-restart` waited 5.25, 6.01 and 4.88 s, on 16 cores beside another drill; both failures came at the kill of its three keepers.
 At `2f5dc860`, alone on the idle machine, it had passed three runs at 4.1 to 4.2 s. I do not know whether the code or the machine made that difference.
+
+## The release's runs
+
+`1b760035` passed only one run of three, since [one cache refused reads through a merge](../bugs/one-cache-refuses-through-a-merge.md). `29ca2a87` passed three of three, alternately with `6aed5c2`, with 15, 18 and 8 s stolen.
+The manual now has these runs. Those of `708cc4f5` had waited 4.87, 4.62 and 4.58 s.
+
+| | Measured | Goal | Next bottleneck |
+|---|---|---|---|
+| Caches; keepers, cores | 10.2 to 10.5; 10.2 to 10.3 | 7; 6 | Cold passes. [Huge pages](last-cuts.md) would give about 0.4 cores |
+| On 24 cores | `630a5a75` waited 11.9 s. Not run again | Every promise | The drill needs 27, of which the network and the load take 6.3 |
+| The highest multiple of the load | 1. No more was tried | 2 | The same |
+| Calm p99; p99.9, ms | 350 to 407; 497 to 565 | 116; 190 | Merges run on into the time that counts as calm |
+| A cache's read, p50; p99, ms | 17; 153 to 169 | 13; 35 | The beat, and waits at splits |
+| Reads refused | 0.005 to 0.007% | 0.01% | Met |
+| Memory of a keeper; a cache, MiB | 287 to 350; 55 to 79 | 300; 40 | The [peaks](last-cuts.md#memory). Both runs with a 37th keeper had about 350 |
+| The worst keeper's writes to disk, MiB | 673 to 742, against 985 to 1,298 | About half | The feed's bytes were not counted in these runs. Probably checkpoints and parcels |
+| Wait at a split; a merge; the host's kill, s | 4.6; 2.7; 2.1 | 3; 1; 1 | [The drain](credit.md), and the host's share of a core |
+| At the host's return; a swap, s | 0.5; 0.8 to 1.3 | 1 | Met, but for one swap |
+| `UNCERTAIN` at a merge | 0 | 0 | Met |
+| The largest merge is readable after, s | 19.6 to 20.5 | 8 | Imports give way on a full machine, up to their deadline. So the smaller merge takes 16 s, against 13 to 15 on `6aed5c2` |
+| Saved writes, beside [Valkey](peers.md) | 1.0 to 1.1 times | 2 | The beat, and the host's one loop |

@@ -40,7 +40,7 @@ type Release struct {
 }
 
 // This is the running program.
-var This = Release{OldestWire: 6, NewestWire: 6, Needs: 1, Reads: 1}
+var This = Release{OldestWire: 6, NewestWire: 7, Needs: 1, Reads: 2}
 
 // Wire returns the newest wire version that two releases share.
 func (r Release) Wire(other Release) (version uint8, ok bool) {

@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/stock"
 	"atoll/internal/storage/store"
@@ -49,6 +50,8 @@ type sequencer struct {
 	veto        record.Status    // Applied, unless one of its steps vetoes it
 	sizeBefore  int              // of the batch
 
+	// Level is the mesh's. It must be set before the first request, and whenever it rises.
+	Level level.Level
 	// Roll must be set before a request with an ID or a question comes.
 	Roll Roll
 	// Scout must be set before a request that names Coming records.
@@ -80,7 +83,7 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
 	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}}
+		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}, Level: level.This.Reads}
 }
 
 func (s *sequencer) begin(stamp int64) {

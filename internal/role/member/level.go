@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/level"
 	"atoll/internal/data/status"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/link"
 )
 
@@ -39,6 +40,9 @@ func (n *Node) wireLevel(now time.Duration) (err error) {
 		Rose: func(now time.Duration, l level.Level) {
 			n.env.Log.Info("the mesh has a new feature level", "level", l)
 			n.links.Require(now, l)
+			if h, ok := n.duty.(*order.Host); ok {
+				h.Level = l
+			}
 		}})
 	if err == nil {
 		n.links.Require(now, n.Level().Mesh)

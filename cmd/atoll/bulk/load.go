@@ -212,14 +212,17 @@ func withPairs(name string, batch []backup.Record) []any {
 // inParts writes a batch, and halves one whose keys hold too much for one command, or that meets a stock.
 func inParts(batch []backup.Record, write func([]backup.Record) error) error {
 	err := write(batch)
-	tooMuch := errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), phrase.TooMuchOldData)
-	if len(batch) < 2 || !tooMuch && !errors.Is(err, client.ErrWrongType) {
+	if len(batch) < 2 || !tooMuch(err) && !errors.Is(err, client.ErrWrongType) {
 		return err
 	}
 	if err := inParts(batch[:len(batch)/2], write); err != nil {
 		return err
 	}
 	return inParts(batch[len(batch)/2:], write)
+}
+
+func tooMuch(err error) bool {
+	return errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), phrase.TooMuchOldData)
 }
 
 // overwrite leaves stocks alone. An export has their totals, which must not stop its import.
@@ -253,13 +256,16 @@ func presentSizes(ctx context.Context, c *client.Client, batch []backup.Record) 
 // replace reads first, since a small value may replace a large one.
 func replace(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
 	sizes, err := presentSizes(ctx, c, batch)
+	loaded := Loaded{done: len(batch)}
 	for first, end := 0, 0; err == nil && first < len(batch); first = end {
 		for size := 0; end < len(batch) && size < replacedBytes; end++ {
 			size += sizes[end]
 		}
-		_, err = overwrite(ctx, c, "ATOLL.REPLACE", batch[first:end])
+		var part Loaded
+		part, err = overwrite(ctx, c, "ATOLL.REPLACE", batch[first:end])
+		loaded.Keys, loaded.Kept = loaded.Keys+part.Keys, loaded.Kept+part.Kept
 	}
-	return Loaded{Counts: Counts{Keys: int64(len(batch))}, done: len(batch)}, err
+	return loaded, err
 }
 
 // addMissing reads first, so that keys which are there cost the mesh no writes.

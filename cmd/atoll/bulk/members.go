@@ -13,31 +13,56 @@ var loadModes = [...]string{Keep: "FILL", Archive: "REPLACE", Discard: "SET"}
 
 // addMembers treats each member as the policy does a key. A key of another type is kept or replaced whole.
 func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, existing Policy) (Loaded, error) {
-	var commands [][]any
-	var firsts []backup.Record // of each command
+	var parts [][]backup.Record // one for each key
 	for i, r := range batch {
 		if i == 0 || r.Key != batch[i-1].Key || r.Member.Type != batch[i-1].Member.Type {
-			commands = append(commands, []any{"ATOLL.LOAD", r.Key, r.Member.Type, loadModes[existing], max(r.ExpiresAt.UnixMilli(), 0)})
-			firsts = append(firsts, r)
+			parts = append(parts, nil)
 		}
-		last := &commands[len(commands)-1]
-		*last = append(*last, r.Member.Name, r.Value)
+		parts[len(parts)-1] = append(parts[len(parts)-1], r)
+	}
+	commands := make([][]any, len(parts))
+	for i, part := range parts {
+		commands[i] = loadCommand(part, existing)
 	}
 	loaded := Loaded{done: len(batch)}
 	for i, reply := range c.DoMany(ctx, commands...) {
 		if errors.Is(reply.Err, client.ErrWrongType) && existing != Keep {
 			reply.Value, reply.Err = retype(ctx, c, commands[i], existing)
 		}
+		if tooMuch(reply.Err) {
+			reply.Value, reply.Err = loadInParts(ctx, c, parts[i], existing)
+		}
 		if reply.Err != nil && !errors.Is(reply.Err, client.ErrWrongType) {
 			return loaded, reply.Err
 		}
 		if n, _ := reply.Value.(int64); n > 0 {
-			loaded.changed = append(loaded.changed, firsts[i])
+			loaded.changed = append(loaded.changed, parts[i][0])
 		} else {
-			loaded.spared = append(loaded.spared, firsts[i])
+			loaded.spared = append(loaded.spared, parts[i][0])
 		}
 	}
 	return loaded, nil
+}
+
+// loadCommand writes some members of one key.
+func loadCommand(members []backup.Record, existing Policy) []any {
+	first := members[0]
+	command := []any{"ATOLL.LOAD", first.Key, first.Member.Type, loadModes[existing], max(first.ExpiresAt.UnixMilli(), 0)}
+	for _, r := range members {
+		command = append(command, r.Member.Name, r.Value)
+	}
+	return command
+}
+
+// loadInParts is for members whose present values are too large for one command to replace.
+func loadInParts(ctx context.Context, c *client.Client, members []backup.Record, existing Policy) (written int64, err error) {
+	err = inParts(members, func(part []backup.Record) error {
+		reply, err := c.Do(ctx, loadCommand(part, existing)...)
+		n, _ := reply.(int64)
+		written += n
+		return err
+	})
+	return written, err
 }
 
 // retyping keeps one batch from clearing a key that another has begun to fill.

@@ -12,7 +12,7 @@ import (
 // memberCommands save the members of any collection, and bring them back.
 var memberCommands = []*command{
 	reading("atoll.membersat", 5, pickSaved, showSaved, "Returns a page of a collection of some type, as it was in a snapshot, from a name on."),
-	writing("atoll.load", -7, loadOps, appliedRows, "Is ATOLL.FILL, ATOLL.REPLACE or MSET for members of a collection."),
+	writing("atoll.load", -7, loadOps, loadedRows, "Is ATOLL.FILL, ATOLL.REPLACE or MSET for members of a collection."),
 }
 
 // pickSaved reads: key type snapshot from.
@@ -38,7 +38,8 @@ func collectionType(name []byte) (t record.Type, refusal string) {
 
 var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "set": setOp}
 
-// loadOps reads: key type FILL|REPLACE|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0. It is for a key that had no value.
+// loadOps reads: key type FILL|REPLACE|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
+// FILL gives it only to a key that had no value.
 func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	t, bad := collectionType(args[2])
 	load := loaders[strings.ToLower(string(args[3]))]
@@ -61,13 +62,23 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 		}
 		return load(pair[0], value)
 	})
-	if refusal = cmp.Or(bad, refusal); refusal == "" && string(args[4]) != "0" {
-		var timed record.Op
-		refusal = atMeshMilli.give(&timed, args[4], 1, "atoll.load")
-		ops[first].Until(timed.Timing, timed.Delta)
+	if refusal = cmp.Or(bad, refusal); refusal != "" {
+		return nil, refusal
 	}
-	return ops, refusal
+	retime := record.Op{Kind: record.Expire, Key: args[1]}
+	if string(args[4]) != "0" {
+		refusal = atMeshMilli.give(&retime, args[4], 1, "atoll.load")
+		ops[first].Until(retime.Timing, retime.Delta)
+	}
+	if ops[first+1].Kind == record.Fill {
+		retime.Timing = record.KeepDeadline
+	}
+	ops[first].Delta++ // a key of another type keeps its deadline too
+	return append(ops, retime), refusal
 }
+
+// loadedRows does not count the op for the deadline.
+var loadedRows = &wording{':', func(c *conn, results []record.Result) { appliedRows.write(c, results[:len(results)-1]) }}
 
 // onConflict appends op, which names a conflict of its key by this version. If that is a member's, it is aimed at the member's row.
 func onConflict(ops []record.Op, key, version []byte, opOf func(key, version []byte) record.Op) ([]record.Op, string) {

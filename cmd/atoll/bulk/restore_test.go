@@ -1,0 +1,116 @@
+package bulk_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"atoll/client"
+	"atoll/cmd/atoll/bulk"
+	"atoll/test/drill/meshtest"
+)
+
+// A restorer runs commands on keys under its own prefix, backs them up and restores them.
+type restorer struct {
+	t      *testing.T
+	client *client.Client
+	prefix string
+	file   bytes.Buffer
+}
+
+func newRestorer(t *testing.T) *restorer {
+	m, err := meshtest.Calm()
+	meshtest.Must(t, err)
+	c, err := client.New(client.Options{Addrs: m.Addrs(meshtest.Keeper)})
+	meshtest.Must(t, err)
+	t.Cleanup(func() { c.Close() })
+	return &restorer{t: t, client: c, prefix: meshtest.Prefix(t)}
+}
+
+// do runs a command in which @ stands for a key.
+func (r *restorer) do(key, command string) any {
+	var words []any
+	for word := range strings.FieldsSeq(command) {
+		words = append(words, strings.Replace(word, "@", r.prefix+key, 1))
+	}
+	reply, err := r.client.Do(r.t.Context(), words...)
+	meshtest.Must(r.t, err)
+	return reply
+}
+
+func (r *restorer) backUp() {
+	_, err := bulk.Backup(r.t.Context(), r.client, r.prefix, &r.file, func(int) {})
+	meshtest.Must(r.t, err)
+}
+
+func (r *restorer) restore(existing bulk.Policy) bulk.Loaded {
+	spool, err := bulk.SpoolBackup(bytes.NewReader(r.file.Bytes()), "")
+	meshtest.Must(r.t, err)
+	defer spool.Close()
+	loaded, err := spool.Load(r.t.Context(), r.client, bulk.LoadOptions{Existing: existing, Progress: func(int) {}})
+	meshtest.Must(r.t, err)
+	return loaded
+}
+
+func TestARestoreGivesTheFilesDeadlineUnlessItKeepsTheKey(t *testing.T) {
+	const saved, later = "EXPIRE @ 5000", "EXPIRE @ 900"
+	writes := []string{"SET @ v", "HSET @ f v", "SADD @ m", "ZADD @ 1 m", "XADD @ * f v"}
+	changes := [][2]string{{"PERSIST @", later}, {saved, later}, {saved, "PERSIST @"}, {saved, "DEL @"}, {"PERSIST @", "SET @ other EX 900"}}
+	for _, policy := range []bulk.Policy{bulk.Keep, bulk.Archive, bulk.Discard} {
+		t.Run(fmt.Sprint(policy), func(t *testing.T) {
+			r, want := newRestorer(t), map[string]int64{}
+			each := func(run func(key, write string, change [2]string)) {
+				for _, write := range writes {
+					for _, change := range changes {
+						run(fmt.Sprint(write, change), write, change)
+					}
+				}
+			}
+			each(func(key, write string, change [2]string) {
+				r.do(key, write)
+				r.do(key, change[0])
+				want[key] = r.do(key, "TTL @").(int64)
+			})
+			r.backUp()
+			each(func(key, _ string, change [2]string) {
+				if r.do(key, change[1]); policy == bulk.Keep && change[1] != "DEL @" {
+					want[key] = r.do(key, "TTL @").(int64)
+				}
+			})
+			r.restore(policy)
+			for key, ttl := range want {
+				if got := r.do(key, "TTL @").(int64); got > ttl || got < min(ttl, ttl/2) {
+					t.Errorf("%s has %d s to live, want %d", key, got, ttl)
+				}
+			}
+		})
+	}
+}
+
+func TestAnOverwriteReplacesFieldsThatHaveGrownLarge(t *testing.T) {
+	r := newRestorer(t)
+	setAll := func(value string) {
+		for i := range 40 {
+			r.do("h", fmt.Sprint("HSET @ ", i, " ", value))
+		}
+	}
+	setAll("small")
+	r.backUp()
+	setAll(strings.Repeat("x", 60_000))
+	if loaded := r.restore(bulk.Archive); loaded.Keys != 1 || strings.Count(fmt.Sprint(r.do("h", "HVALS @")), "small") != 40 {
+		t.Errorf("not all fields are back after %+v", loaded)
+	}
+}
+
+func TestAnOverwriteCountsAStockAsKept(t *testing.T) {
+	r := newRestorer(t)
+	r.do("beds", "SET @ 5")
+	r.backUp()
+	r.do("beds", "DEL @")
+	_, err := r.client.Do(t.Context(), "ATOLL.STOCK", r.prefix+"beds", "", 9)
+	meshtest.Must(t, err)
+	if loaded := r.restore(bulk.Archive); loaded.Keys != 0 || loaded.Kept != 1 {
+		t.Errorf("it reports %+v", loaded)
+	}
+}

@@ -67,16 +67,22 @@ func (g *Ledger) Move(h Holder, by frontier.Origin, units int64) {
 	l.added, l.taken = l.added+max(units, 0), l.taken+max(-units, 0)
 }
 
-// line makes the line, and its share, if they are missing.
-func (g *Ledger) line(h Holder, o frontier.Origin) *line {
+// shareOf makes the share if it is missing.
+func (g *Ledger) shareOf(h Holder) *Share {
 	i, found := slices.BinarySearchFunc(*g, h, func(s Share, h Holder) int {
 		return cmp.Or(cmp.Compare(s.Site, h.Site), cmp.Compare(s.Node, h.Node), cmp.Compare(s.Boot, h.Boot))
 	})
 	if !found {
 		*g = slices.Insert(*g, i, Share{Holder: h})
 	}
-	s := &(*g)[i]
-	if i, found = s.find(o); !found {
+	return &(*g)[i]
+}
+
+// line makes the line, and its share, if they are missing.
+func (g *Ledger) line(h Holder, o frontier.Origin) *line {
+	s := g.shareOf(h)
+	i, found := s.find(o)
+	if !found {
 		s.lines = slices.Insert(s.lines, i, line{origin: o})
 	}
 	return &s.lines[i]
@@ -98,9 +104,15 @@ func (g Ledger) overflows() bool {
 func joinLedgers(a, b []byte) []byte {
 	joined := ReadLedger(a)
 	for _, s := range ReadLedger(b) {
-		for _, other := range s.lines {
-			l := joined.line(s.Holder, other.origin)
-			l.added, l.taken = max(l.added, other.added), max(l.taken, other.taken)
+		own := joined.shareOf(s.Holder)
+		all := sortedTogether(own.lines, s.lines, func(a, b line) int { return cmp.Compare(a.origin, b.origin) })
+		own.lines = all[:0]
+		for _, l := range all {
+			if last := len(own.lines) - 1; last >= 0 && own.lines[last].origin == l.origin {
+				l.added, l.taken = max(l.added, own.lines[last].added), max(l.taken, own.lines[last].taken)
+				own.lines = own.lines[:last]
+			}
+			own.lines = append(own.lines, l)
 		}
 	}
 	return joined.Encode()

@@ -169,9 +169,25 @@ func (s *Sibling) fold(other *Sibling) {
 }
 
 func mergeTallies(a, b []tally) []tally {
-	all := slices.Concat(a, b)
-	slices.SortFunc(all, func(a, b tally) int {
+	all := sortedTogether(a, b, func(a, b tally) int {
+		if a.origin != b.origin {
+			return cmp.Compare(a.origin, b.origin)
+		}
 		return cmp.Or(compareTallies(a, b), cmp.Compare(b.count, a.count), cmp.Compare(a.sum.low, b.sum.low), cmp.Compare(a.sum.fraction, b.sum.fraction)) // only starts can tie and differ
 	})
 	return slices.CompactFunc(all, func(a, b tally) bool { return compareTallies(a, b) == 0 })
+}
+
+// sortedTogether gives a new slice. It takes one pass if both are sorted, as a key's thousands of corrections are.
+func sortedTogether[T any](a, b []T, compare func(a, b T) int) []T {
+	all := slices.Grow([]T(nil), len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if compare(a[0], b[0]) > 0 {
+			a, b = b, a
+		}
+		all, a = append(all, a[0]), a[1:]
+	}
+	all = append(append(all, a...), b...)
+	slices.SortFunc(all, compare)
+	return all
 }

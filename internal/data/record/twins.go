@@ -176,14 +176,25 @@ func (a *base) hasAbsorbed(t twin) bool {
 	return a.dot.Origin == blankOrigin && t.time >= max(a.stamp, a.era) && t.base != firstEra.digest()
 }
 
-// NeedsUncount reports whether an Uncount would change s.
-func (s State) NeedsUncount(op Op) bool {
-	winner := s.winner()
-	if winner.base.isStock() {
-		return s.needsCorrection(&op, winner)
-	}
-	return len(s.corrections(op, winner)) > 0
+// A Counted is a state with its winner, which takes time to find for each correction that it has.
+type Counted struct {
+	state  State
+	winner *Sibling
 }
+
+// Counted readies s for many calls of NeedsUncount.
+func (s State) Counted() Counted { return Counted{s, s.winner()} }
+
+// NeedsUncount reports whether an Uncount would change the state.
+func (c Counted) NeedsUncount(op Op) bool {
+	if c.winner.base.isStock() {
+		return c.state.needsCorrection(&op, c.winner)
+	}
+	return len(c.state.corrections(op, c.winner)) > 0
+}
+
+// Size is about that of the state which an Uncount would log.
+func (c Counted) Size() int { return c.winner.Size() }
 
 // Uncount runs an Op of that kind as the write w, with results like Apply's. It is an increment of 0 that brings the corrections.
 func (s State) Uncount(op Op, w Write) (next State, hidden []Sibling, r Result) {

@@ -16,6 +16,8 @@ const (
 	leastShelfBytes = 8 << 10
 	// twinsAtOnce is after how many IDs, or keys of theirs, a call of Uncounts stops.
 	twinsAtOnce = 512
+	// It also stops once it has read states of this size, or has ops that will log states of this size.
+	mostCountedBytes, mostUncountedBytes = 8 << 20, 1 << 20
 )
 
 // counting is what a shelf knows of its increments, which another island may have run too; see record/twins.go.
@@ -54,7 +56,8 @@ func (n notes) noteCount(s *shelf, key []byte, by frontier.Origin) {
 func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 	defer s.mu.read().RUnlock()
 	size, looked, byKey := 0, 0, map[string]int{}
-	states := map[string]record.State{} // a key with many corrections is slow to decode
+	states := map[string]record.Counted{} // a key with many corrections is slow to decode and to join
+	read, logged := 0, 0                  // these leave the first key out, so that a huge one still gets many corrections at once
 	for _, on := range s.history.ids {
 		skipped := min(max(from-next, 0), len(on.twins))
 		next += skipped
@@ -64,8 +67,11 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 				found = other.appendLosers(found, []byte(id), record.Horizon{})
 			}
 			needed := slices.DeleteFunc(record.UncountOps(record.NotesIn(found)), func(op record.Op) bool {
-				if looked++; states[string(op.Key)].IsZero() {
-					states[string(op.Key)] = s.states.state(op.Key)
+				looked++
+				if _, met := states[string(op.Key)]; !met {
+					state := s.states.state(op.Key)
+					read += count(len(states) > 0) * state.Size()
+					states[string(op.Key)] = state.Counted()
 				}
 				return !states[string(op.Key)].NeedsUncount(op)
 			})
@@ -76,11 +82,12 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 				if i, met := byKey[string(op.Key)]; met {
 					ops[i].Match, ops[i].Several = append(ops[i].Match, op.Match...), ops[i].Several || op.Several
 				} else {
+					logged += count(len(ops) > 0) * states[string(op.Key)].Size()
 					byKey[string(op.Key)], ops = len(ops), append(ops, op)
 				}
 				size += op.Size()
 			}
-			if next++; max(next-from, looked) >= twinsAtOnce || size > record.MaxValueBytes/2 {
+			if next++; max(next-from, looked) >= twinsAtOnce || size > record.MaxValueBytes/2 || read > mostCountedBytes || logged > mostUncountedBytes {
 				return ops, next
 			}
 		}

@@ -37,25 +37,6 @@ func forgottenWhileFreeing(t *testing.T, atA func(b bench), judge func(b bench) 
 	}
 }
 
-// afterTheHeal is a key's value, or "missing", and its version.
-func (b bench) afterTheHeal(key string) (value, version string) {
-	b.Do("{do: heal}")
-	b.Run(15 * time.Second)
-	info := b.Inspect(b.Machine("b-1"), []byte(key)).Infos[0]
-	if !info.Exists {
-		return "missing", info.Version
-	}
-	return string(info.Value), info.Version
-}
-
-func TestOpenAWrittenOffSitesNewKeyLowersItsVersion(t *testing.T) {
-	forgottenWhileFreeing(t, func(b bench) { b.set("a-1", "new", "1") }, func(b bench) (bool, string) {
-		before := b.Inspect(b.Machine("b-1"), []byte("new")).Infos[0].Version
-		_, after := b.afterTheHeal("new")
-		return after < before, fmt.Sprintf("the version went from %q to %q", before, after)
-	})
-}
-
 // Freed keys share the places that have the times of their deletes.
 func TestOpenAWrittenOffSitesNewKeyLosesToTheDeletesOfOthers(t *testing.T) {
 	keys := func(kind record.Kind, prefix string) (ops []record.Op) {

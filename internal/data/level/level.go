@@ -28,6 +28,7 @@ var (
 	Stock       = Feature{"a stock", 1}
 	Collections = Feature{"a hash, set, sorted set or stream", 1}
 	Scripts     = Feature{"a script", 1}
+	StrictFloor = Feature{"a strict floor", 2}
 	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )
 

@@ -4,11 +4,41 @@ import "atoll/internal/data/frontier"
 
 // Increments must add up whether or not their host still had the marker. So those of a key that has long
 // been missing have a blank base, which is a delete at the floor's time. It takes in the increments on
-// any base that a host which was up to two rounds behind can have chosen in its place.
+// any base since the key's last marker, such as one that a host which was behind has chosen in its place.
 //
 // Its dot has an origin that no log has. The seq is the earliest time of such a base × 2, plus
 // 1, plus 1 more if it follows a value that has ended. It then has the era that reborn gives.
 const blankOrigin = startOrigin - 1
+
+// strictBlank is added to the seq under a strict floor. That time then holds for bases with an era too.
+const strictBlank = 1 << 55
+
+// goneSince is the earliest stamp of a base that has none of the counts which the marker s has ended.
+func (s *Sibling) goneSince() int64 {
+	if s.life.did(ended) {
+		return s.base.stamp + 1
+	}
+	return s.base.stamp
+}
+
+// GoneSince is that of the winner of s, if it is a marker.
+func (s State) GoneSince() (stamp int64, gone bool) {
+	winner := s.winner()
+	return winner.goneSince(), s.Written() && !winner.exists()
+}
+
+// blank is the blank base that follows s.
+func (f *Floor) blank(s *Sibling) base {
+	reach := f.Times[missingSince]
+	if s != &neverWritten {
+		reach = s.goneSince()
+	}
+	seq := uint64(reach)*2 + 1
+	if f.Strict && reach > 0 {
+		seq += strictBlank
+	}
+	return base{dot: frontier.Dot{Origin: blankOrigin, Seq: seq}, stamp: f.Times[countsFrom]}
+}
 
 // baseFor is the sibling that an increment of s builds on. f may be nil.
 func (f *Floor) baseFor(s *Sibling) *Sibling {
@@ -22,7 +52,7 @@ func (f *Floor) baseFor(s *Sibling) *Sibling {
 		f = NoFloor
 	}
 	since, reach := f.Times[countsFrom], f.Times[missingSince]
-	blank := base{dot: frontier.Dot{Origin: blankOrigin, Seq: uint64(reach)*2 + 1}, stamp: since}
+	blank := f.blank(s)
 	switch {
 	case !s.life.did(ended) && s.Stamp >= since:
 		return s
@@ -37,15 +67,16 @@ func (f *Floor) baseFor(s *Sibling) *Sibling {
 
 // absorbs reports whether the increments on a lesser base count on a.
 func (a *base) absorbs(lesser *base) bool {
+	seq := int64(a.dot.Seq &^ strictBlank)
 	switch {
 	case a.dot.Origin != blankOrigin || lesser.exists:
 		return false
-	case lesser.era != 0:
-		return lesser.era >= a.era
+	case lesser.era != 0: // it may go on from the very value that has ended, and so be one before that time
+		return lesser.era >= a.era && (a.dot.Seq < strictBlank || lesser.stamp >= (seq-1)/2-(seq-1)%2)
 	case lesser.dot == a.dot && lesser.stamp == a.stamp: // it has ended
 		return false
 	}
-	return lesser.stamp >= int64(a.dot.Seq-1)/2
+	return lesser.stamp >= (seq-1)/2
 }
 
 // absorb folds in a group on a base that its own absorbs.

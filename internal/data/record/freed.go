@@ -1,7 +1,6 @@
 package record
 
 import (
-	"fmt"
 	"slices"
 
 	"atoll/internal/data/frontier"
@@ -24,6 +23,9 @@ type Floor struct {
 	Times [rungs]int64
 	// Size counts the records of the whole floor, of which Records may be only a part.
 	Size uint64
+	// Strict is set by a host at feature level 2. Only such a floor has strict blank bases, and Late.
+	Strict bool
+	Late   Late
 }
 
 // No version may fall when a marker goes, so a key with no sibling has one that is above every freed
@@ -55,7 +57,7 @@ func (f *Floor) Join(g *Floor) *Floor {
 	if f.Era < g.Era {
 		f, g = g, f
 	}
-	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size)}
+	joined := &Floor{f.Records.Union(g.Records), f.Era, f.Times, max(f.Size, g.Size), f.Strict || g.Strict, f.Late.join(g.Late)}
 	for i := 0; i < rungs && f.Era == g.Era; i++ {
 		joined.Times[i] = max(f.Times[i], g.Times[i])
 	}
@@ -66,9 +68,21 @@ func (f *Floor) Join(g *Floor) *Floor {
 func (f *Floor) Latest() int64      { return f.Times[stampsAbove] }
 func (f *Floor) FreesBefore() int64 { return f.Times[freesBefore] }
 
+// whole reports whether f has all its records. Its holder then has all that known nodes wrote so long ago.
+func (f *Floor) whole() bool { return f.Records.Len() >= f.Size }
+
+// isStrict is added to Era in the encoding of a strict floor, where Late follows Size.
+const isStrict = 1 << 32
+
 // Append appends the encoding of f.
 func (f *Floor) Append(b []byte) []byte {
-	b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), f.Era), f.Size)
+	era := f.Era
+	if f.Strict {
+		era += isStrict
+	}
+	if b = wire.AppendUint(wire.AppendUint(f.Records.Append(b), era), f.Size); f.Strict {
+		b = wire.AppendInt(f.Late.Records.Append(b), f.Late.Until)
+	}
 	var last int64
 	for _, t := range f.Times {
 		b, last = wire.AppendInt(b, last-t), t
@@ -79,6 +93,9 @@ func (f *Floor) Append(b []byte) []byte {
 // ReadFloor is the reverse of Append.
 func ReadFloor(r *wire.Reader) *Floor {
 	f := &Floor{Records: frontier.Read(r), Era: r.Uint(), Size: r.Uint()}
+	if f.Strict = f.Era >= isStrict; f.Strict {
+		f.Era, f.Late = f.Era-isStrict, Late{frontier.Read(r), r.Int()}
+	}
 	var last int64
 	for i := range f.Times {
 		if last -= r.Int(); last < 0 || last > lastStamp {
@@ -95,14 +112,6 @@ const FloorRanges = 2048
 // Op returns the Op that joins f to the mesh's floor.
 func (f *Floor) Op() Op { return Op{Kind: RaiseFloor, Key: OfFloor.Key(), Value: f.Append(nil)} }
 
-// Version is s.Version, but for a key with no sibling, which may have been freed.
-func (f *Floor) Version(s State) string {
-	if s.Written() || f == nil || f.Times[missingSince] == 0 {
-		return s.Version()
-	}
-	return fmt.Sprintf("%016x", f.Times[missingSince])
-}
-
 // NamesNoWrite reports whether a version is that of a key with no sibling, under some floor.
 func NamesNoWrite(version string) bool { return len(version) == 0 || len(version) == 16 }
 
@@ -111,7 +120,7 @@ func (s State) atVersion(version []byte) bool {
 	if !s.Written() {
 		return NamesNoWrite(string(version))
 	}
-	return s.Version() == string(version)
+	return s.Version() == unlifted(string(version))
 }
 
 // Stamps is s.Stamps, with a bound in the place of a marker that may have been freed.
@@ -149,7 +158,7 @@ func (f *Floor) Frees(s State) bool {
 func (f *Floor) Replaces(s State) bool { return !s.Written() && f.holdsPast(s) }
 
 func (f *Floor) holdsPast(s State) bool {
-	return !slices.ContainsFunc(s.context, func(d frontier.Dot) bool { return !f.Records.HasRange(upTo(d)) })
+	return !f.Late.liftsAbove(s, f.FreesBefore()) && !slices.ContainsFunc(s.context, func(d frontier.Dot) bool { return !f.Records.HasRange(upTo(d)) })
 }
 
 // Freed is what the record at dot makes of a marker. It shares no memory with s.

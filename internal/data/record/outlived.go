@@ -14,8 +14,7 @@ import (
 // No freed delete of the key is later than freedAt.
 func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
-		// A holder of the whole floor has all that known nodes wrote so long ago. Any other may still be fetching that.
-		early := a.base.stamp < f.FreesBefore() && f.Records.Len() >= f.Size && a.base.stamp < freedAt()
+		early := a.base.stamp < f.FreesBefore() && f.whole() && a.base.stamp < freedAt()
 		if (early || a.base.exists && f.Records.Has(a.base.dot)) && a.exists() && !held.hasSeen(a.Dot) {
 			losers = append(losers, a.losing(&base{dot: a.base.dot, stamp: max(a.base.stamp, f.Latest())}, outranked))
 		}
@@ -23,11 +22,23 @@ func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, loser
 	return s.without(losers), losers
 }
 
-func (s State) without(losers []Sibling) State {
-	return s.WithoutSiblings(func(d frontier.Dot) bool {
-		return slices.ContainsFunc(losers, func(a Sibling) bool { return a.Dot == d })
-	})
+// Unseen is s as if some of its writes had yet to come. A write on top of it does not replace those.
+func (s State) Unseen(writes []Sibling) State {
+	if len(writes) == 0 {
+		return s
+	}
+	s = s.without(writes)
+	s.context = slices.DeleteFunc(slices.Clone(s.context), among(writes))
+	return s
 }
+
+func among(writes []Sibling) func(frontier.Dot) bool {
+	return func(d frontier.Dot) bool {
+		return slices.ContainsFunc(writes, func(a Sibling) bool { return a.Dot == d })
+	}
+}
+
+func (s State) without(losers []Sibling) State { return s.WithoutSiblings(among(losers)) }
 
 // Rescue is the record at dot that archives a loser which its key's state no longer had. Its state is zero unless
 // the key has been freed. It then gives the key a row again, for listings of conflicts, and ends what has outlived it.

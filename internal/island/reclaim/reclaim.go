@@ -46,6 +46,8 @@ type Reclaimer struct {
 	Node
 	// Eager starts rounds for a single marker, and hurries them, so that the simulator's short runs free their few keys.
 	Eager bool
+	// Strict says that the mesh may have a strict floor.
+	Strict bool
 
 	// Rounds go on until the markers from before until have been freed, and then for so many more,
 	// unless a pass finds nothing left to do.
@@ -86,8 +88,11 @@ func (r *Reclaimer) stepRound(now time.Duration) {
 	case floor.Latest() > time+setBack.Milliseconds():
 		r.round, r.until = round{}, min(r.until, time)
 		r.raise(now, &record.Floor{Era: floor.Era + 1})
+	case r.Strict && !floor.Strict && floor != record.NoFloor:
+		r.raise(now, &record.Floor{Strict: true})
 	case r.from != nil && r.Cleared(r.goal):
 		next := r.from.Next(r.cleared, time-leastAge.Milliseconds())
+		next.Strict = r.Strict
 		r.cleared, r.from, r.owed = r.goal, nil, max(r.owed-1, 0)
 		r.pass.roundTook(now, now-r.beganAt)
 		r.raise(now, next)

@@ -72,6 +72,9 @@ func (m *Mesh) noteFolder(n *node, f folder) (urgent bool) {
 		if f.turn >= maxSeq/2 { // no honest count gets so high
 			return false
 		}
+		if f.accounted() {
+			m.writeOffs++
+		}
 		*own = f.in(own.state())
 		f = *own
 		m.own.changedUrgently()
@@ -94,6 +97,9 @@ func (m *Mesh) noteFolder(n *node, f folder) (urgent bool) {
 	m.touch()
 	return !known || f.state() == writtenOff
 }
+
+// WriteOffs counts how often this process has heard that its folder was written off.
+func (m *Mesh) WriteOffs() int { return m.writeOffs }
 
 // doubtful lists a node's folders that have not been written off, but for the one that runs in this island.
 func (m *Mesh) doubtful(n *node) (folders []folder) {

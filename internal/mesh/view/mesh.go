@@ -73,6 +73,7 @@ type Mesh struct {
 	addresses  addressBook
 	neighbours []*neighbour // sorted by ID; replaced, never edited, as Send may drop a link mid-loop
 	view       *View
+	writeOffs  int // see WriteOffs
 
 	adverts []*Advert // by slot: the latest held, of members and of strays
 	relays  []*Advert // the same, without the other leaves'

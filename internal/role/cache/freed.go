@@ -31,7 +31,7 @@ func appendFloorChange(b []byte, before, after *record.Floor) []byte {
 	if b = wire.AppendBool(b, before != after); before == after {
 		return b
 	}
-	times := record.Floor{Era: after.Era, Times: after.Times}
+	times := record.Floor{Era: after.Era, Times: after.Times, Strict: after.Strict, Late: after.Late}
 	return appendChange(times.Append(b), cmp.Or(before, record.NoFloor).Records, after.Records)
 }
 

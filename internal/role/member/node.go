@@ -132,6 +132,7 @@ type Node struct {
 	heldSynced []byte      // see wake.go
 
 	followedAt time.Duration
+	comeback   comeback
 	steppedAt  time.Duration
 	sleep      time.Duration // the longest that it may have planned then
 	wokeAt     time.Duration // from the last freeze

@@ -16,6 +16,7 @@ import (
 
 // stepReclaim has a host free the markers of deleted keys.
 func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
+	n.shareFloor(now)
 	host, _ := n.duty.(*order.Host)
 	if host == nil || host.Sealed() || !n.whole() || n.retiring || !n.clock.Running() || n.Level().Mesh < level.Freeing.Level {
 		n.reclaimer = nil
@@ -27,6 +28,7 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {
 		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}
 	}
+	n.reclaimer.Strict = n.Level().Mesh >= level.StrictFloor.Level
 	return n.reclaimer.Step(now)
 }
 

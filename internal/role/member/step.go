@@ -124,6 +124,9 @@ func sameSlice[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 |
 
 func (n *Node) announce(now time.Duration) {
 	standing := n.stepHealth(now)
+	if n.missedFreeing(now) {
+		standing = min(standing, view.Lapsed)
+	}
 	leaving := n.retiring && !n.draining(now)
 	if n.room.outgrown { // below every node that can catch up
 		leaving, standing = true, min(standing, view.Owing)

@@ -18,6 +18,7 @@ type floors struct {
 
 	expected frontier.Frontier // see Expect
 	freed    freedTimes
+	unlogged atomic.Pointer[record.Floor] // see UnloggedFloor
 }
 
 func (f *floors) get() *record.Floor {
@@ -30,6 +31,9 @@ func (f *floors) get() *record.Floor {
 func (f *floors) add(note *record.Sibling) {
 	r := wire.NewReader(note.Held())
 	if floor := record.ReadFloor(r); r.Done() == nil {
+		if own := f.unlogged.Load(); own != nil && floor.Late.Covers(own.Late) {
+			f.unlogged.Store(nil)
+		}
 		if f.noted != nil {
 			floor = floor.Join(f.noted)
 		}
@@ -45,10 +49,34 @@ func (f *floors) enforce(held frontier.Frontier) {
 	old, next := f.get(), *f.noted
 	next.Records = next.Records.Intersect(held).Union(old.Records)
 	f.behind.Store(!slices.Equal(next.Records, f.noted.Records))
-	if next.Times != old.Times || next.Era != old.Era || !slices.Equal(next.Records, old.Records) {
+	if next.Times != old.Times || next.Era != old.Era || next.Strict != old.Strict || !old.Late.Covers(next.Late) || !slices.Equal(next.Records, old.Records) {
 		f.inForce.Store(&next)
 	}
 }
+
+// outlived is record.Floor.Outlived, for any state that is Above the floor.
+func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, losers []record.Sibling) {
+	floor := f.get()
+	if len(floor.Records) == 0 || held.Written() {
+		return s, nil
+	}
+	return floor.Outlived(s, held, func() int64 { return f.freed.of(key) })
+}
+
+// lift keeps a key's version from falling as s is joined to held. It cannot wait for a host's record.
+func (f *floors) lift(key []byte, s, held record.State) {
+	if held.Written() {
+		return
+	}
+	if by := f.get().Lift(s, held); by != nil && !record.IsRow(key) {
+		f.noted = f.noted.Join(by)
+		f.inForce.Store(f.get().Join(by))
+		f.unlogged.Store(&record.Floor{Strict: true, Late: f.noted.Late})
+	}
+}
+
+// UnloggedFloor is what this store has added to the floor, until a record has brought that to all. It may be nil, and takes no lock.
+func (s *Store) UnloggedFloor() *record.Floor { return s.history.floors.unlogged.Load() }
 
 func (f *floors) export(x *export) {
 	if f.noted == nil {
@@ -89,8 +117,14 @@ func (s *Store) Expect(held frontier.Frontier) {
 }
 
 // LendJoined is Lend, joined with a state from another node, which may still have writes that are in the floor.
+// One that has lost to a freed delete is left for the merge to bring, so that no write builds on it.
 func (s *Store) LendJoined(l *Loan, key []byte, other record.State) record.State {
 	defer s.mu.read().RUnlock()
 	own := s.states.lend(l, key)
-	return record.Join(own, s.Floor().Above(other, own))
+	if other.IsZero() {
+		return own
+	}
+	other = s.Floor().Above(other, own)
+	_, losers := s.history.floors.outlived(key, other, own)
+	return record.Join(own, other.Unseen(losers))
 }

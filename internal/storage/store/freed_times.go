@@ -8,7 +8,8 @@ import (
 )
 
 // freedTimes is all that is left of freed markers, for the writes of a forgotten node that returns. It has a fixed size.
-// Each key raises a few slots to the stamp of its delete, so the least of a key's slots is never too early.
+// Each key raises a few slots to the stamp of its delete, or past the base of its ended value,
+// so the least of a key's slots is never too early.
 // It may be too late, and stores may differ in that. A write then goes to the history, though it need not have.
 //
 //	note = for each slot in use: its distance from the last, and that of its stamp
@@ -33,11 +34,13 @@ func (t *freedTimes) raise(slot int, stamp int64) {
 
 // note is told of each change to a key's state.
 func (t *freedTimes) note(key []byte, before, after record.State) {
-	if after.Written() || !before.Written() || before.Shows() {
+	if after.Written() {
 		return
 	}
-	for _, slot := range slotsOf(key) {
-		t.raise(slot, before.Stamps(nil).Set)
+	if stamp, gone := before.GoneSince(); gone {
+		for _, slot := range slotsOf(key) {
+			t.raise(slot, stamp)
+		}
 	}
 }
 

@@ -249,10 +249,8 @@ func (t *states) join(hash uint64, digest record.Digest, key []byte, s record.St
 	if slot != nil {
 		old, existed = t.decode(&t.coder, rest)
 	}
-	floor := under.get()
-	if s = floor.Above(s, old); len(floor.Records) > 0 && !old.Written() {
-		s, outlived = floor.Outlived(s, old, func() int64 { return under.freed.of(key) })
-	}
+	s, outlived = under.outlived(key, under.get().Above(s, old), old)
+	under.lift(key, s, old)
 	switch {
 	case s.IsZero():
 		return nil

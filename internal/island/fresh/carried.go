@@ -16,6 +16,16 @@ func (b *Barrier) Carry(records frontier.Frontier) bool {
 	return !slices.Equal(records, b.accounts.own.Carried)
 }
 
+// Carrying reports whether any member is taking in a file.
+func (b *Barrier) Carrying() bool {
+	for _, p := range b.accounts.others {
+		if len(p.Carried) > 0 {
+			return true
+		}
+	}
+	return len(b.carrying) > 0
+}
+
 // expectCarried takes such records for those of a merge that a split has cut short: exempt, and waived until
 // a member has them. A node that has just started takes no such word, since its last run may have shown them.
 // Nor does one that has just woken, whose own side may have saved them meanwhile.

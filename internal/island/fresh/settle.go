@@ -17,6 +17,8 @@ const (
 	// longestOff is the most time off that an island believes of its wall clocks. It
 	// bounds what wrong ones can do, where they cannot be told from right ones.
 	longestOff = 7 * 24 * 3_600_000
+	// leastOff is less than any reboot takes.
+	leastOff = 997
 	// guessCost is far more than two boot clocks drift apart in a split, so a clock
 	// that has run throughout outweighs one that stopped, however briefly.
 	guessCost = 3_600_000
@@ -112,6 +114,7 @@ func restart(offers []Offer) Reading {
 		t = max(t, estimates[(len(estimates)-1)/2])
 	} else {
 		r.Blind++
+		t += r.Time % leastOff // or two islands that have each lost time would have one setting
 	}
 	return r.setAnew(t, t-r.measured()+guessCost)
 }

@@ -33,7 +33,8 @@ type expiry struct {
 	open, allowed   int    // requests, and keys that it may yet end
 	setting         uint16 // of the mesh clock, since setAt
 	setAt, apartAt  time.Duration
-	shared          bool // every known node has had that setting
+	mergedAt        time.Duration // as host, it last expected records that it has not ordered
+	shared          bool          // every known node has had that setting
 	roundEnded      bool
 	droppedClock    droppedClock
 	tidying         tidying
@@ -59,7 +60,7 @@ func (n *Node) deadlineClock(now time.Duration) record.Clock {
 	x.shared = x.shared || now-max(x.setAt, x.apartAt) >= clocksMeet
 	// Until then an absent node may have a better clock. Afterwards only a leap can have crossed a deadline: this clock's, or another island's at a merge.
 	if x.shared {
-		c.Sure = c.Now - (now - max(x.setAt, n.followedAt)).Milliseconds()
+		c.Sure = c.Now - (now - max(x.setAt, n.followedAt, x.mergedAt)).Milliseconds()
 	}
 	return c
 }
@@ -109,7 +110,12 @@ func (n *Node) publishTimes(now time.Duration) {
 func (n *Node) stepExpiry(now time.Duration) (next time.Duration) {
 	n.publishTimes(now)
 	x, own := &n.expiry, n.replica.Store()
-	if _, hosting := n.duty.(*order.Host); !hosting || n.duty.Sealed() || n.retiring || own.Timed() == 0 ||
+	_, hosting := n.duty.(*order.Host)
+	// A file's merge opens no epoch. Any keeper that has its records may bring their deadlines to the host.
+	if hosting && (n.barrier.Carrying() || n.replica.HasParcels() || len(n.barrier.Backlog(n.replica.Held())) > 0) {
+		x.mergedAt = now
+	}
+	if !hosting || n.duty.Sealed() || n.retiring || own.Timed() == 0 ||
 		x.open >= maxOpenEnds || x.open > 0 && x.roundEnded { // the next round would find the same keys
 		return math.MaxInt64
 	}

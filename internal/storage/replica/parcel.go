@@ -137,3 +137,6 @@ func (r *Replica) joinParcel() {
 		r.log.unnoted.joins++
 	})
 }
+
+// HasParcels reports whether any parcel has yet to be joined in full.
+func (r *Replica) HasParcels() bool { return len(r.parcels.queue) > 0 }

@@ -96,17 +96,17 @@ func (c *Client) awaitCancelled(ctx context.Context, calls []*call) {
 	if len(feared) == 0 || !anyWrite(calls) {
 		return
 	}
-	keys := writtenKeys(calls)
+	next := lossOf("", calls)
 	for _, l := range feared {
-		if l.touches(keys) {
+		if l.touches(next) {
 			c.await(ctx, time.Time{}, l.settled, nil)
 		}
 	}
 }
 
-// touches takes nil for any keys.
-func (l *loss) touches(keys [][]byte) bool {
-	return keys == nil || l.keys == nil || slices.ContainsFunc(keys, func(key []byte) bool {
+// touches reports whether two sets of writes may share a key.
+func (l *loss) touches(other *loss) bool {
+	return l.anyKey || other.anyKey || slices.ContainsFunc(other.keys, func(key []byte) bool {
 		_, found := slices.BinarySearchFunc(l.keys, key, bytes.Compare)
 		return found
 	})

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
+	"atoll/internal/api/written"
 	"atoll/internal/data/session"
 )
 
@@ -85,27 +85,32 @@ func (m *memory) join(token string, shown bool) error {
 	return nil
 }
 
-var increments = []string{"INCR", "DECR", "INCRBY", "DECRBY", "INCRBYFLOAT", "ATOLL.STOCK", "ATOLL.TAKE", "ATOLL.PUT"}
-
 // A loss is the writes that a connection has left unanswered.
 type loss struct {
-	ifLost      string
-	keys        [][]byte // sorted; nil if they may be any
-	overwritten [][]byte
-	settled     chan struct{} // see linger
+	ifLost            string
+	keys, overwritten [][]byte      // the first are sorted
+	anyKey            bool          // one of them is of an unknown kind, and may write keys that it does not name
+	settled           chan struct{} // see linger
 }
 
 func lossOf(ifLost string, calls []*call) *loss {
-	l := &loss{ifLost: ifLost, keys: writtenKeys(calls)}
-	slices.SortFunc(l.keys, bytes.Compare)
+	l := &loss{ifLost: ifLost}
 	for _, k := range calls {
-		if name, _ := k.command[0].(string); name == "ATOLL.EXEC" {
-			l.overwritten = append(l.overwritten, lossOf(ifLost, unpack(k.command[1:])).overwritten...)
-		} else if !slices.Contains(increments, strings.ToUpper(name)) {
-			l.overwritten = append(l.overwritten, writtenKeys([]*call{k})...)
+		if k.kind != read {
+			keys, overwritten := written.Keys(wordsOf(k.command))
+			l.keys, l.overwritten, l.anyKey = append(l.keys, keys...), append(l.overwritten, overwritten...), l.anyKey || k.kind != write
 		}
 	}
+	slices.SortFunc(l.keys, bytes.Compare)
 	return l
+}
+
+// wordsOf is a copy of a command as its node gets it.
+func wordsOf(command []any) (words [][]byte) {
+	for _, arg := range command {
+		words = append(words, fmt.Append(nil, withStrings(arg)))
+	}
+	return words
 }
 
 // after puts a session's next writes above the lost ones.
@@ -114,11 +119,12 @@ func (l *loss) after(seen session.Token) session.Token {
 	if err != nil {
 		return seen
 	}
-	seen = seen.Lost(bound, l.keys...)
-	for _, key := range l.overwritten {
-		seen = seen.Overwrote(key)
+	if l.anyKey {
+		seen = seen.Lost(bound)
+	} else if len(l.keys) > 0 {
+		seen = seen.Lost(bound, l.keys...)
 	}
-	return seen
+	return seen.Overwrote(l.overwritten...).Changed(l.keys...)
 }
 
 func (m *memory) lose(l *loss) {
@@ -129,41 +135,4 @@ func (m *memory) lose(l *loss) {
 		m.lostFloor = m.seen.Floor
 	}
 	m.text = string(m.seen.Text(m.mesh))
-}
-
-// writtenKeys is nil if the calls may write keys that it cannot name.
-func writtenKeys(calls []*call) (keys [][]byte) {
-	for _, k := range calls {
-		if k.kind == read {
-			continue
-		}
-		if k.kind != write {
-			return nil
-		}
-		name, _ := k.command[0].(string)
-		args, step := k.command[1:], len(k.command)
-		switch strings.ToUpper(name) {
-		case "DEL", "UNLINK", "RENAME", "RENAMENX", "COPY":
-			step = 1
-		case "ATOLL.EXEC":
-			inner := writtenKeys(unpack(args))
-			if inner == nil {
-				return nil
-			}
-			keys, args = append(keys, inner...), nil
-		case "MSET", "MSETNX", "ATOLL.REPLACE":
-			step = 2
-		}
-		for i := 0; i < len(args); i += step {
-			switch key := args[i].(type) {
-			case string:
-				keys = append(keys, []byte(key))
-			case []byte:
-				keys = append(keys, bytes.Clone(key))
-			default:
-				return nil
-			}
-		}
-	}
-	return keys
 }

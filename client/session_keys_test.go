@@ -26,3 +26,18 @@ func TestALostConnectionGivesFloorsToTheKeysOfItsWritesAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestALostWriteGivesAFloorToAKeyInAnyPlace(t *testing.T) {
+	for _, command := range [][]any{{"EVAL", "script", 2, "a", 7}, {"SMOVE", "a", "7", "m"}, {"ZMPOP", 1, "7", "MIN"}, {"XGROUP", "DESTROY", []byte("7"), "g"},
+		{"ATOLL.SETUNTIL", "a", "v", 1, "7", "v", 1}, {"atoll.exec", "2", "del", "7"}, {"ATOLL.ONCE", "id", []byte("DEL"), "a", "7"}, {"NEWCOMMAND", "a", "7"}} {
+		k, err := newCall(command, new(Reply))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var m memory
+		m.lose(lossOf(string(session.Token{Floor: 5000}.Text(0)), []*call{k}))
+		if key := []byte("7"); max(m.seen.Floor, m.seen.Keys.Of(key)) < 5000 || m.seen.Overwrites.Of(key) < 5000 {
+			t.Errorf("%v leaves the token %+v", command, m.seen)
+		}
+	}
+}

@@ -27,19 +27,3 @@ func (c *Client) Transact(ctx context.Context, commands ...[]any) ([]Reply, erro
 	}
 	return replies, err
 }
-
-// unpack gives the calls in an ATOLL.EXEC, or nil unless Transact could have made it.
-func unpack(args []any) (calls []*call) {
-	for len(args) > 0 {
-		n, _ := args[0].(int)
-		if n < 1 || n >= len(args) {
-			return nil
-		}
-		k, err := newCall(args[1:1+n], nil)
-		if err != nil {
-			return nil
-		}
-		calls, args = append(calls, k), args[1+n:]
-	}
-	return calls
-}

@@ -123,13 +123,6 @@ func unlimitedBinding(source string, unix int64, guessed bool) []byte {
 	return wire.AppendBool(wire.AppendInt(wire.AppendBytes(nil, source), unix), guessed)
 }
 
-// EvalOps is the request for an EVAL that comes from no connection, as in the simulator. The first of args are its keys.
-func EvalOps(source string, keys int, args ...[]byte) []record.Op {
-	ops, _ := evalOps(record.Declare, false)(nil, append([][]byte{nil, []byte(source), fmt.Append(nil, keys)}, args...))
-	ops[keys].Match = unlimitedBinding(source, 0, false)
-	return ops
-}
-
 // scripts has the sources that were used last. Those from EVAL cannot push out those from SCRIPT LOAD.
 type scripts struct {
 	mu                sync.Mutex

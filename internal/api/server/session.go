@@ -25,8 +25,9 @@ type memory struct {
 	receipt receipt
 
 	// These tell a session that two apps are using from one that has moved; see wentOn.
-	outOfTurn   bool // a write has been refused so, since the app last went on
-	retries     int  // of such writes, since one was saved
+	outOfTurn   bool          // a write has been refused so, since the app last went on
+	retries     int           // of such writes, since one was saved
+	refusedAt   time.Duration // the first of those
 	sharedUntil time.Duration
 
 	repliedAt time.Duration
@@ -127,7 +128,11 @@ func (c *conn) noteTurn(k *call, o *order.Outcome) {
 	if o.Fate == order.Saved {
 		c.retries = 0
 	} else if o.Reason == order.TooLate && c.now-k.arrived < c.server.hold*3/4 {
-		c.outOfTurn = true
+		if !c.outOfTurn {
+			c.outOfTurn, c.refusedAt = true, c.now
+		} else if k.arrived-c.refusedAt > c.server.hold/2 { // its pipeline never runs dry, so wentOn does not come
+			c.usedAt, c.refusedAt = c.refusedAt, c.now
+		}
 	}
 }
 

@@ -12,8 +12,11 @@ func (k Kind) Edits() bool { return k == Append || k == SetRange || k.AddsFloat(
 // AddsFloat reports whether an Op of this kind adds a number that need not be whole. Its result's Old is the sum.
 func (k Kind) AddsFloat() bool { return k == AddFloat || k == AddScore }
 
-// Counts reports whether Ops of this kind add up, in any order.
-func (k Kind) Counts() bool { return k == Incr || k.AddsFloat() || k == Open || k.ForStream() }
+// Adds reports whether an Op of this kind does nothing but add to a number.
+func (k Kind) Adds() bool { return k == Incr || k.AddsFloat() }
+
+// Counts reports whether Ops of this kind add up, in any order, as far as their own key goes. Their rows may not.
+func (k Kind) Counts() bool { return k.Adds() || k == Open || k.ForStream() }
 
 // ForStream reports whether an Op of this kind is a whole command on a stream.
 func (k Kind) ForStream() bool { return k == AddEntry || k == OnStream }

@@ -42,6 +42,17 @@ func (s State) Stamps(skip frontier.Frontier) (stamps Stamps) {
 	return stamps
 }
 
+// StampsOfSession is Stamps for the writes that a session may have made through any node but one.
+// Only a plain value says who has set it, so all other writes count.
+func (s State) StampsOfSession(session uint64, but Writer, skip frontier.Frontier) Stamps {
+	return s.only(func(a *Sibling) bool {
+		if !a.isBase() || a.base.kind != TypeString {
+			return !a.base.isStock()
+		}
+		return a.Writer != but && a.base.author == AuthorOf(session, a.Writer)
+	}).Stamps(skip)
+}
+
 // Overwrite gives the key's last write, if that is a Set or Del.
 func (s State) Overwrite() (Write, bool) {
 	w := s.winner()

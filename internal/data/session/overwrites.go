@@ -8,7 +8,7 @@ import "github.com/zeebo/xxh3"
 type Overwrites Floors
 
 // maxOverwrites is how many a token keeps.
-const maxOverwrites = 32
+const maxOverwrites = 64
 
 func longHashOf(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
@@ -27,14 +27,26 @@ func (o Overwrites) join(more ...KeyFloor) Overwrites {
 	return Overwrites(Floors(o).latest(maxOverwrites, more))
 }
 
-// Overwrote follows Doubt or Lost, if the write to the key was no increment.
-func (t Token) Overwrote(key []byte) Token { return t.overwrote(key, key) }
+// Overwrote follows Doubt or Lost, if the writes may have replaced what some keys held.
+func (t Token) Overwrote(keys ...[]byte) Token {
+	for _, key := range keys {
+		t = t.overwrote(key, key)
+	}
+	return t
+}
 
-// ChangedMembers follows Doubt, if the write was to a collection. Only a DEL of the key must outrank that.
-func (t Token) ChangedMembers(key []byte) Token { return t.overwrote(membersOf(key), key) }
+// Changed is Overwrote for writes that only count, or change members. Others of that sort need not outrank them.
+func (t Token) Changed(keys ...[]byte) Token {
+	for _, key := range keys {
+		if t.Overwrites.Of(key) < t.floorOf(key) {
+			t = t.overwrote(membersOf(key), key)
+		}
+	}
+	return t
+}
 
-// ForDel is Of, with the floor from ChangedMembers.
-func (o Overwrites) ForDel(key []byte) int64 {
+// Any is Of, with the floor from Changed.
+func (o Overwrites) Any(key []byte) int64 {
 	if len(o) == 0 {
 		return 0
 	}
@@ -43,7 +55,9 @@ func (o Overwrites) ForDel(key []byte) int64 {
 
 func membersOf(key []byte) []byte { return append([]byte("ÿmembers "), key...) }
 
+func (t Token) floorOf(key []byte) int64 { return max(t.Floor, t.Keys.Of(key)) }
+
 func (t Token) overwrote(name, key []byte) Token {
-	t.Overwrites = t.Overwrites.join(Overwrites(nil).With(name, max(t.Floor, t.Keys.Of(key)))...)
+	t.Overwrites = t.Overwrites.join(Overwrites(nil).With(name, t.floorOf(key))...)
 	return t
 }

@@ -31,7 +31,7 @@ type Turn struct {
 	Joined, Since int64
 	// Shared says that two apps are using the session, so that a later write does not show that this one was given up.
 	Shared bool
-	// Overwrites is for the keys of its increments, and Left is there if it has any.
+	// Overwrites is for its own keys, and Left is there if it may have increments.
 	Overwrites Overwrites
 	Left       Moves
 	// Epoch is the tag of the one that its node followed then. It does not travel.
@@ -47,6 +47,9 @@ func (t Turn) Span() int64 { return t.Life - t.Life/4 }
 
 // Until is the time after which no host runs the request.
 func (t Turn) Until() int64 { return t.Ceiling + t.Life/4 }
+
+// Expire has every host refuse the request as too late.
+func (t *Turn) Expire() { t.Ceiling = t.At - MaxLife.Milliseconds() }
 
 // FloorOf is the least stamp of the request's write to a key.
 func (t Turn) FloorOf(key []byte) int64 { return max(t.Floor, t.Keys.Of(key)) }

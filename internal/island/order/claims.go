@@ -5,7 +5,7 @@ import "atoll/internal/data/record"
 // claim gives a write what keeps its session's SET from replacing a later increment; see record.Claim.
 func (s *sequencer) claim(st *step) {
 	turn, c := &s.turns.turn, &s.claiming
-	if st.op.Floor = turn.Overwrites.Of(st.op.Key); st.op.Kind != record.Incr {
+	if st.op.Floor = s.turns.overwriteOf(st.op.Key); st.op.Kind != record.Incr {
 		st.op.Author = record.AuthorOf(turn.Session, st.writer)
 		return
 	}

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -21,6 +22,7 @@ const failuresKept = 1000
 type Floors struct {
 	Own    record.Writer // this node
 	byKey  keyStamps
+	moves  ownMoves
 	failed recent[Lane, time.Duration] // the keys of this node's own writes that were not saved, and when each was first tried
 }
 
@@ -31,12 +33,13 @@ func (f *Floors) Note(cameAt, now time.Duration, s Session, ops []record.Op, o O
 		f.failed.bound(floorsKept)
 		f.failed.put(keyLane(f.Own, ops[0].Key), cameAt-time.Duration(ops[0].Waited)*time.Millisecond)
 	}
-	if turn := ops[0].Turn; o.Fate == Uncertain && !turn.None() {
-		for i := range ops {
-			if op := &ops[i]; op.Kind.ChangesValue() {
-				f.byKey.bound(floorsKept)
-				f.byKey.raise(uint64(s.Writer), op.Key, record.StampsOf(op.Kind, turn.Next(op.Key)))
-			}
+	if o.Fate != Refused && s.Writer == f.Own {
+		f.moves.noteRequest(ops)
+	}
+	if turn := &ops[0].Turn; o.Fate == Uncertain && !turn.None() {
+		for op := range changing(ops) {
+			f.byKey.bound(floorsKept)
+			f.byKey.raise(uint64(s.Writer), op.Key, record.StampsOf(op.Kind, turn.Next(op.Key)))
 		}
 	}
 }
@@ -57,53 +60,71 @@ func (f *Floors) MarkRetry(cameAt time.Duration, s Session, ops []record.Op) {
 func (f *Floors) Lift(cameAt time.Duration, s Session, ops []record.Op) bool {
 	f.MarkRetry(cameAt, s, ops)
 	turn := &ops[0].Turn
+	if s.Writer == f.Own && turn.Joined != 0 {
+		f.moves.check(ops)
+	}
 	if f.byKey.empty() || turn.None() {
 		return true
 	}
 	given := *turn
-	for i := range ops {
-		if op := &ops[i]; op.Kind.ChangesValue() {
-			floor := f.byKey.latest(uint64(s.Writer), op)
-			if s.Writer != f.Own && floor > given.Top(op.Key) {
-				return false
-			}
-			if turn.RaiseKey(op.Key, floor); takesFloor(op) {
-				turn.Overwrites = turn.Overwrites.With(op.Key, floor)
-			}
+	for op := range changing(ops) {
+		doubts := f.byKey.of(uint64(s.Writer), op.Key)
+		floor := undoneBy(op.Kind, doubts)
+		if s.Writer != f.Own && floor > given.Top(op.Key) {
+			return false
 		}
+		turn.RaiseKey(op.Key, floor)
+		turn.Overwrites = turn.Overwrites.With(op.Key, doubts.Against(op.Kind))
 	}
 	return true
 }
 
-// takesFloor reports whether op, unlike a SET, may not outrank a write in doubt by its stamp alone.
-func takesFloor(op *record.Op) bool {
-	return op.Kind.Counts() || op.Kind == record.Del || op.Kind == record.Declare
+// changing gives those of some ops that can change their keys.
+func changing(ops []record.Op) iter.Seq[*record.Op] {
+	return func(yield func(*record.Op) bool) {
+		for i := range ops {
+			if ops[i].Kind.ChangesValue() && !yield(&ops[i]) {
+				return
+			}
+		}
+	}
+}
+
+// undoneBy is the latest of some writes whose order with one of this kind matters. Only sums have none.
+func undoneBy(kind record.Kind, stamps record.Stamps) int64 {
+	if kind.Adds() {
+		return stamps.Set
+	}
+	return stamps.Any
 }
 
 // TurnOf is a session's part of a request's turn, with the floors of the request's own keys.
 func TurnOf(token session.Token, ops []record.Op) session.Turn {
 	turn := token.Turn()
 	for i := range ops {
-		key := ops[i].Key
-		if turn.RaiseKey(key, token.Keys.Of(key)); takesFloor(&ops[i]) {
-			turn.Overwrites, turn.Left = turn.Overwrites.With(key, token.Overwrites.Of(key)), token.Left
+		op := &ops[i]
+		if turn.RaiseKey(op.Key, token.Keys.Of(op.Key)); op.Kind == record.Set { // its stamp alone outranks any write
+			continue
 		}
-		if ops[i].Kind == record.Del {
-			turn.Overwrites = turn.Overwrites.With(key, token.Overwrites.ForDel(key))
+		floor := token.Overwrites.Of(op.Key)
+		if !op.Kind.Counts() {
+			floor = token.Overwrites.Any(op.Key)
 		}
+		turn.Overwrites, turn.Left = turn.Overwrites.With(op.Key, floor), token.Left
 	}
 	return turn
 }
 
 // Doubted is a session's token after some operations of a request with this turn have ended uncertain.
 func Doubted(token session.Token, turn session.Turn, ops []record.Op) session.Token {
-	for i := range ops {
-		if op := &ops[i]; op.Kind.ChangesValue() && !turn.None() {
-			if token = token.Doubt(turn, op.Key); !op.Kind.Counts() {
-				token = token.Overwrote(op.Key)
-			} else if op.Kind == record.Open {
-				token = token.ChangedMembers(op.Key)
-			}
+	if turn.None() {
+		return token
+	}
+	for op := range changing(ops) {
+		if token = token.Doubt(turn, op.Key); op.Kind.Counts() {
+			token = token.Changed(op.Key)
+		} else {
+			token = token.Overwrote(op.Key)
 		}
 	}
 	return token

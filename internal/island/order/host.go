@@ -219,6 +219,7 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	}
 	if !h.begun {
 		h.fixSkipped(now)
+		h.turns.open(h.MeshTime(now))
 	}
 	if now >= h.confirmAt {
 		h.confirmAt = now + confirmEvery

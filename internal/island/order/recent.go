@@ -28,6 +28,12 @@ func (r *recent[K, V]) bound(entries int) {
 	}
 }
 
+// turn lets the older entries go now. It returns a time by which all of those had been put.
+func (r *recent[K, V]) turn(now int64) (until int64) {
+	until, r.young, r.old, r.since = r.since, nil, r.young, now
+	return until
+}
+
 func (r *recent[K, V]) empty() bool { return r.young == nil && r.old == nil }
 
 // get is the zero value if there is none.

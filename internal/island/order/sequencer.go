@@ -135,7 +135,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	}
 	end := refused
 	s.ticket, s.seq, s.request = ticket, seq, steps
-	s.turns.take(steps[0].op.Turn)
+	s.turns.take(steps[0].op.Turn, steps[0].writer)
 	name := steps[0].op.Name
 	unmerged := s.Owing && slices.ContainsFunc(steps, step.needsHostsCopy) || s.readsTorn(steps)
 	runnable := !s.turns.late && !unmerged && s.knows(steps) && !s.fenced(name)
@@ -345,6 +345,7 @@ func (s *sequencer) restore(st *step) record.Result {
 	if s.stamp = s.turns.admit(&st.op, s.living(st)); s.turns.late {
 		return record.Result{}
 	}
+	s.claim(st)
 	return s.resolve(st)
 }
 

@@ -1,6 +1,8 @@
 package order
 
 import (
+	"cmp"
+
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/session"
@@ -12,9 +14,6 @@ const (
 	turnsKept = 5000
 	// floorSlack is how far the steps of several uncertain writes may add up in one floor.
 	floorSlack = 250
-	// A host remembers for so many milliseconds which connection of a session wrote a key,
-	// if there are no more keys than this. That is about as long as TCP tries to deliver.
-	movesKept, maxMoves = 120_000, 1 << 17
 
 	anyone = 0 // in place of a session
 )
@@ -30,32 +29,41 @@ type turns struct {
 	// arrivals has the latest At of each session's writes to each key. Nothing
 	// says whose an earlier epoch's writes were, so their stamps count for anyone.
 	arrivals keyStamps
-	// moves has the latest Joined of the same.
-	moves keyStamps
+	moves    moves
 	// floors has those of the writes to each key, since one that changes nothing leaves no stamp.
 	floors keyStamps
 
 	// Of the request being run.
 	turn    session.Turn
+	node    record.Writer // the app's
 	stamp   int64
 	late    bool
-	touched []*record.Op
+	touched []touch
 }
 
+// A touch is what turns keeps of an op until its request has ended. The op's own memory is used again.
+type touch struct {
+	key  []byte
+	kind record.Kind
+}
+
+// open gives the time at which the host takes office.
+func (t *turns) open(stamp int64) { t.moves.blindUntil = stamp }
+
 func (t *turns) begin(stamp int64) {
-	if t.first == 0 || stamp < t.now-floorSlack { // times from before the clock was set back would refuse new writes
-		*t = turns{own: t.own, first: stamp}
+	if stamp < t.now-floorSlack { // times from before the clock was set back would refuse new writes
+		*t = turns{own: t.own}
+		t.open(stamp)
 	}
-	t.now = stamp
+	t.first, t.now = cmp.Or(t.first, stamp), stamp
 	t.arrivals.age(stamp, turnsKept)
-	t.moves.age(stamp, movesKept)
-	t.moves.bound(maxMoves)
+	t.moves.age(stamp)
 	t.floors.age(stamp, turnsKept)
 }
 
 // take starts a request.
-func (t *turns) take(turn session.Turn) {
-	t.turn, t.stamp, t.touched = turn, t.now, t.touched[:0]
+func (t *turns) take(turn session.Turn, node record.Writer) {
+	t.turn, t.node, t.stamp, t.touched = turn, node, t.now, t.touched[:0]
 	if t.late = false; turn.None() {
 		return
 	}
@@ -76,26 +84,59 @@ func (t *turns) admit(op *record.Op, state record.State) (stamp int64) {
 	if t.turn.None() {
 		return stamp
 	}
-	if t.beyondTop(op, stamps.Against(op.Kind)) || t.beyondTop(op, t.floors.latest(anyone, op)) || t.turn.Session != 0 && t.overtaken(op, stamps) {
+	floor := t.floorOf(op.Key)
+	if t.beyondTop(floor, undoneBy(op.Kind, stamps)) || t.beyondTop(floor, undoneBy(op.Kind, t.floors.of(anyone, op.Key))) ||
+		t.turn.Session != 0 && (t.leftBehind(op, state) || t.overtaken(op, stamps)) {
 		t.late = true
 	}
-	floor := t.turn.FloorOf(op.Key)
 	if t.turn.Session != 0 || floor != 0 {
-		t.touched = append(t.touched, op)
+		t.touched = append(t.touched, touch{op.Key, op.Kind})
 	}
 	return max(stamp, floor)
 }
 
+// floorOf gives a row the floor of its collection too, since many commands do not name the members that they write.
+func (t *turns) floorOf(key []byte) int64 {
+	if len(t.turn.Keys) == 0 {
+		return t.turn.Floor
+	}
+	return max(t.turn.FloorOf(key), t.turn.FloorOf(record.Owner(key)))
+}
+
+// overwriteOf is floorOf for record.Op.Floor.
+func (t *turns) overwriteOf(key []byte) int64 {
+	if len(t.turn.Overwrites) == 0 {
+		return 0
+	}
+	return max(t.turn.Overwrites.Of(key), t.turn.Overwrites.Of(record.Owner(key)))
+}
+
 // beyondTop leaves out a stamp so far ahead that a retry could not pass it either.
 // Only another clock can have made that, and it must not close its key.
-func (t *turns) beyondTop(op *record.Op, stamp int64) bool {
-	return stamp > t.turn.Top(op.Key) && stamp <= max(t.now, t.turn.At)+t.turn.Span()+floorSlack
+func (t *turns) beyondTop(floor, stamp int64) bool {
+	return stamp > max(t.turn.Ceiling, floor) && stamp <= max(t.now, t.turn.At)+t.turn.Span()+floorSlack
+}
+
+// leftBehind reports whether the session may have left the request's connection, and then written op's key. Where the host
+// has not seen that or has forgotten, the key's state must rule it out. The app's node does so for its own connections.
+func (t *turns) leftBehind(op *record.Op, state record.State) bool {
+	turn := &t.turn
+	if !mayBeLeft(turn) {
+		return false
+	}
+	seen, spared := t.own, t.node
+	if t.moves.mayLack(turn) {
+		seen = nil
+	}
+	if t.moves.hasMoved(turn) {
+		spared = 0
+	}
+	stamp := state.StampsOfSession(turn.Session, spared, seen).Against(op.Kind)
+	// A stamp that is still ahead of the clock would refuse the retry too.
+	return stamp > turn.Since && (stamp <= t.now || turn.Since < t.moves.blindUntil) || t.moves.after(turn, op.Key, op.Kind)
 }
 
 func (t *turns) overtaken(op *record.Op, stamps record.Stamps) bool {
-	if t.turn.Since != 0 && !t.turn.Shared && t.moves.latest(t.turn.Session, op) > t.turn.Since {
-		return true
-	}
 	if t.now-t.turn.At >= turnsKept {
 		return stamps.Against(op.Kind) > t.turn.At
 	}
@@ -115,13 +156,11 @@ func (t *turns) inherit(key []byte, state record.State) {
 func (t *turns) ran() {
 	for _, op := range t.touched {
 		if t.turn.Session != 0 {
-			t.arrivals.raise(t.turn.Session, op.Key, record.StampsOf(op.Kind, min(t.turn.At, t.now)))
+			t.arrivals.raise(t.turn.Session, op.key, record.StampsOf(op.kind, min(t.turn.At, t.now)))
 		}
-		if t.turn.Joined != 0 {
-			t.moves.raise(t.turn.Session, op.Key, record.StampsOf(op.Kind, min(t.turn.Joined, t.now)))
-		}
-		if floor := t.turn.FloorOf(op.Key); floor != 0 {
-			t.floors.raise(anyone, op.Key, record.StampsOf(op.Kind, floor))
+		t.moves.note(&t.turn, op.key, op.kind)
+		if floor := t.floorOf(op.key); floor != 0 {
+			t.floors.raise(anyone, op.key, record.StampsOf(op.kind, floor))
 		}
 	}
 }

@@ -2,6 +2,7 @@ package order
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -132,6 +133,55 @@ func TestASessionWritesOnWhenTheClockIsSetBack(t *testing.T) {
 	for _, key := range []string{"inherited", "own"} {
 		if !s.runsAt(t, 10_000, setIn(turnAt(1, 10_000), key, "new")) {
 			t.Errorf("the write to %s was refused", key)
+		}
+	}
+}
+
+// joinedAt is the turn of a connection that has been silent since it took its token.
+func joinedAt(id uint64, joined, at int64) session.Turn {
+	turn := turnAt(id, at)
+	turn.Joined, turn.Since = joined, joined
+	return turn
+}
+
+func TestAHostThatCannotRememberAMoveGoesByTheKey(t *testing.T) {
+	const t0 = 1_000_000
+	for name, forget := range map[string]func(*sequencer) (*sequencer, int64){
+		"a new host": func(s *sequencer) (*sequencer, int64) {
+			s = newTestSequencer(2, s.store)
+			s.turns.open(t0 + 200)
+			return s, t0 + 9000
+		},
+		"after minutes": func(s *sequencer) (*sequencer, int64) {
+			s.runsAt(t, t0+movesKept+200, setIn(session.Turn{}, "other", ""))
+			return s, t0 + 3*movesKept
+		},
+		"after many keys": func(s *sequencer) (*sequencer, int64) {
+			for key := 0; key < 3*maxMoves; key++ {
+				s.turns.moves.age(t0 + 300)
+				s.turns.moves.note(new(joinedAt(9, t0, t0+300)), strconv.AppendInt(nil, int64(key), 10), record.Set)
+			}
+			return s, t0 + 9000
+		},
+	} {
+		s := newTestSequencer(1, store.New())
+		run := func(node record.Writer, turn session.Turn, key string) bool {
+			s.begin(turn.At)
+			s.answer([]step{{op: setIn(turn, key, ""), writer: node}}, 1, 1)
+			b, _ := s.finish()
+			s.store.Apply(b)
+			s.Applied(b)
+			return !s.turns.late
+		}
+		run(2, joinedAt(1, t0+90, t0+100), "own")
+		run(2, joinedAt(2, t0+90, t0+100), "another app's")
+		var now int64
+		s, now = forget(s)
+		if run(1, joinedAt(1, t0, now), "own") {
+			t.Errorf("%s: the delayed write ran", name)
+		}
+		if !run(1, joinedAt(1, t0, now), "another app's") || !run(1, joinedAt(1, now, now+1), "own") {
+			t.Errorf("%s: a harmless write, or the retry, was refused", name)
 		}
 	}
 }

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+
+	"atoll/internal/data/record"
+)
+
+// These give requests that come from no connection, as in the simulator.
+
+// WriteNames lists the commands that can be writes.
+func WriteNames() (names []string) {
+	for _, cmd := range commands {
+		if cmd.kind == write || cmd.variant != nil && slices.Contains(cmd.groups(), "@write") {
+			names = append(names, cmd.name)
+		}
+	}
+	return names
+}
+
+// OpsOf is the request for a write, or else the error to answer it with. A script must come with its source.
+func OpsOf(args ...[]byte) (ops []record.Op, refusal string) {
+	cmd, refusal := lookup(args)
+	if refusal == "" {
+		ops, refusal = cmd.ops(nil, args)
+	}
+	for i := range ops {
+		if ops[i].Kind == record.Script {
+			ops[i].Match = unlimitedBinding(string(ops[i].Match), 0, false)
+		}
+	}
+	return ops, refusal
+}
+
+// EvalOps is OpsOf for an EVAL. The first of args are its keys.
+func EvalOps(source string, keys int, args ...[]byte) []record.Op {
+	ops, _ := OpsOf(append([][]byte{[]byte("eval"), []byte(source), fmt.Append(nil, keys)}, args...)...)
+	return ops
+}

@@ -1,0 +1,72 @@
+// Package written tells which keys a command may write, for a client that has lost its node and cannot ask.
+package written
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Any argument of a command may be a key that it overwrites. These lists only narrow that, so that values take no room
+// in a token. A command that they lack is safe, and the server's tests check each name against its table.
+var (
+	onlyFirst = strings.Fields(`set atoll.setif atoll.delif atoll.restore atoll.dismiss atoll.restoreif atoll.restoreloser atoll.addconflict
+		setex psetex getex expire pexpire expireat pexpireat persist setnx getset getdel delifeq append setrange atoll.fillstock atoll.shares atoll.reclaim
+		hset hmset hsetnx hdel hgetdel hincrby hincrbyfloat sadd srem spop zadd zincrby zrem zremrangebyrank zremrangebyscore zremrangebylex
+		zpopmin zpopmax zunionstore zinterstore zdiffstore geoadd atoll.load xadd xdel xtrim xack xclaim xautoclaim`)
+	increments = strings.Fields("incr decr incrby decrby incrbyfloat atoll.stock atoll.take atoll.put")
+	inPairs    = strings.Fields("mset msetnx atoll.replace atoll.fill")
+)
+
+// Keys gives at least the keys that a write may change, and those of them to which it may do more than add a number.
+func Keys(command [][]byte) (keys, overwritten [][]byte) {
+	if len(command) < 2 {
+		return nil, nil
+	}
+	keys = command[1:]
+	switch name := string(bytes.ToLower(command[0])); {
+	case slices.Contains(increments, name):
+		return keys[:1], nil
+	case slices.Contains(onlyFirst, name):
+		keys = keys[:1]
+	case slices.Contains(inPairs, name):
+		keys = nil
+		for pair := range slices.Chunk(command[1:], 2) {
+			keys = append(keys, pair[0])
+		}
+	case name == "eval", name == "evalsha":
+		if declared, _, ok := counted(command[2:]); ok {
+			keys = declared
+		}
+	case name == "atoll.once":
+		return Keys(command[2:])
+	case name == "atoll.exec":
+		return ofTransaction(keys)
+	}
+	return keys, keys
+}
+
+func ofTransaction(args [][]byte) (keys, overwritten [][]byte) {
+	for rest := args; len(rest) > 0; {
+		command, after, ok := counted(rest)
+		if !ok {
+			return args, args
+		}
+		some, replaced := Keys(command)
+		keys, overwritten, rest = append(keys, some...), append(overwritten, replaced...), after
+	}
+	return keys, overwritten
+}
+
+// counted reads a number, and so many words after it.
+func counted(args [][]byte) (words, rest [][]byte, ok bool) {
+	if len(args) == 0 {
+		return nil, nil, false
+	}
+	n, err := strconv.Atoi(string(args[0]))
+	if err != nil || n < 0 || n >= len(args) {
+		return nil, nil, false
+	}
+	return args[1 : 1+n], args[1+n:], true
+}

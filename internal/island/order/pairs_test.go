@@ -1,0 +1,256 @@
+package order_test
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"atoll/internal/api/server"
+	"atoll/internal/api/written"
+	"atoll/internal/data/collection"
+	"atoll/internal/data/record"
+	"atoll/internal/data/session"
+	"atoll/internal/island/order"
+)
+
+var everyDoubt = flag.Bool("every-doubt", false, "play each pair of writes with every kind of doubt, and not with one in turn")
+
+// starts are what the keys hold before a pair of writes.
+var starts = map[string]string{
+	"missing": "",
+	"number":  "SET k 39; ATOLL.REPLACE k 40; SET j 50",
+	"timed":   "SET k word EX 600; SET j other",
+	"hash":    "HSET k a 1 b 2; HSET j b 3 c 4; EXPIRE k 600",
+	"set":     "SADD k a b; SADD j b c",
+	"zset":    "ZADD k 1 a 2 b; ZADD j 3 b 4 c",
+	"stream":  "XADD k 1-* f a; XADD k 2-* f b; XGROUP CREATE k g 0; XREADGROUP GROUP g ann COUNT 1 STREAMS k >; XADD j 3-* f c",
+}
+
+// A session sends a first write to one node, gets no answer, and saves a second. These are the times, and the nodes.
+const (
+	startAt, joinedAt, firstAt, secondAt = 1_000_000, 1_010_000, 1_010_050, 1_010_400
+	life                                 = 2400
+
+	firstNode, otherNode record.Writer = 1, 2
+)
+
+// A doubt is how the second write knows of the first. It gives both their turns, and returns the second's node.
+type doubt func(command string, first, second []record.Op) record.Writer
+
+// timed is what a node makes of a session's part of a turn.
+func timed(given session.Turn, at int64) session.Turn {
+	turn := session.Turn{Session: given.Session, At: at, Life: life}
+	turn.Ceiling = at + turn.Span()
+	turn.RaiseTo(given)
+	return turn
+}
+
+// The node has answered UNCERTAIN on another connection.
+func byNode(_ string, first, second []record.Op) record.Writer {
+	floors, from := order.Floors{Own: firstNode}, order.Session{Writer: firstNode}
+	first[0].Turn, second[0].Turn = timed(session.Turn{}, firstAt), timed(session.Turn{}, secondAt)
+	floors.Note(0, 0, from, first, order.Outcome{Fate: order.Uncertain})
+	floors.Lift(0, from, second)
+	return firstNode
+}
+
+// The app has taken its token after UNCERTAIN.
+func byToken(_ string, first, second []record.Op) record.Writer {
+	first[0].Turn = timed(session.Turn{}, firstAt)
+	second[0].Turn = timed(order.TurnOf(moved(order.Doubted(session.Token{ID: 1}, first[0].Turn, first)), second), secondAt)
+	return otherNode
+}
+
+// The Go client has agreed on a ceiling, and lost its connection.
+func byClient(command string, first, second []record.Op) record.Writer {
+	token := session.Token{ID: 1}
+	first[0].Turn = timed(token.Turn(), secondAt+100)
+	first[0].Turn.Ceiling = firstAt + first[0].Turn.Span()
+	keys, overwritten := written.Keys(bytes.Fields([]byte(command)))
+	token = token.Lost(token.IfLost(first[0].Turn.Ceiling), keys...).Overwrote(overwritten...).Changed(keys...)
+	second[0].Turn = timed(order.TurnOf(moved(token), second), secondAt)
+	return otherNode
+}
+
+// The app has only a token from before the first write, which comes to its node after the second has been saved.
+func byEarlierToken(node record.Writer, delay int64, epoch uint64) doubt {
+	return func(_ string, first, second []record.Op) record.Writer {
+		first[0].Turn, second[0].Turn = timed(session.Turn{Session: 1}, secondAt+delay), timed(session.Turn{Session: 1}, secondAt)
+		first[0].Turn.Joined, first[0].Turn.Since = joinedAt, joinedAt
+		second[0].Turn.Joined, second[0].Turn.Since = secondAt, secondAt
+		floors := order.Floors{Own: firstNode}
+		floors.Note(0, 0, order.Session{Writer: node}, second, order.Outcome{})
+		first[0].Turn.Epoch = epoch
+		floors.Lift(0, order.Session{Writer: firstNode}, first)
+		return node
+	}
+}
+
+func moved(token session.Token) session.Token {
+	return token.UsedAt(uint32(firstNode), 1, joinedAt).UsedAt(uint32(otherNode), 2, secondAt)
+}
+
+// A fault has the first write turn up. It is given the host that has saved the second, and returns the one that has both.
+type fault func(p *pairs, saver order.Site, first []record.Op) order.Site
+
+func heldUp(_ *pairs, saver order.Site, first []record.Op) order.Site {
+	saver.Run(max(first[0].Turn.At, secondAt+200), firstNode, first)
+	return saver
+}
+
+func changeOfHost(p *pairs, saver order.Site, first []record.Op) order.Site {
+	return heldUp(p, order.NewSite(3, secondAt+50, p.scripts, saver), first)
+}
+
+// pairs plays the samples on one start.
+type pairs struct {
+	*testing.T
+	scripts order.Scripts
+	start   order.Site
+}
+
+// facts has each key's value, its deadline, and each of its members.
+type facts map[string]string
+
+func factsOf(s order.Site) facts {
+	all := facts{}
+	for _, key := range []string{"i", "j", "k"} {
+		state := s.Store().State([]byte(key))
+		if deadline := state.Deadline(); deadline != 0 {
+			all[key+" ends"] = fmt.Sprint(deadline / 10_000)
+		}
+		if state.Type() == record.TypeString {
+			value, _ := state.Value(nil)
+			all[key] = string(value)
+			continue
+		}
+		for _, m := range membersOf(s, key) {
+			if state.Type() != record.TypeStream || !bookkeeping.MatchString(m.Name) {
+				all[fmt.Sprintf("%s %s %q", key, state.Type(), m.Name)] = fmt.Sprintf("%q %v", m.Value, m.Score)
+			}
+		}
+	}
+	return all
+}
+
+// bookkeeping matches the rows of a stream that are neither entries nor of groups.
+var bookkeeping = regexp.MustCompile(`^(run |late |end |tail|deleted)`)
+
+func membersOf(s order.Site, key string) []collection.Member {
+	q := collection.All(max(s.Store().State([]byte(key)).Type(), record.TypeHash), []byte(key))
+	q.Gives = collection.Values
+	return s.Store().Select(q.Keys, []*collection.Query{q}, &collection.Budget{Work: 100, Bytes: 1 << 20}, nil)[0].Found.Members
+}
+
+// inOrder gives what some commands leave with no fault.
+func (p *pairs) inOrder(commands ...string) facts {
+	s := order.NewSite(2, startAt, p.scripts, p.start)
+	for _, command := range commands {
+		s.Run(secondAt, firstNode, opsOf(p.T, command))
+	}
+	return factsOf(s)
+}
+
+// everyPair checks that all which the second write has changed ends as if the first had come before it, or never.
+func everyPair(t *testing.T, fault fault, doubts map[string]doubt) {
+	t.Parallel()
+	for name, commands := range starts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := &pairs{T: t, scripts: server.NewScripts()}
+			p.start = order.NewSite(1, startAt, p.scripts)
+			for _, command := range lines(commands) {
+				p.start.Run(startAt, firstNode, opsOf(t, command))
+			}
+			p.playAll(fault, doubts)
+		})
+	}
+}
+
+func (p *pairs) playAll(fault fault, doubts map[string]doubt) {
+	writes, hows := p.writes(), slices.Sorted(maps.Keys(doubts))
+	before, after := factsOf(p.start), map[string]facts{}
+	for _, command := range writes {
+		after[command] = p.inOrder(command)
+	}
+	for i, second := range writes {
+		alone := after[second]
+		changed := slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(alone)))
+		changed = slices.DeleteFunc(changed, func(fact string) bool { return alone[fact] == before[fact] || alone.moot(fact) })
+		for j, first := range writes {
+			for k, how := range hows {
+				if (i+j)%len(hows) != k && !*everyDoubt {
+					continue
+				}
+				got := p.play(first, second, doubts[how], fault)
+				for _, fact := range changed {
+					// A collection takes its deadline along with its last member, in either order.
+					emptied := got.moot(fact) && after[first].moot(fact) && opsOf(p.T, first)[0].Kind >= record.Read
+					if got[fact] != alone[fact] && !emptied && (got[fact] == after[first][fact] || got[fact] != p.inOrder(first, second)[fact]) {
+						p.Errorf("%s | undoes | %s | (%s): %s is %q, not %q", first, second, how, fact, got[fact], alone[fact])
+						break
+					}
+				}
+			}
+		}
+	}
+}
+
+// moot reports whether a fact is the deadline of a missing key.
+func (f facts) moot(fact string) bool {
+	key, isDeadline := strings.CutSuffix(fact, " ends")
+	for name, value := range f {
+		isDeadline = isDeadline && (value == "" || !strings.HasPrefix(name, key))
+	}
+	return isDeadline
+}
+
+// writes lists the samples that write anything on the start.
+func (p *pairs) writes() (commands []string) {
+	versions := func(s order.Site) string {
+		return s.Store().State([]byte("k")).Version() + s.Store().State([]byte("j")).Version()
+	}
+	k := p.start.Store().Inspect([]byte("k"))
+	loser := append(k.Conflicts, record.Conflict{Version: "none"})[0]
+	entry := "0"
+	if k.Type == record.TypeStream {
+		entry = membersOf(p.start, "k")[0].Name
+	}
+	for _, sample := range samples {
+		command := strings.NewReplacer("VERSION", cmp.Or(k.Version, "none"), "ENTRY", entry, " LOSER", " "+loser.Version).Replace(sample)
+		s := order.NewSite(2, startAt, p.scripts, p.start)
+		if s.Run(secondAt, firstNode, opsOf(p.T, command)); versions(s) != versions(p.start) {
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
+
+func (p *pairs) play(first, second string, doubt doubt, fault fault) facts {
+	late, next := opsOf(p.T, first), opsOf(p.T, second)
+	node, saver := doubt(first, late, next), order.NewSite(2, startAt, p.scripts, p.start)
+	if !saver.Run(secondAt, node, next) {
+		p.Fatalf("%s is refused after %s", second, first)
+	}
+	return factsOf(fault(p, saver, late))
+}
+
+var withFloors = map[string]doubt{"node": byNode, "token": byToken, "Go client": byClient}
+
+func anyDoubt(epoch uint64) map[string]doubt {
+	doubts := map[string]doubt{"earlier token": byEarlierToken(otherNode, 8000, epoch), "same node": byEarlierToken(firstNode, 300, epoch)}
+	maps.Copy(doubts, withFloors)
+	return doubts
+}
+
+func TestNoWriteThatIsHeldUpUndoesItsSessionsNext(t *testing.T) { everyPair(t, heldUp, anyDoubt(0)) }
+
+func TestNoWriteUndoesItsSessionsNextAtANewHost(t *testing.T) {
+	everyPair(t, changeOfHost, anyDoubt(1))
+}

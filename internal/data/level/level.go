@@ -29,6 +29,7 @@ var (
 	Collections = Feature{"a hash, set, sorted set or stream", 1}
 	Scripts     = Feature{"a script", 1}
 	StrictFloor = Feature{"a strict floor", 2}
+	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}
 	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 )
 

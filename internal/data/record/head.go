@@ -172,6 +172,9 @@ func (s State) Head() Head {
 	return h
 }
 
+// Live is that of the Head of s.
+func (s State) Live() frontier.Frontier { return s.extentOf(s.winner()).live }
+
 // LeastStamp is the earliest of a row that h shows. A delete cannot name the record of an uncertain add, so it beats all that are as early.
 func (h *Head) LeastStamp(t Type) int64 {
 	if t == TypeSet || t == TypeSortedSet {

@@ -43,6 +43,7 @@ const (
 	OfFloor     Topic = 'f' // the mesh's Floor
 	OfSurvivors Topic = 's' // which writes in the floor are still siblings; only in a parcel
 	OfFreed     Topic = 'g' // when the keys that have been freed were deleted, at the latest
+	OfTrace     Topic = 't' // what a node has shown beside a key's state; never in a record
 	OfDropped   Topic = 'd' // which notes and receipts a store no longer has
 )
 
@@ -55,7 +56,10 @@ func TopicOf(key []byte) Topic {
 }
 
 // Key is the key of a topic that has only one, and starts the keys of the others.
-func (t Topic) Key() []byte { return append(append(make([]byte, 0, 24), notePrefix...), byte(t)) }
+func (t Topic) Key() []byte { return t.AppendKey(make([]byte, 0, 24)) }
+
+// AppendKey appends that.
+func (t Topic) AppendKey(b []byte) []byte { return append(append(b, notePrefix...), byte(t)) }
 
 // KeyOfID is where the notes of an app's ID are.
 func KeyOfID(id []byte) []byte {
@@ -122,6 +126,18 @@ type Note struct {
 
 	Epoch   uint64 // for Doubt: the tag of the epoch that the attempt was sent to
 	Relayed bool   // for Doubt: a keeper had it, and may have sent it to a later epoch
+}
+
+// DoneBy is the note that a guard leaves, but for its counts, given its result and those after it. ran is false if it leaves none.
+func DoneBy(guard Op, results []Result, time int64) (_ Note, ran bool) {
+	if guard.Delta <= 0 || guard.Delta >= int64(len(results)) || results[guard.Delta].Status == Unreadable {
+		return Note{}, false
+	}
+	done := Note{Fact: Done, Time: time, Command: guard.Value}
+	if guard.Cond != Derived {
+		done.Results = results[1 : guard.Delta+1]
+	}
+	return done, results[0].Verdict() == Ran || results[0].Verdict() == Repeated
 }
 
 // Append appends the encoding of n.

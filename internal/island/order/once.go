@@ -121,11 +121,7 @@ func (s *sequencer) guard(g *step, steps []step) (fits bool) {
 			return false
 		}
 	}
-	if v == record.Ran && len(steps) > 0 && s.results[at+len(steps)].Status != record.Unreadable {
-		done := record.Note{Fact: record.Done, Time: s.stamp, Command: g.op.Value, Results: s.results[at+1:]}
-		if g.op.Cond == record.Derived {
-			done.Results = nil
-		}
+	if done, ran := record.DoneBy(g.op, s.results[at:], s.stamp); ran && v == record.Ran {
 		done.Counts = counting.For(s.builder.Next().Seq)
 		if (len(steps) > 1 || steps[0].op.Kind >= record.Select) && !done.Fits() {
 			return false

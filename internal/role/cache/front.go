@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -41,6 +42,7 @@ type Config struct {
 	Barrier   *fresh.Barrier
 	Lease     *fresh.Lease
 	Requester *order.Requester
+	Level     func() *level.State
 	MeshTime  func(now time.Duration) int64
 	Clock     func(now time.Duration) record.Clock             // for deadlines
 	Answer    func(ticket, seq uint64) ([]record.Result, bool) // from the feed
@@ -63,6 +65,7 @@ type Source struct {
 //   - A read is answered only from a copy that passes this node's barrier.
 //   - No answer shows a key older than an earlier answer did. Either served has that
 //     state and joins it in, or the source holds the floor.
+//   - No write builds on an older row than an answer has shown, or runs an ID that was answered; see traces.go.
 //   - An atomic read is never mended in that way. It waits for a source that needs no mending.
 //   - Seen covers all that was shown, and never shrinks.
 //
@@ -363,6 +366,7 @@ func (f *Front) raise(j *job) bar {
 		if j.hops == 0 && len(f.inherited.Records) > 0 {
 			b.floor, b.floorTime = b.floor.Union(f.inherited.Records), max(b.floorTime, f.inherited.Time)
 		}
+		b.floor = union(b.floor, f.rowFloor(j))
 		b.floor, b.floorTime = union(b.floor, f.served.floor), max(b.floorTime, f.served.floorTime)
 	}
 	return b
@@ -381,6 +385,9 @@ func (f *Front) carry(j *job, held frontier.Frontier) (carried []record.State) {
 			carried = make([]record.State, len(j.keys))
 		}
 		carried[i] = record.Join(carried[i], state)
+	}
+	if shown {
+		f.carryNotes(j)
 	}
 	for i, state := range j.carried {
 		add(i, state)
@@ -426,6 +433,7 @@ func (f *Front) finish(now time.Duration, j *job, res result, seen frontier.Fron
 		}
 		if j.part.Snapshot == 0 { // a snapshot's states are old on purpose
 			f.remember(j, &res)
+			f.noteTraces(now, j, &res, seen)
 		}
 		if res.page != nil && !f.joinPage(now, j, res.page) || f.endServedFirst(now, j, &res) {
 			return

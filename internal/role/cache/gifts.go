@@ -106,6 +106,8 @@ func (f *Front) Give(now time.Duration) {
 	}
 }
 
+func isGift(op *record.Op) bool { return op.Cond == record.IfVersion && string(op.Match) == noVersion }
+
 // give sends a delete whose condition must fail. Like any write, it carries what was shown of its key.
 func (f *Front) give(now time.Duration, key string) {
 	g := &f.gifts

@@ -84,14 +84,19 @@ func (l *lanes) hold(j *job, source string) (waits bool) {
 		waits = waits || l.stopped[lane] || ok && open.at != source
 	}
 	if waits && source != "" { // with none, all writes wait
-		if l.stopped == nil {
-			l.stopped = map[order.Lane]bool{}
-		}
-		for lane := range order.Lanes(j.from, j.ops) {
-			l.stopped[lane] = true
-		}
+		l.stop(j)
 	}
 	return waits
+}
+
+// stop has the rest of the lanes of j wait for it, until the queue is tried again.
+func (l *lanes) stop(j *job) {
+	if l.stopped == nil {
+		l.stopped = map[order.Lane]bool{}
+	}
+	for lane := range order.Lanes(j.from, j.ops) {
+		l.stopped[lane] = true
+	}
 }
 
 // openElsewhere leaves out the writes at the source, which under load never all end.

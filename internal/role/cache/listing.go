@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
 	"atoll/internal/storage/store"
 )
 
@@ -149,7 +150,7 @@ func (f *Front) aheadOf(held frontier.Frontier) []string {
 	}
 	f.ahead = slices.DeleteFunc(f.ahead, func(key string) bool {
 		state, _, _ := f.served.get([]byte(key))
-		return state.Within(held)
+		return state.Within(held) || record.IsRow([]byte(key))
 	})
 	slices.Sort(f.ahead)
 	f.ahead = slices.Compact(f.ahead)

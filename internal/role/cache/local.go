@@ -77,7 +77,10 @@ func (f *Front) serveLocally(now time.Duration, j *job) bool {
 		f.end(now, j, refusal(noKeeper))
 	case !partial && !held.Covers(b.floor) && (f.floorBlocks || !j.outdates(b, f.MeshTime(now))):
 		if now-j.arrived < floorWait {
-			f.floorBlocks = f.floorBlocks || j.ops != nil
+			if j.ops != nil { // the next of its lanes may have a lower floor
+				f.floorBlocks = true
+				f.lanes.stop(j)
+			}
 			return false
 		}
 		f.end(now, j, refusal(BelowFloor))

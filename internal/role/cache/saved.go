@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 )
@@ -13,8 +14,16 @@ import (
 
 // noteSaved takes the result of a write that has crossed a thin link.
 func (f *Front) noteSaved(j *job, res *result) {
+	res.shared = true
 	for i, reading := range res.readings.all {
 		f.saved = wire.AppendBytes(wire.AppendBytes(f.saved, j.keys[i]), []byte(reading))
+	}
+}
+
+// shareTrace adds a trace of such a write.
+func (f *Front) shareTrace(key []byte, t trace) {
+	if f.Level().Mesh >= level.Traces.Level {
+		f.saved = wire.AppendBytes(wire.AppendBytes(f.saved, traceKey(nil, key)), t.append(nil))
 	}
 }
 
@@ -36,8 +45,12 @@ func (f *Front) OnSaved(now time.Duration, r *wire.Reader) error {
 	f.addSeen(seen)
 	f.served.under = nil // they may be from before that floor
 	for r.Len() > 0 {
-		if key, reading := r.Bytes(), record.Reading(r.Bytes()); r.Err() == nil {
-			f.rememberSaved(now, key, reading.State())
+		switch key, entry := r.Bytes(), r.Bytes(); {
+		case r.Err() != nil:
+		case isTrace(key):
+			f.served.addTrace(key[len(record.OfTrace.Key()):], readTrace(entry), false)
+		default:
+			f.rememberSaved(now, key, record.Reading(entry).State())
 		}
 	}
 	f.forgetOldest(now)

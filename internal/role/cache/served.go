@@ -21,13 +21,19 @@ type served struct {
 
 	floor     frontier.Frontier
 	floorTime int64
+
+	keyRoom, traceRoom []byte
+}
+
+func (s *served) find(key []byte) (encoded []byte, at time.Duration) {
+	if encoded, at = s.young.get(key); encoded == nil {
+		return s.old.get(key)
+	}
+	return encoded, at
 }
 
 func (s *served) get(key []byte) (state record.State, at time.Duration, ok bool) {
-	encoded, at := s.young.get(key)
-	if encoded == nil {
-		encoded, at = s.old.get(key)
-	}
+	encoded, at := s.find(key)
 	if encoded != nil {
 		state = record.Reading(encoded).State()
 	}
@@ -49,6 +55,10 @@ func (s *served) putAll(at time.Duration, keys [][]byte, rs readings) {
 	for i, reading := range rs.all {
 		s.young.add(keys[i], reading, at, s.limit)
 	}
+	s.indexIfDue()
+}
+
+func (s *served) indexIfDue() {
 	if s.young.added >= s.limit/4 || s.young.bytes() >= s.limit {
 		s.young.index()
 	}
@@ -80,7 +90,7 @@ func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
 		forgotten = held
 		for key := range old.all() {
 			state, at := old.get(key)
-			if newer, _ := s.old.get(key); newer == nil && !record.Reading(state).State().Within(held) {
+			if newer, _ := s.old.get(key); newer == nil && !within(key, state, held) {
 				s.young.put(key, state, at)
 			}
 		}
@@ -92,15 +102,25 @@ func (s *served) age(held, seen frontier.Frontier, meshTime int64) {
 	s.oldSeen, s.oldTime = seen, meshTime
 }
 
+// within reports whether held has all that an entry stands for.
+func within(key, entry []byte, held frontier.Frontier) bool {
+	if isTrace(key) {
+		return held.Covers(readTrace(entry).records)
+	}
+	return record.Reading(entry).State().Within(held)
+}
+
 func (s *served) raiseFloor(f frontier.Frontier, meshTime int64) {
 	s.floor, s.floorTime = s.floor.Union(f), max(s.floorTime, meshTime)
 }
 
-// keys may list a key twice.
+// keys leaves out the traces, and may list a key twice.
 func (s *served) keys() (keys []string) {
 	for _, g := range []*generation{&s.young, &s.old} {
 		for key := range g.all() {
-			keys = append(keys, string(key))
+			if !isTrace(key) {
+				keys = append(keys, string(key))
+			}
 		}
 	}
 	return keys

@@ -1,0 +1,150 @@
+package cache
+
+import (
+	"bytes"
+	"time"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+	"atoll/internal/data/wire"
+)
+
+// An answer can show more than the states of its keys. A pop, a script or a read of a collection shows rows that
+// it does not name, and a write under an ID shows that ID's note. A trace stands for that among the served states:
+//
+//   - That of a collection has the records whose rows the node may have shown without their states.
+//   - That of a row has the records that its served state reflects.
+//   - That of an ID has its note, and the records among which that was saved.
+//
+// A later write brings the note along. It runs on a row only if its source or the served state has all that was shown.
+
+// traceKey is where served has the trace of a key.
+func traceKey(room, key []byte) []byte { return append(record.OfTrace.AppendKey(room[:0]), key...) }
+
+func isTrace(key []byte) bool { return record.TopicOf(key) == record.OfTrace }
+
+type trace struct {
+	records frontier.Frontier
+	note    []byte
+}
+
+func (t trace) append(b []byte) []byte { return wire.AppendBytes(t.records.Append(b), t.note) }
+
+func readTrace(encoded []byte) trace {
+	r := wire.NewReader(encoded)
+	return trace{frontier.Read(r), r.Bytes()}
+}
+
+// trace is valid until the next change.
+func (s *served) trace(key []byte) trace {
+	s.keyRoom = traceKey(s.keyRoom, key)
+	if encoded, _ := s.find(s.keyRoom); encoded != nil {
+		return readTrace(encoded)
+	}
+	return trace{}
+}
+
+// addTrace adds to the trace of a key. If t is the newest, it covers the last.
+func (s *served) addTrace(key []byte, t trace, newest bool) {
+	if !newest {
+		t.records = union(t.records, s.trace(key).records)
+	}
+	s.keyRoom, s.traceRoom = traceKey(s.keyRoom, key), t.append(s.traceRoom[:0])
+	s.young.add(s.keyRoom, s.traceRoom, 0, s.limit)
+	s.indexIfDue()
+}
+
+// usesOtherRows reports whether an op can read or change rows that no op of its request names.
+func usesOtherRows(op *record.Op) bool {
+	switch op.Kind {
+	case record.Set, record.Del, record.Incr, record.Expire, record.End, record.Open, record.Guard:
+		return false
+	}
+	return !record.IsRow(op.Key)
+}
+
+// noteTraces takes a saved result, from a source that has shown no more than seen.
+func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier.Frontier) {
+	if j.ops == nil && j.queries == nil && j.claim.Seq == 0 {
+		return
+	}
+	var open record.Reading // the last before a run of rows is their head
+	var live frontier.Frontier
+	for i, reading := range res.readings.all {
+		switch key := j.keys[i]; {
+		case record.IsRow(key):
+			if open != nil {
+				open, live = nil, liveIn(open)
+			}
+			f.noteTrace(res, key, trace{records: live})
+			continue
+		case j.ops == nil || usesOtherRows(&j.ops[i]):
+			f.noteTrace(res, key, trace{records: liveIn(reading).Intersect(seen)})
+		case j.ops[i].Kind == record.Guard:
+			if done, ran := record.DoneBy(j.ops[i], res.Results[i:], f.MeshTime(now)); ran {
+				f.noteTrace(res, key, trace{seen.Minus(f.fallback()), done.Append(nil)})
+			}
+		}
+		open = reading
+	}
+}
+
+func (f *Front) noteTrace(res *result, key []byte, t trace) {
+	if len(t.records)+len(t.note) == 0 {
+		return
+	}
+	if f.served.addTrace(key, t, res.newest); res.shared {
+		f.shareTrace(key, t)
+	}
+}
+
+// liveIn is the records whose rows a key shows.
+func liveIn(r record.Reading) frontier.Frontier {
+	if value, exists, _ := r.Value(); exists && !record.MayBeHead(value) {
+		return nil
+	}
+	return r.State().Live()
+}
+
+// rowFloor is the records that a source must hold, so that a write misses no row that this node has shown.
+func (f *Front) rowFloor(j *job) (floor frontier.Frontier) {
+	if f.hasAllShown == f.keeper {
+		return nil
+	}
+	var owner []byte
+	var shown frontier.Frontier
+	for i := range j.ops {
+		op := &j.ops[i]
+		isRow := record.IsRow(op.Key)
+		if !isRow && !usesOtherRows(op) || op.Kind == record.AddEntry || isGift(op) { // a new entry replaces none
+			continue
+		}
+		if key := record.Owner(op.Key); owner == nil || !bytes.Equal(key, owner) {
+			if owner, shown = key, f.served.trace(key).records; len(shown) > 0 {
+				head, _, _ := f.served.get(key) // it may have hidden those rows since
+				shown = shown.Intersect(head.Live())
+			}
+		}
+		if isRow && len(shown) > 0 {
+			floor = union(floor, shown.Minus(f.served.trace(op.Key).records))
+		} else {
+			floor = union(floor, shown)
+		}
+	}
+	return floor
+}
+
+// carryNotes gives each ID of a write the note of its first run, if this node has answered that.
+func (f *Front) carryNotes(j *job) {
+	for i := range j.ops {
+		op := &j.ops[i]
+		if op.Kind != record.Guard {
+			continue
+		}
+		for _, done := range record.AppendNotes(nil, f.served.trace(op.Key).note, record.Write{}) {
+			if f.MeshTime(f.now)-done.Time < record.KeepTime.Milliseconds() {
+				op.Match = done.Append(nil)
+			}
+		}
+	}
+}

@@ -103,30 +103,38 @@ func (p *picks) own() []*collection.Query {
 	return p.queries
 }
 
-// A read of more members than shortWork takes its turn with the other long ones, away from the node's loop.
+// A read of more members than shortWork, or with a large reply, takes its turn with the other long ones, away from the node's loop.
 const shortWork = 2048
 
 // selectFrom replies from the node's own copy, or reports false if a collection is in the middle of a change.
-func (c *conn) selectFrom(s *store.Store, k *call, gate *fresh.Gate, tear *fresh.Tear) bool {
+func (c *conn) selectFrom(s *store.Store, k *call, gate *fresh.Gate, tear *fresh.Tear) (settled bool) {
 	var budget collection.Budget
-	var infos []store.Info
-	within := func(work int) bool {
-		budget = collection.Budget{Work: work, Bytes: c.share(maxReplyBytes) + record.MaxValueBytes, Seed: rand.Uint64(), Parted: gate.Parts(c.server.backend.Seen())}
-		infos = s.Select(k.cmd.keysOf(k.args), k.picks.queries, &budget, tear.Witness())
-		return budget.Work >= 0 || work == collection.MaxWork
+	within := func(work, bytes int) bool {
+		budget = collection.Budget{Work: work, Bytes: bytes, Seed: rand.Uint64(), Parted: gate.Parts(c.server.backend.Seen())}
+		c.fetched.infos = s.Select(k.cmd.keysOf(k.args), k.picks.queries, &budget, tear.Witness())
+		return budget.Work >= 0 && budget.Bytes >= 0 && !budget.Cramped
 	}
-	if !within(shortWork) {
-		if c.sock.leave(); !(paced{c: c, deadline: k.arrived + c.server.hold}).through(c.server.gates.long, func() bool { return within(collection.MaxWork) }) {
-			c.refuseRead(errBusy)
-			return true
-		}
-	}
-	if budget.Bytes < 0 {
-		return !c.sound(&collection.Found{Status: collection.TooLarge})
-	}
-	c.fetched.infos = infos
+	reply := func() bool { return !store.Unsettled(c.fetched.infos) && c.readFrom(&c.fetched, k) }
 	defer func() { c.fetched.infos = nil }()
-	return !store.Unsettled(infos) && c.readFrom(&c.fetched, k)
+	if within(shortWork, smallReplyBytes) {
+		return reply()
+	}
+	c.fetched.infos, settled = nil, true
+	if c.sock.leave(); !(paced{c: c, deadline: k.arrived + c.server.hold}).through(c.server.gates.members, func() bool {
+		room := c.replyRoom()
+		switch within(collection.MaxWork, room); {
+		case budget.Bytes < 0 && room >= maxReplyBytes+record.MaxValueBytes:
+			c.out.Error(errTooManyMembers)
+		case budget.Bytes < 0, room-budget.Bytes > smallReplyBytes && !c.reserve(room-budget.Bytes):
+			c.out.Error(errNoRoomForReply)
+		default:
+			settled = reply()
+		}
+		return true
+	}) {
+		c.refuseRead(errBusy)
+	}
+	return settled
 }
 
 // sound reports whether a query has been answered, and else replies with the reason.
@@ -141,11 +149,7 @@ func (c *conn) sound(found *collection.Found) bool {
 	case collection.NoSnapshot:
 		c.refuseRead(store.ErrNoSnapshot)
 	default:
-		if c.share(maxReplyBytes) < maxReplyBytes {
-			c.out.Error(errNoRoomForReply)
-		} else {
-			c.out.Error(errTooManyMembers)
-		}
+		c.out.Error(errTooManyMembers)
 	}
 	return false
 }

@@ -81,6 +81,7 @@ func (c *conn) readEarly(k *call) bool {
 	case f != nil:
 		c.release(k)
 	}
+	c.keepIfRoom(k.cmd, start)
 	reply := bytes.Clone(c.out.Buf[start:])
 	c.out.Buf = c.out.Buf[:start]
 	c.tally.Count(meter.Read, c.now-k.arrived)

@@ -3,8 +3,6 @@ package server
 import (
 	"errors"
 	"fmt"
-	"runtime"
-	"slices"
 	"time"
 
 	"atoll/internal/api/resp"
@@ -44,7 +42,7 @@ const (
 	valueOverhead  = 10       // the most that frames a value in a reply
 	opWeight       = 512      // what a write or a fetch in flight costs besides its bytes
 
-	// While all connections together buffer more than maxBufferedBytes, each
+	// While all connections together buffer more than their bufferLimit, each
 	// gets only a small share for its queue, and the same for its replies.
 	maxBufferedBytes = 256 << 20
 	smallShareBytes  = 64 << 10
@@ -73,63 +71,3 @@ func limitError(err error) string {
 	}
 	return fmt.Sprintf("ERR command too large: the limit is %d bytes", clientLimits.CommandBytes)
 }
-
-// share is how much of one kind this connection may buffer, given its usual limit.
-func (c *conn) share(usual int) int {
-	if !c.authed || c.server.buffered.Load() > maxBufferedBytes {
-		return smallShareBytes
-	}
-	return usual
-}
-
-// account adds this connection's buffers to the server's total.
-func (c *conn) account(bytes int) {
-	if bytes != c.accounted {
-		c.server.buffered.Add(int64(bytes - c.accounted))
-		c.accounted = bytes
-	}
-}
-
-// reserve makes room for a reply, if the server's total allows. It counts until the next flush.
-func (c *conn) reserve(bytes int) bool {
-	if c.sock == nil { // a script's replies have smaller limits of their own
-		return true
-	}
-	before := c.accounted
-	if c.account(c.unread() + c.queuedBytes + bytes); c.server.buffered.Load() > maxBufferedBytes {
-		c.account(before)
-		return false
-	}
-	c.sock.leave()
-	// Fresh pages are slow to come, and the loop may be waiting for this thread.
-	if buf := c.out.Buf; cap(buf)-len(buf) < bytes {
-		grown := make([]byte, len(buf)+max(bytes, len(buf)/4))
-		for pages := range slices.Chunk(grown, smallShareBytes) {
-			clear(pages)
-			runtime.Gosched()
-		}
-		c.out.Buf = grown[:copy(grown, buf)]
-	}
-	return true
-}
-
-func (c *conn) unread() int { return len(c.out.Buf) + c.sock.unsent() }
-
-// clogged reports whether the client has too many replies waiting to be given
-// more. It waits for a client that is reading. One that is not may be sending a
-// whole pipeline first, so it gets short refusals and can finish sending. When
-// even those pile up, they are only counted; see late.
-func (c *conn) clogged() bool {
-	for c.choked = false; !c.choked && c.unread() > smallShareBytes; {
-		c.sock.leave()
-		if c.flush(); c.unread() <= c.share(maxUnreadBytes) {
-			break
-		}
-		c.choked = !c.sock.awaitProgress(clogWait)
-		c.now = c.server.backend.Now()
-	}
-	return c.choked
-}
-
-// swamped reports that there is no room even for refusals, until a send ends and wakes the connection.
-func (c *conn) swamped() bool { return c.choked && c.unread() > c.share(maxUnreadBytes)*3/2 }

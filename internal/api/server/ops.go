@@ -129,5 +129,8 @@ func checkKeys(ops []record.Op) (refusal string) {
 			return errReservedKey
 		}
 	}
+	if err := record.CheckRequest(ops); err != nil {
+		return "ERR command too large: " + err.Error()
+	}
 	return ""
 }

@@ -14,12 +14,13 @@ const gateWidth = 2
 
 var errBusy = errors.New(cache.Busy)
 
-// gates bound the scans and reads of history that connections do on the node's own copy. A read of
+// gates bound the scans, large reads of members and reads of history that connections do on the node's own copy. A read of
 // history has its first turn at one gate and the rest at another, so a short one never waits for a long one.
-type gates struct{ scans, fresh, long chan struct{} }
+type gates struct{ scans, fresh, long, members chan struct{} }
 
 func newGates() gates {
-	return gates{make(chan struct{}, gateWidth), make(chan struct{}, gateWidth), make(chan struct{}, gateWidth)}
+	gate := func() chan struct{} { return make(chan struct{}, gateWidth) }
+	return gates{gate(), gate(), gate(), gate()}
 }
 
 // A paced store is the source of one such command. It gives up at the command's deadline.

@@ -268,6 +268,18 @@ func (c *conn) reply(k *call) bool {
 		return !c.unstarted && c.refuseOrHold(k, "TRYAGAIN ")
 	case clogged && k.cmd.kind != barrier && k.cmd.kind != resume && !k.cmd.frames && k.cmd != queuedReply:
 		c.out.Error("ERR too many unread replies")
+	default:
+		start := len(c.out.Buf)
+		done := c.run(k)
+		c.keepIfRoom(k.cmd, start)
+		return done
+	}
+	return true
+}
+
+// run is reply for a call that may run, and is no write.
+func (c *conn) run(k *call) bool {
+	switch {
 	case k.fetch != nil:
 		return c.answerFetched(k)
 	case k.cmd.query != nil && !c.readQuery(k):

@@ -12,10 +12,7 @@ import (
 	"atoll/internal/storage/store"
 )
 
-const (
-	errNoHistory      = "STALE this node cannot read the key's history from its disk"
-	errNoRoomForReply = "STALE this node has too many unread replies for one so large"
-)
+const errNoHistory = "STALE this node cannot read the key's history from its disk"
 
 // A source has the keys of a read: the node's store, or what was fetched.
 type source interface {
@@ -197,7 +194,7 @@ func (c *conn) valueFields(info *store.Info, others int) {
 // mget builds a large reply only once it has room for it, so that the store is not locked while memory is found.
 func (c *conn) mget(args [][]byte) {
 	start := len(c.out.Buf)
-	for room := smallShareBytes + record.MaxValueBytes; ; {
+	for room := smallReplyBytes; ; {
 		size := valueOverhead
 		c.out.Array(len(args) - 1)
 		c.source.GetMany(args[1:], func(value []byte, ok bool) {

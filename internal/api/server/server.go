@@ -85,6 +85,7 @@ type Config struct {
 	Password       string        // empty for none
 	Timeout        time.Duration // every command is answered this soon after it arrives
 	MaxConnections int
+	Memory         int64         // that the process may use; 0 if it is not known
 	AuthWait       time.Duration // for a new connection to authenticate
 	DeadWait       time.Duration // for a client with any unread replies to take some
 	Folder         disk.FS       // for knowing resends after a kill; nil for none

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -203,6 +204,9 @@ func (s *socket) send(b []byte) []byte {
 	if rest := s.push(b); s.errno == syscall.EPIPE || s.errno == syscall.ECONNRESET {
 		s.deaf.Store(true)
 	} else if len(rest) > 0 {
+		if len(rest) < cap(b)/2 { // only the rest counts, so it must not keep much more alive
+			rest = bytes.Clone(rest)
+		}
 		s.pending.Store(int64(len(rest)))
 		s.progress.Store(int64(time.Since(s.born)))
 		go s.sendSlowly(rest)

@@ -9,6 +9,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
+	"atoll/internal/island/order"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
@@ -139,11 +140,31 @@ func (tx *transaction) answerSaved(c *conn, results []record.Result) {
 		return
 	}
 	results = results[watched:]
+	tx.answerEach(c, func(q *queued) { q.answerSaved(c, tx.ops[q.first:q.end], results[q.first:q.end]) })
+}
+
+// answerEach words the whole reply. What the keys give is bounded before that, and the other commands share a bound here.
+func (tx *transaction) answerEach(c *conn, answer func(*queued)) {
 	c.askAndWait(tx)
 	c.out.Array(len(tx.commands))
-	for _, q := range tx.commands {
-		q.answerSaved(c, tx.ops[q.first:q.end], results[q.first:q.end])
+	room := order.MaxToldBytes
+	for i := range tx.commands {
+		q, start := &tx.commands[i], len(c.out.Buf)
+		switch {
+		case q.first < q.end || q.question != nil:
+			answer(q)
+		case room < 0:
+			c.out.Error(transactionReplyTooLarge(order.MaxToldBytes))
+		default:
+			answer(q)
+			room -= len(c.out.Buf) - start
+			c.keepIfRoom(q.cmd, start)
+		}
 	}
+}
+
+func transactionReplyTooLarge(limit int) string {
+	return fmt.Sprintf("ERR %s: the limit for a transaction is %d bytes", phrase.ReplyTooLarge, limit)
 }
 
 // answerSaved words the results of a command's own ops.
@@ -178,14 +199,10 @@ func (tx *transaction) read(c *conn, args [][]byte) {
 		})
 	}
 	if size > cache.MaxAnswerBytes {
-		c.out.Error(fmt.Sprintf("ERR %s: the limit for a transaction is %d bytes", phrase.ReplyTooLarge, cache.MaxAnswerBytes))
+		c.out.Error(transactionReplyTooLarge(cache.MaxAnswerBytes))
 		return
 	}
-	c.askAndWait(tx)
-	c.out.Array(len(tx.commands))
-	for _, q := range tx.commands {
-		q.answer(c, infos[q.first:q.end])
-	}
+	tx.answerEach(c, func(q *queued) { q.answer(c, infos[q.first:q.end]) })
 }
 
 // answer runs a command that writes nothing, on what was read of its keys.

@@ -18,6 +18,7 @@ const MaxWork = 100_000
 // A Budget is what some queries may yet take between them.
 type Budget struct {
 	Work, Bytes int
+	Cramped     bool   // a query has stopped short for want of Bytes
 	Seed        uint64 // for Random
 	// Parted may be nil. It reports whether a keeper's copy may lack one of the ties of a key's state.
 	Parted func(key []byte, state record.State) bool

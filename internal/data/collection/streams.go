@@ -38,6 +38,6 @@ func (r *run) runOnStream(i int) {
 	rows := r.view.Stream(r.Keys[i], r.Budget, r.Start)
 	rows.Others = len(r.Keys) - 1 - i
 	outcome := stream.Run(r.Names[i], rows)
-	r.Work = rows.Work
+	r.Work, r.Cramped = rows.Work, r.Cramped || rows.Cramped
 	r.add(Member{Value: outcome.Encode()})
 }

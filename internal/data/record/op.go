@@ -16,9 +16,10 @@ const (
 	MaxRequestBytes = 256 << 10 // the sum of Op.Size over one request
 )
 
-// Errors from Op.Check.
+// Errors from CheckRequest.
 var (
 	ErrKeyTooLong   = fmt.Errorf("key is longer than %d bytes", MaxKeyBytes)
+	ErrTooManyOps   = fmt.Errorf("it names over %d keys and members, and an ID counts as one", MaxOps)
 	ErrValueTooLong = fmt.Errorf("value is longer than %d bytes", MaxValueBytes)
 )
 
@@ -143,6 +144,19 @@ func (op *Op) Check() error {
 		return ErrKeyTooLong
 	case (len(op.Value) > MaxValueBytes || len(op.Match) > MaxValueBytes && op.Kind != Guard) && op.Kind != Script:
 		return ErrValueTooLong
+	}
+	return nil
+}
+
+// CheckRequest says why no node could decode a request with these ops, or gives nil.
+func CheckRequest(ops []Op) error {
+	if len(ops) > MaxOps {
+		return ErrTooManyOps
+	}
+	for i := range ops {
+		if err := ops[i].Check(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

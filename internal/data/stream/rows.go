@@ -71,6 +71,7 @@ type Rows struct {
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
 	Work, Bytes, Others int
+	Cramped             bool // with more Bytes, it would have given more
 
 	// The rest is for a write.
 	Put        func(name string, value []byte) // with nil, it deletes. The Index and Value then show that
@@ -108,7 +109,9 @@ func (s *stream) overspent() bool { return s.Work < 0 || len(s.body) > s.Bytes }
 
 // hasRoom reports whether a reply that may stop short can take another entry.
 func (s *stream) hasRoom(entries int, value []byte) bool {
-	return entries == 0 || s.Work >= 0 && entries < min(maxMoved, 4*maxMoved/(1+s.Others)) && len(s.body)+s.charged+len(value) < s.Bytes*3/4/(1+s.Others)
+	fits := len(s.body)+s.charged+len(value) < s.Bytes*3/4/(1+s.Others)
+	s.Cramped = s.Cramped || entries > 0 && !fits
+	return entries == 0 || s.Work >= 0 && entries < min(maxMoved, 4*maxMoved/(1+s.Others)) && fits
 }
 
 func (s *stream) now() uint64 { return uint64(min(max(s.Now, 1), maxTime)) }

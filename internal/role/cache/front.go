@@ -216,8 +216,12 @@ func (f *Front) peek(now time.Duration, r *Read) bool {
 	return true
 }
 
-// Write takes an app's write.
+// Write takes an app's write, or one of the node's own. One that its receiver could not decode would close every link that it tried.
 func (f *Front) Write(now time.Duration, r *order.Request) {
+	if record.CheckRequest(r.Ops) != nil {
+		r.Done(order.Outcome{Fate: order.Refused, Reason: order.Oversized})
+		return
+	}
 	if held := f.Replica.Held(); f.Direct() && len(f.waiting) == 0 && !f.holdWrites && held.Covers(r.Need) {
 		f.Requester.Submit(now, r)
 		return

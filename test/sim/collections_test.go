@@ -211,6 +211,7 @@ func TestPositionsAreReadAndWrittenWhileAMergeRuns(t *testing.T) {
 		b.Run(5 * time.Second)
 		b.noteBulk()
 		b.command("a-2", "crews", "ZADD 1 ana; ZADD 1 bo; ZADD 1 cy")
+		b.makeLarge("a-2", record.TypeSortedSet, "all crews")
 		b.Run(time.Second)
 		b.Do("{do: split, sides: [[a], [rest]]}")
 		b.Run(6 * time.Second)
@@ -218,6 +219,7 @@ func TestPositionsAreReadAndWrittenWhileAMergeRuns(t *testing.T) {
 			b.save("b-0", op)
 		}
 		b.command("b-2", "crews", "ZINCRBY 100 bo; ZADD 500 cy")
+		b.command("b-2", "all crews", "ZADD 500 cy")
 		b.Do("{do: heal}")
 		b.awaitHost(5*time.Second, "a-0")
 		b.Run(time.Second)
@@ -227,9 +229,10 @@ func TestPositionsAreReadAndWrittenWhileAMergeRuns(t *testing.T) {
 				b.t.Fatalf("in the merge a cache has %q, want %q", got, want)
 			}
 		}
-		// The host has heard of cy's move, and has yet to get it. That still holds once a split has cut the merge short.
+		b.command("a-2", "all crews", "ZINCRBY 1 bo")
+		// The host has heard of cy's move, and cannot fetch so large a set ahead of the merge. That still holds once a split has cut the merge short.
 		for _, next := range []string{"{do: split, sides: [[a], [rest]]}", "{do: heal}"} {
-			b.Machine("a-2").Write(&order.Request{Ops: renameOps("crews", "old"), Done: func(o order.Outcome) {
+			b.Machine("a-2").Write(&order.Request{Ops: renameOps("all crews", "old"), Done: func(o order.Outcome) {
 				if o.Fate != order.Refused {
 					b.t.Errorf("a rename before %s ended as %+v", next, o)
 				}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -168,7 +169,9 @@ func (m *Machine) Running() bool { return m.Node != nil && !m.paused }
 
 func (m *Machine) wall() time.Time { return wallAtZero.Add(m.w.now + m.wallOffset) }
 
-func (m *Machine) found() error { return member.Found(m.Disk, m.ID, secret) }
+func (m *Machine) found() error {
+	return member.FoundAs(cmp.Or(m.w.Release, level.This), m.Disk, m.ID, secret)
+}
 
 func (m *Machine) boot() {
 	var seed [32]byte
@@ -180,7 +183,7 @@ func (m *Machine) boot() {
 	m.process = p
 	node, err := member.New(member.Config{
 		ID: m.ID, CopyOf: m.copyOf, Site: m.w.scenario.Sites[m.spec.Site].Name, RAM: uint64(m.spec.RAMGiB) << 30, Secret: secret, Role: m.role(), CacheBytes: m.w.CacheBytes,
-		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: m.release, FreesEagerly: m.w.FreesEagerly,
+		Addresses: m.w.network.addresses(m), Seeds: m.w.network.seeds(m), CheckpointBytes: m.w.CheckpointBytes, HistoryAge: m.w.HistoryAge, Release: cmp.Or(m.release, m.w.Release), FreesEagerly: m.w.FreesEagerly,
 	}, member.Env{
 		FS: m.Disk, Runner: runner{m, p}, Pacer: jobPacer{p}, Rand: rand.NewChaCha8(seed), Wall: m.wall, Boot: m.bootID, Scripts: server.NewScripts(), Log: slog.New(logHandler{m}),
 		Send: func(to netip.AddrPort, packet []byte) {

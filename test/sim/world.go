@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/role/cache"
 	"atoll/test/drill/check"
 	"atoll/test/drill/scenario"
@@ -51,6 +52,8 @@ type Options struct {
 	HistoryAge time.Duration
 	// FreesEagerly has hosts free a single deleted key, where they would wait for more than a run has.
 	FreesEagerly bool
+	// Release is what machines run until they are given another. The zero one is this.
+	Release level.Release
 	// Shift, unless it is 0, is how long one group of keys is written before the next. Most writes are then deletes, which rest and are freed.
 	Shift time.Duration
 	// Unjudged leaves out the record of every write and the checks after every step, which take most of the time at a scenario's

@@ -153,6 +153,7 @@ func (c *conn) gather(k *call) bool {
 		f.read.Queries = append(append(f.read.Queries, make([]*collection.Query, k.first-len(f.read.Queries))...), k.picks.own()...)
 	}
 	f.read.Presence, f.read.Part.Count = f.read.Presence && k.cmd.counts, f.read.Part.Count && k.part().Count
+	f.read.Part.Guards = f.read.Part.Guards || k.part().Guards
 	f.keyBytes += k.weight
 	f.calls++
 	return true
@@ -161,7 +162,7 @@ func (c *conn) gather(k *call) bool {
 // sameButForCount reports whether one fetch can bring two parts of a history. A list gives its own count,
 // and a key's ATOLL.GET and ATOLL.CONFLICTS would otherwise take a round trip each.
 func sameButForCount(a, b store.Part) bool {
-	a.Count, b.Count = false, false
+	a.Count, a.Guards = b.Count, b.Guards
 	return a == b
 }
 

@@ -126,7 +126,12 @@ func (tx *transaction) watch(k *call) {
 	}
 	k.cmd = new(*watchCommand)
 	k.cmd.run = func(c *conn, args [][]byte) {
-		for i, version := range c.source.Versions(args[1:]) {
+		versions := c.source.Versions(args[1:])
+		if versions == nil {
+			c.refuseRead(errOnItsWay)
+			return
+		}
+		for i, version := range versions {
 			if key := string(args[1+i]); tx.watched[key] == neverRead {
 				tx.watched[key] = version
 			}

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -37,4 +39,28 @@ func OpsOf(args ...[]byte) (ops []record.Op, refusal string) {
 func EvalOps(source string, keys int, args ...[]byte) []record.Op {
 	ops, _ := OpsOf(append([][]byte{[]byte("eval"), []byte(source), fmt.Append(nil, keys)}, args...)...)
 	return ops
+}
+
+// QueuedOps gives the ops that a command has in a transaction.
+func QueuedOps(command string) (_ []record.Op, refusal string) {
+	var tx transaction
+	args := bytes.Fields([]byte(command))
+	cmd, refusal := lookup(args)
+	if refusal == "" {
+		refusal = tx.add(nil, cmd, args, maxTransactionBytes)
+	}
+	for _, q := range tx.commands {
+		refusal = cmp.Or(refusal, q.refusal)
+	}
+	return tx.ops, refusal
+}
+
+// HostCommands names those that a host may have to run on a key.
+func HostCommands() (names []string) {
+	for _, cmd := range commands {
+		if cmd.kind == write || cmd.variant != nil || cmd.kind == read && cmd.query == nil && cmd.history == nil {
+			names = append(names, cmd.name)
+		}
+	}
+	return names
 }

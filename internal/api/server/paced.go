@@ -12,7 +12,7 @@ import (
 // gateWidth is how many connections may be through one gate. Thousands at once would leave the node's loop no processor.
 const gateWidth = 2
 
-var errBusy = errors.New(cache.Busy)
+var errBusy, errOnItsWay = errors.New(cache.Busy), errors.New(cache.OnItsWay)
 
 // gates bound the scans, large reads of members and reads of history that connections do on the node's own copy. A read of
 // history has its first turn at one gate and the rest at another, so a short one never waits for a long one.
@@ -78,7 +78,23 @@ func (p paced) Inspect(key []byte) store.Info {
 	} else if !p.readHistory(i.Turn) {
 		return store.Info{Err: errBusy}
 	}
+	if part.Guards && p.lacksRows([][]byte{key}) {
+		return store.Info{Err: errOnItsWay}
+	}
 	return i.Info
+}
+
+func (p paced) Versions(keys [][]byte) []string {
+	if versions := p.Store.Versions(keys); !p.lacksRows(keys) {
+		return versions
+	}
+	return nil
+}
+
+// lacksRows reports whether the versions that have just been read may not be given; see fresh.Gate.LacksRows.
+func (p paced) lacksRows(keys [][]byte) bool {
+	b := p.c.server.backend
+	return b.Gate().LacksRows(p.Store, keys, b.Seen())
 }
 
 func (p paced) Query(q store.Query) (store.Page, error) {

@@ -20,7 +20,7 @@ type source interface {
 	GetMany(keys [][]byte, each func(value []byte, ok bool))
 	GetInfos(keys [][]byte, each func(store.Info))
 	Deadline(key []byte) (deadline int64, exists bool)
-	Versions(keys [][]byte) []string
+	Versions(keys [][]byte) []string // nil if a merge has yet to bring part of one of the keys
 	Inspect(key []byte) store.Info
 	Query(store.Query) (store.Page, error)
 }
@@ -77,7 +77,7 @@ func (k *call) part() store.Part {
 	return k.cmd.history(k.args)
 }
 
-func countOnly([][]byte) store.Part { return store.Part{Count: true} }
+func countOnly([][]byte) store.Part { return store.Part{Count: true, Guards: true} }
 func wholeList([][]byte) store.Part { return store.Part{} }
 
 // onePage reads: key [after].

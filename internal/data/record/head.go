@@ -14,12 +14,13 @@ import (
 
 // An extent is the value of a head's base. Those of two heads join.
 //
-//	extent = headMark, event, live, deleted, expired, endedAt, deletedAt
+//	extent = headMark, event, live, deleted, expired, endedAt, deletedAt, and after a chore: tends
 type extent struct {
 	event                  Event
 	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
 	endedAt                int64             // the last deadline at which the key has ended
 	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
+	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
 }
 
 // headMark makes a text of an extent, so that no increment counts on one.
@@ -35,7 +36,10 @@ func MayBeHead(value []byte) bool {
 
 func (e *extent) encode() []byte {
 	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
-	return wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt)
+	if b = wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt); len(e.tends) > 0 {
+		b = e.tends.Append(b)
+	}
+	return b
 }
 
 // extent is empty for a string.
@@ -45,7 +49,11 @@ func (a *base) extent() extent {
 	}
 	r := wire.NewReader(a.value)
 	r.Take(len(headMark))
-	return extent{Event(r.Byte()) % Events, frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Int(), r.Int()}
+	e := extent{Event(r.Byte()) % Events, frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Int(), r.Int(), nil}
+	if r.Len() > 0 {
+		e.tends = frontier.Read(r)
+	}
+	return e
 }
 
 // extent is that of the base, with no live record if s has ended. The base keeps them, since another island may have renewed it.
@@ -74,6 +82,7 @@ func (e *extent) expire(at int64) {
 }
 
 func (e *extent) join(other extent) {
+	e.joinChores(other)
 	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
 	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
 }
@@ -107,9 +116,14 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 	first := &groups[0]
 	e, clashed := first.extent(), false // what has lost to another type stays lost
 	e.join(extent{deleted: deletedRows(s.siblings)})
+	var ofChores frontier.Frontier
 	for i := 1; i < len(groups); i++ {
 		other := &groups[i]
 		own, deadline := other.extent(), other.deadline()
+		if own.outlives(e.deleted) {
+			ofChores = ofChores.Union(own.live)
+			continue
+		}
 		clashed = clashed || other.base.kind != first.base.kind
 		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.stamp < e.deletedAt) || Due(deadline, e.endedAt) {
 			beaten = append(beaten, other.base.id())
@@ -120,6 +134,11 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		}
 		e.join(own)
 		first.restOn(other)
+	}
+	if first.exists() {
+		e.join(extent{live: ofChores})
+	} else {
+		e.join(extent{deleted: ofChores})
 	}
 	first.base.value = e.encode()
 	return beaten
@@ -213,7 +232,7 @@ func (s State) extended(e extent, dot frontier.Dot) extent {
 			since.First = d.Seq + 1
 		}
 	}
-	e.live = e.live.Add(since)
+	e.live, e.tends = e.live.Add(since), nil
 	return e
 }
 

@@ -46,7 +46,7 @@ func Parse(args [][]byte) (_ Command, refusal string) {
 		return a.done(parseRead(a))
 	case checkCommand:
 		group := a.label()
-		return a.done(func(s *stream) { s.neededGroup(group, inReading) })
+		return a.done(func(s *stream) { s.lacks(NoRows); s.neededGroup(group, inReading) })
 	case "xgroup":
 		return a.done(parseGroup(a))
 	case "xinfo":
@@ -70,6 +70,7 @@ func Run(packed []byte, rows *Rows) *Outcome {
 func (c Command) on(rows *Rows) *Outcome {
 	s := &stream{Rows: rows, Outcome: Outcome{Event: record.StreamTended}}
 	work := rows.Work
+	s.lacks(NeededRows)
 	c(s)
 	s.Looked = work - rows.Work
 	s.TooLarge = s.TooLarge || s.overspent()

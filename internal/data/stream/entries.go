@@ -147,7 +147,6 @@ func (s *stream) remove(id ID) {
 func parseTrim(a *arguments) Command {
 	t := readTrim(a, func() bool { a.require(len(a.rest) == 0, errSyntax); return false })
 	return func(s *stream) {
-		s.relyOnAbsence()
 		s.Event = record.StreamTrimmed
 		s.int(t.run(s))
 	}
@@ -161,8 +160,6 @@ func parseDelete(a *arguments) Command {
 			if id = s.own(id); s.has(id.name()) {
 				s.remove(id)
 				removed, greatest = removed+1, later(greatest, id)
-			} else {
-				s.relyOnAbsence()
 			}
 		}
 		s.raise(deletedRow, greatest)
@@ -212,8 +209,13 @@ func (add *addition) run(s *stream) {
 		s.item(nullItem)
 		return
 	}
+	if !add.timed && !add.asked {
+		s.lacks(NoRows)
+	} else if !add.timed && add.rough { // which can be left to a later one
+		s.lacks(UsefulRows)
+	}
 	newest, _ := s.newest()
-	if add.as(s, s.ownEnd().next().above(newest)); s.Refusal == "" && add.asked && add.trim.run(s) > 0 {
+	if add.as(s, s.ownEnd().next().above(newest)); s.Refusal == "" && add.asked && !s.Behind && add.trim.run(s) > 0 {
 		s.Grows = false
 	}
 }

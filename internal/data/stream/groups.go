@@ -25,7 +25,6 @@ func rowsOf(group string) string { return ofGroup + string(Pack(group)) }
 func (s *stream) group(name string) *group {
 	fields, ok := s.fields(groupRow+name, 3)
 	if !ok {
-		s.relyOnAbsence()
 		return nil
 	}
 	id := func(i int) ID { return ID{number(fields[i][:len(fields[i])/2]), number(fields[i][len(fields[i])/2:])} }
@@ -113,6 +112,7 @@ func (s *stream) undelivered(g *group) iter.Seq2[ID, ID] {
 const inReading = " in XREADGROUP with GROUP option"
 
 func (r *Reading) deliverNew(s *stream) {
+	s.lacks(UsefulRows)
 	g := s.neededGroup(r.group, inReading)
 	if g == nil {
 		return
@@ -214,6 +214,7 @@ func parseGroup(a *arguments) Command {
 			if g := s.namedGroup(name); g != nil && sub == "delconsumer" {
 				s.dismiss(g, consumer)
 			} else if g != nil {
+				s.lacks(NoRows)
 				s.bool(!s.has(g.rows+consumerRow+consumer) && s.see(g, consumer, false))
 			}
 		}
@@ -249,7 +250,7 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		if s.Refusal != "" {
 			return
 		}
-		if s.relyOnAbsence(); !s.Exists {
+		if !s.Exists {
 			s.put(tailRow)
 		}
 		if atEnd {
@@ -262,7 +263,6 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 
 // dismiss removes a consumer, and counts the deliveries that go with it.
 func (s *stream) dismiss(g *group, name string) {
-	s.relyOnAbsence()
 	own := slices.Collect(ownedBy(name, s.deliveries(g, ID{}, lastID)))
 	if s.TooLarge = len(own) > maxMoved; s.TooLarge {
 		return

@@ -59,7 +59,7 @@ func (s *stream) countByConsumer(g *group) (counts map[string]int, least, greate
 // deliverAgain gives a consumer its own pending entries after an ID.
 func (r *Reading) deliverAgain(s *stream, cursor ID) {
 	g := s.neededGroup(r.group, inReading)
-	if s.relyOnAbsence(); g == nil {
+	if g == nil {
 		return
 	}
 	var again []delivery
@@ -71,6 +71,8 @@ func (r *Reading) deliverAgain(s *stream, cursor ID) {
 			} else if exists {
 				s.entry(d.id, fields)
 				again, s.charged = append(again, delivery{d.id, s.now(), d.count + 1, d.consumer}), s.charged+r.costOfEach(s)
+			} else if !s.isGone(d.id) { // a split has come between it and its delivery
+				continue
 			} else {
 				s.list(2)
 				s.id(d.id)
@@ -91,13 +93,12 @@ func (r *Reading) deliverAgain(s *stream, cursor ID) {
 func parseAck(a *arguments) Command {
 	name, ids := a.label(), a.ids()
 	return func(s *stream) {
+		s.lacks(NoRows)
 		g, acked := s.group(name), 0
 		for _, id := range ids {
 			if g != nil && s.has(g.pendingRow(id)) {
 				s.Put(g.pendingRow(id), nil)
 				acked++
-			} else {
-				s.relyOnAbsence()
 			}
 		}
 		s.Event = record.GroupUsed
@@ -232,7 +233,6 @@ func parseClaim(a *arguments) Command {
 			for _, id := range ids {
 				d, pending := s.delivery(g, id)
 				if !pending {
-					s.relyOnAbsence()
 					d.count = 1
 				}
 				if pending && s.isGone(id) {

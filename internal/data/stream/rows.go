@@ -78,7 +78,7 @@ type Rows struct {
 	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
-	Behind     bool                            // the app may have seen rows that a merge has yet to bring here
+	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
 }
 
 // A stream is some Rows during one command.
@@ -92,18 +92,37 @@ type stream struct {
 // An Outcome is what a command has done.
 type Outcome struct {
 	Reply
-	Event     record.Event // if it has written anything
-	Added     ID           // by an XADD
-	Looked    int          // at so many rows
-	Grows     bool         // a full store must refuse it
-	TooLarge  bool         // it must be taken back
-	Unsettled bool         // likewise, until a merge has ended
+	Event    record.Event // if it has written anything
+	Added    ID           // by an XADD
+	Looked   int          // at so many rows
+	Grows    bool         // a full store must refuse it
+	TooLarge bool         // it must be taken back
+	Lacks    Lack
+}
+
+// A Lack is what a command has missed by running while its stream is Behind.
+type Lack uint8
+
+// The lacks.
+const (
+	NoRows     Lack = iota
+	UsefulRows      // its outcome is allowed, but would be better with them
+	NeededRows      // it must be taken back. So must any command that does not say otherwise
+)
+
+// IsGroups reports whether a row belongs to a consumer group.
+func IsGroups(name string) bool {
+	return strings.HasPrefix(name, groupRow) || strings.HasPrefix(name, ofGroup)
 }
 
 func (s *stream) whole() bool { return s.Holds == nil }
 
-// relyOnAbsence is for an answer that a row which is on its way could change.
-func (s *stream) relyOnAbsence() { s.Unsettled = s.Unsettled || s.Behind }
+// lacks says what the command is without, if some rows are on their way.
+func (s *stream) lacks(l Lack) {
+	if s.Behind {
+		s.Lacks = l
+	}
+}
 
 func (s *stream) overspent() bool { return s.Work < 0 || len(s.body) > s.Bytes }
 

@@ -346,6 +346,7 @@ func (s *stream) forget(tip ID) {
 // It gives the tag of the run at the end, for Loosens.
 func Tend(rows *Rows) (_ *Outcome, tip uint64) {
 	outcome := Command(func(s *stream) {
+		s.lacks(NoRows)
 		for _, end := range s.unite() {
 			if tip = end.tag(); s.whole() {
 				s.forget(end)

@@ -69,7 +69,7 @@ func (t *Tear) Witness() store.Witness {
 func (t *Tear) Torn(seen frontier.Frontier) bool {
 	ahead, from := t.ahead, 0
 	for _, k := range t.keys {
-		ahead, from = ahead.Union(t.gate.lacked(k.key, t.ties[from:k.tiesEnd], seen)), k.tiesEnd
+		ahead, from = ahead.Union(t.gate.Lacked(k.key, t.ties[from:k.tiesEnd], seen)), k.tiesEnd
 	}
 	ahead, from = ahead.Minus(t.Carried), 0
 	return len(ahead) > 0 && slices.ContainsFunc(t.keys, func(k tornKey) bool {
@@ -79,8 +79,11 @@ func (t *Tear) Torn(seen frontier.Frontier) bool {
 	})
 }
 
-// lacked is the part of a key's ties that a copy is without, and may yet get. A list of keys can only make it smaller.
-func (g *Gate) lacked(key []byte, ties, seen frontier.Frontier) frontier.Frontier {
+// Lacked is the part of a key's ties that a copy is without, and may yet get. A list of keys can only make it smaller.
+func (g *Gate) Lacked(key []byte, ties, seen frontier.Frontier) frontier.Frontier {
+	if g == nil {
+		return nil
+	}
 	var lacked frontier.Frontier
 	if len(g.coming) > 0 {
 		lacked = ties.Intersect(g.coming)
@@ -100,7 +103,18 @@ func (g *Gate) Parts(seen frontier.Frontier) func(key []byte, s record.State) bo
 	if g == nil {
 		return nil
 	}
-	return func(key []byte, s record.State) bool { return len(g.lacked(key, s.Ties(), seen)) > 0 }
+	return func(key []byte, s record.State) bool { return len(g.Lacked(key, s.Ties(), seen)) > 0 }
+}
+
+// LacksRows reports whether a copy has the head of one of some keys without all the rows that it names. The key's version
+// would then stand for members that no read here shows, and would not move as they come. seen covers the copy.
+func (g *Gate) LacksRows(s *store.Store, keys [][]byte, seen frontier.Frontier) (lacks bool) {
+	if g != nil {
+		s.GetStates(keys, func(key []byte, state record.State) {
+			lacks = lacks || state.Type() != record.TypeString && len(g.Lacked(key, state.Head().Live, seen)) > 0
+		})
+	}
+	return lacks
 }
 
 // Mending reports whether a torn read has anything to wait for.

@@ -87,7 +87,7 @@ func (s *Scout) Message(now time.Duration, peer string, kind byte, r *wire.Reade
 	case wire.KindWhatStates:
 		s.onWhatStates(now, peer, r)
 	case wire.KindStates:
-		s.onStates(r)
+		s.onStates(now, r)
 	}
 	return r.Done()
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,7 @@ type states struct {
 // A knownKey is a key's state with all that records have made of it.
 type knownKey struct {
 	state   record.State
+	roster  *roster // in the place of that
 	records frontier.Frontier
 
 	askedUntil time.Duration // or 0, once an answer has come
@@ -76,7 +78,8 @@ func (s *Scout) State(now time.Duration, key []byte, records frontier.Frontier) 
 	} else if g != nil && now < g.askedUntil && g.askedUntil > s.lostAt+askAgain {
 		return record.State{}, false
 	}
-	unknown := s.Lists().Touching(key, records.Minus(s.Replica.Held()))
+	subject, _ := subjectOf(key)
+	unknown := s.Lists().Touching(subject, records.Minus(s.Replica.Held()))
 	if len(unknown) == 0 {
 		return record.State{}, true
 	}
@@ -156,28 +159,46 @@ func (s *Scout) answer(now time.Duration, q *question) bool {
 	reply := &note{peer: q.peer, class: q.class, head: []byte{wire.KindStates}, records: q.records}
 	full := false
 	q.keys = slices.DeleteFunc(q.keys, func(key []byte) bool {
-		state, ok := s.State(now, key, q.records)
-		if !ok || full {
+		item, size, ok := s.answerFor(now, key, q.records, full)
+		if full = full || ok && size > smallBytes && s.Links.Queued(q.peer, q.class) >= noteBytes; !ok || full {
 			return false
 		}
-		if state = record.Join(state, s.Replica.Store().State(key)); len(state.Past().Intersect(q.records)) == 0 {
-			state = record.State{}
-		}
-		if full = state.Size() > smallBytes && s.Links.Queued(q.peer, q.class) >= noteBytes; full {
-			return false
-		}
-		s.add(reply, state.Append(wire.AppendBytes(nil, key)))
+		s.add(reply, item)
 		return true
 	})
 	s.send(reply)
 	return len(q.keys) == 0
 }
 
-func (s *Scout) onStates(r *wire.Reader) {
+// answerFor encodes what some records have made of a key, and tells its size. It reports false until that is known, or if it may only ask.
+func (s *Scout) answerFor(now time.Duration, key []byte, records frontier.Frontier, onlyAsk bool) (item []byte, size int, ok bool) {
+	state, ok := s.State(now, key, records)
+	if !ok || onlyAsk {
+		return nil, 0, false
+	}
+	if subject, isRoster := subjectOf(key); isRoster {
+		rows, all, ok := s.Rows(now, subject, records)
+		item = appendRoster(wire.AppendBytes(nil, key), rows, all)
+		return item, len(item), ok
+	}
+	if state = record.Join(state, s.Replica.Store().State(key)); len(state.Past().Intersect(records)) == 0 {
+		state = record.State{}
+	}
+	return state.Append(wire.AppendBytes(nil, key)), state.Size(), true
+}
+
+func (s *Scout) onStates(now time.Duration, r *wire.Reader) {
 	for records := frontier.Read(r); r.Len() > 0; {
 		before := r.Len()
-		if key, state := r.Bytes(), record.ReadState(r); r.Err() == nil {
-			g := s.knownOf(key)
+		key, state := r.Bytes(), record.State{}
+		g := s.knownOf(key)
+		if subject, isRoster := subjectOf(key); isRoster {
+			g.roster = cmp.Or(g.roster, new(roster))
+			g.roster.read(now, subject, r)
+		} else {
+			state = record.ReadState(r)
+		}
+		if r.Err() == nil {
 			g.state, g.records, g.askedUntil = record.Join(g.state, state.Clone()), records.Union(g.records), 0
 			s.knownBytes += before - r.Len()
 			s.Learned(key)

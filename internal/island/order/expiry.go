@@ -6,6 +6,9 @@ import "atoll/internal/data/record"
 func (s *sequencer) living(st *step) record.State {
 	state := s.state(st)
 	if !record.Due(state.Deadline(), s.clock.Now) {
+		if state.HasHead() {
+			return s.settled(st, state.Clone())
+		}
 		return state
 	}
 	s.turns.inherit(st.op.Key, state)

@@ -230,7 +230,10 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	}
 	h.now = now
 	h.stepWaiters()
-	if next = h.orderBatches(now); h.scripting.wakeAt() > now {
+	h.stepFetches()
+	if next = h.orderBatches(now); h.fetches.woken {
+		return now
+	} else if h.scripting.wakeAt() > now {
 		next = min(next, h.scripting.wakeAt())
 	}
 	return next
@@ -245,7 +248,7 @@ func (h *Host) orderBatches(now time.Duration) (next time.Duration) {
 	} else if queued < batchBytes/2 {
 		most = min(max(2*h.burst, 1), maxBurst)
 	}
-	for made := 0; h.standbyKeepsUp(now) && (h.waiterIsNext() || h.nextBundle(now)); h.burst = made {
+	for made := 0; h.standbyKeepsUp(now) && (h.fetchIsNext() || h.waiterIsNext() || h.nextBundle(now)); h.burst = made {
 		at := h.proposedAt + min(max(time.Duration(h.syncTime)/2, leastBatchGap), mostBatchGap)
 		if len(h.unsynced) > 0 && h.inboxBytes+h.ahead.bytes+len(h.waiters.ready)*usualBytes < batchBytes && now < at {
 			return at
@@ -264,6 +267,8 @@ func (h *Host) standbyKeepsUp(now time.Duration) bool {
 	return len(h.unsynced) == 0 || h.unsyncedBytes < maxUnsyncedBytes && now-h.unsynced[0].at < h.syncTime.overdue()
 }
 
+func (h *Host) fetchIsNext() bool { return len(h.fetches.ready) > 0 && h.ahead.phase == notAhead }
+
 // waiterIsNext lets a request that has waited go ahead of the inbox, but not of one whose old data is being logged.
 func (h *Host) waiterIsNext() bool {
 	h.wakeScript()
@@ -274,6 +279,10 @@ func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
 	h.clock, h.scripting.inBatch = h.Clock(now), 0
 	for waiting := h.waiters.steps; h.builder.Size()+max(h.waiters.steps-waiting, 0)*usualBytes+h.scripting.inBatch/stepsPerByte < batchBytes; {
+		if h.fetchIsNext() {
+			h.logFetched()
+			continue
+		}
 		if h.waiterIsNext() {
 			h.orderReady()
 			continue

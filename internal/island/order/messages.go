@@ -29,6 +29,7 @@ type step struct {
 	recall    *recall     // if its key's history is needed
 	want      *stock.Want // of a take
 	completed *Coming     // set once it carries all that it needs of those
+	unnamed   bool        // it is on a row that its request has not named, and so has brought no state for
 }
 
 const (

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"hash/maphash"
+	"iter"
 	"runtime"
 
 	"atoll/internal/data/record"
@@ -25,20 +26,25 @@ type pending struct {
 	first, next uint64         // positions, from 1
 	lent        *record.Place  // for the next state
 	spare       []*record.Place
+
+	// The rows before rowsTo are also chained by their collections. That waits for the first query, so plain writes pay nothing.
+	rowsTo  uint64
+	lastRow map[string]uint64
 }
 
 type pendingState struct {
-	key      []byte
-	state    record.State
-	place    *record.Place // of state, or nil
-	seq      uint64
-	hash     uint64
-	previous uint64 // in its chain
-	oldHead  uint64 // of that
+	key       []byte
+	state     record.State
+	place     *record.Place // of state, or nil
+	seq       uint64
+	hash      uint64
+	previous  uint64 // in its chain
+	oldHead   uint64 // of that
+	rowBefore uint64 // of its collection
 }
 
 func newPending() *pending {
-	p := &pending{seed: maphash.MakeSeed(), first: 1, next: 1}
+	p := &pending{seed: maphash.MakeSeed(), first: 1, next: 1, lastRow: map[string]uint64{}}
 	p.rebuild(leastPending)
 	return p
 }
@@ -56,6 +62,34 @@ func (p *pending) get(key []byte) record.State {
 		position = e.previous
 	}
 	return record.State{}
+}
+
+// rowsOf yields the keys of the rows under a key, from the newest back to a position.
+func (p *pending) rowsOf(key []byte, from uint64) iter.Seq[[]byte] {
+	for p.rowsTo = max(p.rowsTo, p.first); p.rowsTo < p.next; p.rowsTo++ {
+		if e := p.at(p.rowsTo); record.IsRow(e.key) {
+			owner := string(record.Owner(e.key))
+			e.rowBefore, p.lastRow[owner] = p.lastRow[owner], p.rowsTo
+		}
+	}
+	return func(yield func([]byte) bool) {
+		for at := p.lastRow[string(key)]; at >= max(from, p.first) && yield(p.at(at).key); {
+			at = p.at(at).rowBefore
+		}
+	}
+}
+
+// unchain takes a state that is leaving out of its collection's chain, if it starts that.
+func (p *pending) unchain(position uint64) {
+	e := p.at(position)
+	if !record.IsRow(e.key) {
+		return
+	}
+	if owner := record.Owner(e.key); p.lastRow[string(owner)] == position && e.rowBefore < p.first {
+		delete(p.lastRow, string(owner))
+	} else if p.lastRow[string(owner)] == position {
+		p.lastRow[string(owner)] = e.rowBefore
+	}
 }
 
 // prefetch lets the waits for the chains of several keys overlap.
@@ -108,6 +142,9 @@ func (p *pending) rebuild(size int) {
 func (p *pending) dropThrough(seq uint64) {
 	for ; p.first < p.next && p.at(p.first).seq <= seq; p.first++ {
 		e := p.at(p.first)
+		if p.first < p.rowsTo {
+			p.unchain(p.first)
+		}
 		if e.place != nil && len(p.spare) < maxIdlePending {
 			*e.place, p.spare = record.Place{}, append(p.spare, e.place)
 		}
@@ -121,7 +158,10 @@ func (p *pending) dropThrough(seq uint64) {
 // takeBack undoes the adding of seq and of all later ones.
 func (p *pending) takeBack(seq uint64) {
 	for p.first < p.next && p.at(p.next-1).seq >= seq {
-		p.next--
+		if p.next--; p.next < p.rowsTo {
+			p.rowsTo = p.next
+			p.unchain(p.next)
+		}
 		e := p.at(p.next)
 		p.heads[e.hash&uint64(len(p.heads)-1)], *e = e.oldHead, pendingState{}
 	}

@@ -2,7 +2,6 @@ package order
 
 import (
 	"bytes"
-	"slices"
 
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
@@ -30,14 +29,7 @@ type draftIndex struct {
 	partial bool        // a merge has yet to bring some of the members, or to hide some
 }
 
-// indexOf gives the members of a collection after all that has been ordered, or nil if a merge has yet to bring some.
-func (s *sequencer) indexOf(key []byte, head *record.Head) *collection.Index {
-	if d := s.draftOf(key, head); !d.partial {
-		return d.Index
-	}
-	return nil
-}
-
+// draftOf gives the members that the host has of a collection, after all that has been ordered. See wholeness for whether that is all.
 func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d := s.indexes[string(key)]
 	if d == nil {
@@ -53,12 +45,13 @@ func (s *sequencer) draftOf(key []byte, head *record.Head) *draftIndex {
 	d.partial = d.partial || head.LeastStamp(head.Type) != d.stored.LeastStamp(head.Type) && len(head.Live.Intersect(d.stored.Live)) > 0
 	d.partial = d.partial || !head.Live.Covers(d.live) || !s.from(1).Covers(head.Live.Minus(d.live))
 	prefix := record.AppendRowKey(nil, head.Type, key, "")
-	for d.live = head.Live; d.next < s.pending.next; d.next++ {
-		if row := s.pending.at(d.next).key; bytes.HasPrefix(row, prefix) {
+	for row := range s.pending.rowsOf(key, d.next) {
+		if bytes.HasPrefix(row, prefix) {
 			value, exists := s.shownValue(head, row)
 			d.Follow(head.Type, row[len(prefix):], value, exists)
 		}
 	}
+	d.live, d.next = head.Live, s.pending.next
 	return d
 }
 
@@ -67,27 +60,8 @@ func (s *sequencer) shownValue(head *record.Head, row []byte) ([]byte, bool) {
 	return head.Shown(head.Type, s.state(&step{op: record.Op{Key: row}})).Value(nil)
 }
 
-// hasAllRows reports whether the host has every row of some keys that a request's app may have seen, and has them in step.
-// Unlike a key's state, the rows cannot be asked for ahead of a merge.
-func (s *sequencer) hasAllRows(st *step, keys [][]byte, heads ...record.Head) bool {
-	var spared frontier.Frontier
-	if st.completed != nil {
-		spared = st.completed.All
-	}
-	return !slices.ContainsFunc(keys, func(key []byte) bool { return len(spared) > 0 && s.Scout.MayChange(key, spared) }) &&
-		!s.Torn(spared, func(yield func([]byte, record.State) bool) {
-			for i, key := range keys {
-				if !yield(key, s.Latest(key)) || !yield(key, record.TiedTo(heads[i].Live)) {
-					return
-				}
-			}
-		})
-}
-
 // query answers q, or else has the request refused or put off, and gives nil. A large one takes its turn with the long scripts.
 func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.Found {
-	var heads []record.Head
-	whole := true
 	if q.By == collection.Stream {
 		q.Start = s.clock.Now
 	}
@@ -96,7 +70,6 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.Latest(key)
 		head := state.Head()
-		heads = append(heads, head)
 		value, exists := state.Value(nil)
 		if v.Exists = exists; !head.Exists {
 			v.ValueBytes = len(value)
@@ -104,8 +77,8 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 			v.Type, v.Head, v.Value = head.Type, &head, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
-			if v.Index = s.indexOf(key, &head); v.Index == nil {
-				v.Status, whole = collection.Unsettled, false
+			if v.Index = s.draftOf(key, &head).Index; !s.needWhole(key, state) {
+				v.Status = collection.Unsettled
 			}
 		}
 		return v
@@ -114,12 +87,10 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 	if st.op.Kind != record.Select && len(found.Members) <= MaxMovedMembers {
 		moved = len(found.Members)
 	}
-	if !s.payFor(work, moved) {
+	if s.veto != record.Applied || !s.payFor(work, moved) {
 		return nil
 	}
 	switch s.told += work * toldPerWork; {
-	case !whole || !s.hasAllRows(st, q.Keys[:len(heads)], heads...):
-		s.veto = record.Unmerged
 	case found.Status == collection.TooLarge, st.op.Kind != record.Select && len(found.Members) > MaxMovedMembers:
 		s.tooLarge()
 	default:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -48,8 +49,8 @@ func (s *sequencer) openRows(st *step) record.Result {
 
 // archiveStrays keeps a new collection from starting with old members.
 func (s *sequencer) archiveStrays(st *step, o *opened) {
-	index := s.indexOf(st.op.Key, &o.head)
-	if index == nil || index.Len() == 0 || !s.hasAllRows(st, [][]byte{st.op.Key}, o.head) {
+	index := s.draftOf(st.op.Key, &o.head)
+	if index.Len() == 0 || s.wholeness(st.op.Key, &o.head) != whole {
 		return
 	}
 	none := o.head.WithoutStrays()
@@ -116,23 +117,23 @@ func (s *sequencer) closeRows() {
 	if o.head.Exists && o.state.Worn() {
 		s.tooLarge()
 	}
+	empty := !o.added && s.emptied(o)
+	if s.isChore() && !empty && !o.archived && s.Level >= level.Chores.Level {
+		if next, ok := o.state.Tended(s.builder.Next()); ok {
+			s.add(op.Key, next, nil)
+			return
+		}
+	}
 	op.Floor = s.turns.turn.Overwrites.Of(op.Key)
 	op.Absent = s.absent(op, o.state)
 	*op = op.Timed(s.clock)
-	next, hidden := o.state.WithRows(op, o.event.In(o.kind), !o.added && s.emptied(o), record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
+	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
 	s.add(op.Key, next, s.unaged(o.state, hidden))
 }
 
-// emptied reports whether the open collection is sure to have no member. If the host cannot tell yet, a Tidy finds out later.
+// emptied reports whether the open collection is sure to have no member. If a split keeps the host from telling, a Tidy finds out later.
 func (s *sequencer) emptied(o *opened) bool {
-	if !o.head.Exists {
-		return true
-	}
-	if s.store.MemberCount(o.step.op.Key, &o.head) > int(s.pending.next-s.pending.first) {
-		return false
-	}
-	index := s.indexOf(o.step.op.Key, &o.head)
-	return index != nil && index.Len() == 0 && s.hasAllRows(&o.step, [][]byte{o.step.op.Key}, o.head)
+	return !o.head.Exists || s.isVacant(o.step.op.Key, o.state, &o.head)
 }
 
 func (s *sequencer) runOnRow(st *step) record.Result {
@@ -153,6 +154,10 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 		return s.adopt(st)
 	case st.op.Kind == record.Restore && !o.fits():
 		return record.Result{Status: record.OtherType}
+	case s.isChore() && st.op.Kind == record.Tidy && !s.mayTidy(st, key, &o.head):
+		return record.Result{Status: record.Skipped}
+	case st.unnamed:
+		s.completeRow(st, &o.head)
 	}
 	if row := s.state(st).Without(s.store.Horizon()); o.head.Hides(o.kind, row) {
 		o.head.Contested = o.head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)

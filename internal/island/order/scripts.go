@@ -104,9 +104,9 @@ func (s *sequencer) runInScript(script *step, declared []step, ops []record.Op) 
 	for i, op := range ops {
 		op.Derive()
 		op.Several = op.Several || op.Kind.ChangesValue() && declared[0].op.Several
-		steps[i] = step{op: op, writer: script.writer, completed: script.completed}
+		steps[i] = step{op: op, writer: script.writer, completed: script.completed, unnamed: true}
 	}
-	if !s.knows(steps) || slices.ContainsFunc(steps, s.lacksRows) {
+	if !s.knows(steps) {
 		s.veto = record.Unmerged
 	} else if s.lacksRoom(steps) {
 		s.veto = record.NoRoom
@@ -120,11 +120,6 @@ func (s *sequencer) runInScript(script *step, declared []step, ops []record.Op) 
 		return nil
 	}
 	return results
-}
-
-// lacksRows is for an Open in a script, whose request could not name the rows, and so has not brought their states.
-func (s *sequencer) lacksRows(st step) bool {
-	return st.op.Kind == record.Open && !s.hasAllRows(&st, [][]byte{st.op.Key}, s.Latest(st.op.Key).Head())
 }
 
 // spare is how many more steps the request being run may take before it must wait its turn.

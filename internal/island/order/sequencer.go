@@ -35,6 +35,7 @@ type sequencer struct {
 	ahead   ahead
 	opened  opened
 	indexes map[string]*draftIndex
+	fetches fetches
 
 	streamEnds map[string]*streamEnd
 
@@ -48,6 +49,7 @@ type sequencer struct {
 	lastUntil   int              // its steps before this one are put before no other write; see require
 	told        int              // see MaxToldBytes
 	veto        record.Status    // Applied, unless one of its steps vetoes it
+	awaited     []byte           // see await
 	sizeBefore  int              // of the batch
 
 	// Level is the mesh's. It must be set before the first request, and whenever it rises.
@@ -56,6 +58,9 @@ type sequencer struct {
 	Roll Roll
 	// Scout must be set before a request that names Coming records.
 	Scout Scout
+	// Lacks gives those of some records that may have changed a key, and that the host is without: in the island, and out of it.
+	// It must be set if Scout is.
+	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
 	// Stocks must be set before a request for a stock.
@@ -118,19 +123,22 @@ func (s *sequencer) orderNext(u *bundle) {
 	steps, seq := u.steps[:u.requests[0]], u.first
 	if seq == max(s.taken[u.ticket]+1, u.floor) {
 		if !s.setAside(u, steps) && !s.answer(steps, u.ticket, seq) {
-			if s.veto != busy {
+			if !s.postponed() {
 				return
 			}
-			s.wait(u, steps, false)
+			s.wait(u, steps, s.veto == unfetched, s.awaited)
 		}
 		s.taken[u.ticket] = seq
 	}
 	u.steps, u.requests, u.first = u.steps[len(steps):], u.requests[1:], u.first+1
 }
 
-// answer runs or refuses a request, unless it is put off, or its veto is busy.
+// postponed reports whether the last request must wait among the waiters, and run again.
+func (s *sequencer) postponed() bool { return s.veto == busy || s.veto == unfetched }
+
+// answer runs or refuses a request, unless it is put off or postponed.
 func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
-	if s.veto = record.Applied; s.logAhead(ticket, seq) {
+	if s.veto, s.awaited = record.Applied, nil; s.logAhead(ticket, seq) {
 		return false
 	}
 	end := refused
@@ -146,7 +154,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 	switch {
 	case end == putOff:
 		return false
-	case s.veto == busy:
+	case s.postponed():
 		s.ahead = ahead{}
 		return false
 	case end == ran:
@@ -388,6 +396,7 @@ func (s *sequencer) Applied(b record.Batch) {
 		return
 	}
 	s.applied = max(s.applied, b.Range.Last)
+	s.endFetches()
 	for len(s.attempts) > 0 && s.attempts[0].record <= b.Range.Last {
 		s.attempts[0], s.attempts = attempt{}, s.attempts[1:]
 	}

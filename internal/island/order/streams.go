@@ -18,7 +18,7 @@ const maxStreamEnds = 1 << 12
 
 // runOnStream runs an AddEntry or an OnStream.
 func (s *sequencer) runOnStream(st *step) record.Result {
-	end, whole := s.streamEnds[string(st.op.Key)], true
+	end, isWhole := s.streamEnds[string(st.op.Key)], true
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
 		if st.op.Kind == record.AddEntry && end != nil && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
 			put := func(name string, value []byte) { s.putRow(st, name, value) }
@@ -27,10 +27,10 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 			}
 		}
 		_, rows := s.rowsOf(st, o.head)
-		whole = rows.Holds == nil
+		isWhole = rows.Holds == nil && !rows.Behind
 		return stream.Run(st.op.Value, rows)
 	})
-	if whole && outcome != nil && outcome.Added != (stream.ID{}) {
+	if isWhole && outcome != nil && outcome.Added != (stream.ID{}) {
 		if end == nil {
 			if end = new(streamEnd); s.streamEnds == nil || len(s.streamEnds) >= maxStreamEnds {
 				s.streamEnds = map[string]*streamEnd{}
@@ -58,7 +58,6 @@ func (s *sequencer) tendStream(st *step) record.Result {
 }
 
 // inStream lets a command read and write the rows of a step's key. The outcome is nil if that has another type.
-// Unlike a query, it runs while a merge has yet to bring some rows.
 func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (record.Result, *stream.Outcome) {
 	open := *st
 	open.op = record.OpenOp(record.TypeStream, st.op.Key, 0)
@@ -72,10 +71,13 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	outcome := command(o)
 	// An empty stream stays. And the head is tied only by other keys: a reader copes with any part of a stream.
 	o.added, o.event, o.step.op.Several = true, outcome.Event-record.EntryAdded, st.op.Several
+	if outcome.Lacks == stream.NeededRows {
+		s.needWhole(st.op.Key, o.state)
+	} else if outcome.Lacks == stream.UsefulRows {
+		s.preferWhole(st.op.Key, o.state)
+	}
 	switch s.told += outcome.Looked; {
-	case !s.payFor(outcome.Looked, int(s.builder.Next().Seq-first)):
-	case outcome.Unsettled:
-		s.veto = record.Unmerged
+	case s.veto != record.Applied, !s.payFor(outcome.Looked, int(s.builder.Next().Seq-first)):
 	case outcome.TooLarge:
 		s.tooLarge()
 	case outcome.Grows && s.NoRoom != "":
@@ -88,14 +90,14 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 
 // rowsOf gives those of the open stream, after all that has been ordered.
 func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *stream.Rows) {
-	key, draft := st.op.Key, &draftIndex{Index: new(collection.Index)}
+	key, draft, w := st.op.Key, &draftIndex{Index: new(collection.Index)}, whole
 	if head.Exists {
-		draft = s.draftOf(key, &head)
+		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
-	v := s.viewOfStream(key, &head, draft)
+	v := s.viewOfStream(st, &head, draft, w)
 	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
-	rows.Behind = draft.partial || st.completed != nil && s.Scout.MayChange(key, st.completed.All)
+	rows.Behind = w == merging
 	rows.Put = func(name string, value []byte) {
 		s.putRow(st, name, value)
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
@@ -105,7 +107,7 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 }
 
 func (s *sequencer) putRow(st *step, name string, value []byte) {
-	row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, st.op.Key, name), Value: value}, writer: st.writer}
+	row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, st.op.Key, name), Value: value}, writer: st.writer, unnamed: usesGroup(st, name)}
 	if value == nil {
 		row.op.Kind = record.Del
 	}
@@ -114,17 +116,31 @@ func (s *sequencer) putRow(st *step, name string, value []byte) {
 	}
 }
 
-func (s *sequencer) viewOfStream(key []byte, head *record.Head, draft *draftIndex) *collection.View {
-	var row step
-	v := &collection.View{Exists: head.Exists, Index: draft.Index, Head: head}
-	v.Row = func(name string) record.State {
-		row.op.Key = record.AppendRowKey(row.op.Key[:0], record.TypeStream, key, name)
-		return s.state(&row)
+func (s *sequencer) viewOfStream(st *step, head *record.Head, draft *draftIndex, w wholeness) *collection.View {
+	key, row := st.op.Key, new(step)
+	state := func(name string, complete bool) record.State {
+		if row.op.Key, row.carries = record.AppendRowKey(row.op.Key[:0], record.TypeStream, key, name), false; complete {
+			s.completeRow(row, head)
+		}
+		return s.state(row)
 	}
-	v.Value = func(name string) ([]byte, bool) { return head.Shown(record.TypeStream, v.Row(name)).Value(nil) }
-	v.Lacks = func(records frontier.Frontier) bool {
-		return draft.partial && !s.from(1).Covers(records.Minus(draft.stored.Live)) ||
-			s.Torn(nil, func(yield func([]byte, record.State) bool) { yield(key, record.TiedTo(records)) })
+	v := &collection.View{Exists: head.Exists, Index: draft.Index, Head: head}
+	v.Row = func(name string) record.State { return state(name, false) }
+	v.Value = func(name string) ([]byte, bool) {
+		return head.Shown(record.TypeStream, state(name, w == merging && usesGroup(st, name))).Value(nil)
+	}
+	if w != whole {
+		coming, away := s.lacked(key, head)
+		missing := coming.Union(away)
+		if draft.partial {
+			missing = missing.Union(head.Live.Minus(draft.stored.Live).Minus(s.from(1)))
+		}
+		v.Lacks = func(records frontier.Frontier) bool { return len(missing.Intersect(records)) > 0 }
 	}
 	return v
+}
+
+// usesGroup reports whether a row is a group's, in an app's command. Those are asked for one by one, so a large stream need not be whole.
+func usesGroup(st *step, name string) bool {
+	return st.op.Kind == record.OnStream && stream.IsGroups(name)
 }

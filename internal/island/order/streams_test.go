@@ -48,11 +48,8 @@ func newLogSites(n int) (sites []logSite) {
 	stamp, all := new(int64(1e12)), new([]record.Batch)
 	for i := range n {
 		s := logSite{newSite(frontier.Origin(1+i)<<40, stamp), all}
-		s.Torn = func(_ frontier.Frontier, states iter.Seq2[[]byte, record.State]) (torn bool) {
-			for key, state := range states {
-				torn = torn || s.parted(key, state)
-			}
-			return torn
+		s.Lacks = func(_ []byte, records frontier.Frontier) (coming, away frontier.Frontier) {
+			return nil, records.Minus(s.held)
 		}
 		sites = append(sites, s)
 	}
@@ -366,7 +363,6 @@ func TestNoRowFromAFileStopsAHost(t *testing.T) {
 func BenchmarkStream(b *testing.B) {
 	for _, length := range []int{100, 1_100_000} {
 		s, add := newLogSites(1)[0], streamOp(fmt.Sprintf("XADD k MAXLEN %d * what 1234567890", length))
-		s.Torn = func(frontier.Frontier, iter.Seq2[[]byte, record.State]) bool { return false }
 		for range length / 100 {
 			s.do(slices.Repeat([]record.Op{add}, 100)...)
 		}

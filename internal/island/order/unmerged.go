@@ -42,6 +42,8 @@ type Scout interface {
 	State(now time.Duration, key []byte, records frontier.Frontier) (_ record.State, ok bool)
 	// MayChange reports whether those of the records that the host lacks may have changed a key.
 	MayChange(key []byte, records frontier.Frontier) bool
+	// Rows lists those under a key, at the host and at the holders of records, or else a few of them. It asks as State does.
+	Rows(now time.Duration, key []byte, records frontier.Frontier) (rows [][]byte, all, ok bool)
 }
 
 // complete adds to st what the coming records have made of its key, and reports false until that is known.

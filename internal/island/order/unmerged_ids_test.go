@@ -40,3 +40,7 @@ func TestAnIDWaitsForWhatItsAppsSideMayHaveRun(t *testing.T) {
 		}
 	}
 }
+
+func (listScout) Rows(time.Duration, []byte, frontier.Frontier) (rows [][]byte, all, ok bool) {
+	return nil, true, true
+}

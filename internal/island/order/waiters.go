@@ -38,6 +38,7 @@ type waiter struct {
 	coming         *Coming
 	until, checkAt time.Duration
 	lacksState     bool
+	awaited        []byte         // a key that it has found it needs, or nil
 	refusal        *record.Result // once it has waited too long
 	woken          bool
 	waitsFor       int // its states count as one, and so does each waiter that has it among its followers
@@ -101,10 +102,17 @@ func (ws *waiters) add(w *waiter) {
 }
 
 func (ws *waiters) listen(w *waiter) {
+	to := func(key []byte) {
+		hash := xxh3.Hash(key)
+		ws.byKey[hash], ws.listening = append(ws.byKey[hash], w), ws.listening+1
+	}
+	if w.lacksState && w.awaited != nil {
+		to(w.awaited)
+		return
+	}
 	for i := range w.steps {
 		if st := &w.steps[i]; w.lacksState && st.completed == nil {
-			hash := xxh3.Hash(st.op.Key)
-			ws.byKey[hash], ws.listening = append(ws.byKey[hash], w), ws.listening+1
+			to(st.op.Key)
 		}
 	}
 }
@@ -144,7 +152,7 @@ func (s *sequencer) Learned(key []byte) {
 			w.woken, ws.woken = true, append(ws.woken, w)
 		}
 	}
-	ws.listening -= len(ws.byKey[hash])
+	ws.listening, s.fetches.woken = ws.listening-len(ws.byKey[hash]), len(s.fetches.asking) > 0
 	delete(ws.byKey, hash)
 }
 
@@ -164,13 +172,13 @@ func (s *sequencer) setAside(u *bundle, steps []step) bool {
 		s.waiters.ahead(steps, func(*waiter) { blocked = true })
 	}
 	if lacksState || blocked {
-		s.wait(u, steps, lacksState)
+		s.wait(u, steps, lacksState, nil)
 	}
 	return lacksState || blocked
 }
 
 // wait makes a waiter of the next request of u. If it lacks no state and follows no other, it is a long script.
-func (s *sequencer) wait(u *bundle, steps []step, lacksState bool) {
+func (s *sequencer) wait(u *bundle, steps []step, lacksState bool, awaited []byte) {
 	if s.waiters.steps+len(steps) > maxWaitingSteps {
 		if lacksState || len(s.scripting.resting) == 0 {
 			s.refuse(steps, u.ticket, u.first, onItsWay)
@@ -184,7 +192,10 @@ func (s *sequencer) wait(u *bundle, steps []step, lacksState bool) {
 		wait = min(wait, time.Duration(turn.At+turn.Span()-s.stamp)*time.Millisecond)
 	}
 	w := &waiter{ticket: u.ticket, seq: u.first, steps: slices.Clone(steps), coming: u.coming, until: s.now + wait,
-		checkAt: s.now + min(wait, recheckEvery), lacksState: lacksState}
+		checkAt: s.now + min(wait, recheckEvery), lacksState: lacksState, awaited: awaited}
+	if !lacksState || awaited != nil {
+		s.fetchAhead(w.steps)
+	}
 	if s.waiters.add(w); w.waitsFor == 0 {
 		s.scripting.resting = append(s.scripting.resting, w)
 	}
@@ -223,6 +234,8 @@ func (s *sequencer) recheck(w *waiter) {
 	if complete := s.completeAll(w.steps, w.coming); complete || s.now >= w.until {
 		if w.lacksState = false; !complete {
 			w.refusal = &onItsWay
+		} else {
+			s.fetchAhead(w.steps)
 		}
 		s.waiters.release(w)
 	}
@@ -240,12 +253,28 @@ func (s *sequencer) orderReady() {
 	if w := s.waiters.ready[0]; w.refusal != nil {
 		s.refuse(w.steps, w.ticket, w.seq, *w.refusal)
 	} else if !s.answer(w.steps, w.ticket, w.seq) {
-		if ws := &s.waiters; s.veto == busy {
-			ws.ready, ws.fetched, s.scripting.resting = ws.ready[1:], ws.fetched-1, append(s.scripting.resting, w)
+		if s.postponed() {
+			s.waitAgain(w)
 		}
 		return
 	}
 	s.waiters.endFirst()
+}
+
+// waitAgain takes the first of the ready waiters, which has been postponed.
+func (s *sequencer) waitAgain(w *waiter) {
+	ws := &s.waiters
+	switch {
+	case s.veto == busy:
+		s.scripting.resting = append(s.scripting.resting, w)
+	case s.now >= w.until:
+		w.refusal = &onItsWay
+		return
+	default:
+		w.lacksState, w.awaited, w.waitsFor, w.checkAt = true, s.awaited, 1, min(s.now+recheckEvery, w.until)
+		ws.listen(w)
+	}
+	ws.ready, ws.fetched = ws.ready[1:], ws.fetched-1
 }
 
 // marks gives the requests that have been answered.

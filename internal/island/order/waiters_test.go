@@ -35,6 +35,10 @@ func (m *mergingOffice) State(_ time.Duration, key []byte, records frontier.Fron
 
 func (m *mergingOffice) MayChange(_ []byte, records frontier.Frontier) bool { return len(records) > 0 }
 
+func (m *mergingOffice) Rows(time.Duration, []byte, frontier.Frontier) (rows [][]byte, all, ok bool) {
+	return nil, true, true
+}
+
 func (m *mergingOffice) learn(key string) {
 	m.known[key] = true
 	m.host.Learned([]byte(key))

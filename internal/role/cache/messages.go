@@ -15,7 +15,7 @@ import (
 )
 
 // The flags of a read of keys.
-const asksConflicts, asksAtomic, asksPresence, asksMembers, asksAnswer = 1, 2, 4, 8, 16
+const asksConflicts, asksAtomic, asksPresence, asksMembers, asksAnswer, asksGuard = 1, 2, 4, 8, 16, 32
 
 // asksWrite stands in their place for a write, and givesReadings where a result has its fate, if it has nothing but readings.
 const asksWrite, givesReadings = 0x40, 0x40
@@ -55,6 +55,9 @@ func appendJob(b []byte, id uint64, j *job, now time.Duration) []byte {
 	}
 	if j.atomic {
 		asks |= asksAtomic
+	}
+	if j.part.Guards {
+		asks |= asksGuard
 	}
 	if j.presence {
 		asks |= asksPresence
@@ -115,7 +118,7 @@ func readJob(r *wire.Reader, j *job, now time.Duration) {
 			j.claim = order.Claim{Ticket: r.Fixed(), Seq: r.Uint()}
 		}
 		if j.conflicts, j.atomic, j.presence = asks&asksConflicts != 0, asks&asksAtomic != 0, asks&asksPresence != 0; j.conflicts {
-			j.part = store.Part{Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint()}
+			j.part = store.Part{Guards: asks&asksGuard != 0, Count: r.Bool(), Paged: r.Bool(), After: r.Text(), Snapshot: r.Uint()}
 			does := r.Byte()
 			j.part.Take, j.part.Release = does == takesSnapshot, does == releasesSnapshot
 		}

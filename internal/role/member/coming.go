@@ -1,6 +1,9 @@
 package member
 
-import "atoll/internal/island/order"
+import (
+	"atoll/internal/data/frontier"
+	"atoll/internal/island/order"
+)
 
 // coming is the records of the island that both this node and the host lack.
 func (n *Node) coming() order.Coming {
@@ -18,4 +21,15 @@ func (n *Node) learned(key []byte) {
 	if h, ok := n.duty.(*order.Host); ok {
 		h.Learned(key)
 	}
+}
+
+// lacks gives those of some records that may have changed a key, and that this node's copy is without: in the island, and out of it.
+func (n *Node) lacks(key []byte, records frontier.Frontier) (coming, away frontier.Frontier) {
+	held := n.replica.Held()
+	if held.Covers(records) {
+		return nil, nil
+	}
+	records = n.scout.Lists().Touching(key, records.Minus(held).Minus(n.barrier.Lost()).Minus(n.barrier.Void()))
+	away = n.barrier.OutOfIsland(records)
+	return records.Minus(away), n.lease.Gate().Lacked(key, away, held)
 }

@@ -184,11 +184,14 @@ func MeshID(meshSecret []byte) string { return secret.MeshOf(meshSecret).ID() }
 // Found starts a new mesh in an empty folder. It is done once, on one node:
 // every other node is empty until it has caught up with a host. The mesh
 // clock starts with the first epoch, when there is a second wall clock to ask.
-func Found(fs disk.FS, id string, secret []byte) error {
+func Found(fs disk.FS, id string, secret []byte) error { return FoundAs(level.This, fs, id, secret) }
+
+// FoundAs is Found as another release would do it.
+func FoundAs(release level.Release, fs disk.FS, id string, secret []byte) error {
 	if id == "" {
 		return errors.New("a node needs an ID")
 	}
-	m := meta{Record: election.Record{Member: true, Joined: true}, level: level.Founded(level.This)}
+	m := meta{Record: election.Record{Member: true, Joined: true}, level: level.Founded(release)}
 	return replica.Found(fs, MeshID(secret), id, m.encode())
 }
 

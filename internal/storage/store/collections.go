@@ -221,6 +221,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 		}
 		if returned || shrunk {
 			for key := range m.suspects.From("") {
+				s.catchHidden([]byte(key), &old, &head)
 				s.judgeAgain(m, []byte(key))
 			}
 		}

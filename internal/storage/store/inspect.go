@@ -20,7 +20,8 @@ const conflictOverhead = 24
 
 // A Part says how much of a key's conflicts to read. The zero Part is all.
 type Part struct {
-	Count bool // only how many there are
+	Guards bool // the app may make a write depend on the version
+	Count  bool // only how many there are
 	// Paged asks for the least versions after After, as many as fit and at least one.
 	Paged bool
 	After string

@@ -78,6 +78,14 @@ func (h *history) catchOrphans(e *record.Entry, before, after record.State) {
 	}
 }
 
+// catchHidden is catchOrphans for a row whose head has changed. A third island's DEL may have seen only the loser.
+func (s *Store) catchHidden(key []byte, before, after *record.Head) {
+	t, _, _ := record.SplitRowKey(key)
+	if row := s.states.state(key); row.Forked() && len(after.Lost(t, row)) == 0 {
+		s.history.catchOrphans(&record.Entry{Key: key}, before.Shown(t, row), after.Shown(t, row))
+	}
+}
+
 func (t *orphans) catch(key []byte, loser record.Sibling) {
 	caught := orphan{string(key), loser.Clone()}
 	t.add(caught)

@@ -113,7 +113,7 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 			row := record.AppendRowKey(nil, w.kind, key, name)
 			state := s.states.lend(&turn.loan, row)
 			turn.left -= 1 + state.Size()/1024
-			if !head.Awaits(w.kind, state) || w.settled != nil && w.settled.Hides(w.kind, state) {
+			if !head.Awaits(w.kind, state) && !head.OnlyRepeats(w.kind, state) || w.settled != nil && w.settled.Hides(w.kind, state) {
 				turn.add(row)
 			} else if m.awaited == nil {
 				m.awaited = new(m.head)

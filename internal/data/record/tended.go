@@ -1,0 +1,59 @@
+package record
+
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
+
+// A host's chore must write a head if it writes rows. But that is no app's write, and must not merge as one:
+// it joins no heads, whose deadlines may differ, and it keeps no key in being that a DEL has seen all of.
+
+// Tended is the record at dot that adds a chore's rows to one head of s, and leaves the others as they are.
+// It reports false if it would have to replace a write that is no part of the collection. The result shares no memory with s.
+func (s State) Tended(dot frontier.Dot) (next State, ok bool) {
+	t := s.Type()
+	counts := func(a Sibling) bool { return a.exists() && a.base.kind == t && !s.losesAsHead(&a) }
+	i := slices.IndexFunc(s.siblings, func(a Sibling) bool { return a.Dot.Origin == dot.Origin })
+	if i < 0 {
+		i = slices.IndexFunc(s.siblings, counts)
+	}
+	if t == TypeString || i < 0 || !counts(s.siblings[i]) {
+		return State{}, false
+	}
+	head := s.siblings[i]
+	before := head.base.extent()
+	e := s.extended(before, dot)
+	if e.tends = before.tends; len(e.tends) == 0 {
+		e.tends = frontier.Of(only(head.Dot))
+	}
+	if t == TypeStream {
+		e.event = StreamTended
+	}
+	head.Dot, head.base.value, head.life = dot, e.encode(), head.life.after(wrote)
+	others := slices.DeleteFunc(slices.Clone(s.siblings), func(a Sibling) bool { return a.Dot.Origin == dot.Origin })
+	return s.leaving(dot, append(others, head)...), true
+}
+
+// joinChores is the part of join for chores. The readers of a stream wait for the event of one.
+func (e *extent) joinChores(other extent) {
+	if len(other.tends) > 0 && other.event == StreamTended {
+		e.event = StreamTended
+	}
+	if len(e.tends) == 0 || len(other.tends) == 0 {
+		e.tends = nil
+	} else {
+		e.tends = e.tends.Union(other.tends)
+	}
+}
+
+// outlives reports whether only a chore has written e since the last of some deleted records.
+func (e *extent) outlives(deleted frontier.Frontier) bool {
+	return len(e.tends) > 0 && deleted.Covers(e.tends)
+}
+
+// OnlyRepeats reports whether h hides nothing of a row but needless writes; see Shown. Each may yet be needed,
+// if another island's DEL or deadline has seen just the others.
+func (h *Head) OnlyRepeats(t Type, row State) bool {
+	return row.Forked() && !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return !h.shows(t, &a) })
+}

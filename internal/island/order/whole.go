@@ -1,0 +1,167 @@
+package order
+
+import (
+	"bytes"
+	"slices"
+
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/record"
+)
+
+// A merge can bring a collection's head before its rows, or after. A missing row must then not pass for an absent one.
+// So all that depends on rows which it does not name asks here first. See journal/decisions/whole-collections.md.
+
+// A wholeness says whether the host has all the rows of a collection.
+type wholeness uint8
+
+const (
+	whole   wholeness = iota
+	merging           // it lacks some that are in the island
+	parted            // a split has cut their merge short
+)
+
+// wholeness judges by a head that has all that the key's request has brought.
+func (s *sequencer) wholeness(key []byte, head *record.Head) wholeness {
+	switch coming, away := s.lacked(key, head); {
+	case len(coming) > 0 && !s.fetches.byKey[string(key)].hasBrought(coming), s.draftOf(key, head).partial:
+		return merging
+	case len(away) > 0:
+		return parted
+	}
+	return whole
+}
+
+// lacked is the records that a head names, and whose rows the host may be without.
+func (s *sequencer) lacked(key []byte, head *record.Head) (coming, away frontier.Frontier) {
+	if s.Lacks == nil || s.from(1).Covers(head.Live) {
+		return nil, nil
+	}
+	return s.Lacks(key, head.Live.Minus(s.from(1)))
+}
+
+// needWhole reports whether the host has all the rows of a key in some state. If not, the request waits for them, or is refused.
+func (s *sequencer) needWhole(key []byte, state record.State) bool {
+	if !state.HasHead() {
+		return true
+	}
+	w := s.wholeness(key, new(state.Head()))
+	if w == merging && s.fetch(key, state).running() {
+		s.await(key)
+	} else if w != whole {
+		s.veto = record.Unmerged
+	}
+	return w == whole
+}
+
+// preferWhole is for a command that must go on in a merge, and does better with all the rows. It waits for them only briefly.
+func (s *sequencer) preferWhole(key []byte, state record.State) {
+	if f := s.fetch(key, state); f.running() && s.now < f.firstAt+stateWait/2 {
+		s.await(key)
+	}
+}
+
+// An occupancy says whether a collection has a member.
+type occupancy uint8
+
+const (
+	occupied occupancy = iota
+	vacant
+	undecided
+)
+
+// occupancy needs only one member, so a large collection need not be whole.
+func (s *sequencer) occupancy(key []byte, head *record.Head) occupancy {
+	coming, _ := s.lacked(key, head)
+	if len(coming) == 0 && s.store.MemberCount(key, head) > int(s.pending.next-s.pending.first) {
+		return occupied
+	}
+	switch w := s.wholeness(key, head); {
+	case w == merging && s.hasSureMember(key, head, coming), w != merging && s.draftOf(key, head).Len() > 0:
+		return occupied
+	case w == whole:
+		return vacant
+	}
+	return undecided
+}
+
+// hasSureMember looks at a few members for one that the coming records have not removed.
+func (s *sequencer) hasSureMember(key []byte, head *record.Head, coming frontier.Frontier) bool {
+	shown := func(row []byte) bool {
+		t, _, _ := record.SplitRowKey(row)
+		_, exists := s.shownValue(head, row)
+		return exists && t == head.Type
+	}
+	if f := s.fetches.byKey[string(key)]; f.hasSampled(coming) && slices.ContainsFunc(f.rows, shown) {
+		return true
+	}
+	tries := 8
+	for name := range s.draftOf(key, head).From("") {
+		row := record.AppendRowKey(nil, head.Type, key, name)
+		if (len(coming) == 0 || !s.Scout.MayChange(row, coming)) && shown(row) {
+			return true
+		} else if tries--; tries == 0 {
+			break
+		}
+	}
+	return false
+}
+
+// isVacant reports whether a collection is sure to have no member. If the host can find out, an app's request waits for that.
+func (s *sequencer) isVacant(key []byte, state record.State, head *record.Head) bool {
+	o := s.occupancy(key, head)
+	if o == undecided && !s.isChore() && s.wholeness(key, head) == merging && s.fetch(key, state) != nil {
+		s.await(key)
+	}
+	return o == vacant
+}
+
+// settled is the state of a collection as a step may use it. Every op on a key passes here.
+func (s *sequencer) settled(st *step, state record.State) record.State {
+	if st.op.Cond == record.IfVersion && state.Meets(&st.op) && !s.onlyNamesRows(st.op.Key) { // a version stands for all the rows
+		state = state.Clone()
+		s.needWhole(st.op.Key, state)
+	}
+	if state.MayBeHollow() && !Blind(st.op) && !s.isChore() {
+		return s.unlessVacant(st, state.Clone())
+	}
+	return state
+}
+
+// unlessVacant is state, after logging the end of a collection that has no member left. So no write finds that it exists.
+func (s *sequencer) unlessVacant(st *step, state record.State) record.State {
+	key, head := st.op.Key, state.Head()
+	edits := st.op.Kind == record.Open && st.op.Opens() == head.Type
+	switch o := s.occupancy(key, &head); {
+	case o == occupied, o == undecided && edits && state.Deadline() == 0: // which does the same either way
+	case s.isVacant(key, state, &head):
+		open, w := record.OpenOp(head.Type, key, 0), s.write(st.writer)
+		open.Absent, w.Stamp = s.absent(&open, state), s.turns.under.LeastStamp(state)
+		next, hidden := state.WithRows(&open, record.WasDeleted.In(head.Type), true, w)
+		s.add(key, next, s.unaged(state, hidden))
+		return next
+	case edits && s.veto == record.Applied && s.draftOf(key, &head).Len() == 0: // a new collection must not get an old one's deadline
+		s.veto = record.Unmerged
+	}
+	return state
+}
+
+// onlyNamesRows reports whether the request being run does nothing to a key but check it, and write members that it names.
+func (s *sequencer) onlyNamesRows(key []byte) bool {
+	for i := range s.request {
+		if op := &s.request[i].op; op.Kind != record.Require && op.Kind != record.Open && bytes.Equal(op.Key, key) {
+			return false
+		}
+	}
+	return true
+}
+
+// isChore reports whether the request being run is the host's own. That has many keys, so it passes over those that must wait.
+func (s *sequencer) isChore() bool {
+	return s.request[0].op.Kind == record.Tidy || s.request[0].op.Kind == record.End
+}
+
+// mayTidy reports whether a chore may touch a key's rows. It has not asked for the head, so a later one may be on its way.
+func (s *sequencer) mayTidy(st *step, key []byte, head *record.Head) bool {
+	coming, away := s.lacked(key, head)
+	return len(coming)+len(away) == 0 && (st.completed == nil || !s.Scout.MayChange(key, st.completed.All))
+}

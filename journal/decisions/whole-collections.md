@@ -1,0 +1,42 @@
+# One check that a collection is whole, and rows that come ahead of a merge
+
+**Problem.** A merge brings a collection's head ahead of its rows whenever an app writes the key. Three model-run testers found eight ways in which a missing row then passed for an absent one, and three of them lost saved data. The host had four tests of "do I have it all" (`hasAllRows`, `indexOf`, `lacksRows` and `Rows.Behind`). They disagreed, and each command or chore had to remember to call one.
+
+## The check
+
+A head names the records whose rows count. So a collection is whole just if the host holds those of them that may have changed the key (`internal/island/order/whole.go`). Every op on a key passes `settled`, and every query `needWhole`. A command on a stream needs all the rows unless it says otherwise.
+
+## What a command does without its rows
+
+| Option | Verdict |
+|---|---|
+| Refuse until the merge ends | Not enough. `HDEL` must go on in a merge, and whether it ends the hash depends on rows that it does not name. |
+| Let the removal run, and decide later | That was the bug: `EXISTS` and the next `HSET` cannot wait for later. |
+| The app's keeper sends its rows along | Not built. It helps only on the far side, and not where each side has removed a part. |
+| The host asks for the names of the rows, then for their states, and logs them | Chosen. The store's own index then judges them, so no rule of the join is written twice. |
+
+A collection of up to 128 KiB comes whole, in two round trips and one batch. Of a larger one the host fetches up to 16 members, which is enough to know that it is not empty. It asks for a group's rows one by one, so `XACK` and `XREADGROUP` go on in a large stream. An earlier release would misread the question, so all this waits for level 2.
+
+## Versions
+
+The version of a head does not move as its rows come. A check at the host is not enough, since the rows can arrive between `SMEMBERS` and `EXEC`.
+
+| Option | Verdict |
+|---|---|
+| Refuse reads of members | Not built. Positions would be unreadable in every merge. |
+| Give a version just below the head's | Not built. Two nodes can differ in their lists of keys, so a session could see it fall. |
+| Refuse `WATCH` and `ATOLL.GET` | Chosen. |
+
+## Chores
+
+Waiting for the merge does not make a chore safe, since a second split can hide the other side's next write. So a chore now leaves the other heads as they are, and its own head names the app's write that it stands on (`internal/data/record/tended.go`). A row that two sides wrote alike is left alone until the floor has both writes.
+
+## Wrong guesses
+
+- A list of the holder's rows seemed enough. It has no removed member, so a script's `HINCRBY` of a field that the other side had added and removed would have lost to that removal. A row that a request does not name is now asked for as it is written.
+- The first refusal of versions took every read of a history, and so `ATOLL.CONFLICTS` too. The test of positions in a merge caught that.
+
+## Left
+
+- If a split cuts a merge short after a head has come, `WATCH` and `ATOLL.GET` of that key are refused until the heal, as pops already were. `DEL` or `SET` of the key ends that.
+- In such a split, a removal of the last member in reach leaves the key in being, since the host cannot know of the others.

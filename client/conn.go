@@ -55,8 +55,21 @@ func (c *Client) dial(ctx context.Context, addr string, s *stay) (*conn, error) 
 	return cn, nil
 }
 
+// A heeded connection fails once it has been silent for long, however long a reply takes in all.
+type heeded struct {
+	net.Conn
+	silence time.Duration
+}
+
+func (h heeded) Read(b []byte) (int, error) {
+	if err := h.SetReadDeadline(time.Now().Add(h.silence)); err != nil {
+		return 0, err
+	}
+	return h.Conn.Read(b)
+}
+
 func (c *Client) greet(cn *conn) error {
-	stream := cn.socket
+	var stream net.Conn = heeded{cn.socket, c.opts.ReplyTimeout}
 	if c.opts.TLS != nil {
 		config := c.opts.TLS.Clone()
 		if config.ServerName == "" {
@@ -64,7 +77,7 @@ func (c *Client) greet(cn *conn) error {
 		}
 		stream = tls.Client(stream, config)
 	}
-	cn.resp = redis.NewConn(stream, c.opts.ReplyTimeout, c.opts.ReplyTimeout)
+	cn.resp = redis.NewConn(stream, 0, c.opts.ReplyTimeout)
 	if c.opts.User != "" || c.opts.Password != "" {
 		if c.opts.User == "" {
 			cn.send("AUTH", c.opts.Password)

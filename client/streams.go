@@ -68,11 +68,17 @@ func (c *Client) nextEntries(ctx context.Context, key, after string, options ...
 const followPage = 500
 
 // Follow yields what [Client.NextEntries] would, and waits for more, until ctx ends or a read fails. That error comes last.
-// It waits out a merge, however long. To go on later, on any node, give it the last ID.
+// It waits out a merge, however long. To go on later, on any node, give it the last ID. "$" is the stream's present end.
 func (c *Client) Follow(ctx context.Context, key, after string) iter.Seq2[StreamEntry, error] {
 	return func(yield func(StreamEntry, error) bool) {
 		for {
-			entries, err := c.nextEntries(ctx, key, after, "COUNT", followPage, "BLOCK", 1+c.opts.ReplyTimeout.Milliseconds()/4)
+			var entries []StreamEntry
+			var err error
+			if after == "$" {
+				after, err = c.endOf(ctx, key)
+			} else {
+				entries, err = c.nextEntries(ctx, key, after, "COUNT", followPage, "BLOCK", 1+c.opts.ReplyTimeout.Milliseconds()/4)
+			}
 			if err != nil && (!awaitsMerge(err) || c.stopped(ctx) != nil) {
 				yield(StreamEntry{}, err)
 				return
@@ -84,6 +90,17 @@ func (c *Client) Follow(ctx context.Context, key, after string) iter.Seq2[Stream
 			}
 		}
 	}
+}
+
+// endOf gives the place that "$" stands for now. Each read would take it for a later one.
+func (c *Client) endOf(ctx context.Context, key string) (string, error) {
+	last, err := c.nextEntries(ctx, key, "+")
+	if err != nil {
+		return "$", err
+	} else if len(last) == 0 {
+		return "", nil
+	}
+	return last[0].ID, nil
 }
 
 func pairIn(reply any) []any {

@@ -3,7 +3,8 @@ package bulk
 import (
 	"context"
 	"errors"
-	"sync"
+	"fmt"
+	"slices"
 
 	"atoll/client"
 	"atoll/cmd/atoll/bulk/backup"
@@ -27,7 +28,7 @@ func addMembers(ctx context.Context, c *client.Client, batch []backup.Record, ex
 	loaded := Loaded{done: len(batch)}
 	for i, reply := range c.DoMany(ctx, commands...) {
 		if errors.Is(reply.Err, client.ErrWrongType) && existing != Keep {
-			reply.Value, reply.Err = retype(ctx, c, commands[i], existing)
+			reply.Value, reply.Err = retype(ctx, c, parts[i][0].Key, commands[i])
 		}
 		if tooMuch(reply.Err) {
 			reply.Value, reply.Err = loadInParts(ctx, c, parts[i], existing)
@@ -65,24 +66,22 @@ func loadInParts(ctx context.Context, c *client.Client, members []backup.Record,
 	return written, err
 }
 
-// retyping keeps one batch from clearing a key that another has begun to fill.
-var retyping sync.Mutex
-
-// retype clears a key of another type, and runs its ATOLL.LOAD again. A stock stays, and refuses that.
-func retype(ctx context.Context, c *client.Client, load []any, existing Policy) (reply any, err error) {
-	retyping.Lock()
-	defer retyping.Unlock()
-	if reply, err = c.Do(ctx, load...); !errors.Is(err, client.ErrWrongType) {
-		return reply, err
+// retype runs an ATOLL.LOAD in the place of a value of another type. A stock stays, and refuses that.
+// The version keeps it from clearing a key that another batch has begun to fill.
+func retype(ctx context.Context, c *client.Client, key string, load []any) (reply any, err error) {
+	for range retypeTries {
+		present, err := c.Inspect(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		if reply, err = c.Do(ctx, load...); !errors.Is(err, client.ErrWrongType) {
+			return reply, err
+		}
+		if reply, err = c.Do(ctx, append(slices.Clip(load), present.Version)...); reply != nil || err != nil {
+			return reply, err
+		}
 	}
-	if err = nil; existing == Archive {
-		_, err = c.Do(ctx, "ATOLL.REPLACE", load[1], "(being restored)")
-	}
-	if err == nil {
-		_, err = c.Do(ctx, "DEL", load[1])
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c.Do(ctx, load...)
+	return nil, fmt.Errorf("%q keeps being written as another type; stop that app, and run this again", key)
 }
+
+const retypeTries = 100

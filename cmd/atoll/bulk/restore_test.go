@@ -2,8 +2,11 @@ package bulk_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"atoll/client"
@@ -112,5 +115,45 @@ func TestAnOverwriteCountsAStockAsKept(t *testing.T) {
 	meshtest.Must(t, err)
 	if loaded := r.restore(bulk.Archive); loaded.Keys != 0 || loaded.Kept != 1 {
 		t.Errorf("it reports %+v", loaded)
+	}
+}
+
+// A meddler has an app act before each command of a restore.
+type meddler struct {
+	net.Conn
+	act func()
+}
+
+func (m meddler) Write(b []byte) (int, error) {
+	m.act()
+	return m.Conn.Write(b)
+}
+
+func TestAnOverwriteOfAnotherTypeIsOneWrite(t *testing.T) {
+	app := newRestorer(t)
+	app.do("team", "HSET @ lead Ana")
+	app.backUp()
+	app.do("team", "SET @ v")
+	var mu sync.Mutex
+	last, key := "v", app.prefix+"team"
+	act := func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if value, err := app.client.Get(t.Context(), key); err == nil && value != last {
+			t.Errorf("the app reads %q", value)
+		} else if err == nil && len(last) < 12 {
+			last += "v"
+			app.do("team", "SET @ "+last)
+		}
+	}
+	operator := *app
+	operator.client, _ = client.New(client.Options{Addrs: []string{app.client.Addr()}, Dial: func(_ context.Context, network, addr string) (net.Conn, error) {
+		conn, err := net.Dial(network, addr)
+		return meddler{conn, act}, err
+	}})
+	defer operator.client.Close()
+	operator.restore(bulk.Archive)
+	if lead, losers := app.do("team", "HGET @ lead"), fmt.Sprint(app.do("team", "ATOLL.CONFLICTS @")); lead != "Ana" || !strings.Contains(losers, "value "+last+" ") {
+		t.Errorf("the lead is %v, and %q is not among the conflicts %s", lead, last, losers)
 	}
 }

@@ -132,7 +132,13 @@ func (c *conn) waitIsOver(k *call) bool {
 	b := c.blocking
 	c.noteChanges()
 	k.arrived = c.now
-	if c.now >= b.until || c.hungUp || c.stopping.Load() {
+	if c.now >= b.until || c.hungUp {
+		return true
+	}
+	if c.stopping.Load() {
+		if b.refusal = "STALE this node is stopping"; b.cmd.kind == write {
+			b.refusal = "TRYAGAIN this node is stopping"
+		}
 		return true
 	}
 	if b.changed || c.now >= b.retryAt {

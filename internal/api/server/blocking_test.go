@@ -41,3 +41,12 @@ func TestABlockedReaderThatCouldNotLookIsNotToldThatNothingCame(t *testing.T) {
 	c.script("XREAD BLOCK 50 STREAMS log 0", "-STALE...")
 	c.script("PING", "+PONG")
 }
+
+func TestAStopIsNoTimeoutToABlockedReader(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial()
+	c.send("PING", "XREAD BLOCK 0 STREAMS log 0")
+	c.expect("+PONG")
+	f.server.each((*conn).stop)
+	c.expect("-STALE this node is stopping")
+}

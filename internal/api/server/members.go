@@ -12,7 +12,7 @@ import (
 // memberCommands save the members of any collection, and bring them back.
 var memberCommands = []*command{
 	reading("atoll.membersat", 5, pickSaved, showSaved, "Returns a page of a collection of some type, as it was in a snapshot, from a name on."),
-	writing("atoll.load", -7, loadOps, loadedRows, "Is ATOLL.FILL, ATOLL.REPLACE or MSET for members of a collection."),
+	{name: "atoll.load", arity: -7, lastKey: 1, kind: write, ops: loadOps, replyTo: loadedRows, summary: "Is ATOLL.FILL, ATOLL.REPLACE or MSET for members of a collection."},
 }
 
 // pickSaved reads: key type snapshot from.
@@ -39,11 +39,14 @@ func collectionType(name []byte) (t record.Type, refusal string) {
 var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "set": setOp}
 
 // loadOps reads: key type FILL|REPLACE|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
-// FILL gives it only to a key that had no value.
+// FILL gives it only to a key that had no value. A version may come last; see loadOverOps.
 func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
+	if len(args)%2 == 0 {
+		return loadOverOps(ops, args[:len(args)-1], args[len(args)-1])
+	}
 	t, bad := collectionType(args[2])
 	load := loaders[strings.ToLower(string(args[3]))]
-	if load == nil || len(args)%2 == 0 {
+	if load == nil {
 		return nil, errSyntax
 	}
 	first := len(ops)
@@ -77,8 +80,31 @@ func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	return append(ops, retime), refusal
 }
 
-// loadedRows does not count the op for the deadline.
-var loadedRows = &wording{':', func(c *conn, results []record.Result) { appliedRows.write(c, results[:len(results)-1]) }}
+// loadOverOps first takes the key's whole value away, which REPLACE keeps as a conflict. It does nothing unless the key is at the version.
+func loadOverOps(ops []record.Op, args [][]byte, version []byte) ([]record.Op, string) {
+	load, key, first := loaders[strings.ToLower(string(args[3]))], args[1], len(ops)
+	if !named(args[3], "replace", "set") {
+		return nil, errSyntax
+	}
+	ops, refusal := loadOps(append(ops, record.Op{Kind: record.Require, Key: key, Cond: record.IfVersion, Match: version},
+		load(key, version), record.Op{Kind: record.Del, Key: key, Cond: record.IfEqual, Match: version}), args)
+	if refusal == "" {
+		ops[first].Delta = int64(len(ops) - first)
+	}
+	return ops, refusal
+}
+
+// loadedRows counts the members that were written, or gives nil if the key was at another version.
+func loadedRows(args [][]byte) *wording {
+	members, first := (len(args)-5)/2, ":-"[1-len(args)%2]
+	return &wording{first, func(c *conn, results []record.Result) {
+		if end := len(results) - 1; results[0].Status == record.Outdated { // the last is for the deadline
+			c.out.Null()
+		} else {
+			appliedRows.write(c, results[end-1-members:end])
+		}
+	}}
+}
 
 // onConflict appends op, which names a conflict of its key by this version. If that is a member's, it is aimed at the member's row.
 func onConflict(ops []record.Op, key, version []byte, opOf func(key, version []byte) record.Op) ([]record.Op, string) {

@@ -117,6 +117,7 @@ type Server struct {
 	readBytes  atomic.Int64 // and of the fetches
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	backlogged atomic.Int64 // input that they have read and not parsed
+	turnedAway atomic.Int64 // connections that wait for their handshake, to be refused
 	hurryUntil atomic.Int64 // see noteUnsaved
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup
@@ -209,9 +210,10 @@ func (s *Server) admit(tcp net.Conn) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.conns) >= s.cfg.MaxConnections {
-		// A new socket has room for this, so the write does not block.
-		_, _ = io.WriteString(tcp, "-ERR "+phrase.TooManyClients+" reached\r\n")
-		return tcp.Close()
+		if t, secure := tcp.(*tunnel); secure {
+			return t.turnAway(&s.turnedAway)
+		}
+		return turnAway(tcp) // a new socket has room for that, so it does not block
 	}
 	sock, err := newSocket(tcp, s.cfg.DeadWait)
 	if tcp.Close(); err != nil {
@@ -233,6 +235,11 @@ func (s *Server) admit(tcp net.Conn) error {
 		delete(s.held, c)
 	})
 	return nil
+}
+
+func turnAway(client net.Conn) error {
+	_, _ = io.WriteString(client, "-ERR "+phrase.TooManyClients+" reached\r\n")
+	return client.Close()
 }
 
 func (s *Server) each(do func(*conn)) {

@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,6 +11,8 @@ const (
 	handshakeWait = 10 * time.Second
 	// maxUnprompted bounds what TLS writes by itself between replies: a peer could ask for key updates without end.
 	maxUnprompted = 4 << 10
+	// Past mostTurnedAway, a connection that is one too many is closed with no reason.
+	mostTurnedAway = 16
 )
 
 // TLSListener makes Serve speak TLS on the connections of l.
@@ -25,7 +28,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &tunnel{Conn: conn}
+	t := &tunnel{Conn: conn, config: l.config}
 	t.tls = tls.Server(t, l.config)
 	return t, nil
 }
@@ -35,6 +38,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 type tunnel struct {
 	net.Conn      // closed once sock has a copy
 	sock          *socket
+	config        *tls.Config
 	tls           *tls.Conn
 	open, sealing bool
 	sealed        []byte
@@ -68,6 +72,20 @@ func (t *tunnel) handshake() error {
 	err := t.tls.Handshake()
 	t.open, t.sock.patient = true, false
 	return err
+}
+
+// turnAway refuses a connection that will get no socket. The reason needs a handshake first.
+func (t *tunnel) turnAway(waiting *atomic.Int64) error {
+	if waiting.Load() >= mostTurnedAway {
+		return t.Close()
+	}
+	waiting.Add(1)
+	go func() {
+		defer waiting.Add(-1)
+		_ = t.SetDeadline(time.Now().Add(handshakeWait))
+		_ = turnAway(tls.Server(t.Conn, t.config))
+	}()
+	return nil
 }
 
 // seal returns the records that carry plain, in exchange for its buffer.

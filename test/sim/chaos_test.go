@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"atoll/test/testpace"
 )
 
 var (
@@ -42,6 +44,7 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		*seedCount = 1
 	}
+	testpace.VirtualTime()
 	debug.SetGCPercent(400) // a run has a small heap and much garbage
 	m.Run()
 }

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -61,6 +62,10 @@ func TestANodeThatWakesServesNoUserWhoWasRevokedMeanwhile(t *testing.T) {
 	admin := appAt(t, m, "base-0", "")
 	m.Fault(t, "{do: link, name: radio, rtt: 200ms}")
 	admin.expect("ACL SETUSER ana on >ana123 ~* +@all", "OK")
+	meshtest.Await(t, "the HTTP port", func() bool {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(callerOf(t, m, "camp-0").base, "http://"))
+		return err == nil && conn.Close() == nil
+	})
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	apps := map[string]app{}

@@ -13,9 +13,13 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
+	"atoll/test/testpace"
 )
 
-func TestMain(m *testing.M) { recordtest.Main(m) }
+func TestMain(m *testing.M) {
+	testpace.VirtualTime()
+	recordtest.Main(m)
+}
 
 func same(a, b record.State) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
 

@@ -15,9 +15,13 @@ import (
 	"atoll/internal/data/record"
 	"atoll/internal/data/record/recordtest"
 	"atoll/internal/data/wire"
+	"atoll/test/testpace"
 )
 
-func TestMain(m *testing.M) { recordtest.Main(m) }
+func TestMain(m *testing.M) {
+	testpace.VirtualTime()
+	recordtest.Main(m)
+}
 
 // A host orders writes on its own store.
 type host struct {

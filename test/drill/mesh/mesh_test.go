@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"atoll/test/drill/scenario"
+	"atoll/test/testpace"
 )
 
 const chain = `
@@ -30,6 +31,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && runFake(os.Args[1:]) {
 		return
 	}
+	testpace.RealTime()
 	electionPatience = time.Second
 	os.Exit(m.Run())
 }

@@ -18,6 +18,7 @@ import (
 
 	"atoll/test/drill/mesh"
 	"atoll/test/drill/scenario"
+	"atoll/test/testpace"
 )
 
 // TwoSites has three keepers and two caches at base, and two keepers at camp.
@@ -46,6 +47,7 @@ var (
 
 // Main runs a package's tests, and then stops their meshes. Call it from TestMain.
 func Main(m *testing.M) {
+	testpace.RealTime()
 	var err error
 	if scratch, err = os.MkdirTemp("", "atoll-test-"); err != nil {
 		panic(err)

@@ -1,0 +1,12 @@
+package server
+
+import (
+	"testing"
+
+	"atoll/test/testpace"
+)
+
+func TestMain(m *testing.M) {
+	testpace.RealTime()
+	m.Run()
+}

@@ -1,0 +1,12 @@
+package link
+
+import (
+	"testing"
+
+	"atoll/test/testpace"
+)
+
+func TestMain(m *testing.M) {
+	testpace.VirtualTime()
+	m.Run()
+}

@@ -1,0 +1,12 @@
+package replica
+
+import (
+	"testing"
+
+	"atoll/test/testpace"
+)
+
+func TestMain(m *testing.M) {
+	testpace.VirtualTime()
+	m.Run()
+}

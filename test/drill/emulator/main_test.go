@@ -1,0 +1,12 @@
+package emulator
+
+import (
+	"testing"
+
+	"atoll/test/testpace"
+)
+
+func TestMain(m *testing.M) {
+	testpace.RealTime()
+	m.Run()
+}

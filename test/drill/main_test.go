@@ -1,0 +1,12 @@
+package drill
+
+import (
+	"testing"
+
+	"atoll/test/testpace"
+)
+
+func TestMain(m *testing.M) {
+	testpace.RealTime()
+	m.Run()
+}

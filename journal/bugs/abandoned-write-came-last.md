@@ -26,7 +26,7 @@ Three refusals went as well. The node follows how conditional writes and deadlin
 
 **ioredis can still lose, as often as with the old guard.** It sends its close a moment after `disconnect()` returns, so the next write can pass before it. That cause is reasoned, and was not traced. Short runs had shown no loss at all, for either build.
 
-**A proxy that holds a write and its close for under 0.2 s.** With `--twin`, that case has a waiting script send the same bytes and FIN at the same times, and ack the same reply. The old guard refused 10 of 10 such scripts. One of the two must lose, and only the script's run has no fault.
+**A proxy that holds a write and its close for under 0.2 s.** With `--twin`, that case has a waiting script send the same bytes and FIN at the same times, and ack the same reply. The old guard refused 10 of 10 such scripts. One of the two must lose, and only the script's run has no fault. [The replaced value is now kept](proxy-brief-hold-lost-a-value.md).
 
 More bytes would tell them apart, as the proxy fails to write the second and resets at the third. But the first three bytes of the reply are `+OK`, which a script would take for a saved write. Other replies have only one byte that is known ahead. This was not built.
 

@@ -108,22 +108,28 @@ func (r *Rivals) age() {
 
 // Latest is the time of the last write, by another connection of the machine, that op could undo. It is 0 if there is none.
 // If the key has been forgotten, any write counts, and the time is a bound.
-func (r *Rivals) Latest(w Writer, op *record.Op) (at time.Duration) {
+func (r *Rivals) Latest(w Writer, op *record.Op) time.Duration {
+	_, at := r.Last(w, op)
+	return at
+}
+
+// Last is Latest, with that connection if it is known.
+func (r *Rivals) Last(w Writer, op *record.Op) (conn int64, at time.Duration) {
 	if op.Cond == record.IfVersion || op.Kind == record.Guard || op.Kind == record.Ask || op.Kind == record.Read || op.Kind == record.Select ||
 		op.Kind.MovesStock() || op.Kind == record.ListShares || op.Kind == record.Script {
-		return 0
+		return 0, 0
 	}
 	key := w.keyOf(op)
 	writes, known := r.find(key)
 	if !known && r.forgotten != nil {
-		return r.forgotten.latest(key)
+		return 0, r.forgotten.latest(key)
 	}
 	for kind, last := range writes {
 		harmless := (kind == counted || kind == timed) && op.Kind == record.Incr ||
 			kind == counted && op.Kind == record.Expire || kind != deleted && (op.Cond == record.IfAbsent || kind != set && (op.Kind.Edits() || op.Kind == record.Open || op.Kind.ForStream()))
-		if last.conn != w.Conn && !harmless {
-			at = max(at, last.at)
+		if last.conn != w.Conn && !harmless && last.at > at {
+			conn, at = last.conn, last.at
 		}
 	}
-	return at
+	return conn, at
 }

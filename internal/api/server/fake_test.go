@@ -127,7 +127,7 @@ func (f *fake) TimeOf(stamp int64) int64 { return stamp }
 
 // Level is that of a mesh in the middle of an upgrade, until upgraded is set.
 func (f *fake) Level() *level.State {
-	return &level.State{Mesh: level.Level(bit(f.upgraded.Load())), Older: []string{"n7"}}
+	return &level.State{Mesh: level.Level(bit(f.upgraded.Load())) * level.This.Reads, Older: []string{"n7"}}
 }
 
 func (f *fake) Gate() *fresh.Gate { return nil }

@@ -69,6 +69,7 @@ type sending struct {
 	guard.Writer
 	sock           *endpoint // the app's own
 	first          bool      // it came first in its input
+	opening        bool      // it came before its connection had a reply
 	quietSince, by time.Duration
 	asked, lossy   bool // see lostPackets
 }
@@ -90,7 +91,7 @@ func (c *conn) sendingOf(k *call) sending {
 	if stopped, _ := c.server.pulse.LastStall(c.now); s.by != c.came && c.server.pulse.HeldUp(k.arrived, c.now) {
 		s.quietSince = min(s.quietSince, stopped)
 	}
-	if fresh {
+	if s.opening = fresh; fresh {
 		s.quietSince -= s.sock.handshake
 	}
 	return s
@@ -127,12 +128,13 @@ func (c *conn) handOver(f *flight) bool {
 	s.starting.Lock()
 	defer s.starting.Unlock()
 	held := c.now < f.request.Deadline && (s.parked.blocks(f, c.sock, c.now) || s.rivals.Held(f.sent.Writer, f.request.Ops))
-	if !settled || held || !c.settle(f) || f.gone && !c.putInOrder(f) {
+	if !settled || held || !c.settle(f) || c.awaitsProxy(f) || f.gone && !c.putInOrder(f) {
 		s.parked.add(f, c.sock, c.now)
 		return false
 	}
 	s.parked.remove(f)
 	if s.rivals.Release(f.sent.Writer); len(f.request.Ops) > 0 {
+		f.request.Ops[0].Spared = c.spared(f)
 		c.takeOff(f, s.rivals.Note(f.sent.Writer, f.request.Ops, f.sent.by))
 	}
 	return true
@@ -153,6 +155,7 @@ func (c *conn) settle(f *flight) bool {
 		may, likely := c.overtaken(f, &f.request.Ops[i])
 		contested, heldUp = contested || may, heldUp || likely
 	}
+	f.contested = contested
 	now := c.server.backend.Now()
 	stalled := c.server.pulse.HeldUp(f.request.Deadline-c.server.hold, now)
 	lossy := f.increment != 0 && c.lostPackets(&f.sent, now)

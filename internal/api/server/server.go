@@ -140,8 +140,8 @@ type Server struct {
 	rivals   guard.Rivals // under that
 	parked   parkedKeys   // and so is this
 
-	mu     sync.Mutex // guards the fields below
-	conns  map[*conn]struct{}
+	mu     sync.Mutex      // guards the fields below
+	conns  map[int64]*conn // by ID
 	held   map[*conn]want
 	lastID int64
 
@@ -164,7 +164,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		cfg: cfg, backend: backend, started: backend.Now(),
 		hold: cfg.Timeout * 96 / 100, readHold: cfg.Timeout * 98 / 100, backstop: cfg.Timeout * 99 / 100,
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
-		conns: map[*conn]struct{}{}, held: map[*conn]want{},
+		conns: map[int64]*conn{}, held: map[*conn]want{},
 	}
 	s.followUsers()
 	s.slow.micros.Store(defaultSlow.Microseconds())
@@ -224,14 +224,14 @@ func (s *Server) admit(tcp net.Conn) error {
 	}
 	s.lastID++
 	c := newConn(s, sock, s.lastID)
-	s.conns[c] = struct{}{}
+	s.conns[c.id] = c
 	s.running.Add(1)
 	sock.start(func() {
 		defer s.running.Done()
 		c.serve()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.conns, c)
+		delete(s.conns, c.id)
 		delete(s.held, c)
 	})
 	return nil
@@ -245,7 +245,7 @@ func turnAway(client net.Conn) error {
 func (s *Server) each(do func(*conn)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for c := range s.conns {
+	for _, c := range s.conns {
 		do(c)
 	}
 }

@@ -37,6 +37,7 @@ type flight struct {
 	sent      sending
 	parking   *parking // nil unless it, or another, has had to wait
 	increment int64    // the number of its last, if it has any
+	contested bool     // see overtaken
 	gone      bool     // its client has
 	started   bool
 	earlier   waves // see putInOrder

@@ -30,6 +30,7 @@ var (
 	Scripts     = Feature{"a script", 1}
 	StrictFloor = Feature{"a strict floor", 2}
 	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}
+	Sparing     = Feature{"keeping what a closed connection replaces", 2}
 	Groups      = Feature{"a transaction, or a command that edits or copies a value,", 1}
 	Chores      = Feature{"a head that a chore has written", 2}
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}

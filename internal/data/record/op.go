@@ -118,7 +118,7 @@ type Op struct {
 	Waited     uint16            // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
 	Timing     Timing            // for Set and Expire
 	setting    uint16            // see On
-	keepsRows  bool              // the members that it replaces go to their histories
+	KeepsRows  bool              // the members that it replaces go to their histories. It does not travel
 	Key, Value []byte            // Value is for Set
 	Match      []byte            // for IfEqual and IfVersion
 	Delta      int64             // for Incr, or the time of a Timing
@@ -132,6 +132,7 @@ type Op struct {
 	Met        uint64            // for Guard: stands for the nodes that the app's node knows of
 	Name       Name              // of the request, if this is its first Op
 	Turn       session.Turn      // the same
+	Spared     Spared            // the same
 }
 
 // Size is what op counts against MaxRequestBytes.
@@ -174,7 +175,8 @@ const (
 	// From here come four more bits of the kind, and two of the pace. A further flag goes above them.
 	opHighKindShift = 13
 	opPaceShift     = 17
-	opUnknown       = 1 << 19
+	opSpares        = 1 << 19
+	opUnknown       = 1 << 20
 )
 
 func (op *Op) hasValue() bool {
@@ -205,6 +207,9 @@ func (op Op) Append(b []byte) []byte {
 	if op.Timing != 0 {
 		head |= opTimed
 	}
+	if op.Spared.Since != 0 {
+		head |= opSpares
+	}
 	if op.Name.None() {
 		b = wire.AppendUint(b, head)
 	} else {
@@ -212,6 +217,9 @@ func (op Op) Append(b []byte) []byte {
 	}
 	if !op.Turn.None() {
 		b = op.Turn.Append(b)
+	}
+	if op.Spared.Since != 0 {
+		b = op.Spared.append(b)
 	}
 	if op.Waited > 0 {
 		b = wire.AppendUint(b, uint64(op.Waited))
@@ -251,6 +259,9 @@ func (op *Op) Read(r *wire.Reader) {
 	}
 	if head&opHasTurn != 0 {
 		op.Turn = session.ReadTurn(r)
+	}
+	if head&opSpares != 0 {
+		op.Spared = readSpared(r)
 	}
 	if head&opRetried != 0 {
 		op.Waited = uint16(r.Uint())

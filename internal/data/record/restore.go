@@ -1,9 +1,6 @@
 package record
 
-import (
-	"bytes"
-	"slices"
-)
+import "slices"
 
 // A restore writes a value from the past, so its caller may know nothing of the
 // present one. That goes to the history, unless the caller has named its version.
@@ -56,14 +53,13 @@ func (s State) Resolve(op Op, archived []Sibling, w Write) (next State, hidden [
 
 // restore writes c's value. Unless seen, it also hides a different value that it replaces.
 func (s State) restore(c Conflict, by Op, seen bool, why cause, w Write) (next State, hidden []Sibling) {
-	op := Op{Kind: Set, Value: c.Value, Several: by.Several, Absent: by.Absent, Author: by.Author, keepsRows: !seen}
+	op := Op{Kind: Set, Value: c.Value, Several: by.Several, Absent: by.Absent, Author: by.Author, KeepsRows: !seen}
 	if c.Deleted {
 		op.Kind = Del
 	}
 	next, hidden, _ = s.Apply(op, w)
-	if old, existed := s.Value(nil); existed && !seen && (c.Deleted || !bytes.Equal(old, c.Value)) {
-		// The whole group, under its latest write, so that it ages as one.
-		hidden = append(hidden, s.winner().losing(&next.winner().base, why))
+	if !seen {
+		hidden = append(hidden, s.displaced(next, why)...)
 	}
 	return next, hidden
 }

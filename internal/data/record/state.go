@@ -265,7 +265,7 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 		in.siblings[0] = winner.retimed(op, w)
 		s.touch(&in.siblings[0])
 	default:
-		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && !op.keepsRows && !winner.base.worn() {
+		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && !op.KeepsRows && !winner.base.worn() {
 			replacedRows = s.clear(op, winner, &in.siblings[0])
 		}
 	}

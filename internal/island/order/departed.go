@@ -14,3 +14,12 @@ func (s *sequencer) overwrittenSince(st *step, state record.State) bool {
 	last, ok := state.Overwrite()
 	return ok && last.Writer != st.writer && last.Stamp > sent && last.Stamp <= s.turns.now
 }
+
+// spares reports whether a write keeps the value that it replaces as a conflict. A stream's rows have none.
+func (s *sequencer) spares(st *step, state record.State) bool {
+	spared := s.request[0].op.Spared
+	if spared.Since == 0 || record.IsRow(st.op.Key) && s.opened.kind == record.TypeStream {
+		return false
+	}
+	return spared.Covers(state, record.Write{Dot: s.firstDot, Stamp: s.turns.farthest(), Writer: st.writer})
+}

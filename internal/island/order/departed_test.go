@@ -73,3 +73,41 @@ func (s *sequencer) runFor(t *testing.T, writer record.Writer, at int64, ops ...
 	s.store.Apply(b)
 	s.Applied(b)
 }
+
+func TestAWriteThatAProxyMayHaveHeldKeepsWhatItReplaces(t *testing.T) {
+	const own, other = 0, 1
+	k, field := []byte("k"), record.AppendRowKey(nil, record.TypeHash, []byte("k"), "f")
+	set := func(value string) []record.Op { return []record.Op{{Key: k, Value: []byte(value)}} }
+	hset := func(value string) []record.Op {
+		return []record.Op{record.OpenOp(record.TypeHash, k, 1), {Key: field, Value: []byte(value)}}
+	}
+	all, others := record.Spared{Since: 1000, OwnNodes: true}, record.Spared{Since: 1000}
+	for name, c := range map[string]struct {
+		rival, late []record.Op
+		writer      record.Writer
+		spared      record.Spared
+		want        string
+	}{
+		"a value":              {set("new"), set("old"), own, all, "new"},
+		"another node's":       {set("new"), set("old"), other, others, "new"},
+		"a field":              {hset("new"), hset("old"), own, all, "new"},
+		"a whole hash":         {hset("new"), []record.Op{{Kind: record.Del, Key: k}}, own, all, "new"},
+		"but not its own":      {set("new"), append(set("older"), set("old")...), own, all, "new"},
+		"nor its pipeline's":   {set("new"), set("old"), own, others, ""},
+		"nor an earlier value": {set("new"), set("old"), other, record.Spared{Since: 1200}, ""},
+		"nor the same":         {set("new"), set("new"), own, all, ""},
+		"nor what it adds to":  {set("1"), []record.Op{{Kind: record.Incr, Key: k, Delta: 1}}, own, all, ""},
+	} {
+		s := newTestSequencer(1, store.New())
+		s.runFor(t, c.writer, 1100, c.rival...)
+		c.late[0].Spared = c.spared
+		s.runFor(t, own, 1300, c.late...)
+		var listed string
+		for _, conflict := range s.store.Inspect(k).Conflicts {
+			listed += string(conflict.Value)
+		}
+		if listed != c.want {
+			t.Errorf("%s: the history has %q, want %q", name, listed, c.want)
+		}
+	}
+}

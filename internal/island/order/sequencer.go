@@ -51,6 +51,7 @@ type sequencer struct {
 	veto        record.Status    // Applied, unless one of its steps vetoes it
 	awaited     []byte           // see await
 	sizeBefore  int              // of the batch
+	firstDot    frontier.Dot     // of its entries
 
 	// Level is the mesh's. It must be set before the first request, and whenever it rises.
 	Level level.Level
@@ -211,7 +212,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.payForScripts()
 	clear(s.results)
-	s.opened.is = false
+	s.opened.is, s.firstDot = false, s.builder.Next()
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
@@ -332,8 +333,12 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.Absent = s.absent(&st.op, state)
 	st.op.Under = s.floorFor(&st.op, state)
 	st.op.On(s.clock)
+	st.op.KeepsRows = s.spares(st, state)
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
-	s.add(st.op.Key, next, s.unaged(state, hidden))
+	if hidden = s.unaged(state, hidden); st.op.KeepsRows {
+		hidden = append(hidden, state.Displaced(next)...)
+	}
+	s.add(st.op.Key, next, hidden)
 	return result
 }
 

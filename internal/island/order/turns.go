@@ -114,8 +114,11 @@ func (t *turns) overwriteOf(key []byte) int64 {
 // beyondTop leaves out a stamp so far ahead that a retry could not pass it either.
 // Only another clock can have made that, and it must not close its key.
 func (t *turns) beyondTop(floor, stamp int64) bool {
-	return stamp > max(t.turn.Ceiling, floor) && stamp <= max(t.now, t.turn.At)+t.turn.Span()+floorSlack
+	return stamp > max(t.turn.Ceiling, floor) && stamp <= t.farthest()
 }
+
+// farthest is the latest stamp that a floor from this host's clock can have given.
+func (t *turns) farthest() int64 { return max(t.now, t.turn.At) + t.turn.Span() + floorSlack }
 
 // leftBehind reports whether the session may have left the request's connection, and then written op's key. Where the host
 // has not seen that or has forgotten, the key's state must rule it out. The app's node does so for its own connections.

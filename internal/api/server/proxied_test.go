@@ -1,0 +1,44 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWhichWritesKeepWhatTheyReplace(t *testing.T) {
+	for name, c := range map[string]struct {
+		dialsLate, staysOpen, rivalCloses, oldMesh bool
+		want                                       bool
+	}{
+		"a held write and close":           {want: true},
+		"the same, if the app has left":    {rivalCloses: true, want: true},
+		"a proxy that connects afterwards": {dialsLate: true, want: true},
+		"one script after another":         {dialsLate: true, rivalCloses: true},
+		"a pool's idle connection":         {staysOpen: true},
+		"before the mesh has the level":    {oldMesh: true},
+	} {
+		f := start(t, Config{})
+		f.upgraded.Store(!c.oldMesh)
+		app, proxy := f.dial(), f.dial()
+		time.Sleep(briefBurst)
+		app.script("SET k new", "+OK")
+		saved := f.MeshTime(f.Now())
+		if c.rivalCloses {
+			app.CloseWrite()
+			app.expect("EOF")
+		}
+		if time.Sleep(briefBurst); c.dialsLate {
+			proxy = f.dial()
+		}
+		f.stall()
+		f.server.starting.Lock() // so that the close is there in time
+		if proxy.send("SET k old"); !c.staysOpen {
+			proxy.CloseWrite()
+		}
+		f.server.starting.Unlock()
+		f.awaitOps(1)
+		if spared := f.takeWaiting().Ops[0].Spared; (spared.Since != 0 && spared.Since <= saved && spared.OwnNodes) != c.want {
+			t.Errorf("%s: a value was saved by %d, and the write spares %+v", name, saved, spared)
+		}
+	}
+}

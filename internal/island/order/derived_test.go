@@ -39,3 +39,23 @@ func TestAFullStoreTakesOnlyEditsThatDoNotGrow(t *testing.T) {
 		}
 	}
 }
+
+func TestEachShortageRefusesMore(t *testing.T) {
+	for from, ops := range map[Shortage][]record.Op{
+		Full:        {set("new", "1"), set("text", "longer"), record.ReplaceOp([]byte("text"), []byte("other"))},
+		NoValues:    {set("text", "other"), editOp(record.SetRange, "text", "x")},
+		OnlyDeletes: {{Kind: record.Incr, Key: []byte("n"), Delta: 1}, editOp(record.AddFloat, "n", "0.5")},
+		noShortage:  {{Kind: record.Del, Key: []byte("text")}, {Kind: record.End, Key: []byte("text")}},
+	} {
+		for _, op := range ops {
+			for shortage := range noShortage {
+				host := newIsland(t, 1)
+				host.do(set("n", "9"), set("text", "first"))
+				host.NoRoom, host.Shortage = "full", shortage
+				if got := host.do(op)[0].Status; got == record.NoRoom != (shortage >= from) {
+					t.Errorf("kind %d on %s has status %d in shortage %d", op.Kind, op.Key, got, shortage)
+				}
+			}
+		}
+	}
+}

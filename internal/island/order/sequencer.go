@@ -71,7 +71,8 @@ type sequencer struct {
 	// Owing says that the host lacks records which its writes should build on, so that it can only run those that carry all they need.
 	Owing bool
 	// NoRoom is why the store may not grow, or "".
-	NoRoom string
+	NoRoom   string
+	Shortage Shortage
 	// NoteRoom lowers MaxNoteBytes, unless it is 0.
 	NoteRoom int64
 	tag      epoch.Tag

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"atoll/internal/data/phrase"
+	"atoll/internal/island/order"
 	"atoll/internal/mesh/view"
 	"atoll/internal/storage/disk"
 )
@@ -15,11 +16,7 @@ import (
 const (
 	// workingMemory is for all but the store and its parcels.
 	workingMemory = 48 << 20
-	// diskMargin is for what is written between two measures.
-	diskMargin = 32 << 20
-	// ampleDisk is past any store, so the adverts of most nodes need not follow their free space.
-	ampleDisk = 1 << 37
-	grain     = 256 << 10
+	grain         = 256 << 10
 )
 
 // A Machine is what a node has measured. What it does not know is 0.
@@ -54,9 +51,13 @@ type Gauge struct {
 	// Unsealed is the part that is history, which the next checkpoint moves to the disk.
 	Unsealed int64
 
-	machine Machine
-	base    int64 // the store's size at the last checkpoint
-	own     view.Room
+	machine  Machine
+	disk     disk.Space // the machine's, with what has been written since
+	base     int64      // the least that the store's size can have been at the last checkpoint
+	lastRoom int64      // for all the folder's files, by the last measure
+	noDisk   bool       // see diskIsTooSmall
+	saved    int64      // see Wrote
+	own      view.Room
 
 	limit    int64
 	node     string // whose limit that is
@@ -68,55 +69,12 @@ type Gauge struct {
 
 // Measured takes new figures, at a store of this size.
 func (g *Gauge) Measured(m Machine, size int64) {
-	if d := m.Disk; d.Checkpoint != g.machine.Disk.Checkpoint { // any of the logs may be growth since
-		g.base = max(d.Checkpoint, size-d.Logs)
-	}
-	g.machine = m
+	// A file that is being removed is neither listed nor free. So room is lost only once two measures lack it.
+	room := m.Disk.Usable() + m.Disk.History
+	m.Disk.Free += max(0, g.lastRoom-room)
+	g.machine, g.lastRoom = m, room
 	g.own.Memory = settle(g.own.Memory, m.memoryLimit())
-	if d := m.Disk; d.Total > 0 {
-		// The last checkpoint, the next, and as much again in logs.
-		spare := d.Usable() - min(diskMargin, d.Total/8) - 3*g.nextCheckpoint(size)
-		g.own.Disk = settle(g.own.Disk, min(max(1, size-g.Notes+spare/3), ampleDisk))
-	}
-}
-
-// nextCheckpoint assumes that nothing written since the last one compresses.
-func (g *Gauge) nextCheckpoint(size int64) int64 {
-	if g.machine.Disk.Checkpoint == 0 {
-		return size
-	}
-	return min(size, g.machine.Disk.Checkpoint+max(0, size-g.base))
-}
-
-// WantsCheckpoint reports whether one may give a store of this size much more room: by moving history out of
-// memory, or by showing how well its growth compresses. Refused writes fill no log, so nothing else would start it.
-func (g *Gauge) WantsCheckpoint(size int64) bool {
-	d, next := g.machine.Disk, g.nextCheckpoint(size)
-	if d.Total > 0 && d.Free < next {
-		return false
-	}
-	guessed := next - d.Checkpoint
-	return g.Unsealed > max(g.own.Memory/8, grain) || d.Total > 0 && guessed > max(g.own.Disk-(size-g.Notes), size/16, grain)
-}
-
-// SmallDisk reports whether checkpoints that are not compressed would soon limit a store of this size.
-func (g *Gauge) SmallDisk(size int64) bool {
-	d := g.machine.Disk
-	return d.Total > 0 && d.Usable()-diskMargin < 4*size
-}
-
-// RoomToSpool reports whether the disk could take a merge with the largest member's store, and a second copy of its parcels.
-func (g *Gauge) RoomToSpool(size int64) bool { return !g.SmallDisk(size + g.largest) }
-
-// LogRoom is how much logs and parcels may hold before they would crowd out the checkpoint that replaces them, and
-// how much should start it. There are no such limits once that is too late, since each try would fill the disk.
-func (g *Gauge) LogRoom(size int64) (soon, most int64) {
-	d, next := g.machine.Disk, g.nextCheckpoint(size)
-	if d.Total == 0 || d.Free < next {
-		return math.MaxInt64, math.MaxInt64
-	}
-	most = max(d.Free+d.Logs-next-min(diskMargin, d.Total/8), next/2, grain)
-	return most / 2, most
+	g.judgeDisk(m.Disk, size)
 }
 
 // settle keeps a figure of the advert until the truth is a sixteenth away.
@@ -153,7 +111,7 @@ func (g *Gauge) SetView(v *view.View) {
 		g.limit, g.node, g.resource = diskRoom(second), second.ID, "disk"
 	}
 	for _, m := range v.Core {
-		if m.ID != v.Self.ID && !m.Cache && m.DiskOK && m.Standing >= view.Owing && holds(m.Room, g.largest) {
+		if m.ID != v.Self.ID && !m.Cache && m.DiskOK && m.Standing >= view.Owing && m.Room.Disk >= 0 && holds(m.Room, g.largest) {
 			g.holders++
 		}
 	}
@@ -180,7 +138,8 @@ func secondDisk(members []*view.Advert) (second *view.Advert) {
 func (g *Gauge) Own(size int64, keeps, whole bool) view.Room {
 	if g.own.Memory > 0 {
 		yields := g.OnlyRelays && g.Relieved()
-		fits := holds(g.own, g.largest) && (!yields || g.largest < g.own.Memory)
+		g.noDisk = g.diskIsTooSmall(size)
+		fits := !g.noDisk && holds(g.own, g.largest) && (!yields || g.largest < g.own.Memory)
 		g.own.Stored, g.own.Keeps = settle(g.own.Stored, size/grain*grain), keeps && !yields
 		g.own.Outgrown = !fits && (!whole || g.Relieved() || g.own.Outgrown && g.holders > 0)
 	}
@@ -202,11 +161,24 @@ func (g *Gauge) Refusal(size int64) string {
 	if counted < g.limit {
 		return ""
 	}
-	refusal := fmt.Sprintf("%s: the %s of %s has room for %d MiB; delete keys, or give it more", phrase.StoreFull, g.resource, g.node, g.limit>>20)
+	refusal := fmt.Sprintf("%s: the %s of %s has room for %d MiB; delete keys, or give it more", phrase.StoreFull, g.resource, g.node, max(g.limit, 0)>>20)
 	if g.resource == "disk" && g.Notes >= size/4 {
 		refusal += fmt.Sprintf("; the IDs of recent requests take %d MiB more until they expire, and no delete frees that", g.Notes>>20)
 	}
 	return refusal
+}
+
+// Shortage is how far a store of this size is past its limit, if it has a Refusal.
+func (g *Gauge) Shortage(size int64) order.Shortage {
+	switch {
+	case g.limit <= takesOnlyDeletes:
+		return order.OnlyDeletes
+	case g.limit == takesNoValues:
+		return order.NoValues
+	case size-g.Notes-g.Unsealed-g.limit > g.limit/4:
+		return order.Overfull
+	}
+	return order.Full
 }
 
 // MayTakeIn refuses a file that would grow a store past what the smallest keeper can hold. A link's merge cannot be refused.

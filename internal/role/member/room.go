@@ -42,6 +42,8 @@ func (n *Node) Tight() bool { return n.room.tight.Load() }
 
 func (n *Node) stepRoom() {
 	r, size := &n.room, n.weighStore()
+	files, saved := n.replica.Files()
+	r.gauge.Wrote(files, saved, size)
 	// Its children may go elsewhere once it gives way, and must not be drawn back to a copy that is about to go.
 	r.gauge.OnlyRelays = (n.feed.HasChildren() || r.outgrown && n.whole()) && !n.keeping.policy.Willing() && !n.hasDuty()
 	own := r.gauge.Own(size, n.keeping.policy.Wanted(), n.whole())
@@ -58,6 +60,7 @@ func (n *Node) stepRoom() {
 	}
 	n.replica.Compress(r.gauge.SmallDisk(size))
 	n.replica.LimitLogs(r.gauge.LogRoom(size))
+	n.replica.LimitTrim(r.gauge.RoomToTrim(size))
 	if tight := r.gauge.Tight(size); tight != r.tight.Load() {
 		r.tight.Store(tight)
 	}
@@ -65,6 +68,6 @@ func (n *Node) stepRoom() {
 		r.refusal += n.whyMarkersWait()
 	}
 	if h, ok := n.duty.(*order.Host); ok {
-		h.NoRoom, h.NoteRoom = r.refusal, r.gauge.NoteRoom()
+		h.NoRoom, h.Shortage, h.NoteRoom = r.refusal, r.gauge.Shortage(size), r.gauge.NoteRoom()
 	}
 }

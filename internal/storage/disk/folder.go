@@ -136,6 +136,17 @@ func (f Folder) RemoveDrafts() {
 	}
 }
 
+// RemoveHistories removes the history files from a number on, which no checkpoint may name.
+func (f Folder) RemoveHistories(first uint64) {
+	files, _ := f.Files() // failing that, or a removal, a later Sweep will
+	for _, number := range files[History] {
+		if name := (Name{History, number}); number >= first {
+			f.Inventory.forget(name)
+			_ = f.FS.Remove(name.String())
+		}
+	}
+}
+
 // Sweep removes the logs and checkpoints that a durable checkpoint replaces,
 // and the parcels and history files before the first ones. Those
 // among bad are set aside.

@@ -297,14 +297,8 @@ func SpaceOf(dir string) (s Space, err error) {
 	}
 	s.Total, s.Free = int64(fs.Blocks)*int64(fs.Frsize), int64(fs.Bavail)*int64(fs.Frsize)
 	for _, entry := range entries {
-		name, ours := parseName(entry.Name())
-		count := &s.Logs
-		switch {
-		case entry.Name() == Checkpoint.draft():
-			count = &s.Free
-		case ours && name.Kind == Checkpoint && s.Checkpoint == 0:
-			count = &s.Checkpoint
-		case entry.Name() != Parcel.draft() && (!ours || name.Kind == History || name.Kind == Meta || name.Kind == Spare):
+		count := s.Part(entry.Name())
+		if count == nil {
 			continue
 		}
 		info, err := stat(unix.AT_FDCWD, filepath.Join(dir, entry.Name()))

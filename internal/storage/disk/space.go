@@ -5,7 +5,23 @@ type Space struct {
 	Total, Free int64 // Free includes what the checkpoint under way has taken
 	// These are the files that the next checkpoint replaces. Logs includes parcels.
 	Checkpoint, Logs int64
+	History          int64
 }
 
 // Usable is the room for checkpoints, logs and parcels, with what they take now.
 func (s Space) Usable() int64 { return s.Free + s.Checkpoint + s.Logs }
+
+// Part is the figure of s that the next of a folder's files adds to, or nil.
+func (s *Space) Part(file string) *int64 {
+	switch name, ours := parseName(file); {
+	case file == Checkpoint.draft(), ours && name.Kind == Checkpoint && s.Checkpoint > 0:
+		return &s.Free
+	case ours && name.Kind == Checkpoint:
+		return &s.Checkpoint
+	case ours && name.Kind == History:
+		return &s.History
+	case file == Parcel.draft(), ours && (name.Kind == Log || name.Kind == Parcel):
+		return &s.Logs
+	}
+	return nil
+}

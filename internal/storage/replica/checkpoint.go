@@ -48,22 +48,39 @@ type pile struct {
 }
 
 type checkpointState struct {
-	phase    phase
-	number   uint64 // of the checkpoint under way, and of its first log
-	pile     pile
-	replaced pile  // the part of pile that the checkpoint under way replaces
-	limit    int64 // of pile.bytes
-	unsealed int64 // bytes of history in memory, at the last mark
-	prune    bool  // the history had entries to remove then
-	asked    bool  // see AskCheckpoint
-	retry    backoff
+	phase       phase
+	number      uint64 // of the checkpoint under way, and of its first log
+	pile        pile
+	replaced    pile  // the part of pile that the checkpoint under way replaces
+	limit       int64 // of pile.bytes
+	unsealed    int64 // bytes of history in memory, at the last mark
+	prune       bool  // the history had entries to remove then
+	kept        int64 // of its file, about the most that a pruned copy would have
+	history     int64 // that file's size at the last checkpoint
+	trimRoom    int64 // see LimitTrim
+	size, saved int64 // of the last checkpoint, and of the store in it; see Files
+	pruneRetry  backoff
+	asked       bool // see AskCheckpoint
+	retry       backoff
 
 	repair bool        // Open found damage, which a checkpoint clears away
 	bad    []disk.Name // files to set aside then
 }
 
-func (c *checkpointState) due() bool {
-	return c.repair || c.asked || c.prune || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
+func (c *checkpointState) due(now time.Duration) bool {
+	return c.repair || c.asked || c.prunes(now) || c.pile.bytes > c.limit || c.pile.files > maxFiles || c.unsealed > maxUnsealedBytes
+}
+
+// prunes reports whether the history has entries to remove, and the disk has room for a copy of the rest.
+func (c *checkpointState) prunes(now time.Duration) bool {
+	return c.prune && now >= c.pruneRetry.until && (c.trimRoom == 0 || c.kept <= c.trimRoom)
+}
+
+func (r *Replica) reviewHistory() {
+	c := &r.checkpoint
+	if c.prune = r.Store().PruneDue(); c.prune {
+		c.kept = r.Store().KeptByPrune(r.checkpoint.history)
+	}
 }
 
 func (c *checkpointState) overdue() bool {
@@ -76,6 +93,7 @@ func (c *checkpointState) rotated(log uint64) { c.phase, c.number, c.replaced = 
 // save disk writes, but a start must replay it all. Up to half as much again, by node
 // and checkpoint, keeps nodes with the same feed from all writing at once.
 func (r *Replica) setLimit(number uint64, size int64) {
+	r.checkpoint.size, r.checkpoint.history = size, r.history.bytes()
 	hash := xxhash.NewWithSeed(number)
 	_, _ = hash.WriteString(r.cfg.Node)
 	if r.history.file != nil { // its parity is nothing to replay
@@ -89,7 +107,7 @@ func (r *Replica) planCheckpoint(now time.Duration) (next time.Duration) {
 	c := &r.checkpoint
 	switch {
 	case r.files.metaSaved < r.files.guard:
-	case c.phase != resting || !c.due() && !r.canMend():
+	case c.phase != resting || !c.due(now) && !r.canMend():
 	case now < c.retry.until:
 		return c.retry.until
 	default:
@@ -110,15 +128,21 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 	c.phase = writing
 	number, firstParcel, bad := c.number, r.parcels.firstUnjoined(), c.bad
 	// Pruning copies the history to a new file, which also saves one that is lost but still open.
-	before, prune := r.history, r.Store().PruneDue() || r.history.file != nil && r.history.file.Lost()
+	r.reviewHistory()
+	before, prune := r.history, c.prunes(now) || r.history.file != nil && r.history.file.Lost()
 	if prune || r.history.file == nil || r.history.file.End() == 0 {
 		r.history = historyState{file: r.folder.NewHistory(r.history.next(number))}
 	}
 	claim := disk.Claim{Gives: r.Held()}
 	var size int64
 	var sealed bool
+	saved := r.keyBytes()
 	r.run(CheckpointLane, func() (err error) {
 		if claim.History, err = r.history.seal(r.Store(), claim.Gives, prune, on); err != nil {
+			if prune { // the store never took up the new file
+				_ = r.history.close()
+				r.folder.RemoveHistories(r.history.file.Number())
+			}
 			return err
 		}
 		sealed = true
@@ -131,8 +155,10 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 	}, func(now time.Duration, err error) {
 		c.phase = resting
 		if prune && !sealed {
-			_ = r.history.close() // the store never took up the new file
 			r.history = before
+			c.pruneRetry.fail(now, 2*firstCheckpointRetry, 2*lastCheckpointRetry) // so the next try only clears the logs
+		} else if prune {
+			c.pruneRetry = backoff{}
 		}
 		if err != nil {
 			r.failed(&c.retry, "checkpoint", err)
@@ -141,8 +167,9 @@ func (r *Replica) writeCheckpoint(now time.Duration) {
 		}
 		r.cfg.Log.Debug("wrote a checkpoint", "number", number, "bytes", size)
 		c.pile = pile{c.pile.bytes - c.replaced.bytes, c.pile.files - c.replaced.files}
-		c.retry, c.repair, c.bad, c.unsealed, c.prune = backoff{}, false, nil, 0, r.Store().PruneDue()
+		c.retry, c.repair, c.bad, c.unsealed, c.saved = backoff{}, false, nil, 0, max(saved, r.keyBytes())
 		r.setLimit(number, size)
+		r.reviewHistory()
 		if r.loss.mending {
 			r.cfg.Log.Info("the data folder is whole again")
 			r.loss = loss{}

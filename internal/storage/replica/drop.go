@@ -12,6 +12,7 @@ import (
 // does nothing, while any batch, parcel or checkpoint is under way, the log is
 // failing, or files are lost. The tail goes with the copy, as do parcels that
 // cannot be written, so the caller decides if they are still needed.
+// After Decline, so do the batches of a failing log, for which only this may make room.
 //
 // Store is then new and empty, and so are Held, Seen and Accepted. The old store
 // stays readable. One write of the meta file both saves meta and disowns the old
@@ -43,12 +44,13 @@ func (r *Replica) Drop(now time.Duration, meta []byte) bool {
 	r.store.Store(store.New())
 	r.seen.set(nil)
 	r.accepted, r.tail, r.log.unlisted, r.log.unnoted = nil, tail{}, nil, unnoted{}
+	r.log.queue, r.log.bytes = nil, 0
 	r.stepFiles(now)
 	return true
 }
 
 func (r *Replica) idle() bool {
 	return !slices.ContainsFunc(r.lanes[:], func(l *lane) bool { return l.busy }) &&
-		len(r.log.queue) == 0 && !r.log.retry.failing() && !r.loss.found &&
+		(len(r.log.queue) == 0 && !r.log.retry.failing() || r.declines && r.log.retry.failing()) && !r.loss.found &&
 		(len(r.parcels.queue) == 0 || r.parcels.retry.failing()) && len(r.parcels.orders) == 0 && r.parcels.unpacked == nil
 }

@@ -89,6 +89,7 @@ func (r *Replica) open() error {
 		// Finish a sweep that a crash cut short; failing that, the next one will.
 		first := max(p.checkpoint, f.ledger.firstLog)
 		_ = r.folder.Sweep(first, f.ledger.firstParcel, r.history.first(first), nil)
+		r.folder.RemoveHistories(r.history.next(0))
 	}
 	if meta.Copied {
 		r.cfg.Log.Warn("the data folder is a copy, so it may be old; the node serves once it has caught up with a host, or has met every known node")

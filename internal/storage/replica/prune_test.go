@@ -143,3 +143,29 @@ func pruneThroughFaults(t *testing.T, f format) {
 		next.wantPruned()
 	}
 }
+
+func TestACopyOfTheHistoryThatDoesNotFitIsRemoved(t *testing.T) {
+	h := append(format(5).history(600), format(5).horizon(1, 30))
+	g := newRig(t, memfs.New(1), h, 0)
+	g.addAll(h[:600])
+	g.checkpointNow()
+	before := g.historyBytes()
+	g.stuck[CheckpointLane] = true
+	g.addAll(h[600:])
+	g.wait(3 * time.Second)
+	g.fs.SetCapacity(g.fs.Used() + int64(before/2))
+	g.stuck[CheckpointLane] = false
+	if g.wait(time.Second); g.historyBytes() != before {
+		t.Errorf("the history went from %d to %d bytes", before, g.historyBytes())
+	}
+
+	g.fs.SetCapacity(0)
+	left := g.folder.NewHistory(99) // as by a crash
+	if _, err := left.Add([]byte("block")); err != nil || left.Sync() != nil {
+		t.Fatal(err)
+	}
+	if g = newRig(t, g.fs.Synced(), h, 0); g.historyBytes() != before {
+		t.Errorf("after a start it has %d bytes, of %d", g.historyBytes(), before)
+	}
+	g.wantPruned()
+}

@@ -154,7 +154,8 @@ func (r *Replica) Step(now time.Duration) (next time.Duration) {
 func (r *Replica) stepMark(now time.Duration) (next time.Duration) {
 	if r.unmarked && now >= r.markAt {
 		r.Store().Mark(r.Seen())
-		r.checkpoint.unsealed, r.checkpoint.prune = r.Store().Stats().Unsealed, r.Store().PruneDue()
+		r.checkpoint.unsealed = r.Store().Stats().Unsealed
+		r.reviewHistory()
 		if r.marks++; r.marks%marksPerNote == 0 {
 			r.files.metaVersion++
 		}

@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+
+	"atoll/internal/storage/disk"
 )
 
 // ErrTooLarge is returned by Open for a folder that passes Config.MaxBytes.
@@ -25,6 +27,21 @@ func (p *replay) overflows() bool {
 // hold soon, if it is not due before. Past most, the log waits for it.
 func (r *Replica) LimitLogs(soon, most int64) {
 	r.checkpoint.limit, r.log.most = min(r.checkpoint.limit, soon), most
+}
+
+// LimitTrim puts off the pruning of the history while its copy would be larger than this.
+func (r *Replica) LimitTrim(most int64) { r.checkpoint.trimRoom = most }
+
+// Files gives about the sizes of the folder's files, and that of the store at its last checkpoint in this run, without history.
+func (r *Replica) Files() (_ disk.Space, saved int64) {
+	c := &r.checkpoint
+	return disk.Space{Checkpoint: c.size, Logs: c.pile.bytes, History: c.history}, c.saved
+}
+
+func (r *Replica) keyBytes() int64 {
+	stats := r.Store().Stats()
+	ids, names := r.Store().NoteBytes()
+	return stats.Bytes - stats.Unsealed + ids + names
 }
 
 // Compress says whether the disk is so small that checkpoints must be compressed, whatever that costs.

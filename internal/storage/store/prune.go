@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
@@ -10,6 +12,23 @@ import (
 func (s *Store) PruneDue() bool {
 	defer s.mu.read().RUnlock()
 	return s.history.pruned != s.history.horizon.mark()
+}
+
+// KeptByPrune is about the most that Prune would copy of a file that ends there. It leaves out old dismissals, which are small.
+func (s *Store) KeptByPrune(end int64) (bytes int64) {
+	stripe := s.mu.read()
+	sealed, horizons := s.history.archive, s.history.horizon.Held
+	stripe.RUnlock()
+	if sealed == nil {
+		return 0
+	}
+	for _, b := range slices.Backward(sealed.blocks) {
+		if !slices.ContainsFunc(horizons, func(f frontier.Frontier) bool { return f.HasRange(b.span) }) {
+			bytes += max(0, end-b.at)
+		}
+		end = b.at
+	}
+	return bytes
 }
 
 // Prune is Seal to a new, empty file, which also gets the sealed entries. Those

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -142,5 +143,17 @@ func TestGetDoesNotAllocate(t *testing.T) {
 	request, reply := encode("GET key"), make([]byte, 64)
 	if allocs := testing.AllocsPerRun(500, func() { c.Write(request); c.Read(reply) }); allocs > 0 {
 		t.Fatalf("%v allocations for a GET", allocs)
+	}
+}
+
+func TestTimeNeverGivesOneMomentTwice(t *testing.T) {
+	c := start(t, Config{}).dial()
+	c.send(slices.Repeat([]string{"TIME"}, 2000)...)
+	told := map[string]bool{}
+	for range 2000 {
+		told[c.reply()] = true
+	}
+	if len(told) != 2000 {
+		t.Errorf("2,000 commands got %d times", len(told))
 	}
 }

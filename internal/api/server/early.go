@@ -19,8 +19,8 @@ type earlyReads struct {
 	writing              map[uint64]int // how many scouted writes may have a key, by its hash
 }
 
-// earlyReply stands in the queue for a read that has run. Its one argument is the reply.
-var earlyReply = &command{run: func(c *conn, args [][]byte) { c.out.Buf = append(c.out.Buf, args[0]...) }}
+// earlyReply stands in the queue for a read that has run, and so passed its check of rights. Its one argument is the reply.
+var earlyReply = &command{open: true, run: func(c *conn, args [][]byte) { c.out.Buf = append(c.out.Buf, args[0]...) }}
 
 // awaitsRead reports whether a write must wait for an earlier read, after running those that can run.
 func (c *conn) awaitsRead(ops []record.Op) bool {

@@ -61,6 +61,7 @@ type call struct {
 	fetch      *fetch   // a started read is keys first to end of this
 	first, end int
 	alone      bool // a read that shares no fetch
+	wanted     bool // a subscription that has been asked for; see want
 	replayable bool // it may be the first of a pipeline; see refuse
 	unworded   bool // refuse has put off its answer
 	late       bool // its weight is in lateBytes
@@ -314,6 +315,9 @@ func (c *conn) answer(k *call) bool {
 	}
 	if k.refusal != "" {
 		c.tally.Fail(k.refusal)
+	}
+	if k.wanted {
+		c.endWanted(k)
 	}
 	c.noteIfSlow(k)
 	switch {

@@ -212,5 +212,19 @@ func (c *conn) script(args [][]byte) {
 
 func (c *conn) tellTime([][]byte) {
 	_, unix, _ := c.server.backend.Times(c.now)
-	c.textList([]string{strconv.FormatInt(unix/1000, 10), strconv.FormatInt(unix%1000*1000, 10)})
+	micros := c.server.nextMicros(unix * 1000)
+	c.textList([]string{strconv.FormatInt(micros/1e6, 10), strconv.FormatInt(micros%1e6, 10)})
+}
+
+// nextMicros gives no moment twice, since scripts make names of them. It follows a clock that is set back by over a second.
+func (s *Server) nextMicros(now int64) int64 {
+	for {
+		last, next := s.toldMicros.Load(), now
+		if now <= last && last < now+1e6 {
+			next = last + 1
+		}
+		if s.toldMicros.CompareAndSwap(last, next) {
+			return next
+		}
+	}
 }

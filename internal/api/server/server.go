@@ -118,6 +118,7 @@ type Server struct {
 	buffered   atomic.Int64 // queued commands and unread replies of all connections
 	backlogged atomic.Int64 // input that they have read and not parsed
 	turnedAway atomic.Int64 // connections that wait for their handshake, to be refused
+	toldMicros atomic.Int64 // the last reply to TIME
 	hurryUntil atomic.Int64 // see noteUnsaved
 	anyHeld    atomic.Bool  // held may have entries
 	running    sync.WaitGroup

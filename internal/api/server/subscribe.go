@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	eventNames = [...]string{record.WasSet: "set", record.WasDeleted: "del", record.WasIncremented: "incrby",
+	eventNames = [record.Events]string{record.WasSet: "set", record.WasDeleted: "del", record.WasIncremented: "incrby",
 		record.WasExpired: "expired", record.WasTimed: "expire", record.WasPersisted: "persist",
 		record.FieldSet: "hset", record.FieldRemoved: "hdel", record.FieldIncremented: "hincrby", record.MemberAdded: "sadd", record.MemberRemoved: "srem",
 		record.ScoreSet: "zadd", record.ScoreRemoved: "zrem", record.ScoreIncremented: "zincr",
@@ -98,7 +98,7 @@ func keyPatterns(name string, pattern bool) []string {
 }
 
 // want asks the watcher and the island for what the subscriptions need, and those that calls are about to add.
-func (c *conn) want(calls []call) {
+func (c *conn) want(calls []*call) {
 	s, topics := c.subscriptions, map[pubsub.Topic]bool{}
 	for kind, names := range [...]map[string]bool{pubsub.Channel: s.channels, pubsub.Pattern: s.patterns, pubsub.Shard: s.shards} {
 		for name := range names {
@@ -106,6 +106,7 @@ func (c *conn) want(calls []call) {
 		}
 	}
 	for _, k := range calls {
+		k.wanted = true
 		for _, t := range topicsOf(topicKind(k.args[0]), k.args[1:]) {
 			if len(t.Name) <= maxPatternBytes {
 				topics[t] = true
@@ -146,7 +147,7 @@ func (c *conn) subscribed(k *call) bool {
 		c.listener = listener{c.server.hub.Notices(c.sock.wake), &subscriptions{channels: map[string]bool{}, patterns: map[string]bool{}, shards: map[string]bool{}}}
 		c.subscriptions.inbox.sock = c.sock
 	}
-	if c.subscriptions.asked == 0 {
+	if !k.wanted {
 		c.want(c.subscribing(k))
 	}
 	told := c.subscriptions.told
@@ -155,13 +156,14 @@ func (c *conn) subscribed(k *call) bool {
 
 // subscribing lists k and the like commands behind it, so that they wait together.
 // It stops at any command that could keep one of them from running.
-func (c *conn) subscribing(k *call) []call {
-	calls, size := []call{*k}, 0
+func (c *conn) subscribing(k *call) []*call {
+	calls, size := []*call{k}, 0
 	for i := range c.queue {
 		if &c.queue[i] != k {
 			continue
 		}
-		for _, next := range c.queue[i+1:] {
+		for j := i + 1; j < len(c.queue); j++ {
+			next := &c.queue[j]
 			if size += next.weight; size > 1<<20 || next.is(barrier) && !next.cmd.pubsub {
 				break
 			}
@@ -173,13 +175,20 @@ func (c *conn) subscribing(k *call) []call {
 	return calls
 }
 
+// endWanted takes a call that want has asked for, once it is answered in any way.
+func (c *conn) endWanted(k *call) {
+	if s := c.subscriptions; s != nil {
+		if s.asked, s.narrowed = s.asked-1, s.narrowed || k.refusal != ""; s.narrowed {
+			c.renewInterest()
+		}
+	}
+}
+
 func (c *conn) subscribe(args [][]byte) {
 	s := c.subscriptions
-	s.asked--
 	if refusal := c.checkSubscriptions(args); refusal != "" {
 		c.out.Error(refusal)
 		s.narrowed = true
-		c.renewInterest()
 		return
 	}
 	for _, name := range args[1:] {
@@ -275,12 +284,16 @@ func (c *conn) notify(u *watch.Update) {
 		c.ended = c.ended || u.Kind == watch.Ended // a subscriber reads its keys again when it reconnects
 		return
 	}
-	event, classes := eventNames[u.Event], c.server.eventClasses()
-	if classes.allow(u.Event, 'K') {
+	kind := u.Event
+	if c.subscriptions.stale && (kind == record.GroupUsed || kind == record.StreamTended) { // it stands for the stream's earlier writes too
+		kind = record.EntryAdded
+	}
+	event, classes := eventNames[kind], c.server.eventClasses()
+	if classes.allow(kind, 'K') {
 		c.scratch = append(append(c.scratch[:0], keyspaceChannel...), u.Key...)
 		c.publish(c.scratch, []byte(event))
 	}
-	if classes.allow(u.Event, 'E') {
+	if classes.allow(kind, 'E') {
 		c.scratch = append(append(c.scratch[:0], keyeventChannel...), event...)
 		c.publish(c.scratch, u.Key)
 	}

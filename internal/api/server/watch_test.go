@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"atoll/internal/api/watch"
+	"atoll/internal/data/record"
 )
 
 func TestKeyspaceNotifications(t *testing.T) {
@@ -185,4 +188,14 @@ func TestASubscriberThatIsFarBehindIsStillAnswered(t *testing.T) {
 		for c.send("PING"); c.reply() != "[pong ]"; { // it may be told that it is stale
 		}
 	})
+}
+
+func TestAfterAGapEveryKindOfChangeGivesAnEvent(t *testing.T) {
+	for event := range record.Events {
+		c := &conn{server: new(Server)}
+		c.subscriptions = &subscriptions{channels: map[string]bool{keyspaceChannel + "log": true}, stale: true}
+		if c.notify(&watch.Update{Kind: watch.Changed, Key: []byte("log"), Event: event}); len(c.out.Buf) == 0 {
+			t.Errorf("event %d gives no message", event)
+		}
+	}
 }

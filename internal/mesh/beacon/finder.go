@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -30,7 +31,8 @@ type Config struct {
 
 // A Finder speaks for its island, as in Trickle (RFC 6206): a node that has heard one of its own island keeps quiet.
 // So an island of any size sends about one beacon a period on each network, and dials at most one stranger with it.
-// One that misses nobody sends none, until it hears a stranger.
+// The turn goes round, since not all may be in a stranger's range.
+// An island that misses nobody sends none, until it hears a stranger.
 type Finder struct {
 	Config
 	keys     []key
@@ -40,14 +42,15 @@ type Finder struct {
 type network struct {
 	own     netip.Prefix // with this node's address
 	planned bool
+	inTurn  bool // dueAt follows a beacon of the island
 	dueAt   time.Duration
-	heard   strangers // since the island last spoke
+	heard   strangers // since this node last spoke
 }
 
 // strangers keeps one of its callers, drawn at random, so that those which cannot link do not hide the rest.
 type strangers struct {
 	count  uint64
-	chosen netip.AddrPort
+	chosen Caller
 }
 
 // New returns a Finder that is on no network.
@@ -84,34 +87,53 @@ func (f *Finder) Receive(now time.Duration, from netip.Addr, packet []byte) {
 	for _, k := range f.keys {
 		switch c, ok := k.open(from, packet); {
 		case !ok || n == nil || c.Boot == f.Boot:
-		case f.InIsland(c.Boot): // that node has a spread's start next time, so it goes on as the only speaker
-			n.planned, n.dueAt, n.heard = false, now+period+spread, strangers{}
+		case f.InIsland(c.Boot):
+			n.planned, n.inTurn, n.dueAt = true, true, now+period+f.turnAfter(c.Boot)
 		default:
 			if n.heard.count++; f.Rand.Uint64()%n.heard.count == 0 {
-				n.heard.chosen = c.Addr
+				n.heard.chosen = c
 			}
 		}
 	}
+}
+
+// turnAfter is this node's moment in the spread. The runs of all nodes stand in a ring, and the next one after the
+// last speaker comes first. On this scale the first two are about as far apart in a large island as in a small one.
+func (f *Finder) turnAfter(speaker uint64) time.Duration {
+	const scatter, steps = 0x9e3779b97f4a7c15, 16
+	distance := math.Log2(float64((f.Boot-speaker)*scatter - 1))
+	return time.Duration(float64(spread) * max(distance-(64-steps), 0) / steps)
 }
 
 // Step sends what is due. seeking says that the island may lack a node.
 func (f *Finder) Step(now time.Duration, seeking bool) (next time.Duration) {
 	next = now + period
 	for _, n := range f.networks {
+		if n.heard.count > 0 && now >= n.due() && f.InIsland(n.heard.chosen.Boot) {
+			n.heard = strangers{}
+		}
 		if !seeking && n.heard.count == 0 {
 			n.planned = false
 			continue
 		}
 		if !n.planned {
-			n.planned, n.dueAt = true, max(n.dueAt, now)+time.Duration(f.Rand.Uint64()%uint64(spread))
+			n.planned, n.dueAt = true, n.dueAt+max(now-n.due(), 0)+time.Duration(f.Rand.Uint64()%uint64(spread))
 		}
-		if now >= n.dueAt {
+		if now >= n.due() {
 			f.speak(n)
-			n.dueAt, n.heard = now+period, strangers{}
+			n.inTurn, n.dueAt, n.heard = true, now+period+spread, strangers{}
 		}
-		next = min(next, n.dueAt)
+		next = min(next, n.due())
 	}
 	return next
+}
+
+// due puts a node that has heard a stranger ahead of the rest, which may be out of that one's range.
+func (n *network) due() time.Duration {
+	if n.heard.count > 0 && n.inTurn {
+		return n.dueAt - spread
+	}
+	return n.dueAt
 }
 
 func (f *Finder) speak(n *network) {
@@ -119,6 +141,6 @@ func (f *Finder) speak(n *network) {
 		f.Send(n.own.Addr(), k.seal(Caller{f.Boot, netip.AddrPortFrom(n.own.Addr(), f.Port)}, f.Rand))
 	}
 	if n.heard.count > 0 {
-		f.Dial(n.heard.chosen)
+		f.Dial(n.heard.chosen.Addr)
 	}
 }

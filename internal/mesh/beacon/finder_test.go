@@ -17,7 +17,8 @@ type lan struct {
 	nodes          []*node
 	flying         []flight
 	beacons, dials int
-	missing        bool // every island misses a node
+	missing        bool                       // every island misses a node
+	apart          func(a, b netip.Addr) bool // out of each other's range; it may be nil
 }
 
 type flight struct {
@@ -63,7 +64,9 @@ func (l *lan) run(span time.Duration) {
 		l.flying = nil
 		for _, n := range l.nodes {
 			for _, f := range arrived {
-				n.Receive(l.now, f.from, f.packet)
+				if l.apart == nil || !l.apart(f.from, n.addr) {
+					n.Receive(l.now, f.from, f.packet)
+				}
 			}
 			n.Step(l.now, l.missing || len(*n.island) == 1)
 		}
@@ -149,5 +152,35 @@ func TestABeaconGivesNothingAway(t *testing.T) {
 	}
 	if l.run(10 * time.Second); l.beacons+l.dials > 0 {
 		t.Errorf("%d beacons and %d dials", l.beacons, l.dials)
+	}
+}
+
+// island adds nodes that have met.
+func (l *lan) island(size int) []*node {
+	for first := len(l.nodes); len(l.nodes) < first+size; {
+		n := l.add("secret", "")
+		join(l.nodes[first], n)
+	}
+	return l.nodes[len(l.nodes)-size:]
+}
+
+func TestIslandsMeetByAnyPairThatIsInRange(t *testing.T) {
+	for _, c := range []struct {
+		sizes [2]int
+		limit time.Duration
+	}{{[2]int{40, 1}, 6 * time.Second}, {[2]int{4, 4}, 15 * time.Second}} {
+		for pair := range c.sizes[0] * c.sizes[1] {
+			l := &lan{missing: true}
+			ours, theirs := l.island(c.sizes[0]), l.island(c.sizes[1])
+			var inRange []netip.Addr
+			l.apart = func(a, b netip.Addr) bool {
+				return a.Less(theirs[0].addr) != b.Less(theirs[0].addr) && !(slices.Contains(inRange, a) && slices.Contains(inRange, b))
+			}
+			l.run(10 * time.Second)
+			inRange = []netip.Addr{ours[pair%len(ours)].addr, theirs[pair/len(ours)].addr}
+			if l.run(c.limit); ours[0].island != theirs[0].island {
+				t.Errorf("islands of %v have not met by %v in %v", c.sizes, inRange, c.limit)
+			}
+		}
 	}
 }

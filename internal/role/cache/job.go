@@ -89,6 +89,8 @@ func (j *job) setOps(ops []record.Op) {
 	j.ops, j.keys = ops, j.keyRoom
 }
 
+func isID(key []byte) bool { return record.TopicOf(key) == record.OfID }
+
 // addKey keeps a copy of key.
 func (j *job) addKey(key []byte) {
 	j.byteRoom = append(j.byteRoom, key...)

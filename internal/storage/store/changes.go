@@ -48,10 +48,12 @@ type changeLog struct {
 	ring   []change
 	first  uint64 // the rows of earlier changes may have been freed
 	next   atomic.Uint64
-	unread atomic.Int32 // marks since the last read
+	readTo atomic.Uint64 // no reader has been further
+	unread atomic.Int32  // marks since the last read
 
-	importing bool // so a state stands for any number of writes
-	missing   atomic.Pointer[frontier.Frontier]
+	importing  bool // so a state stands for any number of writes
+	rowChanged bool // by the last join; see noteLateRow
+	missing    atomic.Pointer[frontier.Frontier]
 }
 
 // A change is a row, as a cell has it, and then its event.
@@ -96,6 +98,19 @@ func (l *changeLog) noteLate(row int, held, late record.State) {
 	}
 }
 
+// noteLateRow follows the join of a row. If its head has come first, as in a merge, nothing else will tell of that change.
+func (s *Store) noteLateRow(m *members, key []byte, state record.State) {
+	t, owner, _ := record.SplitRowKey(key)
+	l := &s.states.log
+	if l.rowChanged && l.ring != nil && m.lateChange <= l.readTo.Load() && !m.head.Lacks(state) && m.head.Shown(t, state).Written() {
+		if slot, _ := s.states.find(s.states.hash(owner), owner); slot != nil {
+			l.add(s.states.cell(*slot).row(), someWrites)
+			m.lateChange = l.next.Load()
+		}
+	}
+	l.rowChanged = false
+}
+
 func (l *changeLog) add(row int, event record.Event) {
 	l.ring[l.next.Load()%logEntries] = change{byte(row), byte(row >> 8), byte(row >> 16), byte(row >> 24), byte(event)}
 	l.next.Add(1)
@@ -133,6 +148,7 @@ func (s *Store) listChanges(p *pager) {
 	defer s.openLog()()
 	t, at := &s.states, p.At
 	end, afterGap := t.log.next.Load(), t.log.id|^at.Log&gapBit
+	t.log.readTo.Store(end)
 	switch {
 	case at == Position{}:
 		at = Position{Log: t.log.id, Next: end}

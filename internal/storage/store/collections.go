@@ -37,7 +37,9 @@ type members struct {
 	shown collection.Index
 	ahead []uint32 // rows that have come before their head. They are judged when it changes
 	tip   uint64   // of a stream, when a Tidier last found no work in it
-	loose bool
+	// lateChange ends the last change that noteLateRow logged. Until someone may have read that, it stands for further rows too.
+	lateChange uint64
+	loose      bool
 	*extras
 }
 
@@ -145,6 +147,7 @@ func (s *Store) follow(hash uint64, e *record.Entry) {
 	state, _ := s.states.decode(&s.collections.coder, rest)
 	s.change(record.Owner(e.Key), func(m *members) {
 		if isRow {
+			s.noteLateRow(m, e.Key, state)
 			s.followRow(m, row, e.Key, state)
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"atoll/internal/data/record"
+	"atoll/internal/island/order"
 )
 
 // threeIslands sets n to 40, splits all sites, and runs one ID's increment in each of the named ones.
@@ -142,4 +143,27 @@ func TestTwinsThatWereDeletedTakeNothingFromALaterCounter(t *testing.T) {
 			b.awaitValues("n", "7")
 		})
 	}
+}
+
+func TestARunThatLostWithItsHashIsNoTwin(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.command("b-1", "served", "HSET tea 1")
+		b.doAndSettle(splitOffB)
+		b.command("b-1", "served", "DEL")
+		b.runAtEach(commandOps("served", "HINCRBY meals 5"), "a-1", "b-1")
+		b.doAndSettle("{do: heal}")
+		if got := b.contents(b.Machine("a-1"), "served"); !strings.HasPrefix(got, "meals=5") {
+			b.t.Error(got)
+		}
+	})
+}
+
+func TestARepeatedTakeLeavesItsUnitsToTheNextInItsRequest(t *testing.T) {
+	withStock(t, func(b bench) {
+		first := record.Once(nil, []byte("first"), []record.Op{takeOp(3)})
+		b.save("a-1", first...)
+		if s := b.answerTo(b.send("a-1", record.Once(first, []byte("rest"), []record.Op{takeOp(7)})...)); s.Fate != order.Saved || s.Results[3].Status != record.Applied {
+			b.t.Errorf("%+v", s.Outcome)
+		}
+	})
 }

@@ -107,8 +107,8 @@ func (t twin) append(b []byte) []byte { return wire.AppendInt(t.dot.Append(t.Cou
 func readTwin(r *wire.Reader) twin { return twin{readCount(r), frontier.ReadDot(r), r.Int()} }
 
 // UncountOps returns an Op for each key that has twins among an ID's notes, which takes them back.
-// Ops of one key can be made into one by appending their Match.
-func UncountOps(notes []Note) (ops []Op) {
+// Ops of one key can be made into one by appending their Match. hidden reports whether a write is no part of its key's collection.
+func UncountOps(notes []Note, hidden func(key []byte, write frontier.Dot) bool) (ops []Op) {
 	first := First(notes, Done)
 	twins := map[string][]twin{}
 	for _, n := range notes {
@@ -117,12 +117,15 @@ func UncountOps(notes []Note) (ops []Op) {
 			continue
 		}
 		for _, c := range n.Counts {
-			key := string(c.Key)
+			key, dot := string(c.Key), frontier.Dot{Origin: n.Dot.Origin, Seq: n.Dot.Seq - 1 - c.gap}
+			if hidden(c.Key, dot) {
+				continue
+			}
 			if len(twins[key]) == 1 {
 				ops = append(ops, Op{Kind: Uncount, Key: c.Key})
 			}
 			c.Key = nil
-			twins[key] = append(twins[key], twin{c, frontier.Dot{Origin: n.Dot.Origin, Seq: n.Dot.Seq - 1 - c.gap}, n.Time})
+			twins[key] = append(twins[key], twin{c, dot, n.Time})
 		}
 	}
 	for i := range ops {

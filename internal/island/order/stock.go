@@ -15,8 +15,13 @@ func (s *sequencer) hasGrants(steps []step) bool {
 	all := true
 	var last *stock.Want
 	var supplies map[string][]record.Op // since each key's last take
-	for i := range steps {
+	for i := 0; i < len(steps); i++ {
 		switch st := &steps[i]; st.op.Kind {
+		case record.Guard:
+			guarded := steps[i+1:][:min(uint64(st.op.Delta), uint64(len(steps)-i-1))]
+			if slices.ContainsFunc(guarded, func(st step) bool { return st.op.Kind.MovesStock() }) && record.First(s.notes(st.op.Key), record.Done) != nil {
+				i += len(guarded) // a repeat moves no unit
+			}
 		case record.Supply:
 			if supplies == nil {
 				supplies = map[string][]record.Op{}
@@ -59,6 +64,9 @@ func (s *sequencer) endWants(steps []step) {
 
 // runOnStock runs an op whose key must be a stock.
 func (s *sequencer) runOnStock(st *step) record.Result {
+	if st.op.Kind == record.Take && st.want == nil { // its ID has expired since hasGrants took it for a repeat
+		return record.Result{Status: record.Ungranted}
+	}
 	state := s.living(st).Clone()
 	ledger, result := s.Stocks.Run(&st.op, st.writer, state, st.want)
 	if result.Status != record.Applied {

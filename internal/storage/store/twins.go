@@ -66,7 +66,7 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 			for other := range s.history.ids.near(on) {
 				found = other.appendLosers(found, []byte(id), record.Horizon{})
 			}
-			needed := slices.DeleteFunc(record.UncountOps(record.NotesIn(found)), func(op record.Op) bool {
+			needed := slices.DeleteFunc(record.UncountOps(record.NotesIn(found), s.hidesWrite), func(op record.Op) bool {
 				looked++
 				if _, met := states[string(op.Key)]; !met {
 					state := s.states.state(op.Key)
@@ -93,6 +93,11 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 		}
 	}
 	return ops, 0
+}
+
+// hidesWrite reports whether a key is a row whose head does not show one of its writes.
+func (s *Store) hidesWrite(key []byte, write frontier.Dot) bool {
+	return record.IsRow(key) && !s.states.state(record.Owner(key)).Live().Has(write)
 }
 
 // HoldCounts keeps the notes of increments past their window, unless every write up to their time is settled.

@@ -1,0 +1,11 @@
+# A resent increment of a field counted zero times
+
+**Found by** a model-run tester of the core (`test/cases/core/resent-member-increment-counts-zero-times.py`).
+
+**How it showed.** Both sides of a split ran one `HINCRBY` of 5 under one ID, and one side had deleted the hash first. The merge gave 0.
+
+**Cause.** The run that had lost with its hash still passed for a twin in the value, so the other run was taken back too.
+
+**Fix.** A run is a twin only if its collection's head shows its record.
+
+**Test.** `TestARunThatLostWithItsHashIsNoTwin`.

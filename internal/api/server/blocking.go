@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"atoll/internal/api/watch"
 	"atoll/internal/data/glob"
+	"atoll/internal/data/phrase"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -59,16 +61,20 @@ func (c *conn) replyOrBlock(k *call) bool {
 	if k.cmd == waitingCommand && !c.waitIsOver(k) || !c.reply(k) || k.unworded {
 		return false
 	}
-	// A reader waits out a merge. It is told before its time only if the node can serve no read at all.
+	// A reader waits out a merge. It is told before its time only if the node cannot serve it, or the wait would skip entries.
 	if c.attempt.blocks && k.is(read) && bytes.HasPrefix(c.out.Buf[c.attempt.start:], []byte("-STALE")) && c.server.backend.Serving(c.now) && c.holdsToken() {
 		r, _ := stream.ParseReading(k.args)
 		refusal := string(bytes.TrimSpace(c.out.Buf[c.attempt.start+1:]))
-		c.out.Buf = c.out.Buf[:c.attempt.start]
-		c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
-		c.blocking.refusal = refusal
+		if !slices.ContainsFunc(r.IDs, movesWithTheEnd) && !strings.Contains(refusal, phrase.NoKeeper) {
+			c.out.Buf = c.out.Buf[:c.attempt.start]
+			c.foundNothing(&r, slices.Repeat([]stream.Reply{{Lagging: true}}, len(r.Keys)))
+			c.blocking.refusal = refusal
+		}
 	}
 	return c.blocking == nil || !c.goesOnWaiting(k)
 }
+
+func movesWithTheEnd(id []byte) bool { return named(id, "$", "+") }
 
 // foundNothing replies, unless the command is one that may block. One in a transaction or a script may not.
 func (c *conn) foundNothing(r *stream.Reading, replies []stream.Reply) {

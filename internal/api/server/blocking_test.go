@@ -3,6 +3,9 @@ package server
 import (
 	"testing"
 	"time"
+
+	"atoll/internal/island/order"
+	"atoll/internal/role/cache"
 )
 
 func TestABlockedReaderWaitsOutAGapButNotAStaleNode(t *testing.T) {
@@ -49,4 +52,27 @@ func TestAStopIsNoTimeoutToABlockedReader(t *testing.T) {
 	c.expect("+PONG")
 	f.server.each((*conn).stop)
 	c.expect("-STALE this node is stopping")
+}
+
+func TestAReaderWithNoPlaceYetDoesNotWaitOutAGap(t *testing.T) {
+	f := start(t, Config{Timeout: 300 * time.Millisecond})
+	f.tears.Add(1)
+	for _, place := range []string{"$", "+"} {
+		within(t, 0, 5*time.Second, func() { f.dial().script("XREAD BLOCK 6000 STREAMS log other 0 "+place, "-STALE...") })
+	}
+}
+
+func TestABlockedReaderIsToldThatNoKeeperIsInReach(t *testing.T) {
+	f := startCache(t, Config{})
+	go func() {
+		for {
+			select {
+			case r := <-f.reads:
+				r.Done(cache.Answer{Refusal: order.NoKeeper})
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	within(t, 0, 5*time.Second, func() { f.dial().script("XREAD BLOCK 6000 STREAMS log 0", "-STALE...") })
 }

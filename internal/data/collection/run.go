@@ -45,6 +45,8 @@ type run struct {
 	*Budget
 	view  View
 	found Found
+
+	streamGave bool
 }
 
 // Run answers q. It calls open for each key.
@@ -218,11 +220,14 @@ func (r *run) draw(x *Index) {
 // These bound a page of a scan, in names looked at and in bytes given.
 const pageWork, pageBytes = 2048, 128 << 10
 
+// stepsPerWork of matching count as one name. So MaxWork allows the longest pattern on the longest name.
+const stepsPerWork = 96
+
 // wholePage is the size up to which a collection comes in one page whatever the Limit, as in Redis.
 const wholePage = 128
 
 func (r *run) scan(x *Index) {
-	left, full, match := int(min(r.Limit, pageWork)), r.Bytes-pageBytes, glob.NewSet(string(r.Names[1]))
+	left, full, pattern := int(min(r.Limit, pageWork)), r.Bytes-pageBytes, string(r.Names[1])
 	if x.Len() <= wholePage {
 		left = pageWork
 	}
@@ -231,8 +236,11 @@ func (r *run) scan(x *Index) {
 			r.found.Next = []byte(name)
 			return
 		}
-		work := 1 + len(name)*match.Cost()/256
-		if left -= work; r.spend(min(work, pageWork)) && match.Match([]byte(name)) {
+		matches, steps := glob.MatchWithin(pattern, []byte(name), r.Work*stepsPerWork)
+		work := 1 + steps/stepsPerWork
+		if left -= work; !r.spend(work) {
+			return
+		} else if matches {
 			r.give(scored{score, name})
 		}
 	}

@@ -36,8 +36,9 @@ func (v *View) holds(name string, onward bool) bool {
 
 func (r *run) runOnStream(i int) {
 	rows := r.view.Stream(r.Keys[i], r.Budget, r.Start)
-	rows.Others = len(r.Keys) - 1 - i
+	rows.Others, rows.Earlier = len(r.Keys)-1-i, r.streamGave
 	outcome := stream.Run(r.Names[i], rows)
+	r.streamGave = r.streamGave || !outcome.Empty()
 	r.Work, r.Cramped = rows.Work, r.Cramped || rows.Cramped
 	r.add(Member{Value: outcome.Encode()})
 }

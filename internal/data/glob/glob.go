@@ -4,6 +4,7 @@
 package glob
 
 import (
+	"math"
 	"slices"
 	"strings"
 )
@@ -39,24 +40,33 @@ func Split(pattern string) (prefix, rest string) {
 // Match reports whether all of text matches pattern. At worst it takes a step
 // for each pair of their bytes.
 func Match(pattern string, text []byte) bool {
+	matches, _ := MatchWithin(pattern, text, math.MaxInt)
+	return matches
+}
+
+// MatchWithin is Match, and counts its steps. It gives up once they have passed most.
+func MatchWithin(pattern string, text []byte, most int) (matches bool, steps int) {
 	var starPattern string // what follows the last star; only that star need ever take more
 	var starText []byte
-	for starred := false; len(text) > 0; {
+	for starred := false; len(text) > 0 && steps <= most; {
 		if pattern != "" && pattern[0] == '*' {
-			if pattern = pattern[1:]; pattern == "" {
-				return true
+			if pattern, steps = pattern[1:], steps+1; pattern == "" {
+				return true, steps
 			}
 			starred, starPattern, starText = true, pattern, text
-		} else if rest, ok := step(pattern, text[0]); ok {
+			continue
+		}
+		rest, ok := step(pattern, text[0])
+		if steps += max(len(pattern)-len(rest), 1); ok {
 			pattern, text = rest, text[1:]
 		} else if starred {
 			starText = starText[1:]
 			pattern, text = starPattern, starText
 		} else {
-			return false
+			return false, steps
 		}
 	}
-	return strings.TrimLeft(pattern, "*") == ""
+	return len(text) == 0 && strings.TrimLeft(pattern, "*") == "", steps
 }
 
 // step matches char against the start of a pattern that does not start with a star.

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"math"
+	"math/big"
 	"strconv"
 )
 
@@ -16,10 +17,25 @@ const (
 
 // ParseScore reads a score by Redis's rule.
 func ParseScore(text []byte) (float64, bool) {
+	if score, ok := parseTiny(text); ok {
+		return score, true
+	}
 	score, err := strconv.ParseFloat(string(text), 64)
 	digits, _, _ := bytes.Cut(bytes.ToLower(text), []byte("e"))
 	underflows := score == 0 && bytes.ContainsAny(digits, "123456789")
 	return score, err == nil && !math.IsNaN(score) && !underflows && !bytes.ContainsAny(digits, "x_")
+}
+
+// parseTiny reads what AppendScore writes for a denormal number. strconv takes 30 µs for one, and every keeper reads each score.
+func parseTiny(text []byte) (score float64, ok bool) {
+	const longest, exponent = len("-2.2250738585072009e-308"), len("e-308")
+	if n := len(text); n > longest || n <= exponent || string(text[n-exponent:n-2]) != "e-3" {
+		return 0, false
+	}
+	if f, _, err := big.ParseFloat(string(text), 10, 192, big.ToNearestEven); err == nil {
+		score, _ = f.Float64()
+	}
+	return score, score != 0
 }
 
 // AppendScore appends the shortest text that reads as a score.

@@ -119,7 +119,7 @@ func readTrim(a *arguments, other func() bool) (t trim) {
 func (t *trim) run(s *stream) (removed int) {
 	most, to := int64(maxMoved+1), lastID
 	if t.rough {
-		most = min(cmp.Or(t.limit, maxMoved), maxMoved)
+		most = min(cmp.Or(t.limit, maxMoved), int64(s.removable(0)))
 	}
 	if t.length >= 0 {
 		most = min(most, int64(s.Scored())-t.length)

@@ -78,7 +78,7 @@ func (s *stream) move(g *group, to ID) {
 		g.floor = to
 	}
 	s.putGroup(g)
-	s.removeUnder(g.rows + readRow)
+	s.TooLarge = !s.removeUnder(g.rows+readRow) || s.TooLarge
 	for _, id := range slices.Collect(s.firsts) {
 		if at := s.lastUpTo(id.tag(), to); at.number() > 0 {
 			s.raise(g.rows+readRow+decimal(id.tag()), at)

@@ -4,6 +4,7 @@
 package stream
 
 import (
+	"cmp"
 	"iter"
 	"strconv"
 	"strings"
@@ -32,6 +33,7 @@ const (
 	MaxEntryBytes = 60 << 10
 	maxNameBytes  = 1024 // of a group or a consumer
 	maxMoved      = 10_000
+	replyBytes    = 128 // for a stream, beside the fields of one entry
 )
 
 // An Index has the names of a stream's rows in order. It also has the entries by their scores, which RunOf gives.
@@ -71,11 +73,13 @@ type Rows struct {
 
 	// The command may look at so many rows, and give so many bytes. So many others after it want a share.
 	Work, Bytes, Others int
+	Earlier             bool // one before it has given entries, so it need not
 	Cramped             bool // with more Bytes, it would have given more
 
 	// The rest is for a write.
 	Put        func(name string, value []byte) // with nil, it deletes. The Index and Value then show that
 	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
+	Removable  int                             // if not 0, a removal that may stop short does so after so many rows
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
@@ -129,8 +133,11 @@ func (s *stream) overspent() bool { return s.Work < 0 || len(s.body) > s.Bytes }
 // hasRoom reports whether a reply that may stop short can take another entry.
 func (s *stream) hasRoom(entries int, value []byte) bool {
 	fits := len(s.body)+s.charged+len(value) < s.Bytes*3/4/(1+s.Others)
-	s.Cramped = s.Cramped || entries > 0 && !fits
-	return entries == 0 || s.Work >= 0 && entries < min(maxMoved, 4*maxMoved/(1+s.Others)) && fits
+	if entries == 0 {
+		fits = !s.Earlier || len(value)+replyBytes*(1+s.Others) < s.Bytes
+	}
+	s.Cramped = s.Cramped || !fits
+	return fits && (entries == 0 || s.Work >= 0 && entries < min(maxMoved, 4*maxMoved/(1+s.Others)))
 }
 
 func (s *stream) now() uint64 { return uint64(min(max(s.Now, 1), maxTime)) }
@@ -194,11 +201,17 @@ func pastPrefix(prefix string) string { return prefix[:len(prefix)-1] + "!" }
 
 // removeUnder reports whether that was all of them.
 func (s *stream) removeUnder(prefix string) bool {
-	names := take(s.under(prefix, ""), maxMoved+1)
-	for _, name := range names[:min(len(names), maxMoved)] {
+	most := s.removable(len(prefix))
+	names := take(s.under(prefix, ""), most+1)
+	for _, name := range names[:min(len(names), most)] {
 		s.Put(prefix+name, nil)
 	}
-	return len(names) <= maxMoved
+	return len(names) <= most
+}
+
+// removable is how many rows fit the request, if their names have so many bytes more than an entry's.
+func (s *stream) removable(longer int) int {
+	return min(maxMoved, cmp.Or(s.Removable, maxMoved)*100/(100+longer))
 }
 
 func take[T any](all iter.Seq[T], most int) (some []T) {

@@ -86,4 +86,6 @@ const (
 	KindFull
 
 	KindEarlyAsk // package fresh
+
+	KindLongTurn // package member
 )

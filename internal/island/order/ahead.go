@@ -97,7 +97,7 @@ const (
 // runWhole runs a request, or none of it.
 func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 	a, start := &s.ahead, s.mark()
-	s.scripting.onlyShort = a.phase == notAhead && s.scripting.restUntil > s.now
+	s.work.onlyShort = a.phase == notAhead && s.work.restUntil > s.now
 	if a.phase == gathered {
 		a.written = s.from(start.seq)
 	}
@@ -112,15 +112,29 @@ func (s *sequencer) runWhole(steps []step, seq uint64) ending {
 	}
 	*a = ahead{ticket: s.ticket, seq: seq, phase: gathering, written: s.from(start.seq), first: start.seq,
 		losers: map[frontier.Dot]bool{}, states: map[string]record.State{}}
-	fits := s.told <= MaxToldBytes && s.runAll(steps) // its answer would be no shorter
+	fits := !s.hopeless() && s.runAll(steps)
 	s.takeBack(start)
 	switch a.phase = gathered; {
 	case fits:
+		if s.work.inBatch > heavySteps && s.Warn != nil { // of its last run
+			s.Warn()
+		}
 		return putOff
 	case s.turns.late, steps[0].op.Kind == record.Guard && s.results[0].Verdict().RanBefore(): // that has been saved
 		return refused
 	}
 	return oversized
+}
+
+// hopeless reports whether the request being run would be too large even without its old data.
+func (s *sequencer) hopeless() bool { return s.told > MaxToldBytes || s.moved > maxEncodedBytes }
+
+// moveRow writes a row that a command has picked itself, and counts the bytes that are no old data.
+func (s *sequencer) moveRow(st *step) {
+	size, losers := s.builder.Size(), len(s.drafts.queue)
+	if st.picked = true; s.runOnRow(st).Status == record.Applied && len(s.drafts.queue) == losers {
+		s.moved += s.builder.Size() - size
+	}
 }
 
 // from is the host's records from seq on.

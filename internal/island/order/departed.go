@@ -6,7 +6,7 @@ import "atoll/internal/data/record"
 // It has waited in its node, so its app may have moved on with no token. That node puts its own writes in order.
 func (s *sequencer) overwrittenSince(st *step, state record.State) bool {
 	turn := s.turns.turn
-	if turn.Session != 0 || turn.Since == 0 || len(s.results) < s.lastUntil || s.scripting.running {
+	if turn.Session != 0 || turn.Since == 0 || len(s.results) < s.lastUntil || s.work.inScript {
 		return false
 	}
 	// A node's clock is behind by the way from its host, and the request has come back that way.

@@ -17,7 +17,7 @@ const MaxToldBytes = 512 << 10
 // read runs a Read or a Declare.
 func (s *sequencer) read(st *step) record.Result {
 	state := s.living(st).Clone()
-	if !s.scripting.running { // whose keys have their entries
+	if !s.work.inScript { // whose keys have their entries
 		s.add(st.op.Key, state, nil)
 	}
 	if t := state.Type(); t != record.TypeString {

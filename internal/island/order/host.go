@@ -228,13 +228,13 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	if !h.Replica.Held().Covers(h.tails) {
 		return h.confirmAt
 	}
-	h.now = now
+	h.beginStep(now)
 	h.stepWaiters()
 	h.stepFetches()
-	if next = h.orderBatches(now); h.fetches.woken {
+	if next = h.orderBatches(now); h.fetches.woken || h.work.ranLong {
 		return now
-	} else if h.scripting.wakeAt() > now {
-		next = min(next, h.scripting.wakeAt())
+	} else if h.work.wakeAt() > now {
+		next = min(next, h.work.wakeAt())
 	}
 	return next
 }
@@ -271,14 +271,14 @@ func (h *Host) fetchIsNext() bool { return len(h.fetches.ready) > 0 && h.ahead.p
 
 // waiterIsNext lets a request that has waited go ahead of the inbox, but not of one whose old data is being logged.
 func (h *Host) waiterIsNext() bool {
-	h.wakeScript()
+	h.wakeResting()
 	return len(h.waiters.ready) > 0 && (len(h.inbox) == 0 || !h.ahead.isFor(h.inbox[0].ticket, h.inbox[0].first))
 }
 
 func (h *Host) orderBatch(now time.Duration) {
 	h.begin(h.MeshTime(now))
-	h.clock, h.scripting.inBatch = h.Clock(now), 0
-	for waiting := h.waiters.steps; h.builder.Size()+max(h.waiters.steps-waiting, 0)*usualBytes+h.scripting.inBatch/stepsPerByte < batchBytes; {
+	h.clock, h.work.inBatch = h.Clock(now), 0
+	for waiting := h.waiters.steps; h.builder.Size()+max(h.waiters.steps-waiting, 0)*usualBytes+h.work.inBatch/stepsPerByte < batchBytes; {
 		if h.fetchIsNext() {
 			h.logFetched()
 			continue

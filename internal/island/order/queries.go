@@ -62,10 +62,11 @@ func (s *sequencer) shownValue(head *record.Head, row []byte) ([]byte, bool) {
 
 // query answers q, or else has the request refused or put off, and gives nil. A large one takes its turn with the long scripts.
 func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.Found {
+	each := workSteps
 	if q.By == collection.Stream {
-		q.Start = s.clock.Now
+		q.Start, each = s.clock.Now, streamSteps
 	}
-	most := s.spareWork()
+	most := s.work.spareWork(each)
 	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.Latest(key)
@@ -87,7 +88,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 	if st.op.Kind != record.Select && len(found.Members) <= MaxMovedMembers {
 		moved = len(found.Members)
 	}
-	if s.veto != record.Applied || !s.payFor(work, moved) {
+	if s.veto != record.Applied || !s.payFor(work, each, moved) {
 		return nil
 	}
 	switch s.told += work * toldPerWork; {
@@ -97,23 +98,6 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 		return found
 	}
 	return nil
-}
-
-// spareWork is how many members an op may look at now.
-func (s *sequencer) spareWork() int { return min(collection.MaxWork, s.scripting.spare()/workSteps) }
-
-// payFor charges for the members that an op has looked at and written, or has its request put off and reports false.
-func (s *sequencer) payFor(work, written int) bool {
-	most := s.spareWork()
-	steps := workSteps*min(work, most) + opSteps*max(written-1, 0)
-	if work > most && most < collection.MaxWork || steps > s.scripting.spare() {
-		s.veto = busy
-		return false
-	} else if !s.scripting.running { // a script pays for its own commands
-		s.scripting.inRequest += steps
-	}
-	s.scripting.work += work
-	return true
 }
 
 // runQuery runs a Select, a Remove or a Gather.
@@ -182,7 +166,7 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 		if open.Opens() == record.TypeSortedSet {
 			op.Value = record.AppendScore(nil, members[i].Score)
 		}
-		s.runOnRow(&step{op: op, writer: st.writer})
+		s.moveRow(&step{op: op, writer: st.writer})
 	}
 	s.closeRows()
 }

@@ -164,7 +164,9 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 		if result, done := s.leaveRow(st, o, row); done {
 			return result
 		}
-		s.tidyRow(st, o, row)
+		if replaces := st.picked && st.op.Kind == record.Set && !row.Forked(); !replaces || o.head.Awaits(o.kind, row) || len(o.head.Lost(o.kind, row)) > 0 {
+			s.tidyRow(st, o, row)
+		}
 	}
 	if st.op.Kind == record.Tidy {
 		return record.Result{}

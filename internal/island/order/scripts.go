@@ -1,27 +1,12 @@
 package order
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"atoll/internal/data/record"
 )
 
 // A host runs a script in the middle of its request, and logs what the script's commands do, as for a transaction.
-// Scripts are measured in steps, not time, so that a simulated run can be replayed.
-const (
-	// MaxScriptSteps is for all the scripts of one request.
-	MaxScriptSteps = 500_000
-	// A request of up to shortSteps costs about what an MSET of a hundred keys does, and takes its turn like one.
-	shortSteps = 5_000
-	// Longer ones rest the host for about four times as long as they take, once they have used up restCredit.
-	restPerStep, restCredit = 80 * time.Nanosecond, 20 * time.Millisecond
-	// stepsPerByte makes scripts fill a batch, so that a Step stays short.
-	stepsPerByte = 4
-	// A script's command pays for its ops, for each member that it looks at, and for copies of its keys' states.
-	opSteps, workSteps, stateBytesPerStep = 100, 12, 8
-)
 
 // Scripts runs one, given the Value and Match of its op, and has apply run each command's ops. That gives their
 // results and cost, or no results to end the script. The reply is nil then, or if the script would take more steps than the limit.
@@ -35,16 +20,6 @@ type ScriptCall struct {
 	Now          int64 // as a deadline has it
 	Seed         uint64
 	Limit        int
-}
-
-// scripting is what a sequencer knows of its scripts.
-type scripting struct {
-	running            bool
-	onlyShort          bool // the request being run began while the host rested
-	inRequest, inBatch int  // steps
-	work               int  // of the queries of one command
-	restUntil          time.Duration
-	resting            []*waiter // long ones that wait for that, oldest first
 }
 
 // busy, as a veto, has a request wait among the resting ones.
@@ -67,18 +42,19 @@ func (s *sequencer) script(st *step) record.Result {
 		s.add(st.op.Key, record.State{}, nil)
 	}
 	ifOverrun := record.Overran
-	if s.scripting.onlyShort {
+	if s.work.onlyShort {
 		call.Limit, ifOverrun = shortSteps, busy
 	}
-	call.Limit -= s.scripting.inRequest
+	billed := s.work.inRequest - s.work.unbilled
+	call.Limit -= billed
 
 	result, ofOps := record.Result{Status: record.Skipped}, 0
-	s.scripting.running = true
+	s.work.inScript = true
 	reply, steps := s.Scripts(call, func(ops []record.Op) ([]record.Result, int) {
 		told, entries := s.told, s.builder.Next().Seq
-		s.scripting.work = 0
+		s.work.looked, s.work.leftInScript = 0, MaxScriptSteps-billed-ofOps
 		results := s.runInScript(st, declared, ops)
-		cost := opSteps*max(len(ops), int(s.builder.Next().Seq-entries)) + (s.told-told)/2 + workSteps*s.scripting.work
+		cost := opSteps*max(len(ops), int(s.builder.Next().Seq-entries)) + (s.told-told)/2 + workSteps*s.work.looked
 		for i := range results {
 			cost += s.pending.get(ops[i].Key).Size() / stateBytesPerStep
 			if results[i].Status == record.Applied && ops[i].Kind != record.Open {
@@ -88,8 +64,8 @@ func (s *sequencer) script(st *step) record.Result {
 		ofOps += cost
 		return results, cost
 	})
-	s.scripting.inRequest += max(steps, ofOps) // its last command may have gone past the limit
-	if s.scripting.running, result.Old = false, reply; reply == nil && !s.stopped() {
+	s.work.inRequest += max(steps, ofOps) // its last command may have gone past the limit
+	if s.work.inScript, result.Old = false, reply; reply == nil && !s.stopped() {
 		s.veto = ifOverrun
 	}
 	return result
@@ -120,39 +96,4 @@ func (s *sequencer) runInScript(script *step, declared []step, ops []record.Op) 
 		return nil
 	}
 	return results
-}
-
-// spare is how many more steps the request being run may take before it must wait its turn.
-func (sc *scripting) spare() int {
-	if sc.onlyShort {
-		return max(shortSteps-sc.inRequest, 0)
-	}
-	return math.MaxInt
-}
-
-// payForScripts ends a run of a request.
-func (s *sequencer) payForScripts() {
-	sc := &s.scripting
-	if sc.inRequest > shortSteps {
-		sc.restUntil = max(sc.restUntil, s.now-restCredit) + time.Duration(sc.inRequest)*restPerStep
-	}
-	sc.inRequest, sc.inBatch = 0, sc.inBatch+sc.inRequest
-}
-
-// wakeAt is when the first resting request can run, or must be refused.
-func (sc *scripting) wakeAt() time.Duration {
-	if len(sc.resting) == 0 {
-		return math.MaxInt64
-	}
-	return min(sc.restUntil, sc.resting[0].until)
-}
-
-// wakeScript readies that request, if its time has come.
-func (s *sequencer) wakeScript() {
-	if sc := &s.scripting; len(s.waiters.ready) == 0 && s.now >= sc.wakeAt() {
-		w := sc.resting[0]
-		if sc.resting, s.waiters.ready = sc.resting[1:], append(s.waiters.ready, w); sc.restUntil > s.now {
-			w.refusal = &tooBusy
-		}
-	}
 }

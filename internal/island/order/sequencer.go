@@ -39,7 +39,7 @@ type sequencer struct {
 
 	streamEnds map[string]*streamEnd
 
-	scripting scripting
+	work work
 
 	attempts    []attempt        // not yet in the store, oldest first
 	ticket, seq uint64           // of the request being run
@@ -50,6 +50,8 @@ type sequencer struct {
 	told        int              // see MaxToldBytes
 	veto        record.Status    // Applied, unless one of its steps vetoes it
 	awaited     []byte           // see await
+	streamGave  bool             // an earlier stream of the command being run has given entries
+	moved       int              // see moveRow
 	sizeBefore  int              // of the batch
 	firstDot    frontier.Dot     // of its entries
 
@@ -64,6 +66,8 @@ type sequencer struct {
 	Lacks func(key []byte, records frontier.Frontier) (coming, away frontier.Frontier)
 	// Torn must be set before a request that reads several keys.
 	Torn Torn
+	// Warn, which may be nil, tells the neighbours that a long turn is coming.
+	Warn func()
 	// Stocks must be set before a request for a stock.
 	Stocks *stock.Host
 	// Scripts must be set before a request with one.
@@ -211,9 +215,9 @@ func (s *sequencer) prefetch() {
 
 // runAll runs a request, and stops if it proves late or too large. The caller must then take it back.
 func (s *sequencer) runAll(steps []step) bool {
-	defer s.payForScripts()
+	defer s.endWork()
 	clear(s.results)
-	s.opened.is, s.firstDot = false, s.builder.Next()
+	s.opened.is, s.firstDot, s.streamGave, s.moved = false, s.builder.Next(), false, 0
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
@@ -228,7 +232,7 @@ func (s *sequencer) runAll(steps []step) bool {
 			return false
 		}
 	}
-	return true
+	return s.moved == 0 || s.builder.Size()-s.sizeBefore <= maxEncodedBytes
 }
 
 // tell runs a step, and adds its result to the answer.
@@ -243,8 +247,9 @@ func (s *sequencer) tell(st *step) {
 }
 
 // overflows reports whether the request being run has made too much for one batch.
+// One that moves members goes on a little, since those alone may prove too much, which saves it a second run.
 func (s *sequencer) overflows() bool {
-	return s.told > MaxToldBytes || s.builder.Size()-s.sizeBefore > maxEncodedBytes
+	return s.hopeless() || s.builder.Size()-s.sizeBefore > maxEncodedBytes+s.moved/8
 }
 
 // A mark is a place between the sequencer's entries.

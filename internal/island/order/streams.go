@@ -45,6 +45,7 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	if outcome == nil || outcome.Refusal != "" {
 		s.unmet = st.op.Delta
 	}
+	s.streamGave = s.unmet == 0 && st.op.Delta > 0 && (s.streamGave || !outcome.Empty())
 	return result
 }
 
@@ -76,8 +77,8 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	} else if outcome.Lacks == stream.UsefulRows {
 		s.preferWhole(st.op.Key, o.state)
 	}
-	switch s.told += outcome.Looked; {
-	case s.veto != record.Applied, !s.payFor(outcome.Looked, int(s.builder.Next().Seq-first)):
+	switch {
+	case s.veto != record.Applied, !s.payFor(outcome.Looked, streamSteps, int(s.builder.Next().Seq-first)):
 	case outcome.TooLarge:
 		s.tooLarge()
 	case outcome.Grows && s.NoRoom != "":
@@ -95,9 +96,9 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
 	v := s.viewOfStream(st, &head, draft, w)
-	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(), Bytes: MaxToldBytes - s.told}, s.clock.Now)
+	rows := v.Stream(key, &collection.Budget{Work: s.work.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
-	rows.Behind = w == merging
+	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
 	rows.Put = func(name string, value []byte) {
 		s.putRow(st, name, value)
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
@@ -112,7 +113,7 @@ func (s *sequencer) putRow(st *step, name string, value []byte) {
 		row.op.Kind = record.Del
 	}
 	if !s.overflows() {
-		s.runOnRow(row)
+		s.moveRow(row)
 	}
 }
 

@@ -180,7 +180,7 @@ func (s *sequencer) setAside(u *bundle, steps []step) bool {
 // wait makes a waiter of the next request of u. If it lacks no state and follows no other, it is a long script.
 func (s *sequencer) wait(u *bundle, steps []step, lacksState bool, awaited []byte) {
 	if s.waiters.steps+len(steps) > maxWaitingSteps {
-		if lacksState || len(s.scripting.resting) == 0 {
+		if lacksState || len(s.work.resting) == 0 {
 			s.refuse(steps, u.ticket, u.first, onItsWay)
 		} else {
 			s.refuse(steps, u.ticket, u.first, tooBusy)
@@ -197,7 +197,7 @@ func (s *sequencer) wait(u *bundle, steps []step, lacksState bool, awaited []byt
 		s.fetchAhead(w.steps)
 	}
 	if s.waiters.add(w); w.waitsFor == 0 {
-		s.scripting.resting = append(s.scripting.resting, w)
+		s.work.rest(w)
 	}
 }
 
@@ -266,7 +266,7 @@ func (s *sequencer) waitAgain(w *waiter) {
 	ws := &s.waiters
 	switch {
 	case s.veto == busy:
-		s.scripting.resting = append(s.scripting.resting, w)
+		s.work.rest(w)
 	case s.now >= w.until:
 		w.refusal = &onItsWay
 		return

@@ -246,6 +246,15 @@ func (e *Endpoint) Close(now time.Duration, peer string) {
 	}
 }
 
+// Peers yields those that have a link.
+func (e *Endpoint) Peers(yield func(id string) bool) {
+	for _, l := range e.links {
+		if e.byPeer[l.peer.id] == l && !yield(l.peer.id) {
+			return
+		}
+	}
+}
+
 // Peer describes the link to a peer, if there is one.
 func (e *Endpoint) Peer(id string) (Info, bool) {
 	l := e.byPeer[id]

@@ -106,6 +106,13 @@ func (e *Endpoint) Doubt(now time.Duration, peer string) {
 	}
 }
 
+// PeerBusy keeps a link through silence until a time, since its peer has warned of some.
+func (e *Endpoint) PeerBusy(peer string, until time.Duration) {
+	if l := e.linkTo(peer); l != nil {
+		l.watch.busyUntil = until
+	}
+}
+
 func (w *watch) doubted() bool { return w.doubtedAt > w.lastHeard() }
 
 func (l *link) mayPong(now time.Duration) bool {

@@ -52,6 +52,7 @@ type watch struct {
 	gaps       gaps
 
 	lag       peak          // of round trips, beyond the path's own
+	busyUntil time.Duration // see PeerBusy
 	doubtedAt time.Duration // see Doubt; 0 once the peer has been heard since
 	pongs     int           // sent since pongsAt
 	pongsAt   time.Duration
@@ -174,7 +175,7 @@ func (l *link) deadline(now time.Duration) time.Duration {
 	if w.doubted() {
 		timeout = min(timeout, doubtedTimeout+l.grace(now))
 	}
-	return max(min(w.lastHeard(), w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt, l.ridesUntil())
+	return max(min(w.lastHeard(), w.confirmedAt+oneWayGrace)+timeout, w.confirmedAt+timeout, w.verdictAt, w.busyUntil, l.ridesUntil())
 }
 
 func (l *link) silent(now time.Duration) bool { return now >= l.deadline(now) }

@@ -52,7 +52,7 @@ func (n member) Follow(now time.Duration, o *epoch.Opening) {
 		h := order.NewHost(order.HostConfig{Opening: o, Links: n.links, Replica: n.replica, MeshTime: n.clock.Now, Clock: n.deadlineClock,
 			OutOfIsland: func(f frontier.Frontier) frontier.Frontier { return n.barrier.OutOfIsland(f).Minus(n.replica.Held()) },
 			Foreign:     func(time.Duration) frontier.Frontier { return n.barrier.Exempt() }, SendDown: n.sendDown, Confirmed: n.prover(o)})
-		h.Stocks, h.Scripts, h.Lacks = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks
+		h.Stocks, h.Scripts, h.Lacks, h.Warn = stock.NewHost(stocking{n.Node, h}, o), n.env.Scripts, n.lacks, n.warnOfLongTurn
 		h.Roll, h.Scout, h.Torn, h.Level, n.duty = n.roll, n.scout, n.torn, n.Level().Mesh, h
 	}
 }

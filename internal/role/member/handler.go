@@ -119,6 +119,9 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 		return n.duty.Message(now, kind, r)
 	case wire.KindUsers:
 		return n.users.Message(now, peer, r)
+	case wire.KindLongTurn:
+		n.links.PeerBusy(peer, now+warningLasts)
+		return r.Done()
 	case wire.KindWoke:
 		n.links.PeerFroze(peer)
 		return r.Done()

@@ -83,7 +83,7 @@ func (n *Node) stepFeed(now time.Duration) {
 
 func (n *Node) noticeFreeze(now time.Duration) {
 	stalled := now-n.steppedAt > n.sleep+tick
-	if stalled {
+	if stalled && !n.ranLong() {
 		n.health.Stalled(n.steppedAt, now, election.UsefulRun(now-n.steppedAt, fresh.Grace(n.route.radius)))
 	}
 	if now-n.steppedAt > health.Late {

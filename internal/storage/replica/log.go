@@ -76,7 +76,9 @@ func (r *Replica) Add(now time.Duration, b record.Batch, urgent bool) bool {
 	if r.bypassed || r.accepted.HasRange(b.Range) || !r.log.hasRoom(b) {
 		return false
 	}
-	r.accepted = r.accepted.Add(b.Range)
+	if r.accepted = r.accepted.Add(b.Range); r.cfg.Accepted != nil {
+		r.cfg.Accepted(b)
+	}
 	r.enqueue(now, item{batch: b}, urgent)
 	return true
 }

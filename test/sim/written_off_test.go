@@ -144,3 +144,32 @@ func TestAWrittenOffSiteLowersNoVersion(t *testing.T) {
 		watch(time.Second)
 	})
 }
+
+func TestAWrittenOffSitesAddsOutliveTheFreedDeleteOfTheirSet(t *testing.T) {
+	eachWayBack(t, func(b bench, comeBack func()) {
+		examples := []struct{ key, before, apart, want string }{
+			{"set", "SADD old", "SADD new", "new"},
+			{"zset", "ZADD 1 old", "ZADD 2 new", "new=2"},
+			{"hash", "HSET old 1", "HSET new 2", "missing | new=2"},
+		}
+		for _, e := range examples {
+			b.command("b-1", e.key, e.before)
+		}
+		b.cutOffA()
+		b.mustForget("b-1", true, "a-0", "a-1")
+		for _, e := range examples {
+			b.command("a-1", e.key, e.apart)
+			b.del("b-1", e.key)
+		}
+		b.awaitDropped("hash", siteB...)
+		comeBack()
+		b.Run(10 * time.Second)
+		for _, e := range examples {
+			for _, m := range b.machines {
+				if got := b.contents(m, e.key); got != e.want {
+					b.t.Errorf("%s has %q for the %s, not %q", m.ID, got, e.key, e.want)
+				}
+			}
+		}
+	})
+}

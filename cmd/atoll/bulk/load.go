@@ -288,6 +288,8 @@ func addMissing(ctx context.Context, c *client.Client, batch []backup.Record) (L
 	return Loaded{Counts: Counts{Keys: written}, Kept: int64(len(batch)) - written, Unsure: unsure, done: len(batch)}, err
 }
 
+const fillStock = "ATOLL.FILLSTOCK"
+
 // addStocks replaces nothing, whatever the policy: an old total would bring back units that have been taken since.
 func addStocks(ctx context.Context, c *client.Client, batch []backup.Record) (Loaded, error) {
 	commands := make([][]any, len(batch))
@@ -296,7 +298,7 @@ func addStocks(ctx context.Context, c *client.Client, batch []backup.Record) (Lo
 		for _, units := range r.Shares {
 			left += units
 		}
-		commands[i] = []any{"ATOLL.FILLSTOCK", r.Key}
+		commands[i] = []any{fillStock, r.Key}
 		for _, site := range slices.Sorted(maps.Keys(r.Shares)) {
 			units := max(min(r.Shares[site], left), 0)
 			commands[i], left = append(commands[i], site, units), left-units
@@ -329,6 +331,9 @@ func sumOf(ctx context.Context, c *client.Client, commands [][]any, records int6
 		for i, reply := range c.DoMany(ctx, commands...) {
 			n, _ := reply.Value.(int64)
 			if sum += n; errors.Is(reply.Err, client.ErrUncertain) && attempt < mostAttempts {
+				if commands[i][0] == fillStock && attempt == 1 { // two islands must not both give out its units
+					commands[i] = append(commands[i], "AGAIN")
+				}
 				again = append(again, commands[i])
 			} else if reply.Err != nil {
 				return sum, unsure, reply.Err

@@ -95,7 +95,15 @@ func supplyOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 }
 
 func fillStockOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
-	return deliveryOps(ops, args, record.IfAbsent, record.MaxStock)
+	again := len(args)%2 != 0 && strings.EqualFold(string(args[len(args)-1]), "again")
+	if again {
+		args = args[:len(args)-1]
+	}
+	ops, refusal := deliveryOps(ops, args, record.IfAbsent, record.MaxStock)
+	if again && refusal == "" {
+		ops[len(ops)-1].Again()
+	}
+	return ops, refusal
 }
 
 func deliveryOps(ops []record.Op, args [][]byte, cond record.Cond, most int64) ([]record.Op, string) {

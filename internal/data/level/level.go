@@ -28,6 +28,7 @@ var (
 	Stock       = Feature{"a stock", 1}
 	Collections = Feature{"a hash, set, sorted set or stream", 1}
 	Scripts     = Feature{"a script", 1}
+	Foundings   = Feature{"a stock's founding", 2}
 	StrictFloor = Feature{"a strict floor", 2}
 	Traces      = Feature{"word of the rows and IDs that a site has saved over a thin link", 2}
 	Sparing     = Feature{"keeping what a closed connection replaces", 2}

@@ -14,6 +14,9 @@ import (
 // No freed delete of the key is later than freedAt.
 func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
+		if a.base.kind != TypeString && a.base.kind != TypeHash { // a delete of the others beats no add that it has not seen
+			continue
+		}
 		early := a.base.stamp < f.FreesBefore() && f.whole() && a.base.stamp < freedAt()
 		if (early || a.base.exists && f.Records.Has(a.base.dot)) && a.exists() && !held.hasSeen(a.Dot) {
 			losers = append(losers, a.losing(&base{dot: a.base.dot, stamp: max(a.base.stamp, f.Latest())}, outranked))

@@ -161,10 +161,12 @@ func (s *Sibling) fold(other *Sibling) {
 		s.foldHead(other)
 		return
 	}
-	s.tallies, s.ties = mergeTallies(s.tallies, other.tallies), s.ties.Union(other.ties)
+	s.ties = s.ties.Union(other.ties)
 	s.foldLife(other)
 	if s.base.isStock() {
-		s.base.value = joinLedgers(s.base.value, other.base.value)
+		s.foldStock(other)
+	} else {
+		s.tallies = mergeTallies(s.tallies, other.tallies)
 	}
 }
 

@@ -46,3 +46,27 @@ func TestStocksAddUpAndOutrankOtherWrites(t *testing.T) {
 		}
 	}
 }
+
+// Islands restore one stock, or have it from before feature level 2, and merge at random.
+func TestOnlyTheFirstRestoreOfAStockCounts(t *testing.T) {
+	for seed := range uint64(100) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var islands [4]record.State
+		for i := range islands {
+			w := record.Write{Dot: frontier.Dot{Origin: frontier.Origin(i + 1), Seq: 1}, Stamp: 2 + r.Int64N(3)}
+			op, ledger, write := record.PutOp(nil, 10, record.IfAbsent), record.Ledger{}, record.State.Founded
+			if ledger.Move(record.Holder{Node: fmt.Sprint(r.IntN(2))}, w.Dot.Origin, 10); i == 0 && seed%2 == 0 {
+				write = record.State.WithLedger
+			}
+			islands[i], _, _ = write(record.State{}, ledger, &op, w)
+		}
+		for step := range uint64(20) {
+			i := r.IntN(len(islands))
+			joined := record.Join(islands[i], islands[r.IntN(len(islands))])
+			if value, _ := joined.Value(nil); string(value) != "10" || joined.Ledger().Total() != 10 || joined.Version() < islands[i].Version() {
+				t.Fatalf("seed %d: %v has become %v", seed, islands[i], joined)
+			}
+			islands[i], _, _ = joined.WithLedger(joined.Ledger(), &record.Op{}, record.Write{Dot: frontier.Dot{Origin: frontier.Origin(i + 1), Seq: step + 2}})
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/island/stock"
 )
@@ -78,7 +79,13 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 		return record.Result{}
 	}
 	st.op.Absent = s.absent(&st.op, state)
-	next, hidden, written := state.WithLedger(ledger, &st.op, w)
+	write := state.WithLedger
+	if _, exists := state.Value(nil); !exists && s.Level >= level.Foundings.Level {
+		write = state.Founded
+	} else if state.UnitsInDoubt() > 0 && s.Stocks.InDoubt(state) == 0 {
+		write = state.Confirmed
+	}
+	next, hidden, written := write(ledger, &st.op, w)
 	if s.add(st.op.Key, next, s.unaged(state, hidden)); st.op.Kind == record.Reclaim {
 		written.Number = result.Number
 	}

@@ -24,6 +24,8 @@ func (h *Host) Run(op *record.Op, from record.Writer, state record.State, w *Wan
 		r.Status = record.Skipped
 	case op.Kind == record.Supply:
 		r = h.supply(&ledger, op, h.siteOf(from))
+	case op.Kind == record.Take && op.Delta <= ledger.Total() && op.Delta > ledger.Total()-h.InDoubt(state):
+		r.Status = record.NoShare
 	case op.Kind == record.Take:
 		r.Status = h.take(&ledger, w)
 	case op.Kind == record.Reclaim:
@@ -32,6 +34,14 @@ func (h *Host) Run(op *record.Op, from record.Writer, state record.State, w *Wan
 		r = record.Result{Status: record.Skipped, Existed: true, Old: ledger.Encode()}
 	}
 	return ledger, r
+}
+
+// InDoubt is the units that a restore may have made in another island too, which may be taking them.
+func (h *Host) InDoubt(state record.State) int64 {
+	if units := state.UnitsInDoubt(); units > 0 && !h.island.Complete() {
+		return units
+	}
+	return 0
 }
 
 func (h *Host) take(ledger *record.Ledger, w *Want) record.Status {

@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -144,8 +143,10 @@ func (k *call) answered(reply Reply) {
 	switch {
 	case k.stage == settling:
 		k.settle(reply)
-	case k.stage != sending && reply.Err != nil && strings.Contains(reply.Err.Error(), phrase.StoreFull): // an earlier attempt may yet find room
-	case k.stage != sending && reply.Err != nil && strings.Contains(reply.Err.Error(), phrase.LostToken): // or have outlived the loss
+	case k.stage == replaying && refusesAttempt(reply.Err): // it is saved, and its answer cannot be had
+		k.doubt(reply.Err)
+		k.stage = done
+	case k.stage == resending && refusesAttempt(reply.Err):
 	case !passing(reply.Err):
 		*k.reply, k.stage = reply, done
 	case k.stage != sending:
@@ -165,24 +166,29 @@ func (k *call) answered(reply Reply) {
 	}
 }
 
+// refusesAttempt reports a lasting error that depends on the node, the user or the moment. It says nothing of an earlier attempt.
+func refusesAttempt(err error) bool {
+	refusal, ok := err.(*ServerError)
+	return ok && !passing(err) && (errors.Is(err, ErrAuth) || errors.Is(err, ErrForbidden) || refusal.Code == "NOSCRIPT" ||
+		says(err, phrase.StoreFull, phrase.LostToken, phrase.TooMuchOldData))
+}
+
 // forgotten reports that the island may have forgotten an ID in doubt. It would then run it again.
 func (k *call) forgotten() bool { return k.once && k.stage != sending && since(k.sent) > trustIDsFor }
 
 // cannotKeepIDs reports a refusal that the same write may not get without ATOLL.ONCE.
 // It still takes effect at most once then, but is more likely to end as uncertain.
 func cannotKeepIDs(refusal error) bool {
-	return slices.ContainsFunc([]string{phrase.NoKeeper, phrase.NoMoreIDs, phrase.TooManyIDs}, func(reason string) bool {
-		return strings.Contains(refusal.Error(), reason)
-	})
+	return says(refusal, phrase.NoKeeper, phrase.NoMoreIDs, phrase.TooManyIDs)
 }
 
 func (k *call) settle(reply Reply) {
 	outcome, _ := reply.Value.(string)
 	switch outcome := Outcome(outcome); {
-	case outcome == Saved && k.plain:
-		*k.reply, k.stage = Reply{Value: "OK"}, done
 	case outcome == Saved && k.once:
 		k.stage = replaying
+	case outcome == Saved && k.plain:
+		*k.reply, k.stage = Reply{Value: "OK"}, done
 	case outcome == NotSaved && !k.forgotten():
 		k.reply.Err = fmt.Errorf("%w: %s was not saved", ErrTryAgain, k.id)
 		if k.id, k.stage = "", sending; k.ownID {

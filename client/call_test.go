@@ -23,3 +23,26 @@ func TestAnIDThatMayBeForgottenIsNotTakenForUnsaved(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusedRepeatOfASavedWriteIsNotItsAnswer(t *testing.T) {
+	for reply, want := range map[string]error{"NOSCRIPT No matching script.": ErrUncertain, "NOPERM No permissions": ErrUncertain,
+		"NOAUTH Authentication required.": ErrUncertain, "WRONGTYPE a stock cannot be set": ErrWrongType} {
+		k, _ := newCall([]any{onceCommand, "id", "SET", "beds", 1}, new(Reply))
+		k.next()
+		k.lost(io.EOF)
+		k.answered(Reply{Value: "SAVED"})
+		if k.stage == replaying {
+			k.answered(Reply{Err: newServerError("", reply)})
+		}
+		if !errors.Is(k.reply.Err, want) || k.stage != done {
+			t.Errorf("after %s the call stands at %v, want %v", reply, k.reply.Err, want)
+		}
+	}
+}
+
+func TestAScriptIsNotSentAgainForTheWordsOfItsError(t *testing.T) {
+	k, _ := newCall([]any{"EVAL", "script", 0}, new(Reply))
+	if k.answered(Reply{Err: newServerError("", "ERR max number of clients reached")}); k.stage != done || !errors.Is(k.reply.Err, ErrRejected) {
+		t.Errorf("the call is at stage %d, with %v", k.stage, k.reply.Err)
+	}
+}

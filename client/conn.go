@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/gomodule/redigo/redis"
 
+	"atoll/internal/data/phrase"
 	"atoll/internal/data/session"
 )
 
@@ -47,6 +49,8 @@ func (c *Client) dial(ctx context.Context, addr string, s *stay) (*conn, error) 
 	stop := context.AfterFunc(ctx, cn.close)
 	if err = c.greet(cn); !stop() && err == nil {
 		err = unreachable(addr, ctx.Err())
+	} else if err != nil && says(err, phrase.TooManyClients) { // only here, since a script's error may have any words
+		err = unreachable(addr, errors.New(phrase.TooManyClients+" reached"))
 	}
 	if err != nil {
 		cn.close()

@@ -81,8 +81,6 @@ func (e *ServerError) Is(target error) bool {
 		return target == ErrForbidden || target == ErrRejected
 	case strings.HasPrefix(e.Message, phrase.NoSnapshot):
 		return target == ErrNoSnapshot
-	case strings.HasPrefix(e.Message, phrase.TooManyClients):
-		return target == ErrUnreachable
 	}
 	return target == ErrRejected
 }
@@ -113,9 +111,12 @@ func passing(err error) bool {
 
 // awaitsMerge reports a read that is refused only until a merge has ended.
 func awaitsMerge(err error) bool {
-	return errors.Is(err, ErrStale) && slices.ContainsFunc([]string{phrase.OnItsWay, phrase.OutOfStep, phrase.FillingGap}, func(reason string) bool {
-		return strings.Contains(err.Error(), reason)
-	})
+	return errors.Is(err, ErrStale) && says(err, phrase.OnItsWay, phrase.OutOfStep, phrase.FillingGap)
+}
+
+// says reports whether an error has any of some phrases.
+func says(err error, phrases ...string) bool {
+	return slices.ContainsFunc(phrases, func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 
 // A BulkError has the error of each key that [Client.SetMany] could not save.

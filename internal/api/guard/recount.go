@@ -134,13 +134,18 @@ func (r *Rivals) Hides(w Writer, op *record.Op, since time.Duration) bool {
 	return writes.replaced(w, since) && time.Duration(r.unsavedAt.Load()) <= since
 }
 
+// Spares reports whether op leaves its key the same in either order.
+func (a Ahead) Spares(op *record.Op) bool {
+	return a == Ahead{} || op.Kind.Adds() || op.Kind == record.Expire && !a.Timed || op.Kind == record.Del && !a.Counted
+}
+
 // Beneath appends the ops that leave a key as if op had come first. There may be none.
 func (a Ahead) Beneath(ops []record.Op, op record.Op) []record.Op {
 	_, integer := record.ParseInt(op.Value)
 	always := op.Cond == record.Always || op.Cond == record.Derived
 	plainSet, plainDel := op.Kind == record.Set && always, op.Kind == record.Del && always
 	switch {
-	case a == Ahead{} || op.Kind == record.Incr || op.Kind == record.Expire && !a.Timed || op.Kind == record.Del && !a.Counted:
+	case a.Spares(&op):
 		return append(ops, op)
 	case !(plainSet && (integer || !a.Counted) || plainDel && !a.Timed):
 		return ops

@@ -50,7 +50,7 @@ func kindOf(op *record.Op) int {
 	case record.Expire:
 		return timed
 	case record.Del:
-		if op.Cond == record.Derived || op.Cond == record.IfEqual {
+		if op.Cond == record.Derived || op.Cond == record.IfEqual || op.WantOld {
 			return tried
 		}
 		return deleted
@@ -59,7 +59,7 @@ func kindOf(op *record.Op) int {
 		record.AddEntry, record.OnStream:
 		return tried
 	}
-	if op.Kind == record.Set && op.Cond != record.Always || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
+	if op.Kind == record.Set && (op.Cond != record.Always || op.WantOld) || op.Kind == record.SetScore && (op.Cond != record.Always || op.Delta != 0) {
 		return tried
 	}
 	return set

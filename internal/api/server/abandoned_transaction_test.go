@@ -10,14 +10,44 @@ import (
 	"atoll/internal/island/order"
 )
 
+// leaves sends some commands after a second's silence, and closes. It gives the function that has the node take them up.
+func (f *fake) leaves(t *testing.T, commands ...string) (serve func()) {
+	ours, theirs := connectedSockets(t)
+	raw, _ := ours.SyscallConn()
+	for came := (time.Time{}); came.IsZero(); { // the kernel takes a moment to begin stamping
+		_, _ = theirs.Write([]byte{0})
+		time.Sleep(time.Millisecond)
+		before := time.Now()
+		_ = raw.Read(func(fd uintptr) bool {
+			askForStamps(fd)
+			n, stamp, _ := receiveStamped(fd, make([]byte, 1), 0)
+			if stamp.Before(before) {
+				came = stamp
+			}
+			return n > 0
+		})
+	}
+	_, _ = theirs.Write(encode(commands...))
+	theirs.Close()
+	time.Sleep(briefBurst)
+	return func() { f.serveNow(ours, time.Second) }
+}
+
 // handedOver gives the ops that are left of a departed client's command, if its rival is in flight and then meets this fate.
-func handedOver(t *testing.T, command, rival string, fate order.Fate) (ops []record.Op) {
+// The rival has got ahead of it, or else has come during the silence before it.
+func handedOver(t *testing.T, command, rival string, fate order.Fate, gotAhead bool) (ops []record.Op) {
 	f := start(t, Config{})
 	f.upgraded.Store(true)
 	f.stall()
 	app := f.dial()
+	var serve func()
+	if gotAhead {
+		serve = f.leaves(t, command)
+	}
 	app.send(rival)
-	f.awaitOps(1)
+	if f.awaitOps(1); !gotAhead {
+		serve = f.leaves(t, command)
+	}
 	outcome := order.Outcome{Fate: fate}
 	if fate == order.Saved {
 		outcome.Results = make([]record.Result, 1)
@@ -25,8 +55,8 @@ func handedOver(t *testing.T, command, rival string, fate order.Fate) (ops []rec
 	inFlight := f.takeWaiting()
 	time.AfterFunc(20*time.Millisecond, func() { inFlight.Done(outcome) })
 	defer app.reply()
-	served := make(chan string)
-	go func() { served <- f.closesAfterSilence(t, command, true) }()
+	served := make(chan struct{})
+	go func() { serve(); close(served) }()
 	for {
 		ended := false
 		select {
@@ -71,7 +101,7 @@ func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
 		{"ATOLL.ONCE id SET a 5", "SET a 100", order.Saved, ""},
 	} {
 		var got []string
-		for _, op := range handedOver(t, c.command, c.rival, c.fate) {
+		for _, op := range handedOver(t, c.command, c.rival, c.fate, true) {
 			word := names[op.Kind] + " " + string(op.Key)
 			if op.Kind == record.Require {
 				word += strings.Repeat(".", int(op.Delta)-1)
@@ -83,6 +113,31 @@ func TestADepartedClientsTransactionGoesBeforeItsRival(t *testing.T) {
 		}
 		if got := strings.Join(got, ", "); got != c.want {
 			t.Errorf("%s, behind %s: got %q, want %q", c.command, c.rival, got, c.want)
+		}
+	}
+}
+
+// The rival may have been answered before the command was sent, so only all of the command or none is right.
+func TestARestedClientsCommandIsNotCutToFitBeforeAnEarlierWrite(t *testing.T) {
+	for command, rival := range map[string]string{"MSET a 1 b 2": "SET b 0", "RENAME a b": "SET b 0", "SET b 100": "INCR b", "ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5": "DEL a"} {
+		if ops := handedOver(t, command, rival, order.Saved, false); len(ops) > 0 {
+			t.Errorf("%s, after %s, has become %d ops", command, rival, len(ops))
+		}
+	}
+}
+
+func TestWhatIsLeftOfACommandThatARivalHasOvertaken(t *testing.T) {
+	for _, c := range []struct {
+		command, rival string
+		want           int
+	}{
+		{"EVAL return(1) 1 a", "SET a later", 0},
+		{"MSET a 1 b 2", "APPEND a x", 0},
+		{"ATOLL.EXEC 3 DECRBY a 5 3 INCRBY b 5", "GETSET b 0", 2},
+		{"XREADGROUP GROUP g c STREAMS a b > >", "DEL b", 2}, // which cannot be worded as a reply
+	} {
+		if ops := handedOver(t, c.command, c.rival, order.Saved, true); len(ops) != c.want {
+			t.Errorf("%s, behind %s: %d ops, want %d", c.command, c.rival, len(ops), c.want)
 		}
 	}
 }

@@ -50,10 +50,15 @@ func (c *conn) putInOrder(f *flight) bool {
 }
 
 // beneathRivals gives the ops that leave a command's keys as if it had come first. If what it would have read is gone, it comes last, as in Redis.
+// It gives none unless that order is sure to be possible, since a part of a command may fit no order at all.
 func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 	rivals, since := &c.server.rivals, f.sent.quietSince
 	moved := make([]int, 0, len(ops)+1) // where in kept each op's part starts
 	reordered := false
+	sentAfter := since // a rival from before this may have been answered before the command was sent
+	if f.sent.silence() >= briefBurst {
+		sentAfter = f.sent.by
+	}
 	var hidden []byte // a collection that a rival has replaced
 	for _, op := range ops {
 		moved = append(moved, len(kept))
@@ -64,24 +69,35 @@ func (c *conn) beneathRivals(f *flight, ops []record.Op) (kept []record.Op) {
 		if may, _ := c.overtaken(f, &op); may {
 			ahead, certainty = rivals.Recount(f.sent.Writer, &op, since)
 		}
-		switch {
-		case certainty == guard.Sure && ahead == guard.Ahead{}:
+		if certainty == guard.Sure && ahead.Spares(&op) {
 			kept = append(kept, op)
 			continue
-		case op.Kind == record.Open && f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
-			hidden, kept = op.Key, append(kept, op)
-		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Open, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
-			return ops
-		case f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, since):
-		case op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
-			return ops
-		case certainty == guard.Sure:
-			kept = ahead.Beneath(kept, op)
-		case op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count: half of a transfer would be lost
-			kept = append(kept, op)
 		}
-		reordered = true
+		switch hides := f.earlier.landed() && rivals.Hides(f.sent.Writer, &op, sentAfter); {
+		case hides && op.Kind == record.Open:
+			hidden, kept, reordered = op.Key, append(kept, op), true
+		case hides && op.Kind == record.Declare: // a script cannot leave one key out
+			return nil
+		case op.Kind == record.Require, op.Kind == record.Declare, op.Kind == record.Remove && (op.Delta > 0 || op.Several):
+			return ops
+		case hides:
+			reordered = true
+		case rivals.Hides(f.sent.Writer, &op, since):
+			return nil
+		case op.Kind == record.Open, op.Kind == record.Copy, op.Kind == record.Remove, op.Kind == record.Gather, op.Kind.ForStream(): // a RENAME without it would lose the value
+			return ops
+		case certainty != guard.Sure && op.Kind.Counts() && len(ops) > 1: // the rival may have failed, or built on the old count
+			kept = append(kept, op)
+		default:
+			later, _ := rivals.Recount(f.sent.Writer, &op, sentAfter)
+			beneath := ahead.Beneath(nil, op)
+			if certainty != guard.Sure || later != ahead || beneath == nil {
+				return nil
+			}
+			kept, reordered = append(kept, beneath...), true
+		}
 	}
+	f.reordered = f.reordered || reordered
 	moved = append(moved, len(kept))
 	for i, op := range ops {
 		if op.Kind == record.Require || op.Kind == record.Open {

@@ -75,12 +75,9 @@ func TestATransactionOfAClientThatHasGoneIsPutBeforeItsRival(t *testing.T) {
 	} {
 		f := start(t, Config{})
 		app := f.dial()
+		serve := f.leaves(t, "MULTI", c.first, c.second, "EXEC")
 		app.script(c.rival, "...")
-		ours, theirs := connectedSockets(t)
-		_, _ = theirs.Write(slices.Concat(encode("MULTI"), encode(c.first), encode(c.second)))
-		sendWithClose(theirs, "EXEC")
-		theirs.Close()
-		f.serveNow(ours, time.Minute)
+		serve()
 		app.script("MGET a b", c.want)
 	}
 }

@@ -134,8 +134,7 @@ func (tx *transaction) request(ops []record.Op, _ [][]byte) ([]record.Op, string
 
 func (tx *transaction) answerSaved(c *conn, results []record.Result) {
 	watched := len(tx.watched)
-	if len(results) != watched+len(tx.ops) || // its client has gone; see putInOrder
-		slices.ContainsFunc(results[:watched], func(r record.Result) bool { return r.Status == record.Outdated }) {
+	if slices.ContainsFunc(results[:watched], func(r record.Result) bool { return r.Status == record.Outdated }) {
 		c.out.NullArray()
 		return
 	}

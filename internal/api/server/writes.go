@@ -39,6 +39,7 @@ type flight struct {
 	increment int64    // the number of its last, if it has any
 	contested bool     // see overtaken
 	gone      bool     // its client has
+	reordered bool     // and so its ops may not be those of its commands
 	started   bool
 	earlier   waves // see putInOrder
 }
@@ -173,6 +174,8 @@ func (c *conn) answerWrite(k *call) bool {
 	}
 	c.noteTurn(k, &f.outcome)
 	switch outcome := &f.outcome; {
+	case outcome.Fate == order.Saved && f.reordered: // nobody reads it
+		c.out.Null()
 	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
 		c.see(f.seen)
 		c.answerOutcome(outcome.Results[0].Verdict())

@@ -1,6 +1,10 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"slices"
+
+	"atoll/internal/data/record"
+)
 
 // overwrittenSince reports whether a write whose client has gone goes before another node's SET or DEL of its key, which then hides it.
 // It has waited in its node, so its app may have moved on with no token. That node puts its own writes in order.
@@ -13,6 +17,12 @@ func (s *sequencer) overwrittenSince(st *step, state record.State) bool {
 	sent := turn.Since + max(0, s.turns.now-turn.At)/2
 	last, ok := state.Overwrite()
 	return ok && last.Writer != st.writer && last.Stamp > sent && last.Stamp <= s.turns.now
+}
+
+// restsOnOthers reports whether leaving a step out could leave half of a transfer or a move. The later write may have read its key.
+func (s *sequencer) restsOnOthers(st *step) bool {
+	blind := (st.op.Kind == record.Set || st.op.Kind == record.Del) && st.op.Cond == record.Always
+	return !blind && slices.ContainsFunc(s.request, func(other step) bool { return other.op.Several })
 }
 
 // spares reports whether a write keeps the value that it replaces as a conflict. A stream's rows have none.

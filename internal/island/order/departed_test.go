@@ -111,3 +111,15 @@ func TestAWriteThatAProxyMayHaveHeldKeepsWhatItReplaces(t *testing.T) {
 		}
 	}
 }
+
+func TestADepartedClientsTransferIsNotCutInHalf(t *testing.T) {
+	s := newTestSequencer(1, store.New())
+	s.runFor(t, 1, 1150, record.Op{Key: []byte("tank"), Value: []byte("0"), WantOld: true})
+	turn := turnAt(0, 1400)
+	turn.Since = 1000
+	s.runFor(t, 0, 1600, record.Group([]record.Op{{Kind: record.Incr, Key: []byte("depot"), Delta: -5, Turn: turn}, {Kind: record.Incr, Key: []byte("tank"), Delta: 5}})...)
+	depot, _ := s.store.Get(nil, []byte("depot"))
+	if tank, _ := s.store.Get(nil, []byte("tank")); (string(depot) == "-5") != (string(tank) == "5") {
+		t.Errorf("the depot has %q, and the tank %q", depot, tank)
+	}
+}

@@ -165,7 +165,7 @@ func (s *sequencer) answer(steps []step, ticket, seq uint64) bool {
 		return false
 	case end == ran:
 		s.endWants(steps)
-		if s.turns.ran(); !name.None() {
+		if s.turns.ran(); !name.None() && !s.onlyMetStocks(steps) {
 			s.book.add(name)
 		}
 		s.builder.Answer(record.Answer{Ticket: ticket, Seq: seq, Results: s.results})
@@ -332,6 +332,7 @@ func (s *sequencer) run(st *step) record.Result {
 		return record.Result{}
 	}
 	if s.overwrittenSince(st, state) {
+		s.turns.late = s.restsOnOthers(st)
 		s.add(st.op.Key, state.Clone(), nil)
 		return record.Result{Status: record.Skipped}
 	}

@@ -108,6 +108,16 @@ func vetoes(st *step, status record.Status) bool {
 	return status == record.Ungranted || status == record.WrongType && st.op.Several
 }
 
+// onlyMetStocks reports whether a request was of plain SETs, and all failed. It gets no receipt, since a client takes SAVED for their OK.
+func (s *sequencer) onlyMetStocks(steps []step) bool {
+	for i := range steps {
+		if s.results[i].Status != record.WrongType || !Blind(steps[i].op) {
+			return false
+		}
+	}
+	return true
+}
+
 // Latest is a key's state after all that the host has ordered.
 func (s *sequencer) Latest(key []byte) record.State {
 	return s.state(&step{op: record.Op{Key: key}}).Clone()

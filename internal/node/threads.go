@@ -53,12 +53,14 @@ func processorTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME
 type tuner struct {
 	throttle
 	sweeper
-	applied int // threads
+	applied  int // threads
+	apply    func(threads int) int
+	applying sync.Mutex
 }
 
 func newTuner(now time.Duration) *tuner {
 	tuneCollector()
-	return &tuner{throttle: throttle{threads: 1, limit: threadLimit(), at: now, used: processorTime(), calmSince: now}}
+	return &tuner{apply: runtime.GOMAXPROCS, throttle: throttle{threads: 1, limit: threadLimit(), at: now, used: processorTime(), calmSince: now}}
 }
 
 // step is told if a long job is under way, and if the node has a copy.
@@ -69,11 +71,19 @@ func (t *tuner) step(now time.Duration, longJob, keeper bool) {
 	if least := min(longJobThreads, t.limit); longJob && t.threads <= least {
 		t.threads, t.calmSince = least, now
 	}
-	if t.threads != t.applied {
-		t.applied = t.threads
-		runtime.GOMAXPROCS(t.threads)
+	if threads := t.threads; threads != t.applied && t.applying.TryLock() {
+		t.applied = threads
+		go func() { // it waits for any collection to end, which takes seconds with a million hashes
+			defer t.applying.Unlock()
+			t.apply(threads)
+		}()
+		runtime.Gosched() // a busy loop may have the only thread
 	}
 	t.sweeper.step(now, longJob, keeper)
 }
 
-func (t *tuner) close() { runtime.GOMAXPROCS(t.limit) }
+func (t *tuner) close() {
+	t.applying.Lock()
+	defer t.applying.Unlock()
+	t.apply(t.limit)
+}

@@ -27,6 +27,7 @@ var (
 	Freeing     = Feature{"freeing deleted keys", 1}
 	Stock       = Feature{"a stock", 1}
 	Collections = Feature{"a hash, set, sorted set or stream", 1}
+	Revival     = Feature{"bringing a renewed collection back whole", 2}
 	Scripts     = Feature{"a script", 1}
 	Foundings   = Feature{"a stock's founding", 2}
 	StrictFloor = Feature{"a strict floor", 2}

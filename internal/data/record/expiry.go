@@ -19,6 +19,8 @@ type Clock struct {
 	Setting   uint16 // differs between two clocks unless only boot clocks have moved one to the other
 	// A deadline before Sure that was read from another setting may not really have passed.
 	Sure int64
+	// Revives says that the mesh's feature level lets a collection that ends now come back whole; see revival.go.
+	Revives bool
 }
 
 func (c Clock) stampOf(deadline int64) int64 { return deadline + c.Corrected + c.SetBack }
@@ -148,10 +150,8 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	own.origin = dot.Origin
 	marker := winner.ending(own)
 	marker.Dot, marker.Stamp, marker.ties = dot, s.Stamp(), s.TiesAt(dot, false)
-	if early && marker.base.kind != TypeString { // rows that a head does not name go to their histories
-		e := marker.base.extent()
-		e.live, e.expired = nil, e.expired.Minus(e.live)
-		marker.base.value, marker.base.era = e.encode(), marker.base.era+1
+	if marker.base.kind != TypeString {
+		marker.base.endHead(c, early)
 	}
 	s.touch(&marker)
 	s.passOn(&marker, nil)
@@ -172,9 +172,10 @@ func (s *Sibling) ending(own timer) Sibling {
 }
 
 // countedPast reports whether an island that knew nothing of the winner's deadline wrote the value after it.
+// Every sibling that has not lost is part of that value, whatever its base.
 func (s State) countedPast(winner *Sibling, stamp int64) bool {
-	return s.Forked() && slices.ContainsFunc(s.siblings, func(a Sibling) bool {
-		return a.base.compare(&winner.base) == 0 && a.Stamp > stamp && !a.life.did(ended) && a.deadline() != winner.deadline()
+	return s.Forked() && slices.ContainsFunc(s.without(s.Losing()).siblings, func(a Sibling) bool {
+		return a.Stamp > stamp && a.exists() && a.deadline() != winner.deadline()
 	})
 }
 

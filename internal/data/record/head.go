@@ -12,84 +12,6 @@ import (
 // deadline and ties stand for the whole collection. The head names the records whose rows count.
 // So a DEL, an expiry or a SET takes one write, however many rows it hides. See journal/decisions/collections.md.
 
-// An extent is the value of a head's base. Those of two heads join.
-//
-//	extent = headMark, event, live, deleted, expired, endedAt, deletedAt, and after a chore: tends
-type extent struct {
-	event                  Event
-	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
-	endedAt                int64             // the last deadline at which the key has ended
-	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
-	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
-}
-
-// headMark makes a text of an extent, so that no increment counts on one.
-const headMark = "\xff\x00"
-
-// AnyHead stands for the value of a head whose extent is not at hand.
-const AnyHead = headMark + "\x00"
-
-// MayBeHead is false for nearly every value that is a string's. It saves a look at the state.
-func MayBeHead(value []byte) bool {
-	return len(value) > len(headMark) && string(value[:len(headMark)]) == headMark
-}
-
-func (e *extent) encode() []byte {
-	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
-	if b = wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt); len(e.tends) > 0 {
-		b = e.tends.Append(b)
-	}
-	return b
-}
-
-// extent is empty for a string.
-func (a *base) extent() extent {
-	if a.kind == TypeString {
-		return extent{}
-	}
-	r := wire.NewReader(a.value)
-	r.Take(len(headMark))
-	e := extent{Event(r.Byte()) % Events, frontier.Read(r), frontier.Read(r), frontier.Read(r), r.Int(), r.Int(), nil}
-	if r.Len() > 0 {
-		e.tends = frontier.Read(r)
-	}
-	return e
-}
-
-// extent is that of the base, with no live record if s has ended. The base keeps them, since another island may have renewed it.
-func (s *Sibling) extent() extent {
-	e := s.base.extent()
-	if s.base.kind != TypeString && s.life.did(ended) {
-		e.expire(s.life.longest().deadline)
-	}
-	return e
-}
-
-// extentOf is that of the winner of s. A string's has no live record.
-func (s State) extentOf(winner *Sibling) extent {
-	if winner.base.kind == TypeString {
-		e := extent{deleted: deletedRows(s.siblings)}
-		if !winner.life.did(ended) {
-			e.deletedAt = winner.base.stamp
-		}
-		return e
-	}
-	return winner.extent()
-}
-
-func (e *extent) expire(at int64) {
-	e.live, e.expired, e.endedAt = nil, e.expired.Union(e.live), max(e.endedAt, at)
-}
-
-func (e *extent) join(other extent) {
-	e.joinChores(other)
-	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
-	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
-}
-
-// steps rises with every write on one base.
-func (e extent) steps() uint64 { return e.live.Union(e.deleted).Union(e.expired).Len() }
-
 // headVersion is the ranks of all siblings, the greatest first, since any may add members or hide some.
 // A write outranks all that it replaces, so this never falls.
 func (s State) headVersion() string {
@@ -115,7 +37,8 @@ func (s *Sibling) foldHead(other *Sibling) {
 func (s State) unite(groups []Sibling) (beaten []baseID) {
 	first := &groups[0]
 	e, clashed := first.extent(), false // what has lost to another type stays lost
-	e.join(extent{deleted: deletedRows(s.siblings)})
+	e.join(s.pastRows())
+	united := append(make([]extent, 0, 3), e)
 	var ofChores frontier.Frontier
 	for i := 1; i < len(groups); i++ {
 		other := &groups[i]
@@ -125,8 +48,10 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 			continue
 		}
 		clashed = clashed || other.base.kind != first.base.kind
-		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.stamp < e.deletedAt) || Due(deadline, e.endedAt) {
-			beaten = append(beaten, other.base.id())
+		if clashed || first.base.kind == TypeHash && (e.deleted.Has(other.base.dot) || other.base.stamp < e.deletedAt || e.deletedSince(&own)) || Due(deadline, e.endedAt) {
+			if beaten = append(beaten, other.base.id()); !Due(deadline, e.endedAt) {
+				e.lapsed = e.lapsed.Union(e.keptBy(&own))
+			}
 			continue
 		}
 		if other.exists() && (!first.exists() || first.deadline() != 0 && (deadline == 0 || deadline > first.deadline())) {
@@ -134,9 +59,10 @@ func (s State) unite(groups []Sibling) (beaten []baseID) {
 		}
 		e.join(own)
 		first.restOn(other)
+		united = append(united, own)
 	}
 	if first.exists() {
-		e.join(extent{live: ofChores})
+		e.join(extent{live: ofChores.Union(revived(united))})
 	} else {
 		e.join(extent{deleted: ofChores})
 	}
@@ -179,6 +105,7 @@ type Head struct {
 	Contested bool
 
 	seen, deleted, expired frontier.Frontier
+	predating, lapsed      frontier.Frontier
 	deletedAt              int64
 }
 
@@ -187,6 +114,7 @@ func (s State) Head() Head {
 	winner := s.winner()
 	e := s.extentOf(winner)
 	h := Head{Type: winner.base.kind, Exists: winner.base.kind != TypeString && winner.exists(), Live: e.live, seen: s.Past(), deleted: e.deleted, expired: e.expired, deletedAt: e.deletedAt}
+	h.predating, h.lapsed = e.predating, e.lapsed
 	h.Contested = h.LeastStamp(h.Type) != 0 || slices.ContainsFunc(s.Losing(), func(a Sibling) bool { return a.base.kind != TypeString })
 	return h
 }
@@ -196,7 +124,7 @@ func (s State) Live() frontier.Frontier { return s.extentOf(s.winner()).live }
 
 // LeastStamp is the earliest of a row that h shows. A delete cannot name the record of an uncertain add, so it beats all that are as early.
 func (h *Head) LeastStamp(t Type) int64 {
-	if t == TypeSet || t == TypeSortedSet {
+	if t.isSet() {
 		return h.deletedAt
 	}
 	return 0
@@ -281,6 +209,7 @@ func (s State) leaving(dot frontier.Dot, siblings ...Sibling) State {
 // begin makes a head of a new base.
 func (a *base) begin(t Type, e extent, empty bool) {
 	e.deleted, e.expired = coarsened(slices.Clone(e.deleted)), coarsened(slices.Clone(e.expired))
+	e.predating = coarsened(slices.Clone(e.predating))
 	a.kind, a.value, a.exists, a.empty, a.author = t, e.encode(), true, empty, 0
 }
 
@@ -288,8 +217,12 @@ func (a *base) begin(t Type, e extent, empty bool) {
 func (s State) clear(op *Op, winner, next *Sibling) frontier.Frontier {
 	e := s.extended(winner.extent(), next.Dot)
 	if e.deleted, e.live = e.deleted.Union(e.live), nil; op.Kind != Set {
-		next.life, e.deletedAt = nil, max(e.deletedAt, min(op.Floor, next.base.stamp))
+		next.life = nil
+		e.beatUpTo(min(op.Floor, next.base.stamp))
 		next.base.begin(winner.base.kind, e, true)
+	}
+	if e.revives {
+		return e.deleted
 	}
 	return e.deleted.Union(e.expired)
 }
@@ -309,6 +242,8 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	e := s.extentOf(winner)
 	if winner.base.worn() && !winner.exists() {
 		e = extent{}
+	} else if winner.base.kind != t && winner.base.kind.isSet() && e.deletedAt != 0 { // so that the new head beats the same adds
+		e.expire(0)
 	} else if winner.base.kind != t {
 		e.live = nil
 	}

@@ -26,7 +26,7 @@ const (
 
 func (s Sibling) losing(to *base, why cause) Sibling {
 	s.loss, s.ties, s.life = loss{to.dot, to.stamp, why}, nil, nil
-	s.shares, s.base.author, s.deletedRows = nil, 0, nil
+	s.shares, s.base.author, s.deletedRows, s.expiredRows = nil, 0, nil, nil
 	return s
 }
 

@@ -26,6 +26,7 @@ const (
 	hasShares                       // see claim.go
 	hasType                         // 1 byte: type × 2 + (1 if it is empty); see head.go
 	hasDeletedRows                  // a frontier
+	hasExpiredRows                  // likewise. It needs feature level 2
 	unknownParts
 )
 
@@ -54,6 +55,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.deletedRows != nil {
 		m |= hasDeletedRows
+	}
+	if s.expiredRows != nil {
+		m |= hasExpiredRows
 	}
 	return m
 }
@@ -87,6 +91,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	}
 	if m&hasDeletedRows != 0 {
 		b = s.deletedRows.Append(b)
+	}
+	if m&hasExpiredRows != 0 {
+		b = s.expiredRows.Append(b)
 	}
 	return b
 }
@@ -123,6 +130,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	if m&hasDeletedRows != 0 {
 		s.deletedRows = new(frontier.Read(r))
 	}
+	if m&hasExpiredRows != 0 {
+		s.expiredRows = new(frontier.Read(r))
+	}
 }
 
 func (a *base) typeByte() byte {
@@ -153,6 +163,9 @@ func (d Digest) withOptional(s *Sibling) Digest {
 	}
 	if s.deletedRows != nil {
 		d = d.With(s.deletedRows.Len())
+	}
+	if s.expiredRows != nil {
+		d = d.With(s.expiredRows.Len())
 	}
 	return d.withShares(s.shares)
 }

@@ -36,6 +36,8 @@ func (t Type) String() string { return typeNames[t] }
 // HasValues reports whether the members of a collection have more than a name and a score.
 func (t Type) HasValues() bool { return t == TypeHash || t == TypeStream }
 
+func (t Type) isSet() bool { return t == TypeSet || t == TypeSortedSet }
+
 // TypeNamed is the reverse of String, in any case.
 func TypeNamed(name string) (_ Type, ok bool) {
 	i := slices.Index(typeNames[:], strings.ToLower(name))
@@ -125,11 +127,6 @@ func (h *Head) shows(t Type, a *Sibling) bool {
 	return !a.life.did(ended) && (t == h.Type && h.Live.Has(a.Dot) && a.Stamp >= h.LeastStamp(t) || !h.seen.Has(a.Dot))
 }
 
-// Beats reports whether h hides a write of a row for its stamp alone. The next delete would name that write as one that it had seen.
-func (h *Head) Beats(t Type, row State) bool {
-	return t == h.Type && row.only(func(a *Sibling) bool { return a.Stamp < h.LeastStamp(t) && a.exists() && h.Live.Has(a.Dot) }).Written()
-}
-
 // Lacks reports whether a row has a write that h has yet to hear of.
 func (h *Head) Lacks(row State) bool {
 	return row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.seen.Has(a.Dot) }).Written()
@@ -172,21 +169,36 @@ func (h *Head) Hides(t Type, row State) bool {
 // with their head, and those that were conflicts already when their collection went.
 func (h *Head) Lost(t Type, row State) (lost []Sibling) {
 	hidden := row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.shows(t, a) })
-	beaten := func(a *Sibling) bool { return h.Contested && !h.deleted.Has(a.Dot) && !h.expired.Has(a.Dot) }
-	lost = hidden.only(func(a *Sibling) bool { return !beaten(a) }).withoutNeedless(t).Losing()
+	beaten := func(a *Sibling) bool {
+		return h.beats(t, a) || !h.deleted.Has(a.Dot) && (h.lapsed.Has(a.Dot) || h.Contested && !h.expired.Has(a.Dot))
+	}
+	lost = hidden.only(func(a *Sibling) bool { return !beaten(a) || h.lapsed.Has(a.Dot) }).withoutNeedless(t).Losing()
+	lost = slices.DeleteFunc(lost, func(a Sibling) bool { return beaten(&a) && a.exists() })
 	lost = append(lost, hidden.only(func(a *Sibling) bool { return beaten(a) && a.exists() }).siblings...)
 	for i, a := range lost {
+		if beaten(&a) && !a.base.exists && !h.lapsed.Has(a.Dot) {
+			a.base.era = h.eraOfLost(&a.base)
+		}
 		lost[i] = a.losing(&base{dot: a.Dot, stamp: a.Stamp}, lapsed)
 	}
 	return lost
 }
 
+// eraOfLost sets a counter that has lost with its head apart from one that the new collection counts from nothing on the same base.
+// In a history the two would fold into one, and a tally that has begun again would erase the other.
+func (h *Head) eraOfLost(a *base) int64 {
+	return int64(Digest(a.era).With(h.deleted.Len()).With(uint64(h.deletedAt))>>16) | 1<<48
+}
+
 // Awaits reports whether another island may yet bring a hidden write of a row back, or make a conflict of it.
 func (h *Head) Awaits(t Type, row State) bool {
 	return row.only(func(a *Sibling) bool {
-		return a.exists() && !h.shows(t, a) && !h.deleted.Has(a.Dot) && (h.expired.Has(a.Dot) || !h.Contested)
+		return a.exists() && !h.shows(t, a) && !h.deleted.Has(a.Dot) && !h.beats(t, a) && (h.expired.Has(a.Dot) || !h.Contested)
 	}).Written()
 }
+
+// TidyOp asks a host to tidy a row. It counts the expired records, since it says nothing of any that expire before it runs.
+func (h *Head) TidyOp(row []byte) Op { return Op{Kind: Tidy, Key: row, Delta: int64(h.expired.Len())} }
 
 // Tidy is the write w that rids a row of what h hides. If nothing is left it ends the row, which beats no other island's write.
 // The result shares no memory with the row.

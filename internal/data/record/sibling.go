@@ -34,7 +34,7 @@ type Sibling struct {
 	life    *life             // nil unless the base has had a deadline; a history does not keep it
 	loss    loss              // only in a history
 
-	deletedRows *frontier.Frontier // see deleted_rows.go; it is never changed in place, and a history does not keep it
+	deletedRows, expiredRows *frontier.Frontier // see deleted_rows.go; they are never changed in place, and a history does not keep them
 }
 
 // A base is the last Set or Del under a sibling. The zero base is "never set".

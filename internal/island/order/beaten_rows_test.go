@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -19,7 +21,8 @@ func TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet(t *testing.T) {
 	for name, c := range map[string]struct {
 		ops  []record.Op
 		adds int
-	}{"RENAME": {rename, 2}, "RENAME after many": {rename, 3000}, "DEL": {[]record.Op{del}, 2}, "SET": {[]record.Op{{Key: mergedKey}}, 2}} {
+	}{"RENAME": {rename, 2}, "RENAME after many": {rename, 3000}, "DEL": {[]record.Op{del}, 2}, "SET": {[]record.Op{{Key: mergedKey}}, 2},
+		"DEL after many": {[]record.Op{del}, 1000}, "SET after many": {[]record.Op{{Key: mergedKey}}, 1000}} {
 		stamp := int64(1000)
 		left, joined := newSite(1, &stamp), newSite(2, &stamp)
 		add := func(s *site, name string) {
@@ -48,6 +51,27 @@ func TestAnAddThatADelHasBeatenOutlastsTheNextWriteOfItsSet(t *testing.T) {
 			if lost, kind := s.store.Inspect(mergedKey).Conflicts, s.store.State(mergedKey).Type(); len(lost) != c.adds || kind == record.TypeSet {
 				t.Errorf("%s leaves a %v, with %d conflicts of %d adds", name, kind, len(lost), c.adds)
 			}
+		}
+	}
+}
+
+// The SET carries the other site's head, whose row has yet to come, or has been cut off again.
+func TestReplacingASetInAMergeKeepsABeatenAdd(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		x, _ := tell(strings.Split("b put set; a DEL?; a put set", ";"))
+		a, b := x.sites["a"], x.sites["b"]
+		a.store.Join([]record.Entry{{Key: mergedKey, State: b.store.State(mergedKey)}})
+		a.Lacks = func(_ []byte, records frontier.Frontier) (coming, away frontier.Frontier) {
+			if cut {
+				return nil, records.Minus(a.held)
+			}
+			return records.Minus(a.held), nil
+		}
+		if a.do(record.Op{Key: mergedKey, Value: []byte("text")}); (a.veto == record.Applied) != cut {
+			t.Errorf("cut off: %v; the veto is %v", cut, a.veto)
+		}
+		if a.merge(b.site); a.conflicts()&1 == 0 {
+			t.Errorf("cut off: %v; the conflicts are %q", cut, a.losers(0))
 		}
 	}
 }

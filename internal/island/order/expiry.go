@@ -1,6 +1,9 @@
 package order
 
-import "atoll/internal/data/record"
+import (
+	"atoll/internal/data/level"
+	"atoll/internal/data/record"
+)
 
 // living is state, after logging the end of a value whose deadline has come. So no write builds on one.
 func (s *sequencer) living(st *step) record.State {
@@ -12,6 +15,7 @@ func (s *sequencer) living(st *step) record.State {
 		return state
 	}
 	s.turns.inherit(st.op.Key, state)
+	s.clock.Revives = s.Level >= level.Revival.Level
 	next, hidden := state.Without(s.store.Horizon()).End(s.clock, s.builder.Next())
 	s.add(st.op.Key, next, hidden)
 	return next

@@ -93,7 +93,7 @@ func TestAMemberThatAnotherIslandHasArchivedGoesWithANewVersion(t *testing.T) {
 }
 
 // A DEL after an uncertain write has beaten the other site's add. In the control the host archives that add before the set expires.
-func TestOpenAnExpiryDropsABeatenAddThatIsNotYetArchived(t *testing.T) {
+func TestAnExpiryKeepsABeatenAddThatIsNotYetArchived(t *testing.T) {
 	afterExpiry := func(archived bool) (conflicts int) {
 		stamp := int64(1000)
 		left, joined := newSite(1, &stamp), newSite(2, &stamp)
@@ -127,7 +127,28 @@ func TestOpenAnExpiryDropsABeatenAddThatIsNotYetArchived(t *testing.T) {
 	if got := afterExpiry(true); got != 1 {
 		t.Errorf("the control has %d conflicts, want 1", got)
 	}
-	if got := afterExpiry(false); got != 0 {
-		t.Errorf("there are %d conflicts: if that is 1, this bug is mended, so take it off the known issues", got)
+	if got := afterExpiry(false); got != 1 {
+		t.Errorf("there are %d conflicts, want 1", got)
+	}
+}
+
+func TestAnAgedConflictStaysGoneWhenItsHashExpires(t *testing.T) {
+	s := play("a HSET f 1; b HSET f 2; a meets b")
+	s.do(record.PruneOp(s.held))
+	s.do(record.Op{Kind: record.Expire, Key: mergedKey, Timing: record.After, Delta: 1})
+	if s.do(record.Op{Kind: record.End, Key: mergedKey}); s.store.Inspect(mergedKey).Exists || s.losers(0) != "" {
+		t.Errorf("after its deadline the hash is %+v", s.store.Inspect(mergedKey))
+	}
+}
+
+func TestAnOpThatWritesNothingLeavesAnExpiredRow(t *testing.T) {
+	for _, op := range []record.Op{{Kind: record.AddFloat, Value: []byte("inf")}, {Kind: record.Uncount}, {Kind: record.Tidy}, {Kind: record.Require, Cond: record.IfAbsent}} {
+		x, _ := tell(strings.Split("a put hash c; b meets a; b EXPIRE 999; a EXPIRE 1; a reads", ";"))
+		a := x.sites["a"]
+		op.Key = record.AppendRowKey(nil, record.TypeHash, mergedKey, "c")
+		a.do(record.OpenOp(record.TypeHash, mergedKey, 1), op)
+		if a.merge(x.sites["b"].site); contents(t, a.store)["c"] != "1" {
+			t.Errorf("after an op of kind %d, the renewed hash has %v", op.Kind, contents(t, a.store))
+		}
 	}
 }

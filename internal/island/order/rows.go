@@ -2,7 +2,6 @@ package order
 
 import (
 	"bytes"
-	"slices"
 
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
@@ -60,23 +59,6 @@ func (s *sequencer) archiveStrays(st *step, o *opened) {
 		s.add(row, next, hidden)
 	}
 	o.archived = true
-}
-
-// maxBeatenBytes bounds the keys of the rows that one write archives. A Tidier does the rest.
-const maxBeatenBytes = 8 << 10
-
-// archiveBeaten comes before a write that may replace a set, since that would also delete the adds which have lost to an earlier delete.
-// A request that reads or moves the members has not seen those, so it may not run until all are in the history.
-func (s *sequencer) archiveBeaten(st *step) {
-	rows, all := s.store.Beaten(st.op.Key, maxBeatenBytes)
-	if !all && slices.ContainsFunc(s.request, func(st step) bool { return st.op.Kind == record.Copy || st.op.Kind >= record.Select }) {
-		s.veto = record.Unmerged
-		return
-	}
-	for _, row := range rows {
-		s.runOnRow(&step{op: record.Op{Kind: record.Tidy, Key: row}, writer: st.writer})
-	}
-	s.closeRows()
 }
 
 func (o *opened) fits() bool {
@@ -160,17 +142,17 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 		s.completeRow(st, &o.head)
 	}
 	if row := s.state(st).Without(s.store.Horizon()); o.head.Hides(o.kind, row) {
-		o.head.Contested = o.head.Contested || len(s.drafts.byKey[string(key)]) > 0 || s.store.MayHaveHistory(key)
-		if result, done := s.leaveRow(st, o, row); done {
-			return result
-		}
-		if replaces := st.picked && st.op.Kind == record.Set && !row.Forked(); !replaces || o.head.Awaits(o.kind, row) || len(o.head.Lost(o.kind, row)) > 0 {
-			s.tidyRow(st, o, row)
-		}
+		return s.runOnHidden(st, o, row)
 	}
 	if st.op.Kind == record.Tidy {
 		return record.Result{}
 	}
+	result, _ := s.runOnShown(st, o)
+	return result
+}
+
+// runOnShown runs an op on a row that has no hidden write.
+func (s *sequencer) runOnShown(st *step, o *opened) (_ record.Result, wrote bool) {
 	dot, several, stamp := s.builder.Next(), st.op.Several, s.turns.stamp
 	st.op.Several = false // the head has the ties
 	s.turns.stamp = max(stamp, o.head.LeastStamp(o.kind))
@@ -178,8 +160,9 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	if st.op.Several, s.turns.stamp = several, stamp; s.pending.get(st.op.Key).HasSibling(dot) {
 		o.step.op.Several = o.step.op.Several || several
 		o.note(s.pending.get(st.op.Key))
+		return result, true
 	}
-	return result
+	return result, false
 }
 
 // note takes in a write of a row.
@@ -187,40 +170,6 @@ func (o *opened) note(row record.State) {
 	o.step.op.Several = o.step.op.Several || o.changed
 	o.changed, o.event, o.stamp = true, row.Event(), max(o.stamp, row.Stamp())
 	o.added = o.added || !o.event.Removes()
-}
-
-// leaveRow answers an op that writes nothing to a hidden row. The row must stay, since another island may yet show it.
-func (s *sequencer) leaveRow(st *step, o *opened, row record.State) (_ record.Result, done bool) {
-	shown, op := o.head.Shown(o.kind, row), &st.op
-	_, exists := shown.Value(nil)
-	switch {
-	case exists:
-	case op.Kind == record.Require && !shown.Meets(op):
-		s.unmet = op.Delta - 1
-		return record.Result{Status: record.Outdated}, true
-	case op.Kind == record.Del && op.Floor == 0, op.Cond == record.IfPresent:
-		return record.Result{Status: record.Skipped}, true
-	}
-	return record.Result{}, false
-}
-
-// tidyRow logs the end of all in a row that its head hides. So no write builds on that.
-func (s *sequencer) tidyRow(st *step, o *opened, row record.State) {
-	head := &o.head
-	if _, shows := head.Shown(o.kind, row).Value(nil); shows && !head.Exists {
-		head = head.WithoutStrays()
-	}
-	next, hidden := head.Tidy(o.kind, row, s.write(st.writer))
-	if next.Event() != record.WasExpired {
-		if !o.fits() { // a write is ahead of its head, which will come
-			return
-		}
-		if o.note(next); o.kind == record.TypeStream {
-			o.event = record.StreamTended - record.EntryAdded
-		}
-	}
-	o.archived = o.archived || head.Contested && len(hidden) > 0
-	s.add(st.op.Key, next, hidden)
 }
 
 // tidyHead marks a head as empty if a merge has left it with no member.

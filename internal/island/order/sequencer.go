@@ -322,11 +322,7 @@ func (s *sequencer) run(st *step) record.Result {
 	default:
 		return s.ask(st)
 	}
-	state := s.living(st)
-	if state.HasHead() {
-		s.archiveBeaten(st)
-		state = s.living(st)
-	}
+	state, keepsRows := s.replaceable(st)
 	w := s.write(st.writer)
 	if w.Stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
@@ -340,7 +336,7 @@ func (s *sequencer) run(st *step) record.Result {
 	st.op.Absent = s.absent(&st.op, state)
 	st.op.Under = s.floorFor(&st.op, state)
 	st.op.On(s.clock)
-	st.op.KeepsRows = s.spares(st, state)
+	st.op.KeepsRows = s.spares(st, state) || keepsRows
 	next, hidden, result := state.ApplyIn(s.pending.place(), &st.op, w)
 	if hidden = s.unaged(state, hidden); st.op.KeepsRows {
 		hidden = append(hidden, state.Displaced(next)...)
@@ -362,7 +358,8 @@ func (s *sequencer) unaged(state record.State, hidden []record.Sibling) []record
 func (s *sequencer) restore(st *step) record.Result {
 	now := s.stamp
 	defer func() { s.stamp = now }()
-	if s.stamp = s.turns.admit(&st.op, s.living(st)); s.turns.late {
+	state, _ := s.replaceable(st)
+	if s.stamp = s.turns.admit(&st.op, state); s.turns.late {
 		return record.Result{}
 	}
 	s.claim(st)

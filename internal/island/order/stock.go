@@ -68,7 +68,8 @@ func (s *sequencer) runOnStock(st *step) record.Result {
 	if st.op.Kind == record.Take && st.want == nil { // its ID has expired since hasGrants took it for a repeat
 		return record.Result{Status: record.Ungranted}
 	}
-	state := s.living(st).Clone()
+	state, _ := s.replaceable(st)
+	state = state.Clone()
 	ledger, result := s.Stocks.Run(&st.op, st.writer, state, st.want)
 	if result.Status != record.Applied {
 		s.add(st.op.Key, state, nil)

@@ -47,7 +47,7 @@ type members struct {
 type extras struct {
 	hidden   [record.Types]collection.Index
 	suspects collection.Index // the keys of the rows that may have conflicts
-	beaten   collection.Index // those of the hidden that the head Beats
+	beaten   collection.Index // likewise, of those that the head Beats
 	tidying
 }
 
@@ -196,9 +196,9 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 		m.hidden[t].Remove(name)
 	}
 	if m.extras != nil && m.head.Beats(t, state) {
-		m.beaten.Add(name)
-	} else if m.extras != nil && t == m.head.Type {
-		m.beaten.Remove(name)
+		m.beaten.Add(key)
+	} else if m.extras != nil {
+		m.beaten.Remove(key)
 	}
 }
 
@@ -213,13 +213,15 @@ func (s *Store) followHead(m *members, head record.Head) {
 		m.shown = collection.Index{}
 	}
 	if m.extras != nil {
-		if shrunk {
-			m.beaten = collection.Index{}
-		}
 		returned := head.Revives(&old) || shrunk && len(head.Live.Intersect(old.Live)) > 0
 		if returned {
-			for name := range m.hidden[head.Type].Clone().From("") {
-				s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], head.Type, []byte(m.key), name))
+			m.awaited, m.settled = nil, nil
+		}
+		for t := range record.Types {
+			if returned && t == head.Type || head.BeatsMore(t, &old) {
+				for name := range m.hidden[t].Clone().From("") {
+					s.judgeAgain(m, record.AppendRowKey(s.collections.key[:0], t, []byte(m.key), name))
+				}
 			}
 		}
 		if returned || shrunk {
@@ -228,7 +230,7 @@ func (s *Store) followHead(m *members, head record.Head) {
 				s.judgeAgain(m, []byte(key))
 			}
 		}
-		if shrunk || head.Contested || m.hollow() {
+		if shrunk || head.MayHaveLosers() || m.hollow() {
 			m.reopen()
 		}
 	}
@@ -320,12 +322,11 @@ func (s *Store) MemberCount(key []byte, head *record.Head) int {
 func (s *Store) Beaten(key []byte, size int) (rows [][]byte, all bool) {
 	defer s.mu.read().RUnlock()
 	if m := s.collections.byKey[string(key)]; m != nil && m.extras != nil {
-		for name := range m.beaten.From("") {
-			row := record.AppendRowKey(nil, m.head.Type, key, name)
+		for row := range m.beaten.From("") {
 			if size -= len(row); size < 0 {
 				return rows, false
 			}
-			rows = append(rows, row)
+			rows = append(rows, []byte(row))
 		}
 	}
 	return rows, true

@@ -71,7 +71,7 @@ func (s *Store) suspectFrom(snapshot int, key []byte, from string) (least []byte
 		least = []byte(row)
 		break
 	}
-	if !m.head.Contested && !s.history.mayList(key) {
+	if !m.head.MayHaveLosers() && !s.history.mayList(key) {
 		return least
 	}
 	// Its hidden rows may have lost with their head, and wait to be archived.
@@ -125,7 +125,7 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 		state = i.store.states.stateIn(snapshot, key)
 	}
 	head := i.store.headOf(key, state)
-	for _, loser := range head.Lost(t, i.State) {
+	for _, loser := range head.Lost(t, i.State.Without(i.horizon)) {
 		i.found = append(i.found, &outlined{loser: loser})
 	}
 	i.State = head.Shown(t, i.State)

@@ -86,6 +86,22 @@ func (s *Store) catchHidden(key []byte, before, after *record.Head) {
 	}
 }
 
+// catchLost is catchOrphans for the losers of a row that its head hides. They are listed only while their winner is there, and hidden too.
+func (s *Store) catchLost(e *record.Entry, before, after record.State) {
+	if !record.IsRow(e.Key) {
+		return
+	}
+	t, key, _ := record.SplitRowKey(e.Key)
+	h, head := &s.history, s.headOf(key, s.states.state(key))
+	listed := slices.Concat(head.Lost(t, after), e.Hidden, h.inMemory(e.Key))
+	head.Contested = false // those that have lost with their head need no winner
+	for _, loser := range head.Lost(t, before.Without(h.horizon.Horizon)) {
+		if loser.LostWithin(h.orphans.merged) && !slices.ContainsFunc(listed, func(a record.Sibling) bool { return a.Dot == loser.Dot }) {
+			h.orphans.catch(e.Key, loser)
+		}
+	}
+}
+
 func (t *orphans) catch(key []byte, loser record.Sibling) {
 	caught := orphan{string(key), loser.Clone()}
 	t.add(caught)

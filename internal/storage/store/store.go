@@ -138,7 +138,10 @@ func (s *Store) joinLocked(group []record.Entry) {
 	s.states.prefetch(hashes[:len(group)], true)
 	for i := range group {
 		e := &group[i]
-		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) { s.history.catchOrphans(e, s.shown(e.Key, before), after) })
+		outlived := s.states.join(hashes[i], digests[i], e.Key, e.State, &s.history.floors, s.marks.now, func(before, after record.State) {
+			s.history.catchOrphans(e, s.shown(e.Key, before), after)
+			s.catchLost(e, before, after)
+		})
 		for _, loser := range outlived {
 			s.history.orphans.catch(e.Key, loser)
 			s.states.suspect(hashes[i], e.Key)

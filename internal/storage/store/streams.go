@@ -33,7 +33,7 @@ func (w *Tidier) NextStreams(s *Store, most int) (ops []record.Op, atEnd bool) {
 		if atEnd = turn.left > 0; !atEnd {
 			w.stream = key
 		} else if m := c.byKey[key]; turn.wouldTend(m) {
-			turn.add([]byte(key))
+			turn.add(record.Op{Kind: record.Tidy, Key: []byte(key)})
 		} else {
 			firm = append(firm, m)
 		}

@@ -11,8 +11,9 @@ type tidying struct {
 	done  bool          // its rows need no other look, while the floor and the Tidier's attempt stay the same
 	under *record.Floor // at that look
 	by    *attempt
-	// awaited hid rows that another island may yet want. Once it is in the floor, none can.
-	awaited *record.Head
+	// awaited hid rows that another island may yet want. Once it is in the floor, none can, and it is settled.
+	// Both are void once a merge has brought rows back.
+	awaited, settled *record.Head
 }
 
 func (t *tidying) reopen() { t.done = false }
@@ -32,7 +33,6 @@ type Tidier struct {
 	entered bool   // that key, and then these say where
 	kind    record.Type
 	name    string
-	settled *record.Head // the key's awaited head, if that is in the floor
 
 	stream string // where NextStreams goes on
 }
@@ -79,8 +79,8 @@ type tidyTurn struct {
 	loan  Loan
 }
 
-func (t *tidyTurn) add(key []byte) {
-	t.ops, t.left = append(t.ops, record.Op{Kind: record.Tidy, Key: key}), t.left-len(key)/64
+func (t *tidyTurn) add(op record.Op) {
+	t.ops, t.left = append(t.ops, op), t.left-len(op.Key)/64
 }
 
 // visit reports whether it has come to the end of a collection.
@@ -92,15 +92,15 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 			return true
 		}
 		m.done, m.under, m.by = true, floor, w.attempt
-		w.entered, w.kind, w.name, w.settled = true, 0, "", nil
+		w.entered, w.kind, w.name, m.settled = true, 0, "", nil
 		if m.awaited != nil && m.awaited.Within(floor.Records) {
-			w.settled, m.awaited = m.awaited, nil
+			m.settled, m.awaited = m.awaited, nil
 		}
 		if m.head.Within(floor.Records) {
-			w.settled = new(m.head)
+			m.settled = new(m.head)
 		}
 		if m.hollow() {
-			turn.add(key)
+			turn.add(record.Op{Kind: record.Tidy, Key: key})
 		}
 	}
 	head := m.head
@@ -113,8 +113,8 @@ func (w *Tidier) visit(m *members, turn *tidyTurn) bool {
 			row := record.AppendRowKey(nil, w.kind, key, name)
 			state := s.states.lend(&turn.loan, row)
 			turn.left -= 1 + state.Size()/1024
-			if !head.Awaits(w.kind, state) && !head.OnlyRepeats(w.kind, state) || w.settled != nil && w.settled.Hides(w.kind, state) {
-				turn.add(row)
+			if !head.Awaits(w.kind, state) && !head.OnlyRepeats(w.kind, state) || m.settled != nil && m.settled.Hides(w.kind, state) {
+				turn.add(head.TidyOp(row))
 			} else if m.awaited == nil {
 				m.awaited = new(m.head)
 			}

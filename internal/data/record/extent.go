@@ -1,0 +1,102 @@
+package record
+
+import (
+	"atoll/internal/data/frontier"
+	"atoll/internal/data/wire"
+)
+
+// An extent is the value of a head's base. Those of two heads join.
+//
+//	extent = headMark, event, live, deleted, expired, endedAt, deletedAt, and at feature level 2: optionally tends, and then if it revives: predating, lapsed
+type extent struct {
+	event                  Event
+	live, deleted, expired frontier.Frontier // live has none of deleted, and overrules expired
+	endedAt                int64             // the last deadline at which the key has ended
+	deletedAt              int64             // a hash's earlier bases, or a set's earlier rows, have lost to a delete: a string's, or one that followed an uncertain write
+	tends                  frontier.Frontier // the write that a chore has added its rows to; see tended.go
+
+	// revives says that the key has ended at feature level 2; see revival.go. Only then are there these two parts of expired.
+	revives   bool
+	predating frontier.Frontier // had expired before the delete of deletedAt, and so have not lost to it
+	lapsed    frontier.Frontier // may have ended before their time, and so are conflicts
+}
+
+// headMark makes a text of an extent, so that no increment counts on one.
+const headMark = "\xff\x00"
+
+// AnyHead stands for the value of a head whose extent is not at hand.
+const AnyHead = headMark + "\x00"
+
+// MayBeHead is false for nearly every value that is a string's. It saves a look at the state.
+func MayBeHead(value []byte) bool {
+	return len(value) > len(headMark) && string(value[:len(headMark)]) == headMark
+}
+
+func (e *extent) encode() []byte {
+	b := append(append(make([]byte, 0, 32), headMark...), byte(e.event))
+	if b = wire.AppendInt(wire.AppendInt(e.expired.Append(e.deleted.Append(e.live.Append(b))), e.endedAt), e.deletedAt); len(e.tends) > 0 || e.revives {
+		b = e.tends.Append(b)
+	}
+	if e.revives {
+		b = e.lapsed.Append(e.predating.Append(b))
+	}
+	return b
+}
+
+// extent is empty for a string.
+func (a *base) extent() extent {
+	if a.kind == TypeString {
+		return extent{}
+	}
+	r := wire.NewReader(a.value)
+	r.Take(len(headMark))
+	e := extent{event: Event(r.Byte()) % Events, live: frontier.Read(r), deleted: frontier.Read(r), expired: frontier.Read(r), endedAt: r.Int(), deletedAt: r.Int()}
+	if r.Len() > 0 {
+		e.tends = frontier.Read(r)
+	}
+	if r.Len() > 0 {
+		e.revives, e.predating, e.lapsed = true, frontier.Read(r), frontier.Read(r)
+	}
+	return e
+}
+
+// extent is that of the base, with no live record if s has ended. The base keeps them, since another island may have renewed it.
+func (s *Sibling) extent() extent {
+	e := s.base.extent()
+	if s.base.kind != TypeString && s.life.did(ended) {
+		e.expire(s.life.longest().deadline)
+	}
+	return e
+}
+
+// extentOf is that of the winner of s. A string's has no live record.
+func (s State) extentOf(winner *Sibling) extent {
+	if winner.base.kind == TypeString {
+		e := s.pastRows()
+		for i := 0; i < len(s.siblings) && e.revives; i++ { // those that another island has kept lose with its head
+			e.expired = e.expired.Minus(s.siblings[i].extent().live)
+		}
+		if !winner.life.did(ended) {
+			e.deletedAt = winner.base.stamp
+		}
+		return e
+	}
+	return winner.extent()
+}
+
+func (e *extent) expire(at int64) {
+	e.predating, e.lapsed = e.predating.Minus(e.live), e.lapsed.Minus(e.live)
+	e.live, e.expired, e.endedAt = nil, e.expired.Union(e.live), max(e.endedAt, at)
+}
+
+func (e *extent) join(other extent) {
+	e.joinChores(other)
+	e.deleted, e.expired, e.endedAt = e.deleted.Union(other.deleted), e.expired.Union(other.expired), max(e.endedAt, other.endedAt)
+	e.live, e.deletedAt = e.live.Union(other.live).Minus(e.deleted), max(e.deletedAt, other.deletedAt)
+	if other.revives {
+		e.revives, e.predating, e.lapsed = true, e.predating.Union(other.predating), e.lapsed.Union(other.lapsed)
+	}
+}
+
+// steps rises with every write on one base.
+func (e extent) steps() uint64 { return e.live.Union(e.deleted).Union(e.expired).Len() }

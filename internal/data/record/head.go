@@ -251,7 +251,7 @@ func (s State) WithRows(op *Op, event Event, empty bool, w Write) (next State, h
 	e.event, w.Stamp = event, max(w.Stamp, s.Stamp())
 
 	in := new(setRoom)
-	head, by := &in.siblings[0], Op{Several: op.Several, Absent: op.Absent, Timing: op.Timing, Delta: op.Delta, setting: op.setting}
+	head, by := &in.siblings[0], Op{Several: op.Several, Absent: op.Absent, RestsOn: op.RestsOn, Timing: op.Timing, Delta: op.Delta, setting: op.setting}
 	if winner.exists() {
 		by.Cond, by.Timing = Derived, KeepDeadline
 	}

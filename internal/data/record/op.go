@@ -113,26 +113,27 @@ type Op struct {
 	Kind       Kind
 	Cond       Cond
 	WantOld    bool
-	Several    bool              // its command writes other keys too
-	Pace       Pace              // of the request, if this is its first Op. It travels only to a keeper
-	Waited     uint16            // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
-	Timing     Timing            // for Set and Expire
-	setting    uint16            // see On
-	KeepsRows  bool              // the members that it replaces go to their histories. It does not travel
-	Key, Value []byte            // Value is for Set
-	Match      []byte            // for IfEqual and IfVersion
-	Delta      int64             // for Incr, or the time of a Timing
-	fraction   int64             // see CountTo
-	Author     Author            // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
-	Row        bool              // its node has made its key from a collection's and a member. It does not travel
-	Claiming   *Claiming         // like Author, for Incr
-	Floor      int64             // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
-	Absent     frontier.Frontier // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
-	Under      *Floor            // for Incr; the mesh's. It does not travel
-	Met        uint64            // for Guard: stands for the nodes that the app's node knows of
-	Name       Name              // of the request, if this is its first Op
-	Turn       session.Turn      // the same
-	Spared     Spared            // the same
+	Several    bool               // its command writes other keys too
+	Pace       Pace               // of the request, if this is its first Op. It travels only to a keeper
+	Waited     uint16             // in a request's first Op, if its node has just failed a write to the key: the milliseconds since the first try
+	Timing     Timing             // for Set and Expire
+	setting    uint16             // see On
+	KeepsRows  bool               // the members that it replaces go to their histories. It does not travel
+	Key, Value []byte             // Value is for Set
+	Match      []byte             // for IfEqual and IfVersion
+	Delta      int64              // for Incr, or the time of a Timing
+	fraction   int64              // see CountTo
+	Author     Author             // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
+	Row        bool               // its node has made its key from a collection's and a member. It does not travel
+	Claiming   *Claiming          // like Author, for Incr
+	Floor      int64              // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
+	Absent     frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it
+	RestsOn    *frontier.Frontier // ties of the other keys that it may be made from, or nil. Likewise
+	Under      *Floor             // for Incr; the mesh's. It does not travel
+	Met        uint64             // for Guard: stands for the nodes that the app's node knows of
+	Name       Name               // of the request, if this is its first Op
+	Turn       session.Turn       // the same
+	Spared     Spared             // the same
 }
 
 // Size is what op counts against MaxRequestBytes.

@@ -20,6 +20,14 @@ const maxTiesInLog = 8
 // Ties covers the writes of several keys that the value of s rests on. It points into s.
 func (s State) Ties() frontier.Frontier { return s.winner().ties }
 
+// BorrowedTies is the part of Ties that is past all the writes of s. Those are of other keys, from which its value was made.
+func (s State) BorrowedTies() frontier.Frontier {
+	if ties := s.Ties(); len(ties) > 0 && !s.IsZero() {
+		return ties.Minus(s.Past())
+	}
+	return nil
+}
+
 // TiedTo has nothing but ties. It stands for the rows under a head, which any of those records may have changed.
 func TiedTo(records frontier.Frontier) State { return State{siblings: []Sibling{{ties: records}}} }
 
@@ -47,6 +55,9 @@ func (s State) tiesAfter(op *Op, dot frontier.Dot, winner *Sibling) frontier.Fro
 	}
 	if op.Several {
 		ties = ties.Add(only(dot))
+	}
+	if op.RestsOn != nil {
+		ties = slices.Clone(ties.Union(*op.RestsOn))
 	}
 	return coarsened(ties) // that can refuse a read, but never tear one
 }

@@ -26,6 +26,8 @@ type Tear struct {
 	keys  []tornKey
 	dots  []frontier.Dot   // the keys' contexts, one after another
 	ties  []frontier.Range // and their ties
+
+	borrowed frontier.Frontier
 }
 
 type tornKey struct {
@@ -53,6 +55,7 @@ func (t *Tear) Add(key []byte, state record.State) {
 			}
 		}
 	}
+	t.borrowed = t.borrowed.Union(state.BorrowedTies())
 	t.dots, t.ties = state.AppendContext(t.dots), append(t.ties, state.Ties()...)
 	t.keys = append(t.keys, tornKey{key, len(t.dots), len(t.ties)})
 }
@@ -67,7 +70,7 @@ func (t *Tear) Witness() store.Witness {
 
 // Torn reports whether the keys may show a write without an earlier one, or half of an MSET. seen covers the copy that they are from.
 func (t *Tear) Torn(seen frontier.Frontier) bool {
-	ahead, from := t.ahead, 0
+	ahead, from := t.ahead.Union(t.gate.unheld(t.borrowed, seen)), 0
 	for _, k := range t.keys {
 		ahead, from = ahead.Union(t.gate.Lacked(k.key, t.ties[from:k.tiesEnd], seen)), k.tiesEnd
 	}
@@ -84,17 +87,21 @@ func (g *Gate) Lacked(key []byte, ties, seen frontier.Frontier) frontier.Frontie
 	if g == nil {
 		return nil
 	}
-	var lacked frontier.Frontier
+	if lacked := g.unheld(ties, seen); len(lacked) > 0 {
+		return g.lists.Touching(key, lacked)
+	}
+	return nil
+}
+
+// unheld is Lacked, whichever keys the records have changed.
+func (g *Gate) unheld(ties, seen frontier.Frontier) (lacked frontier.Frontier) {
 	if len(g.coming) > 0 {
 		lacked = ties.Intersect(g.coming)
 	}
 	if g.split {
 		lacked = lacked.Union(ties.Minus(seen).Minus(g.lost))
 	}
-	if len(lacked) == 0 {
-		return nil
-	}
-	return g.lists.Touching(key, lacked)
+	return lacked
 }
 
 // Parts tells which states of a copy rest on a write of several keys that it may have only in part.
@@ -103,7 +110,9 @@ func (g *Gate) Parts(seen frontier.Frontier) func(key []byte, s record.State) bo
 	if g == nil {
 		return nil
 	}
-	return func(key []byte, s record.State) bool { return len(g.Lacked(key, s.Ties(), seen)) > 0 }
+	return func(key []byte, s record.State) bool {
+		return len(g.Lacked(key, s.Ties(), seen))+len(g.unheld(s.BorrowedTies(), seen)) > 0
+	}
 }
 
 // LacksRows reports whether a copy has the head of one of some keys without all the rows that it names. The key's version

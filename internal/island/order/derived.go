@@ -19,6 +19,7 @@ func (s *sequencer) read(st *step) record.Result {
 	state := s.living(st).Clone()
 	if !s.work.inScript { // whose keys have their entries
 		s.add(st.op.Key, state, nil)
+		s.noteTies(st.op.Key, state)
 	}
 	if t := state.Type(); t != record.TypeString {
 		return record.Result{Status: record.OtherType, Existed: true, Old: []byte{byte(t)}, Number: state.Deadline()}
@@ -33,12 +34,14 @@ func (s *sequencer) read(st *step) record.Result {
 // readsTorn reports whether a request would show some keys out of step.
 func (s *sequencer) readsTorn(steps []step) bool {
 	var reads []*step
+	writesSeveral := false
 	for i := range steps {
+		writesSeveral = writesSeveral || steps[i].op.Several
 		if kind := steps[i].op.Kind; kind == record.Read || kind == record.Select || kind == record.Declare {
 			reads = append(reads, &steps[i])
 		}
 	}
-	return len(reads) > 1 && s.torn(reads)
+	return len(reads) > 1 && s.torn(reads) || (len(reads) > 0 || writesSeveral) && s.tellsTorn(steps)
 }
 
 func (s *sequencer) torn(reads []*step) bool {
@@ -63,7 +66,7 @@ type Torn func(carried frontier.Frontier, states iter.Seq2[[]byte, record.State]
 func (s *sequencer) require(st *step) record.Result {
 	state := s.living(st).Clone()
 	s.add(st.op.Key, state, nil)
-	if state.Meets(&st.op) {
+	if s.noteTies(st.op.Key, state); state.Meets(&st.op) {
 		if s.overwrittenSince(st, state) {
 			s.lastUntil = max(s.lastUntil, len(s.results)+int(st.op.Delta))
 		}

@@ -107,7 +107,7 @@ func (s *sequencer) closeRows() {
 		}
 	}
 	op.Floor = s.turns.turn.Overwrites.Of(op.Key)
-	op.Absent = s.absent(op, o.state)
+	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)
 	*op = op.Timed(s.clock)
 	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
 	s.add(op.Key, next, s.unaged(o.state, hidden))

@@ -41,19 +41,20 @@ type sequencer struct {
 
 	work work
 
-	attempts    []attempt        // not yet in the store, oldest first
-	ticket, seq uint64           // of the request being run
-	request     []step           // its steps
-	counting    *record.Counting // what they have added, while those under an ID run
-	unmet       int64            // so many of its next steps stand behind a Require that has failed
-	lastUntil   int              // its steps before this one are put before no other write; see require
-	told        int              // see MaxToldBytes
-	veto        record.Status    // Applied, unless one of its steps vetoes it
-	awaited     []byte           // see await
-	streamGave  bool             // an earlier stream of the command being run has given entries
-	moved       int              // see moveRow
-	sizeBefore  int              // of the batch
-	firstDot    frontier.Dot     // of its entries
+	attempts    []attempt         // not yet in the store, oldest first
+	ticket, seq uint64            // of the request being run
+	request     []step            // its steps
+	counting    *record.Counting  // what they have added, while those under an ID run
+	unmet       int64             // so many of its next steps stand behind a Require that has failed
+	lastUntil   int               // its steps before this one are put before no other write; see require
+	told        int               // see MaxToldBytes
+	veto        record.Status     // Applied, unless one of its steps vetoes it
+	awaited     []byte            // see await
+	readTies    frontier.Frontier // see noteTies
+	streamGave  bool              // an earlier stream of the command being run has given entries
+	moved       int               // see moveRow
+	sizeBefore  int               // of the batch
+	firstDot    frontier.Dot      // of its entries
 
 	// Level is the mesh's. It must be set before the first request, and whenever it rises.
 	Level level.Level
@@ -81,6 +82,7 @@ type sequencer struct {
 	NoteRoom int64
 	tag      epoch.Tag
 	own      frontier.Frontier
+	oneSided frontier.Frontier
 	fences   bool // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
@@ -94,7 +96,7 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
 	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), turns: turns{own: o.Own()}, Level: level.This.Reads}
+		tag: o.Epoch.Tag(), own: o.Own(), oneSided: oneSided(o), turns: turns{own: o.Own()}, Level: level.This.Reads}
 }
 
 func (s *sequencer) begin(stamp int64) {
@@ -217,7 +219,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
-	s.opened.is, s.firstDot, s.streamGave, s.moved = false, s.builder.Next(), false, 0
+	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	for len(s.results) < len(steps) {
 		if st, rest := &steps[len(s.results)], steps[len(s.results)+1:]; st.op.Kind == record.Guard {
@@ -333,7 +335,7 @@ func (s *sequencer) run(st *step) record.Result {
 		return record.Result{Status: record.Skipped}
 	}
 	s.claim(st)
-	st.op.Absent = s.absent(&st.op, state)
+	st.op.Absent, st.op.RestsOn = s.absent(&st.op, state), s.restsOn(&st.op)
 	st.op.Under = s.floorFor(&st.op, state)
 	st.op.On(s.clock)
 	st.op.KeepsRows = s.spares(st, state) || keepsRows

@@ -1,6 +1,10 @@
 package order
 
 import (
+	"bytes"
+	"slices"
+
+	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
@@ -12,4 +16,69 @@ func (s *sequencer) absent(op *record.Op, state record.State) frontier.Frontier 
 		return nil
 	}
 	return s.outOfIsland(ties).Minus(s.own)
+}
+
+// noteTies takes a key that the request has read. What it then writes may be made from that, and so rests on the same writes.
+// Only those of a merge count, or ties would spread from key to key without bound.
+func (s *sequencer) noteTies(key []byte, state record.State) {
+	ties := state.Ties()
+	if len(ties) == 0 {
+		return
+	}
+	if s.readTies = s.readTies.Union(ties.Intersect(s.oneSided)); s.Lacks != nil {
+		coming, away := s.Lacks(key, ties.Minus(s.from(1)))
+		s.readTies = s.readTies.Union(coming).Union(away)
+	}
+}
+
+// restsOn is for Op.RestsOn. A row's head has its ties.
+func (s *sequencer) restsOn(op *record.Op) *frontier.Frontier {
+	if len(s.readTies) == 0 || record.IsRow(op.Key) || Blind(*op) {
+		return nil
+	}
+	return &s.readTies
+}
+
+// oneSided is the records that some of the islands behind an opening had, and others lacked.
+func oneSided(o *epoch.Opening) (records frontier.Frontier) {
+	all := o.Hosted()
+	for _, p := range o.Parents {
+		if p.Hosted {
+			records = records.Union(all.Minus(p.Position()))
+		}
+	}
+	return records
+}
+
+// tellsTorn reports whether a transaction's answer would show some keys out of step, though it may only write.
+// It has all that the island's records have made of them, so that takes records which a split has put out of reach.
+func (s *sequencer) tellsTorn(steps []step) bool {
+	var telling []*step
+	var away frontier.Frontier
+	for i := 0; i < len(steps) && s.Lacks != nil; i++ {
+		if st := &steps[i]; tells(&st.op) {
+			telling = append(telling, st)
+			_, lacked := s.Lacks(record.Owner(st.op.Key), s.ownerState(steps, i).Ties().Minus(s.from(1)))
+			away = away.Union(lacked)
+		}
+	}
+	several := slices.ContainsFunc(telling, func(st *step) bool { return !bytes.Equal(st.op.Key, telling[0].op.Key) })
+	return several && len(away) > 0 && slices.ContainsFunc(telling, func(st *step) bool {
+		_, missed := s.Lacks(st.op.Key, away.Minus(s.state(st).Past()))
+		return len(missed) > 0
+	})
+}
+
+// tells reports whether the result of op shows its key's value, or tests it.
+func tells(op *record.Op) bool {
+	k := op.Kind
+	return k == record.Read || k == record.Select || k == record.Declare || k.Adds() || k == record.Append || op.WantOld || op.Cond == record.IfEqual
+}
+
+// ownerState is that of a step's key, or for a row that of the collection which was opened for it.
+func (s *sequencer) ownerState(steps []step, i int) record.State {
+	for i > 0 && record.IsRow(steps[i].op.Key) {
+		i--
+	}
+	return s.state(&steps[i])
 }

@@ -17,6 +17,8 @@ var flushCommands = []*command{
 	{name: "flushall", arity: -1, kind: barrier, byName: true, run: (*conn).flushKeys, summary: "Is FLUSHDB."},
 }
 
+const pagesPerCount = 16
+
 // flushKeys scans and deletes, so each key merges as after a DEL. It blocks its connection for up to a command's time.
 // It begins where the last one ran out of time, and goes round, since the markers of that one's keys may take as long to pass.
 func (c *conn) flushKeys(args [][]byte) {
@@ -32,13 +34,21 @@ func (c *conn) flushKeys(args [][]byte) {
 	await(ctx, func(done func(bool)) { b.CatchUp(c.now, func() { done(true) }) })()
 	first, _ := c.server.flushedTo.Load().(string)
 	deleted, from, wrapped := 0, first, false
-	for !wrapped || from < first {
-		query := &store.Query{Listing: store.Written, Match: c.user.Writable, From: []byte(from), Limit: math.MaxInt32, Bare: true}
+	list := func(query *store.Query) (cache.Answer, bool) {
 		answer, ok := await(ctx, func(done func(cache.Answer)) {
 			b.Read(&cache.Read{Query: query, Need: c.brought, Deadline: c.now + c.server.hold, Done: done})
 		})()
+		return answer, ok && answer.Refusal == ""
+	}
+	for pages := 1; !wrapped || from < first; pages++ {
+		if pages%pagesPerCount == 0 { // a round of nothing but markers may take longer than any command has
+			if answer, ok := list(&store.Query{Listing: store.Count}); ok && answer.Page.Count == 0 {
+				break
+			}
+		}
+		answer, ok := list(&store.Query{Listing: store.Written, Match: c.user.Writable, From: []byte(from), Limit: math.MaxInt32, Bare: true})
 		refusal := c.refusalNow(args)
-		if refusal == "" && (!ok || answer.Refusal != "") {
+		if refusal == "" && !ok {
 			refusal = "TRYAGAIN this node cannot list the keys in time"
 		}
 		if refusal != "" && deleted == 0 {

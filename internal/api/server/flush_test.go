@@ -83,3 +83,19 @@ func TestAFlushBeginsWhereTheLastOneStoppedAndGoesRound(t *testing.T) {
 	list("", "a", "b")
 	ana.expect("+OK")
 }
+
+func TestAFlushStopsListingDeletedKeysOnceNoOtherIsLeft(t *testing.T) {
+	f, _, ana := startWithAna(t)
+	f.cache.Store(true)
+	ana.send("FLUSHDB")
+	for pages, left := 0, 1; left >= 0; pages++ {
+		r, page := <-f.reads, store.Page{More: true, Next: []byte("k"), Count: left}
+		if r.Query.Listing == store.Count {
+			left--
+		} else if pages > 100 {
+			t.Fatal("it goes on")
+		}
+		r.Done(cache.Answer{Page: &cache.Page{Page: page}})
+	}
+	ana.expect("+OK")
+}

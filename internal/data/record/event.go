@@ -75,3 +75,8 @@ func (s State) Event() Event {
 
 // Forked reports whether s has concurrent writes. If not, all its conflicts are archived.
 func (s State) Forked() bool { return len(s.siblings) > 1 }
+
+// Trims reports whether e takes a part of a stream away.
+func (e Event) Trims() bool {
+	return e == EntryRemoved || e == StreamTrimmed || e == GroupRemoved || e == ConsumerRemoved
+}

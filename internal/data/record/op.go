@@ -136,6 +136,12 @@ type Op struct {
 	Spared     Spared             // the same
 }
 
+// IsChore reports whether op is a node's own upkeep of one key, which can be left for later.
+func (op *Op) IsChore() bool { return op.Kind == End || op.Kind == Tidy || op.Cond == IfDeadline }
+
+// Postponed is the status of a chore that has not run. It is one that release 0.4.0 reads.
+const Postponed = Outdated
+
 // Size is what op counts against MaxRequestBytes.
 func (op Op) Size() int { return len(op.Key) + len(op.Value) + len(op.Match) }
 

@@ -59,3 +59,27 @@ func TestEachShortageRefusesMore(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverfullStoreRefusesDeliveriesAndTakesTheirEnds(t *testing.T) {
+	host := newLogSites(1)[0]
+	status := func(command string) record.Status {
+		host.do(streamOp(command))
+		return host.veto
+	}
+	id := host.write("XADD k * a 1")[0]
+	for _, command := range []string{"XADD k * a 2", "XGROUP CREATE k g 0", "XGROUP CREATECONSUMER k g c"} {
+		status(command)
+	}
+	const deliver = "XREADGROUP GROUP g c COUNT 1 STREAMS k >"
+	if host.NoRoom = "full"; status(deliver) != record.Applied {
+		t.Error("a full store cannot be drained")
+	}
+	if host.Shortage = Overfull; status(deliver) != record.NoRoom {
+		t.Error("an overfull one grows")
+	}
+	for _, command := range []string{"XREADGROUP GROUP g c STREAMS k 0", "XACK k g " + id, "XDEL k " + id, "XTRIM k MAXLEN 0", "XGROUP DESTROY k g"} {
+		if got := status(command); got != record.Applied {
+			t.Errorf("%s has status %d", command, got)
+		}
+	}
+}

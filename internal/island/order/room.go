@@ -73,6 +73,19 @@ func (s *sequencer) refusedFrom(st *step) Shortage {
 	}
 }
 
+// weighRow adds up the bytes of the rows that a stream's command makes in a full store, less those that it removes.
+func (s *sequencer) weighRow(row *step) {
+	if s.NoRoom == "" {
+		return
+	}
+	switch old, exists := s.state(row).Value(nil); {
+	case exists && row.op.Kind == record.Del:
+		s.streamGrowth -= len(row.op.Key) + len(old)
+	case !exists && row.op.Kind == record.Set:
+		s.streamGrowth += row.op.Size()
+	}
+}
+
 // longestCount is the length of a total with a sign, 19 digits and 17 decimals.
 const longestCount = 38
 

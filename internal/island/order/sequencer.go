@@ -37,7 +37,8 @@ type sequencer struct {
 	indexes map[string]*draftIndex
 	fetches fetches
 
-	streamEnds map[string]*streamEnd
+	streamEnds   map[string]*streamEnd
+	streamGrowth int // see weighRow
 
 	work work
 
@@ -226,6 +227,8 @@ func (s *sequencer) runAll(steps []step) bool {
 			if !s.guard(st, rest[:min(uint64(st.op.Delta), uint64(len(rest)))]) {
 				return false
 			}
+		} else if s.postpones(&st.op) {
+			s.results = append(s.results, record.Result{Status: record.Postponed})
 		} else {
 			s.tell(st)
 			s.closeBefore(rest)

@@ -69,6 +69,7 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	}
 	s.lastUntil = max(s.lastUntil, len(s.results)+1) // it has read the rows that it writes
 	first := s.builder.Next().Seq
+	s.streamGrowth = 0
 	outcome := command(o)
 	// An empty stream stays. And the head is tied only by other keys: a reader copes with any part of a stream.
 	o.added, o.event, o.step.op.Several = true, outcome.Event-record.EntryAdded, st.op.Several
@@ -81,7 +82,7 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	case s.veto != record.Applied, !s.payFor(outcome.Looked, streamSteps, int(s.builder.Next().Seq-first)):
 	case outcome.TooLarge:
 		s.tooLarge()
-	case outcome.Grows && s.NoRoom != "":
+	case s.NoRoom != "" && (outcome.Grows || s.Shortage >= Overfull && s.streamGrowth > 0 && !outcome.Event.Trims() && !st.op.IsChore()):
 		s.veto = record.NoRoom
 	case !o.changed:
 		result.Status = record.Skipped
@@ -113,6 +114,7 @@ func (s *sequencer) putRow(st *step, name string, value []byte) {
 		row.op.Kind = record.Del
 	}
 	if !s.overflows() {
+		s.weighRow(row)
 		s.moveRow(row)
 	}
 }

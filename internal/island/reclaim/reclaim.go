@@ -46,6 +46,8 @@ type Reclaimer struct {
 	Node
 	// Eager starts rounds for a single marker, and hurries them, so that the simulator's short runs free their few keys.
 	Eager bool
+	// Tight says that the store is nearly full. Even a few markers may then hide much of it.
+	Tight bool
 	// Strict says that the mesh may have a strict floor.
 	Strict bool
 
@@ -132,7 +134,7 @@ func (r *Reclaimer) countMarkers(now time.Duration) {
 	news := min(uint64(markers), made-r.counted)
 	many := news >= enoughMarkers
 	// The last few of a burst do not wait, since rounds run anyway.
-	if many || news > 0 && (r.Eager || r.inBurst || now-r.countedAt >= longestWait) {
+	if many || news > 0 && (r.Eager || r.Tight || r.inBurst || now-r.countedAt >= longestWait) {
 		r.inBurst, r.owed, r.counted, r.countedAt = many, max(r.owed, roundsToDrop), made, now
 		r.pass.restart()
 		r.until = r.MeshTime(now) + leastAge.Milliseconds() // a write that follows one in doubt is stamped a little ahead

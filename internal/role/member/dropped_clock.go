@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
 	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
@@ -88,7 +89,8 @@ func (n *Node) stepDroppedClock(now time.Duration) (next time.Duration) {
 		return d.dueAt
 	}
 	n.front.Write(now, &order.Request{Ops: ops, Deadline: now + expireEvery, Done: func(o order.Outcome) {
-		if d.open = false; o.Fate == order.Saved && d.dropped == dropped {
+		postponed := slices.ContainsFunc(o.Results, func(r record.Result) bool { return r.Status == record.Postponed })
+		if d.open = false; o.Fate == order.Saved && !postponed && d.dropped == dropped {
 			advance()
 		}
 	}})

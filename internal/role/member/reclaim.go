@@ -28,7 +28,7 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {
 		n.reclaimer = &reclaim.Reclaimer{Node: r, Eager: n.cfg.FreesEagerly}
 	}
-	n.reclaimer.Strict = n.Level().Mesh >= level.StrictFloor.Level
+	n.reclaimer.Strict, n.reclaimer.Tight = n.Level().Mesh >= level.StrictFloor.Level, n.Tight()
 	return n.reclaimer.Step(now)
 }
 

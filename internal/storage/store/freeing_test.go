@@ -308,3 +308,18 @@ func TestAReaderOfChangesGetsEachDeleteOrIsToldThatSomeAreGone(t *testing.T) {
 		t.Error("a list of changed keys leaves the deleted one out")
 	}
 }
+
+func TestKeysThatASnapshotHasKeptAreDroppedAfterIt(t *testing.T) {
+	n := newTwin(1)
+	n.setAndDelete(0, 1, 1000, func(int) bool { return true })
+	n.freeing.BeginInspection(nil, Part{Take: true})
+	n.write(record.Op{Kind: record.Del, Key: []byte("session:0000000")}, 1001)
+	n.freeAll(2000)
+	for now := time.Second; n.freeing.Stats().Tombstones > 0; now += time.Second {
+		if n.freeing.Mark(n.held); now > time.Minute { // which ends a snapshot that nobody reads
+			t.Fatal("the key has stayed")
+		} else if n.freeing.ReapDue(now) {
+			n.freeing.Reap()
+		}
+	}
+}

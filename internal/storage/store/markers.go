@@ -149,7 +149,11 @@ func (s *Store) dropRows(rows run, floor *record.Floor) {
 				t.prefetchRows(turn[i:min(i+groupSize, len(turn))])
 			}
 			// A key with history stays, since a listing of conflicts goes by rows.
-			if key = t.keyAt(key, row); floor.Replaces(t.lend(loan, key)) && !s.pinned(key) && !t.snapshots.have(int(row)) {
+			if key = t.keyAt(key, row); floor.Replaces(t.lend(loan, key)) && !s.pinned(key) {
+				if t.snapshots.have(int(row)) {
+					t.reaper.floor, t.reaper.reaped = nil, nil // so it looks again later
+					continue
+				}
 				if t.drop(int(row), key); record.IsRow(key) && s.collections.byKey[string(record.Owner(key))].suspected() {
 					s.change(record.Owner(key), func(m *members) { m.suspects.Remove(key) })
 				}

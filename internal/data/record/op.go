@@ -125,6 +125,7 @@ type Op struct {
 	fraction   int64              // see CountTo
 	Author     Author             // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
 	Row        bool               // its node has made its key from a collection's and a member. It does not travel
+	Merging    Merging            // for a row of a stream. It does not travel: the host chooses it
 	Claiming   *Claiming          // like Author, for Incr
 	Floor      int64              // for Incr and Del; see floor.go. It does not travel: the host takes it from the Turn
 	Absent     frontier.Frontier  // the part of State.TiesAt that its island lacks. It does not travel: the host finds it

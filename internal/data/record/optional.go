@@ -26,7 +26,8 @@ const (
 	hasShares                       // see claim.go
 	hasType                         // 1 byte: type × 2 + (1 if it is empty); see head.go
 	hasDeletedRows                  // a frontier
-	hasExpiredRows                  // likewise. It needs feature level 2
+	hasExpiredRows                  // likewise. From here on they need feature level 2
+	isDated                         // with no bytes
 	unknownParts
 )
 
@@ -58,6 +59,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.expiredRows != nil {
 		m |= hasExpiredRows
+	}
+	if s.base.dated {
+		m |= isDated
 	}
 	return m
 }
@@ -133,6 +137,7 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	if m&hasExpiredRows != 0 {
 		s.expiredRows = new(frontier.Read(r))
 	}
+	s.base.dated = m&isDated != 0
 }
 
 func (a *base) typeByte() byte {

@@ -95,7 +95,7 @@ func SplitMemberVersion(text string) (version string, t Type, member []byte) {
 }
 
 // Shown is a row without the writes that are no part of the collection. Nor does it have
-// a loser that says the same as its winner, unless the row is a field. A stream's has no loser at all.
+// a loser that says the same as its winner, unless the row is a field. For a stream's, see stream_rows.go.
 func (h *Head) Shown(t Type, row State) State {
 	row = row.only(func(a *Sibling) bool { return h.shows(t, a) })
 	if t == TypeHash {
@@ -103,24 +103,6 @@ func (h *Head) Shown(t Type, row State) State {
 	}
 	return row.withoutNeedless(t)
 }
-
-func (s State) withoutNeedless(t Type) State {
-	if t != TypeStream || !s.Forked() {
-		return s.withoutEquals()
-	}
-	weight := func(a *Sibling) []byte {
-		if !a.base.exists {
-			return []byte(Lasting)
-		}
-		return a.base.value
-	}
-	best := slices.MaxFunc(s.siblings, func(a, b Sibling) int { return bytes.Compare(weight(&a), weight(&b)) })
-	return s.only(func(a *Sibling) bool { return a.Dot == best.Dot })
-}
-
-// Of two islands' writes to a row of a stream, the greater value wins. A delete counts as Lasting,
-// so it beats a value that starts with a digit, and loses to one that starts with this.
-const Lasting = ">"
 
 // A write that is ahead of the head counts as shown: the head that follows it will have it.
 func (h *Head) shows(t Type, a *Sibling) bool {

@@ -47,6 +47,7 @@ type base struct {
 	author Author // see claim.go; a history does not keep it
 	kind   Type   // if it is no string, value is an extent; see head.go
 	empty  bool   // it is a head with no member
+	dated  bool   // see stream_rows.go
 }
 
 // A tally is all the increments that one origin has made on one base, or with one floor. An origin

@@ -264,6 +264,8 @@ func (s State) apply(in *room, op *Op, w Write) (next State, hidden []Sibling, r
 	case op.Kind == Expire && op.Timing.Rule() != passed:
 		in.siblings[0] = winner.retimed(op, w)
 		s.touch(&in.siblings[0])
+	case op.Merging == Amends && existed:
+		in.siblings[0] = winner.amended(op.Value, w)
 	default:
 		if in.siblings[0] = winner.overwritten(op, w); winner.base.kind != TypeString && !op.KeepsRows && !winner.base.worn() {
 			replacedRows = s.clear(op, winner, &in.siblings[0])
@@ -322,7 +324,7 @@ func (s *Sibling) incremented(op *Op, w Write, tallies []tally) Sibling {
 }
 
 func (s *Sibling) overwritten(op *Op, w Write) Sibling {
-	next := base{dot: w.Dot, stamp: w.Stamp, author: op.Author}
+	next := base{dot: w.Dot, stamp: w.Stamp, author: op.Author, dated: op.Merging == Dated}
 	if op.Kind == Set && op.Timing != passed {
 		next.value, next.exists = op.Value, true
 	}

@@ -1,10 +1,13 @@
 package stream
 
 import (
+	"fmt"
 	"iter"
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"atoll/internal/data/record"
 )
@@ -17,27 +20,38 @@ type group struct {
 	last       ID     // the greatest that it has delivered, or was set to
 	floor      ID     // what it was set to, if no entry had got so far
 	started    bool   // it has delivered since
+	round      string // in the names of its marks. A group that goes back begins another, since marks only rise in a merge
 }
 
 func rowsOf(group string) string { return ofGroup + string(Pack(group)) }
 
+func (g *group) markRow(tag uint64) string { return g.rows + readRow + decimal(tag) + g.round }
+
+// beginRound names one after its cause, so that two islands which make a group alike share its progress.
+func (g *group) beginRound(cause ...any) {
+	g.round = fmt.Sprintf("/%08x", uint32(xxh3.HashString(fmt.Sprint(cause...))))
+}
+
 // group is nil if there is none of that name.
 func (s *stream) group(name string) *group {
-	fields, ok := s.fields(groupRow+name, 3)
+	fields, ok := s.fields(groupRow+name, 4)
 	if !ok {
 		return nil
 	}
 	id := func(i int) ID { return ID{number(fields[i][:len(fields[i])/2]), number(fields[i][len(fields[i])/2:])} }
-	return &group{name, rowsOf(name), id(0), id(1), fields[2] != ""}
+	return &group{name, rowsOf(name), id(0), id(1), fields[2] != "", fields[3]}
 }
 
-func (s *stream) putGroup(g *group) {
+func (s *stream) putGroup(g *group, how record.Merging) {
 	wide := func(n uint64) string { return strings.Repeat("0", 20-len(decimal(n))) + decimal(n) } // an app may set any ID
 	fields := []string{wide(g.last.ms) + wide(g.last.seq), wide(g.floor.ms) + wide(g.floor.seq), ""}
 	if g.started {
 		fields[2] = "started"
 	}
-	s.put(groupRow+g.name, fields...)
+	if g.round != "" {
+		fields = append(fields, g.round)
+	}
+	s.putAs(how, groupRow+g.name, fields...)
 }
 
 // neededGroup refuses the command if it gives nil.
@@ -60,11 +74,21 @@ func (s *stream) namedGroup(name string) *group {
 
 // placeIn is the last ID of a run that a group has had.
 func (s *stream) placeIn(g *group, tag uint64) ID {
-	at, _ := s.mark(g.rows + readRow + decimal(tag))
+	at, _ := s.mark(g.markRow(tag))
 	if at = later(at, beforeRun(tag)); g.floor.after(at) {
 		return later(at, s.lastUpTo(tag, g.floor))
 	}
 	return at
+}
+
+// catchUp has g.last take in what another island has delivered in the same round, if its row of the group has lost.
+func (s *stream) catchUp(g *group) ID {
+	for id := range s.firsts {
+		if at, _ := s.mark(g.markRow(id.tag())); at.after(g.last) {
+			g.last, g.started = at, true
+		}
+	}
+	return g.last
 }
 
 // lastUpTo is a run's last entry that is not after any ID, or beforeRun.
@@ -77,11 +101,11 @@ func (s *stream) move(g *group, to ID) {
 	if g.last, g.floor, g.started = to, (ID{}), false; to.after(s.lastGiven()) {
 		g.floor = to
 	}
-	s.putGroup(g)
+	s.putGroup(g, record.Dated)
 	s.TooLarge = !s.removeUnder(g.rows+readRow) || s.TooLarge
 	for _, id := range slices.Collect(s.firsts) {
 		if at := s.lastUpTo(id.tag(), to); at.number() > 0 {
-			s.raise(g.rows+readRow+decimal(id.tag()), at)
+			s.raise(g.markRow(id.tag()), at)
 		}
 	}
 }
@@ -125,14 +149,14 @@ func (r *Reading) deliverNew(s *stream) {
 	for _, id := range slices.Backward(given) {
 		if !marked[id.tag()] {
 			marked[id.tag()] = true
-			s.raise(g.rows+readRow+decimal(id.tag()), id)
+			s.raise(g.markRow(id.tag()), id)
 		}
 		if !r.noAck {
 			s.putDelivery(g, delivery{id, s.now(), 1, r.consumer})
 		}
 	}
 	g.last, g.started = later(g.last, given[len(given)-1]), true
-	s.putGroup(g)
+	s.putGroup(g, record.Amends)
 }
 
 // costOfEach keeps the rows of a reply's deliveries within a batch.
@@ -204,7 +228,7 @@ func parseGroup(a *arguments) Command {
 			g := s.group(name)
 			if s.bool(g != nil); g != nil {
 				s.Event = record.GroupRemoved
-				s.Put(groupRow+name, nil)
+				s.write(record.Dated, groupRow+name, nil)
 				s.removeUnder(g.rows)
 			}
 		}
@@ -253,6 +277,13 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		if !s.Exists {
 			s.put(tailRow)
 		}
+		switch {
+		case s.SetBy == nil:
+		case isNew && (atEnd || to != ID{} || s.SetBy(groupRow+name).Seq != 0):
+			g.beginRound(atEnd, to, s.SetBy(groupRow+name))
+		case !atEnd && s.catchUp(g).after(to):
+			g.beginRound(s.Seed)
+		}
 		if atEnd {
 			to = s.lastGiven()
 		}
@@ -268,10 +299,10 @@ func (s *stream) dismiss(g *group, name string) {
 		return
 	}
 	for _, d := range own {
-		s.Put(g.pendingRow(d.id), nil)
+		s.withdraw(g.pendingRow(d.id))
 	}
 	if s.has(g.rows + consumerRow + name) {
-		s.Put(g.rows+consumerRow+name, nil)
+		s.withdraw(g.rows + consumerRow + name)
 	}
 	s.Event = record.ConsumerRemoved
 	s.int(len(own))

@@ -128,6 +128,7 @@ func (s *stream) describeGroup(g *group) {
 
 func (s *stream) describeProgress(g *group) {
 	lag := s.lag(g)
+	s.catchUp(g)
 	s.field("last-delivered-id").id(g.last)
 	if s.field("entries-read"); g.started {
 		s.uint(s.added() - uint64(lag))

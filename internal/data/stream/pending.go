@@ -194,6 +194,13 @@ func (c *claim) take(s *stream, g *group, d delivery) bool {
 	return true
 }
 
+// finish follows the taking of n deliveries. It writes the group, so that another island's DESTROY leaves a conflict.
+func (c *claim) finish(s *stream, g *group, n int) {
+	if s.see(g, c.consumer, n > 0); n > 0 {
+		s.putGroup(g, record.Amends)
+	}
+}
+
 func parseClaim(a *arguments) Command {
 	c, forces, ago := readClaim(a), false, false
 	var ids []ID
@@ -241,7 +248,7 @@ func parseClaim(a *arguments) Command {
 					n++
 				}
 			}
-			s.see(g, c.consumer, n > 0)
+			c.finish(s, g, n)
 			return n
 		})
 	}
@@ -280,7 +287,7 @@ func parseAutoClaim(a *arguments) Command {
 					n++
 				}
 			}
-			s.see(g, c.consumer, n > 0)
+			c.finish(s, g, n)
 			return n
 		})
 		claimed := s.body

@@ -1,6 +1,6 @@
 // Package stream runs Redis's stream commands on the rows of a collection. An app's node only checks a command's
-// arguments. A keeper then runs a read, and the host a write. How rows merge is up to package record:
-// of two islands' writes to one row, a delete wins, or else the greater value. See journal/decisions/streams.md.
+// arguments. A keeper then runs a read, and the host a write. How rows merge is up to package record;
+// see its stream_rows.go, and journal/decisions/streams.md.
 package stream
 
 import (
@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
@@ -22,7 +23,7 @@ const (
 	groupRow   = "group "  // and its name; see group
 	ofGroup    = "of "     // and a group's packed name, and then one of these:
 
-	readRow     = "read "     // and a tag: a mark at the last entry of that run which the group has had
+	readRow     = "read "     // and a tag and any round: a mark at the last entry of that run which the group has had
 	pendingRow  = "pending "  // and an entry's name; see delivery
 	consumerRow = "consumer " // and its name: when it was last seen, and when it last got an entry
 )
@@ -83,6 +84,10 @@ type Rows struct {
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups
+
+	// These are nil below feature level 2.
+	PutAs func(name string, value []byte, how record.Merging)
+	SetBy func(name string) frontier.Dot // the last write or delete of a row, even a hidden one
 }
 
 // A stream is some Rows during one command.
@@ -118,6 +123,9 @@ const (
 func IsGroups(name string) bool {
 	return strings.HasPrefix(name, groupRow) || strings.HasPrefix(name, ofGroup)
 }
+
+// IsEntryOrGroup reports whether a row is one of those, and not a note about them.
+func IsEntryOrGroup(name string) bool { return isEntryName(name) || strings.HasPrefix(name, groupRow) }
 
 func (s *stream) whole() bool { return s.Holds == nil }
 
@@ -161,9 +169,22 @@ func (s *stream) fields(name string, least int) (fields []string, ok bool) {
 	return append(fields, make([]string, max(least-len(fields), 0))...), ok
 }
 
-func (s *stream) put(name string, fields ...string) {
+func (s *stream) put(name string, fields ...string) { s.putAs(record.ByWeight, name, fields...) }
+
+func (s *stream) putAs(how record.Merging, name string, fields ...string) {
 	s.Exists = true
-	s.Put(name, append([]byte{}, strings.Join(fields, " ")...))
+	s.write(how, name, append([]byte{}, strings.Join(fields, " ")...))
+}
+
+// withdraw removes a row, but leaves what another island writes there.
+func (s *stream) withdraw(name string) { s.write(record.Withdraws, name, nil) }
+
+func (s *stream) write(how record.Merging, name string, value []byte) {
+	if s.PutAs == nil {
+		s.Put(name, value)
+	} else {
+		s.PutAs(name, value, how)
+	}
 }
 
 // A mark is an ID that only rises, and so outlasts another island's delete.
@@ -204,7 +225,7 @@ func (s *stream) removeUnder(prefix string) bool {
 	most := s.removable(len(prefix))
 	names := take(s.under(prefix, ""), most+1)
 	for _, name := range names[:min(len(names), most)] {
-		s.Put(prefix+name, nil)
+		s.withdraw(prefix + name)
 	}
 	return len(names) <= most
 }

@@ -334,7 +334,9 @@ func (s *stream) forget(tip ID) {
 		}
 		tag := decimal(r.start.tag())
 		for _, name := range groups {
-			drop(rowsOf(name) + readRow + tag)
+			if g := s.group(name); g != nil {
+				drop(g.markRow(r.start.tag()))
+			}
 		}
 		if drop(runRow + r.start.name()); !needed[r.start.tag()] {
 			drop(endRow + tag)

@@ -18,6 +18,7 @@ type opened struct {
 	head  record.Head
 	stamp int64
 
+	byCommand      bool // of a stream, which chooses how its rows merge
 	changed, added bool
 	archived       bool         // rows that have lost with their head
 	event          record.Event // of the last row that has changed
@@ -153,6 +154,9 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 
 // runOnShown runs an op on a row that has no hidden write.
 func (s *sequencer) runOnShown(st *step, o *opened) (_ record.Result, wrote bool) {
+	if o.kind == record.TypeStream && !o.byCommand {
+		s.dateLoaded(&st.op)
+	}
 	dot, several, stamp := s.builder.Next(), st.op.Several, s.turns.stamp
 	st.op.Several = false // the head has the ties
 	s.turns.stamp = max(stamp, o.head.LeastStamp(o.kind))

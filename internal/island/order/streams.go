@@ -3,6 +3,7 @@ package order
 import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 	"atoll/internal/data/stream"
 )
@@ -21,7 +22,7 @@ func (s *sequencer) runOnStream(st *step) record.Result {
 	end, isWhole := s.streamEnds[string(st.op.Key)], true
 	result, outcome := s.inStream(st, func(o *opened) *stream.Outcome {
 		if st.op.Kind == record.AddEntry && end != nil && s.NoRoom == "" && !o.state.Forked() && o.state.HasSibling(end.head) {
-			put := func(name string, value []byte) { s.putRow(st, name, value) }
+			put := func(name string, value []byte) { s.putRow(st, name, value, record.ByWeight) }
 			if outcome := stream.AddNext(st.op.Value, end.id, &stream.Rows{Now: s.clock.Now, Bytes: MaxToldBytes, Put: put}); outcome != nil {
 				return outcome
 			}
@@ -70,6 +71,7 @@ func (s *sequencer) inStream(st *step, command func(*opened) *stream.Outcome) (r
 	s.lastUntil = max(s.lastUntil, len(s.results)+1) // it has read the rows that it writes
 	first := s.builder.Next().Seq
 	s.streamGrowth = 0
+	o.byCommand = true
 	outcome := command(o)
 	// An empty stream stays. And the head is tied only by other keys: a reader copes with any part of a stream.
 	o.added, o.event, o.step.op.Several = true, outcome.Event-record.EntryAdded, st.op.Several
@@ -100,17 +102,23 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 	rows := v.Stream(key, &collection.Budget{Work: s.work.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
-	rows.Put = func(name string, value []byte) {
-		s.putRow(st, name, value)
+	put := func(name string, value []byte, how record.Merging) {
+		s.putRow(st, name, value, how)
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)
 		draft.next = s.pending.next
+	}
+	rows.Put = func(name string, value []byte) { put(name, value, record.ByWeight) }
+	if s.Level >= level.Dates.Level {
+		rows.PutAs, rows.SetBy = put, func(name string) frontier.Dot { return v.Row(name).SetBy() }
 	}
 	return v, rows
 }
 
-func (s *sequencer) putRow(st *step, name string, value []byte) {
+func (s *sequencer) putRow(st *step, name string, value []byte, how record.Merging) {
 	row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, st.op.Key, name), Value: value}, writer: st.writer, unnamed: usesGroup(st, name)}
-	if value == nil {
+	if row.op.Merging = how; how == record.Withdraws {
+		row.op.Withdraw()
+	} else if value == nil {
 		row.op.Kind = record.Del
 	}
 	if !s.overflows() {
@@ -146,4 +154,11 @@ func (s *sequencer) viewOfStream(st *step, head *record.Head, draft *draftIndex,
 // usesGroup reports whether a row is a group's, in an app's command. Those are asked for one by one, so a large stream need not be whole.
 func usesGroup(st *step, name string) bool {
 	return st.op.Kind == record.OnStream && stream.IsGroups(name)
+}
+
+// dateLoaded lets an entry or a group that is restored or copied beat another island's earlier removal.
+func (s *sequencer) dateLoaded(op *record.Op) {
+	if _, _, name := record.SplitRowKey(op.Key); s.Level >= level.Dates.Level && stream.IsEntryOrGroup(string(name)) {
+		op.Merging = record.Dated
+	}
 }

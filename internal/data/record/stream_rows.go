@@ -1,0 +1,55 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// Most rows of a stream are written once and removed once, or only rise. So of two islands' writes to one, a delete wins,
+// or else the greater value, and no loser is listed. But a group can be made again, and an entry restored. Those writes are dated.
+
+// Lasting is the weight of a delete. So it beats a value that starts with a digit, and loses to one that starts with this.
+const Lasting = ">"
+
+// A Merging says how a write to a row of a stream meets another island's. All but the first need feature level 2.
+type Merging uint8
+
+// The ways to merge.
+const (
+	ByWeight  Merging = iota
+	Dated             // the later wins. If only one is a delete, the loser is a conflict
+	Amends            // it keeps the date of the value that it changes, as an increment would
+	Withdraws         // a delete that beats nothing; see Op.Withdraw
+)
+
+// Withdraw makes op end its row's value, as a deadline that has passed does.
+func (op *Op) Withdraw() { op.Kind, op.Timing, op.Delta = Expire, At, 0 }
+
+func (s State) withoutNeedless(t Type) State {
+	if t != TypeStream || !s.Forked() {
+		return s.withoutEquals()
+	}
+	dated := slices.ContainsFunc(s.siblings, func(a Sibling) bool { return a.base.dated })
+	best := slices.MaxFunc(s.siblings, func(a, b Sibling) (order int) {
+		if dated {
+			order = a.base.compare(&b.base)
+		}
+		return cmp.Or(order, bytes.Compare(a.weight(), b.weight()))
+	})
+	return s.only(func(a *Sibling) bool { return a.Dot == best.Dot || dated && a.base.exists != best.base.exists })
+}
+
+func (s *Sibling) weight() []byte {
+	if !s.base.exists {
+		return []byte(Lasting)
+	}
+	return s.base.value
+}
+
+// amended is s with another value on the same base.
+func (s *Sibling) amended(value []byte, w Write) Sibling {
+	next := Sibling{Write: w, base: s.base}
+	next.base.value = value
+	return next
+}

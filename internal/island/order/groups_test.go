@@ -1,0 +1,84 @@
+package order
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"atoll/internal/data/record"
+)
+
+// describeGroup gives the pending entries of g and its consumers, and then reads the rest.
+func (s logSite) describeGroup() string {
+	conflicts := len(s.store.Inspect(mergedKey).Conflicts)
+	pending := s.read("XPENDING k g")[0]
+	if pending == "-NOGROUP" {
+		return fmt.Sprintf("no group, %d lost", conflicts)
+	}
+	consumers := strings.Count(fmt.Sprint(s.read("XINFO CONSUMERS k g")), "name")
+	fresh := maps.Collect(entriesIn(s.write("XREADGROUP GROUP g last STREAMS k >")))
+	return fmt.Sprintf("%s pending, %d consumers, %d new, %d lost", pending[1:], consumers, len(fresh), conflicts)
+}
+
+// The stream has three entries, and the consumer old has got the first two. ID is the first.
+func TestGroupsMergeByTheOrderOfTheirCommands(t *testing.T) {
+	const destroy, create, read = " XGROUP DESTROY k g;", " XGROUP CREATE k g 0;", " XREADGROUP GROUP g new COUNT 1 STREAMS k >;"
+	const dismiss, claim, rewind = " XGROUP DELCONSUMER k g old;", " XCLAIM k g new 0 ID;", " XGROUP SETID k g 0;"
+	for story, want := range map[string]string{
+		"a" + destroy + "b" + destroy + "b" + create + "b" + read:              "1 pending, 1 consumers, 2 new, 1 lost",
+		"c" + read + "a" + destroy + "b" + destroy + "b" + create + "b" + read: "2 pending, 1 consumers, 2 new, 1 lost",
+		"b" + destroy + "b" + create + "a" + destroy:                           "no group, 1 lost",
+		"a" + destroy + "b" + destroy:                                          "no group, 0 lost",
+		"a" + destroy + "b" + read:                                             "no group, 1 lost",
+		"a" + destroy + "b" + claim:                                            "no group, 1 lost",
+		"a" + destroy + "b" + rewind:                                           "0 pending, 0 consumers, 3 new, 1 lost",
+		"a" + dismiss + "b" + claim:                                            "1 pending, 1 consumers, 1 new, 0 lost",
+		"b" + claim + "a" + dismiss:                                            "1 pending, 1 consumers, 1 new, 0 lost",
+		"a" + dismiss + "b XREADGROUP GROUP g old STREAMS k >;":                "1 pending, 1 consumers, 0 new, 0 lost",
+		"a XACK k g ID; a" + dismiss + "b" + claim:                             "0 pending, 1 consumers, 1 new, 0 lost",
+		"b" + read + "a" + rewind:                                              "3 pending, 2 consumers, 3 new, 0 lost",
+		"a" + destroy + "a" + create + "b" + read:                              "1 pending, 1 consumers, 3 new, 0 lost",
+		"b XADD k * n 4; b" + read + "b" + read + "a XGROUP SETID k g $;":      "4 pending, 2 consumers, 0 new, 0 lost",
+		"a" + destroy + "b meets a; b XGROUP CREATE k g $; a" + create:         "0 pending, 0 consumers, 3 new, 0 lost",
+		"a" + destroy + "b meets a; b" + create + "b" + read + "a" + create:    "1 pending, 1 consumers, 2 new, 0 lost",
+	} {
+		for _, order := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
+			sites := newLogSites(3)
+			id := sites[0].write("XADD k * n 1")[0]
+			start := "a XADD k * n 2; a XADD k * n 3; a" + create + "a XREADGROUP GROUP g old COUNT 2 STREAMS k >; b meets a; c meets a;"
+			end := fmt.Sprintf("%c meets %c; %[1]c meets %[3]c", order[0], order[1], order[2])
+			for step := range strings.SplitSeq(start+story+end, ";") {
+				name, command, _ := strings.Cut(strings.TrimSpace(step), " ")
+				if other, meets := strings.CutPrefix(command, "meets "); meets {
+					sites[name[0]-'a'].merge(sites[other[0]-'a'].site)
+				} else {
+					sites[name[0]-'a'].write("%s", strings.Replace(command, " ID", " "+id, 1))
+				}
+			}
+			s := sites[order[0]-'a']
+			s.tidy()
+			if got := s.describeGroup(); got != want {
+				t.Errorf("%s merged as %s: %s, want %s", story, order, got, want)
+				break
+			}
+		}
+	}
+}
+
+func TestARestoredEntryBeatsAnEarlierTrim(t *testing.T) {
+	sites := newLogSites(2)
+	north, south := sites[0], sites[1]
+	north.write("XADD k * n 1")
+	south.merge(north.site)
+	index, _, _ := north.store.Members(mergedKey)
+	row := record.AppendRowKey(nil, record.TypeStream, mergedKey, slices.Min(slices.Collect(maps.Keys(maps.Collect(index.From(""))))))
+	saved, _ := north.store.Get(nil, row)
+	north.write("XTRIM k MAXLEN 0")
+	south.write("XTRIM k MAXLEN 0")
+	north.do(record.OpenOp(record.TypeStream, mergedKey, 1), record.Op{Kind: record.Fill, Key: row, Value: saved})
+	if south.merge(north.site); len(south.entries()) != 1 {
+		t.Errorf("the stream has %v", south.entries())
+	}
+}

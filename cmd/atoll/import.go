@@ -46,6 +46,13 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if err := awaitWholeIsland(ctx, cmd, c, "these values may replace another island's at the merge"); err != nil {
 			return err
 		}
+		var finishUsers func() error
+		if wanted, _ := cmd.Flags().GetBool("users"); wanted {
+			var err error
+			if finishUsers, err = spool.LoadUsers(ctx, c, func(text string) { console.Note(cmd.ErrOrStderr(), text) }); err != nil {
+				return advise(err, "No key was written.")
+			}
+		}
 		bar := console.NewBar(cmd.ErrOrStderr(), "Writing", spool.Records, false)
 		done, err := spool.Load(ctx, c, bulk.LoadOptions{Existing: existing(), PerSecond: int(*rate), Progress: bar.Add})
 		bar.Close()
@@ -74,9 +81,9 @@ func loadCommand(cmd *cobra.Command, existing func() bulk.Policy, check func(in 
 		if done.Unsure > 0 {
 			kept += fmt.Sprintf(" Up to %d of those may be this run's own: a fault took the answer to an earlier attempt.", done.Unsure)
 		}
-		if wanted, _ := cmd.Flags().GetBool("users"); wanted {
-			if err := spool.LoadUsers(ctx, c); err != nil {
-				return advise(err, "The keys are done, and perhaps some users.")
+		if finishUsers != nil {
+			if err := finishUsers(); err != nil {
+				return advise(err, "All is done but the user that ran this, which may still have its present rights. Run the command again.")
 			}
 			kept += fmt.Sprintf(" Restored %s.", console.Count(spool.Users(), "user"))
 		} else if spool.Users() > 1 {

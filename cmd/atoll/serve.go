@@ -120,6 +120,9 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 	if err == nil && f.show {
 		err = given.Print(cmd.OutOrStdout())
 	}
+	if err == nil {
+		err = given.CheckGuards()
+	}
 	if err != nil {
 		return err
 	}
@@ -139,7 +142,7 @@ func runServe(cmd *cobra.Command, f *serveFlags) error {
 		return err
 	}
 	defer folder.Close()
-	cfg.FS = folder
+	cfg.FS, cfg.BeforeServing = folder, func() error { return given.RememberGuards(folder) }
 	signal.Ignore(syscall.SIGPIPE) // or Go ends the process when the reader of its log goes away
 	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

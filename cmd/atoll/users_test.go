@@ -49,3 +49,37 @@ func TestABackupsUsersComeBackOnlyIfAskedFor(t *testing.T) {
 		t.Errorf("got %s, want %s", acl("LIST"), before)
 	}
 }
+
+func TestARestoreBringsAllUsersOrWritesNoKey(t *testing.T) {
+	fill := func(prefix string, count int) (user, redis.Conn) {
+		addr := meshtest.Start(t).Addr("base-0")
+		admin, err := redis.Dial("tcp", addr)
+		meshtest.Must(t, err)
+		t.Cleanup(func() { admin.Close() })
+		for i := range count {
+			_, err := admin.Do("ACL", "SETUSER", fmt.Sprint(prefix, i), "on", "nopass", "%R~"+strings.Repeat("k", 16200))
+			meshtest.Must(t, err)
+		}
+		return user{t, addr}, admin
+	}
+	u, admin := fill("display", 4)
+	file := filepath.Join(t.TempDir(), "backup.atoll")
+	_, err := admin.Do("SET", "beds", 12)
+	meshtest.Must(t, err)
+	u.run("backup", file)
+
+	u, admin = fill("other", 1)
+	expect := func(users, keys int) {
+		t.Helper()
+		names, _ := redis.Strings(admin.Do("ACL", "USERS"))
+		if found, err := redis.Int(admin.Do("EXISTS", "beds")); err != nil || len(names) != users || found != keys {
+			t.Errorf("the mesh has %v, and %d keys: %v", names, found, err)
+		}
+	}
+	u.expectFailure("No key was written", "restore", file, "--users")
+	expect(2, 0)
+	_, err = admin.Do("ACL", "DELUSER", "other0")
+	meshtest.Must(t, err)
+	u.run("restore", file, "--users")
+	expect(5, 1)
+}

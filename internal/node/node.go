@@ -49,6 +49,9 @@ type Config struct {
 
 	TLSCertFile, TLSKeyFile string // with these, both TCP ports speak only TLS
 
+	// BeforeServing, unless it is nil, runs once the folder has proved to be the node's. An error ends the start.
+	BeforeServing func() error
+
 	ClockOffsetFile string // holds a duration that is added to the wall clock
 	Version         string
 	Log             *slog.Logger
@@ -82,6 +85,11 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		return fmt.Errorf("open the app port: %w", err)
 	}
 	defer apps.Close()
+	if cfg.BeforeServing != nil {
+		if err := cfg.BeforeServing(); err != nil {
+			return err
+		}
+	}
 	if secure != nil {
 		apps = server.TLSListener(apps, secure)
 	}
@@ -98,6 +106,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 	}
 	defer srv.Close()
 	l.node.Broker().Deliver = srv.Deliver
+	l.node.FollowUsers(srv.FollowUsers)
 	if err := l.serve(srv.Poller()); err != nil {
 		return err
 	}
@@ -110,7 +119,7 @@ func Run(ctx context.Context, cfg Config, started func()) error {
 		}
 		ports = append(ports, "http", browsers.Addr())
 		handler := web.New(web.Config{Node: node, Meter: srv.Meter(), Traffic: node.traffic, Profiles: cfg.Pprof,
-			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, WasUser: srv.WasUser, SeeksUsers: srv.SeeksUsers,
+			Connect: door.Connect, Ceiling: srv.Ceiling, User: srv.User, Doubt: srv.Doubt,
 			Timeout: cmp.Or(cfg.Timeout, server.DefaultTimeout)})
 		defer serveHTTP(browsers, handler, secure, cfg)()
 	}

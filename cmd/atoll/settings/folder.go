@@ -34,6 +34,10 @@ func (s *Settings) Recall(dir string) error {
 	path := filepath.Join(dir, File)
 	var saved map[string]string
 	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		path = filepath.Join(dir, spareFile)
+		data, err = os.ReadFile(path)
+	}
 	if err == nil {
 		if spare, _ := os.ReadFile(filepath.Join(dir, spareFile)); cutShort(data, spare) {
 			data = spare
@@ -61,18 +65,27 @@ func (s *Settings) Recall(dir string) error {
 // Remember adds the command line's flags, and those named, to what Recall read.
 // It leaves out the environment and the config file, so that taking a setting
 // out of those has an effect.
-func (s *Settings) Remember(folder disk.FS, always ...string) (err error) {
+func (s *Settings) Remember(folder disk.FS, always ...string) error {
 	for name, source := range s.sources {
-		if !s.memorable(name) || source != commandLine && !slices.Contains(always, name) {
-			continue
-		}
-		flag := s.flags.Lookup(name)
-		if s.saved[name] = text(flag); IsPath(flag) && s.saved[name] != "" {
-			if s.saved[name], err = filepath.Abs(s.saved[name]); err != nil {
+		if s.memorable(name) && (source == commandLine || slices.Contains(always, name)) {
+			if err := s.note(name); err != nil {
 				return err
 			}
 		}
 	}
+	return s.save(folder)
+}
+
+// note has the next save keep a flag's value.
+func (s *Settings) note(name string) (err error) {
+	flag := s.flags.Lookup(name)
+	if s.saved[name] = text(flag); IsPath(flag) && s.saved[name] != "" {
+		s.saved[name], err = filepath.Abs(s.saved[name])
+	}
+	return err
+}
+
+func (s *Settings) save(folder disk.FS) error {
 	data, err := json.MarshalIndent(s.saved, "", "  ")
 	if err != nil {
 		return err

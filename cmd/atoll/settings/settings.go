@@ -39,6 +39,7 @@ func Load(flags, known *pflag.FlagSet) (*Settings, error) {
 			err = cmp.Or(err, s.Offer(flag.Name, value, "$"+Variable(flag.Name)))
 		}
 	})
+	s.offerSecretVariables()
 	if path := flags.Lookup(ConfigFlag).Value.String(); err == nil && path != "" {
 		err = s.readConfig(path)
 	}

@@ -26,6 +26,8 @@ func (c *conn) acl(args [][]byte) {
 		c.describeUser(c.server.User(rest[0]))
 	case named(sub, "list") && len(rest) == 0:
 		c.listUsers(func(u *users.User) string { return u.Line(catalogue()) })
+	case named(sub, "list") && len(rest) == 1 && named(args[2], "mesh"):
+		c.listUsers(func(u *users.User) string { return u.MeshLine(catalogue()) })
 	case named(sub, "users") && len(rest) == 0:
 		c.listUsers(func(u *users.User) string { return u.Name })
 	case named(sub, "whoami") && len(rest) == 0:
@@ -91,16 +93,19 @@ func (c *conn) editUsers(subcommand string, edits []users.Edit) (changed int, ok
 		c.out.Error("TRYAGAIN this node is alone")
 		return 0, false
 	}
-	if refusal := c.refusalNow([][]byte{[]byte("acl"), []byte(subcommand)}); refusal != "" {
-		c.out.Error(refusal)
-		return 0, false
-	}
 	c.sock.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), s.hold)
 	defer cancel()
-	changed, err := s.cfg.Users.EditUsers(ctx, edits)
-	s.followUsers()
-	c.followRoster(true)
+	err := users.ErrAuthorChanged
+	for err == users.ErrAuthorChanged {
+		if refusal := c.refusalNow(running([][]byte{[]byte("acl"), []byte(subcommand)})); refusal != "" {
+			c.out.Error(refusal)
+			return 0, false
+		}
+		c.author = c.user.Signs(edits)
+		changed, err = s.cfg.Users.EditUsers(ctx, edits)
+	}
+	c.followRoster()
 	if errors.Is(err, context.DeadlineExceeded) {
 		c.out.Error("UNCERTAIN acl the change was not saved on two nodes in time; it is safe to send again")
 	} else if err != nil {

@@ -138,13 +138,15 @@ func (c *conn) waitIsOver(k *call) bool {
 	b := c.blocking
 	c.noteChanges()
 	k.arrived = c.now
+	if refusal := c.refusalAsKnown(&call{cmd: b.cmd, args: k.args}); refusal != "" {
+		b.refusal = refusal
+		return true
+	}
 	if c.now >= b.until || c.hungUp {
 		return true
 	}
 	if c.stopping.Load() {
-		if b.refusal = "STALE this node is stopping"; b.cmd.kind == write {
-			b.refusal = "TRYAGAIN this node is stopping"
-		}
+		b.refusal = b.cmd.retryCode() + "this node is stopping"
 		return true
 	}
 	if b.changed || c.now >= b.retryAt {

@@ -48,6 +48,10 @@ func (c *conn) carryFile(args [][]byte) {
 		c.out.Error("ERR " + err.Error())
 		return
 	}
+	if refusal := c.refusalNow(running(args)); refusal != "" && len(data) > 0 {
+		c.out.Error(refusal)
+		return
+	}
 	c.out.Array(8)
 	for _, text := range []string{string(p.Step), p.Node, p.Site, p.Warning} {
 		c.out.Bulk([]byte(text))

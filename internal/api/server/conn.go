@@ -97,7 +97,7 @@ func (c *conn) serve() {
 	}()
 	for !c.sock.broken.Load() {
 		c.noteExpiry()
-		c.followRoster(false)
+		c.followRoster()
 		c.advance()
 		c.parse()
 		c.advance()
@@ -253,14 +253,14 @@ func (c *conn) parse() {
 			c.enqueue(next)
 		}
 		if !c.authed {
-			c.advance() // so that AUTH is never queued, and lifts the limits at once
+			c.advance() // so that AUTH lifts the limits at once
 		}
 	}
 }
 
-// mustPause reports whether the queue has no room for the next command.
+// mustPause reports whether the queue has no room for the next command, or has a login that decides how to parse it.
 func (c *conn) mustPause() bool {
-	return c.full() && !(c.late() && c.lateBytes < c.share(maxQueuedBytes))
+	return !c.authed && len(c.queue) > 0 || c.full() && !(c.late() && c.lateBytes < c.share(maxQueuedBytes))
 }
 
 func (c *conn) parseError(err error) string {

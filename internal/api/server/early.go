@@ -67,12 +67,12 @@ func (c *conn) countWrites(k *call, delta int) {
 
 // readEarly reports whether k is no read that has yet to run, after running it if it can.
 func (c *conn) readEarly(k *call) bool {
-	if !k.is(read) && !k.is(peek) {
+	if c.permit(k); !k.is(read) && !k.is(peek) {
 		return true
 	}
 	start := len(c.out.Buf)
 	switch f := k.fetch; {
-	case !c.authed || c.queuedBytes > c.share(maxQueuedBytes):
+	case !c.authed || c.queuedBytes > c.share(maxQueuedBytes) || c.awaitsUsers(k):
 		return false
 	case f == nil && (k.is(read) && c.awaitsProof(k) || !c.answerFromStore(k)):
 		return false

@@ -47,7 +47,7 @@ func (c *conn) flushKeys(args [][]byte) {
 			}
 		}
 		answer, ok := list(&store.Query{Listing: store.Written, Match: c.user.Writable, From: []byte(from), Limit: math.MaxInt32, Bare: true})
-		refusal := c.refusalNow(args)
+		refusal := c.refusalNow(running(args))
 		if refusal == "" && !ok {
 			refusal = "TRYAGAIN this node cannot list the keys in time"
 		}

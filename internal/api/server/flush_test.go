@@ -1,44 +1,11 @@
 package server
 
 import (
-	"context"
-	"strings"
 	"testing"
 
-	"atoll/internal/data/users"
 	"atoll/internal/role/cache"
 	"atoll/internal/storage/store"
 )
-
-// loneUsers are those of a node that tells nobody.
-type loneUsers struct{ users.Spreader }
-
-func (l *loneUsers) Users() *users.Table { return l.Table() }
-
-func (l *loneUsers) EditUsers(_ context.Context, edits []users.Edit) (int, error) {
-	return l.Edit(0, 1, edits, func(bool) {})
-}
-
-func (l *loneUsers) setAna(t *testing.T, rules string) {
-	edit, err := users.Set("ana", strings.Fields(rules), catalogue())
-	if err == nil {
-		_, err = l.EditUsers(t.Context(), []users.Edit{edit})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func startWithAna(t *testing.T) (*fake, *loneUsers, *client) {
-	mesh := new(loneUsers)
-	mesh.Start(new(users.Table))
-	mesh.setAna(t, "on nopass ~* +@all +flushdb")
-	f := start(t, Config{Users: mesh})
-	f.upgraded.Store(true)
-	ana := f.dial()
-	ana.script("AUTH ana any", "+OK", "MSET a 1 b 1", "+OK")
-	return f, mesh, ana
-}
 
 // A node that has just started hears of the revocation while the command waits for its keys.
 func TestAFlushGoesByTheRightsThatItsUserHasOnceTheKeysAreListed(t *testing.T) {

@@ -52,9 +52,9 @@ func (s *Server) wakeWhen(c *conn, w want) {
 // whenever Fresh, Intact, Held, Store or Hopeless may have changed. It is cheap if none waits.
 // A long gap between calls counts as a stall of the process.
 func (s *Server) Changed(now time.Duration) {
+	s.noteFreeze(now)
 	s.pulse.Beat(now)
 	s.resends.Tick(now)
-	s.followUsers()
 	if !s.anyHeld.Load() {
 		return
 	}

@@ -23,7 +23,7 @@ var operatorCommands = []*command{
 	{name: "atoll.mesh", arity: 1, run: (*conn).mesh, summary: "Describes the whole mesh, as JSON."},
 }
 
-func (c *conn) mesh([][]byte) {
+func (c *conn) mesh(args [][]byte) {
 	c.sock.leave()
 	ctx, cancel := context.WithTimeout(context.Background(), c.server.hold)
 	defer cancel()
@@ -34,6 +34,10 @@ func (c *conn) mesh([][]byte) {
 	}
 	if err != nil {
 		c.out.Error("STALE " + err.Error())
+		return
+	}
+	if refusal := c.refusalNow(running(args)); refusal != "" {
+		c.out.Error(refusal)
 		return
 	}
 	c.out.Bulk(text)

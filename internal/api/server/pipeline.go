@@ -7,6 +7,7 @@ import (
 
 	"atoll/internal/api/meter"
 	"atoll/internal/data/record"
+	"atoll/internal/data/users"
 	"atoll/internal/storage/store"
 )
 
@@ -52,6 +53,7 @@ type call struct {
 	found    *foundKeys
 	question *question    // once it is put to the broker
 	tx       *transaction // of MULTI, EXEC, and a call between them, whose place is then in first
+	user     *users.User  // as it was when a listing or a write began
 	window   *window      // of a scan, if its user may not see all
 
 	increment int64 // its number in the trail, or that of a run's last
@@ -174,7 +176,7 @@ func (c *conn) advance() {
 // permit refuses k if the connection's state does not allow it. The commands
 // that change that state are barriers, so none is left before k.
 func (c *conn) permit(k *call) {
-	switch {
+	switch c.followRoster(); {
 	case k.refusal != "" || k.flight != nil || k.question != nil:
 	case k.tx != nil:
 		c.permitQueued(k)

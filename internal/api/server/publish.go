@@ -116,7 +116,13 @@ func (c *conn) answerQuestion(k *call) bool {
 	if k.question == nil || !k.question.ended.Load() {
 		return false
 	}
-	c.wordAnswer(k)
+	if k.question.Verb == pubsub.Publish { // which cannot be taken back
+		c.wordAnswer(k)
+	} else if refusal := c.refusalNow(k); refusal != "" {
+		c.refuse(k, refusal)
+	} else {
+		c.wordAnswer(k)
+	}
 	return true
 }
 
@@ -141,6 +147,7 @@ func (c *conn) askAndWait(tx *transaction) {
 		}
 	}
 	open.Wait()
+	c.followRoster()
 }
 
 func (c *conn) wordAnswer(k *call) {
@@ -164,5 +171,5 @@ func (c *conn) wordAnswer(k *call) {
 // hidesChannel reports whether the connection must not learn that a channel is in use. Its name may hold a key's.
 func (c *conn) hidesChannel(name string) bool {
 	key, ofKey := strings.CutPrefix(name, keyspaceChannel)
-	return !c.user.MayListen([]byte(name), false) || ofKey && c.hides([]byte(key))
+	return !c.authed || !c.user.MayListen([]byte(name), false) || ofKey && c.hides([]byte(key))
 }

@@ -1,11 +1,9 @@
 package server
 
 import (
-	"context"
 	"testing"
 	"time"
 
-	"atoll/internal/data/users"
 	"atoll/internal/island/pubsub"
 )
 
@@ -16,16 +14,11 @@ type heldBroker struct {
 	delivered int
 }
 
-type emptyUsers struct{}
-
-func (emptyUsers) Users() *users.Table                                  { return &noUsers }
-func (emptyUsers) EditUsers(context.Context, []users.Edit) (int, error) { return 0, nil }
-
 func startWithBroker(t *testing.T) (*fake, *heldBroker) {
 	b := &heldBroker{calls: make(chan func(*pubsub.Broker), 8)}
 	b.Deliver = func(pubsub.Topic, []byte) { b.delivered++ }
 	b.Subscribe(pubsub.Topic{Name: "alerts"}, 1)
-	return start(t, Config{Timeout: 300 * time.Millisecond, Users: emptyUsers{}, WithBroker: func(do func(*pubsub.Broker)) { b.calls <- do }}), b
+	return startWithUsers(t, Config{Timeout: 300 * time.Millisecond, WithBroker: func(do func(*pubsub.Broker)) { b.calls <- do }}), b
 }
 
 // run serves the calls that have come. Its clock stands still, so it refuses none.

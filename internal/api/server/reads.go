@@ -134,6 +134,11 @@ func (c *conn) answerFromStore(k *call) bool {
 		case !c.readFrom(paced{s, c, k.part(), k.arrived + c.server.hold}, k):
 			return c.fetchFirst(k)
 		}
+		if c.roster != c.server.logins.roster.Load() { // what it has read may have come after a revocation
+			c.out.Buf = c.out.Buf[:start]
+			c.sock.wake()
+			return false
+		}
 		if tear != nil && tear.Torn(b.Seen()) {
 			c.out.Buf = c.out.Buf[:start]
 			return c.refuseOrHoldTorn(k, tear.Mending(), mark)
@@ -247,10 +252,13 @@ func (c *conn) inspect(args [][]byte) {
 }
 
 // history reads a key with its conflicts, and replies only if it cannot.
-func (c *conn) history(key []byte) (store.Info, bool) {
+func (c *conn) history(command, key []byte) (store.Info, bool) {
 	info := c.source.Inspect(key)
 	if info.Err != nil {
 		c.refuseRead(info.Err)
+	} else if refusal := c.refusalToShow(command, info); refusal != "" {
+		c.out.Error(refusal)
+		return info, false
 	}
 	return info, info.Err == nil
 }
@@ -271,7 +279,7 @@ func (c *conn) refuseRead(err error) {
 }
 
 func (c *conn) conflicts(args [][]byte) {
-	if info, ok := c.history(args[1]); ok {
+	if info, ok := c.history(args[0], args[1]); ok {
 		c.listConflicts(info)
 	}
 }
@@ -280,13 +288,13 @@ func (c *conn) dump(args [][]byte) {
 	if len(args) > 3 {
 		c.out.Error(arityError("atoll.dump"))
 	} else {
-		c.dumpPage(args[1], 3)
+		c.dumpPage(args, 3)
 	}
 }
 
 // dumpPage gives so many parts, five for a value with a deadline, six for a collection, or seven for a stock.
-func (c *conn) dumpPage(key []byte, parts int) {
-	info, ok := c.history(key)
+func (c *conn) dumpPage(args [][]byte, parts int) {
+	info, ok := c.history(args[0], args[1])
 	if !ok {
 		return
 	}

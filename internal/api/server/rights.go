@@ -12,6 +12,8 @@ import (
 const (
 	errNoKey     = "NOPERM No permissions to access a key"
 	errNoChannel = "NOPERM No permissions to access a channel"
+	// NOPERM would say that nothing was written.
+	errWithheld = "UNCERTAIN " + resentID + " the user has lost the right to this write's answer"
 )
 
 // groups lists the commands of each category, as Redis has them. A read or a write is also in @read or @write, and
@@ -70,9 +72,18 @@ var subcommands = map[string][]string{
 // everyones commands touch only their own session. The write inside an ATOLL.ONCE needs its own right.
 var everyones = []string{"atoll.session", "atoll.receipt", "atoll.unwatch", "atoll.once"}
 
-func (cmd *command) touchesOnlyItsConnection() bool {
-	return cmd.open || cmd.frames || cmd == queuedReply || slices.Contains(everyones, cmd.name) && cmd.kind != write ||
-		slices.Contains(listedIn(cmd.name), "@connection")
+func (k *call) touchesOnlyItsConnection() bool {
+	cmd, in := k.cmd, catalogue()[k.cmd.fullName(k.args)]
+	return cmd.frames && cmd.kind != read || cmd == queuedReply || slices.Contains(everyones, cmd.name) && cmd.kind != write ||
+		slices.Contains(in, "@connection") && !slices.Contains(in, "@admin")
+}
+
+// fullName is the name in the catalogue, which may have a subcommand's.
+func (cmd *command) fullName(args [][]byte) string {
+	if subs := subcommands[cmd.name]; len(subs) > 0 && named(args[1], subs...) {
+		return cmd.name + "|" + strings.ToLower(string(args[1]))
+	}
+	return cmd.name
 }
 
 // catalogue is set in init, since it reads the table of commands, and ACL in that table reads it.
@@ -118,28 +129,59 @@ func listedIn(name string) (in []string) {
 
 // checkRights refuses k if the connection's user may not run it.
 func (c *conn) checkRights(k *call) {
-	if c.followRoster(false); c.authed && (!c.user.Unlimited || k.cmd.byName) {
+	if !c.authed {
+		return
+	}
+	if !c.user.Unlimited || k.cmd.byName {
 		k.refusal = refusalFor(c.user, k.cmd, k.args)
+	}
+	if k.refusal == "" && k.query != nil && !slices.Equal(k.user.Reads, c.user.Reads) { // its query and its pages so far are for other keys
+		k.refusal = "STALE the user's keys have changed since this command began"
 	}
 }
 
-// refusalNow checks a command again once it has found other nodes. They may have just told this one of a revocation that its disk had missed.
-func (c *conn) refusalNow(args [][]byte) string {
-	c.server.followUsers()
-	if c.followRoster(false); !c.authed {
-		return errNoAuth
+// refusalNow checks a command again that has waited out of the pipeline's sight, or has been started by it.
+func (c *conn) refusalNow(k *call) string {
+	inDoubt := c.server.Doubt(c.user.Name) == users.Waiting
+	if refusal := c.refusalAsKnown(k); refusal != "" || !inDoubt {
+		return refusal
 	}
-	cmd, _ := lookup(args)
-	return refusalFor(c.user, cmd, args)
+	return "TRYAGAIN " + notReady
+}
+
+// refusalAsKnown is refusalNow by the table that the node has.
+func (c *conn) refusalAsKnown(k *call) string {
+	switch c.followRoster(); {
+	case !c.authed:
+		return errNoAuth
+	case k.tx != nil:
+		return refusalOfAny(c.user, k.tx.commands)
+	}
+	return refusalFor(c.user, k.cmd, k.args)
+}
+
+// running is the call of a command that has been given args.
+func running(args [][]byte) *call { return &call{cmd: find(args[0]), args: args} }
+
+// withholds reports whether the answer of a saved write would show what its user has lost the right to since it started.
+func (c *conn) withholds(k *call, ops []record.Op) bool {
+	c.followRoster()
+	return (!c.authed || c.user != k.user) && c.refusalAsKnown(k) != "" && slices.ContainsFunc(ops, func(op record.Op) bool { return op.Kind != record.Guard && !isBlind(op) })
+}
+
+func noRightTo(u *users.User, name string) string {
+	return "NOPERM User " + u.Name + " has no permissions to run the '" + name + "' command"
 }
 
 func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 	if refusal := refusalOfAny(u, cmd.parts); refusal != "" {
 		return refusal
 	}
-	name := cmd.name
-	if subs := subcommands[name]; len(subs) > 0 && named(args[1], subs...) {
-		name += "|" + strings.ToLower(string(args[1]))
+	name := cmd.fullName(args)
+	if does := standsFor[name]; does != nil && u.MayRun(name) {
+		if refusal := refusalThrough(u, name, does(args)...); refusal != "" {
+			return refusal
+		}
 	}
 	switch {
 	case name == "atoll.once":
@@ -148,7 +190,7 @@ func refusalFor(u *users.User, cmd *command, args [][]byte) string {
 		}
 	case cmd.open || slices.Contains(everyones, name):
 	case !u.MayRun(name):
-		return "NOPERM User " + u.Name + " has no permissions to run the '" + name + "' command"
+		return noRightTo(u, name)
 	case name == "atoll.carryout" && !u.ReadsAll(), name == "atoll.carryin" && !u.WritesAll():
 		return errNoKey
 	case cmd.listens:
@@ -191,15 +233,19 @@ func mayApply(u *users.User, op record.Op) bool {
 	case op.Kind == record.Copy:
 		return u.Readable.Match(op.Match) && u.Writable.Match(op.Key)
 	}
-	blind := slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather, record.AddEntry}, op.Kind) &&
+	return u.Writable.Match(op.Key) && (isBlind(op) || u.Readable.Match(op.Key))
+}
+
+// isBlind reports whether op's answer tells nothing of the old value.
+func isBlind(op record.Op) bool {
+	return slices.Contains([]record.Kind{record.Set, record.Del, record.Expire, record.Fill, record.Require, record.Open, record.SetScore, record.Gather, record.AddEntry}, op.Kind) &&
 		!op.WantOld && op.Cond != record.IfEqual
-	return u.Writable.Match(op.Key) && (blind || u.Readable.Match(op.Key))
 }
 
 // mayGoOnListening reports whether u could begin the connection's watch or subscriptions.
 func (c *conn) mayGoOnListening(u *users.User) bool {
 	if c.subscriptions == nil { // a watch has sent the values of the keys that it could read at its start
-		return c.watcher == nil || u.MayRun("atoll.watch") && slices.Equal(u.Reads, c.user.Reads)
+		return c.watcher == nil || refusalFor(u, byName["atoll.watch"], [][]byte{nil, nil}) == "" && slices.Equal(u.Reads, c.user.Reads)
 	}
 	for _, command := range []string{"subscribe", "psubscribe", "ssubscribe"} {
 		for name := range c.subscriptions.of([]byte(command)) {

@@ -36,6 +36,7 @@ var errPatternTooLarge = fmt.Sprintf("ERR pattern too large: the limit is %d byt
 // readQuery reads the arguments of a listing once, and reports whether they are good.
 func (c *conn) readQuery(k *call) bool {
 	if k.query == nil {
+		k.user = c.user
 		if k.query, k.refusal = k.cmd.query(c, k.args); k.refusal == "" && !k.listsAtOnce() {
 			k.window = c.narrow(k.query)
 		}

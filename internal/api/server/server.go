@@ -167,7 +167,7 @@ func New(cfg Config, backend Backend) (*Server, error) {
 		hub:   watch.NewHub(backend, new(watch.Serial).After, maxUpdateBytes),
 		conns: map[int64]*conn{}, held: map[*conn]want{},
 	}
-	s.followUsers()
+	s.FollowUsers()
 	s.slow.micros.Store(defaultSlow.Microseconds())
 	s.slow.length.Store(defaultSlowLength)
 	s.resends = guard.NewResends(&s.pulse)

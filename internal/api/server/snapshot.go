@@ -9,8 +9,8 @@ import (
 
 func takeSnapshot([][]byte) store.Part { return store.Part{Count: true, Take: true} }
 
-func (c *conn) snapshot([][]byte) {
-	if info, ok := c.history(nil); ok {
+func (c *conn) snapshot(args [][]byte) {
+	if info, ok := c.history(args[0], nil); ok {
 		c.out.Text(strconv.FormatUint(info.Snapshot, 16))
 	}
 }
@@ -45,6 +45,6 @@ func (c *conn) dumpAt(args [][]byte) {
 	if len(args) > 4 {
 		c.out.Error(arityError("atoll.dumpat"))
 	} else {
-		c.dumpPage(args[1], 4)
+		c.dumpPage(args, 4)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"atoll/internal/api/watch"
 	"atoll/internal/data/record"
+	"atoll/internal/data/users"
 )
 
 // relayedBytes is the room for values in a Door's socket pair, and again in its caller's socket.
@@ -90,6 +91,10 @@ func (c *conn) stream() {
 	for until := c.server.backend.Now() + briefBurst; c.watcher != nil && !c.ended && c.sock.unsent() == 0; {
 		if len(c.out.Buf) >= smallShareBytes || c.server.backend.Now() > until { // its client's commands get a turn
 			c.sock.wake()
+			return
+		}
+		if c.server.doubt(c.user.Name, c.now, false) != users.Sure || c.roster != c.server.logins.roster.Load() {
+			c.wakeBy(c.now + meetPoll)
 			return
 		}
 		sent := c.subscriptions != nil && c.sendPublished()

@@ -68,6 +68,7 @@ func (c *conn) start(k *call) bool {
 	default:
 		if k.refusal = c.bindScripts(k, ops); k.refusal == "" {
 			c.fromUnix(ops)
+			k.user = c.user
 			c.board(k, ops)
 		}
 	}
@@ -179,6 +180,9 @@ func (c *conn) answerWrite(k *call) bool {
 	case outcome.Fate == order.Saved && ops[0].Kind == record.Ask:
 		c.see(f.seen)
 		c.answerOutcome(outcome.Results[0].Verdict())
+	case outcome.Fate == order.Saved && c.withholds(k, ops):
+		c.see(f.seen)
+		c.fail(k, errWithheld)
 	case outcome.Fate == order.Saved:
 		c.see(f.seen)
 		if ops[0].Kind != record.Guard || outcome.Results[k.first].Verdict() == record.Ran {

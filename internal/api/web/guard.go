@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/netip"
@@ -16,7 +17,7 @@ var (
 		Message: "give a user's name and password with Basic authentication, or the default user's password as a Bearer token"}
 	errHostName = &problem{status: http.StatusForbidden, Code: "FORBIDDEN",
 		Message: "a user with no password is served only at localhost or an IP address"}
-	errStarting   = &problem{status: http.StatusServiceUnavailable, Code: "TRYAGAIN", Message: "this node has just started"}
+	errStarting   = &problem{status: http.StatusServiceUnavailable, Code: "TRYAGAIN", Message: "this node is not ready: it has yet to learn the mesh's present users"}
 	errNoOperator = &problem{status: http.StatusForbidden, Code: "NOPERM", Message: "this needs the right to run atoll.mesh"}
 	errOrigin     = &problem{status: http.StatusForbidden, Code: "FORBIDDEN", Message: "another site's page may not write here"}
 )
@@ -37,17 +38,16 @@ func (p *port) guard(next http.Handler) http.Handler {
 			w.Header().Set(name, value)
 		}
 		var waited time.Duration
-		for came := time.Now(); p.SeeksUsers(); waited = time.Since(came) {
-			select {
-			case <-r.Context().Done():
-				fail(w, errStarting)
-				return
-			case <-time.After(10 * time.Millisecond):
-			}
+		doubt := p.doubtOf(r)
+		for came := time.Now(); doubt == users.Waiting && waited < p.Timeout && r.Context().Err() == nil; doubt = p.doubtOf(r) {
+			time.Sleep(10 * time.Millisecond)
+			waited = time.Since(came)
 		}
 		switch who, ok := p.identify(r); {
 		case origins.Check(r) != nil:
 			fail(w, errOrigin)
+		case doubt == users.Waiting, doubt == users.Unmet && !ok:
+			fail(w, errStarting)
 		case !ok:
 			w.Header().Set("WWW-Authenticate", `Basic realm="Atoll", charset="UTF-8"`)
 			fail(w, errPassword)
@@ -89,18 +89,44 @@ type callerKey struct{}
 
 func callerOf(r *http.Request) caller { return r.Context().Value(callerKey{}).(caller) }
 
-// identify takes a Bearer token, or a name that is no user's, for the default user.
-func (p *port) identify(r *http.Request) (who caller, ok bool) {
-	name, password, _ := r.BasicAuth()
+// credentials gives no name for a Bearer token.
+func credentials(r *http.Request) (name, password string) {
+	name, password, _ = r.BasicAuth()
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		password = token
 	}
+	return name, password
+}
+
+// doubtOf covers both users that identify may take a request for.
+func (p *port) doubtOf(r *http.Request) users.Doubt {
+	name, _ := credentials(r)
+	doubt := p.Doubt(cmp.Or(name, users.Default))
+	if doubt == users.Sure && name != "" && p.User(name) == nil {
+		return p.Doubt(users.Default)
+	}
+	return doubt
+}
+
+// identify takes no name for the default user. So it does a name that is no user's, but only with that user's password.
+func (p *port) identify(r *http.Request) (who caller, ok bool) {
+	name, password := credentials(r)
 	user := p.User(name)
 	if user == nil {
-		// Where the default user needs no password, a deleted user must not gain its rights.
-		if user = p.User(users.Default); user.NoPass && p.WasUser(name) {
+		if user = p.User(users.Default); user.NoPass && name != "" {
 			return caller{}, false
 		}
 	}
 	return caller{user: user, password: password}, user.Admits(users.PassOf([]byte(password)))
+}
+
+// stillOperator judges a request again that has waited for other nodes.
+func (p *port) stillOperator(r *http.Request) error {
+	doubt := p.doubtOf(r)
+	if who, ok := p.identify(r); !ok || !who.user.MayRun("atoll.mesh") {
+		return errNoOperator
+	} else if doubt == users.Waiting {
+		return errStarting
+	}
+	return nil
 }

@@ -116,3 +116,14 @@ func TestTheWaitForTheUsersIsPartOfARequestsTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyNodeCallsNoPasswordWrongAndStillGivesItsStatus(t *testing.T) {
+	m := meshtest.Start(t)
+	m.Fault(t, "{do: kill, node: camp-1}")
+	m.Fault(t, "{do: split, sides: [[camp-1], [rest]]}")
+	m.Fault(t, "{do: start, node: camp-1, disk: empty}")
+	appAt(t, m, "camp-1", "").expect("AUTH ana ana123", "TRYAGAIN", "ACL LIST", "TRYAGAIN", "PUBLISH alerts a", "TRYAGAIN", "ATOLL.PEEK k", "STALE", "ATOLL.STATUS", "[")
+	web := callerOf(t, m, "camp-1")
+	web.expect(503, "TRYAGAIN", "GET /v1/keys/k", "", basic("ana")...)
+	web.expect(200, "camp-1", "GET /v1/status", "")
+}

@@ -140,6 +140,7 @@ func TestRightsHoldOnEveryPort(t *testing.T) {
 	idle.hears("EOF")
 	listening.hears("EOF")
 	callerOf(t, m, meshtest.Cache).expect(401, "NOAUTH", "GET /v1/keys/beds:1", "", basic("ward")...)
+	callerOf(t, m, meshtest.Cache).expect(401, "NOAUTH", "GET /v1/keys/beds:1", "", basic("unknown")...)
 	callerOf(t, m, meshtest.Cache).expect(403, "NOPERM", "GET /v1/status", "", basic("sign")...)
 }
 

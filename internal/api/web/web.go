@@ -41,12 +41,11 @@ type Config struct {
 	Profiles bool
 
 	// These are the app port's.
-	Connect    func(local net.Addr, waited time.Duration) (net.Conn, error)
-	SeeksUsers func() bool
-	WasUser    func(name string) bool
-	User       func(name string) *users.User
-	Timeout    time.Duration
-	Ceiling    func() int64
+	Connect func(local net.Addr, waited time.Duration) (net.Conn, error)
+	Doubt   func(name string) users.Doubt
+	User    func(name string) *users.User
+	Timeout time.Duration
+	Ceiling func() int64
 }
 
 type port struct {
@@ -139,6 +138,9 @@ func (p *port) ready(w http.ResponseWriter) {
 func (p *port) status(w http.ResponseWriter, r *http.Request) error {
 	s, err := p.Node.Report(r.Context())
 	if err != nil {
+		return err
+	}
+	if err := p.stillOperator(r); err != nil {
 		return err
 	}
 	return reply(w, http.StatusOK, s)

@@ -39,6 +39,12 @@ var (
 	Rosters     = Feature{"asking for the rows of a collection in a merge", 2}
 )
 
+// These change how users travel and are stored. Below their level, that is done as before.
+var (
+	FetchedUsers = Feature{"fetching users behind the view", 2}
+	OwnPasswords = Feature{"a rule that stands for each node's own password", 2}
+)
+
 // A Release is what one build of the program can speak and read.
 type Release struct {
 	OldestWire, NewestWire uint8

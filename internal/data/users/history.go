@@ -9,7 +9,8 @@ import (
 	"atoll/internal/data/wire"
 )
 
-// A clock has, for each node that has edited a user, the stamp of the last rule of it that was known.
+// A clock has, for each run of a node that has edited a user, the stamp of the last rule of it that was known.
+// A node's ID would not do: with an empty or old disk, it has not seen all of its own earlier rules.
 type clock map[uint32]uint64
 
 func (c clock) knows(other clock) bool {
@@ -27,6 +28,13 @@ func (c clock) latest() (latest uint64) {
 		latest = max(latest, stamp)
 	}
 	return latest
+}
+
+// next is the clock of a rule that is made now, after all that c knows.
+func (c clock) next(node uint32, time uint64) clock {
+	after := maps.Clone(c)
+	after[node] = max(c.latest()+1, time)
+	return after
 }
 
 // An entry is a rule, with all that its author had seen.
@@ -68,21 +76,48 @@ func compareEntries(a, b entry) int {
 	return bytes.Compare(a.append(nil), b.append(nil))
 }
 
-// with adds rules that a node makes now. Stamps go by the time, so a node that has lost its disk repeats none.
-func (h history) with(rules []rule, node uint32, time uint64) history {
+func (e entry) equal(other entry) bool {
+	return e.rule == other.rule && maps.Equal(e.clock, other.clock)
+}
+
+// same reports whether two histories are one and the same, as a table keeps it while its user is unchanged.
+func (h history) same(other history) bool {
+	return len(h) == len(other) && (len(h) == 0 || &h[0] == &other[0])
+}
+
+// seen is all that the authors of h had seen.
+func (h history) seen() clock {
 	seen := clock{}
 	for _, e := range h {
 		for node, stamp := range e.clock {
 			seen[node] = max(seen[node], stamp)
 		}
 	}
+	return seen
+}
+
+// with adds rules that a node makes now.
+func (h history) with(rules []rule, node uint32, time uint64) history {
 	var added history
+	seen := h.seen()
 	for _, r := range rules {
-		seen = maps.Clone(seen)
-		seen[node] = max(seen.latest()+1, time)
+		seen = seen.next(node, time)
 		added = append(added, entry{r, seen})
 	}
 	return h.join(added)
+}
+
+// revocationsByName spells out what the revocations of categories do to onlyByName. A later grant of the category
+// replaces its revocation, and would otherwise uncover an earlier grant by name.
+func (h history) revocationsByName() (named history) {
+	for _, e := range h {
+		if e.topic == commands && !e.grants && slices.Contains(revokedBy, e.item) {
+			for _, name := range onlyByName {
+				named = append(named, entry{rule{commands, name, false}, e.clock})
+			}
+		}
+	}
+	return named
 }
 
 // allows reports whether an item has been granted, and again after each revocation.

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 )
@@ -17,7 +16,7 @@ type topic uint8
 const (
 	existence topic = iota
 	enabling
-	passwords // by hash, or noPassword
+	passwords // by hash, or noPassword or ownPassword
 	reading   // keys, by pattern
 	writing
 	channels
@@ -27,6 +26,8 @@ const (
 const (
 	all        = "" // the item that stands for a whole topic
 	noPassword = "nopass"
+	// ownPassword stands for the password that each node was started with.
+	ownPassword = "own"
 )
 
 // A rule grants or revokes one item.
@@ -38,6 +39,9 @@ type rule struct {
 
 // onlyByName are the commands that no category grants, since each empties every site.
 var onlyByName = []string{"flushall", "flushdb"}
+
+// revokedBy are the categories that those are in.
+var revokedBy = []string{"@keyspace", "@write", "@slow", "@dangerous"}
 
 // covers reports whether r speaks of an item. The groups are its categories, and any command that it is part of.
 func (r rule) covers(t topic, item string, groups []string) bool {
@@ -149,38 +153,3 @@ func commandRules(name string, grants bool, known Catalogue) ([]rule, error) {
 	}
 	return []rule{{commands, name, grants}}, nil
 }
-
-// An Edit is one checked command for one user.
-type Edit struct {
-	name  string
-	rules []rule
-}
-
-// MaxNameBytes is the limit on a user's name.
-const MaxNameBytes = 128
-
-// Set is ACL SETUSER.
-func Set(name string, words []string, known Catalogue) (Edit, error) {
-	if name == "" || len(name) > MaxNameBytes || !isWord(name) || name == Rescuer {
-		return Edit{}, fmt.Errorf("a user's name has 1 to %d bytes and no spaces, and cannot be %s", MaxNameBytes, Rescuer)
-	}
-	edit := Edit{name, []rule{{existence, all, true}}}
-	for _, word := range words {
-		rules, err := parse(word, known)
-		if err != nil {
-			return Edit{}, fmt.Errorf("Error in ACL SETUSER modifier '%.128s': %w", word, err) //lint:ignore ST1005 Redis's words
-		}
-		edit.rules = append(edit.rules, rules...)
-	}
-	return edit, nil
-}
-
-// Delete is ACL DELUSER.
-func Delete(name string) (Edit, error) {
-	if name == Default {
-		return Edit{}, errors.New("The 'default' user cannot be removed") //lint:ignore ST1005 Redis's words
-	}
-	return Edit{name, append([]rule{{topic: existence}}, reset...)}, nil
-}
-
-func (e Edit) deletes() bool { return !e.rules[0].grants }

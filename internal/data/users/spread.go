@@ -8,21 +8,33 @@ import (
 	"atoll/internal/data/wire"
 )
 
-// patience is how long a change waits for stragglers. They still get it afterwards.
-const patience = time.Second
+// Patience is how long a change waits for stragglers. They still get it afterwards.
+const Patience = time.Second
 
 // A Spreader keeps a node's table, and passes each change to its neighbours. A neighbour confirms a change once it
 // has saved it, and its own neighbours have confirmed. So when an edit is answered, its island has it.
 //
-// Send must use the stream of adverts. A node then learns of the users before it learns of its island.
+// Send must use the stream of adverts. A node then has the users, or knows which to wait for, before it learns of its island.
 type Spreader struct {
-	Node uint32
-	Send func(peer string, msg []byte)
+	Boot           uint64 // names this run of the node
+	Send, SendBulk func(peer string, msg []byte)
+	Peer           func(id string) Peer
+	Changed        func() // may be nil; follows each change of Table or Awaited
 
 	table   atomic.Pointer[Table]
+	awaited atomic.Uint32
 	peers   []string
 	passing []*passage
 	lastID  uint64
+	fetching
+}
+
+// A Peer is what a Spreader needs to know of a neighbour.
+type Peer struct {
+	Compares  bool // it knows marks
+	Fetches   bool // so do all the nodes that it would have to warn
+	Open      bool // the link is part of the view
+	RoundTrip time.Duration
 }
 
 // A passage is one change on its way through this node.
@@ -38,7 +50,12 @@ type passage struct {
 }
 
 // Start takes the table that the node had saved.
-func (s *Spreader) Start(saved *Table) { s.table.Store(saved) }
+func (s *Spreader) Start(saved *Table) {
+	s.table.Store(saved)
+	s.digest.update(new(Table), saved)
+	s.covered.add(s.digest.marks()...)
+	s.wants = map[mark]*want{}
+}
 
 // Table may be called from any goroutine.
 func (s *Spreader) Table() *Table { return s.table.Load() }
@@ -48,7 +65,10 @@ func (s *Spreader) LinkUp(peer string) {
 	if !slices.Contains(s.peers, peer) {
 		s.peers = append(s.peers, peer)
 	}
-	if t := s.Table(); !t.Empty() {
+	if s.Peer(peer).Compares {
+		s.Send(peer, note(noteSummary, 0, s.digest.marks()))
+		s.repeatWarnings(peer)
+	} else if t := s.Table(); !t.Empty() {
 		s.Send(peer, t.Append(header(0)))
 	}
 }
@@ -60,11 +80,18 @@ func (s *Spreader) LinkDown(peer string) {
 	for _, p := range s.passing {
 		p.awaited = without(p.awaited, peer)
 	}
+	s.offers = slices.DeleteFunc(s.offers, func(o offer) bool { return o.peer == peer })
+	for _, w := range s.wants {
+		if w.asked == peer {
+			w.asked = ""
+		}
+	}
 }
 
 // Edit changes users at a time on the mesh clock, and counts those changed. done says whether another node has saved that too.
-func (s *Spreader) Edit(now time.Duration, meshTime int64, edits []Edit, done func(saved bool)) (int, error) {
-	changes, err := s.Table().edited(edits, s.Node, uint64(meshTime)*MaxRules)
+// ownPasswords says that the mesh has level.OwnPasswords.
+func (s *Spreader) Edit(now time.Duration, meshTime int64, ownPasswords bool, edits []Edit, done func(saved bool)) (int, error) {
+	changes, count, err := s.Table().edited(edits, stamp{uint32(s.Boot), uint64(meshTime) * MaxRules, ownPasswords})
 	if err != nil {
 		return 0, err
 	}
@@ -73,7 +100,7 @@ func (s *Spreader) Edit(now time.Duration, meshTime int64, edits []Edit, done fu
 	} else {
 		s.pass(now, changes, &passage{done: done})
 	}
-	return len(changes.byName), nil
+	return count, nil
 }
 
 // Take joins a table that has come by no link. done follows as for an Edit.
@@ -102,16 +129,20 @@ func (s *Spreader) Message(now time.Duration, peer string, r *wire.Reader) error
 
 func (s *Spreader) pass(now time.Duration, offered *Table, p *passage) {
 	joined, changes := s.Table().join(offered)
+	before := s.digest.marks()
+	s.digest.update(s.Table(), changes)
+	s.covered.add(s.digest.marks()...)
 	s.table.Store(joined)
 	s.lastID++
-	p.id, p.until = s.lastID, now+patience
+	p.id, p.until = s.lastID, now+Patience
 	s.passing = append(s.passing, p)
 	if !changes.Empty() {
 		p.awaited = without(slices.Clone(s.peers), p.from)
+		s.tell(slices.Clone(p.awaited), p.id, changes, minus(s.digest.marks(), before))
 	}
-	for _, peer := range p.awaited {
-		s.Send(peer, changes.Append(header(p.id)))
-	}
+	s.endWants()
+	s.endOffers(p)
+	s.publish()
 }
 
 // Busy reports whether Saved has work to come.

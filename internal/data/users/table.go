@@ -2,20 +2,11 @@ package users
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 
 	"atoll/internal/data/wire"
 )
-
-// Every new link starts with the whole table, so it must stay small. Deleting, disabling and resetting are never refused.
-const (
-	MaxTableBytes = 64 << 10
-	MaxRules      = 512 // of one user
-)
-
-var errFull = fmt.Errorf("too many users or rules: the limits are %d KiB in all, and %d rules for a user", MaxTableBytes>>10, MaxRules)
 
 // A Table is all that a node knows of the users, deleted ones too. It is immutable.
 type Table struct{ byName map[string]history }
@@ -24,40 +15,26 @@ type Table struct{ byName map[string]history }
 type Roster map[string]*User
 
 // Roster works out everyone's rights on a node with that password, and that secret for its mesh.
-func (t *Table) Roster(password, secret string, known Catalogue) Roster {
-	roster := Roster{Default: userOf(Default, nil, password, known)}
-	for name, h := range t.byName {
-		if u := userOf(name, h, password, known); u != nil {
+// It keeps the unchanged users of the node's last roster, which may be nil.
+func (t *Table) Roster(password, secret string, known Catalogue, last Roster) Roster {
+	roster := Roster{}
+	add := func(name string) {
+		u := last[name]
+		if h := t.byName[name]; u == nil || !u.stored.same(h) {
+			u = userOf(name, h, password, known)
+		}
+		if u != nil {
 			roster[name] = u
 		}
+	}
+	add(Default)
+	for name := range t.byName {
+		add(name)
 	}
 	if secret != "" {
 		roster[Rescuer] = rescuer(secret, known)
 	}
 	return roster
-}
-
-// edited returns the users that edits change, as they are afterwards.
-func (t *Table) edited(edits []Edit, node uint32, time uint64) (*Table, error) {
-	changes, grants := &Table{map[string]history{}}, false
-	for _, e := range edits {
-		h := t.byName[e.name]
-		exists := e.name == Default || h.allows(existence, all, nil)
-		if e.deletes() && !exists {
-			continue
-		}
-		if len(e.rules) > MaxRules {
-			return nil, errFull
-		}
-		grants = grants || !exists || slices.ContainsFunc(e.rules[1:], func(r rule) bool { return r.grants || r.item != all })
-		if changes.byName[e.name] = h.with(e.rules, node, time); grants && len(changes.byName[e.name]) > max(MaxRules, len(h)) {
-			return nil, errFull
-		}
-	}
-	if after, _ := t.join(changes); grants && len(after.Append(nil)) > max(MaxTableBytes, len(t.Append(nil))) {
-		return nil, errFull
-	}
-	return changes, nil
 }
 
 // join also returns the users that it has changed. If there are none, the result is t itself.
@@ -77,9 +54,6 @@ func (t *Table) join(other *Table) (joined, changes *Table) {
 	maps.Copy(joined.byName, changes.byName)
 	return joined, changes
 }
-
-// Has counts deleted users too.
-func (t *Table) Has(name string) bool { return t.byName[name] != nil }
 
 // Empty reports that no user has ever been changed.
 func (t *Table) Empty() bool { return len(t.byName) == 0 }

@@ -27,26 +27,30 @@ type User struct {
 	// Unlimited says that it may use every key and channel, and each command that a category grants.
 	Unlimited bool
 
-	history  history
+	stored   history // as the table has it
+	history  history // as it applies on this node
 	commands map[string]bool
 	allBut   bool // commands has those that it may not run; see ReadRights
 }
 
 // userOf returns nil for a user that does not exist. password is the node's own.
 func userOf(name string, h history, password string, known Catalogue) *User {
+	stored := h
 	if name == Default {
-		h = append(givens(password), h...)
+		h = h.onNodeWith(password)
 	}
 	if !h.allows(existence, all, nil) {
 		return nil
 	}
-	u := &User{Name: name, On: h.allows(enabling, all, nil), Hashes: h.allowed(passwords), history: h, commands: map[string]bool{},
+	u := &User{Name: name, On: h.allows(enabling, all, nil), Hashes: h.allowed(passwords), stored: stored, history: h, commands: map[string]bool{},
 		Reads: h.patterns(reading), Writes: h.patterns(writing), Channels: h.patterns(channels)}
 	if at := slices.Index(u.Hashes, noPassword); at >= 0 {
 		u.NoPass, u.Hashes = true, slices.Delete(u.Hashes, at, at+1)
 	}
 	if name == Default && u.NoPass && password != "" { // its port may be open to the network
-		u.NoPass, u.Hashes = false, []string{hashOf(password)}
+		if u.NoPass = false; !stored.allows(passwords, ownPassword, nil) {
+			u.Hashes = []string{hashOf(password)}
+		}
 	}
 	u.Readable, u.Writable = glob.NewSet(u.Reads...), glob.NewSet(u.Writes...)
 	u.Unlimited = isAll(u.Reads) && isAll(u.Writes) && isAll(u.Channels)
@@ -65,12 +69,27 @@ func givens(password string) (h history) {
 	if password == "" {
 		return append(h, entry{rule: rule{passwords, noPassword, true}})
 	}
-	return append(h, entry{rule: rule{passwords, hashOf(password), true}})
+	return append(h, entry{rule: rule{passwords, ownPassword, true}})
+}
+
+// onNodeWith is Default's history as it applies on a node with that password.
+func (h history) onNodeWith(password string) (here history) {
+	for _, e := range append(givens(password), h...) {
+		if e.topic == passwords && e.item == ownPassword {
+			if e.item = hashOf(password); password == "" {
+				continue
+			}
+		}
+		here = append(here, e)
+	}
+	return here
 }
 
 func rescuer(secret string, known Catalogue) *User {
 	rules := []rule{{existence, all, true}, {enabling, all, true}, {passwords, hashOf(secret), true}, {commands, "acl", true}}
-	return userOf(Rescuer, history{}.with(rules, 0, 0), "", known)
+	u := userOf(Rescuer, history{}.with(rules, 0, 0), "", known)
+	u.stored = nil
+	return u
 }
 
 func (h history) patterns(t topic) []string {
@@ -91,12 +110,26 @@ func (u *User) WritesAll() bool { return isAll(u.Writes) }
 // MayRun takes a name from the Catalogue.
 func (u *User) MayRun(command string) bool { return u.commands[command] != u.allBut }
 
+// MayDoThrough reports whether u may do what a command does through another, whose grant by name counts as one of both.
+func (u *User) MayDoThrough(command, through string, known Catalogue) bool {
+	return u.MayRun(command) || u.history.allows(commands, command, append([]string{through}, known[command]...))
+}
+
 // MayListen reports whether u may subscribe to a channel, or to a pattern, which must be one of its own.
 func (u *User) MayListen(name []byte, isPattern bool) bool {
 	return slices.ContainsFunc(u.Channels, func(own string) bool {
 		return own == "*" || own == string(name) || !isPattern && glob.Match(own, name)
 	})
 }
+
+// A Doubt is why a node may not know a user's present rights.
+type Doubt uint8
+
+const (
+	Sure    Doubt = iota // it knows them, or is really cut off from any node that knows better
+	Waiting              // it has just started or woken, or news of that user is on its way
+	Unmet                // it started empty, and has yet to meet its mesh
+)
 
 // A Pass is the hash of a password that someone gave.
 type Pass string
@@ -109,11 +142,6 @@ func (u *User) Admits(pass Pass) bool {
 	return u != nil && u.On && (u.NoPass || slices.ContainsFunc(u.Hashes, func(hash string) bool {
 		return subtle.ConstantTimeCompare([]byte(hash), []byte(pass)) == 1
 	}))
-}
-
-// SameLogin reports whether u admits just those whom other does.
-func (u *User) SameLogin(other *User) bool {
-	return u.On == other.On && u.NoPass == other.NoPass && slices.Equal(u.Hashes, other.Hashes)
 }
 
 // Flags are the first words of a line of ACL LIST.
@@ -151,8 +179,9 @@ func (u *User) ChannelRules() []string { return marked("&", u.Channels) }
 // CommandRules is KeyRules for commands. After a merge, no order of the rules may say what holds, so single commands follow them.
 func (u *User) CommandRules(known Catalogue) []string {
 	var rules []rule
+	implied := u.history.revocationsByName()
 	for _, e := range u.history {
-		if e.topic == commands {
+		if e.topic == commands && !slices.ContainsFunc(implied, e.equal) {
 			rules = append(rules, e.rule)
 		}
 	}
@@ -185,11 +214,38 @@ func commandWord(item string, grants bool) string {
 
 // Line is u in ACL LIST.
 func (u *User) Line(known Catalogue) string {
+	return u.lineWith(append(u.Flags(), marked("#", u.Hashes)...), known)
+}
+
+// MeshLine is Line as it holds on every node, and so has no node's own password. For Default its second rule is
+// nopass if each node asks for its own, and otherwise resetpass.
+func (u *User) MeshLine(known Catalogue) string {
+	if u.Name != Default {
+		return u.Line(known)
+	}
+	h := slices.Concat(givens(""), givens("any"), u.stored)
+	login, hashes := []string{u.Flags()[0], "resetpass"}, slices.DeleteFunc(h.allowed(passwords), func(item string) bool { return !isNamed(item) })
+	if open := h.allows(passwords, noPassword, nil); open || h.allows(passwords, ownPassword, nil) {
+		login[1] = noPassword
+		for _, e := range h { // one that was removed may be some node's own
+			switch {
+			case e.topic != passwords || !isNamed(e.item) || slices.Contains(hashes, e.item):
+			case open:
+				login = append(login, "!"+e.item)
+			default: // only adding a password ends nopass
+				login = append(login, "#"+e.item, "!"+e.item)
+			}
+		}
+	}
+	return u.lineWith(append(login, marked("#", hashes)...), known)
+}
+
+func (u *User) lineWith(login []string, known Catalogue) string {
 	listening := u.ChannelRules()
 	if !isAll(u.Channels) {
 		listening = slices.Insert(listening, 0, "resetchannels")
 	}
-	return strings.Join(slices.Concat([]string{"user", u.Name}, u.Flags(), marked("#", u.Hashes), u.KeyRules(), listening, u.CommandRules(known)), " ")
+	return strings.Join(slices.Concat([]string{"user", u.Name}, login, u.KeyRules(), listening, u.CommandRules(known)), " ")
 }
 
 func marked(mark string, items []string) (words []string) {

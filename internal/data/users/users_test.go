@@ -2,6 +2,7 @@ package users
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,7 +11,8 @@ import (
 	"atoll/internal/data/wire"
 )
 
-var known = Catalogue{"get": {"@read"}, "set": {"@write"}, "del": {"@write"}, "flushdb": {"@write", "@dangerous"}, "acl": nil, "acl|whoami": {"acl"}}
+var known = Catalogue{"get": {"@read"}, "set": {"@write"}, "del": {"@write"}, "flushdb": {"@write", "@dangerous"}, "flushall": {"@write", "@dangerous"},
+	"acl": nil, "acl|whoami": {"acl"}}
 
 // apply makes each line an edit of user u by a node. The line "delete" deletes it.
 func apply(t *testing.T, table *Table, node uint32, lines ...string) *Table {
@@ -23,8 +25,10 @@ func apply(t *testing.T, table *Table, node uint32, lines ...string) *Table {
 		if err != nil {
 			t.Fatal(err)
 		}
-		changes, err := table.edited([]Edit{edit}, node, 0)
-		if err != nil {
+		changes, _, err := table.edited([]Edit{edit}, stamp{node: node})
+		if errors.Is(err, errAfterAllKeys) || errors.Is(err, errNoSuchPassword) { // it would have had no effect
+			continue
+		} else if err != nil {
 			t.Fatal(err)
 		}
 		table = merged(table, changes)
@@ -38,7 +42,7 @@ func merged(a, b *Table) *Table {
 }
 
 func lineOf(table *Table) string {
-	u := table.Roster("", "", known)["u"]
+	u := table.Roster("", "", known, nil)["u"]
 	if u == nil {
 		return "none"
 	}
@@ -77,7 +81,7 @@ func TestAUserThatIsMadeAgainGetsNothingFromBefore(t *testing.T) {
 
 func TestOnlyItsNameGrantsAFlush(t *testing.T) {
 	for line, want := range map[string]bool{"+@all": false, "+@write +@dangerous": false, "+flushdb": true, "+flushdb -@dangerous": false} {
-		if got := apply(t, new(Table), 1, line).Roster("", "", known)["u"].MayRun("flushdb"); got != want {
+		if got := apply(t, new(Table), 1, line).Roster("", "", known, nil)["u"].MayRun("flushdb"); got != want {
 			t.Errorf("%s: %v", line, got)
 		}
 	}
@@ -85,8 +89,8 @@ func TestOnlyItsNameGrantsAFlush(t *testing.T) {
 
 func TestANodeWithAPasswordNeverLetsDefaultInWithout(t *testing.T) {
 	edit, _ := Set(Default, []string{"nopass"}, known)
-	table, _ := new(Table).edited([]Edit{edit}, 1, 0)
-	if u := table.Roster("own", "", known)[Default]; u.Admits(PassOf(nil)) || !u.Admits(PassOf([]byte("own"))) {
+	table, _, _ := new(Table).edited([]Edit{edit}, stamp{node: 1})
+	if u := table.Roster("own", "", known, nil)[Default]; u.Admits(PassOf(nil)) || !u.Admits(PassOf([]byte("own"))) {
 		t.Error(u.Line(known))
 	}
 }
@@ -108,9 +112,9 @@ func TestRandomEdits(t *testing.T) {
 		if !bytes.Equal(one.Append(nil), other.Append(nil)) {
 			t.Fatalf("seed %d: %s, or %s", seed, lineOf(one), lineOf(other))
 		}
-		if u := one.Roster("", "", known)["u"]; u != nil {
-			copied := apply(t, new(Table), 1, strings.TrimPrefix(u.Line(known), "user u")).Roster("", "", known)["u"]
-			if fmt.Sprint(u.commands, u.KeyRules()) != fmt.Sprint(copied.commands, copied.KeyRules()) || !u.SameLogin(copied) {
+		if u := one.Roster("", "", known, nil)["u"]; u != nil {
+			copied := apply(t, new(Table), 1, strings.TrimPrefix(u.Line(known), "user u")).Roster("", "", known, nil)["u"]
+			if fmt.Sprint(u.commands, u.KeyRules(), u.Flags(), u.Hashes) != fmt.Sprint(copied.commands, copied.KeyRules(), copied.Flags(), copied.Hashes) {
 				t.Fatalf("seed %d: %s made %s", seed, u.Line(known), copied.Line(known))
 			}
 		}
@@ -121,7 +125,7 @@ func TestAFullTableStillTakesRevocations(t *testing.T) {
 	table := apply(t, new(Table), 1, "on >a")
 	for i := 0; ; i++ {
 		edit, _ := Set(fmt.Sprint("crew", i), strings.Fields("on >a ~x* +@read"), known)
-		changes, err := table.edited([]Edit{edit}, 1, 1<<50)
+		changes, _, err := table.edited([]Edit{edit}, stamp{node: 1, time: 1 << 50})
 		if err != nil {
 			if i < 200 || i > 1000 {
 				t.Fatalf("%d users fit: %v", i, err)

@@ -87,5 +87,6 @@ const (
 
 	KindEarlyAsk // package fresh
 
-	KindLongTurn // package member
+	KindLongTurn  // package member
+	KindUserMarks // package users, from wire version 7
 )

@@ -122,6 +122,8 @@ func (n *Node) dispatch(now time.Duration, peer string, msg []byte) error {
 	case wire.KindLongTurn:
 		n.links.PeerBusy(peer, now+warningLasts)
 		return r.Done()
+	case wire.KindUserMarks:
+		return n.users.Note(now, peer, r)
 	case wire.KindWoke:
 		n.links.PeerFroze(peer)
 		return r.Done()

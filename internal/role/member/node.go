@@ -150,8 +150,7 @@ type Node struct {
 	peerChanges uint64
 	levels      levels
 	users       users.Spreader
-	seeking     bool // see stepUsers
-	firstStep   time.Duration
+	seeking     seeking
 	broker      pubsub.Broker
 	newcomers   newcomers
 	returns     returns

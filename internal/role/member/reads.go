@@ -2,7 +2,6 @@ package member
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"atoll/internal/data/frontier"
@@ -83,8 +82,8 @@ func (n *Node) WriterName(w record.Writer) string {
 
 func (n *Node) publishStatus() {
 	s := status.Summary{Node: n.cfg.ID, Site: n.cfg.Site, Role: "cache", Members: len(n.view.Members), Absent: n.view.Absent,
-		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined, Seeking: n.seeking && n.view.Absent > 0}
-	s.Blank = s.Members > 1 && !slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.Standing != view.Empty })
+		Ready: n.view.Self.Standing == view.Ready, Joined: n.standing.Joined, Seeking: !n.seeking.over && n.view.Absent > 0, Unmet: !n.seeking.met}
+	s.Blank = s.Members > 1 && !n.seesMember()
 	k := &n.keeping
 	if n.front.Direct() {
 		s.Role, s.Settled = "keeper", (k.policy.Wanted() || n.coversForStuck()) && n.elector.Steady() && n.replica.Store().OrphanCount() == 0

@@ -2,31 +2,64 @@ package member
 
 import (
 	"cmp"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"atoll/internal/data/level"
 	"atoll/internal/data/users"
 	"atoll/internal/island/fresh"
 	"atoll/internal/mesh/link"
+	"atoll/internal/mesh/view"
 )
 
+// marksWire is the first wire version with wire.KindUserMarks.
+const marksWire = 7
+
+// seeking is how far a node can trust its table of users.
+type seeking struct {
+	met   bool          // it has had a host, or has seen a node that has
+	since time.Duration // that first was so in this run, or else since its start
+	over  bool          // see stepUsers
+	asOf  atomic.Int64  // of its latest proof, which came behind all earlier news of users
+}
+
+func (s *seeking) proved(asOf time.Duration) { s.asOf.Store(max(s.asOf.Load(), int64(asOf))) }
+
 func (n *Node) wireUsers() {
-	n.users.Node = uint32(n.writer)
+	n.users.Boot = n.boot
 	n.users.Send = func(peer string, msg []byte) { n.links.Send(peer, link.Control, msg) }
+	n.users.SendBulk = func(peer string, msg []byte) { n.links.Send(peer, link.Feed, msg) }
+	n.users.Peer = func(id string) users.Peer {
+		info, _ := n.links.Peer(id)
+		compares := info.Wire >= marksWire
+		return users.Peer{Compares: compares, Fetches: compares && n.Level().Mesh >= level.FetchedUsers.Level, RoundTrip: info.MinRTT,
+			Open: slices.ContainsFunc(n.view.Self.Links, func(l view.Link) bool { return l.Peer == id })}
+	}
 	if n.meta.users == nil {
 		n.meta.users = new(users.Table)
 	}
 	n.users.Start(n.meta.users)
-	n.seeking = true
+	n.seeking.met = n.meta.Member
 }
 
-// stepUsers follows saveMeta. The disk may have missed a revocation, so the app port
-// trusts its users only once the node has a host, or is across a real split from those that it misses.
+// seesMember reports whether any node of the island has ever heard from a host.
+func (n *Node) seesMember() bool {
+	return slices.ContainsFunc(n.view.Members, func(m *view.Advert) bool { return m.Standing != view.Empty })
+}
+
+// stepUsers follows saveMeta. The disk may have missed a revocation, and so may that of the first node that an empty one meets.
+// So the app port trusts its users only once the node has a host, or is across a real split from those that it misses.
 func (n *Node) stepUsers(now time.Duration) {
-	if n.seeking {
-		n.firstStep = cmp.Or(n.firstStep, now)
-		n.seeking = !n.barrier.Proved() && now-n.firstStep < fresh.MaxAge
+	s := &n.seeking
+	if !s.met && n.seesMember() {
+		s.met, s.since, s.over = true, now, false
 	}
-	if n.users.Busy() && n.replica.MetaSaved() {
+	if !s.over {
+		s.since = cmp.Or(s.since, now)
+		s.over = n.barrier.Proved() || now-s.since >= fresh.MaxAge
+	}
+	if n.users.Step(now); n.users.Busy() && n.replica.MetaSaved() {
 		n.users.Saved(now)
 	}
 }
@@ -34,8 +67,17 @@ func (n *Node) stepUsers(now time.Duration) {
 // Users may be called from any goroutine.
 func (n *Node) Users() *users.Table { return n.users.Table() }
 
+// AwaitedUsers is users.Spreader.Awaited.
+func (n *Node) AwaitedUsers() users.Buckets { return n.users.Awaited() }
+
+// UsersAsOf is the last time at which the node is known to have been in touch with a host. Any goroutine may call it.
+func (n *Node) UsersAsOf() time.Duration { return time.Duration(n.seeking.asOf.Load()) }
+
+// FollowUsers has the loop call changed as soon as Users or AwaitedUsers may differ, and so before it takes in any later data.
+func (n *Node) FollowUsers(changed func()) { n.users.Changed = changed }
+
 // EditUsers is users.Spreader.Edit.
 func (n *Node) EditUsers(now time.Duration, edits []users.Edit, done func(saved bool)) (int, error) {
 	n.role.Stir()
-	return n.users.Edit(now, n.clock.Now(now), edits, done)
+	return n.users.Edit(now, n.clock.Now(now), n.Level().Mesh >= level.OwnPasswords.Level, edits, done)
 }

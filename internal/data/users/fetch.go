@@ -1,0 +1,238 @@
+package users
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"atoll/internal/data/wire"
+)
+
+// Many users would hold up the adverts and proofs behind them. So a node only offers those, by the marks of their buckets, and a
+// neighbour that lacks them fetches one copy, on another stream. The islands may merge meanwhile. So that neighbour first warns
+// all who lack them too, and none serves a user of those buckets until it has them.
+
+// The byte after wire.KindUserMarks. A number and some marks follow it.
+const (
+	noteSummary = iota // the sender's marks, as a link starts
+	noteOffer          // its table covers these; the number is that of a passage
+	noteWarning        // some node is fetching these; the number names the warning
+	noteAsk            // then the asker's own marks
+	noteAnswer         // then the users, packed
+)
+
+const (
+	inlineBytes = 2 << 10 // the most users that go ahead of adverts
+	answerBytes = 1 << 20 // past which an answer goes on in another message
+	// A node repeats its warning while it fetches. If it is cut off instead, the others stop waiting once the split is real.
+	warnEvery   = 500 * time.Millisecond
+	warningLife = 2 * time.Second
+)
+
+// fetching is the part of a Spreader that gets what was only offered.
+type fetching struct {
+	digest   digest
+	covered  recent[mark] // the table has all that these had
+	offers   []offer      // of which something is still wanted
+	wants    map[mark]*want
+	warnings recent[uint64]
+}
+
+type offer struct {
+	peer    string
+	passage uint64
+	marks   []mark
+}
+
+// A want is a mark that the table may not cover.
+type want struct {
+	warning  uint64 // the last that named it
+	warnedAt time.Duration
+	asked    string // a peer, if any
+}
+
+func note(kind byte, number uint64, marks []mark) []byte {
+	return appendMarks(wire.AppendUint([]byte{wire.KindUserMarks, kind}, number), marks)
+}
+
+// Awaited has the users of whom news is on its way. Any goroutine may call it, and must do so before it calls Table.
+func (s *Spreader) Awaited() Buckets { return Buckets(s.awaited.Load()) }
+
+// Note takes a message of wire.KindUserMarks.
+func (s *Spreader) Note(now time.Duration, peer string, r *wire.Reader) error {
+	kind, number, marks := r.Byte(), r.Uint(), readMarks(r)
+	if err := r.Err(); err != nil {
+		return err
+	}
+	switch kind {
+	case noteSummary:
+		if differ := minus(s.digest.marks(), marks); len(differ) > 0 {
+			s.tell([]string{peer}, 0, s.Table().within(bucketsOf(differ)), differ)
+		}
+	case noteOffer:
+		s.offers = append(s.offers, offer{peer, number, marks})
+		s.warn(now, s.newWarning(), peer, slices.DeleteFunc(s.lacking(marks), func(m mark) bool { return s.wants[m] != nil }))
+		s.endOffers(&passage{})
+	case noteWarning:
+		lacking := s.lacking(marks)
+		if held := minus(marks, lacking); len(held) > 0 {
+			s.Send(peer, note(noteOffer, 0, held))
+		}
+		if !s.warnings.has(number) {
+			s.warn(now, number, peer, lacking)
+		}
+	case noteAsk:
+		s.answer(peer, marks, readMarks(r))
+	case noteAnswer:
+		brought, err := unpack(r.Rest())
+		if err != nil {
+			return err
+		}
+		s.covered.add(marks...)
+		s.pass(now, brought, &passage{from: peer})
+	default:
+		r.Fail()
+	}
+	return r.Done()
+}
+
+// tell sends some users to each peer, or offers them by their marks.
+func (s *Spreader) tell(peers []string, passage uint64, some *Table, marks []mark) {
+	whole := some.Append(header(passage))
+	for _, peer := range peers {
+		if len(whole) > inlineBytes && s.Peer(peer).Fetches {
+			s.Send(peer, note(noteOffer, passage, marks))
+		} else {
+			s.Send(peer, whole)
+		}
+	}
+}
+
+func (s *Spreader) lacking(marks []mark) []mark {
+	return slices.DeleteFunc(slices.Clone(marks), s.covered.has)
+}
+
+func (s *Spreader) wanted(test func(mark, *want) bool) []mark {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.wants)), func(m mark) bool { return !test(m, s.wants[m]) })
+}
+
+func (s *Spreader) noteAll(except string, msg []byte) {
+	for _, peer := range slices.Clone(s.peers) {
+		if peer != except && s.Peer(peer).Compares {
+			s.Send(peer, msg)
+		}
+	}
+}
+
+func (s *Spreader) newWarning() uint64 {
+	s.lastID++
+	return s.Boot + s.lastID
+}
+
+func (s *Spreader) warn(now time.Duration, number uint64, from string, marks []mark) {
+	if len(marks) == 0 {
+		return
+	}
+	for _, m := range marks {
+		w := cmp.Or(s.wants[m], new(want))
+		s.wants[m], w.warning, w.warnedAt = w, number, now
+	}
+	s.warnings.add(number)
+	s.noteAll(from, note(noteWarning, number, marks))
+	s.publish()
+}
+
+// repeatWarnings tells a new neighbour of those in force. They keep their numbers, so new links prolong none.
+func (s *Spreader) repeatWarnings(peer string) {
+	for rest := slices.Sorted(maps.Keys(s.wants)); len(rest) > 0; {
+		number := s.wants[rest[0]].warning
+		named := s.wanted(func(_ mark, w *want) bool { return w.warning == number })
+		s.Send(peer, note(noteWarning, number, named))
+		rest = minus(rest, named)
+	}
+}
+
+// Step asks for what has been offered, and repeats or ends the warnings.
+func (s *Spreader) Step(now time.Duration) {
+	if len(s.wants) == 0 {
+		return
+	}
+	for _, o := range slices.Clone(s.offers) {
+		asking := s.wanted(func(m mark, w *want) bool { return slices.Contains(o.marks, m) && s.worthAsking(now, o, w) })
+		for _, m := range asking {
+			s.wants[m].asked = o.peer
+		}
+		if len(asking) > 0 {
+			s.Send(o.peer, appendMarks(note(noteAsk, 0, asking), s.digest.marks()))
+		}
+	}
+	s.warn(now, s.newWarning(), "", s.wanted(func(_ mark, w *want) bool { return w.asked != "" && now-w.warnedAt >= warnEvery }))
+	maps.DeleteFunc(s.wants, func(_ mark, w *want) bool { return now-w.warnedAt >= warningLife })
+	s.publish()
+}
+
+// worthAsking keeps the copies on a path few. A heal makes many links on it, and most never open.
+func (s *Spreader) worthAsking(now time.Duration, o offer, w *want) bool {
+	p := s.Peer(o.peer)
+	if w.asked != "" {
+		return p.Open && 2*p.RoundTrip < s.Peer(w.asked).RoundTrip
+	}
+	return p.Open || now-w.warnedAt >= warningLife/2
+}
+
+func (s *Spreader) answer(peer string, asked, theirs []mark) {
+	unsent := bucketsOf(minus(s.digest.marks(), theirs))
+	for len(asked) > 0 {
+		count := len(asked)
+		encode := func() []byte { return s.Table().within(bucketsOf(asked[:count]) & unsent).Append(nil) }
+		data := encode()
+		for ; len(data) > answerBytes && count > 1; data = encode() {
+			count /= 2
+		}
+		s.SendBulk(peer, append(note(noteAnswer, 0, asked[:count]), s2.EncodeBetter(nil, data)...))
+		unsent, asked = unsent&^bucketsOf(asked[:count]), asked[count:]
+	}
+}
+
+func unpack(packed []byte) (*Table, error) {
+	if size, err := s2.DecodedLen(packed); err != nil || size > 16*answerBytes {
+		return nil, wire.ErrMalformed
+	}
+	data, err := s2.Decode(nil, packed)
+	r := wire.NewReader(data)
+	t := ReadTable(r)
+	return t, cmp.Or(err, r.Done())
+}
+
+// endWants follows each join. The neighbours may have been warned of the same marks.
+func (s *Spreader) endWants() {
+	if met := s.wanted(func(m mark, _ *want) bool { return s.covered.has(m) }); len(met) > 0 {
+		maps.DeleteFunc(s.wants, func(m mark, _ *want) bool { return s.covered.has(m) })
+		s.noteAll("", note(noteOffer, 0, met))
+	}
+}
+
+// endOffers has those confirmed that are covered now. The peer that brought a passage also waits for its onward way.
+func (s *Spreader) endOffers(brought *passage) {
+	s.offers = slices.DeleteFunc(s.offers, func(o offer) bool {
+		if slices.ContainsFunc(o.marks, func(m mark) bool { return s.wants[m] != nil }) {
+			return false
+		}
+		p := &passage{from: o.peer, fromID: o.passage}
+		if o.peer == brought.from {
+			p.id, p.awaited, p.until = brought.id, slices.Clone(brought.awaited), brought.until
+		}
+		s.passing = append(s.passing, p)
+		return true
+	})
+}
+
+func (s *Spreader) publish() {
+	s.awaited.Store(uint32(bucketsOf(slices.Collect(maps.Keys(s.wants)))))
+	if s.Changed != nil {
+		s.Changed()
+	}
+}

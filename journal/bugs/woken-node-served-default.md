@@ -1,0 +1,13 @@
+# A woken node served `default` after it was turned off
+
+**Found by** a model-run tester of suspected bugs (`test/cases/known/woken-node-serves-default-that-is-off.py`).
+
+**How it showed.** 3 s after `default off`, a client with no login made a user with all rights, through a node that had been frozen.
+
+**Cause.** A node that knew no user skipped the wait after a freeze. The wait also ignored freezes under 2 s, and a brief stall erased the record of a long one.
+
+**Fix.** One check for every command and both ports (`api/server/doubt.go`). After a freeze of 1 s, the node waits for a proof from after the wake, for up to 2 s. For `ACL`, and in a mesh with users, any stall of 250 ms counts.
+
+**Tests.** `TestANodeInDoubtOfItsUsersServesNoCommand` goes through the command table. `TestANodeThatKnowsNoUserStillWaitsAfterAFreezeThatABriefStallFollows`.
+
+**Cost.** A node that has stalled holds commands until its next proof, reads included. See `decisions/users-behind-the-view.md` for the cost to each command.

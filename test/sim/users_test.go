@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"atoll/internal/data/users"
+	"atoll/internal/island/fresh"
+	"atoll/internal/island/order"
+	"atoll/test/drill/scenario"
+)
+
+// setUsers gives some rules to so many guests, each with a password of its own, and waits until that is confirmed.
+func (b bench) setUsers(node string, count int, rules string) {
+	b.t.Helper()
+	m, edits := b.Machine(node), make([]users.Edit, count)
+	for i := range edits {
+		var err error
+		if edits[i], err = users.Set(fmt.Sprint("guest-", i), append(strings.Fields(rules), fmt.Sprint(">a-long-password-", i)), nil); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+	saved := false
+	m.fromApp(appSend{}, func() {
+		if _, err := m.Node.EditUsers(m.Clock(), edits, func(ok bool) { saved = ok }); err != nil {
+			b.t.Error(err)
+		}
+	})
+	b.await(5*time.Second, "the change is confirmed", func(*Machine) bool { return saved })
+}
+
+// addUsers makes simple users, and waits until every node has them.
+func (b bench) addUsers(node string, count int) {
+	b.t.Helper()
+	b.setUsers(node, count, "on ~reg:* +@all -@admin")
+	b.awaitSameUsers()
+}
+
+func (b bench) awaitSameUsers() {
+	b.t.Helper()
+	encoded := map[*users.Table][]byte{}
+	of := func(m *Machine) []byte {
+		if table := m.Node.Users(); encoded[table] == nil {
+			encoded[table] = table.Append(nil)
+		}
+		return encoded[m.Node.Users()]
+	}
+	b.await(5*time.Second, "the users have spread", func(m *Machine) bool { return m.Node.AwaitedUsers() == 0 && bytes.Equal(of(m), of(b.machines[0])) })
+}
+
+// A heal makes several links on one path, and no table may go ahead of the view on them.
+func TestManyUsersLeaveOneHostAfterAHealOverAThinLink(t *testing.T) {
+	t.Parallel()
+	for name, changers := range map[string][]string{"none changed": nil, "all changed": {"hq-0"}, "all changed on both sides": {"hq-0", "south-0"}} {
+		t.Run(name, func(t *testing.T) {
+			onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
+				b.addUsers("hq-0", 250)
+				b.set("hq-0", "k", "old")
+				b.Do("{do: link, name: ridge, up: false}")
+				b.Do("{do: link, name: wifi, mbit: 1}")
+				b.runIn()
+				b.Do("{do: split, sides: [[south], [rest]]}")
+				b.Run(7 * time.Second)
+				for _, node := range changers {
+					b.setUsers(node, 250, "off")
+				}
+				outdated := map[*Machine]*users.Table{}
+				for _, m := range b.machines {
+					if len(changers) > 1 || len(changers) > 0 && strings.HasPrefix(m.ID, "south") {
+						outdated[m] = m.Node.Users()
+					}
+				}
+				b.Do("{do: heal}")
+				var waited time.Duration
+				for range fresh.MaxAge / ms {
+					b.Run(ms)
+					for m, old := range outdated {
+						if m.Node.Status().Absent == 0 && m.Node.Users() == old && !m.Node.AwaitedUsers().Has("guest-0") {
+							b.t.Fatalf("%s has the other side in view, and serves by its old users", m.ID)
+						}
+					}
+					if slices.ContainsFunc(b.machines, func(m *Machine) bool { return m.Node.AwaitedUsers() != 0 }) {
+						waited += ms
+					}
+				}
+				if host := b.Machine("south-0").Node.Status().Host; host != "hq-0" {
+					b.t.Errorf("%v after the heal, south-0's host was %q", fresh.MaxAge, host)
+				}
+				if b.try("south-0", plainSet("k", "new")).Fate == order.Saved {
+					if stale := b.firstStale(b.now, electionLimit, "hq-0", "north-0"); stale != "" {
+						b.t.Error(stale)
+					}
+				}
+				b.awaitSameUsers()
+				b.t.Logf("users waited for %v of the first %v", waited, fresh.MaxAge)
+				b.Do("{do: link, name: wifi, mbit: 50}")
+				b.Mend()
+			})
+		})
+	}
+}
+
+func TestAGrantFromANewDiskDoesNotBeatTheRevocationOfItsOldOne(t *testing.T) {
+	onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
+		b.addUsers("hq-0", 1)
+		b.Do("{do: split, sides: [[south], [rest]]}")
+		b.Run(3 * time.Second)
+		b.setUsers("north-1", 1, "off")
+		b.Kill(b.Machine("north-1"), true)
+		b.Do("{do: split, sides: [[south, north-1], [rest]]}")
+		b.Start(b.Machine("north-1"), scenario.DiskEmpty)
+		b.await(20*time.Second, "it has the south's users", func(m *Machine) bool { return m.Node != nil && !m.Node.Users().Empty() })
+		b.Run(3 * time.Second)
+		b.setUsers("north-1", 1, "on")
+		b.Mend()
+		b.Run(5 * time.Second)
+		if b.awaitSameUsers(); b.machines[0].Node.Users().Roster("", "", nil, nil)["guest-0"].On {
+			b.t.Error("the user is on")
+		}
+	})
+}

@@ -138,7 +138,7 @@ func (f *Front) rowFloor(j *job) (floor frontier.Frontier) {
 func (f *Front) carryNotes(j *job) {
 	for i := range j.ops {
 		op := &j.ops[i]
-		if op.Kind != record.Guard {
+		if op.Kind != record.Guard || len(op.Match) > 0 { // the host must get its doubts
 			continue
 		}
 		for _, done := range record.AppendNotes(nil, f.served.trace(op.Key).note, record.Write{}) {

@@ -93,7 +93,7 @@ func slowNodes(s *Status) string {
 }
 
 // full reports whether a link has more to send than it can carry. It then loses packets too.
-func (l Link) full() bool { return l.Thin || l.QueueMS > slowSyncMS }
+func (l Link) full() bool { return l.Thin || l.Crammed || l.QueueMS > slowSyncMS }
 
 func fullLinks(s *Status) string {
 	return cmp.Or(slowBy(LinkQueue)(s), naming("Full, so that writes queue: ", s.Links, func(l Link) string {

@@ -114,7 +114,9 @@ type Link struct {
 	RTTMS    float64 `json:"rtt_ms"`
 	// QueueMS is what queues add to the least round trip, at the sender and on the way.
 	QueueMS float64 `json:"queue_ms"`
-	Thin    bool    `json:"-"` // it cannot carry the feed
+	// Crammed says that most of its loss came while it was full. Only the warnings show that.
+	Crammed bool `json:"-"`
+	Thin    bool `json:"-"` // it cannot carry the feed
 	// Path is the address at which From reaches To, and Loss the share of its
 	// packets lost lately. They are "" and null until From has reported them.
 	Path string   `json:"path"`

@@ -119,6 +119,8 @@ type Info struct {
 	Breaks [3]time.Duration
 	// Thin says that the path in use cannot carry the feed, and LeftThin that another cannot.
 	Thin, LeftThin bool
+	// Crammed says that the path has lately been full, and that this explains most of Loss.
+	Crammed bool
 	// Longest is the longest path that has answered on this link, or zero.
 	Longest Path
 	// Spare says that another path answers, and is not known to be thin.

@@ -127,7 +127,7 @@ func (n *Node) describeNeighbours() []status.Link {
 
 func (n *Node) describeLink(from, to *view.Advert, measured survey.Link) status.Link {
 	l := status.Link{From: from.ID, To: to.ID, FromSite: from.Site, ToSite: to.Site, InUse: n.inTree(from.ID, to.ID),
-		RTTMS: status.Milliseconds(measured.RTT), QueueMS: status.Milliseconds(measured.Queue), Thin: measured.Thin, Path: measured.Path}
+		RTTMS: status.Milliseconds(measured.RTT), QueueMS: status.Milliseconds(measured.Queue), Thin: measured.Thin, Crammed: measured.Crammed, Path: measured.Path}
 	if measured.Path != "" {
 		l.Loss = new(math.Round(measured.Loss*1e4) / 1e4)
 	}
@@ -140,7 +140,7 @@ func (n *Node) measureLinks() (links []survey.Link) {
 		if info, ok := n.links.Peer(peer); ok && n.view.Member(peer) != nil {
 			unsent := max(n.links.Progress(n.steppedAt, peer, link.Write).Waited, n.links.Progress(n.steppedAt, peer, link.Feed).Waited)
 			links = append(links, survey.Link{Peer: peer, Path: info.Addr.String(), RTT: info.RTT, Loss: info.Loss,
-				MinRTT: info.MinRTT, Queue: max(0, info.RTT-info.MinRTT) + unsent, Thin: info.Thin})
+				MinRTT: info.MinRTT, Queue: max(0, info.RTT-info.MinRTT) + unsent, Thin: info.Thin, Crammed: info.Crammed})
 		}
 	}
 	return links

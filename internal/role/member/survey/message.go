@@ -39,7 +39,11 @@ func (p Report) encode() []byte {
 	b = wire.AppendUint(wire.AppendBool(wire.AppendInt(b, p.Lag.Milliseconds()), p.Merge.Running), p.Merge.Records)
 	b = wire.AppendUint(wire.AppendUint(b, uint64(p.Merge.Chunks)), uint64(p.Merge.ChunksDone))
 	b = wire.AppendBytes(wire.AppendBool(appendDelay(appendDelay(b, p.Sync), p.Loop), p.Refuses), p.StoreFull)
-	return wire.AppendUint(b, uint64(p.Merge.ChunksJoined))
+	b = wire.AppendUint(b, uint64(p.Merge.ChunksJoined))
+	for _, l := range p.Links {
+		b = wire.AppendBool(b, l.Crammed)
+	}
+	return b
 }
 
 func appendDelay(b []byte, d time.Duration) []byte { return wire.AppendInt(b, d.Microseconds()) }
@@ -48,11 +52,14 @@ func readDelay(r *wire.Reader) time.Duration { return time.Duration(r.Int()) * t
 
 func readReport(r *wire.Reader) (p Report, err error) {
 	p.Links = wire.ReadList(r, func(r *wire.Reader) Link {
-		return Link{r.Text(), r.Text(), readDelay(r), float64(r.Uint()) / lossUnits, readDelay(r), readDelay(r), r.Bool()}
+		return Link{r.Text(), r.Text(), readDelay(r), float64(r.Uint()) / lossUnits, readDelay(r), readDelay(r), r.Bool(), false}
 	})
 	p.Lag = time.Duration(r.Int()) * time.Millisecond
 	p.Merge = merge.Progress{Running: r.Bool(), Records: r.Uint(), Chunks: int(r.Uint()), ChunksDone: int(r.Uint())}
 	p.Sync, p.Loop, p.Refuses, p.StoreFull = readDelay(r), readDelay(r), r.Bool(), r.Text()
 	p.Merge.ChunksJoined = int(r.Uint())
+	for i := range p.Links {
+		p.Links[i].Crammed = r.Len() > 0 && r.Bool() // an earlier release does not say
+	}
 	return p, r.Err() // a later release may add fields
 }

@@ -46,7 +46,7 @@ type Link struct {
 	RTT           time.Duration
 	Loss          float64
 	MinRTT, Queue time.Duration
-	Thin          bool
+	Thin, Crammed bool
 }
 
 // A Surveyor is one node's part in surveys: it asks, relays and answers.

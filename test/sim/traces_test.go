@@ -92,6 +92,14 @@ func TestACutOffSiteGoesOnWritingTheRowsThatItKnows(t *testing.T) {
 		b.cutAfter(func() {
 			for _, node := range nodes {
 				b.command(node, "written at "+node, "HSET a 1")
+				b.command("hill-1", "written at "+node, "HSET b 1")
+				b.Run(300 * ms)
+				served := false
+				b.Machine(node).query(&collection.Query{Type: record.TypeHash, By: collection.Name, Gives: collection.Values,
+					Keys: [][]byte{[]byte("written at " + node)}, Names: [][]byte{[]byte("a"), []byte("b")}}, func(found *collection.Found) { served = !found.Members[1].Missing })
+				if !b.RunUntil(commandLimit, func() bool { return served }) {
+					b.t.Fatal(node, "has not shown the new field")
+				}
 				for _, key := range []string{"read at " + node, "deleted at " + node} {
 					b.command(node, key, "HSET a 1")
 					b.contents(b.Machine(node), key)
@@ -99,7 +107,10 @@ func TestACutOffSiteGoesOnWritingTheRowsThatItKnows(t *testing.T) {
 			}
 		})
 		for _, node := range nodes {
-			b.command(node, "written at "+node, "HINCRBY a 1; HSET b 1")
+			b.command(node, "written at "+node, "HINCRBY a 1; HSET d 1")
+			if o := b.tryAll(node, commandOps("written at "+node, "HINCRBY b 1")...); o.Fate != order.Saved || o.Results[1].Number != 2 {
+				b.t.Errorf("at %s, an increment of a field that it has read by name gives %+v", node, o)
+			}
 			b.command("isle-2", "written at "+node, "HSET c 1")
 			b.command(node, "read at "+node, "HINCRBY a 1; HINCRBY a 1")
 			b.command(node, "deleted at "+node, "DEL; HSET b 1")

@@ -98,7 +98,7 @@ func keyPatterns(name string, pattern bool) []string {
 }
 
 // want asks the watcher and the island for what the subscriptions need, and those that calls are about to add.
-func (c *conn) want(calls []*call) {
+func (c *conn) want(calls []call) {
 	s, topics := c.subscriptions, map[pubsub.Topic]bool{}
 	for kind, names := range [...]map[string]bool{pubsub.Channel: s.channels, pubsub.Pattern: s.patterns, pubsub.Shard: s.shards} {
 		for name := range names {
@@ -106,7 +106,6 @@ func (c *conn) want(calls []*call) {
 		}
 	}
 	for _, k := range calls {
-		k.wanted = true
 		for _, t := range topicsOf(topicKind(k.args[0]), k.args[1:]) {
 			if len(t.Name) <= maxPatternBytes {
 				topics[t] = true
@@ -154,10 +153,11 @@ func (c *conn) subscribed(k *call) bool {
 	return c.watcher.InForce() && (told == nil || told.ended.Load())
 }
 
-// subscribing lists k and the like commands behind it, so that they wait together.
+// subscribing marks and lists k and the like commands behind it, so that they wait together.
 // It stops at any command that could keep one of them from running.
-func (c *conn) subscribing(k *call) []*call {
-	calls, size := []*call{k}, 0
+func (c *conn) subscribing(k *call) []call {
+	k.wanted = true
+	calls, size := []call{*k}, 0
 	for i := range c.queue {
 		if &c.queue[i] != k {
 			continue
@@ -168,7 +168,7 @@ func (c *conn) subscribing(k *call) []*call {
 				break
 			}
 			if next.is(barrier) && next.cmd.listens {
-				calls = append(calls, next)
+				next.wanted, calls = true, append(calls, *next)
 			}
 		}
 	}

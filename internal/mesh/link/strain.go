@@ -54,8 +54,8 @@ func (l *link) grace(now time.Duration) time.Duration {
 	case first > 0 && now-first < peakMemory:
 		return min(max(sharedGrace, lagFactor*l.e.lateAnswers.get(now)), longestGrace)
 	}
-	// Answers that take seconds can outlast the memory of when they fell late.
-	return max(grace, patientGrace, min(l.e.lateAnswers.get(now), longestGrace))
+	// Answers that take seconds can outlast the memory of when they fell late. The next may be later still.
+	return max(grace, patientGrace, min(2*l.e.lateAnswers.get(now), longestGrace))
 }
 
 // noteLate takes a link whose peer has left half a search unanswered.

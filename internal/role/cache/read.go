@@ -70,6 +70,9 @@ func (r *Read) answer(res *result) Answer {
 	infos, values := slices.Grow(r.infos, res.readings.count), slices.Grow(r.values, len(res.readings.bytes))
 	r.infos, r.values = emptied(infos, spareKeys), emptied(values, 2*spareBytes)
 	for i, reading := range res.readings.all {
+		if i == len(r.Keys) { // see askForRows
+			break
+		}
 		var info store.Info
 		if i < len(res.histories) {
 			info = res.histories[i]

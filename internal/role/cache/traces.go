@@ -2,8 +2,10 @@ package cache
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
@@ -63,6 +65,40 @@ func usesOtherRows(op *record.Op) bool {
 	return !record.IsRow(op.Key)
 }
 
+// askForRows adds the rows that a read names to its keys, each run after its head, so that it leaves no trace of their collections.
+// That brings each value twice, so it is only for a source whose records the site may lose with a link.
+func (f *Front) askForRows(j *job) {
+	if j.queries == nil || j.hasRows() || !f.source.Ahead && (f.keeper.lasting || f.keeper.held == nil) {
+		return
+	}
+	keys := slices.Clip(j.keys)
+	for _, q := range j.queries {
+		if namesItsRows(q) {
+			keys = append(keys, q.Keys[0])
+			for _, name := range q.Names {
+				keys = append(keys, record.AppendRowKey(nil, q.Type, q.Keys[0], name))
+			}
+		}
+	}
+	if len(keys) <= record.MaxOps {
+		j.keys = keys
+	}
+}
+
+func namesItsRows(q *collection.Query) bool {
+	return q != nil && q.By == collection.Name && len(q.Names) > 0
+}
+
+func (j *job) hasRows() bool { return j.queries != nil && record.IsRow(j.keys[len(j.keys)-1]) }
+
+// showsOtherRows reports whether j can show rows of one of its keys without their states.
+func (j *job) showsOtherRows(i int) bool {
+	if j.ops != nil {
+		return usesOtherRows(&j.ops[i])
+	}
+	return !j.hasRows() || !record.IsRow(j.keys[i+1]) && (i >= len(j.queries) || !namesItsRows(j.queries[i]))
+}
+
 // noteTraces takes a saved result, from a source that has shown no more than seen.
 func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier.Frontier) {
 	if j.ops == nil && j.queries == nil && j.claim.Seq == 0 {
@@ -78,9 +114,9 @@ func (f *Front) noteTraces(now time.Duration, j *job, res *result, seen frontier
 			}
 			f.noteTrace(res, key, trace{records: live})
 			continue
-		case j.ops == nil || usesOtherRows(&j.ops[i]):
+		case j.showsOtherRows(i):
 			f.noteTrace(res, key, trace{records: liveIn(reading).Intersect(seen)})
-		case j.ops[i].Kind == record.Guard:
+		case j.ops != nil && j.ops[i].Kind == record.Guard:
 			if done, ran := record.DoneBy(j.ops[i], res.Results[i:], f.MeshTime(now)); ran {
 				f.noteTrace(res, key, trace{seen.Minus(f.fallback()), done.Append(nil)})
 			}

@@ -80,6 +80,7 @@ func (f *Front) send(now time.Duration, j *job, way time.Duration) bool {
 	if f.sent.len() >= maxJobs || f.Links.Queued(peer, link.Write) > maxQueuedBytes || f.sourceIsQuiet(now) && j.ops != nil {
 		return false
 	}
+	f.askForRows(j)
 	var held frontier.Frontier
 	out := *j
 	out.bar, out.deadline = f.raise(j), j.deadline-way-replyMargin

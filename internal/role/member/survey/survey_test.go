@@ -10,7 +10,7 @@ import (
 	"atoll/internal/mesh/link"
 )
 
-var sample = Report{[]Link{{"far", "192.0.2.1:7379", 12 * time.Millisecond, 0.025, 9 * time.Millisecond, time.Second, true}}, merge.Progress{Running: true, Records: 900, Chunks: 8, ChunksDone: 3}, 250 * time.Millisecond,
+var sample = Report{[]Link{{"far", "192.0.2.1:7379", 12 * time.Millisecond, 0.025, 9 * time.Millisecond, time.Second, true, true}}, merge.Progress{Running: true, Records: 900, Chunks: 8, ChunksDone: 3}, 250 * time.Millisecond,
 	400 * time.Millisecond, 120 * time.Millisecond, true, "it is full"}
 
 // A chain is nodes a, b and c, which deliver at once.

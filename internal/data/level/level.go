@@ -29,6 +29,7 @@ var (
 	Collections = Feature{"a hash, set, sorted set or stream", 1}
 	Revival     = Feature{"bringing a renewed collection back whole", 2}
 	Dates       = Feature{"merging a stream's groups by the order of their commands", 2}
+	FineScores  = Feature{"counting a score with over 17 decimals", 2}
 	Scripts     = Feature{"a script", 1}
 	Foundings   = Feature{"a stock's founding", 2}
 	StrictFloor = Feature{"a strict floor", 2}

@@ -25,7 +25,7 @@ const (
 )
 
 func (s Sibling) losing(to *base, why cause) Sibling {
-	s.loss, s.ties, s.life = loss{to.dot, to.stamp, why}, nil, nil
+	s.loss, s.ties, s.life, s.score = loss{to.dot, to.stamp, why}, nil, nil, 0
 	s.shares, s.base.author, s.deletedRows, s.expiredRows = nil, 0, nil, nil
 	return s
 }

@@ -123,6 +123,7 @@ type Op struct {
 	Match      []byte             // for IfEqual and IfVersion
 	Delta      int64              // for Incr, or the time of a Timing
 	fraction   int64              // see CountTo
+	score      float64            // see CountScore
 	Author     Author             // for Set and Del; see claim.go. It does not travel: the host takes it from the Turn
 	Row        bool               // its node has made its key from a collection's and a member. It does not travel
 	Merging    Merging            // for a row of a stream. It does not travel: the host chooses it

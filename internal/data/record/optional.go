@@ -1,6 +1,8 @@
 package record
 
 import (
+	"math"
+
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
@@ -28,6 +30,7 @@ const (
 	hasDeletedRows                  // a frontier
 	hasExpiredRows                  // likewise. From here on they need feature level 2
 	isDated                         // with no bytes
+	hasScore                        // 8 bytes
 	unknownParts
 )
 
@@ -62,6 +65,9 @@ func (s *Sibling) mask() mask {
 	}
 	if s.base.dated {
 		m |= isDated
+	}
+	if s.score != 0 {
+		m |= hasScore
 	}
 	return m
 }
@@ -98,6 +104,9 @@ func (c *Coder) appendOptional(b []byte, s *Sibling) []byte {
 	}
 	if m&hasExpiredRows != 0 {
 		b = s.expiredRows.Append(b)
+	}
+	if m&hasScore != 0 {
+		b = wire.AppendFixed(b, math.Float64bits(s.score))
 	}
 	return b
 }
@@ -136,6 +145,9 @@ func (c *Coder) readOptional(r *wire.Reader) {
 	}
 	if m&hasExpiredRows != 0 {
 		s.expiredRows = new(frontier.Read(r))
+	}
+	if m&hasScore != 0 {
+		s.score = math.Float64frombits(r.Fixed())
 	}
 	s.base.dated = m&isDated != 0
 }

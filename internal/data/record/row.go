@@ -142,6 +142,18 @@ func (s State) withoutEquals() State {
 	})
 }
 
+// Unaged is State.Without for a row. A shown write has not lost to a hidden one, nor the reverse, so neither ages by the other.
+func (h *Head) Unaged(t Type, row State, horizon Horizon) State {
+	if !row.Forked() {
+		return row
+	}
+	shown, hidden := h.Shown(t, row), row.only(func(a *Sibling) bool { return !a.life.did(ended) && !h.shows(t, a) })
+	rest := row.without(slices.Concat(shown.siblings, hidden.siblings))
+	row.siblings = slices.Concat(rest.siblings, shown.Without(horizon).siblings, hidden.Without(horizon).siblings)
+	slices.SortFunc(row.siblings, func(a, b Sibling) int { return CompareDots(a.Dot, b.Dot) })
+	return row
+}
+
 // Hides reports whether a row takes room for writes that h does not show.
 func (h *Head) Hides(t Type, row State) bool {
 	return row.Shows() && len(h.Shown(t, row).siblings) < len(row.siblings)

@@ -68,3 +68,23 @@ func (op *Op) rescore(old []byte, existed bool) (value []byte, r Result) {
 	}
 	return value, r
 }
+
+// CountScore is CountTo for the sum of an AddScore that has too many decimals, as 0.05 + 0.01 has. It needs feature level 2.
+// The tallies get the rounded sum, and the write keeps the exact one, which holds until a merge changes the total.
+func (s State) CountScore(op *Op, value []byte) bool {
+	score, _ := ParseScore(value)
+	amount, _ := ParseScore(op.Value)
+	_, fits := parseDecimal(AppendScore(nil, amount)) // or else a merge could round it away
+	counts := fits && s.CountTo(op, rounded(score))
+	if counts {
+		op.score = score
+	}
+	return counts
+}
+
+func rounded(score float64) []byte { return strconv.AppendFloat(nil, score, 'f', floatDecimals, 64) }
+
+func (s *Sibling) hasScore() bool {
+	total, ok := parseDecimal(rounded(s.score))
+	return ok && total == s.total()
+}

@@ -32,6 +32,7 @@ type Sibling struct {
 	ties    frontier.Frontier // see tie.go; a history does not keep them
 	shares  []share           // see claim.go; sorted, and a history does not keep them
 	life    *life             // nil unless the base has had a deadline; a history does not keep it
+	score   float64           // 0, unless it has more digits than the tallies; see CountScore. A history does not keep it
 	loss    loss              // only in a history
 
 	deletedRows, expiredRows *frontier.Frontier // see deleted_rows.go; they are never changed in place, and a history does not keep them
@@ -115,6 +116,9 @@ func (s *Sibling) value(buf []byte) ([]byte, bool) {
 	}
 	if len(s.tallies) == 0 {
 		return s.base.value, s.base.exists
+	}
+	if s.score != 0 && s.hasScore() {
+		return AppendScore(buf, s.score), true
 	}
 	return s.total().appendText(buf), true
 }

@@ -320,7 +320,7 @@ func (s *Sibling) incremented(op *Op, w Write, tallies []tally) Sibling {
 			w.Stamp = max(w.Stamp, shares[len(shares)-1].Floor)
 		}
 	}
-	return Sibling{Write: w, base: s.base, tallies: tallies, shares: shares, life: s.life.after(wrote)}
+	return Sibling{Write: w, base: s.base, tallies: tallies, shares: shares, life: s.life.after(wrote), score: op.score}
 }
 
 func (s *Sibling) overwritten(op *Op, w Write) Sibling {

@@ -35,6 +35,11 @@ func (s State) Tended(dot frontier.Dot) (next State, ok bool) {
 	return s.leaving(dot, append(others, head)...), true
 }
 
+// UnitesHeads reports whether s is a collection whose members come from heads on several bases.
+func (s State) UnitesHeads() bool {
+	return s.Type() != TypeString && len(group(s.without(s.Losing()).siblings)) > 1
+}
+
 // joinChores is the part of join for chores. The readers of a stream wait for the event of one.
 func (e *extent) joinChores(other extent) {
 	if len(other.tends) > 0 && other.event == StreamTended {

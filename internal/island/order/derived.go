@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"atoll/internal/data/frontier"
+	"atoll/internal/data/level"
 	"atoll/internal/data/record"
 )
 
@@ -85,11 +86,15 @@ func (s *sequencer) edit(st *step) record.Result {
 		return result
 	}
 	set := &s.edited
-	if *set = *st; !st.op.Kind.Counts() || !state.CountTo(&set.op, value) {
+	if *set = *st; !st.op.Kind.Counts() || !state.CountTo(&set.op, value) && !s.countsScore(state, &set.op, value) {
 		set.op.Kind, set.op.Cond, set.op.Value, set.op.Timing = record.Set, record.Derived, value, record.KeepDeadline
 	}
 	result.Status = s.run(set).Status
 	return result
+}
+
+func (s *sequencer) countsScore(state record.State, op *record.Op, value []byte) bool {
+	return op.Kind == record.AddScore && s.Level >= level.FineScores.Level && state.CountScore(op, value)
 }
 
 // copy runs a Copy. The Require before it has left its source among the pending states, with all that the request carried.

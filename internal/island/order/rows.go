@@ -90,8 +90,10 @@ func (s *sequencer) closeRows() {
 	}
 	op := &o.step.op
 	if o.is = false; !o.changed && o.archived {
-		next, hidden := o.state.Rewritten(s.builder.Next())
-		s.add(op.Key, next, s.unaged(o.state, hidden))
+		if !s.tendHead(o) {
+			next, hidden := o.state.Rewritten(s.builder.Next())
+			s.add(op.Key, next, s.unaged(o.state, hidden))
+		}
 		return
 	} else if !o.changed {
 		s.add(op.Key, o.state, nil)
@@ -101,17 +103,26 @@ func (s *sequencer) closeRows() {
 		s.tooLarge()
 	}
 	empty := !o.added && s.emptied(o)
-	if s.isChore() && !empty && !o.archived && s.Level >= level.Chores.Level {
-		if next, ok := o.state.Tended(s.builder.Next()); ok {
-			s.add(op.Key, next, nil)
-			return
-		}
+	if s.isChore() && !empty && s.tendHead(o) {
+		return
 	}
 	op.Floor = s.turns.turn.Overwrites.Of(op.Key)
 	op.Absent, op.RestsOn = s.absent(op, o.state), s.restsOn(op)
 	*op = op.Timed(s.clock)
 	next, hidden := o.state.WithRows(op, o.event.In(o.kind), empty, record.Write{Dot: s.builder.Next(), Stamp: o.stamp, Writer: o.step.writer})
 	s.add(op.Key, next, s.unaged(o.state, hidden))
+}
+
+// tendHead logs a head that is no app's write, if it can. One that follows lost rows should archive their head too, unless it would join two that count.
+func (s *sequencer) tendHead(o *opened) bool {
+	if s.Level < level.Chores.Level || o.archived && !o.state.UnitesHeads() {
+		return false
+	}
+	next, ok := o.state.Tended(s.builder.Next())
+	if ok {
+		s.add(o.step.op.Key, next, nil)
+	}
+	return ok
 }
 
 // emptied reports whether the open collection is sure to have no member. If a split keeps the host from telling, a Tidy finds out later.
@@ -142,7 +153,7 @@ func (s *sequencer) runOnRow(st *step) record.Result {
 	case st.unnamed:
 		s.completeRow(st, &o.head)
 	}
-	if row := s.state(st).Without(s.store.Horizon()); o.head.Hides(o.kind, row) {
+	if row := o.head.Unaged(o.kind, s.state(st), s.store.Horizon()); o.head.Hides(o.kind, row) {
 		return s.runOnHidden(st, o, row)
 	}
 	if st.op.Kind == record.Tidy {

@@ -88,8 +88,11 @@ func (x *tale) run(words []string) {
 	case "frees":
 		keys, _, _ := s.store.Freeable(0, 100)
 		for _, key := range keys {
-			s.do(record.Op{Kind: record.Free, Key: key})
+			s.doAny([]record.Op{{Kind: record.Free, Key: key}})
 		}
+	case "ages":
+		s.doAny([]record.Op{record.PruneOp(s.held)})
+		x.replaced |= s.listed
 	case "rises":
 		floor := s.store.Floor().Next(s.held, x.now)
 		floor.Strict = true
@@ -130,9 +133,11 @@ func (x *tale) endIfDue(s *teller) {
 	x.ended, x.now = x.ended|before&^(after|s.conflicts()), x.now-2
 }
 
+// doAny runs a chore, which takes no time.
 func (s *site) doAny(ops []record.Op) {
 	if len(ops) > 0 {
 		s.do(ops...)
+		*s.stamp -= 2
 	}
 }
 
@@ -295,6 +300,13 @@ func TestExpiryAndFreeingKeepWhatALaterMergeNeeds(t *testing.T) {
 		{"an early end meets a renewal", "hash set zset stream", renewed + "c meets a; a EXPIRE 3; a waits 9; c put T h; a meets c; a reads; a tidies; a meets b", 1 + 2 + 4, 0},
 		{"it is renewed in a second split, after the floor has passed the first", "hash zset",
 			"c put T f; a put T f; a put T g; a settles; b EXPIRE 999; " + ends + "a tidies; a settles; b EXPIRE 999; " + ends + "a tidies; a meets b", 2 + 4, 1},
+		{"a member outlasts a later write that has expired, for longer than conflicts are kept", "hash zset",
+			"b put T f; a put T f; " + ends + "a meets b; a ages; a add T f", 1 + 4, 0},
+		{"a count follows a collection that the other side has freed", "hash stream", "a put T f; a DEL; a tidies; a settles; a frees; a frees; b add string; a meets b", 2, 0},
+		{"a loser is archived before one side's deadline comes", "set zset stream",
+			"c put hash f; a put T f; b put T g; a meets b; a meets c; a tidies; b EXPIRE 1; b reads; a meets b; a reads", 2, 1},
+		{"a loser in a member's row is archived before that", "zset",
+			"c put T f; a DEL?; a put T f; b put T g; a meets b; a meets c; a tidies; b EXPIRE 1; b reads; a meets b; a reads", 2, 1},
 		{"an add is past a deadline, beside a delete", "set zset stream",
 			"a put T f; b meets a; c meets a; a DEL; b EXPIRE 3; b waits 9; b reads; c put T g; a meets b; a meets c; a reads", 0, 2},
 		{"a count is past a deadline, under an earlier floor", "string",

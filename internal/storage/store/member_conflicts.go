@@ -125,7 +125,7 @@ func (i *Inspection) underHead(row []byte, snapshot int) {
 		state = i.store.states.stateIn(snapshot, key)
 	}
 	head := i.store.headOf(key, state)
-	for _, loser := range head.Lost(t, i.State.Without(i.horizon)) {
+	for _, loser := range head.Lost(t, head.Unaged(t, i.State, i.horizon)) {
 		i.found = append(i.found, &outlined{loser: loser})
 	}
 	i.State = head.Shown(t, i.State)

@@ -95,7 +95,7 @@ func (s *Store) catchLost(e *record.Entry, before, after record.State) {
 	h, head := &s.history, s.headOf(key, s.states.state(key))
 	listed := slices.Concat(head.Lost(t, after), e.Hidden, h.inMemory(e.Key))
 	head.Contested = false // those that have lost with their head need no winner
-	for _, loser := range head.Lost(t, before.Without(h.horizon.Horizon)) {
+	for _, loser := range head.Lost(t, head.Unaged(t, before, h.horizon.Horizon)) {
 		if loser.LostWithin(h.orphans.merged) && !slices.ContainsFunc(listed, func(a record.Sibling) bool { return a.Dot == loser.Dot }) {
 			h.orphans.catch(e.Key, loser)
 		}

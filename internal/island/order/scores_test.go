@@ -1,0 +1,35 @@
+package order
+
+import (
+	"testing"
+
+	"atoll/internal/data/record"
+)
+
+// Redis's sixth sum of 0.01 has 18 decimals, which is one more than a counter has.
+func TestSmallIncrementsOfAScoreKeepTheirDigitsAndAddUp(t *testing.T) {
+	for _, c := range []struct {
+		amounts       []string
+		alone, merged string
+	}{
+		{[]string{"0.05", "0.01"}, "0.060000000000000005", "5.06"},
+		{[]string{"0.05", "0.01", "0.04"}, "0.1", "5.1"},
+		{[]string{"0.1", "0.2", "-0.3"}, "5.551115123125783e-17", "5"},
+		{[]string{"-0.05", "-0.01"}, "-0.060000000000000005", "4.94"},
+	} {
+		stamp := int64(1000)
+		north, south := newSite(1, &stamp), newSite(2, &stamp)
+		add := func(s *site, amount string) {
+			s.do(record.OpenOp(record.TypeSortedSet, mergedKey, 1),
+				record.Op{Kind: record.AddScore, Key: record.AppendRowKey(nil, record.TypeSortedSet, mergedKey, "a"), Value: []byte(amount)})
+		}
+		add(south, "5")
+		for _, amount := range c.amounts {
+			add(north, amount)
+		}
+		alone := contents(t, north.store)["a"]
+		if south.merge(north); alone != c.alone || contents(t, south.store)["a"] != c.merged || south.losers(0) != "" {
+			t.Errorf("%v give %s, and with 5 more %v; the conflicts are %q", c.amounts, alone, contents(t, south.store), south.losers(0))
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/wire"
 )
 
@@ -210,4 +211,20 @@ func (h *Head) Tidy(t Type, row State, w Write) (next State, hidden []Sibling) {
 	}
 	kept.Dot, kept.Stamp = w.Dot, row.Stamp()
 	return row.leaving(w.Dot, kept), append(shown.Losing(), hidden...)
+}
+
+// WithoutDismissed is the record at dot that archives a row's loser of some version, or else that would be shown once a DEL hid just its winner.
+// hidden is nil if that would take a copy of the winner, which another island's write would make a conflict of.
+func (h *Head) WithoutDismissed(t Type, row State, version string, dot frontier.Dot) (next State, hidden []Sibling) {
+	losers := h.Shown(t, row).Losing()
+	for _, g := range group(losers) {
+		if g.version() != version {
+			continue
+		}
+		hidden = slices.DeleteFunc(losers, func(a Sibling) bool { return a.base.id() != g.base.id() })
+		if rest := row.without(hidden); rest.outlasts(dot) && h.Shown(t, rest).SameVersion(h.Shown(t, row)) {
+			return row.leaving(dot, rest.siblings...), hidden
+		}
+	}
+	return row, nil
 }

@@ -3,7 +3,16 @@ package order
 import "atoll/internal/data/record"
 
 // resolve runs a restore or a dismissal.
-func (s *sequencer) resolve(st *step) record.Result { return s.editHistory(st, record.State.Resolve) }
+func (s *sequencer) resolve(st *step) record.Result {
+	result := s.editHistory(st, record.State.Resolve)
+	if result.Status == record.Applied && st.op.Kind == record.Dismiss && record.IsRow(st.op.Key) {
+		o := &s.opened
+		if next, hidden := o.head.WithoutDismissed(o.kind, s.state(st).Clone(), string(st.op.Match), s.builder.Next()); hidden != nil {
+			s.add(st.op.Key, next, hidden)
+		}
+	}
+	return result
+}
 
 // adopt puts a loser from a backup, or an orphan one, in its key's history.
 func (s *sequencer) adopt(st *step) record.Result {

@@ -39,14 +39,18 @@ func newSite(origin frontier.Origin, stamp *int64) *site {
 }
 
 func (s *site) do(ops ...record.Op) record.Batch {
-	*s.stamp += 2
-	s.clock.Now = *s.stamp
-	s.begin(*s.stamp)
 	s.steps = s.steps[:0]
 	for _, op := range ops {
 		s.steps = append(s.steps, step{op: op})
 	}
-	s.answer(s.steps, 1, 1)
+	return s.doSteps(s.steps)
+}
+
+func (s *site) doSteps(steps []step) record.Batch {
+	*s.stamp += 2
+	s.clock.Now = *s.stamp
+	s.begin(*s.stamp)
+	s.answer(steps, 1, 1)
 	b, _ := s.finish()
 	s.store.Apply(b)
 	s.Applied(b)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"strings"
 	"testing"
 
 	"atoll/internal/data/record"
@@ -31,5 +32,31 @@ func TestSmallIncrementsOfAScoreKeepTheirDigitsAndAddUp(t *testing.T) {
 		if south.merge(north); alone != c.alone || contents(t, south.store)["a"] != c.merged || south.losers(0) != "" {
 			t.Errorf("%v give %s, and with 5 more %v; the conflicts are %q", c.amounts, alone, contents(t, south.store), south.losers(0))
 		}
+	}
+}
+
+// afterDismissal gives the members once site b has dismissed the score of c, and site a has deleted the key with only the winner in it.
+func afterDismissal(t *testing.T, winner string) map[string]string {
+	x, _ := tell(strings.Split("c put zset a; "+winner+" put zset a; a meets b; b meets a; b meets c; a DEL", ";"))
+	b := x.sites["b"]
+	version, kind, member := record.SplitMemberVersion(b.store.Inspect(mergedKey).Conflicts[0].Version)
+	dismiss := step{op: record.Op{Kind: record.Dismiss, Key: record.AppendRowKey(nil, kind, mergedKey, member), Match: []byte(version)}}
+	var needs bundle
+	needs.noteRecall(&dismiss.op)
+	dismiss.recall = needs.recalls[0]
+	b.doSteps([]step{dismiss})
+	b.merge(x.sites["a"].site)
+	return contents(t, b.store)
+}
+
+func TestADismissedScoreDoesNotBecomeTheValue(t *testing.T) {
+	if members := afterDismissal(t, "a"); len(members) > 0 {
+		t.Errorf("the members are %v", members)
+	}
+}
+
+func TestOpenAScoreThatTheWinnersOwnHostHasDismissedBecomesTheValue(t *testing.T) {
+	if members := afterDismissal(t, "b"); members["a"] != "1" {
+		t.Errorf("the members are %v: if there are none, this bug is mended, so take it off the known issues", members)
 	}
 }

@@ -78,7 +78,7 @@ func retype(ctx context.Context, c *client.Client, key string, load []any) (repl
 		if reply, err = c.Do(ctx, load...); !errors.Is(err, client.ErrWrongType) {
 			return reply, err
 		}
-		reply, err = c.Do(ctx, append(slices.Clip(load), present.Version)...)
+		reply, err = c.Do(ctx, append(slices.Clip(load), "IF="+present.Version)...)
 		if errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "syntax error") {
 			return nil, fmt.Errorf("%q has another type now, and this node cannot replace it in one write; upgrade it, or use a node that is upgraded", key)
 		} else if reply != nil || err != nil {

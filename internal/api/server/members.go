@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"strings"
@@ -39,10 +40,14 @@ func collectionType(name []byte) (t record.Type, refusal string) {
 var loaders = map[string]func(key, value []byte) record.Op{"fill": fillOp, "replace": record.ReplaceOp, "set": setOp}
 
 // loadOps reads: key type FILL|REPLACE|SET deadline member value... The deadline is a time of ATOLL.CLOCK, or 0 for none.
-// FILL gives it only to a key that had no value. A version may come last; see loadOverOps.
+// FILL gives it only to a key that had no value. IF=version may come last; see loadOverOps.
 func loadOps(ops []record.Op, args [][]byte) ([]record.Op, string) {
 	if len(args)%2 == 0 {
-		return loadOverOps(ops, args[:len(args)-1], args[len(args)-1])
+		version, given := bytes.CutPrefix(args[len(args)-1], []byte("IF="))
+		if !given {
+			return nil, errSyntax
+		}
+		return loadOverOps(ops, args[:len(args)-1], version)
 	}
 	t, bad := collectionType(args[2])
 	load := loaders[strings.ToLower(string(args[3]))]

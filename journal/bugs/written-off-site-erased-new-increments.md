@@ -18,4 +18,4 @@ The tester suggested the floor's time for the table. That would have sent the si
 
 **Tests.** `TestAWrittenOffSitesOldCountsLeaveNewOnesAlone`, by link and by file, and `TestIncrementsOfFreedKeysCountWhileAWrittenOffSiteMerges`. Both failed before.
 
-**Cost.** A counter that starts on a key which was once deleted takes 2 more bytes. A returning site's count that began after an expiry is a conflict, where it was added before. The returning site takes the host's duty 2 s after it hears of the write-off at the soonest. A count that release 0.4.0 began keeps its old base.
+**Cost.** A counter that starts on a key which was once deleted takes 2 more bytes. A returning site's count that began after an expiry is a conflict if the others have counted anew too, where it was added before. The returning site takes the host's duty 2 s after it hears of the write-off at the soonest. A count that release 0.4.0 began keeps its old base.

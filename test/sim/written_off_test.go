@@ -173,3 +173,31 @@ func TestAWrittenOffSitesAddsOutliveTheFreedDeleteOfTheirSet(t *testing.T) {
 		}
 	})
 }
+
+// An expiry beats no count that began after it. One that the other sites have deleted stays deleted.
+func TestAWrittenOffSitesCountsAfterAnExpiryMergeAsIfNothingWereFreed(t *testing.T) {
+	eachWayBack(t, func(b bench, comeBack func()) {
+		keys := []string{"expired", "deleted", "expired again"}
+		for _, key := range keys {
+			b.add("b-1", key, 1)
+			b.save("b-1", expireIn(key, 10*ms))
+		}
+		b.Run(time.Second)
+		b.add("b-1", "deleted", 3)
+		b.add("b-1", "expired again", 3)
+		b.cutOffA()
+		b.mustForget("b-1", true, "a-0", "a-1")
+		b.del("b-1", "deleted")
+		b.save("b-1", expireIn("expired again", 10*ms))
+		for _, key := range keys {
+			b.add("a-1", key, 20)
+			b.awaitDropped(key, siteB...)
+		}
+		comeBack()
+		b.Run(10 * time.Second)
+		b.expectAt("", "expired", "20")
+		b.expectAt("", "deleted", "-", "23")
+		b.expectAt("", "expired again", "-", "23")
+		b.expectSettled(b.Machine("b-1"))
+	})
+}

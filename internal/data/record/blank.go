@@ -21,10 +21,20 @@ func (s *Sibling) goneSince() int64 {
 	return s.base.stamp
 }
 
-// GoneSince is that of the winner of s, if it is a marker.
-func (s State) GoneSince() (stamp int64, gone bool) {
+// Gone bounds what a key's markers have ended: the bases before Stamp, but for counts from Era on, on the last of them.
+type Gone struct{ Stamp, Era int64 }
+
+func (g Gone) ends(a *base) bool {
+	return a.stamp < g.Stamp && (a.stamp+1 < g.Stamp || a.era < max(g.Era, 1))
+}
+
+// Gone is that of the winner of s, if it is a marker.
+func (s State) Gone() (g Gone, ok bool) {
 	winner := s.winner()
-	return winner.goneSince(), s.Written() && !winner.exists()
+	if g.Stamp = winner.goneSince(); winner.base.era != 0 {
+		g.Era = winner.base.era + 1
+	}
+	return g, s.Written() && !winner.exists()
 }
 
 // blank is the blank base that follows s.

@@ -12,17 +12,25 @@ import (
 
 // Outlived splits s, which has come to a holder of f that has no sibling for its key, into a state and such losers.
 // No freed delete of the key is later than freedAt.
-func (f *Floor) Outlived(s, held State, freedAt func() int64) (rest State, losers []Sibling) {
+func (f *Floor) Outlived(s, held State, freedAt func() Gone) (rest State, losers []Sibling) {
 	for _, a := range s.siblings {
 		if a.base.kind != TypeString && a.base.kind != TypeHash { // a delete of the others beats no add that it has not seen
 			continue
 		}
-		early := a.base.stamp < f.FreesBefore() && f.whole() && a.base.stamp < freedAt()
+		early := a.base.stamp < f.FreesBefore() && f.whole() && freedAt().ends(&a.base)
 		if (early || a.base.exists && f.Records.Has(a.base.dot)) && a.exists() && !held.hasSeen(a.Dot) {
-			losers = append(losers, a.losing(&base{dot: a.base.dot, stamp: max(a.base.stamp, f.Latest())}, outranked))
+			losers = append(losers, a.losing(&base{dot: a.base.freedDelete(), stamp: max(a.base.stamp, f.Latest())}, outranked))
 		}
 	}
 	return s.without(losers), losers
+}
+
+// freedDelete is the dot that such a loser names for its loss. An entry of a history that names none cannot keep its era.
+func (a *base) freedDelete() frontier.Dot {
+	if a.dot.Origin == 0 && a.era != 0 {
+		return frontier.Dot{Origin: blankOrigin, Seq: 1}
+	}
+	return a.dot
 }
 
 // Unseen is s as if some of its writes had yet to come. A write on top of it does not replace those.
@@ -48,8 +56,8 @@ func (s State) without(losers []Sibling) State { return s.WithoutSiblings(among(
 func (s State) Rescue(loser Sibling, dot frontier.Dot) (next State, hidden []Sibling) {
 	hidden = []Sibling{loser}
 	for _, a := range s.siblings {
-		if loser.loss.dot == loser.base.dot && a.base.compare(&loser.base) == 0 {
-			hidden = append(hidden, a.Clone().losing(&base{dot: a.base.dot, stamp: loser.loss.stamp}, outranked))
+		if loser.loss.dot == loser.base.freedDelete() && a.base.compare(&loser.base) == 0 {
+			hidden = append(hidden, a.Clone().losing(&base{dot: loser.loss.dot, stamp: loser.loss.stamp}, outranked))
 		}
 	}
 	switch next = s.without(hidden[1:]); {

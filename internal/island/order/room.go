@@ -62,7 +62,7 @@ func (s *sequencer) refusedFrom(st *step) Shortage {
 	}
 	op.WantOld = true
 	switch _, _, result := s.state(st).Apply(op, s.write(st.writer)); {
-	case result.Status == record.OtherType && op.Kind == record.Set: // the collection that it replaces may be smaller
+	case result.Status == record.OtherType && op.Kind == record.Set && !st.op.WantOld && s.state(st).Meets(&op): // the collection that it replaces may be smaller
 		return growthUnless(len(op.Value) <= longestCount, NoValues)
 	case result.Status != record.Applied: // its key's state is logged even so
 		return OnlyDeletes

@@ -60,7 +60,7 @@ func (f *floors) outlived(key []byte, s, held record.State) (rest record.State, 
 	if len(floor.Records) == 0 || held.Written() {
 		return s, nil
 	}
-	return floor.Outlived(s, held, func() int64 { return f.freed.of(key) })
+	return floor.Outlived(s, held, func() record.Gone { return f.freed.gone(key) })
 }
 
 // lift keeps a key's version from falling as s is joined to held. It cannot wait for a host's record.

@@ -37,11 +37,25 @@ func (t *freedTimes) note(key []byte, before, after record.State) {
 	if after.Written() {
 		return
 	}
-	if stamp, gone := before.GoneSince(); gone {
-		for _, slot := range slotsOf(key) {
-			t.raise(slot, stamp)
+	gone, ok := before.Gone()
+	if !ok {
+		return
+	}
+	for _, slot := range slotsOf(key) {
+		t.raise(slot, gone.Stamp)
+	}
+	if gone.Era != 0 {
+		for _, slot := range slotsOf(eraKey(key)) {
+			t.raise(slot, gone.Era)
 		}
 	}
+}
+
+// eraKey has the slots for the era of a count that began after an expiry, and has ended too.
+func eraKey(key []byte) []byte { return append(slices.Clip(key), "\xffera"...) }
+
+func (t freedTimes) gone(key []byte) record.Gone {
+	return record.Gone{Stamp: t.of(key), Era: t.of(eraKey(key))}
 }
 
 // of is 0 only for a key that has never been freed.

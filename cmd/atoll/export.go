@@ -106,6 +106,9 @@ FILE appears only once it is whole. - is standard output.`,
 		saved, err := flags.save(ctx, cmd, c, args[0], func(out io.Writer, progress func(int)) (bulk.Saved, error) {
 			return bulk.Backup(ctx, c, flags.prefix, out, progress)
 		})
+		if err == nil && saved.LacksKeys {
+			cmd.PrintErrln("warning: the backup has only the keys that this user may read")
+		}
 		if err == nil && saved.LacksUsers {
 			cmd.PrintErrln("warning: the backup has no users, since this one may not run ACL LIST")
 		}

@@ -83,3 +83,18 @@ func TestARestoreBringsAllUsersOrWritesNoKey(t *testing.T) {
 	u.run("restore", file, "--users")
 	expect(5, 1)
 }
+
+func TestALimitedUsersBackupSaysSo(t *testing.T) {
+	u := user{t, meshtest.Start(t).Addr("base-0")}
+	u.script("ACL SETUSER app on nopass ~pub:* +@all", "OK")
+	for prefix, want := range map[string]bool{"": true, "pub:": false} {
+		var notes strings.Builder
+		root := newRootCommand()
+		root.SetArgs([]string{"backup", filepath.Join(t.TempDir(), "backup.atoll"), "--prefix", prefix, "--user", "app", "--resp", u.addr})
+		root.SetErr(&notes)
+		meshtest.Must(t, root.ExecuteContext(t.Context()))
+		if strings.Contains(notes.String(), "only the keys") != want {
+			t.Errorf("with prefix %q: %s", prefix, &notes)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -24,6 +25,7 @@ type Saved struct {
 	Partial      int64
 	FirstPartial []string // the first ten of them
 	LacksUsers   bool     // the client may not list them
+	LacksKeys    bool     // the client may not read every key with the prefix
 }
 
 // save gives write the values of the keys with the prefix, and perhaps their conflicts.
@@ -78,6 +80,8 @@ func Backup(ctx context.Context, c *client.Client, prefix string, out io.Writer,
 	if n, err = save(ctx, c, prefix, true, progress, w.Write); err != nil {
 		return n, err
 	}
+	_, err = c.DumpMany(ctx, prefix+rand.Text())
+	n.LacksKeys = errors.Is(err, client.ErrForbidden)
 	if prefix == "" {
 		allowed, err := saveUsers(ctx, c, w.Write)
 		if n.LacksUsers = !allowed; err != nil {

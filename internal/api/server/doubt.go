@@ -21,8 +21,8 @@ const (
 // Doubt says why the node may not know a user's present rights. Ask it before looking at them.
 func (s *Server) Doubt(name string) users.Doubt { return s.doubt(name, s.backend.Now(), false) }
 
-// doubt takes wary as justWoke does.
-func (s *Server) doubt(name string, now time.Duration, wary bool) users.Doubt {
+// doubt is stricter for ACL, which speaks of any user, and can make a moment's rights last.
+func (s *Server) doubt(name string, now time.Duration, forACL bool) users.Doubt {
 	if s.cfg.Users == nil {
 		return users.Sure
 	}
@@ -36,7 +36,7 @@ func (s *Server) doubt(name string, now time.Duration, wary bool) users.Doubt {
 			s.logins.met.Store(true)
 		}
 	}
-	if r := s.logins.roster.Load(); r.awaited.Has(name) || s.justWoke(now, wary || !r.table.Empty()) {
+	if r := s.logins.roster.Load(); r.awaited.Has(name) || forACL && r.awaited != 0 || s.justWoke(now, forACL || !r.table.Empty()) {
 		return users.Waiting
 	}
 	return users.Sure
@@ -45,9 +45,9 @@ func (s *Server) doubt(name string, now time.Duration, wary bool) users.Doubt {
 // justWoke reports that the node has not heard from a host since it stood still, and that its split is not real yet.
 // Starved nodes often stall briefly. Unless it is wary, only a freeze counts that a change of users would not wait out.
 func (s *Server) justWoke(now time.Duration, wary bool) bool {
-	stopped, woke := s.pulse.LastStall(now)
-	if !wary && woke-stopped < users.Patience {
-		woke = time.Duration(s.logins.thawed.Load())
+	woke := time.Duration(s.logins.thawed.Load())
+	if from, to := s.pulse.LastStall(now); wary || to-from >= users.Patience {
+		woke = max(woke, to)
 	}
 	return woke != 0 && now-woke < fresh.MaxAge && s.cfg.Users.UsersAsOf() < woke
 }

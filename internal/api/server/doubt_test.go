@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"atoll/internal/data/users"
 )
 
 // everyCommand gives a line for each name in the catalogue, with as few arguments as it takes.
@@ -111,6 +113,20 @@ func TestACommandThatWaitedForNewsOfItsUserGoesByThatNews(t *testing.T) {
 		mesh.await(false)
 		ana.expect(want)
 	}
+}
+
+func TestAUserThatIsOnItsWayIsNotCalledMissing(t *testing.T) {
+	f, _ := startWithBroker(t)
+	f.upgraded.Store(true)
+	bucket := users.Buckets(1)
+	for !bucket.Has("newcomer") {
+		bucket <<= 1
+	}
+	f.users().awaited.Store(uint32(bucket))
+	f.server.FollowUsers()
+	ana := f.dialAna()
+	ana.script("GET a", "nil")
+	ana.script("ACL DELUSER newcomer", "-TRYAGAIN...")
 }
 
 func TestALoginWaitsForNewsOfItsUserAndSoDoesTheTransactionBehindIt(t *testing.T) {

@@ -142,7 +142,7 @@ func (c *conn) checkRights(k *call) {
 
 // refusalNow checks a command again that has waited out of the pipeline's sight, or has been started by it.
 func (c *conn) refusalNow(k *call) string {
-	inDoubt := c.server.Doubt(c.user.Name) == users.Waiting
+	inDoubt := c.server.doubt(c.user.Name, c.server.backend.Now(), k.cmd.name == "acl") == users.Waiting
 	if refusal := c.refusalAsKnown(k); refusal != "" || !inDoubt {
 		return refusal
 	}

@@ -146,11 +146,13 @@ func namesPassword(rules []rule) bool {
 	return slices.ContainsFunc(rules, func(r rule) bool { return r.topic == passwords && isNamed(r.item) })
 }
 
-//lint:ignore ST1005 Redis's words
 var (
-	errAfterAllKeys     = errors.New("Adding a pattern after the * pattern (or the 'allkeys' flag) is not valid and does not have any effect. Try 'resetkeys' to start with an empty list of patterns")
+	//lint:ignore ST1005 Redis's words
+	errAfterAllKeys = errors.New("Adding a pattern after the * pattern (or the 'allkeys' flag) is not valid and does not have any effect. Try 'resetkeys' to start with an empty list of patterns")
+	//lint:ignore ST1005 Redis's words
 	errAfterAllChannels = errors.New("Adding a pattern after the * pattern (or the 'allchannels' flag) is not valid and does not have any effect. Try 'resetchannels' to start with an empty list of channels")
-	errNoSuchPassword   = errors.New("The password you are trying to remove from the user does not exist")
+	//lint:ignore ST1005 Redis's words
+	errNoSuchPassword = errors.New("The password you are trying to remove from the user does not exist")
 )
 
 // checkEffect refuses a word that looks as if it limited the user, and does not.

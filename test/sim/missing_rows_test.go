@@ -321,3 +321,42 @@ func TestAVersionStandsOnlyForMembersThatItsNodeShows(t *testing.T) {
 		}
 	})
 }
+
+// Site c has removed what site b added, and neither has all the rows.
+func TestASmallCollectionIsFetchedFromTwoOtherIslands(t *testing.T) {
+	onSeeds(t, thinTriangle, idle(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.noteBulk()
+		b.runs("a-1", "SADD crew old gone")
+		b.Run(time.Second)
+		b.Do("{do: split, sides: [[a], [b, c]]}")
+		b.Run(6 * time.Second)
+		for _, op := range b.bulk("backlog", 3<<20) {
+			b.save("b-0", op)
+		}
+		b.runs("b-1", "SADD crew brief")
+		b.Run(5 * time.Second)
+		b.Do("{do: split, sides: [[a], [b], [c]]}")
+		b.Run(6 * time.Second)
+		b.runs("b-1", "SADD crew bo; SREM crew gone")
+		b.runs("c-1", "SADD crew cy; SREM crew brief")
+		b.Run(5 * time.Second)
+		b.Do("{do: heal}")
+		b.awaitHost(5*time.Second, "a-0")
+		if b.runs("a-1", "RENAME crew all"); b.contents(b.Machine("a-1"), "all") != "bo cy old" {
+			b.t.Errorf("the set has become %q", b.contents(b.Machine("a-1"), "all"))
+		}
+	})
+}
+
+func TestACollectionThatWasLargeBeforeItsDelIsFetchedInAMerge(t *testing.T) {
+	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
+		b.Run(5 * time.Second)
+		b.makeLarge("a-1", record.TypeHash, "beds")
+		b.inMidMerge(func() { b.runs("b-1", "DEL beds; HSET beds a 1") })
+		b.runs("b-1", "HDEL beds a")
+		if b.runs("b-1", "EXISTS beds").Existed {
+			b.t.Error("the emptied hash exists")
+		}
+	})
+}

@@ -39,7 +39,10 @@ func getKey(s *session, key string) error {
 	case peek:
 		return peekKey(s, key)
 	}
-	e, err := s.Inspect(s.r.Context(), key)
+	e, err := entryOf(s.r.Context(), s, key)
+	if e.Version == "" && e.Exists && s.r.Header.Get("If-Match") != "" {
+		e, err = s.Inspect(s.r.Context(), key)
+	}
 	if err != nil {
 		return err
 	}
@@ -49,7 +52,9 @@ func getKey(s *session, key string) error {
 		return &missing
 	}
 	etag := `"` + e.Version + `"`
-	s.w.Header().Set("ETag", etag)
+	if e.Version != "" {
+		s.w.Header().Set("ETag", etag)
+	}
 	switch match := s.r.Header.Values("If-Match"); {
 	case len(match) > 0 && !lists(match, etag):
 		return errCondition

@@ -62,3 +62,8 @@ func (e *extent) outlives(deleted frontier.Frontier) bool {
 func (h *Head) OnlyRepeats(t Type, row State) bool {
 	return row.Forked() && !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return !h.shows(t, &a) })
 }
+
+// HasDeleted reports whether a delete under h had seen every write of a row.
+func (h *Head) HasDeleted(row State) bool {
+	return !slices.ContainsFunc(row.siblings, func(a Sibling) bool { return !h.deleted.Has(a.Dot) })
+}

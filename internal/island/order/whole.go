@@ -160,8 +160,8 @@ func (s *sequencer) isChore() bool {
 	return s.request[0].op.Kind == record.Tidy || s.request[0].op.Kind == record.End
 }
 
-// mayTidy reports whether a chore may touch a key's rows. It has not asked for the head, so a later one may be on its way.
+// mayTidy reports whether a chore may touch a row. It has not asked for the head, so a later one may be on its way. But none shows a deleted row.
 func (s *sequencer) mayTidy(st *step, key []byte, head *record.Head) bool {
-	coming, away := s.lacked(key, head)
-	return len(coming)+len(away) == 0 && (st.completed == nil || !s.Scout.MayChange(key, st.completed.All))
+	coming, _ := s.lacked(key, head)
+	return len(coming) == 0 && (st.completed == nil || !s.Scout.MayChange(key, st.completed.All)) || head.HasDeleted(s.state(st))
 }

@@ -4,7 +4,7 @@
 
 **Cause.** Such a read looks at each pending entry, and was charged a ninth of what that costs. So the host never rested between them.
 
-**Fix.** A row of a stream is charged its real cost. The longest wait of other apps is now 0.16 s. See [the decision](../decisions/work-of-a-request.md).
+**Fix.** A row of a stream is charged its real cost, and the index knows whose each pending entry is. The longest wait of other apps is now 0.16 s. See [the decision](../decisions/work-of-a-request.md).
 
 **Test.** `TestARequestPaysForAllThatItLooksAt`. **Cost.** Such reads get a fifth of the host, and `TRYAGAIN` beyond that.
 

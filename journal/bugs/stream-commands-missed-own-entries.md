@@ -6,6 +6,6 @@
 
 **Fix.** A stream is behind until its rows have come, and a command needs them all unless it says otherwise. See [the decision](../decisions/whole-collections.md).
 
-**Test.** `TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt` and `TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge`. **Cost.** On a stream of over 128 KiB, those that need all the rows get `TRYAGAIN` until the merge has brought them.
+**Test.** `TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt` and `TestWritesToNamedMembersOfALargeCollectionGoOnInAMerge`. **Cost.** On a large stream, those that need all the rows get `TRYAGAIN` until the merge has brought them.
 
 **In `cases/`:** `record/stream-commands-miss-own-entries-in-a-merge`.

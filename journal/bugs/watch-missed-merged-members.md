@@ -6,6 +6,6 @@
 
 **Fix.** A node gives no version of a collection while it lacks rows that the head names. The host also needs the rows before a guarded write replaces the key. See [the decision](../decisions/whole-collections.md).
 
-**Test.** `TestAVersionStandsOnlyForMembersThatItsNodeShows`. **Cost.** `WATCH` and `ATOLL.GET` of such a key get `STALE` until its rows have come.
+**Test.** `TestAVersionStandsOnlyForMembersThatItsNodeShows`. **Cost.** `WATCH` and `ATOLL.GET` of such a key get `STALE` while its rows are coming.
 
 **In `cases/`:** `record/watch-misses-merged-members`.

@@ -6,6 +6,6 @@
 
 **Fix.** An exact trim needs the whole stream. A rough one waits for it briefly, and is otherwise left to a later `XADD`. See [the decision](../decisions/whole-collections.md).
 
-**Test.** `TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt`. **Cost.** On a stream of over 128 KiB, an `XADD` with an exact trim gets `TRYAGAIN` until the merge has brought it.
+**Test.** `TestEveryCommandOnASmallCollectionRunsInAMergeAsAfterIt`. **Cost.** On a large stream, an `XADD` with an exact trim gets `TRYAGAIN` until the merge has brought it.
 
 **In `cases/`:** `record/xadd-in-a-merge-does-not-trim`.

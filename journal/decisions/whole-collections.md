@@ -15,7 +15,7 @@ A head names the records whose rows count. So a collection is whole just if the 
 | The app's keeper sends its rows along | Not built. It helps only on the far side, and not where each side has removed a part. |
 | The host asks for the names of the rows, then for their states, and logs them | Chosen. The store's own index then judges them, so no rule of the join is written twice. |
 
-A collection of up to 128 KiB comes whole, in two round trips and one batch. Of a larger one the host fetches up to 16 members, which is enough to know that it is not empty. It asks for a group's rows one by one, so `XACK` and `XREADGROUP` go on in a large stream. An earlier release would misread the question, so all this waits for level 2.
+A collection of up to 128 KiB, with up to 32 KiB of changes, comes whole in two round trips and one batch. A removal first asks for only 4 KiB, or else up to 8 members, which is enough to know that it is not empty. It asks for a group's rows one by one, so `XACK` and `XREADGROUP` go on in a large stream. An earlier release would misread the question, so all this waits for level 2.
 
 ## Versions
 
@@ -35,8 +35,10 @@ Waiting for the merge does not make a chore safe, since a second split can hide 
 
 - A list of the holder's rows seemed enough. It has no removed member, so a script's `HINCRBY` of a field that the other side had added and removed would have lost to that removal. A row that a request does not name is now asked for as it is written.
 - The first refusal of versions took every read of a history, and so `ATOLL.CONFLICTS` too. The test of positions in a merge caught that.
+- Fetches were first bounded by their number of rows. A tester filled a 2 Mbit/s link with them, and plain writes waited for 9 to 13 s. With 32 KiB on their way, for half of the time, the longest wait was 0.2 s.
+- A cut merge first refused pops, scripts and `WATCH` until the heal, and a fetch made that state likelier. They now go on with what the island has. Only a request that would remove the key after such a read is refused. `WATCH` keeps a version that holds just while the rows stay away.
 
 ## Left
 
-- If a split cuts a merge short after a head has come, `WATCH` and `ATOLL.GET` of that key are refused until the heal, as pops already were. `DEL` or `SET` of the key ends that.
-- In such a split, a removal of the last member in reach leaves the key in being, since the host cannot know of the others.
+- If a split cuts a merge short after a head has come, `ATOLL.GET` of that key is refused until the heal. `DEL` or `SET` of the key ends that.
+- In such a split, a removal of the last member in reach leaves the key in being. The host has the same head and rows whether or not the missing records added another member, and to call it empty would hide that member after the heal.

@@ -33,3 +33,9 @@ A host that finds a request to be heavy sends the warning, and runs it 20 ms lat
 Three nodes on two cores then took each of six heavy loads for 8 s, with no new epoch and no failed write of another app. The longest waits of those were from 0.2 s, for scripts with costly patterns, to 1.5 s, for `XPENDING` of 90,000 entries through a cache.
 
 **Cost.** A command that moves over 5,000 members, or looks at over 50,000, may wait 20 ms more. A crash just after a warning is noticed up to 0.9 s later.
+
+## What a tester found in the first version
+
+- The warning was sent once an op had done its work, so one long command ran unwarned, and twice. An op now gets only 600,000 steps until the neighbours are warned.
+- The real cost of a row also counted towards being a long request, so a read of 50 entries queued behind reads a thousand times its size. It now counts only towards the rest and the limit.
+- Five `DELCONSUMER` beside 30,000 pending entries passed the new limit. The index now keeps a hash of each pending entry's consumer, so those of others cost an eighth. The table's last two rows are from before that.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"atoll/internal/data/record"
+	"atoll/internal/island/order"
+	"atoll/internal/storage/store"
 )
 
 // A transaction is put together as its commands are parsed, so that many can be in flight on one connection.
@@ -126,7 +128,7 @@ func (tx *transaction) watch(k *call) {
 	}
 	k.cmd = new(*watchCommand)
 	k.cmd.run = func(c *conn, args [][]byte) {
-		versions := c.source.Versions(args[1:])
+		versions := c.versionsToWatch(args[1:])
 		if versions == nil {
 			c.refuseRead(errOnItsWay)
 			return
@@ -138,4 +140,23 @@ func (tx *transaction) watch(k *call) {
 		}
 		c.out.Status("OK")
 	}
+}
+
+// versionsToWatch gives nil if a merge is bringing members that one of the versions stands for.
+func (c *conn) versionsToWatch(keys [][]byte) []string {
+	versions := c.source.Versions(keys)
+	for i, key := range keys {
+		var info store.Info
+		if own, isOwn := c.source.(paced); isOwn {
+			own.judgeVersion(key, &info)
+		} else {
+			info = c.fetched.infos[i]
+		}
+		if info.Err == errOnItsWay {
+			return nil
+		} else if info.Partial {
+			versions[i] = order.PartedVersion(versions[i], c.server.backend.Status().Epoch)
+		}
+	}
+	return versions
 }

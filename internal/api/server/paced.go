@@ -78,23 +78,18 @@ func (p paced) Inspect(key []byte) store.Info {
 	} else if !p.readHistory(i.Turn) {
 		return store.Info{Err: errBusy}
 	}
-	if part.Guards && p.lacksRows([][]byte{key}) {
-		return store.Info{Err: errOnItsWay}
+	if part.Guards {
+		p.judgeVersion(key, &i.Info)
 	}
 	return i.Info
 }
 
-func (p paced) Versions(keys [][]byte) []string {
-	if versions := p.Store.Versions(keys); !p.lacksRows(keys) {
-		return versions
+// judgeVersion comes after a key's version has been read; see fresh.Gate.LacksRows.
+func (p paced) judgeVersion(key []byte, info *store.Info) {
+	b, coming := p.c.server.backend, false
+	if info.Partial, coming = b.Gate().LacksRows(p.Store, key, b.Seen()); coming {
+		info.Err = errOnItsWay
 	}
-	return nil
-}
-
-// lacksRows reports whether the versions that have just been read may not be given; see fresh.Gate.LacksRows.
-func (p paced) lacksRows(keys [][]byte) bool {
-	b := p.c.server.backend
-	return b.Gate().LacksRows(p.Store, keys, b.Seen())
 }
 
 func (p paced) Query(q store.Query) (store.Page, error) {

@@ -20,7 +20,7 @@ type source interface {
 	GetMany(keys [][]byte, each func(value []byte, ok bool))
 	GetInfos(keys [][]byte, each func(store.Info))
 	Deadline(key []byte) (deadline int64, exists bool)
-	Versions(keys [][]byte) []string // nil if a merge has yet to bring part of one of the keys
+	Versions(keys [][]byte) []string
 	Inspect(key []byte) store.Info
 	Query(store.Query) (store.Page, error)
 }
@@ -234,6 +234,9 @@ func (c *conn) exists(args [][]byte) {
 
 func (c *conn) inspect(args [][]byte) {
 	info := c.source.Inspect(args[1])
+	if info.Partial {
+		info.Err = errOnItsWay
+	}
 	if info.Err != nil && info.Err != cache.ErrHistoryUnknown {
 		c.refuseRead(info.Err)
 		return

@@ -52,14 +52,18 @@ func (x *Index) Follow(t record.Type, name, value []byte, exists bool) {
 		x.place(string(name), score)
 	} else if score, isEntry := stream.RunOf(t, name); isEntry {
 		x.place(string(name), score)
+	} else if owner, isDelivery := stream.OwnerOf(t, name, value); isDelivery {
+		x.addUnranked(name, owner)
 	} else {
 		x.Add(name)
 	}
 }
 
-// Add adds a member that has no score.
-func (x *Index) Add(name []byte) {
-	if _, had := x.byName.Set(string(name), 1); !had { // where a set stands for a sorted one, that is each score
+// Add adds a member that has no score. Where a set stands for a sorted one, that counts as 1.
+func (x *Index) Add(name []byte) { x.addUnranked(name, 1) }
+
+func (x *Index) addUnranked(name []byte, number float64) {
+	if _, had := x.byName.Set(string(name), number); !had {
 		x.bytes += int64(entryBytes + len(name))
 	}
 }

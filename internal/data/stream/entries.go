@@ -241,14 +241,25 @@ const trimEvery = 32
 // AddNext runs a packed XADD on a whole stream that has not changed since this host added an entry. It needs only Now, Bytes and Put
 // of rows, and so takes the same time at any length. It gives nil if it would need more.
 func AddNext(packed []byte, last ID, rows *Rows) *Outcome {
+	add, ok := unpackAdd(packed)
+	if !ok || last.number() == maxNumber || add.asked && (!add.rough || add.limit != 0 || last.number()%trimEvery == 0) {
+		return nil
+	}
+	return Command(func(s *stream) { add.as(s, last.next()) }).on(rows)
+}
+
+func unpackAdd(packed []byte) (_ addition, ok bool) {
 	a := &arguments{name: "xadd", rest: Unpack(packed)}
 	a.next()
 	a.next() // the key
 	add := readAdd(a)
-	if a.refusal != "" || last.number() == maxNumber || add.asked && (!add.rough || add.limit != 0 || last.number()%trimEvery == 0) {
-		return nil
-	}
-	return Command(func(s *stream) { add.as(s, last.next()) }).on(rows)
+	return add, a.refusal == ""
+}
+
+// OnlyAdds reports whether a packed XADD does right whichever entries its stream has.
+func OnlyAdds(packed []byte) bool {
+	add, _ := unpackAdd(packed)
+	return !add.timed && (!add.asked || add.rough)
 }
 
 // orAll is for a COUNT of which 0 means no limit.

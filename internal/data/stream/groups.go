@@ -294,7 +294,7 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 
 // dismiss removes a consumer, and counts the deliveries that go with it.
 func (s *stream) dismiss(g *group, name string) {
-	own := slices.Collect(ownedBy(name, s.deliveries(g, ID{}, lastID)))
+	own := slices.Collect(s.ownedBy(name, g, ID{}, lastID))
 	if s.TooLarge = len(own) > maxMoved; s.TooLarge {
 		return
 	}

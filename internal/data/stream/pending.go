@@ -1,11 +1,14 @@
 package stream
 
 import (
+	"bytes"
 	"iter"
 	"maps"
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"atoll/internal/data/record"
 )
@@ -42,8 +45,41 @@ func only(keep func(delivery) bool, all iter.Seq[delivery]) iter.Seq[delivery] {
 	return func(yield func(delivery) bool) { all(func(d delivery) bool { return !keep(d) || yield(d) }) }
 }
 
-func ownedBy(consumer string, all iter.Seq[delivery]) iter.Seq[delivery] {
-	return only(func(d delivery) bool { return d.consumer == consumer }, all)
+// OwnerOf is what an index keeps beside the name of a delivery's row: a hash of its consumer.
+func OwnerOf(t record.Type, name, value []byte) (owner float64, isDelivery bool) {
+	if t != record.TypeStream || !bytes.HasSuffix(name[:max(len(name)-nameBytes, 0)], []byte(pendingRow)) {
+		return 0, false
+	}
+	_, value, _ = bytes.Cut(value, []byte(" "))
+	_, value, _ = bytes.Cut(value, []byte(" "))
+	return ownerHash(string(value)), true
+}
+
+func ownerHash(consumer string) float64 { return float64(xxh3.HashString(consumer) >> 12) }
+
+// passedPerWork names in an index cost as much as the state of one row.
+const passedPerWork = 8
+
+// ownedBy is the deliveries of one consumer. It passes those of others without reading them.
+func (s *stream) ownedBy(consumer string, g *group, from, to ID) iter.Seq[delivery] {
+	return func(yield func(delivery) bool) {
+		prefix, own, passed := g.rows+pendingRow, ownerHash(consumer), 0
+		for name, owner := range s.From(prefix + from.name()) {
+			id, ok := strings.CutPrefix(name, prefix)
+			if !ok || s.overspent() {
+				return
+			} else if passed++; passed%passedPerWork == 0 && owner != own {
+				if s.Work--; named(id).after(to) {
+					return
+				}
+			}
+			if owner == own {
+				if d, ok := s.delivery(g, named(id)); d.id.after(to) || ok && d.consumer == consumer && !yield(d) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // countByConsumer looks at every delivery of a group.
@@ -64,7 +100,7 @@ func (r *Reading) deliverAgain(s *stream, cursor ID) {
 	}
 	var again []delivery
 	s.listOf(func() (n int) {
-		for d := range ownedBy(r.consumer, s.deliveries(g, later(cursor, cursor.next()), lastID)) {
+		for d := range s.ownedBy(r.consumer, g, later(cursor, cursor.next()), lastID) {
 			fields, exists := s.get(d.id.name())
 			if !s.hasRoom(n, fields) {
 				break
@@ -127,9 +163,11 @@ func parsePending(a *arguments) Command {
 		if g == nil {
 			return
 		}
-		found := take(only(func(d delivery) bool {
-			return int64(s.since(d.at)) >= idle && (len(consumers) == 0 || d.consumer == string(consumers[0]))
-		}, s.deliveries(g, from, to)), count)
+		all := s.deliveries(g, from, to)
+		if len(consumers) > 0 {
+			all = s.ownedBy(string(consumers[0]), g, from, to)
+		}
+		found := take(only(func(d delivery) bool { return int64(s.since(d.at)) >= idle }, all), count)
 		s.list(len(found))
 		for _, d := range found {
 			s.list(4)

@@ -115,10 +115,20 @@ func parseRead(a *arguments) Command {
 	return func(s *stream) { s.giveSome(s.following(cursor), r.count, 0) }
 }
 
+// After maxPassed entries that the other side has removed, a reader waits for the merge. Each may take a round trip.
+const maxPassed = 4
+
 // giveSome replies with the first few of some entries, each under some ID, unless there are none. It gives their own IDs.
 func (s *stream) giveSome(entries iter.Seq2[ID, ID], count, costOfEach int) (given []ID) {
 	s.listOf(func() int {
+		passed := 0
 		for id, as := range entries {
+			if s.Behind && s.Removed(id.name()) {
+				if passed++; passed == maxPassed {
+					break
+				}
+				continue
+			}
 			fields, _ := s.get(id.name())
 			if !s.hasRoom(len(given), fields) {
 				break

@@ -115,15 +115,19 @@ func (g *Gate) Parts(seen frontier.Frontier) func(key []byte, s record.State) bo
 	}
 }
 
-// LacksRows reports whether a copy has the head of one of some keys without all the rows that it names. The key's version
+// LacksRows reports whether a copy has the head of a key without all the rows that it names. The key's version
 // would then stand for members that no read here shows, and would not move as they come. seen covers the copy.
-func (g *Gate) LacksRows(s *store.Store, keys [][]byte, seen frontier.Frontier) (lacks bool) {
-	if g != nil {
-		s.GetStates(keys, func(key []byte, state record.State) {
-			lacks = lacks || state.Type() != record.TypeString && len(g.Lacked(key, state.Head().Live, seen)) > 0
-		})
+// If so, coming says whether any of them is in reach.
+func (g *Gate) LacksRows(s *store.Store, key []byte, seen frontier.Frontier) (lacks, coming bool) {
+	if g == nil {
+		return false, false
 	}
-	return lacks
+	head := s.State(key).Head()
+	if !head.Exists {
+		return false, false
+	}
+	lacked := g.Lacked(key, head.Live, seen)
+	return len(lacked) > 0, len(lacked.Intersect(g.coming)) > 0
 }
 
 // Mending reports whether a torn read has anything to wait for.

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -176,9 +175,8 @@ func (s *Scout) answerFor(now time.Duration, key []byte, records frontier.Fronti
 	if !ok || onlyAsk {
 		return nil, 0, false
 	}
-	if subject, isRoster := subjectOf(key); isRoster {
-		rows, all, ok := s.Rows(now, subject, records)
-		item = appendRoster(wire.AppendBytes(nil, key), rows, all)
+	if _, isRoster := subjectOf(key); isRoster {
+		item, ok = s.appendRoster(wire.AppendBytes(nil, key), now, key, records)
 		return item, len(item), ok
 	}
 	if state = record.Join(state, s.Replica.Store().State(key)); len(state.Past().Intersect(records)) == 0 {
@@ -193,8 +191,7 @@ func (s *Scout) onStates(now time.Duration, r *wire.Reader) {
 		key, state := r.Bytes(), record.State{}
 		g := s.knownOf(key)
 		if subject, isRoster := subjectOf(key); isRoster {
-			g.roster = cmp.Or(g.roster, new(roster))
-			g.roster.read(now, subject, r)
+			g.roster = g.roster.with(now, subject, r)
 		} else {
 			state = record.ReadState(r)
 		}

@@ -67,7 +67,7 @@ type Torn func(carried frontier.Frontier, states iter.Seq2[[]byte, record.State]
 func (s *sequencer) require(st *step) record.Result {
 	state := s.living(st).Clone()
 	s.add(st.op.Key, state, nil)
-	if s.noteTies(st.op.Key, state); state.Meets(&st.op) {
+	if s.noteTies(st.op.Key, state); s.meets(&st.op, state) {
 		if s.overwrittenSince(st, state) {
 			s.lastUntil = max(s.lastUntil, len(s.results)+int(st.op.Delta))
 		}

@@ -2,7 +2,9 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -16,36 +18,45 @@ import (
 // states, and logs those with the head. Once that batch is in the store, the store's index is right.
 
 const (
-	// maxAskedRows bounds the answers that are on their way, since they share links with live writes.
-	maxAskedRows, rowsPerRoster = 2048, 4
-	// maxFetchedBytes is the most that one fetch logs: enough for the host's side, and three others.
-	maxFetchedBytes = 4 * store.SmallCollectionBytes
+	// A fetch brings all the rows that a merge has changed if they have up to so many bytes: for a request that can do without, or one that cannot.
+	briefFetch, fullFetch = 4 << 10, 32 << 10
+	// The answers share links with live writes. So only fetchWindow bytes are on their way, and only for half of the time.
+	fetchWindow = 32 << 10
 	// fetchLife ends one that no request has wanted for so long.
 	fetchLife = 3 * stateWait
 )
 
-// A fetch brings the rows of one collection ahead of their records, or a few of them if it is large.
+// A fetch brings the rows of one collection ahead of their records. If they are too many, a brief one brings a few members.
 type fetch struct {
 	key     []byte
+	most    int               // bytes
 	head    record.State      // as its request carried it
 	past    frontier.Frontier // all that the head had seen, and the host's own log
 	records frontier.Frontier // those that the host lacked
 
-	rows        [][]byte // nil once all have been logged
-	listed, all bool
-	known       int            // so many of rows
-	entries     []record.Entry // the states that are news
-	loggedAs    uint64         // the seq of the last
+	store.Roster // its Rows are nil once all have been logged
+	listed       bool
+	known        int            // so many of those
+	entries      []record.Entry // the states that are news
+	loggedAs     uint64         // the seq of the last
 
-	done                      bool
-	firstAt, wantedAt, doneAt time.Duration
+	done                               bool
+	firstAt, wantedAt, askedAt, doneAt time.Duration
 }
 
 type fetches struct {
 	byKey                 map[string]*fetch
 	asking, ready, logged []*fetch
+	cooling               []cooling
+	usualBytes            int // of the last few, or 0
 	woken                 bool
 	sweepAt               time.Duration
+}
+
+// A cooling keeps its part of the window for as long again as its fetch took.
+type cooling struct {
+	bytes int
+	until time.Duration
 }
 
 // These take nil for no fetch.
@@ -53,24 +64,24 @@ func (f *fetch) running() bool { return f != nil && !f.done }
 func (f *fetch) hasSampled(records frontier.Frontier) bool {
 	return f != nil && f.done && f.records.Covers(records)
 }
-func (f *fetch) hasBrought(records frontier.Frontier) bool { return f.hasSampled(records) && f.all }
+func (f *fetch) hasBrought(records frontier.Frontier) bool { return f.hasSampled(records) && f.All }
 
 // fetch begins one for a key in some state, unless it would bring no more than the last. It gives nil if the host cannot ask.
-func (s *sequencer) fetch(key []byte, state record.State) *fetch {
+func (s *sequencer) fetch(key []byte, state record.State, most int) *fetch {
 	if s.Scout == nil || s.Level < level.Rosters.Level {
 		return nil
 	}
 	fs, firstAt := &s.fetches, s.now
 	coming, _ := s.lacked(key, new(state.Head()))
 	if f := fs.byKey[string(key)]; f != nil {
-		current := f.records.Covers(coming) && state.Within(f.past) && (f.all || s.now < f.doneAt+recheckEvery)
+		current := f.records.Covers(coming) && state.Within(f.past) && (f.All || f.most == most && s.now < f.doneAt+recheckEvery)
 		if f.wantedAt, firstAt = s.now, f.firstAt; !f.done || current {
 			return f
 		}
 	} else if fs.byKey == nil {
 		fs.byKey = map[string]*fetch{}
 	}
-	f := &fetch{key: bytes.Clone(key), head: s.carriedFor(key), past: state.Past().Union(s.from(1)), records: coming, firstAt: firstAt, wantedAt: s.now}
+	f := &fetch{key: bytes.Clone(key), most: most, head: s.carriedFor(key), past: state.Past().Union(s.from(1)), records: coming, firstAt: firstAt, wantedAt: s.now}
 	fs.byKey[string(key)], fs.asking, fs.woken = f, append(fs.asking, f), true
 	return f
 }
@@ -94,87 +105,118 @@ func (s *sequencer) stepFetches() {
 			return s.now > f.wantedAt+fetchLife && (!f.done || !s.Scout.MayChange(f.key, f.records))
 		})
 	}
-	if !fs.woken {
+	room, cooled := fetchWindow, len(fs.cooling)
+	fs.cooling = slices.DeleteFunc(fs.cooling, func(c cooling) bool { return s.now >= c.until })
+	if !fs.woken && cooled == len(fs.cooling) {
 		return
 	}
-	room := maxAskedRows
+	for _, c := range fs.cooling {
+		room -= c.bytes
+	}
 	fs.woken, fs.asking = false, slices.DeleteFunc(fs.asking, func(f *fetch) bool {
-		if room <= 0 || fs.byKey[string(f.key)] != f {
-			return room > 0
+		if wanted := fs.byKey[string(f.key)] == f; room <= 0 || !wanted {
+			return !wanted
 		}
-		asked := s.askFor(f)
-		if room -= asked; asked == 0 {
-			fs.ready = append(fs.ready, f)
+		f.askedAt = cmp.Or(f.askedAt, s.now)
+		complete := s.askFor(f)
+		size := len(f.key) + store.RowOverhead + f.Bytes
+		if !f.listed {
+			size += cmp.Or(fs.usualBytes, briefFetch)
 		}
-		return asked == 0
+		if room -= size; complete {
+			fs.usualBytes = (3*cmp.Or(fs.usualBytes, briefFetch) + size) / 4
+			fs.ready, fs.cooling = append(fs.ready, f), append(fs.cooling, cooling{size, s.now + min(s.now-f.askedAt, stateWait)})
+		}
+		return complete
 	})
 }
 
-// askFor takes in what the Scout knows, and counts the rows that it has yet to learn.
-func (s *sequencer) askFor(f *fetch) (asked int) {
+// wakeAt is when stepFetches may have more to ask.
+func (fs *fetches) wakeAt(now time.Duration) time.Duration {
+	if fs.woken {
+		return now
+	} else if len(fs.asking) == 0 || len(fs.cooling) == 0 {
+		return math.MaxInt64
+	}
+	return slices.MinFunc(fs.cooling, func(a, b cooling) int { return cmp.Compare(a.until, b.until) }).until
+}
+
+// askFor takes in what the Scout knows, and reports whether that is all.
+func (s *sequencer) askFor(f *fetch) (complete bool) {
 	if f.records, _ = s.Lacks(f.key, f.records); len(f.records) == 0 { // they have come, or left with a split
-		f.listed, f.all = true, true
+		f.listed, f.All = true, true
 	} else if !f.listed {
-		if f.rows, f.all, f.listed = s.Scout.Rows(s.now, f.key, f.records); !f.listed {
-			return rowsPerRoster
+		if f.Roster, f.listed = s.Scout.Rows(s.now, f.key, f.records, f.most); !f.listed {
+			return false
+		} else if !f.All && f.most == fullFetch {
+			f.Roster = store.Roster{}
 		}
 	}
-	for i := f.known; i < len(f.rows); i++ {
-		if state, ok := s.Scout.State(s.now, f.rows[i], f.records); ok {
+	for i := f.known; i < len(f.Rows); i++ {
+		if state, ok := s.Scout.State(s.now, f.Rows[i], f.records); ok {
 			if !state.IsZero() {
-				f.entries = append(f.entries, record.Entry{Key: f.rows[i], State: state})
+				f.entries = append(f.entries, record.Entry{Key: f.Rows[i], State: state})
 			}
-			f.rows[i], f.rows[f.known] = f.rows[f.known], f.rows[i]
+			f.Rows[i], f.Rows[f.known] = f.Rows[f.known], f.Rows[i]
 			f.known++
 		}
 	}
-	return len(f.rows) - f.known
+	return f.known == len(f.Rows)
 }
 
 // logFetched logs what the first ready fetch has brought. Like a carried state, that is no write.
 func (s *sequencer) logFetched() {
-	fs, start := &s.fetches, s.builder.Size()
+	fs := &s.fetches
 	f := fs.ready[0]
+	if fs.ready = fs.ready[1:]; !f.All && len(f.Rows) == 0 { // its head alone would only stop reads of versions
+		s.endFetch(f)
+		return
+	}
 	joined := func(key []byte, state record.State) record.State {
 		return s.state(&step{op: record.Op{Key: key}, carries: true, carried: state}).Clone()
 	}
 	state := joined(f.key, f.head)
 	head := state.Head()
 	for _, e := range f.entries {
-		if head.Lacks(e.State) || s.builder.Size()-start > maxFetchedBytes { // a row that is ahead of its head would hold up reads
-			f.all, f.rows = false, slices.DeleteFunc(f.rows, func(row []byte) bool { return bytes.Equal(row, e.Key) })
+		if head.Lacks(e.State) { // a row that is ahead of its head would hold up reads
+			f.All, f.Rows = false, slices.DeleteFunc(f.Rows, func(row []byte) bool { return bytes.Equal(row, e.Key) })
 		} else {
 			s.add(e.Key, joined(e.Key, e.State), nil)
 		}
 	}
-	if s.add(f.key, state, nil); f.all {
-		f.rows = nil
+	if s.add(f.key, state, nil); f.All {
+		f.Rows = nil
 	}
 	f.entries, f.loggedAs = nil, s.builder.Next().Seq-1
-	fs.ready, fs.logged = fs.ready[1:], append(fs.logged, f)
+	fs.logged = append(fs.logged, f)
 }
 
 // endFetches wakes the requests whose rows have reached the store.
 func (s *sequencer) endFetches() {
 	for fs := &s.fetches; len(fs.logged) > 0 && fs.logged[0].loggedAs <= s.applied; fs.logged = fs.logged[1:] {
-		f := fs.logged[0]
-		f.done, f.doneAt = true, s.now
-		s.Learned(f.key)
+		s.endFetch(fs.logged[0])
 	}
+}
+
+func (s *sequencer) endFetch(f *fetch) {
+	f.done, f.doneAt = true, s.now
+	s.Learned(f.key)
 }
 
 // fetchAhead begins the fetches that a waiting request is likely to need, so that those of a pipeline overlap.
 func (s *sequencer) fetchAhead(steps []step) {
 	for i := range steps {
 		st := &steps[i]
-		removes := st.op.Kind == record.Open && i+1 < len(steps) && steps[i+1].op.Kind == record.Del
-		if k := st.op.Kind; !removes && k != record.Read && k != record.Select && k != record.Remove && k != record.OnStream && k != record.Declare {
+		most := fullFetch
+		if k := st.op.Kind; k == record.Open && i+1 < len(steps) && steps[i+1].op.Kind == record.Del {
+			most = briefFetch
+		} else if k != record.Select && k != record.Remove && k != record.Declare {
 			continue
 		}
 		if state := s.state(st); state.HasHead() {
 			if coming, _ := s.lacked(st.op.Key, new(state.Head())); len(coming) > 0 && s.fetches.byKey[string(st.op.Key)] == nil {
 				s.request = steps
-				s.fetch(st.op.Key, state)
+				s.fetch(st.op.Key, state, most)
 			}
 		}
 	}

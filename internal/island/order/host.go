@@ -231,7 +231,8 @@ func (h *Host) Step(now time.Duration, caughtUp bool) (next time.Duration) {
 	h.beginStep(now)
 	h.stepWaiters()
 	h.stepFetches()
-	if next = h.orderBatches(now); h.fetches.woken || h.work.ranLong {
+	next = h.orderBatches(now)
+	if next = min(next, h.fetches.wakeAt(now)); h.work.ranLong {
 		return now
 	} else if h.work.wakeAt() > now {
 		next = min(next, h.work.wakeAt())

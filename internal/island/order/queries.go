@@ -66,7 +66,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 	if q.By == collection.Stream {
 		q.Start, each = s.clock.Now, streamSteps
 	}
-	most := s.work.spareWork(each)
+	most := s.spareWork(each)
 	budget := collection.Budget{Work: most, Bytes: bytes, Seed: uint64(s.next.Origin) + s.builder.Next().Seq}
 	found := q.Run(&budget, func(key []byte) (v collection.View) {
 		state := s.Latest(key)
@@ -78,7 +78,7 @@ func (s *sequencer) query(st *step, q *collection.Query, bytes int) *collection.
 			v.Type, v.Head, v.Value = head.Type, &head, func(name string) ([]byte, bool) {
 				return s.shownValue(&head, record.AppendRowKey(nil, head.Type, key, name))
 			}
-			if v.Index = s.draftOf(key, &head).Index; !s.needWhole(key, state) {
+			if v.Index = s.draftOf(key, &head).Index; !s.mayRead(key, state, &head) {
 				v.Status = collection.Unsettled
 			}
 		}
@@ -166,7 +166,7 @@ func (s *sequencer) writeMembers(st *step, open record.Op, kind record.Kind, mem
 		if open.Opens() == record.TypeSortedSet {
 			op.Value = record.AppendScore(nil, members[i].Score)
 		}
-		s.moveRow(&step{op: op, writer: st.writer})
+		s.moveRow(&step{op: op, writer: st.writer, unnamed: kind == record.Set})
 	}
 	s.closeRows()
 }

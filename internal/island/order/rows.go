@@ -20,6 +20,7 @@ type opened struct {
 
 	byCommand      bool // of a stream, which chooses how its rows merge
 	changed, added bool
+	mayBeNew       bool
 	archived       bool         // rows that have lost with their head
 	event          record.Event // of the last row that has changed
 }
@@ -41,25 +42,29 @@ func (s *sequencer) openRows(st *step) record.Result {
 		return record.Result{Status: record.OtherType}
 	}
 	o.stamp = s.turns.admit(&st.op, o.state)
-	if !exists && !s.turns.late && s.store.MemberCount(st.op.Key, &o.head) > 0 {
-		s.archiveStrays(st, o)
+	if o.mayBeNew = s.mayBeNew(o); !exists && !s.turns.late && s.store.MemberCount(st.op.Key, &o.head) > 0 {
+		s.endStrays(st, o)
 	}
 	return record.Result{Existed: exists}
 }
 
-// archiveStrays keeps a new collection from starting with old members.
-func (s *sequencer) archiveStrays(st *step, o *opened) {
-	index := s.draftOf(st.op.Key, &o.head)
-	if index.Len() == 0 || s.wholeness(st.op.Key, &o.head) != whole {
+// endStrays keeps a new collection from starting with old members. They are conflicts, unless a merge has yet to bring their removals.
+func (s *sequencer) endStrays(st *step, o *opened) {
+	index, isWhole := s.draftOf(st.op.Key, &o.head), s.wholeness(st.op.Key, &o.head) == whole
+	if index.Len() == 0 || !isWhole && int(index.Bytes())+index.Len()*len(st.op.Key) > maxMovedBytes && !s.needWhole(st.op.Key, o.state) {
 		return
 	}
 	none := o.head.WithoutStrays()
 	for name := range index.From("") {
 		row := record.AppendRowKey(nil, none.Type, st.op.Key, name)
-		next, hidden := none.Tidy(none.Type, s.state(&step{op: record.Op{Key: row}}), s.write(st.writer))
+		state := s.state(&step{op: record.Op{Key: row}})
+		next, hidden := none.Tidy(none.Type, state, s.write(st.writer))
+		if !isWhole {
+			hidden = o.head.Shown(none.Type, state.Without(s.store.Horizon())).Losing()
+		}
 		s.add(row, next, hidden)
 	}
-	o.archived = true
+	o.archived = isWhole
 }
 
 func (o *opened) fits() bool {
@@ -101,6 +106,9 @@ func (s *sequencer) closeRows() {
 	}
 	if o.head.Exists && o.state.Worn() {
 		s.tooLarge()
+	}
+	if o.added && o.mayBeNew {
+		o.state = s.logEmptied(&o.step, o.state)
 	}
 	empty := !o.added && s.emptied(o)
 	if s.isChore() && !empty && s.tendHead(o) {

@@ -51,6 +51,7 @@ type sequencer struct {
 	told        int               // see MaxToldBytes
 	veto        record.Status     // Applied, unless one of its steps vetoes it
 	awaited     []byte            // see await
+	sawPart     [][]byte          // the keys that it, or its app, may have read without all their rows. It removes none of those unless it is whole
 	readTies    frontier.Frontier // see noteTies
 	streamGave  bool              // an earlier stream of the command being run has given entries
 	moved       int               // see moveRow
@@ -80,11 +81,12 @@ type sequencer struct {
 	NoRoom   string
 	Shortage Shortage
 	// NoteRoom lowers MaxNoteBytes, unless it is 0.
-	NoteRoom int64
-	tag      epoch.Tag
-	own      frontier.Frontier
-	oneSided frontier.Frontier
-	fences   bool // some request may be fenced
+	NoteRoom     int64
+	tag          epoch.Tag
+	own          frontier.Frontier
+	oneSided     frontier.Frontier
+	partedSuffix []byte // see PartedVersion
+	fences       bool   // some request may be fenced
 
 	// Memory that is used again: for the bundle being ordered, for one request, and for one step.
 	steps    []step
@@ -97,7 +99,8 @@ type sequencer struct {
 
 func newSequencer(o *epoch.Opening, s *store.Store, outOfIsland func(frontier.Frontier) frontier.Frontier) sequencer {
 	return sequencer{store: s, outOfIsland: outOfIsland, taken: map[uint64]uint64{}, next: o.Start, partial: o.Partial, pending: newPending(),
-		tag: o.Epoch.Tag(), own: o.Own(), oneSided: oneSided(o), turns: turns{own: o.Own()}, Level: level.This.Reads}
+		tag: o.Epoch.Tag(), own: o.Own(), oneSided: oneSided(o), partedSuffix: []byte(PartedVersion("", o.Epoch.String())),
+		turns: turns{own: o.Own()}, Level: level.This.Reads}
 }
 
 func (s *sequencer) begin(stamp int64) {
@@ -220,6 +223,7 @@ func (s *sequencer) prefetch() {
 func (s *sequencer) runAll(steps []step) bool {
 	defer s.endWork()
 	clear(s.results)
+	s.sawPart = nil
 	s.opened.is, s.firstDot, s.streamGave, s.moved, s.readTies = false, s.builder.Next(), false, 0, nil
 	s.results, s.unmet, s.lastUntil, s.told, s.sizeBefore = s.results[:0], 0, 0, 0, s.builder.Size()
 	for len(s.results) < len(steps) {

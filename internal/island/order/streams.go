@@ -99,9 +99,17 @@ func (s *sequencer) rowsOf(st *step, head record.Head) (*collection.View, *strea
 		draft, w = s.draftOf(key, &head), s.wholeness(key, &head)
 	}
 	v := s.viewOfStream(st, &head, draft, w)
-	rows := v.Stream(key, &collection.Budget{Work: s.work.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
+	rows := v.Stream(key, &collection.Budget{Work: s.spareWork(streamSteps), Bytes: MaxToldBytes - s.told}, s.clock.Now)
 	rows.Log, rows.Seed, rows.Others = uint64(s.next.Origin), uint64(s.next.Origin)+s.builder.Next().Seq, int(max(st.op.Delta, 0))
 	rows.Behind, rows.Removable, rows.Earlier = w == merging, s.removable(key), s.streamGave
+	if rows.Behind {
+		rows.Removed = func(name string) bool {
+			row := &step{op: record.Op{Key: record.AppendRowKey(nil, record.TypeStream, key, name)}}
+			s.completeRow(row, &head)
+			_, exists := head.Shown(record.TypeStream, s.state(row)).Value(nil)
+			return !exists
+		}
+	}
 	put := func(name string, value []byte, how record.Merging) {
 		s.putRow(st, name, value, how)
 		draft.Follow(record.TypeStream, []byte(name), value, value != nil)

@@ -7,6 +7,7 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 	"atoll/internal/data/wire"
+	"atoll/internal/storage/store"
 )
 
 // Coming is the records that a merge has yet to bring to both a requester and its host.
@@ -42,8 +43,8 @@ type Scout interface {
 	State(now time.Duration, key []byte, records frontier.Frontier) (_ record.State, ok bool)
 	// MayChange reports whether those of the records that the host lacks may have changed a key.
 	MayChange(key []byte, records frontier.Frontier) bool
-	// Rows lists those under a key, at the host and at the holders of records, or else a few of them. It asks as State does.
-	Rows(now time.Duration, key []byte, records frontier.Frontier) (rows [][]byte, all, ok bool)
+	// Rows lists those under a key that records may change, if they have at most so many bytes, or else a few. It asks as State does.
+	Rows(now time.Duration, key []byte, records frontier.Frontier, most int) (_ store.Roster, ok bool)
 }
 
 // complete adds to st what the coming records have made of its key, and reports false until that is known.

@@ -6,6 +6,7 @@ import (
 
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 // A listScout knows every state at once, and that only some records have changed any key.
@@ -41,6 +42,6 @@ func TestAnIDWaitsForWhatItsAppsSideMayHaveRun(t *testing.T) {
 	}
 }
 
-func (listScout) Rows(time.Duration, []byte, frontier.Frontier) (rows [][]byte, all, ok bool) {
-	return nil, true, true
+func (listScout) Rows(time.Duration, []byte, frontier.Frontier, int) (store.Roster, bool) {
+	return store.Roster{All: true}, true
 }

@@ -10,6 +10,7 @@ import (
 	"atoll/internal/data/epoch"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/storage/store"
 )
 
 // A mergingOffice lacks another island's records, which have set every key to 100. It knows of a key only once the script says so.
@@ -35,8 +36,8 @@ func (m *mergingOffice) State(_ time.Duration, key []byte, records frontier.Fron
 
 func (m *mergingOffice) MayChange(_ []byte, records frontier.Frontier) bool { return len(records) > 0 }
 
-func (m *mergingOffice) Rows(time.Duration, []byte, frontier.Frontier) (rows [][]byte, all, ok bool) {
-	return nil, true, true
+func (m *mergingOffice) Rows(time.Duration, []byte, frontier.Frontier, int) (store.Roster, bool) {
+	return store.Roster{All: true}, true
 }
 
 func (m *mergingOffice) learn(key string) {

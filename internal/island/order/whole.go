@@ -45,7 +45,7 @@ func (s *sequencer) needWhole(key []byte, state record.State) bool {
 		return true
 	}
 	w := s.wholeness(key, new(state.Head()))
-	if w == merging && s.fetch(key, state).running() {
+	if w == merging && s.fetch(key, state, fullFetch).running() {
 		s.await(key)
 	} else if w != whole {
 		s.veto = record.Unmerged
@@ -53,9 +53,21 @@ func (s *sequencer) needWhole(key []byte, state record.State) bool {
 	return w == whole
 }
 
-// preferWhole is for a command that must go on in a merge, and does better with all the rows. It waits for them only briefly.
+// mayRead is needWhole for a query. If a split holds some rows back, that sees what a keeper's read would.
+func (s *sequencer) mayRead(key []byte, state record.State, head *record.Head) bool {
+	if _, away := s.lacked(key, head); len(away) > 0 && len(state.Ties().Intersect(away)) == 0 && s.wholeness(key, head) == parted {
+		s.sawPart = append(s.sawPart, key)
+		return true
+	}
+	return s.needWhole(key, state)
+}
+
+// preferWhole is for a command that must go on in a merge, and does better with all the rows. It waits for them only briefly, and not behind other fetches.
 func (s *sequencer) preferWhole(key []byte, state record.State) {
-	if f := s.fetch(key, state); f.running() && s.now < f.firstAt+stateWait/2 {
+	if f := s.fetches.byKey[string(key)]; f == nil && len(s.fetches.asking) > fetchWindow/briefFetch || f != nil && f.done && !f.All {
+		return
+	}
+	if f := s.fetch(key, state, briefFetch); f.running() && s.now < f.firstAt+stateWait/2 {
 		s.await(key)
 	}
 }
@@ -91,7 +103,7 @@ func (s *sequencer) hasSureMember(key []byte, head *record.Head, coming frontier
 		_, exists := s.shownValue(head, row)
 		return exists && t == head.Type
 	}
-	if f := s.fetches.byKey[string(key)]; f.hasSampled(coming) && slices.ContainsFunc(f.rows, shown) {
+	if f := s.fetches.byKey[string(key)]; f.hasSampled(coming) && slices.ContainsFunc(f.Rows, shown) {
 		return true
 	}
 	tries := 8
@@ -109,15 +121,26 @@ func (s *sequencer) hasSureMember(key []byte, head *record.Head, coming frontier
 // isVacant reports whether a collection is sure to have no member. If the host can find out, an app's request waits for that.
 func (s *sequencer) isVacant(key []byte, state record.State, head *record.Head) bool {
 	o := s.occupancy(key, head)
-	if o == undecided && !s.isChore() && s.wholeness(key, head) == merging && s.fetch(key, state) != nil {
-		s.await(key)
+	if o == undecided && !s.isChore() && s.wholeness(key, head) == merging {
+		most := briefFetch
+		if f := s.fetches.byKey[string(key)]; f != nil && f.done && !f.All && (f.most == briefFetch || s.now < f.doneAt+recheckEvery) {
+			most = fullFetch // none of its few is left
+		}
+		if s.fetch(key, state, most) != nil {
+			s.await(key)
+		}
 	}
 	return o == vacant
 }
 
 // settled is the state of a collection as a step may use it. Every op on a key passes here.
 func (s *sequencer) settled(st *step, state record.State) record.State {
-	if st.op.Cond == record.IfVersion && state.Meets(&st.op) && !s.onlyNamesRows(st.op.Key) { // a version stands for all the rows
+	op := &st.op
+	if op.Cond == record.IfVersion && s.meets(op, state.Clone()) {
+		s.sawPart = append(s.sawPart, op.Key)
+	}
+	removes := op.Kind <= record.Del || op.Kind == record.Expire && op.Timing.Rule() == record.After && op.Delta <= 0
+	if removes && slices.ContainsFunc(s.sawPart, func(key []byte) bool { return bytes.Equal(key, op.Key) }) {
 		state = state.Clone()
 		s.needWhole(st.op.Key, state)
 	}
@@ -134,25 +157,40 @@ func (s *sequencer) unlessVacant(st *step, state record.State) record.State {
 	switch o := s.occupancy(key, &head); {
 	case o == occupied, o == undecided && edits && state.Deadline() == 0: // which does the same either way
 	case s.isVacant(key, state, &head):
-		open, w := record.OpenOp(head.Type, key, 0), s.write(st.writer)
-		open.Absent, w.Stamp = s.absent(&open, state), s.turns.under.LeastStamp(state)
-		next, hidden := state.WithRows(&open, record.WasDeleted.In(head.Type), true, w)
-		s.add(key, next, s.unaged(state, hidden))
-		return next
-	case edits && s.veto == record.Applied && s.draftOf(key, &head).Len() == 0: // a new collection must not get an old one's deadline
+		return s.logEmptied(st, state)
+	case edits && s.veto == record.Applied && s.draftOf(key, &head).Len() == 0 && s.wholeness(key, &head) == merging: // see mayBeNew
 		s.veto = record.Unmerged
 	}
 	return state
 }
 
-// onlyNamesRows reports whether the request being run does nothing to a key but check it, and write members that it names.
-func (s *sequencer) onlyNamesRows(key []byte) bool {
-	for i := range s.request {
-		if op := &s.request[i].op; op.Kind != record.Require && op.Kind != record.Open && bytes.Equal(op.Key, key) {
-			return false
-		}
+// logEmptied ends the collection under a step's key.
+func (s *sequencer) logEmptied(st *step, state record.State) record.State {
+	open, w := record.OpenOp(state.Type(), st.op.Key, 0), s.write(st.writer)
+	open.Absent, w.Stamp = s.absent(&open, state), s.turns.under.LeastStamp(state)
+	next, hidden := state.WithRows(&open, record.WasDeleted.In(state.Type()), true, w)
+	s.add(st.op.Key, next, s.unaged(state, hidden))
+	return next
+}
+
+// mayBeNew reports whether a split keeps the host from knowing if a collection with a deadline has been emptied.
+// A member that is added then must not get that deadline. It would not, had the other side's head never come.
+func (s *sequencer) mayBeNew(o *opened) bool {
+	return o.state.Deadline() != 0 && o.state.MayBeHollow() && s.occupancy(o.step.op.Key, &o.head) == undecided && s.wholeness(o.step.op.Key, &o.head) == parted
+}
+
+// PartedVersion is what WATCH keeps of a collection whose rows a split holds back. The version itself does not move
+// as they come, so this one holds only while they are still away, and in the epoch in which it was read.
+func PartedVersion(version, epoch string) string { return version + " in " + epoch }
+
+// meets is State.Meets, for a PartedVersion too.
+func (s *sequencer) meets(op *record.Op, state record.State) bool {
+	version, isParted := bytes.CutSuffix(op.Match, s.partedSuffix)
+	if !isParted || op.Cond != record.IfVersion {
+		return state.Meets(op)
 	}
-	return true
+	coming, away := s.lacked(op.Key, new(state.Head()))
+	return len(coming) == 0 && len(away) > 0 && state.Meets(&record.Op{Kind: op.Kind, Cond: op.Cond, Match: version})
 }
 
 // isChore reports whether the request being run is the host's own. That has many keys, so it passes over those that must wait.

@@ -38,7 +38,7 @@ type work struct {
 	warnedAt  time.Duration
 
 	inRequest, inBatch int
-	unbilled           int // the part of inRequest that does not count against MaxScriptSteps
+	unbilled           int // the part of inRequest that does not count against MaxScriptSteps or shortSteps
 	leftInScript       int // at most
 	looked             int // at so many members, in one command of a script
 
@@ -47,57 +47,58 @@ type work struct {
 	resting   []*waiter // long requests that wait for that, oldest first
 }
 
-// spare is how many more steps the request being run may take.
-func (w *work) spare() int {
+// spareWork is how many members an op may look at now, if each takes so many steps.
+func (s *sequencer) spareWork(each int) int {
+	w := &s.work
 	if w.onlyShort {
-		return max(shortSteps-w.inRequest, 0)
+		return max(shortSteps-w.billed(), 0) / workSteps
 	}
-	return max(maxRequestSteps-w.inRequest, 0)
+	return min(collection.MaxWork, max(s.stepLimit()-w.inRequest, 0)/each)
 }
 
-// spareWork is how many members an op may look at now, if each takes so many steps.
-func (w *work) spareWork(each int) int { return min(collection.MaxWork, w.spare()/each) }
+func (w *work) billed() int { return w.inRequest - w.unbilled }
+
+// stepLimit goes by whether the neighbours expect a long turn. The first run of a request with old data has warned them.
+func (s *sequencer) stepLimit() int {
+	if at := s.work.warnedAt; s.Warn == nil || s.ahead.phase != notAhead || at != 0 && s.now >= at+warningTakes && s.now <= at+warningKeeps {
+		return maxRequestSteps
+	}
+	return heavySteps
+}
 
 // streamSteps is what a stream's row costs to look at. An index has no values, so that takes its state.
 const streamSteps = workSteps + opSteps
 
 // payFor charges for the members that an op has looked at and written. If it cannot, the request waits its turn or is refused.
 func (s *sequencer) payFor(looked, each, written int) bool {
-	w := &s.work
-	most, spare, before := w.spareWork(each), w.spare(), w.inRequest
+	w, most := &s.work, s.spareWork(each)
 	billed := workSteps*min(looked, most) + opSteps*max(written-1, 0)
 	reading := (each - workSteps) * max(min(looked, most)-written, 0)
+	fits := w.inRequest+billed+reading <= s.stepLimit() && (!w.onlyShort || w.billed()+billed <= shortSteps)
 	if w.inRequest, w.unbilled, w.looked = w.inRequest+reading, w.unbilled+reading, w.looked+looked; !w.inScript { // which pays for its own commands
 		w.inRequest += billed
 	}
 	switch {
-	case billed+reading <= spare && (looked <= most || most == collection.MaxWork):
-		if before+billed+reading <= heavySteps || s.hasWarned() {
-			return true
-		}
-		fallthrough
-	case w.onlyShort:
-		s.veto, w.inRequest = busy, min(w.inRequest, shortSteps)
-	default:
+	case fits && (looked <= most || most == collection.MaxWork):
+		return true
+	case !w.onlyShort && s.stepLimit() == maxRequestSteps:
 		s.tooLarge()
+		return false
+	case !w.onlyShort:
+		s.warn()
 	}
+	s.veto, w.unbilled = busy, w.inRequest // so this run earns no rest
 	return false
 }
 
-// hasWarned reports whether the neighbours expect a long turn. If not, they will once the host has rested.
-func (s *sequencer) hasWarned() bool {
+// warn has the host rest until its neighbours expect a long turn.
+func (s *sequencer) warn() {
 	w := &s.work
-	if s.Warn == nil || s.ahead.phase != notAhead { // whose first run has warned them
-		return true
-	}
 	if w.warnedAt == 0 || s.now > w.warnedAt+warningKeeps {
 		w.warnedAt = s.now
 		s.Warn()
 	}
-	if w.unwarned = s.now < w.warnedAt+warningTakes; w.unwarned {
-		w.restUntil = w.warnedAt + warningTakes
-	}
-	return !w.unwarned
+	w.unwarned, w.restUntil = true, w.warnedAt+warningTakes
 }
 
 // rest takes a request that must wait its turn. One that only waits for a warning has had its turn come.
@@ -123,7 +124,7 @@ func (s *sequencer) removable(key []byte) int {
 // endWork ends a run of a request.
 func (s *sequencer) endWork() {
 	w := &s.work
-	if w.inRequest > shortSteps {
+	if w.billed() > shortSteps {
 		w.ranLong, w.restUntil = true, max(w.restUntil, s.now-restCredit)+time.Duration(w.inRequest)*restPerStep
 	}
 	w.inRequest, w.unbilled, w.inBatch = 0, 0, w.inBatch+w.inRequest

@@ -101,6 +101,12 @@ func (f *Front) inspectLocally(now time.Duration, j *job, held frontier.Frontier
 		if part.Take {
 			f.Replica.Store().JudgeSnapshot(i.Snapshot, f.Lease.Gate().Parts(f.Replica.Seen()))
 		}
+		if coming := false; part.Guards {
+			if i.Partial, coming = f.Lease.Gate().LacksRows(f.Replica.Store(), key, f.Replica.Seen()); coming {
+				f.end(now, j, refusal(OnItsWay))
+				return
+			}
+		}
 		r.all, r.size, short = append(r.all, i), r.size+i.State.Size(), short && i.Short()
 		f.budget.charge(j, inspectWork+i.Work()+i.State.Size()/bytesPerWork)
 	}

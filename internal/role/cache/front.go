@@ -482,7 +482,8 @@ func (f *Front) remember(j *job, res *result) {
 		if _, joined := f.served.join(asOf, j.keys[i], given); !j.conflicts {
 			reading = joined
 		} else if !given.Covers(j.under.Above(j.shownStates[i], given)) || len(f.debt) > 0 && j.hops == 0 { // the history is that of another state, or may lack losers
-			reading, res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown}
+			reading, res.histories[i] = joined, store.Info{Err: ErrHistoryUnknown,
+				Partial: j.part.Guards && joined.State().HasHead() && (res.histories[i].Partial || !joined.State().SameVersion(given))}
 		}
 		mended.add(reading)
 	}

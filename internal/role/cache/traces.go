@@ -8,6 +8,7 @@ import (
 	"atoll/internal/data/collection"
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
+	"atoll/internal/data/stream"
 	"atoll/internal/data/wire"
 )
 
@@ -152,7 +153,7 @@ func (f *Front) rowFloor(j *job) (floor frontier.Frontier) {
 	for i := range j.ops {
 		op := &j.ops[i]
 		isRow := record.IsRow(op.Key)
-		if !isRow && !usesOtherRows(op) || op.Kind == record.AddEntry || isGift(op) { // a new entry replaces none
+		if !isRow && !usesOtherRows(op) || op.Kind == record.AddEntry && stream.OnlyAdds(op.Value) || isGift(op) { // a new entry replaces none
 			continue
 		}
 		if key := record.Owner(op.Key); owner == nil || !bytes.Equal(key, owner) {

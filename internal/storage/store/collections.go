@@ -176,7 +176,7 @@ func (c *collections) judge(m *members, row int, key []byte, state record.State)
 		return
 	}
 	t, _, name := record.SplitRowKey(key)
-	listed := c.listed.has(row) && t != record.TypeSortedSet && m.hiddenCount() == 0
+	listed := c.listed.has(row) && t <= record.TypeSet && m.hiddenCount() == 0
 	if c.listed.remove(row); t == m.head.Type {
 		value, exists := m.head.Shown(t, state).Value(nil)
 		if exists {

@@ -3,43 +3,61 @@ package store
 import (
 	"iter"
 
+	"atoll/internal/data/frontier"
 	"atoll/internal/data/record"
 )
 
 const (
-	// SmallCollectionBytes bounds the keys and states of the rows that Roster lists in full.
+	// SmallCollectionBytes bounds the keys and states of the rows that a Roster goes through.
 	SmallCollectionBytes = 128 << 10
-	rowOverhead          = 32 // of a state, as it travels
-	sampleRows           = 8  // from each end of a larger one
+	// RowOverhead is about what a state adds to its key and value, as it travels.
+	RowOverhead = 32
+	// A sample has up to so much from each end of a collection, and at least one row.
+	SampleRows, sampleBytes = 4, 512
 )
 
-// Roster lists the keys of the rows under a key, but for those of removed members. If they are too many, it gives a few that it shows.
-func (s *Store) Roster(key []byte) (rows [][]byte, all bool) {
+// A Roster lists the keys of some rows under a key. It has none of a removed member, and may have one twice.
+type Roster struct {
+	Rows  [][]byte
+	All   bool // if not, they are a sample of the members
+	Bytes int  // of their keys and states
+}
+
+// Roster lists the rows under a key that some records may have written, if they have at most so many bytes. With nil it goes by all records.
+func (s *Store) Roster(key []byte, records frontier.Frontier, most int) (r Roster) {
 	defer s.mu.read().RUnlock()
 	m, room := s.collections.byKey[string(key)], SmallCollectionBytes
 	if m == nil {
-		return nil, true
+		return Roster{All: true}
 	}
 	var loan Loan
 	add := func(row []byte) bool {
-		rows, room = append(rows, row), room-len(row)-rowOverhead-s.states.lend(&loan, row).Size()
-		return room >= 0
-	}
-	if (m.shown.Len()+m.hiddenCount()+len(m.ahead))*(len(key)+rowOverhead) <= room {
-		if s.eachRow(m, add) {
-			return rows, true
+		state := s.states.lend(&loan, row)
+		if m.head.HasDeleted(state) {
+			return true
 		}
+		size := len(row) + RowOverhead + state.Size()
+		if room -= size; records == nil || len(state.Past().Intersect(records)) > 0 {
+			r.Rows, r.Bytes = append(r.Rows, row), r.Bytes+size
+		}
+		return room >= 0 && r.Bytes <= most
 	}
-	rows = nil
+	if (m.shown.Len()+m.hiddenCount()+len(m.ahead))*(len(key)+RowOverhead) <= room && s.eachRow(m, add) {
+		r.All = true
+		return r
+	}
+	if r, records = (Roster{}), nil; m.head.Type == record.TypeStream { // which stays even with no entry
+		return r
+	}
 	for _, names := range []iter.Seq2[string, float64]{m.shown.From(""), m.shown.DownFrom("\xff")} {
-		left := sampleRows
-		room = SmallCollectionBytes / sampleRows
+		left := SampleRows
+		room, most = SmallCollectionBytes, r.Bytes+sampleBytes
 		names(func(name string, _ float64) bool {
 			left--
 			return add(record.AppendRowKey(nil, m.head.Type, key, name)) && left > 0
 		})
 	}
-	return rows, false
+	return r
 }
 
 // eachRow reports whether yield has taken the keys of all the rows that m knows. One may come twice.

@@ -11,4 +11,6 @@
 
 - **The group's row** merges as a key does. `CREATE`, `SETID` and `DESTROY` are its `SET` and `DEL`. A read or claim keeps the base, as an increment does.
 - **Deliveries and consumers** are ended by `DESTROY` and `DELCONSUMER`. An end beats nothing, so that needed no new rule. `XACK` still deletes.
-- **Marks** belong to a round. A new group's round is named after its place and the delete before it, so two sides that make it alike share one. `SETID` begins a round only if it goes back, or the other side's acknowledged entries would come again.
+- **Marks** belong to a round. A new group's round is named after its place and the delete before it, so two sides that make it alike share one. `SETID` begins a round too. If it goes forward, the marks of the last three still count, or the other side's acknowledged entries would come again.
+
+At first a `SETID` that went forward kept its round. A tester showed that its marks then counted even where it had lost.

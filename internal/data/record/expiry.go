@@ -143,7 +143,7 @@ func (s State) End(c Clock, dot frontier.Dot) (next State, hidden []Sibling) {
 	winner := s.winner()
 	own := winner.life.longest()
 	leaptOver := own.setting != c.Setting && own.deadline < c.Sure
-	early := leaptOver || s.countedPast(winner, c.stampOf(own.deadline))
+	early := leaptOver || s.countedPast(winner, c.stampOf(own.deadline)) || s.Forked() && s.endedEarly(own.deadline)
 	if hidden = s.Losing(); early {
 		hidden = append(hidden, winner.losing(&base{dot: dot, stamp: c.stampOf(c.Now)}, lapsed))
 	}

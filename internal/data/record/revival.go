@@ -1,6 +1,10 @@
 package record
 
-import "atoll/internal/data/frontier"
+import (
+	"slices"
+
+	"atoll/internal/data/frontier"
+)
 
 // A collection may expire in one island while another keeps it. A row has only an island's last write, so the rows that the
 // second names are not enough to bring it back: the first may have replaced some. All that has expired there since comes back
@@ -36,14 +40,20 @@ func revived(extents []extent) (back frontier.Frontier) {
 // endHead completes the marker of a head. An early end makes conflicts of its rows.
 func (a *base) endHead(c Clock, early bool) {
 	e := a.extent()
-	if e.revives = e.revives || c.Revives; early {
-		live := e.live
-		if e.expire(0); e.revives {
-			e.lapsed = e.lapsed.Union(live)
-		} else {
-			e.expired = e.expired.Minus(live) // rows that a head does not name go to their histories
-		}
+	e.revives, e.predating, e.lapsed = e.revives || c.Revives, e.predating.Minus(e.live), e.lapsed.Minus(e.live)
+	if early && e.revives {
+		e.lapsed = e.lapsed.Union(e.live)
+	} else if early { // rows that a head does not name go to their histories
+		e.live, e.expired = nil, e.expired.Minus(e.live)
 		a.era++
 	}
 	a.value = e.encode()
+}
+
+// endedEarly reports whether a head of s has had an early end at this deadline. It must end again if an unseen edit comes.
+func (s State) endedEarly(deadline int64) bool {
+	return slices.ContainsFunc(s.siblings, func(a Sibling) bool {
+		e := a.base.extent()
+		return a.life.did(ended) && a.life.longest().deadline == deadline && len(e.lapsed.Intersect(e.live)) > 0
+	})
 }

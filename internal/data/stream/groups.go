@@ -20,16 +20,32 @@ type group struct {
 	last       ID     // the greatest that it has delivered, or was set to
 	floor      ID     // what it was set to, if no entry had got so far
 	started    bool   // it has delivered since
-	round      string // in the names of its marks. A group that goes back begins another, since marks only rise in a merge
+	// Marks only rise in a merge, so each placing of a group begins a round, which is in their names. That comes first here.
+	// The others are the last few that it has only gone forward from: what another island delivers in those still counts.
+	rounds []string
 }
 
 func rowsOf(group string) string { return ofGroup + string(Pack(group)) }
 
-func (g *group) markRow(tag uint64) string { return g.rows + readRow + decimal(tag) + g.round }
+const maxRounds = 4
+
+func (g *group) markRow(tag uint64, round string) string {
+	return g.rows + readRow + decimal(tag) + round
+}
+
+// markOf is the greatest of a group's marks in a run.
+func (s *stream) markOf(g *group, tag uint64) (at ID) {
+	for _, round := range g.rounds {
+		mark, _ := s.mark(g.markRow(tag, round))
+		at = later(at, mark)
+	}
+	return at
+}
 
 // beginRound names one after its cause, so that two islands which make a group alike share its progress.
 func (g *group) beginRound(cause ...any) {
-	g.round = fmt.Sprintf("/%08x", uint32(xxh3.HashString(fmt.Sprint(cause...))))
+	round := fmt.Sprintf("/%08x", uint32(xxh3.HashString(fmt.Sprint(cause...))))
+	g.rounds = append([]string{round}, g.rounds[:min(len(g.rounds), maxRounds-1)]...)
 }
 
 // group is nil if there is none of that name.
@@ -39,7 +55,7 @@ func (s *stream) group(name string) *group {
 		return nil
 	}
 	id := func(i int) ID { return ID{number(fields[i][:len(fields[i])/2]), number(fields[i][len(fields[i])/2:])} }
-	return &group{name, rowsOf(name), id(0), id(1), fields[2] != "", fields[3]}
+	return &group{name, rowsOf(name), id(0), id(1), fields[2] != "", fields[3:min(len(fields), 3+maxRounds)]}
 }
 
 func (s *stream) putGroup(g *group, how record.Merging) {
@@ -48,8 +64,8 @@ func (s *stream) putGroup(g *group, how record.Merging) {
 	if g.started {
 		fields[2] = "started"
 	}
-	if g.round != "" {
-		fields = append(fields, g.round)
+	if g.rounds[0] != "" {
+		fields = append(fields, g.rounds...)
 	}
 	s.putAs(how, groupRow+g.name, fields...)
 }
@@ -74,7 +90,7 @@ func (s *stream) namedGroup(name string) *group {
 
 // placeIn is the last ID of a run that a group has had.
 func (s *stream) placeIn(g *group, tag uint64) ID {
-	at, _ := s.mark(g.markRow(tag))
+	at := s.markOf(g, tag)
 	if at = later(at, beforeRun(tag)); g.floor.after(at) {
 		return later(at, s.lastUpTo(tag, g.floor))
 	}
@@ -84,7 +100,7 @@ func (s *stream) placeIn(g *group, tag uint64) ID {
 // catchUp has g.last take in what another island has delivered in the same round, if its row of the group has lost.
 func (s *stream) catchUp(g *group) ID {
 	for id := range s.firsts {
-		if at, _ := s.mark(g.markRow(id.tag())); at.after(g.last) {
+		if at := s.markOf(g, id.tag()); at.after(g.last) {
 			g.last, g.started = at, true
 		}
 	}
@@ -105,7 +121,7 @@ func (s *stream) move(g *group, to ID) {
 	s.TooLarge = !s.removeUnder(g.rows+readRow) || s.TooLarge
 	for _, id := range slices.Collect(s.firsts) {
 		if at := s.lastUpTo(id.tag(), to); at.number() > 0 {
-			s.raise(g.markRow(id.tag()), at)
+			s.raise(g.markRow(id.tag(), g.rounds[0]), at)
 		}
 	}
 }
@@ -149,7 +165,7 @@ func (r *Reading) deliverNew(s *stream) {
 	for _, id := range slices.Backward(given) {
 		if !marked[id.tag()] {
 			marked[id.tag()] = true
-			s.raise(g.markRow(id.tag()), id)
+			s.raise(g.markRow(id.tag(), g.rounds[0]), id)
 		}
 		if !r.noAck {
 			s.putDelivery(g, delivery{id, s.now(), 1, r.consumer})
@@ -260,7 +276,7 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		to = a.id()
 	}
 	return func(s *stream) {
-		g := &group{name: name, rows: rowsOf(name)}
+		g := &group{name: name, rows: rowsOf(name), rounds: []string{""}}
 		switch {
 		case !isNew:
 			g, s.Event = s.namedGroup(name), record.GroupMoved
@@ -277,18 +293,37 @@ func placeGroup(a *arguments, name string, isNew bool) Command {
 		if !s.Exists {
 			s.put(tailRow)
 		}
-		switch {
-		case s.SetBy == nil:
-		case isNew && (atEnd || to != ID{} || s.SetBy(groupRow+name).Seq != 0):
+		if isNew && s.SetBy != nil && (atEnd || to != ID{} || s.SetBy(groupRow+name).Seq != 0) {
+			g.rounds = nil
 			g.beginRound(atEnd, to, s.SetBy(groupRow+name))
-		case !atEnd && s.catchUp(g).after(to):
-			g.beginRound(s.Seed)
 		}
 		if atEnd {
 			to = s.lastGiven()
 		}
+		if !isNew && s.SetBy != nil {
+			s.prepareMove(g, to)
+		}
 		s.move(g, to)
 		s.item(okItem)
+	}
+}
+
+// maxRenewedBytes bounds the rows that a SETID writes again, so that they fit a batch.
+const maxRenewedBytes = 256 << 10
+
+// prepareMove readies a group for a SETID that may win a merge. It writes its deliveries and consumers again, or a losing DESTROY would take them.
+func (s *stream) prepareMove(g *group, to ID) {
+	goesBack := s.catchUp(g).after(to)
+	if g.beginRound(g.rounds[0], to); goesBack {
+		g.rounds = g.rounds[:1]
+	}
+	room := maxRenewedBytes
+	for _, rest := range take(s.under(g.rows, ""), maxMoved) {
+		value, _ := s.get(g.rows + rest)
+		if room -= len(s.Key) + len(g.rows) + len(rest) + len(value); room < 0 || strings.HasPrefix(rest, readRow) { // which come last
+			return
+		}
+		s.put(g.rows+rest, string(value))
 	}
 }
 

@@ -307,6 +307,8 @@ func TestExpiryAndFreeingKeepWhatALaterMergeNeeds(t *testing.T) {
 			"c put hash f; a put T f; b put T g; a meets b; a meets c; a tidies; b EXPIRE 1; b reads; a meets b; a reads", 2, 1},
 		{"a loser in a member's row is archived before that", "zset",
 			"c put T f; a DEL?; a put T f; b put T g; a meets b; a meets c; a tidies; b EXPIRE 1; b reads; a meets b; a reads", 2, 1},
+		{"an early end meets an edit that is no renewal", "hash set zset stream",
+			"a put T f; b meets a; c meets a; c put T g; " + ends + "b put T h; a meets b; a reads; a meets c; a reads", 0, 1 + 2 + 4},
 		{"an add is past a deadline, beside a delete", "set zset stream",
 			"a put T f; b meets a; c meets a; a DEL; b EXPIRE 3; b waits 9; b reads; c put T g; a meets b; a meets c; a reads", 0, 2},
 		{"a count is past a deadline, under an earlier floor", "string",

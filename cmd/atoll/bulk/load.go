@@ -59,6 +59,11 @@ func (s *Spool) Load(ctx context.Context, c *client.Client, opts LoadOptions) (t
 			return total, err
 		}
 	}
+	if s.timed && s.collected && opts.Existing == Archive {
+		if err = s.archiveShortened(ctx, c, now); err != nil {
+			return total, err
+		}
+	}
 	write := func(ctx context.Context, batch []backup.Record) (Loaded, error) {
 		defer func(start time.Time) { window.leave(sizeOf(batch...), time.Since(start)) }(time.Now())
 		switch {

@@ -157,3 +157,25 @@ func TestAnOverwriteOfAnotherTypeIsOneWrite(t *testing.T) {
 		t.Errorf("the lead is %v, and %q is not among the conflicts %s", lead, last, losers)
 	}
 }
+
+func TestAnOverwriteListsTheNewerMembersWhoseLifeItShortens(t *testing.T) {
+	r := newRestorer(t)
+	writes := map[string]string{"hash": "HSET @ %s v", "set": "SADD @ %s", "zset": "ZADD @ 1 %s", "stream": "XADD @ * f %s"}
+	for key, write := range writes {
+		r.do(key, fmt.Sprintf(write, "saved"))
+		r.do(key, "EXPIRE @ 5000")
+	}
+	r.backUp()
+	for key, write := range writes {
+		r.do(key, fmt.Sprintf(write, "newer"))
+		r.do(key, "PERSIST @")
+	}
+	r.restore(bulk.Archive)
+	r.restore(bulk.Archive)
+	for key := range writes {
+		losers, err := r.client.Conflicts(t.Context(), r.prefix+key)
+		if len(losers) != 1 || !strings.Contains(losers[0].Member+losers[0].Value, "newer") {
+			t.Errorf("the %s has the conflicts %v, %v", key, losers, err)
+		}
+	}
+}

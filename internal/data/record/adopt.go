@@ -56,6 +56,11 @@ func AdoptOp(key []byte, c Conflict) (op Op, ok bool) {
 	return op, ok
 }
 
+// VersionOfCopy is one under which a value that has not lost may be adopted at some time.
+func VersionOfCopy(stamp int64) string {
+	return (&Sibling{base: base{dot: frontier.Dot{Origin: standInOrigin, Seq: uint64(stamp)}, stamp: stamp}}).version()
+}
+
 // loser builds the sibling of an Adopt, which the record at dot archives.
 func (op Op) loser(dot frontier.Dot) (s Sibling, ok bool) {
 	r := wire.NewReader(op.Match)

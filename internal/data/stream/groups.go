@@ -206,7 +206,7 @@ func (s *stream) sweepGroups() {
 	for rest, more := first(s.under(ofGroup, "")); more; {
 		digits, tail, _ := strings.Cut(rest, ":")
 		name := tail[:min(number(digits), uint64(len(tail)))]
-		if !s.has(groupRow+name) || !strings.HasPrefix(ofGroup+rest, rowsOf(name)) {
+		if !s.has(groupRow+name) && !s.Hidden(groupRow+name) || !strings.HasPrefix(ofGroup+rest, rowsOf(name)) {
 			s.removeUnder(rowsOf(name))
 			return
 		}

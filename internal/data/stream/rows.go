@@ -82,6 +82,7 @@ type Rows struct {
 	Everywhere func(name string) bool          // for Tend: every copy has that row, and all that its writer had
 	Removable  int                             // if not 0, a removal that may stop short does so after so many rows
 	Removed    func(name string) bool          // if it is Behind: a merge is bringing the removal of that entry
+	Hidden     func(name string) bool          // for Tend: that row has gone with an earlier stream, and may yet be restored
 	Log        uint64                          // names the host's
 	Seed       uint64                          // differs for each command in the mesh
 	Behind     bool                            // a merge has yet to bring some rows. Even so, Value is right for those of groups

@@ -85,3 +85,31 @@ func TestARestoredEntryBeatsAnEarlierTrim(t *testing.T) {
 		t.Errorf("the stream has %v", south.entries())
 	}
 }
+
+// The stream has lost to a string, and an operator restores its rows one by one.
+func TestADeliveryThatIsRestoredBeforeItsGroupStays(t *testing.T) {
+	sites := newLogSites(2)
+	s := sites[0]
+	s.write("XADD k * n 1")
+	s.write("XGROUP CREATE k g 0")
+	s.write("XREADGROUP GROUP g c STREAMS k >")
+	var restores []record.Op
+	index, _, _ := s.store.Members(mergedKey)
+	for name := range index.From("") {
+		row := record.AppendRowKey(nil, record.TypeStream, mergedKey, name)
+		value, _ := s.store.Get(nil, row)
+		restores = append(restores, record.Op{Key: row, Value: value})
+	}
+	sites[1].do(record.Op{Key: mergedKey})
+	s.merge(sites[1].site)
+	s.do(record.Op{Kind: record.Del, Key: mergedKey})
+	for _, op := range slices.Backward(restores) {
+		if strings.HasSuffix(string(op.Key), "group g") {
+			s.tidy()
+		}
+		s.do(record.OpenOp(record.TypeStream, mergedKey, 1), op)
+	}
+	if pending := s.read("XPENDING k g"); pending[0] != ":1" {
+		t.Errorf("the group has %v pending", pending)
+	}
+}

@@ -27,7 +27,7 @@ func (c *Coder) isPlain(s State) bool {
 		return false
 	}
 	one := &s.siblings[0]
-	return len(one.tallies) == 0 && one.base.exists && one.mask()&^hasAuthor == one.tieForm() &&
+	return one.isBase() && one.base.exists && one.mask()&^hasAuthor == one.tieForm() &&
 		(len(one.ties) == 0 || len(one.ties) == 1 && one.ties[0].Origin == one.Dot.Origin) && bytes.Equal(one.base.value, c.Known)
 }
 

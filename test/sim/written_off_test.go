@@ -201,3 +201,23 @@ func TestAWrittenOffSitesCountsAfterAnExpiryMergeAsIfNothingWereFreed(t *testing
 		b.expectSettled(b.Machine("b-1"))
 	})
 }
+
+// Only the keeper that takes in the file finds that the hash's head has lost. The host gets its rows first.
+func TestAWrittenOffSitesFieldsStayListedWhoeverTakesItsFile(t *testing.T) {
+	t.Parallel()
+	unjudged(t, pairAndThree, freeing(), func(b bench) {
+		b.command("b-1", "ward", "HSET beds 1")
+		b.cutOffA()
+		b.command("a-1", "ward", "HSET beds 20")
+		b.mustForget("b-1", true, "a-0", "a-1")
+		b.del("b-1", "ward")
+		b.awaitDropped("ward", siteB...)
+		b.bringIn("b-1", b.fileOf("a-1"))
+		b.Run(10 * time.Second)
+		for _, id := range siteB {
+			if got := b.contents(b.Machine(id), "ward"); got != "missing | beds=20" {
+				b.t.Errorf("%s has %q", id, got)
+			}
+		}
+	})
+}

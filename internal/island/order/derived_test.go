@@ -60,6 +60,17 @@ func TestEachShortageRefusesMore(t *testing.T) {
 	}
 }
 
+func TestAFullStoreAnswersASetThatLeavesACollectionAlone(t *testing.T) {
+	host := newLogSites(1)[0]
+	host.write("XADD k * a 1")
+	host.NoRoom = "full"
+	for cond, want := range map[record.Cond]record.Status{record.IfAbsent: record.Applied, record.Always: record.NoRoom} {
+		if host.do(record.Op{Key: mergedKey, Value: make([]byte, 1000), Cond: cond}); host.veto != want {
+			t.Errorf("condition %d has status %d", cond, host.veto)
+		}
+	}
+}
+
 func TestAnOverfullStoreRefusesDeliveriesAndTakesTheirEnds(t *testing.T) {
 	host := newLogSites(1)[0]
 	status := func(command string) record.Status {

@@ -9,8 +9,10 @@ import (
 	"atoll/internal/data/frontier"
 	"atoll/internal/data/level"
 	"atoll/internal/data/record"
+	"atoll/internal/island/fresh"
 	"atoll/internal/island/order"
 	"atoll/internal/island/reclaim"
+	"atoll/internal/mesh/view"
 	"atoll/internal/storage/store"
 )
 
@@ -22,7 +24,8 @@ func (n *Node) stepReclaim(now time.Duration) (next time.Duration) {
 		n.reclaimer = nil
 		return math.MaxInt64
 	}
-	if len(n.barrier.Backlog(n.replica.Held())) > 0 { // no round can end before the merge does
+	// No round may end before a merge does, and its losers are archived. Only a beaten head's entry in the history says that its rows belong there too.
+	if now-n.expiry.mergedAt < fresh.MaxAge || slices.ContainsFunc(n.view.Core, func(m *view.Advert) bool { return m.NewLosers }) {
 		return math.MaxInt64
 	}
 	if r := (reclaiming{n, host}); n.reclaimer == nil || n.reclaimer.Node != r {

@@ -43,14 +43,15 @@ func TestAValueMadeFromHalfATransferIsNotReadBesideTheOtherHalf(t *testing.T) {
 func TestATransactionThatWritesShowsNoHalfOfATransfer(t *testing.T) {
 	onSeeds(t, slowMergePair, withCacheAtA(), func(b bench) {
 		b.inMergeOfATransfer()
-		b.runs("a-1", "SET tank 0 NX")
+		b.runs("a-1", "COPY tank spare")
+		b.Run(1500 * ms) // for the list of keys
 		b.cutMergeShort()
-		for _, commands := range []string{"4 GETEX depot EX 600 4 GETEX tank EX 600", "2 GET depot 3 INCRBY tank 0", "2 GETDEL depot 2 GETDEL tank"} {
+		for _, commands := range []string{"4 GETEX depot EX 600 4 GETEX tank EX 600", "2 GET depot 3 INCRBY tank 0", "2 GETDEL depot 2 GETDEL tank", "2 GETEX depot 2 GETEX spare"} {
 			if o := b.runAll("a-1", "ATOLL.EXEC "+commands)[0]; o.Fate != order.Refused {
 				b.t.Errorf("%s gave %v", commands, o.Results)
 			}
 		}
-		b.runs("a-1", "INCR depot; INCR tank") // as in a pipeline
+		b.runs("a-1", "ATOLL.EXEC 2 DECR depot 2 INCR tank")
 		b.Do("{do: heal}")
 	})
 }

@@ -52,14 +52,24 @@ func oneSided(o *epoch.Opening) (records frontier.Frontier) {
 
 // tellsTorn reports whether a transaction's answer would show some keys out of step, though it may only write.
 // It has all that the island's records have made of them, so that takes records which a split has put out of reach.
+// One that only counts goes on even then, since its effect is right whatever it finds.
 func (s *sequencer) tellsTorn(steps []step) bool {
+	reads := false
+	for i := 0; i < len(steps) && !reads; i++ {
+		op := &steps[i].op
+		reads = tells(op) && (!op.Kind.Adds() || op.Kind == record.Incr && op.Delta == 0)
+	}
+	if !reads || s.Lacks == nil {
+		return false
+	}
 	var telling []*step
 	var away frontier.Frontier
-	for i := 0; i < len(steps) && s.Lacks != nil; i++ {
+	for i := range steps {
 		if st := &steps[i]; tells(&st.op) {
 			telling = append(telling, st)
-			_, lacked := s.Lacks(record.Owner(st.op.Key), s.ownerState(steps, i).Ties().Minus(s.from(1)))
-			away = away.Union(lacked)
+			state := s.ownerState(steps, i)
+			_, lacked := s.Lacks(record.Owner(st.op.Key), state.Ties().Minus(s.from(1)))
+			away = away.Union(lacked).Union(s.outOfIsland(state.BorrowedTies().Minus(s.from(1))))
 		}
 	}
 	several := slices.ContainsFunc(telling, func(st *step) bool { return !bytes.Equal(st.op.Key, telling[0].op.Key) })

@@ -64,9 +64,9 @@ func TestAFullStoreAnswersASetThatLeavesACollectionAlone(t *testing.T) {
 	host := newLogSites(1)[0]
 	host.write("XADD k * a 1")
 	host.NoRoom = "full"
-	for cond, want := range map[record.Cond]record.Status{record.IfAbsent: record.Applied, record.Always: record.NoRoom} {
-		if host.do(record.Op{Key: mergedKey, Value: make([]byte, 1000), Cond: cond}); host.veto != want {
-			t.Errorf("condition %d has status %d", cond, host.veto)
+	for cond, want := range map[record.Cond]bool{record.IfAbsent: false, record.Always: true} {
+		if host.lacksRoom([]step{{op: record.Op{Key: mergedKey, Value: make([]byte, 1000), Cond: cond}}}) != want {
+			t.Errorf("condition %d is refused: %v", cond, !want)
 		}
 	}
 }

@@ -6,6 +6,6 @@
 
 **Cause.** The run that had lost with its hash still passed for a twin in the value, so the other run was taken back too.
 
-**Fix.** A run is a twin only if its collection's head shows its record.
+**Fix.** A run is a twin only if its collection's head shows its record, or a later write that counted on from it. The first fix lacked that second part, and a model-run tester of it made 10 and 1 end as 21 (`TestADeletedRunIsATwinIfAThirdIslandCountedOnFromIt`).
 
 **Test.** `TestARunThatLostWithItsHashIsNoTwin`.

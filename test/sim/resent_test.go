@@ -167,3 +167,19 @@ func TestARepeatedTakeLeavesItsUnitsToTheNextInItsRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestADeletedRunIsATwinIfAThirdIslandCountedOnFromIt(t *testing.T) {
+	withStock(t, func(b bench) {
+		b.command("a-1", "tally", "ZADD 1 other")
+		b.doAndSettle(splitOffB)
+		b.runAtEach(commandOps("tally", "ZINCRBY 10 m"), "a-1", "b-1")
+		b.doAndSettle("{do: split, sides: [[a], [b], [c]]}")
+		b.command("c-1", "tally", "ZINCRBY 1 m")
+		b.command("a-1", "tally", "DEL")
+		b.doAndSettle("{do: split, sides: [[a, b], [c]]}")
+		b.doAndSettle("{do: heal}")
+		if got := b.contents(b.Machine("a-1"), "tally"); !strings.HasPrefix(got, "m=11") {
+			b.t.Error(got)
+		}
+	})
+}

@@ -134,6 +134,12 @@ func UncountOps(notes []Note, hidden func(key []byte, write frontier.Dot) bool) 
 	return ops
 }
 
+// LeavesOut reports whether what h shows of a row lacks an increment. One that was deleted is still in a write that counted on from it.
+func (h *Head) LeavesOut(t Type, row State, increment frontier.Dot) bool {
+	return !h.Live.Has(increment) && !((h.deleted.Has(increment) || h.expired.Has(increment)) &&
+		slices.ContainsFunc(h.Shown(t, row).winner().tallies, func(t tally) bool { return t.origin == increment.Origin }))
+}
+
 // surplus lists the twins of an Uncount that are in the value of s, but for one of each ID.
 func (s State) surplus(op *Op, winner *Sibling) (all []twin) {
 	for r := wire.NewReader(op.Match); r.Len() > 0; {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"atoll/internal/data/collection"
 	"atoll/internal/data/record"
 	"atoll/internal/island/order"
 )
@@ -60,5 +61,15 @@ func TestReadsThatAwaitWhatWasShownAreNotTriedInEveryStep(t *testing.T) {
 	}
 	if len(f.parked) != 100 {
 		t.Error("they were tried again at once")
+	}
+}
+
+func TestAReadAsksForNoValueThatItDoesNotShow(t *testing.T) {
+	f, keys := &Front{source: Source{Ahead: true}}, [][]byte{[]byte("photos")}
+	for gives, want := range map[collection.Detail]bool{collection.Names: false, collection.Values: true} {
+		j := &job{keys: keys, queries: []*collection.Query{{Type: record.TypeHash, By: collection.Name, Gives: gives, Keys: keys, Names: keys}}}
+		if f.askForRows(j); j.hasRows() != want {
+			t.Errorf("for detail %d it asks for %q", gives, j.keys)
+		}
 	}
 }

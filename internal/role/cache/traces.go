@@ -86,8 +86,9 @@ func (f *Front) askForRows(j *job) {
 	}
 }
 
+// namesItsRows is false for a query that leaves out values, which may be large.
 func namesItsRows(q *collection.Query) bool {
-	return q != nil && q.By == collection.Name && len(q.Names) > 0
+	return q != nil && q.By == collection.Name && len(q.Names) > 0 && (q.Gives == collection.Values || !q.Type.HasValues())
 }
 
 func (j *job) hasRows() bool { return j.queries != nil && record.IsRow(j.keys[len(j.keys)-1]) }

@@ -95,9 +95,14 @@ func (s *Store) Uncounts(from int) (ops []record.Op, next int) {
 	return ops, 0
 }
 
-// hidesWrite reports whether a key is a row whose head does not show one of its writes.
+// hidesWrite reports whether a key is a row whose value lacks one of its increments.
 func (s *Store) hidesWrite(key []byte, write frontier.Dot) bool {
-	return record.IsRow(key) && !s.states.state(record.Owner(key)).Live().Has(write)
+	if !record.IsRow(key) {
+		return false
+	}
+	t, owner, _ := record.SplitRowKey(key)
+	head := s.states.state(owner).Head()
+	return head.LeavesOut(t, s.states.state(key), write)
 }
 
 // HoldCounts keeps the notes of increments past their window, unless every write up to their time is settled.

@@ -6,8 +6,8 @@
 
 **Cause.** Settings were saved after the start, and a failure was only logged.
 
-**Fix.** A changed password or certificate is saved before the ports serve, or the node does not start.
+**Fix.** A changed password or certificate is saved before the ports serve, in the name of an empty file, which takes no block. The first fix refused such a start. That broke the promise that a start needs no free space, and `disks/full-disk-start-forgets-flags` caught it.
 
 **Tests.** `TestNoStartFallsBackToAnOlderPassword`.
 
-**Cost.** Those cannot be changed on a full disk. A start that changes neither still works there.
+**Cost.** They cannot be changed on a disk that takes no new file. If a path is too long for a file's name, the next start must give it again.

@@ -12,7 +12,7 @@
 Neither was measured against the other; the first fails the lone node outright.
 
 A link starts with the whole table, on the stream of adverts and ahead of them. So a node with an old or empty disk knows of a revocation before it knows that it has an island.
-An exchange of digests would be smaller, but would lose that order. The price is the limit of 64 KiB.
+An exchange of digests would be smaller, but would lose that order. The price is the limit of 64 KiB. That proved wrong on thin links: see [users-behind-the-view.md](users-behind-the-view.md).
 That left one hole: a write that a node took while it was still alone, and held for a host. It now waits in the app port until the node has met another. Without that, `TestANodeThatMissedARevocationSavesNoWriteForThatUser` gets `OK`.
 
 ### A node that has just started

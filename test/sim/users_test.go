@@ -123,3 +123,49 @@ func TestAGrantFromANewDiskDoesNotBeatTheRevocationOfItsOldOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAMeshsFirstUsersWaitForANodeThatHasJustStalled(t *testing.T) {
+	onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
+		b.runIn()
+		b.Do("{do: pause, node: north-1, for: 3s}")
+		stalledAt := b.now
+		b.Run(700 * ms)
+		if b.setUsers("hq-0", 1, "on"); b.now-stalledAt < users.Patience {
+			b.t.Errorf("it was confirmed %v into the stall", b.now-stalledAt)
+		}
+		b.Run(3 * time.Second)
+	})
+}
+
+func TestASiteThatSleptWithItsHostTrustsNoProofAheadOfTheUsers(t *testing.T) {
+	onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
+		b.addUsers("hq-0", 1)
+		b.runIn()
+		for _, pause := range []time.Duration{1800 * ms, 6 * time.Second} {
+			node, wokeAt := b.Machine("hq-0").Node, b.now+pause
+			b.Do(fmt.Sprintf("{do: pause, node: hq, for: %v}", pause))
+			old, frozeAt := node.Users(), b.Machine("hq-0").Clock()
+			b.setUsers("north-0", 1, "off")
+			for b.now < wokeAt+fresh.MaxAge/2 && node.Users() == old {
+				if node.UsersAsOf() >= frozeAt+pause {
+					b.t.Fatalf("after a pause of %v, it trusts its old users", pause)
+				}
+				b.Run(ms)
+			}
+			b.Run(10 * time.Second)
+		}
+	})
+}
+
+func TestABriefStallLeavesACutOffNodeSureOfItsUsers(t *testing.T) {
+	onSeeds(t, triangleOfSites, idleKeepers(), func(b bench) {
+		b.Do("{do: split, sides: [[north-1], [rest]]}")
+		b.Run(5 * time.Second)
+		b.Do("{do: pause, node: north-1, for: 400ms}")
+		b.Run(500 * ms)
+		if m := b.Machine("north-1"); m.Clock()-m.Node.UsersAsOf() > 100*ms {
+			b.t.Error("it waits for a host")
+		}
+		b.Mend()
+	})
+}

@@ -51,7 +51,11 @@ func (s *Settings) Recall(dir string) error {
 	}
 	maps.DeleteFunc(saved, func(name, _ string) bool { return slices.Contains(passing, name) }) // earlier releases kept one
 	maps.Copy(s.saved, saved)
-	for name, value := range saved {
+	s.recallMarkers(dir)
+	for name := range s.sources {
+		s.given[name] = true
+	}
+	for name, value := range s.saved {
 		if !s.memorable(name) {
 			return fmt.Errorf("%s: unknown setting %q", path, name)
 		}
@@ -73,7 +77,15 @@ func (s *Settings) Remember(folder disk.FS, always ...string) error {
 			}
 		}
 	}
-	return s.save(folder)
+	data, err := json.MarshalIndent(s.saved, "", "  ")
+	if err != nil {
+		return err
+	}
+	data = append(data, '\n')
+	if err := errors.Join(SaveFile(folder, File, data), SaveFile(folder, spareFile, data)); err != nil {
+		return err
+	}
+	return s.dropMarkers(folder)
 }
 
 // note has the next save keep a flag's value.
@@ -83,15 +95,6 @@ func (s *Settings) note(name string) (err error) {
 		s.saved[name], err = filepath.Abs(s.saved[name])
 	}
 	return err
-}
-
-func (s *Settings) save(folder disk.FS) error {
-	data, err := json.MarshalIndent(s.saved, "", "  ")
-	if err != nil {
-		return err
-	}
-	data = append(data, '\n')
-	return errors.Join(SaveFile(folder, File, data), SaveFile(folder, spareFile, data))
 }
 
 // RememberInTime is Remember for a disk that may be failing. It tries until that works, and a last time when ctx ends.

@@ -1,7 +1,10 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"net/url"
 	"os"
 	"strings"
 
@@ -13,8 +16,9 @@ const passwordFlag = "password-file"
 // guards are the flags that keep strangers off a node's ports. No start may quietly go back to an older value of one.
 var guards = []string{passwordFlag, "tls-cert", "tls-key"}
 
-// superseded is remembered in the place of a password's file once the node has run with a password that the folder does not keep.
-const superseded = "(replaced from the environment or the config file)"
+// A marker is an empty file, which fits a full disk, and says that File lacks the value that a guard had at the last start.
+// Its name ends with "=" and that value, unless that is too long, or came from a source that the folder does not keep.
+func markerOf(name string) string { return File + "." + name }
 
 // offerSecretVariables lets a variable that holds a secret itself count as the environment's setting of that secret's file.
 func (s *Settings) offerSecretVariables() {
@@ -25,34 +29,78 @@ func (s *Settings) offerSecretVariables() {
 	}
 }
 
-// CheckGuards refuses a start that lacks the password of the last one.
-func (s *Settings) CheckGuards() error {
-	if text(s.flags.Lookup(passwordFlag)) != superseded {
-		return nil
+// recallMarkers puts their values in the place of the saved ones.
+func (s *Settings) recallMarkers(dir string) {
+	files, _ := os.ReadDir(dir) // a new node has no folder yet
+	for _, file := range files {
+		marker, escaped, hasValue := strings.Cut(file.Name(), "=")
+		for _, name := range guards {
+			if marker != markerOf(name) {
+				continue
+			}
+			if s.markers[name] = file.Name(); hasValue {
+				s.saved[name], _ = url.QueryUnescape(escaped)
+			}
+		}
 	}
-	return fmt.Errorf("the last start had its password from the environment or the config file, and this one has none: set %s, or give --%s, or --%[2]s= for no password",
-		Variable("password"), passwordFlag)
+}
+
+// CheckGuards refuses a start that would go back to an older password or certificate, or to none.
+func (s *Settings) CheckGuards() error {
+	for _, name := range guards {
+		if s.markers[name] == markerOf(name) && !s.given[name] {
+			return fmt.Errorf("the last start had a password or certificate that the folder does not remember: set it as then, or give --%s, or --%[1]s= for none", name)
+		}
+	}
+	return nil
 }
 
 // RememberGuards saves those that have changed. The node must not serve if that fails.
 func (s *Settings) RememberGuards(folder disk.FS) error {
-	changed := false
 	for _, name := range guards {
-		before := s.saved[name]
-		if s.sources[name] == commandLine {
-			if err := s.note(name); err != nil {
-				return err
+		var err error
+		if before := s.saved[name]; s.sources[name] == commandLine {
+			if err = s.note(name); err == nil && (s.saved[name] != before || s.markers[name] != "") && s.mark(folder, name, "="+url.QueryEscape(s.saved[name])) != nil {
+				err = s.mark(folder, name, "")
 			}
 		} else if name == passwordFlag && before != "" && before != text(s.flags.Lookup(name)) {
-			s.saved[name] = superseded
+			err = s.mark(folder, name, "")
 		}
-		changed = changed || s.saved[name] != before
+		if err != nil {
+			return fmt.Errorf("cannot remember the change of --%s, so a later start would undo it; mend the disk, or start as before: %w", name, err)
+		}
 	}
-	if !changed {
+	return nil
+}
+
+func (s *Settings) mark(folder disk.FS, name, ending string) (err error) {
+	switch old, marker := s.markers[name], markerOf(name)+ending; old {
+	case marker:
 		return nil
+	case "":
+		var file disk.File
+		if file, err = folder.Create(marker); err == nil {
+			err = file.Close()
+		}
+	default:
+		err = folder.Rename(old, marker)
 	}
-	if err := s.save(folder); err != nil {
-		return fmt.Errorf("cannot remember the new password or certificate, so a later start would go without it; make room on the disk, or start as before: %w", err)
+	if err != nil {
+		return err
+	}
+	s.markers[name] = markerOf(name) + ending
+	return folder.SyncDir()
+}
+
+// dropMarkers follows a save, and removes those whose values it had.
+func (s *Settings) dropMarkers(folder disk.FS) error {
+	for name, marker := range s.markers {
+		if marker != markerOf(name) || s.sources[name] == commandLine {
+			if err := folder.Remove(marker); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			delete(s.markers, name)
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package settings
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -11,9 +12,21 @@ import (
 	"atoll/internal/storage/disk"
 )
 
+// A fullFolder has room only for empty files.
 type fullFolder struct{ disk.FS }
 
-func (fullFolder) Create(string) (disk.File, error) { return nil, syscall.ENOSPC }
+type fullFile struct{ disk.File }
+
+func (f fullFolder) Create(name string) (disk.File, error) {
+	file, err := f.FS.Create(name)
+	return fullFile{file}, err
+}
+
+func (fullFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
+
+type readOnlyFolder struct{ disk.FS }
+
+func (readOnlyFolder) Create(string) (disk.File, error) { return nil, syscall.EROFS }
 
 // passwordAtStart gives the file that a start would serve with, or "refused".
 func passwordAtStart(t *testing.T, dir string, folder disk.FS, args []string) string {
@@ -32,6 +45,7 @@ func passwordAtStart(t *testing.T, dir string, folder disk.FS, args []string) st
 	if s.CheckGuards() != nil || s.RememberGuards(folder) != nil {
 		return "refused"
 	}
+	_ = s.Remember(folder) // a node serves without that
 	return text(flags.Lookup(passwordFlag))
 }
 
@@ -50,11 +64,18 @@ func TestNoStartFallsBackToAnOlderPassword(t *testing.T) {
 	}
 	full := fullFolder{folder}
 	for _, name := range guards {
-		expect("refused", full, "--"+name+"=/old")
+		expect("refused", readOnlyFolder{folder}, "--"+name+"=/old")
 	}
 	expect("/old", folder, "--password-file=/old")
-	expect("/old", full, "--password-file=/old")
-	expect("refused", full, "--password-file=/new")
+	expect("/old", readOnlyFolder{folder}, "--password-file=/old")
+	expect("/new", full, "--password-file=/new")
+	expect("/new", full)
+	expect("/new", folder)
+	expect("/new", folder)
+	long := strings.Repeat("/long", 60)
+	expect(long, full, "--password-file="+long)
+	expect("refused", folder)
+	expect("/old", folder, "--password-file=/old")
 	if err := os.Remove(filepath.Join(dir, File)); err != nil {
 		t.Fatal(err)
 	}

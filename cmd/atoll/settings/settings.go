@@ -25,13 +25,15 @@ type Settings struct {
 	known   *pflag.FlagSet
 	sources map[string]string // of the flags that are not at their defaults
 	saved   map[string]string // what the folder remembers
+	given   map[string]bool   // the flags that were set before Recall
+	markers map[string]string // the folder's, by guard
 }
 
 // Load sets the flags that the command line left out from the environment, and
 // then from the config file. Commands share that file, so known has every
 // setting that it may hold; no other flag is touched.
 func Load(flags, known *pflag.FlagSet) (*Settings, error) {
-	s := &Settings{flags: flags, known: known, sources: map[string]string{}, saved: map[string]string{}}
+	s := &Settings{flags: flags, known: known, sources: map[string]string{}, saved: map[string]string{}, given: map[string]bool{}, markers: map[string]string{}}
 	flags.Visit(func(flag *pflag.Flag) { s.sources[flag.Name] = commandLine })
 	var err error
 	known.VisitAll(func(flag *pflag.Flag) {

@@ -26,17 +26,20 @@ func (s *Server) doubt(name string, now time.Duration, forACL bool) users.Doubt 
 	if s.cfg.Users == nil {
 		return users.Sure
 	}
-	if !s.logins.met.Load() {
+	wary := forACL || !s.logins.roster.Load().table.Empty()
+	if !s.logins.settled.Load() {
 		switch status := s.backend.Status(); {
 		case status.Unmet:
 			return users.Unmet
-		case status.Seeking:
+		case status.Seeking, status.Expecting && wary:
 			return users.Waiting
 		case status.Members > 1:
 			s.logins.met.Store(true)
+			s.logins.settled.Store(!status.Expecting)
 		}
 	}
-	if r := s.logins.roster.Load(); r.awaited.Has(name) || forACL && r.awaited != 0 || s.justWoke(now, forACL || !r.table.Empty()) {
+	// Last, since news of users comes ahead of what ends the other doubts.
+	if woke, awaited := s.justWoke(now, wary), s.logins.roster.Load().awaited; woke || awaited.Has(name) || forACL && awaited != 0 {
 		return users.Waiting
 	}
 	return users.Sure

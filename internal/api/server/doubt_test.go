@@ -27,9 +27,10 @@ func everyCommand() map[string]string {
 }
 
 var doubts = map[string]func(f *fake){
-	"restarted": (*fake).doubtUsers,
-	"emptied":   func(f *fake) { f.unmet.Store(true); f.server.logins.met.Store(false) },
-	"warned":    func(f *fake) { f.users().await(true) },
+	"restarted":               (*fake).doubtUsers,
+	"emptied":                 func(f *fake) { f.unmet.Store(true); f.server.logins.settled.Store(false) },
+	"restarted with its host": func(f *fake) { f.expecting.Store(true); f.server.logins.settled.Store(false) },
+	"warned":                  func(f *fake) { f.users().await(true) },
 	"woken": func(f *fake) {
 		f.users().unproved.Store(true)
 		later := f.Now() + time.Minute // so that its split does not become real

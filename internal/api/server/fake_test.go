@@ -36,6 +36,7 @@ type fake struct {
 	reads           chan *cache.Read // for the test to answer
 	tears           atomic.Uint64    // odd while the store has a gap
 	upgraded        atomic.Bool
+	expecting       atomic.Bool
 	seeking, unmet  atomic.Bool
 	tearsAt         atomic.Int64                // counts down the calls of Intact to the next gap
 	arrivals        atomic.Pointer[chan func()] // if not nil, for the test to let them go on
@@ -164,7 +165,7 @@ func (f *fake) Store() *store.Store {
 }
 
 func (f *fake) Status() status.Summary {
-	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true, Seeking: f.seeking.Load(), Unmet: f.unmet.Load()}
+	return status.Summary{Node: "n1", Site: "hq", Role: "keeper", Host: "n2", Standby: "n3", Epoch: "e1", Members: 3, Joined: true, Settled: true, Seeking: f.seeking.Load(), Unmet: f.unmet.Load(), Expecting: f.expecting.Load()}
 }
 
 func (f *fake) Write(r *order.Request) {

@@ -23,7 +23,7 @@ type Users interface {
 	Users() *users.Table
 	// AwaitedUsers are those of whom news is on its way.
 	AwaitedUsers() users.Buckets
-	// UsersAsOf is the last time at which the node is known to have been in touch with a host.
+	// UsersAsOf is the last time at which the node is known to have been in touch with its island, or really cut off.
 	UsersAsOf() time.Duration
 	// EditUsers blocks until the edits are saved here and on another node, and counts the users changed.
 	EditUsers(ctx context.Context, edits []users.Edit) (int, error)
@@ -31,9 +31,10 @@ type Users interface {
 
 // logins is who may use a server.
 type logins struct {
-	roster atomic.Pointer[roster]
-	met    atomic.Bool  // in this run, the nodes that could tell it of any users
-	thawed atomic.Int64 // the end of the last long freeze
+	roster  atomic.Pointer[roster]
+	met     atomic.Bool  // in this run, the nodes that could tell it of any users
+	settled atomic.Bool  // and it expects no more of them
+	thawed  atomic.Int64 // the end of the last long freeze
 }
 
 // A roster is what one table comes to on this node.

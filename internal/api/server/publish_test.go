@@ -41,7 +41,7 @@ func (b *heldBroker) expectDelivered(t *testing.T, want int) {
 // doubtUsers has the node seek its users, as it does after a start or a long pause.
 func (f *fake) doubtUsers() {
 	f.seeking.Store(true)
-	f.server.logins.met.Store(false)
+	f.server.logins.settled.Store(false)
 }
 
 func TestAMessageThatIsRefusedForWantOfTheUsersIsNotDelivered(t *testing.T) {

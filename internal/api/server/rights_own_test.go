@@ -56,6 +56,10 @@ func TestADumpIsJudgedByWhatItFindsAndAReclaimAsAWriteOff(t *testing.T) {
 	ana.script("ATOLL.DUMP a", "[1 [] nil]", "ATOLL.RECLAIM a n2", "-NOPERM...")
 	mesh.setAna(t, "-@string")
 	ana.script("ATOLL.DUMP a", "-NOPERM...")
+	mesh.setAna(t, "+atoll.dump -get")
+	ana.script("ATOLL.DUMP a", "[1 [] nil]")
+	mesh.setAna(t, "-@string")
+	ana.script("ATOLL.DUMP a", "-NOPERM...")
 }
 
 func TestNoCategoryBringsBackACommandThatNeedsItsName(t *testing.T) {

@@ -11,5 +11,6 @@ type Summary struct {
 	Settled              bool // no change of role or standby is due or under way
 	Blank                bool // it has an island, in which no node remembers a host
 	Seeking              bool // it has just started, and may be about to meet nodes that it knows
+	Expecting            bool // the same, even if it has a host, which may have just started too
 	Unmet                bool // it started empty, and has met no node that has had a host
 }

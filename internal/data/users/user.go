@@ -110,9 +110,10 @@ func (u *User) WritesAll() bool { return isAll(u.Writes) }
 // MayRun takes a name from the Catalogue.
 func (u *User) MayRun(command string) bool { return u.commands[command] != u.allBut }
 
-// MayDoThrough reports whether u may do what a command does through another, whose grant by name counts as one of both.
+// MayDoThrough reports whether u may do what a command does through another. A grant of that one by name
+// is enough, until a category of the first is revoked.
 func (u *User) MayDoThrough(command, through string, known Catalogue) bool {
-	return u.MayRun(command) || u.history.allows(commands, command, append([]string{through}, known[command]...))
+	return u.MayRun(command) || slices.Contains(u.history.allowed(commands), through) && u.history.allows(commands, through, known[command])
 }
 
 // MayListen reports whether u may subscribe to a channel, or to a pattern, which must be one of its own.

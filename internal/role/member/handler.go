@@ -25,6 +25,7 @@ func (n handler) LinkUp(now time.Duration, peer string) {
 func (n handler) LinkDown(now time.Duration, peer string) {
 	n.mesh.LinkDown(now, peer)
 	n.users.LinkDown(peer)
+	n.seeking.droppedAt = now
 	n.broker.LinkDown(peer)
 	n.feed.LinkDown(peer)
 	n.merger.LinkDown(now, peer)

@@ -90,6 +90,7 @@ func (n *Node) noticeFreeze(now time.Duration) {
 		n.wokeAt = now
 		n.role.Stir()
 		n.lease.Interrupt(now)
+		n.noteThaw(n.steppedAt, now)
 		n.mesh.Woke(n.steppedAt, now)
 		n.elector.Woke(n.steppedAt, now)
 		n.barrier.Woke(n.steppedAt, now)

@@ -21,10 +21,43 @@ type seeking struct {
 	met   bool          // it has had a host, or has seen a node that has
 	since time.Duration // that first was so in this run, or else since its start
 	over  bool          // see stepUsers
-	asOf  atomic.Int64  // of its latest proof, which came behind all earlier news of users
+	asOf  atomic.Int64  // see UsersAsOf
+
+	provedAt time.Duration
+	thawedAt time.Duration // the end of the last long freeze
+	members  int           // of its island before that
+
+	droppedAt    time.Duration // a link, last
+	hasUsers     bool
+	firstUsersAt time.Duration // if they came in this run
 }
 
-func (s *seeking) proved(asOf time.Duration) { s.asOf.Store(max(s.asOf.Load(), int64(asOf))) }
+// noteThaw follows a freeze.
+func (n *Node) noteThaw(frozeAt, now time.Duration) {
+	if s := &n.seeking; now-frozeAt >= users.Patience {
+		s.thawedAt, s.members = now, len(n.view.Members)
+	}
+}
+
+// trustProof takes a proof as word that all earlier news of users has come. After a long freeze the host may have slept too,
+// so the rest of the island must have answered.
+func (n *Node) trustProof(now, asOf time.Duration) {
+	s := &n.seeking
+	unanswered := func(l view.Link) bool {
+		info, _ := n.links.Peer(l.Peer)
+		m := n.view.Member(l.Peer)
+		return m != nil && m.Site != n.cfg.Site && info.ReachedAt < s.thawedAt
+	}
+	if s.provedAt = now; s.thawedAt == 0 || now-s.thawedAt >= fresh.MaxAge || len(n.view.Members) >= s.members && !slices.ContainsFunc(n.view.Self.Links, unanswered) {
+		s.asOf.Store(max(s.asOf.Load(), int64(asOf)))
+	}
+}
+
+// awaitsSleeper holds up the confirmation of a mesh's first users after a link has dropped. Its peer may have stalled, and
+// a node that knows no user takes heed only of a stall that has lasted users.Patience.
+func (s *seeking) awaitsSleeper(now time.Duration) bool {
+	return s.droppedAt != 0 && s.droppedAt > s.firstUsersAt-users.Patience && now < s.firstUsersAt+users.Patience
+}
 
 func (n *Node) wireUsers() {
 	n.users.Boot = n.boot
@@ -40,7 +73,7 @@ func (n *Node) wireUsers() {
 		n.meta.users = new(users.Table)
 	}
 	n.users.Start(n.meta.users)
-	n.seeking.met = n.meta.Member
+	n.seeking.met, n.seeking.hasUsers = n.meta.Member, !n.meta.users.Empty()
 }
 
 // seesMember reports whether any node of the island has ever heard from a host.
@@ -59,7 +92,13 @@ func (n *Node) stepUsers(now time.Duration) {
 		s.since = cmp.Or(s.since, now)
 		s.over = n.barrier.Proved() || now-s.since >= fresh.MaxAge
 	}
-	if n.users.Step(now); n.users.Busy() && n.replica.MetaSaved() {
+	if now-max(s.provedAt, s.thawedAt) > fresh.MaxAge { // its split is real, and a brief stall changes nothing
+		s.asOf.Store(int64(now))
+	}
+	if !s.hasUsers && !n.Users().Empty() {
+		s.hasUsers, s.firstUsersAt = true, now
+	}
+	if n.users.Step(now); n.users.Busy() && n.replica.MetaSaved() && !s.awaitsSleeper(now) {
 		n.users.Saved(now)
 	}
 }
@@ -70,7 +109,7 @@ func (n *Node) Users() *users.Table { return n.users.Table() }
 // AwaitedUsers is users.Spreader.Awaited.
 func (n *Node) AwaitedUsers() users.Buckets { return n.users.Awaited() }
 
-// UsersAsOf is the last time at which the node is known to have been in touch with a host. Any goroutine may call it.
+// UsersAsOf is the last time at which the node is known to have been in touch with its island, or really cut off. Any goroutine may call it.
 func (n *Node) UsersAsOf() time.Duration { return time.Duration(n.seeking.asOf.Load()) }
 
 // FollowUsers has the loop call changed as soon as Users or AwaitedUsers may differ, and so before it takes in any later data.

@@ -127,3 +127,20 @@ func TestKeepersAgreeOnAGroupFromBeforeTheUpgrade(t *testing.T) {
 		t.Error("a keeper that got the group in a parcel has another fingerprint")
 	}
 }
+
+func TestOpenALosingDestroyErasesSomeOfManyDeliveries(t *testing.T) {
+	sites := newLogSites(2)
+	north, south := sites[0], sites[1]
+	for n := range 300 {
+		north.write("XADD k * n %d", n)
+	}
+	north.write("XGROUP CREATE k g 0")
+	north.write("XREADGROUP GROUP g %s STREAMS k >", strings.Repeat("c", 1000)) // so that they pass 256 KiB
+	south.merge(north.site)
+	north.write("XGROUP DESTROY k g")
+	south.write("XGROUP SETID k g $")
+	before := south.read("XPENDING k g")[0]
+	if south.merge(north.site); before != ":300" || south.read("XPENDING k g")[0] == before {
+		t.Errorf("%s were pending, and %s are: if both are 300, this bug is mended, so take it off the known issues", before, south.read("XPENDING k g")[0])
+	}
+}
